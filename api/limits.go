@@ -1,0 +1,50 @@
+package api
+
+import (
+	"regexp"
+
+	"github.com/zeebo/xxh3"
+)
+
+// Limits that every node enforces.
+const (
+	// SideloadThresholdBytes is the size from which a single record is stored in a side file.
+	SideloadThresholdBytes = 256 << 10
+	// DefaultMaxRecordBytes is the default limit on one record.
+	DefaultMaxRecordBytes = 1 << 30
+	// MaxBatchBytes limits the data and metadata of one AppendRequest.
+	MaxBatchBytes = 4 << 20
+	// MaxBatchRecords limits the records of one AppendRequest.
+	MaxBatchRecords = 65536
+	// MaxMetadataBytes limits the metadata of one record.
+	MaxMetadataBytes = 4 << 10
+	// MaxKeyBytes limits an idempotency key.
+	MaxKeyBytes = 4 << 10
+	// MaxChunkBytes limits the data of one UploadRequest or ReadRecordResponse.
+	MaxChunkBytes = 1 << 20
+	// MaxProducerWindow limits a producer's appends to one group at or above its min_sequence.
+	MaxProducerWindow = 64
+	// MaxCursors limits the cursors of one group.
+	MaxCursors = 256
+	// DigestBytes is the length of a digest.
+	DigestBytes = 16
+	// UploadIDBytes is the length of an upload ID.
+	UploadIDBytes = 16
+)
+
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._:-]{0,127}$`)
+
+// ValidateName checks a group or cursor name. kind names the parameter in the error.
+func ValidateName(kind, name string) error {
+	if !namePattern.MatchString(name) {
+		return Refusedf(Code_CODE_INVALID_ARGUMENT,
+			"invalid %s name %.140q: expected 1 to 128 letters, digits, '.', '_', ':' or '-', starting with a letter or digit", kind, name)
+	}
+	return nil
+}
+
+// ComputeDigest returns the big-endian XXH3-128 of data.
+func ComputeDigest(data []byte) []byte {
+	digest := xxh3.Hash128(data).Bytes()
+	return digest[:]
+}
