@@ -1,0 +1,60 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/pflag"
+)
+
+// applyEnvironment sets each flag that the command line omitted from its
+// SIDELOG_* variable, and marks it as changed. An empty variable is ignored.
+func applyEnvironment(flags *pflag.FlagSet) error {
+	var errs []error
+	flags.VisitAll(func(flag *pflag.Flag) {
+		variable := "SIDELOG_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
+		if value := os.Getenv(variable); value != "" && !flag.Changed {
+			if err := flags.Set(flag.Name, value); err != nil {
+				errs = append(errs, fmt.Errorf("environment variable %s: %w", variable, err))
+			}
+		}
+	})
+	return errors.Join(errs...)
+}
+
+// sizeValue is a flag that holds a number of bytes. 64MiB and 64m are 64 << 20;
+// 64MB is 64,000,000.
+type sizeValue int64
+
+// addSizeFlag defines a size flag, like pflag.FlagSet.Int64Var.
+func addSizeFlag(flags *pflag.FlagSet, sizeBytes *int64, name string, defaultBytes int64, usage string) {
+	*sizeBytes = defaultBytes
+	flags.Var((*sizeValue)(sizeBytes), name, usage)
+}
+
+func (v *sizeValue) Set(text string) error {
+	normalized := strings.ToLower(strings.TrimSpace(text))
+	if strings.TrimRight(normalized, "kmgtp") != normalized {
+		normalized += "ib"
+	}
+	sizeBytes, err := humanize.ParseBytes(normalized)
+	// humanize ignores commas, which would read 1,5g as 15 GiB.
+	if err != nil || sizeBytes > math.MaxInt64 || strings.Contains(text, ",") {
+		return errors.New("expected a size such as 4096, 64MiB, 64MB or 64m")
+	}
+	*v = sizeValue(sizeBytes)
+	return nil
+}
+
+func (v *sizeValue) String() string {
+	if *v == 0 {
+		return "0"
+	}
+	return formatSize(uint64(*v))
+}
+
+func (*sizeValue) Type() string { return "size" }

@@ -1,0 +1,32 @@
+package cli
+
+import (
+	"time"
+
+	"github.com/spf13/cobra"
+)
+
+const (
+	defaultAddress = "127.0.0.1:7400"
+	defaultTimeout = 30 * time.Second
+)
+
+// globalOptions holds the flags that several commands share. Every command has
+// --json; addClientFlags adds the others.
+type globalOptions struct {
+	json          bool
+	addresses     []string
+	timeout       time.Duration
+	certDirectory string
+	certName      string
+}
+
+// addClientFlags adds the flags that locate a cluster to command and its subcommands.
+func (o *globalOptions) addClientFlags(command *cobra.Command) *cobra.Command {
+	flags := command.PersistentFlags()
+	flags.StringSliceVar(&o.addresses, "addr", []string{defaultAddress}, "`HOST:PORT` of one or more nodes, separated by commas")
+	flags.DurationVar(&o.timeout, "timeout", defaultTimeout, "fail when a request makes no progress for this long")
+	flags.StringVar(&o.certDirectory, "cert-dir", "", "`directory` of the TLS certificates; without it the connection is not encrypted")
+	flags.StringVar(&o.certName, "cert-name", "admin", "`name` of the client certificate in --cert-dir")
+	return command
+}

@@ -1,0 +1,51 @@
+// Package cli implements the commands of the sidelog binary, one per file.
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// Main runs the command line args and returns the exit code. The first SIGINT or
+// SIGTERM cancels the command's context; the second ends the process.
+func Main(args []string) int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop)
+	root := newRootCommand()
+	root.SetArgs(args)
+	if err := root.ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "sidelog:", escapeLines(err.Error()))
+		return 1
+	}
+	return 0
+}
+
+func newRootCommand() *cobra.Command {
+	options := &globalOptions{}
+	root := &cobra.Command{
+		Use:   "sidelog",
+		Short: "A replicated log that stores large records as side files",
+		Long: "sidelog is a replicated log that stores large records as side files.\n\n" +
+			"Every flag can also be set in the environment: --max-disk is SIDELOG_MAX_DISK.\n" +
+			"Sizes accept 64MiB, 64MB and 64m. Durations are written like 90s or 1h30m.",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
+			return applyEnvironment(command.Flags())
+		},
+	}
+	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
+		return fmt.Errorf("%w; see '%s --help'", err, command.CommandPath())
+	})
+	root.PersistentFlags().BoolVar(&options.json, "json", false, "print results as JSON")
+	root.AddCommand(
+		newVersionCommand(options),
+	)
+	return root
+}

@@ -1,0 +1,64 @@
+package devcluster
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"strconv"
+)
+
+const (
+	maxPort = 65535
+	// Free ports are chosen below the ephemeral range (from 32768 on Linux), so
+	// that no outgoing connection takes the port of a node that is restarting.
+	firstFreePort   = 10000
+	freePortCount   = 22000
+	maxPortAttempts = 1000
+)
+
+// PortReservation keeps other users of this package, in any process, from
+// choosing a loopback TCP port while nothing listens on it.
+//
+// The lock is a UDP socket with the same port number: it does not conflict with
+// the TCP listener, and the kernel releases it when its process dies.
+type PortReservation struct {
+	// Address is 127.0.0.1:PORT.
+	Address string
+
+	lock net.PacketConn
+}
+
+// ReservePort reserves port, or any free port if port is 0.
+func ReservePort(port int) (*PortReservation, error) {
+	if port != 0 {
+		return reserveExactPort(port)
+	}
+	var err error
+	for range maxPortAttempts {
+		var reservation *PortReservation
+		if reservation, err = reserveExactPort(firstFreePort + rand.IntN(freePortCount)); err == nil {
+			return reservation, nil
+		}
+	}
+	return nil, fmt.Errorf("no free port after %d attempts: %w", maxPortAttempts, err)
+}
+
+func reserveExactPort(port int) (*PortReservation, error) {
+	address := net.JoinHostPort("127.0.0.1", strconv.Itoa(port))
+	lock, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return nil, fmt.Errorf("reserve port %d: %w", port, err)
+	}
+	listener, err := net.Listen("tcp", address)
+	if err == nil {
+		err = listener.Close()
+	}
+	if err != nil {
+		_ = lock.Close()
+		return nil, fmt.Errorf("reserve port %d: %w", port, err)
+	}
+	return &PortReservation{Address: address, lock: lock}, nil
+}
+
+// Release ends the reservation. It may be called more than once.
+func (r *PortReservation) Release() { _ = r.lock.Close() }
