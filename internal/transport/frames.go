@@ -1,0 +1,152 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+)
+
+const (
+	// Frames up to maxCopiedFrameBytes are copied next to their headers, so that
+	// TLS, which has no vectored write, also sends a batch in few records.
+	maxCopiedFrameBytes = 2 << 10
+	// frameBufferBytes is the buffer that each end of a Raft connection keeps.
+	frameBufferBytes = 32 << 10
+	// Frames from largeFrameBytes are charged to a budget of receiveBudgetBytes per node (I8).
+	largeFrameBytes    = 256 << 10
+	receiveBudgetBytes = 2 * MaxFrameBytes
+)
+
+var errFrameRejected = errors.New("frame rejected")
+
+// getFrameDeadline allows 10 s, and 1 s for each MiB, to move sizeBytes over a connection.
+func getFrameDeadline(sizeBytes int) time.Time {
+	return time.Now().Add(time.Duration(10+sizeBytes>>20) * time.Second)
+}
+
+// sendFrames writes the peer's queue to conn until ctx ends or conn fails, and closes conn.
+func (p *peer) sendFrames(ctx context.Context, conn net.Conn) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer closeOnDone(ctx, conn)()
+	p.transport.startTask(func() {
+		// The acceptor sends nothing. This read notices a reset while there is nothing to write.
+		_, err := conn.Read(make([]byte, 1))
+		cancel(errors.Join(errors.New("peer closed the Raft connection"), err))
+	})
+	handler := p.transport.handler
+	p.queue.takeRecoveredDrop()
+	handler.PeerChanged(p.storeID, PeerConnected)
+
+	writer := frameWriter{conn: conn}
+	var batch [][]byte
+	for {
+		if batch = p.queue.takeBatch(batch); len(batch) > 0 {
+			// I7: the stamp is read after the frames were queued, so it covers every sync behind them.
+			err := writer.writeBatch(handler.GetStamp(), batch)
+			p.queue.finishBatch(batch, err == nil)
+			if err != nil {
+				return fmt.Errorf("write %d frames: %w", len(batch), err)
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-p.queue.ready:
+		}
+	}
+}
+
+// frameWriter sends each batch of frames with one vectored write.
+type frameWriter struct {
+	conn    net.Conn
+	scratch []byte
+	vector  net.Buffers
+}
+
+func (w *frameWriter) writeBatch(stamp Stamp, batch [][]byte) error {
+	scratch, vector := w.scratch[:0], w.vector[:0]
+	start, sizeBytes := 0, 0
+	for _, frame := range batch {
+		sizeBytes += len(frame)
+		scratch = appendFrameHeader(scratch, stamp, frame)
+		if len(frame) <= maxCopiedFrameBytes {
+			scratch = append(scratch, frame...)
+			continue
+		}
+		vector = append(vector, scratch[start:], frame)
+		start = len(scratch)
+	}
+	if start < len(scratch) {
+		vector = append(vector, scratch[start:])
+	}
+	w.vector = vector
+	if cap(scratch) <= 4*frameBufferBytes {
+		w.scratch = scratch
+	}
+	if err := w.conn.SetWriteDeadline(getFrameDeadline(sizeBytes)); err != nil {
+		return err
+	}
+	_, err := vector.WriteTo(w.conn)
+	return err
+}
+
+// receiveFrames delivers frames until conn fails.
+func (p *peer) receiveFrames(ctx context.Context, conn net.Conn) error {
+	reader := bufio.NewReaderSize(conn, frameBufferBytes)
+	var encodedHeader [frameHeaderBytes]byte
+	for {
+		if _, err := io.ReadFull(reader, encodedHeader[:]); err != nil {
+			return fmt.Errorf("read frame header: %w", err)
+		}
+		header, err := decodeFrameHeader(&encodedHeader)
+		if err != nil {
+			return err
+		}
+		if header.sizeBytes < largeFrameBytes {
+			err = p.deliverFrame(reader, header)
+		} else {
+			err = p.deliverLargeFrame(ctx, conn, reader, header)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// deliverLargeFrame holds part of the node's budget, so it limits the time that the sender may take.
+func (p *peer) deliverLargeFrame(ctx context.Context, conn net.Conn, reader io.Reader, header frameHeader) error {
+	budget := p.transport.receiveBudget
+	if err := budget.Acquire(ctx, int64(header.sizeBytes)); err != nil {
+		return err
+	}
+	defer budget.Release(int64(header.sizeBytes))
+	if err := conn.SetReadDeadline(getFrameDeadline(header.sizeBytes)); err != nil {
+		return err
+	}
+	if err := p.deliverFrame(reader, header); err != nil {
+		return err
+	}
+	return conn.SetReadDeadline(time.Time{})
+}
+
+func (p *peer) deliverFrame(reader io.Reader, header frameHeader) error {
+	frame := make([]byte, header.sizeBytes)
+	if _, err := io.ReadFull(reader, frame); err != nil {
+		return fmt.Errorf("read frame of %d bytes: %w", header.sizeBytes, err)
+	}
+	if err := verifyChecksum("frame", frame, header.checksum); err != nil {
+		return err
+	}
+	if err := p.recordStamp(header.stamp); err != nil {
+		return err
+	}
+	if err := p.transport.handler.ReceiveFrame(p.storeID, frame); err != nil {
+		return fmt.Errorf("%w from store %016x: %w", errFrameRejected, p.storeID, err)
+	}
+	return nil
+}

@@ -1,0 +1,181 @@
+package transport
+
+// The handshake keeps a store that has gone backwards from being heard (I7):
+//
+//	dialer                                   acceptor
+//	Magic, hello(stamp, witness)        ->   CheckOwnStamp
+//	CheckOwnStamp                       <-   hello(stamp, witness)
+//	SyncWitness, confirmation           ->   SyncWitness
+//	                                    <-   confirmation
+//
+// A side replaces its witness only after the peer has accepted the old one, so
+// a failed handshake never erases the evidence. Either side can send a refusal
+// in place of its next message.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"github.com/milvale/sidelog/internal/pb"
+)
+
+const (
+	// A release that changes the wire format raises maxWireVersion and keeps
+	// speaking minWireVersion, so that it can roll through a live cluster.
+	minWireVersion = 1
+	maxWireVersion = 1
+
+	maxHelloBytes    = 4 << 10
+	handshakeTimeout = 5 * time.Second
+)
+
+// errRefused is wrapped by the error for a handshake that either side refused.
+var errRefused = errors.New("handshake refused")
+
+func stampToProto(stamp Stamp) *pb.PeerStamp {
+	return &pb.PeerStamp{BootId: stamp.BootID, SyncCount: stamp.SyncCount}
+}
+
+func stampFromProto(stamp *pb.PeerStamp) Stamp {
+	return Stamp{BootID: stamp.GetBootId(), SyncCount: stamp.GetSyncCount()}
+}
+
+func (t *Transport) buildHello(store uint64, kind pb.PeerHello_Kind, sessionID uint64) *pb.PeerHello {
+	return &pb.PeerHello{
+		MinVersion:  minWireVersion,
+		MaxVersion:  maxWireVersion,
+		Kind:        kind,
+		SessionId:   sessionID,
+		ClusterId:   t.handler.GetClusterID(),
+		FromStoreId: t.config.StoreID,
+		ToStoreId:   store,
+		Address:     t.config.Address,
+		Stamp:       stampToProto(t.handler.GetStamp()),
+		Witness:     stampToProto(t.handler.GetWitness(store)),
+		Health:      encodeHealth(t.handler.GetHealth()),
+	}
+}
+
+// checkHello checks the identities first: a witness meant for another store says nothing about this one.
+func (t *Transport) checkHello(hello *pb.PeerHello) error {
+	switch clusterID := t.handler.GetClusterID(); {
+	case hello.MinVersion > maxWireVersion || hello.MaxVersion < minWireVersion:
+		return fmt.Errorf("wire versions %d to %d do not overlap %d to %d", hello.MinVersion, hello.MaxVersion, minWireVersion, maxWireVersion)
+	case clusterID == 0:
+		return fmt.Errorf("store %016x has not joined a cluster", t.config.StoreID)
+	case hello.ClusterId != clusterID:
+		return fmt.Errorf("cluster ID is %016x, expected %016x", hello.ClusterId, clusterID)
+	case hello.ToStoreId != t.config.StoreID:
+		return fmt.Errorf("%s is store %016x, not store %016x", t.config.Address, t.config.StoreID, hello.ToStoreId)
+	case !t.isPeerID(hello.FromStoreId):
+		return fmt.Errorf("invalid peer store ID %016x", hello.FromStoreId)
+	case hello.Kind < pb.PeerHello_KIND_LIVENESS || hello.Kind > pb.PeerHello_KIND_BULK:
+		return fmt.Errorf("invalid connection kind %d", hello.Kind)
+	}
+	return t.handler.CheckOwnStamp(hello.FromStoreId, stampFromProto(hello.Witness))
+}
+
+// refuseHandshake tells the peer the cause, and returns it.
+func refuseHandshake(conn net.Conn, cause error) error {
+	_ = WriteMessage(conn, &pb.PeerHello{Refusal: fmt.Sprintf("%.512s", cause)}) // The connection is closed next.
+	return fmt.Errorf("%w: %w", errRefused, cause)
+}
+
+func readHello(conn net.Conn) (*pb.PeerHello, error) {
+	hello := &pb.PeerHello{}
+	if err := ReadMessage(conn, hello, maxHelloBytes); err != nil {
+		return nil, fmt.Errorf("read handshake: %w", err)
+	}
+	if hello.Refusal != "" {
+		return nil, fmt.Errorf("%w by peer: %q", errRefused, hello.Refusal)
+	}
+	return hello, nil
+}
+
+func exchangeHello(conn net.Conn, hello *pb.PeerHello) (*pb.PeerHello, error) {
+	if err := WriteMessage(conn, hello); err != nil {
+		return nil, fmt.Errorf("write handshake: %w", err)
+	}
+	return readHello(conn)
+}
+
+// dialConn returns a connection that has passed the handshake, and the peer's hello.
+func (p *peer) dialConn(ctx context.Context, kind pb.PeerHello_Kind, sessionID uint64) (net.Conn, *pb.PeerHello, error) {
+	address := p.transport.handler.GetAddress(p.storeID)
+	if address == "" {
+		return nil, nil, fmt.Errorf("address of store %016x is unknown", p.storeID)
+	}
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	conn, err := p.transport.config.Dial(ctx, address)
+	if err != nil {
+		return nil, nil, err
+	}
+	stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
+	reply, err := p.startHandshake(ctx, conn, kind, sessionID)
+	if !stop() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		_ = conn.Close()
+		return nil, nil, fmt.Errorf("connect to %s: %w", address, err)
+	}
+	return conn, reply, nil
+}
+
+func (p *peer) startHandshake(ctx context.Context, conn net.Conn, kind pb.PeerHello_Kind, sessionID uint64) (*pb.PeerHello, error) {
+	if _, err := io.WriteString(conn, Magic); err != nil {
+		return nil, fmt.Errorf("write magic: %w", err)
+	}
+	hello := p.transport.buildHello(p.storeID, kind, sessionID)
+	reply, err := exchangeHello(conn, hello)
+	if err != nil {
+		return nil, err
+	}
+	if reply.FromStoreId != p.storeID {
+		return nil, refuseHandshake(conn, fmt.Errorf("reply is from store %016x, expected %016x", reply.FromStoreId, p.storeID))
+	}
+	if err := p.transport.checkHello(reply); err != nil {
+		return nil, refuseHandshake(conn, err)
+	}
+	if err := p.adoptBoot(ctx, stampFromProto(hello.Witness), stampFromProto(reply.Stamp)); err != nil {
+		return nil, refuseHandshake(conn, err)
+	}
+	_, err = exchangeHello(conn, &pb.PeerHello{})
+	return reply, err
+}
+
+// acceptHandshake runs the acceptor's side up to its confirmation, which the caller sends.
+func (t *Transport) acceptHandshake(conn net.Conn) (*peer, *pb.PeerHello, error) {
+	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+
+	var magic [len(Magic)]byte
+	if _, err := io.ReadFull(conn, magic[:]); err != nil {
+		return nil, nil, fmt.Errorf("read magic: %w", err)
+	}
+	if string(magic[:]) != Magic {
+		return nil, nil, fmt.Errorf("%w: magic is %q, expected %q", ErrMalformed, magic, Magic)
+	}
+	hello, err := readHello(conn)
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := t.checkHello(hello); err != nil {
+		return nil, nil, refuseHandshake(conn, err)
+	}
+	reply := t.buildHello(hello.FromStoreId, hello.Kind, hello.SessionId)
+	if _, err := exchangeHello(conn, reply); err != nil {
+		return nil, nil, err
+	}
+	p := t.getOrCreatePeer(hello.FromStoreId)
+	if err := p.adoptBoot(ctx, stampFromProto(reply.Witness), stampFromProto(hello.Stamp)); err != nil {
+		return nil, nil, refuseHandshake(conn, err)
+	}
+	return p, hello, nil
+}

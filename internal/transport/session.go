@@ -1,0 +1,177 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/milvale/sidelog/internal/pb"
+)
+
+// The delay between dials doubles from minRedialDelay to maxRedialDelay.
+const (
+	minRedialDelay = 20 * time.Millisecond
+	maxRedialDelay = 640 * time.Millisecond
+)
+
+// session is a dialed liveness connection and the connections that depend on it.
+type session struct {
+	peer *peer
+	id   uint64
+	// bootID is the boot of the peer that accepted the session.
+	bootID  uint64
+	conn    net.Conn
+	pingDue chan struct{}
+	pool    bulkPool
+	// ctx closes every connection of the session when it ends.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+}
+
+// runSessions keeps one session open until ctx ends.
+func (p *peer) runSessions(ctx context.Context) {
+	for ctx.Err() == nil {
+		s := p.dialSession(ctx)
+		if s == nil {
+			return
+		}
+		startTime := time.Now()
+		s.run()
+		p.transport.logClosedConn(s.conn, context.Cause(s.ctx))
+		sleep(ctx, minRedialDelay-time.Since(startTime))
+	}
+}
+
+type dialResult struct {
+	sessionID uint64
+	conn      net.Conn
+	hello     *pb.PeerHello
+	err       error
+}
+
+// dialSession dials until it succeeds, or returns nil when ctx ends. A new attempt
+// does not wait for earlier ones, nor cancel them: an attempt that a partition
+// swallowed cannot delay the recovery, and one on a slow link can still finish.
+func (p *peer) dialSession(ctx context.Context) *session {
+	dialCtx, cancelDials := context.WithCancel(ctx)
+	defer cancelDials()
+	results := make(chan dialResult)
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for delay := minRedialDelay; ; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-p.redial:
+			timer.Reset(0)
+		case <-timer.C:
+			p.transport.startTask(func() { p.dialLiveness(dialCtx, results) })
+			timer.Reset(maxRedialDelay)
+		case result := <-results:
+			if result.err == nil {
+				return p.openSession(ctx, result)
+			}
+			if ctx.Err() == nil && !errors.Is(result.err, context.DeadlineExceeded) {
+				p.recordDialFailure(result.err)
+				timer.Reset(delay)
+				delay = min(2*delay, maxRedialDelay)
+			}
+		}
+	}
+}
+
+func (p *peer) dialLiveness(ctx context.Context, results chan<- dialResult) {
+	result := dialResult{sessionID: p.transport.lastSessionID.Add(1)}
+	result.conn, result.hello, result.err = p.dialConn(ctx, pb.PeerHello_KIND_LIVENESS, result.sessionID)
+	select {
+	case results <- result:
+	case <-ctx.Done():
+		if result.err == nil {
+			_ = result.conn.Close()
+		}
+	}
+}
+
+func (p *peer) openSession(ctx context.Context, result dialResult) *session {
+	s := &session{
+		peer:    p,
+		id:      result.sessionID,
+		bootID:  result.hello.GetStamp().GetBootId(),
+		conn:    result.conn,
+		pingDue: make(chan struct{}, 1),
+	}
+	s.ctx, s.cancel = context.WithCancelCause(ctx)
+	p.session.Store(s)
+	p.recordRoundTrip(result.hello.Health)
+	return s
+}
+
+// run returns when the session has ended.
+func (s *session) run() {
+	defer closeOnDone(s.ctx, s.conn)()
+	var tasks sync.WaitGroup
+	tasks.Go(func() { s.cancel(s.writePings()) })
+	tasks.Go(s.runFrameSender)
+	s.cancel(s.readPingReplies())
+	s.peer.session.CompareAndSwap(s, nil)
+	tasks.Wait()
+}
+
+func (t *Transport) buildPing(timestamp time.Duration) ping {
+	return ping{stamp: t.handler.GetStamp(), timestamp: timestamp, health: encodeHealth(t.handler.GetHealth())}
+}
+
+func (s *session) writePings() error {
+	t := s.peer.transport
+	for {
+		if err := writePing(s.conn, t.buildPing(time.Since(t.startTime))); err != nil {
+			return fmt.Errorf("write ping: %w", err)
+		}
+		select {
+		case <-s.ctx.Done():
+			return s.ctx.Err()
+		case <-s.pingDue:
+		}
+	}
+}
+
+func (s *session) readPingReplies() error {
+	p := s.peer
+	for {
+		reply, err := readPing(s.conn)
+		if err != nil {
+			return fmt.Errorf("read ping reply: %w", err)
+		}
+		if err := p.recordStamp(reply.stamp); err != nil {
+			return err
+		}
+		p.path.recordRoundTrip(time.Since(p.transport.startTime)-reply.timestamp, p.transport.pacer.isActive.Load())
+		p.recordRoundTrip(reply.health)
+	}
+}
+
+// runFrameSender keeps a Raft connection open until the session ends.
+func (s *session) runFrameSender() {
+	p := s.peer
+	for delay := minRedialDelay; s.ctx.Err() == nil; delay = min(2*delay, maxRedialDelay) {
+		if conn, _, err := p.dialConn(s.ctx, pb.PeerHello_KIND_RAFT, s.id); err == nil {
+			startTime := time.Now()
+			p.transport.logClosedConn(conn, p.sendFrames(s.ctx, conn))
+			if time.Since(startTime) > maxRedialDelay {
+				delay = minRedialDelay
+			}
+		}
+		sleep(s.ctx, delay)
+	}
+}
+
+// sleep returns after delay, or when ctx ends.
+func sleep(ctx context.Context, delay time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(delay):
+	}
+}
