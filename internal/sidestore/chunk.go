@@ -53,12 +53,21 @@ func NewChunkPool(capacityBytes int64) *ChunkPool {
 // Get returns a chunk of lengthBytes (at most ChunkBytes) with undefined content
 // and one reference. While the pool is exhausted, callers wait in FIFO order.
 func (p *ChunkPool) Get(ctx context.Context, lengthBytes int) (*Chunk, error) {
+	return p.getChunk(ctx, lengthBytes, true)
+}
+
+// getChunk returns nil and no error if the pool is exhausted and waits is false.
+func (p *ChunkPool) getChunk(ctx context.Context, lengthBytes int, waits bool) (*Chunk, error) {
 	if lengthBytes < 0 || lengthBytes > ChunkBytes {
 		return nil, fmt.Errorf("get chunk: length %d is outside [0, %d]", lengthBytes, ChunkBytes)
 	}
 	class := bits.Len(uint(max(lengthBytes-1, 0) / minBufferBytes))
-	if err := p.budget.Acquire(ctx, minBufferBytes<<class); err != nil {
-		return nil, err
+	if waits {
+		if err := p.budget.Acquire(ctx, minBufferBytes<<class); err != nil {
+			return nil, err
+		}
+	} else if !p.budget.TryAcquire(minBufferBytes << class) {
+		return nil, nil
 	}
 	chunk, ok := p.buffers[class].Get().(*Chunk)
 	if !ok {

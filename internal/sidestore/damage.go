@@ -1,0 +1,154 @@
+package sidestore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"syscall"
+
+	"github.com/milvale/sidelog/internal/pb"
+)
+
+func (s *Store) isDamagedLocked(state *payloadState) bool {
+	_, damaged := s.damaged[state]
+	return damaged
+}
+
+func (p *payloadState) listReferences() []Reference {
+	var references []Reference
+	for _, link := range p.links {
+		if link.referenceCount > 0 {
+			references = append(references, Reference{link.name, p.manifest})
+		}
+	}
+	return references
+}
+
+// ListDamaged returns the references that need repair, sorted by name. To repair
+// one, stage a copy of its payload: FinishCopy replaces the damaged files.
+func (s *Store) ListDamaged() []Reference {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var references []Reference
+	for state := range s.damaged {
+		references = append(references, state.listReferences()...)
+	}
+	slices.SortFunc(references, func(a, b Reference) int { return a.Name.Compare(b.Name) })
+	return references
+}
+
+// recordReadError marks the payload damaged if err is evidence about the file
+// of that generation. Errors such as EMFILE are not.
+func (s *Store) recordReadError(state *payloadState, generation uint64, err error) error {
+	if isMissing(err) || errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO) {
+		err = fmt.Errorf("%w: %v", ErrDamaged, err) //nolint:errorlint // io.EOF must not look like the end of a stream.
+	}
+	if !errors.Is(err, ErrDamaged) {
+		return err
+	}
+	s.mu.Lock()
+	isNew := state.generation == generation && !s.isDamagedLocked(state) && s.ctx.Err() == nil
+	var references []Reference
+	if isNew {
+		s.damaged[state] = struct{}{}
+		references = state.listReferences()
+	}
+	s.mu.Unlock()
+	if isNew {
+		s.logger.Error("side file is damaged", "group", state.key.groupID, "error", err)
+	}
+	s.reportDamage(references)
+	return err
+}
+
+func (s *Store) reportDamage(references []Reference) {
+	if s.config.OnDamage == nil {
+		return
+	}
+	for _, reference := range references {
+		s.config.OnDamage(reference)
+	}
+}
+
+func (s *Store) checkFileSize(name string, manifest *pb.Manifest) error {
+	info, err := s.fs.Stat(s.getPath(name))
+	if err != nil {
+		return err
+	}
+	if uint64(info.Size()) != manifest.GetSizeBytes() {
+		return fmt.Errorf("%w: %s has %d bytes, expected %d", ErrDamaged, name, info.Size(), manifest.GetSizeBytes())
+	}
+	return nil
+}
+
+// ErrNotReferenced means that Verify was given a name that has been released.
+var ErrNotReferenced = errors.New("the side file is not referenced")
+
+// Verify checks the size and content of every name of reference's payload, at
+// the lowest priority. A failure marks the payload damaged and returns
+// ErrDamaged; a success clears the mark that a transient read error left.
+func (s *Store) Verify(ctx context.Context, reference Reference) error {
+	s.mu.Lock()
+	link := s.links[reference.Name]
+	if link == nil || !equalManifests(link.state.manifest, reference.Manifest) {
+		s.mu.Unlock()
+		return fmt.Errorf("verify %s: %w", reference.Name, ErrNotReferenced)
+	}
+	state := link.state
+	payload := s.pinLocked(state)
+	references, generation, wasDamaged := state.listReferences(), state.generation, s.isDamagedLocked(state)
+	s.mu.Unlock()
+	defer payload.Unpin()
+
+	if len(references) == 0 {
+		return fmt.Errorf("verify %s: %w", reference.Name, ErrNotReferenced)
+	}
+	for _, reference := range references {
+		source := chunkSource{payload: payload, pool: s.verifyPool, class: classVerify, name: reference.Name.String()}
+		err := source.readChunks(ctx, 0, len(state.manifest.ChunkChecksums), func(int, *Chunk) error { return nil })
+		if err != nil {
+			return err
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	// An unreferenced name was not checked, but could be referenced again.
+	if wasDamaged && state.generation == generation && len(references) == len(state.links) {
+		delete(s.damaged, state)
+	}
+	return nil
+}
+
+// repairLocked points every name of a pinned, damaged payload at the synced file
+// freshName. Each name is replaced by one atomic rename, so a crash leaves the
+// damaged or the fresh file, never none. Pins stay valid.
+func (s *Store) repairLocked(state *payloadState, freshName string) error {
+	s.waitForIOLocked(state)
+	if !s.isDamagedLocked(state) {
+		return nil
+	}
+	names, temporaryName := state.listNames(), s.addStagedNameLocked(state.key.groupID)
+	err := s.runIOLocked(&state.busy, func() error {
+		for _, name := range names {
+			if err := s.fs.Link(s.getPath(freshName), s.getPath(temporaryName)); err != nil {
+				return err
+			}
+			if err := s.fs.Rename(s.getPath(temporaryName), s.getPath(name)); err != nil {
+				return err
+			}
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return s.syncDirectoryLocked()
+	})
+	if err != nil {
+		s.dropStagedNameLocked(temporaryName, 0)
+		return fmt.Errorf("replace damaged side file %s: %w", names[0], err)
+	}
+	delete(s.stagedNames, temporaryName)
+	delete(s.damaged, state)
+	state.generation++
+	return nil
+}

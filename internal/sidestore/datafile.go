@@ -1,0 +1,84 @@
+package sidestore
+
+import (
+	"errors"
+	"io"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// dataFile does chunk I/O with O_DIRECT where the file system allows it: the
+// page cache would cost a copy and turn each sync into an unscheduled burst.
+// A vfs.File without a descriptor gets plain WriteAt and ReadAt calls.
+type dataFile struct {
+	vfs.File
+	isDirect atomic.Bool
+}
+
+func newDataFile(file vfs.File) *dataFile {
+	f := &dataFile{File: file}
+	f.isDirect.Store(setDirectIO(file, true) == nil)
+	return f
+}
+
+func (f *dataFile) disableDirectIO() error {
+	if !f.isDirect.Load() {
+		return nil
+	}
+	if err := setDirectIO(f.File, false); err != nil {
+		return err
+	}
+	f.isDirect.Store(false)
+	return nil
+}
+
+// runWithFallback repeats operation without O_DIRECT if the file system
+// accepted the flag but refuses the transfer.
+func (f *dataFile) runWithFallback(operation func() error) error {
+	wasDirect := f.isDirect.Load()
+	err := operation()
+	if wasDirect && errors.Is(err, syscall.EINVAL) && f.disableDirectIO() == nil {
+		return operation()
+	}
+	return err
+}
+
+// writeBlocks returns when data has reached the device. With O_DIRECT, its
+// address, its length and offset must be aligned.
+func (f *dataFile) writeBlocks(data []byte, offset int64) error {
+	return f.runWithFallback(func() error {
+		if _, err := f.WriteAt(data, offset); err != nil || f.isDirect.Load() {
+			return err
+		}
+		return writeBack(f.File, offset, int64(len(data)))
+	})
+}
+
+// writeTail writes a final partial block through the page cache. No other write may be in flight.
+func (f *dataFile) writeTail(data []byte, offset int64) error {
+	if err := f.disableDirectIO(); err != nil {
+		return err
+	}
+	_, err := f.WriteAt(data, offset)
+	return err
+}
+
+// readChunk fills chunk, or returns io.EOF if the file is too short.
+func (f *dataFile) readChunk(chunk *Chunk, offset int64) error {
+	return f.runWithFallback(func() error {
+		data := chunk.Bytes()
+		if f.isDirect.Load() {
+			data = data[:roundUpToBlock(int64(len(data)))]
+		}
+		switch readCount, err := f.ReadAt(data, offset); {
+		case readCount >= len(chunk.Bytes()):
+			return nil
+		case err != nil:
+			return err
+		default:
+			return io.EOF
+		}
+	})
+}

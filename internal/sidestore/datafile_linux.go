@@ -1,0 +1,54 @@
+package sidestore
+
+import (
+	"errors"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
+
+// runSystemCall returns errors.ErrUnsupported for a file without a descriptor.
+func runSystemCall(name string, file vfs.File, call func(descriptor int) error) error {
+	if file.Fd() == vfs.InvalidFd {
+		return errors.ErrUnsupported
+	}
+	for {
+		if err := call(int(file.Fd())); !errors.Is(err, unix.EINTR) {
+			return os.NewSyscallError(name, err)
+		}
+	}
+}
+
+func setDirectIO(file vfs.File, enabled bool) error {
+	flags := 0
+	if enabled {
+		flags = unix.O_DIRECT
+	}
+	return runSystemCall("fcntl", file, func(descriptor int) error {
+		_, err := unix.FcntlInt(uintptr(descriptor), unix.F_SETFL, flags)
+		return err
+	})
+}
+
+// allocateBlocks also sets the file's size, because ext4 serializes direct
+// writes that extend a file.
+func allocateBlocks(file vfs.File, sizeBytes int64) error {
+	return runSystemCall("fallocate", file, func(descriptor int) error { return unix.Fallocate(descriptor, 0, 0, sizeBytes) })
+}
+
+func truncateFile(file vfs.File, sizeBytes int64) error {
+	return runSystemCall("ftruncate", file, func(descriptor int) error { return unix.Ftruncate(descriptor, sizeBytes) })
+}
+
+// writeBack sends dirty pages to the device and waits. It gives no durability,
+// but it consumes a write error, so the caller must not ignore one.
+func writeBack(file vfs.File, offset, lengthBytes int64) error {
+	err := runSystemCall("sync_file_range", file, func(descriptor int) error {
+		return unix.SyncFileRange(descriptor, offset, lengthBytes, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+	})
+	if errors.Is(err, errors.ErrUnsupported) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,16 @@
+//go:build !linux
+
+package sidestore
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Other systems use buffered I/O, and the final sync does all write-back.
+
+func setDirectIO(vfs.File, bool) error       { return errors.ErrUnsupported }
+func allocateBlocks(vfs.File, int64) error   { return errors.ErrUnsupported }
+func truncateFile(vfs.File, int64) error     { return errors.ErrUnsupported }
+func writeBack(vfs.File, int64, int64) error { return nil }

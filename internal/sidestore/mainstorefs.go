@@ -1,0 +1,151 @@
+package sidestore
+
+import (
+	"context"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// The write categories that Pebble passes to vfs.FS.
+const (
+	walCategory        vfs.DiskWriteCategory = "pebble-wal"
+	flushCategory      vfs.DiskWriteCategory = "pebble-memtable-flush"
+	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
+)
+
+const (
+	// writeBackBytes is how much of a table accumulates in the page cache.
+	writeBackBytes = 512 << 10
+	// diskFullRetryInterval also keeps Pebble's retry of a failed flush from spinning.
+	diskFullRetryInterval = 250 * time.Millisecond
+	// diskFullTimeout is how long a write whose failure stops Pebble waits for space.
+	diskFullTimeout = 10 * time.Second
+)
+
+// MainStoreFS returns the file system for Pebble. It schedules the write-back
+// of flushes and compactions, reports WAL sync latency to the scheduler, and
+// answers ENOSPC by removing the ballast. It remains usable after Close.
+func (s *Store) MainStoreFS() vfs.FS { return &mainStoreFS{FS: s.fs, store: s} }
+
+type mainStoreFS struct {
+	vfs.FS
+	store *Store
+}
+
+func (m *mainStoreFS) Unwrap() vfs.FS { return m.FS }
+
+func (m *mainStoreFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	var file vfs.File
+	err := m.retryWhileFull(category, func() (err error) {
+		file, err = m.FS.Create(name, category)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &mainStoreFile{File: file, fs: m, category: category}, nil
+}
+
+func (m *mainStoreFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := m.FS.ReuseForWrite(oldName, newName, category)
+	if err != nil {
+		return nil, err
+	}
+	return &mainStoreFile{File: file, fs: m, category: category}, nil
+}
+
+func (m *mainStoreFS) Rename(oldName, newName string) error {
+	return m.retryWhileFull(vfs.WriteCategoryUnspecified, func() error { return m.FS.Rename(oldName, newName) })
+}
+
+func isTableCategory(category vfs.DiskWriteCategory) bool {
+	return category == flushCategory || category == compactionCategory
+}
+
+// retryWhileFull repeats operation, which must not be a sync, while the disk is
+// full. A table fails after one pause instead, and never takes the ballast from
+// the WAL if it is only a compaction: Pebble deletes it and tries again.
+func (m *mainStoreFS) retryWhileFull(category vfs.DiskWriteCategory, operation func() error) error {
+	var waited time.Duration
+	for {
+		err := operation()
+		if !isDiskFull(err) {
+			return err
+		}
+		if category != compactionCategory && m.store.space.handleDiskFull() {
+			continue
+		}
+		time.Sleep(diskFullRetryInterval)
+		waited += diskFullRetryInterval
+		if isTableCategory(category) || waited >= diskFullTimeout || m.store.ctx.Err() != nil {
+			return err
+		}
+	}
+}
+
+// mainStoreFile is a file that Pebble writes sequentially.
+type mainStoreFile struct {
+	vfs.File
+	fs       *mainStoreFS
+	category vfs.DiskWriteCategory
+	// The last dirtyBytes of a table's sizeBytes are not written back yet.
+	sizeBytes, dirtyBytes int64
+}
+
+func (f *mainStoreFile) Write(data []byte) (writtenCount int, err error) {
+	err = f.fs.retryWhileFull(f.category, func() error {
+		count, err := f.File.Write(data[writtenCount:])
+		writtenCount += count
+		return err
+	})
+	if err != nil || !isTableCategory(f.category) {
+		return writtenCount, err
+	}
+	f.sizeBytes += int64(writtenCount)
+	if f.dirtyBytes += int64(writtenCount); f.dirtyBytes >= writeBackBytes {
+		err = f.runScheduled(func() error { return writeBack(f.File, f.sizeBytes-f.dirtyBytes, f.dirtyBytes) })
+	}
+	return writtenCount, err
+}
+
+// SyncTo is redundant for a table, whose write-back Write schedules.
+func (f *mainStoreFile) SyncTo(lengthBytes int64) (fullSync bool, err error) {
+	if isTableCategory(f.category) {
+		return false, nil
+	}
+	return f.File.SyncTo(lengthBytes)
+}
+
+func (f *mainStoreFile) Sync() error     { return f.runSync(f.File.Sync) }
+func (f *mainStoreFile) SyncData() error { return f.runSync(f.File.SyncData) }
+
+// runSync never retries: a failed sync may have dropped the dirty pages.
+func (f *mainStoreFile) runSync(sync func() error) (err error) {
+	startTime := time.Now()
+	if isTableCategory(f.category) {
+		err = f.runScheduled(sync)
+	} else {
+		err = sync()
+	}
+	switch {
+	case err == nil && f.category == walCategory:
+		f.fs.store.scheduler.recordWALSync(time.Since(startTime))
+	case isDiskFull(err):
+		f.fs.store.space.handleDiskFull()
+		time.Sleep(diskFullRetryInterval)
+	}
+	return err
+}
+
+// runScheduled runs an operation that writes the table's dirty bytes.
+func (f *mainStoreFile) runScheduled(operation func() error) error {
+	slot, err := f.fs.store.scheduler.acquireSlot(context.Background(), classMainStore, f.dirtyBytes, 0)
+	if err != nil {
+		return err
+	}
+	defer slot.release()
+	err = operation()
+	f.dirtyBytes = 0
+	return err
+}

@@ -1,0 +1,157 @@
+package sidestore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+)
+
+const readAheadChunkCount = 3
+
+// errUnpinned is an error rather than a panic, because a read may race with the
+// cancellation that drops its pin.
+var errUnpinned = errors.New("the payload is not pinned")
+
+// ReadChunk returns chunk index, sealed and checked against the manifest. The
+// caller releases it. A missing, short or corrupt file is marked damaged, and
+// the error is ErrDamaged. It is safe for concurrent use.
+func (p *Payload) ReadChunk(ctx context.Context, pool *ChunkPool, index int, priority Priority) (*Chunk, error) {
+	var result *Chunk
+	err := p.ReadChunks(ctx, pool, index, index+1, priority, func(_ int, chunk *Chunk) error {
+		chunk.Retain()
+		result = chunk
+		return nil
+	})
+	return result, err
+}
+
+// ReadChunks is ReadChunk for [firstIndex, endIndex), in order and with
+// read-ahead. A chunk is valid during emit, unless emit retains it. No
+// scheduler slot waits for emit.
+func (p *Payload) ReadChunks(ctx context.Context, pool *ChunkPool, firstIndex, endIndex int, priority Priority,
+	emit func(index int, chunk *Chunk) error,
+) error {
+	s := p.store
+	if chunkCount := len(p.Manifest().ChunkChecksums); firstIndex < 0 || firstIndex > endIndex || endIndex > chunkCount {
+		return fmt.Errorf("read chunks [%d, %d): the payload has %d chunks", firstIndex, endIndex, chunkCount)
+	}
+	s.mu.Lock()
+	if p.unpinned {
+		s.mu.Unlock()
+		return errUnpinned
+	}
+	source := chunkSource{payload: s.pinLocked(p.state), pool: pool, class: priority.getReadClass()}
+	s.mu.Unlock()
+	defer source.payload.Unpin()
+	return source.readChunks(ctx, firstIndex, endIndex, emit)
+}
+
+// chunkSource is one sequential read of a pinned payload.
+type chunkSource struct {
+	payload *Payload
+	pool    *ChunkPool
+	class   ioClass
+	// name is the name to read if the payload still has it.
+	name string
+
+	file       *dataFile
+	generation uint64
+}
+
+// pendingRead is a read that runs ahead of its consumer.
+type pendingRead struct {
+	chunk *Chunk
+	done  chan error
+}
+
+func (c *chunkSource) readChunks(ctx context.Context, firstIndex, endIndex int, emit func(int, *Chunk) error) error {
+	if err := c.openFile(); err != nil {
+		return c.wrapError(err)
+	}
+	defer c.file.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	var reads sync.WaitGroup
+	var window []pendingRead
+	defer func() {
+		cancel()
+		reads.Wait()
+		for _, read := range window {
+			read.chunk.Release()
+		}
+	}()
+	for index := firstIndex; index < endIndex; index++ {
+		for len(window) < min(readAheadChunkCount, endIndex-index) {
+			nextIndex := index + len(window)
+			// Waiting for the pool while holding a chunk could deadlock.
+			chunk, err := c.pool.getChunk(ctx, GetChunkLength(int64(c.payload.Manifest().SizeBytes), nextIndex), len(window) == 0)
+			if err != nil {
+				return err
+			}
+			if chunk == nil {
+				break
+			}
+			read := pendingRead{chunk, make(chan error, 1)}
+			window = append(window, read)
+			reads.Go(func() { read.done <- c.fillChunk(ctx, nextIndex, chunk) })
+		}
+		if err := <-window[0].done; err != nil {
+			return c.wrapError(err)
+		}
+		if err := emit(index, window[0].chunk); err != nil {
+			return err
+		}
+		window[0].chunk.Release()
+		window = window[1:]
+	}
+	return nil
+}
+
+// openFile excludes renames of the payload; the descriptor then survives them.
+func (c *chunkSource) openFile() error {
+	s, state := c.payload.store, c.payload.state
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.waitForIOLocked(state)
+	if err := s.getFailure(); err != nil {
+		return err
+	}
+	if names := state.listNames(); !slices.Contains(names, c.name) {
+		c.name = names[0]
+	}
+	c.generation = state.generation
+	return s.runIOLocked(&state.busy, func() error {
+		if err := s.checkFileSize(c.name, state.manifest); err != nil {
+			return err
+		}
+		file, err := s.fs.Open(s.getPath(c.name))
+		if err == nil {
+			c.file = newDataFile(file)
+		}
+		return err
+	})
+}
+
+func (c *chunkSource) fillChunk(ctx context.Context, index int, chunk *Chunk) error {
+	s, lengthBytes := c.payload.store, len(chunk.Bytes())
+	slot, err := s.scheduler.acquireSlot(ctx, c.class, int64(lengthBytes), 0)
+	if err != nil {
+		return err
+	}
+	err = c.file.readChunk(chunk, int64(index)*ChunkBytes)
+	slot.release()
+	if err != nil {
+		return err
+	}
+	s.readBytes.Add(int64(lengthBytes))
+	if checksum, expected := chunk.Seal(lengthBytes), c.payload.Manifest().ChunkChecksums[index]; checksum != expected {
+		return fmt.Errorf("%w: chunk %d has checksum %016x, expected %016x", ErrDamaged, index, checksum, expected)
+	}
+	return nil
+}
+
+func (c *chunkSource) wrapError(err error) error {
+	err = fmt.Errorf("read side file %q: %w", c.name, err)
+	return c.payload.store.recordReadError(c.payload.state, c.generation, err)
+}

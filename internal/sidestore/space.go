@@ -1,0 +1,271 @@
+package sidestore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/dustin/go-humanize"
+)
+
+// SpaceLevel says which writes a node accepts. Higher levels refuse more.
+type SpaceLevel uint8
+
+const (
+	// SpaceOK accepts everything that fits.
+	SpaceOK SpaceLevel = iota
+	// SpaceImportsRefused refuses new imports; catch-up fetches may still fit.
+	SpaceImportsRefused
+	// SpaceWritesRefused also refuses small writes.
+	SpaceWritesRefused
+	// SpaceExhausted leaves room only for votes, truncation and deletion.
+	SpaceExhausted
+)
+
+// String returns the level as NodeStatus.space spells it.
+func (l SpaceLevel) String() string {
+	return [...]string{"ok", "imports-refused", "writes-refused", "exhausted"}[min(l, SpaceExhausted)]
+}
+
+// Space is a node's disk usage.
+type Space struct {
+	Level SpaceLevel
+	// UsedBytes counts side files, reservations and the main store.
+	UsedBytes int64
+	// AvailableBytes is the lower of what the cap and the file system leave, reserves included.
+	AvailableBytes int64
+}
+
+const (
+	spacePollInterval = time.Second
+	// minSpacePollInterval spaces the polls that unlinks and ENOSPC request.
+	minSpacePollInterval = 50 * time.Millisecond
+	// unlimitedBytes stands for a missing cap or an unknown file system size.
+	unlimitedBytes = math.MaxInt64 / 4
+)
+
+// spaceLimit is the cap or the file system. Its thresholds are multiples of unitBytes:
+//
+//	4    imports stop
+//	2.5  catch-up fetches stop
+//	2    small writes stop
+//	1    exhausted
+type spaceLimit struct{ availableBytes, unitBytes int64 }
+
+// newSpaceLimit scales the reserve with a small disk: 4 MiB per unit at 64 MiB,
+// 34 MiB at 1 GiB. On a large disk it scales with the main store, whose
+// compactions are what needs it.
+func newSpaceLimit(availableBytes, totalBytes, mainStoreBytes int64) spaceLimit {
+	return spaceLimit{availableBytes, min(totalBytes/16, totalBytes/32+2<<20, 256<<20+mainStoreBytes/64)}
+}
+
+func (l spaceLimit) getLevel() SpaceLevel {
+	switch {
+	case l.availableBytes < l.unitBytes:
+		return SpaceExhausted
+	case l.availableBytes < 2*l.unitBytes:
+		return SpaceWritesRefused
+	case l.getHeadroomBytes(PriorityImport) < ChunkBytes:
+		return SpaceImportsRefused
+	default:
+		return SpaceOK
+	}
+}
+
+func (l spaceLimit) getHeadroomBytes(priority Priority) int64 {
+	if priority == PriorityImport {
+		return l.availableBytes - 4*l.unitBytes
+	}
+	return l.availableBytes - 5*l.unitBytes/2
+}
+
+// spaceAccount tracks the cap exactly, and the file system by polling it and
+// subtracting what this node has allocated or reserved since.
+type spaceAccount struct {
+	fs           vfs.FS
+	directory    string
+	maxDiskBytes int64
+	logger       *slog.Logger
+	pollSignal   chan struct{}
+	ballast      ballast
+	level        atomic.Uint32
+
+	mu sync.Mutex
+	// sideBytes counts side files and reservations.
+	sideBytes      int64
+	mainStoreBytes int64
+	// pendingBytes is reserved but not yet allocated in the file system.
+	pendingBytes int64
+	// consumedBytes is the running total of allocations.
+	consumedBytes                 int64
+	diskFreeBytes, diskTotalBytes int64
+}
+
+func newSpaceAccount(fs vfs.FS, directory string, maxDiskBytes int64, logger *slog.Logger) *spaceAccount {
+	if maxDiskBytes <= 0 {
+		maxDiskBytes = unlimitedBytes
+	}
+	a := &spaceAccount{
+		fs: fs, directory: directory, maxDiskBytes: min(maxDiskBytes, unlimitedBytes), logger: logger,
+		pollSignal:    make(chan struct{}, 1),
+		ballast:       newBallast(fs, directory, logger),
+		diskFreeBytes: unlimitedBytes, diskTotalBytes: unlimitedBytes,
+	}
+	a.pollFileSystem()
+	return a
+}
+
+// GetSpaceLevel returns the current level with one atomic load.
+func (s *Store) GetSpaceLevel() SpaceLevel { return SpaceLevel(s.space.level.Load()) }
+
+// GetSpace returns the current usage without I/O.
+func (s *Store) GetSpace() Space {
+	a := s.space
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	quota, disk := a.getLimitsLocked()
+	return Space{s.GetSpaceLevel(), a.sideBytes + a.mainStoreBytes, max(0, min(quota.availableBytes, disk.availableBytes))}
+}
+
+// SetMainStoreBytes reports the main store's disk usage, which counts against the cap.
+func (s *Store) SetMainStoreBytes(sizeBytes int64) {
+	s.space.updateAccount(func() { s.space.mainStoreBytes = sizeBytes })
+}
+
+func (a *spaceAccount) getLimitsLocked() (quota, disk spaceLimit) {
+	return newSpaceLimit(a.maxDiskBytes-a.sideBytes-a.mainStoreBytes, a.maxDiskBytes, a.mainStoreBytes),
+		newSpaceLimit(a.diskFreeBytes-a.pendingBytes, a.diskTotalBytes, a.mainStoreBytes)
+}
+
+// updateAccount runs change under the lock and recomputes the level.
+func (a *spaceAccount) updateAccount(change func()) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	change()
+	quota, disk := a.getLimitsLocked()
+	a.level.Store(uint32(max(quota.getLevel(), disk.getLevel())))
+}
+
+func (a *spaceAccount) reserve(sizeBytes int64, priority Priority) (err error) {
+	a.updateAccount(func() {
+		quota, disk := a.getLimitsLocked()
+		headroomBytes := min(quota.getHeadroomBytes(priority), disk.getHeadroomBytes(priority))
+		if priority == PriorityImport && headroomBytes < ChunkBytes {
+			headroomBytes = 0 // As SpaceImportsRefused reports.
+		}
+		if sizeBytes > headroomBytes {
+			err = fmt.Errorf("%w: %s requested, %s available above the reserve",
+				ErrNoSpace, humanize.IBytes(uint64(sizeBytes)), humanize.IBytes(uint64(max(headroomBytes, 0))))
+			return
+		}
+		a.sideBytes += sizeBytes
+		a.pendingBytes += sizeBytes
+	})
+	return err
+}
+
+// consumeReservation records that reserved bytes are now allocated in the file system.
+func (a *spaceAccount) consumeReservation(sizeBytes int64) {
+	a.updateAccount(func() {
+		a.pendingBytes -= sizeBytes
+		a.diskFreeBytes -= sizeBytes
+		a.consumedBytes += sizeBytes
+	})
+}
+
+// cancelReservation returns reserved bytes that were not consumed.
+func (a *spaceAccount) cancelReservation(sizeBytes int64) {
+	a.updateAccount(func() {
+		a.sideBytes -= sizeBytes
+		a.pendingBytes -= sizeBytes
+	})
+}
+
+// addSideBytes records files that were found or, if deltaBytes is negative, freed.
+func (a *spaceAccount) addSideBytes(deltaBytes int64) {
+	a.updateAccount(func() { a.sideBytes += deltaBytes })
+	if deltaBytes < 0 {
+		a.requestPoll()
+	}
+}
+
+func (a *spaceAccount) requestPoll() { sendSignal(a.pollSignal) }
+
+func (a *spaceAccount) runPoller(ctx context.Context) {
+	loggedLevel := SpaceOK
+	for sleepUnlessDone(ctx, minSpacePollInterval) {
+		select {
+		case <-a.pollSignal:
+		case <-time.After(spacePollInterval - minSpacePollInterval):
+		case <-ctx.Done():
+			return
+		}
+		a.pollFileSystem()
+		if level := SpaceLevel(a.level.Load()); level != loggedLevel {
+			a.logger.Warn("disk space level changed", "from", loggedLevel.String(), "to", level.String())
+			loggedLevel = level
+		}
+	}
+}
+
+// pollFileSystem keeps the previous figures if the file system reports none.
+func (a *spaceAccount) pollFileSystem() {
+	a.mu.Lock()
+	consumedBefore := a.consumedBytes
+	a.mu.Unlock()
+	usage, err := a.fs.GetDiskUsage(a.directory)
+	if err != nil || usage.TotalBytes == 0 {
+		return
+	}
+	var quota, disk spaceLimit
+	a.updateAccount(func() {
+		a.diskTotalBytes = int64(min(usage.TotalBytes, unlimitedBytes))
+		a.diskFreeBytes = int64(min(usage.AvailBytes, unlimitedBytes)) - (a.consumedBytes - consumedBefore)
+		quota, disk = a.getLimitsLocked()
+	})
+	if ballastBytes := min(quota.unitBytes/2, disk.unitBytes/2, maxBallastBytes); disk.getHeadroomBytes(PriorityBackground) > ballastBytes {
+		a.ballast.createFile(ballastBytes)
+	}
+}
+
+// retryWithBallast repeats operation once if it hit a full disk and removing the
+// ballast freed space. operation must not be a sync.
+func (a *spaceAccount) retryWithBallast(operation func() error) error {
+	err := operation()
+	if isDiskFull(err) && a.handleDiskFull() {
+		return operation()
+	}
+	return err
+}
+
+// handleDiskFull refuses writes until the next poll, and reports whether it freed space.
+func (a *spaceAccount) handleDiskFull() bool {
+	a.updateAccount(func() {
+		if a.diskTotalBytes != unlimitedBytes {
+			a.diskFreeBytes = 0
+		}
+	})
+	defer a.requestPoll()
+	return a.ballast.removeFile()
+}
+
+func isDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// sleepUnlessDone returns false if ctx ended first.
+func sleepUnlessDone(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,235 @@
+package sidestore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/milvale/sidelog/internal/pb"
+)
+
+// smallUploadBytes is the size up to which an upload is scheduled like the
+// oldest one, so that it does not wait for a backlog of large files.
+const smallUploadBytes = 4 << 20
+
+// stagedFile is the disk side of a Writer. Its goroutine takes a scheduler slot
+// for each queued chunk and starts the write without waiting for earlier ones.
+type stagedFile struct {
+	writer *Writer
+	name   string
+	file   *dataFile
+	writes sync.WaitGroup
+	// accountedBytes is the part of the reservation that the file system has been asked for.
+	accountedBytes int64
+	// allocatedBytes is the file size that fallocate set.
+	allocatedBytes int64
+	// tail is the final partial block, which O_DIRECT cannot write.
+	tail []byte
+}
+
+func (f *stagedFile) run() {
+	w, s := f.writer, f.writer.store
+	defer close(w.done)
+	manifest, err := f.writeQueuedChunks()
+	if err != nil {
+		f.recordError(err)
+	}
+	f.writes.Wait()
+	if w.ctx.Err() == nil {
+		f.recordError(f.syncFile(int64(manifest.SizeBytes)))
+	}
+	if f.file != nil {
+		f.recordError(f.file.Close())
+	}
+
+	// The upload has failed or is finished, so nothing more is queued or reserved.
+	w.mu.Lock()
+	unwritten, reservedBytes := w.queue, w.reservedBytes
+	w.queue = nil
+	w.mu.Unlock()
+	for _, write := range unwritten {
+		write.complete()
+	}
+	s.space.cancelReservation(reservedBytes - f.accountedBytes)
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if w.ctx.Err() == nil {
+		w.cancel(f.publishLocked(manifest))
+	} else {
+		f.discardLocked()
+	}
+	w.unregisterLocked()
+}
+
+func (f *stagedFile) recordError(err error) {
+	if err == nil {
+		return
+	}
+	if isDiskFull(err) {
+		f.writer.store.space.requestPoll()
+		err = fmt.Errorf("%w: %w", ErrNoSpace, err)
+	}
+	f.writer.cancel(err)
+}
+
+// writeQueuedChunks returns the manifest once every chunk's write has started.
+func (f *stagedFile) writeQueuedChunks() (*pb.Manifest, error) {
+	w := f.writer
+	for {
+		w.mu.Lock()
+		var write chunkWrite
+		if len(w.queue) > 0 {
+			write, w.queue[0], w.queue = w.queue[0], chunkWrite{}, w.queue[1:]
+		}
+		manifest, reservedBytes := w.manifest, w.reservedBytes
+		w.mu.Unlock()
+
+		switch {
+		case write.chunk != nil:
+			if err := f.startWrite(write, reservedBytes); err != nil {
+				write.complete()
+				return nil, err
+			}
+		case manifest != nil:
+			return manifest, nil
+		default:
+			select {
+			case <-w.signal:
+			case <-w.ctx.Done():
+				return nil, context.Cause(w.ctx)
+			}
+		}
+	}
+}
+
+func (f *stagedFile) startWrite(write chunkWrite, reservedBytes int64) error {
+	data := write.chunk.Bytes()
+	slot, err := f.acquireSlot(int64(len(data)))
+	if err != nil {
+		return err
+	}
+	if err := f.prepareFile(write.offset+int64(len(data)), reservedBytes); err != nil {
+		slot.release()
+		return err
+	}
+	if f.file.isDirect.Load() {
+		alignedBytes := len(data) &^ (blockBytes - 1)
+		data, f.tail = data[:alignedBytes], slices.Clone(data[alignedBytes:])
+	}
+	f.writes.Go(func() {
+		defer write.complete()
+		defer slot.release()
+		if len(data) > 0 {
+			f.recordError(f.file.writeBlocks(data, write.offset))
+		}
+	})
+	return nil
+}
+
+// acquireSlot serves older uploads first, so that they finish and free their
+// memory. The advantage is capped, so a chunk of a new upload waits only briefly.
+func (f *stagedFile) acquireSlot(costBytes int64) (slot, error) {
+	w := f.writer
+	advantage := min(time.Since(w.startTime)/8, maxAdvantage)
+	if w.request.SizeBytes != UnknownSize && w.request.SizeBytes <= smallUploadBytes {
+		advantage = maxAdvantage
+	}
+	return w.store.scheduler.acquireSlot(w.ctx, w.getPriority().getWriteClass(), costBytes, advantage)
+}
+
+// prepareFile creates the file and allocates blocks through at least endOffset.
+func (f *stagedFile) prepareFile(endOffset, reservedBytes int64) error {
+	s := f.writer.store
+	if f.file == nil {
+		file, err := s.fs.Create(s.getPath(f.name), writeCategory)
+		if err != nil {
+			return err
+		}
+		f.file = newDataFile(file)
+	}
+	if endOffset <= f.accountedBytes {
+		return nil
+	}
+	sizeBytes := f.writer.request.SizeBytes
+	if sizeBytes == UnknownSize {
+		sizeBytes = reservedBytes
+	}
+	err := allocateBlocks(f.file, sizeBytes)
+	if errors.Is(err, errors.ErrUnsupported) {
+		sizeBytes, err = endOffset, nil
+	} else {
+		f.allocatedBytes = sizeBytes
+	}
+	s.space.consumeReservation(roundUpToBlock(sizeBytes) - f.accountedBytes)
+	f.accountedBytes = roundUpToBlock(sizeBytes)
+	return err
+}
+
+// syncFile makes the file exactly the payload, and durable. Its directory entry is left to Link.
+func (f *stagedFile) syncFile(sizeBytes int64) error {
+	s := f.writer.store
+	slot, err := s.scheduler.acquireSlot(f.writer.ctx, classSync, metadataCostBytes, 0)
+	if err != nil {
+		return err
+	}
+	defer slot.release()
+	if err := f.prepareFile(0, 0); err != nil {
+		return err
+	}
+	if f.allocatedBytes > sizeBytes {
+		if err := truncateFile(f.file, sizeBytes); err != nil {
+			return err
+		}
+		s.space.addSideBytes(roundUpToBlock(sizeBytes) - f.accountedBytes)
+		f.writer.mu.Lock()
+		f.writer.reservedBytes -= f.accountedBytes - roundUpToBlock(sizeBytes)
+		f.writer.mu.Unlock()
+		f.accountedBytes = roundUpToBlock(sizeBytes)
+	}
+	if len(f.tail) > 0 {
+		if err := f.file.writeTail(f.tail, sizeBytes-int64(len(f.tail))); err != nil {
+			return err
+		}
+	}
+	if err := f.file.Sync(); err != nil {
+		return fmt.Errorf("sync %s: %w", f.name, err)
+	}
+	s.syncedBytes.Add(sizeBytes)
+	return nil
+}
+
+// publishLocked makes the synced file available to Acquire and returns the
+// upload's final status. If the payload already exists, the file repairs it or
+// is redundant.
+func (f *stagedFile) publishLocked(manifest *pb.Manifest) error {
+	w, s := f.writer, f.writer.store
+	state := s.findPayloadLocked(w.key.groupID, manifest)
+	if state == nil {
+		state = s.addPayloadLocked(w.key.groupID, manifest)
+		state.stagedName = f.name
+		w.payload = s.pinLocked(state)
+		return errFinished
+	}
+	defer f.discardLocked()
+	payload := s.pinLocked(state)
+	if err := s.repairLocked(state, f.name); err != nil {
+		state.pinCount--
+		s.collectLocked(state)
+		return err
+	}
+	state.skipsGrace = false
+	w.payload = payload
+	return errFinished
+}
+
+func (f *stagedFile) discardLocked() {
+	if f.file == nil {
+		delete(f.writer.store.stagedNames, f.name)
+		return
+	}
+	f.writer.store.dropStagedNameLocked(f.name, f.accountedBytes)
+}

@@ -1,0 +1,240 @@
+package sidestore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/milvale/sidelog/internal/pb"
+)
+
+// UnknownSize is the StageRequest.SizeBytes of a stream of undeclared length.
+const UnknownSize = -1
+
+const (
+	// reservationStepBytes is the growth of a reservation of unknown size.
+	reservationStepBytes = 8 << 20
+	// maxPayloadBytes keeps size arithmetic far from overflow.
+	maxPayloadBytes = 1 << 50
+)
+
+var errFinished = errors.New("the upload is already finished")
+
+// StageRequest describes a payload to write.
+type StageRequest struct {
+	GroupID  uint64
+	UploadID []byte
+	// SizeBytes is the exact size, or UnknownSize.
+	SizeBytes int64
+	Priority  Priority
+	// IsCopy says that another node computed the digest. The upload then ends
+	// with FinishCopy instead of Finish.
+	IsCopy bool
+}
+
+// Writer stages one payload. One goroutine at a time calls WriteChunk and then
+// Finish or FinishCopy; any goroutine may call Abort and SetPriority.
+type Writer struct {
+	store     *Store
+	key       uploadKey
+	request   StageRequest
+	startTime time.Time
+	priority  atomic.Uint32
+
+	// ctx ends with the upload; its cause is the first error.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	signal chan struct{}
+	// done is closed when the upload has ended. payload is then set if it succeeded.
+	done    chan struct{}
+	payload *Payload
+
+	// Used only by the caller of WriteChunk and Finish.
+	hasher    *xxh3.Hasher
+	checksums []uint64
+	sizeBytes int64
+
+	mu            sync.Mutex
+	queue         []chunkWrite
+	reservedBytes int64
+	// manifest is set by Finish, after the last chunk was queued.
+	manifest *pb.Manifest
+}
+
+// chunkWrite is a queued chunk, of which the Writer holds one reference.
+type chunkWrite struct {
+	chunk     *Chunk
+	offset    int64
+	onWritten func()
+}
+
+func (c chunkWrite) complete() {
+	c.chunk.Release()
+	if c.onWritten != nil {
+		c.onWritten()
+	}
+}
+
+// Stage reserves space and returns a Writer, which the caller must finish or
+// abort. It does no I/O, and fails with ErrNoSpace or ErrInProgress instead of waiting.
+func (s *Store) Stage(request StageRequest) (*Writer, error) {
+	if request.SizeBytes < UnknownSize || request.SizeBytes > maxPayloadBytes {
+		return nil, fmt.Errorf("stage upload %x: invalid size %d", request.UploadID, request.SizeBytes)
+	}
+	w := &Writer{
+		store:         s,
+		key:           uploadKey{request.GroupID, string(request.UploadID)},
+		request:       request,
+		startTime:     time.Now(),
+		signal:        make(chan struct{}, 1),
+		done:          make(chan struct{}),
+		reservedBytes: roundUpToBlock(request.SizeBytes),
+	}
+	w.SetPriority(request.Priority)
+	if request.SizeBytes == UnknownSize {
+		w.reservedBytes = ChunkBytes
+	}
+	if !request.IsCopy {
+		w.hasher = xxh3.New()
+	}
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.getFailure(); err != nil {
+		return nil, err
+	}
+	if s.writers[w.key] != nil {
+		return nil, fmt.Errorf("stage upload %x of group %d: %w", request.UploadID, request.GroupID, ErrInProgress)
+	}
+	if err := s.space.reserve(w.reservedBytes, request.Priority); err != nil {
+		return nil, err
+	}
+	s.writers[w.key] = w
+	w.ctx, w.cancel = context.WithCancelCause(s.ctx)
+	file := &stagedFile{writer: w, name: s.addStagedNameLocked(request.GroupID)}
+	s.goroutines.Go(file.run)
+	return w, nil
+}
+
+// SetPriority changes the priority of the I/O that is not queued in the scheduler yet.
+func (w *Writer) SetPriority(priority Priority) { w.priority.Store(uint32(priority)) }
+
+func (w *Writer) getPriority() Priority { return Priority(w.priority.Load()) }
+
+// WriteChunk queues the next chunk, which must be sealed, and takes its own
+// reference to it. It never waits: the chunk's pool bounds the queue (I8).
+//
+// If it returns nil, onWritten (optional; it must not block) is called exactly
+// once, when the write has ended, successfully or not. An error ends the upload.
+func (w *Writer) WriteChunk(chunk *Chunk, onWritten func()) error {
+	if err := w.queueChunk(chunk, onWritten); err != nil {
+		return w.abortWithError(err)
+	}
+	w.sizeBytes += int64(len(chunk.Bytes()))
+	w.checksums = append(w.checksums, chunk.Checksum())
+	if w.hasher != nil {
+		_, _ = w.hasher.Write(chunk.Bytes()) // A hasher never fails.
+	}
+	return nil
+}
+
+func (w *Writer) queueChunk(chunk *Chunk, onWritten func()) error {
+	endOffset := w.sizeBytes + int64(len(chunk.Bytes()))
+	switch {
+	case !chunk.sealed:
+		return fmt.Errorf("chunk %d is not sealed", len(w.checksums))
+	case w.sizeBytes%ChunkBytes != 0 || endOffset == w.sizeBytes:
+		return fmt.Errorf("%w: chunk %d is empty or follows a partial chunk", ErrMismatch, len(w.checksums))
+	case w.request.SizeBytes != UnknownSize && endOffset > w.request.SizeBytes:
+		return fmt.Errorf("%w: received %d bytes, expected %d", ErrMismatch, endOffset, w.request.SizeBytes)
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if err := context.Cause(w.ctx); err != nil {
+		return err
+	}
+	if err := w.growReservationLocked(roundUpToBlock(endOffset)); err != nil {
+		return err
+	}
+	chunk.Retain()
+	w.queue = append(w.queue, chunkWrite{chunk, w.sizeBytes, onWritten})
+	sendSignal(w.signal)
+	return nil
+}
+
+func (w *Writer) growReservationLocked(requiredBytes int64) (err error) {
+	if requiredBytes <= w.reservedBytes {
+		return nil
+	}
+	for _, growthBytes := range []int64{reservationStepBytes, requiredBytes - w.reservedBytes} {
+		if err = w.store.space.reserve(growthBytes, w.getPriority()); err == nil {
+			w.reservedBytes += growthBytes
+			return nil
+		}
+	}
+	return err
+}
+
+// Finish waits for the writes, syncs the file and returns the pinned payload.
+// On an error the file is discarded; a failed sync is never retried.
+func (w *Writer) Finish() (*Payload, error) {
+	if w.hasher == nil {
+		return nil, w.abortWithError(errors.New("an upload with IsCopy must end with FinishCopy"))
+	}
+	digest := w.hasher.Sum128().Bytes()
+	return w.finishWithDigest(digest[:])
+}
+
+// FinishCopy is Finish with the digest of manifest, whose upload ID, size and
+// chunk checksums must equal what was written (ErrMismatch). If this node has a
+// damaged copy of the payload, its files are durably replaced.
+func (w *Writer) FinishCopy(manifest *pb.Manifest) (*Payload, error) {
+	if string(manifest.GetUploadId()) != w.key.uploadID || manifest.GetSizeBytes() != uint64(w.sizeBytes) ||
+		!slices.Equal(manifest.GetChunkChecksums(), w.checksums) {
+		return nil, w.abortWithError(fmt.Errorf("%w: the %d bytes written do not match manifest %x of %d bytes",
+			ErrMismatch, w.sizeBytes, manifest.GetUploadId(), manifest.GetSizeBytes()))
+	}
+	return w.finishWithDigest(slices.Clone(manifest.GetDigest()))
+}
+
+func (w *Writer) finishWithDigest(digest []byte) (*Payload, error) {
+	if w.request.SizeBytes != UnknownSize && w.sizeBytes != w.request.SizeBytes {
+		return nil, w.abortWithError(fmt.Errorf("%w: received %d bytes, expected %d", ErrMismatch, w.sizeBytes, w.request.SizeBytes))
+	}
+	w.mu.Lock()
+	w.manifest = &pb.Manifest{
+		UploadId: []byte(w.key.uploadID), SizeBytes: uint64(w.sizeBytes), ChunkChecksums: w.checksums, Digest: digest,
+	}
+	w.mu.Unlock()
+	sendSignal(w.signal)
+	<-w.done
+	if w.payload == nil {
+		return nil, w.abortWithError(nil)
+	}
+	return w.payload, nil
+}
+
+// Abort discards the upload in the background and frees its upload ID at once.
+// It is idempotent, and has no effect on a payload that Finish returns.
+func (w *Writer) Abort() { _ = w.abortWithError(ErrAborted) }
+
+// abortWithError returns the upload's first error, which may precede err.
+func (w *Writer) abortWithError(err error) error {
+	w.cancel(err)
+	w.store.mu.Lock()
+	w.unregisterLocked()
+	w.store.mu.Unlock()
+	return fmt.Errorf("stage upload %x of group %d: %w", w.key.uploadID, w.key.groupID, context.Cause(w.ctx))
+}
+
+func (w *Writer) unregisterLocked() {
+	if w.store.writers[w.key] == w {
+		delete(w.store.writers, w.key)
+	}
+}
