@@ -1,0 +1,133 @@
+// Package security creates and loads certificates, and maps a verified
+// certificate to the roles that it grants.
+//
+// A certificate carries its grants as URI subject alternative names of the form
+// sidelog:ROLE:PREFIX, so nodes share no user database and authorization works
+// without the meta group.
+package security
+
+import (
+	"crypto/tls"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/milvale/sidelog/api"
+)
+
+// Role is a permission level. Each role includes the lower ones.
+type Role int
+
+// The roles, in increasing order. Only node certificates carry RoleNode.
+const (
+	RoleRead Role = iota + 1
+	RoleWrite
+	RoleAdmin
+	RoleNode
+)
+
+const grantScheme = "sidelog"
+
+var roleNames = []string{RoleRead: "read", RoleWrite: "write", RoleAdmin: "admin", RoleNode: "node"}
+
+func (r Role) String() string { return roleNames[r] }
+
+// Grant gives a role on every group whose name starts with Prefix.
+type Grant struct {
+	Role   Role
+	Prefix string
+}
+
+// ParseGrant parses ROLE or ROLE:PREFIX.
+func ParseGrant(text string) (Grant, error) {
+	name, prefix, hasPrefix := strings.Cut(text, ":")
+	role := Role(slices.Index(roleNames, name))
+	if role < RoleRead {
+		return Grant{}, fmt.Errorf("invalid role %q: expected read, write or admin, optionally followed by :PREFIX", text)
+	}
+	if hasPrefix {
+		if err := api.ValidateName("group prefix", prefix); err != nil {
+			return Grant{}, err
+		}
+	}
+	return Grant{Role: role, Prefix: prefix}, nil
+}
+
+func (g Grant) String() string {
+	if g.Prefix == "" {
+		return g.Role.String()
+	}
+	return g.Role.String() + ":" + g.Prefix
+}
+
+// Identity is the caller on one connection. The zero value is anonymous and has no role.
+type Identity struct {
+	Name   string
+	Grants []Grant
+	// NotAfter is the certificate's expiry time, or zero without a certificate.
+	NotAfter time.Time
+}
+
+// NewUnrestrictedIdentity returns the identity of every caller of a node that runs without TLS.
+func NewUnrestrictedIdentity() *Identity {
+	return &Identity{Name: "unauthenticated", Grants: []Grant{{Role: RoleNode}}}
+}
+
+// GetIdentity returns the identity of the remote end of a completed handshake.
+func GetIdentity(state tls.ConnectionState) *Identity {
+	if len(state.VerifiedChains) == 0 {
+		return &Identity{}
+	}
+	certificate := state.VerifiedChains[0][0]
+	identity := &Identity{Name: certificate.Subject.CommonName, NotAfter: certificate.NotAfter}
+	for _, uri := range certificate.URIs {
+		if grant, err := ParseGrant(uri.Opaque); err == nil && uri.Scheme == grantScheme {
+			identity.Grants = append(identity.Grants, grant)
+		}
+	}
+	return identity
+}
+
+// IsAnonymous reports whether the identity has no role at all.
+func (i *Identity) IsAnonymous() bool { return len(i.Grants) == 0 }
+
+// IsNode reports whether the identity may act as a peer.
+func (i *Identity) IsNode() bool { return i.Authorize(RoleNode, "") == nil }
+
+// Authorize checks for role on every group whose name starts with name. The
+// empty name therefore requires a grant on the whole cluster.
+func (i *Identity) Authorize(role Role, name string) error {
+	for _, grant := range i.Grants {
+		if grant.Role >= role && strings.HasPrefix(name, grant.Prefix) {
+			return i.checkExpiry()
+		}
+	}
+	if name == "" {
+		return i.newDenial(role, "the whole cluster")
+	}
+	return i.newDenial(role, fmt.Sprintf("%.140q", name))
+}
+
+// AuthorizeAny checks for role on at least one prefix.
+func (i *Identity) AuthorizeAny(role Role) error {
+	if slices.ContainsFunc(i.Grants, func(grant Grant) bool { return grant.Role >= role }) {
+		return i.checkExpiry()
+	}
+	return i.newDenial(role, "any group")
+}
+
+// checkExpiry stops a connection from outliving the validity of its certificate.
+func (i *Identity) checkExpiry() error {
+	if !i.NotAfter.IsZero() && time.Now().After(i.NotAfter) {
+		return api.Refusedf(api.Code_CODE_PERMISSION_DENIED, "certificate %q expired at %s", i.Name, i.NotAfter.Format(time.RFC3339))
+	}
+	return nil
+}
+
+func (i *Identity) newDenial(role Role, scope string) error {
+	if i.IsAnonymous() {
+		return api.Refusedf(api.Code_CODE_PERMISSION_DENIED, "this node requires TLS and a client certificate from `sidelog cert create-client`")
+	}
+	return api.Refusedf(api.Code_CODE_PERMISSION_DENIED, "certificate %q with roles %v lacks the %s role on %s", i.Name, i.Grants, role, scope)
+}

@@ -1,0 +1,150 @@
+package security
+
+import (
+	"bytes"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/milvale/sidelog/api"
+)
+
+// A certificate directory holds NAME.crt and NAME.key for these names.
+const (
+	authorityName    = "ca"
+	nodeName         = "node"
+	clientNamePrefix = "client."
+)
+
+// DefaultClientName is the client whose certificate is used when none is named.
+const DefaultClientName = "admin"
+
+func getCertificatePath(directory, name string) string { return filepath.Join(directory, name+".crt") }
+func getKeyPath(directory, name string) string         { return filepath.Join(directory, name+".key") }
+
+// keyMaterial is one consistent version of the files in a certificate directory.
+type keyMaterial struct {
+	fileContents [][]byte
+	authorities  *x509.CertPool
+	certificate  tls.Certificate
+}
+
+// Credentials serves the current contents of a certificate directory. Every
+// handshake rereads the files, so replacing them needs no restart or signal.
+// While they are unreadable or inconsistent, the last valid version stays in use.
+type Credentials struct {
+	directory, name string
+	usage           x509.ExtKeyUsage
+	logger          *slog.Logger
+
+	mutex       sync.Mutex
+	current     *keyMaterial
+	lastFailure string
+}
+
+// LoadNodeCredentials loads ca.crt, node.crt and node.key from directory.
+func LoadNodeCredentials(directory string, logger *slog.Logger) (*Credentials, error) {
+	credentials := &Credentials{directory: directory, name: nodeName, usage: x509.ExtKeyUsageServerAuth, logger: logger}
+	return credentials, credentials.reloadFiles()
+}
+
+// LoadClientTLS returns a client configuration from ca.crt, client.NAME.crt and
+// client.NAME.key in certDirectory. An empty name means DefaultClientName. New
+// connections use a renewed client certificate automatically.
+func LoadClientTLS(certDirectory, name string) (*tls.Config, error) {
+	if name == "" {
+		name = DefaultClientName
+	}
+	if err := api.ValidateName("client", name); err != nil {
+		return nil, err
+	}
+	credentials := &Credentials{directory: certDirectory, name: clientNamePrefix + name, usage: x509.ExtKeyUsageClientAuth, logger: slog.Default()}
+	if err := credentials.reloadFiles(); err != nil {
+		return nil, err
+	}
+	return credentials.NewDialConfig(), nil
+}
+
+func (c *Credentials) reloadFiles() error {
+	paths := []string{getCertificatePath(c.directory, authorityName), getCertificatePath(c.directory, c.name), getKeyPath(c.directory, c.name)}
+	material := &keyMaterial{authorities: x509.NewCertPool()}
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		if err != nil {
+			return fmt.Errorf("load certificates: %w", err)
+		}
+		material.fileContents = append(material.fileContents, content)
+	}
+	if c.current != nil && slices.EqualFunc(c.current.fileContents, material.fileContents, bytes.Equal) {
+		return nil
+	}
+	if !material.authorities.AppendCertsFromPEM(material.fileContents[0]) {
+		return fmt.Errorf("load %s: no PEM certificate in the file", paths[0])
+	}
+	var err error
+	if material.certificate, err = tls.X509KeyPair(material.fileContents[1], material.fileContents[2]); err != nil {
+		return fmt.Errorf("load %s and %s: %w", paths[1], paths[2], err)
+	}
+	options := x509.VerifyOptions{Roots: material.authorities, KeyUsages: []x509.ExtKeyUsage{c.usage}}
+	if _, err := material.certificate.Leaf.Verify(options); err != nil {
+		return fmt.Errorf("verify %s against %s: %w", paths[1], paths[0], err)
+	}
+	c.current = material
+	return nil
+}
+
+func (c *Credentials) getMaterial() *keyMaterial {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err := c.reloadFiles(); err == nil {
+		c.lastFailure = ""
+	} else if err.Error() != c.lastFailure {
+		c.lastFailure = err.Error()
+		c.logger.Warn("certificate reload failed; the previous certificates stay in use", "error", err)
+	}
+	return c.current
+}
+
+// GetExpiry returns the time at which the current certificate expires.
+func (c *Credentials) GetExpiry() time.Time { return c.getMaterial().certificate.Leaf.NotAfter }
+
+// VerifyHost checks that the current certificate is valid for a host name or IP address.
+func (c *Credentials) VerifyHost(host string) error {
+	return c.getMaterial().certificate.Leaf.VerifyHostname(host)
+}
+
+// NewAcceptConfig returns the configuration for one incoming connection.
+// protocols are the ALPN identifiers in order of preference. A caller without a
+// certificate completes the handshake and is anonymous.
+func (c *Credentials) NewAcceptConfig(protocols ...string) *tls.Config {
+	material := c.getMaterial()
+	return &tls.Config{
+		MinVersion:   tls.VersionTLS13,
+		Certificates: []tls.Certificate{material.certificate},
+		ClientCAs:    material.authorities,
+		ClientAuth:   tls.VerifyClientCertIfGiven,
+		NextProtos:   protocols,
+		// A resumed session would skip verification against the current authorities.
+		SessionTicketsDisabled: true,
+	}
+}
+
+// NewDialConfig returns a configuration for outgoing connections that trusts
+// the current authorities. Client certificates lack the server-authentication
+// key usage, so only a node passes its verification.
+func (c *Credentials) NewDialConfig(protocols ...string) *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13,
+		RootCAs:    c.getMaterial().authorities,
+		NextProtos: protocols,
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return &c.getMaterial().certificate, nil
+		},
+	}
+}
