@@ -1,10 +1,6 @@
 package api
 
-import (
-	"regexp"
-
-	"github.com/zeebo/xxh3"
-)
+import "github.com/zeebo/xxh3"
 
 // Limits that every node enforces.
 const (
@@ -32,11 +28,23 @@ const (
 	UploadIDBytes = 16
 )
 
-var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._:-]{0,127}$`)
+const maxNameBytes = 128
+
+// isValidName runs on every append, which is too often for a regular expression.
+func isValidName(name string) bool {
+	for index, c := range []byte(name) {
+		isAlphanumeric := 'a' <= c && c <= 'z' || 'A' <= c && c <= 'Z' || '0' <= c && c <= '9'
+		isPunctuation := c == '.' || c == '_' || c == ':' || c == '-'
+		if !isAlphanumeric && (index == 0 || !isPunctuation) {
+			return false
+		}
+	}
+	return name != "" && len(name) <= maxNameBytes
+}
 
 // ValidateName checks a group or cursor name. kind names the parameter in the error.
 func ValidateName(kind, name string) error {
-	if !namePattern.MatchString(name) {
+	if !isValidName(name) {
 		return Refusedf(Code_CODE_INVALID_ARGUMENT,
 			"invalid %s name %.140q: expected 1 to 128 letters, digits, '.', '_', ':' or '-', starting with a letter or digit", kind, name)
 	}
