@@ -547,9 +547,11 @@ func (x *ListGroupsRequest) GetAfter() string {
 }
 
 type SetReplicaCountRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
-	ReplicaCount  uint32                 `protobuf:"varint,2,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Group        string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	ReplicaCount uint32                 `protobuf:"varint,2,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	// If nonzero, pins one incarnation of the name.
+	GroupId       uint64 `protobuf:"varint,3,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -594,6 +596,13 @@ func (x *SetReplicaCountRequest) GetGroup() string {
 func (x *SetReplicaCountRequest) GetReplicaCount() uint32 {
 	if x != nil {
 		return x.ReplicaCount
+	}
+	return 0
+}
+
+func (x *SetReplicaCountRequest) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
 	}
 	return 0
 }
@@ -1366,10 +1375,11 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x06groups\x18\x01 \x03(\tR\x06groups\"A\n" +
 	"\x11ListGroupsRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\tR\x05after\"S\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\"n\n" +
 	"\x16SetReplicaCountRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12#\n" +
-	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\"\x19\n" +
+	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\x12\x19\n" +
+	"\bgroup_id\x18\x03 \x01(\x04R\agroupId\"\x19\n" +
 	"\x17GetClusterStatusRequest\"\xdb\x02\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +

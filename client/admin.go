@@ -1,0 +1,75 @@
+package client
+
+import (
+	"context"
+
+	"github.com/milvale/sidelog/api"
+)
+
+// Init creates the cluster from the first configured node and its join
+// addresses. It does nothing to a cluster that exists.
+func (c *Client) Init(ctx context.Context) (*api.InitResponse, error) {
+	return callCluster(ctx, c, fixedRouter{c.seeds[0]}, api.ClusterClient.Init, &api.InitRequest{})
+}
+
+// GetClusterStatus describes every node and counts the groups.
+func (c *Client) GetClusterStatus(ctx context.Context) (*api.ClusterStatus, error) {
+	return callCluster(ctx, c, c.newAnyNodeRouter(), api.ClusterClient.GetClusterStatus, &api.GetClusterStatusRequest{})
+}
+
+// GetNodeStatus asks the node at address about itself. It needs no quorum.
+func (c *Client) GetNodeStatus(ctx context.Context, address string) (*api.NodeStatus, error) {
+	router, err := c.newFixedRouter(address)
+	if err != nil {
+		return nil, err
+	}
+	return callCluster(ctx, c, router, api.ClusterClient.GetNodeStatus, &api.GetNodeStatusRequest{})
+}
+
+// SetNodeState drains, decommissions or reactivates the node at address.
+func (c *Client) SetNodeState(ctx context.Context, address string, state api.NodeState) (*api.NodeStatus, error) {
+	return callCluster(ctx, c, c.newAnyNodeRouter(), api.ClusterClient.SetNodeState, &api.SetNodeStateRequest{Address: address, State: state})
+}
+
+// CheckSafeToStop reports whether every group keeps a majority without the node at address.
+func (c *Client) CheckSafeToStop(ctx context.Context, address string) (*api.CheckSafeToStopResponse, error) {
+	return callCluster(ctx, c, c.newAnyNodeRouter(), api.ClusterClient.CheckSafeToStop, &api.CheckSafeToStopRequest{Address: address})
+}
+
+// SetDefaultRetention sets the retention of the groups that have none of their own.
+func (c *Client) SetDefaultRetention(ctx context.Context, retention *api.Retention) (*api.Retention, error) {
+	return callCluster(ctx, c, c.newAnyNodeRouter(), api.ClusterClient.SetDefaultRetention, retention)
+}
+
+// Verify makes every replica of the groups whose name starts with prefix
+// recount, check its files and compare its log with its peers.
+func (c *Client) Verify(ctx context.Context, prefix string) (*api.VerifyResponse, error) {
+	return callCluster(ctx, c, c.newAnyNodeRouter(), api.ClusterClient.Verify, &api.VerifyRequest{Prefix: prefix})
+}
+
+// SetReplicaCount changes the group to 3 or 5 replicas. They move in the background.
+func (g *Group) SetReplicaCount(ctx context.Context, replicaCount int) (*api.Route, error) {
+	if err := validateReplicaCount(replicaCount); err != nil {
+		return nil, err
+	}
+	return callCluster(ctx, g.client, g.client.newAnyNodeRouter(), api.ClusterClient.SetReplicaCount,
+		&api.SetReplicaCountRequest{Group: g.name, GroupId: g.id, ReplicaCount: uint32(replicaCount)})
+}
+
+// Delete deletes the group and its records. Without force it is refused while
+// a cursor has unread records.
+func (g *Group) Delete(ctx context.Context, force bool) error {
+	_, err := callCluster(ctx, g.client, g.client.newAnyNodeRouter(), api.ClusterClient.DeleteGroup,
+		&api.DeleteGroupRequest{Group: g.name, GroupId: g.id, Force: force})
+	if err != nil && !wasRemovedByEarlierAttempt(err, api.Code_CODE_GROUP_NOT_FOUND) {
+		return err
+	}
+	g.client.forgetGroup(g)
+	return nil
+}
+
+// wasRemovedByEarlierAttempt reports whether a removal failed only because it
+// was retried after an attempt whose answer was lost.
+func wasRemovedByEarlierAttempt(err error, notFound api.Code) bool {
+	return api.GetCode(err) == notFound && hasUnknownOutcome(err)
+}

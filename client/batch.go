@@ -1,0 +1,164 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/api/codec"
+)
+
+const (
+	// maxCoalescedBytes closes a batch of plain appends.
+	maxCoalescedBytes = 128 << 10
+	// A recycled batch keeps a buffer of up to minBufferBytes and a call list of up to maxRetainedCalls.
+	minBufferBytes   = 1 << 10
+	maxRetainedCalls = 16
+
+	// Field numbers of AppendRequests.requests and AppendRequest.records.
+	requestsField = 1
+	recordsField  = 3
+)
+
+// call is one pending Append or AppendBatch.
+type call struct {
+	ctx context.Context
+	// done is nil if the call expired while its record had to stay in the batch.
+	done         AppendCallback
+	costBytes    int
+	encodedBytes int
+}
+
+// batch is one AppendRequest: a single call, or several plain calls of one
+// record each. Its records do not change after an attempt with an unknown
+// outcome, because the server identifies them by the sequence alone.
+type batch struct {
+	next     *batch
+	settings appendSettings
+	calls    []call
+	// records holds the encoded AppendRequest.records field.
+	records *[]byte
+	// uploadData is set instead of records for a record that needs an upload.
+	uploadData []byte
+	// isOpen allows further plain appends to join.
+	isOpen bool
+
+	// sequence is 0 until the first attempt.
+	sequence  uint64
+	minOffset uint64
+	// requestID is nonzero while an attempt is in flight.
+	requestID uint64
+	// hasPrevious is set if the latest attempt depends on an earlier batch.
+	hasPrevious bool
+	// isUnknown is set once an attempt has ended with an unknown outcome.
+	isUnknown bool
+}
+
+var batchPool = sync.Pool{New: func() any { return new(batch) }}
+
+func newBatch(settings *appendSettings) *batch {
+	b := batchPool.Get().(*batch)
+	b.settings = *settings
+	return b
+}
+
+func (b *batch) recycle() {
+	if b.records != nil {
+		*b.records = (*b.records)[:0]
+		if cap(*b.records) > minBufferBytes {
+			codec.Pool{}.Put(b.records)
+			b.records = nil
+		}
+	}
+	clear(b.calls)
+	if cap(b.calls) > maxRetainedCalls {
+		b.calls = nil
+	}
+	*b = batch{records: b.records, calls: b.calls[:0]}
+	batchPool.Put(b)
+}
+
+// mayBeInLog reports whether an attempt may have been applied or may still be.
+func (b *batch) mayBeInLog() bool { return b.isUnknown || b.requestID != 0 }
+
+// addRecord encodes record and returns the bytes that it added.
+func (b *batch) addRecord(record *api.NewRecord) int {
+	recordBytes := record.SizeVT()
+	encodedBytes := protowire.SizeTag(recordsField) + protowire.SizeBytes(recordBytes)
+	b.reserve(encodedBytes)
+	buffer := appendMessageHeader(*b.records, recordsField, recordBytes)
+	*b.records = buffer[:len(buffer)+recordBytes]
+	_, _ = record.MarshalToSizedBufferVT(*b.records) // A message of byte fields cannot fail.
+	return encodedBytes
+}
+
+func (b *batch) reserve(extraBytes int) {
+	if b.records == nil {
+		b.records = codec.Pool{}.Get(max(extraBytes, minBufferBytes))
+		*b.records = (*b.records)[:0]
+	}
+	old := b.records
+	if len(*old)+extraBytes > cap(*old) {
+		b.records = codec.Pool{}.Get(max(len(*old)+extraBytes, 4*cap(*old)))
+		*b.records = append((*b.records)[:0], *old...)
+		codec.Pool{}.Put(old)
+	}
+}
+
+// appendRequest adds the batch to an encoded AppendRequests. header holds the
+// other fields of its request: concatenated protobuf encodings merge.
+func (b *batch) appendRequest(message []byte, header *api.AppendRequest) []byte {
+	headerBytes := header.SizeVT()
+	message = appendMessageHeader(message, requestsField, headerBytes+len(*b.records))
+	message = slices.Grow(message, headerBytes)[:len(message)+headerBytes]
+	_, _ = header.MarshalToSizedBufferVT(message) // It has no field that can fail.
+	return append(message, *b.records...)
+}
+
+func appendMessageHeader(buffer []byte, field protowire.Number, sizeBytes int) []byte {
+	return protowire.AppendVarint(protowire.AppendTag(buffer, field, protowire.BytesType), uint64(sizeBytes))
+}
+
+// complete reports the result of every call. If err is nil, result describes the first.
+func (b *batch) complete(result AppendResult, err error, due *completions) {
+	for _, call := range b.calls {
+		if call.done != nil {
+			*due = append(*due, completion{call.done, result, err, call.costBytes})
+		}
+		if err == nil {
+			result.Offset++
+		}
+	}
+}
+
+// expireCalls fails the calls for which getError returns an error, and reports
+// whether any call remains. Their records are removed if that is still possible.
+func (b *batch) expireCalls(getError func(context.Context) error, due *completions) (hasCalls bool) {
+	b.reserve(0)
+	records := *b.records
+	keptCount, keptBytes, readBytes := 0, 0, 0
+	for _, call := range b.calls {
+		if call.done != nil {
+			if err := getError(call.ctx); err != nil {
+				*due = append(*due, completion{done: call.done, err: withOutcome(err, b.mayBeInLog()), costBytes: call.costBytes})
+				call.done = nil
+			}
+		}
+		hasCalls = hasCalls || call.done != nil
+		if call.done != nil || b.mayBeInLog() {
+			if keptBytes != readBytes {
+				copy(records[keptBytes:], records[readBytes:readBytes+call.encodedBytes])
+			}
+			b.calls[keptCount] = call
+			keptCount++
+			keptBytes += call.encodedBytes
+		}
+		readBytes += call.encodedBytes
+	}
+	clear(b.calls[keptCount:])
+	b.calls, *b.records = b.calls[:keptCount], records[:keptBytes]
+	return hasCalls
+}

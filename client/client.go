@@ -1,0 +1,143 @@
+// Package client is the Go client of sidelog.
+//
+// A [Client] holds the connections and routes; a [Group] appends to and reads
+// from one log. Both are safe for concurrent use.
+//
+// Every call finds the right node and retries, without duplicating a write,
+// until it succeeds, is refused for a definite reason, or its context ends.
+// Every error wraps an [api.Error]: use [api.GetCode] and [api.AsError]. A
+// failed write whose outcome is refused is not in the log and never will be;
+// one whose outcome is unknown may be.
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"net"
+	"sync"
+
+	"google.golang.org/grpc"
+
+	"github.com/milvale/sidelog/api"
+)
+
+// DefaultMaxBufferedBytes is the default of Config.MaxBufferedBytes.
+const DefaultMaxBufferedBytes = 64 << 20
+
+// Config configures a Client.
+type Config struct {
+	// Addresses lists one or more nodes as HOST:PORT. The client discovers the others.
+	Addresses []string
+	// TLS is nil for plain TCP.
+	TLS *tls.Config
+	// MaxBufferedBytes bounds the appends that have no result yet. At the limit,
+	// further appends block.
+	MaxBufferedBytes int64
+	// DialOptions are added to those of every connection.
+	DialOptions []grpc.DialOption
+}
+
+// Client is a connection to one cluster. Share one Client within a process:
+// it batches the appends of all its groups.
+type Client struct {
+	config Config
+	// lifetime ends with Close.
+	lifetime context.Context
+	cancel   context.CancelFunc
+	seeds    []*node
+	budget   *budget
+	sweeper  sweeper
+	resolver resolver
+	// probeSlots bounds the concurrent leader probes.
+	probeSlots chan struct{}
+
+	mutex sync.RWMutex
+	nodes map[string]*node
+	// groups holds the latest known incarnation of each name.
+	groups map[string]*Group
+}
+
+// New returns a client. It connects to a node when a call first needs it.
+func New(config Config) (*Client, error) {
+	if len(config.Addresses) == 0 {
+		return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "Config.Addresses is empty: expected at least one HOST:PORT")
+	}
+	for _, address := range config.Addresses {
+		if err := validateAddress(address); err != nil {
+			return nil, err
+		}
+	}
+	if config.MaxBufferedBytes < 0 {
+		return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "Config.MaxBufferedBytes is negative: %d", config.MaxBufferedBytes)
+	}
+	c := &Client{
+		config:     config,
+		budget:     newBudget(cmp.Or(config.MaxBufferedBytes, DefaultMaxBufferedBytes)),
+		probeSlots: make(chan struct{}, maxConcurrentProbes),
+		nodes:      make(map[string]*node),
+		groups:     make(map[string]*Group),
+	}
+	c.lifetime, c.cancel = context.WithCancel(context.Background())
+	c.resolver.client = c
+	c.seeds = c.getNodes(config.Addresses)
+	return c, nil
+}
+
+// Close fails every pending call with ErrClosed and closes the connections. It
+// returns after the callbacks of pending asynchronous appends have run, so a
+// callback must not call it.
+func (c *Client) Close() error {
+	c.cancel()
+	for _, node := range c.listNodes() {
+		node.close()
+	}
+	c.budget.waitUntilEmpty()
+	return nil
+}
+
+func (c *Client) isClosed() bool { return c.lifetime.Err() != nil }
+
+func validateAddress(address string) error {
+	if _, port, err := net.SplitHostPort(address); err != nil || port == "" {
+		return api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "invalid node address %q: expected HOST:PORT", address)
+	}
+	return nil
+}
+
+// getNode returns the one node object of address.
+func (c *Client) getNode(address string) *node {
+	c.mutex.RLock()
+	found := c.nodes[address]
+	c.mutex.RUnlock()
+	if found != nil {
+		return found
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.nodes[address] == nil {
+		c.nodes[address] = newNode(c, address)
+	}
+	return c.nodes[address]
+}
+
+// getNodes skips empty addresses, which stand for stores that the sender cannot name.
+func (c *Client) getNodes(addresses []string) []*node {
+	nodes := make([]*node, 0, len(addresses))
+	for _, address := range addresses {
+		if address != "" {
+			nodes = append(nodes, c.getNode(address))
+		}
+	}
+	return nodes
+}
+
+func (c *Client) listNodes() []*node {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	nodes := make([]*node, 0, len(c.nodes))
+	for _, node := range c.nodes {
+		nodes = append(nodes, node)
+	}
+	return nodes
+}

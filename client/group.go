@@ -1,0 +1,227 @@
+package client
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/milvale/sidelog/api"
+)
+
+// Group is a handle to one log. It pins the group's ID: once the group is
+// deleted, its calls fail with CODE_GROUP_NOT_FOUND even if the name is reused.
+// A handle needs no closing.
+type Group struct {
+	client *Client
+	name   string
+	id     uint64
+
+	appends         pipeline
+	uploadProducers producerPool
+
+	route atomic.Pointer[route]
+	// replicaSeed spreads the follower reads of different clients.
+	replicaSeed int
+	// term and nextOffset are the highest values seen in any response.
+	term       atomic.Uint64
+	nextOffset atomic.Uint64
+
+	lastProbe    atomic.Pointer[probeResult]
+	isProbing    atomic.Bool
+	isRefreshing atomic.Bool
+	// isDeleted is the result of the latest lookup.
+	isDeleted atomic.Bool
+}
+
+// Name returns the group's name.
+func (g *Group) Name() string { return g.name }
+
+// ID returns the group's ID, which is never reused.
+func (g *Group) ID() uint64 { return g.id }
+
+// GetRoute returns the replicas and the leader that the client last heard of.
+// It sends no request; GetStatus returns the current ones.
+func (g *Group) GetRoute() *api.Route {
+	route := g.route.Load()
+	result := &api.Route{Group: g.name, GroupId: g.id}
+	for _, replica := range route.replicas {
+		result.Replicas = append(result.Replicas, replica.address)
+	}
+	if route.leader != nil {
+		result.Leader = route.leader.address
+	}
+	return result
+}
+
+// OpenGroup returns the group that currently has that name.
+func (c *Client) OpenGroup(ctx context.Context, name string) (*Group, error) {
+	return getFirst(c.OpenGroups(ctx, []string{name}))
+}
+
+// OpenGroups is OpenGroup for many names, in few requests. It fails if any name does.
+func (c *Client) OpenGroups(ctx context.Context, names []string) ([]*Group, error) {
+	return c.collectGroups(ctx, names, func(names []string) (map[string]*api.Route, error) {
+		lookup := c.resolver.enqueue(names)
+		select {
+		case <-lookup.done:
+		case <-ctx.Done():
+			return nil, nil
+		}
+		routes := make(map[string]*api.Route, len(names))
+		for _, name := range names {
+			routes[name] = lookup.routes[name]
+			if cached := c.findGroup(name); !isDefinite(routes[name]) && cached != nil && !cached.isDeleted.Load() {
+				routes[name] = cached.GetRoute()
+			}
+		}
+		return routes, nil
+	})
+}
+
+// CreateGroup creates a group with 3 or 5 replicas; 0 means 3. If the group
+// exists, CreateGroup opens it.
+func (c *Client) CreateGroup(ctx context.Context, name string, replicaCount int) (*Group, error) {
+	return getFirst(c.CreateGroups(ctx, []string{name}, replicaCount))
+}
+
+// CreateGroups is CreateGroup for many names, in few requests. After an error,
+// some of the groups may exist.
+func (c *Client) CreateGroups(ctx context.Context, names []string, replicaCount int) ([]*Group, error) {
+	if err := validateReplicaCount(replicaCount); err != nil {
+		return nil, err
+	}
+	return c.collectGroups(ctx, names, func(names []string) (map[string]*api.Route, error) {
+		routes := make(map[string]*api.Route, len(names))
+		for chunk := range slices.Chunk(names, maxNamesPerRequest) {
+			response, err := callCluster(ctx, c, c.newAnyNodeRouter(), api.ClusterClient.CreateGroups,
+				&api.CreateGroupsRequest{Groups: chunk, ReplicaCount: uint32(replicaCount)})
+			if err != nil {
+				return nil, err
+			}
+			for i, route := range response.Routes[:min(len(chunk), len(response.Routes))] {
+				routes[chunk[i]] = route
+			}
+		}
+		return routes, nil
+	})
+}
+
+// ListGroups returns the groups whose name starts with prefix, ordered by name.
+func (c *Client) ListGroups(ctx context.Context, prefix string) ([]*api.Route, error) {
+	var routes []*api.Route
+	router := c.newAnyNodeRouter()
+	for after := ""; ; {
+		page, err := callCluster(ctx, c, router, api.ClusterClient.ListGroups, &api.ListGroupsRequest{Prefix: prefix, After: after})
+		if err != nil {
+			return nil, err
+		}
+		routes = append(routes, page.Routes...)
+		if after = page.NextPage; after == "" {
+			return routes, nil
+		}
+	}
+}
+
+// collectGroups calls fetchRoutes for the names without a definite answer until none is left.
+func (c *Client) collectGroups(ctx context.Context, names []string, fetchRoutes func([]string) (map[string]*api.Route, error)) ([]*Group, error) {
+	for _, name := range names {
+		if err := api.ValidateName("group", name); err != nil {
+			return nil, err
+		}
+	}
+	groups := make([]*Group, len(names))
+	var lastFailure *api.Error
+	startTime := time.Now()
+	for remaining, roundCount := names, 0; len(remaining) > 0; roundCount++ {
+		if roundCount > 0 {
+			c.sleep(ctx, computeRetryDelay(roundCount, time.Since(startTime)))
+		}
+		if err := c.checkContext(ctx, lastFailure); err != nil {
+			return nil, err
+		}
+		routes, err := fetchRoutes(remaining)
+		if err != nil {
+			return nil, err
+		}
+		remaining = nil
+		for i, name := range names {
+			switch route := routes[name]; {
+			case groups[i] != nil:
+			case !isDefinite(route):
+				remaining = append(remaining, name)
+				if route != nil {
+					lastFailure = route.Error
+				}
+			case route.Error != nil:
+				return nil, route.Error
+			default:
+				groups[i] = c.registerGroup(name, route)
+			}
+		}
+	}
+	return groups, nil
+}
+
+func (c *Client) findGroup(name string) *Group {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.groups[name]
+}
+
+// registerGroup returns the one handle of a group, so that all callers share
+// its route and its batches.
+func (c *Client) registerGroup(name string, found *api.Route) *Group {
+	group := &Group{client: c, name: name, id: found.GroupId, replicaSeed: rand.N(math.MaxInt16)}
+	group.appends.initialize(group)
+	group.route.Store(&route{replicas: c.seeds})
+	group.setRoute(found.Replicas, found.Leader)
+
+	c.mutex.Lock()
+	cached := c.groups[name]
+	if cached == nil || cached.id < group.id {
+		c.groups[name] = group
+	}
+	c.mutex.Unlock()
+	if cached == nil || cached.id != group.id {
+		return group
+	}
+	cached.mergeRoute(found)
+	return cached
+}
+
+// forgetGroup drops a deleted group from the cache.
+func (c *Client) forgetGroup(group *Group) {
+	group.isDeleted.Store(true)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.groups[group.name] == group {
+		delete(c.groups, group.name)
+	}
+}
+
+func validateReplicaCount(replicaCount int) error {
+	if replicaCount != 0 && replicaCount != 3 && replicaCount != 5 {
+		return api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "invalid replica count %d: expected 3 or 5", replicaCount)
+	}
+	return nil
+}
+
+func getFirst(groups []*Group, err error) (*Group, error) {
+	if err != nil {
+		return nil, err
+	}
+	return groups[0], nil
+}
+
+// raise sets maximum to value unless it is already higher.
+func raise(maximum *atomic.Uint64, value uint64) {
+	for current := maximum.Load(); value > current && !maximum.CompareAndSwap(current, value); {
+		current = maximum.Load()
+	}
+}
+
+// generateID returns a random nonzero producer ID or fence token.
+func generateID() uint64 { return 1 + rand.Uint64N(math.MaxUint64) }

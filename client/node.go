@@ -1,0 +1,186 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	grpcbackoff "google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/status"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/api/codec"
+)
+
+const (
+	// pingInterval is the silence after which a node that a call waits for is pinged.
+	pingInterval = 200 * time.Millisecond
+	// pingTimeout is the further silence after which the node is suspected.
+	pingTimeout = 700 * time.Millisecond
+
+	maxResponseBytes      = 128 << 20
+	streamWindowBytes     = 4 << 20
+	connectionWindowBytes = 32 << 20
+	socketBufferBytes     = 256 << 10
+)
+
+// A node has one connection for each kind of traffic, so that a small write
+// never queues behind a payload in a socket buffer.
+const (
+	// controlConnection carries appends, commands, probes and pings.
+	controlConnection = iota
+	// readConnection carries pages and subscriptions.
+	readConnection
+	// firstBulkConnection and those after it carry uploads and record streams.
+	firstBulkConnection
+
+	bulkConnectionCount = 4
+	connectionCount     = firstBulkConnection + bulkConnectionCount
+)
+
+// node holds the connections to one address and tracks whether it answers.
+// Nodes are pinged on demand only, so an idle client sends nothing.
+type node struct {
+	client  *Client
+	address string
+	appends appendStream
+
+	mutex       sync.Mutex
+	connections [connectionCount]*grpc.ClientConn
+	bulkCount   atomic.Uint32
+
+	// answerTime and pingTime are in nanoseconds since creationTime.
+	creationTime time.Time
+	answerTime   atomic.Int64
+	pingTime     atomic.Int64
+	isPinging    atomic.Bool
+	isSuspected  atomic.Bool
+}
+
+func newNode(client *Client, address string) *node {
+	n := &node{client: client, address: address, creationTime: time.Now()}
+	n.answerTime.Store(-int64(pingInterval))
+	n.pingTime.Store(-int64(pingInterval))
+	n.appends.node = n
+	return n
+}
+
+// getConnection returns the connection with that index, which dials on first use.
+func (n *node) getConnection(index int) (*grpc.ClientConn, error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if err := n.client.checkContext(context.Background(), nil); err != nil {
+		return nil, err
+	}
+	if n.connections[index] == nil {
+		connection, err := grpc.NewClient("passthrough:///"+n.address, buildDialOptions(n.client.config)...)
+		if err != nil {
+			return nil, newLocalError(api.Code_CODE_INVALID_ARGUMENT, err, "connect to %q", n.address)
+		}
+		n.connections[index] = connection
+	}
+	return n.connections[index], nil
+}
+
+// getBulkConnection returns the bulk connections in turn.
+func (n *node) getBulkConnection() (*grpc.ClientConn, error) {
+	return n.getConnection(firstBulkConnection + int(n.bulkCount.Add(1)%bulkConnectionCount))
+}
+
+func buildDialOptions(config Config) []grpc.DialOption {
+	transportCredentials := insecure.NewCredentials()
+	if config.TLS != nil {
+		transportCredentials = credentials.NewTLS(config.TLS)
+	}
+	return slices.Concat(codec.DialOptions(), []grpc.DialOption{
+		grpc.WithTransportCredentials(transportCredentials),
+		grpc.WithNoProxy(),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxResponseBytes)),
+		grpc.WithStaticStreamWindowSize(streamWindowBytes),
+		grpc.WithStaticConnWindowSize(connectionWindowBytes),
+		grpc.WithWriteBufferSize(socketBufferBytes),
+		grpc.WithReadBufferSize(socketBufferBytes),
+		// An idle connection is closed, which also stops redialing a removed node.
+		grpc.WithIdleTimeout(time.Minute),
+		// After a long partition a new connection works sooner than TCP retransmits.
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 10 * time.Second}),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           grpcbackoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 400 * time.Millisecond},
+			MinConnectTimeout: 3 * time.Second,
+		}),
+	}, config.DialOptions)
+}
+
+func (n *node) close() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, connection := range n.connections {
+		if connection != nil {
+			_ = connection.Close() // It fails only if the connection is already closed.
+		}
+	}
+}
+
+func (n *node) readClock() int64 { return int64(time.Since(n.creationTime)) }
+
+// recordAnswer notes that a message arrived from the node.
+func (n *node) recordAnswer() {
+	n.answerTime.Store(n.readClock())
+	if n.isSuspected.Load() {
+		n.isSuspected.Store(false)
+	}
+}
+
+// isUsable reports whether a new attempt may go to the node. It pings a
+// suspected node, so that the suspicion ends once the node is back.
+func (n *node) isUsable() bool { return !n.isSuspected.Load() || n.checkLiveness() }
+
+// checkLiveness starts a ping if the node has been silent, and reports whether
+// the node is unsuspected so far. It does not block.
+func (n *node) checkLiveness() bool {
+	now := n.readClock()
+	isDue := now-max(n.answerTime.Load(), n.pingTime.Load()) >= int64(pingInterval)
+	if isDue && n.isPinging.CompareAndSwap(false, true) {
+		n.pingTime.Store(now)
+		go n.ping(now)
+	}
+	return !n.isSuspected.Load()
+}
+
+func (n *node) ping(startTime int64) {
+	defer n.isPinging.Store(false)
+	connection, err := n.getConnection(controlConnection)
+	if err != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(n.client.lifetime, pingTimeout)
+	defer cancel()
+	_, err = grpc_health_v1.NewHealthClient(connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+	switch status.Code(err) {
+	case codes.Unavailable, codes.DeadlineExceeded, codes.Canceled:
+		if n.answerTime.Load() < startTime {
+			n.isSuspected.Store(true)
+		}
+	default:
+		n.recordAnswer()
+	}
+}
+
+// chooseUsable returns the first usable node from startIndex on, wrapping
+// around, or the node at startIndex if none is usable.
+func chooseUsable(nodes []*node, startIndex int) *node {
+	for i := range nodes {
+		if candidate := nodes[(startIndex+i)%len(nodes)]; candidate.isUsable() {
+			return candidate
+		}
+	}
+	return nodes[startIndex%len(nodes)]
+}

@@ -1,0 +1,300 @@
+package client
+
+import (
+	"bytes"
+	"sync"
+	"time"
+
+	"github.com/milvale/sidelog/api"
+)
+
+// maxPipelineDepth bounds the sequences in flight to one group. It must not
+// exceed api.MaxProducerWindow.
+const maxPipelineDepth = 32
+
+// pipeline is one group's queue of pending batches, and its api.Producer.
+//
+// A pipeline with something to send schedules itself on its leader's
+// appendStream, whose sender then collects the requests. Appends that arrive in
+// between, or while the window is full, join the last batch: batching needs no timer.
+//
+// All attempts in flight go to one node, and each names its predecessor, so the
+// server refuses whatever follows a gap. After a failure the pipeline waits for
+// the other attempts to end and then resends from the head, with the same
+// sequences, one batch at a time until one succeeds.
+type pipeline struct {
+	group      *Group
+	producerID uint64
+
+	mutex      sync.Mutex
+	head, tail *batch
+	// unsent is the first batch that was not sent since the last rewind.
+	unsent        *batch
+	lastSequence  uint64
+	inFlightCount int
+	// abandonedSequence is the highest sequence that left the queue with an unknown outcome.
+	abandonedSequence uint64
+
+	// target is the node of the scheduled and in-flight attempts.
+	target      *node
+	isScheduled bool
+	isUploading bool
+	// needsRewind is set while a failed batch waits for the other attempts to end.
+	needsRewind bool
+	// isRecovering is set from a failure until the next success.
+	isRecovering bool
+	router       leaderRouter
+	retrier      retrier
+	// retryTime is zero unless the pipeline is backing off.
+	retryTime time.Time
+
+	// isSwept is set while the sweeper has the pipeline on its list.
+	isSwept bool
+	// hasProgress is set by a first attempt or a response, and cleared by the sweeper.
+	hasProgress bool
+	stall       stall
+}
+
+func (p *pipeline) initialize(group *Group) {
+	p.group, p.producerID, p.router = group, generateID(), *group.newLeaderRouter()
+}
+
+func (p *pipeline) enqueueRecord(call call, data []byte, settings *appendSettings) {
+	isPlain := settings.isPlain()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	b := p.tail
+	if !isPlain || b == nil || !b.isOpen || b.settings.epoch != settings.epoch {
+		b = newBatch(settings)
+		p.push(b)
+	}
+	call.encodedBytes = b.addRecord(&api.NewRecord{Data: data, Metadata: settings.metadata, Digest: settings.digest})
+	b.calls = append(b.calls, call)
+	b.isOpen = isPlain && len(*b.records) < maxCoalescedBytes && len(b.calls) < api.MaxBatchRecords
+	p.schedule()
+}
+
+func (p *pipeline) enqueueBatch(call call, records []*api.NewRecord, settings *appendSettings) {
+	b := newBatch(settings)
+	for _, record := range records {
+		call.encodedBytes += b.addRecord(record)
+	}
+	p.enqueue(b, call)
+}
+
+// enqueueUpload adds a batch that is uploaded once it is the head. Later batches wait for it.
+func (p *pipeline) enqueueUpload(call call, data []byte, settings *appendSettings) {
+	b := newBatch(settings)
+	b.uploadData = data
+	p.enqueue(b, call)
+}
+
+func (p *pipeline) enqueue(b *batch, call call) {
+	b.calls = append(b.calls, call)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.push(b)
+	p.schedule()
+}
+
+func (p *pipeline) push(b *batch) {
+	if p.tail == nil {
+		p.head = b
+	} else {
+		p.tail.next = b
+	}
+	p.tail = b
+	if p.unsent == nil {
+		p.unsent = b
+	}
+	if !p.isSwept {
+		p.isSwept = true
+		p.group.client.sweeper.add(p)
+	}
+}
+
+// remove unlinks and recycles b, which follows previous or is the head.
+func (p *pipeline) remove(previous, b *batch) {
+	if previous == nil {
+		p.head = b.next
+	} else {
+		previous.next = b.next
+	}
+	if p.tail == b {
+		p.tail = previous
+	}
+	if p.unsent == b {
+		p.unsent = b.next
+	}
+	if b.mayBeInLog() {
+		p.abandonedSequence = max(p.abandonedSequence, b.sequence)
+	}
+	if b.requestID != 0 {
+		p.inFlightCount--
+	}
+	b.recycle()
+}
+
+// canSend reports whether p.unsent may be sent now.
+func (p *pipeline) canSend() bool {
+	b := p.unsent
+	if b == nil || b.uploadData != nil || p.needsRewind || p.isUploading || !p.retryTime.IsZero() {
+		return false
+	}
+	if b == p.head {
+		return true
+	}
+	sequence := b.sequence
+	if sequence == 0 {
+		sequence = p.lastSequence + 1
+	}
+	// Until min_sequence passes an abandoned sequence, a delayed attempt of it
+	// could still enter the log behind b.
+	return !p.isRecovering && p.head.sequence > p.abandonedSequence && sequence-p.head.sequence < maxPipelineDepth
+}
+
+// schedule starts whatever can start. Every change of state ends with it.
+func (p *pipeline) schedule() {
+	if p.needsRewind && p.inFlightCount == 0 {
+		p.needsRewind, p.unsent = false, p.head
+	}
+	switch {
+	case p.head != nil && p.head.uploadData != nil && !p.isUploading:
+		p.isUploading = true
+		go p.uploadHead(p.head)
+	case !p.isScheduled && p.canSend():
+		if p.inFlightCount == 0 {
+			p.target, p.hasProgress = p.router.chooseNode(), true
+		}
+		p.isScheduled = true
+		p.target.appends.enqueue(p)
+	}
+}
+
+func (p *pipeline) uploadHead(b *batch) {
+	result, err := p.group.newUpload(b.settings).runFrom(b.calls[0].ctx, bytes.NewReader(b.uploadData), int64(len(b.uploadData)))
+	var due completions
+	p.mutex.Lock()
+	b.complete(result, err, &due)
+	p.remove(nil, b)
+	p.isUploading = false
+	p.schedule()
+	p.mutex.Unlock()
+	due.run(p.group.client.budget)
+}
+
+// collect adds the batches that can be sent to message, until that is full.
+func (p *pipeline) collect(target *node, message *outgoingMessage) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.isScheduled || p.target != target {
+		return // The pipeline was rerouted while it waited.
+	}
+	p.isScheduled = false
+	for p.canSend() && !message.isFull() {
+		b := p.unsent
+		if b.sequence == 0 {
+			p.lastSequence++
+			b.sequence, b.isOpen = p.lastSequence, false
+		}
+		// A key recognizes an earlier attempt even if the producer has expired.
+		if !b.isUnknown || b.settings.key != "" {
+			b.minOffset = p.group.nextOffset.Load()
+		}
+		previousSequence := uint64(0)
+		for earlier := p.head; earlier != b; earlier = earlier.next {
+			previousSequence = earlier.sequence
+		}
+		b.hasPrevious = previousSequence != 0
+		b.requestID = message.add(p, b, previousSequence)
+		p.inFlightCount++
+		p.unsent = b.next
+	}
+	p.schedule()
+}
+
+// handleResponse ends one attempt. It ignores an attempt that was abandoned.
+func (p *pipeline) handleResponse(source *node, response *api.AppendResponse, due *completions) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	var previous *batch
+	b := p.head
+	for b != p.unsent && b.requestID != response.RequestId {
+		previous, b = b, b.next
+	}
+	if b == p.unsent || source != p.target {
+		return
+	}
+	b.requestID = 0
+	p.inFlightCount--
+	p.hasProgress = true
+	if response.Error == nil {
+		b.isUnknown = false
+		b.complete(p.group.newAppendResult(response, b.settings.key != ""), nil, due)
+		p.remove(previous, b)
+		if p.isRecovering && !p.needsRewind {
+			p.isRecovering, p.retrier = false, retrier{}
+		}
+	} else if final := p.recordFailure(b, response.Error); final != nil {
+		b.complete(AppendResult{}, withOutcome(final, b.isUnknown), due)
+		p.remove(previous, b)
+	}
+	p.schedule()
+}
+
+// recordFailure returns the error that ends b, or nil if b will be resent.
+func (p *pipeline) recordFailure(b *batch, failure *api.Error) *api.Error {
+	b.isUnknown = b.isUnknown || failure.Outcome == api.Outcome_OUTCOME_UNKNOWN
+	p.isRecovering = true
+	switch {
+	case failure.Code == api.Code_CODE_OUT_OF_ORDER && b.hasPrevious:
+		// The predecessor failed, or was a duplicate of an older key.
+	case failure.Code == api.Code_CODE_PRODUCER_EXPIRED:
+		raise(&p.group.nextOffset, failure.NextOffset)
+		if b.isUnknown && b.settings.key == "" || failure.NextOffset <= b.minOffset {
+			return failure
+		}
+	case p.needsRewind && isRoutable(failure.Code):
+		// The attempts of one round count as one failure.
+	default:
+		if final := p.backOff(failure); final != nil {
+			return final
+		}
+	}
+	p.needsRewind = true
+	return nil
+}
+
+// backOff records a failure on the target and delays the next attempt, or
+// returns the error that ends the batch.
+func (p *pipeline) backOff(failure *api.Error) *api.Error {
+	delay, final := p.retrier.recordFailure(&p.router, p.target, failure)
+	// The next attempt may go to another node.
+	p.isScheduled = false
+	if final != nil {
+		p.retrier = retrier{}
+	} else if delay > 0 {
+		p.retryTime = time.Now().Add(delay)
+	}
+	return final
+}
+
+// handleOpenFailure reroutes a scheduled pipeline whose node has no stream.
+func (p *pipeline) handleOpenFailure(source *node, failure *api.Error, due *completions) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.isScheduled || p.target != source {
+		return
+	}
+	p.isScheduled = false
+	if p.inFlightCount > 0 {
+		return // The end of the previous stream fails those attempts, which reschedules.
+	}
+	if p.canSend() {
+		if final := p.backOff(failure); final != nil {
+			p.head.complete(AppendResult{}, withOutcome(final, p.head.isUnknown), due)
+			p.remove(nil, p.head)
+		}
+	}
+	p.schedule()
+}

@@ -1,0 +1,123 @@
+package client
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/milvale/sidelog/api"
+)
+
+const (
+	maxNamesPerRequest = 10000
+	lookupTimeout      = 5 * time.Second
+)
+
+// resolver merges the route lookups of all callers. One round runs at a time,
+// and names that arrive meanwhile share the next round.
+type resolver struct {
+	client *Client
+
+	mutex     sync.Mutex
+	next      *lookup
+	isRunning bool
+}
+
+// lookup is one round. Once done is closed, routes has an entry for each of its
+// names, which holds either a route or an error.
+type lookup struct {
+	done   chan struct{}
+	mutex  sync.Mutex
+	routes map[string]*api.Route
+}
+
+// enqueue returns a round that starts after this call and includes names.
+func (r *resolver) enqueue(names []string) *lookup {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.next == nil {
+		r.next = &lookup{done: make(chan struct{}), routes: make(map[string]*api.Route)}
+	}
+	for _, name := range names {
+		r.next.routes[name] = nil
+	}
+	if !r.isRunning {
+		r.isRunning = true
+		go r.run()
+	}
+	return r.next
+}
+
+func (r *resolver) run() {
+	for {
+		r.mutex.Lock()
+		current := r.next
+		r.next, r.isRunning = nil, current != nil
+		r.mutex.Unlock()
+		if current == nil {
+			return
+		}
+		r.resolve(current)
+		close(current.done)
+	}
+}
+
+// resolve asks one node, which is enough while the meta group is up. Without it
+// a node knows only its own replicas, so the remaining names go to every other
+// configured node, twice as many nodes at a time in each step.
+func (r *resolver) resolve(current *lookup) {
+	seeds := r.client.seeds
+	first := r.client.newAnyNodeRouter().chooseNode()
+	nodes := []*node{first}
+	for _, index := range rand.Perm(len(seeds)) {
+		if seeds[index] != first && seeds[index].isUsable() {
+			nodes = append(nodes, seeds[index])
+		}
+	}
+	names := slices.Collect(maps.Keys(current.routes))
+	for nodeCount := 1; len(nodes) > 0 && len(names) > 0; nodeCount = min(2*nodeCount, len(nodes)) {
+		var requests sync.WaitGroup
+		for _, target := range nodes[:nodeCount] {
+			for chunk := range slices.Chunk(names, maxNamesPerRequest) {
+				requests.Go(func() { r.queryNode(target, chunk, current) })
+			}
+		}
+		requests.Wait()
+		nodes = nodes[nodeCount:]
+		names = slices.DeleteFunc(names, func(name string) bool { return isDefinite(current.routes[name]) })
+	}
+}
+
+func (r *resolver) queryNode(target *node, names []string, current *lookup) {
+	ctx, cancel := context.WithTimeout(r.client.lifetime, lookupTimeout)
+	defer cancel()
+	var response *api.Routes
+	err := runAttempt(ctx, r.client.newAnyNodeRouter(), target, func(ctx context.Context, target *node) (err error) {
+		response, err = invoke(ctx, target, controlConnection, api.NewClusterClient, api.ClusterClient.ResolveGroups,
+			&api.ResolveGroupsRequest{Groups: names})
+		return err
+	})
+	if err != nil {
+		target.checkLiveness()
+	} else if len(response.Routes) != len(names) {
+		err = api.Refusedf(api.Code_CODE_INTERNAL, "node %s returned %d routes for %d names", target.address, len(response.Routes), len(names))
+	}
+	failed := &api.Route{Error: api.AsError(err)}
+	current.mutex.Lock()
+	defer current.mutex.Unlock()
+	for i, name := range names {
+		switch {
+		case isDefinite(current.routes[name]):
+		case err != nil:
+			current.routes[name] = failed
+		default:
+			current.routes[name] = response.Routes[i]
+		}
+	}
+}
+
+// isDefinite reports whether asking another node is unnecessary.
+func isDefinite(route *api.Route) bool { return route != nil && !isRoutable(route.Error.GetCode()) }

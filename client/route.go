@@ -1,0 +1,149 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/milvale/sidelog/api"
+)
+
+const (
+	maxConcurrentProbes = 32
+	probeTimeout        = 500 * time.Millisecond
+	// minRefreshInterval spaces one group's route lookups.
+	minRefreshInterval = 500 * time.Millisecond
+	// refreshAfter is longer than an election, so a node failure alone causes no lookups.
+	refreshAfter = 5 * time.Second
+)
+
+// route is an immutable view of where a group lives.
+type route struct {
+	// replicas is never empty.
+	replicas []*node
+	// leader is nil if unknown.
+	leader *node
+}
+
+// probeResult is the leader that a replica named.
+type probeResult struct {
+	leader    *node
+	startTime time.Time
+}
+
+// setRoute ignores a route without addresses.
+func (g *Group) setRoute(replicaAddresses []string, leaderAddress string) {
+	next := &route{replicas: g.client.getNodes(replicaAddresses)}
+	if len(next.replicas) == 0 {
+		return
+	}
+	if leaderAddress != "" {
+		next.leader = g.client.getNode(leaderAddress)
+	}
+	g.route.Store(next)
+}
+
+// setLeader records a hint. Concurrent updates may overwrite each other, which
+// costs one more redirect.
+func (g *Group) setLeader(leader *node) {
+	current := g.route.Load()
+	if current.leader == leader {
+		return
+	}
+	next := &route{replicas: current.replicas, leader: leader}
+	if !slices.Contains(current.replicas, leader) {
+		next.replicas = append(slices.Clip(current.replicas), leader)
+		g.startRefresh()
+	}
+	g.route.Store(next)
+}
+
+func (g *Group) clearLeader(formerLeader *node) {
+	if current := g.route.Load(); current.leader == formerLeader {
+		g.route.CompareAndSwap(current, &route{replicas: current.replicas})
+	}
+}
+
+// checkRoute returns the error that ends a call after failure, or nil. It looks
+// the route up again if the failure suggests that the replicas have moved.
+func (g *Group) checkRoute(failure *api.Error, failingFor time.Duration) *api.Error {
+	if !isRoutable(failure.Code) {
+		return failure
+	}
+	isMissing := failure.Code == api.Code_CODE_REPLICA_NOT_FOUND
+	if isMissing || failingFor > refreshAfter && failure.Code != api.Code_CODE_OVERLOADED {
+		g.startRefresh()
+	}
+	if isMissing && g.isDeleted.Load() {
+		return api.Refusedf(api.Code_CODE_GROUP_NOT_FOUND, "group %q with ID %d was deleted", g.name, g.id)
+	}
+	return nil
+}
+
+// startRefresh looks the route up in the background.
+func (g *Group) startRefresh() {
+	if !g.isRefreshing.CompareAndSwap(false, true) {
+		return
+	}
+	lookup := g.client.resolver.enqueue([]string{g.name})
+	go func() {
+		defer g.isRefreshing.Store(false)
+		<-lookup.done
+		found := lookup.routes[g.name]
+		g.isDeleted.Store(found.GroupId > g.id || found.Error.GetCode() == api.Code_CODE_GROUP_NOT_FOUND)
+		if found.GroupId == g.id {
+			g.mergeRoute(found)
+		}
+		g.client.sleep(context.Background(), minRefreshInterval)
+	}()
+}
+
+// mergeRoute adopts a looked-up route. It keeps the cached leader, which is
+// usually more recent than the meta group's.
+func (g *Group) mergeRoute(found *api.Route) {
+	leaderAddress := found.Leader
+	if leader := g.route.Load().leader; leader != nil && slices.Contains(found.Replicas, leader.address) {
+		leaderAddress = leader.address
+	}
+	g.setRoute(found.Replicas, leaderAddress)
+}
+
+// startProbe asks a replica other than silent who leads, in the background.
+func (g *Group) startProbe(silent *node) {
+	if !g.isProbing.CompareAndSwap(false, true) {
+		return
+	}
+	go func() {
+		defer g.isProbing.Store(false)
+		g.client.probeSlots <- struct{}{}
+		defer func() { <-g.client.probeSlots }()
+		g.probe(silent)
+	}()
+}
+
+func (g *Group) probe(silent *node) {
+	others := slices.DeleteFunc(slices.Clone(g.route.Load().replicas), func(replica *node) bool {
+		return replica == silent || !replica.isUsable()
+	})
+	if len(others) == 0 {
+		g.startRefresh()
+		return
+	}
+	replica := others[rand.N(len(others))]
+	startTime := time.Now()
+	ctx, cancel := context.WithTimeout(g.client.lifetime, probeTimeout)
+	defer cancel()
+	status, err := invoke(ctx, replica, controlConnection, api.NewLogClient, api.LogClient.GetGroup,
+		&api.GetGroupRequest{Group: g.name, GroupId: g.id, Consistency: api.Consistency_CONSISTENCY_FOLLOWER})
+	switch {
+	case api.GetCode(err) == api.Code_CODE_REPLICA_NOT_FOUND:
+		g.startRefresh()
+	case err != nil:
+		replica.checkLiveness()
+	case status.Leader != "" && status.Term >= g.term.Load():
+		raise(&g.term, status.Term)
+		g.setRoute(status.Replicas, status.Leader)
+		g.lastProbe.Store(&probeResult{leader: g.client.getNode(status.Leader), startTime: startTime})
+	}
+}

@@ -1,0 +1,163 @@
+package client
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/milvale/sidelog/api"
+)
+
+const (
+	minProbeInterval = 150 * time.Millisecond
+	maxProbeInterval = 2 * time.Second
+)
+
+// leaderRouter sends attempts to a group's leader. While the leader is unknown
+// or suspected it tries the other replicas in turn, whose refusals name it.
+type leaderRouter struct {
+	group        *Group
+	replicaIndex int
+}
+
+func (g *Group) newLeaderRouter() *leaderRouter {
+	return &leaderRouter{group: g, replicaIndex: g.replicaSeed}
+}
+
+func (r *leaderRouter) chooseNode() *node {
+	route := r.group.route.Load()
+	if route.leader != nil && route.leader.isUsable() {
+		return route.leader
+	}
+	// A replica that leads answers without a hint, so it is assumed to lead until it refuses.
+	candidate := chooseUsable(route.replicas, r.replicaIndex)
+	r.group.setLeader(candidate)
+	return candidate
+}
+
+// shouldAbandon gives up on target only once another replica names a different
+// leader. A leader that is merely slow therefore receives no request twice.
+func (r *leaderRouter) shouldAbandon(target *node, stall *stall) bool {
+	if probe := r.group.lastProbe.Load(); probe != nil && probe.leader != target && probe.startTime.After(stall.startTime) {
+		return true
+	}
+	waited := time.Since(stall.startTime)
+	interval := waited / 2
+	if !target.checkLiveness() {
+		interval = waited / 10
+	}
+	if waited >= 2*stallThreshold && time.Since(stall.probeTime) >= min(max(interval, minProbeInterval), maxProbeInterval) {
+		stall.probeTime = time.Now()
+		r.group.startProbe(target)
+	}
+	return false
+}
+
+func (r *leaderRouter) recordFailure(target *node, failure *api.Error, failingFor time.Duration) *api.Error {
+	if final := r.group.checkRoute(failure, failingFor); final != nil {
+		return final
+	}
+	switch {
+	case failure.Code == api.Code_CODE_OVERLOADED:
+	case failure.LeaderAddress != "":
+		r.group.setLeader(r.group.client.getNode(failure.LeaderAddress))
+	default:
+		r.group.clearLeader(target)
+		r.replicaIndex = slices.Index(r.group.route.Load().replicas, target) + 1
+	}
+	return nil
+}
+
+// replicaRouter sends attempts to any replica of a group.
+type replicaRouter struct {
+	group        *Group
+	replicaIndex int
+	// prefersLeader starts with the leader, which is never behind.
+	prefersLeader bool
+	damagedCount  int
+}
+
+// newReplicaRouter starts every call of one Group on the same replica, so that
+// consecutive follower reads do not go backwards unless that replica fails.
+func (g *Group) newReplicaRouter(prefersLeader bool) *replicaRouter {
+	return &replicaRouter{group: g, replicaIndex: g.replicaSeed, prefersLeader: prefersLeader}
+}
+
+func (r *replicaRouter) chooseNode() *node {
+	route := r.group.route.Load()
+	if r.prefersLeader && route.leader != nil && route.leader.isUsable() {
+		return route.leader
+	}
+	return chooseUsable(route.replicas, r.replicaIndex)
+}
+
+func (r *replicaRouter) shouldAbandon(target *node, _ *stall) bool { return !target.checkLiveness() }
+
+func (r *replicaRouter) recordFailure(target *node, failure *api.Error, failingFor time.Duration) *api.Error {
+	replicas := r.group.route.Load().replicas
+	r.prefersLeader = false
+	r.replicaIndex = slices.Index(replicas, target) + 1
+	if failure.Code != api.Code_CODE_DAMAGED {
+		return r.group.checkRoute(failure, failingFor)
+	}
+	// The second round finds a copy that was repaired during the first.
+	if r.damagedCount++; r.damagedCount >= 2*len(replicas) {
+		return failure
+	}
+	return nil
+}
+
+// anyNodeRouter sends attempts to the configured nodes in turn, and to
+// discovered nodes while none of those is usable.
+type anyNodeRouter struct {
+	client    *Client
+	nodeIndex int
+}
+
+func (c *Client) newAnyNodeRouter() *anyNodeRouter {
+	return &anyNodeRouter{client: c, nodeIndex: rand.N(len(c.seeds))}
+}
+
+func (r *anyNodeRouter) chooseNode() *node {
+	if seed := chooseUsable(r.client.seeds, r.nodeIndex); seed.isUsable() {
+		return seed
+	}
+	return chooseUsable(r.client.listNodes(), r.nodeIndex)
+}
+
+func (r *anyNodeRouter) shouldAbandon(target *node, _ *stall) bool {
+	return !target.checkLiveness() && slices.ContainsFunc(r.client.listNodes(), (*node).isUsable)
+}
+
+func (r *anyNodeRouter) recordFailure(_ *node, failure *api.Error, _ time.Duration) *api.Error {
+	r.nodeIndex++
+	if isRoutable(failure.Code) {
+		return nil
+	}
+	return failure
+}
+
+// fixedRouter sends every attempt to one node.
+type fixedRouter struct{ target *node }
+
+func (c *Client) newFixedRouter(address string) (router, error) {
+	if err := validateAddress(address); err != nil {
+		return nil, err
+	}
+	return fixedRouter{c.getNode(address)}, nil
+}
+
+func (r fixedRouter) chooseNode() *node              { return r.target }
+func (fixedRouter) shouldAbandon(*node, *stall) bool { return false }
+
+func (fixedRouter) recordFailure(_ *node, failure *api.Error, _ time.Duration) *api.Error {
+	if isTransient(failure.Code) {
+		return nil
+	}
+	return failure
+}
+
+// isRoutable reports whether another attempt, perhaps on another node, may succeed.
+func isRoutable(code api.Code) bool {
+	return isTransient(code) || code == api.Code_CODE_NOT_LEADER || code == api.Code_CODE_REPLICA_NOT_FOUND
+}

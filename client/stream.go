@@ -1,0 +1,249 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+
+	"github.com/milvale/sidelog/api"
+)
+
+// maxMessageBytes closes an AppendRequests message. The last batch may exceed it.
+const maxMessageBytes = 256 << 10
+
+// appendStream carries the appends of all groups that one node leads. Its sender
+// puts whatever is ready into one message, so messages grow with the load.
+type appendStream struct {
+	node *node
+
+	mutex sync.Mutex
+	ready []*pipeline
+	// wake is created when the sender starts.
+	wake chan struct{}
+}
+
+// enqueue makes the sender collect from p. The caller holds p's lock.
+func (s *appendStream) enqueue(p *pipeline) {
+	s.mutex.Lock()
+	s.ready = append(s.ready, p)
+	isFirst := len(s.ready) == 1
+	if s.wake == nil {
+		s.wake = make(chan struct{}, 1)
+		go s.runSender(s.wake)
+	}
+	wake := s.wake
+	s.mutex.Unlock()
+	if isFirst {
+		select {
+		case wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// takeReady exchanges the ready list for spare's storage.
+func (s *appendStream) takeReady(spare []*pipeline) []*pipeline {
+	clear(spare)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	ready := s.ready
+	s.ready = spare[:0]
+	return ready
+}
+
+func (s *appendStream) runSender(wake <-chan struct{}) {
+	var session *appendSession
+	var ready []*pipeline
+	message := newOutgoingMessage()
+	for {
+		select {
+		case <-wake:
+		case <-s.node.client.lifetime.Done():
+			return
+		}
+		var err error
+		if session == nil || session.hasEnded() {
+			session, err = openAppendSession(s.node)
+		}
+		ready = s.takeReady(ready)
+		if err != nil {
+			s.failReady(ready, api.AsError(withOutcome(err, false)))
+			continue
+		}
+		for i, p := range ready {
+			p.collect(s.node, message)
+			if message.isFull() || i == len(ready)-1 {
+				session.send(message)
+			}
+		}
+	}
+}
+
+func (s *appendStream) failReady(ready []*pipeline, failure *api.Error) {
+	var due completions
+	for _, p := range ready {
+		p.handleOpenFailure(s.node, failure, &due)
+	}
+	// A callback may append and so wait for the budget, which only this sender can free.
+	go due.run(s.node.client.budget)
+}
+
+// outgoingMessage is an AppendRequests under construction.
+type outgoingMessage struct {
+	encoded []byte
+	// senders holds the pipeline of each request. Their IDs are consecutive and end at lastRequestID.
+	senders       []*pipeline
+	lastRequestID uint64
+	// header is reused for every request.
+	header *api.AppendRequest
+}
+
+func newOutgoingMessage() *outgoingMessage {
+	return &outgoingMessage{header: &api.AppendRequest{Options: &api.AppendOptions{Producer: &api.Producer{}}}}
+}
+
+func (m *outgoingMessage) isFull() bool { return len(m.encoded) >= maxMessageBytes }
+
+// add encodes one attempt of b and returns its request ID.
+func (m *outgoingMessage) add(p *pipeline, b *batch, previousSequence uint64) uint64 {
+	m.lastRequestID++
+	m.header.Group, m.header.GroupId, m.header.RequestId = p.group.name, p.group.id, m.lastRequestID
+	b.settings.fillOptions(m.header.Options)
+	producer := m.header.Options.Producer
+	producer.Id, producer.Sequence, producer.MinOffset = p.producerID, b.sequence, b.minOffset
+	producer.MinSequence, producer.PreviousSequence = p.head.sequence, previousSequence
+	m.encoded = b.appendRequest(m.encoded, m.header)
+	m.senders = append(m.senders, p)
+	return m.lastRequestID
+}
+
+func (m *outgoingMessage) reset() {
+	clear(m.senders)
+	m.encoded, m.senders = m.encoded[:0], m.senders[:0]
+}
+
+// appendSession is one AppendStream call.
+type appendSession struct {
+	node   *node
+	stream api.Log_AppendStreamClient
+	cancel context.CancelFunc
+
+	mutex   sync.Mutex
+	pending map[uint64]*pipeline
+	// failure is set once the stream has ended.
+	failure *api.Error
+}
+
+func openAppendSession(target *node) (*appendSession, error) {
+	connection, err := target.getConnection(controlConnection)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(target.client.lifetime)
+	stream, err := api.NewLogClient(connection).AppendStream(ctx)
+	if err != nil {
+		cancel()
+		return nil, err
+	}
+	session := &appendSession{node: target, stream: stream, cancel: cancel, pending: make(map[uint64]*pipeline)}
+	go session.runReceiver()
+	return session, nil
+}
+
+func (s *appendSession) hasEnded() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.failure != nil
+}
+
+// send transmits and resets message. It blocks while the node's flow control window is full.
+func (s *appendSession) send(message *outgoingMessage) {
+	if len(message.senders) == 0 {
+		return
+	}
+	defer message.reset()
+	s.mutex.Lock()
+	failure := s.failure
+	firstRequestID := message.lastRequestID + 1 - uint64(len(message.senders))
+	for i, p := range message.senders {
+		s.pending[firstRequestID+uint64(i)] = p
+	}
+	s.mutex.Unlock()
+	if failure != nil {
+		go s.failPending(api.AsError(withOutcome(failure, false)))
+		return
+	}
+	// Unknown fields are marshalled verbatim, so this sends the encoded requests.
+	requests := &api.AppendRequests{}
+	requests.ProtoReflect().SetUnknown(message.encoded)
+	_ = s.stream.Send(requests) // An error ends the stream, which the receiver reports.
+}
+
+func (s *appendSession) runReceiver() {
+	defer s.cancel()
+	var senders []*pipeline
+	var due completions
+	for {
+		message, err := s.stream.Recv()
+		if err != nil {
+			s.end(err)
+			return
+		}
+		s.node.recordAnswer()
+		s.mutex.Lock()
+		for _, response := range message.Responses {
+			senders = append(senders, s.pending[response.RequestId])
+			delete(s.pending, response.RequestId)
+		}
+		s.mutex.Unlock()
+		for i, p := range senders {
+			if p != nil {
+				p.handleResponse(s.node, message.Responses[i], &due)
+			}
+		}
+		senders = senders[:0]
+		due.run(s.node.client.budget)
+	}
+}
+
+// end fails the unanswered requests. The stream's error says nothing about any
+// one of them, unless the node refused the caller altogether.
+func (s *appendSession) end(err error) {
+	err = convertStreamError(s.node, err)
+	failure := api.AsError(withOutcome(err, api.GetCode(err) != api.Code_CODE_PERMISSION_DENIED))
+	s.mutex.Lock()
+	s.failure = failure
+	pending := s.takePending()
+	s.mutex.Unlock()
+	s.failRequests(pending, failure)
+}
+
+func (s *appendSession) failPending(failure *api.Error) {
+	s.mutex.Lock()
+	pending := s.takePending()
+	s.mutex.Unlock()
+	s.failRequests(pending, failure)
+}
+
+func (s *appendSession) takePending() map[uint64]*pipeline {
+	pending := s.pending
+	s.pending = make(map[uint64]*pipeline)
+	return pending
+}
+
+func (s *appendSession) failRequests(pending map[uint64]*pipeline, failure *api.Error) {
+	var due completions
+	for requestID, p := range pending {
+		p.handleResponse(s.node, &api.AppendResponse{RequestId: requestID, Error: failure}, &due)
+	}
+	due.run(s.node.client.budget)
+}
+
+// convertStreamError treats a stream that the node closed early as a failure.
+func convertStreamError(source *node, err error) error {
+	if errors.Is(err, io.EOF) {
+		return api.Unknownf(api.Code_CODE_UNAVAILABLE, "node %s closed the stream", source.address)
+	}
+	return err
+}

@@ -1,0 +1,106 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+)
+
+// sweeper visits every active pipeline once per pollInterval, which replaces a
+// timer for each append: it expires calls, ends backoffs and notices silent nodes.
+type sweeper struct {
+	mutex     sync.Mutex
+	added     []*pipeline
+	isRunning bool
+}
+
+func (s *sweeper) add(p *pipeline) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.added = append(s.added, p)
+	if !s.isRunning {
+		s.isRunning = true
+		go s.run(p.group.client.budget)
+	}
+}
+
+// run returns once no pipeline is active.
+func (s *sweeper) run(budget *budget) {
+	var active []*pipeline
+	var due completions
+	for {
+		time.Sleep(pollInterval)
+		s.mutex.Lock()
+		active, s.added = append(active, s.added...), s.added[:0]
+		s.isRunning = len(active) > 0
+		s.mutex.Unlock()
+		if len(active) == 0 {
+			return
+		}
+		now := time.Now()
+		active = slices.DeleteFunc(active, func(p *pipeline) bool { return !p.sweep(now, &due) })
+		due.run(budget)
+	}
+}
+
+// sweep reports whether the pipeline is still active.
+func (p *pipeline) sweep(now time.Time, due *completions) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.head == nil && !p.hasProgress {
+		p.isSwept, p.isScheduled, p.retrier, p.retryTime = false, false, retrier{}, time.Time{}
+		return false
+	}
+	p.expireCalls(due)
+	if p.hasProgress {
+		p.hasProgress, p.stall = false, stall{startTime: now}
+	}
+	isWaiting := p.inFlightCount > 0 || p.isScheduled
+	if isWaiting && now.Sub(p.stall.startTime) >= stallThreshold && p.router.shouldAbandon(p.target, &p.stall) {
+		p.abandonAttempts()
+	}
+	if now.After(p.retryTime) {
+		p.retryTime = time.Time{}
+	}
+	p.schedule()
+	return true
+}
+
+func (p *pipeline) expireCalls(due *completions) {
+	client := p.group.client
+	getError := func(ctx context.Context) error {
+		if ctx.Err() == nil && !client.isClosed() {
+			return nil
+		}
+		lastFailure := p.retrier.lastFailure
+		if p.target != nil {
+			// Calls with short timeouts must also discover a silent node.
+			p.target.checkLiveness()
+			if lastFailure == nil {
+				lastFailure = newNoAnswerError(p.target)
+			}
+		}
+		return client.checkContext(ctx, lastFailure)
+	}
+	var previous *batch
+	for b := p.head; b != nil; {
+		next := b.next
+		// A running upload watches its own context.
+		if b == p.head && p.isUploading || b.expireCalls(getError, due) {
+			previous = b
+		} else {
+			p.remove(previous, b)
+		}
+		b = next
+	}
+}
+
+// abandonAttempts gives up on a target that no longer leads.
+func (p *pipeline) abandonAttempts() {
+	for b := p.head; b != p.unsent; b = b.next {
+		b.isUnknown, b.requestID = b.mayBeInLog(), 0
+	}
+	p.retrier.lastFailure = newNoAnswerError(p.target)
+	p.inFlightCount, p.isScheduled, p.needsRewind, p.isRecovering = 0, false, true, true
+}
