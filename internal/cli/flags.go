@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"strconv"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -58,3 +59,52 @@ func (v *sizeValue) String() string {
 }
 
 func (*sizeValue) Type() string { return "size" }
+
+// consistencyValue is a flag that is true for follower reads.
+type consistencyValue bool
+
+func addConsistencyFlag(flags *pflag.FlagSet, follower *bool) {
+	flags.Var((*consistencyValue)(follower), "consistency", "leader (linearizable) or follower (any replica; may lag)")
+}
+
+func (v *consistencyValue) Set(text string) error {
+	if text != "leader" && text != "follower" {
+		return errors.New("expected leader or follower")
+	}
+	*v = text == "follower"
+	return nil
+}
+
+func (v *consistencyValue) String() string {
+	if *v {
+		return "follower"
+	}
+	return "leader"
+}
+
+func (*consistencyValue) Type() string { return "level" }
+
+// offsetValue is a flag that holds a decimal offset. pflag's own integers read a
+// leading zero as octal, and the file names of --output-dir have leading zeros.
+type offsetValue uint64
+
+func addOffsetFlag(flags *pflag.FlagSet, offset *uint64, name, usage string) {
+	flags.Var((*offsetValue)(offset), name, usage)
+}
+
+func (v *offsetValue) Set(text string) error {
+	offset, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		return errors.New("expected a decimal offset of at least 0")
+	}
+	*v = offsetValue(offset)
+	return nil
+}
+
+func (v *offsetValue) String() string { return strconv.FormatUint(uint64(*v), 10) }
+
+func (*offsetValue) Type() string { return "offset" }
+
+func addEpochFlag(flags *pflag.FlagSet, epoch *uint64) {
+	flags.Uint64Var(epoch, "epoch", 0, "the group's writer epoch, if it has been fenced")
+}

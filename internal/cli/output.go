@@ -1,9 +1,9 @@
 package cli
 
 import (
-	"encoding/json"
 	"fmt"
 	"io"
+	"os"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -11,6 +11,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+	"golang.org/x/term"
 )
 
 // printResult prints result as one line of JSON with --json, and otherwise one
@@ -23,9 +24,12 @@ func (o *globalOptions) printResult(command *cobra.Command, result any, format s
 	return err
 }
 
-// printJSON prints value as one line of JSON.
-func printJSON(output io.Writer, value any) error {
-	return json.NewEncoder(output).Encode(value)
+// printRows prints result with --json, and otherwise rows as a table.
+func (o *globalOptions) printRows(command *cobra.Command, result any, rows [][]any) error {
+	if o.json {
+		return printJSON(command.OutOrStdout(), result)
+	}
+	return printTable(command.OutOrStdout(), rows)
 }
 
 // printTable prints rows in aligned columns, with control characters escaped.
@@ -66,4 +70,9 @@ func escapeLines(text string) string {
 		lines[index] = escapeText(strings.ReplaceAll(line, "\t", "    "))
 	}
 	return strings.Join(lines, "\n")
+}
+
+func isTerminal(output io.Writer) bool {
+	file, ok := output.(*os.File)
+	return ok && term.IsTerminal(int(file.Fd()))
 }

@@ -45,7 +45,41 @@ func newRootCommand() *cobra.Command {
 	})
 	root.PersistentFlags().BoolVar(&options.json, "json", false, "print results as JSON")
 	root.AddCommand(
+		newDevCommand(options),
+		newServeCommand(),
+		newCertCommand(options),
 		newVersionCommand(options),
 	)
+	for _, newCommand := range []func(*globalOptions) *cobra.Command{
+		newInitCommand, newStatusCommand, newNodeCommand, newVerifyCommand,
+		newGroupCommand, newRetentionCommand, newCursorCommand, newSnapshotCommand,
+		newAppendCommand, newImportCommand, newReadCommand, newTruncateCommand,
+		newBackupCommand, newRestoreCommand,
+	} {
+		root.AddCommand(options.addClientFlags(newCommand(options)))
+	}
 	return root
+}
+
+// newParentCommand returns a command that only holds subcommands. It is runnable
+// because cobra otherwise answers a misspelled subcommand with exit code 0.
+func newParentCommand(name, short string, subcommands ...*cobra.Command) *cobra.Command {
+	command := &cobra.Command{
+		Use:   name,
+		Short: short,
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	command.AddCommand(subcommands...)
+	return command
+}
+
+// requireArgs accepts minCount to maxCount arguments, and otherwise shows the usage line.
+func requireArgs(minCount, maxCount int) cobra.PositionalArgs {
+	return func(command *cobra.Command, args []string) error {
+		if len(args) < minCount || len(args) > maxCount {
+			return fmt.Errorf("wrong number of arguments (%d); usage: %s", len(args), command.UseLine())
+		}
+		return nil
+	}
 }

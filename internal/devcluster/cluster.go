@@ -153,12 +153,25 @@ func (c *Cluster) newNode() (*Node, error) {
 	if options.Advertise == "" {
 		options.Advertise = reservation.Address
 	}
-	directory := filepath.Join(c.config.Directory, "node"+strconv.Itoa(index))
+	directory := getNodeDirectory(c.config.Directory, index)
 	return &Node{
 		Index: index, Address: reservation.Address, Advertise: options.Advertise,
 		Directory: directory, LogPath: directory + ".log",
 		config: &c.config, extraArgs: options.ExtraArgs, reservation: reservation,
 	}, nil
+}
+
+func getNodeDirectory(directory string, index int) string {
+	return filepath.Join(directory, "node"+strconv.Itoa(index))
+}
+
+// CountNodeDirectories returns the number of nodes that an earlier cluster left in directory.
+func CountNodeDirectories(directory string) int {
+	for nodeCount := 0; ; nodeCount++ {
+		if _, err := os.Stat(getNodeDirectory(directory, nodeCount)); err != nil {
+			return nodeCount
+		}
+	}
 }
 
 func (c *Cluster) buildCommand(node *Node) []string {

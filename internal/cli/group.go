@@ -1,0 +1,250 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/client"
+)
+
+func newGroupCommand(options *globalOptions) *cobra.Command {
+	return newParentCommand("group", "Create, inspect and change groups",
+		newGroupCreateCommand(options),
+		newGroupListCommand(options),
+		newGroupStatusCommand(options),
+		newGroupSetCommand(options),
+		newGroupDeleteCommand(options),
+		newGroupFenceCommand(options),
+		newGroupSealCommand(options),
+	)
+}
+
+func validateReplicaCount(replicaCount int) error {
+	if replicaCount != 3 && replicaCount != 5 {
+		return fmt.Errorf("--replicas is %d, expected 3 or 5", replicaCount)
+	}
+	return nil
+}
+
+func validateGroupNames(names []string) error {
+	for _, name := range names {
+		if err := api.ValidateName("group", name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func convertRoute(route *api.Route) map[string]any {
+	object := convertMessage(route)
+	delete(object, "error")
+	return object
+}
+
+func newGroupCreateCommand(options *globalOptions) *cobra.Command {
+	var replicaCount int
+	command := &cobra.Command{
+		Use:   "create NAME...",
+		Short: "Create groups; an existing group is left as it is",
+		Args:  requireArgs(1, math.MaxInt),
+		RunE: func(command *cobra.Command, names []string) error {
+			if err := cmp.Or(validateGroupNames(names), validateReplicaCount(replicaCount)); err != nil {
+				return err
+			}
+			return options.runClient(command, func(ctx context.Context, s *session) error {
+				groups, err := s.client.CreateGroups(ctx, names, replicaCount)
+				if err != nil {
+					return err
+				}
+				for _, group := range groups {
+					route := group.GetRoute()
+					err := s.print(convertRoute(route), "group %s (ID %d) is on %s", group.Name(), group.ID(), strings.Join(route.GetReplicas(), ","))
+					if err != nil {
+						return err
+					}
+				}
+				return nil
+			})
+		},
+	}
+	command.Flags().IntVar(&replicaCount, "replicas", 3, "3 or 5")
+	return command
+}
+
+func newGroupListCommand(options *globalOptions) *cobra.Command {
+	var prefix string
+	command := &cobra.Command{
+		Use:   "list",
+		Short: "List groups by name",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return options.runClient(command, func(ctx context.Context, s *session) error {
+				routes, err := s.client.ListGroups(ctx, prefix)
+				if err != nil {
+					return err
+				}
+				objects := make([]any, 0, len(routes))
+				rows := [][]any{{"GROUP", "ID", "LEADER", "REPLICAS"}}
+				for _, route := range routes {
+					objects = append(objects, convertRoute(route))
+					rows = append(rows, []any{route.GetGroup(), route.GetGroupId(), cmp.Or(route.GetLeader(), "-"), strings.Join(route.GetReplicas(), ",")})
+				}
+				return s.printTable(map[string]any{"groups": objects}, rows)
+			})
+		},
+	}
+	command.Flags().StringVar(&prefix, "prefix", "", "list only the groups whose name starts with this")
+	return command
+}
+
+// groupCall is a request that returns the group's status.
+type groupCall func(context.Context, *client.Group) (*api.GroupStatus, error)
+
+// runGroupCall runs call on the named group. It prints the resulting status
+// with --json, and otherwise the rows that buildRows selects from it.
+func (o *globalOptions) runGroupCall(command *cobra.Command, name string, buildRows func(*api.GroupStatus) [][]any, call groupCall) error {
+	return o.runOnGroup(command, name, func(ctx context.Context, s *session, group *client.Group) error {
+		status, err := call(ctx, group)
+		if err != nil {
+			return err
+		}
+		return s.printTable(status, buildRows(status))
+	})
+}
+
+func buildGroupRows(status *api.GroupStatus) [][]any {
+	rows := [][]any{
+		{"group", status.GetGroup()},
+		{"ID", status.GetGroupId()},
+		{"first offset", status.GetFirstOffset()},
+		{"next offset", status.GetNextOffset()},
+		{"log size", fmt.Sprintf("%d bytes (%s inline, %s in %d side files)", status.GetLogSizeBytes(),
+			formatSize(status.GetInlineBytes()), formatSize(status.GetSideBytes()), status.GetSideFileCount())},
+		{"leader", fmt.Sprintf("%s (term %d)", cmp.Or(status.GetLeader(), "-"), status.GetTerm())},
+		{"replicas", strings.Join(status.GetReplicas(), ",")},
+		{"learners", cmp.Or(strings.Join(status.GetLearners(), ","), "-")},
+		{"epoch", status.GetEpoch()},
+		{"sealed", status.GetSealed()},
+		{"retention", formatRetention(status.GetRetention())},
+		{"snapshot", formatSnapshot(status.GetSnapshot())},
+	}
+	for _, cursor := range status.GetCursors() {
+		rows = append(rows, []any{"cursor " + cursor.GetName(), cursor.GetOffset()})
+	}
+	return rows
+}
+
+func newGroupStatusCommand(options *globalOptions) *cobra.Command {
+	var readOptions client.ReadOptions
+	command := &cobra.Command{
+		Use:   "status NAME",
+		Short: "Show a group's offsets, size, replicas and settings",
+		Args:  requireArgs(1, 1),
+		RunE: func(command *cobra.Command, args []string) error {
+			return options.runGroupCall(command, args[0], buildGroupRows, func(ctx context.Context, group *client.Group) (*api.GroupStatus, error) {
+				return group.GetStatus(ctx, readOptions)
+			})
+		},
+	}
+	addConsistencyFlag(command.Flags(), &readOptions.Follower)
+	return command
+}
+
+func newGroupSetCommand(options *globalOptions) *cobra.Command {
+	var (
+		replicaCount int
+		retention    retentionFlags
+	)
+	command := &cobra.Command{
+		Use:   "set NAME",
+		Short: "Change a group's replica count or retention",
+		Long:  "Change a group's replica count or retention. The retention flags replace the whole policy.",
+		Args:  requireArgs(1, 1),
+		RunE: func(command *cobra.Command, args []string) error {
+			policy, err := retention.buildPolicy()
+			setsReplicas := command.Flags().Changed("replicas")
+			if err == nil && setsReplicas {
+				err = validateReplicaCount(replicaCount)
+			} else if err == nil && policy == nil {
+				err = errors.New("nothing to set, expected --replicas, --keep-all, --cluster-default or a retention limit")
+			}
+			if err != nil {
+				return err
+			}
+			return options.runGroupCall(command, args[0], buildGroupRows, func(ctx context.Context, group *client.Group) (*api.GroupStatus, error) {
+				if setsReplicas {
+					if _, err := group.SetReplicaCount(ctx, replicaCount); err != nil {
+						return nil, err
+					}
+				}
+				if policy != nil {
+					return group.SetRetention(ctx, policy)
+				}
+				return group.GetStatus(ctx, client.ReadOptions{})
+			})
+		},
+	}
+	command.Flags().IntVar(&replicaCount, "replicas", 0, "3 or 5; replicas are added or removed in the background")
+	retention.addFlags(command.Flags())
+	command.Flags().BoolVar(&retention.useClusterDefault, "cluster-default", false, "follow the cluster's default retention")
+	return command
+}
+
+func newGroupDeleteCommand(options *globalOptions) *cobra.Command {
+	var force bool
+	command := &cobra.Command{
+		Use:   "delete NAME",
+		Short: "Delete a group and all its records",
+		Args:  requireArgs(1, 1),
+		RunE: func(command *cobra.Command, args []string) error {
+			return options.runOnGroup(command, args[0], func(ctx context.Context, s *session, group *client.Group) error {
+				if err := group.Delete(ctx, force); err != nil {
+					return err
+				}
+				result := map[string]any{"group": group.Name(), "group_id": group.ID(), "deleted": true}
+				return s.print(result, "deleted group %s (ID %d)", group.Name(), group.ID())
+			})
+		},
+	}
+	command.Flags().BoolVar(&force, "force", false, "delete it even if a cursor has unread records")
+	return command
+}
+
+func newGroupFenceCommand(options *globalOptions) *cobra.Command {
+	var epoch uint64
+	command := &cobra.Command{
+		Use:   "fence NAME",
+		Short: "Raise the writer epoch, so that appends with an older epoch are refused",
+		Args:  requireArgs(1, 1),
+		RunE: func(command *cobra.Command, args []string) error {
+			return options.runGroupCall(command, args[0], buildGroupRows, func(ctx context.Context, group *client.Group) (*api.GroupStatus, error) {
+				return group.Fence(ctx, epoch)
+			})
+		},
+	}
+	command.Flags().Uint64Var(&epoch, "epoch", 0, "the new epoch (default: the current one plus 1)")
+	return command
+}
+
+func newGroupSealCommand(options *globalOptions) *cobra.Command {
+	var epoch uint64
+	command := &cobra.Command{
+		Use:   "seal NAME",
+		Short: "End a group's log permanently; it stays readable",
+		Args:  requireArgs(1, 1),
+		RunE: func(command *cobra.Command, args []string) error {
+			return options.runGroupCall(command, args[0], buildGroupRows, func(ctx context.Context, group *client.Group) (*api.GroupStatus, error) {
+				return group.Seal(ctx, epoch)
+			})
+		},
+	}
+	addEpochFlag(command.Flags(), &epoch)
+	return command
+}

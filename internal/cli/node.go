@@ -1,0 +1,195 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/milvale/sidelog/api"
+)
+
+func newNodeCommand(options *globalOptions) *cobra.Command {
+	return newParentCommand("node", "List and maintain nodes",
+		newNodeListCommand(options),
+		newNodeStatusCommand(options),
+		newNodeDrainCommand(options),
+		newNodeUndrainCommand(options),
+		newNodeDecommissionCommand(options),
+		newSafeToStopCommand(options),
+	)
+}
+
+func buildNodeRows(nodes ...*api.NodeStatus) [][]any {
+	rows := [][]any{{"ADDRESS", "STORE", "ZONE", "STATE", "LIVE", "REPLICAS", "LEADERS", "INLINE", "SIDE", "FILES", "AVAILABLE", "SPACE"}}
+	for _, node := range nodes {
+		rows = append(rows, []any{
+			node.GetAddress(), formatID(node.GetStoreId()), cmp.Or(node.GetZone(), "-"), formatEnumName(node.GetState().String()),
+			node.GetLive(), node.GetReplicaCount(), node.GetLeaderCount(), formatSize(node.GetInlineBytes()),
+			formatSize(node.GetSideBytes()), node.GetSideFileCount(), formatSize(node.GetDiskAvailableBytes()), cmp.Or(node.GetSpace(), "-"),
+		})
+	}
+	return rows
+}
+
+func newNodeListCommand(options *globalOptions) *cobra.Command {
+	return &cobra.Command{
+		Use:   "list",
+		Short: "List the nodes",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return options.runClient(command, func(ctx context.Context, s *session) error {
+				status, err := s.client.GetClusterStatus(ctx)
+				if err != nil {
+					return err
+				}
+				return s.printTable(map[string]any{"nodes": convertMessage(status)["nodes"]}, buildNodeRows(status.GetNodes()...))
+			})
+		},
+	}
+}
+
+func newNodeStatusCommand(options *globalOptions) *cobra.Command {
+	return &cobra.Command{
+		Use:   "status [ADDRESS]",
+		Short: "Ask one node (default: the first --addr) about itself; needs no quorum",
+		Args:  requireArgs(0, 1),
+		RunE: func(command *cobra.Command, args []string) error {
+			if len(args) == 1 {
+				options.addresses = args
+			}
+			return options.runClient(command, func(ctx context.Context, s *session) error {
+				status, err := s.client.GetNodeStatus(ctx, options.addresses[0])
+				if err != nil {
+					return err
+				}
+				return s.printTable(status, buildNodeRows(status))
+			})
+		},
+	}
+}
+
+func newNodeDrainCommand(options *globalOptions) *cobra.Command {
+	return &cobra.Command{
+		Use:   "drain ADDRESS",
+		Short: "Move every leadership off a node, which keeps its replicas",
+		Args:  requireArgs(1, 1),
+		RunE: func(command *cobra.Command, args []string) error {
+			return options.runClient(command, func(ctx context.Context, s *session) error {
+				status, err := s.client.SetNodeState(ctx, args[0], api.NodeState_NODE_STATE_DRAINING)
+				if err == nil && status.GetLive() {
+					status, err = waitForNode(ctx, s, status, (*api.NodeStatus).GetLeaderCount, func(node *api.NodeStatus) bool {
+						return node.GetLeaderCount() == 0 || !node.GetLive()
+					})
+				}
+				if err != nil {
+					return fmt.Errorf("drain %s: %w", args[0], err)
+				}
+				return s.printTable(status, buildNodeRows(status))
+			})
+		},
+	}
+}
+
+func newNodeUndrainCommand(options *globalOptions) *cobra.Command {
+	return &cobra.Command{
+		Use:   "undrain ADDRESS",
+		Short: "Let a drained node lead groups again",
+		Args:  requireArgs(1, 1),
+		RunE: func(command *cobra.Command, args []string) error {
+			return options.runClient(command, func(ctx context.Context, s *session) error {
+				status, err := s.client.SetNodeState(ctx, args[0], api.NodeState_NODE_STATE_ACTIVE)
+				if err != nil {
+					return err
+				}
+				return s.printTable(status, buildNodeRows(status))
+			})
+		},
+	}
+}
+
+func newNodeDecommissionCommand(options *globalOptions) *cobra.Command {
+	var wait bool
+	command := &cobra.Command{
+		Use:   "decommission ADDRESS",
+		Short: "Move every replica off a node, live or dead, and retire it",
+		Args:  requireArgs(1, 1),
+		RunE: func(command *cobra.Command, args []string) error {
+			return options.runClient(command, func(ctx context.Context, s *session) error {
+				status, err := s.client.SetNodeState(ctx, args[0], api.NodeState_NODE_STATE_DECOMMISSIONING)
+				if err == nil && wait {
+					s.disableDefaultTimeout()
+					status, err = waitForNode(ctx, s, status, (*api.NodeStatus).GetReplicaCount, func(node *api.NodeStatus) bool {
+						return node.GetState() == api.NodeState_NODE_STATE_DECOMMISSIONED
+					})
+				}
+				if err != nil {
+					return fmt.Errorf("decommission %s: %w", args[0], err)
+				}
+				return s.printTable(status, buildNodeRows(status))
+			})
+		},
+	}
+	command.Flags().BoolVar(&wait, "wait", false, "wait until the node is decommissioned")
+	return command
+}
+
+// waitForNode polls the cluster's view of node until isDone. A new minimum of
+// getRemaining counts as progress.
+func waitForNode(ctx context.Context, s *session, node *api.NodeStatus,
+	getRemaining func(*api.NodeStatus) uint64, isDone func(*api.NodeStatus) bool,
+) (*api.NodeStatus, error) {
+	minRemaining := getRemaining(node)
+	err := pollUntil(ctx, func() (bool, error) {
+		status, err := s.client.GetClusterStatus(ctx)
+		if err != nil {
+			return false, err
+		}
+		for _, member := range status.GetNodes() {
+			if member.GetStoreId() == node.GetStoreId() {
+				node = member
+			}
+		}
+		if remaining := getRemaining(node); remaining < minRemaining {
+			minRemaining = remaining
+			s.watchdog.reportProgress()
+		}
+		return isDone(node), nil
+	})
+	if err != nil {
+		return nil, fmt.Errorf("the node still has %d replicas and leads %d: %w", node.GetReplicaCount(), node.GetLeaderCount(), err)
+	}
+	return node, nil
+}
+
+func newSafeToStopCommand(options *globalOptions) *cobra.Command {
+	var wait bool
+	command := &cobra.Command{
+		Use:   "safe-to-stop ADDRESS",
+		Short: "Exit with 0 if every group keeps its majority without the node",
+		Args:  requireArgs(1, 1),
+		RunE: func(command *cobra.Command, args []string) error {
+			return options.runClient(command, func(ctx context.Context, s *session) error {
+				var response *api.CheckSafeToStopResponse
+				err := pollUntil(ctx, func() (bool, error) {
+					latest, err := s.client.CheckSafeToStop(ctx, args[0])
+					response = cmp.Or(latest, response)
+					return response.GetSafe() || !wait, err
+				})
+				if response == nil {
+					return err
+				}
+				if response.GetSafe() {
+					return s.print(response, "%s is safe to stop", args[0])
+				}
+				if s.json {
+					_ = printJSON(command.OutOrStdout(), response) // The command fails in any case.
+				}
+				return fmt.Errorf("%s is not safe to stop: %s", args[0], response.GetReason())
+			})
+		},
+	}
+	command.Flags().BoolVar(&wait, "wait", false, "wait up to --timeout for it to become safe")
+	return command
+}

@@ -1,0 +1,110 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"math"
+
+	"github.com/spf13/cobra"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/client"
+)
+
+type readFlags struct {
+	fromOffset, maxCount uint64
+	follow, raw, noData  bool
+	outputDirectory      string
+	options              client.ReadOptions
+}
+
+func newReadCommand(options *globalOptions) *cobra.Command {
+	var flags readFlags
+	command := &cobra.Command{
+		Use:   "read GROUP [--from N]",
+		Short: "Read or follow a group's records",
+		Long: "Print each record's bytes and a line feed, up to the end that the log had at the start.\n" +
+			"On a terminal, control characters are escaped and side files are only described.",
+		Args: requireArgs(1, 1),
+		RunE: func(command *cobra.Command, args []string) error {
+			if flags.raw && (options.json || flags.noData || flags.outputDirectory != "") || flags.noData && flags.outputDirectory != "" {
+				return errors.New("--raw, --no-data and --output-dir exclude each other, and --raw excludes --json")
+			}
+			if !command.Flags().Changed("count") {
+				flags.maxCount = math.MaxUint64
+			}
+			return options.runOnGroup(command, args[0], func(ctx context.Context, s *session, group *client.Group) error {
+				return runRead(ctx, s, group, flags)
+			})
+		},
+	}
+	addOffsetFlag(command.Flags(), &flags.fromOffset, "from", "the first offset to read (default: the oldest retained)")
+	command.Flags().Uint64Var(&flags.maxCount, "count", 0, "stop after this many records")
+	command.Flags().BoolVarP(&flags.follow, "follow", "f", false, "wait for new records until the group is sealed")
+	addConsistencyFlag(command.Flags(), &flags.options.Follower)
+	addOffsetFlag(command.Flags(), &flags.options.MinOffset, "min-offset", "make a follower read wait until the replica's next offset reaches this")
+	command.Flags().StringVar(&flags.outputDirectory, "output-dir", "", "write each record to a file in this `directory`")
+	command.Flags().BoolVar(&flags.raw, "raw", false, "print the bytes exactly, with no line feed between records")
+	command.Flags().BoolVar(&flags.noData, "no-data", false, "print only each record's offset, size, digest and metadata")
+	return command
+}
+
+func runRead(ctx context.Context, s *session, group *client.Group, flags readFlags) error {
+	if !s.command.Flags().Changed("from") {
+		status, err := group.GetStatus(ctx, flags.options)
+		if err != nil {
+			return err
+		}
+		flags.fromOffset = status.GetFirstOffset()
+	}
+	printer, err := newRecordPrinter(s, group, flags)
+	if err != nil || flags.maxCount == 0 {
+		return err
+	}
+	recordCount := uint64(0)
+	for record, readError := range readRecords(ctx, s, group, flags) {
+		if err = readError; err != nil {
+			if flags.follow && s.command.Context().Err() != nil {
+				err = nil // A signal between records is the normal end of --follow.
+			}
+			break
+		}
+		if err = printer.printRecord(ctx, record); err != nil {
+			break
+		}
+		if recordCount++; recordCount == flags.maxCount {
+			break
+		}
+	}
+	return errors.Join(err, printer.finish())
+}
+
+// readRecords yields the records that exist now and, with --follow, later ones.
+func readRecords(ctx context.Context, s *session, group *client.Group, flags readFlags) iter.Seq2[*api.Record, error] {
+	return func(yield func(*api.Record, error) bool) {
+		offset, options := flags.fromOffset, flags.options
+		options.MaxRecords = int(min(flags.maxCount, api.MaxBatchRecords))
+		for endOffset := uint64(math.MaxUint64); offset < endOffset; {
+			page, err := group.Read(ctx, offset, options)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			s.watchdog.reportProgress()
+			endOffset = min(endOffset, page.GetNextOffset())
+			for _, record := range page.GetRecords() {
+				if !yield(record, nil) {
+					return
+				}
+				offset++
+			}
+			// The next page may come from a replica that lags behind this one.
+			options.MinOffset = max(options.MinOffset, endOffset)
+		}
+		if flags.follow {
+			s.watchdog.suspend() // An idle group is not a timeout.
+			group.Tail(ctx, offset)(yield)
+		}
+	}
+}

@@ -1,0 +1,75 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"log/slog"
+	"runtime"
+
+	"github.com/spf13/cobra"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/server"
+)
+
+func newServeCommand() *cobra.Command {
+	var (
+		config              server.Config
+		logFormat, logLevel string
+		maxProcs            int
+	)
+	command := &cobra.Command{
+		Use:   "serve --dir DIR --listen ADDR --join ADDRS",
+		Short: "Run one node",
+		Long: "Run one node. A new cluster also needs one 'sidelog init'.\n" +
+			"SIGINT or SIGTERM hands the node's leaderships over and then stops it.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			var err error
+			if config.Logger, err = newLogger(command.ErrOrStderr(), logFormat, logLevel); err != nil {
+				return err
+			}
+			if maxProcs > 0 {
+				runtime.GOMAXPROCS(maxProcs)
+			}
+			return server.Run(command.Context(), config)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&config.Directory, "dir", "", "data `directory` (required)")
+	flags.StringVar(&config.Listen, "listen", defaultAddress, "`HOST:PORT` for clients and peers")
+	flags.StringVar(&config.Advertise, "advertise", "", "`HOST:PORT` by which others reach this node (default: --listen)")
+	flags.StringSliceVar(&config.Join, "join", nil, "`addresses` of a few nodes of the cluster, separated by commas")
+	flags.StringVar(&config.Zone, "zone", "", "failure domain; a group's replicas are spread over zones")
+	addSizeFlag(flags, &config.MaxDiskBytes, "max-disk", 0, "limit on the data directory (default: the file system's free space)")
+	addSizeFlag(flags, &config.MaxRecordBytes, "max-record", api.DefaultMaxRecordBytes, "limit on one record")
+	flags.IntVar(&config.MaxConnections, "max-connections", 0, "limit on client connections (0: the built-in limit)")
+	flags.IntVar(&config.MaxUploads, "max-uploads", 0, "limit on concurrent uploads (0: the built-in limit)")
+	flags.IntVar(&config.MaxSubscriptions, "max-subscriptions", 0, "limit on subscriptions (0: the built-in limit)")
+	flags.DurationVar(&config.DeadAfter, "dead-after", 0, "replace the replicas of a node that is unreachable for this long (0: the built-in delay)")
+	flags.StringVar(&config.CertDirectory, "cert-dir", "", "`directory` of the certificates from 'sidelog cert'; enables TLS and authentication")
+	flags.BoolVar(&config.Insecure, "insecure", false, "allow an address other than loopback without TLS")
+	flags.BoolVar(&config.FaultLayer, "fault-layer", false, "for tests only: let any client inject disk faults and power loss")
+	flags.Uint64Var(&config.FaultSeed, "fault-seed", 0, "seed of the fault layer")
+	flags.StringVar(&logFormat, "log-format", "text", "text or json")
+	flags.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
+	flags.IntVar(&maxProcs, "max-procs", 0, "limit on the cores used at once, like GOMAXPROCS (0: all)")
+	cobra.CheckErr(command.MarkFlagRequired("dir"))
+	return command
+}
+
+func newLogger(output io.Writer, format, levelName string) (*slog.Logger, error) {
+	var level slog.Level
+	if err := level.UnmarshalText([]byte(levelName)); err != nil {
+		return nil, fmt.Errorf("--log-level is %q, expected debug, info, warn or error", levelName)
+	}
+	options := &slog.HandlerOptions{Level: level}
+	switch format {
+	case "text":
+		return slog.New(slog.NewTextHandler(output, options)), nil
+	case "json":
+		return slog.New(slog.NewJSONHandler(output, options)), nil
+	default:
+		return nil, fmt.Errorf("--log-format is %q, expected text or json", format)
+	}
+}

@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+)
+
+func newInitCommand(options *globalOptions) *cobra.Command {
+	return &cobra.Command{
+		Use:   "init",
+		Short: "Create the cluster, once",
+		Long:  "Create the cluster from the first --addr node and its --join nodes. Repeating it changes nothing.",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return options.runClient(command, func(ctx context.Context, s *session) error {
+				response, err := s.client.Init(ctx)
+				if err != nil {
+					return err
+				}
+				if !response.GetCreated() {
+					return s.print(response, "cluster %s already exists", formatID(response.GetClusterId()))
+				}
+				return s.print(response, "created cluster %s", formatID(response.GetClusterId()))
+			})
+		},
+	}
+}
+
+func newStatusCommand(options *globalOptions) *cobra.Command {
+	return &cobra.Command{
+		Use:   "status",
+		Short: "Show the cluster and its nodes",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return options.runClient(command, func(ctx context.Context, s *session) error {
+				status, err := s.client.GetClusterStatus(ctx)
+				if err != nil {
+					return err
+				}
+				rows := [][]any{
+					{"cluster", formatID(status.GetClusterId())},
+					{"meta leader", cmp.Or(status.GetMetaLeader(), "-")},
+					{"groups", fmt.Sprintf("%d (%d under-replicated, %d unavailable)",
+						status.GetGroupCount(), status.GetUnderReplicatedGroupCount(), status.GetUnavailableGroupCount())},
+					{"default retention", formatRetention(status.GetDefaultRetention())},
+					{},
+				}
+				return s.printTable(status, append(rows, buildNodeRows(status.GetNodes()...)...))
+			})
+		},
+	}
+}

@@ -1,0 +1,31 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/client"
+)
+
+func newTruncateCommand(options *globalOptions) *cobra.Command {
+	var (
+		beforeOffset uint64
+		force        bool
+	)
+	command := &cobra.Command{
+		Use:   "truncate GROUP --before N",
+		Short: "Drop the records below an offset",
+		Args:  requireArgs(1, 1),
+		RunE: func(command *cobra.Command, args []string) error {
+			return options.runGroupCall(command, args[0], buildGroupRows, func(ctx context.Context, group *client.Group) (*api.GroupStatus, error) {
+				return group.Truncate(ctx, beforeOffset, force)
+			})
+		},
+	}
+	addOffsetFlag(command.Flags(), &beforeOffset, "before", "the first offset to keep (required)")
+	command.Flags().BoolVar(&force, "force", false, "also drop records that a cursor or the latest snapshot needs")
+	cobra.CheckErr(command.MarkFlagRequired("before"))
+	return command
+}

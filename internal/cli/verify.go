@@ -1,0 +1,49 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+)
+
+func newVerifyCommand(options *globalOptions) *cobra.Command {
+	var prefix string
+	command := &cobra.Command{
+		Use:   "verify",
+		Short: "Make every replica recount, check its files and compare its log with its peers",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return options.runClient(command, func(ctx context.Context, s *session) error {
+				// Verification reads every side file, so only this check has the default timeout.
+				if _, err := s.client.GetClusterStatus(ctx); err != nil {
+					return err
+				}
+				s.disableDefaultTimeout()
+				report, err := s.client.Verify(ctx, prefix)
+				if err != nil {
+					return err
+				}
+				err = s.printTable(report, [][]any{
+					{"groups", report.GetGroupCount()},
+					{"replicas", report.GetReplicaCount()},
+					{"side files", report.GetSideFileCount()},
+					{"verified", formatSize(report.GetVerifiedBytes())},
+					{"orphans", report.GetOrphanCount()},
+					{"dangling references", report.GetDanglingCount()},
+					{"damaged files", report.GetDamagedCount()},
+					{"drift bytes", report.GetDriftBytes()},
+					{"divergent groups", report.GetDivergentGroupCount()},
+					{"unreachable replicas", report.GetUnreachableReplicaCount()},
+				})
+				if report.GetErrorCount() > 0 {
+					return fmt.Errorf("verification found %d errors:\n%s", report.GetErrorCount(), strings.Join(report.GetErrors(), "\n"))
+				}
+				return err
+			})
+		},
+	}
+	command.Flags().StringVar(&prefix, "prefix", "", "verify only the groups whose name starts with this")
+	return command
+}
