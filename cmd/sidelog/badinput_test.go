@@ -1,0 +1,142 @@
+package main
+
+import (
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/internal/devcluster"
+	"github.com/milvale/sidelog/internal/transport"
+)
+
+func TestVersionAndCompletion(t *testing.T) {
+	t.Parallel()
+	sh := newOfflineShell(t)
+	require.Regexp(t, `^sidelog \S+ go1`, sh.run("version"))
+	require.NotEmpty(t, runJSON[struct{ Version string }](sh, "version").Version)
+	require.Contains(t, sh.run("completion", "bash"), "__start_sidelog")
+	require.Contains(t, sh.run("__complete", "node", "sa"), "safe-to-stop")
+}
+
+func TestBadCommandLines(t *testing.T) {
+	t.Parallel()
+	sh := newOfflineShell(t)
+	missing := filepath.Join(t.TempDir(), "missing")
+	for causePattern, args := range map[string][]string{
+		"unknown command.*stauts":            {"stauts"},
+		"unknown command.*craete":            {"group", "craete", "g"},
+		"unknown flag: --nope":               {"status", "--nope"},
+		"usage: sidelog append GROUP":        {"append"},
+		`invalid group name "a/b"`:           {"group", "create", "a/b"},
+		`invalid group name "\\x1b`:          {"read", "\x1b[2J"},
+		"--replicas is 4, expected 3 or 5":   {"group", "create", "g", "--replicas", "4"},
+		"nothing to set":                     {"group", "set", "g"},
+		"--drop-oldest needs --max-bytes":    {"group", "set", "g", "--drop-oldest"},
+		"expected a size":                    {"serve", "--dir", missing, "--listen", sh.addresses[0], "--max-disk", "lots"},
+		"expected a decimal offset":          {"read", "g", "--from", "-1"},
+		"expected leader or follower":        {"read", "g", "--consistency", "eventual"},
+		`"before" not set`:                   {"truncate", "g"},
+		"missing.*no such file":              {"import", "g", missing + "\x1b[2J"},
+		"missing":                            {"fsck", "--dir", missing},
+		"expected HOST:PORT":                 {"status", "--addr", "localhost"},
+		"no node answers at .*refused":       {"status", "--timeout", "300ms"},
+		"list backups.*missing":              {"restore", missing},
+		"node count is 1, expected at least": {"dev", "--dir", t.TempDir(), "--nodes", "1", "--base-port", "0"},
+	} {
+		sh.requireFailure(causePattern, args...)
+	}
+	require.NoDirExists(t, missing)
+}
+
+func TestRefusedRequestsLeaveNothingBehind(t *testing.T) {
+	t.Parallel()
+	sh, cluster := startCluster(t, devcluster.Config{ExtraArgs: []string{"--max-record", "4MiB"}})
+	sh.run("group", "create", "g")
+	sh.withInput("0\n1\n").run("append", "g", "--lines")
+	sh.withInput("2").run("append", "g", "--key", "k")
+	sh.run("truncate", "g", "--before", "1")
+	oversized := generateData(1, 4<<20+1)
+	oversizedPath := writeFile(t, t.TempDir(), "oversized", oversized)
+
+	sh.withInput("x").requireFailure("unknown-group", "append", "unknown-group")
+	sh.requireFailure("unknown-group", "read", "unknown-group")
+	sh.requireFailure("4194304|4.0 MiB", "append", "g", oversizedPath)
+	sh.withInput(oversized).requireFailure("4194304|4.0 MiB", "append", "g")
+	sh.requireFailure("oversized: .*(4194304|4.0 MiB)", "import", "g", oversizedPath)
+	sh.withInput(strings.Repeat("x", 5<<20)).requireFailure("line 1.*too long", "append", "g", "--lines")
+	sh.withInput("x").requireFailure("offset.*refused", "append", "g", "--expected-offset", "9")
+	sh.withInput("other").requireFailure("key", "append", "g", "--key", "k")
+	sh.requireFailure("offset 0.*1", "read", "g", "--from", "0")
+	sh.requireFailure("offset 99", "read", "g", "--from", "99")
+	sh.requireFailure("99", "truncate", "g", "--before", "99")
+
+	require.Equal(t, "1\n2\n", sh.run("read", "g"))
+	waitUntil(t, "no side file remains", func() bool { return countSideFiles(t, cluster) == 0 })
+	sh.run("verify")
+}
+
+func TestCutOffUploadAppendsNothing(t *testing.T) {
+	t.Parallel()
+	sh, cluster := startCluster(t, devcluster.Config{})
+	sh.run("group", "create", "g")
+	for _, signal := range []os.Signal{os.Interrupt, os.Kill} {
+		reader, writer, err := os.Pipe()
+		require.NoError(t, err)
+		uploader := sh
+		uploader.stdin = reader
+		process, _ := uploader.start("append", "g")
+		require.NoError(t, reader.Close())
+		_, err = writer.WriteString(generateData(1, 8<<20))
+		require.NoError(t, err)
+		waitUntil(t, "the upload is being staged", func() bool { return countSideFiles(t, cluster) > 0 })
+
+		require.NoError(t, process.Signal(signal))
+		require.Error(t, waitForExit(t, process))
+		require.NoError(t, writer.Close())
+		waitUntil(t, "the staged files are removed", func() bool { return countSideFiles(t, cluster) == 0 })
+		require.Zero(t, sh.getGroupStatus("g").NextOffset)
+	}
+}
+
+func TestMalformedFramesCloseOnlyTheirConnection(t *testing.T) {
+	t.Parallel()
+	sh, cluster := startCluster(t, devcluster.Config{})
+	sh.run("group", "create", "g")
+	for _, prefix := range []string{"", transport.Magic, "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"} {
+		connection, err := net.Dial("tcp", cluster.Nodes[0].Address)
+		require.NoError(t, err)
+		require.NoError(t, connection.SetDeadline(time.Now().Add(waitTimeout)))
+		_, err = io.WriteString(connection, prefix+strings.Repeat("\xff", 256)+"\r\n\r\n")
+		require.NoError(t, err)
+		_, err = io.Copy(io.Discard, connection)
+		require.NotErrorIs(t, err, os.ErrDeadlineExceeded, "the node must close the connection")
+		require.NoError(t, connection.Close())
+	}
+	require.Equal(t, "0\n", sh.withInput("x").run("append", "g"))
+	sh.run("verify")
+}
+
+func TestServeRefusesPortsAndDirectoriesOfOthers(t *testing.T) {
+	t.Parallel()
+	sh, cluster := startCluster(t, devcluster.Config{})
+	node, freeAddress := cluster.Nodes[0], reserveAddresses(t, 1)[0]
+	_, port, _ := strings.Cut(node.Address, ":")
+
+	directory := filepath.Join(t.TempDir(), "new")
+	sh.requireFailure(node.Address+".*in use", "serve", "--dir", directory, "--listen", node.Address)
+	require.NoDirExists(t, directory)
+	sh.requireFailure(port+".*in use", "dev", "--dir", directory, "--base-port", port)
+	require.Empty(t, listFiles(t, directory, "*"))
+	sh.requireFailure("sidelog: .*(lock|in use)", "serve", "--dir", node.Directory, "--listen", freeAddress)
+
+	_, otherCluster := startCluster(t, devcluster.Config{})
+	otherCluster.Kill()
+	sh.requireFailure("sidelog: .*cluster", "serve", "--dir", otherCluster.Nodes[0].Directory, "--listen", freeAddress, "--join", node.Address)
+	require.Len(t, runJSON[nodeList](sh, "node", "list").Nodes, 3)
+}

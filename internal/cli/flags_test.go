@@ -1,0 +1,48 @@
+package cli
+
+import (
+	"testing"
+
+	"github.com/spf13/pflag"
+	"github.com/stretchr/testify/require"
+)
+
+func TestSizeValue(t *testing.T) {
+	for text, expectedBytes := range map[string]int64{
+		"0": 0, "4096": 4096, "64MiB": 64 << 20, "64MB": 64_000_000, "64m": 64 << 20, "64M": 64 << 20,
+		"64 mib": 64 << 20, "1.5g": 3 << 29, "2TiB": 2 << 40, "10b": 10,
+	} {
+		var size sizeValue
+		require.NoError(t, size.Set(text), text)
+		require.EqualValues(t, expectedBytes, size, text)
+	}
+	for _, text := range []string{"", "m", "-1", "1,5g", "64 apples", "9EiB", "1e3"} {
+		var size sizeValue
+		require.ErrorContains(t, size.Set(text), "expected a size", text)
+	}
+}
+
+func TestOffsetValueIsDecimal(t *testing.T) {
+	var offset offsetValue
+	require.NoError(t, offset.Set("00000000000000000010"))
+	require.EqualValues(t, 10, offset)
+	require.Error(t, offset.Set("-1"))
+}
+
+func TestApplyEnvironment(t *testing.T) {
+	t.Setenv("SIDELOG_MAX_DISK", "1g")
+	t.Setenv("SIDELOG_JOIN", "a:1,b:2")
+	flags := pflag.NewFlagSet("test", pflag.ContinueOnError)
+	var maxDiskBytes int64
+	addSizeFlag(flags, &maxDiskBytes, "max-disk", 0, "")
+	join := flags.StringSlice("join", nil, "")
+	require.NoError(t, flags.Parse([]string{"--join", "c:3"}))
+
+	require.NoError(t, applyEnvironment(flags))
+	require.EqualValues(t, 1<<30, maxDiskBytes)
+	require.Equal(t, []string{"c:3"}, *join, "the command line overrides the environment")
+
+	t.Setenv("SIDELOG_NODES", "many")
+	flags.Int("nodes", 3, "")
+	require.ErrorContains(t, applyEnvironment(flags), "SIDELOG_NODES")
+}
