@@ -80,7 +80,7 @@ const (
 	BulkMessage_KIND_UNSPECIFIED BulkMessage_Kind = 0
 	// Starts an upload: group_id, upload_id, size_bytes, and manifest if it is known.
 	BulkMessage_KIND_OFFER BulkMessage_Kind = 1
-	// Starts a fetch: group_id, manifest, urgent.
+	// Starts a fetch: group_id, manifest, first_chunk, urgent.
 	BulkMessage_KIND_FETCH BulkMessage_Kind = 2
 	// The offer or fetch is accepted, and chunks follow.
 	BulkMessage_KIND_ACCEPT BulkMessage_Kind = 3
@@ -96,21 +96,24 @@ const (
 	BulkMessage_KIND_ABORT BulkMessage_Kind = 8
 	// Ends the stream: error.
 	BulkMessage_KIND_ERROR BulkMessage_Kind = 9
+	// The receiver of an upload is writing payloads at a healthy rate, though maybe not this one.
+	BulkMessage_KIND_PROGRESS BulkMessage_Kind = 10
 )
 
 // Enum value maps for BulkMessage_Kind.
 var (
 	BulkMessage_Kind_name = map[int32]string{
-		0: "KIND_UNSPECIFIED",
-		1: "KIND_OFFER",
-		2: "KIND_FETCH",
-		3: "KIND_ACCEPT",
-		4: "KIND_CHUNK",
-		5: "KIND_END",
-		6: "KIND_SYNCED",
-		7: "KIND_RELEASE",
-		8: "KIND_ABORT",
-		9: "KIND_ERROR",
+		0:  "KIND_UNSPECIFIED",
+		1:  "KIND_OFFER",
+		2:  "KIND_FETCH",
+		3:  "KIND_ACCEPT",
+		4:  "KIND_CHUNK",
+		5:  "KIND_END",
+		6:  "KIND_SYNCED",
+		7:  "KIND_RELEASE",
+		8:  "KIND_ABORT",
+		9:  "KIND_ERROR",
+		10: "KIND_PROGRESS",
 	}
 	BulkMessage_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -123,6 +126,7 @@ var (
 		"KIND_RELEASE":     7,
 		"KIND_ABORT":       8,
 		"KIND_ERROR":       9,
+		"KIND_PROGRESS":    10,
 	}
 )
 
@@ -358,6 +362,7 @@ type BulkMessage struct {
 	Manifest      *Manifest  `protobuf:"bytes,5,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	Urgent        bool       `protobuf:"varint,6,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	Error         *api.Error `protobuf:"bytes,7,opt,name=error,proto3" json:"error,omitempty"`
+	FirstChunk    uint64     `protobuf:"varint,8,opt,name=first_chunk,json=firstChunk,proto3" json:"first_chunk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -441,6 +446,13 @@ func (x *BulkMessage) GetError() *api.Error {
 	return nil
 }
 
+func (x *BulkMessage) GetFirstChunk() uint64 {
+	if x != nil {
+		return x.FirstChunk
+	}
+	return 0
+}
+
 var File_internal_pb_transport_proto protoreflect.FileDescriptor
 
 const file_internal_pb_transport_proto_rawDesc = "" +
@@ -472,7 +484,7 @@ const file_internal_pb_transport_proto_rawDesc = "" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rKIND_LIVENESS\x10\x01\x12\r\n" +
 	"\tKIND_RAFT\x10\x02\x12\r\n" +
-	"\tKIND_BULK\x10\x03\"\xc6\x03\n" +
+	"\tKIND_BULK\x10\x03\"\xfa\x03\n" +
 	"\vBulkMessage\x126\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\".sidelog.internal.BulkMessage.KindR\x04kind\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12\x1b\n" +
@@ -481,7 +493,9 @@ const file_internal_pb_transport_proto_rawDesc = "" +
 	"size_bytes\x18\x04 \x01(\x12R\tsizeBytes\x126\n" +
 	"\bmanifest\x18\x05 \x01(\v2\x1a.sidelog.internal.ManifestR\bmanifest\x12\x16\n" +
 	"\x06urgent\x18\x06 \x01(\bR\x06urgent\x12'\n" +
-	"\x05error\x18\a \x01(\v2\x11.sidelog.v1.ErrorR\x05error\"\xae\x01\n" +
+	"\x05error\x18\a \x01(\v2\x11.sidelog.v1.ErrorR\x05error\x12\x1f\n" +
+	"\vfirst_chunk\x18\b \x01(\x04R\n" +
+	"firstChunk\"\xc1\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -497,7 +511,9 @@ const file_internal_pb_transport_proto_rawDesc = "" +
 	"\n" +
 	"KIND_ABORT\x10\b\x12\x0e\n" +
 	"\n" +
-	"KIND_ERROR\x10\tB(Z&github.com/milvale/sidelog/internal/pbb\x06proto3"
+	"KIND_ERROR\x10\t\x12\x11\n" +
+	"\rKIND_PROGRESS\x10\n" +
+	"B(Z&github.com/milvale/sidelog/internal/pbb\x06proto3"
 
 var (
 	file_internal_pb_transport_proto_rawDescOnce sync.Once

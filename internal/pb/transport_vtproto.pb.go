@@ -78,6 +78,7 @@ func (m *BulkMessage) CloneVT() *BulkMessage {
 	r.SizeBytes = m.SizeBytes
 	r.Manifest = m.Manifest.CloneVT()
 	r.Urgent = m.Urgent
+	r.FirstChunk = m.FirstChunk
 	if rhs := m.UploadId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -204,6 +205,9 @@ func (this *BulkMessage) EqualVT(that *BulkMessage) bool {
 			return false
 		}
 	} else if !proto.Equal(this.Error, that.Error) {
+		return false
+	}
+	if this.FirstChunk != that.FirstChunk {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -400,6 +404,11 @@ func (m *BulkMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FirstChunk != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstChunk))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Error != nil {
 		if vtmsg, ok := interface{}(m.Error).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -568,6 +577,9 @@ func (m *BulkMessage) SizeVT() (n int) {
 			l = proto.Size(m.Error)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FirstChunk != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstChunk))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1187,6 +1199,25 @@ func (m *BulkMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstChunk", wireType)
+			}
+			m.FirstChunk = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstChunk |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1828,6 +1859,25 @@ func (m *BulkMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstChunk", wireType)
+			}
+			m.FirstChunk = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstChunk |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

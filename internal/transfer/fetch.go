@@ -1,0 +1,207 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/sidestore"
+)
+
+// fetchRequest describes a payload that this node needs.
+type fetchRequest struct {
+	groupID  uint64
+	manifest *pb.Manifest
+	sources  []uint64
+	priority sidestore.Priority
+}
+
+func getFetchPriority(isUrgent bool) sidestore.Priority {
+	if isUrgent {
+		return sidestore.PriorityUrgent
+	}
+	return sidestore.PriorityBackground
+}
+
+// Fetch stages a payload from any of sources, or joins a transfer of it that is
+// already running. The payload is not pinned: the caller must acquire it within
+// the store's grace period. An urgent fetch does not wait for background ones.
+// Errors are *api.Error, with CODE_NOT_FOUND if every source answered that it
+// has no undamaged copy.
+func (s *Service) Fetch(ctx context.Context, groupID uint64, manifest *pb.Manifest, sources []uint64, urgent bool) error {
+	if err := validateManifest(manifest); err != nil {
+		return api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "fetch for group %d: %v", groupID, err)
+	}
+	taskCtx, end, err := s.beginTask(ctx)
+	if err != nil {
+		return s.toRefusal(ctx, err)
+	}
+	defer end()
+	payload, err := s.obtainPayload(taskCtx, fetchRequest{groupID: groupID, manifest: manifest, sources: sources, priority: getFetchPriority(urgent)})
+	if err != nil {
+		return s.toRefusal(taskCtx, err)
+	}
+	payload.Unpin()
+	return nil
+}
+
+// Repair fetches the payload of a damaged reference. The store replaces the
+// damaged file when the copy is synced. Errors are as for Fetch.
+func (s *Service) Repair(ctx context.Context, reference sidestore.Reference, sources []uint64) error {
+	return s.Fetch(ctx, reference.Name.GroupID, reference.Manifest, sources, false)
+}
+
+// obtainPayload holds no admission while it waits for another transfer, and no claim while it waits for admission.
+func (s *Service) obtainPayload(ctx context.Context, request fetchRequest) (*sidestore.Payload, error) {
+	fetches := s.backgroundFetches
+	if request.priority == sidestore.PriorityUrgent {
+		fetches = s.urgentFetches
+	}
+	ticket := fetches.newTicket(int64(request.manifest.SizeBytes))
+	key := payloadKey{groupID: request.groupID, uploadID: string(request.manifest.UploadId)}
+	for {
+		if payload := s.files.Acquire(request.groupID, request.manifest); payload != nil {
+			return payload, nil
+		}
+		if err := s.claims.joinClaim(ctx, key, request.priority); err != nil {
+			return nil, err
+		}
+		if payload := s.files.Acquire(request.groupID, request.manifest); payload != nil {
+			return payload, nil
+		}
+		if err := ticket.acquire(ctx); err != nil {
+			return nil, err
+		}
+		payload, err := s.tryFetch(ctx, key, request)
+		ticket.release()
+		if !errors.Is(err, errSuperseded) {
+			return payload, err
+		}
+	}
+}
+
+// tryFetch returns errSuperseded if another transfer has the payload's claim, or takes it.
+func (s *Service) tryFetch(ctx context.Context, key payloadKey, request fetchRequest) (*sidestore.Payload, error) {
+	owner, isNew := s.claims.tryClaim(ctx, key)
+	if !isNew {
+		return nil, errSuperseded
+	}
+	defer owner.release()
+	if payload := s.files.Acquire(request.groupID, request.manifest); payload != nil {
+		return payload, nil
+	}
+	file, err := s.createFile(owner, int64(request.manifest.SizeBytes), request.priority)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.downloadChunks(owner.ctx, request, file); err != nil {
+		return nil, err
+	}
+	return file.finish(ctx, request.manifest)
+}
+
+// localError marks the failure of a fetch that no other source can avoid.
+type localError struct{ error }
+
+// downloadChunks tries each source once, healthy ones first. Each continues where the last one failed.
+func (s *Service) downloadChunks(ctx context.Context, request fetchRequest, file *stagedFile) error {
+	code := api.Code_CODE_NOT_FOUND
+	causes := []string{fmt.Sprintf("no source has upload %x of group %d", request.manifest.UploadId, request.groupID)}
+	for _, store := range s.orderSources(request.sources) {
+		err := s.downloadFrom(ctx, store, request, file)
+		if err == nil {
+			return nil
+		}
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		if local, ok := errors.AsType[localError](err); ok {
+			return local.error
+		}
+		if answer := api.GetCode(err); answer != api.Code_CODE_NOT_FOUND && answer != api.Code_CODE_DAMAGED {
+			code = api.Code_CODE_UNAVAILABLE
+		}
+		causes = append(causes, fmt.Sprintf("from %s: %v", s.getNodeName(store), err))
+	}
+	return api.Refusedf(code, "%s", strings.Join(causes, "; "))
+}
+
+func (s *Service) orderSources(sources []uint64) []uint64 {
+	var healthy, unhealthy []uint64
+	for _, store := range sources {
+		switch {
+		case store == s.transport.StoreID():
+		case s.checkFollower(store, false) == nil:
+			healthy = append(healthy, store)
+		default:
+			unhealthy = append(unhealthy, store)
+		}
+	}
+	return slices.Concat(healthy, unhealthy)
+}
+
+func (s *Service) downloadFrom(ctx context.Context, store uint64, request fetchRequest, file *stagedFile) (err error) {
+	firstIndex := int(file.chunkCount.Load())
+	conn, _, err := s.openStream(ctx, store, &pb.BulkMessage{
+		Kind:       pb.BulkMessage_KIND_FETCH,
+		GroupId:    request.groupID,
+		Manifest:   request.manifest,
+		FirstChunk: uint64(firstIndex),
+		Urgent:     request.priority == sidestore.PriorityUrgent,
+	}, pb.BulkMessage_KIND_ACCEPT)
+	if err != nil {
+		return err
+	}
+	defer func() { conn.end(err == nil) }()
+	for index := firstIndex; index < len(request.manifest.ChunkChecksums); index++ {
+		chunk, err := s.downloadChunk(ctx, conn, request.manifest, index)
+		if err != nil {
+			return err
+		}
+		err = file.writeChunk(ctx, chunk)
+		chunk.Release()
+		if err != nil {
+			return localError{err}
+		}
+	}
+	return nil
+}
+
+// downloadChunk returns chunk index only if it matches manifest.
+func (s *Service) downloadChunk(ctx context.Context, conn net.Conn, manifest *pb.Manifest, index int) (*sidestore.Chunk, error) {
+	if err := conn.SetReadDeadline(time.Now().Add(peerTimeout)); err != nil {
+		return nil, err
+	}
+	header, err := readMessage(conn, pb.BulkMessage_KIND_CHUNK)
+	if err != nil {
+		return nil, err
+	}
+	chunk, err := s.receiveChunk(ctx, conn, header)
+	if err != nil {
+		return nil, err
+	}
+	if chunk.Checksum() != manifest.ChunkChecksums[index] || len(chunk.Bytes()) != sidestore.GetChunkLength(int64(manifest.SizeBytes), index) {
+		chunk.Release()
+		return nil, fmt.Errorf("chunk %d: %w", index, sidestore.ErrMismatch)
+	}
+	return chunk, nil
+}
+
+// serveFetch is the source's side of a fetch.
+func (s *Service) serveFetch(ctx context.Context, conn net.Conn, request *pb.BulkMessage) error {
+	payload := s.files.Acquire(request.GroupId, request.Manifest)
+	if payload == nil {
+		return api.Refusedf(api.Code_CODE_NOT_FOUND, "no undamaged copy of the payload")
+	}
+	defer payload.Unpin()
+	if err := writeMessage(conn, &pb.BulkMessage{Kind: pb.BulkMessage_KIND_ACCEPT}); err != nil {
+		return err
+	}
+	return s.sendPayload(ctx, conn, payload, int(request.FirstChunk), getFetchPriority(request.Urgent))
+}

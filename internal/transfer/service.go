@@ -1,0 +1,195 @@
+// Package transfer moves payloads between the side stores of a cluster, so that
+// Raft carries only references to payloads that are already synced (I4).
+//
+// An upload streams from the client to the leader, which writes each chunk and
+// forwards it to every follower at once. A fetch copies a payload that a replica
+// missed or lost. Each stream has a bulk connection to itself:
+//
+//	upload:  OFFER -> ACCEPT, CHUNK..., END -> SYNCED, RELEASE or ABORT
+//	         OFFER -> SYNCED, RELEASE or ABORT      (the follower has the payload)
+//	fetch:   FETCH -> ACCEPT, CHUNK...
+//
+// ERROR can replace any reply. A stream that fails closes its connection.
+//
+// Nodes that forward to each other cannot deadlock: a receiver needs only a
+// buffer from a pool that no sender uses, and its own disk.
+package transfer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/transport"
+)
+
+// The limits on payload bytes in memory (I8). Pools allocate on demand.
+const (
+	// windowChunks is how far an upload's source may run ahead of a disk or a follower.
+	windowChunks = 6
+	windowBytes  = windowChunks * sidestore.ChunkBytes
+	// An admission runs this many large payloads at once, and as many bytes of small ones.
+	uploadWindowCount = 5
+	fetchWindowCount  = 4
+	// maxSlowUploads limits the uploads that hold a partly filled chunk and no admission.
+	maxSlowUploads = 208
+
+	ingestPoolBytes  = (maxSlowUploads + 2*uploadWindowCount*(windowChunks+2)) * sidestore.ChunkBytes
+	receivePoolBytes = 64 << 20
+	readPoolBytes    = 64 << 20
+)
+
+var errClosed = errors.New("the node is stopping")
+
+// Config configures a Service.
+type Config struct {
+	Files     *sidestore.Store
+	Transport *transport.Transport
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+	// MaxRecordBytes limits uploads from clients. The default is api.DefaultMaxRecordBytes.
+	MaxRecordBytes int64
+}
+
+// Service is one node's end of all payload transfers.
+type Service struct {
+	files          *sidestore.Store
+	transport      *transport.Transport
+	logger         *slog.Logger
+	maxRecordBytes int64
+
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	// taskMu orders additions to tasks before Close waits for them.
+	taskMu sync.Mutex
+	tasks  sync.WaitGroup
+
+	// Chunks from clients and from the disk wait for peers. Chunks from peers wait only for the disk.
+	ingestPool, readPool, receivePool *sidestore.ChunkPool
+
+	uploads, urgentFetches, backgroundFetches *admission
+	slowUploadCount                           atomic.Int64
+
+	claims    claimTable
+	followers followerTable
+	// writtenBytes counts the payload bytes that all transfers have written.
+	writtenBytes atomic.Int64
+}
+
+// New returns a Service.
+func New(config Config) *Service {
+	if config.Logger == nil {
+		config.Logger = slog.Default()
+	}
+	if config.MaxRecordBytes <= 0 {
+		config.MaxRecordBytes = api.DefaultMaxRecordBytes
+	}
+	s := &Service{
+		files:             config.Files,
+		transport:         config.Transport,
+		logger:            config.Logger,
+		maxRecordBytes:    config.MaxRecordBytes,
+		ingestPool:        sidestore.NewChunkPool(ingestPoolBytes),
+		readPool:          sidestore.NewChunkPool(readPoolBytes),
+		receivePool:       sidestore.NewChunkPool(receivePoolBytes),
+		uploads:           newAdmission(uploadWindowCount),
+		urgentFetches:     newAdmission(fetchWindowCount),
+		backgroundFetches: newAdmission(fetchWindowCount),
+	}
+	s.ctx, s.cancel = context.WithCancelCause(context.Background())
+	return s
+}
+
+// Close fails all transfers and waits for them. Call it before closing the side store.
+func (s *Service) Close() {
+	s.taskMu.Lock()
+	s.cancel(errClosed)
+	s.taskMu.Unlock()
+	s.tasks.Wait()
+}
+
+// beginTask registers a call that Close cancels and waits for. The caller must call end.
+func (s *Service) beginTask(parent context.Context) (ctx context.Context, end func(), err error) {
+	s.taskMu.Lock()
+	defer s.taskMu.Unlock()
+	if s.ctx.Err() != nil {
+		return nil, nil, errClosed
+	}
+	s.tasks.Add(1)
+	ctx, cancel := context.WithCancelCause(parent)
+	stop := context.AfterFunc(s.ctx, func() { cancel(errClosed) })
+	return ctx, func() {
+		stop()
+		cancel(nil)
+		s.tasks.Done()
+	}, nil
+}
+
+// ServeBulk serves the streams that store from opens on conn, until one fails. The caller closes conn.
+func (s *Service) ServeBulk(from uint64, conn net.Conn) {
+	ctx, end, err := s.beginTask(context.Background())
+	if err != nil {
+		return
+	}
+	defer end()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	for err == nil {
+		err = s.serveStream(ctx, conn)
+	}
+	level := slog.LevelDebug
+	if errors.Is(err, transport.ErrMalformed) {
+		level = slog.LevelWarn
+	}
+	s.logger.Log(ctx, level, "closed a bulk connection", "peer", s.getNodeName(from), "cause", err)
+}
+
+func (s *Service) serveStream(ctx context.Context, conn net.Conn) error {
+	request, err := readMessage(conn, pb.BulkMessage_KIND_OFFER, pb.BulkMessage_KIND_FETCH)
+	if err != nil {
+		return err
+	}
+	if request.Kind == pb.BulkMessage_KIND_OFFER {
+		err = s.serveOffer(ctx, conn, request)
+	} else {
+		err = s.serveFetch(ctx, conn, request)
+	}
+	if err != nil {
+		sendError(conn, s.toRefusal(ctx, err))
+	}
+	return err
+}
+
+// getNodeName names a store in errors and logs.
+func (s *Service) getNodeName(store uint64) string {
+	if address := s.transport.GetAddress(store); address != "" {
+		return "node " + address
+	}
+	return fmt.Sprintf("store %016x", store)
+}
+
+// toRefusal converts the error of a step on this node. Nothing has been proposed, so the outcome is refused.
+func (s *Service) toRefusal(ctx context.Context, err error) *api.Error {
+	if ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	if apiError, ok := errors.AsType[*api.Error](err); ok {
+		return api.Refusedf(apiError.Code, "%v", err)
+	}
+	code := api.Code_CODE_UNAVAILABLE
+	switch {
+	case errors.Is(err, sidestore.ErrNoSpace):
+		code = api.Code_CODE_DISK_FULL
+	case errors.Is(err, sidestore.ErrDamaged):
+		code = api.Code_CODE_DAMAGED
+	case errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
+		code = api.Code_CODE_TIMEOUT
+	}
+	return api.Refusedf(code, "%s: %v", s.getNodeName(s.transport.StoreID()), err)
+}

@@ -1,0 +1,138 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/sidestore"
+)
+
+const (
+	// slowChunkTime is how long a client may take for a chunk and keep its admission.
+	slowChunkTime = 50 * time.Millisecond
+	// sourceIdleTimeout fails an upload whose client sends nothing.
+	sourceIdleTimeout = 30 * time.Second
+)
+
+// sourceReader cuts a client's stream into chunks and checks its length.
+type sourceReader struct {
+	service *Service
+	source  io.Reader
+	ticket  *ticket
+	// sizeBytes is the declared size, or -1.
+	sizeBytes int64
+	readBytes int64
+	isAtEnd   bool
+}
+
+// readChunk returns the next sealed chunk, or nil at the end of the source.
+//
+// Only an upload that waits for the cluster needs admission. One whose client
+// is slow gives up its ticket, and queues again at its old position when a
+// chunk next arrives quickly.
+func (r *sourceReader) readChunk(ctx context.Context) (*sidestore.Chunk, error) {
+	if r.isAtEnd {
+		return nil, nil
+	}
+	chunk, err := r.service.ingestPool.Get(ctx, int(max(1, min(r.getLimitBytes()-r.readBytes, sidestore.ChunkBytes))))
+	if err != nil {
+		return nil, err
+	}
+	isSlow, err := r.waitForChunk(ctx, chunk)
+	if err == nil && !isSlow && !r.isAtEnd {
+		err = r.ticket.acquire(ctx)
+	}
+	if err != nil || len(chunk.Bytes()) == 0 {
+		chunk.Release()
+		return nil, err
+	}
+	return chunk, nil
+}
+
+func (r *sourceReader) getLimitBytes() int64 {
+	if r.sizeBytes >= 0 {
+		return r.sizeBytes
+	}
+	return r.service.maxRecordBytes
+}
+
+// waitForChunk fills chunk in another goroutine, because a Read cannot be
+// interrupted. After an error that goroutine may still own r.
+func (r *sourceReader) waitForChunk(ctx context.Context, chunk *sidestore.Chunk) (isSlow bool, err error) {
+	slowTimer, idleTimer := time.NewTimer(slowChunkTime), time.NewTimer(sourceIdleTimeout)
+	defer slowTimer.Stop()
+	defer idleTimer.Stop()
+	filled := make(chan error, 1)
+	chunk.Retain()
+	go func() {
+		defer chunk.Release()
+		filled <- r.fillChunk(ctx, chunk, idleTimer)
+	}()
+	for {
+		select {
+		case err := <-filled:
+			return isSlow, err
+		case <-ctx.Done():
+			return isSlow, context.Cause(ctx)
+		case <-idleTimer.C:
+			return isSlow, api.Refusedf(api.Code_CODE_TIMEOUT, "upload received no data for %v", sourceIdleTimeout)
+		case <-slowTimer.C:
+			if isSlow = r.service.slowUploadCount.Add(1) <= maxSlowUploads; isSlow {
+				r.ticket.release()
+				defer r.service.slowUploadCount.Add(-1)
+			} else {
+				r.service.slowUploadCount.Add(-1)
+				slowTimer.Reset(slowChunkTime)
+			}
+		}
+	}
+}
+
+// fillChunk reads until chunk is full or the source ends, and seals it.
+func (r *sourceReader) fillChunk(ctx context.Context, chunk *sidestore.Chunk, idleTimer *time.Timer) error {
+	buffer, lengthBytes := chunk.Bytes(), 0
+	// At the limit, the source must end: one more byte is an error.
+	for !r.isAtEnd && (lengthBytes < len(buffer) || r.readBytes == r.getLimitBytes()) {
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		target := buffer[lengthBytes:]
+		if len(target) == 0 {
+			target = make([]byte, 1)
+		}
+		readBytes, err := r.source.Read(target)
+		if readBytes > 0 {
+			idleTimer.Reset(sourceIdleTimeout)
+		}
+		lengthBytes += readBytes
+		r.readBytes += int64(readBytes)
+		r.isAtEnd = errors.Is(err, io.EOF)
+		if err := r.checkRead(err); err != nil {
+			return err
+		}
+	}
+	chunk.Seal(lengthBytes)
+	return nil
+}
+
+// checkRead returns the refusal for the state after a Read that returned readError.
+func (r *sourceReader) checkRead(readError error) error {
+	switch {
+	case r.sizeBytes >= 0 && r.readBytes > r.sizeBytes:
+		return api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "upload is longer than its declared size of %d bytes", r.sizeBytes)
+	case r.readBytes > r.getLimitBytes():
+		return api.Refusedf(api.Code_CODE_TOO_LARGE, "upload exceeds the record limit of %d bytes", r.service.maxRecordBytes)
+	case r.isAtEnd && r.readBytes < r.sizeBytes:
+		return api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "upload ended after %d of its declared %d bytes", r.readBytes, r.sizeBytes)
+	case r.isAtEnd || readError == nil:
+		return nil
+	}
+	code := api.GetCode(readError)
+	if code == api.Code_CODE_INTERNAL {
+		code = api.Code_CODE_INVALID_ARGUMENT // The error is the client's stream's, and has no code of its own.
+	}
+	return api.Refusedf(code, "upload was cut off after %d bytes: %v", r.readBytes, readError)
+}
