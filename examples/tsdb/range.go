@@ -1,0 +1,151 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/client"
+)
+
+// A record's metadata says what it holds. Snapshots are marked by sidelog itself.
+const (
+	pointsRecord = "points"
+	tableRecord  = "table"
+	splitRecord  = "split"
+)
+
+const (
+	// splitEpoch fences out writers, which all use epoch 0.
+	splitEpoch   = 1
+	pollInterval = 20 * time.Millisecond
+)
+
+// keyRange is an interval of series and the log of its changes. The ranges form
+// a binary tree: the last record of a sealed range names the series at which
+// its two children divide it.
+type keyRange struct {
+	client *client.Client
+	group  *client.Group
+	// start is inclusive and end exclusive. An empty end means no limit.
+	start, end string
+	children   atomic.Pointer[[2]*keyRange]
+}
+
+// openRange creates the range's group if it does not exist.
+func openRange(ctx context.Context, c *client.Client, name, start, end string) (*keyRange, error) {
+	group, err := c.OpenGroup(ctx, name)
+	if api.GetCode(err) == api.Code_CODE_GROUP_NOT_FOUND {
+		group, err = c.CreateGroup(ctx, name, 3)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open range %s: %w", name, err)
+	}
+	return &keyRange{client: c, group: group, start: start, end: end}, nil
+}
+
+func (r *keyRange) contains(series string) bool {
+	return series >= r.start && (r.end == "" || series < r.end)
+}
+
+func (r *keyRange) selectPoints(points []point) []point {
+	return slices.DeleteFunc(slices.Clone(points), func(p point) bool { return !r.contains(p.Series) })
+}
+
+// getBounds returns the range's interval of store keys.
+func (r *keyRange) getBounds() (lower, upper []byte) {
+	if r.end == "" {
+		return []byte(pointPrefix + r.start), []byte(pointLimit)
+	}
+	return []byte(pointPrefix + r.start), []byte(pointPrefix + r.end)
+}
+
+// waitForChildren returns the children of a range whose split has begun.
+func (r *keyRange) waitForChildren(ctx context.Context) (*[2]*keyRange, error) {
+	for r.children.Load() == nil {
+		status, err := r.group.GetStatus(ctx, client.ReadOptions{})
+		if err != nil {
+			return nil, err
+		}
+		if !status.Sealed {
+			time.Sleep(pollInterval)
+		} else if err := r.openChildren(ctx, status.NextOffset-1); err != nil {
+			return nil, fmt.Errorf("open the children of range %s: %w", r.group.Name(), err)
+		}
+	}
+	return r.children.Load(), nil
+}
+
+func (r *keyRange) openChildren(ctx context.Context, splitOffset uint64) error {
+	var series strings.Builder
+	record, err := r.group.ReadRecord(ctx, splitOffset, &series, client.ReadOptions{})
+	if err != nil {
+		return err
+	}
+	if string(record.Metadata) != splitRecord {
+		return fmt.Errorf("last record has kind %q: expected %q", record.Metadata, splitRecord)
+	}
+	left, err := openRange(ctx, r.client, r.group.Name()+".0", r.start, series.String())
+	if err != nil {
+		return err
+	}
+	right, err := openRange(ctx, r.client, r.group.Name()+".1", series.String(), r.end)
+	if err != nil {
+		return err
+	}
+	r.children.Store(&[2]*keyRange{left, right})
+	return nil
+}
+
+// forEachChild calls visit for both children of a range whose split has begun.
+func (r *keyRange) forEachChild(ctx context.Context, visit func(*keyRange) error) error {
+	children, err := r.waitForChildren(ctx)
+	if err != nil {
+		return err
+	}
+	if err := visit(children[0]); err != nil {
+		return err
+	}
+	return visit(children[1])
+}
+
+// split divides the range that contains series, so that series starts the right
+// half. Every step is idempotent: an interrupted split is finished by running it again.
+func (r *keyRange) split(ctx context.Context, series string) error {
+	if !r.contains(series) || series == r.start {
+		return nil
+	}
+	status, err := r.group.GetStatus(ctx, client.ReadOptions{})
+	if err != nil {
+		return err
+	}
+	if status.Sealed {
+		return r.forEachChild(ctx, func(child *keyRange) error { return child.split(ctx, series) })
+	}
+	if status.Epoch < splitEpoch {
+		if _, err := r.group.Fence(ctx, splitEpoch); err != nil {
+			return fmt.Errorf("fence range %s: %w", r.group.Name(), err)
+		}
+	}
+	// The key admits one split record: a split at another series is a conflict.
+	_, err = r.group.Append(ctx, []byte(series), client.WithMetadata([]byte(splitRecord)), client.WithEpoch(splitEpoch), client.WithKey(splitRecord))
+	if err != nil {
+		return fmt.Errorf("append the split record of range %s: %w", r.group.Name(), err)
+	}
+	if _, err := r.group.Seal(ctx, splitEpoch); err != nil {
+		return fmt.Errorf("seal range %s: %w", r.group.Name(), err)
+	}
+	_, err = r.waitForChildren(ctx)
+	return err
+}
+
+// isSplitError reports whether an append must go to the range's children
+// instead. It is then not in the parent's log, even after a lost answer, because
+// sidelog reports a duplicate before it checks the epoch and the seal.
+func isSplitError(err error) bool {
+	return api.GetCode(err) == api.Code_CODE_FENCED || api.GetCode(err) == api.Code_CODE_SEALED
+}

@@ -1,0 +1,144 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const mergerName = "tsdb.sum"
+
+// store is one replica's copy of all ranges. Beside the points it keeps each
+// range's progress, the next offset to apply. The two always change atomically,
+// so after a crash no record is applied twice or skipped.
+type store struct {
+	db *pebble.DB
+	// scratchDirectory holds tables on their way in or out.
+	scratchDirectory string
+}
+
+func openStore(directory string) (*store, error) {
+	db, err := pebble.Open(filepath.Join(directory, "db"), &pebble.Options{
+		Merger: &pebble.Merger{Name: mergerName, Merge: func(_, value []byte) (pebble.ValueMerger, error) {
+			return new(sum(decodeValue(value))), nil
+		}},
+	})
+	if err != nil {
+		return nil, err
+	}
+	s := &store{db: db, scratchDirectory: filepath.Join(directory, "scratch")}
+	if err := errors.Join(os.RemoveAll(s.scratchDirectory), os.Mkdir(s.scratchDirectory, 0o755)); err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	return s, nil
+}
+
+// sum implements pebble.ValueMerger.
+type sum int64
+
+func (s *sum) MergeNewer(value []byte) error          { *s += sum(decodeValue(value)); return nil }
+func (s *sum) MergeOlder(value []byte) error          { return s.MergeNewer(value) }
+func (s *sum) Finish(bool) ([]byte, io.Closer, error) { return encodeValue(int64(*s)), nil, nil }
+
+func encodeProgressKey(r *keyRange) []byte {
+	return append([]byte(progressPrefix), encodeValue(int64(r.group.ID()))...)
+}
+
+func (s *store) getProgress(r *keyRange) (uint64, error) {
+	value, closer, err := s.db.Get(encodeProgressKey(r))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return 0, nil
+	}
+	if err != nil {
+		return 0, err
+	}
+	defer closer.Close()
+	return uint64(decodeValue(value)), nil
+}
+
+// addPoints does not sync: what a crash loses is still in the log.
+func (s *store) addPoints(r *keyRange, points []point, nextOffset uint64) error {
+	batch := s.db.NewBatch()
+	defer batch.Close()
+	for _, p := range points {
+		if err := batch.Merge(p.encodeKey(), encodeValue(p.Value), nil); err != nil {
+			return err
+		}
+	}
+	if err := batch.Set(encodeProgressKey(r), encodeValue(int64(nextOffset)), nil); err != nil {
+		return err
+	}
+	return batch.Commit(pebble.NoSync)
+}
+
+func (s *store) sync() error { return s.db.LogData(nil, pebble.Sync) }
+
+// ingestTable ingests the SSTable that download writes, together with a second
+// one that holds the progress. Pebble adds both or neither.
+func (s *store) ingestTable(ctx context.Context, r *keyRange, nextOffset uint64, download func(io.Writer) error) error {
+	dataPath, progressPath := s.getScratchPath(r, "data"), s.getScratchPath(r, "progress")
+	file, err := os.Create(dataPath)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(download(file), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	err = writeTable(progressPath, func(table *sstable.Writer) error {
+		return table.Set(encodeProgressKey(r), encodeValue(int64(nextOffset)))
+	})
+	if err != nil {
+		return err
+	}
+	// The earlier records must be durable before the progress that passes them.
+	if err := s.sync(); err != nil {
+		return err
+	}
+	return s.db.Ingest(ctx, []string{dataPath, progressPath})
+}
+
+// exportRange writes an SSTable that, once ingested, replaces the whole range
+// with its current points.
+func (s *store) exportRange(r *keyRange, path string) error {
+	lower, upper := r.getBounds()
+	return writeTable(path, func(table *sstable.Writer) error {
+		if err := table.DeleteRange(lower, upper); err != nil {
+			return err
+		}
+		return s.scan(lower, upper, table.Set)
+	})
+}
+
+func (s *store) scan(lower, upper []byte, visit func(key, value []byte) error) error {
+	iterator, err := s.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return err
+	}
+	for iterator.First(); iterator.Valid() && err == nil; iterator.Next() {
+		err = visit(iterator.Key(), iterator.Value())
+	}
+	return errors.Join(err, iterator.Close())
+}
+
+func (s *store) getScratchPath(r *keyRange, kind string) string {
+	return filepath.Join(s.scratchDirectory, r.group.Name()+"-"+kind+".sst")
+}
+
+// writeTable creates and syncs an SSTable.
+func writeTable(path string, fill func(*sstable.Writer) error) error {
+	file, err := vfs.Default.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), sstable.WriterOptions{
+		MergerName: mergerName, TableFormat: pebble.FormatMinSupported.MaxTableFormat(),
+	})
+	return errors.Join(fill(table), table.Close())
+}

@@ -1,0 +1,234 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"encoding/csv"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/devcluster"
+	"github.com/milvale/sidelog/internal/devcluster/devtest"
+)
+
+// runMainVariable makes the test binary behave as the tsdb command.
+const runMainVariable = "TSDB_TEST_RUN_MAIN"
+
+func TestMain(m *testing.M) {
+	if os.Getenv(runMainVariable) != "" {
+		main()
+		return
+	}
+	devtest.Main(m)
+}
+
+// harness runs tsdb processes and sums the points that it generates.
+type harness struct {
+	t         *testing.T
+	ctx       context.Context
+	cluster   *devcluster.Cluster
+	directory string
+
+	mutex  sync.Mutex
+	random *rand.Rand
+	// expected maps a point without its value to the sum of the values.
+	expected map[point]int64
+}
+
+// process is a running tsdb command.
+type process struct {
+	*devcluster.Process
+	output *bufio.Reader
+	// queryURL is set for a replica.
+	queryURL string
+}
+
+func (h *harness) start(args ...string) *process {
+	reader, writer, err := os.Pipe()
+	require.NoError(h.t, err)
+	defer writer.Close()
+	command := exec.Command(os.Args[0], append([]string{"--addr", strings.Join(h.cluster.Addresses(), ",")}, args...)...)
+	command.Env = append(os.Environ(), runMainVariable+"=1", "TMPDIR="+h.directory)
+	command.Stdout, command.Stderr = writer, h.t.Output()
+	started, err := devcluster.StartProcess(command)
+	require.NoError(h.t, err)
+	h.t.Cleanup(func() {
+		_ = started.Kill()
+		_ = reader.Close()
+	})
+	return &process{Process: started, output: bufio.NewReader(reader)}
+}
+
+func (h *harness) readLine(p *process) string {
+	line, err := p.output.ReadString('\n')
+	require.NoError(h.t, err)
+	return strings.TrimSpace(line)
+}
+
+// run returns the output of a command that must succeed.
+func (h *harness) run(args ...string) string {
+	p := h.start(args...)
+	defer context.AfterFunc(h.ctx, func() { _ = p.Kill() })()
+	output, err := io.ReadAll(p.output)
+	require.NoError(h.t, err)
+	require.NoError(h.t, p.Wait(), "tsdb %s", args[0])
+	return string(output)
+}
+
+func (h *harness) startReplica(name string) *process {
+	p := h.start("replica", "--name", name, "--dir", filepath.Join(h.directory, name), "--checkpoint-interval", "100")
+	p.queryURL = h.readLine(p)
+	return p
+}
+
+func (h *harness) generatePoints(pointCount int) []point {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	points := make([]point, pointCount)
+	for i := range points {
+		points[i] = point{Series: fmt.Sprintf("host%02d", h.random.IntN(40)), Time: h.random.Uint64N(1000)}
+		value := 1 + h.random.Int64N(1<<50)
+		h.expected[points[i]] += value
+		points[i].Value = value
+	}
+	return points
+}
+
+// generateFiles returns CSV files whose SSTables are large enough to be sideloaded.
+func (h *harness) generateFiles(prefix string, fileCount int) []string {
+	var paths []string
+	for i := range fileCount {
+		var content strings.Builder
+		rows := csv.NewWriter(&content)
+		for _, p := range h.generatePoints(40000) {
+			require.NoError(h.t, rows.Write(p.formatRow()))
+		}
+		rows.Flush()
+		paths = append(paths, filepath.Join(h.directory, fmt.Sprintf("%s-%d.csv", prefix, i)))
+		require.NoError(h.t, os.WriteFile(paths[i], []byte(content.String()), 0o644))
+	}
+	return paths
+}
+
+// startWriter makes small writes until the returned function is called, and at least minWriteCount.
+func (h *harness) startWriter(root *keyRange, minWriteCount int) (stop func()) {
+	running, cancel := context.WithCancel(h.ctx)
+	var writer errgroup.Group
+	writer.Go(func() error {
+		for writeCount := 0; running.Err() == nil || writeCount < minWriteCount; writeCount++ {
+			if err := root.write(h.ctx, h.generatePoints(3)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return func() {
+		cancel()
+		require.NoError(h.t, writer.Wait())
+	}
+}
+
+func (h *harness) findLeader(group *client.Group) *devcluster.Node {
+	status, err := group.GetStatus(h.ctx, client.ReadOptions{})
+	require.NoError(h.t, err)
+	return h.cluster.FindNode(status.Leader)
+}
+
+// checkQuery compares a replica's whole content with the expected sums, and returns it.
+func (h *harness) checkQuery(replica *process) []point {
+	request, err := http.NewRequestWithContext(h.ctx, http.MethodGet, replica.queryURL, nil)
+	require.NoError(h.t, err)
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(h.t, err)
+	defer response.Body.Close()
+	require.Equal(h.t, http.StatusOK, response.StatusCode)
+	points, err := readPoints(response.Body)
+	require.NoError(h.t, err)
+	require.Equal(h.t, len(h.expected), len(points), "point count")
+	for _, p := range points {
+		require.Equal(h.t, h.expected[point{Series: p.Series, Time: p.Time}], p.Value, "series %s at time %d", p.Series, p.Time)
+	}
+	return points
+}
+
+func TestReplicasAgreeAfterCrashesAndSplit(t *testing.T) {
+	cluster := devtest.StartCluster(t, devcluster.Config{})
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	h := &harness{t: t, ctx: ctx, cluster: cluster, directory: t.TempDir(), random: rand.New(rand.NewPCG(1, 2)), expected: map[point]int64{}}
+	c, err := client.New(client.Config{Addresses: cluster.Addresses()})
+	require.NoError(t, err)
+	defer c.Close()
+	root, err := openRange(ctx, c, "tsdb", "", "")
+	require.NoError(t, err)
+	earlyFiles, lateFiles := h.generateFiles("early", 4), h.generateFiles("late", 8)
+	replicaA, replicaB := h.startReplica("a"), h.startReplica("b")
+
+	t.Log("importing while the leader and a replica are killed")
+	stopWriter := h.startWriter(root, 250)
+	importer := h.start(append([]string{"import"}, earlyFiles...)...)
+	h.readLine(importer)
+	leader := h.findLeader(root.group)
+	require.NoError(t, leader.Kill())
+	require.NoError(t, replicaA.Kill())
+	require.NoError(t, importer.Wait())
+	replicaA = h.startReplica("a")
+	require.NoError(t, leader.Restart(ctx))
+	stopWriter()
+	h.checkQuery(replicaA)
+	h.checkQuery(replicaB)
+
+	t.Log("killing the importer, splitting, and importing again")
+	stopWriter = h.startWriter(root, 0)
+	importer = h.start(append([]string{"import"}, lateFiles[:6]...)...)
+	h.readLine(importer)
+	require.NoError(t, importer.Kill())
+	require.NoError(t, replicaB.Kill())
+	h.run("split", "host20")
+	replicaB = h.startReplica("b")
+	children, err := root.waitForChildren(ctx)
+	require.NoError(t, err)
+	leader = h.findLeader(children[0].group)
+	require.NoError(t, leader.Kill())
+	output := h.run(append(append([]string{"import"}, earlyFiles...), lateFiles...)...)
+	require.Greater(t, strings.Count(output, "duplicate=true"), len(earlyFiles), output)
+	require.Contains(t, output, "range=tsdb.1")
+	require.NoError(t, replicaA.Kill())
+	replicaA = h.startReplica("a")
+	require.NoError(t, leader.Restart(ctx))
+	stopWriter()
+	h.startWriter(root, 250)()
+
+	t.Log("starting a new replica after truncation")
+	for _, r := range []*keyRange{root, children[0], children[1]} {
+		require.Eventually(t, func() bool {
+			_, err := r.group.Read(ctx, 0, client.ReadOptions{MaxRecords: 1})
+			return api.GetCode(err) == api.Code_CODE_TRUNCATED
+		}, time.Minute, pollInterval, "range %s was not truncated", r.group.Name())
+	}
+	replicaC := h.startReplica("c")
+	answer := h.checkQuery(replicaA)
+	require.Equal(t, answer, h.checkQuery(replicaB))
+	require.Equal(t, answer, h.checkQuery(replicaC))
+}
+
+func TestReadPointsNamesTheInvalidRow(t *testing.T) {
+	for _, row := range []string{",1,1", "cpu,-1,1", "cpu,1,0.5", "cpu\x00,1,1"} {
+		_, err := readPoints(strings.NewReader("cpu,1,1\n" + row))
+		require.ErrorContains(t, err, "row 2", "row %q", row)
+	}
+}
