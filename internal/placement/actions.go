@@ -1,0 +1,104 @@
+package placement
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/placement/control"
+	"github.com/milvale/sidelog/internal/placement/metapb"
+)
+
+const (
+	actionTimeout = 3 * time.Second
+	// actionConcurrency is high so that many groups share each WAL sync.
+	actionConcurrency = 512
+)
+
+// sendActions runs a batch on its store and returns one result for each action.
+func (s *Service) sendActions(ctx context.Context, batch *control.Batch) []*metapb.ActionResult {
+	peer, err := s.connections.getPeer(batch.Address)
+	var response *metapb.RunActionsResponse
+	if err == nil {
+		request := &metapb.RunActionsRequest{Recipient: s.buildRecipient(batch.StoreID), Actions: batch.Actions, Addresses: batch.Addresses}
+		response, err = peer.RunActions(ctx, request)
+	}
+	if err == nil && len(response.Results) != len(batch.Actions) {
+		err = api.Unknownf(api.Code_CODE_INTERNAL, "node %s returned %d results for %d actions", batch.Address, len(response.Results), len(batch.Actions))
+	}
+	if err != nil {
+		return repeatResult(err, len(batch.Actions))
+	}
+	return response.Results
+}
+
+func repeatResult(err error, count int) []*metapb.ActionResult {
+	return slices.Repeat([]*metapb.ActionResult{{Error: api.AsError(err)}}, count)
+}
+
+// runActions runs actions of one kind on this node.
+func (s *Service) runActions(ctx context.Context, actions []*metapb.Action) []*metapb.ActionResult {
+	if len(actions) == 0 {
+		return nil
+	}
+	switch actions[0].Kind {
+	case metapb.Action_KIND_CREATE:
+		configs := make([]*pb.Descriptor, len(actions))
+		for i, action := range actions {
+			configs[i] = action.Config
+		}
+		return repeatResult(s.node.CreateReplicas(ctx, configs), len(actions))
+	case metapb.Action_KIND_CAMPAIGN:
+		return s.runCampaigns(ctx, actions)
+	default:
+		return mapConcurrently(actions, actionConcurrency, func(action *metapb.Action) *metapb.ActionResult { return s.runAction(ctx, action) })
+	}
+}
+
+// runCampaigns waits for the elections, so that a new group takes writes as
+// soon as its creator learns of it.
+func (s *Service) runCampaigns(ctx context.Context, actions []*metapb.Action) []*metapb.ActionResult {
+	groupIDs := make([]uint64, len(actions))
+	for i, action := range actions {
+		groupIDs[i] = action.GroupId
+	}
+	s.node.Campaign(groupIDs)
+	deadline := time.Now().Add(actionTimeout)
+	results := make([]*metapb.ActionResult, len(actions))
+	for i, groupID := range groupIDs {
+		replica, err := s.node.GetReplica(ctx, groupID)
+		for err == nil && replica.LeaderStoreId == 0 && time.Now().Before(deadline) && sleep(ctx, time.Millisecond, nil) {
+			replica, err = s.node.GetReplica(ctx, groupID)
+		}
+		results[i] = &metapb.ActionResult{Replica: replica, Error: api.AsError(err)}
+	}
+	return results
+}
+
+func (s *Service) runAction(ctx context.Context, action *metapb.Action) *metapb.ActionResult {
+	actionCtx, cancel := context.WithTimeout(ctx, actionTimeout)
+	defer cancel()
+	var config *pb.Descriptor
+	var err error
+	switch action.Kind {
+	case metapb.Action_KIND_REMOVE:
+		return &metapb.ActionResult{Error: api.AsError(s.node.RemoveReplica(actionCtx, action.GroupId, action.ReplicaId))}
+	case metapb.Action_KIND_CHANGE_MEMBERSHIP:
+		config, err = s.node.ChangeMembership(actionCtx, action.GroupId, action.Change)
+	case metapb.Action_KIND_TRANSFER_LEADER:
+		err = s.node.TransferLeader(actionCtx, action.GroupId, action.StoreId)
+	case metapb.Action_KIND_MARK_DELETED:
+		err = s.node.MarkDeleted(actionCtx, action.GroupId, action.Force)
+	default:
+		err = api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "unexpected action kind %s", action.Kind)
+	}
+	// The summary corrects the controller's idea of the leader and the
+	// configuration. Without it the controller learns them from the reports.
+	replica, _ := s.node.GetReplica(ctx, action.GroupId)
+	if replica != nil && config.GetIndex() > replica.Group.GetIndex() {
+		replica.Group = config
+	}
+	return &metapb.ActionResult{Replica: replica, Error: api.AsError(err)}
+}

@@ -1,0 +1,117 @@
+package allocator
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Mover paces rebalancing and carries out its decisions.
+type Mover interface {
+	// CanReceive reports whether the store may get another replica now.
+	CanReceive(storeID uint64) bool
+	// CanMove reports whether the group may move now.
+	CanMove(groupID uint64) bool
+	// Move must call Assign with its arguments.
+	Move(groupID uint64, storeIDs []uint64)
+}
+
+// Rebalance moves groups out of zones that hold too many of their replicas, and
+// from stores with many replicas to stores with few. It stops after maxMoves.
+func (a *Allocator) Rebalance(mover Mover, maxMoves int) {
+	for _, set := range a.copysets {
+		for maxMoves > 0 && areAvailable(set.members) && !a.isUsable(set.members) {
+			if !moveGroup(mover, set, a.getStores(a.Diversify(listIDs(set.members)))) {
+				break
+			}
+			maxMoves--
+		}
+	}
+	receivers := slices.DeleteFunc(slices.Clone(a.candidates), func(s *store) bool { return !s.Available })
+	slices.SortStableFunc(receivers, func(x, y *store) int { return cmp.Compare(x.replicaCount, y.replicaCount) })
+	// The tolerance exceeds the spread that Allocate leaves, so a new cluster moves nothing.
+	tolerance := max(3, a.getMeanReplicaCount()/10)
+	for _, receiver := range receivers {
+		if receivers[len(receivers)-1].replicaCount-receiver.replicaCount <= tolerance {
+			continue
+		}
+		for maxMoves > 0 && mover.CanReceive(receiver.ID) && a.fillStore(mover, receiver, tolerance) {
+			maxMoves--
+		}
+	}
+}
+
+// fillStore moves one replica to receiver from the fullest store, or, since the
+// zone limit may forbid that, from the fullest store of receiver's zone.
+func (a *Allocator) fillStore(mover Mover, receiver *store, tolerance int) bool {
+	fullest, fullestInZone := receiver, receiver
+	for _, s := range a.candidates {
+		if s.Available && s.replicaCount > fullest.replicaCount {
+			fullest = s
+		}
+		if s.Available && s.Zone == receiver.Zone && s.replicaCount > fullestInZone.replicaCount {
+			fullestInZone = s
+		}
+	}
+	donors := slices.DeleteFunc([]*store{fullest, fullestInZone}, func(s *store) bool {
+		return s.replicaCount-receiver.replicaCount <= tolerance
+	})
+	return slices.ContainsFunc(donors, func(donor *store) bool { return a.moveReplica(mover, donor, receiver) }) ||
+		slices.ContainsFunc(donors, func(donor *store) bool { return a.relocateGroup(mover, donor, receiver) })
+}
+
+// moveReplica substitutes receiver for donor in one group, preferably so that
+// no new copyset forms.
+func (a *Allocator) moveReplica(mover Mover, donor, receiver *store) bool {
+	for _, mustExist := range []bool{true, false} {
+		for _, set := range donor.listCopysets() {
+			if slices.Contains(set.members, receiver) {
+				continue
+			}
+			members := append(subtract(set.members, donor), receiver)
+			exists := a.copysets[buildKey(members)] != nil
+			if exists == mustExist && a.isUsable(members) && a.isWithinLimits(members) && moveGroup(mover, set, members) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// relocateGroup moves a group of donor to one of receiver's copysets. That
+// copies several replicas, but needs no further copyset on donor's peers.
+func (a *Allocator) relocateGroup(mover Mover, donor, receiver *store) bool {
+	for _, set := range donor.listCopysets() {
+		members := a.chooseCopyset(receiver, len(set.members))
+		if members == nil || !a.isUsable(members) {
+			continue
+		}
+		// Each move lowers the sum of squared replica counts, so rebalancing ends.
+		gain := sumReplicas(set.members) - sumReplicas(members)
+		if gain > len(members) && moveGroup(mover, set, members) {
+			return true
+		}
+	}
+	return false
+}
+
+// listCopysets returns the store's copysets, those with the most groups first.
+func (s *store) listCopysets() []*copyset {
+	sets := slices.Concat(s.copysets[:]...)
+	slices.SortStableFunc(sets, func(x, y *copyset) int { return cmp.Compare(len(y.groupIDs), len(x.groupIDs)) })
+	return sets
+}
+
+// moveGroup moves any one movable group from source to members.
+func moveGroup(mover Mover, source *copyset, members []*store) bool {
+	isBlocked := func(s *store) bool { return !mover.CanReceive(s.ID) }
+	if len(members) == 0 || slices.ContainsFunc(subtract(members, source.members...), isBlocked) {
+		return false
+	}
+	for groupID := range source.groupIDs {
+		if mover.CanMove(groupID) {
+			mover.Move(groupID, listIDs(members))
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,132 @@
+// Package catalog holds the state that the meta group replicates: the stores,
+// the groups and the cluster's default retention. It performs no I/O.
+package catalog
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/placement/metapb"
+)
+
+const (
+	// MetaGroupID is the ID of the meta group. User groups have higher IDs.
+	MetaGroupID = 1
+	// MetaGroupName is not a valid user group name.
+	MetaGroupName = "_meta"
+)
+
+// Catalog is the result of applying a prefix of the meta group's log. Its
+// records are immutable and may be shared; a mutation replaces them. A Catalog
+// is not safe for concurrent use.
+type Catalog struct {
+	Stores map[uint64]*metapb.Store
+	Groups map[uint64]*metapb.Group
+	// NextGroupID only grows, so a lower ID that is not in Groups was deleted.
+	NextGroupID uint64
+	// DirectoryVersion is the highest Store.version.
+	DirectoryVersion uint64
+	DefaultRetention *api.Retention
+
+	groupIDs    map[string]uint64 // user groups by name
+	sortedNames []string          // cached keys of groupIDs; nil after a change
+}
+
+// New returns an empty catalog.
+func New() *Catalog {
+	return &Catalog{
+		Stores:           map[uint64]*metapb.Store{},
+		Groups:           map[uint64]*metapb.Group{},
+		NextGroupID:      MetaGroupID + 1,
+		DefaultRetention: &api.Retention{},
+		groupIDs:         map[string]uint64{},
+	}
+}
+
+// Apply applies one record of the meta group.
+func (c *Catalog) Apply(mutation *metapb.Mutation) {
+	for _, store := range mutation.Stores {
+		c.Stores[store.Id] = store
+		c.DirectoryVersion = max(c.DirectoryVersion, store.Version)
+	}
+	for _, groupID := range mutation.DeletedGroupIds {
+		if group := c.Groups[groupID]; group != nil {
+			delete(c.Groups, groupID)
+			delete(c.groupIDs, group.Config.Name)
+			c.sortedNames = nil
+		}
+	}
+	for _, group := range mutation.Groups {
+		groupID := group.Config.GroupId
+		if c.Groups[groupID] == nil && groupID != MetaGroupID {
+			c.groupIDs[group.Config.Name] = groupID
+			c.sortedNames = nil
+		}
+		c.Groups[groupID] = group
+	}
+	c.NextGroupID = max(c.NextGroupID, mutation.NextGroupId)
+	if mutation.DefaultRetention != nil {
+		c.DefaultRetention = mutation.DefaultRetention
+	}
+}
+
+// BuildSnapshot returns the mutation that turns an empty catalog into c.
+func (c *Catalog) BuildSnapshot() *metapb.Mutation {
+	return &metapb.Mutation{
+		Stores:           slices.Collect(maps.Values(c.Stores)),
+		Groups:           slices.Collect(maps.Values(c.Groups)),
+		NextGroupId:      c.NextGroupID,
+		DefaultRetention: c.DefaultRetention,
+	}
+}
+
+// FindGroup returns the user group with that name, or nil.
+func (c *Catalog) FindGroup(name string) *metapb.Group { return c.Groups[c.groupIDs[name]] }
+
+// ListGroups returns, ordered by name, at most limit user groups whose names
+// have the prefix and sort after `after`, and whether more follow.
+func (c *Catalog) ListGroups(prefix, after string, limit int) (groups []*metapb.Group, hasMore bool) {
+	if c.sortedNames == nil {
+		c.sortedNames = slices.Sorted(maps.Keys(c.groupIDs))
+	}
+	start, _ := slices.BinarySearch(c.sortedNames, max(prefix, after+"\x00"))
+	for _, name := range c.sortedNames[start:] {
+		if !strings.HasPrefix(name, prefix) {
+			break
+		}
+		if len(groups) == limit {
+			return groups, true
+		}
+		groups = append(groups, c.FindGroup(name))
+	}
+	return groups, false
+}
+
+// BuildRoute returns the route to the voters of config, without a leader.
+func (c *Catalog) BuildRoute(config *pb.Descriptor) *api.Route {
+	route := &api.Route{Group: config.Name, GroupId: config.GroupId}
+	for _, storeID := range ListVoters(config) {
+		// A lost store and its successor can share an address.
+		if address := c.Stores[storeID].GetAddress(); address != "" && !slices.Contains(route.Replicas, address) {
+			route.Replicas = append(route.Replicas, address)
+		}
+	}
+	return route
+}
+
+// ListAddresses returns the addresses of the stores that changed after version.
+func (c *Catalog) ListAddresses(version uint64) map[uint64]string {
+	if version >= c.DirectoryVersion {
+		return nil
+	}
+	addresses := map[uint64]string{}
+	for _, store := range c.Stores {
+		if store.Version > version && store.Address != "" {
+			addresses[store.Id] = store.Address
+		}
+	}
+	return addresses
+}

@@ -1,0 +1,126 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/placement/metapb"
+)
+
+const maxBatchActions = 1000
+
+// Batch is a list of actions of one kind for one store.
+type Batch struct {
+	StoreID uint64
+	Address string
+	Actions []*metapb.Action
+	// Addresses holds the stores that the actions name. The recipient may not
+	// have received them with a report yet.
+	Addresses map[uint64]string
+}
+
+type batchKey struct {
+	storeID uint64
+	kind    metapb.Action_Kind
+}
+
+func (c *Controller) send(storeID uint64, action *metapb.Action) {
+	key := batchKey{storeID, action.Kind}
+	c.actions[key] = append(c.actions[key], action)
+}
+
+// sendToLeader sends the group's one action in flight.
+func (c *Controller) sendToLeader(g *group, action *metapb.Action) {
+	g.busy, action.GroupId = true, g.id
+	c.send(g.leader, action)
+}
+
+func (c *Controller) sendRemovals() {
+	for storeID, s := range c.stores {
+		if !s.live || s.removing || c.now.Before(s.nextRemoval) {
+			continue
+		}
+		count := 0
+		for groupID, replicaID := range s.removals {
+			s.removing = true
+			c.send(storeID, &metapb.Action{Kind: metapb.Action_KIND_REMOVE, GroupId: groupID, ReplicaId: replicaID})
+			if count++; count == maxBatchActions {
+				break
+			}
+		}
+	}
+}
+
+func (c *Controller) takeBatches() (batches []*Batch) {
+	for key, all := range c.actions {
+		for actions := range slices.Chunk(all, maxBatchActions) {
+			batch := &Batch{StoreID: key.storeID, Address: c.GetAddress(key.storeID), Actions: actions, Addresses: map[uint64]string{}}
+			for _, action := range actions {
+				for _, member := range action.Config.GetMembers() {
+					batch.Addresses[member.StoreId] = c.GetAddress(member.StoreId)
+				}
+				if change := action.Change; change != nil {
+					batch.Addresses[change.StoreId] = c.GetAddress(change.StoreId)
+				}
+			}
+			batches = append(batches, batch)
+		}
+	}
+	clear(c.actions)
+	return batches
+}
+
+// Complete takes in one result for each action of batch.
+func (c *Controller) Complete(batch *Batch, results []*metapb.ActionResult, now time.Time) {
+	c.now = now
+	s := c.getStore(batch.StoreID)
+	for i, action := range batch.Actions {
+		result := results[i]
+		if action.Kind == metapb.Action_KIND_REMOVE {
+			c.completeRemoval(s, action, result.Error)
+			continue
+		}
+		if result.Replica != nil {
+			c.observeReplica(s, result.Replica)
+		}
+		if g := c.groups[action.GroupId]; g != nil {
+			c.completeGroupAction(s, g, action, result.Error)
+		}
+	}
+}
+
+func (c *Controller) completeRemoval(s *store, action *metapb.Action, failure *api.Error) {
+	s.removing = false
+	if failure != nil {
+		s.nextRemoval = c.now.Add(sweepInterval)
+	} else if s.removals[action.GroupId] == action.ReplicaId {
+		delete(s.removals, action.GroupId)
+	}
+}
+
+func (c *Controller) completeGroupAction(s *store, g *group, action *metapb.Action, failure *api.Error) {
+	switch action.Kind {
+	case metapb.Action_KIND_CREATE:
+		bit := g.getMemberBit(s.record.Id)
+		g.creating &^= bit
+		if failure == nil {
+			g.holders |= bit
+		}
+	case metapb.Action_KIND_CAMPAIGN:
+		// After a failed campaign the group elects a leader by timeout.
+		g.busy, g.campaignDeadline = false, time.Time{}
+	default:
+		g.busy = false
+	}
+	if failure == nil {
+		c.enqueue(g)
+		return
+	}
+	// CONFLICT means that the learner is still catching up. After any other
+	// failure the group may be stuck, and must not block other groups' copies.
+	if failure.Code != api.Code_CODE_CONFLICT {
+		g.releaseCopy()
+	}
+	c.delay(g)
+}

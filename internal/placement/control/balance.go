@@ -1,0 +1,210 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"github.com/milvale/sidelog/internal/placement/catalog"
+	"github.com/milvale/sidelog/internal/placement/metapb"
+)
+
+const (
+	// settleTime is how long a store must have reported without interruption
+	// before balancing gives it anything.
+	settleTime = 10 * time.Second
+	// maxIncomingCount limits the unfinished balancing moves to one store.
+	maxIncomingCount = 64
+	maxMovesPerSweep = 2000
+
+	// A store is overloaded if its load exceeds both minOverload and 1.5 times
+	// the mean. It sheds one group per shedInterval once that has lasted for
+	// overloadDuration; moving replicas, which copies data, waits twice as long.
+	minOverload      = 32 << 20 // bytes per second
+	overloadDuration = 3 * time.Minute
+	shedInterval     = 10 * time.Second
+	// hotLoad is the load from which only load balancing moves a group, so that
+	// balancing by count cannot undo its work.
+	hotLoad = minOverload / 16
+)
+
+// overload gives load balancing its hysteresis.
+type overload struct{ nextShed time.Time }
+
+// shouldShed reports whether the store should give up one group now.
+func (o *overload) shouldShed(load, meanLoad uint64, duration time.Duration, now time.Time) bool {
+	switch {
+	case load <= max(minOverload, meanLoad*3/2):
+		o.nextShed = time.Time{}
+	case o.nextShed.IsZero():
+		o.nextShed = now.Add(duration)
+	case !now.Before(o.nextShed):
+		o.nextShed = now.Add(shedInterval)
+		return true
+	}
+	return false
+}
+
+// balancer evens out the stores during one sweep. It implements allocator.Mover.
+type balancer struct {
+	*Controller
+	mean tally // over the stores that can lead
+}
+
+func (c *Controller) balance() {
+	b := balancer{Controller: c}
+	storeCount := 0
+	for _, s := range c.stores {
+		if s.canLead() {
+			storeCount++
+			b.mean.leaderCount += s.leaderCount
+			b.mean.leaderLoad += s.leaderLoad
+			b.mean.replicaLoad += s.replicaLoad
+		}
+	}
+	if storeCount == 0 || c.now.Sub(c.startTime) < settleTime {
+		return
+	}
+	b.mean.leaderCount /= storeCount
+	b.mean.leaderLoad /= uint64(storeCount)
+	b.mean.replicaLoad /= uint64(storeCount)
+
+	if meta := c.groups[catalog.MetaGroupID]; b.isMovable(meta) {
+		if target := c.allocator.Diversify(meta.target); target != nil {
+			c.setTarget(meta, target)
+		}
+	}
+	c.allocator.Rebalance(b, maxMovesPerSweep)
+	b.balanceLeaderCounts()
+	for _, s := range c.stores {
+		if s.leaderOverload.shouldShed(s.leaderLoad, b.mean.leaderLoad, overloadDuration, c.now) {
+			b.shedLeader(s)
+		}
+		if s.replicaOverload.shouldShed(s.replicaLoad, b.mean.replicaLoad, 2*overloadDuration, c.now) {
+			b.shedReplica(s)
+		}
+	}
+}
+
+func (b balancer) isSettled(s *store) bool {
+	return s.isAvailable() && b.now.Sub(s.sessionTime) >= settleTime
+}
+
+// isMovable reports whether the group is healthy and has no change under way.
+func (b balancer) isMovable(g *group) bool {
+	return !g.busy && g.isSettled() && b.isLive(g.leader) && b.countLive(g.target) == len(g.target)
+}
+
+func (b balancer) CanReceive(storeID uint64) bool {
+	s := b.getStore(storeID)
+	return b.isSettled(s) && s.incomingCount < maxIncomingCount
+}
+
+func (b balancer) CanMove(groupID uint64) bool {
+	g := b.groups[groupID]
+	return b.isMovable(g) && !b.isHot(g)
+}
+
+func (b balancer) Move(groupID uint64, storeIDs []uint64) {
+	g := b.groups[groupID]
+	for _, storeID := range g.target {
+		b.stores[storeID].replicaLoad -= g.load
+	}
+	for _, storeID := range storeIDs {
+		b.stores[storeID].replicaLoad += g.load
+		if !slices.Contains(g.target, storeID) {
+			b.stores[storeID].incomingCount++
+		}
+	}
+	b.setTarget(g, storeIDs)
+}
+
+// isHot reports whether the group has a high load, and several times the mean.
+func (b balancer) isHot(g *group) bool {
+	return g.load > max(hotLoad, 4*b.mean.leaderLoad/uint64(max(1, b.mean.leaderCount)))
+}
+
+// balanceLeaderCounts hands leaderships to members that have clearly fewer. A
+// restarted store regains its share in about 30 sweeps.
+func (b balancer) balanceLeaderCounts() {
+	tolerance := max(3, b.mean.leaderCount/10)
+	quota := max(2, b.mean.leaderCount/30)
+	receivedCounts := map[*store]int{}
+	for _, g := range b.groupsByName {
+		leader := b.stores[g.leader]
+		// A store that lacks leaders itself gives up none.
+		if leader == nil || leader.leaderCount < b.mean.leaderCount-tolerance {
+			continue
+		}
+		receiver := b.chooseLeader(g.target)
+		if receiver == nil || leader.leaderCount-receiver.leaderCount <= tolerance {
+			continue
+		}
+		if receivedCounts[receiver] < quota && b.isSettled(receiver) && b.CanMove(g.id) {
+			receivedCounts[receiver]++
+			b.transferLeader(g, receiver)
+		}
+	}
+}
+
+func (b balancer) transferLeader(g *group, receiver *store) {
+	leader := b.stores[g.leader]
+	leader.leaderCount--
+	leader.leaderLoad -= g.load
+	receiver.leaderCount++
+	receiver.leaderLoad += g.load
+	b.sendToLeader(g, &metapb.Action{Kind: metapb.Action_KIND_TRANSFER_LEADER, StoreId: receiver.record.Id})
+}
+
+// computeGain returns by how much moving load from one store to another lowers
+// the higher of their loads. Moving a load that dominates its store gains nothing.
+func computeGain(load, sourceLoad, targetLoad uint64) int64 {
+	return int64(sourceLoad) - int64(max(sourceLoad-load, targetLoad+load))
+}
+
+// shedLeader transfers the leadership that relieves s most.
+func (b balancer) shedLeader(s *store) {
+	var bestGroup *group
+	var bestReceiver *store
+	bestGain := int64(s.leaderLoad / 100)
+	for _, g := range b.groupsByName {
+		if g.leader != s.record.Id || !b.isMovable(g) {
+			continue
+		}
+		for _, storeID := range g.target {
+			receiver := b.stores[storeID]
+			if gain := computeGain(g.load, s.leaderLoad, receiver.leaderLoad); gain > bestGain && b.isSettled(receiver) {
+				bestGroup, bestReceiver, bestGain = g, receiver, gain
+			}
+		}
+	}
+	if bestGroup != nil {
+		b.transferLeader(bestGroup, bestReceiver)
+	}
+}
+
+// shedReplica moves the replica that relieves s most to the least loaded store
+// of the same zone.
+func (b balancer) shedReplica(s *store) {
+	coolest := s
+	for storeID, other := range b.stores {
+		if other.record.Zone == s.record.Zone && other.replicaLoad < coolest.replicaLoad && b.CanReceive(storeID) {
+			coolest = other
+		}
+	}
+	var bestGroup *group
+	bestGain := int64(s.replicaLoad / 20)
+	for _, g := range b.groupsByName {
+		if !slices.Contains(g.target, s.record.Id) || slices.Contains(g.target, coolest.record.Id) {
+			continue
+		}
+		if gain := computeGain(g.load, s.replicaLoad, coolest.replicaLoad); gain > bestGain && b.isMovable(g) {
+			bestGroup, bestGain = g, gain
+		}
+	}
+	if bestGroup == nil {
+		return
+	}
+	if target := b.allocator.Replace(bestGroup.target, s.record.Id, coolest.record.Id); slices.Contains(target, coolest.record.Id) {
+		b.Move(bestGroup.id, target)
+	}
+}

@@ -1,0 +1,242 @@
+// Package control makes the meta leader's decisions. It performs no I/O and
+// reads no clock: reports, requests and action results go in, and catalog
+// mutations and actions come out of Plan.
+//
+// A Controller works on a tentative copy of the catalog. Its caller commits the
+// mutations of a Plan before it sends the Plan's actions, and discards the
+// Controller if a commit fails. Everything else that a Controller knows comes
+// from the nodes' reports, so the next meta leader resumes any unfinished work.
+//
+// Liveness only selects actions. Each action is safe whenever it arrives, even
+// from a deposed leader (I9): a membership change names the configuration that
+// it applies to, and a removal follows from a fact that can never change.
+package control
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/placement/allocator"
+	"github.com/milvale/sidelog/internal/placement/catalog"
+	"github.com/milvale/sidelog/internal/placement/metapb"
+)
+
+const (
+	// ReportInterval is the period of each node's reports.
+	ReportInterval = time.Second
+	// RetryInterval is the longest time that may pass between calls of Plan.
+	RetryInterval = 100 * time.Millisecond
+
+	livenessTimeout = 4 * ReportInterval
+	sweepInterval   = time.Second
+	// maxGroupsPerMutation keeps a record below api.MaxBatchBytes.
+	maxGroupsPerMutation = 4000
+)
+
+// group is the controller's state of one group.
+type group struct {
+	id     uint64
+	config *pb.Descriptor // the newest configuration seen
+	target []uint64
+	// recordedIndex is the index of the configuration in the catalog.
+	recordedIndex uint64
+
+	leader, term    uint64
+	sizeBytes, load uint64
+
+	// Bits by member index, meaningful while config is the initial one.
+	holders, creating uint8
+	// campaignDeadline is nonzero from creation until the first campaign ends.
+	campaignDeadline time.Time
+
+	busy    bool // an action other than a creation or removal is in flight
+	queued  bool // in Controller.ready
+	delayed bool // in Controller.delayed
+	// copyTarget is the store whose copy budget the group holds copyBytes of.
+	copyTarget *store
+	copyBytes  uint64
+}
+
+// Controller is not safe for concurrent use.
+type Controller struct {
+	deadAfter time.Duration
+	allocator *allocator.Allocator
+
+	stores           map[uint64]*store
+	groups           map[uint64]*group
+	groupsByName     map[string]*group // user groups only
+	nextGroupID      uint64
+	directoryVersion uint64
+
+	now, startTime, nextSweep, nextRetry time.Time
+	warm                                 bool
+
+	ready, delayed []*group // groups to reconcile now, and after RetryInterval
+
+	// The output of the next Plan.
+	mutation    *metapb.Mutation
+	dirtyGroups map[uint64]*group
+	actions     map[batchKey][]*metapb.Action
+}
+
+// New returns a controller that starts from the committed catalog. metaConfig
+// is the meta group's current configuration. A store that has not reported for
+// deadAfter loses its replicas.
+func New(committed *catalog.Catalog, metaConfig *pb.Descriptor, deadAfter time.Duration, now time.Time) *Controller {
+	c := &Controller{
+		deadAfter:        max(deadAfter, livenessTimeout),
+		allocator:        allocator.New(),
+		stores:           map[uint64]*store{},
+		groups:           make(map[uint64]*group, len(committed.Groups)),
+		groupsByName:     make(map[string]*group, len(committed.Groups)),
+		nextGroupID:      committed.NextGroupID,
+		directoryVersion: committed.DirectoryVersion,
+		now:              now,
+		startTime:        now,
+		mutation:         &metapb.Mutation{},
+		dirtyGroups:      map[uint64]*group{},
+		actions:          map[batchKey][]*metapb.Action{},
+	}
+	for _, record := range committed.Stores {
+		c.getStore(record.Id).record = record
+	}
+	for _, record := range committed.Groups {
+		c.addGroup(record.Config, record.TargetStoreIds)
+	}
+	if c.groups[catalog.MetaGroupID] == nil {
+		founders := slices.Sorted(slices.Values(catalog.ListVoters(metaConfig)))
+		c.dirtyGroups[catalog.MetaGroupID] = c.addGroup(metaConfig, founders)
+		for _, storeID := range founders {
+			c.editStore(c.getStore(storeID), func(*metapb.Store) {})
+		}
+	}
+	c.observeConfig(c.groups[catalog.MetaGroupID], metaConfig)
+	return c
+}
+
+// AddFounderAddress supplies the address of a store that has never reported.
+// Without it, a founder that is wiped before its first report is not recognised.
+func (c *Controller) AddFounderAddress(storeID uint64, address string) {
+	if s := c.stores[storeID]; s != nil && s.record.Address == "" && address != "" {
+		c.editStore(s, func(record *metapb.Store) { record.Address = address })
+	}
+}
+
+// Plan is the work that follows from all input so far.
+type Plan struct {
+	// Mutations must be committed in order before any batch is sent.
+	Mutations []*metapb.Mutation
+	// Each batch must be answered with Complete.
+	Batches []*Batch
+}
+
+// Plan advances the time to now and returns the next work.
+func (c *Controller) Plan(now time.Time) Plan {
+	c.now = now
+	if !now.Before(c.nextSweep) {
+		c.sweep()
+		c.nextSweep = now.Add(sweepInterval)
+	}
+	if !now.Before(c.nextRetry) {
+		c.nextRetry = now.Add(RetryInterval)
+		for _, g := range c.delayed {
+			g.delayed = false
+			c.enqueue(g)
+		}
+		c.delayed = nil
+	}
+	ready := c.ready
+	c.ready = nil
+	for _, g := range ready {
+		g.queued = false
+		if c.groups[g.id] == g {
+			c.reconcile(g)
+		}
+	}
+	c.sendRemovals()
+	return Plan{Mutations: c.takeMutations(), Batches: c.takeBatches()}
+}
+
+// IsWarm reports whether every store has had the time to report. Until then the
+// controller cannot tell live stores from dead ones.
+func (c *Controller) IsWarm() bool { return c.warm }
+
+// sweep visits every group. It finds the work that no event announces, such as
+// that caused by a store's silence.
+func (c *Controller) sweep() {
+	c.refreshStores()
+	if !c.warm {
+		return
+	}
+	c.resizeMetaGroup()
+	for _, g := range c.groups {
+		c.repairTarget(g)
+		c.countGroup(g)
+		if !g.delayed && !g.isSettled() {
+			c.enqueue(g)
+		}
+	}
+	c.finishDecommissioning()
+	c.balance()
+}
+
+func (c *Controller) addGroup(config *pb.Descriptor, target []uint64) *group {
+	g := &group{id: config.GroupId, config: config, target: target, recordedIndex: config.Index}
+	c.groups[g.id] = g
+	if g.id != catalog.MetaGroupID {
+		c.groupsByName[config.Name] = g
+		c.allocator.Assign(g.id, target)
+	}
+	return g
+}
+
+func (c *Controller) setTarget(g *group, target []uint64) {
+	g.target = target
+	if g.id != catalog.MetaGroupID {
+		c.allocator.Assign(g.id, target)
+	}
+	c.dirtyGroups[g.id] = g
+	c.enqueue(g)
+}
+
+func (c *Controller) enqueue(g *group) {
+	if !g.queued {
+		g.queued = true
+		c.ready = append(c.ready, g)
+	}
+}
+
+func (c *Controller) delay(g *group) {
+	if !g.delayed {
+		g.delayed = true
+		c.delayed = append(c.delayed, g)
+	}
+}
+
+func (c *Controller) takeMutations() []*metapb.Mutation {
+	if len(c.dirtyGroups) == 0 && c.mutation.SizeVT() == 0 {
+		return nil
+	}
+	last := c.mutation
+	last.NextGroupId = c.nextGroupID
+	mutations := []*metapb.Mutation{last}
+	for _, groupID := range slices.Sorted(maps.Keys(c.dirtyGroups)) {
+		if len(last.Groups) == maxGroupsPerMutation {
+			last = &metapb.Mutation{}
+			mutations = append(mutations, last)
+		}
+		g := c.groups[groupID]
+		g.recordedIndex = g.config.Index
+		last.Groups = append(last.Groups, &metapb.Group{Config: g.config, TargetStoreIds: g.target})
+	}
+	c.mutation, c.dirtyGroups = &metapb.Mutation{}, map[uint64]*group{}
+	return mutations
+}
+
+// SetDefaultRetention records the cluster's default retention.
+func (c *Controller) SetDefaultRetention(retention *api.Retention) {
+	c.mutation.DefaultRetention = retention
+}

@@ -1,0 +1,184 @@
+package control
+
+import (
+	"math/bits"
+	"time"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/placement/catalog"
+	"github.com/milvale/sidelog/internal/placement/metapb"
+)
+
+// campaignDelay bounds how long a new group's first election waits for the
+// replicas beyond a majority.
+const campaignDelay = time.Second
+
+// CreateGroup allocates a group unless the name exists, and returns its ID.
+// The group is usable once IsCreated is true.
+func (c *Controller) CreateGroup(name string, replicaCount int) (uint64, error) {
+	if g := c.groupsByName[name]; g != nil {
+		return g.id, nil
+	}
+	target := c.allocator.Allocate(replicaCount)
+	if target == nil {
+		return 0, c.refuseReplicaCount(name, replicaCount)
+	}
+	if liveCount := c.countLive(target); liveCount <= replicaCount/2 {
+		return 0, api.Refusedf(api.Code_CODE_UNAVAILABLE,
+			"cannot create group %q: only %d nodes are live for its %d replicas", name, liveCount, replicaCount)
+	}
+	g := c.addGroup(catalog.NewDescriptor(c.nextGroupID, name, target), target)
+	c.nextGroupID++
+	g.campaignDeadline = c.now.Add(campaignDelay)
+	if leader := c.chooseLeader(target); leader != nil {
+		g.leader = leader.record.Id
+		leader.leaderCount++
+	}
+	c.dirtyGroups[g.id] = g
+	c.enqueue(g)
+	return g.id, nil
+}
+
+func (c *Controller) refuseReplicaCount(name string, replicaCount int) error {
+	return api.Refusedf(api.Code_CODE_CONFLICT,
+		"group %q cannot have %d replicas: the cluster has %d nodes in service", name, replicaCount, c.countInService())
+}
+
+func (c *Controller) countLive(storeIDs []uint64) (count int) {
+	for _, storeID := range storeIDs {
+		if c.isLive(storeID) {
+			count++
+		}
+	}
+	return count
+}
+
+// chooseLeader returns the store with the fewest leaders among those of
+// storeIDs that can lead, or nil.
+func (c *Controller) chooseLeader(storeIDs []uint64) (best *store) {
+	for _, storeID := range storeIDs {
+		if s := c.getStore(storeID); s.canLead() && (best == nil || s.leaderCount < best.leaderCount) {
+			best = s
+		}
+	}
+	return best
+}
+
+// createReplicas creates the initial replicas that no report has shown, and
+// then starts the first election. Repeating a creation is harmless: a store
+// never re-creates a replica, and a store that lost state has another ID (I7).
+func (c *Controller) createReplicas(g *group) {
+	isWaiting := false
+	for i, member := range g.config.Members {
+		bit := uint8(1) << i
+		if g.holders&bit != 0 || !c.isLive(member.StoreId) {
+			continue
+		}
+		isWaiting = true
+		if g.creating&bit == 0 {
+			g.creating |= bit
+			c.send(member.StoreId, &metapb.Action{Kind: metapb.Action_KIND_CREATE, GroupId: g.id, Config: g.config})
+		}
+	}
+	if g.campaignDeadline.IsZero() || g.busy {
+		return
+	}
+	if !g.hasMajorityOfHolders() || (isWaiting && c.now.Before(g.campaignDeadline)) {
+		c.delay(g)
+		return
+	}
+	for i, member := range g.config.Members {
+		if g.holders&g.getMemberBit(g.leader) == 0 && g.holders&(1<<i) != 0 {
+			g.leader = member.StoreId
+		}
+	}
+	c.sendToLeader(g, &metapb.Action{Kind: metapb.Action_KIND_CAMPAIGN})
+}
+
+// getMemberBit returns the bit of storeID in holders and creating, or 0.
+func (g *group) getMemberBit(storeID uint64) uint8 {
+	for i, member := range g.config.Members {
+		if member.StoreId == storeID {
+			return 1 << i
+		}
+	}
+	return 0
+}
+
+func (g *group) hasMajorityOfHolders() bool {
+	return g.config.Index > catalog.InitialIndex || bits.OnesCount8(g.holders) > len(g.config.Members)/2
+}
+
+// IsCreated reports whether a majority has created the group's replica and the
+// first campaign is over, or the group was deleted since.
+func (c *Controller) IsCreated(groupID uint64) bool {
+	g := c.groups[groupID]
+	return g == nil || (g.hasMajorityOfHolders() && g.campaignDeadline.IsZero())
+}
+
+// DeleteGroup frees the group's name and schedules the removal of its replicas.
+// The group's log must hold its final seal, or the group must be IsBeyondRepair.
+func (c *Controller) DeleteGroup(groupID uint64) {
+	g := c.groups[groupID]
+	if g == nil || groupID == catalog.MetaGroupID {
+		return
+	}
+	g.releaseCopy()
+	c.allocator.Assign(groupID, nil)
+	delete(c.groups, groupID)
+	delete(c.groupsByName, g.config.Name)
+	delete(c.dirtyGroups, groupID)
+	c.mutation.DeletedGroupIds = append(c.mutation.DeletedGroupIds, groupID)
+	for _, member := range g.config.Members {
+		c.scheduleRemoval(member.StoreId, groupID, allReplicaIDs)
+	}
+}
+
+// IsDeleted reports whether the group existed and was deleted.
+func (c *Controller) IsDeleted(groupID uint64) bool {
+	return groupID > catalog.MetaGroupID && groupID < c.nextGroupID && c.groups[groupID] == nil
+}
+
+// IsRemovalPending reports whether a live store has yet to destroy a replica of the group.
+func (c *Controller) IsRemovalPending(groupID uint64) bool {
+	for _, s := range c.stores {
+		if _, isPending := s.removals[groupID]; isPending && s.live {
+			return true
+		}
+	}
+	return false
+}
+
+// IsBeyondRepair reports whether so many of the group's voters are lost that
+// the rest cannot commit anything, not even the seal of a deletion.
+func (c *Controller) IsBeyondRepair(groupID uint64) bool {
+	voters := catalog.ListVoters(c.GetConfig(groupID))
+	remainingCount := 0
+	for _, storeID := range voters {
+		if c.getStore(storeID).record.State != api.NodeState_NODE_STATE_LOST {
+			remainingCount++
+		}
+	}
+	return remainingCount <= len(voters)/2
+}
+
+// SetReplicaCount changes the group's target to replicaCount stores and returns the group's ID.
+func (c *Controller) SetReplicaCount(name string, replicaCount int) (uint64, error) {
+	g := c.groupsByName[name]
+	if g == nil {
+		return 0, NewGroupNotFoundError(name)
+	}
+	if len(g.target) != replicaCount {
+		target := c.allocator.Resize(g.target, replicaCount)
+		if target == nil {
+			return 0, c.refuseReplicaCount(name, replicaCount)
+		}
+		c.setTarget(g, target)
+	}
+	return g.id, nil
+}
+
+// NewGroupNotFoundError returns the error for a name that certainly does not exist.
+func NewGroupNotFoundError(name string) *api.Error {
+	return api.Refusedf(api.Code_CODE_GROUP_NOT_FOUND, "group %q does not exist", name)
+}

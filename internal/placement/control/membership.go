@@ -1,0 +1,179 @@
+package control
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/placement/allocator"
+	"github.com/milvale/sidelog/internal/placement/catalog"
+	"github.com/milvale/sidelog/internal/placement/metapb"
+)
+
+const (
+	// One store catches up at most this many learners and log bytes at a time.
+	// A single larger log is copied alone.
+	maxCopyCount = 512
+	maxCopyBytes = 512 << 20
+	// copyTargetTimeout is how long a move waits for a silent store that has no voter yet.
+	copyTargetTimeout = 30 * time.Second
+)
+
+// isOnTarget reports whether the members are exactly the target's voters.
+func (g *group) isOnTarget() bool {
+	return len(g.config.Members) == len(g.target) && !slices.ContainsFunc(g.config.Members, func(member *pb.Member) bool {
+		return member.Learner || !slices.Contains(g.target, member.StoreId)
+	})
+}
+
+// isSettled reports whether reconcile has nothing to do.
+func (g *group) isSettled() bool {
+	isCreated := g.config.Index > catalog.InitialIndex || bits.OnesCount8(g.holders) == len(g.config.Members)
+	return isCreated && g.campaignDeadline.IsZero() && g.recordedIndex == g.config.Index && g.isOnTarget()
+}
+
+// repairTarget replaces the target's stores that are out of service or dead.
+func (c *Controller) repairTarget(g *group) {
+	for _, storeID := range g.target {
+		s := c.getStore(storeID)
+		if s.live && s.isInService() {
+			continue
+		}
+		timeout := c.deadAfter
+		if !catalog.IsVoter(g.config, storeID) {
+			timeout = min(timeout, copyTargetTimeout)
+		}
+		if s.isInService() && c.now.Sub(s.lastReport) < timeout {
+			continue
+		}
+		// A successor registers with its first report and is live after its last page.
+		if successor := c.stores[s.record.SuccessorId]; successor != nil && !successor.live && c.now.Sub(successor.lastReport) < livenessTimeout {
+			continue
+		}
+		if target := c.allocator.Replace(g.target, storeID, s.record.SuccessorId); target != nil {
+			c.setTarget(g, target)
+		}
+	}
+}
+
+// resizeMetaGroup gives the meta group 5 voters if there are 5 stores, else 3.
+func (c *Controller) resizeMetaGroup() {
+	meta := c.groups[catalog.MetaGroupID]
+	replicaCount := 3
+	if c.countInService() >= allocator.MaxReplicaCount {
+		replicaCount = allocator.MaxReplicaCount
+	}
+	if len(meta.target) == replicaCount {
+		return
+	}
+	if target := c.allocator.Resize(meta.target, replicaCount); target != nil && c.countLive(target) == replicaCount {
+		c.setTarget(meta, target)
+	}
+}
+
+// reconcile sends the next action that brings the group closer to its target.
+func (c *Controller) reconcile(g *group) {
+	if g.config.Index == catalog.InitialIndex {
+		c.createReplicas(g)
+	}
+	if g.busy || !g.campaignDeadline.IsZero() {
+		return
+	}
+	if g.copyTarget != nil {
+		storeID := g.copyTarget.record.Id
+		if catalog.IsVoter(g.config, storeID) || !slices.Contains(g.target, storeID) || !c.isLive(g.leader) {
+			g.releaseCopy()
+		}
+	}
+	if g.isOnTarget() {
+		if g.recordedIndex != g.config.Index {
+			c.dirtyGroups[g.id] = g
+		}
+		return
+	}
+	if !c.warm || !c.isLive(g.leader) {
+		return
+	}
+	if action := c.planStep(g); action != nil {
+		c.sendToLeader(g, action)
+	}
+}
+
+// planStep returns the next step of a move: add a learner, promote it, remove
+// the surplus voter. A voter leaves only after its replacement votes, so a move
+// never lowers the number of live voters below the replica count.
+func (c *Controller) planStep(g *group) *metapb.Action {
+	buildChange := func(kind pb.MembershipChange_Kind, storeID uint64) *metapb.Action {
+		change := &pb.MembershipChange{Kind: kind, StoreId: storeID, DescriptorIndex: g.config.Index}
+		return &metapb.Action{Kind: metapb.Action_KIND_CHANGE_MEMBERSHIP, Change: change}
+	}
+	if surplusID := c.findSurplusMember(g); surplusID == g.leader {
+		return c.planHandover(g)
+	} else if surplusID != 0 {
+		return buildChange(pb.MembershipChange_KIND_REMOVE, surplusID)
+	}
+	for _, member := range g.config.Members {
+		if member.Learner && c.isLive(member.StoreId) {
+			return buildChange(pb.MembershipChange_KIND_PROMOTE, member.StoreId)
+		}
+	}
+	for _, storeID := range g.target {
+		if catalog.FindMember(g.config, storeID) == nil && c.isLive(storeID) {
+			if g.reserveCopy(c.stores[storeID]) {
+				return buildChange(pb.MembershipChange_KIND_ADD_LEARNER, storeID)
+			}
+			c.delay(g)
+		}
+	}
+	return nil
+}
+
+// findSurplusMember returns the store of a member that is not in the target and
+// can leave now, or 0. Unreachable voters leave first and the leader last.
+func (c *Controller) findSurplusMember(g *group) (surplusID uint64) {
+	voters := catalog.ListVoters(g.config)
+	for _, member := range g.config.Members {
+		switch storeID := member.StoreId; {
+		case slices.Contains(g.target, storeID):
+		case member.Learner, !c.isLive(storeID) && len(voters) > len(g.target):
+			return storeID
+		case c.countLive(voters) > len(g.target) && (surplusID == 0 || surplusID == g.leader):
+			surplusID = storeID
+		}
+	}
+	return surplusID
+}
+
+// planHandover moves the leadership to a voter that stays.
+func (c *Controller) planHandover(g *group) *metapb.Action {
+	staying := slices.DeleteFunc(slices.Clone(g.target), func(storeID uint64) bool { return !catalog.IsVoter(g.config, storeID) })
+	successor := c.chooseLeader(staying)
+	if successor == nil {
+		return nil
+	}
+	successor.leaderCount++
+	return &metapb.Action{Kind: metapb.Action_KIND_TRANSFER_LEADER, StoreId: successor.record.Id}
+}
+
+// reserveCopy takes a share of the store's copy budget until the learner is promoted.
+func (g *group) reserveCopy(s *store) bool {
+	g.releaseCopy()
+	isFull := s.copyCount >= maxCopyCount || (s.copyBytes > 0 && g.sizeBytes > 0 && s.copyBytes+g.sizeBytes > maxCopyBytes)
+	if isFull || s.record.State == api.NodeState_NODE_STATE_LOST {
+		return false
+	}
+	g.copyTarget, g.copyBytes = s, g.sizeBytes
+	s.copyCount++
+	s.copyBytes += g.copyBytes
+	return true
+}
+
+func (g *group) releaseCopy() {
+	if s := g.copyTarget; s != nil {
+		s.copyCount--
+		s.copyBytes -= g.copyBytes
+		g.copyTarget = nil
+	}
+}

@@ -1,0 +1,165 @@
+package control
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/placement/catalog"
+	"github.com/milvale/sidelog/internal/placement/metapb"
+)
+
+// allReplicaIDs removes a deleted group's replica whatever its ID.
+const allReplicaIDs = math.MaxUint64
+
+// Report takes in one report. The caller adds the committed directory and
+// default retention to the response.
+func (c *Controller) Report(request *metapb.ReportRequest, now time.Time) *metapb.ReportResponse {
+	c.now = now
+	s := c.registerStore(request.Status)
+	if request.Sequence == 0 {
+		s.sessionID, s.nextSequence, s.sessionTime = request.SessionId, 0, now
+	}
+	if request.SessionId != s.sessionID || request.Sequence != s.nextSequence {
+		return &metapb.ReportResponse{SessionExpired: true}
+	}
+	s.nextSequence++
+	s.status, s.lastReport = request.Status, now
+	for _, report := range request.Replicas {
+		if g := c.observeReplica(s, report.Replica); g != nil && g.leader == s.record.Id {
+			g.load = report.Load
+		}
+	}
+	if !s.live && !request.HasMore && s.record.State != api.NodeState_NODE_STATE_LOST {
+		s.live = true
+		c.refreshCandidates()
+	}
+	response := &metapb.ReportResponse{State: s.record.State}
+	for _, formerID := range request.FormerStoreIds {
+		if discard := c.retireFormerStore(formerID, s); discard != nil {
+			response.Discards = append(response.Discards, discard)
+		}
+	}
+	return response
+}
+
+// registerStore records a new store, a changed address or zone, or the return
+// of a store that was taken for lost.
+func (c *Controller) registerStore(status *api.NodeStatus) *store {
+	s := c.getStore(status.StoreId)
+	isNew := s.record.Version == 0
+	// An empty directory may have stood in for a disk that was not mounted.
+	hasReturned := s.record.State == api.NodeState_NODE_STATE_LOST && c.warm && !c.isLive(s.record.SuccessorId)
+	if isNew || hasReturned {
+		for _, other := range c.stores {
+			if other != s && other.record.Address == status.Address {
+				c.markLost(other, s)
+			}
+		}
+	}
+	if isNew || hasReturned || s.record.Address != status.Address || s.record.Zone != status.Zone {
+		c.editStore(s, func(record *metapb.Store) {
+			record.Address, record.Zone = status.Address, status.Zone
+			if hasReturned {
+				record.State, record.SuccessorId = api.NodeState_NODE_STATE_ACTIVE, 0
+			}
+		})
+	}
+	return s
+}
+
+func (c *Controller) markLost(lost, successor *store) {
+	lost.live = false
+	c.editStore(lost, func(record *metapb.Store) {
+		record.State, record.SuccessorId = api.NodeState_NODE_STATE_LOST, successor.record.Id
+	})
+}
+
+// retireFormerStore handles a store whose files remain in the directory of s.
+// Those files may be a group's last copy until the group has removed the former
+// store, which takes a quorum without it.
+func (c *Controller) retireFormerStore(formerID uint64, s *store) *metapb.Discard {
+	if !c.warm || c.now.Sub(c.startTime) < livenessTimeout {
+		return nil
+	}
+	discard := &metapb.Discard{StoreId: formerID}
+	former := c.stores[formerID]
+	if former != nil && former.live {
+		// The directory was a copy, and the original still runs. A store that
+		// stopped just before s started looks live too, until its timeout.
+		if former.lastReport.Sub(s.sessionTime) > livenessTimeout {
+			return discard
+		}
+		return nil
+	}
+	if former != nil && former.record.State != api.NodeState_NODE_STATE_LOST {
+		c.markLost(former, s)
+	}
+	// The files of a store that never registered are kept for any group that lacks a member.
+	isNeeded := func(member *pb.Member) bool {
+		return member.StoreId == formerID || (former == nil && !c.isLive(member.StoreId))
+	}
+	for _, g := range c.groups {
+		if slices.ContainsFunc(g.config.Members, isNeeded) {
+			discard.KeepGroupIds = append(discard.KeepGroupIds, g.id)
+		}
+	}
+	return discard
+}
+
+// observeReplica takes in the state of one replica on s. It returns the
+// replica's group, or nil if that does not exist.
+func (c *Controller) observeReplica(s *store, replica *pb.ReplicaSummary) *group {
+	groupID := replica.GetGroup().GetGroupId()
+	if replica.GetDeleted() {
+		c.DeleteGroup(groupID)
+	}
+	g := c.groups[groupID]
+	if g == nil {
+		// An ID that this catalog never issued proves nothing, so its replica stays.
+		if c.IsDeleted(groupID) {
+			s.removals[groupID] = allReplicaIDs
+		}
+		return nil
+	}
+	c.observeConfig(g, replica.Group)
+	if catalog.IsRemoved(g.config, replica.ReplicaId) {
+		s.removals[groupID] = max(s.removals[groupID], replica.ReplicaId)
+	}
+	g.holders |= g.getMemberBit(s.record.Id)
+	if replica.LeaderStoreId == s.record.Id {
+		g.sizeBytes = replica.InlineBytes + replica.SideBytes
+	}
+	// Until its first election ends, a new group's leader is the member chosen to campaign.
+	hasSteppedDown := g.leader == s.record.Id && g.campaignDeadline.IsZero()
+	if replica.Term >= g.term && (replica.LeaderStoreId != 0 || hasSteppedDown) {
+		g.leader, g.term = replica.LeaderStoreId, replica.Term
+	}
+	if !g.isSettled() {
+		c.delay(g)
+	}
+	return g
+}
+
+// observeConfig takes in a committed configuration, and schedules the removal
+// of the replicas that it drops.
+func (c *Controller) observeConfig(g *group, config *pb.Descriptor) {
+	if config.Index <= g.config.Index {
+		return
+	}
+	for _, member := range g.config.Members {
+		if catalog.IsRemoved(config, member.ReplicaId) {
+			c.scheduleRemoval(member.StoreId, g.id, member.ReplicaId)
+		}
+	}
+	g.config = config
+}
+
+// scheduleRemoval skips a lost store. If that returns, it reports the replica again.
+func (c *Controller) scheduleRemoval(storeID, groupID, replicaID uint64) {
+	if s := c.getStore(storeID); s.record.State != api.NodeState_NODE_STATE_LOST {
+		s.removals[groupID] = max(s.removals[groupID], replicaID)
+	}
+}

@@ -1,0 +1,78 @@
+package control
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/placement/catalog"
+)
+
+// GetAddress returns the address of a store, or "".
+func (c *Controller) GetAddress(storeID uint64) string {
+	if s := c.stores[storeID]; s != nil {
+		return s.record.Address
+	}
+	return ""
+}
+
+// GetConfig returns the newest known configuration of a group, or nil.
+func (c *Controller) GetConfig(groupID uint64) *pb.Descriptor {
+	if g := c.groups[groupID]; g != nil {
+		return g.config
+	}
+	return nil
+}
+
+// GetLeader returns the live store that last led the group, or 0.
+func (c *Controller) GetLeader(groupID uint64) uint64 {
+	if g := c.groups[groupID]; g != nil && c.isLive(g.leader) {
+		return g.leader
+	}
+	return 0
+}
+
+// ListConfigs returns the newest known configuration of every group, the meta group included.
+func (c *Controller) ListConfigs() map[uint64]*pb.Descriptor {
+	configs := make(map[uint64]*pb.Descriptor, len(c.groups))
+	for groupID, g := range c.groups {
+		configs[groupID] = g.config
+	}
+	return configs
+}
+
+// GetStatus returns the nodes, ordered by address, and the group counts. It
+// omits a lost store once it has been replaced in every group.
+func (c *Controller) GetStatus() *api.ClusterStatus {
+	status := &api.ClusterStatus{GroupCount: uint64(len(c.groupsByName))}
+	for _, s := range c.stores {
+		if s.record.State != api.NodeState_NODE_STATE_LOST || s.memberCount > 0 {
+			status.Nodes = append(status.Nodes, s.buildStatus())
+		}
+	}
+	slices.SortFunc(status.Nodes, func(a, b *api.NodeStatus) int {
+		return cmp.Or(cmp.Compare(a.Address, b.Address), cmp.Compare(a.State, b.State))
+	})
+	for _, g := range c.groupsByName {
+		voters := catalog.ListVoters(g.config)
+		liveCount := c.countLive(voters)
+		if liveCount < len(g.target) {
+			status.UnderReplicatedGroupCount++
+		}
+		if liveCount <= len(voters)/2 {
+			status.UnavailableGroupCount++
+		}
+	}
+	return status
+}
+
+func (s *store) buildStatus() *api.NodeStatus {
+	status := cmp.Or(s.status.CloneVT(), &api.NodeStatus{})
+	status.StoreId, status.Address, status.Zone = s.record.Id, s.record.Address, s.record.Zone
+	status.State, status.Live = s.record.State, s.live
+	if !s.live {
+		status.ReplicaCount, status.LeaderCount = uint64(s.memberCount), 0
+	}
+	return status
+}

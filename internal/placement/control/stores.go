@@ -1,0 +1,222 @@
+package control
+
+import (
+	"time"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/placement/allocator"
+	"github.com/milvale/sidelog/internal/placement/catalog"
+	"github.com/milvale/sidelog/internal/placement/metapb"
+)
+
+// store is the controller's state of one node.
+type store struct {
+	record *metapb.Store
+	status *api.NodeStatus // from the latest report, or nil
+
+	sessionID, nextSequence uint64
+	// live is true while reports arrive, once all replicas have been reported.
+	live                    bool
+	lastReport, sessionTime time.Time
+
+	// removals maps group IDs to the highest replica ID that is to be destroyed.
+	removals    map[uint64]uint64
+	removing    bool // a batch of removals is in flight
+	nextRemoval time.Time
+
+	// The learners that are catching up on this store, and their logs' size.
+	copyCount int
+	copyBytes uint64
+
+	tally
+	leaderOverload, replicaOverload overload
+}
+
+// tally is recomputed by every sweep and adjusted by the decisions in between.
+type tally struct {
+	memberCount             int // groups that have or should have a member here
+	incomingCount           int // groups that should have a voter here and have none yet
+	leaderCount             int
+	leaderLoad, replicaLoad uint64
+}
+
+func (c *Controller) getStore(storeID uint64) *store {
+	s := c.stores[storeID]
+	if s == nil {
+		s = &store{record: &metapb.Store{Id: storeID}, lastReport: c.now, removals: map[uint64]uint64{}}
+		c.stores[storeID] = s
+	}
+	return s
+}
+
+func (c *Controller) isLive(storeID uint64) bool {
+	s := c.stores[storeID]
+	return s != nil && s.live
+}
+
+// editStore replaces the record of s with an edited copy.
+func (c *Controller) editStore(s *store, edit func(*metapb.Store)) {
+	s.record = s.record.CloneVT()
+	edit(s.record)
+	c.directoryVersion++
+	s.record.Version = c.directoryVersion
+	c.mutation.Stores = append(c.mutation.Stores, s.record)
+	c.nextSweep = c.now
+}
+
+// isInService reports whether the store is meant to hold replicas.
+func (s *store) isInService() bool {
+	return s.record.State == api.NodeState_NODE_STATE_ACTIVE || s.record.State == api.NodeState_NODE_STATE_DRAINING
+}
+
+// canLead reports whether the store may be given a leadership.
+func (s *store) canLead() bool {
+	return s.live && s.record.State == api.NodeState_NODE_STATE_ACTIVE && s.status.GetState() == api.NodeState_NODE_STATE_ACTIVE
+}
+
+// isAvailable reports whether the store may be given a replica.
+func (s *store) isAvailable() bool {
+	space := s.status.GetSpace()
+	return s.canLead() && (space == "" || space == "ok")
+}
+
+func (c *Controller) countInService() (count int) {
+	for _, s := range c.stores {
+		if s.isInService() {
+			count++
+		}
+	}
+	return count
+}
+
+// refreshStores updates liveness, and resets the tallies for countGroup.
+func (c *Controller) refreshStores() {
+	for _, s := range c.stores {
+		if c.now.Sub(s.lastReport) > livenessTimeout {
+			s.live = false
+		}
+		s.tally = tally{}
+	}
+	c.refreshCandidates()
+}
+
+func (c *Controller) refreshCandidates() {
+	var candidates []allocator.Candidate
+	allLive := true
+	for storeID, s := range c.stores {
+		if s.isInService() {
+			allLive = allLive && s.live
+			candidates = append(candidates, allocator.Candidate{ID: storeID, Zone: s.record.Zone, Available: s.isAvailable()})
+		}
+	}
+	c.allocator.SetCandidates(candidates)
+	if !c.warm && (allLive || c.now.Sub(c.startTime) >= livenessTimeout/2) {
+		c.warm, c.nextSweep = true, c.now
+	}
+}
+
+func (c *Controller) countGroup(g *group) {
+	for _, storeID := range g.target {
+		s := c.getStore(storeID)
+		s.replicaLoad += g.load
+		if !catalog.IsVoter(g.config, storeID) {
+			s.incomingCount++
+			s.memberCount++
+		}
+	}
+	for _, member := range g.config.Members {
+		c.getStore(member.StoreId).memberCount++
+	}
+	if leader := c.stores[g.leader]; leader != nil && g.id != catalog.MetaGroupID {
+		leader.leaderCount++
+		leader.leaderLoad += g.load
+	}
+}
+
+func (c *Controller) finishDecommissioning() {
+	for _, s := range c.stores {
+		isEmpty := s.memberCount == 0 && (!s.live || len(s.removals) == 0)
+		if isEmpty && s.record.State == api.NodeState_NODE_STATE_DECOMMISSIONING {
+			c.editStore(s, func(record *metapb.Store) { record.State = api.NodeState_NODE_STATE_DECOMMISSIONED })
+		}
+	}
+}
+
+// FindStore returns the ID of the store at address. Among several it prefers a
+// live one, and then the one that changed last.
+func (c *Controller) FindStore(address string) (uint64, error) {
+	var found *store
+	for _, s := range c.stores {
+		if s.record.Address != address || s.record.SuccessorId != 0 {
+			continue
+		}
+		if found == nil || (s.live && !found.live) || (s.live == found.live && s.record.Version > found.record.Version) {
+			found = s
+		}
+	}
+	if found == nil {
+		return 0, api.Refusedf(api.Code_CODE_NOT_FOUND, "no node has the address %.200q", address)
+	}
+	return found.record.Id, nil
+}
+
+// SetNodeState applies an operator's request to the node at address.
+func (c *Controller) SetNodeState(address string, state api.NodeState) (*api.NodeStatus, error) {
+	storeID, err := c.FindStore(address)
+	if err != nil {
+		return nil, err
+	}
+	s := c.stores[storeID]
+	isDone := state == api.NodeState_NODE_STATE_DECOMMISSIONING && s.record.State == api.NodeState_NODE_STATE_DECOMMISSIONED
+	if !isDone && state != s.record.State {
+		if err := c.checkNodeState(s, state); err != nil {
+			return nil, err
+		}
+		c.editStore(s, func(record *metapb.Store) { record.State = state })
+	}
+	return s.buildStatus(), nil
+}
+
+func (c *Controller) checkNodeState(s *store, state api.NodeState) error {
+	address := s.record.Address
+	switch state {
+	case api.NodeState_NODE_STATE_ACTIVE:
+	case api.NodeState_NODE_STATE_DRAINING:
+		if !s.isInService() {
+			return api.Refusedf(api.Code_CODE_CONFLICT, "cannot drain node %s in state %s", address, s.record.State)
+		}
+		return c.checkDrain(s)
+	case api.NodeState_NODE_STATE_DECOMMISSIONING:
+		requiredCount := 3
+		for _, g := range c.groupsByName {
+			requiredCount = max(requiredCount, len(g.target))
+		}
+		if remainingCount := c.countInService() - 1; s.isInService() && remainingCount < requiredCount {
+			return api.Refusedf(api.Code_CODE_CONFLICT,
+				"cannot decommission node %s: %d nodes would remain for groups of %d replicas; add a node first", address, remainingCount, requiredCount)
+		}
+	case api.NodeState_NODE_STATE_LOST:
+		if s.live {
+			return api.Refusedf(api.Code_CODE_CONFLICT, "cannot mark node %s as lost: it is live; decommission it instead", address)
+		}
+	default:
+		return api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "invalid state %s: expected active, draining, decommissioning or lost", state)
+	}
+	return nil
+}
+
+// checkDrain refuses to drain the last voter that could lead some group.
+func (c *Controller) checkDrain(drained *store) error {
+	for _, g := range c.groups {
+		hasCandidate := false
+		for _, storeID := range catalog.ListVoters(g.config) {
+			s := c.getStore(storeID)
+			hasCandidate = hasCandidate || (s != drained && s.record.State == api.NodeState_NODE_STATE_ACTIVE)
+		}
+		if !hasCandidate && catalog.IsVoter(g.config, drained.record.Id) {
+			return api.Refusedf(api.Code_CODE_CONFLICT,
+				"cannot drain node %s: group %q has no other voter on an active node", drained.record.Address, g.config.Name)
+		}
+	}
+	return nil
+}

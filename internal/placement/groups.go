@@ -1,0 +1,209 @@
+package placement
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/placement/catalog"
+	"github.com/milvale/sidelog/internal/placement/control"
+	"github.com/milvale/sidelog/internal/placement/metapb"
+)
+
+const (
+	// A large request is created in chunks, two at a time, so that each group
+	// campaigns before its election timeout chooses a random leader.
+	groupsPerChunk    = 1000
+	chunkConcurrency  = 2
+	groupTimeout      = 10 * time.Second
+	removalWaitPeriod = 2 * time.Second
+)
+
+func validateReplicaCount(replicaCount uint32) error {
+	if replicaCount != 3 && replicaCount != 5 {
+		return api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "invalid replica count %d: expected 3 or 5", replicaCount)
+	}
+	return nil
+}
+
+// CreateGroups creates the groups that do not exist, and returns once each has
+// a majority of its replicas. An existing group keeps its replica count.
+func (s *Service) CreateGroups(ctx context.Context, request *api.CreateGroupsRequest) (*api.Routes, error) {
+	request = &api.CreateGroupsRequest{Groups: request.Groups, ReplicaCount: cmp.Or(request.ReplicaCount, 3)}
+	if err := validateReplicaCount(request.ReplicaCount); err != nil {
+		return nil, err
+	}
+	return runOnLeader(ctx, s, request, (*leader).createGroups, api.ClusterClient.CreateGroups)
+}
+
+func (l *leader) createGroups(ctx context.Context, request *api.CreateGroupsRequest) (*api.Routes, error) {
+	routes := make([]*api.Route, len(request.Groups))
+	for i, name := range request.Groups {
+		routes[i] = &api.Route{Group: name, Error: api.AsError(api.ValidateName("group", name))}
+	}
+	chunks := slices.Collect(slices.Chunk(routes, groupsPerChunk))
+	failures := mapConcurrently(chunks, chunkConcurrency, func(chunk []*api.Route) error {
+		return l.createChunk(ctx, chunk, int(request.ReplicaCount))
+	})
+	if failure := api.AsError(cmp.Or(failures...)); failure != nil {
+		return nil, api.Unknownf(failure.Code, "%s", failure.Message)
+	}
+	return &api.Routes{Routes: routes}, nil
+}
+
+// createChunk creates the groups that routes name, and completes the routes.
+func (l *leader) createChunk(ctx context.Context, routes []*api.Route, replicaCount int) error {
+	err := l.update(ctx, func(c *control.Controller) error {
+		for _, route := range routes {
+			if route.Error == nil {
+				groupID, err := c.CreateGroup(route.Group, replicaCount)
+				route.GroupId, route.Error = groupID, api.AsError(err)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	waitCtx, cancel := context.WithTimeout(ctx, groupTimeout)
+	defer cancel()
+	pending := routes
+	err = l.waitUntil(waitCtx, func(c *control.Controller) bool {
+		for len(pending) > 0 && c.IsCreated(pending[0].GroupId) {
+			pending = pending[1:]
+		}
+		return len(pending) == 0
+	})
+	if err != nil && !errors.Is(err, context.DeadlineExceeded) {
+		return err
+	}
+	l.inspect(func(c *control.Controller) {
+		for _, route := range routes {
+			if !c.IsCreated(route.GroupId) {
+				route.Error = api.Unknownf(api.Code_CODE_UNAVAILABLE, "group %q is registered, but no majority of its nodes has confirmed its replica", route.Group)
+			} else if route.Error == nil {
+				found := l.buildRoute(route.Group, route.GroupId)
+				route.Replicas, route.Leader, route.Error = found.Replicas, found.Leader, found.Error
+			}
+		}
+	})
+	return nil
+}
+
+// DeleteGroup seals the group in its own log and then frees its name. If the
+// meta leader fails in between, the replicas report the seal to the next one.
+func (s *Service) DeleteGroup(ctx context.Context, request *api.DeleteGroupRequest) (*api.DeleteGroupResponse, error) {
+	// The ID is pinned first, so that a retry cannot hit a re-created group.
+	if request.GroupId == 0 {
+		if err := api.ValidateName("group", request.Group); err != nil {
+			return nil, err
+		}
+		routes, err := runOnLeader(ctx, s, &api.ResolveGroupsRequest{Groups: []string{request.Group}}, (*leader).resolveGroups, api.ClusterClient.ResolveGroups)
+		if err != nil {
+			return nil, err
+		}
+		if failure := routes.Routes[0].Error; failure != nil {
+			return nil, failure
+		}
+		request = &api.DeleteGroupRequest{Group: request.Group, GroupId: routes.Routes[0].GroupId, Force: request.Force}
+	}
+	response, err := runOnLeader(ctx, s, request, (*leader).deleteGroup, api.ClusterClient.DeleteGroup)
+	if failure := api.AsError(err); failure.GetCode() == api.Code_CODE_GROUP_NOT_FOUND && failure.Outcome == api.Outcome_OUTCOME_UNKNOWN {
+		return &api.DeleteGroupResponse{}, nil // an earlier attempt succeeded
+	}
+	return response, err
+}
+
+func (l *leader) deleteGroup(ctx context.Context, request *api.DeleteGroupRequest) (*api.DeleteGroupResponse, error) {
+	if err := l.prepare(ctx); err != nil {
+		return nil, err
+	}
+	var name string
+	l.inspect(func(*control.Controller) { name = l.service.catalog.Groups[request.GroupId].GetConfig().GetName() })
+	if name == "" || request.GroupId == catalog.MetaGroupID || (request.Group != "" && request.Group != name) {
+		return nil, api.Refusedf(api.Code_CODE_GROUP_NOT_FOUND, "group %.140q with ID %d does not exist", request.Group, request.GroupId)
+	}
+	if err := l.sealForDeletion(ctx, name, request); err != nil {
+		return nil, err
+	}
+	err := l.update(ctx, func(c *control.Controller) error {
+		c.DeleteGroup(request.GroupId)
+		return nil
+	})
+	if err != nil {
+		return nil, api.Unknownf(api.GetCode(err), "free the name %q: %v", name, err)
+	}
+	// The group is gone either way. Waiting lets the caller see its space freed.
+	ctx, cancel := context.WithTimeout(ctx, removalWaitPeriod)
+	defer cancel()
+	_ = l.waitUntil(ctx, func(c *control.Controller) bool { return !c.IsRemovalPending(request.GroupId) })
+	return &api.DeleteGroupResponse{}, nil
+}
+
+// sealForDeletion retries until the group's leader commits the final seal.
+func (l *leader) sealForDeletion(ctx context.Context, name string, request *api.DeleteGroupRequest) error {
+	deadline := time.Now().Add(groupTimeout)
+	action := &metapb.Action{Kind: metapb.Action_KIND_MARK_DELETED, GroupId: request.GroupId, Force: request.Force}
+	failure := api.Refusedf(api.Code_CODE_UNAVAILABLE, "it has no leader")
+	for {
+		batch := &control.Batch{Actions: []*metapb.Action{action}}
+		var needsNoSeal bool
+		l.inspect(func(c *control.Controller) {
+			needsNoSeal = c.IsDeleted(request.GroupId) || (request.Force && c.IsBeyondRepair(request.GroupId))
+			batch.StoreID = c.GetLeader(request.GroupId)
+			batch.Address = c.GetAddress(batch.StoreID)
+		})
+		if needsNoSeal {
+			return nil
+		}
+		if batch.StoreID != 0 {
+			attemptCtx, cancel := context.WithTimeout(ctx, actionTimeout)
+			failure = l.service.sendActions(attemptCtx, batch)[0].Error
+			cancel()
+			if failure == nil {
+				return nil
+			} else if failure.Code == api.Code_CODE_FORCE_REQUIRED {
+				return failure
+			}
+		}
+		if l.ctx.Err() != nil {
+			return api.Unknownf(api.Code_CODE_NOT_LEADER, "node %s stopped leading the meta group", l.service.config.Address)
+		}
+		if time.Now().After(deadline) || !sleep(ctx, control.RetryInterval, nil) {
+			return api.Unknownf(api.Code_CODE_UNAVAILABLE, "cannot seal group %q for deletion: %v", name, failure)
+		}
+	}
+}
+
+// SetReplicaCount changes a group to 3 or 5 replicas. It waits a few seconds
+// for the change; if the returned route has another count, it is still under way.
+func (s *Service) SetReplicaCount(ctx context.Context, request *api.SetReplicaCountRequest) (*api.Route, error) {
+	if err := cmp.Or(api.ValidateName("group", request.Group), validateReplicaCount(request.ReplicaCount)); err != nil {
+		return nil, err
+	}
+	return runOnLeader(ctx, s, request, (*leader).setReplicaCount, api.ClusterClient.SetReplicaCount)
+}
+
+func (l *leader) setReplicaCount(ctx context.Context, request *api.SetReplicaCountRequest) (route *api.Route, err error) {
+	var groupID uint64
+	err = l.update(ctx, func(c *control.Controller) (err error) {
+		groupID, err = c.SetReplicaCount(request.Group, int(request.ReplicaCount))
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, actionTimeout)
+	defer cancel()
+	_ = l.waitUntil(ctx, func(*control.Controller) bool {
+		route = l.buildRoute(request.Group, groupID)
+		return route.Error != nil || len(route.Replicas) == int(request.ReplicaCount)
+	})
+	if route.Error != nil {
+		return nil, route.Error
+	}
+	return route, nil
+}

@@ -1,0 +1,66 @@
+package placement
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/placement/metapb"
+)
+
+const (
+	inventoryTimeout = 5 * time.Second
+	// storeConcurrency limits the nodes that one request calls at a time.
+	storeConcurrency = 512
+)
+
+// inventory is what the nodes themselves say that they hold.
+type inventory struct {
+	replicas map[uint64]map[uint64]*pb.ReplicaSummary // by group, then by store
+	failures map[uint64]error                         // by store
+}
+
+// takeInventory lists the replicas of the groups with that name prefix on the stores of addresses.
+func (s *Service) takeInventory(ctx context.Context, addresses map[uint64]string, prefix string) inventory {
+	var mu sync.Mutex
+	replicas := map[uint64]map[uint64]*pb.ReplicaSummary{}
+	failures := s.callStores(addresses, func(storeID uint64, peer metapb.PeerClient) error {
+		ctx, cancel := context.WithTimeout(ctx, inventoryTimeout)
+		defer cancel()
+		response, err := peer.ListReplicas(ctx, &metapb.ListReplicasRequest{Recipient: s.buildRecipient(storeID), Prefix: prefix})
+		mu.Lock()
+		defer mu.Unlock()
+		for _, replica := range response.GetReplicas() {
+			groupID := replica.Group.GetGroupId()
+			if replicas[groupID] == nil {
+				replicas[groupID] = map[uint64]*pb.ReplicaSummary{}
+			}
+			replicas[groupID][storeID] = replica
+		}
+		return err
+	})
+	return inventory{replicas: replicas, failures: failures}
+}
+
+// callStores runs call concurrently for the stores of addresses, and returns the failures by store.
+func (s *Service) callStores(addresses map[uint64]string, call func(storeID uint64, peer metapb.PeerClient) error) map[uint64]error {
+	storeIDs := slices.Collect(maps.Keys(addresses))
+	results := mapConcurrently(storeIDs, storeConcurrency, func(storeID uint64) error {
+		peer, err := s.connections.getPeer(addresses[storeID])
+		if err != nil {
+			return err
+		}
+		return call(storeID, peer)
+	})
+	failures := map[uint64]error{}
+	for i, err := range results {
+		if err != nil {
+			failures[storeIDs[i]] = api.AsError(err)
+		}
+	}
+	return failures
+}

@@ -1,0 +1,193 @@
+package placement
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/placement/catalog"
+	"github.com/milvale/sidelog/internal/placement/control"
+	"github.com/milvale/sidelog/internal/placement/metapb"
+)
+
+// batchTimeout bounds one RunActions call.
+const batchTimeout = 10 * time.Second
+
+// leader runs a controller for one term of the meta group. It works in rounds:
+// plan, commit the plan's mutations, send its actions. All requests that arrive
+// during one round share the next round's commit.
+type leader struct {
+	service *Service
+	term    uint64
+	// ctx ends when the node stops leading.
+	ctx     context.Context
+	wake    signal
+	batches sync.WaitGroup
+
+	// Guarded by service.mu.
+	controller                   *control.Controller
+	plannedRound, committedRound uint64
+	roundDone                    chan struct{} // closed and replaced after each round
+}
+
+func (s *Service) getLeader() *leader {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.leader
+}
+
+// lead runs the controller until the node loses the leadership or a commit fails.
+func (s *Service) lead(ctx context.Context) error {
+	meta, err := s.node.GetReplica(ctx, catalog.MetaGroupID)
+	if err != nil {
+		return err
+	}
+	if err := s.readCatalog(ctx, api.Consistency_CONSISTENCY_LEADER); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	l := &leader{service: s, term: meta.Term, ctx: ctx, wake: newSignal(), roundDone: make(chan struct{})}
+	l.controller = control.New(s.catalog, meta.Group, s.config.DeadAfter, time.Now())
+	for _, storeID := range catalog.ListVoters(meta.Group) {
+		l.controller.AddFounderAddress(storeID, s.getAddress(storeID))
+	}
+	s.mu.Lock()
+	s.leader = l
+	s.mu.Unlock()
+	defer func() {
+		s.mu.Lock()
+		s.leader = nil
+		s.mu.Unlock()
+		cancel()
+		l.batches.Wait()
+	}()
+	s.logger.Info("leading the meta group", "term", l.term, "catalog_offset", s.nextOffset)
+	s.wakeReporter.notify()
+	for {
+		if err := l.runRound(); err != nil || !sleep(ctx, control.RetryInterval, l.wake) {
+			return err
+		}
+	}
+}
+
+func (l *leader) runRound() error {
+	s := l.service
+	meta, err := s.node.GetReplica(l.ctx, catalog.MetaGroupID)
+	if err != nil {
+		return err
+	}
+	// An append of an earlier controller of this term may have committed late.
+	if meta.LeaderStoreId != s.node.StoreID() || meta.Term != l.term || meta.NextOffset > s.nextOffset {
+		return fmt.Errorf("leadership of term %d ended", l.term)
+	}
+	s.mu.Lock()
+	plan := l.controller.Plan(time.Now())
+	l.plannedRound++
+	s.mu.Unlock()
+	for _, mutation := range plan.Mutations {
+		if err := s.commitMutation(l.ctx, mutation, false); err != nil {
+			return err
+		}
+		for _, store := range mutation.Stores {
+			s.logger.Info("node changed", "address", store.Address, "store_id", formatID(store.Id), "state", store.State)
+		}
+	}
+	for _, batch := range plan.Batches {
+		l.batches.Go(func() { l.runBatch(batch) })
+	}
+	s.mu.Lock()
+	l.committedRound = l.plannedRound
+	close(l.roundDone)
+	l.roundDone = make(chan struct{})
+	s.mu.Unlock()
+	return s.compactLog(l.ctx)
+}
+
+func (l *leader) runBatch(batch *control.Batch) {
+	ctx, cancel := context.WithTimeout(l.ctx, batchTimeout)
+	defer cancel()
+	results := l.service.sendActions(ctx, batch)
+	l.inspect(func(c *control.Controller) { c.Complete(batch, results, time.Now()) })
+	l.wake.notify()
+}
+
+// inspect calls use with the controller, under the lock that also guards the catalog.
+func (l *leader) inspect(use func(*control.Controller)) {
+	l.service.mu.Lock()
+	defer l.service.mu.Unlock()
+	use(l.controller)
+}
+
+// waitUntil evaluates condition, under the lock, after each round until it holds.
+func (l *leader) waitUntil(ctx context.Context, condition func(*control.Controller) bool) error {
+	for {
+		var roundDone chan struct{}
+		l.inspect(func(c *control.Controller) {
+			if !condition(c) {
+				roundDone = l.roundDone
+			}
+		})
+		if roundDone == nil {
+			return nil
+		}
+		select {
+		case <-roundDone:
+		case <-l.ctx.Done():
+			return api.Unknownf(api.Code_CODE_NOT_LEADER, "node %s stopped leading the meta group", l.service.config.Address)
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// confirm returns once the catalog is known to reflect every change that was
+// acknowledged before the call: within one term, only this node appends.
+func (l *leader) confirm(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, metaTimeout)
+	defer cancel()
+	status, err := l.service.node.GetGroup(ctx, &api.GetGroupRequest{GroupId: catalog.MetaGroupID})
+	if err != nil || status.Term != l.term || l.ctx.Err() != nil {
+		return l.service.refuseAsFollower()
+	}
+	return nil
+}
+
+// prepare waits until the controller's view is current and complete.
+func (l *leader) prepare(ctx context.Context) error {
+	if err := l.waitUntil(ctx, (*control.Controller).IsWarm); err != nil {
+		return err
+	}
+	return l.confirm(ctx)
+}
+
+// update calls change and returns once its effects are committed.
+func (l *leader) update(ctx context.Context, change func(*control.Controller) error) error {
+	// A change that is refused or redundant commits nothing, so it needs the confirmation.
+	err := l.prepare(ctx)
+	if err != nil {
+		return err
+	}
+	var round uint64
+	l.inspect(func(c *control.Controller) { round, err = l.plannedRound+1, change(c) })
+	if err != nil {
+		return err
+	}
+	l.wake.notify()
+	return l.waitUntil(ctx, func(*control.Controller) bool { return l.committedRound >= round })
+}
+
+func (l *leader) receiveReport(request *metapb.ReportRequest) (response *metapb.ReportResponse) {
+	s := l.service
+	l.inspect(func(c *control.Controller) {
+		response = c.Report(request, time.Now())
+		response.CatalogOffset, response.DefaultRetention = s.nextOffset, s.catalog.DefaultRetention
+		response.DirectoryVersion, response.Addresses = s.catalog.DirectoryVersion, s.catalog.ListAddresses(request.DirectoryVersion)
+		response.MetaAddresses = s.catalog.BuildRoute(c.GetConfig(catalog.MetaGroupID)).Replicas
+	})
+	if request.Sequence == 0 || len(request.Replicas) > 0 {
+		l.wake.notify()
+	}
+	return response
+}

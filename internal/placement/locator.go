@@ -1,0 +1,262 @@
+package placement
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/placement/catalog"
+	"github.com/milvale/sidelog/internal/placement/metapb"
+)
+
+const (
+	// leaderTimeout is how long a request waits for a meta leader.
+	leaderTimeout    = 5 * time.Second
+	leaderRetryDelay = 50 * time.Millisecond
+	// forwardedKey marks a forwarded request, which is not forwarded again.
+	forwardedKey = "sidelog-forwarded"
+)
+
+// leaderRoute is the way to the meta leader.
+type leaderRoute struct {
+	address string
+	// superseded ends when another node is found to lead. It aborts the calls
+	// that wait for a paused former leader.
+	superseded context.Context
+	supersede  context.CancelFunc
+}
+
+// locator remembers where the meta group is.
+type locator struct {
+	searches singleflight.Group
+
+	mu            sync.Mutex
+	route         *leaderRoute
+	isSuspected   bool      // the last call along route failed
+	missingSince  time.Time // of the first search that failed since one succeeded
+	metaAddresses []string
+}
+
+func (l *locator) setMetaAddresses(addresses []string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(addresses) > 0 {
+		l.metaAddresses = addresses
+	}
+}
+
+func (l *locator) getRoute() *leaderRoute {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.isSuspected {
+		return nil
+	}
+	return l.route
+}
+
+func (l *locator) suspect(route *leaderRoute) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.isSuspected = l.isSuspected || l.route == route
+}
+
+// recordSearch takes the leader's address, or "" if none was found.
+func (l *locator) recordSearch(address string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if address == "" {
+		if l.missingSince.IsZero() {
+			l.missingSince = time.Now()
+		}
+		return
+	}
+	l.isSuspected, l.missingSince = false, time.Time{}
+	if l.route != nil && l.route.address == address {
+		return
+	}
+	if l.route != nil {
+		l.route.supersede()
+	}
+	l.route = &leaderRoute{address: address}
+	l.route.superseded, l.route.supersede = context.WithCancel(context.Background())
+}
+
+// getOutage returns for how long searches have found no leader.
+func (l *locator) getOutage() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.missingSince.IsZero() {
+		return 0
+	}
+	return time.Since(l.missingSince)
+}
+
+// listMetaAddresses returns the presumed meta replicas, the presumed leader first.
+func (s *Service) listMetaAddresses(ctx context.Context) []string {
+	var addresses []string
+	if meta, err := s.node.GetReplica(ctx, catalog.MetaGroupID); err == nil {
+		for _, storeID := range append([]uint64{meta.LeaderStoreId}, catalog.ListVoters(meta.Group)...) {
+			addresses = append(addresses, s.getAddress(storeID))
+		}
+	}
+	s.locator.mu.Lock()
+	addresses = append(addresses, s.locator.metaAddresses...)
+	s.locator.mu.Unlock()
+	seen := map[string]bool{"": true}
+	return slices.DeleteFunc(addresses, func(address string) bool {
+		isDuplicate := seen[address]
+		seen[address] = true
+		return isDuplicate
+	})
+}
+
+// findLeader returns the cached route, or searches once. Concurrent callers share a search.
+func (s *Service) findLeader(ctx context.Context) (*leaderRoute, error) {
+	if route := s.locator.getRoute(); route != nil {
+		return route, nil
+	}
+	search := s.locator.searches.DoChan("", func() (any, error) {
+		s.locator.recordSearch(s.searchLeader(s.ctx))
+		return nil, nil
+	})
+	select {
+	case <-search:
+	case <-ctx.Done():
+	}
+	if route := s.locator.getRoute(); route != nil {
+		return route, nil
+	}
+	return nil, api.Refusedf(api.Code_CODE_UNAVAILABLE, "no meta replica that node %s can reach is the leader", s.config.Address)
+}
+
+// searchLeader probes the known meta replicas and follows their hints. A few
+// random join addresses and persisted node addresses lead it to a meta group
+// that has moved, or that this process has not seen yet.
+func (s *Service) searchLeader(ctx context.Context) string {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	identities := make(chan *metapb.Identity)
+	probed, pendingCount := map[string]bool{}, 0
+	startProbes := func(addresses []string) {
+		for _, address := range addresses {
+			if probed[address] {
+				continue
+			}
+			probed[address] = true
+			pendingCount++
+			go func() {
+				identity, _ := s.probe(ctx, address, &metapb.ProbeRequest{}) // nil if unreachable
+				identities <- identity
+			}()
+		}
+	}
+	startProbes(s.listMetaAddresses(ctx))
+	if pendingCount == 0 || s.locator.getOutage() > 0 {
+		startProbes(sampleAddresses(s.listJoinAddresses(), 2))
+		startProbes(sampleAddresses(slices.Collect(maps.Values(s.node.ListAddresses())), 2))
+	}
+	leaderAddress := ""
+	for ; pendingCount > 0; pendingCount-- {
+		identity := <-identities
+		if leaderAddress != "" || identity.GetClusterId() != s.node.ClusterID() {
+			continue
+		}
+		s.locator.setMetaAddresses(identity.GetMetaAddresses()[:min(len(identity.GetMetaAddresses()), maxJoinProbes)])
+		if identity.GetLeading() {
+			leaderAddress = identity.Address
+			cancel()
+		} else {
+			startProbes(identity.GetMetaAddresses())
+		}
+	}
+	return leaderAddress
+}
+
+// runOnLeader answers a request with local if this node runs the controller,
+// and otherwise forwards it with remote. It retries across leader changes, so
+// the request must be idempotent.
+func runOnLeader[Request, Response any](
+	ctx context.Context, s *Service, request Request,
+	local func(*leader, context.Context, Request) (*Response, error),
+	remote func(api.ClusterClient, context.Context, Request, ...grpc.CallOption) (*Response, error),
+) (*Response, error) {
+	if s.node.ClusterID() == 0 {
+		return nil, api.Refusedf(api.Code_CODE_UNAVAILABLE,
+			"node %s has not joined a cluster: run `sidelog init` once, or check --join", s.config.Address)
+	}
+	deadline := time.Now().Add(leaderTimeout)
+	outcome := api.Outcome_OUTCOME_REFUSED
+	for {
+		var response *Response
+		var err error
+		l := s.getLeader()
+		switch {
+		case l != nil:
+			response, err = local(l, ctx, request)
+		case isForwarded(ctx):
+			err = s.refuseAsFollower()
+		default:
+			err = s.callLeader(ctx, func(ctx context.Context, channel *grpc.ClientConn) (err error) {
+				response, err = remote(api.NewClusterClient(channel), metadata.AppendToOutgoingContext(ctx, forwardedKey, "1"), request)
+				return err
+			})
+		}
+		if err == nil {
+			return response, nil
+		}
+		failure := api.AsError(err).CloneVT()
+		if failure.Outcome == api.Outcome_OUTCOME_UNKNOWN {
+			outcome = failure.Outcome
+		}
+		failure.Outcome = outcome
+		if failure.Code != api.Code_CODE_NOT_LEADER || isForwarded(ctx) {
+			return nil, failure
+		}
+		if time.Now().After(deadline) || !sleep(ctx, leaderRetryDelay, nil) {
+			failure.Code, failure.Message = api.Code_CODE_UNAVAILABLE, "the meta group is unavailable: "+failure.Message
+			return nil, failure
+		}
+	}
+}
+
+func isForwarded(ctx context.Context) bool {
+	return len(metadata.ValueFromIncomingContext(ctx, forwardedKey)) > 0
+}
+
+func (s *Service) refuseAsFollower() error {
+	return api.Refusedf(api.Code_CODE_NOT_LEADER, "node %s does not lead the meta group", s.config.Address)
+}
+
+// callLeader makes one call to the meta leader. If the leader is unknown,
+// unreachable or deposed, the error's code is NOT_LEADER.
+func (s *Service) callLeader(ctx context.Context, call func(context.Context, *grpc.ClientConn) error) error {
+	route, err := s.findLeader(ctx)
+	if err != nil {
+		return api.Refusedf(api.Code_CODE_NOT_LEADER, "%v", err)
+	}
+	channel, err := s.connections.getChannel(route.address)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(route.superseded, cancel)()
+	failure := api.AsError(call(ctx, channel))
+	if failure == nil {
+		return nil
+	}
+	isUnreachable := failure.Outcome == api.Outcome_OUTCOME_UNKNOWN &&
+		(failure.Code == api.Code_CODE_UNAVAILABLE || failure.Code == api.Code_CODE_TIMEOUT)
+	if isUnreachable || failure.Code == api.Code_CODE_NOT_LEADER {
+		s.locator.suspect(route)
+		return &api.Error{Code: api.Code_CODE_NOT_LEADER, Outcome: failure.Outcome, Message: route.address + ": " + failure.Message}
+	}
+	return failure
+}

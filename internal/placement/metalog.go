@@ -1,0 +1,180 @@
+package placement
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/placement/catalog"
+	"github.com/milvale/sidelog/internal/placement/control"
+	"github.com/milvale/sidelog/internal/placement/metapb"
+)
+
+const (
+	metaTimeout = 5 * time.Second
+	// A snapshot is due when replaying the log would cost about four times as
+	// much as reading the snapshot. A record costs its length plus recordCost.
+	recordCost           = 1 << 10
+	minSnapshotCost      = 1 << 20
+	snapshotCostPerGroup = 400
+	// maxInlineSnapshotBytes lets all but the largest catalogs be compacted
+	// while the disks refuse imports.
+	maxInlineSnapshotBytes = api.MaxBatchBytes - 1<<20
+)
+
+// runMetaLog keeps the catalog up to date with the local meta replica, if there
+// is one, and runs the controller while that replica leads. It is the only
+// goroutine that changes the catalog.
+func (s *Service) runMetaLog() {
+	for {
+		delay := control.RetryInterval
+		meta, err := s.node.GetReplica(s.ctx, catalog.MetaGroupID)
+		switch {
+		case api.GetCode(err) == api.Code_CODE_REPLICA_NOT_FOUND:
+			s.resetCatalog(0)
+			delay, err = control.ReportInterval, nil
+		case err != nil:
+		case meta.LeaderStoreId == s.node.StoreID():
+			err = s.lead(s.ctx)
+		case meta.NextOffset > s.nextOffset:
+			err = s.readCatalog(s.ctx, api.Consistency_CONSISTENCY_FOLLOWER)
+		case meta.LeaderStoreId == 0:
+			delay /= 5
+		}
+		if err != nil && s.ctx.Err() == nil {
+			s.logger.Info("meta group interrupted", "error", err)
+		}
+		if !sleep(s.ctx, delay, s.wakeMetaLog) {
+			return
+		}
+	}
+}
+
+func (s *Service) resetCatalog(nextOffset uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.nextOffset != nextOffset {
+		s.catalog, s.nextOffset, s.replayCost = catalog.New(), nextOffset, 0
+	}
+}
+
+// readCatalog applies the meta group's records up to its end.
+func (s *Service) readCatalog(ctx context.Context, consistency api.Consistency) error {
+	for {
+		isAtEnd, err := s.readPage(ctx, consistency)
+		if failure := api.AsError(err); failure.GetCode() == api.Code_CODE_TRUNCATED && failure.FirstOffset > s.nextOffset {
+			// The log is only ever truncated up to a snapshot.
+			s.resetCatalog(failure.FirstOffset)
+		} else if err != nil {
+			return fmt.Errorf("read the meta group at offset %d: %w", s.nextOffset, err)
+		} else if isAtEnd {
+			return nil
+		}
+	}
+}
+
+func (s *Service) readPage(ctx context.Context, consistency api.Consistency) (isAtEnd bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, metaTimeout)
+	defer cancel()
+	page, err := s.node.Read(ctx, &api.ReadRequest{GroupId: catalog.MetaGroupID, FromOffset: s.nextOffset, Consistency: consistency})
+	if err != nil {
+		return false, err
+	}
+	for _, record := range page.Records {
+		data := record.Data
+		if record.Sideloaded {
+			request := &api.ReadRecordRequest{GroupId: catalog.MetaGroupID, Offset: record.Offset, Consistency: consistency}
+			err = s.node.ReadRecord(ctx, request, func(chunk *api.ReadRecordResponse) error {
+				data = append(data, chunk.Data...)
+				return nil
+			})
+		}
+		mutation := &metapb.Mutation{}
+		if err != nil {
+			return false, err
+		} else if err := mutation.UnmarshalVT(data); err != nil {
+			return false, fmt.Errorf("decode the record: %w", err)
+		}
+		s.applyRecord(mutation, len(data), record.SnapshotCoversBefore != nil)
+	}
+	return len(page.Records) == 0 || s.nextOffset >= page.NextOffset, nil
+}
+
+// applyRecord applies the record at nextOffset.
+func (s *Service) applyRecord(mutation *metapb.Mutation, sizeBytes int, isSnapshot bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.replayCost += recordCost + sizeBytes
+	if isSnapshot {
+		s.catalog, s.replayCost = catalog.New(), 0
+	}
+	s.catalog.Apply(mutation)
+	s.nextOffset++
+}
+
+// commitMutation appends a mutation and applies it. The expected offset makes
+// it fail if the catalog that it was derived from is out of date.
+func (s *Service) commitMutation(ctx context.Context, mutation *metapb.Mutation, isSnapshot bool) error {
+	data, err := mutation.MarshalVT()
+	if err != nil {
+		return fmt.Errorf("encode a catalog mutation: %w", err)
+	}
+	offset := s.nextOffset
+	options := &api.AppendOptions{ExpectedOffset: &offset}
+	if isSnapshot {
+		options.SnapshotCoversBefore = &offset
+	}
+	ctx, cancel := context.WithTimeout(ctx, metaTimeout)
+	defer cancel()
+	if len(data) > maxInlineSnapshotBytes {
+		header := &api.UploadHeader{GroupId: catalog.MetaGroupID, Options: options, SizeBytes: new(uint64(len(data)))}
+		_, err = s.node.AppendFrom(ctx, header, bytes.NewReader(data))
+	} else {
+		err = s.appendInline(ctx, data, options)
+	}
+	if err != nil {
+		return fmt.Errorf("append %d bytes to the meta group at offset %d: %w", len(data), offset, err)
+	}
+	s.applyRecord(mutation, len(data), isSnapshot)
+	return nil
+}
+
+func (s *Service) appendInline(ctx context.Context, data []byte, options *api.AppendOptions) error {
+	failures := make(chan *api.Error, 1)
+	request := &api.AppendRequest{GroupId: catalog.MetaGroupID, Records: []*api.NewRecord{{Data: data}}, Options: options}
+	s.node.Append(request, func(response *api.AppendResponse) { failures <- response.Error })
+	select {
+	case failure := <-failures:
+		if failure != nil {
+			return failure
+		}
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// compactLog appends the whole catalog as a snapshot and truncates everything
+// before it, once the log has grown enough.
+func (s *Service) compactLog(ctx context.Context) error {
+	if s.replayCost < minSnapshotCost+snapshotCostPerGroup*len(s.catalog.Groups) {
+		return nil
+	}
+	s.replayCost = 0 // also postpones the next attempt after a failure
+	snapshotOffset := s.nextOffset
+	err := s.commitMutation(ctx, s.catalog.BuildSnapshot(), true)
+	if err == nil {
+		ctx, cancel := context.WithTimeout(ctx, metaTimeout)
+		defer cancel()
+		truncate := &api.CommandRequest_Truncate{Truncate: &api.Truncate{BeforeOffset: snapshotOffset}}
+		_, err = s.node.Execute(ctx, &api.CommandRequest{GroupId: catalog.MetaGroupID, Command: truncate})
+	}
+	if failure, ok := errors.AsType[*api.Error](err); ok && failure.Outcome == api.Outcome_OUTCOME_REFUSED {
+		s.logger.Warn("cannot compact the meta group's log", "error", err)
+		return nil
+	}
+	return err
+}

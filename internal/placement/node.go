@@ -1,0 +1,43 @@
+package placement
+
+import (
+	"context"
+	"io"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
+)
+
+// Node is the part of *node.Node that placement uses.
+type Node interface {
+	StoreID() uint64
+	ClusterID() uint64
+	SetClusterID(clusterID uint64) error
+	FormerStoreIDs() []uint64
+	DiscardFormerStore(storeID uint64, keepGroupIDs []uint64) error
+	SetAddresses(addresses map[uint64]string) error
+	GetAddress(storeID uint64) string
+	ListAddresses() map[uint64]string
+	SetDefaultRetention(retention *api.Retention) error
+	SetDraining(draining bool)
+	GetStatus() *api.NodeStatus
+	FindRoute(name string) *api.Route
+
+	CreateReplicas(ctx context.Context, descriptors []*pb.Descriptor) error
+	Campaign(groupIDs []uint64)
+	TransferLeader(ctx context.Context, groupID, storeID uint64) error
+	ChangeMembership(ctx context.Context, groupID uint64, change *pb.MembershipChange) (*pb.Descriptor, error)
+	MarkDeleted(ctx context.Context, groupID uint64, force bool) error
+	RemoveReplica(ctx context.Context, groupID, replicaID uint64) error
+	ListReplicas(ctx context.Context) ([]*pb.ReplicaSummary, error)
+	GetReplica(ctx context.Context, groupID uint64) (*pb.ReplicaSummary, error)
+	CheckReplica(ctx context.Context, groupID, fromIndex, throughIndex uint64) (*pb.ReplicaCheck, error)
+	FindOrphans() ([]string, error)
+
+	Append(request *api.AppendRequest, done func(*api.AppendResponse))
+	AppendFrom(ctx context.Context, header *api.UploadHeader, source io.Reader) (*api.AppendResponse, error)
+	Read(ctx context.Context, request *api.ReadRequest) (*api.ReadResponse, error)
+	ReadRecord(ctx context.Context, request *api.ReadRecordRequest, emit func(*api.ReadRecordResponse) error) error
+	Execute(ctx context.Context, request *api.CommandRequest) (*api.GroupStatus, error)
+	GetGroup(ctx context.Context, request *api.GetGroupRequest) (*api.GroupStatus, error)
+}

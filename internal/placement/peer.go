@@ -1,0 +1,139 @@
+package placement
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/placement/metapb"
+)
+
+// checkConcurrency limits the replicas that one CheckReplicas call reads at a time.
+const checkConcurrency = 8
+
+// peerServer implements the service that nodes call on each other.
+type peerServer struct {
+	metapb.UnimplementedPeerServer
+	service *Service
+}
+
+func (p *peerServer) checkCluster(clusterID uint64) error {
+	if ownID := p.service.node.ClusterID(); clusterID != ownID || ownID == 0 {
+		return api.Refusedf(api.Code_CODE_NOT_LEADER, "node %s belongs to cluster %016x, not %016x", p.service.config.Address, ownID, clusterID)
+	}
+	return nil
+}
+
+func (p *peerServer) checkRecipient(recipient *metapb.Recipient) error {
+	if ownID := p.service.node.StoreID(); recipient.GetStoreId() != ownID {
+		return api.Refusedf(api.Code_CODE_UNAVAILABLE, "node %s is store %016x, not %016x", p.service.config.Address, ownID, recipient.GetStoreId())
+	}
+	return p.checkCluster(recipient.GetClusterId())
+}
+
+func (s *Service) buildRecipient(storeID uint64) *metapb.Recipient {
+	return &metapb.Recipient{ClusterId: s.node.ClusterID(), StoreId: storeID}
+}
+
+func (p *peerServer) Probe(ctx context.Context, request *metapb.ProbeRequest) (*metapb.Identity, error) {
+	reserved := request.ReserveForStoreId != 0 && p.service.reserve(request.ReserveForStoreId)
+	identity := p.service.getIdentity(ctx)
+	identity.Reserved = reserved
+	return identity, nil
+}
+
+func (p *peerServer) Adopt(ctx context.Context, member *metapb.Identity) (*metapb.Identity, error) {
+	if member.ClusterId == 0 {
+		return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "cannot adopt cluster ID 0")
+	}
+	if err := p.service.adoptCluster(ctx, member); err != nil {
+		return nil, api.AsError(err)
+	}
+	return p.service.getIdentity(ctx), nil
+}
+
+func (p *peerServer) Report(_ context.Context, request *metapb.ReportRequest) (*metapb.ReportResponse, error) {
+	if err := p.checkCluster(request.Status.GetClusterId()); err != nil {
+		return nil, err
+	}
+	if request.Status.StoreId == 0 || request.Status.Address == "" {
+		return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "a report needs status.store_id and status.address")
+	}
+	l := p.service.getLeader()
+	if l == nil {
+		return nil, p.service.refuseAsFollower()
+	}
+	return l.receiveReport(request), nil
+}
+
+func (p *peerServer) RunActions(ctx context.Context, request *metapb.RunActionsRequest) (*metapb.RunActionsResponse, error) {
+	if err := p.checkRecipient(request.Recipient); err != nil {
+		return nil, err
+	}
+	if err := p.service.addMissingAddresses(request.Addresses); err != nil {
+		return nil, api.AsError(err)
+	}
+	return &metapb.RunActionsResponse{Results: p.service.runActions(ctx, request.Actions)}, nil
+}
+
+func (p *peerServer) ResolveLocally(_ context.Context, request *metapb.ResolveLocallyRequest) (*api.Routes, error) {
+	if err := p.checkCluster(request.ClusterId); err != nil {
+		return nil, err
+	}
+	return p.service.resolveLocally(request.Groups), nil
+}
+
+func (p *peerServer) ListReplicas(ctx context.Context, request *metapb.ListReplicasRequest) (*metapb.ListReplicasResponse, error) {
+	if err := p.checkRecipient(request.Recipient); err != nil {
+		return nil, err
+	}
+	replicas, err := p.service.node.ListReplicas(ctx)
+	if err != nil {
+		return nil, api.AsError(err)
+	}
+	replicas = slices.DeleteFunc(replicas, func(replica *pb.ReplicaSummary) bool {
+		return !strings.HasPrefix(replica.Group.GetName(), request.Prefix)
+	})
+	return &metapb.ListReplicasResponse{Replicas: replicas}, nil
+}
+
+func (p *peerServer) CheckReplicas(ctx context.Context, request *metapb.CheckReplicasRequest) (*metapb.CheckReplicasResponse, error) {
+	if err := p.checkRecipient(request.Recipient); err != nil {
+		return nil, err
+	}
+	results := mapConcurrently(request.Ranges, checkConcurrency, func(indexes *metapb.IndexRange) *metapb.CheckResult {
+		check, err := p.service.node.CheckReplica(ctx, indexes.GroupId, indexes.FromIndex, indexes.ThroughIndex)
+		return &metapb.CheckResult{Check: check, Error: api.AsError(err)}
+	})
+	return &metapb.CheckReplicasResponse{Results: results}, nil
+}
+
+func (p *peerServer) FindOrphans(_ context.Context, recipient *metapb.Recipient) (*metapb.FindOrphansResponse, error) {
+	if err := p.checkRecipient(recipient); err != nil {
+		return nil, err
+	}
+	fileNames, err := p.service.node.FindOrphans()
+	if err != nil {
+		return nil, api.AsError(err)
+	}
+	return &metapb.FindOrphansResponse{FileNames: fileNames}, nil
+}
+
+// mapConcurrently returns transform of each input, with at most limit calls at a time.
+func mapConcurrently[Input, Output any](inputs []Input, limit int, transform func(Input) Output) []Output {
+	outputs := make([]Output, len(inputs))
+	var calls errgroup.Group
+	calls.SetLimit(limit)
+	for i, input := range inputs {
+		calls.Go(func() error {
+			outputs[i] = transform(input)
+			return nil
+		})
+	}
+	_ = calls.Wait() // no call fails
+	return outputs
+}

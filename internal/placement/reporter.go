@@ -1,0 +1,170 @@
+package placement
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/placement/control"
+	"github.com/milvale/sidelog/internal/placement/metapb"
+)
+
+const (
+	reportTimeout      = 3 * time.Second
+	minReportRetry     = 10 * time.Millisecond
+	maxReportRetry     = 500 * time.Millisecond
+	replicasPerReport  = 4000
+	failureLogInterval = 30 * time.Second
+)
+
+var errSessionExpired = errors.New("the meta leader does not know this node's session")
+
+// reporter joins the cluster, and then exchanges this node's changes for the
+// meta leader's once per control.ReportInterval.
+type reporter struct {
+	*Service
+	tracker replicaTracker
+
+	hasReported         bool
+	sessionID, sequence uint64
+
+	// What the responses have established so far.
+	catalogOffset, directoryVersion uint64
+	retention                       *api.Retention
+	isDraining                      bool
+	keptGroupCounts                 map[uint64]int // by former store
+}
+
+func (s *Service) runReporter() {
+	r := &reporter{Service: s, keptGroupCounts: map[uint64]int{}}
+	retryDelay, nextLog := minReportRetry, time.Now().Add(leaderTimeout)
+	for {
+		delay := control.ReportInterval
+		if err := r.runRound(s.ctx); errors.Is(err, ErrForeignCluster) {
+			s.cancel(err)
+		} else if err != nil {
+			if time.Now().After(nextLog) && s.ctx.Err() == nil {
+				s.logger.Warn("cannot report to the meta leader", "error", err)
+				nextLog = time.Now().Add(failureLogInterval)
+			}
+			delay, retryDelay = retryDelay, min(2*retryDelay, maxReportRetry)
+		} else {
+			retryDelay, nextLog = minReportRetry, time.Now().Add(leaderTimeout)
+		}
+		if !sleep(s.ctx, delay, s.wakeReporter) {
+			return
+		}
+	}
+}
+
+func (r *reporter) runRound(ctx context.Context) error {
+	if r.node.ClusterID() == 0 {
+		return r.tryJoin(ctx) // success wakes the reporter
+	}
+	if !r.hasReported {
+		if err := r.checkJoinAddresses(ctx); err != nil {
+			return err
+		}
+	}
+	if _, err := r.findLeader(ctx); err != nil {
+		return err
+	}
+	if err := r.report(ctx); err != nil {
+		// The leader may have missed changes, so the next session reports everything.
+		r.sequence = 0
+		return err
+	}
+	r.hasReported = true
+	return nil
+}
+
+func (r *reporter) report(ctx context.Context) error {
+	status := r.getNodeStatus()
+	if r.sequence == 0 {
+		r.sessionID = rand.Uint64()
+	}
+	var changes []*metapb.ReplicaReport
+	if r.sequence == 0 || r.tracker.isScanDue(status, time.Now()) {
+		replicas, err := r.node.ListReplicas(ctx)
+		if err != nil {
+			return fmt.Errorf("list replicas: %w", err)
+		}
+		changes = r.tracker.scan(status, replicas, r.sequence == 0, time.Now())
+	}
+	for {
+		count := min(len(changes), replicasPerReport)
+		request := &metapb.ReportRequest{
+			Status: status, SessionId: r.sessionID, Sequence: r.sequence,
+			Replicas: changes[:count], HasMore: count < len(changes),
+			DirectoryVersion: r.directoryVersion, FormerStoreIds: r.node.FormerStoreIDs(),
+		}
+		if err := r.sendReport(ctx, request); err != nil {
+			return err
+		}
+		r.sequence++
+		if changes = changes[count:]; len(changes) == 0 {
+			return nil
+		}
+	}
+}
+
+func (r *reporter) sendReport(ctx context.Context, request *metapb.ReportRequest) error {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	var response *metapb.ReportResponse
+	err := r.callLeader(ctx, func(ctx context.Context, channel *grpc.ClientConn) (err error) {
+		response, err = metapb.NewPeerClient(channel).Report(ctx, request)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if response.SessionExpired {
+		return errSessionExpired
+	}
+	// The next response repeats whatever fails here, so the session goes on.
+	if err := r.applyResponse(response); err != nil {
+		r.logger.Warn("cannot apply the meta leader's response", "error", err)
+	}
+	return nil
+}
+
+func (r *reporter) applyResponse(response *metapb.ReportResponse) error {
+	// A deposed leader must not bring back a retention that the user has lifted.
+	if response.CatalogOffset < r.catalogOffset {
+		return nil
+	}
+	r.catalogOffset = response.CatalogOffset
+	r.locator.setMetaAddresses(response.MetaAddresses)
+	// Only a change is passed on, so that a graceful stop's drain is not undone.
+	if isDraining := response.State == api.NodeState_NODE_STATE_DRAINING; isDraining != r.isDraining {
+		r.isDraining = isDraining
+		r.node.SetDraining(isDraining)
+	}
+	// Discarding comes first because it frees the space that the other steps may need.
+	for _, discard := range response.Discards {
+		if count, ok := r.keptGroupCounts[discard.StoreId]; ok && count == len(discard.KeepGroupIds) {
+			continue
+		}
+		if err := r.node.DiscardFormerStore(discard.StoreId, discard.KeepGroupIds); err != nil {
+			return fmt.Errorf("discard the files of former store %016x: %w", discard.StoreId, err)
+		}
+		r.keptGroupCounts[discard.StoreId] = len(discard.KeepGroupIds)
+	}
+	if err := r.storeAddresses(response.Addresses); err != nil {
+		return err
+	}
+	r.directoryVersion = response.DirectoryVersion
+	if !response.DefaultRetention.EqualVT(r.retention) {
+		if err := r.node.SetDefaultRetention(response.DefaultRetention); err != nil {
+			return fmt.Errorf("store the default retention: %w", err)
+		}
+		r.retention = response.DefaultRetention
+	}
+	return nil
+}

@@ -1,0 +1,154 @@
+package placement
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/placement/control"
+	"github.com/milvale/sidelog/internal/placement/metapb"
+)
+
+const (
+	groupsPerPage = 5000
+	// resolveTimeout is how long ResolveGroups waits for a meta leader before it
+	// uses stale state. An outage that has lasted that long is not waited for.
+	resolveTimeout = 2 * time.Second
+)
+
+// buildRoute needs the lock.
+func (l *leader) buildRoute(name string, groupID uint64) *api.Route {
+	record := l.service.catalog.Groups[groupID]
+	if record == nil {
+		return &api.Route{Group: name, Error: control.NewGroupNotFoundError(name)}
+	}
+	config := l.controller.GetConfig(groupID)
+	if config == nil { // its deletion is not committed yet
+		config = record.Config
+	}
+	route := l.service.catalog.BuildRoute(config)
+	route.Leader = l.controller.GetAddress(l.controller.GetLeader(groupID))
+	return route
+}
+
+// ResolveGroups asks the meta leader. Without one it answers from replicas and
+// stale catalogs, which can prove that a group existed but not that it does not.
+func (s *Service) ResolveGroups(ctx context.Context, request *api.ResolveGroupsRequest) (*api.Routes, error) {
+	if isForwarded(ctx) || s.node.ClusterID() == 0 {
+		return runOnLeader(ctx, s, request, (*leader).resolveGroups, api.ClusterClient.ResolveGroups)
+	}
+	if s.locator.getOutage() < resolveTimeout {
+		leaderCtx, cancel := context.WithTimeout(ctx, resolveTimeout)
+		defer cancel()
+		if routes, err := runOnLeader(leaderCtx, s, request, (*leader).resolveGroups, api.ClusterClient.ResolveGroups); err == nil {
+			return routes, nil
+		}
+	}
+	return s.resolveWithoutLeader(ctx, request.Groups), nil
+}
+
+func (l *leader) resolveGroups(ctx context.Context, request *api.ResolveGroupsRequest) (*api.Routes, error) {
+	if err := l.confirm(ctx); err != nil {
+		return nil, err
+	}
+	routes := make([]*api.Route, len(request.Groups))
+	l.inspect(func(*control.Controller) {
+		for i, name := range request.Groups {
+			routes[i] = l.buildRoute(name, l.service.catalog.FindGroup(name).GetConfig().GetGroupId())
+		}
+	})
+	for _, route := range routes {
+		if route.Error != nil {
+			route.Error = explainMissingRoute(route.Group, route.Error)
+		}
+	}
+	return &api.Routes{Routes: routes}, nil
+}
+
+// explainMissingRoute returns the validation error of an invalid name, or else cause.
+func explainMissingRoute(name string, cause *api.Error) *api.Error {
+	if err := api.ValidateName("group", name); err != nil {
+		return api.AsError(err)
+	}
+	return cause
+}
+
+// resolveLocally answers from this node's replicas and catalog.
+func (s *Service) resolveLocally(names []string) *api.Routes {
+	routes := make([]*api.Route, len(names))
+	for i, name := range names {
+		var replicaRoute *api.Route
+		failure := api.AsError(api.ValidateName("group", name))
+		if failure == nil {
+			replicaRoute = s.node.FindRoute(name)
+			failure = api.Refusedf(api.Code_CODE_UNAVAILABLE, "cannot resolve group %q: the meta group is unavailable", name)
+		}
+		routes[i] = &api.Route{Group: name, Error: failure}
+		s.mu.Lock()
+		if record := s.catalog.FindGroup(name); record != nil {
+			routes[i] = s.catalog.BuildRoute(record.Config)
+		}
+		// An ID that the catalog issued and no longer holds was deleted.
+		if groupID := replicaRoute.GetGroupId(); groupID != 0 && (groupID >= s.catalog.NextGroupID || s.catalog.Groups[groupID] != nil) {
+			routes[i] = chooseRoute(replicaRoute, routes[i])
+		}
+		s.mu.Unlock()
+	}
+	return &api.Routes{Routes: routes}
+}
+
+// chooseRoute returns the route to the later incarnation of a name, or preferred on a tie.
+func chooseRoute(preferred, other *api.Route) *api.Route {
+	if other.GetGroupId() > preferred.GetGroupId() {
+		return other
+	}
+	return preferred
+}
+
+// resolveWithoutLeader adds what the reachable meta replicas know to the local answer.
+func (s *Service) resolveWithoutLeader(ctx context.Context, names []string) *api.Routes {
+	routes := s.resolveLocally(names)
+	if !slices.ContainsFunc(routes.Routes, func(route *api.Route) bool { return route.Error.GetCode() == api.Code_CODE_UNAVAILABLE }) {
+		return routes
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	addresses := s.listMetaAddresses(ctx)
+	answers := mapConcurrently(addresses, maxJoinProbes, func(address string) *api.Routes {
+		peer, err := s.connections.getPeer(address)
+		if err != nil {
+			return nil
+		}
+		answer, _ := peer.ResolveLocally(ctx, &metapb.ResolveLocallyRequest{ClusterId: s.node.ClusterID(), Groups: names}) // nil if unreachable
+		return answer
+	})
+	for _, answer := range answers {
+		for i, route := range answer.GetRoutes()[:min(len(answer.GetRoutes()), len(names))] {
+			routes.Routes[i] = chooseRoute(routes.Routes[i], route)
+		}
+	}
+	return routes
+}
+
+// ListGroups returns one page of routes, ordered by name.
+func (s *Service) ListGroups(ctx context.Context, request *api.ListGroupsRequest) (*api.Routes, error) {
+	return runOnLeader(ctx, s, request, (*leader).listGroups, api.ClusterClient.ListGroups)
+}
+
+func (l *leader) listGroups(ctx context.Context, request *api.ListGroupsRequest) (*api.Routes, error) {
+	if err := l.prepare(ctx); err != nil {
+		return nil, err
+	}
+	page := &api.Routes{}
+	l.inspect(func(*control.Controller) {
+		groups, hasMore := l.service.catalog.ListGroups(request.Prefix, request.After, groupsPerPage)
+		for _, group := range groups {
+			page.Routes = append(page.Routes, l.buildRoute(group.Config.Name, group.Config.GroupId))
+		}
+		if hasMore {
+			page.NextPage = groups[len(groups)-1].Config.Name
+		}
+	})
+	return page, nil
+}

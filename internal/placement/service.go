@@ -1,0 +1,153 @@
+// Package placement implements api.Cluster: it founds and joins the cluster,
+// keeps the catalog of nodes and groups in the meta group, and repairs and
+// balances the groups.
+//
+// Every node reports to the meta leader and runs its actions (reporter.go,
+// actions.go). The few nodes with a meta replica also follow its log into an
+// in-memory catalog (metalog.go), and the one that leads it runs the controller
+// (leader.go). The decisions themselves are in the packages control and
+// allocator, which perform no I/O.
+//
+// None of this is on the data path. Without a meta leader, existing groups keep
+// serving and their names still resolve.
+package placement
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/placement/catalog"
+	"github.com/milvale/sidelog/internal/placement/metapb"
+)
+
+// DefaultDeadAfter is the default of Config.DeadAfter.
+const DefaultDeadAfter = 5 * time.Minute
+
+// ErrForeignCluster means that the data directory belongs to another cluster
+// than the join addresses.
+var ErrForeignCluster = errors.New("the data directory belongs to another cluster")
+
+var errClosed = errors.New("placement service closed")
+
+// Config configures a Service.
+type Config struct {
+	Node Node
+	// Address is where other nodes reach this one.
+	Address string
+	Zone    string
+	// Join lists addresses of the cluster's nodes. It may include Address.
+	Join []string
+	// DialOptions must include the transport credentials of a peer.
+	DialOptions []grpc.DialOption
+	// DeadAfter is how long a node may be silent before its replicas are
+	// rebuilt elsewhere. The value on the meta leader applies.
+	DeadAfter time.Duration
+	Logger    *slog.Logger
+}
+
+// Service is one node's part of placement.
+type Service struct {
+	api.UnimplementedClusterServer
+
+	config      Config
+	node        Node
+	logger      *slog.Logger
+	connections *connectionPool
+	locator     locator
+	membership  membership
+
+	ctx        context.Context
+	cancel     context.CancelCauseFunc
+	background sync.WaitGroup
+	// wakeReporter and wakeMetaLog cut the current pause of their loop short.
+	wakeReporter, wakeMetaLog signal
+
+	// mu guards the fields below and the leader's state. It is never held during I/O.
+	mu      sync.Mutex
+	catalog *catalog.Catalog
+	// nextOffset is the meta group's first record that catalog does not reflect.
+	nextOffset uint64
+	// replayCost estimates the work of reading the records after the last snapshot.
+	replayCost int
+	leader     *leader // nil unless this node runs the controller
+}
+
+// Start starts the service. A node without a cluster keeps trying to join one.
+func Start(config Config) (*Service, error) {
+	config.DeadAfter = cmp.Or(config.DeadAfter, DefaultDeadAfter)
+	if config.DeadAfter < 0 {
+		return nil, fmt.Errorf("invalid DeadAfter %v: expected a positive duration", config.DeadAfter)
+	}
+	s := &Service{
+		config:       config,
+		node:         config.Node,
+		logger:       cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		connections:  newConnectionPool(config.DialOptions),
+		wakeReporter: newSignal(),
+		wakeMetaLog:  newSignal(),
+		catalog:      catalog.New(),
+	}
+	s.ctx, s.cancel = context.WithCancelCause(context.Background())
+	if err := s.resumeAdoption(s.ctx); err != nil {
+		s.Close()
+		return nil, err
+	}
+	s.background.Go(s.runReporter)
+	s.background.Go(s.runMetaLog)
+	return s, nil
+}
+
+// Register adds api.Cluster and the internal service sidelog.internal.Peer to server.
+func (s *Service) Register(server *grpc.Server) {
+	api.RegisterClusterServer(server, s)
+	metapb.RegisterPeerServer(server, &peerServer{service: s})
+}
+
+// Close stops the service. It does not close the node.
+func (s *Service) Close() {
+	s.cancel(errClosed)
+	s.background.Wait()
+	s.connections.close()
+}
+
+// Done is closed after Close or a fatal error.
+func (s *Service) Done() <-chan struct{} { return s.ctx.Done() }
+
+// Err returns the fatal error, if any.
+func (s *Service) Err() error {
+	if err := context.Cause(s.ctx); !errors.Is(err, errClosed) {
+		return err
+	}
+	return nil
+}
+
+// signal wakes one goroutine. Notifications that it has not consumed merge.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// sleep returns after duration or a notification on wake, which may be nil. It
+// returns false if ctx has ended.
+func sleep(ctx context.Context, duration time.Duration, wake signal) bool {
+	select {
+	case <-ctx.Done():
+	case <-wake:
+	case <-time.After(duration):
+	}
+	return ctx.Err() == nil
+}

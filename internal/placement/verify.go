@@ -1,0 +1,252 @@
+package placement
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/placement/catalog"
+	"github.com/milvale/sidelog/internal/placement/control"
+	"github.com/milvale/sidelog/internal/placement/metapb"
+)
+
+const (
+	// A group that changes during its check is checked again, after a delay that doubles.
+	verifyAttempts   = 6
+	verifyRetryDelay = 100 * time.Millisecond
+	rangesPerCall    = 256
+	maxVerifyErrors  = 100
+)
+
+// Verify checks every replica and compares it with its peers. The meta group is
+// checked like any other, but is not part of the group, replica and file counts.
+func (s *Service) Verify(ctx context.Context, request *api.VerifyRequest) (*api.VerifyResponse, error) {
+	return runOnLeader(ctx, s, request, (*leader).verify, api.ClusterClient.Verify)
+}
+
+// verification is the state of one Verify call.
+type verification struct {
+	*leader
+	prefix    string
+	addresses map[uint64]string // of all stores, for messages
+	reachable map[uint64]string // the stores that have answered every call so far
+	// pending holds the groups without a verdict.
+	pending  map[uint64]*groupCheck
+	response *api.VerifyResponse
+}
+
+// groupCheck is one attempt to verify one group.
+type groupCheck struct {
+	name      string
+	config    *pb.Descriptor // nil if the group should not exist
+	replicas  map[uint64]*pb.ReplicaSummary
+	results   map[uint64]*metapb.CheckResult // by store
+	hasCommon bool                           // the members have applied entries in common
+}
+
+func (l *leader) verify(ctx context.Context, request *api.VerifyRequest) (*api.VerifyResponse, error) {
+	if err := l.prepare(ctx); err != nil {
+		return nil, err
+	}
+	v := &verification{
+		leader: l, prefix: request.Prefix, response: &api.VerifyResponse{},
+		addresses: map[uint64]string{}, reachable: map[uint64]string{},
+	}
+	l.inspect(func(c *control.Controller) {
+		for _, node := range c.GetStatus().Nodes {
+			v.addresses[node.StoreId] = node.Address
+			isRetired := node.State == api.NodeState_NODE_STATE_LOST || node.State == api.NodeState_NODE_STATE_DECOMMISSIONED
+			if node.Live || !isRetired {
+				v.reachable[node.StoreId] = node.Address
+			}
+		}
+	})
+	for attempt := range verifyAttempts {
+		v.listReplicas(ctx)
+		v.checkReplicas(ctx)
+		for _, groupID := range slices.Sorted(maps.Keys(v.pending)) {
+			if check := v.pending[groupID]; attempt == verifyAttempts-1 || !v.isInconclusive(check) {
+				v.recordGroup(groupID, check)
+				delete(v.pending, groupID)
+			}
+		}
+		if len(v.pending) == 0 || !sleep(ctx, verifyRetryDelay<<attempt, nil) {
+			break
+		}
+	}
+	v.findOrphans(ctx)
+	return v.response, ctx.Err()
+}
+
+// listReplicas starts an attempt on each pending group, or at first on all groups.
+func (v *verification) listReplicas(ctx context.Context) {
+	inventory := v.service.takeInventory(ctx, v.reachable, v.prefix)
+	v.recordFailures(inventory.failures)
+	// The configurations are read second, so every listed group is in them unless it was deleted.
+	var configs map[uint64]*pb.Descriptor
+	v.inspect(func(c *control.Controller) { configs = c.ListConfigs() })
+	maps.DeleteFunc(configs, func(_ uint64, config *pb.Descriptor) bool { return !strings.HasPrefix(config.Name, v.prefix) })
+	groupIDs := slices.Collect(maps.Keys(v.pending))
+	if v.pending == nil {
+		groupIDs = slices.AppendSeq(slices.Collect(maps.Keys(configs)), maps.Keys(inventory.replicas))
+	}
+	v.pending = map[uint64]*groupCheck{}
+	for _, groupID := range groupIDs {
+		config := configs[groupID]
+		check := &groupCheck{name: config.GetName(), config: config, replicas: inventory.replicas[groupID], results: map[uint64]*metapb.CheckResult{}}
+		for _, replica := range check.replicas {
+			check.name = replica.Group.Name
+			if config != nil && replica.Group.Index > check.config.Index {
+				check.config = replica.Group
+			}
+		}
+		v.pending[groupID] = check
+	}
+}
+
+// isMember reports whether the replica on storeID belongs to the configuration.
+func (g *groupCheck) isMember(storeID uint64) bool {
+	member, replica := catalog.FindMember(g.config, storeID), g.replicas[storeID]
+	return member != nil && replica != nil && member.ReplicaId == replica.ReplicaId
+}
+
+// checkReplicas has each member recount, and hash the entries that all members have.
+func (v *verification) checkReplicas(ctx context.Context) {
+	ranges := map[uint64][]*metapb.IndexRange{}
+	// In the same order on all stores, a group's members are checked at about the same time.
+	for _, groupID := range slices.Sorted(maps.Keys(v.pending)) {
+		check := v.pending[groupID]
+		common := &metapb.IndexRange{GroupId: groupID, ThroughIndex: math.MaxUint64}
+		for storeID, replica := range check.replicas {
+			if check.isMember(storeID) {
+				common.FromIndex, common.ThroughIndex = max(common.FromIndex, replica.FirstIndex), min(common.ThroughIndex, replica.AppliedIndex)
+				ranges[storeID] = append(ranges[storeID], common)
+			}
+		}
+		check.hasCommon = common.FromIndex <= common.ThroughIndex
+	}
+	var mu sync.Mutex
+	v.recordFailures(v.service.callStores(v.reachable, func(storeID uint64, peer metapb.PeerClient) error {
+		for chunk := range slices.Chunk(ranges[storeID], rangesPerCall) {
+			response, err := peer.CheckReplicas(ctx, &metapb.CheckReplicasRequest{Recipient: v.service.buildRecipient(storeID), Ranges: chunk})
+			if err != nil {
+				return err
+			}
+			mu.Lock()
+			for i, result := range response.Results[:min(len(response.Results), len(chunk))] {
+				v.pending[chunk[i].GroupId].results[storeID] = result
+			}
+			mu.Unlock()
+		}
+		return nil
+	}))
+}
+
+// isInconclusive reports whether a truncation, creation, move or deletion may
+// have interfered with the attempt.
+func (v *verification) isInconclusive(check *groupCheck) bool {
+	for storeID := range check.replicas {
+		if !check.isMember(storeID) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(check.config.GetMembers(), func(member *pb.Member) bool {
+		result := check.results[member.StoreId].GetCheck()
+		_, isReachable := v.reachable[member.StoreId]
+		return isReachable && (result == nil || (check.hasCommon && !result.HasLogChecksum))
+	})
+}
+
+func (v *verification) recordGroup(groupID uint64, check *groupCheck) {
+	for storeID, replica := range check.replicas {
+		if !check.isMember(storeID) {
+			v.recordError("group %q (ID %d): node %s holds replica %d, which should not exist", check.name, groupID, v.addresses[storeID], replica.ReplicaId)
+		}
+	}
+	isCounted := check.config != nil && groupID != catalog.MetaGroupID
+	if isCounted {
+		v.response.GroupCount++
+	}
+	checksums := map[uint64][]string{}
+	for _, member := range check.config.GetMembers() {
+		address, result := v.addresses[member.StoreId], check.results[member.StoreId]
+		if result.GetCheck() == nil {
+			v.recordUnchecked(check, member, result.GetError())
+			continue
+		}
+		v.recordReplica(fmt.Sprintf("group %q on node %s", check.name, address), result.Check, isCounted)
+		if check.hasCommon && result.Check.HasLogChecksum {
+			checksums[result.Check.LogChecksum] = append(checksums[result.Check.LogChecksum], address)
+		}
+	}
+	if len(checksums) > 1 {
+		v.response.DivergentGroupCount++
+		v.recordError("group %q: the logs differ between the nodes %v", check.name, slices.Collect(maps.Values(checksums)))
+	}
+}
+
+func (v *verification) recordUnchecked(check *groupCheck, member *pb.Member, failure *api.Error) {
+	if member.Learner && failure == nil {
+		return // it has not received its snapshot yet
+	}
+	v.response.UnreachableReplicaCount++
+	if _, isReachable := v.reachable[member.StoreId]; !isReachable {
+		v.recordError("group %q: node %s is unreachable or lost", check.name, v.addresses[member.StoreId])
+	} else if failure != nil {
+		v.recordError("group %q on node %s: %v", check.name, v.addresses[member.StoreId], failure)
+	} else {
+		v.recordError("group %q: node %s lacks replica %d", check.name, v.addresses[member.StoreId], member.ReplicaId)
+	}
+}
+
+func (v *verification) recordReplica(subject string, check *pb.ReplicaCheck, isCounted bool) {
+	if isCounted {
+		v.response.ReplicaCount++
+		v.response.SideFileCount += check.SideFileCount
+		v.response.VerifiedBytes += check.VerifiedBytes
+	}
+	v.response.DanglingCount += check.DanglingCount
+	v.response.DamagedCount += check.DamagedCount
+	v.response.DriftBytes += check.DriftBytes
+	for _, message := range check.Errors {
+		v.recordError("%s: %s", subject, message)
+	}
+	if len(check.Errors) == 0 && check.DanglingCount+check.DamagedCount+check.DriftBytes > 0 {
+		v.recordError("%s: %d dangling references, %d damaged files, %d bytes of drift", subject, check.DanglingCount, check.DamagedCount, check.DriftBytes)
+	}
+}
+
+func (v *verification) findOrphans(ctx context.Context) {
+	var mu sync.Mutex
+	v.recordFailures(v.service.callStores(v.reachable, func(storeID uint64, peer metapb.PeerClient) error {
+		orphans, err := peer.FindOrphans(ctx, v.service.buildRecipient(storeID))
+		mu.Lock()
+		defer mu.Unlock()
+		for _, fileName := range orphans.GetFileNames() {
+			v.response.OrphanCount++
+			v.recordError("node %s: side file %q has no reference", v.addresses[storeID], fileName)
+		}
+		return err
+	}))
+}
+
+func (v *verification) recordFailures(failures map[uint64]error) {
+	for storeID, err := range failures {
+		delete(v.reachable, storeID)
+		v.recordError("node %s cannot be checked: %v", v.addresses[storeID], err)
+	}
+}
+
+func (v *verification) recordError(format string, args ...any) {
+	v.response.ErrorCount++
+	if len(v.response.Errors) < maxVerifyErrors {
+		v.response.Errors = append(v.response.Errors, fmt.Sprintf(format, args...))
+	}
+}
