@@ -12,6 +12,8 @@ const (
 	// allowedQueueDelay is what bulk I/O may add to a WAL sync. A small write
 	// waits for up to two syncs, and the tail is several times the mean.
 	allowedQueueDelay = 3 * time.Millisecond
+	// baselineDecayDivisor lowers the baseline by about 4% per second.
+	baselineDecayDivisor = 512
 	// sampleTimeout is the time without a WAL sync after which a low limit is obsolete.
 	sampleTimeout = 2 * time.Second
 )
@@ -24,12 +26,13 @@ const (
 // inherently slow WAL does not starve imports. The baseline rises only before
 // the first bulk I/O and while the limit is at its floor. If it rose whenever
 // this node is idle, nodes on one disk would adopt each other's queue delay as
-// their baseline and raise it without bound.
+// their baseline and raise it without bound. Under load it decays, so that a
+// value that a past disturbance inflated is measured again.
 type limitController struct {
-	limitBytes     int64
-	baseline       time.Duration
-	hasSeenBulkIO  bool
-	lastSampleTime time.Time
+	limitBytes                int64
+	baseline, smoothedLatency time.Duration
+	hasSeenBulkIO             bool
+	lastSampleTime            time.Time
 
 	// The current interval.
 	startTime                     time.Time
@@ -59,13 +62,27 @@ func (c *limitController) recordSync(now time.Time, latency time.Duration, isAct
 }
 
 func (c *limitController) adjustLimit(latency time.Duration) {
-	if latency < c.baseline || !c.hasSeenBulkIO || c.wasActive && c.limitBytes == minLimitBytes {
-		c.baseline += (latency - c.baseline) / 4
-	}
+	c.updateBaseline(latency)
 	switch target := c.baseline + max(allowedQueueDelay, c.baseline/2); {
 	case latency > target && c.wasActive:
-		c.limitBytes = max(c.limitBytes*4/5, minLimitBytes)
+		factor := min(max(float64(target)/float64(latency), 0.5), 0.85)
+		c.limitBytes = max(int64(float64(c.limitBytes)*factor), minLimitBytes)
 	case latency <= target && c.wasLimited:
 		c.limitBytes = min(c.limitBytes+limitStepBytes, maxLimitBytes)
 	}
+}
+
+func (c *limitController) updateBaseline(latency time.Duration) {
+	if c.smoothedLatency == 0 {
+		c.smoothedLatency = latency
+	}
+	c.smoothedLatency += (latency - c.smoothedLatency) / 8
+	switch {
+	case !c.hasSeenBulkIO, c.wasActive && c.limitBytes == minLimitBytes:
+		// smoothedLatency may still include this node's own queue delay.
+		c.baseline = max(c.baseline, min(latency, c.smoothedLatency))
+	case c.wasActive:
+		c.baseline -= c.baseline / baselineDecayDivisor
+	}
+	c.baseline = min(c.baseline, c.smoothedLatency)
 }
