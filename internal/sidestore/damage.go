@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"syscall"
 
@@ -42,8 +41,8 @@ func (s *Store) ListDamaged() []Reference {
 // recordReadError marks the payload damaged if err is evidence about the file
 // of that generation. Errors such as EMFILE are not.
 func (s *Store) recordReadError(state *payloadState, generation uint64, err error) error {
-	if isMissing(err) || errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO) {
-		err = fmt.Errorf("%w: %v", ErrDamaged, err) //nolint:errorlint // io.EOF must not look like the end of a stream.
+	if isMissing(err) || errors.Is(err, syscall.EIO) {
+		err = fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	if !errors.Is(err, ErrDamaged) {
 		return err

@@ -2,6 +2,7 @@ package sidestore
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"sync/atomic"
 	"syscall"
@@ -65,7 +66,7 @@ func (f *dataFile) writeTail(data []byte, offset int64) error {
 	return err
 }
 
-// readChunk fills chunk, or returns io.EOF if the file is too short.
+// readChunk fills chunk, or returns ErrDamaged if the file is too short.
 func (f *dataFile) readChunk(chunk *Chunk, offset int64) error {
 	return f.runWithFallback(func() error {
 		data := chunk.Bytes()
@@ -75,10 +76,10 @@ func (f *dataFile) readChunk(chunk *Chunk, offset int64) error {
 		switch readCount, err := f.ReadAt(data, offset); {
 		case readCount >= len(chunk.Bytes()):
 			return nil
-		case err != nil:
+		case err != nil && !errors.Is(err, io.EOF):
 			return err
 		default:
-			return io.EOF
+			return fmt.Errorf("%w: read %d bytes at offset %d, expected %d", ErrDamaged, readCount, offset, len(chunk.Bytes()))
 		}
 	})
 }

@@ -160,12 +160,19 @@ func (l slot) release() {
 	defer s.mu.Unlock()
 	s.inFlightBytes -= l.costBytes
 	limitBytes := s.controller.limitBytes
-	pause := min(time.Since(l.startTime)*time.Duration(l.costBytes-limitBytes)/time.Duration(limitBytes), maxPause)
-	if pause > 0 && !s.isPaused {
-		s.isPaused, s.controller.wasLimited = true, true
-		time.AfterFunc(pause, s.endPause)
+	if l.costBytes > limitBytes {
+		busyTime := min(time.Since(l.startTime), maxPause)
+		s.startPauseLocked(min(busyTime*time.Duration(l.costBytes-limitBytes)/time.Duration(limitBytes), maxPause))
 	}
 	s.dispatchLocked()
+}
+
+// startPauseLocked stops granting slots for duration, if that is positive.
+func (s *scheduler) startPauseLocked(duration time.Duration) {
+	if duration > 0 && !s.isPaused {
+		s.isPaused, s.controller.wasLimited = true, true
+		time.AfterFunc(duration, s.endPause)
+	}
 }
 
 func (s *scheduler) endPause() {
@@ -179,6 +186,9 @@ func (s *scheduler) dispatchLocked() {
 	for !s.isPaused {
 		class, ok := s.selectClassLocked()
 		if !ok {
+			return
+		}
+		if s.startPauseLocked(s.controller.getProbePause(time.Now())); s.isPaused {
 			return
 		}
 		queue := &s.queues[class]

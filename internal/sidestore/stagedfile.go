@@ -1,6 +1,7 @@
 package sidestore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,7 +33,6 @@ type stagedFile struct {
 
 func (f *stagedFile) run() {
 	w, s := f.writer, f.writer.store
-	defer close(w.done)
 	manifest, err := f.writeQueuedChunks()
 	if err != nil {
 		f.recordError(err)
@@ -216,7 +216,8 @@ func (f *stagedFile) publishLocked(manifest *pb.Manifest) error {
 	}
 	defer f.discardLocked()
 	payload := s.pinLocked(state)
-	if err := s.repairLocked(state, f.name); err != nil {
+	// The upload may be aborted during the repair.
+	if err := cmp.Or(s.repairLocked(state, f.name), context.Cause(w.ctx)); err != nil {
 		state.pinCount--
 		s.collectLocked(state)
 		return err

@@ -51,8 +51,7 @@ type Writer struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 	signal chan struct{}
-	// done is closed when the upload has ended. payload is then set if it succeeded.
-	done    chan struct{}
+	// payload is the result of a successful upload. Store.mu guards it.
 	payload *Payload
 
 	// Used only by the caller of WriteChunk and Finish.
@@ -93,7 +92,6 @@ func (s *Store) Stage(request StageRequest) (*Writer, error) {
 		request:       request,
 		startTime:     time.Now(),
 		signal:        make(chan struct{}, 1),
-		done:          make(chan struct{}),
 		reservedBytes: roundUpToBlock(request.SizeBytes),
 	}
 	w.SetPriority(request.Priority)
@@ -213,15 +211,20 @@ func (w *Writer) finishWithDigest(digest []byte) (*Payload, error) {
 	}
 	w.mu.Unlock()
 	sendSignal(w.signal)
-	<-w.done
-	if w.payload == nil {
+	<-w.ctx.Done()
+	// ctx ends under Store.mu on success, so payload is final here.
+	w.store.mu.Lock()
+	payload := w.payload
+	w.store.mu.Unlock()
+	if payload == nil {
 		return nil, w.abortWithError(nil)
 	}
-	return w.payload, nil
+	return payload, nil
 }
 
 // Abort discards the upload in the background and frees its upload ID at once.
-// It is idempotent, and has no effect on a payload that Finish returns.
+// It is idempotent. A concurrent Finish returns without waiting for the disk,
+// and a payload that Finish returns is not affected.
 func (w *Writer) Abort() { _ = w.abortWithError(ErrAborted) }
 
 // abortWithError returns the upload's first error, which may precede err.
