@@ -24,6 +24,8 @@ type payloadKey struct {
 type claim struct {
 	table *claimTable
 	key   payloadKey
+	// isUpload is false for a fetch, which has its own timeouts and other sources to try.
+	isUpload bool
 	// ctx ends when the claim is released or superseded.
 	ctx      context.Context
 	cancel   context.CancelCauseFunc
@@ -41,7 +43,7 @@ type claimTable struct {
 }
 
 // tryClaim returns the claim on key, and whether it is new and belongs to the caller.
-func (t *claimTable) tryClaim(ctx context.Context, key payloadKey) (current *claim, isNew bool) {
+func (t *claimTable) tryClaim(ctx context.Context, key payloadKey, isUpload bool) (current *claim, isNew bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if current = t.claims[key]; current != nil {
@@ -50,7 +52,7 @@ func (t *claimTable) tryClaim(ctx context.Context, key payloadKey) (current *cla
 	if t.claims == nil {
 		t.claims = map[payloadKey]*claim{}
 	}
-	current = &claim{table: t, key: key, released: make(chan struct{})}
+	current = &claim{table: t, key: key, isUpload: isUpload, released: make(chan struct{})}
 	current.ctx, current.cancel = context.WithCancelCause(ctx)
 	t.claims[key] = current
 	return current, true
@@ -59,7 +61,7 @@ func (t *claimTable) tryClaim(ctx context.Context, key payloadKey) (current *cla
 // takeClaim supersedes the owner of key, if any, and returns a claim that the caller must release.
 func (t *claimTable) takeClaim(ctx context.Context, key payloadKey) (*claim, error) {
 	for {
-		current, isNew := t.tryClaim(ctx, key)
+		current, isNew := t.tryClaim(ctx, key, true)
 		if isNew {
 			return current, nil
 		}
@@ -72,7 +74,8 @@ func (t *claimTable) takeClaim(ctx context.Context, key payloadKey) (*claim, err
 	}
 }
 
-// joinClaim waits for the current owner of key, if any, and lends it an urgent priority.
+// joinClaim waits for the current owner of key, if any, and passes an urgent
+// priority on to it. It supersedes an upload that writes nothing for joinTimeout.
 func (t *claimTable) joinClaim(ctx context.Context, key payloadKey, priority sidestore.Priority) error {
 	t.mu.Lock()
 	current := t.claims[key]
@@ -88,7 +91,7 @@ func (t *claimTable) joinClaim(ctx context.Context, key payloadKey, priority sid
 				file.writer.SetPriority(priority)
 			}
 		}
-		if chunkCount == lastChunkCount {
+		if current.isUpload && chunkCount == lastChunkCount {
 			current.cancel(errSuperseded)
 		}
 		lastChunkCount = chunkCount

@@ -1,8 +1,8 @@
 package transfer
 
 // An upload flows at the pace of its slowest healthy follower. A follower lags
-// while the upload waits for it alone, with a quorum of others idle. Its lag is
-// forgiven as it takes chunks, and when it reports that it is busy writing other
+// while the upload waits for it alone, with a quorum of others idle. Its lag
+// shrinks as it takes chunks, and is reset when it reports that it is busy writing other
 // payloads: dropping a follower that is merely loaded would only add a fetch to
 // its load. At maxLag it is dropped, and left out of new uploads for a while.
 

@@ -79,7 +79,7 @@ func TestMissedTicksDoNotCountAsSilence(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network, a, b := startPair(t)
 		b.SetPeers(nil)
-		// Holding the detector in one tick stands in for a paused process.
+		// Holding the detector in one tick simulates a paused process.
 		gate := make(chan struct{})
 		paused := startStore(t, network, 3, func(s *testStore, config *Config) {
 			config.Handler = &pausingHandler{testStore: s, gate: gate}

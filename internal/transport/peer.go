@@ -101,6 +101,8 @@ func (t *Transport) runDetector() {
 		for _, p := range *t.peers.Load() {
 			if p.isMonitored.Load() {
 				p.handleTick()
+			} else if p.wasUsed.Load() {
+				p.markUsed() // The use raced with the tick that found the peer idle.
 			}
 		}
 	}

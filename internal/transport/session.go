@@ -53,8 +53,8 @@ type dialResult struct {
 }
 
 // dialSession dials until it succeeds, or returns nil when ctx ends. A new attempt
-// does not wait for earlier ones, nor cancel them: an attempt that a partition
-// swallowed cannot delay the recovery, and one on a slow link can still finish.
+// does not wait for earlier ones, nor cancel them: an attempt that was lost in a
+// partition cannot delay the recovery, and one on a slow link can still finish.
 func (p *peer) dialSession(ctx context.Context) *session {
 	dialCtx, cancelDials := context.WithCancel(ctx)
 	defer cancelDials()
