@@ -1,0 +1,85 @@
+# Prometheus alert rules for sidelog. They expect the scrape job to be named "sidelog".
+# docs/monitoring.md says what to do about each alert.
+groups:
+  - name: sidelog
+    rules:
+      - alert: SidelogNodeDown
+        expr: up{job="sidelog"} == 0 or sidelog_ready == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is unreachable or has not finished recovery."
+
+      - alert: SidelogGroupsWithoutLeader
+        expr: sidelog_leaderless_replicas > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} replicas on {{ $labels.instance }} know no leader."
+
+      - alert: SidelogGroupsLagging
+        expr: sidelog_lagging_groups > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} groups led by {{ $labels.instance }} have a member that is unreachable or behind."
+
+      - alert: SidelogFrequentElections
+        expr: rate(sidelog_elections_total[5m]) - rate(sidelog_leader_transfers_total[5m]) > 0.1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps winning elections that were not leadership transfers."
+
+      - alert: SidelogSlowAppends
+        expr: histogram_quantile(0.99, rate(sidelog_request_duration_seconds_bucket{operation="append"}[5m])) > 0.025
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Append p99 on {{ $labels.instance }} is {{ $value | humanizeDuration }}."
+
+      - alert: SidelogDiskFilling
+        expr: sidelog_disk_available_bytes / (sidelog_disk_available_bytes + sidelog_disk_used_bytes) < 0.15
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left."
+
+      - alert: SidelogDiskFull
+        expr: sidelog_space_level{level!="ok"} == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} is at space level {{ $labels.level }}."
+
+      - alert: SidelogDamagedFiles
+        expr: sidelog_damaged_side_files > 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value }} damaged side files that no peer has replaced."
+
+      - alert: SidelogVerificationFailed
+        expr: sidelog_verification_errors > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The last verification through {{ $labels.instance }} found {{ $value }} errors."
+
+      - alert: SidelogInternalErrors
+        expr: increase(sidelog_request_errors_total{code="internal"}[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} answered requests with internal errors."
+
+      - alert: SidelogNearLimit
+        expr: sidelog_limit_used / sidelog_limit_capacity > 0.9
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its {{ $labels.resource }}."
+
+      - alert: SidelogCertificateExpiring
+        expr: sidelog_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
