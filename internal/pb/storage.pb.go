@@ -1162,9 +1162,11 @@ type GroupState struct {
 	// The number of keyed appends so far.
 	KeyCount uint64 `protobuf:"varint,13,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
 	// The highest entry time so far.
-	TimeUnixMs    int64 `protobuf:"varint,14,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TimeUnixMs int64 `protobuf:"varint,14,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
+	// Truncation.through_index of the command that set first_offset.
+	TruncatedIndex uint64 `protobuf:"varint,15,opt,name=truncated_index,json=truncatedIndex,proto3" json:"truncated_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GroupState) Reset() {
@@ -1291,6 +1293,13 @@ func (x *GroupState) GetKeyCount() uint64 {
 func (x *GroupState) GetTimeUnixMs() int64 {
 	if x != nil {
 		return x.TimeUnixMs
+	}
+	return 0
+}
+
+func (x *GroupState) GetTruncatedIndex() uint64 {
+	if x != nil {
+		return x.TruncatedIndex
 	}
 	return 0
 }
@@ -1861,7 +1870,7 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"end_offset\x18\x04 \x01(\x04R\tendOffset\x12 \n" +
 	"\ftime_unix_ms\x18\x05 \x01(\x03R\n" +
 	"timeUnixMs\x128\n" +
-	"\aresults\x18\x06 \x03(\v2\x1e.sidelog.internal.AppendResultR\aresults\"\x89\x04\n" +
+	"\aresults\x18\x06 \x03(\v2\x1e.sidelog.internal.AppendResultR\aresults\"\xb2\x04\n" +
 	"\n" +
 	"GroupState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12!\n" +
@@ -1881,7 +1890,8 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\x0eexpired_offset\x18\f \x01(\x04R\rexpiredOffset\x12\x1b\n" +
 	"\tkey_count\x18\r \x01(\x04R\bkeyCount\x12 \n" +
 	"\ftime_unix_ms\x18\x0e \x01(\x03R\n" +
-	"timeUnixMs\"\xa5\x01\n" +
+	"timeUnixMs\x12'\n" +
+	"\x0ftruncated_index\x18\x0f \x01(\x04R\x0etruncatedIndex\"\xa5\x01\n" +
 	"\n" +
 	"Checkpoint\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x122\n" +

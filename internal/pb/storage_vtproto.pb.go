@@ -436,6 +436,7 @@ func (m *GroupState) CloneVT() *GroupState {
 	r.ExpiredOffset = m.ExpiredOffset
 	r.KeyCount = m.KeyCount
 	r.TimeUnixMs = m.TimeUnixMs
+	r.TruncatedIndex = m.TruncatedIndex
 	if rhs := m.Cursors; rhs != nil {
 		tmpContainer := make([]*api.Cursor, len(rhs))
 		for k, v := range rhs {
@@ -1318,6 +1319,9 @@ func (this *GroupState) EqualVT(that *GroupState) bool {
 		return false
 	}
 	if this.TimeUnixMs != that.TimeUnixMs {
+		return false
+	}
+	if this.TruncatedIndex != that.TruncatedIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2544,6 +2548,11 @@ func (m *GroupState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TruncatedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TruncatedIndex))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.TimeUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeUnixMs))
 		i--
@@ -3588,6 +3597,9 @@ func (m *GroupState) SizeVT() (n int) {
 	}
 	if m.TimeUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeUnixMs))
+	}
+	if m.TruncatedIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TruncatedIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6345,6 +6357,25 @@ func (m *GroupState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TimeUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TruncatedIndex", wireType)
+			}
+			m.TruncatedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TruncatedIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10040,6 +10071,25 @@ func (m *GroupState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TimeUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TruncatedIndex", wireType)
+			}
+			m.TruncatedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TruncatedIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

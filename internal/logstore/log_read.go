@@ -1,0 +1,71 @@
+package logstore
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// GetTerm returns the term of an entry, or of the base. It returns false for any other index.
+func (l *Log) GetTerm(index uint64) (uint64, bool) {
+	if index < l.state.Base.GetIndex() || index > l.last.Index {
+		return 0, false
+	}
+	for _, start := range slices.Backward(l.state.TermStarts) {
+		if start.Index <= index {
+			return start.Term, true
+		}
+	}
+	return l.state.Base.GetTerm(), true
+}
+
+// GetPosition returns the position of an entry, or of the base.
+func (l *Log) GetPosition(index uint64) (Position, error) {
+	switch index {
+	case l.last.Index:
+		return l.last, nil
+	case l.state.Base.GetIndex():
+		return l.GetBase(), nil
+	}
+	entry, err := l.GetEntry(index)
+	if err != nil {
+		return Position{}, err
+	}
+	return entry.Position, nil
+}
+
+// GetEntry returns one retained entry.
+func (l *Log) GetEntry(index uint64) (entry *Entry, err error) {
+	err = l.VisitEntries(index, index, func(e *Entry) bool {
+		entry = e
+		return false
+	})
+	return entry, err
+}
+
+// VisitEntries visits the retained entries from first through last until visit returns false.
+func (l *Log) VisitEntries(first, last uint64, visit func(*Entry) bool) error {
+	if first <= l.state.Base.GetIndex() || last > l.last.Index {
+		return fmt.Errorf("read entries [%d, %d] of group %d, which holds (%d, %d]", first, last, l.groupID, l.state.Base.GetIndex(), l.last.Index)
+	}
+	firstCached := l.last.Index + 1 - uint64(len(l.cache))
+	if first < firstCached {
+		proceed := true
+		err := l.store.VisitEntries(l.groupID, first, min(last, firstCached-1), func(entry *Entry) bool {
+			proceed = visit(entry)
+			return proceed
+		})
+		if errors.Is(err, ErrEntryMissing) {
+			return fmt.Errorf("%w: %w", ErrDamaged, err)
+		}
+		if err != nil || !proceed {
+			return err
+		}
+	}
+	for index := max(first, firstCached); index <= last; index++ {
+		if !visit(l.cache[index-firstCached]) {
+			break
+		}
+	}
+	return nil
+}

@@ -1,0 +1,164 @@
+package logstore
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/zeebo/xxh3"
+
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/sidestore"
+)
+
+// FileChecker reads a referenced side file, checks its contents and returns its
+// length on disk. A missing file is an fs.ErrNotExist.
+type FileChecker func(sidestore.Reference) (sizeBytes uint64, err error)
+
+// ListGroups returns the IDs of the groups that have a stored replica.
+func (s *Store) ListGroups() (groupIDs []uint64, err error) {
+	err = scan(s.db, makePrefixBounds(prefixState), func(key, _ []byte) error {
+		groupIDs = append(groupIDs, getKeyPart(key, 0))
+		return nil
+	})
+	return groupIDs, err
+}
+
+// Recount checks one replica's reported size against a full recount, which
+// uses none of the running totals: it decodes every record and checks every
+// file. It also hashes the entries from fromIndex through throughIndex. It may
+// run during writes, and returns nil if the store holds no such replica.
+func (s *Store) Recount(groupID, fromIndex, throughIndex uint64, checkFile FileChecker) (*pb.ReplicaCheck, error) {
+	snapshot := s.db.NewSnapshot()
+	defer snapshot.Close()
+	log, err := s.loadOneLog(snapshot, groupID)
+	if log == nil || err != nil {
+		return nil, err
+	}
+	r := &recount{
+		store: s, check: &pb.ReplicaCheck{GroupId: groupID}, hasher: xxh3.New(), checkFile: checkFile,
+		fromIndex: fromIndex, throughIndex: throughIndex, firstOffset: log.state.FirstOffset,
+		nextIndex: log.GetBase().Index + 1, nextOffset: log.GetBase().NextOffset,
+	}
+	if r.references, err = loadReferences(snapshot, makeGroupBounds(prefixReference, groupID)); err != nil {
+		return nil, err
+	}
+	if err := scan(snapshot, makeEntryBounds(groupID, 0, math.MaxUint64), r.countEntry); err != nil {
+		return nil, fmt.Errorf("recount group %d: %w", groupID, err)
+	}
+	for _, reference := range r.references {
+		r.report("reference %s has no entry", reference.Name)
+	}
+	if reported := log.GetSize(); reported != r.size {
+		r.check.DriftBytes = subtractAbsolute(reported.InlineBytes, r.size.InlineBytes) + subtractAbsolute(reported.SideBytes, r.size.SideBytes)
+		r.report("reported size %+v differs from the recount %+v", reported, r.size)
+	}
+	r.check.SideFileCount, r.check.VerifiedBytes = r.size.SideFileCount, r.size.TotalBytes()
+	r.check.LogChecksum = r.hasher.Sum64()
+	r.check.HasLogChecksum = fromIndex > log.GetBase().Index && throughIndex <= log.last.Index
+	return r.check, nil
+}
+
+func (s *Store) loadOneLog(reader pebble.Reader, groupID uint64) (*Log, error) {
+	state, err := getValue(reader, makeKey(prefixState, groupID))
+	if state == nil {
+		return nil, err
+	}
+	entries, err := reader.NewIter(makeGroupBounds(prefixEntry, groupID))
+	if err != nil {
+		return nil, err
+	}
+	defer entries.Close()
+	return s.loadLog(entries, groupID, state)
+}
+
+type recount struct {
+	store                   *Store
+	check                   *pb.ReplicaCheck
+	hasher                  *xxh3.Hasher
+	checkFile               FileChecker
+	fromIndex, throughIndex uint64
+	firstOffset             uint64
+	nextIndex, nextOffset   uint64
+	// references holds those that no entry has matched yet.
+	references []sidestore.Reference
+	size       Size
+}
+
+func (r *recount) report(format string, args ...any) {
+	r.check.Errors = append(r.check.Errors, fmt.Sprintf("group %d: ", r.check.GroupId)+fmt.Sprintf(format, args...))
+}
+
+func (r *recount) countEntry(key, value []byte) error {
+	entry, err := decodeEntry(getKeyPart(key, 1), value)
+	if err != nil {
+		return err
+	}
+	if entry.Index != r.nextIndex {
+		r.report("found entry %d, expected %d", entry.Index, r.nextIndex)
+	}
+	r.nextIndex = entry.Index + 1
+	if r.fromIndex <= entry.Index && entry.Index <= r.throughIndex {
+		_, _ = r.hasher.Write(binary.BigEndian.AppendUint64(nil, entry.Term))
+		_, _ = r.hasher.Write(entry.Raft.Data)
+	}
+	for _, batch := range entry.Body.Batches {
+		for frames := batch.Frames; len(frames) > 0; r.nextOffset++ {
+			var metadata, data []byte
+			if metadata, data, frames, err = pb.ConsumeRecordFrame(frames); err != nil {
+				return fmt.Errorf("%w: entry %d: %w", ErrDamaged, entry.Index, err)
+			}
+			if r.nextOffset >= r.firstOffset {
+				r.size.InlineBytes += uint64(len(metadata) + len(data))
+			}
+		}
+	}
+	if entry.NextOffset != r.nextOffset {
+		r.report("entry %d ends at offset %d, recounted %d", entry.Index, entry.NextOffset, r.nextOffset)
+		r.nextOffset = entry.NextOffset
+	}
+	if entry.Body.Payload != nil {
+		return r.countFile(entry)
+	}
+	return nil
+}
+
+func (r *recount) countFile(entry *Entry) error {
+	reference := sidestore.Reference{
+		Name:     sidestore.FileName{GroupID: r.check.GroupId, Index: entry.Index, Term: entry.Term},
+		Manifest: entry.Body.Payload,
+	}
+	if len(r.references) > 0 && r.references[0].Name == reference.Name && r.references[0].Manifest.EqualVT(reference.Manifest) {
+		r.references = r.references[1:]
+	} else {
+		r.report("entry %d has no matching reference", entry.Index)
+	}
+	r.size.SideFileCount++
+	sizeBytes, checkErr := r.checkFile(reference)
+	if checkErr == nil {
+		r.size.SideBytes += sizeBytes
+		return nil
+	}
+	if errors.Is(checkErr, context.Canceled) || errors.Is(checkErr, context.DeadlineExceeded) {
+		return checkErr
+	}
+	// A file that cannot be checked is reported as such, not as drift.
+	r.size.SideBytes += reference.Manifest.SizeBytes
+	current, err := getValue(r.store.db, makeKey(prefixReference, reference.Name.GroupID, reference.Name.Index))
+	if len(current) < 8 || binary.BigEndian.Uint64(current) != entry.Term {
+		return err // The reference was dropped after the snapshot.
+	}
+	if errors.Is(checkErr, fs.ErrNotExist) {
+		r.check.DanglingCount++
+	} else {
+		r.check.DamagedCount++
+	}
+	r.report("%s: %v", reference.Name, checkErr)
+	return nil
+}
+
+func subtractAbsolute(a, b uint64) uint64 { return max(a, b) - min(a, b) }

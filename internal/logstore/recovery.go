@@ -1,0 +1,148 @@
+package logstore
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/sidestore"
+)
+
+// StoredReplica is a replica as a restart finds it.
+type StoredReplica struct {
+	Log        *Log
+	Checkpoint *pb.Checkpoint
+}
+
+// Contents is what a store holds after recovery.
+type Contents struct {
+	// Replicas is ordered by group ID.
+	Replicas []StoredReplica
+	// Tombstones maps a group ID to its highest removed replica ID.
+	Tombstones map[uint64]uint64
+	Files      sidestore.RecoveryReport
+}
+
+// Recover loads every replica, then joins their references with the side
+// directory (I6). It reads one entry per replica, not whole logs. The caller
+// must first rule out that the store has gone backwards, because Recover
+// deletes every file that the store does not reference.
+func (s *Store) Recover() (*Contents, error) {
+	contents := &Contents{Tombstones: map[uint64]uint64{}}
+	var err error
+	if contents.Replicas, err = s.loadReplicas(s.db); err != nil {
+		return nil, fmt.Errorf("load replicas: %w", err)
+	}
+	err = scanUint64s(s.db, prefixTombstone, 1, func(groupID uint64, values []uint64) { contents.Tombstones[groupID] = values[0] })
+	if err != nil {
+		return nil, fmt.Errorf("load tombstones: %w", err)
+	}
+	references, err := loadReferences(s.db, makePrefixBounds(prefixReference))
+	if err != nil {
+		return nil, fmt.Errorf("load references: %w", err)
+	}
+	if err := assignReferences(contents.Replicas, references); err != nil {
+		return nil, err
+	}
+	if contents.Files, err = s.config.Files.Recover(references); err != nil {
+		return nil, fmt.Errorf("recover side files: %w", err)
+	}
+	return contents, nil
+}
+
+// assignReferences gives each log its files, and checks them against its totals. Both lists are ordered by group ID.
+func assignReferences(replicas []StoredReplica, references []sidestore.Reference) error {
+	for _, replica := range replicas {
+		log := replica.Log
+		for len(references) > 0 && references[0].Name.GroupID == log.groupID {
+			log.files = append(log.files, references[0].Name)
+			references = references[1:]
+		}
+		if expected := log.GetSize().SideFileCount; uint64(len(log.files)) != expected {
+			return fmt.Errorf("%w: group %d has %d references, expected %d", ErrDamaged, log.groupID, len(log.files), expected)
+		}
+	}
+	if len(references) > 0 {
+		return fmt.Errorf("%w: reference %s belongs to no replica", ErrDamaged, references[0].Name)
+	}
+	return nil
+}
+
+func (s *Store) loadReplicas(reader pebble.Reader) (replicas []StoredReplica, err error) {
+	entries, err := reader.NewIter(makePrefixBounds(prefixEntry))
+	if err != nil {
+		return nil, err
+	}
+	defer entries.Close()
+	err = scan(reader, makePrefixBounds(prefixState), func(key, value []byte) error {
+		log, err := s.loadLog(entries, getKeyPart(key, 0), value)
+		replicas = append(replicas, StoredReplica{Log: log})
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	count := 0
+	err = scan(reader, makePrefixBounds(prefixCheckpoint), func(key, value []byte) error {
+		if count == len(replicas) || replicas[count].Log.groupID != getKeyPart(key, 0) {
+			return fmt.Errorf("%w: the checkpoint of group %d has no log", ErrDamaged, getKeyPart(key, 0))
+		}
+		count++
+		return replicas[count-1].loadCheckpoint(value)
+	})
+	if err == nil && count < len(replicas) {
+		err = fmt.Errorf("%w: group %d has no checkpoint", ErrDamaged, replicas[count].Log.groupID)
+	}
+	return replicas, err
+}
+
+// loadLog decodes a log's state and finds its last entry with entries, an iterator that covers the group.
+func (s *Store) loadLog(entries *pebble.Iterator, groupID uint64, encodedState []byte) (*Log, error) {
+	log := s.NewLog(groupID, 0)
+	if err := log.state.UnmarshalVT(encodedState); err != nil {
+		return nil, fmt.Errorf("%w: decode state of group %d: %w", ErrDamaged, groupID, err)
+	}
+	log.last = log.GetBase()
+	if !entries.SeekLT(makeKey(prefixEntry, groupID+1)) || getKeyPart(entries.Key(), 0) != groupID {
+		return log, markDamage(entries.Error())
+	}
+	header, err := readHeader(entries)
+	log.last, log.state.Commit = header.Position, max(log.state.Commit, header.commit)
+	return log, err
+}
+
+func (r *StoredReplica) loadCheckpoint(value []byte) error {
+	log, checkpoint := r.Log, &pb.Checkpoint{}
+	if err := checkpoint.UnmarshalVT(value); err != nil {
+		return fmt.Errorf("%w: decode checkpoint of group %d: %w", ErrDamaged, log.groupID, err)
+	}
+	// Raft requires applied <= commit, and a commit index alone is never written.
+	log.state.Commit = max(log.state.Commit, checkpoint.AppliedIndex)
+	if checkpoint.AppliedIndex < log.GetBase().Index || log.state.Commit > log.last.Index || checkpoint.State == nil || len(checkpoint.Descriptors) == 0 {
+		return fmt.Errorf("%w: group %d holds (%d, %d] with applied index %d and commit index %d",
+			ErrDamaged, log.groupID, log.GetBase().Index, log.last.Index, checkpoint.AppliedIndex, log.state.Commit)
+	}
+	r.Checkpoint = checkpoint
+	return nil
+}
+
+// ListReferences returns all stored references, ordered by group and index.
+func (s *Store) ListReferences() ([]sidestore.Reference, error) {
+	return loadReferences(s.db, makePrefixBounds(prefixReference))
+}
+
+func loadReferences(reader pebble.Reader, bounds *pebble.IterOptions) (references []sidestore.Reference, err error) {
+	err = scan(reader, bounds, func(key, value []byte) error {
+		manifest := &pb.Manifest{}
+		if len(value) < 8 || manifest.UnmarshalVT(value[8:]) != nil ||
+			len(key) != entryKeyBytes || len(manifest.ChunkChecksums) != sidestore.CountChunks(int64(manifest.SizeBytes)) {
+			return fmt.Errorf("%w: malformed reference at key %x", ErrDamaged, key)
+		}
+		name := sidestore.FileName{GroupID: getKeyPart(key, 0), Index: getKeyPart(key, 1), Term: binary.BigEndian.Uint64(value)}
+		references = append(references, sidestore.Reference{Name: name, Manifest: manifest})
+		return nil
+	})
+	return references, err
+}

@@ -1,0 +1,208 @@
+// Package logstore keeps the logs of all groups of a node in one Pebble
+// database, and keeps them consistent with the side files.
+//
+// A Log is one replica's view of its log. Changing it does no I/O beyond
+// reads: each change is added to a Write, which Store.Commit or a Writer then
+// makes durable in three steps:
+//
+//  1. Link the new side files and sync their directory (I1).
+//  2. Commit one atomic batch and sync the WAL (I3).
+//  3. Release the side files whose references the batch dropped (I2).
+//
+// A crash between any two steps leaves only unreferenced files, which no size
+// counts and which Recover deletes (I6). The reverse order, unlinking first
+// and repairing references at start-up, cannot tell a dropped file from a lost one.
+package logstore
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/milvale/sidelog/internal/sidestore"
+)
+
+// DirectoryName is the main store's directory within a data directory.
+const DirectoryName = "db"
+
+const (
+	defaultMemTableBytes = 32 << 20
+	minMemTableBytes     = 1 << 20
+	blockCacheBytes      = 32 << 20
+)
+
+// ErrDamaged marks errors that mean the main store has lost or altered data.
+var ErrDamaged = errors.New("main store is damaged")
+
+// Config configures a Store.
+type Config struct {
+	// FS is the file system for Pebble, normally Files.MainStoreFS().
+	FS vfs.FS
+	// Directory is the node's data directory.
+	Directory string
+	// Files may be nil if ReadOnly is set.
+	Files *sidestore.Store
+	// BootID is random, and differs on every Open of a store.
+	BootID uint64
+	// MaxDiskBytes, if nonzero, scales down the WAL of a small store.
+	MaxDiskBytes int64
+	// MustExist makes a missing database an ErrDamaged instead of creating it.
+	MustExist bool
+	ReadOnly  bool
+	Logger    *slog.Logger
+	// OnFatal, if set, is called once when the store stops accepting writes.
+	OnFatal func(error)
+}
+
+// Store is the main store of a node. Its methods are safe for concurrent use,
+// except that only one goroutine at a time may commit.
+type Store struct {
+	config  Config
+	db      *pebble.DB
+	failure atomic.Pointer[error]
+	history history
+}
+
+// Open opens or creates the main store. It changes no side file.
+func Open(config Config) (*Store, error) {
+	s := &Store{config: config}
+	path := config.FS.PathJoin(config.Directory, DirectoryName)
+	db, err := pebble.Open(path, s.makePebbleOptions())
+	if err != nil {
+		if errors.Is(err, pebble.ErrDBDoesNotExist) || errors.Is(err, fs.ErrNotExist) {
+			err = fmt.Errorf("%w: %w", ErrDamaged, err)
+		}
+		return nil, fmt.Errorf("open main store %s: %w", path, markDamage(err))
+	}
+	s.db = db
+	err = s.loadHistory()
+	if err == nil && !config.ReadOnly {
+		err = s.recordBoot()
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("open main store %s: %w", path, err), db.Close())
+	}
+	return s, nil
+}
+
+func (s *Store) makePebbleOptions() *pebble.Options {
+	memTableBytes := int64(defaultMemTableBytes)
+	if s.config.MaxDiskBytes > 0 {
+		memTableBytes = min(memTableBytes, max(minMemTableBytes, s.config.MaxDiskBytes/64))
+	}
+	options := &pebble.Options{
+		FS:                          orderedMarkerFS{s.config.FS},
+		FormatMajorVersion:          pebble.FormatValueSeparation,
+		ErrorIfNotExists:            s.config.MustExist,
+		ReadOnly:                    s.config.ReadOnly,
+		MemTableSize:                uint64(memTableBytes),
+		MemTableStopWritesThreshold: 4,
+		// Pebble charges memtables to the cache.
+		CacheSize:             blockCacheBytes + 2*memTableBytes,
+		L0CompactionThreshold: 4,
+		// A write stall would stop votes and truncation; the Writer's queue is the backpressure.
+		L0StopWritesThreshold: 1000,
+		LBaseMaxBytes:         8 * memTableBytes,
+		// Frees truncated entries on a node that has no further traffic.
+		FlushDelayDeleteRange: 10 * time.Second,
+		Logger:                pebbleLogger{s},
+		EventListener: &pebble.EventListener{
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				_ = s.fail(fmt.Errorf("%w: %s: %w", ErrDamaged, info.Path, info.Details))
+			},
+		},
+	}
+	options.TargetFileSizes[0] = memTableBytes / 2
+	options.Levels[0] = pebble.LevelOptions{BlockSize: 16 << 10, FilterPolicy: bloom.FilterPolicy(10)}
+	return options
+}
+
+// Close closes the database. No commit or read may be running.
+func (s *Store) Close() error { return s.db.Close() }
+
+// GetDiskUsageBytes returns the space that the database occupies.
+func (s *Store) GetDiskUsageBytes() int64 { return int64(s.db.Metrics().DiskSpaceUsage()) }
+
+// GetValue returns a value saved with Write.SetValue, or nil.
+func (s *Store) GetValue(name string) ([]byte, error) { return getValue(s.db, makeValueKey(name)) }
+
+// fail stops all further commits, because a failed sync is never retried. It
+// returns the first failure.
+func (s *Store) fail(err error) error {
+	if s.failure.CompareAndSwap(nil, &err) && s.config.OnFatal != nil {
+		s.config.OnFatal(err)
+	}
+	return *s.failure.Load()
+}
+
+func (s *Store) getFailure() error {
+	if err := s.failure.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+func markDamage(err error) error {
+	if pebble.IsCorruptionError(err) {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return err
+}
+
+// getValue returns a copy of the key's value, or nil if the key does not exist.
+func getValue(reader pebble.Reader, key []byte) ([]byte, error) {
+	value, closer, err := reader.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read key %x: %w", key, markDamage(err))
+	}
+	defer closer.Close()
+	return slices.Clone(value), nil
+}
+
+// errStopScan ends a scan without an error.
+var errStopScan = errors.New("stop scan")
+
+// scan visits the keys within bounds in order. The arguments of visit are valid only during the call.
+func scan(reader pebble.Reader, bounds *pebble.IterOptions, visit func(key, value []byte) error) error {
+	iterator, err := reader.NewIter(bounds)
+	if err != nil {
+		return err
+	}
+	for valid := iterator.First(); valid && err == nil; valid = err == nil && iterator.Next() {
+		var value []byte
+		if value, err = iterator.ValueAndErr(); err == nil {
+			err = visit(iterator.Key(), value)
+		}
+	}
+	if errors.Is(err, errStopScan) {
+		err = nil
+	}
+	return markDamage(errors.Join(err, iterator.Close()))
+}
+
+type pebbleLogger struct{ store *Store }
+
+func (l pebbleLogger) Infof(format string, args ...any) {
+	l.store.config.Logger.Debug("pebble", "message", fmt.Sprintf(format, args...))
+}
+
+func (l pebbleLogger) Errorf(format string, args ...any) {
+	l.store.config.Logger.Warn("pebble", "message", fmt.Sprintf(format, args...))
+}
+
+// Fatalf returns, after which Pebble may report a failed write as a success.
+// Every commit therefore checks Store.failure before it reports its own result.
+func (l pebbleLogger) Fatalf(format string, args ...any) {
+	_ = l.store.fail(fmt.Errorf("pebble: %s", fmt.Sprintf(format, args...)))
+}

@@ -1,0 +1,225 @@
+package logstore
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/milvale/sidelog/internal/sidestore"
+)
+
+// maxPointDeletes is the longest run of entries that is deleted key by key.
+// Every range deletion slows all reads of its memtable, so short runs avoid it.
+const maxPointDeletes = 256
+
+// Write is an ordered list of changes that become durable together (I3). A Log
+// produces the writes of a replica. The zero value is an empty write that
+// belongs to no group.
+type Write struct {
+	groupID    uint64
+	operations []operation
+	// links holds a pin on each payload until the payload is linked.
+	links []sidestore.Link
+	// files corresponds to links. A batch references nothing else (I1).
+	files    []sidestore.DurableFile
+	released []sidestore.FileName
+	keys     []KeyHash
+	// expiredKeys holds key records to delete unless their values have changed.
+	expiredKeys []operation
+	// sizeBytes estimates the memory that the write keeps alive.
+	sizeBytes int
+	// OnDurable, if set, is called by the committing goroutine. It must not block.
+	OnDurable func()
+}
+
+type operationKind uint8
+
+const (
+	operationSet operationKind = iota
+	operationDelete
+	operationDeleteRange // value is the end key
+	operationSetEntry
+	operationDeleteEntries
+	operationSetReference
+)
+
+type operation struct {
+	kind       operationKind
+	key, value []byte
+	entry      *Entry
+	// first and last bound operationDeleteEntries. For operationSetReference, first indexes Write.files.
+	first, last uint64
+}
+
+// GroupID returns the group that the write changes, or 0.
+func (w *Write) GroupID() uint64 { return w.groupID }
+
+// SetValue saves a value of the node under name.
+func (w *Write) SetValue(name string, value []byte) {
+	w.add(operation{kind: operationSet, key: makeValueKey(name), value: value})
+}
+
+// NewTombstone returns a write which records that the group's replicas up to
+// replicaID must never exist on this store again.
+func NewTombstone(groupID, replicaID uint64) *Write {
+	w := &Write{groupID: groupID}
+	w.setTombstone(replicaID)
+	return w
+}
+
+func (w *Write) setTombstone(replicaID uint64) {
+	w.add(operation{kind: operationSet, key: makeKey(prefixTombstone, w.groupID), value: appendUint64s(nil, replicaID)})
+}
+
+func (w *Write) add(op operation) {
+	const operationBytes = 256
+	w.operations = append(w.operations, op)
+	w.sizeBytes += operationBytes + len(op.value)
+}
+
+func (w *Write) setMessage(key []byte, message interface{ MarshalVT() ([]byte, error) }) {
+	value, err := message.MarshalVT()
+	if err != nil {
+		panic(fmt.Sprintf("encode value of key %x: %v", key, err))
+	}
+	w.add(operation{kind: operationSet, key: key, value: value})
+}
+
+func (w *Write) deleteGroupRange(prefix byte) {
+	bounds := makeGroupBounds(prefix, w.groupID)
+	w.add(operation{kind: operationDeleteRange, key: bounds.LowerBound, value: bounds.UpperBound})
+}
+
+// Commit makes writes durable, in order and atomically, with one directory sync
+// and one WAL sync. After an error the store accepts no more writes.
+func (s *Store) Commit(writes ...*Write) error {
+	if err := s.linkFiles(writes); err != nil {
+		return err
+	}
+	return s.commitLinked(writes)
+}
+
+// linkFiles gives the writes' payloads their durable names (I1).
+func (s *Store) linkFiles(writes []*Write) error {
+	var links []sidestore.Link
+	for _, write := range writes {
+		links = append(links, write.links...)
+	}
+	if len(links) == 0 {
+		return nil
+	}
+	files, err := s.config.Files.Link(links)
+	if err != nil {
+		return s.fail(fmt.Errorf("link %d side files: %w", len(links), err))
+	}
+	for _, write := range writes {
+		write.files, files = files[:len(write.links)], files[len(write.links):]
+	}
+	for _, link := range links {
+		link.Payload.Unpin()
+	}
+	return nil
+}
+
+func (s *Store) commitLinked(writes []*Write) error {
+	changesLog := false
+	for _, write := range writes {
+		changesLog = changesLog || write.groupID != 0
+	}
+	if err := s.commitBatch(writes, changesLog); err != nil {
+		return err
+	}
+	for _, write := range writes {
+		// I2: a crash here leaves uncounted orphans, which recovery deletes.
+		if len(write.released) > 0 {
+			s.config.Files.Release(write.released)
+		}
+		if write.OnDurable != nil {
+			write.OnDurable()
+		}
+	}
+	return nil
+}
+
+// commitBatch commits one synced batch. A batch that only saves witnesses does
+// not advance the stamp, or idle peers would witness each other forever.
+func (s *Store) commitBatch(writes []*Write, advanceStamp bool) error {
+	if err := s.getFailure(); err != nil {
+		return err
+	}
+	batch := s.db.NewBatch()
+	defer batch.Close()
+	for _, write := range writes {
+		if err := s.encodeExpiredKeys(batch, write); err != nil {
+			return s.fail(err)
+		}
+	}
+	for _, write := range writes {
+		encodeWrite(batch, write)
+	}
+	s.history.saveWitnesses(batch)
+	syncCount := s.history.syncCount.Load()
+	if advanceStamp {
+		syncCount++
+		_ = batch.Set(makeKey(prefixBoot, s.config.BootID), appendUint64s(nil, syncCount), nil)
+	}
+	if batch.Empty() {
+		return nil
+	}
+	err := s.db.ApplyNoSyncWait(batch, pebble.Sync)
+	if err == nil {
+		err = batch.SyncWait()
+	}
+	if err = errors.Join(err, s.getFailure()); err != nil {
+		return s.fail(fmt.Errorf("sync main store: %w", err))
+	}
+	s.history.syncCount.Store(syncCount)
+	return nil
+}
+
+// encodeWrite ignores the errors of Pebble's batch methods, which only an indexed batch returns.
+func encodeWrite(batch *pebble.Batch, write *Write) {
+	for i := range write.operations {
+		switch op := &write.operations[i]; op.kind {
+		case operationSet:
+			_ = batch.Set(op.key, op.value, nil)
+		case operationDelete:
+			_ = batch.Delete(op.key, nil)
+		case operationDeleteRange:
+			_ = batch.DeleteRange(op.key, op.value, nil)
+		case operationSetEntry:
+			encodeEntry(batch, write.groupID, op.entry)
+		case operationDeleteEntries:
+			encodeEntryDeletion(batch, write.groupID, op.first, op.last)
+		case operationSetReference:
+			name := write.files[op.first].Name()
+			_ = batch.Set(makeKey(prefixReference, name.GroupID, name.Index), append(appendUint64s(nil, name.Term), op.value...), nil)
+		}
+	}
+}
+
+const entryKeyBytes = 1 + 8 + 8
+
+func encodeEntry(batch *pebble.Batch, groupID uint64, entry *Entry) {
+	var buffer [7 * binary.MaxVarintLen64]byte
+	header := appendEntryHeader(buffer[:0], entry)
+	op := batch.SetDeferred(entryKeyBytes, len(header)+len(entry.Raft.Data))
+	appendUint64s(append(op.Key[:0], prefixEntry), groupID, entry.Index)
+	copy(op.Value[copy(op.Value, header):], entry.Raft.Data)
+	_ = op.Finish()
+}
+
+func encodeEntryDeletion(batch *pebble.Batch, groupID, first, last uint64) {
+	if last-first >= maxPointDeletes {
+		bounds := makeEntryBounds(groupID, first, last)
+		_ = batch.DeleteRange(bounds.LowerBound, bounds.UpperBound, nil)
+		return
+	}
+	for index := first; index <= last; index++ {
+		op := batch.DeleteDeferred(entryKeyBytes)
+		appendUint64s(append(op.Key[:0], prefixEntry), groupID, index)
+		_ = op.Finish()
+	}
+}

@@ -1,0 +1,72 @@
+// Package pb holds the protobuf types that sidelog stores and replicates.
+package pb
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// HasPayload reports whether data, an encoded Entry, references a payload.
+func HasPayload(data []byte) bool {
+	const payloadTag = 1<<3 | byte(protowire.BytesType)
+	return len(data) > 0 && data[0] == payloadTag
+}
+
+// AppendRecordFrame appends one record to Batch.frames: the metadata and then
+// the data, each preceded by its length as a varint.
+func AppendRecordFrame(frames, metadata, data []byte) []byte {
+	return protowire.AppendBytes(protowire.AppendBytes(frames, metadata), data)
+}
+
+// MaxFrameOverheadBytes bounds what AppendRecordFrame adds to a record.
+const MaxFrameOverheadBytes = 2 * binary.MaxVarintLen32
+
+var errMalformedFrame = errors.New("malformed record frame")
+
+// ConsumeRecordFrame decodes the first record of frames. The results alias frames.
+func ConsumeRecordFrame(frames []byte) (metadata, data, rest []byte, err error) {
+	metadata, length := protowire.ConsumeBytes(frames)
+	if length < 0 {
+		return nil, nil, nil, errMalformedFrame
+	}
+	frames = frames[length:]
+	data, length = protowire.ConsumeBytes(frames)
+	if length < 0 {
+		return nil, nil, nil, errMalformedFrame
+	}
+	return metadata, data, frames[length:], nil
+}
+
+// FindReplica returns the member with that replica ID, or nil.
+func (d *Descriptor) FindReplica(replicaID uint64) *Member {
+	return d.findMember(func(m *Member) bool { return m.ReplicaId == replicaID })
+}
+
+// FindStore returns the member on that store, or nil.
+func (d *Descriptor) FindStore(storeID uint64) *Member {
+	return d.findMember(func(m *Member) bool { return m.StoreId == storeID })
+}
+
+func (d *Descriptor) findMember(matches func(*Member) bool) *Member {
+	if index := slices.IndexFunc(d.GetMembers(), matches); index >= 0 {
+		return d.Members[index]
+	}
+	return nil
+}
+
+// CountVoters returns the number of members that are not learners.
+func (d *Descriptor) CountVoters() int {
+	count := 0
+	for _, member := range d.GetMembers() {
+		if !member.Learner {
+			count++
+		}
+	}
+	return count
+}
+
+// GetQuorum returns the number of voters that form a majority.
+func (d *Descriptor) GetQuorum() int { return d.CountVoters()/2 + 1 }
