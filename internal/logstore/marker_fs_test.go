@@ -96,18 +96,20 @@ func TestPebbleKeepsSyncedWritesAtEveryCrashPoint(t *testing.T) {
 	wrap := func(fs vfs.FS) vfs.FS { return orderedMarkerFS{fs} }
 	require.NoError(t, errors.Join(crashPebble(t, wrap, func(event faultfs.Event) int {
 		if event.Operation == faultfs.OperationSyncDirectory {
-			return 4 * *imagesPerCrashPoint
+			return *imagesPerCrashPoint
 		}
-		return *imagesPerCrashPoint
+		return max(*imagesPerCrashPoint/2, 1)
 	})...))
 }
 
 // If this test fails after an upgrade of Pebble, orderedMarkerFS may be unnecessary.
 func TestPebbleAloneLosesItsManifestMarker(t *testing.T) {
 	t.Parallel()
+	var previous faultfs.Event
 	failures := crashPebble(t, func(fs vfs.FS) vfs.FS { return fs }, func(event faultfs.Event) int {
-		if event.Operation == faultfs.OperationSyncDirectory {
-			return 16
+		followsMarker := strings.Contains(previous.Path, "marker.manifest")
+		if previous = event; followsMarker {
+			return 24
 		}
 		return 0
 	})

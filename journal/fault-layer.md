@@ -1,0 +1,76 @@
+# The fault layer and the log store's crash tests
+
+## Problem
+
+The storage promises concern what a disk holds after power loss. `kill -9` keeps the page cache, so it tests none of
+them. Pebble's `CrashClone` works only in memory and never keeps an unsynced unlink, so it cannot produce the central
+failure: the unlink of a side file survives and the batch that dropped its reference does not. The layer must also sit
+under a real node at import speed, and `fsck` must see nothing of it in the side directory.
+
+## Options
+
+Only the last of each group was built; the others were rejected by reasoning, without measurements.
+
+| Question | Option | Verdict |
+|---|---|---|
+| Where unsynced data lives | In memory until a sync | 200 uploads of 32 MiB are 6 GiB, and `kill -9` would become a power loss |
+| | A second, durable copy of the tree | Doubles the writes, and leaves files behind after `kill -9` |
+| | **Write through, keep an undo log** | Appends need one number per file; only overwritten blocks (recycled WALs) are copied |
+| How an unlink is undone | Move the file to a trash directory | Survives `kill -9` and must be cleaned up |
+| | **Keep a descriptor open, copy it back** | The kernel frees it when the process dies |
+| How crash points are enumerated | Rerun the workload once per point | Quadratic; Pebble's background work shifts the numbering, and it treats the I/O errors as fatal |
+| | **Build images before each operation of one run** | The store never sees an error; equal images are checked once |
+
+Descriptors hold disk space, so at most 256 files or 256 MiB stay restorable. Older unlinks become durable, which
+background writeback would also cause. A base with less than 256 MiB free retains nothing.
+
+A fair coin per block almost never keeps or drops all of a large file, and those are the states that real disks leave
+most often. Each image therefore draws a keep probability from {0, 0.2, 0.5, 0.8, 1} for the directory changes and for
+each file. A failed sync loses bytes, not pages. Linux would save the earlier bytes of a page that is written again, which
+would hide a retried sync behind the next small WAL record.
+
+`BenchmarkImport` (one writer, 32 MiB files with write, sync and unlink; shared 32-core VM; three runs each, not
+alternated): 1,192-1,239 MB/s without the layer, 1,313-1,444 MB/s with it, and under 3 KB allocated per file. The layer is
+probably faster only because the final `close`, which frees the blocks, happens in the background.
+
+## What it found
+
+**Pebble can lose the whole database in a crash during `Open`.** I assumed that Pebble was safe under this model, and the
+first test agreed: 381 images, none bad. With 50 times as many images, `Open` failed with "could not open manifest
+file". Pebble v2.1.7 creates a MANIFEST, creates the marker that names it, unlinks the old marker, and then syncs the
+directory once. If directory operations persist in any order, a marker can survive without its MANIFEST, and the unlink
+can survive without the new marker. Every `Open` takes these steps, so a power loss just after all nodes restart could hit
+several replicas at once. A journaling file system orders them; POSIX does not promise it.
+
+`orderedMarkerFS` in the log store syncs the directory before and after a marker is created. Without it 5 of 448 images
+taken at directory syncs failed; with it 0 of 13,840 at all operations. Weakening the model to ordered directory
+operations would also have passed, and would have hidden such mistakes in our own code.
+
+**A short key made the log store panic**, and a reference with the wrong number of checksums was not reported as damage.
+The first came from the seed inputs of `FuzzStoredRecord`, the second from reading the code for it.
+
+The write protocol itself had no failure: 2,166 distinct images at 346 crash points of 12 scenarios (`-crash-images 40`),
+and 600 random histories against the model (`-model-seeds 600`).
+
+## Can the checks fail?
+
+Each mutation was applied with `go test -overlay` and run against `TestPowerLossAtEveryOperation`.
+
+| Mutation | Failing scenarios of 12 |
+|---|---|
+| No sync of the staged file | 12 |
+| No directory sync in `Link` | 12 |
+| No WAL sync | 12 |
+| Files released before the batch commits | 5 |
+| No orphan scan | 12 |
+| Overwrite keeps the old side bytes in the size | 6 |
+| No `orderedMarkerFS` | 2 |
+
+## Limits
+
+- Writable files expose no descriptor, so the `O_DIRECT`, `fallocate` and `ftruncate` paths of the side store do not run
+  on the layer.
+- Undo state dies with the process. After `kill -9` everything counts as durable, so "kill, restart, power loss" is tested
+  only in process, where one layer outlives the store.
+- A sync of either directory makes a rename between two directories durable.
+- Lost blocks read as zeros or as their previous content, never as another file's data, and are not torn below 4 KiB.
