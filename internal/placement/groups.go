@@ -190,7 +190,7 @@ func (s *Service) SetReplicaCount(ctx context.Context, request *api.SetReplicaCo
 func (l *leader) setReplicaCount(ctx context.Context, request *api.SetReplicaCountRequest) (route *api.Route, err error) {
 	var groupID uint64
 	err = l.update(ctx, func(c *control.Controller) (err error) {
-		groupID, err = c.SetReplicaCount(request.Group, int(request.ReplicaCount))
+		groupID, err = c.SetReplicaCount(request.Group, request.GroupId, int(request.ReplicaCount))
 		return err
 	})
 	if err != nil {

@@ -14,7 +14,7 @@ const (
 	groupsPerPage = 5000
 	// resolveTimeout is how long ResolveGroups waits for a meta leader before it
 	// uses stale state. An outage that has lasted that long is not waited for.
-	resolveTimeout = 2 * time.Second
+	resolveTimeout = 750 * time.Millisecond
 )
 
 // buildRoute needs the lock.

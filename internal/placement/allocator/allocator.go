@@ -16,11 +16,11 @@ import (
 const MaxReplicaCount = 5
 
 // A store joins new copysets of a size until it has that size's target, and
-// passes the limit only if a group could not be allocated otherwise. At both
-// limits it has at most 9*2 + 5*4 = 38 peers.
+// passes the limit only if a group could not be created or repaired otherwise.
+// At both limits it has at most 8*2 + 4*4 = 32 peers.
 var (
 	copysetTargets = [MaxReplicaCount + 1]int{3: 5, 5: 3}
-	copysetLimits  = [MaxReplicaCount + 1]int{3: 9, 5: 5}
+	copysetLimits  = [MaxReplicaCount + 1]int{3: 8, 5: 4}
 )
 
 // Candidate is a store that may hold replicas.

@@ -41,7 +41,8 @@ func (a *Allocator) Rebalance(mover Mover, maxMoves int) {
 }
 
 // fillStore moves one replica to receiver from the fullest store, or, since the
-// zone limit may forbid that, from the fullest store of receiver's zone.
+// zone limit may forbid that, from the fullest store of receiver's zone, or,
+// since the copyset limits may forbid both, along a copyset that it has already.
 func (a *Allocator) fillStore(mover Mover, receiver *store, tolerance int) bool {
 	fullest, fullestInZone := receiver, receiver
 	for _, s := range a.candidates {
@@ -52,11 +53,27 @@ func (a *Allocator) fillStore(mover Mover, receiver *store, tolerance int) bool 
 			fullestInZone = s
 		}
 	}
-	donors := slices.DeleteFunc([]*store{fullest, fullestInZone}, func(s *store) bool {
-		return s.replicaCount-receiver.replicaCount <= tolerance
-	})
-	return slices.ContainsFunc(donors, func(donor *store) bool { return a.moveReplica(mover, donor, receiver) }) ||
-		slices.ContainsFunc(donors, func(donor *store) bool { return a.relocateGroup(mover, donor, receiver) })
+	tryDonors := func(donors []*store, move func(mover Mover, donor, receiver *store) bool) bool {
+		return slices.ContainsFunc(donors, func(donor *store) bool {
+			return donor.replicaCount-receiver.replicaCount > tolerance && move(mover, donor, receiver)
+		})
+	}
+	donors := []*store{fullest, fullestInZone}
+	return tryDonors(donors, a.moveReplica) || tryDonors(receiver.listAdjacentStores(), a.moveReplica) || tryDonors(donors, a.relocateGroup)
+}
+
+// listAdjacentStores returns, fullest first, the stores that have a copyset
+// which becomes one of s's copysets when s is substituted for them.
+func (s *store) listAdjacentStores() (adjacent []*store) {
+	for _, own := range s.listCopysets() {
+		for _, other := range subtract(own.members, s)[0].copysets[len(own.members)] {
+			if difference := subtract(other.members, own.members...); len(difference) == 1 && !slices.Contains(other.members, s) {
+				adjacent = append(adjacent, difference[0])
+			}
+		}
+	}
+	slices.SortStableFunc(adjacent, func(x, y *store) int { return cmp.Compare(y.replicaCount, x.replicaCount) })
+	return adjacent
 }
 
 // moveReplica substitutes receiver for donor in one group, preferably so that

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -128,6 +129,15 @@ func (b balancer) isHot(g *group) bool {
 func (b balancer) balanceLeaderCounts() {
 	tolerance := max(3, b.mean.leaderCount/10)
 	quota := max(2, b.mean.leaderCount/30)
+	minCount, maxCount := math.MaxInt, 0
+	for _, s := range b.stores {
+		if s.canLead() {
+			minCount, maxCount = min(minCount, s.leaderCount), max(maxCount, s.leaderCount)
+		}
+	}
+	if maxCount-minCount <= tolerance {
+		return
+	}
 	receivedCounts := map[*store]int{}
 	for _, g := range b.groupsByName {
 		leader := b.stores[g.leader]
@@ -135,7 +145,7 @@ func (b balancer) balanceLeaderCounts() {
 		if leader == nil || leader.leaderCount < b.mean.leaderCount-tolerance {
 			continue
 		}
-		receiver := b.chooseLeader(g.target)
+		receiver := chooseLeader(g.getTargetStores())
 		if receiver == nil || leader.leaderCount-receiver.leaderCount <= tolerance {
 			continue
 		}

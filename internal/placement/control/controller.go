@@ -41,8 +41,14 @@ type group struct {
 	id     uint64
 	config *pb.Descriptor // the newest configuration seen
 	target []uint64
-	// recordedIndex is the index of the configuration in the catalog.
-	recordedIndex uint64
+	// isRecorded is true if the catalog has config.
+	isRecorded bool
+
+	// Derived from config and target by refreshGroup, so that a sweep reads no
+	// memory of a settled group beyond this struct.
+	targetStores [allocator.MaxReplicaCount]*store
+	isOnTarget   bool  // the members are exactly the target's voters
+	allHolders   uint8 // holders once all replicas exist; 0 after a membership change
 
 	leader, term    uint64
 	sizeBytes, load uint64
@@ -184,7 +190,8 @@ func (c *Controller) sweep() {
 }
 
 func (c *Controller) addGroup(config *pb.Descriptor, target []uint64) *group {
-	g := &group{id: config.GroupId, config: config, target: target, recordedIndex: config.Index}
+	g := &group{id: config.GroupId, config: config, target: target, isRecorded: true}
+	c.refreshGroup(g)
 	c.groups[g.id] = g
 	if g.id != catalog.MetaGroupID {
 		c.groupsByName[config.Name] = g
@@ -195,11 +202,31 @@ func (c *Controller) addGroup(config *pb.Descriptor, target []uint64) *group {
 
 func (c *Controller) setTarget(g *group, target []uint64) {
 	g.target = target
+	c.refreshGroup(g)
 	if g.id != catalog.MetaGroupID {
 		c.allocator.Assign(g.id, target)
 	}
 	c.dirtyGroups[g.id] = g
 	c.enqueue(g)
+}
+
+func (c *Controller) refreshGroup(g *group) {
+	g.isOnTarget = len(g.config.Members) == len(g.target)
+	for i, storeID := range g.target {
+		g.targetStores[i] = c.getStore(storeID)
+		g.isOnTarget = g.isOnTarget && catalog.IsVoter(g.config, storeID)
+	}
+	g.allHolders = 0
+	if g.config.Index == catalog.InitialIndex {
+		g.allHolders = 1<<len(g.config.Members) - 1
+	}
+}
+
+func (g *group) getTargetStores() []*store { return g.targetStores[:len(g.target)] }
+
+// isSettled reports whether reconcile has nothing to do.
+func (g *group) isSettled() bool {
+	return g.isOnTarget && g.isRecorded && g.holders&g.allHolders == g.allHolders && g.campaignDeadline.IsZero()
 }
 
 func (c *Controller) enqueue(g *group) {
@@ -229,7 +256,7 @@ func (c *Controller) takeMutations() []*metapb.Mutation {
 			mutations = append(mutations, last)
 		}
 		g := c.groups[groupID]
-		g.recordedIndex = g.config.Index
+		g.isRecorded = true
 		last.Groups = append(last.Groups, &metapb.Group{Config: g.config, TargetStoreIds: g.target})
 	}
 	c.mutation, c.dirtyGroups = &metapb.Mutation{}, map[uint64]*group{}

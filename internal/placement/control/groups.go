@@ -30,7 +30,7 @@ func (c *Controller) CreateGroup(name string, replicaCount int) (uint64, error) 
 	g := c.addGroup(catalog.NewDescriptor(c.nextGroupID, name, target), target)
 	c.nextGroupID++
 	g.campaignDeadline = c.now.Add(campaignDelay)
-	if leader := c.chooseLeader(target); leader != nil {
+	if leader := chooseLeader(g.getTargetStores()); leader != nil {
 		g.leader = leader.record.Id
 		leader.leaderCount++
 	}
@@ -53,11 +53,10 @@ func (c *Controller) countLive(storeIDs []uint64) (count int) {
 	return count
 }
 
-// chooseLeader returns the store with the fewest leaders among those of
-// storeIDs that can lead, or nil.
-func (c *Controller) chooseLeader(storeIDs []uint64) (best *store) {
-	for _, storeID := range storeIDs {
-		if s := c.getStore(storeID); s.canLead() && (best == nil || s.leaderCount < best.leaderCount) {
+// chooseLeader returns the store with the fewest leaders among those that can lead, or nil.
+func chooseLeader(stores []*store) (best *store) {
+	for _, s := range stores {
+		if (best == nil || s.leaderCount < best.leaderCount) && s.canLead() {
 			best = s
 		}
 	}
@@ -162,10 +161,11 @@ func (c *Controller) IsBeyondRepair(groupID uint64) bool {
 	return remainingCount <= len(voters)/2
 }
 
-// SetReplicaCount changes the group's target to replicaCount stores and returns the group's ID.
-func (c *Controller) SetReplicaCount(name string, replicaCount int) (uint64, error) {
+// SetReplicaCount changes the group's target to replicaCount stores and returns
+// the group's ID, which must equal pinnedID unless that is 0.
+func (c *Controller) SetReplicaCount(name string, pinnedID uint64, replicaCount int) (uint64, error) {
 	g := c.groupsByName[name]
-	if g == nil {
+	if g == nil || (pinnedID != 0 && pinnedID != g.id) {
 		return 0, NewGroupNotFoundError(name)
 	}
 	if len(g.target) != replicaCount {

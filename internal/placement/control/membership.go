@@ -1,7 +1,6 @@
 package control
 
 import (
-	"math/bits"
 	"slices"
 	"time"
 
@@ -21,27 +20,14 @@ const (
 	copyTargetTimeout = 30 * time.Second
 )
 
-// isOnTarget reports whether the members are exactly the target's voters.
-func (g *group) isOnTarget() bool {
-	return len(g.config.Members) == len(g.target) && !slices.ContainsFunc(g.config.Members, func(member *pb.Member) bool {
-		return member.Learner || !slices.Contains(g.target, member.StoreId)
-	})
-}
-
-// isSettled reports whether reconcile has nothing to do.
-func (g *group) isSettled() bool {
-	isCreated := g.config.Index > catalog.InitialIndex || bits.OnesCount8(g.holders) == len(g.config.Members)
-	return isCreated && g.campaignDeadline.IsZero() && g.recordedIndex == g.config.Index && g.isOnTarget()
-}
-
 // repairTarget replaces the target's stores that are out of service or dead.
 func (c *Controller) repairTarget(g *group) {
-	for _, storeID := range g.target {
-		s := c.getStore(storeID)
+	stores := g.targetStores // a copy, since setTarget changes it
+	for _, s := range stores[:len(g.target)] {
 		if s.live && s.isInService() {
 			continue
 		}
-		timeout := c.deadAfter
+		storeID, timeout := s.record.Id, c.deadAfter
 		if !catalog.IsVoter(g.config, storeID) {
 			timeout = min(timeout, copyTargetTimeout)
 		}
@@ -87,8 +73,8 @@ func (c *Controller) reconcile(g *group) {
 			g.releaseCopy()
 		}
 	}
-	if g.isOnTarget() {
-		if g.recordedIndex != g.config.Index {
+	if g.isOnTarget {
+		if !g.isRecorded {
 			c.dirtyGroups[g.id] = g
 		}
 		return
@@ -148,8 +134,8 @@ func (c *Controller) findSurplusMember(g *group) (surplusID uint64) {
 
 // planHandover moves the leadership to a voter that stays.
 func (c *Controller) planHandover(g *group) *metapb.Action {
-	staying := slices.DeleteFunc(slices.Clone(g.target), func(storeID uint64) bool { return !catalog.IsVoter(g.config, storeID) })
-	successor := c.chooseLeader(staying)
+	staying := slices.DeleteFunc(slices.Clone(g.getTargetStores()), func(s *store) bool { return !catalog.IsVoter(g.config, s.record.Id) })
+	successor := chooseLeader(staying)
 	if successor == nil {
 		return nil
 	}

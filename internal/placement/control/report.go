@@ -154,7 +154,8 @@ func (c *Controller) observeConfig(g *group, config *pb.Descriptor) {
 			c.scheduleRemoval(member.StoreId, g.id, member.ReplicaId)
 		}
 	}
-	g.config = config
+	g.config, g.isRecorded = config, false
+	c.refreshGroup(g)
 }
 
 // scheduleRemoval skips a lost store. If that returns, it reports the replica again.

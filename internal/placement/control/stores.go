@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"time"
 
 	"github.com/milvale/sidelog/api"
@@ -116,16 +117,19 @@ func (c *Controller) refreshCandidates() {
 }
 
 func (c *Controller) countGroup(g *group) {
-	for _, storeID := range g.target {
-		s := c.getStore(storeID)
+	for _, s := range g.getTargetStores() {
 		s.replicaLoad += g.load
-		if !catalog.IsVoter(g.config, storeID) {
+		s.memberCount++
+		if !g.isOnTarget && !catalog.IsVoter(g.config, s.record.Id) {
 			s.incomingCount++
-			s.memberCount++
 		}
 	}
-	for _, member := range g.config.Members {
-		c.getStore(member.StoreId).memberCount++
+	if !g.isOnTarget {
+		for _, member := range g.config.Members {
+			if !slices.Contains(g.target, member.StoreId) {
+				c.getStore(member.StoreId).memberCount++
+			}
+		}
 	}
 	if leader := c.stores[g.leader]; leader != nil && g.id != catalog.MetaGroupID {
 		leader.leaderCount++
