@@ -45,6 +45,8 @@ func newRootCommand() *cobra.Command {
 	})
 	root.PersistentFlags().BoolVar(&options.json, "json", false, "print results as JSON")
 	root.AddCommand(
+		newDemoCommand(options),
+		newBenchCommand(options),
 		newDevCommand(options),
 		newServeCommand(),
 		newCertCommand(options),

@@ -1,0 +1,117 @@
+// Package bench measures a sidelog cluster under the load of package workload,
+// with readers and truncation running, and checks every result.
+package bench
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/bench/workload"
+)
+
+// The values of FaultConfig.Kind.
+const (
+	FaultKill      = "kill"
+	FaultPowerLoss = "power-loss"
+)
+
+// Config describes one run. The fields in its JSON form, except the client
+// index, are equal for all clients of a run.
+type Config struct {
+	workload.Config
+	// FiveReplicaShare is the fraction of groups with 5 replicas instead of 3.
+	FiveReplicaShare float64 `json:"five_replica_share"`
+	// TailGroupCount is the number of hottest groups that are tailed and checked.
+	TailGroupCount int `json:"tail_groups"`
+	// ReadBackShare is the fraction of imports that are read back during the run.
+	ReadBackShare float64 `json:"read_back_share"`
+	// Retention is the time between an import's replication and its truncation.
+	Retention time.Duration `json:"retention_ns"`
+	// DiskBudgetBytes limits the imports stored on one host, whose nodes are
+	// assumed to share a disk. 0 means half of that host's free space.
+	DiskBudgetBytes int64 `json:"disk_budget_bytes"`
+	// DiskBandwidthMiB, if positive, is the write bandwidth of all the cluster's
+	// disks together. It replaces the probe, which needs a local cluster.
+	DiskBandwidthMiB float64 `json:"disk_bandwidth_mib"`
+	// StartAt, if set, is when the load starts. Several clients need it.
+	StartAt time.Time `json:"start_at,omitzero"`
+	// GroupPrefix starts the name of each group. A random token follows it.
+	GroupPrefix string `json:"-"`
+
+	// Addresses selects an existing cluster. Without it, the fields below apply.
+	Addresses []string    `json:"-"`
+	TLS       *tls.Config `json:"-"`
+
+	NodeCount int `json:"-"`
+	// Binary is the sidelog executable. The default is the running one.
+	Binary string `json:"-"`
+	// Directory is the parent of the temporary data directory.
+	Directory string `json:"-"`
+	// ServeArgs are added to each node's command line.
+	ServeArgs []string `json:"-"`
+	// ProbeDuration is the time spent on each queue depth of the disk probe. 0 disables it.
+	ProbeDuration time.Duration `json:"-"`
+	Fault         FaultConfig   `json:"-"`
+
+	// Progress receives one line for each step.
+	Progress io.Writer `json:"-"`
+}
+
+// FaultConfig schedules the failure and restart of local nodes.
+type FaultConfig struct {
+	// Kind is FaultKill, FaultPowerLoss, or empty for no fault.
+	Kind string
+	// NodeIndexes defaults to the leader of the hottest group.
+	NodeIndexes []int
+	// At is measured from the start of the window.
+	At       time.Duration
+	Duration time.Duration
+}
+
+// NewConfig returns the main job on 3 local nodes.
+func NewConfig() Config {
+	return Config{
+		Config: workload.NewConfig(), TailGroupCount: 32, ReadBackShare: 0.02, Retention: time.Second,
+		GroupPrefix: "bench", NodeCount: 3, ProbeDuration: 400 * time.Millisecond,
+		Fault: FaultConfig{At: 2 * time.Second, Duration: 3 * time.Second}, Progress: io.Discard,
+	}
+}
+
+// Validate reports every parameter that is out of range.
+func (c Config) Validate() error {
+	problems := []error{c.Config.Validate(), api.ValidateName("group prefix", c.GroupPrefix)}
+	require := func(valid bool, format string, args ...any) {
+		if !valid {
+			problems = append(problems, fmt.Errorf(format, args...))
+		}
+	}
+	isLocal := len(c.Addresses) == 0
+	require(c.FiveReplicaShare >= 0 && c.FiveReplicaShare <= 1, "five-replica share %g is not in [0, 1]", c.FiveReplicaShare)
+	require(c.ReadBackShare >= 0 && c.ReadBackShare <= 1, "read-back share %g is not in [0, 1]", c.ReadBackShare)
+	require(c.ClientCount <= 1 || !isLocal && !c.StartAt.IsZero(), "client count %d needs the address of a cluster and a start time", c.ClientCount)
+	require(!isLocal || c.NodeCount >= 3, "node count %d is below 3", c.NodeCount)
+	require(!isLocal || c.NodeCount >= 5 || c.FiveReplicaShare == 0, "five-replica share %g needs 5 nodes, not %d", c.FiveReplicaShare, c.NodeCount)
+	if fault := c.Fault; fault.Kind != "" {
+		require(fault.Kind == FaultKill || fault.Kind == FaultPowerLoss, "fault %q is neither %s nor %s", fault.Kind, FaultKill, FaultPowerLoss)
+		require(isLocal, "fault %q needs a local cluster", fault.Kind)
+		require(fault.At >= 0 && fault.Duration >= 0 && fault.At+fault.Duration < c.Duration,
+			"a fault at %v that lasts %v does not end within the duration %v", fault.At, fault.Duration, c.Duration)
+		for _, index := range fault.NodeIndexes {
+			require(index >= 0 && index < c.NodeCount, "fault node %d is not in [0, node count %d)", index, c.NodeCount)
+		}
+	}
+	return errors.Join(problems...)
+}
+
+// isSelected spreads a share evenly over the indexes 0, 1, 2 and so on.
+func isSelected(index int, share float64) bool {
+	return int(float64(index+1)*share) > int(float64(index)*share)
+}
+
+func (c Config) logProgress(format string, args ...any) {
+	fmt.Fprintf(c.Progress, format+"\n", args...)
+}

@@ -1,0 +1,51 @@
+package bench
+
+import (
+	"fmt"
+
+	"github.com/dustin/go-humanize"
+)
+
+// FormatRows returns the report as rows of a label and a text.
+func (r *Report) FormatRows() [][]any {
+	var rows [][]any
+	add := func(label, format string, args ...any) {
+		rows = append(rows, []any{label, fmt.Sprintf(format, args...)})
+	}
+	add("Cluster", "%d nodes, %d groups (created in %.1f s), %v window", len(r.Nodes), r.Config.GroupCount, r.CreateSeconds, r.Config.Duration)
+	add("Small writes", "%.0f/s, p50 %v, p99 %v, p99.9 %v, max %v, %d failed", r.SmallPerSecond, r.SmallP50, r.SmallP99, r.SmallP999, r.SmallMax, r.SmallErrorCount)
+	if r.Config.ImportsInFlight > 0 {
+		add("  importing groups", "p99 %v", r.ImportingP99)
+		add("  before imports", "%.0f/s, p50 %v, p99 %v, p99.9 %v", r.SmallOnly.SmallPerSecond, r.SmallOnly.SmallP50, r.SmallOnly.SmallP99, r.SmallOnly.SmallP999)
+		add("Import goodput", "%.0f MiB/s (%.0f sent, %.0f acknowledged)", r.ImportMiBPerSecond, r.SentMiBPerSecond, r.AcknowledgedMiBPerSecond)
+		add("Imports", "%d acknowledged, %d failed, %d not replicated in time, %.0f in flight, p50 %v",
+			r.ImportCount, r.ImportErrorCount, r.Checks.UnreplicatedImportCount, r.MeanImportsInFlight, r.ImportP50)
+	}
+	if r.DiskEfficiency != nil {
+		add("Disk efficiency", "%.2f of %.0f MiB/s", *r.DiskEfficiency, *r.DiskMiBPerSecond)
+	}
+	if r.WriteAmplification != nil {
+		add("Write amplification", "%.3f, besides %.0f bytes per small write", *r.WriteAmplification, r.SmallDiskBytes)
+	}
+	add("Elections", "%d, and %d leadership transfers", r.ElectionCount, r.TransferCount)
+	add("Within latency bound", "%t", r.WithinLatencyBound)
+	add("Resources", "at most %.0f MiB RSS and %.1f cores per node; %.1f cores for the load", r.MaxRSSMiB, r.MaxNodeCPUCores, r.ClientCPUCores)
+	if len(r.FailedNodes) > 0 {
+		add("Failed nodes", "%v", r.FailedNodes)
+	}
+	if fault := r.Fault; fault != nil {
+		add("Fault", "%s of the leader of %d groups: write gap %v, other groups p99 %v, goodput %.0f MiB/s",
+			fault.Kind, fault.LedGroupCount, fault.WriteGap, fault.OtherGroupsP99, fault.OutageImportMiBPerSecond)
+		add("Restart", "ready in %.1f s, caught up in %.1f s (under load: %t); fsck passed on %d nodes",
+			fault.ReadySeconds, fault.CatchUpSeconds, fault.CaughtUpUnderLoad, r.Checks.FsckNodeCount)
+	}
+	if r.FirstRequestError != "" {
+		add("First request error", "%s", r.FirstRequestError)
+	}
+	checks := r.Checks
+	add("Read back", "%d records, %s; %d failed reads; %d truncations",
+		checks.RecordCount, humanize.IBytes(uint64(checks.RecordBytes)), checks.ReadErrorCount, checks.TruncationCount)
+	add("Verify", "%d errors; %d replicas (%d unreachable), %d orphans, %d dangling references, %d bytes of drift",
+		r.VerifyErrorCount, checks.ReplicaCount, checks.UnreachableReplicaCount, checks.OrphanCount, checks.DanglingCount, checks.DriftBytes)
+	return rows
+}

@@ -1,0 +1,117 @@
+package bench
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/bench/workload"
+)
+
+const (
+	importTimeout = 2 * time.Minute
+	// replicaPollTimeout is the wait for one replica before its health is checked again.
+	replicaPollTimeout = 500 * time.Millisecond
+)
+
+// heldSource stops the group's truncation when the last byte is read. The
+// import cannot commit earlier, so it stays until every replica has it, and a
+// slow upload does not hold back the truncation of a busy group.
+type heldSource struct {
+	*workload.Import
+	getHold func() *uint64
+}
+
+func (s heldSource) ReadAt(buffer []byte, offset int64) (int, error) {
+	if offset+int64(len(buffer)) >= s.SizeBytes {
+		s.getHold()
+	}
+	return s.Import.ReadAt(buffer, offset)
+}
+
+// Import implements workload.Target.
+func (d *driver) Import(ctx context.Context, payload *workload.Import) error {
+	g := d.getGroup(payload.Group)
+	releaseSpace, err := d.budget.reserve(ctx, g.GetRoute().GetReplicas(), payload.SizeBytes)
+	if err != nil {
+		return err
+	}
+	payload.Begin()
+	source := heldSource{payload, sync.OnceValue(g.addHold)}
+	uploadContext, cancel := context.WithTimeout(ctx, importTimeout)
+	defer cancel()
+	g.possibleCount.Add(1)
+	result, err := g.Upload(uploadContext, source, payload.SizeBytes)
+	d.checks.recordError(g, g.recordAppend(result.Offset, payload.ID, err))
+	if err != nil {
+		g.removeHold(source.getHold())
+		releaseSpace()
+		return err
+	}
+	g.addImport(result.Offset, releaseSpace)
+	d.tasks.Go(func() {
+		defer g.removeHold(source.getHold())
+		d.followImport(ctx, g, payload, result.Offset)
+	})
+	return nil
+}
+
+// followImport returns when the acknowledged import may be truncated.
+func (d *driver) followImport(ctx context.Context, g *group, payload *workload.Import, offset uint64) {
+	replicaCount, ok := d.waitForReplicas(ctx, g, offset)
+	if ok {
+		payload.MarkReplicated(replicaCount)
+	} else if ctx.Err() == nil {
+		d.checks.update(func(checks *Checks) { checks.UnreplicatedImportCount++ })
+	}
+	retainedUntil := time.Now().Add(d.config.Retention)
+	if isSelected(int(payload.ID), d.config.ReadBackShare) {
+		readContext, cancel := context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
+		if err := d.checkRange(readContext, g, offset, offset+1); ctx.Err() == nil {
+			d.checks.recordReadError(g, err)
+		}
+	}
+	workload.SleepUntil(ctx, retainedUntil)
+}
+
+// waitForReplicas waits until a majority and all healthy replicas hold the
+// record at offset, and returns their number. A replica's log holds a reference
+// only if its payload is synced there (I4), so a follower read is proof.
+func (d *driver) waitForReplicas(ctx context.Context, g *group, offset uint64) (int, bool) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	holders := map[string]bool{}
+	for replicas := g.GetRoute().GetReplicas(); ; {
+		retryTime := time.Now().Add(replicaPollTimeout)
+		isComplete := true
+		for _, address := range replicas {
+			if holders[address] || !d.monitor.isHealthy(address) {
+				continue
+			}
+			if hasRecord(ctx, g, address, offset) {
+				holders[address] = true
+			} else {
+				isComplete = false
+			}
+		}
+		if isComplete && len(holders) > len(replicas)/2 {
+			return len(holders), true
+		}
+		if !workload.SleepUntil(ctx, retryTime) {
+			return 0, false
+		}
+		d.monitor.refreshLiveness(ctx)
+		if status, err := g.GetStatus(ctx, client.ReadOptions{}); err == nil {
+			replicas = status.Replicas
+		}
+	}
+}
+
+func hasRecord(ctx context.Context, g *group, address string, offset uint64) bool {
+	ctx, cancel := context.WithTimeout(ctx, replicaPollTimeout)
+	defer cancel()
+	page, err := g.Read(ctx, offset, client.ReadOptions{Follower: true, Address: address, MinOffset: offset + 1, MaxRecords: 1})
+	return err == nil && len(page.Records) == 1
+}

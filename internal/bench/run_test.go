@@ -1,0 +1,116 @@
+package bench
+
+import (
+	"context"
+	"io"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/bench/workload"
+	"github.com/milvale/sidelog/internal/devcluster"
+	"github.com/milvale/sidelog/internal/devcluster/devtest"
+)
+
+func TestMain(m *testing.M) { devtest.Main(m) }
+
+func newLightConfig(t *testing.T) Config {
+	config := NewConfig()
+	config.Binary, config.Directory = devtest.GetBinary(t), t.TempDir()
+	config.GroupCount, config.SmallRate, config.ImportsInFlight, config.ImportRateMiB = 12, 500, 4, 8
+	config.MinImportBytes, config.MaxImportBytes = 128<<10, workload.Mebibyte
+	config.WarmUp, config.SmallOnly, config.Ramp, config.Duration = 0, time.Second, 0, 3*time.Second
+	config.ReadBackShare, config.Retention, config.ProbeDuration = 0.5, 0, 0
+	return config
+}
+
+func requireEmptyDirectory(t *testing.T, directory string) {
+	entries, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	require.Empty(t, entries)
+}
+
+func TestRunSurvivesFaults(t *testing.T) {
+	for name, fault := range map[string]FaultConfig{
+		"kill of a leader":        {Kind: FaultKill},
+		"power loss of all nodes": {Kind: FaultPowerLoss, NodeIndexes: []int{0, 1, 2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			config := newLightConfig(t)
+			fault.At, fault.Duration = time.Second, time.Second
+			config.Fault, config.Duration = fault, 4*time.Second
+			report, err := Run(t.Context(), config)
+			require.NoError(t, err)
+			require.Empty(t, report.Checks.Errors)
+			require.Equal(t, 3, report.Checks.FsckNodeCount)
+			require.EqualValues(t, 3*config.GroupCount, report.Checks.ReplicaCount)
+			require.Positive(t, report.Checks.RecordCount)
+			require.Positive(t, report.Fault.LedGroupCount)
+			require.Len(t, report.Fault.Nodes, max(len(fault.NodeIndexes), 1))
+			requireEmptyDirectory(t, config.Directory)
+		})
+	}
+}
+
+func TestClientsShareAClusterAndDeleteOnlyTheirGroups(t *testing.T) {
+	cluster := devtest.StartCluster(t, devcluster.Config{NodeCount: 5})
+	c, err := client.New(client.Config{Addresses: cluster.Addresses()})
+	require.NoError(t, err)
+	defer c.Close()
+	_, err = c.CreateGroup(t.Context(), "bench-of-a-user", 3)
+	require.NoError(t, err)
+
+	config := newLightConfig(t)
+	config.Addresses, config.FiveReplicaShare = cluster.Addresses(), 0.25
+	config.ClientCount, config.StartAt = 2, time.Now().Add(5*time.Second)
+	parts := make([]Measurements, config.ClientCount)
+	var clients errgroup.Group
+	for index := range parts {
+		clientConfig := config
+		clientConfig.ClientIndex = index
+		clients.Go(func() error {
+			report, err := Run(t.Context(), clientConfig)
+			if err == nil {
+				parts[index] = roundTripThroughFile(t, report.Measurements)
+			}
+			return err
+		})
+	}
+	require.NoError(t, clients.Wait())
+	report, err := Merge(parts)
+	require.NoError(t, err)
+	require.Empty(t, report.Checks.Errors)
+	require.EqualValues(t, 9*3+3*5, report.Checks.ReplicaCount)
+	require.Positive(t, report.ImportMiBPerSecond)
+	require.Positive(t, report.Checks.TruncationCount)
+
+	routes, err := c.ListGroups(t.Context(), "bench")
+	require.NoError(t, err)
+	require.Len(t, routes, 1)
+	require.Equal(t, "bench-of-a-user", routes[0].Group)
+}
+
+// cancelingWriter calls cancel when the load is about to start.
+type cancelingWriter struct{ cancel func() }
+
+func (w cancelingWriter) Write(line []byte) (int, error) {
+	if strings.HasPrefix(string(line), "running the load") {
+		w.cancel()
+	}
+	return io.Discard.Write(line)
+}
+
+func TestCanceledRunDeletesItsData(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	config := newLightConfig(t)
+	config.Duration, config.Progress = time.Hour, cancelingWriter{cancel}
+	_, err := Run(ctx, config)
+	require.ErrorIs(t, err, context.Canceled)
+	requireEmptyDirectory(t, config.Directory)
+}

@@ -1,0 +1,139 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/milvale/sidelog/internal/bench"
+)
+
+func newBenchCommand(options *globalOptions) *cobra.Command {
+	config := bench.NewConfig()
+	command := &cobra.Command{
+		Use:   "bench",
+		Short: "Measure import goodput and small-write latency, and check every result",
+		Long: "Runs bulk imports beside small writes, tailing readers and truncation, on a temporary\n" +
+			"local cluster or, with --addr, on temporary groups of an existing one. It then reads\n" +
+			"back what is left, verifies the cluster and deletes its data.\n\n" +
+			"Rates and limits are totals over all clients. A failed request has infinite latency,\n" +
+			"which JSON shows as 1000000000 ms. The exit code is 1 if any check fails.",
+		Example: "  sidelog bench --duration 60s\n" +
+			"  sidelog bench --imports-in-flight 0 --small-in-flight 16384\n" +
+			"  sidelog bench --duration 30s --fault power-loss --fault-at 10s --fault-duration 5s",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			config.Progress = command.ErrOrStderr()
+			if command.Flags().Changed("addr") {
+				config.Addresses = options.addresses
+			}
+			if config.TLS, err = options.loadTLS(); err != nil {
+				return err
+			}
+			report, err := bench.Run(command.Context(), config)
+			if report == nil {
+				return err
+			}
+			return errors.Join(options.printBenchReport(command.OutOrStdout(), report), err)
+		},
+	}
+	options.addClientFlags(command)
+	addWorkloadFlags(command.Flags(), &config)
+	addBenchClusterFlags(command.Flags(), &config)
+	command.AddCommand(newBenchMergeCommand(options))
+	return command
+}
+
+func addWorkloadFlags(flags *pflag.FlagSet, c *bench.Config) {
+	flags.Uint64Var(&c.Seed, "seed", c.Seed, "seed of the data and the traffic")
+	flags.IntVar(&c.GroupCount, "groups", c.GroupCount, "number of groups; small writes follow Zipf(1.1) over them")
+	flags.Float64Var(&c.FiveReplicaShare, "five-replica-share", 0, "fraction of groups with 5 replicas")
+	flags.DurationVar(&c.Duration, "duration", c.Duration, "length of the measured window")
+	flags.DurationVar(&c.WarmUp, "warm-up", c.WarmUp, "small writes before anything is measured")
+	flags.DurationVar(&c.SmallOnly, "small-only", c.SmallOnly, "measured phase of small writes before the imports start")
+	flags.DurationVar(&c.Ramp, "ramp", c.Ramp, "imports before the window starts")
+
+	flags.Float64Var(&c.SmallRate, "small-rate", c.SmallRate, "256-byte writes per second, open loop")
+	flags.IntVar(&c.SmallInFlight, "small-in-flight", 0, "keep this many small writes outstanding instead (closed loop)")
+	flags.DurationVar(&c.SmallTimeout, "small-timeout", c.SmallTimeout, "latency above which a small write counts as failed")
+	flags.Float64Var(&c.BurstRate, "burst-rate", 0, "small writes per second during bursts")
+	flags.DurationVar(&c.BurstPeriod, "burst-period", c.BurstPeriod, "time from one burst to the next")
+	flags.DurationVar(&c.BurstDuration, "burst-duration", c.BurstDuration, "length of a burst")
+
+	flags.IntVar(&c.ImportsInFlight, "imports-in-flight", c.ImportsInFlight, "limit on concurrent imports; 0 for no imports")
+	flags.Float64Var(&c.ImportRateMiB, "import-rate", 0, "pace imports to this many MiB/s; 0 for unpaced")
+	addSizeFlag(flags, &c.MinImportBytes, "import-min-size", c.MinImportBytes, "smallest import")
+	addSizeFlag(flags, &c.MaxImportBytes, "import-max-size", c.MaxImportBytes, "largest import")
+	flags.Float64Var(&c.HotImportShare, "hot-import-share", c.HotImportShare, "fraction of imports sent to the 10 hottest groups")
+
+	flags.IntVar(&c.TailGroupCount, "tail-groups", c.TailGroupCount, "number of hottest groups to tail and check")
+	flags.Float64Var(&c.ReadBackShare, "read-back-share", c.ReadBackShare, "fraction of imports to read back under load")
+	flags.DurationVar(&c.Retention, "retention", c.Retention, "time for which a replicated import is kept")
+}
+
+func addBenchClusterFlags(flags *pflag.FlagSet, c *bench.Config) {
+	flags.IntVar(&c.NodeCount, "nodes", c.NodeCount, "number of local nodes")
+	flags.StringVar(&c.Directory, "dir", "", "parent of the local nodes' temporary directory (default: the system's)")
+	flags.StringArrayVar(&c.ServeArgs, "serve-arg", nil, "extra argument of each local node; repeatable")
+	addSizeFlag(flags, &c.DiskBudgetBytes, "disk-budget", 0, "limit on stored imports per host (default: half of its free space)")
+	flags.DurationVar(&c.ProbeDuration, "disk-probe", c.ProbeDuration, "time to measure the local disk at each queue depth; 0 to skip")
+	flags.Float64Var(&c.DiskBandwidthMiB, "disk-bandwidth", 0, "MiB/s of all the cluster's disks together, instead of measuring it")
+
+	flags.StringVar(&c.Fault.Kind, "fault", "", "stop local nodes under load: kill or power-loss")
+	flags.IntSliceVar(&c.Fault.NodeIndexes, "fault-nodes", nil, "indexes of the nodes to stop (default: the hottest group's leader)")
+	flags.DurationVar(&c.Fault.At, "fault-at", c.Fault.At, "time of the fault in the window")
+	flags.DurationVar(&c.Fault.Duration, "fault-duration", c.Fault.Duration, "time from the fault to the restart")
+
+	flags.StringVar(&c.GroupPrefix, "group-prefix", c.GroupPrefix, "start of the names of the temporary groups")
+	flags.IntVar(&c.ClientCount, "client-count", c.ClientCount, "number of bench processes that share the load")
+	flags.IntVar(&c.ClientIndex, "client-index", 0, "index of this process, from 0")
+	flags.Func("start-at", "`time` at which all clients start the load, in RFC 3339 or Unix seconds", func(text string) (err error) {
+		if seconds, err := strconv.ParseInt(text, 10, 64); err == nil {
+			c.StartAt = time.Unix(seconds, 0)
+			return nil
+		}
+		c.StartAt, err = time.Parse(time.RFC3339, text)
+		return err
+	})
+}
+
+func newBenchMergeCommand(options *globalOptions) *cobra.Command {
+	return &cobra.Command{
+		Use:   "merge FILE...",
+		Short: "Combine the --json reports of all clients of one run",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, paths []string) error {
+			parts := make([]bench.Measurements, len(paths))
+			for index, path := range paths {
+				var err error
+				if parts[index], err = bench.ReadMeasurements(path); err != nil {
+					return err
+				}
+			}
+			report, err := bench.Merge(parts)
+			if err != nil {
+				return err
+			}
+			return options.printBenchReport(command.OutOrStdout(), report)
+		},
+	}
+}
+
+// printBenchReport returns an error if the run found any.
+func (o *globalOptions) printBenchReport(output io.Writer, report *bench.Report) (err error) {
+	if o.json {
+		err = printJSON(output, report)
+	} else {
+		err = printTable(output, report.FormatRows())
+	}
+	if report.VerifyErrorCount > 0 {
+		return fmt.Errorf("%d checks failed:\n%s", report.VerifyErrorCount, strings.Join(report.Checks.Errors, "\n"))
+	}
+	return err
+}
