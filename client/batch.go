@@ -14,8 +14,8 @@ import (
 const (
 	// maxCoalescedBytes closes a batch of plain appends.
 	maxCoalescedBytes = 128 << 10
-	// A recycled batch keeps a buffer of up to minBufferBytes and a call list of up to maxRetainedCalls.
-	minBufferBytes   = 1 << 10
+	// A recycled batch keeps a buffer of up to maxRetainedBytes and a call list of up to maxRetainedCalls.
+	maxRetainedBytes = 1 << 10
 	maxRetainedCalls = 16
 
 	// Field numbers of AppendRequests.requests and AppendRequest.records.
@@ -36,9 +36,9 @@ type call struct {
 // record each. Its records do not change after an attempt with an unknown
 // outcome, because the server identifies them by the sequence alone.
 type batch struct {
-	next     *batch
-	settings appendSettings
-	calls    []call
+	previous, next *batch
+	settings       appendSettings
+	calls          []call
 	// records holds the encoded AppendRequest.records field.
 	records *[]byte
 	// uploadData is set instead of records for a record that needs an upload.
@@ -51,8 +51,8 @@ type batch struct {
 	minOffset uint64
 	// requestID is nonzero while an attempt is in flight.
 	requestID uint64
-	// hasPrevious is set if the latest attempt depends on an earlier batch.
-	hasPrevious bool
+	// previousSequence is the batch that the latest attempt depends on, or 0.
+	previousSequence uint64
 	// isUnknown is set once an attempt has ended with an unknown outcome.
 	isUnknown bool
 }
@@ -68,7 +68,7 @@ func newBatch(settings *appendSettings) *batch {
 func (b *batch) recycle() {
 	if b.records != nil {
 		*b.records = (*b.records)[:0]
-		if cap(*b.records) > minBufferBytes {
+		if cap(*b.records) > maxRetainedBytes {
 			codec.Pool{}.Put(b.records)
 			b.records = nil
 		}
@@ -97,7 +97,7 @@ func (b *batch) addRecord(record *api.NewRecord) int {
 
 func (b *batch) reserve(extraBytes int) {
 	if b.records == nil {
-		b.records = codec.Pool{}.Get(max(extraBytes, minBufferBytes))
+		b.records = codec.Pool{}.Get(extraBytes)
 		*b.records = (*b.records)[:0]
 	}
 	old := b.records

@@ -103,7 +103,7 @@ func (p *pipeline) push(b *batch) {
 	} else {
 		p.tail.next = b
 	}
-	p.tail = b
+	b.previous, p.tail = p.tail, b
 	if p.unsent == nil {
 		p.unsent = b
 	}
@@ -113,15 +113,17 @@ func (p *pipeline) push(b *batch) {
 	}
 }
 
-// remove unlinks and recycles b, which follows previous or is the head.
-func (p *pipeline) remove(previous, b *batch) {
-	if previous == nil {
+// remove unlinks and recycles b.
+func (p *pipeline) remove(b *batch) {
+	if b == p.head {
 		p.head = b.next
 	} else {
-		previous.next = b.next
+		b.previous.next = b.next
 	}
-	if p.tail == b {
-		p.tail = previous
+	if b == p.tail {
+		p.tail = b.previous
+	} else {
+		b.next.previous = b.previous
 	}
 	if p.unsent == b {
 		p.unsent = b.next
@@ -176,7 +178,7 @@ func (p *pipeline) uploadHead(b *batch) {
 	var due completions
 	p.mutex.Lock()
 	b.complete(result, err, &due)
-	p.remove(nil, b)
+	p.remove(b)
 	p.isUploading = false
 	p.schedule()
 	p.mutex.Unlock()
@@ -201,12 +203,11 @@ func (p *pipeline) collect(target *node, message *outgoingMessage) {
 		if !b.isUnknown || b.settings.key != "" {
 			b.minOffset = p.group.nextOffset.Load()
 		}
-		previousSequence := uint64(0)
-		for earlier := p.head; earlier != b; earlier = earlier.next {
-			previousSequence = earlier.sequence
+		b.previousSequence = 0
+		if b.previous != nil {
+			b.previousSequence = b.previous.sequence
 		}
-		b.hasPrevious = previousSequence != 0
-		b.requestID = message.add(p, b, previousSequence)
+		b.requestID = message.add(p, b)
 		p.inFlightCount++
 		p.unsent = b.next
 	}
@@ -217,10 +218,9 @@ func (p *pipeline) collect(target *node, message *outgoingMessage) {
 func (p *pipeline) handleResponse(source *node, response *api.AppendResponse, due *completions) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	var previous *batch
 	b := p.head
 	for b != p.unsent && b.requestID != response.RequestId {
-		previous, b = b, b.next
+		b = b.next
 	}
 	if b == p.unsent || source != p.target {
 		return
@@ -231,13 +231,13 @@ func (p *pipeline) handleResponse(source *node, response *api.AppendResponse, du
 	if response.Error == nil {
 		b.isUnknown = false
 		b.complete(p.group.newAppendResult(response, b.settings.key != ""), nil, due)
-		p.remove(previous, b)
+		p.remove(b)
 		if p.isRecovering && !p.needsRewind {
 			p.isRecovering, p.retrier = false, retrier{}
 		}
 	} else if final := p.recordFailure(b, response.Error); final != nil {
 		b.complete(AppendResult{}, withOutcome(final, b.isUnknown), due)
-		p.remove(previous, b)
+		p.remove(b)
 	}
 	p.schedule()
 }
@@ -247,7 +247,7 @@ func (p *pipeline) recordFailure(b *batch, failure *api.Error) *api.Error {
 	b.isUnknown = b.isUnknown || failure.Outcome == api.Outcome_OUTCOME_UNKNOWN
 	p.isRecovering = true
 	switch {
-	case failure.Code == api.Code_CODE_OUT_OF_ORDER && b.hasPrevious:
+	case failure.Code == api.Code_CODE_OUT_OF_ORDER && b.previousSequence != 0:
 		// The predecessor failed, or was a duplicate of an older key.
 	case failure.Code == api.Code_CODE_PRODUCER_EXPIRED:
 		raise(&p.group.nextOffset, failure.NextOffset)
@@ -293,7 +293,7 @@ func (p *pipeline) handleOpenFailure(source *node, failure *api.Error, due *comp
 	if p.canSend() {
 		if final := p.backOff(failure); final != nil {
 			p.head.complete(AppendResult{}, withOutcome(final, p.head.isUnknown), due)
-			p.remove(nil, p.head)
+			p.remove(p.head)
 		}
 	}
 	p.schedule()

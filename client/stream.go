@@ -106,13 +106,13 @@ func newOutgoingMessage() *outgoingMessage {
 func (m *outgoingMessage) isFull() bool { return len(m.encoded) >= maxMessageBytes }
 
 // add encodes one attempt of b and returns its request ID.
-func (m *outgoingMessage) add(p *pipeline, b *batch, previousSequence uint64) uint64 {
+func (m *outgoingMessage) add(p *pipeline, b *batch) uint64 {
 	m.lastRequestID++
 	m.header.Group, m.header.GroupId, m.header.RequestId = p.group.name, p.group.id, m.lastRequestID
 	b.settings.fillOptions(m.header.Options)
 	producer := m.header.Options.Producer
 	producer.Id, producer.Sequence, producer.MinOffset = p.producerID, b.sequence, b.minOffset
-	producer.MinSequence, producer.PreviousSequence = p.head.sequence, previousSequence
+	producer.MinSequence, producer.PreviousSequence = p.head.sequence, b.previousSequence
 	m.encoded = b.appendRequest(m.encoded, m.header)
 	m.senders = append(m.senders, p)
 	return m.lastRequestID

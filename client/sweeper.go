@@ -83,14 +83,11 @@ func (p *pipeline) expireCalls(due *completions) {
 		}
 		return client.checkContext(ctx, lastFailure)
 	}
-	var previous *batch
 	for b := p.head; b != nil; {
 		next := b.next
 		// A running upload watches its own context.
-		if b == p.head && p.isUploading || b.expireCalls(getError, due) {
-			previous = b
-		} else {
-			p.remove(previous, b)
+		if isRunning := b == p.head && p.isUploading; !isRunning && !b.expireCalls(getError, due) {
+			p.remove(b)
 		}
 		b = next
 	}
