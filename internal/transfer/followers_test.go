@@ -11,7 +11,7 @@ import (
 )
 
 // largeBytes exceeds all windows and buffers between a leader and a follower's disk.
-const largeBytes = 40 * mib
+const largeBytes = 24 * mib
 
 func TestFailingFollowerIsDroppedAndFetchesLater(t *testing.T) {
 	for name, rule := range map[string]faultfs.Rule{
@@ -101,7 +101,7 @@ func TestPartitionDuringAnUpload(t *testing.T) {
 }
 
 func TestFullDisks(t *testing.T) {
-	const smallDiskBytes = 32 * mib
+	const smallDiskBytes = 20 * mib
 	data := make([]byte, largeBytes)
 	t.Run("one follower", func(t *testing.T) {
 		runOnMemnet(t, 3, map[uint64]int64{3: smallDiskBytes}, func(t *testing.T, c *testCluster) {

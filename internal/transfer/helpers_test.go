@@ -64,6 +64,7 @@ func (n *testNode) GetHealth() transport.Health {
 
 // runOnMemnet runs test in virtual time on nodeCount stores with in-memory disks. maxDiskBytes caps single stores.
 func runOnMemnet(t *testing.T, nodeCount uint64, maxDiskBytes map[uint64]int64, test func(*testing.T, *testCluster)) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := &testCluster{network: memnet.New(), nodes: []*testNode{nil}, addresses: map[uint64]string{}}
 		c.network.SetDelay(time.Millisecond)
