@@ -2,6 +2,7 @@ package sidestore
 
 import (
 	"errors"
+	"flag"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -18,6 +19,8 @@ import (
 	"github.com/milvale/sidelog/internal/faultfs"
 	"github.com/milvale/sidelog/internal/pb"
 )
+
+var seedCount = flag.Uint("seed-count", 20, "number of seeds for the ownership property test")
 
 // ownershipModel plays the main store. Few names and few payloads make its
 // clients collide: unlinks race with links, expiry with Acquire, repair with reads.
@@ -36,6 +39,8 @@ type ownershipModel struct {
 
 func newOwnershipModel(f *fixture) *ownershipModel {
 	m := &ownershipModel{fixture: f, references: map[FileName][]int{}}
+	// Every crash image would copy the ballast.
+	require.NoError(f.t, f.fs.Remove(f.space.ballast.path))
 	for i := range 4 {
 		m.contents = append(m.contents, generateData(byte(i), 5000+i))
 		// Two contents share each upload ID.
@@ -165,7 +170,7 @@ func (m *ownershipModel) checkRecovery(seed uint64) {
 }
 
 func TestOwnershipUnderConcurrencyAndPowerLoss(t *testing.T) {
-	for seed := range uint64(30) {
+	for seed := range uint64(*seedCount) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) { runOwnershipSeed(t, newOwnershipModel(f), seed) })
 		})

@@ -1,6 +1,7 @@
 package sidestore
 
 import (
+	"slices"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -100,13 +101,13 @@ func TestWALUsesTheBallastAndLevelsRecover(t *testing.T) {
 		advanceTime(spacePollInterval)
 		require.Equal(t, SpaceExhausted, f.GetSpaceLevel())
 		data := generateData(1, maxWrittenBallastBytes+mebibyte)
-		_, err = wal.Write(data[:100])
+		_, err = wal.Write(slices.Clone(data[:100])) // Write may modify its argument.
 		require.NoError(t, err)
 		require.False(t, f.hasBallast())
 
 		// This write exceeds the ballast and waits for space.
 		time.AfterFunc(diskFullTimeout/2, func() { _ = f.faults.SetFaults(faultfs.Faults{CapacityBytes: 64 * mebibyte}) })
-		_, err = wal.Write(data[100:])
+		_, err = wal.Write(slices.Clone(data[100:]))
 		require.NoError(t, err)
 		requireFileData(t, f.fs, "/node/1.log", data)
 		advanceTime(spacePollInterval)

@@ -107,12 +107,15 @@ func (f *stagedFile) writeQueuedChunks() (*pb.Manifest, error) {
 }
 
 func (f *stagedFile) startWrite(write chunkWrite, reservedBytes int64) error {
+	if err := f.createFile(); err != nil {
+		return err
+	}
 	data := write.chunk.Bytes()
 	slot, err := f.acquireSlot(int64(len(data)))
 	if err != nil {
 		return err
 	}
-	if err := f.prepareFile(write.offset+int64(len(data)), reservedBytes); err != nil {
+	if err := f.allocateSpace(write.offset+int64(len(data)), reservedBytes); err != nil {
 		slot.release()
 		return err
 	}
@@ -141,16 +144,28 @@ func (f *stagedFile) acquireSlot(costBytes int64) (slot, error) {
 	return w.store.scheduler.acquireSlot(w.ctx, w.getPriority().getWriteClass(), costBytes, advantage)
 }
 
-// prepareFile creates the file and allocates blocks through at least endOffset.
-func (f *stagedFile) prepareFile(endOffset, reservedBytes int64) error {
+// createFile does nothing if the file exists. The kernel serializes creates and
+// renames in one directory; queueing the creates here instead lets the renames
+// of Link, which are on the commit path, wait for one create at most.
+func (f *stagedFile) createFile() error {
+	if f.file != nil {
+		return nil
+	}
 	s := f.writer.store
-	if f.file == nil {
-		file, err := s.fs.Create(s.getPath(f.name), writeCategory)
-		if err != nil {
-			return err
-		}
+	if err := s.createPermit.Acquire(f.writer.ctx, 1); err != nil {
+		return err
+	}
+	defer s.createPermit.Release(1)
+	file, err := s.fs.Create(s.getPath(f.name), writeCategory)
+	if err == nil {
 		f.file = newDataFile(file)
 	}
+	return err
+}
+
+// allocateSpace allocates the reserved blocks unless those through endOffset already are.
+func (f *stagedFile) allocateSpace(endOffset, reservedBytes int64) error {
+	s := f.writer.store
 	if endOffset <= f.accountedBytes {
 		return nil
 	}
@@ -172,14 +187,14 @@ func (f *stagedFile) prepareFile(endOffset, reservedBytes int64) error {
 // syncFile makes the file exactly the payload, and durable. Its directory entry is left to Link.
 func (f *stagedFile) syncFile(sizeBytes int64) error {
 	s := f.writer.store
+	if err := f.createFile(); err != nil {
+		return err
+	}
 	slot, err := s.scheduler.acquireSlot(f.writer.ctx, classSync, metadataCostBytes, 0)
 	if err != nil {
 		return err
 	}
 	defer slot.release()
-	if err := f.prepareFile(0, 0); err != nil {
-		return err
-	}
 	if f.allocatedBytes > sizeBytes {
 		if err := truncateFile(f.file, sizeBytes); err != nil {
 			return err

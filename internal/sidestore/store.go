@@ -23,6 +23,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 )
 
 var (
@@ -67,6 +68,7 @@ type Store struct {
 	scheduler     *scheduler
 	space         *spaceAccount
 	verifyPool    *ChunkPool
+	createPermit  *semaphore.Weighted
 
 	// ctx ends with the cause ErrClosed or that of a failed directory sync.
 	ctx          context.Context
@@ -105,6 +107,7 @@ func Open(config Config) (*Store, error) {
 		directoryPath: config.FS.PathJoin(config.Directory, DirectoryName),
 		scheduler:     newScheduler(),
 		verifyPool:    NewChunkPool(2 * readAheadChunkCount * ChunkBytes),
+		createPermit:  semaphore.NewWeighted(1),
 		unlinkSignal:  make(chan struct{}, 1),
 		writers:       map[uploadKey]*Writer{},
 		payloads:      map[uploadKey][]*payloadState{},
