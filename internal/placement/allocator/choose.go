@@ -26,7 +26,7 @@ func (a *Allocator) chooseCopyset(anchor *store, size int) []*store {
 		return existing
 	}
 	fresh := a.extend([]*store{anchor}, size, nil)
-	if existing != nil && !(a.isUsable(fresh) && a.isWithinLimits(fresh)) {
+	if existing != nil && (!a.isUsable(fresh) || !a.isWithinLimits(fresh)) {
 		return existing
 	}
 	return fresh

@@ -95,9 +95,10 @@ func (b balancer) isMovable(g *group) bool {
 	return !g.busy && g.isSettled() && b.isLive(g.leader) && b.countLive(g.target) == len(g.target)
 }
 
+// CanReceive leaves a fifth of a store's space for the groups that it has.
 func (b balancer) CanReceive(storeID uint64) bool {
 	s := b.getStore(storeID)
-	return b.isSettled(s) && s.incomingCount < maxIncomingCount
+	return b.isSettled(s) && s.incomingCount < maxIncomingCount && s.status.DiskAvailableBytes >= s.status.DiskUsedBytes/4
 }
 
 func (b balancer) CanMove(groupID uint64) bool {

@@ -2,6 +2,7 @@ package control
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -119,6 +120,21 @@ func TestDeadStoreKeepsItsReplicasUntilDeadAfter(t *testing.T) {
 	s.run(2 * time.Minute)
 	s.requireConverged()
 	require.Greater(t, len(dead.replicas), 140)
+}
+
+func TestFullStoresReceiveNoReplicas(t *testing.T) {
+	s := newSimulation(t, 1, 3)
+	full := s.addNode()
+	full.status.Space = "imports-refused"
+	s.run(2 * time.Second)
+	s.createGroups(100)
+	nearlyFull := s.addNode()
+	nearlyFull.status.DiskUsedBytes, nearlyFull.status.DiskAvailableBytes = 90, 10
+	s.run(time.Minute)
+	s.requireConverged()
+	for _, node := range []*simulatedNode{full, nearlyFull} {
+		require.Subset(t, []uint64{catalog.MetaGroupID}, slices.Collect(maps.Keys(node.replicas)))
+	}
 }
 
 func TestCopiesAreLimitedByBytes(t *testing.T) {

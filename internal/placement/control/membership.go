@@ -20,27 +20,36 @@ const (
 	copyTargetTimeout = 30 * time.Second
 )
 
-// repairTarget replaces the target's stores that are out of service or dead.
+// repairTarget replaces the target's stores that cannot hold their replica.
 func (c *Controller) repairTarget(g *group) {
 	stores := g.targetStores // a copy, since setTarget changes it
 	for _, s := range stores[:len(g.target)] {
-		if s.live && s.isInService() {
-			continue
-		}
-		storeID, timeout := s.record.Id, c.deadAfter
-		if !catalog.IsVoter(g.config, storeID) {
-			timeout = min(timeout, copyTargetTimeout)
-		}
-		if s.isInService() && c.now.Sub(s.lastReport) < timeout {
+		if !c.needsReplacement(g, s) {
 			continue
 		}
 		// A successor registers with its first report and is live after its last page.
 		if successor := c.stores[s.record.SuccessorId]; successor != nil && !successor.live && c.now.Sub(successor.lastReport) < livenessTimeout {
 			continue
 		}
-		if target := c.allocator.Replace(g.target, storeID, s.record.SuccessorId); target != nil {
+		if target := c.allocator.Replace(g.target, s.record.Id, s.record.SuccessorId); target != nil {
 			c.setTarget(g, target)
 		}
+	}
+}
+
+// needsReplacement gives up sooner on a store that has no voter yet, since
+// choosing another one then discards little.
+func (c *Controller) needsReplacement(g *group, s *store) bool {
+	hasVoter := g.isOnTarget || catalog.IsVoter(g.config, s.record.Id)
+	switch {
+	case !s.isInService():
+		return true
+	case s.live:
+		return !hasVoter && !s.isAvailable()
+	case hasVoter:
+		return c.now.Sub(s.lastReport) >= c.deadAfter
+	default:
+		return c.now.Sub(s.lastReport) >= min(c.deadAfter, copyTargetTimeout)
 	}
 }
 
