@@ -59,17 +59,21 @@ func (p *peer) dialSession(ctx context.Context) *session {
 	dialCtx, cancelDials := context.WithCancel(ctx)
 	defer cancelDials()
 	results := make(chan dialResult)
-	timer := time.NewTimer(0)
+	timer := time.NewTimer(maxRedialDelay)
 	defer timer.Stop()
+	startDial := func() {
+		p.transport.startTask(func() { p.dialLiveness(dialCtx, results) })
+		timer.Reset(maxRedialDelay)
+	}
+	startDial()
 	for delay := minRedialDelay; ; {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-p.redial:
-			timer.Reset(0)
+			startDial()
 		case <-timer.C:
-			p.transport.startTask(func() { p.dialLiveness(dialCtx, results) })
-			timer.Reset(maxRedialDelay)
+			startDial()
 		case result := <-results:
 			if result.err == nil {
 				return p.openSession(ctx, result)
@@ -170,6 +174,9 @@ func (s *session) runFrameSender() {
 
 // sleep returns after delay, or when ctx ends.
 func sleep(ctx context.Context, delay time.Duration) {
+	if delay <= 0 {
+		return
+	}
 	select {
 	case <-ctx.Done():
 	case <-time.After(delay):

@@ -98,8 +98,13 @@ func (n *Network) crossRoute(ctx context.Context, r route) error {
 			return ctx.Err()
 		}
 	}
+	// Expired channel timers can crash the race detector in a bubble (golang/go#78156).
+	delay := time.Until(n.scheduleDelivery(r.from, 0))
+	if delay <= 0 {
+		return nil
+	}
 	select {
-	case <-time.After(time.Until(n.scheduleDelivery(r.from, 0))):
+	case <-time.After(delay):
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
