@@ -40,8 +40,9 @@ Always taking from the fullest store was the wrong guess: each donor costs the r
 after 14 moves and then relocated whole groups. Tenfold growth still copies 1.5 to 1.8 times the share, which is the
 price of the peer bound.
 
-The limits were first 9 and 5. Balancing used them up, and removing 30 of 90 stores one by one then left a node with 40
-peers. At 8 and 4 the same run ends with 36.
+Removing 30 of 90 stores one by one left a node with 40 peers. Lowering the limits from 9 and 5 to 8 and 4 seemed to fix
+it (36), but the next run gave 40 again. The cause was that a repair with all stores at the limit chose by replica count
+alone, and so could pick the same store each time. Ranking by the excess gives 30 to 33 peers over 40 runs.
 
 ## Moves
 

@@ -133,7 +133,7 @@ func (a *Allocator) extend(kept []*store, size int, excluded *store) []*store {
 			rank := [6]int{
 				convertBool(!s.Available),
 				convertBool(!a.fitsZone(members, s, size)),
-				convertBool(len(s.copysets[size]) >= copysetLimits[size]),
+				max(0, len(s.copysets[size])+1-copysetLimits[size]),
 				convertBool(len(s.copysets[size]) >= copysetTargets[size]),
 				s.replicaCount,
 				int(((s.ID ^ a.tieBreaker) * 0xff51afd7ed558ccd) >> 33),
