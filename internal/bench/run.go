@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -22,6 +23,10 @@ import (
 func Run(ctx context.Context, config Config) (*Report, error) {
 	if err := config.Validate(); err != nil {
 		return nil, err
+	}
+	if os.Getenv("GOGC") == "" {
+		// The generator's heap is small and turns over fast, and its collections would be measured as latency.
+		defer debug.SetGCPercent(debug.SetGCPercent(400))
 	}
 	run := runLocal
 	if len(config.Addresses) > 0 {
@@ -165,7 +170,11 @@ func (d *driver) runLoad(ctx context.Context, cluster *devcluster.Cluster, measu
 	d.renewAppendContext(loadContext)
 	d.repeat(loadContext, time.Second, d.renewAppendContext)
 	d.startTails(loadContext)
-	d.repeat(loadContext, truncationInterval, d.truncateGroups)
+	// Truncation stops with the window, which leaves files to verify. A request
+	// is not canceled, since it could then take effect during the checks.
+	windowContext, cancel := context.WithDeadline(loadContext, start.Add(time.Duration(window.To)*time.Second))
+	defer cancel()
+	d.repeat(windowContext, truncationInterval, func(context.Context) { d.truncateGroups(ctx) })
 	d.repeat(loadContext, time.Second, d.monitor.refreshDeadNodes)
 
 	var observers sync.WaitGroup

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -159,13 +160,17 @@ func TestValidateNamesEachBadParameter(t *testing.T) {
 
 // BenchmarkGenerator reports the generator's own limits, against a target that does nothing.
 func BenchmarkGenerator(b *testing.B) {
-	config := newTestConfig()
-	config.GroupCount, config.SmallRate = 20000, 2e6
 	target := fakeTarget{appendSmall: func(_ Record, _ []byte, done func(error)) { done(nil) }}
-	for b.Loop() {
-		summary := NewGenerator(config, time.Now().Add(100*time.Millisecond)).Run(b.Context(), target).Summarize(config.GetWindow())
-		b.ReportMetric(summary.SmallPerSecond, "writes/s")
-		b.ReportMetric(float64(summary.SmallP50), "p50-ms")
-		b.ReportMetric(float64(summary.SmallP99), "p99-ms")
+	for _, rate := range []int{20000, 150000, 2000000} {
+		b.Run(strconv.Itoa(rate), func(b *testing.B) {
+			config := newTestConfig()
+			config.GroupCount, config.SmallRate, config.WarmUp = 20000, float64(rate), time.Second
+			for b.Loop() {
+				summary := NewGenerator(config, time.Now()).Run(b.Context(), target).Summarize(config.GetWindow())
+				b.ReportMetric(summary.SmallPerSecond, "writes/s")
+				b.ReportMetric(float64(summary.SmallP50), "p50-ms")
+				b.ReportMetric(float64(summary.SmallP99), "p99-ms")
+			}
+		})
 	}
 }
