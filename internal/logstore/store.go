@@ -15,6 +15,7 @@
 package logstore
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -130,6 +131,14 @@ func (s *Store) Close() error { return s.db.Close() }
 
 // GetDiskUsageBytes returns the space that the database occupies.
 func (s *Store) GetDiskUsageBytes() int64 { return int64(s.db.Metrics().DiskSpaceUsage()) }
+
+// Compact rewrites the whole database, which frees the space of dropped entries.
+func (s *Store) Compact(ctx context.Context) error {
+	return s.db.Compact(ctx, []byte{0}, []byte{0xff}, false)
+}
+
+// GetTableBytes returns the size of the database's tables, which compaction can shrink.
+func (s *Store) GetTableBytes() int64 { return s.db.Metrics().Total().TablesSize }
 
 // GetValue returns a value saved with Write.SetValue, or nil.
 func (s *Store) GetValue(name string) ([]byte, error) { return getValue(s.db, makeValueKey(name)) }

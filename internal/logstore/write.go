@@ -61,6 +61,9 @@ func (w *Write) SetValue(name string, value []byte) {
 	w.add(operation{kind: operationSet, key: makeValueKey(name), value: value})
 }
 
+// NewBarrier returns an empty write that completes after the group's earlier writes.
+func NewBarrier(groupID uint64) *Write { return &Write{groupID: groupID} }
+
 // NewTombstone returns a write which records that the group's replicas up to
 // replicaID must never exist on this store again.
 func NewTombstone(groupID, replicaID uint64) *Write {

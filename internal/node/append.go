@@ -1,0 +1,161 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/logstore"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/replica"
+)
+
+// Append appends one atomic batch of inline records. done runs once, possibly on
+// a Raft worker, and must not block. Appends to a group keep the order of the calls.
+func (n *Node) Append(request *api.AppendRequest, done func(*api.AppendResponse)) {
+	requestID := request.RequestId
+	finish := func(result *replica.Append, err *api.Error) {
+		response := &api.AppendResponse{Error: err}
+		if err == nil {
+			response = makeAppendResponse(result)
+		}
+		response.RequestId = requestID
+		done(response)
+	}
+	proposal, err := n.prepareAppend(request)
+	if err != nil {
+		finish(nil, api.AsError(err))
+		return
+	}
+	proposal.Done = finish
+	if !n.getWorker(proposal.Target.GroupID).post(task{append: proposal}) {
+		finish(nil, n.newStoppedError(api.Refusedf))
+	}
+}
+
+// submitAppend is the blocking form of an append.
+func (n *Node) submitAppend(ctx context.Context, proposal *replica.Append) (*replica.Append, error) {
+	return call(ctx, n.getWorker(proposal.Target.GroupID), func(set *replica.Set, done func(*replica.Append, *api.Error)) {
+		proposal.Done = done
+		set.Append(proposal)
+	})
+}
+
+func makeAppendResponse(result *replica.Append) *api.AppendResponse {
+	return &api.AppendResponse{Offset: result.Result.Offset, Index: result.Result.Index, Term: result.Result.Term, Duplicate: result.Duplicate}
+}
+
+// prepareAppend does the copying and hashing of an append, so that the worker need not.
+func (n *Node) prepareAppend(request *api.AppendRequest) (*replica.Append, error) {
+	batch, err := n.encodeBatch(request.Records, request.Options)
+	if err != nil {
+		return nil, err
+	}
+	if len(batch.KeyHash) > 0 && len(request.Records) == 1 {
+		batch.Digest = api.ComputeDigest(request.Records[0].GetData())
+	} else if len(batch.KeyHash) > 0 {
+		batch.Digest = api.ComputeDigest(batch.Frames)
+	}
+	target, err := n.resolveTarget(request)
+	return &replica.Append{Target: target, Batch: batch, Options: request.Options}, err
+}
+
+func (n *Node) encodeBatch(records []*api.NewRecord, options *api.AppendOptions) (*pb.Batch, error) {
+	if err := validateOptions(options, len(records)); err != nil {
+		return nil, err
+	}
+	inlineBytes := 0
+	for index, record := range records {
+		if err := n.validateRecord(index, record); err != nil {
+			return nil, err
+		}
+		inlineBytes += len(record.GetMetadata()) + len(record.GetData())
+	}
+	if inlineBytes > api.MaxBatchBytes {
+		return nil, api.Refusedf(api.Code_CODE_TOO_LARGE, "the batch has %d bytes, over the limit of %d; upload large records one by one", inlineBytes, api.MaxBatchBytes)
+	}
+	producer := options.GetProducer()
+	batch := &pb.Batch{
+		RecordCount: uint32(len(records)), InlineBytes: uint64(inlineBytes),
+		Frames:     make([]byte, 0, inlineBytes+len(records)*pb.MaxFrameOverheadBytes),
+		ProducerId: producer.GetId(), Sequence: producer.GetSequence(), MinSequence: producer.GetMinSequence(),
+	}
+	for _, record := range records {
+		batch.Frames = pb.AppendRecordFrame(batch.Frames, record.GetMetadata(), record.GetData())
+	}
+	if options != nil {
+		batch.SnapshotCoversBefore = options.SnapshotCoversBefore
+	}
+	if key := options.GetIdempotencyKey(); key != "" {
+		hash := hashKey(key)
+		batch.KeyHash = hash[:]
+	}
+	return batch, nil
+}
+
+func hashKey(key string) logstore.KeyHash {
+	hash := sha256.Sum256([]byte(key))
+	return logstore.KeyHash(hash[:])
+}
+
+func validateOptions(options *api.AppendOptions, recordCount int) error {
+	producer := options.GetProducer()
+	switch {
+	case recordCount == 0:
+		return api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "the batch has no records")
+	case recordCount > api.MaxBatchRecords:
+		return api.Refusedf(api.Code_CODE_TOO_LARGE, "the batch has %d records, over the limit of %d", recordCount, api.MaxBatchRecords)
+	case len(options.GetIdempotencyKey()) > api.MaxKeyBytes:
+		return api.Refusedf(api.Code_CODE_TOO_LARGE, "the idempotency key has %d bytes, over the limit of %d", len(options.IdempotencyKey), api.MaxKeyBytes)
+	case options != nil && options.SnapshotCoversBefore != nil && recordCount != 1:
+		return api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "a snapshot is one record, not %d", recordCount)
+	case producer != nil && (producer.Id == 0 || producer.Sequence == 0 || producer.MinSequence > producer.Sequence):
+		return api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "invalid producer: id %x and sequence %d must be nonzero, and min_sequence %d at most the sequence",
+			producer.Id, producer.Sequence, producer.MinSequence)
+	}
+	return nil
+}
+
+func (n *Node) validateRecord(index int, record *api.NewRecord) error {
+	if len(record.GetMetadata()) > api.MaxMetadataBytes {
+		return api.Refusedf(api.Code_CODE_TOO_LARGE, "record %d has %d bytes of metadata, over the limit of %d", index, len(record.Metadata), api.MaxMetadataBytes)
+	}
+	if err := n.checkRecordSize(uint64(len(record.GetData()))); err != nil || len(record.GetDigest()) == 0 {
+		return err
+	}
+	return checkDigest(api.ComputeDigest(record.Data), record.Digest)
+}
+
+func (n *Node) checkRecordSize(sizeBytes uint64) error {
+	if sizeBytes > uint64(n.config.MaxRecordBytes) {
+		return api.Refusedf(api.Code_CODE_TOO_LARGE, "the record has %d bytes, over the limit of %d", sizeBytes, n.config.MaxRecordBytes)
+	}
+	return nil
+}
+
+// checkDigest accepts an empty expected digest.
+func checkDigest(actual, expected []byte) error {
+	if len(expected) > 0 && !bytes.Equal(actual, expected) {
+		return api.Refusedf(api.Code_CODE_DIGEST_MISMATCH, "the record has digest %x, expected %.32x", actual, expected)
+	}
+	return nil
+}
+
+// LookupKey finds the append that used an idempotency key.
+func (n *Node) LookupKey(ctx context.Context, request *api.LookupKeyRequest) (*api.LookupKeyResponse, error) {
+	target, err := n.resolveTarget(request)
+	if err != nil {
+		return nil, err
+	}
+	hash := hashKey(request.IdempotencyKey)
+	key, err := call(ctx, n.getWorker(target.GroupID), func(set *replica.Set, done func(*pb.KeyRecord, *api.Error)) { set.LookupKey(target, hash, done) })
+	if err != nil {
+		return nil, err
+	}
+	if key == nil {
+		return &api.LookupKeyResponse{}, nil
+	}
+	result := &api.AppendResponse{Offset: key.Result.GetOffset(), Index: key.Result.GetIndex(), Term: key.Result.GetTerm(), Duplicate: true}
+	return &api.LookupKeyResponse{Result: result, Digest: key.Digest}, nil
+}

@@ -1,0 +1,173 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"runtime"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/logstore"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/sidestore"
+)
+
+const maxReportedErrors = 100
+
+// CheckReplica recounts a local replica, checks its side files, and hashes its
+// entries from fromIndex through throughIndex for comparison with its peers.
+func (n *Node) CheckReplica(ctx context.Context, groupID, fromIndex, throughIndex uint64) (check *pb.ReplicaCheck, err error) {
+	ctx, cancel := n.bindContext(ctx)
+	defer cancel()
+	summary, err := n.GetReplica(ctx, groupID)
+	if err != nil {
+		return nil, err
+	}
+	err = n.readStore(func() (err error) {
+		check, err = n.store.Recount(groupID, fromIndex, throughIndex, func(reference sidestore.Reference) (uint64, error) {
+			info, err := n.config.FS.Stat(getSidePath(n.directory, reference.Name))
+			if err = errors.Join(err, n.files.Verify(ctx, reference)); err != nil {
+				return 0, err
+			}
+			return uint64(info.Size()), nil
+		})
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if check == nil {
+		return nil, api.Refusedf(api.Code_CODE_REPLICA_NOT_FOUND, "node %s has no stored replica of group %d", n.config.Address, groupID)
+	}
+	check.HasLogChecksum = check.HasLogChecksum && throughIndex <= summary.AppliedIndex
+	return check, nil
+}
+
+// FindOrphans returns the side files that nothing references or is about to remove.
+func (n *Node) FindOrphans() ([]string, error) { return n.files.FindOrphans() }
+
+func getSidePath(d *directory, name sidestore.FileName) string {
+	return d.fs.PathJoin(d.path, sidestore.DirectoryName, name.String())
+}
+
+// FsckReport is the result of Fsck.
+type FsckReport struct {
+	ReplicaCount  uint64 `json:"replica_count"`
+	SideFileCount uint64 `json:"side_file_count"`
+	VerifiedBytes uint64 `json:"verified_bytes"`
+	// OrphanCount counts the unreferenced files, staged ones apart. A crash can leave both, and recovery removes them.
+	OrphanCount   uint64 `json:"orphan_count"`
+	StagedCount   uint64 `json:"staged_count"`
+	DanglingCount uint64 `json:"dangling_count"`
+	DamagedCount  uint64 `json:"damaged_count"`
+	DriftBytes    uint64 `json:"drift_bytes"`
+	// Errors describes the first 100 problems.
+	Errors []string `json:"errors"`
+}
+
+// OK reports whether the directory is consistent. Staged files do not count: they are interrupted uploads.
+func (r *FsckReport) OK() bool { return len(r.Errors) == 0 }
+
+func (r *FsckReport) addErrors(messages ...string) {
+	r.Errors = append(r.Errors, messages[:min(len(messages), maxReportedErrors-len(r.Errors))]...)
+}
+
+// Fsck checks the data directory of a stopped node, and changes no data.
+func Fsck(fileSystem vfs.FS, path string) (*FsckReport, error) {
+	if _, err := fileSystem.Stat(fileSystem.PathJoin(path, identityFileName)); err != nil {
+		return nil, fmt.Errorf("%s is not a sidelog data directory: %w", path, err)
+	}
+	d, err := lockDirectory(fileSystem, path)
+	if err != nil {
+		return nil, err
+	}
+	defer d.lock.Close()
+	if err := d.loadIdentity(); err != nil {
+		return nil, err
+	}
+	store, err := logstore.Open(logstore.Config{FS: fileSystem, Directory: path, MustExist: true, ReadOnly: true, Logger: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		return nil, err
+	}
+	defer store.Close()
+	report := &FsckReport{Errors: []string{}}
+	if stamp := d.readStamp(); !store.HasReached(stamp) {
+		report.addErrors(fmt.Sprintf("the main store lacks sync %d of boot %x", stamp.SyncCount, stamp.BootID))
+	}
+	if err := errors.Join(report.checkReplicas(d, store), report.checkListing(d, store)); err != nil {
+		return nil, err
+	}
+	return report, nil
+}
+
+func (r *FsckReport) checkReplicas(d *directory, store *logstore.Store) error {
+	groupIDs, err := store.ListGroups()
+	var mutex sync.Mutex
+	var checks errgroup.Group
+	checks.SetLimit(runtime.GOMAXPROCS(0))
+	for _, groupID := range groupIDs {
+		checks.Go(func() error {
+			check, err := store.Recount(groupID, 0, 0, func(reference sidestore.Reference) (uint64, error) { return checkFile(d, reference) })
+			mutex.Lock()
+			defer mutex.Unlock()
+			r.ReplicaCount++
+			r.SideFileCount += check.GetSideFileCount()
+			r.VerifiedBytes += check.GetVerifiedBytes()
+			r.DanglingCount += check.GetDanglingCount()
+			r.DamagedCount += check.GetDamagedCount()
+			r.DriftBytes += check.GetDriftBytes()
+			r.addErrors(check.GetErrors()...)
+			return err
+		})
+	}
+	return errors.Join(err, checks.Wait())
+}
+
+// checkFile compares a whole file with its digest, apart from the side store and its chunk checksums.
+func checkFile(d *directory, reference sidestore.Reference) (uint64, error) {
+	file, err := d.fs.Open(getSidePath(d, reference.Name))
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	hasher := xxh3.New()
+	sizeBytes, err := io.Copy(hasher, io.LimitReader(file, int64(reference.Manifest.SizeBytes)+1))
+	if err != nil {
+		return 0, err
+	}
+	digest := hasher.Sum128().Bytes()
+	return uint64(sizeBytes), checkDigest(digest[:], reference.Manifest.Digest)
+}
+
+func (r *FsckReport) checkListing(d *directory, store *logstore.Store) error {
+	references, err := store.ListReferences()
+	if err != nil {
+		return err
+	}
+	isReferenced := make(map[string]bool, len(references))
+	for _, reference := range references {
+		isReferenced[reference.Name.String()] = true
+	}
+	names, err := d.fs.List(d.join(sidestore.DirectoryName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for _, name := range names {
+		if strings.HasSuffix(name, sidestore.StagedSuffix) {
+			r.StagedCount++
+		} else if !isReferenced[name] {
+			r.OrphanCount++
+			r.addErrors(fmt.Sprintf("side file %q has no reference", name))
+		}
+	}
+	return nil
+}

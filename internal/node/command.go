@@ -1,0 +1,86 @@
+package node
+
+import (
+	"context"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/replica"
+)
+
+// GetGroup returns a group's status.
+func (n *Node) GetGroup(ctx context.Context, request *api.GetGroupRequest) (*api.GroupStatus, error) {
+	target, err := n.resolveTarget(request)
+	if err != nil {
+		return nil, err
+	}
+	return n.makeGroupStatus(n.getView(ctx, target, request.Consistency))
+}
+
+// Execute commits a command and returns the group's status after it.
+func (n *Node) Execute(ctx context.Context, request *api.CommandRequest) (*api.GroupStatus, error) {
+	target, err := n.resolveTarget(request)
+	if err != nil {
+		return nil, err
+	}
+	command := &replica.Command{Target: target, Request: request}
+	switch kind := request.Command.(type) {
+	case *api.CommandRequest_Truncate:
+		command.ThroughIndex, err = n.findTruncationIndex(ctx, target, kind.Truncate.GetBeforeOffset())
+	case *api.CommandRequest_SetCursor:
+		err = api.ValidateName("cursor", kind.SetCursor.GetName())
+	case *api.CommandRequest_SetRetention:
+		if kind.SetRetention.GetDropOldest() && kind.SetRetention.MaxBytes == 0 {
+			err = api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "retention has drop_oldest but no max_bytes")
+		}
+	}
+	if err != nil {
+		return nil, markRefused(err)
+	}
+	return n.makeGroupStatus(n.submitCommand(ctx, command))
+}
+
+func (n *Node) submitCommand(ctx context.Context, command *replica.Command) (*replica.View, error) {
+	return call(ctx, n.getWorker(command.Target.GroupID), func(set *replica.Set, done func(*replica.View, *api.Error)) {
+		command.Done = done
+		set.Execute(command)
+	})
+}
+
+// findTruncationIndex searches the log on the request's goroutine, so that no replica's worker has to.
+func (n *Node) findTruncationIndex(ctx context.Context, target replica.Target, beforeOffset uint64) (throughIndex uint64, err error) {
+	err = n.readView(ctx, &api.ReadRequest{Group: target.Name, GroupId: target.GroupID}, func(view *replica.View) error {
+		if beforeOffset > view.Applied.NextOffset {
+			err := api.Refusedf(api.Code_CODE_NOT_WRITTEN, "cannot truncate group %q before offset %d: the next offset is %d", view.Descriptor.Name, beforeOffset, view.Applied.NextOffset)
+			err.FirstOffset, err.NextOffset = view.FirstOffset, view.Applied.NextOffset
+			return err
+		}
+		position, err := n.store.FindOffset(target.GroupID, view.Base, view.Applied, max(beforeOffset, view.FirstOffset))
+		throughIndex = position.Index
+		return err
+	})
+	return throughIndex, err
+}
+
+func (n *Node) makeGroupStatus(view *replica.View, err error) (*api.GroupStatus, error) {
+	if err != nil {
+		return nil, err
+	}
+	status := &api.GroupStatus{
+		Group: view.Descriptor.Name, GroupId: view.Descriptor.GroupId, FirstOffset: view.FirstOffset, NextOffset: getNextOffset(view),
+		Leader: n.GetAddress(view.LeaderStore), Term: view.Term,
+		LogSizeBytes: view.Size.TotalBytes(), InlineBytes: view.Size.InlineBytes, SideBytes: view.Size.SideBytes, SideFileCount: view.Size.SideFileCount,
+		Epoch: view.Epoch, Sealed: view.Sealed, Cursors: view.Cursors, Snapshot: view.Snapshot, Retention: &api.Retention{},
+	}
+	if view.Retention != nil {
+		status.Retention = view.Retention.CloneVT()
+	}
+	status.Retention.UseClusterDefault = view.UsesDefaultRetention
+	for _, member := range view.Descriptor.Members {
+		if member.Learner {
+			status.Learners = append(status.Learners, n.GetAddress(member.StoreId))
+		} else {
+			status.Replicas = append(status.Replicas, n.GetAddress(member.StoreId))
+		}
+	}
+	return status, nil
+}

@@ -1,0 +1,100 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/logstore"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/replica"
+	"github.com/milvale/sidelog/internal/sidestore"
+)
+
+const (
+	// targetFrameBytes is the size at which a frame is sent before the turn ends.
+	targetFrameBytes = 256 << 10
+	// maxBacklogBytes is the size of unsynced writes at which followers stop taking entries (I8).
+	maxBacklogBytes = 96 << 20
+)
+
+// workerHost implements replica.Host. Its methods run on the worker's goroutine.
+type workerHost struct{ *worker }
+
+func (h workerHost) Send(storeID uint64, envelope *replica.Envelope) {
+	frame := h.frames[storeID]
+	if frame == nil {
+		frame = new([]byte)
+		h.frames[storeID] = frame
+	}
+	if *frame = envelope.AppendTo(*frame); len(*frame) >= targetFrameBytes {
+		h.flushFrame(storeID, frame)
+	}
+}
+
+// flushFrame sends a frame. If the transport drops it, a PeerConnected event wakes the groups later.
+func (w *worker) flushFrame(storeID uint64, frame *[]byte) {
+	const maxReusedBytes = 64 << 10
+	switch {
+	case len(*frame) == 0:
+	case cap(*frame) > maxReusedBytes:
+		w.node.transport.Send(storeID, *frame)
+		*frame = nil
+	default:
+		w.node.transport.Send(storeID, slices.Clone(*frame))
+		*frame = (*frame)[:0]
+	}
+}
+
+func (h workerHost) Submit(write *logstore.Write) {
+	write.OnDurable = func() { h.post(task{write: write}) }
+	h.writes = append(h.writes, write)
+}
+
+func (h workerHost) IsBacklogged() bool { return h.node.writer.GetQueuedBytes() > maxBacklogBytes }
+
+func (h workerHost) Fetch(request replica.FetchRequest) {
+	n := h.node
+	n.background.Go(func() {
+		err := n.transfer.Fetch(n.ctx, request.GroupID, request.Manifest, request.Sources, request.Urgent)
+		if err != nil {
+			n.config.Logger.Debug("payload fetch failed", "group_id", request.GroupID, "error", err)
+		}
+		h.post(task{run: func(set *replica.Set) { set.FinishFetch(request, err) }})
+	})
+}
+
+func (h workerHost) GetStore(storeID uint64) replica.StoreStatus {
+	n := h.node
+	if storeID == n.storeID {
+		return replica.StoreStatus{Live: true, Stalled: n.isStalled.Load(), Draining: n.isDraining.Load(), Space: n.files.GetSpaceLevel()}
+	}
+	peer := n.transport.GetPeer(storeID)
+	status := replica.StoreStatus{Live: peer.Live, Stalled: peer.Stalled, Draining: peer.Draining, Space: sidestore.SpaceLevel(peer.Space)}
+	if confirming := n.confirmingPeers.Load(); confirming != nil {
+		_, hasConfirmed := confirming.Load(storeID)
+		status.Unconfirmed = !hasConfirmed
+	}
+	return status
+}
+
+func (h workerHost) GetAddress(storeID uint64) string { return h.node.GetAddress(storeID) }
+
+func (h workerHost) GetDefaultRetention() *api.Retention { return h.node.settings.retention.Load() }
+
+func (h workerHost) Now() time.Time { return time.Now() }
+
+func (h workerHost) ReplicaChanged(previous, current *pb.Descriptor) {
+	for _, storeID := range h.node.registry.update(previous, current) {
+		if storeID != h.node.storeID {
+			h.node.transport.AddPeer(storeID)
+		}
+	}
+}
+
+func (h workerHost) Elected(byTransfer bool) {
+	h.node.electionCount.Add(1)
+	if byTransfer {
+		h.node.transferCount.Add(1)
+	}
+}

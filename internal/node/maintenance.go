@@ -1,0 +1,149 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/milvale/sidelog/internal/logstore"
+	"github.com/milvale/sidelog/internal/replica"
+	"github.com/milvale/sidelog/internal/sidestore"
+)
+
+const (
+	// stallThreshold is how long a sync may take before the node gives up its leaderships.
+	stallThreshold = 2 * time.Second
+	// A key is kept for keyLifetime, unless its group has maxKeyCount newer ones.
+	keyLifetime = 7 * 24 * time.Hour
+	maxKeyCount = 250_000
+)
+
+func (n *Node) startMaintenance() {
+	n.runPeriodically(replica.TickInterval, n.newHealthCheck())
+	n.runPeriodically(2*replica.TickInterval, n.newStampSaver())
+	n.runPeriodically(time.Second, n.updatePeers)
+	n.runPeriodically(5*time.Second, n.newCompactor())
+	n.runPeriodically(retentionInterval, n.enforceRetention)
+	n.runPeriodically(time.Minute, n.newKeyPruner())
+	n.runPeriodically(scrubInterval, n.newScrubber())
+	n.background.Go(n.runRepairs)
+}
+
+// runPeriodically calls step, with interval between the calls, until the node stops.
+func (n *Node) runPeriodically(interval time.Duration, step func() error) {
+	n.background.Go(func() {
+		for sleep(n.ctx, interval) {
+			if err := step(); err != nil && n.ctx.Err() == nil {
+				n.config.Logger.Warn("background task failed", "error", err)
+			}
+		}
+	})
+}
+
+// sleep returns false if ctx ends first.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// newHealthCheck returns a step that wakes the leaders when this store's fitness changes.
+// Raft's heartbeats never touch the disk, so a stalled leader would otherwise stay leader.
+func (n *Node) newHealthCheck() func() error {
+	previousLevel := n.files.GetSpaceLevel()
+	return func() error {
+		isStalled, level := n.writer.GetStallDuration() > stallThreshold, n.files.GetSpaceLevel()
+		if n.isStalled.Swap(isStalled) != isStalled || level != previousLevel {
+			n.config.Logger.Warn("disk state changed", "stalled", isStalled, "space", level.String())
+			n.reportStoreEvent(n.storeID, replica.StoreChanged)
+		}
+		previousLevel = level
+		return nil
+	}
+}
+
+// newStampSaver returns a step that persists the evidence of I7, and reports the main store's size.
+func (n *Node) newStampSaver() func() error {
+	var saved logstore.Stamp
+	stepCount := 0
+	return func() error {
+		if n.store.HasUnsavedWitnesses() {
+			if err := n.writer.Commit(n.ctx, &logstore.Write{}); err != nil {
+				return err
+			}
+		}
+		stamp := n.store.GetStamp()
+		if stepCount++; stamp != saved || stepCount%8 == 0 {
+			n.files.SetMainStoreBytes(n.store.GetDiskUsageBytes())
+		}
+		if stamp == saved {
+			return nil
+		}
+		saved = stamp
+		return n.directory.saveStamp(stamp)
+	}
+}
+
+// updatePeers stops monitoring former peers, and ends the confirmation of a copied directory.
+func (n *Node) updatePeers() error {
+	n.transport.SetPeers(n.listPeers())
+	if n.confirmingPeers.Load() == nil {
+		return nil
+	}
+	confirmed, err := collect(n.ctx, n, (*replica.Set).IsConfirmed)
+	if err != nil || slices.Contains(confirmed, false) {
+		return err
+	}
+	n.config.Logger.Info("the peers have confirmed the copied data directory")
+	n.confirmingPeers.Store(nil)
+	return n.directory.updateIdentity(func(i *identity) { i.IsCopy = false })
+}
+
+// newCompactor returns a step that frees the space of truncated inline records
+// when the node is idle or short of space. Pebble compacts only under new writes.
+func (n *Node) newCompactor() func() error {
+	const minGarbageBytes = 1 << 20
+	var previousStamp logstore.Stamp
+	// peakBytes is the most that the logs held, or the store occupied at start, since the last compaction.
+	peakBytes := uint64(n.store.GetTableBytes())
+	return func() error {
+		stamp, liveBytes := n.store.GetStamp(), n.sumReplicas().InlineBytes
+		isIdle, isShortOfSpace := stamp == previousStamp, n.files.GetSpaceLevel() != sidestore.SpaceOK
+		previousStamp, peakBytes = stamp, max(peakBytes, liveBytes)
+		garbageBytes := peakBytes - liveBytes
+		if garbageBytes < minGarbageBytes || !((isIdle && garbageBytes > liveBytes) || (isShortOfSpace && garbageBytes > liveBytes/16)) {
+			return nil
+		}
+		peakBytes = liveBytes
+		return n.store.Compact(n.ctx)
+	}
+}
+
+// newKeyPruner returns a step that deletes expired idempotency keys. It scans a
+// group when it may be well over maxKeyCount, and otherwise once an hour.
+func (n *Node) newKeyPruner() func() error {
+	const stepsPerFullScan = 60
+	prunedCounts, stepCount := map[uint64]uint64{}, 0
+	return func() error {
+		views, err := collect(n.ctx, n, (*replica.Set).ListKeyedViews)
+		if stepCount++; stepCount%stepsPerFullScan == 0 {
+			clear(prunedCounts)
+		}
+		for _, view := range slices.Concat(views...) {
+			groupID := view.Descriptor.GroupId
+			if pruned, ok := prunedCounts[groupID]; err != nil || (ok && view.KeyCount < pruned+maxKeyCount/4) {
+				continue
+			}
+			prunedCounts[groupID] = view.KeyCount
+			// A key expires only if both this clock and the leaders' agree.
+			minTime := min(time.Now().UnixMilli(), view.TimeUnixMs) - keyLifetime.Milliseconds()
+			err = n.store.PruneKeys(groupID, view.KeyCount-min(view.KeyCount, maxKeyCount), minTime, func(write *logstore.Write) error {
+				return n.writer.Commit(n.ctx, write)
+			})
+		}
+		return err
+	}
+}

@@ -1,0 +1,267 @@
+// Package node runs one store: it opens the data directory, recovers it, and
+// connects the replicas to the log store, the side files and the peers. Its
+// methods return *api.Error.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/logstore"
+	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/transfer"
+	"github.com/milvale/sidelog/internal/transport"
+)
+
+const (
+	maxWorkerCount = 8
+	// readPoolBytes bounds the payload chunks that client reads hold (I8).
+	readPoolBytes = 64 << 20
+)
+
+// ErrStoreLost means that the store may have lost acknowledged writes (I7). The
+// next Open of its directory sets it aside and starts a new, empty store.
+var ErrStoreLost = errors.New("the store has lost data")
+
+var errClosed = errors.New("the node is closed")
+
+// Config configures a Node.
+type Config struct {
+	// Directory is the data directory. It is created if it does not exist.
+	Directory string
+	// Address is the one that peers and clients use.
+	Address string
+	Zone    string
+	// FS defaults to the operating system's file system.
+	FS vfs.FS
+	// Dial connects to a peer. The default dials plain TCP.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
+	// MaxDiskBytes, if nonzero, caps the data directory.
+	MaxDiskBytes int64
+	// MaxRecordBytes defaults to api.DefaultMaxRecordBytes.
+	MaxRecordBytes int64
+	Logger         *slog.Logger
+}
+
+// Node is a running store.
+type Node struct {
+	config Config
+	// ctx ends when the node fails or closes.
+	ctx  context.Context
+	stop context.CancelCauseFunc
+	// storeMutex is held for reading by requests that read the main store, so that Close can wait for them.
+	storeMutex sync.RWMutex
+	background sync.WaitGroup
+	closeOnce  sync.Once
+
+	directory *directory
+	storeID   uint64
+	files     *sidestore.Store
+	store     *logstore.Store
+	writer    *logstore.Writer
+	transport *transport.Transport
+	transfer  *transfer.Service
+	workers   []*worker
+	readPool  *sidestore.ChunkPool
+	registry  registry
+	settings  settings
+
+	isDraining, isStopping, isStalled atomic.Bool
+	// confirmingPeers is set while a copied directory awaits confirmation (I7).
+	confirmingPeers atomic.Pointer[sync.Map]
+	damageSignal    chan struct{}
+
+	uploadCount                  atomic.Int64
+	electionCount, transferCount atomic.Uint64
+}
+
+// Open returns a node whose recovery has finished (I6).
+func Open(config Config) (*Node, error) {
+	config.FS = cmp.Or(config.FS, vfs.Default)
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.MaxRecordBytes = cmp.Or(config.MaxRecordBytes, api.DefaultMaxRecordBytes)
+	n, err := open(config)
+	if errors.Is(err, ErrStoreLost) {
+		config.Logger.Error("starting as a new store", "cause", err)
+		return open(config)
+	}
+	return n, err
+}
+
+func open(config Config) (*Node, error) {
+	n := &Node{config: config, readPool: sidestore.NewChunkPool(readPoolBytes), damageSignal: make(chan struct{}, 1)}
+	n.ctx, n.stop = context.WithCancelCause(context.Background())
+	contents, err := n.openStores()
+	if err == nil {
+		err = n.start(contents)
+	}
+	if err != nil {
+		n.fail(err)
+		_ = n.Close()
+		return nil, n.Err()
+	}
+	return n, nil
+}
+
+func (n *Node) openStores() (contents *logstore.Contents, err error) {
+	if n.directory, err = openDirectory(n.config.FS, n.config.Directory); err != nil {
+		return nil, err
+	}
+	n.files, err = sidestore.Open(sidestore.Config{
+		FS: n.config.FS, Directory: n.config.Directory, MaxDiskBytes: n.config.MaxDiskBytes, Logger: n.config.Logger,
+		OnDamage: func(sidestore.Reference) { signal(n.damageSignal) }, OnFatal: n.fail,
+	})
+	if err != nil {
+		return nil, err
+	}
+	n.store, err = logstore.Open(logstore.Config{
+		FS: n.files.MainStoreFS(), Directory: n.config.Directory, Files: n.files, BootID: newRandomID(),
+		MaxDiskBytes: n.config.MaxDiskBytes, MustExist: n.directory.getIdentity().HasMainStore, Logger: n.config.Logger, OnFatal: n.fail,
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := n.directory.checkMainStore(n.store); err != nil {
+		return nil, err
+	}
+	identity := n.directory.getIdentity()
+	n.storeID = identity.StoreID
+	if identity.IsCopy {
+		n.config.Logger.Warn("the data directory was copied; each group waits for its peers to confirm that the copy is current")
+		n.confirmingPeers.Store(&sync.Map{})
+	}
+	if len(identity.FormerStoreIDs) > 0 {
+		n.files.RetainOrphans()
+	}
+	if err := n.settings.load(n.store); err != nil {
+		return nil, err
+	}
+	n.files.SetMainStoreBytes(n.store.GetDiskUsageBytes())
+	return n.store.Recover()
+}
+
+func (n *Node) start(contents *logstore.Contents) error {
+	n.writer = logstore.NewWriter(n.store)
+	for range min(runtime.GOMAXPROCS(0), maxWorkerCount) {
+		n.workers = append(n.workers, newWorker(n))
+	}
+	n.transport = transport.New(transport.Config{
+		StoreID: n.storeID, Address: n.config.Address, Dial: n.config.Dial, Handler: peerHandler{n}, Logger: n.config.Logger,
+	})
+	n.transfer = transfer.New(transfer.Config{Files: n.files, Transport: n.transport, Logger: n.config.Logger, MaxRecordBytes: n.config.MaxRecordBytes})
+	for groupID, replicaID := range contents.Tombstones {
+		n.getWorker(groupID).set.LoadTombstone(groupID, replicaID)
+	}
+	stored := make(map[*worker][]logstore.StoredReplica)
+	for _, replica := range contents.Replicas {
+		w := n.getWorker(replica.Log.GroupID())
+		stored[w] = append(stored[w], replica)
+	}
+	var loaded sync.WaitGroup
+	for _, w := range n.workers {
+		loaded.Add(1)
+		n.background.Go(func() { w.run(stored[w], loaded.Done) })
+	}
+	loaded.Wait()
+	n.startMaintenance()
+	n.config.Logger.Info("recovery finished", "store_id", fmt.Sprintf("%016x", n.storeID), "replicas", len(contents.Replicas),
+		"side_files", contents.Files.FileCount, "removed_orphans", contents.Files.OrphanCount,
+		"removed_staged", contents.Files.StagedCount, "damaged_files", contents.Files.DamagedCount)
+	return n.Err()
+}
+
+// fail stops the node. Only the first cause counts.
+func (n *Node) fail(cause error) {
+	if errors.Is(cause, logstore.ErrDamaged) {
+		cause = fmt.Errorf("%w: %w", ErrStoreLost, cause)
+	}
+	n.stop(cause)
+}
+
+// Done is closed when the node has failed or has been closed.
+func (n *Node) Done() <-chan struct{} { return n.ctx.Done() }
+
+// Err returns the error that stopped the node, or nil.
+func (n *Node) Err() error {
+	if err := context.Cause(n.ctx); !errors.Is(err, errClosed) {
+		return err
+	}
+	return nil
+}
+
+// Close stops the node without handing over its leaderships; see Drain.
+func (n *Node) Close() (err error) {
+	n.closeOnce.Do(func() {
+		n.stop(errClosed)
+		if n.transport != nil {
+			n.transfer.Close()
+			n.transport.Close()
+			n.background.Wait()
+			n.writer.Close()
+			err = n.directory.saveStamp(n.store.GetStamp())
+		}
+		n.storeMutex.Lock()
+		defer n.storeMutex.Unlock()
+		if n.store != nil {
+			err = errors.Join(err, n.store.Close())
+		}
+		if n.files != nil {
+			err = errors.Join(err, n.files.Close())
+		}
+		if n.directory != nil {
+			err = errors.Join(err, n.directory.close(errors.Is(n.Err(), ErrStoreLost)))
+		}
+	})
+	return err
+}
+
+// readStore runs read unless the node has stopped. Damage that read finds stops the node.
+func (n *Node) readStore(read func() error) error {
+	n.storeMutex.RLock()
+	defer n.storeMutex.RUnlock()
+	if n.ctx.Err() != nil {
+		return n.newStoppedError(api.Refusedf)
+	}
+	err := read()
+	if errors.Is(err, logstore.ErrDamaged) {
+		n.fail(err)
+		return n.newStoppedError(api.Refusedf)
+	}
+	return err
+}
+
+// bindContext returns a context that also ends when the node stops.
+func (n *Node) bindContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	unbind := context.AfterFunc(n.ctx, cancel)
+	return ctx, func() {
+		unbind()
+		cancel()
+	}
+}
+
+func (n *Node) newStoppedError(newError func(api.Code, string, ...any) *api.Error) *api.Error {
+	return newError(api.Code_CODE_UNAVAILABLE, "node %s has stopped: %v", n.config.Address, context.Cause(n.ctx))
+}
+
+// newRandomID returns a random ID that is neither 0 nor unknownStoreID.
+func newRandomID() uint64 { return rand.Uint64() | 2 }
+
+// signal wakes the receiver of a channel of capacity 1.
+func signal(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}

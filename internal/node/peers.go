@@ -1,0 +1,100 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"net"
+
+	"github.com/milvale/sidelog/internal/logstore"
+	"github.com/milvale/sidelog/internal/replica"
+	"github.com/milvale/sidelog/internal/transport"
+)
+
+// ServePeer serves an accepted connection that starts with transport.Magic, until it ends.
+func (n *Node) ServePeer(conn net.Conn) { n.transport.ServeConn(conn) }
+
+// peerHandler implements transport.Handler.
+type peerHandler struct{ *Node }
+
+func (h peerHandler) ReceiveFrame(from uint64, frame []byte) error {
+	// envelopeOverheadBytes approximates a decoded envelope.
+	const envelopeOverheadBytes = 384
+	var tasks [maxWorkerCount][]task
+	var sizeBytes [maxWorkerCount]int
+	for len(frame) > 0 {
+		envelope, rest, err := replica.DecodeEnvelope(frame)
+		if err != nil {
+			return err
+		}
+		index := h.getWorkerIndex(envelope.GroupID)
+		tasks[index] = append(tasks[index], task{envelope: envelope, fromStore: from})
+		sizeBytes[index] += len(frame) - len(rest) + envelopeOverheadBytes
+		frame = rest
+	}
+	for index, w := range h.workers {
+		if len(tasks[index]) > 0 {
+			w.postEnvelopes(tasks[index], sizeBytes[index])
+		}
+	}
+	return nil
+}
+
+func (h peerHandler) PeerChanged(storeID uint64, event transport.PeerEvent) {
+	switch event {
+	case transport.PeerConnected:
+		h.reportStoreEvent(storeID, replica.StoreReconnected)
+	case transport.PeerRestarted:
+		h.reportStoreEvent(storeID, replica.StoreRestarted)
+	case transport.PeerSuspected:
+		h.config.Logger.Warn("peer is unreachable", "address", h.GetAddress(storeID))
+		fallthrough
+	default:
+		h.reportStoreEvent(storeID, replica.StoreChanged)
+	}
+}
+
+func (n *Node) reportStoreEvent(storeID uint64, event replica.StoreEvent) {
+	n.broadcast(func(set *replica.Set) { set.HandleStoreEvent(storeID, event) })
+}
+
+func (h peerHandler) GetStamp() transport.Stamp { return transport.Stamp(h.store.GetStamp()) }
+
+func (h peerHandler) GetHealth() transport.Health {
+	return transport.Health{Space: uint8(h.files.GetSpaceLevel()), Stalled: h.isStalled.Load(), Draining: h.isDraining.Load()}
+}
+
+func (h peerHandler) GetClusterID() uint64 { return h.ClusterID() }
+
+func (h peerHandler) LearnAddress(storeID uint64, address string) {
+	// SetAddresses fails only if the node has stopped.
+	_ = h.SetAddresses(map[uint64]string{storeID: address})
+}
+
+func (h peerHandler) GetWitness(storeID uint64) transport.Stamp {
+	return transport.Stamp(h.store.GetWitness(storeID))
+}
+
+func (h peerHandler) CheckOwnStamp(peer uint64, witnessed transport.Stamp) error {
+	if !h.store.HasReached(logstore.Stamp(witnessed)) {
+		h.fail(fmt.Errorf("%w: peer %s has seen sync %d of boot %x, which this store lacks",
+			ErrStoreLost, h.GetAddress(peer), witnessed.SyncCount, witnessed.BootID))
+	}
+	if h.ctx.Err() != nil {
+		return fmt.Errorf("the store has stopped: %w", context.Cause(h.ctx))
+	}
+	if confirming := h.confirmingPeers.Load(); confirming != nil {
+		confirming.Store(peer, true)
+	}
+	return nil
+}
+
+func (h peerHandler) RecordWitness(storeID uint64, stamp transport.Stamp) {
+	h.store.RecordWitness(storeID, logstore.Stamp(stamp))
+}
+
+func (h peerHandler) SyncWitness(storeID uint64, stamp transport.Stamp) error {
+	h.RecordWitness(storeID, stamp)
+	return h.writer.Commit(h.ctx, &logstore.Write{})
+}
+
+func (h peerHandler) ServeBulk(from uint64, conn net.Conn) { h.transfer.ServeBulk(from, conn) }

@@ -1,0 +1,229 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/logstore"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/replica"
+	"github.com/milvale/sidelog/internal/sidestore"
+)
+
+const (
+	defaultPageBytes = 1 << 20
+	maxPageBytes     = 3 << 20
+	// recordOverheadBytes approximates the fields of an api.Record other than its data and metadata.
+	recordOverheadBytes = 48
+	// maxReadAttempts bounds the retries of a read that truncation keeps overtaking.
+	maxReadAttempts = 16
+)
+
+// readRequest is what ReadRequest and ReadRecordRequest share.
+type readRequest interface {
+	groupRequest
+	GetConsistency() api.Consistency
+	GetMinOffset() uint64
+}
+
+func (n *Node) getView(ctx context.Context, target replica.Target, consistency api.Consistency) (*replica.View, error) {
+	return call(ctx, n.getWorker(target.GroupID), func(set *replica.Set, done func(*replica.View, *api.Error)) { set.GetView(target, consistency, done) })
+}
+
+// readView runs read, on the caller's goroutine, against a view of the group.
+// If truncation removes an entry under it, read runs again with a new view.
+func (n *Node) readView(ctx context.Context, request readRequest, read func(*replica.View) error) error {
+	target, err := n.resolveTarget(request)
+	if err != nil {
+		return err
+	}
+	if minOffset := request.GetMinOffset(); minOffset > 0 && request.GetConsistency() == api.Consistency_CONSISTENCY_FOLLOWER {
+		if err := n.waitForOffset(ctx, target.GroupID, minOffset-1); err != nil {
+			return err
+		}
+	}
+	for range maxReadAttempts {
+		var view *replica.View
+		if view, err = n.getView(ctx, target, request.GetConsistency()); err != nil {
+			return err
+		}
+		if err = n.readStore(func() error { return read(view) }); !errors.Is(err, logstore.ErrEntryMissing) {
+			return err
+		}
+	}
+	return api.Refusedf(api.Code_CODE_UNAVAILABLE, "read group %s: %v", target, err)
+}
+
+// Watch calls notify once, possibly on a Raft worker: with nil when offset is
+// readable or the group is sealed, or with an error when the local replica
+// cannot follow the group. notify must not block.
+func (n *Node) Watch(groupID, offset uint64, notify func(error)) (cancel func()) {
+	w, watcher := n.getWorker(groupID), &replica.Watcher{GroupID: groupID, Offset: offset, Notify: notify}
+	if !w.post(task{run: func(set *replica.Set) { set.Watch(watcher) }}) {
+		notify(n.newStoppedError(api.Refusedf))
+	}
+	return func() { w.post(task{run: func(set *replica.Set) { set.Unwatch(watcher) }}) }
+}
+
+func (n *Node) waitForOffset(ctx context.Context, groupID, offset uint64) error {
+	result := make(chan error, 1)
+	defer n.Watch(groupID, offset, func(err error) { result <- err })()
+	select {
+	case err := <-result:
+		return err
+	case <-n.ctx.Done():
+		return n.newStoppedError(api.Refusedf)
+	case <-ctx.Done():
+		return api.Refusedf(api.Code_CODE_TIMEOUT, "the replica on %s has not reached min_offset %d: %v", n.config.Address, offset+1, ctx.Err())
+	}
+}
+
+func getNextOffset(view *replica.View) uint64 { return max(view.Applied.NextOffset, view.FirstOffset) }
+
+func newTruncatedError(view *replica.View, offset uint64) error {
+	return replica.NewTruncatedError(view.Descriptor.Name, offset, view.FirstOffset, getNextOffset(view), view.Snapshot)
+}
+
+func newNotWrittenError(view *replica.View, offset uint64) error {
+	err := api.Refusedf(api.Code_CODE_NOT_WRITTEN, "offset %d of group %q is not written: the next offset is %d", offset, view.Descriptor.Name, getNextOffset(view))
+	err.FirstOffset, err.NextOffset = view.FirstOffset, getNextOffset(view)
+	return err
+}
+
+// visitRecords visits the view's records from offset on, until visit returns false.
+func (n *Node) visitRecords(view *replica.View, offset uint64, visit func(*logstore.Entry, logstore.Record) bool) error {
+	if offset < view.FirstOffset {
+		return newTruncatedError(view, offset)
+	}
+	groupID := view.Descriptor.GroupId
+	previous, err := n.store.FindOffset(groupID, view.Base, view.Applied, offset)
+	if err != nil {
+		return err
+	}
+	var recordError error
+	proceed := true
+	err = n.store.VisitEntries(groupID, previous.Index+1, view.Applied.Index, func(entry *logstore.Entry) bool {
+		recordError = entry.VisitRecords(func(record logstore.Record) bool {
+			proceed = record.Offset < offset || visit(entry, record)
+			return proceed
+		})
+		return proceed && recordError == nil
+	})
+	return cmp.Or(err, recordError)
+}
+
+func makeRecord(entry *logstore.Entry, stored logstore.Record) *api.Record {
+	record := &api.Record{
+		Offset: stored.Offset, Data: stored.Data, Metadata: stored.Metadata, SizeBytes: uint64(len(stored.Data)),
+		BatchEnd: stored.BatchEnd, TimeUnixMs: entry.Body.TimeUnixMs, SnapshotCoversBefore: stored.Batch.SnapshotCoversBefore,
+	}
+	if manifest := entry.Body.Payload; manifest != nil {
+		record.Sideloaded, record.SizeBytes, record.Digest = true, manifest.SizeBytes, manifest.Digest
+	} else {
+		record.Digest = api.ComputeDigest(stored.Data)
+	}
+	return record
+}
+
+// Read returns one page of records.
+func (n *Node) Read(ctx context.Context, request *api.ReadRequest) (page *api.ReadResponse, err error) {
+	maxBytes := int(min(cmp.Or(request.MaxBytes, defaultPageBytes), maxPageBytes))
+	err = n.readView(ctx, request, func(view *replica.View) error {
+		page = &api.ReadResponse{GroupId: view.Descriptor.GroupId, FirstOffset: view.FirstOffset, NextOffset: getNextOffset(view), Sealed: view.Sealed}
+		if request.FromOffset > page.NextOffset && request.Consistency != api.Consistency_CONSISTENCY_FOLLOWER {
+			return newNotWrittenError(view, request.FromOffset)
+		}
+		sizeBytes := 0
+		return n.visitRecords(view, request.FromOffset, func(entry *logstore.Entry, record logstore.Record) bool {
+			if sizeBytes += len(record.Data) + len(record.Metadata) + recordOverheadBytes; sizeBytes > maxBytes && len(page.Records) > 0 {
+				return false
+			}
+			page.Records = append(page.Records, makeRecord(entry, record))
+			return len(page.Records) != int(request.MaxRecords)
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	return page, nil
+}
+
+// ReadRecord streams one record. The first response describes it; the data of
+// each is valid only during emit. Every chunk is checked before it is emitted.
+func (n *Node) ReadRecord(ctx context.Context, request *api.ReadRecordRequest, emit func(*api.ReadRecordResponse) error) error {
+	record, payload, err := n.findRecord(ctx, request)
+	if err != nil {
+		return err
+	}
+	if payload != nil {
+		defer payload.Unpin()
+	}
+	if request.SkipBytes > record.SizeBytes {
+		return api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "skip_bytes %d exceeds the record's %d bytes", request.SkipBytes, record.SizeBytes)
+	}
+	response := &api.ReadRecordResponse{Record: record}
+	emitData := func(data []byte) error {
+		response.Data = data
+		err := emit(response)
+		response = &api.ReadRecordResponse{}
+		return err
+	}
+	if payload != nil && request.SkipBytes < record.SizeBytes {
+		return n.streamPayload(ctx, payload, request, emitData)
+	}
+	data := record.Data[min(request.SkipBytes, uint64(len(record.Data))):]
+	for record.Data = nil; len(data) > api.MaxChunkBytes; data = data[api.MaxChunkBytes:] {
+		if err := emitData(data[:api.MaxChunkBytes]); err != nil {
+			return err
+		}
+	}
+	return emitData(data)
+}
+
+// findRecord returns a record and, if it is sideloaded, its pinned payload.
+func (n *Node) findRecord(ctx context.Context, request *api.ReadRecordRequest) (record *api.Record, payload *sidestore.Payload, err error) {
+	// A payload that cannot be pinned is damaged, unless a second view shows that it was truncated.
+	for range 2 {
+		var manifest *pb.Manifest
+		err = n.readView(ctx, request, func(view *replica.View) error {
+			if request.Offset >= getNextOffset(view) {
+				return newNotWrittenError(view, request.Offset)
+			}
+			return n.visitRecords(view, request.Offset, func(entry *logstore.Entry, stored logstore.Record) bool {
+				if record, manifest = makeRecord(entry, stored), entry.Body.Payload; manifest != nil {
+					payload = n.files.Acquire(view.Descriptor.GroupId, manifest)
+				}
+				return false
+			})
+		})
+		if err != nil || manifest == nil || payload != nil {
+			return record, payload, err
+		}
+	}
+	return nil, nil, n.newDamagedError(request)
+}
+
+func (n *Node) newDamagedError(request *api.ReadRecordRequest) error {
+	return api.Refusedf(api.Code_CODE_DAMAGED, "the copy of offset %d of group %.140q on %s is damaged and awaits repair", request.Offset, request.Group, n.config.Address)
+}
+
+func (n *Node) streamPayload(ctx context.Context, payload *sidestore.Payload, request *api.ReadRecordRequest, emit func([]byte) error) error {
+	ctx, cancel := n.bindContext(ctx)
+	defer cancel()
+	first, end := int(request.SkipBytes/sidestore.ChunkBytes), sidestore.CountChunks(int64(payload.Manifest().SizeBytes))
+	err := payload.ReadChunks(ctx, n.readPool, first, end, sidestore.PriorityImport, func(index int, chunk *sidestore.Chunk) error {
+		if index == first {
+			return emit(chunk.Bytes()[request.SkipBytes%sidestore.ChunkBytes:])
+		}
+		return emit(chunk.Bytes())
+	})
+	switch {
+	case errors.Is(err, sidestore.ErrDamaged):
+		return n.newDamagedError(request)
+	case err != nil && n.ctx.Err() != nil:
+		return n.newStoppedError(api.Refusedf)
+	}
+	return err
+}

@@ -1,0 +1,82 @@
+package node
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/replica"
+)
+
+// registry indexes the local replicas' descriptors, for goroutines other than the workers.
+type registry struct {
+	mutex    sync.RWMutex
+	groupIDs map[string]uint64
+	// memberCounts counts the local replicas that have a member on each store.
+	memberCounts map[uint64]int
+}
+
+// update follows replica.Host.ReplicaChanged, and returns the stores that are new peers.
+func (r *registry) update(previous, current *pb.Descriptor) (newStores []uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.groupIDs == nil {
+		r.groupIDs, r.memberCounts = map[string]uint64{}, map[uint64]int{}
+	}
+	if current != nil {
+		// A replica of a deleted group can outlast the creation of a new group of that name.
+		r.groupIDs[current.Name] = max(r.groupIDs[current.Name], current.GroupId)
+	} else if r.groupIDs[previous.Name] == previous.GroupId {
+		delete(r.groupIDs, previous.Name)
+	}
+	for _, member := range current.GetMembers() {
+		if r.memberCounts[member.StoreId]++; r.memberCounts[member.StoreId] == 1 {
+			newStores = append(newStores, member.StoreId)
+		}
+	}
+	for _, member := range previous.GetMembers() {
+		if r.memberCounts[member.StoreId]--; r.memberCounts[member.StoreId] == 0 {
+			delete(r.memberCounts, member.StoreId)
+		}
+	}
+	return newStores
+}
+
+// listPeers returns the other stores that share a group with this one.
+func (n *Node) listPeers() []uint64 {
+	n.registry.mutex.RLock()
+	defer n.registry.mutex.RUnlock()
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(n.registry.memberCounts)), func(storeID uint64) bool { return storeID == n.storeID })
+}
+
+// groupRequest is any request that names a group.
+type groupRequest interface {
+	GetGroup() string
+	GetGroupId() uint64
+}
+
+// resolveTarget finds the group ID of a request that has only a name.
+func (n *Node) resolveTarget(request groupRequest) (replica.Target, error) {
+	target := replica.Target{GroupID: request.GetGroupId(), Name: request.GetGroup()}
+	if target.GroupID != 0 {
+		return target, nil
+	}
+	n.registry.mutex.RLock()
+	target.GroupID = n.registry.groupIDs[target.Name]
+	n.registry.mutex.RUnlock()
+	if target.GroupID == 0 {
+		return target, api.Refusedf(api.Code_CODE_REPLICA_NOT_FOUND, "node %s has no replica of group %.140q", n.config.Address, target.Name)
+	}
+	return target, nil
+}
+
+// FindRoute returns a group's route as its local replica knows it, or nil.
+func (n *Node) FindRoute(name string) *api.Route {
+	status, err := n.GetGroup(n.ctx, &api.GetGroupRequest{Group: name, Consistency: api.Consistency_CONSISTENCY_FOLLOWER})
+	if err != nil {
+		return nil
+	}
+	return &api.Route{Group: name, GroupId: status.GroupId, Replicas: status.Replicas, Leader: status.Leader}
+}

@@ -1,0 +1,107 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/replica"
+)
+
+// This file holds the operations through which placement manages replicas.
+
+const drainPollInterval = 20 * time.Millisecond
+
+// CreateReplicas durably creates this store's replicas of new groups. It skips
+// those that exist or were removed.
+func (n *Node) CreateReplicas(ctx context.Context, descriptors []*pb.Descriptor) error {
+	created := make(chan struct{}, len(descriptors))
+	for _, descriptor := range descriptors {
+		descriptor = descriptor.CloneVT()
+		n.getWorker(descriptor.GroupId).post(task{run: func(set *replica.Set) { set.Create(descriptor, func() { created <- struct{}{} }) }})
+	}
+	for range descriptors {
+		select {
+		case <-created:
+		case <-ctx.Done():
+			return api.AsError(ctx.Err())
+		case <-n.ctx.Done():
+			return n.newStoppedError(api.Unknownf)
+		}
+	}
+	return nil
+}
+
+// RemoveReplica destroys the group's local replica if its ID is at most
+// replicaID, and leaves a tombstone. math.MaxUint64 marks the group as deleted.
+func (n *Node) RemoveReplica(ctx context.Context, groupID, replicaID uint64) error {
+	_, err := call(ctx, n.getWorker(groupID), func(set *replica.Set, done func(struct{}, *api.Error)) {
+		set.Remove(groupID, replicaID, func() { done(struct{}{}, nil) })
+	})
+	return err
+}
+
+// Campaign starts the first election of new groups.
+func (n *Node) Campaign(groupIDs []uint64) {
+	for _, groupID := range groupIDs {
+		n.getWorker(groupID).post(task{run: func(set *replica.Set) { set.Campaign(groupID) }})
+	}
+}
+
+// TransferLeader starts handing a group's leadership to the voter on storeID.
+func (n *Node) TransferLeader(ctx context.Context, groupID, storeID uint64) error {
+	_, err := call(ctx, n.getWorker(groupID), func(set *replica.Set, done func(struct{}, *api.Error)) {
+		done(struct{}{}, set.TransferLeader(groupID, storeID))
+	})
+	return err
+}
+
+// ChangeMembership commits one change in a group that this node leads.
+func (n *Node) ChangeMembership(ctx context.Context, groupID uint64, change *pb.MembershipChange) (*pb.Descriptor, error) {
+	descriptor, err := call(ctx, n.getWorker(groupID), func(set *replica.Set, done func(*pb.Descriptor, *api.Error)) {
+		set.ChangeMembership(groupID, change, done)
+	})
+	return descriptor.CloneVT(), err
+}
+
+// MarkDeleted commits the final seal of a group that this node leads.
+func (n *Node) MarkDeleted(ctx context.Context, groupID uint64, force bool) error {
+	_, err := n.submitCommand(ctx, &replica.Command{Target: replica.Target{GroupID: groupID}, Delete: true, Force: force})
+	if api.GetCode(err) == api.Code_CODE_GROUP_NOT_FOUND {
+		return nil
+	}
+	return err
+}
+
+// ListReplicas describes every local replica. The descriptors must not be modified.
+func (n *Node) ListReplicas(ctx context.Context) ([]*pb.ReplicaSummary, error) {
+	summaries, err := collect(ctx, n, (*replica.Set).ListSummaries)
+	return slices.Concat(summaries...), err
+}
+
+// GetReplica describes one local replica.
+func (n *Node) GetReplica(ctx context.Context, groupID uint64) (*pb.ReplicaSummary, error) {
+	return call(ctx, n.getWorker(groupID), func(set *replica.Set, done func(*pb.ReplicaSummary, *api.Error)) { done(set.GetSummary(groupID)) })
+}
+
+// SetDraining makes the node hand over its leaderships, and take one only if no other store can.
+func (n *Node) SetDraining(isDraining bool) {
+	if n.isDraining.Swap(isDraining || n.isStopping.Load()) != isDraining {
+		n.reportStoreEvent(n.storeID, replica.StoreChanged)
+	}
+}
+
+// Drain prepares a graceful stop. It returns when the node leads no group that another store could take.
+func (n *Node) Drain(ctx context.Context) error {
+	n.isStopping.Store(true)
+	n.SetDraining(true)
+	for {
+		counts, err := collect(ctx, n, (*replica.Set).CountYieldable)
+		if err != nil || slices.Max(counts) == 0 {
+			return err
+		}
+		sleep(ctx, drainPollInterval)
+	}
+}

@@ -1,0 +1,44 @@
+package node
+
+import (
+	"github.com/prometheus/procfs"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/replica"
+)
+
+// GetStatus describes the node. Its replica totals are zero once it has stopped.
+func (n *Node) GetStatus() *api.NodeStatus {
+	totals, space, stats := n.sumReplicas(), n.files.GetSpace(), n.files.GetStats()
+	status := &api.NodeStatus{
+		Address: n.config.Address, StoreId: n.storeID, ClusterId: n.ClusterID(), Zone: n.config.Zone, Live: true,
+		ReplicaCount: totals.ReplicaCount, LeaderCount: totals.LeaderCount,
+		InlineBytes: totals.InlineBytes, SideBytes: totals.SideBytes, SideFileCount: totals.SideFileCount,
+		DiskUsedBytes: uint64(space.UsedBytes), DiskAvailableBytes: uint64(max(space.AvailableBytes, 0)), Space: space.Level.String(),
+		UploadsInFlight: uint64(n.uploadCount.Load()), ElectionCount: n.electionCount.Load(), TransferCount: n.transferCount.Load(),
+		PayloadWrittenBytes: uint64(stats.SyncedBytes), DamagedFileCount: uint64(stats.DamagedCount), PeerCount: uint64(len(n.listPeers())),
+	}
+	addProcessUsage(status)
+	return status
+}
+
+func (n *Node) sumReplicas() (totals replica.Totals) {
+	// collect fails only if the node has stopped.
+	parts, _ := collect(n.ctx, n, (*replica.Set).GetTotals)
+	for _, part := range parts {
+		totals.Add(part)
+	}
+	return totals
+}
+
+// addProcessUsage leaves the fields at zero on a system without /proc.
+func addProcessUsage(status *api.NodeStatus) {
+	process, err := procfs.Self()
+	if err != nil {
+		return
+	}
+	memory, _ := process.NewStatus()
+	times, _ := process.Stat()
+	disk, _ := process.IO()
+	status.RssBytes, status.MaxRssBytes, status.CpuSeconds, status.DiskWrittenBytes = memory.VmRSS, memory.VmHWM, times.CPUTime(), disk.WriteBytes
+}

@@ -1,0 +1,293 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"io"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/replica"
+	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/transfer"
+)
+
+const (
+	// lagTimeout is how long a staged payload waits for its followers to fetch earlier payloads.
+	lagTimeout      = 5 * time.Second
+	lagPollInterval = 20 * time.Millisecond
+)
+
+// Upload appends one record of any size: stage, then propose. The record takes
+// a log index only in Commit, so other writes never wait behind its transfer.
+// One goroutine calls Stage and Commit, in that order, and then Close.
+type Upload struct {
+	node   *Node
+	header *api.UploadHeader
+	target replica.Target
+	// batch holds the record without its data.
+	batch *pb.Batch
+	// check is the leader's answer before staging, and checkError its refusal. A
+	// refusal for lack of space is kept until the record proves to be large.
+	check      *replica.Append
+	checkError error
+	// reused pins the bytes of an earlier attempt.
+	reused *sidestore.Payload
+
+	// Stage sets digest, and staged or inlineData.
+	digest     []byte
+	inlineData []byte
+	staged     *transfer.Staged
+	// isUseless means that no retry can need the staged bytes.
+	isUseless bool
+}
+
+// AppendFrom appends the record that source holds.
+func (n *Node) AppendFrom(ctx context.Context, header *api.UploadHeader, source io.Reader) (*api.AppendResponse, error) {
+	upload, err := n.BeginUpload(ctx, header)
+	if err != nil {
+		return nil, err
+	}
+	defer upload.Close()
+	if duplicate := upload.Duplicate(); duplicate != nil {
+		return duplicate, nil
+	}
+	if _, err := upload.Stage(ctx, source, nil); err != nil {
+		return nil, err
+	}
+	response, err := upload.Commit(ctx, nil)
+	upload.isUseless = upload.isUseless || (len(header.UploadId) == 0 && api.AsError(err).GetOutcome() == api.Outcome_OUTCOME_REFUSED)
+	return response, err
+}
+
+// BeginUpload refuses an upload that cannot succeed before any of its bytes are sent.
+func (n *Node) BeginUpload(ctx context.Context, header *api.UploadHeader) (*Upload, error) {
+	if length := len(header.UploadId); length != 0 && length != api.UploadIDBytes {
+		return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "upload_id has %d bytes, expected %d", length, api.UploadIDBytes)
+	}
+	if err := n.checkRecordSize(header.GetSizeBytes()); err != nil {
+		return nil, err
+	}
+	u := &Upload{node: n, header: header}
+	var err error
+	if u.batch, err = n.encodeBatch([]*api.NewRecord{{Metadata: header.Metadata}}, header.Options); err != nil {
+		return nil, err
+	}
+	if u.target, err = n.resolveTarget(header); err != nil {
+		return nil, err
+	}
+	check := u.makeAppend(header.Digest)
+	check.CheckOnly = true
+	if header.SizeBytes == nil || *header.SizeBytes >= api.SideloadThresholdBytes {
+		check.Payload = &pb.Manifest{SizeBytes: header.GetSizeBytes()}
+	}
+	u.check, u.checkError = n.submitAppend(ctx, check)
+	if u.checkError != nil && (header.SizeBytes != nil || api.GetCode(u.checkError) != api.Code_CODE_DISK_FULL) {
+		return nil, markRefused(u.checkError)
+	}
+	if u.checkError == nil && !u.check.Duplicate && len(header.UploadId) > 0 {
+		u.reused = n.files.AcquireUpload(u.target.GroupID, header.UploadId)
+	}
+	n.uploadCount.Add(1)
+	return u, nil
+}
+
+// markRefused labels a failure that happened before anything was proposed.
+func markRefused(err error) error {
+	refusal := api.AsError(err).CloneVT()
+	refusal.Outcome = api.Outcome_OUTCOME_REFUSED
+	return refusal
+}
+
+func (u *Upload) makeAppend(digest []byte) *replica.Append {
+	batch := u.batch.CloneVT()
+	if len(batch.KeyHash) > 0 {
+		batch.Digest = digest
+	}
+	return &replica.Append{Target: u.target, Batch: batch, Options: u.header.Options}
+}
+
+func (u *Upload) isDuplicate() bool { return u.check != nil && u.check.Duplicate }
+
+// Duplicate returns the earlier result if the record is known to be in the log, or nil.
+// A key without a digest proves nothing until Stage has hashed the bytes.
+func (u *Upload) Duplicate() *api.AppendResponse {
+	if u.isDuplicate() && (u.check.KeyDigest == nil || len(u.header.Digest) > 0) {
+		return makeAppendResponse(u.check)
+	}
+	return nil
+}
+
+// NeedsData reports whether Stage will read its source.
+func (u *Upload) NeedsData() bool { return u.reused == nil }
+
+// Stage makes the record durable on a majority, without appending it. It calls
+// onReady, if set, before it first reads source.
+func (u *Upload) Stage(ctx context.Context, source io.Reader, onReady func()) (*api.UploadStaged, error) {
+	ctx, cancel := u.node.bindContext(ctx)
+	defer cancel()
+	if onReady == nil {
+		onReady = func() {}
+	}
+	sizeBytes, err := u.stage(ctx, source, onReady)
+	if err == nil && u.header.SizeBytes != nil && sizeBytes != *u.header.SizeBytes {
+		err = api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "the upload has %d bytes, expected %d", sizeBytes, *u.header.SizeBytes)
+	}
+	if err == nil {
+		err = checkDigest(u.digest, u.header.Digest)
+	}
+	if err != nil {
+		u.isUseless = true
+		return nil, markRefused(err)
+	}
+	return &api.UploadStaged{SizeBytes: sizeBytes, Digest: u.digest}, nil
+}
+
+func (u *Upload) stage(ctx context.Context, source io.Reader, onReady func()) (sizeBytes uint64, err error) {
+	switch {
+	case u.reused != nil:
+		return u.stagePayload(ctx, nil, nil)
+	case u.isDuplicate():
+		onReady()
+		return u.hashSource(source)
+	case u.header.GetSizeBytes() >= api.SideloadThresholdBytes:
+		return u.stagePayload(ctx, source, onReady)
+	}
+	onReady()
+	var head bytes.Buffer
+	head.Grow(int(u.header.GetSizeBytes()) + bytes.MinRead)
+	if _, err := head.ReadFrom(io.LimitReader(source, api.SideloadThresholdBytes)); err != nil {
+		return 0, wrapSourceError(err, head.Len())
+	}
+	if head.Len() == api.SideloadThresholdBytes && u.header.SizeBytes == nil {
+		return u.stagePayload(ctx, io.MultiReader(&head, source), nil)
+	}
+	u.inlineData, u.digest = head.Bytes(), api.ComputeDigest(head.Bytes())
+	return uint64(head.Len()), nil
+}
+
+func wrapSourceError(err error, readBytes int) error {
+	if _, ok := errors.AsType[*api.Error](err); ok {
+		return err
+	}
+	return api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "the upload was cut off after %d bytes: %v", readBytes, err)
+}
+
+// hashSource stores nothing, since the bytes only need comparing with those of their key.
+func (u *Upload) hashSource(source io.Reader) (uint64, error) {
+	hasher := xxh3.New()
+	sizeBytes, err := io.Copy(hasher, io.LimitReader(source, u.node.config.MaxRecordBytes+1))
+	if err != nil {
+		return 0, wrapSourceError(err, int(sizeBytes))
+	}
+	digest := hasher.Sum128().Bytes()
+	u.digest = digest[:]
+	return uint64(sizeBytes), u.node.checkRecordSize(uint64(sizeBytes))
+}
+
+func (u *Upload) stagePayload(ctx context.Context, source io.Reader, onReady func()) (sizeBytes uint64, err error) {
+	if u.checkError != nil {
+		return 0, u.checkError
+	}
+	descriptor := u.check.Descriptor
+	request := transfer.StageRequest{
+		GroupID: u.target.GroupID, UploadID: u.header.UploadId, SizeBytes: -1,
+		FollowerQuorum: descriptor.GetQuorum() - 1, Source: source, OnAdmitted: onReady,
+	}
+	if len(request.UploadID) == 0 {
+		request.UploadID = make([]byte, api.UploadIDBytes)
+		_, _ = rand.Read(request.UploadID)
+	}
+	if u.header.SizeBytes != nil {
+		request.SizeBytes = int64(*u.header.SizeBytes)
+	}
+	for _, member := range descriptor.Members {
+		if member.StoreId == u.node.storeID {
+			continue
+		}
+		request.Followers = append(request.Followers, member.StoreId)
+		if !member.Learner {
+			request.Voters = append(request.Voters, member.StoreId)
+		}
+	}
+	if u.staged, err = u.node.transfer.Stage(ctx, request); err != nil {
+		return 0, err
+	}
+	u.digest = u.staged.Manifest().Digest
+	return u.staged.Manifest().SizeBytes, nil
+}
+
+// Commit appends the staged record, unless its digest differs from a nonempty expectedDigest.
+func (u *Upload) Commit(ctx context.Context, expectedDigest []byte) (*api.AppendResponse, error) {
+	result, err := u.commit(ctx, expectedDigest)
+	switch api.GetCode(err) {
+	case api.Code_CODE_UNSPECIFIED:
+		u.isUseless = result.Duplicate
+		return makeAppendResponse(result), nil
+	case api.Code_CODE_NOT_LEADER, api.Code_CODE_UNAVAILABLE, api.Code_CODE_OVERLOADED, api.Code_CODE_TIMEOUT,
+		api.Code_CODE_PRODUCER_EXPIRED, api.Code_CODE_OUT_OF_ORDER:
+	default:
+		u.isUseless = true
+	}
+	return nil, err
+}
+
+func (u *Upload) commit(ctx context.Context, expectedDigest []byte) (*replica.Append, error) {
+	if u.digest == nil {
+		return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "the upload is not staged")
+	}
+	if err := checkDigest(u.digest, expectedDigest); err != nil {
+		return nil, err
+	}
+	if u.isDuplicate() {
+		if u.check.KeyDigest != nil && !bytes.Equal(u.digest, u.check.KeyDigest) {
+			return nil, replica.NewKeyConflictError(u.header.Options.GetIdempotencyKey(), u.check.Result.Offset)
+		}
+		return u.check, nil
+	}
+	if u.staged != nil {
+		return u.proposePayload(ctx)
+	}
+	proposal, err := u.node.prepareAppend(&api.AppendRequest{
+		Group: u.target.Name, GroupId: u.target.GroupID, Options: u.header.Options,
+		Records: []*api.NewRecord{{Data: u.inlineData, Metadata: u.header.Metadata}},
+	})
+	if err != nil {
+		return nil, err
+	}
+	return u.node.submitAppend(ctx, proposal)
+}
+
+func (u *Upload) proposePayload(ctx context.Context) (*replica.Append, error) {
+	for deadline := time.Now().Add(lagTimeout); ; {
+		proposal := u.makeAppend(u.digest)
+		proposal.Payload, proposal.StagedStores, proposal.IgnoreLag = u.staged.Manifest(), u.staged.Stores(), time.Now().After(deadline)
+		result, err := u.node.submitAppend(ctx, proposal)
+		if !errors.Is(err, replica.ErrReplicasLagging) || !sleep(ctx, lagPollInterval) {
+			return result, err
+		}
+	}
+}
+
+// Close releases the staged bytes. They stay for a grace period if a retry can
+// use them, so an import survives a leader change without being sent again.
+func (u *Upload) Close() {
+	if u.node == nil {
+		return
+	}
+	if u.reused != nil {
+		u.reused.Unpin()
+	}
+	if u.staged != nil && u.isUseless {
+		u.staged.Abort()
+	} else if u.staged != nil {
+		u.staged.Release()
+	}
+	u.node.uploadCount.Add(-1)
+	u.node = nil
+}

@@ -1,0 +1,273 @@
+package replica
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/logstore"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/sidestore"
+)
+
+// Append is a request to append one batch. The Set owns it until Done runs.
+type Append struct {
+	Target Target
+	// Batch holds the records, the key and the producer's sequence.
+	Batch   *pb.Batch
+	Options *api.AppendOptions
+	// Payload is set if the batch's only record is sideloaded. It must be synced on this node.
+	Payload *pb.Manifest
+	// StagedStores lists the followers that have synced the payload.
+	StagedStores []uint64
+	// IgnoreLag proposes the payload even if those followers must first fetch earlier payloads.
+	IgnoreLag bool
+	// CheckOnly asks, before a payload of Payload.SizeBytes is staged, whether the
+	// append is a duplicate or is certain to fail. Batch.Digest may be empty.
+	CheckOnly bool
+	Done      func(*Append, *api.Error)
+
+	// Result locates the batch. It is unset after a CheckOnly that found no duplicate.
+	Result    pb.AppendResult
+	Duplicate bool
+	// KeyDigest is set if the duplicate was found by its key.
+	KeyDigest []byte
+	// Descriptor is set by a CheckOnly.
+	Descriptor *pb.Descriptor
+
+	proposal proposal
+}
+
+// ErrReplicasLagging refuses a payload until a quorum of the replicas that hold it has every earlier payload.
+var ErrReplicasLagging = api.Refusedf(api.Code_CODE_OVERLOADED, "the replicas that hold the payload are still fetching earlier payloads")
+
+// Append queues a request.
+func (s *Set) Append(request *Append) {
+	request.proposal = proposal{request: request, sizeBytes: len(request.Batch.Frames)}
+	s.enqueue(request.Target, &request.proposal)
+}
+
+func (a *Append) complete(_ *replica, err *api.Error) { a.Done(a, err) }
+
+func (a *Append) setResult(offset, index, term uint64) {
+	a.Result.Offset, a.Result.Index, a.Result.Term = offset, index, term
+}
+
+func (a *Append) sequence(s *sequencer, p *proposal) {
+	// A duplicate is answered whatever has changed since its first attempt.
+	if err := a.findDuplicate(s); err != nil || a.Duplicate {
+		s.answerWhenCommitted(p, err)
+	} else if err := a.checkOrder(s); err != nil {
+		s.finish(p, err)
+	} else if err := a.checkConditions(s); err != nil {
+		s.answerWhenCommitted(p, err)
+	} else if err := a.checkResources(s); err != nil || a.CheckOnly {
+		a.Descriptor = s.getDescriptor()
+		s.finish(p, err)
+	} else {
+		a.addToEntry(s, p)
+	}
+}
+
+func (s *sequencer) findProducer(id uint64) *pb.ProducerState {
+	if position := findProducer(s.tail, id); position >= 0 {
+		return s.tail.Producers[position]
+	}
+	return nil
+}
+
+func (a *Append) findDuplicate(s *sequencer) *api.Error {
+	if s.tail.Deleted {
+		return newDeletedError(s.getTarget())
+	}
+	var result *pb.AppendResult
+	if key := s.findKey(a.Batch.KeyHash); key != nil {
+		if len(a.Batch.Digest) > 0 && !bytes.Equal(key.Digest, a.Batch.Digest) {
+			return NewKeyConflictError(a.Options.GetIdempotencyKey(), key.Result.GetOffset())
+		}
+		result, a.KeyDigest = key.Result, key.Digest
+	} else if a.Batch.ProducerId != 0 {
+		producer := s.findProducer(a.Batch.ProducerId)
+		if result = findResult(producer, a.Batch.Sequence); result == nil {
+			return a.checkExpiration(s, producer)
+		}
+	}
+	if result != nil {
+		a.Duplicate = true
+		a.setResult(result.Offset, result.Index, result.Term)
+	}
+	return nil
+}
+
+// NewKeyConflictError returns the error for a key that was used for other bytes.
+func NewKeyConflictError(key string, offset uint64) *api.Error {
+	return api.Refusedf(api.Code_CODE_KEY_CONFLICT, "idempotency key %.140q was used for different bytes, at offset %d", key, offset)
+}
+
+func (s *sequencer) findKey(hash []byte) *pb.KeyRecord {
+	if len(hash) == 0 {
+		return nil
+	}
+	if key := s.leader.tailKeys[logstore.KeyHash(hash)]; key != nil {
+		return key
+	}
+	key, err := s.log.GetKey(logstore.KeyHash(hash))
+	checkStorage(err)
+	return key
+}
+
+// checkExpiration refuses a sequence that may have been appended and forgotten since.
+func (a *Append) checkExpiration(s *sequencer, producer *pb.ProducerState) *api.Error {
+	expiredOffset := s.tail.ExpiredOffset
+	if producer != nil {
+		expiredOffset = producer.ExpiredOffset
+	}
+	if a.Batch.Sequence < producer.GetMinSequence() {
+		return api.Refusedf(api.Code_CODE_CONFLICT, "sequence %d of producer %x is below its min_sequence %d", a.Batch.Sequence, producer.Id, producer.MinSequence)
+	}
+	if a.Options.GetProducer().GetMinOffset() >= expiredOffset {
+		return nil
+	}
+	err := api.Refusedf(api.Code_CODE_PRODUCER_EXPIRED, "group %s no longer knows which appends producer %x made below offset %d", s.getTarget(), a.Batch.ProducerId, expiredOffset)
+	err.NextOffset = s.tail.NextOffset
+	return err
+}
+
+func (a *Append) checkOrder(s *sequencer) *api.Error {
+	if a.Batch.ProducerId == 0 || a.CheckOnly {
+		return nil
+	}
+	producer := s.findProducer(a.Batch.ProducerId)
+	minSequence := max(a.Batch.MinSequence, producer.GetMinSequence())
+	if previous := a.Options.GetProducer().GetPreviousSequence(); previous != 0 && previous >= minSequence && findResult(producer, previous) == nil {
+		return api.Refusedf(api.Code_CODE_OUT_OF_ORDER, "previous_sequence %d of producer %x is not in group %s", previous, a.Batch.ProducerId, s.getTarget())
+	}
+	if results := producer.GetResults(); len(results) >= api.MaxProducerWindow &&
+		!slices.ContainsFunc(results, func(result *pb.AppendResult) bool { return result.Sequence < minSequence }) {
+		return api.Refusedf(api.Code_CODE_OVERLOADED, "producer %x has %d appends at or above min_sequence %d", producer.Id, len(results), minSequence)
+	}
+	return nil
+}
+
+func (a *Append) checkConditions(s *sequencer) *api.Error {
+	tail := s.tail
+	if err := s.checkEpoch(a.Options.GetEpoch()); err != nil {
+		return err
+	}
+	if tail.Sealed {
+		return s.newRangeError(api.Code_CODE_SEALED, "is sealed at offset %d", tail.NextOffset)
+	}
+	// While a payload is staged, earlier appends may still bring the log to expected_offset.
+	if a.Options != nil && a.Options.ExpectedOffset != nil {
+		if expected := *a.Options.ExpectedOffset; expected < tail.NextOffset || (expected > tail.NextOffset && !a.CheckOnly) {
+			return s.newRangeError(api.Code_CODE_OFFSET_MISMATCH, "ends at offset %d, not at expected_offset %d", tail.NextOffset, expected)
+		}
+	}
+	if covered := a.Batch.SnapshotCoversBefore; covered != nil {
+		if *covered > tail.NextOffset && !a.CheckOnly {
+			return s.newRangeError(api.Code_CODE_NOT_WRITTEN, "ends at offset %d, before snapshot_covers_before %d", tail.NextOffset, *covered)
+		}
+		// It is exempt from the byte limit, since it may be what lets the log truncate.
+		if *covered > getResumeOffset(tail) {
+			return nil
+		}
+	}
+	if retention := s.getRetention(tail); retention.GetMaxBytes() > 0 {
+		sizeBytes := a.getLogBytes()
+		if !retention.DropOldest {
+			sizeBytes += s.log.GetSize().TotalBytes() + s.sequencedBytes
+		}
+		if sizeBytes > retention.MaxBytes {
+			return s.newRangeError(api.Code_CODE_RETENTION_LIMIT, "would hold %d bytes, over its retention limit of %d", sizeBytes, retention.MaxBytes)
+		}
+	}
+	return nil
+}
+
+func (a *Append) getLogBytes() uint64 { return a.Batch.InlineBytes + a.Payload.GetSizeBytes() }
+
+func (s *sequencer) checkEpoch(epoch uint64) *api.Error {
+	if epoch != s.tail.Epoch {
+		return s.newRangeError(api.Code_CODE_FENCED, "is at writer epoch %d, not %d", s.tail.Epoch, epoch)
+	}
+	return nil
+}
+
+// newRangeError returns a refusal that starts with the group's name and carries its offsets.
+func (s *sequencer) newRangeError(code api.Code, format string, args ...any) *api.Error {
+	err := api.Refusedf(code, "group %q "+format, append([]any{s.getName()}, args...)...)
+	err.FirstOffset, err.NextOffset, err.Snapshot = s.tail.FirstOffset, s.tail.NextOffset, s.tail.Snapshot
+	return err
+}
+
+func (a *Append) checkResources(s *sequencer) *api.Error {
+	switch {
+	case a.Payload == nil:
+		return s.checkSpace(sidestore.SpaceWritesRefused, fitnessImportsRefused)
+	case a.CheckOnly:
+		return s.checkSpace(sidestore.SpaceImportsRefused, fitnessHealthy)
+	case !a.IgnoreLag && !s.hasQuorum(func(storeID uint64) bool { return a.isReadyOn(s, storeID) }):
+		return ErrReplicasLagging
+	case !s.log.HoldPayload(a.Payload):
+		return api.Refusedf(api.Code_CODE_UNAVAILABLE, "the staged payload is no longer intact on %s", s.set.getOwnAddress())
+	}
+	return nil
+}
+
+// isReadyOn reports whether the store can append the payload's entry without a
+// fetch. Without this check, two imports could each block a different follower.
+func (a *Append) isReadyOn(s *sequencer, storeID uint64) bool {
+	return storeID == s.set.StoreID || (slices.Contains(a.StagedStores, storeID) &&
+		slices.ContainsFunc(s.leader.followers, func(f follower) bool { return f.StoreId == storeID && f.match >= f.missingPayloadIndex }))
+}
+
+// checkSpace refuses a write unless the leader and a live quorum are below
+// level. If only the leader is full, it hands over to a store of the required fitness.
+func (s *sequencer) checkSpace(level sidestore.SpaceLevel, required fitness) *api.Error {
+	if s.log.GroupID() == MetaGroupID {
+		level = sidestore.SpaceExhausted
+	}
+	var fullStore uint64
+	hasQuorum := s.hasQuorum(func(storeID uint64) bool {
+		status := s.set.Host.GetStore(storeID)
+		if status.Space >= level {
+			fullStore = storeID
+		}
+		return status.Live && status.Space < level
+	})
+	switch {
+	case !hasQuorum && fullStore != 0:
+		return api.Refusedf(api.Code_CODE_DISK_FULL, "the disk of node %s is full, and group %s has no majority without it", s.set.Host.GetAddress(fullStore), s.getTarget())
+	case s.set.Host.GetStore(s.set.StoreID).Space >= level:
+		s.yieldTo = required
+		return api.Refusedf(api.Code_CODE_UNAVAILABLE, "the disk of node %s is full; it is handing over group %s", s.set.getOwnAddress(), s.getTarget())
+	}
+	return nil
+}
+
+func (a *Append) addToEntry(s *sequencer, p *proposal) {
+	if a.Payload != nil || s.entryBytes+len(a.Batch.Frames) > maxEntryBytes {
+		s.proposeEntry()
+	}
+	index := s.leader.lastIndex + 1
+	a.setResult(s.tail.NextOffset, index, s.term)
+	if key := applyBatch(s.tail, a.Batch, index, s.term, s.timeUnixMs); key != nil {
+		if s.leader.tailKeys == nil {
+			s.leader.tailKeys = map[logstore.KeyHash]*pb.KeyRecord{}
+		}
+		s.leader.tailKeys[logstore.KeyHash(key.KeyHash)] = key
+	}
+	s.entry.Batches, s.members = append(s.entry.Batches, a.Batch), append(s.members, p)
+	s.entryBytes += p.sizeBytes
+	s.sequencedBytes += a.getLogBytes()
+	if a.Payload == nil {
+		return
+	}
+	for i := range s.leader.followers {
+		if f := &s.leader.followers[i]; !slices.Contains(a.StagedStores, f.StoreId) {
+			f.missingPayloadIndex = index
+		}
+	}
+	s.entry.Payload = a.Payload
+	s.proposeEntry()
+}

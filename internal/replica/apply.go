@@ -1,0 +1,102 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/milvale/sidelog/internal/logstore"
+	"github.com/milvale/sidelog/internal/pb"
+)
+
+// Applying an entry writes nothing as a rule. A checkpoint is saved after this
+// many entries or bytes, and a restart applies the later entries again.
+const (
+	checkpointEntryCount = 256
+	checkpointBytes      = 4 << 20
+)
+
+func (r *replica) loadCheckpoint(checkpoint *pb.Checkpoint) {
+	applied, err := r.log.GetPosition(checkpoint.AppliedIndex)
+	checkStorage(err)
+	r.applied, r.checkpointed = applied, applied
+	r.state, r.descriptors = checkpoint.State, checkpoint.Descriptors
+	r.publishDescriptor()
+}
+
+// takeCheckpoint returns a checkpoint that the caller must save at once.
+func (r *replica) takeCheckpoint() *pb.Checkpoint {
+	r.checkpointed = r.applied
+	return &pb.Checkpoint{AppliedIndex: r.applied.Index, State: r.state, Descriptors: r.descriptors}
+}
+
+func (r *replica) publishDescriptor() {
+	if r.state.Deleted {
+		r.publish(nil)
+	} else {
+		r.publish(r.getDescriptor())
+	}
+}
+
+func (r *replica) publish(descriptor *pb.Descriptor) {
+	if descriptor != r.published {
+		r.set.Host.ReplicaChanged(r.published, descriptor)
+		r.published = descriptor
+	}
+}
+
+// applyEntries handles a MsgStorageApply, whose entries are committed and durable on this node.
+func (r *replica) applyEntries(m *raftpb.Message) {
+	first, last := m.Entries[0].GetIndex(), m.Entries[len(m.Entries)-1].GetIndex()
+	checkStorage(r.log.VisitEntries(first, last, func(entry *logstore.Entry) bool {
+		r.applyEntry(entry)
+		return true
+	}))
+	r.deliver(m.Responses)
+	if r.state.FirstOffset > r.log.GetFirstOffset() || r.state.TruncatedIndex > r.log.GetBase().Index {
+		r.truncate(&pb.Truncation{BeforeOffset: r.state.FirstOffset, ThroughIndex: r.state.TruncatedIndex})
+	}
+	if last-r.checkpointed.Index >= checkpointEntryCount || r.applied.InlineBytes-r.checkpointed.InlineBytes >= checkpointBytes {
+		r.log.SaveCheckpoint(r.takeCheckpoint())
+	}
+	r.log.Evict(last)
+	r.publishDescriptor()
+	r.answerProposed()
+	r.notifyWatchers(nil)
+}
+
+func (r *replica) applyEntry(entry *logstore.Entry) {
+	r.applied = entry.Position
+	if entry.Raft.GetType() == raftpb.EntryConfChange {
+		r.applyMembershipChange(entry)
+	}
+	if entry.Index > r.state.Index {
+		r.state.Index = entry.Index
+		for _, batch := range entry.Body.Batches {
+			if key := applyBatch(r.state, batch, entry.Index, entry.Term, entry.Body.TimeUnixMs); key != nil {
+				r.log.PutKey(key)
+				if r.leader != nil {
+					delete(r.leader.tailKeys, logstore.KeyHash(key.KeyHash))
+				}
+			}
+		}
+		if entry.Body.Command != nil {
+			// The clone does not keep the entry's memory alive.
+			applyCommand(r.state, entry.Body.Command.CloneVT())
+		}
+	}
+	r.markProposed(entry)
+	if r.leader != nil && r.leader.tail == nil && entry.Term == r.term {
+		r.startSequencing()
+	}
+}
+
+// truncate applies a committed truncation, unless this replica has yet to apply
+// the records that it names. The state keeps the truncation for that case.
+func (r *replica) truncate(truncation *pb.Truncation) {
+	if truncation.ThroughIndex > r.applied.Index || truncation.BeforeOffset > r.applied.NextOffset {
+		return
+	}
+	for len(r.descriptors) > 1 && r.descriptors[1].Index <= truncation.ThroughIndex {
+		r.descriptors = r.descriptors[1:]
+	}
+	checkStorage(r.log.Truncate(truncation, r.takeCheckpoint()))
+}

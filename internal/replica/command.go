@@ -1,0 +1,149 @@
+package replica
+
+import (
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
+)
+
+// Command is a request to change a group's state. Commands are accepted on a full disk.
+type Command struct {
+	Target  Target
+	Request *api.CommandRequest
+	// ThroughIndex accompanies a truncation: the last applied entry whose records all lie below before_offset.
+	ThroughIndex uint64
+	// Delete, instead of Request, commits the group's final seal. Force overrides lagging cursors.
+	Delete, Force bool
+	// Done gets a view that includes the command's effect.
+	Done func(*View, *api.Error)
+
+	// epoch is the one that a fence obtained, which a later fence must not replace in the answer.
+	epoch uint64
+}
+
+// Execute queues a command.
+func (s *Set) Execute(command *Command) { s.enqueue(command.Target, &proposal{request: command}) }
+
+func (c *Command) complete(r *replica, err *api.Error) {
+	if err != nil {
+		c.Done(nil, err)
+		return
+	}
+	view := r.makeView()
+	if c.Request.GetFence() != nil {
+		view.Epoch = c.epoch
+	}
+	c.Done(view, nil)
+}
+
+func (c *Command) sequence(s *sequencer, p *proposal) {
+	command, err := c.plan(s)
+	if command == nil {
+		s.answerWhenCommitted(p, err)
+		return
+	}
+	s.proposeEntry()
+	applyCommand(s.tail, command)
+	s.entry.Command, s.members = command, append(s.members, p)
+	s.proposeEntry()
+}
+
+// plan returns the command to propose, or nil if the request fails or changes nothing.
+func (c *Command) plan(s *sequencer) (*pb.Command, *api.Error) {
+	switch {
+	case c.Delete:
+		return c.planDeletion(s)
+	case s.tail.Deleted:
+		return nil, newDeletedError(s.getTarget())
+	}
+	switch kind := c.Request.Command.(type) {
+	case *api.CommandRequest_Truncate:
+		return c.planTruncation(s, kind.Truncate)
+	case *api.CommandRequest_SetCursor:
+		return planCursor(s, kind.SetCursor)
+	case *api.CommandRequest_DeleteCursor:
+		if findCursor(s.tail, kind.DeleteCursor.GetName()) < 0 {
+			return nil, nil
+		}
+		return &pb.Command{Kind: &pb.Command_DeleteCursor{DeleteCursor: kind.DeleteCursor.GetName()}}, nil
+	case *api.CommandRequest_Fence:
+		return c.planFence(s, kind.Fence)
+	case *api.CommandRequest_Seal:
+		if err := s.checkEpoch(kind.Seal.GetEpoch()); err != nil || s.tail.Sealed {
+			return nil, err
+		}
+		return &pb.Command{Kind: &pb.Command_Seal{Seal: true}}, nil
+	case *api.CommandRequest_SetRetention:
+		return &pb.Command{Kind: &pb.Command_SetRetention{SetRetention: kind.SetRetention.CloneVT()}}, nil
+	default:
+		return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "the request for group %s holds no command", s.getTarget())
+	}
+}
+
+// checkCursors refuses to drop the records below beforeOffset if a cursor still needs one of them.
+func (s *sequencer) checkCursors(beforeOffset uint64) *api.Error {
+	for _, cursor := range s.tail.Cursors {
+		if max(cursor.Offset, s.tail.FirstOffset) < beforeOffset {
+			return s.newRangeError(api.Code_CODE_FORCE_REQUIRED, "has cursor %q at offset %d; dropping the records below %d requires force", cursor.Name, cursor.Offset, beforeOffset)
+		}
+	}
+	return nil
+}
+
+func (c *Command) planDeletion(s *sequencer) (*pb.Command, *api.Error) {
+	if s.tail.Deleted {
+		return nil, nil
+	}
+	if err := s.checkCursors(s.tail.NextOffset); err != nil && !c.Force {
+		return nil, err
+	}
+	return &pb.Command{Kind: &pb.Command_Delete{Delete: true}}, nil
+}
+
+func (c *Command) planTruncation(s *sequencer, truncate *api.Truncate) (*pb.Command, *api.Error) {
+	before := truncate.GetBeforeOffset()
+	if before <= s.tail.FirstOffset {
+		return nil, nil
+	}
+	if !truncate.Force {
+		if err := s.checkCursors(before); err != nil {
+			return nil, err
+		}
+		if snapshot := s.tail.Snapshot; snapshot != nil && snapshot.CoversBefore < before {
+			return nil, s.newRangeError(api.Code_CODE_FORCE_REQUIRED, "has a latest snapshot that covers the offsets below %d; dropping the records below %d requires force", snapshot.CoversBefore, before)
+		}
+	}
+	return &pb.Command{Kind: &pb.Command_Truncate{Truncate: &pb.Truncation{BeforeOffset: before, ThroughIndex: c.ThroughIndex}}}, nil
+}
+
+func planCursor(s *sequencer, request *api.SetCursor) (*pb.Command, *api.Error) {
+	tail, offset := s.tail, request.GetOffset()
+	if request.GetAtSnapshot() {
+		offset = getResumeOffset(tail)
+	}
+	position := findCursor(tail, request.GetName())
+	switch {
+	case position >= 0 && (offset == tail.Cursors[position].Offset || (offset < tail.Cursors[position].Offset && !request.Rewind)):
+		return nil, nil
+	case position < 0 && len(tail.Cursors) >= api.MaxCursors:
+		return nil, s.newRangeError(api.Code_CODE_TOO_LARGE, "already has the maximum of %d cursors", api.MaxCursors)
+	case offset > tail.NextOffset:
+		return nil, s.newRangeError(api.Code_CODE_NOT_WRITTEN, "ends at offset %d, before cursor offset %d", tail.NextOffset, offset)
+	case offset < tail.FirstOffset:
+		return nil, NewTruncatedError(s.getName(), offset, tail.FirstOffset, tail.NextOffset, tail.Snapshot)
+	}
+	return &pb.Command{Kind: &pb.Command_SetCursor{SetCursor: &api.Cursor{Name: request.Name, Offset: offset}}}, nil
+}
+
+func (c *Command) planFence(s *sequencer, fence *api.Fence) (*pb.Command, *api.Error) {
+	if fence.GetToken() != 0 && fence.Token == s.tail.FenceToken {
+		c.epoch = s.tail.Epoch
+		return nil, nil
+	}
+	if c.epoch = fence.GetEpoch(); c.epoch == 0 {
+		c.epoch = s.tail.Epoch + 1
+	}
+	if c.epoch <= s.tail.Epoch {
+		return nil, s.newRangeError(api.Code_CODE_FENCED, "is at writer epoch %d, which epoch %d does not exceed", s.tail.Epoch, c.epoch)
+	}
+	return &pb.Command{Kind: &pb.Command_Fence{Fence: &api.Fence{Epoch: c.epoch, Token: fence.GetToken()}}}, nil
+}

@@ -1,0 +1,184 @@
+package replica
+
+import (
+	"bytes"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/sidestore"
+)
+
+// The gate keeps out of a follower's Raft log every entry that the node cannot
+// store: one whose payload is not synced here (I4), or one that a full or
+// backlogged store has no room for (I8). It steps a MsgApp only up to such an
+// entry and holds no message, because the payload may have been truncated or
+// its only source may be dead. When the obstacle is gone, or after a delay, it
+// asks the leader to probe again.
+
+const (
+	// maxFetchCount bounds the payloads that one replica fetches at a time.
+	maxFetchCount   = 4
+	minRetryTicks   = 2
+	maxRetryTicks   = 30
+	stuckRetryCount = 4
+)
+
+type gateState struct {
+	// blockedIndex is the entry that was refused, or 0.
+	blockedIndex uint64
+	blockedTerm  uint64
+	// fetching holds the upload IDs of the running fetches.
+	fetching [][]byte
+	// retryTicks counts down to the next probe while nothing is being fetched.
+	retryTicks int
+	// retryCount is the number of probes since lastBlockedIndex changed.
+	retryCount       int
+	lastBlockedIndex uint64
+}
+
+// admitAppend cuts m before the first entry that cannot be stored. It reports whether to step m at all.
+func (r *replica) admitAppend(fromStore uint64, m *raftpb.Message) bool {
+	if m.GetTerm() < r.term || m.GetIndex() < r.commit {
+		return true // Raft appends none of its entries.
+	}
+	if r.gate.blockedIndex != 0 {
+		if m.GetTerm() != r.gate.blockedTerm {
+			r.gate.blockedIndex = 0
+		} else if m.GetIndex() >= r.gate.blockedIndex {
+			return false // A rejection would only make the leader send it all again.
+		}
+	}
+	count := r.countStorable(m.Entries)
+	if count == len(m.Entries) {
+		if m.GetIndex()+uint64(count) >= r.gate.blockedIndex {
+			r.gate.blockedIndex = 0
+		}
+		return true
+	}
+	refused := m.Entries[count:]
+	m.Entries = m.Entries[:count]
+	for r.raft.HasReady() {
+		r.handleReady()
+	}
+	if term, ok := r.log.GetTerm(m.GetIndex()); ok && term == m.GetLogTerm() {
+		r.block(refused[0].GetIndex(), m.GetTerm())
+		r.fetchPayloads(fromStore, refused, m.GetCommit())
+	}
+	return true
+}
+
+// countStorable returns the length of the prefix of entries that can be stored, and holds its payloads.
+func (r *replica) countStorable(entries []*raftpb.Entry) int {
+	if len(entries) == 0 || r.set.Host.IsBacklogged() {
+		return 0
+	}
+	isFull := r.set.Host.GetStore(r.set.StoreID).Space >= sidestore.SpaceExhausted
+	for count, entry := range entries {
+		if !isFull && !hasPayload(entry) {
+			continue
+		}
+		body := decodeBody(entry)
+		if (isFull && len(body.Batches) > 0) || (body.Payload != nil && !r.log.HoldPayload(body.Payload)) {
+			return count
+		}
+	}
+	return len(entries)
+}
+
+func hasPayload(entry *raftpb.Entry) bool {
+	return entry.GetType() == raftpb.EntryNormal && pb.HasPayload(entry.Data)
+}
+
+// decodeBody leaves reporting a malformed entry to the log.
+func decodeBody(entry *raftpb.Entry) *pb.Entry {
+	body := &pb.Entry{}
+	if entry.GetType() == raftpb.EntryNormal {
+		_ = body.UnmarshalVTUnsafe(entry.Data)
+	}
+	return body
+}
+
+func (r *replica) block(index, term uint64) {
+	gate := &r.gate
+	if index != gate.lastBlockedIndex {
+		gate.lastBlockedIndex, gate.retryCount = index, 0
+	}
+	if gate.blockedIndex == 0 {
+		gate.retryTicks = min(minRetryTicks<<min(gate.retryCount, 8), maxRetryTicks)
+	}
+	gate.blockedIndex, gate.blockedTerm = index, term
+	r.activate()
+}
+
+// fetchPayloads starts fetching the first missing payloads of entries.
+func (r *replica) fetchPayloads(leaderStore uint64, entries []*raftpb.Entry, commit uint64) {
+	if r.set.Host.GetStore(r.set.StoreID).Space >= sidestore.SpaceExhausted {
+		return
+	}
+	payloadCount := 0
+	for _, entry := range entries {
+		if !hasPayload(entry) {
+			continue
+		}
+		if payloadCount++; payloadCount > maxFetchCount || len(r.gate.fetching) >= maxFetchCount {
+			return
+		}
+		manifest := decodeBody(entry).Payload.CloneVT()
+		if manifest == nil || r.findFetch(manifest) >= 0 || r.log.HoldPayload(manifest) {
+			continue
+		}
+		r.gate.fetching = append(r.gate.fetching, manifest.UploadId)
+		r.set.Host.Fetch(FetchRequest{GroupID: r.log.GroupID(), Manifest: manifest, Sources: r.listSources(leaderStore), Urgent: entry.GetIndex() > commit})
+	}
+}
+
+func (r *replica) findFetch(manifest *pb.Manifest) int {
+	return slices.IndexFunc(r.gate.fetching, func(uploadID []byte) bool { return bytes.Equal(uploadID, manifest.UploadId) })
+}
+
+// listSources returns the leader, which is certain to reference the payload, and then the other members.
+func (r *replica) listSources(leaderStore uint64) []uint64 {
+	sources := []uint64{leaderStore}
+	for _, member := range r.getDescriptor().Members {
+		if member.StoreId != leaderStore && member.StoreId != r.set.StoreID {
+			sources = append(sources, member.StoreId)
+		}
+	}
+	return sources
+}
+
+func (r *replica) finishFetch(manifest *pb.Manifest, err error) {
+	if position := r.findFetch(manifest); position >= 0 {
+		r.gate.fetching = slices.Delete(r.gate.fetching, position, position+1)
+	}
+	if err == nil && r.gate.blockedIndex != 0 {
+		r.resume()
+	}
+}
+
+func (r *replica) resume() {
+	r.gate.blockedIndex = 0
+	r.sendSignal(KindResume, r.leaderID)
+}
+
+// tickGate reports whether the replica is still blocked.
+func (r *replica) tickGate() bool {
+	gate := &r.gate
+	if gate.blockedIndex == 0 {
+		return false
+	}
+	if len(gate.fetching) > 0 {
+		return true
+	}
+	if gate.retryTicks--; gate.retryTicks > 0 {
+		return true
+	}
+	if gate.retryCount++; gate.retryCount >= stuckRetryCount {
+		r.notifyWatchers(api.Refusedf(api.Code_CODE_UNAVAILABLE, "the replica of group %s on %s cannot store entry %d", r.getTarget(), r.set.getOwnAddress(), gate.blockedIndex))
+	}
+	r.resume()
+	return false
+}

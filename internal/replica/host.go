@@ -1,0 +1,110 @@
+// Package replica runs Raft groups: consensus, sequencing, reads and the
+// replicated state. It has no goroutine, timer or network of its own. A Set is a
+// deterministic state machine that one goroutine drives, and that reaches the
+// outside only through its Host and its log store.
+//
+// Groups send no periodic heartbeats. A replica is ticked only while it is
+// active: it has no leader, the node-level failure detector suspects its leader
+// or its quorum, or it leads and a live follower has not confirmed the commit
+// index. No safety property depends on that detector or on ticks (I9).
+package replica
+
+import (
+	"time"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/logstore"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/sidestore"
+)
+
+// TickInterval is the period at which Set.Tick must be called.
+const TickInterval = 100 * time.Millisecond
+
+// MetaGroupID is the group that holds the cluster's catalog. It has no retention,
+// and may use the space reserve so that groups can be deleted from a full disk.
+const MetaGroupID = 1
+
+// Host is the node around a Set. No method may block or call back into the Set.
+type Host interface {
+	// Send delivers the envelope to a store, or loses it. It must not retain envelope.
+	Send(storeID uint64, envelope *Envelope)
+	// Submit commits a write after the group's earlier ones, then calls Set.CompleteWrite.
+	Submit(write *logstore.Write)
+	// IsBacklogged reports that too many submitted bytes are not durable yet (I8).
+	IsBacklogged() bool
+	// Fetch stages a payload on this node, then calls Set.FinishFetch.
+	Fetch(request FetchRequest)
+	// GetStore describes a peer, or this store itself.
+	GetStore(storeID uint64) StoreStatus
+	GetAddress(storeID uint64) string
+	GetDefaultRetention() *api.Retention
+	// Now only labels entries, for retention and for the expiry of keys and producers.
+	Now() time.Time
+	// ReplicaChanged reports a new configuration. previous is nil for a new
+	// replica, and current is nil for a removed or deleted one.
+	ReplicaChanged(previous, current *pb.Descriptor)
+	// Elected reports that a replica became leader.
+	Elected(byTransfer bool)
+}
+
+// FetchRequest asks for a payload that a leader's entry references.
+type FetchRequest struct {
+	GroupID  uint64
+	Manifest *pb.Manifest
+	// Sources lists the stores to ask, in order.
+	Sources []uint64
+	// Urgent means that the entry is not committed, so a quorum may be waiting for it.
+	Urgent bool
+}
+
+// StoreStatus is what the failure detector knows about a store.
+type StoreStatus struct {
+	Live bool
+	// Stalled means that its WAL has stopped syncing.
+	Stalled  bool
+	Draining bool
+	Space    sidestore.SpaceLevel
+	// Unconfirmed means that this node's data directory was copied, and that the
+	// peer has not yet confirmed that the copy is current (I7).
+	Unconfirmed bool
+}
+
+// fitness orders stores by how well they can lead.
+type fitness int
+
+const (
+	fitnessDead fitness = iota
+	fitnessStalled
+	fitnessDraining
+	fitnessWritesRefused
+	fitnessImportsRefused
+	fitnessHealthy
+)
+
+func (s StoreStatus) getFitness() fitness {
+	switch {
+	case !s.Live:
+		return fitnessDead
+	case s.Stalled:
+		return fitnessStalled
+	case s.Draining:
+		return fitnessDraining
+	case s.Space >= sidestore.SpaceWritesRefused:
+		return fitnessWritesRefused
+	case s.Space == sidestore.SpaceImportsRefused:
+		return fitnessImportsRefused
+	default:
+		return fitnessHealthy
+	}
+}
+
+// StorageError is the panic value with which a Set stops when its log store fails.
+// Raft's storage interface has no other way to fail. The Set is unusable afterwards.
+type StorageError struct{ Err error }
+
+func checkStorage(err error) {
+	if err != nil {
+		panic(StorageError{err})
+	}
+}

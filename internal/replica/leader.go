@@ -1,0 +1,270 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/logstore"
+	"github.com/milvale/sidelog/internal/pb"
+)
+
+const (
+	// damagedPayloadTicks is how long a leader waits for an entry with a damaged payload to commit.
+	damagedPayloadTicks = 10
+	// maxCaughtUpLagEntries is how far a member that counts as caught up may be behind the commit index.
+	maxCaughtUpLagEntries = 256
+)
+
+// leaderState exists for one term of leadership.
+type leaderState struct {
+	// tail is the state after every proposed entry. It is nil until the leader
+	// has applied an entry of its own term, and with it all earlier entries.
+	tail *pb.GroupState
+	// tailKeys holds the key records of the entries that are proposed but not applied.
+	tailKeys  map[logstore.KeyHash]*pb.KeyRecord
+	lastIndex uint64
+	// queue holds the proposals that are not sequenced yet.
+	queue     []*proposal
+	barriers  []barrier
+	followers []follower
+	// membershipIndex is the index of the last proposed membership change.
+	membershipIndex uint64
+	// transferee is the replica that is about to lead, or 0. Proposals wait meanwhile.
+	transferee   uint64
+	damagedTicks int
+}
+
+// follower is what a leader tracks about another member, beside Raft's own progress.
+type follower struct {
+	*pb.Member
+	match uint64
+	// commit is the commit index that the follower last reported.
+	commit uint64
+	// missingPayloadIndex is the last entry whose payload it may have to fetch.
+	missingPayloadIndex uint64
+	isBlocked           bool
+	// hasResponded is cleared by every tick.
+	hasResponded bool
+}
+
+func (r *replica) startLeading() {
+	r.leader = &leaderState{}
+	r.gate.blockedIndex = 0
+	r.updateFollowers()
+}
+
+func (r *replica) startSequencing() {
+	r.leader.tail, r.leader.lastIndex = r.state.CloneVT(), r.applied.Index
+}
+
+// updateFollowers aligns the followers with the applied configuration.
+func (r *replica) updateFollowers() {
+	var followers []follower
+	for _, member := range r.getDescriptor().Members {
+		if member.ReplicaId == r.id {
+			continue
+		}
+		current := follower{missingPayloadIndex: r.log.GetLastPayloadIndex()}
+		if known := r.findFollower(member.ReplicaId); known != nil {
+			current = *known
+		}
+		current.Member = member
+		followers = append(followers, current)
+	}
+	r.leader.followers = followers
+}
+
+func (r *replica) findFollower(replicaID uint64) *follower {
+	for i := range r.leader.followers {
+		if r.leader.followers[i].ReplicaId == replicaID {
+			return &r.leader.followers[i]
+		}
+	}
+	return nil
+}
+
+// stepDown follows Raft out of leadership.
+func (r *replica) stepDown(termChanged bool) {
+	refusal := r.newNotLeaderError()
+	if r.leaderID == 0 && r.leader.transferee != 0 && termChanged {
+		refusal.LeaderAddress = r.set.Host.GetAddress(r.findStore(r.leader.transferee))
+	} else if r.leaderID == 0 {
+		for _, follower := range r.leader.followers {
+			r.sendSignal(KindStepDown, follower.ReplicaId)
+		}
+	}
+	r.stopLeading(refusal)
+	r.election.failedStore = r.set.StoreID
+	r.scheduleCampaign(voteDelayTicks)
+}
+
+// stopLeading refuses the requests that did not become entries.
+func (r *replica) stopLeading(refusal *api.Error) {
+	leader := r.leader
+	if leader == nil {
+		return
+	}
+	r.leader = nil
+	for _, p := range leader.queue {
+		r.finish(p, refusal)
+	}
+	for _, b := range leader.barriers {
+		b.done(refusal)
+	}
+	for _, p := range r.proposed {
+		p.expirationTick = r.set.tickCount + proposalGraceTicks
+	}
+}
+
+func (r *replica) newNotLeaderError() *api.Error {
+	err := api.Refusedf(api.Code_CODE_NOT_LEADER, "node %s does not lead group %s", r.set.getOwnAddress(), r.getTarget())
+	if r.leaderID != 0 && r.leaderID != r.id {
+		err.LeaderAddress = r.set.Host.GetAddress(r.leaderStore)
+	}
+	return err
+}
+
+// observeFollower updates what the leader knows about the envelope's sender.
+func (r *replica) observeFollower(envelope *Envelope) {
+	m := envelope.Message
+	f := r.findFollower(m.GetFrom())
+	if f == nil {
+		return
+	}
+	r.activate()
+	if envelope.Kind == KindRaft && m.GetType() == raftpb.MsgPreVote {
+		r.wakeFollowers(f.StoreId)
+	}
+	if m.GetTerm() != r.term {
+		return
+	}
+	switch {
+	case envelope.Kind == KindResume:
+		f.isBlocked = false
+		// Together these make Raft send the entries after the follower's last acknowledgement.
+		r.raft.ReportUnreachable(f.ReplicaId)
+		r.step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: m.From, To: m.To, Term: m.Term})
+	case envelope.Kind == KindRaft && (m.GetType() == raftpb.MsgAppResp || m.GetType() == raftpb.MsgHeartbeatResp):
+		f.commit, f.isBlocked, f.hasResponded = envelope.Commit, envelope.Blocked, true
+		if m.GetType() == raftpb.MsgAppResp && !m.GetReject() {
+			f.match = max(f.match, m.GetIndex())
+		}
+	}
+}
+
+// wakeFollowers makes the next ticks send heartbeats until the follower on storeID, or each one if 0, answers.
+func (r *replica) wakeFollowers(storeID uint64) {
+	for i := range r.leader.followers {
+		if f := &r.leader.followers[i]; storeID == 0 || f.StoreId == storeID {
+			f.commit, f.isBlocked, f.hasResponded = 0, false, false
+		}
+	}
+	r.activate()
+}
+
+// tickLeader ticks Raft only if something has stopped making progress, so a busy
+// group sends no heartbeats either. It reports whether to stay active.
+func (r *replica) tickLeader() bool {
+	leader := r.leader
+	isUnsettled := len(leader.barriers) > 0
+	isStuck := leader.transferee != 0 || r.hasStuckRead() || !r.hasLiveQuorum()
+	for i := range leader.followers {
+		f := &leader.followers[i]
+		if f.commit < r.log.GetLast().Index && !f.isBlocked && r.set.Host.GetStore(f.StoreId).Live {
+			isUnsettled = true
+			isStuck = isStuck || !f.hasResponded
+		}
+		f.hasResponded = false
+	}
+	if isStuck {
+		r.raft.Tick()
+		r.markDirty()
+	}
+	if leader.transferee != 0 && r.raft.BasicStatus().LeadTransferee == raft.None {
+		leader.transferee = 0
+	}
+	isUnfit := r.yieldIfUnfit(fitnessImportsRefused)
+	return r.yieldIfDamaged() || isUnfit || isUnsettled || isStuck
+}
+
+// yieldIfUnfit hands the leadership to a fitter store if this one is below
+// required. It reports whether such a store exists.
+func (r *replica) yieldIfUnfit(required fitness) bool {
+	own := r.set.Host.GetStore(r.set.StoreID).getFitness()
+	if own >= required {
+		return false
+	}
+	var best *follower
+	bestFitness, hasFitterStore := own, false
+	for i := range r.leader.followers {
+		f := &r.leader.followers[(uint64(i)+r.log.GroupID())%uint64(len(r.leader.followers))]
+		fitness := r.set.Host.GetStore(f.StoreId).getFitness()
+		hasFitterStore = hasFitterStore || (!f.Learner && fitness > own)
+		if !f.Learner && fitness > bestFitness && r.isCaughtUp(f) {
+			best, bestFitness = f, fitness
+		}
+	}
+	if best != nil && r.leader.transferee == 0 {
+		r.transferLeader(best)
+	}
+	return hasFitterStore
+}
+
+// isCaughtUp reports whether the follower is live, nearly current and has no payload to fetch.
+func (r *replica) isCaughtUp(f *follower) bool {
+	return f.match > 0 && f.match+maxCaughtUpLagEntries >= r.commit && f.match >= f.missingPayloadIndex &&
+		!f.isBlocked && r.set.Host.GetStore(f.StoreId).Live
+}
+
+func (r *replica) transferLeader(f *follower) {
+	r.leader.transferee = f.ReplicaId
+	r.raft.TransferLeader(f.ReplicaId)
+	r.markDirty()
+	r.activate()
+}
+
+// TransferLeader starts handing the group's leadership to the voter on storeID.
+func (s *Set) TransferLeader(groupID, storeID uint64) *api.Error {
+	r, err := s.findLeader(Target{GroupID: groupID})
+	if err != nil || storeID == s.StoreID {
+		return err
+	}
+	position := slices.IndexFunc(r.leader.followers, func(f follower) bool { return f.StoreId == storeID })
+	if position < 0 || r.leader.followers[position].Learner || !r.isCaughtUp(&r.leader.followers[position]) ||
+		s.Host.GetStore(storeID).getFitness() < min(s.Host.GetStore(s.StoreID).getFitness(), fitnessImportsRefused) {
+		return api.Refusedf(api.Code_CODE_CONFLICT, "store %x is not a healthy, caught-up voter of group %s", storeID, r.getTarget())
+	}
+	r.transferLeader(&r.leader.followers[position])
+	return nil
+}
+
+// yieldIfDamaged ends a leadership that is stuck on an entry whose payload no
+// follower can fetch, so that another leader can overwrite that entry.
+func (r *replica) yieldIfDamaged() bool {
+	if len(r.damagedIndexes) == 0 || !r.hasDamagedUncommittedPayload() {
+		r.leader.damagedTicks = 0
+		return false
+	}
+	if r.leader.damagedTicks++; r.leader.damagedTicks >= damagedPayloadTicks {
+		// Raft has no call to step down, but does so on seeing a higher term.
+		r.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &r.leader.followers[0].ReplicaId, To: new(r.id), Term: new(r.term + 1)})
+	}
+	return true
+}
+
+func (s *Set) findLeader(target Target) (*replica, *api.Error) {
+	r, err := s.findReplica(target)
+	switch {
+	case err != nil:
+		return nil, err
+	case r.leader != nil:
+		return r, nil
+	case r.state.Deleted:
+		return nil, newDeletedError(target)
+	default:
+		return nil, r.newNotLeaderError()
+	}
+}

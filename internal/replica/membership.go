@@ -1,0 +1,108 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/logstore"
+	"github.com/milvale/sidelog/internal/pb"
+)
+
+// minVoterCount keeps a group from shrinking to where one disk holds its only
+// copy, or where ReadIndex needs no round trip.
+const minVoterCount = 3
+
+type membershipRequest struct {
+	change *pb.MembershipChange
+	done   func(*pb.Descriptor, *api.Error)
+}
+
+// ChangeMembership queues a change of one member. done gets the resulting descriptor.
+func (s *Set) ChangeMembership(groupID uint64, change *pb.MembershipChange, done func(*pb.Descriptor, *api.Error)) {
+	s.enqueue(Target{GroupID: groupID}, &proposal{request: &membershipRequest{change, done}})
+}
+
+func (m *membershipRequest) complete(r *replica, err *api.Error) {
+	if err != nil {
+		m.done(nil, err)
+	} else {
+		m.done(r.getDescriptor(), nil)
+	}
+}
+
+func (m *membershipRequest) sequence(s *sequencer, p *proposal) {
+	descriptor := s.getDescriptor().CloneVT()
+	confChange, obstacle := m.plan(s, descriptor)
+	if obstacle != "" {
+		s.finish(p, api.Refusedf(api.Code_CODE_CONFLICT, "cannot apply %s to store %x in group %s: %s", m.change.Kind, m.change.StoreId, s.getTarget(), obstacle))
+		return
+	}
+	s.proposeEntry()
+	descriptor.Index = s.leader.lastIndex + 1
+	s.leader.membershipIndex = descriptor.Index
+	var err error
+	confChange.Context, err = descriptor.MarshalVT()
+	checkStorage(err)
+	s.members = append(s.members, p)
+	s.recordProposed(s.raft.ProposeConfChange(confChange))
+}
+
+// plan changes descriptor, or names what prevents the change.
+func (m *membershipRequest) plan(s *sequencer, descriptor *pb.Descriptor) (change *raftpb.ConfChange, obstacle string) {
+	member := descriptor.FindStore(m.change.StoreId)
+	switch {
+	case s.leader.membershipIndex > s.applied.Index:
+		return nil, "another change is in progress"
+	case m.change.DescriptorIndex != descriptor.Index:
+		return nil, "the configuration has changed"
+	case m.change.Kind == pb.MembershipChange_KIND_ADD_LEARNER:
+		if member != nil || m.change.StoreId == 0 {
+			return nil, "it is a member already"
+		}
+		member = &pb.Member{ReplicaId: descriptor.NextReplicaId, StoreId: m.change.StoreId, Learner: true}
+		descriptor.Members = append(descriptor.Members, member)
+		descriptor.NextReplicaId++
+		return &raftpb.ConfChange{Type: raftpb.ConfChangeAddLearnerNode.Enum(), NodeId: &member.ReplicaId}, ""
+	case member == nil:
+		return nil, "it is not a member"
+	case member.ReplicaId == s.id:
+		return nil, "it is the leader"
+	case m.change.Kind == pb.MembershipChange_KIND_PROMOTE:
+		if !member.Learner || !s.isCaughtUp(s.findFollower(member.ReplicaId)) {
+			return nil, "it is not a caught-up learner"
+		}
+		member.Learner = false
+		return &raftpb.ConfChange{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: &member.ReplicaId}, ""
+	}
+	descriptor.Members = slices.DeleteFunc(descriptor.Members, func(other *pb.Member) bool { return other == member })
+	if !member.Learner && (descriptor.CountVoters() < minVoterCount || s.countCurrentVoters(descriptor) < descriptor.GetQuorum()) {
+		return nil, "too few healthy voters would remain"
+	}
+	return &raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: &member.ReplicaId}, ""
+}
+
+func (r *replica) countCurrentVoters(descriptor *pb.Descriptor) (count int) {
+	for _, member := range descriptor.Members {
+		if !member.Learner && (member.ReplicaId == r.id || r.isCaughtUp(r.findFollower(member.ReplicaId))) {
+			count++
+		}
+	}
+	return count
+}
+
+// applyMembershipChange also runs for entries that the state already reflects,
+// because the configuration always follows the log.
+func (r *replica) applyMembershipChange(entry *logstore.Entry) {
+	confChange, descriptor := &raftpb.ConfChange{}, &pb.Descriptor{}
+	checkStorage(proto.Unmarshal(entry.Raft.Data, confChange))
+	checkStorage(descriptor.UnmarshalVT(confChange.Context))
+	r.descriptors = append(r.descriptors, descriptor)
+	r.raft.ApplyConfChange(confChange)
+	if r.leader != nil {
+		r.updateFollowers()
+	}
+	r.activate()
+}

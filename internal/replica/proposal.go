@@ -1,0 +1,192 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/logstore"
+	"github.com/milvale/sidelog/internal/pb"
+)
+
+const (
+	// The proposals that await an answer are bounded for each group and for each Set (I8).
+	maxGroupPendingBytes  = 16 << 20
+	maxSetPendingBytes    = 32 << 20
+	proposalOverheadBytes = 256
+	// maxEntryBytes is the size at which an entry takes no further batches.
+	maxEntryBytes = 256 << 10
+	// proposalGraceTicks is how long a former leader waits to learn the result of its entries.
+	proposalGraceTicks = 10
+)
+
+// request is a kind of write.
+type request interface {
+	// sequence checks the request against the leader's tail state. It either adds
+	// p to an entry or answers it.
+	sequence(s *sequencer, p *proposal)
+	// complete is called once, with nil after the request took effect.
+	complete(r *replica, err *api.Error)
+}
+
+// proposal follows a request from the leader's queue to its answer.
+type proposal struct {
+	request   request
+	sizeBytes int
+	// index and term locate the entry, once it is proposed.
+	index, term uint64
+	isApplied   bool
+	// expirationTick is set when the leadership ends.
+	expirationTick uint64
+}
+
+func (s *Set) enqueue(target Target, p *proposal) {
+	r, err := s.findLeader(target)
+	p.sizeBytes += proposalOverheadBytes
+	if err == nil && (r.pendingBytes+p.sizeBytes > maxGroupPendingBytes || s.pendingBytes+p.sizeBytes > maxSetPendingBytes) {
+		err = api.Refusedf(api.Code_CODE_OVERLOADED, "node %s has too many uncommitted bytes to accept a write to group %s", s.getOwnAddress(), target)
+	}
+	if err != nil {
+		p.request.complete(nil, err)
+		return
+	}
+	r.pendingBytes += p.sizeBytes
+	s.pendingBytes += p.sizeBytes
+	r.leader.queue = append(r.leader.queue, p)
+	r.markDirty()
+}
+
+func (r *replica) finish(p *proposal, err *api.Error) {
+	r.pendingBytes -= p.sizeBytes
+	r.set.pendingBytes -= p.sizeBytes
+	p.request.complete(r, err)
+}
+
+// sequencer turns a leader's queue into entries. It checks each request against
+// the whole log, uncommitted tail included, so a duplicate or a failed condition
+// never enters the log and applying an entry cannot fail.
+type sequencer struct {
+	*replica
+	tail       *pb.GroupState
+	timeUnixMs int64
+	// entry is being filled, for the proposals in members.
+	entry      pb.Entry
+	entryBytes int
+	members    []*proposal
+	// sequencedBytes is the log size of what this sequencer added, which the log does not hold yet.
+	sequencedBytes uint64
+	// yieldTo, if set, is the fitness that a refused request needs of a leader.
+	yieldTo fitness
+}
+
+func (r *replica) proposeQueued() {
+	leader := r.leader
+	if len(leader.queue) == 0 || leader.tail == nil || leader.transferee != 0 {
+		return
+	}
+	s := sequencer{replica: r, tail: leader.tail, timeUnixMs: r.set.Host.Now().UnixMilli()}
+	hasQuorum := r.hasLiveQuorum()
+	for _, p := range leader.queue {
+		if hasQuorum {
+			p.request.sequence(&s, p)
+		} else {
+			r.finish(p, api.Refusedf(api.Code_CODE_UNAVAILABLE, "group %s has no reachable majority", r.getTarget()))
+		}
+	}
+	s.proposeEntry()
+	clear(leader.queue)
+	leader.queue = leader.queue[:0]
+	if s.yieldTo != fitnessDead {
+		r.yieldIfUnfit(s.yieldTo)
+	}
+	r.activate()
+}
+
+// proposeEntry proposes the entry that is being filled, if any.
+func (s *sequencer) proposeEntry() {
+	if len(s.members) == 0 {
+		return
+	}
+	s.entry.TimeUnixMs = s.timeUnixMs
+	data, err := s.entry.MarshalVT()
+	if err != nil {
+		panic(fmt.Sprintf("encode entry of group %s: %v", s.getTarget(), err))
+	}
+	s.recordProposed(s.raft.Propose(data))
+	s.entry.Payload, s.entry.Batches, s.entry.Command, s.entryBytes = nil, s.entry.Batches[:0], nil, 0
+}
+
+// recordProposed handles Raft's answer to the proposal of s.members. Raft
+// refuses only if it has stepped down since the last Ready, which then discards
+// the tail state and fails every barrier.
+func (s *sequencer) recordProposed(err error) {
+	if err == nil {
+		s.leader.lastIndex++
+	}
+	for _, p := range s.members {
+		if err != nil {
+			s.finish(p, s.newNotLeaderError())
+			continue
+		}
+		p.index, p.term = s.leader.lastIndex, s.term
+		s.proposed = append(s.proposed, p)
+	}
+	s.members = s.members[:0]
+}
+
+// answerWhenCommitted answers p without an entry, once the tail state that the answer rests on is committed.
+func (s *sequencer) answerWhenCommitted(p *proposal, answer *api.Error) {
+	minIndex := s.leader.lastIndex
+	if len(s.members) > 0 {
+		minIndex++
+	}
+	r := s.replica
+	r.addBarrier(minIndex, func(refusal *api.Error) {
+		if refusal != nil {
+			answer = refusal
+		}
+		r.finish(p, answer)
+	})
+}
+
+// markProposed decides the proposals at the entry's index, and those of earlier terms.
+func (r *replica) markProposed(entry *logstore.Entry) {
+	for ; r.decidedCount < len(r.proposed); r.decidedCount++ {
+		p := r.proposed[r.decidedCount]
+		if p.index > entry.Index && p.term >= entry.Term {
+			return
+		}
+		p.isApplied = p.index == entry.Index && p.term == entry.Term
+	}
+}
+
+// answerProposed answers the marked proposals, now that their truncations have taken effect.
+func (r *replica) answerProposed() {
+	for _, p := range r.proposed[:r.decidedCount] {
+		if p.isApplied {
+			r.finish(p, nil)
+		} else {
+			r.finish(p, r.newUnknownError("another leader took over"))
+		}
+	}
+	r.proposed, r.decidedCount = slices.Delete(r.proposed, 0, r.decidedCount), 0
+}
+
+func (r *replica) expireProposals() {
+	if len(r.proposed) > 0 && r.set.tickCount >= r.proposed[0].expirationTick {
+		r.failProposed("the node lost the leadership")
+	}
+}
+
+func (r *replica) failProposed(cause string) {
+	for _, p := range r.proposed {
+		r.finish(p, r.newUnknownError(cause))
+	}
+	r.proposed = nil
+}
+
+func (r *replica) newUnknownError(cause string) *api.Error {
+	err := api.Unknownf(api.Code_CODE_UNAVAILABLE, "the write to group %s may or may not commit: %s", r.getTarget(), cause)
+	err.LeaderAddress = r.newNotLeaderError().LeaderAddress
+	return err
+}

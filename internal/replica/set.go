@@ -1,0 +1,292 @@
+package replica
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/logstore"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/sidestore"
+)
+
+// sweepTicks is the period in which every replica is visited once, active or not.
+const sweepTicks = 100
+
+// Config configures a Set.
+type Config struct {
+	StoreID uint64
+	Store   *logstore.Store
+	Host    Host
+	Random  *rand.Rand
+	Logger  *slog.Logger
+}
+
+// Set holds the replicas that one worker runs. Its methods only record work;
+// Process performs it, so that everything which arrived together shares
+// entries, messages and writes. Callbacks run on the calling goroutine.
+type Set struct {
+	Config
+	replicas map[uint64]*replica
+	// ordered holds the same replicas, for deterministic iteration.
+	ordered    []*replica
+	tombstones map[uint64]uint64
+	dirty      []*replica
+	active     []*replica
+	// writeOwners maps each submitted write to what runs when it is durable.
+	writeOwners map[*logstore.Write]writeOwner
+	tickCount   uint64
+	// outgoing is reused for every Host.Send.
+	outgoing Envelope
+	// pendingBytes is the size of the proposals that await an answer.
+	pendingBytes int
+}
+
+type writeOwner interface {
+	completeWrite(*logstore.Write)
+}
+
+type writeCallback func()
+
+func (f writeCallback) completeWrite(*logstore.Write) { f() }
+
+// NewSet returns an empty set.
+func NewSet(config Config) *Set {
+	return &Set{
+		Config:      config,
+		replicas:    map[uint64]*replica{},
+		tombstones:  map[uint64]uint64{},
+		writeOwners: map[*logstore.Write]writeOwner{},
+	}
+}
+
+// LoadReplica adds a replica that recovery found.
+func (s *Set) LoadReplica(stored logstore.StoredReplica) {
+	s.addReplica(stored.Log, stored.Checkpoint).scheduleCampaign(restartDelayTicks)
+}
+
+// LoadTombstone adds a tombstone that recovery found.
+func (s *Set) LoadTombstone(groupID, replicaID uint64) { s.tombstones[groupID] = replicaID }
+
+// Create creates this store's replica of a new group, unless it exists or was
+// removed. done runs once the replica is durable.
+func (s *Set) Create(descriptor *pb.Descriptor, done func()) {
+	member := descriptor.FindStore(s.StoreID)
+	if member != nil && s.replicas[descriptor.GroupId] == nil && member.ReplicaId > s.tombstones[descriptor.GroupId] {
+		// Every group starts from a snapshot, so a member that missed its creation gets one from the leader.
+		base := logstore.Position{Index: 1, Term: 1}
+		checkpoint := &pb.Checkpoint{AppliedIndex: base.Index, State: &pb.GroupState{Index: base.Index}, Descriptors: []*pb.Descriptor{descriptor}}
+		log := s.Store.NewLog(descriptor.GroupId, member.ReplicaId)
+		log.Restore(base, checkpoint, nil)
+		log.SetHardState(base.Term, 0, base.Index)
+		r := s.addReplica(log, checkpoint)
+		r.isConfirmed = true
+		r.scheduleCampaign(creationDelayTicks)
+		r.submitWrite(nil)
+	}
+	s.submit(logstore.NewBarrier(descriptor.GroupId), writeCallback(done))
+}
+
+// Remove destroys the group's replica if its ID is at most replicaID, and
+// refuses those IDs from then on. done runs once that is durable.
+func (s *Set) Remove(groupID, replicaID uint64, done func()) {
+	replicaID = max(replicaID, s.tombstones[groupID])
+	s.tombstones[groupID] = replicaID
+	r := s.replicas[groupID]
+	if r == nil || r.id > replicaID {
+		s.submit(logstore.NewTombstone(groupID, replicaID), writeCallback(done))
+		return
+	}
+	r.close(api.Refusedf(api.Code_CODE_REPLICA_NOT_FOUND, "the replica of group %q on %s was removed", r.getName(), s.getOwnAddress()))
+	delete(s.replicas, groupID)
+	last := s.ordered[len(s.ordered)-1]
+	s.ordered[r.position], last.position = last, r.position
+	s.ordered = slices.Delete(s.ordered, len(s.ordered)-1, len(s.ordered))
+	r.publish(nil)
+	s.submit(r.log.Destroy(replicaID), writeCallback(done))
+}
+
+// Close fails every request that is still waiting.
+func (s *Set) Close() {
+	for _, r := range s.ordered {
+		r.close(api.Refusedf(api.Code_CODE_UNAVAILABLE, "node %s is stopping", s.getOwnAddress()))
+	}
+}
+
+func (s *Set) getOwnAddress() string { return s.Host.GetAddress(s.StoreID) }
+
+func (s *Set) addReplica(log *logstore.Log, checkpoint *pb.Checkpoint) *replica {
+	r := newReplica(s, log, checkpoint)
+	r.position = len(s.ordered)
+	s.ordered = append(s.ordered, r)
+	s.replicas[log.GroupID()] = r
+	r.markDirty()
+	return r
+}
+
+func (s *Set) submit(write *logstore.Write, owner writeOwner) {
+	s.writeOwners[write] = owner
+	s.Host.Submit(write)
+}
+
+// CompleteWrite reports that a submitted write is durable.
+func (s *Set) CompleteWrite(write *logstore.Write) {
+	owner := s.writeOwners[write]
+	delete(s.writeOwners, write)
+	owner.completeWrite(write)
+}
+
+// Receive handles an envelope from a store.
+func (s *Set) Receive(fromStore uint64, envelope *Envelope) {
+	to := envelope.Message.GetTo()
+	r := s.replicas[envelope.GroupID]
+	if r != nil && r.id < to {
+		// A store holds one member at a time, so the group has removed the older one.
+		s.Remove(envelope.GroupID, r.id, func() {})
+		r = nil
+	}
+	switch {
+	case r != nil && r.id == to:
+		r.receive(fromStore, envelope)
+	case r == nil && envelope.Kind == KindRaft && to > s.tombstones[envelope.GroupID]:
+		s.receiveForMissingReplica(fromStore, envelope)
+	}
+}
+
+// receiveForMissingReplica answers a leader as an empty log would, which makes
+// it send a snapshot, and creates the replica from that snapshot. It never votes.
+func (s *Set) receiveForMissingReplica(fromStore uint64, envelope *Envelope) {
+	m := envelope.Message
+	response := &raftpb.Message{From: m.To, To: m.From, Term: m.Term}
+	switch m.GetType() {
+	case raftpb.MsgHeartbeat:
+		response.Type = raftpb.MsgHeartbeatResp.Enum()
+	case raftpb.MsgApp:
+		response.Type, response.Index, response.Reject = raftpb.MsgAppResp.Enum(), m.Index, new(true)
+	case raftpb.MsgSnap:
+		if snapshot := s.decodeSnapshot(envelope); snapshot != nil && s.isStoreConfirmed(snapshot.Group) {
+			s.createFromSnapshot(envelope.GroupID, m.GetTo(), snapshot).receive(fromStore, envelope)
+		}
+		return
+	default:
+		return
+	}
+	s.Host.Send(fromStore, &Envelope{GroupID: envelope.GroupID, Message: response})
+}
+
+// isStoreConfirmed reports whether enough voters to cover every quorum have
+// confirmed that this store has not gone backwards (I7).
+func (s *Set) isStoreConfirmed(descriptor *pb.Descriptor) bool {
+	unconfirmedCount := 0
+	for _, member := range descriptor.Members {
+		if !member.Learner && (member.StoreId == s.StoreID || s.Host.GetStore(member.StoreId).Unconfirmed) {
+			unconfirmedCount++
+		}
+	}
+	return unconfirmedCount < descriptor.GetQuorum()
+}
+
+// IsConfirmed reports whether every replica has passed the check for a copied directory.
+func (s *Set) IsConfirmed() bool {
+	return !slices.ContainsFunc(s.ordered, func(r *replica) bool { return !r.checkConfirmed() })
+}
+
+// Tick advances the active replicas and the sweep by one TickInterval.
+func (s *Set) Tick() {
+	s.tickCount++
+	for position := int(s.tickCount % sweepTicks); position < len(s.ordered); position += sweepTicks {
+		s.ordered[position].sweep()
+	}
+	s.active = slices.DeleteFunc(s.active, func(r *replica) bool {
+		r.isActive = !r.isClosed && r.tick()
+		return !r.isActive
+	})
+}
+
+// Process performs the work that earlier calls recorded.
+func (s *Set) Process() {
+	// A callback may mark further replicas.
+	for i := 0; i < len(s.dirty); i++ {
+		r := s.dirty[i]
+		if !r.isClosed {
+			r.process()
+		}
+		r.isDirty = false
+	}
+	clear(s.dirty)
+	s.dirty = s.dirty[:0]
+}
+
+// StoreEvent is a change in the failure detector's view of a store.
+type StoreEvent int
+
+const (
+	// StoreChanged means that its StoreStatus changed. It applies to this store too.
+	StoreChanged StoreEvent = iota
+	// StoreReconnected means that envelopes to or from it may have been lost.
+	StoreReconnected
+	// StoreRestarted means that it has restarted, and so leads nothing.
+	StoreRestarted
+)
+
+// HandleStoreEvent wakes the replicas that have a member on the store.
+func (s *Set) HandleStoreEvent(storeID uint64, event StoreEvent) {
+	for _, r := range s.ordered {
+		if r.leaderStore == storeID || r.getDescriptor().FindStore(storeID) != nil {
+			r.handleStoreEvent(storeID, event)
+		}
+	}
+}
+
+// FinishFetch reports the end of a Host.Fetch.
+func (s *Set) FinishFetch(request FetchRequest, err error) {
+	if r := s.replicas[request.GroupID]; r != nil {
+		r.finishFetch(request.Manifest, err)
+	}
+}
+
+// ReportDamage reports that a referenced side file cannot be read.
+func (s *Set) ReportDamage(name sidestore.FileName) {
+	if r := s.replicas[name.GroupID]; r != nil && name.Index > r.commit && !slices.Contains(r.damagedIndexes, name.Index) {
+		r.damagedIndexes = append(r.damagedIndexes, name.Index)
+		r.activate()
+	}
+}
+
+// Campaign starts an election in a group that has no leader.
+func (s *Set) Campaign(groupID uint64) {
+	if r := s.replicas[groupID]; r != nil && r.leaderID == 0 && r.election.attemptCount == 0 && r.canCampaign() {
+		r.campaign()
+	}
+}
+
+// Target names the group of a request. An empty Name matches any name.
+type Target struct {
+	GroupID uint64
+	Name    string
+}
+
+func (s *Set) findReplica(target Target) (*replica, *api.Error) {
+	r := s.replicas[target.GroupID]
+	switch {
+	case r == nil && s.tombstones[target.GroupID] > maxReplicaID:
+		return nil, newDeletedError(target)
+	case r == nil:
+		return nil, api.Refusedf(api.Code_CODE_REPLICA_NOT_FOUND, "node %s has no replica of group %s", s.getOwnAddress(), target)
+	case target.Name != "" && target.Name != r.getName():
+		return nil, api.Refusedf(api.Code_CODE_GROUP_NOT_FOUND, "group %s does not exist", target)
+	case !r.checkConfirmed():
+		return nil, api.Refusedf(api.Code_CODE_UNAVAILABLE, "the data directory of %s was copied, and the peers of group %s have not confirmed it yet", s.getOwnAddress(), target)
+	}
+	return r, nil
+}
+
+func (t Target) String() string { return fmt.Sprintf("%.140q (ID %d)", t.Name, t.GroupID) }
+
+func newDeletedError(target Target) *api.Error {
+	return api.Refusedf(api.Code_CODE_GROUP_NOT_FOUND, "group %s was deleted", target)
+}

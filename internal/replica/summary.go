@@ -1,0 +1,81 @@
+package replica
+
+import (
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/logstore"
+	"github.com/milvale/sidelog/internal/pb"
+)
+
+// Totals sums a set's replicas.
+type Totals struct {
+	logstore.Size
+	ReplicaCount, LeaderCount uint64
+}
+
+// Add adds other to t.
+func (t *Totals) Add(other Totals) {
+	t.InlineBytes += other.InlineBytes
+	t.SideBytes += other.SideBytes
+	t.SideFileCount += other.SideFileCount
+	t.ReplicaCount += other.ReplicaCount
+	t.LeaderCount += other.LeaderCount
+}
+
+// GetTotals sums the set's replicas.
+func (s *Set) GetTotals() (totals Totals) {
+	for _, r := range s.ordered {
+		totals.Add(Totals{Size: r.log.GetSize(), ReplicaCount: 1})
+		if r.leader != nil {
+			totals.LeaderCount++
+		}
+	}
+	return totals
+}
+
+// CountYieldable returns the number of leaderships that a healthy store could take over,
+// and of former ones whose entries are undecided.
+func (s *Set) CountYieldable() (count int) {
+	for _, r := range s.ordered {
+		if (r.leader != nil && r.yieldIfUnfit(fitnessWritesRefused)) || (r.leader == nil && len(r.proposed) > 0) {
+			count++
+		}
+	}
+	return count
+}
+
+// ListSummaries describes every replica. The descriptors are shared, and must not be modified.
+func (s *Set) ListSummaries() []*pb.ReplicaSummary {
+	values, summaries := make([]pb.ReplicaSummary, len(s.ordered)), make([]*pb.ReplicaSummary, len(s.ordered))
+	for i, r := range s.ordered {
+		summaries[i] = r.summarize(&values[i])
+	}
+	return summaries
+}
+
+// GetSummary describes one replica, even of a deleted group.
+func (s *Set) GetSummary(groupID uint64) (*pb.ReplicaSummary, *api.Error) {
+	r := s.replicas[groupID]
+	if r == nil {
+		return nil, api.Refusedf(api.Code_CODE_REPLICA_NOT_FOUND, "node %s has no replica of group %d", s.getOwnAddress(), groupID)
+	}
+	return r.summarize(&pb.ReplicaSummary{}), nil
+}
+
+func (r *replica) summarize(summary *pb.ReplicaSummary) *pb.ReplicaSummary {
+	size := r.log.GetSize()
+	summary.Group, summary.ReplicaId, summary.LeaderStoreId, summary.Term = r.getDescriptor(), r.id, r.leaderStore, r.term
+	summary.FirstIndex, summary.AppliedIndex = r.log.GetBase().Index+1, r.applied.Index
+	summary.InlineBytes, summary.SideBytes, summary.SideFileCount = size.InlineBytes, size.SideBytes, size.SideFileCount
+	summary.NextOffset, summary.TotalSideBytes, summary.Deleted = r.applied.NextOffset, r.applied.SideBytes, r.state.Deleted
+	if r.leader == nil {
+		return summary
+	}
+	for i := range r.leader.followers {
+		f := &r.leader.followers[i]
+		if !r.isCaughtUp(f) {
+			summary.LaggingStoreIds = append(summary.LaggingStoreIds, f.StoreId)
+		}
+		summary.MaxLagEntries = max(summary.MaxLagEntries, r.commit-min(f.match, r.commit))
+	}
+	return summary
+}

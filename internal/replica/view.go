@@ -1,0 +1,187 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/logstore"
+	"github.com/milvale/sidelog/internal/pb"
+)
+
+// maxBarrierCount bounds the linearizable reads that wait in one group (I8).
+const maxBarrierCount = 16384
+
+// View is a replica's state at one moment. Any goroutine may use it to read
+// the entries in (Base.Index, Applied.Index], which are committed.
+type View struct {
+	Descriptor    *pb.Descriptor
+	LeaderStore   uint64
+	Term          uint64
+	Base, Applied logstore.Position
+	// FirstOffset exceeds Applied.NextOffset while a replica catches up after a snapshot.
+	FirstOffset uint64
+	Size        logstore.Size
+	Epoch       uint64
+	Sealed      bool
+	Cursors     []*api.Cursor
+	Snapshot    *api.Snapshot
+	// Retention is the one in effect, or nil to keep everything.
+	Retention            *api.Retention
+	UsesDefaultRetention bool
+	KeyCount             uint64
+	// TimeUnixMs is the time of the latest append.
+	TimeUnixMs int64
+}
+
+func (r *replica) makeView() *View {
+	state := r.state
+	return &View{
+		Descriptor: r.getDescriptor(), LeaderStore: r.leaderStore, Term: r.term,
+		Base: r.log.GetBase(), Applied: r.applied, FirstOffset: max(state.FirstOffset, r.log.GetFirstOffset()), Size: r.log.GetSize(),
+		Epoch: state.Epoch, Sealed: r.isSealed(), Cursors: state.Cursors, Snapshot: state.Snapshot,
+		Retention: r.getRetention(state), UsesDefaultRetention: state.Retention == nil,
+		KeyCount: state.KeyCount, TimeUnixMs: state.TimeUnixMs,
+	}
+}
+
+// isSealed reports whether the applied records are all that there will ever be.
+func (r *replica) isSealed() bool {
+	return r.state.Sealed && r.applied.NextOffset == r.state.NextOffset
+}
+
+func (r *replica) getRetention(state *pb.GroupState) *api.Retention {
+	if state.Retention != nil || r.log.GroupID() == MetaGroupID {
+		return state.Retention
+	}
+	return r.set.Host.GetDefaultRetention()
+}
+
+// NewTruncatedError tells a consumer that is behind the truncation point where it can resume.
+func NewTruncatedError(name string, offset, firstOffset, nextOffset uint64, snapshot *api.Snapshot) *api.Error {
+	err := api.Refusedf(api.Code_CODE_TRUNCATED, "offset %d of group %q was truncated: the first offset is %d", offset, name, firstOffset)
+	if snapshot != nil {
+		err.Message += fmt.Sprintf(", and the latest snapshot, at offset %d, covers the offsets below %d", snapshot.Offset, snapshot.CoversBefore)
+	} else {
+		err.Message += ", and there is no snapshot"
+	}
+	err.FirstOffset, err.NextOffset, err.Snapshot = firstOffset, nextOffset, snapshot
+	return err
+}
+
+// read calls done with the replica once its state satisfies consistency.
+func (s *Set) read(target Target, consistency api.Consistency, done func(*replica, *api.Error)) {
+	find := s.findLeader
+	if consistency == api.Consistency_CONSISTENCY_FOLLOWER {
+		find = s.findReplica
+	}
+	r, err := find(target)
+	finish := func(err *api.Error) {
+		if err == nil && r.state.Deleted {
+			err = newDeletedError(target)
+		}
+		done(r, err)
+	}
+	switch {
+	case err != nil || consistency == api.Consistency_CONSISTENCY_FOLLOWER:
+		finish(err)
+	case len(r.leader.barriers) >= maxBarrierCount:
+		finish(api.Refusedf(api.Code_CODE_OVERLOADED, "group %s has %d reads waiting", target, maxBarrierCount))
+	default:
+		r.addBarrier(0, finish)
+	}
+}
+
+// GetView passes done a view of the group.
+func (s *Set) GetView(target Target, consistency api.Consistency, done func(*View, *api.Error)) {
+	s.read(target, consistency, func(r *replica, err *api.Error) {
+		if err != nil {
+			done(nil, err)
+		} else {
+			done(r.makeView(), nil)
+		}
+	})
+}
+
+// LookupKey passes done the key's record, or nil. It is linearizable.
+func (s *Set) LookupKey(target Target, hash logstore.KeyHash, done func(*pb.KeyRecord, *api.Error)) {
+	s.read(target, api.Consistency_CONSISTENCY_LEADER, func(r *replica, refusal *api.Error) {
+		if refusal != nil {
+			done(nil, refusal)
+			return
+		}
+		key, err := r.log.GetKey(hash)
+		checkStorage(err)
+		done(key, nil)
+	})
+}
+
+// ListRetentionViews returns the views of the groups that this set leads and whose retention may drop a record.
+func (s *Set) ListRetentionViews() (views []*View) {
+	for _, r := range s.ordered {
+		if r.leader == nil || r.state.FirstOffset == r.state.NextOffset {
+			continue
+		}
+		if retention := r.getRetention(r.state); retention.GetTruncateConsumed() || retention.GetDropOldest() || retention.GetMaxAgeMs() > 0 {
+			views = append(views, r.makeView())
+		}
+	}
+	return views
+}
+
+// ListKeyedViews returns the views of the groups that have used idempotency keys.
+func (s *Set) ListKeyedViews() (views []*View) {
+	for _, r := range s.ordered {
+		if r.state.KeyCount > 0 {
+			views = append(views, r.makeView())
+		}
+	}
+	return views
+}
+
+// Watcher waits for a record. Notify runs once and must not block: with nil when
+// the offset is applied or never will be, or with an error when this replica
+// cannot follow the group.
+type Watcher struct {
+	GroupID, Offset uint64
+	Notify          func(error)
+}
+
+// Watch adds a watcher.
+func (s *Set) Watch(watcher *Watcher) {
+	r, err := s.findReplica(Target{GroupID: watcher.GroupID})
+	switch {
+	case err != nil:
+		watcher.Notify(err)
+	case r.isSatisfied(watcher):
+		watcher.Notify(nil)
+	default:
+		r.watchers = append(r.watchers, watcher)
+	}
+}
+
+// Unwatch removes a watcher that may not have been notified.
+func (s *Set) Unwatch(watcher *Watcher) {
+	if r := s.replicas[watcher.GroupID]; r != nil {
+		r.watchers = slices.DeleteFunc(r.watchers, func(other *Watcher) bool { return other == watcher })
+	}
+}
+
+func (r *replica) isSatisfied(watcher *Watcher) bool {
+	return r.applied.NextOffset > watcher.Offset || r.isSealed()
+}
+
+// notifyWatchers notifies the satisfied watchers, or all of them if err is set.
+func (r *replica) notifyWatchers(err *api.Error) {
+	r.watchers = slices.DeleteFunc(r.watchers, func(watcher *Watcher) bool {
+		switch {
+		case err != nil:
+			watcher.Notify(err)
+		case r.isSatisfied(watcher):
+			watcher.Notify(nil)
+		default:
+			return false
+		}
+		return true
+	})
+}
