@@ -30,6 +30,9 @@ const (
 	maxRecordBytes = 64 * mib
 	// afterGracePeriod is longer than a side store keeps an unpinned staged payload.
 	afterGracePeriod = 15 * time.Second
+	// Nodes on memnet have small pools, so that requireFreeBytes allocates little.
+	testIngestPoolBytes  = 64 * mib
+	testReceivePoolBytes = 8 * mib
 )
 
 // testCluster holds stores 1 to n. nodes[0] is unused.
@@ -62,9 +65,8 @@ func (n *testNode) GetHealth() transport.Health {
 	return transport.Health{Space: uint8(n.files.GetSpaceLevel())}
 }
 
-// runOnMemnet runs test in virtual time on nodeCount stores with in-memory disks. maxDiskBytes caps single stores.
+// runOnMemnet runs test in virtual time on nodeCount stores with a fault layer. maxDiskBytes caps single stores.
 func runOnMemnet(t *testing.T, nodeCount uint64, maxDiskBytes map[uint64]int64, test func(*testing.T, *testCluster)) {
-	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := &testCluster{network: memnet.New(), nodes: []*testNode{nil}, addresses: map[uint64]string{}}
 		c.network.SetDelay(time.Millisecond)
@@ -72,8 +74,10 @@ func runOnMemnet(t *testing.T, nodeCount uint64, maxDiskBytes map[uint64]int64, 
 			address := fmt.Sprintf("host%d", store)
 			listener, err := c.network.Listen(address)
 			require.NoError(t, err)
-			config := sidestore.Config{FS: faultfs.New(vfs.NewMem(), store), Directory: "data", MaxDiskBytes: maxDiskBytes[store]}
+			config := sidestore.Config{FS: faultfs.New(vfs.Default, store), Directory: t.TempDir(), MaxDiskBytes: maxDiskBytes[store]}
 			c.addNode(t, listener, c.network.NewDialer(address), config)
+			n := c.nodes[store]
+			n.ingestPool, n.receivePool = sidestore.NewChunkPool(testIngestPoolBytes), sidestore.NewChunkPool(testReceivePoolBytes)
 		}
 		c.connectNodes()
 		advanceTime(time.Second)
@@ -249,9 +253,9 @@ func (c *testCluster) requireNothingLeft(t *testing.T) {
 		require.Empty(t, n.claims.claims)
 		require.Zero(t, n.slowUploadCount.Load())
 		require.EqualValues(t, 2*uploadWindowCount*windowBytes, n.uploads.small.freeBytes+n.uploads.large.freeBytes)
-		requireFreeBytes(t, n.receivePool, receivePoolBytes)
+		requireFreeBytes(t, n.receivePool, testReceivePoolBytes)
 	}
-	requireFreeBytes(t, c.nodes[1].ingestPool, ingestPoolBytes)
+	requireFreeBytes(t, c.nodes[1].ingestPool, testIngestPoolBytes)
 }
 
 func requireFreeBytes(t *testing.T, pool *sidestore.ChunkPool, sizeBytes int) {
