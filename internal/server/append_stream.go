@@ -1,0 +1,184 @@
+package server
+
+// An AppendStream has two goroutines, however many appends are in flight. The
+// receiver decodes requests and passes them to the node. Raft workers queue the
+// responses. The sender sends everything that is queued as one message, so
+// batches grow with load and an idle stream adds no delay.
+//
+// Two byte budgets stop the receiver, and through flow control the client (I8).
+// The node's is returned when an append is answered, the stream's only when the
+// response is sent, so a client that does not read blocks only itself.
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/security"
+)
+
+// maxResponsesPerMessage keeps a message of errors below gRPC's default 4 MiB limit.
+const maxResponsesPerMessage = 4096
+
+type appendStream struct {
+	service *logService
+	stream  api.Log_AppendStreamServer
+	caller  *session
+	budget  *semaphore.Weighted
+	// ready wakes the sender.
+	ready chan struct{}
+
+	mutex sync.Mutex
+	// inFlightCount is the number of accepted requests without a response.
+	inFlightCount int
+	responses     []*api.AppendResponse
+	// responseCostBytes is the share of budget that responses hold.
+	responseCostBytes int64
+	// closed means that no more requests are accepted. The RPC ends with
+	// closeError once the accepted ones are answered.
+	closed     bool
+	closeError error
+}
+
+func (l *logService) AppendStream(stream api.Log_AppendStreamServer) error {
+	if err := l.limits.streams.acquire(); err != nil {
+		return err
+	}
+	defer l.limits.streams.release()
+	s := &appendStream{
+		service: l, stream: stream, caller: getSession(stream.Context()),
+		budget: semaphore.NewWeighted(maxStreamAppendBytes), ready: make(chan struct{}, 1),
+	}
+	go func() { s.close(s.receiveRequests()) }()
+	return s.sendResponses()
+}
+
+func (s *appendStream) receiveRequests() error {
+	for {
+		message, err := s.stream.Recv()
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		if !s.acceptRequests(len(message.Requests)) {
+			return nil
+		}
+		receiveTime := time.Now()
+		for index, request := range message.Requests {
+			// One latency sample per message keeps the clock off the per-request path.
+			var sampleTime *time.Time
+			if index == len(message.Requests)-1 {
+				sampleTime = &receiveTime
+			}
+			if err := s.startRequest(request, sampleTime); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (s *appendStream) acceptRequests(count int) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.closed {
+		s.inFlightCount += count
+	}
+	return !s.closed
+}
+
+// startRequest blocks while a budget is exhausted. It fails only if the stream is cancelled.
+func (s *appendStream) startRequest(request *api.AppendRequest, sampleTime *time.Time) error {
+	costBytes, refusal := measureAppend(request)
+	if refusal == nil {
+		refusal = s.caller.authorizeGroup(security.RoleWrite, request.Group)
+	}
+	if refusal != nil {
+		if err := s.budget.Acquire(s.stream.Context(), requestOverheadBytes); err != nil {
+			return err
+		}
+		s.queueResponse(&api.AppendResponse{RequestId: request.RequestId, Error: api.AsError(refusal)}, requestOverheadBytes)
+		return nil
+	}
+	return s.submitRequest(request, costBytes, sampleTime)
+}
+
+func (s *appendStream) submitRequest(request *api.AppendRequest, costBytes int64, sampleTime *time.Time) error {
+	ctx, requestID := s.stream.Context(), request.RequestId
+	if err := s.budget.Acquire(ctx, costBytes); err != nil {
+		return err
+	}
+	if err := s.service.limits.appendBytes.Acquire(ctx, costBytes); err != nil {
+		return err
+	}
+	s.service.startAppend(ctx, request, func(response *api.AppendResponse) {
+		s.service.limits.appendBytes.Release(costBytes)
+		if sampleTime != nil {
+			s.service.metrics.appendLatency.observeSince(*sampleTime)
+		}
+		response.RequestId = requestID
+		s.queueResponse(response, costBytes)
+	})
+	return nil
+}
+
+// queueResponse runs on Raft workers and never blocks.
+func (s *appendStream) queueResponse(response *api.AppendResponse, costBytes int64) {
+	s.mutex.Lock()
+	s.responses = append(s.responses, response)
+	s.responseCostBytes += costBytes
+	s.inFlightCount--
+	isFirst := len(s.responses) == 1
+	s.mutex.Unlock()
+	if isFirst {
+		wake(s.ready)
+	}
+}
+
+func (s *appendStream) close(err error) {
+	s.mutex.Lock()
+	if !s.closed {
+		s.closed, s.closeError = true, err
+	}
+	s.mutex.Unlock()
+	wake(s.ready)
+}
+
+func (s *appendStream) sendResponses() error {
+	ctx, stopping := s.stream.Context(), s.service.stopping
+	var batch []*api.AppendResponse
+	for {
+		select {
+		case <-s.ready:
+		case <-stopping:
+			stopping = nil
+			s.close(s.service.newStoppingError())
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		s.mutex.Lock()
+		batch, s.responses = s.responses, batch[:0]
+		costBytes := s.responseCostBytes
+		s.responseCostBytes = 0
+		finished, closeError := s.closed && s.inFlightCount == 0, s.closeError
+		s.mutex.Unlock()
+
+		for responses := range slices.Chunk(batch, maxResponsesPerMessage) {
+			s.service.metrics.countAppendResponses(responses)
+			if err := s.stream.Send(&api.AppendResponses{Responses: responses}); err != nil {
+				return err
+			}
+		}
+		if finished {
+			return closeError
+		}
+		clear(batch)
+		s.budget.Release(costBytes)
+	}
+}

@@ -1,0 +1,108 @@
+package server
+
+import (
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/reflection/grpc_reflection_v1"
+	"google.golang.org/grpc/reflection/grpc_reflection_v1alpha"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/security"
+)
+
+// rule decides whether caller may make one call. request is nil for streams.
+type rule func(caller *session, request any) error
+
+// rules lists every RPC that a client may call. Any other method, the internal
+// peer service included, requires a node certificate.
+var rules = map[string]rule{
+	api.Log_Append_FullMethodName:    requireOnGroup(security.RoleWrite),
+	api.Log_LookupKey_FullMethodName: requireOnGroup(security.RoleRead),
+	api.Log_Read_FullMethodName:      requireOnGroup(security.RoleRead),
+	api.Log_GetGroup_FullMethodName:  requireOnGroup(security.RoleRead),
+	api.Log_Execute_FullMethodName:   authorizeCommand,
+
+	// The handlers of these streams authorize each group that a message names.
+	api.Log_AppendStream_FullMethodName: requireAnywhere(security.RoleWrite),
+	api.Log_Upload_FullMethodName:       requireAnywhere(security.RoleWrite),
+	api.Log_ReadRecord_FullMethodName:   requireAnywhere(security.RoleRead),
+	api.Log_Subscribe_FullMethodName:    requireAnywhere(security.RoleRead),
+
+	api.Cluster_ResolveGroups_FullMethodName:       requireOnGroups(security.RoleRead),
+	api.Cluster_ListGroups_FullMethodName:          requireOnPrefix(security.RoleRead),
+	api.Cluster_GetClusterStatus_FullMethodName:    requireAnywhere(security.RoleRead),
+	api.Cluster_GetNodeStatus_FullMethodName:       requireAnywhere(security.RoleRead),
+	api.Cluster_CreateGroups_FullMethodName:        requireOnGroups(security.RoleAdmin),
+	api.Cluster_DeleteGroup_FullMethodName:         requireOnGroup(security.RoleAdmin),
+	api.Cluster_SetReplicaCount_FullMethodName:     requireOnGroup(security.RoleAdmin),
+	api.Cluster_Verify_FullMethodName:              requireOnPrefix(security.RoleAdmin),
+	api.Cluster_Init_FullMethodName:                requireOnCluster(security.RoleAdmin),
+	api.Cluster_SetDefaultRetention_FullMethodName: requireOnCluster(security.RoleAdmin),
+	api.Cluster_SetNodeState_FullMethodName:        requireOnCluster(security.RoleAdmin),
+	api.Cluster_CheckSafeToStop_FullMethodName:     requireOnCluster(security.RoleAdmin),
+
+	grpc_health_v1.Health_Check_FullMethodName:                                   allowEveryone,
+	grpc_health_v1.Health_List_FullMethodName:                                    allowEveryone,
+	grpc_health_v1.Health_Watch_FullMethodName:                                   requireAnywhere(security.RoleRead),
+	grpc_reflection_v1.ServerReflection_ServerReflectionInfo_FullMethodName:      requireAnywhere(security.RoleRead),
+	grpc_reflection_v1alpha.ServerReflection_ServerReflectionInfo_FullMethodName: requireAnywhere(security.RoleRead),
+}
+
+func authorizeRPC(caller *session, method string, request any) error {
+	if caller.refusal != nil {
+		return caller.refusal
+	}
+	if check, ok := rules[method]; ok {
+		return check(caller, request)
+	}
+	return caller.identity.Authorize(security.RoleNode, "")
+}
+
+func allowEveryone(*session, any) error { return nil }
+
+func requireAnywhere(role security.Role) rule {
+	return func(caller *session, _ any) error { return caller.identity.AuthorizeAny(role) }
+}
+
+func requireOnCluster(role security.Role) rule {
+	return func(caller *session, _ any) error { return caller.identity.Authorize(role, "") }
+}
+
+func requireOnPrefix(role security.Role) rule {
+	return func(caller *session, request any) error {
+		return caller.identity.Authorize(role, request.(interface{ GetPrefix() string }).GetPrefix())
+	}
+}
+
+func requireOnGroup(role security.Role) rule {
+	return func(caller *session, request any) error {
+		return caller.authorizeGroup(role, request.(interface{ GetGroup() string }).GetGroup())
+	}
+}
+
+// requireOnGroups leaves the validation of names to placement, which reports it per name.
+func requireOnGroups(role security.Role) rule {
+	return func(caller *session, request any) error {
+		for _, name := range request.(interface{ GetGroups() []string }).GetGroups() {
+			if err := caller.identity.Authorize(role, name); err != nil {
+				return err
+			}
+		}
+		return caller.identity.AuthorizeAny(role)
+	}
+}
+
+// authorizeCommand reserves for admins the commands that can drop records which
+// a cursor still needs, and any command that it does not know.
+func authorizeCommand(caller *session, request any) error {
+	command := request.(*api.CommandRequest)
+	role := security.RoleAdmin
+	switch command.GetCommand().(type) {
+	case *api.CommandRequest_SetCursor, *api.CommandRequest_DeleteCursor, *api.CommandRequest_Fence, *api.CommandRequest_Seal:
+		role = security.RoleWrite
+	case *api.CommandRequest_Truncate:
+		if !command.GetTruncate().GetForce() {
+			role = security.RoleWrite
+		}
+	}
+	return caller.authorizeGroup(role, command.GetGroup())
+}

@@ -1,0 +1,42 @@
+package server
+
+import (
+	"context"
+	"os"
+	"runtime/debug"
+	runtimemetrics "runtime/metrics"
+	"time"
+)
+
+const (
+	// gcPercent collects a small heap a quarter as often as Go's default does.
+	gcPercent = 400
+	// minMemoryLimitBytes leaves room for the binary and for overshoot in a 512 MiB node.
+	minMemoryLimitBytes = 384 << 20
+	// runtimeOverheadBytes estimates stacks, runtime metadata and fragmentation.
+	runtimeOverheadBytes = 64 << 20
+	gcTuningInterval     = 500 * time.Millisecond
+)
+
+// tuneGarbageCollector lets the heap grow freely up to a soft memory limit. The
+// limit follows the live heap once that is large, because a fixed limit below
+// the live heap makes the collector run continuously. GOGC or GOMEMLIMIT in the
+// environment disables the tuning.
+func tuneGarbageCollector(ctx context.Context) {
+	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
+		return
+	}
+	defer debug.SetGCPercent(debug.SetGCPercent(gcPercent))
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(minMemoryLimitBytes))
+	samples := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	limitBytes := int64(minMemoryLimitBytes)
+	for sleep(ctx, gcTuningInterval) {
+		runtimemetrics.Read(samples)
+		liveBytes := int64(samples[0].Value.Uint64())
+		// SetMemoryLimit stops the world, so it is called only for a change.
+		if next := max(minMemoryLimitBytes, liveBytes+liveBytes/2+runtimeOverheadBytes); next != limitBytes {
+			limitBytes = next
+			debug.SetMemoryLimit(limitBytes)
+		}
+	}
+}

@@ -1,0 +1,124 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"net"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/reflection"
+	"google.golang.org/grpc/stats"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/api/codec"
+)
+
+const (
+	// streamWindowBytes is what one stream can have buffered here. It is static
+	// because gRPC's estimator would grow every stream's window to 16 MiB (I8).
+	streamWindowBytes = 512 << 10
+	// connectionWindowBytes costs no memory: gRPC returns this credit on receipt.
+	connectionWindowBytes = 16 << 20
+	// socketBufferBytes is the size of one read or write system call.
+	socketBufferBytes       = 256 << 10
+	maxStreamsPerConnection = 4096
+	maxHeaderBytes          = 64 << 10
+	// keepaliveInterval and keepaliveTimeout free the uploads and subscriptions of an unreachable client.
+	keepaliveInterval = 20 * time.Second
+	keepaliveTimeout  = 20 * time.Second
+)
+
+func (s *server) newGRPCServer(health grpc_health_v1.HealthServer) *grpc.Server {
+	grpcServer := grpc.NewServer(append(codec.ServerOptions(),
+		grpc.Creds(sessionCredentials{insecure.NewCredentials()}),
+		grpc.StatsHandler(sessionTracker{s}),
+		grpc.UnaryInterceptor(s.interceptUnary),
+		grpc.StreamInterceptor(s.interceptStream),
+		grpc.StaticStreamWindowSize(streamWindowBytes),
+		grpc.StaticConnWindowSize(connectionWindowBytes),
+		grpc.ReadBufferSize(socketBufferBytes),
+		grpc.WriteBufferSize(socketBufferBytes),
+		grpc.MaxRecvMsgSize(maxMessageBytes),
+		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
+		grpc.MaxHeaderListSize(maxHeaderBytes),
+		grpc.ConnectionTimeout(handshakeTimeout),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
+	)...)
+	grpc_health_v1.RegisterHealthServer(grpcServer, health)
+	reflection.Register(grpcServer)
+	return grpcServer
+}
+
+// getGRPCDialOptions returns the options for calls to other nodes. TLS happens
+// in the dialer, so that every new connection uses the current certificates.
+func (s *server) getGRPCDialOptions() []grpc.DialOption {
+	return append(codec.DialOptions(),
+		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+			return s.dialNode(ctx, address, protocolGRPC)
+		}),
+	)
+}
+
+func (s *server) interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	if err := authorizeRPC(getSession(ctx), info.FullMethod, request); err != nil {
+		return nil, s.metrics.countError(err)
+	}
+	response, err := handler(ctx, request)
+	if verified, ok := response.(*api.VerifyResponse); ok && err == nil {
+		s.lastVerification.Store(&verification{Time: time.Now(), Result: verified})
+	}
+	return response, s.metrics.countError(err)
+}
+
+func (s *server) interceptStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+	if err := authorizeRPC(getSession(stream.Context()), info.FullMethod, nil); err != nil {
+		return s.metrics.countError(err)
+	}
+	err := handler(service, stream)
+	if stream.Context().Err() != nil {
+		// Cancellation is how a client ends a stream, not a failure.
+		return err
+	}
+	return s.metrics.countError(err)
+}
+
+// sessionCredentials unwraps the session that the listener has already authenticated.
+type sessionCredentials struct {
+	credentials.TransportCredentials
+}
+
+func (sessionCredentials) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	caller, ok := conn.(*session)
+	if !ok {
+		return nil, nil, errors.New("connection has no session")
+	}
+	return caller.Conn, caller, nil
+}
+
+// sessionTracker is the stats.Handler that begins and ends the sessions of gRPC connections.
+type sessionTracker struct {
+	server *server
+}
+
+func (t sessionTracker) TagConn(ctx context.Context, _ *stats.ConnTagInfo) context.Context {
+	remote, _ := peer.FromContext(ctx)
+	return t.server.beginSession(ctx, remote.AuthInfo.(*session))
+}
+
+func (t sessionTracker) HandleConn(ctx context.Context, event stats.ConnStats) {
+	if _, ended := event.(*stats.ConnEnd); ended {
+		t.server.endSession(getSession(ctx))
+	}
+}
+
+func (sessionTracker) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Context { return ctx }
+
+func (sessionTracker) HandleRPC(context.Context, stats.RPCStats) {}

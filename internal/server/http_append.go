@@ -1,0 +1,161 @@
+package server
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httputil"
+	"time"
+
+	"github.com/milvale/sidelog/api"
+)
+
+// The headers of a record.
+const (
+	idempotencyKeyHeader = "Idempotency-Key"
+	epochHeader          = "Sidelog-Epoch"
+	metadataHeader       = "Sidelog-Metadata"
+	digestHeader         = "Sidelog-Digest"
+	timeHeader           = "Sidelog-Time-Unix-Ms"
+	snapshotHeader       = "Sidelog-Snapshot-Covers-Before"
+)
+
+// httpAppend is one POST of a record. A record below the sideload threshold is
+// buffered; a larger one is streamed and never held in memory (I8).
+type httpAppend struct {
+	*call
+	header *api.UploadHeader
+	// prefix is the buffered start of the body, or all of it if isBuffered.
+	prefix     []byte
+	isBuffered bool
+	// isConsumed means that bytes after prefix were read, so the body cannot be read again.
+	isConsumed bool
+}
+
+func handleAppendRecord(c *call) error {
+	a := &httpAppend{call: c, header: &api.UploadHeader{
+		Group: c.group, Metadata: c.parseMetadata(), Digest: c.parseDigest(),
+		Options: &api.AppendOptions{
+			IdempotencyKey:       c.request.Header.Get(idempotencyKeyHeader),
+			ExpectedOffset:       c.parseOptionalUint("expected_offset"),
+			Epoch:                c.parseEpoch(),
+			SnapshotCoversBefore: c.parseOptionalUint("snapshot_covers_before"),
+		},
+	}}
+	if err := c.authorize(api.Log_Append_FullMethodName, a.header); err != nil {
+		return err
+	}
+	sizeBytes := c.request.ContentLength
+	if limitBytes := c.server.config.MaxRecordBytes; sizeBytes > limitBytes {
+		return api.Refusedf(api.Code_CODE_TOO_LARGE, "record of %d bytes exceeds the limit of %d bytes", sizeBytes, limitBytes)
+	}
+	operation := routedOperation{attempt: a.attempt}
+	if sizeBytes >= 0 {
+		a.header.SizeBytes = new(uint64(sizeBytes))
+	} else {
+		operation.forward = a.proxy
+	}
+	if err := a.bufferPrefix(); err != nil {
+		return err
+	}
+	if !a.isBuffered {
+		if err := c.server.limits.uploads.acquire(); err != nil {
+			return err
+		}
+		defer c.server.limits.uploads.release()
+	}
+	return c.route(operation)
+}
+
+// bufferPrefix reads the body up to the sideload threshold. It leaves a body that
+// is known to be large untouched, so that a client which waits for 100 Continue
+// sends it only to the leader.
+func (a *httpAppend) bufferPrefix() (err error) {
+	if a.request.ContentLength >= api.SideloadThresholdBytes {
+		return nil
+	}
+	a.prefix, err = io.ReadAll(io.LimitReader(a, api.SideloadThresholdBytes))
+	a.isBuffered, a.isConsumed = len(a.prefix) < api.SideloadThresholdBytes, false
+	return err
+}
+
+// Read reads the request body, with an idle timeout.
+func (a *httpAppend) Read(buffer []byte) (int, error) {
+	a.isConsumed = true
+	controller := http.NewResponseController(a.writer)
+	// Setting a deadline fails only on a closed connection, which the read reports.
+	_ = controller.SetReadDeadline(time.Now().Add(transferIdleTimeout))
+	count, err := a.request.Body.Read(buffer)
+	if err != nil && !errors.Is(err, io.EOF) {
+		// Callers of io.ReadFull would mistake io.ErrUnexpectedEOF for the end of the record.
+		return count, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "request body was cut off: %v", err)
+	}
+	// A deadline that expires while the record commits would cancel the request.
+	_ = controller.SetReadDeadline(time.Time{})
+	return count, err
+}
+
+func (a *httpAppend) openBody() io.Reader {
+	if a.isBuffered {
+		return bytes.NewReader(a.prefix)
+	}
+	return io.MultiReader(bytes.NewReader(a.prefix), a)
+}
+
+func (a *httpAppend) attempt(groupID uint64) error {
+	if err := a.checkUnconsumed(); err != nil {
+		return err
+	}
+	a.header.GroupId = groupID
+	response, err := a.appendRecord()
+	if err == nil {
+		writeJSON(a.writer, http.StatusOK, object{"offset": response.Offset, "index": response.Index, "term": response.Term, "duplicate": response.Duplicate})
+	}
+	return err
+}
+
+func (a *httpAppend) appendRecord() (*api.AppendResponse, error) {
+	header := a.header
+	if !a.isBuffered {
+		defer a.server.metrics.uploadLatency.observeSince(time.Now())
+		return a.node.AppendFrom(a.request.Context(), header, a.openBody())
+	}
+	ctx, cancel := a.newContext()
+	defer cancel()
+	return a.log.Append(ctx, &api.AppendRequest{
+		Group: header.Group, GroupId: header.GroupId, Options: header.Options,
+		Records: []*api.NewRecord{{Data: a.prefix, Metadata: header.Metadata, Digest: header.Digest}},
+	})
+}
+
+// checkUnconsumed keeps the remainder of a partly read body from becoming a record.
+func (a *httpAppend) checkUnconsumed() error {
+	if a.isConsumed {
+		return finalError{api.Refusedf(api.Code_CODE_UNAVAILABLE, "group %q lost its leader or its majority during the upload; send the record again", a.group)}
+	}
+	return nil
+}
+
+// proxy relays a chunked request instead of redirecting it. Its source is
+// usually a pipe, which the client cannot rewind to follow a redirect.
+func (a *httpAppend) proxy(address string) (err error) {
+	if err := a.checkUnconsumed(); err != nil {
+		return err
+	}
+	proxy := httputil.ReverseProxy{
+		Transport: a.server.peerHTTP,
+		ErrorLog:  a.server.httpServer.ErrorLog,
+		Rewrite: func(request *httputil.ProxyRequest) {
+			request.Out.URL, request.Out.Host = a.getForwardURL(address), address
+			request.Out.Body = io.NopCloser(a.openBody())
+			request.Out.Header.Del("Expect")
+			request.Out.Header.Del("Origin")
+		},
+		ErrorHandler: func(_ http.ResponseWriter, _ *http.Request, cause error) {
+			err = api.Unknownf(api.Code_CODE_UNAVAILABLE, "forward the record to node %s: %v", address, cause)
+		},
+	}
+	proxy.ServeHTTP(a.writer, a.request)
+	return err
+}

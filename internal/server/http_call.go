@@ -1,0 +1,168 @@
+package server
+
+import (
+	"context"
+	"encoding/hex"
+	"net/http"
+	"net/url"
+	"strconv"
+
+	"github.com/milvale/sidelog/api"
+)
+
+// call is one HTTP API request. Its parse methods record the first invalid
+// parameter, which authorize then returns, so a handler builds its request
+// message in one expression.
+type call struct {
+	*instance
+	writer  http.ResponseWriter
+	request *http.Request
+	caller  *session
+	// group and groupID name the group in the path. groupID is 0 unless pinned.
+	group   string
+	groupID uint64
+	// hopCount is the number of nodes that have passed this request on.
+	hopCount uint64
+
+	// unparsed holds the query parameters that no parse method has consumed.
+	unparsed   url.Values
+	parseError error
+}
+
+func newCall(current *instance, w http.ResponseWriter, r *http.Request) (*call, error) {
+	query, err := url.ParseQuery(r.URL.RawQuery)
+	if err != nil {
+		return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "invalid query string: %v", err)
+	}
+	c := &call{instance: current, writer: w, request: r, caller: getSession(r.Context()), group: r.PathValue("name"), unparsed: query}
+	c.hopCount = c.parseUint(hopParameter)
+	if c.group != "" {
+		c.groupID = c.parseUint("group_id")
+	}
+	return c, nil
+}
+
+// authorize applies the rule of the equivalent gRPC method, and then rejects
+// invalid and unknown parameters: a misspelled expected_offset must not turn a
+// conditional append into an unconditional one.
+func (c *call) authorize(method string, request any) error {
+	if err := authorizeRPC(c.caller, method, request); err != nil {
+		return err
+	}
+	for name := range c.unparsed {
+		c.recordParseError("unknown query parameter %.100q", name)
+	}
+	return c.parseError
+}
+
+func (c *call) newContext() (context.Context, context.CancelFunc) {
+	return context.WithTimeout(c.request.Context(), requestTimeout)
+}
+
+func (c *call) recordParseError(format string, args ...any) {
+	if c.parseError == nil {
+		c.parseError = api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, format, args...)
+	}
+}
+
+func (c *call) takeParameter(name string) (value string, present bool) {
+	values, present := c.unparsed[name]
+	if !present {
+		return "", false
+	}
+	delete(c.unparsed, name)
+	if len(values) > 1 {
+		c.recordParseError("query parameter %s is given %d times", name, len(values))
+	}
+	return values[0], true
+}
+
+func (c *call) parseString(name string) string {
+	value, _ := c.takeParameter(name)
+	return value
+}
+
+func (c *call) convertUint(name, text string) uint64 {
+	value, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		c.recordParseError("invalid %s %.100q: expected a non-negative integer", name, text)
+	}
+	return value
+}
+
+func (c *call) parseOptionalUint(name string) *uint64 {
+	if text, present := c.takeParameter(name); present {
+		return new(c.convertUint(name, text))
+	}
+	return nil
+}
+
+// parseUint returns 0 if the parameter is absent.
+func (c *call) parseUint(name string) uint64 {
+	if value := c.parseOptionalUint(name); value != nil {
+		return *value
+	}
+	return 0
+}
+
+func (c *call) parseRequiredUint(name string) uint64 {
+	if !c.unparsed.Has(name) {
+		c.recordParseError("query parameter %s is required", name)
+	}
+	return c.parseUint(name)
+}
+
+// parseBool accepts a bare name as true.
+func (c *call) parseBool(name string) bool {
+	text, present := c.takeParameter(name)
+	if text == "" {
+		return present
+	}
+	value, err := strconv.ParseBool(text)
+	if err != nil {
+		c.recordParseError("invalid %s %.100q: expected true or false", name, text)
+	}
+	return value
+}
+
+func (c *call) parseConsistency() api.Consistency {
+	text := c.parseString("consistency")
+	if text == "follower" {
+		return api.Consistency_CONSISTENCY_FOLLOWER
+	}
+	if text != "" && text != "leader" {
+		c.recordParseError("invalid consistency %.100q: expected leader or follower", text)
+	}
+	return api.Consistency_CONSISTENCY_LEADER
+}
+
+// parseEpoch reads the writer epoch from the header or the query parameter.
+func (c *call) parseEpoch() uint64 {
+	if text := c.request.Header.Get(epochHeader); text != "" {
+		if c.unparsed.Has("epoch") {
+			c.recordParseError("the epoch is given both as %s and as a query parameter", epochHeader)
+		}
+		return c.convertUint(epochHeader, text)
+	}
+	return c.parseUint("epoch")
+}
+
+func (c *call) parseDigest() []byte {
+	text := c.request.Header.Get(digestHeader)
+	if text == "" {
+		return nil
+	}
+	digest, err := hex.DecodeString(text)
+	if err != nil || len(digest) != api.DigestBytes {
+		c.recordParseError("invalid %s %.100q: expected an XXH3-128 as %d hexadecimal digits", digestHeader, text, 2*api.DigestBytes)
+	}
+	return digest
+}
+
+func (c *call) parseMetadata() []byte {
+	metadata, err := url.PathUnescape(c.request.Header.Get(metadataHeader))
+	if err != nil {
+		c.recordParseError("invalid %s: expected percent-encoded bytes: %v", metadataHeader, err)
+	}
+	return []byte(metadata)
+}

@@ -1,0 +1,135 @@
+package server
+
+import (
+	"net/http"
+
+	"github.com/milvale/sidelog/api"
+)
+
+func handleListGroups(c *call) error {
+	request := &api.ListGroupsRequest{Prefix: c.parseString("prefix"), After: c.parseString("after")}
+	if err := c.authorize(api.Cluster_ListGroups_FullMethodName, request); err != nil {
+		return err
+	}
+	ctx, cancel := c.newContext()
+	defer cancel()
+	page, err := c.placement.ListGroups(ctx, request)
+	if err != nil {
+		return err
+	}
+	groups := make([]object, len(page.Routes))
+	for index, route := range page.Routes {
+		groups[index] = encodeRoute(route)
+	}
+	writeJSON(c.writer, http.StatusOK, object{"groups": groups, "next_page": page.NextPage})
+	return nil
+}
+
+func handleCreateGroup(c *call) error {
+	request := &api.CreateGroupsRequest{Groups: []string{c.group}}
+	if replicaCount := c.parseOptionalUint("replicas"); replicaCount != nil {
+		if *replicaCount != 3 && *replicaCount != 5 {
+			c.recordParseError("invalid replicas %d: expected 3 or 5", *replicaCount)
+		}
+		request.ReplicaCount = uint32(*replicaCount)
+	}
+	if err := c.authorize(api.Cluster_CreateGroups_FullMethodName, request); err != nil {
+		return err
+	}
+	ctx, cancel := c.newContext()
+	defer cancel()
+	route, err := getSingleRoute(c.placement.CreateGroups(ctx, request))
+	if err != nil {
+		return err
+	}
+	writeJSON(c.writer, http.StatusOK, encodeRoute(route))
+	return nil
+}
+
+func handleDeleteGroup(c *call) error {
+	request := &api.DeleteGroupRequest{Group: c.group, GroupId: c.groupID, Force: c.parseBool("force")}
+	if err := c.authorize(api.Cluster_DeleteGroup_FullMethodName, request); err != nil {
+		return err
+	}
+	ctx, cancel := c.newContext()
+	defer cancel()
+	if _, err := c.placement.DeleteGroup(ctx, request); err != nil {
+		return err
+	}
+	writeJSON(c.writer, http.StatusOK, object{"group": c.group, "deleted": true})
+	return nil
+}
+
+func handleGetGroup(c *call) error {
+	request := &api.GetGroupRequest{Group: c.group, Consistency: c.parseConsistency()}
+	if err := c.authorize(api.Log_GetGroup_FullMethodName, request); err != nil {
+		return err
+	}
+	return c.route(routedOperation{attempt: func(groupID uint64) error {
+		ctx, cancel := c.newContext()
+		defer cancel()
+		request.GroupId = groupID
+		return c.writeGroupStatus(c.log.GetGroup(ctx, request))
+	}})
+}
+
+func handleTruncate(c *call) error {
+	truncate := &api.Truncate{BeforeOffset: c.parseRequiredUint("before"), Force: c.parseBool("force")}
+	return c.executeCommand(&api.CommandRequest{Command: &api.CommandRequest_Truncate{Truncate: truncate}})
+}
+
+func handleSetCursor(c *call) error {
+	cursor := &api.SetCursor{Name: c.request.PathValue("cursor"), AtSnapshot: c.parseBool("at_snapshot"), Rewind: c.parseBool("rewind")}
+	if !cursor.AtSnapshot {
+		cursor.Offset = c.parseRequiredUint("offset")
+	}
+	return c.executeCommand(&api.CommandRequest{Command: &api.CommandRequest_SetCursor{SetCursor: cursor}})
+}
+
+func handleDeleteCursor(c *call) error {
+	cursor := &api.DeleteCursor{Name: c.request.PathValue("cursor")}
+	return c.executeCommand(&api.CommandRequest{Command: &api.CommandRequest_DeleteCursor{DeleteCursor: cursor}})
+}
+
+func handleFence(c *call) error {
+	fence := &api.Fence{Epoch: c.parseEpoch(), Token: c.parseUint("token")}
+	return c.executeCommand(&api.CommandRequest{Command: &api.CommandRequest_Fence{Fence: fence}})
+}
+
+func handleSeal(c *call) error {
+	return c.executeCommand(&api.CommandRequest{Command: &api.CommandRequest_Seal{Seal: &api.Seal{Epoch: c.parseEpoch()}}})
+}
+
+func handleSetRetention(c *call) error {
+	if c.request.ContentLength != 0 {
+		// Ignoring a policy sent as the body would silently reset the retention.
+		c.recordParseError("retention is set with query parameters; the request must have no body")
+	}
+	return c.executeCommand(&api.CommandRequest{Command: &api.CommandRequest_SetRetention{SetRetention: &api.Retention{
+		UseClusterDefault: c.parseBool("use_cluster_default"),
+		TruncateConsumed:  c.parseBool("truncate_consumed"),
+		MaxBytes:          c.parseUint("max_bytes"),
+		DropOldest:        c.parseBool("drop_oldest"),
+		MaxAgeMs:          c.parseUint("max_age_ms"),
+	}}})
+}
+
+func (c *call) executeCommand(request *api.CommandRequest) error {
+	request.Group = c.group
+	if err := c.authorize(api.Log_Execute_FullMethodName, request); err != nil {
+		return err
+	}
+	return c.route(routedOperation{attempt: func(groupID uint64) error {
+		ctx, cancel := c.newContext()
+		defer cancel()
+		request.GroupId = groupID
+		return c.writeGroupStatus(c.log.Execute(ctx, request))
+	}})
+}
+
+func (c *call) writeGroupStatus(status *api.GroupStatus, err error) error {
+	if err == nil {
+		writeJSON(c.writer, http.StatusOK, encodeGroupStatus(status))
+	}
+	return err
+}

@@ -1,0 +1,105 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/health"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/node"
+	"github.com/milvale/sidelog/internal/placement"
+)
+
+// instance is one opened store and the services on top of it.
+type instance struct {
+	server    *server
+	node      *node.Node
+	placement *placement.Service
+	log       *logService
+
+	grpcServer   *grpc.Server
+	grpcListener *connListener
+	health       *health.Server
+	// stopping is closed to end the streams that never finish by themselves.
+	stopping chan struct{}
+}
+
+func (s *server) openInstance() (*instance, error) {
+	config := &s.config
+	opened, err := node.Open(node.Config{
+		Directory: config.Directory,
+		Address:   config.Advertise,
+		Zone:      config.Zone,
+		FS:        s.fs,
+		Dial: func(ctx context.Context, address string) (net.Conn, error) {
+			return s.dialNode(ctx, address, protocolPeer)
+		},
+		MaxDiskBytes:   config.MaxDiskBytes,
+		MaxRecordBytes: config.MaxRecordBytes,
+		Logger:         config.Logger,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open data directory %s: %w", config.Directory, err)
+	}
+	service, err := placement.Start(placement.Config{
+		Node:        opened,
+		Address:     config.Advertise,
+		Zone:        config.Zone,
+		Join:        config.Join,
+		DialOptions: s.getGRPCDialOptions(),
+		DeadAfter:   config.DeadAfter,
+		Logger:      config.Logger,
+	})
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("start placement: %w", err), opened.Close())
+	}
+	i := &instance{
+		server: s, node: opened, placement: service,
+		grpcListener: newConnListener(), health: health.NewServer(), stopping: make(chan struct{}),
+	}
+	i.log = &logService{node: opened, address: config.Advertise, limits: s.limits, metrics: s.metrics, stopping: i.stopping}
+	i.grpcServer = s.newGRPCServer(i.health)
+	api.RegisterLogServer(i.grpcServer, i.log)
+	service.Register(i.grpcServer)
+	// Serve fails only once the server is stopped, because the listener is in memory.
+	go func() { _ = i.grpcServer.Serve(i.grpcListener) }()
+	return i, nil
+}
+
+// stopGracefully transfers all leaderships while still serving, so that clients
+// are redirected instead of failing, and then waits for running requests.
+func (i *instance) stopGracefully() {
+	logger := i.server.config.Logger
+	logger.Info("stopping: transferring leaderships")
+	i.health.Shutdown()
+	drainCtx, cancelDrain := context.WithTimeout(context.Background(), drainTimeout)
+	defer cancelDrain()
+	if err := i.node.Drain(drainCtx); err != nil {
+		logger.Warn("stopping with leaderships left; their groups will hold elections", "error", err)
+	}
+
+	close(i.stopping)
+	stopCtx, cancelStop := context.WithTimeout(context.Background(), stopTimeout)
+	defer cancelStop()
+	timer := time.AfterFunc(stopTimeout, i.grpcServer.Stop)
+	defer timer.Stop()
+	i.grpcServer.GracefulStop()
+	if err := i.server.httpServer.Shutdown(stopCtx); err != nil {
+		logger.Warn("stopping with requests still running", "timeout", stopTimeout)
+	}
+}
+
+func (i *instance) close() error {
+	i.grpcServer.Stop()
+	i.grpcListener.Close()
+	i.placement.Close()
+	if err := i.node.Close(); err != nil {
+		return fmt.Errorf("close store: %w", err)
+	}
+	return nil
+}

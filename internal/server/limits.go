@@ -1,0 +1,92 @@
+package server
+
+import (
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/milvale/sidelog/api"
+)
+
+const (
+	// maxMessageBytes limits one received gRPC message.
+	maxMessageBytes = 2*api.MaxBatchBytes + 1<<20
+	// maxStreams limits the AppendStream, Subscribe and ReadRecord calls of a node.
+	maxStreams = 4096
+	// maxNodeAppendBytes limits the appends that a node has accepted and not yet answered (I8).
+	maxNodeAppendBytes = 64 << 20
+	// maxStreamAppendBytes limits the appends of one stream whose responses are not yet sent.
+	maxStreamAppendBytes = 16 << 20
+
+	// transferIdleTimeout ends an upload or download whose client moves no bytes.
+	transferIdleTimeout = time.Minute
+	// commitIdleTimeout ends a staged upload that is not committed. It is long
+	// because an ordered import commits a file only after all earlier ones.
+	commitIdleTimeout = 10 * time.Minute
+)
+
+// limits holds the node-wide bounds on what clients can occupy.
+type limits struct {
+	connections, uploads, streams, subscriptions *slotLimit
+	// appendBytes applies backpressure; the other limits refuse.
+	appendBytes *semaphore.Weighted
+}
+
+func newLimits(config Config) *limits {
+	newLimit := func(resource string, capacity int) *slotLimit {
+		return &slotLimit{address: config.Advertise, resource: resource, capacity: int64(capacity)}
+	}
+	return &limits{
+		connections:   newLimit("connections", config.MaxConnections),
+		uploads:       newLimit("uploads", config.MaxUploads),
+		streams:       newLimit("streams", maxStreams),
+		subscriptions: newLimit("subscriptions", config.MaxSubscriptions),
+		appendBytes:   semaphore.NewWeighted(maxNodeAppendBytes),
+	}
+}
+
+// slotLimit counts the users of a resource and refuses those beyond its capacity.
+type slotLimit struct {
+	address, resource string
+	capacity          int64
+	used              atomic.Int64
+}
+
+func (l *slotLimit) acquire() error {
+	if l.used.Add(1) > l.capacity {
+		l.release()
+		return api.Refusedf(api.Code_CODE_OVERLOADED, "node %s is at its limit of %d %s", l.address, l.capacity, l.resource)
+	}
+	return nil
+}
+
+func (l *slotLimit) release() { l.used.Add(-1) }
+
+// idleGuard puts a timeout on the blocking calls of a gRPC stream.
+type idleGuard struct {
+	expired chan error
+}
+
+// runWithIdleGuard runs handle and returns its result, or returns as soon as a
+// guarded call times out. gRPC has no deadline per message; only a return from
+// the handler unblocks the call, so handle runs on its own goroutine.
+func runWithIdleGuard(handle func(idleGuard) error) error {
+	results := make(chan error, 2)
+	go func() { results <- handle(idleGuard{expired: results}) }()
+	return <-results
+}
+
+// call runs operation. If it takes longer than timeout, the RPC fails, and so
+// does call, whatever operation returned. The handler must then stop.
+func (g idleGuard) call(timeout time.Duration, operation func() error) error {
+	newError := func() error {
+		return api.Refusedf(api.Code_CODE_TIMEOUT, "the client left the stream idle for %s", timeout)
+	}
+	timer := time.AfterFunc(timeout, func() { g.expired <- newError() })
+	err := operation()
+	if !timer.Stop() {
+		return newError()
+	}
+	return err
+}

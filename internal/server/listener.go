@@ -1,0 +1,189 @@
+package server
+
+// One port serves three protocols. A plaintext connection is classified by its
+// first bytes, which are read with MSG_PEEK: its protocol's server then gets the
+// untouched *net.TCPConn, and with it writev and gRPC's pooled read buffers. A
+// TLS connection is classified by ALPN.
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/milvale/sidelog/internal/security"
+	"github.com/milvale/sidelog/internal/transport"
+)
+
+// ALPN identifiers. HTTP/1.1 is preferred over h2, so that curl and browsers,
+// which offer both, reach the HTTP server, and gRPC, which offers only h2, does not.
+const (
+	protocolHTTP = "http/1.1"
+	protocolGRPC = "h2"
+	protocolPeer = "sidelog-peer"
+)
+
+const (
+	handshakeTimeout = 10 * time.Second
+	acceptRetryDelay = 50 * time.Millisecond
+
+	// grpcPrefix starts the HTTP/2 preface and no HTTP/1.1 method.
+	grpcPrefix         = "PRI"
+	tlsHandshakeRecord = 0x16
+)
+
+func (s *server) acceptConnections(ctx context.Context, listener *net.TCPListener) {
+	for {
+		conn, err := listener.AcceptTCP()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			s.config.Logger.Warn("accept failed", "error", err)
+			sleep(ctx, acceptRetryDelay)
+			continue
+		}
+		go func() {
+			if err := s.dispatchConnection(ctx, conn); err != nil {
+				s.metrics.rejectedConnections.Inc()
+				s.config.Logger.Debug("connection rejected", "remote_address", conn.RemoteAddr(), "error", err)
+				conn.Close()
+			}
+		}()
+	}
+}
+
+// dispatchConnection passes conn to the server of its protocol, which then owns it.
+func (s *server) dispatchConnection(ctx context.Context, conn *net.TCPConn) error {
+	protocol, caller, err := s.identifyConnection(ctx, conn)
+	if err != nil {
+		return err
+	}
+	if protocol != protocolGRPC && protocol != protocolPeer {
+		return s.httpListener.deliver(caller)
+	}
+	current, err := s.getInstance()
+	if err != nil {
+		return err
+	}
+	if protocol == protocolGRPC {
+		return current.grpcListener.deliver(caller)
+	}
+	if err := caller.identity.Authorize(security.RoleNode, ""); err != nil {
+		return fmt.Errorf("peer protocol: %w", err)
+	}
+	current.node.ServePeer(caller.Conn)
+	return nil
+}
+
+// identifyConnection determines the protocol and the caller of a new connection.
+func (s *server) identifyConnection(ctx context.Context, conn *net.TCPConn) (string, *session, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	stopInterrupt := context.AfterFunc(ctx, func() { conn.Close() })
+	defer stopInterrupt()
+
+	prefix, err := peekBytes(conn, len(grpcPrefix))
+	if err != nil {
+		return "", nil, fmt.Errorf("read first bytes: %w", err)
+	}
+	if prefix[0] == tlsHandshakeRecord {
+		return s.acceptTLS(conn)
+	}
+	caller := &session{Conn: conn, identity: &security.Identity{}}
+	if s.credentials == nil {
+		caller.identity = security.NewUnrestrictedIdentity()
+	}
+	switch string(prefix) {
+	case grpcPrefix:
+		return protocolGRPC, caller, nil
+	case transport.Magic[:len(prefix)]:
+		return protocolPeer, caller, nil
+	default:
+		return protocolHTTP, caller, nil
+	}
+}
+
+func (s *server) acceptTLS(conn net.Conn) (string, *session, error) {
+	if s.credentials == nil {
+		return "", nil, errors.New("the caller uses TLS, and this node runs without --cert-dir")
+	}
+	secured := tls.Server(conn, s.credentials.NewAcceptConfig(protocolHTTP, protocolGRPC, protocolPeer))
+	if err := secured.Handshake(); err != nil {
+		return "", nil, fmt.Errorf("TLS handshake: %w", err)
+	}
+	state := secured.ConnectionState()
+	return state.NegotiatedProtocol, &session{Conn: secured, identity: security.GetIdentity(state)}, nil
+}
+
+// peekBytes waits for the first count bytes of conn without consuming them.
+func peekBytes(conn *net.TCPConn, count int) ([]byte, error) {
+	rawConn, err := conn.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	prefix := make([]byte, count)
+	var peekErr error
+	// Returning false waits until the socket receives more bytes.
+	err = rawConn.Read(func(fd uintptr) bool {
+		var received int
+		received, _, peekErr = unix.Recvfrom(int(fd), prefix, unix.MSG_PEEK)
+		if peekErr == nil && received == 0 {
+			peekErr = io.EOF
+		}
+		return received == count || (peekErr != nil && !errors.Is(peekErr, unix.EAGAIN))
+	})
+	return prefix, errors.Join(err, peekErr)
+}
+
+// dialNode connects to another node. protocol selects its server under TLS.
+func (s *server) dialNode(ctx context.Context, address, protocol string) (net.Conn, error) {
+	dialer := &net.Dialer{Timeout: handshakeTimeout}
+	if s.credentials == nil {
+		return dialer.DialContext(ctx, "tcp", address)
+	}
+	tlsDialer := tls.Dialer{NetDialer: dialer, Config: s.credentials.NewDialConfig(protocol)}
+	return tlsDialer.DialContext(ctx, "tcp", address)
+}
+
+// connListener is a net.Listener that yields the sessions passed to deliver.
+type connListener struct {
+	sessions  chan *session
+	closed    chan struct{}
+	closeOnce sync.Once
+}
+
+func newConnListener() *connListener {
+	return &connListener{sessions: make(chan *session), closed: make(chan struct{})}
+}
+
+func (l *connListener) deliver(caller *session) error {
+	select {
+	case l.sessions <- caller:
+		return nil
+	case <-l.closed:
+		return net.ErrClosed
+	}
+}
+
+func (l *connListener) Accept() (net.Conn, error) {
+	select {
+	case caller := <-l.sessions:
+		return caller, nil
+	case <-l.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *connListener) Close() error {
+	l.closeOnce.Do(func() { close(l.closed) })
+	return nil
+}
+
+func (l *connListener) Addr() net.Addr { return &net.TCPAddr{} }

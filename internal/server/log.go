@@ -1,0 +1,136 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/node"
+	"github.com/milvale/sidelog/internal/security"
+)
+
+// The memory of an append in flight beyond its data: the decoded request, the
+// pending proposal and the response.
+const (
+	requestOverheadBytes = 512
+	recordOverheadBytes  = 128
+)
+
+// logService implements api.LogServer. The HTTP handlers call its unary methods
+// too. Those expect an authorized request; streams authorize each message.
+type logService struct {
+	api.UnimplementedLogServer
+	node     *node.Node
+	address  string
+	limits   *limits
+	metrics  *metrics
+	stopping <-chan struct{}
+}
+
+func (l *logService) Append(ctx context.Context, request *api.AppendRequest) (*api.AppendResponse, error) {
+	defer l.metrics.appendLatency.observeSince(time.Now())
+	costBytes, err := measureAppend(request)
+	if err != nil {
+		return nil, err
+	}
+	if err := l.limits.appendBytes.Acquire(ctx, costBytes); err != nil {
+		return nil, api.Refusedf(api.Code_CODE_OVERLOADED, "node %s has %d bytes of appends in flight: %v", l.address, maxNodeAppendBytes, err)
+	}
+	responses := make(chan *api.AppendResponse, 1)
+	l.startAppend(ctx, request, func(response *api.AppendResponse) {
+		l.limits.appendBytes.Release(costBytes)
+		responses <- response
+	})
+	select {
+	case response := <-responses:
+		if response.Error != nil {
+			return nil, response.Error
+		}
+		response.RequestId = request.RequestId
+		return response, nil
+	case <-ctx.Done():
+		return nil, api.Unknownf(api.Code_CODE_TIMEOUT, "append to group %q was not confirmed by a majority: %v", request.Group, ctx.Err())
+	}
+}
+
+// measureAppend checks the batch limits and returns the memory that request
+// occupies while in flight, which is below maxStreamAppendBytes.
+func measureAppend(request *api.AppendRequest) (costBytes int64, err error) {
+	sizeBytes := 0
+	for _, record := range request.Records {
+		sizeBytes += len(record.Data) + len(record.Metadata)
+	}
+	if sizeBytes > api.MaxBatchBytes || len(request.Records) > api.MaxBatchRecords {
+		return 0, api.Refusedf(api.Code_CODE_TOO_LARGE, "batch of %d records and %d bytes exceeds the limit of %d records and %d bytes; send a larger record with Upload",
+			len(request.Records), sizeBytes, api.MaxBatchRecords, api.MaxBatchBytes)
+	}
+	keyBytes := min(len(request.Options.GetIdempotencyKey()), api.MaxKeyBytes)
+	return int64(requestOverheadBytes + keyBytes + len(request.Records)*recordOverheadBytes + sizeBytes), nil
+}
+
+// startAppend passes request to the node without blocking. done runs exactly once.
+func (l *logService) startAppend(ctx context.Context, request *api.AppendRequest, done func(*api.AppendResponse)) {
+	if len(request.Records) != 1 || len(request.Records[0].Data) < api.SideloadThresholdBytes {
+		l.node.Append(request, done)
+		return
+	}
+	go func() {
+		record := request.Records[0]
+		response, err := l.node.AppendFrom(ctx, &api.UploadHeader{
+			Group: request.Group, GroupId: request.GroupId, Options: request.Options,
+			Metadata: record.Metadata, Digest: record.Digest, SizeBytes: new(uint64(len(record.Data))),
+		}, bytes.NewReader(record.Data))
+		if err != nil {
+			response = &api.AppendResponse{Error: api.AsError(err)}
+		}
+		done(response)
+	}()
+}
+
+func (l *logService) LookupKey(ctx context.Context, request *api.LookupKeyRequest) (*api.LookupKeyResponse, error) {
+	return l.node.LookupKey(ctx, request)
+}
+
+func (l *logService) Read(ctx context.Context, request *api.ReadRequest) (*api.ReadResponse, error) {
+	defer l.metrics.readLatency.observeSince(time.Now())
+	request.MaxBytes = min(request.MaxBytes, api.MaxBatchBytes)
+	return l.node.Read(ctx, request)
+}
+
+func (l *logService) ReadRecord(request *api.ReadRecordRequest, stream api.Log_ReadRecordServer) error {
+	if err := getSession(stream.Context()).authorizeGroup(security.RoleRead, request.Group); err != nil {
+		return err
+	}
+	if err := l.limits.streams.acquire(); err != nil {
+		return err
+	}
+	defer l.limits.streams.release()
+	// A stalled reader pins the side file and a read buffer, hence the idle timeout.
+	return runWithIdleGuard(func(guard idleGuard) error {
+		return l.node.ReadRecord(stream.Context(), request, func(response *api.ReadRecordResponse) error {
+			return guard.call(transferIdleTimeout, func() error { return stream.Send(response) })
+		})
+	})
+}
+
+func (l *logService) Execute(ctx context.Context, request *api.CommandRequest) (*api.GroupStatus, error) {
+	defer l.metrics.commandLatency.observeSince(time.Now())
+	return l.node.Execute(ctx, request)
+}
+
+func (l *logService) GetGroup(ctx context.Context, request *api.GetGroupRequest) (*api.GroupStatus, error) {
+	return l.node.GetGroup(ctx, request)
+}
+
+func (l *logService) newStoppingError() error {
+	return api.Unknownf(api.Code_CODE_UNAVAILABLE, "node %s is stopping", l.address)
+}
+
+// wake sends a signal on a channel of capacity 1 unless one is already pending.
+func wake(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}

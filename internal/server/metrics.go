@@ -1,0 +1,75 @@
+package server
+
+import (
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/milvale/sidelog/api"
+)
+
+// metrics holds a node's Prometheus metrics. No label names a group, so the
+// number of series is the same at 20 groups and at 20,000.
+type metrics struct {
+	registry *prometheus.Registry
+
+	appendLatency, uploadLatency, readLatency, commandLatency *latency
+
+	errors              *prometheus.CounterVec
+	streamAppends       prometheus.Counter
+	rejectedConnections prometheus.Counter
+}
+
+func newMetrics(s *server) *metrics {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), nodeCollector{s})
+	factory := promauto.With(registry)
+	durations := factory.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "sidelog_request_duration_seconds", Help: "Time from receiving a request to its result.", Buckets: latencyBuckets,
+	}, []string{"operation"})
+	m := &metrics{
+		registry:       registry,
+		appendLatency:  newLatency(durations, "append"),
+		uploadLatency:  newLatency(durations, "upload"),
+		readLatency:    newLatency(durations, "read"),
+		commandLatency: newLatency(durations, "command"),
+		errors: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "sidelog_request_errors_total", Help: "Failed requests by error code.",
+		}, []string{"code"}),
+		streamAppends: factory.NewCounter(prometheus.CounterOpts{
+			Name: "sidelog_stream_appends_total", Help: "Appends answered on AppendStream.",
+		}),
+		rejectedConnections: factory.NewCounter(prometheus.CounterOpts{
+			Name: "sidelog_rejected_connections_total", Help: "Connections closed before their first request.",
+		}),
+	}
+	// A series that first appears with the value 1 is invisible to rate().
+	for code := range api.Code_name {
+		m.errors.WithLabelValues(api.Code(code).Label())
+	}
+	return m
+}
+
+func (m *metrics) newHandler() http.Handler {
+	return promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{})
+}
+
+// countError counts err, if any, and returns it.
+func (m *metrics) countError(err error) error {
+	if err != nil {
+		m.errors.WithLabelValues(api.GetCode(err).Label()).Inc()
+	}
+	return err
+}
+
+func (m *metrics) countAppendResponses(responses []*api.AppendResponse) {
+	m.streamAppends.Add(float64(len(responses)))
+	for _, response := range responses {
+		if response.Error != nil {
+			m.errors.WithLabelValues(response.Error.Code.Label()).Inc()
+		}
+	}
+}

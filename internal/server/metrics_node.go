@@ -1,0 +1,112 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/sidestore"
+)
+
+// collectTimeout bounds each query behind /metrics and the status page, which must work during an outage.
+const collectTimeout = 2 * time.Second
+
+// nodeCollector reads the node's state at scrape time. It is an unchecked
+// collector, because most of its series are absent during recovery.
+type nodeCollector struct {
+	server *server
+}
+
+// sampleWriter emits one sample per call. labels alternates names and values.
+type sampleWriter chan<- prometheus.Metric
+
+func (w sampleWriter) write(kind prometheus.ValueType, name, help string, value float64, labels ...string) {
+	constLabels := prometheus.Labels{}
+	for index := 0; index < len(labels); index += 2 {
+		constLabels[labels[index]] = labels[index+1]
+	}
+	w <- prometheus.MustNewConstMetric(prometheus.NewDesc("sidelog_"+name, help, nil, constLabels), kind, value)
+}
+
+func (w sampleWriter) writeGauge(name, help string, value uint64, labels ...string) {
+	w.write(prometheus.GaugeValue, name, help, float64(value), labels...)
+}
+
+func (w sampleWriter) writeCounter(name, help string, value uint64) {
+	w.write(prometheus.CounterValue, name, help, float64(value))
+}
+
+func (nodeCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c nodeCollector) Collect(samples chan<- prometheus.Metric) {
+	w, s := sampleWriter(samples), c.server
+	for _, limit := range []*slotLimit{s.limits.connections, s.limits.uploads, s.limits.streams, s.limits.subscriptions} {
+		w.writeGauge("limit_used", "Slots in use.", uint64(limit.used.Load()), "resource", limit.resource)
+		w.writeGauge("limit_capacity", "Slots beyond which requests are refused.", uint64(limit.capacity), "resource", limit.resource)
+	}
+	if s.credentials != nil {
+		w.writeGauge("certificate_expiry_timestamp_seconds", "Expiry time of the node certificate.", uint64(s.credentials.GetExpiry().Unix()))
+	}
+	if last := s.lastVerification.Load(); last != nil {
+		w.writeGauge("verification_timestamp_seconds", "Time of the last verification requested through this node.", uint64(last.Time.Unix()))
+		w.writeGauge("verification_errors", "Errors that the last verification found.", last.Result.ErrorCount)
+	}
+	current := s.instance.Load()
+	w.writeGauge("ready", "1 once recovery has finished.", toSample(current != nil))
+	if current != nil {
+		collectNodeStatus(w, current)
+		collectReplicas(w, current)
+	}
+}
+
+func collectNodeStatus(w sampleWriter, current *instance) {
+	status := current.node.GetStatus()
+	w.writeGauge("replicas", "Replicas on this node.", status.ReplicaCount)
+	w.writeGauge("leaders", "Groups that this node leads.", status.LeaderCount)
+	w.writeGauge("inline_bytes", "Log bytes in the main store.", status.InlineBytes)
+	w.writeGauge("side_bytes", "Log bytes in side files.", status.SideBytes)
+	w.writeGauge("side_files", "Referenced side files.", status.SideFileCount)
+	w.writeGauge("damaged_side_files", "Side files that await repair.", status.DamagedFileCount)
+	w.writeGauge("disk_used_bytes", "Disk space in use.", status.DiskUsedBytes)
+	w.writeGauge("disk_available_bytes", "Disk space left.", status.DiskAvailableBytes)
+	w.writeGauge("uploads_in_flight", "Payloads being staged.", status.UploadsInFlight)
+	w.writeGauge("peers", "Nodes that this node exchanges messages with.", status.PeerCount)
+	w.writeCounter("elections_total", "Elections won, leadership transfers included.", status.ElectionCount)
+	w.writeCounter("leader_transfers_total", "Elections won through a leadership transfer.", status.TransferCount)
+	w.writeCounter("payload_written_bytes_total", "Payload bytes synced to side files.", status.PayloadWrittenBytes)
+	w.writeCounter("disk_written_bytes_total", "Bytes sent to the block layer.", status.DiskWrittenBytes)
+	for level := sidestore.SpaceOK; level <= sidestore.SpaceExhausted; level++ {
+		w.writeGauge("space_level", "1 for the current disk space level.", toSample(status.Space == level.String()), "level", level.String())
+	}
+}
+
+func collectReplicas(w sampleWriter, current *instance) {
+	replicas, err := current.listReplicas(context.Background())
+	if err != nil {
+		return
+	}
+	var leaderlessCount, laggingCount, maxLagEntries uint64
+	for _, replica := range replicas {
+		leaderlessCount += toSample(replica.LeaderStoreId == 0)
+		laggingCount += toSample(len(replica.LaggingStoreIds) > 0)
+		maxLagEntries = max(maxLagEntries, replica.MaxLagEntries)
+	}
+	w.writeGauge("leaderless_replicas", "Replicas on this node that know no leader.", leaderlessCount)
+	w.writeGauge("lagging_groups", "Groups led by this node with a member that is unreachable or catching up.", laggingCount)
+	w.writeGauge("max_lag_entries", "The most entries that a member of a group led by this node lacks.", maxLagEntries)
+}
+
+func (i *instance) listReplicas(ctx context.Context) ([]*pb.ReplicaSummary, error) {
+	ctx, cancel := context.WithTimeout(ctx, collectTimeout)
+	defer cancel()
+	return i.node.ListReplicas(ctx)
+}
+
+func toSample(condition bool) uint64 {
+	if condition {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,175 @@
+// Package server runs one node: it opens the store, starts placement, and serves
+// gRPC, HTTP/1.1 and the peer protocol on one TCP address.
+//
+// A server lives as long as the process and owns the socket, the HTTP server,
+// the limits and the metrics. An instance is one opened store with its placement
+// service and gRPC server. There is no instance during recovery, and a store
+// that turns out to be lost (I7) is replaced by a new instance.
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/faultfs"
+	"github.com/milvale/sidelog/internal/node"
+	"github.com/milvale/sidelog/internal/security"
+)
+
+const (
+	// drainTimeout bounds the transfer of leaderships before a graceful stop.
+	drainTimeout = 5 * time.Second
+	// stopTimeout bounds the wait for running requests after that.
+	stopTimeout = 5 * time.Second
+	// reopenDelay keeps a store that is lost repeatedly from causing a busy loop.
+	reopenDelay = 200 * time.Millisecond
+	// powerLossExitCode is what a shell reports for SIGKILL.
+	powerLossExitCode = 137
+)
+
+type server struct {
+	config Config
+	fs     vfs.FS
+	// credentials is nil without TLS.
+	credentials *security.Credentials
+	// faultControls is nil without Config.FaultLayer.
+	faultControls http.Handler
+	limits        *limits
+	metrics       *metrics
+
+	httpServer   *http.Server
+	httpListener *connListener
+	// peerHTTP sends HTTP requests to other nodes, with this node's certificate.
+	peerHTTP *http.Transport
+
+	// instance is nil until recovery has finished (I6).
+	instance         atomic.Pointer[instance]
+	draining         atomic.Bool
+	lastVerification atomic.Pointer[verification]
+}
+
+// Run serves until ctx ends or a fatal error occurs. When ctx ends, it transfers
+// the node's leaderships, lets running requests finish and returns nil.
+func Run(ctx context.Context, config Config) error {
+	config.applyDefaults()
+	if err := config.validate(); err != nil {
+		return err
+	}
+	// Binding comes first, so that a port in use leaves no data directory behind.
+	listener, err := config.bindListener()
+	if err != nil {
+		return err
+	}
+	s, err := newServer(config)
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
+
+	background, stopBackground := context.WithCancel(context.WithoutCancel(ctx))
+	var tasks sync.WaitGroup
+	tasks.Go(func() { s.acceptConnections(background, listener) })
+	// Serve fails only with ErrServerClosed, because the listener is in memory.
+	tasks.Go(func() { _ = s.httpServer.Serve(s.httpListener) })
+	tasks.Go(func() { tuneGarbageCollector(background) })
+	tasks.Go(func() { s.metrics.rotateLatencyWindows(background) })
+	defer func() {
+		stopBackground()
+		listener.Close()
+		s.stopHTTP()
+		tasks.Wait()
+	}()
+
+	for ctx.Err() == nil {
+		err := s.runInstance(ctx)
+		if !errors.Is(err, node.ErrStoreLost) {
+			return err
+		}
+		config.Logger.Warn("store is lost; rejoining the cluster as a new store", "error", err)
+		sleep(ctx, reopenDelay)
+	}
+	return nil
+}
+
+func newServer(config Config) (*server, error) {
+	s := &server{config: config, fs: vfs.Default, limits: newLimits(config), httpListener: newConnListener()}
+	if config.CertDirectory != "" {
+		var err error
+		if s.credentials, err = security.LoadNodeCredentials(config.CertDirectory, config.Logger); err != nil {
+			return nil, err
+		}
+		if err := s.credentials.VerifyHost(getHost(config.Advertise)); err != nil {
+			return nil, fmt.Errorf("node certificate does not cover the advertised address %s: %w", config.Advertise, err)
+		}
+	}
+	if config.FaultLayer {
+		faultFS := faultfs.New(vfs.Default, config.FaultSeed)
+		s.fs = faultFS
+		s.faultControls = faultfs.NewControlHandler(faultFS, func() { os.Exit(powerLossExitCode) })
+	}
+	s.metrics = newMetrics(s)
+	s.peerHTTP = s.newPeerHTTPTransport()
+	s.httpServer = s.newHTTPServer()
+	return s, nil
+}
+
+// runInstance opens the store and serves it until ctx ends or the store fails.
+func (s *server) runInstance(ctx context.Context) error {
+	startTime := time.Now()
+	current, err := s.openInstance()
+	if err != nil {
+		return err
+	}
+	s.instance.Store(current)
+	s.config.Logger.Info("node is ready", "address", s.config.Advertise, "store_id", current.node.StoreID(),
+		"tls", s.credentials != nil, "recovery_duration", time.Since(startTime).Round(time.Millisecond))
+
+	select {
+	case <-ctx.Done():
+		s.draining.Store(true)
+		current.stopGracefully()
+	case <-current.node.Done():
+		err = current.node.Err()
+	case <-current.placement.Done():
+		// Placement can fail as a consequence of a node failure, which is then the cause.
+		err = errors.Join(current.node.Err(), current.placement.Err())
+	}
+	s.instance.Store(nil)
+	return errors.Join(err, current.close())
+}
+
+// getInstance returns the current instance, or UNAVAILABLE if there is none.
+func (s *server) getInstance() (*instance, error) {
+	if current := s.instance.Load(); current != nil {
+		return current, nil
+	}
+	return nil, api.Refusedf(api.Code_CODE_UNAVAILABLE, "node %s is recovering its store or stopping", s.config.Advertise)
+}
+
+// stopHTTP lets handlers write their last response, then closes all connections.
+func (s *server) stopHTTP() {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	if s.httpServer.Shutdown(ctx) != nil {
+		s.httpServer.Close()
+	}
+	s.peerHTTP.CloseIdleConnections()
+}
+
+// sleep waits for duration and returns false if ctx ended first.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,67 @@
+package server
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/security"
+)
+
+// unadmittedLifetime is how long a connection without a slot stays open: long
+// enough to receive its refusal or a health check's response.
+const unadmittedLifetime = 2 * time.Second
+
+// session is one gRPC or HTTP connection and its caller.
+type session struct {
+	net.Conn
+	identity *security.Identity
+	// refusal answers every request if the connection limit was reached.
+	refusal   error
+	holdsSlot bool
+}
+
+type sessionKey struct{}
+
+// getSession returns the session of a gRPC or HTTP request.
+func getSession(ctx context.Context) *session { return ctx.Value(sessionKey{}).(*session) }
+
+// beginSession counts the connection against its limit and returns the context
+// for its requests. Anonymous callers take no slot, so they cannot lock out
+// clients, and neither do nodes, so clients cannot lock out placement.
+func (s *server) beginSession(ctx context.Context, caller *session) context.Context {
+	isAuthenticatedNode := s.credentials != nil && caller.identity.IsNode()
+	if !isAuthenticatedNode && !caller.identity.IsAnonymous() {
+		caller.refusal = s.limits.connections.acquire()
+		caller.holdsSlot = caller.refusal == nil
+	}
+	if !isAuthenticatedNode && !caller.holdsSlot {
+		time.AfterFunc(unadmittedLifetime, func() { caller.Close() })
+	}
+	return context.WithValue(ctx, sessionKey{}, caller)
+}
+
+func (s *server) endSession(caller *session) {
+	if caller.holdsSlot {
+		s.limits.connections.release()
+	}
+}
+
+// authorizeGroup checks that name is a user group, which excludes the meta
+// group, and that the caller has role on it. The node in turn checks the name
+// against a pinned group ID, so an ID cannot bypass this check.
+func (c *session) authorizeGroup(role security.Role, name string) error {
+	if err := api.ValidateName("group", name); err != nil {
+		return err
+	}
+	return c.identity.Authorize(role, name)
+}
+
+// AuthType makes a session a credentials.AuthInfo.
+func (c *session) AuthType() string { return "sidelog" }
+
+// CloseWrite lets the HTTP server send its last response before a reset can discard it.
+func (c *session) CloseWrite() error {
+	return c.Conn.(interface{ CloseWrite() error }).CloseWrite()
+}

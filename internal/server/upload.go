@@ -1,0 +1,160 @@
+package server
+
+import (
+	"errors"
+	"io"
+	"time"
+
+	"google.golang.org/grpc/mem"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/api/codec"
+	"github.com/milvale/sidelog/internal/security"
+)
+
+// uploadStream runs the protocol described at api.UploadRequest. It is also the
+// io.Reader of the record's bytes, which it copies once: from gRPC's frame
+// buffers into the buffer that the node passes to Read.
+type uploadStream struct {
+	stream api.Log_UploadServer
+	guard  idleGuard
+	// data holds the unread bytes of the current data message.
+	data mem.Reader
+	// finish is set once the finish message has arrived.
+	finish *api.UploadFinish
+}
+
+func (l *logService) Upload(stream api.Log_UploadServer) error {
+	if err := l.limits.uploads.acquire(); err != nil {
+		return err
+	}
+	return runWithIdleGuard(func(guard idleGuard) error {
+		defer l.limits.uploads.release()
+		return l.runUpload(&uploadStream{stream: stream, guard: guard})
+	})
+}
+
+func (l *logService) runUpload(u *uploadStream) error {
+	ctx := u.stream.Context()
+	header, err := u.receiveHeader()
+	if err != nil {
+		return err
+	}
+	upload, err := l.node.BeginUpload(ctx, header)
+	if err != nil {
+		return err
+	}
+	defer upload.Close()
+	if duplicate := upload.Duplicate(); duplicate != nil {
+		return u.sendResult(duplicate)
+	}
+
+	startTime := time.Now()
+	staged, err := upload.Stage(ctx, u, func() {
+		if upload.NeedsData() {
+			// If the send fails, so does the next receive, which reports it.
+			_ = u.stream.Send(&api.UploadResponse{Step: &api.UploadResponse_Ready{Ready: &api.UploadReady{}}})
+		}
+	})
+	if err != nil {
+		return err
+	}
+	l.metrics.uploadLatency.observeSince(startTime)
+	if err := u.stream.Send(&api.UploadResponse{Step: &api.UploadResponse_Staged{Staged: staged}}); err != nil {
+		return err
+	}
+
+	if err := u.receiveCommit(); err != nil {
+		return err
+	}
+	result, err := upload.Commit(ctx, u.finish.GetDigest())
+	if err != nil {
+		return err
+	}
+	return u.sendResult(result)
+}
+
+func (u *uploadStream) sendResult(result *api.AppendResponse) error {
+	return u.stream.Send(&api.UploadResponse{Step: &api.UploadResponse_Result{Result: result}})
+}
+
+// receiveMessage returns the next message, or nil if it was data, which is then in u.data.
+func (u *uploadStream) receiveMessage(timeout time.Duration) (*api.UploadRequest, error) {
+	var raw codec.Raw
+	defer raw.Free()
+	err := u.guard.call(timeout, func() error { return u.stream.RecvMsg(&raw) })
+	if errors.Is(err, io.EOF) {
+		// This must not be io.EOF, which would end the record early and validly.
+		return nil, newProtocolError("the stream ended before commit")
+	}
+	if err != nil {
+		cause := api.AsError(err)
+		return nil, api.Refusedf(cause.Code, "upload was cut off: %s", cause.Message)
+	}
+	if !raw.OpenData(&u.data) {
+		request := &api.UploadRequest{}
+		if err := raw.Decode(request); err != nil {
+			return nil, newProtocolError(err.Error())
+		}
+		// Data that is not in the canonical encoding takes this slower path.
+		step, isData := request.Step.(*api.UploadRequest_Data)
+		if !isData {
+			return request, nil
+		}
+		u.data.Reset(mem.BufferSlice{mem.SliceBuffer(step.Data)})
+	}
+	if sizeBytes := u.data.Remaining(); sizeBytes > api.MaxChunkBytes {
+		return nil, api.Refusedf(api.Code_CODE_TOO_LARGE, "data message of %d bytes exceeds the limit of %d bytes", sizeBytes, api.MaxChunkBytes)
+	}
+	return nil, nil
+}
+
+func (u *uploadStream) receiveHeader() (*api.UploadHeader, error) {
+	request, err := u.receiveMessage(transferIdleTimeout)
+	if err != nil {
+		return nil, err
+	}
+	header := request.GetHeader()
+	if header == nil {
+		return nil, newProtocolError("expected header as the first message")
+	}
+	return header, getSession(u.stream.Context()).authorizeGroup(security.RoleWrite, header.Group)
+}
+
+// Read returns the record's bytes, and io.EOF after the finish message.
+func (u *uploadStream) Read(buffer []byte) (int, error) {
+	for u.data.Remaining() == 0 && u.finish == nil {
+		request, err := u.receiveMessage(transferIdleTimeout)
+		if err != nil {
+			return 0, err
+		}
+		if u.finish = request.GetFinish(); request != nil && u.finish == nil {
+			return 0, newProtocolError("expected data or finish")
+		}
+	}
+	return u.data.Read(buffer)
+}
+
+// receiveCommit waits for commit. A finish message can precede it if the node
+// did not read the source to its end, because the bytes were already staged.
+func (u *uploadStream) receiveCommit() error {
+	for {
+		request, err := u.receiveMessage(commitIdleTimeout)
+		switch {
+		case err != nil:
+			return err
+		case u.data.Remaining() > 0:
+			return newProtocolError("received data after the end of the record")
+		case request.GetCommit() != nil:
+			return nil
+		case request.GetFinish() != nil && u.finish == nil:
+			u.finish = request.GetFinish()
+		default:
+			return newProtocolError("expected commit")
+		}
+	}
+}
+
+func newProtocolError(cause string) error {
+	return api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "invalid upload: %s", cause)
+}
