@@ -3,6 +3,8 @@ package client_test
 import (
 	"context"
 	"fmt"
+	"math"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -10,6 +12,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
@@ -24,6 +29,7 @@ func TestAppend(t *testing.T) {
 	f.run("Coalescing", testAppendCoalescing)
 	f.run("LostAnswers", testAppendLostAnswers)
 	f.run("StickyUnknown", testAppendStickyUnknown)
+	f.run("ExpiredProducer", testAppendExpiredProducer)
 	f.run("ExpiredCall", testAppendExpiredCall)
 	f.run("SlowAnswer", testAppendSlowAnswer)
 	f.run("BufferLimitAndClose", testAppendBufferLimitAndClose)
@@ -195,6 +201,52 @@ func testAppendStickyUnknown(t *testing.T, f *fixture) {
 	requireError(t, err, api.Code_CODE_SEALED, api.Outcome_OUTCOME_UNKNOWN)
 	_, err = unlucky.Append(f.ctx, nil)
 	requireRefused(t, err, api.Code_CODE_SEALED)
+}
+
+// evictProducers appends under more producer IDs than a group remembers.
+func evictProducers(f *fixture, group *client.Group) error {
+	connection, err := grpc.NewClient(group.GetRoute().Leader, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	firstID := 1 + f.getStatus(group).NextOffset
+	var appends errgroup.Group
+	appends.SetLimit(100)
+	for i := range uint64(1500) {
+		appends.Go(func() error {
+			_, err := api.NewLogClient(connection).Append(f.ctx, &api.AppendRequest{
+				Group: group.Name(), Records: []*api.NewRecord{{}},
+				Options: &api.AppendOptions{Producer: &api.Producer{Id: firstID + i, Sequence: 1, MinOffset: math.MaxUint64}},
+			})
+			return err
+		})
+	}
+	return appends.Wait()
+}
+
+func testAppendExpiredProducer(t *testing.T, f *fixture) {
+	group := f.createGroup()
+	f.append(group, "idle")
+	require.NoError(t, evictProducers(f, group))
+	f.append(group, "renewed")
+	require.NoError(t, evictProducers(f, group))
+	_, err := group.Upload(f.ctx, strings.NewReader("uploaded"), 8)
+	require.NoError(t, err)
+
+	// The answer to a successful attempt is lost, and its producer is evicted before the retry.
+	openUnlucky := func() *client.Group {
+		return f.reopen(group, streamHooks{method: api.Log_AppendStream_FullMethodName, afterReceive: failOnce(func(message any) bool {
+			response := message.(*api.AppendResponses).Responses[0]
+			return response.Error == nil && !response.Duplicate && evictProducers(f, group) == nil
+		})}.buildConfig())
+	}
+	_, err = openUnlucky().Append(f.ctx, []byte("forgotten"))
+	requireError(t, err, api.Code_CODE_PRODUCER_EXPIRED, api.Outcome_OUTCOME_UNKNOWN)
+	f.append(openUnlucky(), "keyed", client.WithKey("key"))
+
+	records := slices.DeleteFunc(f.readAll(group), func(data string) bool { return data == "" })
+	require.Equal(t, []string{"idle", "renewed", "uploaded", "forgotten", "keyed"}, records)
 }
 
 func testAppendExpiredCall(t *testing.T, f *fixture) {

@@ -57,13 +57,14 @@ func (r *leaderRouter) recordFailure(target *node, failure *api.Error, failingFo
 	if final := r.group.checkRoute(failure, failingFor); final != nil {
 		return final
 	}
-	switch {
-	case failure.Code == api.Code_CODE_OVERLOADED:
-	case failure.LeaderAddress != "":
+	if failure.Code == api.Code_CODE_OVERLOADED {
+		return nil
+	}
+	r.replicaIndex = slices.Index(r.group.route.Load().replicas, target) + 1
+	if failure.LeaderAddress != "" {
 		r.group.setLeader(r.group.client.getNode(failure.LeaderAddress))
-	default:
+	} else {
 		r.group.clearLeader(target)
-		r.replicaIndex = slices.Index(r.group.route.Load().replicas, target) + 1
 	}
 	return nil
 }
