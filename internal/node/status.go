@@ -18,6 +18,9 @@ func (n *Node) GetStatus() *api.NodeStatus {
 		UploadsInFlight: uint64(n.uploadCount.Load()), ElectionCount: n.electionCount.Load(), TransferCount: n.transferCount.Load(),
 		PayloadWrittenBytes: uint64(stats.SyncedBytes), DamagedFileCount: uint64(stats.DamagedCount), PeerCount: uint64(len(n.listPeers())),
 	}
+	if n.isDraining.Load() {
+		status.State = api.NodeState_NODE_STATE_DRAINING
+	}
 	addProcessUsage(status)
 	return status
 }

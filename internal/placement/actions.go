@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	actionTimeout = 3 * time.Second
+	actionTimeout      = 3 * time.Second
+	maxLeaderPollDelay = 32 * time.Millisecond
 	// actionConcurrency is high so that many groups share each WAL sync.
 	actionConcurrency = 512
 )
@@ -65,16 +66,27 @@ func (s *Service) runCampaigns(ctx context.Context, actions []*metapb.Action) []
 		groupIDs[i] = action.GroupId
 	}
 	s.node.Campaign(groupIDs)
-	deadline := time.Now().Add(actionTimeout)
+	ctx, cancel := context.WithTimeout(ctx, actionTimeout)
+	defer cancel()
 	results := make([]*metapb.ActionResult, len(actions))
 	for i, groupID := range groupIDs {
-		replica, err := s.node.GetReplica(ctx, groupID)
-		for err == nil && replica.LeaderStoreId == 0 && time.Now().Before(deadline) && sleep(ctx, time.Millisecond, nil) {
-			replica, err = s.node.GetReplica(ctx, groupID)
-		}
+		replica, err := s.waitForLeader(ctx, groupID, 0)
 		results[i] = &metapb.ActionResult{Replica: replica, Error: api.AsError(err)}
 	}
 	return results
+}
+
+// waitForLeader waits until the local replica knows a leader other than formerID.
+func (s *Service) waitForLeader(ctx context.Context, groupID, formerID uint64) (*pb.ReplicaSummary, error) {
+	for delay := time.Millisecond; ; delay = min(2*delay, maxLeaderPollDelay) {
+		replica, err := s.node.GetReplica(ctx, groupID)
+		if err != nil || (replica.LeaderStoreId != 0 && replica.LeaderStoreId != formerID) {
+			return replica, err
+		}
+		if !sleep(ctx, delay, nil) {
+			return nil, ctx.Err()
+		}
+	}
 }
 
 func (s *Service) runAction(ctx context.Context, action *metapb.Action) *metapb.ActionResult {
@@ -88,7 +100,9 @@ func (s *Service) runAction(ctx context.Context, action *metapb.Action) *metapb.
 	case metapb.Action_KIND_CHANGE_MEMBERSHIP:
 		config, err = s.node.ChangeMembership(actionCtx, action.GroupId, action.Change)
 	case metapb.Action_KIND_TRANSFER_LEADER:
-		err = s.node.TransferLeader(actionCtx, action.GroupId, action.StoreId)
+		if err = s.node.TransferLeader(actionCtx, action.GroupId, action.StoreId); err == nil {
+			_, err = s.waitForLeader(actionCtx, action.GroupId, s.node.StoreID())
+		}
 	case metapb.Action_KIND_MARK_DELETED:
 		err = s.node.MarkDeleted(actionCtx, action.GroupId, action.Force)
 	default:

@@ -1,0 +1,51 @@
+package placement
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
+)
+
+func TestTrackerReportsOnlyChanges(t *testing.T) {
+	const storeID = 7
+	status, now := &api.NodeStatus{StoreId: storeID, ReplicaCount: 2}, time.Unix(1e9, 0)
+	led := &pb.ReplicaSummary{Group: &pb.Descriptor{GroupId: 2, Index: 1}, ReplicaId: 1, LeaderStoreId: storeID, Term: 2}
+	followed := &pb.ReplicaSummary{Group: &pb.Descriptor{GroupId: 3, Index: 1}, ReplicaId: 1, LeaderStoreId: 8, Term: 2}
+	var tracker replicaTracker
+	var load uint64
+	scan := func(reportAll bool) (groupIDs []uint64) {
+		now = now.Add(busyScanInterval)
+		for _, report := range tracker.scan(status, []*pb.ReplicaSummary{led, followed}, reportAll, now) {
+			groupIDs, load = append(groupIDs, report.Replica.Group.GroupId), report.Load
+		}
+		return groupIDs
+	}
+	require.Equal(t, []uint64{2, 3}, scan(false))
+	require.Empty(t, scan(false))
+	require.Equal(t, []uint64{2, 3}, scan(true))
+
+	require.False(t, tracker.isScanDue(status, now.Add(idleScanInterval-time.Second)))
+	require.True(t, tracker.isScanDue(&api.NodeStatus{ReplicaCount: 2, ElectionCount: 1}, now))
+
+	followed.LeaderStoreId, followed.Term = 9, 3
+	require.Empty(t, scan(false), "the new leader reports that itself")
+	followed.Group = &pb.Descriptor{GroupId: 3, Index: 5}
+	require.Equal(t, []uint64{3}, scan(false))
+
+	const rate = 10 << 20
+	reportCount := 0
+	for range 200 {
+		led.TotalSideBytes += rate * uint64(busyScanInterval/time.Second)
+		followed.TotalSideBytes = led.TotalSideBytes
+		reportCount += len(scan(false))
+	}
+	require.InEpsilon(t, rate, load, 0.25)
+	require.Less(t, reportCount, 15, "a steady load is reported a few times")
+
+	led.LeaderStoreId = 0
+	require.Equal(t, []uint64{2}, scan(false))
+}
