@@ -54,7 +54,7 @@ func (t *chunkingTarget) Import(ctx context.Context, payload *workload.Import) e
 		return err
 	}
 	if ctx.Err() == nil {
-		payload.MarkReplicated(nodeCount)
+		payload.MarkReplicated(nodeCount, time.Now())
 	}
 	return ctx.Err()
 }

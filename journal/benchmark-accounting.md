@@ -24,6 +24,26 @@ running, and would keep ten more seconds of files.
 The price showed in the first 4 s comparison runs at 50 MiB/s, which hold about five imports: 36 MiB/s counted against
 38 sent, and 41 against 46. The report shows both figures.
 
+The first version dated an import when the benchmark had finished checking it. After a node was killed that took 2 s,
+the time to notice that the node was down, and a steady 80 MiB/s showed as 27, 38 and 174. It now uses the time at which
+the last healthy replica answered.
+
+## The roofline
+
+The first probe used 2, 4 and 16 `O_DIRECT` writers and found 990-1,120 MiB/s. A buffered probe in the same minute
+reached 1,885, so the "roofline" was barely half of the disk, and efficiency would have looked almost twice as good.
+
+| Method, with sync and unlink | MiB/s |
+|---|---|
+| Direct, 1 MiB writes, 2 or 64 writers | 1,120-1,430 |
+| Direct, 8 or 32 MiB writes, 2 to 16 writers | 910-1,020 |
+| Buffered, 8 or 16 writers | 1,780-1,990 |
+| Direct, 1 MiB writes from huge pages, 2 or 8 writers | 1,380-1,960 |
+
+My first guess, that the writes were too small or too few, was wrong. The buffer's pages made the difference, probably
+because a megabyte of scattered 4 KiB pages reaches the virtual disk as 256 segments. The probe now takes the best of
+the last two rows.
+
 ## Latency
 
 A write is counted when it is due, and a latency is added only on success. Infinite latency is the difference, so no

@@ -53,7 +53,7 @@ type Config struct {
 	Directory string `json:"-"`
 	// ServeArgs are added to each node's command line.
 	ServeArgs []string `json:"-"`
-	// ProbeDuration is the time spent on each queue depth of the disk probe. 0 disables it.
+	// ProbeDuration is the time spent on each method of the disk probe. 0 disables it.
 	ProbeDuration time.Duration `json:"-"`
 	Fault         FaultConfig   `json:"-"`
 
@@ -76,7 +76,7 @@ type FaultConfig struct {
 func NewConfig() Config {
 	return Config{
 		Config: workload.NewConfig(), TailGroupCount: 32, ReadBackShare: 0.02, Retention: time.Second,
-		GroupPrefix: "bench", NodeCount: 3, ProbeDuration: 400 * time.Millisecond,
+		GroupPrefix: "bench", NodeCount: 3, ProbeDuration: 500 * time.Millisecond,
 		Fault: FaultConfig{At: 2 * time.Second, Duration: 3 * time.Second}, Progress: io.Discard,
 	}
 }

@@ -4,5 +4,8 @@ package bench
 
 import "os"
 
-// prepareProbeFile does nothing: the probe uses direct I/O only on Linux.
-func prepareProbeFile(*os.File) {}
+// The probe uses direct I/O and huge pages only on Linux.
+
+func enableDirectIO(*os.File) {}
+
+func requestHugePages([]byte) {}

@@ -2,6 +2,8 @@ package bench
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -59,9 +61,9 @@ func (d *driver) Import(ctx context.Context, payload *workload.Import) error {
 
 // followImport returns when the acknowledged import may be truncated.
 func (d *driver) followImport(ctx context.Context, g *group, payload *workload.Import, offset uint64) {
-	replicaCount, ok := d.waitForReplicas(ctx, g, offset)
-	if ok {
-		payload.MarkReplicated(replicaCount)
+	if readTimes := d.waitForReplicas(ctx, g, offset); len(readTimes) > 0 {
+		// The time that it took to notice a dead replica is not the cluster's.
+		payload.MarkReplicated(len(readTimes), slices.MaxFunc(readTimes, time.Time.Compare))
 	} else if ctx.Err() == nil {
 		d.checks.update(func(checks *Checks) { checks.UnreplicatedImportCount++ })
 	}
@@ -77,30 +79,37 @@ func (d *driver) followImport(ctx context.Context, g *group, payload *workload.I
 }
 
 // waitForReplicas waits until a majority and all healthy replicas hold the
-// record at offset, and returns their number. A replica's log holds a reference
-// only if its payload is synced there (I4), so a follower read is proof.
-func (d *driver) waitForReplicas(ctx context.Context, g *group, offset uint64) (int, bool) {
+// record at offset. It returns when each of them did, or nil after a timeout.
+// A replica's log holds a reference only if its payload is synced there (I4),
+// so a follower read is proof.
+func (d *driver) waitForReplicas(ctx context.Context, g *group, offset uint64) []time.Time {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	holders := map[string]bool{}
+	var mutex sync.Mutex
+	readTimes := map[string]time.Time{}
+	listPending := func(replicas []string) []string {
+		return slices.DeleteFunc(slices.Clone(replicas), func(address string) bool {
+			return !readTimes[address].IsZero() || !d.monitor.isHealthy(address)
+		})
+	}
 	for replicas := g.GetRoute().GetReplicas(); ; {
 		retryTime := time.Now().Add(replicaPollTimeout)
-		isComplete := true
-		for _, address := range replicas {
-			if holders[address] || !d.monitor.isHealthy(address) {
-				continue
-			}
-			if hasRecord(ctx, g, address, offset) {
-				holders[address] = true
-			} else {
-				isComplete = false
-			}
+		var reads sync.WaitGroup
+		for _, address := range listPending(replicas) {
+			reads.Go(func() {
+				if hasRecord(ctx, g, address, offset) {
+					mutex.Lock()
+					defer mutex.Unlock()
+					readTimes[address] = time.Now()
+				}
+			})
 		}
-		if isComplete && len(holders) > len(replicas)/2 {
-			return len(holders), true
+		reads.Wait()
+		if len(listPending(replicas)) == 0 && len(readTimes) > len(replicas)/2 {
+			return slices.Collect(maps.Values(readTimes))
 		}
 		if !workload.SleepUntil(ctx, retryTime) {
-			return 0, false
+			return nil
 		}
 		d.monitor.refreshLiveness(ctx)
 		if status, err := g.GetStatus(ctx, client.ReadOptions{}); err == nil {

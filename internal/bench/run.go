@@ -35,6 +35,9 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		}
 	}
 	measurements, err := run(ctx, config)
+	if err != nil && ctx.Err() != nil {
+		err = fmt.Errorf("benchmark interrupted: %w", err)
+	}
 	if measurements == nil {
 		return nil, err
 	}

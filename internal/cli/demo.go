@@ -31,8 +31,8 @@ func newDemoCommand(options *globalOptions) *cobra.Command {
 		},
 	}
 	flags := command.Flags()
-	addSizeFlag(flags, &config.GeneratedBytes, "size", 768<<20, "total size of the generated SSTables; the demo needs 4 times that on disk")
-	flags.Float64Var(&config.SmallRate, "small-rate", 2000, "256-byte writes per second")
+	addSizeFlag(flags, &config.GeneratedBytes, "size", 512<<20, "total size of the generated SSTables; the demo needs 4 times that on disk")
+	flags.Float64Var(&config.SmallRate, "small-rate", 1000, "256-byte writes per second")
 	flags.StringVar(&config.Directory, "dir", "", "parent of the temporary data directory (default: the system's)")
 	return command
 }

@@ -134,7 +134,7 @@ func TestOnlyReplicatedImportsAreGoodput(t *testing.T) {
 		}
 		switch payload.ID {
 		case 1:
-			payload.MarkReplicated(3)
+			payload.MarkReplicated(3, time.Now())
 		case 2: // Acknowledged, but missing on a replica.
 		case 3:
 			return errors.New("refused")

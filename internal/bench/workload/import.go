@@ -123,9 +123,9 @@ func (p *Import) retractSentBytes() {
 }
 
 // MarkReplicated counts the acknowledged import as goodput: all its healthy
-// replicas, replicaCount of them, hold it.
-func (p *Import) MarkReplicated(replicaCount int) {
-	p.importer.recorder.update(time.Since(p.importer.start), func(second *Second) {
+// replicas, replicaCount of them, held it at replicationTime.
+func (p *Import) MarkReplicated(replicaCount int, replicationTime time.Time) {
+	p.importer.recorder.update(replicationTime.Sub(p.importer.start), func(second *Second) {
 		second.ReplicatedBytes += p.SizeBytes
 		second.ReplicaBytes += p.SizeBytes * int64(replicaCount)
 	})
