@@ -8,9 +8,16 @@ import (
 	"github.com/milvale/sidelog/api"
 )
 
-// maxPipelineDepth bounds the sequences in flight to one group. It must not
-// exceed api.MaxProducerWindow.
-const maxPipelineDepth = 32
+const (
+	// maxPipelineDepth bounds the sequences in flight to one group. It must not
+	// exceed api.MaxProducerWindow.
+	maxPipelineDepth = 32
+	// With more than backlogCallCount appends pending in the client, they wait in
+	// queues rather than for the disk, and fewer, larger requests finish sooner. A
+	// batch that can still grow is then held back at backlogPipelineDepth.
+	backlogCallCount     = 4096
+	backlogPipelineDepth = 2
+)
 
 // pipeline is one group's queue of pending batches, and its api.Producer.
 //
@@ -145,6 +152,9 @@ func (p *pipeline) canSend() bool {
 	}
 	if b == p.head {
 		return true
+	}
+	if b.isOpen && p.inFlightCount >= backlogPipelineDepth && p.group.client.budget.callCount.Load() > backlogCallCount {
+		return false
 	}
 	sequence := b.sequence
 	if sequence == 0 {
