@@ -175,7 +175,7 @@ func TestReplicasAgreeAfterCrashesAndSplit(t *testing.T) {
 	defer c.Close()
 	root, err := openRange(ctx, c, "tsdb", "", "")
 	require.NoError(t, err)
-	earlyFiles, lateFiles := h.generateFiles("early", 4), h.generateFiles("late", 8)
+	earlyFiles := h.generateFiles("early", 4)
 	replicaA, replicaB := h.startReplica("a"), h.startReplica("b")
 
 	t.Log("importing while the leader and a replica are killed")
@@ -193,6 +193,7 @@ func TestReplicasAgreeAfterCrashesAndSplit(t *testing.T) {
 	h.checkQuery(replicaB)
 
 	t.Log("killing the importer, splitting, and importing again")
+	lateFiles := h.generateFiles("late", 8)
 	stopWriter = h.startWriter(root, 0)
 	importer = h.start(append([]string{"import"}, lateFiles[:6]...)...)
 	h.readLine(importer)
