@@ -49,6 +49,7 @@ func newRootCommand() *cobra.Command {
 		newBenchCommand(options),
 		newDevCommand(options),
 		newServeCommand(),
+		newFsckCommand(options),
 		newCertCommand(options),
 		newVersionCommand(options),
 	)
