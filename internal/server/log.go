@@ -94,7 +94,6 @@ func (l *logService) LookupKey(ctx context.Context, request *api.LookupKeyReques
 
 func (l *logService) Read(ctx context.Context, request *api.ReadRequest) (*api.ReadResponse, error) {
 	defer l.metrics.readLatency.observeSince(time.Now())
-	request.MaxBytes = min(request.MaxBytes, api.MaxBatchBytes)
 	return l.node.Read(ctx, request)
 }
 

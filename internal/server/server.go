@@ -129,7 +129,7 @@ func (s *server) runInstance(ctx context.Context) error {
 		return err
 	}
 	s.instance.Store(current)
-	s.config.Logger.Info("node is ready", "address", s.config.Advertise, "store_id", current.node.StoreID(),
+	s.config.Logger.Info("node is ready", "address", s.config.Advertise, "store_id", fmt.Sprintf("%016x", current.node.StoreID()),
 		"tls", s.credentials != nil, "recovery_duration", time.Since(startTime).Round(time.Millisecond))
 
 	select {

@@ -176,8 +176,7 @@ func (s *subscribeStream) removeLocked(sub *subscription) {
 		s.queue.Remove(sub.element)
 	}
 	if sub.cancelWatch != nil {
-		// The node calls notify, which takes s.mutex, while holding its own locks.
-		go sub.cancelWatch()
+		sub.cancelWatch()
 	}
 }
 
