@@ -44,6 +44,12 @@ My first guess, that the writes were too small or too few, was wrong. The buffer
 because a megabyte of scattered 4 KiB pages reaches the virtual disk as 256 segments. The probe now takes the best of
 the last two rows.
 
+## Write amplification
+
+Subtracting the small writes' cost, as measured without imports, gave an impossible 0.912 on 12 nodes with bursts. That
+cost (2,914 bytes per write there) is probably mostly the rewritten last block of each WAL sync, and falls when batches
+grow. The report now adds an upper bound that subtracts only the records' own bytes.
+
 ## Latency
 
 A write is counted when it is due, and a latency is added only on success. Infinite latency is the difference, so no

@@ -25,7 +25,7 @@ func (r *Report) FormatRows() [][]any {
 		add("Disk efficiency", "%.2f of %.0f MiB/s", *r.DiskEfficiency, *r.DiskMiBPerSecond)
 	}
 	if r.WriteAmplification != nil {
-		add("Write amplification", "%.3f, besides %.0f bytes per small write", *r.WriteAmplification, r.SmallDiskBytes)
+		add("Write amplification", "%.3f besides %.0f bytes per small write; at most %.3f", *r.WriteAmplification, r.SmallDiskBytes, *r.MaxWriteAmplification)
 	}
 	add("Elections", "%d, and %d leadership transfers", r.ElectionCount, r.TransferCount)
 	add("Within latency bound", "%t", r.WithinLatencyBound)

@@ -28,13 +28,17 @@ type Report struct {
 	TransferCount int64 `json:"transfer_count"`
 	// WithinLatencyBound also requires that there was no election.
 	WithinLatencyBound bool `json:"within_latency_bound"`
-	// DiskMiBPerSecond is the best result of the probes. It and the two ratios
+	// DiskMiBPerSecond is the best result of the probes. It and the ratios
 	// are nil if the run could not measure them.
 	DiskMiBPerSecond *float64 `json:"disk_mib_per_s"`
 	// DiskEfficiency is the goodput on all replicas over the disk's bandwidth.
 	DiskEfficiency *float64 `json:"disk_efficiency"`
 	// WriteAmplification is the disk bytes beyond those of the small writes, per replica payload byte.
 	WriteAmplification *float64 `json:"write_amplification"`
+	// MaxWriteAmplification subtracts only 3 copies of the small writes' data.
+	// They share more syncs under load than in the small-only phase, so
+	// WriteAmplification can subtract too much; this bound cannot.
+	MaxWriteAmplification *float64 `json:"write_amplification_upper_bound"`
 	// SmallDiskBytes is the disk bytes per small write, on all replicas together, without imports.
 	SmallDiskBytes   float64 `json:"disk_bytes_per_small_write"`
 	MaxRSSMiB        float64 `json:"max_rss_mib"`
@@ -113,7 +117,10 @@ func (r *Report) computeDiskFigures(window workload.Span, diskBytes int64) {
 	// The disk counters include unfinished uploads, so the divisor does too. A
 	// file system in memory has no such counters.
 	if diskBytes > 0 {
-		r.WriteAmplification = new((float64(diskBytes) - r.SmallDiskBytes*float64(sum.SmallCount)) / (float64(sum.SentBytes) * meanReplicaCount))
+		computeRatio := func(smallBytes float64) *float64 {
+			return new((float64(diskBytes) - smallBytes*float64(sum.SmallCount)) / (float64(sum.SentBytes) * meanReplicaCount))
+		}
+		r.WriteAmplification, r.MaxWriteAmplification = computeRatio(r.SmallDiskBytes), computeRatio(3*workload.SmallRecordBytes)
 	}
 }
 

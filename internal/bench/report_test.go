@@ -40,6 +40,7 @@ func TestReportDerivesRatiosFromTheWindow(t *testing.T) {
 	report := NewReport(m)
 	require.InDelta(t, 0.5, *report.DiskEfficiency, 1e-9)
 	require.InDelta(t, 1.1, *report.WriteAmplification, 1e-9)
+	require.InDelta(t, 1.264, *report.MaxWriteAmplification, 1e-3)
 	require.Zero(t, report.ElectionCount)
 	require.EqualValues(t, 2, report.TransferCount)
 	require.True(t, report.WithinLatencyBound)
