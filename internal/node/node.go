@@ -24,11 +24,7 @@ import (
 	"github.com/milvale/sidelog/internal/transport"
 )
 
-const (
-	maxWorkerCount = 8
-	// readPoolBytes bounds the payload chunks that client reads hold (I8).
-	readPoolBytes = 64 << 20
-)
+const maxWorkerCount = 8
 
 // ErrStoreLost means that the store may have lost acknowledged writes (I7). The
 // next Open of its directory sets it aside and starts a new, empty store.
@@ -73,7 +69,7 @@ type Node struct {
 	transport *transport.Transport
 	transfer  *transfer.Service
 	workers   []*worker
-	readPool  *sidestore.ChunkPool
+	downloads *downloads
 	registry  registry
 	settings  settings
 
@@ -100,7 +96,7 @@ func Open(config Config) (*Node, error) {
 }
 
 func open(config Config) (*Node, error) {
-	n := &Node{config: config, readPool: sidestore.NewChunkPool(readPoolBytes), damageSignal: make(chan struct{}, 1)}
+	n := &Node{config: config, downloads: newDownloads(), damageSignal: make(chan struct{}, 1)}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	contents, err := n.openStores()
 	if err == nil {

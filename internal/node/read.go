@@ -208,22 +208,3 @@ func (n *Node) findRecord(ctx context.Context, request *api.ReadRecordRequest) (
 func (n *Node) newDamagedError(request *api.ReadRecordRequest) error {
 	return api.Refusedf(api.Code_CODE_DAMAGED, "the copy of offset %d of group %.140q on %s is damaged and awaits repair", request.Offset, request.Group, n.config.Address)
 }
-
-func (n *Node) streamPayload(ctx context.Context, payload *sidestore.Payload, request *api.ReadRecordRequest, emit func([]byte) error) error {
-	ctx, cancel := n.bindContext(ctx)
-	defer cancel()
-	first, end := int(request.SkipBytes/sidestore.ChunkBytes), sidestore.CountChunks(int64(payload.Manifest().SizeBytes))
-	err := payload.ReadChunks(ctx, n.readPool, first, end, sidestore.PriorityImport, func(index int, chunk *sidestore.Chunk) error {
-		if index == first {
-			return emit(chunk.Bytes()[request.SkipBytes%sidestore.ChunkBytes:])
-		}
-		return emit(chunk.Bytes())
-	})
-	switch {
-	case errors.Is(err, sidestore.ErrDamaged):
-		return n.newDamagedError(request)
-	case err != nil && n.ctx.Err() != nil:
-		return n.newStoppedError(api.Refusedf)
-	}
-	return err
-}

@@ -8,7 +8,8 @@ import (
 	"sync"
 )
 
-const readAheadChunkCount = 3
+// ReadAheadChunkCount is the most chunks that one ReadChunks call holds.
+const ReadAheadChunkCount = 3
 
 // errUnpinned is an error rather than a panic, because a read may race with the
 // cancellation that drops its pin.
@@ -82,7 +83,7 @@ func (c *chunkSource) readChunks(ctx context.Context, firstIndex, endIndex int, 
 		}
 	}()
 	for index := firstIndex; index < endIndex; index++ {
-		for len(window) < min(readAheadChunkCount, endIndex-index) {
+		for len(window) < min(ReadAheadChunkCount, endIndex-index) {
 			nextIndex := index + len(window)
 			// Waiting for the pool while holding a chunk could deadlock.
 			chunk, err := c.pool.getChunk(ctx, GetChunkLength(int64(c.payload.Manifest().SizeBytes), nextIndex), len(window) == 0)

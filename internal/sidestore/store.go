@@ -106,7 +106,7 @@ func Open(config Config) (*Store, error) {
 		logger:        config.Logger,
 		directoryPath: config.FS.PathJoin(config.Directory, DirectoryName),
 		scheduler:     newScheduler(),
-		verifyPool:    NewChunkPool(2 * readAheadChunkCount * ChunkBytes),
+		verifyPool:    NewChunkPool(2 * ReadAheadChunkCount * ChunkBytes),
 		createPermit:  semaphore.NewWeighted(1),
 		unlinkSignal:  make(chan struct{}, 1),
 		writers:       map[uploadKey]*Writer{},
