@@ -14,9 +14,8 @@ const (
 	maxPipelineDepth = 32
 	// With more than backlogCallCount appends pending in the client, they wait in
 	// queues rather than for the disk, and fewer, larger requests finish sooner. A
-	// batch that can still grow is then held back at backlogPipelineDepth.
-	backlogCallCount     = 4096
-	backlogPipelineDepth = 2
+	// batch that can still grow is then held back until its group has nothing in flight.
+	backlogCallCount = 4096
 )
 
 // pipeline is one group's queue of pending batches, and its api.Producer.
@@ -153,7 +152,7 @@ func (p *pipeline) canSend() bool {
 	if b == p.head {
 		return true
 	}
-	if b.isOpen && p.inFlightCount >= backlogPipelineDepth && p.group.client.budget.callCount.Load() > backlogCallCount {
+	if b.isOpen && p.group.client.budget.callCount.Load() > backlogCallCount {
 		return false
 	}
 	sequence := b.sequence

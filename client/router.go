@@ -9,6 +9,8 @@ import (
 )
 
 const (
+	// firstProbeDelay applies to a node that answers pings. No election ends sooner.
+	firstProbeDelay  = time.Second
 	minProbeInterval = 150 * time.Millisecond
 	maxProbeInterval = 2 * time.Second
 )
@@ -42,11 +44,11 @@ func (r *leaderRouter) shouldAbandon(target *node, stall *stall) bool {
 		return true
 	}
 	waited := time.Since(stall.startTime)
-	interval := waited / 2
+	isDue, interval := waited >= firstProbeDelay, waited/3
 	if !target.checkLiveness() {
-		interval = waited / 10
+		isDue, interval = true, waited/10
 	}
-	if waited >= 2*stallThreshold && time.Since(stall.probeTime) >= min(max(interval, minProbeInterval), maxProbeInterval) {
+	if isDue && time.Since(stall.probeTime) >= min(max(interval, minProbeInterval), maxProbeInterval) {
 		stall.probeTime = time.Now()
 		r.group.startProbe(target)
 	}
