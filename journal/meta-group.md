@@ -50,7 +50,9 @@ replica, leader or election count has changed, every 5 s while its bytes change,
 
 **Stale answers.** Without a meta leader for 750 ms, names resolve from local replicas and from any meta replica's
 catalog, the highest ID winning. Such an answer can name a deleted group, which its seal then refuses. It is never
-`GROUP_NOT_FOUND`.
+`GROUP_NOT_FOUND`. The first test of this failed: a meta replica that restarted without a quorum did not know that the
+last mutation was committed, since the commit index is stored only with a later entry. The controller now ends each
+series of mutations with an empty one, while the nodes create their replicas.
 
 ## Known limits
 

@@ -67,3 +67,15 @@ A leadership transfer is an election, so balancing must leave a healthy cluster 
 Events queue single groups, and one sweep per second visits all of them to find what silence causes. The first sweep read
 each group's descriptor and looked its stores up by ID; a profile of the 1,000-node simulation showed those cache misses
 at the top. The sweep now reads only the group's own struct.
+
+| `BenchmarkController`, on a busy machine | Idle, per second | New leader, all reports | Snapshot |
+|---|---|---|---|
+| 300 nodes, 20,000 groups | 8 ms | 0.24 s | 1.9 MiB |
+| 1,000 nodes, 200,000 groups | 110 ms | 3.8 s | 18.9 MiB |
+
+Real processes on one busy machine and one disk, 20,000 groups of 3 replicas, one run each:
+
+| Nodes | Creation | `verify` | Repair of a wiped node |
+|---|---|---|---|
+| 3 | 2.8 s (one group per RPC, 256 callers) | 0.8 s | 11 s (20,000 replicas) |
+| 30 | 0.9 s (one RPC) | 0.4 s | 3.0 s (2,000 replicas) |

@@ -93,21 +93,22 @@ func (s *Service) reserveNodes(ctx context.Context, nodes []*metapb.Identity) er
 	for _, node := range slices.SortedFunc(slices.Values(nodes), byStoreID) {
 		identity, err := s.probe(ctx, node.Address, &metapb.ProbeRequest{ReserveForStoreId: s.node.StoreID()})
 		if err != nil {
-			return api.Refusedf(api.Code_CODE_UNAVAILABLE, "init cannot reach the advertised address %s: %v", node.Address, api.AsError(err))
+			return api.Refusedf(api.Code_CODE_UNAVAILABLE, "cannot reach the advertised address %s: %v", node.Address, api.AsError(err))
 		}
 		if !identity.Reserved || identity.StoreId != node.StoreId {
-			return api.Refusedf(api.Code_CODE_UNAVAILABLE, "node %s is taking part in another init", node.Address)
+			return api.Refusedf(api.Code_CODE_UNAVAILABLE, "node %s is taking part in another init or meta recovery", node.Address)
 		}
 	}
 	return nil
 }
 
-// reserve grants this node to the Init on coordinatorID for reservationTimeout.
-func (s *Service) reserve(coordinatorID uint64) bool {
+// reserve grants this node to the Init or RecoverMeta on coordinatorID for
+// reservationTimeout. clusterID is the coordinator's, which is 0 during Init.
+func (s *Service) reserve(coordinatorID, clusterID uint64) bool {
 	m := &s.membership
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if s.node.ClusterID() != 0 || (m.reservedFor != coordinatorID && time.Now().Before(m.reservationEnd)) {
+	if s.node.ClusterID() != clusterID || (m.reservedFor != coordinatorID && time.Now().Before(m.reservationEnd)) {
 		return false
 	}
 	m.reservedFor, m.reservationEnd = coordinatorID, time.Now().Add(reservationTimeout)

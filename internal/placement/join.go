@@ -25,7 +25,7 @@ const (
 
 // membership serialises the changes of the node's cluster membership.
 type membership struct {
-	initMu sync.Mutex // held during Init
+	initMu sync.Mutex // held during Init and RecoverMeta
 
 	mu             sync.Mutex // held during adoption; guards the reservation
 	reservedFor    uint64
@@ -35,12 +35,13 @@ type membership struct {
 // getIdentity describes this node to a peer.
 func (s *Service) getIdentity(ctx context.Context) *metapb.Identity {
 	identity := &metapb.Identity{
-		ClusterId:     s.node.ClusterID(),
-		StoreId:       s.node.StoreID(),
-		Address:       s.config.Address,
-		Zone:          s.config.Zone,
-		Leading:       s.getLeader() != nil,
-		MetaAddresses: s.listMetaAddresses(ctx),
+		ClusterId:      s.node.ClusterID(),
+		StoreId:        s.node.StoreID(),
+		Address:        s.config.Address,
+		Zone:           s.config.Zone,
+		Leading:        s.getLeader() != nil,
+		MetaAddresses:  s.listMetaAddresses(ctx),
+		MetaGeneration: s.getGeneration(),
 	}
 	if meta, err := s.node.GetReplica(ctx, catalog.MetaGroupID); err == nil && meta.Group.GetIndex() == catalog.InitialIndex {
 		identity.FoundingConfig, identity.FounderAddresses = meta.Group, map[uint64]string{}
@@ -65,7 +66,12 @@ func (s *Service) probe(ctx context.Context, address string, request *metapb.Pro
 	}
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	return peer.Probe(ctx, request)
+	request.ClusterId, request.MetaGeneration = s.node.ClusterID(), s.getGeneration()
+	identity, err := peer.Probe(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return identity, s.observeGeneration(ctx, identity.ClusterId, identity.MetaGeneration)
 }
 
 // probeAll returns the identities of the distinct other stores that answer at

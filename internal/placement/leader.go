@@ -21,10 +21,14 @@ const batchTimeout = 10 * time.Second
 type leader struct {
 	service *Service
 	term    uint64
+	// generation is that of the meta replica. A newer one deposes this leader at once.
+	generation uint64
 	// ctx ends when the node stops leading.
 	ctx     context.Context
 	wake    signal
 	batches sync.WaitGroup
+	// needsMarker is set while the log ends in a mutation; see appendMarker.
+	needsMarker bool
 
 	// Guarded by service.mu.
 	controller                   *control.Controller
@@ -35,6 +39,9 @@ type leader struct {
 func (s *Service) getLeader() *leader {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.leader == nil || s.leader.generation < s.generation {
+		return nil
+	}
 	return s.leader
 }
 
@@ -48,11 +55,15 @@ func (s *Service) lead(ctx context.Context) error {
 		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	l := &leader{service: s, term: meta.Term, ctx: ctx, wake: newSignal(), roundDone: make(chan struct{})}
+	l := &leader{service: s, term: meta.Term, generation: catalog.GetGeneration(meta.ReplicaId), ctx: ctx, wake: newSignal(), roundDone: make(chan struct{})}
 	l.controller = control.New(s.catalog, meta.Group, s.config.DeadAfter, time.Now())
 	for _, storeID := range catalog.ListVoters(meta.Group) {
 		l.controller.AddFounderAddress(storeID, s.getAddress(storeID))
 	}
+	if l.generation > 0 && s.catalog.Groups[catalog.MetaGroupID] == nil {
+		s.rebuildCatalog(ctx, l.controller)
+	}
+	l.batches.Go(func() { s.runGenerationCheck(ctx) })
 	s.mu.Lock()
 	s.leader = l
 	s.mu.Unlock()
@@ -102,7 +113,23 @@ func (l *leader) runRound() error {
 	close(l.roundDone)
 	l.roundDone = make(chan struct{})
 	s.mu.Unlock()
-	return s.compactLog(l.ctx)
+	if len(plan.Mutations) > 0 {
+		l.needsMarker = true
+		l.wake.notify()
+		return s.compactLog(l.ctx)
+	}
+	return l.appendMarker()
+}
+
+// appendMarker follows a series of mutations with one that changes nothing. A
+// replica stores the commit index only with a later entry, so without it the
+// last mutation would not resolve after a restart without a quorum.
+func (l *leader) appendMarker() error {
+	if !l.needsMarker {
+		return nil
+	}
+	l.needsMarker = false
+	return l.service.commitMutation(l.ctx, &metapb.Mutation{NextGroupId: l.service.catalog.NextGroupID}, false)
 }
 
 func (l *leader) runBatch(batch *control.Batch) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/metapb"
 )
 
@@ -40,9 +41,16 @@ func (s *Service) buildRecipient(storeID uint64) *metapb.Recipient {
 }
 
 func (p *peerServer) Probe(ctx context.Context, request *metapb.ProbeRequest) (*metapb.Identity, error) {
-	reserved := request.ReserveForStoreId != 0 && p.service.reserve(request.ReserveForStoreId)
+	if err := p.service.observeGeneration(ctx, request.ClusterId, request.MetaGeneration); err != nil {
+		return nil, api.AsError(err)
+	}
+	reserved := request.ReserveForStoreId != 0 && p.service.reserve(request.ReserveForStoreId, request.ClusterId)
 	identity := p.service.getIdentity(ctx)
 	identity.Reserved = reserved
+	if request.IsRecovery {
+		identity.MetaReplica, _ = p.service.node.GetReplica(ctx, catalog.MetaGroupID) // nil if there is none
+		identity.KnownAddresses = p.service.node.ListAddresses()
+	}
 	return identity, nil
 }
 

@@ -78,6 +78,8 @@ type Service struct {
 	// replayCost estimates the work of reading the records after the last snapshot.
 	replayCost int
 	leader     *leader // nil unless this node runs the controller
+	// generation is the newest generation of the meta group that this node knows.
+	generation uint64
 }
 
 // Start starts the service. A node without a cluster keeps trying to join one.
@@ -96,7 +98,7 @@ func Start(config Config) (*Service, error) {
 		catalog:      catalog.New(),
 	}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
-	if err := s.resumeAdoption(s.ctx); err != nil {
+	if err := errors.Join(s.resumeAdoption(s.ctx), s.loadGeneration(s.ctx)); err != nil {
 		s.Close()
 		return nil, err
 	}

@@ -25,8 +25,10 @@ const (
 type Catalog struct {
 	Stores map[uint64]*metapb.Store
 	Groups map[uint64]*metapb.Group
-	// NextGroupID only grows, so a lower ID that is not in Groups was deleted.
+	// NextGroupID only grows, so a lower ID of its generation that is not in Groups was deleted.
 	NextGroupID uint64
+	// DeletedInheritedIDs holds the deleted groups whose IDs are of an earlier generation.
+	DeletedInheritedIDs map[uint64]bool
 	// DirectoryVersion is the highest Store.version.
 	DirectoryVersion uint64
 	DefaultRetention *api.Retention
@@ -38,11 +40,12 @@ type Catalog struct {
 // New returns an empty catalog.
 func New() *Catalog {
 	return &Catalog{
-		Stores:           map[uint64]*metapb.Store{},
-		Groups:           map[uint64]*metapb.Group{},
-		NextGroupID:      MetaGroupID + 1,
-		DefaultRetention: &api.Retention{},
-		groupIDs:         map[string]uint64{},
+		Stores:              map[uint64]*metapb.Store{},
+		Groups:              map[uint64]*metapb.Group{},
+		NextGroupID:         MetaGroupID + 1,
+		DefaultRetention:    &api.Retention{},
+		DeletedInheritedIDs: map[uint64]bool{},
+		groupIDs:            map[string]uint64{},
 	}
 }
 
@@ -52,7 +55,11 @@ func (c *Catalog) Apply(mutation *metapb.Mutation) {
 		c.Stores[store.Id] = store
 		c.DirectoryVersion = max(c.DirectoryVersion, store.Version)
 	}
+	c.NextGroupID = max(c.NextGroupID, mutation.NextGroupId)
 	for _, groupID := range mutation.DeletedGroupIds {
+		if IsInherited(groupID, c.NextGroupID) {
+			c.DeletedInheritedIDs[groupID] = true
+		}
 		if group := c.Groups[groupID]; group != nil {
 			delete(c.Groups, groupID)
 			delete(c.groupIDs, group.Config.Name)
@@ -67,7 +74,6 @@ func (c *Catalog) Apply(mutation *metapb.Mutation) {
 		}
 		c.Groups[groupID] = group
 	}
-	c.NextGroupID = max(c.NextGroupID, mutation.NextGroupId)
 	if mutation.DefaultRetention != nil {
 		c.DefaultRetention = mutation.DefaultRetention
 	}
@@ -79,6 +85,7 @@ func (c *Catalog) BuildSnapshot() *metapb.Mutation {
 		Stores:           slices.Collect(maps.Values(c.Stores)),
 		Groups:           slices.Collect(maps.Values(c.Groups)),
 		NextGroupId:      c.NextGroupID,
+		DeletedGroupIds:  slices.Collect(maps.Keys(c.DeletedInheritedIDs)),
 		DefaultRetention: c.DefaultRetention,
 	}
 }

@@ -76,6 +76,9 @@ type Controller struct {
 	groupsByName     map[string]*group // user groups only
 	nextGroupID      uint64
 	directoryVersion uint64
+	// reservedIDs holds the IDs of the groups that a running recovery is building.
+	reservedIDs         map[uint64]bool
+	deletedInheritedIDs map[uint64]bool
 
 	now, startTime, nextSweep, nextRetry time.Time
 	warm                                 bool
@@ -92,19 +95,22 @@ type Controller struct {
 // is the meta group's current configuration. A store that has not reported for
 // deadAfter loses its replicas.
 func New(committed *catalog.Catalog, metaConfig *pb.Descriptor, deadAfter time.Duration, now time.Time) *Controller {
+	generationStart := catalog.GetGeneration(metaConfig.NextReplicaId) * catalog.GenerationStride
 	c := &Controller{
-		deadAfter:        max(deadAfter, livenessTimeout),
-		allocator:        allocator.New(),
-		stores:           map[uint64]*store{},
-		groups:           make(map[uint64]*group, len(committed.Groups)),
-		groupsByName:     make(map[string]*group, len(committed.Groups)),
-		nextGroupID:      committed.NextGroupID,
-		directoryVersion: committed.DirectoryVersion,
-		now:              now,
-		startTime:        now,
-		mutation:         &metapb.Mutation{},
-		dirtyGroups:      map[uint64]*group{},
-		actions:          map[batchKey][]*metapb.Action{},
+		deadAfter:           max(deadAfter, livenessTimeout),
+		allocator:           allocator.New(),
+		stores:              map[uint64]*store{},
+		groups:              make(map[uint64]*group, len(committed.Groups)),
+		groupsByName:        make(map[string]*group, len(committed.Groups)),
+		nextGroupID:         max(committed.NextGroupID, generationStart),
+		directoryVersion:    max(committed.DirectoryVersion, generationStart),
+		reservedIDs:         map[uint64]bool{},
+		deletedInheritedIDs: maps.Clone(committed.DeletedInheritedIDs),
+		now:                 now,
+		startTime:           now,
+		mutation:            &metapb.Mutation{},
+		dirtyGroups:         map[uint64]*group{},
+		actions:             map[batchKey][]*metapb.Action{},
 	}
 	for _, record := range committed.Stores {
 		c.getStore(record.Id).record = record
@@ -179,6 +185,7 @@ func (c *Controller) sweep() {
 	}
 	c.resizeMetaGroup()
 	for _, g := range c.groups {
+		c.completeTarget(g)
 		c.repairTarget(g)
 		c.countGroup(g)
 		if !g.delayed && !g.isSettled() {

@@ -127,6 +127,9 @@ func (c *Controller) DeleteGroup(groupID uint64) {
 	delete(c.groups, groupID)
 	delete(c.groupsByName, g.config.Name)
 	delete(c.dirtyGroups, groupID)
+	if catalog.IsInherited(groupID, c.nextGroupID) {
+		c.deletedInheritedIDs[groupID] = true
+	}
 	c.mutation.DeletedGroupIds = append(c.mutation.DeletedGroupIds, groupID)
 	for _, member := range g.config.Members {
 		c.scheduleRemoval(member.StoreId, groupID, allReplicaIDs)
@@ -135,7 +138,10 @@ func (c *Controller) DeleteGroup(groupID uint64) {
 
 // IsDeleted reports whether the group existed and was deleted.
 func (c *Controller) IsDeleted(groupID uint64) bool {
-	return groupID > catalog.MetaGroupID && groupID < c.nextGroupID && c.groups[groupID] == nil
+	if catalog.IsInherited(groupID, c.nextGroupID) {
+		return c.deletedInheritedIDs[groupID]
+	}
+	return groupID > catalog.MetaGroupID && groupID < c.nextGroupID && c.groups[groupID] == nil && !c.reservedIDs[groupID]
 }
 
 // IsRemovalPending reports whether a live store has yet to destroy a replica of the group.

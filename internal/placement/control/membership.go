@@ -57,7 +57,8 @@ func (c *Controller) needsReplacement(g *group, s *store) bool {
 func (c *Controller) resizeMetaGroup() {
 	meta := c.groups[catalog.MetaGroupID]
 	replicaCount := 3
-	if c.countInService() >= allocator.MaxReplicaCount {
+	// A recovered meta group starts with one voter, and must not wait for five live stores.
+	if c.countInService() >= allocator.MaxReplicaCount && len(meta.target) >= replicaCount {
 		replicaCount = allocator.MaxReplicaCount
 	}
 	if len(meta.target) == replicaCount {

@@ -113,6 +113,7 @@ func (c *Controller) retireFormerStore(formerID uint64, s *store) *metapb.Discar
 // replica's group, or nil if that does not exist.
 func (c *Controller) observeReplica(s *store, replica *pb.ReplicaSummary) *group {
 	groupID := replica.GetGroup().GetGroupId()
+	c.adoptGroup(replica)
 	if replica.GetDeleted() {
 		c.DeleteGroup(groupID)
 	}

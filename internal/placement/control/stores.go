@@ -61,7 +61,8 @@ func (c *Controller) editStore(s *store, edit func(*metapb.Store)) {
 	edit(s.record)
 	c.directoryVersion++
 	s.record.Version = c.directoryVersion
-	c.mutation.Stores = append(c.mutation.Stores, s.record)
+	isSuperseded := func(record *metapb.Store) bool { return record.Id == s.record.Id }
+	c.mutation.Stores = append(slices.DeleteFunc(c.mutation.Stores, isSuperseded), s.record)
 	c.nextSweep = c.now
 }
 

@@ -366,10 +366,15 @@ func (x *Recipient) GetStoreId() uint64 {
 
 type ProbeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// If nonzero, reserves the node for an init that this store coordinates.
+	// If nonzero, reserves the node for an init or a meta recovery that this store coordinates.
 	ReserveForStoreId uint64 `protobuf:"fixed64,1,opt,name=reserve_for_store_id,json=reserveForStoreId,proto3" json:"reserve_for_store_id,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The sender's cluster, and the newest generation of its meta group that the sender knows.
+	ClusterId      uint64 `protobuf:"fixed64,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	MetaGeneration uint64 `protobuf:"varint,3,opt,name=meta_generation,json=metaGeneration,proto3" json:"meta_generation,omitempty"`
+	// Asks for Identity.meta_replica and Identity.known_addresses.
+	IsRecovery    bool `protobuf:"varint,4,opt,name=is_recovery,json=isRecovery,proto3" json:"is_recovery,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProbeRequest) Reset() {
@@ -409,6 +414,27 @@ func (x *ProbeRequest) GetReserveForStoreId() uint64 {
 	return 0
 }
 
+func (x *ProbeRequest) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *ProbeRequest) GetMetaGeneration() uint64 {
+	if x != nil {
+		return x.MetaGeneration
+	}
+	return 0
+}
+
+func (x *ProbeRequest) GetIsRecovery() bool {
+	if x != nil {
+		return x.IsRecovery
+	}
+	return false
+}
+
 type Identity struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 before the node has joined a cluster.
@@ -423,8 +449,11 @@ type Identity struct {
 	// Addresses of meta replicas, the presumed leader first.
 	MetaAddresses []string `protobuf:"bytes,7,rep,name=meta_addresses,json=metaAddresses,proto3" json:"meta_addresses,omitempty"`
 	// Set while the node's meta replica has its initial configuration.
-	FoundingConfig   *pb.Descriptor    `protobuf:"bytes,8,opt,name=founding_config,json=foundingConfig,proto3" json:"founding_config,omitempty"`
-	FounderAddresses map[uint64]string `protobuf:"bytes,9,rep,name=founder_addresses,json=founderAddresses,proto3" json:"founder_addresses,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	FoundingConfig   *pb.Descriptor     `protobuf:"bytes,8,opt,name=founding_config,json=foundingConfig,proto3" json:"founding_config,omitempty"`
+	FounderAddresses map[uint64]string  `protobuf:"bytes,9,rep,name=founder_addresses,json=founderAddresses,proto3" json:"founder_addresses,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	MetaGeneration   uint64             `protobuf:"varint,10,opt,name=meta_generation,json=metaGeneration,proto3" json:"meta_generation,omitempty"`
+	MetaReplica      *pb.ReplicaSummary `protobuf:"bytes,11,opt,name=meta_replica,json=metaReplica,proto3" json:"meta_replica,omitempty"`
+	KnownAddresses   map[uint64]string  `protobuf:"bytes,12,rep,name=known_addresses,json=knownAddresses,proto3" json:"known_addresses,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -518,6 +547,27 @@ func (x *Identity) GetFoundingConfig() *pb.Descriptor {
 func (x *Identity) GetFounderAddresses() map[uint64]string {
 	if x != nil {
 		return x.FounderAddresses
+	}
+	return nil
+}
+
+func (x *Identity) GetMetaGeneration() uint64 {
+	if x != nil {
+		return x.MetaGeneration
+	}
+	return 0
+}
+
+func (x *Identity) GetMetaReplica() *pb.ReplicaSummary {
+	if x != nil {
+		return x.MetaReplica
+	}
+	return nil
+}
+
+func (x *Identity) GetKnownAddresses() map[uint64]string {
+	if x != nil {
+		return x.KnownAddresses
 	}
 	return nil
 }
@@ -1482,6 +1532,58 @@ func (x *FindOrphansResponse) GetFileNames() []string {
 	return nil
 }
 
+type CloneReplicaRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Recipient     *Recipient             `protobuf:"bytes,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
+	Clone         *pb.CloneRequest       `protobuf:"bytes,2,opt,name=clone,proto3" json:"clone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CloneReplicaRequest) Reset() {
+	*x = CloneReplicaRequest{}
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CloneReplicaRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CloneReplicaRequest) ProtoMessage() {}
+
+func (x *CloneReplicaRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CloneReplicaRequest.ProtoReflect.Descriptor instead.
+func (*CloneReplicaRequest) Descriptor() ([]byte, []int) {
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *CloneReplicaRequest) GetRecipient() *Recipient {
+	if x != nil {
+		return x.Recipient
+	}
+	return nil
+}
+
+func (x *CloneReplicaRequest) GetClone() *pb.CloneRequest {
+	if x != nil {
+		return x.Clone
+	}
+	return nil
+}
+
 var File_internal_placement_metapb_meta_proto protoreflect.FileDescriptor
 
 const file_internal_placement_metapb_meta_proto_rawDesc = "" +
@@ -1506,9 +1608,14 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\tRecipient\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x19\n" +
-	"\bstore_id\x18\x02 \x01(\x06R\astoreId\"?\n" +
+	"\bstore_id\x18\x02 \x01(\x06R\astoreId\"\xa8\x01\n" +
 	"\fProbeRequest\x12/\n" +
-	"\x14reserve_for_store_id\x18\x01 \x01(\x06R\x11reserveForStoreId\"\xba\x03\n" +
+	"\x14reserve_for_store_id\x18\x01 \x01(\x06R\x11reserveForStoreId\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x02 \x01(\x06R\tclusterId\x12'\n" +
+	"\x0fmeta_generation\x18\x03 \x01(\x04R\x0emetaGeneration\x12\x1f\n" +
+	"\vis_recovery\x18\x04 \x01(\bR\n" +
+	"isRecovery\"\xc4\x05\n" +
 	"\bIdentity\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x19\n" +
@@ -1519,8 +1626,15 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\aleading\x18\x06 \x01(\bR\aleading\x12%\n" +
 	"\x0emeta_addresses\x18\a \x03(\tR\rmetaAddresses\x12E\n" +
 	"\x0ffounding_config\x18\b \x01(\v2\x1c.sidelog.internal.DescriptorR\x0efoundingConfig\x12]\n" +
-	"\x11founder_addresses\x18\t \x03(\v20.sidelog.internal.Identity.FounderAddressesEntryR\x10founderAddresses\x1aC\n" +
+	"\x11founder_addresses\x18\t \x03(\v20.sidelog.internal.Identity.FounderAddressesEntryR\x10founderAddresses\x12'\n" +
+	"\x0fmeta_generation\x18\n" +
+	" \x01(\x04R\x0emetaGeneration\x12C\n" +
+	"\fmeta_replica\x18\v \x01(\v2 .sidelog.internal.ReplicaSummaryR\vmetaReplica\x12W\n" +
+	"\x0fknown_addresses\x18\f \x03(\v2..sidelog.internal.Identity.KnownAddressesEntryR\x0eknownAddresses\x1aC\n" +
 	"\x15FounderAddressesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aA\n" +
+	"\x13KnownAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"_\n" +
 	"\rReplicaReport\x12:\n" +
@@ -1604,7 +1718,10 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\aresults\x18\x01 \x03(\v2\x1d.sidelog.internal.CheckResultR\aresults\"4\n" +
 	"\x13FindOrphansResponse\x12\x1d\n" +
 	"\n" +
-	"file_names\x18\x01 \x03(\tR\tfileNames2\x95\x05\n" +
+	"file_names\x18\x01 \x03(\tR\tfileNames\"\x86\x01\n" +
+	"\x13CloneReplicaRequest\x129\n" +
+	"\trecipient\x18\x01 \x01(\v2\x1b.sidelog.internal.RecipientR\trecipient\x124\n" +
+	"\x05clone\x18\x02 \x01(\v2\x1e.sidelog.internal.CloneRequestR\x05clone2\xee\x05\n" +
 	"\x04Peer\x12C\n" +
 	"\x05Probe\x12\x1e.sidelog.internal.ProbeRequest\x1a\x1a.sidelog.internal.Identity\x12?\n" +
 	"\x05Adopt\x12\x1a.sidelog.internal.Identity\x1a\x1a.sidelog.internal.Identity\x12K\n" +
@@ -1614,7 +1731,8 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x0eResolveLocally\x12'.sidelog.internal.ResolveLocallyRequest\x1a\x12.sidelog.v1.Routes\x12]\n" +
 	"\fListReplicas\x12%.sidelog.internal.ListReplicasRequest\x1a&.sidelog.internal.ListReplicasResponse\x12`\n" +
 	"\rCheckReplicas\x12&.sidelog.internal.CheckReplicasRequest\x1a'.sidelog.internal.CheckReplicasResponse\x12Q\n" +
-	"\vFindOrphans\x12\x1b.sidelog.internal.Recipient\x1a%.sidelog.internal.FindOrphansResponseB6Z4github.com/milvale/sidelog/internal/placement/metapbb\x06proto3"
+	"\vFindOrphans\x12\x1b.sidelog.internal.Recipient\x1a%.sidelog.internal.FindOrphansResponse\x12W\n" +
+	"\fCloneReplica\x12%.sidelog.internal.CloneReplicaRequest\x1a .sidelog.internal.ReplicaSummaryB6Z4github.com/milvale/sidelog/internal/placement/metapbb\x06proto3"
 
 var (
 	file_internal_placement_metapb_meta_proto_rawDescOnce sync.Once
@@ -1629,7 +1747,7 @@ func file_internal_placement_metapb_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_placement_metapb_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_placement_metapb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_placement_metapb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_placement_metapb_meta_proto_goTypes = []any{
 	(Action_Kind)(0),              // 0: sidelog.internal.Action.Kind
 	(*Store)(nil),                 // 1: sidelog.internal.Store
@@ -1654,71 +1772,80 @@ var file_internal_placement_metapb_meta_proto_goTypes = []any{
 	(*CheckResult)(nil),           // 20: sidelog.internal.CheckResult
 	(*CheckReplicasResponse)(nil), // 21: sidelog.internal.CheckReplicasResponse
 	(*FindOrphansResponse)(nil),   // 22: sidelog.internal.FindOrphansResponse
-	nil,                           // 23: sidelog.internal.Identity.FounderAddressesEntry
-	nil,                           // 24: sidelog.internal.ReportResponse.AddressesEntry
-	nil,                           // 25: sidelog.internal.RunActionsRequest.AddressesEntry
-	(api.NodeState)(0),            // 26: sidelog.v1.NodeState
-	(*pb.Descriptor)(nil),         // 27: sidelog.internal.Descriptor
-	(*api.Retention)(nil),         // 28: sidelog.v1.Retention
-	(*pb.ReplicaSummary)(nil),     // 29: sidelog.internal.ReplicaSummary
-	(*api.NodeStatus)(nil),        // 30: sidelog.v1.NodeStatus
-	(*pb.MembershipChange)(nil),   // 31: sidelog.internal.MembershipChange
-	(*api.Error)(nil),             // 32: sidelog.v1.Error
-	(*pb.ReplicaCheck)(nil),       // 33: sidelog.internal.ReplicaCheck
-	(*api.Routes)(nil),            // 34: sidelog.v1.Routes
+	(*CloneReplicaRequest)(nil),   // 23: sidelog.internal.CloneReplicaRequest
+	nil,                           // 24: sidelog.internal.Identity.FounderAddressesEntry
+	nil,                           // 25: sidelog.internal.Identity.KnownAddressesEntry
+	nil,                           // 26: sidelog.internal.ReportResponse.AddressesEntry
+	nil,                           // 27: sidelog.internal.RunActionsRequest.AddressesEntry
+	(api.NodeState)(0),            // 28: sidelog.v1.NodeState
+	(*pb.Descriptor)(nil),         // 29: sidelog.internal.Descriptor
+	(*api.Retention)(nil),         // 30: sidelog.v1.Retention
+	(*pb.ReplicaSummary)(nil),     // 31: sidelog.internal.ReplicaSummary
+	(*api.NodeStatus)(nil),        // 32: sidelog.v1.NodeStatus
+	(*pb.MembershipChange)(nil),   // 33: sidelog.internal.MembershipChange
+	(*api.Error)(nil),             // 34: sidelog.v1.Error
+	(*pb.ReplicaCheck)(nil),       // 35: sidelog.internal.ReplicaCheck
+	(*pb.CloneRequest)(nil),       // 36: sidelog.internal.CloneRequest
+	(*api.Routes)(nil),            // 37: sidelog.v1.Routes
 }
 var file_internal_placement_metapb_meta_proto_depIdxs = []int32{
-	26, // 0: sidelog.internal.Store.state:type_name -> sidelog.v1.NodeState
-	27, // 1: sidelog.internal.Group.config:type_name -> sidelog.internal.Descriptor
+	28, // 0: sidelog.internal.Store.state:type_name -> sidelog.v1.NodeState
+	29, // 1: sidelog.internal.Group.config:type_name -> sidelog.internal.Descriptor
 	1,  // 2: sidelog.internal.Mutation.stores:type_name -> sidelog.internal.Store
 	2,  // 3: sidelog.internal.Mutation.groups:type_name -> sidelog.internal.Group
-	28, // 4: sidelog.internal.Mutation.default_retention:type_name -> sidelog.v1.Retention
-	27, // 5: sidelog.internal.Identity.founding_config:type_name -> sidelog.internal.Descriptor
-	23, // 6: sidelog.internal.Identity.founder_addresses:type_name -> sidelog.internal.Identity.FounderAddressesEntry
-	29, // 7: sidelog.internal.ReplicaReport.replica:type_name -> sidelog.internal.ReplicaSummary
-	30, // 8: sidelog.internal.ReportRequest.status:type_name -> sidelog.v1.NodeStatus
-	7,  // 9: sidelog.internal.ReportRequest.replicas:type_name -> sidelog.internal.ReplicaReport
-	26, // 10: sidelog.internal.ReportResponse.state:type_name -> sidelog.v1.NodeState
-	24, // 11: sidelog.internal.ReportResponse.addresses:type_name -> sidelog.internal.ReportResponse.AddressesEntry
-	28, // 12: sidelog.internal.ReportResponse.default_retention:type_name -> sidelog.v1.Retention
-	9,  // 13: sidelog.internal.ReportResponse.discards:type_name -> sidelog.internal.Discard
-	0,  // 14: sidelog.internal.Action.kind:type_name -> sidelog.internal.Action.Kind
-	27, // 15: sidelog.internal.Action.config:type_name -> sidelog.internal.Descriptor
-	31, // 16: sidelog.internal.Action.change:type_name -> sidelog.internal.MembershipChange
-	32, // 17: sidelog.internal.ActionResult.error:type_name -> sidelog.v1.Error
-	29, // 18: sidelog.internal.ActionResult.replica:type_name -> sidelog.internal.ReplicaSummary
-	4,  // 19: sidelog.internal.RunActionsRequest.recipient:type_name -> sidelog.internal.Recipient
-	11, // 20: sidelog.internal.RunActionsRequest.actions:type_name -> sidelog.internal.Action
-	25, // 21: sidelog.internal.RunActionsRequest.addresses:type_name -> sidelog.internal.RunActionsRequest.AddressesEntry
-	12, // 22: sidelog.internal.RunActionsResponse.results:type_name -> sidelog.internal.ActionResult
-	4,  // 23: sidelog.internal.ListReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
-	29, // 24: sidelog.internal.ListReplicasResponse.replicas:type_name -> sidelog.internal.ReplicaSummary
-	4,  // 25: sidelog.internal.CheckReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
-	18, // 26: sidelog.internal.CheckReplicasRequest.ranges:type_name -> sidelog.internal.IndexRange
-	32, // 27: sidelog.internal.CheckResult.error:type_name -> sidelog.v1.Error
-	33, // 28: sidelog.internal.CheckResult.check:type_name -> sidelog.internal.ReplicaCheck
-	20, // 29: sidelog.internal.CheckReplicasResponse.results:type_name -> sidelog.internal.CheckResult
-	5,  // 30: sidelog.internal.Peer.Probe:input_type -> sidelog.internal.ProbeRequest
-	6,  // 31: sidelog.internal.Peer.Adopt:input_type -> sidelog.internal.Identity
-	8,  // 32: sidelog.internal.Peer.Report:input_type -> sidelog.internal.ReportRequest
-	13, // 33: sidelog.internal.Peer.RunActions:input_type -> sidelog.internal.RunActionsRequest
-	15, // 34: sidelog.internal.Peer.ResolveLocally:input_type -> sidelog.internal.ResolveLocallyRequest
-	16, // 35: sidelog.internal.Peer.ListReplicas:input_type -> sidelog.internal.ListReplicasRequest
-	19, // 36: sidelog.internal.Peer.CheckReplicas:input_type -> sidelog.internal.CheckReplicasRequest
-	4,  // 37: sidelog.internal.Peer.FindOrphans:input_type -> sidelog.internal.Recipient
-	6,  // 38: sidelog.internal.Peer.Probe:output_type -> sidelog.internal.Identity
-	6,  // 39: sidelog.internal.Peer.Adopt:output_type -> sidelog.internal.Identity
-	10, // 40: sidelog.internal.Peer.Report:output_type -> sidelog.internal.ReportResponse
-	14, // 41: sidelog.internal.Peer.RunActions:output_type -> sidelog.internal.RunActionsResponse
-	34, // 42: sidelog.internal.Peer.ResolveLocally:output_type -> sidelog.v1.Routes
-	17, // 43: sidelog.internal.Peer.ListReplicas:output_type -> sidelog.internal.ListReplicasResponse
-	21, // 44: sidelog.internal.Peer.CheckReplicas:output_type -> sidelog.internal.CheckReplicasResponse
-	22, // 45: sidelog.internal.Peer.FindOrphans:output_type -> sidelog.internal.FindOrphansResponse
-	38, // [38:46] is the sub-list for method output_type
-	30, // [30:38] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	30, // 4: sidelog.internal.Mutation.default_retention:type_name -> sidelog.v1.Retention
+	29, // 5: sidelog.internal.Identity.founding_config:type_name -> sidelog.internal.Descriptor
+	24, // 6: sidelog.internal.Identity.founder_addresses:type_name -> sidelog.internal.Identity.FounderAddressesEntry
+	31, // 7: sidelog.internal.Identity.meta_replica:type_name -> sidelog.internal.ReplicaSummary
+	25, // 8: sidelog.internal.Identity.known_addresses:type_name -> sidelog.internal.Identity.KnownAddressesEntry
+	31, // 9: sidelog.internal.ReplicaReport.replica:type_name -> sidelog.internal.ReplicaSummary
+	32, // 10: sidelog.internal.ReportRequest.status:type_name -> sidelog.v1.NodeStatus
+	7,  // 11: sidelog.internal.ReportRequest.replicas:type_name -> sidelog.internal.ReplicaReport
+	28, // 12: sidelog.internal.ReportResponse.state:type_name -> sidelog.v1.NodeState
+	26, // 13: sidelog.internal.ReportResponse.addresses:type_name -> sidelog.internal.ReportResponse.AddressesEntry
+	30, // 14: sidelog.internal.ReportResponse.default_retention:type_name -> sidelog.v1.Retention
+	9,  // 15: sidelog.internal.ReportResponse.discards:type_name -> sidelog.internal.Discard
+	0,  // 16: sidelog.internal.Action.kind:type_name -> sidelog.internal.Action.Kind
+	29, // 17: sidelog.internal.Action.config:type_name -> sidelog.internal.Descriptor
+	33, // 18: sidelog.internal.Action.change:type_name -> sidelog.internal.MembershipChange
+	34, // 19: sidelog.internal.ActionResult.error:type_name -> sidelog.v1.Error
+	31, // 20: sidelog.internal.ActionResult.replica:type_name -> sidelog.internal.ReplicaSummary
+	4,  // 21: sidelog.internal.RunActionsRequest.recipient:type_name -> sidelog.internal.Recipient
+	11, // 22: sidelog.internal.RunActionsRequest.actions:type_name -> sidelog.internal.Action
+	27, // 23: sidelog.internal.RunActionsRequest.addresses:type_name -> sidelog.internal.RunActionsRequest.AddressesEntry
+	12, // 24: sidelog.internal.RunActionsResponse.results:type_name -> sidelog.internal.ActionResult
+	4,  // 25: sidelog.internal.ListReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
+	31, // 26: sidelog.internal.ListReplicasResponse.replicas:type_name -> sidelog.internal.ReplicaSummary
+	4,  // 27: sidelog.internal.CheckReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
+	18, // 28: sidelog.internal.CheckReplicasRequest.ranges:type_name -> sidelog.internal.IndexRange
+	34, // 29: sidelog.internal.CheckResult.error:type_name -> sidelog.v1.Error
+	35, // 30: sidelog.internal.CheckResult.check:type_name -> sidelog.internal.ReplicaCheck
+	20, // 31: sidelog.internal.CheckReplicasResponse.results:type_name -> sidelog.internal.CheckResult
+	4,  // 32: sidelog.internal.CloneReplicaRequest.recipient:type_name -> sidelog.internal.Recipient
+	36, // 33: sidelog.internal.CloneReplicaRequest.clone:type_name -> sidelog.internal.CloneRequest
+	5,  // 34: sidelog.internal.Peer.Probe:input_type -> sidelog.internal.ProbeRequest
+	6,  // 35: sidelog.internal.Peer.Adopt:input_type -> sidelog.internal.Identity
+	8,  // 36: sidelog.internal.Peer.Report:input_type -> sidelog.internal.ReportRequest
+	13, // 37: sidelog.internal.Peer.RunActions:input_type -> sidelog.internal.RunActionsRequest
+	15, // 38: sidelog.internal.Peer.ResolveLocally:input_type -> sidelog.internal.ResolveLocallyRequest
+	16, // 39: sidelog.internal.Peer.ListReplicas:input_type -> sidelog.internal.ListReplicasRequest
+	19, // 40: sidelog.internal.Peer.CheckReplicas:input_type -> sidelog.internal.CheckReplicasRequest
+	4,  // 41: sidelog.internal.Peer.FindOrphans:input_type -> sidelog.internal.Recipient
+	23, // 42: sidelog.internal.Peer.CloneReplica:input_type -> sidelog.internal.CloneReplicaRequest
+	6,  // 43: sidelog.internal.Peer.Probe:output_type -> sidelog.internal.Identity
+	6,  // 44: sidelog.internal.Peer.Adopt:output_type -> sidelog.internal.Identity
+	10, // 45: sidelog.internal.Peer.Report:output_type -> sidelog.internal.ReportResponse
+	14, // 46: sidelog.internal.Peer.RunActions:output_type -> sidelog.internal.RunActionsResponse
+	37, // 47: sidelog.internal.Peer.ResolveLocally:output_type -> sidelog.v1.Routes
+	17, // 48: sidelog.internal.Peer.ListReplicas:output_type -> sidelog.internal.ListReplicasResponse
+	21, // 49: sidelog.internal.Peer.CheckReplicas:output_type -> sidelog.internal.CheckReplicasResponse
+	22, // 50: sidelog.internal.Peer.FindOrphans:output_type -> sidelog.internal.FindOrphansResponse
+	31, // 51: sidelog.internal.Peer.CloneReplica:output_type -> sidelog.internal.ReplicaSummary
+	43, // [43:52] is the sub-list for method output_type
+	34, // [34:43] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_placement_metapb_meta_proto_init() }
@@ -1732,7 +1859,7 @@ func file_internal_placement_metapb_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_placement_metapb_meta_proto_rawDesc), len(file_internal_placement_metapb_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

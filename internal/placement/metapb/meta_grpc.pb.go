@@ -9,6 +9,7 @@ package metapb
 import (
 	context "context"
 	api "github.com/milvale/sidelog/api"
+	pb "github.com/milvale/sidelog/internal/pb"
 	grpc "google.golang.org/grpc"
 	codes "google.golang.org/grpc/codes"
 	status "google.golang.org/grpc/status"
@@ -28,6 +29,7 @@ const (
 	Peer_ListReplicas_FullMethodName   = "/sidelog.internal.Peer/ListReplicas"
 	Peer_CheckReplicas_FullMethodName  = "/sidelog.internal.Peer/CheckReplicas"
 	Peer_FindOrphans_FullMethodName    = "/sidelog.internal.Peer/FindOrphans"
+	Peer_CloneReplica_FullMethodName   = "/sidelog.internal.Peer/CloneReplica"
 )
 
 // PeerClient is the client API for Peer service.
@@ -49,6 +51,7 @@ type PeerClient interface {
 	ListReplicas(ctx context.Context, in *ListReplicasRequest, opts ...grpc.CallOption) (*ListReplicasResponse, error)
 	CheckReplicas(ctx context.Context, in *CheckReplicasRequest, opts ...grpc.CallOption) (*CheckReplicasResponse, error)
 	FindOrphans(ctx context.Context, in *Recipient, opts ...grpc.CallOption) (*FindOrphansResponse, error)
+	CloneReplica(ctx context.Context, in *CloneReplicaRequest, opts ...grpc.CallOption) (*pb.ReplicaSummary, error)
 }
 
 type peerClient struct {
@@ -139,6 +142,16 @@ func (c *peerClient) FindOrphans(ctx context.Context, in *Recipient, opts ...grp
 	return out, nil
 }
 
+func (c *peerClient) CloneReplica(ctx context.Context, in *CloneReplicaRequest, opts ...grpc.CallOption) (*pb.ReplicaSummary, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(pb.ReplicaSummary)
+	err := c.cc.Invoke(ctx, Peer_CloneReplica_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // PeerServer is the server API for Peer service.
 // All implementations must embed UnimplementedPeerServer
 // for forward compatibility.
@@ -158,6 +171,7 @@ type PeerServer interface {
 	ListReplicas(context.Context, *ListReplicasRequest) (*ListReplicasResponse, error)
 	CheckReplicas(context.Context, *CheckReplicasRequest) (*CheckReplicasResponse, error)
 	FindOrphans(context.Context, *Recipient) (*FindOrphansResponse, error)
+	CloneReplica(context.Context, *CloneReplicaRequest) (*pb.ReplicaSummary, error)
 	mustEmbedUnimplementedPeerServer()
 }
 
@@ -191,6 +205,9 @@ func (UnimplementedPeerServer) CheckReplicas(context.Context, *CheckReplicasRequ
 }
 func (UnimplementedPeerServer) FindOrphans(context.Context, *Recipient) (*FindOrphansResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method FindOrphans not implemented")
+}
+func (UnimplementedPeerServer) CloneReplica(context.Context, *CloneReplicaRequest) (*pb.ReplicaSummary, error) {
+	return nil, status.Error(codes.Unimplemented, "method CloneReplica not implemented")
 }
 func (UnimplementedPeerServer) mustEmbedUnimplementedPeerServer() {}
 func (UnimplementedPeerServer) testEmbeddedByValue()              {}
@@ -357,6 +374,24 @@ func _Peer_FindOrphans_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Peer_CloneReplica_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CloneReplicaRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).CloneReplica(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_CloneReplica_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).CloneReplica(ctx, req.(*CloneReplicaRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Peer_ServiceDesc is the grpc.ServiceDesc for Peer service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -395,6 +430,10 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "FindOrphans",
 			Handler:    _Peer_FindOrphans_Handler,
+		},
+		{
+			MethodName: "CloneReplica",
+			Handler:    _Peer_CloneReplica_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
