@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/placement"
 	"github.com/milvale/sidelog/internal/server"
 )
 
@@ -46,7 +47,7 @@ func newServeCommand() *cobra.Command {
 	flags.IntVar(&config.MaxConnections, "max-connections", 0, "limit on client connections (0: the built-in limit)")
 	flags.IntVar(&config.MaxUploads, "max-uploads", 0, "limit on concurrent uploads (0: the built-in limit)")
 	flags.IntVar(&config.MaxSubscriptions, "max-subscriptions", 0, "limit on subscriptions (0: the built-in limit)")
-	flags.DurationVar(&config.DeadAfter, "dead-after", 0, "replace the replicas of a node that is unreachable for this long (0: the built-in delay)")
+	flags.DurationVar(&config.DeadAfter, "dead-after", placement.DefaultDeadAfter, "replace the replicas of a node that is unreachable for this long")
 	flags.StringVar(&config.CertDirectory, "cert-dir", "", "`directory` of the certificates from 'sidelog cert'; enables TLS and authentication")
 	flags.BoolVar(&config.Insecure, "insecure", false, "allow an address other than loopback without TLS")
 	flags.BoolVar(&config.FaultLayer, "fault-layer", false, "for tests only: let any client inject disk faults and power loss")
