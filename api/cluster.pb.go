@@ -1343,6 +1343,280 @@ func (x *VerifyResponse) GetErrors() []string {
 	return nil
 }
 
+type RecoverGroupRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	// If nonzero, pins one incarnation of the name.
+	GroupId uint64 `protobuf:"varint,2,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	// Without it, nothing is changed and the response is a preview.
+	AcceptDataLoss bool `protobuf:"varint,3,opt,name=accept_data_loss,json=acceptDataLoss,proto3" json:"accept_data_loss,omitempty"`
+	// Drops the log from the entry that holds this offset on.
+	BeforeOffset  *uint64 `protobuf:"varint,4,opt,name=before_offset,json=beforeOffset,proto3,oneof" json:"before_offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoverGroupRequest) Reset() {
+	*x = RecoverGroupRequest{}
+	mi := &file_api_cluster_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoverGroupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoverGroupRequest) ProtoMessage() {}
+
+func (x *RecoverGroupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cluster_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoverGroupRequest.ProtoReflect.Descriptor instead.
+func (*RecoverGroupRequest) Descriptor() ([]byte, []int) {
+	return file_api_cluster_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *RecoverGroupRequest) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *RecoverGroupRequest) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *RecoverGroupRequest) GetAcceptDataLoss() bool {
+	if x != nil {
+		return x.AcceptDataLoss
+	}
+	return false
+}
+
+func (x *RecoverGroupRequest) GetBeforeOffset() uint64 {
+	if x != nil && x.BeforeOffset != nil {
+		return *x.BeforeOffset
+	}
+	return 0
+}
+
+type RecoverGroupResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	FormerGroupId uint64                 `protobuf:"varint,2,opt,name=former_group_id,json=formerGroupId,proto3" json:"former_group_id,omitempty"`
+	// 0 in a preview.
+	GroupId uint64 `protobuf:"varint,3,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	// The address of the replica that is kept.
+	Source string `protobuf:"bytes,4,opt,name=source,proto3" json:"source,omitempty"`
+	// The kept offsets are [first_offset, next_offset).
+	FirstOffset uint64 `protobuf:"varint,5,opt,name=first_offset,json=firstOffset,proto3" json:"first_offset,omitempty"`
+	NextOffset  uint64 `protobuf:"varint,6,opt,name=next_offset,json=nextOffset,proto3" json:"next_offset,omitempty"`
+	// The kept records from this offset on were not known to be committed.
+	CommittedOffset uint64 `protobuf:"varint,7,opt,name=committed_offset,json=committedOffset,proto3" json:"committed_offset,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *RecoverGroupResponse) Reset() {
+	*x = RecoverGroupResponse{}
+	mi := &file_api_cluster_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoverGroupResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoverGroupResponse) ProtoMessage() {}
+
+func (x *RecoverGroupResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cluster_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoverGroupResponse.ProtoReflect.Descriptor instead.
+func (*RecoverGroupResponse) Descriptor() ([]byte, []int) {
+	return file_api_cluster_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *RecoverGroupResponse) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *RecoverGroupResponse) GetFormerGroupId() uint64 {
+	if x != nil {
+		return x.FormerGroupId
+	}
+	return 0
+}
+
+func (x *RecoverGroupResponse) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *RecoverGroupResponse) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *RecoverGroupResponse) GetFirstOffset() uint64 {
+	if x != nil {
+		return x.FirstOffset
+	}
+	return 0
+}
+
+func (x *RecoverGroupResponse) GetNextOffset() uint64 {
+	if x != nil {
+		return x.NextOffset
+	}
+	return 0
+}
+
+func (x *RecoverGroupResponse) GetCommittedOffset() uint64 {
+	if x != nil {
+		return x.CommittedOffset
+	}
+	return 0
+}
+
+type RecoverMetaRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without it, nothing is changed and the response is a preview.
+	AcceptDataLoss bool `protobuf:"varint,1,opt,name=accept_data_loss,json=acceptDataLoss,proto3" json:"accept_data_loss,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RecoverMetaRequest) Reset() {
+	*x = RecoverMetaRequest{}
+	mi := &file_api_cluster_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoverMetaRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoverMetaRequest) ProtoMessage() {}
+
+func (x *RecoverMetaRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cluster_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoverMetaRequest.ProtoReflect.Descriptor instead.
+func (*RecoverMetaRequest) Descriptor() ([]byte, []int) {
+	return file_api_cluster_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *RecoverMetaRequest) GetAcceptDataLoss() bool {
+	if x != nil {
+		return x.AcceptDataLoss
+	}
+	return false
+}
+
+type RecoverMetaResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Counts the recoveries of the meta group. 0 in a preview.
+	Generation uint64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The addresses of the nodes that answered, and of the known ones that did not.
+	Reachable     []string `protobuf:"bytes,2,rep,name=reachable,proto3" json:"reachable,omitempty"`
+	Unreachable   []string `protobuf:"bytes,3,rep,name=unreachable,proto3" json:"unreachable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoverMetaResponse) Reset() {
+	*x = RecoverMetaResponse{}
+	mi := &file_api_cluster_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoverMetaResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoverMetaResponse) ProtoMessage() {}
+
+func (x *RecoverMetaResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cluster_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoverMetaResponse.ProtoReflect.Descriptor instead.
+func (*RecoverMetaResponse) Descriptor() ([]byte, []int) {
+	return file_api_cluster_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *RecoverMetaResponse) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *RecoverMetaResponse) GetReachable() []string {
+	if x != nil {
+		return x.Reachable
+	}
+	return nil
+}
+
+func (x *RecoverMetaResponse) GetUnreachable() []string {
+	if x != nil {
+		return x.Unreachable
+	}
+	return nil
+}
+
 var File_api_cluster_proto protoreflect.FileDescriptor
 
 const file_api_cluster_proto_rawDesc = "" +
@@ -1451,13 +1725,36 @@ const file_api_cluster_proto_rawDesc = "" +
 	" \x01(\x04R\x17unreachableReplicaCount\x12\x1f\n" +
 	"\verror_count\x18\v \x01(\x04R\n" +
 	"errorCount\x12\x16\n" +
-	"\x06errors\x18\f \x03(\tR\x06errors*\x8f\x01\n" +
+	"\x06errors\x18\f \x03(\tR\x06errors\"\xac\x01\n" +
+	"\x13RecoverGroupRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
+	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12(\n" +
+	"\x10accept_data_loss\x18\x03 \x01(\bR\x0eacceptDataLoss\x12(\n" +
+	"\rbefore_offset\x18\x04 \x01(\x04H\x00R\fbeforeOffset\x88\x01\x01B\x10\n" +
+	"\x0e_before_offset\"\xf6\x01\n" +
+	"\x14RecoverGroupResponse\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\tR\x05group\x12&\n" +
+	"\x0fformer_group_id\x18\x02 \x01(\x04R\rformerGroupId\x12\x19\n" +
+	"\bgroup_id\x18\x03 \x01(\x04R\agroupId\x12\x16\n" +
+	"\x06source\x18\x04 \x01(\tR\x06source\x12!\n" +
+	"\ffirst_offset\x18\x05 \x01(\x04R\vfirstOffset\x12\x1f\n" +
+	"\vnext_offset\x18\x06 \x01(\x04R\n" +
+	"nextOffset\x12)\n" +
+	"\x10committed_offset\x18\a \x01(\x04R\x0fcommittedOffset\">\n" +
+	"\x12RecoverMetaRequest\x12(\n" +
+	"\x10accept_data_loss\x18\x01 \x01(\bR\x0eacceptDataLoss\"u\n" +
+	"\x13RecoverMetaResponse\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12\x1c\n" +
+	"\treachable\x18\x02 \x03(\tR\treachable\x12 \n" +
+	"\vunreachable\x18\x03 \x03(\tR\vunreachable*\x8f\x01\n" +
 	"\tNodeState\x12\x15\n" +
 	"\x11NODE_STATE_ACTIVE\x10\x00\x12\x17\n" +
 	"\x13NODE_STATE_DRAINING\x10\x01\x12\x1e\n" +
 	"\x1aNODE_STATE_DECOMMISSIONING\x10\x02\x12\x1d\n" +
 	"\x19NODE_STATE_DECOMMISSIONED\x10\x03\x12\x13\n" +
-	"\x0fNODE_STATE_LOST\x10\x042\xf5\x06\n" +
+	"\x0fNODE_STATE_LOST\x10\x042\x98\b\n" +
 	"\aCluster\x129\n" +
 	"\x04Init\x12\x17.sidelog.v1.InitRequest\x1a\x18.sidelog.v1.InitResponse\x12C\n" +
 	"\fCreateGroups\x12\x1f.sidelog.v1.CreateGroupsRequest\x1a\x12.sidelog.v1.Routes\x12N\n" +
@@ -1471,7 +1768,9 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\rGetNodeStatus\x12 .sidelog.v1.GetNodeStatusRequest\x1a\x16.sidelog.v1.NodeStatus\x12G\n" +
 	"\fSetNodeState\x12\x1f.sidelog.v1.SetNodeStateRequest\x1a\x16.sidelog.v1.NodeStatus\x12Z\n" +
 	"\x0fCheckSafeToStop\x12\".sidelog.v1.CheckSafeToStopRequest\x1a#.sidelog.v1.CheckSafeToStopResponse\x12?\n" +
-	"\x06Verify\x12\x19.sidelog.v1.VerifyRequest\x1a\x1a.sidelog.v1.VerifyResponseB Z\x1egithub.com/milvale/sidelog/apib\x06proto3"
+	"\x06Verify\x12\x19.sidelog.v1.VerifyRequest\x1a\x1a.sidelog.v1.VerifyResponse\x12Q\n" +
+	"\fRecoverGroup\x12\x1f.sidelog.v1.RecoverGroupRequest\x1a .sidelog.v1.RecoverGroupResponse\x12N\n" +
+	"\vRecoverMeta\x12\x1e.sidelog.v1.RecoverMetaRequest\x1a\x1f.sidelog.v1.RecoverMetaResponseB Z\x1egithub.com/milvale/sidelog/apib\x06proto3"
 
 var (
 	file_api_cluster_proto_rawDescOnce sync.Once
@@ -1486,7 +1785,7 @@ func file_api_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_api_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_api_cluster_proto_goTypes = []any{
 	(NodeState)(0),                  // 0: sidelog.v1.NodeState
 	(*InitRequest)(nil),             // 1: sidelog.v1.InitRequest
@@ -1508,14 +1807,18 @@ var file_api_cluster_proto_goTypes = []any{
 	(*CheckSafeToStopResponse)(nil), // 17: sidelog.v1.CheckSafeToStopResponse
 	(*VerifyRequest)(nil),           // 18: sidelog.v1.VerifyRequest
 	(*VerifyResponse)(nil),          // 19: sidelog.v1.VerifyResponse
-	(*Error)(nil),                   // 20: sidelog.v1.Error
-	(*Retention)(nil),               // 21: sidelog.v1.Retention
+	(*RecoverGroupRequest)(nil),     // 20: sidelog.v1.RecoverGroupRequest
+	(*RecoverGroupResponse)(nil),    // 21: sidelog.v1.RecoverGroupResponse
+	(*RecoverMetaRequest)(nil),      // 22: sidelog.v1.RecoverMetaRequest
+	(*RecoverMetaResponse)(nil),     // 23: sidelog.v1.RecoverMetaResponse
+	(*Error)(nil),                   // 24: sidelog.v1.Error
+	(*Retention)(nil),               // 25: sidelog.v1.Retention
 }
 var file_api_cluster_proto_depIdxs = []int32{
-	20, // 0: sidelog.v1.Route.error:type_name -> sidelog.v1.Error
+	24, // 0: sidelog.v1.Route.error:type_name -> sidelog.v1.Error
 	3,  // 1: sidelog.v1.Routes.routes:type_name -> sidelog.v1.Route
 	14, // 2: sidelog.v1.ClusterStatus.nodes:type_name -> sidelog.v1.NodeStatus
-	21, // 3: sidelog.v1.ClusterStatus.default_retention:type_name -> sidelog.v1.Retention
+	25, // 3: sidelog.v1.ClusterStatus.default_retention:type_name -> sidelog.v1.Retention
 	0,  // 4: sidelog.v1.NodeStatus.state:type_name -> sidelog.v1.NodeState
 	0,  // 5: sidelog.v1.SetNodeStateRequest.state:type_name -> sidelog.v1.NodeState
 	1,  // 6: sidelog.v1.Cluster.Init:input_type -> sidelog.v1.InitRequest
@@ -1524,26 +1827,30 @@ var file_api_cluster_proto_depIdxs = []int32{
 	8,  // 9: sidelog.v1.Cluster.ResolveGroups:input_type -> sidelog.v1.ResolveGroupsRequest
 	9,  // 10: sidelog.v1.Cluster.ListGroups:input_type -> sidelog.v1.ListGroupsRequest
 	10, // 11: sidelog.v1.Cluster.SetReplicaCount:input_type -> sidelog.v1.SetReplicaCountRequest
-	21, // 12: sidelog.v1.Cluster.SetDefaultRetention:input_type -> sidelog.v1.Retention
+	25, // 12: sidelog.v1.Cluster.SetDefaultRetention:input_type -> sidelog.v1.Retention
 	11, // 13: sidelog.v1.Cluster.GetClusterStatus:input_type -> sidelog.v1.GetClusterStatusRequest
 	13, // 14: sidelog.v1.Cluster.GetNodeStatus:input_type -> sidelog.v1.GetNodeStatusRequest
 	15, // 15: sidelog.v1.Cluster.SetNodeState:input_type -> sidelog.v1.SetNodeStateRequest
 	16, // 16: sidelog.v1.Cluster.CheckSafeToStop:input_type -> sidelog.v1.CheckSafeToStopRequest
 	18, // 17: sidelog.v1.Cluster.Verify:input_type -> sidelog.v1.VerifyRequest
-	2,  // 18: sidelog.v1.Cluster.Init:output_type -> sidelog.v1.InitResponse
-	4,  // 19: sidelog.v1.Cluster.CreateGroups:output_type -> sidelog.v1.Routes
-	7,  // 20: sidelog.v1.Cluster.DeleteGroup:output_type -> sidelog.v1.DeleteGroupResponse
-	4,  // 21: sidelog.v1.Cluster.ResolveGroups:output_type -> sidelog.v1.Routes
-	4,  // 22: sidelog.v1.Cluster.ListGroups:output_type -> sidelog.v1.Routes
-	3,  // 23: sidelog.v1.Cluster.SetReplicaCount:output_type -> sidelog.v1.Route
-	21, // 24: sidelog.v1.Cluster.SetDefaultRetention:output_type -> sidelog.v1.Retention
-	12, // 25: sidelog.v1.Cluster.GetClusterStatus:output_type -> sidelog.v1.ClusterStatus
-	14, // 26: sidelog.v1.Cluster.GetNodeStatus:output_type -> sidelog.v1.NodeStatus
-	14, // 27: sidelog.v1.Cluster.SetNodeState:output_type -> sidelog.v1.NodeStatus
-	17, // 28: sidelog.v1.Cluster.CheckSafeToStop:output_type -> sidelog.v1.CheckSafeToStopResponse
-	19, // 29: sidelog.v1.Cluster.Verify:output_type -> sidelog.v1.VerifyResponse
-	18, // [18:30] is the sub-list for method output_type
-	6,  // [6:18] is the sub-list for method input_type
+	20, // 18: sidelog.v1.Cluster.RecoverGroup:input_type -> sidelog.v1.RecoverGroupRequest
+	22, // 19: sidelog.v1.Cluster.RecoverMeta:input_type -> sidelog.v1.RecoverMetaRequest
+	2,  // 20: sidelog.v1.Cluster.Init:output_type -> sidelog.v1.InitResponse
+	4,  // 21: sidelog.v1.Cluster.CreateGroups:output_type -> sidelog.v1.Routes
+	7,  // 22: sidelog.v1.Cluster.DeleteGroup:output_type -> sidelog.v1.DeleteGroupResponse
+	4,  // 23: sidelog.v1.Cluster.ResolveGroups:output_type -> sidelog.v1.Routes
+	4,  // 24: sidelog.v1.Cluster.ListGroups:output_type -> sidelog.v1.Routes
+	3,  // 25: sidelog.v1.Cluster.SetReplicaCount:output_type -> sidelog.v1.Route
+	25, // 26: sidelog.v1.Cluster.SetDefaultRetention:output_type -> sidelog.v1.Retention
+	12, // 27: sidelog.v1.Cluster.GetClusterStatus:output_type -> sidelog.v1.ClusterStatus
+	14, // 28: sidelog.v1.Cluster.GetNodeStatus:output_type -> sidelog.v1.NodeStatus
+	14, // 29: sidelog.v1.Cluster.SetNodeState:output_type -> sidelog.v1.NodeStatus
+	17, // 30: sidelog.v1.Cluster.CheckSafeToStop:output_type -> sidelog.v1.CheckSafeToStopResponse
+	19, // 31: sidelog.v1.Cluster.Verify:output_type -> sidelog.v1.VerifyResponse
+	21, // 32: sidelog.v1.Cluster.RecoverGroup:output_type -> sidelog.v1.RecoverGroupResponse
+	23, // 33: sidelog.v1.Cluster.RecoverMeta:output_type -> sidelog.v1.RecoverMetaResponse
+	20, // [20:34] is the sub-list for method output_type
+	6,  // [6:20] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
 	6,  // [6:6] is the sub-list for extension extendee
 	0,  // [0:6] is the sub-list for field type_name
@@ -1556,13 +1863,14 @@ func file_api_cluster_proto_init() {
 	}
 	file_api_error_proto_init()
 	file_api_log_proto_init()
+	file_api_cluster_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cluster_proto_rawDesc), len(file_api_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

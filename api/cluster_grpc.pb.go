@@ -31,6 +31,8 @@ const (
 	Cluster_SetNodeState_FullMethodName        = "/sidelog.v1.Cluster/SetNodeState"
 	Cluster_CheckSafeToStop_FullMethodName     = "/sidelog.v1.Cluster/CheckSafeToStop"
 	Cluster_Verify_FullMethodName              = "/sidelog.v1.Cluster/Verify"
+	Cluster_RecoverGroup_FullMethodName        = "/sidelog.v1.Cluster/RecoverGroup"
+	Cluster_RecoverMeta_FullMethodName         = "/sidelog.v1.Cluster/RecoverMeta"
 )
 
 // ClusterClient is the client API for Cluster service.
@@ -58,6 +60,13 @@ type ClusterClient interface {
 	// Verify makes every replica recount, check its files and compare its log
 	// with its peers.
 	Verify(ctx context.Context, in *VerifyRequest, opts ...grpc.CallOption) (*VerifyResponse, error)
+	// RecoverGroup replaces a group that has lost its majority with a group of the
+	// same name and a new ID, made from its best reachable replica. It can lose
+	// acknowledged records. It fails with CODE_CONFLICT if a majority is reachable.
+	RecoverGroup(ctx context.Context, in *RecoverGroupRequest, opts ...grpc.CallOption) (*RecoverGroupResponse, error)
+	// RecoverMeta replaces a meta group that has lost its majority with one that
+	// is rebuilt from the nodes. It fails with CODE_CONFLICT if a majority is reachable.
+	RecoverMeta(ctx context.Context, in *RecoverMetaRequest, opts ...grpc.CallOption) (*RecoverMetaResponse, error)
 }
 
 type clusterClient struct {
@@ -188,6 +197,26 @@ func (c *clusterClient) Verify(ctx context.Context, in *VerifyRequest, opts ...g
 	return out, nil
 }
 
+func (c *clusterClient) RecoverGroup(ctx context.Context, in *RecoverGroupRequest, opts ...grpc.CallOption) (*RecoverGroupResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RecoverGroupResponse)
+	err := c.cc.Invoke(ctx, Cluster_RecoverGroup_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterClient) RecoverMeta(ctx context.Context, in *RecoverMetaRequest, opts ...grpc.CallOption) (*RecoverMetaResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RecoverMetaResponse)
+	err := c.cc.Invoke(ctx, Cluster_RecoverMeta_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ClusterServer is the server API for Cluster service.
 // All implementations must embed UnimplementedClusterServer
 // for forward compatibility.
@@ -213,6 +242,13 @@ type ClusterServer interface {
 	// Verify makes every replica recount, check its files and compare its log
 	// with its peers.
 	Verify(context.Context, *VerifyRequest) (*VerifyResponse, error)
+	// RecoverGroup replaces a group that has lost its majority with a group of the
+	// same name and a new ID, made from its best reachable replica. It can lose
+	// acknowledged records. It fails with CODE_CONFLICT if a majority is reachable.
+	RecoverGroup(context.Context, *RecoverGroupRequest) (*RecoverGroupResponse, error)
+	// RecoverMeta replaces a meta group that has lost its majority with one that
+	// is rebuilt from the nodes. It fails with CODE_CONFLICT if a majority is reachable.
+	RecoverMeta(context.Context, *RecoverMetaRequest) (*RecoverMetaResponse, error)
 	mustEmbedUnimplementedClusterServer()
 }
 
@@ -258,6 +294,12 @@ func (UnimplementedClusterServer) CheckSafeToStop(context.Context, *CheckSafeToS
 }
 func (UnimplementedClusterServer) Verify(context.Context, *VerifyRequest) (*VerifyResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Verify not implemented")
+}
+func (UnimplementedClusterServer) RecoverGroup(context.Context, *RecoverGroupRequest) (*RecoverGroupResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RecoverGroup not implemented")
+}
+func (UnimplementedClusterServer) RecoverMeta(context.Context, *RecoverMetaRequest) (*RecoverMetaResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RecoverMeta not implemented")
 }
 func (UnimplementedClusterServer) mustEmbedUnimplementedClusterServer() {}
 func (UnimplementedClusterServer) testEmbeddedByValue()                 {}
@@ -496,6 +538,42 @@ func _Cluster_Verify_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Cluster_RecoverGroup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RecoverGroupRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).RecoverGroup(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_RecoverGroup_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).RecoverGroup(ctx, req.(*RecoverGroupRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Cluster_RecoverMeta_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RecoverMetaRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).RecoverMeta(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_RecoverMeta_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).RecoverMeta(ctx, req.(*RecoverMetaRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Cluster_ServiceDesc is the grpc.ServiceDesc for Cluster service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -550,6 +628,14 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Verify",
 			Handler:    _Cluster_Verify_Handler,
+		},
+		{
+			MethodName: "RecoverGroup",
+			Handler:    _Cluster_RecoverGroup_Handler,
+		},
+		{
+			MethodName: "RecoverMeta",
+			Handler:    _Cluster_RecoverMeta_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -17,6 +17,7 @@ func newNodeCommand(options *globalOptions) *cobra.Command {
 		newNodeDrainCommand(options),
 		newNodeUndrainCommand(options),
 		newNodeDecommissionCommand(options),
+		newNodeMarkLostCommand(options),
 		newSafeToStopCommand(options),
 	)
 }

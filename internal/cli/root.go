@@ -47,6 +47,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newDemoCommand(options),
 		newBenchCommand(options),
+		newChaosCommand(options),
 		newDevCommand(options),
 		newServeCommand(),
 		newFsckCommand(options),
@@ -57,7 +58,7 @@ func newRootCommand() *cobra.Command {
 		newInitCommand, newStatusCommand, newNodeCommand, newVerifyCommand,
 		newGroupCommand, newRetentionCommand, newCursorCommand, newSnapshotCommand,
 		newAppendCommand, newImportCommand, newReadCommand, newTruncateCommand,
-		newBackupCommand, newRestoreCommand,
+		newBackupCommand, newRestoreCommand, newRecoverCommand,
 	} {
 		root.AddCommand(options.addClientFlags(newCommand(options)))
 	}

@@ -1528,8 +1528,13 @@ type ReplicaSummary struct {
 	LaggingStoreIds []uint64 `protobuf:"fixed64,13,rep,packed,name=lagging_store_ids,json=laggingStoreIds,proto3" json:"lagging_store_ids,omitempty"`
 	// On a leader: the most entries that any member lacks.
 	MaxLagEntries uint64 `protobuf:"varint,14,opt,name=max_lag_entries,json=maxLagEntries,proto3" json:"max_lag_entries,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FirstOffset   uint64 `protobuf:"varint,15,opt,name=first_offset,json=firstOffset,proto3" json:"first_offset,omitempty"`
+	// The last stored entry, committed or not.
+	LastIndex      uint64 `protobuf:"varint,16,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	LastTerm       uint64 `protobuf:"varint,17,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastNextOffset uint64 `protobuf:"varint,18,opt,name=last_next_offset,json=lastNextOffset,proto3" json:"last_next_offset,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplicaSummary) Reset() {
@@ -1660,6 +1665,97 @@ func (x *ReplicaSummary) GetMaxLagEntries() uint64 {
 	return 0
 }
 
+func (x *ReplicaSummary) GetFirstOffset() uint64 {
+	if x != nil {
+		return x.FirstOffset
+	}
+	return 0
+}
+
+func (x *ReplicaSummary) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *ReplicaSummary) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *ReplicaSummary) GetLastNextOffset() uint64 {
+	if x != nil {
+		return x.LastNextOffset
+	}
+	return 0
+}
+
+// CloneRequest asks a store to copy its replica of one group into a new group.
+type CloneRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SourceGroupId uint64                 `protobuf:"varint,1,opt,name=source_group_id,json=sourceGroupId,proto3" json:"source_group_id,omitempty"`
+	// Its only member is on that store.
+	Group *Descriptor `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
+	// Omits the entry that holds this offset, and all later ones.
+	BeforeOffset  *uint64 `protobuf:"varint,3,opt,name=before_offset,json=beforeOffset,proto3,oneof" json:"before_offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CloneRequest) Reset() {
+	*x = CloneRequest{}
+	mi := &file_internal_pb_storage_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CloneRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CloneRequest) ProtoMessage() {}
+
+func (x *CloneRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_storage_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CloneRequest.ProtoReflect.Descriptor instead.
+func (*CloneRequest) Descriptor() ([]byte, []int) {
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *CloneRequest) GetSourceGroupId() uint64 {
+	if x != nil {
+		return x.SourceGroupId
+	}
+	return 0
+}
+
+func (x *CloneRequest) GetGroup() *Descriptor {
+	if x != nil {
+		return x.Group
+	}
+	return nil
+}
+
+func (x *CloneRequest) GetBeforeOffset() uint64 {
+	if x != nil && x.BeforeOffset != nil {
+		return *x.BeforeOffset
+	}
+	return 0
+}
+
 // ReplicaCheck is the result of verifying one replica.
 type ReplicaCheck struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1680,7 +1776,7 @@ type ReplicaCheck struct {
 
 func (x *ReplicaCheck) Reset() {
 	*x = ReplicaCheck{}
-	mi := &file_internal_pb_storage_proto_msgTypes[18]
+	mi := &file_internal_pb_storage_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1692,7 +1788,7 @@ func (x *ReplicaCheck) String() string {
 func (*ReplicaCheck) ProtoMessage() {}
 
 func (x *ReplicaCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[18]
+	mi := &file_internal_pb_storage_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1705,7 +1801,7 @@ func (x *ReplicaCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaCheck.ProtoReflect.Descriptor instead.
 func (*ReplicaCheck) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{18}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReplicaCheck) GetGroupId() uint64 {
@@ -1907,7 +2003,7 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\x04base\x18\x01 \x01(\v2\x1a.sidelog.internal.PositionR\x04base\x122\n" +
 	"\x05group\x18\x02 \x01(\v2\x1c.sidelog.internal.DescriptorR\x05group\x122\n" +
 	"\x05state\x18\x03 \x01(\v2\x1c.sidelog.internal.GroupStateR\x05state\x12/\n" +
-	"\x04keys\x18\x04 \x03(\v2\x1b.sidelog.internal.KeyRecordR\x04keys\"\x88\x04\n" +
+	"\x04keys\x18\x04 \x03(\v2\x1b.sidelog.internal.KeyRecordR\x04keys\"\x91\x05\n" +
 	"\x0eReplicaSummary\x122\n" +
 	"\x05group\x18\x01 \x01(\v2\x1c.sidelog.internal.DescriptorR\x05group\x12\x1d\n" +
 	"\n" +
@@ -1927,7 +2023,17 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\x10total_side_bytes\x18\v \x01(\x04R\x0etotalSideBytes\x12\x18\n" +
 	"\adeleted\x18\f \x01(\bR\adeleted\x12*\n" +
 	"\x11lagging_store_ids\x18\r \x03(\x06R\x0flaggingStoreIds\x12&\n" +
-	"\x0fmax_lag_entries\x18\x0e \x01(\x04R\rmaxLagEntries\"\xca\x02\n" +
+	"\x0fmax_lag_entries\x18\x0e \x01(\x04R\rmaxLagEntries\x12!\n" +
+	"\ffirst_offset\x18\x0f \x01(\x04R\vfirstOffset\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x10 \x01(\x04R\tlastIndex\x12\x1b\n" +
+	"\tlast_term\x18\x11 \x01(\x04R\blastTerm\x12(\n" +
+	"\x10last_next_offset\x18\x12 \x01(\x04R\x0elastNextOffset\"\xa6\x01\n" +
+	"\fCloneRequest\x12&\n" +
+	"\x0fsource_group_id\x18\x01 \x01(\x04R\rsourceGroupId\x122\n" +
+	"\x05group\x18\x02 \x01(\v2\x1c.sidelog.internal.DescriptorR\x05group\x12(\n" +
+	"\rbefore_offset\x18\x03 \x01(\x04H\x00R\fbeforeOffset\x88\x01\x01B\x10\n" +
+	"\x0e_before_offset\"\xca\x02\n" +
 	"\fReplicaCheck\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12!\n" +
 	"\flog_checksum\x18\x02 \x01(\x06R\vlogChecksum\x12(\n" +
@@ -1953,7 +2059,7 @@ func file_internal_pb_storage_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_storage_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_pb_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_pb_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_pb_storage_proto_goTypes = []any{
 	(MembershipChange_Kind)(0), // 0: sidelog.internal.MembershipChange.Kind
 	(*Member)(nil),             // 1: sidelog.internal.Member
@@ -1974,28 +2080,29 @@ var file_internal_pb_storage_proto_goTypes = []any{
 	(*KeyRecord)(nil),          // 16: sidelog.internal.KeyRecord
 	(*Snapshot)(nil),           // 17: sidelog.internal.Snapshot
 	(*ReplicaSummary)(nil),     // 18: sidelog.internal.ReplicaSummary
-	(*ReplicaCheck)(nil),       // 19: sidelog.internal.ReplicaCheck
-	(*api.Cursor)(nil),         // 20: sidelog.v1.Cursor
-	(*api.Fence)(nil),          // 21: sidelog.v1.Fence
-	(*api.Retention)(nil),      // 22: sidelog.v1.Retention
-	(*api.Snapshot)(nil),       // 23: sidelog.v1.Snapshot
+	(*CloneRequest)(nil),       // 19: sidelog.internal.CloneRequest
+	(*ReplicaCheck)(nil),       // 20: sidelog.internal.ReplicaCheck
+	(*api.Cursor)(nil),         // 21: sidelog.v1.Cursor
+	(*api.Fence)(nil),          // 22: sidelog.v1.Fence
+	(*api.Retention)(nil),      // 23: sidelog.v1.Retention
+	(*api.Snapshot)(nil),       // 24: sidelog.v1.Snapshot
 }
 var file_internal_pb_storage_proto_depIdxs = []int32{
 	1,  // 0: sidelog.internal.Descriptor.members:type_name -> sidelog.internal.Member
 	0,  // 1: sidelog.internal.MembershipChange.kind:type_name -> sidelog.internal.MembershipChange.Kind
 	6,  // 2: sidelog.internal.Command.truncate:type_name -> sidelog.internal.Truncation
-	20, // 3: sidelog.internal.Command.set_cursor:type_name -> sidelog.v1.Cursor
-	21, // 4: sidelog.internal.Command.fence:type_name -> sidelog.v1.Fence
-	22, // 5: sidelog.internal.Command.set_retention:type_name -> sidelog.v1.Retention
+	21, // 3: sidelog.internal.Command.set_cursor:type_name -> sidelog.v1.Cursor
+	22, // 4: sidelog.internal.Command.fence:type_name -> sidelog.v1.Fence
+	23, // 5: sidelog.internal.Command.set_retention:type_name -> sidelog.v1.Retention
 	4,  // 6: sidelog.internal.Entry.payload:type_name -> sidelog.internal.Manifest
 	5,  // 7: sidelog.internal.Entry.batches:type_name -> sidelog.internal.Batch
 	7,  // 8: sidelog.internal.Entry.command:type_name -> sidelog.internal.Command
 	9,  // 9: sidelog.internal.LogState.base:type_name -> sidelog.internal.Position
 	10, // 10: sidelog.internal.LogState.term_starts:type_name -> sidelog.internal.TermStart
 	12, // 11: sidelog.internal.ProducerState.results:type_name -> sidelog.internal.AppendResult
-	20, // 12: sidelog.internal.GroupState.cursors:type_name -> sidelog.v1.Cursor
-	23, // 13: sidelog.internal.GroupState.snapshot:type_name -> sidelog.v1.Snapshot
-	22, // 14: sidelog.internal.GroupState.retention:type_name -> sidelog.v1.Retention
+	21, // 12: sidelog.internal.GroupState.cursors:type_name -> sidelog.v1.Cursor
+	24, // 13: sidelog.internal.GroupState.snapshot:type_name -> sidelog.v1.Snapshot
+	23, // 14: sidelog.internal.GroupState.retention:type_name -> sidelog.v1.Retention
 	13, // 15: sidelog.internal.GroupState.producers:type_name -> sidelog.internal.ProducerState
 	14, // 16: sidelog.internal.Checkpoint.state:type_name -> sidelog.internal.GroupState
 	2,  // 17: sidelog.internal.Checkpoint.descriptors:type_name -> sidelog.internal.Descriptor
@@ -2005,11 +2112,12 @@ var file_internal_pb_storage_proto_depIdxs = []int32{
 	14, // 21: sidelog.internal.Snapshot.state:type_name -> sidelog.internal.GroupState
 	16, // 22: sidelog.internal.Snapshot.keys:type_name -> sidelog.internal.KeyRecord
 	2,  // 23: sidelog.internal.ReplicaSummary.group:type_name -> sidelog.internal.Descriptor
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	2,  // 24: sidelog.internal.CloneRequest.group:type_name -> sidelog.internal.Descriptor
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_storage_proto_init() }
@@ -2027,13 +2135,14 @@ func file_internal_pb_storage_proto_init() {
 		(*Command_SetRetention)(nil),
 		(*Command_Delete)(nil),
 	}
+	file_internal_pb_storage_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_storage_proto_rawDesc), len(file_internal_pb_storage_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

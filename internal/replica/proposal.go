@@ -46,6 +46,9 @@ func (s *Set) enqueue(target Target, p *proposal) {
 	if err == nil && (r.pendingBytes+p.sizeBytes > maxGroupPendingBytes || s.pendingBytes+p.sizeBytes > maxSetPendingBytes) {
 		err = api.Refusedf(api.Code_CODE_OVERLOADED, "node %s has too many uncommitted bytes to accept a write to group %s", s.getOwnAddress(), target)
 	}
+	if err == nil {
+		err = r.checkVoterCount(p.request)
+	}
 	if err != nil {
 		p.request.complete(nil, err)
 		return

@@ -78,8 +78,10 @@ func (s *Set) Create(descriptor *pb.Descriptor, done func()) {
 	member := descriptor.FindStore(s.StoreID)
 	if member != nil && s.replicas[descriptor.GroupId] == nil && member.ReplicaId > s.tombstones[descriptor.GroupId] {
 		// Every group starts from a snapshot, so a member that missed its creation gets one from the leader.
-		base := logstore.Position{Index: 1, Term: 1}
-		checkpoint := &pb.Checkpoint{AppliedIndex: base.Index, State: &pb.GroupState{Index: base.Index}, Descriptors: []*pb.Descriptor{descriptor}}
+		// Only a recovered meta group starts above index 1: beyond its predecessor's indexes, terms and offsets.
+		base := logstore.Position{Index: descriptor.Index, Term: descriptor.Index, NextOffset: descriptor.Index - 1}
+		state := &pb.GroupState{Index: base.Index, FirstOffset: base.NextOffset, NextOffset: base.NextOffset}
+		checkpoint := &pb.Checkpoint{AppliedIndex: base.Index, State: state, Descriptors: []*pb.Descriptor{descriptor}}
 		log := s.Store.NewLog(descriptor.GroupId, member.ReplicaId)
 		log.Restore(base, checkpoint, nil)
 		log.SetHardState(base.Term, 0, base.Index)
@@ -187,7 +189,8 @@ func (s *Set) isStoreConfirmed(descriptor *pb.Descriptor) bool {
 			unconfirmedCount++
 		}
 	}
-	return unconfirmedCount < descriptor.GetQuorum()
+	// The only voter of a recovered group has no peer to ask.
+	return unconfirmedCount < max(descriptor.GetQuorum(), 2)
 }
 
 // IsConfirmed reports whether every replica has passed the check for a copied directory.

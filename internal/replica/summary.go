@@ -67,6 +67,8 @@ func (r *replica) summarize(summary *pb.ReplicaSummary) *pb.ReplicaSummary {
 	summary.FirstIndex, summary.AppliedIndex = r.log.GetBase().Index+1, r.applied.Index
 	summary.InlineBytes, summary.SideBytes, summary.SideFileCount = size.InlineBytes, size.SideBytes, size.SideFileCount
 	summary.NextOffset, summary.TotalSideBytes, summary.Deleted = r.applied.NextOffset, r.applied.SideBytes, r.state.Deleted
+	last := r.log.GetLast()
+	summary.FirstOffset, summary.LastIndex, summary.LastTerm, summary.LastNextOffset = r.log.GetFirstOffset(), last.Index, last.Term, last.NextOffset
 	if r.leader == nil {
 		return summary
 	}

@@ -35,6 +35,8 @@ var rules = map[string]rule{
 	api.Cluster_DeleteGroup_FullMethodName:         requireOnGroup(security.RoleAdmin),
 	api.Cluster_SetReplicaCount_FullMethodName:     requireOnGroup(security.RoleAdmin),
 	api.Cluster_Verify_FullMethodName:              requireOnPrefix(security.RoleAdmin),
+	api.Cluster_RecoverGroup_FullMethodName:        requireOnGroup(security.RoleAdmin),
+	api.Cluster_RecoverMeta_FullMethodName:         requireOnCluster(security.RoleAdmin),
 	api.Cluster_Init_FullMethodName:                requireOnCluster(security.RoleAdmin),
 	api.Cluster_SetDefaultRetention_FullMethodName: requireOnCluster(security.RoleAdmin),
 	api.Cluster_SetNodeState_FullMethodName:        requireOnCluster(security.RoleAdmin),

@@ -1,0 +1,187 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/milvale/sidelog/api"
+)
+
+const (
+	acceptDataLossFlag    = "accept-data-loss"
+	maxRecoveriesInFlight = 64
+)
+
+var errPreview = errors.New("nothing was changed; if the unreachable nodes will never return, repeat the command with --" + acceptDataLossFlag)
+
+func newRecoverCommand(options *globalOptions) *cobra.Command {
+	return newParentCommand("recover", "Replace a group that has lost its majority for good; can lose acknowledged data",
+		newRecoverGroupCommand(options),
+		newRecoverMetaCommand(options),
+	)
+}
+
+func newRecoverGroupCommand(options *globalOptions) *cobra.Command {
+	var isAll, acceptDataLoss bool
+	var beforeOffset uint64
+	command := &cobra.Command{
+		Use:   "group {NAME... | --all}",
+		Short: "Replace groups with the log of their best reachable replica, under new IDs",
+		Args:  requireArgs(0, math.MaxInt),
+		RunE: func(command *cobra.Command, names []string) error {
+			template := &api.RecoverGroupRequest{AcceptDataLoss: acceptDataLoss}
+			if command.Flags().Changed("before-offset") {
+				template.BeforeOffset = &beforeOffset
+			}
+			if isAll == (len(names) > 0) {
+				return errors.New("expected either NAME... or --all")
+			}
+			if template.BeforeOffset != nil && len(names) != 1 {
+				return errors.New("--before-offset needs exactly one NAME")
+			}
+			if err := validateGroupNames(names); err != nil {
+				return err
+			}
+			return options.runClient(command, func(ctx context.Context, s *session) error { return recoverGroups(ctx, s, template, names) })
+		},
+	}
+	command.Flags().BoolVar(&isAll, "all", false, "recover every group that has no reachable majority")
+	command.Flags().BoolVar(&acceptDataLoss, acceptDataLossFlag, false, "perform the recovery; without it the command only shows what would be kept")
+	command.Flags().Uint64Var(&beforeOffset, "before-offset", 0, "keep only the records below this `offset`, such as that of a damaged one")
+	return command
+}
+
+// recoverGroups recovers the named groups, or without names all that need it.
+// One group's failure does not stop the others.
+func recoverGroups(ctx context.Context, s *session, template *api.RecoverGroupRequest, names []string) error {
+	routes, err := s.client.ListGroups(ctx, "")
+	if err != nil {
+		return fmt.Errorf("list the groups (if the meta group is lost, run 'sidelog recover meta' first): %w", err)
+	}
+	groupIDs := map[string]uint64{}
+	for _, route := range routes {
+		groupIDs[route.GetGroup()] = route.GetGroupId()
+	}
+	isAll := len(names) == 0
+	if isAll {
+		for _, route := range routes {
+			names = append(names, route.GetGroup())
+		}
+	}
+	s.disableDefaultTimeout() // Copying a log reports no progress.
+	var (
+		workers errgroup.Group
+		mutex   sync.Mutex
+		errs    []error
+		results []*api.RecoverGroupResponse
+	)
+	workers.SetLimit(maxRecoveriesInFlight)
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+		workers.Go(func() error {
+			request := template.CloneVT()
+			request.Group, request.GroupId = name, groupIDs[name]
+			response, err := s.client.RecoverGroup(ctx, request)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err == nil {
+				results = append(results, response)
+				return s.print(response, "%s", describeRecovery(response))
+			}
+			if !isAll || api.GetCode(err) != api.Code_CODE_CONFLICT {
+				errs = append(errs, fmt.Errorf("recover group %s: %w", name, err))
+			}
+			return nil
+		})
+	}
+	switch err := errors.Join(workers.Wait(), joinFirstErrors(errs)); {
+	case err != nil:
+		return err
+	case len(results) == 0:
+		_, err = fmt.Fprintln(s.command.ErrOrStderr(), "every group has a reachable majority")
+		return err
+	case !template.AcceptDataLoss:
+		return errPreview
+	}
+	return waitUntilWritable(ctx, s, results)
+}
+
+func describeRecovery(result *api.RecoverGroupResponse) string {
+	action := "would keep"
+	if result.GroupId != 0 {
+		action = fmt.Sprintf("now has ID %d and kept", result.GroupId)
+	}
+	text := fmt.Sprintf("group %s (ID %d) %s offsets [%d, %d) from %s; acknowledged records from offset %d on may be lost",
+		result.Group, result.FormerGroupId, action, result.FirstOffset, result.NextOffset, result.Source, result.NextOffset)
+	if result.CommittedOffset < result.NextOffset {
+		text += fmt.Sprintf("; offsets [%d, %d) were not known to be committed", result.CommittedOffset, result.NextOffset)
+	}
+	return text
+}
+
+// waitUntilWritable waits until each recovered group has three voters.
+func waitUntilWritable(ctx context.Context, s *session, results []*api.RecoverGroupResponse) error {
+	isPending := map[uint64]bool{}
+	err := pollUntil(ctx, func() (bool, error) {
+		routes, err := s.client.ListGroups(ctx, "")
+		clear(isPending)
+		for _, route := range routes {
+			isPending[route.GetGroupId()] = len(route.GetReplicas()) < 3
+		}
+		return !slices.ContainsFunc(results, func(result *api.RecoverGroupResponse) bool { return isPending[result.GroupId] }), err
+	})
+	if err != nil {
+		return fmt.Errorf("the recovered groups are readable, and become writable once the cluster has copied them to 3 nodes: %w", err)
+	}
+	return nil
+}
+
+func newRecoverMetaCommand(options *globalOptions) *cobra.Command {
+	request := &api.RecoverMetaRequest{}
+	command := &cobra.Command{
+		Use:   "meta",
+		Short: "Rebuild the meta group from the replicas on the reachable nodes",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return options.runClient(command, func(ctx context.Context, s *session) error {
+				response, err := s.client.RecoverMeta(ctx, request)
+				if err != nil {
+					return err
+				}
+				action, result := "would rebuild the meta group", errPreview
+				if request.AcceptDataLoss {
+					action, result = fmt.Sprintf("rebuilt the meta group as generation %d", response.Generation), nil
+				}
+				return cmp.Or(s.print(response, "%s from %s (unreachable: %s); the default retention and the nodes' drain and decommission states are reset",
+					action, strings.Join(response.Reachable, ","), cmp.Or(strings.Join(response.Unreachable, ","), "none")), result)
+			})
+		},
+	}
+	command.Flags().BoolVar(&request.AcceptDataLoss, acceptDataLossFlag, false, "perform the recovery; without it the command only lists the reachable nodes")
+	return command
+}
+
+func newNodeMarkLostCommand(options *globalOptions) *cobra.Command {
+	return &cobra.Command{
+		Use:   "mark-lost ADDRESS",
+		Short: "Declare that a dead node will not return, so that its replicas are replaced at once",
+		Args:  requireArgs(1, 1),
+		RunE: func(command *cobra.Command, args []string) error {
+			return options.runClient(command, func(ctx context.Context, s *session) error {
+				status, err := s.client.SetNodeState(ctx, args[0], api.NodeState_NODE_STATE_LOST)
+				if err != nil {
+					return err
+				}
+				return s.printTable(status, buildNodeRows(status))
+			})
+		},
+	}
+}

@@ -1,0 +1,137 @@
+package control
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/placement/allocator"
+	"github.com/milvale/sidelog/internal/placement/catalog"
+)
+
+const minReplicaCount = 3
+
+// SuspectStores treats stores that did not answer as dead until their next
+// report, so that a recovery does not choose them before their timeout.
+func (c *Controller) SuspectStores(storeIDs []uint64) {
+	for _, storeID := range storeIDs {
+		c.getStore(storeID).live = false
+	}
+	c.refreshCandidates()
+}
+
+// BeginRecovery returns the first configuration of the group that is to replace
+// formerID, with storeID as its only voter. Only this controller knows that the
+// new ID is in use. To any later one it is a deleted group's, so the copy of an
+// interrupted recovery is removed, and the former group stays as it was.
+func (c *Controller) BeginRecovery(formerID, storeID uint64) (*pb.Descriptor, error) {
+	if _, err := c.chooseRecoveryTarget(formerID, storeID); err != nil {
+		return nil, err
+	}
+	config := catalog.NewDescriptor(c.nextGroupID, c.groups[formerID].config.Name, []uint64{storeID})
+	// Only replicas of an initial configuration are created empty.
+	config.Index = catalog.InitialIndex + 1
+	c.reservedIDs[config.GroupId] = true
+	c.nextGroupID++
+	c.mutation.NextGroupId = c.nextGroupID
+	return config, nil
+}
+
+// chooseRecoveryTarget keeps the group's replica count if there are enough live stores.
+func (c *Controller) chooseRecoveryTarget(formerID, storeID uint64) ([]uint64, error) {
+	former := c.groups[formerID]
+	if former == nil {
+		return nil, api.Refusedf(api.Code_CODE_GROUP_NOT_FOUND, "group %d was deleted or recovered in the meantime", formerID)
+	}
+	for _, replicaCount := range []int{len(former.target), minReplicaCount} {
+		if target := c.allocator.Resize([]uint64{storeID}, replicaCount); c.countLive(target) == replicaCount {
+			return target, nil
+		}
+	}
+	return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "recovering group %q needs %d live nodes: add nodes first", former.config.Name, minReplicaCount)
+}
+
+// FinishRecovery gives the name to the copy and deletes the former group, in one mutation.
+func (c *Controller) FinishRecovery(formerID uint64, config *pb.Descriptor) error {
+	storeID := config.Members[0].StoreId
+	target, err := c.chooseRecoveryTarget(formerID, storeID)
+	if err != nil {
+		return err
+	}
+	c.DeleteGroup(formerID)
+	g := c.addGroup(config, target)
+	g.leader = storeID
+	c.setTarget(g, target)
+	return nil
+}
+
+// EndRecovery follows every BeginRecovery. It removes a copy that did not replace the former group.
+func (c *Controller) EndRecovery(config *pb.Descriptor) {
+	delete(c.reservedIDs, config.GroupId)
+	if c.IsDeleted(config.GroupId) {
+		c.scheduleRemoval(config.Members[0].StoreId, config.GroupId, allReplicaIDs)
+	}
+}
+
+// Rebuild fills the empty catalog of a recovered meta group. replicas holds
+// what the reachable stores have, by group and then by store.
+func (c *Controller) Rebuild(replicas map[uint64]map[uint64]*pb.ReplicaSummary, addresses map[uint64]string) {
+	// Of two groups with one name, the later has replaced the earlier.
+	for _, groupID := range slices.Backward(slices.Sorted(maps.Keys(replicas))) {
+		c.adoptGroup(FindNewestReplica(replicas[groupID]))
+		for storeID, replica := range replicas[groupID] {
+			c.observeReplica(c.getStore(storeID), replica)
+		}
+	}
+	for storeID := range c.stores {
+		c.AddFounderAddress(storeID, addresses[storeID])
+	}
+}
+
+// FindNewestReplica returns the replica with the newest configuration, or nil.
+func FindNewestReplica(replicas map[uint64]*pb.ReplicaSummary) (newest *pb.ReplicaSummary) {
+	for _, replica := range replicas {
+		if replica.Group.GetIndex() > newest.GetGroup().GetIndex() {
+			newest = replica
+		}
+	}
+	return newest
+}
+
+// adoptGroup adds a group of an earlier generation that the catalog lacks. If
+// its name is taken, the group stays out of the catalog and keeps its replicas.
+func (c *Controller) adoptGroup(replica *pb.ReplicaSummary) {
+	config := replica.GetGroup()
+	groupID := config.GetGroupId()
+	if config == nil || !catalog.IsInherited(groupID, c.nextGroupID) || c.groups[groupID] != nil || c.IsDeleted(groupID) {
+		return
+	}
+	if replica.Deleted {
+		c.deletedInheritedIDs[groupID] = true
+		c.mutation.DeletedGroupIds = append(c.mutation.DeletedGroupIds, groupID)
+	} else if target := c.chooseAdoptedTarget(config); c.groupsByName[config.Name] == nil {
+		c.setTarget(c.addGroup(config, target), target)
+	}
+}
+
+// chooseAdoptedTarget returns the voters, without the surplus one of an unfinished move.
+func (c *Controller) chooseAdoptedTarget(config *pb.Descriptor) []uint64 {
+	// Members are ordered by age, and a move replaces an older one.
+	voters := catalog.ListVoters(config)
+	replicaCount := minReplicaCount
+	if len(voters) >= allocator.MaxReplicaCount {
+		replicaCount = allocator.MaxReplicaCount
+	}
+	return slices.Sorted(slices.Values(voters[max(0, len(voters)-replicaCount):]))
+}
+
+// completeTarget extends the target of a group that was adopted in the middle of its own recovery.
+func (c *Controller) completeTarget(g *group) {
+	if len(g.target) >= minReplicaCount || g.id == catalog.MetaGroupID {
+		return
+	}
+	if target := c.allocator.Resize(g.target, minReplicaCount); target != nil {
+		c.setTarget(g, target)
+	}
+}

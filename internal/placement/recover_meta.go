@@ -1,0 +1,179 @@
+package placement
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/placement/catalog"
+	"github.com/milvale/sidelog/internal/placement/control"
+	"github.com/milvale/sidelog/internal/placement/metapb"
+)
+
+// A lost meta group is replaced by a new generation (catalog.GenerationStride),
+// which starts with one voter and an empty log. Its first leader fills the
+// catalog from the nodes' replicas.
+//
+// Every probe carries the generation in both directions. A node that learns of
+// a newer one destroys its older meta replica, and the tombstone of that removal
+// is the durable record of the generation. A node probes its join addresses
+// before its first report, and a meta leader keeps probing, so the replicas of
+// an older generation end even if a majority of them returns.
+
+// maxRecoveryReservations is the number of stores, those with the lowest IDs,
+// on which concurrent recoveries exclude each other.
+const maxRecoveryReservations = 16
+
+func (s *Service) getGeneration() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.generation
+}
+
+func (s *Service) loadGeneration(ctx context.Context) error {
+	tombstone, err := s.node.GetTombstone(ctx, catalog.MetaGroupID)
+	s.generation = catalog.GetGeneration(tombstone)
+	return err
+}
+
+// observeGeneration takes in the generation that a node of clusterID knows.
+func (s *Service) observeGeneration(ctx context.Context, clusterID, generation uint64) error {
+	if clusterID != s.node.ClusterID() || generation <= s.getGeneration() {
+		return nil
+	}
+	if err := s.node.RemoveReplica(ctx, catalog.MetaGroupID, generation*catalog.GenerationStride); err != nil {
+		return fmt.Errorf("remove the meta replica of a generation below %d: %w", generation, err)
+	}
+	s.logger.Warn("the meta group was recovered", "generation", generation)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.generation = max(s.generation, generation)
+	return nil
+}
+
+// runGenerationCheck lets a leader that was partitioned during a recovery learn of it.
+func (s *Service) runGenerationCheck(ctx context.Context) {
+	for sleep(ctx, control.ReportInterval, nil) {
+		s.probeAll(ctx, sampleAddresses(slices.Collect(maps.Values(s.node.ListAddresses())), 2))
+	}
+}
+
+// RecoverMeta starts a new generation of the meta group on this node, and
+// returns once the reachable nodes have reported to it. After an interruption,
+// either that generation runs or there is still no majority.
+func (s *Service) RecoverMeta(ctx context.Context, request *api.RecoverMetaRequest) (*api.RecoverMetaResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, initTimeout)
+	defer cancel()
+	s.membership.initMu.Lock()
+	defer s.membership.initMu.Unlock()
+	if s.node.ClusterID() == 0 {
+		return nil, api.Refusedf(api.Code_CODE_UNAVAILABLE, "node %s has not joined a cluster: its --join must name a surviving node", s.config.Address)
+	}
+	survey := s.surveyNodes(ctx)
+	if err := survey.checkMajorityLost(); err != nil {
+		return nil, err
+	}
+	response := &api.RecoverMetaResponse{Unreachable: slices.Sorted(slices.Values(survey.unreachable))}
+	for _, node := range survey.nodes {
+		response.Reachable = append(response.Reachable, node.Address)
+	}
+	if slices.Sort(response.Reachable); !request.AcceptDataLoss {
+		return response, nil
+	}
+	if err := s.startGeneration(ctx, survey); err != nil {
+		return nil, api.AsError(err)
+	}
+	response.Generation = s.getGeneration()
+	if err := s.waitUntilLive(ctx, slices.Collect(maps.Keys(survey.nodes))); err != nil {
+		return nil, api.Unknownf(api.Code_CODE_UNAVAILABLE, "generation %d of the meta group exists but is not ready: %v", response.Generation, err)
+	}
+	return response, nil
+}
+
+// survey is the result of probing every address that any reachable node knows.
+type survey struct {
+	nodes       map[uint64]*metapb.Identity
+	unreachable []string
+}
+
+func (s *Service) surveyNodes(ctx context.Context) survey {
+	result := survey{nodes: map[uint64]*metapb.Identity{}}
+	isProbed := map[string]bool{}
+	for pending := append(s.listJoinAddresses(), s.config.Address); len(pending) > 0; {
+		addresses := slices.Compact(slices.Sorted(slices.Values(pending)))
+		for _, address := range addresses {
+			isProbed[address] = true
+		}
+		pending = nil
+		for i, identity := range mapConcurrently(addresses, storeConcurrency, func(address string) *metapb.Identity {
+			identity, _ := s.probe(ctx, address, &metapb.ProbeRequest{IsRecovery: true}) // nil if unreachable
+			return identity
+		}) {
+			if identity.GetClusterId() != s.node.ClusterID() {
+				result.unreachable = append(result.unreachable, addresses[i])
+				continue
+			}
+			result.nodes[identity.StoreId] = identity
+			pending = slices.AppendSeq(pending, maps.Values(identity.KnownAddresses))
+		}
+		pending = slices.DeleteFunc(pending, func(address string) bool { return isProbed[address] })
+	}
+	return result
+}
+
+// checkMajorityLost considers the replicas of the newest generation only.
+func (v survey) checkMajorityLost() error {
+	var generation uint64
+	replicas := map[uint64]*pb.ReplicaSummary{}
+	for storeID, node := range v.nodes {
+		if generation = max(generation, node.MetaGeneration); node.MetaReplica != nil {
+			replicas[storeID] = node.MetaReplica
+		}
+	}
+	maps.DeleteFunc(replicas, func(_ uint64, replica *pb.ReplicaSummary) bool {
+		return catalog.GetGeneration(replica.ReplicaId) < generation
+	})
+	return checkMajorityLost(catalog.MetaGroupName, replicas)
+}
+
+func (s *Service) startGeneration(ctx context.Context, surveyed survey) error {
+	nodes := slices.SortedFunc(maps.Values(surveyed.nodes), func(a, b *metapb.Identity) int { return cmp.Compare(a.StoreId, b.StoreId) })
+	generation := s.getGeneration()
+	if err := s.reserveNodes(ctx, nodes[:min(len(nodes), maxRecoveryReservations)]); err != nil {
+		return err
+	}
+	if s.getGeneration() != generation {
+		return api.Refusedf(api.Code_CODE_UNAVAILABLE, "another recovery has started generation %d of the meta group", s.getGeneration())
+	}
+	addresses, reachable := map[uint64]string{}, map[uint64]string{}
+	for _, node := range nodes {
+		maps.Copy(addresses, node.KnownAddresses)
+		reachable[node.StoreId] = node.Address
+	}
+	maps.Copy(addresses, reachable)
+	if err := cmp.Or(s.storeAddresses(addresses), s.observeGeneration(ctx, s.node.ClusterID(), generation+1)); err != nil {
+		return err
+	}
+	// The nodes learn the generation before it exists, so that no later recovery chooses it again.
+	if _, failures := s.probeAll(ctx, slices.Collect(maps.Values(reachable))); len(failures) > 0 {
+		return api.Unknownf(api.Code_CODE_UNAVAILABLE, "announce generation %d of the meta group: %v", generation+1, failures[0])
+	}
+	if err := s.node.CreateReplicas(ctx, []*pb.Descriptor{catalog.NewMetaDescriptor(generation+1, s.node.StoreID())}); err != nil {
+		return fmt.Errorf("create the meta replica: %w", err)
+	}
+	s.node.Campaign([]uint64{catalog.MetaGroupID})
+	s.wakeMetaLog.notify()
+	return nil
+}
+
+// rebuildCatalog runs before the controller takes requests, so that no name of
+// a reachable group is given away. The other groups are adopted when they report.
+func (s *Service) rebuildCatalog(ctx context.Context, controller *control.Controller) {
+	addresses := s.node.ListAddresses()
+	addresses[s.node.StoreID()] = s.config.Address
+	controller.Rebuild(s.takeInventory(ctx, addresses, "").replicas, addresses)
+}
