@@ -1,0 +1,212 @@
+package chaos
+
+// The schedule is a sequence of episodes. An episode injects one fault, holds it
+// and undoes it, sometimes beside a second fault on another node. The next
+// episode does not wait for replicas to catch up, unless it damages a disk: at
+// most one disk is damaged at a time, which every group survives.
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// livenessTimeout turns a lack of progress in a cluster that should make some into a violation.
+	livenessTimeout = time.Minute
+	// verifyPeriod is the number of episodes between verifications.
+	verifyPeriod = 8
+)
+
+type fault struct {
+	name string
+	// weight is the relative frequency.
+	weight int
+	inject func(*episode, context.Context) error
+	// isCrash marks a fault that counts towards Config.CrashCount.
+	isCrash bool
+	// isLocal marks a fault that acts on the target only and loses no disk, so that it can accompany another.
+	isLocal bool
+	// isExclusive marks a fault that no other accompanies.
+	isExclusive bool
+	// isDamaging marks a fault that destroys synced data on the target.
+	isDamaging bool
+}
+
+var faults = []fault{
+	{name: "kill", weight: 4, inject: (*episode).injectKill, isCrash: true, isLocal: true},
+	{name: "stop", weight: 1, inject: (*episode).injectStop, isLocal: true},
+	{name: "pause", weight: 2, inject: (*episode).injectPause, isLocal: true},
+	{name: "power-loss", weight: 6, inject: (*episode).injectPowerLoss, isCrash: true, isLocal: true},
+	{name: "power-loss-majority", weight: 3, inject: (*episode).injectMajorityPowerLoss, isCrash: true, isExclusive: true},
+	{name: "power-loss-all", weight: 3, inject: (*episode).injectTotalPowerLoss, isCrash: true, isExclusive: true},
+	{name: "partition", weight: 3, inject: (*episode).injectPartition, isLocal: true},
+	{name: "partition-one-way", weight: 2, inject: (*episode).injectOneWayPartition, isLocal: true},
+	{name: "disk-full", weight: 2, inject: (*episode).injectFullDisk, isLocal: true},
+	{name: "disk-slow", weight: 1, inject: (*episode).injectSlowDisk, isLocal: true},
+	{name: "disk-stall", weight: 1, inject: (*episode).injectStalledDisk, isLocal: true},
+	{name: "fsync-error", weight: 2, inject: (*episode).injectSyncError, isLocal: true},
+	{name: "wipe", weight: 1, inject: (*episode).injectWipe, isCrash: true, isDamaging: true},
+	{name: "restore", weight: 1, inject: (*episode).injectRestore, isCrash: true, isDamaging: true},
+	// A rollback is detectable only while a peer that witnessed the lost writes is reachable (I7).
+	{name: "rollback", weight: 1, inject: (*episode).injectRollback, isCrash: true, isDamaging: true, isExclusive: true},
+	{name: "side-file-damage", weight: 1, inject: (*episode).injectSideFileDamage, isDamaging: true},
+	{name: "main-store-damage", weight: 1, inject: (*episode).injectMainStoreDamage, isCrash: true, isDamaging: true, isExclusive: true},
+}
+
+// ListFaults returns the names that Config.Faults accepts.
+func ListFaults() (names []string) {
+	for _, f := range faults {
+		names = append(names, f.name)
+	}
+	return names
+}
+
+// selectFaults returns the named faults, or all, each repeated by its weight.
+func selectFaults(names []string) (selected []fault) {
+	for _, f := range faults {
+		if len(names) == 0 || slices.Contains(names, f.name) {
+			selected = append(selected, slices.Repeat([]fault{f}, f.weight)...)
+		}
+	}
+	return selected
+}
+
+// episode is one injection of one fault.
+type episode struct {
+	*runner
+	name   string
+	random *rand.Rand
+	target *member
+	// others holds the remaining nodes in random order.
+	others []*member
+	// ledGroups is empty unless the episode measures the write gap of the groups that target leads.
+	ledGroups []*group
+}
+
+func (r *runner) runSchedule(ctx context.Context) error {
+	random := rand.New(rand.NewPCG(r.config.Seed, 2))
+	// Drawing without replacement lets a short run reach every fault.
+	var remaining []fault
+	deadline := time.Now().Add(r.config.Duration)
+	for index := 1; time.Now().Before(deadline) || r.report.CrashCount < r.config.CrashCount; index++ {
+		if len(remaining) == 0 {
+			remaining = selectFaults(r.config.Faults)
+			random.Shuffle(len(remaining), func(i, j int) { remaining[i], remaining[j] = remaining[j], remaining[i] })
+		}
+		f := remaining[0]
+		remaining = remaining[1:]
+		if index%verifyPeriod == 0 || f.isDamaging {
+			if err := r.checkCluster(ctx, forkRandom(random)); err != nil {
+				return fmt.Errorf("before episode %d: %w", index, err)
+			}
+		}
+		if err := r.runEpisode(ctx, f, forkRandom(random)); err != nil {
+			return fmt.Errorf("episode %d (%s): %w", index, f.name, err)
+		}
+	}
+	return r.checkCluster(ctx, random)
+}
+
+func (r *runner) checkCluster(ctx context.Context, random *rand.Rand) error {
+	r.logEvent("verify")
+	if err := r.waitUntilVerified(ctx, false); err != nil {
+		return err
+	}
+	return r.measureFileRemoval(ctx, random)
+}
+
+func (r *runner) runEpisode(ctx context.Context, f fault, random *rand.Rand) error {
+	if !sleep(ctx, chooseDuration(random, 50*time.Millisecond, 600*time.Millisecond)) {
+		return ctx.Err()
+	}
+	members := slices.Clone(r.members)
+	random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	main := &episode{runner: r, name: f.name, random: forkRandom(random), target: members[0], others: members[1:]}
+	var injections errgroup.Group
+	localFaults := slices.DeleteFunc(selectFaults(r.config.Faults), func(f fault) bool { return !f.isLocal })
+	if mode := random.IntN(3); mode == 0 && !f.isExclusive && len(localFaults) > 0 {
+		second, delay := chooseOne(random, localFaults...), chooseDuration(random, 0, time.Second)
+		concurrent := &episode{runner: r, name: second.name, random: random, target: members[1], others: slices.Delete(slices.Clone(members), 1, 2)}
+		injections.Go(func() error {
+			sleep(ctx, delay)
+			return concurrent.run(ctx, second)
+		})
+	} else if mode == 1 && f.isLocal {
+		if err := main.findLedGroups(ctx); err != nil {
+			return err
+		}
+	}
+	injections.Go(func() error { return main.run(ctx, f) })
+	if err := injections.Wait(); err != nil {
+		return err
+	}
+	if f.isDamaging {
+		return main.waitForRebuild(ctx)
+	}
+	return r.checkStoreIDs(ctx)
+}
+
+func (e *episode) run(ctx context.Context, f fault) error {
+	e.report.update(func() { e.report.FaultCounts[f.name]++ })
+	e.logEvent("%s, node %d", f.name, e.target.Index)
+	return f.inject(e, ctx)
+}
+
+func (e *episode) waitForRebuild(ctx context.Context) error {
+	startTime := time.Now()
+	if err := e.waitUntilVerified(ctx, true); err != nil {
+		return err
+	}
+	e.report.Rebuild.addSample(time.Since(startTime))
+	err := e.checkStoreIDs(ctx)
+	e.target.isDamaged = false
+	return err
+}
+
+func (e *episode) findLedGroups(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, livenessTimeout)
+	defer cancel()
+	const maxProbedGroups = 64
+	for _, g := range e.workload.groups[:min(len(e.workload.groups), maxProbedGroups)] {
+		status, err := e.workload.getStatus(ctx, g)
+		if err != nil {
+			return fmt.Errorf("group %s has no leader after %v without faults: %w", g.Name(), livenessTimeout, err)
+		}
+		if status.Leader == e.target.Advertise {
+			e.ledGroups = append(e.ledGroups, g)
+		}
+	}
+	return nil
+}
+
+// holdFault keeps a fault that has just begun for a random time up to
+// maxDuration, and until each of ledGroups has acknowledged an append.
+func (e *episode) holdFault(ctx context.Context, maxDuration time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, livenessTimeout)
+	defer cancel()
+	startTime, duration := time.Now(), chooseDuration(e.random, 0, maxDuration)
+	var probes errgroup.Group
+	for _, g := range e.ledGroups {
+		random := rand.New(rand.NewPCG(e.config.Seed, g.ID()))
+		probes.Go(func() error {
+			err := retryUntilSuccess(ctx, func() error {
+				_, err := e.workload.appendBatch(ctx, g, e.workload.newSmallBatch(random))
+				return err
+			})
+			if err != nil {
+				return fmt.Errorf("group %s took no write for %v after its leader, node %d, failed: %w", g.Name(), livenessTimeout, e.target.Index, err)
+			}
+			gap := time.Since(startTime)
+			e.report.addWriteGap(e.name, gap)
+			e.logEvent("  group %s took a write after %v", g.Name(), gap.Round(time.Millisecond))
+			return nil
+		})
+	}
+	sleep(ctx, duration)
+	return probes.Wait()
+}
