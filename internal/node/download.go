@@ -19,7 +19,7 @@ const (
 
 type downloads struct {
 	readAheadCount, singleChunkCount atomic.Int64
-	readAheadPool *sidestore.ChunkPool
+	readAheadPool                    *sidestore.ChunkPool
 }
 
 func newDownloads() *downloads {
