@@ -21,6 +21,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -78,7 +79,7 @@ func Open(config Config) (*Store, error) {
 	path := config.FS.PathJoin(config.Directory, DirectoryName)
 	db, err := pebble.Open(path, s.makePebbleOptions())
 	if err != nil {
-		if errors.Is(err, pebble.ErrDBDoesNotExist) || errors.Is(err, fs.ErrNotExist) {
+		if hasMissingData(err) {
 			err = fmt.Errorf("%w: %w", ErrDamaged, err)
 		}
 		return nil, fmt.Errorf("open main store %s: %w", path, markDamage(err))
@@ -92,6 +93,13 @@ func Open(config Config) (*Store, error) {
 		return nil, errors.Join(fmt.Errorf("open main store %s: %w", path, err), db.Close())
 	}
 	return s, nil
+}
+
+// hasMissingData reports whether pebble.Open failed on a missing or short file.
+// ErrDBNotPristine means a missing format marker. A short table has no error type.
+func hasMissingData(err error) bool {
+	return errors.Is(err, pebble.ErrDBDoesNotExist) || errors.Is(err, fs.ErrNotExist) ||
+		errors.Is(err, pebble.ErrDBNotPristine) || strings.Contains(err.Error(), "object size mismatch")
 }
 
 func (s *Store) makePebbleOptions() *pebble.Options {

@@ -1,0 +1,60 @@
+package logstore
+
+import (
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// TestDamagedFileIsReportedAsDamage deletes, shortens and alters each file of the
+// main store. Any error other than ErrDamaged would keep the node from rejoining.
+func TestDamagedFileIsReportedAsDamage(t *testing.T) {
+	const offsetCount = 40
+	n := startNodeWithImports(t)
+	n.runScript("close\nopen\nvote g2 term=3\ncommit\nclose")
+	directory := dataDirectory + "/" + DirectoryName
+	names, err := n.fs.List(directory)
+	require.NoError(t, err)
+	for _, name := range names {
+		path := directory + "/" + name
+		file, err := n.fs.Open(path)
+		require.NoError(t, err)
+		original, err := io.ReadAll(file)
+		require.NoError(t, err)
+		require.NoError(t, file.Close())
+
+		checkDamage := func(description string, content []byte) {
+			image := vfs.NewMem()
+			_, err := vfs.Clone(n.fs, image, dataDirectory, dataDirectory)
+			require.NoError(t, err)
+			require.NoError(t, image.Remove(path))
+			if content != nil {
+				file, err := image.Create(path, vfs.WriteCategoryUnspecified)
+				require.NoError(t, err)
+				_, err = file.Write(slices.Clone(content))
+				require.NoError(t, err)
+			}
+			store, err := Open(Config{FS: image, Directory: dataDirectory, BootID: 1, MaxDiskBytes: testDiskBytes, MustExist: true, Logger: slog.New(slog.DiscardHandler)})
+			if err == nil {
+				_, err = store.ListReferences()
+				_ = store.Close()
+			}
+			if err != nil {
+				assert.ErrorIs(t, err, ErrDamaged, "%s, %s", name, description)
+			}
+		}
+		checkDamage("deleted", nil)
+		for offset := len(original) - 1; offset >= 0; offset -= 1 + len(original)/offsetCount {
+			checkDamage(fmt.Sprintf("shortened to %d bytes", offset), original[:offset])
+			altered := slices.Clone(original)
+			altered[offset] ^= 1 << (offset % 8)
+			checkDamage(fmt.Sprintf("altered at offset %d", offset), altered)
+		}
+	}
+}
