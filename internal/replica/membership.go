@@ -18,17 +18,24 @@ const minVoterCount = 3
 type membershipRequest struct {
 	change *pb.MembershipChange
 	done   func(*pb.Descriptor, *api.Error)
+	// isDemotion is set during the first of the two steps that remove a voter.
+	isDemotion bool
 }
 
 // ChangeMembership queues a change of one member. done gets the resulting descriptor.
+// A removal that fails may leave a voter as a learner.
 func (s *Set) ChangeMembership(groupID uint64, change *pb.MembershipChange, done func(*pb.Descriptor, *api.Error)) {
-	s.enqueue(Target{GroupID: groupID}, &proposal{request: &membershipRequest{change, done}})
+	s.enqueue(Target{GroupID: groupID}, &proposal{request: &membershipRequest{change: change, done: done}})
 }
 
 func (m *membershipRequest) complete(r *replica, err *api.Error) {
-	if err != nil {
+	switch {
+	case err != nil:
 		m.done(nil, err)
-	} else {
+	case m.isDemotion:
+		removal := &pb.MembershipChange{Kind: m.change.Kind, StoreId: m.change.StoreId, DescriptorIndex: r.getDescriptor().Index}
+		r.set.ChangeMembership(r.log.GroupID(), removal, m.done)
+	default:
 		m.done(r.getDescriptor(), nil)
 	}
 }
@@ -77,11 +84,17 @@ func (m *membershipRequest) plan(s *sequencer, descriptor *pb.Descriptor) (chang
 		member.Learner = false
 		return &raftpb.ConfChange{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: &member.ReplicaId}, ""
 	}
-	descriptor.Members = slices.DeleteFunc(descriptor.Members, func(other *pb.Member) bool { return other == member })
-	if !member.Learner && (descriptor.CountVoters() < minVoterCount || s.countCurrentVoters(descriptor) < descriptor.GetQuorum()) {
+	if member.Learner {
+		descriptor.Members = slices.DeleteFunc(descriptor.Members, func(other *pb.Member) bool { return other == member })
+		return &raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: &member.ReplicaId}, ""
+	}
+	// A voter becomes a learner first. Placement destroys a removed replica, and the others
+	// need its vote until they know that it has none. Storing the second entry tells them.
+	member.Learner, m.isDemotion = true, true
+	if descriptor.CountVoters() < minVoterCount || s.countCurrentVoters(descriptor) < descriptor.GetQuorum() {
 		return nil, "too few healthy voters would remain"
 	}
-	return &raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: &member.ReplicaId}, ""
+	return &raftpb.ConfChange{Type: raftpb.ConfChangeAddLearnerNode.Enum(), NodeId: &member.ReplicaId}, ""
 }
 
 func (r *replica) countCurrentVoters(descriptor *pb.Descriptor) (count int) {
