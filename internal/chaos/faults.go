@@ -3,6 +3,7 @@ package chaos
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"time"
 
@@ -97,19 +98,42 @@ func (e *episode) cutPowerOf(ctx context.Context, otherCount int) error {
 		}
 	}
 	sleep(ctx, chooseDuration(e.random, 100*time.Millisecond, 400*time.Millisecond))
-	var cuts, restarts errgroup.Group
-	for _, m := range members {
-		cuts.Go(func() error { return m.cutPower(ctx) })
-	}
-	if err := cuts.Wait(); err != nil {
+	if err := e.runOnEach(members, func(own *episode) error { return own.target.cutPower(ctx) }); err != nil {
 		return err
 	}
+	return e.runOnEach(members, func(own *episode) error { return own.holdAndRestart(ctx) })
+}
+
+// runOnEach runs step concurrently, with a copy of the episode that targets each of members.
+func (e *episode) runOnEach(members []*member, step func(*episode) error) error {
+	var steps errgroup.Group
 	for _, m := range members {
 		own := *e
 		own.target, own.random = m, forkRandom(e.random)
-		restarts.Go(func() error { return own.holdAndRestart(ctx) })
+		steps.Go(func() error { return step(&own) })
 	}
-	return restarts.Wait()
+	return steps.Wait()
+}
+
+// injectResize starts membership changes, which the following faults interrupt.
+func (e *episode) injectResize(ctx context.Context) error {
+	if len(e.members) < 5 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, livenessTimeout)
+	defer cancel()
+	for _, g := range e.workload.getHotGroups() {
+		replicaCount := chooseOne(e.random, 3, 5)
+		// A concurrent fault may leave too few live nodes for a while.
+		err := retryUntilSuccess(ctx, func() error {
+			_, err := g.SetReplicaCount(ctx, replicaCount)
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("set the replica count of group %s to %d: %w", g.Name(), replicaCount, err)
+		}
+	}
+	return nil
 }
 
 // chooseLinks returns the links from one side of a partition to the other: the
@@ -161,6 +185,10 @@ func (e *episode) holdDiskFaults(ctx context.Context, faults faultfs.Faults) err
 
 func (e *episode) injectFullDisk(ctx context.Context) error {
 	return e.holdDiskFaults(ctx, faultfs.Faults{FreeBytes: new(chooseOne[int64](e.random, 0, 64<<10, 4<<20, 64<<20))})
+}
+
+func (e *episode) injectAllFullDisks(ctx context.Context) error {
+	return e.runOnEach(e.members, func(own *episode) error { return own.injectFullDisk(ctx) })
 }
 
 func (e *episode) injectSlowDisk(ctx context.Context) error {

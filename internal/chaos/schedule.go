@@ -47,9 +47,11 @@ var faults = []fault{
 	{name: "partition", weight: 3, inject: (*episode).injectPartition, isLocal: true},
 	{name: "partition-one-way", weight: 2, inject: (*episode).injectOneWayPartition, isLocal: true},
 	{name: "disk-full", weight: 2, inject: (*episode).injectFullDisk, isLocal: true},
+	{name: "disk-full-all", weight: 1, inject: (*episode).injectAllFullDisks, isExclusive: true},
 	{name: "disk-slow", weight: 1, inject: (*episode).injectSlowDisk, isLocal: true},
 	{name: "disk-stall", weight: 1, inject: (*episode).injectStalledDisk, isLocal: true},
 	{name: "fsync-error", weight: 2, inject: (*episode).injectSyncError, isLocal: true},
+	{name: "resize", weight: 3, inject: (*episode).injectResize, isLocal: true},
 	{name: "wipe", weight: 1, inject: (*episode).injectWipe, isCrash: true, isDamaging: true},
 	{name: "restore", weight: 1, inject: (*episode).injectRestore, isCrash: true, isDamaging: true},
 	// A rollback is detectable only while a peer that witnessed the lost writes is reachable (I7).

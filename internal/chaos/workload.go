@@ -59,6 +59,7 @@ var clientRoles = []struct {
 	{(*workload).appendPipelined, 2, 150 * time.Millisecond},
 	{(*workload).importRecord, 6, 300 * time.Millisecond},
 	{(*workload).readFromLeader, 4, 60 * time.Millisecond},
+	{(*workload).readFromEachReplica, 2, 40 * time.Millisecond},
 	{(*workload).readFromFollower, 3, 60 * time.Millisecond},
 	{(*workload).consumeAndTruncate, 3, 300 * time.Millisecond},
 }

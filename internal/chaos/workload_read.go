@@ -4,6 +4,8 @@ import (
 	"context"
 	"encoding/binary"
 	"math/rand/v2"
+	"sync"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -82,6 +84,21 @@ func (w *workload) readFromLeader(ctx context.Context, random *rand.Rand, g *gro
 	} else {
 		_, _ = w.getStatus(ctx, g)
 	}
+}
+
+// readFromEachReplica asks every replica for a leader read. The client's route
+// soon leaves a deposed leader, so only these reads would find it answering.
+func (w *workload) readFromEachReplica(ctx context.Context, _ *rand.Rand, g *group) {
+	const timeout = 50 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var reads sync.WaitGroup
+	for _, address := range g.GetRoute().GetReplicas() {
+		reads.Go(func() {
+			_, _ = w.readPage(ctx, g, g.nextOffset.Load(), client.ReadOptions{Address: address, MaxRecords: 1})
+		})
+	}
+	reads.Wait()
 }
 
 func (w *workload) getStatus(ctx context.Context, g *group) (*api.GroupStatus, error) {
