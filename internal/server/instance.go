@@ -56,7 +56,8 @@ func (s *server) openInstance() (*instance, error) {
 		Logger:      config.Logger,
 	})
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("start placement: %w", err), opened.Close())
+		// A peer may have proved the store lost since Open. Run must then see ErrStoreLost.
+		return nil, errors.Join(fmt.Errorf("start placement: %w", err), opened.Err(), opened.Close())
 	}
 	i := &instance{
 		server: s, node: opened, placement: service,
