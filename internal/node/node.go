@@ -172,7 +172,7 @@ func (n *Node) start(contents *logstore.Contents) error {
 	loaded.Wait()
 	n.startMaintenance()
 	n.config.Logger.Info("recovery finished", "store_id", fmt.Sprintf("%016x", n.storeID), "replicas", len(contents.Replicas),
-		"side_files", contents.Files.FileCount, "removed_orphans", contents.Files.OrphanCount,
+		"side_files", contents.Files.FileCount, "unreferenced_files", contents.Files.OrphanCount,
 		"removed_staged", contents.Files.StagedCount, "damaged_files", contents.Files.DamagedCount)
 	return n.Err()
 }
