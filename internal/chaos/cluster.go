@@ -1,10 +1,12 @@
 package chaos
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"regexp"
 	"syscall"
 	"time"
@@ -99,6 +101,20 @@ func (m *member) checkDirectory(allowOrphans bool) (*node.FsckReport, error) {
 		return nil, fmt.Errorf("fsck of node %d: %+v", m.Index, *result)
 	}
 	return result, nil
+}
+
+// waitUntilLostStoreRemoved checks that the node deletes the files of a lost
+// store, which it keeps until it hears that every group has replaced that store.
+func (m *member) waitUntilLostStoreRemoved(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, livenessTimeout)
+	defer cancel()
+	return retryUntilSuccess(ctx, func() error {
+		identity, err := os.ReadFile(filepath.Join(m.Directory, "store.json"))
+		if bytes.Contains(identity, []byte("former_store_ids")) {
+			return fmt.Errorf("node %d still keeps the files of a lost store %v after the rebuild", m.Index, livenessTimeout)
+		}
+		return err
+	})
 }
 
 var panicPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE).*$`)

@@ -29,6 +29,8 @@ type Config struct {
 	NodeCount  int
 	// Binary is the sidelog executable. The default is os.Executable().
 	Binary string
+	// ServeArgs are added to the command line of each local node.
+	ServeArgs []string
 	// Directory is the parent of the run's temporary directory.
 	Directory string
 	// Addresses selects an existing cluster, into which the run injects no faults.

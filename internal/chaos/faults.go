@@ -206,7 +206,7 @@ func (e *episode) injectStalledDisk(ctx context.Context) error {
 // injectSyncError lets the node exit, as it must after a failed sync of the WAL
 // or a directory. If it continues, a power loss drops the bytes that failed.
 func (e *episode) injectSyncError(ctx context.Context) error {
-	rule := faultfs.Rule{Operations: syncOperations, PathPattern: chooseOne(e.random, "*.log", "*.staged", "side"), Error: faultfs.EIO, Count: 1 + e.random.IntN(3)}
+	rule := faultfs.Rule{Operations: syncOperations, PathPattern: chooseOne(e.random, "*.log", "*.sst", "MANIFEST-*", "*.staged", "side"), Error: faultfs.EIO, Count: 1 + e.random.IntN(3)}
 	e.ledGroups = nil // The moment of the failure is unknown.
 	if err := e.target.setDiskFaults(ctx, faultfs.Faults{Rules: []faultfs.Rule{rule}}); err != nil {
 		return err

@@ -7,6 +7,7 @@ package chaos
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -165,7 +166,7 @@ func (e *episode) waitForRebuild(ctx context.Context) error {
 		return err
 	}
 	e.report.Rebuild.addSample(time.Since(startTime))
-	err := e.checkStoreIDs(ctx)
+	err := errors.Join(e.checkStoreIDs(ctx), e.target.waitUntilLostStoreRemoved(ctx))
 	e.target.isDamaged = false
 	return err
 }

@@ -36,7 +36,7 @@ type workload struct {
 type group struct {
 	*client.Group
 	history history.Group
-	// isArchive marks a group that is never truncated and gets no imports.
+	// isArchive marks a group that is never truncated and gets no large records.
 	isArchive bool
 	// nextOffset is a recent next offset, from which the clients choose their arguments.
 	nextOffset atomic.Uint64
@@ -57,6 +57,7 @@ var clientRoles = []struct {
 	{(*workload).appendKeyed, 3, 60 * time.Millisecond},
 	{(*workload).appendConditional, 3, 60 * time.Millisecond},
 	{(*workload).appendPipelined, 2, 150 * time.Millisecond},
+	{(*workload).appendLargeInline, 1, 100 * time.Millisecond},
 	{(*workload).importRecord, 6, 300 * time.Millisecond},
 	{(*workload).readFromLeader, 4, 60 * time.Millisecond},
 	{(*workload).readFromEachReplica, 2, 40 * time.Millisecond},

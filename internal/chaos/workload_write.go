@@ -126,6 +126,13 @@ func (w *workload) appendPipelined(ctx context.Context, random *rand.Rand, g *gr
 	pending.Wait()
 }
 
+// appendLargeInline makes the main stores flush and compact during the faults.
+func (w *workload) appendLargeInline(ctx context.Context, random *rand.Rand, g *group) {
+	if !g.isArchive {
+		_, _ = w.appendBatch(ctx, g, w.newBatch(random, 1+random.IntN(2), 0, api.SideloadThresholdBytes-1))
+	}
+}
+
 func (w *workload) importRecord(ctx context.Context, random *rand.Rand, g *group) {
 	if g.isArchive {
 		return
