@@ -51,6 +51,8 @@ type Config struct {
 	Binary string `json:"-"`
 	// Directory is the parent of the temporary data directory.
 	Directory string `json:"-"`
+	// GenerateTLS secures the nodes and the client with temporary certificates.
+	GenerateTLS bool `json:"-"`
 	// ServeArgs are added to each node's command line.
 	ServeArgs []string `json:"-"`
 	// ProbeDuration is the time spent on each method of the disk probe. 0 disables it.
@@ -93,6 +95,8 @@ func (c Config) Validate() error {
 	require(c.FiveReplicaShare >= 0 && c.FiveReplicaShare <= 1, "five-replica share %g is not in [0, 1]", c.FiveReplicaShare)
 	require(c.ReadBackShare >= 0 && c.ReadBackShare <= 1, "read-back share %g is not in [0, 1]", c.ReadBackShare)
 	require(c.ClientCount <= 1 || !isLocal && !c.StartAt.IsZero(), "client count %d needs the address of a cluster and a start time", c.ClientCount)
+	require(!c.GenerateTLS || isLocal && c.TLS == nil, "temporary certificates need a local cluster and no certificate directory")
+	require(!c.GenerateTLS || c.Fault.Kind != FaultPowerLoss, "fault %s does not work with TLS", FaultPowerLoss)
 	require(!isLocal || c.NodeCount >= 3, "node count %d is below 3", c.NodeCount)
 	require(!isLocal || c.NodeCount >= 5 || c.FiveReplicaShare == 0, "five-replica share %g needs 5 nodes, not %d", c.FiveReplicaShare, c.NodeCount)
 	if fault := c.Fault; fault.Kind != "" {

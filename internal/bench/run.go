@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"runtime/debug"
 	"sync"
 	"time"
@@ -73,6 +74,14 @@ func runLocal(ctx context.Context, config Config) (measurements *Measurements, e
 }
 
 func measureLocalCluster(ctx context.Context, config Config, directory string) (*Measurements, error) {
+	if config.GenerateTLS {
+		certDirectory := filepath.Join(directory, "certs")
+		var err error
+		if config.TLS, err = generateCertificates(certDirectory); err != nil {
+			return nil, fmt.Errorf("generate certificates: %w", err)
+		}
+		config.ServeArgs = append([]string{"--cert-dir", certDirectory}, config.ServeArgs...)
+	}
 	config.logProgress("starting %d nodes", config.NodeCount)
 	cluster, err := devcluster.Start(ctx, devcluster.Config{
 		Binary: config.Binary, Directory: directory, NodeCount: config.NodeCount, ExtraArgs: config.ServeArgs,

@@ -114,3 +114,13 @@ func TestCanceledRunDeletesItsData(t *testing.T) {
 	require.ErrorIs(t, err, context.Canceled)
 	requireEmptyDirectory(t, config.Directory)
 }
+
+func TestRunWithTLS(t *testing.T) {
+	config := newLightConfig(t)
+	config.GenerateTLS = true
+	report, err := Run(t.Context(), config)
+	require.NoError(t, err)
+	require.Empty(t, report.Checks.Errors)
+	require.Positive(t, report.Checks.RecordCount)
+	requireEmptyDirectory(t, config.Directory)
+}

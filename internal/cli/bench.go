@@ -80,6 +80,7 @@ func addWorkloadFlags(flags *pflag.FlagSet, c *bench.Config) {
 func addBenchClusterFlags(flags *pflag.FlagSet, c *bench.Config) {
 	flags.IntVar(&c.NodeCount, "nodes", c.NodeCount, "number of local nodes")
 	flags.StringVar(&c.Directory, "dir", "", "parent of the local nodes' temporary directory (default: the system's)")
+	flags.BoolVar(&c.GenerateTLS, "tls", false, "secure the local nodes and the client with temporary certificates")
 	flags.StringArrayVar(&c.ServeArgs, "serve-arg", nil, "extra argument of each local node; repeatable")
 	addSizeFlag(flags, &c.DiskBudgetBytes, "disk-budget", 0, "limit on stored imports per host (default: half of its free space)")
 	flags.DurationVar(&c.ProbeDuration, "disk-probe", c.ProbeDuration, "time to measure the local disk with each of 3 methods; 0 to skip")
