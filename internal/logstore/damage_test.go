@@ -6,10 +6,13 @@ import (
 	"log/slog"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/internal/faultfs"
 )
 
 // TestDamagedFileIsReportedAsDamage deletes, shortens and alters each file of the
@@ -57,4 +60,30 @@ func TestDamagedFileIsReportedAsDamage(t *testing.T) {
 			checkDamage(fmt.Sprintf("altered at offset %d", offset), altered)
 		}
 	}
+}
+
+// The edit of a failed MANIFEST sync stays readable, so a repeated flush would add every key twice.
+func TestFailedManifestSyncIsNeverRetried(t *testing.T) {
+	n := startNodeWithImports(t)
+	n.injectError(faultfs.OperationSync, "MANIFEST-*", 1)
+	flushed, err := n.store.db.AsyncFlush()
+	require.NoError(t, err)
+	<-n.store.pebbleContext.Done()
+	select {
+	case <-flushed:
+		assert.Fail(t, "the flush was repeated")
+	case <-time.After(3 * flushRetryInterval):
+	}
+	n.close()
+	n.open()
+	n.requireConsistent()
+}
+
+func TestFailedManifestSyncEndsOpen(t *testing.T) {
+	n := startNodeWithImports(t)
+	n.close()
+	n.injectError(faultfs.OperationSync, "MANIFEST-*", 1)
+	_, err := Open(Config{FS: n.fs, Directory: dataDirectory, BootID: 1, MustExist: true, Logger: slog.New(slog.DiscardHandler)})
+	require.ErrorContains(t, err, "MANIFEST sync failed")
+	require.NotErrorIs(t, err, ErrDamaged)
 }

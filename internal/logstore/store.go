@@ -71,13 +71,17 @@ type Store struct {
 	db      *pebble.DB
 	failure atomic.Pointer[error]
 	history history
+	// pebbleContext ends with the first error that Pebble considers fatal.
+	pebbleContext context.Context
+	stopPebble    context.CancelCauseFunc
 }
 
 // Open opens or creates the main store. It changes no side file.
 func Open(config Config) (*Store, error) {
 	s := &Store{config: config}
+	s.pebbleContext, s.stopPebble = context.WithCancelCause(context.Background())
 	path := config.FS.PathJoin(config.Directory, DirectoryName)
-	db, err := pebble.Open(path, s.makePebbleOptions())
+	db, err := s.openPebble(path)
 	if err != nil {
 		if hasMissingData(err) {
 			err = fmt.Errorf("%w: %w", ErrDamaged, err)
@@ -95,6 +99,30 @@ func Open(config Config) (*Store, error) {
 	return s, nil
 }
 
+// openPebble returns at a fatal error. pebble.Open may not: it repeats the flush
+// of the replayed WAL until that succeeds, which failStopFS then prevents.
+func (s *Store) openPebble(path string) (*pebble.DB, error) {
+	var db *pebble.DB
+	result := make(chan error)
+	go func() {
+		var err error
+		db, err = pebble.Open(path, s.makePebbleOptions())
+		select {
+		case result <- err:
+		case <-s.pebbleContext.Done():
+			if err == nil {
+				_ = db.Close()
+			}
+		}
+	}()
+	select {
+	case err := <-result:
+		return db, err
+	case <-s.pebbleContext.Done():
+		return nil, context.Cause(s.pebbleContext)
+	}
+}
+
 // hasMissingData reports whether pebble.Open failed on a missing or short file.
 // ErrDBNotPristine means a missing format marker. A short table has no error type.
 func hasMissingData(err error) bool {
@@ -108,7 +136,7 @@ func (s *Store) makePebbleOptions() *pebble.Options {
 		memTableBytes = min(memTableBytes, max(minMemTableBytes, s.config.MaxDiskBytes/64))
 	}
 	options := &pebble.Options{
-		FS:                          orderedMarkerFS{s.config.FS},
+		FS:                          orderedMarkerFS{failStopFS{s.config.FS, s.pebbleContext}},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		ErrorIfNotExists:            s.config.MustExist,
 		ReadOnly:                    s.config.ReadOnly,
@@ -221,5 +249,7 @@ func (l pebbleLogger) Errorf(format string, args ...any) {
 // Fatalf returns, after which Pebble may report a failed write as a success.
 // Every commit therefore checks Store.failure before it reports its own result.
 func (l pebbleLogger) Fatalf(format string, args ...any) {
-	_ = l.store.fail(fmt.Errorf("pebble: %s", fmt.Sprintf(format, args...)))
+	err := fmt.Errorf("pebble: %s", fmt.Sprintf(format, args...))
+	_ = l.store.fail(err)
+	l.store.stopPebble(err)
 }
