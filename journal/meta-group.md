@@ -27,8 +27,8 @@ Creation and deletion each take one meta commit, and all requests that arrive du
 (deleted), or the replica ID is below a committed descriptor's `next_replica_id` and absent (removed). Both hold for
 every later catalog, so even a deposed controller's removals are right. A replica of a group ID that the catalog never
 issued is kept and shown by `verify`. That also keeps a rebuild from the nodes possible: every node reports whole
-descriptors, and an empty catalog would destroy nothing. A rebuild must set `next_group_id` only after it has recorded
-every group that the nodes hold.
+descriptors, and an empty catalog would destroy nothing. [Lossy recovery](lossy-recovery.md) describes how a rebuild
+keeps that rule safe.
 
 **The controller has no I/O.** It edits a tentative copy; the service commits the mutations, then sends the actions,
 and discards the controller if a commit fails. Keeping pending and committed state side by side was the first idea; it

@@ -55,6 +55,11 @@ func (s shell) listGroupIDs() map[string]uint64 {
 	return groupIDs
 }
 
+func (s shell) countLiveNodes() int {
+	s.t.Helper()
+	return len(slices.DeleteFunc(runJSON[nodeList](s, "node", "list").Nodes, func(node nodeOutput) bool { return !node.Live }))
+}
+
 func killNodes(t *testing.T, nodes ...*devcluster.Node) {
 	t.Helper()
 	for _, node := range nodes {
@@ -156,6 +161,9 @@ func TestRecoverGroupStopsAtDamagedRecord(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, []byte(generateData(2, sideloadedBytes)), 0o644))
 
 	sh.requireFailure("the record at offset 1 is damaged", "recover", "group", "g", "--accept-data-loss")
+	require.Equal(t, "last\n", sh.run("read", "g", "--consistency", "follower", "--from", "2"))
+	sh.requireFailure("it is live", "node", "mark-lost", nodes[2].Address)
+	require.Equal(t, "lost", runJSON[nodeOutput](sh, "node", "mark-lost", nodes[0].Address).State)
 	require.Contains(t, sh.run("recover", "group", "g", "--accept-data-loss", "--before-offset", "1"), "kept offsets [0, 1)")
 	require.Equal(t, uint64(1), sh.getGroupStatus("g").Cursors[0].Offset)
 	sh.withInput("other bytes").run("append", "g", "--key", "large", "--expected-offset", "1")
@@ -189,10 +197,7 @@ func TestRecoverFromOneOfThreeNodes(t *testing.T) {
 		require.NoError(t, os.RemoveAll(node.Directory))
 	}
 	restartNodes(t, replaced...)
-	waitUntil(t, "the new nodes are live", func() bool {
-		nodes := runJSON[nodeList](sh, "node", "list").Nodes
-		return len(slices.DeleteFunc(nodes, func(node nodeOutput) bool { return !node.Live })) == 3
-	})
+	waitUntil(t, "the new nodes are live", func() bool { return sh.countLiveNodes() == 3 })
 	require.Len(t, runJSONLines[api.RecoverGroupResponse](sh, "recover", "group", "--all", "--accept-data-loss"), 2)
 	require.Empty(t, sh.run("recover", "group", "--all", "--accept-data-loss"))
 	require.Greater(t, runJSON[api.Route](sh, "group", "create", "deleted").GroupId, before["deleted"])
@@ -207,8 +212,17 @@ func TestRecoverFromOneOfThreeNodes(t *testing.T) {
 	sh.run("group", "create", "c")
 }
 
-func TestFormerMetaMajorityReturnsWithItsGroups(t *testing.T) {
+func TestFormerMetaMajorityRestarts(t *testing.T) {
 	t.Parallel()
+	checkReturnOfFormerMetaMajority(t, (*devcluster.Node).Kill, (*devcluster.Node).StartProcess)
+}
+
+func TestFormerMetaMajorityResumes(t *testing.T) {
+	t.Parallel()
+	checkReturnOfFormerMetaMajority(t, (*devcluster.Node).Pause, (*devcluster.Node).Resume)
+}
+
+func checkReturnOfFormerMetaMajority(t *testing.T, stopNode, startNode func(*devcluster.Node) error) {
 	sh, cluster := startFiveNodes(t)
 	names := []string{"a", "b", "c", "d", "e", "f"}
 	sh.run(append([]string{"group", "create"}, names...)...)
@@ -218,12 +232,18 @@ func TestFormerMetaMajorityReturnsWithItsGroups(t *testing.T) {
 	before := sh.listGroupIDs()
 	// Group a and a majority of the meta group are on the unreachable nodes.
 	returning := findReplicaNodes(sh, cluster, "a")
-	killNodes(t, returning...)
-	require.Len(t, runJSON[api.RecoverMetaResponse](sh, "recover", "meta", "--accept-data-loss").Unreachable, 3)
-	require.NotContains(t, sh.listGroupIDs(), "a")
+	reachable := shell{t: t, addresses: slices.Clone(sh.addresses)}
+	for _, node := range returning {
+		require.NoError(t, stopNode(node))
+		reachable.addresses = slices.DeleteFunc(reachable.addresses, func(address string) bool { return address == node.Address })
+	}
+	require.Len(t, runJSON[api.RecoverMetaResponse](reachable, "recover", "meta", "--accept-data-loss").Unreachable, 3)
+	require.NotContains(t, reachable.listGroupIDs(), "a")
 
-	restartNodes(t, returning...)
-	waitUntil(t, "all groups are listed", func() bool { return len(sh.listGroupIDs()) == len(names) })
+	for _, node := range returning {
+		require.NoError(t, startNode(node))
+	}
+	waitUntil(t, "all nodes report to the new meta group", func() bool { return reachable.countLiveNodes() == len(cluster.Nodes) })
 	before["new"] = runJSON[api.Route](sh, "group", "create", "new").GroupId
 	require.Greater(t, before["new"], before["f"])
 	for _, address := range sh.addresses {

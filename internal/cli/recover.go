@@ -18,7 +18,7 @@ import (
 
 const (
 	acceptDataLossFlag    = "accept-data-loss"
-	maxRecoveriesInFlight = 64
+	maxRecoveriesInFlight = 256
 )
 
 var errPreview = errors.New("nothing was changed; if the unreachable nodes will never return, repeat the command with --" + acceptDataLossFlag)

@@ -1,12 +1,14 @@
 package placement
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/milvale/sidelog/api"
@@ -15,6 +17,8 @@ import (
 
 // maxResponseBytes holds the replica list of a node with a million replicas.
 const maxResponseBytes = 512 << 20
+
+const reconnectTimeout = 500 * time.Millisecond
 
 // connectionPool keeps one gRPC channel per address. A channel closes its
 // connection when idle, so a node normally holds one: to the meta leader.
@@ -62,6 +66,19 @@ func (p *connectionPool) getPeer(address string) (metapb.PeerClient, error) {
 		return nil, err
 	}
 	return metapb.NewPeerClient(channel), nil
+}
+
+// reconnect precedes a call whose failure counts as evidence that the node is
+// down. A channel fails calls at once during its backoff, even if the node is back.
+func (p *connectionPool) reconnect(ctx context.Context, address string) {
+	channel, err := p.getChannel(address)
+	if err != nil || channel.GetState() != connectivity.TransientFailure {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, reconnectTimeout)
+	defer cancel()
+	channel.ResetConnectBackoff()
+	channel.WaitForStateChange(ctx, connectivity.TransientFailure)
 }
 
 func (p *connectionPool) close() {

@@ -31,6 +31,7 @@ func (s *Service) takeInventory(ctx context.Context, addresses map[uint64]string
 	failures := s.callStores(addresses, func(storeID uint64, peer metapb.PeerClient) error {
 		ctx, cancel := context.WithTimeout(ctx, inventoryTimeout)
 		defer cancel()
+		s.connections.reconnect(ctx, addresses[storeID])
 		response, err := peer.ListReplicas(ctx, &metapb.ListReplicasRequest{Recipient: s.buildRecipient(storeID), Prefix: prefix})
 		mu.Lock()
 		defer mu.Unlock()

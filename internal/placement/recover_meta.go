@@ -110,6 +110,7 @@ func (s *Service) surveyNodes(ctx context.Context) survey {
 		}
 		pending = nil
 		for i, identity := range mapConcurrently(addresses, storeConcurrency, func(address string) *metapb.Identity {
+			s.connections.reconnect(ctx, address)
 			identity, _ := s.probe(ctx, address, &metapb.ProbeRequest{IsRecovery: true}) // nil if unreachable
 			return identity
 		}) {

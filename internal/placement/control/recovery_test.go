@@ -1,0 +1,104 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/placement/catalog"
+	"github.com/milvale/sidelog/internal/placement/metapb"
+)
+
+// recoveryFixture is a catalog and its controller, with the live stores 1 to 3.
+type recoveryFixture struct {
+	*Controller
+	committed  *catalog.Catalog
+	metaConfig *pb.Descriptor
+}
+
+func newRecoveryFixture(metaConfig *pb.Descriptor) *recoveryFixture {
+	f := &recoveryFixture{committed: catalog.New(), metaConfig: metaConfig}
+	f.changeLeader()
+	return f
+}
+
+// changeLeader starts a new controller from a snapshot of the catalog.
+func (f *recoveryFixture) changeLeader() {
+	snapshot := f.committed.BuildSnapshot()
+	f.committed = catalog.New()
+	f.committed.Apply(snapshot)
+	f.Controller = New(f.committed, f.metaConfig, time.Hour, time.Unix(1, 0))
+	for storeID := range uint64(3) {
+		f.reportReplicas(storeID + 1)
+	}
+}
+
+// reportReplicas commits the resulting plan, and returns the groups whose replicas it removes.
+func (f *recoveryFixture) reportReplicas(storeID uint64, configs ...*pb.Descriptor) (removedIDs []uint64) {
+	request := &metapb.ReportRequest{Status: &api.NodeStatus{StoreId: storeID, Address: string(rune('a' + storeID))}}
+	for _, config := range configs {
+		request.Replicas = append(request.Replicas, &metapb.ReplicaReport{Replica: &pb.ReplicaSummary{Group: config, ReplicaId: config.FindStore(storeID).ReplicaId}})
+	}
+	f.Report(request, f.now)
+	plan := f.Plan(f.now)
+	for _, mutation := range plan.Mutations {
+		f.committed.Apply(mutation)
+	}
+	for _, batch := range plan.Batches {
+		for _, action := range batch.Actions {
+			if action.Kind == metapb.Action_KIND_REMOVE && batch.StoreID == storeID {
+				removedIDs = append(removedIDs, action.GroupId)
+			}
+		}
+	}
+	return removedIDs
+}
+
+func TestInterruptedRecoveryRemovesOnlyTheCopy(t *testing.T) {
+	f := newRecoveryFixture(catalog.NewDescriptor(catalog.MetaGroupID, catalog.MetaGroupName, []uint64{1, 2, 3}))
+	formerID, err := f.CreateGroup("g", 3)
+	require.NoError(t, err)
+	former := f.GetConfig(formerID)
+	interrupted, err := f.BeginRecovery(formerID, 1)
+	require.NoError(t, err)
+	require.Empty(t, f.reportReplicas(1, former, interrupted))
+
+	f.changeLeader()
+	require.Equal(t, []uint64{interrupted.GroupId}, f.reportReplicas(1, former, interrupted))
+	require.Equal(t, formerID, f.committed.FindGroup("g").Config.GroupId)
+
+	repeated, err := f.BeginRecovery(formerID, 2)
+	require.NoError(t, err)
+	concurrent, err := f.BeginRecovery(formerID, 2)
+	require.NoError(t, err)
+	require.Greater(t, repeated.GroupId, interrupted.GroupId)
+	require.NoError(t, f.FinishRecovery(formerID, repeated))
+	require.Error(t, f.FinishRecovery(formerID, concurrent))
+	f.EndRecovery(repeated)
+	f.EndRecovery(concurrent)
+	require.ElementsMatch(t, []uint64{formerID, concurrent.GroupId}, f.reportReplicas(2, repeated))
+	require.Equal(t, repeated.GroupId, f.committed.FindGroup("g").Config.GroupId)
+}
+
+func TestRecoveredMetaGroupDestroysOnlyWhatItDeleted(t *testing.T) {
+	f := newRecoveryFixture(catalog.NewMetaDescriptor(1, 1))
+	stores := []uint64{1, 2, 3}
+	late, shadowed := catalog.NewDescriptor(5, "late", stores), catalog.NewDescriptor(6, "taken", stores)
+	newID, err := f.CreateGroup("taken", 3)
+	require.NoError(t, err)
+	require.Equal(t, uint64(catalog.GenerationStride), newID)
+	require.Empty(t, f.reportReplicas(1, late, shadowed))
+	require.Equal(t, late.GroupId, f.committed.FindGroup("late").Config.GroupId)
+	require.Equal(t, newID, f.committed.FindGroup("taken").Config.GroupId)
+
+	f.DeleteGroup(late.GroupId)
+	f.DeleteGroup(newID)
+	f.reportReplicas(1)
+	f.changeLeader()
+	require.Equal(t, []uint64{late.GroupId}, f.reportReplicas(2, late, shadowed))
+	require.Nil(t, f.committed.FindGroup("late"))
+	require.Equal(t, shadowed.GroupId, f.committed.FindGroup("taken").Config.GroupId)
+}
