@@ -130,13 +130,15 @@ func (d *directory) loadIdentity() error {
 	if err != nil {
 		return err
 	}
-	if err := json.Unmarshal(data, &d.identity); err != nil {
+	// Unmarshal skips a field of another type, so the version is known even if a later format changed the others.
+	err = json.Unmarshal(data, &d.identity)
+	if version := d.identity.FormatVersion; version != FormatVersion && (err == nil || version != 0) {
+		return fmt.Errorf("%s has format version %d, and this release supports version %d", identityFileName, version, FormatVersion)
+	}
+	if err != nil {
 		return fmt.Errorf("decode %s: %w", identityFileName, err)
 	}
 	d.clusterID.Store(d.identity.ClusterID)
-	if d.identity.FormatVersion != FormatVersion {
-		return fmt.Errorf("%s has format version %d, and this release supports version %d", identityFileName, d.identity.FormatVersion, FormatVersion)
-	}
 	return nil
 }
 

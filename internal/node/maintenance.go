@@ -107,18 +107,22 @@ func (n *Node) updatePeers() error {
 func (n *Node) newCompactor() func() error {
 	const minGarbageBytes = 1 << 20
 	var previousStamp logstore.Stamp
-	// peakBytes is the most that the logs held, or the store occupied at start, since the last compaction.
-	peakBytes := uint64(n.store.GetTableBytes())
+	// peakBytes is the most that the logs or the tables held since the last compaction. The
+	// tables show records that came and went between two steps. overheadBytes is what
+	// they held besides the records after that compaction.
+	var peakBytes, overheadBytes uint64
 	return func() error {
 		stamp, liveBytes := n.store.GetStamp(), n.sumReplicas().InlineBytes
 		isIdle, isShortOfSpace := stamp == previousStamp, n.files.GetSpaceLevel() != sidestore.SpaceOK
-		previousStamp, peakBytes = stamp, max(peakBytes, liveBytes)
+		previousStamp, peakBytes = stamp, max(peakBytes, liveBytes, max(uint64(n.store.GetTableBytes()), overheadBytes)-overheadBytes)
 		garbageBytes := peakBytes - liveBytes
-		if garbageBytes < minGarbageBytes || !((isIdle && garbageBytes > liveBytes) || (isShortOfSpace && garbageBytes > liveBytes/16)) {
+		isWorthwhile := (isIdle && garbageBytes > liveBytes) || (isShortOfSpace && garbageBytes > liveBytes/16)
+		if garbageBytes < minGarbageBytes || !isWorthwhile {
 			return nil
 		}
-		peakBytes = liveBytes
-		return n.store.Compact(n.ctx)
+		err := n.store.Compact(n.ctx)
+		peakBytes, overheadBytes = liveBytes, max(uint64(n.store.GetTableBytes()), liveBytes)-liveBytes
+		return err
 	}
 }
 

@@ -1,0 +1,236 @@
+package node
+
+import (
+	"bytes"
+	"math"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
+)
+
+// copyDirectory returns a copy of a stopped node's real directory.
+func (n *testNode) copyDirectory() string {
+	path := filepath.Join(n.cluster.t.TempDir(), "copy")
+	require.NoError(n.cluster.t, os.CopyFS(path, os.DirFS(n.options.Directory)))
+	return path
+}
+
+// replaceMember does what placement does for a node that returns as a new store.
+func (g testGroup) replaceMember(formerID uint64, successor *testNode) {
+	g.t.Helper()
+	for _, n := range g.nodes {
+		require.NoError(g.t, n.SetAddresses(map[uint64]string{successor.StoreID(): successor.options.Address}))
+	}
+	for _, change := range []*pb.MembershipChange{
+		{Kind: pb.MembershipChange_KIND_ADD_LEARNER, StoreId: successor.StoreID()},
+		{Kind: pb.MembershipChange_KIND_PROMOTE, StoreId: successor.StoreID()},
+		{Kind: pb.MembershipChange_KIND_REMOVE, StoreId: formerID},
+	} {
+		waitUntil(g.t, change.Kind.String()+" is committed", func() bool {
+			leader := g.getLeader()
+			summary, err := leader.GetReplica(g.t.Context(), g.id)
+			require.NoError(g.t, err)
+			change.DescriptorIndex = summary.Group.Index
+			_, err = leader.ChangeMembership(g.t.Context(), g.id, change)
+			return err == nil
+		})
+	}
+}
+
+func (n *testNode) waitUntilLost() {
+	n.cluster.t.Helper()
+	waitUntil(n.cluster.t, "the node has stopped", func() bool { return n.Err() != nil })
+	require.ErrorIs(n.cluster.t, n.Err(), ErrStoreLost)
+}
+
+func TestCurrentCopyServesOnlyAfterConfirmation(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, data := createGroupWithPayload(c)
+		moved, storeID := c.nodes[2], c.nodes[2].StoreID()
+		moved.stop()
+		c.nodes[1].stop()
+		moved.options.Directory = moved.copyDirectory()
+		for range 2 {
+			moved.restart()
+			time.Sleep(5 * time.Second)
+			_, err := g.getStatus(moved, api.Consistency_CONSISTENCY_FOLLOWER)
+			require.ErrorContains(t, err, "was copied")
+		}
+		c.nodes[1].start()
+		g.requireRecords(moved, 0, data)
+		require.Equal(t, storeID, moved.StoreID())
+		waitUntil(t, "the confirmation is stored", func() bool { return !moved.directory.getIdentity().IsCopy })
+		c.nodes[1].stop()
+		moved.restart()
+		g.appendRecords([]byte("needs the moved node"))
+	}, withRealDirectory)
+}
+
+func TestOldCopyCannotEraseAcknowledgedRecord(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, data := createGroupWithPayload(c)
+		holder, lagging, restored := c.nodes[0], c.nodes[1], c.nodes[2]
+		formerID := restored.StoreID()
+		lagging.stop()
+		restored.stop()
+		oldCopy := restored.copyDirectory()
+		restored.start()
+		g.moveLeader(holder)
+		g.appendRecords([]byte("acknowledged"))
+		c.stopNodes()
+
+		// These two are a majority, and neither has the record or knows of it.
+		restored.options.Directory = oldCopy
+		restored.start()
+		lagging.start()
+		time.Sleep(30 * time.Second)
+		for _, n := range []*testNode{lagging, restored} {
+			_, err := g.getStatus(n, api.Consistency_CONSISTENCY_LEADER)
+			require.Error(t, err)
+		}
+		holder.start()
+		restored.waitUntilLost()
+		restored.restart()
+		require.Equal(t, []uint64{formerID}, restored.FormerStoreIDs())
+		g.replaceMember(formerID, restored)
+		g.requireRecordsOnAll(0, data, []byte("after"), []byte("acknowledged"))
+	}, withRealDirectory)
+}
+
+func TestRolledBackDiskIsDetectedByPeer(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, data := createGroupWithPayload(c)
+		rolledBack, formerID := c.nodes[2], c.nodes[2].StoreID()
+		image := rolledBack.takeCrashImage(1)
+		c.nodes[1].stop()
+		g.appendRecords([]byte("acknowledged"))
+		rolledBack.stop()
+		rolledBack.baseFS = image
+		rolledBack.start()
+		rolledBack.waitUntilLost()
+		rolledBack.restart()
+		require.NotEqual(t, formerID, rolledBack.StoreID())
+		c.nodes[1].start()
+		g.replaceMember(formerID, rolledBack)
+		g.requireRecordsOnAll(0, data, []byte("after"), []byte("acknowledged"))
+	})
+}
+
+// forEachMainStoreFile calls damage with the path, within the data directory, of each file whose name contains part.
+func (n *testNode) forEachMainStoreFile(part string, damage func(path string)) {
+	names, err := n.baseFS.List("/data/db")
+	require.NoError(n.cluster.t, err)
+	for _, name := range names {
+		if strings.Contains(name, part) {
+			damage("db/" + name)
+		}
+	}
+}
+
+func TestDamagedMainStoreKeepsSideFiles(t *testing.T) {
+	removeFiles := func(part string) func(*testNode) {
+		return func(n *testNode) {
+			n.forEachMainStoreFile(part, func(path string) { require.NoError(n.cluster.t, n.baseFS.Remove("/data/"+path)) })
+		}
+	}
+	overwriteFiles := func(part string) func(*testNode) {
+		return func(n *testNode) {
+			n.forEachMainStoreFile(part, func(path string) { n.writeFile(path, 20, bytes.Repeat([]byte{0xa5}, 16)) })
+		}
+	}
+	for name, damage := range map[string]func(*testNode){
+		"empty directory":  removeFiles(""),
+		"missing WAL":      removeFiles(".log"),
+		"missing manifest": removeFiles("MANIFEST"),
+		"missing table":    removeFiles(".sst"),
+		"corrupt WAL":      overwriteFiles(".log"),
+		"corrupt manifest": overwriteFiles("MANIFEST"),
+		"corrupt table":    overwriteFiles(".sst"),
+		"marked as lost": func(n *testNode) {
+			require.NoError(n.cluster.t, n.directory.updateIdentity(func(i *identity) { i.IsLost = true }))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, func(t *testing.T, c *testCluster) {
+				damaged, formerID := c.nodes[2], c.nodes[2].StoreID()
+				require.NoError(t, damaged.store.Compact(t.Context()))
+				g, data := createGroupWithPayload(c)
+				damaged.stop()
+				sideFiles := damaged.listSideFiles()
+				damage(damaged)
+				for range 2 {
+					damaged.restart()
+					require.Equal(t, []uint64{formerID}, damaged.FormerStoreIDs())
+					require.Equal(t, sideFiles, damaged.listSideFiles())
+				}
+				g.replaceMember(formerID, damaged)
+				require.NoError(t, damaged.DiscardFormerStore(formerID, nil))
+				g.requireRecords(damaged, 0, data, []byte("after"))
+				c.waitForSideFiles(1)
+				c.requireCleanStop()
+			})
+		})
+	}
+}
+
+func TestRemovedReplicaIsNotCreatedAgain(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, _ := createGroupWithPayload(c)
+		n := c.nodes[2]
+		summary, err := n.GetReplica(t.Context(), g.id)
+		require.NoError(t, err)
+		require.NoError(t, n.RemoveReplica(t.Context(), g.id, math.MaxUint64))
+		n.restart()
+		require.NoError(t, n.CreateReplicas(t.Context(), []*pb.Descriptor{summary.Group}))
+		g.appendRecords([]byte("reaches the node as a Raft message"))
+		time.Sleep(time.Second)
+		_, err = g.getStatus(n, api.Consistency_CONSISTENCY_FOLLOWER)
+		requireCode(t, api.Code_CODE_GROUP_NOT_FOUND, err)
+		require.Empty(t, n.listSideFiles())
+	})
+}
+
+func TestUnusableDirectoryIsRefusedAndUnchanged(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, data := createGroupWithPayload(c)
+		n := c.nodes[2]
+		_, err := Open(n.options)
+		require.ErrorContains(t, err, "locked by another node")
+		require.ErrorContains(t, n.SetClusterID(testClusterID+1), "belongs to cluster")
+		n.stop()
+		content, err := n.directory.readFile(identityFileName)
+		require.NoError(t, err)
+
+		require.NoError(t, n.baseFS.Remove("/data/"+identityFileName))
+		_, err = Open(n.options)
+		require.ErrorContains(t, err, "store.json is missing")
+		n.writeFile(identityFileName, 0, bytes.Replace(content, []byte(`"format_version": 1`), []byte(`"format_version": 9`), 1))
+		_, err = Open(n.options)
+		require.ErrorContains(t, err, "has format version 9, and this release supports version 1")
+		_, err = Fsck(n.baseFS, "/data")
+		require.ErrorContains(t, err, "has format version 9")
+
+		n.writeFile(identityFileName, 0, content)
+		c.isolateNode(n)
+		n.start()
+		require.Empty(t, n.FormerStoreIDs())
+		require.True(t, n.hasIntactSideFile(data))
+		c.network.Heal()
+		g.requireRecords(n, 0, data, []byte("after"))
+	})
+}
+
+// A later format may change the other fields of the identity file.
+func TestLaterFormatIsRefusedByItsVersion(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(directory, identityFileName), []byte(`{"store_id": [1, 2], "format_version": 2}`), 0o600))
+	_, err := Open(Config{Directory: directory})
+	require.ErrorContains(t, err, "has format version 2, and this release supports version 1")
+}

@@ -1,0 +1,137 @@
+package node
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/api"
+)
+
+// requireStableFirstOffset checks the first offset after several rounds of retention.
+func (g testGroup) requireStableFirstOffset(expected uint64) {
+	g.t.Helper()
+	time.Sleep(5 * retentionInterval)
+	require.Equal(g.t, expected, g.getFirstOffset())
+}
+
+func repeatRecord(count, sizeBytes int) [][]byte {
+	return slices.Repeat([][]byte{generateData(1, sizeBytes)}, count)
+}
+
+func TestRetentionOfConsumedRecords(t *testing.T) {
+	runCluster(t, func(_ *testing.T, c *testCluster) {
+		g := c.createGroup()
+		g.setRetention(&api.Retention{TruncateConsumed: true})
+		g.appendRecords(repeatRecord(10, 100)...)
+		g.requireStableFirstOffset(0)
+		g.setCursor("slow", 2)
+		g.setCursor("fast", 8)
+		g.requireStableFirstOffset(2)
+		g.appendWithOptions([]byte("state"), &api.AppendOptions{SnapshotCoversBefore: new(uint64(5))})
+		g.setCursor("slow", 7)
+		g.requireStableFirstOffset(5)
+		g.appendWithOptions([]byte("state"), &api.AppendOptions{SnapshotCoversBefore: new(uint64(11))})
+		g.requireStableFirstOffset(7)
+	})
+}
+
+func TestByteLimitRefusesAppends(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g := c.createGroup()
+		g.setRetention(&api.Retention{MaxBytes: payloadBytes + 100})
+		g.appendRecords(generateData(1, payloadBytes), generateData(2, 100))
+		for _, sizeBytes := range []int{1, payloadBytes} {
+			_, err := g.tryAppend(generateData(3, sizeBytes), nil)
+			requireCode(t, api.Code_CODE_RETENTION_LIMIT, err)
+		}
+		g.requireStableFirstOffset(0)
+		g.truncateBefore(1)
+		g.appendRecords(generateData(3, payloadBytes))
+		c.waitForSideFiles(1)
+	})
+}
+
+func TestByteLimitDropsOldestRecords(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g := c.createGroup()
+		g.setCursor("overtaken", 0)
+		g.setRetention(&api.Retention{MaxBytes: 2 * payloadBytes, DropOldest: true})
+		g.appendRecords(repeatRecord(2, payloadBytes)...)
+		g.requireStableFirstOffset(0)
+		g.appendRecords([]byte("x"))
+		g.requireStableFirstOffset(1)
+		g.appendRecords(repeatRecord(3, payloadBytes)...)
+		g.requireStableFirstOffset(4)
+		c.waitForSideFiles(2)
+		_, err := g.tryAppend(generateData(1, 2*payloadBytes+1), nil)
+		requireCode(t, api.Code_CODE_RETENTION_LIMIT, err)
+	})
+}
+
+func TestAgeLimitTruncatesIdleGroup(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g := c.createGroup()
+		g.setRetention(&api.Retention{MaxAgeMs: uint64(time.Minute.Milliseconds())})
+		g.appendRecords([]byte("old"), generateData(1, payloadBytes))
+		time.Sleep(40 * time.Second)
+		g.appendRecords([]byte("new"))
+		g.requireStableFirstOffset(0)
+		c.nodes[0].stop()
+		time.Sleep(20 * time.Second)
+		g.requireStableFirstOffset(2)
+		c.nodes[0].start()
+		waitUntil(t, "the last record has expired", func() bool { return g.getFirstOffset() == 3 })
+		c.waitForSideFiles(0)
+	})
+}
+
+func TestDefaultRetentionSurvivesRestartAndCanBeOverridden(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		following, overriding := c.createGroup(), c.createGroup()
+		overriding.setRetention(&api.Retention{})
+		for _, g := range []testGroup{following, overriding} {
+			g.appendRecords(repeatRecord(5, 100)...)
+			g.requireStableFirstOffset(0)
+		}
+		for _, n := range c.nodes {
+			require.NoError(t, n.SetDefaultRetention(&api.Retention{MaxBytes: 200, DropOldest: true}))
+		}
+		following.requireStableFirstOffset(3)
+		overriding.requireStableFirstOffset(0)
+		c.stopNodes()
+		c.startNodes()
+		overriding.setRetention(&api.Retention{UseClusterDefault: true})
+		overriding.requireStableFirstOffset(3)
+	})
+}
+
+func (g testGroup) hasKey(key string) bool {
+	g.t.Helper()
+	response, err := g.getLeader().LookupKey(g.t.Context(), &api.LookupKeyRequest{GroupId: g.id, IdempotencyKey: key})
+	require.NoError(g.t, err)
+	return response.Result != nil
+}
+
+func TestKeysExpireAfterTheirLifetime(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g := c.createGroup()
+		for _, key := range []string{"expired", "kept"} {
+			g.appendWithOptions([]byte(key), &api.AppendOptions{IdempotencyKey: key})
+			c.stopNodes()
+			time.Sleep(keyLifetime * 2 / 3)
+			c.startNodes()
+		}
+		time.Sleep(time.Minute + time.Second)
+		require.True(t, g.hasKey("expired"), "one node's clock alone must not expire a key")
+		g.appendRecords([]byte("advances the group's time"))
+		g.requireRecordsOnAll(2, []byte("advances the group's time"))
+		c.stopNodes()
+		c.startNodes()
+		waitUntil(t, "the key is pruned", func() bool { return !g.hasKey("expired") })
+		require.True(t, g.hasKey("kept"))
+		require.False(t, g.appendWithOptions([]byte("other bytes"), &api.AppendOptions{IdempotencyKey: "expired"}).Duplicate)
+	})
+}
