@@ -113,6 +113,8 @@ func (r *replica) observeElection(envelope *Envelope) {
 		if isFromLeader {
 			r.election.silentTicks, r.election.silentSweeps = 0, 0
 		}
+	case raftpb.MsgPreVoteResp:
+		r.learnCommit(envelope)
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		if r.leaderID != 0 && m.GetTerm() > r.term && (isFromLeader || !r.set.Host.GetStore(r.leaderStore).Live) {
 			r.forgetLeader()
@@ -126,6 +128,22 @@ func (r *replica) observeElection(envelope *Envelope) {
 		} else if r.election.attemptCount == 0 {
 			r.election.campaignTicks = max(r.election.campaignTicks, rankDelayTicks)
 		}
+	}
+}
+
+// learnCommit takes the commit index from a replica that refuses a pre-vote but
+// cannot campaign itself. That index covers the change which made it a learner,
+// and once that is applied, this replica no longer needs its vote.
+func (r *replica) learnCommit(envelope *Envelope) {
+	m := envelope.Message
+	if m.GetLogTerm() == 0 || envelope.Commit <= r.commit || r.leaderID != 0 || r.raft.HasReady() {
+		return
+	}
+	if term, ok := r.log.GetTerm(envelope.Commit); ok && term == m.GetLogTerm() {
+		// Raft accepts a commit index only from a leader.
+		r.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: m.From, To: m.To, Term: new(r.term), Commit: new(envelope.Commit)})
+		_ = r.raft.ForgetLeader()
+		r.scheduleCampaign(1)
 	}
 }
 

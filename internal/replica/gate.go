@@ -24,6 +24,8 @@ const (
 	minRetryTicks   = 2
 	maxRetryTicks   = 30
 	stuckRetryCount = 4
+	// reserveRetryCount is the number of probes after which a full store accepts an entry that is still uncommitted.
+	reserveRetryCount = 2
 )
 
 type gateState struct {
@@ -51,7 +53,7 @@ func (r *replica) admitAppend(fromStore uint64, m *raftpb.Message) bool {
 			return false // A rejection would only make the leader send it all again.
 		}
 	}
-	count := r.countStorable(m.Entries)
+	count := r.countStorable(m.Entries, r.isQuorumWaiting(m))
 	if count == len(m.Entries) {
 		if m.GetIndex()+uint64(count) >= r.gate.blockedIndex {
 			r.gate.blockedIndex = 0
@@ -70,12 +72,19 @@ func (r *replica) admitAppend(fromStore uint64, m *raftpb.Message) bool {
 	return true
 }
 
+// isQuorumWaiting reports whether m repeats a refused entry that has not committed
+// without this replica. A full store takes it into its reserve, because the
+// truncation that frees space must commit after it. The leader refuses further writes.
+func (r *replica) isQuorumWaiting(m *raftpb.Message) bool {
+	return r.gate.retryCount >= reserveRetryCount && r.gate.lastBlockedIndex > max(m.GetIndex(), m.GetCommit())
+}
+
 // countStorable returns the length of the prefix of entries that can be stored, and holds its payloads.
-func (r *replica) countStorable(entries []*raftpb.Entry) int {
+func (r *replica) countStorable(entries []*raftpb.Entry, usesReserve bool) int {
 	if len(entries) == 0 || r.set.Host.IsBacklogged() {
 		return 0
 	}
-	isFull := r.set.Host.GetStore(r.set.StoreID).Space >= sidestore.SpaceExhausted
+	isFull := !usesReserve && r.set.Host.GetStore(r.set.StoreID).Space >= sidestore.SpaceExhausted
 	for count, entry := range entries {
 		if !isFull && !hasPayload(entry) {
 			continue
@@ -162,6 +171,18 @@ func (r *replica) finishFetch(manifest *pb.Manifest, err error) {
 func (r *replica) resume() {
 	r.gate.blockedIndex = 0
 	r.sendSignal(KindResume, r.leaderID)
+}
+
+// receiveTruncationPoint applies as much of a heartbeat's truncation point as the
+// replica holds. The point is committed, so it holds whatever the term of the sender.
+func (r *replica) receiveTruncationPoint(envelope *Envelope) {
+	if beforeOffset := min(envelope.FirstOffset, r.applied.NextOffset); beforeOffset > r.log.GetFirstOffset() {
+		r.truncate(&pb.Truncation{BeforeOffset: beforeOffset, ThroughIndex: envelope.TruncatedIndex})
+	}
+	// The refused entry is gone, so a running fetch must not delay the snapshot.
+	if r.gate.blockedIndex != 0 && r.gate.blockedIndex <= envelope.TruncatedIndex {
+		r.resume()
+	}
 }
 
 // tickGate reports whether the replica is still blocked.

@@ -46,6 +46,8 @@ type follower struct {
 	// missingPayloadIndex is the last entry whose payload it may have to fetch.
 	missingPayloadIndex uint64
 	isBlocked           bool
+	// announcedFirstOffset is the last truncation point that caused a heartbeat while it was blocked.
+	announcedFirstOffset uint64
 	// hasResponded is cleared by every tick.
 	hasResponded bool
 }
@@ -176,6 +178,9 @@ func (r *replica) tickLeader() bool {
 		if f.commit < r.log.GetLast().Index && !f.isBlocked && r.set.Host.GetStore(f.StoreId).Live {
 			isUnsettled = true
 			isStuck = isStuck || !f.hasResponded
+		}
+		if f.isBlocked && f.announcedFirstOffset < r.log.GetFirstOffset() {
+			f.announcedFirstOffset, isStuck = r.log.GetFirstOffset(), true
 		}
 		f.hasResponded = false
 	}

@@ -164,10 +164,7 @@ func (r *replica) receive(fromStore uint64, envelope *Envelope) {
 			return
 		}
 	case raftpb.MsgHeartbeat:
-		// The truncation point is committed, so it holds whatever the term of the sender.
-		if envelope.FirstOffset > r.log.GetFirstOffset() {
-			r.truncate(&pb.Truncation{BeforeOffset: envelope.FirstOffset, ThroughIndex: envelope.TruncatedIndex})
-		}
+		r.receiveTruncationPoint(envelope)
 	case raftpb.MsgTimeoutNow:
 		if !r.canCampaign() {
 			return
@@ -288,6 +285,10 @@ func (r *replica) send(m *raftpb.Message) {
 	switch m.GetType() {
 	case raftpb.MsgHeartbeat:
 		envelope.TruncatedIndex, envelope.FirstOffset = r.log.GetBase().Index, r.log.GetFirstOffset()
+	case raftpb.MsgPreVoteResp:
+		if commitTerm, ok := r.log.GetTerm(r.commit); ok && m.GetReject() && !r.canCampaign() {
+			m.LogTerm = &commitTerm // For learnCommit.
+		}
 	case raftpb.MsgReadIndex, raftpb.MsgTransferLeader:
 		return // Raft forwards these if it stepped down just before the request.
 	case raftpb.MsgSnap:
