@@ -71,10 +71,8 @@ func (n *node) commitWrites() {
 		n.replaceDisk(image)
 		n.c.schedule(n.c.drawDelay(maxRestartDelay), n.start)
 	case err != nil:
-		n.c.check(len(n.diskFaults.Rules) > 0 || len(n.damagedUploads) > 0, "no unexpected error", "commit on store %d: %v", n.id, err)
-		n.c.record("failed commit", "store %d", n.id)
-		n.cutPower()
-		n.c.schedule(n.c.drawDelay(maxRestartDelay), n.start)
+		n.c.check(len(n.diskFaults.Rules) > 0 || n.hasFailed.Load() || len(n.damagedUploads) > 0, "no unexpected error", "commit on store %d: %v", n.id, err)
+		n.restartAfterFailure()
 	default:
 		n.schedule(n.c.drawDelay(n.maxCommitDelay), func() {
 			for _, write := range batch {
@@ -84,6 +82,12 @@ func (n *node) commitWrites() {
 			n.scheduleCommit()
 		})
 	}
+}
+
+func (n *node) restartAfterFailure() {
+	n.c.record("failed store", "store %d", n.id)
+	n.cutPower()
+	n.c.schedule(n.c.drawDelay(maxRestartDelay), n.start)
 }
 
 // commitWithCrashPoint returns a crash image if the commit reached n.crashPoint.

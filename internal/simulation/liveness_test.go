@@ -3,10 +3,12 @@ package simulation
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/faultfs"
+	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
 )
 
@@ -26,6 +28,9 @@ func (c *cluster) endFaults(excluded *node) {
 		n.setDiskFaults(faultfs.Faults{})
 		n.isHeldDown = n == excluded
 		n.maxCommitDelay = time.Millisecond
+		if n.isUp() && n.hasFailed.Load() {
+			n.cutPower()
+		}
 		if n.start(); n.isUp() {
 			n.isDiskStalled, n.isDraining, n.isBacklogged, n.areFetchesSuspended = false, false, false, false
 			n.crashPoint, n.failsWALSync = "", false
@@ -43,8 +48,19 @@ func (c *cluster) checkRecoveryWithout(failed *node) {
 	failed.cutPower()
 	c.endFaults(failed)
 	for _, g := range c.groups {
-		g.checkAcceptsImport(convergenceTimeout)
+		if !g.lacksReplica() {
+			g.checkAcceptsImport(convergenceTimeout)
+		}
 	}
+}
+
+// lacksReplica reports a running voter that missed the creation and that only a
+// leader can initialise now. It cannot vote, so it counts as a second failure.
+func (g *group) lacksReplica() bool {
+	return g.descriptor.Index > 1 && slices.ContainsFunc(g.descriptor.Members, func(member *pb.Member) bool {
+		n := g.c.getNode(member.StoreId)
+		return !member.Learner && n.isUp() && n.getSummary(g) == nil
+	})
 }
 
 // checkRecovery ends all faults. Every group must then converge without a new

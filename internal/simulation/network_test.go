@@ -26,7 +26,9 @@ type network struct {
 	lieProbability float64
 	// reportsLoss says that a loss causes a StoreReconnected event, as it does over TCP.
 	reportsLoss bool
-	cutLinks    []link
+	// reachesSuspects delivers envelopes to a suspected peer, which the transport drops.
+	reachesSuspects bool
+	cutLinks        []link
 	// shouldDrop, if set, sees every envelope that is sent.
 	shouldDrop func(from, to *node, envelope *replica.Envelope) bool
 }
@@ -86,6 +88,7 @@ func (n *node) Send(storeID uint64, envelope *replica.Envelope) {
 	c.hashEvent(frame)
 	isDropped := c.network.shouldDrop != nil && c.network.shouldDrop(n, to, envelope)
 	isDropped = isDropped || !to.isUp() || c.isCut(n, to) || c.drawBool(c.network.lossProbability)
+	isDropped = isDropped || (!c.network.reachesSuspects && !n.GetStore(storeID).Live)
 	if *printsTrace {
 		fmt.Printf("%12v send %d->%d %s dropped=%t\n", c.now, n.id, storeID, describeEnvelope(envelope), isDropped)
 	}

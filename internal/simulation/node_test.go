@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -69,6 +70,8 @@ type process struct {
 	// failsWALSync makes the next commit's WAL sync fail. Pebble panics if the sync
 	// of a background WAL rotation fails, so the rule must not be active between commits.
 	failsWALSync bool
+	// hasFailed means that a directory sync has stopped the side store, which stops the node.
+	hasFailed atomic.Bool
 
 	peers          map[uint64]*peerView
 	reportedStatus replica.StoreStatus
@@ -112,7 +115,7 @@ func (n *node) start() {
 	n.process = p
 	n.setDiskFaults(faultfs.Faults{FreeBytes: n.diskFaults.FreeBytes})
 	var err error
-	p.files, err = sidestore.Open(sidestore.Config{FS: p.fs, Directory: dataDirectory, Logger: logger})
+	p.files, err = sidestore.Open(sidestore.Config{FS: p.fs, Directory: dataDirectory, Logger: logger, OnFatal: func(error) { p.hasFailed.Store(true) }})
 	c.checkNoError(err, "open side store")
 	p.store, err = logstore.Open(logstore.Config{
 		FS: p.files.MainStoreFS(), Directory: dataDirectory, Files: p.files, BootID: p.bootID, MaxDiskBytes: mainStoreScaleBytes, Logger: logger,
@@ -178,6 +181,10 @@ func (n *node) scheduleTurn() {
 }
 
 func (n *node) tick() {
+	if n.hasFailed.Load() {
+		n.restartAfterFailure()
+		return
+	}
 	n.isTickDue = true
 	if !n.isTurnScheduled {
 		n.runTurn()

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -28,6 +29,7 @@ func runSeed(t *testing.T, seed uint64) *cluster {
 			duplicateProbability: drawElement(c, 0, 0.1),
 			staleProbability:     drawElement(c, 0, 0.03),
 			lieProbability:       drawElement(c, 0, 0, 0.02, 0.2),
+			reachesSuspects:      c.drawBool(0.7),
 			reportsLoss:          c.drawBool(0.7),
 		}
 		for _, n := range c.nodes {
@@ -73,15 +75,25 @@ func (c *cluster) scheduleActions(actions []func(*group), maxInterval time.Durat
 }
 
 func TestRandomFaults(t *testing.T) {
+	var mutex sync.Mutex
 	totals := map[string]int{}
+	t.Cleanup(func() { checkCoverage(t, totals) })
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			for kind, count := range runSeed(t, seed).counts {
+			t.Parallel()
+			counts := runSeed(t, seed).counts
+			mutex.Lock()
+			defer mutex.Unlock()
+			for kind, count := range counts {
 				totals[kind] += count
 			}
 			totals["seed"]++
 		})
 	}
+}
+
+// checkCoverage fails if the workload has stopped reaching a kind of fault, answer or message.
+func checkCoverage(t *testing.T, totals map[string]int) {
 	t.Logf("event counts: %v", totals)
 	if totals["seed"] < 100 {
 		return // A replay of a few seeds need not reach every event.
@@ -89,13 +101,14 @@ func TestRandomFaults(t *testing.T) {
 	for _, kind := range []string{
 		"acknowledged", "duplicate", "unknown", "fenced", "sealed", "offset_mismatch", "key_conflict", "out_of_order", "producer_expired", "disk_full",
 		"MsgSnap", "MsgTimeoutNow", "Resume", "StepDown", "fetch", "repair", "replicas lagging", "truncation", "deletion",
-		"membership change", "removed replica", "lost store", "power loss in commit", "failed commit",
+		"membership change", "removed replica", "lost store", "power loss in commit", "failed store",
 	} {
 		require.Positive(t, totals[kind], "no seed reached the event %q", kind)
 	}
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
+	t.Parallel()
 	hashes := map[uint64]bool{}
 	const replayedCount = 10
 	for seed := *firstSeed; seed < *firstSeed+replayedCount; seed++ {

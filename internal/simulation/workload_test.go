@@ -130,8 +130,10 @@ func (c *cluster) listFaults() []action {
 				}
 			}
 		}},
-		{3, c.makeProcessFault("crash point", func(n *node, _ bool) {
-			n.crashPoint = drawElement(c, faultfs.OperationSync, faultfs.OperationSyncDirectory)
+		{3, c.makeProcessFault("crash point", func(n *node, isActive bool) {
+			if n.crashPoint = ""; isActive {
+				n.crashPoint = drawElement(c, faultfs.OperationSync, faultfs.OperationSyncDirectory)
+			}
 		})},
 		{1, c.makeProcessFault("failing WAL sync", func(n *node, isActive bool) { n.failsWALSync = isActive })},
 		{6, c.injectPartition},
