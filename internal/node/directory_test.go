@@ -113,7 +113,9 @@ func TestRolledBackDiskIsDetectedByPeer(t *testing.T) {
 		g.appendRecords([]byte("acknowledged"))
 		rolledBack.stop()
 		rolledBack.baseFS = image
+		c.isolateNode(rolledBack) // Otherwise Open itself may find the loss.
 		rolledBack.start()
+		c.network.Heal()
 		rolledBack.waitUntilLost()
 		rolledBack.restart()
 		require.NotEqual(t, formerID, rolledBack.StoreID())
