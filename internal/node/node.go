@@ -200,6 +200,9 @@ func (n *Node) Err() error {
 func (n *Node) Close() (err error) {
 	n.closeOnce.Do(func() {
 		n.stop(errClosed)
+		if n.files != nil {
+			n.files.StopWaitingForSpace()
+		}
 		if n.transport != nil {
 			n.transfer.Close()
 			n.transport.Close()

@@ -19,14 +19,15 @@ const (
 	writeBackBytes = 512 << 10
 	// diskFullRetryInterval also keeps Pebble's retry of a failed flush from spinning.
 	diskFullRetryInterval = 250 * time.Millisecond
-	// diskFullTimeout is how long a write whose failure stops Pebble waits for space.
-	diskFullTimeout = 10 * time.Second
 )
 
 // MainStoreFS returns the file system for Pebble. It schedules the write-back
 // of flushes and compactions, reports WAL sync latency to the scheduler, and
 // answers ENOSPC by removing the ballast. It remains usable after Close.
 func (s *Store) MainStoreFS() vfs.FS { return &mainStoreFS{FS: s.fs, store: s} }
+
+// StopWaitingForSpace makes the main store's writes fail on a full disk, so that it can be closed.
+func (s *Store) StopWaitingForSpace() { s.isStopping.Store(true) }
 
 type mainStoreFS struct {
 	vfs.FS
@@ -64,10 +65,10 @@ func isTableCategory(category vfs.DiskWriteCategory) bool {
 }
 
 // retryWhileFull repeats operation, which must not be a sync, while the disk is
-// full. A table fails after one pause instead, and never takes the ballast from
-// the WAL if it is only a compaction: Pebble deletes it and tries again.
+// full: Pebble stops or panics if a WAL or MANIFEST write fails, whereas a stalled
+// node resumes by itself. A table fails after one pause instead, and never takes
+// the ballast from the WAL if it is only a compaction: Pebble deletes it and tries again.
 func (m *mainStoreFS) retryWhileFull(category vfs.DiskWriteCategory, operation func() error) error {
-	var waited time.Duration
 	for {
 		err := operation()
 		if !isDiskFull(err) {
@@ -77,8 +78,7 @@ func (m *mainStoreFS) retryWhileFull(category vfs.DiskWriteCategory, operation f
 			continue
 		}
 		time.Sleep(diskFullRetryInterval)
-		waited += diskFullRetryInterval
-		if isTableCategory(category) || waited >= diskFullTimeout || m.store.ctx.Err() != nil {
+		if isTableCategory(category) || m.store.isStopping.Load() || m.store.ctx.Err() != nil {
 			return err
 		}
 	}

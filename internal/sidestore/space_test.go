@@ -106,13 +106,18 @@ func TestWALUsesTheBallastAndLevelsRecover(t *testing.T) {
 		require.False(t, f.hasBallast())
 
 		// This write exceeds the ballast and waits for space.
-		time.AfterFunc(diskFullTimeout/2, func() { _ = f.faults.SetFaults(faultfs.Faults{CapacityBytes: 64 * mebibyte}) })
+		time.AfterFunc(10*time.Minute, func() { _ = f.faults.SetFaults(faultfs.Faults{CapacityBytes: 64 * mebibyte}) })
 		_, err = wal.Write(slices.Clone(data[100:]))
 		require.NoError(t, err)
 		requireFileData(t, f.fs, "/node/1.log", data)
 		advanceTime(spacePollInterval)
 		require.Equal(t, SpaceOK, f.GetSpaceLevel())
 		require.True(t, f.hasBallast())
+
+		f.setFreeBytes(0)
+		time.AfterFunc(time.Minute, f.StopWaitingForSpace)
+		_, err = wal.Write(slices.Clone(data))
+		require.ErrorIs(t, err, syscall.ENOSPC)
 	})
 }
 

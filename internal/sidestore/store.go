@@ -78,6 +78,7 @@ type Store struct {
 	closeOnce    func() error
 
 	syncedBytes, readBytes atomic.Int64
+	isStopping             atomic.Bool
 
 	// mu is never held across a write, a sync or a scheduler wait.
 	mu sync.Mutex
