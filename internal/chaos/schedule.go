@@ -21,6 +21,8 @@ const (
 	livenessTimeout = time.Minute
 	// verifyPeriod is the number of episodes between verifications.
 	verifyPeriod = 8
+	// One fault in longFaultPeriod lasts long enough to exhaust the nodes' timeouts and reserves.
+	longFaultPeriod = 24
 )
 
 type fault struct {
@@ -187,12 +189,15 @@ func (e *episode) findLedGroups(ctx context.Context) error {
 	return nil
 }
 
-// holdFault keeps a fault that has just begun for a random time up to
+// holdFault keeps a fault that has just begun for a random time, usually up to
 // maxDuration, and until each of ledGroups has acknowledged an append.
 func (e *episode) holdFault(ctx context.Context, maxDuration time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, livenessTimeout)
 	defer cancel()
 	startTime, duration := time.Now(), chooseDuration(e.random, 0, maxDuration)
+	if e.random.IntN(longFaultPeriod) == 0 {
+		duration += 4 * maxDuration
+	}
 	var probes errgroup.Group
 	for _, g := range e.ledGroups {
 		random := rand.New(rand.NewPCG(e.config.Seed, g.ID()))
