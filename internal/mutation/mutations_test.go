@@ -1,0 +1,97 @@
+package mutation
+
+// mutation removes one safeguard.
+type mutation struct {
+	name string
+	// path is relative to the directory internal.
+	path  string
+	edits []edit
+	// Every one of these tests must fail.
+	tests []test
+}
+
+// edit replaces original, which must occur exactly once.
+type edit struct{ original, replacement string }
+
+type test struct{ packageName, name string }
+
+var (
+	crashEnumeration = test{"logstore", "TestPowerLossAtEveryOperation"}
+	randomFaults     = test{"simulation", "TestRandomFaults"}
+)
+
+var mutations = []mutation{
+	{
+		"file-sync", "sidestore/stagedfile.go",
+		[]edit{{"f.file.Sync()", "error(nil)"}},
+		[]test{crashEnumeration, randomFaults},
+	},
+	{
+		"directory-sync", "sidestore/directory.go",
+		[]edit{{"s.directory.Sync()", "error(nil)"}},
+		[]test{crashEnumeration, randomFaults},
+	},
+	{
+		"sync-before-unlink", "logstore/write.go",
+		[]edit{
+			{"s.config.Files.Release(write.released)", ""},
+			{"changesLog = changesLog ||", "s.config.Files.Release(write.released); changesLog = changesLog ||"},
+		},
+		[]test{{"logstore", "TestFilesOutliveTheSyncThatDropsTheirReferences"}},
+	},
+	{
+		"orphan-scan", "sidestore/recovery.go",
+		[]edit{{"s.recoverOrphanLocked(name, &report)", "error(nil)"}},
+		[]test{crashEnumeration, randomFaults},
+	},
+	{
+		"size-on-overwrite", "logstore/log.go",
+		[]edit{{"l.last = previous", "previous.InlineBytes, previous.SideBytes = l.last.InlineBytes, l.last.SideBytes; l.last = previous"}},
+		[]test{crashEnumeration, randomFaults},
+	},
+	{
+		"vote-request-hold", "replica/replica.go",
+		[]edit{{"votes = append(votes, m)", "r.send(m)"}},
+		[]test{{"simulation", "TestVoteRequestWaitsForTheDisk"}},
+	},
+	{
+		"payload-gate", "replica/gate.go",
+		[]edit{{"body.Payload != nil && !r.log.HoldPayload(body.Payload)", "false"}},
+		[]test{{"simulation", "TestFollowerStoresEntryOnlyWithItsPayload"}, randomFaults},
+	},
+	{
+		"read-index", "replica/view.go",
+		[]edit{{"r.addBarrier(0, finish)", "finish(nil)"}},
+		[]test{{"simulation", "TestReadOnPausedFormerLeaderIsNotStale"}, randomFaults},
+	},
+	{
+		"snapshot-configuration", "replica/snapshot.go",
+		[]edit{{"Group: r.descriptors[0]", "Group: r.getDescriptor()"}},
+		[]test{{"simulation", "TestSnapshotCarriesTheConfigurationOfItsIndex"}},
+	},
+	{
+		"duplicate-waits-for-commit", "replica/proposal.go",
+		[]edit{{"r.addBarrier(minIndex,", "r.addBarrier(0*minIndex,"}},
+		[]test{{"simulation", "TestDuplicateIsAnsweredOnceCommitted"}},
+	},
+	{
+		"producer-expiration", "replica/append.go",
+		[]edit{{"expiredOffset = producer.ExpiredOffset", "expiredOffset = 0"}},
+		[]test{{"simulation", "TestRetryOfExpiredProducerIsRefused"}},
+	},
+	{
+		"copy-confirmation", "replica/set.go",
+		[]edit{{"s.Host.GetStore(member.StoreId).Unconfirmed", "false"}},
+		[]test{{"simulation", "TestOldCopyDoesNotVoteBeforeEveryQuorumConfirmsIt"}},
+	},
+	{
+		"demotion-before-removal", "replica/membership.go",
+		[]edit{{"if member.Learner {", "if member.Learner || descriptor.CountVoters() > minVoterCount {"}},
+		[]test{{"simulation", "TestGroupSurvivesLeaderFailureRightAfterRemoval"}},
+	},
+	{
+		"commit-from-learner", "replica/election.go",
+		[]edit{{"r.learnCommit(envelope)", ""}},
+		[]test{{"simulation", "TestGroupSurvivesLeaderFailureBetweenDemotionAndRemoval"}},
+	},
+}
