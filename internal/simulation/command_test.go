@@ -96,6 +96,8 @@ func (g *group) hasEffect(state *committedEntry, command *replica.Command) bool 
 		return !exists
 	case *api.CommandRequest_Fence:
 		return g.fenceTokens[kind.Fence.Token]
+	case *api.CommandRequest_SetRetention:
+		return state.retention.EqualVT(kind.SetRetention)
 	case *api.CommandRequest_Seal:
 		return state.isSealed
 	default:

@@ -59,6 +59,7 @@ type modelState struct {
 	isSealed, isDeleted          bool
 	cursors                      map[string]uint64
 	snapshot                     *api.Snapshot
+	retention                    *api.Retention
 }
 
 // addGroup adds a group with one voter on each of members, and creates its replicas on creators.
@@ -166,6 +167,8 @@ func (g *group) commitCommand(next *committedEntry, command *pb.Command) {
 		delete(next.cursors, kind.DeleteCursor)
 	case *pb.Command_Fence:
 		next.epoch, g.fenceTokens[kind.Fence.Token] = kind.Fence.Epoch, true
+	case *pb.Command_SetRetention:
+		next.retention = kind.SetRetention
 	case *pb.Command_Seal:
 		next.isSealed = true
 	case *pb.Command_Delete:
@@ -181,5 +184,6 @@ func (s *modelState) matchesView(view *replica.View) bool {
 			return false
 		}
 	}
-	return len(view.Cursors) == len(s.cursors) && view.Epoch == s.epoch && view.KeyCount == s.keyCount && view.Snapshot.EqualVT(s.snapshot)
+	return len(view.Cursors) == len(s.cursors) && view.Epoch == s.epoch && view.KeyCount == s.keyCount &&
+		view.Snapshot.EqualVT(s.snapshot) && view.Retention.EqualVT(s.retention)
 }

@@ -15,12 +15,13 @@ import (
 // R1: a candidate that sent MsgVote before its term was durable could win that term again after a restart.
 func TestVoteRequestWaitsForTheDisk(t *testing.T) {
 	runScenario(t, 3, 3, func(t *testing.T, s *scenario) {
+		term := s.g.getLast().Term
 		s.node2.setDiskStalled(true)
 		requestCount := s.countDuring("MsgVote", func() {
 			s.startTransfer(s.node1, s.node2)
 			s.runFor(time.Second)
 		})
-		require.Greater(t, s.node2.getSummary(s.g).Term, s.g.getLast().Term, "the candidate must have started its campaign")
+		require.Greater(t, s.node2.getSummary(s.g).Term, term, "the candidate must have started its campaign")
 		s.node2.cutPower()
 		s.node2.start()
 		require.Zero(t, requestCount)
