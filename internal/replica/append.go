@@ -195,7 +195,7 @@ func (s *sequencer) checkEpoch(epoch uint64) *api.Error {
 
 // newRangeError returns a refusal that starts with the group's name and carries its offsets.
 func (s *sequencer) newRangeError(code api.Code, format string, args ...any) *api.Error {
-	err := api.Refusedf(code, "group %q "+format, append([]any{s.getName()}, args...)...)
+	err := api.Refusedf(code, "group %q "+format, append([]any{s.name}, args...)...)
 	err.FirstOffset, err.NextOffset, err.Snapshot = s.tail.FirstOffset, s.tail.NextOffset, s.tail.Snapshot
 	return err
 }
@@ -218,7 +218,7 @@ func (a *Append) checkResources(s *sequencer) *api.Error {
 // fetch. Without this check, two imports could each block a different follower.
 func (a *Append) isReadyOn(s *sequencer, storeID uint64) bool {
 	return storeID == s.set.StoreID || (slices.Contains(a.StagedStores, storeID) &&
-		slices.ContainsFunc(s.leader.followers, func(f follower) bool { return f.StoreId == storeID && f.match >= f.missingPayloadIndex }))
+		slices.ContainsFunc(s.leader.followers, func(f follower) bool { return f.storeID == storeID && f.match >= f.missingPayloadIndex }))
 }
 
 // checkSpace refuses a write unless the leader and a live quorum are below
@@ -264,7 +264,7 @@ func (a *Append) addToEntry(s *sequencer, p *proposal) {
 		return
 	}
 	for i := range s.leader.followers {
-		if f := &s.leader.followers[i]; !slices.Contains(a.StagedStores, f.StoreId) {
+		if f := &s.leader.followers[i]; !slices.Contains(a.StagedStores, f.storeID) {
 			f.missingPayloadIndex = index
 		}
 	}

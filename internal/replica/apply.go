@@ -18,7 +18,8 @@ func (r *replica) loadCheckpoint(checkpoint *pb.Checkpoint) {
 	applied, err := r.log.GetPosition(checkpoint.AppliedIndex)
 	checkStorage(err)
 	r.applied, r.checkpointed = applied, applied
-	r.state, r.descriptors = checkpoint.State, checkpoint.Descriptors
+	r.state = checkpoint.State
+	r.setDescriptors(checkpoint.Descriptors)
 	r.publishDescriptor()
 }
 

@@ -129,7 +129,7 @@ func planCursor(s *sequencer, request *api.SetCursor) (*pb.Command, *api.Error) 
 	case offset > tail.NextOffset:
 		return nil, s.newRangeError(api.Code_CODE_NOT_WRITTEN, "ends at offset %d, before cursor offset %d", tail.NextOffset, offset)
 	case offset < tail.FirstOffset:
-		return nil, NewTruncatedError(s.getName(), offset, tail.FirstOffset, tail.NextOffset, tail.Snapshot)
+		return nil, NewTruncatedError(s.name, offset, tail.FirstOffset, tail.NextOffset, tail.Snapshot)
 	}
 	return &pb.Command{Kind: &pb.Command_SetCursor{SetCursor: &api.Cursor{Name: request.Name, Offset: offset}}}, nil
 }

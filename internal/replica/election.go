@@ -210,13 +210,17 @@ func (r *replica) hasLiveQuorum() bool {
 
 // hasQuorum reports whether a majority of the voters' stores satisfies counts.
 func (r *replica) hasQuorum(counts func(storeID uint64) bool) bool {
-	descriptor, count := r.getDescriptor(), 0
-	for _, member := range descriptor.Members {
-		if !member.Learner && counts(member.StoreId) {
-			count++
+	margin := 0
+	for _, member := range r.members {
+		switch {
+		case member.isLearner:
+		case counts(member.storeID):
+			margin++
+		default:
+			margin--
 		}
 	}
-	return count >= descriptor.GetQuorum()
+	return margin > 0
 }
 
 func (r *replica) sweepFollower() {

@@ -19,6 +19,10 @@ const (
 	KindResume
 	// KindStepDown tells a follower that its leader no longer leads.
 	KindStepDown
+	// KindCommit tells a follower a commit index, Envelope.Commit, and is not answered.
+	KindCommit
+	// KindWatch tells a leader that a follower has begun to serve readers.
+	KindWatch
 )
 
 // Envelope is a message between two replicas of a group.
@@ -31,6 +35,8 @@ type Envelope struct {
 	Commit uint64
 	// Blocked means that the sender drops entries until it sends KindResume.
 	Blocked bool
+	// Watched means that the sender serves readers, and needs each commit index at once.
+	Watched bool
 	// TruncatedIndex and FirstOffset repeat the committed truncation point on
 	// heartbeats, because a full follower may never reach the entry that frees it.
 	TruncatedIndex, FirstOffset uint64
@@ -40,6 +46,7 @@ const (
 	flagReject = 1 << iota
 	flagBlocked
 	flagSnapshot
+	flagWatched
 )
 
 func encodeFlag(isSet bool, flag uint64) uint64 {
@@ -53,7 +60,8 @@ func encodeFlag(isSet bool, flag uint64) uint64 {
 // Raft's own types encode through reflection, which is several times slower.
 func (e *Envelope) AppendTo(buffer []byte) []byte {
 	m := e.Message
-	flags := encodeFlag(m.GetReject(), flagReject) | encodeFlag(e.Blocked, flagBlocked) | encodeFlag(m.Snapshot != nil, flagSnapshot)
+	flags := encodeFlag(m.GetReject(), flagReject) | encodeFlag(e.Blocked, flagBlocked) | encodeFlag(e.Watched, flagWatched) |
+		encodeFlag(m.Snapshot != nil, flagSnapshot)
 	for _, value := range [...]uint64{
 		e.GroupID, uint64(e.Kind), flags, e.Commit, e.TruncatedIndex, e.FirstOffset,
 		uint64(m.GetType()), m.GetFrom(), m.GetTo(), m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit(), m.GetRejectHint(),
@@ -126,6 +134,7 @@ func DecodeEnvelope(buffer []byte) (envelope *Envelope, rest []byte, err error) 
 	e.GroupID = d.readUint64()
 	kind, flags := d.readUint64(), d.readUint64()
 	e.Kind, e.Message, e.Blocked, e.reject = Kind(kind), m, flags&flagBlocked != 0, flags&flagReject != 0
+	e.Watched = flags&flagWatched != 0
 	e.Commit, e.TruncatedIndex, e.FirstOffset = d.readUint64(), d.readUint64(), d.readUint64()
 	e.messageType = raftpb.MessageType(d.readUint64())
 	m.Type, m.Reject = &e.messageType, &e.reject
@@ -139,7 +148,7 @@ func DecodeEnvelope(buffer []byte) (envelope *Envelope, rest []byte, err error) 
 	if flags&flagSnapshot != 0 {
 		m.Snapshot = &raftpb.Snapshot{Data: d.readBytes()}
 	}
-	if d.failed || kind > uint64(KindStepDown) || !e.isValid() {
+	if d.failed || kind > uint64(KindWatch) || !e.isValid() {
 		return nil, nil, fmt.Errorf("%w: group %d, kind %d, type %d", errMalformedEnvelope, e.GroupID, kind, e.messageType)
 	}
 	return &e.Envelope, d.rest, nil
@@ -171,7 +180,7 @@ func (e *Envelope) isValid() bool {
 		return false
 	}
 	if e.Kind != KindRaft {
-		return true
+		return m.GetTerm() != 0
 	}
 	switch m.GetType() {
 	case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp:

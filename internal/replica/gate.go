@@ -170,7 +170,7 @@ func (r *replica) finishFetch(manifest *pb.Manifest, err error) {
 
 func (r *replica) resume() {
 	r.gate.blockedIndex = 0
-	r.sendSignal(KindResume, r.leaderID)
+	r.sendSignal(KindResume, r.leaderID, r.commit)
 }
 
 // receiveTruncationPoint applies as much of a heartbeat's truncation point as the

@@ -26,6 +26,8 @@ type leaderState struct {
 	// tailKeys holds the key records of the entries that are proposed but not applied.
 	tailKeys  map[logstore.KeyHash]*pb.KeyRecord
 	lastIndex uint64
+	// tickedIndex is the log's last index at the last tick.
+	tickedIndex uint64
 	// queue holds the proposals that are not sequenced yet.
 	queue     []*proposal
 	barriers  []barrier
@@ -39,15 +41,19 @@ type leaderState struct {
 
 // follower is what a leader tracks about another member, beside Raft's own progress.
 type follower struct {
-	*pb.Member
+	member
 	match uint64
-	// commit is the commit index that the follower last reported.
+	// commit is the commit index that the follower last reported, or was last told.
 	commit uint64
-	// missingPayloadIndex is the last entry whose payload it may have to fetch.
-	missingPayloadIndex uint64
-	isBlocked           bool
 	// announcedFirstOffset is the last truncation point that caused a heartbeat while it was blocked.
 	announcedFirstOffset uint64
+	// missingPayloadIndex is the last entry whose payload it may have to fetch.
+	missingPayloadIndex  uint64
+	isBlocked, isWatched bool
+	// isWoken means that the follower must get heartbeats until it answers.
+	isWoken bool
+	// needsProbe lets the next MsgApp pass even if it is empty.
+	needsProbe bool
 	// hasResponded is cleared by every tick.
 	hasResponded bool
 }
@@ -65,15 +71,15 @@ func (r *replica) startSequencing() {
 // updateFollowers aligns the followers with the applied configuration.
 func (r *replica) updateFollowers() {
 	var followers []follower
-	for _, member := range r.getDescriptor().Members {
-		if member.ReplicaId == r.id {
+	for _, member := range r.members {
+		if member.replicaID == r.id {
 			continue
 		}
-		current := follower{missingPayloadIndex: r.log.GetLastPayloadIndex()}
-		if known := r.findFollower(member.ReplicaId); known != nil {
+		current := follower{missingPayloadIndex: r.log.GetLastPayloadIndex(), needsProbe: true}
+		if known := r.findFollower(member.replicaID); known != nil {
 			current = *known
 		}
-		current.Member = member
+		current.member = member
 		followers = append(followers, current)
 	}
 	r.leader.followers = followers
@@ -81,7 +87,7 @@ func (r *replica) updateFollowers() {
 
 func (r *replica) findFollower(replicaID uint64) *follower {
 	for i := range r.leader.followers {
-		if r.leader.followers[i].ReplicaId == replicaID {
+		if r.leader.followers[i].replicaID == replicaID {
 			return &r.leader.followers[i]
 		}
 	}
@@ -95,7 +101,7 @@ func (r *replica) stepDown(termChanged bool) {
 		refusal.LeaderAddress = r.set.Host.GetAddress(r.findStore(r.leader.transferee))
 	} else if r.leaderID == 0 {
 		for _, follower := range r.leader.followers {
-			r.sendSignal(KindStepDown, follower.ReplicaId)
+			r.sendSignal(KindStepDown, follower.replicaID, r.commit)
 		}
 	}
 	r.stopLeading(refusal)
@@ -138,30 +144,35 @@ func (r *replica) observeFollower(envelope *Envelope) {
 	}
 	r.activate()
 	if envelope.Kind == KindRaft && m.GetType() == raftpb.MsgPreVote {
-		r.wakeFollowers(f.StoreId)
+		r.wakeFollowers(f.storeID)
 	}
 	if m.GetTerm() != r.term {
 		return
 	}
 	switch {
 	case envelope.Kind == KindResume:
-		f.isBlocked = false
+		f.isBlocked, f.needsProbe = false, true
 		// Together these make Raft send the entries after the follower's last acknowledgement.
-		r.raft.ReportUnreachable(f.ReplicaId)
+		r.raft.ReportUnreachable(f.replicaID)
 		r.step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: m.From, To: m.To, Term: m.Term})
 	case envelope.Kind == KindRaft && (m.GetType() == raftpb.MsgAppResp || m.GetType() == raftpb.MsgHeartbeatResp):
-		f.commit, f.isBlocked, f.hasResponded = envelope.Commit, envelope.Blocked, true
+		f.isBlocked, f.isWatched, f.hasResponded = envelope.Blocked, envelope.Watched, true
 		if m.GetType() == raftpb.MsgAppResp && !m.GetReject() {
-			f.match = max(f.match, m.GetIndex())
+			f.match, f.commit = max(f.match, m.GetIndex()), max(f.commit, envelope.Commit)
+		} else {
+			f.commit, f.isWoken, f.needsProbe = envelope.Commit, false, true
 		}
+	case envelope.Kind == KindWatch:
+		f.isWatched = true
+		r.markDirty()
 	}
 }
 
 // wakeFollowers makes the next ticks send heartbeats until the follower on storeID, or each one if 0, answers.
 func (r *replica) wakeFollowers(storeID uint64) {
 	for i := range r.leader.followers {
-		if f := &r.leader.followers[i]; storeID == 0 || f.StoreId == storeID {
-			f.commit, f.isBlocked, f.hasResponded = 0, false, false
+		if f := &r.leader.followers[i]; storeID == 0 || f.storeID == storeID {
+			f.isWoken = true
 		}
 	}
 	r.activate()
@@ -173,17 +184,20 @@ func (r *replica) tickLeader() bool {
 	leader := r.leader
 	isUnsettled := len(leader.barriers) > 0
 	isStuck := leader.transferee != 0 || r.hasStuckRead() || !r.hasLiveQuorum()
+	r.announceCommit(true)
+	lastIndex := r.log.GetLast().Index
 	for i := range leader.followers {
 		f := &leader.followers[i]
-		if f.commit < r.log.GetLast().Index && !f.isBlocked && r.set.Host.GetStore(f.StoreId).Live {
+		if (f.isWoken || (f.commit < lastIndex && !f.isBlocked)) && r.set.Host.GetStore(f.storeID).Live {
 			isUnsettled = true
-			isStuck = isStuck || !f.hasResponded
+			isStuck = isStuck || f.isWoken || (f.match < leader.tickedIndex && !f.hasResponded)
 		}
 		if f.isBlocked && f.announcedFirstOffset < r.log.GetFirstOffset() {
 			f.announcedFirstOffset, isStuck = r.log.GetFirstOffset(), true
 		}
 		f.hasResponded = false
 	}
+	leader.tickedIndex = lastIndex
 	if isStuck {
 		r.raft.Tick()
 		r.markDirty()
@@ -206,9 +220,9 @@ func (r *replica) yieldIfUnfit(required fitness) bool {
 	bestFitness, hasFitterStore := own, false
 	for i := range r.leader.followers {
 		f := &r.leader.followers[(uint64(i)+r.log.GroupID())%uint64(len(r.leader.followers))]
-		fitness := r.set.Host.GetStore(f.StoreId).getFitness()
-		hasFitterStore = hasFitterStore || (!f.Learner && fitness > own)
-		if !f.Learner && fitness > bestFitness && r.isCaughtUp(f) {
+		fitness := r.set.Host.GetStore(f.storeID).getFitness()
+		hasFitterStore = hasFitterStore || (!f.isLearner && fitness > own)
+		if !f.isLearner && fitness > bestFitness && r.isCaughtUp(f) {
 			best, bestFitness = f, fitness
 		}
 	}
@@ -221,12 +235,12 @@ func (r *replica) yieldIfUnfit(required fitness) bool {
 // isCaughtUp reports whether the follower is live, nearly current and has no payload to fetch.
 func (r *replica) isCaughtUp(f *follower) bool {
 	return f.match > 0 && f.match+maxCaughtUpLagEntries >= r.commit && f.match >= f.missingPayloadIndex &&
-		!f.isBlocked && r.set.Host.GetStore(f.StoreId).Live
+		!f.isBlocked && r.set.Host.GetStore(f.storeID).Live
 }
 
 func (r *replica) transferLeader(f *follower) {
-	r.leader.transferee = f.ReplicaId
-	r.raft.TransferLeader(f.ReplicaId)
+	r.leader.transferee = f.replicaID
+	r.raft.TransferLeader(f.replicaID)
 	r.markDirty()
 	r.activate()
 }
@@ -237,8 +251,8 @@ func (s *Set) TransferLeader(groupID, storeID uint64) *api.Error {
 	if err != nil || storeID == s.StoreID {
 		return err
 	}
-	position := slices.IndexFunc(r.leader.followers, func(f follower) bool { return f.StoreId == storeID })
-	if position < 0 || r.leader.followers[position].Learner || !r.isCaughtUp(&r.leader.followers[position]) ||
+	position := slices.IndexFunc(r.leader.followers, func(f follower) bool { return f.storeID == storeID })
+	if position < 0 || r.leader.followers[position].isLearner || !r.isCaughtUp(&r.leader.followers[position]) ||
 		s.Host.GetStore(storeID).getFitness() < min(s.Host.GetStore(s.StoreID).getFitness(), fitnessImportsRefused) {
 		return api.Refusedf(api.Code_CODE_CONFLICT, "store %x is not a healthy, caught-up voter of group %s", storeID, r.getTarget())
 	}
@@ -255,7 +269,7 @@ func (r *replica) yieldIfDamaged() bool {
 	}
 	if r.leader.damagedTicks++; r.leader.damagedTicks >= damagedPayloadTicks {
 		// Raft has no call to step down, but does so on seeing a higher term.
-		r.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &r.leader.followers[0].ReplicaId, To: new(r.id), Term: new(r.term + 1)})
+		r.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &r.leader.followers[0].replicaID, To: new(r.id), Term: new(r.term + 1)})
 	}
 	return true
 }

@@ -112,7 +112,7 @@ func (r *replica) applyMembershipChange(entry *logstore.Entry) {
 	confChange, descriptor := &raftpb.ConfChange{}, &pb.Descriptor{}
 	checkStorage(proto.Unmarshal(entry.Raft.Data, confChange))
 	checkStorage(descriptor.UnmarshalVT(confChange.Context))
-	r.descriptors = append(r.descriptors, descriptor)
+	r.setDescriptors(append(r.descriptors, descriptor))
 	r.raft.ApplyConfChange(confChange)
 	if r.leader != nil {
 		r.updateFollowers()

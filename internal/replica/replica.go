@@ -37,6 +37,9 @@ type replica struct {
 	state   *pb.GroupState
 	// descriptors holds the configuration at the log's base and each later applied one.
 	descriptors []*pb.Descriptor
+	// members repeats the last descriptor's, without the pointers that every message would follow.
+	members []member
+	name    string
 	// published is the descriptor that the host knows.
 	published *pb.Descriptor
 	// checkpointed is the applied position of the last checkpoint.
@@ -58,11 +61,17 @@ type replica struct {
 	// damagedIndexes lists entries whose side files were found damaged before they committed.
 	damagedIndexes []uint64
 	lastReadID     uint64
+	watchEndTick   uint64
 	// nextSnapshotTick paces large snapshots.
 	nextSnapshotTick uint64
 
 	position                                 int
 	isDirty, isActive, isClosed, isConfirmed bool
+}
+
+type member struct {
+	replicaID, storeID uint64
+	isLearner          bool
 }
 
 // pendingWrite holds the messages that must wait for a write (I5).
@@ -98,14 +107,23 @@ func newReplica(set *Set, log *logstore.Log, checkpoint *pb.Checkpoint) *replica
 
 func (r *replica) getDescriptor() *pb.Descriptor { return r.descriptors[len(r.descriptors)-1] }
 
-func (r *replica) getName() string { return r.descriptors[0].Name }
+func (r *replica) setDescriptors(descriptors []*pb.Descriptor) {
+	r.descriptors = descriptors
+	current := r.getDescriptor()
+	r.name, r.members = current.Name, make([]member, len(current.Members))
+	for i, m := range current.Members {
+		r.members[i] = member{m.ReplicaId, m.StoreId, m.Learner}
+	}
+}
 
-func (r *replica) getTarget() Target { return Target{GroupID: r.log.GroupID(), Name: r.getName()} }
+func (r *replica) getTarget() Target { return Target{GroupID: r.log.GroupID(), Name: r.name} }
 
 // findStore returns the store of a replica, or 0.
 func (r *replica) findStore(replicaID uint64) uint64 {
-	if member := r.getDescriptor().FindReplica(replicaID); member != nil {
-		return member.StoreId
+	for _, member := range r.members {
+		if member.replicaID == replicaID {
+			return member.storeID
+		}
 	}
 	return r.senders[replicaID]
 }
@@ -151,6 +169,9 @@ func (r *replica) receive(fromStore uint64, envelope *Envelope) {
 	} else {
 		r.observeElection(envelope)
 	}
+	if envelope.Kind == KindCommit {
+		r.receiveCommit(envelope)
+	}
 	if envelope.Kind != KindRaft {
 		return
 	}
@@ -186,6 +207,9 @@ func (r *replica) process() {
 		}
 		r.handleReady()
 	}
+	if r.leader != nil {
+		r.announceCommit(false)
+	}
 	r.submitWrite(nil)
 	r.log.ReleasePayloads()
 }
@@ -201,7 +225,7 @@ func (r *replica) handleReady() {
 		r.updateRole(ready.SoftState, termChanged)
 	}
 	var votes []*raftpb.Message
-	for i, m := range ready.Messages {
+	for _, m := range ready.Messages {
 		switch m.GetType() {
 		case raftpb.MsgStorageAppend:
 			r.appendToLog(m, votes)
@@ -212,22 +236,13 @@ func (r *replica) handleReady() {
 			// I5: a candidate that could forget its term could win that term twice.
 			votes = append(votes, m)
 		default:
-			if !isSuperseded(m, ready.Messages[i+1:]) {
-				r.send(m)
-			}
+			r.send(m)
 		}
 	}
 	r.submitWrite(votes)
 	if r.leader != nil {
 		r.confirmReads(ready.ReadStates)
 	}
-}
-
-// isSuperseded reports whether m only announces a commit index that a later message repeats.
-func isSuperseded(m *raftpb.Message, later []*raftpb.Message) bool {
-	return m.GetType() == raftpb.MsgApp && len(m.Entries) == 0 && slices.ContainsFunc(later, func(other *raftpb.Message) bool {
-		return other.GetType() == raftpb.MsgApp && other.GetTo() == m.GetTo()
-	})
 }
 
 // appendToLog handles a MsgStorageAppend. Its responses and votes wait for the write.
@@ -281,8 +296,16 @@ func (r *replica) deliver(messages []*raftpb.Message) {
 
 func (r *replica) send(m *raftpb.Message) {
 	envelope := &r.set.outgoing
-	*envelope = Envelope{GroupID: r.log.GroupID(), Message: m, Commit: r.commit, Blocked: r.gate.blockedIndex != 0}
+	*envelope = Envelope{GroupID: r.log.GroupID(), Message: m, Commit: r.commit, Blocked: r.gate.blockedIndex != 0, Watched: r.isWatched()}
 	switch m.GetType() {
+	case raftpb.MsgApp:
+		if r.leader != nil && r.isOnlyCommit(m) {
+			return
+		}
+	case raftpb.MsgHeartbeatResp:
+		if len(m.Context) == len(unansweredContext) {
+			return
+		}
 	case raftpb.MsgHeartbeat:
 		envelope.TruncatedIndex, envelope.FirstOffset = r.log.GetBase().Index, r.log.GetFirstOffset()
 	case raftpb.MsgPreVoteResp:
@@ -301,10 +324,12 @@ func (r *replica) send(m *raftpb.Message) {
 }
 
 // sendSignal sends an envelope that is not a Raft message.
-func (r *replica) sendSignal(kind Kind, to uint64) {
+func (r *replica) sendSignal(kind Kind, to, commit uint64) {
 	if storeID := r.findStore(to); storeID != 0 {
-		m := &raftpb.Message{From: new(r.id), To: new(to), Term: new(r.term)}
-		r.set.Host.Send(storeID, &Envelope{GroupID: r.log.GroupID(), Kind: kind, Message: m, Commit: r.commit})
+		s := r.set
+		s.signal.From, s.signal.To, s.signal.Term, s.signalTarget = &r.id, &s.signalTarget, &r.term, to
+		s.outgoing = Envelope{GroupID: r.log.GroupID(), Kind: kind, Message: &s.signal, Commit: commit}
+		s.Host.Send(storeID, &s.outgoing)
 	}
 }
 

@@ -40,8 +40,12 @@ type Set struct {
 	// writeOwners maps each submitted write to what runs when it is durable.
 	writeOwners map[*logstore.Write]writeOwner
 	tickCount   uint64
-	// outgoing is reused for every Host.Send.
-	outgoing Envelope
+	// commitCount is the number of commit announcements since the last tick.
+	commitCount int
+	// These are reused for every Host.Send.
+	outgoing     Envelope
+	signal       raftpb.Message
+	signalTarget uint64
 	// pendingBytes is the size of the proposals that await an answer.
 	pendingBytes int
 }
@@ -103,7 +107,7 @@ func (s *Set) Remove(groupID, replicaID uint64, done func()) {
 		s.submit(logstore.NewTombstone(groupID, replicaID), writeCallback(done))
 		return
 	}
-	r.close(api.Refusedf(api.Code_CODE_REPLICA_NOT_FOUND, "the replica of group %q on %s was removed", r.getName(), s.getOwnAddress()))
+	r.close(api.Refusedf(api.Code_CODE_REPLICA_NOT_FOUND, "the replica of group %q on %s was removed", r.name, s.getOwnAddress()))
 	delete(s.replicas, groupID)
 	last := s.ordered[len(s.ordered)-1]
 	s.ordered[r.position], last.position = last, r.position
@@ -208,6 +212,7 @@ func (s *Set) Tick() {
 		r.isActive = !r.isClosed && r.tick()
 		return !r.isActive
 	})
+	s.commitCount = 0
 }
 
 // Process performs the work that earlier calls recorded.
@@ -280,7 +285,7 @@ func (s *Set) findReplica(target Target) (*replica, *api.Error) {
 		return nil, newDeletedError(target)
 	case r == nil:
 		return nil, api.Refusedf(api.Code_CODE_REPLICA_NOT_FOUND, "node %s has no replica of group %s", s.getOwnAddress(), target)
-	case target.Name != "" && target.Name != r.getName():
+	case target.Name != "" && target.Name != r.name:
 		return nil, api.Refusedf(api.Code_CODE_GROUP_NOT_FOUND, "group %s does not exist", target)
 	case !r.checkConfirmed():
 		return nil, api.Refusedf(api.Code_CODE_UNAVAILABLE, "the data directory of %s was copied, and the peers of group %s have not confirmed it yet", s.getOwnAddress(), target)

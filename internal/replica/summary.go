@@ -75,7 +75,7 @@ func (r *replica) summarize(summary *pb.ReplicaSummary) *pb.ReplicaSummary {
 	for i := range r.leader.followers {
 		f := &r.leader.followers[i]
 		if !r.isCaughtUp(f) {
-			summary.LaggingStoreIds = append(summary.LaggingStoreIds, f.StoreId)
+			summary.LaggingStoreIds = append(summary.LaggingStoreIds, f.storeID)
 		}
 		summary.MaxLagEntries = max(summary.MaxLagEntries, r.commit-min(f.match, r.commit))
 	}

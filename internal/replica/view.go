@@ -83,8 +83,11 @@ func (s *Set) read(target Target, consistency api.Consistency, done func(*replic
 		done(r, err)
 	}
 	switch {
-	case err != nil || consistency == api.Consistency_CONSISTENCY_FOLLOWER:
+	case err != nil:
 		finish(err)
+	case consistency == api.Consistency_CONSISTENCY_FOLLOWER:
+		r.recordFollowerRead()
+		finish(nil)
 	case len(r.leader.barriers) >= maxBarrierCount:
 		finish(api.Refusedf(api.Code_CODE_OVERLOADED, "group %s has %d reads waiting", target, maxBarrierCount))
 	default:
@@ -156,6 +159,7 @@ func (s *Set) Watch(watcher *Watcher) {
 	case r.isSatisfied(watcher):
 		watcher.Notify(nil)
 	default:
+		r.recordFollowerRead()
 		r.watchers = append(r.watchers, watcher)
 	}
 }

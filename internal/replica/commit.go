@@ -1,0 +1,60 @@
+package replica
+
+import "go.etcd.io/raft/v3/raftpb"
+
+// Raft announces each new commit index with an empty MsgApp, which the follower
+// acknowledges: half of all messages of a group that is not busy. A leader drops
+// those, and sends an unanswered KindCommit instead. Under load that waits for
+// the next tick, by when the next append has often carried the index, unless the
+// follower serves readers. If it is lost, the reconnect or the sweep repeats it.
+
+const (
+	// promptCommitCount is how many announcements a Set sends at once in each tick.
+	promptCommitCount = 32
+	// watchTicks is how long a follower counts as serving readers after a read.
+	watchTicks = 50
+)
+
+// unansweredContext marks the heartbeat that stands for a KindCommit, and Raft's answer to it.
+var unansweredContext = []byte{0}
+
+// isOnlyCommit reports whether m, a leader's MsgApp, neither carries entries nor probes the follower's log.
+func (r *replica) isOnlyCommit(m *raftpb.Message) bool {
+	f := r.findFollower(m.GetTo())
+	if f == nil {
+		return false
+	}
+	isProbe := f.needsProbe
+	f.needsProbe = false
+	return len(m.Entries) == 0 && !isProbe
+}
+
+// announceCommit tells the followers about the committed entries that they hold.
+func (r *replica) announceCommit(isTick bool) {
+	for i := range r.leader.followers {
+		f := &r.leader.followers[i]
+		commit := min(r.commit, f.match)
+		if commit <= f.commit || !(isTick || f.isWatched || r.set.commitCount < promptCommitCount) {
+			continue
+		}
+		f.commit = commit
+		r.set.commitCount++
+		r.sendSignal(KindCommit, f.replicaID, commit)
+	}
+}
+
+func (r *replica) receiveCommit(envelope *Envelope) {
+	m := envelope.Message
+	m.Type, m.Commit, m.Context = raftpb.MsgHeartbeat.Enum(), &envelope.Commit, unansweredContext
+	r.step(m)
+}
+
+func (r *replica) isWatched() bool { return len(r.watchers) > 0 || r.set.tickCount < r.watchEndTick }
+
+// recordFollowerRead asks the leader for prompt commit indexes.
+func (r *replica) recordFollowerRead() {
+	if r.leader == nil && !r.isWatched() {
+		r.sendSignal(KindWatch, r.leaderID, r.commit)
+	}
+	r.watchEndTick = r.set.tickCount + watchTicks
+}
