@@ -42,10 +42,9 @@ type Size struct {
 // TotalBytes returns the log size that users see.
 func (s Size) TotalBytes() uint64 { return s.InlineBytes + s.SideBytes }
 
-func computeSize(state *pb.LogState, last Position) Size {
-	base := NewPosition(state.Base)
+func computeSize(base, last Position, skippedBytes uint64) Size {
 	return Size{
-		InlineBytes:   last.InlineBytes - base.InlineBytes - state.SkippedBytes,
+		InlineBytes:   last.InlineBytes - base.InlineBytes - skippedBytes,
 		SideBytes:     last.SideBytes - base.SideBytes,
 		SideFileCount: last.SideFileCount - base.SideFileCount,
 	}

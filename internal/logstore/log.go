@@ -18,8 +18,11 @@ import (
 type Log struct {
 	store   *Store
 	groupID uint64
-	state   *pb.LogState
-	last    Position
+	// base repeats state.Base, and the entries from lastTermIndex on, unless it is 0,
+	// have last.Term. Every message reads these fields.
+	base, last    Position
+	lastTermIndex uint64
+	state         pb.LogState
 	// cache holds consecutive entries that end at last, among them all that are not durable.
 	cache []*Entry
 	// files lists the referenced side files in index order.
@@ -34,7 +37,7 @@ type Log struct {
 // NewLog returns an empty log for a replica that the store does not hold. Its
 // first change must be Restore.
 func (s *Store) NewLog(groupID, replicaID uint64) *Log {
-	return &Log{store: s, groupID: groupID, state: &pb.LogState{ReplicaId: replicaID}}
+	return &Log{store: s, groupID: groupID, state: pb.LogState{ReplicaId: replicaID}}
 }
 
 // GroupID returns the log's group.
@@ -44,7 +47,7 @@ func (l *Log) GroupID() uint64 { return l.groupID }
 func (l *Log) ReplicaID() uint64 { return l.state.ReplicaId }
 
 // GetBase returns the position of the last truncated entry.
-func (l *Log) GetBase() Position { return NewPosition(l.state.Base) }
+func (l *Log) GetBase() Position { return l.base }
 
 // GetLast returns the position of the last entry, or the base if there is none.
 func (l *Log) GetLast() Position { return l.last }
@@ -53,7 +56,7 @@ func (l *Log) GetLast() Position { return l.last }
 func (l *Log) GetFirstOffset() uint64 { return l.state.FirstOffset }
 
 // GetSize returns the size of the retained log, uncommitted entries included.
-func (l *Log) GetSize() Size { return computeSize(l.state, l.last) }
+func (l *Log) GetSize() Size { return computeSize(l.base, l.last, l.state.SkippedBytes) }
 
 // GetLastPayloadIndex returns the index of the last entry with a side file, or 0.
 func (l *Log) GetLastPayloadIndex() uint64 {
@@ -110,6 +113,9 @@ func (l *Log) appendEntry(raftEntry *raftpb.Entry) error {
 	if entry.Term != l.last.Term {
 		l.state.TermStarts = append(l.state.TermStarts, &pb.TermStart{Index: entry.Index, Term: entry.Term})
 		l.stateChanged = true
+	}
+	if entry.Term != l.last.Term || l.lastTermIndex == 0 {
+		l.lastTermIndex = entry.Index
 	}
 	write.add(operation{kind: operationSetEntry, entry: entry})
 	write.sizeBytes += len(raftEntry.Data)
@@ -168,7 +174,7 @@ func (l *Log) dropSuffix(first uint64) error {
 		return err
 	}
 	l.dropEntries(first, l.last.Index)
-	l.last = previous
+	l.last, l.lastTermIndex = previous, 0
 	return nil
 }
 
@@ -252,7 +258,7 @@ func (l *Log) Restore(base Position, checkpoint *pb.Checkpoint, keys []*pb.KeyRe
 	if l.last.Index > 0 {
 		l.dropAll()
 	}
-	l.last = base
+	l.last, l.lastTermIndex = base, 0
 	l.state.Commit = base.Index
 	l.setBase(base, base.NextOffset, 0, checkpoint)
 	for _, record := range keys {
@@ -261,6 +267,7 @@ func (l *Log) Restore(base Position, checkpoint *pb.Checkpoint, keys []*pb.KeyRe
 }
 
 func (l *Log) setBase(base Position, firstOffset, skippedBytes uint64, checkpoint *pb.Checkpoint) {
+	l.base = base
 	l.state.Base, l.state.FirstOffset, l.state.SkippedBytes = base.ToProto(), firstOffset, skippedBytes
 	l.stateChanged = true
 	l.SaveCheckpoint(checkpoint)
@@ -292,6 +299,7 @@ func (l *Log) SaveCheckpoint(checkpoint *pb.Checkpoint) {
 func (l *Log) getWrite() *Write {
 	if l.write == nil {
 		l.write = &Write{groupID: l.groupID}
+		l.write.operations = l.write.firstOperation[:0]
 	}
 	return l.write
 }
@@ -299,7 +307,7 @@ func (l *Log) getWrite() *Write {
 // TakeWrite returns the changes since the last call, or nil if there are none.
 func (l *Log) TakeWrite() *Write {
 	if l.stateChanged {
-		l.getWrite().setMessage(makeKey(prefixState, l.groupID), l.state)
+		l.getWrite().setMessage(makeKey(prefixState, l.groupID), &l.state)
 		l.stateChanged = false
 	}
 	write := l.write

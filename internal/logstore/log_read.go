@@ -8,15 +8,18 @@ import (
 
 // GetTerm returns the term of an entry, or of the base. It returns false for any other index.
 func (l *Log) GetTerm(index uint64) (uint64, bool) {
-	if index < l.state.Base.GetIndex() || index > l.last.Index {
+	if index < l.base.Index || index > l.last.Index {
 		return 0, false
+	}
+	if l.lastTermIndex != 0 && index >= l.lastTermIndex {
+		return l.last.Term, true
 	}
 	for _, start := range slices.Backward(l.state.TermStarts) {
 		if start.Index <= index {
 			return start.Term, true
 		}
 	}
-	return l.state.Base.GetTerm(), true
+	return l.base.Term, true
 }
 
 // GetPosition returns the position of an entry, or of the base.
@@ -24,7 +27,7 @@ func (l *Log) GetPosition(index uint64) (Position, error) {
 	switch index {
 	case l.last.Index:
 		return l.last, nil
-	case l.state.Base.GetIndex():
+	case l.base.Index:
 		return l.GetBase(), nil
 	}
 	entry, err := l.GetEntry(index)
@@ -45,8 +48,8 @@ func (l *Log) GetEntry(index uint64) (entry *Entry, err error) {
 
 // VisitEntries visits the retained entries from first through last until visit returns false.
 func (l *Log) VisitEntries(first, last uint64, visit func(*Entry) bool) error {
-	if first <= l.state.Base.GetIndex() || last > l.last.Index {
-		return fmt.Errorf("read entries [%d, %d] of group %d, which holds (%d, %d]", first, last, l.groupID, l.state.Base.GetIndex(), l.last.Index)
+	if first <= l.base.Index || last > l.last.Index {
+		return fmt.Errorf("read entries [%d, %d] of group %d, which holds (%d, %d]", first, last, l.groupID, l.base.Index, l.last.Index)
 	}
 	firstCached := l.last.Index + 1 - uint64(len(l.cache))
 	if first < firstCached {

@@ -104,7 +104,8 @@ func (s *Store) loadLog(entries *pebble.Iterator, groupID uint64, encodedState [
 	if err := log.state.UnmarshalVT(encodedState); err != nil {
 		return nil, fmt.Errorf("%w: decode state of group %d: %w", ErrDamaged, groupID, err)
 	}
-	log.last = log.GetBase()
+	log.base = NewPosition(log.state.Base)
+	log.last = log.base
 	if !entries.SeekLT(makeKey(prefixEntry, groupID+1)) || getKeyPart(entries.Key(), 0) != groupID {
 		return log, markDamage(entries.Error())
 	}

@@ -20,6 +20,8 @@ const maxPointDeletes = 256
 type Write struct {
 	groupID    uint64
 	operations []operation
+	// firstOperation spares most writes a second allocation.
+	firstOperation [1]operation
 	// links holds a pin on each payload until the payload is linked.
 	links []sidestore.Link
 	// files corresponds to links. A batch references nothing else (I1).

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"slices"
 	"time"
 
 	"github.com/milvale/sidelog/api"
@@ -11,40 +10,11 @@ import (
 	"github.com/milvale/sidelog/internal/sidestore"
 )
 
-const (
-	// targetFrameBytes is the size at which a frame is sent before the turn ends.
-	targetFrameBytes = 256 << 10
-	// maxBacklogBytes is the size of unsynced writes at which followers stop taking entries (I8).
-	maxBacklogBytes = 96 << 20
-)
+// maxBacklogBytes is the size of unsynced writes at which followers stop taking entries (I8).
+const maxBacklogBytes = 96 << 20
 
 // workerHost implements replica.Host. Its methods run on the worker's goroutine.
 type workerHost struct{ *worker }
-
-func (h workerHost) Send(storeID uint64, envelope *replica.Envelope) {
-	frame := h.frames[storeID]
-	if frame == nil {
-		frame = new([]byte)
-		h.frames[storeID] = frame
-	}
-	if *frame = envelope.AppendTo(*frame); len(*frame) >= targetFrameBytes {
-		h.flushFrame(storeID, frame)
-	}
-}
-
-// flushFrame sends a frame. If the transport drops it, a PeerConnected event wakes the groups later.
-func (w *worker) flushFrame(storeID uint64, frame *[]byte) {
-	const maxReusedBytes = 64 << 10
-	switch {
-	case len(*frame) == 0:
-	case cap(*frame) > maxReusedBytes:
-		w.node.transport.Send(storeID, *frame)
-		*frame = nil
-	default:
-		w.node.transport.Send(storeID, slices.Clone(*frame))
-		*frame = (*frame)[:0]
-	}
-}
 
 func (h workerHost) Submit(write *logstore.Write) {
 	write.OnDurable = func() { h.post(task{write: write}) }

@@ -16,29 +16,6 @@ func (n *Node) ServePeer(conn net.Conn) { n.transport.ServeConn(conn) }
 // peerHandler implements transport.Handler.
 type peerHandler struct{ *Node }
 
-func (h peerHandler) ReceiveFrame(from uint64, frame []byte) error {
-	// envelopeOverheadBytes approximates a decoded envelope.
-	const envelopeOverheadBytes = 384
-	var tasks [maxWorkerCount][]task
-	var sizeBytes [maxWorkerCount]int
-	for len(frame) > 0 {
-		envelope, rest, err := replica.DecodeEnvelope(frame)
-		if err != nil {
-			return err
-		}
-		index := h.getWorkerIndex(envelope.GroupID)
-		tasks[index] = append(tasks[index], task{envelope: envelope, fromStore: from})
-		sizeBytes[index] += len(frame) - len(rest) + envelopeOverheadBytes
-		frame = rest
-	}
-	for index, w := range h.workers {
-		if len(tasks[index]) > 0 {
-			w.postEnvelopes(tasks[index], sizeBytes[index])
-		}
-	}
-	return nil
-}
-
 func (h peerHandler) PeerChanged(storeID uint64, event transport.PeerEvent) {
 	switch event {
 	case transport.PeerConnected:

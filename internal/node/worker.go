@@ -12,7 +12,7 @@ import (
 )
 
 // maxInboxBytes is the size of queued envelopes at which a worker stops its peer connections (I8).
-const maxInboxBytes = 8 << 20
+const maxInboxBytes = 4 << 20
 
 // worker is the goroutine that runs one replica.Set. Each turn takes the whole
 // inbox, so batches grow with the load and need no timer.
@@ -28,13 +28,14 @@ type worker struct {
 	isStopped  bool
 
 	// frames and writes collect one turn's output.
-	frames map[uint64]*[]byte
-	writes []*logstore.Write
+	frames  map[uint64]*[]byte
+	writes  []*logstore.Write
+	decoder replica.Decoder
 }
 
 // task is one item of an inbox. The frequent kinds have fields, to spare a closure.
 type task struct {
-	envelope  *replica.Envelope
+	envelopes []byte
 	fromStore uint64
 	write     *logstore.Write
 	append    *replica.Append
@@ -51,12 +52,10 @@ func newWorker(n *Node) *worker {
 	return w
 }
 
-func (n *Node) getWorkerIndex(groupID uint64) int {
+func (n *Node) getWorker(groupID uint64) *worker {
 	// Placement assigns groups to nodes in regular patterns, so the ID is mixed first.
-	return int((groupID * 0x9e3779b97f4a7c15 >> 32) % uint64(len(n.workers)))
+	return n.workers[(groupID*0x9e3779b97f4a7c15>>32)%uint64(len(n.workers))]
 }
-
-func (n *Node) getWorker(groupID uint64) *worker { return n.workers[n.getWorkerIndex(groupID)] }
 
 // post queues a task. It returns false if the worker has stopped.
 func (w *worker) post(t task) bool {
@@ -71,16 +70,16 @@ func (w *worker) post(t task) bool {
 	return true
 }
 
-// postEnvelopes queues tasks once the inbox has room.
-func (w *worker) postEnvelopes(tasks []task, sizeBytes int) {
+// postEnvelopes queues part of a frame once the inbox has room.
+func (w *worker) postEnvelopes(fromStore uint64, envelopes []byte) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for w.inboxBytes > maxInboxBytes && !w.isStopped {
 		w.hasRoom.Wait()
 	}
 	if !w.isStopped {
-		w.inbox = append(w.inbox, tasks...)
-		w.inboxBytes += sizeBytes
+		w.inbox = append(w.inbox, task{envelopes: envelopes, fromStore: fromStore})
+		w.inboxBytes += len(envelopes)
 		signal(w.wake)
 	}
 }
@@ -132,8 +131,8 @@ func (w *worker) run(stored []logstore.StoredReplica, onLoaded func()) {
 
 func (w *worker) runTask(t *task) {
 	switch {
-	case t.envelope != nil:
-		w.set.Receive(t.fromStore, t.envelope)
+	case t.envelopes != nil:
+		w.receiveEnvelopes(t.fromStore, t.envelopes)
 	case t.write != nil:
 		w.set.CompleteWrite(t.write)
 	case t.append != nil:

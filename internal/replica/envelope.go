@@ -83,13 +83,13 @@ func (e *Envelope) AppendTo(buffer []byte) []byte {
 
 var errMalformedEnvelope = errors.New("malformed envelope")
 
-// decoder consumes a buffer. After an error it returns zero values.
-type decoder struct {
+// reader consumes a buffer. After an error it returns zero values.
+type reader struct {
 	rest   []byte
 	failed bool
 }
 
-func (d *decoder) advance(length int) {
+func (d *reader) advance(length int) {
 	if length <= 0 {
 		d.rest, d.failed = nil, true
 		return
@@ -97,13 +97,13 @@ func (d *decoder) advance(length int) {
 	d.rest = d.rest[length:]
 }
 
-func (d *decoder) readUint64() uint64 {
+func (d *reader) readUint64() uint64 {
 	value, length := binary.Uvarint(d.rest)
 	d.advance(length)
 	return value
 }
 
-func (d *decoder) readBytes() []byte {
+func (d *reader) readBytes() []byte {
 	value, length := protowire.ConsumeBytes(d.rest)
 	d.advance(length)
 	if len(value) == 0 {
@@ -112,11 +112,10 @@ func (d *decoder) readBytes() []byte {
 	return value[:len(value):len(value)]
 }
 
-// decodedEnvelope holds everything that the message's pointer fields point to, in one allocation.
-type decodedEnvelope struct {
-	Envelope
+// Decoder decodes envelopes into memory that it reuses. The zero value is ready.
+type Decoder struct {
+	envelope    Envelope
 	message     raftpb.Message
-	values      [7]uint64
 	messageType raftpb.MessageType
 	reject      bool
 }
@@ -129,32 +128,37 @@ type decodedEntry struct {
 
 // DecodeEnvelope decodes the first envelope of buffer, which the result aliases.
 func DecodeEnvelope(buffer []byte) (envelope *Envelope, rest []byte, err error) {
-	d, e := decoder{rest: buffer}, &decodedEnvelope{}
-	m := &e.message
-	e.GroupID = d.readUint64()
-	kind, flags := d.readUint64(), d.readUint64()
-	e.Kind, e.Message, e.Blocked, e.reject = Kind(kind), m, flags&flagBlocked != 0, flags&flagReject != 0
-	e.Watched = flags&flagWatched != 0
-	e.Commit, e.TruncatedIndex, e.FirstOffset = d.readUint64(), d.readUint64(), d.readUint64()
-	e.messageType = raftpb.MessageType(d.readUint64())
-	m.Type, m.Reject = &e.messageType, &e.reject
-	for i, field := range [...]**uint64{&m.From, &m.To, &m.Term, &m.LogTerm, &m.Index, &m.Commit, &m.RejectHint} {
-		e.values[i] = d.readUint64()
-		*field = &e.values[i]
-	}
-	entryCount := d.readUint64()
-	m.Context = d.readBytes()
-	m.Entries = d.readEntries(m.GetIndex()+1, entryCount)
-	if flags&flagSnapshot != 0 {
-		m.Snapshot = &raftpb.Snapshot{Data: d.readBytes()}
-	}
-	if d.failed || kind > uint64(KindWatch) || !e.isValid() {
-		return nil, nil, fmt.Errorf("%w: group %d, kind %d, type %d", errMalformedEnvelope, e.GroupID, kind, e.messageType)
-	}
-	return &e.Envelope, d.rest, nil
+	return new(Decoder).Decode(buffer)
 }
 
-func (d *decoder) readEntries(firstIndex, count uint64) []*raftpb.Entry {
+// Decode is DecodeEnvelope with a result that is valid until the next call, which suffices for Set.Receive.
+func (d *Decoder) Decode(buffer []byte) (envelope *Envelope, rest []byte, err error) {
+	r, e, m := reader{rest: buffer}, &d.envelope, &d.message
+	e.GroupID = r.readUint64()
+	kind, flags := r.readUint64(), r.readUint64()
+	e.Kind, e.Message, e.Blocked, e.Watched = Kind(kind), m, flags&flagBlocked != 0, flags&flagWatched != 0
+	e.Commit, e.TruncatedIndex, e.FirstOffset = r.readUint64(), r.readUint64(), r.readUint64()
+	d.messageType, d.reject = raftpb.MessageType(r.readUint64()), flags&flagReject != 0
+	m.Type, m.Reject, m.Snapshot = &d.messageType, &d.reject, nil
+	// Raft copies these pointers into its responses, so they cannot be reused.
+	values := new([7]uint64)
+	for i, field := range [...]**uint64{&m.From, &m.To, &m.Term, &m.LogTerm, &m.Index, &m.Commit, &m.RejectHint} {
+		values[i] = r.readUint64()
+		*field = &values[i]
+	}
+	entryCount := r.readUint64()
+	m.Context = r.readBytes()
+	m.Entries = r.readEntries(m.GetIndex()+1, entryCount)
+	if flags&flagSnapshot != 0 {
+		m.Snapshot = &raftpb.Snapshot{Data: r.readBytes()}
+	}
+	if r.failed || kind > uint64(KindWatch) || !e.isValid() {
+		return nil, nil, fmt.Errorf("%w: group %d, kind %d, type %d", errMalformedEnvelope, e.GroupID, kind, d.messageType)
+	}
+	return e, r.rest, nil
+}
+
+func (d *reader) readEntries(firstIndex, count uint64) []*raftpb.Entry {
 	const minEntryBytes = 3
 	if count > uint64(len(d.rest)/minEntryBytes) {
 		d.advance(-1)

@@ -146,7 +146,7 @@ func (s *Set) CompleteWrite(write *logstore.Write) {
 	owner.completeWrite(write)
 }
 
-// Receive handles an envelope from a store.
+// Receive handles an envelope from a store. It retains neither envelope nor its Message.
 func (s *Set) Receive(fromStore uint64, envelope *Envelope) {
 	to := envelope.Message.GetTo()
 	r := s.replicas[envelope.GroupID]

@@ -1,0 +1,97 @@
+package node
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/milvale/sidelog/internal/replica"
+)
+
+// A frame holds one worker's envelopes for one peer, each preceded by its length
+// as 4 bytes. An envelope starts with its group ID, so the receiving connection
+// only splits the frame among its workers, which decode into reused memory.
+// Between nodes with equally many workers, a frame goes to one worker whole.
+
+const (
+	envelopeLengthBytes = 4
+	// targetFrameBytes is the size at which a frame is sent before the turn ends.
+	targetFrameBytes = 192 << 10
+)
+
+func (h workerHost) Send(storeID uint64, envelope *replica.Envelope) {
+	frame := h.frames[storeID]
+	if frame == nil {
+		frame = new([]byte)
+		h.frames[storeID] = frame
+	}
+	start := len(*frame)
+	*frame = envelope.AppendTo(binary.LittleEndian.AppendUint32(*frame, 0))
+	binary.LittleEndian.PutUint32((*frame)[start:], uint32(len(*frame)-start-envelopeLengthBytes))
+	if len(*frame) >= targetFrameBytes {
+		h.flushFrame(storeID, frame)
+	}
+}
+
+// flushFrame sends a frame. If the transport drops it, a PeerConnected event wakes the groups later.
+func (w *worker) flushFrame(storeID uint64, frame *[]byte) {
+	if len(*frame) == 0 {
+		return
+	}
+	// The buffers that a worker keeps total about maxReusedBytes, however many peers it has.
+	const maxReusedBytes = 2 << 20
+	if cap(*frame) > maxReusedBytes/len(w.frames) {
+		w.node.transport.Send(storeID, *frame)
+		*frame = nil
+		return
+	}
+	w.node.transport.Send(storeID, slices.Clone(*frame))
+	*frame = (*frame)[:0]
+}
+
+// splitEnvelope returns the first envelope of frame, and its group.
+func splitEnvelope(frame []byte) (groupID uint64, envelope, rest []byte, err error) {
+	if len(frame) < envelopeLengthBytes || uint64(binary.LittleEndian.Uint32(frame)) > uint64(len(frame)-envelopeLengthBytes) {
+		return 0, nil, nil, fmt.Errorf("an envelope overruns the last %d bytes of its frame", len(frame))
+	}
+	end := envelopeLengthBytes + int(binary.LittleEndian.Uint32(frame))
+	envelope, rest = frame[envelopeLengthBytes:end], frame[end:]
+	groupID, _ = binary.Uvarint(envelope)
+	return groupID, envelope, rest, nil
+}
+
+// ReceiveFrame gives each run of envelopes for one worker to that worker.
+func (h peerHandler) ReceiveFrame(from uint64, frame []byte) error {
+	var owner *worker
+	run := frame
+	for len(frame) > 0 {
+		groupID, _, rest, err := splitEnvelope(frame)
+		if err != nil {
+			return err
+		}
+		if w := h.getWorker(groupID); w != owner {
+			if owner != nil {
+				owner.postEnvelopes(from, run[:len(run)-len(frame)])
+			}
+			owner, run = w, frame
+		}
+		frame = rest
+	}
+	if owner != nil {
+		owner.postEnvelopes(from, run)
+	}
+	return nil
+}
+
+// receiveEnvelopes handles a run that ReceiveFrame has split before.
+func (w *worker) receiveEnvelopes(from uint64, run []byte) {
+	for len(run) > 0 {
+		_, encoded, rest, _ := splitEnvelope(run)
+		if envelope, _, err := w.decoder.Decode(encoded); err != nil {
+			w.node.config.Logger.Error("dropped a message", "peer", w.node.GetAddress(from), "error", err)
+		} else {
+			w.set.Receive(from, envelope)
+		}
+		run = rest
+	}
+}
