@@ -43,5 +43,9 @@ restore a retention that the user had lifted. The price is a few settings.
 "Below `next_group_id` and absent means deleted" would destroy the groups whose nodes were all unreachable. For IDs of
 earlier generations the rule is reversed: an unknown group is adopted, and deletions are recorded explicitly.
 
+A trial with 2,000 groups, two of three nodes wiped and the command killed midway recovered all of them. It also showed that
+a replacement node which coordinates the recovery was registered without marking its predecessor as lost; the rebuild now
+does that.
+
 Not solved: two recoveries in disjoint partitions choose the same generation. Overlapping ones exclude each other with the
 reservation that `init` uses.

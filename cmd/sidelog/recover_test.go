@@ -256,3 +256,27 @@ func checkReturnOfFormerMetaMajority(t *testing.T, stopNode, startNode func(*dev
 	sh.requireFailure("does not exist", "group", "status", "a")
 	sh.waitForVerify()
 }
+
+func TestRecoverMetaOnReplacementNode(t *testing.T) {
+	t.Parallel()
+	sh, cluster := startCluster(t, devcluster.Config{})
+	sh.run("group", "create", "g")
+	sh.withInput("kept").run("append", "g")
+	waitForReplicas(t, sh, "g")
+	replaced := cluster.Nodes[1:]
+	killNodes(t, replaced...)
+	for _, node := range replaced {
+		require.NoError(t, os.RemoveAll(node.Directory))
+	}
+	restartNodes(t, replaced...)
+	for _, node := range replaced {
+		waitUntil(t, "the node has joined", func() bool {
+			_, stderr, _ := sh.tryRun("recover", "meta", "--addr", node.Address)
+			return strings.Contains(stderr, "nothing was changed")
+		})
+	}
+	sh.run("recover", "meta", "--accept-data-loss", "--addr", replaced[0].Address)
+	sh.run("recover", "group", "g", "--accept-data-loss")
+	require.Equal(t, "kept\n", sh.run("read", "g"))
+	sh.waitForVerify()
+}

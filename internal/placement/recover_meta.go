@@ -176,5 +176,6 @@ func (s *Service) startGeneration(ctx context.Context, surveyed survey) error {
 func (s *Service) rebuildCatalog(ctx context.Context, controller *control.Controller) {
 	addresses := s.node.ListAddresses()
 	addresses[s.node.StoreID()] = s.config.Address
-	controller.Rebuild(s.takeInventory(ctx, addresses, "").replicas, addresses)
+	inventory := s.takeInventory(ctx, addresses, "")
+	controller.Rebuild(inventory.replicas, addresses, inventory.failures)
 }

@@ -75,8 +75,8 @@ func (c *Controller) EndRecovery(config *pb.Descriptor) {
 }
 
 // Rebuild fills the empty catalog of a recovered meta group. replicas holds
-// what the reachable stores have, by group and then by store.
-func (c *Controller) Rebuild(replicas map[uint64]map[uint64]*pb.ReplicaSummary, addresses map[uint64]string) {
+// what the reachable stores have, by group and then by store, and failures the other stores.
+func (c *Controller) Rebuild(replicas map[uint64]map[uint64]*pb.ReplicaSummary, addresses map[uint64]string, failures map[uint64]error) {
 	// Of two groups with one name, the later has replaced the earlier.
 	for _, groupID := range slices.Backward(slices.Sorted(maps.Keys(replicas))) {
 		c.adoptGroup(FindNewestReplica(replicas[groupID]))
@@ -84,8 +84,17 @@ func (c *Controller) Rebuild(replicas map[uint64]map[uint64]*pb.ReplicaSummary, 
 			c.observeReplica(c.getStore(storeID), replica)
 		}
 	}
-	for storeID := range c.stores {
-		c.AddFounderAddress(storeID, addresses[storeID])
+	// A store that registers here skips the check of registerStore for a predecessor at its address.
+	successors := map[string]*store{}
+	for storeID, s := range c.stores {
+		if c.AddFounderAddress(storeID, addresses[storeID]); addresses[storeID] != "" && failures[storeID] == nil {
+			successors[addresses[storeID]] = s
+		}
+	}
+	for storeID, s := range c.stores {
+		if successor := successors[addresses[storeID]]; successor != nil && successor != s {
+			c.markLost(s, successor)
+		}
 	}
 }
 
