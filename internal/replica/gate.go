@@ -62,9 +62,7 @@ func (r *replica) admitAppend(fromStore uint64, m *raftpb.Message) bool {
 	}
 	refused := m.Entries[count:]
 	m.Entries = m.Entries[:count]
-	for r.raft.HasReady() {
-		r.handleReady()
-	}
+	r.drainReady()
 	if term, ok := r.log.GetTerm(m.GetIndex()); ok && term == m.GetLogTerm() {
 		r.block(refused[0].GetIndex(), m.GetTerm())
 		r.fetchPayloads(fromStore, refused, m.GetCommit())
@@ -169,8 +167,11 @@ func (r *replica) finishFetch(manifest *pb.Manifest, err error) {
 }
 
 func (r *replica) resume() {
+	r.drainReady() // The refused MsgApp may have changed the term and the leader in this very turn.
 	r.gate.blockedIndex = 0
-	r.sendSignal(KindResume, r.leaderID, r.commit)
+	if r.leader == nil {
+		r.sendSignal(KindResume, r.leaderID, r.commit)
+	}
 }
 
 // receiveTruncationPoint applies as much of a heartbeat's truncation point as the
@@ -202,4 +203,11 @@ func (r *replica) tickGate() bool {
 	}
 	r.resume()
 	return false
+}
+
+// drainReady brings the log, the term and the leader up to date with Raft, ahead of Process.
+func (r *replica) drainReady() {
+	for r.raft.HasReady() {
+		r.handleReady()
+	}
 }

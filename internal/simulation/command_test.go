@@ -162,12 +162,13 @@ func (g *group) chooseSpareStore() uint64 {
 // repeats a creation that a member missed, and removes former replicas.
 func (c *cluster) runController() bool {
 	for _, g := range c.groups {
-		if kind, storeID := g.planMembershipChange(); storeID != 0 && !g.getLast().isDeleted {
+		isLive := !g.getLast().isDeleted
+		if kind, storeID := g.planMembershipChange(); isLive && storeID != 0 {
 			g.updateLeaderHint()
 			g.changeMembership(g.chooseNode(), kind, storeID, ignoreAnswer)
 		}
 		for _, n := range c.nodes {
-			if descriptor := g.descriptor; descriptor.Index == 1 && n.getSummary(g) == nil && descriptor.FindStore(n.id) != nil && c.drawBool(0.1) {
+			if descriptor := g.descriptor; isLive && descriptor.Index == 1 && n.getSummary(g) == nil && descriptor.FindStore(n.id) != nil && c.drawBool(0.1) {
 				n.post(func() { n.set.Create(descriptor.CloneVT(), func() {}) })
 			}
 			if replicaID := g.findFormerReplica(n); replicaID != 0 && c.drawBool(0.3) {
