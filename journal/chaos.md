@@ -1,0 +1,65 @@
+# Checking the guarantees on real processes
+
+## Problem
+
+Unit tests and the simulation check each layer against its author's model. Nothing had checked the assembled binary,
+with its client, placement and Pebble, against the four promises. The checker was written without reading the
+implementation's tests, and uses only the client, signals, the fault layer, the data directories and `fsck`.
+
+## Design
+
+**The final log is copied while it is written.** Truncation destroys the evidence that a history check needs, but a run
+without truncation never tests snapshots or file removal. One consumer per group therefore copies records with leader
+reads and advances a cursor, and truncation is never forced. At the end a seal stops late appends, and every replica
+is read byte by byte.
+
+**Porcupine sees three numbers**: first offset, next offset and cursor. Contents are compared with the final log by
+linear checkers. That log also says whether, and where, each append with an unknown outcome landed, so no operation
+has two possible effects. A 50 s history of about 55,000 operations is checked in about a second.
+
+**Partitions hold bytes instead of resetting connections**, as TCP does, so old messages arrive after the heal. The
+proxy reads the dialer's address from the peer handshake. Placement's gRPC connections do not name their dialer, so
+they are cut only on the way into a fully isolated node.
+
+**Syncs are slowed before a power loss.** On tmpfs a sync takes microseconds, so a random moment has almost nothing
+unsynced. With delays of up to 60 ms, a crash image holds 1.8 staged or unreferenced files on average.
+
+## Bugs found
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| After one EIO on a MANIFEST sync, the main store held every key of a memtable twice: 68 MB of size drift, and a panic in the next compaction. | Pebble expects `Logger.Fatalf` to exit. Ours returns, so Pebble repeated the flush and appended a second edit after the first, which was still readable. | `failStopFS` refuses MANIFEST writes, new tables and removals after a fatal error. `Open` returns at such an error, since Pebble would retry its flush forever. |
+| A node panicked after 10 s on a full disk. | The WAL write gave up waiting for space, and Pebble panics if it cannot rotate the WAL. | The write waits until space returns or the node closes. The node counts as stalled meanwhile. |
+| A node with a missing format marker or a shortened table exited on every start. | Neither error was classified as damage, so the store was never replaced. | Both are `ErrDamaged`. A test now deletes, shortens and alters every file of the main store. |
+| A node exited after a rollback instead of rejoining. | A peer proved the store lost between `node.Open` and `placement.Start`, whose error did not wrap `ErrStoreLost`. | The server joins the node's own error. Only `--faults rollback` covers this race. |
+
+No run lost, altered, duplicated or reordered an acknowledged record.
+
+## Wrong guesses
+
+- **Small records exercise the main store.** They did not: a 32 MiB memtable hardly ever flushed within a run, and the
+  first 1,600 crashes missed the MANIFEST bug. Large inline records, `--max-disk 256MiB` and sync errors on tables and
+  the MANIFEST found it within a minute.
+- **Four seconds is long enough for any fault.** The full-disk panic needed ten. One fault in 24 now lasts five times as long.
+- **A client's reads would find a deposed leader that still answers.** Its route moves on first, so some leader
+  reads now go to every replica.
+- **A clean `verify` means that a rebuild is over.** Three runs failed the final `fsck` because the node still kept a
+  lost store's files, as it must until it hears that all groups have replaced that store. The run now waits for
+  their removal, which also checks that it happens. `fsck` still calls such files orphans, while `verify` does not.
+
+## The checks can fail
+
+Each safeguard was removed with `go build -overlay`, and one run of up to 40 s followed.
+
+| Removed | `--faults` | Caught by |
+|---|---|---|
+| Side file sync | `power-loss` | Digest mismatch in the first crash image |
+| Side directory sync | `power-loss` | Dangling references in the first crash image |
+| ReadIndex | `partition,pause` | Linearizability: stale leader reads |
+| Key lookup before an append | `kill` | Duplicates |
+| Witness check (I7) | `rollback` | Raft panics on a commit index past the log |
+
+## Not fixed
+
+On a checksum mismatch Pebble searches the block for a single flipped bit, at a cost that grows with the block's
+size. A node with a damaged table took up to 10.7 s to rejoin, against 0.1 s otherwise. The search cannot be disabled.
