@@ -29,18 +29,19 @@ func newLocalError(code api.Code, cause error, stepFormat string, args ...any) e
 // checkContext returns a refusal if ctx has ended or the client is closed.
 // lastFailure, if not nil, explains why the call had not succeeded by then.
 func (c *Client) checkContext(ctx context.Context, lastFailure *api.Error) error {
-	code, cause := api.Code_CODE_TIMEOUT, ctx.Err()
-	if c.isClosed() {
-		code, cause = api.Code_CODE_UNAVAILABLE, ErrClosed
-	}
+	var local *localError
 	switch {
-	case cause == nil:
-		return nil
-	case lastFailure == nil:
-		return &localError{api.Refusedf(code, "%v", cause), cause}
+	case c.isClosed():
+		local = &localError{api.Refusedf(api.Code_CODE_UNAVAILABLE, "%v", ErrClosed), ErrClosed}
+	case ctx.Err() != nil:
+		local = &localError{api.Refusedf(api.Code_CODE_TIMEOUT, "%v", context.Cause(ctx)), errors.Join(ctx.Err(), context.Cause(ctx))}
 	default:
-		return &localError{api.Refusedf(code, "%v; last attempt: %s", cause, lastFailure.Message), cause}
+		return nil
 	}
+	if lastFailure != nil {
+		local.apiError.Message += "; last attempt: " + lastFailure.Message
+	}
+	return local
 }
 
 // withOutcome returns a copy of err whose outcome is unknown if isUnknown, and

@@ -39,6 +39,7 @@ func TestBadCommandLines(t *testing.T) {
 		"nothing to set":                     {"group", "set", "g"},
 		"--drop-oldest needs --max-bytes":    {"group", "set", "g", "--drop-oldest"},
 		"expected a size":                    {"serve", "--dir", missing, "--listen", sh.addresses[0], "--max-disk", "lots"},
+		"is its unit missing":                {"serve", "--dir", missing, "--listen", sh.addresses[0], "--max-disk", "100"},
 		"expected a decimal offset":          {"read", "g", "--from", "-1"},
 		"expected leader or follower":        {"read", "g", "--consistency", "eventual"},
 		`"before" not set`:                   {"truncate", "g"},

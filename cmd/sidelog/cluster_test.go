@@ -167,7 +167,39 @@ func TestNodeMaintenance(t *testing.T) {
 		return err != nil && strings.Contains(stderr, "is not safe to stop")
 	})
 	require.NoError(t, cluster.FindNode(replicas[1]).Kill())
-	sh.withInput("x").requireFailure(`no progress for 1s \(--timeout\)`, "append", "a", "--timeout", "1s")
+	sh.withInput("x").requireFailure(`^sidelog: no progress for 1s \(--timeout\)[^:]`, "append", "a", "--timeout", "1s")
+}
+
+func TestStatusWithoutMajorityNamesUnreachableNodes(t *testing.T) {
+	t.Parallel()
+	sh, cluster := startCluster(t, devcluster.Config{})
+	killNodes(t, cluster.Nodes[1:]...)
+	command := sh.newCommand("status", "--addr", cluster.Nodes[0].Address, "--timeout", "1h")
+	logFile, err := os.Create(filepath.Join(t.TempDir(), "stderr"))
+	require.NoError(t, err)
+	defer logFile.Close()
+	command.Stderr = logFile
+	sh.startProcess(command)
+	expected := "cannot reach " + strings.Join(slices.Sorted(slices.Values(sh.addresses[1:])), ", ")
+	waitUntil(t, "status prints why it retries", func() bool { return strings.Contains(readFile(t, logFile.Name()), expected) })
+}
+
+func TestTLSMismatchFailsBeforeTimeout(t *testing.T) {
+	t.Parallel()
+	sh := shell{t: t, addresses: reserveAddresses(t, 2)}
+	certDirectory, otherDirectory := t.TempDir(), t.TempDir()
+	for _, directory := range []string{certDirectory, otherDirectory} {
+		sh.run("cert", "create-ca", "--cert-dir", directory)
+		sh.run("cert", "create-client", "admin", "--role", "admin", "--cert-dir", directory)
+	}
+	sh.run("cert", "create-node", "127.0.0.1", "--cert-dir", certDirectory)
+	secured, plaintext := sh.addresses[0], sh.addresses[1]
+	sh.startProcess(sh.newCommand("serve", "--dir", t.TempDir(), "--listen", secured, "--cert-dir", certDirectory))
+	sh.startProcess(sh.newCommand("serve", "--dir", t.TempDir(), "--listen", plaintext))
+
+	sh.run("node", "status", secured, "--cert-dir", certDirectory, "--timeout", "1h")
+	sh.requireFailure("unknown authority.*--cert-dir", "node", "status", secured, "--cert-dir", otherDirectory, "--timeout", "1h")
+	sh.requireFailure("does not use TLS", "node", "status", plaintext, "--cert-dir", certDirectory, "--timeout", "1h")
 }
 
 func TestVerifyAndFsckReportInconsistencies(t *testing.T) {

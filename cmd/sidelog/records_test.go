@@ -166,4 +166,7 @@ func TestImport(t *testing.T) {
 	require.Equal(t, "spaces\n", sh.run("read", "h"))
 	sh.run("import", "--manifest", manifest, "--job-id", "second")
 	require.Equal(t, "spaces\nspaces\n", sh.run("read", "g", "--from", "12"))
+
+	sh.run("group", "seal", "h")
+	sh.requireFailure(`12 of 12 files failed.*\n.*part 00.*sealed.*\n$`, "import", "h", dataDirectory)
 }

@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -40,7 +41,8 @@ func run(ctx context.Context, args []string) error {
 	command := map[string]func(context.Context, *keyRange, []string) error{
 		"replica": runReplica, "write": runWrite, "import": runImport, "split": runSplit,
 	}[flags.Arg(0)]
-	if command == nil {
+	isGlobalFlag := func(arg string) bool { return strings.HasPrefix(arg, "--addr") || strings.HasPrefix(arg, "--database") }
+	if command == nil || slices.ContainsFunc(flags.Args(), isGlobalFlag) {
 		return errors.New(usage)
 	}
 

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
@@ -30,7 +32,7 @@ func (o *globalOptions) loadTLS() (*tls.Config, error) {
 	return security.LoadClientTLS(o.certDirectory, o.certName)
 }
 
-func (o *globalOptions) newClient() (*client.Client, error) {
+func (o *globalOptions) newClient(dialOptions ...grpc.DialOption) (*client.Client, error) {
 	if len(o.addresses) == 0 {
 		return nil, errors.New("--addr is empty, expected HOST:PORT")
 	}
@@ -44,7 +46,7 @@ func (o *globalOptions) newClient() (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return client.New(client.Config{Addresses: o.addresses, TLS: tlsConfig})
+	return client.New(client.Config{Addresses: o.addresses, TLS: tlsConfig, DialOptions: dialOptions})
 }
 
 // session is one client command's connection to a cluster.
@@ -60,23 +62,22 @@ func (o *globalOptions) runClient(command *cobra.Command, body func(context.Cont
 	if o.timeout <= 0 {
 		return fmt.Errorf("--timeout is %v, expected a positive duration", o.timeout)
 	}
-	logClient, err := o.newClient()
+	ctx, watchdog := startWatchdog(command.Context(), o.timeout)
+	defer watchdog.stop()
+	reporter := &retryReporter{output: command.ErrOrStderr(), watchdog: watchdog}
+	logClient, err := o.newClient(grpc.WithChainUnaryInterceptor(reporter.interceptCall))
 	if err != nil {
 		return err
 	}
 	defer logClient.Close()
-	connectTimeout := defaultConnectTimeout
-	if command.Flags().Changed("timeout") {
-		connectTimeout = o.timeout
-	}
-	if err := waitForAnyNode(command.Context(), o.addresses, connectTimeout); err != nil {
+	resume := watchdog.suspend()
+	if err := o.waitForAnyNode(command); err != nil {
 		return err
 	}
-	ctx, watchdog := startWatchdog(command.Context(), o.timeout)
-	defer watchdog.stop()
+	resume()
 	err = body(ctx, &session{globalOptions: o, command: command, client: logClient, watchdog: watchdog})
-	if err != nil && ctx.Err() != nil {
-		return fmt.Errorf("%w: %w", context.Cause(ctx), err)
+	if cause := context.Cause(ctx); err != nil && cause != nil && !errors.Is(err, cause) {
+		return fmt.Errorf("%w: %w", cause, err)
 	}
 	return err
 }
@@ -114,38 +115,69 @@ func (s *session) printTable(result any, rows [][]any) error {
 	return s.printRows(s.command, result, rows)
 }
 
-// waitForAnyNode waits until one of addresses accepts a TCP connection. The
-// client library would retry until the much longer request timeout.
-func waitForAnyNode(ctx context.Context, addresses []string, timeout time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	results := make(chan error, len(addresses))
-	for _, address := range addresses {
-		go func() { results <- waitForListener(ctx, address) }()
+// errTLSMismatch marks a handshake failure that no retry can resolve.
+var errTLSMismatch = errors.New("check --addr and --cert-dir")
+
+// waitForAnyNode waits until one address accepts a connection, and with TLS has a
+// valid certificate. The client library would retry until the much longer request timeout.
+func (o *globalOptions) waitForAnyNode(command *cobra.Command) error {
+	tlsConfig, err := o.loadTLS()
+	if err != nil {
+		return err
 	}
-	var err error
-	for range addresses {
+	timeout := defaultConnectTimeout
+	if command.Flags().Changed("timeout") {
+		timeout = o.timeout
+	}
+	ctx, cancel := context.WithTimeout(command.Context(), timeout)
+	defer cancel()
+	results := make(chan error, len(o.addresses))
+	for _, address := range o.addresses {
+		go func() { results <- waitForListener(ctx, address, tlsConfig) }()
+	}
+	var mismatch error
+	for range o.addresses {
 		if err = <-results; err == nil {
 			return nil
+		} else if errors.Is(err, errTLSMismatch) {
+			mismatch = err
 		}
 	}
-	return fmt.Errorf("no node answers at %s within %v (%w); set --addr or SIDELOG_ADDR, or start a cluster with 'sidelog dev'",
-		strings.Join(addresses, ","), timeout, err)
+	return cmp.Or(mismatch, fmt.Errorf("no node answers at %s within %v (%w); set --addr or SIDELOG_ADDR, or start a cluster with 'sidelog dev'",
+		strings.Join(o.addresses, ","), timeout, err))
 }
 
-// waitForListener returns the first dial error if ctx ends before a dial succeeds.
-func waitForListener(ctx context.Context, address string) error {
+// waitForListener returns the first probe's error if ctx ends before a probe succeeds.
+func waitForListener(ctx context.Context, address string, tlsConfig *tls.Config) error {
 	var firstError error
 	err := pollUntil(ctx, func() (bool, error) {
-		err := probeListener(ctx, address)
-		if firstError == nil {
-			firstError = err
+		var err error
+		if tlsConfig == nil {
+			err = probeListener(ctx, address)
+		} else if err = probeTLS(ctx, address, tlsConfig); errors.Is(err, errTLSMismatch) {
+			return false, err
 		}
+		firstError = cmp.Or(firstError, err)
 		return err == nil, nil
 	})
-	if err != nil {
+	if err != nil && !errors.Is(err, errTLSMismatch) {
 		return firstError
 	}
+	return err
+}
+
+func probeTLS(ctx context.Context, address string, tlsConfig *tls.Config) error {
+	connection, err := (&tls.Dialer{Config: tlsConfig}).DialContext(ctx, "tcp", address)
+	if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted {
+		return fmt.Errorf("connect to %s: %w; %w", address, err, errTLSMismatch)
+	}
+	if _, isPlaintext := errors.AsType[tls.RecordHeaderError](err); isPlaintext {
+		return fmt.Errorf("node %s does not use TLS; %w", address, errTLSMismatch)
+	}
+	if err != nil {
+		return err
+	}
+	_ = connection.Close() // The handshake is all that was to be checked.
 	return nil
 }
 

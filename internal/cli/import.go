@@ -119,16 +119,20 @@ func runImport(ctx context.Context, s *session, files []importFile, flags import
 	return cmp.Or(summarizeImport(s, files, results, time.Since(startTime)), err, outputError)
 }
 
-// summarizeImport prints the totals to standard error and returns the failures.
+// summarizeImport prints the totals to standard error and returns each group's
+// first failure, which makes its later files fail too.
 func summarizeImport(s *session, files []importFile, results []client.ImportResult, elapsed time.Duration) error {
 	var (
 		savedCount, duplicateCount int
 		savedBytes                 uint64
 		errs                       []error
+		failedGroups               = map[string]bool{}
 	)
 	for index, result := range results {
 		switch {
+		case result.Err != nil && failedGroups[files[index].group]:
 		case result.Err != nil:
+			failedGroups[files[index].group] = true
 			errs = append(errs, fmt.Errorf("%s%s: %w", files[index].origin, escapeText(files[index].path), addOutcome(result.Err)))
 		case result.Duplicate:
 			duplicateCount++
@@ -141,8 +145,12 @@ func summarizeImport(s *session, files []importFile, results []client.ImportResu
 		fmt.Fprintf(s.command.ErrOrStderr(), "imported %d files (%s) in %v at %s/s; %d were already imported\n", savedCount,
 			formatSize(savedBytes), elapsed.Round(time.Millisecond), formatSize(uint64(float64(savedBytes)/elapsed.Seconds())), duplicateCount)
 	}
-	if len(errs) > 0 {
-		return fmt.Errorf("%d of %d files failed; rerunning the command imports only those:\n%w", len(errs), len(files), joinFirstErrors(errs))
+	if len(errs) == 0 {
+		return nil
 	}
-	return nil
+	summary := fmt.Sprintf("%d of %d files failed; rerunning the command imports only those", len(files)-savedCount-duplicateCount, len(files))
+	if isInterrupted := s.command.Context().Err() != nil; isInterrupted {
+		return errors.New(summary)
+	}
+	return fmt.Errorf("%s. The first failure in each group:\n%w", summary, joinFirstErrors(errs))
 }

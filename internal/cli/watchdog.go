@@ -17,12 +17,13 @@ type watchdog struct {
 	mutex        sync.Mutex
 	timer        *time.Timer
 	suspendCount int
+	progressTime time.Time
 }
 
 func startWatchdog(ctx context.Context, timeout time.Duration) (context.Context, *watchdog) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	timer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("no progress for %v (--timeout)", timeout)) })
-	return ctx, &watchdog{timeout: timeout, cancel: cancel, timer: timer}
+	return ctx, &watchdog{timeout: timeout, cancel: cancel, timer: timer, progressTime: time.Now()}
 }
 
 func (w *watchdog) stop() {
@@ -48,7 +49,18 @@ func (w *watchdog) resume() {
 	defer w.mutex.Unlock()
 	if w.suspendCount--; w.suspendCount == 0 {
 		w.timer.Reset(w.timeout)
+		w.progressTime = time.Now()
 	}
+}
+
+// getIdleTime returns how much of the timeout has passed.
+func (w *watchdog) getIdleTime() time.Duration {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.suspendCount > 0 {
+		return 0
+	}
+	return time.Since(w.progressTime)
 }
 
 // watchedWriter, watchedReader and watchedReaderAt suspend the watchdog during each call.

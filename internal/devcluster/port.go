@@ -1,10 +1,12 @@
 package devcluster
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
 	"strconv"
+	"syscall"
 )
 
 const (
@@ -46,7 +48,9 @@ func ReservePort(port int) (*PortReservation, error) {
 func reserveExactPort(port int) (*PortReservation, error) {
 	address := net.JoinHostPort("127.0.0.1", strconv.Itoa(port))
 	lock, err := net.ListenPacket("udp", address)
-	if err != nil {
+	if errors.Is(err, syscall.EADDRINUSE) {
+		return nil, fmt.Errorf("reserve port %d: it is in use, probably by another local cluster", port)
+	} else if err != nil {
 		return nil, fmt.Errorf("reserve port %d: %w", port, err)
 	}
 	listener, err := net.Listen("tcp", address)

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
@@ -65,9 +66,12 @@ type directory struct {
 }
 
 func lockDirectory(fileSystem vfs.FS, path string) (*directory, error) {
-	lock, err := fileSystem.Lock(fileSystem.PathJoin(path, lockFileName))
-	if err != nil {
-		return nil, fmt.Errorf("data directory %s is locked by another node, or is not writable: %w", path, err)
+	lockPath := fileSystem.PathJoin(path, lockFileName)
+	lock, err := fileSystem.Lock(lockPath)
+	if errors.Is(err, syscall.EAGAIN) {
+		return nil, fmt.Errorf("%s is locked by another node or by fsck", lockPath)
+	} else if err != nil {
+		return nil, fmt.Errorf("take the directory's lock: %w", err)
 	}
 	return &directory{fs: fileSystem, path: path, lock: lock}, nil
 }
@@ -81,7 +85,7 @@ func openDirectory(fileSystem vfs.FS, path string) (*directory, error) {
 		return nil, err
 	}
 	if err := d.prepareIdentity(); err != nil {
-		return nil, errors.Join(fmt.Errorf("open data directory %s: %w", path, err), d.lock.Close())
+		return nil, errors.Join(err, d.lock.Close())
 	}
 	return d, nil
 }

@@ -22,9 +22,6 @@ func (h peerHandler) PeerChanged(storeID uint64, event transport.PeerEvent) {
 		h.reportStoreEvent(storeID, replica.StoreReconnected)
 	case transport.PeerRestarted:
 		h.reportStoreEvent(storeID, replica.StoreRestarted)
-	case transport.PeerSuspected:
-		h.config.Logger.Warn("peer is unreachable", "address", h.GetAddress(storeID))
-		fallthrough
 	default:
 		h.reportStoreEvent(storeID, replica.StoreChanged)
 	}

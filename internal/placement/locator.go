@@ -2,8 +2,10 @@ package placement
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -42,6 +44,8 @@ type locator struct {
 	isSuspected   bool      // the last call along route failed
 	missingSince  time.Time // of the first search that failed since one succeeded
 	metaAddresses []string
+	// unreachable lists the addresses that did not answer the last search.
+	unreachable []string
 }
 
 func (l *locator) setMetaAddresses(addresses []string) {
@@ -68,10 +72,11 @@ func (l *locator) suspect(route *leaderRoute) {
 }
 
 // recordSearch takes the leader's address, or "" if none was found.
-func (l *locator) recordSearch(address string) {
+func (l *locator) recordSearch(address string, unreachable []string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if address == "" {
+		l.unreachable = unreachable
 		if l.missingSince.IsZero() {
 			l.missingSince = time.Now()
 		}
@@ -86,6 +91,16 @@ func (l *locator) recordSearch(address string) {
 	}
 	l.route = &leaderRoute{address: address}
 	l.route.superseded, l.route.supersede = context.WithCancel(context.Background())
+}
+
+// explainOutage says why the node at ownAddress found no leader.
+func (l *locator) explainOutage(ownAddress string) string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.unreachable) == 0 {
+		return fmt.Sprintf("node %s finds no meta leader", ownAddress)
+	}
+	return fmt.Sprintf("node %s finds no meta leader, and cannot reach %s", ownAddress, strings.Join(l.unreachable, ", "))
 }
 
 // getOutage returns for how long searches have found no leader.
@@ -133,16 +148,20 @@ func (s *Service) findLeader(ctx context.Context) (*leaderRoute, error) {
 	if route := s.locator.getRoute(); route != nil {
 		return route, nil
 	}
-	return nil, api.Refusedf(api.Code_CODE_UNAVAILABLE, "no meta replica that node %s can reach is the leader", s.config.Address)
+	return nil, api.Refusedf(api.Code_CODE_UNAVAILABLE, "%s", s.locator.explainOutage(s.config.Address))
 }
 
 // searchLeader probes the known meta replicas and follows their hints. A few
 // random join addresses and persisted node addresses lead it to a meta group
 // that has moved, or that this process has not seen yet.
-func (s *Service) searchLeader(ctx context.Context) string {
+func (s *Service) searchLeader(ctx context.Context) (leaderAddress string, unreachable []string) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	identities := make(chan *metapb.Identity)
+	type probeResult struct {
+		address  string
+		identity *metapb.Identity
+	}
+	results := make(chan probeResult)
 	probed, pendingCount := map[string]bool{}, 0
 	startProbes := func(addresses []string) {
 		for _, address := range addresses {
@@ -153,7 +172,7 @@ func (s *Service) searchLeader(ctx context.Context) string {
 			pendingCount++
 			go func() {
 				identity, _ := s.probe(ctx, address, &metapb.ProbeRequest{}) // nil if unreachable
-				identities <- identity
+				results <- probeResult{address, identity}
 			}()
 		}
 	}
@@ -162,9 +181,12 @@ func (s *Service) searchLeader(ctx context.Context) string {
 		startProbes(sampleAddresses(s.listJoinAddresses(), 2))
 		startProbes(sampleAddresses(slices.Collect(maps.Values(s.node.ListAddresses())), 2))
 	}
-	leaderAddress := ""
 	for ; pendingCount > 0; pendingCount-- {
-		identity := <-identities
+		result := <-results
+		identity := result.identity
+		if identity == nil {
+			unreachable = append(unreachable, result.address)
+		}
 		if leaderAddress != "" || identity.GetClusterId() != s.node.ClusterID() {
 			continue
 		}
@@ -176,7 +198,8 @@ func (s *Service) searchLeader(ctx context.Context) string {
 			startProbes(identity.GetMetaAddresses())
 		}
 	}
-	return leaderAddress
+	slices.Sort(unreachable)
+	return leaderAddress, unreachable
 }
 
 // runOnLeader answers a request with local if this node runs the controller,

@@ -68,6 +68,8 @@ func (c *Config) validate() error {
 		return errors.New("the data directory (--dir) is required")
 	case c.Insecure && c.CertDirectory != "":
 		return errors.New("--insecure and --cert-dir exclude each other")
+	case c.MaxDiskBytes != 0 && c.MaxDiskBytes < 1<<20:
+		return fmt.Errorf("--max-disk is %d bytes, expected at least 1MiB; is its unit missing?", c.MaxDiskBytes)
 	case min(c.MaxConnections, c.MaxUploads, c.MaxSubscriptions) < 0:
 		return fmt.Errorf("invalid limits: %d connections, %d uploads and %d subscriptions must not be negative",
 			c.MaxConnections, c.MaxUploads, c.MaxSubscriptions)

@@ -119,7 +119,12 @@ func (a *httpAppend) appendRecord() (*api.AppendResponse, error) {
 	header := a.header
 	if !a.isBuffered {
 		defer a.server.metrics.uploadLatency.observeSince(time.Now())
-		return a.node.AppendFrom(a.request.Context(), header, a.openBody())
+		response, err := a.node.AppendFrom(a.request.Context(), header, a.openBody())
+		// net/http cancels the context on the connection's EOF, before Read can report it.
+		if err != nil && a.request.Context().Err() != nil && api.AsError(err).Outcome == api.Outcome_OUTCOME_REFUSED {
+			err = api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "request body was cut off: the client closed the connection")
+		}
+		return response, err
 	}
 	ctx, cancel := a.newContext()
 	defer cancel()

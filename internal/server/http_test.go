@@ -79,6 +79,9 @@ func TestHTTPCutOffBodyAppendsNothing(t *testing.T) {
 				response, err := io.ReadAll(conn)
 				require.NoError(t, err)
 				require.NotContains(t, string(response), "200 OK")
+				if address == leader {
+					require.Contains(t, string(response), "request body was cut off")
+				}
 				conn.Close()
 			}
 		}

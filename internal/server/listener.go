@@ -112,6 +112,8 @@ func (s *server) identifyConnection(ctx context.Context, conn *net.TCPConn) (str
 
 func (s *server) acceptTLS(conn net.Conn) (string, *session, error) {
 	if s.credentials == nil {
+		// A plaintext answer lets the caller tell this from a node that is stopping.
+		_, _ = io.WriteString(conn, "HTTP/1.0 400 Bad Request\r\n\r\nThis node does not use TLS.\n")
 		return "", nil, errors.New("the caller uses TLS, and this node runs without --cert-dir")
 	}
 	secured := tls.Server(conn, s.credentials.NewAcceptConfig(protocolHTTP, protocolGRPC, protocolPeer))

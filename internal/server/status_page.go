@@ -46,9 +46,10 @@ type statusPage struct {
 	Scheme string
 	Local  *api.NodeStatus
 	// Cluster is nil, and Nodes holds only Local, if the meta group did not answer.
-	Cluster                      *api.ClusterStatus
-	Nodes                        []*api.NodeStatus
-	LiveNodeCount                uint64
+	Cluster *api.ClusterStatus
+	Nodes   []*api.NodeStatus
+	// NodeCount and LiveNodeCount exclude decommissioned nodes.
+	NodeCount, LiveNodeCount     uint64
 	UploadCount, StoredBytes     uint64
 	Latencies                    []latencySummary
 	LargestGroups, LaggingGroups []*pb.ReplicaSummary
@@ -90,7 +91,10 @@ func (p *statusPage) setCluster(cluster *api.ClusterStatus, err error) {
 		p.Errors = append(p.Errors, "Cluster status is unavailable, so only this node is shown: "+err.Error())
 	}
 	for _, status := range p.Nodes {
-		p.LiveNodeCount += toSample(status.Live)
+		if status.State != api.NodeState_NODE_STATE_DECOMMISSIONED {
+			p.NodeCount++
+			p.LiveNodeCount += toSample(status.Live)
+		}
 		p.UploadCount += status.UploadsInFlight
 		p.StoredBytes += status.InlineBytes + status.SideBytes
 	}

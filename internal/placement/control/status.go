@@ -68,7 +68,11 @@ func (c *Controller) GetStatus() *api.ClusterStatus {
 }
 
 func (s *store) buildStatus() *api.NodeStatus {
-	status := cmp.Or(s.status.CloneVT(), &api.NodeStatus{})
+	status := s.status.CloneVT()
+	// The last report of a dead store describes replicas that have moved since.
+	if status == nil || (!s.live && s.memberCount == 0) {
+		status = &api.NodeStatus{}
+	}
 	status.StoreId, status.Address, status.Zone = s.record.Id, s.record.Address, s.record.Zone
 	status.State, status.Live = s.record.State, s.live
 	if !s.live {
