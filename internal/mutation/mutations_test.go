@@ -46,7 +46,7 @@ var mutations = []mutation{
 	},
 	{
 		"size-on-overwrite", "logstore/log.go",
-		[]edit{{"l.last = previous", "previous.InlineBytes, previous.SideBytes = l.last.InlineBytes, l.last.SideBytes; l.last = previous"}},
+		[]edit{{"l.dropEntries(first, l.last.Index)", "l.dropEntries(first, l.last.Index); previous.InlineBytes, previous.SideBytes = l.last.InlineBytes, l.last.SideBytes"}},
 		[]test{crashEnumeration, randomFaults},
 	},
 	{

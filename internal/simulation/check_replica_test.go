@@ -36,6 +36,9 @@ func (n *node) checkReplica(g *group) {
 	n.c.check(summary.AppliedIndex > checkedIndex, "applied index never decreases", "store %d, group %d: %d after %d", n.id, g.id, summary.AppliedIndex, checkedIndex)
 	n.checkedIndexes[key] = summary.AppliedIndex
 	n.checkAppliedEntries(g, min(max(checkedIndex+1, summary.FirstIndex), g.getLast().Index+1), summary.AppliedIndex)
+	if n.c.skipsViewChecks {
+		return
+	}
 	n.set.GetView(g.getTarget(), api.Consistency_CONSISTENCY_FOLLOWER, func(view *replica.View, err *api.Error) {
 		if err == nil {
 			n.checkViewIsCommitted(g, view)

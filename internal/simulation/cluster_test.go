@@ -56,6 +56,8 @@ type cluster struct {
 	groups  []*group
 	network network
 	chunks  *sidestore.ChunkPool
+	// skipsViewChecks omits the follower read after each turn, which makes a leader announce commits at once.
+	skipsViewChecks bool
 	// counts records how often each fault, answer and message type occurred.
 	counts map[string]int
 }

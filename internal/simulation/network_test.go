@@ -109,10 +109,12 @@ func (c *cluster) deliverFrame(from, to *node, frame []byte) {
 		delay = c.drawDelay(maxStaleDelay)
 	}
 	c.schedule(delay, func() {
-		envelope, rest, err := replica.DecodeEnvelope(frame)
-		c.checkNoError(err, "decode envelope")
-		c.check(len(rest) == 0, "codec", "%d bytes follow the envelope", len(rest))
-		to.post(func() { to.set.Receive(from.id, envelope) })
+		to.post(func() {
+			envelope, rest, err := to.decoder.Decode(frame)
+			c.checkNoError(err, "decode envelope")
+			c.check(len(rest) == 0, "codec", "%d bytes follow the envelope", len(rest))
+			to.set.Receive(from.id, envelope)
+		})
 	})
 }
 
@@ -128,6 +130,10 @@ func getEnvelopeType(e *replica.Envelope) string {
 		return "Resume"
 	case replica.KindStepDown:
 		return "StepDown"
+	case replica.KindCommit:
+		return "Commit"
+	case replica.KindWatch:
+		return "Watch"
 	default:
 		return raftpb.MessageType_name[int32(e.Message.GetType())]
 	}

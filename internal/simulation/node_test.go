@@ -53,6 +53,8 @@ type process struct {
 	files  *sidestore.Store
 	store  *logstore.Store
 	set    *replica.Set
+	// decoder reuses its memory, so a Set that retains a message fails.
+	decoder replica.Decoder
 
 	inbox                              []func()
 	isTurnScheduled, isTickDue         bool

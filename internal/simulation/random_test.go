@@ -20,6 +20,7 @@ const faultPhaseDuration = 12 * time.Second
 
 func runSeed(t *testing.T, seed uint64) *cluster {
 	return runCluster(t, seed, 3+int(seed%4), func(c *cluster) {
+		c.skipsViewChecks = seed%5 == 0
 		for range 1 + c.random.IntN(2) {
 			c.addRandomGroup()
 		}
@@ -100,7 +101,7 @@ func checkCoverage(t *testing.T, totals map[string]int) {
 	}
 	for _, kind := range []string{
 		"acknowledged", "duplicate", "unknown", "fenced", "sealed", "offset_mismatch", "key_conflict", "out_of_order", "producer_expired", "disk_full",
-		"MsgSnap", "MsgTimeoutNow", "Resume", "StepDown", "fetch", "repair", "replicas lagging", "truncation", "deletion",
+		"MsgSnap", "MsgTimeoutNow", "Resume", "StepDown", "Commit", "Watch", "fetch", "repair", "replicas lagging", "truncation", "deletion",
 		"membership change", "removed replica", "lost store", "power loss in commit", "failed store",
 	} {
 		require.Positive(t, totals[kind], "no seed reached the event %q", kind)

@@ -93,3 +93,22 @@ func TestWatcherIsNotifiedOfItsRecordOrOfALostLeader(t *testing.T) {
 		require.Equal(t, api.Code_CODE_UNAVAILABLE, second.err.GetCode())
 	})
 }
+
+// Under load a leader delays the announcement of commits to followers without readers.
+func TestFollowersLearnTheLastCommitOfABurst(t *testing.T) {
+	runScenario(t, 3, 3, func(t *testing.T, s *scenario) {
+		const appendCount = 200
+		s.skipsViewChecks = true
+		s.runFor(sweepInterval * 2 / 3) // The followers forget the reads so far.
+		var last *attempt
+		announcementCount := s.countDuring("Commit", func() {
+			for range appendCount {
+				last = s.startAttempt(s.node1, s.g.newOperation())
+				s.runFor(2 * time.Millisecond)
+			}
+		})
+		require.Less(t, announcementCount, appendCount, "each follower would otherwise get one for most appends")
+		require.Nil(t, s.waitForAnswer(last))
+		s.runUntil(2*replica.TickInterval, s.findDivergence)
+	})
+}

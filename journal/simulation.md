@@ -1,0 +1,48 @@
+# Simulation
+
+**Problem.** `replica.Set` is deterministic, but Pebble and the side store have goroutines and timers, and the transfer
+code selects between channels. A failing seed must replay, and 100,000 seeds must be affordable.
+
+**Decision.** One goroutine runs an event queue inside a `synctest` bubble, and calls `synctest.Wait` before every
+event, so the stores' own goroutines only run in between. The transfer code is left out, untried: its concurrent
+forwarders would reorder events. The harness copies payloads between real side stores instead. The checkers use only
+exported methods, so they survive changes inside `replica`. They learn each entry from the first replica that applies
+it, by reading that node's main store before the turn's writes are committed.
+
+The first version did not replay: six runs of 30 seeds gave six traces. Pebble unlinks obsolete files in the
+background, so the number of unsynced directory changes varied, which shifted the random choice of whether a torn WAL
+record survives. The harness now syncs Pebble's directory before it builds a crash image. Six runs of 150 seeds then
+gave identical traces.
+
+## Bugs found
+
+None broke a safety property. Convergence after *all* faults end found none either; the first two needed the stricter
+check that a group takes writes while one node stays down. Seeds refer to the commit before each fix.
+
+| Found by | Bug | Fix |
+|---|---|---|
+| Seed 217 | Placement destroyed a removed voter while only the leader knew that the removal was committed. When that leader failed, the other two still needed 3 of 4 votes. Losing that one disk would have stopped the group for good. | A voter is demoted first. Whoever stores the removal entry also stores a commit index that covers the demotion. |
+| 5 of 14,400 seeds | The demoted replica had the longest log, so it refused every candidate that still counted its vote, and could not campaign itself. | Its pre-vote rejection carries its commit index and that entry's term. The candidate commits up to there and applies the demotion. |
+| Scenario | Two followers filled up with one batch in flight. That batch could not commit, so neither could the truncation behind it. | A full follower takes an entry into its reserve if it is still uncommitted after two probes. |
+| Scenario | A full follower got no heartbeat, and so no truncation point, until the next 10 s sweep. | A new truncation point causes one heartbeat if a follower is blocked. |
+| Scenario | It ignored for good a truncation point inside the entry that it had refused. | It truncates up to its own applied offset. |
+| Scenario | A follower kept waiting for the fetch of a payload that the leader had truncated, and got no snapshot until that fetch ended. | A heartbeat whose truncation point covers the refused entry unblocks it. |
+| 2 of 39,000 seeds | A deposed leader that refused an entry and resumed in the same turn sent the signal to itself. The decoder rejects that envelope. | `resume` first brings the term and leader up to date. |
+
+## Known and not fixed
+
+- If the sync of a background WAL rotation fails, Pebble panics on its own goroutine. The process ends without
+  `OnFatal`. That stops the store, as required, but not cleanly. The harness fails WAL syncs only during a commit.
+- A member that missed its group's creation cannot vote. Placement repeats the creation only while the group has its
+  first configuration; after that, the missing replica counts as a failure until a leader initialises it.
+
+## Wrong alarms
+
+These failures were faults of the harness. Its controller did not repeat a missed creation, and later repeated one for
+a deleted group. It ignored the side store's `OnFatal`. One fault outlived the end of the faults. It delivered
+envelopes to suspected peers, which the transport drops; a leader that could send but not receive then kept its
+followers for more than 3 s. The vote checker assumed that votes leave in term order, but one write can release an old
+vote request after a newer vote.
+
+A checker can also hide code: the follower read after every turn made each follower count as serving readers, which
+disabled the lazy announcement of commits. One seed in five, and one scenario, now omit that read.
