@@ -42,7 +42,7 @@ These failures were faults of the harness. Its controller did not repeat a misse
 a deleted group. It ignored the side store's `OnFatal`. One fault outlived the end of the faults. It delivered
 envelopes to suspected peers, which the transport drops; a leader that could send but not receive then kept its
 followers for more than 3 s. The vote checker assumed that votes leave in term order, but one write can release an old
-vote request after a newer vote.
+vote request after a newer vote. The quiet check could begin between a heartbeat and its response.
 
 A checker can also hide code: the follower read after every turn made each follower count as serving readers, which
 disabled the lazy announcement of commits. One seed in five, and one scenario, now omit that read.

@@ -156,6 +156,13 @@ func (g *group) checkAcceptsImport(timeout time.Duration) {
 // checkQuiet checks that one sweep interval has no election, and at most one heartbeat for each live follower.
 func (c *cluster) checkQuiet() {
 	c.t.Helper()
+	// The interval must not begin between a heartbeat and its response.
+	previousCount := -1
+	c.waitFor(time.Second, "a moment without envelopes", func() bool {
+		isSilent := c.counts["envelope"] == previousCount
+		previousCount = c.counts["envelope"]
+		return isSilent
+	})
 	followerCount, before := 0, maps.Clone(c.counts)
 	for _, g := range c.groups {
 		if !g.getLast().isDeleted {
