@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/milvale/sidelog/internal/pb"
 )
@@ -25,7 +26,39 @@ func (s *Store) VisitEntries(groupID, first, last uint64, visit func(*Entry) boo
 	return visitEntries(s.db, groupID, first, last, visit)
 }
 
+// VisitRecords visits the records from offset on in the stored entries from
+// first through last, until visit returns false. It copies no entry, so the
+// arguments of visit are valid only during the call. Entry.Raft is nil.
+func (s *Store) VisitRecords(groupID, first, last, offset uint64, visit func(*Entry, Record) bool) error {
+	var entry Entry
+	return visitValues(s.db, groupID, first, last, func(index uint64, value []byte) (proceed bool, err error) {
+		header, data, err := decodeEntryHeader(index, value)
+		if err != nil || header.NextOffset <= offset || raftpb.EntryType(header.entryType) != raftpb.EntryNormal {
+			return true, err
+		}
+		entry.Position = header.Position
+		entry.Body.Reset()
+		if err := entry.Body.UnmarshalVTUnsafe(data); err != nil {
+			return false, fmt.Errorf("%w: decode entry %d: %w", ErrDamaged, index, err)
+		}
+		proceed = true
+		err = entry.VisitRecords(func(record Record) bool {
+			proceed = record.Offset < offset || visit(&entry, record)
+			return proceed
+		})
+		return proceed, err
+	})
+}
+
 func visitEntries(reader pebble.Reader, groupID, first, last uint64, visit func(*Entry) bool) error {
+	return visitValues(reader, groupID, first, last, func(index uint64, value []byte) (bool, error) {
+		entry, err := decodeEntry(index, value)
+		return err == nil && visit(entry), err
+	})
+}
+
+// visitValues returns ErrEntryMissing at the first gap in the indexes.
+func visitValues(reader pebble.Reader, groupID, first, last uint64, visit func(index uint64, value []byte) (proceed bool, err error)) error {
 	if first > last {
 		return nil
 	}
@@ -34,11 +67,11 @@ func visitEntries(reader pebble.Reader, groupID, first, last uint64, visit func(
 		if getKeyPart(key, 1) != next {
 			return errStopScan
 		}
-		entry, err := decodeEntry(next, value)
+		proceed, err := visit(next, value)
 		if err != nil {
 			return fmt.Errorf("read group %d: %w", groupID, err)
 		}
-		if next++; !visit(entry) || next > last {
+		if next++; !proceed || next > last {
 			next = last + 1
 			return errStopScan
 		}
