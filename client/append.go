@@ -127,8 +127,9 @@ func (g *Group) Append(ctx context.Context, data []byte, options ...AppendOption
 }
 
 // AppendAsync starts an Append and reports its result to done. It blocks only
-// at Config.MaxBufferedBytes. Data below api.SideloadThresholdBytes is copied;
-// larger data and the options' slices must not change until done is called.
+// at the group's share of Config.MaxBufferedBytes. Data below
+// api.SideloadThresholdBytes is copied; larger data and the options' slices must
+// not change until done is called.
 //
 // Asynchronous appends to one group enter the log in the order of the calls,
 // also across retries. One that fails does not stop the later ones.
@@ -181,14 +182,16 @@ func (g *Group) appendRecord(ctx context.Context, data []byte, settings *appendS
 
 // admit charges a call to the budget. If it returns false, it has called done.
 func (g *Group) admit(ctx context.Context, sizeBytes int, settings *appendSettings, done AppendCallback) (call, bool) {
-	admitted := call{ctx: ctx, done: done, costBytes: sizeBytes + len(settings.key) + callOverheadBytes}
+	admitted := call{ctx: ctx, done: done, costBytes: sizeBytes + len(settings.key) + callOverheadBytes, usage: &g.usage}
+	// One large record, which is not copied, must not exhaust the budget either.
+	admitted.costBytes = int(min(int64(admitted.costBytes), g.client.budget.limitBytes/4+1))
 	err := settings.validate()
 	if err == nil {
 		err = g.client.checkContext(ctx, nil)
 	}
-	if err == nil && !g.client.budget.acquire(ctx, g.client.lifetime.Done(), admitted.costBytes) {
+	if err == nil && !g.client.budget.acquire(ctx, g.client.lifetime.Done(), &g.usage, admitted.costBytes) {
 		err = g.client.checkContext(ctx, api.Refusedf(api.Code_CODE_OVERLOADED,
-			"pending appends are at Config.MaxBufferedBytes (%d)", g.client.budget.limitBytes))
+			"pending appends are at Config.MaxBufferedBytes (%d) or at the group's share of it", g.client.budget.limitBytes))
 	}
 	if err != nil {
 		done(AppendResult{}, err)

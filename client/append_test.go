@@ -33,6 +33,7 @@ func TestAppend(t *testing.T) {
 	f.run("ExpiredCall", testAppendExpiredCall)
 	f.run("SlowAnswer", testAppendSlowAnswer)
 	f.run("BufferLimitAndClose", testAppendBufferLimitAndClose)
+	f.run("StalledGroup", testAppendStalledGroup)
 	f.run("RecreatedGroup", testAppendRecreatedGroup)
 }
 
@@ -301,6 +302,41 @@ func testAppendBufferLimitAndClose(t *testing.T, f *fixture) {
 	require.EqualValues(t, 1000, doneCount.Load())
 	_, err = own.Append(f.ctx, nil)
 	require.ErrorIs(t, err, client.ErrClosed)
+}
+
+func testAppendStalledGroup(t *testing.T, f *fixture) {
+	const limitBytes = 64 << 10
+	// The group stalls behind its first append, an upload that cannot start.
+	gate := make(chan struct{})
+	config := streamHooks{method: api.Log_Upload_FullMethodName, beforeSend: func(any) error {
+		<-gate
+		return nil
+	}}.buildConfig()
+	config.MaxBufferedBytes = limitBytes
+	groups := f.createGroups(2)
+	groups, err := f.newClient(config).OpenGroups(f.ctx, []string{groups[0].Name(), groups[1].Name()})
+	require.NoError(t, err)
+	release := sync.OnceFunc(func() { close(gate) })
+	t.Cleanup(release)
+	stalled, healthy := groups[0], groups[1]
+	first := startAppend(f.ctx, stalled, string(make([]byte, api.SideloadThresholdBytes)))
+	const appendCount = 2 * limitBytes >> 10
+	var appends errgroup.Group
+	for range appendCount {
+		appends.Go(func() error {
+			_, err := stalled.Append(f.ctx, make([]byte, 1<<10))
+			return err
+		})
+	}
+	for range appendCount {
+		f.append(healthy, string(make([]byte, 1<<10)))
+	}
+	require.Zero(t, f.getStatus(stalled).NextOffset)
+	release()
+	_, err = first()
+	require.NoError(t, err)
+	require.NoError(t, appends.Wait())
+	require.EqualValues(t, 1+appendCount, f.getStatus(stalled).NextOffset)
 }
 
 func testAppendRecreatedGroup(t *testing.T, f *fixture) {

@@ -30,6 +30,8 @@ type call struct {
 	done         AppendCallback
 	costBytes    int
 	encodedBytes int
+	// usage is the group's, and includes costBytes.
+	usage *usage
 }
 
 // batch is one AppendRequest: a single call, or several plain calls of one
@@ -55,6 +57,9 @@ type batch struct {
 	previousSequence uint64
 	// isUnknown is set once an attempt has ended with an unknown outcome.
 	isUnknown bool
+	isSaved   bool
+	// isSkipped is set once an earlier batch has failed in a pipeline that stops at a failure.
+	isSkipped bool
 }
 
 var batchPool = sync.Pool{New: func() any { return new(batch) }}
@@ -124,9 +129,10 @@ func appendMessageHeader(buffer []byte, field protowire.Number, sizeBytes int) [
 
 // complete reports the result of every call. If err is nil, result describes the first.
 func (b *batch) complete(result AppendResult, err error, due *completions) {
+	b.isSaved = err == nil
 	for _, call := range b.calls {
 		if call.done != nil {
-			*due = append(*due, completion{call.done, result, err, call.costBytes})
+			*due = append(*due, completion{call.done, result, err, call.costBytes, call.usage})
 		}
 		if err == nil {
 			result.Offset++
@@ -143,7 +149,7 @@ func (b *batch) expireCalls(getError func(context.Context) error, due *completio
 	for _, call := range b.calls {
 		if call.done != nil {
 			if err := getError(call.ctx); err != nil {
-				*due = append(*due, completion{done: call.done, err: withOutcome(err, b.mayBeInLog()), costBytes: call.costBytes})
+				*due = append(*due, completion{done: call.done, err: withOutcome(err, b.mayBeInLog()), costBytes: call.costBytes, usage: call.usage})
 				call.done = nil
 			}
 		}

@@ -6,51 +6,82 @@ import (
 	"time"
 )
 
-// budget bounds the bytes of pending appends (I8). Below the limit it costs one
-// atomic addition and takes no lock.
+// budget bounds the bytes of pending appends (I8). Below the limits it costs two
+// atomic additions and takes no lock.
+//
+// Unavailable groups must not take all of it. A group that has pending appends
+// therefore holds no more than is still free of the first three quarters, which
+// leaves an equal share for the next group. The last quarter admits only groups
+// with nothing pending.
 type budget struct {
+	usage
 	limitBytes int64
-	usedBytes  atomic.Int64
-	// released wakes one waiter, which wakes the next.
-	released chan struct{}
 	// callCount counts appends until their callback has returned.
 	callCount atomic.Int64
 }
 
-func newBudget(limitBytes int64) *budget {
-	return &budget{limitBytes: limitBytes, released: make(chan struct{}, 1)}
+// usage counts the pending bytes of a client or of one group.
+type usage struct {
+	usedBytes atomic.Int64
+	// released wakes one waiter, which wakes the next.
+	released chan struct{}
 }
 
-// acquire admits any size while usage is below the limit, so a large append
+func (u *usage) initialize() { u.released = make(chan struct{}, 1) }
+
+func newBudget(limitBytes int64) *budget {
+	b := &budget{limitBytes: limitBytes}
+	b.initialize()
+	return b
+}
+
+// acquire admits any size while usage is below the limits, so a large append
 // cannot starve. It returns false if ctx ends or closed is closed first.
-func (b *budget) acquire(ctx context.Context, closed <-chan struct{}, sizeBytes int) bool {
+func (b *budget) acquire(ctx context.Context, closed <-chan struct{}, group *usage, sizeBytes int) bool {
+	// A group above its share waits for its own results, so other groups do not wake it.
+	isWithinShare := func() bool {
+		groupBytes := group.usedBytes.Load()
+		return groupBytes == 0 || groupBytes < b.limitBytes/4*3-b.usedBytes.Load()
+	}
+	if !group.add(ctx, closed, sizeBytes, isWithinShare) {
+		return false
+	}
+	if !b.add(ctx, closed, sizeBytes, func() bool { return b.usedBytes.Load() < b.limitBytes }) {
+		group.release(sizeBytes)
+		return false
+	}
+	b.callCount.Add(1)
+	return true
+}
+
+// add waits until hasRoom returns true, which it must if the usage is 0.
+func (u *usage) add(ctx context.Context, closed <-chan struct{}, sizeBytes int, hasRoom func() bool) bool {
 	hasWaited := false
-	for b.usedBytes.Load() >= b.limitBytes {
+	for !hasRoom() {
 		hasWaited = true
 		select {
-		case <-b.released:
+		case <-u.released:
 		case <-ctx.Done():
 			return false
 		case <-closed:
 			return false
 		}
 	}
-	b.usedBytes.Add(int64(sizeBytes))
-	b.callCount.Add(1)
+	u.usedBytes.Add(int64(sizeBytes))
 	if hasWaited {
-		b.wakeWaiter()
+		u.wakeWaiter()
 	}
 	return true
 }
 
-func (b *budget) release(sizeBytes int) {
-	b.usedBytes.Add(-int64(sizeBytes))
-	b.wakeWaiter()
+func (u *usage) release(sizeBytes int) {
+	u.usedBytes.Add(-int64(sizeBytes))
+	u.wakeWaiter()
 }
 
-func (b *budget) wakeWaiter() {
+func (u *usage) wakeWaiter() {
 	select {
-	case b.released <- struct{}{}:
+	case u.released <- struct{}{}:
 	default:
 	}
 }
@@ -67,6 +98,7 @@ type completion struct {
 	result    AppendResult
 	err       error
 	costBytes int
+	usage     *usage
 }
 
 // completions collects callbacks under a pipeline's lock, to run them outside it.
@@ -82,6 +114,14 @@ func (c *completions) run(budget *budget) {
 		costBytes += (*c)[i].costBytes
 	}
 	budget.release(costBytes)
+	groupBytes := 0
+	for i := range *c {
+		groupBytes += (*c)[i].costBytes
+		if group := (*c)[i].usage; i == len(*c)-1 || (*c)[i+1].usage != group {
+			group.release(groupBytes)
+			groupBytes = 0
+		}
+	}
 	for i := range *c {
 		due := &(*c)[i]
 		due.done(due.result, due.err)

@@ -31,8 +31,8 @@ type Config struct {
 	Addresses []string
 	// TLS is nil for plain TCP.
 	TLS *tls.Config
-	// MaxBufferedBytes bounds the appends that have no result yet. At the limit,
-	// further appends block.
+	// MaxBufferedBytes bounds the appends that have no result yet. An append blocks
+	// while its group has its share: 3/8 of the limit, or less while others use it.
 	MaxBufferedBytes int64
 	// DialOptions are added to those of every connection.
 	DialOptions []grpc.DialOption

@@ -20,6 +20,7 @@ type Group struct {
 	id     uint64
 
 	appends         pipeline
+	usage           usage
 	uploadProducers producerPool
 
 	route atomic.Pointer[route]
@@ -176,6 +177,7 @@ func (c *Client) findGroup(name string) *Group {
 func (c *Client) registerGroup(name string, found *api.Route) *Group {
 	group := &Group{client: c, name: name, id: found.GroupId, replicaSeed: rand.N(math.MaxInt16)}
 	group.appends.initialize(group)
+	group.usage.initialize()
 	group.route.Store(&route{replicas: c.seeds})
 	group.setRoute(found.Replicas, found.Leader)
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -75,7 +76,7 @@ func (c *Client) Import(ctx context.Context, files []ImportFile, options ImportO
 			return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "ImportFile %d (%q) has no Group", i, file.getName())
 		}
 		if queues[file.Group] == nil {
-			queues[file.Group] = newImportQueue()
+			queues[file.Group] = newImportQueue(file.Group)
 		}
 		turns[i] = queues[file.Group].addTurn()
 	}
@@ -128,20 +129,52 @@ func (c *Client) importFile(ctx context.Context, fileIndex int, file *ImportFile
 	if options.OnStart != nil {
 		options.OnStart(fileIndex, sizeBytes)
 	}
+	onProgress := func(sentBytes int64) {
+		if options.OnProgress != nil {
+			options.OnProgress(fileIndex, sentBytes)
+		}
+	}
+	if 0 <= sizeBytes && sizeBytes < api.SideloadThresholdBytes {
+		turn.setAdmitted(true)
+		data := make([]byte, sizeBytes)
+		if readBytes, err := io.ReadFull(io.NewSectionReader(source, 0, sizeBytes), data); err != nil {
+			return newLocalError(api.Code_CODE_INVALID_ARGUMENT, err, "read upload source: got %d of %d bytes", readBytes, sizeBytes)
+		}
+		result.Digest = api.ComputeDigest(data)
+		result.AppendResult, err = file.Group.importInline(ctx, data, file.buildSettings(result.Digest, options.JobID), turn, onProgress)
+		return err
+	}
 	if result.Digest, err = c.computeDigest(ctx, io.NewSectionReader(source, 0, max(sizeBytes, 0))); err != nil {
 		return err
 	}
-
-	settings := applyOptions(append([]AppendOption{WithMetadata([]byte(file.getName()))}, file.Options...))
-	settings.digest = result.Digest
-	settings.key = fmt.Sprintf("import %q %x %q", file.getName(), result.Digest, options.JobID)
-	u := file.Group.newUpload(settings)
-	u.turn = turn
-	if options.OnProgress != nil {
-		u.onProgress = func(sentBytes int64) { options.OnProgress(fileIndex, sentBytes) }
-	}
+	u := file.Group.newUpload(file.buildSettings(result.Digest, options.JobID))
+	u.turn, u.onProgress = turn, onProgress
 	result.AppendResult, err = u.runFrom(ctx, source, sizeBytes)
 	return err
+}
+
+func (f *ImportFile) buildSettings(digest []byte, jobID string) appendSettings {
+	settings := applyOptions(append([]AppendOption{WithMetadata([]byte(f.getName()))}, f.Options...))
+	settings.digest, settings.key = digest, fmt.Sprintf("import %q %x %q", f.getName(), digest, jobID)
+	return settings
+}
+
+// importInline looks the key up first, so that a duplicate is not sent.
+func (g *Group) importInline(ctx context.Context, data []byte, settings appendSettings, turn *importTurn, onProgress func(int64)) (AppendResult, error) {
+	if err := settings.validate(); err != nil {
+		return AppendResult{}, err
+	}
+	found, err := g.LookupKey(ctx, settings.key)
+	if err != nil {
+		return AppendResult{}, withOutcome(err, false)
+	}
+	if found.Result != nil && bytes.Equal(found.Digest, settings.digest) {
+		result := g.newAppendResult(found.Result, true)
+		result.Duplicate = true
+		return result, nil
+	}
+	onProgress(int64(len(data)))
+	return turn.appendInline(ctx, data, &settings)
 }
 
 // openRegularFile checks the type first, because opening a named pipe blocks.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"sync"
 
@@ -13,7 +14,11 @@ import (
 // it have committed. If later files took every slot, the first could never
 // start. So a file asks for a slot only while all earlier unfinished files have
 // one, and gives its slot up when one of them loses its own.
+//
+// Inline files need no slot. Consecutive ones are pipelined through appends.
 type importQueue struct {
+	appends pipeline
+
 	mutex sync.Mutex
 	turns []*importTurn
 	// finishedCount is the index of the first unfinished file.
@@ -31,18 +36,25 @@ type importTurn struct {
 	queue      *importQueue
 	index      int
 	isAdmitted bool
+	// isQueued is set once an inline file is in the queue's pipeline.
+	isQueued   bool
 	isFinished bool
 }
 
 // turnState describes the files before one file.
 type turnState struct {
 	areAdmitted bool
+	areQueued   bool
 	areFinished bool
 	failure     error
 	changed     <-chan struct{}
 }
 
-func newImportQueue() *importQueue { return &importQueue{changed: make(chan struct{})} }
+func newImportQueue(group *Group) *importQueue {
+	q := &importQueue{appends: pipeline{stopsAtFailure: true}, changed: make(chan struct{})}
+	q.appends.initialize(group)
+	return q
+}
 
 func (q *importQueue) addTurn() *importTurn {
 	turn := &importTurn{queue: q, index: len(q.turns)}
@@ -62,12 +74,13 @@ func (t *importTurn) getState() turnState {
 	q := t.queue
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	state := turnState{areAdmitted: true, areFinished: q.finishedCount >= t.index, changed: q.changed}
+	state := turnState{areAdmitted: true, areQueued: true, areFinished: q.finishedCount >= t.index, changed: q.changed}
 	if q.failure != nil && q.failedIndex < t.index {
 		state.failure = q.failure
 	}
 	for i := t.index - 1; i >= q.finishedCount && state.areAdmitted && state.failure == nil; i-- {
 		state.areAdmitted = q.turns[i].isAdmitted || q.turns[i].isFinished
+		state.areQueued = state.areQueued && (q.turns[i].isQueued || q.turns[i].isFinished)
 	}
 	return state
 }
@@ -83,9 +96,28 @@ func (t *importTurn) setAdmitted(isAdmitted bool) {
 
 // waitToStage returns once every earlier file has a slot or has finished.
 func (t *importTurn) waitToStage(ctx context.Context) error {
+	return t.waitUntil(ctx, func(state turnState) bool { return state.areAdmitted })
+}
+
+// appendInline appends a file's data once every earlier file is in the pipeline or has finished.
+func (t *importTurn) appendInline(ctx context.Context, data []byte, settings *appendSettings) (AppendResult, error) {
+	group := t.queue.appends.group
+	err := t.waitUntil(ctx, func(state turnState) bool { return state.areQueued })
+	if err := cmp.Or(group.client.checkContext(ctx, nil), err); err != nil {
+		return AppendResult{}, err
+	}
+	waiter := waiterPool.Get().(*waiter)
+	if call, ok := group.admit(ctx, len(data)+len(settings.metadata), settings, waiter.done); ok {
+		t.queue.appends.enqueueRecord(call, data, settings)
+		t.queue.update(func() { t.isQueued = true })
+	}
+	return waiter.wait()
+}
+
+func (t *importTurn) waitUntil(ctx context.Context, isReady func(turnState) bool) error {
 	for t != nil {
 		state := t.getState()
-		if state.failure != nil || state.areAdmitted {
+		if state.failure != nil || isReady(state) {
 			return state.failure
 		}
 		select {

@@ -31,6 +31,9 @@ const (
 type pipeline struct {
 	group      *Group
 	producerID uint64
+	// stopsAtFailure makes one batch's failure fail all later ones. The server
+	// refuses those in flight, whose predecessor is not in the log.
+	stopsAtFailure bool
 
 	mutex      sync.Mutex
 	head, tail *batch
@@ -40,6 +43,7 @@ type pipeline struct {
 	inFlightCount int
 	// abandonedSequence is the highest sequence that left the queue with an unknown outcome.
 	abandonedSequence uint64
+	isStopped         bool
 
 	// target is the node of the scheduled and in-flight attempts.
 	target      *node
@@ -109,7 +113,7 @@ func (p *pipeline) push(b *batch) {
 	} else {
 		p.tail.next = b
 	}
-	b.previous, p.tail = p.tail, b
+	b.previous, b.isSkipped, p.tail = p.tail, p.isStopped, b
 	if p.unsent == nil {
 		p.unsent = b
 	}
@@ -121,6 +125,12 @@ func (p *pipeline) push(b *batch) {
 
 // remove unlinks and recycles b.
 func (p *pipeline) remove(b *batch) {
+	if p.stopsAtFailure && !b.isSaved {
+		p.isStopped = true
+		for later := b.next; later != nil && !later.isSkipped; later = later.next {
+			later.isSkipped = true
+		}
+	}
 	if b == p.head {
 		p.head = b.next
 	} else {
@@ -146,7 +156,7 @@ func (p *pipeline) remove(b *batch) {
 // canSend reports whether p.unsent may be sent now.
 func (p *pipeline) canSend() bool {
 	b := p.unsent
-	if b == nil || b.uploadData != nil || p.needsRewind || p.isUploading || !p.retryTime.IsZero() {
+	if b == nil || b.isSkipped || b.uploadData != nil || p.needsRewind || p.isUploading || !p.retryTime.IsZero() {
 		return false
 	}
 	if b == p.head {

@@ -10,9 +10,14 @@ import (
 	"github.com/milvale/sidelog/api"
 )
 
-// eventQueueLength bounds the pages that wait for Receive. Beyond it, flow
-// control stops the nodes.
-const eventQueueLength = 64
+const (
+	// eventQueueLength bounds the pages that wait for Receive. Beyond it, flow
+	// control stops the nodes.
+	eventQueueLength = 64
+	// maxLeaderStreamCount is the number of streams from which a subscription
+	// reads from a follower rather than opening another stream to a leader.
+	maxLeaderStreamCount = 4
+)
 
 // Event is the next page of one group, or the error that ends it.
 type Event struct {
@@ -161,12 +166,25 @@ func (s *Subscription) attach(w *watch) {
 	if w.isRemoved.Load() || s.lifetime.Err() != nil {
 		return
 	}
-	target := w.router.chooseNode()
+	target := s.chooseNode(w)
 	if s.streams[target] == nil {
 		s.streams[target] = startSubscribeStream(s, target)
 	}
 	w.stream, w.attachTime = s.streams[target], time.Now()
 	w.stream.add(&api.ReadRequest{Group: w.group.name, GroupId: w.group.id, FromOffset: w.nextOffset, Consistency: api.Consistency_CONSISTENCY_FOLLOWER})
+}
+
+// chooseNode leaves the choice to the router after a failure, so that attempts visit every replica.
+func (s *Subscription) chooseNode(w *watch) *node {
+	target := w.router.chooseNode()
+	if w.router.prefersLeader && s.streams[target] == nil && len(s.streams) >= maxLeaderStreamCount {
+		for _, replica := range w.group.route.Load().replicas {
+			if s.streams[replica] != nil && replica.isUsable() {
+				return replica
+			}
+		}
+	}
+	return target
 }
 
 func (w *watch) detach() {

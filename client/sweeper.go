@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/milvale/sidelog/api"
 )
 
 // sweeper visits every active pipeline once per pollInterval, which replaces a
@@ -85,8 +87,14 @@ func (p *pipeline) expireCalls(due *completions) {
 	}
 	for b := p.head; b != nil; {
 		next := b.next
-		// A running upload watches its own context.
-		if isRunning := b == p.head && p.isUploading; !isRunning && !b.expireCalls(getError, due) {
+		switch {
+		case b == p.head && p.isUploading:
+			// A running upload watches its own context.
+		case !b.expireCalls(getError, due):
+			p.remove(b)
+		case b.isSkipped && b.requestID == 0:
+			skipped := api.Refusedf(api.Code_CODE_CONFLICT, "skipped because an earlier append to group %q failed", p.group.name)
+			b.complete(AppendResult{}, withOutcome(skipped, b.isUnknown), due)
 			p.remove(b)
 		}
 		b = next

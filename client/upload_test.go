@@ -27,6 +27,7 @@ func TestUpload(t *testing.T) {
 	f.run("InterruptedData", testUploadInterruptedData)
 	f.run("ImportOrderAndRerun", testImportOrderAndRerun)
 	f.run("ImportFailedFile", testImportFailedFile)
+	f.run("ImportPipelinedFiles", testImportPipelinedFiles)
 	f.run("ReadResumes", testReadResumes)
 	f.run("ReadDamagedCopy", testReadDamagedCopy)
 }
@@ -159,6 +160,42 @@ func testImportFailedFile(t *testing.T, f *fixture) {
 	require.ErrorIs(t, results[7].Err, os.ErrNotExist)
 	require.EqualValues(t, 1, f.getStatus(groups[0]).NextOffset)
 	require.EqualValues(t, 3, f.getStatus(groups[1]).NextOffset)
+}
+
+func generateInlineFiles(group *client.Group, fileCount int) []client.ImportFile {
+	files := make([]client.ImportFile, fileCount)
+	for i := range files {
+		data := generateData(byte(i), i)
+		files[i] = client.ImportFile{Group: group, Name: fmt.Sprint("file-", i), Source: bytes.NewReader(data), SizeBytes: int64(len(data))}
+	}
+	return files
+}
+
+// The failed file has successors in flight, and every fifth response message is lost.
+func testImportPipelinedFiles(t *testing.T, f *fixture) {
+	var messageCount atomic.Int64
+	c := f.newClient(streamHooks{method: api.Log_AppendStream_FullMethodName, afterReceive: func(any) error {
+		if messageCount.Add(1)%5 == 0 {
+			return errInjected
+		}
+		return nil
+	}}.buildConfig())
+	group, err := c.OpenGroup(f.ctx, f.createGroup().Name())
+	require.NoError(t, err)
+	files := generateInlineFiles(group, 200)
+	for _, failedIndex := range []int{0, 70, 71, 150} {
+		files[failedIndex].Options = []client.AppendOption{client.WithEpoch(7)}
+		results, err := c.Import(f.ctx, files, client.ImportOptions{})
+		require.Equal(t, api.Code_CODE_FENCED, api.GetCode(err), "error: %v", err)
+		for _, result := range results[failedIndex+1:] {
+			require.Equal(t, api.Code_CODE_CONFLICT, api.GetCode(result.Err), "error: %v", result.Err)
+		}
+		require.EqualValues(t, failedIndex, f.getStatus(group).NextOffset)
+		files[failedIndex].Options = nil
+	}
+	results, err := c.Import(f.ctx, files, client.ImportOptions{})
+	require.NoError(t, err)
+	f.requireImported(files, results)
 }
 
 func testReadResumes(t *testing.T, f *fixture) {
