@@ -175,6 +175,7 @@ func (d *driver) checkCluster(ctx context.Context) {
 		d.checks.recordError(g, d.checkGroup(ctx, g))
 		return nil
 	})
+	d.config.logProgress("verifying")
 	result, err := d.client.Verify(ctx, d.namePrefix)
 	if err != nil {
 		d.checks.recordError(nil, fmt.Errorf("verify: %w", err))

@@ -18,7 +18,7 @@ import (
 const (
 	// requestTimeout bounds a read, a command, or the set-up of one group.
 	requestTimeout     = 30 * time.Second
-	groupConcurrency   = 64
+	groupConcurrency   = 256
 	truncationInterval = 100 * time.Millisecond
 )
 

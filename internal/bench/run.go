@@ -155,7 +155,7 @@ func measureCluster(ctx context.Context, config Config, cluster *devcluster.Clus
 	if err := d.runLoad(ctx, cluster, measurements); err != nil {
 		return nil, err
 	}
-	config.logProgress("reading back and verifying")
+	config.logProgress("reading back")
 	d.checkCluster(ctx)
 	if ctx.Err() != nil {
 		return nil, ctx.Err()

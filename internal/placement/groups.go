@@ -15,11 +15,13 @@ import (
 
 const (
 	// A large request is created in chunks, two at a time, so that each group
-	// campaigns before its election timeout chooses a random leader.
-	groupsPerChunk    = 1000
-	chunkConcurrency  = 2
-	groupTimeout      = 10 * time.Second
-	removalWaitPeriod = 2 * time.Second
+	// campaigns before its election timeout chooses a random leader. Chunks grow
+	// with the cluster, so that the replicas on each node still share their syncs.
+	minGroupsPerChunk   = 1000
+	chunkGroupsPerStore = 16
+	chunkConcurrency    = 2
+	groupTimeout        = 10 * time.Second
+	removalWaitPeriod   = 2 * time.Second
 )
 
 func validateReplicaCount(replicaCount uint32) error {
@@ -44,7 +46,9 @@ func (l *leader) createGroups(ctx context.Context, request *api.CreateGroupsRequ
 	for i, name := range request.Groups {
 		routes[i] = &api.Route{Group: name, Error: api.AsError(api.ValidateName("group", name))}
 	}
-	chunks := slices.Collect(slices.Chunk(routes, groupsPerChunk))
+	var storeCount int
+	l.inspect(func(*control.Controller) { storeCount = len(l.service.catalog.Stores) })
+	chunks := slices.Collect(slices.Chunk(routes, max(minGroupsPerChunk, chunkGroupsPerStore*storeCount)))
 	failures := mapConcurrently(chunks, chunkConcurrency, func(chunk []*api.Route) error {
 		return l.createChunk(ctx, chunk, int(request.ReplicaCount))
 	})
