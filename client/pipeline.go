@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// maxPipelineDepth bounds the sequences in flight to one group. It must not
-	// exceed api.MaxProducerWindow.
+	// maxPipelineDepth bounds the sequences in flight to one group. Appends that
+	// cannot share a batch use the whole api.MaxProducerWindow instead.
 	maxPipelineDepth = 32
 	// With more than backlogCallCount appends pending in the client, they wait in
 	// queues rather than for the disk, and fewer, larger requests finish sooner. A
@@ -169,9 +169,13 @@ func (p *pipeline) canSend() bool {
 	if sequence == 0 {
 		sequence = p.lastSequence + 1
 	}
+	maxDepth := uint64(maxPipelineDepth)
+	if !b.settings.isPlain() {
+		maxDepth = api.MaxProducerWindow
+	}
 	// Until min_sequence passes an abandoned sequence, a delayed attempt of it
 	// could still enter the log behind b.
-	return !p.isRecovering && p.head.sequence > p.abandonedSequence && sequence-p.head.sequence < maxPipelineDepth
+	return !p.isRecovering && p.head.sequence > p.abandonedSequence && sequence-p.head.sequence < maxDepth
 }
 
 // schedule starts whatever can start. Every change of state ends with it.
