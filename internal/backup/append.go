@@ -4,14 +4,15 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"io"
-	"os"
 	"path/filepath"
 	"sync"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
 )
+
+// maxFilesPerImport bounds the consecutive side files that are collected in memory.
+const maxFilesPerImport = 1024
 
 // appendRecords appends the backup's records from fromOffset in their original
 // batches. Inline batches are pipelined; the client bounds their memory.
@@ -21,7 +22,21 @@ func (r *restorer) appendRecords(ctx context.Context, fromOffset uint64) error {
 	var (
 		inFlight sync.WaitGroup
 		batch    []*api.NewRecord
+		files    []client.ImportFile
 	)
+	importFiles := func() error {
+		if len(files) == 0 {
+			return nil
+		}
+		inFlight.Wait()
+		_, err := r.Client.Import(ctx, files, client.ImportOptions{
+			MaxInFlight: maxPayloadsInFlight,
+			OnStart:     func(int, int64) { r.reportProgress() },
+			OnProgress:  func(int, int64) { r.reportProgress() },
+		})
+		files = nil
+		return err
+	}
 	err := r.log.forEachRecord(func(record *api.Record) error {
 		if record.GetOffset() < fromOffset || ctx.Err() != nil {
 			return ctx.Err()
@@ -31,8 +46,15 @@ func (r *restorer) appendRecords(ctx context.Context, fromOffset uint64) error {
 			options = append(options, client.AsSnapshot(record.GetSnapshotCoversBefore()))
 		}
 		if record.GetSideloaded() {
-			inFlight.Wait()
-			return r.uploadPayload(ctx, record, options)
+			path := filepath.Join(r.directory, getPayloadName(record))
+			files = append(files, client.ImportFile{Group: r.group, Path: path, Options: append(options, client.WithMetadata(record.GetMetadata()))})
+			if len(files) < maxFilesPerImport {
+				return nil
+			}
+			return importFiles()
+		}
+		if err := importFiles(); err != nil {
+			return err
 		}
 		batch = append(batch, &api.NewRecord{Data: record.GetData(), Metadata: record.GetMetadata(), Digest: record.GetDigest()})
 		if record.GetBatchEnd() {
@@ -48,29 +70,9 @@ func (r *restorer) appendRecords(ctx context.Context, fromOffset uint64) error {
 		}
 		return nil
 	})
+	if err == nil {
+		err = importFiles()
+	}
 	inFlight.Wait()
 	return cmp.Or(context.Cause(ctx), err)
-}
-
-func (r *restorer) uploadPayload(ctx context.Context, record *api.Record, options []client.AppendOption) error {
-	file, err := os.Open(filepath.Join(r.directory, getPayloadName(record)))
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	options = append(options, client.WithMetadata(record.GetMetadata()))
-	if _, err := r.group.Upload(ctx, progressReaderAt{file, r.Store}, int64(record.GetSizeBytes()), options...); err != nil {
-		return fmt.Errorf("upload the record at offset %d: %w", record.GetOffset(), err)
-	}
-	return nil
-}
-
-type progressReaderAt struct {
-	io.ReaderAt
-	store *Store
-}
-
-func (r progressReaderAt) ReadAt(data []byte, offset int64) (int, error) {
-	r.store.reportProgress()
-	return r.ReaderAt.ReadAt(data, offset)
 }

@@ -35,6 +35,8 @@ const (
 	formatLine  = "sidelog backup 1\n"
 	// maxMessageBytes exceeds the largest inline record.
 	maxMessageBytes = 2 * api.MaxBatchBytes
+	// maxPayloadsInFlight bounds the transfers of one group.
+	maxPayloadsInFlight = 8
 )
 
 // Store is a backup directory and the cluster that it is copied from or to.

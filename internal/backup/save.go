@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"strings"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"github.com/milvale/sidelog/api"
@@ -55,11 +57,14 @@ func (s *Store) saveGroup(ctx context.Context, group *client.Group, status *api.
 	}
 	payloadNames := map[string]bool{}
 	err := localfile.WriteAtomically(filepath.Join(directory, logFileName), func(output io.Writer) error {
+		downloads, downloadContext := errgroup.WithContext(ctx)
+		downloads.SetLimit(maxPayloadsInFlight)
 		err := writeLog(output, status, s.newRecordReader(ctx, group, status.GetFirstOffset()), func(record *api.Record) error {
 			payloadNames[getPayloadName(record)] = true
-			return s.savePayload(ctx, group, record, directory)
+			downloads.Go(func() error { return s.savePayload(downloadContext, group, record, directory) })
+			return downloadContext.Err()
 		})
-		if err != nil {
+		if err := cmp.Or(downloads.Wait(), err); err != nil {
 			return err
 		}
 		return localfile.SyncDirectory(directory) // I1: the payloads' names precede the rename.

@@ -129,10 +129,6 @@ func (in appendInput) appendRecord(ctx context.Context, options []client.AppendO
 	if err != nil {
 		return addOutcome(err)
 	}
-	return in.printOffset(result)
-}
-
-func (in appendInput) printOffset(result client.AppendResult) error {
 	return in.print(appendOutput(result), "%d", result.Offset)
 }
 
@@ -148,7 +144,7 @@ type lineResult struct {
 
 // appendLines pipelines the lines and prints their offsets in order. It stops at
 // the first line that fails.
-func (in appendInput) appendLines(ctx context.Context, flags *appendFlags) error {
+func (in appendInput) appendLines(ctx context.Context, flags *appendFlags) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	pending := make(chan chan lineResult, maxLinesInFlight)
@@ -157,18 +153,31 @@ func (in appendInput) appendLines(ctx context.Context, flags *appendFlags) error
 		defer close(pending)
 		inputError = in.sendLines(ctx, flags, pending)
 	}()
+	output := bufio.NewWriter(watchedWriter{in.command.OutOrStdout(), in.watchdog})
+	defer func() { err = cmp.Or(err, output.Flush()) }()
 	for lineNumber := 1; ; lineNumber++ {
+		if len(pending) == 0 {
+			_ = output.Flush() // Its error is sticky.
+		}
 		resume := in.watchdog.suspend() // With no line in flight, only the input can be slow.
 		done, ok := <-pending
 		resume()
 		if !ok {
 			return inputError
 		}
+		if len(done) == 0 {
+			_ = output.Flush()
+		}
 		result := <-done
 		if result.err != nil {
 			return fmt.Errorf("line %d: %w; earlier lines are saved, and later lines that were in flight may be", lineNumber, addOutcome(result.err))
 		}
-		if err := in.printOffset(result.AppendResult); err != nil {
+		if in.json {
+			err = printJSON(output, appendOutput(result.AppendResult))
+		} else {
+			_, err = fmt.Fprintln(output, result.Offset)
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -15,7 +15,7 @@ import (
 	"github.com/milvale/sidelog/internal/backup"
 )
 
-const maxGroupsInFlight = 16
+const maxGroupsInFlight = 32
 
 func newBackupCommand(options *globalOptions) *cobra.Command {
 	var prefix string

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -62,49 +63,52 @@ func runRead(ctx context.Context, s *session, group *client.Group, flags readFla
 	if err != nil || flags.maxCount == 0 {
 		return err
 	}
-	recordCount := uint64(0)
-	for record, readError := range readRecords(ctx, s, group, flags) {
+	remainingCount := flags.maxCount
+	for records, readError := range readPages(ctx, s, group, flags) {
 		if err = readError; err != nil {
 			if flags.follow && s.command.Context().Err() != nil {
 				err = nil // A signal between records is the normal end of --follow.
 			}
 			break
 		}
-		if err = printer.printRecord(ctx, record); err != nil {
+		records = records[:min(uint64(len(records)), remainingCount)]
+		if err = printer.printPage(ctx, records); err != nil {
 			break
 		}
-		if recordCount++; recordCount == flags.maxCount {
+		if remainingCount -= uint64(len(records)); remainingCount == 0 {
 			break
 		}
 	}
 	return errors.Join(err, printer.finish())
 }
 
-// readRecords yields the records that exist now and, with --follow, later ones.
-func readRecords(ctx context.Context, s *session, group *client.Group, flags readFlags) iter.Seq2[*api.Record, error] {
-	return func(yield func(*api.Record, error) bool) {
+// readPages yields the records that exist now and, with --follow, later ones.
+func readPages(ctx context.Context, s *session, group *client.Group, flags readFlags) iter.Seq2[[]*api.Record, error] {
+	return func(yield func([]*api.Record, error) bool) {
 		offset, options := flags.fromOffset, flags.options
 		options.MaxRecords = int(min(flags.maxCount, api.MaxBatchRecords))
 		for endOffset := uint64(math.MaxUint64); offset < endOffset; {
 			page, err := group.Read(ctx, offset, options)
-			if err != nil {
-				yield(nil, err)
+			s.watchdog.reportProgress()
+			if !yield(page.GetRecords(), err) || err != nil {
 				return
 			}
-			s.watchdog.reportProgress()
-			endOffset = min(endOffset, page.GetNextOffset())
-			for _, record := range page.GetRecords() {
-				if !yield(record, nil) {
-					return
-				}
-				offset++
-			}
+			offset, endOffset = offset+uint64(len(page.GetRecords())), min(endOffset, page.GetNextOffset())
 			// The next page may come from a replica that lags behind this one.
 			options.MinOffset = max(options.MinOffset, endOffset)
 		}
-		if flags.follow {
-			s.watchdog.suspend() // An idle group is not a timeout.
-			group.Tail(ctx, offset)(yield)
+		if !flags.follow {
+			return
+		}
+		s.watchdog.suspend() // An idle group is not a timeout.
+		subscription := s.client.Subscribe()
+		defer subscription.Close()
+		subscription.Add(group, offset)
+		for {
+			event, err := subscription.Receive(ctx)
+			if err = cmp.Or(err, event.Err); !yield(event.Page.GetRecords(), err) || err != nil || event.IsLast {
+				return
+			}
 		}
 	}
 }

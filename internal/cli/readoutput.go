@@ -12,13 +12,19 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
+	"sync"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/localfile"
 )
 
-const maxFileNameSuffixBytes = 128
+const (
+	maxFileNameSuffixBytes = 128
+	// maxFilesInFlight lets the files of --output-dir overlap their downloads and syncs.
+	maxFilesInFlight = 16
+)
 
 var unsafeFileNamePattern = regexp.MustCompile(`[^A-Za-z0-9._-]+`)
 
@@ -64,10 +70,20 @@ func newRecordPrinter(s *session, group *client.Group, flags readFlags) (*record
 	return &recordPrinter{session: s, group: group, flags: flags, output: output, isTerminal: isTerminal(stdout)}, nil
 }
 
+func (p *recordPrinter) printPage(ctx context.Context, records []*api.Record) error {
+	if p.flags.outputDirectory != "" {
+		return p.saveFiles(ctx, records)
+	}
+	for _, record := range records {
+		if err := p.printRecord(ctx, record); err != nil {
+			return err
+		}
+	}
+	return p.output.Flush()
+}
+
 func (p *recordPrinter) printRecord(ctx context.Context, record *api.Record) (err error) {
 	switch {
-	case p.flags.outputDirectory != "":
-		err = p.saveFile(ctx, record)
 	case p.json && p.flags.noData:
 		err = printJSON(p.output, newRecordOutput(record))
 	case p.json:
@@ -83,7 +99,7 @@ func (p *recordPrinter) printRecord(ctx context.Context, record *api.Record) (er
 			err = p.output.WriteByte('\n')
 		}
 	}
-	if err == nil && (p.flags.follow || record.GetSideloaded()) {
+	if err == nil && record.GetSideloaded() {
 		err = p.output.Flush()
 	}
 	return err
@@ -104,23 +120,52 @@ func (p *recordPrinter) printJSONWithData(ctx context.Context, record *api.Recor
 	return err
 }
 
+// saveFiles saves several records at a time, and lists the files in offset order.
+func (p *recordPrinter) saveFiles(ctx context.Context, records []*api.Record) error {
+	for chunk := range slices.Chunk(records, maxFilesInFlight) {
+		errs := make([]error, len(chunk))
+		var saves sync.WaitGroup
+		for i, record := range chunk {
+			saves.Go(func() { errs[i] = p.saveFile(ctx, record) })
+		}
+		saves.Wait()
+		for i, record := range chunk {
+			if errs[i] != nil {
+				return errs[i]
+			}
+			if err := p.printSavedFile(record); err != nil {
+				return err
+			}
+		}
+		if err := p.output.Flush(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *recordPrinter) getOutputPath(record *api.Record) string {
+	return filepath.Join(p.flags.outputDirectory, buildRecordFileName(record))
+}
+
 func (p *recordPrinter) saveFile(ctx context.Context, record *api.Record) error {
-	result := newRecordOutput(record)
-	result.Path = filepath.Join(p.flags.outputDirectory, buildRecordFileName(record))
 	resume := func() {}
-	err := localfile.WriteAtomically(result.Path, func(output io.Writer) error {
+	err := localfile.WriteAtomically(p.getOutputPath(record), func(output io.Writer) error {
 		err := p.group.WriteData(ctx, record, watchedWriter{output, p.watchdog})
 		resume = p.watchdog.suspend() // The sync that follows waits for the local disk.
 		return err
 	})
 	resume()
-	if err != nil {
-		return err
-	}
+	return err
+}
+
+func (p *recordPrinter) printSavedFile(record *api.Record) error {
+	result := newRecordOutput(record)
+	result.Path = p.getOutputPath(record)
 	if p.json {
 		return printJSON(p.output, result)
 	}
-	_, err = fmt.Fprintf(p.output, "%d\t%s\n", result.Offset, escapeText(result.Path))
+	_, err := fmt.Fprintf(p.output, "%d\t%s\n", result.Offset, escapeText(result.Path))
 	return err
 }
 
