@@ -238,3 +238,18 @@ func BenchmarkAllocate200000GroupsOn1000Stores(b *testing.B) {
 		newFixture(1000, 3).addGroups(200000)
 	}
 }
+
+func TestUnavailableStoreKeepsItsReplicasWhenAnotherZoneGrows(t *testing.T) {
+	f := newFixture(3, 3)
+	f.addGroups(100)
+	f.candidates[1].Available = false
+	f.addStores(1, 3)
+	f.rebalanceFully(t)
+	require.Equal(t, 1, f.measure(t).maxPerZone3)
+
+	f.candidates[1].Available = true
+	f.SetCandidates(f.candidates)
+	f.rebalanceFully(t)
+	require.Equal(t, 1, f.measure(t).maxPerZone3)
+	require.Positive(t, f.copyCount)
+}

@@ -95,9 +95,14 @@ func (a *Allocator) moveReplica(mover Mover, donor, receiver *store) bool {
 }
 
 // relocateGroup moves a group of donor to one of receiver's copysets. That
-// copies several replicas, but needs no further copyset on donor's peers.
+// copies several replicas, but needs no further copyset on donor's peers. A group
+// with a draining or full member stays, because that member's zone does not count
+// toward the zone limit, and the group could lose it.
 func (a *Allocator) relocateGroup(mover Mover, donor, receiver *store) bool {
 	for _, set := range donor.listCopysets() {
+		if !areAvailable(set.members) {
+			continue
+		}
 		members := a.chooseCopyset(receiver, len(set.members))
 		if members == nil || !a.isUsable(members) {
 			continue
