@@ -15,6 +15,7 @@ import (
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/bench/workload"
 	"github.com/milvale/sidelog/internal/devcluster"
+	"github.com/milvale/sidelog/internal/localfile"
 )
 
 // Run runs one benchmark. Whatever happens, it stops the processes and deletes
@@ -46,7 +47,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 }
 
 func runLocal(ctx context.Context, config Config) (measurements *Measurements, err error) {
-	directory, err := os.MkdirTemp(config.Directory, "sidelog-bench-")
+	directory, err := localfile.CreateTemporaryDirectory(config.Directory, "sidelog-bench-")
 	if err != nil {
 		return nil, fmt.Errorf("create the data directory: %w", err)
 	}

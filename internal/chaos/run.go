@@ -16,6 +16,7 @@ import (
 
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/devcluster"
+	"github.com/milvale/sidelog/internal/localfile"
 )
 
 const (
@@ -40,7 +41,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
-	directory, err := os.MkdirTemp(config.Directory, "sidelog-chaos-")
+	directory, err := localfile.CreateTemporaryDirectory(config.Directory, "sidelog-chaos-")
 	if err != nil {
 		return nil, fmt.Errorf("create the run's directory: %w", err)
 	}

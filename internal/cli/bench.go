@@ -67,7 +67,7 @@ func addWorkloadFlags(flags *pflag.FlagSet, c *bench.Config) {
 	flags.DurationVar(&c.BurstDuration, "burst-duration", c.BurstDuration, "length of a burst")
 
 	flags.IntVar(&c.ImportsInFlight, "imports-in-flight", c.ImportsInFlight, "limit on concurrent imports; 0 for no imports")
-	flags.Float64Var(&c.ImportRateMiB, "import-rate", 0, "pace imports to this many MiB/s; 0 for unpaced")
+	flags.Var((*rateValue)(&c.ImportRateMiB), "import-rate", "pace imports to this many MiB/s, or to a size such as 1GiB per second; 0 for unpaced")
 	addSizeFlag(flags, &c.MinImportBytes, "import-min-size", c.MinImportBytes, "smallest import")
 	addSizeFlag(flags, &c.MaxImportBytes, "import-max-size", c.MaxImportBytes, "largest import")
 	flags.Float64Var(&c.HotImportShare, "hot-import-share", c.HotImportShare, "fraction of imports sent to the 10 hottest groups")

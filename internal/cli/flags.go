@@ -60,6 +60,26 @@ func (v *sizeValue) String() string {
 
 func (*sizeValue) Type() string { return "size" }
 
+// rateValue is a flag that holds MiB/s. It also accepts a size with a unit, per second.
+type rateValue float64
+
+func (v *rateValue) Set(text string) error {
+	rateMiB, err := strconv.ParseFloat(text, 64)
+	if err != nil {
+		var size sizeValue
+		if size.Set(text) != nil {
+			return errors.New("expected MiB/s such as 200, or a size per second such as 1GiB")
+		}
+		rateMiB = float64(size) / (1 << 20)
+	}
+	*v = rateValue(rateMiB)
+	return nil
+}
+
+func (v *rateValue) String() string { return strconv.FormatFloat(float64(*v), 'f', -1, 64) }
+
+func (*rateValue) Type() string { return "rate" }
+
 // consistencyValue is a flag that is true for follower reads.
 type consistencyValue bool
 

@@ -22,6 +22,15 @@ func TestSizeValue(t *testing.T) {
 	}
 }
 
+func TestRateValue(t *testing.T) {
+	for text, expectedMiB := range map[string]float64{"0": 0, "200": 200, "0.5": 0.5, "20m": 20, "1GiB": 1024} {
+		var rate rateValue
+		require.NoError(t, rate.Set(text), text)
+		require.EqualValues(t, expectedMiB, rate, text)
+	}
+	require.ErrorContains(t, new(rateValue).Set("fast"), "expected MiB/s")
+}
+
 func TestOffsetValueIsDecimal(t *testing.T) {
 	var offset offsetValue
 	require.NoError(t, offset.Set("00000000000000000010"))

@@ -29,20 +29,30 @@ type retryReporter struct {
 	messages []string
 }
 
-// interceptCall is a grpc.UnaryClientInterceptor. It prints each cause once.
+// interceptCall is a grpc.UnaryClientInterceptor.
 func (r *retryReporter) interceptCall(ctx context.Context, method string, request, response any,
 	connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
 ) error {
 	err := invoke(ctx, method, request, response, connection, options...)
-	if err == nil || method == grpc_health_v1.Health_Check_FullMethodName || r.watchdog.getIdleTime() < retryReportDelay {
+	if method == grpc_health_v1.Health_Check_FullMethodName {
 		return err
 	}
-	failure := api.AsError(err)
+	r.reportFailure(api.AsError(err))
+	if routes, ok := response.(*api.Routes); ok && len(routes.GetRoutes()) > 0 {
+		r.reportFailure(routes.GetRoutes()[0].GetError())
+	}
+	return err
+}
+
+// reportFailure prints each cause once.
+func (r *retryReporter) reportFailure(failure *api.Error) {
+	if failure.GetCode() != api.Code_CODE_UNAVAILABLE || r.watchdog.getIdleTime() < retryReportDelay {
+		return
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if failure.Code == api.Code_CODE_UNAVAILABLE && len(r.messages) < maxRetryReports && !slices.Contains(r.messages, failure.Message) {
+	if len(r.messages) < maxRetryReports && !slices.Contains(r.messages, failure.Message) {
 		r.messages = append(r.messages, failure.Message)
 		fmt.Fprintln(r.output, "retrying:", escapeLines(failure.Message))
 	}
-	return err
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/milvale/sidelog/internal/bench"
 	"github.com/milvale/sidelog/internal/bench/workload"
 	"github.com/milvale/sidelog/internal/devcluster"
+	"github.com/milvale/sidelog/internal/localfile"
 )
 
 const (
@@ -77,7 +78,7 @@ func Run(ctx context.Context, config Config) (result Result, err error) {
 	if err := d.getWorkload().Validate(); err != nil {
 		return result, err
 	}
-	directory, err := os.MkdirTemp(config.Directory, "sidelog-demo-")
+	directory, err := localfile.CreateTemporaryDirectory(config.Directory, "sidelog-demo-")
 	if err != nil {
 		return result, fmt.Errorf("create the data directory: %w", err)
 	}

@@ -62,3 +62,13 @@ func LockDirectory(directory string) (io.Closer, error) {
 	}
 	return file, nil
 }
+
+// CreateTemporaryDirectory is os.MkdirTemp that also creates a missing parent.
+func CreateTemporaryDirectory(parent, pattern string) (string, error) {
+	if parent != "" {
+		if err := os.MkdirAll(parent, 0o750); err != nil {
+			return "", err
+		}
+	}
+	return os.MkdirTemp(parent, pattern)
+}

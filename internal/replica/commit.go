@@ -34,7 +34,8 @@ func (r *replica) announceCommit(isTick bool) {
 	for i := range r.leader.followers {
 		f := &r.leader.followers[i]
 		commit := min(r.commit, f.match)
-		if commit <= f.commit || !(isTick || f.isWatched || r.set.commitCount < promptCommitCount) {
+		isDue := isTick || f.isWatched || r.set.commitCount < promptCommitCount
+		if commit <= f.commit || !isDue {
 			continue
 		}
 		f.commit = commit
