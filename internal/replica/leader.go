@@ -122,8 +122,12 @@ func (r *replica) stopLeading(refusal *api.Error) {
 	for _, b := range leader.barriers {
 		b.done(refusal)
 	}
+	expirationTick := r.set.tickCount + proposalGraceTicks
+	if r.set.Host.GetStore(r.set.StoreID).Stalled {
+		expirationTick = r.set.tickCount // It cannot apply the entries, so waiting would only delay the retries.
+	}
 	for _, p := range r.proposed {
-		p.expirationTick = r.set.tickCount + proposalGraceTicks
+		p.expirationTick = expirationTick
 	}
 }
 
