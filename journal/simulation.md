@@ -16,13 +16,14 @@ gave identical traces.
 
 ## Bugs found
 
-None broke a safety property. Convergence after *all* faults end found none either; the first two needed the stricter
+None broke a safety property. Convergence after *all* faults end found none either; the first three needed the stricter
 check that a group takes writes while one node stays down. Seeds refer to the commit before each fix.
 
 | Found by | Bug | Fix |
 |---|---|---|
 | Seed 217 | Placement destroyed a removed voter while only the leader knew that the removal was committed. When that leader failed, the other two still needed 3 of 4 votes. Losing that one disk would have stopped the group for good. | A voter is demoted first. Whoever stores the removal entry also stores a commit index that covers the demotion. |
 | 5 of 14,400 seeds | The demoted replica had the longest log, so it refused every candidate that still counted its vote, and could not campaign itself. | Its pre-vote rejection carries its commit index and that entry's term. The candidate commits up to there and applies the demotion. |
+| Seed 37749 | The mirror case: a promoted replica had the longest log, but had not learned that its promotion was committed. It refused every candidate and did not campaign. | Pre-vote requests carry the commit index too. |
 | Scenario | Two followers filled up with one batch in flight. That batch could not commit, so neither could the truncation behind it. | A full follower takes an entry into its reserve if it is still uncommitted after two probes. |
 | Scenario | A full follower got no heartbeat, and so no truncation point, until the next 10 s sweep. | A new truncation point causes one heartbeat if a follower is blocked. |
 | Scenario | It ignored for good a truncation point inside the entry that it had refused. | It truncates up to its own applied offset. |

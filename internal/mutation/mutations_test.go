@@ -90,8 +90,8 @@ var mutations = []mutation{
 		[]test{{"simulation", "TestGroupSurvivesLeaderFailureRightAfterRemoval"}},
 	},
 	{
-		"commit-from-learner", "replica/election.go",
-		[]edit{{"r.learnCommit(envelope)", ""}},
-		[]test{{"simulation", "TestGroupSurvivesLeaderFailureBetweenDemotionAndRemoval"}},
+		"commit-from-pre-vote", "replica/election.go",
+		[]edit{{"m.GetRejectHint() == 0", "true"}},
+		[]test{{"simulation", "TestGroupSurvivesLeaderFailureBetweenDemotionAndRemoval"}, {"simulation", "TestGroupSurvivesLeaderFailureRightAfterPromotion"}},
 	},
 }

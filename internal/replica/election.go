@@ -119,6 +119,9 @@ func (r *replica) observeElection(envelope *Envelope) {
 		if r.leaderID != 0 && m.GetTerm() > r.term && (isFromLeader || !r.set.Host.GetStore(r.leaderStore).Live) {
 			r.forgetLeader()
 		}
+		if m.GetType() == raftpb.MsgPreVote && !r.canCampaign() {
+			r.learnCommit(envelope)
+		}
 		if m.GetType() == raftpb.MsgVote || m.GetTerm() <= r.term {
 			return
 		}
@@ -131,15 +134,16 @@ func (r *replica) observeElection(envelope *Envelope) {
 	}
 }
 
-// learnCommit takes the commit index from a replica that refuses a pre-vote but
-// cannot campaign itself. That index covers the change which made it a learner,
-// and once that is applied, this replica no longer needs its vote.
+// learnCommit takes the commit index from a pre-vote or its rejection, whose
+// RejectHint is the term at that index. Otherwise a learner with the longest log
+// could refuse every candidate for ever: one that has not applied the learner's
+// demotion needs its vote, and a learner that has not applied its promotion does not campaign.
 func (r *replica) learnCommit(envelope *Envelope) {
 	m := envelope.Message
-	if m.GetLogTerm() == 0 || envelope.Commit <= r.commit || r.leaderID != 0 || r.raft.HasReady() {
+	if m.GetRejectHint() == 0 || envelope.Commit <= r.commit || r.leaderID != 0 || r.raft.HasReady() {
 		return
 	}
-	if term, ok := r.log.GetTerm(envelope.Commit); ok && term == m.GetLogTerm() {
+	if term, ok := r.log.GetTerm(envelope.Commit); ok && term == m.GetRejectHint() {
 		// Raft accepts a commit index only from a leader.
 		r.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: m.From, To: m.To, Term: new(r.term), Commit: new(envelope.Commit)})
 		_ = r.raft.ForgetLeader()

@@ -308,9 +308,9 @@ func (r *replica) send(m *raftpb.Message) {
 		}
 	case raftpb.MsgHeartbeat:
 		envelope.TruncatedIndex, envelope.FirstOffset = r.log.GetBase().Index, r.log.GetFirstOffset()
-	case raftpb.MsgPreVoteResp:
-		if commitTerm, ok := r.log.GetTerm(r.commit); ok && m.GetReject() && !r.canCampaign() {
-			m.LogTerm = &commitTerm // For learnCommit.
+	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp:
+		if commitTerm, ok := r.log.GetTerm(r.commit); ok && (m.GetType() == raftpb.MsgPreVote || (m.GetReject() && !r.canCampaign())) {
+			m.RejectHint = &commitTerm // For learnCommit.
 		}
 	case raftpb.MsgReadIndex, raftpb.MsgTransferLeader:
 		return // Raft forwards these if it stepped down just before the request.

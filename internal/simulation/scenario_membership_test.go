@@ -161,3 +161,31 @@ func TestGroupSurvivesLeaderFailureBetweenDemotionAndRemoval(t *testing.T) {
 		s.commitAppend(s.waitForLeader(failoverTimeout, s.node3, added))
 	})
 }
+
+// The new voter has the longest log, and only the other survivors know that it has a vote.
+func TestGroupSurvivesLeaderFailureRightAfterPromotion(t *testing.T) {
+	runScenario(t, 4, 3, func(t *testing.T, s *scenario) {
+		added := s.nodes[3]
+		s.commitMembershipChange(s.node1, addLearner, added)
+		s.runFor(3 * replica.TickInterval)
+		promotionIndex := s.g.getLast().Index + 1
+		s.network.shouldDrop = func(from, to *node, e *replica.Envelope) bool {
+			if to != added {
+				return from == s.node1 && e.Message.GetIndex()+uint64(len(e.Message.Entries)) > promotionIndex
+			}
+			return from == s.node1 && e.Commit >= promotionIndex
+		}
+		// The append is proposed before the promotion commits, and reaches only the learner.
+		s.node2.isDiskStalled, s.node3.isDiskStalled = true, true
+		s.g.changeMembership(s.node1, promote, added.id, ignoreAnswer)
+		s.runFor(10 * time.Millisecond)
+		s.startAttempt(s.node1, s.g.newOperation())
+		s.runFor(10 * time.Millisecond)
+		s.node2.isDiskStalled, s.node3.isDiskStalled = false, false
+		s.runFor(3 * replica.TickInterval)
+		require.Equal(t, promotionIndex, s.node2.getSummary(s.g).AppliedIndex)
+		require.Less(t, added.getSummary(s.g).AppliedIndex, promotionIndex)
+		s.node1.cutPower()
+		s.commitAppend(s.waitForLeader(failoverTimeout, added))
+	})
+}
