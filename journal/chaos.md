@@ -32,6 +32,7 @@ unsynced. With delays of up to 60 ms, a crash image holds 1.8 staged or unrefere
 | A node panicked after 10 s on a full disk. | The WAL write gave up waiting for space, and Pebble panics if it cannot rotate the WAL. | The write waits until space returns or the node closes. The node counts as stalled meanwhile. |
 | A node with a missing format marker or a shortened table exited on every start. | Neither error was classified as damage, so the store was never replaced. | Both are `ErrDamaged`. A test now deletes, shortens and alters every file of the main store. |
 | A node exited after a rollback instead of rejoining. | A peer proved the store lost between `node.Open` and `placement.Start`, whose error did not wrap `ErrStoreLost`. | The server joins the node's own error. Only `--faults rollback` covers this race. |
+| Writes resumed up to 3.2 s after a leader's WAL stalled. | After the handover, the former leader waited 1 s to learn the result of entries that it could not apply. | A stalled store fails them at once. Two seeds of each version: median 2.48 s to 2.19 s, maximum 3.17 s to 2.26 s. |
 
 No run lost, altered, duplicated or reordered an acknowledged record.
 
@@ -41,8 +42,8 @@ No run lost, altered, duplicated or reordered an acknowledged record.
   first 1,600 crashes missed the MANIFEST bug. Large inline records, `--max-disk 256MiB` and sync errors on tables and
   the MANIFEST found it within a minute.
 - **Four seconds is long enough for any fault.** The full-disk panic needed ten. One fault in 24 now lasts five times as long.
-- **A client's reads would find a deposed leader that still answers.** Its route moves on first, so some leader
-  reads now go to every replica.
+- **A client's reads would find a deposed leader that still answers.** Its route can move on first, so some leader
+  reads go to every replica. This was reasoned, not observed.
 - **A clean `verify` means that a rebuild is over.** Three runs failed the final `fsck` because the node still kept a
   lost store's files, as it must until it hears that all groups have replaced that store. The run now waits for
   their removal, which also checks that it happens. `fsck` still calls such files orphans, while `verify` does not.
@@ -59,7 +60,17 @@ Each safeguard was removed with `go build -overlay`, and one run of up to 40 s f
 | Key lookup before an append | `kill` | Duplicates |
 | Witness check (I7) | `rollback` | Raft panics on a commit index past the log |
 
+## Figures
+
+All runs together: 218, of which the 11 failures are explained above; the other 207 had 5,543 crashes. After the last
+fix: 36 runs, 1,100 crashes, 1.7 million operations, no violation. `docs/testing.md` has that campaign's timings. One
+run with race-instrumented binaries (35 crashes) and one with `--addr` on a real disk without the fault layer
+(36 external SIGKILLs) were also clean.
+
+Before the last campaign, one write gap after a kill was 3.2 s. The nodes were capped at 96 MiB, and the only other
+follower had just had a full disk. Its cause was not isolated.
+
 ## Not fixed
 
 On a checksum mismatch Pebble searches the block for a single flipped bit, at a cost that grows with the block's
-size. A node with a damaged table took up to 10.7 s to rejoin, against 0.1 s otherwise. The search cannot be disabled.
+size. A node with a damaged table took up to 14.6 s to rejoin, against 0.1 s otherwise. The search cannot be disabled.
