@@ -133,7 +133,9 @@ func TestRequestsOutliveAPausedMetaLeader(t *testing.T) {
 	}
 	require.NoError(t, paused.Pause())
 	h.waitForStatus(via, func(t *assert.CollectT, status *api.ClusterStatus) {
-		require.False(t, findNodeStatus(t, status, paused).Live)
+		for _, node := range h.Nodes {
+			require.Equal(t, node != paused, findNodeStatus(t, status, node).Live)
+		}
 	})
 	route := h.createGroups(via, 3, "g")[0]
 	require.NoError(t, paused.Resume())

@@ -61,7 +61,9 @@ func (c *call) route(operation routedOperation) error {
 			return failure
 		}
 		candidates, err := c.findCandidates(ctx, failure)
-		if err != nil {
+		if api.GetCode(err) == api.Code_CODE_UNAVAILABLE { // The meta group may be electing a leader.
+			failure = api.AsError(err)
+		} else if err != nil {
 			return err
 		}
 		for _, address := range candidates {
@@ -77,7 +79,7 @@ func (c *call) route(operation routedOperation) error {
 }
 
 // findCandidates returns the nodes that may succeed where this one failed, best
-// first. No candidate means "retry here"; an error ends the request.
+// first. No candidate means "retry here"; an error other than UNAVAILABLE ends the request.
 func (c *call) findCandidates(ctx context.Context, failure *api.Error) ([]string, error) {
 	switch failure.Code {
 	case api.Code_CODE_NOT_LEADER, api.Code_CODE_UNAVAILABLE:
