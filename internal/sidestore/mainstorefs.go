@@ -2,6 +2,7 @@ package sidestore
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,6 +18,8 @@ const (
 const (
 	// writeBackBytes is how much of a table accumulates in the page cache.
 	writeBackBytes = 512 << 10
+	// A flush waits for the scheduler only while it writes flushPace times as fast as the WAL.
+	flushPace = 2
 	// diskFullRetryInterval also keeps Pebble's retry of a failed flush from spinning.
 	diskFullRetryInterval = 250 * time.Millisecond
 )
@@ -32,6 +35,8 @@ func (s *Store) StopWaitingForSpace() { s.isStopping.Store(true) }
 type mainStoreFS struct {
 	vfs.FS
 	store *Store
+	// walBytes counts the bytes written to the WAL.
+	walBytes atomic.Int64
 }
 
 func (m *mainStoreFS) Unwrap() vfs.FS { return m.FS }
@@ -91,6 +96,8 @@ type mainStoreFile struct {
 	category vfs.DiskWriteCategory
 	// The last dirtyBytes of a table's sizeBytes are not written back yet.
 	sizeBytes, dirtyBytes int64
+	// startWALBytes is fs.walBytes at a table's first write.
+	startWALBytes int64
 }
 
 func (f *mainStoreFile) Write(data []byte) (writtenCount int, err error) {
@@ -99,8 +106,14 @@ func (f *mainStoreFile) Write(data []byte) (writtenCount int, err error) {
 		writtenCount += count
 		return err
 	})
+	if f.category == walCategory {
+		f.fs.walBytes.Add(int64(writtenCount))
+	}
 	if err != nil || !isTableCategory(f.category) {
 		return writtenCount, err
+	}
+	if f.sizeBytes == 0 {
+		f.startWALBytes = f.fs.walBytes.Load()
 	}
 	f.sizeBytes += int64(writtenCount)
 	if f.dirtyBytes += int64(writtenCount); f.dirtyBytes >= writeBackBytes {
@@ -140,6 +153,11 @@ func (f *mainStoreFile) runSync(sync func() error) (err error) {
 
 // runScheduled runs an operation that writes the table's dirty bytes.
 func (f *mainStoreFile) runScheduled(operation func() error) error {
+	// A flush that falls behind the WAL would stall all writes, which is worse than any queue delay.
+	if f.category == flushCategory && flushPace*(f.fs.walBytes.Load()-f.startWALBytes) > f.sizeBytes-f.dirtyBytes {
+		defer func() { f.dirtyBytes = 0 }()
+		return operation()
+	}
 	slot, err := f.fs.store.scheduler.acquireSlot(context.Background(), classMainStore, f.dirtyBytes, 0)
 	if err != nil {
 		return err
