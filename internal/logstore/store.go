@@ -143,8 +143,9 @@ func (s *Store) makePebbleOptions() *pebble.Options {
 		MemTableSize:                uint64(memTableBytes),
 		MemTableStopWritesThreshold: 4,
 		// Pebble charges memtables to the cache.
-		CacheSize:             blockCacheBytes + 2*memTableBytes,
-		L0CompactionThreshold: 4,
+		CacheSize: blockCacheBytes + 2*memTableBytes,
+		// Every memtable spans all groups, so each compaction out of L0 rewrites the whole level below.
+		L0CompactionThreshold: 12,
 		// A write stall would stop votes and truncation; the Writer's queue is the backpressure.
 		L0StopWritesThreshold: 1000,
 		LBaseMaxBytes:         8 * memTableBytes,
