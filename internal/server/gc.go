@@ -28,13 +28,15 @@ func tuneGarbageCollector(ctx context.Context) {
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(gcPercent))
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(minMemoryLimitBytes))
-	samples := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	samples := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
 	limitBytes := int64(minMemoryLimitBytes)
 	for sleep(ctx, gcTuningInterval) {
 		runtimemetrics.Read(samples)
-		liveBytes := int64(samples[0].Value.Uint64())
+		liveBytes, scannedBytes := int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64())
+		// A collection costs in proportion to the heap with pointers, so the headroom follows that.
+		headroomBytes := max(liveBytes/2, 2*min(scannedBytes, liveBytes))
 		// SetMemoryLimit stops the world, so it is called only for a change.
-		if next := max(minMemoryLimitBytes, liveBytes+liveBytes/2+runtimeOverheadBytes); next != limitBytes {
+		if next := max(minMemoryLimitBytes, liveBytes+headroomBytes+runtimeOverheadBytes); next != limitBytes {
 			limitBytes = next
 			debug.SetMemoryLimit(limitBytes)
 		}
