@@ -91,6 +91,7 @@ func (w *worker) receiveEnvelopes(from uint64, run []byte) {
 			w.node.config.Logger.Error("dropped a message", "peer", w.node.GetAddress(from), "error", err)
 		} else {
 			w.set.Receive(from, envelope)
+			w.limitTurn()
 		}
 		run = rest
 	}

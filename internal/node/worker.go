@@ -11,6 +11,10 @@ import (
 	"github.com/milvale/sidelog/internal/replica"
 )
 
+// maxTurnReplicas ends a turn early, while its replicas are still in the CPU's
+// cache, so that the writer and the peers work at the same time as the worker.
+const maxTurnReplicas = 128
+
 // maxInboxBytes is the size of queued envelopes at which a worker stops its peer connections (I8).
 const maxInboxBytes = 4 << 20
 
@@ -119,6 +123,7 @@ func (w *worker) run(stored []logstore.StoredReplica, onLoaded func()) {
 		tasks = w.takeInbox(tasks[:0], false)
 		for i := range tasks {
 			w.runTask(&tasks[i])
+			w.limitTurn()
 		}
 		clear(tasks)
 		if isTick {
@@ -139,6 +144,12 @@ func (w *worker) runTask(t *task) {
 		w.set.Append(t.append)
 	default:
 		t.run(w.set)
+	}
+}
+
+func (w *worker) limitTurn() {
+	if w.set.CountDirty() >= maxTurnReplicas {
+		w.finishTurn()
 	}
 }
 

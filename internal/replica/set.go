@@ -215,6 +215,9 @@ func (s *Set) Tick() {
 	s.commitCount = 0
 }
 
+// CountDirty returns the number of replicas that have work for Process.
+func (s *Set) CountDirty() int { return len(s.dirty) }
+
 // Process performs the work that earlier calls recorded.
 func (s *Set) Process() {
 	// A callback may mark further replicas.
