@@ -123,11 +123,13 @@ func (s *Store) openPebble(path string) (*pebble.DB, error) {
 	}
 }
 
-// hasMissingData reports whether pebble.Open failed on a missing or short file.
-// ErrDBNotPristine means a missing format marker. A short table has no error type.
+// hasMissingData reports whether pebble.Open failed on a missing, short or altered file.
+// ErrDBNotPristine means a missing format marker. A short table and an altered
+// comparer or merger name in the OPTIONS file have no error type.
 func hasMissingData(err error) bool {
 	return errors.Is(err, pebble.ErrDBDoesNotExist) || errors.Is(err, fs.ErrNotExist) ||
-		errors.Is(err, pebble.ErrDBNotPristine) || strings.Contains(err.Error(), "object size mismatch")
+		errors.Is(err, pebble.ErrDBNotPristine) || strings.Contains(err.Error(), "object size mismatch") ||
+		strings.Contains(err.Error(), " name from file ")
 }
 
 func (s *Store) makePebbleOptions() *pebble.Options {
