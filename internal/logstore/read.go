@@ -41,12 +41,7 @@ func (s *Store) VisitRecords(groupID, first, last, offset uint64, visit func(*En
 		if err := entry.Body.UnmarshalVTUnsafe(data); err != nil {
 			return false, fmt.Errorf("%w: decode entry %d: %w", ErrDamaged, index, err)
 		}
-		proceed = true
-		err = entry.VisitRecords(func(record Record) bool {
-			proceed = record.Offset < offset || visit(&entry, record)
-			return proceed
-		})
-		return proceed, err
+		return entry.VisitRecordsFrom(offset, visit)
 	})
 }
 
@@ -174,6 +169,16 @@ type Record struct {
 	Metadata, Data []byte
 	Batch          *pb.Batch
 	BatchEnd       bool
+}
+
+// VisitRecordsFrom is VisitRecords without the records below offset. It returns false if visit did.
+func (e *Entry) VisitRecordsFrom(offset uint64, visit func(*Entry, Record) bool) (proceed bool, err error) {
+	proceed = true
+	err = e.VisitRecords(func(record Record) bool {
+		proceed = record.Offset < offset || visit(e, record)
+		return proceed
+	})
+	return proceed, err
 }
 
 // VisitRecords visits the entry's records in order until visit returns false.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sort"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/logstore"
@@ -92,51 +93,43 @@ func newNotWrittenError(view *replica.View, offset uint64) error {
 	return err
 }
 
-// PositionHint spares consecutive reads of one group the search for their
-// first entry. Committed positions never change. The zero value is no hint.
-type PositionHint struct{ position logstore.Position }
-
 // visitRecords visits the view's records from offset on, until visit returns
 // false. The arguments of visit are valid only during the call.
-func (n *Node) visitRecords(view *replica.View, offset uint64, hint PositionHint, visit func(*logstore.Entry, logstore.Record) bool) (err error) {
+func (n *Node) visitRecords(view *replica.View, offset uint64, visit func(*logstore.Entry, logstore.Record) bool) error {
 	if offset < view.FirstOffset {
 		return newTruncatedError(view, offset)
 	}
-	groupID, previous := view.Descriptor.GroupId, hint.position
-	if previous.Index == 0 || previous.Index < view.Base.Index || previous.NextOffset > offset {
-		if previous, err = n.store.FindOffset(groupID, view.Base, view.Applied, offset); err != nil {
-			return err
+	if recent := view.Recent; len(recent) > 0 && recent[0].NextOffset-recent[0].CountRecords() <= offset {
+		for _, entry := range recent[sort.Search(len(recent), func(i int) bool { return recent[i].NextOffset > offset }):] {
+			if proceed, err := entry.VisitRecordsFrom(offset, visit); !proceed || err != nil {
+				return err
+			}
 		}
+		return nil
+	}
+	groupID := view.Descriptor.GroupId
+	previous, err := n.store.FindOffset(groupID, view.Base, view.Applied, offset)
+	if err != nil {
+		return err
 	}
 	return n.store.VisitRecords(groupID, previous.Index+1, view.Applied.Index, offset, visit)
 }
 
 // Read returns one page of records.
-func (n *Node) Read(ctx context.Context, request *api.ReadRequest) (*api.ReadResponse, error) {
-	return n.ReadNext(ctx, request, &PositionHint{})
-}
-
-// ReadNext is Read for consecutive pages of one group ID. It uses and updates hint.
-func (n *Node) ReadNext(ctx context.Context, request *api.ReadRequest, hint *PositionHint) (page *api.ReadResponse, err error) {
+func (n *Node) Read(ctx context.Context, request *api.ReadRequest) (page *api.ReadResponse, err error) {
 	maxBytes := int(min(cmp.Or(request.MaxBytes, defaultPageBytes), maxPageBytes))
 	err = n.readView(ctx, request, func(view *replica.View) error {
 		page = &api.ReadResponse{GroupId: view.Descriptor.GroupId, FirstOffset: view.FirstOffset, NextOffset: getNextOffset(view), Sealed: view.Sealed}
 		if request.FromOffset > page.NextOffset && request.Consistency != api.Consistency_CONSISTENCY_FOLLOWER {
 			return newNotWrittenError(view, request.FromOffset)
 		}
-		if request.FromOffset == view.Applied.NextOffset {
-			hint.position = view.Applied
-		}
 		var arena recordArena
 		sizeBytes := 0
-		return n.visitRecords(view, request.FromOffset, *hint, func(entry *logstore.Entry, record logstore.Record) bool {
+		return n.visitRecords(view, request.FromOffset, func(entry *logstore.Entry, record logstore.Record) bool {
 			if sizeBytes += len(record.Data) + len(record.Metadata) + recordOverheadBytes; sizeBytes > maxBytes && len(page.Records) > 0 {
 				return false
 			}
 			page.Records = append(page.Records, arena.copyRecord(entry, record))
-			if record.Offset+1 == entry.NextOffset {
-				hint.position = entry.Position
-			}
 			return len(page.Records) != int(request.MaxRecords)
 		})
 	})
@@ -187,7 +180,7 @@ func (n *Node) findRecord(ctx context.Context, request *api.ReadRecordRequest) (
 			if request.Offset >= getNextOffset(view) {
 				return newNotWrittenError(view, request.Offset)
 			}
-			return n.visitRecords(view, request.Offset, PositionHint{}, func(entry *logstore.Entry, stored logstore.Record) bool {
+			return n.visitRecords(view, request.Offset, func(entry *logstore.Entry, stored logstore.Record) bool {
 				if record, manifest = new(recordArena).copyRecord(entry, stored), entry.Body.Payload.CloneVT(); manifest != nil {
 					payload = n.files.Acquire(view.Descriptor.GroupId, manifest)
 				}

@@ -49,6 +49,7 @@ func (r *replica) applyEntries(m *raftpb.Message) {
 	first, last := m.Entries[0].GetIndex(), m.Entries[len(m.Entries)-1].GetIndex()
 	checkStorage(r.log.VisitEntries(first, last, func(entry *logstore.Entry) bool {
 		r.applyEntry(entry)
+		r.set.recent.add(r, entry)
 		return true
 	}))
 	r.deliver(m.Responses)

@@ -48,6 +48,7 @@ type Set struct {
 	signalTarget uint64
 	// pendingBytes is the size of the proposals that await an answer.
 	pendingBytes int
+	recent       recentEntries
 }
 
 type writeOwner interface {
@@ -205,6 +206,7 @@ func (s *Set) IsConfirmed() bool {
 // Tick advances the active replicas and the sweep by one TickInterval.
 func (s *Set) Tick() {
 	s.tickCount++
+	s.recent = recentEntries{}
 	for position := int(s.tickCount % sweepTicks); position < len(s.ordered); position += sweepTicks {
 		s.ordered[position].sweep()
 	}

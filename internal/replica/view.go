@@ -19,6 +19,8 @@ type View struct {
 	LeaderStore   uint64
 	Term          uint64
 	Base, Applied logstore.Position
+	// Recent holds the last few applied entries of a group that is being followed, or none.
+	Recent []*logstore.Entry
 	// FirstOffset exceeds Applied.NextOffset while a replica catches up after a snapshot.
 	FirstOffset uint64
 	Size        logstore.Size
@@ -41,7 +43,7 @@ func (r *replica) makeView() *View {
 		Base: r.log.GetBase(), Applied: r.applied, FirstOffset: max(state.FirstOffset, r.log.GetFirstOffset()), Size: r.log.GetSize(),
 		Epoch: state.Epoch, Sealed: r.isSealed(), Cursors: state.Cursors, Snapshot: state.Snapshot,
 		Retention: r.getRetention(state), UsesDefaultRetention: state.Retention == nil,
-		KeyCount: state.KeyCount, TimeUnixMs: state.TimeUnixMs,
+		KeyCount: state.KeyCount, TimeUnixMs: state.TimeUnixMs, Recent: r.set.recent.get(r),
 	}
 }
 

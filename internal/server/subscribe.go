@@ -20,7 +20,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/node"
 	"github.com/milvale/sidelog/internal/security"
 )
 
@@ -36,9 +35,8 @@ const (
 )
 
 type subscription struct {
-	// These belong to the reader that has dequeued the subscription.
+	// request belongs to the reader that has dequeued the subscription.
 	request *api.ReadRequest
-	hint    node.PositionHint
 	started bool
 
 	// The stream's mutex guards these.
@@ -248,7 +246,7 @@ func (s *subscribeStream) readPage(ctx context.Context, sub *subscription, err e
 		err = s.caller.identity.Authorize(security.RoleRead, request.Group)
 	}
 	if err == nil {
-		event.Page, err = s.service.node.ReadNext(ctx, request, &sub.hint)
+		event.Page, err = s.service.node.Read(ctx, request)
 	}
 	if err != nil {
 		event.Page, event.Error = nil, api.AsError(err)
