@@ -30,6 +30,13 @@ check that a group takes writes while one node stays down. Seeds refer to the co
 | Scenario | A follower kept waiting for the fetch of a payload that the leader had truncated, and got no snapshot until that fetch ended. | A heartbeat whose truncation point covers the refused entry unblocks it. |
 | 2 of 39,000 seeds | A deposed leader that refused an entry and resumed in the same turn sent the signal to itself. The decoder rejects that envelope. | `resume` first brings the term and leader up to date. |
 
+## The long run
+
+Seeds 1 to 100,000 ran once, in about 14 minutes on 12 processes of a busy 32-core machine: 7.0 million acknowledged
+appends, 427,000 power losses (60,000 inside a commit), 138,000 kills, 550,000 elections and 141 million envelopes.
+Seeds 1 to 43,750 ran at 194e1b3, and two failed: 37749 (above) and 21231 (the quiet check, below). The other 56,250
+ran with both fixes, which are in 065ae53, and all passed. So did those two seeds, and a repeat of 30,750 of the first ones.
+
 ## Known and not fixed
 
 - If the sync of a background WAL rotation fails, Pebble panics on its own goroutine. The process ends without
