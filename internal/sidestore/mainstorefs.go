@@ -19,7 +19,8 @@ const (
 	// writeBackBytes is how much of a table accumulates in the page cache.
 	writeBackBytes = 512 << 10
 	// A flush waits for the scheduler only while it writes flushPace times as fast as the WAL.
-	flushPace = 2
+	flushPace          = 2
+	lateWriteBackBytes = 2 << 20
 	// diskFullRetryInterval also keeps Pebble's retry of a failed flush from spinning.
 	diskFullRetryInterval = 250 * time.Millisecond
 )
@@ -116,10 +117,24 @@ func (f *mainStoreFile) Write(data []byte) (writtenCount int, err error) {
 		f.startWALBytes = f.fs.walBytes.Load()
 	}
 	f.sizeBytes += int64(writtenCount)
-	if f.dirtyBytes += int64(writtenCount); f.dirtyBytes >= writeBackBytes {
+	f.dirtyBytes += int64(writtenCount)
+	switch {
+	case f.dirtyBytes < writeBackBytes:
+	case !f.isLate():
 		err = f.runScheduled(func() error { return writeBack(f.File, f.sizeBytes-f.dirtyBytes, f.dirtyBytes) })
+	case f.dirtyBytes >= lateWriteBackBytes:
+		// This waits only for the previous write-back, so the flush and the disk work at the same time.
+		_, err = f.File.SyncTo(f.sizeBytes)
+		f.dirtyBytes = 0
 	}
 	return writtenCount, err
+}
+
+// isLate reports whether the file is a flush that is falling behind the WAL. It
+// would stall all writes, which is worse than any queue delay.
+func (f *mainStoreFile) isLate() bool {
+	walBytes := f.fs.walBytes.Load() - f.startWALBytes
+	return f.category == flushCategory && flushPace*walBytes > f.sizeBytes+lateWriteBackBytes
 }
 
 // SyncTo is redundant for a table, whose write-back Write schedules.
@@ -153,8 +168,7 @@ func (f *mainStoreFile) runSync(sync func() error) (err error) {
 
 // runScheduled runs an operation that writes the table's dirty bytes.
 func (f *mainStoreFile) runScheduled(operation func() error) error {
-	// A flush that falls behind the WAL would stall all writes, which is worse than any queue delay.
-	if f.category == flushCategory && flushPace*(f.fs.walBytes.Load()-f.startWALBytes) > f.sizeBytes-f.dirtyBytes {
+	if f.isLate() {
 		defer func() { f.dirtyBytes = 0 }()
 		return operation()
 	}
