@@ -64,6 +64,8 @@ type replica struct {
 	watchEndTick   uint64
 	// nextSnapshotTick paces large snapshots.
 	nextSnapshotTick uint64
+	// counted is the replica's share of set.totals.
+	counted Totals
 
 	position                                 int
 	isDirty, isActive, isClosed, isConfirmed bool
@@ -212,6 +214,7 @@ func (r *replica) process() {
 	}
 	r.submitWrite(nil)
 	r.log.ReleasePayloads()
+	r.updateTotals()
 }
 
 func (r *replica) handleReady() {
@@ -362,5 +365,6 @@ func (r *replica) close(refusal *api.Error) {
 	r.stopLeading(refusal)
 	r.failProposed(refusal.Message)
 	r.notifyWatchers(refusal)
+	r.updateTotals()
 	r.log.ReleasePayloads()
 }

@@ -14,8 +14,12 @@ import (
 	"github.com/milvale/sidelog/internal/sidestore"
 )
 
-// sweepTicks is the period in which every replica is visited once, active or not.
-const sweepTicks = 100
+const (
+	// sweepTicks is the period in which every replica is visited once, active or not.
+	sweepTicks = 100
+	// sweepStepTicks groups the sweep's heartbeats, since each exchange wakes several threads of an idle node.
+	sweepStepTicks = 10
+)
 
 // Config configures a Set.
 type Config struct {
@@ -40,6 +44,7 @@ type Set struct {
 	// writeOwners maps each submitted write to what runs when it is durable.
 	writeOwners map[*logstore.Write]writeOwner
 	tickCount   uint64
+	totals      Totals
 	// commitCount is the number of commit announcements since the last tick.
 	commitCount int
 	// These are reused for every Host.Send.
@@ -207,8 +212,11 @@ func (s *Set) IsConfirmed() bool {
 func (s *Set) Tick() {
 	s.tickCount++
 	s.recent = recentEntries{}
-	for position := int(s.tickCount % sweepTicks); position < len(s.ordered); position += sweepTicks {
-		s.ordered[position].sweep()
+	if s.tickCount%sweepStepTicks == 0 {
+		const stepCount = sweepTicks / sweepStepTicks
+		for position := int(s.tickCount / sweepStepTicks % stepCount); position < len(s.ordered); position += stepCount {
+			s.ordered[position].sweep()
+		}
 	}
 	s.active = slices.DeleteFunc(s.active, func(r *replica) bool {
 		r.isActive = !r.isClosed && r.tick()

@@ -10,26 +10,41 @@ import (
 type Totals struct {
 	logstore.Size
 	ReplicaCount, LeaderCount uint64
+	// retentionCount counts the leaders whose own retention truncates.
+	retentionCount uint64
 }
 
 // Add adds other to t.
-func (t *Totals) Add(other Totals) {
-	t.InlineBytes += other.InlineBytes
-	t.SideBytes += other.SideBytes
-	t.SideFileCount += other.SideFileCount
-	t.ReplicaCount += other.ReplicaCount
-	t.LeaderCount += other.LeaderCount
+func (t *Totals) Add(other Totals) { t.addMultiple(other, 1) }
+
+// addMultiple relies on unsigned wrap-around to subtract.
+func (t *Totals) addMultiple(other Totals, factor int64) {
+	t.InlineBytes += uint64(factor) * other.InlineBytes
+	t.SideBytes += uint64(factor) * other.SideBytes
+	t.SideFileCount += uint64(factor) * other.SideFileCount
+	t.ReplicaCount += uint64(factor) * other.ReplicaCount
+	t.LeaderCount += uint64(factor) * other.LeaderCount
+	t.retentionCount += uint64(factor) * other.retentionCount
 }
 
-// GetTotals sums the set's replicas.
-func (s *Set) GetTotals() (totals Totals) {
-	for _, r := range s.ordered {
-		totals.Add(Totals{Size: r.log.GetSize(), ReplicaCount: 1})
-		if r.leader != nil {
-			totals.LeaderCount++
+// GetTotals sums the set's replicas as of the last Process.
+func (s *Set) GetTotals() Totals { return s.totals }
+
+// updateTotals replaces the replica's share of the set's totals, so that an idle node never visits all replicas.
+func (r *replica) updateTotals() {
+	r.set.totals.addMultiple(r.counted, -1)
+	r.counted = Totals{}
+	if r.isClosed {
+		return
+	}
+	r.counted.Size, r.counted.ReplicaCount = r.log.GetSize(), 1
+	if r.leader != nil {
+		r.counted.LeaderCount = 1
+		if isTruncating(r.state.Retention) {
+			r.counted.retentionCount = 1
 		}
 	}
-	return totals
+	r.set.totals.Add(r.counted)
 }
 
 // CountYieldable returns the number of leaderships that a healthy store could take over,

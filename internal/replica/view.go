@@ -59,6 +59,10 @@ func (r *replica) getRetention(state *pb.GroupState) *api.Retention {
 	return r.set.Host.GetDefaultRetention()
 }
 
+func isTruncating(retention *api.Retention) bool {
+	return retention.GetTruncateConsumed() || retention.GetDropOldest() || retention.GetMaxAgeMs() > 0
+}
+
 // NewTruncatedError tells a consumer that is behind the truncation point where it can resume.
 func NewTruncatedError(name string, offset, firstOffset, nextOffset uint64, snapshot *api.Snapshot) *api.Error {
 	err := api.Refusedf(api.Code_CODE_TRUNCATED, "offset %d of group %q was truncated: the first offset is %d", offset, name, firstOffset)
@@ -123,11 +127,14 @@ func (s *Set) LookupKey(target Target, hash logstore.KeyHash, done func(*pb.KeyR
 
 // ListRetentionViews returns the views of the groups that this set leads and whose retention may drop a record.
 func (s *Set) ListRetentionViews() (views []*View) {
+	if s.totals.retentionCount == 0 && !isTruncating(s.Host.GetDefaultRetention()) {
+		return nil
+	}
 	for _, r := range s.ordered {
 		if r.leader == nil || r.state.FirstOffset == r.state.NextOffset {
 			continue
 		}
-		if retention := r.getRetention(r.state); retention.GetTruncateConsumed() || retention.GetDropOldest() || retention.GetMaxAgeMs() > 0 {
+		if isTruncating(r.getRetention(r.state)) {
 			views = append(views, r.makeView())
 		}
 	}
