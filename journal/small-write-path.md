@@ -1,0 +1,88 @@
+# The cost of a small write
+
+All figures: 3 nodes on one 32-core VM and one disk, 256 B Zipf(1.1) writes through the client, no imports, no tails,
+4 s windows, three alternating runs of each commit unless it says "one run". The VM's host was shared, and withheld
+between 0.4 and 120 vCPU-seconds in a 25 s run, so single runs differ by a factor of 2.
+
+## Roofline
+
+- Latency: an idle WAL sync takes 0.35 to 0.7 ms. A write waits for half a sync, its own sync and four loopback hops,
+  so the floor is about 1.2 ms at the median. The disk's own sync p99 is 3 to 12 ms.
+- Disk: a record is written to the WAL, by a flush and by at least one compaction, on three replicas. At 1,900 MiB/s
+  and about 300 stored bytes that is 740,000 writes/s. The shared disk, not the CPU, bounds the peak with 200 groups.
+- CPU: with 20,000 groups almost every write outside the hottest groups is a Raft entry of its own, on cold memory.
+
+## Wrong guesses
+
+- "p50 of 8 ms on tmpfs means a hidden timer." It was the machine: the guest kernel packs threads onto few vCPUs, and
+  the same binary gave 1.9 ms minutes later. Local figures were useless for latency; only CPU profiles carried over.
+- "Fewer workers mean fewer wake-ups." One run each at 150,000/s: 8 workers p99 9.1 ms and 6.5 cores per node,
+  2 workers 9.7 ms and 5.8 cores, 1 worker 41 ms. `GOMAXPROCS=8` halved the CPU and tripled the p99. Kept 8.
+- "The collapse at 20,000 groups is the client's probing." It was Pebble's write stall, below.
+
+## Fewer messages, fewer allocations
+
+Raft announces each commit index with an empty append that the follower acknowledges: 4 of the 8 messages of a write to
+a quiet group. Leaders now send one unanswered announcement, at once if the follower serves readers or the worker is
+lightly loaded, and otherwise at the next tick. Members and the log's base moved inline, since following their pointers
+was 7% of the profile. Envelopes are decoded on the worker into reused memory; they and their task lists were a seventh
+of all allocated bytes. These were timed together, not apart:
+
+| 150,000/s | Before | After |
+|---|---|---|
+| 200 groups, p99 | 14.3, 14.3, 12.2 ms | 9.9, 9.7, 10.4 ms |
+| 200 groups, cores per node | 5.1, 4.9, 5.1 | 4.7, 4.7, 4.6 |
+| 20,000 groups, p99 | 29.1, 23.3, 18.3 ms | 18.3, 18.4, 26.0 ms (no clear gain) |
+| 20,000 groups, cores per node | 6.7, 6.8, 6.7 | 6.1, 6.2, 6.2 |
+
+## Write stalls
+
+Large WAL batches look like queue delay to the disk scheduler, which lowered its bound and so slowed Pebble's flushes
+until all four memtables were full. One run of each variant, 5 s, closed loop:
+
+| Variant | 200 groups, 16,384 in flight | 20,000 groups, 65,536 in flight |
+|---|---|---|
+| As it was | 513,000/s, 1.7 s stalled | 350,000/s, 0.8 s stalled |
+| Flushes and compactions unscheduled | 637,000/s, no stall | 351,000/s |
+| That, and value separation from 200 B | 767,000/s | not run |
+| That, with no compaction and no compression | 810,000/s | not run |
+| Unscheduled, `GOGC=400` without a limit | not run | 487,000/s at 1,430 MiB RSS |
+| The same with value separation | not run | 527,000/s |
+| As it was, on tmpfs | not run | 464,000/s; the collector took 27% of the CPU |
+
+Chosen:
+
+- A flush bypasses the scheduler only while it is slower than twice the WAL.
+- L0 is compacted after six flushes instead of two. Every memtable spans all groups, so each such compaction rewrites
+  the whole level below.
+- The collector's headroom follows the scanned heap instead of the live heap.
+- A worker's turn ends after 128 replicas.
+
+Those four together:
+
+| | Before | After |
+|---|---|---|
+| 200 groups, 32,768 in flight | 556,000, 336,000, 321,000/s | 768,000, 749,000, 744,000/s |
+| 20,000 groups, 65,536 in flight | 254,000, 156,000, 195,000/s | 274,000, 319,000, 430,000/s |
+| 20,000 groups, 150,000/s, p99 | 37, 116, 28 ms | 159, 38, 32 ms (no gain) |
+
+## Not taken
+
+- **Value separation** gave 8 to 20%. Pebble 2.1 marks it experimental, and blob files keep truncated bytes until they
+  are rewritten, which would weaken "truncation frees a full disk". Worth another look when it is stable.
+- **Answering when the followers have committed**, ahead of the leader's own sync, would make a write wait for the
+  fastest majority. It is safe, but the simulation's oracle defines "committed" as applied on some replica, and fault
+  suites must pass unchanged after a speed change. Reverted without timing.
+
+## What limits 20,000 groups
+
+Worker time per entry: 45% of a node's CPU, a third of it inside Raft, whose pointer-based messages are a third of all
+allocated bytes, plus the collector's work for them. Going further needs a Raft core with value types, or a log
+format that does not pass small entries through an LSM tree.
+
+## Idle nodes
+
+With 20,000 replicas a node used 9.2 to 9.9% of a core, shortly after their creation. Summing replicas for each status
+report and listing retention candidates are now running totals, and the sweep sends its heartbeats once a second instead
+of in every tick: 4.7 to 7.2%, and 8.6% on the meta leader. Half of the rest is the sweep's 10 s heartbeat. A longer
+period would lengthen the worst case of a lost wake-up, which the simulation bounds.
