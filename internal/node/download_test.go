@@ -1,0 +1,51 @@
+package node
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/api"
+)
+
+func TestStalledDownloadsAreLimitedAndBlockNobody(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, leader, data := c.createGroup(), c.nodes[0], generateData(1, 6<<20)
+		g.appendRecords(data)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		var downloads sync.WaitGroup
+		startStalledDownload := func() {
+			isStalled := make(chan struct{})
+			downloads.Go(func() {
+				err := leader.ReadRecord(ctx, &api.ReadRecordRequest{GroupId: g.id}, func(*api.ReadRecordResponse) error {
+					close(isStalled)
+					<-ctx.Done()
+					return ctx.Err()
+				})
+				assert.ErrorIs(t, err, context.Canceled)
+			})
+			<-isStalled
+		}
+		for range maxDownloadCount - 1 {
+			startStalledDownload()
+		}
+		g.requireRecords(leader, 0, data)
+		startStalledDownload()
+		_, err := g.readRecord(leader, 0, api.Consistency_CONSISTENCY_LEADER)
+		requireCode(t, api.Code_CODE_OVERLOADED, err)
+
+		g.appendRecords(data)
+		g.truncateBefore(1)
+		synctest.Wait()
+		require.Len(t, leader.listSideFiles(), 2, "I2: the downloads pin the truncated file")
+		cancel()
+		downloads.Wait()
+		c.waitForSideFiles(1)
+		g.requireRecords(leader, 1, data)
+	})
+}

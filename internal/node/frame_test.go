@@ -1,0 +1,48 @@
+package node
+
+import (
+	"bytes"
+	"encoding/binary"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// The workers split their runs again without a check, so every run must hold whole envelopes of that worker.
+func FuzzReceiveFrame(f *testing.F) {
+	f.Add([]byte{1, 0, 0, 0, 2, 2, 0, 0, 0, 3, 9, 0, 0, 0, 0, 1, 0, 0, 0, 4})
+	f.Add([]byte{1, 0, 0, 0, 2, 0xff, 0xff, 0xff, 0xff, 1})
+	f.Add([]byte{1, 0, 0})
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		if len(frame) > maxInboxBytes {
+			t.Skip("the inbox would block")
+		}
+		n := &Node{workers: []*worker{{}, {}, {}}}
+		err := peerHandler{n}.ReceiveFrame(7, frame)
+
+		expected, rest := map[*worker][]byte{}, frame
+		for len(rest) >= envelopeLengthBytes {
+			end := envelopeLengthBytes + int(binary.LittleEndian.Uint32(rest))
+			if end > len(rest) {
+				break
+			}
+			groupID, _ := binary.Uvarint(rest[envelopeLengthBytes:end])
+			owner := n.getWorker(groupID)
+			expected[owner], rest = append(expected[owner], rest[:end]...), rest[end:]
+		}
+		require.Equal(t, len(rest) > 0, err != nil, "error: %v", err)
+		for _, w := range n.workers {
+			var received []byte
+			for _, posted := range w.inbox {
+				received = append(received, posted.envelopes...)
+				for run := posted.envelopes; len(run) > 0; {
+					_, _, remainder, splitError := splitEnvelope(run)
+					require.NoError(t, splitError)
+					run = remainder
+				}
+			}
+			require.True(t, bytes.HasPrefix(expected[w], received))
+			require.True(t, err != nil || len(received) == len(expected[w]))
+		}
+	})
+}
