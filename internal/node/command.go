@@ -18,11 +18,16 @@ func (n *Node) GetGroup(ctx context.Context, request *api.GetGroupRequest) (*api
 
 // Execute commits a command and returns the group's status after it.
 func (n *Node) Execute(ctx context.Context, request *api.CommandRequest) (*api.GroupStatus, error) {
+	return n.executeCommand(ctx, request, nil)
+}
+
+// executeCommand is Execute for a client if policy is nil, and otherwise for that retention policy.
+func (n *Node) executeCommand(ctx context.Context, request *api.CommandRequest, policy *api.Retention) (*api.GroupStatus, error) {
 	target, err := n.resolveTarget(request)
 	if err != nil {
 		return nil, err
 	}
-	command := &replica.Command{Target: target, Request: request}
+	command := &replica.Command{Target: target, Request: request, Policy: policy}
 	switch kind := request.Command.(type) {
 	case *api.CommandRequest_Truncate:
 		command.ThroughIndex, err = n.findTruncationIndex(ctx, target, kind.Truncate.GetBeforeOffset())

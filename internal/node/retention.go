@@ -40,8 +40,9 @@ func (n *Node) enforceRetention() error {
 			continue
 		}
 		truncations.Go(func() error {
-			// A refusal means that a cursor or the leadership has moved. The next round sees that.
-			_, _ = n.Execute(ctx, &api.CommandRequest{GroupId: view.Descriptor.GroupId, Command: &api.CommandRequest_Truncate{Truncate: truncate}})
+			// A refusal means that a cursor, the policy or the leadership has changed. The next round sees that.
+			request := &api.CommandRequest{GroupId: view.Descriptor.GroupId, Command: &api.CommandRequest_Truncate{Truncate: truncate}}
+			_, _ = n.executeCommand(ctx, request, view.Retention)
 			return nil
 		})
 	}

@@ -2,12 +2,16 @@ package node
 
 import (
 	"slices"
+	"strconv"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/faultfs"
 )
 
 // requireStableFirstOffset checks the first offset after several rounds of retention.
@@ -133,5 +137,53 @@ func TestKeysExpireAfterTheirLifetime(t *testing.T) {
 		waitUntil(t, "the key is pruned", func() bool { return !g.hasKey("expired") })
 		require.True(t, g.hasKey("kept"))
 		require.False(t, g.appendWithOptions([]byte("other bytes"), &api.AppendOptions{IdempotencyKey: "expired"}).Duplicate)
+	})
+}
+
+// A new leader may not have applied the last policy yet.
+func TestReplacedRetentionTruncatesNothing(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g := c.createGroup()
+		g.setRetention(&api.Retention{MaxAgeMs: uint64(time.Minute.Milliseconds())})
+		g.appendRecords([]byte("kept"))
+		g.setRetention(&api.Retention{})
+		c.stopNodes()
+		time.Sleep(2 * time.Minute)
+		c.startNodes()
+		for _, n := range c.nodes {
+			n.setFaults(faultfs.Faults{Rules: []faultfs.Rule{{Operations: []faultfs.Operation{faultfs.OperationSync}, Delay: retentionInterval * 3 / 5}}})
+		}
+		g.getLeader()
+		for _, n := range c.nodes {
+			n.setFaults(faultfs.Faults{})
+		}
+		g.requireStableFirstOffset(0)
+	})
+}
+
+func TestKeysBeyondTheCountLimitArePruned(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		const surplusCount, windowCount = 1000, 10_000
+		g := c.createGroup()
+		var pending sync.WaitGroup
+		for number := range maxKeyCount + surplusCount {
+			pending.Add(1)
+			request := &api.AppendRequest{GroupId: g.id, Records: []*api.NewRecord{{}}, Options: &api.AppendOptions{IdempotencyKey: strconv.Itoa(number)}}
+			c.nodes[0].Append(request, func(response *api.AppendResponse) {
+				assert.Nil(t, response.Error)
+				pending.Done()
+			})
+			if number%windowCount == 0 {
+				pending.Wait()
+			}
+		}
+		pending.Wait()
+		require.True(t, g.hasKey("0"))
+		time.Sleep(time.Minute + time.Second)
+		for _, n := range c.nodes {
+			g.moveLeader(n)
+			require.False(t, g.hasKey("0"))
+			require.True(t, g.hasKey(strconv.Itoa(surplusCount)), "the oldest of the newest maxKeyCount keys")
+		}
 	})
 }

@@ -11,6 +11,8 @@ type Command struct {
 	Request *api.CommandRequest
 	// ThroughIndex accompanies a truncation: the last applied entry whose records all lie below before_offset.
 	ThroughIndex uint64
+	// Policy is set if a retention policy asks for the truncation. That policy must still be in effect.
+	Policy *api.Retention
 	// Delete, instead of Request, commits the group's final seal. Force overrides lagging cursors.
 	Delete, Force bool
 	// Done gets a view that includes the command's effect.
@@ -103,6 +105,9 @@ func (c *Command) planTruncation(s *sequencer, truncate *api.Truncate) (*pb.Comm
 	before := truncate.GetBeforeOffset()
 	if before <= s.tail.FirstOffset {
 		return nil, nil
+	}
+	if c.Policy != nil && !c.Policy.EqualVT(s.getRetention(s.tail)) {
+		return nil, s.newRangeError(api.Code_CODE_CONFLICT, "has replaced the retention that asked to drop the records below %d", before)
 	}
 	if !truncate.Force {
 		if err := s.checkCursors(before); err != nil {
