@@ -13,6 +13,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/placement/catalog"
 )
 
 // copyDirectory returns a copy of a stopped node's real directory.
@@ -235,4 +236,63 @@ func TestLaterFormatIsRefusedByItsVersion(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(directory, identityFileName), []byte(`{"store_id": [1, 2], "format_version": 2}`), 0o600))
 	_, err := Open(Config{Directory: directory})
 	require.ErrorContains(t, err, "has format version 2, and this release supports version 1")
+}
+
+// Placement creates an initial replica wherever it is missing, also on a copy that has forgotten it.
+func TestOldCopyCannotRestartAGroupThatItLacks(t *testing.T) {
+	for name, earlierGroupCount := range map[string]int{"copy without replicas": 0, "copy with another group": 1} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, func(t *testing.T, c *testCluster) {
+				for range earlierGroupCount {
+					c.createGroup()
+				}
+				holder, lagging, restored := c.nodes[0], c.nodes[1], c.nodes[2]
+				g := testGroup{c, c.nextGroupID}
+				descriptors := []*pb.Descriptor{catalog.NewDescriptor(g.id, "late", []uint64{holder.StoreID(), lagging.StoreID(), restored.StoreID()})}
+				lagging.stop()
+				restored.stop()
+				oldCopy := restored.copyDirectory()
+				restored.start()
+				for _, n := range []*testNode{holder, restored} {
+					require.NoError(t, n.CreateReplicas(t.Context(), descriptors))
+				}
+				g.appendRecords([]byte("acknowledged"))
+				c.stopNodes()
+
+				restored.options.Directory = oldCopy
+				restored.start()
+				lagging.start()
+				time.Sleep(5 * time.Second)
+				for _, n := range []*testNode{lagging, restored} {
+					require.NoError(t, n.CreateReplicas(t.Context(), descriptors))
+				}
+				time.Sleep(30 * time.Second)
+				for _, n := range []*testNode{lagging, restored} {
+					status, err := g.getStatus(n, api.Consistency_CONSISTENCY_LEADER)
+					require.Error(t, err, "a leader without the record reported %v", status)
+				}
+				holder.start()
+				g.requireRecords(lagging, 0, []byte("acknowledged"))
+			}, withRealDirectory)
+		})
+	}
+}
+
+// No peer can detect this rollback, and none needs to: the store has sent no vote or acknowledgement.
+func TestStoreRolledBackBeforeItsFirstHandshakeCatchesUp(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		rolledBack, storeID := c.nodes[2], c.nodes[2].StoreID()
+		c.isolateNode(rolledBack)
+		image := rolledBack.takeCrashImage(1)
+		g, data := c.createGroup(), generateData(1, payloadBytes)
+		g.appendRecords(data)
+		rolledBack.stop()
+		rolledBack.baseFS = image
+		c.network.Heal()
+		rolledBack.start()
+		g.requireRecords(rolledBack, 0, data)
+		require.Equal(t, storeID, rolledBack.StoreID())
+		c.nodes[0].stop()
+		g.appendRecords([]byte("needs the rolled back store"))
+	})
 }

@@ -144,7 +144,11 @@ func (n *Node) openStores() (contents *logstore.Contents, err error) {
 		return nil, err
 	}
 	n.files.SetMainStoreBytes(n.store.GetDiskUsageBytes())
-	return n.store.Recover()
+	if contents, err = n.store.Recover(); err == nil && identity.IsCopy && len(contents.Replicas) == 0 {
+		// No peer would check it, and it may have forgotten groups that it joined later.
+		return nil, fmt.Errorf("%w: the directory is a copy without replicas", ErrStoreLost)
+	}
+	return contents, err
 }
 
 func (n *Node) start(contents *logstore.Contents) error {

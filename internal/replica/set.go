@@ -96,7 +96,6 @@ func (s *Set) Create(descriptor *pb.Descriptor, done func()) {
 		log.Restore(base, checkpoint, nil)
 		log.SetHardState(base.Term, 0, base.Index)
 		r := s.addReplica(log, checkpoint)
-		r.isConfirmed = true
 		r.scheduleCampaign(creationDelayTicks)
 		r.submitWrite(nil)
 	}
