@@ -129,3 +129,23 @@ func TestFullDisks(t *testing.T) {
 		})
 	}
 }
+
+func TestStalledFollowerKeepsNoAbandonedUpload(t *testing.T) {
+	for _, operation := range []faultfs.Operation{faultfs.OperationWrite, faultfs.OperationSync} {
+		t.Run(string(operation), func(t *testing.T) {
+			runOnMemnet(t, 3, nil, func(t *testing.T, c *testCluster) {
+				c.nodes[3].setFaults(t, onOperation(operation, faultfs.Rule{Stall: true}))
+				data := make([]byte, 8*mib)
+				for uploadNumber := range uint64(12) {
+					c.nodes[1].mustStage(t, c.buildRequest(1, uploadNumber, data)).Abort()
+					advanceTime(2 * exclusionTime)
+				}
+				advanceTime(2 * time.Minute)
+				require.Zero(t, len(c.nodes[3].claims.claims))
+				c.nodes[3].setFaults(t)
+				advanceTime(afterGracePeriod)
+				c.requireNothingLeft(t)
+			})
+		})
+	}
+}

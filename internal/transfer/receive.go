@@ -16,6 +16,10 @@ const (
 	minProgressBytes = 2 * sidestore.ChunkBytes
 )
 
+// diskTimeout bounds a follower's wait for its disk. It does not read the connection meanwhile, so it
+// cannot see that the leader has given up, and a stalled disk would collect a connection for each upload (I8).
+const diskTimeout = time.Minute
+
 // serveOffer is the follower's side of an upload. It pins the payload until the
 // leader decides, or until the connection drops. The store's grace period then
 // keeps it for the next leader.
@@ -61,6 +65,8 @@ func (s *Service) receiveOffer(ctx context.Context, conn net.Conn, offer *pb.Bul
 		return nil, err
 	}
 	// The payload is complete, so a transfer that supersedes this one waits for the sync and then finds it.
+	ctx, cancel := context.WithTimeout(ctx, diskTimeout)
+	defer cancel()
 	return file.finish(ctx, manifest)
 }
 
@@ -82,16 +88,22 @@ func (s *Service) receiveChunks(ctx context.Context, conn net.Conn, file *staged
 		if err != nil || message.Kind == pb.BulkMessage_KIND_END {
 			return message.GetManifest(), err
 		}
-		chunk, err := s.receiveChunk(ctx, conn, message)
-		if err != nil {
-			return nil, err
-		}
-		err = file.writeChunk(ctx, chunk)
-		chunk.Release()
-		if err != nil {
+		if err := s.storeChunk(ctx, conn, message, file); err != nil {
 			return nil, err
 		}
 	}
+}
+
+// storeChunk receives the chunk that header announces, and queues it for the disk.
+func (s *Service) storeChunk(ctx context.Context, conn net.Conn, header *pb.BulkMessage, file *stagedFile) error {
+	ctx, cancel := context.WithTimeout(ctx, diskTimeout)
+	defer cancel()
+	chunk, err := s.receiveChunk(ctx, conn, header)
+	if err != nil {
+		return err
+	}
+	defer chunk.Release()
+	return file.writeChunk(ctx, chunk)
 }
 
 // startProgressReports is the only writer of conn until stop returns.
