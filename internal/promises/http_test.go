@@ -1,0 +1,106 @@
+package promises
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/client"
+)
+
+// httpClient keeps no connection, because net/http repeats a keyed request by itself if a kept one breaks.
+var httpClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+
+// sendHTTP returns the body of a successful response from a random node.
+func (a *actor) sendHTTP(ctx context.Context, method, path, key string, body io.Reader) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, method, "http://"+a.chooseAddress()+"/v1/groups/"+path, body)
+	if err != nil {
+		return nil, err
+	}
+	if key != "" {
+		request.Header.Set("Idempotency-Key", key)
+	}
+	response, err := httpClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	data, err := io.ReadAll(response.Body)
+	if err != nil || response.StatusCode < http.StatusMultipleChoices {
+		return data, err
+	}
+	var failure struct{ Code, Message, Outcome string }
+	if err := json.Unmarshal(data, &failure); err != nil {
+		return nil, fmt.Errorf("decode response %s: %w", response.Status, err)
+	}
+	return nil, &api.Error{
+		Code: api.Code(api.Code_value["CODE_"+strings.ToUpper(failure.Code)]), Message: failure.Message,
+		Outcome: api.Outcome(api.Outcome_value["OUTCOME_"+strings.ToUpper(failure.Outcome)]),
+	}
+}
+
+// postRecord sends a record by HTTP. With a key it repeats the request, whatever the first result.
+func (a *actor) postRecord(ctx context.Context, group *client.Group) {
+	id, key, attemptCount := a.allocateAnyRecord(), "", 1
+	if a.random.IntN(2) == 0 {
+		key, attemptCount = id.String(), 2
+	}
+	for range attemptCount {
+		var body io.Reader = bytes.NewReader(id.generateData())
+		if a.random.IntN(3) == 0 {
+			body = io.MultiReader(body) // An unknown length makes the request chunked.
+		}
+		call := appendCall{interval: a.startInterval(), records: []recordID{id}}
+		var result struct{ Offset uint64 }
+		data, err := a.sendHTTP(ctx, http.MethodPost, group.Name()+"/records", key, body)
+		if err == nil {
+			err = json.Unmarshal(data, &result)
+		}
+		a.recordAppend("HTTP append", group.ID(), call, result.Offset, err)
+	}
+}
+
+// getLastRecord reads the status of whichever group has the name, and then its last record.
+func (a *actor) getLastRecord(ctx context.Context, name string) error {
+	seen := view{interval: a.startInterval(), isLinearizable: true}
+	var status struct {
+		GroupID     uint64 `json:"group_id"`
+		FirstOffset uint64 `json:"first_offset"`
+		NextOffset  uint64 `json:"next_offset"`
+		Sealed      bool
+	}
+	data, err := a.sendHTTP(ctx, http.MethodGet, name, "", nil)
+	if err == nil {
+		err = json.Unmarshal(data, &status)
+	}
+	if a.countResult("HTTP status", err); err != nil {
+		return err
+	}
+	seen.state = state{firstOffset: status.FirstOffset, nextOffset: status.NextOffset, sealCount: countSeals(status.Sealed)}
+	a.recordView(status.GroupID, seen)
+	if status.NextOffset == 0 {
+		return nil
+	}
+	path := fmt.Sprintf("%s/records/%d?group_id=%d", name, status.NextOffset-1, status.GroupID)
+	if a.random.IntN(2) == 0 {
+		path += fmt.Sprintf("&consistency=follower&min_offset=%d", status.NextOffset)
+	}
+	data, err = a.sendHTTP(ctx, http.MethodGet, path, "", nil)
+	if a.countResult("HTTP read", err); err == nil {
+		a.recordSighting(status.GroupID, status.NextOffset-1, data)
+	} else if api.GetCode(err) == api.Code_CODE_NOT_WRITTEN {
+		a.t.Errorf("GET %s after next_offset %d: %v", path, status.NextOffset, err)
+	}
+	return err
+}
+
+func (a *actor) readByHTTP(ctx context.Context, group *client.Group) {
+	if err := a.getLastRecord(ctx, group.Name()); api.GetCode(err) == api.Code_CODE_GROUP_NOT_FOUND {
+		a.t.Errorf("existing group %s: %v", group.Name(), err)
+	}
+}

@@ -1,0 +1,87 @@
+package promises
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/client"
+)
+
+// archiveLog tails a group to its seal, which yields the final log. Its cursor keeps truncation behind it.
+func (a *actor) archiveLog(ctx context.Context, group *client.Group) {
+	// The cursor lags, so that some side files are left for the final check.
+	const cursorInterval, cursorLag = 16, 40
+	log := []recordID{}
+	for record, err := range group.Tail(ctx, 0) {
+		var data bytes.Buffer
+		if err == nil {
+			err = group.WriteData(ctx, record, &data)
+		}
+		if err != nil || record.Offset != uint64(len(log)) {
+			a.t.Errorf("tail of group %d at offset %d returned offset %d and error %v", group.ID(), len(log), record.GetOffset(), err)
+			return
+		}
+		log = append(log, identifyRecord(data.Bytes()))
+		if record.Offset%cursorInterval == 0 && record.Offset > cursorLag {
+			seen := view{interval: a.startInterval(), isLinearizable: true}
+			status, err := group.SetCursor(ctx, cursorName, record.Offset-cursorLag)
+			a.recordStatus("cursor", seen, status, err)
+		}
+	}
+	a.updateGroup(group.ID(), func(g *groupHistory) { g.finalLog = log })
+}
+
+// recreateGroups creates, fills and deletes one name until loadContext ends, and keeps using the deleted group's handle.
+func (a *actor) recreateGroups(ctx, loadContext context.Context) {
+	var deleted *client.Group
+	for loadContext.Err() == nil {
+		group, err := a.client.CreateGroup(ctx, "recreated", 3)
+		if a.countResult("create", err); err != nil {
+			time.Sleep(pollInterval)
+			continue
+		}
+		if deleted != nil && group.ID() <= deleted.ID() {
+			a.t.Errorf("group ID %d follows the deleted ID %d", group.ID(), deleted.ID())
+		}
+		a.useGroupOnce(ctx, group, deleted)
+		for ctx.Err() == nil {
+			if err = group.Delete(ctx, true); err == nil || api.GetCode(err) == api.Code_CODE_GROUP_NOT_FOUND {
+				break
+			}
+			time.Sleep(pollInterval)
+		}
+		a.countResult("delete", err)
+		a.updateGroup(group.ID(), func(g *groupHistory) { g.deletionTime = a.advanceClock() })
+		deleted = group
+	}
+}
+
+func (a *actor) useGroupOnce(ctx context.Context, group, deleted *client.Group) {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	a.readByHTTP(ctx, group)
+	a.postRecord(ctx, group)
+	if deleted != nil {
+		_ = a.sendRecord(ctx, "append after deletion", deleted, appendCall{records: []recordID{a.allocateAnyRecord()}})
+	}
+	a.appendPipeline(ctx, group)
+	if a.random.IntN(2) == 0 {
+		a.sealGroup(ctx, group)
+		_ = a.sendRecord(ctx, "append after seal", group, appendCall{records: []recordID{a.allocateAnyRecord()}})
+	}
+	a.readPage(ctx, group)
+	if status, err := group.SetCursor(ctx, cursorName, 0); err == nil && status.NextOffset > 0 && group.Delete(ctx, false) == nil {
+		a.t.Errorf("group %d was deleted without force while its cursor had %d unread records", group.ID(), status.NextOffset)
+	}
+}
+
+// sealGroup returns nil if the group may not be sealed.
+func (a *actor) sealGroup(ctx context.Context, group *client.Group) *api.GroupStatus {
+	epoch := a.getStatus(ctx, group).GetEpoch()
+	seen := view{interval: a.startInterval(), isLinearizable: true}
+	status, err := group.Seal(ctx, epoch)
+	a.recordStatus("seal", seen, status, err)
+	return status
+}

@@ -1,0 +1,170 @@
+package promises
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/devcluster"
+	"github.com/milvale/sidelog/internal/devcluster/devtest"
+)
+
+var (
+	firstSeed     = flag.Uint64("first-seed", 1, "seed of the first run; an odd seed has 3 nodes and an even seed 5")
+	seedCount     = flag.Uint64("seed-count", 1, "number of runs")
+	faultDuration = flag.Duration("fault-duration", time.Second, "minimum time under faults; a run always completes a round of every fault")
+)
+
+const (
+	// convergenceTimeout bounds a repair, and the removal of unreferenced files.
+	convergenceTimeout = time.Minute
+	pollInterval       = 100 * time.Millisecond
+)
+
+func TestMain(m *testing.M) { devtest.Main(m) }
+
+// run is one cluster and what its clients saw.
+type run struct {
+	*history
+	t         *testing.T
+	ctx       context.Context
+	seed      uint64
+	cluster   *devcluster.Cluster
+	addresses []string
+	client    *client.Client
+
+	actorCount uint64
+}
+
+func startRun(t *testing.T, seed uint64, nodeCount int) *run {
+	ctx, cancel := context.WithTimeout(t.Context(), *faultDuration+5*time.Minute)
+	t.Cleanup(cancel)
+	r := &run{history: newHistory(), t: t, ctx: ctx, seed: seed}
+	r.cluster = devtest.StartCluster(t, devcluster.Config{NodeCount: nodeCount, FaultLayer: true, FaultSeed: 100 * seed, Env: []string{"GOMAXPROCS=2"}})
+	r.addresses = r.cluster.Addresses()
+	var err error
+	r.client, err = client.New(client.Config{Addresses: r.addresses})
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = r.client.Close() })
+	return r
+}
+
+func (r *run) newActor() *actor {
+	r.actorCount++
+	return &actor{run: r, random: rand.New(rand.NewPCG(r.seed, r.actorCount))}
+}
+
+func (r *run) createGroup(name string, replicaCount int, retention *api.Retention) *client.Group {
+	group, err := r.client.CreateGroup(r.ctx, name, replicaCount)
+	require.NoError(r.t, err)
+	_, err = group.SetCursor(r.ctx, cursorName, 0)
+	require.NoError(r.t, err)
+	_, err = group.SetRetention(r.ctx, retention)
+	require.NoError(r.t, err)
+	r.updateGroup(group.ID(), func(g *groupHistory) { g.retention = retention })
+	return group
+}
+
+func (r *run) waitUntil(description string, check func() error) {
+	r.t.Helper()
+	deadline := time.Now().Add(convergenceTimeout)
+	for err := check(); err != nil; err = check() {
+		require.True(r.t, time.Now().Before(deadline), "timeout while waiting until %s: %v", description, err)
+		time.Sleep(pollInterval)
+	}
+}
+
+func (r *run) checkHistory() {
+	for groupID, g := range r.groups {
+		if violations := checkGroup(g, r.outages); len(violations) > 0 {
+			r.t.Errorf("group %d has %d violations, among them %q", groupID, len(violations), violations[:min(len(violations), 5)])
+		}
+	}
+	for _, result := range slices.Sorted(maps.Keys(r.resultCounts)) {
+		r.t.Logf("%7d %s", r.resultCounts[result], result)
+	}
+}
+
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprintf("seed %d", seed), func(t *testing.T) { runSeed(t, seed) })
+	}
+}
+
+func runSeed(t *testing.T, seed uint64) {
+	nodeCount := 5 - 2*int(seed%2)
+	r := startRun(t, seed, nodeCount)
+	truncated := []*client.Group{
+		r.createGroup("plain", 3, &api.Retention{}),
+		r.createGroup("wide", nodeCount, &api.Retention{}),
+		r.createGroup("limited", 3, &api.Retention{MaxBytes: 12 << 20}),
+		r.createGroup("fenced", 3, &api.Retention{}),
+	}
+	unfenced := append(slices.Clone(truncated[:3]),
+		r.createGroup("consumed", 3, &api.Retention{TruncateConsumed: true}),
+		r.createGroup("ring", 3, &api.Retention{MaxBytes: 4 << 20, DropOldest: true}))
+	fenced := truncated[3:]
+	groups := slices.Concat(unfenced, fenced)
+
+	var clients, archivers sync.WaitGroup
+	ctx, cancel := context.WithCancel(r.ctx)
+	loadContext, stopLoad := context.WithCancel(ctx)
+	defer func() {
+		stopLoad()
+		cancel()
+		clients.Wait()
+		archivers.Wait()
+		r.checkHistory()
+	}()
+	startActors := func(count int, groups []*client.Group, operations ...operation) {
+		for range count {
+			a := r.newActor()
+			clients.Go(func() { a.repeatOperations(loadContext, groups, operations...) })
+		}
+	}
+	startActors(6, unfenced, (*actor).appendRecord, (*actor).appendBatch, (*actor).appendWithKey, (*actor).appendAtOffset, (*actor).postRecord)
+	startActors(2, unfenced, (*actor).appendPipeline, (*actor).importFiles)
+	startActors(2, fenced, (*actor).fenceAndAppend)
+	startActors(6, groups, (*actor).readPage, (*actor).readByHTTP)
+	startActors(1, truncated, (*actor).truncateLog)
+	recreator := r.newActor()
+	clients.Go(func() { recreator.recreateGroups(ctx, loadContext) })
+	for _, group := range groups {
+		if a := r.newActor(); group.Name() != "ring" {
+			archivers.Go(func() { a.archiveLog(ctx, group) })
+		}
+	}
+
+	operator := r.newActor()
+	operator.injectFaults(*faultDuration)
+	stopLoad()
+	clients.Wait()
+	for _, group := range groups {
+		r.waitUntil("the group is sealed", func() error {
+			if operator.sealGroup(ctx, group) == nil {
+				return fmt.Errorf("cannot seal group %d", group.ID())
+			}
+			return nil
+		})
+	}
+	archivers.Wait()
+	t.Logf("event %d: the logs are complete", r.advanceClock())
+	r.waitUntil("replicas and side files equal the logs", func() error { return r.checkReplicas(groups) })
+	r.waitUntil("verify finds no error", r.verifyCluster)
+	for _, kind := range []string{
+		"append", "batch", "keyed append", "conditional append", "pipelined append", "import", "append with epoch", "HTTP append",
+		"fence", "cursor", "truncate", "create", "delete", "leader read", "follower read", "HTTP read",
+	} {
+		require.Positive(t, r.resultCounts[kind+": ok"], "no %s succeeded", kind)
+	}
+}
