@@ -56,8 +56,8 @@ buffers). The delay is what one byte on another connection waits. `go test -run 
 | 150 | 212 ms | 8.2 ms | 0.95-0.96 |
 | 400 | 79 ms | 11.8-17.1 ms | 0.84-0.87 |
 
-The 400 MiB/s row includes the ramp from 96 MiB/s. Over 3 s instead of 5 s its utilization was 0.76, and the
-test's run was lengthened for that reason; its delay limit is the 25 ms latency bound.
+The 400 MiB/s row covers 5 s and includes the ramp from 96 MiB/s. Over 3 s its utilization was 0.76, so the test's run
+was lengthened and its delay limit raised to 25 ms. The [promise check](promise-check.md) restored 3 s and 20 ms.
 
 - The rate falls only while the delay is above 3 ms and not already falling, and at most once per feedback delay.
 - There are two limits. The node's follows the smallest delay among the peers that receive data, and each peer's

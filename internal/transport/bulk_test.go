@@ -104,14 +104,14 @@ func TestPacerFillsALinkWithoutQueueing(t *testing.T) {
 	for _, link := range []struct {
 		mibPerSecond int64
 		span         time.Duration
-	}{{40, 25 * time.Second}, {150, 5 * time.Second}, {400, 5 * time.Second}} {
+	}{{40, 25 * time.Second}, {150, 5 * time.Second}, {400, 3 * time.Second}} {
 		t.Run(fmt.Sprintf("%d MiB per second", link.mibPerSecond), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				utilization, delays := saturateLink(t, link.mibPerSecond<<20, link.span)
 				median, p99 := delays[len(delays)/2], delays[len(delays)*99/100]
 				t.Logf("utilization %.2f, delay p50 %v, p99 %v, max %v", utilization, median, p99, delays[len(delays)-1])
 				require.Greater(t, utilization, 0.75)
-				require.Less(t, p99, 25*time.Millisecond)
+				require.Less(t, p99, 20*time.Millisecond)
 			})
 		})
 	}
