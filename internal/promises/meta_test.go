@@ -14,6 +14,7 @@ import (
 )
 
 func TestGroupsRestartAndServeWithoutMetaQuorum(t *testing.T) {
+	t.Parallel()
 	r := startRun(t, 1, 5)
 	a, survivors := r.newActor(), r.cluster.Nodes[3:]
 	appendRecords := func(group *client.Group) {

@@ -96,6 +96,7 @@ func (r *run) checkHistory() {
 }
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
+	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprintf("seed %d", seed), func(t *testing.T) { runSeed(t, seed) })
 	}
@@ -158,7 +159,6 @@ func runSeed(t *testing.T, seed uint64) {
 		})
 	}
 	archivers.Wait()
-	t.Logf("event %d: the logs are complete", r.advanceClock())
 	r.waitUntil("replicas and side files equal the logs", func() error { return r.checkReplicas(groups) })
 	r.waitUntil("verify finds no error", r.verifyCluster)
 	for _, kind := range []string{
