@@ -51,7 +51,7 @@ func (m *mainStoreFS) Create(name string, category vfs.DiskWriteCategory) (vfs.F
 	if err != nil {
 		return nil, err
 	}
-	return &mainStoreFile{File: file, fs: m, category: category}, nil
+	return &mainStoreFile{File: wrapWAL(file, category), fs: m, category: category}, nil
 }
 
 func (m *mainStoreFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -59,7 +59,7 @@ func (m *mainStoreFS) ReuseForWrite(oldName, newName string, category vfs.DiskWr
 	if err != nil {
 		return nil, err
 	}
-	return &mainStoreFile{File: file, fs: m, category: category}, nil
+	return &mainStoreFile{File: wrapWAL(file, category), fs: m, category: category}, nil
 }
 
 func (m *mainStoreFS) Rename(oldName, newName string) error {

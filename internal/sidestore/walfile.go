@@ -1,0 +1,53 @@
+package sidestore
+
+import "github.com/cockroachdb/pebble/v2/vfs"
+
+const (
+	// walExtensionBytes is how far a WAL is filled with zeros beyond its last record.
+	walExtensionBytes = 256 << 10
+	// zeroWriteBytes is one page. A larger write creates a large folio, which every later record dirties as a whole.
+	zeroWriteBytes = 4 << 10
+	// walBlockBytes is the largest write of Pebble's log writer.
+	walBlockBytes = 32 << 10
+)
+
+// walFile extends a WAL in steps, so that most syncs only overwrite. A sync that
+// changes a file's size also commits the file system's journal, which doubles its
+// latency. Pebble treats the zeros like the stale tail of a recycled WAL.
+type walFile struct {
+	vfs.File
+	offsetBytes, sizeBytes int64
+}
+
+// wrapWAL returns any other file than a WAL unchanged.
+func wrapWAL(file vfs.File, category vfs.DiskWriteCategory) vfs.File {
+	if category != walCategory {
+		return file
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return file
+	}
+	return &walFile{File: file, sizeBytes: info.Size()}
+}
+
+func (f *walFile) Write(data []byte) (int, error) {
+	count, err := f.File.Write(data)
+	f.offsetBytes += int64(count)
+	// Syncs of whole blocks gain too little to write their bytes twice.
+	if err == nil && f.offsetBytes > f.sizeBytes && count < walBlockBytes/2 {
+		f.extend()
+	}
+	return count, err
+}
+
+// extend ignores a failed write: no record is affected, and a lasting cause fails the next Write or sync.
+func (f *walFile) extend() {
+	zeros := make([]byte, zeroWriteBytes)
+	for f.sizeBytes = f.offsetBytes; f.sizeBytes < f.offsetBytes+walExtensionBytes; {
+		count, err := f.WriteAt(zeros[f.sizeBytes%zeroWriteBytes:], f.sizeBytes)
+		if f.sizeBytes += int64(count); err != nil {
+			return
+		}
+	}
+}
