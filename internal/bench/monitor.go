@@ -15,6 +15,9 @@ import (
 // pollTimeout is the time after which a node that does not answer counts as down.
 const pollTimeout = 2 * time.Second
 
+// pollSpacing spreads the polls of a large cluster, whose burst would delay the measured writes.
+const pollSpacing = 3 * time.Millisecond
+
 // ClusterSecond is the growth of the nodes' counters in one second.
 type ClusterSecond struct {
 	// ElectionCount excludes leadership transfers.
@@ -73,7 +76,8 @@ func newMonitor(c *client.Client, window workload.Span, nodes []*api.NodeStatus)
 func (m *monitor) run(ctx context.Context, start time.Time) {
 	var polls sync.WaitGroup
 	for index := range m.nodes {
-		polls.Go(func() { m.pollNode(ctx, &m.nodes[index], start) })
+		offset := time.Duration(index) * pollSpacing % time.Second
+		polls.Go(func() { m.pollNode(ctx, &m.nodes[index], start.Add(offset)) })
 	}
 	polls.Wait()
 }
