@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/api/codec"
+	"github.com/milvale/sidelog/internal/tcpwindow"
 )
 
 const (
@@ -81,7 +83,7 @@ func (n *node) getConnection(index int) (*grpc.ClientConn, error) {
 		return nil, err
 	}
 	if n.connections[index] == nil {
-		connection, err := grpc.NewClient("passthrough:///"+n.address, buildDialOptions(n.client.config)...)
+		connection, err := grpc.NewClient("passthrough:///"+n.address, buildDialOptions(n.client.config, index >= firstBulkConnection)...)
 		if err != nil {
 			return nil, newLocalError(api.Code_CODE_INVALID_ARGUMENT, err, "connect to %q", n.address)
 		}
@@ -95,12 +97,25 @@ func (n *node) getBulkConnection() (*grpc.ClientConn, error) {
 	return n.getConnection(firstBulkConnection + int(n.bulkCount.Add(1)%bulkConnectionCount))
 }
 
-func buildDialOptions(config Config) []grpc.DialOption {
+// dialBulk limits the queue that downloads build in the network. Nodes do the same for uploads.
+func dialBulk(ctx context.Context, address string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return tcpwindow.Limit(conn), nil
+}
+
+func buildDialOptions(config Config, isBulk bool) []grpc.DialOption {
+	options := codec.DialOptions()
+	if isBulk {
+		options = append(options, grpc.WithContextDialer(dialBulk))
+	}
 	transportCredentials := insecure.NewCredentials()
 	if config.TLS != nil {
 		transportCredentials = credentials.NewTLS(config.TLS)
 	}
-	return slices.Concat(codec.DialOptions(), []grpc.DialOption{
+	return slices.Concat(options, []grpc.DialOption{
 		grpc.WithTransportCredentials(transportCredentials),
 		grpc.WithNoProxy(),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxResponseBytes)),

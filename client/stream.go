@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"time"
 
 	"github.com/milvale/sidelog/api"
 )
@@ -65,6 +66,8 @@ func (s *appendStream) runSender(wake <-chan struct{}) {
 		var err error
 		if session == nil || session.hasEnded() {
 			session, err = openAppendSession(s.node)
+		} else {
+			time.Sleep(session.getSendDelay())
 		}
 		ready = s.takeReady(ready)
 		if err != nil {
@@ -133,6 +136,7 @@ type appendSession struct {
 	pending map[uint64]*pipeline
 	// failure is set once the stream has ended.
 	failure *api.Error
+	pacing  sendPacing
 }
 
 func openAppendSession(target *node) (*appendSession, error) {
@@ -157,6 +161,12 @@ func (s *appendSession) hasEnded() bool {
 	return s.failure != nil
 }
 
+func (s *appendSession) getSendDelay() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.pacing.getDelay(time.Now())
+}
+
 // send transmits and resets message. It blocks while the node's flow control window is full.
 func (s *appendSession) send(message *outgoingMessage) {
 	if len(message.senders) == 0 {
@@ -165,6 +175,7 @@ func (s *appendSession) send(message *outgoingMessage) {
 	defer message.reset()
 	s.mutex.Lock()
 	failure := s.failure
+	s.pacing.recordSend(message.lastRequestID, time.Now())
 	firstRequestID := message.lastRequestID + 1 - uint64(len(message.senders))
 	for i, p := range message.senders {
 		s.pending[firstRequestID+uint64(i)] = p
@@ -195,6 +206,9 @@ func (s *appendSession) runReceiver() {
 		for _, response := range message.Responses {
 			senders = append(senders, s.pending[response.RequestId])
 			delete(s.pending, response.RequestId)
+			if response.RequestId == s.pacing.timedRequestID {
+				s.pacing.recordResponse(time.Now())
+			}
 		}
 		s.mutex.Unlock()
 		for i, p := range senders {

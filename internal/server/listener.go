@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/milvale/sidelog/internal/security"
+	"github.com/milvale/sidelog/internal/tcpwindow"
 	"github.com/milvale/sidelog/internal/transport"
 )
 
@@ -65,6 +66,7 @@ func (s *server) dispatchConnection(ctx context.Context, conn *net.TCPConn) erro
 	if err != nil {
 		return err
 	}
+	caller.window = tcpwindow.NewLimiter(conn)
 	if protocol != protocolGRPC && protocol != protocolPeer {
 		return s.httpListener.deliver(caller)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/security"
+	"github.com/milvale/sidelog/internal/tcpwindow"
 )
 
 // unadmittedLifetime is how long a connection without a slot stays open: long
@@ -16,6 +17,8 @@ const unadmittedLifetime = 2 * time.Second
 // session is one gRPC or HTTP connection and its caller.
 type session struct {
 	net.Conn
+	// window is adjusted while an upload is read from the connection.
+	window   *tcpwindow.Limiter
 	identity *security.Identity
 	// refusal answers every request if the connection limit was reached.
 	refusal   error

@@ -44,8 +44,11 @@ func (p *peer) sendFrames(ctx context.Context, conn net.Conn) error {
 
 	writer := frameWriter{conn: conn}
 	var batch [][]byte
+	var nextSendTime time.Time
 	for {
+		sleep(ctx, time.Until(nextSendTime))
 		if batch = p.queue.takeBatch(batch); len(batch) > 0 {
+			nextSendTime = time.Now().Add(p.transport.coalescer.recordBatch(p.path.getMinRoundTrip()))
 			// I7: the stamp is read after the frames were queued, so it covers every sync behind them.
 			err := writer.writeBatch(handler.GetStamp(), batch)
 			p.queue.finishBatch(batch, err == nil)

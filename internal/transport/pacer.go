@@ -13,6 +13,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/milvale/sidelog/internal/tcpwindow"
 )
 
 const (
@@ -74,6 +76,12 @@ func (p *pathPacer) recordRoundTrip(roundTrip time.Duration, isNodeSending bool)
 	}
 }
 
+func (p *pathPacer) getMinRoundTrip() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return min(p.minRoundTrips[0], p.minRoundTrips[1])
+}
+
 // getQueueingDelay returns the delay that is attributed to bulk data.
 func (p *pathPacer) getQueueingDelay() time.Duration {
 	p.mu.Lock()
@@ -122,12 +130,10 @@ func (t *Transport) probePaths() bool {
 // paceConn returns conn with paced writes. A connection within one host has no
 // link to congest, and its pings measure only the CPU's load, so it is not paced.
 func (p *peer) paceConn(ctx context.Context, conn net.Conn) net.Conn {
-	local, isLocalTCP := conn.LocalAddr().(*net.TCPAddr)
-	remote, isRemoteTCP := conn.RemoteAddr().(*net.TCPAddr)
-	if isLocalTCP && isRemoteTCP && (remote.IP.IsLoopback() || remote.IP.Equal(local.IP)) {
+	if tcpwindow.IsWithinHost(conn) {
 		return conn
 	}
-	return &pacedConn{Conn: conn, ctx: ctx, path: p.path.controller, node: p.transport.pacer}
+	return &pacedConn{Conn: tcpwindow.Limit(conn), ctx: ctx, path: p.path.controller, node: p.transport.pacer}
 }
 
 type pacedConn struct {

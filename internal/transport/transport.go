@@ -138,6 +138,7 @@ type Transport struct {
 	// receiveBudget bounds the large frames that are being read or delivered (I8).
 	receiveBudget *semaphore.Weighted
 	pacer         *pacer
+	coalescer     coalescer
 }
 
 // New returns a running Transport. It calls the handler only once a peer is used or ServeConn is called.
