@@ -244,12 +244,12 @@ func TestSetNodeStateRefusesUnsafeRequests(t *testing.T) {
 		return api.GetCode(err)
 	}
 	require.Equal(t, api.Code_CODE_NOT_FOUND, setState("other:1", api.NodeState_NODE_STATE_DRAINING))
-	require.Equal(t, api.Code_CODE_CONFLICT, setState("node0:1", api.NodeState_NODE_STATE_DECOMMISSIONING))
-	require.Equal(t, api.Code_CODE_CONFLICT, setState("node0:1", api.NodeState_NODE_STATE_LOST))
-	require.Equal(t, api.Code_CODE_INVALID_ARGUMENT, setState("node0:1", api.NodeState_NODE_STATE_DECOMMISSIONED))
-	require.Zero(t, setState("node0:1", api.NodeState_NODE_STATE_DRAINING))
-	require.Zero(t, setState("node1:1", api.NodeState_NODE_STATE_DRAINING))
-	require.Equal(t, api.Code_CODE_CONFLICT, setState("node2:1", api.NodeState_NODE_STATE_DRAINING))
+	require.Equal(t, api.Code_CODE_CONFLICT, setState("host0:1", api.NodeState_NODE_STATE_DECOMMISSIONING))
+	require.Equal(t, api.Code_CODE_CONFLICT, setState("host0:1", api.NodeState_NODE_STATE_LOST))
+	require.Equal(t, api.Code_CODE_INVALID_ARGUMENT, setState("host0:1", api.NodeState_NODE_STATE_DECOMMISSIONED))
+	require.Zero(t, setState("host0:1", api.NodeState_NODE_STATE_DRAINING))
+	require.Zero(t, setState("host1:1", api.NodeState_NODE_STATE_DRAINING))
+	require.Equal(t, api.Code_CODE_CONFLICT, setState("host2:1", api.NodeState_NODE_STATE_DRAINING))
 }
 
 func TestConvergesAfterRandomFaults(t *testing.T) {

@@ -81,7 +81,7 @@ func (s *simulation) addNode() *simulatedNode {
 // startStore starts an empty store at the address of node index.
 func (s *simulation) startStore(index int) *simulatedNode {
 	node := &simulatedNode{
-		status: &api.NodeStatus{StoreId: s.random.Uint64(), Address: fmt.Sprintf("node%d:1", index), Zone: fmt.Sprint(index % 3)},
+		status: &api.NodeStatus{StoreId: s.random.Uint64(), Address: fmt.Sprintf("host%d:1", index), Zone: fmt.Sprint(index % 3)},
 		isUp:   true, replicas: map[uint64]*pb.ReplicaSummary{}, tombstones: map[uint64]uint64{}, changed: map[uint64]bool{},
 	}
 	s.nodes[index], s.nodesByID[node.status.StoreId] = node, node
