@@ -152,6 +152,7 @@ func (l *leader) sealForDeletion(ctx context.Context, name string, request *api.
 	deadline := time.Now().Add(groupTimeout)
 	action := &metapb.Action{Kind: metapb.Action_KIND_MARK_DELETED, GroupId: request.GroupId, Force: request.Force}
 	failure := api.Refusedf(api.Code_CODE_UNAVAILABLE, "it has no leader")
+	outcome := api.Outcome_OUTCOME_REFUSED
 	for {
 		batch := &control.Batch{Actions: []*metapb.Action{action}}
 		var needsNoSeal bool
@@ -170,7 +171,10 @@ func (l *leader) sealForDeletion(ctx context.Context, name string, request *api.
 			if failure == nil {
 				return nil
 			} else if failure.Code == api.Code_CODE_FORCE_REQUIRED {
+				failure.Outcome = outcome
 				return failure
+			} else if failure.Outcome == api.Outcome_OUTCOME_UNKNOWN {
+				outcome = failure.Outcome // That attempt may still arrive after the cursor has moved.
 			}
 		}
 		if l.ctx.Err() != nil {
