@@ -22,6 +22,7 @@ const (
 
 // enforceRetention truncates the groups that this node leads, idle ones included.
 func (n *Node) enforceRetention() error {
+	isDefaultCurrent := n.settings.isRetentionCurrent.Load()
 	views, err := collect(n.ctx, n, (*replica.Set).ListRetentionViews)
 	if err != nil {
 		return err
@@ -32,6 +33,9 @@ func (n *Node) enforceRetention() error {
 	truncations.SetLimit(retentionConcurrency)
 	defer truncations.Wait() //nolint:errcheck // The functions return nil.
 	for _, view := range slices.Concat(views...) {
+		if view.UsesDefaultRetention && !isDefaultCurrent {
+			continue // The stored default may have been lifted while this node was down.
+		}
 		truncate, err := n.planRetention(view)
 		if err != nil && !errors.Is(err, logstore.ErrEntryMissing) {
 			return err

@@ -108,6 +108,13 @@ func TestDefaultRetentionSurvivesRestartAndCanBeOverridden(t *testing.T) {
 		c.stopNodes()
 		c.startNodes()
 		overriding.setRetention(&api.Retention{UseClusterDefault: true})
+		_, err := overriding.tryAppend(generateData(1, 201), nil)
+		requireCode(t, api.Code_CODE_RETENTION_LIMIT, err)
+		// The default may have been lifted while the nodes were down.
+		overriding.requireStableFirstOffset(0)
+		for _, n := range c.nodes {
+			require.NoError(t, n.SetDefaultRetention(&api.Retention{MaxBytes: 200, DropOldest: true}))
+		}
 		overriding.requireStableFirstOffset(3)
 	})
 }

@@ -26,6 +26,8 @@ type settings struct {
 	mutex     sync.Mutex
 	addresses atomic.Pointer[map[uint64]string]
 	retention atomic.Pointer[api.Retention]
+	// isRetentionCurrent is set once the meta leader has sent the default to this process.
+	isRetentionCurrent atomic.Bool
 }
 
 func (s *settings) load(store *logstore.Store) error {
@@ -87,6 +89,7 @@ func (n *Node) SetAddresses(changes map[uint64]string) error {
 func (n *Node) SetDefaultRetention(retention *api.Retention) error {
 	n.settings.mutex.Lock()
 	defer n.settings.mutex.Unlock()
+	defer n.settings.isRetentionCurrent.Store(true)
 	if retention = cmp.Or(retention.CloneVT(), &api.Retention{}); retention.EqualVT(n.settings.retention.Load()) {
 		return nil
 	}
