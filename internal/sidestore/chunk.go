@@ -22,6 +22,7 @@ const (
 	// Buffers have the capacities minBufferBytes<<class, up to ChunkBytes.
 	minBufferBytes   = 64 << 10
 	bufferClassCount = 5
+	fullBufferClass  = bufferClassCount - 1
 )
 
 // CountChunks returns the number of chunks in a payload of sizeBytes.
@@ -42,12 +43,18 @@ func GetChunkLength(sizeBytes int64, index int) int {
 type ChunkPool struct {
 	budget  *semaphore.Weighted
 	buffers [bufferClassCount]sync.Pool
+	// slabs is nil if the pool is smaller than a slab.
+	slabs *slabCache
 }
 
 // NewChunkPool returns a pool of capacityBytes, at least one chunk. It allocates
-// on demand, and the garbage collector frees idle buffers.
+// on demand, and frees idle buffers.
 func NewChunkPool(capacityBytes int64) *ChunkPool {
-	return &ChunkPool{budget: semaphore.NewWeighted(max(capacityBytes, ChunkBytes))}
+	pool := &ChunkPool{budget: semaphore.NewWeighted(max(capacityBytes, ChunkBytes))}
+	if capacityBytes >= slabBytes {
+		pool.slabs = &slabCache{}
+	}
+	return pool
 }
 
 // Get returns a chunk of lengthBytes (at most ChunkBytes) with undefined content
@@ -69,13 +76,22 @@ func (p *ChunkPool) getChunk(ctx context.Context, lengthBytes int, waits bool) (
 	} else if !p.budget.TryAcquire(minBufferBytes << class) {
 		return nil, nil
 	}
-	chunk, ok := p.buffers[class].Get().(*Chunk)
-	if !ok {
-		chunk = &Chunk{pool: p, class: class, data: allocateAligned(minBufferBytes << class)}
-	}
+	chunk := p.takeBuffer(class)
 	chunk.data, chunk.sealed = chunk.data[:lengthBytes], false
 	chunk.referenceCount.Store(1)
 	return chunk, nil
+}
+
+func (p *ChunkPool) takeBuffer(class int) *Chunk {
+	if class == fullBufferClass && p.slabs != nil {
+		if chunk := p.slabs.takeChunk(p); chunk != nil {
+			return chunk
+		}
+	}
+	if chunk, ok := p.buffers[class].Get().(*Chunk); ok {
+		return chunk
+	}
+	return &Chunk{pool: p, class: class, data: allocateAligned(minBufferBytes << class)}
 }
 
 func allocateAligned(sizeBytes int) []byte {
@@ -92,8 +108,10 @@ func roundUpToBlock(sizeBytes int64) int64 {
 // then call Seal; from then on the chunk is immutable, and the disk write and
 // any number of sends share it without a copy or a second hash.
 type Chunk struct {
-	pool           *ChunkPool
-	class          int
+	pool  *ChunkPool
+	class int
+	// slab is nil if data is on the Go heap.
+	slab           *slab
 	data           []byte
 	checksum       uint64
 	sealed         bool
@@ -123,7 +141,11 @@ func (c *Chunk) Release() {
 		panic("sidestore: Chunk.Release without a reference")
 	case count == 0:
 		pool, class := c.pool, c.class
-		pool.buffers[class].Put(c)
+		if c.slab != nil {
+			pool.slabs.returnChunk(c)
+		} else {
+			pool.buffers[class].Put(c)
+		}
 		pool.budget.Release(minBufferBytes << class)
 	}
 }
