@@ -235,6 +235,9 @@ func (s *Store) dropLinkLocked(link *link) {
 	file := &orphan{name: link.name.String()}
 	if len(link.state.links) == 0 {
 		file.chargedBytes = link.state.getChargedBytes()
+		if !s.isDamagedLocked(link.state) && s.addSpareLocked(file) {
+			return
+		}
 	}
 	s.queueUnlinkLocked(file)
 }

@@ -144,6 +144,13 @@ func (a *spaceAccount) getLimitsLocked() (quota, disk spaceLimit) {
 		newSpaceLimit(a.diskFreeBytes-a.pendingBytes, a.diskTotalBytes, a.mainStoreBytes)
 }
 
+func (a *spaceAccount) getImportHeadroomBytes() int64 {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	quota, disk := a.getLimitsLocked()
+	return min(quota.getHeadroomBytes(PriorityImport), disk.getHeadroomBytes(PriorityImport))
+}
+
 // updateAccount runs change under the lock and recomputes the level.
 func (a *spaceAccount) updateAccount(change func()) {
 	a.mu.Lock()

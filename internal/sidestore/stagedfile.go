@@ -156,6 +156,9 @@ func (f *stagedFile) createFile() error {
 		return err
 	}
 	defer s.createPermit.Release(1)
+	if f.file = s.reuseSpare(f.name, f.writer.request.SizeBytes); f.file != nil {
+		return nil
+	}
 	file, err := s.fs.Create(s.getPath(f.name), writeCategory)
 	if err == nil {
 		f.file = newDataFile(file)

@@ -111,6 +111,7 @@ func (s *Store) Stage(request StageRequest) (*Writer, error) {
 		return nil, fmt.Errorf("stage upload %x of group %d: %w", request.UploadID, request.GroupID, ErrInProgress)
 	}
 	if err := s.space.reserve(w.reservedBytes, request.Priority); err != nil {
+		s.dropAllSparesLocked()
 		return nil, err
 	}
 	s.writers[w.key] = w

@@ -1,0 +1,154 @@
+package sidestore
+
+// A released file is kept for a few seconds as a spare if uploads are running, and
+// the next upload of a similar size overwrites it. That saves freeing and
+// allocating its blocks. With the discard mount option, freeing can take as long
+// as writing, and WAL syncs wait for it.
+//
+// A spare is an orphan, so its name is durably unreferenced (I2). If a crash
+// undoes its rename, Recover removes the old name whatever it then holds.
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+	"time"
+)
+
+const (
+	// spareTimeout is how long a spare waits for an upload.
+	spareTimeout  = 3 * time.Second
+	maxSpareCount = 4096
+	// Spares take at most 1/spareSpaceDivisor of the space that is left for imports.
+	spareSpaceDivisor = 16
+	// minSpareHeadroomBytes keeps spares from being why an import is refused.
+	minSpareHeadroomBytes = 2 << 30
+)
+
+// spareList is guarded by Store.mu.
+type spareList struct {
+	// files is sorted by size.
+	files      []*orphan
+	totalBytes int64
+}
+
+func (l *spareList) findPosition(sizeBytes int64) int {
+	index, _ := slices.BinarySearchFunc(l.files, sizeBytes, func(file *orphan, sizeBytes int64) int {
+		return cmp.Compare(file.chargedBytes, sizeBytes)
+	})
+	return index
+}
+
+func (l *spareList) removeFile(index int) *orphan {
+	file := l.files[index]
+	l.files = slices.Delete(l.files, index, index+1)
+	l.totalBytes -= file.chargedBytes
+	return file
+}
+
+// takeNearest returns the spare whose size is nearest to sizeBytes, or nil. It
+// leaves one of more than twice that size, most of which would be freed.
+func (l *spareList) takeNearest(sizeBytes int64) *orphan {
+	index := l.findPosition(sizeBytes)
+	maxExcessBytes := sizeBytes
+	if index > 0 {
+		maxExcessBytes = sizeBytes - l.files[index-1].chargedBytes
+	}
+	switch {
+	case index < len(l.files) && l.files[index].chargedBytes-sizeBytes < maxExcessBytes:
+		return l.removeFile(index)
+	case index > 0:
+		return l.removeFile(index - 1)
+	default:
+		return nil
+	}
+}
+
+// addSpareLocked reports whether it kept file, the last name of an intact payload.
+func (s *Store) addSpareLocked(file *orphan) bool {
+	spares, headroomBytes := &s.spares, s.space.getImportHeadroomBytes()
+	if s.ctx.Err() != nil || len(s.writers) == 0 || len(spares.files) >= maxSpareCount ||
+		headroomBytes < minSpareHeadroomBytes || spares.totalBytes+file.chargedBytes > headroomBytes/spareSpaceDivisor {
+		return false
+	}
+	file.queueTime = time.Now()
+	s.orphans[file.name] = file
+	spares.files = slices.Insert(spares.files, spares.findPosition(file.chargedBytes), file)
+	spares.totalBytes += file.chargedBytes
+	time.AfterFunc(spareTimeout, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if index := slices.Index(spares.files, file); index >= 0 {
+			s.dropSpareLocked(spares.removeFile(index))
+		}
+	})
+	return true
+}
+
+// dropSpareLocked queues the unlink of a former spare, unless Link has taken its name.
+func (s *Store) dropSpareLocked(file *orphan) {
+	if s.orphans[file.name] == file {
+		s.queueUnlinkLocked(file)
+	}
+}
+
+func (s *Store) dropAllSparesLocked() {
+	for len(s.spares.files) > 0 {
+		s.dropSpareLocked(s.spares.removeFile(len(s.spares.files) - 1))
+	}
+}
+
+// reuseSpare renames a spare to stagedName and opens it, with at most sizeBytes
+// of obsolete content. It returns nil if no spare is suitable.
+func (s *Store) reuseSpare(stagedName string, sizeBytes int64) (file *dataFile) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	spare := s.spares.takeNearest(roundUpToBlock(sizeBytes))
+	if spare == nil {
+		return nil
+	}
+	if spare.busy || s.orphans[spare.name] != spare || s.runIOLocked(&spare.busy, func() (err error) {
+		file, err = s.openSpare(spare.name, stagedName, sizeBytes)
+		return err
+	}) != nil {
+		s.dropSpareLocked(spare)
+		return nil
+	}
+	delete(s.orphans, spare.name)
+	s.space.addSideBytes(-spare.chargedBytes)
+	return file
+}
+
+// openSpare may leave a file at stagedName if it fails. Create replaces it.
+func (s *Store) openSpare(spareName, stagedName string, sizeBytes int64) (*dataFile, error) {
+	spareBytes, err := s.getUnsharedSize(spareName)
+	if err != nil {
+		return nil, err
+	}
+	file, err := s.fs.ReuseForWrite(s.getPath(spareName), s.getPath(stagedName), writeCategory)
+	if err != nil {
+		return nil, err
+	}
+	if spareBytes > sizeBytes {
+		// A size within a block would make the file system read and zero that block.
+		if err := truncateFile(file, sizeBytes&^(blockBytes-1)); err != nil {
+			return nil, errors.Join(err, file.Close())
+		}
+	}
+	return newDataFile(file), nil
+}
+
+// getUnsharedSize fails unless changing the file is known to affect no other
+// name. Clone, a repair and an operator's backup all make hard links.
+func (s *Store) getUnsharedSize(name string) (int64, error) {
+	info, err := s.fs.Stat(s.getPath(name))
+	if err != nil {
+		return 0, err
+	}
+	if status, ok := info.Sys().(*syscall.Stat_t); !ok || status.Nlink != 1 {
+		return 0, fmt.Errorf("side file %s may have other hard links", name)
+	}
+	return info.Size(), nil
+}
