@@ -11,7 +11,7 @@ import (
 const (
 	// One scheduler slot covers this many unlinks or this many freed bytes.
 	unlinkBatchFileCount = 64
-	unlinkBatchBytes     = 32 << 20
+	unlinkBatchBytes     = 4 << 20
 	// maxUnlinkDelay is the queue time after which unlinks bypass the scheduler.
 	maxUnlinkDelay      = 5 * time.Second
 	unlinkRetryInterval = time.Second
@@ -62,11 +62,11 @@ func (s *Store) drainUnlinkQueue() error {
 	for len(s.unlinkQueue) > 0 && s.ctx.Err() == nil {
 		ctx, cancel := context.WithDeadline(s.ctx, s.unlinkQueue[0].queueTime.Add(maxUnlinkDelay))
 		s.mu.Unlock()
-		slot, timeoutErr := s.scheduler.acquireSlot(ctx, classUnlink, metadataCostBytes, 0)
+		slot, timeoutErr := s.scheduler.acquireSlot(ctx, classUnlink, ChunkBytes, 0)
 		cancel()
 		s.mu.Lock()
 		var err error
-		if s.ctx.Err() == nil {
+		if s.ctx.Err() == nil && (timeoutErr != nil || !s.shrinkLocked(s.unlinkQueue[0])) {
 			err = s.unlinkBatchLocked()
 		}
 		if timeoutErr == nil {
@@ -77,6 +77,32 @@ func (s *Store) drainUnlinkQueue() error {
 		}
 	}
 	return nil
+}
+
+// shrinkLocked frees the last unlinkBatchBytes of a larger file, and reports
+// whether it did. Freeing a whole file can occupy the device for 0.2 ms per MiB.
+func (s *Store) shrinkLocked(file *orphan) bool {
+	remainingBytes := file.chargedBytes - unlinkBatchBytes
+	if remainingBytes <= 0 || file.busy || s.orphans[file.name] != file {
+		return false
+	}
+	if s.runIOLocked(&file.busy, func() error { return s.truncateOrphan(file.name, remainingBytes) }) != nil {
+		return false // The unlink frees the rest.
+	}
+	file.chargedBytes = remainingBytes
+	s.space.addSideBytes(-unlinkBatchBytes)
+	return true
+}
+
+func (s *Store) truncateOrphan(name string, maxSizeBytes int64) error {
+	if sizeBytes, err := s.getUnsharedSize(name); err != nil || sizeBytes <= maxSizeBytes {
+		return err
+	}
+	file, err := s.fs.OpenReadWrite(s.getPath(name), writeCategory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(truncateFile(file, maxSizeBytes), file.Close())
 }
 
 // unlinkBatchLocked unlinks from the head of the queue. A file that fails moves
