@@ -24,17 +24,24 @@ const (
 // DiskProbe is one measurement of the disk's write bandwidth.
 type DiskProbe struct {
 	// Time is "before" or "after" the load.
-	Time         string  `json:"time"`
-	Direct       bool    `json:"direct"`
+	Time   string `json:"time"`
+	Direct bool   `json:"direct"`
+	// Overwrite means that each writer reuses one file instead of unlinking it.
+	Overwrite    bool    `json:"overwrite"`
 	WriterCount  int     `json:"writer_count"`
 	MiBPerSecond float64 `json:"mib_per_s"`
 }
 
 // probeDisk measures what a store of side files could reach at best: each
-// writer creates, writes, syncs and unlinks files, with no WAL beside it. Which
-// method is fastest depends on the disk.
-func probeDisk(ctx context.Context, directory, label string, duration time.Duration) ([]DiskProbe, error) {
-	probes := []DiskProbe{{Direct: true, WriterCount: 2}, {Direct: true, WriterCount: 8}, {WriterCount: 8}}
+// writer writes and syncs files, with no WAL beside it, and then unlinks or
+// overwrites them. Which method is fastest depends on the disk.
+func probeDisk(ctx context.Context, parent, label string, duration time.Duration) ([]DiskProbe, error) {
+	directory, err := os.MkdirTemp(parent, "probe")
+	if err != nil {
+		return nil, fmt.Errorf("probe the disk: %w", err)
+	}
+	defer os.RemoveAll(directory)
+	probes := []DiskProbe{{Direct: true, WriterCount: 2}, {Direct: true, WriterCount: 8}, {WriterCount: 8}, {Direct: true, Overwrite: true, WriterCount: 4}}
 	for index := range probes {
 		probe := &probes[index]
 		var writers errgroup.Group
@@ -47,8 +54,9 @@ func probeDisk(ctx context.Context, directory, label string, duration time.Durat
 					return err
 				}
 				workload.Record{Seed: uint64(start.UnixNano()), Group: writer, ID: 1}.Fill(buffer, 0)
+				path := filepath.Join(directory, fmt.Sprintf("probe%d", writer))
 				for ; err == nil && ctx.Err() == nil && time.Since(start) < duration; fileCount.Add(1) {
-					err = writeProbeFile(filepath.Join(directory, fmt.Sprintf("probe%d", writer)), buffer[:probeWriteBytes], probe.Direct)
+					err = writeProbeFile(path, buffer[:probeWriteBytes], *probe)
 				}
 				return errors.Join(err, unix.Munmap(buffer))
 			})
@@ -70,16 +78,19 @@ func mapProbeBuffer() ([]byte, error) {
 	return buffer, err
 }
 
-func writeProbeFile(path string, buffer []byte, direct bool) error {
-	file, err := os.Create(path)
+func writeProbeFile(path string, buffer []byte, probe DiskProbe) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
-	if direct {
+	if probe.Direct {
 		enableDirectIO(file)
 	}
 	for offset := 0; offset < probeFileBytes && err == nil; offset += len(buffer) {
 		_, err = file.Write(buffer)
 	}
-	return errors.Join(err, file.Sync(), file.Close(), os.Remove(path))
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil || probe.Overwrite {
+		return err
+	}
+	return os.Remove(path)
 }
