@@ -1,9 +1,12 @@
 package client_test
 
 import (
+	"context"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
@@ -138,4 +141,39 @@ func testAdministration(t *testing.T, f *fixture) {
 	require.NoError(t, err)
 	require.EqualValues(t, len(groups), report.GroupCount)
 	require.Zero(t, report.ErrorCount, report.Errors)
+}
+
+func TestSubscriptionSharesNodes(t *testing.T) {
+	const nodeCount = 9
+	f := startFixture(t, devcluster.Config{NodeCount: nodeCount})
+	var names []string
+	leaders := map[string]bool{}
+	for _, group := range f.createGroups(10 * nodeCount) {
+		f.append(group, group.Name())
+		names, leaders[group.GetRoute().Leader] = append(names, group.Name()), true
+	}
+	var streamCount atomic.Int64
+	countStreams := func(ctx context.Context, description *grpc.StreamDesc, connection *grpc.ClientConn, method string,
+		streamer grpc.Streamer, options ...grpc.CallOption,
+	) (grpc.ClientStream, error) {
+		streamCount.Add(1)
+		return streamer(ctx, description, connection, method, options...)
+	}
+	c := f.newClient(client.Config{DialOptions: []grpc.DialOption{grpc.WithStreamInterceptor(countStreams)}})
+	groups, err := c.OpenGroups(f.ctx, names)
+	require.NoError(t, err)
+	subscription := c.Subscribe()
+	defer subscription.Close()
+	for _, group := range groups {
+		subscription.Add(group, 0)
+	}
+	for range groups {
+		event, err := subscription.Receive(f.ctx)
+		require.NoError(t, err)
+		require.NoError(t, event.Err)
+		require.Equal(t, event.Group.Name(), string(event.Page.Records[0].Data))
+	}
+	// Any 7 of 9 nodes hold a replica of every group.
+	require.Greater(t, len(leaders), nodeCount-2)
+	require.LessOrEqual(t, streamCount.Load(), int64(nodeCount-2))
 }
