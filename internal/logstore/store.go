@@ -138,7 +138,7 @@ func (s *Store) makePebbleOptions() *pebble.Options {
 		memTableBytes = min(memTableBytes, max(minMemTableBytes, s.config.MaxDiskBytes/64))
 	}
 	options := &pebble.Options{
-		FS:                          orderedMarkerFS{failStopFS{s.config.FS, s.pebbleContext}},
+		FS:                          orderedMarkerFS{failStopFS{s.config.FS, s.pebbleContext, s.failPebble}},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		ErrorIfNotExists:            s.config.MustExist,
 		ReadOnly:                    s.config.ReadOnly,
@@ -189,6 +189,12 @@ func (s *Store) fail(err error) error {
 		s.config.OnFatal(err)
 	}
 	return *s.failure.Load()
+}
+
+// failPebble fails the commits first, since failStopFS then reports skipped syncs as successful.
+func (s *Store) failPebble(err error) {
+	_ = s.fail(err)
+	s.stopPebble(err)
 }
 
 func (s *Store) getFailure() error {
@@ -252,7 +258,5 @@ func (l pebbleLogger) Errorf(format string, args ...any) {
 // Fatalf returns, after which Pebble may report a failed write as a success.
 // Every commit therefore checks Store.failure before it reports its own result.
 func (l pebbleLogger) Fatalf(format string, args ...any) {
-	err := fmt.Errorf("pebble: %s", fmt.Sprintf(format, args...))
-	_ = l.store.fail(err)
-	l.store.stopPebble(err)
+	l.store.failPebble(fmt.Errorf("pebble: %s", fmt.Sprintf(format, args...)))
 }
