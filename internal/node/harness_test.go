@@ -43,9 +43,10 @@ type testCluster struct {
 type testNode struct {
 	*Node
 	cluster *testCluster
-	// baseFS and options apply at the next start.
+	// baseFS, options and wrapConn apply at the next start.
 	baseFS   vfs.FS
 	options  Config
+	wrapConn func(accepted net.Conn) net.Conn
 	faults   *faultfs.FS
 	listener net.Listener
 	serving  sync.WaitGroup
@@ -62,14 +63,18 @@ func runCluster(t *testing.T, test func(*testing.T, *testCluster), options ...no
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, options...)
 		c.startNodes()
-		for _, n := range c.nodes {
-			require.NoError(t, n.SetClusterID(testClusterID))
-			for _, peer := range c.nodes {
-				require.NoError(t, n.SetAddresses(map[uint64]string{peer.StoreID(): peer.options.Address}))
-			}
-		}
+		c.joinNodes()
 		test(t, c)
 	})
+}
+
+func (c *testCluster) joinNodes() {
+	for _, n := range c.nodes {
+		require.NoError(c.t, n.SetClusterID(testClusterID))
+		for _, peer := range c.nodes {
+			require.NoError(c.t, n.SetAddresses(map[uint64]string{peer.StoreID(): peer.options.Address}))
+		}
+	}
 }
 
 func newCluster(t *testing.T, options ...nodeOption) *testCluster {
@@ -78,6 +83,7 @@ func newCluster(t *testing.T, options ...nodeOption) *testCluster {
 		address := fmt.Sprintf("node%d", index)
 		logger := slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", address)
 		n := &testNode{cluster: c, baseFS: vfs.NewMem(), options: Config{Directory: "/data", Address: address, Dial: c.network.NewDialer(address), Logger: logger}}
+		n.wrapConn = func(accepted net.Conn) net.Conn { return accepted }
 		for _, option := range options {
 			option(n)
 		}
@@ -100,18 +106,25 @@ func (c *testCluster) stopNodes() {
 }
 
 func (n *testNode) start() {
+	n.cluster.t.Helper()
+	n.faults = faultfs.New(n.baseFS, 1)
+	n.open()
+}
+
+// open keeps the fault layer, so what the previous Node did not sync stays unsynced.
+func (n *testNode) open() {
 	t := n.cluster.t
 	t.Helper()
-	n.faults = faultfs.New(n.baseFS, 1)
 	n.options.FS = n.faults
 	opened, err := Open(n.options)
 	require.NoError(t, err)
 	listener, err := n.cluster.network.Listen(n.options.Address)
 	require.NoError(t, err)
 	n.Node, n.listener = opened, listener
+	wrapConn := n.wrapConn
 	n.serving.Go(func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
-			n.serving.Go(func() { opened.ServePeer(conn) })
+			n.serving.Go(func() { opened.ServePeer(wrapConn(conn)) })
 		}
 	})
 }

@@ -1,0 +1,125 @@
+package node
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+var (
+	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestRandomFaults")
+	seedCount = flag.Uint64("seed-count", 24, "number of seeds of TestRandomFaults")
+	printLog  = flag.Bool("print-log", false, "print the log of a seed that passes")
+)
+
+const (
+	faultPhaseDuration = 20 * time.Second
+	// controlInterval is the virtual time between two steps of the fault schedule.
+	controlInterval = 10 * time.Millisecond
+)
+
+// simulation runs whole nodes under the faults and requests that one seed draws.
+// Every draw is made before the run, so that no outcome changes a later one.
+type simulation struct {
+	*testCluster
+	random *rand.Rand
+	hosts  []*simulatedHost
+	groups []*simulatedGroup
+	logger *slog.Logger
+	// schedule holds the faults by their step.
+	schedule map[int][]func()
+	clients  sync.WaitGroup
+
+	mutex       sync.Mutex
+	eventCounts map[string]int
+}
+
+func drawElement[T any](random *rand.Rand, elements ...T) T {
+	return elements[random.IntN(len(elements))]
+}
+
+func drawDuration(random *rand.Rand, maxDuration time.Duration) time.Duration {
+	return time.Duration(random.Int64N(int64(maxDuration)))
+}
+
+func (s *simulation) recordEvent(kind string, attributes ...any) {
+	s.logger.Info(kind, attributes...)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.eventCounts[kind]++
+}
+
+// runSeed returns how often each kind of event happened.
+func runSeed(t *testing.T, seed uint64) map[string]int {
+	var log bytes.Buffer
+	defer func() {
+		if t.Failed() || *printLog {
+			t.Logf("log of seed %d:\n%s", seed, &log)
+		}
+	}()
+	s := &simulation{
+		random: rand.New(rand.NewPCG(seed, 0)), logger: slog.New(slog.NewTextHandler(&log, nil)),
+		schedule: map[int][]func(){}, eventCounts: map[string]int{},
+	}
+	synctest.Test(t, func(t *testing.T) {
+		s.testCluster = newCluster(t)
+		t.Cleanup(s.clients.Wait)
+		s.startHosts()
+		for range 1 + s.random.IntN(3) {
+			s.groups = append(s.groups, newSimulatedGroup(s))
+		}
+		s.scheduleFaults()
+		s.startClients()
+		for step := range int(faultPhaseDuration / controlInterval) {
+			for _, injectFault := range s.schedule[step] {
+				injectFault()
+			}
+			s.superviseHosts()
+			time.Sleep(controlInterval)
+		}
+		s.endFaults()
+		s.clients.Wait()
+		s.checkFinalState()
+	})
+	return s.eventCounts
+}
+
+func TestRandomFaults(t *testing.T) {
+	var mutex sync.Mutex
+	totals := map[string]int{}
+	t.Cleanup(func() { checkCoverage(t, totals) })
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			counts := runSeed(t, seed)
+			mutex.Lock()
+			defer mutex.Unlock()
+			for kind, count := range counts {
+				totals[kind] += count
+			}
+			totals["seed"]++
+		})
+	}
+}
+
+// checkCoverage fails if the workload has stopped reaching a kind of fault or answer.
+func checkCoverage(t *testing.T, totals map[string]int) {
+	t.Logf("event counts: %v", totals)
+	if totals["seed"] < 24 {
+		return // A few seeds need not reach every event.
+	}
+	for _, kind := range []string{
+		"acknowledged import", "acknowledged inline", "unknown", "refused disk_full", "refused invalid_argument",
+		"truncation", "power loss", "failed store", "damaged file", "download",
+	} {
+		require.Positive(t, totals[kind], "no seed reached the event %q", kind)
+	}
+}
