@@ -32,6 +32,9 @@ type claim struct {
 	released chan struct{}
 	// file is set once the owner writes.
 	file atomic.Pointer[stagedFile]
+	// successor, guarded by table.mu, is the upload that waits for this claim. It becomes the
+	// owner at the release, or a superseded fetch could claim the key again before it.
+	successor *claim
 }
 
 // claimTable decides between the transfers of one payload. An upload supersedes
@@ -42,36 +45,55 @@ type claimTable struct {
 	claims map[payloadKey]*claim
 }
 
-// tryClaim returns the claim on key, and whether it is new and belongs to the caller.
-func (t *claimTable) tryClaim(ctx context.Context, key payloadKey, isUpload bool) (current *claim, isNew bool) {
+func (t *claimTable) newClaim(ctx context.Context, key payloadKey, isUpload bool) *claim {
+	c := &claim{table: t, key: key, isUpload: isUpload, released: make(chan struct{})}
+	c.ctx, c.cancel = context.WithCancelCause(ctx)
+	return c
+}
+
+// addClaim makes c the owner of its key, or returns the current owner, which an upload supersedes.
+func (t *claimTable) addClaim(c *claim) (current *claim) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if current = t.claims[key]; current != nil {
-		return current, false
-	}
 	if t.claims == nil {
 		t.claims = map[payloadKey]*claim{}
 	}
-	current = &claim{table: t, key: key, isUpload: isUpload, released: make(chan struct{})}
-	current.ctx, current.cancel = context.WithCancelCause(ctx)
-	t.claims[key] = current
-	return current, true
+	if current = t.claims[c.key]; current == nil {
+		t.claims[c.key] = c
+	} else if c.isUpload {
+		if current.successor != nil {
+			current.successor.cancel(errSuperseded)
+		}
+		current.successor = c
+		current.cancel(errSuperseded)
+	}
+	return current
+}
+
+// tryClaim returns a fetch's claim that the caller must release, or nil if key has an owner.
+func (t *claimTable) tryClaim(ctx context.Context, key payloadKey) *claim {
+	c := t.newClaim(ctx, key, false)
+	if t.addClaim(c) != nil {
+		c.release()
+		return nil
+	}
+	return c
 }
 
 // takeClaim supersedes the owner of key, if any, and returns a claim that the caller must release.
 func (t *claimTable) takeClaim(ctx context.Context, key payloadKey) (*claim, error) {
-	for {
-		current, isNew := t.tryClaim(ctx, key, true)
-		if isNew {
-			return current, nil
-		}
-		current.cancel(errSuperseded)
+	c := t.newClaim(ctx, key, true)
+	if current := t.addClaim(c); current != nil {
 		select {
 		case <-current.released:
-		case <-ctx.Done():
-			return nil, context.Cause(ctx)
+		case <-c.ctx.Done():
 		}
 	}
+	if err := context.Cause(c.ctx); err != nil {
+		c.release()
+		return nil, err
+	}
+	return c, nil
 }
 
 // joinClaim waits for the current owner of key, if any, and passes an urgent
@@ -112,7 +134,14 @@ func (c *claim) release() {
 	}
 	c.cancel(nil)
 	c.table.mu.Lock()
-	delete(c.table.claims, c.key)
+	switch owner := c.table.claims[c.key]; {
+	case owner == c && c.successor != nil:
+		c.table.claims[c.key] = c.successor
+	case owner == c:
+		delete(c.table.claims, c.key)
+	case owner != nil && owner.successor == c:
+		owner.successor = nil
+	}
 	c.table.mu.Unlock()
 	close(c.released)
 }

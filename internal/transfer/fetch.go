@@ -88,8 +88,8 @@ func (s *Service) obtainPayload(ctx context.Context, request fetchRequest) (*sid
 
 // tryFetch returns errSuperseded if another transfer has the payload's claim, or takes it.
 func (s *Service) tryFetch(ctx context.Context, key payloadKey, request fetchRequest) (*sidestore.Payload, error) {
-	owner, isNew := s.claims.tryClaim(ctx, key, false)
-	if !isNew {
+	owner := s.claims.tryClaim(ctx, key)
+	if owner == nil {
 		return nil, errSuperseded
 	}
 	defer owner.release()
