@@ -95,6 +95,7 @@ func (h *simulatedHost) startProcess() {
 
 // observeOperation runs before each change to the disk.
 func (h *simulatedHost) observeOperation(p *process, event faultfs.Event) {
+	h.simulation.extendTrace(p.config.Address, event, event.Offset, event.SizeBytes)
 	isWAL, isSide := strings.HasSuffix(event.Path, ".log"), strings.Contains(event.Path, "/"+sidestore.DirectoryName)
 	if isSync := event.Operation == faultfs.OperationSync || event.Operation == faultfs.OperationSyncDirectory; isSync && (isSide || isWAL && isCommitSync()) {
 		time.Sleep(h.syncDelay)

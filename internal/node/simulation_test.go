@@ -8,10 +8,12 @@ import (
 	"math/rand/v2"
 	"sync"
 	"testing"
+	"testing/cryptotest"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 )
 
 var (
@@ -40,6 +42,8 @@ type simulation struct {
 
 	mutex       sync.Mutex
 	eventCounts map[string]int
+	// trace hashes every event and every change to a disk, with its time.
+	trace *xxh3.Hasher
 }
 
 func drawElement[T any](random *rand.Rand, elements ...T) T {
@@ -52,9 +56,16 @@ func drawDuration(random *rand.Rand, maxDuration time.Duration) time.Duration {
 
 func (s *simulation) recordEvent(kind string, attributes ...any) {
 	s.logger.Info(kind, attributes...)
+	s.extendTrace(kind, attributes)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.eventCounts[kind]++
+}
+
+func (s *simulation) extendTrace(values ...any) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	_, _ = fmt.Fprintln(s.trace, time.Now().UnixNano(), values)
 }
 
 // runSeed returns how often each kind of event happened.
@@ -67,7 +78,7 @@ func runSeed(t *testing.T, seed uint64) map[string]int {
 	}()
 	s := &simulation{
 		random: rand.New(rand.NewPCG(seed, 0)), logger: slog.New(slog.NewTextHandler(&log, nil)),
-		schedule: map[int][]func(){}, eventCounts: map[string]int{},
+		schedule: map[int][]func(){}, eventCounts: map[string]int{}, trace: xxh3.New(),
 	}
 	synctest.Test(t, func(t *testing.T) {
 		s.testCluster = newCluster(t)
@@ -88,6 +99,7 @@ func runSeed(t *testing.T, seed uint64) map[string]int {
 		s.endFaults()
 		s.clients.Wait()
 		s.checkFinalState()
+		s.logger.Info("passed", "trace_hash", s.trace.Sum64())
 	})
 	return s.eventCounts
 }
@@ -98,7 +110,11 @@ func TestRandomFaults(t *testing.T) {
 	t.Cleanup(func() { checkCoverage(t, totals) })
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			t.Parallel()
+			if *seedCount == 1 {
+				cryptotest.SetGlobalRandom(t, seed) // For the command replay. It excludes t.Parallel.
+			} else {
+				t.Parallel()
+			}
 			counts := runSeed(t, seed)
 			mutex.Lock()
 			defer mutex.Unlock()

@@ -147,7 +147,7 @@ func (c *conn) Close() error {
 	network := c.output.network
 	network.mu.Lock()
 	defer network.mu.Unlock()
-	delete(network.conns, c)
+	network.conns = slices.DeleteFunc(network.conns, func(other *conn) bool { return other == c })
 	return nil
 }
 

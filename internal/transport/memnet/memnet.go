@@ -32,8 +32,8 @@ type uplink struct {
 type Network struct {
 	mu        sync.Mutex
 	listeners map[string]*listener
-	// conns holds every end of a connection that is not closed.
-	conns   map[*conn]struct{}
+	// conns holds every end of a connection that is not closed, oldest first.
+	conns   []*conn
 	blocked map[route]bool
 	uplinks map[string]*uplink
 	delay   time.Duration
@@ -45,7 +45,6 @@ type Network struct {
 func New() *Network {
 	return &Network{
 		listeners: map[string]*listener{},
-		conns:     map[*conn]struct{}{},
 		blocked:   map[route]bool{},
 		uplinks:   map[string]*uplink{},
 		healed:    make(chan struct{}),
@@ -84,7 +83,7 @@ func (n *Network) Dial(ctx context.Context, from, to string) (net.Conn, error) {
 	}
 	forward, backward := newPipe(n, route{from, to}), newPipe(n, route{to, from})
 	client, server := &conn{input: backward, output: forward}, &conn{input: forward, output: backward}
-	n.conns[client], n.conns[server] = struct{}{}, struct{}{}
+	n.conns = append(n.conns, client, server)
 	l.backlog <- server
 	return client, nil
 }
@@ -160,7 +159,7 @@ func (n *Network) ResetHost(host string) {
 func (n *Network) resetMatching(matches func(route) bool) {
 	var pipes []*pipe
 	n.mu.Lock()
-	for c := range n.conns {
+	for _, c := range n.conns {
 		if matches(c.output.route) {
 			pipes = append(pipes, c.input, c.output)
 		}
@@ -176,7 +175,7 @@ func (n *Network) CountConns(host string) int {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	count := 0
-	for c := range n.conns {
+	for _, c := range n.conns {
 		if c.output.route.from == host {
 			count++
 		}
