@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -105,15 +107,18 @@ func (m *member) checkDirectory(allowOrphans bool) (*node.FsckReport, error) {
 
 // waitUntilLostStoreRemoved checks that the node deletes the files of a lost
 // store, which it keeps until it hears that every group has replaced that store.
+// Only the final check waits, so that faults also strike during that removal.
 func (m *member) waitUntilLostStoreRemoved(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, livenessTimeout)
 	defer cancel()
 	return retryUntilSuccess(ctx, func() error {
 		identity, err := os.ReadFile(filepath.Join(m.Directory, "store.json"))
-		if bytes.Contains(identity, []byte("former_store_ids")) {
+		entries, listError := os.ReadDir(m.Directory)
+		hasLostMainStore := slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return strings.HasPrefix(entry.Name(), "lost-") })
+		if hasLostMainStore || bytes.Contains(identity, []byte("former_store_ids")) {
 			return fmt.Errorf("node %d still keeps the files of a lost store %v after the rebuild", m.Index, livenessTimeout)
 		}
-		return err
+		return errors.Join(err, listError)
 	})
 }
 

@@ -7,7 +7,6 @@ package chaos
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -168,7 +167,7 @@ func (e *episode) waitForRebuild(ctx context.Context) error {
 		return err
 	}
 	e.report.Rebuild.addSample(time.Since(startTime))
-	err := errors.Join(e.checkStoreIDs(ctx), e.target.waitUntilLostStoreRemoved(ctx))
+	err := e.checkStoreIDs(ctx)
 	e.target.isDamaged = false
 	return err
 }

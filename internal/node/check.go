@@ -161,12 +161,16 @@ func (r *FsckReport) checkListing(d *directory, store *logstore.Store) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	problem := "has no reference"
+	if identity := d.getIdentity(); identity.IsLost || len(identity.FormerStoreIDs) > 0 {
+		problem += "; keep it: it may belong to a lost store, whose files the node removes once its groups are rebuilt"
+	}
 	for _, name := range names {
 		if strings.HasSuffix(name, sidestore.StagedSuffix) {
 			r.StagedCount++
 		} else if !isReferenced[name] {
 			r.OrphanCount++
-			r.addErrors(fmt.Sprintf("side file %q has no reference", name))
+			r.addErrors(fmt.Sprintf("side file %q %s", name, problem))
 		}
 	}
 	return nil
