@@ -16,20 +16,10 @@ import (
 // BenchmarkGroups times operations on all groups, and on one among them, by group count.
 func BenchmarkGroups(b *testing.B) {
 	runScales(b, 20_000, func(f fixture, count int) {
-		names := make([]string, count)
-		for i := range names {
-			names[i] = fmt.Sprintf("group-%06d", i)
-		}
+		names := generateGroupNames(count)
 		var groups []*client.Group
-		f.prepare("create/grpc", count, func(f fixture) {
-			var err error
-			groups, err = f.client.CreateGroups(f.Context(), names, 3)
-			require.NoError(f, err)
-		})
-		data := generateData(lineBytes)
-		appendToEach := func(f fixture) {
-			f.appendAll(count, func(index int, done client.AppendCallback) { groups[index].AppendAsync(f.Context(), data, done) })
-		}
+		f.prepare("create/grpc", count, func(f fixture) { groups = f.createGroups(names) })
+		appendToEach := func(f fixture) { f.appendToEach(groups) }
 		f.prepare("first-append/grpc", count, appendToEach)
 		measureListing(f, names)
 		measureSubscription(f, groups, appendToEach)
@@ -46,6 +36,25 @@ func BenchmarkGroups(b *testing.B) {
 			f.measure("restore/cli", 1, count, func(f fixture) { f.runCommand(nil, "restore", directory) })
 		}
 	})
+}
+
+func generateGroupNames(count int) []string {
+	names := make([]string, count)
+	for i := range names {
+		names[i] = fmt.Sprintf("group-%06d", i)
+	}
+	return names
+}
+
+func (f fixture) createGroups(names []string) []*client.Group {
+	groups, err := f.client.CreateGroups(f.Context(), names, 3)
+	require.NoError(f, err)
+	return groups
+}
+
+func (f fixture) appendToEach(groups []*client.Group) {
+	data := generateData(lineBytes)
+	f.appendAll(len(groups), func(index int, done client.AppendCallback) { groups[index].AppendAsync(f.Context(), data, done) })
 }
 
 func measureListing(f fixture, names []string) {
