@@ -15,8 +15,11 @@ const (
 	watchTicks = 50
 )
 
-// unansweredContext marks the heartbeat that stands for a KindCommit, and Raft's answer to it.
-var unansweredContext = []byte{0}
+var (
+	// unansweredContext marks a heartbeat that needs no response, and Raft's response to it.
+	unansweredContext = []byte{0}
+	heartbeatType     = raftpb.MsgHeartbeat
+)
 
 // isOnlyCommit reports whether m, a leader's MsgApp, neither carries entries nor probes the follower's log.
 func (r *replica) isOnlyCommit(m *raftpb.Message) bool {
@@ -46,8 +49,30 @@ func (r *replica) announceCommit(isTick bool) {
 
 func (r *replica) receiveCommit(envelope *Envelope) {
 	m := envelope.Message
-	m.Type, m.Commit, m.Context = raftpb.MsgHeartbeat.Enum(), &envelope.Commit, unansweredContext
+	m.Type, m.Commit, m.Context = &heartbeatType, &envelope.Commit, unansweredContext
 	r.step(m)
+}
+
+// sweepLeader sends each follower a heartbeat. For a follower that has the whole
+// log it bypasses Raft and needs no response, which makes an idle group cheap. A
+// follower in a later term still responds, and so deposes this leader.
+func (r *replica) sweepLeader() {
+	lastIndex := r.log.GetLast().Index
+	for i := range r.leader.followers {
+		f := &r.leader.followers[i]
+		f.isWoken = f.isWoken || f.isBlocked || min(f.match, f.commit, r.commit) < lastIndex
+		if !f.isWoken && r.set.Host.GetStore(f.storeID).Live {
+			m := r.prepareMessage(f.replicaID)
+			m.Type, m.Commit, m.Context = &heartbeatType, &r.commit, unansweredContext
+			r.send(m)
+		}
+	}
+	r.activate()
+}
+
+// isRedundantHeartbeat reports whether m needs no response and tells Raft nothing new.
+func (r *replica) isRedundantHeartbeat(m *raftpb.Message) bool {
+	return len(m.Context) == len(unansweredContext) && m.GetTerm() == r.term && m.GetFrom() == r.leaderID && m.GetCommit() <= r.commit
 }
 
 func (r *replica) isWatched() bool { return len(r.watchers) > 0 || r.set.tickCount < r.watchEndTick }

@@ -238,7 +238,7 @@ func (r *replica) handleStoreEvent(storeID uint64, event StoreEvent) {
 	switch {
 	case event == StoreChanged:
 	case r.leader != nil:
-		r.wakeFollowers(storeID)
+		r.wakeFollower(storeID)
 	case event == StoreRestarted && storeID == r.leaderStore:
 		r.forgetLeader()
 	case r.leaderID == 0 && r.election.attemptCount > 1:

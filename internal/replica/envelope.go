@@ -187,7 +187,9 @@ func (e *Envelope) isValid() bool {
 		return m.GetTerm() != 0
 	}
 	switch m.GetType() {
-	case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp:
+	case raftpb.MsgHeartbeat:
+		return m.GetTerm() != 0 && (len(m.Context) <= len(unansweredContext) || len(m.Context) == 8)
+	case raftpb.MsgHeartbeatResp:
 		return m.GetTerm() != 0 && (len(m.Context) == 0 || len(m.Context) == 8)
 	case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgTimeoutNow:
 		return m.GetTerm() != 0

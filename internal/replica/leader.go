@@ -148,7 +148,7 @@ func (r *replica) observeFollower(envelope *Envelope) {
 	}
 	r.activate()
 	if envelope.Kind == KindRaft && m.GetType() == raftpb.MsgPreVote {
-		r.wakeFollowers(f.storeID)
+		r.wakeFollower(f.storeID)
 	}
 	if m.GetTerm() != r.term {
 		return
@@ -172,10 +172,10 @@ func (r *replica) observeFollower(envelope *Envelope) {
 	}
 }
 
-// wakeFollowers makes the next ticks send heartbeats until the follower on storeID, or each one if 0, answers.
-func (r *replica) wakeFollowers(storeID uint64) {
+// wakeFollower makes the next ticks send heartbeats until the follower on storeID answers.
+func (r *replica) wakeFollower(storeID uint64) {
 	for i := range r.leader.followers {
-		if f := &r.leader.followers[i]; storeID == 0 || f.storeID == storeID {
+		if f := &r.leader.followers[i]; f.storeID == storeID {
 			f.isWoken = true
 		}
 	}

@@ -188,6 +188,9 @@ func (r *replica) receive(fromStore uint64, envelope *Envelope) {
 		}
 	case raftpb.MsgHeartbeat:
 		r.receiveTruncationPoint(envelope)
+		if r.isRedundantHeartbeat(m) {
+			return
+		}
 	case raftpb.MsgTimeoutNow:
 		if !r.canCampaign() {
 			return
@@ -330,10 +333,16 @@ func (r *replica) send(m *raftpb.Message) {
 func (r *replica) sendSignal(kind Kind, to, commit uint64) {
 	if storeID := r.findStore(to); storeID != 0 {
 		s := r.set
-		s.signal.From, s.signal.To, s.signal.Term, s.signalTarget = &r.id, &s.signalTarget, &r.term, to
-		s.outgoing = Envelope{GroupID: r.log.GroupID(), Kind: kind, Message: &s.signal, Commit: commit}
+		s.outgoing = Envelope{GroupID: r.log.GroupID(), Kind: kind, Message: r.prepareMessage(to), Commit: commit}
 		s.Host.Send(storeID, &s.outgoing)
 	}
+}
+
+// prepareMessage returns a message in this replica's term that is valid until the next call.
+func (r *replica) prepareMessage(to uint64) *raftpb.Message {
+	s := r.set
+	s.signal, s.signalTarget = raftpb.Message{From: &r.id, To: &s.signalTarget, Term: &r.term}, to
+	return &s.signal
 }
 
 // tick reports whether the replica must stay active.
@@ -353,7 +362,7 @@ func (r *replica) sweep() {
 		r.markDirty()
 	}
 	if r.leader != nil {
-		r.wakeFollowers(0)
+		r.sweepLeader()
 	} else {
 		r.sweepFollower()
 	}

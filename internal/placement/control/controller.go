@@ -43,6 +43,7 @@ type group struct {
 	target []uint64
 	// isRecorded is true if the catalog has config.
 	isRecorded bool
+	isDeleted  bool
 
 	// Derived from config and target by refreshGroup, so that a sweep reads no
 	// memory of a settled group beyond this struct.
@@ -70,6 +71,10 @@ type group struct {
 type Controller struct {
 	deadAfter time.Duration
 	allocator *allocator.Allocator
+
+	// sweepOrder lists the groups in allocation order, which a sweep reads several times
+	// faster than a map's order. The next sweep drops the deleted ones.
+	sweepOrder []*group
 
 	stores           map[uint64]*store
 	groups           map[uint64]*group
@@ -164,7 +169,7 @@ func (c *Controller) Plan(now time.Time) Plan {
 	c.ready = nil
 	for _, g := range ready {
 		g.queued = false
-		if c.groups[g.id] == g {
+		if !g.isDeleted {
 			c.reconcile(g)
 		}
 	}
@@ -184,7 +189,8 @@ func (c *Controller) sweep() {
 		return
 	}
 	c.resizeMetaGroup()
-	for _, g := range c.groups {
+	c.sweepOrder = slices.DeleteFunc(c.sweepOrder, func(g *group) bool { return g.isDeleted })
+	for _, g := range c.sweepOrder {
 		c.completeTarget(g)
 		c.repairTarget(g)
 		c.countGroup(g)
@@ -199,7 +205,7 @@ func (c *Controller) sweep() {
 func (c *Controller) addGroup(config *pb.Descriptor, target []uint64) *group {
 	g := &group{id: config.GroupId, config: config, target: target, isRecorded: true}
 	c.refreshGroup(g)
-	c.groups[g.id] = g
+	c.groups[g.id], c.sweepOrder = g, append(c.sweepOrder, g)
 	if g.id != catalog.MetaGroupID {
 		c.groupsByName[config.Name] = g
 		c.allocator.Assign(g.id, target)

@@ -122,6 +122,7 @@ func (c *Controller) DeleteGroup(groupID uint64) {
 	if g == nil || groupID == catalog.MetaGroupID {
 		return
 	}
+	g.isDeleted = true
 	g.releaseCopy()
 	c.allocator.Assign(groupID, nil)
 	delete(c.groups, groupID)
