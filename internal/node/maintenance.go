@@ -8,6 +8,7 @@ import (
 	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 const (
@@ -29,10 +30,10 @@ func (n *Node) startMaintenance() {
 	n.background.Go(n.runRepairs)
 }
 
-// runPeriodically calls step, with interval between the calls, until the node stops.
+// runPeriodically calls step at most once in each interval, until the node stops.
 func (n *Node) runPeriodically(interval time.Duration, step func() error) {
 	n.background.Go(func() {
-		for sleep(n.ctx, interval) {
+		for sleep(n.ctx, wakeup.GetDelay(n.storeID, interval)) {
 			if err := step(); err != nil && n.ctx.Err() == nil {
 				n.config.Logger.Warn("background task failed", "error", err)
 			}

@@ -9,6 +9,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/replica"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 // maxTurnReplicas ends a turn early, while its replicas are still in the CPU's
@@ -107,15 +108,16 @@ func (w *worker) run(stored []logstore.StoredReplica, onLoaded func()) {
 	}
 	w.finishTurn()
 	onLoaded()
-	ticker := time.NewTicker(replica.TickInterval)
-	defer ticker.Stop()
+	tickTimer := time.NewTimer(w.getTickDelay())
+	defer tickTimer.Stop()
 	var tasks []task
 	for {
 		isTick := false
 		select {
 		case <-w.wake:
-		case <-ticker.C:
+		case <-tickTimer.C:
 			isTick = true
+			tickTimer.Reset(w.getTickDelay())
 		case <-w.node.ctx.Done():
 			w.set.Close()
 			return
@@ -132,6 +134,10 @@ func (w *worker) run(stored []logstore.StoredReplica, onLoaded func()) {
 		}
 		w.finishTurn()
 	}
+}
+
+func (w *worker) getTickDelay() time.Duration {
+	return wakeup.GetDelay(w.node.storeID, replica.TickInterval)
 }
 
 func (w *worker) runTask(t *task) {

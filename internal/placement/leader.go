@@ -10,6 +10,7 @@ import (
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/control"
 	"github.com/milvale/sidelog/internal/placement/metapb"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 // batchTimeout bounds one RunActions call.
@@ -77,7 +78,7 @@ func (s *Service) lead(ctx context.Context) error {
 	s.logger.Info("leading the meta group", "term", l.term, "catalog_offset", s.nextOffset)
 	s.wakeReporter.notify()
 	for {
-		if err := l.runRound(); err != nil || !sleep(ctx, control.RetryInterval, l.wake) {
+		if err := l.runRound(); err != nil || !sleep(ctx, wakeup.GetDelay(s.node.StoreID(), control.RetryInterval), l.wake) {
 			return err
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/control"
 	"github.com/milvale/sidelog/internal/placement/metapb"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 const (
@@ -47,7 +48,7 @@ func (s *Service) runMetaLog() {
 		if err != nil && s.ctx.Err() == nil {
 			s.logger.Info("meta group interrupted", "error", err)
 		}
-		if !sleep(s.ctx, delay, s.wakeMetaLog) {
+		if !sleep(s.ctx, wakeup.GetDelay(s.node.StoreID(), delay), s.wakeMetaLog) {
 			return
 		}
 	}

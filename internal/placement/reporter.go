@@ -12,6 +12,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/placement/control"
 	"github.com/milvale/sidelog/internal/placement/metapb"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 const (
@@ -44,7 +45,7 @@ func (s *Service) runReporter() {
 	r := &reporter{Service: s, keptGroupCounts: map[uint64]int{}}
 	retryDelay, nextLog := minReportRetry, time.Now().Add(leaderTimeout)
 	for {
-		delay := control.ReportInterval
+		delay := wakeup.GetDelay(s.node.StoreID(), control.ReportInterval)
 		if err := r.runRound(s.ctx); errors.Is(err, ErrForeignCluster) {
 			s.cancel(err)
 		} else if err != nil {
