@@ -19,6 +19,8 @@ const (
 type content struct {
 	sizeBytes   int64
 	syncedBytes int64
+	// untruncatedBytes is the greatest length before an unsynced truncation, or 0.
+	untruncatedBytes int64
 	// overwritten holds the durable bytes of each dirty block below syncedBytes, by offset.
 	overwritten map[int64][]byte
 	// lost holds the durable bytes of the ranges that a failed sync dropped.
@@ -85,8 +87,13 @@ func (c *content) recordWrite(start, end int64) {
 	c.lost = remaining
 }
 
+func (c *content) recordTruncation(sizeBytes int64) {
+	c.untruncatedBytes = max(c.untruncatedBytes, c.sizeBytes)
+	c.sizeBytes, c.syncedBytes = sizeBytes, min(c.syncedBytes, sizeBytes)
+}
+
 func (c *content) recordSync() {
-	c.syncedBytes, c.overwritten = c.sizeBytes, nil
+	c.syncedBytes, c.untruncatedBytes, c.overwritten = c.sizeBytes, 0, nil
 }
 
 func (c *content) recordFailedSync() {
@@ -105,6 +112,7 @@ func (c *content) listOverwritten() []patch {
 
 // outcome turns a file's current content into its content after a crash.
 type outcome struct {
+	// The file is cut at sizeBytes. A patch may extend it again.
 	sizeBytes int64
 	patches   []patch
 }
@@ -131,6 +139,9 @@ func (c *content) chooseOutcome(random *rand.Rand) outcome {
 		if clipped, exists := p.clip(0, result.sizeBytes); exists {
 			result.patches = append(result.patches, clipped)
 		}
+	}
+	if c.untruncatedBytes > result.sizeBytes && random.IntN(2) == 0 {
+		result.patches = append(result.patches, patch{start: result.sizeBytes, end: c.untruncatedBytes})
 	}
 	return result
 }

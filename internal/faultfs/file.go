@@ -3,6 +3,7 @@ package faultfs
 import (
 	"errors"
 	"os"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,6 +17,7 @@ type file struct {
 	name     string
 	writable bool
 	position int64
+	isDirect atomic.Bool
 }
 
 var _ vfs.File = (*file)(nil)
@@ -61,6 +63,9 @@ func (f *file) Read(buffer []byte) (count int, err error) {
 }
 
 func (f *file) ReadAt(buffer []byte, offset int64) (count int, err error) {
+	if err := f.checkAlignment(OperationRead, buffer, offset); err != nil {
+		return 0, err
+	}
 	err = f.runOperation(OperationRead, offset, int64(len(buffer)), func() error {
 		count, err = f.base.ReadAt(buffer, offset)
 		return err
@@ -75,25 +80,35 @@ func (f *file) Write(data []byte) (int, error) {
 }
 
 func (f *file) WriteAt(data []byte, offset int64) (int, error) {
+	if err := f.checkAlignment(OperationWrite, data, offset); err != nil {
+		return 0, err
+	}
 	return f.writeRange(offset, len(data), func() (int, error) { return f.base.WriteAt(data, offset) })
 }
 
-func (f *file) writeRange(offset int64, length int, writeToBase func() (int, error)) (count int, err error) {
+// changeContent is runOperation with exclusive use of a writable file's content.
+func (f *file) changeContent(operation Operation, offset, length int64, change func(*content) error) error {
 	if !f.writable {
-		return 0, &os.PathError{Op: "write", Path: f.name, Err: syscall.EBADF}
+		return &os.PathError{Op: string(operation), Path: f.name, Err: syscall.EBADF}
 	}
-	err = f.runOperation(OperationWrite, offset, int64(length), func() error {
+	return f.runOperation(operation, offset, length, func() error {
 		f.node.mu.Lock()
 		defer f.node.mu.Unlock()
+		return change(&f.node.content)
+	})
+}
+
+func (f *file) writeRange(offset int64, length int, writeToBase func() (int, error)) (count int, err error) {
+	err = f.changeContent(OperationWrite, offset, int64(length), func(c *content) error {
 		end := offset + int64(length)
 		if err := f.allocateSpace(OperationWrite, end); err != nil {
 			return err
 		}
-		if err := f.node.content.saveBlocks(f.base, offset, end); err != nil {
+		if err := c.saveBlocks(f.base, offset, end); err != nil {
 			return err
 		}
 		if count, err = writeToBase(); count > 0 {
-			f.node.content.recordWrite(offset, offset+int64(count))
+			c.recordWrite(offset, offset+int64(count))
 			f.setDirty(true)
 		}
 		return err

@@ -11,6 +11,7 @@
 //   - Each unsynced create, mkdir, link, rename and unlink survives independently
 //     of the others. A rename is atomic.
 //   - Each unsynced block survives independently, and so does the file's length.
+//     An unsynced truncation destroys the bytes, and may leave the length.
 //   - A file's sync does not cover its directory entry. SyncTo and Preallocate
 //     make nothing durable.
 //   - A failed sync loses the dirty bytes permanently. They stay readable until
@@ -115,6 +116,7 @@ func (fs *FS) Create(name string, category vfs.DiskWriteCategory) (created vfs.F
 		}
 		var handle vfs.File
 		node := fs.newInode(false)
+		node.hasKnownLinks = true
 		err = fs.changeEntries(func() (err error) {
 			handle, err = fs.base.Create(name, category)
 			return err
@@ -307,7 +309,9 @@ func (fs *FS) List(directory string) (names []string, err error) {
 // Stat implements vfs.FS.
 func (fs *FS) Stat(name string) (info vfs.FileInfo, err error) {
 	err = fs.runPowered(func() error {
-		info, err = fs.base.Stat(name)
+		if info, err = fs.base.Stat(name); err == nil && fs.inMemory && !info.IsDir() {
+			info = fs.addLinkCount(name, info)
+		}
 		return err
 	})
 	return info, err

@@ -28,6 +28,7 @@ type inode struct {
 	// Guarded by FS.mu.
 	children       map[string]*inode // nil for a file; filled lazily from the base
 	links          []entry
+	hasKnownLinks  bool // set for a file that this FS created
 	allocatedBytes int64
 	retainedHandle vfs.File
 

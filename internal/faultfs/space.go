@@ -38,6 +38,16 @@ func (f *file) allocateSpace(operation Operation, end int64) error {
 	return nil
 }
 
+// freeSpace shrinks the file's allocation to end.
+func (f *file) freeSpace(end int64) {
+	f.fs.mu.Lock()
+	defer f.fs.mu.Unlock()
+	if end < f.node.allocatedBytes && len(f.node.links) > 0 {
+		f.fs.space.allocatedBytes -= f.node.allocatedBytes - end
+		f.node.allocatedBytes = end
+	}
+}
+
 // setSpaceLimit requires fs.mu.
 func (fs *FS) setSpaceLimit(faults Faults) error {
 	limit := space{allocatedBytes: fs.space.allocatedBytes}

@@ -20,6 +20,7 @@ const (
 	OperationRemove        Operation = "remove"
 	OperationWrite         Operation = "write"
 	OperationPreallocate   Operation = "preallocate"
+	OperationTruncate      Operation = "truncate"
 	OperationSyncTo        Operation = "sync-to"
 	OperationSync          Operation = "sync" // Sync or SyncData of a file
 	OperationSyncDirectory Operation = "sync-directory"
@@ -27,7 +28,7 @@ const (
 
 var allOperations = []Operation{
 	OperationOpen, OperationRead, OperationCreate, OperationMkdir, OperationLink, OperationRename, OperationRemove,
-	OperationWrite, OperationPreallocate, OperationSyncTo, OperationSync, OperationSyncDirectory,
+	OperationWrite, OperationPreallocate, OperationTruncate, OperationSyncTo, OperationSync, OperationSyncDirectory,
 }
 
 func (o Operation) isMutation() bool { return o != OperationOpen && o != OperationRead }

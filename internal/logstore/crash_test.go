@@ -269,23 +269,27 @@ func TestPowerLossAtEveryOperation(t *testing.T) {
 	for _, scenario := range crashScenarios {
 		t.Run(scenario.name, func(t *testing.T) {
 			t.Parallel()
-			n := newTestNode(t, vfs.NewMem(), 1)
-			defer n.close()
-			n.runScript(scenario.setup)
-			recorder, imageCount := newCrashRecorder(n), 4**imagesPerCrashPoint
-			n.fs.SetObserver(func(event faultfs.Event) { recorder.recordImages("before "+event.String(), imageCount) })
-			defer n.fs.SetObserver(nil)
-			for line := range strings.Lines(scenario.script) {
-				n.runCommand(line)
-				recorder.recordImages("after "+strings.TrimSpace(line), imageCount)
-				recorder.checkImages()
-			}
-			if n.store != nil {
-				n.requireConsistent()
-			}
-			recorder.mutex.Lock()
-			defer recorder.mutex.Unlock()
-			t.Logf("%d distinct images at %d crash points", len(recorder.seen), recorder.crashPointCount)
+			newTestNode(t, vfs.NewMem(), 1).enumerateCrashPoints(scenario.setup, scenario.script)
 		})
 	}
+}
+
+// enumerateCrashPoints checks crash images before each operation of script.
+func (n *testNode) enumerateCrashPoints(setup, script string) {
+	defer n.close()
+	n.runScript(setup)
+	recorder, imageCount := newCrashRecorder(n), 4**imagesPerCrashPoint
+	n.fs.SetObserver(func(event faultfs.Event) { recorder.recordImages("before "+event.String(), imageCount) })
+	defer n.fs.SetObserver(nil)
+	for line := range strings.Lines(script) {
+		n.runCommand(line)
+		recorder.recordImages("after "+strings.TrimSpace(line), imageCount)
+		recorder.checkImages()
+	}
+	if n.store != nil {
+		n.requireConsistent()
+	}
+	recorder.mutex.Lock()
+	defer recorder.mutex.Unlock()
+	n.t.Logf("%d distinct images at %d crash points", len(recorder.seen), recorder.crashPointCount)
 }

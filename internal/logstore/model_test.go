@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/zeebo/xxh3"
@@ -33,7 +34,11 @@ type modelLog struct {
 func makePayload(label string) []byte {
 	var seed [32]byte
 	copy(seed[:], label)
-	payload := make([]byte, 5000+int(label[0]))
+	sizeBytes := 5000 + int(label[0])
+	if _, text, hasSize := strings.Cut(label, ":"); hasSize {
+		sizeBytes, _ = strconv.Atoi(text)
+	}
+	payload := make([]byte, sizeBytes)
 	_, _ = rand.NewChaCha8(seed).Read(payload)
 	return payload
 }

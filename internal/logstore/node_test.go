@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -41,6 +42,10 @@ type testNode struct {
 	pending []pendingWrite
 	durable sync.WaitGroup
 	pins    []*sidestore.Payload
+	// upload, if set, never finishes. While it runs, dropped files become spares.
+	upload *sidestore.Writer
+	// maxSideBytes must be 0 for spares, which need ample space.
+	maxSideBytes int64
 
 	mutex sync.Mutex
 	// candidates holds each group's last acknowledged state, then the state after each later write.
@@ -55,7 +60,7 @@ type pendingWrite struct {
 // newTestNode returns a node that is not open yet.
 func newTestNode(t *testing.T, base vfs.FS, seed uint64) *testNode {
 	return &testNode{
-		t: t, fs: faultfs.New(base, seed), pool: sidestore.NewChunkPool(sidestore.ChunkBytes),
+		t: t, fs: faultfs.New(base, seed), pool: sidestore.NewChunkPool(sidestore.ChunkBytes), maxSideBytes: testDiskBytes,
 		models: map[uint64]*modelLog{}, candidates: map[uint64][]modelLog{},
 	}
 }
@@ -68,7 +73,7 @@ func startTestNode(t *testing.T) *testNode {
 }
 
 func (n *testNode) openSideStore() *sidestore.Store {
-	files, err := sidestore.Open(sidestore.Config{FS: n.fs, Directory: dataDirectory, MaxDiskBytes: testDiskBytes})
+	files, err := sidestore.Open(sidestore.Config{FS: n.fs, Directory: dataDirectory, MaxDiskBytes: n.maxSideBytes})
 	require.NoError(n.t, err)
 	return files
 }
@@ -102,7 +107,7 @@ func (n *testNode) close() {
 		require.NoError(n.t, err)
 	}
 	require.NoError(n.t, n.files.Close())
-	n.store, n.writer, n.pins, n.pending = nil, nil, nil, nil
+	n.store, n.writer, n.pins, n.pending, n.upload = nil, nil, nil, nil, nil
 }
 
 // kill stops the node as kill -9 would: the side directory stays as it is, synced or not.
@@ -126,11 +131,13 @@ func (n *testNode) stagePayload(groupID uint64, label string) (*sidestore.Payloa
 	data := makePayload(label)
 	writer, err := n.files.Stage(sidestore.StageRequest{GroupID: groupID, UploadID: makeUploadID(label), SizeBytes: int64(len(data))})
 	require.NoError(n.t, err)
-	chunk, err := n.pool.Get(n.t.Context(), len(data))
-	require.NoError(n.t, err)
-	defer chunk.Release()
-	chunk.Seal(copy(chunk.Bytes(), data))
-	require.NoError(n.t, writer.WriteChunk(chunk, nil))
+	for part := range slices.Chunk(data, sidestore.ChunkBytes) {
+		chunk, err := n.pool.Get(n.t.Context(), len(part))
+		require.NoError(n.t, err)
+		chunk.Seal(copy(chunk.Bytes(), part))
+		require.NoError(n.t, writer.WriteChunk(chunk, nil))
+		chunk.Release()
+	}
 	return writer.Finish()
 }
 
@@ -180,6 +187,10 @@ func (n *testNode) commit() error {
 }
 
 func (n *testNode) waitForUnlinks() {
+	if n.upload != nil {
+		synctest.Wait() // Spares stay.
+		return
+	}
 	require.Eventually(n.t, func() bool { return n.files.GetStats().PendingUnlinkCount == 0 }, testTimeout, 100*time.Microsecond)
 }
 

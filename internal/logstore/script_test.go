@@ -17,14 +17,16 @@ import (
 // pending until "commit".
 //
 //	create gG
-//	append gG index=I term=T ENTRY...   ENTRY is @LABEL, record sizes such as 10,20, or - for no data
+//	append gG index=I term=T ENTRY...   ENTRY is @LABEL, @LABEL:BYTES, record sizes such as 10,20, or - for no data
 //	truncate gG before=OFFSET
 //	snapshot gG index=I term=T
 //	remove gG
 //	vote gG term=T
 //	key gG id=K offset=OFFSET
 //	pin gG @LABEL                       stages the payload if necessary
+//	clone gG @LABEL from=GROUP          pins a hard link to the payload of GROUP
 //	link gG index=I term=T @LABEL       names a side file but commits no reference
+//	upload gG                           starts an upload that runs until close; needs virtual time
 //	unpin | commit | kill | close | open
 
 func (n *testNode) runScript(script string) {
@@ -77,6 +79,16 @@ func (n *testNode) runCommand(line string) {
 		n.open()
 	case "pin":
 		n.pins = append(n.pins, n.pinPayload(c.groupID, c.entries[0]))
+	case "clone":
+		source := n.pinPayload(c.values["from"], c.entries[0])
+		defer source.Unpin()
+		clone, err := source.Clone(c.groupID)
+		require.NoError(n.t, err)
+		n.pins = append(n.pins, clone)
+	case "upload":
+		var err error
+		n.upload, err = n.files.Stage(sidestore.StageRequest{GroupID: c.groupID, UploadID: makeUploadID("running"), SizeBytes: 1})
+		require.NoError(n.t, err)
 	case "unpin":
 		for _, pin := range n.pins {
 			pin.Discard()

@@ -16,8 +16,9 @@ type edit struct{ original, replacement string }
 type test struct{ packageName, name string }
 
 var (
-	crashEnumeration = test{"logstore", "TestPowerLossAtEveryOperation"}
-	randomFaults     = test{"simulation", "TestRandomFaults"}
+	crashEnumeration      = test{"logstore", "TestPowerLossAtEveryOperation"}
+	randomFaults          = test{"simulation", "TestRandomFaults"}
+	spareCrashEnumeration = test{"logstore", "TestPowerLossAtEveryOperationOnSpares"}
 )
 
 var mutations = []mutation{
@@ -43,6 +44,16 @@ var mutations = []mutation{
 		"orphan-scan", "sidestore/recovery.go",
 		[]edit{{"s.recoverOrphanLocked(name, &report)", "error(nil)"}},
 		[]test{crashEnumeration, randomFaults},
+	},
+	{
+		"spare-link-count", "sidestore/spare.go",
+		[]edit{{"status.Nlink != 1", "status.Nlink == 0"}},
+		[]test{spareCrashEnumeration},
+	},
+	{
+		"spare-truncation", "sidestore/spare.go",
+		[]edit{{"spareBytes > sizeBytes", "spareBytes < 0"}},
+		[]test{spareCrashEnumeration},
 	},
 	{
 		"size-on-overwrite", "logstore/log.go",

@@ -134,7 +134,7 @@ func checkCoverage(t *testing.T, totals map[string]int) {
 	}
 	for _, kind := range []string{
 		"acknowledged import", "acknowledged inline", "unknown", "refused disk_full", "refused invalid_argument",
-		"truncation", "power loss", "failed store", "damaged file", "download",
+		"truncation", "power loss", "failed store", "damaged file", "download", "reused file",
 	} {
 		require.Positive(t, totals[kind], "no seed reached the event %q", kind)
 	}

@@ -41,7 +41,7 @@ func (b *ballast) createFile(sizeBytes int64) {
 	}
 	file, err := b.fs.Create(b.path, vfs.WriteCategoryUnspecified)
 	if err == nil {
-		if err = allocateBlocks(file, sizeBytes); errors.Is(err, errors.ErrUnsupported) {
+		if err = callFallocate(file, sizeBytes); errors.Is(err, errors.ErrUnsupported) {
 			_, err = file.Write(make([]byte, min(sizeBytes, maxWrittenBallastBytes)))
 		}
 		err = errors.Join(err, file.Close())

@@ -12,7 +12,7 @@ import (
 
 // dataFile does chunk I/O with O_DIRECT where the file system allows it: the
 // page cache would cost a copy and turn each sync into an unscheduled burst.
-// A vfs.File without a descriptor gets plain WriteAt and ReadAt calls.
+// Any other vfs.File gets plain WriteAt and ReadAt calls.
 type dataFile struct {
 	vfs.File
 	isDirect atomic.Bool

@@ -20,7 +20,7 @@ func runSystemCall(name string, file vfs.File, call func(descriptor int) error) 
 	}
 }
 
-func setDirectIO(file vfs.File, enabled bool) error {
+func callFcntlDirect(file vfs.File, enabled bool) error {
 	flags := 0
 	if enabled {
 		flags = unix.O_DIRECT
@@ -31,13 +31,13 @@ func setDirectIO(file vfs.File, enabled bool) error {
 	})
 }
 
-// allocateBlocks also sets the file's size, because ext4 serializes direct
+// callFallocate also sets the file's size, because ext4 serializes direct
 // writes that extend a file.
-func allocateBlocks(file vfs.File, sizeBytes int64) error {
+func callFallocate(file vfs.File, sizeBytes int64) error {
 	return runSystemCall("fallocate", file, func(descriptor int) error { return unix.Fallocate(descriptor, 0, 0, sizeBytes) })
 }
 
-func truncateFile(file vfs.File, sizeBytes int64) error {
+func callFtruncate(file vfs.File, sizeBytes int64) error {
 	return runSystemCall("ftruncate", file, func(descriptor int) error { return unix.Ftruncate(descriptor, sizeBytes) })
 }
 

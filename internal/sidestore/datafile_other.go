@@ -10,7 +10,7 @@ import (
 
 // Other systems use buffered I/O, and the final sync does all write-back.
 
-func setDirectIO(vfs.File, bool) error       { return errors.ErrUnsupported }
-func allocateBlocks(vfs.File, int64) error   { return errors.ErrUnsupported }
-func truncateFile(vfs.File, int64) error     { return errors.ErrUnsupported }
+func callFcntlDirect(vfs.File, bool) error   { return errors.ErrUnsupported }
+func callFallocate(vfs.File, int64) error    { return errors.ErrUnsupported }
+func callFtruncate(vfs.File, int64) error    { return errors.ErrUnsupported }
 func writeBack(vfs.File, int64, int64) error { return nil }

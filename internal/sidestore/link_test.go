@@ -26,8 +26,8 @@ func TestImportOrdersItsOperations(t *testing.T) {
 		_, err := f.Link([]Link{{first, makeName(1, 1)}, {second, makeName(2, 1)}, {first, makeName(3, 1)}})
 		require.NoError(t, err)
 		require.Equal(t, []string{
-			"create g7-s1.staged", "write g7-s1.staged", "sync g7-s1.staged",
-			"create g7-s2.staged", "write g7-s2.staged", "sync g7-s2.staged",
+			"create g7-s1.staged", "preallocate g7-s1.staged", "write g7-s1.staged", "sync g7-s1.staged",
+			"create g7-s2.staged", "preallocate g7-s2.staged", "write g7-s2.staged", "sync g7-s2.staged",
 			"rename g7-s1.staged", "rename g7-s2.staged", "link g7-i1-t1.payload", "sync-directory side",
 		}, f.takeTrace())
 

@@ -2,6 +2,7 @@ package sidestore
 
 import (
 	"os"
+	"syscall"
 	"testing"
 	"testing/synctest"
 
@@ -102,4 +103,21 @@ func TestPowerLossAfterReuseKeepsReferencedFiles(t *testing.T) {
 		require.Equal(t, []string{reference.Name.String()}, names)
 		requireFileData(t, vfs.Default, recovered.getPath(names[0]), data)
 	}
+}
+
+func TestFailedReuseLeavesNoStagedFile(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		running, err := f.Stage(StageRequest{GroupID: testGroupID, UploadID: []byte("running"), SizeBytes: 1})
+		require.NoError(t, err)
+		f.importPayload(makeName(1, 1), generateData(1, 100*blockBytes))
+		f.Release([]FileName{makeName(1, 1)})
+		// As with EMFILE, the rename succeeds, and then no file can be opened.
+		f.setRules(faultfs.Rule{Operations: []faultfs.Operation{faultfs.OperationOpen, faultfs.OperationCreate}, Error: faultfs.EIO})
+		_, err = stageData(f.Store, "failed", generateData(2, 100*blockBytes))
+		require.ErrorIs(t, err, syscall.EIO)
+		f.setRules()
+		running.Abort()
+		advanceTime(spareTimeout)
+		f.requireEmpty()
+	})
 }

@@ -22,7 +22,9 @@ type stagedFile struct {
 	writer *Writer
 	name   string
 	file   *dataFile
-	writes sync.WaitGroup
+	// mayExist is set once the name may have been created, even if file is nil.
+	mayExist bool
+	writes   sync.WaitGroup
 	// accountedBytes is the part of the reservation that the file system has been asked for.
 	accountedBytes int64
 	// allocatedBytes is the file size that fallocate set.
@@ -156,6 +158,7 @@ func (f *stagedFile) createFile() error {
 		return err
 	}
 	defer s.createPermit.Release(1)
+	f.mayExist = true
 	if f.file = s.reuseSpare(f.name, f.writer.request.SizeBytes); f.file != nil {
 		return nil
 	}
@@ -176,7 +179,7 @@ func (f *stagedFile) allocateSpace(endOffset, reservedBytes int64) error {
 	if sizeBytes == UnknownSize {
 		sizeBytes = reservedBytes
 	}
-	err := allocateBlocks(f.file, sizeBytes)
+	err := allocateBlocks(f.file.File, sizeBytes)
 	if errors.Is(err, errors.ErrUnsupported) {
 		sizeBytes, err = endOffset, nil
 	} else {
@@ -199,7 +202,7 @@ func (f *stagedFile) syncFile(sizeBytes int64) error {
 	}
 	defer slot.release()
 	if f.allocatedBytes > sizeBytes {
-		if err := truncateFile(f.file, sizeBytes); err != nil {
+		if err := truncateFile(f.file.File, sizeBytes); err != nil {
 			return err
 		}
 		s.space.addSideBytes(roundUpToBlock(sizeBytes) - f.accountedBytes)
@@ -246,7 +249,7 @@ func (f *stagedFile) publishLocked(manifest *pb.Manifest) error {
 }
 
 func (f *stagedFile) discardLocked() {
-	if f.file == nil {
+	if !f.mayExist {
 		delete(f.writer.store.stagedNames, f.name)
 		return
 	}
