@@ -28,6 +28,7 @@ func newFsckCommand(options *globalOptions) *cobra.Command {
 				{"side files", report.SideFileCount},
 				{"orphans", report.OrphanCount},
 				{"staged files", report.StagedCount},
+				{"files kept for a lost store", report.RetainedCount},
 				{"dangling references", report.DanglingCount},
 				{"damaged files", report.DamagedCount},
 				{"drift bytes", report.DriftBytes},

@@ -65,8 +65,10 @@ type FsckReport struct {
 	SideFileCount uint64 `json:"side_file_count"`
 	VerifiedBytes uint64 `json:"verified_bytes"`
 	// OrphanCount counts the unreferenced files, staged ones apart. A crash can leave both, and recovery removes them.
-	OrphanCount   uint64 `json:"orphan_count"`
-	StagedCount   uint64 `json:"staged_count"`
+	OrphanCount uint64 `json:"orphan_count"`
+	StagedCount uint64 `json:"staged_count"`
+	// RetainedCount counts the unreferenced files instead while the directory keeps a lost store, whose last copies they may be.
+	RetainedCount uint64 `json:"retained_count"`
 	DanglingCount uint64 `json:"dangling_count"`
 	DamagedCount  uint64 `json:"damaged_count"`
 	DriftBytes    uint64 `json:"drift_bytes"`
@@ -74,7 +76,7 @@ type FsckReport struct {
 	Errors []string `json:"errors"`
 }
 
-// OK reports whether the directory is consistent. Staged files do not count: they are interrupted uploads.
+// OK reports whether the directory is consistent. Staged and retained files do not count.
 func (r *FsckReport) OK() bool { return len(r.Errors) == 0 }
 
 func (r *FsckReport) addErrors(messages ...string) {
@@ -161,16 +163,17 @@ func (r *FsckReport) checkListing(d *directory, store *logstore.Store) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	problem := "has no reference"
-	if identity := d.getIdentity(); identity.IsLost || len(identity.FormerStoreIDs) > 0 {
-		problem += "; keep it: it may belong to a lost store, whose files the node removes once its groups are rebuilt"
-	}
+	identity := d.getIdentity()
 	for _, name := range names {
-		if strings.HasSuffix(name, sidestore.StagedSuffix) {
+		switch {
+		case isReferenced[name]:
+		case strings.HasSuffix(name, sidestore.StagedSuffix):
 			r.StagedCount++
-		} else if !isReferenced[name] {
+		case identity.IsLost || len(identity.FormerStoreIDs) > 0:
+			r.RetainedCount++
+		default:
 			r.OrphanCount++
-			r.addErrors(fmt.Sprintf("side file %q %s", name, problem))
+			r.addErrors(fmt.Sprintf("side file %q has no reference", name))
 		}
 	}
 	return nil

@@ -173,6 +173,11 @@ func TestDamagedMainStoreKeepsSideFiles(t *testing.T) {
 					require.Equal(t, []uint64{formerID}, damaged.FormerStoreIDs())
 					require.Equal(t, sideFiles, damaged.listSideFiles())
 				}
+				damaged.stop()
+				report, err := Fsck(damaged.baseFS, damaged.options.Directory)
+				require.NoError(t, err)
+				require.Equal(t, &FsckReport{RetainedCount: uint64(len(sideFiles)), Errors: []string{}}, report)
+				damaged.start()
 				g.replaceMember(formerID, damaged)
 				require.NoError(t, damaged.DiscardFormerStore(formerID, nil))
 				g.requireRecords(damaged, 0, data, []byte("after"))
