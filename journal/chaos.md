@@ -46,7 +46,21 @@ No run lost, altered, duplicated or reordered an acknowledged record.
   reads go to every replica. This was reasoned, not observed.
 - **A clean `verify` means that a rebuild is over.** Three runs failed the final `fsck` because the node still kept a
   lost store's files, as it must until it hears that all groups have replaced that store. The run now waits for
-  their removal, which also checks that it happens. `fsck` still calls such files orphans, while `verify` does not.
+  their removal, which also checks that it happens. `fsck` called such files orphans until it got `retained_count`.
+
+## Review of the wait for a lost store's removal
+
+The wait changed a test that had failed, so it was checked apart from its author, by reading the commits.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| 0d33e96 | Waits up to 60 s after each rebuild. | As strict. The former test was wrong, since the design requires keeping those files. The final `fsck` still allows no orphan, and the wait is a new liveness check. |
+| 0b1bafe | Waits only before the final `fsck`, and also for `lost-*/`. | As strict for safety, weaker for liveness. A removal that hung passed if that node was later wiped or restored, or if a restart released it. |
+| 09ea246 | `TestSeededRun` runs 9 crashes instead of 15. | Weaker, and the commit message does not mention it. |
+
+The wait now precedes every fault that replaces a disk and ends every run. It also follows half of the rebuilds at once,
+so both a removal without a restart and faults during a removal occur. The final `fsck` allows no retained file either,
+and the test has its 15 crashes back.
 
 ## The checks can fail
 

@@ -86,7 +86,7 @@ func (m *member) checkCrashImage() error {
 	}
 	m.report.update(func() {
 		m.report.CrashImageCount++
-		m.report.CrashOrphanCount += result.OrphanCount + result.StagedCount
+		m.report.CrashOrphanCount += result.OrphanCount + result.StagedCount + result.RetainedCount
 	})
 	return nil
 }
@@ -99,7 +99,7 @@ func (m *member) checkDirectory(allowOrphans bool) (*node.FsckReport, error) {
 	}
 	m.report.update(func() { m.report.DriftBytes += result.DriftBytes })
 	hasOnlyOrphans := uint64(len(result.Errors)) <= result.OrphanCount && result.DanglingCount+result.DamagedCount+result.DriftBytes == 0
-	if !hasOnlyOrphans || result.OrphanCount > 0 && !allowOrphans {
+	if !hasOnlyOrphans || result.OrphanCount+result.RetainedCount > 0 && !allowOrphans {
 		return nil, fmt.Errorf("fsck of node %d: %+v", m.Index, *result)
 	}
 	return result, nil
@@ -107,7 +107,6 @@ func (m *member) checkDirectory(allowOrphans bool) (*node.FsckReport, error) {
 
 // waitUntilLostStoreRemoved checks that the node deletes the files of a lost
 // store, which it keeps until it hears that every group has replaced that store.
-// Only the final check waits, so that faults also strike during that removal.
 func (m *member) waitUntilLostStoreRemoved(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, livenessTimeout)
 	defer cancel()

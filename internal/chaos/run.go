@@ -138,7 +138,7 @@ func (r *runner) checkFinalState(ctx context.Context) error {
 		return errors.Join(verifyError, err)
 	}
 	if verifyError == nil {
-		verifyError = r.stopAndCheckDisks(ctx)
+		verifyError = r.stopAndCheckDisks()
 	}
 	for _, g := range r.workload.groups {
 		r.report.addViolations(g.history.Check()...)
@@ -147,12 +147,7 @@ func (r *runner) checkFinalState(ctx context.Context) error {
 }
 
 // stopAndCheckDisks checks that after a graceful stop the files equal the references.
-func (r *runner) stopAndCheckDisks(ctx context.Context) error {
-	for _, m := range r.members {
-		if err := m.waitUntilLostStoreRemoved(ctx); err != nil {
-			return err
-		}
-	}
+func (r *runner) stopAndCheckDisks() error {
 	errs := make(chan error)
 	for _, m := range r.members {
 		go func() {

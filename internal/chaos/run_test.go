@@ -37,7 +37,7 @@ func requireCleanRun(t *testing.T, config Config) *Report {
 
 func TestSeededRun(t *testing.T) {
 	config := newTestConfig(t)
-	config.Duration, config.CrashCount = 0, 9
+	config.Duration, config.CrashCount = 0, 15
 	report := requireCleanRun(t, config)
 	require.GreaterOrEqual(t, report.CrashCount, config.CrashCount)
 	require.Positive(t, report.CrashImageCount)

@@ -121,6 +121,12 @@ func (r *runner) checkCluster(ctx context.Context, random *rand.Rand) error {
 	if err := r.waitUntilVerified(ctx, false); err != nil {
 		return err
 	}
+	// This precedes every fault that replaces a disk, which would erase the evidence.
+	for _, m := range r.members {
+		if err := m.waitUntilLostStoreRemoved(ctx); err != nil {
+			return err
+		}
+	}
 	return r.measureFileRemoval(ctx, random)
 }
 
@@ -169,6 +175,10 @@ func (e *episode) waitForRebuild(ctx context.Context) error {
 	e.report.Rebuild.addSample(time.Since(startTime))
 	err := e.checkStoreIDs(ctx)
 	e.target.isDamaged = false
+	// Waiting shows that the removal needs no restart. Otherwise the next faults strike during it.
+	if err == nil && e.random.IntN(2) == 0 {
+		return e.target.waitUntilLostStoreRemoved(ctx)
+	}
 	return err
 }
 
