@@ -66,10 +66,37 @@ Each mutation was applied with `go test -overlay` and run against `TestPowerLoss
 | Overwrite keeps the old side bytes in the size | 6 |
 | No `orderedMarkerFS` | 2 |
 
+## Spare files were invisible to it
+
+Spares and stepwise freeing (0dbeb5a, d61508b) need a link count and `ftruncate`. In memory the layer had neither, so
+the side store silently fell back to create and unlink: no crash-point enumeration and no simulation had ever
+overwritten or shortened a side file. On real files, as under `sidelog chaos`, only a spare that needed no shortening
+was reused. The same fallback hid `fallocate`, and the separate write of a partial last block.
+
+Writable files now offer those three calls as methods, and `Stat` gives a link count.
+`TestPowerLossAtEveryOperationOnSpares` enumerates five scenarios and requires the exact number of reused and shortened
+files, so a silent fallback fails it. The whole-node simulation requires reuse too (61 files in its default 24 seeds).
+Two new mutants, without the link count check and without the shortening, are caught. A first version also allocated
+the ballast this way, as a sparse file, and a restart on a full tmpfs then hung; the ballast keeps its small written form.
+
+Reading the four late speed changes found one defect, and no way to lose or alter data:
+
+| Question | Finding |
+|---|---|
+| The overwrite is durable and the rename is not | The old name returns with other bytes. It has no reference, so recovery removes it. A later reference to that name follows a directory sync. |
+| Clones, repairs and operators' hard links | The link count is read after the last pin is gone, and no new link can be made without a pin. |
+| Readers with a descriptor | Each holds a pin. A descriptor of a repaired file may see an overwrite, but every chunk is checked. Another program that has a dropped file open does see it change; `docs/storage.md` says so now. |
+| Another group's bytes | Every byte up to the declared size is written, and the rest is cut off. An upload of unknown size takes no spare. |
+| Removal within 10 s | A spare waits 3 s, and an unlink 5 s for the scheduler. That leaves 2 s for the disk. |
+| The rename succeeds, and both the open and the create after it fail (EMFILE) | **Defect:** the staged file stayed, uncounted, until a restart. Fixed, with `TestFailedReuseLeavesNoStagedFile`. |
+| Chunks outside the Go heap (2d1bc37) | Every user holds a reference until its system call or copy has ended, and gRPC copies in `Send`. The race detector does not see this memory, so only checksums would show a later mistake. |
+| Zeros ahead of the WAL (70a6790) | They start at the write offset and only beyond the file's size, so they cover no record. |
+| Failed WAL rotation (b1f7f96) | The store fails before Pebble sees the false success, each commit checks that afterwards, and the MANIFEST, markers and removals are frozen first. |
+
 ## Limits
 
-- Writable files expose no descriptor, so the `O_DIRECT`, `fallocate` and `ftruncate` paths of the side store do not run
-  on the layer.
+- `O_DIRECT` is emulated by its alignment rule alone. The kernel's direct writes run only in tests without the layer.
+- In memory, a file that existed before the layer started has no link count, so it is never reused as a spare.
 - Undo state dies with the process. After `kill -9` everything counts as durable, so "kill, restart, power loss" is tested
   only in process, where one layer outlives the store.
 - A sync of either directory makes a rename between two directories durable.
