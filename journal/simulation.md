@@ -39,10 +39,9 @@ ran with both fixes, which are in 065ae53, and all passed. So did those two seed
 
 ## Known and not fixed
 
-- If the sync of a background WAL rotation fails, Pebble panics on its own goroutine. The process ends without
-  `OnFatal`. That stops the store, as required, but not cleanly. The harness fails WAL syncs only during a commit.
 - A member that missed its group's creation cannot vote. Placement repeats the creation only while the group has its
-  first configuration; after that, the missing replica counts as a failure until a leader initialises it.
+  first configuration; after that, the missing replica counts as a failure until a leader initialises it. A vote
+  without a replica was not tried: 8949090 shows how such a member can help elect a leader that lacks records.
 
 ## Wrong alarms
 
@@ -54,3 +53,24 @@ vote request after a newer vote. The quiet check could begin between a heartbeat
 
 A checker can also hide code: the follower read after every turn made each follower count as serving readers, which
 disabled the lazy announcement of commits. One seed in five, and one scenario, now omit that read.
+
+## Whole nodes
+
+**Problem.** The simulation above replaces `node`, `transfer`, `transport` and the log writer, which hold most of the
+goroutines. `sidelog chaos` runs them, but in real time, and its failures do not replay.
+
+**Decision.** Three real nodes run in one `synctest` bubble (bfd1a8b). All requests and faults are drawn before the run,
+so no outcome changes a later draw. That alone does not replay, because Go's scheduler makes random choices.
+`internal/simulation/replay` (bc7b059) removes them with `go test -overlay` on the standard library: map seeds, `select`,
+simultaneous timers, preemption, mutex starvation mode and the order of context cancellation. It runs one seed per
+process, on one processor and without a collector. The edits depend on the Go version; `TestEditsMatchTheRuntime` fails
+when one no longer applies. Without a collector most CPU time goes to page faults (27 minutes user and 67 system for
+1,500 seeds on a busy machine), and one processor never runs two goroutines at once. Long runs therefore use both modes.
+
+A power loss takes the crash image and lets the old process run on with its output discarded, since a goroutine cannot
+be killed. A WAL rotation is never delayed: it holds a mutex, and virtual time stops while a goroutine waits for one.
+
+| Bug | Fix |
+|---|---|
+| A superseded fetch could claim the payload again before the upload that superseded it ran, without end. Seeds hung. | The claim is handed to the waiting upload (47a0870). |
+| Pebble panicked on its own goroutine when a WAL rotation failed. | The error stops the store instead (b1f7f96). |

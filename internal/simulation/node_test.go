@@ -69,8 +69,7 @@ type process struct {
 	commitStart time.Duration
 	// crashPoint, if set, is the operation of the next commit before which power is lost.
 	crashPoint faultfs.Operation
-	// failsWALSync makes the next commit's WAL sync fail. Pebble panics if the sync
-	// of a background WAL rotation fails, so the rule must not be active between commits.
+	// failsWALSync makes the next commit's WAL sync fail.
 	failsWALSync bool
 	// hasFailed means that a directory sync has stopped the side store, which stops the node.
 	hasFailed atomic.Bool
