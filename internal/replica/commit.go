@@ -53,15 +53,20 @@ func (r *replica) receiveCommit(envelope *Envelope) {
 	r.step(m)
 }
 
-// sweepLeader sends each follower a heartbeat. For a follower that has the whole
+// sweepLeader sends each follower a heartbeat. If every live follower has the whole
 // log it bypasses Raft and needs no response, which makes an idle group cheap. A
 // follower in a later term still responds, and so deposes this leader.
 func (r *replica) sweepLeader() {
-	lastIndex := r.log.GetLast().Index
+	lastIndex, needsRaft := r.log.GetLast().Index, false
 	for i := range r.leader.followers {
 		f := &r.leader.followers[i]
 		f.isWoken = f.isWoken || f.isBlocked || min(f.match, f.commit, r.commit) < lastIndex
-		if !f.isWoken && r.set.Host.GetStore(f.storeID).Live {
+		needsRaft = needsRaft || (f.isWoken && r.set.Host.GetStore(f.storeID).Live)
+	}
+	for i := range r.leader.followers {
+		if f := &r.leader.followers[i]; needsRaft {
+			f.isWoken = true // Raft's heartbeat goes to all followers.
+		} else if r.set.Host.GetStore(f.storeID).Live {
 			m := r.prepareMessage(f.replicaID)
 			m.Type, m.Commit, m.Context = &heartbeatType, &r.commit, unansweredContext
 			r.send(m)

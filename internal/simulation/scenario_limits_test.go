@@ -112,3 +112,12 @@ func TestFollowersLearnTheLastCommitOfABurst(t *testing.T) {
 		s.runUntil(2*replica.TickInterval, s.findDivergence)
 	})
 }
+
+func TestSweepSendsOneHeartbeatToEachFollowerWhileOneIsBlocked(t *testing.T) {
+	runScenario(t, 3, 3, func(t *testing.T, s *scenario) {
+		s.fillDisk(s.node3, exhaustedFreeBytes)
+		s.commitAppend(s.node1)
+		s.runFor(stepTimeout)
+		require.Equal(t, 2, s.countDuring("MsgHeartbeat", func() { s.runFor(sweepInterval) }))
+	})
+}
