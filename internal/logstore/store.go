@@ -71,6 +71,8 @@ type Store struct {
 	db      *pebble.DB
 	failure atomic.Pointer[error]
 	history history
+	// batch is reused by every commit, so that its buffer grows only once.
+	batch *pebble.Batch
 	// pebbleContext ends with the first error that Pebble considers fatal.
 	pebbleContext context.Context
 	stopPebble    context.CancelCauseFunc
@@ -88,7 +90,7 @@ func Open(config Config) (*Store, error) {
 		}
 		return nil, fmt.Errorf("open main store %s: %w", path, markDamage(err))
 	}
-	s.db = db
+	s.db, s.batch = db, db.NewBatch(pebble.WithMaxRetainedSizeBytes(maxBatchBytes))
 	err = s.loadHistory()
 	if err == nil && !config.ReadOnly {
 		err = s.recordBoot()

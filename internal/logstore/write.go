@@ -154,8 +154,8 @@ func (s *Store) commitBatch(writes []*Write, advanceStamp bool) error {
 	if err := s.getFailure(); err != nil {
 		return err
 	}
-	batch := s.db.NewBatch()
-	defer batch.Close()
+	batch := s.batch
+	batch.Reset()
 	for _, write := range writes {
 		if err := s.encodeExpiredKeys(batch, write); err != nil {
 			return s.fail(err)
