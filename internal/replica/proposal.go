@@ -76,6 +76,7 @@ type sequencer struct {
 	entry      pb.Entry
 	entryBytes int
 	members    []*proposal
+	buffer     []byte
 	// sequencedBytes is the log size of what this sequencer added, which the log does not hold yet.
 	sequencedBytes uint64
 	// yieldTo, if set, is the fitness that a refused request needs of a leader.
@@ -87,11 +88,12 @@ func (r *replica) proposeQueued() {
 	if len(leader.queue) == 0 || leader.tail == nil || leader.transferee != 0 {
 		return
 	}
-	s := sequencer{replica: r, tail: leader.tail, timeUnixMs: r.set.Host.Now().UnixMilli()}
+	s := &r.set.sequencer
+	s.replica, s.tail, s.timeUnixMs, s.sequencedBytes, s.yieldTo = r, leader.tail, r.set.Host.Now().UnixMilli(), 0, fitnessDead
 	hasQuorum := r.hasLiveQuorum()
 	for _, p := range leader.queue {
 		if hasQuorum {
-			p.request.sequence(&s, p)
+			p.request.sequence(s, p)
 		} else {
 			r.finish(p, api.Refusedf(api.Code_CODE_UNAVAILABLE, "group %s has no reachable majority", r.getTarget()))
 		}
@@ -111,12 +113,22 @@ func (s *sequencer) proposeEntry() {
 		return
 	}
 	s.entry.TimeUnixMs = s.timeUnixMs
-	data, err := s.entry.MarshalVT()
-	if err != nil {
+	s.recordProposed(s.raft.Propose(s.encodeEntry()))
+	clear(s.entry.Batches)
+	s.entry.Payload, s.entry.Batches, s.entry.Command, s.entryBytes = nil, s.entry.Batches[:0], nil, 0
+}
+
+// encodeEntry returns bytes that are valid until the next call. Raft copies a proposal.
+func (s *sequencer) encodeEntry() []byte {
+	sizeBytes := s.entry.SizeVT()
+	data := slices.Grow(s.buffer, sizeBytes)[:sizeBytes]
+	if _, err := s.entry.MarshalToSizedBufferVT(data); err != nil {
 		panic(fmt.Sprintf("encode entry of group %s: %v", s.getTarget(), err))
 	}
-	s.recordProposed(s.raft.Propose(data))
-	s.entry.Payload, s.entry.Batches, s.entry.Command, s.entryBytes = nil, s.entry.Batches[:0], nil, 0
+	if sizeBytes <= 2*maxEntryBytes {
+		s.buffer = data[:0]
+	}
+	return data
 }
 
 // recordProposed handles Raft's answer to the proposal of s.members. Raft
@@ -134,6 +146,7 @@ func (s *sequencer) recordProposed(err error) {
 		p.index, p.term = s.leader.lastIndex, s.term
 		s.proposed = append(s.proposed, p)
 	}
+	clear(s.members)
 	s.members = s.members[:0]
 }
 

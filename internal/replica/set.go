@@ -51,6 +51,8 @@ type Set struct {
 	outgoing     Envelope
 	signal       raftpb.Message
 	signalTarget uint64
+	// sequencer is reused for every replica.
+	sequencer sequencer
 	// pendingBytes is the size of the proposals that await an answer.
 	pendingBytes int
 	recent       recentEntries
