@@ -60,6 +60,13 @@ func (r *Raw) Len() int { return r.buffers.Len() }
 // Decode unmarshals the message into a protobuf message.
 func (r *Raw) Decode(message any) error { return Codec{}.Unmarshal(r.buffers, message) }
 
+// Borrow passes use the encoded message, which is valid only during the call.
+func (r *Raw) Borrow(use func(encoded []byte) error) error {
+	buffer := r.buffers.MaterializeToBuffer(Pool{})
+	defer buffer.Free()
+	return use(buffer.ReadOnlyData())
+}
+
 // CopyBytes returns the encoded message in a new slice.
 func (r *Raw) CopyBytes() []byte { return r.buffers.Materialize() }
 

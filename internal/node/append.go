@@ -13,6 +13,7 @@ import (
 
 // Append appends one atomic batch of inline records. done runs once, possibly on
 // a Raft worker, and must not block. Appends to a group keep the order of the calls.
+// It does not retain request.Records.
 func (n *Node) Append(request *api.AppendRequest, done func(*api.AppendResponse)) {
 	requestID := request.RequestId
 	finish := func(result *replica.Append, err *api.Error) {

@@ -13,12 +13,14 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/api/codec"
 	"github.com/milvale/sidelog/internal/security"
 )
 
@@ -54,33 +56,63 @@ func (l *logService) AppendStream(stream api.Log_AppendStreamServer) error {
 		service: l, stream: stream, caller: getSession(stream.Context()),
 		budget: semaphore.NewWeighted(maxStreamAppendBytes), ready: make(chan struct{}, 1),
 	}
-	go func() { s.close(s.receiveRequests()) }()
+	go func() {
+		if err := s.receiveRequests(); !errors.Is(err, io.EOF) {
+			s.close(err)
+		} else {
+			s.close(nil)
+		}
+	}()
 	return s.sendResponses()
 }
 
+// receiveRequests returns io.EOF once no further request is to be accepted.
 func (s *appendStream) receiveRequests() error {
+	var message codec.Raw
 	for {
-		message, err := s.stream.Recv()
-		if errors.Is(err, io.EOF) {
-			return nil
+		if err := s.stream.RecvMsg(&message); err != nil {
+			return err
 		}
+		err := message.Borrow(s.startRequests)
+		message.Free()
 		if err != nil {
 			return err
 		}
-		if !s.acceptRequests(len(message.Requests)) {
-			return nil
+	}
+}
+
+// startRequests decodes an AppendRequests in place, because the node copies inline records anyway.
+func (s *appendStream) startRequests(encoded []byte) error {
+	var message api.AppendRequests
+	if err := message.UnmarshalVTUnsafe(encoded); err != nil {
+		return api.Unknownf(api.Code_CODE_INVALID_ARGUMENT, "decode AppendRequests of %d bytes: %v", len(encoded), err)
+	}
+	if !s.acceptRequests(len(message.Requests)) {
+		return io.EOF
+	}
+	receiveTime := time.Now()
+	for index, request := range message.Requests {
+		// One latency sample per message keeps the clock off the per-request path.
+		var sampleTime *time.Time
+		if index == len(message.Requests)-1 {
+			sampleTime = &receiveTime
 		}
-		receiveTime := time.Now()
-		for index, request := range message.Requests {
-			// One latency sample per message keeps the clock off the per-request path.
-			var sampleTime *time.Time
-			if index == len(message.Requests)-1 {
-				sampleTime = &receiveTime
-			}
-			if err := s.startRequest(request, sampleTime); err != nil {
-				return err
-			}
+		detachRequest(request)
+		if err := s.startRequest(request, sampleTime); err != nil {
+			return err
 		}
+	}
+	return nil
+}
+
+// detachRequest copies the parts of request that are read after startAppend has returned.
+func detachRequest(request *api.AppendRequest) {
+	request.Group = strings.Clone(request.Group)
+	if options := request.Options; options != nil {
+		options.IdempotencyKey = strings.Clone(options.IdempotencyKey)
+	}
+	if isSideloaded(request) {
+		request.Records[0] = request.Records[0].CloneVT()
 	}
 }
 

@@ -69,9 +69,13 @@ func measureAppend(request *api.AppendRequest) (costBytes int64, err error) {
 	return int64(requestOverheadBytes + keyBytes + len(request.Records)*recordOverheadBytes + sizeBytes), nil
 }
 
+func isSideloaded(request *api.AppendRequest) bool {
+	return len(request.Records) == 1 && len(request.Records[0].Data) >= api.SideloadThresholdBytes
+}
+
 // startAppend passes request to the node without blocking. done runs exactly once.
 func (l *logService) startAppend(ctx context.Context, request *api.AppendRequest, done func(*api.AppendResponse)) {
-	if len(request.Records) != 1 || len(request.Records[0].Data) < api.SideloadThresholdBytes {
+	if !isSideloaded(request) {
 		l.node.Append(request, done)
 		return
 	}
