@@ -22,6 +22,8 @@ const (
 	MaxProducerWindow = 64
 	// MaxCursors limits the cursors of one group.
 	MaxCursors = 256
+	// MaxSkipOffset limits Skip.to_offset, so that offsets cannot overflow.
+	MaxSkipOffset uint64 = 1 << 62
 	// DigestBytes is the length of a digest.
 	DigestBytes = 16
 	// UploadIDBytes is the length of an upload ID.

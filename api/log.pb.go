@@ -1753,6 +1753,7 @@ type CommandRequest struct {
 	//	*CommandRequest_Fence
 	//	*CommandRequest_Seal
 	//	*CommandRequest_SetRetention
+	//	*CommandRequest_Skip
 	Command       isCommandRequest_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1863,6 +1864,15 @@ func (x *CommandRequest) GetSetRetention() *Retention {
 	return nil
 }
 
+func (x *CommandRequest) GetSkip() *Skip {
+	if x != nil {
+		if x, ok := x.Command.(*CommandRequest_Skip); ok {
+			return x.Skip
+		}
+	}
+	return nil
+}
+
 type isCommandRequest_Command interface {
 	isCommandRequest_Command()
 }
@@ -1891,6 +1901,10 @@ type CommandRequest_SetRetention struct {
 	SetRetention *Retention `protobuf:"bytes,8,opt,name=set_retention,json=setRetention,proto3,oneof"`
 }
 
+type CommandRequest_Skip struct {
+	Skip *Skip `protobuf:"bytes,9,opt,name=skip,proto3,oneof"`
+}
+
 func (*CommandRequest_Truncate) isCommandRequest_Command() {}
 
 func (*CommandRequest_SetCursor) isCommandRequest_Command() {}
@@ -1903,6 +1917,54 @@ func (*CommandRequest_Seal) isCommandRequest_Command() {}
 
 func (*CommandRequest_SetRetention) isCommandRequest_Command() {}
 
+func (*CommandRequest_Skip) isCommandRequest_Command() {}
+
+// Skip moves a group that holds no records forward, as if the records below
+// to_offset had been appended and truncated with force.
+type Skip struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ToOffset      uint64                 `protobuf:"varint,1,opt,name=to_offset,json=toOffset,proto3" json:"to_offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Skip) Reset() {
+	*x = Skip{}
+	mi := &file_api_log_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Skip) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Skip) ProtoMessage() {}
+
+func (x *Skip) ProtoReflect() protoreflect.Message {
+	mi := &file_api_log_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Skip.ProtoReflect.Descriptor instead.
+func (*Skip) Descriptor() ([]byte, []int) {
+	return file_api_log_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Skip) GetToOffset() uint64 {
+	if x != nil {
+		return x.ToOffset
+	}
+	return 0
+}
+
 type Truncate struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	BeforeOffset uint64                 `protobuf:"varint,1,opt,name=before_offset,json=beforeOffset,proto3" json:"before_offset,omitempty"`
@@ -1914,7 +1976,7 @@ type Truncate struct {
 
 func (x *Truncate) Reset() {
 	*x = Truncate{}
-	mi := &file_api_log_proto_msgTypes[25]
+	mi := &file_api_log_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1926,7 +1988,7 @@ func (x *Truncate) String() string {
 func (*Truncate) ProtoMessage() {}
 
 func (x *Truncate) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[25]
+	mi := &file_api_log_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1939,7 +2001,7 @@ func (x *Truncate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Truncate.ProtoReflect.Descriptor instead.
 func (*Truncate) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{25}
+	return file_api_log_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Truncate) GetBeforeOffset() uint64 {
@@ -1973,7 +2035,7 @@ type SetCursor struct {
 
 func (x *SetCursor) Reset() {
 	*x = SetCursor{}
-	mi := &file_api_log_proto_msgTypes[26]
+	mi := &file_api_log_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1985,7 +2047,7 @@ func (x *SetCursor) String() string {
 func (*SetCursor) ProtoMessage() {}
 
 func (x *SetCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[26]
+	mi := &file_api_log_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1998,7 +2060,7 @@ func (x *SetCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCursor.ProtoReflect.Descriptor instead.
 func (*SetCursor) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{26}
+	return file_api_log_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SetCursor) GetName() string {
@@ -2038,7 +2100,7 @@ type DeleteCursor struct {
 
 func (x *DeleteCursor) Reset() {
 	*x = DeleteCursor{}
-	mi := &file_api_log_proto_msgTypes[27]
+	mi := &file_api_log_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2050,7 +2112,7 @@ func (x *DeleteCursor) String() string {
 func (*DeleteCursor) ProtoMessage() {}
 
 func (x *DeleteCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[27]
+	mi := &file_api_log_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2063,7 +2125,7 @@ func (x *DeleteCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCursor.ProtoReflect.Descriptor instead.
 func (*DeleteCursor) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{27}
+	return file_api_log_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DeleteCursor) GetName() string {
@@ -2087,7 +2149,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_api_log_proto_msgTypes[28]
+	mi := &file_api_log_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2099,7 +2161,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[28]
+	mi := &file_api_log_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2112,7 +2174,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{28}
+	return file_api_log_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Fence) GetEpoch() uint64 {
@@ -2140,7 +2202,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_api_log_proto_msgTypes[29]
+	mi := &file_api_log_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2152,7 +2214,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[29]
+	mi := &file_api_log_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2165,7 +2227,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{29}
+	return file_api_log_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Seal) GetEpoch() uint64 {
@@ -2194,7 +2256,7 @@ type Retention struct {
 
 func (x *Retention) Reset() {
 	*x = Retention{}
-	mi := &file_api_log_proto_msgTypes[30]
+	mi := &file_api_log_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2206,7 +2268,7 @@ func (x *Retention) String() string {
 func (*Retention) ProtoMessage() {}
 
 func (x *Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[30]
+	mi := &file_api_log_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2219,7 +2281,7 @@ func (x *Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retention.ProtoReflect.Descriptor instead.
 func (*Retention) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{30}
+	return file_api_log_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Retention) GetUseClusterDefault() bool {
@@ -2268,7 +2330,7 @@ type GetGroupRequest struct {
 
 func (x *GetGroupRequest) Reset() {
 	*x = GetGroupRequest{}
-	mi := &file_api_log_proto_msgTypes[31]
+	mi := &file_api_log_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2280,7 +2342,7 @@ func (x *GetGroupRequest) String() string {
 func (*GetGroupRequest) ProtoMessage() {}
 
 func (x *GetGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[31]
+	mi := &file_api_log_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2293,7 +2355,7 @@ func (x *GetGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGroupRequest.ProtoReflect.Descriptor instead.
 func (*GetGroupRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{31}
+	return file_api_log_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetGroupRequest) GetGroup() string {
@@ -2327,7 +2389,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_api_log_proto_msgTypes[32]
+	mi := &file_api_log_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2339,7 +2401,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[32]
+	mi := &file_api_log_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2352,7 +2414,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{32}
+	return file_api_log_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Cursor) GetName() string {
@@ -2397,7 +2459,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_api_log_proto_msgTypes[33]
+	mi := &file_api_log_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2409,7 +2471,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[33]
+	mi := &file_api_log_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2422,7 +2484,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{33}
+	return file_api_log_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GroupStatus) GetGroup() string {
@@ -2678,7 +2740,7 @@ const file_api_log_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12,\n" +
 	"\x04page\x18\x03 \x01(\v2\x18.sidelog.v1.ReadResponseR\x04page\x12'\n" +
-	"\x05error\x18\x04 \x01(\v2\x11.sidelog.v1.ErrorR\x05error\"\x8a\x03\n" +
+	"\x05error\x18\x04 \x01(\v2\x11.sidelog.v1.ErrorR\x05error\"\xb2\x03\n" +
 	"\x0eCommandRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x122\n" +
@@ -2688,8 +2750,11 @@ const file_api_log_proto_rawDesc = "" +
 	"\rdelete_cursor\x18\x05 \x01(\v2\x18.sidelog.v1.DeleteCursorH\x00R\fdeleteCursor\x12)\n" +
 	"\x05fence\x18\x06 \x01(\v2\x11.sidelog.v1.FenceH\x00R\x05fence\x12&\n" +
 	"\x04seal\x18\a \x01(\v2\x10.sidelog.v1.SealH\x00R\x04seal\x12<\n" +
-	"\rset_retention\x18\b \x01(\v2\x15.sidelog.v1.RetentionH\x00R\fsetRetentionB\t\n" +
-	"\acommand\"E\n" +
+	"\rset_retention\x18\b \x01(\v2\x15.sidelog.v1.RetentionH\x00R\fsetRetention\x12&\n" +
+	"\x04skip\x18\t \x01(\v2\x10.sidelog.v1.SkipH\x00R\x04skipB\t\n" +
+	"\acommand\"#\n" +
+	"\x04Skip\x12\x1b\n" +
+	"\tto_offset\x18\x01 \x01(\x04R\btoOffset\"E\n" +
 	"\bTruncate\x12#\n" +
 	"\rbefore_offset\x18\x01 \x01(\x04R\fbeforeOffset\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\"p\n" +
@@ -2770,7 +2835,7 @@ func file_api_log_proto_rawDescGZIP() []byte {
 }
 
 var file_api_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_log_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_api_log_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_api_log_proto_goTypes = []any{
 	(Consistency)(0),           // 0: sidelog.v1.Consistency
 	(*NewRecord)(nil),          // 1: sidelog.v1.NewRecord
@@ -2798,23 +2863,24 @@ var file_api_log_proto_goTypes = []any{
 	(*SubscribeResponse)(nil),  // 23: sidelog.v1.SubscribeResponse
 	(*SubscribeEvent)(nil),     // 24: sidelog.v1.SubscribeEvent
 	(*CommandRequest)(nil),     // 25: sidelog.v1.CommandRequest
-	(*Truncate)(nil),           // 26: sidelog.v1.Truncate
-	(*SetCursor)(nil),          // 27: sidelog.v1.SetCursor
-	(*DeleteCursor)(nil),       // 28: sidelog.v1.DeleteCursor
-	(*Fence)(nil),              // 29: sidelog.v1.Fence
-	(*Seal)(nil),               // 30: sidelog.v1.Seal
-	(*Retention)(nil),          // 31: sidelog.v1.Retention
-	(*GetGroupRequest)(nil),    // 32: sidelog.v1.GetGroupRequest
-	(*Cursor)(nil),             // 33: sidelog.v1.Cursor
-	(*GroupStatus)(nil),        // 34: sidelog.v1.GroupStatus
-	(*Error)(nil),              // 35: sidelog.v1.Error
-	(*Snapshot)(nil),           // 36: sidelog.v1.Snapshot
+	(*Skip)(nil),               // 26: sidelog.v1.Skip
+	(*Truncate)(nil),           // 27: sidelog.v1.Truncate
+	(*SetCursor)(nil),          // 28: sidelog.v1.SetCursor
+	(*DeleteCursor)(nil),       // 29: sidelog.v1.DeleteCursor
+	(*Fence)(nil),              // 30: sidelog.v1.Fence
+	(*Seal)(nil),               // 31: sidelog.v1.Seal
+	(*Retention)(nil),          // 32: sidelog.v1.Retention
+	(*GetGroupRequest)(nil),    // 33: sidelog.v1.GetGroupRequest
+	(*Cursor)(nil),             // 34: sidelog.v1.Cursor
+	(*GroupStatus)(nil),        // 35: sidelog.v1.GroupStatus
+	(*Error)(nil),              // 36: sidelog.v1.Error
+	(*Snapshot)(nil),           // 37: sidelog.v1.Snapshot
 }
 var file_api_log_proto_depIdxs = []int32{
 	2,  // 0: sidelog.v1.AppendOptions.producer:type_name -> sidelog.v1.Producer
 	1,  // 1: sidelog.v1.AppendRequest.records:type_name -> sidelog.v1.NewRecord
 	3,  // 2: sidelog.v1.AppendRequest.options:type_name -> sidelog.v1.AppendOptions
-	35, // 3: sidelog.v1.AppendResponse.error:type_name -> sidelog.v1.Error
+	36, // 3: sidelog.v1.AppendResponse.error:type_name -> sidelog.v1.Error
 	4,  // 4: sidelog.v1.AppendRequests.requests:type_name -> sidelog.v1.AppendRequest
 	5,  // 5: sidelog.v1.AppendResponses.responses:type_name -> sidelog.v1.AppendResponse
 	9,  // 6: sidelog.v1.UploadRequest.header:type_name -> sidelog.v1.UploadHeader
@@ -2832,40 +2898,41 @@ var file_api_log_proto_depIdxs = []int32{
 	18, // 18: sidelog.v1.SubscribeRequest.add:type_name -> sidelog.v1.ReadRequest
 	24, // 19: sidelog.v1.SubscribeResponse.events:type_name -> sidelog.v1.SubscribeEvent
 	19, // 20: sidelog.v1.SubscribeEvent.page:type_name -> sidelog.v1.ReadResponse
-	35, // 21: sidelog.v1.SubscribeEvent.error:type_name -> sidelog.v1.Error
-	26, // 22: sidelog.v1.CommandRequest.truncate:type_name -> sidelog.v1.Truncate
-	27, // 23: sidelog.v1.CommandRequest.set_cursor:type_name -> sidelog.v1.SetCursor
-	28, // 24: sidelog.v1.CommandRequest.delete_cursor:type_name -> sidelog.v1.DeleteCursor
-	29, // 25: sidelog.v1.CommandRequest.fence:type_name -> sidelog.v1.Fence
-	30, // 26: sidelog.v1.CommandRequest.seal:type_name -> sidelog.v1.Seal
-	31, // 27: sidelog.v1.CommandRequest.set_retention:type_name -> sidelog.v1.Retention
-	0,  // 28: sidelog.v1.GetGroupRequest.consistency:type_name -> sidelog.v1.Consistency
-	33, // 29: sidelog.v1.GroupStatus.cursors:type_name -> sidelog.v1.Cursor
-	36, // 30: sidelog.v1.GroupStatus.snapshot:type_name -> sidelog.v1.Snapshot
-	31, // 31: sidelog.v1.GroupStatus.retention:type_name -> sidelog.v1.Retention
-	4,  // 32: sidelog.v1.Log.Append:input_type -> sidelog.v1.AppendRequest
-	6,  // 33: sidelog.v1.Log.AppendStream:input_type -> sidelog.v1.AppendRequests
-	8,  // 34: sidelog.v1.Log.Upload:input_type -> sidelog.v1.UploadRequest
-	15, // 35: sidelog.v1.Log.LookupKey:input_type -> sidelog.v1.LookupKeyRequest
-	18, // 36: sidelog.v1.Log.Read:input_type -> sidelog.v1.ReadRequest
-	20, // 37: sidelog.v1.Log.ReadRecord:input_type -> sidelog.v1.ReadRecordRequest
-	22, // 38: sidelog.v1.Log.Subscribe:input_type -> sidelog.v1.SubscribeRequest
-	25, // 39: sidelog.v1.Log.Execute:input_type -> sidelog.v1.CommandRequest
-	32, // 40: sidelog.v1.Log.GetGroup:input_type -> sidelog.v1.GetGroupRequest
-	5,  // 41: sidelog.v1.Log.Append:output_type -> sidelog.v1.AppendResponse
-	7,  // 42: sidelog.v1.Log.AppendStream:output_type -> sidelog.v1.AppendResponses
-	12, // 43: sidelog.v1.Log.Upload:output_type -> sidelog.v1.UploadResponse
-	16, // 44: sidelog.v1.Log.LookupKey:output_type -> sidelog.v1.LookupKeyResponse
-	19, // 45: sidelog.v1.Log.Read:output_type -> sidelog.v1.ReadResponse
-	21, // 46: sidelog.v1.Log.ReadRecord:output_type -> sidelog.v1.ReadRecordResponse
-	23, // 47: sidelog.v1.Log.Subscribe:output_type -> sidelog.v1.SubscribeResponse
-	34, // 48: sidelog.v1.Log.Execute:output_type -> sidelog.v1.GroupStatus
-	34, // 49: sidelog.v1.Log.GetGroup:output_type -> sidelog.v1.GroupStatus
-	41, // [41:50] is the sub-list for method output_type
-	32, // [32:41] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	36, // 21: sidelog.v1.SubscribeEvent.error:type_name -> sidelog.v1.Error
+	27, // 22: sidelog.v1.CommandRequest.truncate:type_name -> sidelog.v1.Truncate
+	28, // 23: sidelog.v1.CommandRequest.set_cursor:type_name -> sidelog.v1.SetCursor
+	29, // 24: sidelog.v1.CommandRequest.delete_cursor:type_name -> sidelog.v1.DeleteCursor
+	30, // 25: sidelog.v1.CommandRequest.fence:type_name -> sidelog.v1.Fence
+	31, // 26: sidelog.v1.CommandRequest.seal:type_name -> sidelog.v1.Seal
+	32, // 27: sidelog.v1.CommandRequest.set_retention:type_name -> sidelog.v1.Retention
+	26, // 28: sidelog.v1.CommandRequest.skip:type_name -> sidelog.v1.Skip
+	0,  // 29: sidelog.v1.GetGroupRequest.consistency:type_name -> sidelog.v1.Consistency
+	34, // 30: sidelog.v1.GroupStatus.cursors:type_name -> sidelog.v1.Cursor
+	37, // 31: sidelog.v1.GroupStatus.snapshot:type_name -> sidelog.v1.Snapshot
+	32, // 32: sidelog.v1.GroupStatus.retention:type_name -> sidelog.v1.Retention
+	4,  // 33: sidelog.v1.Log.Append:input_type -> sidelog.v1.AppendRequest
+	6,  // 34: sidelog.v1.Log.AppendStream:input_type -> sidelog.v1.AppendRequests
+	8,  // 35: sidelog.v1.Log.Upload:input_type -> sidelog.v1.UploadRequest
+	15, // 36: sidelog.v1.Log.LookupKey:input_type -> sidelog.v1.LookupKeyRequest
+	18, // 37: sidelog.v1.Log.Read:input_type -> sidelog.v1.ReadRequest
+	20, // 38: sidelog.v1.Log.ReadRecord:input_type -> sidelog.v1.ReadRecordRequest
+	22, // 39: sidelog.v1.Log.Subscribe:input_type -> sidelog.v1.SubscribeRequest
+	25, // 40: sidelog.v1.Log.Execute:input_type -> sidelog.v1.CommandRequest
+	33, // 41: sidelog.v1.Log.GetGroup:input_type -> sidelog.v1.GetGroupRequest
+	5,  // 42: sidelog.v1.Log.Append:output_type -> sidelog.v1.AppendResponse
+	7,  // 43: sidelog.v1.Log.AppendStream:output_type -> sidelog.v1.AppendResponses
+	12, // 44: sidelog.v1.Log.Upload:output_type -> sidelog.v1.UploadResponse
+	16, // 45: sidelog.v1.Log.LookupKey:output_type -> sidelog.v1.LookupKeyResponse
+	19, // 46: sidelog.v1.Log.Read:output_type -> sidelog.v1.ReadResponse
+	21, // 47: sidelog.v1.Log.ReadRecord:output_type -> sidelog.v1.ReadRecordResponse
+	23, // 48: sidelog.v1.Log.Subscribe:output_type -> sidelog.v1.SubscribeResponse
+	35, // 49: sidelog.v1.Log.Execute:output_type -> sidelog.v1.GroupStatus
+	35, // 50: sidelog.v1.Log.GetGroup:output_type -> sidelog.v1.GroupStatus
+	42, // [42:51] is the sub-list for method output_type
+	33, // [33:42] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_api_log_proto_init() }
@@ -2895,6 +2962,7 @@ func file_api_log_proto_init() {
 		(*CommandRequest_Fence)(nil),
 		(*CommandRequest_Seal)(nil),
 		(*CommandRequest_SetRetention)(nil),
+		(*CommandRequest_Skip)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2902,7 +2970,7 @@ func file_api_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_log_proto_rawDesc), len(file_api_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

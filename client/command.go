@@ -13,6 +13,12 @@ func (g *Group) Truncate(ctx context.Context, beforeOffset uint64, force bool) (
 		Truncate: &api.Truncate{BeforeOffset: beforeOffset, Force: force}}})
 }
 
+// Skip makes toOffset the first and next offset of a group that holds no records.
+// It changes nothing if the first offset is at least toOffset.
+func (g *Group) Skip(ctx context.Context, toOffset uint64) (*api.GroupStatus, error) {
+	return g.execute(ctx, &api.CommandRequest{Command: &api.CommandRequest_Skip{Skip: &api.Skip{ToOffset: toOffset}}})
+}
+
 // SetCursor creates a cursor or advances it to offset, the next record that its
 // consumer needs. It never moves a cursor backwards.
 func (g *Group) SetCursor(ctx context.Context, name string, offset uint64) (*api.GroupStatus, error) {

@@ -116,27 +116,22 @@ func (r *restorer) restoreRecords(ctx context.Context) error {
 	return r.compareRecords(ctx)
 }
 
-// skipTruncatedOffsets brings the group to the backup's first offset by
-// appending empty records and truncating them, one full batch at a time.
+// skipTruncatedOffsets brings the group to the backup's first offset. It stops at
+// each cursor that truncation overtook, which must be set while its offset exists.
 func (r *restorer) skipTruncatedOffsets(ctx context.Context, status *api.GroupStatus) (*api.GroupStatus, error) {
-	firstOffset := r.saved.GetFirstOffset()
-	padding := slices.Repeat([]*api.NewRecord{{}}, int(min(firstOffset, api.MaxBatchRecords)))
-	for status.GetFirstOffset() < firstOffset {
-		nextOffset := status.GetNextOffset()
-		if nextOffset < firstOffset {
-			batch := padding[:min(firstOffset-nextOffset, uint64(len(padding)))]
-			if _, err := r.group.AppendBatch(ctx, batch, client.WithExpectedOffset(nextOffset)); err != nil {
-				return nil, fmt.Errorf("skip to offset %d: %w", firstOffset, err)
+	for status.GetFirstOffset() < r.saved.GetFirstOffset() {
+		if err := r.restoreCursors(ctx, status, status.GetFirstOffset()); err != nil {
+			return nil, err
+		}
+		toOffset := r.saved.GetFirstOffset()
+		for _, cursor := range r.saved.GetCursors() {
+			if cursor.GetOffset() > status.GetFirstOffset() {
+				toOffset = min(toOffset, cursor.GetOffset())
 			}
-			nextOffset += uint64(len(batch))
 		}
-		// A cursor that truncation overtook must be set while its offset exists.
-		err := r.restoreCursors(ctx, status, min(nextOffset, firstOffset-1))
-		if err == nil {
-			status, err = r.group.Truncate(ctx, min(nextOffset, firstOffset), true)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("skip to offset %d: %w", firstOffset, err)
+		var err error
+		if status, err = r.group.Skip(ctx, toOffset); err != nil {
+			return nil, fmt.Errorf("skip to offset %d: %w", toOffset, err)
 		}
 		r.reportProgress()
 	}

@@ -81,6 +81,7 @@ func newEntry(previous Position, raftEntry *raftpb.Entry) (*Entry, error) {
 		entry.NextOffset += uint64(batch.RecordCount)
 		entry.InlineBytes += batch.InlineBytes
 	}
+	entry.NextOffset = max(entry.NextOffset, entry.Body.Command.GetTruncate().GetBeforeOffset())
 	if manifest := entry.Body.Payload; manifest != nil {
 		entry.SideBytes += manifest.SizeBytes
 		entry.SideFileCount++

@@ -117,6 +117,7 @@ func (r *recount) countEntry(key, value []byte) error {
 			}
 		}
 	}
+	r.nextOffset = max(r.nextOffset, entry.Body.Command.GetTruncate().GetBeforeOffset())
 	if entry.NextOffset != r.nextOffset {
 		r.report("entry %d ends at offset %d, recounted %d", entry.Index, entry.NextOffset, r.nextOffset)
 		r.nextOffset = entry.NextOffset

@@ -459,8 +459,9 @@ func (x *Batch) GetSnapshotCoversBefore() uint64 {
 
 // Truncation names the part of a log to drop.
 type Truncation struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	BeforeOffset uint64                 `protobuf:"varint,1,opt,name=before_offset,json=beforeOffset,proto3" json:"before_offset,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only a skip exceeds the log's next offset, and advances that.
+	BeforeOffset uint64 `protobuf:"varint,1,opt,name=before_offset,json=beforeOffset,proto3" json:"before_offset,omitempty"`
 	// The last entry that holds no record at or above before_offset.
 	ThroughIndex  uint64 `protobuf:"varint,2,opt,name=through_index,json=throughIndex,proto3" json:"through_index,omitempty"`
 	unknownFields protoimpl.UnknownFields

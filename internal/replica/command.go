@@ -60,6 +60,8 @@ func (c *Command) plan(s *sequencer) (*pb.Command, *api.Error) {
 	switch kind := c.Request.Command.(type) {
 	case *api.CommandRequest_Truncate:
 		return c.planTruncation(s, kind.Truncate)
+	case *api.CommandRequest_Skip:
+		return planSkip(s, kind.Skip.GetToOffset())
 	case *api.CommandRequest_SetCursor:
 		return planCursor(s, kind.SetCursor)
 	case *api.CommandRequest_DeleteCursor:
@@ -118,6 +120,22 @@ func (c *Command) planTruncation(s *sequencer, truncate *api.Truncate) (*pb.Comm
 		}
 	}
 	return &pb.Command{Kind: &pb.Command_Truncate{Truncate: &pb.Truncation{BeforeOffset: before, ThroughIndex: c.ThroughIndex}}}, nil
+}
+
+// planSkip returns a truncation that also drops its own entry, so retained offsets stay dense.
+func planSkip(s *sequencer, toOffset uint64) (*pb.Command, *api.Error) {
+	switch tail := s.tail; {
+	case toOffset <= tail.FirstOffset:
+		return nil, nil
+	case toOffset > api.MaxSkipOffset:
+		return nil, s.newRangeError(api.Code_CODE_INVALID_ARGUMENT, "cannot skip to offset %d, over the limit of %d", toOffset, api.MaxSkipOffset)
+	case tail.Sealed:
+		return nil, s.newRangeError(api.Code_CODE_SEALED, "is sealed at offset %d", tail.NextOffset)
+	case tail.FirstOffset < tail.NextOffset:
+		return nil, s.newRangeError(api.Code_CODE_CONFLICT, "cannot skip to offset %d: it holds offsets [%d, %d)", toOffset, tail.FirstOffset, tail.NextOffset)
+	}
+	// The tail has no records, so no entry is being filled and the next index is the command's.
+	return &pb.Command{Kind: &pb.Command_Truncate{Truncate: &pb.Truncation{BeforeOffset: toOffset, ThroughIndex: s.leader.lastIndex + 1}}}, nil
 }
 
 func planCursor(s *sequencer, request *api.SetCursor) (*pb.Command, *api.Error) {

@@ -93,6 +93,7 @@ func applyCommand(state *pb.GroupState, command *pb.Command) {
 	switch kind := command.Kind.(type) {
 	case *pb.Command_Truncate:
 		state.FirstOffset = max(state.FirstOffset, kind.Truncate.BeforeOffset)
+		state.NextOffset = max(state.NextOffset, kind.Truncate.BeforeOffset)
 		state.TruncatedIndex = max(state.TruncatedIndex, kind.Truncate.ThroughIndex)
 		if state.Snapshot.GetCoversBefore() < state.FirstOffset {
 			state.Snapshot = nil
