@@ -18,6 +18,8 @@ type budget struct {
 	limitBytes int64
 	// callCount counts appends until their callback has returned.
 	callCount atomic.Int64
+	// runners holds one element for each goroutine that completions.dispatch has started.
+	runners chan struct{}
 }
 
 // usage counts the pending bytes of a client or of one group.
@@ -30,7 +32,7 @@ type usage struct {
 func (u *usage) initialize() { u.released = make(chan struct{}, 1) }
 
 func newBudget(limitBytes int64) *budget {
-	b := &budget{limitBytes: limitBytes}
+	b := &budget{limitBytes: limitBytes, runners: make(chan struct{}, maxRunnerCount)}
 	b.initialize()
 	return b
 }
@@ -103,6 +105,30 @@ type completion struct {
 
 // completions collects callbacks under a pipeline's lock, to run them outside it.
 type completions []completion
+
+const (
+	maxRunnerCount = 8
+	// minDispatchedCount is the number of callbacks that justifies a goroutine.
+	minDispatchedCount = 32
+)
+
+// dispatch is run, but under a backlog on another goroutine if one is free.
+// Otherwise the callbacks of all groups of a node would be limited to one core.
+func (c *completions) dispatch(budget *budget) {
+	if len(*c) >= minDispatchedCount && budget.callCount.Load() > backlogCallCount {
+		select {
+		case budget.runners <- struct{}{}:
+			due := *c
+			*c = make(completions, 0, len(due))
+			go func() {
+				due.run(budget)
+				<-budget.runners
+			}()
+		default:
+		}
+	}
+	c.run(budget)
+}
 
 // run returns the calls' bytes to the budget, calls their callbacks and empties the list.
 func (c *completions) run(budget *budget) {

@@ -217,7 +217,7 @@ func (s *appendSession) runReceiver() {
 			}
 		}
 		senders = senders[:0]
-		due.run(s.node.client.budget)
+		due.dispatch(s.node.client.budget)
 	}
 }
 
