@@ -5,6 +5,7 @@ import (
 	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -119,5 +120,23 @@ func TestFailedReuseLeavesNoStagedFile(t *testing.T) {
 		running.Abort()
 		advanceTime(spareTimeout)
 		f.requireEmpty()
+	})
+}
+
+func TestReleasedFileIsGoneWithinTenSecondsOnABusyDisk(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.importPayload(makeName(1, 1), generateData(1, ChunkBytes))
+		// This upload keeps running, and holds every slot of the scheduler.
+		f.setRules(faultfs.Rule{Operations: []faultfs.Operation{faultfs.OperationWrite}, Stall: true})
+		defer f.setRules()
+		running, err := f.Stage(StageRequest{GroupID: testGroupID, UploadID: []byte("running"), SizeBytes: UnknownSize})
+		require.NoError(t, err)
+		go func() { _ = writeData(running, make([]byte, 4*ChunkBytes)) }()
+		synctest.Wait()
+		f.Release([]FileName{makeName(1, 1)})
+		advanceTime(spareTimeout + time.Second)
+		require.Contains(t, f.listFiles(), makeName(1, 1).String(), "the file waited neither as a spare nor for the scheduler")
+		advanceTime(9*time.Second - spareTimeout - time.Second)
+		require.NotContains(t, f.listFiles(), makeName(1, 1).String())
 	})
 }
