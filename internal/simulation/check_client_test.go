@@ -36,7 +36,11 @@ func (g *group) checkCommittedCommand(state *committedEntry, command *pb.Command
 	switch kind := command.Kind.(type) {
 	case *pb.Command_Truncate:
 		before := kind.Truncate.BeforeOffset
-		check(state.firstOffset < before && before <= state.NextOffset && g.getEntry(kind.Truncate.ThroughIndex).NextOffset <= before, "truncation stays within the log")
+		if kind.Truncate.ThroughIndex == state.Index {
+			check(state.firstOffset == state.NextOffset && state.NextOffset < before && !state.isSealed, "only an empty, unsealed log skips")
+		} else {
+			check(state.firstOffset < before && before <= state.NextOffset && g.getEntry(kind.Truncate.ThroughIndex).NextOffset <= before, "truncation stays within the log")
+		}
 		for _, offset := range state.cursors {
 			check(g.usesForce || before <= offset, "truncation past a cursor needs force")
 		}

@@ -88,6 +88,8 @@ func (g *group) hasEffect(state *committedEntry, command *replica.Command) bool 
 	switch kind := command.Request.GetCommand().(type) {
 	case *api.CommandRequest_Truncate:
 		return state.firstOffset >= kind.Truncate.BeforeOffset
+	case *api.CommandRequest_Skip:
+		return state.firstOffset >= kind.Skip.ToOffset
 	case *api.CommandRequest_SetCursor:
 		offset, exists := state.cursors[kind.SetCursor.Name]
 		return exists && (offset == kind.SetCursor.Offset || (offset > kind.SetCursor.Offset && !kind.SetCursor.Rewind))

@@ -154,6 +154,10 @@ func (g *group) commitCommand(next *committedEntry, command *pb.Command) {
 	switch kind := command.Kind.(type) {
 	case *pb.Command_Truncate:
 		g.c.counts["truncation"]++
+		if kind.Truncate.ThroughIndex == next.Index {
+			g.c.counts["skip"]++
+			next.NextOffset = kind.Truncate.BeforeOffset
+		}
 		if next.firstOffset = kind.Truncate.BeforeOffset; next.snapshot.GetCoversBefore() < next.firstOffset {
 			next.snapshot = nil
 		}

@@ -47,6 +47,14 @@ func (c *cluster) listRequests() []action {
 		{5, func(g *group) { g.read(c.drawNode(), api.Consistency_CONSISTENCY_FOLLOWER, ignoreAnswer) }},
 		{4, func(g *group) { g.lookUpKey(g.chooseNode(), logstore.KeyHash{byte(c.random.IntN(keyCount))}) }},
 		{8, func(g *group) { g.truncate(g.chooseNode(), g.drawOffset(), ignoreAnswer) }},
+		{2, func(g *group) {
+			skip := &api.Skip{ToOffset: g.getLast().NextOffset + c.random.Uint64N(100)}
+			g.truncate(g.chooseNode(), g.getLast().NextOffset, func(*replica.View, *api.Error) {
+				if g.usesForce {
+					sendCommand(g, &api.CommandRequest{Command: &api.CommandRequest_Skip{Skip: skip}})
+				}
+			})
+		}},
 		{3, func(g *group) {
 			cursor := &api.SetCursor{Name: drawElement(c, "a", "b"), Offset: g.drawOffset(), Rewind: c.drawBool(0.3)}
 			sendCommand(g, &api.CommandRequest{Command: &api.CommandRequest_SetCursor{SetCursor: cursor}})
