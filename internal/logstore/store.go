@@ -157,6 +157,8 @@ func (s *Store) makePebbleOptions() *pebble.Options {
 		FlushDelayDeleteRange: 10 * time.Second,
 		Logger:                pebbleLogger{s},
 		EventListener: &pebble.EventListener{
+			FlushBegin:      func(info pebble.FlushInfo) { s.reportFlushBacklog(info.InputBytes > uint64(memTableBytes)) },
+			WriteStallBegin: func(pebble.WriteStallBeginInfo) { s.reportFlushBacklog(true) },
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				_ = s.fail(fmt.Errorf("%w: %s: %w", ErrDamaged, info.Path, info.Details))
 			},
@@ -165,6 +167,12 @@ func (s *Store) makePebbleOptions() *pebble.Options {
 	options.TargetFileSizes[0] = memTableBytes / 2
 	options.Levels[0] = pebble.LevelOptions{BlockSize: 16 << 10, FilterPolicy: bloom.FilterPolicy(10)}
 	return options
+}
+
+func (s *Store) reportFlushBacklog(hasBacklog bool) {
+	if s.config.Files != nil {
+		s.config.Files.SetFlushBacklog(hasBacklog)
+	}
 }
 
 // Close closes the database. No commit or read may be running.

@@ -33,6 +33,9 @@ func (s *Store) MainStoreFS() vfs.FS { return &mainStoreFS{FS: s.fs, store: s} }
 // StopWaitingForSpace makes the main store's writes fail on a full disk, so that it can be closed.
 func (s *Store) StopWaitingForSpace() { s.isStopping.Store(true) }
 
+// SetFlushBacklog says whether several memtables wait for the running flush, which then bypasses the scheduler.
+func (s *Store) SetFlushBacklog(hasBacklog bool) { s.hasFlushBacklog.Store(hasBacklog) }
+
 type mainStoreFS struct {
 	vfs.FS
 	store *Store
@@ -134,7 +137,7 @@ func (f *mainStoreFile) Write(data []byte) (writtenCount int, err error) {
 // would stall all writes, which is worse than any queue delay.
 func (f *mainStoreFile) isLate() bool {
 	walBytes := f.fs.walBytes.Load() - f.startWALBytes
-	return f.category == flushCategory && flushPace*walBytes > f.sizeBytes+lateWriteBackBytes
+	return f.category == flushCategory && (flushPace*walBytes > f.sizeBytes+lateWriteBackBytes || f.fs.store.hasFlushBacklog.Load())
 }
 
 // SyncTo is redundant for a table, whose write-back Write schedules.

@@ -81,6 +81,7 @@ type Store struct {
 
 	syncedBytes, readBytes atomic.Int64
 	isStopping             atomic.Bool
+	hasFlushBacklog        atomic.Bool
 
 	// mu is never held across a write, a sync or a scheduler wait.
 	mu sync.Mutex
