@@ -2,6 +2,7 @@ package sidestore
 
 import (
 	"context"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -21,6 +22,10 @@ const (
 	// A flush waits for the scheduler only while it writes flushPace times as fast as the WAL.
 	flushPace          = 2
 	lateWriteBackBytes = 2 << 20
+	// Each step of a table's removal is followed by a pause of removalPauseFactor times its duration.
+	removalStepBytes   = 2 << 20
+	removalPauseFactor = 3
+	maxRemovalPause    = 5 * time.Millisecond
 	// diskFullRetryInterval also keeps Pebble's retry of a failed flush from spinning.
 	diskFullRetryInterval = 250 * time.Millisecond
 )
@@ -67,6 +72,21 @@ func (m *mainStoreFS) ReuseForWrite(oldName, newName string, category vfs.DiskWr
 
 func (m *mainStoreFS) Rename(oldName, newName string) error {
 	return m.retryWhileFull(vfs.WriteCategoryUnspecified, func() error { return m.FS.Rename(oldName, newName) })
+}
+
+// Remove frees a table in steps with pauses, because WAL syncs queue behind the
+// discards. Pebble calls it in the background, once no version needs the table.
+func (m *mainStoreFS) Remove(path string) error {
+	if strings.HasSuffix(path, ".sst") {
+		sizeBytes, err := m.store.getUnsharedSize(path)
+		for err == nil && sizeBytes > removalStepBytes && m.store.GetSpaceLevel() == SpaceOK && !m.store.isStopping.Load() {
+			startTime := time.Now()
+			sizeBytes -= removalStepBytes
+			err = m.store.truncateUnshared(path, sizeBytes) // After an error, the unlink frees the rest.
+			time.Sleep(min(removalPauseFactor*time.Since(startTime), maxRemovalPause))
+		}
+	}
+	return m.FS.Remove(path)
 }
 
 func isTableCategory(category vfs.DiskWriteCategory) bool {

@@ -123,7 +123,7 @@ func (s *Store) reuseSpare(stagedName string, sizeBytes int64) (file *dataFile) 
 
 // openSpare may leave a file at stagedName if it fails. Create replaces it.
 func (s *Store) openSpare(spareName, stagedName string, sizeBytes int64) (*dataFile, error) {
-	spareBytes, err := s.getUnsharedSize(spareName)
+	spareBytes, err := s.getUnsharedSize(s.getPath(spareName))
 	if err != nil {
 		return nil, err
 	}
@@ -142,13 +142,13 @@ func (s *Store) openSpare(spareName, stagedName string, sizeBytes int64) (*dataF
 
 // getUnsharedSize fails unless changing the file is known to affect no other
 // name. Clone, a repair and an operator's backup all make hard links.
-func (s *Store) getUnsharedSize(name string) (int64, error) {
-	info, err := s.fs.Stat(s.getPath(name))
+func (s *Store) getUnsharedSize(path string) (int64, error) {
+	info, err := s.fs.Stat(path)
 	if err != nil {
 		return 0, err
 	}
 	if status, ok := info.Sys().(*syscall.Stat_t); !ok || status.Nlink != 1 {
-		return 0, fmt.Errorf("side file %s may have other hard links", name)
+		return 0, fmt.Errorf("file %s may have other hard links", path)
 	}
 	return info.Size(), nil
 }

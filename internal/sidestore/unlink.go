@@ -86,7 +86,7 @@ func (s *Store) shrinkLocked(file *orphan) bool {
 	if remainingBytes <= 0 || file.busy || s.orphans[file.name] != file {
 		return false
 	}
-	if s.runIOLocked(&file.busy, func() error { return s.truncateOrphan(file.name, remainingBytes) }) != nil {
+	if s.runIOLocked(&file.busy, func() error { return s.truncateUnshared(s.getPath(file.name), remainingBytes) }) != nil {
 		return false // The unlink frees the rest.
 	}
 	file.chargedBytes = remainingBytes
@@ -94,11 +94,11 @@ func (s *Store) shrinkLocked(file *orphan) bool {
 	return true
 }
 
-func (s *Store) truncateOrphan(name string, maxSizeBytes int64) error {
-	if sizeBytes, err := s.getUnsharedSize(name); err != nil || sizeBytes <= maxSizeBytes {
+func (s *Store) truncateUnshared(path string, maxSizeBytes int64) error {
+	if sizeBytes, err := s.getUnsharedSize(path); err != nil || sizeBytes <= maxSizeBytes {
 		return err
 	}
-	file, err := s.fs.OpenReadWrite(s.getPath(name), writeCategory)
+	file, err := s.fs.OpenReadWrite(path, writeCategory)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,36 @@
+package sidestore
+
+import (
+	"bytes"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+func TestTableRemovalShrinksOnlyUnsharedFiles(t *testing.T) {
+	directory := t.TempDir()
+	store, err := Open(Config{FS: vfs.Default, Directory: directory, Logger: slog.New(slog.DiscardHandler)})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, store.Close()) }()
+	path, data := filepath.Join(directory, "000001.sst"), bytes.Repeat([]byte{1}, 3*removalStepBytes)
+	removeAndGetSize := func(linkPath string) int64 {
+		require.NoError(t, os.WriteFile(path, data, 0o600))
+		if linkPath != "" {
+			require.NoError(t, os.Link(path, linkPath))
+		}
+		file, err := os.Open(path)
+		require.NoError(t, err)
+		defer file.Close()
+		require.NoError(t, store.MainStoreFS().Remove(path))
+		require.NoFileExists(t, path)
+		info, err := file.Stat()
+		require.NoError(t, err)
+		return info.Size()
+	}
+	require.EqualValues(t, removalStepBytes, removeAndGetSize(""))
+	require.EqualValues(t, len(data), removeAndGetSize(filepath.Join(directory, "backup")))
+}
