@@ -1,7 +1,6 @@
 package costs
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -14,7 +13,7 @@ import (
 const (
 	// settleDuration lets one sweep checkpoint the replicas that were just written.
 	settleDuration = 15 * time.Second
-	idleDuration   = 30 * time.Second
+	idleDuration   = 20 * time.Second
 )
 
 // BenchmarkDensity measures three nodes that each hold a replica of 20,000 groups:
@@ -34,17 +33,11 @@ func BenchmarkDensity(b *testing.B) {
 	})
 
 	time.Sleep(settleDuration)
-	before := f.getNodeStatuses()
-	time.Sleep(idleDuration)
-	var cpuPercents []float64
-	var rssBytes uint64
-	for i, status := range f.getNodeStatuses() {
-		cpuPercents = append(cpuPercents, 100*(status.CpuSeconds-before[i].CpuSeconds)/idleDuration.Seconds())
-		rssBytes = max(rssBytes, status.RssBytes)
-	}
-	b.ReportMetric(slices.Min(cpuPercents), "idle-min-cpu-%")
-	b.ReportMetric(slices.Max(cpuPercents), "idle-max-cpu-%")
-	b.ReportMetric(float64(rssBytes>>20), "idle-rss-MiB")
+	b.ReportMetric(f.measureIdleCPU(), "idle-cpu-%")
+	b.ReportMetric(f.getMaxMiB((*api.NodeStatus).GetRssBytes), "idle-rss-MiB")
+	_, err := f.client.SetDefaultRetention(b.Context(), &api.Retention{MaxAgeMs: uint64(time.Hour.Milliseconds())})
+	require.NoError(b, err)
+	b.ReportMetric(f.measureIdleCPU(), "max-age-cpu-%")
 
 	node := f.cluster.Nodes[0] // It founded the cluster, so it leads the meta group too.
 	reportSeconds("failover-s", func() {
@@ -58,11 +51,25 @@ func BenchmarkDensity(b *testing.B) {
 			return err
 		})
 	})
-	for _, status := range f.getNodeStatuses() {
-		rssBytes = max(rssBytes, status.MaxRssBytes)
-	}
-	b.ReportMetric(float64(rssBytes>>20), "peak-rss-MiB")
+	b.ReportMetric(f.getMaxMiB((*api.NodeStatus).GetMaxRssBytes), "peak-rss-MiB")
 	b.ReportMetric(0, "ns/op")
+}
+
+// measureIdleCPU returns the percentage of a core that the busiest node uses.
+func (f fixture) measureIdleCPU() (percent float64) {
+	before := f.getNodeStatuses()
+	time.Sleep(idleDuration)
+	for i, status := range f.getNodeStatuses() {
+		percent = max(percent, 100*(status.CpuSeconds-before[i].CpuSeconds)/idleDuration.Seconds())
+	}
+	return percent
+}
+
+func (f fixture) getMaxMiB(getBytes func(*api.NodeStatus) uint64) (maxMiB float64) {
+	for _, status := range f.getNodeStatuses() {
+		maxMiB = max(maxMiB, float64(getBytes(status)>>20))
+	}
+	return maxMiB
 }
 
 // getNodeStatuses asks each node itself, because the meta leader's copies are as old as the last report.

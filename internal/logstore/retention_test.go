@@ -14,7 +14,7 @@ func TestFindExpiredKeepsTheLongestSuffixWithinMaxBytes(t *testing.T) {
 	n.runScript("create g2\nappend g2 index=2 term=2 10 20 - 30 40\ncommit")
 	log := n.logs[2]
 	for maxBytes, expectedOffset := range map[uint64]uint64{math.MaxUint64: 0, 100: 0, 99: 1, 90: 1, 70: 2, 69: 3, 40: 3, 39: 4, 0: 4} {
-		position, err := n.store.FindExpired(2, log.GetBase(), log.GetLast(), maxBytes, 0)
+		position, _, err := n.store.FindExpired(2, log.GetBase(), log.GetLast(), maxBytes, 0)
 		require.NoError(t, err)
 		require.Equal(t, log.GetFirstOffset()+expectedOffset, position.NextOffset, "maxBytes %d", maxBytes)
 	}

@@ -20,19 +20,34 @@ const (
 	retentionConcurrency = 256
 )
 
-// enforceRetention truncates the groups that this node leads, idle ones included.
-func (n *Node) enforceRetention() error {
+// retentionEnforcer truncates the groups that this node leads, idle ones included.
+type retentionEnforcer struct {
+	*Node
+	// oldestTimes holds, by group ID, the time of the oldest record as of the last
+	// search, so that a group with max_age is searched only when that has expired.
+	oldestTimes map[uint64]int64
+}
+
+func (n *Node) newRetentionEnforcer() func() error {
+	return (&retentionEnforcer{Node: n, oldestTimes: map[uint64]int64{}}).enforceRetention
+}
+
+func (n *retentionEnforcer) enforceRetention() error {
 	isDefaultCurrent := n.settings.isRetentionCurrent.Load()
-	views, err := collect(n.ctx, n, (*replica.Set).ListRetentionViews)
+	parts, err := collect(n.ctx, n.Node, (*replica.Set).ListRetentionViews)
 	if err != nil {
 		return err
+	}
+	views := slices.Concat(parts...)
+	if len(n.oldestTimes) > 2*len(views) {
+		clear(n.oldestTimes)
 	}
 	ctx, cancel := context.WithTimeout(n.ctx, retentionTimeout)
 	defer cancel()
 	var truncations errgroup.Group
 	truncations.SetLimit(retentionConcurrency)
 	defer truncations.Wait() //nolint:errcheck // The functions return nil.
-	for _, view := range slices.Concat(views...) {
+	for _, view := range views {
 		if view.UsesDefaultRetention && !isDefaultCurrent {
 			continue // The stored default may have been lifted while this node was down.
 		}
@@ -54,7 +69,7 @@ func (n *Node) enforceRetention() error {
 }
 
 // planRetention returns the truncation that the view's retention asks for.
-func (n *Node) planRetention(view *replica.View) (*api.Truncate, error) {
+func (n *retentionEnforcer) planRetention(view *replica.View) (*api.Truncate, error) {
 	retention, truncate := view.Retention, &api.Truncate{}
 	if retention.TruncateConsumed {
 		truncate.BeforeOffset = findConsumedOffset(view)
@@ -65,13 +80,19 @@ func (n *Node) planRetention(view *replica.View) (*api.Truncate, error) {
 	}
 	if retention.MaxAgeMs > 0 {
 		minTimeUnixMs = time.Now().UnixMilli() - int64(min(retention.MaxAgeMs, math.MaxInt64))
-	} else if maxBytes == math.MaxUint64 {
+	}
+	groupID := view.Descriptor.GroupId
+	if maxBytes == math.MaxUint64 && n.oldestTimes[groupID] >= minTimeUnixMs {
 		return truncate, nil
 	}
 	err := n.readStore(func() error {
-		expired, err := n.store.FindExpired(view.Descriptor.GroupId, view.Base, view.Applied, maxBytes, minTimeUnixMs)
+		expired, oldestTime, err := n.store.FindExpired(groupID, view.Base, view.Applied, maxBytes, minTimeUnixMs)
 		if expired.NextOffset > truncate.BeforeOffset {
 			truncate.BeforeOffset, truncate.Force = expired.NextOffset, true
+		}
+		// A truncation may fail, and leave older records.
+		if expired.NextOffset <= view.FirstOffset {
+			n.oldestTimes[groupID] = oldestTime
 		}
 		return err
 	})
