@@ -80,9 +80,48 @@ Worker time per entry: 45% of a node's CPU, a third of it inside Raft, whose poi
 allocated bytes, plus the collector's work for them. Going further needs a Raft core with value types, or a log
 format that does not pass small entries through an LSM tree.
 
+## The client's receivers
+
+An execution trace at peak load showed every goroutine of the nodes half idle, and the client's three receiving goroutines
+83 to 91% busy, two thirds of it in callbacks. CPU profiles had hidden that, because the client's total was small. Under a
+backlog, up to 8 further goroutines now run the callbacks. More streams per node would also have worked, but multiply the
+packets on a large cluster.
+
+In the same comparison the nodes stopped allocating three buffers: Pebble's batch (18% of allocated bytes), the entry that
+Raft copies anyway (3.5%), and the decoded record (3%). They were not timed apart.
+
+| 5 s windows | Before | After |
+|---|---|---|
+| 20,000 groups, 65,536 in flight | 353,000, 442,000, 566,000/s | 531,000, 626,000, 648,000/s |
+| 200 groups, 32,768 in flight | 850,000, 890,000, 887,000/s | 1,056,000, 955,000, 886,000/s |
+| 20,000 groups, 150,000/s, p99 | 39, 35, 50 ms | 41, 31, 47 ms (no gain) |
+| 200 groups, 150,000/s, p99 | 9.3, 46, 9.6 ms | 16, 7.7, 10 ms (no gain) |
+
+## What makes the tail
+
+A temporary build logged every write slower than 12 ms beside each collection, flush, compaction, slow sync and slow
+worker turn. At 150,000/s with 20,000 groups, two runs of each variant:
+
+| Variant | p50 | p99 | RSS |
+|---|---|---|---|
+| Default | 4.9, 3.5 ms | 56, 23 ms | 500 MiB |
+| On tmpfs | 1.8, 1.7 ms | 25, 30 ms | 490 MiB |
+| `GOGC=800` | 2.8, 2.6 ms | 16, 22 ms | 1,360 MiB |
+| `GOMAXPROCS=10`, load generator included | 3.7, 3.0 ms | 84, 80 ms | 520 MiB |
+
+- Most slow periods coincide with a collection. Each node runs 3.7 a second, of about 20 ms, and marks on every idle
+  thread, on a machine where the four processes already use 22 of 32 cores.
+- The end of each compaction made about 12 syncs take 8 to 18 ms: Pebble unlinks the old tables on a file system with
+  `discard`. With 200 groups that was the whole tail.
+- A few periods of 50 to 100 ms match no event.
+- Huge pages for the whole heap (`madvise` on every large mapping) did not change the peak: 533,000 against 529,000/s.
+
+At peak load with 20,000 groups, Pebble's only flush goroutine is 87% busy: 170 ms per 32 MiB memtable, or about 620,000
+writes/s. Once it falls behind, it takes three memtables at once and writes stall until it ends. Those stalls lasted up to
+1.4 s, because a flush counted as late only while the WAL advanced.
+
 ## Idle nodes
 
 With 20,000 replicas a node used 9.2 to 9.9% of a core, shortly after their creation. Summing replicas for each status
 report and listing retention candidates are now running totals, and the sweep sends its heartbeats once a second instead
-of in every tick: 4.7 to 7.2%, and 8.6% on the meta leader. Half of the rest is the sweep's 10 s heartbeat. A longer
-period would lengthen the worst case of a lost wake-up, which the simulation bounds.
+of in every tick: 4.7 to 7.2%, and 8.6% on the meta leader. [density.md](density.md) continues from there.
