@@ -25,8 +25,15 @@ again for every chunk was rejected on paper: 200 clients at 1 MiB/s would each h
 what five tickets supply. It queues again, at its old position, only when a chunk arrives quickly, which means that the
 cluster is the bottleneck again. At most 208 uploads are in that state, each with one partly filled chunk.
 
-Known weak spots: five clients just above 20 MiB/s keep all tickets while the disk could do more, and an upload whose
-quorum needs a stalled follower keeps its ticket for up to 10 s.
+That rule left two ways to keep all five tickets, both reproduced in `source_test.go` under virtual time:
+
+- **Five clients just above 20 MiB/s** kept them for their whole records. After 1 s of waiting for its client in total,
+  an upload now counts as slow at 5 ms per chunk. A 64 MiB file from a client of 64 MiB/s or more never reaches that total.
+- **Beyond 208 slow uploads**, the next five kept their tickets for as long as they sent a byte every 30 s. Such an
+  upload is now refused as `overloaded` after 2 s without a complete chunk.
+
+Known weak spots: an upload whose quorum needs a stalled follower keeps its ticket for up to 10 s, and a trickling
+client keeps the disk space that it has reserved.
 
 ## When to drop a follower
 

@@ -13,6 +13,12 @@ import (
 const (
 	// slowChunkTime is how long a client may take for a chunk and keep its admission.
 	slowChunkTime = 50 * time.Millisecond
+	// Once an upload has waited maxClientWait for its client in total, that time is
+	// fastChunkTime, so a few moderately slow clients cannot keep all admissions either.
+	maxClientWait = time.Second
+	fastChunkTime = 5 * time.Millisecond
+	// stalledChunkTime refuses an upload that keeps its admission because too many others are slow.
+	stalledChunkTime = 2 * time.Second
 	// sourceIdleTimeout fails an upload whose client sends nothing.
 	sourceIdleTimeout = 30 * time.Second
 )
@@ -26,6 +32,8 @@ type sourceReader struct {
 	sizeBytes int64
 	readBytes int64
 	isAtEnd   bool
+	// clientWait is the total time spent in waitForChunk.
+	clientWait time.Duration
 }
 
 // readChunk returns the next sealed chunk, or nil at the end of the source.
@@ -59,10 +67,19 @@ func (r *sourceReader) getLimitBytes() int64 {
 	return r.service.maxRecordBytes
 }
 
+func (r *sourceReader) getSlowChunkTime() time.Duration {
+	if r.clientWait >= maxClientWait {
+		return fastChunkTime
+	}
+	return slowChunkTime
+}
+
 // waitForChunk fills chunk in another goroutine, because a Read cannot be
 // interrupted. After an error that goroutine may still own r.
 func (r *sourceReader) waitForChunk(ctx context.Context, chunk *sidestore.Chunk) (isSlow bool, err error) {
-	slowTimer, idleTimer := time.NewTimer(slowChunkTime), time.NewTimer(sourceIdleTimeout)
+	startTime := time.Now()
+	defer func() { r.clientWait += time.Since(startTime) }()
+	slowTimer, idleTimer := time.NewTimer(r.getSlowChunkTime()), time.NewTimer(sourceIdleTimeout)
 	defer slowTimer.Stop()
 	defer idleTimer.Stop()
 	filled := make(chan error, 1)
@@ -85,6 +102,9 @@ func (r *sourceReader) waitForChunk(ctx context.Context, chunk *sidestore.Chunk)
 				defer r.service.slowUploadCount.Add(-1)
 			} else {
 				r.service.slowUploadCount.Add(-1)
+				if time.Since(startTime) >= stalledChunkTime && r.service.slowUploadCount.Load() >= maxSlowUploads {
+					return false, api.Refusedf(api.Code_CODE_OVERLOADED, "the node is at its limit of %d slow uploads", maxSlowUploads)
+				}
 				slowTimer.Reset(slowChunkTime)
 			}
 		}
