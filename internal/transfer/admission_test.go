@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"context"
+	"io"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -98,4 +99,35 @@ func TestSlowClientIsNotTimedOut(t *testing.T) {
 		}
 		c.nodes[3].requirePayload(t, upload.finish(t, data[2*mib:]).Manifest(), data)
 	})
+}
+
+func TestSlowUploadsKeepTheirTicketsOnASaturatedNetwork(t *testing.T) {
+	runOnMemnet(t, 3, nil, func(t *testing.T, c *testCluster) {
+		c.network.SetBandwidth("host1", 20 * mib)
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		var uploads sync.WaitGroup
+		var admittedCount atomic.Int64
+		data := make([]byte, maxRecordBytes)
+		for index := range uint64(100) {
+			request := c.buildRequest(1, index, data)
+			request.Source = &delayedReader{request.Source, 2 * slowChunkTime}
+			request.OnAdmitted = func() { admittedCount.Add(1) }
+			uploads.Go(func() { _, _ = c.nodes[1].Stage(ctx, request) }) // The timeout fails it.
+		}
+		uploads.Wait()
+		require.Less(t, admittedCount.Load(), int64(40))
+		c.requireNothingLeft(t)
+	})
+}
+
+// delayedReader waits for delay before each Read.
+type delayedReader struct {
+	io.Reader
+	delay time.Duration
+}
+
+func (r *delayedReader) Read(buffer []byte) (int, error) {
+	time.Sleep(r.delay)
+	return r.Reader.Read(buffer)
 }

@@ -40,7 +40,8 @@ type sourceReader struct {
 //
 // Only an upload that waits for the cluster needs admission. One whose client
 // is slow gives up its ticket, and queues again at its old position when a
-// chunk next arrives quickly.
+// chunk next arrives quickly. On a saturated network every client looks slow,
+// so all uploads then need a ticket.
 func (r *sourceReader) readChunk(ctx context.Context) (*sidestore.Chunk, error) {
 	if r.isAtEnd {
 		return nil, nil
@@ -50,7 +51,7 @@ func (r *sourceReader) readChunk(ctx context.Context) (*sidestore.Chunk, error) 
 		return nil, err
 	}
 	isSlow, err := r.waitForChunk(ctx, chunk)
-	if err == nil && !isSlow && !r.isAtEnd {
+	if err == nil && !r.isAtEnd && (!isSlow || r.service.transport.IsSaturated()) {
 		err = r.ticket.acquire(ctx)
 	}
 	if err != nil || len(chunk.Bytes()) == 0 {
@@ -97,7 +98,7 @@ func (r *sourceReader) waitForChunk(ctx context.Context, chunk *sidestore.Chunk)
 		case <-idleTimer.C:
 			return isSlow, api.Refusedf(api.Code_CODE_TIMEOUT, "upload received no data for %v", sourceIdleTimeout)
 		case <-slowTimer.C:
-			if isSlow = r.service.slowUploadCount.Add(1) <= maxSlowUploads; isSlow {
+			if isSlow = r.service.slowUploadCount.Add(1) <= maxSlowUploads && !r.service.transport.IsSaturated(); isSlow {
 				r.ticket.release()
 				defer r.service.slowUploadCount.Add(-1)
 			} else {

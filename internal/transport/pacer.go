@@ -24,8 +24,8 @@ const (
 	probeLinger = 500 * time.Millisecond
 	// baselineWindow is half of the period over which the minimum round trip is kept.
 	baselineWindow = 10 * time.Second
-	// pacedWriteBytes is the unit of pacing. It takes less than 1 ms at 150 MiB/s.
-	pacedWriteBytes = 128 << 10
+	// pacedWriteBytes is the unit of pacing. It takes less than 1 ms at 1 Gbit/s.
+	pacedWriteBytes = 64 << 10
 
 	minNodeBytesPerSecond = 8 << 20
 	minPathBytesPerSecond = 4 << 20
@@ -87,6 +87,16 @@ func (p *pathPacer) getQueueingDelay() time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return max(0, min(p.delays[0], p.delays[1])-3*p.jitter)
+}
+
+// IsSaturated reports whether the network limits this node's bulk traffic, so that another transfer would add only delay.
+func (t *Transport) IsSaturated() bool {
+	for _, p := range *t.peers.Load() {
+		if p.path.controller.isCongested() {
+			return true
+		}
+	}
+	return t.pacer.controller.isCongested()
 }
 
 func (t *Transport) runPacer() {

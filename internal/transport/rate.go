@@ -10,11 +10,14 @@ import (
 
 const (
 	// targetDelay is the queueing delay above which the rate falls.
-	targetDelay = 3 * time.Millisecond
+	targetDelay = 2 * time.Millisecond
 	// maxJitter limits the delay that one ping can attribute to other causes than bulk data.
 	maxJitter = 20 * time.Millisecond
 	// burstTime is the sending time that a limit can save up. It covers the lateness of timers.
 	burstTime = 2 * time.Millisecond
+
+	// congestionLinger exceeds the time between two decreases on a saturated link.
+	congestionLinger = 3 * time.Second
 
 	initialBytesPerSecond = 96 << 20
 	// The rate grows by minGrowth per probeInterval after congestion. From fastGrowthSteps
@@ -40,6 +43,8 @@ type rateController struct {
 	// holdEndTime is when pings can first show the effect of the last decrease.
 	holdEndTime time.Time
 	growthSteps int
+	// congestionTime is when a limit that was in use last had to fall.
+	congestionTime time.Time
 }
 
 func newRateController(minBytesPerSecond float64) *rateController {
@@ -70,6 +75,12 @@ func (c *rateController) hasWrittenWithin(period time.Duration) bool {
 	return time.Since(c.lastWriteTime) < period
 }
 
+func (c *rateController) isCongested() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return time.Since(c.congestionTime) < congestionLinger
+}
+
 func (c *rateController) isAtMinimum() bool { return float64(c.limiter.Limit()) <= c.minBytesPerSecond }
 
 // adjustRate is called every probeInterval with the current queueing delay.
@@ -96,6 +107,9 @@ func (c *rateController) adjustRate(delay time.Duration) {
 	case delay > targetDelay && delay >= c.lastDelay && now.After(c.holdEndTime):
 		// The queue is not draining. The decrease is large enough to drain it in about 100 ms,
 		// and starts from near the actual rate, because a limit that is not reached has no effect.
+		if c.sentBytesPerSecond > limit/2 {
+			c.congestionTime = now
+		}
 		decrease := min(0.05+delay.Seconds()/0.1, 0.5)
 		limit = max(min(limit, 1.25*c.sentBytesPerSecond)*(1-decrease), limit/2, c.minBytesPerSecond)
 		c.growthSteps, c.holdEndTime = 0, now.Add(2*probeInterval+min(delay, probeLinger))
