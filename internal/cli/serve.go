@@ -42,7 +42,6 @@ func newServeCommand() *cobra.Command {
 	flags.StringVar(&config.Advertise, "advertise", "", "`HOST:PORT` by which others reach this node (default: --listen)")
 	flags.StringSliceVar(&config.Join, "join", nil, "`addresses` of a few nodes of the cluster, separated by commas")
 	flags.StringVar(&config.Zone, "zone", "", "failure domain; a group's replicas are spread over zones")
-	addSizeFlag(flags, &config.MaxBulkBytesPerSecond, "max-bulk-rate", 0, "limit per second on payload and compaction I/O, for a volume with a throughput quota")
 	addSizeFlag(flags, &config.MaxDiskBytes, "max-disk", 0, "limit on the data directory (default: the file system's free space)")
 	addSizeFlag(flags, &config.MaxRecordBytes, "max-record", api.DefaultMaxRecordBytes, "limit on one record")
 	flags.IntVar(&config.MaxConnections, "max-connections", 0, "limit on client connections (0: the built-in limit)")

@@ -43,8 +43,6 @@ type Config struct {
 	FS vfs.FS
 	// Dial connects to a peer. The default dials plain TCP.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
-	// MaxBulkBytesPerSecond, if nonzero, limits all disk I/O but the WAL's.
-	MaxBulkBytesPerSecond int64
 	// MaxDiskBytes, if nonzero, caps the data directory.
 	MaxDiskBytes int64
 	// MaxRecordBytes defaults to api.DefaultMaxRecordBytes.
@@ -118,8 +116,7 @@ func (n *Node) openStores() (contents *logstore.Contents, err error) {
 	}
 	n.files, err = sidestore.Open(sidestore.Config{
 		FS: n.config.FS, Directory: n.config.Directory, MaxDiskBytes: n.config.MaxDiskBytes, Logger: n.config.Logger,
-		MaxBulkBytesPerSecond: n.config.MaxBulkBytesPerSecond,
-		OnDamage:              func(sidestore.Reference) { signal(n.damageSignal) }, OnFatal: n.fail,
+		OnDamage: func(sidestore.Reference) { signal(n.damageSignal) }, OnFatal: n.fail,
 	})
 	if err != nil {
 		return nil, err

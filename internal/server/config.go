@@ -33,8 +33,6 @@ type Config struct {
 	// MaxDiskBytes caps the data directory. 0 means the file system's capacity.
 	MaxDiskBytes   int64
 	MaxRecordBytes int64
-	// MaxBulkBytesPerSecond, if nonzero, limits all disk I/O but the WAL's.
-	MaxBulkBytesPerSecond int64
 	// DeadAfter is how long a node is unreachable before its replicas are replaced.
 	DeadAfter time.Duration
 
@@ -72,8 +70,6 @@ func (c *Config) validate() error {
 		return errors.New("--insecure and --cert-dir exclude each other")
 	case c.MaxDiskBytes != 0 && c.MaxDiskBytes < 1<<20:
 		return fmt.Errorf("--max-disk is %d bytes, expected at least 1MiB; is its unit missing?", c.MaxDiskBytes)
-	case c.MaxBulkBytesPerSecond != 0 && c.MaxBulkBytesPerSecond < 8<<20:
-		return fmt.Errorf("--max-bulk-rate is %d bytes per second, expected at least 8MiB; is its unit missing?", c.MaxBulkBytesPerSecond)
 	case min(c.MaxConnections, c.MaxUploads, c.MaxSubscriptions) < 0:
 		return fmt.Errorf("invalid limits: %d connections, %d uploads and %d subscriptions must not be negative",
 			c.MaxConnections, c.MaxUploads, c.MaxSubscriptions)

@@ -39,10 +39,9 @@ func (s *server) openInstance() (*instance, error) {
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			return s.dialNode(ctx, address, protocolPeer)
 		},
-		MaxDiskBytes:          config.MaxDiskBytes,
-		MaxBulkBytesPerSecond: config.MaxBulkBytesPerSecond,
-		MaxRecordBytes:        config.MaxRecordBytes,
-		Logger:                config.Logger,
+		MaxDiskBytes:   config.MaxDiskBytes,
+		MaxRecordBytes: config.MaxRecordBytes,
+		Logger:         config.Logger,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open data directory %s: %w", config.Directory, err)

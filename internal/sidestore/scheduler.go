@@ -75,8 +75,6 @@ const (
 	maxAdvantage = time.Second
 	// maxPause bounds the idle time that one operation causes.
 	maxPause = 200 * time.Millisecond
-	// rateBurstTime is the unused part of maxBytesPerSecond that can be saved up.
-	rateBurstTime = 5 * time.Millisecond
 )
 
 // scheduler bounds the bytes of bulk I/O in flight, because a WAL sync waits in
@@ -89,16 +87,12 @@ const (
 type scheduler struct {
 	mu            sync.Mutex
 	controller    limitController
+	quota         quotaLimiter
 	inFlightBytes int64
 	queues        [classCount]classQueue
 	// virtualTime is the virtual start time of the last granted request.
 	virtualTime int64
 	isPaused    bool
-	// maxBytesPerSecond, if nonzero, keeps bulk I/O below a volume's quota. A volume that
-	// exceeds it stops all I/O for the rest of a period, however few bytes are in flight.
-	maxBytesPerSecond int64
-	// rateEndTime is when the bytes granted so far are within maxBytesPerSecond.
-	rateEndTime time.Time
 }
 
 type classQueue struct {
@@ -209,21 +203,8 @@ func (s *scheduler) dispatchLocked() {
 		s.virtualTime = queue.virtualTime
 		queue.virtualTime += request.costBytes / class.getWeight()
 		close(request.granted)
-		s.limitRateLocked(request.costBytes)
+		s.startPauseLocked(s.quota.recordGrant(time.Now(), request.costBytes))
 	}
-}
-
-// limitRateLocked pauses until costBytes, which were just granted, are within maxBytesPerSecond.
-func (s *scheduler) limitRateLocked(costBytes int64) {
-	if s.maxBytesPerSecond == 0 {
-		return
-	}
-	now := time.Now()
-	if earliest := now.Add(-rateBurstTime); s.rateEndTime.Before(earliest) {
-		s.rateEndTime = earliest
-	}
-	s.rateEndTime = s.rateEndTime.Add(time.Duration(costBytes) * time.Second / time.Duration(s.maxBytesPerSecond))
-	s.startPauseLocked(s.rateEndTime.Sub(now))
 }
 
 // selectClassLocked returns the backlogged class with the lowest virtual time.
@@ -240,7 +221,9 @@ func (s *scheduler) selectClassLocked() (selected ioClass, ok bool) {
 func (s *scheduler) recordWALSync(latency time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.controller.recordSync(time.Now(), latency, s.inFlightBytes > 0 || s.isPaused)
+	now := time.Now()
+	s.quota.recordSync(now, latency)
+	s.controller.recordSync(now, latency, s.inFlightBytes > 0 || s.isPaused)
 	s.dispatchLocked()
 }
 

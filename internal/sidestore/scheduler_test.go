@@ -57,20 +57,6 @@ func TestSchedulerSharesByWeight(t *testing.T) {
 	require.Equal(t, map[ioClass]int{classUrgent: 64, classImport: 8, classBackground: 4, classVerify: 1}, grantCounts)
 }
 
-func TestSchedulerKeepsToItsMaximumRate(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newScheduler()
-		s.maxBytesPerSecond = 100 * ChunkBytes
-		startTime := time.Now()
-		for range 500 {
-			slot, err := s.acquireSlot(t.Context(), classImport, ChunkBytes, 0)
-			require.NoError(t, err)
-			slot.release()
-		}
-		require.InDelta(t, 5, time.Since(startTime).Seconds(), 0.02)
-	})
-}
-
 // modelDisk serves one FIFO queue at a fixed bandwidth, under virtual time.
 type modelDisk struct {
 	bytesPerSecond int64

@@ -48,8 +48,6 @@ type Config struct {
 	FS vfs.FS
 	// Directory is the node's data directory.
 	Directory string
-	// MaxBulkBytesPerSecond, if nonzero, limits all disk I/O but the WAL's.
-	MaxBulkBytesPerSecond int64
 	// MaxDiskBytes caps side files plus the main store; 0 means no cap.
 	MaxDiskBytes int64
 	Logger       *slog.Logger
@@ -131,7 +129,6 @@ func Open(config Config) (*Store, error) {
 		return nil, fmt.Errorf("create side directory %s: %w", s.directoryPath, err)
 	}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
-	s.scheduler.maxBytesPerSecond = config.MaxBulkBytesPerSecond
 	s.space = newSpaceAccount(s.fs, config.Directory, config.MaxDiskBytes, s.logger)
 	s.goroutines.Go(func() { s.space.runPoller(s.ctx) })
 	s.goroutines.Go(s.runUnlinker)
