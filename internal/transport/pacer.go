@@ -23,7 +23,8 @@ const (
 	// probeLinger is how long a peer is probed after the last write to it.
 	probeLinger = 500 * time.Millisecond
 	// baselineWindow is half of the period over which the minimum round trip is kept.
-	baselineWindow = 10 * time.Second
+	// A short one adopts the standing queue of a saturated link, and the delay then creeps up.
+	baselineWindow = 2 * time.Minute
 	// pacedWriteBytes is the unit of pacing. It takes less than 1 ms at 1 Gbit/s.
 	pacedWriteBytes = 64 << 10
 
