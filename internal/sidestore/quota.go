@@ -59,7 +59,8 @@ func (q *quotaLimiter) getRate() float64 {
 	if q.stallRate == 0 {
 		return q.startRate * math.Pow(searchGrowthPerSecond, q.pacedSeconds)
 	}
-	return q.stallRate * (1 + quotaMargin*math.Pow(q.pacedSeconds/quotaRecoverySeconds-1, 3))
+	phase := q.pacedSeconds/quotaRecoverySeconds - 1
+	return q.stallRate * (1 + quotaMargin*phase*phase*phase)
 }
 
 // recordGrant returns for how long bulk I/O must pause after costBytes.

@@ -103,7 +103,7 @@ func TestSlowClientIsNotTimedOut(t *testing.T) {
 
 func TestSlowUploadsKeepTheirTicketsOnASaturatedNetwork(t *testing.T) {
 	runOnMemnet(t, 3, nil, func(t *testing.T, c *testCluster) {
-		c.network.SetBandwidth("host1", 20 * mib)
+		c.network.SetBandwidth("host1", 20*mib)
 		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 		defer cancel()
 		var uploads sync.WaitGroup
