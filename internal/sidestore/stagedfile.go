@@ -16,6 +16,9 @@ import (
 // oldest one, so that it does not wait for a backlog of large files.
 const smallUploadBytes = 4 << 20
 
+// maxDirectSyncCount limits the concurrent syncs of directly written files.
+const maxDirectSyncCount = 4
+
 // stagedFile is the disk side of a Writer. Its goroutine takes a scheduler slot
 // for each queued chunk and starts the write without waiting for earlier ones.
 type stagedFile struct {
@@ -196,11 +199,11 @@ func (f *stagedFile) syncFile(sizeBytes int64) error {
 	if err := f.createFile(); err != nil {
 		return err
 	}
-	slot, err := s.scheduler.acquireSlot(f.writer.ctx, classSync, metadataCostBytes, 0)
+	release, err := f.waitToSync()
 	if err != nil {
 		return err
 	}
-	defer slot.release()
+	defer release()
 	if f.allocatedBytes > sizeBytes {
 		if err := truncateFile(f.file.File, sizeBytes); err != nil {
 			return err
@@ -221,6 +224,18 @@ func (f *stagedFile) syncFile(sizeBytes int64) error {
 	}
 	s.syncedBytes.Add(sizeBytes)
 	return nil
+}
+
+// waitToSync takes a scheduler slot only for a buffered file. After direct writes
+// a sync moves a few blocks in several round trips, during which a slot would
+// keep the next chunk from the device.
+func (f *stagedFile) waitToSync() (release func(), err error) {
+	s := f.writer.store
+	if f.file.isDirect.Load() {
+		return func() { s.syncPermits.Release(1) }, s.syncPermits.Acquire(f.writer.ctx, 1)
+	}
+	slot, err := s.scheduler.acquireSlot(f.writer.ctx, classSync, metadataCostBytes, 0)
+	return slot.release, err
 }
 
 // publishLocked makes the synced file available to Acquire and returns the

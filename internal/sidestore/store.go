@@ -69,6 +69,7 @@ type Store struct {
 	space         *spaceAccount
 	verifyPool    *ChunkPool
 	createPermit  *semaphore.Weighted
+	syncPermits   *semaphore.Weighted
 
 	// ctx ends with the cause ErrClosed or that of a failed directory sync.
 	ctx          context.Context
@@ -111,6 +112,7 @@ func Open(config Config) (*Store, error) {
 		scheduler:     newScheduler(),
 		verifyPool:    NewChunkPool(2 * ReadAheadChunkCount * ChunkBytes),
 		createPermit:  semaphore.NewWeighted(1),
+		syncPermits:   semaphore.NewWeighted(maxDirectSyncCount),
 		unlinkSignal:  make(chan struct{}, 1),
 		writers:       map[uploadKey]*Writer{},
 		payloads:      map[uploadKey][]*payloadState{},
