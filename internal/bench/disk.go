@@ -19,54 +19,82 @@ const (
 	probeFileBytes  = 32 * workload.Mebibyte
 	probeWriteBytes = workload.Mebibyte
 	hugePageBytes   = 2 * workload.Mebibyte
+	// maxKeptFileCount bounds the space that ProbeKeep takes to about 1 GiB.
+	maxKeptFileCount = 30
+)
+
+// ProbeMode says what a probe does with a file after its sync.
+type ProbeMode string
+
+// The modes correspond to a store that frees, reuses or retains its side files.
+const (
+	ProbeUnlink    ProbeMode = "unlink"
+	ProbeOverwrite ProbeMode = "overwrite"
+	ProbeKeep      ProbeMode = "keep"
 )
 
 // DiskProbe is one measurement of the disk's write bandwidth.
 type DiskProbe struct {
 	// Time is "before" or "after" the load.
-	Time   string `json:"time"`
-	Direct bool   `json:"direct"`
-	// Overwrite means that each writer reuses one file instead of unlinking it.
-	Overwrite    bool    `json:"overwrite"`
-	WriterCount  int     `json:"writer_count"`
-	MiBPerSecond float64 `json:"mib_per_s"`
+	Time         string    `json:"time"`
+	Direct       bool      `json:"direct"`
+	Mode         ProbeMode `json:"mode"`
+	WriterCount  int       `json:"writer_count"`
+	MiBPerSecond float64   `json:"mib_per_s"`
 }
 
 // probeDisk measures what a store of side files could reach at best: each
-// writer writes and syncs files, with no WAL beside it, and then unlinks or
-// overwrites them. Which method is fastest depends on the disk.
+// writer writes and syncs files, with no WAL beside it. Which method is fastest
+// depends on the disk.
 func probeDisk(ctx context.Context, parent, label string, duration time.Duration) ([]DiskProbe, error) {
 	directory, err := os.MkdirTemp(parent, "probe")
 	if err != nil {
 		return nil, fmt.Errorf("probe the disk: %w", err)
 	}
 	defer os.RemoveAll(directory)
-	probes := []DiskProbe{{Direct: true, WriterCount: 2}, {Direct: true, WriterCount: 8}, {WriterCount: 8}, {Direct: true, Overwrite: true, WriterCount: 4}}
+	probes := []DiskProbe{
+		{Direct: true, Mode: ProbeUnlink, WriterCount: 2},
+		{Direct: true, Mode: ProbeUnlink, WriterCount: 8},
+		{Mode: ProbeUnlink, WriterCount: 8},
+		{Direct: true, Mode: ProbeOverwrite, WriterCount: 4},
+		{Direct: true, Mode: ProbeKeep, WriterCount: 3},
+	}
 	for index := range probes {
 		probe := &probes[index]
-		var writers errgroup.Group
-		var fileCount atomic.Int64
-		start := time.Now()
-		for writer := range probe.WriterCount {
-			writers.Go(func() error {
-				buffer, err := mapProbeBuffer()
-				if err != nil {
-					return err
-				}
-				workload.Record{Seed: uint64(start.UnixNano()), Group: writer, ID: 1}.Fill(buffer, 0)
-				path := filepath.Join(directory, fmt.Sprintf("probe%d", writer))
-				for ; err == nil && ctx.Err() == nil && time.Since(start) < duration; fileCount.Add(1) {
-					err = writeProbeFile(path, buffer[:probeWriteBytes], *probe)
-				}
-				return errors.Join(err, unix.Munmap(buffer))
-			})
-		}
-		if err := errors.Join(writers.Wait(), ctx.Err()); err != nil {
+		probe.Time = label
+		if probe.MiBPerSecond, err = measureBandwidth(ctx, directory, *probe, duration); err != nil {
 			return nil, fmt.Errorf("probe the disk with %d writers: %w", probe.WriterCount, err)
 		}
-		probe.Time, probe.MiBPerSecond = label, float64(fileCount.Load()*probeFileBytes/workload.Mebibyte)/time.Since(start).Seconds()
 	}
 	return probes, nil
+}
+
+// measureBandwidth returns MiB/s.
+func measureBandwidth(ctx context.Context, directory string, probe DiskProbe, duration time.Duration) (float64, error) {
+	var writers errgroup.Group
+	var fileCount atomic.Int64
+	start := time.Now()
+	isDone := func() bool {
+		return ctx.Err() != nil || time.Since(start) >= duration || probe.Mode == ProbeKeep && fileCount.Load() >= maxKeptFileCount
+	}
+	for writer := range probe.WriterCount {
+		writers.Go(func() error {
+			buffer, err := mapProbeBuffer()
+			if err != nil {
+				return err
+			}
+			workload.Record{Seed: uint64(start.UnixNano()), Group: writer, ID: 1}.Fill(buffer, 0)
+			for index := 0; err == nil && !isDone(); fileCount.Add(1) {
+				if probe.Mode == ProbeKeep {
+					index++
+				}
+				err = writeProbeFile(filepath.Join(directory, fmt.Sprintf("probe%d-%d", writer, index)), buffer[:probeWriteBytes], probe)
+			}
+			return errors.Join(err, unix.Munmap(buffer))
+		})
+	}
+	err := errors.Join(writers.Wait(), ctx.Err())
+	return float64(fileCount.Load()*probeFileBytes/workload.Mebibyte) / time.Since(start).Seconds(), err
 }
 
 // mapProbeBuffer returns page-aligned memory, which direct I/O needs.
@@ -89,7 +117,7 @@ func writeProbeFile(path string, buffer []byte, probe DiskProbe) error {
 	for offset := 0; offset < probeFileBytes && err == nil; offset += len(buffer) {
 		_, err = file.Write(buffer)
 	}
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil || probe.Overwrite {
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil || probe.Mode != ProbeUnlink {
 		return err
 	}
 	return os.Remove(path)

@@ -83,7 +83,7 @@ func addBenchClusterFlags(flags *pflag.FlagSet, c *bench.Config) {
 	flags.BoolVar(&c.GenerateTLS, "tls", false, "secure the local nodes and the client with temporary certificates")
 	flags.StringArrayVar(&c.ServeArgs, "serve-arg", nil, "extra argument of each local node; repeatable")
 	addSizeFlag(flags, &c.DiskBudgetBytes, "disk-budget", 0, "limit on stored imports per host (default: half of its free space)")
-	flags.DurationVar(&c.ProbeDuration, "disk-probe", c.ProbeDuration, "time to measure the local disk with each of 4 methods; 0 to skip")
+	flags.DurationVar(&c.ProbeDuration, "disk-probe", c.ProbeDuration, "time to measure the local disk with each of 5 methods; 0 to skip")
 	flags.Float64Var(&c.DiskBandwidthMiB, "disk-bandwidth", 0, "MiB/s of all the cluster's disks together, instead of measuring it")
 
 	flags.StringVar(&c.Fault.Kind, "fault", "", "stop local nodes under load: kill or power-loss")
