@@ -18,8 +18,9 @@ import (
 )
 
 const (
-	// spareTimeout is how long a spare waits for an upload.
-	spareTimeout  = 3 * time.Second
+	// spareTimeout is how long a spare waits for an upload. With maxUnlinkDelay, a
+	// truncated file is gone within 9 s.
+	spareTimeout  = 4 * time.Second
 	maxSpareCount = 4096
 	// Spares take at most 1/spareSpaceDivisor of the space that is left for imports.
 	spareSpaceDivisor = 16
