@@ -78,10 +78,27 @@ func (t *Transport) OpenBulk(ctx context.Context, store uint64) (*BulkConn, erro
 		if err != nil {
 			return nil, err
 		}
-		bulk = &BulkConn{Conn: p.paceConn(s.ctx, conn), pool: &s.pool, closeConn: closeOnDone(s.ctx, conn)}
+		bulk = &BulkConn{Conn: p.paceConn(s.ctx, conn), pool: &s.pool, closeConn: t.closeAsTask(s.ctx, conn)}
 	}
 	s.pool.activeCount.Add(1)
 	return bulk, nil
+}
+
+// closeAsTask is closeOnDone for a connection that no task owns, so that Close waits for it too.
+func (t *Transport) closeAsTask(ctx context.Context, conn net.Conn) (closeNow func()) {
+	if !t.addTask() {
+		_ = conn.Close()
+		return func() {}
+	}
+	closeConn := sync.OnceFunc(func() {
+		defer t.tasks.Done()
+		_ = conn.Close()
+	})
+	stop := context.AfterFunc(ctx, closeConn)
+	return func() {
+		stop()
+		closeConn()
+	}
 }
 
 // waitForSession waits only while a live peer is being dialed, which suspectTimeout bounds.

@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -32,6 +33,40 @@ func TestBulkConnectionsArePooledAndExpire(t *testing.T) {
 		advanceTime(bulkIdleTimeout + time.Second)
 		require.Equal(t, 1, getLocked(b, &b.bulkConnCount))
 		require.Equal(t, 4, network.CountConns("host2"))
+	})
+}
+
+// slowClosingConn takes delay to close.
+type slowClosingConn struct {
+	net.Conn
+	delay time.Duration
+}
+
+func (c slowClosingConn) Close() error {
+	time.Sleep(c.delay)
+	return c.Conn.Close()
+}
+
+func TestCloseWaitsForIdleBulkConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := memnet.New()
+		var closeDelay atomic.Int64
+		startStore(t, network, 2)
+		a := startStore(t, network, 1, func(_ *testStore, config *Config) {
+			config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+				conn, err := network.Dial(ctx, "host1", address)
+				return slowClosingConn{conn, time.Duration(closeDelay.Load())}, err
+			}
+		})
+		a.AddPeer(2)
+		advanceTime(time.Second)
+		closeDelay.Store(int64(time.Second))
+		conn, err := a.OpenBulk(t.Context(), 2)
+		require.NoError(t, err)
+		conn.Release()
+		a.stop()
+		synctest.Wait()
+		require.Zero(t, network.CountConns("host1"))
 	})
 }
 

@@ -58,7 +58,9 @@ func startStore(t *testing.T, network *memnet.Network, storeID uint64, options .
 	for _, option := range options {
 		option(s, &config)
 	}
-	config.Dial = network.NewDialer(config.Address)
+	if config.Dial == nil {
+		config.Dial = network.NewDialer(config.Address)
+	}
 	listener, err := network.Listen(config.Address)
 	require.NoError(t, err)
 	s.Transport, s.listener = New(config), listener
