@@ -17,7 +17,8 @@ const (
 	// fastChunkTime, so a few moderately slow clients cannot keep all admissions either.
 	maxClientWait = time.Second
 	fastChunkTime = 5 * time.Millisecond
-	// stalledChunkTime refuses an upload that keeps its admission because too many others are slow.
+	// After stalledChunkTime an upload gives up its admission on a saturated network too,
+	// or is refused if too many others are slow.
 	stalledChunkTime = 2 * time.Second
 	// sourceIdleTimeout fails an upload whose client sends nothing.
 	sourceIdleTimeout = 30 * time.Second
@@ -98,12 +99,13 @@ func (r *sourceReader) waitForChunk(ctx context.Context, chunk *sidestore.Chunk)
 		case <-idleTimer.C:
 			return isSlow, api.Refusedf(api.Code_CODE_TIMEOUT, "upload received no data for %v", sourceIdleTimeout)
 		case <-slowTimer.C:
-			if isSlow = r.service.slowUploadCount.Add(1) <= maxSlowUploads && !r.service.transport.IsSaturated(); isSlow {
+			isStalled, hasRoom := time.Since(startTime) >= stalledChunkTime, r.service.slowUploadCount.Add(1) <= maxSlowUploads
+			if isSlow = hasRoom && (isStalled || !r.service.transport.IsSaturated()); isSlow {
 				r.ticket.release()
 				defer r.service.slowUploadCount.Add(-1)
 			} else {
 				r.service.slowUploadCount.Add(-1)
-				if time.Since(startTime) >= stalledChunkTime && r.service.slowUploadCount.Load() >= maxSlowUploads {
+				if isStalled {
 					return false, api.Refusedf(api.Code_CODE_OVERLOADED, "the node is at its limit of %d slow uploads", maxSlowUploads)
 				}
 				slowTimer.Reset(slowChunkTime)

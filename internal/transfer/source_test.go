@@ -75,3 +75,27 @@ func TestTricklingClientsBeyondTheLimitAreRefused(t *testing.T) {
 		c.requireNothingLeft(t)
 	})
 }
+
+func TestStalledClientsGiveUpTheirAdmissionsOnASaturatedNetwork(t *testing.T) {
+	runOnMemnet(t, 3, nil, func(t *testing.T, c *testCluster) {
+		c.network.SetBandwidth("host1", 20*mib)
+		ctx, cancel := context.WithCancel(t.Context())
+		data := make([]byte, 8*mib)
+		var uploads sync.WaitGroup
+		for index := range uint64(4) { // These have their own lane.
+			uploads.Go(func() {
+				for number := 100 + index; ctx.Err() == nil; number += 4 {
+					if staged, err := c.nodes[1].Stage(ctx, c.buildRequest(1, number, data[:5*mib])); err == nil {
+						staged.Abort()
+					}
+				}
+			})
+		}
+		advanceTime(time.Second)
+		elapsed, _ := c.measureUploadBehind(t, uploadWindowCount, data, 1, sourceIdleTimeout/2)
+		require.True(t, c.nodes[1].transport.IsSaturated())
+		cancel()
+		uploads.Wait()
+		require.Less(t, elapsed, sourceIdleTimeout/3)
+	})
+}
