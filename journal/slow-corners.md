@@ -20,7 +20,7 @@ has unrelated changes to the write path.
 | `read --output-dir`, 1,000 side files | 3,162 (2,936-3,382) | 572 (552-645) | Serial download and sync |
 | The same, 1,000 inline records | 1,527 (1,436-1,632) | 724 (630-742) | Serial sync |
 | `backup`, 1,000 side files | 2,790 (2,409-2,865) | 960 (700-1,087) | Serial download and sync |
-| `restore`, 1,000 side files | 6,090 (5,694-6,107) | 2,671 (2,544-2,802) | Serial staging. Commits still are serial. |
+| `restore`, 1,000 side files | 6,090 (5,694-6,107) | 2,671 (2,544-2,802) | Serial staging. |
 | `read --follow`, 100,000 records | 339 (330-347) | 135 (135-147) | One `write` per record |
 | `append --lines`, 100,000 lines | 367 (365-369) | 305 (287-305) | The same |
 | Subscription over 4 MB batches, 100,000 records | 133 (120-141) | 74 (70-79) | Each 256 KiB page copied the whole entry |
@@ -72,3 +72,9 @@ of that gain that is due to the chunks is unknown.
 
 An open loop at 50,000 writes/s, 2.5 times what the machine carried, made nearly every write miss its 5 s limit: the generator
 falls behind its schedule and never catches up. There was no election, and the checks passed.
+
+## Restore
+
+`restore` took time in proportion to the backup's first offset; [backup-offsets.md](backup-offsets.md) has the fix. Its side
+files still commit one at a time, 2.4 ms each. Pipelining those commits needs the server to hold a staged upload until its
+predecessor is sequenced. That was not built: the cost is linear, and above about 2 MiB per file the disk is the limit.
