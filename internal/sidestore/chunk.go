@@ -10,6 +10,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/semaphore"
+
+	"github.com/milvale/sidelog/internal/experiment"
 )
 
 // ChunkBytes is the unit in which payloads are checksummed, written and sent.
@@ -51,7 +53,7 @@ type ChunkPool struct {
 // on demand, and frees idle buffers.
 func NewChunkPool(capacityBytes int64) *ChunkPool {
 	pool := &ChunkPool{budget: semaphore.NewWeighted(max(capacityBytes, ChunkBytes))}
-	if capacityBytes >= slabBytes {
+	if capacityBytes >= slabBytes && !experiment.SmallPages {
 		pool.slabs = &slabCache{}
 	}
 	return pool

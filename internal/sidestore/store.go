@@ -24,6 +24,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
+
+	"github.com/milvale/sidelog/internal/experiment"
 )
 
 var (
@@ -99,6 +101,7 @@ type Store struct {
 	spares         spareList
 	retainOrphans  bool
 	directorySync  directorySyncState
+	fileSystemSync directorySyncState
 }
 
 // Open creates the side directory durably and starts the background work. It
@@ -112,7 +115,7 @@ func Open(config Config) (*Store, error) {
 		scheduler:     newScheduler(),
 		verifyPool:    NewChunkPool(2 * ReadAheadChunkCount * ChunkBytes),
 		createPermit:  semaphore.NewWeighted(1),
-		syncPermits:   semaphore.NewWeighted(maxDirectSyncCount),
+		syncPermits:   semaphore.NewWeighted(experiment.SyncCount),
 		unlinkSignal:  make(chan struct{}, 1),
 		writers:       map[uploadKey]*Writer{},
 		payloads:      map[uploadKey][]*payloadState{},

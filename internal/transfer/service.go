@@ -25,6 +25,7 @@ import (
 	"sync/atomic"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/experiment"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/sidestore"
 	"github.com/milvale/sidelog/internal/transport"
@@ -99,9 +100,12 @@ func New(config Config) *Service {
 		ingestPool:        sidestore.NewChunkPool(ingestPoolBytes),
 		readPool:          sidestore.NewChunkPool(readPoolBytes),
 		receivePool:       sidestore.NewChunkPool(receivePoolBytes),
-		uploads:           newAdmission(uploadWindowCount),
+		uploads:           newAdmission(experiment.UploadCount),
 		urgentFetches:     newAdmission(fetchWindowCount),
 		backgroundFetches: newAdmission(fetchWindowCount),
+	}
+	if experiment.Unscheduled {
+		s.uploads = newAdmission(1000)
 	}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	return s
