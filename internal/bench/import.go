@@ -9,7 +9,6 @@ import (
 
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/bench/workload"
-	"github.com/milvale/sidelog/internal/experiment"
 )
 
 const (
@@ -122,10 +121,6 @@ func (d *driver) waitForReplicas(ctx context.Context, g *group, offset uint64) [
 func hasRecord(ctx context.Context, g *group, address string, offset uint64) bool {
 	ctx, cancel := context.WithTimeout(ctx, replicaPollTimeout)
 	defer cancel()
-	if experiment.Plain { // The page would hold the whole record.
-		_, err := g.Read(ctx, offset+1, client.ReadOptions{Follower: true, Address: address, MinOffset: offset + 1, MaxRecords: 1})
-		return err == nil
-	}
 	page, err := g.Read(ctx, offset, client.ReadOptions{Follower: true, Address: address, MinOffset: offset + 1, MaxRecords: 1})
 	return err == nil && len(page.Records) == 1
 }

@@ -138,9 +138,6 @@ func decodeEntry(index uint64, value []byte) (*Entry, error) {
 	if err != nil {
 		return nil, err
 	}
-	if data, err = loadPlainFile(data); err != nil {
-		return nil, err
-	}
 	entry := &Entry{Position: header.Position, commit: header.commit}
 	entry.Raft = &raftpb.Entry{
 		Index: &entry.Index, Term: &entry.Term,

@@ -36,9 +36,6 @@ func (s *Store) VisitRecords(groupID, first, last, offset uint64, visit func(*En
 		if err != nil || header.NextOffset <= offset || raftpb.EntryType(header.entryType) != raftpb.EntryNormal {
 			return true, err
 		}
-		if data, err = loadPlainFile(data); err != nil {
-			return false, err
-		}
 		entry.Position = header.Position
 		entry.Body.Reset()
 		if err := entry.Body.UnmarshalVTUnsafe(data); err != nil {

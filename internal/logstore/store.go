@@ -72,8 +72,7 @@ type Store struct {
 	failure atomic.Pointer[error]
 	history history
 	// batch is reused by every commit, so that its buffer grows only once.
-	batch      *pebble.Batch
-	plainFiles map[uint64][]plainFile
+	batch *pebble.Batch
 	// pebbleContext ends with the first error that Pebble considers fatal.
 	pebbleContext context.Context
 	stopPebble    context.CancelCauseFunc
@@ -81,7 +80,7 @@ type Store struct {
 
 // Open opens or creates the main store. It changes no side file.
 func Open(config Config) (*Store, error) {
-	s := &Store{config: config, plainFiles: map[uint64][]plainFile{}}
+	s := &Store{config: config}
 	s.pebbleContext, s.stopPebble = context.WithCancelCause(context.Background())
 	path := config.FS.PathJoin(config.Directory, DirectoryName)
 	db, err := s.openPebble(path)

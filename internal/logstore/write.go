@@ -7,7 +7,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/milvale/sidelog/internal/experiment"
 	"github.com/milvale/sidelog/internal/sidestore"
 )
 
@@ -26,10 +25,9 @@ type Write struct {
 	// links holds a pin on each payload until the payload is linked.
 	links []sidestore.Link
 	// files corresponds to links. A batch references nothing else (I1).
-	files        []sidestore.DurableFile
-	released     []sidestore.FileName
-	keys         []KeyHash
-	hasPlainFile bool
+	files    []sidestore.DurableFile
+	released []sidestore.FileName
+	keys     []KeyHash
 	// expiredKeys holds key records to delete unless their values have changed.
 	expiredKeys []operation
 	// sizeBytes estimates the memory that the write keeps alive.
@@ -81,7 +79,6 @@ func (w *Write) setTombstone(replicaID uint64) {
 }
 
 func (w *Write) add(op operation) {
-	w.hasPlainFile = w.hasPlainFile || op.hasPlainFile()
 	const operationBytes = 256
 	w.operations = append(w.operations, op)
 	w.sizeBytes += operationBytes + len(op.value)
@@ -111,9 +108,6 @@ func (s *Store) Commit(writes ...*Write) error {
 
 // linkFiles gives the writes' payloads their durable names (I1).
 func (s *Store) linkFiles(writes []*Write) error {
-	if experiment.Plain {
-		return s.writePlainFiles(writes)
-	}
 	var links []sidestore.Link
 	for _, write := range writes {
 		links = append(links, write.links...)
@@ -146,9 +140,6 @@ func (s *Store) commitLinked(writes []*Write) error {
 		// I2: a crash here leaves uncounted orphans, which recovery deletes.
 		if len(write.released) > 0 {
 			s.config.Files.Release(write.released)
-		}
-		if experiment.Plain {
-			s.trackPlainFiles(write)
 		}
 		if write.OnDurable != nil {
 			write.OnDurable()
@@ -204,7 +195,7 @@ func encodeWrite(batch *pebble.Batch, write *Write) {
 		case operationDeleteRange:
 			_ = batch.DeleteRange(op.key, op.value, nil)
 		case operationSetEntry:
-			encodeEntry(batch, write.groupID, op.entry, op.value)
+			encodeEntry(batch, write.groupID, op.entry)
 		case operationDeleteEntries:
 			encodeEntryDeletion(batch, write.groupID, op.first, op.last)
 		case operationSetReference:
@@ -216,15 +207,12 @@ func encodeWrite(batch *pebble.Batch, write *Write) {
 
 const entryKeyBytes = 1 + 8 + 8
 
-func encodeEntry(batch *pebble.Batch, groupID uint64, entry *Entry, data []byte) {
-	if data == nil {
-		data = entry.Raft.Data
-	}
+func encodeEntry(batch *pebble.Batch, groupID uint64, entry *Entry) {
 	var buffer [7 * binary.MaxVarintLen64]byte
 	header := appendEntryHeader(buffer[:0], entry)
-	op := batch.SetDeferred(entryKeyBytes, len(header)+len(data))
+	op := batch.SetDeferred(entryKeyBytes, len(header)+len(entry.Raft.Data))
 	appendUint64s(append(op.Key[:0], prefixEntry), groupID, entry.Index)
-	copy(op.Value[copy(op.Value, header):], data)
+	copy(op.Value[copy(op.Value, header):], entry.Raft.Data)
 	_ = op.Finish()
 }
 

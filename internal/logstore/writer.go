@@ -5,8 +5,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/milvale/sidelog/internal/experiment"
 )
 
 // maxBatchBytes bounds one Pebble batch, so that it fits a memtable.
@@ -50,7 +48,7 @@ func (w *Writer) Submit(writes ...*Write) {
 	defer w.mutex.Unlock()
 	for _, write := range writes {
 		w.queuedBytes.Add(int64(write.sizeBytes))
-		if len(write.links) > 0 || write.hasPlainFile {
+		if len(write.links) > 0 {
 			w.unlinked = append(w.unlinked, write)
 			w.unlinkedSignal.Signal()
 		} else if _, isWaiting := w.waiting[write.groupID]; !isWaiting {
@@ -109,7 +107,7 @@ func (w *Writer) take(queue *[]*Write, signal *sync.Cond) []*Write {
 		return nil
 	}
 	count := 0
-	for sizeBytes := 0; count < len(*queue) && (sizeBytes < maxBatchBytes || experiment.Plain); count++ {
+	for sizeBytes := 0; count < len(*queue) && sizeBytes < maxBatchBytes; count++ {
 		sizeBytes += (*queue)[count].sizeBytes
 	}
 	writes := (*queue)[:count]
@@ -135,7 +133,7 @@ func (w *Writer) releaseWaiting(linked []*Write) {
 	for _, write := range linked {
 		queue := w.waiting[write.groupID]
 		count := 1
-		for count < len(queue) && len(queue[count].links) == 0 && !queue[count].hasPlainFile {
+		for count < len(queue) && len(queue[count].links) == 0 {
 			count++
 		}
 		w.ready = append(w.ready, queue[:count]...)

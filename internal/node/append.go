@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/experiment"
 	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
@@ -74,7 +73,7 @@ func (n *Node) encodeBatch(records []*api.NewRecord, options *api.AppendOptions)
 		}
 		inlineBytes += len(record.GetMetadata()) + len(record.GetData())
 	}
-	if inlineBytes > api.MaxBatchBytes && !experiment.Plain {
+	if inlineBytes > api.MaxBatchBytes {
 		return nil, api.Refusedf(api.Code_CODE_TOO_LARGE, "the batch has %d bytes, over the limit of %d; upload large records one by one", inlineBytes, api.MaxBatchBytes)
 	}
 	producer := options.GetProducer()

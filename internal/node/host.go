@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/experiment"
 	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
@@ -22,9 +21,7 @@ func (h workerHost) Submit(write *logstore.Write) {
 	h.writes = append(h.writes, write)
 }
 
-func (h workerHost) IsBacklogged() bool {
-	return h.node.writer.GetQueuedBytes() > maxBacklogBytes && !experiment.Plain
-}
+func (h workerHost) IsBacklogged() bool { return h.node.writer.GetQueuedBytes() > maxBacklogBytes }
 
 func (h workerHost) Fetch(request replica.FetchRequest) {
 	n := h.node

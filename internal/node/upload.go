@@ -11,7 +11,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/experiment"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/sidestore"
@@ -84,7 +83,7 @@ func (n *Node) BeginUpload(ctx context.Context, header *api.UploadHeader) (*Uplo
 	}
 	check := u.makeAppend(header.Digest)
 	check.CheckOnly = true
-	if header.SizeBytes == nil || *header.SizeBytes >= experiment.ThresholdBytes {
+	if header.SizeBytes == nil || *header.SizeBytes >= api.SideloadThresholdBytes {
 		check.Payload = &pb.Manifest{SizeBytes: header.GetSizeBytes()}
 	}
 	u.check, u.checkError = n.submitAppend(ctx, check)
@@ -156,13 +155,13 @@ func (u *Upload) stage(ctx context.Context, source io.Reader, onReady func()) (s
 	case u.isDuplicate():
 		onReady()
 		return u.hashSource(source)
-	case u.header.GetSizeBytes() >= experiment.ThresholdBytes:
+	case u.header.GetSizeBytes() >= api.SideloadThresholdBytes:
 		return u.stagePayload(ctx, source, onReady)
 	}
 	onReady()
 	var head bytes.Buffer
 	head.Grow(int(u.header.GetSizeBytes()) + bytes.MinRead)
-	if _, err := head.ReadFrom(io.LimitReader(source, max(api.SideloadThresholdBytes, int64(u.header.GetSizeBytes())+1))); err != nil {
+	if _, err := head.ReadFrom(io.LimitReader(source, api.SideloadThresholdBytes)); err != nil {
 		return 0, wrapSourceError(err, head.Len())
 	}
 	if head.Len() == api.SideloadThresholdBytes && u.header.SizeBytes == nil {

@@ -358,9 +358,7 @@ type BulkMessage struct {
 	GroupId  uint64                 `protobuf:"varint,2,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	UploadId []byte                 `protobuf:"bytes,3,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
 	// -1 in an offer whose size is unknown.
-	SizeBytes int64 `protobuf:"zigzag64,4,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
-	// In an offer, the stores that the receiver forwards to, in order.
-	ChainStores   []uint64   `protobuf:"varint,15,rep,packed,name=chain_stores,json=chainStores,proto3" json:"chain_stores,omitempty"`
+	SizeBytes     int64      `protobuf:"zigzag64,4,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	Manifest      *Manifest  `protobuf:"bytes,5,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	Urgent        bool       `protobuf:"varint,6,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	Error         *api.Error `protobuf:"bytes,7,opt,name=error,proto3" json:"error,omitempty"`
@@ -427,13 +425,6 @@ func (x *BulkMessage) GetSizeBytes() int64 {
 	return 0
 }
 
-func (x *BulkMessage) GetChainStores() []uint64 {
-	if x != nil {
-		return x.ChainStores
-	}
-	return nil
-}
-
 func (x *BulkMessage) GetManifest() *Manifest {
 	if x != nil {
 		return x.Manifest
@@ -493,14 +484,13 @@ const file_internal_pb_transport_proto_rawDesc = "" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rKIND_LIVENESS\x10\x01\x12\r\n" +
 	"\tKIND_RAFT\x10\x02\x12\r\n" +
-	"\tKIND_BULK\x10\x03\"\x9d\x04\n" +
+	"\tKIND_BULK\x10\x03\"\xfa\x03\n" +
 	"\vBulkMessage\x126\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\".sidelog.internal.BulkMessage.KindR\x04kind\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12\x1b\n" +
 	"\tupload_id\x18\x03 \x01(\fR\buploadId\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x04 \x01(\x12R\tsizeBytes\x12!\n" +
-	"\fchain_stores\x18\x0f \x03(\x04R\vchainStores\x126\n" +
+	"size_bytes\x18\x04 \x01(\x12R\tsizeBytes\x126\n" +
 	"\bmanifest\x18\x05 \x01(\v2\x1a.sidelog.internal.ManifestR\bmanifest\x12\x16\n" +
 	"\x06urgent\x18\x06 \x01(\bR\x06urgent\x12'\n" +
 	"\x05error\x18\a \x01(\v2\x11.sidelog.v1.ErrorR\x05error\x12\x1f\n" +

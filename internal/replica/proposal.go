@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/experiment"
 	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/pb"
 )
@@ -44,7 +43,7 @@ type proposal struct {
 func (s *Set) enqueue(target Target, p *proposal) {
 	r, err := s.findLeader(target)
 	p.sizeBytes += proposalOverheadBytes
-	if err == nil && !experiment.Plain && (r.pendingBytes+p.sizeBytes > maxGroupPendingBytes || s.pendingBytes+p.sizeBytes > maxSetPendingBytes) {
+	if err == nil && (r.pendingBytes+p.sizeBytes > maxGroupPendingBytes || s.pendingBytes+p.sizeBytes > maxSetPendingBytes) {
 		err = api.Refusedf(api.Code_CODE_OVERLOADED, "node %s has too many uncommitted bytes to accept a write to group %s", s.getOwnAddress(), target)
 	}
 	if err == nil {

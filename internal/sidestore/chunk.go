@@ -10,8 +10,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/semaphore"
-
-	"github.com/milvale/sidelog/internal/experiment"
 )
 
 // ChunkBytes is the unit in which payloads are checksummed, written and sent.
@@ -53,7 +51,7 @@ type ChunkPool struct {
 // on demand, and frees idle buffers.
 func NewChunkPool(capacityBytes int64) *ChunkPool {
 	pool := &ChunkPool{budget: semaphore.NewWeighted(max(capacityBytes, ChunkBytes))}
-	if capacityBytes >= slabBytes && !experiment.SmallPages {
+	if capacityBytes >= slabBytes {
 		pool.slabs = &slabCache{}
 	}
 	return pool

@@ -1,10 +1,6 @@
 package sidestore
 
-import (
-	"time"
-
-	"github.com/milvale/sidelog/internal/experiment"
-)
+import "time"
 
 const (
 	minLimitBytes     = 64 << 10
@@ -119,10 +115,7 @@ func (c *limitController) adjustLimit(now time.Time, latency time.Duration) {
 	if latency < c.baseline/4 || c.baseline == 0 && !c.wasActive {
 		c.baseline = latency
 	}
-	switch target := c.baseline + max(experiment.QueueDelay, c.baseline/2); {
-	case experiment.Proportional && (latency > target && c.wasActive || latency <= target && c.wasLimited):
-		factor := min(max(1+0.25*float64(target-latency)/float64(target), 0.6), 1.2)
-		c.limitBytes, c.lastAdjustTime = min(max(int64(float64(c.limitBytes)*factor)+8<<10, minLimitBytes), maxLimitBytes), now
+	switch target := c.baseline + max(allowedQueueDelay, c.baseline/2); {
 	case latency > target && c.wasActive:
 		factor := min(max(float64(target)/float64(latency), 0.5), 0.85)
 		c.limitBytes, c.lastAdjustTime = max(int64(float64(c.limitBytes)*factor), minLimitBytes), now

@@ -8,8 +8,6 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/milvale/sidelog/internal/experiment"
 )
 
 // dataFile does chunk I/O with O_DIRECT where the file system allows it: the
@@ -22,7 +20,7 @@ type dataFile struct {
 
 func newDataFile(file vfs.File) *dataFile {
 	f := &dataFile{File: file}
-	f.isDirect.Store(!experiment.Buffered && !experiment.Unscheduled && setDirectIO(file, true) == nil)
+	f.isDirect.Store(setDirectIO(file, true) == nil)
 	return f
 }
 
@@ -52,7 +50,7 @@ func (f *dataFile) runWithFallback(operation func() error) error {
 // address, its length and offset must be aligned.
 func (f *dataFile) writeBlocks(data []byte, offset int64) error {
 	return f.runWithFallback(func() error {
-		if _, err := f.WriteAt(data, offset); err != nil || f.isDirect.Load() || experiment.Unscheduled {
+		if _, err := f.WriteAt(data, offset); err != nil || f.isDirect.Load() {
 			return err
 		}
 		return writeBack(f.File, offset, int64(len(data)))

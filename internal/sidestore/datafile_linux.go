@@ -52,5 +52,3 @@ func writeBack(file vfs.File, offset, lengthBytes int64) error {
 	}
 	return err
 }
-
-func syncFileSystem(file vfs.File) error { return runSystemCall("syncfs", file, unix.Syncfs) }

@@ -14,4 +14,3 @@ func callFcntlDirect(vfs.File, bool) error   { return errors.ErrUnsupported }
 func callFallocate(vfs.File, int64) error    { return errors.ErrUnsupported }
 func callFtruncate(vfs.File, int64) error    { return errors.ErrUnsupported }
 func writeBack(vfs.File, int64, int64) error { return nil }
-func syncFileSystem(vfs.File) error          { return errors.ErrUnsupported }

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/milvale/sidelog/internal/experiment"
 )
 
 // Priority says who waits for an operation.
@@ -127,17 +125,11 @@ func (s *scheduler) acquireSlot(ctx context.Context, class ioClass, costBytes in
 	if ctx.Err() != nil {
 		return slot{}, context.Cause(ctx)
 	}
-	if experiment.Unscheduled {
-		return slot{scheduler: s}, nil
-	}
 	now := time.Now()
 	request := &slotRequest{costBytes: max(costBytes, minCostBytes), rank: now.Add(-advantage), granted: make(chan struct{})}
 	queue := &s.queues[class]
 	s.mu.Lock()
 	s.controller.recordRequest(now)
-	if experiment.FixedLimitBytes > 0 {
-		s.controller.limitBytes = experiment.FixedLimitBytes
-	}
 	queue.virtualTime = max(queue.virtualTime, s.virtualTime)
 	index := len(queue.requests)
 	for index > 0 && queue.requests[index-1].rank.After(request.rank) {
@@ -227,9 +219,6 @@ func (s *scheduler) selectClassLocked() (selected ioClass, ok bool) {
 }
 
 func (s *scheduler) recordWALSync(latency time.Duration) {
-	if experiment.FixedLimitBytes > 0 {
-		return
-	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Now()

@@ -15,8 +15,6 @@ import (
 	"slices"
 	"syscall"
 	"time"
-
-	"github.com/milvale/sidelog/internal/experiment"
 )
 
 const (
@@ -72,7 +70,7 @@ func (l *spareList) takeNearest(sizeBytes int64) *orphan {
 // addSpareLocked reports whether it kept file, the last name of an intact payload.
 func (s *Store) addSpareLocked(file *orphan) bool {
 	spares, headroomBytes := &s.spares, s.space.getImportHeadroomBytes()
-	if experiment.NoSpares || s.ctx.Err() != nil || len(s.writers) == 0 || len(spares.files) >= maxSpareCount ||
+	if s.ctx.Err() != nil || len(s.writers) == 0 || len(spares.files) >= maxSpareCount ||
 		headroomBytes < minSpareHeadroomBytes || spares.totalBytes+file.chargedBytes > headroomBytes/spareSpaceDivisor {
 		return false
 	}

@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/milvale/sidelog/internal/experiment"
 	"github.com/milvale/sidelog/internal/pb"
 )
 
@@ -204,8 +203,7 @@ func (f *stagedFile) syncFile(sizeBytes int64) error {
 	if err != nil {
 		return err
 	}
-	releaseSlot := sync.OnceFunc(release)
-	defer releaseSlot()
+	defer release()
 	if f.allocatedBytes > sizeBytes {
 		if err := truncateFile(f.file.File, sizeBytes); err != nil {
 			return err
@@ -221,13 +219,7 @@ func (f *stagedFile) syncFile(sizeBytes int64) error {
 			return err
 		}
 	}
-	if experiment.SharedSyncs {
-		releaseSlot()
-		err = s.syncShared(f.file)
-	} else {
-		err = f.file.Sync()
-	}
-	if err != nil {
+	if err := f.file.Sync(); err != nil {
 		return fmt.Errorf("sync %s: %w", f.name, err)
 	}
 	s.syncedBytes.Add(sizeBytes)
@@ -239,7 +231,7 @@ func (f *stagedFile) syncFile(sizeBytes int64) error {
 // keep the next chunk from the device.
 func (f *stagedFile) waitToSync() (release func(), err error) {
 	s := f.writer.store
-	if f.file.isDirect.Load() && !experiment.SyncInSlot {
+	if f.file.isDirect.Load() {
 		return func() { s.syncPermits.Release(1) }, s.syncPermits.Acquire(f.writer.ctx, 1)
 	}
 	slot, err := s.scheduler.acquireSlot(f.writer.ctx, classSync, metadataCostBytes, 0)

@@ -24,8 +24,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
-
-	"github.com/milvale/sidelog/internal/experiment"
 )
 
 var (
@@ -101,7 +99,6 @@ type Store struct {
 	spares         spareList
 	retainOrphans  bool
 	directorySync  directorySyncState
-	fileSystemSync directorySyncState
 }
 
 // Open creates the side directory durably and starts the background work. It
@@ -115,7 +112,7 @@ func Open(config Config) (*Store, error) {
 		scheduler:     newScheduler(),
 		verifyPool:    NewChunkPool(2 * ReadAheadChunkCount * ChunkBytes),
 		createPermit:  semaphore.NewWeighted(1),
-		syncPermits:   semaphore.NewWeighted(experiment.SyncCount),
+		syncPermits:   semaphore.NewWeighted(maxDirectSyncCount),
 		unlinkSignal:  make(chan struct{}, 1),
 		writers:       map[uploadKey]*Writer{},
 		payloads:      map[uploadKey][]*payloadState{},

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"time"
-
-	"github.com/milvale/sidelog/internal/experiment"
 )
 
 const (
@@ -85,7 +83,7 @@ func (s *Store) drainUnlinkQueue() error {
 // whether it did. Freeing a whole file can occupy the device for 0.2 ms per MiB.
 func (s *Store) shrinkLocked(file *orphan) bool {
 	remainingBytes := file.chargedBytes - unlinkBatchBytes
-	if experiment.WholeUnlinks || remainingBytes <= 0 || file.busy || s.orphans[file.name] != file {
+	if remainingBytes <= 0 || file.busy || s.orphans[file.name] != file {
 		return false
 	}
 	if s.runIOLocked(&file.busy, func() error { return s.truncateUnshared(s.getPath(file.name), remainingBytes) }) != nil {

@@ -63,7 +63,6 @@ func (w *forwarder) start(payload *sidestore.Payload) {
 func (w *forwarder) run(ctx context.Context, payload *sidestore.Payload) (err error) {
 	f := w.fanout
 	offer := &pb.BulkMessage{Kind: pb.BulkMessage_KIND_OFFER, GroupId: f.request.GroupID, UploadId: f.request.UploadID, SizeBytes: f.request.SizeBytes}
-	offer.ChainStores = f.request.chainStores
 	if payload != nil {
 		offer.Manifest = payload.Manifest()
 	}

@@ -25,7 +25,6 @@ import (
 	"sync/atomic"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/experiment"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/sidestore"
 	"github.com/milvale/sidelog/internal/transport"
@@ -100,12 +99,9 @@ func New(config Config) *Service {
 		ingestPool:        sidestore.NewChunkPool(ingestPoolBytes),
 		readPool:          sidestore.NewChunkPool(readPoolBytes),
 		receivePool:       sidestore.NewChunkPool(receivePoolBytes),
-		uploads:           newAdmission(experiment.UploadCount),
+		uploads:           newAdmission(uploadWindowCount),
 		urgentFetches:     newAdmission(fetchWindowCount),
 		backgroundFetches: newAdmission(fetchWindowCount),
-	}
-	if experiment.Unscheduled {
-		s.uploads = newAdmission(1000)
 	}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	return s

@@ -3,8 +3,6 @@ package transport
 import (
 	"sync"
 	"sync/atomic"
-
-	"github.com/milvale/sidelog/internal/experiment"
 )
 
 const (
@@ -40,7 +38,7 @@ func (q *sendQueue) push(frame []byte) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	// The term in costBytes keeps a few large frames from taking all that is free.
-	if freeBytes := sendBudgetBytes - q.nodeBytes.Add(costBytes); 2*q.heldBytes+costBytes/4 > freeBytes && !experiment.Plain {
+	if freeBytes := sendBudgetBytes - q.nodeBytes.Add(costBytes); 2*q.heldBytes+costBytes/4 > freeBytes {
 		q.nodeBytes.Add(-costBytes)
 		q.hasDropped = true
 		return false
