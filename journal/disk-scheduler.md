@@ -78,3 +78,9 @@ Creates now queue in the process and hold no slot, so a rename on the commit pat
 dozens. That did not raise this benchmark's throughput (before: 244, 166, 136 MiB/s; after: 153, 197, 115), in which 96
 goroutines also call `Link` separately. Wrong guess: that creates are slow after many recent unlinks; alone they take
 45 us. Several side directories are the next option to measure.
+
+## Later measurements
+
+The tables above come from a loaded machine and from the store alone. [import-alternatives](import-alternatives.md)
+repeats fixed against adaptive on the whole system and tunes `allowedQueueDelay`; the sync of a directly written file
+no longer takes a slot. [side-file-throughput](side-file-throughput.md) revisits unlinks and bursts of small files.

@@ -65,3 +65,5 @@ modes ran one after the other, not alternately.
 | 200 uploads (local: 60), one run | 437 MiB/s | 443 MiB/s |
 
 With 200 uploads in flight, the process peaked at 615 MiB of RSS for all three stores and the benchmark's 64 MiB source.
+
+Chain forwarding was built and measured later: see [import-alternatives](import-alternatives.md).
