@@ -33,7 +33,8 @@ phase comes from the store ID, so that 300 nodes do not report to the meta leade
 
 **Deferred ticks** had no measurable effect either way, because the workers' timers already fired together. Not kept.
 
-**Retention by age** sought in the main store for every led group, every second. The oldest record's time is now cached.
+**Retention by age** sought in the main store for every led group, every second. The oldest record's time is now cached:
+10.4% instead of 16.1% on the shared VM, where the same nodes used 5.6 to 5.9% without retention. One run each.
 
 ## 100,000 groups
 

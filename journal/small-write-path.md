@@ -120,6 +120,19 @@ At peak load with 20,000 groups, Pebble's only flush goroutine is 87% busy: 170 
 writes/s. Once it falls behind, it takes three memtables at once and writes stall until it ends. Those stalls lasted up to
 1.4 s, because a flush counted as late only while the WAL advanced.
 
+Two changes followed. A flush of several memtables, or during a stall, always bypasses the scheduler. An obsolete table is
+truncated in steps of 2 MiB, with a pause of three times each step's duration. They were timed together, in windows of 6 to
+10 s, although no write stall occurs at 150,000/s, so that gain is the second one's:
+
+| | Before | After |
+|---|---|---|
+| 200 groups, 150,000/s, p99 | 14.0, 9.4, 11.0 ms | 6.9, 6.6, 6.4 ms |
+| The same, p99.9 | 28, 22, 30 ms | 9.4, 8.7, 8.7 ms |
+| 20,000 groups, 150,000/s, p99 | 46, 32, 49 ms | 31, 29, 22 ms |
+| 20,000 groups, peak | 431,000, 585,000, 607,000/s | 565,000, 603,000, 619,000/s |
+| Its p99 | 746, 246, 266 ms | 281, 252, 248 ms |
+| 200 groups, peak | 940,000, 961,000, 962,000/s | 928,000, 962,000, 1,054,000/s (no gain) |
+
 ## Idle nodes
 
 With 20,000 replicas a node used 9.2 to 9.9% of a core, shortly after their creation. Summing replicas for each status
