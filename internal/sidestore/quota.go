@@ -16,6 +16,8 @@ const (
 	// startStallTime beyond that allowance starts the limit. Each further maxStallTime lowers it.
 	startStallTime = 4 * maxStallTime
 
+	// minStartRate keeps a lightly loaded node, whose own rate says nothing about a quota, from limiting itself to that rate.
+	minStartRate = 48 << 20
 	// searchGrowthPerSecond applies until the limit is first lowered.
 	searchGrowthPerSecond = 1.1
 	// A lowered limit is quotaMargin below the rate that stalled, and is back at
@@ -96,7 +98,7 @@ func (q *quotaLimiter) recordSync(now time.Time, latency time.Duration) {
 	case q.startRate == 0 && excess >= startStallTime:
 		// Without a few chunks between the stalls, bulk I/O is not their cause.
 		if q.episodeBytes >= initialLimitBytes {
-			q.startRate = (1 - quotaMargin) * float64(q.episodeBytes) / now.Sub(q.episodeStartTime).Seconds()
+			q.startRate = max((1-quotaMargin)*float64(q.episodeBytes)/now.Sub(q.episodeStartTime).Seconds(), minStartRate)
 		}
 		q.stallTime = 0
 	case q.startRate != 0 && excess >= maxStallTime && isPacing:

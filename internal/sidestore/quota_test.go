@@ -2,6 +2,7 @@ package sidestore
 
 import (
 	"context"
+	"math"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -85,4 +86,22 @@ func TestUnrelatedStallsDoNotThrottleBulkWrites(t *testing.T) {
 			require.Greater(t, mibPerSecond, 0.7*500)
 		})
 	}
+}
+
+func TestStallsUnderLightLoadLeaveRoomForAnImport(t *testing.T) {
+	var limiter quotaLimiter
+	now, lowestRate := time.Now(), math.Inf(1)
+	for step := range 3000 {
+		now = now.Add(100 * time.Millisecond)
+		limiter.recordGrant(now, ChunkBytes/2)
+		limiter.recordSync(now, time.Millisecond)
+		if step%4 == 0 {
+			limiter.recordSync(now, quotaPeriod)
+		}
+		if rate := limiter.getRate(); rate > 0 {
+			lowestRate = min(lowestRate, rate)
+		}
+	}
+	require.Less(t, lowestRate, float64(minStartRate))
+	require.Greater(t, lowestRate, float64(16<<20))
 }
