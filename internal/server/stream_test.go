@@ -90,6 +90,33 @@ func TestAppendStreamReturnsItsBudget(t *testing.T) {
 	}
 }
 
+// Each message overwrites the buffer that the previous one was decoded from, while that one is still in flight.
+func TestAppendStreamRetainsNoMessageBuffer(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, Config{})
+	leader, _ := c.createGroup(c.addresses[0], "g")
+	log := api.NewLogClient(c.dial(leader))
+	stream, err := log.AppendStream(t.Context())
+	require.NoError(t, err)
+	const requestCount = 32
+	generateRecord := func(index int) []byte { return generateBytes(byte(index), api.SideloadThresholdBytes-index%2) }
+	for index := range requestCount {
+		require.NoError(t, stream.Send(&api.AppendRequests{Requests: []*api.AppendRequest{{
+			Group: "g", Options: &api.AppendOptions{IdempotencyKey: fmt.Sprint(index)}, Records: []*api.NewRecord{{Data: generateRecord(index)}},
+		}}}))
+	}
+	for responseCount := 0; responseCount < requestCount; {
+		responses, err := stream.Recv()
+		require.NoError(t, err)
+		responseCount += len(responses.Responses)
+	}
+	for index := range requestCount {
+		key, err := log.LookupKey(t.Context(), &api.LookupKeyRequest{Group: "g", IdempotencyKey: fmt.Sprint(index)})
+		require.NoError(t, err)
+		require.Equal(t, api.ComputeDigest(generateRecord(index)), key.Digest, "record %d", index)
+	}
+}
+
 type testUpload struct {
 	t      *testing.T
 	stream api.Log_UploadClient
