@@ -18,7 +18,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestRandomFaults")
-	seedCount = flag.Uint64("seed-count", 24, "number of seeds of TestRandomFaults")
+	seedCount = flag.Uint64("seed-count", defaultSeedCount, "number of seeds of TestRandomFaults")
 	printLog  = flag.Bool("print-log", false, "print the log of a seed that passes")
 )
 
