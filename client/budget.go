@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync/atomic"
 	"time"
+
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 // budget bounds the bytes of pending appends (I8). Below the limits it costs two
@@ -82,10 +84,7 @@ func (u *usage) release(sizeBytes int) {
 }
 
 func (u *usage) wakeWaiter() {
-	select {
-	case u.released <- struct{}{}:
-	default:
-	}
+	wakeup.Notify(u.released)
 }
 
 func (b *budget) waitUntilEmpty() {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 // maxMessageBytes closes an AppendRequests message. The last batch may exceed it.
@@ -36,10 +37,7 @@ func (s *appendStream) enqueue(p *pipeline) {
 	wake := s.wake
 	s.mutex.Unlock()
 	if isFirst {
-		select {
-		case wake <- struct{}{}:
-		default:
-		}
+		wakeup.Notify(wake)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 const maxChangesPerRequest = 4096
@@ -48,10 +49,7 @@ func (s *subscribeStream) remove(groupID uint64) {
 
 // getOpenRequest returns the request to which the next change is added, and wakes the sender.
 func (s *subscribeStream) getOpenRequest(isAdd bool) *api.SubscribeRequest {
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
+	wakeup.Notify(s.wake)
 	if len(s.unsent) > 0 {
 		last := s.unsent[len(s.unsent)-1]
 		if isAdd == (len(last.Add) > 0) && len(last.Add)+len(last.RemoveGroupIds) < maxChangesPerRequest {

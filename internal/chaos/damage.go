@@ -13,6 +13,7 @@ import (
 
 	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 // damageWhileDown kills the target, runs damage on its directory and restarts it.
@@ -36,7 +37,7 @@ func (e *episode) restoreOldCopy(ctx context.Context, restore func(backup, direc
 		func() error { return os.CopyFS(backup, os.DirFS(e.target.Directory)) },
 		func() error { return e.target.restart(ctx) },
 		func() error {
-			sleep(ctx, chooseDuration(e.random, 500*time.Millisecond, 2*time.Second))
+			wakeup.Sleep(ctx, chooseDuration(e.random, 500*time.Millisecond, 2*time.Second))
 			return e.damageWhileDown(ctx, func(directory string) error { return restore(backup, directory) })
 		},
 	)

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/milvale/sidelog/internal/faultfs"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 const (
@@ -48,13 +49,13 @@ func (e *episode) interruptRecovery(ctx context.Context) error {
 	if err := runSteps(e.target.checkCrashImage, e.target.StartProcess); err != nil {
 		return err
 	}
-	for e.target.IsRunning() && sleep(ctx, time.Millisecond) {
+	for e.target.IsRunning() && wakeup.Sleep(ctx, time.Millisecond) {
 		if conn, err := net.Dial("tcp", e.target.Address); err == nil {
 			_ = conn.Close()
 			break
 		}
 	}
-	sleep(ctx, delay)
+	wakeup.Sleep(ctx, delay)
 	return e.target.cutPower(ctx)
 }
 
@@ -97,7 +98,7 @@ func (e *episode) cutPowerOf(ctx context.Context, otherCount int) error {
 			return err
 		}
 	}
-	sleep(ctx, chooseDuration(e.random, 100*time.Millisecond, 400*time.Millisecond))
+	wakeup.Sleep(ctx, chooseDuration(e.random, 100*time.Millisecond, 400*time.Millisecond))
 	if err := e.runOnEach(members, func(own *episode) error { return own.target.cutPower(ctx) }); err != nil {
 		return err
 	}
@@ -211,7 +212,7 @@ func (e *episode) injectSyncError(ctx context.Context) error {
 	if err := e.target.setDiskFaults(ctx, faultfs.Faults{Rules: []faultfs.Rule{rule}}); err != nil {
 		return err
 	}
-	sleep(ctx, time.Second)
+	wakeup.Sleep(ctx, time.Second)
 	if err := e.target.cutPower(ctx); err != nil {
 		select {
 		case <-e.target.Exited():

@@ -17,6 +17,7 @@ import (
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/devcluster"
 	"github.com/milvale/sidelog/internal/localfile"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 const (
@@ -124,7 +125,7 @@ func (r *runner) runLoad(ctx context.Context) error {
 	defer func() { r.report.DurationSeconds = time.Since(startTime).Seconds() }()
 	defer r.workload.startClients(ctx, r.config.Seed)()
 	if r.config.isExternal() {
-		sleep(ctx, r.config.Duration)
+		wakeup.Sleep(ctx, r.config.Duration)
 		return nil
 	}
 	return r.runSchedule(ctx)

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 const (
@@ -131,7 +133,7 @@ func (r *runner) checkCluster(ctx context.Context, random *rand.Rand) error {
 }
 
 func (r *runner) runEpisode(ctx context.Context, f fault, random *rand.Rand) error {
-	if !sleep(ctx, chooseDuration(random, 50*time.Millisecond, 600*time.Millisecond)) {
+	if !wakeup.Sleep(ctx, chooseDuration(random, 50*time.Millisecond, 600*time.Millisecond)) {
 		return ctx.Err()
 	}
 	members := slices.Clone(r.members)
@@ -143,7 +145,7 @@ func (r *runner) runEpisode(ctx context.Context, f fault, random *rand.Rand) err
 		second, delay := chooseOne(random, localFaults...), chooseDuration(random, 0, time.Second)
 		concurrent := &episode{runner: r, name: second.name, random: random, target: members[1], others: slices.Delete(slices.Clone(members), 1, 2)}
 		injections.Go(func() error {
-			sleep(ctx, delay)
+			wakeup.Sleep(ctx, delay)
 			return concurrent.run(ctx, second)
 		})
 	} else if mode == 1 && f.isLocal {
@@ -224,6 +226,6 @@ func (e *episode) holdFault(ctx context.Context, maxDuration time.Duration) erro
 			return nil
 		})
 	}
-	sleep(ctx, duration)
+	wakeup.Sleep(ctx, duration)
 	return probes.Wait()
 }

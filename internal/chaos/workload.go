@@ -14,6 +14,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/chaos/history"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 const (
@@ -124,7 +125,7 @@ func (w *workload) startClients(ctx context.Context, seed uint64) (stop func()) 
 		for range role.clientCount {
 			random := forkRandom(seeds)
 			clients.Go(func() {
-				for sleep(ctx, chooseDuration(random, 0, role.maxPause)) {
+				for wakeup.Sleep(ctx, chooseDuration(random, 0, role.maxPause)) {
 					// Short timeouts abandon calls in flight; long ones span a failover.
 					timeout := chooseOne(random, 5*time.Millisecond, 100*time.Millisecond, 500*time.Millisecond, time.Second, 3*time.Second)
 					stepContext, cancelStep := context.WithTimeout(ctx, chooseDuration(random, timeout/4, timeout))
@@ -174,20 +175,10 @@ func chooseDuration(random *rand.Rand, minimum, maximum time.Duration) time.Dura
 	return minimum + time.Duration(random.Int64N(int64(maximum-minimum)+1))
 }
 
-// sleep returns false if ctx ended first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
-}
-
 // retryUntilSuccess repeats attempt until it returns nil, or returns its last error when ctx ends.
 func retryUntilSuccess(ctx context.Context, attempt func() error) error {
 	for {
-		if err := attempt(); err == nil || !sleep(ctx, pollInterval) {
+		if err := attempt(); err == nil || !wakeup.Sleep(ctx, pollInterval) {
 			return err
 		}
 	}

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"context"
 	"slices"
 	"time"
 
@@ -33,22 +32,12 @@ func (n *Node) startMaintenance() {
 // runPeriodically calls step at most once in each interval, until the node stops.
 func (n *Node) runPeriodically(interval time.Duration, step func() error) {
 	n.background.Go(func() {
-		for sleep(n.ctx, wakeup.GetDelay(n.storeID, interval)) {
+		for wakeup.Sleep(n.ctx, wakeup.GetDelay(n.storeID, interval)) {
 			if err := step(); err != nil && n.ctx.Err() == nil {
 				n.config.Logger.Warn("background task failed", "error", err)
 			}
 		}
 	})
-}
-
-// sleep returns false if ctx ends first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }
 
 // newHealthCheck returns a step that wakes the leaders when this store's fitness changes.

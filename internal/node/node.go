@@ -22,6 +22,7 @@ import (
 	"github.com/milvale/sidelog/internal/sidestore"
 	"github.com/milvale/sidelog/internal/transfer"
 	"github.com/milvale/sidelog/internal/transport"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 const maxWorkerCount = 8
@@ -116,7 +117,7 @@ func (n *Node) openStores() (contents *logstore.Contents, err error) {
 	}
 	n.files, err = sidestore.Open(sidestore.Config{
 		FS: n.config.FS, Directory: n.config.Directory, MaxDiskBytes: n.config.MaxDiskBytes, Logger: n.config.Logger,
-		OnDamage: func(sidestore.Reference) { signal(n.damageSignal) }, OnFatal: n.fail,
+		OnDamage: func(sidestore.Reference) { wakeup.Notify(n.damageSignal) }, OnFatal: n.fail,
 	})
 	if err != nil {
 		return nil, err
@@ -260,11 +261,3 @@ func (n *Node) newStoppedError(newError func(api.Code, string, ...any) *api.Erro
 
 // newRandomID returns a random ID that is neither 0 nor unknownStoreID.
 func newRandomID() uint64 { return rand.Uint64() | 2 }
-
-// signal wakes the receiver of a channel of capacity 1.
-func signal(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
-}

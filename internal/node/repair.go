@@ -7,6 +7,7 @@ import (
 
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 const (
@@ -84,7 +85,7 @@ func (n *Node) newScrubber() func() error {
 			// A failure marks the file as damaged, which wakes runRepairs.
 			_ = n.files.Verify(n.ctx, reference)
 			payload.Unpin()
-			if !sleep(n.ctx, time.Duration(reference.Manifest.SizeBytes/(scrubBytesPerSecond/1000))*time.Millisecond) {
+			if !wakeup.Sleep(n.ctx, time.Duration(reference.Manifest.SizeBytes/(scrubBytesPerSecond/1000))*time.Millisecond) {
 				break
 			}
 		}

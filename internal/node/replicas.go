@@ -8,6 +8,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 // This file holds the operations through which placement manages replicas.
@@ -102,6 +103,6 @@ func (n *Node) Drain(ctx context.Context) error {
 		if err != nil || slices.Max(counts) == 0 {
 			return err
 		}
-		sleep(ctx, drainPollInterval)
+		wakeup.Sleep(ctx, drainPollInterval)
 	}
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 const (
@@ -54,7 +55,7 @@ func (s *simulation) startClients() {
 		for range count {
 			delay, request := drawDuration(s.random, faultPhaseDuration), drawRequest(drawElement(s.random, s.groups...), fmt.Sprintf("%08x", s.random.Uint32()))
 			s.clients.Go(func() {
-				if sleep(s.t.Context(), delay) {
+				if wakeup.Sleep(s.t.Context(), delay) {
 					request(s.t.Context())
 				}
 			})
@@ -99,7 +100,7 @@ type stallingReader struct {
 }
 
 func (r stallingReader) Read([]byte) (int, error) {
-	if !sleep(r.ctx, r.duration) {
+	if !wakeup.Sleep(r.ctx, r.duration) {
 		return 0, r.ctx.Err()
 	}
 	return 0, io.EOF
@@ -115,7 +116,7 @@ func (g *simulatedGroup) appendRecord(ctx context.Context, record *simulatedReco
 		}
 		g.finishAttempt(attempt, response, api.AsError(err))
 		isRetryable := record.header.Options.IdempotencyKey != "" || api.AsError(err).GetOutcome() == api.Outcome_OUTCOME_REFUSED
-		if err == nil || !isRetryable || !sleep(ctx, 20*time.Millisecond<<index) {
+		if err == nil || !isRetryable || !wakeup.Sleep(ctx, 20*time.Millisecond<<index) {
 			return
 		}
 	}
@@ -158,7 +159,7 @@ func (g *simulatedGroup) findLeaderProcess(ctx context.Context) (p *process) {
 				return p
 			}
 		}
-		if !sleep(ctx, pollInterval) {
+		if !wakeup.Sleep(ctx, pollInterval) {
 			return p
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/sidestore"
 	"github.com/milvale/sidelog/internal/transfer"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 const (
@@ -268,7 +269,7 @@ func (u *Upload) proposePayload(ctx context.Context) (*replica.Append, error) {
 		proposal := u.makeAppend(u.digest)
 		proposal.Payload, proposal.StagedStores, proposal.IgnoreLag = u.staged.Manifest(), u.staged.Stores(), time.Now().After(deadline)
 		result, err := u.node.submitAppend(ctx, proposal)
-		if !errors.Is(err, replica.ErrReplicasLagging) || !sleep(ctx, lagPollInterval) {
+		if !errors.Is(err, replica.ErrReplicasLagging) || !wakeup.Sleep(ctx, lagPollInterval) {
 			return result, err
 		}
 	}

@@ -70,7 +70,7 @@ func (w *worker) post(t task) bool {
 		return false
 	}
 	if w.inbox = append(w.inbox, t); len(w.inbox) == 1 {
-		signal(w.wake)
+		wakeup.Notify(w.wake)
 	}
 	return true
 }
@@ -85,7 +85,7 @@ func (w *worker) postEnvelopes(fromStore uint64, envelopes []byte) {
 	if !w.isStopped {
 		w.inbox = append(w.inbox, task{envelopes: envelopes, fromStore: fromStore})
 		w.inboxBytes += len(envelopes)
-		signal(w.wake)
+		wakeup.Notify(w.wake)
 	}
 }
 

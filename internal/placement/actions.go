@@ -9,6 +9,7 @@ import (
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/control"
 	"github.com/milvale/sidelog/internal/placement/metapb"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 const (
@@ -83,7 +84,7 @@ func (s *Service) waitForLeader(ctx context.Context, groupID, formerID uint64) (
 		if err != nil || (replica.LeaderStoreId != 0 && replica.LeaderStoreId != formerID) {
 			return replica, err
 		}
-		if !sleep(ctx, delay, nil) {
+		if !wakeup.Sleep(ctx, delay) {
 			return nil, ctx.Err()
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/control"
 	"github.com/milvale/sidelog/internal/placement/metapb"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 const (
@@ -180,7 +181,7 @@ func (l *leader) sealForDeletion(ctx context.Context, name string, request *api.
 		if l.ctx.Err() != nil {
 			return api.Unknownf(api.Code_CODE_NOT_LEADER, "node %s stopped leading the meta group", l.service.config.Address)
 		}
-		if time.Now().After(deadline) || !sleep(ctx, control.RetryInterval, nil) {
+		if time.Now().After(deadline) || !wakeup.Sleep(ctx, control.RetryInterval) {
 			return api.Unknownf(api.Code_CODE_UNAVAILABLE, "cannot seal group %q for deletion: %v", name, failure)
 		}
 	}

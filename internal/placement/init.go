@@ -13,6 +13,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/metapb"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 const (
@@ -54,7 +55,7 @@ func (s *Service) ensureCluster(ctx context.Context) (created bool, err error) {
 	deadline := time.Now().Add(initRetryTimeout)
 	for s.node.ClusterID() == 0 {
 		created, err = s.tryInit(ctx)
-		if api.GetCode(err) != api.Code_CODE_UNAVAILABLE || time.Now().After(deadline) || !sleep(ctx, 100*time.Millisecond, nil) {
+		if api.GetCode(err) != api.Code_CODE_UNAVAILABLE || time.Now().After(deadline) || !wakeup.Sleep(ctx, 100*time.Millisecond) {
 			return created, err
 		}
 	}
@@ -173,7 +174,7 @@ func (s *Service) waitUntilLive(ctx context.Context, storeIDs []uint64) error {
 			}
 			err = fmt.Errorf("%d nodes have not reported to the meta leader", len(missingIDs))
 		}
-		if !sleep(ctx, 20*time.Millisecond, nil) {
+		if !wakeup.Sleep(ctx, 20*time.Millisecond) {
 			return err
 		}
 	}

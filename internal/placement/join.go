@@ -15,6 +15,7 @@ import (
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/metapb"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 const (
@@ -162,8 +163,8 @@ func (s *Service) adoptCluster(ctx context.Context, member *metapb.Identity) err
 	}
 	s.logger.Info("joined cluster", "cluster_id", formatID(member.ClusterId), "via", member.Address)
 	s.locator.setMetaAddresses(member.MetaAddresses)
-	s.wakeMetaLog.notify()
-	s.wakeReporter.notify()
+	wakeup.Notify(s.wakeMetaLog)
+	wakeup.Notify(s.wakeReporter)
 	return nil
 }
 

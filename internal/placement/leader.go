@@ -26,7 +26,7 @@ type leader struct {
 	generation uint64
 	// ctx ends when the node stops leading.
 	ctx     context.Context
-	wake    signal
+	wake    chan struct{}
 	batches sync.WaitGroup
 	// needsMarker is set while the log ends in a mutation; see appendMarker.
 	needsMarker bool
@@ -56,7 +56,7 @@ func (s *Service) lead(ctx context.Context) error {
 		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	l := &leader{service: s, term: meta.Term, generation: catalog.GetGeneration(meta.ReplicaId), ctx: ctx, wake: newSignal(), roundDone: make(chan struct{})}
+	l := &leader{service: s, term: meta.Term, generation: catalog.GetGeneration(meta.ReplicaId), ctx: ctx, wake: make(chan struct{}, 1), roundDone: make(chan struct{})}
 	l.controller = control.New(s.catalog, meta.Group, s.config.DeadAfter, time.Now())
 	for _, storeID := range catalog.ListVoters(meta.Group) {
 		l.controller.AddFounderAddress(storeID, s.getAddress(storeID))
@@ -76,9 +76,9 @@ func (s *Service) lead(ctx context.Context) error {
 		l.batches.Wait()
 	}()
 	s.logger.Info("leading the meta group", "term", l.term, "catalog_offset", s.nextOffset)
-	s.wakeReporter.notify()
+	wakeup.Notify(s.wakeReporter)
 	for {
-		if err := l.runRound(); err != nil || !sleep(ctx, wakeup.GetDelay(s.node.StoreID(), control.RetryInterval), l.wake) {
+		if err := l.runRound(); err != nil || !wakeup.SleepUnlessNotified(ctx, wakeup.GetDelay(s.node.StoreID(), control.RetryInterval), l.wake) {
 			return err
 		}
 	}
@@ -116,7 +116,7 @@ func (l *leader) runRound() error {
 	s.mu.Unlock()
 	if len(plan.Mutations) > 0 {
 		l.needsMarker = true
-		l.wake.notify()
+		wakeup.Notify(l.wake)
 		return s.compactLog(l.ctx)
 	}
 	return l.appendMarker()
@@ -138,7 +138,7 @@ func (l *leader) runBatch(batch *control.Batch) {
 	defer cancel()
 	results := l.service.sendActions(ctx, batch)
 	l.inspect(func(c *control.Controller) { c.Complete(batch, results, time.Now()) })
-	l.wake.notify()
+	wakeup.Notify(l.wake)
 }
 
 // inspect calls use with the controller, under the lock that also guards the catalog.
@@ -202,7 +202,7 @@ func (l *leader) update(ctx context.Context, change func(*control.Controller) er
 	if err != nil {
 		return err
 	}
-	l.wake.notify()
+	wakeup.Notify(l.wake)
 	return l.waitUntil(ctx, func(*control.Controller) bool { return l.committedRound >= round })
 }
 
@@ -215,7 +215,7 @@ func (l *leader) receiveReport(request *metapb.ReportRequest) (response *metapb.
 		response.MetaAddresses = s.catalog.BuildRoute(c.GetConfig(catalog.MetaGroupID)).Replicas
 	})
 	if request.Sequence == 0 || len(request.Replicas) > 0 {
-		l.wake.notify()
+		wakeup.Notify(l.wake)
 	}
 	return response
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/metapb"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 const (
@@ -242,7 +243,7 @@ func runOnLeader[Request, Response any](
 		if failure.Code != api.Code_CODE_NOT_LEADER || isForwarded(ctx) {
 			return nil, failure
 		}
-		if time.Now().After(deadline) || !sleep(ctx, leaderRetryDelay, nil) {
+		if time.Now().After(deadline) || !wakeup.Sleep(ctx, leaderRetryDelay) {
 			failure.Code, failure.Message = api.Code_CODE_UNAVAILABLE, "the meta group is unavailable: "+failure.Message
 			return nil, failure
 		}

@@ -48,7 +48,7 @@ func (s *Service) runMetaLog() {
 		if err != nil && s.ctx.Err() == nil {
 			s.logger.Info("meta group interrupted", "error", err)
 		}
-		if !sleep(s.ctx, wakeup.GetDelay(s.node.StoreID(), delay), s.wakeMetaLog) {
+		if !wakeup.SleepUnlessNotified(s.ctx, wakeup.GetDelay(s.node.StoreID(), delay), s.wakeMetaLog) {
 			return
 		}
 	}

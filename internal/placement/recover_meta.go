@@ -12,6 +12,7 @@ import (
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/control"
 	"github.com/milvale/sidelog/internal/placement/metapb"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 // A lost meta group is replaced by a new generation (catalog.GenerationStride),
@@ -57,7 +58,7 @@ func (s *Service) observeGeneration(ctx context.Context, clusterID, generation u
 
 // runGenerationCheck lets a leader that was partitioned during a recovery learn of it.
 func (s *Service) runGenerationCheck(ctx context.Context) {
-	for sleep(ctx, control.ReportInterval, nil) {
+	for wakeup.Sleep(ctx, control.ReportInterval) {
 		s.probeAll(ctx, sampleAddresses(slices.Collect(maps.Values(s.node.ListAddresses())), 2))
 	}
 }
@@ -167,7 +168,7 @@ func (s *Service) startGeneration(ctx context.Context, surveyed survey) error {
 		return fmt.Errorf("create the meta replica: %w", err)
 	}
 	s.node.Campaign([]uint64{catalog.MetaGroupID})
-	s.wakeMetaLog.notify()
+	wakeup.Notify(s.wakeMetaLog)
 	return nil
 }
 

@@ -57,7 +57,7 @@ func (s *Service) runReporter() {
 		} else {
 			retryDelay, nextLog = minReportRetry, time.Now().Add(leaderTimeout)
 		}
-		if !sleep(s.ctx, delay, s.wakeReporter) {
+		if !wakeup.SleepUnlessNotified(s.ctx, delay, s.wakeReporter) {
 			return
 		}
 	}

@@ -68,7 +68,7 @@ type Service struct {
 	cancel     context.CancelCauseFunc
 	background sync.WaitGroup
 	// wakeReporter and wakeMetaLog cut the current pause of their loop short.
-	wakeReporter, wakeMetaLog signal
+	wakeReporter, wakeMetaLog chan struct{}
 
 	// mu guards the fields below and the leader's state. It is never held during I/O.
 	mu      sync.Mutex
@@ -93,8 +93,8 @@ func Start(config Config) (*Service, error) {
 		node:         config.Node,
 		logger:       cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		connections:  newConnectionPool(config.DialOptions),
-		wakeReporter: newSignal(),
-		wakeMetaLog:  newSignal(),
+		wakeReporter: make(chan struct{}, 1),
+		wakeMetaLog:  make(chan struct{}, 1),
 		catalog:      catalog.New(),
 	}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
@@ -129,27 +129,4 @@ func (s *Service) Err() error {
 		return err
 	}
 	return nil
-}
-
-// signal wakes one goroutine. Notifications that it has not consumed merge.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
-// sleep returns after duration or a notification on wake, which may be nil. It
-// returns false if ctx has ended.
-func sleep(ctx context.Context, duration time.Duration, wake signal) bool {
-	select {
-	case <-ctx.Done():
-	case <-wake:
-	case <-time.After(duration):
-	}
-	return ctx.Err() == nil
 }

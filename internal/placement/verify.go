@@ -15,6 +15,7 @@ import (
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/control"
 	"github.com/milvale/sidelog/internal/placement/metapb"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 const (
@@ -77,7 +78,7 @@ func (l *leader) verify(ctx context.Context, request *api.VerifyRequest) (*api.V
 				delete(v.pending, groupID)
 			}
 		}
-		if len(v.pending) == 0 || !sleep(ctx, verifyRetryDelay<<attempt, nil) {
+		if len(v.pending) == 0 || !wakeup.Sleep(ctx, verifyRetryDelay<<attempt) {
 			break
 		}
 	}

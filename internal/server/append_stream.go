@@ -22,6 +22,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/api/codec"
 	"github.com/milvale/sidelog/internal/security"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 // maxResponsesPerMessage keeps a message of errors below gRPC's default 4 MiB limit.
@@ -169,7 +170,7 @@ func (s *appendStream) queueResponse(response *api.AppendResponse, costBytes int
 	isFirst := len(s.responses) == 1
 	s.mutex.Unlock()
 	if isFirst {
-		wake(s.ready)
+		wakeup.Notify(s.ready)
 	}
 }
 
@@ -179,7 +180,7 @@ func (s *appendStream) close(err error) {
 		s.closed, s.closeError = true, err
 	}
 	s.mutex.Unlock()
-	wake(s.ready)
+	wakeup.Notify(s.ready)
 }
 
 func (s *appendStream) sendResponses() error {

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 const (
@@ -35,7 +37,7 @@ func tuneGarbageCollector(ctx context.Context) {
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(targetRSSBytes - minExternalBytes))
 	samples := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
 	limitBytes := int64(0)
-	for sleep(ctx, gcTuningInterval) {
+	for wakeup.Sleep(ctx, gcTuningInterval) {
 		runtimemetrics.Read(samples)
 		liveBytes, scannedBytes := int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64())
 		// A collection costs in proportion to the heap with pointers, so the headroom follows that.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 const (
@@ -68,11 +69,11 @@ func (c *call) route(operation routedOperation) error {
 		}
 		for _, address := range candidates {
 			if c.hopCount < maxHopCount && c.isOtherLiveNode(ctx, address) {
-				sleep(ctx, time.Duration(max(c.hopCount, 1)-1)*hopDelay)
+				wakeup.Sleep(ctx, time.Duration(max(c.hopCount, 1)-1)*hopDelay)
 				return operation.forward(address)
 			}
 		}
-		if !sleep(ctx, routeRetryDelay) {
+		if !wakeup.Sleep(ctx, routeRetryDelay) {
 			return api.Refusedf(api.Code_CODE_UNAVAILABLE, "group %q has had no reachable leader with a majority for %s: %s", c.group, electionTimeout, failure.Message)
 		}
 	}

@@ -8,6 +8,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
+
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 // latencyWindow is half of the period that the status page's latency covers.
@@ -78,7 +80,7 @@ func (m *metrics) listLatencies() []*latency {
 }
 
 func (m *metrics) rotateLatencyWindows(ctx context.Context) {
-	for sleep(ctx, latencyWindow) {
+	for wakeup.Sleep(ctx, latencyWindow) {
 		for _, l := range m.listLatencies() {
 			l.mutex.Lock()
 			l.older, l.newer = l.newer, l.readCounts()

@@ -20,6 +20,7 @@ import (
 	"github.com/milvale/sidelog/internal/security"
 	"github.com/milvale/sidelog/internal/tcpwindow"
 	"github.com/milvale/sidelog/internal/transport"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 // ALPN identifiers. HTTP/1.1 is preferred over h2, so that curl and browsers,
@@ -47,7 +48,7 @@ func (s *server) acceptConnections(ctx context.Context, listener *net.TCPListene
 		}
 		if err != nil {
 			s.config.Logger.Warn("accept failed", "error", err)
-			sleep(ctx, acceptRetryDelay)
+			wakeup.Sleep(ctx, acceptRetryDelay)
 			continue
 		}
 		go func() {

@@ -129,11 +129,3 @@ func (l *logService) GetGroup(ctx context.Context, request *api.GetGroupRequest)
 func (l *logService) newStoppingError() error {
 	return api.Unknownf(api.Code_CODE_UNAVAILABLE, "node %s is stopping", l.address)
 }
-
-// wake sends a signal on a channel of capacity 1 unless one is already pending.
-func wake(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
-}

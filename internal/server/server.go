@@ -23,6 +23,7 @@ import (
 	"github.com/milvale/sidelog/internal/faultfs"
 	"github.com/milvale/sidelog/internal/node"
 	"github.com/milvale/sidelog/internal/security"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 const (
@@ -94,7 +95,7 @@ func Run(ctx context.Context, config Config) error {
 			return err
 		}
 		config.Logger.Warn("store is lost; rejoining the cluster as a new store", "error", err)
-		sleep(ctx, reopenDelay)
+		wakeup.Sleep(ctx, reopenDelay)
 	}
 	return nil
 }
@@ -162,14 +163,4 @@ func (s *server) stopHTTP() {
 		s.httpServer.Close()
 	}
 	s.peerHTTP.CloseIdleConnections()
-}
-
-// sleep waits for duration and returns false if ctx ended first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

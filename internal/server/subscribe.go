@@ -21,6 +21,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/security"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 const (
@@ -161,7 +162,7 @@ func (s *subscribeStream) enqueueLocked(sub *subscription) {
 	}
 	sub.element = s.queue.PushBack(sub)
 	if length := s.queue.Len(); length == 1 || length%parallelQueueLength == 0 {
-		wake(s.ready)
+		wakeup.Notify(s.ready)
 	}
 }
 

@@ -13,6 +13,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/dustin/go-humanize"
+
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 // SpaceLevel says which writes a node accepts. Higher levels refuse more.
@@ -203,11 +205,11 @@ func (a *spaceAccount) addSideBytes(deltaBytes int64) {
 	}
 }
 
-func (a *spaceAccount) requestPoll() { sendSignal(a.pollSignal) }
+func (a *spaceAccount) requestPoll() { wakeup.Notify(a.pollSignal) }
 
 func (a *spaceAccount) runPoller(ctx context.Context) {
 	loggedLevel := SpaceOK
-	for sleepUnlessDone(ctx, minSpacePollInterval) {
+	for wakeup.Sleep(ctx, minSpacePollInterval) {
 		select {
 		case <-a.pollSignal:
 		case <-time.After(spacePollInterval - minSpacePollInterval):
@@ -265,14 +267,4 @@ func (a *spaceAccount) handleDiskFull() bool {
 
 func isDiskFull(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
-}
-
-// sleepUnlessDone returns false if ctx ended first.
-func sleepUnlessDone(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -224,13 +224,5 @@ func (s *Store) runIOLocked(busy *bool, operation func() error) error {
 	return err
 }
 
-// sendSignal wakes the receiver of a channel with capacity 1 without blocking.
-func sendSignal(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
-}
-
 // getFailure returns why the store has stopped, or nil.
 func (s *Store) getFailure() error { return context.Cause(s.ctx) }

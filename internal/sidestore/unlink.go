@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io/fs"
 	"time"
+
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 const (
@@ -34,7 +36,7 @@ func (s *Store) queueUnlinkLocked(file *orphan) {
 	file.queueTime = time.Now()
 	s.orphans[file.name] = file
 	s.unlinkQueue = append(s.unlinkQueue, file)
-	sendSignal(s.unlinkSignal)
+	wakeup.Notify(s.unlinkSignal)
 }
 
 // runUnlinker removes orphans one at a time, because freeing blocks is disk work

@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 // UnknownSize is the StageRequest.SizeBytes of a stream of undeclared length.
@@ -163,7 +164,7 @@ func (w *Writer) queueChunk(chunk *Chunk, onWritten func()) error {
 	}
 	chunk.Retain()
 	w.queue = append(w.queue, chunkWrite{chunk, w.sizeBytes, onWritten})
-	sendSignal(w.signal)
+	wakeup.Notify(w.signal)
 	return nil
 }
 
@@ -211,7 +212,7 @@ func (w *Writer) finishWithDigest(digest []byte) (*Payload, error) {
 		UploadId: []byte(w.key.uploadID), SizeBytes: uint64(w.sizeBytes), ChunkChecksums: w.checksums, Digest: digest,
 	}
 	w.mu.Unlock()
-	sendSignal(w.signal)
+	wakeup.Notify(w.signal)
 	<-w.ctx.Done()
 	// ctx ends under Store.mu on success, so payload is final here.
 	w.store.mu.Lock()

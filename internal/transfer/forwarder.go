@@ -11,6 +11,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 type forwarderState uint8
@@ -202,10 +203,7 @@ func (w *forwarder) setState(state forwarderState, cause error) {
 			w.err = api.Refusedf(api.Code_CODE_UNAVAILABLE, "forward to %s: %v", w.fanout.service.getNodeName(w.store), cause)
 		}
 	}
-	select {
-	case w.fanout.changed <- struct{}{}:
-	default:
-	}
+	wakeup.Notify(w.fanout.changed)
 }
 
 func (w *forwarder) getState() forwarderState {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 // inboundSessionTimeout ends an accepted session whose dialer has stopped pinging.
@@ -80,7 +81,7 @@ func (t *Transport) serveConn(conn net.Conn) error {
 	switch hello.Kind {
 	case pb.PeerHello_KIND_LIVENESS:
 		if p.isMonitored.Load() && p.session.Load() == nil {
-			notify(p.redial)
+			wakeup.Notify(p.redial)
 		}
 		return p.answerPings(conn)
 	case pb.PeerHello_KIND_RAFT:

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 const (
@@ -111,7 +112,7 @@ func (p *peer) waitForSession(ctx context.Context) (*session, error) {
 		if s := p.session.Load(); s != nil && s.ctx.Err() == nil {
 			return s, nil
 		}
-		sleep(ctx, sessionPollInterval)
+		wakeup.Sleep(ctx, sessionPollInterval)
 	}
 	return nil, ctx.Err()
 }

@@ -8,6 +8,8 @@ import (
 	"io"
 	"net"
 	"time"
+
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 const (
@@ -46,7 +48,7 @@ func (p *peer) sendFrames(ctx context.Context, conn net.Conn) error {
 	var batch [][]byte
 	var nextSendTime time.Time
 	for {
-		sleep(ctx, time.Until(nextSendTime))
+		wakeup.Sleep(ctx, time.Until(nextSendTime))
 		if batch = p.queue.takeBatch(batch); len(batch) > 0 {
 			nextSendTime = time.Now().Add(p.transport.coalescer.recordBatch(p.path.getMinRoundTrip()))
 			// I7: the stamp is read after the frames were queued, so it covers every sync behind them.

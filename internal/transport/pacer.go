@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/internal/tcpwindow"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 const (
@@ -109,7 +110,7 @@ func (t *Transport) runPacer() {
 		}
 		t.pacer.isActive.Store(true)
 		for t.ctx.Err() == nil && t.probePaths() {
-			sleep(t.ctx, probeInterval)
+			wakeup.Sleep(t.ctx, probeInterval)
 		}
 		t.pacer.isActive.Store(false)
 	}
@@ -128,7 +129,7 @@ func (t *Transport) probePaths() bool {
 		p.path.controller.adjustRate(delay)
 		nodeDelay = min(nodeDelay, delay)
 		if s := p.session.Load(); s != nil {
-			notify(s.pingDue)
+			wakeup.Notify(s.pingDue)
 		}
 	}
 	if nodeDelay == noPath {
@@ -165,7 +166,7 @@ func (c *pacedConn) Write(data []byte) (writtenBytes int, err error) {
 			return writtenBytes, err
 		}
 		if !c.node.isActive.Load() {
-			notify(c.node.wake)
+			wakeup.Notify(c.node.wake)
 		}
 		if err := c.node.controller.waitForBytes(c.ctx, len(piece)); err != nil {
 			return writtenBytes, err

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 const (
@@ -124,7 +126,7 @@ func (p *peer) handleTick() {
 	case silentTime > sessionTimeout:
 		s.cancel(fmt.Errorf("no round trip for %v", sessionTimeout))
 	default:
-		notify(s.pingDue)
+		wakeup.Notify(s.pingDue)
 		s.pool.closeExpired()
 		if !p.isSuspected.Load() && p.queue.takeRecoveredDrop() {
 			p.transport.handler.PeerChanged(p.storeID, PeerConnected)

@@ -3,6 +3,8 @@ package transport
 import (
 	"sync"
 	"sync/atomic"
+
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 const (
@@ -46,7 +48,7 @@ func (q *sendQueue) push(frame []byte) bool {
 	q.heldBytes += costBytes
 	q.frames = append(q.frames, frame)
 	if len(q.frames) == 1 {
-		notify(q.ready)
+		wakeup.Notify(q.ready)
 	}
 	return true
 }

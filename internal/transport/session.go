@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 // The delay between dials doubles from minRedialDelay to maxRedialDelay.
@@ -41,7 +42,7 @@ func (p *peer) runSessions(ctx context.Context) {
 		startTime := time.Now()
 		s.run()
 		p.transport.logClosedConn(s.conn, context.Cause(s.ctx))
-		sleep(ctx, minRedialDelay-time.Since(startTime))
+		wakeup.Sleep(ctx, minRedialDelay-time.Since(startTime))
 	}
 }
 
@@ -168,17 +169,6 @@ func (s *session) runFrameSender() {
 				delay = minRedialDelay
 			}
 		}
-		sleep(s.ctx, delay)
-	}
-}
-
-// sleep returns after delay, or when ctx ends.
-func sleep(ctx context.Context, delay time.Duration) {
-	if delay <= 0 {
-		return
-	}
-	select {
-	case <-ctx.Done():
-	case <-time.After(delay):
+		wakeup.Sleep(s.ctx, delay)
 	}
 }

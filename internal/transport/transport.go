@@ -273,14 +273,6 @@ func (t *Transport) startTask(task func()) {
 	}
 }
 
-// notify wakes the receiver of a channel with capacity 1, without blocking.
-func notify(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
-}
-
 // closeOnDone closes conn when ctx ends. The returned function closes it earlier.
 func closeOnDone(ctx context.Context, conn net.Conn) (closeNow func()) {
 	stop := context.AfterFunc(ctx, func() { _ = conn.Close() })

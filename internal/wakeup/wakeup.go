@@ -1,11 +1,40 @@
-// Package wakeup aligns a node's periodic tasks, so that they share their
-// wake-ups. Waking a thread costs more than most of those tasks do.
+// Package wakeup puts goroutines to sleep and wakes them.
 package wakeup
 
-import "time"
+import (
+	"context"
+	"time"
+)
 
-// GetDelay returns the time until the next multiple of period, which is in
-// (0, period]. The phase depends on storeID, so nodes do not act in lockstep.
+// Notify wakes the receiver of a channel of capacity 1, without blocking.
+// Notifications that it has not received merge.
+func Notify(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
+
+// Sleep waits for duration. It returns false if ctx has ended.
+func Sleep(ctx context.Context, duration time.Duration) bool {
+	return SleepUnlessNotified(ctx, duration, nil)
+}
+
+// SleepUnlessNotified is Sleep that a notification on signal ends early.
+func SleepUnlessNotified(ctx context.Context, duration time.Duration, signal <-chan struct{}) bool {
+	if duration > 0 {
+		select {
+		case <-ctx.Done():
+		case <-signal:
+		case <-time.After(duration):
+		}
+	}
+	return ctx.Err() == nil
+}
+
+// GetDelay returns the time until the next multiple of period, which is in (0, period].
+// It aligns a node's periodic tasks, because waking a thread costs more than most of
+// them do. The phase depends on storeID, so nodes do not act in lockstep.
 func GetDelay(storeID uint64, period time.Duration) time.Duration {
 	return period - time.Duration((uint64(time.Now().UnixNano())+storeID>>1)%uint64(period))
 }

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 // Target is the system under test.
@@ -104,9 +106,5 @@ func (r *recorder) update(elapsed time.Duration, change func(*Second)) {
 
 // SleepUntil waits for deadline, and returns false if ctx ends first.
 func SleepUntil(ctx context.Context, deadline time.Time) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(time.Until(deadline)):
-	}
-	return ctx.Err() == nil
+	return wakeup.Sleep(ctx, time.Until(deadline))
 }
