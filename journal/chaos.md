@@ -81,7 +81,12 @@ fix: 36 runs, 1,100 crashes, 1.7 million operations, no violation. `docs/testing
 run with race-instrumented binaries (35 crashes) and one with `--addr` on a real disk without the fault layer
 (36 external SIGKILLs) were also clean.
 
-Before the last campaign, one write gap after a kill was 3.2 s. The nodes were capped at 96 MiB, and the only other
+After the speed work, with spare files and direct writes reachable under the fault layer: 16 runs of 2 minutes (seeds 101
+to 116; 3, 5 and 7 nodes; tmpfs; 167da9c to ca99eec), with 1,069 crashes and 2.4 million operations. They had no violation
+and 0 bytes of drift. The longest write gap was 2.2 s, and the slowest file removal 1.9 s. Imports of at most 3 MiB never
+reach the stepwise freeing of a large file; the crash-point enumeration does.
+
+Before the campaign of 36 runs, one write gap after a kill was 3.2 s. The nodes were capped at 96 MiB, and the only other
 follower had just had a full disk. Its cause was not isolated.
 
 ## Not fixed

@@ -79,6 +79,8 @@ files, so a silent fallback fails it. The whole-node simulation requires reuse t
 Two new mutants, without the link count check and without the shortening, are caught. A first version also allocated
 the ballast this way, as a sparse file, and a restart on a full tmpfs then hung; the ballast keeps its small written form.
 
+With `-crash-images 40`, all 17 scenarios pass: 12,504 distinct images at 747 crash points.
+
 Reading the four late speed changes found one defect, and no way to lose or alter data:
 
 | Question | Finding |
@@ -87,7 +89,7 @@ Reading the four late speed changes found one defect, and no way to lose or alte
 | Clones, repairs and operators' hard links | The link count is read after the last pin is gone, and no new link can be made without a pin. |
 | Readers with a descriptor | Each holds a pin. A descriptor of a repaired file may see an overwrite, but every chunk is checked. Another program that has a dropped file open does see it change; `docs/storage.md` says so now. |
 | Another group's bytes | Every byte up to the declared size is written, and the rest is cut off. An upload of unknown size takes no spare. |
-| Removal within 10 s | A spare waits 3 s, and an unlink 5 s for the scheduler. That leaves 2 s for the disk. |
+| Removal within 10 s | A spare waits 4 s, and an unlink 5 s for the scheduler. That leaves 1 s for the disk. `TestReleasedFileIsGoneWithinTenSecondsOnABusyDisk` pins the sum. |
 | The rename succeeds, and both the open and the create after it fail (EMFILE) | **Defect:** the staged file stayed, uncounted, until a restart. Fixed, with `TestFailedReuseLeavesNoStagedFile`. |
 | Chunks outside the Go heap (2d1bc37) | Every user holds a reference until its system call or copy has ended, and gRPC copies in `Send`. The race detector does not see this memory, so only checksums would show a later mistake. |
 | Zeros ahead of the WAL (70a6790) | They start at the write offset and only beyond the file's size, so they cover no record. |

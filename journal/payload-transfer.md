@@ -32,6 +32,9 @@ That rule left two ways to keep all five tickets, both reproduced in `source_tes
 - **Beyond 208 slow uploads**, the next five kept their tickets for as long as they sent a byte every 30 s. Such an
   upload is now refused as `overloaded` after 2 s without a complete chunk.
 
+On a saturated network a stalled client gives up its ticket after those 2 s instead of 50 ms, so each five of them delay
+the queue by 2 s.
+
 Known weak spots: an upload whose quorum needs a stalled follower keeps its ticket for up to 10 s, and a trickling
 client keeps the disk space that it has reserved.
 

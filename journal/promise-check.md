@@ -29,4 +29,6 @@ code with `sidelog chaos`, which costs a second workload and checker, so that on
 | ce02d4e | Bounded cost of a stalled follower (I8) | Each abandoned upload kept a connection, a staged file and its reservation until the stall ended. |
 | 352ee33 | Tests are not loosened | The pacer's test had been given a longer run and a limit of 25 ms. The pacer meets the original 3 s and 20 ms. |
 
+After the speed work, at 6fcb960, three seeds with a minute of faults each passed, with 156,000 successful calls.
+
 What could not be promised is stated as a limit in `docs/guarantees.md`.

@@ -74,3 +74,25 @@ be killed. A WAL rotation is never delayed: it holds a mutex, and virtual time s
 |---|---|
 | A superseded fetch could claim the payload again before the upload that superseded it ran, without end. Seeds hung. | The claim is handed to the waiting upload (47a0870). |
 | Pebble panicked on its own goroutine when a WAL rotation failed. | The error stops the store instead (b1f7f96). |
+| `Transport.Close` did not wait for the goroutines that close pooled bulk connections: 7 of 2,000 seeds under `go test`, and none under `replay`. | Those closes are tasks of the transport. |
+
+### Seeds run
+
+All on 8 cores of a busy 32-core machine, at successive commits. No seed broke a safety property.
+
+| Mode | Seeds | Commits | Failures |
+|---|---|---|---|
+| `replay` | 1 to 5,000 and 6,001 to 7,000 | f6f5644 to c111090 | 0 |
+| `go test` | 5,001 to 6,000 and 7,001 to 8,000 | a1e7f4d, c111090 | 7, all the open connection above |
+| `go test`, with that fix | 5,001 to 6,000 and 9,001 to 12,000 | 48fffd9 to 92ecb88 | 0 |
+
+Seeds 1 to 1,500 ran before the fault layer could reach spare files. I first ran only `replay`, assuming that a mode
+that replays finds as much; its single processor hid the only bug. A run of 100 seeds with `-race` timed out after
+10 minutes and about 50 seeds, without a race report.
+
+## The replica simulation after the speed work
+
+Seeds 200,001 to 210,000 at bb0ecc6 had 4 failures, all of the quiet check, which the default 120 seeds had missed.
+Since 52e2c1b a sweep sends its own heartbeats, and if one follower needed Raft's, the others got both. With the fix
+(a1e7f4d), seeds 210,001 to 240,000 passed, the last 10,000 at 6fcb960 with the skip command in the workload. At
+bb0ecc6 the mutation runner caught all 16 mutants.
