@@ -55,6 +55,9 @@ Three nodes and the client on one 8-core VM with a cap of 250 MiB/s, one run on 
 | Without the limiter | 63 | 71 |
 | With it | 44, 34 | 13, 19 |
 
+Eight later runs gave 12 to 52 MiB/s. A trace of a slow one showed limits of 76, 40 and none on the three nodes. The lowest sets the
+pace of every upload, so the others never stall and nothing evens them out. That is not fixed; it needs a shared quota.
+
 Stalls that have another cause cost bandwidth until the limiter gives up: 10% in the model with one stall per second.
 
 ## 30 and 60 nodes
@@ -70,5 +73,5 @@ cores 59 against 54 (that run also lost a node).
 
 One node of 300 became slow for payloads in the sixth minute. Leaders dropped it from uploads, as designed, but 12 imports to groups
 that it led hit the benchmark's 2 minute limit. Its log was not kept, so the cause is unknown. One candidate was the quota limiter,
-which started from the node's recent rate, only a few MiB/s on a lightly loaded node. It now starts at 48 MiB/s or more; that
-change has not run on separate machines. A leader that is slow for payloads but has a fast WAL still keeps its leaderships.
+which started from the node's recent rate, only a few MiB/s on a lightly loaded node. It now starts at 48 MiB/s or more; the
+300-node run was not repeated with that. A leader that is slow for payloads but has a fast WAL still keeps its leaderships.
