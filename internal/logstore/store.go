@@ -27,7 +27,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/milvale/sidelog/internal/sidestore"
@@ -167,9 +166,6 @@ func (s *Store) makePebbleOptions() *pebble.Options {
 	}
 	options.TargetFileSizes[0] = memTableBytes / 2
 	options.Levels[0] = pebble.LevelOptions{BlockSize: 16 << 10, FilterPolicy: bloom.FilterPolicy(10)}
-	// One goroutine flushes, and so limits the write rate. Compactions compress instead.
-	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
-	options.Levels[1].Compression = func() *sstable.CompressionProfile { return sstable.SnappyCompression }
 	return options
 }
 

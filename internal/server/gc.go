@@ -42,9 +42,8 @@ func tuneGarbageCollector(ctx context.Context) {
 		liveBytes, scannedBytes := int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64())
 		// A collection costs in proportion to the heap with pointers, so the headroom follows that.
 		headroomBytes := max(liveBytes/2, 2*min(scannedBytes, liveBytes))
-		next := max(targetRSSBytes-getExternalBytes(), liveBytes+headroomBytes+runtimeOverheadBytes)
-		// SetMemoryLimit stops the world, so it is not called for every change of the live heap.
-		if max(next-limitBytes, limitBytes-next) >= limitStepBytes {
+		// SetMemoryLimit stops the world, so it is called only for a change.
+		if next := max(targetRSSBytes-getExternalBytes(), liveBytes+headroomBytes+runtimeOverheadBytes); next != limitBytes {
 			limitBytes = next
 			debug.SetMemoryLimit(limitBytes)
 		}
