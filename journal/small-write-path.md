@@ -133,6 +133,18 @@ truncated in steps of 2 MiB, with a pause of three times each step's duration. T
 | Its p99 | 746, 246, 266 ms | 281, 252, 248 ms |
 | 200 groups, peak | 940,000, 961,000, 962,000/s | 928,000, 962,000, 1,054,000/s (no gain) |
 
+Two more were timed together and reverted: "Do not compress flushes", and "Change the memory limit only in steps", which
+spares two stops of the world a second. With 20,000 groups:
+
+| | Without | With |
+|---|---|---|
+| 65,536 in flight | 466,000, 662,000, 648,000/s | 536,000, 600,000, 618,000/s |
+| 131,072 in flight | 549,000, 678,000, 723,000/s | 626,000, 701,000, 736,000/s |
+| 150,000/s, p99 | 79, 26, 25 ms | 54, 53, 61 ms |
+
+The host withheld CPU time in the first pair. So a cheaper flush alone does not raise the peak, and the estimate of 620,000
+writes/s for the flush was too low: larger entries flush faster.
+
 ## Idle nodes
 
 With 20,000 replicas a node used 9.2 to 9.9% of a core, shortly after their creation. Summing replicas for each status
