@@ -17,7 +17,7 @@ and all pending files at once, then syncs the directory and commits. The byte li
 It differs from the textbook design in ways that favor it:
 
 - Failure detection still has its own connection, so the storm causes **no elections** here. With heartbeats behind the
-  payloads it would.
+  payloads it probably would.
 - Groups without a file still skip the wait for the files, and one directory sync serves many.
 - It has no checksums and no recovery. The runs had no readers, and imports of at most 63 MiB to fit a frame.
 
@@ -64,7 +64,7 @@ device as separate segments, both lengthen the slot. They stay as the fallback f
 | 1 MiB | 726 | 71 |
 
 1 MiB is the only fixed bound that holds for 3 nodes, and it fails for 12. I expected a longer permitted delay to buy
-much of the gap to the roofline. It buys 3%: even with 8 MiB in flight per node the disk gives only 11% more, so with 3
+much of the gap to the roofline. It buys 3%: even with 8 MiB in flight per node the disk gives only 1 to 26% more, so with 3
 nodes the device is already busy nearly all the time.
 
 ## Chain against fan-out

@@ -35,11 +35,14 @@ arrive. A time of 12 s was tried for 12 nodes, each of which finishes only three
 truncated files must be gone within 10 s.
 
 **Stepwise freeing** is what keeps the path without spares inside the latency bound. Unlinking a 64 MiB file discards
-it in one request, which holds the queue for 13 ms. The controller then blames the imports and cuts them too.
+it in one request, which holds the queue for about 13 ms. The controller then blames the imports and cuts them too.
 Truncating 4 MiB per scheduler slot gains 10 to 115% and takes a third off the p99.
 
 **Huge pages** gained 21% and 12%, and lost 19% in the round in which the disk slowed down. A chunk in one huge page
 reaches the device as one segment instead of 256. The pages are outside the Go heap, so the collector's limit subtracts them.
+
+All changes together, against the tag `baseline` in alternating 10 s runs: 842, 697 and 740 MiB/s at a p99 of 15 ms,
+against 352, 269 and 258 at 34 to 40 ms. The limiter for volumes with a quota costs nothing on this disk: 820, 780 and 683 without it.
 
 ## Not taken
 
