@@ -195,10 +195,13 @@ func (a *actor) truncateLog(ctx context.Context, group *client.Group) {
 	if status == nil || len(status.Cursors) == 0 {
 		return
 	}
-	beforeOffset := max(status.Cursors[0].Offset+a.random.Uint64N(30), 20) - 20
+	a.sendTruncation(ctx, group, max(status.Cursors[0].Offset+a.random.Uint64N(30), 20)-20)
+}
+
+func (a *actor) sendTruncation(ctx context.Context, group *client.Group, beforeOffset uint64) {
 	start := a.advanceClock()
 	_, err := group.Truncate(ctx, beforeOffset, false)
-	call := truncation{a.endInterval(start), beforeOffset, api.AsError(err)}
+	call := truncation{interval: a.endInterval(start), beforeOffset: beforeOffset, err: api.AsError(err)}
 	a.updateGroup(group.ID(), func(g *groupHistory) { g.truncations = append(g.truncations, call) })
 	a.countResult("truncate", err)
 }

@@ -35,6 +35,7 @@ func checkGroup(g *groupHistory, outages []interval) []string {
 		c.checkView(seen)
 	}
 	c.checkFences()
+	c.checkSkips()
 	return c.violations
 }
 
@@ -168,11 +169,33 @@ func (c *checker) checkView(seen view) {
 	if !seen.hasCommandState {
 		before.epoch, before.cursor = 0, 0
 	} else if !c.retention.GetDropOldest() {
-		c.require(seen.firstOffset <= seen.cursor, "cursor", "view %+v is truncated past its cursor", seen)
+		isSkipped := slices.ContainsFunc(c.truncations, func(call truncation) bool {
+			return call.isSkip && call.beforeOffset == seen.firstOffset && !isRefused(call.err)
+		})
+		c.require(seen.firstOffset <= seen.cursor || isSkipped, "cursor", "view %+v is truncated past its cursor", seen)
 		limitBytes := c.retention.GetMaxBytes()
 		c.require(limitBytes == 0 || seen.logSizeBytes <= limitBytes, "byte limit", "view %+v exceeds %d bytes", seen, limitBytes)
 	}
 	c.require(mergeStates(before, seen.state) == seen.state, "linearizable read", "view %+v started after %+v was shown", seen, before)
+}
+
+// checkSkips requires that a truncation had dropped every record below an acknowledged skip.
+func (c *checker) checkSkips() {
+	for _, skip := range c.truncations {
+		if !skip.isSkip || skip.err != nil {
+			continue
+		}
+		var truncatedOffset uint64
+		for _, call := range c.truncations {
+			if !call.isSkip && call.start < skip.end && !isRefused(call.err) {
+				truncatedOffset = max(truncatedOffset, call.beforeOffset)
+			}
+		}
+		for offset := truncatedOffset; offset < skip.beforeOffset; offset++ {
+			_, hasRecord := c.recordAt[offset]
+			c.require(!hasRecord, "skip", "skip %+v dropped the record at offset %d", skip, offset)
+		}
+	}
 }
 
 func (c *checker) checkFences() {

@@ -18,7 +18,7 @@ type fault struct {
 	inject func(*actor, []*devcluster.Node)
 }
 
-var faults = []fault{
+var allFaults = []fault{
 	{"kill", (*actor).killNode},
 	{"pause", (*actor).pauseNode},
 	{"power loss of a minority", func(a *actor, nodes []*devcluster.Node) { a.cutPower(nodes[:len(nodes)/2]) }},
@@ -29,8 +29,11 @@ var faults = []fault{
 	{"full disks", (*actor).fillDisks},
 }
 
+// crashFaults are the kill, the pause and the power losses.
+var crashFaults = allFaults[:5]
+
 // injectFaults runs every fault once in each round, until duration has passed.
-func (a *actor) injectFaults(duration time.Duration) {
+func (a *actor) injectFaults(faults []fault, duration time.Duration) {
 	for startTime := time.Now(); time.Since(startTime) < duration; {
 		for _, index := range a.random.Perm(len(faults)) {
 			nodes := slices.Clone(a.cluster.Nodes)

@@ -74,7 +74,9 @@ type view struct {
 type truncation struct {
 	interval
 	beforeOffset uint64
-	err          *api.Error
+	// isSkip marks a Skip, which may pass cursors and must drop no record.
+	isSkip bool
+	err    *api.Error
 }
 
 // sighting is a record that a read returned.

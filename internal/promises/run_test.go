@@ -84,6 +84,17 @@ func (r *run) waitUntil(description string, check func() error) {
 	}
 }
 
+func (r *run) sealGroups(operator *actor, groups []*client.Group) {
+	for _, group := range groups {
+		r.waitUntil("the group is sealed", func() error {
+			if operator.sealGroup(r.ctx, group) == nil {
+				return fmt.Errorf("cannot seal group %d", group.ID())
+			}
+			return nil
+		})
+	}
+}
+
 func (r *run) checkHistory() {
 	for groupID, g := range r.groups {
 		if violations := checkGroup(g, r.outages); len(violations) > 0 {
@@ -147,17 +158,10 @@ func runSeed(t *testing.T, seed uint64) {
 	}
 
 	operator := r.newActor()
-	operator.injectFaults(*faultDuration)
+	operator.injectFaults(allFaults, *faultDuration)
 	stopLoad()
 	clients.Wait()
-	for _, group := range groups {
-		r.waitUntil("the group is sealed", func() error {
-			if operator.sealGroup(ctx, group) == nil {
-				return fmt.Errorf("cannot seal group %d", group.ID())
-			}
-			return nil
-		})
-	}
+	r.sealGroups(operator, groups)
 	archivers.Wait()
 	r.waitUntil("replicas and side files equal the logs", func() error { return r.checkReplicas(groups) })
 	r.waitUntil("verify finds no error", r.verifyCluster)

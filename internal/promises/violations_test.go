@@ -41,9 +41,12 @@ func TestCheckerReportsEachViolation(t *testing.T) {
 		"seal":                   func(g *groupHistory) { g.views[1].nextOffset = 2 },
 		"truncation on request":  func(g *groupHistory) { g.views[1].firstOffset = 1 },
 		"cursor":                 func(g *groupHistory) { g.views[1].firstOffset = 1 },
-		"byte limit":             func(g *groupHistory) { g.retention = &api.Retention{MaxBytes: 8} },
-		"linearizable read":      func(g *groupHistory) { g.views[1].epoch = 0 },
-		"fence":                  func(g *groupHistory) { g.views[0].nextOffset = 2 },
+		"skip": func(g *groupHistory) {
+			g.truncations = []truncation{{interval: interval{9, 10}, beforeOffset: 5, isSkip: true}}
+		},
+		"byte limit":        func(g *groupHistory) { g.retention = &api.Retention{MaxBytes: 8} },
+		"linearizable read": func(g *groupHistory) { g.views[1].epoch = 0 },
+		"fence":             func(g *groupHistory) { g.views[0].nextOffset = 2 },
 	} {
 		g := buildValidHistory()
 		violate(g)
