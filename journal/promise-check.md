@@ -31,4 +31,20 @@ code with `sidelog chaos`, which costs a second workload and checker, so that on
 
 After the speed work, at 6fcb960, three seeds with a minute of faults each passed, with 156,000 successful calls.
 
+## Gaps that a second list found
+
+The promises were listed again from the docs and compared with what the two checkers record.
+`TestLargeRecordsAndSkipsSurviveCrashes` closes three gaps. It is a separate test, so the first one keeps its workload.
+
+| Gap | Evidence that the test covers it |
+|---|---|
+| No recorded payload exceeded 3 MiB, and files are freed in steps only above 4 MiB. | Polling `side/` during one default run showed 28 inodes under a second name and 36 files that shrank. |
+| No client sent `Skip`. | Without the refusal of a log that holds records, it reports 219 violations. |
+| `chaos` reports the time until a truncated file is gone, but fails only after a minute. | Removal takes 4.1 s beside a stalled upload. With a `spareTimeout` of 12 s the test fails. |
+
+Shortening obsolete tables before their unlink (f9357f0) was reviewed by reading. Pebble removes a table only after the
+MANIFEST edit is synced and no iterator or snapshot read holds its version. `failStopFS` refuses the removal after a
+failed sync, before it reaches `mainStoreFS`. A table that a crash leaves short is in no version, so the next start
+removes it unread. Nothing makes Pebble checkpoints, and a table with a second hard link is not shortened.
+
 What could not be promised is stated as a limit in `docs/guarantees.md`.
