@@ -58,3 +58,10 @@ against 352, 269 and 258 at 34 to 40 ms. The limiter for volumes with a quota co
 In one series the VM's host withheld 6 to 13 of its cores. Small writes then missed the bound without any imports (p99
 of 114 to 448 ms), and the controller cut imports to 10-200 MiB/s for up to 20 s, which did not help them. The 60 s main job
 gave 476 MiB/s at a p99 of 119 ms. The baseline probe sees only 28 ms in every 2 s, so it misses most such stalls.
+
+## The fall after 13 GiB without truncation
+
+Imports without truncation fell from about 880 to 87 MiB/s after 5 s. The quota limiter was the suspect, but three alternating
+20 s runs gave 206, 205 and 209 MiB/s with it, and 197, 201 and 210 without. Four plain `O_DIRECT` writers, with no sidelog
+running, fell at the same point from 4,500 to 395 MiB/s in both of two runs. It is the virtual disk, probably its host's write
+cache. The benchmark's probes are too short to reach that point.
