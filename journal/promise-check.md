@@ -48,3 +48,14 @@ failed sync, before it reaches `mainStoreFS`. A table that a crash leaves short 
 removes it unread. Nothing makes Pebble checkpoints, and a table with a second hard link is not shortened.
 
 What could not be promised is stated as a limit in `docs/guarantees.md`.
+
+## On 5b3fa9b
+
+No violation and 0 bytes of drift, all with new seeds and on the first attempt.
+
+| Check | Operations | Faults |
+|---|---|---|
+| `internal/promises`, seeds 92001 to 92006, 1 minute of faults each | 229,117 | 96 |
+| Its large-record test, seeds 92011 to 92013 | 13,468 | 60 |
+| 7 `chaos` runs, one of them for 6 minutes on a real disk | 1,012,349 | 409, with 583 crashes |
+| 3 runs of `bench --fault power-loss` | 1.65 million records read back | 3 |
