@@ -53,8 +53,22 @@ func ValidateName(kind, name string) error {
 	return nil
 }
 
+// ValidateReplicaCount checks the number of replicas of a group.
+func ValidateReplicaCount(replicaCount int) error {
+	if replicaCount != 3 && replicaCount != 5 {
+		return Refusedf(Code_CODE_INVALID_ARGUMENT, "invalid replica count %d: expected 3 or 5", replicaCount)
+	}
+	return nil
+}
+
 // ComputeDigest returns the big-endian XXH3-128 of data.
 func ComputeDigest(data []byte) []byte {
 	digest := xxh3.Hash128(data).Bytes()
+	return digest[:]
+}
+
+// SumDigest returns the ComputeDigest of the bytes that were written to hasher.
+func SumDigest(hasher interface{ Sum128() xxh3.Uint128 }) []byte {
+	digest := hasher.Sum128().Bytes()
 	return digest[:]
 }

@@ -49,7 +49,7 @@ func (c *Client) Verify(ctx context.Context, prefix string) (*api.VerifyResponse
 
 // SetReplicaCount changes the group to 3 or 5 replicas. They move in the background.
 func (g *Group) SetReplicaCount(ctx context.Context, replicaCount int) (*api.Route, error) {
-	if err := validateReplicaCount(replicaCount); err != nil {
+	if err := api.ValidateReplicaCount(replicaCount); err != nil && replicaCount != 0 {
 		return nil, err
 	}
 	return callCluster(ctx, g.client, g.client.newAnyNodeRouter(), api.ClusterClient.SetReplicaCount,

@@ -91,7 +91,7 @@ func (c *Client) CreateGroup(ctx context.Context, name string, replicaCount int)
 // CreateGroups is CreateGroup for many names, in few requests. After an error,
 // some of the groups may exist.
 func (c *Client) CreateGroups(ctx context.Context, names []string, replicaCount int) ([]*Group, error) {
-	if err := validateReplicaCount(replicaCount); err != nil {
+	if err := api.ValidateReplicaCount(replicaCount); err != nil && replicaCount != 0 {
 		return nil, err
 	}
 	return c.collectGroups(ctx, names, func(names []string) (map[string]*api.Route, error) {
@@ -202,13 +202,6 @@ func (c *Client) forgetGroup(group *Group) {
 	if c.groups[group.name] == group {
 		delete(c.groups, group.name)
 	}
-}
-
-func validateReplicaCount(replicaCount int) error {
-	if replicaCount != 0 && replicaCount != 3 && replicaCount != 5 {
-		return api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "invalid replica count %d: expected 3 or 5", replicaCount)
-	}
-	return nil
 }
 
 func getFirst(groups []*Group, err error) (*Group, error) {

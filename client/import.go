@@ -204,7 +204,7 @@ func (c *Client) computeDigest(ctx context.Context, source io.Reader) ([]byte, e
 		}
 		_, _ = hasher.Write(*chunk) // It never fails.
 		if isLast {
-			return sumDigest(hasher), nil
+			return api.SumDigest(hasher), nil
 		}
 	}
 }

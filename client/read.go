@@ -120,7 +120,7 @@ func (g *Group) streamRecord(ctx context.Context, offset uint64, destination io.
 	if err := g.client.retry(ctx, read, read.attempt); err != nil {
 		return nil, err
 	}
-	if err := g.checkDigest(read.record, sumDigest(read.hasher)); err != nil {
+	if err := g.checkDigest(read.record, api.SumDigest(read.hasher)); err != nil {
 		return nil, err
 	}
 	return read.record, nil

@@ -208,7 +208,7 @@ func (u *upload) sendData(stream api.Log_UploadClient) error {
 	}
 	if len(u.header.Digest) == 0 {
 		// Later attempts present it in the header, where it identifies a duplicate.
-		u.header.Digest = sumDigest(hasher)
+		u.header.Digest = api.SumDigest(hasher)
 	}
 	_ = stream.Send(&api.UploadRequest{Step: &api.UploadRequest_Finish{Finish: &api.UploadFinish{Digest: u.header.Digest}}})
 	return nil
@@ -237,11 +237,6 @@ func receiveUploadResponse(stream api.Log_UploadClient, source *node) (*api.Uplo
 
 func newSourceError(cause error) error {
 	return newLocalError(api.Code_CODE_INVALID_ARGUMENT, cause, "read upload source")
-}
-
-func sumDigest(hasher *xxh3.Hasher128) []byte {
-	digest := hasher.Sum128().Bytes()
-	return digest[:]
 }
 
 func isDone(done <-chan struct{}) bool {

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/devcluster"
+	"github.com/milvale/sidelog/internal/devcluster/devtest"
 	"github.com/milvale/sidelog/internal/transport"
 )
 
@@ -126,7 +127,7 @@ func TestMalformedFramesCloseOnlyTheirConnection(t *testing.T) {
 func TestServeRefusesPortsAndDirectoriesOfOthers(t *testing.T) {
 	t.Parallel()
 	sh, cluster := startCluster(t, devcluster.Config{})
-	node, freeAddress := cluster.Nodes[0], reserveAddresses(t, 1)[0]
+	node, freeAddress := cluster.Nodes[0], devtest.ReserveAddresses(t, 1)[0]
 	_, port, _ := strings.Cut(node.Address, ":")
 
 	directory := filepath.Join(t.TempDir(), "new")

@@ -16,6 +16,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/devcluster"
+	"github.com/milvale/sidelog/internal/devcluster/devtest"
 )
 
 type devNode struct {
@@ -102,7 +103,7 @@ func TestKilledDevLeavesNoProcess(t *testing.T) {
 
 func TestServeAndInitByHand(t *testing.T) {
 	t.Parallel()
-	sh := shell{t: t, addresses: reserveAddresses(t, 3)}
+	sh := shell{t: t, addresses: devtest.ReserveAddresses(t, 3)}
 	directory := t.TempDir()
 	logFile, err := os.Create(filepath.Join(directory, "log"))
 	require.NoError(t, err)
@@ -186,7 +187,7 @@ func TestStatusWithoutMajorityNamesUnreachableNodes(t *testing.T) {
 
 func TestTLSMismatchFailsBeforeTimeout(t *testing.T) {
 	t.Parallel()
-	sh := shell{t: t, addresses: reserveAddresses(t, 2)}
+	sh := shell{t: t, addresses: devtest.ReserveAddresses(t, 2)}
 	certDirectory, otherDirectory := t.TempDir(), t.TempDir()
 	for _, directory := range []string{certDirectory, otherDirectory} {
 		sh.run("cert", "create-ca", "--cert-dir", directory)

@@ -39,22 +39,13 @@ type shell struct {
 }
 
 // newOfflineShell returns a shell whose address is reserved and has no listener.
-func newOfflineShell(t *testing.T) shell { return shell{t: t, addresses: reserveAddresses(t, 1)} }
+func newOfflineShell(t *testing.T) shell {
+	return shell{t: t, addresses: devtest.ReserveAddresses(t, 1)}
+}
 
 func startCluster(t *testing.T, config devcluster.Config) (shell, *devcluster.Cluster) {
 	cluster := devtest.StartCluster(t, config)
 	return shell{t: t, addresses: cluster.Addresses()}, cluster
-}
-
-func reserveAddresses(t *testing.T, count int) []string {
-	var addresses []string
-	for range count {
-		reservation, err := devcluster.ReservePort(0)
-		require.NoError(t, err)
-		t.Cleanup(reservation.Release)
-		addresses = append(addresses, reservation.Address)
-	}
-	return addresses
 }
 
 func (s shell) withInput(input string) shell {

@@ -100,18 +100,13 @@ func getPayloadName(record *api.Record) string {
 	return fmt.Sprintf("%d-%x.payload", record.GetOffset(), record.GetDigest())
 }
 
-func getDigest(hasher *xxh3.Hasher) []byte {
-	digest := hasher.Sum128().Bytes()
-	return digest[:]
-}
-
 // checkDigest reads input to its end and compares its digest with expected.
 func (s *Store) checkDigest(input io.Reader, path string, expected []byte) error {
 	hasher := xxh3.New()
 	if _, err := io.Copy(io.MultiWriter(hasher, progressWriter{s}), input); err != nil {
 		return err
 	}
-	if actual := getDigest(hasher); !bytes.Equal(actual, expected) {
+	if actual := api.SumDigest(hasher); !bytes.Equal(actual, expected) {
 		return fmt.Errorf("%s is damaged: its digest is %x, expected %x", path, actual, expected)
 	}
 	return nil

@@ -121,7 +121,7 @@ func writeLog(output io.Writer, status *api.GroupStatus, readRecord func() (*api
 	if err := body.Flush(); err != nil {
 		return err
 	}
-	_, err := output.Write(getDigest(hasher))
+	_, err := output.Write(api.SumDigest(hasher))
 	return err
 }
 

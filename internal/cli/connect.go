@@ -82,6 +82,17 @@ func (o *globalOptions) runClient(command *cobra.Command, body func(context.Cont
 	return err
 }
 
+// runOnClusterStatus is runClient for a command that reports on the cluster's status.
+func (o *globalOptions) runOnClusterStatus(command *cobra.Command, report func(*session, *api.ClusterStatus) error) error {
+	return o.runClient(command, func(ctx context.Context, s *session) error {
+		status, err := s.client.GetClusterStatus(ctx)
+		if err != nil {
+			return err
+		}
+		return report(s, status)
+	})
+}
+
 // runOnGroup is runClient for a command that addresses one existing group.
 func (o *globalOptions) runOnGroup(command *cobra.Command, name string, body func(context.Context, *session, *client.Group) error) error {
 	if err := api.ValidateName("group", name); err != nil {

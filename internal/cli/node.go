@@ -40,11 +40,7 @@ func newNodeListCommand(options *globalOptions) *cobra.Command {
 		Short: "List the nodes",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return options.runClient(command, func(ctx context.Context, s *session) error {
-				status, err := s.client.GetClusterStatus(ctx)
-				if err != nil {
-					return err
-				}
+			return options.runOnClusterStatus(command, func(s *session, status *api.ClusterStatus) error {
 				return s.printTable(map[string]any{"nodes": convertMessage(status)["nodes"]}, buildNodeRows(status.GetNodes()...))
 			})
 		},

@@ -83,11 +83,7 @@ func newRetentionGetCommand(options *globalOptions) *cobra.Command {
 		Short: "Show the default retention",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return options.runClient(command, func(ctx context.Context, s *session) error {
-				status, err := s.client.GetClusterStatus(ctx)
-				if err != nil {
-					return err
-				}
+			return options.runOnClusterStatus(command, func(s *session, status *api.ClusterStatus) error {
 				return s.print(status.GetDefaultRetention(), "%s", formatRetention(status.GetDefaultRetention()))
 			})
 		},

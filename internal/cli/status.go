@@ -6,6 +6,8 @@ import (
 	"fmt"
 
 	"github.com/spf13/cobra"
+
+	"github.com/milvale/sidelog/api"
 )
 
 func newInitCommand(options *globalOptions) *cobra.Command {
@@ -35,11 +37,7 @@ func newStatusCommand(options *globalOptions) *cobra.Command {
 		Short: "Show the cluster and its nodes",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return options.runClient(command, func(ctx context.Context, s *session) error {
-				status, err := s.client.GetClusterStatus(ctx)
-				if err != nil {
-					return err
-				}
+			return options.runOnClusterStatus(command, func(s *session, status *api.ClusterStatus) error {
 				rows := [][]any{
 					{"cluster", formatID(status.GetClusterId())},
 					{"meta leader", cmp.Or(status.GetMetaLeader(), "-")},

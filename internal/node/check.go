@@ -146,8 +146,7 @@ func checkFile(d *directory, reference sidestore.Reference) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	digest := hasher.Sum128().Bytes()
-	return uint64(sizeBytes), checkDigest(digest[:], reference.Manifest.Digest)
+	return uint64(sizeBytes), checkDigest(api.SumDigest(hasher), reference.Manifest.Digest)
 }
 
 func (r *FsckReport) checkListing(d *directory, store *logstore.Store) error {

@@ -102,15 +102,7 @@ func createDirectory(fileSystem vfs.FS, path string) error {
 	if err := fileSystem.MkdirAll(path, 0o750); err != nil {
 		return err
 	}
-	return syncDirectory(fileSystem, parent)
-}
-
-func syncDirectory(fileSystem vfs.FS, path string) error {
-	file, err := fileSystem.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
+	return sidestore.SyncDirectory(fileSystem, parent)
 }
 
 func (d *directory) join(name string) string { return d.fs.PathJoin(d.path, name) }
@@ -168,7 +160,7 @@ func (d *directory) prepareIdentity() error {
 		d.identity.FormerStoreIDs = append(d.identity.FormerStoreIDs, d.identity.StoreID)
 	}
 	// What remains of the main store is an interrupted creation, which acknowledged nothing.
-	if err := errors.Join(d.fs.RemoveAll(d.join(logstore.DirectoryName)), d.fs.RemoveAll(d.join(stampFileName)), syncDirectory(d.fs, d.path)); err != nil {
+	if err := errors.Join(d.fs.RemoveAll(d.join(logstore.DirectoryName)), d.fs.RemoveAll(d.join(stampFileName)), sidestore.SyncDirectory(d.fs, d.path)); err != nil {
 		return err
 	}
 	return d.updateIdentity(func(i *identity) {
@@ -204,7 +196,7 @@ func (d *directory) updateIdentity(update func(*identity)) error {
 		err = d.fs.Rename(temporaryPath, d.join(identityFileName))
 	}
 	if err == nil {
-		err = syncDirectory(d.fs, d.path)
+		err = sidestore.SyncDirectory(d.fs, d.path)
 	}
 	if err != nil {
 		return fmt.Errorf("write %s: %w", identityFileName, err)
@@ -222,7 +214,7 @@ func (d *directory) checkMainStore(store *logstore.Store) error {
 	if !current.HasMainStore {
 		write := &logstore.Write{}
 		write.SetValue(storeIDValueName, storeID)
-		if err := errors.Join(store.Commit(write), syncDirectory(d.fs, d.path)); err != nil {
+		if err := errors.Join(store.Commit(write), sidestore.SyncDirectory(d.fs, d.path)); err != nil {
 			return err
 		}
 	} else if stored, err := store.GetValue(storeIDValueName); err != nil {

@@ -186,8 +186,7 @@ func (u *Upload) hashSource(source io.Reader) (uint64, error) {
 	if err != nil {
 		return 0, wrapSourceError(err, int(sizeBytes))
 	}
-	digest := hasher.Sum128().Bytes()
-	u.digest = digest[:]
+	u.digest = api.SumDigest(hasher)
 	return uint64(sizeBytes), u.node.checkRecordSize(uint64(sizeBytes))
 }
 

@@ -25,18 +25,11 @@ const (
 	removalWaitPeriod   = 2 * time.Second
 )
 
-func validateReplicaCount(replicaCount uint32) error {
-	if replicaCount != 3 && replicaCount != 5 {
-		return api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "invalid replica count %d: expected 3 or 5", replicaCount)
-	}
-	return nil
-}
-
 // CreateGroups creates the groups that do not exist, and returns once each has
 // a majority of its replicas. An existing group keeps its replica count.
 func (s *Service) CreateGroups(ctx context.Context, request *api.CreateGroupsRequest) (*api.Routes, error) {
 	request = &api.CreateGroupsRequest{Groups: request.Groups, ReplicaCount: cmp.Or(request.ReplicaCount, 3)}
-	if err := validateReplicaCount(request.ReplicaCount); err != nil {
+	if err := api.ValidateReplicaCount(int(request.ReplicaCount)); err != nil {
 		return nil, err
 	}
 	return runOnLeader(ctx, s, request, (*leader).createGroups, api.ClusterClient.CreateGroups)
@@ -190,7 +183,7 @@ func (l *leader) sealForDeletion(ctx context.Context, name string, request *api.
 // SetReplicaCount changes a group to 3 or 5 replicas. It waits a few seconds
 // for the change; if the returned route has another count, it is still under way.
 func (s *Service) SetReplicaCount(ctx context.Context, request *api.SetReplicaCountRequest) (*api.Route, error) {
-	if err := cmp.Or(api.ValidateName("group", request.Group), validateReplicaCount(request.ReplicaCount)); err != nil {
+	if err := cmp.Or(api.ValidateName("group", request.Group), api.ValidateReplicaCount(int(request.ReplicaCount))); err != nil {
 		return nil, err
 	}
 	return runOnLeader(ctx, s, request, (*leader).setReplicaCount, api.ClusterClient.SetReplicaCount)

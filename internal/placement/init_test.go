@@ -19,16 +19,6 @@ import (
 	"github.com/milvale/sidelog/internal/placement/catalog"
 )
 
-func reserveAddresses(t *testing.T, count int) (addresses []string) {
-	for range count {
-		reservation, err := devcluster.ReservePort(0)
-		require.NoError(t, err)
-		t.Cleanup(reservation.Release)
-		addresses = append(addresses, reservation.Address)
-	}
-	return addresses
-}
-
 // startServe starts one process. Its output may be read once it has exited.
 func startServe(t *testing.T, directory, address string, join []string) (*devcluster.Process, *bytes.Buffer) {
 	command := exec.Command(devtest.GetBinary(t), "serve", "--dir", directory, "--listen", address, "--join", strings.Join(join, ","))
@@ -79,7 +69,7 @@ func waitForLiveNodes(t *testing.T, via api.ClusterClient, expectedCount int) {
 
 func TestConcurrentInitsFoundOneCluster(t *testing.T) {
 	t.Parallel()
-	ctx, addresses := newContext(t), reserveAddresses(t, 6)
+	ctx, addresses := newContext(t), devtest.ReserveAddresses(t, 6)
 	clients := startEmptyNodes(t, addresses, addresses)
 	responses := make([]*api.InitResponse, 2*len(clients))
 	var calls errgroup.Group
@@ -103,7 +93,7 @@ func TestConcurrentInitsFoundOneCluster(t *testing.T) {
 
 func TestInitNeedsThreeNodes(t *testing.T) {
 	t.Parallel()
-	ctx, addresses := newContext(t), reserveAddresses(t, 3)
+	ctx, addresses := newContext(t), devtest.ReserveAddresses(t, 3)
 	via := startEmptyNodes(t, addresses[:2], addresses)[0]
 	_, err := via.CreateGroups(ctx, &api.CreateGroupsRequest{Groups: []string{"early"}})
 	require.ErrorContains(t, err, "sidelog init")
@@ -120,7 +110,7 @@ func TestInitNeedsThreeNodes(t *testing.T) {
 // The last node is left as by a crash right after Init's first durable write.
 func TestInterruptedInitCompletesByItself(t *testing.T) {
 	t.Parallel()
-	addresses := reserveAddresses(t, 3)
+	addresses := devtest.ReserveAddresses(t, 3)
 	var directories []string
 	var storeIDs []uint64
 	var founder *node.Node
@@ -151,7 +141,7 @@ func TestInitOnEmptyNodeJoinsTheExistingCluster(t *testing.T) {
 	require.NoError(t, err)
 	require.False(t, existing.Created)
 
-	addresses := reserveAddresses(t, 3)
+	addresses := devtest.ReserveAddresses(t, 3)
 	via := startEmptyNodes(t, addresses, append(addresses, h.Nodes[1].Address))[0]
 	joined, err := via.Init(h.ctx, &api.InitRequest{})
 	require.NoError(t, err)
@@ -164,7 +154,7 @@ func TestDirectoryOfAnotherClusterIsFatal(t *testing.T) {
 	h := startHarness(t, devcluster.Config{})
 	other := devtest.StartCluster(t, devcluster.Config{})
 	require.NoError(t, other.Nodes[0].Kill())
-	process, output := startServe(t, other.Nodes[0].Directory, reserveAddresses(t, 1)[0], h.Addresses())
+	process, output := startServe(t, other.Nodes[0].Directory, devtest.ReserveAddresses(t, 1)[0], h.Addresses())
 	select {
 	case <-process.Exited():
 	case <-h.ctx.Done():
@@ -180,7 +170,7 @@ func TestRestartNeedsNoJoinAddress(t *testing.T) {
 	moved := h.Nodes[6]
 	h.createGroups(h.connect(moved), 3, buildNames("g", 20)...)
 	require.NoError(t, moved.Kill())
-	addresses := reserveAddresses(t, 2)
+	addresses := devtest.ReserveAddresses(t, 2)
 	startServe(t, moved.Directory, addresses[0], addresses[1:])
 	via := waitUntilServing(t, addresses[0])
 	waitForLiveNodes(t, via, 7)

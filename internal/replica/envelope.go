@@ -126,12 +126,8 @@ type decodedEntry struct {
 	entryType   raftpb.EntryType
 }
 
-// DecodeEnvelope decodes the first envelope of buffer, which the result aliases.
-func DecodeEnvelope(buffer []byte) (envelope *Envelope, rest []byte, err error) {
-	return new(Decoder).Decode(buffer)
-}
-
-// Decode is DecodeEnvelope with a result that is valid until the next call, which suffices for Set.Receive.
+// Decode decodes the first envelope of buffer. The result aliases buffer and is
+// valid until the next call, which suffices for Set.Receive.
 func (d *Decoder) Decode(buffer []byte) (envelope *Envelope, rest []byte, err error) {
 	r, e, m := reader{rest: buffer}, &d.envelope, &d.message
 	e.GroupID = r.readUint64()

@@ -38,7 +38,7 @@ func TestFrameOfEnvelopesDecodesUnchanged(t *testing.T) {
 		frame = envelope.AppendTo(frame)
 	}
 	for _, expected := range listValidEnvelopes() {
-		decoded, rest, err := DecodeEnvelope(frame)
+		decoded, rest, err := new(Decoder).Decode(frame)
 		require.NoError(t, err)
 		require.Equal(t, expected, decoded)
 		frame = rest
@@ -50,7 +50,7 @@ func TestTruncatedEnvelopeIsRejected(t *testing.T) {
 	for _, envelope := range listValidEnvelopes() {
 		encoded := envelope.AppendTo(nil)
 		for length := range encoded {
-			_, _, err := DecodeEnvelope(encoded[:length])
+			_, _, err := new(Decoder).Decode(encoded[:length])
 			require.ErrorIs(t, err, errMalformedEnvelope, "%d of %d bytes", length, len(encoded))
 		}
 	}
@@ -71,7 +71,7 @@ func TestEnvelopeThatRaftMustNotSeeIsRejected(t *testing.T) {
 			e.Message.Entries = []*raftpb.Entry{{Type: raftpb.EntryConfChangeV2.Enum()}}
 		}),
 	} {
-		_, _, err := DecodeEnvelope(envelope.AppendTo(nil))
+		_, _, err := new(Decoder).Decode(envelope.AppendTo(nil))
 		require.ErrorIs(t, err, errMalformedEnvelope, name)
 	}
 }
@@ -82,14 +82,14 @@ func FuzzDecodeEnvelope(f *testing.F) {
 		f.Add(envelope.AppendTo(nil))
 	}
 	f.Fuzz(func(t *testing.T, frame []byte) {
-		envelope, rest, err := DecodeEnvelope(frame)
+		envelope, rest, err := new(Decoder).Decode(frame)
 		if err != nil {
 			require.ErrorIs(t, err, errMalformedEnvelope)
 			return
 		}
 		require.Less(t, len(rest), len(frame))
 		require.False(t, envelope.Kind == KindRaft && raft.IsLocalMsg(envelope.Message.GetType()))
-		decoded, rest, err := DecodeEnvelope(envelope.AppendTo(nil))
+		decoded, rest, err := new(Decoder).Decode(envelope.AppendTo(nil))
 		require.NoError(t, err)
 		require.Empty(t, rest)
 		require.Equal(t, envelope, decoded)

@@ -24,15 +24,20 @@ func createDirectory(fileSystem vfs.FS, path string) (vfs.File, error) {
 		return nil, err
 	}
 	for _, ancestor := range ancestors {
-		directory, err := fileSystem.OpenDir(ancestor)
-		if err != nil {
-			return nil, err
-		}
-		if err := errors.Join(directory.Sync(), directory.Close()); err != nil {
+		if err := SyncDirectory(fileSystem, ancestor); err != nil {
 			return nil, err
 		}
 	}
 	return fileSystem.OpenDir(path)
+}
+
+// SyncDirectory makes the entries of the directory at path durable.
+func SyncDirectory(fileSystem vfs.FS, path string) error {
+	directory, err := fileSystem.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
 }
 
 // directorySyncState lets concurrent callers share a sync. Syncs never overlap,

@@ -15,22 +15,10 @@ const ReadAheadChunkCount = 3
 // cancellation that drops its pin.
 var errUnpinned = errors.New("the payload is not pinned")
 
-// ReadChunk returns chunk index, sealed and checked against the manifest. The
-// caller releases it. A missing, short or corrupt file is marked damaged, and
-// the error is ErrDamaged. It is safe for concurrent use.
-func (p *Payload) ReadChunk(ctx context.Context, pool *ChunkPool, index int, priority Priority) (*Chunk, error) {
-	var result *Chunk
-	err := p.ReadChunks(ctx, pool, index, index+1, priority, func(_ int, chunk *Chunk) error {
-		chunk.Retain()
-		result = chunk
-		return nil
-	})
-	return result, err
-}
-
-// ReadChunks is ReadChunk for [firstIndex, endIndex), in order and with
-// read-ahead. A chunk is valid during emit, unless emit retains it. No
-// scheduler slot waits for emit.
+// ReadChunks emits the chunks [firstIndex, endIndex), in order and with read-ahead,
+// sealed and checked against the manifest. A missing, short or corrupt file is marked
+// damaged, and the error is ErrDamaged. A chunk is valid during emit, unless emit
+// retains it. No scheduler slot waits for emit. It is safe for concurrent use.
 func (p *Payload) ReadChunks(ctx context.Context, pool *ChunkPool, firstIndex, endIndex int, priority Priority,
 	emit func(index int, chunk *Chunk) error,
 ) error {

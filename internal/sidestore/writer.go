@@ -11,6 +11,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
@@ -187,8 +188,7 @@ func (w *Writer) Finish() (*Payload, error) {
 	if w.hasher == nil {
 		return nil, w.abortWithError(errors.New("an upload with IsCopy must end with FinishCopy"))
 	}
-	digest := w.hasher.Sum128().Bytes()
-	return w.finishWithDigest(digest[:])
+	return w.finishWithDigest(api.SumDigest(w.hasher))
 }
 
 // FinishCopy is Finish with the digest of manifest, whose upload ID, size and

@@ -57,14 +57,17 @@ func (n *node) readPayload(groupID uint64, manifest *pb.Manifest) []byte {
 		return nil
 	}
 	defer payload.Unpin()
-	chunk, err := payload.ReadChunk(context.Background(), n.c.chunks, 0, sidestore.PriorityBackground)
+	var data []byte
+	err := payload.ReadChunks(context.Background(), n.c.chunks, 0, 1, sidestore.PriorityBackground, func(_ int, chunk *sidestore.Chunk) error {
+		data = bytes.Clone(chunk.Bytes())
+		return nil
+	})
 	if err != nil {
 		n.c.check(n.damagedUploads[string(manifest.UploadId)], "no unexpected error", "read payload on store %d: %v", n.id, err)
 		return nil
 	}
-	defer chunk.Release()
-	n.c.check(bytes.Equal(chunk.Bytes(), makePayload(manifest.UploadId)), "damaged bytes are never served", "store %d, upload %x", n.id, manifest.UploadId)
-	return bytes.Clone(chunk.Bytes())
+	n.c.check(bytes.Equal(data, makePayload(manifest.UploadId)), "damaged bytes are never served", "store %d, upload %x", n.id, manifest.UploadId)
+	return data
 }
 
 // copyPayload stages the payload from the first source that serves it, and leaves it unpinned.

@@ -170,8 +170,7 @@ func copyChunks(ctx context.Context, source *sourceReader, file *stagedFile, fan
 			return nil, err
 		}
 		if chunk == nil {
-			digest := hasher.Sum128().Bytes()
-			manifest.Digest = digest[:]
+			manifest.Digest = api.SumDigest(hasher)
 			return manifest, nil
 		}
 		if err = file.writeChunk(ctx, chunk); err == nil {

@@ -105,11 +105,11 @@ func (c *rateController) adjustRate(delay time.Duration) {
 		}
 		limit *= 1 + growth
 	case delay > targetDelay && delay >= c.lastDelay && now.After(c.holdEndTime):
-		// The queue is not draining. The decrease is large enough to drain it in about 100 ms,
-		// and starts from near the actual rate, because a limit that is not reached has no effect.
 		if c.sentBytesPerSecond > limit/2 {
 			c.congestionTime = now
 		}
+		// The queue is not draining. The decrease is large enough to drain it in about 100 ms,
+		// and starts from near the actual rate, because a limit that is not reached has no effect.
 		decrease := min(0.05+delay.Seconds()/0.1, 0.5)
 		limit = max(min(limit, 1.25*c.sentBytesPerSecond)*(1-decrease), limit/2, c.minBytesPerSecond)
 		c.growthSteps, c.holdEndTime = 0, now.Add(2*probeInterval+min(delay, probeLinger))

@@ -82,3 +82,14 @@ func StartCluster(t testing.TB, config devcluster.Config) *devcluster.Cluster {
 	})
 	return cluster
 }
+
+// ReserveAddresses returns count addresses without a listener, which stay reserved until the test ends.
+func ReserveAddresses(t testing.TB, count int) (addresses []string) {
+	for range count {
+		reservation, err := devcluster.ReservePort(0)
+		require.NoError(t, err)
+		t.Cleanup(reservation.Release)
+		addresses = append(addresses, reservation.Address)
+	}
+	return addresses
+}
