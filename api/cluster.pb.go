@@ -654,8 +654,10 @@ type ClusterStatus struct {
 	// Groups without a live majority.
 	UnavailableGroupCount uint64     `protobuf:"varint,6,opt,name=unavailable_group_count,json=unavailableGroupCount,proto3" json:"unavailable_group_count,omitempty"`
 	DefaultRetention      *Retention `protobuf:"bytes,7,opt,name=default_retention,json=defaultRetention,proto3" json:"default_retention,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The active cluster version. It rises by itself once every node supports the next one.
+	ClusterVersion uint32 `protobuf:"varint,8,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -737,6 +739,13 @@ func (x *ClusterStatus) GetDefaultRetention() *Retention {
 	return nil
 }
 
+func (x *ClusterStatus) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
 type GetNodeStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -805,8 +814,14 @@ type NodeStatus struct {
 	PeerCount           uint64  `protobuf:"varint,23,opt,name=peer_count,json=peerCount,proto3" json:"peer_count,omitempty"`
 	DamagedFileCount    uint64  `protobuf:"varint,24,opt,name=damaged_file_count,json=damagedFileCount,proto3" json:"damaged_file_count,omitempty"`
 	Version             string  `protobuf:"bytes,25,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The active cluster version, as far as the node knows it.
+	ClusterVersion uint32 `protobuf:"varint,26,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// The cluster version that a binary needs to open the node's directory.
+	RequiredVersion uint32 `protobuf:"varint,27,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
+	// The highest cluster version that the node's binary supports. The first release reports 0 for all three.
+	SupportedVersion uint32 `protobuf:"varint,28,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1012,6 +1027,27 @@ func (x *NodeStatus) GetVersion() string {
 		return x.Version
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetRequiredVersion() uint32 {
+	if x != nil {
+		return x.RequiredVersion
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetSupportedVersion() uint32 {
+	if x != nil {
+		return x.SupportedVersion
+	}
+	return 0
 }
 
 type SetNodeStateRequest struct {
@@ -1654,7 +1690,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12#\n" +
 	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\x12\x19\n" +
 	"\bgroup_id\x18\x03 \x01(\x04R\agroupId\"\x19\n" +
-	"\x17GetClusterStatusRequest\"\xdb\x02\n" +
+	"\x17GetClusterStatusRequest\"\x84\x03\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
@@ -1665,8 +1701,9 @@ const file_api_cluster_proto_rawDesc = "" +
 	"groupCount\x12?\n" +
 	"\x1cunder_replicated_group_count\x18\x05 \x01(\x04R\x19underReplicatedGroupCount\x126\n" +
 	"\x17unavailable_group_count\x18\x06 \x01(\x04R\x15unavailableGroupCount\x12B\n" +
-	"\x11default_retention\x18\a \x01(\v2\x15.sidelog.v1.RetentionR\x10defaultRetention\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\xfc\x06\n" +
+	"\x11default_retention\x18\a \x01(\v2\x15.sidelog.v1.RetentionR\x10defaultRetention\x12'\n" +
+	"\x0fcluster_version\x18\b \x01(\rR\x0eclusterVersion\"\x16\n" +
+	"\x14GetNodeStatusRequest\"\xfd\a\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x19\n" +
@@ -1698,7 +1735,10 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\n" +
 	"peer_count\x18\x17 \x01(\x04R\tpeerCount\x12,\n" +
 	"\x12damaged_file_count\x18\x18 \x01(\x04R\x10damagedFileCount\x12\x18\n" +
-	"\aversion\x18\x19 \x01(\tR\aversion\"\\\n" +
+	"\aversion\x18\x19 \x01(\tR\aversion\x12'\n" +
+	"\x0fcluster_version\x18\x1a \x01(\rR\x0eclusterVersion\x12)\n" +
+	"\x10required_version\x18\x1b \x01(\rR\x0frequiredVersion\x12+\n" +
+	"\x11supported_version\x18\x1c \x01(\rR\x10supportedVersion\"\\\n" +
 	"\x13SetNodeStateRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.sidelog.v1.NodeStateR\x05state\"2\n" +

@@ -68,6 +68,8 @@ const (
 	Code_CODE_TIMEOUT           Code = 23
 	Code_CODE_PERMISSION_DENIED Code = 24
 	Code_CODE_INTERNAL          Code = 25
+	// The feature needs a cluster version that is not active yet, or the node's binary is too old.
+	Code_CODE_UPGRADE_REQUIRED Code = 26
 )
 
 // Enum value maps for Code.
@@ -99,6 +101,7 @@ var (
 		23: "CODE_TIMEOUT",
 		24: "CODE_PERMISSION_DENIED",
 		25: "CODE_INTERNAL",
+		26: "CODE_UPGRADE_REQUIRED",
 	}
 	Code_value = map[string]int32{
 		"CODE_UNSPECIFIED":       0,
@@ -127,6 +130,7 @@ var (
 		"CODE_TIMEOUT":           23,
 		"CODE_PERMISSION_DENIED": 24,
 		"CODE_INTERNAL":          25,
+		"CODE_UPGRADE_REQUIRED":  26,
 	}
 )
 
@@ -373,7 +377,7 @@ const file_api_error_proto_rawDesc = "" +
 	"\bsnapshot\x18\a \x01(\v2\x14.sidelog.v1.SnapshotR\bsnapshot\"G\n" +
 	"\bSnapshot\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12#\n" +
-	"\rcovers_before\x18\x02 \x01(\x04R\fcoversBefore*\xcb\x04\n" +
+	"\rcovers_before\x18\x02 \x01(\x04R\fcoversBefore*\xe6\x04\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15CODE_INVALID_ARGUMENT\x10\x01\x12\x18\n" +
@@ -401,7 +405,8 @@ const file_api_error_proto_rawDesc = "" +
 	"\fCODE_DAMAGED\x10\x16\x12\x10\n" +
 	"\fCODE_TIMEOUT\x10\x17\x12\x1a\n" +
 	"\x16CODE_PERMISSION_DENIED\x10\x18\x12\x11\n" +
-	"\rCODE_INTERNAL\x10\x19*3\n" +
+	"\rCODE_INTERNAL\x10\x19\x12\x19\n" +
+	"\x15CODE_UPGRADE_REQUIRED\x10\x1a*3\n" +
 	"\aOutcome\x12\x13\n" +
 	"\x0fOUTCOME_UNKNOWN\x10\x00\x12\x13\n" +
 	"\x0fOUTCOME_REFUSED\x10\x01B Z\x1egithub.com/milvale/sidelog/apib\x06proto3"

@@ -40,6 +40,7 @@ func newStatusCommand(options *globalOptions) *cobra.Command {
 			return options.runOnClusterStatus(command, func(s *session, status *api.ClusterStatus) error {
 				rows := [][]any{
 					{"cluster", formatID(status.GetClusterId())},
+					{"cluster version", formatClusterVersion(status)},
 					{"meta leader", cmp.Or(status.GetMetaLeader(), "-")},
 					{"groups", fmt.Sprintf("%d (%d under-replicated, %d unavailable)",
 						status.GetGroupCount(), status.GetUnderReplicatedGroupCount(), status.GetUnavailableGroupCount())},
@@ -50,4 +51,24 @@ func newStatusCommand(options *globalOptions) *cobra.Command {
 			})
 		},
 	}
+}
+
+// formatClusterVersion names the nodes that an unfinished upgrade waits for.
+func formatClusterVersion(status *api.ClusterStatus) string {
+	active := max(status.GetClusterVersion(), 1)
+	var next uint32
+	var pending []string
+	for _, node := range status.GetNodes() {
+		next = max(next, node.GetSupportedVersion())
+	}
+	for _, node := range status.GetNodes() {
+		isMember := node.GetState() != api.NodeState_NODE_STATE_LOST && node.GetState() != api.NodeState_NODE_STATE_DECOMMISSIONED
+		if isMember && (node.GetSupportedVersion() < next || !node.GetLive()) {
+			pending = append(pending, node.GetAddress())
+		}
+	}
+	if next <= active || len(pending) == 0 {
+		return fmt.Sprint(active)
+	}
+	return fmt.Sprintf("%d (version %d waits for %d nodes, such as %s)", active, next, len(pending), pending[0])
 }

@@ -16,11 +16,9 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/milvale/sidelog/internal/logstore"
+	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/sidestore"
 )
-
-// FormatVersion is the version of the data directory's format.
-const FormatVersion = 1
 
 const (
 	lockFileName     = "LOCK"
@@ -37,9 +35,12 @@ const (
 
 // identity is the content of the identity file.
 type identity struct {
-	FormatVersion int    `json:"format_version"`
-	StoreID       uint64 `json:"store_id,string"`
-	ClusterID     uint64 `json:"cluster_id,string"`
+	// FormatVersion is the cluster version that a binary must support to open the directory.
+	FormatVersion uint32 `json:"format_version"`
+	// ClusterVersion is the active cluster version, or 0 for the first.
+	ClusterVersion uint32 `json:"cluster_version,omitempty"`
+	StoreID        uint64 `json:"store_id,string"`
+	ClusterID      uint64 `json:"cluster_id,string"`
 	// HasMainStore is set once the main store has been created.
 	HasMainStore bool `json:"has_main_store"`
 	// Origin is the inode and birth time of the main store's directory. A copy has another.
@@ -61,8 +62,9 @@ type directory struct {
 
 	mutex    sync.Mutex
 	identity identity
-	// clusterID repeats identity.ClusterID for callers that must not wait for an update.
-	clusterID atomic.Uint64
+	// These repeat fields of identity for callers that must not wait for an update.
+	clusterID                     atomic.Uint64
+	formatVersion, clusterVersion atomic.Uint32
 }
 
 func lockDirectory(fileSystem vfs.FS, path string) (*directory, error) {
@@ -128,14 +130,20 @@ func (d *directory) loadIdentity() error {
 	}
 	// Unmarshal skips a field of another type, so the version is known even if a later format changed the others.
 	err = json.Unmarshal(data, &d.identity)
-	if version := d.identity.FormatVersion; version != FormatVersion && (err == nil || version != 0) {
-		return fmt.Errorf("%s has format version %d, and this release supports version %d", identityFileName, version, FormatVersion)
+	if version := d.identity.FormatVersion; version > pb.MaxClusterVersion || (err == nil && version == 0) {
+		return fmt.Errorf("%s has format version %d, and this release supports versions 1 to %d", identityFileName, version, pb.MaxClusterVersion)
 	}
 	if err != nil {
 		return fmt.Errorf("decode %s: %w", identityFileName, err)
 	}
-	d.clusterID.Store(d.identity.ClusterID)
+	d.publishIdentity()
 	return nil
+}
+
+func (d *directory) publishIdentity() {
+	d.clusterID.Store(d.identity.ClusterID)
+	d.formatVersion.Store(d.identity.FormatVersion)
+	d.clusterVersion.Store(max(d.identity.ClusterVersion, pb.ClusterVersion1))
 }
 
 // prepareIdentity decides whether the directory holds a store, or is to hold a new one.
@@ -145,7 +153,7 @@ func (d *directory) prepareIdentity() error {
 		if d.hasFiles(logstore.DirectoryName) {
 			return fmt.Errorf("%s is missing beside %s/: restore it, or empty the directory to rejoin as a new store", identityFileName, logstore.DirectoryName)
 		}
-		d.identity = identity{FormatVersion: FormatVersion, StoreID: unknownStoreID, IsLost: d.hasFiles(sidestore.DirectoryName)}
+		d.identity = identity{FormatVersion: pb.ClusterVersion1, StoreID: unknownStoreID, IsLost: d.hasFiles(sidestore.DirectoryName)}
 	} else if err != nil {
 		return err
 	}
@@ -164,7 +172,7 @@ func (d *directory) prepareIdentity() error {
 		return err
 	}
 	return d.updateIdentity(func(i *identity) {
-		*i = identity{FormatVersion: FormatVersion, StoreID: newRandomID(), ClusterID: i.ClusterID, FormerStoreIDs: i.FormerStoreIDs}
+		*i = identity{FormatVersion: i.FormatVersion, ClusterVersion: i.ClusterVersion, StoreID: newRandomID(), ClusterID: i.ClusterID, FormerStoreIDs: i.FormerStoreIDs}
 	})
 }
 
@@ -202,7 +210,7 @@ func (d *directory) updateIdentity(update func(*identity)) error {
 		return fmt.Errorf("write %s: %w", identityFileName, err)
 	}
 	d.identity = updated
-	d.clusterID.Store(updated.ClusterID)
+	d.publishIdentity()
 	return nil
 }
 

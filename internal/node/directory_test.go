@@ -219,9 +219,9 @@ func TestUnusableDirectoryIsRefusedAndUnchanged(t *testing.T) {
 		require.NoError(t, n.baseFS.Remove("/data/"+identityFileName))
 		_, err = Open(n.options)
 		require.ErrorContains(t, err, "store.json is missing")
-		n.writeFile(identityFileName, 0, bytes.Replace(content, []byte(`"format_version": 1`), []byte(`"format_version": 9`), 1))
+		n.writeFile(identityFileName, 0, bytes.Replace(content, []byte(`"format_version": 2`), []byte(`"format_version": 9`), 1))
 		_, err = Open(n.options)
-		require.ErrorContains(t, err, "has format version 9, and this release supports version 1")
+		require.ErrorContains(t, err, "has format version 9, and this release supports versions 1 to 2")
 		_, err = Fsck(n.baseFS, "/data")
 		require.ErrorContains(t, err, "has format version 9")
 
@@ -238,9 +238,9 @@ func TestUnusableDirectoryIsRefusedAndUnchanged(t *testing.T) {
 // A later format may change the other fields of the identity file.
 func TestLaterFormatIsRefusedByItsVersion(t *testing.T) {
 	directory := t.TempDir()
-	require.NoError(t, os.WriteFile(filepath.Join(directory, identityFileName), []byte(`{"store_id": [1, 2], "format_version": 2}`), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, identityFileName), []byte(`{"store_id": [1, 2], "format_version": 9}`), 0o600))
 	_, err := Open(Config{Directory: directory})
-	require.ErrorContains(t, err, "has format version 2, and this release supports version 1")
+	require.ErrorContains(t, err, "has format version 9, and this release supports versions 1 to 2")
 }
 
 // Placement creates an initial replica wherever it is missing, also on a copy that has forgotten it.

@@ -71,6 +71,7 @@ func runCluster(t *testing.T, test func(*testing.T, *testCluster), options ...no
 func (c *testCluster) joinNodes() {
 	for _, n := range c.nodes {
 		require.NoError(c.t, n.SetClusterID(testClusterID))
+		require.NoError(c.t, n.RaiseClusterVersion(0, pb.MaxClusterVersion))
 		for _, peer := range c.nodes {
 			require.NoError(c.t, n.SetAddresses(map[uint64]string{peer.StoreID(): peer.options.Address}))
 		}

@@ -52,6 +52,8 @@ func (h workerHost) GetAddress(storeID uint64) string { return h.node.GetAddress
 
 func (h workerHost) GetDefaultRetention() *api.Retention { return h.node.settings.retention.Load() }
 
+func (h workerHost) GetClusterVersion() uint32 { return h.node.GetClusterVersion() }
+
 func (h workerHost) Now() time.Time { return time.Now() }
 
 func (h workerHost) ReplicaChanged(previous, current *pb.Descriptor) {

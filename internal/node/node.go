@@ -159,6 +159,7 @@ func (n *Node) start(contents *logstore.Contents) error {
 	}
 	n.transport = transport.New(transport.Config{
 		StoreID: n.storeID, Address: n.config.Address, Dial: n.config.Dial, Handler: peerHandler{n}, Logger: n.config.Logger,
+		GetMinWireVersion: n.GetRequiredVersion,
 	})
 	n.transfer = transfer.New(transfer.Config{Files: n.files, Transport: n.transport, Logger: n.config.Logger, MaxRecordBytes: n.config.MaxRecordBytes})
 	for groupID, replicaID := range contents.Tombstones {

@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
 )
 
@@ -12,6 +13,7 @@ func (n *Node) GetStatus() *api.NodeStatus {
 	totals, space, stats := n.sumReplicas(), n.files.GetSpace(), n.files.GetStats()
 	status := &api.NodeStatus{
 		Address: n.config.Address, StoreId: n.storeID, ClusterId: n.ClusterID(), Zone: n.config.Zone, Live: true,
+		ClusterVersion: n.GetClusterVersion(), RequiredVersion: n.GetRequiredVersion(), SupportedVersion: pb.MaxClusterVersion,
 		ReplicaCount: totals.ReplicaCount, LeaderCount: totals.LeaderCount,
 		InlineBytes: totals.InlineBytes, SideBytes: totals.SideBytes, SideFileCount: totals.SideFileCount,
 		DiskUsedBytes: uint64(space.UsedBytes), DiskAvailableBytes: uint64(max(space.AvailableBytes, 0)), Space: space.Level.String(),

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/metapb"
 	"github.com/milvale/sidelog/internal/wakeup"
@@ -129,6 +130,10 @@ func buildFoundingIdentity(nodes []*metapb.Identity) *metapb.Identity {
 		zoneCounts[founder.Zone]++
 		storeIDs = append(storeIDs, founder.StoreId)
 		identity.FounderAddresses[founder.StoreId] = founder.Address
+	}
+	identity.ClusterVersion = pb.MaxClusterVersion
+	for _, node := range nodes {
+		identity.ClusterVersion = min(identity.ClusterVersion, node.SupportedVersion)
 	}
 	slices.Sort(storeIDs)
 	identity.FoundingConfig = catalog.NewDescriptor(catalog.MetaGroupID, catalog.MetaGroupName, storeIDs)

@@ -36,13 +36,15 @@ type membership struct {
 // getIdentity describes this node to a peer.
 func (s *Service) getIdentity(ctx context.Context) *metapb.Identity {
 	identity := &metapb.Identity{
-		ClusterId:      s.node.ClusterID(),
-		StoreId:        s.node.StoreID(),
-		Address:        s.config.Address,
-		Zone:           s.config.Zone,
-		Leading:        s.getLeader() != nil,
-		MetaAddresses:  s.listMetaAddresses(ctx),
-		MetaGeneration: s.getGeneration(),
+		ClusterId:        s.node.ClusterID(),
+		StoreId:          s.node.StoreID(),
+		Address:          s.config.Address,
+		Zone:             s.config.Zone,
+		Leading:          s.getLeader() != nil,
+		MetaAddresses:    s.listMetaAddresses(ctx),
+		MetaGeneration:   s.getGeneration(),
+		ClusterVersion:   s.node.GetClusterVersion(),
+		SupportedVersion: pb.MaxClusterVersion,
 	}
 	if meta, err := s.node.GetReplica(ctx, catalog.MetaGroupID); err == nil && meta.Group.GetIndex() == catalog.InitialIndex {
 		identity.FoundingConfig, identity.FounderAddresses = meta.Group, map[uint64]string{}
@@ -160,6 +162,9 @@ func (s *Service) adoptCluster(ctx context.Context, member *metapb.Identity) err
 	}
 	if err := s.node.SetClusterID(member.ClusterId); err != nil {
 		return fmt.Errorf("store cluster ID %016x: %w", member.ClusterId, err)
+	}
+	if err := s.node.RaiseClusterVersion(0, member.ClusterVersion); err != nil {
+		return err
 	}
 	s.logger.Info("joined cluster", "cluster_id", formatID(member.ClusterId), "via", member.Address)
 	s.locator.setMetaAddresses(member.MetaAddresses)

@@ -206,10 +206,14 @@ func (l *leader) update(ctx context.Context, change func(*control.Controller) er
 	return l.waitUntil(ctx, func(*control.Controller) bool { return l.committedRound >= round })
 }
 
-func (l *leader) receiveReport(request *metapb.ReportRequest) (response *metapb.ReportResponse) {
+func (l *leader) receiveReport(request *metapb.ReportRequest) (response *metapb.ReportResponse, err error) {
 	s := l.service
 	l.inspect(func(c *control.Controller) {
+		if err = c.CheckVersion(request.Status); err != nil {
+			return
+		}
 		response = c.Report(request, time.Now())
+		response.RequiredVersion, response.ClusterVersion = s.catalog.RequiredVersion, s.catalog.ClusterVersion
 		response.CatalogOffset, response.DefaultRetention = s.nextOffset, s.catalog.DefaultRetention
 		response.DirectoryVersion, response.Addresses = s.catalog.DirectoryVersion, s.catalog.ListAddresses(request.DirectoryVersion)
 		response.MetaAddresses = s.catalog.BuildRoute(c.GetConfig(catalog.MetaGroupID)).Replicas
@@ -217,5 +221,5 @@ func (l *leader) receiveReport(request *metapb.ReportRequest) (response *metapb.
 	if request.Sequence == 0 || len(request.Replicas) > 0 {
 		wakeup.Notify(l.wake)
 	}
-	return response
+	return response, err
 }

@@ -2,12 +2,14 @@ package placement
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"time"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/control"
 	"github.com/milvale/sidelog/internal/placement/metapb"
@@ -96,7 +98,7 @@ func (s *Service) readPage(ctx context.Context, consistency api.Consistency) (is
 		mutation := &metapb.Mutation{}
 		if err != nil {
 			return false, err
-		} else if err := mutation.UnmarshalVT(data); err != nil {
+		} else if err := cmp.Or(mutation.UnmarshalVT(data), pb.CheckKnownFields(mutation)); err != nil {
 			return false, fmt.Errorf("decode the record: %w", err)
 		}
 		s.applyRecord(mutation, len(data), record.SnapshotCoversBefore != nil)

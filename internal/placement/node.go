@@ -13,6 +13,9 @@ type Node interface {
 	StoreID() uint64
 	ClusterID() uint64
 	SetClusterID(clusterID uint64) error
+	GetClusterVersion() uint32
+	RequireClusterVersion(version uint32, feature string) error
+	RaiseClusterVersion(required, active uint32) error
 	FormerStoreIDs() []uint64
 	DiscardFormerStore(storeID uint64, keepGroupIDs []uint64) error
 	SetAddresses(addresses map[uint64]string) error

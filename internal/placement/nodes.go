@@ -37,6 +37,7 @@ func (l *leader) getClusterStatus(ctx context.Context, _ *api.GetClusterStatusRe
 	l.inspect(func(c *control.Controller) {
 		status = c.GetStatus()
 		status.DefaultRetention = s.catalog.DefaultRetention.CloneVT()
+		status.ClusterVersion = max(s.catalog.ClusterVersion, s.node.GetClusterVersion())
 	})
 	status.ClusterId, status.MetaLeader = s.node.ClusterID(), s.config.Address
 	return status, nil

@@ -75,7 +75,7 @@ func (p *peerServer) Report(_ context.Context, request *metapb.ReportRequest) (*
 	if l == nil {
 		return nil, p.service.refuseAsFollower()
 	}
-	return l.receiveReport(request), nil
+	return l.receiveReport(request)
 }
 
 func (p *peerServer) RunActions(ctx context.Context, request *metapb.RunActionsRequest) (*metapb.RunActionsResponse, error) {

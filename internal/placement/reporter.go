@@ -167,5 +167,5 @@ func (r *reporter) applyResponse(response *metapb.ReportResponse) error {
 		}
 		r.retention = response.DefaultRetention
 	}
-	return nil
+	return r.node.RaiseClusterVersion(response.RequiredVersion, response.ClusterVersion)
 }

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"fmt"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/milvale/sidelog/internal/logstore"
@@ -66,6 +68,9 @@ func (r *replica) applyEntries(m *raftpb.Message) {
 }
 
 func (r *replica) applyEntry(entry *logstore.Entry) {
+	if err := entry.Body.CheckKnownFields(); err != nil {
+		checkStorage(fmt.Errorf("apply entry %d of group %s: %w", entry.Index, r.getTarget(), err))
+	}
 	r.applied = entry.Position
 	if entry.Raft.GetType() == raftpb.EntryConfChange {
 		r.applyMembershipChange(entry)

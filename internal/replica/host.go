@@ -39,6 +39,8 @@ type Host interface {
 	GetStore(storeID uint64) StoreStatus
 	GetAddress(storeID uint64) string
 	GetDefaultRetention() *api.Retention
+	// GetClusterVersion returns the active cluster version, which limits what may be proposed and sent.
+	GetClusterVersion() uint32
 	// Now only labels entries, for retention and for the expiry of keys and producers.
 	Now() time.Time
 	// ReplicaChanged reports a new configuration. previous is nil for a new

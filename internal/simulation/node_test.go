@@ -256,7 +256,9 @@ func (n *node) getSummary(g *group) *pb.ReplicaSummary {
 func (n *node) IsBacklogged() bool                  { return n.isBacklogged }
 func (n *node) GetAddress(storeID uint64) string    { return fmt.Sprint("store-", storeID) }
 func (n *node) GetDefaultRetention() *api.Retention { return nil }
-func (n *node) Elected(bool)                        { n.c.record("elected", "store %d", n.id) }
+
+func (n *node) GetClusterVersion() uint32 { return pb.MaxClusterVersion }
+func (n *node) Elected(bool)              { n.c.record("elected", "store %d", n.id) }
 
 func (n *node) Now() time.Time {
 	return time.Date(2020, time.January, 1, 0, 0, 0, 0, time.UTC).Add(n.c.now + n.clockOffset)

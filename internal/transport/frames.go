@@ -30,9 +30,10 @@ func getFrameDeadline(sizeBytes int) time.Time {
 	return time.Now().Add(time.Duration(10+sizeBytes>>20) * time.Second)
 }
 
-// sendFrames writes the peer's queue to conn until ctx ends or conn fails, and closes conn.
-func (p *peer) sendFrames(ctx context.Context, conn net.Conn) error {
-	ctx, cancel := context.WithCancelCause(ctx)
+// sendFrames writes the peer's queue to conn until the session ends or conn fails, and closes conn.
+func (s *session) sendFrames(conn net.Conn) error {
+	p := s.peer
+	ctx, cancel := context.WithCancelCause(s.ctx)
 	defer cancel(nil)
 	defer closeOnDone(ctx, conn)()
 	p.transport.startTask(func() {
@@ -52,7 +53,10 @@ func (p *peer) sendFrames(ctx context.Context, conn net.Conn) error {
 		if batch = p.queue.takeBatch(batch); len(batch) > 0 {
 			nextSendTime = time.Now().Add(p.transport.coalescer.recordBatch(p.path.getMinRoundTrip()))
 			// I7: the stamp is read after the frames were queued, so it covers every sync behind them.
-			err := writer.writeBatch(handler.GetStamp(), batch)
+			err := s.checkWireVersion()
+			if err == nil {
+				err = writer.writeBatch(handler.GetStamp(), batch)
+			}
 			p.queue.finishBatch(batch, err == nil)
 			if err != nil {
 				return fmt.Errorf("write %d frames: %w", len(batch), err)

@@ -24,10 +24,9 @@ import (
 )
 
 const (
-	// A release that changes the wire format raises maxWireVersion and keeps
-	// speaking minWireVersion, so that it can roll through a live cluster.
-	minWireVersion = 1
-	maxWireVersion = 1
+	// Wire versions are numbered like cluster versions. A store speaks the
+	// earlier ones until its cluster requires a later one.
+	maxWireVersion = pb.MaxClusterVersion
 
 	maxHelloBytes    = 4 << 10
 	handshakeTimeout = 5 * time.Second
@@ -46,7 +45,7 @@ func stampFromProto(stamp *pb.PeerStamp) Stamp {
 
 func (t *Transport) buildHello(store uint64, kind pb.PeerHello_Kind, sessionID uint64) *pb.PeerHello {
 	return &pb.PeerHello{
-		MinVersion:  minWireVersion,
+		MinVersion:  t.config.GetMinWireVersion(),
 		MaxVersion:  maxWireVersion,
 		Kind:        kind,
 		SessionId:   sessionID,
@@ -62,7 +61,7 @@ func (t *Transport) buildHello(store uint64, kind pb.PeerHello_Kind, sessionID u
 
 // checkHello checks the identities first: a witness meant for another store says nothing about this one.
 func (t *Transport) checkHello(hello *pb.PeerHello) error {
-	switch clusterID := t.handler.GetClusterID(); {
+	switch clusterID, minWireVersion := t.handler.GetClusterID(), t.config.GetMinWireVersion(); {
 	case hello.MinVersion > maxWireVersion || hello.MaxVersion < minWireVersion:
 		return fmt.Errorf("wire versions %d to %d do not overlap %d to %d", hello.MinVersion, hello.MaxVersion, minWireVersion, maxWireVersion)
 	case clusterID == 0:
@@ -78,6 +77,9 @@ func (t *Transport) checkHello(hello *pb.PeerHello) error {
 	}
 	return t.handler.CheckOwnStamp(hello.FromStoreId, stampFromProto(hello.Witness))
 }
+
+// negotiateWireVersion returns the version that both sides use after the peer's hello.
+func negotiateWireVersion(hello *pb.PeerHello) uint32 { return min(hello.MaxVersion, maxWireVersion) }
 
 // refuseHandshake tells the peer the cause, and returns it.
 func refuseHandshake(conn net.Conn, cause error) error {

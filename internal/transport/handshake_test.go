@@ -40,7 +40,7 @@ func dialRaw(t *testing.T, network *memnet.Network, from *testStore, kind pb.Pee
 
 func TestHandshakeChecksHello(t *testing.T) {
 	for expected, edit := range map[string]func(*pb.PeerHello){
-		"wire versions 2 to 3 do not overlap": func(h *pb.PeerHello) { h.MinVersion, h.MaxVersion = 2, 3 },
+		"wire versions 8 to 9 do not overlap": func(h *pb.PeerHello) { h.MinVersion, h.MaxVersion = 8, 9 },
 		"wire versions 0 to 0 do not overlap": func(h *pb.PeerHello) { h.MinVersion, h.MaxVersion = 0, 0 },
 		"cluster ID is 0000000000000008":      func(h *pb.PeerHello) { h.ClusterId = 8 },
 		"not store 0000000000000009":          func(h *pb.PeerHello) { h.ToStoreId, h.Witness.SyncCount = 9, 99 },

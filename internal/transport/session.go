@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,10 +24,11 @@ type session struct {
 	peer *peer
 	id   uint64
 	// bootID is the boot of the peer that accepted the session.
-	bootID  uint64
-	conn    net.Conn
-	pingDue chan struct{}
-	pool    bulkPool
+	bootID      uint64
+	wireVersion uint32
+	conn        net.Conn
+	pingDue     chan struct{}
+	pool        bulkPool
 	// ctx closes every connection of the session when it ends.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -102,16 +104,25 @@ func (p *peer) dialLiveness(ctx context.Context, results chan<- dialResult) {
 
 func (p *peer) openSession(ctx context.Context, result dialResult) *session {
 	s := &session{
-		peer:    p,
-		id:      result.sessionID,
-		bootID:  result.hello.GetStamp().GetBootId(),
-		conn:    result.conn,
-		pingDue: make(chan struct{}, 1),
+		peer:        p,
+		id:          result.sessionID,
+		bootID:      result.hello.GetStamp().GetBootId(),
+		wireVersion: negotiateWireVersion(result.hello),
+		conn:        result.conn,
+		pingDue:     make(chan struct{}, 1),
 	}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	p.session.Store(s)
 	p.recordRoundTrip(result.hello.Health)
 	return s
+}
+
+// checkWireVersion fails once the cluster requires a later version than the peer's binary speaks.
+func (s *session) checkWireVersion() error {
+	if required := s.peer.transport.config.GetMinWireVersion(); s.wireVersion < required {
+		return fmt.Errorf("the peer speaks wire version %d, and the cluster requires %d", s.wireVersion, required)
+	}
+	return nil
 }
 
 // run returns when the session has ended.
@@ -150,7 +161,7 @@ func (s *session) readPingReplies() error {
 		if err != nil {
 			return fmt.Errorf("read ping reply: %w", err)
 		}
-		if err := p.recordStamp(reply.stamp); err != nil {
+		if err := cmp.Or(s.checkWireVersion(), p.recordStamp(reply.stamp)); err != nil {
 			return err
 		}
 		p.path.recordRoundTrip(time.Since(p.transport.startTime)-reply.timestamp, p.transport.pacer.isActive.Load())
@@ -164,7 +175,7 @@ func (s *session) runFrameSender() {
 	for delay := minRedialDelay; s.ctx.Err() == nil; delay = min(2*delay, maxRedialDelay) {
 		if conn, _, err := p.dialConn(s.ctx, pb.PeerHello_KIND_RAFT, s.id); err == nil {
 			startTime := time.Now()
-			p.transport.logClosedConn(conn, p.sendFrames(s.ctx, conn))
+			p.transport.logClosedConn(conn, s.sendFrames(conn))
 			if time.Since(startTime) > maxRedialDelay {
 				delay = minRedialDelay
 			}

@@ -22,6 +22,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/milvale/sidelog/internal/pb"
 )
 
 // Stamp identifies a point in a store's durable history (I7).
@@ -110,6 +112,8 @@ type Config struct {
 	// Dial opens a connection. The default dials plain TCP.
 	Dial    func(ctx context.Context, address string) (net.Conn, error)
 	Handler Handler
+	// GetMinWireVersion returns the lowest version that a peer may speak. It never falls. The default returns 1.
+	GetMinWireVersion func() uint32
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
@@ -145,6 +149,9 @@ type Transport struct {
 func New(config Config) *Transport {
 	if config.Logger == nil {
 		config.Logger = slog.Default()
+	}
+	if config.GetMinWireVersion == nil {
+		config.GetMinWireVersion = func() uint32 { return pb.ClusterVersion1 }
 	}
 	if config.Dial == nil {
 		config.Dial = func(ctx context.Context, address string) (net.Conn, error) {

@@ -32,6 +32,8 @@ type Catalog struct {
 	// DirectoryVersion is the highest Store.version.
 	DirectoryVersion uint64
 	DefaultRetention *api.Retention
+	// RequiredVersion and ClusterVersion only rise.
+	RequiredVersion, ClusterVersion uint32
 
 	groupIDs    map[string]uint64 // user groups by name
 	sortedNames []string          // cached keys of groupIDs; nil after a change
@@ -44,6 +46,8 @@ func New() *Catalog {
 		Groups:              map[uint64]*metapb.Group{},
 		NextGroupID:         MetaGroupID + 1,
 		DefaultRetention:    &api.Retention{},
+		RequiredVersion:     pb.ClusterVersion1,
+		ClusterVersion:      pb.ClusterVersion1,
 		DeletedInheritedIDs: map[uint64]bool{},
 		groupIDs:            map[string]uint64{},
 	}
@@ -56,6 +60,7 @@ func (c *Catalog) Apply(mutation *metapb.Mutation) {
 		c.DirectoryVersion = max(c.DirectoryVersion, store.Version)
 	}
 	c.NextGroupID = max(c.NextGroupID, mutation.NextGroupId)
+	c.RequiredVersion, c.ClusterVersion = max(c.RequiredVersion, mutation.RequiredVersion), max(c.ClusterVersion, mutation.ClusterVersion)
 	for _, groupID := range mutation.DeletedGroupIds {
 		if IsInherited(groupID, c.NextGroupID) {
 			c.DeletedInheritedIDs[groupID] = true
@@ -87,6 +92,8 @@ func (c *Catalog) BuildSnapshot() *metapb.Mutation {
 		NextGroupId:      c.NextGroupID,
 		DeletedGroupIds:  slices.Collect(maps.Keys(c.DeletedInheritedIDs)),
 		DefaultRetention: c.DefaultRetention,
+		RequiredVersion:  c.RequiredVersion,
+		ClusterVersion:   c.ClusterVersion,
 	}
 }
 

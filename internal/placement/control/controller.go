@@ -81,6 +81,8 @@ type Controller struct {
 	groupsByName     map[string]*group // user groups only
 	nextGroupID      uint64
 	directoryVersion uint64
+	// requiredVersion and activeVersion are the cluster versions that package pb describes.
+	requiredVersion, activeVersion uint32
 	// reservedIDs holds the IDs of the groups that a running recovery is building.
 	reservedIDs         map[uint64]bool
 	deletedInheritedIDs map[uint64]bool
@@ -109,6 +111,8 @@ func New(committed *catalog.Catalog, metaConfig *pb.Descriptor, deadAfter time.D
 		groupsByName:        make(map[string]*group, len(committed.Groups)),
 		nextGroupID:         max(committed.NextGroupID, generationStart),
 		directoryVersion:    max(committed.DirectoryVersion, generationStart),
+		requiredVersion:     committed.RequiredVersion,
+		activeVersion:       committed.ClusterVersion,
 		reservedIDs:         map[uint64]bool{},
 		deletedInheritedIDs: maps.Clone(committed.DeletedInheritedIDs),
 		now:                 now,
@@ -188,6 +192,7 @@ func (c *Controller) sweep() {
 	if !c.warm {
 		return
 	}
+	c.advanceVersion()
 	c.resizeMetaGroup()
 	c.sweepOrder = slices.DeleteFunc(c.sweepOrder, func(g *group) bool { return g.isDeleted })
 	for _, g := range c.sweepOrder {

@@ -242,8 +242,11 @@ type Mutation struct {
 	NextGroupId     uint64   `protobuf:"varint,4,opt,name=next_group_id,json=nextGroupId,proto3" json:"next_group_id,omitempty"`
 	// Absent means unchanged.
 	DefaultRetention *api.Retention `protobuf:"bytes,5,opt,name=default_retention,json=defaultRetention,proto3" json:"default_retention,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Both only rise; see pb.ClusterVersion1.
+	RequiredVersion uint32 `protobuf:"varint,6,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
+	ClusterVersion  uint32 `protobuf:"varint,7,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Mutation) Reset() {
@@ -309,6 +312,20 @@ func (x *Mutation) GetDefaultRetention() *api.Retention {
 		return x.DefaultRetention
 	}
 	return nil
+}
+
+func (x *Mutation) GetRequiredVersion() uint32 {
+	if x != nil {
+		return x.RequiredVersion
+	}
+	return 0
+}
+
+func (x *Mutation) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 // Recipient guards against an address that another store has taken over.
@@ -454,6 +471,9 @@ type Identity struct {
 	MetaGeneration   uint64             `protobuf:"varint,10,opt,name=meta_generation,json=metaGeneration,proto3" json:"meta_generation,omitempty"`
 	MetaReplica      *pb.ReplicaSummary `protobuf:"bytes,11,opt,name=meta_replica,json=metaReplica,proto3" json:"meta_replica,omitempty"`
 	KnownAddresses   map[uint64]string  `protobuf:"bytes,12,rep,name=known_addresses,json=knownAddresses,proto3" json:"known_addresses,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// As in NodeStatus.
+	ClusterVersion   uint32 `protobuf:"varint,13,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	SupportedVersion uint32 `protobuf:"varint,14,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -570,6 +590,20 @@ func (x *Identity) GetKnownAddresses() map[uint64]string {
 		return x.KnownAddresses
 	}
 	return nil
+}
+
+func (x *Identity) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *Identity) GetSupportedVersion() uint32 {
+	if x != nil {
+		return x.SupportedVersion
+	}
+	return 0
 }
 
 type ReplicaReport struct {
@@ -786,9 +820,11 @@ type ReportResponse struct {
 	DefaultRetention *api.Retention    `protobuf:"bytes,6,opt,name=default_retention,json=defaultRetention,proto3" json:"default_retention,omitempty"`
 	Discards         []*Discard        `protobuf:"bytes,7,rep,name=discards,proto3" json:"discards,omitempty"`
 	// The catalog's offset in the meta group. It is lower on a deposed leader.
-	CatalogOffset uint64 `protobuf:"varint,8,opt,name=catalog_offset,json=catalogOffset,proto3" json:"catalog_offset,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CatalogOffset   uint64 `protobuf:"varint,8,opt,name=catalog_offset,json=catalogOffset,proto3" json:"catalog_offset,omitempty"`
+	RequiredVersion uint32 `protobuf:"varint,9,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
+	ClusterVersion  uint32 `protobuf:"varint,10,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReportResponse) Reset() {
@@ -873,6 +909,20 @@ func (x *ReportResponse) GetDiscards() []*Discard {
 func (x *ReportResponse) GetCatalogOffset() uint64 {
 	if x != nil {
 		return x.CatalogOffset
+	}
+	return 0
+}
+
+func (x *ReportResponse) GetRequiredVersion() uint32 {
+	if x != nil {
+		return x.RequiredVersion
+	}
+	return 0
+}
+
+func (x *ReportResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
 	}
 	return 0
 }
@@ -1598,13 +1648,15 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\fsuccessor_id\x18\x06 \x01(\x06R\vsuccessorId\"g\n" +
 	"\x05Group\x124\n" +
 	"\x06config\x18\x01 \x01(\v2\x1c.sidelog.internal.DescriptorR\x06config\x12(\n" +
-	"\x10target_store_ids\x18\x02 \x03(\x06R\x0etargetStoreIds\"\x80\x02\n" +
+	"\x10target_store_ids\x18\x02 \x03(\x06R\x0etargetStoreIds\"\xd4\x02\n" +
 	"\bMutation\x12/\n" +
 	"\x06stores\x18\x01 \x03(\v2\x17.sidelog.internal.StoreR\x06stores\x12*\n" +
 	"\x11deleted_group_ids\x18\x02 \x03(\x04R\x0fdeletedGroupIds\x12/\n" +
 	"\x06groups\x18\x03 \x03(\v2\x17.sidelog.internal.GroupR\x06groups\x12\"\n" +
 	"\rnext_group_id\x18\x04 \x01(\x04R\vnextGroupId\x12B\n" +
-	"\x11default_retention\x18\x05 \x01(\v2\x15.sidelog.v1.RetentionR\x10defaultRetention\"E\n" +
+	"\x11default_retention\x18\x05 \x01(\v2\x15.sidelog.v1.RetentionR\x10defaultRetention\x12)\n" +
+	"\x10required_version\x18\x06 \x01(\rR\x0frequiredVersion\x12'\n" +
+	"\x0fcluster_version\x18\a \x01(\rR\x0eclusterVersion\"E\n" +
 	"\tRecipient\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x19\n" +
@@ -1615,7 +1667,7 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"cluster_id\x18\x02 \x01(\x06R\tclusterId\x12'\n" +
 	"\x0fmeta_generation\x18\x03 \x01(\x04R\x0emetaGeneration\x12\x1f\n" +
 	"\vis_recovery\x18\x04 \x01(\bR\n" +
-	"isRecovery\"\xc4\x05\n" +
+	"isRecovery\"\x9a\x06\n" +
 	"\bIdentity\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x19\n" +
@@ -1630,7 +1682,9 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x0fmeta_generation\x18\n" +
 	" \x01(\x04R\x0emetaGeneration\x12C\n" +
 	"\fmeta_replica\x18\v \x01(\v2 .sidelog.internal.ReplicaSummaryR\vmetaReplica\x12W\n" +
-	"\x0fknown_addresses\x18\f \x03(\v2..sidelog.internal.Identity.KnownAddressesEntryR\x0eknownAddresses\x1aC\n" +
+	"\x0fknown_addresses\x18\f \x03(\v2..sidelog.internal.Identity.KnownAddressesEntryR\x0eknownAddresses\x12'\n" +
+	"\x0fcluster_version\x18\r \x01(\rR\x0eclusterVersion\x12+\n" +
+	"\x11supported_version\x18\x0e \x01(\rR\x10supportedVersion\x1aC\n" +
 	"\x15FounderAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aA\n" +
@@ -1651,7 +1705,7 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x10former_store_ids\x18\a \x03(\x06R\x0eformerStoreIds\"J\n" +
 	"\aDiscard\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12$\n" +
-	"\x0ekeep_group_ids\x18\x02 \x03(\x04R\fkeepGroupIds\"\xe9\x03\n" +
+	"\x0ekeep_group_ids\x18\x02 \x03(\x04R\fkeepGroupIds\"\xbd\x04\n" +
 	"\x0eReportResponse\x12'\n" +
 	"\x0fsession_expired\x18\x01 \x01(\bR\x0esessionExpired\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.sidelog.v1.NodeStateR\x05state\x12+\n" +
@@ -1660,7 +1714,10 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x0emeta_addresses\x18\x05 \x03(\tR\rmetaAddresses\x12B\n" +
 	"\x11default_retention\x18\x06 \x01(\v2\x15.sidelog.v1.RetentionR\x10defaultRetention\x125\n" +
 	"\bdiscards\x18\a \x03(\v2\x19.sidelog.internal.DiscardR\bdiscards\x12%\n" +
-	"\x0ecatalog_offset\x18\b \x01(\x04R\rcatalogOffset\x1a<\n" +
+	"\x0ecatalog_offset\x18\b \x01(\x04R\rcatalogOffset\x12)\n" +
+	"\x10required_version\x18\t \x01(\rR\x0frequiredVersion\x12'\n" +
+	"\x0fcluster_version\x18\n" +
+	" \x01(\rR\x0eclusterVersion\x1a<\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb9\x03\n" +

@@ -1,0 +1,42 @@
+package control
+
+import (
+	"math"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
+)
+
+// CheckVersion refuses the report of a binary that the cluster has left behind.
+func (c *Controller) CheckVersion(status *api.NodeStatus) error {
+	if supported := getSupportedVersion(status); supported < c.requiredVersion {
+		return api.Refusedf(api.Code_CODE_UPGRADE_REQUIRED,
+			"the cluster requires version %d, and the binary of node %.200q supports up to version %d: upgrade it", c.requiredVersion, status.Address, supported)
+	}
+	return nil
+}
+
+// getSupportedVersion allows for the first release, which reports no version.
+func getSupportedVersion(status *api.NodeStatus) uint32 {
+	return max(status.GetSupportedVersion(), pb.ClusterVersion1)
+}
+
+// advanceVersion takes the two steps that package pb describes. A store that is
+// down delays both until it returns, or is lost or decommissioned. The versions
+// that a store reports were once committed, so they survive a recovery of the meta group.
+func (c *Controller) advanceVersion() {
+	required, active := c.requiredVersion, c.activeVersion
+	var minSupported, minRequired uint32 = pb.MaxClusterVersion, math.MaxUint32
+	for _, s := range c.stores {
+		required, active = max(required, s.status.GetRequiredVersion()), max(active, s.status.GetClusterVersion())
+		if state := s.record.State; state != api.NodeState_NODE_STATE_LOST && state != api.NodeState_NODE_STATE_DECOMMISSIONED {
+			minSupported, minRequired = min(minSupported, getSupportedVersion(s.status)), min(minRequired, s.status.GetRequiredVersion())
+		}
+	}
+	required = max(required, minSupported)
+	active = max(active, min(minRequired, required))
+	if required > c.requiredVersion || active > c.activeVersion {
+		c.requiredVersion, c.activeVersion = required, active
+		c.mutation.RequiredVersion, c.mutation.ClusterVersion = required, active
+	}
+}
