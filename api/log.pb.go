@@ -225,7 +225,8 @@ type AppendOptions struct {
 	// Must equal the group's writer epoch, which is 0 until the first fence.
 	Epoch uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Marks the single record as an application snapshot that covers all
-	// offsets below this one.
+	// offsets below this one. It is refused with CODE_TRUNCATED below first_offset,
+	// and with CODE_CONFLICT below the latest snapshot's covers_before.
 	SnapshotCoversBefore *uint64 `protobuf:"varint,5,opt,name=snapshot_covers_before,json=snapshotCoversBefore,proto3,oneof" json:"snapshot_covers_before,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
@@ -1161,7 +1162,7 @@ type Record struct {
 	Sideloaded bool   `protobuf:"varint,6,opt,name=sideloaded,proto3" json:"sideloaded,omitempty"`
 	// Set on the last record of each atomic batch.
 	BatchEnd bool `protobuf:"varint,7,opt,name=batch_end,json=batchEnd,proto3" json:"batch_end,omitempty"`
-	// The leader's clock at the append.
+	// The time of the append, by the clocks of a majority of the group's voters.
 	TimeUnixMs int64 `protobuf:"varint,8,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
 	// Set if the record is an application snapshot.
 	SnapshotCoversBefore *uint64 `protobuf:"varint,9,opt,name=snapshot_covers_before,json=snapshotCoversBefore,proto3,oneof" json:"snapshot_covers_before,omitempty"`
@@ -2238,13 +2239,17 @@ func (x *Seal) GetEpoch() uint64 {
 }
 
 // Retention says what is truncated automatically. The zero value keeps everything.
+//
+// The latest snapshot, with the records from its covers_before on, is kept until
+// it is itself older than max_age_ms or, with drop_oldest, until the records after
+// it exceed max_bytes.
 type Retention struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Ignores the other fields and follows the cluster's default.
 	UseClusterDefault bool `protobuf:"varint,1,opt,name=use_cluster_default,json=useClusterDefault,proto3" json:"use_cluster_default,omitempty"`
 	// Truncates what every cursor has passed and the latest snapshot covers.
 	TruncateConsumed bool `protobuf:"varint,2,opt,name=truncate_consumed,json=truncateConsumed,proto3" json:"truncate_consumed,omitempty"`
-	// Refuses appends that would take log_size_bytes past this value.
+	// Refuses appends that would take log_size_bytes + uncommitted_log_size_bytes past this value.
 	MaxBytes uint64 `protobuf:"varint,3,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	// At max_bytes, truncates the oldest records instead, even past cursors.
 	DropOldest bool `protobuf:"varint,4,opt,name=drop_oldest,json=dropOldest,proto3" json:"drop_oldest,omitempty"`
@@ -2442,7 +2447,7 @@ type GroupStatus struct {
 	Replicas []string `protobuf:"bytes,6,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	Learners []string `protobuf:"bytes,7,rep,name=learners,proto3" json:"learners,omitempty"`
 	Term     uint64   `protobuf:"varint,8,opt,name=term,proto3" json:"term,omitempty"`
-	// inline_bytes + side_bytes.
+	// inline_bytes + side_bytes. The sizes cover exactly the records in [first_offset, next_offset).
 	LogSizeBytes uint64 `protobuf:"varint,9,opt,name=log_size_bytes,json=logSizeBytes,proto3" json:"log_size_bytes,omitempty"`
 	// The data of retained inline records, and the metadata of all retained records.
 	InlineBytes   uint64     `protobuf:"varint,10,opt,name=inline_bytes,json=inlineBytes,proto3" json:"inline_bytes,omitempty"`
@@ -2453,8 +2458,14 @@ type GroupStatus struct {
 	Cursors       []*Cursor  `protobuf:"bytes,15,rep,name=cursors,proto3" json:"cursors,omitempty"`
 	Snapshot      *Snapshot  `protobuf:"bytes,16,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	Retention     *Retention `protobuf:"bytes,17,opt,name=retention,proto3" json:"retention,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// What the answering replica stores besides those records: entries that it has
+	// not applied yet. Each field plus its counterpart above is the stored total.
+	UncommittedLogSizeBytes  uint64 `protobuf:"varint,18,opt,name=uncommitted_log_size_bytes,json=uncommittedLogSizeBytes,proto3" json:"uncommitted_log_size_bytes,omitempty"`
+	UncommittedInlineBytes   uint64 `protobuf:"varint,19,opt,name=uncommitted_inline_bytes,json=uncommittedInlineBytes,proto3" json:"uncommitted_inline_bytes,omitempty"`
+	UncommittedSideBytes     uint64 `protobuf:"varint,20,opt,name=uncommitted_side_bytes,json=uncommittedSideBytes,proto3" json:"uncommitted_side_bytes,omitempty"`
+	UncommittedSideFileCount uint64 `protobuf:"varint,21,opt,name=uncommitted_side_file_count,json=uncommittedSideFileCount,proto3" json:"uncommitted_side_file_count,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *GroupStatus) Reset() {
@@ -2604,6 +2615,34 @@ func (x *GroupStatus) GetRetention() *Retention {
 		return x.Retention
 	}
 	return nil
+}
+
+func (x *GroupStatus) GetUncommittedLogSizeBytes() uint64 {
+	if x != nil {
+		return x.UncommittedLogSizeBytes
+	}
+	return 0
+}
+
+func (x *GroupStatus) GetUncommittedInlineBytes() uint64 {
+	if x != nil {
+		return x.UncommittedInlineBytes
+	}
+	return 0
+}
+
+func (x *GroupStatus) GetUncommittedSideBytes() uint64 {
+	if x != nil {
+		return x.UncommittedSideBytes
+	}
+	return 0
+}
+
+func (x *GroupStatus) GetUncommittedSideFileCount() uint64 {
+	if x != nil {
+		return x.UncommittedSideFileCount
+	}
+	return 0
 }
 
 var File_api_log_proto protoreflect.FileDescriptor
@@ -2785,7 +2824,7 @@ const file_api_log_proto_rawDesc = "" +
 	"\vconsistency\x18\x03 \x01(\x0e2\x17.sidelog.v1.ConsistencyR\vconsistency\"4\n" +
 	"\x06Cursor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\xb9\x04\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\xa5\x06\n" +
 	"\vGroupStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12!\n" +
@@ -2806,7 +2845,11 @@ const file_api_log_proto_rawDesc = "" +
 	"\x06sealed\x18\x0e \x01(\bR\x06sealed\x12,\n" +
 	"\acursors\x18\x0f \x03(\v2\x12.sidelog.v1.CursorR\acursors\x120\n" +
 	"\bsnapshot\x18\x10 \x01(\v2\x14.sidelog.v1.SnapshotR\bsnapshot\x123\n" +
-	"\tretention\x18\x11 \x01(\v2\x15.sidelog.v1.RetentionR\tretention*?\n" +
+	"\tretention\x18\x11 \x01(\v2\x15.sidelog.v1.RetentionR\tretention\x12;\n" +
+	"\x1auncommitted_log_size_bytes\x18\x12 \x01(\x04R\x17uncommittedLogSizeBytes\x128\n" +
+	"\x18uncommitted_inline_bytes\x18\x13 \x01(\x04R\x16uncommittedInlineBytes\x124\n" +
+	"\x16uncommitted_side_bytes\x18\x14 \x01(\x04R\x14uncommittedSideBytes\x12=\n" +
+	"\x1buncommitted_side_file_count\x18\x15 \x01(\x04R\x18uncommittedSideFileCount*?\n" +
 	"\vConsistency\x12\x16\n" +
 	"\x12CONSISTENCY_LEADER\x10\x00\x12\x18\n" +
 	"\x14CONSISTENCY_FOLLOWER\x10\x012\xfc\x04\n" +

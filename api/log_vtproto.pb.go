@@ -929,6 +929,10 @@ func (m *GroupStatus) CloneVT() *GroupStatus {
 	r.Sealed = m.Sealed
 	r.Snapshot = m.Snapshot.CloneVT()
 	r.Retention = m.Retention.CloneVT()
+	r.UncommittedLogSizeBytes = m.UncommittedLogSizeBytes
+	r.UncommittedInlineBytes = m.UncommittedInlineBytes
+	r.UncommittedSideBytes = m.UncommittedSideBytes
+	r.UncommittedSideFileCount = m.UncommittedSideFileCount
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2350,6 +2354,18 @@ func (this *GroupStatus) EqualVT(that *GroupStatus) bool {
 		return false
 	}
 	if !this.Retention.EqualVT(that.Retention) {
+		return false
+	}
+	if this.UncommittedLogSizeBytes != that.UncommittedLogSizeBytes {
+		return false
+	}
+	if this.UncommittedInlineBytes != that.UncommittedInlineBytes {
+		return false
+	}
+	if this.UncommittedSideBytes != that.UncommittedSideBytes {
+		return false
+	}
+	if this.UncommittedSideFileCount != that.UncommittedSideFileCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4555,6 +4571,34 @@ func (m *GroupStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UncommittedSideFileCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncommittedSideFileCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.UncommittedSideBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncommittedSideBytes))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.UncommittedInlineBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncommittedInlineBytes))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.UncommittedLogSizeBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncommittedLogSizeBytes))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.Retention != nil {
 		size, err := m.Retention.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5647,6 +5691,18 @@ func (m *GroupStatus) SizeVT() (n int) {
 	if m.Retention != nil {
 		l = m.Retention.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UncommittedLogSizeBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UncommittedLogSizeBytes))
+	}
+	if m.UncommittedInlineBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UncommittedInlineBytes))
+	}
+	if m.UncommittedSideBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UncommittedSideBytes))
+	}
+	if m.UncommittedSideFileCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UncommittedSideFileCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10949,6 +11005,82 @@ func (m *GroupStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncommittedLogSizeBytes", wireType)
+			}
+			m.UncommittedLogSizeBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncommittedLogSizeBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncommittedInlineBytes", wireType)
+			}
+			m.UncommittedInlineBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncommittedInlineBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncommittedSideBytes", wireType)
+			}
+			m.UncommittedSideBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncommittedSideBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncommittedSideFileCount", wireType)
+			}
+			m.UncommittedSideFileCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncommittedSideFileCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16296,6 +16428,82 @@ func (m *GroupStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncommittedLogSizeBytes", wireType)
+			}
+			m.UncommittedLogSizeBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncommittedLogSizeBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncommittedInlineBytes", wireType)
+			}
+			m.UncommittedInlineBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncommittedInlineBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncommittedSideBytes", wireType)
+			}
+			m.UncommittedSideBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncommittedSideBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncommittedSideFileCount", wireType)
+			}
+			m.UncommittedSideFileCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncommittedSideFileCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

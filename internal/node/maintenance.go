@@ -10,13 +10,8 @@ import (
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
-const (
-	// stallThreshold is how long a sync may take before the node gives up its leaderships.
-	stallThreshold = 2 * time.Second
-	// A key is kept for keyLifetime, unless its group has maxKeyCount newer ones.
-	keyLifetime = 7 * 24 * time.Hour
-	maxKeyCount = 250_000
-)
+// stallThreshold is how long a sync may take before the node gives up its leaderships.
+const stallThreshold = 2 * time.Second
 
 func (n *Node) startMaintenance() {
 	n.runPeriodically(replica.TickInterval, n.newHealthCheck())
@@ -112,32 +107,6 @@ func (n *Node) newCompactor() func() error {
 		}
 		err := n.store.Compact(n.ctx)
 		peakBytes, overheadBytes = liveBytes, max(uint64(n.store.GetTableBytes()), liveBytes)-liveBytes
-		return err
-	}
-}
-
-// newKeyPruner returns a step that deletes expired idempotency keys. It scans a
-// group when it may be well over maxKeyCount, and otherwise once an hour.
-func (n *Node) newKeyPruner() func() error {
-	const stepsPerFullScan = 60
-	prunedCounts, stepCount := map[uint64]uint64{}, 0
-	return func() error {
-		views, err := collect(n.ctx, n, (*replica.Set).ListKeyedViews)
-		if stepCount++; stepCount%stepsPerFullScan == 0 {
-			clear(prunedCounts)
-		}
-		for _, view := range slices.Concat(views...) {
-			groupID := view.Descriptor.GroupId
-			if pruned, ok := prunedCounts[groupID]; err != nil || (ok && view.KeyCount < pruned+maxKeyCount/4) {
-				continue
-			}
-			prunedCounts[groupID] = view.KeyCount
-			// A key expires only if both this clock and the leaders' agree.
-			minTime := min(time.Now().UnixMilli(), view.TimeUnixMs) - keyLifetime.Milliseconds()
-			err = n.store.PruneKeys(groupID, view.KeyCount-min(view.KeyCount, maxKeyCount), minTime, func(write *logstore.Write) error {
-				return n.writer.Commit(n.ctx, write)
-			})
-		}
 		return err
 	}
 }
