@@ -820,8 +820,10 @@ type NodeStatus struct {
 	RequiredVersion uint32 `protobuf:"varint,27,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
 	// The highest cluster version that the node's binary supports. The first release reports 0 for all three.
 	SupportedVersion uint32 `protobuf:"varint,28,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// In a ClusterStatus, why live is false.
+	NotLiveReason string `protobuf:"bytes,29,opt,name=not_live_reason,json=notLiveReason,proto3" json:"not_live_reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1048,6 +1050,13 @@ func (x *NodeStatus) GetSupportedVersion() uint32 {
 		return x.SupportedVersion
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetNotLiveReason() string {
+	if x != nil {
+		return x.NotLiveReason
+	}
+	return ""
 }
 
 type SetNodeStateRequest struct {
@@ -1703,7 +1712,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x17unavailable_group_count\x18\x06 \x01(\x04R\x15unavailableGroupCount\x12B\n" +
 	"\x11default_retention\x18\a \x01(\v2\x15.sidelog.v1.RetentionR\x10defaultRetention\x12'\n" +
 	"\x0fcluster_version\x18\b \x01(\rR\x0eclusterVersion\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\xfd\a\n" +
+	"\x14GetNodeStatusRequest\"\xa5\b\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x19\n" +
@@ -1738,7 +1747,8 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\aversion\x18\x19 \x01(\tR\aversion\x12'\n" +
 	"\x0fcluster_version\x18\x1a \x01(\rR\x0eclusterVersion\x12)\n" +
 	"\x10required_version\x18\x1b \x01(\rR\x0frequiredVersion\x12+\n" +
-	"\x11supported_version\x18\x1c \x01(\rR\x10supportedVersion\"\\\n" +
+	"\x11supported_version\x18\x1c \x01(\rR\x10supportedVersion\x12&\n" +
+	"\x0fnot_live_reason\x18\x1d \x01(\tR\rnotLiveReason\"\\\n" +
 	"\x13SetNodeStateRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.sidelog.v1.NodeStateR\x05state\"2\n" +

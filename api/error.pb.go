@@ -70,6 +70,8 @@ const (
 	Code_CODE_INTERNAL          Code = 25
 	// The feature needs a cluster version that is not active yet, or the node's binary is too old.
 	Code_CODE_UPGRADE_REQUIRED Code = 26
+	// The node belongs to another cluster than the request names. Treat it as unreachable.
+	Code_CODE_WRONG_CLUSTER Code = 27
 )
 
 // Enum value maps for Code.
@@ -102,6 +104,7 @@ var (
 		24: "CODE_PERMISSION_DENIED",
 		25: "CODE_INTERNAL",
 		26: "CODE_UPGRADE_REQUIRED",
+		27: "CODE_WRONG_CLUSTER",
 	}
 	Code_value = map[string]int32{
 		"CODE_UNSPECIFIED":       0,
@@ -131,6 +134,7 @@ var (
 		"CODE_PERMISSION_DENIED": 24,
 		"CODE_INTERNAL":          25,
 		"CODE_UPGRADE_REQUIRED":  26,
+		"CODE_WRONG_CLUSTER":     27,
 	}
 )
 
@@ -377,7 +381,7 @@ const file_api_error_proto_rawDesc = "" +
 	"\bsnapshot\x18\a \x01(\v2\x14.sidelog.v1.SnapshotR\bsnapshot\"G\n" +
 	"\bSnapshot\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12#\n" +
-	"\rcovers_before\x18\x02 \x01(\x04R\fcoversBefore*\xe6\x04\n" +
+	"\rcovers_before\x18\x02 \x01(\x04R\fcoversBefore*\xfe\x04\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15CODE_INVALID_ARGUMENT\x10\x01\x12\x18\n" +
@@ -406,7 +410,8 @@ const file_api_error_proto_rawDesc = "" +
 	"\fCODE_TIMEOUT\x10\x17\x12\x1a\n" +
 	"\x16CODE_PERMISSION_DENIED\x10\x18\x12\x11\n" +
 	"\rCODE_INTERNAL\x10\x19\x12\x19\n" +
-	"\x15CODE_UPGRADE_REQUIRED\x10\x1a*3\n" +
+	"\x15CODE_UPGRADE_REQUIRED\x10\x1a\x12\x16\n" +
+	"\x12CODE_WRONG_CLUSTER\x10\x1b*3\n" +
 	"\aOutcome\x12\x13\n" +
 	"\x0fOUTCOME_UNKNOWN\x10\x00\x12\x13\n" +
 	"\x0fOUTCOME_REFUSED\x10\x01B Z\x1egithub.com/milvale/sidelog/apib\x06proto3"

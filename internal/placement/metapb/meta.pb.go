@@ -389,7 +389,11 @@ type ProbeRequest struct {
 	ClusterId      uint64 `protobuf:"fixed64,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	MetaGeneration uint64 `protobuf:"varint,3,opt,name=meta_generation,json=metaGeneration,proto3" json:"meta_generation,omitempty"`
 	// Asks for Identity.meta_replica and Identity.known_addresses.
-	IsRecovery    bool `protobuf:"varint,4,opt,name=is_recovery,json=isRecovery,proto3" json:"is_recovery,omitempty"`
+	IsRecovery bool `protobuf:"varint,4,opt,name=is_recovery,json=isRecovery,proto3" json:"is_recovery,omitempty"`
+	// The sender's store and advertised address, and whether it runs the controller.
+	StoreId       uint64 `protobuf:"fixed64,5,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	Address       string `protobuf:"bytes,6,opt,name=address,proto3" json:"address,omitempty"`
+	Leading       bool   `protobuf:"varint,7,opt,name=leading,proto3" json:"leading,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -452,6 +456,27 @@ func (x *ProbeRequest) GetIsRecovery() bool {
 	return false
 }
 
+func (x *ProbeRequest) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+func (x *ProbeRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *ProbeRequest) GetLeading() bool {
+	if x != nil {
+		return x.Leading
+	}
+	return false
+}
+
 type Identity struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 before the node has joined a cluster.
@@ -474,8 +499,10 @@ type Identity struct {
 	// As in NodeStatus.
 	ClusterVersion   uint32 `protobuf:"varint,13,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	SupportedVersion uint32 `protobuf:"varint,14,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Random for each start. It tells apart two copies of one store.
+	InstanceId    uint64 `protobuf:"fixed64,15,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Identity) Reset() {
@@ -606,6 +633,13 @@ func (x *Identity) GetSupportedVersion() uint32 {
 	return 0
 }
 
+func (x *Identity) GetInstanceId() uint64 {
+	if x != nil {
+		return x.InstanceId
+	}
+	return 0
+}
+
 type ReplicaReport struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Replica *pb.ReplicaSummary     `protobuf:"bytes,1,opt,name=replica,proto3" json:"replica,omitempty"`
@@ -672,8 +706,12 @@ type ReportRequest struct {
 	HasMore          bool     `protobuf:"varint,5,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	DirectoryVersion uint64   `protobuf:"varint,6,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
 	FormerStoreIds   []uint64 `protobuf:"fixed64,7,rep,packed,name=former_store_ids,json=formerStoreIds,proto3" json:"former_store_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// As in Identity.
+	InstanceId uint64 `protobuf:"fixed64,8,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
+	// In a session's first request: the groups of earlier generations that the store knows to be deleted.
+	DeletedGroupIds []uint64 `protobuf:"varint,9,rep,packed,name=deleted_group_ids,json=deletedGroupIds,proto3" json:"deleted_group_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReportRequest) Reset() {
@@ -755,6 +793,20 @@ func (x *ReportRequest) GetFormerStoreIds() []uint64 {
 	return nil
 }
 
+func (x *ReportRequest) GetInstanceId() uint64 {
+	if x != nil {
+		return x.InstanceId
+	}
+	return 0
+}
+
+func (x *ReportRequest) GetDeletedGroupIds() []uint64 {
+	if x != nil {
+		return x.DeletedGroupIds
+	}
+	return nil
+}
+
 // Discard permits a node to delete the files of a former store.
 type Discard struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -823,6 +875,8 @@ type ReportResponse struct {
 	CatalogOffset   uint64 `protobuf:"varint,8,opt,name=catalog_offset,json=catalogOffset,proto3" json:"catalog_offset,omitempty"`
 	RequiredVersion uint32 `protobuf:"varint,9,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
 	ClusterVersion  uint32 `protobuf:"varint,10,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// The reported groups that have lost the name under which the store holds them.
+	RevokedGroupIds []uint64 `protobuf:"varint,11,rep,packed,name=revoked_group_ids,json=revokedGroupIds,proto3" json:"revoked_group_ids,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -925,6 +979,13 @@ func (x *ReportResponse) GetClusterVersion() uint32 {
 		return x.ClusterVersion
 	}
 	return 0
+}
+
+func (x *ReportResponse) GetRevokedGroupIds() []uint64 {
+	if x != nil {
+		return x.RevokedGroupIds
+	}
+	return nil
 }
 
 // Action is one idempotent operation on one replica.
@@ -1582,6 +1643,94 @@ func (x *FindOrphansResponse) GetFileNames() []string {
 	return nil
 }
 
+type RevokeNamesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Recipient     *Recipient             `protobuf:"bytes,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
+	GroupIds      []uint64               `protobuf:"varint,2,rep,packed,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeNamesRequest) Reset() {
+	*x = RevokeNamesRequest{}
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeNamesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeNamesRequest) ProtoMessage() {}
+
+func (x *RevokeNamesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeNamesRequest.ProtoReflect.Descriptor instead.
+func (*RevokeNamesRequest) Descriptor() ([]byte, []int) {
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *RevokeNamesRequest) GetRecipient() *Recipient {
+	if x != nil {
+		return x.Recipient
+	}
+	return nil
+}
+
+func (x *RevokeNamesRequest) GetGroupIds() []uint64 {
+	if x != nil {
+		return x.GroupIds
+	}
+	return nil
+}
+
+type RevokeNamesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeNamesResponse) Reset() {
+	*x = RevokeNamesResponse{}
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeNamesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeNamesResponse) ProtoMessage() {}
+
+func (x *RevokeNamesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeNamesResponse.ProtoReflect.Descriptor instead.
+func (*RevokeNamesResponse) Descriptor() ([]byte, []int) {
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{23}
+}
+
 type CloneReplicaRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Recipient     *Recipient             `protobuf:"bytes,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
@@ -1592,7 +1741,7 @@ type CloneReplicaRequest struct {
 
 func (x *CloneReplicaRequest) Reset() {
 	*x = CloneReplicaRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[22]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1753,7 @@ func (x *CloneReplicaRequest) String() string {
 func (*CloneReplicaRequest) ProtoMessage() {}
 
 func (x *CloneReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[22]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1766,7 @@ func (x *CloneReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloneReplicaRequest.ProtoReflect.Descriptor instead.
 func (*CloneReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{22}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CloneReplicaRequest) GetRecipient() *Recipient {
@@ -1660,14 +1809,17 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\tRecipient\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x19\n" +
-	"\bstore_id\x18\x02 \x01(\x06R\astoreId\"\xa8\x01\n" +
+	"\bstore_id\x18\x02 \x01(\x06R\astoreId\"\xf7\x01\n" +
 	"\fProbeRequest\x12/\n" +
 	"\x14reserve_for_store_id\x18\x01 \x01(\x06R\x11reserveForStoreId\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\x06R\tclusterId\x12'\n" +
 	"\x0fmeta_generation\x18\x03 \x01(\x04R\x0emetaGeneration\x12\x1f\n" +
 	"\vis_recovery\x18\x04 \x01(\bR\n" +
-	"isRecovery\"\x9a\x06\n" +
+	"isRecovery\x12\x19\n" +
+	"\bstore_id\x18\x05 \x01(\x06R\astoreId\x12\x18\n" +
+	"\aaddress\x18\x06 \x01(\tR\aaddress\x12\x18\n" +
+	"\aleading\x18\a \x01(\bR\aleading\"\xbb\x06\n" +
 	"\bIdentity\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x19\n" +
@@ -1684,7 +1836,9 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\fmeta_replica\x18\v \x01(\v2 .sidelog.internal.ReplicaSummaryR\vmetaReplica\x12W\n" +
 	"\x0fknown_addresses\x18\f \x03(\v2..sidelog.internal.Identity.KnownAddressesEntryR\x0eknownAddresses\x12'\n" +
 	"\x0fcluster_version\x18\r \x01(\rR\x0eclusterVersion\x12+\n" +
-	"\x11supported_version\x18\x0e \x01(\rR\x10supportedVersion\x1aC\n" +
+	"\x11supported_version\x18\x0e \x01(\rR\x10supportedVersion\x12\x1f\n" +
+	"\vinstance_id\x18\x0f \x01(\x06R\n" +
+	"instanceId\x1aC\n" +
 	"\x15FounderAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aA\n" +
@@ -1693,7 +1847,7 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"_\n" +
 	"\rReplicaReport\x12:\n" +
 	"\areplica\x18\x01 \x01(\v2 .sidelog.internal.ReplicaSummaryR\areplica\x12\x12\n" +
-	"\x04load\x18\x02 \x01(\x04R\x04load\"\xa9\x02\n" +
+	"\x04load\x18\x02 \x01(\x04R\x04load\"\xf6\x02\n" +
 	"\rReportRequest\x12.\n" +
 	"\x06status\x18\x01 \x01(\v2\x16.sidelog.v1.NodeStatusR\x06status\x12\x1d\n" +
 	"\n" +
@@ -1702,10 +1856,13 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\breplicas\x18\x04 \x03(\v2\x1f.sidelog.internal.ReplicaReportR\breplicas\x12\x19\n" +
 	"\bhas_more\x18\x05 \x01(\bR\ahasMore\x12+\n" +
 	"\x11directory_version\x18\x06 \x01(\x04R\x10directoryVersion\x12(\n" +
-	"\x10former_store_ids\x18\a \x03(\x06R\x0eformerStoreIds\"J\n" +
+	"\x10former_store_ids\x18\a \x03(\x06R\x0eformerStoreIds\x12\x1f\n" +
+	"\vinstance_id\x18\b \x01(\x06R\n" +
+	"instanceId\x12*\n" +
+	"\x11deleted_group_ids\x18\t \x03(\x04R\x0fdeletedGroupIds\"J\n" +
 	"\aDiscard\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12$\n" +
-	"\x0ekeep_group_ids\x18\x02 \x03(\x04R\fkeepGroupIds\"\xbd\x04\n" +
+	"\x0ekeep_group_ids\x18\x02 \x03(\x04R\fkeepGroupIds\"\xe9\x04\n" +
 	"\x0eReportResponse\x12'\n" +
 	"\x0fsession_expired\x18\x01 \x01(\bR\x0esessionExpired\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.sidelog.v1.NodeStateR\x05state\x12+\n" +
@@ -1717,7 +1874,8 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x0ecatalog_offset\x18\b \x01(\x04R\rcatalogOffset\x12)\n" +
 	"\x10required_version\x18\t \x01(\rR\x0frequiredVersion\x12'\n" +
 	"\x0fcluster_version\x18\n" +
-	" \x01(\rR\x0eclusterVersion\x1a<\n" +
+	" \x01(\rR\x0eclusterVersion\x12*\n" +
+	"\x11revoked_group_ids\x18\v \x03(\x04R\x0frevokedGroupIds\x1a<\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb9\x03\n" +
@@ -1775,10 +1933,14 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\aresults\x18\x01 \x03(\v2\x1d.sidelog.internal.CheckResultR\aresults\"4\n" +
 	"\x13FindOrphansResponse\x12\x1d\n" +
 	"\n" +
-	"file_names\x18\x01 \x03(\tR\tfileNames\"\x86\x01\n" +
+	"file_names\x18\x01 \x03(\tR\tfileNames\"l\n" +
+	"\x12RevokeNamesRequest\x129\n" +
+	"\trecipient\x18\x01 \x01(\v2\x1b.sidelog.internal.RecipientR\trecipient\x12\x1b\n" +
+	"\tgroup_ids\x18\x02 \x03(\x04R\bgroupIds\"\x15\n" +
+	"\x13RevokeNamesResponse\"\x86\x01\n" +
 	"\x13CloneReplicaRequest\x129\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1b.sidelog.internal.RecipientR\trecipient\x124\n" +
-	"\x05clone\x18\x02 \x01(\v2\x1e.sidelog.internal.CloneRequestR\x05clone2\xee\x05\n" +
+	"\x05clone\x18\x02 \x01(\v2\x1e.sidelog.internal.CloneRequestR\x05clone2\xca\x06\n" +
 	"\x04Peer\x12C\n" +
 	"\x05Probe\x12\x1e.sidelog.internal.ProbeRequest\x1a\x1a.sidelog.internal.Identity\x12?\n" +
 	"\x05Adopt\x12\x1a.sidelog.internal.Identity\x1a\x1a.sidelog.internal.Identity\x12K\n" +
@@ -1789,7 +1951,8 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\fListReplicas\x12%.sidelog.internal.ListReplicasRequest\x1a&.sidelog.internal.ListReplicasResponse\x12`\n" +
 	"\rCheckReplicas\x12&.sidelog.internal.CheckReplicasRequest\x1a'.sidelog.internal.CheckReplicasResponse\x12Q\n" +
 	"\vFindOrphans\x12\x1b.sidelog.internal.Recipient\x1a%.sidelog.internal.FindOrphansResponse\x12W\n" +
-	"\fCloneReplica\x12%.sidelog.internal.CloneReplicaRequest\x1a .sidelog.internal.ReplicaSummaryB6Z4github.com/milvale/sidelog/internal/placement/metapbb\x06proto3"
+	"\fCloneReplica\x12%.sidelog.internal.CloneReplicaRequest\x1a .sidelog.internal.ReplicaSummary\x12Z\n" +
+	"\vRevokeNames\x12$.sidelog.internal.RevokeNamesRequest\x1a%.sidelog.internal.RevokeNamesResponseB6Z4github.com/milvale/sidelog/internal/placement/metapbb\x06proto3"
 
 var (
 	file_internal_placement_metapb_meta_proto_rawDescOnce sync.Once
@@ -1804,7 +1967,7 @@ func file_internal_placement_metapb_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_placement_metapb_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_placement_metapb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_internal_placement_metapb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_placement_metapb_meta_proto_goTypes = []any{
 	(Action_Kind)(0),              // 0: sidelog.internal.Action.Kind
 	(*Store)(nil),                 // 1: sidelog.internal.Store
@@ -1829,80 +1992,85 @@ var file_internal_placement_metapb_meta_proto_goTypes = []any{
 	(*CheckResult)(nil),           // 20: sidelog.internal.CheckResult
 	(*CheckReplicasResponse)(nil), // 21: sidelog.internal.CheckReplicasResponse
 	(*FindOrphansResponse)(nil),   // 22: sidelog.internal.FindOrphansResponse
-	(*CloneReplicaRequest)(nil),   // 23: sidelog.internal.CloneReplicaRequest
-	nil,                           // 24: sidelog.internal.Identity.FounderAddressesEntry
-	nil,                           // 25: sidelog.internal.Identity.KnownAddressesEntry
-	nil,                           // 26: sidelog.internal.ReportResponse.AddressesEntry
-	nil,                           // 27: sidelog.internal.RunActionsRequest.AddressesEntry
-	(api.NodeState)(0),            // 28: sidelog.v1.NodeState
-	(*pb.Descriptor)(nil),         // 29: sidelog.internal.Descriptor
-	(*api.Retention)(nil),         // 30: sidelog.v1.Retention
-	(*pb.ReplicaSummary)(nil),     // 31: sidelog.internal.ReplicaSummary
-	(*api.NodeStatus)(nil),        // 32: sidelog.v1.NodeStatus
-	(*pb.MembershipChange)(nil),   // 33: sidelog.internal.MembershipChange
-	(*api.Error)(nil),             // 34: sidelog.v1.Error
-	(*pb.ReplicaCheck)(nil),       // 35: sidelog.internal.ReplicaCheck
-	(*pb.CloneRequest)(nil),       // 36: sidelog.internal.CloneRequest
-	(*api.Routes)(nil),            // 37: sidelog.v1.Routes
+	(*RevokeNamesRequest)(nil),    // 23: sidelog.internal.RevokeNamesRequest
+	(*RevokeNamesResponse)(nil),   // 24: sidelog.internal.RevokeNamesResponse
+	(*CloneReplicaRequest)(nil),   // 25: sidelog.internal.CloneReplicaRequest
+	nil,                           // 26: sidelog.internal.Identity.FounderAddressesEntry
+	nil,                           // 27: sidelog.internal.Identity.KnownAddressesEntry
+	nil,                           // 28: sidelog.internal.ReportResponse.AddressesEntry
+	nil,                           // 29: sidelog.internal.RunActionsRequest.AddressesEntry
+	(api.NodeState)(0),            // 30: sidelog.v1.NodeState
+	(*pb.Descriptor)(nil),         // 31: sidelog.internal.Descriptor
+	(*api.Retention)(nil),         // 32: sidelog.v1.Retention
+	(*pb.ReplicaSummary)(nil),     // 33: sidelog.internal.ReplicaSummary
+	(*api.NodeStatus)(nil),        // 34: sidelog.v1.NodeStatus
+	(*pb.MembershipChange)(nil),   // 35: sidelog.internal.MembershipChange
+	(*api.Error)(nil),             // 36: sidelog.v1.Error
+	(*pb.ReplicaCheck)(nil),       // 37: sidelog.internal.ReplicaCheck
+	(*pb.CloneRequest)(nil),       // 38: sidelog.internal.CloneRequest
+	(*api.Routes)(nil),            // 39: sidelog.v1.Routes
 }
 var file_internal_placement_metapb_meta_proto_depIdxs = []int32{
-	28, // 0: sidelog.internal.Store.state:type_name -> sidelog.v1.NodeState
-	29, // 1: sidelog.internal.Group.config:type_name -> sidelog.internal.Descriptor
+	30, // 0: sidelog.internal.Store.state:type_name -> sidelog.v1.NodeState
+	31, // 1: sidelog.internal.Group.config:type_name -> sidelog.internal.Descriptor
 	1,  // 2: sidelog.internal.Mutation.stores:type_name -> sidelog.internal.Store
 	2,  // 3: sidelog.internal.Mutation.groups:type_name -> sidelog.internal.Group
-	30, // 4: sidelog.internal.Mutation.default_retention:type_name -> sidelog.v1.Retention
-	29, // 5: sidelog.internal.Identity.founding_config:type_name -> sidelog.internal.Descriptor
-	24, // 6: sidelog.internal.Identity.founder_addresses:type_name -> sidelog.internal.Identity.FounderAddressesEntry
-	31, // 7: sidelog.internal.Identity.meta_replica:type_name -> sidelog.internal.ReplicaSummary
-	25, // 8: sidelog.internal.Identity.known_addresses:type_name -> sidelog.internal.Identity.KnownAddressesEntry
-	31, // 9: sidelog.internal.ReplicaReport.replica:type_name -> sidelog.internal.ReplicaSummary
-	32, // 10: sidelog.internal.ReportRequest.status:type_name -> sidelog.v1.NodeStatus
+	32, // 4: sidelog.internal.Mutation.default_retention:type_name -> sidelog.v1.Retention
+	31, // 5: sidelog.internal.Identity.founding_config:type_name -> sidelog.internal.Descriptor
+	26, // 6: sidelog.internal.Identity.founder_addresses:type_name -> sidelog.internal.Identity.FounderAddressesEntry
+	33, // 7: sidelog.internal.Identity.meta_replica:type_name -> sidelog.internal.ReplicaSummary
+	27, // 8: sidelog.internal.Identity.known_addresses:type_name -> sidelog.internal.Identity.KnownAddressesEntry
+	33, // 9: sidelog.internal.ReplicaReport.replica:type_name -> sidelog.internal.ReplicaSummary
+	34, // 10: sidelog.internal.ReportRequest.status:type_name -> sidelog.v1.NodeStatus
 	7,  // 11: sidelog.internal.ReportRequest.replicas:type_name -> sidelog.internal.ReplicaReport
-	28, // 12: sidelog.internal.ReportResponse.state:type_name -> sidelog.v1.NodeState
-	26, // 13: sidelog.internal.ReportResponse.addresses:type_name -> sidelog.internal.ReportResponse.AddressesEntry
-	30, // 14: sidelog.internal.ReportResponse.default_retention:type_name -> sidelog.v1.Retention
+	30, // 12: sidelog.internal.ReportResponse.state:type_name -> sidelog.v1.NodeState
+	28, // 13: sidelog.internal.ReportResponse.addresses:type_name -> sidelog.internal.ReportResponse.AddressesEntry
+	32, // 14: sidelog.internal.ReportResponse.default_retention:type_name -> sidelog.v1.Retention
 	9,  // 15: sidelog.internal.ReportResponse.discards:type_name -> sidelog.internal.Discard
 	0,  // 16: sidelog.internal.Action.kind:type_name -> sidelog.internal.Action.Kind
-	29, // 17: sidelog.internal.Action.config:type_name -> sidelog.internal.Descriptor
-	33, // 18: sidelog.internal.Action.change:type_name -> sidelog.internal.MembershipChange
-	34, // 19: sidelog.internal.ActionResult.error:type_name -> sidelog.v1.Error
-	31, // 20: sidelog.internal.ActionResult.replica:type_name -> sidelog.internal.ReplicaSummary
+	31, // 17: sidelog.internal.Action.config:type_name -> sidelog.internal.Descriptor
+	35, // 18: sidelog.internal.Action.change:type_name -> sidelog.internal.MembershipChange
+	36, // 19: sidelog.internal.ActionResult.error:type_name -> sidelog.v1.Error
+	33, // 20: sidelog.internal.ActionResult.replica:type_name -> sidelog.internal.ReplicaSummary
 	4,  // 21: sidelog.internal.RunActionsRequest.recipient:type_name -> sidelog.internal.Recipient
 	11, // 22: sidelog.internal.RunActionsRequest.actions:type_name -> sidelog.internal.Action
-	27, // 23: sidelog.internal.RunActionsRequest.addresses:type_name -> sidelog.internal.RunActionsRequest.AddressesEntry
+	29, // 23: sidelog.internal.RunActionsRequest.addresses:type_name -> sidelog.internal.RunActionsRequest.AddressesEntry
 	12, // 24: sidelog.internal.RunActionsResponse.results:type_name -> sidelog.internal.ActionResult
 	4,  // 25: sidelog.internal.ListReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
-	31, // 26: sidelog.internal.ListReplicasResponse.replicas:type_name -> sidelog.internal.ReplicaSummary
+	33, // 26: sidelog.internal.ListReplicasResponse.replicas:type_name -> sidelog.internal.ReplicaSummary
 	4,  // 27: sidelog.internal.CheckReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
 	18, // 28: sidelog.internal.CheckReplicasRequest.ranges:type_name -> sidelog.internal.IndexRange
-	34, // 29: sidelog.internal.CheckResult.error:type_name -> sidelog.v1.Error
-	35, // 30: sidelog.internal.CheckResult.check:type_name -> sidelog.internal.ReplicaCheck
+	36, // 29: sidelog.internal.CheckResult.error:type_name -> sidelog.v1.Error
+	37, // 30: sidelog.internal.CheckResult.check:type_name -> sidelog.internal.ReplicaCheck
 	20, // 31: sidelog.internal.CheckReplicasResponse.results:type_name -> sidelog.internal.CheckResult
-	4,  // 32: sidelog.internal.CloneReplicaRequest.recipient:type_name -> sidelog.internal.Recipient
-	36, // 33: sidelog.internal.CloneReplicaRequest.clone:type_name -> sidelog.internal.CloneRequest
-	5,  // 34: sidelog.internal.Peer.Probe:input_type -> sidelog.internal.ProbeRequest
-	6,  // 35: sidelog.internal.Peer.Adopt:input_type -> sidelog.internal.Identity
-	8,  // 36: sidelog.internal.Peer.Report:input_type -> sidelog.internal.ReportRequest
-	13, // 37: sidelog.internal.Peer.RunActions:input_type -> sidelog.internal.RunActionsRequest
-	15, // 38: sidelog.internal.Peer.ResolveLocally:input_type -> sidelog.internal.ResolveLocallyRequest
-	16, // 39: sidelog.internal.Peer.ListReplicas:input_type -> sidelog.internal.ListReplicasRequest
-	19, // 40: sidelog.internal.Peer.CheckReplicas:input_type -> sidelog.internal.CheckReplicasRequest
-	4,  // 41: sidelog.internal.Peer.FindOrphans:input_type -> sidelog.internal.Recipient
-	23, // 42: sidelog.internal.Peer.CloneReplica:input_type -> sidelog.internal.CloneReplicaRequest
-	6,  // 43: sidelog.internal.Peer.Probe:output_type -> sidelog.internal.Identity
-	6,  // 44: sidelog.internal.Peer.Adopt:output_type -> sidelog.internal.Identity
-	10, // 45: sidelog.internal.Peer.Report:output_type -> sidelog.internal.ReportResponse
-	14, // 46: sidelog.internal.Peer.RunActions:output_type -> sidelog.internal.RunActionsResponse
-	37, // 47: sidelog.internal.Peer.ResolveLocally:output_type -> sidelog.v1.Routes
-	17, // 48: sidelog.internal.Peer.ListReplicas:output_type -> sidelog.internal.ListReplicasResponse
-	21, // 49: sidelog.internal.Peer.CheckReplicas:output_type -> sidelog.internal.CheckReplicasResponse
-	22, // 50: sidelog.internal.Peer.FindOrphans:output_type -> sidelog.internal.FindOrphansResponse
-	31, // 51: sidelog.internal.Peer.CloneReplica:output_type -> sidelog.internal.ReplicaSummary
-	43, // [43:52] is the sub-list for method output_type
-	34, // [34:43] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	4,  // 32: sidelog.internal.RevokeNamesRequest.recipient:type_name -> sidelog.internal.Recipient
+	4,  // 33: sidelog.internal.CloneReplicaRequest.recipient:type_name -> sidelog.internal.Recipient
+	38, // 34: sidelog.internal.CloneReplicaRequest.clone:type_name -> sidelog.internal.CloneRequest
+	5,  // 35: sidelog.internal.Peer.Probe:input_type -> sidelog.internal.ProbeRequest
+	6,  // 36: sidelog.internal.Peer.Adopt:input_type -> sidelog.internal.Identity
+	8,  // 37: sidelog.internal.Peer.Report:input_type -> sidelog.internal.ReportRequest
+	13, // 38: sidelog.internal.Peer.RunActions:input_type -> sidelog.internal.RunActionsRequest
+	15, // 39: sidelog.internal.Peer.ResolveLocally:input_type -> sidelog.internal.ResolveLocallyRequest
+	16, // 40: sidelog.internal.Peer.ListReplicas:input_type -> sidelog.internal.ListReplicasRequest
+	19, // 41: sidelog.internal.Peer.CheckReplicas:input_type -> sidelog.internal.CheckReplicasRequest
+	4,  // 42: sidelog.internal.Peer.FindOrphans:input_type -> sidelog.internal.Recipient
+	25, // 43: sidelog.internal.Peer.CloneReplica:input_type -> sidelog.internal.CloneReplicaRequest
+	23, // 44: sidelog.internal.Peer.RevokeNames:input_type -> sidelog.internal.RevokeNamesRequest
+	6,  // 45: sidelog.internal.Peer.Probe:output_type -> sidelog.internal.Identity
+	6,  // 46: sidelog.internal.Peer.Adopt:output_type -> sidelog.internal.Identity
+	10, // 47: sidelog.internal.Peer.Report:output_type -> sidelog.internal.ReportResponse
+	14, // 48: sidelog.internal.Peer.RunActions:output_type -> sidelog.internal.RunActionsResponse
+	39, // 49: sidelog.internal.Peer.ResolveLocally:output_type -> sidelog.v1.Routes
+	17, // 50: sidelog.internal.Peer.ListReplicas:output_type -> sidelog.internal.ListReplicasResponse
+	21, // 51: sidelog.internal.Peer.CheckReplicas:output_type -> sidelog.internal.CheckReplicasResponse
+	22, // 52: sidelog.internal.Peer.FindOrphans:output_type -> sidelog.internal.FindOrphansResponse
+	33, // 53: sidelog.internal.Peer.CloneReplica:output_type -> sidelog.internal.ReplicaSummary
+	24, // 54: sidelog.internal.Peer.RevokeNames:output_type -> sidelog.internal.RevokeNamesResponse
+	45, // [45:55] is the sub-list for method output_type
+	35, // [35:45] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_placement_metapb_meta_proto_init() }
@@ -1916,7 +2084,7 @@ func file_internal_placement_metapb_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_placement_metapb_meta_proto_rawDesc), len(file_internal_placement_metapb_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -30,6 +30,7 @@ const (
 	Peer_CheckReplicas_FullMethodName  = "/sidelog.internal.Peer/CheckReplicas"
 	Peer_FindOrphans_FullMethodName    = "/sidelog.internal.Peer/FindOrphans"
 	Peer_CloneReplica_FullMethodName   = "/sidelog.internal.Peer/CloneReplica"
+	Peer_RevokeNames_FullMethodName    = "/sidelog.internal.Peer/RevokeNames"
 )
 
 // PeerClient is the client API for Peer service.
@@ -52,6 +53,8 @@ type PeerClient interface {
 	CheckReplicas(ctx context.Context, in *CheckReplicasRequest, opts ...grpc.CallOption) (*CheckReplicasResponse, error)
 	FindOrphans(ctx context.Context, in *Recipient, opts ...grpc.CallOption) (*FindOrphansResponse, error)
 	CloneReplica(ctx context.Context, in *CloneReplicaRequest, opts ...grpc.CallOption) (*pb.ReplicaSummary, error)
+	// RevokeNames passes ReportResponse.revoked_group_ids on to a member of those groups.
+	RevokeNames(ctx context.Context, in *RevokeNamesRequest, opts ...grpc.CallOption) (*RevokeNamesResponse, error)
 }
 
 type peerClient struct {
@@ -152,6 +155,16 @@ func (c *peerClient) CloneReplica(ctx context.Context, in *CloneReplicaRequest, 
 	return out, nil
 }
 
+func (c *peerClient) RevokeNames(ctx context.Context, in *RevokeNamesRequest, opts ...grpc.CallOption) (*RevokeNamesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RevokeNamesResponse)
+	err := c.cc.Invoke(ctx, Peer_RevokeNames_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // PeerServer is the server API for Peer service.
 // All implementations must embed UnimplementedPeerServer
 // for forward compatibility.
@@ -172,6 +185,8 @@ type PeerServer interface {
 	CheckReplicas(context.Context, *CheckReplicasRequest) (*CheckReplicasResponse, error)
 	FindOrphans(context.Context, *Recipient) (*FindOrphansResponse, error)
 	CloneReplica(context.Context, *CloneReplicaRequest) (*pb.ReplicaSummary, error)
+	// RevokeNames passes ReportResponse.revoked_group_ids on to a member of those groups.
+	RevokeNames(context.Context, *RevokeNamesRequest) (*RevokeNamesResponse, error)
 	mustEmbedUnimplementedPeerServer()
 }
 
@@ -208,6 +223,9 @@ func (UnimplementedPeerServer) FindOrphans(context.Context, *Recipient) (*FindOr
 }
 func (UnimplementedPeerServer) CloneReplica(context.Context, *CloneReplicaRequest) (*pb.ReplicaSummary, error) {
 	return nil, status.Error(codes.Unimplemented, "method CloneReplica not implemented")
+}
+func (UnimplementedPeerServer) RevokeNames(context.Context, *RevokeNamesRequest) (*RevokeNamesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RevokeNames not implemented")
 }
 func (UnimplementedPeerServer) mustEmbedUnimplementedPeerServer() {}
 func (UnimplementedPeerServer) testEmbeddedByValue()              {}
@@ -392,6 +410,24 @@ func _Peer_CloneReplica_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Peer_RevokeNames_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RevokeNamesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).RevokeNames(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_RevokeNames_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).RevokeNames(ctx, req.(*RevokeNamesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Peer_ServiceDesc is the grpc.ServiceDesc for Peer service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -434,6 +470,10 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CloneReplica",
 			Handler:    _Peer_CloneReplica_Handler,
+		},
+		{
+			MethodName: "RevokeNames",
+			Handler:    _Peer_RevokeNames_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
