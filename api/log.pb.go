@@ -69,6 +69,71 @@ func (Consistency) EnumDescriptor() ([]byte, []int) {
 	return file_api_log_proto_rawDescGZIP(), []int{0}
 }
 
+type ImportCheck_State int32
+
+const (
+	// Without a digest, a file that was saved before cluster version 2 counts
+	// as missing. Its append is still recognized as a duplicate.
+	ImportCheck_STATE_MISSING ImportCheck_State = 0
+	ImportCheck_STATE_SAVED   ImportCheck_State = 1
+	// The group knows the name or source, and the query has no digest.
+	ImportCheck_STATE_DIGEST_REQUIRED ImportCheck_State = 2
+	// The file differs from the one that was saved.
+	ImportCheck_STATE_CONFLICT ImportCheck_State = 3
+	// The bytes were saved, but this may be another file or a newer version.
+	ImportCheck_STATE_AMBIGUOUS ImportCheck_State = 4
+	// Ambiguous only because saved_as has another source. An importer that
+	// knows that the file was moved from there treats it as saved.
+	ImportCheck_STATE_OTHER_SOURCE ImportCheck_State = 5
+)
+
+// Enum value maps for ImportCheck_State.
+var (
+	ImportCheck_State_name = map[int32]string{
+		0: "STATE_MISSING",
+		1: "STATE_SAVED",
+		2: "STATE_DIGEST_REQUIRED",
+		3: "STATE_CONFLICT",
+		4: "STATE_AMBIGUOUS",
+		5: "STATE_OTHER_SOURCE",
+	}
+	ImportCheck_State_value = map[string]int32{
+		"STATE_MISSING":         0,
+		"STATE_SAVED":           1,
+		"STATE_DIGEST_REQUIRED": 2,
+		"STATE_CONFLICT":        3,
+		"STATE_AMBIGUOUS":       4,
+		"STATE_OTHER_SOURCE":    5,
+	}
+)
+
+func (x ImportCheck_State) Enum() *ImportCheck_State {
+	p := new(ImportCheck_State)
+	*p = x
+	return p
+}
+
+func (x ImportCheck_State) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ImportCheck_State) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_log_proto_enumTypes[1].Descriptor()
+}
+
+func (ImportCheck_State) Type() protoreflect.EnumType {
+	return &file_api_log_proto_enumTypes[1]
+}
+
+func (x ImportCheck_State) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ImportCheck_State.Descriptor instead.
+func (ImportCheck_State) EnumDescriptor() ([]byte, []int) {
+	return file_api_log_proto_rawDescGZIP(), []int{22, 0}
+}
+
 type NewRecord struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Data     []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
@@ -228,8 +293,16 @@ type AppendOptions struct {
 	// offsets below this one. It is refused with CODE_TRUNCATED below first_offset,
 	// and with CODE_CONFLICT below the latest snapshot's covers_before.
 	SnapshotCoversBefore *uint64 `protobuf:"varint,5,opt,name=snapshot_covers_before,json=snapshotCoversBefore,proto3,oneof" json:"snapshot_covers_before,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Names the job that the records belong to, in at most 1 KiB. Readers get it
+	// as Record.job_id. With import_file it is part of the file's identity.
+	JobId string `protobuf:"bytes,10,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	// Makes the single record a file of an import, which is saved once. It
+	// replaces idempotency_key.
+	ImportFile *ImportFile `protobuf:"bytes,11,opt,name=import_file,json=importFile,proto3" json:"import_file,omitempty"`
+	// Makes the batch the next part of the stream that idempotency_key names.
+	Stream        *StreamPosition `protobuf:"bytes,12,opt,name=stream,proto3" json:"stream,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AppendOptions) Reset() {
@@ -297,6 +370,267 @@ func (x *AppendOptions) GetSnapshotCoversBefore() uint64 {
 	return 0
 }
 
+func (x *AppendOptions) GetJobId() string {
+	if x != nil {
+		return x.JobId
+	}
+	return ""
+}
+
+func (x *AppendOptions) GetImportFile() *ImportFile {
+	if x != nil {
+		return x.ImportFile
+	}
+	return nil
+}
+
+func (x *AppendOptions) GetStream() *StreamPosition {
+	if x != nil {
+		return x.Stream
+	}
+	return nil
+}
+
+// ImportFile, the job ID and the record's digest identify a file of an import.
+// docs/api.md has the rules.
+type ImportFile struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The base name, or the path below the imported directory.
+	Name []byte `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Tells apart files of one import that have equal names and bytes: 0, 1, ...
+	Copy uint32 `protobuf:"varint,2,opt,name=copy,proto3" json:"copy,omitempty"`
+	// Optional. Where the file was read, as an absolute path or a URL.
+	Source []byte `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
+	// Other names under which the same file may have been imported.
+	Aliases [][]byte `protobuf:"bytes,4,rep,name=aliases,proto3" json:"aliases,omitempty"`
+	// Set if another file of the import has this name, so that other bytes under
+	// the name are no sign of a change.
+	SharesName    bool `protobuf:"varint,5,opt,name=shares_name,json=sharesName,proto3" json:"shares_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportFile) Reset() {
+	*x = ImportFile{}
+	mi := &file_api_log_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportFile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportFile) ProtoMessage() {}
+
+func (x *ImportFile) ProtoReflect() protoreflect.Message {
+	mi := &file_api_log_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportFile.ProtoReflect.Descriptor instead.
+func (*ImportFile) Descriptor() ([]byte, []int) {
+	return file_api_log_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ImportFile) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *ImportFile) GetCopy() uint32 {
+	if x != nil {
+		return x.Copy
+	}
+	return 0
+}
+
+func (x *ImportFile) GetSource() []byte {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *ImportFile) GetAliases() [][]byte {
+	if x != nil {
+		return x.Aliases
+	}
+	return nil
+}
+
+func (x *ImportFile) GetSharesName() bool {
+	if x != nil {
+		return x.SharesName
+	}
+	return false
+}
+
+// StreamPosition places a batch in a stream: a sequence of records of any
+// length that is appended once and in order under one key. The batch is refused
+// with CODE_KEY_CONFLICT unless it continues the stream at its end.
+type StreamPosition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of records before the batch.
+	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	// The digest of the previous batch, if any.
+	PreviousDigest []byte `protobuf:"bytes,2,opt,name=previous_digest,json=previousDigest,proto3" json:"previous_digest,omitempty"`
+	// 16 bytes that identify all records of the stream through this batch.
+	Digest        []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamPosition) Reset() {
+	*x = StreamPosition{}
+	mi := &file_api_log_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamPosition) ProtoMessage() {}
+
+func (x *StreamPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_api_log_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamPosition.ProtoReflect.Descriptor instead.
+func (*StreamPosition) Descriptor() ([]byte, []int) {
+	return file_api_log_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *StreamPosition) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *StreamPosition) GetPreviousDigest() []byte {
+	if x != nil {
+		return x.PreviousDigest
+	}
+	return nil
+}
+
+func (x *StreamPosition) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+// StreamRun is a part of a stream whose records have consecutive offsets.
+type StreamRun struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Counts the stream's runs from 0.
+	Index uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// The run holds the positions from start_position up to end_position.
+	StartPosition uint64 `protobuf:"varint,2,opt,name=start_position,json=startPosition,proto3" json:"start_position,omitempty"`
+	EndPosition   uint64 `protobuf:"varint,3,opt,name=end_position,json=endPosition,proto3" json:"end_position,omitempty"`
+	// The offset of the record at start_position.
+	Offset uint64 `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
+	// StreamPosition.digest of the run's last batch.
+	Digest []byte `protobuf:"bytes,5,opt,name=digest,proto3" json:"digest,omitempty"`
+	// A recovery or restore dropped the end of the stream, which cannot continue.
+	LostEnd       bool `protobuf:"varint,6,opt,name=lost_end,json=lostEnd,proto3" json:"lost_end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamRun) Reset() {
+	*x = StreamRun{}
+	mi := &file_api_log_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamRun) ProtoMessage() {}
+
+func (x *StreamRun) ProtoReflect() protoreflect.Message {
+	mi := &file_api_log_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamRun.ProtoReflect.Descriptor instead.
+func (*StreamRun) Descriptor() ([]byte, []int) {
+	return file_api_log_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *StreamRun) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *StreamRun) GetStartPosition() uint64 {
+	if x != nil {
+		return x.StartPosition
+	}
+	return 0
+}
+
+func (x *StreamRun) GetEndPosition() uint64 {
+	if x != nil {
+		return x.EndPosition
+	}
+	return 0
+}
+
+func (x *StreamRun) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *StreamRun) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *StreamRun) GetLostEnd() bool {
+	if x != nil {
+		return x.LostEnd
+	}
+	return false
+}
+
 type AppendRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Group   string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -311,7 +645,7 @@ type AppendRequest struct {
 
 func (x *AppendRequest) Reset() {
 	*x = AppendRequest{}
-	mi := &file_api_log_proto_msgTypes[3]
+	mi := &file_api_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -323,7 +657,7 @@ func (x *AppendRequest) String() string {
 func (*AppendRequest) ProtoMessage() {}
 
 func (x *AppendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[3]
+	mi := &file_api_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -336,7 +670,7 @@ func (x *AppendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendRequest.ProtoReflect.Descriptor instead.
 func (*AppendRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{3}
+	return file_api_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AppendRequest) GetGroup() string {
@@ -390,7 +724,7 @@ type AppendResponse struct {
 
 func (x *AppendResponse) Reset() {
 	*x = AppendResponse{}
-	mi := &file_api_log_proto_msgTypes[4]
+	mi := &file_api_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -402,7 +736,7 @@ func (x *AppendResponse) String() string {
 func (*AppendResponse) ProtoMessage() {}
 
 func (x *AppendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[4]
+	mi := &file_api_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -415,7 +749,7 @@ func (x *AppendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendResponse.ProtoReflect.Descriptor instead.
 func (*AppendResponse) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{4}
+	return file_api_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AppendResponse) GetOffset() uint64 {
@@ -469,7 +803,7 @@ type AppendRequests struct {
 
 func (x *AppendRequests) Reset() {
 	*x = AppendRequests{}
-	mi := &file_api_log_proto_msgTypes[5]
+	mi := &file_api_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +815,7 @@ func (x *AppendRequests) String() string {
 func (*AppendRequests) ProtoMessage() {}
 
 func (x *AppendRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[5]
+	mi := &file_api_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +828,7 @@ func (x *AppendRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendRequests.ProtoReflect.Descriptor instead.
 func (*AppendRequests) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{5}
+	return file_api_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AppendRequests) GetRequests() []*AppendRequest {
@@ -513,7 +847,7 @@ type AppendResponses struct {
 
 func (x *AppendResponses) Reset() {
 	*x = AppendResponses{}
-	mi := &file_api_log_proto_msgTypes[6]
+	mi := &file_api_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +859,7 @@ func (x *AppendResponses) String() string {
 func (*AppendResponses) ProtoMessage() {}
 
 func (x *AppendResponses) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[6]
+	mi := &file_api_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,7 +872,7 @@ func (x *AppendResponses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendResponses.ProtoReflect.Descriptor instead.
 func (*AppendResponses) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{6}
+	return file_api_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AppendResponses) GetResponses() []*AppendResponse {
@@ -573,7 +907,7 @@ type UploadRequest struct {
 
 func (x *UploadRequest) Reset() {
 	*x = UploadRequest{}
-	mi := &file_api_log_proto_msgTypes[7]
+	mi := &file_api_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +919,7 @@ func (x *UploadRequest) String() string {
 func (*UploadRequest) ProtoMessage() {}
 
 func (x *UploadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[7]
+	mi := &file_api_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +932,7 @@ func (x *UploadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadRequest.ProtoReflect.Descriptor instead.
 func (*UploadRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{7}
+	return file_api_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *UploadRequest) GetStep() isUploadRequest_Step {
@@ -692,7 +1026,7 @@ type UploadHeader struct {
 
 func (x *UploadHeader) Reset() {
 	*x = UploadHeader{}
-	mi := &file_api_log_proto_msgTypes[8]
+	mi := &file_api_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +1038,7 @@ func (x *UploadHeader) String() string {
 func (*UploadHeader) ProtoMessage() {}
 
 func (x *UploadHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[8]
+	mi := &file_api_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +1051,7 @@ func (x *UploadHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadHeader.ProtoReflect.Descriptor instead.
 func (*UploadHeader) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{8}
+	return file_api_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *UploadHeader) GetGroup() string {
@@ -779,7 +1113,7 @@ type UploadFinish struct {
 
 func (x *UploadFinish) Reset() {
 	*x = UploadFinish{}
-	mi := &file_api_log_proto_msgTypes[9]
+	mi := &file_api_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +1125,7 @@ func (x *UploadFinish) String() string {
 func (*UploadFinish) ProtoMessage() {}
 
 func (x *UploadFinish) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[9]
+	mi := &file_api_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +1138,7 @@ func (x *UploadFinish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadFinish.ProtoReflect.Descriptor instead.
 func (*UploadFinish) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{9}
+	return file_api_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *UploadFinish) GetDigest() []byte {
@@ -822,7 +1156,7 @@ type UploadCommit struct {
 
 func (x *UploadCommit) Reset() {
 	*x = UploadCommit{}
-	mi := &file_api_log_proto_msgTypes[10]
+	mi := &file_api_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +1168,7 @@ func (x *UploadCommit) String() string {
 func (*UploadCommit) ProtoMessage() {}
 
 func (x *UploadCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[10]
+	mi := &file_api_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +1181,7 @@ func (x *UploadCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadCommit.ProtoReflect.Descriptor instead.
 func (*UploadCommit) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{10}
+	return file_api_log_proto_rawDescGZIP(), []int{13}
 }
 
 type UploadResponse struct {
@@ -864,7 +1198,7 @@ type UploadResponse struct {
 
 func (x *UploadResponse) Reset() {
 	*x = UploadResponse{}
-	mi := &file_api_log_proto_msgTypes[11]
+	mi := &file_api_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -876,7 +1210,7 @@ func (x *UploadResponse) String() string {
 func (*UploadResponse) ProtoMessage() {}
 
 func (x *UploadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[11]
+	mi := &file_api_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -889,7 +1223,7 @@ func (x *UploadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadResponse.ProtoReflect.Descriptor instead.
 func (*UploadResponse) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{11}
+	return file_api_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UploadResponse) GetStep() isUploadResponse_Step {
@@ -956,7 +1290,7 @@ type UploadReady struct {
 
 func (x *UploadReady) Reset() {
 	*x = UploadReady{}
-	mi := &file_api_log_proto_msgTypes[12]
+	mi := &file_api_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1302,7 @@ func (x *UploadReady) String() string {
 func (*UploadReady) ProtoMessage() {}
 
 func (x *UploadReady) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[12]
+	mi := &file_api_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1315,7 @@ func (x *UploadReady) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadReady.ProtoReflect.Descriptor instead.
 func (*UploadReady) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{12}
+	return file_api_log_proto_rawDescGZIP(), []int{15}
 }
 
 type UploadStaged struct {
@@ -994,7 +1328,7 @@ type UploadStaged struct {
 
 func (x *UploadStaged) Reset() {
 	*x = UploadStaged{}
-	mi := &file_api_log_proto_msgTypes[13]
+	mi := &file_api_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1006,7 +1340,7 @@ func (x *UploadStaged) String() string {
 func (*UploadStaged) ProtoMessage() {}
 
 func (x *UploadStaged) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[13]
+	mi := &file_api_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1019,7 +1353,7 @@ func (x *UploadStaged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadStaged.ProtoReflect.Descriptor instead.
 func (*UploadStaged) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{13}
+	return file_api_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *UploadStaged) GetSizeBytes() uint64 {
@@ -1047,7 +1381,7 @@ type LookupKeyRequest struct {
 
 func (x *LookupKeyRequest) Reset() {
 	*x = LookupKeyRequest{}
-	mi := &file_api_log_proto_msgTypes[14]
+	mi := &file_api_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1393,7 @@ func (x *LookupKeyRequest) String() string {
 func (*LookupKeyRequest) ProtoMessage() {}
 
 func (x *LookupKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[14]
+	mi := &file_api_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1406,7 @@ func (x *LookupKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupKeyRequest.ProtoReflect.Descriptor instead.
 func (*LookupKeyRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{14}
+	return file_api_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LookupKeyRequest) GetGroup() string {
@@ -1108,7 +1442,7 @@ type LookupKeyResponse struct {
 
 func (x *LookupKeyResponse) Reset() {
 	*x = LookupKeyResponse{}
-	mi := &file_api_log_proto_msgTypes[15]
+	mi := &file_api_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1120,7 +1454,7 @@ func (x *LookupKeyResponse) String() string {
 func (*LookupKeyResponse) ProtoMessage() {}
 
 func (x *LookupKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[15]
+	mi := &file_api_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1133,7 +1467,7 @@ func (x *LookupKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupKeyResponse.ProtoReflect.Descriptor instead.
 func (*LookupKeyResponse) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{15}
+	return file_api_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LookupKeyResponse) GetResult() *AppendResponse {
@@ -1148,6 +1482,409 @@ func (x *LookupKeyResponse) GetDigest() []byte {
 		return x.Digest
 	}
 	return nil
+}
+
+type CheckImportRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Group   string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	GroupId uint64                 `protobuf:"varint,2,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	JobId   string                 `protobuf:"bytes,3,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	// At most 64.
+	Files         []*ImportQuery `protobuf:"bytes,4,rep,name=files,proto3" json:"files,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckImportRequest) Reset() {
+	*x = CheckImportRequest{}
+	mi := &file_api_log_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckImportRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckImportRequest) ProtoMessage() {}
+
+func (x *CheckImportRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_log_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckImportRequest.ProtoReflect.Descriptor instead.
+func (*CheckImportRequest) Descriptor() ([]byte, []int) {
+	return file_api_log_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *CheckImportRequest) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *CheckImportRequest) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *CheckImportRequest) GetJobId() string {
+	if x != nil {
+		return x.JobId
+	}
+	return ""
+}
+
+func (x *CheckImportRequest) GetFiles() []*ImportQuery {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+type ImportQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	File  *ImportFile            `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	// May be empty; see STATE_DIGEST_REQUIRED.
+	Digest        []byte `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	Metadata      []byte `protobuf:"bytes,3,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportQuery) Reset() {
+	*x = ImportQuery{}
+	mi := &file_api_log_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportQuery) ProtoMessage() {}
+
+func (x *ImportQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_api_log_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportQuery.ProtoReflect.Descriptor instead.
+func (*ImportQuery) Descriptor() ([]byte, []int) {
+	return file_api_log_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ImportQuery) GetFile() *ImportFile {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
+func (x *ImportQuery) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *ImportQuery) GetMetadata() []byte {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
+}
+
+type CheckImportResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each query.
+	Files []*ImportCheck `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	// The leader's limit on one record.
+	MaxRecordBytes uint64       `protobuf:"varint,2,opt,name=max_record_bytes,json=maxRecordBytes,proto3" json:"max_record_bytes,omitempty"`
+	Status         *GroupStatus `protobuf:"bytes,3,opt,name=status,proto3" json:"status,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *CheckImportResponse) Reset() {
+	*x = CheckImportResponse{}
+	mi := &file_api_log_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckImportResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckImportResponse) ProtoMessage() {}
+
+func (x *CheckImportResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_log_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckImportResponse.ProtoReflect.Descriptor instead.
+func (*CheckImportResponse) Descriptor() ([]byte, []int) {
+	return file_api_log_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *CheckImportResponse) GetFiles() []*ImportCheck {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+func (x *CheckImportResponse) GetMaxRecordBytes() uint64 {
+	if x != nil {
+		return x.MaxRecordBytes
+	}
+	return 0
+}
+
+func (x *CheckImportResponse) GetStatus() *GroupStatus {
+	if x != nil {
+		return x.Status
+	}
+	return nil
+}
+
+// ImportCheck is what an append of the file would find.
+type ImportCheck struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	State ImportCheck_State      `protobuf:"varint,1,opt,name=state,proto3,enum=sidelog.v1.ImportCheck_State" json:"state,omitempty"`
+	// The earlier record, if any, and how it was identified.
+	Result  *AppendResponse `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
+	SavedAs *ImportFile     `protobuf:"bytes,3,opt,name=saved_as,json=savedAs,proto3" json:"saved_as,omitempty"`
+	// Why an append would be refused.
+	Reason string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The offset of the latest record of this name and job.
+	LatestOffset  *uint64 `protobuf:"varint,5,opt,name=latest_offset,json=latestOffset,proto3,oneof" json:"latest_offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportCheck) Reset() {
+	*x = ImportCheck{}
+	mi := &file_api_log_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportCheck) ProtoMessage() {}
+
+func (x *ImportCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_api_log_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportCheck.ProtoReflect.Descriptor instead.
+func (*ImportCheck) Descriptor() ([]byte, []int) {
+	return file_api_log_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ImportCheck) GetState() ImportCheck_State {
+	if x != nil {
+		return x.State
+	}
+	return ImportCheck_STATE_MISSING
+}
+
+func (x *ImportCheck) GetResult() *AppendResponse {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+func (x *ImportCheck) GetSavedAs() *ImportFile {
+	if x != nil {
+		return x.SavedAs
+	}
+	return nil
+}
+
+func (x *ImportCheck) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *ImportCheck) GetLatestOffset() uint64 {
+	if x != nil && x.LatestOffset != nil {
+		return *x.LatestOffset
+	}
+	return 0
+}
+
+type LookupStreamRequest struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Group          string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	GroupId        uint64                 `protobuf:"varint,2,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	IdempotencyKey string                 `protobuf:"bytes,3,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	FromRunIndex   uint64                 `protobuf:"varint,4,opt,name=from_run_index,json=fromRunIndex,proto3" json:"from_run_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *LookupStreamRequest) Reset() {
+	*x = LookupStreamRequest{}
+	mi := &file_api_log_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LookupStreamRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LookupStreamRequest) ProtoMessage() {}
+
+func (x *LookupStreamRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_log_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LookupStreamRequest.ProtoReflect.Descriptor instead.
+func (*LookupStreamRequest) Descriptor() ([]byte, []int) {
+	return file_api_log_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *LookupStreamRequest) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *LookupStreamRequest) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *LookupStreamRequest) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
+}
+
+func (x *LookupStreamRequest) GetFromRunIndex() uint64 {
+	if x != nil {
+		return x.FromRunIndex
+	}
+	return 0
+}
+
+type LookupStreamResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absent if the stream is unknown.
+	LastRun *StreamRun `protobuf:"bytes,1,opt,name=last_run,json=lastRun,proto3" json:"last_run,omitempty"`
+	// The runs from from_run_index up to next_run_index that the group still
+	// knows. They expire like idempotency keys.
+	Runs          []*StreamRun `protobuf:"bytes,2,rep,name=runs,proto3" json:"runs,omitempty"`
+	NextRunIndex  uint64       `protobuf:"varint,3,opt,name=next_run_index,json=nextRunIndex,proto3" json:"next_run_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LookupStreamResponse) Reset() {
+	*x = LookupStreamResponse{}
+	mi := &file_api_log_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LookupStreamResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LookupStreamResponse) ProtoMessage() {}
+
+func (x *LookupStreamResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_log_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LookupStreamResponse.ProtoReflect.Descriptor instead.
+func (*LookupStreamResponse) Descriptor() ([]byte, []int) {
+	return file_api_log_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *LookupStreamResponse) GetLastRun() *StreamRun {
+	if x != nil {
+		return x.LastRun
+	}
+	return nil
+}
+
+func (x *LookupStreamResponse) GetRuns() []*StreamRun {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+func (x *LookupStreamResponse) GetNextRunIndex() uint64 {
+	if x != nil {
+		return x.NextRunIndex
+	}
+	return 0
 }
 
 type Record struct {
@@ -1166,13 +1903,15 @@ type Record struct {
 	TimeUnixMs int64 `protobuf:"varint,8,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
 	// Set if the record is an application snapshot.
 	SnapshotCoversBefore *uint64 `protobuf:"varint,9,opt,name=snapshot_covers_before,json=snapshotCoversBefore,proto3,oneof" json:"snapshot_covers_before,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// AppendOptions.job_id.
+	JobId         string `protobuf:"bytes,10,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_api_log_proto_msgTypes[16]
+	mi := &file_api_log_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1923,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[16]
+	mi := &file_api_log_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1197,7 +1936,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{16}
+	return file_api_log_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Record) GetOffset() uint64 {
@@ -1263,6 +2002,13 @@ func (x *Record) GetSnapshotCoversBefore() uint64 {
 	return 0
 }
 
+func (x *Record) GetJobId() string {
+	if x != nil {
+		return x.JobId
+	}
+	return ""
+}
+
 type ReadRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Group   string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -1283,7 +2029,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_api_log_proto_msgTypes[17]
+	mi := &file_api_log_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1295,7 +2041,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[17]
+	mi := &file_api_log_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1308,7 +2054,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{17}
+	return file_api_log_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReadRequest) GetGroup() string {
@@ -1374,7 +2120,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_api_log_proto_msgTypes[18]
+	mi := &file_api_log_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +2132,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[18]
+	mi := &file_api_log_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +2145,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{18}
+	return file_api_log_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReadResponse) GetGroupId() uint64 {
@@ -1452,7 +2198,7 @@ type ReadRecordRequest struct {
 
 func (x *ReadRecordRequest) Reset() {
 	*x = ReadRecordRequest{}
-	mi := &file_api_log_proto_msgTypes[19]
+	mi := &file_api_log_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +2210,7 @@ func (x *ReadRecordRequest) String() string {
 func (*ReadRecordRequest) ProtoMessage() {}
 
 func (x *ReadRecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[19]
+	mi := &file_api_log_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +2223,7 @@ func (x *ReadRecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRecordRequest.ProtoReflect.Descriptor instead.
 func (*ReadRecordRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{19}
+	return file_api_log_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReadRecordRequest) GetGroup() string {
@@ -1533,7 +2279,7 @@ type ReadRecordResponse struct {
 
 func (x *ReadRecordResponse) Reset() {
 	*x = ReadRecordResponse{}
-	mi := &file_api_log_proto_msgTypes[20]
+	mi := &file_api_log_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +2291,7 @@ func (x *ReadRecordResponse) String() string {
 func (*ReadRecordResponse) ProtoMessage() {}
 
 func (x *ReadRecordResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[20]
+	mi := &file_api_log_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +2304,7 @@ func (x *ReadRecordResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRecordResponse.ProtoReflect.Descriptor instead.
 func (*ReadRecordResponse) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{20}
+	return file_api_log_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReadRecordResponse) GetRecord() *Record {
@@ -1586,7 +2332,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_api_log_proto_msgTypes[21]
+	mi := &file_api_log_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1598,7 +2344,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[21]
+	mi := &file_api_log_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1611,7 +2357,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{21}
+	return file_api_log_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SubscribeRequest) GetAdd() []*ReadRequest {
@@ -1637,7 +2383,7 @@ type SubscribeResponse struct {
 
 func (x *SubscribeResponse) Reset() {
 	*x = SubscribeResponse{}
-	mi := &file_api_log_proto_msgTypes[22]
+	mi := &file_api_log_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1649,7 +2395,7 @@ func (x *SubscribeResponse) String() string {
 func (*SubscribeResponse) ProtoMessage() {}
 
 func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[22]
+	mi := &file_api_log_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1662,7 +2408,7 @@ func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeResponse) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{22}
+	return file_api_log_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SubscribeResponse) GetEvents() []*SubscribeEvent {
@@ -1686,7 +2432,7 @@ type SubscribeEvent struct {
 
 func (x *SubscribeEvent) Reset() {
 	*x = SubscribeEvent{}
-	mi := &file_api_log_proto_msgTypes[23]
+	mi := &file_api_log_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1698,7 +2444,7 @@ func (x *SubscribeEvent) String() string {
 func (*SubscribeEvent) ProtoMessage() {}
 
 func (x *SubscribeEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[23]
+	mi := &file_api_log_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1711,7 +2457,7 @@ func (x *SubscribeEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeEvent.ProtoReflect.Descriptor instead.
 func (*SubscribeEvent) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{23}
+	return file_api_log_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SubscribeEvent) GetGroup() string {
@@ -1762,7 +2508,7 @@ type CommandRequest struct {
 
 func (x *CommandRequest) Reset() {
 	*x = CommandRequest{}
-	mi := &file_api_log_proto_msgTypes[24]
+	mi := &file_api_log_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1774,7 +2520,7 @@ func (x *CommandRequest) String() string {
 func (*CommandRequest) ProtoMessage() {}
 
 func (x *CommandRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[24]
+	mi := &file_api_log_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1787,7 +2533,7 @@ func (x *CommandRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandRequest.ProtoReflect.Descriptor instead.
 func (*CommandRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{24}
+	return file_api_log_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CommandRequest) GetGroup() string {
@@ -1931,7 +2677,7 @@ type Skip struct {
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_api_log_proto_msgTypes[25]
+	mi := &file_api_log_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1943,7 +2689,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[25]
+	mi := &file_api_log_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1956,7 +2702,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{25}
+	return file_api_log_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Skip) GetToOffset() uint64 {
@@ -1977,7 +2723,7 @@ type Truncate struct {
 
 func (x *Truncate) Reset() {
 	*x = Truncate{}
-	mi := &file_api_log_proto_msgTypes[26]
+	mi := &file_api_log_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1989,7 +2735,7 @@ func (x *Truncate) String() string {
 func (*Truncate) ProtoMessage() {}
 
 func (x *Truncate) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[26]
+	mi := &file_api_log_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2002,7 +2748,7 @@ func (x *Truncate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Truncate.ProtoReflect.Descriptor instead.
 func (*Truncate) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{26}
+	return file_api_log_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Truncate) GetBeforeOffset() uint64 {
@@ -2036,7 +2782,7 @@ type SetCursor struct {
 
 func (x *SetCursor) Reset() {
 	*x = SetCursor{}
-	mi := &file_api_log_proto_msgTypes[27]
+	mi := &file_api_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2048,7 +2794,7 @@ func (x *SetCursor) String() string {
 func (*SetCursor) ProtoMessage() {}
 
 func (x *SetCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[27]
+	mi := &file_api_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2061,7 +2807,7 @@ func (x *SetCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCursor.ProtoReflect.Descriptor instead.
 func (*SetCursor) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{27}
+	return file_api_log_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SetCursor) GetName() string {
@@ -2101,7 +2847,7 @@ type DeleteCursor struct {
 
 func (x *DeleteCursor) Reset() {
 	*x = DeleteCursor{}
-	mi := &file_api_log_proto_msgTypes[28]
+	mi := &file_api_log_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2113,7 +2859,7 @@ func (x *DeleteCursor) String() string {
 func (*DeleteCursor) ProtoMessage() {}
 
 func (x *DeleteCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[28]
+	mi := &file_api_log_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2126,7 +2872,7 @@ func (x *DeleteCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCursor.ProtoReflect.Descriptor instead.
 func (*DeleteCursor) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{28}
+	return file_api_log_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *DeleteCursor) GetName() string {
@@ -2150,7 +2896,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_api_log_proto_msgTypes[29]
+	mi := &file_api_log_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2162,7 +2908,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[29]
+	mi := &file_api_log_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2175,7 +2921,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{29}
+	return file_api_log_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Fence) GetEpoch() uint64 {
@@ -2203,7 +2949,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_api_log_proto_msgTypes[30]
+	mi := &file_api_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2215,7 +2961,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[30]
+	mi := &file_api_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2228,7 +2974,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{30}
+	return file_api_log_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Seal) GetEpoch() uint64 {
@@ -2261,7 +3007,7 @@ type Retention struct {
 
 func (x *Retention) Reset() {
 	*x = Retention{}
-	mi := &file_api_log_proto_msgTypes[31]
+	mi := &file_api_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2273,7 +3019,7 @@ func (x *Retention) String() string {
 func (*Retention) ProtoMessage() {}
 
 func (x *Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[31]
+	mi := &file_api_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2286,7 +3032,7 @@ func (x *Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retention.ProtoReflect.Descriptor instead.
 func (*Retention) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{31}
+	return file_api_log_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Retention) GetUseClusterDefault() bool {
@@ -2335,7 +3081,7 @@ type GetGroupRequest struct {
 
 func (x *GetGroupRequest) Reset() {
 	*x = GetGroupRequest{}
-	mi := &file_api_log_proto_msgTypes[32]
+	mi := &file_api_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2347,7 +3093,7 @@ func (x *GetGroupRequest) String() string {
 func (*GetGroupRequest) ProtoMessage() {}
 
 func (x *GetGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[32]
+	mi := &file_api_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2360,7 +3106,7 @@ func (x *GetGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGroupRequest.ProtoReflect.Descriptor instead.
 func (*GetGroupRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{32}
+	return file_api_log_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetGroupRequest) GetGroup() string {
@@ -2394,7 +3140,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_api_log_proto_msgTypes[33]
+	mi := &file_api_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2406,7 +3152,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[33]
+	mi := &file_api_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2419,7 +3165,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{33}
+	return file_api_log_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Cursor) GetName() string {
@@ -2470,7 +3216,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_api_log_proto_msgTypes[34]
+	mi := &file_api_log_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2482,7 +3228,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[34]
+	mi := &file_api_log_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2495,7 +3241,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{34}
+	return file_api_log_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GroupStatus) GetGroup() string {
@@ -2661,15 +3407,39 @@ const file_api_log_proto_rawDesc = "" +
 	"\fmin_sequence\x18\x03 \x01(\x04R\vminSequence\x12+\n" +
 	"\x11previous_sequence\x18\x04 \x01(\x04R\x10previousSequence\x12\x1d\n" +
 	"\n" +
-	"min_offset\x18\x05 \x01(\x04R\tminOffset\"\x98\x02\n" +
+	"min_offset\x18\x05 \x01(\x04R\tminOffset\"\x9c\x03\n" +
 	"\rAppendOptions\x120\n" +
 	"\bproducer\x18\x01 \x01(\v2\x14.sidelog.v1.ProducerR\bproducer\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12,\n" +
 	"\x0fexpected_offset\x18\x03 \x01(\x04H\x00R\x0eexpectedOffset\x88\x01\x01\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x129\n" +
-	"\x16snapshot_covers_before\x18\x05 \x01(\x04H\x01R\x14snapshotCoversBefore\x88\x01\x01B\x12\n" +
+	"\x16snapshot_covers_before\x18\x05 \x01(\x04H\x01R\x14snapshotCoversBefore\x88\x01\x01\x12\x15\n" +
+	"\x06job_id\x18\n" +
+	" \x01(\tR\x05jobId\x127\n" +
+	"\vimport_file\x18\v \x01(\v2\x16.sidelog.v1.ImportFileR\n" +
+	"importFile\x122\n" +
+	"\x06stream\x18\f \x01(\v2\x1a.sidelog.v1.StreamPositionR\x06streamB\x12\n" +
 	"\x10_expected_offsetB\x19\n" +
-	"\x17_snapshot_covers_before\"\xc5\x01\n" +
+	"\x17_snapshot_covers_before\"\x87\x01\n" +
+	"\n" +
+	"ImportFile\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
+	"\x04copy\x18\x02 \x01(\rR\x04copy\x12\x16\n" +
+	"\x06source\x18\x03 \x01(\fR\x06source\x12\x18\n" +
+	"\aaliases\x18\x04 \x03(\fR\aaliases\x12\x1f\n" +
+	"\vshares_name\x18\x05 \x01(\bR\n" +
+	"sharesName\"m\n" +
+	"\x0eStreamPosition\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12'\n" +
+	"\x0fprevious_digest\x18\x02 \x01(\fR\x0epreviousDigest\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\"\xb6\x01\n" +
+	"\tStreamRun\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12%\n" +
+	"\x0estart_position\x18\x02 \x01(\x04R\rstartPosition\x12!\n" +
+	"\fend_position\x18\x03 \x01(\x04R\vendPosition\x12\x16\n" +
+	"\x06offset\x18\x04 \x01(\x04R\x06offset\x12\x16\n" +
+	"\x06digest\x18\x05 \x01(\fR\x06digest\x12\x19\n" +
+	"\blost_end\x18\x06 \x01(\bR\alostEnd\"\xc5\x01\n" +
 	"\rAppendRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12/\n" +
@@ -2724,7 +3494,43 @@ const file_api_log_proto_rawDesc = "" +
 	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\"_\n" +
 	"\x11LookupKeyResponse\x122\n" +
 	"\x06result\x18\x01 \x01(\v2\x1a.sidelog.v1.AppendResponseR\x06result\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\fR\x06digest\"\xbc\x02\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\"\x8b\x01\n" +
+	"\x12CheckImportRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
+	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12\x15\n" +
+	"\x06job_id\x18\x03 \x01(\tR\x05jobId\x12-\n" +
+	"\x05files\x18\x04 \x03(\v2\x17.sidelog.v1.ImportQueryR\x05files\"m\n" +
+	"\vImportQuery\x12*\n" +
+	"\x04file\x18\x01 \x01(\v2\x16.sidelog.v1.ImportFileR\x04file\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1a\n" +
+	"\bmetadata\x18\x03 \x01(\fR\bmetadata\"\x9f\x01\n" +
+	"\x13CheckImportResponse\x12-\n" +
+	"\x05files\x18\x01 \x03(\v2\x17.sidelog.v1.ImportCheckR\x05files\x12(\n" +
+	"\x10max_record_bytes\x18\x02 \x01(\x04R\x0emaxRecordBytes\x12/\n" +
+	"\x06status\x18\x03 \x01(\v2\x17.sidelog.v1.GroupStatusR\x06status\"\x87\x03\n" +
+	"\vImportCheck\x123\n" +
+	"\x05state\x18\x01 \x01(\x0e2\x1d.sidelog.v1.ImportCheck.StateR\x05state\x122\n" +
+	"\x06result\x18\x02 \x01(\v2\x1a.sidelog.v1.AppendResponseR\x06result\x121\n" +
+	"\bsaved_as\x18\x03 \x01(\v2\x16.sidelog.v1.ImportFileR\asavedAs\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\x12(\n" +
+	"\rlatest_offset\x18\x05 \x01(\x04H\x00R\flatestOffset\x88\x01\x01\"\x87\x01\n" +
+	"\x05State\x12\x11\n" +
+	"\rSTATE_MISSING\x10\x00\x12\x0f\n" +
+	"\vSTATE_SAVED\x10\x01\x12\x19\n" +
+	"\x15STATE_DIGEST_REQUIRED\x10\x02\x12\x12\n" +
+	"\x0eSTATE_CONFLICT\x10\x03\x12\x13\n" +
+	"\x0fSTATE_AMBIGUOUS\x10\x04\x12\x16\n" +
+	"\x12STATE_OTHER_SOURCE\x10\x05B\x10\n" +
+	"\x0e_latest_offset\"\x95\x01\n" +
+	"\x13LookupStreamRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
+	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12'\n" +
+	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\x12$\n" +
+	"\x0efrom_run_index\x18\x04 \x01(\x04R\ffromRunIndex\"\x99\x01\n" +
+	"\x14LookupStreamResponse\x120\n" +
+	"\blast_run\x18\x01 \x01(\v2\x15.sidelog.v1.StreamRunR\alastRun\x12)\n" +
+	"\x04runs\x18\x02 \x03(\v2\x15.sidelog.v1.StreamRunR\x04runs\x12$\n" +
+	"\x0enext_run_index\x18\x03 \x01(\x04R\fnextRunIndex\"\xd3\x02\n" +
 	"\x06Record\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1a\n" +
@@ -2738,7 +3544,9 @@ const file_api_log_proto_rawDesc = "" +
 	"\tbatch_end\x18\a \x01(\bR\bbatchEnd\x12 \n" +
 	"\ftime_unix_ms\x18\b \x01(\x03R\n" +
 	"timeUnixMs\x129\n" +
-	"\x16snapshot_covers_before\x18\t \x01(\x04H\x00R\x14snapshotCoversBefore\x88\x01\x01B\x19\n" +
+	"\x16snapshot_covers_before\x18\t \x01(\x04H\x00R\x14snapshotCoversBefore\x88\x01\x01\x12\x15\n" +
+	"\x06job_id\x18\n" +
+	" \x01(\tR\x05jobIdB\x19\n" +
 	"\x17_snapshot_covers_before\"\xf7\x01\n" +
 	"\vReadRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
@@ -2852,12 +3660,14 @@ const file_api_log_proto_rawDesc = "" +
 	"\x1buncommitted_side_file_count\x18\x15 \x01(\x04R\x18uncommittedSideFileCount*?\n" +
 	"\vConsistency\x12\x16\n" +
 	"\x12CONSISTENCY_LEADER\x10\x00\x12\x18\n" +
-	"\x14CONSISTENCY_FOLLOWER\x10\x012\xfc\x04\n" +
+	"\x14CONSISTENCY_FOLLOWER\x10\x012\x9f\x06\n" +
 	"\x03Log\x12?\n" +
 	"\x06Append\x12\x19.sidelog.v1.AppendRequest\x1a\x1a.sidelog.v1.AppendResponse\x12K\n" +
 	"\fAppendStream\x12\x1a.sidelog.v1.AppendRequests\x1a\x1b.sidelog.v1.AppendResponses(\x010\x01\x12C\n" +
 	"\x06Upload\x12\x19.sidelog.v1.UploadRequest\x1a\x1a.sidelog.v1.UploadResponse(\x010\x01\x12H\n" +
-	"\tLookupKey\x12\x1c.sidelog.v1.LookupKeyRequest\x1a\x1d.sidelog.v1.LookupKeyResponse\x129\n" +
+	"\tLookupKey\x12\x1c.sidelog.v1.LookupKeyRequest\x1a\x1d.sidelog.v1.LookupKeyResponse\x12N\n" +
+	"\vCheckImport\x12\x1e.sidelog.v1.CheckImportRequest\x1a\x1f.sidelog.v1.CheckImportResponse\x12Q\n" +
+	"\fLookupStream\x12\x1f.sidelog.v1.LookupStreamRequest\x1a .sidelog.v1.LookupStreamResponse\x129\n" +
 	"\x04Read\x12\x17.sidelog.v1.ReadRequest\x1a\x18.sidelog.v1.ReadResponse\x12M\n" +
 	"\n" +
 	"ReadRecord\x12\x1d.sidelog.v1.ReadRecordRequest\x1a\x1e.sidelog.v1.ReadRecordResponse0\x01\x12L\n" +
@@ -2877,105 +3687,130 @@ func file_api_log_proto_rawDescGZIP() []byte {
 	return file_api_log_proto_rawDescData
 }
 
-var file_api_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_log_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_api_log_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_api_log_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_api_log_proto_goTypes = []any{
-	(Consistency)(0),           // 0: sidelog.v1.Consistency
-	(*NewRecord)(nil),          // 1: sidelog.v1.NewRecord
-	(*Producer)(nil),           // 2: sidelog.v1.Producer
-	(*AppendOptions)(nil),      // 3: sidelog.v1.AppendOptions
-	(*AppendRequest)(nil),      // 4: sidelog.v1.AppendRequest
-	(*AppendResponse)(nil),     // 5: sidelog.v1.AppendResponse
-	(*AppendRequests)(nil),     // 6: sidelog.v1.AppendRequests
-	(*AppendResponses)(nil),    // 7: sidelog.v1.AppendResponses
-	(*UploadRequest)(nil),      // 8: sidelog.v1.UploadRequest
-	(*UploadHeader)(nil),       // 9: sidelog.v1.UploadHeader
-	(*UploadFinish)(nil),       // 10: sidelog.v1.UploadFinish
-	(*UploadCommit)(nil),       // 11: sidelog.v1.UploadCommit
-	(*UploadResponse)(nil),     // 12: sidelog.v1.UploadResponse
-	(*UploadReady)(nil),        // 13: sidelog.v1.UploadReady
-	(*UploadStaged)(nil),       // 14: sidelog.v1.UploadStaged
-	(*LookupKeyRequest)(nil),   // 15: sidelog.v1.LookupKeyRequest
-	(*LookupKeyResponse)(nil),  // 16: sidelog.v1.LookupKeyResponse
-	(*Record)(nil),             // 17: sidelog.v1.Record
-	(*ReadRequest)(nil),        // 18: sidelog.v1.ReadRequest
-	(*ReadResponse)(nil),       // 19: sidelog.v1.ReadResponse
-	(*ReadRecordRequest)(nil),  // 20: sidelog.v1.ReadRecordRequest
-	(*ReadRecordResponse)(nil), // 21: sidelog.v1.ReadRecordResponse
-	(*SubscribeRequest)(nil),   // 22: sidelog.v1.SubscribeRequest
-	(*SubscribeResponse)(nil),  // 23: sidelog.v1.SubscribeResponse
-	(*SubscribeEvent)(nil),     // 24: sidelog.v1.SubscribeEvent
-	(*CommandRequest)(nil),     // 25: sidelog.v1.CommandRequest
-	(*Skip)(nil),               // 26: sidelog.v1.Skip
-	(*Truncate)(nil),           // 27: sidelog.v1.Truncate
-	(*SetCursor)(nil),          // 28: sidelog.v1.SetCursor
-	(*DeleteCursor)(nil),       // 29: sidelog.v1.DeleteCursor
-	(*Fence)(nil),              // 30: sidelog.v1.Fence
-	(*Seal)(nil),               // 31: sidelog.v1.Seal
-	(*Retention)(nil),          // 32: sidelog.v1.Retention
-	(*GetGroupRequest)(nil),    // 33: sidelog.v1.GetGroupRequest
-	(*Cursor)(nil),             // 34: sidelog.v1.Cursor
-	(*GroupStatus)(nil),        // 35: sidelog.v1.GroupStatus
-	(*Error)(nil),              // 36: sidelog.v1.Error
-	(*Snapshot)(nil),           // 37: sidelog.v1.Snapshot
+	(Consistency)(0),             // 0: sidelog.v1.Consistency
+	(ImportCheck_State)(0),       // 1: sidelog.v1.ImportCheck.State
+	(*NewRecord)(nil),            // 2: sidelog.v1.NewRecord
+	(*Producer)(nil),             // 3: sidelog.v1.Producer
+	(*AppendOptions)(nil),        // 4: sidelog.v1.AppendOptions
+	(*ImportFile)(nil),           // 5: sidelog.v1.ImportFile
+	(*StreamPosition)(nil),       // 6: sidelog.v1.StreamPosition
+	(*StreamRun)(nil),            // 7: sidelog.v1.StreamRun
+	(*AppendRequest)(nil),        // 8: sidelog.v1.AppendRequest
+	(*AppendResponse)(nil),       // 9: sidelog.v1.AppendResponse
+	(*AppendRequests)(nil),       // 10: sidelog.v1.AppendRequests
+	(*AppendResponses)(nil),      // 11: sidelog.v1.AppendResponses
+	(*UploadRequest)(nil),        // 12: sidelog.v1.UploadRequest
+	(*UploadHeader)(nil),         // 13: sidelog.v1.UploadHeader
+	(*UploadFinish)(nil),         // 14: sidelog.v1.UploadFinish
+	(*UploadCommit)(nil),         // 15: sidelog.v1.UploadCommit
+	(*UploadResponse)(nil),       // 16: sidelog.v1.UploadResponse
+	(*UploadReady)(nil),          // 17: sidelog.v1.UploadReady
+	(*UploadStaged)(nil),         // 18: sidelog.v1.UploadStaged
+	(*LookupKeyRequest)(nil),     // 19: sidelog.v1.LookupKeyRequest
+	(*LookupKeyResponse)(nil),    // 20: sidelog.v1.LookupKeyResponse
+	(*CheckImportRequest)(nil),   // 21: sidelog.v1.CheckImportRequest
+	(*ImportQuery)(nil),          // 22: sidelog.v1.ImportQuery
+	(*CheckImportResponse)(nil),  // 23: sidelog.v1.CheckImportResponse
+	(*ImportCheck)(nil),          // 24: sidelog.v1.ImportCheck
+	(*LookupStreamRequest)(nil),  // 25: sidelog.v1.LookupStreamRequest
+	(*LookupStreamResponse)(nil), // 26: sidelog.v1.LookupStreamResponse
+	(*Record)(nil),               // 27: sidelog.v1.Record
+	(*ReadRequest)(nil),          // 28: sidelog.v1.ReadRequest
+	(*ReadResponse)(nil),         // 29: sidelog.v1.ReadResponse
+	(*ReadRecordRequest)(nil),    // 30: sidelog.v1.ReadRecordRequest
+	(*ReadRecordResponse)(nil),   // 31: sidelog.v1.ReadRecordResponse
+	(*SubscribeRequest)(nil),     // 32: sidelog.v1.SubscribeRequest
+	(*SubscribeResponse)(nil),    // 33: sidelog.v1.SubscribeResponse
+	(*SubscribeEvent)(nil),       // 34: sidelog.v1.SubscribeEvent
+	(*CommandRequest)(nil),       // 35: sidelog.v1.CommandRequest
+	(*Skip)(nil),                 // 36: sidelog.v1.Skip
+	(*Truncate)(nil),             // 37: sidelog.v1.Truncate
+	(*SetCursor)(nil),            // 38: sidelog.v1.SetCursor
+	(*DeleteCursor)(nil),         // 39: sidelog.v1.DeleteCursor
+	(*Fence)(nil),                // 40: sidelog.v1.Fence
+	(*Seal)(nil),                 // 41: sidelog.v1.Seal
+	(*Retention)(nil),            // 42: sidelog.v1.Retention
+	(*GetGroupRequest)(nil),      // 43: sidelog.v1.GetGroupRequest
+	(*Cursor)(nil),               // 44: sidelog.v1.Cursor
+	(*GroupStatus)(nil),          // 45: sidelog.v1.GroupStatus
+	(*Error)(nil),                // 46: sidelog.v1.Error
+	(*Snapshot)(nil),             // 47: sidelog.v1.Snapshot
 }
 var file_api_log_proto_depIdxs = []int32{
-	2,  // 0: sidelog.v1.AppendOptions.producer:type_name -> sidelog.v1.Producer
-	1,  // 1: sidelog.v1.AppendRequest.records:type_name -> sidelog.v1.NewRecord
-	3,  // 2: sidelog.v1.AppendRequest.options:type_name -> sidelog.v1.AppendOptions
-	36, // 3: sidelog.v1.AppendResponse.error:type_name -> sidelog.v1.Error
-	4,  // 4: sidelog.v1.AppendRequests.requests:type_name -> sidelog.v1.AppendRequest
-	5,  // 5: sidelog.v1.AppendResponses.responses:type_name -> sidelog.v1.AppendResponse
-	9,  // 6: sidelog.v1.UploadRequest.header:type_name -> sidelog.v1.UploadHeader
-	10, // 7: sidelog.v1.UploadRequest.finish:type_name -> sidelog.v1.UploadFinish
-	11, // 8: sidelog.v1.UploadRequest.commit:type_name -> sidelog.v1.UploadCommit
-	3,  // 9: sidelog.v1.UploadHeader.options:type_name -> sidelog.v1.AppendOptions
-	13, // 10: sidelog.v1.UploadResponse.ready:type_name -> sidelog.v1.UploadReady
-	14, // 11: sidelog.v1.UploadResponse.staged:type_name -> sidelog.v1.UploadStaged
-	5,  // 12: sidelog.v1.UploadResponse.result:type_name -> sidelog.v1.AppendResponse
-	5,  // 13: sidelog.v1.LookupKeyResponse.result:type_name -> sidelog.v1.AppendResponse
-	0,  // 14: sidelog.v1.ReadRequest.consistency:type_name -> sidelog.v1.Consistency
-	17, // 15: sidelog.v1.ReadResponse.records:type_name -> sidelog.v1.Record
-	0,  // 16: sidelog.v1.ReadRecordRequest.consistency:type_name -> sidelog.v1.Consistency
-	17, // 17: sidelog.v1.ReadRecordResponse.record:type_name -> sidelog.v1.Record
-	18, // 18: sidelog.v1.SubscribeRequest.add:type_name -> sidelog.v1.ReadRequest
-	24, // 19: sidelog.v1.SubscribeResponse.events:type_name -> sidelog.v1.SubscribeEvent
-	19, // 20: sidelog.v1.SubscribeEvent.page:type_name -> sidelog.v1.ReadResponse
-	36, // 21: sidelog.v1.SubscribeEvent.error:type_name -> sidelog.v1.Error
-	27, // 22: sidelog.v1.CommandRequest.truncate:type_name -> sidelog.v1.Truncate
-	28, // 23: sidelog.v1.CommandRequest.set_cursor:type_name -> sidelog.v1.SetCursor
-	29, // 24: sidelog.v1.CommandRequest.delete_cursor:type_name -> sidelog.v1.DeleteCursor
-	30, // 25: sidelog.v1.CommandRequest.fence:type_name -> sidelog.v1.Fence
-	31, // 26: sidelog.v1.CommandRequest.seal:type_name -> sidelog.v1.Seal
-	32, // 27: sidelog.v1.CommandRequest.set_retention:type_name -> sidelog.v1.Retention
-	26, // 28: sidelog.v1.CommandRequest.skip:type_name -> sidelog.v1.Skip
-	0,  // 29: sidelog.v1.GetGroupRequest.consistency:type_name -> sidelog.v1.Consistency
-	34, // 30: sidelog.v1.GroupStatus.cursors:type_name -> sidelog.v1.Cursor
-	37, // 31: sidelog.v1.GroupStatus.snapshot:type_name -> sidelog.v1.Snapshot
-	32, // 32: sidelog.v1.GroupStatus.retention:type_name -> sidelog.v1.Retention
-	4,  // 33: sidelog.v1.Log.Append:input_type -> sidelog.v1.AppendRequest
-	6,  // 34: sidelog.v1.Log.AppendStream:input_type -> sidelog.v1.AppendRequests
-	8,  // 35: sidelog.v1.Log.Upload:input_type -> sidelog.v1.UploadRequest
-	15, // 36: sidelog.v1.Log.LookupKey:input_type -> sidelog.v1.LookupKeyRequest
-	18, // 37: sidelog.v1.Log.Read:input_type -> sidelog.v1.ReadRequest
-	20, // 38: sidelog.v1.Log.ReadRecord:input_type -> sidelog.v1.ReadRecordRequest
-	22, // 39: sidelog.v1.Log.Subscribe:input_type -> sidelog.v1.SubscribeRequest
-	25, // 40: sidelog.v1.Log.Execute:input_type -> sidelog.v1.CommandRequest
-	33, // 41: sidelog.v1.Log.GetGroup:input_type -> sidelog.v1.GetGroupRequest
-	5,  // 42: sidelog.v1.Log.Append:output_type -> sidelog.v1.AppendResponse
-	7,  // 43: sidelog.v1.Log.AppendStream:output_type -> sidelog.v1.AppendResponses
-	12, // 44: sidelog.v1.Log.Upload:output_type -> sidelog.v1.UploadResponse
-	16, // 45: sidelog.v1.Log.LookupKey:output_type -> sidelog.v1.LookupKeyResponse
-	19, // 46: sidelog.v1.Log.Read:output_type -> sidelog.v1.ReadResponse
-	21, // 47: sidelog.v1.Log.ReadRecord:output_type -> sidelog.v1.ReadRecordResponse
-	23, // 48: sidelog.v1.Log.Subscribe:output_type -> sidelog.v1.SubscribeResponse
-	35, // 49: sidelog.v1.Log.Execute:output_type -> sidelog.v1.GroupStatus
-	35, // 50: sidelog.v1.Log.GetGroup:output_type -> sidelog.v1.GroupStatus
-	42, // [42:51] is the sub-list for method output_type
-	33, // [33:42] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	3,  // 0: sidelog.v1.AppendOptions.producer:type_name -> sidelog.v1.Producer
+	5,  // 1: sidelog.v1.AppendOptions.import_file:type_name -> sidelog.v1.ImportFile
+	6,  // 2: sidelog.v1.AppendOptions.stream:type_name -> sidelog.v1.StreamPosition
+	2,  // 3: sidelog.v1.AppendRequest.records:type_name -> sidelog.v1.NewRecord
+	4,  // 4: sidelog.v1.AppendRequest.options:type_name -> sidelog.v1.AppendOptions
+	46, // 5: sidelog.v1.AppendResponse.error:type_name -> sidelog.v1.Error
+	8,  // 6: sidelog.v1.AppendRequests.requests:type_name -> sidelog.v1.AppendRequest
+	9,  // 7: sidelog.v1.AppendResponses.responses:type_name -> sidelog.v1.AppendResponse
+	13, // 8: sidelog.v1.UploadRequest.header:type_name -> sidelog.v1.UploadHeader
+	14, // 9: sidelog.v1.UploadRequest.finish:type_name -> sidelog.v1.UploadFinish
+	15, // 10: sidelog.v1.UploadRequest.commit:type_name -> sidelog.v1.UploadCommit
+	4,  // 11: sidelog.v1.UploadHeader.options:type_name -> sidelog.v1.AppendOptions
+	17, // 12: sidelog.v1.UploadResponse.ready:type_name -> sidelog.v1.UploadReady
+	18, // 13: sidelog.v1.UploadResponse.staged:type_name -> sidelog.v1.UploadStaged
+	9,  // 14: sidelog.v1.UploadResponse.result:type_name -> sidelog.v1.AppendResponse
+	9,  // 15: sidelog.v1.LookupKeyResponse.result:type_name -> sidelog.v1.AppendResponse
+	22, // 16: sidelog.v1.CheckImportRequest.files:type_name -> sidelog.v1.ImportQuery
+	5,  // 17: sidelog.v1.ImportQuery.file:type_name -> sidelog.v1.ImportFile
+	24, // 18: sidelog.v1.CheckImportResponse.files:type_name -> sidelog.v1.ImportCheck
+	45, // 19: sidelog.v1.CheckImportResponse.status:type_name -> sidelog.v1.GroupStatus
+	1,  // 20: sidelog.v1.ImportCheck.state:type_name -> sidelog.v1.ImportCheck.State
+	9,  // 21: sidelog.v1.ImportCheck.result:type_name -> sidelog.v1.AppendResponse
+	5,  // 22: sidelog.v1.ImportCheck.saved_as:type_name -> sidelog.v1.ImportFile
+	7,  // 23: sidelog.v1.LookupStreamResponse.last_run:type_name -> sidelog.v1.StreamRun
+	7,  // 24: sidelog.v1.LookupStreamResponse.runs:type_name -> sidelog.v1.StreamRun
+	0,  // 25: sidelog.v1.ReadRequest.consistency:type_name -> sidelog.v1.Consistency
+	27, // 26: sidelog.v1.ReadResponse.records:type_name -> sidelog.v1.Record
+	0,  // 27: sidelog.v1.ReadRecordRequest.consistency:type_name -> sidelog.v1.Consistency
+	27, // 28: sidelog.v1.ReadRecordResponse.record:type_name -> sidelog.v1.Record
+	28, // 29: sidelog.v1.SubscribeRequest.add:type_name -> sidelog.v1.ReadRequest
+	34, // 30: sidelog.v1.SubscribeResponse.events:type_name -> sidelog.v1.SubscribeEvent
+	29, // 31: sidelog.v1.SubscribeEvent.page:type_name -> sidelog.v1.ReadResponse
+	46, // 32: sidelog.v1.SubscribeEvent.error:type_name -> sidelog.v1.Error
+	37, // 33: sidelog.v1.CommandRequest.truncate:type_name -> sidelog.v1.Truncate
+	38, // 34: sidelog.v1.CommandRequest.set_cursor:type_name -> sidelog.v1.SetCursor
+	39, // 35: sidelog.v1.CommandRequest.delete_cursor:type_name -> sidelog.v1.DeleteCursor
+	40, // 36: sidelog.v1.CommandRequest.fence:type_name -> sidelog.v1.Fence
+	41, // 37: sidelog.v1.CommandRequest.seal:type_name -> sidelog.v1.Seal
+	42, // 38: sidelog.v1.CommandRequest.set_retention:type_name -> sidelog.v1.Retention
+	36, // 39: sidelog.v1.CommandRequest.skip:type_name -> sidelog.v1.Skip
+	0,  // 40: sidelog.v1.GetGroupRequest.consistency:type_name -> sidelog.v1.Consistency
+	44, // 41: sidelog.v1.GroupStatus.cursors:type_name -> sidelog.v1.Cursor
+	47, // 42: sidelog.v1.GroupStatus.snapshot:type_name -> sidelog.v1.Snapshot
+	42, // 43: sidelog.v1.GroupStatus.retention:type_name -> sidelog.v1.Retention
+	8,  // 44: sidelog.v1.Log.Append:input_type -> sidelog.v1.AppendRequest
+	10, // 45: sidelog.v1.Log.AppendStream:input_type -> sidelog.v1.AppendRequests
+	12, // 46: sidelog.v1.Log.Upload:input_type -> sidelog.v1.UploadRequest
+	19, // 47: sidelog.v1.Log.LookupKey:input_type -> sidelog.v1.LookupKeyRequest
+	21, // 48: sidelog.v1.Log.CheckImport:input_type -> sidelog.v1.CheckImportRequest
+	25, // 49: sidelog.v1.Log.LookupStream:input_type -> sidelog.v1.LookupStreamRequest
+	28, // 50: sidelog.v1.Log.Read:input_type -> sidelog.v1.ReadRequest
+	30, // 51: sidelog.v1.Log.ReadRecord:input_type -> sidelog.v1.ReadRecordRequest
+	32, // 52: sidelog.v1.Log.Subscribe:input_type -> sidelog.v1.SubscribeRequest
+	35, // 53: sidelog.v1.Log.Execute:input_type -> sidelog.v1.CommandRequest
+	43, // 54: sidelog.v1.Log.GetGroup:input_type -> sidelog.v1.GetGroupRequest
+	9,  // 55: sidelog.v1.Log.Append:output_type -> sidelog.v1.AppendResponse
+	11, // 56: sidelog.v1.Log.AppendStream:output_type -> sidelog.v1.AppendResponses
+	16, // 57: sidelog.v1.Log.Upload:output_type -> sidelog.v1.UploadResponse
+	20, // 58: sidelog.v1.Log.LookupKey:output_type -> sidelog.v1.LookupKeyResponse
+	23, // 59: sidelog.v1.Log.CheckImport:output_type -> sidelog.v1.CheckImportResponse
+	26, // 60: sidelog.v1.Log.LookupStream:output_type -> sidelog.v1.LookupStreamResponse
+	29, // 61: sidelog.v1.Log.Read:output_type -> sidelog.v1.ReadResponse
+	31, // 62: sidelog.v1.Log.ReadRecord:output_type -> sidelog.v1.ReadRecordResponse
+	33, // 63: sidelog.v1.Log.Subscribe:output_type -> sidelog.v1.SubscribeResponse
+	45, // 64: sidelog.v1.Log.Execute:output_type -> sidelog.v1.GroupStatus
+	45, // 65: sidelog.v1.Log.GetGroup:output_type -> sidelog.v1.GroupStatus
+	55, // [55:66] is the sub-list for method output_type
+	44, // [44:55] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_api_log_proto_init() }
@@ -2985,20 +3820,21 @@ func file_api_log_proto_init() {
 	}
 	file_api_error_proto_init()
 	file_api_log_proto_msgTypes[2].OneofWrappers = []any{}
-	file_api_log_proto_msgTypes[7].OneofWrappers = []any{
+	file_api_log_proto_msgTypes[10].OneofWrappers = []any{
 		(*UploadRequest_Header)(nil),
 		(*UploadRequest_Data)(nil),
 		(*UploadRequest_Finish)(nil),
 		(*UploadRequest_Commit)(nil),
 	}
-	file_api_log_proto_msgTypes[8].OneofWrappers = []any{}
-	file_api_log_proto_msgTypes[11].OneofWrappers = []any{
+	file_api_log_proto_msgTypes[11].OneofWrappers = []any{}
+	file_api_log_proto_msgTypes[14].OneofWrappers = []any{
 		(*UploadResponse_Ready)(nil),
 		(*UploadResponse_Staged)(nil),
 		(*UploadResponse_Result)(nil),
 	}
-	file_api_log_proto_msgTypes[16].OneofWrappers = []any{}
-	file_api_log_proto_msgTypes[24].OneofWrappers = []any{
+	file_api_log_proto_msgTypes[22].OneofWrappers = []any{}
+	file_api_log_proto_msgTypes[25].OneofWrappers = []any{}
+	file_api_log_proto_msgTypes[33].OneofWrappers = []any{
 		(*CommandRequest_Truncate)(nil),
 		(*CommandRequest_SetCursor)(nil),
 		(*CommandRequest_DeleteCursor)(nil),
@@ -3012,8 +3848,8 @@ func file_api_log_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_log_proto_rawDesc), len(file_api_log_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   35,
+			NumEnums:      2,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

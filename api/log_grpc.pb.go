@@ -23,6 +23,8 @@ const (
 	Log_AppendStream_FullMethodName = "/sidelog.v1.Log/AppendStream"
 	Log_Upload_FullMethodName       = "/sidelog.v1.Log/Upload"
 	Log_LookupKey_FullMethodName    = "/sidelog.v1.Log/LookupKey"
+	Log_CheckImport_FullMethodName  = "/sidelog.v1.Log/CheckImport"
+	Log_LookupStream_FullMethodName = "/sidelog.v1.Log/LookupStream"
 	Log_Read_FullMethodName         = "/sidelog.v1.Log/Read"
 	Log_ReadRecord_FullMethodName   = "/sidelog.v1.Log/ReadRecord"
 	Log_Subscribe_FullMethodName    = "/sidelog.v1.Log/Subscribe"
@@ -49,6 +51,10 @@ type LogClient interface {
 	Upload(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[UploadRequest, UploadResponse], error)
 	// LookupKey finds the append that used an idempotency key.
 	LookupKey(ctx context.Context, in *LookupKeyRequest, opts ...grpc.CallOption) (*LookupKeyResponse, error)
+	// CheckImport says which files of an import are saved, missing or in conflict.
+	CheckImport(ctx context.Context, in *CheckImportRequest, opts ...grpc.CallOption) (*CheckImportResponse, error)
+	// LookupStream says how far a stream has been appended. See StreamPosition.
+	LookupStream(ctx context.Context, in *LookupStreamRequest, opts ...grpc.CallOption) (*LookupStreamResponse, error)
 	// Read returns consecutive records. Sideloaded records have no data.
 	Read(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (*ReadResponse, error)
 	// ReadRecord streams the bytes of one record of any size.
@@ -108,6 +114,26 @@ func (c *logClient) LookupKey(ctx context.Context, in *LookupKeyRequest, opts ..
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(LookupKeyResponse)
 	err := c.cc.Invoke(ctx, Log_LookupKey_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *logClient) CheckImport(ctx context.Context, in *CheckImportRequest, opts ...grpc.CallOption) (*CheckImportResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CheckImportResponse)
+	err := c.cc.Invoke(ctx, Log_CheckImport_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *logClient) LookupStream(ctx context.Context, in *LookupStreamRequest, opts ...grpc.CallOption) (*LookupStreamResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LookupStreamResponse)
+	err := c.cc.Invoke(ctx, Log_LookupStream_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -195,6 +221,10 @@ type LogServer interface {
 	Upload(grpc.BidiStreamingServer[UploadRequest, UploadResponse]) error
 	// LookupKey finds the append that used an idempotency key.
 	LookupKey(context.Context, *LookupKeyRequest) (*LookupKeyResponse, error)
+	// CheckImport says which files of an import are saved, missing or in conflict.
+	CheckImport(context.Context, *CheckImportRequest) (*CheckImportResponse, error)
+	// LookupStream says how far a stream has been appended. See StreamPosition.
+	LookupStream(context.Context, *LookupStreamRequest) (*LookupStreamResponse, error)
 	// Read returns consecutive records. Sideloaded records have no data.
 	Read(context.Context, *ReadRequest) (*ReadResponse, error)
 	// ReadRecord streams the bytes of one record of any size.
@@ -225,6 +255,12 @@ func (UnimplementedLogServer) Upload(grpc.BidiStreamingServer[UploadRequest, Upl
 }
 func (UnimplementedLogServer) LookupKey(context.Context, *LookupKeyRequest) (*LookupKeyResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method LookupKey not implemented")
+}
+func (UnimplementedLogServer) CheckImport(context.Context, *CheckImportRequest) (*CheckImportResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CheckImport not implemented")
+}
+func (UnimplementedLogServer) LookupStream(context.Context, *LookupStreamRequest) (*LookupStreamResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method LookupStream not implemented")
 }
 func (UnimplementedLogServer) Read(context.Context, *ReadRequest) (*ReadResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Read not implemented")
@@ -308,6 +344,42 @@ func _Log_LookupKey_Handler(srv interface{}, ctx context.Context, dec func(inter
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(LogServer).LookupKey(ctx, req.(*LookupKeyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Log_CheckImport_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CheckImportRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LogServer).CheckImport(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Log_CheckImport_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LogServer).CheckImport(ctx, req.(*CheckImportRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Log_LookupStream_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LookupStreamRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LogServer).LookupStream(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Log_LookupStream_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LogServer).LookupStream(ctx, req.(*LookupStreamRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -398,6 +470,14 @@ var Log_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "LookupKey",
 			Handler:    _Log_LookupKey_Handler,
+		},
+		{
+			MethodName: "CheckImport",
+			Handler:    _Log_CheckImport_Handler,
+		},
+		{
+			MethodName: "LookupStream",
+			Handler:    _Log_LookupStream_Handler,
 		},
 		{
 			MethodName: "Read",

@@ -360,8 +360,15 @@ type Batch struct {
 	// Set with key_hash: identifies the records' bytes.
 	Digest               []byte  `protobuf:"bytes,8,opt,name=digest,proto3" json:"digest,omitempty"`
 	SnapshotCoversBefore *uint64 `protobuf:"varint,9,opt,name=snapshot_covers_before,json=snapshotCoversBefore,proto3,oneof" json:"snapshot_covers_before,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The fields below need cluster version 2.
+	JobId string `protobuf:"bytes,16,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	// Set, and nonzero, with key_hash: identifies what digest does not cover.
+	MetadataHash uint64          `protobuf:"fixed64,17,opt,name=metadata_hash,json=metadataHash,proto3" json:"metadata_hash,omitempty"`
+	ImportFile   *api.ImportFile `protobuf:"bytes,18,opt,name=import_file,json=importFile,proto3" json:"import_file,omitempty"`
+	// The stream's last run, this batch included.
+	StreamRun     *api.StreamRun `protobuf:"bytes,19,opt,name=stream_run,json=streamRun,proto3" json:"stream_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
@@ -455,6 +462,34 @@ func (x *Batch) GetSnapshotCoversBefore() uint64 {
 		return *x.SnapshotCoversBefore
 	}
 	return 0
+}
+
+func (x *Batch) GetJobId() string {
+	if x != nil {
+		return x.JobId
+	}
+	return ""
+}
+
+func (x *Batch) GetMetadataHash() uint64 {
+	if x != nil {
+		return x.MetadataHash
+	}
+	return 0
+}
+
+func (x *Batch) GetImportFile() *api.ImportFile {
+	if x != nil {
+		return x.ImportFile
+	}
+	return nil
+}
+
+func (x *Batch) GetStreamRun() *api.StreamRun {
+	if x != nil {
+		return x.StreamRun
+	}
+	return nil
 }
 
 // Truncation names the part of a log to drop.
@@ -1166,8 +1201,10 @@ type GroupState struct {
 	TimeUnixMs int64 `protobuf:"varint,14,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
 	// Truncation.through_index of the command that set first_offset.
 	TruncatedIndex uint64 `protobuf:"varint,15,opt,name=truncated_index,json=truncatedIndex,proto3" json:"truncated_index,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The imported files and the streams that started on each recent day, in order.
+	PinnedCounts  []*DailyCount `protobuf:"bytes,24,rep,name=pinned_counts,json=pinnedCounts,proto3" json:"pinned_counts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupState) Reset() {
@@ -1305,6 +1342,66 @@ func (x *GroupState) GetTruncatedIndex() uint64 {
 	return 0
 }
 
+func (x *GroupState) GetPinnedCounts() []*DailyCount {
+	if x != nil {
+		return x.PinnedCounts
+	}
+	return nil
+}
+
+type DailyCount struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Days since the Unix epoch.
+	Day           int64  `protobuf:"varint,1,opt,name=day,proto3" json:"day,omitempty"`
+	Count         uint64 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DailyCount) Reset() {
+	*x = DailyCount{}
+	mi := &file_internal_pb_storage_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DailyCount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DailyCount) ProtoMessage() {}
+
+func (x *DailyCount) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_storage_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DailyCount.ProtoReflect.Descriptor instead.
+func (*DailyCount) Descriptor() ([]byte, []int) {
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *DailyCount) GetDay() int64 {
+	if x != nil {
+		return x.Day
+	}
+	return 0
+}
+
+func (x *DailyCount) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
 // Checkpoint saves a replica's progress. Later entries are applied again after a restart.
 type Checkpoint struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1319,7 +1416,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_pb_storage_proto_msgTypes[14]
+	mi := &file_internal_pb_storage_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1428,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[14]
+	mi := &file_internal_pb_storage_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1441,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{14}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Checkpoint) GetAppliedIndex() uint64 {
@@ -1370,18 +1467,24 @@ func (x *Checkpoint) GetDescriptors() []*Descriptor {
 
 // KeyRecord remembers one keyed append. result.sequence is its GroupState.key_count.
 type KeyRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	KeyHash       []byte                 `protobuf:"bytes,1,opt,name=key_hash,json=keyHash,proto3" json:"key_hash,omitempty"`
-	Digest        []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
-	Result        *AppendResult          `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
-	TimeUnixMs    int64                  `protobuf:"varint,4,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	KeyHash    []byte                 `protobuf:"bytes,1,opt,name=key_hash,json=keyHash,proto3" json:"key_hash,omitempty"`
+	Digest     []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	Result     *AppendResult          `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
+	TimeUnixMs int64                  `protobuf:"varint,4,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
+	// Batch.metadata_hash. It is 0 in a record from before cluster version 2, which may be an import's.
+	MetadataHash uint64 `protobuf:"fixed64,8,opt,name=metadata_hash,json=metadataHash,proto3" json:"metadata_hash,omitempty"`
+	// A pinned record belongs to an import or ends a stream. No number of newer keys evicts it.
+	Pinned        bool            `protobuf:"varint,9,opt,name=pinned,proto3" json:"pinned,omitempty"`
+	ImportFile    *api.ImportFile `protobuf:"bytes,10,opt,name=import_file,json=importFile,proto3" json:"import_file,omitempty"`
+	StreamRun     *api.StreamRun  `protobuf:"bytes,11,opt,name=stream_run,json=streamRun,proto3" json:"stream_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *KeyRecord) Reset() {
 	*x = KeyRecord{}
-	mi := &file_internal_pb_storage_proto_msgTypes[15]
+	mi := &file_internal_pb_storage_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1496,7 @@ func (x *KeyRecord) String() string {
 func (*KeyRecord) ProtoMessage() {}
 
 func (x *KeyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[15]
+	mi := &file_internal_pb_storage_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1509,7 @@ func (x *KeyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRecord.ProtoReflect.Descriptor instead.
 func (*KeyRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{15}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *KeyRecord) GetKeyHash() []byte {
@@ -1437,6 +1540,34 @@ func (x *KeyRecord) GetTimeUnixMs() int64 {
 	return 0
 }
 
+func (x *KeyRecord) GetMetadataHash() uint64 {
+	if x != nil {
+		return x.MetadataHash
+	}
+	return 0
+}
+
+func (x *KeyRecord) GetPinned() bool {
+	if x != nil {
+		return x.Pinned
+	}
+	return false
+}
+
+func (x *KeyRecord) GetImportFile() *api.ImportFile {
+	if x != nil {
+		return x.ImportFile
+	}
+	return nil
+}
+
+func (x *KeyRecord) GetStreamRun() *api.StreamRun {
+	if x != nil {
+		return x.StreamRun
+	}
+	return nil
+}
+
 // Snapshot is the data of a Raft snapshot.
 type Snapshot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1452,7 +1583,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_pb_storage_proto_msgTypes[16]
+	mi := &file_internal_pb_storage_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1595,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[16]
+	mi := &file_internal_pb_storage_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1608,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{16}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Snapshot) GetBase() *Position {
@@ -1540,7 +1671,7 @@ type ReplicaSummary struct {
 
 func (x *ReplicaSummary) Reset() {
 	*x = ReplicaSummary{}
-	mi := &file_internal_pb_storage_proto_msgTypes[17]
+	mi := &file_internal_pb_storage_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1552,7 +1683,7 @@ func (x *ReplicaSummary) String() string {
 func (*ReplicaSummary) ProtoMessage() {}
 
 func (x *ReplicaSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[17]
+	mi := &file_internal_pb_storage_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1565,7 +1696,7 @@ func (x *ReplicaSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaSummary.ProtoReflect.Descriptor instead.
 func (*ReplicaSummary) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{17}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReplicaSummary) GetGroup() *Descriptor {
@@ -1708,7 +1839,7 @@ type CloneRequest struct {
 
 func (x *CloneRequest) Reset() {
 	*x = CloneRequest{}
-	mi := &file_internal_pb_storage_proto_msgTypes[18]
+	mi := &file_internal_pb_storage_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1720,7 +1851,7 @@ func (x *CloneRequest) String() string {
 func (*CloneRequest) ProtoMessage() {}
 
 func (x *CloneRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[18]
+	mi := &file_internal_pb_storage_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1733,7 +1864,7 @@ func (x *CloneRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloneRequest.ProtoReflect.Descriptor instead.
 func (*CloneRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{18}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CloneRequest) GetSourceGroupId() uint64 {
@@ -1777,7 +1908,7 @@ type ReplicaCheck struct {
 
 func (x *ReplicaCheck) Reset() {
 	*x = ReplicaCheck{}
-	mi := &file_internal_pb_storage_proto_msgTypes[19]
+	mi := &file_internal_pb_storage_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1789,7 +1920,7 @@ func (x *ReplicaCheck) String() string {
 func (*ReplicaCheck) ProtoMessage() {}
 
 func (x *ReplicaCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[19]
+	mi := &file_internal_pb_storage_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1802,7 +1933,7 @@ func (x *ReplicaCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaCheck.ProtoReflect.Descriptor instead.
 func (*ReplicaCheck) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{19}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReplicaCheck) GetGroupId() uint64 {
@@ -1898,7 +2029,7 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x12'\n" +
 	"\x0fchunk_checksums\x18\x03 \x03(\x06R\x0echunkChecksums\x12\x16\n" +
-	"\x06digest\x18\x04 \x01(\fR\x06digest\"\xce\x02\n" +
+	"\x06digest\x18\x04 \x01(\fR\x06digest\"\xf9\x03\n" +
 	"\x05Batch\x12!\n" +
 	"\frecord_count\x18\x01 \x01(\rR\vrecordCount\x12\x16\n" +
 	"\x06frames\x18\x02 \x01(\fR\x06frames\x12!\n" +
@@ -1909,7 +2040,13 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\fmin_sequence\x18\x06 \x01(\x04R\vminSequence\x12\x19\n" +
 	"\bkey_hash\x18\a \x01(\fR\akeyHash\x12\x16\n" +
 	"\x06digest\x18\b \x01(\fR\x06digest\x129\n" +
-	"\x16snapshot_covers_before\x18\t \x01(\x04H\x00R\x14snapshotCoversBefore\x88\x01\x01B\x19\n" +
+	"\x16snapshot_covers_before\x18\t \x01(\x04H\x00R\x14snapshotCoversBefore\x88\x01\x01\x12\x15\n" +
+	"\x06job_id\x18\x10 \x01(\tR\x05jobId\x12#\n" +
+	"\rmetadata_hash\x18\x11 \x01(\x06R\fmetadataHash\x127\n" +
+	"\vimport_file\x18\x12 \x01(\v2\x16.sidelog.v1.ImportFileR\n" +
+	"importFile\x124\n" +
+	"\n" +
+	"stream_run\x18\x13 \x01(\v2\x15.sidelog.v1.StreamRunR\tstreamRunB\x19\n" +
 	"\x17_snapshot_covers_before\"V\n" +
 	"\n" +
 	"Truncation\x12#\n" +
@@ -1967,7 +2104,7 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"end_offset\x18\x04 \x01(\x04R\tendOffset\x12 \n" +
 	"\ftime_unix_ms\x18\x05 \x01(\x03R\n" +
 	"timeUnixMs\x128\n" +
-	"\aresults\x18\x06 \x03(\v2\x1e.sidelog.internal.AppendResultR\aresults\"\xb2\x04\n" +
+	"\aresults\x18\x06 \x03(\v2\x1e.sidelog.internal.AppendResultR\aresults\"\xf5\x04\n" +
 	"\n" +
 	"GroupState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12!\n" +
@@ -1988,18 +2125,30 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\tkey_count\x18\r \x01(\x04R\bkeyCount\x12 \n" +
 	"\ftime_unix_ms\x18\x0e \x01(\x03R\n" +
 	"timeUnixMs\x12'\n" +
-	"\x0ftruncated_index\x18\x0f \x01(\x04R\x0etruncatedIndex\"\xa5\x01\n" +
+	"\x0ftruncated_index\x18\x0f \x01(\x04R\x0etruncatedIndex\x12A\n" +
+	"\rpinned_counts\x18\x18 \x03(\v2\x1c.sidelog.internal.DailyCountR\fpinnedCounts\"4\n" +
+	"\n" +
+	"DailyCount\x12\x10\n" +
+	"\x03day\x18\x01 \x01(\x03R\x03day\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xa5\x01\n" +
 	"\n" +
 	"Checkpoint\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x122\n" +
 	"\x05state\x18\x02 \x01(\v2\x1c.sidelog.internal.GroupStateR\x05state\x12>\n" +
-	"\vdescriptors\x18\x03 \x03(\v2\x1c.sidelog.internal.DescriptorR\vdescriptors\"\x98\x01\n" +
+	"\vdescriptors\x18\x03 \x03(\v2\x1c.sidelog.internal.DescriptorR\vdescriptors\"\xc4\x02\n" +
 	"\tKeyRecord\x12\x19\n" +
 	"\bkey_hash\x18\x01 \x01(\fR\akeyHash\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x126\n" +
 	"\x06result\x18\x03 \x01(\v2\x1e.sidelog.internal.AppendResultR\x06result\x12 \n" +
 	"\ftime_unix_ms\x18\x04 \x01(\x03R\n" +
-	"timeUnixMs\"\xd3\x01\n" +
+	"timeUnixMs\x12#\n" +
+	"\rmetadata_hash\x18\b \x01(\x06R\fmetadataHash\x12\x16\n" +
+	"\x06pinned\x18\t \x01(\bR\x06pinned\x127\n" +
+	"\vimport_file\x18\n" +
+	" \x01(\v2\x16.sidelog.v1.ImportFileR\n" +
+	"importFile\x124\n" +
+	"\n" +
+	"stream_run\x18\v \x01(\v2\x15.sidelog.v1.StreamRunR\tstreamRun\"\xd3\x01\n" +
 	"\bSnapshot\x12.\n" +
 	"\x04base\x18\x01 \x01(\v2\x1a.sidelog.internal.PositionR\x04base\x122\n" +
 	"\x05group\x18\x02 \x01(\v2\x1c.sidelog.internal.DescriptorR\x05group\x122\n" +
@@ -2060,7 +2209,7 @@ func file_internal_pb_storage_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_storage_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_pb_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_pb_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_pb_storage_proto_goTypes = []any{
 	(MembershipChange_Kind)(0), // 0: sidelog.internal.MembershipChange.Kind
 	(*Member)(nil),             // 1: sidelog.internal.Member
@@ -2077,48 +2226,56 @@ var file_internal_pb_storage_proto_goTypes = []any{
 	(*AppendResult)(nil),       // 12: sidelog.internal.AppendResult
 	(*ProducerState)(nil),      // 13: sidelog.internal.ProducerState
 	(*GroupState)(nil),         // 14: sidelog.internal.GroupState
-	(*Checkpoint)(nil),         // 15: sidelog.internal.Checkpoint
-	(*KeyRecord)(nil),          // 16: sidelog.internal.KeyRecord
-	(*Snapshot)(nil),           // 17: sidelog.internal.Snapshot
-	(*ReplicaSummary)(nil),     // 18: sidelog.internal.ReplicaSummary
-	(*CloneRequest)(nil),       // 19: sidelog.internal.CloneRequest
-	(*ReplicaCheck)(nil),       // 20: sidelog.internal.ReplicaCheck
-	(*api.Cursor)(nil),         // 21: sidelog.v1.Cursor
-	(*api.Fence)(nil),          // 22: sidelog.v1.Fence
-	(*api.Retention)(nil),      // 23: sidelog.v1.Retention
-	(*api.Snapshot)(nil),       // 24: sidelog.v1.Snapshot
+	(*DailyCount)(nil),         // 15: sidelog.internal.DailyCount
+	(*Checkpoint)(nil),         // 16: sidelog.internal.Checkpoint
+	(*KeyRecord)(nil),          // 17: sidelog.internal.KeyRecord
+	(*Snapshot)(nil),           // 18: sidelog.internal.Snapshot
+	(*ReplicaSummary)(nil),     // 19: sidelog.internal.ReplicaSummary
+	(*CloneRequest)(nil),       // 20: sidelog.internal.CloneRequest
+	(*ReplicaCheck)(nil),       // 21: sidelog.internal.ReplicaCheck
+	(*api.ImportFile)(nil),     // 22: sidelog.v1.ImportFile
+	(*api.StreamRun)(nil),      // 23: sidelog.v1.StreamRun
+	(*api.Cursor)(nil),         // 24: sidelog.v1.Cursor
+	(*api.Fence)(nil),          // 25: sidelog.v1.Fence
+	(*api.Retention)(nil),      // 26: sidelog.v1.Retention
+	(*api.Snapshot)(nil),       // 27: sidelog.v1.Snapshot
 }
 var file_internal_pb_storage_proto_depIdxs = []int32{
 	1,  // 0: sidelog.internal.Descriptor.members:type_name -> sidelog.internal.Member
 	0,  // 1: sidelog.internal.MembershipChange.kind:type_name -> sidelog.internal.MembershipChange.Kind
-	6,  // 2: sidelog.internal.Command.truncate:type_name -> sidelog.internal.Truncation
-	21, // 3: sidelog.internal.Command.set_cursor:type_name -> sidelog.v1.Cursor
-	22, // 4: sidelog.internal.Command.fence:type_name -> sidelog.v1.Fence
-	23, // 5: sidelog.internal.Command.set_retention:type_name -> sidelog.v1.Retention
-	4,  // 6: sidelog.internal.Entry.payload:type_name -> sidelog.internal.Manifest
-	5,  // 7: sidelog.internal.Entry.batches:type_name -> sidelog.internal.Batch
-	7,  // 8: sidelog.internal.Entry.command:type_name -> sidelog.internal.Command
-	9,  // 9: sidelog.internal.LogState.base:type_name -> sidelog.internal.Position
-	10, // 10: sidelog.internal.LogState.term_starts:type_name -> sidelog.internal.TermStart
-	12, // 11: sidelog.internal.ProducerState.results:type_name -> sidelog.internal.AppendResult
-	21, // 12: sidelog.internal.GroupState.cursors:type_name -> sidelog.v1.Cursor
-	24, // 13: sidelog.internal.GroupState.snapshot:type_name -> sidelog.v1.Snapshot
-	23, // 14: sidelog.internal.GroupState.retention:type_name -> sidelog.v1.Retention
-	13, // 15: sidelog.internal.GroupState.producers:type_name -> sidelog.internal.ProducerState
-	14, // 16: sidelog.internal.Checkpoint.state:type_name -> sidelog.internal.GroupState
-	2,  // 17: sidelog.internal.Checkpoint.descriptors:type_name -> sidelog.internal.Descriptor
-	12, // 18: sidelog.internal.KeyRecord.result:type_name -> sidelog.internal.AppendResult
-	9,  // 19: sidelog.internal.Snapshot.base:type_name -> sidelog.internal.Position
-	2,  // 20: sidelog.internal.Snapshot.group:type_name -> sidelog.internal.Descriptor
-	14, // 21: sidelog.internal.Snapshot.state:type_name -> sidelog.internal.GroupState
-	16, // 22: sidelog.internal.Snapshot.keys:type_name -> sidelog.internal.KeyRecord
-	2,  // 23: sidelog.internal.ReplicaSummary.group:type_name -> sidelog.internal.Descriptor
-	2,  // 24: sidelog.internal.CloneRequest.group:type_name -> sidelog.internal.Descriptor
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	22, // 2: sidelog.internal.Batch.import_file:type_name -> sidelog.v1.ImportFile
+	23, // 3: sidelog.internal.Batch.stream_run:type_name -> sidelog.v1.StreamRun
+	6,  // 4: sidelog.internal.Command.truncate:type_name -> sidelog.internal.Truncation
+	24, // 5: sidelog.internal.Command.set_cursor:type_name -> sidelog.v1.Cursor
+	25, // 6: sidelog.internal.Command.fence:type_name -> sidelog.v1.Fence
+	26, // 7: sidelog.internal.Command.set_retention:type_name -> sidelog.v1.Retention
+	4,  // 8: sidelog.internal.Entry.payload:type_name -> sidelog.internal.Manifest
+	5,  // 9: sidelog.internal.Entry.batches:type_name -> sidelog.internal.Batch
+	7,  // 10: sidelog.internal.Entry.command:type_name -> sidelog.internal.Command
+	9,  // 11: sidelog.internal.LogState.base:type_name -> sidelog.internal.Position
+	10, // 12: sidelog.internal.LogState.term_starts:type_name -> sidelog.internal.TermStart
+	12, // 13: sidelog.internal.ProducerState.results:type_name -> sidelog.internal.AppendResult
+	24, // 14: sidelog.internal.GroupState.cursors:type_name -> sidelog.v1.Cursor
+	27, // 15: sidelog.internal.GroupState.snapshot:type_name -> sidelog.v1.Snapshot
+	26, // 16: sidelog.internal.GroupState.retention:type_name -> sidelog.v1.Retention
+	13, // 17: sidelog.internal.GroupState.producers:type_name -> sidelog.internal.ProducerState
+	15, // 18: sidelog.internal.GroupState.pinned_counts:type_name -> sidelog.internal.DailyCount
+	14, // 19: sidelog.internal.Checkpoint.state:type_name -> sidelog.internal.GroupState
+	2,  // 20: sidelog.internal.Checkpoint.descriptors:type_name -> sidelog.internal.Descriptor
+	12, // 21: sidelog.internal.KeyRecord.result:type_name -> sidelog.internal.AppendResult
+	22, // 22: sidelog.internal.KeyRecord.import_file:type_name -> sidelog.v1.ImportFile
+	23, // 23: sidelog.internal.KeyRecord.stream_run:type_name -> sidelog.v1.StreamRun
+	9,  // 24: sidelog.internal.Snapshot.base:type_name -> sidelog.internal.Position
+	2,  // 25: sidelog.internal.Snapshot.group:type_name -> sidelog.internal.Descriptor
+	14, // 26: sidelog.internal.Snapshot.state:type_name -> sidelog.internal.GroupState
+	17, // 27: sidelog.internal.Snapshot.keys:type_name -> sidelog.internal.KeyRecord
+	2,  // 28: sidelog.internal.ReplicaSummary.group:type_name -> sidelog.internal.Descriptor
+	2,  // 29: sidelog.internal.CloneRequest.group:type_name -> sidelog.internal.Descriptor
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_storage_proto_init() }
@@ -2136,14 +2293,14 @@ func file_internal_pb_storage_proto_init() {
 		(*Command_SetRetention)(nil),
 		(*Command_Delete)(nil),
 	}
-	file_internal_pb_storage_proto_msgTypes[18].OneofWrappers = []any{}
+	file_internal_pb_storage_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_storage_proto_rawDesc), len(file_internal_pb_storage_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,20 @@
+package pb
+
+// Clip returns what remains of the record in a log that ends at nextOffset: the
+// record itself, nil, or a changed copy.
+//
+// A stream's records are overwritten as it grows, so the state that it had at
+// nextOffset is gone. To forget the stream would let a rerun append it twice.
+func (r *KeyRecord) Clip(nextOffset uint64) *KeyRecord {
+	run := r.StreamRun
+	switch {
+	case r.Result.GetOffset() < nextOffset:
+		return r
+	case run == nil, run.Offset >= nextOffset && (!r.Pinned || run.Index == 0):
+		return nil
+	}
+	clipped := r.CloneVT()
+	clipped.StreamRun.LostEnd = true
+	clipped.StreamRun.EndPosition = run.StartPosition + nextOffset - min(run.Offset, nextOffset)
+	return clipped
+}
