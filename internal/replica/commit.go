@@ -68,7 +68,8 @@ func (r *replica) sweepLeader() {
 			f.isWoken = true // Raft's heartbeat goes to all followers.
 		} else if r.set.Host.GetStore(f.storeID).Live {
 			m := r.prepareMessage(f.replicaID)
-			m.Type, m.Commit, m.Context = &heartbeatType, &r.commit, unansweredContext
+			// I10: the follower's entries after its match index may differ from the leader's.
+			m.Type, m.Commit, m.Context = &heartbeatType, new(min(r.commit, f.match)), unansweredContext
 			r.send(m)
 		}
 	}

@@ -41,6 +41,8 @@ type peerView struct {
 	hasLostEnvelope bool
 	// isFrozen keeps the detector from changing status.
 	isFrozen bool
+	// afterRead, if set, runs after each read of status, as another goroutine could.
+	afterRead func()
 }
 
 func (n *node) getPeer(storeID uint64) *peerView {
@@ -55,8 +57,12 @@ func (n *node) GetStore(storeID uint64) replica.StoreStatus {
 		isStalled := n.isCommitting && n.c.now-n.commitStart > stallThreshold
 		return replica.StoreStatus{Live: true, Stalled: isStalled, Draining: n.isDraining, Space: n.files.GetSpaceLevel()}
 	}
-	status := n.getPeer(storeID).status
+	view := n.getPeer(storeID)
+	status := view.status
 	status.Unconfirmed = n.unconfirmedPeers[storeID]
+	if view.afterRead != nil {
+		view.afterRead()
+	}
 	return status
 }
 

@@ -1,0 +1,46 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// reconnectDuringSweep makes the leader's detector report the isolated follower as live right after its next read.
+// The leader of a settled group reads it only in the sweep.
+func (s *scenario) reconnectDuringSweep(leader, follower *node) {
+	s.runFor(suspectTimeout + time.Second)
+	leader.freezeDetector()
+	view := leader.getPeer(follower.id)
+	require.False(s.t, view.status.Live)
+	view.afterRead = func() {
+		view.status.Live, view.afterRead = true, nil
+		s.healPartitions()
+	}
+	s.waitFor(sweepInterval+time.Second, "the sweep", func() bool { return view.status.Live })
+	s.waitUntilCaughtUp(sweepInterval+stepTimeout, follower)
+}
+
+// I10: a heartbeat's commit index must not exceed the end of the follower's log.
+func TestLaggingFollowerThatReconnectsDuringSweepCatchesUp(t *testing.T) {
+	runScenario(t, 3, 3, func(_ *testing.T, s *scenario) {
+		s.isolate(s.node3)
+		s.commitAppend(s.node1)
+		s.reconnectDuringSweep(s.node1, s.node3)
+	})
+}
+
+// I10: a heartbeat's commit index must not cover entries that the leader has yet to overwrite.
+func TestFormerLeaderThatReconnectsDuringSweepAppliesNoUncommittedEntry(t *testing.T) {
+	runScenario(t, 3, 3, func(_ *testing.T, s *scenario) {
+		s.isolate(s.node1)
+		for range 3 {
+			s.startAttempt(s.node1, s.g.newOperation())
+			s.runFor(10 * time.Millisecond)
+		}
+		leader := s.waitForLeader(failoverTimeout, s.node2, s.node3)
+		s.commitAppend(leader)
+		s.reconnectDuringSweep(leader, s.node1)
+	})
+}
