@@ -56,7 +56,11 @@ func (s *Store) recordBoot() error {
 	if _, used := s.history.earlierBoots[s.config.BootID]; used {
 		return fmt.Errorf("boot ID %x was used before", s.config.BootID)
 	}
-	return s.commitBatch(nil, true)
+	write := &Write{}
+	if s.hasKeyIndex.Load() {
+		s.markKeyIndex(write)
+	}
+	return s.commitBatch([]*Write{write}, true)
 }
 
 // GetStamp returns a stamp that covers every completed commit.

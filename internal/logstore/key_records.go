@@ -12,7 +12,8 @@ import (
 )
 
 // Key records outlive truncation, and live in Pebble because their number is
-// not bounded by memory.
+// not bounded by memory. Each is stored twice: by its hash, for lookups, and
+// by its sequence in the key index, for ranges.
 
 // PutKey stores the record of an applied keyed append.
 func (l *Log) PutKey(record *pb.KeyRecord) {
@@ -22,8 +23,18 @@ func (l *Log) PutKey(record *pb.KeyRecord) {
 	}
 	l.unsavedKeys[hash] = record
 	write := l.getWrite()
-	write.setMessage(makeKeyRecordKey(l.groupID, record.KeyHash), record)
+	write.setKey(record)
 	write.keys = append(write.keys, hash)
+}
+
+func (w *Write) setKey(record *pb.KeyRecord) {
+	value := w.setMessage(makeKeyRecordKey(w.groupID, record.KeyHash), record)
+	w.add(operation{kind: operationSet, key: makeKey(prefixKeyIndex, w.groupID, record.Result.GetSequence()), value: value})
+}
+
+func (w *Write) deleteKeys() {
+	w.deleteGroupRange(prefixKey)
+	w.deleteGroupRange(prefixKeyIndex)
 }
 
 // GetKey returns the record of an applied keyed append, or nil.
@@ -65,36 +76,50 @@ func decodeKeyRecord(value []byte) (*pb.KeyRecord, error) {
 // are older than minTimeUnixMs or numbered below minSequence. Replicas need not
 // prune alike: each keeps at least the keys that the API promises.
 func (s *Store) PruneKeys(groupID, minSequence uint64, minTimeUnixMs int64, commit func(*Write) error) error {
-	const maxDeletionsPerWrite = 128
-	write := &Write{}
-	err := scan(s.db, makeGroupBounds(prefixKey, groupID), func(key, value []byte) error {
-		record, err := decodeKeyRecord(value)
-		if err != nil || (record.Result.GetSequence() >= minSequence && record.TimeUnixMs >= minTimeUnixMs) {
+	return s.DeleteKeys(groupID, func(record *pb.KeyRecord) bool {
+		return record.Result.GetSequence() < minSequence || record.TimeUnixMs < minTimeUnixMs
+	}, commit)
+}
+
+// DeleteKeys passes commit the writes that delete the group's key records for
+// which isExpired is true. It sees each record twice, in no particular order. A
+// key that a client has used again since the scan is kept.
+func (s *Store) DeleteKeys(groupID uint64, isExpired func(*pb.KeyRecord) bool, commit func(*Write) error) error {
+	for _, prefix := range []byte{prefixKey, prefixKeyIndex} {
+		err := s.updateKeys(makeGroupBounds(prefix, groupID), commit, func(key, _ []byte, record *pb.KeyRecord) *operation {
+			if !isExpired(record) {
+				return nil
+			}
+			return &operation{kind: operationDelete, key: slices.Clone(key)}
+		})
+		if err != nil {
 			return err
 		}
-		write.expiredKeys = append(write.expiredKeys, operation{key: slices.Clone(key), value: slices.Clone(value)})
-		if len(write.expiredKeys) == maxDeletionsPerWrite {
+	}
+	return nil
+}
+
+// updateKeys passes commit the operations that makeOperation returns for the key
+// records within bounds. Each takes effect only if its record is unchanged by then.
+func (s *Store) updateKeys(bounds *pebble.IterOptions, commit func(*Write) error, makeOperation func(key, value []byte, record *pb.KeyRecord) *operation) error {
+	// The committer reads each condition, which delays the writes of all groups.
+	const maxOperationsPerWrite = 128
+	write := &Write{}
+	err := scan(s.db, bounds, func(key, value []byte) error {
+		record, err := decodeKeyRecord(value)
+		if err != nil {
+			return err
+		}
+		if op := makeOperation(key, value, record); op != nil {
+			write.conditional = append(write.conditional, conditionalOperation{*op, slices.Clone(key), slices.Clone(value)})
+		}
+		if len(write.conditional) == maxOperationsPerWrite {
 			err, write = commit(write), &Write{}
 		}
 		return err
 	})
-	if err != nil || len(write.expiredKeys) == 0 {
+	if err != nil || len(write.conditional) == 0 {
 		return err
 	}
 	return commit(write)
-}
-
-// encodeExpiredKeys spares a key that a client has used again since the scan.
-// It runs before the batch's other writes, which may set the key as well.
-func (s *Store) encodeExpiredKeys(batch *pebble.Batch, write *Write) error {
-	for _, expired := range write.expiredKeys {
-		value, err := getValue(s.db, expired.key)
-		if err != nil {
-			return err
-		}
-		if bytes.Equal(value, expired.value) {
-			_ = batch.Delete(expired.key, nil)
-		}
-	}
-	return nil
 }

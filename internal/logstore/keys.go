@@ -13,6 +13,8 @@ const (
 	prefixCheckpoint = 'c' // group ID -> pb.Checkpoint
 	prefixEntry      = 'e' // group ID, index -> see appendEntryHeader
 	prefixKey        = 'k' // group ID, 16-byte key hash -> pb.KeyRecord
+	prefixStagedKeys = 'p' // group ID -> the sequence through which a snapshot's keys are stored
+	prefixKeyIndex   = 'q' // group ID, sequence -> pb.KeyRecord
 	prefixReference  = 'r' // group ID, index -> term, pb.Manifest
 	prefixState      = 's' // group ID -> pb.LogState
 	prefixTombstone  = 't' // group ID -> the highest removed replica ID

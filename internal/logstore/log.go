@@ -275,7 +275,7 @@ func (l *Log) setBase(base Position, firstOffset, skippedBytes uint64, checkpoin
 
 func (l *Log) dropAll() {
 	l.dropEntries(l.GetBase().Index+1, l.last.Index)
-	l.getWrite().deleteGroupRange(prefixKey)
+	l.getWrite().deleteKeys()
 	l.unsavedKeys = nil
 }
 

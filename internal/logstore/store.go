@@ -71,6 +71,8 @@ type Store struct {
 	db      *pebble.DB
 	failure atomic.Pointer[error]
 	history history
+	// hasKeyIndex is false until BuildKeyIndex has indexed the keys that an older binary wrote.
+	hasKeyIndex atomic.Bool
 	// batch is reused by every commit, so that its buffer grows only once.
 	batch *pebble.Batch
 	// pebbleContext ends with the first error that Pebble considers fatal.
@@ -92,6 +94,9 @@ func Open(config Config) (*Store, error) {
 	}
 	s.db, s.batch = db, db.NewBatch(pebble.WithMaxRetainedSizeBytes(maxBatchBytes))
 	err = s.loadHistory()
+	if err == nil {
+		err = s.loadKeyIndexState()
+	}
 	if err == nil && !config.ReadOnly {
 		err = s.recordBoot()
 	}

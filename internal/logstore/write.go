@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -28,8 +29,8 @@ type Write struct {
 	files    []sidestore.DurableFile
 	released []sidestore.FileName
 	keys     []KeyHash
-	// expiredKeys holds key records to delete unless their values have changed.
-	expiredKeys []operation
+	// conditional holds the changes of a background scan, which may be outdated by the time they commit.
+	conditional []conditionalOperation
 	// sizeBytes estimates the memory that the write keeps alive.
 	sizeBytes int
 	// OnDurable, if set, is called by the committing goroutine. It must not block.
@@ -53,6 +54,13 @@ type operation struct {
 	entry      *Entry
 	// first and last bound operationDeleteEntries. For operationSetReference, first indexes Write.files.
 	first, last uint64
+}
+
+// conditionalOperation is an operationSet or operationDelete that takes effect
+// only if conditionKey still has expectedValue.
+type conditionalOperation struct {
+	operation
+	conditionKey, expectedValue []byte
 }
 
 // GroupID returns the group that the write changes, or 0.
@@ -84,12 +92,14 @@ func (w *Write) add(op operation) {
 	w.sizeBytes += operationBytes + len(op.value)
 }
 
-func (w *Write) setMessage(key []byte, message interface{ MarshalVT() ([]byte, error) }) {
+// setMessage returns the encoded message.
+func (w *Write) setMessage(key []byte, message interface{ MarshalVT() ([]byte, error) }) []byte {
 	value, err := message.MarshalVT()
 	if err != nil {
 		panic(fmt.Sprintf("encode value of key %x: %v", key, err))
 	}
 	w.add(operation{kind: operationSet, key: key, value: value})
+	return value
 }
 
 func (w *Write) deleteGroupRange(prefix byte) {
@@ -157,7 +167,7 @@ func (s *Store) commitBatch(writes []*Write, advanceStamp bool) error {
 	batch := s.batch
 	batch.Reset()
 	for _, write := range writes {
-		if err := s.encodeExpiredKeys(batch, write); err != nil {
+		if err := s.encodeConditional(batch, write); err != nil {
 			return s.fail(err)
 		}
 	}
@@ -181,6 +191,23 @@ func (s *Store) commitBatch(writes []*Write, advanceStamp bool) error {
 		return s.fail(fmt.Errorf("sync main store: %w", err))
 	}
 	s.history.syncCount.Store(syncCount)
+	return nil
+}
+
+// encodeConditional runs before the batch's other writes, which may change the same keys.
+func (s *Store) encodeConditional(batch *pebble.Batch, write *Write) error {
+	for _, op := range write.conditional {
+		value, err := getValue(s.db, op.conditionKey)
+		switch {
+		case err != nil:
+			return err
+		case !bytes.Equal(value, op.expectedValue):
+		case op.kind == operationDelete:
+			_ = batch.Delete(op.key, nil)
+		default:
+			_ = batch.Set(op.key, op.value, nil)
+		}
+	}
 	return nil
 }
 

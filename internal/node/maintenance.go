@@ -22,6 +22,7 @@ func (n *Node) startMaintenance() {
 	n.runPeriodically(time.Minute, n.newKeyPruner())
 	n.runPeriodically(scrubInterval, n.newScrubber())
 	n.background.Go(n.runRepairs)
+	n.background.Go(n.buildKeyIndex)
 }
 
 // runPeriodically calls step at most once in each interval, until the node stops.

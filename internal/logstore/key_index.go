@@ -1,0 +1,109 @@
+package logstore
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/milvale/sidelog/internal/pb"
+)
+
+// The key index orders each group's key records by sequence, so that reading
+// the keys after a given one costs only those keys.
+//
+// A binary of cluster version 1 changes key records without the index, and may
+// run between two boots of this one. The index is therefore trusted only if the
+// store's previous boot marked it as complete, and is otherwise built again.
+
+// keyIndexValueName holds the ID of the last boot that had a complete index.
+const keyIndexValueName = "key-index-boot"
+
+func (s *Store) loadKeyIndexState() error {
+	value, err := s.GetValue(keyIndexValueName)
+	var markedSyncCount uint64
+	if len(value) == 8 {
+		markedSyncCount = s.history.earlierBoots[binary.BigEndian.Uint64(value)]
+	}
+	// Every boot advances the sync count, and a new store's is 0.
+	s.hasKeyIndex.Store(markedSyncCount == s.history.syncCount.Load())
+	return err
+}
+
+func (s *Store) markKeyIndex(write *Write) {
+	write.SetValue(keyIndexValueName, appendUint64s(nil, s.config.BootID))
+}
+
+// BuildKeyIndex passes commit the writes that build the key index again, unless
+// it is complete. It may run during other writes.
+func (s *Store) BuildKeyIndex(commit func(*Write) error) error {
+	if s.hasKeyIndex.Load() {
+		return nil
+	}
+	write, bounds := &Write{}, makePrefixBounds(prefixKeyIndex)
+	write.add(operation{kind: operationDeleteRange, key: bounds.LowerBound, value: bounds.UpperBound})
+	if err := commit(write); err != nil {
+		return err
+	}
+	err := s.updateKeys(makePrefixBounds(prefixKey), commit, func(key, value []byte, record *pb.KeyRecord) *operation {
+		return &operation{kind: operationSet, key: makeKey(prefixKeyIndex, getKeyPart(key, 0), record.Result.GetSequence()), value: slices.Clone(value)}
+	})
+	if err != nil {
+		return err
+	}
+	write = &Write{}
+	s.markKeyIndex(write)
+	err = commit(write)
+	s.hasKeyIndex.Store(err == nil)
+	return err
+}
+
+// VisitKeys visits the group's committed key records whose sequence is in
+// (afterSequence, throughSequence], in order, until visit returns false. Any
+// goroutine may call it, and visit may keep the record. Pruned keys leave gaps.
+// If a key expired and was used again, its later record replaces the earlier one.
+func (s *Store) VisitKeys(groupID, afterSequence, throughSequence uint64, visit func(*pb.KeyRecord) bool) error {
+	if afterSequence >= throughSequence {
+		return nil
+	}
+	if !s.hasKeyIndex.Load() {
+		return s.visitUnindexedKeys(groupID, afterSequence, throughSequence, visit)
+	}
+	return scanKeys(s.db, &pebble.IterOptions{
+		LowerBound: makeKey(prefixKeyIndex, groupID, afterSequence+1),
+		UpperBound: makeKey(prefixKeyIndex, groupID, min(throughSequence, math.MaxUint64-1)+1),
+	}, visit)
+}
+
+// visitUnindexedKeys reads all keys of the group, and sorts those in the range.
+func (s *Store) visitUnindexedKeys(groupID, afterSequence, throughSequence uint64, visit func(*pb.KeyRecord) bool) error {
+	var records []*pb.KeyRecord
+	err := scanKeys(s.db, makeGroupBounds(prefixKey, groupID), func(record *pb.KeyRecord) bool {
+		if sequence := record.Result.GetSequence(); afterSequence < sequence && sequence <= throughSequence {
+			records = append(records, record)
+		}
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	slices.SortFunc(records, func(a, b *pb.KeyRecord) int { return cmp.Compare(a.Result.GetSequence(), b.Result.GetSequence()) })
+	for _, record := range records {
+		if !visit(record) {
+			break
+		}
+	}
+	return nil
+}
+
+func scanKeys(reader pebble.Reader, bounds *pebble.IterOptions, visit func(*pb.KeyRecord) bool) error {
+	return scan(reader, bounds, func(_, value []byte) error {
+		record, err := decodeKeyRecord(value)
+		if err == nil && !visit(record) {
+			return errStopScan
+		}
+		return err
+	})
+}

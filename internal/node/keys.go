@@ -1,0 +1,59 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/logstore"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/replica"
+	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/wakeup"
+)
+
+// VisitKeys visits the local replica's key records whose sequence is in
+// (afterSequence, throughSequence], as logstore.Store.VisitKeys does. The
+// replica must have applied throughSequence: pass the KeyCount of one of its
+// views. visit must not block, so a caller that sends the records reads a page at a time.
+func (n *Node) VisitKeys(ctx context.Context, groupID, afterSequence, throughSequence uint64, visit func(*pb.KeyRecord) bool) error {
+	w := n.getWorker(groupID)
+	summary, err := call(ctx, w, func(set *replica.Set, done func(*pb.ReplicaSummary, *api.Error)) {
+		w.finishTurn() // Submits the writes of the applied keys, ahead of the barrier.
+		done(set.GetSummary(groupID))
+	})
+	if err != nil {
+		return err
+	}
+	if err := n.writer.Commit(n.ctx, logstore.NewBarrier(groupID)); err != nil {
+		return n.newStoppedError(api.Refusedf)
+	}
+	return n.visitDurableKeys(ctx, groupID, summary.ReplicaId, afterSequence, throughSequence, visit)
+}
+
+// visitDurableKeys fails if the replica was removed meanwhile, since its deleted keys would look like pruned ones.
+func (n *Node) visitDurableKeys(ctx context.Context, groupID, replicaID, afterSequence, throughSequence uint64, visit func(*pb.KeyRecord) bool) error {
+	if err := n.readStore(func() error { return n.store.VisitKeys(groupID, afterSequence, throughSequence, visit) }); err != nil {
+		return err
+	}
+	summary, err := n.GetReplica(ctx, groupID)
+	if err == nil && summary.ReplicaId != replicaID {
+		return api.Refusedf(api.Code_CODE_REPLICA_NOT_FOUND, "replica %d of group %d on %s was removed", replicaID, groupID, n.config.Address)
+	}
+	return err
+}
+
+// buildKeyIndex indexes the keys that an older binary wrote. It pauses while the disk is short of space.
+func (n *Node) buildKeyIndex() {
+	err := n.store.BuildKeyIndex(func(write *logstore.Write) error {
+		for n.files.GetSpaceLevel() >= sidestore.SpaceWritesRefused {
+			if !wakeup.Sleep(n.ctx, time.Second) {
+				return n.ctx.Err()
+			}
+		}
+		return n.writer.Commit(n.ctx, write)
+	})
+	if err != nil {
+		n.fail(err)
+	}
+}
