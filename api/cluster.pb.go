@@ -1662,6 +1662,141 @@ func (x *RecoverMetaResponse) GetUnreachable() []string {
 	return nil
 }
 
+type RevokedCertificate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The certificate's serial number in hexadecimal.
+	Serial string `protobuf:"bytes,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	// Describes the certificate to operators.
+	Name          string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokedCertificate) Reset() {
+	*x = RevokedCertificate{}
+	mi := &file_api_cluster_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokedCertificate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokedCertificate) ProtoMessage() {}
+
+func (x *RevokedCertificate) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cluster_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokedCertificate.ProtoReflect.Descriptor instead.
+func (*RevokedCertificate) Descriptor() ([]byte, []int) {
+	return file_api_cluster_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *RevokedCertificate) GetSerial() string {
+	if x != nil {
+		return x.Serial
+	}
+	return ""
+}
+
+func (x *RevokedCertificate) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type RevokedCertificates struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Ordered by serial.
+	Certificates  []*RevokedCertificate `protobuf:"bytes,1,rep,name=certificates,proto3" json:"certificates,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokedCertificates) Reset() {
+	*x = RevokedCertificates{}
+	mi := &file_api_cluster_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokedCertificates) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokedCertificates) ProtoMessage() {}
+
+func (x *RevokedCertificates) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cluster_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokedCertificates.ProtoReflect.Descriptor instead.
+func (*RevokedCertificates) Descriptor() ([]byte, []int) {
+	return file_api_cluster_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *RevokedCertificates) GetCertificates() []*RevokedCertificate {
+	if x != nil {
+		return x.Certificates
+	}
+	return nil
+}
+
+type ListRevokedCertificatesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRevokedCertificatesRequest) Reset() {
+	*x = ListRevokedCertificatesRequest{}
+	mi := &file_api_cluster_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRevokedCertificatesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRevokedCertificatesRequest) ProtoMessage() {}
+
+func (x *ListRevokedCertificatesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cluster_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRevokedCertificatesRequest.ProtoReflect.Descriptor instead.
+func (*ListRevokedCertificatesRequest) Descriptor() ([]byte, []int) {
+	return file_api_cluster_proto_rawDescGZIP(), []int{25}
+}
+
 var File_api_cluster_proto protoreflect.FileDescriptor
 
 const file_api_cluster_proto_rawDesc = "" +
@@ -1798,13 +1933,19 @@ const file_api_cluster_proto_rawDesc = "" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x1c\n" +
 	"\treachable\x18\x02 \x03(\tR\treachable\x12 \n" +
-	"\vunreachable\x18\x03 \x03(\tR\vunreachable*\x8f\x01\n" +
+	"\vunreachable\x18\x03 \x03(\tR\vunreachable\"@\n" +
+	"\x12RevokedCertificate\x12\x16\n" +
+	"\x06serial\x18\x01 \x01(\tR\x06serial\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"Y\n" +
+	"\x13RevokedCertificates\x12B\n" +
+	"\fcertificates\x18\x01 \x03(\v2\x1e.sidelog.v1.RevokedCertificateR\fcertificates\" \n" +
+	"\x1eListRevokedCertificatesRequest*\x8f\x01\n" +
 	"\tNodeState\x12\x15\n" +
 	"\x11NODE_STATE_ACTIVE\x10\x00\x12\x17\n" +
 	"\x13NODE_STATE_DRAINING\x10\x01\x12\x1e\n" +
 	"\x1aNODE_STATE_DECOMMISSIONING\x10\x02\x12\x1d\n" +
 	"\x19NODE_STATE_DECOMMISSIONED\x10\x03\x12\x13\n" +
-	"\x0fNODE_STATE_LOST\x10\x042\x98\b\n" +
+	"\x0fNODE_STATE_LOST\x10\x042\xd6\t\n" +
 	"\aCluster\x129\n" +
 	"\x04Init\x12\x17.sidelog.v1.InitRequest\x1a\x18.sidelog.v1.InitResponse\x12C\n" +
 	"\fCreateGroups\x12\x1f.sidelog.v1.CreateGroupsRequest\x1a\x12.sidelog.v1.Routes\x12N\n" +
@@ -1820,7 +1961,9 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x0fCheckSafeToStop\x12\".sidelog.v1.CheckSafeToStopRequest\x1a#.sidelog.v1.CheckSafeToStopResponse\x12?\n" +
 	"\x06Verify\x12\x19.sidelog.v1.VerifyRequest\x1a\x1a.sidelog.v1.VerifyResponse\x12Q\n" +
 	"\fRecoverGroup\x12\x1f.sidelog.v1.RecoverGroupRequest\x1a .sidelog.v1.RecoverGroupResponse\x12N\n" +
-	"\vRecoverMeta\x12\x1e.sidelog.v1.RecoverMetaRequest\x1a\x1f.sidelog.v1.RecoverMetaResponseB Z\x1egithub.com/milvale/sidelog/apib\x06proto3"
+	"\vRecoverMeta\x12\x1e.sidelog.v1.RecoverMetaRequest\x1a\x1f.sidelog.v1.RecoverMetaResponse\x12T\n" +
+	"\x11RevokeCertificate\x12\x1e.sidelog.v1.RevokedCertificate\x1a\x1f.sidelog.v1.RevokedCertificates\x12f\n" +
+	"\x17ListRevokedCertificates\x12*.sidelog.v1.ListRevokedCertificatesRequest\x1a\x1f.sidelog.v1.RevokedCertificatesB Z\x1egithub.com/milvale/sidelog/apib\x06proto3"
 
 var (
 	file_api_cluster_proto_rawDescOnce sync.Once
@@ -1835,75 +1978,83 @@ func file_api_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_api_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_api_cluster_proto_goTypes = []any{
-	(NodeState)(0),                  // 0: sidelog.v1.NodeState
-	(*InitRequest)(nil),             // 1: sidelog.v1.InitRequest
-	(*InitResponse)(nil),            // 2: sidelog.v1.InitResponse
-	(*Route)(nil),                   // 3: sidelog.v1.Route
-	(*Routes)(nil),                  // 4: sidelog.v1.Routes
-	(*CreateGroupsRequest)(nil),     // 5: sidelog.v1.CreateGroupsRequest
-	(*DeleteGroupRequest)(nil),      // 6: sidelog.v1.DeleteGroupRequest
-	(*DeleteGroupResponse)(nil),     // 7: sidelog.v1.DeleteGroupResponse
-	(*ResolveGroupsRequest)(nil),    // 8: sidelog.v1.ResolveGroupsRequest
-	(*ListGroupsRequest)(nil),       // 9: sidelog.v1.ListGroupsRequest
-	(*SetReplicaCountRequest)(nil),  // 10: sidelog.v1.SetReplicaCountRequest
-	(*GetClusterStatusRequest)(nil), // 11: sidelog.v1.GetClusterStatusRequest
-	(*ClusterStatus)(nil),           // 12: sidelog.v1.ClusterStatus
-	(*GetNodeStatusRequest)(nil),    // 13: sidelog.v1.GetNodeStatusRequest
-	(*NodeStatus)(nil),              // 14: sidelog.v1.NodeStatus
-	(*SetNodeStateRequest)(nil),     // 15: sidelog.v1.SetNodeStateRequest
-	(*CheckSafeToStopRequest)(nil),  // 16: sidelog.v1.CheckSafeToStopRequest
-	(*CheckSafeToStopResponse)(nil), // 17: sidelog.v1.CheckSafeToStopResponse
-	(*VerifyRequest)(nil),           // 18: sidelog.v1.VerifyRequest
-	(*VerifyResponse)(nil),          // 19: sidelog.v1.VerifyResponse
-	(*RecoverGroupRequest)(nil),     // 20: sidelog.v1.RecoverGroupRequest
-	(*RecoverGroupResponse)(nil),    // 21: sidelog.v1.RecoverGroupResponse
-	(*RecoverMetaRequest)(nil),      // 22: sidelog.v1.RecoverMetaRequest
-	(*RecoverMetaResponse)(nil),     // 23: sidelog.v1.RecoverMetaResponse
-	(*Error)(nil),                   // 24: sidelog.v1.Error
-	(*Retention)(nil),               // 25: sidelog.v1.Retention
+	(NodeState)(0),                         // 0: sidelog.v1.NodeState
+	(*InitRequest)(nil),                    // 1: sidelog.v1.InitRequest
+	(*InitResponse)(nil),                   // 2: sidelog.v1.InitResponse
+	(*Route)(nil),                          // 3: sidelog.v1.Route
+	(*Routes)(nil),                         // 4: sidelog.v1.Routes
+	(*CreateGroupsRequest)(nil),            // 5: sidelog.v1.CreateGroupsRequest
+	(*DeleteGroupRequest)(nil),             // 6: sidelog.v1.DeleteGroupRequest
+	(*DeleteGroupResponse)(nil),            // 7: sidelog.v1.DeleteGroupResponse
+	(*ResolveGroupsRequest)(nil),           // 8: sidelog.v1.ResolveGroupsRequest
+	(*ListGroupsRequest)(nil),              // 9: sidelog.v1.ListGroupsRequest
+	(*SetReplicaCountRequest)(nil),         // 10: sidelog.v1.SetReplicaCountRequest
+	(*GetClusterStatusRequest)(nil),        // 11: sidelog.v1.GetClusterStatusRequest
+	(*ClusterStatus)(nil),                  // 12: sidelog.v1.ClusterStatus
+	(*GetNodeStatusRequest)(nil),           // 13: sidelog.v1.GetNodeStatusRequest
+	(*NodeStatus)(nil),                     // 14: sidelog.v1.NodeStatus
+	(*SetNodeStateRequest)(nil),            // 15: sidelog.v1.SetNodeStateRequest
+	(*CheckSafeToStopRequest)(nil),         // 16: sidelog.v1.CheckSafeToStopRequest
+	(*CheckSafeToStopResponse)(nil),        // 17: sidelog.v1.CheckSafeToStopResponse
+	(*VerifyRequest)(nil),                  // 18: sidelog.v1.VerifyRequest
+	(*VerifyResponse)(nil),                 // 19: sidelog.v1.VerifyResponse
+	(*RecoverGroupRequest)(nil),            // 20: sidelog.v1.RecoverGroupRequest
+	(*RecoverGroupResponse)(nil),           // 21: sidelog.v1.RecoverGroupResponse
+	(*RecoverMetaRequest)(nil),             // 22: sidelog.v1.RecoverMetaRequest
+	(*RecoverMetaResponse)(nil),            // 23: sidelog.v1.RecoverMetaResponse
+	(*RevokedCertificate)(nil),             // 24: sidelog.v1.RevokedCertificate
+	(*RevokedCertificates)(nil),            // 25: sidelog.v1.RevokedCertificates
+	(*ListRevokedCertificatesRequest)(nil), // 26: sidelog.v1.ListRevokedCertificatesRequest
+	(*Error)(nil),                          // 27: sidelog.v1.Error
+	(*Retention)(nil),                      // 28: sidelog.v1.Retention
 }
 var file_api_cluster_proto_depIdxs = []int32{
-	24, // 0: sidelog.v1.Route.error:type_name -> sidelog.v1.Error
+	27, // 0: sidelog.v1.Route.error:type_name -> sidelog.v1.Error
 	3,  // 1: sidelog.v1.Routes.routes:type_name -> sidelog.v1.Route
 	14, // 2: sidelog.v1.ClusterStatus.nodes:type_name -> sidelog.v1.NodeStatus
-	25, // 3: sidelog.v1.ClusterStatus.default_retention:type_name -> sidelog.v1.Retention
+	28, // 3: sidelog.v1.ClusterStatus.default_retention:type_name -> sidelog.v1.Retention
 	0,  // 4: sidelog.v1.NodeStatus.state:type_name -> sidelog.v1.NodeState
 	0,  // 5: sidelog.v1.SetNodeStateRequest.state:type_name -> sidelog.v1.NodeState
-	1,  // 6: sidelog.v1.Cluster.Init:input_type -> sidelog.v1.InitRequest
-	5,  // 7: sidelog.v1.Cluster.CreateGroups:input_type -> sidelog.v1.CreateGroupsRequest
-	6,  // 8: sidelog.v1.Cluster.DeleteGroup:input_type -> sidelog.v1.DeleteGroupRequest
-	8,  // 9: sidelog.v1.Cluster.ResolveGroups:input_type -> sidelog.v1.ResolveGroupsRequest
-	9,  // 10: sidelog.v1.Cluster.ListGroups:input_type -> sidelog.v1.ListGroupsRequest
-	10, // 11: sidelog.v1.Cluster.SetReplicaCount:input_type -> sidelog.v1.SetReplicaCountRequest
-	25, // 12: sidelog.v1.Cluster.SetDefaultRetention:input_type -> sidelog.v1.Retention
-	11, // 13: sidelog.v1.Cluster.GetClusterStatus:input_type -> sidelog.v1.GetClusterStatusRequest
-	13, // 14: sidelog.v1.Cluster.GetNodeStatus:input_type -> sidelog.v1.GetNodeStatusRequest
-	15, // 15: sidelog.v1.Cluster.SetNodeState:input_type -> sidelog.v1.SetNodeStateRequest
-	16, // 16: sidelog.v1.Cluster.CheckSafeToStop:input_type -> sidelog.v1.CheckSafeToStopRequest
-	18, // 17: sidelog.v1.Cluster.Verify:input_type -> sidelog.v1.VerifyRequest
-	20, // 18: sidelog.v1.Cluster.RecoverGroup:input_type -> sidelog.v1.RecoverGroupRequest
-	22, // 19: sidelog.v1.Cluster.RecoverMeta:input_type -> sidelog.v1.RecoverMetaRequest
-	2,  // 20: sidelog.v1.Cluster.Init:output_type -> sidelog.v1.InitResponse
-	4,  // 21: sidelog.v1.Cluster.CreateGroups:output_type -> sidelog.v1.Routes
-	7,  // 22: sidelog.v1.Cluster.DeleteGroup:output_type -> sidelog.v1.DeleteGroupResponse
-	4,  // 23: sidelog.v1.Cluster.ResolveGroups:output_type -> sidelog.v1.Routes
-	4,  // 24: sidelog.v1.Cluster.ListGroups:output_type -> sidelog.v1.Routes
-	3,  // 25: sidelog.v1.Cluster.SetReplicaCount:output_type -> sidelog.v1.Route
-	25, // 26: sidelog.v1.Cluster.SetDefaultRetention:output_type -> sidelog.v1.Retention
-	12, // 27: sidelog.v1.Cluster.GetClusterStatus:output_type -> sidelog.v1.ClusterStatus
-	14, // 28: sidelog.v1.Cluster.GetNodeStatus:output_type -> sidelog.v1.NodeStatus
-	14, // 29: sidelog.v1.Cluster.SetNodeState:output_type -> sidelog.v1.NodeStatus
-	17, // 30: sidelog.v1.Cluster.CheckSafeToStop:output_type -> sidelog.v1.CheckSafeToStopResponse
-	19, // 31: sidelog.v1.Cluster.Verify:output_type -> sidelog.v1.VerifyResponse
-	21, // 32: sidelog.v1.Cluster.RecoverGroup:output_type -> sidelog.v1.RecoverGroupResponse
-	23, // 33: sidelog.v1.Cluster.RecoverMeta:output_type -> sidelog.v1.RecoverMetaResponse
-	20, // [20:34] is the sub-list for method output_type
-	6,  // [6:20] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	24, // 6: sidelog.v1.RevokedCertificates.certificates:type_name -> sidelog.v1.RevokedCertificate
+	1,  // 7: sidelog.v1.Cluster.Init:input_type -> sidelog.v1.InitRequest
+	5,  // 8: sidelog.v1.Cluster.CreateGroups:input_type -> sidelog.v1.CreateGroupsRequest
+	6,  // 9: sidelog.v1.Cluster.DeleteGroup:input_type -> sidelog.v1.DeleteGroupRequest
+	8,  // 10: sidelog.v1.Cluster.ResolveGroups:input_type -> sidelog.v1.ResolveGroupsRequest
+	9,  // 11: sidelog.v1.Cluster.ListGroups:input_type -> sidelog.v1.ListGroupsRequest
+	10, // 12: sidelog.v1.Cluster.SetReplicaCount:input_type -> sidelog.v1.SetReplicaCountRequest
+	28, // 13: sidelog.v1.Cluster.SetDefaultRetention:input_type -> sidelog.v1.Retention
+	11, // 14: sidelog.v1.Cluster.GetClusterStatus:input_type -> sidelog.v1.GetClusterStatusRequest
+	13, // 15: sidelog.v1.Cluster.GetNodeStatus:input_type -> sidelog.v1.GetNodeStatusRequest
+	15, // 16: sidelog.v1.Cluster.SetNodeState:input_type -> sidelog.v1.SetNodeStateRequest
+	16, // 17: sidelog.v1.Cluster.CheckSafeToStop:input_type -> sidelog.v1.CheckSafeToStopRequest
+	18, // 18: sidelog.v1.Cluster.Verify:input_type -> sidelog.v1.VerifyRequest
+	20, // 19: sidelog.v1.Cluster.RecoverGroup:input_type -> sidelog.v1.RecoverGroupRequest
+	22, // 20: sidelog.v1.Cluster.RecoverMeta:input_type -> sidelog.v1.RecoverMetaRequest
+	24, // 21: sidelog.v1.Cluster.RevokeCertificate:input_type -> sidelog.v1.RevokedCertificate
+	26, // 22: sidelog.v1.Cluster.ListRevokedCertificates:input_type -> sidelog.v1.ListRevokedCertificatesRequest
+	2,  // 23: sidelog.v1.Cluster.Init:output_type -> sidelog.v1.InitResponse
+	4,  // 24: sidelog.v1.Cluster.CreateGroups:output_type -> sidelog.v1.Routes
+	7,  // 25: sidelog.v1.Cluster.DeleteGroup:output_type -> sidelog.v1.DeleteGroupResponse
+	4,  // 26: sidelog.v1.Cluster.ResolveGroups:output_type -> sidelog.v1.Routes
+	4,  // 27: sidelog.v1.Cluster.ListGroups:output_type -> sidelog.v1.Routes
+	3,  // 28: sidelog.v1.Cluster.SetReplicaCount:output_type -> sidelog.v1.Route
+	28, // 29: sidelog.v1.Cluster.SetDefaultRetention:output_type -> sidelog.v1.Retention
+	12, // 30: sidelog.v1.Cluster.GetClusterStatus:output_type -> sidelog.v1.ClusterStatus
+	14, // 31: sidelog.v1.Cluster.GetNodeStatus:output_type -> sidelog.v1.NodeStatus
+	14, // 32: sidelog.v1.Cluster.SetNodeState:output_type -> sidelog.v1.NodeStatus
+	17, // 33: sidelog.v1.Cluster.CheckSafeToStop:output_type -> sidelog.v1.CheckSafeToStopResponse
+	19, // 34: sidelog.v1.Cluster.Verify:output_type -> sidelog.v1.VerifyResponse
+	21, // 35: sidelog.v1.Cluster.RecoverGroup:output_type -> sidelog.v1.RecoverGroupResponse
+	23, // 36: sidelog.v1.Cluster.RecoverMeta:output_type -> sidelog.v1.RecoverMetaResponse
+	25, // 37: sidelog.v1.Cluster.RevokeCertificate:output_type -> sidelog.v1.RevokedCertificates
+	25, // 38: sidelog.v1.Cluster.ListRevokedCertificates:output_type -> sidelog.v1.RevokedCertificates
+	23, // [23:39] is the sub-list for method output_type
+	7,  // [7:23] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_api_cluster_proto_init() }
@@ -1920,7 +2071,7 @@ func file_api_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cluster_proto_rawDesc), len(file_api_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,20 +19,22 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Cluster_Init_FullMethodName                = "/sidelog.v1.Cluster/Init"
-	Cluster_CreateGroups_FullMethodName        = "/sidelog.v1.Cluster/CreateGroups"
-	Cluster_DeleteGroup_FullMethodName         = "/sidelog.v1.Cluster/DeleteGroup"
-	Cluster_ResolveGroups_FullMethodName       = "/sidelog.v1.Cluster/ResolveGroups"
-	Cluster_ListGroups_FullMethodName          = "/sidelog.v1.Cluster/ListGroups"
-	Cluster_SetReplicaCount_FullMethodName     = "/sidelog.v1.Cluster/SetReplicaCount"
-	Cluster_SetDefaultRetention_FullMethodName = "/sidelog.v1.Cluster/SetDefaultRetention"
-	Cluster_GetClusterStatus_FullMethodName    = "/sidelog.v1.Cluster/GetClusterStatus"
-	Cluster_GetNodeStatus_FullMethodName       = "/sidelog.v1.Cluster/GetNodeStatus"
-	Cluster_SetNodeState_FullMethodName        = "/sidelog.v1.Cluster/SetNodeState"
-	Cluster_CheckSafeToStop_FullMethodName     = "/sidelog.v1.Cluster/CheckSafeToStop"
-	Cluster_Verify_FullMethodName              = "/sidelog.v1.Cluster/Verify"
-	Cluster_RecoverGroup_FullMethodName        = "/sidelog.v1.Cluster/RecoverGroup"
-	Cluster_RecoverMeta_FullMethodName         = "/sidelog.v1.Cluster/RecoverMeta"
+	Cluster_Init_FullMethodName                    = "/sidelog.v1.Cluster/Init"
+	Cluster_CreateGroups_FullMethodName            = "/sidelog.v1.Cluster/CreateGroups"
+	Cluster_DeleteGroup_FullMethodName             = "/sidelog.v1.Cluster/DeleteGroup"
+	Cluster_ResolveGroups_FullMethodName           = "/sidelog.v1.Cluster/ResolveGroups"
+	Cluster_ListGroups_FullMethodName              = "/sidelog.v1.Cluster/ListGroups"
+	Cluster_SetReplicaCount_FullMethodName         = "/sidelog.v1.Cluster/SetReplicaCount"
+	Cluster_SetDefaultRetention_FullMethodName     = "/sidelog.v1.Cluster/SetDefaultRetention"
+	Cluster_GetClusterStatus_FullMethodName        = "/sidelog.v1.Cluster/GetClusterStatus"
+	Cluster_GetNodeStatus_FullMethodName           = "/sidelog.v1.Cluster/GetNodeStatus"
+	Cluster_SetNodeState_FullMethodName            = "/sidelog.v1.Cluster/SetNodeState"
+	Cluster_CheckSafeToStop_FullMethodName         = "/sidelog.v1.Cluster/CheckSafeToStop"
+	Cluster_Verify_FullMethodName                  = "/sidelog.v1.Cluster/Verify"
+	Cluster_RecoverGroup_FullMethodName            = "/sidelog.v1.Cluster/RecoverGroup"
+	Cluster_RecoverMeta_FullMethodName             = "/sidelog.v1.Cluster/RecoverMeta"
+	Cluster_RevokeCertificate_FullMethodName       = "/sidelog.v1.Cluster/RevokeCertificate"
+	Cluster_ListRevokedCertificates_FullMethodName = "/sidelog.v1.Cluster/ListRevokedCertificates"
 )
 
 // ClusterClient is the client API for Cluster service.
@@ -67,6 +69,10 @@ type ClusterClient interface {
 	// RecoverMeta replaces a meta group that has lost its majority with one that
 	// is rebuilt from the nodes. It fails with CODE_CONFLICT if a majority is reachable.
 	RecoverMeta(ctx context.Context, in *RecoverMetaRequest, opts ...grpc.CallOption) (*RecoverMetaResponse, error)
+	// RevokeCertificate makes every node refuse a certificate for good. It returns
+	// the whole list once every live node enforces it.
+	RevokeCertificate(ctx context.Context, in *RevokedCertificate, opts ...grpc.CallOption) (*RevokedCertificates, error)
+	ListRevokedCertificates(ctx context.Context, in *ListRevokedCertificatesRequest, opts ...grpc.CallOption) (*RevokedCertificates, error)
 }
 
 type clusterClient struct {
@@ -217,6 +223,26 @@ func (c *clusterClient) RecoverMeta(ctx context.Context, in *RecoverMetaRequest,
 	return out, nil
 }
 
+func (c *clusterClient) RevokeCertificate(ctx context.Context, in *RevokedCertificate, opts ...grpc.CallOption) (*RevokedCertificates, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RevokedCertificates)
+	err := c.cc.Invoke(ctx, Cluster_RevokeCertificate_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterClient) ListRevokedCertificates(ctx context.Context, in *ListRevokedCertificatesRequest, opts ...grpc.CallOption) (*RevokedCertificates, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RevokedCertificates)
+	err := c.cc.Invoke(ctx, Cluster_ListRevokedCertificates_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ClusterServer is the server API for Cluster service.
 // All implementations must embed UnimplementedClusterServer
 // for forward compatibility.
@@ -249,6 +275,10 @@ type ClusterServer interface {
 	// RecoverMeta replaces a meta group that has lost its majority with one that
 	// is rebuilt from the nodes. It fails with CODE_CONFLICT if a majority is reachable.
 	RecoverMeta(context.Context, *RecoverMetaRequest) (*RecoverMetaResponse, error)
+	// RevokeCertificate makes every node refuse a certificate for good. It returns
+	// the whole list once every live node enforces it.
+	RevokeCertificate(context.Context, *RevokedCertificate) (*RevokedCertificates, error)
+	ListRevokedCertificates(context.Context, *ListRevokedCertificatesRequest) (*RevokedCertificates, error)
 	mustEmbedUnimplementedClusterServer()
 }
 
@@ -300,6 +330,12 @@ func (UnimplementedClusterServer) RecoverGroup(context.Context, *RecoverGroupReq
 }
 func (UnimplementedClusterServer) RecoverMeta(context.Context, *RecoverMetaRequest) (*RecoverMetaResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RecoverMeta not implemented")
+}
+func (UnimplementedClusterServer) RevokeCertificate(context.Context, *RevokedCertificate) (*RevokedCertificates, error) {
+	return nil, status.Error(codes.Unimplemented, "method RevokeCertificate not implemented")
+}
+func (UnimplementedClusterServer) ListRevokedCertificates(context.Context, *ListRevokedCertificatesRequest) (*RevokedCertificates, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListRevokedCertificates not implemented")
 }
 func (UnimplementedClusterServer) mustEmbedUnimplementedClusterServer() {}
 func (UnimplementedClusterServer) testEmbeddedByValue()                 {}
@@ -574,6 +610,42 @@ func _Cluster_RecoverMeta_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Cluster_RevokeCertificate_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RevokedCertificate)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).RevokeCertificate(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_RevokeCertificate_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).RevokeCertificate(ctx, req.(*RevokedCertificate))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Cluster_ListRevokedCertificates_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListRevokedCertificatesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).ListRevokedCertificates(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_ListRevokedCertificates_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).ListRevokedCertificates(ctx, req.(*ListRevokedCertificatesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Cluster_ServiceDesc is the grpc.ServiceDesc for Cluster service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -636,6 +708,14 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RecoverMeta",
 			Handler:    _Cluster_RecoverMeta_Handler,
+		},
+		{
+			MethodName: "RevokeCertificate",
+			Handler:    _Cluster_RevokeCertificate_Handler,
+		},
+		{
+			MethodName: "ListRevokedCertificates",
+			Handler:    _Cluster_ListRevokedCertificates_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

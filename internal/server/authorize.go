@@ -42,6 +42,9 @@ var rules = map[string]rule{
 	api.Cluster_SetNodeState_FullMethodName:        requireOnCluster(security.RoleAdmin),
 	api.Cluster_CheckSafeToStop_FullMethodName:     requireOnCluster(security.RoleAdmin),
 
+	api.Cluster_RevokeCertificate_FullMethodName:       requireOnCluster(security.RoleAdmin),
+	api.Cluster_ListRevokedCertificates_FullMethodName: requireOnCluster(security.RoleAdmin),
+
 	grpc_health_v1.Health_Check_FullMethodName:                                   allowEveryone,
 	grpc_health_v1.Health_List_FullMethodName:                                    allowEveryone,
 	grpc_health_v1.Health_Watch_FullMethodName:                                   requireAnywhere(security.RoleRead),

@@ -245,8 +245,10 @@ type Mutation struct {
 	// Both only rise; see pb.ClusterVersion1.
 	RequiredVersion uint32 `protobuf:"varint,6,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
 	ClusterVersion  uint32 `protobuf:"varint,7,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Added to the earlier ones.
+	RevokedCertificates []*api.RevokedCertificate `protobuf:"bytes,8,rep,name=revoked_certificates,json=revokedCertificates,proto3" json:"revoked_certificates,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Mutation) Reset() {
@@ -326,6 +328,13 @@ func (x *Mutation) GetClusterVersion() uint32 {
 		return x.ClusterVersion
 	}
 	return 0
+}
+
+func (x *Mutation) GetRevokedCertificates() []*api.RevokedCertificate {
+	if x != nil {
+		return x.RevokedCertificates
+	}
+	return nil
 }
 
 // Recipient guards against an address that another store has taken over.
@@ -500,9 +509,10 @@ type Identity struct {
 	ClusterVersion   uint32 `protobuf:"varint,13,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	SupportedVersion uint32 `protobuf:"varint,14,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
 	// Random for each start. It tells apart two copies of one store.
-	InstanceId    uint64 `protobuf:"fixed64,15,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	InstanceId          uint64                    `protobuf:"fixed64,15,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
+	RevokedCertificates []*api.RevokedCertificate `protobuf:"bytes,16,rep,name=revoked_certificates,json=revokedCertificates,proto3" json:"revoked_certificates,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Identity) Reset() {
@@ -640,6 +650,13 @@ func (x *Identity) GetInstanceId() uint64 {
 	return 0
 }
 
+func (x *Identity) GetRevokedCertificates() []*api.RevokedCertificate {
+	if x != nil {
+		return x.RevokedCertificates
+	}
+	return nil
+}
+
 type ReplicaReport struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Replica *pb.ReplicaSummary     `protobuf:"bytes,1,opt,name=replica,proto3" json:"replica,omitempty"`
@@ -710,8 +727,11 @@ type ReportRequest struct {
 	InstanceId uint64 `protobuf:"fixed64,8,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
 	// In a session's first request: the groups of earlier generations that the store knows to be deleted.
 	DeletedGroupIds []uint64 `protobuf:"varint,9,rep,packed,name=deleted_group_ids,json=deletedGroupIds,proto3" json:"deleted_group_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// In a session's first request: the certificates that the node refuses.
+	RevokedCertificates     []*api.RevokedCertificate `protobuf:"bytes,10,rep,name=revoked_certificates,json=revokedCertificates,proto3" json:"revoked_certificates,omitempty"`
+	RevokedCertificateCount uint32                    `protobuf:"varint,11,opt,name=revoked_certificate_count,json=revokedCertificateCount,proto3" json:"revoked_certificate_count,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *ReportRequest) Reset() {
@@ -807,6 +827,20 @@ func (x *ReportRequest) GetDeletedGroupIds() []uint64 {
 	return nil
 }
 
+func (x *ReportRequest) GetRevokedCertificates() []*api.RevokedCertificate {
+	if x != nil {
+		return x.RevokedCertificates
+	}
+	return nil
+}
+
+func (x *ReportRequest) GetRevokedCertificateCount() uint32 {
+	if x != nil {
+		return x.RevokedCertificateCount
+	}
+	return 0
+}
+
 // Discard permits a node to delete the files of a former store.
 type Discard struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -877,8 +911,10 @@ type ReportResponse struct {
 	ClusterVersion  uint32 `protobuf:"varint,10,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// The reported groups that have lost the name under which the store holds them.
 	RevokedGroupIds []uint64 `protobuf:"varint,11,rep,packed,name=revoked_group_ids,json=revokedGroupIds,proto3" json:"revoked_group_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The whole list, unless it has the request's revoked_certificate_count.
+	RevokedCertificates []*api.RevokedCertificate `protobuf:"bytes,12,rep,name=revoked_certificates,json=revokedCertificates,proto3" json:"revoked_certificates,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ReportResponse) Reset() {
@@ -984,6 +1020,13 @@ func (x *ReportResponse) GetClusterVersion() uint32 {
 func (x *ReportResponse) GetRevokedGroupIds() []uint64 {
 	if x != nil {
 		return x.RevokedGroupIds
+	}
+	return nil
+}
+
+func (x *ReportResponse) GetRevokedCertificates() []*api.RevokedCertificate {
+	if x != nil {
+		return x.RevokedCertificates
 	}
 	return nil
 }
@@ -1797,7 +1840,7 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\fsuccessor_id\x18\x06 \x01(\x06R\vsuccessorId\"g\n" +
 	"\x05Group\x124\n" +
 	"\x06config\x18\x01 \x01(\v2\x1c.sidelog.internal.DescriptorR\x06config\x12(\n" +
-	"\x10target_store_ids\x18\x02 \x03(\x06R\x0etargetStoreIds\"\xd4\x02\n" +
+	"\x10target_store_ids\x18\x02 \x03(\x06R\x0etargetStoreIds\"\xa7\x03\n" +
 	"\bMutation\x12/\n" +
 	"\x06stores\x18\x01 \x03(\v2\x17.sidelog.internal.StoreR\x06stores\x12*\n" +
 	"\x11deleted_group_ids\x18\x02 \x03(\x04R\x0fdeletedGroupIds\x12/\n" +
@@ -1805,7 +1848,8 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\rnext_group_id\x18\x04 \x01(\x04R\vnextGroupId\x12B\n" +
 	"\x11default_retention\x18\x05 \x01(\v2\x15.sidelog.v1.RetentionR\x10defaultRetention\x12)\n" +
 	"\x10required_version\x18\x06 \x01(\rR\x0frequiredVersion\x12'\n" +
-	"\x0fcluster_version\x18\a \x01(\rR\x0eclusterVersion\"E\n" +
+	"\x0fcluster_version\x18\a \x01(\rR\x0eclusterVersion\x12Q\n" +
+	"\x14revoked_certificates\x18\b \x03(\v2\x1e.sidelog.v1.RevokedCertificateR\x13revokedCertificates\"E\n" +
 	"\tRecipient\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x19\n" +
@@ -1819,7 +1863,7 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"isRecovery\x12\x19\n" +
 	"\bstore_id\x18\x05 \x01(\x06R\astoreId\x12\x18\n" +
 	"\aaddress\x18\x06 \x01(\tR\aaddress\x12\x18\n" +
-	"\aleading\x18\a \x01(\bR\aleading\"\xbb\x06\n" +
+	"\aleading\x18\a \x01(\bR\aleading\"\x8e\a\n" +
 	"\bIdentity\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x19\n" +
@@ -1838,7 +1882,8 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\r \x01(\rR\x0eclusterVersion\x12+\n" +
 	"\x11supported_version\x18\x0e \x01(\rR\x10supportedVersion\x12\x1f\n" +
 	"\vinstance_id\x18\x0f \x01(\x06R\n" +
-	"instanceId\x1aC\n" +
+	"instanceId\x12Q\n" +
+	"\x14revoked_certificates\x18\x10 \x03(\v2\x1e.sidelog.v1.RevokedCertificateR\x13revokedCertificates\x1aC\n" +
 	"\x15FounderAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aA\n" +
@@ -1847,7 +1892,7 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"_\n" +
 	"\rReplicaReport\x12:\n" +
 	"\areplica\x18\x01 \x01(\v2 .sidelog.internal.ReplicaSummaryR\areplica\x12\x12\n" +
-	"\x04load\x18\x02 \x01(\x04R\x04load\"\xf6\x02\n" +
+	"\x04load\x18\x02 \x01(\x04R\x04load\"\x85\x04\n" +
 	"\rReportRequest\x12.\n" +
 	"\x06status\x18\x01 \x01(\v2\x16.sidelog.v1.NodeStatusR\x06status\x12\x1d\n" +
 	"\n" +
@@ -1859,10 +1904,13 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x10former_store_ids\x18\a \x03(\x06R\x0eformerStoreIds\x12\x1f\n" +
 	"\vinstance_id\x18\b \x01(\x06R\n" +
 	"instanceId\x12*\n" +
-	"\x11deleted_group_ids\x18\t \x03(\x04R\x0fdeletedGroupIds\"J\n" +
+	"\x11deleted_group_ids\x18\t \x03(\x04R\x0fdeletedGroupIds\x12Q\n" +
+	"\x14revoked_certificates\x18\n" +
+	" \x03(\v2\x1e.sidelog.v1.RevokedCertificateR\x13revokedCertificates\x12:\n" +
+	"\x19revoked_certificate_count\x18\v \x01(\rR\x17revokedCertificateCount\"J\n" +
 	"\aDiscard\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12$\n" +
-	"\x0ekeep_group_ids\x18\x02 \x03(\x04R\fkeepGroupIds\"\xe9\x04\n" +
+	"\x0ekeep_group_ids\x18\x02 \x03(\x04R\fkeepGroupIds\"\xbc\x05\n" +
 	"\x0eReportResponse\x12'\n" +
 	"\x0fsession_expired\x18\x01 \x01(\bR\x0esessionExpired\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.sidelog.v1.NodeStateR\x05state\x12+\n" +
@@ -1875,7 +1923,8 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x10required_version\x18\t \x01(\rR\x0frequiredVersion\x12'\n" +
 	"\x0fcluster_version\x18\n" +
 	" \x01(\rR\x0eclusterVersion\x12*\n" +
-	"\x11revoked_group_ids\x18\v \x03(\x04R\x0frevokedGroupIds\x1a<\n" +
+	"\x11revoked_group_ids\x18\v \x03(\x04R\x0frevokedGroupIds\x12Q\n" +
+	"\x14revoked_certificates\x18\f \x03(\v2\x1e.sidelog.v1.RevokedCertificateR\x13revokedCertificates\x1a<\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb9\x03\n" +
@@ -1969,46 +2018,47 @@ func file_internal_placement_metapb_meta_proto_rawDescGZIP() []byte {
 var file_internal_placement_metapb_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_placement_metapb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_placement_metapb_meta_proto_goTypes = []any{
-	(Action_Kind)(0),              // 0: sidelog.internal.Action.Kind
-	(*Store)(nil),                 // 1: sidelog.internal.Store
-	(*Group)(nil),                 // 2: sidelog.internal.Group
-	(*Mutation)(nil),              // 3: sidelog.internal.Mutation
-	(*Recipient)(nil),             // 4: sidelog.internal.Recipient
-	(*ProbeRequest)(nil),          // 5: sidelog.internal.ProbeRequest
-	(*Identity)(nil),              // 6: sidelog.internal.Identity
-	(*ReplicaReport)(nil),         // 7: sidelog.internal.ReplicaReport
-	(*ReportRequest)(nil),         // 8: sidelog.internal.ReportRequest
-	(*Discard)(nil),               // 9: sidelog.internal.Discard
-	(*ReportResponse)(nil),        // 10: sidelog.internal.ReportResponse
-	(*Action)(nil),                // 11: sidelog.internal.Action
-	(*ActionResult)(nil),          // 12: sidelog.internal.ActionResult
-	(*RunActionsRequest)(nil),     // 13: sidelog.internal.RunActionsRequest
-	(*RunActionsResponse)(nil),    // 14: sidelog.internal.RunActionsResponse
-	(*ResolveLocallyRequest)(nil), // 15: sidelog.internal.ResolveLocallyRequest
-	(*ListReplicasRequest)(nil),   // 16: sidelog.internal.ListReplicasRequest
-	(*ListReplicasResponse)(nil),  // 17: sidelog.internal.ListReplicasResponse
-	(*IndexRange)(nil),            // 18: sidelog.internal.IndexRange
-	(*CheckReplicasRequest)(nil),  // 19: sidelog.internal.CheckReplicasRequest
-	(*CheckResult)(nil),           // 20: sidelog.internal.CheckResult
-	(*CheckReplicasResponse)(nil), // 21: sidelog.internal.CheckReplicasResponse
-	(*FindOrphansResponse)(nil),   // 22: sidelog.internal.FindOrphansResponse
-	(*RevokeNamesRequest)(nil),    // 23: sidelog.internal.RevokeNamesRequest
-	(*RevokeNamesResponse)(nil),   // 24: sidelog.internal.RevokeNamesResponse
-	(*CloneReplicaRequest)(nil),   // 25: sidelog.internal.CloneReplicaRequest
-	nil,                           // 26: sidelog.internal.Identity.FounderAddressesEntry
-	nil,                           // 27: sidelog.internal.Identity.KnownAddressesEntry
-	nil,                           // 28: sidelog.internal.ReportResponse.AddressesEntry
-	nil,                           // 29: sidelog.internal.RunActionsRequest.AddressesEntry
-	(api.NodeState)(0),            // 30: sidelog.v1.NodeState
-	(*pb.Descriptor)(nil),         // 31: sidelog.internal.Descriptor
-	(*api.Retention)(nil),         // 32: sidelog.v1.Retention
-	(*pb.ReplicaSummary)(nil),     // 33: sidelog.internal.ReplicaSummary
-	(*api.NodeStatus)(nil),        // 34: sidelog.v1.NodeStatus
-	(*pb.MembershipChange)(nil),   // 35: sidelog.internal.MembershipChange
-	(*api.Error)(nil),             // 36: sidelog.v1.Error
-	(*pb.ReplicaCheck)(nil),       // 37: sidelog.internal.ReplicaCheck
-	(*pb.CloneRequest)(nil),       // 38: sidelog.internal.CloneRequest
-	(*api.Routes)(nil),            // 39: sidelog.v1.Routes
+	(Action_Kind)(0),               // 0: sidelog.internal.Action.Kind
+	(*Store)(nil),                  // 1: sidelog.internal.Store
+	(*Group)(nil),                  // 2: sidelog.internal.Group
+	(*Mutation)(nil),               // 3: sidelog.internal.Mutation
+	(*Recipient)(nil),              // 4: sidelog.internal.Recipient
+	(*ProbeRequest)(nil),           // 5: sidelog.internal.ProbeRequest
+	(*Identity)(nil),               // 6: sidelog.internal.Identity
+	(*ReplicaReport)(nil),          // 7: sidelog.internal.ReplicaReport
+	(*ReportRequest)(nil),          // 8: sidelog.internal.ReportRequest
+	(*Discard)(nil),                // 9: sidelog.internal.Discard
+	(*ReportResponse)(nil),         // 10: sidelog.internal.ReportResponse
+	(*Action)(nil),                 // 11: sidelog.internal.Action
+	(*ActionResult)(nil),           // 12: sidelog.internal.ActionResult
+	(*RunActionsRequest)(nil),      // 13: sidelog.internal.RunActionsRequest
+	(*RunActionsResponse)(nil),     // 14: sidelog.internal.RunActionsResponse
+	(*ResolveLocallyRequest)(nil),  // 15: sidelog.internal.ResolveLocallyRequest
+	(*ListReplicasRequest)(nil),    // 16: sidelog.internal.ListReplicasRequest
+	(*ListReplicasResponse)(nil),   // 17: sidelog.internal.ListReplicasResponse
+	(*IndexRange)(nil),             // 18: sidelog.internal.IndexRange
+	(*CheckReplicasRequest)(nil),   // 19: sidelog.internal.CheckReplicasRequest
+	(*CheckResult)(nil),            // 20: sidelog.internal.CheckResult
+	(*CheckReplicasResponse)(nil),  // 21: sidelog.internal.CheckReplicasResponse
+	(*FindOrphansResponse)(nil),    // 22: sidelog.internal.FindOrphansResponse
+	(*RevokeNamesRequest)(nil),     // 23: sidelog.internal.RevokeNamesRequest
+	(*RevokeNamesResponse)(nil),    // 24: sidelog.internal.RevokeNamesResponse
+	(*CloneReplicaRequest)(nil),    // 25: sidelog.internal.CloneReplicaRequest
+	nil,                            // 26: sidelog.internal.Identity.FounderAddressesEntry
+	nil,                            // 27: sidelog.internal.Identity.KnownAddressesEntry
+	nil,                            // 28: sidelog.internal.ReportResponse.AddressesEntry
+	nil,                            // 29: sidelog.internal.RunActionsRequest.AddressesEntry
+	(api.NodeState)(0),             // 30: sidelog.v1.NodeState
+	(*pb.Descriptor)(nil),          // 31: sidelog.internal.Descriptor
+	(*api.Retention)(nil),          // 32: sidelog.v1.Retention
+	(*api.RevokedCertificate)(nil), // 33: sidelog.v1.RevokedCertificate
+	(*pb.ReplicaSummary)(nil),      // 34: sidelog.internal.ReplicaSummary
+	(*api.NodeStatus)(nil),         // 35: sidelog.v1.NodeStatus
+	(*pb.MembershipChange)(nil),    // 36: sidelog.internal.MembershipChange
+	(*api.Error)(nil),              // 37: sidelog.v1.Error
+	(*pb.ReplicaCheck)(nil),        // 38: sidelog.internal.ReplicaCheck
+	(*pb.CloneRequest)(nil),        // 39: sidelog.internal.CloneRequest
+	(*api.Routes)(nil),             // 40: sidelog.v1.Routes
 }
 var file_internal_placement_metapb_meta_proto_depIdxs = []int32{
 	30, // 0: sidelog.internal.Store.state:type_name -> sidelog.v1.NodeState
@@ -2016,61 +2066,65 @@ var file_internal_placement_metapb_meta_proto_depIdxs = []int32{
 	1,  // 2: sidelog.internal.Mutation.stores:type_name -> sidelog.internal.Store
 	2,  // 3: sidelog.internal.Mutation.groups:type_name -> sidelog.internal.Group
 	32, // 4: sidelog.internal.Mutation.default_retention:type_name -> sidelog.v1.Retention
-	31, // 5: sidelog.internal.Identity.founding_config:type_name -> sidelog.internal.Descriptor
-	26, // 6: sidelog.internal.Identity.founder_addresses:type_name -> sidelog.internal.Identity.FounderAddressesEntry
-	33, // 7: sidelog.internal.Identity.meta_replica:type_name -> sidelog.internal.ReplicaSummary
-	27, // 8: sidelog.internal.Identity.known_addresses:type_name -> sidelog.internal.Identity.KnownAddressesEntry
-	33, // 9: sidelog.internal.ReplicaReport.replica:type_name -> sidelog.internal.ReplicaSummary
-	34, // 10: sidelog.internal.ReportRequest.status:type_name -> sidelog.v1.NodeStatus
-	7,  // 11: sidelog.internal.ReportRequest.replicas:type_name -> sidelog.internal.ReplicaReport
-	30, // 12: sidelog.internal.ReportResponse.state:type_name -> sidelog.v1.NodeState
-	28, // 13: sidelog.internal.ReportResponse.addresses:type_name -> sidelog.internal.ReportResponse.AddressesEntry
-	32, // 14: sidelog.internal.ReportResponse.default_retention:type_name -> sidelog.v1.Retention
-	9,  // 15: sidelog.internal.ReportResponse.discards:type_name -> sidelog.internal.Discard
-	0,  // 16: sidelog.internal.Action.kind:type_name -> sidelog.internal.Action.Kind
-	31, // 17: sidelog.internal.Action.config:type_name -> sidelog.internal.Descriptor
-	35, // 18: sidelog.internal.Action.change:type_name -> sidelog.internal.MembershipChange
-	36, // 19: sidelog.internal.ActionResult.error:type_name -> sidelog.v1.Error
-	33, // 20: sidelog.internal.ActionResult.replica:type_name -> sidelog.internal.ReplicaSummary
-	4,  // 21: sidelog.internal.RunActionsRequest.recipient:type_name -> sidelog.internal.Recipient
-	11, // 22: sidelog.internal.RunActionsRequest.actions:type_name -> sidelog.internal.Action
-	29, // 23: sidelog.internal.RunActionsRequest.addresses:type_name -> sidelog.internal.RunActionsRequest.AddressesEntry
-	12, // 24: sidelog.internal.RunActionsResponse.results:type_name -> sidelog.internal.ActionResult
-	4,  // 25: sidelog.internal.ListReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
-	33, // 26: sidelog.internal.ListReplicasResponse.replicas:type_name -> sidelog.internal.ReplicaSummary
-	4,  // 27: sidelog.internal.CheckReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
-	18, // 28: sidelog.internal.CheckReplicasRequest.ranges:type_name -> sidelog.internal.IndexRange
-	36, // 29: sidelog.internal.CheckResult.error:type_name -> sidelog.v1.Error
-	37, // 30: sidelog.internal.CheckResult.check:type_name -> sidelog.internal.ReplicaCheck
-	20, // 31: sidelog.internal.CheckReplicasResponse.results:type_name -> sidelog.internal.CheckResult
-	4,  // 32: sidelog.internal.RevokeNamesRequest.recipient:type_name -> sidelog.internal.Recipient
-	4,  // 33: sidelog.internal.CloneReplicaRequest.recipient:type_name -> sidelog.internal.Recipient
-	38, // 34: sidelog.internal.CloneReplicaRequest.clone:type_name -> sidelog.internal.CloneRequest
-	5,  // 35: sidelog.internal.Peer.Probe:input_type -> sidelog.internal.ProbeRequest
-	6,  // 36: sidelog.internal.Peer.Adopt:input_type -> sidelog.internal.Identity
-	8,  // 37: sidelog.internal.Peer.Report:input_type -> sidelog.internal.ReportRequest
-	13, // 38: sidelog.internal.Peer.RunActions:input_type -> sidelog.internal.RunActionsRequest
-	15, // 39: sidelog.internal.Peer.ResolveLocally:input_type -> sidelog.internal.ResolveLocallyRequest
-	16, // 40: sidelog.internal.Peer.ListReplicas:input_type -> sidelog.internal.ListReplicasRequest
-	19, // 41: sidelog.internal.Peer.CheckReplicas:input_type -> sidelog.internal.CheckReplicasRequest
-	4,  // 42: sidelog.internal.Peer.FindOrphans:input_type -> sidelog.internal.Recipient
-	25, // 43: sidelog.internal.Peer.CloneReplica:input_type -> sidelog.internal.CloneReplicaRequest
-	23, // 44: sidelog.internal.Peer.RevokeNames:input_type -> sidelog.internal.RevokeNamesRequest
-	6,  // 45: sidelog.internal.Peer.Probe:output_type -> sidelog.internal.Identity
-	6,  // 46: sidelog.internal.Peer.Adopt:output_type -> sidelog.internal.Identity
-	10, // 47: sidelog.internal.Peer.Report:output_type -> sidelog.internal.ReportResponse
-	14, // 48: sidelog.internal.Peer.RunActions:output_type -> sidelog.internal.RunActionsResponse
-	39, // 49: sidelog.internal.Peer.ResolveLocally:output_type -> sidelog.v1.Routes
-	17, // 50: sidelog.internal.Peer.ListReplicas:output_type -> sidelog.internal.ListReplicasResponse
-	21, // 51: sidelog.internal.Peer.CheckReplicas:output_type -> sidelog.internal.CheckReplicasResponse
-	22, // 52: sidelog.internal.Peer.FindOrphans:output_type -> sidelog.internal.FindOrphansResponse
-	33, // 53: sidelog.internal.Peer.CloneReplica:output_type -> sidelog.internal.ReplicaSummary
-	24, // 54: sidelog.internal.Peer.RevokeNames:output_type -> sidelog.internal.RevokeNamesResponse
-	45, // [45:55] is the sub-list for method output_type
-	35, // [35:45] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	33, // 5: sidelog.internal.Mutation.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	31, // 6: sidelog.internal.Identity.founding_config:type_name -> sidelog.internal.Descriptor
+	26, // 7: sidelog.internal.Identity.founder_addresses:type_name -> sidelog.internal.Identity.FounderAddressesEntry
+	34, // 8: sidelog.internal.Identity.meta_replica:type_name -> sidelog.internal.ReplicaSummary
+	27, // 9: sidelog.internal.Identity.known_addresses:type_name -> sidelog.internal.Identity.KnownAddressesEntry
+	33, // 10: sidelog.internal.Identity.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	34, // 11: sidelog.internal.ReplicaReport.replica:type_name -> sidelog.internal.ReplicaSummary
+	35, // 12: sidelog.internal.ReportRequest.status:type_name -> sidelog.v1.NodeStatus
+	7,  // 13: sidelog.internal.ReportRequest.replicas:type_name -> sidelog.internal.ReplicaReport
+	33, // 14: sidelog.internal.ReportRequest.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	30, // 15: sidelog.internal.ReportResponse.state:type_name -> sidelog.v1.NodeState
+	28, // 16: sidelog.internal.ReportResponse.addresses:type_name -> sidelog.internal.ReportResponse.AddressesEntry
+	32, // 17: sidelog.internal.ReportResponse.default_retention:type_name -> sidelog.v1.Retention
+	9,  // 18: sidelog.internal.ReportResponse.discards:type_name -> sidelog.internal.Discard
+	33, // 19: sidelog.internal.ReportResponse.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	0,  // 20: sidelog.internal.Action.kind:type_name -> sidelog.internal.Action.Kind
+	31, // 21: sidelog.internal.Action.config:type_name -> sidelog.internal.Descriptor
+	36, // 22: sidelog.internal.Action.change:type_name -> sidelog.internal.MembershipChange
+	37, // 23: sidelog.internal.ActionResult.error:type_name -> sidelog.v1.Error
+	34, // 24: sidelog.internal.ActionResult.replica:type_name -> sidelog.internal.ReplicaSummary
+	4,  // 25: sidelog.internal.RunActionsRequest.recipient:type_name -> sidelog.internal.Recipient
+	11, // 26: sidelog.internal.RunActionsRequest.actions:type_name -> sidelog.internal.Action
+	29, // 27: sidelog.internal.RunActionsRequest.addresses:type_name -> sidelog.internal.RunActionsRequest.AddressesEntry
+	12, // 28: sidelog.internal.RunActionsResponse.results:type_name -> sidelog.internal.ActionResult
+	4,  // 29: sidelog.internal.ListReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
+	34, // 30: sidelog.internal.ListReplicasResponse.replicas:type_name -> sidelog.internal.ReplicaSummary
+	4,  // 31: sidelog.internal.CheckReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
+	18, // 32: sidelog.internal.CheckReplicasRequest.ranges:type_name -> sidelog.internal.IndexRange
+	37, // 33: sidelog.internal.CheckResult.error:type_name -> sidelog.v1.Error
+	38, // 34: sidelog.internal.CheckResult.check:type_name -> sidelog.internal.ReplicaCheck
+	20, // 35: sidelog.internal.CheckReplicasResponse.results:type_name -> sidelog.internal.CheckResult
+	4,  // 36: sidelog.internal.RevokeNamesRequest.recipient:type_name -> sidelog.internal.Recipient
+	4,  // 37: sidelog.internal.CloneReplicaRequest.recipient:type_name -> sidelog.internal.Recipient
+	39, // 38: sidelog.internal.CloneReplicaRequest.clone:type_name -> sidelog.internal.CloneRequest
+	5,  // 39: sidelog.internal.Peer.Probe:input_type -> sidelog.internal.ProbeRequest
+	6,  // 40: sidelog.internal.Peer.Adopt:input_type -> sidelog.internal.Identity
+	8,  // 41: sidelog.internal.Peer.Report:input_type -> sidelog.internal.ReportRequest
+	13, // 42: sidelog.internal.Peer.RunActions:input_type -> sidelog.internal.RunActionsRequest
+	15, // 43: sidelog.internal.Peer.ResolveLocally:input_type -> sidelog.internal.ResolveLocallyRequest
+	16, // 44: sidelog.internal.Peer.ListReplicas:input_type -> sidelog.internal.ListReplicasRequest
+	19, // 45: sidelog.internal.Peer.CheckReplicas:input_type -> sidelog.internal.CheckReplicasRequest
+	4,  // 46: sidelog.internal.Peer.FindOrphans:input_type -> sidelog.internal.Recipient
+	25, // 47: sidelog.internal.Peer.CloneReplica:input_type -> sidelog.internal.CloneReplicaRequest
+	23, // 48: sidelog.internal.Peer.RevokeNames:input_type -> sidelog.internal.RevokeNamesRequest
+	6,  // 49: sidelog.internal.Peer.Probe:output_type -> sidelog.internal.Identity
+	6,  // 50: sidelog.internal.Peer.Adopt:output_type -> sidelog.internal.Identity
+	10, // 51: sidelog.internal.Peer.Report:output_type -> sidelog.internal.ReportResponse
+	14, // 52: sidelog.internal.Peer.RunActions:output_type -> sidelog.internal.RunActionsResponse
+	40, // 53: sidelog.internal.Peer.ResolveLocally:output_type -> sidelog.v1.Routes
+	17, // 54: sidelog.internal.Peer.ListReplicas:output_type -> sidelog.internal.ListReplicasResponse
+	21, // 55: sidelog.internal.Peer.CheckReplicas:output_type -> sidelog.internal.CheckReplicasResponse
+	22, // 56: sidelog.internal.Peer.FindOrphans:output_type -> sidelog.internal.FindOrphansResponse
+	34, // 57: sidelog.internal.Peer.CloneReplica:output_type -> sidelog.internal.ReplicaSummary
+	24, // 58: sidelog.internal.Peer.RevokeNames:output_type -> sidelog.internal.RevokeNamesResponse
+	49, // [49:59] is the sub-list for method output_type
+	39, // [39:49] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_internal_placement_metapb_meta_proto_init() }
