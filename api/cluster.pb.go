@@ -822,6 +822,8 @@ type NodeStatus struct {
 	SupportedVersion uint32 `protobuf:"varint,28,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
 	// In a ClusterStatus, why live is false.
 	NotLiveReason string `protobuf:"bytes,29,opt,name=not_live_reason,json=notLiveReason,proto3" json:"not_live_reason,omitempty"`
+	// How far the node's clock is ahead of the median of its own and its peers' clocks.
+	ClockSkewMs   int64 `protobuf:"varint,30,opt,name=clock_skew_ms,json=clockSkewMs,proto3" json:"clock_skew_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1057,6 +1059,13 @@ func (x *NodeStatus) GetNotLiveReason() string {
 		return x.NotLiveReason
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetClockSkewMs() int64 {
+	if x != nil {
+		return x.ClockSkewMs
+	}
+	return 0
 }
 
 type SetNodeStateRequest struct {
@@ -1847,7 +1856,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x17unavailable_group_count\x18\x06 \x01(\x04R\x15unavailableGroupCount\x12B\n" +
 	"\x11default_retention\x18\a \x01(\v2\x15.sidelog.v1.RetentionR\x10defaultRetention\x12'\n" +
 	"\x0fcluster_version\x18\b \x01(\rR\x0eclusterVersion\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\xa5\b\n" +
+	"\x14GetNodeStatusRequest\"\xc9\b\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x19\n" +
@@ -1883,7 +1892,8 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\x1a \x01(\rR\x0eclusterVersion\x12)\n" +
 	"\x10required_version\x18\x1b \x01(\rR\x0frequiredVersion\x12+\n" +
 	"\x11supported_version\x18\x1c \x01(\rR\x10supportedVersion\x12&\n" +
-	"\x0fnot_live_reason\x18\x1d \x01(\tR\rnotLiveReason\"\\\n" +
+	"\x0fnot_live_reason\x18\x1d \x01(\tR\rnotLiveReason\x12\"\n" +
+	"\rclock_skew_ms\x18\x1e \x01(\x03R\vclockSkewMs\"\\\n" +
 	"\x13SetNodeStateRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.sidelog.v1.NodeStateR\x05state\"2\n" +

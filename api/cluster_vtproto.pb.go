@@ -316,6 +316,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.RequiredVersion = m.RequiredVersion
 	r.SupportedVersion = m.SupportedVersion
 	r.NotLiveReason = m.NotLiveReason
+	r.ClockSkewMs = m.ClockSkewMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1005,6 +1006,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 		return false
 	}
 	if this.NotLiveReason != that.NotLiveReason {
+		return false
+	}
+	if this.ClockSkewMs != that.ClockSkewMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2011,6 +2015,13 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClockSkewMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockSkewMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if len(m.NotLiveReason) > 0 {
 		i -= len(m.NotLiveReason)
@@ -3170,6 +3181,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	l = len(m.NotLiveReason)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ClockSkewMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClockSkewMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5430,6 +5444,25 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.NotLiveReason = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockSkewMs", wireType)
+			}
+			m.ClockSkewMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockSkewMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8993,6 +9026,25 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.NotLiveReason = stringValue
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockSkewMs", wireType)
+			}
+			m.ClockSkewMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockSkewMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

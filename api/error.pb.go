@@ -225,9 +225,11 @@ type Error struct {
 	FirstOffset   uint64                 `protobuf:"varint,5,opt,name=first_offset,json=firstOffset,proto3" json:"first_offset,omitempty"`
 	NextOffset    uint64                 `protobuf:"varint,6,opt,name=next_offset,json=nextOffset,proto3" json:"next_offset,omitempty"`
 	// The latest application snapshot, with CODE_TRUNCATED.
-	Snapshot      *Snapshot `protobuf:"bytes,7,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Snapshot *Snapshot `protobuf:"bytes,7,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// With CODE_RETENTION_LIMIT, the most data and metadata bytes that an append could have had.
+	AvailableBytes *uint64 `protobuf:"varint,8,opt,name=available_bytes,json=availableBytes,proto3,oneof" json:"available_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -309,6 +311,13 @@ func (x *Error) GetSnapshot() *Snapshot {
 	return nil
 }
 
+func (x *Error) GetAvailableBytes() uint64 {
+	if x != nil && x.AvailableBytes != nil {
+		return *x.AvailableBytes
+	}
+	return 0
+}
+
 // Snapshot locates an application snapshot.
 type Snapshot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -369,7 +378,7 @@ var File_api_error_proto protoreflect.FileDescriptor
 const file_api_error_proto_rawDesc = "" +
 	"\n" +
 	"\x0fapi/error.proto\x12\n" +
-	"sidelog.v1\"\x93\x02\n" +
+	"sidelog.v1\"\xd5\x02\n" +
 	"\x05Error\x12$\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x10.sidelog.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12-\n" +
@@ -378,7 +387,9 @@ const file_api_error_proto_rawDesc = "" +
 	"\ffirst_offset\x18\x05 \x01(\x04R\vfirstOffset\x12\x1f\n" +
 	"\vnext_offset\x18\x06 \x01(\x04R\n" +
 	"nextOffset\x120\n" +
-	"\bsnapshot\x18\a \x01(\v2\x14.sidelog.v1.SnapshotR\bsnapshot\"G\n" +
+	"\bsnapshot\x18\a \x01(\v2\x14.sidelog.v1.SnapshotR\bsnapshot\x12,\n" +
+	"\x0favailable_bytes\x18\b \x01(\x04H\x00R\x0eavailableBytes\x88\x01\x01B\x12\n" +
+	"\x10_available_bytes\"G\n" +
 	"\bSnapshot\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12#\n" +
 	"\rcovers_before\x18\x02 \x01(\x04R\fcoversBefore*\xfe\x04\n" +
@@ -452,6 +463,7 @@ func file_api_error_proto_init() {
 	if File_api_error_proto != nil {
 		return
 	}
+	file_api_error_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

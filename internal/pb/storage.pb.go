@@ -714,12 +714,16 @@ func (*Command_Delete) isCommand_Kind() {}
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Field 1, so that HasPayload can read it from the first byte.
-	Payload       *Manifest `protobuf:"bytes,1,opt,name=payload,proto3" json:"payload,omitempty"`
-	TimeUnixMs    int64     `protobuf:"varint,2,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
-	Batches       []*Batch  `protobuf:"bytes,3,rep,name=batches,proto3" json:"batches,omitempty"`
-	Command       *Command  `protobuf:"bytes,4,opt,name=command,proto3" json:"command,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Payload *Manifest `protobuf:"bytes,1,opt,name=payload,proto3" json:"payload,omitempty"`
+	// The entry was proposed no later than this time.
+	TimeUnixMs int64    `protobuf:"varint,2,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
+	Batches    []*Batch `protobuf:"bytes,3,rep,name=batches,proto3" json:"batches,omitempty"`
+	Command    *Command `protobuf:"bytes,4,opt,name=command,proto3" json:"command,omitempty"`
+	// A majority of the voters' clocks had reached time_unix_ms minus this value (I9).
+	// It is at least 1 from cluster version 2 on, and 0 before.
+	TimeUncertaintyMs int64 `protobuf:"varint,5,opt,name=time_uncertainty_ms,json=timeUncertaintyMs,proto3" json:"time_uncertainty_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -778,6 +782,13 @@ func (x *Entry) GetCommand() *Command {
 		return x.Command
 	}
 	return nil
+}
+
+func (x *Entry) GetTimeUncertaintyMs() int64 {
+	if x != nil {
+		return x.TimeUncertaintyMs
+	}
+	return 0
 }
 
 // Position holds running totals from the start of a log through one entry.
@@ -1197,7 +1208,7 @@ type GroupState struct {
 	ExpiredOffset uint64 `protobuf:"varint,12,opt,name=expired_offset,json=expiredOffset,proto3" json:"expired_offset,omitempty"`
 	// The number of keyed appends so far.
 	KeyCount uint64 `protobuf:"varint,13,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
-	// The highest entry time so far.
+	// The time of the latest append. Only an entry with time_uncertainty_ms can lower it.
 	TimeUnixMs int64 `protobuf:"varint,14,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
 	// Truncation.through_index of the command that set first_offset.
 	TruncatedIndex uint64 `protobuf:"varint,15,opt,name=truncated_index,json=truncatedIndex,proto3" json:"truncated_index,omitempty"`
@@ -2061,13 +2072,14 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\x04seal\x18\x05 \x01(\bH\x00R\x04seal\x12<\n" +
 	"\rset_retention\x18\x06 \x01(\v2\x15.sidelog.v1.RetentionH\x00R\fsetRetention\x12\x18\n" +
 	"\x06delete\x18\a \x01(\bH\x00R\x06deleteB\x06\n" +
-	"\x04kind\"\xc7\x01\n" +
+	"\x04kind\"\xf7\x01\n" +
 	"\x05Entry\x124\n" +
 	"\apayload\x18\x01 \x01(\v2\x1a.sidelog.internal.ManifestR\apayload\x12 \n" +
 	"\ftime_unix_ms\x18\x02 \x01(\x03R\n" +
 	"timeUnixMs\x121\n" +
 	"\abatches\x18\x03 \x03(\v2\x17.sidelog.internal.BatchR\abatches\x123\n" +
-	"\acommand\x18\x04 \x01(\v2\x19.sidelog.internal.CommandR\acommand\"\xbf\x01\n" +
+	"\acommand\x18\x04 \x01(\v2\x19.sidelog.internal.CommandR\acommand\x12.\n" +
+	"\x13time_uncertainty_ms\x18\x05 \x01(\x03R\x11timeUncertaintyMs\"\xbf\x01\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1f\n" +

@@ -301,6 +301,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.Payload = m.Payload.CloneVT()
 	r.TimeUnixMs = m.TimeUnixMs
 	r.Command = m.Command.CloneVT()
+	r.TimeUncertaintyMs = m.TimeUncertaintyMs
 	if rhs := m.Batches; rhs != nil {
 		tmpContainer := make([]*Batch, len(rhs))
 		for k, v := range rhs {
@@ -1138,6 +1139,9 @@ func (this *Entry) EqualVT(that *Entry) bool {
 		}
 	}
 	if !this.Command.EqualVT(that.Command) {
+		return false
+	}
+	if this.TimeUncertaintyMs != that.TimeUncertaintyMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2426,6 +2430,11 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TimeUncertaintyMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeUncertaintyMs))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Command != nil {
 		size, err := m.Command.MarshalToSizedBufferVT(dAtA[:i])
@@ -3871,6 +3880,9 @@ func (m *Entry) SizeVT() (n int) {
 	if m.Command != nil {
 		l = m.Command.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TimeUncertaintyMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeUncertaintyMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5873,6 +5885,25 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeUncertaintyMs", wireType)
+			}
+			m.TimeUncertaintyMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeUncertaintyMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10164,6 +10195,25 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeUncertaintyMs", wireType)
+			}
+			m.TimeUncertaintyMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeUncertaintyMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
