@@ -300,9 +300,12 @@ type AppendOptions struct {
 	// replaces idempotency_key.
 	ImportFile *ImportFile `protobuf:"bytes,11,opt,name=import_file,json=importFile,proto3" json:"import_file,omitempty"`
 	// Makes the batch the next part of the stream that idempotency_key names.
-	Stream        *StreamPosition `protobuf:"bytes,12,opt,name=stream,proto3" json:"stream,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Stream *StreamPosition `protobuf:"bytes,12,opt,name=stream,proto3" json:"stream,omitempty"`
+	// The records' original time. A group requires it during a Restore, and
+	// refuses it otherwise. It needs the admin role.
+	RestoredTimeUnixMs *int64 `protobuf:"varint,13,opt,name=restored_time_unix_ms,json=restoredTimeUnixMs,proto3,oneof" json:"restored_time_unix_ms,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *AppendOptions) Reset() {
@@ -389,6 +392,13 @@ func (x *AppendOptions) GetStream() *StreamPosition {
 		return x.Stream
 	}
 	return nil
+}
+
+func (x *AppendOptions) GetRestoredTimeUnixMs() int64 {
+	if x != nil && x.RestoredTimeUnixMs != nil {
+		return *x.RestoredTimeUnixMs
+	}
+	return 0
 }
 
 // ImportFile, the job ID and the record's digest identify a file of an import.
@@ -1887,6 +1897,175 @@ func (x *LookupStreamResponse) GetNextRunIndex() uint64 {
 	return 0
 }
 
+type ListKeysRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Group   string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	GroupId uint64                 `protobuf:"varint,2,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	// The sequence of the previous page's last key, or 0.
+	AfterSequence uint64 `protobuf:"varint,3,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListKeysRequest) Reset() {
+	*x = ListKeysRequest{}
+	mi := &file_api_log_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListKeysRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListKeysRequest) ProtoMessage() {}
+
+func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_log_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
+func (*ListKeysRequest) Descriptor() ([]byte, []int) {
+	return file_api_log_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *ListKeysRequest) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *ListKeysRequest) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *ListKeysRequest) GetAfterSequence() uint64 {
+	if x != nil {
+		return x.AfterSequence
+	}
+	return 0
+}
+
+type ListKeysResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Ordered by sequence. A key may replace one of an earlier page.
+	Keys []*SavedKey `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	// Set on the last page only. All pages together hold the keys as of this status.
+	Status        *GroupStatus `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListKeysResponse) Reset() {
+	*x = ListKeysResponse{}
+	mi := &file_api_log_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListKeysResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListKeysResponse) ProtoMessage() {}
+
+func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_log_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
+func (*ListKeysResponse) Descriptor() ([]byte, []int) {
+	return file_api_log_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *ListKeysResponse) GetKeys() []*SavedKey {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *ListKeysResponse) GetStatus() *GroupStatus {
+	if x != nil {
+		return x.Status
+	}
+	return nil
+}
+
+type SavedKey struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Rises with each key that the group stores.
+	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// Opaque; see Restore.keys.
+	Record        []byte `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedKey) Reset() {
+	*x = SavedKey{}
+	mi := &file_api_log_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedKey) ProtoMessage() {}
+
+func (x *SavedKey) ProtoReflect() protoreflect.Message {
+	mi := &file_api_log_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedKey.ProtoReflect.Descriptor instead.
+func (*SavedKey) Descriptor() ([]byte, []int) {
+	return file_api_log_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *SavedKey) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *SavedKey) GetRecord() []byte {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
 type Record struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Offset uint64                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
@@ -1911,7 +2090,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_api_log_proto_msgTypes[25]
+	mi := &file_api_log_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1923,7 +2102,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[25]
+	mi := &file_api_log_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1936,7 +2115,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{25}
+	return file_api_log_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Record) GetOffset() uint64 {
@@ -2029,7 +2208,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_api_log_proto_msgTypes[26]
+	mi := &file_api_log_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2041,7 +2220,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[26]
+	mi := &file_api_log_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2054,7 +2233,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{26}
+	return file_api_log_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReadRequest) GetGroup() string {
@@ -2120,7 +2299,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_api_log_proto_msgTypes[27]
+	mi := &file_api_log_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2132,7 +2311,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[27]
+	mi := &file_api_log_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2145,7 +2324,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{27}
+	return file_api_log_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReadResponse) GetGroupId() uint64 {
@@ -2198,7 +2377,7 @@ type ReadRecordRequest struct {
 
 func (x *ReadRecordRequest) Reset() {
 	*x = ReadRecordRequest{}
-	mi := &file_api_log_proto_msgTypes[28]
+	mi := &file_api_log_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2210,7 +2389,7 @@ func (x *ReadRecordRequest) String() string {
 func (*ReadRecordRequest) ProtoMessage() {}
 
 func (x *ReadRecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[28]
+	mi := &file_api_log_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2223,7 +2402,7 @@ func (x *ReadRecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRecordRequest.ProtoReflect.Descriptor instead.
 func (*ReadRecordRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{28}
+	return file_api_log_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReadRecordRequest) GetGroup() string {
@@ -2279,7 +2458,7 @@ type ReadRecordResponse struct {
 
 func (x *ReadRecordResponse) Reset() {
 	*x = ReadRecordResponse{}
-	mi := &file_api_log_proto_msgTypes[29]
+	mi := &file_api_log_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2291,7 +2470,7 @@ func (x *ReadRecordResponse) String() string {
 func (*ReadRecordResponse) ProtoMessage() {}
 
 func (x *ReadRecordResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[29]
+	mi := &file_api_log_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2304,7 +2483,7 @@ func (x *ReadRecordResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRecordResponse.ProtoReflect.Descriptor instead.
 func (*ReadRecordResponse) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{29}
+	return file_api_log_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ReadRecordResponse) GetRecord() *Record {
@@ -2332,7 +2511,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_api_log_proto_msgTypes[30]
+	mi := &file_api_log_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2344,7 +2523,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[30]
+	mi := &file_api_log_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2357,7 +2536,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{30}
+	return file_api_log_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SubscribeRequest) GetAdd() []*ReadRequest {
@@ -2383,7 +2562,7 @@ type SubscribeResponse struct {
 
 func (x *SubscribeResponse) Reset() {
 	*x = SubscribeResponse{}
-	mi := &file_api_log_proto_msgTypes[31]
+	mi := &file_api_log_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2395,7 +2574,7 @@ func (x *SubscribeResponse) String() string {
 func (*SubscribeResponse) ProtoMessage() {}
 
 func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[31]
+	mi := &file_api_log_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2408,7 +2587,7 @@ func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeResponse) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{31}
+	return file_api_log_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SubscribeResponse) GetEvents() []*SubscribeEvent {
@@ -2432,7 +2611,7 @@ type SubscribeEvent struct {
 
 func (x *SubscribeEvent) Reset() {
 	*x = SubscribeEvent{}
-	mi := &file_api_log_proto_msgTypes[32]
+	mi := &file_api_log_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2444,7 +2623,7 @@ func (x *SubscribeEvent) String() string {
 func (*SubscribeEvent) ProtoMessage() {}
 
 func (x *SubscribeEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[32]
+	mi := &file_api_log_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2457,7 +2636,7 @@ func (x *SubscribeEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeEvent.ProtoReflect.Descriptor instead.
 func (*SubscribeEvent) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{32}
+	return file_api_log_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SubscribeEvent) GetGroup() string {
@@ -2501,6 +2680,7 @@ type CommandRequest struct {
 	//	*CommandRequest_Seal
 	//	*CommandRequest_SetRetention
 	//	*CommandRequest_Skip
+	//	*CommandRequest_Restore
 	Command       isCommandRequest_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2508,7 +2688,7 @@ type CommandRequest struct {
 
 func (x *CommandRequest) Reset() {
 	*x = CommandRequest{}
-	mi := &file_api_log_proto_msgTypes[33]
+	mi := &file_api_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2520,7 +2700,7 @@ func (x *CommandRequest) String() string {
 func (*CommandRequest) ProtoMessage() {}
 
 func (x *CommandRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[33]
+	mi := &file_api_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2533,7 +2713,7 @@ func (x *CommandRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandRequest.ProtoReflect.Descriptor instead.
 func (*CommandRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{33}
+	return file_api_log_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CommandRequest) GetGroup() string {
@@ -2620,6 +2800,15 @@ func (x *CommandRequest) GetSkip() *Skip {
 	return nil
 }
 
+func (x *CommandRequest) GetRestore() *Restore {
+	if x != nil {
+		if x, ok := x.Command.(*CommandRequest_Restore); ok {
+			return x.Restore
+		}
+	}
+	return nil
+}
+
 type isCommandRequest_Command interface {
 	isCommandRequest_Command()
 }
@@ -2652,6 +2841,10 @@ type CommandRequest_Skip struct {
 	Skip *Skip `protobuf:"bytes,9,opt,name=skip,proto3,oneof"`
 }
 
+type CommandRequest_Restore struct {
+	Restore *Restore `protobuf:"bytes,10,opt,name=restore,proto3,oneof"`
+}
+
 func (*CommandRequest_Truncate) isCommandRequest_Command() {}
 
 func (*CommandRequest_SetCursor) isCommandRequest_Command() {}
@@ -2666,6 +2859,135 @@ func (*CommandRequest_SetRetention) isCommandRequest_Command() {}
 
 func (*CommandRequest_Skip) isCommandRequest_Command() {}
 
+func (*CommandRequest_Restore) isCommandRequest_Command() {}
+
+// Restore is one step in filling a group from a backup. The first step needs a
+// group that was never written to. Until the last, the group applies no
+// retention and takes only appends with restored_time_unix_ms. Every step can be repeated.
+type Restore struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 16 bytes that identify the backup. The same in every step.
+	Id []byte `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Values of SavedKey.record to install, at most 1 MiB. Their records must have been appended or skipped.
+	Keys [][]byte `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	// The number of keys in the earlier steps.
+	FirstKeyIndex uint64 `protobuf:"varint,3,opt,name=first_key_index,json=firstKeyIndex,proto3" json:"first_key_index,omitempty"`
+	// Marks the last step.
+	Finish        bool `protobuf:"varint,4,opt,name=finish,proto3" json:"finish,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Restore) Reset() {
+	*x = Restore{}
+	mi := &file_api_log_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restore) ProtoMessage() {}
+
+func (x *Restore) ProtoReflect() protoreflect.Message {
+	mi := &file_api_log_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restore.ProtoReflect.Descriptor instead.
+func (*Restore) Descriptor() ([]byte, []int) {
+	return file_api_log_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *Restore) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *Restore) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *Restore) GetFirstKeyIndex() uint64 {
+	if x != nil {
+		return x.FirstKeyIndex
+	}
+	return 0
+}
+
+func (x *Restore) GetFinish() bool {
+	if x != nil {
+		return x.Finish
+	}
+	return false
+}
+
+type RestoreStatus struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Finished      bool                   `protobuf:"varint,2,opt,name=finished,proto3" json:"finished,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreStatus) Reset() {
+	*x = RestoreStatus{}
+	mi := &file_api_log_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreStatus) ProtoMessage() {}
+
+func (x *RestoreStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_api_log_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreStatus.ProtoReflect.Descriptor instead.
+func (*RestoreStatus) Descriptor() ([]byte, []int) {
+	return file_api_log_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *RestoreStatus) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *RestoreStatus) GetFinished() bool {
+	if x != nil {
+		return x.Finished
+	}
+	return false
+}
+
 // Skip moves a group that holds no records forward, as if the records below
 // to_offset had been appended and truncated with force.
 type Skip struct {
@@ -2677,7 +2999,7 @@ type Skip struct {
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_api_log_proto_msgTypes[34]
+	mi := &file_api_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2689,7 +3011,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[34]
+	mi := &file_api_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2702,7 +3024,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{34}
+	return file_api_log_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Skip) GetToOffset() uint64 {
@@ -2723,7 +3045,7 @@ type Truncate struct {
 
 func (x *Truncate) Reset() {
 	*x = Truncate{}
-	mi := &file_api_log_proto_msgTypes[35]
+	mi := &file_api_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2735,7 +3057,7 @@ func (x *Truncate) String() string {
 func (*Truncate) ProtoMessage() {}
 
 func (x *Truncate) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[35]
+	mi := &file_api_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2748,7 +3070,7 @@ func (x *Truncate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Truncate.ProtoReflect.Descriptor instead.
 func (*Truncate) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{35}
+	return file_api_log_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Truncate) GetBeforeOffset() uint64 {
@@ -2782,7 +3104,7 @@ type SetCursor struct {
 
 func (x *SetCursor) Reset() {
 	*x = SetCursor{}
-	mi := &file_api_log_proto_msgTypes[36]
+	mi := &file_api_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2794,7 +3116,7 @@ func (x *SetCursor) String() string {
 func (*SetCursor) ProtoMessage() {}
 
 func (x *SetCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[36]
+	mi := &file_api_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2807,7 +3129,7 @@ func (x *SetCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCursor.ProtoReflect.Descriptor instead.
 func (*SetCursor) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{36}
+	return file_api_log_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SetCursor) GetName() string {
@@ -2847,7 +3169,7 @@ type DeleteCursor struct {
 
 func (x *DeleteCursor) Reset() {
 	*x = DeleteCursor{}
-	mi := &file_api_log_proto_msgTypes[37]
+	mi := &file_api_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2859,7 +3181,7 @@ func (x *DeleteCursor) String() string {
 func (*DeleteCursor) ProtoMessage() {}
 
 func (x *DeleteCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[37]
+	mi := &file_api_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2872,7 +3194,7 @@ func (x *DeleteCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCursor.ProtoReflect.Descriptor instead.
 func (*DeleteCursor) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{37}
+	return file_api_log_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *DeleteCursor) GetName() string {
@@ -2896,7 +3218,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_api_log_proto_msgTypes[38]
+	mi := &file_api_log_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2908,7 +3230,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[38]
+	mi := &file_api_log_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2921,7 +3243,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{38}
+	return file_api_log_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Fence) GetEpoch() uint64 {
@@ -2949,7 +3271,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_api_log_proto_msgTypes[39]
+	mi := &file_api_log_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2961,7 +3283,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[39]
+	mi := &file_api_log_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2974,7 +3296,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{39}
+	return file_api_log_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Seal) GetEpoch() uint64 {
@@ -3007,7 +3329,7 @@ type Retention struct {
 
 func (x *Retention) Reset() {
 	*x = Retention{}
-	mi := &file_api_log_proto_msgTypes[40]
+	mi := &file_api_log_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3019,7 +3341,7 @@ func (x *Retention) String() string {
 func (*Retention) ProtoMessage() {}
 
 func (x *Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[40]
+	mi := &file_api_log_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3032,7 +3354,7 @@ func (x *Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retention.ProtoReflect.Descriptor instead.
 func (*Retention) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{40}
+	return file_api_log_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Retention) GetUseClusterDefault() bool {
@@ -3081,7 +3403,7 @@ type GetGroupRequest struct {
 
 func (x *GetGroupRequest) Reset() {
 	*x = GetGroupRequest{}
-	mi := &file_api_log_proto_msgTypes[41]
+	mi := &file_api_log_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3093,7 +3415,7 @@ func (x *GetGroupRequest) String() string {
 func (*GetGroupRequest) ProtoMessage() {}
 
 func (x *GetGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[41]
+	mi := &file_api_log_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3106,7 +3428,7 @@ func (x *GetGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGroupRequest.ProtoReflect.Descriptor instead.
 func (*GetGroupRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{41}
+	return file_api_log_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetGroupRequest) GetGroup() string {
@@ -3140,7 +3462,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_api_log_proto_msgTypes[42]
+	mi := &file_api_log_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3152,7 +3474,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[42]
+	mi := &file_api_log_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3165,7 +3487,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{42}
+	return file_api_log_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Cursor) GetName() string {
@@ -3210,13 +3532,15 @@ type GroupStatus struct {
 	UncommittedInlineBytes   uint64 `protobuf:"varint,19,opt,name=uncommitted_inline_bytes,json=uncommittedInlineBytes,proto3" json:"uncommitted_inline_bytes,omitempty"`
 	UncommittedSideBytes     uint64 `protobuf:"varint,20,opt,name=uncommitted_side_bytes,json=uncommittedSideBytes,proto3" json:"uncommitted_side_bytes,omitempty"`
 	UncommittedSideFileCount uint64 `protobuf:"varint,21,opt,name=uncommitted_side_file_count,json=uncommittedSideFileCount,proto3" json:"uncommitted_side_file_count,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// Set if a Restore has filled the group, or is filling it.
+	Restore       *RestoreStatus `protobuf:"bytes,22,opt,name=restore,proto3" json:"restore,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_api_log_proto_msgTypes[43]
+	mi := &file_api_log_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3228,7 +3552,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[43]
+	mi := &file_api_log_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3241,7 +3565,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{43}
+	return file_api_log_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GroupStatus) GetGroup() string {
@@ -3391,6 +3715,13 @@ func (x *GroupStatus) GetUncommittedSideFileCount() uint64 {
 	return 0
 }
 
+func (x *GroupStatus) GetRestore() *RestoreStatus {
+	if x != nil {
+		return x.Restore
+	}
+	return nil
+}
+
 var File_api_log_proto protoreflect.FileDescriptor
 
 const file_api_log_proto_rawDesc = "" +
@@ -3407,7 +3738,7 @@ const file_api_log_proto_rawDesc = "" +
 	"\fmin_sequence\x18\x03 \x01(\x04R\vminSequence\x12+\n" +
 	"\x11previous_sequence\x18\x04 \x01(\x04R\x10previousSequence\x12\x1d\n" +
 	"\n" +
-	"min_offset\x18\x05 \x01(\x04R\tminOffset\"\x9c\x03\n" +
+	"min_offset\x18\x05 \x01(\x04R\tminOffset\"\xee\x03\n" +
 	"\rAppendOptions\x120\n" +
 	"\bproducer\x18\x01 \x01(\v2\x14.sidelog.v1.ProducerR\bproducer\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12,\n" +
@@ -3418,9 +3749,11 @@ const file_api_log_proto_rawDesc = "" +
 	" \x01(\tR\x05jobId\x127\n" +
 	"\vimport_file\x18\v \x01(\v2\x16.sidelog.v1.ImportFileR\n" +
 	"importFile\x122\n" +
-	"\x06stream\x18\f \x01(\v2\x1a.sidelog.v1.StreamPositionR\x06streamB\x12\n" +
+	"\x06stream\x18\f \x01(\v2\x1a.sidelog.v1.StreamPositionR\x06stream\x126\n" +
+	"\x15restored_time_unix_ms\x18\r \x01(\x03H\x02R\x12restoredTimeUnixMs\x88\x01\x01B\x12\n" +
 	"\x10_expected_offsetB\x19\n" +
-	"\x17_snapshot_covers_before\"\x87\x01\n" +
+	"\x17_snapshot_covers_beforeB\x18\n" +
+	"\x16_restored_time_unix_ms\"\x87\x01\n" +
 	"\n" +
 	"ImportFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
@@ -3530,7 +3863,17 @@ const file_api_log_proto_rawDesc = "" +
 	"\x14LookupStreamResponse\x120\n" +
 	"\blast_run\x18\x01 \x01(\v2\x15.sidelog.v1.StreamRunR\alastRun\x12)\n" +
 	"\x04runs\x18\x02 \x03(\v2\x15.sidelog.v1.StreamRunR\x04runs\x12$\n" +
-	"\x0enext_run_index\x18\x03 \x01(\x04R\fnextRunIndex\"\xd3\x02\n" +
+	"\x0enext_run_index\x18\x03 \x01(\x04R\fnextRunIndex\"i\n" +
+	"\x0fListKeysRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
+	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12%\n" +
+	"\x0eafter_sequence\x18\x03 \x01(\x04R\rafterSequence\"m\n" +
+	"\x10ListKeysResponse\x12(\n" +
+	"\x04keys\x18\x01 \x03(\v2\x14.sidelog.v1.SavedKeyR\x04keys\x12/\n" +
+	"\x06status\x18\x02 \x01(\v2\x17.sidelog.v1.GroupStatusR\x06status\">\n" +
+	"\bSavedKey\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
+	"\x06record\x18\x02 \x01(\fR\x06record\"\xd3\x02\n" +
 	"\x06Record\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1a\n" +
@@ -3587,7 +3930,7 @@ const file_api_log_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12,\n" +
 	"\x04page\x18\x03 \x01(\v2\x18.sidelog.v1.ReadResponseR\x04page\x12'\n" +
-	"\x05error\x18\x04 \x01(\v2\x11.sidelog.v1.ErrorR\x05error\"\xb2\x03\n" +
+	"\x05error\x18\x04 \x01(\v2\x11.sidelog.v1.ErrorR\x05error\"\xe3\x03\n" +
 	"\x0eCommandRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x122\n" +
@@ -3598,8 +3941,18 @@ const file_api_log_proto_rawDesc = "" +
 	"\x05fence\x18\x06 \x01(\v2\x11.sidelog.v1.FenceH\x00R\x05fence\x12&\n" +
 	"\x04seal\x18\a \x01(\v2\x10.sidelog.v1.SealH\x00R\x04seal\x12<\n" +
 	"\rset_retention\x18\b \x01(\v2\x15.sidelog.v1.RetentionH\x00R\fsetRetention\x12&\n" +
-	"\x04skip\x18\t \x01(\v2\x10.sidelog.v1.SkipH\x00R\x04skipB\t\n" +
-	"\acommand\"#\n" +
+	"\x04skip\x18\t \x01(\v2\x10.sidelog.v1.SkipH\x00R\x04skip\x12/\n" +
+	"\arestore\x18\n" +
+	" \x01(\v2\x13.sidelog.v1.RestoreH\x00R\arestoreB\t\n" +
+	"\acommand\"m\n" +
+	"\aRestore\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\x12&\n" +
+	"\x0ffirst_key_index\x18\x03 \x01(\x04R\rfirstKeyIndex\x12\x16\n" +
+	"\x06finish\x18\x04 \x01(\bR\x06finish\";\n" +
+	"\rRestoreStatus\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
+	"\bfinished\x18\x02 \x01(\bR\bfinished\"#\n" +
 	"\x04Skip\x12\x1b\n" +
 	"\tto_offset\x18\x01 \x01(\x04R\btoOffset\"E\n" +
 	"\bTruncate\x12#\n" +
@@ -3632,7 +3985,7 @@ const file_api_log_proto_rawDesc = "" +
 	"\vconsistency\x18\x03 \x01(\x0e2\x17.sidelog.v1.ConsistencyR\vconsistency\"4\n" +
 	"\x06Cursor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\xa5\x06\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\xda\x06\n" +
 	"\vGroupStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12!\n" +
@@ -3657,17 +4010,19 @@ const file_api_log_proto_rawDesc = "" +
 	"\x1auncommitted_log_size_bytes\x18\x12 \x01(\x04R\x17uncommittedLogSizeBytes\x128\n" +
 	"\x18uncommitted_inline_bytes\x18\x13 \x01(\x04R\x16uncommittedInlineBytes\x124\n" +
 	"\x16uncommitted_side_bytes\x18\x14 \x01(\x04R\x14uncommittedSideBytes\x12=\n" +
-	"\x1buncommitted_side_file_count\x18\x15 \x01(\x04R\x18uncommittedSideFileCount*?\n" +
+	"\x1buncommitted_side_file_count\x18\x15 \x01(\x04R\x18uncommittedSideFileCount\x123\n" +
+	"\arestore\x18\x16 \x01(\v2\x19.sidelog.v1.RestoreStatusR\arestore*?\n" +
 	"\vConsistency\x12\x16\n" +
 	"\x12CONSISTENCY_LEADER\x10\x00\x12\x18\n" +
-	"\x14CONSISTENCY_FOLLOWER\x10\x012\x9f\x06\n" +
+	"\x14CONSISTENCY_FOLLOWER\x10\x012\xe6\x06\n" +
 	"\x03Log\x12?\n" +
 	"\x06Append\x12\x19.sidelog.v1.AppendRequest\x1a\x1a.sidelog.v1.AppendResponse\x12K\n" +
 	"\fAppendStream\x12\x1a.sidelog.v1.AppendRequests\x1a\x1b.sidelog.v1.AppendResponses(\x010\x01\x12C\n" +
 	"\x06Upload\x12\x19.sidelog.v1.UploadRequest\x1a\x1a.sidelog.v1.UploadResponse(\x010\x01\x12H\n" +
 	"\tLookupKey\x12\x1c.sidelog.v1.LookupKeyRequest\x1a\x1d.sidelog.v1.LookupKeyResponse\x12N\n" +
 	"\vCheckImport\x12\x1e.sidelog.v1.CheckImportRequest\x1a\x1f.sidelog.v1.CheckImportResponse\x12Q\n" +
-	"\fLookupStream\x12\x1f.sidelog.v1.LookupStreamRequest\x1a .sidelog.v1.LookupStreamResponse\x129\n" +
+	"\fLookupStream\x12\x1f.sidelog.v1.LookupStreamRequest\x1a .sidelog.v1.LookupStreamResponse\x12E\n" +
+	"\bListKeys\x12\x1b.sidelog.v1.ListKeysRequest\x1a\x1c.sidelog.v1.ListKeysResponse\x129\n" +
 	"\x04Read\x12\x17.sidelog.v1.ReadRequest\x1a\x18.sidelog.v1.ReadResponse\x12M\n" +
 	"\n" +
 	"ReadRecord\x12\x1d.sidelog.v1.ReadRecordRequest\x1a\x1e.sidelog.v1.ReadRecordResponse0\x01\x12L\n" +
@@ -3688,7 +4043,7 @@ func file_api_log_proto_rawDescGZIP() []byte {
 }
 
 var file_api_log_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_log_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_api_log_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_api_log_proto_goTypes = []any{
 	(Consistency)(0),             // 0: sidelog.v1.Consistency
 	(ImportCheck_State)(0),       // 1: sidelog.v1.ImportCheck.State
@@ -3717,27 +4072,32 @@ var file_api_log_proto_goTypes = []any{
 	(*ImportCheck)(nil),          // 24: sidelog.v1.ImportCheck
 	(*LookupStreamRequest)(nil),  // 25: sidelog.v1.LookupStreamRequest
 	(*LookupStreamResponse)(nil), // 26: sidelog.v1.LookupStreamResponse
-	(*Record)(nil),               // 27: sidelog.v1.Record
-	(*ReadRequest)(nil),          // 28: sidelog.v1.ReadRequest
-	(*ReadResponse)(nil),         // 29: sidelog.v1.ReadResponse
-	(*ReadRecordRequest)(nil),    // 30: sidelog.v1.ReadRecordRequest
-	(*ReadRecordResponse)(nil),   // 31: sidelog.v1.ReadRecordResponse
-	(*SubscribeRequest)(nil),     // 32: sidelog.v1.SubscribeRequest
-	(*SubscribeResponse)(nil),    // 33: sidelog.v1.SubscribeResponse
-	(*SubscribeEvent)(nil),       // 34: sidelog.v1.SubscribeEvent
-	(*CommandRequest)(nil),       // 35: sidelog.v1.CommandRequest
-	(*Skip)(nil),                 // 36: sidelog.v1.Skip
-	(*Truncate)(nil),             // 37: sidelog.v1.Truncate
-	(*SetCursor)(nil),            // 38: sidelog.v1.SetCursor
-	(*DeleteCursor)(nil),         // 39: sidelog.v1.DeleteCursor
-	(*Fence)(nil),                // 40: sidelog.v1.Fence
-	(*Seal)(nil),                 // 41: sidelog.v1.Seal
-	(*Retention)(nil),            // 42: sidelog.v1.Retention
-	(*GetGroupRequest)(nil),      // 43: sidelog.v1.GetGroupRequest
-	(*Cursor)(nil),               // 44: sidelog.v1.Cursor
-	(*GroupStatus)(nil),          // 45: sidelog.v1.GroupStatus
-	(*Error)(nil),                // 46: sidelog.v1.Error
-	(*Snapshot)(nil),             // 47: sidelog.v1.Snapshot
+	(*ListKeysRequest)(nil),      // 27: sidelog.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),     // 28: sidelog.v1.ListKeysResponse
+	(*SavedKey)(nil),             // 29: sidelog.v1.SavedKey
+	(*Record)(nil),               // 30: sidelog.v1.Record
+	(*ReadRequest)(nil),          // 31: sidelog.v1.ReadRequest
+	(*ReadResponse)(nil),         // 32: sidelog.v1.ReadResponse
+	(*ReadRecordRequest)(nil),    // 33: sidelog.v1.ReadRecordRequest
+	(*ReadRecordResponse)(nil),   // 34: sidelog.v1.ReadRecordResponse
+	(*SubscribeRequest)(nil),     // 35: sidelog.v1.SubscribeRequest
+	(*SubscribeResponse)(nil),    // 36: sidelog.v1.SubscribeResponse
+	(*SubscribeEvent)(nil),       // 37: sidelog.v1.SubscribeEvent
+	(*CommandRequest)(nil),       // 38: sidelog.v1.CommandRequest
+	(*Restore)(nil),              // 39: sidelog.v1.Restore
+	(*RestoreStatus)(nil),        // 40: sidelog.v1.RestoreStatus
+	(*Skip)(nil),                 // 41: sidelog.v1.Skip
+	(*Truncate)(nil),             // 42: sidelog.v1.Truncate
+	(*SetCursor)(nil),            // 43: sidelog.v1.SetCursor
+	(*DeleteCursor)(nil),         // 44: sidelog.v1.DeleteCursor
+	(*Fence)(nil),                // 45: sidelog.v1.Fence
+	(*Seal)(nil),                 // 46: sidelog.v1.Seal
+	(*Retention)(nil),            // 47: sidelog.v1.Retention
+	(*GetGroupRequest)(nil),      // 48: sidelog.v1.GetGroupRequest
+	(*Cursor)(nil),               // 49: sidelog.v1.Cursor
+	(*GroupStatus)(nil),          // 50: sidelog.v1.GroupStatus
+	(*Error)(nil),                // 51: sidelog.v1.Error
+	(*Snapshot)(nil),             // 52: sidelog.v1.Snapshot
 }
 var file_api_log_proto_depIdxs = []int32{
 	3,  // 0: sidelog.v1.AppendOptions.producer:type_name -> sidelog.v1.Producer
@@ -3745,7 +4105,7 @@ var file_api_log_proto_depIdxs = []int32{
 	6,  // 2: sidelog.v1.AppendOptions.stream:type_name -> sidelog.v1.StreamPosition
 	2,  // 3: sidelog.v1.AppendRequest.records:type_name -> sidelog.v1.NewRecord
 	4,  // 4: sidelog.v1.AppendRequest.options:type_name -> sidelog.v1.AppendOptions
-	46, // 5: sidelog.v1.AppendResponse.error:type_name -> sidelog.v1.Error
+	51, // 5: sidelog.v1.AppendResponse.error:type_name -> sidelog.v1.Error
 	8,  // 6: sidelog.v1.AppendRequests.requests:type_name -> sidelog.v1.AppendRequest
 	9,  // 7: sidelog.v1.AppendResponses.responses:type_name -> sidelog.v1.AppendResponse
 	13, // 8: sidelog.v1.UploadRequest.header:type_name -> sidelog.v1.UploadHeader
@@ -3759,58 +4119,64 @@ var file_api_log_proto_depIdxs = []int32{
 	22, // 16: sidelog.v1.CheckImportRequest.files:type_name -> sidelog.v1.ImportQuery
 	5,  // 17: sidelog.v1.ImportQuery.file:type_name -> sidelog.v1.ImportFile
 	24, // 18: sidelog.v1.CheckImportResponse.files:type_name -> sidelog.v1.ImportCheck
-	45, // 19: sidelog.v1.CheckImportResponse.status:type_name -> sidelog.v1.GroupStatus
+	50, // 19: sidelog.v1.CheckImportResponse.status:type_name -> sidelog.v1.GroupStatus
 	1,  // 20: sidelog.v1.ImportCheck.state:type_name -> sidelog.v1.ImportCheck.State
 	9,  // 21: sidelog.v1.ImportCheck.result:type_name -> sidelog.v1.AppendResponse
 	5,  // 22: sidelog.v1.ImportCheck.saved_as:type_name -> sidelog.v1.ImportFile
 	7,  // 23: sidelog.v1.LookupStreamResponse.last_run:type_name -> sidelog.v1.StreamRun
 	7,  // 24: sidelog.v1.LookupStreamResponse.runs:type_name -> sidelog.v1.StreamRun
-	0,  // 25: sidelog.v1.ReadRequest.consistency:type_name -> sidelog.v1.Consistency
-	27, // 26: sidelog.v1.ReadResponse.records:type_name -> sidelog.v1.Record
-	0,  // 27: sidelog.v1.ReadRecordRequest.consistency:type_name -> sidelog.v1.Consistency
-	27, // 28: sidelog.v1.ReadRecordResponse.record:type_name -> sidelog.v1.Record
-	28, // 29: sidelog.v1.SubscribeRequest.add:type_name -> sidelog.v1.ReadRequest
-	34, // 30: sidelog.v1.SubscribeResponse.events:type_name -> sidelog.v1.SubscribeEvent
-	29, // 31: sidelog.v1.SubscribeEvent.page:type_name -> sidelog.v1.ReadResponse
-	46, // 32: sidelog.v1.SubscribeEvent.error:type_name -> sidelog.v1.Error
-	37, // 33: sidelog.v1.CommandRequest.truncate:type_name -> sidelog.v1.Truncate
-	38, // 34: sidelog.v1.CommandRequest.set_cursor:type_name -> sidelog.v1.SetCursor
-	39, // 35: sidelog.v1.CommandRequest.delete_cursor:type_name -> sidelog.v1.DeleteCursor
-	40, // 36: sidelog.v1.CommandRequest.fence:type_name -> sidelog.v1.Fence
-	41, // 37: sidelog.v1.CommandRequest.seal:type_name -> sidelog.v1.Seal
-	42, // 38: sidelog.v1.CommandRequest.set_retention:type_name -> sidelog.v1.Retention
-	36, // 39: sidelog.v1.CommandRequest.skip:type_name -> sidelog.v1.Skip
-	0,  // 40: sidelog.v1.GetGroupRequest.consistency:type_name -> sidelog.v1.Consistency
-	44, // 41: sidelog.v1.GroupStatus.cursors:type_name -> sidelog.v1.Cursor
-	47, // 42: sidelog.v1.GroupStatus.snapshot:type_name -> sidelog.v1.Snapshot
-	42, // 43: sidelog.v1.GroupStatus.retention:type_name -> sidelog.v1.Retention
-	8,  // 44: sidelog.v1.Log.Append:input_type -> sidelog.v1.AppendRequest
-	10, // 45: sidelog.v1.Log.AppendStream:input_type -> sidelog.v1.AppendRequests
-	12, // 46: sidelog.v1.Log.Upload:input_type -> sidelog.v1.UploadRequest
-	19, // 47: sidelog.v1.Log.LookupKey:input_type -> sidelog.v1.LookupKeyRequest
-	21, // 48: sidelog.v1.Log.CheckImport:input_type -> sidelog.v1.CheckImportRequest
-	25, // 49: sidelog.v1.Log.LookupStream:input_type -> sidelog.v1.LookupStreamRequest
-	28, // 50: sidelog.v1.Log.Read:input_type -> sidelog.v1.ReadRequest
-	30, // 51: sidelog.v1.Log.ReadRecord:input_type -> sidelog.v1.ReadRecordRequest
-	32, // 52: sidelog.v1.Log.Subscribe:input_type -> sidelog.v1.SubscribeRequest
-	35, // 53: sidelog.v1.Log.Execute:input_type -> sidelog.v1.CommandRequest
-	43, // 54: sidelog.v1.Log.GetGroup:input_type -> sidelog.v1.GetGroupRequest
-	9,  // 55: sidelog.v1.Log.Append:output_type -> sidelog.v1.AppendResponse
-	11, // 56: sidelog.v1.Log.AppendStream:output_type -> sidelog.v1.AppendResponses
-	16, // 57: sidelog.v1.Log.Upload:output_type -> sidelog.v1.UploadResponse
-	20, // 58: sidelog.v1.Log.LookupKey:output_type -> sidelog.v1.LookupKeyResponse
-	23, // 59: sidelog.v1.Log.CheckImport:output_type -> sidelog.v1.CheckImportResponse
-	26, // 60: sidelog.v1.Log.LookupStream:output_type -> sidelog.v1.LookupStreamResponse
-	29, // 61: sidelog.v1.Log.Read:output_type -> sidelog.v1.ReadResponse
-	31, // 62: sidelog.v1.Log.ReadRecord:output_type -> sidelog.v1.ReadRecordResponse
-	33, // 63: sidelog.v1.Log.Subscribe:output_type -> sidelog.v1.SubscribeResponse
-	45, // 64: sidelog.v1.Log.Execute:output_type -> sidelog.v1.GroupStatus
-	45, // 65: sidelog.v1.Log.GetGroup:output_type -> sidelog.v1.GroupStatus
-	55, // [55:66] is the sub-list for method output_type
-	44, // [44:55] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	29, // 25: sidelog.v1.ListKeysResponse.keys:type_name -> sidelog.v1.SavedKey
+	50, // 26: sidelog.v1.ListKeysResponse.status:type_name -> sidelog.v1.GroupStatus
+	0,  // 27: sidelog.v1.ReadRequest.consistency:type_name -> sidelog.v1.Consistency
+	30, // 28: sidelog.v1.ReadResponse.records:type_name -> sidelog.v1.Record
+	0,  // 29: sidelog.v1.ReadRecordRequest.consistency:type_name -> sidelog.v1.Consistency
+	30, // 30: sidelog.v1.ReadRecordResponse.record:type_name -> sidelog.v1.Record
+	31, // 31: sidelog.v1.SubscribeRequest.add:type_name -> sidelog.v1.ReadRequest
+	37, // 32: sidelog.v1.SubscribeResponse.events:type_name -> sidelog.v1.SubscribeEvent
+	32, // 33: sidelog.v1.SubscribeEvent.page:type_name -> sidelog.v1.ReadResponse
+	51, // 34: sidelog.v1.SubscribeEvent.error:type_name -> sidelog.v1.Error
+	42, // 35: sidelog.v1.CommandRequest.truncate:type_name -> sidelog.v1.Truncate
+	43, // 36: sidelog.v1.CommandRequest.set_cursor:type_name -> sidelog.v1.SetCursor
+	44, // 37: sidelog.v1.CommandRequest.delete_cursor:type_name -> sidelog.v1.DeleteCursor
+	45, // 38: sidelog.v1.CommandRequest.fence:type_name -> sidelog.v1.Fence
+	46, // 39: sidelog.v1.CommandRequest.seal:type_name -> sidelog.v1.Seal
+	47, // 40: sidelog.v1.CommandRequest.set_retention:type_name -> sidelog.v1.Retention
+	41, // 41: sidelog.v1.CommandRequest.skip:type_name -> sidelog.v1.Skip
+	39, // 42: sidelog.v1.CommandRequest.restore:type_name -> sidelog.v1.Restore
+	0,  // 43: sidelog.v1.GetGroupRequest.consistency:type_name -> sidelog.v1.Consistency
+	49, // 44: sidelog.v1.GroupStatus.cursors:type_name -> sidelog.v1.Cursor
+	52, // 45: sidelog.v1.GroupStatus.snapshot:type_name -> sidelog.v1.Snapshot
+	47, // 46: sidelog.v1.GroupStatus.retention:type_name -> sidelog.v1.Retention
+	40, // 47: sidelog.v1.GroupStatus.restore:type_name -> sidelog.v1.RestoreStatus
+	8,  // 48: sidelog.v1.Log.Append:input_type -> sidelog.v1.AppendRequest
+	10, // 49: sidelog.v1.Log.AppendStream:input_type -> sidelog.v1.AppendRequests
+	12, // 50: sidelog.v1.Log.Upload:input_type -> sidelog.v1.UploadRequest
+	19, // 51: sidelog.v1.Log.LookupKey:input_type -> sidelog.v1.LookupKeyRequest
+	21, // 52: sidelog.v1.Log.CheckImport:input_type -> sidelog.v1.CheckImportRequest
+	25, // 53: sidelog.v1.Log.LookupStream:input_type -> sidelog.v1.LookupStreamRequest
+	27, // 54: sidelog.v1.Log.ListKeys:input_type -> sidelog.v1.ListKeysRequest
+	31, // 55: sidelog.v1.Log.Read:input_type -> sidelog.v1.ReadRequest
+	33, // 56: sidelog.v1.Log.ReadRecord:input_type -> sidelog.v1.ReadRecordRequest
+	35, // 57: sidelog.v1.Log.Subscribe:input_type -> sidelog.v1.SubscribeRequest
+	38, // 58: sidelog.v1.Log.Execute:input_type -> sidelog.v1.CommandRequest
+	48, // 59: sidelog.v1.Log.GetGroup:input_type -> sidelog.v1.GetGroupRequest
+	9,  // 60: sidelog.v1.Log.Append:output_type -> sidelog.v1.AppendResponse
+	11, // 61: sidelog.v1.Log.AppendStream:output_type -> sidelog.v1.AppendResponses
+	16, // 62: sidelog.v1.Log.Upload:output_type -> sidelog.v1.UploadResponse
+	20, // 63: sidelog.v1.Log.LookupKey:output_type -> sidelog.v1.LookupKeyResponse
+	23, // 64: sidelog.v1.Log.CheckImport:output_type -> sidelog.v1.CheckImportResponse
+	26, // 65: sidelog.v1.Log.LookupStream:output_type -> sidelog.v1.LookupStreamResponse
+	28, // 66: sidelog.v1.Log.ListKeys:output_type -> sidelog.v1.ListKeysResponse
+	32, // 67: sidelog.v1.Log.Read:output_type -> sidelog.v1.ReadResponse
+	34, // 68: sidelog.v1.Log.ReadRecord:output_type -> sidelog.v1.ReadRecordResponse
+	36, // 69: sidelog.v1.Log.Subscribe:output_type -> sidelog.v1.SubscribeResponse
+	50, // 70: sidelog.v1.Log.Execute:output_type -> sidelog.v1.GroupStatus
+	50, // 71: sidelog.v1.Log.GetGroup:output_type -> sidelog.v1.GroupStatus
+	60, // [60:72] is the sub-list for method output_type
+	48, // [48:60] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_api_log_proto_init() }
@@ -3833,8 +4199,8 @@ func file_api_log_proto_init() {
 		(*UploadResponse_Result)(nil),
 	}
 	file_api_log_proto_msgTypes[22].OneofWrappers = []any{}
-	file_api_log_proto_msgTypes[25].OneofWrappers = []any{}
-	file_api_log_proto_msgTypes[33].OneofWrappers = []any{
+	file_api_log_proto_msgTypes[28].OneofWrappers = []any{}
+	file_api_log_proto_msgTypes[36].OneofWrappers = []any{
 		(*CommandRequest_Truncate)(nil),
 		(*CommandRequest_SetCursor)(nil),
 		(*CommandRequest_DeleteCursor)(nil),
@@ -3842,6 +4208,7 @@ func file_api_log_proto_init() {
 		(*CommandRequest_Seal)(nil),
 		(*CommandRequest_SetRetention)(nil),
 		(*CommandRequest_Skip)(nil),
+		(*CommandRequest_Restore)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3849,7 +4216,7 @@ func file_api_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_log_proto_rawDesc), len(file_api_log_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   44,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -25,6 +25,7 @@ const (
 	Log_LookupKey_FullMethodName    = "/sidelog.v1.Log/LookupKey"
 	Log_CheckImport_FullMethodName  = "/sidelog.v1.Log/CheckImport"
 	Log_LookupStream_FullMethodName = "/sidelog.v1.Log/LookupStream"
+	Log_ListKeys_FullMethodName     = "/sidelog.v1.Log/ListKeys"
 	Log_Read_FullMethodName         = "/sidelog.v1.Log/Read"
 	Log_ReadRecord_FullMethodName   = "/sidelog.v1.Log/ReadRecord"
 	Log_Subscribe_FullMethodName    = "/sidelog.v1.Log/Subscribe"
@@ -55,6 +56,8 @@ type LogClient interface {
 	CheckImport(ctx context.Context, in *CheckImportRequest, opts ...grpc.CallOption) (*CheckImportResponse, error)
 	// LookupStream says how far a stream has been appended. See StreamPosition.
 	LookupStream(ctx context.Context, in *LookupStreamRequest, opts ...grpc.CallOption) (*LookupStreamResponse, error)
+	// ListKeys returns one page of a group's idempotency keys and import records, for a backup.
+	ListKeys(ctx context.Context, in *ListKeysRequest, opts ...grpc.CallOption) (*ListKeysResponse, error)
 	// Read returns consecutive records. Sideloaded records have no data.
 	Read(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (*ReadResponse, error)
 	// ReadRecord streams the bytes of one record of any size.
@@ -134,6 +137,16 @@ func (c *logClient) LookupStream(ctx context.Context, in *LookupStreamRequest, o
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(LookupStreamResponse)
 	err := c.cc.Invoke(ctx, Log_LookupStream_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *logClient) ListKeys(ctx context.Context, in *ListKeysRequest, opts ...grpc.CallOption) (*ListKeysResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListKeysResponse)
+	err := c.cc.Invoke(ctx, Log_ListKeys_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -225,6 +238,8 @@ type LogServer interface {
 	CheckImport(context.Context, *CheckImportRequest) (*CheckImportResponse, error)
 	// LookupStream says how far a stream has been appended. See StreamPosition.
 	LookupStream(context.Context, *LookupStreamRequest) (*LookupStreamResponse, error)
+	// ListKeys returns one page of a group's idempotency keys and import records, for a backup.
+	ListKeys(context.Context, *ListKeysRequest) (*ListKeysResponse, error)
 	// Read returns consecutive records. Sideloaded records have no data.
 	Read(context.Context, *ReadRequest) (*ReadResponse, error)
 	// ReadRecord streams the bytes of one record of any size.
@@ -261,6 +276,9 @@ func (UnimplementedLogServer) CheckImport(context.Context, *CheckImportRequest) 
 }
 func (UnimplementedLogServer) LookupStream(context.Context, *LookupStreamRequest) (*LookupStreamResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method LookupStream not implemented")
+}
+func (UnimplementedLogServer) ListKeys(context.Context, *ListKeysRequest) (*ListKeysResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListKeys not implemented")
 }
 func (UnimplementedLogServer) Read(context.Context, *ReadRequest) (*ReadResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Read not implemented")
@@ -384,6 +402,24 @@ func _Log_LookupStream_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Log_ListKeys_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListKeysRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LogServer).ListKeys(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Log_ListKeys_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LogServer).ListKeys(ctx, req.(*ListKeysRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Log_Read_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ReadRequest)
 	if err := dec(in); err != nil {
@@ -478,6 +514,10 @@ var Log_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "LookupStream",
 			Handler:    _Log_LookupStream_Handler,
+		},
+		{
+			MethodName: "ListKeys",
+			Handler:    _Log_ListKeys_Handler,
 		},
 		{
 			MethodName: "Read",

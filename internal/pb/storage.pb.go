@@ -547,6 +547,60 @@ func (x *Truncation) GetThroughIndex() uint64 {
 	return 0
 }
 
+// RestoreStep is a checked sidelog.v1.Restore.
+type RestoreStep struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Status *api.RestoreStatus     `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
+	// Applying the step gives each its sequence, index and term.
+	Keys          []*KeyRecord `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreStep) Reset() {
+	*x = RestoreStep{}
+	mi := &file_internal_pb_storage_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreStep) ProtoMessage() {}
+
+func (x *RestoreStep) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_storage_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreStep.ProtoReflect.Descriptor instead.
+func (*RestoreStep) Descriptor() ([]byte, []int) {
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RestoreStep) GetStatus() *api.RestoreStatus {
+	if x != nil {
+		return x.Status
+	}
+	return nil
+}
+
+func (x *RestoreStep) GetKeys() []*KeyRecord {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Kind:
@@ -558,6 +612,7 @@ type Command struct {
 	//	*Command_Seal
 	//	*Command_SetRetention
 	//	*Command_Delete
+	//	*Command_Restore
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -565,7 +620,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_pb_storage_proto_msgTypes[6]
+	mi := &file_internal_pb_storage_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +632,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[6]
+	mi := &file_internal_pb_storage_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +645,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{6}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -663,6 +718,15 @@ func (x *Command) GetDelete() bool {
 	return false
 }
 
+func (x *Command) GetRestore() *RestoreStep {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Restore); ok {
+			return x.Restore
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -695,6 +759,10 @@ type Command_Delete struct {
 	Delete bool `protobuf:"varint,7,opt,name=delete,proto3,oneof"`
 }
 
+type Command_Restore struct {
+	Restore *RestoreStep `protobuf:"bytes,8,opt,name=restore,proto3,oneof"`
+}
+
 func (*Command_Truncate) isCommand_Kind() {}
 
 func (*Command_SetCursor) isCommand_Kind() {}
@@ -709,6 +777,8 @@ func (*Command_SetRetention) isCommand_Kind() {}
 
 func (*Command_Delete) isCommand_Kind() {}
 
+func (*Command_Restore) isCommand_Kind() {}
+
 // Entry is the data of a normal Raft entry: batches, one batch with a payload,
 // or a command.
 type Entry struct {
@@ -722,13 +792,15 @@ type Entry struct {
 	// A majority of the voters' clocks had reached time_unix_ms minus this value (I9).
 	// It is at least 1 from cluster version 2 on, and 0 before.
 	TimeUncertaintyMs int64 `protobuf:"varint,5,opt,name=time_uncertainty_ms,json=timeUncertaintyMs,proto3" json:"time_uncertainty_ms,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set if a restore appended the batches: their original time. It does not move the group's clock.
+	RestoredTimeUnixMs *int64 `protobuf:"varint,6,opt,name=restored_time_unix_ms,json=restoredTimeUnixMs,proto3,oneof" json:"restored_time_unix_ms,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_pb_storage_proto_msgTypes[7]
+	mi := &file_internal_pb_storage_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +812,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[7]
+	mi := &file_internal_pb_storage_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +825,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{7}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Entry) GetPayload() *Manifest {
@@ -791,6 +863,13 @@ func (x *Entry) GetTimeUncertaintyMs() int64 {
 	return 0
 }
 
+func (x *Entry) GetRestoredTimeUnixMs() int64 {
+	if x != nil && x.RestoredTimeUnixMs != nil {
+		return *x.RestoredTimeUnixMs
+	}
+	return 0
+}
+
 // Position holds running totals from the start of a log through one entry.
 type Position struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -806,7 +885,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_internal_pb_storage_proto_msgTypes[8]
+	mi := &file_internal_pb_storage_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +897,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[8]
+	mi := &file_internal_pb_storage_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +910,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{8}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Position) GetIndex() uint64 {
@@ -887,7 +966,7 @@ type TermStart struct {
 
 func (x *TermStart) Reset() {
 	*x = TermStart{}
-	mi := &file_internal_pb_storage_proto_msgTypes[9]
+	mi := &file_internal_pb_storage_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +978,7 @@ func (x *TermStart) String() string {
 func (*TermStart) ProtoMessage() {}
 
 func (x *TermStart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[9]
+	mi := &file_internal_pb_storage_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +991,7 @@ func (x *TermStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TermStart.ProtoReflect.Descriptor instead.
 func (*TermStart) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{9}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TermStart) GetIndex() uint64 {
@@ -949,7 +1028,7 @@ type LogState struct {
 
 func (x *LogState) Reset() {
 	*x = LogState{}
-	mi := &file_internal_pb_storage_proto_msgTypes[10]
+	mi := &file_internal_pb_storage_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1040,7 @@ func (x *LogState) String() string {
 func (*LogState) ProtoMessage() {}
 
 func (x *LogState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[10]
+	mi := &file_internal_pb_storage_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1053,7 @@ func (x *LogState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogState.ProtoReflect.Descriptor instead.
 func (*LogState) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{10}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LogState) GetReplicaId() uint64 {
@@ -1045,7 +1124,7 @@ type AppendResult struct {
 
 func (x *AppendResult) Reset() {
 	*x = AppendResult{}
-	mi := &file_internal_pb_storage_proto_msgTypes[11]
+	mi := &file_internal_pb_storage_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1136,7 @@ func (x *AppendResult) String() string {
 func (*AppendResult) ProtoMessage() {}
 
 func (x *AppendResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[11]
+	mi := &file_internal_pb_storage_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1149,7 @@ func (x *AppendResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendResult.ProtoReflect.Descriptor instead.
 func (*AppendResult) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{11}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AppendResult) GetSequence() uint64 {
@@ -1118,7 +1197,7 @@ type ProducerState struct {
 
 func (x *ProducerState) Reset() {
 	*x = ProducerState{}
-	mi := &file_internal_pb_storage_proto_msgTypes[12]
+	mi := &file_internal_pb_storage_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1209,7 @@ func (x *ProducerState) String() string {
 func (*ProducerState) ProtoMessage() {}
 
 func (x *ProducerState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[12]
+	mi := &file_internal_pb_storage_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1222,7 @@ func (x *ProducerState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProducerState.ProtoReflect.Descriptor instead.
 func (*ProducerState) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ProducerState) GetId() uint64 {
@@ -1213,14 +1292,15 @@ type GroupState struct {
 	// Truncation.through_index of the command that set first_offset.
 	TruncatedIndex uint64 `protobuf:"varint,15,opt,name=truncated_index,json=truncatedIndex,proto3" json:"truncated_index,omitempty"`
 	// The imported files and the streams that started on each recent day, in order.
-	PinnedCounts  []*DailyCount `protobuf:"bytes,24,rep,name=pinned_counts,json=pinnedCounts,proto3" json:"pinned_counts,omitempty"`
+	PinnedCounts  []*DailyCount      `protobuf:"bytes,24,rep,name=pinned_counts,json=pinnedCounts,proto3" json:"pinned_counts,omitempty"`
+	Restore       *api.RestoreStatus `protobuf:"bytes,25,opt,name=restore,proto3" json:"restore,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupState) Reset() {
 	*x = GroupState{}
-	mi := &file_internal_pb_storage_proto_msgTypes[13]
+	mi := &file_internal_pb_storage_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1312,7 @@ func (x *GroupState) String() string {
 func (*GroupState) ProtoMessage() {}
 
 func (x *GroupState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[13]
+	mi := &file_internal_pb_storage_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1325,7 @@ func (x *GroupState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupState.ProtoReflect.Descriptor instead.
 func (*GroupState) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GroupState) GetIndex() uint64 {
@@ -1360,6 +1440,13 @@ func (x *GroupState) GetPinnedCounts() []*DailyCount {
 	return nil
 }
 
+func (x *GroupState) GetRestore() *api.RestoreStatus {
+	if x != nil {
+		return x.Restore
+	}
+	return nil
+}
+
 type DailyCount struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Days since the Unix epoch.
@@ -1371,7 +1458,7 @@ type DailyCount struct {
 
 func (x *DailyCount) Reset() {
 	*x = DailyCount{}
-	mi := &file_internal_pb_storage_proto_msgTypes[14]
+	mi := &file_internal_pb_storage_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1383,7 +1470,7 @@ func (x *DailyCount) String() string {
 func (*DailyCount) ProtoMessage() {}
 
 func (x *DailyCount) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[14]
+	mi := &file_internal_pb_storage_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1396,7 +1483,7 @@ func (x *DailyCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DailyCount.ProtoReflect.Descriptor instead.
 func (*DailyCount) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{14}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DailyCount) GetDay() int64 {
@@ -1427,7 +1514,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_pb_storage_proto_msgTypes[15]
+	mi := &file_internal_pb_storage_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1526,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[15]
+	mi := &file_internal_pb_storage_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1539,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{15}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Checkpoint) GetAppliedIndex() uint64 {
@@ -1495,7 +1582,7 @@ type KeyRecord struct {
 
 func (x *KeyRecord) Reset() {
 	*x = KeyRecord{}
-	mi := &file_internal_pb_storage_proto_msgTypes[16]
+	mi := &file_internal_pb_storage_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1594,7 @@ func (x *KeyRecord) String() string {
 func (*KeyRecord) ProtoMessage() {}
 
 func (x *KeyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[16]
+	mi := &file_internal_pb_storage_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1607,7 @@ func (x *KeyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRecord.ProtoReflect.Descriptor instead.
 func (*KeyRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{16}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *KeyRecord) GetKeyHash() []byte {
@@ -1594,7 +1681,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_pb_storage_proto_msgTypes[17]
+	mi := &file_internal_pb_storage_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1606,7 +1693,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[17]
+	mi := &file_internal_pb_storage_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1619,7 +1706,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{17}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Snapshot) GetBase() *Position {
@@ -1682,7 +1769,7 @@ type ReplicaSummary struct {
 
 func (x *ReplicaSummary) Reset() {
 	*x = ReplicaSummary{}
-	mi := &file_internal_pb_storage_proto_msgTypes[18]
+	mi := &file_internal_pb_storage_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1694,7 +1781,7 @@ func (x *ReplicaSummary) String() string {
 func (*ReplicaSummary) ProtoMessage() {}
 
 func (x *ReplicaSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[18]
+	mi := &file_internal_pb_storage_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1707,7 +1794,7 @@ func (x *ReplicaSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaSummary.ProtoReflect.Descriptor instead.
 func (*ReplicaSummary) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{18}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReplicaSummary) GetGroup() *Descriptor {
@@ -1850,7 +1937,7 @@ type CloneRequest struct {
 
 func (x *CloneRequest) Reset() {
 	*x = CloneRequest{}
-	mi := &file_internal_pb_storage_proto_msgTypes[19]
+	mi := &file_internal_pb_storage_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +1949,7 @@ func (x *CloneRequest) String() string {
 func (*CloneRequest) ProtoMessage() {}
 
 func (x *CloneRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[19]
+	mi := &file_internal_pb_storage_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +1962,7 @@ func (x *CloneRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloneRequest.ProtoReflect.Descriptor instead.
 func (*CloneRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{19}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CloneRequest) GetSourceGroupId() uint64 {
@@ -1919,7 +2006,7 @@ type ReplicaCheck struct {
 
 func (x *ReplicaCheck) Reset() {
 	*x = ReplicaCheck{}
-	mi := &file_internal_pb_storage_proto_msgTypes[20]
+	mi := &file_internal_pb_storage_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1931,7 +2018,7 @@ func (x *ReplicaCheck) String() string {
 func (*ReplicaCheck) ProtoMessage() {}
 
 func (x *ReplicaCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[20]
+	mi := &file_internal_pb_storage_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1944,7 +2031,7 @@ func (x *ReplicaCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaCheck.ProtoReflect.Descriptor instead.
 func (*ReplicaCheck) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{20}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReplicaCheck) GetGroupId() uint64 {
@@ -2062,7 +2149,10 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\n" +
 	"Truncation\x12#\n" +
 	"\rbefore_offset\x18\x01 \x01(\x04R\fbeforeOffset\x12#\n" +
-	"\rthrough_index\x18\x02 \x01(\x04R\fthroughIndex\"\xc2\x02\n" +
+	"\rthrough_index\x18\x02 \x01(\x04R\fthroughIndex\"q\n" +
+	"\vRestoreStep\x121\n" +
+	"\x06status\x18\x01 \x01(\v2\x19.sidelog.v1.RestoreStatusR\x06status\x12/\n" +
+	"\x04keys\x18\x02 \x03(\v2\x1b.sidelog.internal.KeyRecordR\x04keys\"\xfd\x02\n" +
 	"\aCommand\x12:\n" +
 	"\btruncate\x18\x01 \x01(\v2\x1c.sidelog.internal.TruncationH\x00R\btruncate\x123\n" +
 	"\n" +
@@ -2071,15 +2161,18 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\x05fence\x18\x04 \x01(\v2\x11.sidelog.v1.FenceH\x00R\x05fence\x12\x14\n" +
 	"\x04seal\x18\x05 \x01(\bH\x00R\x04seal\x12<\n" +
 	"\rset_retention\x18\x06 \x01(\v2\x15.sidelog.v1.RetentionH\x00R\fsetRetention\x12\x18\n" +
-	"\x06delete\x18\a \x01(\bH\x00R\x06deleteB\x06\n" +
-	"\x04kind\"\xf7\x01\n" +
+	"\x06delete\x18\a \x01(\bH\x00R\x06delete\x129\n" +
+	"\arestore\x18\b \x01(\v2\x1d.sidelog.internal.RestoreStepH\x00R\arestoreB\x06\n" +
+	"\x04kind\"\xc9\x02\n" +
 	"\x05Entry\x124\n" +
 	"\apayload\x18\x01 \x01(\v2\x1a.sidelog.internal.ManifestR\apayload\x12 \n" +
 	"\ftime_unix_ms\x18\x02 \x01(\x03R\n" +
 	"timeUnixMs\x121\n" +
 	"\abatches\x18\x03 \x03(\v2\x17.sidelog.internal.BatchR\abatches\x123\n" +
 	"\acommand\x18\x04 \x01(\v2\x19.sidelog.internal.CommandR\acommand\x12.\n" +
-	"\x13time_uncertainty_ms\x18\x05 \x01(\x03R\x11timeUncertaintyMs\"\xbf\x01\n" +
+	"\x13time_uncertainty_ms\x18\x05 \x01(\x03R\x11timeUncertaintyMs\x126\n" +
+	"\x15restored_time_unix_ms\x18\x06 \x01(\x03H\x00R\x12restoredTimeUnixMs\x88\x01\x01B\x18\n" +
+	"\x16_restored_time_unix_ms\"\xbf\x01\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1f\n" +
@@ -2116,7 +2209,7 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"end_offset\x18\x04 \x01(\x04R\tendOffset\x12 \n" +
 	"\ftime_unix_ms\x18\x05 \x01(\x03R\n" +
 	"timeUnixMs\x128\n" +
-	"\aresults\x18\x06 \x03(\v2\x1e.sidelog.internal.AppendResultR\aresults\"\xf5\x04\n" +
+	"\aresults\x18\x06 \x03(\v2\x1e.sidelog.internal.AppendResultR\aresults\"\xaa\x05\n" +
 	"\n" +
 	"GroupState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12!\n" +
@@ -2138,7 +2231,8 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\ftime_unix_ms\x18\x0e \x01(\x03R\n" +
 	"timeUnixMs\x12'\n" +
 	"\x0ftruncated_index\x18\x0f \x01(\x04R\x0etruncatedIndex\x12A\n" +
-	"\rpinned_counts\x18\x18 \x03(\v2\x1c.sidelog.internal.DailyCountR\fpinnedCounts\"4\n" +
+	"\rpinned_counts\x18\x18 \x03(\v2\x1c.sidelog.internal.DailyCountR\fpinnedCounts\x123\n" +
+	"\arestore\x18\x19 \x01(\v2\x19.sidelog.v1.RestoreStatusR\arestore\"4\n" +
 	"\n" +
 	"DailyCount\x12\x10\n" +
 	"\x03day\x18\x01 \x01(\x03R\x03day\x12\x14\n" +
@@ -2221,7 +2315,7 @@ func file_internal_pb_storage_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_storage_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_pb_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_pb_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_pb_storage_proto_goTypes = []any{
 	(MembershipChange_Kind)(0), // 0: sidelog.internal.MembershipChange.Kind
 	(*Member)(nil),             // 1: sidelog.internal.Member
@@ -2230,64 +2324,70 @@ var file_internal_pb_storage_proto_goTypes = []any{
 	(*Manifest)(nil),           // 4: sidelog.internal.Manifest
 	(*Batch)(nil),              // 5: sidelog.internal.Batch
 	(*Truncation)(nil),         // 6: sidelog.internal.Truncation
-	(*Command)(nil),            // 7: sidelog.internal.Command
-	(*Entry)(nil),              // 8: sidelog.internal.Entry
-	(*Position)(nil),           // 9: sidelog.internal.Position
-	(*TermStart)(nil),          // 10: sidelog.internal.TermStart
-	(*LogState)(nil),           // 11: sidelog.internal.LogState
-	(*AppendResult)(nil),       // 12: sidelog.internal.AppendResult
-	(*ProducerState)(nil),      // 13: sidelog.internal.ProducerState
-	(*GroupState)(nil),         // 14: sidelog.internal.GroupState
-	(*DailyCount)(nil),         // 15: sidelog.internal.DailyCount
-	(*Checkpoint)(nil),         // 16: sidelog.internal.Checkpoint
-	(*KeyRecord)(nil),          // 17: sidelog.internal.KeyRecord
-	(*Snapshot)(nil),           // 18: sidelog.internal.Snapshot
-	(*ReplicaSummary)(nil),     // 19: sidelog.internal.ReplicaSummary
-	(*CloneRequest)(nil),       // 20: sidelog.internal.CloneRequest
-	(*ReplicaCheck)(nil),       // 21: sidelog.internal.ReplicaCheck
-	(*api.ImportFile)(nil),     // 22: sidelog.v1.ImportFile
-	(*api.StreamRun)(nil),      // 23: sidelog.v1.StreamRun
-	(*api.Cursor)(nil),         // 24: sidelog.v1.Cursor
-	(*api.Fence)(nil),          // 25: sidelog.v1.Fence
-	(*api.Retention)(nil),      // 26: sidelog.v1.Retention
-	(*api.Snapshot)(nil),       // 27: sidelog.v1.Snapshot
+	(*RestoreStep)(nil),        // 7: sidelog.internal.RestoreStep
+	(*Command)(nil),            // 8: sidelog.internal.Command
+	(*Entry)(nil),              // 9: sidelog.internal.Entry
+	(*Position)(nil),           // 10: sidelog.internal.Position
+	(*TermStart)(nil),          // 11: sidelog.internal.TermStart
+	(*LogState)(nil),           // 12: sidelog.internal.LogState
+	(*AppendResult)(nil),       // 13: sidelog.internal.AppendResult
+	(*ProducerState)(nil),      // 14: sidelog.internal.ProducerState
+	(*GroupState)(nil),         // 15: sidelog.internal.GroupState
+	(*DailyCount)(nil),         // 16: sidelog.internal.DailyCount
+	(*Checkpoint)(nil),         // 17: sidelog.internal.Checkpoint
+	(*KeyRecord)(nil),          // 18: sidelog.internal.KeyRecord
+	(*Snapshot)(nil),           // 19: sidelog.internal.Snapshot
+	(*ReplicaSummary)(nil),     // 20: sidelog.internal.ReplicaSummary
+	(*CloneRequest)(nil),       // 21: sidelog.internal.CloneRequest
+	(*ReplicaCheck)(nil),       // 22: sidelog.internal.ReplicaCheck
+	(*api.ImportFile)(nil),     // 23: sidelog.v1.ImportFile
+	(*api.StreamRun)(nil),      // 24: sidelog.v1.StreamRun
+	(*api.RestoreStatus)(nil),  // 25: sidelog.v1.RestoreStatus
+	(*api.Cursor)(nil),         // 26: sidelog.v1.Cursor
+	(*api.Fence)(nil),          // 27: sidelog.v1.Fence
+	(*api.Retention)(nil),      // 28: sidelog.v1.Retention
+	(*api.Snapshot)(nil),       // 29: sidelog.v1.Snapshot
 }
 var file_internal_pb_storage_proto_depIdxs = []int32{
 	1,  // 0: sidelog.internal.Descriptor.members:type_name -> sidelog.internal.Member
 	0,  // 1: sidelog.internal.MembershipChange.kind:type_name -> sidelog.internal.MembershipChange.Kind
-	22, // 2: sidelog.internal.Batch.import_file:type_name -> sidelog.v1.ImportFile
-	23, // 3: sidelog.internal.Batch.stream_run:type_name -> sidelog.v1.StreamRun
-	6,  // 4: sidelog.internal.Command.truncate:type_name -> sidelog.internal.Truncation
-	24, // 5: sidelog.internal.Command.set_cursor:type_name -> sidelog.v1.Cursor
-	25, // 6: sidelog.internal.Command.fence:type_name -> sidelog.v1.Fence
-	26, // 7: sidelog.internal.Command.set_retention:type_name -> sidelog.v1.Retention
-	4,  // 8: sidelog.internal.Entry.payload:type_name -> sidelog.internal.Manifest
-	5,  // 9: sidelog.internal.Entry.batches:type_name -> sidelog.internal.Batch
-	7,  // 10: sidelog.internal.Entry.command:type_name -> sidelog.internal.Command
-	9,  // 11: sidelog.internal.LogState.base:type_name -> sidelog.internal.Position
-	10, // 12: sidelog.internal.LogState.term_starts:type_name -> sidelog.internal.TermStart
-	12, // 13: sidelog.internal.ProducerState.results:type_name -> sidelog.internal.AppendResult
-	24, // 14: sidelog.internal.GroupState.cursors:type_name -> sidelog.v1.Cursor
-	27, // 15: sidelog.internal.GroupState.snapshot:type_name -> sidelog.v1.Snapshot
-	26, // 16: sidelog.internal.GroupState.retention:type_name -> sidelog.v1.Retention
-	13, // 17: sidelog.internal.GroupState.producers:type_name -> sidelog.internal.ProducerState
-	15, // 18: sidelog.internal.GroupState.pinned_counts:type_name -> sidelog.internal.DailyCount
-	14, // 19: sidelog.internal.Checkpoint.state:type_name -> sidelog.internal.GroupState
-	2,  // 20: sidelog.internal.Checkpoint.descriptors:type_name -> sidelog.internal.Descriptor
-	12, // 21: sidelog.internal.KeyRecord.result:type_name -> sidelog.internal.AppendResult
-	22, // 22: sidelog.internal.KeyRecord.import_file:type_name -> sidelog.v1.ImportFile
-	23, // 23: sidelog.internal.KeyRecord.stream_run:type_name -> sidelog.v1.StreamRun
-	9,  // 24: sidelog.internal.Snapshot.base:type_name -> sidelog.internal.Position
-	2,  // 25: sidelog.internal.Snapshot.group:type_name -> sidelog.internal.Descriptor
-	14, // 26: sidelog.internal.Snapshot.state:type_name -> sidelog.internal.GroupState
-	17, // 27: sidelog.internal.Snapshot.keys:type_name -> sidelog.internal.KeyRecord
-	2,  // 28: sidelog.internal.ReplicaSummary.group:type_name -> sidelog.internal.Descriptor
-	2,  // 29: sidelog.internal.CloneRequest.group:type_name -> sidelog.internal.Descriptor
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	23, // 2: sidelog.internal.Batch.import_file:type_name -> sidelog.v1.ImportFile
+	24, // 3: sidelog.internal.Batch.stream_run:type_name -> sidelog.v1.StreamRun
+	25, // 4: sidelog.internal.RestoreStep.status:type_name -> sidelog.v1.RestoreStatus
+	18, // 5: sidelog.internal.RestoreStep.keys:type_name -> sidelog.internal.KeyRecord
+	6,  // 6: sidelog.internal.Command.truncate:type_name -> sidelog.internal.Truncation
+	26, // 7: sidelog.internal.Command.set_cursor:type_name -> sidelog.v1.Cursor
+	27, // 8: sidelog.internal.Command.fence:type_name -> sidelog.v1.Fence
+	28, // 9: sidelog.internal.Command.set_retention:type_name -> sidelog.v1.Retention
+	7,  // 10: sidelog.internal.Command.restore:type_name -> sidelog.internal.RestoreStep
+	4,  // 11: sidelog.internal.Entry.payload:type_name -> sidelog.internal.Manifest
+	5,  // 12: sidelog.internal.Entry.batches:type_name -> sidelog.internal.Batch
+	8,  // 13: sidelog.internal.Entry.command:type_name -> sidelog.internal.Command
+	10, // 14: sidelog.internal.LogState.base:type_name -> sidelog.internal.Position
+	11, // 15: sidelog.internal.LogState.term_starts:type_name -> sidelog.internal.TermStart
+	13, // 16: sidelog.internal.ProducerState.results:type_name -> sidelog.internal.AppendResult
+	26, // 17: sidelog.internal.GroupState.cursors:type_name -> sidelog.v1.Cursor
+	29, // 18: sidelog.internal.GroupState.snapshot:type_name -> sidelog.v1.Snapshot
+	28, // 19: sidelog.internal.GroupState.retention:type_name -> sidelog.v1.Retention
+	14, // 20: sidelog.internal.GroupState.producers:type_name -> sidelog.internal.ProducerState
+	16, // 21: sidelog.internal.GroupState.pinned_counts:type_name -> sidelog.internal.DailyCount
+	25, // 22: sidelog.internal.GroupState.restore:type_name -> sidelog.v1.RestoreStatus
+	15, // 23: sidelog.internal.Checkpoint.state:type_name -> sidelog.internal.GroupState
+	2,  // 24: sidelog.internal.Checkpoint.descriptors:type_name -> sidelog.internal.Descriptor
+	13, // 25: sidelog.internal.KeyRecord.result:type_name -> sidelog.internal.AppendResult
+	23, // 26: sidelog.internal.KeyRecord.import_file:type_name -> sidelog.v1.ImportFile
+	24, // 27: sidelog.internal.KeyRecord.stream_run:type_name -> sidelog.v1.StreamRun
+	10, // 28: sidelog.internal.Snapshot.base:type_name -> sidelog.internal.Position
+	2,  // 29: sidelog.internal.Snapshot.group:type_name -> sidelog.internal.Descriptor
+	15, // 30: sidelog.internal.Snapshot.state:type_name -> sidelog.internal.GroupState
+	18, // 31: sidelog.internal.Snapshot.keys:type_name -> sidelog.internal.KeyRecord
+	2,  // 32: sidelog.internal.ReplicaSummary.group:type_name -> sidelog.internal.Descriptor
+	2,  // 33: sidelog.internal.CloneRequest.group:type_name -> sidelog.internal.Descriptor
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_storage_proto_init() }
@@ -2296,7 +2396,7 @@ func file_internal_pb_storage_proto_init() {
 		return
 	}
 	file_internal_pb_storage_proto_msgTypes[4].OneofWrappers = []any{}
-	file_internal_pb_storage_proto_msgTypes[6].OneofWrappers = []any{
+	file_internal_pb_storage_proto_msgTypes[7].OneofWrappers = []any{
 		(*Command_Truncate)(nil),
 		(*Command_SetCursor)(nil),
 		(*Command_DeleteCursor)(nil),
@@ -2304,15 +2404,17 @@ func file_internal_pb_storage_proto_init() {
 		(*Command_Seal)(nil),
 		(*Command_SetRetention)(nil),
 		(*Command_Delete)(nil),
+		(*Command_Restore)(nil),
 	}
-	file_internal_pb_storage_proto_msgTypes[19].OneofWrappers = []any{}
+	file_internal_pb_storage_proto_msgTypes[8].OneofWrappers = []any{}
+	file_internal_pb_storage_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_storage_proto_rawDesc), len(file_internal_pb_storage_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
