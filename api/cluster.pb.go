@@ -649,15 +649,22 @@ type ClusterStatus struct {
 	MetaLeader string                 `protobuf:"bytes,2,opt,name=meta_leader,json=metaLeader,proto3" json:"meta_leader,omitempty"`
 	Nodes      []*NodeStatus          `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	GroupCount uint64                 `protobuf:"varint,4,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
-	// Groups with fewer live voters than their replica count.
+	// Groups with fewer healthy voters than their replica count. The counts exclude the meta group.
 	UnderReplicatedGroupCount uint64 `protobuf:"varint,5,opt,name=under_replicated_group_count,json=underReplicatedGroupCount,proto3" json:"under_replicated_group_count,omitempty"`
-	// Groups without a live majority.
+	// Groups without a leader, or without a majority that stores new entries.
 	UnavailableGroupCount uint64     `protobuf:"varint,6,opt,name=unavailable_group_count,json=unavailableGroupCount,proto3" json:"unavailable_group_count,omitempty"`
 	DefaultRetention      *Retention `protobuf:"bytes,7,opt,name=default_retention,json=defaultRetention,proto3" json:"default_retention,omitempty"`
 	// The active cluster version. It rises by itself once every node supports the next one.
 	ClusterVersion uint32 `protobuf:"varint,8,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Groups with too many voters in one zone.
+	ZoneViolationGroupCount uint64 `protobuf:"varint,9,opt,name=zone_violation_group_count,json=zoneViolationGroupCount,proto3" json:"zone_violation_group_count,omitempty"`
+	// The 20 worst groups. A caller sees only those that it may read.
+	UnhealthyGroups []*GroupHealth `protobuf:"bytes,10,rep,name=unhealthy_groups,json=unhealthyGroups,proto3" json:"unhealthy_groups,omitempty"`
+	MetaGroup       *GroupHealth   `protobuf:"bytes,11,opt,name=meta_group,json=metaGroup,proto3" json:"meta_group,omitempty"`
+	// Absent before the first Verify.
+	Verification  *VerificationStatus `protobuf:"bytes,12,opt,name=verification,proto3" json:"verification,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -746,6 +753,207 @@ func (x *ClusterStatus) GetClusterVersion() uint32 {
 	return 0
 }
 
+func (x *ClusterStatus) GetZoneViolationGroupCount() uint64 {
+	if x != nil {
+		return x.ZoneViolationGroupCount
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetUnhealthyGroups() []*GroupHealth {
+	if x != nil {
+		return x.UnhealthyGroups
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetMetaGroup() *GroupHealth {
+	if x != nil {
+		return x.MetaGroup
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetVerification() *VerificationStatus {
+	if x != nil {
+		return x.Verification
+	}
+	return nil
+}
+
+type GroupHealth struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Group           string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	GroupId         uint64                 `protobuf:"varint,2,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	Unavailable     bool                   `protobuf:"varint,3,opt,name=unavailable,proto3" json:"unavailable,omitempty"`
+	UnderReplicated bool                   `protobuf:"varint,4,opt,name=under_replicated,json=underReplicated,proto3" json:"under_replicated,omitempty"`
+	ZoneViolation   bool                   `protobuf:"varint,5,opt,name=zone_violation,json=zoneViolation,proto3" json:"zone_violation,omitempty"`
+	// Names the nodes and causes. Empty if the group is healthy.
+	Reason        string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupHealth) Reset() {
+	*x = GroupHealth{}
+	mi := &file_api_cluster_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupHealth) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupHealth) ProtoMessage() {}
+
+func (x *GroupHealth) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cluster_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupHealth.ProtoReflect.Descriptor instead.
+func (*GroupHealth) Descriptor() ([]byte, []int) {
+	return file_api_cluster_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *GroupHealth) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *GroupHealth) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *GroupHealth) GetUnavailable() bool {
+	if x != nil {
+		return x.Unavailable
+	}
+	return false
+}
+
+func (x *GroupHealth) GetUnderReplicated() bool {
+	if x != nil {
+		return x.UnderReplicated
+	}
+	return false
+}
+
+func (x *GroupHealth) GetZoneViolation() bool {
+	if x != nil {
+		return x.ZoneViolation
+	}
+	return false
+}
+
+func (x *GroupHealth) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+// VerificationStatus is what the Verify calls so far have established.
+type VerificationStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The latest call. last_result has no errors list.
+	LastTimeUnixMs int64           `protobuf:"varint,1,opt,name=last_time_unix_ms,json=lastTimeUnixMs,proto3" json:"last_time_unix_ms,omitempty"`
+	LastPrefix     string          `protobuf:"bytes,2,opt,name=last_prefix,json=lastPrefix,proto3" json:"last_prefix,omitempty"`
+	LastResult     *VerifyResponse `protobuf:"bytes,3,opt,name=last_result,json=lastResult,proto3" json:"last_result,omitempty"`
+	// The errors that no later call has cleared by checking the same group or node again.
+	ErrorCount       uint64 `protobuf:"varint,4,opt,name=error_count,json=errorCount,proto3" json:"error_count,omitempty"`
+	FailedGroupCount uint64 `protobuf:"varint,5,opt,name=failed_group_count,json=failedGroupCount,proto3" json:"failed_group_count,omitempty"`
+	// Up to 10 of them. Only a caller that may read every group sees them.
+	Errors        []string `protobuf:"bytes,6,rep,name=errors,proto3" json:"errors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerificationStatus) Reset() {
+	*x = VerificationStatus{}
+	mi := &file_api_cluster_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerificationStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerificationStatus) ProtoMessage() {}
+
+func (x *VerificationStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cluster_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerificationStatus.ProtoReflect.Descriptor instead.
+func (*VerificationStatus) Descriptor() ([]byte, []int) {
+	return file_api_cluster_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *VerificationStatus) GetLastTimeUnixMs() int64 {
+	if x != nil {
+		return x.LastTimeUnixMs
+	}
+	return 0
+}
+
+func (x *VerificationStatus) GetLastPrefix() string {
+	if x != nil {
+		return x.LastPrefix
+	}
+	return ""
+}
+
+func (x *VerificationStatus) GetLastResult() *VerifyResponse {
+	if x != nil {
+		return x.LastResult
+	}
+	return nil
+}
+
+func (x *VerificationStatus) GetErrorCount() uint64 {
+	if x != nil {
+		return x.ErrorCount
+	}
+	return 0
+}
+
+func (x *VerificationStatus) GetFailedGroupCount() uint64 {
+	if x != nil {
+		return x.FailedGroupCount
+	}
+	return 0
+}
+
+func (x *VerificationStatus) GetErrors() []string {
+	if x != nil {
+		return x.Errors
+	}
+	return nil
+}
+
 type GetNodeStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -754,7 +962,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_api_cluster_proto_msgTypes[12]
+	mi := &file_api_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +974,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[12]
+	mi := &file_api_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +987,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{12}
+	return file_api_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 type NodeStatus struct {
@@ -823,14 +1031,16 @@ type NodeStatus struct {
 	// In a ClusterStatus, why live is false.
 	NotLiveReason string `protobuf:"bytes,29,opt,name=not_live_reason,json=notLiveReason,proto3" json:"not_live_reason,omitempty"`
 	// How far the node's clock is ahead of the median of its own and its peers' clocks.
-	ClockSkewMs   int64 `protobuf:"varint,30,opt,name=clock_skew_ms,json=clockSkewMs,proto3" json:"clock_skew_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClockSkewMs int64 `protobuf:"varint,30,opt,name=clock_skew_ms,json=clockSkewMs,proto3" json:"clock_skew_ms,omitempty"`
+	// Changes in the health of the replicas of groups that it led, since the process started.
+	HealthChangeCount uint64 `protobuf:"varint,31,opt,name=health_change_count,json=healthChangeCount,proto3" json:"health_change_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_cluster_proto_msgTypes[13]
+	mi := &file_api_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -842,7 +1052,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[13]
+	mi := &file_api_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -855,7 +1065,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{13}
+	return file_api_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *NodeStatus) GetAddress() string {
@@ -1068,17 +1278,26 @@ func (x *NodeStatus) GetClockSkewMs() int64 {
 	return 0
 }
 
+func (x *NodeStatus) GetHealthChangeCount() uint64 {
+	if x != nil {
+		return x.HealthChangeCount
+	}
+	return 0
+}
+
 type SetNodeStateRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	State         NodeState              `protobuf:"varint,2,opt,name=state,proto3,enum=sidelog.v1.NodeState" json:"state,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	State   NodeState              `protobuf:"varint,2,opt,name=state,proto3,enum=sidelog.v1.NodeState" json:"state,omitempty"`
+	// Confirms decommissioning the last node of a zone.
+	RemoveZone    bool `protobuf:"varint,3,opt,name=remove_zone,json=removeZone,proto3" json:"remove_zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetNodeStateRequest) Reset() {
 	*x = SetNodeStateRequest{}
-	mi := &file_api_cluster_proto_msgTypes[14]
+	mi := &file_api_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1309,7 @@ func (x *SetNodeStateRequest) String() string {
 func (*SetNodeStateRequest) ProtoMessage() {}
 
 func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[14]
+	mi := &file_api_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1322,7 @@ func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeStateRequest.ProtoReflect.Descriptor instead.
 func (*SetNodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{14}
+	return file_api_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SetNodeStateRequest) GetAddress() string {
@@ -1120,6 +1339,13 @@ func (x *SetNodeStateRequest) GetState() NodeState {
 	return NodeState_NODE_STATE_ACTIVE
 }
 
+func (x *SetNodeStateRequest) GetRemoveZone() bool {
+	if x != nil {
+		return x.RemoveZone
+	}
+	return false
+}
+
 type CheckSafeToStopRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -1129,7 +1355,7 @@ type CheckSafeToStopRequest struct {
 
 func (x *CheckSafeToStopRequest) Reset() {
 	*x = CheckSafeToStopRequest{}
-	mi := &file_api_cluster_proto_msgTypes[15]
+	mi := &file_api_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1141,7 +1367,7 @@ func (x *CheckSafeToStopRequest) String() string {
 func (*CheckSafeToStopRequest) ProtoMessage() {}
 
 func (x *CheckSafeToStopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[15]
+	mi := &file_api_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1154,7 +1380,7 @@ func (x *CheckSafeToStopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckSafeToStopRequest.ProtoReflect.Descriptor instead.
 func (*CheckSafeToStopRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{15}
+	return file_api_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CheckSafeToStopRequest) GetAddress() string {
@@ -1174,7 +1400,7 @@ type CheckSafeToStopResponse struct {
 
 func (x *CheckSafeToStopResponse) Reset() {
 	*x = CheckSafeToStopResponse{}
-	mi := &file_api_cluster_proto_msgTypes[16]
+	mi := &file_api_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1412,7 @@ func (x *CheckSafeToStopResponse) String() string {
 func (*CheckSafeToStopResponse) ProtoMessage() {}
 
 func (x *CheckSafeToStopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[16]
+	mi := &file_api_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1425,7 @@ func (x *CheckSafeToStopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckSafeToStopResponse.ProtoReflect.Descriptor instead.
 func (*CheckSafeToStopResponse) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{16}
+	return file_api_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CheckSafeToStopResponse) GetSafe() bool {
@@ -1218,7 +1444,7 @@ func (x *CheckSafeToStopResponse) GetReason() string {
 
 type VerifyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Verifies only groups whose name has this prefix.
+	// Verifies only groups whose name has this prefix. CODE_GROUP_NOT_FOUND if there is none.
 	Prefix        string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1226,7 +1452,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_api_cluster_proto_msgTypes[17]
+	mi := &file_api_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1464,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[17]
+	mi := &file_api_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1477,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{17}
+	return file_api_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *VerifyRequest) GetPrefix() string {
@@ -1285,7 +1511,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_api_cluster_proto_msgTypes[18]
+	mi := &file_api_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1523,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[18]
+	mi := &file_api_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1536,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{18}
+	return file_api_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *VerifyResponse) GetGroupCount() uint64 {
@@ -1412,7 +1638,7 @@ type RecoverGroupRequest struct {
 
 func (x *RecoverGroupRequest) Reset() {
 	*x = RecoverGroupRequest{}
-	mi := &file_api_cluster_proto_msgTypes[19]
+	mi := &file_api_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1650,7 @@ func (x *RecoverGroupRequest) String() string {
 func (*RecoverGroupRequest) ProtoMessage() {}
 
 func (x *RecoverGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[19]
+	mi := &file_api_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1663,7 @@ func (x *RecoverGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroupRequest.ProtoReflect.Descriptor instead.
 func (*RecoverGroupRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{19}
+	return file_api_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RecoverGroupRequest) GetGroup() string {
@@ -1487,7 +1713,7 @@ type RecoverGroupResponse struct {
 
 func (x *RecoverGroupResponse) Reset() {
 	*x = RecoverGroupResponse{}
-	mi := &file_api_cluster_proto_msgTypes[20]
+	mi := &file_api_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1725,7 @@ func (x *RecoverGroupResponse) String() string {
 func (*RecoverGroupResponse) ProtoMessage() {}
 
 func (x *RecoverGroupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[20]
+	mi := &file_api_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1738,7 @@ func (x *RecoverGroupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroupResponse.ProtoReflect.Descriptor instead.
 func (*RecoverGroupResponse) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{20}
+	return file_api_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RecoverGroupResponse) GetGroup() string {
@@ -1574,7 +1800,7 @@ type RecoverMetaRequest struct {
 
 func (x *RecoverMetaRequest) Reset() {
 	*x = RecoverMetaRequest{}
-	mi := &file_api_cluster_proto_msgTypes[21]
+	mi := &file_api_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1586,7 +1812,7 @@ func (x *RecoverMetaRequest) String() string {
 func (*RecoverMetaRequest) ProtoMessage() {}
 
 func (x *RecoverMetaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[21]
+	mi := &file_api_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1599,7 +1825,7 @@ func (x *RecoverMetaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverMetaRequest.ProtoReflect.Descriptor instead.
 func (*RecoverMetaRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{21}
+	return file_api_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RecoverMetaRequest) GetAcceptDataLoss() bool {
@@ -1622,7 +1848,7 @@ type RecoverMetaResponse struct {
 
 func (x *RecoverMetaResponse) Reset() {
 	*x = RecoverMetaResponse{}
-	mi := &file_api_cluster_proto_msgTypes[22]
+	mi := &file_api_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1634,7 +1860,7 @@ func (x *RecoverMetaResponse) String() string {
 func (*RecoverMetaResponse) ProtoMessage() {}
 
 func (x *RecoverMetaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[22]
+	mi := &file_api_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1647,7 +1873,7 @@ func (x *RecoverMetaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverMetaResponse.ProtoReflect.Descriptor instead.
 func (*RecoverMetaResponse) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{22}
+	return file_api_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RecoverMetaResponse) GetGeneration() uint64 {
@@ -1683,7 +1909,7 @@ type RevokedCertificate struct {
 
 func (x *RevokedCertificate) Reset() {
 	*x = RevokedCertificate{}
-	mi := &file_api_cluster_proto_msgTypes[23]
+	mi := &file_api_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1921,7 @@ func (x *RevokedCertificate) String() string {
 func (*RevokedCertificate) ProtoMessage() {}
 
 func (x *RevokedCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[23]
+	mi := &file_api_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +1934,7 @@ func (x *RevokedCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedCertificate.ProtoReflect.Descriptor instead.
 func (*RevokedCertificate) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{23}
+	return file_api_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RevokedCertificate) GetSerial() string {
@@ -1735,7 +1961,7 @@ type RevokedCertificates struct {
 
 func (x *RevokedCertificates) Reset() {
 	*x = RevokedCertificates{}
-	mi := &file_api_cluster_proto_msgTypes[24]
+	mi := &file_api_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1747,7 +1973,7 @@ func (x *RevokedCertificates) String() string {
 func (*RevokedCertificates) ProtoMessage() {}
 
 func (x *RevokedCertificates) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[24]
+	mi := &file_api_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1760,7 +1986,7 @@ func (x *RevokedCertificates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedCertificates.ProtoReflect.Descriptor instead.
 func (*RevokedCertificates) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{24}
+	return file_api_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RevokedCertificates) GetCertificates() []*RevokedCertificate {
@@ -1778,7 +2004,7 @@ type ListRevokedCertificatesRequest struct {
 
 func (x *ListRevokedCertificatesRequest) Reset() {
 	*x = ListRevokedCertificatesRequest{}
-	mi := &file_api_cluster_proto_msgTypes[25]
+	mi := &file_api_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +2016,7 @@ func (x *ListRevokedCertificatesRequest) String() string {
 func (*ListRevokedCertificatesRequest) ProtoMessage() {}
 
 func (x *ListRevokedCertificatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[25]
+	mi := &file_api_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +2029,7 @@ func (x *ListRevokedCertificatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevokedCertificatesRequest.ProtoReflect.Descriptor instead.
 func (*ListRevokedCertificatesRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{25}
+	return file_api_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 var File_api_cluster_proto protoreflect.FileDescriptor
@@ -1843,7 +2069,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12#\n" +
 	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\x12\x19\n" +
 	"\bgroup_id\x18\x03 \x01(\x04R\agroupId\"\x19\n" +
-	"\x17GetClusterStatusRequest\"\x84\x03\n" +
+	"\x17GetClusterStatusRequest\"\x81\x05\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
@@ -1855,8 +2081,31 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x1cunder_replicated_group_count\x18\x05 \x01(\x04R\x19underReplicatedGroupCount\x126\n" +
 	"\x17unavailable_group_count\x18\x06 \x01(\x04R\x15unavailableGroupCount\x12B\n" +
 	"\x11default_retention\x18\a \x01(\v2\x15.sidelog.v1.RetentionR\x10defaultRetention\x12'\n" +
-	"\x0fcluster_version\x18\b \x01(\rR\x0eclusterVersion\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\xc9\b\n" +
+	"\x0fcluster_version\x18\b \x01(\rR\x0eclusterVersion\x12;\n" +
+	"\x1azone_violation_group_count\x18\t \x01(\x04R\x17zoneViolationGroupCount\x12B\n" +
+	"\x10unhealthy_groups\x18\n" +
+	" \x03(\v2\x17.sidelog.v1.GroupHealthR\x0funhealthyGroups\x126\n" +
+	"\n" +
+	"meta_group\x18\v \x01(\v2\x17.sidelog.v1.GroupHealthR\tmetaGroup\x12B\n" +
+	"\fverification\x18\f \x01(\v2\x1e.sidelog.v1.VerificationStatusR\fverification\"\xca\x01\n" +
+	"\vGroupHealth\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
+	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12 \n" +
+	"\vunavailable\x18\x03 \x01(\bR\vunavailable\x12)\n" +
+	"\x10under_replicated\x18\x04 \x01(\bR\x0funderReplicated\x12%\n" +
+	"\x0ezone_violation\x18\x05 \x01(\bR\rzoneViolation\x12\x16\n" +
+	"\x06reason\x18\x06 \x01(\tR\x06reason\"\x84\x02\n" +
+	"\x12VerificationStatus\x12)\n" +
+	"\x11last_time_unix_ms\x18\x01 \x01(\x03R\x0elastTimeUnixMs\x12\x1f\n" +
+	"\vlast_prefix\x18\x02 \x01(\tR\n" +
+	"lastPrefix\x12;\n" +
+	"\vlast_result\x18\x03 \x01(\v2\x1a.sidelog.v1.VerifyResponseR\n" +
+	"lastResult\x12\x1f\n" +
+	"\verror_count\x18\x04 \x01(\x04R\n" +
+	"errorCount\x12,\n" +
+	"\x12failed_group_count\x18\x05 \x01(\x04R\x10failedGroupCount\x12\x16\n" +
+	"\x06errors\x18\x06 \x03(\tR\x06errors\"\x16\n" +
+	"\x14GetNodeStatusRequest\"\xf9\b\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x19\n" +
@@ -1893,10 +2142,13 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x10required_version\x18\x1b \x01(\rR\x0frequiredVersion\x12+\n" +
 	"\x11supported_version\x18\x1c \x01(\rR\x10supportedVersion\x12&\n" +
 	"\x0fnot_live_reason\x18\x1d \x01(\tR\rnotLiveReason\x12\"\n" +
-	"\rclock_skew_ms\x18\x1e \x01(\x03R\vclockSkewMs\"\\\n" +
+	"\rclock_skew_ms\x18\x1e \x01(\x03R\vclockSkewMs\x12.\n" +
+	"\x13health_change_count\x18\x1f \x01(\x04R\x11healthChangeCount\"}\n" +
 	"\x13SetNodeStateRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12+\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x15.sidelog.v1.NodeStateR\x05state\"2\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x15.sidelog.v1.NodeStateR\x05state\x12\x1f\n" +
+	"\vremove_zone\x18\x03 \x01(\bR\n" +
+	"removeZone\"2\n" +
 	"\x16CheckSafeToStopRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\"E\n" +
 	"\x17CheckSafeToStopResponse\x12\x12\n" +
@@ -1988,7 +2240,7 @@ func file_api_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_api_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_api_cluster_proto_goTypes = []any{
 	(NodeState)(0),                         // 0: sidelog.v1.NodeState
 	(*InitRequest)(nil),                    // 1: sidelog.v1.InitRequest
@@ -2003,68 +2255,74 @@ var file_api_cluster_proto_goTypes = []any{
 	(*SetReplicaCountRequest)(nil),         // 10: sidelog.v1.SetReplicaCountRequest
 	(*GetClusterStatusRequest)(nil),        // 11: sidelog.v1.GetClusterStatusRequest
 	(*ClusterStatus)(nil),                  // 12: sidelog.v1.ClusterStatus
-	(*GetNodeStatusRequest)(nil),           // 13: sidelog.v1.GetNodeStatusRequest
-	(*NodeStatus)(nil),                     // 14: sidelog.v1.NodeStatus
-	(*SetNodeStateRequest)(nil),            // 15: sidelog.v1.SetNodeStateRequest
-	(*CheckSafeToStopRequest)(nil),         // 16: sidelog.v1.CheckSafeToStopRequest
-	(*CheckSafeToStopResponse)(nil),        // 17: sidelog.v1.CheckSafeToStopResponse
-	(*VerifyRequest)(nil),                  // 18: sidelog.v1.VerifyRequest
-	(*VerifyResponse)(nil),                 // 19: sidelog.v1.VerifyResponse
-	(*RecoverGroupRequest)(nil),            // 20: sidelog.v1.RecoverGroupRequest
-	(*RecoverGroupResponse)(nil),           // 21: sidelog.v1.RecoverGroupResponse
-	(*RecoverMetaRequest)(nil),             // 22: sidelog.v1.RecoverMetaRequest
-	(*RecoverMetaResponse)(nil),            // 23: sidelog.v1.RecoverMetaResponse
-	(*RevokedCertificate)(nil),             // 24: sidelog.v1.RevokedCertificate
-	(*RevokedCertificates)(nil),            // 25: sidelog.v1.RevokedCertificates
-	(*ListRevokedCertificatesRequest)(nil), // 26: sidelog.v1.ListRevokedCertificatesRequest
-	(*Error)(nil),                          // 27: sidelog.v1.Error
-	(*Retention)(nil),                      // 28: sidelog.v1.Retention
+	(*GroupHealth)(nil),                    // 13: sidelog.v1.GroupHealth
+	(*VerificationStatus)(nil),             // 14: sidelog.v1.VerificationStatus
+	(*GetNodeStatusRequest)(nil),           // 15: sidelog.v1.GetNodeStatusRequest
+	(*NodeStatus)(nil),                     // 16: sidelog.v1.NodeStatus
+	(*SetNodeStateRequest)(nil),            // 17: sidelog.v1.SetNodeStateRequest
+	(*CheckSafeToStopRequest)(nil),         // 18: sidelog.v1.CheckSafeToStopRequest
+	(*CheckSafeToStopResponse)(nil),        // 19: sidelog.v1.CheckSafeToStopResponse
+	(*VerifyRequest)(nil),                  // 20: sidelog.v1.VerifyRequest
+	(*VerifyResponse)(nil),                 // 21: sidelog.v1.VerifyResponse
+	(*RecoverGroupRequest)(nil),            // 22: sidelog.v1.RecoverGroupRequest
+	(*RecoverGroupResponse)(nil),           // 23: sidelog.v1.RecoverGroupResponse
+	(*RecoverMetaRequest)(nil),             // 24: sidelog.v1.RecoverMetaRequest
+	(*RecoverMetaResponse)(nil),            // 25: sidelog.v1.RecoverMetaResponse
+	(*RevokedCertificate)(nil),             // 26: sidelog.v1.RevokedCertificate
+	(*RevokedCertificates)(nil),            // 27: sidelog.v1.RevokedCertificates
+	(*ListRevokedCertificatesRequest)(nil), // 28: sidelog.v1.ListRevokedCertificatesRequest
+	(*Error)(nil),                          // 29: sidelog.v1.Error
+	(*Retention)(nil),                      // 30: sidelog.v1.Retention
 }
 var file_api_cluster_proto_depIdxs = []int32{
-	27, // 0: sidelog.v1.Route.error:type_name -> sidelog.v1.Error
+	29, // 0: sidelog.v1.Route.error:type_name -> sidelog.v1.Error
 	3,  // 1: sidelog.v1.Routes.routes:type_name -> sidelog.v1.Route
-	14, // 2: sidelog.v1.ClusterStatus.nodes:type_name -> sidelog.v1.NodeStatus
-	28, // 3: sidelog.v1.ClusterStatus.default_retention:type_name -> sidelog.v1.Retention
-	0,  // 4: sidelog.v1.NodeStatus.state:type_name -> sidelog.v1.NodeState
-	0,  // 5: sidelog.v1.SetNodeStateRequest.state:type_name -> sidelog.v1.NodeState
-	24, // 6: sidelog.v1.RevokedCertificates.certificates:type_name -> sidelog.v1.RevokedCertificate
-	1,  // 7: sidelog.v1.Cluster.Init:input_type -> sidelog.v1.InitRequest
-	5,  // 8: sidelog.v1.Cluster.CreateGroups:input_type -> sidelog.v1.CreateGroupsRequest
-	6,  // 9: sidelog.v1.Cluster.DeleteGroup:input_type -> sidelog.v1.DeleteGroupRequest
-	8,  // 10: sidelog.v1.Cluster.ResolveGroups:input_type -> sidelog.v1.ResolveGroupsRequest
-	9,  // 11: sidelog.v1.Cluster.ListGroups:input_type -> sidelog.v1.ListGroupsRequest
-	10, // 12: sidelog.v1.Cluster.SetReplicaCount:input_type -> sidelog.v1.SetReplicaCountRequest
-	28, // 13: sidelog.v1.Cluster.SetDefaultRetention:input_type -> sidelog.v1.Retention
-	11, // 14: sidelog.v1.Cluster.GetClusterStatus:input_type -> sidelog.v1.GetClusterStatusRequest
-	13, // 15: sidelog.v1.Cluster.GetNodeStatus:input_type -> sidelog.v1.GetNodeStatusRequest
-	15, // 16: sidelog.v1.Cluster.SetNodeState:input_type -> sidelog.v1.SetNodeStateRequest
-	16, // 17: sidelog.v1.Cluster.CheckSafeToStop:input_type -> sidelog.v1.CheckSafeToStopRequest
-	18, // 18: sidelog.v1.Cluster.Verify:input_type -> sidelog.v1.VerifyRequest
-	20, // 19: sidelog.v1.Cluster.RecoverGroup:input_type -> sidelog.v1.RecoverGroupRequest
-	22, // 20: sidelog.v1.Cluster.RecoverMeta:input_type -> sidelog.v1.RecoverMetaRequest
-	24, // 21: sidelog.v1.Cluster.RevokeCertificate:input_type -> sidelog.v1.RevokedCertificate
-	26, // 22: sidelog.v1.Cluster.ListRevokedCertificates:input_type -> sidelog.v1.ListRevokedCertificatesRequest
-	2,  // 23: sidelog.v1.Cluster.Init:output_type -> sidelog.v1.InitResponse
-	4,  // 24: sidelog.v1.Cluster.CreateGroups:output_type -> sidelog.v1.Routes
-	7,  // 25: sidelog.v1.Cluster.DeleteGroup:output_type -> sidelog.v1.DeleteGroupResponse
-	4,  // 26: sidelog.v1.Cluster.ResolveGroups:output_type -> sidelog.v1.Routes
-	4,  // 27: sidelog.v1.Cluster.ListGroups:output_type -> sidelog.v1.Routes
-	3,  // 28: sidelog.v1.Cluster.SetReplicaCount:output_type -> sidelog.v1.Route
-	28, // 29: sidelog.v1.Cluster.SetDefaultRetention:output_type -> sidelog.v1.Retention
-	12, // 30: sidelog.v1.Cluster.GetClusterStatus:output_type -> sidelog.v1.ClusterStatus
-	14, // 31: sidelog.v1.Cluster.GetNodeStatus:output_type -> sidelog.v1.NodeStatus
-	14, // 32: sidelog.v1.Cluster.SetNodeState:output_type -> sidelog.v1.NodeStatus
-	17, // 33: sidelog.v1.Cluster.CheckSafeToStop:output_type -> sidelog.v1.CheckSafeToStopResponse
-	19, // 34: sidelog.v1.Cluster.Verify:output_type -> sidelog.v1.VerifyResponse
-	21, // 35: sidelog.v1.Cluster.RecoverGroup:output_type -> sidelog.v1.RecoverGroupResponse
-	23, // 36: sidelog.v1.Cluster.RecoverMeta:output_type -> sidelog.v1.RecoverMetaResponse
-	25, // 37: sidelog.v1.Cluster.RevokeCertificate:output_type -> sidelog.v1.RevokedCertificates
-	25, // 38: sidelog.v1.Cluster.ListRevokedCertificates:output_type -> sidelog.v1.RevokedCertificates
-	23, // [23:39] is the sub-list for method output_type
-	7,  // [7:23] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	16, // 2: sidelog.v1.ClusterStatus.nodes:type_name -> sidelog.v1.NodeStatus
+	30, // 3: sidelog.v1.ClusterStatus.default_retention:type_name -> sidelog.v1.Retention
+	13, // 4: sidelog.v1.ClusterStatus.unhealthy_groups:type_name -> sidelog.v1.GroupHealth
+	13, // 5: sidelog.v1.ClusterStatus.meta_group:type_name -> sidelog.v1.GroupHealth
+	14, // 6: sidelog.v1.ClusterStatus.verification:type_name -> sidelog.v1.VerificationStatus
+	21, // 7: sidelog.v1.VerificationStatus.last_result:type_name -> sidelog.v1.VerifyResponse
+	0,  // 8: sidelog.v1.NodeStatus.state:type_name -> sidelog.v1.NodeState
+	0,  // 9: sidelog.v1.SetNodeStateRequest.state:type_name -> sidelog.v1.NodeState
+	26, // 10: sidelog.v1.RevokedCertificates.certificates:type_name -> sidelog.v1.RevokedCertificate
+	1,  // 11: sidelog.v1.Cluster.Init:input_type -> sidelog.v1.InitRequest
+	5,  // 12: sidelog.v1.Cluster.CreateGroups:input_type -> sidelog.v1.CreateGroupsRequest
+	6,  // 13: sidelog.v1.Cluster.DeleteGroup:input_type -> sidelog.v1.DeleteGroupRequest
+	8,  // 14: sidelog.v1.Cluster.ResolveGroups:input_type -> sidelog.v1.ResolveGroupsRequest
+	9,  // 15: sidelog.v1.Cluster.ListGroups:input_type -> sidelog.v1.ListGroupsRequest
+	10, // 16: sidelog.v1.Cluster.SetReplicaCount:input_type -> sidelog.v1.SetReplicaCountRequest
+	30, // 17: sidelog.v1.Cluster.SetDefaultRetention:input_type -> sidelog.v1.Retention
+	11, // 18: sidelog.v1.Cluster.GetClusterStatus:input_type -> sidelog.v1.GetClusterStatusRequest
+	15, // 19: sidelog.v1.Cluster.GetNodeStatus:input_type -> sidelog.v1.GetNodeStatusRequest
+	17, // 20: sidelog.v1.Cluster.SetNodeState:input_type -> sidelog.v1.SetNodeStateRequest
+	18, // 21: sidelog.v1.Cluster.CheckSafeToStop:input_type -> sidelog.v1.CheckSafeToStopRequest
+	20, // 22: sidelog.v1.Cluster.Verify:input_type -> sidelog.v1.VerifyRequest
+	22, // 23: sidelog.v1.Cluster.RecoverGroup:input_type -> sidelog.v1.RecoverGroupRequest
+	24, // 24: sidelog.v1.Cluster.RecoverMeta:input_type -> sidelog.v1.RecoverMetaRequest
+	26, // 25: sidelog.v1.Cluster.RevokeCertificate:input_type -> sidelog.v1.RevokedCertificate
+	28, // 26: sidelog.v1.Cluster.ListRevokedCertificates:input_type -> sidelog.v1.ListRevokedCertificatesRequest
+	2,  // 27: sidelog.v1.Cluster.Init:output_type -> sidelog.v1.InitResponse
+	4,  // 28: sidelog.v1.Cluster.CreateGroups:output_type -> sidelog.v1.Routes
+	7,  // 29: sidelog.v1.Cluster.DeleteGroup:output_type -> sidelog.v1.DeleteGroupResponse
+	4,  // 30: sidelog.v1.Cluster.ResolveGroups:output_type -> sidelog.v1.Routes
+	4,  // 31: sidelog.v1.Cluster.ListGroups:output_type -> sidelog.v1.Routes
+	3,  // 32: sidelog.v1.Cluster.SetReplicaCount:output_type -> sidelog.v1.Route
+	30, // 33: sidelog.v1.Cluster.SetDefaultRetention:output_type -> sidelog.v1.Retention
+	12, // 34: sidelog.v1.Cluster.GetClusterStatus:output_type -> sidelog.v1.ClusterStatus
+	16, // 35: sidelog.v1.Cluster.GetNodeStatus:output_type -> sidelog.v1.NodeStatus
+	16, // 36: sidelog.v1.Cluster.SetNodeState:output_type -> sidelog.v1.NodeStatus
+	19, // 37: sidelog.v1.Cluster.CheckSafeToStop:output_type -> sidelog.v1.CheckSafeToStopResponse
+	21, // 38: sidelog.v1.Cluster.Verify:output_type -> sidelog.v1.VerifyResponse
+	23, // 39: sidelog.v1.Cluster.RecoverGroup:output_type -> sidelog.v1.RecoverGroupResponse
+	25, // 40: sidelog.v1.Cluster.RecoverMeta:output_type -> sidelog.v1.RecoverMetaResponse
+	27, // 41: sidelog.v1.Cluster.RevokeCertificate:output_type -> sidelog.v1.RevokedCertificates
+	27, // 42: sidelog.v1.Cluster.ListRevokedCertificates:output_type -> sidelog.v1.RevokedCertificates
+	27, // [27:43] is the sub-list for method output_type
+	11, // [11:27] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_api_cluster_proto_init() }
@@ -2074,14 +2332,14 @@ func file_api_cluster_proto_init() {
 	}
 	file_api_error_proto_init()
 	file_api_log_proto_init()
-	file_api_cluster_proto_msgTypes[19].OneofWrappers = []any{}
+	file_api_cluster_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cluster_proto_rawDesc), len(file_api_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -86,7 +86,7 @@ func (x Action_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Action_Kind.Descriptor instead.
 func (Action_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{10, 0}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{12, 0}
 }
 
 // Store is the catalog's record of one node.
@@ -247,8 +247,10 @@ type Mutation struct {
 	ClusterVersion  uint32 `protobuf:"varint,7,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Added to the earlier ones.
 	RevokedCertificates []*api.RevokedCertificate `protobuf:"bytes,8,rep,name=revoked_certificates,json=revokedCertificates,proto3" json:"revoked_certificates,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Absent means unchanged. Requires cluster version 2.
+	Verification  *Verification `protobuf:"bytes,9,opt,name=verification,proto3" json:"verification,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Mutation) Reset() {
@@ -337,6 +339,163 @@ func (x *Mutation) GetRevokedCertificates() []*api.RevokedCertificate {
 	return nil
 }
 
+func (x *Mutation) GetVerification() *Verification {
+	if x != nil {
+		return x.Verification
+	}
+	return nil
+}
+
+// Verification is the catalog's record of the Verify calls.
+type Verification struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of recorded calls.
+	RunCount       uint64                 `protobuf:"varint,1,opt,name=run_count,json=runCount,proto3" json:"run_count,omitempty"`
+	LastTimeUnixMs int64                  `protobuf:"varint,2,opt,name=last_time_unix_ms,json=lastTimeUnixMs,proto3" json:"last_time_unix_ms,omitempty"`
+	LastPrefix     string                 `protobuf:"bytes,3,opt,name=last_prefix,json=lastPrefix,proto3" json:"last_prefix,omitempty"`
+	LastResult     *api.VerifyResponse    `protobuf:"bytes,4,opt,name=last_result,json=lastResult,proto3" json:"last_result,omitempty"`
+	Failures       []*VerificationFailure `protobuf:"bytes,5,rep,name=failures,proto3" json:"failures,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Verification) Reset() {
+	*x = Verification{}
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Verification) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Verification) ProtoMessage() {}
+
+func (x *Verification) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Verification.ProtoReflect.Descriptor instead.
+func (*Verification) Descriptor() ([]byte, []int) {
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Verification) GetRunCount() uint64 {
+	if x != nil {
+		return x.RunCount
+	}
+	return 0
+}
+
+func (x *Verification) GetLastTimeUnixMs() int64 {
+	if x != nil {
+		return x.LastTimeUnixMs
+	}
+	return 0
+}
+
+func (x *Verification) GetLastPrefix() string {
+	if x != nil {
+		return x.LastPrefix
+	}
+	return ""
+}
+
+func (x *Verification) GetLastResult() *api.VerifyResponse {
+	if x != nil {
+		return x.LastResult
+	}
+	return nil
+}
+
+func (x *Verification) GetFailures() []*VerificationFailure {
+	if x != nil {
+		return x.Failures
+	}
+	return nil
+}
+
+// VerificationFailure holds the errors that one call found in one group.
+type VerificationFailure struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 for the errors of nodes, such as orphans.
+	GroupId uint64 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	// Verification.run_count after that call.
+	RunNumber  uint64 `protobuf:"varint,2,opt,name=run_number,json=runNumber,proto3" json:"run_number,omitempty"`
+	ErrorCount uint64 `protobuf:"varint,3,opt,name=error_count,json=errorCount,proto3" json:"error_count,omitempty"`
+	// Kept for the first failures of a call only.
+	FirstError    string `protobuf:"bytes,4,opt,name=first_error,json=firstError,proto3" json:"first_error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerificationFailure) Reset() {
+	*x = VerificationFailure{}
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerificationFailure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerificationFailure) ProtoMessage() {}
+
+func (x *VerificationFailure) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerificationFailure.ProtoReflect.Descriptor instead.
+func (*VerificationFailure) Descriptor() ([]byte, []int) {
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *VerificationFailure) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *VerificationFailure) GetRunNumber() uint64 {
+	if x != nil {
+		return x.RunNumber
+	}
+	return 0
+}
+
+func (x *VerificationFailure) GetErrorCount() uint64 {
+	if x != nil {
+		return x.ErrorCount
+	}
+	return 0
+}
+
+func (x *VerificationFailure) GetFirstError() string {
+	if x != nil {
+		return x.FirstError
+	}
+	return ""
+}
+
 // Recipient guards against an address that another store has taken over.
 type Recipient struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -348,7 +507,7 @@ type Recipient struct {
 
 func (x *Recipient) Reset() {
 	*x = Recipient{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[3]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -360,7 +519,7 @@ func (x *Recipient) String() string {
 func (*Recipient) ProtoMessage() {}
 
 func (x *Recipient) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[3]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -373,7 +532,7 @@ func (x *Recipient) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recipient.ProtoReflect.Descriptor instead.
 func (*Recipient) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{3}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Recipient) GetClusterId() uint64 {
@@ -409,7 +568,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[4]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -421,7 +580,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[4]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -434,7 +593,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{4}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ProbeRequest) GetReserveForStoreId() uint64 {
@@ -517,7 +676,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[5]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -529,7 +688,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[5]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -542,7 +701,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{5}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Identity) GetClusterId() uint64 {
@@ -668,7 +827,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[6]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +839,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[6]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +852,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{6}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReplicaReport) GetReplica() *pb.ReplicaSummary {
@@ -736,7 +895,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[7]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +907,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[7]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +920,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{7}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReportRequest) GetStatus() *api.NodeStatus {
@@ -852,7 +1011,7 @@ type Discard struct {
 
 func (x *Discard) Reset() {
 	*x = Discard{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[8]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +1023,7 @@ func (x *Discard) String() string {
 func (*Discard) ProtoMessage() {}
 
 func (x *Discard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[8]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +1036,7 @@ func (x *Discard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Discard.ProtoReflect.Descriptor instead.
 func (*Discard) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{8}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Discard) GetStoreId() uint64 {
@@ -913,13 +1072,15 @@ type ReportResponse struct {
 	RevokedGroupIds []uint64 `protobuf:"varint,11,rep,packed,name=revoked_group_ids,json=revokedGroupIds,proto3" json:"revoked_group_ids,omitempty"`
 	// The whole list, unless it has the request's revoked_certificate_count.
 	RevokedCertificates []*api.RevokedCertificate `protobuf:"bytes,12,rep,name=revoked_certificates,json=revokedCertificates,proto3" json:"revoked_certificates,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The counts of the cluster status, without nodes, names and messages. Absent until the controller is warm.
+	Health        *api.ClusterStatus `protobuf:"bytes,13,opt,name=health,proto3" json:"health,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[9]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +1092,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[9]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1105,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{9}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReportResponse) GetSessionExpired() bool {
@@ -1031,6 +1192,13 @@ func (x *ReportResponse) GetRevokedCertificates() []*api.RevokedCertificate {
 	return nil
 }
 
+func (x *ReportResponse) GetHealth() *api.ClusterStatus {
+	if x != nil {
+		return x.Health
+	}
+	return nil
+}
+
 // Action is one idempotent operation on one replica.
 type Action struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1047,7 +1215,7 @@ type Action struct {
 
 func (x *Action) Reset() {
 	*x = Action{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[10]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1227,7 @@ func (x *Action) String() string {
 func (*Action) ProtoMessage() {}
 
 func (x *Action) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[10]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1240,7 @@ func (x *Action) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action.ProtoReflect.Descriptor instead.
 func (*Action) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{10}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Action) GetKind() Action_Kind {
@@ -1135,7 +1303,7 @@ type ActionResult struct {
 
 func (x *ActionResult) Reset() {
 	*x = ActionResult{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[11]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1315,7 @@ func (x *ActionResult) String() string {
 func (*ActionResult) ProtoMessage() {}
 
 func (x *ActionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[11]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1328,7 @@ func (x *ActionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionResult.ProtoReflect.Descriptor instead.
 func (*ActionResult) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{11}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ActionResult) GetError() *api.Error {
@@ -1190,7 +1358,7 @@ type RunActionsRequest struct {
 
 func (x *RunActionsRequest) Reset() {
 	*x = RunActionsRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[12]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1370,7 @@ func (x *RunActionsRequest) String() string {
 func (*RunActionsRequest) ProtoMessage() {}
 
 func (x *RunActionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[12]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +1383,7 @@ func (x *RunActionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunActionsRequest.ProtoReflect.Descriptor instead.
 func (*RunActionsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{12}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RunActionsRequest) GetRecipient() *Recipient {
@@ -1249,7 +1417,7 @@ type RunActionsResponse struct {
 
 func (x *RunActionsResponse) Reset() {
 	*x = RunActionsResponse{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[13]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1261,7 +1429,7 @@ func (x *RunActionsResponse) String() string {
 func (*RunActionsResponse) ProtoMessage() {}
 
 func (x *RunActionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[13]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1274,7 +1442,7 @@ func (x *RunActionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunActionsResponse.ProtoReflect.Descriptor instead.
 func (*RunActionsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{13}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RunActionsResponse) GetResults() []*ActionResult {
@@ -1294,7 +1462,7 @@ type ResolveLocallyRequest struct {
 
 func (x *ResolveLocallyRequest) Reset() {
 	*x = ResolveLocallyRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[14]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1474,7 @@ func (x *ResolveLocallyRequest) String() string {
 func (*ResolveLocallyRequest) ProtoMessage() {}
 
 func (x *ResolveLocallyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[14]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1487,7 @@ func (x *ResolveLocallyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveLocallyRequest.ProtoReflect.Descriptor instead.
 func (*ResolveLocallyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{14}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ResolveLocallyRequest) GetClusterId() uint64 {
@@ -1347,7 +1515,7 @@ type ListReplicasRequest struct {
 
 func (x *ListReplicasRequest) Reset() {
 	*x = ListReplicasRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[15]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1527,7 @@ func (x *ListReplicasRequest) String() string {
 func (*ListReplicasRequest) ProtoMessage() {}
 
 func (x *ListReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[15]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +1540,7 @@ func (x *ListReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReplicasRequest.ProtoReflect.Descriptor instead.
 func (*ListReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{15}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListReplicasRequest) GetRecipient() *Recipient {
@@ -1398,7 +1566,7 @@ type ListReplicasResponse struct {
 
 func (x *ListReplicasResponse) Reset() {
 	*x = ListReplicasResponse{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[16]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1578,7 @@ func (x *ListReplicasResponse) String() string {
 func (*ListReplicasResponse) ProtoMessage() {}
 
 func (x *ListReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[16]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1591,7 @@ func (x *ListReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReplicasResponse.ProtoReflect.Descriptor instead.
 func (*ListReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{16}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListReplicasResponse) GetReplicas() []*pb.ReplicaSummary {
@@ -1444,7 +1612,7 @@ type IndexRange struct {
 
 func (x *IndexRange) Reset() {
 	*x = IndexRange{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[17]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1624,7 @@ func (x *IndexRange) String() string {
 func (*IndexRange) ProtoMessage() {}
 
 func (x *IndexRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[17]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1637,7 @@ func (x *IndexRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRange.ProtoReflect.Descriptor instead.
 func (*IndexRange) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{17}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *IndexRange) GetGroupId() uint64 {
@@ -1503,7 +1671,7 @@ type CheckReplicasRequest struct {
 
 func (x *CheckReplicasRequest) Reset() {
 	*x = CheckReplicasRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[18]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1683,7 @@ func (x *CheckReplicasRequest) String() string {
 func (*CheckReplicasRequest) ProtoMessage() {}
 
 func (x *CheckReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[18]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1696,7 @@ func (x *CheckReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReplicasRequest.ProtoReflect.Descriptor instead.
 func (*CheckReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{18}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CheckReplicasRequest) GetRecipient() *Recipient {
@@ -1555,7 +1723,7 @@ type CheckResult struct {
 
 func (x *CheckResult) Reset() {
 	*x = CheckResult{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[19]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1567,7 +1735,7 @@ func (x *CheckResult) String() string {
 func (*CheckResult) ProtoMessage() {}
 
 func (x *CheckResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[19]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1580,7 +1748,7 @@ func (x *CheckResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckResult.ProtoReflect.Descriptor instead.
 func (*CheckResult) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{19}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CheckResult) GetError() *api.Error {
@@ -1607,7 +1775,7 @@ type CheckReplicasResponse struct {
 
 func (x *CheckReplicasResponse) Reset() {
 	*x = CheckReplicasResponse{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[20]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1619,7 +1787,7 @@ func (x *CheckReplicasResponse) String() string {
 func (*CheckReplicasResponse) ProtoMessage() {}
 
 func (x *CheckReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[20]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1632,7 +1800,7 @@ func (x *CheckReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReplicasResponse.ProtoReflect.Descriptor instead.
 func (*CheckReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{20}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CheckReplicasResponse) GetResults() []*CheckResult {
@@ -1651,7 +1819,7 @@ type FindOrphansResponse struct {
 
 func (x *FindOrphansResponse) Reset() {
 	*x = FindOrphansResponse{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[21]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +1831,7 @@ func (x *FindOrphansResponse) String() string {
 func (*FindOrphansResponse) ProtoMessage() {}
 
 func (x *FindOrphansResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[21]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1844,7 @@ func (x *FindOrphansResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindOrphansResponse.ProtoReflect.Descriptor instead.
 func (*FindOrphansResponse) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{21}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FindOrphansResponse) GetFileNames() []string {
@@ -1696,7 +1864,7 @@ type RevokeNamesRequest struct {
 
 func (x *RevokeNamesRequest) Reset() {
 	*x = RevokeNamesRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[22]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1708,7 +1876,7 @@ func (x *RevokeNamesRequest) String() string {
 func (*RevokeNamesRequest) ProtoMessage() {}
 
 func (x *RevokeNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[22]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1721,7 +1889,7 @@ func (x *RevokeNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeNamesRequest.ProtoReflect.Descriptor instead.
 func (*RevokeNamesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{22}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RevokeNamesRequest) GetRecipient() *Recipient {
@@ -1746,7 +1914,7 @@ type RevokeNamesResponse struct {
 
 func (x *RevokeNamesResponse) Reset() {
 	*x = RevokeNamesResponse{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[23]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1926,7 @@ func (x *RevokeNamesResponse) String() string {
 func (*RevokeNamesResponse) ProtoMessage() {}
 
 func (x *RevokeNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[23]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +1939,7 @@ func (x *RevokeNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeNamesResponse.ProtoReflect.Descriptor instead.
 func (*RevokeNamesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{23}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{25}
 }
 
 type CloneReplicaRequest struct {
@@ -1784,7 +1952,7 @@ type CloneReplicaRequest struct {
 
 func (x *CloneReplicaRequest) Reset() {
 	*x = CloneReplicaRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[24]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +1964,7 @@ func (x *CloneReplicaRequest) String() string {
 func (*CloneReplicaRequest) ProtoMessage() {}
 
 func (x *CloneReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[24]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1809,7 +1977,7 @@ func (x *CloneReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloneReplicaRequest.ProtoReflect.Descriptor instead.
 func (*CloneReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{24}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CloneReplicaRequest) GetRecipient() *Recipient {
@@ -1840,7 +2008,7 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\fsuccessor_id\x18\x06 \x01(\x06R\vsuccessorId\"g\n" +
 	"\x05Group\x124\n" +
 	"\x06config\x18\x01 \x01(\v2\x1c.sidelog.internal.DescriptorR\x06config\x12(\n" +
-	"\x10target_store_ids\x18\x02 \x03(\x06R\x0etargetStoreIds\"\xa7\x03\n" +
+	"\x10target_store_ids\x18\x02 \x03(\x06R\x0etargetStoreIds\"\xeb\x03\n" +
 	"\bMutation\x12/\n" +
 	"\x06stores\x18\x01 \x03(\v2\x17.sidelog.internal.StoreR\x06stores\x12*\n" +
 	"\x11deleted_group_ids\x18\x02 \x03(\x04R\x0fdeletedGroupIds\x12/\n" +
@@ -1849,7 +2017,24 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x11default_retention\x18\x05 \x01(\v2\x15.sidelog.v1.RetentionR\x10defaultRetention\x12)\n" +
 	"\x10required_version\x18\x06 \x01(\rR\x0frequiredVersion\x12'\n" +
 	"\x0fcluster_version\x18\a \x01(\rR\x0eclusterVersion\x12Q\n" +
-	"\x14revoked_certificates\x18\b \x03(\v2\x1e.sidelog.v1.RevokedCertificateR\x13revokedCertificates\"E\n" +
+	"\x14revoked_certificates\x18\b \x03(\v2\x1e.sidelog.v1.RevokedCertificateR\x13revokedCertificates\x12B\n" +
+	"\fverification\x18\t \x01(\v2\x1e.sidelog.internal.VerificationR\fverification\"\xf7\x01\n" +
+	"\fVerification\x12\x1b\n" +
+	"\trun_count\x18\x01 \x01(\x04R\brunCount\x12)\n" +
+	"\x11last_time_unix_ms\x18\x02 \x01(\x03R\x0elastTimeUnixMs\x12\x1f\n" +
+	"\vlast_prefix\x18\x03 \x01(\tR\n" +
+	"lastPrefix\x12;\n" +
+	"\vlast_result\x18\x04 \x01(\v2\x1a.sidelog.v1.VerifyResponseR\n" +
+	"lastResult\x12A\n" +
+	"\bfailures\x18\x05 \x03(\v2%.sidelog.internal.VerificationFailureR\bfailures\"\x91\x01\n" +
+	"\x13VerificationFailure\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x1d\n" +
+	"\n" +
+	"run_number\x18\x02 \x01(\x04R\trunNumber\x12\x1f\n" +
+	"\verror_count\x18\x03 \x01(\x04R\n" +
+	"errorCount\x12\x1f\n" +
+	"\vfirst_error\x18\x04 \x01(\tR\n" +
+	"firstError\"E\n" +
 	"\tRecipient\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x19\n" +
@@ -1910,7 +2095,7 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x19revoked_certificate_count\x18\v \x01(\rR\x17revokedCertificateCount\"J\n" +
 	"\aDiscard\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12$\n" +
-	"\x0ekeep_group_ids\x18\x02 \x03(\x04R\fkeepGroupIds\"\xbc\x05\n" +
+	"\x0ekeep_group_ids\x18\x02 \x03(\x04R\fkeepGroupIds\"\xef\x05\n" +
 	"\x0eReportResponse\x12'\n" +
 	"\x0fsession_expired\x18\x01 \x01(\bR\x0esessionExpired\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.sidelog.v1.NodeStateR\x05state\x12+\n" +
@@ -1924,7 +2109,8 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\n" +
 	" \x01(\rR\x0eclusterVersion\x12*\n" +
 	"\x11revoked_group_ids\x18\v \x03(\x04R\x0frevokedGroupIds\x12Q\n" +
-	"\x14revoked_certificates\x18\f \x03(\v2\x1e.sidelog.v1.RevokedCertificateR\x13revokedCertificates\x1a<\n" +
+	"\x14revoked_certificates\x18\f \x03(\v2\x1e.sidelog.v1.RevokedCertificateR\x13revokedCertificates\x121\n" +
+	"\x06health\x18\r \x01(\v2\x19.sidelog.v1.ClusterStatusR\x06health\x1a<\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb9\x03\n" +
@@ -2016,115 +2202,123 @@ func file_internal_placement_metapb_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_placement_metapb_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_placement_metapb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_internal_placement_metapb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_internal_placement_metapb_meta_proto_goTypes = []any{
 	(Action_Kind)(0),               // 0: sidelog.internal.Action.Kind
 	(*Store)(nil),                  // 1: sidelog.internal.Store
 	(*Group)(nil),                  // 2: sidelog.internal.Group
 	(*Mutation)(nil),               // 3: sidelog.internal.Mutation
-	(*Recipient)(nil),              // 4: sidelog.internal.Recipient
-	(*ProbeRequest)(nil),           // 5: sidelog.internal.ProbeRequest
-	(*Identity)(nil),               // 6: sidelog.internal.Identity
-	(*ReplicaReport)(nil),          // 7: sidelog.internal.ReplicaReport
-	(*ReportRequest)(nil),          // 8: sidelog.internal.ReportRequest
-	(*Discard)(nil),                // 9: sidelog.internal.Discard
-	(*ReportResponse)(nil),         // 10: sidelog.internal.ReportResponse
-	(*Action)(nil),                 // 11: sidelog.internal.Action
-	(*ActionResult)(nil),           // 12: sidelog.internal.ActionResult
-	(*RunActionsRequest)(nil),      // 13: sidelog.internal.RunActionsRequest
-	(*RunActionsResponse)(nil),     // 14: sidelog.internal.RunActionsResponse
-	(*ResolveLocallyRequest)(nil),  // 15: sidelog.internal.ResolveLocallyRequest
-	(*ListReplicasRequest)(nil),    // 16: sidelog.internal.ListReplicasRequest
-	(*ListReplicasResponse)(nil),   // 17: sidelog.internal.ListReplicasResponse
-	(*IndexRange)(nil),             // 18: sidelog.internal.IndexRange
-	(*CheckReplicasRequest)(nil),   // 19: sidelog.internal.CheckReplicasRequest
-	(*CheckResult)(nil),            // 20: sidelog.internal.CheckResult
-	(*CheckReplicasResponse)(nil),  // 21: sidelog.internal.CheckReplicasResponse
-	(*FindOrphansResponse)(nil),    // 22: sidelog.internal.FindOrphansResponse
-	(*RevokeNamesRequest)(nil),     // 23: sidelog.internal.RevokeNamesRequest
-	(*RevokeNamesResponse)(nil),    // 24: sidelog.internal.RevokeNamesResponse
-	(*CloneReplicaRequest)(nil),    // 25: sidelog.internal.CloneReplicaRequest
-	nil,                            // 26: sidelog.internal.Identity.FounderAddressesEntry
-	nil,                            // 27: sidelog.internal.Identity.KnownAddressesEntry
-	nil,                            // 28: sidelog.internal.ReportResponse.AddressesEntry
-	nil,                            // 29: sidelog.internal.RunActionsRequest.AddressesEntry
-	(api.NodeState)(0),             // 30: sidelog.v1.NodeState
-	(*pb.Descriptor)(nil),          // 31: sidelog.internal.Descriptor
-	(*api.Retention)(nil),          // 32: sidelog.v1.Retention
-	(*api.RevokedCertificate)(nil), // 33: sidelog.v1.RevokedCertificate
-	(*pb.ReplicaSummary)(nil),      // 34: sidelog.internal.ReplicaSummary
-	(*api.NodeStatus)(nil),         // 35: sidelog.v1.NodeStatus
-	(*pb.MembershipChange)(nil),    // 36: sidelog.internal.MembershipChange
-	(*api.Error)(nil),              // 37: sidelog.v1.Error
-	(*pb.ReplicaCheck)(nil),        // 38: sidelog.internal.ReplicaCheck
-	(*pb.CloneRequest)(nil),        // 39: sidelog.internal.CloneRequest
-	(*api.Routes)(nil),             // 40: sidelog.v1.Routes
+	(*Verification)(nil),           // 4: sidelog.internal.Verification
+	(*VerificationFailure)(nil),    // 5: sidelog.internal.VerificationFailure
+	(*Recipient)(nil),              // 6: sidelog.internal.Recipient
+	(*ProbeRequest)(nil),           // 7: sidelog.internal.ProbeRequest
+	(*Identity)(nil),               // 8: sidelog.internal.Identity
+	(*ReplicaReport)(nil),          // 9: sidelog.internal.ReplicaReport
+	(*ReportRequest)(nil),          // 10: sidelog.internal.ReportRequest
+	(*Discard)(nil),                // 11: sidelog.internal.Discard
+	(*ReportResponse)(nil),         // 12: sidelog.internal.ReportResponse
+	(*Action)(nil),                 // 13: sidelog.internal.Action
+	(*ActionResult)(nil),           // 14: sidelog.internal.ActionResult
+	(*RunActionsRequest)(nil),      // 15: sidelog.internal.RunActionsRequest
+	(*RunActionsResponse)(nil),     // 16: sidelog.internal.RunActionsResponse
+	(*ResolveLocallyRequest)(nil),  // 17: sidelog.internal.ResolveLocallyRequest
+	(*ListReplicasRequest)(nil),    // 18: sidelog.internal.ListReplicasRequest
+	(*ListReplicasResponse)(nil),   // 19: sidelog.internal.ListReplicasResponse
+	(*IndexRange)(nil),             // 20: sidelog.internal.IndexRange
+	(*CheckReplicasRequest)(nil),   // 21: sidelog.internal.CheckReplicasRequest
+	(*CheckResult)(nil),            // 22: sidelog.internal.CheckResult
+	(*CheckReplicasResponse)(nil),  // 23: sidelog.internal.CheckReplicasResponse
+	(*FindOrphansResponse)(nil),    // 24: sidelog.internal.FindOrphansResponse
+	(*RevokeNamesRequest)(nil),     // 25: sidelog.internal.RevokeNamesRequest
+	(*RevokeNamesResponse)(nil),    // 26: sidelog.internal.RevokeNamesResponse
+	(*CloneReplicaRequest)(nil),    // 27: sidelog.internal.CloneReplicaRequest
+	nil,                            // 28: sidelog.internal.Identity.FounderAddressesEntry
+	nil,                            // 29: sidelog.internal.Identity.KnownAddressesEntry
+	nil,                            // 30: sidelog.internal.ReportResponse.AddressesEntry
+	nil,                            // 31: sidelog.internal.RunActionsRequest.AddressesEntry
+	(api.NodeState)(0),             // 32: sidelog.v1.NodeState
+	(*pb.Descriptor)(nil),          // 33: sidelog.internal.Descriptor
+	(*api.Retention)(nil),          // 34: sidelog.v1.Retention
+	(*api.RevokedCertificate)(nil), // 35: sidelog.v1.RevokedCertificate
+	(*api.VerifyResponse)(nil),     // 36: sidelog.v1.VerifyResponse
+	(*pb.ReplicaSummary)(nil),      // 37: sidelog.internal.ReplicaSummary
+	(*api.NodeStatus)(nil),         // 38: sidelog.v1.NodeStatus
+	(*api.ClusterStatus)(nil),      // 39: sidelog.v1.ClusterStatus
+	(*pb.MembershipChange)(nil),    // 40: sidelog.internal.MembershipChange
+	(*api.Error)(nil),              // 41: sidelog.v1.Error
+	(*pb.ReplicaCheck)(nil),        // 42: sidelog.internal.ReplicaCheck
+	(*pb.CloneRequest)(nil),        // 43: sidelog.internal.CloneRequest
+	(*api.Routes)(nil),             // 44: sidelog.v1.Routes
 }
 var file_internal_placement_metapb_meta_proto_depIdxs = []int32{
-	30, // 0: sidelog.internal.Store.state:type_name -> sidelog.v1.NodeState
-	31, // 1: sidelog.internal.Group.config:type_name -> sidelog.internal.Descriptor
+	32, // 0: sidelog.internal.Store.state:type_name -> sidelog.v1.NodeState
+	33, // 1: sidelog.internal.Group.config:type_name -> sidelog.internal.Descriptor
 	1,  // 2: sidelog.internal.Mutation.stores:type_name -> sidelog.internal.Store
 	2,  // 3: sidelog.internal.Mutation.groups:type_name -> sidelog.internal.Group
-	32, // 4: sidelog.internal.Mutation.default_retention:type_name -> sidelog.v1.Retention
-	33, // 5: sidelog.internal.Mutation.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
-	31, // 6: sidelog.internal.Identity.founding_config:type_name -> sidelog.internal.Descriptor
-	26, // 7: sidelog.internal.Identity.founder_addresses:type_name -> sidelog.internal.Identity.FounderAddressesEntry
-	34, // 8: sidelog.internal.Identity.meta_replica:type_name -> sidelog.internal.ReplicaSummary
-	27, // 9: sidelog.internal.Identity.known_addresses:type_name -> sidelog.internal.Identity.KnownAddressesEntry
-	33, // 10: sidelog.internal.Identity.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
-	34, // 11: sidelog.internal.ReplicaReport.replica:type_name -> sidelog.internal.ReplicaSummary
-	35, // 12: sidelog.internal.ReportRequest.status:type_name -> sidelog.v1.NodeStatus
-	7,  // 13: sidelog.internal.ReportRequest.replicas:type_name -> sidelog.internal.ReplicaReport
-	33, // 14: sidelog.internal.ReportRequest.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
-	30, // 15: sidelog.internal.ReportResponse.state:type_name -> sidelog.v1.NodeState
-	28, // 16: sidelog.internal.ReportResponse.addresses:type_name -> sidelog.internal.ReportResponse.AddressesEntry
-	32, // 17: sidelog.internal.ReportResponse.default_retention:type_name -> sidelog.v1.Retention
-	9,  // 18: sidelog.internal.ReportResponse.discards:type_name -> sidelog.internal.Discard
-	33, // 19: sidelog.internal.ReportResponse.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
-	0,  // 20: sidelog.internal.Action.kind:type_name -> sidelog.internal.Action.Kind
-	31, // 21: sidelog.internal.Action.config:type_name -> sidelog.internal.Descriptor
-	36, // 22: sidelog.internal.Action.change:type_name -> sidelog.internal.MembershipChange
-	37, // 23: sidelog.internal.ActionResult.error:type_name -> sidelog.v1.Error
-	34, // 24: sidelog.internal.ActionResult.replica:type_name -> sidelog.internal.ReplicaSummary
-	4,  // 25: sidelog.internal.RunActionsRequest.recipient:type_name -> sidelog.internal.Recipient
-	11, // 26: sidelog.internal.RunActionsRequest.actions:type_name -> sidelog.internal.Action
-	29, // 27: sidelog.internal.RunActionsRequest.addresses:type_name -> sidelog.internal.RunActionsRequest.AddressesEntry
-	12, // 28: sidelog.internal.RunActionsResponse.results:type_name -> sidelog.internal.ActionResult
-	4,  // 29: sidelog.internal.ListReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
-	34, // 30: sidelog.internal.ListReplicasResponse.replicas:type_name -> sidelog.internal.ReplicaSummary
-	4,  // 31: sidelog.internal.CheckReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
-	18, // 32: sidelog.internal.CheckReplicasRequest.ranges:type_name -> sidelog.internal.IndexRange
-	37, // 33: sidelog.internal.CheckResult.error:type_name -> sidelog.v1.Error
-	38, // 34: sidelog.internal.CheckResult.check:type_name -> sidelog.internal.ReplicaCheck
-	20, // 35: sidelog.internal.CheckReplicasResponse.results:type_name -> sidelog.internal.CheckResult
-	4,  // 36: sidelog.internal.RevokeNamesRequest.recipient:type_name -> sidelog.internal.Recipient
-	4,  // 37: sidelog.internal.CloneReplicaRequest.recipient:type_name -> sidelog.internal.Recipient
-	39, // 38: sidelog.internal.CloneReplicaRequest.clone:type_name -> sidelog.internal.CloneRequest
-	5,  // 39: sidelog.internal.Peer.Probe:input_type -> sidelog.internal.ProbeRequest
-	6,  // 40: sidelog.internal.Peer.Adopt:input_type -> sidelog.internal.Identity
-	8,  // 41: sidelog.internal.Peer.Report:input_type -> sidelog.internal.ReportRequest
-	13, // 42: sidelog.internal.Peer.RunActions:input_type -> sidelog.internal.RunActionsRequest
-	15, // 43: sidelog.internal.Peer.ResolveLocally:input_type -> sidelog.internal.ResolveLocallyRequest
-	16, // 44: sidelog.internal.Peer.ListReplicas:input_type -> sidelog.internal.ListReplicasRequest
-	19, // 45: sidelog.internal.Peer.CheckReplicas:input_type -> sidelog.internal.CheckReplicasRequest
-	4,  // 46: sidelog.internal.Peer.FindOrphans:input_type -> sidelog.internal.Recipient
-	25, // 47: sidelog.internal.Peer.CloneReplica:input_type -> sidelog.internal.CloneReplicaRequest
-	23, // 48: sidelog.internal.Peer.RevokeNames:input_type -> sidelog.internal.RevokeNamesRequest
-	6,  // 49: sidelog.internal.Peer.Probe:output_type -> sidelog.internal.Identity
-	6,  // 50: sidelog.internal.Peer.Adopt:output_type -> sidelog.internal.Identity
-	10, // 51: sidelog.internal.Peer.Report:output_type -> sidelog.internal.ReportResponse
-	14, // 52: sidelog.internal.Peer.RunActions:output_type -> sidelog.internal.RunActionsResponse
-	40, // 53: sidelog.internal.Peer.ResolveLocally:output_type -> sidelog.v1.Routes
-	17, // 54: sidelog.internal.Peer.ListReplicas:output_type -> sidelog.internal.ListReplicasResponse
-	21, // 55: sidelog.internal.Peer.CheckReplicas:output_type -> sidelog.internal.CheckReplicasResponse
-	22, // 56: sidelog.internal.Peer.FindOrphans:output_type -> sidelog.internal.FindOrphansResponse
-	34, // 57: sidelog.internal.Peer.CloneReplica:output_type -> sidelog.internal.ReplicaSummary
-	24, // 58: sidelog.internal.Peer.RevokeNames:output_type -> sidelog.internal.RevokeNamesResponse
-	49, // [49:59] is the sub-list for method output_type
-	39, // [39:49] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	34, // 4: sidelog.internal.Mutation.default_retention:type_name -> sidelog.v1.Retention
+	35, // 5: sidelog.internal.Mutation.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	4,  // 6: sidelog.internal.Mutation.verification:type_name -> sidelog.internal.Verification
+	36, // 7: sidelog.internal.Verification.last_result:type_name -> sidelog.v1.VerifyResponse
+	5,  // 8: sidelog.internal.Verification.failures:type_name -> sidelog.internal.VerificationFailure
+	33, // 9: sidelog.internal.Identity.founding_config:type_name -> sidelog.internal.Descriptor
+	28, // 10: sidelog.internal.Identity.founder_addresses:type_name -> sidelog.internal.Identity.FounderAddressesEntry
+	37, // 11: sidelog.internal.Identity.meta_replica:type_name -> sidelog.internal.ReplicaSummary
+	29, // 12: sidelog.internal.Identity.known_addresses:type_name -> sidelog.internal.Identity.KnownAddressesEntry
+	35, // 13: sidelog.internal.Identity.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	37, // 14: sidelog.internal.ReplicaReport.replica:type_name -> sidelog.internal.ReplicaSummary
+	38, // 15: sidelog.internal.ReportRequest.status:type_name -> sidelog.v1.NodeStatus
+	9,  // 16: sidelog.internal.ReportRequest.replicas:type_name -> sidelog.internal.ReplicaReport
+	35, // 17: sidelog.internal.ReportRequest.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	32, // 18: sidelog.internal.ReportResponse.state:type_name -> sidelog.v1.NodeState
+	30, // 19: sidelog.internal.ReportResponse.addresses:type_name -> sidelog.internal.ReportResponse.AddressesEntry
+	34, // 20: sidelog.internal.ReportResponse.default_retention:type_name -> sidelog.v1.Retention
+	11, // 21: sidelog.internal.ReportResponse.discards:type_name -> sidelog.internal.Discard
+	35, // 22: sidelog.internal.ReportResponse.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	39, // 23: sidelog.internal.ReportResponse.health:type_name -> sidelog.v1.ClusterStatus
+	0,  // 24: sidelog.internal.Action.kind:type_name -> sidelog.internal.Action.Kind
+	33, // 25: sidelog.internal.Action.config:type_name -> sidelog.internal.Descriptor
+	40, // 26: sidelog.internal.Action.change:type_name -> sidelog.internal.MembershipChange
+	41, // 27: sidelog.internal.ActionResult.error:type_name -> sidelog.v1.Error
+	37, // 28: sidelog.internal.ActionResult.replica:type_name -> sidelog.internal.ReplicaSummary
+	6,  // 29: sidelog.internal.RunActionsRequest.recipient:type_name -> sidelog.internal.Recipient
+	13, // 30: sidelog.internal.RunActionsRequest.actions:type_name -> sidelog.internal.Action
+	31, // 31: sidelog.internal.RunActionsRequest.addresses:type_name -> sidelog.internal.RunActionsRequest.AddressesEntry
+	14, // 32: sidelog.internal.RunActionsResponse.results:type_name -> sidelog.internal.ActionResult
+	6,  // 33: sidelog.internal.ListReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
+	37, // 34: sidelog.internal.ListReplicasResponse.replicas:type_name -> sidelog.internal.ReplicaSummary
+	6,  // 35: sidelog.internal.CheckReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
+	20, // 36: sidelog.internal.CheckReplicasRequest.ranges:type_name -> sidelog.internal.IndexRange
+	41, // 37: sidelog.internal.CheckResult.error:type_name -> sidelog.v1.Error
+	42, // 38: sidelog.internal.CheckResult.check:type_name -> sidelog.internal.ReplicaCheck
+	22, // 39: sidelog.internal.CheckReplicasResponse.results:type_name -> sidelog.internal.CheckResult
+	6,  // 40: sidelog.internal.RevokeNamesRequest.recipient:type_name -> sidelog.internal.Recipient
+	6,  // 41: sidelog.internal.CloneReplicaRequest.recipient:type_name -> sidelog.internal.Recipient
+	43, // 42: sidelog.internal.CloneReplicaRequest.clone:type_name -> sidelog.internal.CloneRequest
+	7,  // 43: sidelog.internal.Peer.Probe:input_type -> sidelog.internal.ProbeRequest
+	8,  // 44: sidelog.internal.Peer.Adopt:input_type -> sidelog.internal.Identity
+	10, // 45: sidelog.internal.Peer.Report:input_type -> sidelog.internal.ReportRequest
+	15, // 46: sidelog.internal.Peer.RunActions:input_type -> sidelog.internal.RunActionsRequest
+	17, // 47: sidelog.internal.Peer.ResolveLocally:input_type -> sidelog.internal.ResolveLocallyRequest
+	18, // 48: sidelog.internal.Peer.ListReplicas:input_type -> sidelog.internal.ListReplicasRequest
+	21, // 49: sidelog.internal.Peer.CheckReplicas:input_type -> sidelog.internal.CheckReplicasRequest
+	6,  // 50: sidelog.internal.Peer.FindOrphans:input_type -> sidelog.internal.Recipient
+	27, // 51: sidelog.internal.Peer.CloneReplica:input_type -> sidelog.internal.CloneReplicaRequest
+	25, // 52: sidelog.internal.Peer.RevokeNames:input_type -> sidelog.internal.RevokeNamesRequest
+	8,  // 53: sidelog.internal.Peer.Probe:output_type -> sidelog.internal.Identity
+	8,  // 54: sidelog.internal.Peer.Adopt:output_type -> sidelog.internal.Identity
+	12, // 55: sidelog.internal.Peer.Report:output_type -> sidelog.internal.ReportResponse
+	16, // 56: sidelog.internal.Peer.RunActions:output_type -> sidelog.internal.RunActionsResponse
+	44, // 57: sidelog.internal.Peer.ResolveLocally:output_type -> sidelog.v1.Routes
+	19, // 58: sidelog.internal.Peer.ListReplicas:output_type -> sidelog.internal.ListReplicasResponse
+	23, // 59: sidelog.internal.Peer.CheckReplicas:output_type -> sidelog.internal.CheckReplicasResponse
+	24, // 60: sidelog.internal.Peer.FindOrphans:output_type -> sidelog.internal.FindOrphansResponse
+	37, // 61: sidelog.internal.Peer.CloneReplica:output_type -> sidelog.internal.ReplicaSummary
+	26, // 62: sidelog.internal.Peer.RevokeNames:output_type -> sidelog.internal.RevokeNamesResponse
+	53, // [53:63] is the sub-list for method output_type
+	43, // [43:53] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_internal_placement_metapb_meta_proto_init() }
@@ -2138,7 +2332,7 @@ func file_internal_placement_metapb_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_placement_metapb_meta_proto_rawDesc), len(file_internal_placement_metapb_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
