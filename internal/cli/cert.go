@@ -18,7 +18,7 @@ const (
 func newCertCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "cert",
-		Short: "Create TLS certificates for nodes and clients",
+		Short: "Create and revoke TLS certificates of nodes and clients",
 		Example: "  sidelog cert create-ca\n" +
 			"  sidelog cert create-node localhost 127.0.0.1\n" +
 			"  sidelog cert create-client admin --role admin\n" +
@@ -26,7 +26,8 @@ func newCertCommand(options *globalOptions) *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
-	command.AddCommand(newCreateAuthorityCommand(options), newCreateNodeCertCommand(options), newCreateClientCertCommand(options))
+	command.AddCommand(newCreateAuthorityCommand(options), newCreateNodeCertCommand(options), newCreateClientCertCommand(options),
+		newRevokeCommand(options), newListRevokedCommand(options))
 	return command
 }
 
@@ -67,7 +68,7 @@ func newCreateClientCertCommand(options *globalOptions) *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	getIssueOptions := addIssueFlags(command)
-	command.Flags().StringSliceVar(&roles, "role", nil, "read, write or admin, as `ROLE[:PREFIX]`; a prefix limits it to group names that start with it (required, repeatable)")
+	command.Flags().StringSliceVar(&roles, "role", nil, "read, consume, write or admin, as `ROLE[:PREFIX]`; a prefix limits it to group names that start with it (required, repeatable)")
 	cobra.CheckErr(command.MarkFlagRequired("role"))
 	command.RunE = func(command *cobra.Command, args []string) error {
 		var grants []security.Grant

@@ -48,7 +48,9 @@ type Config struct {
 	MaxDiskBytes int64
 	// MaxRecordBytes defaults to api.DefaultMaxRecordBytes.
 	MaxRecordBytes int64
-	Logger         *slog.Logger
+	// OnRevocation, if set, gets the revoked certificates at the start and after each change. It must not block.
+	OnRevocation func([]*api.RevokedCertificate)
+	Logger       *slog.Logger
 }
 
 // Node is a running store.
@@ -73,6 +75,8 @@ type Node struct {
 	downloads *downloads
 	registry  registry
 	settings  settings
+
+	revocations revocations
 
 	isDraining, isStopping, isStalled atomic.Bool
 	// confirmingPeers is set while a copied directory awaits confirmation (I7).
@@ -141,7 +145,7 @@ func (n *Node) openStores() (contents *logstore.Contents, err error) {
 	if len(identity.FormerStoreIDs) > 0 {
 		n.files.RetainOrphans()
 	}
-	if err := n.settings.load(n.store); err != nil {
+	if err := errors.Join(n.settings.load(n.store), n.loadRevokedCertificates()); err != nil {
 		return nil, err
 	}
 	n.files.SetMainStoreBytes(n.store.GetDiskUsageBytes())

@@ -41,7 +41,7 @@ func (n *Node) readView(ctx context.Context, request readRequest, read func(*rep
 		return err
 	}
 	if minOffset := request.GetMinOffset(); minOffset > 0 && request.GetConsistency() == api.Consistency_CONSISTENCY_FOLLOWER {
-		if err := n.waitForOffset(ctx, target.GroupID, minOffset-1); err != nil {
+		if err := n.waitForOffset(ctx, target, minOffset-1); err != nil {
 			return err
 		}
 	}
@@ -60,17 +60,17 @@ func (n *Node) readView(ctx context.Context, request readRequest, read func(*rep
 // Watch calls notify once, possibly on a Raft worker: with nil when offset is
 // readable or the group is sealed, or with an error when the local replica
 // cannot follow the group. notify must not block.
-func (n *Node) Watch(groupID, offset uint64, notify func(error)) (cancel func()) {
-	w, watcher := n.getWorker(groupID), &replica.Watcher{GroupID: groupID, Offset: offset, Notify: notify}
+func (n *Node) Watch(target replica.Target, offset uint64, notify func(error)) (cancel func()) {
+	w, watcher := n.getWorker(target.GroupID), &replica.Watcher{Target: target, Offset: offset, Notify: notify}
 	if !w.post(task{run: func(set *replica.Set) { set.Watch(watcher) }}) {
 		notify(n.newStoppedError(api.Refusedf))
 	}
 	return func() { w.post(task{run: func(set *replica.Set) { set.Unwatch(watcher) }}) }
 }
 
-func (n *Node) waitForOffset(ctx context.Context, groupID, offset uint64) error {
+func (n *Node) waitForOffset(ctx context.Context, target replica.Target, offset uint64) error {
 	result := make(chan error, 1)
-	defer n.Watch(groupID, offset, func(err error) { result <- err })()
+	defer n.Watch(target, offset, func(err error) { result <- err })()
 	select {
 	case err := <-result:
 		return err

@@ -35,6 +35,8 @@ type leader struct {
 	controller                   *control.Controller
 	plannedRound, committedRound uint64
 	roundDone                    chan struct{} // closed and replaced after each round
+	// revocationCounts holds, by store, the length of the revocation list that it enforces.
+	revocationCounts map[uint64]int
 }
 
 func (s *Service) getLeader() *leader {
@@ -213,6 +215,7 @@ func (l *leader) receiveReport(request *metapb.ReportRequest) (response *metapb.
 			return
 		}
 		response = c.Report(request, time.Now())
+		l.exchangeRevocations(request, response)
 		response.RequiredVersion, response.ClusterVersion = s.catalog.RequiredVersion, s.catalog.ClusterVersion
 		response.CatalogOffset, response.DefaultRetention = s.nextOffset, s.catalog.DefaultRetention
 		response.DirectoryVersion, response.Addresses = s.catalog.DirectoryVersion, s.catalog.ListAddresses(request.DirectoryVersion)

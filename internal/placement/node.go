@@ -6,6 +6,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/security"
 )
 
 // Node is the part of *node.Node that placement uses.
@@ -22,6 +23,8 @@ type Node interface {
 	GetAddress(storeID uint64) string
 	ListAddresses() map[uint64]string
 	SetDefaultRetention(retention *api.Retention) error
+	ListRevokedCertificates() security.RevocationList
+	AddRevokedCertificates(certificates []*api.RevokedCertificate) error
 	SetDraining(draining bool)
 	GetStatus() *api.NodeStatus
 	FindRoute(name string) *api.Route

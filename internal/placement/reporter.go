@@ -104,6 +104,7 @@ func (r *reporter) report(ctx context.Context) error {
 			Replicas: changes[:count], HasMore: count < len(changes),
 			DirectoryVersion: r.directoryVersion, FormerStoreIds: r.node.FormerStoreIDs(),
 		}
+		r.addRevocations(request)
 		if err := r.sendReport(ctx, request); err != nil {
 			return err
 		}
@@ -136,6 +137,9 @@ func (r *reporter) sendReport(ctx context.Context, request *metapb.ReportRequest
 }
 
 func (r *reporter) applyResponse(response *metapb.ReportResponse) error {
+	if err := r.node.AddRevokedCertificates(response.RevokedCertificates); err != nil {
+		return err
+	}
 	// A deposed leader must not bring back a retention that the user has lifted.
 	if response.CatalogOffset < r.catalogOffset {
 		return nil

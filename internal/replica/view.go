@@ -155,13 +155,14 @@ func (s *Set) ListKeyedViews() (views []*View) {
 // the offset is applied or never will be, or with an error when this replica
 // cannot follow the group.
 type Watcher struct {
-	GroupID, Offset uint64
-	Notify          func(error)
+	Target Target
+	Offset uint64
+	Notify func(error)
 }
 
 // Watch adds a watcher.
 func (s *Set) Watch(watcher *Watcher) {
-	r, err := s.findReplica(Target{GroupID: watcher.GroupID})
+	r, err := s.findReplica(watcher.Target)
 	switch {
 	case err != nil:
 		watcher.Notify(err)
@@ -175,7 +176,7 @@ func (s *Set) Watch(watcher *Watcher) {
 
 // Unwatch removes a watcher that may not have been notified.
 func (s *Set) Unwatch(watcher *Watcher) {
-	if r := s.replicas[watcher.GroupID]; r != nil {
+	if r := s.replicas[watcher.Target.GroupID]; r != nil {
 		r.watchers = slices.DeleteFunc(r.watchers, func(other *Watcher) bool { return other == watcher })
 	}
 }

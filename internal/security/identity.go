@@ -22,14 +22,19 @@ type Role int
 // The roles, in increasing order. Only node certificates carry RoleNode.
 const (
 	RoleRead Role = iota + 1
+	// RoleConsume adds moving and deleting the caller's own cursors; see Identity.OwnsCursor.
+	RoleConsume
 	RoleWrite
 	RoleAdmin
 	RoleNode
 )
 
-const grantScheme = "sidelog"
+const (
+	grantScheme          = "sidelog"
+	cursorOwnerSeparator = "."
+)
 
-var roleNames = []string{RoleRead: "read", RoleWrite: "write", RoleAdmin: "admin", RoleNode: "node"}
+var roleNames = []string{RoleRead: "read", RoleConsume: "consume", RoleWrite: "write", RoleAdmin: "admin", RoleNode: "node"}
 
 func (r Role) String() string { return roleNames[r] }
 
@@ -44,7 +49,7 @@ func ParseGrant(text string) (Grant, error) {
 	name, prefix, hasPrefix := strings.Cut(text, ":")
 	role := Role(slices.Index(roleNames, name))
 	if role < RoleRead {
-		return Grant{}, fmt.Errorf("invalid role %q: expected read, write or admin, optionally followed by :PREFIX", text)
+		return Grant{}, fmt.Errorf("invalid role %q: expected read, consume, write or admin, optionally followed by :PREFIX", text)
 	}
 	if hasPrefix {
 		if err := api.ValidateName("group prefix", prefix); err != nil {
@@ -65,6 +70,8 @@ func (g Grant) String() string {
 type Identity struct {
 	Name   string
 	Grants []Grant
+	// Serial is the certificate's serial number in hexadecimal, or empty without a certificate.
+	Serial string
 	// NotAfter is the certificate's expiry time, or zero without a certificate.
 	NotAfter time.Time
 }
@@ -80,7 +87,7 @@ func GetIdentity(state tls.ConnectionState) *Identity {
 		return &Identity{}
 	}
 	certificate := state.VerifiedChains[0][0]
-	identity := &Identity{Name: certificate.Subject.CommonName, NotAfter: certificate.NotAfter}
+	identity := &Identity{Name: certificate.Subject.CommonName, Serial: formatSerial(certificate), NotAfter: certificate.NotAfter}
 	for _, uri := range certificate.URIs {
 		if grant, err := ParseGrant(uri.Opaque); err == nil && uri.Scheme == grantScheme {
 			identity.Grants = append(identity.Grants, grant)
@@ -94,6 +101,13 @@ func (i *Identity) IsAnonymous() bool { return len(i.Grants) == 0 }
 
 // IsNode reports whether the identity may act as a peer.
 func (i *Identity) IsNode() bool { return i.Authorize(RoleNode, "") == nil }
+
+// OwnsCursor reports whether cursor is named NAME or NAME.SUFFIX after this identity.
+// A name with a dot owns none, since it would overlap with a shorter name.
+func (i *Identity) OwnsCursor(cursor string) bool {
+	owner, _, _ := strings.Cut(cursor, cursorOwnerSeparator)
+	return owner == i.Name
+}
 
 // Authorize checks for role on every group whose name starts with name. The
 // empty name therefore requires a grant on the whole cluster.

@@ -17,6 +17,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"time"
 
 	"github.com/milvale/sidelog/api"
@@ -85,7 +86,10 @@ func IssueClient(options IssueOptions, name string, grants []Grant) (string, err
 	}
 	for _, grant := range grants {
 		if grant.Role == RoleNode {
-			return "", errors.New("a client certificate cannot have the node role: expected read, write or admin")
+			return "", errors.New("a client certificate cannot have the node role: expected read, consume, write or admin")
+		}
+		if grant.Role == RoleConsume && strings.Contains(name, cursorOwnerSeparator) {
+			return "", fmt.Errorf("invalid consumer name %q: it owns the cursors NAME and NAME.SUFFIX, so it cannot contain a dot", name)
 		}
 	}
 	return issueLeaf(options, clientNamePrefix+name, newLeafTemplate(name, grants))

@@ -54,10 +54,18 @@ func LoadNodeCredentials(directory string, logger *slog.Logger) (*Credentials, e
 	return credentials, credentials.reloadFiles()
 }
 
-// LoadClientTLS returns a client configuration from ca.crt, client.NAME.crt and
-// client.NAME.key in certDirectory. An empty name means DefaultClientName. New
-// connections use a renewed client certificate automatically.
+// LoadClientTLS returns the configuration of LoadClientCredentials with the authorities that are trusted now.
 func LoadClientTLS(certDirectory, name string) (*tls.Config, error) {
+	credentials, err := LoadClientCredentials(certDirectory, name)
+	if err != nil {
+		return nil, err
+	}
+	return credentials.NewDialConfig(), nil
+}
+
+// LoadClientCredentials loads ca.crt, client.NAME.crt and client.NAME.key from
+// certDirectory. An empty name means DefaultClientName.
+func LoadClientCredentials(certDirectory, name string) (*Credentials, error) {
 	if name == "" {
 		name = DefaultClientName
 	}
@@ -65,10 +73,7 @@ func LoadClientTLS(certDirectory, name string) (*tls.Config, error) {
 		return nil, err
 	}
 	credentials := &Credentials{directory: certDirectory, name: clientNamePrefix + name, usage: x509.ExtKeyUsageClientAuth, logger: slog.Default()}
-	if err := credentials.reloadFiles(); err != nil {
-		return nil, err
-	}
-	return credentials.NewDialConfig(), nil
+	return credentials, credentials.reloadFiles()
 }
 
 func (c *Credentials) reloadFiles() error {

@@ -101,8 +101,12 @@ func requireOnGroups(role security.Role) rule {
 func authorizeCommand(caller *session, request any) error {
 	command := request.(*api.CommandRequest)
 	role := security.RoleAdmin
-	switch command.GetCommand().(type) {
-	case *api.CommandRequest_SetCursor, *api.CommandRequest_DeleteCursor, *api.CommandRequest_Fence, *api.CommandRequest_Seal:
+	switch kind := command.GetCommand().(type) {
+	case *api.CommandRequest_SetCursor:
+		return authorizeCursor(caller, command.GetGroup(), kind.SetCursor.GetName())
+	case *api.CommandRequest_DeleteCursor:
+		return authorizeCursor(caller, command.GetGroup(), kind.DeleteCursor.GetName())
+	case *api.CommandRequest_Fence, *api.CommandRequest_Seal:
 		role = security.RoleWrite
 	case *api.CommandRequest_Truncate:
 		if !command.GetTruncate().GetForce() {
@@ -110,4 +114,16 @@ func authorizeCommand(caller *session, request any) error {
 		}
 	}
 	return caller.authorizeGroup(role, command.GetGroup())
+}
+
+// authorizeCursor lets a writer change any cursor, and a consumer only its own.
+func authorizeCursor(caller *session, group, cursor string) error {
+	if caller.authorizeGroup(security.RoleWrite, group) == nil {
+		return nil
+	}
+	if err := caller.authorizeGroup(security.RoleConsume, group); err != nil || caller.identity.OwnsCursor(cursor) {
+		return err
+	}
+	name := caller.identity.Name
+	return api.Refusedf(api.Code_CODE_PERMISSION_DENIED, "consumer %q may change only the cursors %q and %q, not %.140q", name, name, name+".*", cursor)
 }

@@ -39,6 +39,7 @@ func (s *server) openInstance() (*instance, error) {
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			return s.dialNode(ctx, address, protocolPeer)
 		},
+		OnRevocation:   s.revocations.Revoke,
 		MaxDiskBytes:   config.MaxDiskBytes,
 		MaxRecordBytes: config.MaxRecordBytes,
 		Logger:         config.Logger,

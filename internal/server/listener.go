@@ -6,17 +6,20 @@ package server
 // TLS connection is classified by ALPN.
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/security"
 	"github.com/milvale/sidelog/internal/tcpwindow"
 	"github.com/milvale/sidelog/internal/transport"
@@ -78,7 +81,7 @@ func (s *server) dispatchConnection(ctx context.Context, conn *net.TCPConn) erro
 	if protocol == protocolGRPC {
 		return current.grpcListener.deliver(caller)
 	}
-	if err := caller.identity.Authorize(security.RoleNode, ""); err != nil {
+	if err := cmp.Or(caller.refusal, caller.identity.Authorize(security.RoleNode, "")); err != nil {
 		return fmt.Errorf("peer protocol: %w", err)
 	}
 	current.node.ServePeer(caller.Conn)
@@ -124,7 +127,24 @@ func (s *server) acceptTLS(conn net.Conn) (string, *session, error) {
 		return "", nil, fmt.Errorf("TLS handshake: %w", err)
 	}
 	state := secured.ConnectionState()
-	return state.NegotiatedProtocol, &session{Conn: secured, identity: security.GetIdentity(state)}, nil
+	caller := &session{Conn: secured, identity: security.GetIdentity(state)}
+	// The handshake completes, so that the caller can be told the cause.
+	if caller.refusal = cmp.Or(s.revocations.AdmitConnection(secured), s.checkRoleVersions(caller.identity)); caller.refusal != nil {
+		caller.identity.Grants = nil
+	}
+	return state.NegotiatedProtocol, caller, nil
+}
+
+// checkRoleVersions keeps a role from working on some nodes of a cluster and not on others.
+func (s *server) checkRoleVersions(identity *security.Identity) error {
+	if !slices.ContainsFunc(identity.Grants, func(grant security.Grant) bool { return grant.Role == security.RoleConsume }) {
+		return nil
+	}
+	current, err := s.getInstance()
+	if err != nil {
+		return err
+	}
+	return current.node.RequireClusterVersion(pb.ClusterVersion2, "the consume role")
 }
 
 // peekBytes waits for the first count bytes of conn without consuming them.
@@ -154,7 +174,14 @@ func (s *server) dialNode(ctx context.Context, address, protocol string) (net.Co
 		return dialer.DialContext(ctx, "tcp", address)
 	}
 	tlsDialer := tls.Dialer{NetDialer: dialer, Config: s.credentials.NewDialConfig(protocol)}
-	return tlsDialer.DialContext(ctx, "tcp", address)
+	conn, err := tlsDialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.revocations.AdmitConnection(conn.(*tls.Conn)); err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
+	return conn, nil
 }
 
 // connListener is a net.Listener that yields the sessions passed to deliver.

@@ -42,6 +42,7 @@ type server struct {
 	fs     vfs.FS
 	// credentials is nil without TLS.
 	credentials *security.Credentials
+	revocations security.RevocationGuard
 	// faultControls is nil without Config.FaultLayer.
 	faultControls http.Handler
 	limits        *limits

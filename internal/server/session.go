@@ -20,7 +20,7 @@ type session struct {
 	// window is adjusted while an upload is read from the connection.
 	window   *tcpwindow.Limiter
 	identity *security.Identity
-	// refusal answers every request if the connection limit was reached.
+	// refusal answers every request if the certificate is not admitted or the connection limit was reached.
 	refusal   error
 	holdsSlot bool
 }

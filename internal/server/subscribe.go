@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/security"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
@@ -300,7 +301,7 @@ func (s *subscribeStream) scheduleNextTurn(finished turn) {
 // watch queues sub again when its replica has more records, or fails.
 func (s *subscribeStream) watch(sub *subscription) {
 	turnCount := sub.turnCount
-	cancel := s.service.node.Watch(sub.request.GroupId, sub.request.FromOffset, func(err error) {
+	cancel := s.service.node.Watch(replica.Target{GroupID: sub.request.GroupId, Name: sub.request.Group}, sub.request.FromOffset, func(err error) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		sub.watchError = err

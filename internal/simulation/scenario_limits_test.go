@@ -77,7 +77,7 @@ func TestRetentionLimitCountsUncommittedAppends(t *testing.T) {
 func (s *scenario) watchOffset(n *node, offset uint64) *answer[struct{}] {
 	result := &answer[struct{}]{}
 	n.post(func() {
-		n.set.Watch(&replica.Watcher{GroupID: s.g.id, Offset: offset, Notify: func(err error) { result.set(struct{}{}, api.AsError(err)) }})
+		n.set.Watch(&replica.Watcher{Target: replica.Target{GroupID: s.g.id}, Offset: offset, Notify: func(err error) { result.set(struct{}{}, api.AsError(err)) }})
 	})
 	return result
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/metapb"
+	"github.com/milvale/sidelog/internal/security"
 )
 
 const (
@@ -34,6 +35,7 @@ type Catalog struct {
 	DefaultRetention *api.Retention
 	// RequiredVersion and ClusterVersion only rise.
 	RequiredVersion, ClusterVersion uint32
+	RevokedCertificates             security.RevocationList
 
 	groupIDs    map[string]uint64 // user groups by name
 	sortedNames []string          // cached keys of groupIDs; nil after a change
@@ -61,6 +63,7 @@ func (c *Catalog) Apply(mutation *metapb.Mutation) {
 	}
 	c.NextGroupID = max(c.NextGroupID, mutation.NextGroupId)
 	c.RequiredVersion, c.ClusterVersion = max(c.RequiredVersion, mutation.RequiredVersion), max(c.ClusterVersion, mutation.ClusterVersion)
+	c.RevokedCertificates = c.RevokedCertificates.Merge(mutation.RevokedCertificates)
 	for _, groupID := range mutation.DeletedGroupIds {
 		if IsInherited(groupID, c.NextGroupID) {
 			c.DeletedInheritedIDs[groupID] = true
@@ -87,13 +90,14 @@ func (c *Catalog) Apply(mutation *metapb.Mutation) {
 // BuildSnapshot returns the mutation that turns an empty catalog into c.
 func (c *Catalog) BuildSnapshot() *metapb.Mutation {
 	return &metapb.Mutation{
-		Stores:           slices.Collect(maps.Values(c.Stores)),
-		Groups:           slices.Collect(maps.Values(c.Groups)),
-		NextGroupId:      c.NextGroupID,
-		DeletedGroupIds:  slices.Collect(maps.Keys(c.DeletedInheritedIDs)),
-		DefaultRetention: c.DefaultRetention,
-		RequiredVersion:  c.RequiredVersion,
-		ClusterVersion:   c.ClusterVersion,
+		Stores:              slices.Collect(maps.Values(c.Stores)),
+		Groups:              slices.Collect(maps.Values(c.Groups)),
+		NextGroupId:         c.NextGroupID,
+		DeletedGroupIds:     slices.Collect(maps.Keys(c.DeletedInheritedIDs)),
+		DefaultRetention:    c.DefaultRetention,
+		RequiredVersion:     c.RequiredVersion,
+		RevokedCertificates: c.RevokedCertificates,
+		ClusterVersion:      c.ClusterVersion,
 	}
 }
 

@@ -1,0 +1,95 @@
+package placement
+
+import (
+	"context"
+	"slices"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/placement/control"
+	"github.com/milvale/sidelog/internal/placement/metapb"
+	"github.com/milvale/sidelog/internal/security"
+)
+
+// These limits keep the whole list, which travels in one message, below 2 MiB.
+const (
+	maxRevokedCertificateCount = 10_000
+	maxCertificateNameBytes    = 128
+)
+
+// RevokeCertificate commits a revocation, and waits until every live node enforces it.
+func (s *Service) RevokeCertificate(ctx context.Context, request *api.RevokedCertificate) (*api.RevokedCertificates, error) {
+	serial, err := security.ParseSerial(request.Serial)
+	if err != nil {
+		return nil, err
+	}
+	if len(request.Name) > maxCertificateNameBytes {
+		return nil, api.Refusedf(api.Code_CODE_TOO_LARGE, "name has %d bytes, over the limit of %d", len(request.Name), maxCertificateNameBytes)
+	}
+	if err := s.node.RequireClusterVersion(pb.ClusterVersion2, "revoking a certificate"); err != nil {
+		return nil, err
+	}
+	certificate := &api.RevokedCertificate{Serial: serial, Name: request.Name}
+	return runOnLeader(ctx, s, certificate, (*leader).revokeCertificate, api.ClusterClient.RevokeCertificate)
+}
+
+func (l *leader) revokeCertificate(ctx context.Context, certificate *api.RevokedCertificate) (*api.RevokedCertificates, error) {
+	err := l.update(ctx, func(c *control.Controller) error {
+		switch committed := l.service.catalog.RevokedCertificates; {
+		case committed.Contains(certificate.Serial):
+		case len(committed) >= maxRevokedCertificateCount:
+			return api.Refusedf(api.Code_CODE_TOO_LARGE, "%d certificates are revoked, which is the limit: replace the CA", len(committed))
+		default:
+			c.RevokeCertificate(certificate)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	list := &api.RevokedCertificates{}
+	return list, l.waitUntil(ctx, func(c *control.Controller) bool {
+		list.Certificates = l.service.catalog.RevokedCertificates
+		return !slices.ContainsFunc(c.GetStatus().Nodes, func(node *api.NodeStatus) bool {
+			return node.Live && l.revocationCounts[node.StoreId] < len(list.Certificates)
+		})
+	})
+}
+
+// ListRevokedCertificates returns the cluster's revocation list.
+func (s *Service) ListRevokedCertificates(ctx context.Context, request *api.ListRevokedCertificatesRequest) (*api.RevokedCertificates, error) {
+	return runOnLeader(ctx, s, request, (*leader).listRevokedCertificates, api.ClusterClient.ListRevokedCertificates)
+}
+
+func (l *leader) listRevokedCertificates(ctx context.Context, _ *api.ListRevokedCertificatesRequest) (*api.RevokedCertificates, error) {
+	list := &api.RevokedCertificates{}
+	err := l.prepare(ctx)
+	l.inspect(func(*control.Controller) { list.Certificates = l.service.catalog.RevokedCertificates })
+	return list, err
+}
+
+// exchangeRevocations runs under the leader's lock. The catalog takes over what
+// a node knows, so that the list survives a recovery of the meta group.
+func (l *leader) exchangeRevocations(request *metapb.ReportRequest, response *metapb.ReportResponse) {
+	committed := l.service.catalog.RevokedCertificates
+	for _, certificate := range request.RevokedCertificates {
+		if !committed.Contains(certificate.Serial) {
+			l.controller.RevokeCertificate(certificate)
+		}
+	}
+	if l.revocationCounts == nil {
+		l.revocationCounts = map[uint64]int{}
+	}
+	l.revocationCounts[request.Status.StoreId] = int(request.RevokedCertificateCount)
+	if int(request.RevokedCertificateCount) != len(committed) {
+		response.RevokedCertificates = committed
+	}
+}
+
+// addRevocations describes this node's list in a report.
+func (r *reporter) addRevocations(request *metapb.ReportRequest) {
+	list := r.node.ListRevokedCertificates()
+	if request.RevokedCertificateCount = uint32(len(list)); request.Sequence == 0 {
+		request.RevokedCertificates = list
+	}
+}
