@@ -16,7 +16,9 @@ import (
 	"crypto/tls"
 	"net"
 	"sync"
+	"sync/atomic"
 
+	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc"
 
 	"github.com/milvale/sidelog/api"
@@ -29,6 +31,9 @@ const DefaultMaxBufferedBytes = 64 << 20
 type Config struct {
 	// Addresses lists one or more nodes as HOST:PORT. The client discovers the others.
 	Addresses []string
+	// ClusterID, if nonzero, is the only cluster that the client talks to; see
+	// api.ParseClusterID. Otherwise it is the one that Addresses name at first contact.
+	ClusterID uint64
 	// TLS is nil for plain TCP.
 	TLS *tls.Config
 	// MaxBufferedBytes bounds the appends that have no result yet. An append blocks
@@ -51,6 +56,8 @@ type Client struct {
 	resolver resolver
 	// probeSlots bounds the concurrent leader probes.
 	probeSlots chan struct{}
+	clusterID  atomic.Uint64
+	discovery  singleflight.Group
 
 	mutex sync.RWMutex
 	nodes map[string]*node
@@ -80,6 +87,7 @@ func New(config Config) (*Client, error) {
 	}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.resolver.client = c
+	c.clusterID.Store(config.ClusterID)
 	c.seeds = c.getNodes(config.Addresses)
 	return c, nil
 }

@@ -40,6 +40,9 @@ func (c *Client) checkContext(ctx context.Context, lastFailure *api.Error) error
 	}
 	if lastFailure != nil {
 		local.apiError.Message += "; last attempt: " + lastFailure.Message
+		if foreign := c.findForeignRefusal(); foreign != nil && foreign.Message != lastFailure.Message {
+			local.apiError.Message += "; " + foreign.Message
+		}
 	}
 	return local
 }

@@ -65,6 +65,8 @@ type node struct {
 	pingTime     atomic.Int64
 	isPinging    atomic.Bool
 	isSuspected  atomic.Bool
+	// foreignRefusal is set while a node of another cluster answers at address.
+	foreignRefusal atomic.Pointer[api.Error]
 }
 
 func newNode(client *Client, address string) *node {
@@ -83,7 +85,9 @@ func (n *node) getConnection(index int) (*grpc.ClientConn, error) {
 		return nil, err
 	}
 	if n.connections[index] == nil {
-		connection, err := grpc.NewClient("passthrough:///"+n.address, buildDialOptions(n.client.config, index >= firstBulkConnection)...)
+		options := append(buildDialOptions(n.client.config, index >= firstBulkConnection),
+			grpc.WithChainUnaryInterceptor(n.interceptCall), grpc.WithChainStreamInterceptor(n.interceptStream))
+		connection, err := grpc.NewClient("passthrough:///"+n.address, options...)
 		if err != nil {
 			return nil, newLocalError(api.Code_CODE_INVALID_ARGUMENT, err, "connect to %q", n.address)
 		}
@@ -150,6 +154,7 @@ func (n *node) readClock() int64 { return int64(time.Since(n.creationTime)) }
 func (n *node) recordAnswer() {
 	n.answerTime.Store(n.readClock())
 	if n.isSuspected.Load() {
+		n.foreignRefusal.Store(nil)
 		n.isSuspected.Store(false)
 	}
 }
@@ -183,6 +188,9 @@ func (n *node) ping(startTime int64) {
 	case codes.Unavailable, codes.DeadlineExceeded, codes.Canceled:
 		if n.answerTime.Load() < startTime {
 			n.isSuspected.Store(true)
+		}
+		if !isFromForeignNode(err) {
+			n.foreignRefusal.Store(nil)
 		}
 	default:
 		n.recordAnswer()

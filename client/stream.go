@@ -223,7 +223,7 @@ func (s *appendSession) runReceiver() {
 // one of them, unless the node refused the caller altogether.
 func (s *appendSession) end(err error) {
 	err = convertStreamError(s.node, err)
-	failure := api.AsError(withOutcome(err, api.GetCode(err) != api.Code_CODE_PERMISSION_DENIED))
+	failure := api.AsError(withOutcome(err, api.GetCode(err) != api.Code_CODE_PERMISSION_DENIED && !isFromForeignNode(err)))
 	s.mutex.Lock()
 	s.failure = failure
 	pending := s.takePending()

@@ -44,6 +44,7 @@ type Config struct {
 
 	// Addresses selects an existing cluster. Without it, the fields below apply.
 	Addresses []string    `json:"-"`
+	ClusterID uint64      `json:"-"`
 	TLS       *tls.Config `json:"-"`
 
 	NodeCount int `json:"-"`

@@ -127,7 +127,7 @@ func findCrashes(cluster *devcluster.Cluster) error {
 
 // measureCluster runs the load and the checks. cluster is nil for an existing cluster.
 func measureCluster(ctx context.Context, config Config, cluster *devcluster.Cluster) (measurements *Measurements, err error) {
-	c, err := client.New(client.Config{Addresses: config.Addresses, TLS: config.TLS})
+	c, err := client.New(client.Config{Addresses: config.Addresses, ClusterID: config.ClusterID, TLS: config.TLS})
 	if err != nil {
 		return nil, err
 	}

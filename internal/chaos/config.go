@@ -35,6 +35,7 @@ type Config struct {
 	Directory string
 	// Addresses selects an existing cluster, into which the run injects no faults.
 	Addresses []string
+	ClusterID uint64
 	TLS       *tls.Config
 	// Progress receives one line per fault.
 	Progress io.Writer

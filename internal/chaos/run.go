@@ -65,7 +65,7 @@ func (r *runner) runOnCluster(ctx context.Context) error {
 	defer eventsFile.Close()
 	r.events = log.New(io.MultiWriter(eventsFile, r.config.Progress), "", log.Ltime|log.Lmicroseconds)
 
-	clientConfig := client.Config{Addresses: r.config.Addresses, TLS: r.config.TLS}
+	clientConfig := client.Config{Addresses: r.config.Addresses, ClusterID: r.config.ClusterID, TLS: r.config.TLS}
 	if !r.config.isExternal() {
 		r.network = newNetwork()
 		defer r.network.close()

@@ -31,7 +31,7 @@ func newBenchCommand(options *globalOptions) *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			config.Progress = command.ErrOrStderr()
 			if command.Flags().Changed("addr") {
-				config.Addresses = options.addresses
+				config.Addresses, config.ClusterID = options.addresses, options.clusterID
 			}
 			if config.TLS, err = options.loadTLS(); err != nil {
 				return err

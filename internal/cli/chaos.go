@@ -26,7 +26,7 @@ func newChaosCommand(options *globalOptions) *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			config.Progress = command.ErrOrStderr()
 			if command.Flags().Changed("addr") {
-				config.Addresses = options.addresses
+				config.Addresses, config.ClusterID = options.addresses, options.clusterID
 			}
 			if config.CrashCount > 0 && !command.Flags().Changed("duration") {
 				config.Duration = 0

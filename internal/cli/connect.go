@@ -46,7 +46,7 @@ func (o *globalOptions) newClient(dialOptions ...grpc.DialOption) (*client.Clien
 	if err != nil {
 		return nil, err
 	}
-	return client.New(client.Config{Addresses: o.addresses, TLS: tlsConfig, DialOptions: dialOptions})
+	return client.New(client.Config{Addresses: o.addresses, ClusterID: o.clusterID, TLS: tlsConfig, DialOptions: dialOptions})
 }
 
 // session is one client command's connection to a cluster.

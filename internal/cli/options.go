@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/milvale/sidelog/api"
 )
 
 const (
@@ -16,6 +18,7 @@ const (
 type globalOptions struct {
 	json          bool
 	addresses     []string
+	clusterID     uint64
 	timeout       time.Duration
 	certDirectory string
 	certName      string
@@ -25,6 +28,10 @@ type globalOptions struct {
 func (o *globalOptions) addClientFlags(command *cobra.Command) *cobra.Command {
 	flags := command.PersistentFlags()
 	flags.StringSliceVar(&o.addresses, "addr", []string{defaultAddress}, "`HOST:PORT` of one or more nodes, separated by commas")
+	flags.Func("cluster-id", "talk only to the cluster with this `ID`, as shown by 'sidelog status'", func(text string) (err error) {
+		o.clusterID, err = api.ParseClusterID(text)
+		return err
+	})
 	flags.DurationVar(&o.timeout, "timeout", defaultTimeout, "fail when a request makes no progress for this long")
 	flags.StringVar(&o.certDirectory, "cert-dir", "", "`directory` of the TLS certificates; without it the connection is not encrypted")
 	flags.StringVar(&o.certName, "cert-name", "admin", "`name` of the client certificate in --cert-dir")

@@ -212,8 +212,7 @@ func runOnLeader[Request, Response any](
 	remote func(api.ClusterClient, context.Context, Request, ...grpc.CallOption) (*Response, error),
 ) (*Response, error) {
 	if s.node.ClusterID() == 0 {
-		return nil, api.Refusedf(api.Code_CODE_UNAVAILABLE,
-			"node %s has not joined a cluster: run `sidelog init` once, or check --join", s.config.Address)
+		return nil, api.NewNotJoinedError(s.config.Address)
 	}
 	deadline := time.Now().Add(leaderTimeout)
 	outcome := api.Outcome_OUTCOME_REFUSED
@@ -228,7 +227,8 @@ func runOnLeader[Request, Response any](
 			err = s.refuseAsFollower()
 		default:
 			err = s.callLeader(ctx, func(ctx context.Context, channel *grpc.ClientConn) (err error) {
-				response, err = remote(api.NewClusterClient(channel), metadata.AppendToOutgoingContext(ctx, forwardedKey, "1"), request)
+				ctx = metadata.AppendToOutgoingContext(api.WithClusterID(ctx, s.node.ClusterID()), forwardedKey, "1")
+				response, err = remote(api.NewClusterClient(channel), ctx, request)
 				return err
 			})
 		}
@@ -259,7 +259,8 @@ func (s *Service) refuseAsFollower() error {
 }
 
 // callLeader makes one call to the meta leader. If the leader is unknown,
-// unreachable or deposed, the error's code is NOT_LEADER.
+// unreachable, deposed or replaced by a node of another cluster,
+// the error's code is NOT_LEADER.
 func (s *Service) callLeader(ctx context.Context, call func(context.Context, *grpc.ClientConn) error) error {
 	route, err := s.findLeader(ctx)
 	if err != nil {
@@ -278,7 +279,7 @@ func (s *Service) callLeader(ctx context.Context, call func(context.Context, *gr
 	}
 	isUnreachable := failure.Outcome == api.Outcome_OUTCOME_UNKNOWN &&
 		(failure.Code == api.Code_CODE_UNAVAILABLE || failure.Code == api.Code_CODE_TIMEOUT)
-	if isUnreachable || failure.Code == api.Code_CODE_NOT_LEADER {
+	if isUnreachable || failure.Code == api.Code_CODE_NOT_LEADER || failure.Code == api.Code_CODE_WRONG_CLUSTER {
 		s.locator.suspect(route)
 		return &api.Error{Code: api.Code_CODE_NOT_LEADER, Outcome: failure.Outcome, Message: route.address + ": " + failure.Message}
 	}

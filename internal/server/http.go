@@ -25,7 +25,7 @@ type apiHandler func(*call) error
 
 func (s *server) newHTTPServer() *http.Server {
 	return &http.Server{
-		Handler:           s.newRouter(),
+		Handler:           s.guardHTTPCluster(s.newRouter()),
 		ReadHeaderTimeout: handshakeTimeout,
 		IdleTimeout:       httpIdleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,

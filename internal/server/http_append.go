@@ -155,8 +155,13 @@ func (a *httpAppend) proxy(address string) (err error) {
 		Rewrite: func(request *httputil.ProxyRequest) {
 			request.Out.URL, request.Out.Host = a.getForwardURL(address), address
 			request.Out.Body = io.NopCloser(a.openBody())
+			request.Out.Header.Set(api.ClusterIDKey, api.FormatID(a.node.ClusterID()))
 			request.Out.Header.Del("Expect")
 			request.Out.Header.Del("Origin")
+		},
+		ModifyResponse: func(response *http.Response) error {
+			response.Header.Del(api.ClusterIDKey) // This node has set it already.
+			return nil
 		},
 		ErrorHandler: func(_ http.ResponseWriter, _ *http.Request, cause error) {
 			err = api.Unknownf(api.Code_CODE_UNAVAILABLE, "forward the record to node %s: %v", address, cause)

@@ -36,6 +36,7 @@ func newCall(current *instance, w http.ResponseWriter, r *http.Request) (*call, 
 	}
 	c := &call{instance: current, writer: w, request: r, caller: getSession(r.Context()), group: r.PathValue("name"), unparsed: query}
 	c.hopCount = c.parseUint(hopParameter)
+	query.Del(clusterIDParameter) // guardHTTPCluster has checked it.
 	if c.group != "" {
 		c.groupID = c.parseUint("group_id")
 	}

@@ -24,6 +24,7 @@ var httpStatuses = map[api.Code]int{
 	api.Code_CODE_NOT_WRITTEN:       http.StatusNotFound,
 	api.Code_CODE_TRUNCATED:         http.StatusGone,
 	api.Code_CODE_TOO_LARGE:         http.StatusRequestEntityTooLarge,
+	api.Code_CODE_WRONG_CLUSTER:     http.StatusMisdirectedRequest,
 	api.Code_CODE_OVERLOADED:        http.StatusTooManyRequests,
 	api.Code_CODE_INTERNAL:          http.StatusInternalServerError,
 	api.Code_CODE_UNAVAILABLE:       http.StatusServiceUnavailable,

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
@@ -119,7 +120,8 @@ func getSingleRoute(routes *api.Routes, err error) (*api.Route, error) {
 }
 
 // isOtherLiveNode probes address, because a follower still names a leader that
-// has just died, and a client cannot recover from a redirect to it.
+// has just died, and a client cannot recover from a redirect to it. A node of
+// another cluster refuses the probe.
 func (c *call) isOtherLiveNode(ctx context.Context, address string) bool {
 	if address == "" || address == c.server.config.Advertise {
 		return false
@@ -131,6 +133,7 @@ func (c *call) isOtherLiveNode(ctx context.Context, address string) bool {
 	if err != nil {
 		return false
 	}
+	probe.Header.Set(api.ClusterIDKey, api.FormatID(c.node.ClusterID()))
 	response, err := c.server.peerHTTP.RoundTrip(probe)
 	if err != nil {
 		return false
@@ -140,10 +143,14 @@ func (c *call) isOtherLiveNode(ctx context.Context, address string) bool {
 	return err == nil && response.StatusCode == http.StatusOK
 }
 
-// getForwardURL returns this request's URL on another node.
+// getForwardURL returns this request's URL on another node of this cluster.
 func (c *call) getForwardURL(address string) *url.URL {
 	query := c.request.URL.Query()
 	query.Set(hopParameter, strconv.FormatUint(c.hopCount+1, 10))
+	// A node of version 1 rejects the parameter.
+	if query.Del(clusterIDParameter); c.node.GetClusterVersion() >= pb.ClusterVersion2 {
+		query.Set(clusterIDParameter, api.FormatID(c.node.ClusterID()))
+	}
 	return &url.URL{Scheme: c.server.getScheme(), Host: address, Path: c.request.URL.Path, RawQuery: query.Encode()}
 }
 

@@ -1,0 +1,70 @@
+package server
+
+// A request may name its cluster (I11). The check precedes every handler, and
+// runs once for a stream: a store never changes its cluster.
+
+import (
+	"context"
+	"net/http"
+	"slices"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/milvale/sidelog/api"
+)
+
+// clusterIDParameter is the alternative to the header api.ClusterIDKey.
+const clusterIDParameter = "cluster_id"
+
+// checkCluster refuses a request unless each of namedIDs is this node's cluster.
+func (s *server) checkCluster(namedIDs []string) error {
+	for _, text := range namedIDs {
+		namedID, err := api.ParseClusterID(text)
+		if err != nil {
+			return err
+		}
+		current, err := s.getInstance()
+		if err != nil {
+			return err
+		}
+		if ownID := current.node.ClusterID(); ownID == 0 {
+			return api.NewNotJoinedError(s.config.Advertise)
+		} else if ownID != namedID {
+			return api.Refusedf(api.Code_CODE_WRONG_CLUSTER, "node %s belongs to cluster %016x, expected cluster %016x", s.config.Advertise, ownID, namedID)
+		}
+	}
+	return nil
+}
+
+func (s *server) checkRPCCluster(ctx context.Context) error {
+	return s.metrics.countError(s.checkCluster(metadata.ValueFromIncomingContext(ctx, api.ClusterIDKey)))
+}
+
+func (s *server) guardUnaryCluster(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	if err := s.checkRPCCluster(ctx); err != nil {
+		return nil, err
+	}
+	return handler(ctx, request)
+}
+
+func (s *server) guardStreamCluster(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+	if err := s.checkRPCCluster(stream.Context()); err != nil {
+		return err
+	}
+	return handler(service, stream)
+}
+
+// guardHTTPCluster names this node's cluster in every response, and refuses a request for another.
+func (s *server) guardHTTPCluster(next http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if current := s.instance.Load(); current != nil && current.node.ClusterID() != 0 {
+			w.Header().Set(api.ClusterIDKey, api.FormatID(current.node.ClusterID()))
+		}
+		if err := s.checkCluster(slices.Concat(r.Header.Values(api.ClusterIDKey), r.URL.Query()[clusterIDParameter])); err != nil {
+			s.guardRequests(func(http.ResponseWriter, *http.Request) error { return err })(w, r)
+			return
+		}
+		next.ServeHTTP(w, r)
+	}
+}
