@@ -42,12 +42,18 @@ type Size struct {
 // TotalBytes returns the log size that users see.
 func (s Size) TotalBytes() uint64 { return s.InlineBytes + s.SideBytes }
 
+// Subtract returns the size without part.
+func (s Size) Subtract(part Size) Size {
+	return Size{s.InlineBytes - part.InlineBytes, s.SideBytes - part.SideBytes, s.SideFileCount - part.SideFileCount}
+}
+
+// GetSizeSince returns the size of the entries after earlier, through p.
+func (p Position) GetSizeSince(earlier Position) Size {
+	return Size{p.InlineBytes, p.SideBytes, p.SideFileCount}.Subtract(Size{earlier.InlineBytes, earlier.SideBytes, earlier.SideFileCount})
+}
+
 func computeSize(base, last Position, skippedBytes uint64) Size {
-	return Size{
-		InlineBytes:   last.InlineBytes - base.InlineBytes - skippedBytes,
-		SideBytes:     last.SideBytes - base.SideBytes,
-		SideFileCount: last.SideFileCount - base.SideFileCount,
-	}
+	return last.GetSizeSince(base).Subtract(Size{InlineBytes: skippedBytes})
 }
 
 // Entry is a Raft entry with its decoded data. It is immutable.

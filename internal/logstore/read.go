@@ -92,39 +92,6 @@ func (s *Store) FindOffset(groupID uint64, low, high Position, offset uint64) (P
 	}, func(position Position) bool { return position.NextOffset <= offset })
 }
 
-// FindExpired returns the position of the last entry in [low, high] that must
-// be dropped so that at most maxBytes remain and no entry is older than minTimeUnixMs.
-// It also returns the time of the entry after that one, or 0.
-func (s *Store) FindExpired(groupID uint64, low, high Position, maxBytes uint64, minTimeUnixMs int64) (_ Position, oldestTimeUnixMs int64, err error) {
-	countBytes := func(p Position) uint64 { return p.InlineBytes + p.SideBytes }
-	bisect := func(Position, Position) float64 { return 0.5 }
-	if countBytes(high)-countBytes(low) > maxBytes {
-		tooLarge, err := s.search(groupID, low, high, bisect, func(position Position) bool {
-			return countBytes(high)-countBytes(position) > maxBytes
-		})
-		if err == nil {
-			err = s.VisitEntries(groupID, tooLarge.Index+1, high.Index, func(entry *Entry) bool {
-				low = entry.Position
-				return false
-			})
-		}
-		if err != nil {
-			return Position{}, 0, err
-		}
-	}
-	// Expired entries are about to be dropped, so scanning them is bounded by the write rate.
-	err = s.VisitEntries(groupID, low.Index+1, high.Index, func(entry *Entry) bool {
-		expired := entry.Body.TimeUnixMs < minTimeUnixMs
-		if expired {
-			low = entry.Position
-		} else {
-			oldestTimeUnixMs = entry.Body.TimeUnixMs
-		}
-		return expired
-	})
-	return low, oldestTimeUnixMs, err
-}
-
 // search returns the last position that satisfies isLow, given that low does and high does not.
 func (s *Store) search(groupID uint64, low, high Position, estimate func(low, high Position) float64, isLow func(Position) bool) (Position, error) {
 	if high.Index-low.Index <= 1 {

@@ -9,14 +9,14 @@ import (
 	"github.com/milvale/sidelog/internal/pb"
 )
 
-func TestFindExpiredKeepsTheLongestSuffixWithinMaxBytes(t *testing.T) {
+func TestFindOversizedKeepsTheLongestSuffixWithinMaxBytes(t *testing.T) {
 	n := startTestNode(t)
 	n.runScript("create g2\nappend g2 index=2 term=2 10 20 - 30 40\ncommit")
 	log := n.logs[2]
 	for maxBytes, expectedOffset := range map[uint64]uint64{math.MaxUint64: 0, 100: 0, 99: 1, 90: 1, 70: 2, 69: 3, 40: 3, 39: 4, 0: 4} {
-		position, _, err := n.store.FindExpired(2, log.GetBase(), log.GetLast(), maxBytes, 0)
+		offset, err := n.store.FindOversized(2, log.GetBase(), log.GetLast(), maxBytes)
 		require.NoError(t, err)
-		require.Equal(t, log.GetFirstOffset()+expectedOffset, position.NextOffset, "maxBytes %d", maxBytes)
+		require.Equal(t, log.GetFirstOffset()+expectedOffset, offset, "maxBytes %d", maxBytes)
 	}
 }
 

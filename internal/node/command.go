@@ -74,6 +74,8 @@ func (n *Node) makeGroupStatus(view *replica.View, err error) (*api.GroupStatus,
 		Group: view.Descriptor.Name, GroupId: view.Descriptor.GroupId, FirstOffset: view.FirstOffset, NextOffset: getNextOffset(view),
 		Leader: n.GetAddress(view.LeaderStore), Term: view.Term,
 		LogSizeBytes: view.Size.TotalBytes(), InlineBytes: view.Size.InlineBytes, SideBytes: view.Size.SideBytes, SideFileCount: view.Size.SideFileCount,
+		UncommittedLogSizeBytes: view.UncommittedSize.TotalBytes(), UncommittedInlineBytes: view.UncommittedSize.InlineBytes,
+		UncommittedSideBytes: view.UncommittedSize.SideBytes, UncommittedSideFileCount: view.UncommittedSize.SideFileCount,
 		Epoch: view.Epoch, Sealed: view.Sealed, Cursors: view.Cursors, Snapshot: view.Snapshot, Retention: &api.Retention{},
 	}
 	if view.Retention != nil {

@@ -18,7 +18,7 @@ func (n *Node) startMaintenance() {
 	n.runPeriodically(2*replica.TickInterval, n.newStampSaver())
 	n.runPeriodically(time.Second, n.updatePeers)
 	n.runPeriodically(5*time.Second, n.newCompactor())
-	n.runPeriodically(retentionInterval, n.newRetentionEnforcer())
+	n.runPeriodically(retentionInterval, newRetentionEnforcer(n).enforceRetention)
 	n.runPeriodically(time.Minute, n.newKeyPruner())
 	n.runPeriodically(scrubInterval, n.newScrubber())
 	n.background.Go(n.runRepairs)

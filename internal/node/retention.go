@@ -23,13 +23,17 @@ const (
 // retentionEnforcer truncates the groups that this node leads, idle ones included.
 type retentionEnforcer struct {
 	*Node
-	// oldestTimes holds, by group ID, the time of the oldest record as of the last
-	// search, so that a group with max_age is searched only when that has expired.
-	oldestTimes map[uint64]int64
+	// searches holds, by group ID, the last search for expired records, which the next one continues.
+	searches map[uint64]expirySearch
 }
 
-func (n *Node) newRetentionEnforcer() func() error {
-	return (&retentionEnforcer{Node: n, oldestTimes: map[uint64]int64{}}).enforceRetention
+type expirySearch struct {
+	logstore.Expiry
+	minTimeUnixMs int64
+}
+
+func newRetentionEnforcer(n *Node) *retentionEnforcer {
+	return &retentionEnforcer{Node: n, searches: map[uint64]expirySearch{}}
 }
 
 func (n *retentionEnforcer) enforceRetention() error {
@@ -39,8 +43,8 @@ func (n *retentionEnforcer) enforceRetention() error {
 		return err
 	}
 	views := slices.Concat(parts...)
-	if len(n.oldestTimes) > 2*len(views) {
-		clear(n.oldestTimes)
+	if len(n.searches) > 2*len(views) {
+		clear(n.searches)
 	}
 	ctx, cancel := context.WithTimeout(n.ctx, retentionTimeout)
 	defer cancel()
@@ -61,7 +65,11 @@ func (n *retentionEnforcer) enforceRetention() error {
 		truncations.Go(func() error {
 			// A refusal means that a cursor, the policy or the leadership has changed. The next round sees that.
 			request := &api.CommandRequest{GroupId: view.Descriptor.GroupId, Command: &api.CommandRequest_Truncate{Truncate: truncate}}
-			_, _ = n.executeCommand(ctx, request, view.Retention)
+			_, err := n.executeCommand(ctx, request, view.Retention)
+			if err == nil && view.Snapshot != nil && view.Snapshot.CoversBefore < truncate.BeforeOffset {
+				n.config.Logger.Warn("retention dropped the latest snapshot, which no newer one had replaced",
+					"group", view.Descriptor.Name, "snapshot_offset", view.Snapshot.Offset, "first_offset", truncate.BeforeOffset)
+			}
 			return nil
 		})
 	}
@@ -70,36 +78,56 @@ func (n *retentionEnforcer) enforceRetention() error {
 
 // planRetention returns the truncation that the view's retention asks for.
 func (n *retentionEnforcer) planRetention(view *replica.View) (*api.Truncate, error) {
-	retention, truncate := view.Retention, &api.Truncate{}
-	if retention.TruncateConsumed {
-		truncate.BeforeOffset = findConsumedOffset(view)
-	}
-	maxBytes, minTimeUnixMs := uint64(math.MaxUint64), int64(math.MinInt64)
-	if retention.DropOldest && retention.MaxBytes > 0 && view.Size.TotalBytes() > retention.MaxBytes {
-		maxBytes = retention.MaxBytes
-	}
-	if retention.MaxAgeMs > 0 {
-		minTimeUnixMs = time.Now().UnixMilli() - int64(min(retention.MaxAgeMs, math.MaxInt64))
-	}
-	groupID := view.Descriptor.GroupId
-	if maxBytes == math.MaxUint64 && n.oldestTimes[groupID] >= minTimeUnixMs {
-		return truncate, nil
-	}
-	err := n.readStore(func() error {
-		expired, oldestTime, err := n.store.FindExpired(groupID, view.Base, view.Applied, maxBytes, minTimeUnixMs)
-		if expired.NextOffset > truncate.BeforeOffset {
-			truncate.BeforeOffset, truncate.Force = expired.NextOffset, true
-		}
-		// A truncation may fail, and leave older records.
-		if expired.NextOffset <= view.FirstOffset {
-			n.oldestTimes[groupID] = oldestTime
+	var oversizedOffset, expiredOffset uint64
+	err := n.readStore(func() (err error) {
+		if oversizedOffset, err = n.findOversizedOffset(view); err == nil {
+			expiredOffset, err = n.findExpiredOffset(view)
 		}
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	return truncate, nil
+	forcedOffset := max(oversizedOffset, expiredOffset)
+	// The latest snapshot needs the records from covers_before on. They stay until
+	// the records after it exceed max_bytes, or until its own record has expired.
+	if snapshot := view.Snapshot; snapshot != nil && oversizedOffset <= snapshot.Offset+1 && expiredOffset <= snapshot.Offset {
+		forcedOffset = min(forcedOffset, snapshot.CoversBefore)
+	}
+	if consumedOffset := findConsumedOffset(view); view.Retention.TruncateConsumed && consumedOffset >= forcedOffset {
+		return &api.Truncate{BeforeOffset: consumedOffset}, nil
+	}
+	return &api.Truncate{BeforeOffset: forcedOffset, Force: true}, nil
+}
+
+// findOversizedOffset counts only committed records, because an uncommitted one may never replace what it pushed out.
+func (n *retentionEnforcer) findOversizedOffset(view *replica.View) (uint64, error) {
+	maxBytes := view.Retention.MaxBytes
+	if !view.Retention.DropOldest || maxBytes == 0 || view.Size.TotalBytes() <= maxBytes {
+		return 0, nil
+	}
+	return n.store.FindOversized(view.Descriptor.GroupId, view.Base, view.Applied, maxBytes)
+}
+
+// findExpiredOffset returns the offset below which every record is older than max_age.
+func (n *retentionEnforcer) findExpiredOffset(view *replica.View) (uint64, error) {
+	if view.Retention.MaxAgeMs == 0 {
+		return 0, nil
+	}
+	groupID := view.Descriptor.GroupId
+	minTime, maxTime := time.Now().UnixMilli()-int64(min(view.Retention.MaxAgeMs, math.MaxInt64)), int64(math.MaxInt64)
+	search, isKnown := n.searches[groupID]
+	if !isKnown || search.minTimeUnixMs > minTime || search.Index < view.Base.Index || search.Index > view.Applied.Index {
+		search.Expiry = logstore.Expiry{Position: view.Base}
+	} else if minTime <= search.NextTimeUnixMs && search.NextTimeUnixMs <= maxTime {
+		return search.NextOffset, nil
+	}
+	expiry, err := n.store.FindExpired(groupID, search.Position, view.Applied, minTime, maxTime)
+	if err != nil {
+		return 0, err
+	}
+	n.searches[groupID] = expirySearch{expiry, minTime}
+	return expiry.NextOffset, nil
 }
 
 // findConsumedOffset returns the offset that every cursor has passed and the

@@ -163,25 +163,10 @@ func (a *Append) checkConditions(s *sequencer) *api.Error {
 			return s.newRangeError(api.Code_CODE_OFFSET_MISMATCH, "ends at offset %d, not at expected_offset %d", tail.NextOffset, expected)
 		}
 	}
-	if covered := a.Batch.SnapshotCoversBefore; covered != nil {
-		if *covered > tail.NextOffset && !a.CheckOnly {
-			return s.newRangeError(api.Code_CODE_NOT_WRITTEN, "ends at offset %d, before snapshot_covers_before %d", tail.NextOffset, *covered)
-		}
-		// It is exempt from the byte limit, since it may be what lets the log truncate.
-		if *covered > getResumeOffset(tail) {
-			return nil
-		}
+	if err := a.checkSnapshot(s); err != nil {
+		return err
 	}
-	if retention := s.getRetention(tail); retention.GetMaxBytes() > 0 {
-		sizeBytes := a.getLogBytes()
-		if !retention.DropOldest {
-			sizeBytes += s.log.GetSize().TotalBytes() + s.sequencedBytes
-		}
-		if sizeBytes > retention.MaxBytes {
-			return s.newRangeError(api.Code_CODE_RETENTION_LIMIT, "would hold %d bytes, over its retention limit of %d", sizeBytes, retention.MaxBytes)
-		}
-	}
-	return nil
+	return a.checkByteLimit(s)
 }
 
 func (a *Append) getLogBytes() uint64 { return a.Batch.InlineBytes + a.Payload.GetSizeBytes() }

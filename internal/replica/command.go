@@ -115,9 +115,9 @@ func (c *Command) planTruncation(s *sequencer, truncate *api.Truncate) (*pb.Comm
 		if err := s.checkCursors(before); err != nil {
 			return nil, err
 		}
-		if snapshot := s.tail.Snapshot; snapshot != nil && snapshot.CoversBefore < before {
-			return nil, s.newRangeError(api.Code_CODE_FORCE_REQUIRED, "has a latest snapshot that covers the offsets below %d; dropping the records below %d requires force", snapshot.CoversBefore, before)
-		}
+	}
+	if err := c.checkLatestSnapshot(s, truncate); err != nil {
+		return nil, err
 	}
 	return &pb.Command{Kind: &pb.Command_Truncate{Truncate: &pb.Truncation{BeforeOffset: before, ThroughIndex: c.ThroughIndex}}}, nil
 }

@@ -23,11 +23,12 @@ type View struct {
 	Recent []*logstore.Entry
 	// FirstOffset exceeds Applied.NextOffset while a replica catches up after a snapshot.
 	FirstOffset uint64
-	Size        logstore.Size
-	Epoch       uint64
-	Sealed      bool
-	Cursors     []*api.Cursor
-	Snapshot    *api.Snapshot
+	// Size covers exactly the records from FirstOffset through Applied. UncommittedSize is the rest of the stored log.
+	Size, UncommittedSize logstore.Size
+	Epoch                 uint64
+	Sealed                bool
+	Cursors               []*api.Cursor
+	Snapshot              *api.Snapshot
 	// Retention is the one in effect, or nil to keep everything.
 	Retention            *api.Retention
 	UsesDefaultRetention bool
@@ -38,9 +39,11 @@ type View struct {
 
 func (r *replica) makeView() *View {
 	state := r.state
+	size, uncommittedSize := r.splitSize()
 	return &View{
 		Descriptor: r.getDescriptor(), LeaderStore: r.leaderStore, Term: r.term,
-		Base: r.log.GetBase(), Applied: r.applied, FirstOffset: max(state.FirstOffset, r.log.GetFirstOffset()), Size: r.log.GetSize(),
+		Base: r.log.GetBase(), Applied: r.applied, FirstOffset: max(state.FirstOffset, r.log.GetFirstOffset()),
+		Size: size, UncommittedSize: uncommittedSize,
 		Epoch: state.Epoch, Sealed: r.isSealed(), Cursors: state.Cursors, Snapshot: state.Snapshot,
 		Retention: r.getRetention(state), UsesDefaultRetention: state.Retention == nil,
 		KeyCount: state.KeyCount, TimeUnixMs: state.TimeUnixMs, Recent: r.set.recent.get(r),
