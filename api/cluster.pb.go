@@ -1504,9 +1504,11 @@ type VerifyResponse struct {
 	UnreachableReplicaCount uint64 `protobuf:"varint,10,opt,name=unreachable_replica_count,json=unreachableReplicaCount,proto3" json:"unreachable_replica_count,omitempty"`
 	ErrorCount              uint64 `protobuf:"varint,11,opt,name=error_count,json=errorCount,proto3" json:"error_count,omitempty"`
 	// The first 100 errors.
-	Errors        []string `protobuf:"bytes,12,rep,name=errors,proto3" json:"errors,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Errors []string `protobuf:"bytes,12,rep,name=errors,proto3" json:"errors,omitempty"`
+	// Voters that were checked, and that do not keep up with their leader.
+	LaggingReplicaCount uint64 `protobuf:"varint,13,opt,name=lagging_replica_count,json=laggingReplicaCount,proto3" json:"lagging_replica_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *VerifyResponse) Reset() {
@@ -1621,6 +1623,13 @@ func (x *VerifyResponse) GetErrors() []string {
 		return x.Errors
 	}
 	return nil
+}
+
+func (x *VerifyResponse) GetLaggingReplicaCount() uint64 {
+	if x != nil {
+		return x.LaggingReplicaCount
+	}
+	return 0
 }
 
 type RecoverGroupRequest struct {
@@ -2155,7 +2164,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x04safe\x18\x01 \x01(\bR\x04safe\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"'\n" +
 	"\rVerifyRequest\x12\x16\n" +
-	"\x06prefix\x18\x01 \x01(\tR\x06prefix\"\xde\x03\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\"\x92\x04\n" +
 	"\x0eVerifyResponse\x12\x1f\n" +
 	"\vgroup_count\x18\x01 \x01(\x04R\n" +
 	"groupCount\x12#\n" +
@@ -2172,7 +2181,8 @@ const file_api_cluster_proto_rawDesc = "" +
 	" \x01(\x04R\x17unreachableReplicaCount\x12\x1f\n" +
 	"\verror_count\x18\v \x01(\x04R\n" +
 	"errorCount\x12\x16\n" +
-	"\x06errors\x18\f \x03(\tR\x06errors\"\xac\x01\n" +
+	"\x06errors\x18\f \x03(\tR\x06errors\x122\n" +
+	"\x15lagging_replica_count\x18\r \x01(\x04R\x13laggingReplicaCount\"\xac\x01\n" +
 	"\x13RecoverGroupRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12(\n" +

@@ -474,6 +474,7 @@ func (m *VerifyResponse) CloneVT() *VerifyResponse {
 	r.DivergentGroupCount = m.DivergentGroupCount
 	r.UnreachableReplicaCount = m.UnreachableReplicaCount
 	r.ErrorCount = m.ErrorCount
+	r.LaggingReplicaCount = m.LaggingReplicaCount
 	if rhs := m.Errors; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1316,6 +1317,9 @@ func (this *VerifyResponse) EqualVT(that *VerifyResponse) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.LaggingReplicaCount != that.LaggingReplicaCount {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2798,6 +2802,11 @@ func (m *VerifyResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LaggingReplicaCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LaggingReplicaCount))
+		i--
+		dAtA[i] = 0x68
+	}
 	if len(m.Errors) > 0 {
 		for iNdEx := len(m.Errors) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Errors[iNdEx])
@@ -3757,6 +3766,9 @@ func (m *VerifyResponse) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.LaggingReplicaCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LaggingReplicaCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7154,6 +7166,25 @@ func (m *VerifyResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Errors = append(m.Errors, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LaggingReplicaCount", wireType)
+			}
+			m.LaggingReplicaCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LaggingReplicaCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11338,6 +11369,25 @@ func (m *VerifyResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Errors = append(m.Errors, stringValue)
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LaggingReplicaCount", wireType)
+			}
+			m.LaggingReplicaCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LaggingReplicaCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -22,6 +22,76 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Problem is the reason why a replica is not healthy.
+type Problem int32
+
+const (
+	Problem_PROBLEM_NONE        Problem = 0
+	Problem_PROBLEM_UNREACHABLE Problem = 1
+	// A leader that was just elected has no acknowledgement from it yet.
+	Problem_PROBLEM_UNCONFIRMED    Problem = 2
+	Problem_PROBLEM_LAGGING        Problem = 3
+	Problem_PROBLEM_NEEDS_SNAPSHOT Problem = 4
+	Problem_PROBLEM_DISK_FULL      Problem = 5
+	Problem_PROBLEM_DISK_STALLED   Problem = 6
+	Problem_PROBLEM_DAMAGED        Problem = 7
+	// The member's store has no replica of the group.
+	Problem_PROBLEM_MISSING Problem = 8
+)
+
+// Enum value maps for Problem.
+var (
+	Problem_name = map[int32]string{
+		0: "PROBLEM_NONE",
+		1: "PROBLEM_UNREACHABLE",
+		2: "PROBLEM_UNCONFIRMED",
+		3: "PROBLEM_LAGGING",
+		4: "PROBLEM_NEEDS_SNAPSHOT",
+		5: "PROBLEM_DISK_FULL",
+		6: "PROBLEM_DISK_STALLED",
+		7: "PROBLEM_DAMAGED",
+		8: "PROBLEM_MISSING",
+	}
+	Problem_value = map[string]int32{
+		"PROBLEM_NONE":           0,
+		"PROBLEM_UNREACHABLE":    1,
+		"PROBLEM_UNCONFIRMED":    2,
+		"PROBLEM_LAGGING":        3,
+		"PROBLEM_NEEDS_SNAPSHOT": 4,
+		"PROBLEM_DISK_FULL":      5,
+		"PROBLEM_DISK_STALLED":   6,
+		"PROBLEM_DAMAGED":        7,
+		"PROBLEM_MISSING":        8,
+	}
+)
+
+func (x Problem) Enum() *Problem {
+	p := new(Problem)
+	*p = x
+	return p
+}
+
+func (x Problem) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Problem) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_pb_storage_proto_enumTypes[0].Descriptor()
+}
+
+func (Problem) Type() protoreflect.EnumType {
+	return &file_internal_pb_storage_proto_enumTypes[0]
+}
+
+func (x Problem) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Problem.Descriptor instead.
+func (Problem) EnumDescriptor() ([]byte, []int) {
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{0}
+}
+
 type MembershipChange_Kind int32
 
 const (
@@ -55,11 +125,11 @@ func (x MembershipChange_Kind) String() string {
 }
 
 func (MembershipChange_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_pb_storage_proto_enumTypes[0].Descriptor()
+	return file_internal_pb_storage_proto_enumTypes[1].Descriptor()
 }
 
 func (MembershipChange_Kind) Type() protoreflect.EnumType {
-	return &file_internal_pb_storage_proto_enumTypes[0]
+	return &file_internal_pb_storage_proto_enumTypes[1]
 }
 
 func (x MembershipChange_Kind) Number() protoreflect.EnumNumber {
@@ -1754,7 +1824,7 @@ type ReplicaSummary struct {
 	NextOffset     uint64 `protobuf:"varint,10,opt,name=next_offset,json=nextOffset,proto3" json:"next_offset,omitempty"`
 	TotalSideBytes uint64 `protobuf:"varint,11,opt,name=total_side_bytes,json=totalSideBytes,proto3" json:"total_side_bytes,omitempty"`
 	Deleted        bool   `protobuf:"varint,12,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	// On a leader: members that are unreachable or are still catching up.
+	// On a leader: the other members that have a problem.
 	LaggingStoreIds []uint64 `protobuf:"fixed64,13,rep,packed,name=lagging_store_ids,json=laggingStoreIds,proto3" json:"lagging_store_ids,omitempty"`
 	// On a leader: the most entries that any member lacks.
 	MaxLagEntries uint64 `protobuf:"varint,14,opt,name=max_lag_entries,json=maxLagEntries,proto3" json:"max_lag_entries,omitempty"`
@@ -1763,8 +1833,14 @@ type ReplicaSummary struct {
 	LastIndex      uint64 `protobuf:"varint,16,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	LastTerm       uint64 `protobuf:"varint,17,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	LastNextOffset uint64 `protobuf:"varint,18,opt,name=last_next_offset,json=lastNextOffset,proto3" json:"last_next_offset,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// On a leader: the members that are not healthy, itself included (I12).
+	Problems []*MemberProblem `protobuf:"bytes,19,rep,name=problems,proto3" json:"problems,omitempty"`
+	// False on a follower, and on a leader whose release fills only lagging_store_ids.
+	HasProblemList bool `protobuf:"varint,20,opt,name=has_problem_list,json=hasProblemList,proto3" json:"has_problem_list,omitempty"`
+	// The side files of this replica that await repair.
+	DamagedFileCount uint64 `protobuf:"varint,21,opt,name=damaged_file_count,json=damagedFileCount,proto3" json:"damaged_file_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReplicaSummary) Reset() {
@@ -1923,6 +1999,79 @@ func (x *ReplicaSummary) GetLastNextOffset() uint64 {
 	return 0
 }
 
+func (x *ReplicaSummary) GetProblems() []*MemberProblem {
+	if x != nil {
+		return x.Problems
+	}
+	return nil
+}
+
+func (x *ReplicaSummary) GetHasProblemList() bool {
+	if x != nil {
+		return x.HasProblemList
+	}
+	return false
+}
+
+func (x *ReplicaSummary) GetDamagedFileCount() uint64 {
+	if x != nil {
+		return x.DamagedFileCount
+	}
+	return 0
+}
+
+type MemberProblem struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StoreId       uint64                 `protobuf:"fixed64,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	Problem       Problem                `protobuf:"varint,2,opt,name=problem,proto3,enum=sidelog.internal.Problem" json:"problem,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberProblem) Reset() {
+	*x = MemberProblem{}
+	mi := &file_internal_pb_storage_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberProblem) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberProblem) ProtoMessage() {}
+
+func (x *MemberProblem) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_storage_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberProblem.ProtoReflect.Descriptor instead.
+func (*MemberProblem) Descriptor() ([]byte, []int) {
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *MemberProblem) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+func (x *MemberProblem) GetProblem() Problem {
+	if x != nil {
+		return x.Problem
+	}
+	return Problem_PROBLEM_NONE
+}
+
 // CloneRequest asks a store to copy its replica of one group into a new group.
 type CloneRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1937,7 +2086,7 @@ type CloneRequest struct {
 
 func (x *CloneRequest) Reset() {
 	*x = CloneRequest{}
-	mi := &file_internal_pb_storage_proto_msgTypes[20]
+	mi := &file_internal_pb_storage_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1949,7 +2098,7 @@ func (x *CloneRequest) String() string {
 func (*CloneRequest) ProtoMessage() {}
 
 func (x *CloneRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[20]
+	mi := &file_internal_pb_storage_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1962,7 +2111,7 @@ func (x *CloneRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloneRequest.ProtoReflect.Descriptor instead.
 func (*CloneRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{20}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CloneRequest) GetSourceGroupId() uint64 {
@@ -2006,7 +2155,7 @@ type ReplicaCheck struct {
 
 func (x *ReplicaCheck) Reset() {
 	*x = ReplicaCheck{}
-	mi := &file_internal_pb_storage_proto_msgTypes[21]
+	mi := &file_internal_pb_storage_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2018,7 +2167,7 @@ func (x *ReplicaCheck) String() string {
 func (*ReplicaCheck) ProtoMessage() {}
 
 func (x *ReplicaCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[21]
+	mi := &file_internal_pb_storage_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2031,7 +2180,7 @@ func (x *ReplicaCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaCheck.ProtoReflect.Descriptor instead.
 func (*ReplicaCheck) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{21}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReplicaCheck) GetGroupId() uint64 {
@@ -2259,7 +2408,7 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\x04base\x18\x01 \x01(\v2\x1a.sidelog.internal.PositionR\x04base\x122\n" +
 	"\x05group\x18\x02 \x01(\v2\x1c.sidelog.internal.DescriptorR\x05group\x122\n" +
 	"\x05state\x18\x03 \x01(\v2\x1c.sidelog.internal.GroupStateR\x05state\x12/\n" +
-	"\x04keys\x18\x04 \x03(\v2\x1b.sidelog.internal.KeyRecordR\x04keys\"\x91\x05\n" +
+	"\x04keys\x18\x04 \x03(\v2\x1b.sidelog.internal.KeyRecordR\x04keys\"\xa6\x06\n" +
 	"\x0eReplicaSummary\x122\n" +
 	"\x05group\x18\x01 \x01(\v2\x1c.sidelog.internal.DescriptorR\x05group\x12\x1d\n" +
 	"\n" +
@@ -2284,7 +2433,13 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x10 \x01(\x04R\tlastIndex\x12\x1b\n" +
 	"\tlast_term\x18\x11 \x01(\x04R\blastTerm\x12(\n" +
-	"\x10last_next_offset\x18\x12 \x01(\x04R\x0elastNextOffset\"\xa6\x01\n" +
+	"\x10last_next_offset\x18\x12 \x01(\x04R\x0elastNextOffset\x12;\n" +
+	"\bproblems\x18\x13 \x03(\v2\x1f.sidelog.internal.MemberProblemR\bproblems\x12(\n" +
+	"\x10has_problem_list\x18\x14 \x01(\bR\x0ehasProblemList\x12,\n" +
+	"\x12damaged_file_count\x18\x15 \x01(\x04R\x10damagedFileCount\"_\n" +
+	"\rMemberProblem\x12\x19\n" +
+	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x123\n" +
+	"\aproblem\x18\x02 \x01(\x0e2\x19.sidelog.internal.ProblemR\aproblem\"\xa6\x01\n" +
 	"\fCloneRequest\x12&\n" +
 	"\x0fsource_group_id\x18\x01 \x01(\x04R\rsourceGroupId\x122\n" +
 	"\x05group\x18\x02 \x01(\v2\x1c.sidelog.internal.DescriptorR\x05group\x12(\n" +
@@ -2300,7 +2455,17 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\rdamaged_count\x18\a \x01(\x04R\fdamagedCount\x12\x1f\n" +
 	"\vdrift_bytes\x18\b \x01(\x04R\n" +
 	"driftBytes\x12\x16\n" +
-	"\x06errors\x18\t \x03(\tR\x06errorsB(Z&github.com/milvale/sidelog/internal/pbb\x06proto3"
+	"\x06errors\x18\t \x03(\tR\x06errors*\xd9\x01\n" +
+	"\aProblem\x12\x10\n" +
+	"\fPROBLEM_NONE\x10\x00\x12\x17\n" +
+	"\x13PROBLEM_UNREACHABLE\x10\x01\x12\x17\n" +
+	"\x13PROBLEM_UNCONFIRMED\x10\x02\x12\x13\n" +
+	"\x0fPROBLEM_LAGGING\x10\x03\x12\x1a\n" +
+	"\x16PROBLEM_NEEDS_SNAPSHOT\x10\x04\x12\x15\n" +
+	"\x11PROBLEM_DISK_FULL\x10\x05\x12\x18\n" +
+	"\x14PROBLEM_DISK_STALLED\x10\x06\x12\x13\n" +
+	"\x0fPROBLEM_DAMAGED\x10\a\x12\x13\n" +
+	"\x0fPROBLEM_MISSING\x10\bB(Z&github.com/milvale/sidelog/internal/pbb\x06proto3"
 
 var (
 	file_internal_pb_storage_proto_rawDescOnce sync.Once
@@ -2314,80 +2479,84 @@ func file_internal_pb_storage_proto_rawDescGZIP() []byte {
 	return file_internal_pb_storage_proto_rawDescData
 }
 
-var file_internal_pb_storage_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_pb_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_pb_storage_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_pb_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_pb_storage_proto_goTypes = []any{
-	(MembershipChange_Kind)(0), // 0: sidelog.internal.MembershipChange.Kind
-	(*Member)(nil),             // 1: sidelog.internal.Member
-	(*Descriptor)(nil),         // 2: sidelog.internal.Descriptor
-	(*MembershipChange)(nil),   // 3: sidelog.internal.MembershipChange
-	(*Manifest)(nil),           // 4: sidelog.internal.Manifest
-	(*Batch)(nil),              // 5: sidelog.internal.Batch
-	(*Truncation)(nil),         // 6: sidelog.internal.Truncation
-	(*RestoreStep)(nil),        // 7: sidelog.internal.RestoreStep
-	(*Command)(nil),            // 8: sidelog.internal.Command
-	(*Entry)(nil),              // 9: sidelog.internal.Entry
-	(*Position)(nil),           // 10: sidelog.internal.Position
-	(*TermStart)(nil),          // 11: sidelog.internal.TermStart
-	(*LogState)(nil),           // 12: sidelog.internal.LogState
-	(*AppendResult)(nil),       // 13: sidelog.internal.AppendResult
-	(*ProducerState)(nil),      // 14: sidelog.internal.ProducerState
-	(*GroupState)(nil),         // 15: sidelog.internal.GroupState
-	(*DailyCount)(nil),         // 16: sidelog.internal.DailyCount
-	(*Checkpoint)(nil),         // 17: sidelog.internal.Checkpoint
-	(*KeyRecord)(nil),          // 18: sidelog.internal.KeyRecord
-	(*Snapshot)(nil),           // 19: sidelog.internal.Snapshot
-	(*ReplicaSummary)(nil),     // 20: sidelog.internal.ReplicaSummary
-	(*CloneRequest)(nil),       // 21: sidelog.internal.CloneRequest
-	(*ReplicaCheck)(nil),       // 22: sidelog.internal.ReplicaCheck
-	(*api.ImportFile)(nil),     // 23: sidelog.v1.ImportFile
-	(*api.StreamRun)(nil),      // 24: sidelog.v1.StreamRun
-	(*api.RestoreStatus)(nil),  // 25: sidelog.v1.RestoreStatus
-	(*api.Cursor)(nil),         // 26: sidelog.v1.Cursor
-	(*api.Fence)(nil),          // 27: sidelog.v1.Fence
-	(*api.Retention)(nil),      // 28: sidelog.v1.Retention
-	(*api.Snapshot)(nil),       // 29: sidelog.v1.Snapshot
+	(Problem)(0),               // 0: sidelog.internal.Problem
+	(MembershipChange_Kind)(0), // 1: sidelog.internal.MembershipChange.Kind
+	(*Member)(nil),             // 2: sidelog.internal.Member
+	(*Descriptor)(nil),         // 3: sidelog.internal.Descriptor
+	(*MembershipChange)(nil),   // 4: sidelog.internal.MembershipChange
+	(*Manifest)(nil),           // 5: sidelog.internal.Manifest
+	(*Batch)(nil),              // 6: sidelog.internal.Batch
+	(*Truncation)(nil),         // 7: sidelog.internal.Truncation
+	(*RestoreStep)(nil),        // 8: sidelog.internal.RestoreStep
+	(*Command)(nil),            // 9: sidelog.internal.Command
+	(*Entry)(nil),              // 10: sidelog.internal.Entry
+	(*Position)(nil),           // 11: sidelog.internal.Position
+	(*TermStart)(nil),          // 12: sidelog.internal.TermStart
+	(*LogState)(nil),           // 13: sidelog.internal.LogState
+	(*AppendResult)(nil),       // 14: sidelog.internal.AppendResult
+	(*ProducerState)(nil),      // 15: sidelog.internal.ProducerState
+	(*GroupState)(nil),         // 16: sidelog.internal.GroupState
+	(*DailyCount)(nil),         // 17: sidelog.internal.DailyCount
+	(*Checkpoint)(nil),         // 18: sidelog.internal.Checkpoint
+	(*KeyRecord)(nil),          // 19: sidelog.internal.KeyRecord
+	(*Snapshot)(nil),           // 20: sidelog.internal.Snapshot
+	(*ReplicaSummary)(nil),     // 21: sidelog.internal.ReplicaSummary
+	(*MemberProblem)(nil),      // 22: sidelog.internal.MemberProblem
+	(*CloneRequest)(nil),       // 23: sidelog.internal.CloneRequest
+	(*ReplicaCheck)(nil),       // 24: sidelog.internal.ReplicaCheck
+	(*api.ImportFile)(nil),     // 25: sidelog.v1.ImportFile
+	(*api.StreamRun)(nil),      // 26: sidelog.v1.StreamRun
+	(*api.RestoreStatus)(nil),  // 27: sidelog.v1.RestoreStatus
+	(*api.Cursor)(nil),         // 28: sidelog.v1.Cursor
+	(*api.Fence)(nil),          // 29: sidelog.v1.Fence
+	(*api.Retention)(nil),      // 30: sidelog.v1.Retention
+	(*api.Snapshot)(nil),       // 31: sidelog.v1.Snapshot
 }
 var file_internal_pb_storage_proto_depIdxs = []int32{
-	1,  // 0: sidelog.internal.Descriptor.members:type_name -> sidelog.internal.Member
-	0,  // 1: sidelog.internal.MembershipChange.kind:type_name -> sidelog.internal.MembershipChange.Kind
-	23, // 2: sidelog.internal.Batch.import_file:type_name -> sidelog.v1.ImportFile
-	24, // 3: sidelog.internal.Batch.stream_run:type_name -> sidelog.v1.StreamRun
-	25, // 4: sidelog.internal.RestoreStep.status:type_name -> sidelog.v1.RestoreStatus
-	18, // 5: sidelog.internal.RestoreStep.keys:type_name -> sidelog.internal.KeyRecord
-	6,  // 6: sidelog.internal.Command.truncate:type_name -> sidelog.internal.Truncation
-	26, // 7: sidelog.internal.Command.set_cursor:type_name -> sidelog.v1.Cursor
-	27, // 8: sidelog.internal.Command.fence:type_name -> sidelog.v1.Fence
-	28, // 9: sidelog.internal.Command.set_retention:type_name -> sidelog.v1.Retention
-	7,  // 10: sidelog.internal.Command.restore:type_name -> sidelog.internal.RestoreStep
-	4,  // 11: sidelog.internal.Entry.payload:type_name -> sidelog.internal.Manifest
-	5,  // 12: sidelog.internal.Entry.batches:type_name -> sidelog.internal.Batch
-	8,  // 13: sidelog.internal.Entry.command:type_name -> sidelog.internal.Command
-	10, // 14: sidelog.internal.LogState.base:type_name -> sidelog.internal.Position
-	11, // 15: sidelog.internal.LogState.term_starts:type_name -> sidelog.internal.TermStart
-	13, // 16: sidelog.internal.ProducerState.results:type_name -> sidelog.internal.AppendResult
-	26, // 17: sidelog.internal.GroupState.cursors:type_name -> sidelog.v1.Cursor
-	29, // 18: sidelog.internal.GroupState.snapshot:type_name -> sidelog.v1.Snapshot
-	28, // 19: sidelog.internal.GroupState.retention:type_name -> sidelog.v1.Retention
-	14, // 20: sidelog.internal.GroupState.producers:type_name -> sidelog.internal.ProducerState
-	16, // 21: sidelog.internal.GroupState.pinned_counts:type_name -> sidelog.internal.DailyCount
-	25, // 22: sidelog.internal.GroupState.restore:type_name -> sidelog.v1.RestoreStatus
-	15, // 23: sidelog.internal.Checkpoint.state:type_name -> sidelog.internal.GroupState
-	2,  // 24: sidelog.internal.Checkpoint.descriptors:type_name -> sidelog.internal.Descriptor
-	13, // 25: sidelog.internal.KeyRecord.result:type_name -> sidelog.internal.AppendResult
-	23, // 26: sidelog.internal.KeyRecord.import_file:type_name -> sidelog.v1.ImportFile
-	24, // 27: sidelog.internal.KeyRecord.stream_run:type_name -> sidelog.v1.StreamRun
-	10, // 28: sidelog.internal.Snapshot.base:type_name -> sidelog.internal.Position
-	2,  // 29: sidelog.internal.Snapshot.group:type_name -> sidelog.internal.Descriptor
-	15, // 30: sidelog.internal.Snapshot.state:type_name -> sidelog.internal.GroupState
-	18, // 31: sidelog.internal.Snapshot.keys:type_name -> sidelog.internal.KeyRecord
-	2,  // 32: sidelog.internal.ReplicaSummary.group:type_name -> sidelog.internal.Descriptor
-	2,  // 33: sidelog.internal.CloneRequest.group:type_name -> sidelog.internal.Descriptor
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	2,  // 0: sidelog.internal.Descriptor.members:type_name -> sidelog.internal.Member
+	1,  // 1: sidelog.internal.MembershipChange.kind:type_name -> sidelog.internal.MembershipChange.Kind
+	25, // 2: sidelog.internal.Batch.import_file:type_name -> sidelog.v1.ImportFile
+	26, // 3: sidelog.internal.Batch.stream_run:type_name -> sidelog.v1.StreamRun
+	27, // 4: sidelog.internal.RestoreStep.status:type_name -> sidelog.v1.RestoreStatus
+	19, // 5: sidelog.internal.RestoreStep.keys:type_name -> sidelog.internal.KeyRecord
+	7,  // 6: sidelog.internal.Command.truncate:type_name -> sidelog.internal.Truncation
+	28, // 7: sidelog.internal.Command.set_cursor:type_name -> sidelog.v1.Cursor
+	29, // 8: sidelog.internal.Command.fence:type_name -> sidelog.v1.Fence
+	30, // 9: sidelog.internal.Command.set_retention:type_name -> sidelog.v1.Retention
+	8,  // 10: sidelog.internal.Command.restore:type_name -> sidelog.internal.RestoreStep
+	5,  // 11: sidelog.internal.Entry.payload:type_name -> sidelog.internal.Manifest
+	6,  // 12: sidelog.internal.Entry.batches:type_name -> sidelog.internal.Batch
+	9,  // 13: sidelog.internal.Entry.command:type_name -> sidelog.internal.Command
+	11, // 14: sidelog.internal.LogState.base:type_name -> sidelog.internal.Position
+	12, // 15: sidelog.internal.LogState.term_starts:type_name -> sidelog.internal.TermStart
+	14, // 16: sidelog.internal.ProducerState.results:type_name -> sidelog.internal.AppendResult
+	28, // 17: sidelog.internal.GroupState.cursors:type_name -> sidelog.v1.Cursor
+	31, // 18: sidelog.internal.GroupState.snapshot:type_name -> sidelog.v1.Snapshot
+	30, // 19: sidelog.internal.GroupState.retention:type_name -> sidelog.v1.Retention
+	15, // 20: sidelog.internal.GroupState.producers:type_name -> sidelog.internal.ProducerState
+	17, // 21: sidelog.internal.GroupState.pinned_counts:type_name -> sidelog.internal.DailyCount
+	27, // 22: sidelog.internal.GroupState.restore:type_name -> sidelog.v1.RestoreStatus
+	16, // 23: sidelog.internal.Checkpoint.state:type_name -> sidelog.internal.GroupState
+	3,  // 24: sidelog.internal.Checkpoint.descriptors:type_name -> sidelog.internal.Descriptor
+	14, // 25: sidelog.internal.KeyRecord.result:type_name -> sidelog.internal.AppendResult
+	25, // 26: sidelog.internal.KeyRecord.import_file:type_name -> sidelog.v1.ImportFile
+	26, // 27: sidelog.internal.KeyRecord.stream_run:type_name -> sidelog.v1.StreamRun
+	11, // 28: sidelog.internal.Snapshot.base:type_name -> sidelog.internal.Position
+	3,  // 29: sidelog.internal.Snapshot.group:type_name -> sidelog.internal.Descriptor
+	16, // 30: sidelog.internal.Snapshot.state:type_name -> sidelog.internal.GroupState
+	19, // 31: sidelog.internal.Snapshot.keys:type_name -> sidelog.internal.KeyRecord
+	3,  // 32: sidelog.internal.ReplicaSummary.group:type_name -> sidelog.internal.Descriptor
+	22, // 33: sidelog.internal.ReplicaSummary.problems:type_name -> sidelog.internal.MemberProblem
+	0,  // 34: sidelog.internal.MemberProblem.problem:type_name -> sidelog.internal.Problem
+	3,  // 35: sidelog.internal.CloneRequest.group:type_name -> sidelog.internal.Descriptor
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_storage_proto_init() }
@@ -2407,14 +2576,14 @@ func file_internal_pb_storage_proto_init() {
 		(*Command_Restore)(nil),
 	}
 	file_internal_pb_storage_proto_msgTypes[8].OneofWrappers = []any{}
-	file_internal_pb_storage_proto_msgTypes[20].OneofWrappers = []any{}
+	file_internal_pb_storage_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_storage_proto_rawDesc), len(file_internal_pb_storage_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   22,
+			NumEnums:      2,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
