@@ -19,6 +19,7 @@ import (
 	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/storage/identity"
 )
 
 const maxReportedErrors = 100
@@ -55,8 +56,8 @@ func (n *Node) CheckReplica(ctx context.Context, groupID, fromIndex, throughInde
 // FindOrphans returns the side files that nothing references or is about to remove.
 func (n *Node) FindOrphans() ([]string, error) { return n.files.FindOrphans() }
 
-func getSidePath(d *directory, name sidestore.FileName) string {
-	return d.fs.PathJoin(d.path, sidestore.DirectoryName, name.String())
+func getSidePath(d *identity.Directory, name sidestore.FileName) string {
+	return d.Join(sidestore.DirectoryName, name.String())
 }
 
 // FsckReport is the result of Fsck.
@@ -85,25 +86,19 @@ func (r *FsckReport) addErrors(messages ...string) {
 
 // Fsck checks the data directory of a stopped node, and changes no data.
 func Fsck(fileSystem vfs.FS, path string) (*FsckReport, error) {
-	if _, err := fileSystem.Stat(fileSystem.PathJoin(path, identityFileName)); err != nil {
-		return nil, fmt.Errorf("%s is not a sidelog data directory: %w", path, err)
-	}
-	d, err := lockDirectory(fileSystem, path)
+	d, err := identity.OpenUnchanged(fileSystem, path)
 	if err != nil {
 		return nil, err
 	}
-	defer d.lock.Close()
-	if err := d.loadIdentity(); err != nil {
-		return nil, err
-	}
+	defer d.Close()
 	store, err := logstore.Open(logstore.Config{FS: fileSystem, Directory: path, MustExist: true, ReadOnly: true, Logger: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		return nil, err
 	}
 	defer store.Close()
 	report := &FsckReport{Errors: []string{}}
-	if stamp := d.readStamp(); !store.HasReached(stamp) {
-		report.addErrors(fmt.Sprintf("the main store lacks sync %d of boot %x", stamp.SyncCount, stamp.BootID))
+	if _, err := d.CheckMarkers(store); err != nil {
+		report.addErrors(err.Error())
 	}
 	if err := errors.Join(report.checkReplicas(d, store), report.checkListing(d, store)); err != nil {
 		return nil, err
@@ -111,7 +106,7 @@ func Fsck(fileSystem vfs.FS, path string) (*FsckReport, error) {
 	return report, nil
 }
 
-func (r *FsckReport) checkReplicas(d *directory, store *logstore.Store) error {
+func (r *FsckReport) checkReplicas(d *identity.Directory, store *logstore.Store) error {
 	groupIDs, err := store.ListGroups()
 	var mutex sync.Mutex
 	var checks errgroup.Group
@@ -135,8 +130,8 @@ func (r *FsckReport) checkReplicas(d *directory, store *logstore.Store) error {
 }
 
 // checkFile compares a whole file with its digest, apart from the side store and its chunk checksums.
-func checkFile(d *directory, reference sidestore.Reference) (uint64, error) {
-	file, err := d.fs.Open(getSidePath(d, reference.Name))
+func checkFile(d *identity.Directory, reference sidestore.Reference) (uint64, error) {
+	file, err := d.FS().Open(getSidePath(d, reference.Name))
 	if err != nil {
 		return 0, err
 	}
@@ -149,7 +144,7 @@ func checkFile(d *directory, reference sidestore.Reference) (uint64, error) {
 	return uint64(sizeBytes), checkDigest(api.SumDigest(hasher), reference.Manifest.Digest)
 }
 
-func (r *FsckReport) checkListing(d *directory, store *logstore.Store) error {
+func (r *FsckReport) checkListing(d *identity.Directory, store *logstore.Store) error {
 	references, err := store.ListReferences()
 	if err != nil {
 		return err
@@ -158,17 +153,17 @@ func (r *FsckReport) checkListing(d *directory, store *logstore.Store) error {
 	for _, reference := range references {
 		isReferenced[reference.Name.String()] = true
 	}
-	names, err := d.fs.List(d.join(sidestore.DirectoryName))
+	names, err := d.FS().List(d.Join(sidestore.DirectoryName))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	identity := d.getIdentity()
+	record := d.GetRecord()
 	for _, name := range names {
 		switch {
 		case isReferenced[name]:
 		case strings.HasSuffix(name, sidestore.StagedSuffix):
 			r.StagedCount++
-		case identity.IsLost || len(identity.FormerStoreIDs) > 0:
+		case record.IsLost || len(record.FormerStoreIDs) > 0:
 			r.RetainedCount++
 		default:
 			r.OrphanCount++

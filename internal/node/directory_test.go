@@ -14,6 +14,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/catalog"
+	"github.com/milvale/sidelog/internal/storage/identity"
 )
 
 // copyDirectory returns a copy of a stopped node's real directory.
@@ -67,7 +68,7 @@ func TestCurrentCopyServesOnlyAfterConfirmation(t *testing.T) {
 		c.nodes[1].start()
 		g.requireRecords(moved, 0, data)
 		require.Equal(t, storeID, moved.StoreID())
-		waitUntil(t, "the confirmation is stored", func() bool { return !moved.directory.getIdentity().IsCopy })
+		waitUntil(t, "the confirmation is stored", func() bool { return len(moved.directory.GetRecord().ConfirmedBy) == 2 })
 		c.nodes[1].stop()
 		moved.restart()
 		g.appendRecords([]byte("needs the moved node"))
@@ -157,7 +158,7 @@ func TestDamagedMainStoreKeepsSideFiles(t *testing.T) {
 		"corrupt manifest": overwriteFiles("MANIFEST"),
 		"corrupt table":    overwriteFiles(".sst"),
 		"marked as lost": func(n *testNode) {
-			require.NoError(n.cluster.t, n.directory.updateIdentity(func(i *identity) { i.IsLost = true }))
+			require.NoError(n.cluster.t, n.directory.MarkLost())
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -213,19 +214,19 @@ func TestUnusableDirectoryIsRefusedAndUnchanged(t *testing.T) {
 		require.ErrorContains(t, err, "locked by another node")
 		require.ErrorContains(t, n.SetClusterID(testClusterID+1), "belongs to cluster")
 		n.stop()
-		content, err := n.directory.readFile(identityFileName)
+		content, err := n.directory.ReadFile(identity.RecordFileName)
 		require.NoError(t, err)
 
-		require.NoError(t, n.baseFS.Remove("/data/"+identityFileName))
+		require.NoError(t, n.baseFS.Remove("/data/"+identity.RecordFileName))
 		_, err = Open(n.options)
 		require.ErrorContains(t, err, "store.json is missing")
-		n.writeFile(identityFileName, 0, bytes.Replace(content, []byte(`"format_version": 2`), []byte(`"format_version": 9`), 1))
+		n.writeFile(identity.RecordFileName, 0, bytes.Replace(content, []byte(`"format_version": 2`), []byte(`"format_version": 9`), 1))
 		_, err = Open(n.options)
 		require.ErrorContains(t, err, "has format version 9, and this release supports versions 1 to 2")
 		_, err = Fsck(n.baseFS, "/data")
 		require.ErrorContains(t, err, "has format version 9")
 
-		n.writeFile(identityFileName, 0, content)
+		n.writeFile(identity.RecordFileName, 0, content)
 		c.isolateNode(n)
 		n.start()
 		require.Empty(t, n.FormerStoreIDs())
@@ -238,7 +239,7 @@ func TestUnusableDirectoryIsRefusedAndUnchanged(t *testing.T) {
 // A later format may change the other fields of the identity file.
 func TestLaterFormatIsRefusedByItsVersion(t *testing.T) {
 	directory := t.TempDir()
-	require.NoError(t, os.WriteFile(filepath.Join(directory, identityFileName), []byte(`{"store_id": [1, 2], "format_version": 9}`), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, identity.RecordFileName), []byte(`{"store_id": [1, 2], "format_version": 9}`), 0o600))
 	_, err := Open(Config{Directory: directory})
 	require.ErrorContains(t, err, "has format version 9, and this release supports versions 1 to 2")
 }

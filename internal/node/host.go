@@ -41,10 +41,7 @@ func (h workerHost) GetStore(storeID uint64) replica.StoreStatus {
 	}
 	peer := n.transport.GetPeer(storeID)
 	status := replica.StoreStatus{Live: peer.Live, Stalled: peer.Stalled, Draining: peer.Draining, Space: sidestore.SpaceLevel(peer.Space)}
-	if confirming := n.confirmingPeers.Load(); confirming != nil {
-		_, hasConfirmed := confirming.Load(storeID)
-		status.Unconfirmed = !hasConfirmed
-	}
+	status.Unconfirmed = n.isUnconfirmedBy(storeID)
 	return status
 }
 

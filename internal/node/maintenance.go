@@ -1,7 +1,6 @@
 package node
 
 import (
-	"slices"
 	"time"
 
 	"github.com/milvale/sidelog/internal/logstore"
@@ -15,7 +14,6 @@ const stallThreshold = 2 * time.Second
 
 func (n *Node) startMaintenance() {
 	n.runPeriodically(replica.TickInterval, n.newHealthCheck())
-	n.runPeriodically(2*replica.TickInterval, n.newStampSaver())
 	n.runPeriodically(time.Second, n.updatePeers)
 	n.runPeriodically(5*time.Second, n.newCompactor())
 	n.runPeriodically(retentionInterval, newRetentionEnforcer(n).enforceRetention)
@@ -51,41 +49,10 @@ func (n *Node) newHealthCheck() func() error {
 	}
 }
 
-// newStampSaver returns a step that persists the evidence of I7, and reports the main store's size.
-func (n *Node) newStampSaver() func() error {
-	var saved logstore.Stamp
-	stepCount := 0
-	return func() error {
-		if n.store.HasUnsavedWitnesses() {
-			if err := n.writer.Commit(n.ctx, &logstore.Write{}); err != nil {
-				return err
-			}
-		}
-		stamp := n.store.GetStamp()
-		if stepCount++; stamp != saved || stepCount%8 == 0 {
-			n.files.SetMainStoreBytes(n.store.GetDiskUsageBytes())
-		}
-		if stamp == saved {
-			return nil
-		}
-		saved = stamp
-		return n.directory.saveStamp(stamp)
-	}
-}
-
-// updatePeers stops monitoring former peers, and ends the confirmation of a copied directory.
+// updatePeers stops monitoring former peers.
 func (n *Node) updatePeers() error {
 	n.transport.SetPeers(n.listPeers())
-	if n.confirmingPeers.Load() == nil {
-		return nil
-	}
-	confirmed, err := collect(n.ctx, n, (*replica.Set).IsConfirmed)
-	if err != nil || slices.Contains(confirmed, false) {
-		return err
-	}
-	n.config.Logger.Info("the peers have confirmed the copied data directory")
-	n.confirmingPeers.Store(nil)
-	return n.directory.updateIdentity(func(i *identity) { i.IsCopy = false })
+	return nil
 }
 
 // newCompactor returns a step that frees the space of truncated inline records

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"runtime"
 	"sync"
@@ -20,6 +19,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/storage/identity"
 	"github.com/milvale/sidelog/internal/transfer"
 	"github.com/milvale/sidelog/internal/transport"
 	"github.com/milvale/sidelog/internal/wakeup"
@@ -64,7 +64,7 @@ type Node struct {
 	background sync.WaitGroup
 	closeOnce  sync.Once
 
-	directory *directory
+	directory *identity.Directory
 	storeID   uint64
 	files     *sidestore.Store
 	store     *logstore.Store
@@ -79,8 +79,8 @@ type Node struct {
 	revocations revocations
 
 	isDraining, isStopping, isStalled atomic.Bool
-	// confirmingPeers is set while a copied directory awaits confirmation (I7).
-	confirmingPeers atomic.Pointer[sync.Map]
+	// confirmingPeers holds the IDs of the stores that have checked a copied directory (I7). It is nil for an original.
+	confirmingPeers *sync.Map
 	damageSignal    chan struct{}
 
 	uploadCount                  atomic.Int64
@@ -116,44 +116,31 @@ func open(config Config) (*Node, error) {
 }
 
 func (n *Node) openStores() (contents *logstore.Contents, err error) {
-	if n.directory, err = openDirectory(n.config.FS, n.config.Directory); err != nil {
+	if n.directory, err = identity.Open(n.config.FS, n.config.Directory); err != nil {
 		return nil, err
 	}
 	n.files, err = sidestore.Open(sidestore.Config{
-		FS: n.config.FS, Directory: n.config.Directory, MaxDiskBytes: n.config.MaxDiskBytes, Logger: n.config.Logger,
+		FS: n.directory.FS(), Directory: n.config.Directory, MaxDiskBytes: n.config.MaxDiskBytes, Logger: n.config.Logger,
 		OnDamage: func(sidestore.Reference) { wakeup.Notify(n.damageSignal) }, OnFatal: n.fail,
 	})
 	if err != nil {
 		return nil, err
 	}
 	n.store, err = logstore.Open(logstore.Config{
-		FS: n.files.MainStoreFS(), Directory: n.config.Directory, Files: n.files, BootID: newRandomID(),
-		MaxDiskBytes: n.config.MaxDiskBytes, MustExist: n.directory.getIdentity().HasMainStore, Logger: n.config.Logger, OnFatal: n.fail,
+		FS: n.files.MainStoreFS(), Directory: n.config.Directory, Files: n.files, BootID: identity.NewRandomID(),
+		MaxDiskBytes: n.config.MaxDiskBytes, MustExist: n.directory.GetRecord().HasMainStore, Logger: n.config.Logger, OnFatal: n.fail,
 	})
 	if err != nil {
 		return nil, err
 	}
-	if err := n.directory.checkMainStore(n.store); err != nil {
+	if err := n.bindMainStore(); err != nil {
 		return nil, err
-	}
-	identity := n.directory.getIdentity()
-	n.storeID = identity.StoreID
-	if identity.IsCopy {
-		n.config.Logger.Warn("the data directory was copied; each group waits for its peers to confirm that the copy is current")
-		n.confirmingPeers.Store(&sync.Map{})
-	}
-	if len(identity.FormerStoreIDs) > 0 {
-		n.files.RetainOrphans()
 	}
 	if err := errors.Join(n.settings.load(n.store), n.loadRevokedCertificates()); err != nil {
 		return nil, err
 	}
 	n.files.SetMainStoreBytes(n.store.GetDiskUsageBytes())
-	if contents, err = n.store.Recover(); err == nil && identity.IsCopy && len(contents.Replicas) == 0 {
-		// No peer would check it, and it may have forgotten groups that it joined later.
-		return nil, fmt.Errorf("%w: the directory is a copy without replicas", ErrStoreLost)
-	}
-	return contents, err
+	return n.store.Recover()
 }
 
 func (n *Node) start(contents *logstore.Contents) error {
@@ -166,6 +153,7 @@ func (n *Node) start(contents *logstore.Contents) error {
 		GetMinWireVersion: n.GetRequiredVersion,
 	})
 	n.transfer = transfer.New(transfer.Config{Files: n.files, Transport: n.transport, Logger: n.config.Logger, MaxRecordBytes: n.config.MaxRecordBytes})
+	n.checkWitnesses()
 	for groupID, replicaID := range contents.Tombstones {
 		n.getWorker(groupID).set.LoadTombstone(groupID, replicaID)
 	}
@@ -180,6 +168,7 @@ func (n *Node) start(contents *logstore.Contents) error {
 		n.background.Go(func() { w.run(stored[w], loaded.Done) })
 	}
 	loaded.Wait()
+	n.startDirectoryTasks()
 	n.startMaintenance()
 	n.config.Logger.Info("recovery finished", "store_id", fmt.Sprintf("%016x", n.storeID), "replicas", len(contents.Replicas),
 		"side_files", contents.Files.FileCount, "unreferenced_files", contents.Files.OrphanCount,
@@ -189,6 +178,10 @@ func (n *Node) start(contents *logstore.Contents) error {
 
 // fail stops the node. Only the first cause counts.
 func (n *Node) fail(cause error) {
+	// A replaced directory explains any other cause, and no new store may start in it.
+	if n.directory != nil {
+		cause = cmp.Or(n.directory.CheckFiles(), cause)
+	}
 	if errors.Is(cause, logstore.ErrDamaged) {
 		cause = fmt.Errorf("%w: %w", ErrStoreLost, cause)
 	}
@@ -218,7 +211,9 @@ func (n *Node) Close() (err error) {
 			n.transport.Close()
 			n.background.Wait()
 			n.writer.Close()
-			err = n.directory.saveStamp(n.store.GetStamp())
+			if n.directory.Check() == nil {
+				err = n.directory.SaveStamp(n.store.GetStamp())
+			}
 		}
 		n.storeMutex.Lock()
 		defer n.storeMutex.Unlock()
@@ -229,7 +224,10 @@ func (n *Node) Close() (err error) {
 			err = errors.Join(err, n.files.Close())
 		}
 		if n.directory != nil {
-			err = errors.Join(err, n.directory.close(errors.Is(n.Err(), ErrStoreLost)))
+			if errors.Is(n.Err(), ErrStoreLost) {
+				err = errors.Join(err, n.directory.MarkLost())
+			}
+			err = errors.Join(err, n.directory.Close())
 		}
 	})
 	return err
@@ -263,6 +261,3 @@ func (n *Node) bindContext(ctx context.Context) (context.Context, context.Cancel
 func (n *Node) newStoppedError(newError func(api.Code, string, ...any) *api.Error) *api.Error {
 	return newError(api.Code_CODE_UNAVAILABLE, "node %s has stopped: %v", n.config.Address, context.Cause(n.ctx))
 }
-
-// newRandomID returns a random ID that is neither 0 nor unknownStoreID.
-func newRandomID() uint64 { return rand.Uint64() | 2 }

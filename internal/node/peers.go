@@ -56,8 +56,8 @@ func (h peerHandler) CheckOwnStamp(peer uint64, witnessed transport.Stamp) error
 	if h.ctx.Err() != nil {
 		return fmt.Errorf("the store has stopped: %w", context.Cause(h.ctx))
 	}
-	if confirming := h.confirmingPeers.Load(); confirming != nil {
-		confirming.Store(peer, true)
+	if h.confirmingPeers != nil {
+		h.confirmingPeers.Store(peer, true)
 	}
 	return nil
 }

@@ -20,7 +20,7 @@ func (n *testNode) hasIntactSideFile(data []byte) bool {
 	if len(names) != 1 {
 		return false
 	}
-	content, err := n.directory.readFile("side/" + names[0])
+	content, err := n.directory.ReadFile("side/" + names[0])
 	return err == nil && bytes.Equal(content, data)
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/logstore"
+	"github.com/milvale/sidelog/internal/storage/identity"
 )
 
 const (
@@ -105,12 +106,12 @@ func (n *Node) SetDefaultRetention(retention *api.Retention) error {
 func (n *Node) StoreID() uint64 { return n.storeID }
 
 // ClusterID returns the ID of the store's cluster, or 0 before it has joined one.
-func (n *Node) ClusterID() uint64 { return n.directory.clusterID.Load() }
+func (n *Node) ClusterID() uint64 { return n.directory.GetRecord().ClusterID }
 
 // SetClusterID binds the data directory to a cluster for good.
 func (n *Node) SetClusterID(clusterID uint64) error {
 	if n.ClusterID() == 0 {
-		if err := n.directory.updateIdentity(func(i *identity) { i.ClusterID = cmp.Or(i.ClusterID, clusterID) }); err != nil {
+		if err := n.directory.UpdateRecord(func(i *identity.Record) { i.ClusterID = cmp.Or(i.ClusterID, clusterID) }); err != nil {
 			return err
 		}
 	}
@@ -121,7 +122,7 @@ func (n *Node) SetClusterID(clusterID uint64) error {
 }
 
 // FormerStoreIDs returns the lost stores whose files the data directory still keeps.
-func (n *Node) FormerStoreIDs() []uint64 { return n.directory.getIdentity().FormerStoreIDs }
+func (n *Node) FormerStoreIDs() []uint64 { return n.directory.GetRecord().FormerStoreIDs }
 
 // DiscardFormerStore deletes a lost store's side files, except those of
 // keepGroupIDs. Without any such group it deletes the store altogether.
@@ -133,10 +134,10 @@ func (n *Node) DiscardFormerStore(storeID uint64, keepGroupIDs []uint64) error {
 	if len(keepGroupIDs) > 0 {
 		return nil
 	}
-	if err := n.config.FS.RemoveAll(n.directory.join(formatLostName(storeID))); err != nil {
+	if err := n.directory.RemoveLostMainStore(storeID); err != nil {
 		return err
 	}
-	return n.directory.updateIdentity(func(i *identity) {
+	return n.directory.UpdateRecord(func(i *identity.Record) {
 		i.FormerStoreIDs = slices.DeleteFunc(slices.Clone(i.FormerStoreIDs), func(id uint64) bool { return id == storeID })
 	})
 }

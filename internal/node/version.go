@@ -3,13 +3,16 @@ package node
 import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/storage/identity"
 )
 
 // GetClusterVersion returns the active cluster version, as far as this node knows it. It never falls.
-func (n *Node) GetClusterVersion() uint32 { return n.directory.clusterVersion.Load() }
+func (n *Node) GetClusterVersion() uint32 {
+	return max(n.directory.GetRecord().ClusterVersion, pb.ClusterVersion1)
+}
 
 // GetRequiredVersion returns the cluster version that a binary needs to open this store or to be its peer.
-func (n *Node) GetRequiredVersion() uint32 { return n.directory.formatVersion.Load() }
+func (n *Node) GetRequiredVersion() uint32 { return n.directory.GetRecord().FormatVersion }
 
 // RequireClusterVersion refuses a request for feature until version is active.
 func (n *Node) RequireClusterVersion(version uint32, feature string) error {
@@ -30,7 +33,7 @@ func (n *Node) RaiseClusterVersion(required, active uint32) error {
 	if required <= n.GetRequiredVersion() && active <= n.GetClusterVersion() {
 		return nil
 	}
-	err := n.directory.updateIdentity(func(i *identity) {
+	err := n.directory.UpdateRecord(func(i *identity.Record) {
 		i.FormatVersion, i.ClusterVersion = max(i.FormatVersion, required), max(i.ClusterVersion, active)
 	})
 	if err == nil {

@@ -20,23 +20,35 @@ type ballast struct {
 	fs     vfs.FS
 	path   string
 	logger *slog.Logger
-	// token guards exists. It is a channel because it is held across I/O.
-	token  chan struct{}
-	exists bool
+	// token orders creations and removals. It is a channel because it is held across I/O.
+	token chan struct{}
 }
 
 func newBallast(fs vfs.FS, directory string, logger *slog.Logger) ballast {
-	b := ballast{fs: fs, path: fs.PathJoin(directory, ballastFileName), logger: logger, token: make(chan struct{}, 1)}
-	info, err := fs.Stat(b.path)
-	b.exists = err == nil && info.Size() > 0
-	return b
+	return ballast{fs: fs, path: fs.PathJoin(directory, ballastFileName), logger: logger, token: make(chan struct{}, 1)}
+}
+
+// RetryWithBallast repeats operation once if it hit a full disk and removing the ballast
+// of the data directory freed space. It needs no open Store.
+func RetryWithBallast(fs vfs.FS, directory string, operation func() error) error {
+	err := operation()
+	if isDiskFull(err) && fs.Remove(fs.PathJoin(directory, ballastFileName)) == nil {
+		return operation()
+	}
+	return err
+}
+
+// exists asks the file system each time, because an operator may delete the file.
+func (b *ballast) exists() bool {
+	info, err := b.fs.Stat(b.path)
+	return err == nil && info.Size() > 0
 }
 
 // createFile does nothing if the file exists. After a failure the next poll calls it again.
 func (b *ballast) createFile(sizeBytes int64) {
 	b.token <- struct{}{}
 	defer func() { <-b.token }()
-	if b.exists {
+	if b.exists() {
 		return
 	}
 	file, err := b.fs.Create(b.path, vfs.WriteCategoryUnspecified)
@@ -46,7 +58,7 @@ func (b *ballast) createFile(sizeBytes int64) {
 		}
 		err = errors.Join(err, file.Close())
 	}
-	if b.exists = err == nil; !b.exists {
+	if err != nil {
 		b.logger.Debug("cannot create the ballast file", "path", b.path, "error", err)
 	}
 }
@@ -55,12 +67,9 @@ func (b *ballast) createFile(sizeBytes int64) {
 func (b *ballast) removeFile() bool {
 	b.token <- struct{}{}
 	defer func() { <-b.token }()
-	if !b.exists {
+	if !b.exists() || b.fs.Remove(b.path) != nil {
 		return false
 	}
-	err := b.fs.Remove(b.path)
-	if b.exists = err != nil && !isMissing(err); err == nil {
-		b.logger.Warn("the file system is full; removed the ballast file", "path", b.path)
-	}
-	return err == nil
+	b.logger.Warn("the file system is full; removed the ballast file", "path", b.path)
+	return true
 }

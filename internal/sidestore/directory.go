@@ -8,25 +8,25 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// createDirectory creates and opens path. It syncs the parent, which an earlier
-// process may have left unsynced, and every ancestor that gained an entry.
-func createDirectory(fileSystem vfs.FS, path string) (vfs.File, error) {
-	var ancestors []string
-	for child := path; ; {
-		parent := fileSystem.PathDir(child)
-		ancestors = append(ancestors, parent)
-		if _, err := fileSystem.Stat(parent); parent == child || !errors.Is(err, fs.ErrNotExist) {
-			break
-		}
-		child = parent
+// CreateDirectory creates path and its missing parents durably.
+func CreateDirectory(fileSystem vfs.FS, path string, permissions fs.FileMode) error {
+	parent := fileSystem.PathDir(path)
+	if _, err := fileSystem.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
+		return err
 	}
-	if err := fileSystem.MkdirAll(path, 0o700); err != nil {
+	if err := CreateDirectory(fileSystem, parent, permissions); err != nil {
+		return err
+	}
+	if err := fileSystem.MkdirAll(path, permissions); err != nil {
+		return err
+	}
+	return SyncDirectory(fileSystem, parent)
+}
+
+// openDirectory creates and opens path. It always syncs the parent, which an earlier process may have left unsynced.
+func openDirectory(fileSystem vfs.FS, path string) (vfs.File, error) {
+	if err := errors.Join(CreateDirectory(fileSystem, path, 0o700), SyncDirectory(fileSystem, fileSystem.PathDir(path))); err != nil {
 		return nil, err
-	}
-	for _, ancestor := range ancestors {
-		if err := SyncDirectory(fileSystem, ancestor); err != nil {
-			return nil, err
-		}
 	}
 	return fileSystem.OpenDir(path)
 }

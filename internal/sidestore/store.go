@@ -127,7 +127,7 @@ func Open(config Config) (*Store, error) {
 		s.logger = slog.New(slog.DiscardHandler)
 	}
 	var err error
-	if s.directory, err = createDirectory(s.fs, s.directoryPath); err != nil {
+	if s.directory, err = openDirectory(s.fs, s.directoryPath); err != nil {
 		return nil, fmt.Errorf("create side directory %s: %w", s.directoryPath, err)
 	}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())

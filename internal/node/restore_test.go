@@ -1,0 +1,309 @@
+package node
+
+import (
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/placement/catalog"
+)
+
+// runScript runs a shell script with the node's directory in $DIR and a path for a copy in $COPY.
+func (n *testNode) runScript(script string) {
+	t := n.cluster.t
+	t.Helper()
+	if _, err := exec.LookPath("rsync"); err != nil && strings.Contains(script, "rsync") {
+		t.Skip("rsync is not installed")
+	}
+	command := exec.Command("sh", "-ec", script)
+	command.Env = append(os.Environ(), "DIR="+n.options.Directory, "COPY="+n.options.Directory+".copy")
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s: %s", script, output)
+}
+
+// copyScript leaves out the ballast, which only takes time. It backdates the copy,
+// because rsync skips a file of the same size that was modified in the same second.
+const copyScript = `rm -f $DIR/ballast; cp -a $DIR $COPY; find $COPY -exec touch -t 202001010000 {} +`
+
+// The scripts overwrite in place, so that no inode of an existing file or directory changes.
+const (
+	overwriteScript = `cp -a $COPY/. $DIR`
+	deleteScript    = `cd $DIR; find . -type f | while read name; do [ -e $COPY/$name ] || rm $name; done; `
+)
+
+func (g testGroup) requireNoLeader(nodes ...*testNode) {
+	g.t.Helper()
+	time.Sleep(15 * time.Second)
+	for _, n := range nodes {
+		status, err := g.getStatus(n, api.Consistency_CONSISTENCY_LEADER)
+		require.Error(g.t, err, "a leader without the record reported %v", status)
+	}
+}
+
+func TestRestoreInPlaceCannotEraseAcknowledgedRecord(t *testing.T) {
+	for name, script := range map[string]string{
+		"rsync":                 `rsync -a --delete $COPY/ $DIR/`,
+		"rsync in place":        `rsync -a --inplace --delete $COPY/ $DIR/`,
+		"rsync by checksum":     `rsync -rc --inplace --delete $COPY/ $DIR/`,
+		"delete and overwrite":  deleteScript + overwriteScript,
+		"empty and extract":     `find $DIR -type f -delete; tar -C $COPY -c . | tar -C $DIR -x`,
+		"all but the marker":    `rm $COPY/stamp*; ` + deleteScript + overwriteScript,
+		"main store only":       `rm $DIR/db/*; cp -a $COPY/db/. $DIR/db`,
+		"main store and record": `rm $DIR/db/*; cp -a $COPY/db/. $DIR/db; cp $COPY/store.json $DIR`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runCluster(t, func(t *testing.T, c *testCluster) {
+				g := c.createGroup()
+				holder, lagging, restored := c.nodes[0], c.nodes[1], c.nodes[2]
+				lagging.stop()
+				restored.stop()
+				restored.runScript(copyScript)
+				restored.start()
+				g.moveLeader(holder)
+				g.appendRecords([]byte("acknowledged"))
+				c.stopNodes()
+
+				restored.runScript(script)
+				restored.start()
+				lagging.start()
+				g.requireNoLeader(lagging, restored)
+				holder.start()
+				g.requireRecords(lagging, 0, []byte("acknowledged"))
+			}, withRealDirectory)
+		})
+	}
+}
+
+// No start and no periodic task lies between the copy and the crash.
+func TestRestoreOfCopyOfIdleNodeIsDetectedAfterOneWrite(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g := c.createGroup()
+		holder, lagging, restored := c.nodes[0], c.nodes[1], c.nodes[2]
+		lagging.stop()
+		time.Sleep(time.Second)
+		restored.runScript(copyScript)
+		g.appendRecords([]byte("acknowledged"))
+		require.NoError(t, restored.faults.PowerLoss())
+		holder.stop()
+		_ = restored.Close() // It has lost power.
+		restored.stop()
+
+		restored.runScript(deleteScript + overwriteScript)
+		restored.start()
+		lagging.start()
+		g.requireNoLeader(lagging, restored)
+	}, withRealDirectory)
+}
+
+// These restores leave the current main store, which the peers then confirm.
+func TestPartialRestoreIsDetectedAndLosesNothing(t *testing.T) {
+	for name, test := range map[string]struct {
+		script string
+		isCopy bool
+	}{
+		"overwrite":       {overwriteScript, true},
+		"record only":     {`cp $COPY/store.json $DIR`, true},
+		"side files only": {`rm $DIR/side/*; cp -a $COPY/side/. $DIR/side`, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runCluster(t, func(t *testing.T, c *testCluster) {
+				g, data := createGroupWithPayload(c)
+				restored, later := c.nodes[2], generateData(2, payloadBytes)
+				restored.stop()
+				restored.runScript(copyScript)
+				restored.start()
+				require.NoError(t, restored.DiscardFormerStore(9, nil)) // Updates the record.
+				g.appendRecords(later)
+				g.requireRecords(restored, 2, later)
+				restored.stop()
+				restored.runScript(test.script)
+				restored.start()
+				require.Equal(t, test.isCopy, restored.directory.GetRecord().IsCopy)
+				g.requireRecords(restored, 0, data, []byte("after"), later)
+				waitUntil(t, "the side file is back", func() bool { return len(restored.listSideFiles()) == 2 })
+			}, withRealDirectory)
+		})
+	}
+}
+
+func TestCrashesAndAttributeChangesNeedNoConfirmation(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, n := c.createGroup(), c.nodes[2]
+		storeID := n.StoreID()
+		c.nodes[1].stop()
+		for range 6 {
+			for range 3 {
+				g.appendRecords([]byte("needs the node"))
+				time.Sleep(250 * time.Millisecond)
+			}
+			require.NoError(t, n.faults.PowerLoss())
+			_ = n.Close() // It has lost power.
+			n.stop()
+			n.runScript(`chmod -R g+w $DIR; chown -R $(id -u) $DIR; find $DIR -exec touch {} +; mv $DIR $COPY; mv $COPY $DIR`)
+			n.start()
+			require.Equal(t, storeID, n.StoreID())
+			require.False(t, n.directory.GetRecord().IsCopy)
+		}
+	}, withRealDirectory)
+}
+
+func TestClusterOfCopiesConfirmsItself(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, data := createGroupWithPayload(c)
+		c.stopNodes()
+		for _, n := range c.nodes {
+			n.runScript(copyScript + `; find $DIR -type f -delete; ` + overwriteScript)
+		}
+		c.startNodes()
+		g.appendRecords([]byte("new"))
+		g.requireRecordsOnAll(0, data, []byte("after"), []byte("new"))
+		for _, n := range c.nodes {
+			require.True(t, n.directory.GetRecord().IsCopy)
+			require.Empty(t, n.FormerStoreIDs())
+		}
+	}, withRealDirectory)
+}
+
+// Every voter that the copy knows has missed its later writes, which went to a group that it lacks.
+func TestCopyNeedsConfirmationForAGroupThatItLearnsOfLater(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		holder, lagging, restored := c.nodes[0], c.nodes[1], c.nodes[2]
+		known := []*pb.Descriptor{catalog.NewDescriptor(2, "known", []uint64{lagging.StoreID(), restored.StoreID()})}
+		later := []*pb.Descriptor{catalog.NewDescriptor(3, "later", []uint64{holder.StoreID(), lagging.StoreID(), restored.StoreID()})}
+		createReplicas := func(descriptors []*pb.Descriptor, nodes ...*testNode) {
+			for _, n := range nodes {
+				require.NoError(t, n.CreateReplicas(t.Context(), descriptors))
+			}
+		}
+		createReplicas(known, lagging, restored)
+		lagging.stop()
+		restored.stop()
+		oldCopy := restored.copyDirectory()
+		restored.start()
+		createReplicas(later, holder, restored)
+		g := testGroup{c, 3}
+		g.appendRecords([]byte("acknowledged"))
+		c.stopNodes()
+
+		restored.options.Directory = oldCopy
+		restored.start()
+		lagging.start()
+		testGroup{c, 2}.getLeader()
+		time.Sleep(5 * time.Second)
+		restored.restart()
+		createReplicas(later, lagging, restored)
+		g.requireNoLeader(lagging, restored)
+	}, withRealDirectory)
+}
+
+// The peer that saw the later writes shares no group with the image, and does not dial it.
+func TestRolledBackImageAsksEveryKnownStoreBeforeItVotes(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		holder, rolledBack := c.nodes[0], c.nodes[2]
+		time.Sleep(time.Second)
+		image, formerID := rolledBack.takeCrashImage(1), rolledBack.StoreID()
+		c.createGroup().appendRecords([]byte("acknowledged"))
+		c.nodes[1].stop()
+		rolledBack.stop()
+		require.NoError(t, holder.RemoveReplica(t.Context(), 2, 1))
+		time.Sleep(5 * time.Second)
+		rolledBack.baseFS = image
+		rolledBack.start()
+		require.Equal(t, []uint64{formerID}, rolledBack.FormerStoreIDs())
+	})
+}
+
+func TestNodeStopsWhenItsDirectoryIsReplaced(t *testing.T) {
+	for name, test := range map[string]struct {
+		script string
+		// affectsWAL means that not even the next append may be acknowledged.
+		affectsWAL bool
+	}{
+		"deleted":                 {`rm -r $DIR`, true},
+		"renamed":                 {`mv $DIR $COPY`, true},
+		"replaced":                {`mv $DIR $COPY; cp -a $COPY $DIR`, true},
+		"main store deleted":      {`rm -r $DIR/db`, true},
+		"main store replaced":     {`mv $DIR/db $COPY; cp -a $COPY $DIR/db`, true},
+		"WAL deleted":             {`rm $DIR/db/*.log`, true},
+		"manifest deleted":        {`rm $DIR/db/MANIFEST*`, false},
+		"table deleted":           {`rm $DIR/db/*.sst`, false},
+		"side directory deleted":  {`rm -r $DIR/side`, false},
+		"side directory replaced": {`mv $DIR/side $COPY; mkdir $DIR/side`, false},
+		"record deleted":          {`rm $DIR/store.json`, false},
+		"restored":                {`cp -a $COPY.old/stamp* $DIR`, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runCluster(t, func(t *testing.T, c *testCluster) {
+				g, n := c.createGroup(), c.nodes[2]
+				require.NoError(t, n.store.Compact(t.Context()))
+				time.Sleep(time.Second)
+				n.runScript(`mkdir $COPY.old; cp -a $DIR/stamp* $COPY.old`)
+				c.nodes[1].stop()
+				g.appendRecords([]byte("first"))
+				n.runScript(test.script)
+				filesBefore := listTree(t, filepath.Dir(n.options.Directory))
+				if test.affectsWAL {
+					_, err := g.tryAppend([]byte("second"), nil)
+					require.Error(t, err)
+				}
+				waitUntil(t, "the node has stopped", func() bool { return n.Err() != nil })
+				require.ErrorContains(t, n.Err(), "no longer the one that the node opened")
+				require.NotErrorIs(t, n.Err(), ErrStoreLost)
+				_ = n.Close() // The main store fails to close.
+				if test.affectsWAL {
+					require.Equal(t, filesBefore, listTree(t, filepath.Dir(n.options.Directory)))
+				}
+			}, withRealDirectory)
+		})
+	}
+}
+
+func listTree(t *testing.T, root string) (paths []string) {
+	require.NoError(t, filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error {
+		paths = append(paths, path)
+		return err
+	}))
+	return paths
+}
+
+func TestImportIsNotAcknowledgedThroughReplacedSideDirectory(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g := c.createGroup()
+		c.nodes[1].stop()
+		c.nodes[2].runScript(`mv $DIR/side $COPY; mkdir $DIR/side`)
+		_, err := g.tryAppend(generateData(1, payloadBytes), nil)
+		require.Error(t, err)
+	}, withRealDirectory)
+}
+
+func TestLinkedSubdirectoryIsRefusedAndUnchanged(t *testing.T) {
+	for _, name := range []string{"db", "side"} {
+		directory, volume := t.TempDir(), t.TempDir()
+		link := filepath.Join(directory, name)
+		require.NoError(t, os.Symlink(volume, link))
+		n, err := Open(Config{Directory: directory})
+		if err == nil {
+			defer n.Close()
+		}
+		require.ErrorContains(t, err, link+" is a symbolic link or a mount point")
+		target, err := os.Readlink(link)
+		require.NoError(t, err)
+		require.Equal(t, volume, target)
+	}
+	link := filepath.Join(t.TempDir(), "data")
+	require.NoError(t, os.Symlink(t.TempDir(), link))
+	n, err := Open(Config{Directory: link})
+	require.NoError(t, err, "the data directory itself may be a link")
+	require.NoError(t, n.Close())
+}

@@ -1,0 +1,261 @@
+// Package identity owns a node's data directory, and establishes which store it holds (I7, I11).
+//
+//	record.go  store.json, which names the store and its cluster
+//	marker.go  detects at a start that files were copied or restored
+//	guard.go   detects that the directory of a running node was deleted or replaced
+package identity
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/milvale/sidelog/internal/logstore"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/sidestore"
+)
+
+const (
+	lockFileName = "LOCK"
+	// storeIDValueName is the main store's own copy of its store ID.
+	storeIDValueName = "store_id"
+	// unknownStoreID stands for a former store of which only side files are left.
+	unknownStoreID = 1
+)
+
+// Directory is a locked data directory.
+type Directory struct {
+	// fs is guard once Open has returned.
+	fs     vfs.FS
+	guard  *guardFS
+	path   string
+	lock   io.Closer
+	marker marker
+
+	// updateMutex orders the updates of record. Readers do not wait for it.
+	updateMutex sync.Mutex
+	record      atomic.Pointer[Record]
+}
+
+// NewRandomID returns a random store or boot ID that is neither 0 nor unknownStoreID.
+func NewRandomID() uint64 { return rand.Uint64() | 2 }
+
+// Open creates the directory if necessary, locks it, and sets a lost store aside.
+func Open(fileSystem vfs.FS, path string) (*Directory, error) {
+	if err := sidestore.CreateDirectory(fileSystem, path, 0o750); err != nil {
+		return nil, fmt.Errorf("create data directory %s: %w", path, err)
+	}
+	d, err := lockDirectory(fileSystem, path)
+	if err != nil {
+		return nil, err
+	}
+	if err = d.checkLayout(); err == nil {
+		err = d.prepareStore()
+	}
+	if err == nil {
+		err = d.startGuard()
+	}
+	if err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
+	return d, nil
+}
+
+// OpenUnchanged locks an existing directory for inspection.
+func OpenUnchanged(fileSystem vfs.FS, path string) (*Directory, error) {
+	if _, err := fileSystem.Stat(fileSystem.PathJoin(path, RecordFileName)); err != nil {
+		return nil, fmt.Errorf("%s is not a sidelog data directory: %w", path, err)
+	}
+	d, err := lockDirectory(fileSystem, path)
+	if err != nil {
+		return nil, err
+	}
+	if err := d.loadRecord(); err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
+	return d, nil
+}
+
+func lockDirectory(fileSystem vfs.FS, path string) (*Directory, error) {
+	lockPath := fileSystem.PathJoin(path, lockFileName)
+	lock, err := fileSystem.Lock(lockPath)
+	if errors.Is(err, syscall.EAGAIN) {
+		return nil, fmt.Errorf("%s is locked by another node or by fsck", lockPath)
+	} else if err != nil {
+		return nil, fmt.Errorf("take the directory's lock: %w", err)
+	}
+	return &Directory{fs: fileSystem, path: path, lock: lock, marker: marker{token: make(chan struct{}, 1)}}, nil
+}
+
+// Close releases the directory's lock.
+func (d *Directory) Close() error { return d.lock.Close() }
+
+// FS returns the file system through which the stores must access the directory.
+func (d *Directory) FS() vfs.FS { return d.fs }
+
+// Join returns the path of an entry below the directory.
+func (d *Directory) Join(names ...string) string {
+	return d.fs.PathJoin(append([]string{d.path}, names...)...)
+}
+
+func (d *Directory) hasFiles(name string) bool {
+	names, _ := d.fs.List(d.Join(name))
+	return len(names) > 0
+}
+
+// ReadFile returns the content of a file below the directory.
+func (d *Directory) ReadFile(name string) ([]byte, error) {
+	file, err := d.fs.Open(d.Join(name))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(file)
+}
+
+// checkLayout requires one volume. The space levels, the ballast and the marker describe
+// only the directory's own, and a volume that is not mounted would look like lost data.
+func (d *Directory) checkLayout() error {
+	if isInMemory(d.fs) {
+		return nil
+	}
+	for _, name := range []string{logstore.DirectoryName, sidestore.DirectoryName} {
+		isSeparate, err := isLinkOrMountPoint(d.Join(name), d.path)
+		if isSeparate {
+			return fmt.Errorf("%s is a symbolic link or a mount point, and a store must be on one volume: "+
+				"move its files into a plain directory of that name, or move the whole data directory to that volume", d.Join(name))
+		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+// prepareStore decides whether the directory holds a store, or is to hold a new one.
+func (d *Directory) prepareStore() error {
+	err := d.loadRecord()
+	if errors.Is(err, fs.ErrNotExist) {
+		if d.hasFiles(logstore.DirectoryName) {
+			return fmt.Errorf("%s is missing beside %s/: restore it, or empty the directory to rejoin as a new store", RecordFileName, logstore.DirectoryName)
+		}
+		d.record.Store(&Record{FormatVersion: pb.ClusterVersion1, StoreID: unknownStoreID, IsLost: d.hasFiles(sidestore.DirectoryName)})
+	} else if err != nil {
+		return err
+	}
+	former := d.GetRecord()
+	if former.HasMainStore && !former.IsLost {
+		return nil
+	}
+	markers, err := d.listMarkers()
+	if err != nil {
+		return err
+	}
+	formerIDs := slices.Clone(former.FormerStoreIDs)
+	// A marker is created only after HasMainStore is durable. Beside a record without it, that record was restored.
+	if !former.IsLost && len(markers) > 0 && d.hasFiles(logstore.DirectoryName) {
+		if err := d.MarkLost(); err != nil {
+			return err
+		}
+	}
+	if d.GetRecord().IsLost {
+		if err := d.setMainStoreAside(former.StoreID); err != nil {
+			return err
+		}
+		// After a restore of the record, only the marker names the store whose files these are.
+		formerIDs = append(formerIDs, former.StoreID)
+		for _, name := range markers {
+			formerIDs = append(formerIDs, cmp.Or(parseMarkerName(name).storeID, former.StoreID))
+		}
+		slices.Sort(formerIDs)
+		formerIDs = slices.Compact(formerIDs)
+	}
+	// What remains of the main store is an interrupted creation, which acknowledged nothing.
+	if err := errors.Join(d.fs.RemoveAll(d.Join(logstore.DirectoryName)), d.removeMarkers(""), sidestore.SyncDirectory(d.fs, d.path)); err != nil {
+		return err
+	}
+	return d.UpdateRecord(func(r *Record) {
+		*r = Record{
+			FormatVersion: r.FormatVersion, ClusterVersion: r.ClusterVersion, ClusterID: r.ClusterID, Revision: r.Revision,
+			StoreID: NewRandomID(), FormerStoreIDs: formerIDs,
+		}
+	})
+}
+
+// MarkLost makes the next Open replace the store with an empty one.
+func (d *Directory) MarkLost() error { return d.UpdateRecord(func(r *Record) { r.IsLost = true }) }
+
+// setMainStoreAside overwrites nothing: a restore can bring back a store that was set aside before.
+func (d *Directory) setMainStoreAside(storeID uint64) error {
+	target := d.getLostPath(storeID)
+	if _, err := d.fs.Stat(target); err == nil {
+		target = d.fs.PathJoin(target, fmt.Sprintf("%s-%016x", logstore.DirectoryName, NewRandomID()))
+	}
+	if err := d.fs.Rename(d.Join(logstore.DirectoryName), target); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+func (d *Directory) getLostPath(storeID uint64) string {
+	return d.Join(fmt.Sprintf("lost-%016x", storeID))
+}
+
+// RemoveLostMainStore frees the space of a former store's main store.
+func (d *Directory) RemoveLostMainStore(storeID uint64) error {
+	return d.fs.RemoveAll(d.getLostPath(storeID))
+}
+
+// BindMainStore binds a new main store to the directory, or checks that an existing one is
+// the same and has not gone backwards (I7). It reports whether it found a new copy.
+func (d *Directory) BindMainStore(store *logstore.Store) (isNewCopy bool, err error) {
+	record, origin := d.GetRecord(), d.readOrigin(logstore.DirectoryName)
+	storeID := binary.BigEndian.AppendUint64(nil, record.StoreID)
+	if record.HasMainStore {
+		if stored, err := store.GetValue(storeIDValueName); err != nil {
+			return false, err
+		} else if !slices.Equal(stored, storeID) {
+			return false, fmt.Errorf("%w: it has store ID %x, expected %x", logstore.ErrDamaged, stored, storeID)
+		}
+		if isNewCopy, err = d.CheckMarkers(store); err != nil {
+			return false, err
+		}
+		isNewCopy = isNewCopy || origin != record.Origin
+	} else {
+		write := &logstore.Write{}
+		write.SetValue(storeIDValueName, storeID)
+		if err := errors.Join(store.Commit(write), sidestore.SyncDirectory(d.fs, d.path)); err != nil {
+			return false, err
+		}
+	}
+	// The verdict is durable before createMarker erases its evidence.
+	if !record.HasMainStore || isNewCopy {
+		err := d.UpdateRecord(func(r *Record) { r.HasMainStore, r.Origin, r.IsCopy, r.ConfirmedBy = true, origin, isNewCopy, nil })
+		if err != nil {
+			return false, err
+		}
+	}
+	return isNewCopy, d.createMarker(store)
+}
+
+// readOrigin returns the inode number and birth time of an entry, or "" if it has none.
+func (d *Directory) readOrigin(name string) string {
+	if isInMemory(d.fs) {
+		return ""
+	}
+	return readOrigin(d.Join(name))
+}
+
+func isInMemory(fileSystem vfs.FS) bool {
+	_, ok := vfs.Root(fileSystem).(*vfs.MemFS)
+	return ok
+}

@@ -1,0 +1,47 @@
+package identity
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"syscall"
+)
+
+func readStatus(stat func(string) (fs.FileInfo, error), path string) (*syscall.Stat_t, error) {
+	info, err := stat(path)
+	if err != nil {
+		return &syscall.Stat_t{}, err
+	}
+	return info.Sys().(*syscall.Stat_t), nil
+}
+
+func readFileID(path string) (fileID, error) {
+	status, err := readStatus(os.Stat, path)
+	return fileID{device: uint64(status.Dev), inode: status.Ino}, err
+}
+
+// readOrigin returns a path's inode number and birth time, or "" after an error.
+func readOrigin(path string) string {
+	status, err := readStatus(os.Stat, path)
+	if err != nil {
+		return ""
+	}
+	return fmt.Sprintf("%d@%d.%09d", status.Ino, status.Birthtimespec.Sec, status.Birthtimespec.Nsec)
+}
+
+// readGeneration is not needed, since APFS never reuses an inode number.
+func readGeneration(string) string { return "" }
+
+func hasChangedSinceWrite(path string) bool {
+	status, err := readStatus(os.Stat, path)
+	return err == nil && status.Ctimespec != status.Mtimespec
+}
+
+func isLinkOrMountPoint(path, parent string) (bool, error) {
+	status, err := readStatus(os.Lstat, path)
+	if err != nil {
+		return false, err
+	}
+	parentID, err := readFileID(parent)
+	return err == nil && (status.Mode&syscall.S_IFMT == syscall.S_IFLNK || uint64(status.Dev) != parentID.device), err
+}

@@ -1,0 +1,61 @@
+package identity
+
+import (
+	"fmt"
+	"io/fs"
+
+	"golang.org/x/sys/unix"
+)
+
+func callStatx(path string, flags, mask int) (status unix.Statx_t, err error) {
+	for err = unix.EINTR; err == unix.EINTR; { //nolint:errorlint // A system call returns a bare errno.
+		err = unix.Statx(unix.AT_FDCWD, path, flags, mask, &status)
+	}
+	if err != nil {
+		return status, &fs.PathError{Op: "statx", Path: path, Err: err}
+	}
+	return status, nil
+}
+
+// readFileID asks for no timestamp: after such a query, Linux updates the inode on the next write.
+func readFileID(path string) (fileID, error) {
+	status, err := callStatx(path, 0, unix.STATX_INO)
+	return fileID{device: unix.Mkdev(status.Dev_major, status.Dev_minor), inode: status.Ino}, err
+}
+
+// readOrigin returns a path's inode number and birth time, or "" after an error.
+func readOrigin(path string) string {
+	status, err := callStatx(path, 0, unix.STATX_INO|unix.STATX_BTIME)
+	if err != nil {
+		return ""
+	}
+	return fmt.Sprintf("%d@%d.%09d", status.Ino, status.Btime.Sec, status.Btime.Nsec)
+}
+
+// readGeneration tells a reused inode number from the original on a file system
+// without birth times. A file handle includes the inode's generation number.
+func readGeneration(path string) string {
+	if status, err := callStatx(path, 0, unix.STATX_BTIME); err != nil || status.Mask&unix.STATX_BTIME != 0 {
+		return ""
+	}
+	handle, _, err := unix.NameToHandleAt(unix.AT_FDCWD, path, 0)
+	if err != nil {
+		return ""
+	}
+	return string(handle.Bytes())
+}
+
+func hasChangedSinceWrite(path string) bool {
+	status, err := callStatx(path, 0, unix.STATX_CTIME|unix.STATX_MTIME)
+	return err == nil && status.Ctime != status.Mtime
+}
+
+func isLinkOrMountPoint(path, parent string) (bool, error) {
+	status, err := callStatx(path, unix.AT_SYMLINK_NOFOLLOW, unix.STATX_TYPE)
+	if err != nil {
+		return false, err
+	}
+	parentID, err := readFileID(parent)
+	return err == nil && (status.Mode&unix.S_IFMT == unix.S_IFLNK || status.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0 ||
+		unix.Mkdev(status.Dev_major, status.Dev_minor) != parentID.device), err
+}

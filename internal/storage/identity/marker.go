@@ -1,0 +1,225 @@
+package identity
+
+// The marker is an empty file whose name holds its own inode and birth time and a
+// recent stamp of the main store. It is renamed as the store advances, so an
+// older copy of the directory has it under a name that no longer exists.
+//
+//   - A restore that includes the marker must create that name, even if it writes
+//     other files in place. The new file has another birth time, which no tool can set.
+//   - A restore that leaves the current marker puts the main store behind its stamp.
+//     That also exposes a WAL that lost synced writes, which Pebble takes for a torn tail.
+//
+// The renames are not synced. They are atomic and keep the inode, so after a power
+// loss every name that is left is authentic and not ahead of the main store. A change
+// time would not do: chown and chmod alter it, and a crash can lose its last value.
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
+
+	"github.com/milvale/sidelog/internal/logstore"
+	"github.com/milvale/sidelog/internal/sidestore"
+)
+
+const (
+	// MarkerPrefix starts the marker's name.
+	MarkerPrefix = "stamp-"
+	markerFormat = MarkerPrefix + "%x-%x-%d-%x-%d-%d"
+	// markerValueName is set in a main store whose directory has had a marker.
+	markerValueName = "has_marker"
+	// stampFileName is the predecessor of the marker, which binaries of cluster version 1 write.
+	stampFileName = "stamp"
+)
+
+// markerName is the content of a marker's name.
+type markerName struct {
+	storeID, originHash, revision uint64
+	stamp                         logstore.Stamp
+	// renameCount tells apart the names of one stamp.
+	renameCount uint64
+}
+
+func (m markerName) String() string {
+	return fmt.Sprintf(markerFormat, m.storeID, m.originHash, m.revision, m.stamp.BootID, m.stamp.SyncCount, m.renameCount)
+}
+
+// parseMarkerName returns the zero value, which is never authentic, for a malformed name.
+func parseMarkerName(name string) (m markerName) {
+	_, err := fmt.Sscanf(name, markerFormat, &m.storeID, &m.originHash, &m.revision, &m.stamp.BootID, &m.stamp.SyncCount, &m.renameCount)
+	if err != nil {
+		return markerName{}
+	}
+	return m
+}
+
+type marker struct {
+	// token guards name and the file. It is a channel because it is held across I/O.
+	token chan struct{}
+	// name is zero until createMarker has finished.
+	name markerName
+	// isIdle means that the last SaveStamp found no change. The next commit then renames the
+	// marker itself, or a crash right after it would leave the name that an idle copy has.
+	isIdle atomic.Bool
+}
+
+func (m *marker) lock() (unlock func()) {
+	m.token <- struct{}{}
+	return func() { <-m.token }
+}
+
+func (d *Directory) listMarkers() ([]string, error) {
+	names, err := d.fs.List(d.path)
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, MarkerPrefix) }), err
+}
+
+// removeMarkers removes the stamp file and every marker except keptName.
+func (d *Directory) removeMarkers(keptName string) error {
+	names, err := d.listMarkers()
+	for _, name := range append(names, stampFileName) {
+		if name != keptName {
+			err = errors.Join(err, d.fs.RemoveAll(d.Join(name)))
+		}
+	}
+	return err
+}
+
+func (d *Directory) hashOrigin(name string) uint64 {
+	if isInMemory(d.fs) {
+		return 0
+	}
+	return xxh3.HashString(readOrigin(d.Join(name)) + readGeneration(d.Join(name)))
+}
+
+// CheckMarkers returns logstore.ErrDamaged if store is behind a marker. Otherwise
+// it reports whether the files may have been restored since the last start.
+func (d *Directory) CheckMarkers(store *logstore.Store) (isCopy bool, err error) {
+	names, err := d.listMarkers()
+	if err != nil {
+		return false, err
+	}
+	hadMarker, err := store.GetValue(markerValueName)
+	if err != nil {
+		return false, err
+	}
+	stamp, isStampFileRestored := d.readStampFile()
+	isCopy = isStampFileRestored || (hadMarker != nil && len(names) == 0)
+	record, stamps := d.GetRecord(), []logstore.Stamp{stamp}
+	for _, name := range names {
+		m := parseMarkerName(name)
+		isCopy = isCopy || m.storeID != record.StoreID || m.originHash != d.hashOrigin(name) || m.revision > record.Revision
+		if m.storeID == record.StoreID {
+			stamps = append(stamps, m.stamp)
+		}
+	}
+	for _, stamp := range stamps {
+		if !store.HasReached(stamp) {
+			return false, fmt.Errorf("%w: it lacks sync %d of boot %x", logstore.ErrDamaged, stamp.SyncCount, stamp.BootID)
+		}
+	}
+	return isCopy, nil
+}
+
+// readStampFile returns the zero stamp if the file is missing or torn. A node only ever
+// wrote to the file, so a change time that is not its modification time is that of a restore.
+func (d *Directory) readStampFile() (stamp logstore.Stamp, isRestored bool) {
+	data, err := d.ReadFile(stampFileName)
+	isRestored = err == nil && !isInMemory(d.fs) && hasChangedSinceWrite(d.Join(stampFileName))
+	if count, err := binary.Decode(data, binary.BigEndian, &stamp); err != nil ||
+		!slices.Equal(data[count:], binary.BigEndian.AppendUint64(nil, xxh3.Hash(data[:count]))) {
+		stamp = logstore.Stamp{}
+	}
+	return stamp, isRestored
+}
+
+// createMarker replaces all markers with a new one. The directory has one at every moment.
+func (d *Directory) createMarker(store *logstore.Store) error {
+	const temporaryName = "stamp.tmp"
+	record := d.GetRecord()
+	var name markerName
+	err := sidestore.RetryWithBallast(d.fs, d.path, func() error {
+		file, err := d.fs.Create(d.Join(temporaryName), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(file.Sync(), file.Close()); err != nil {
+			return err
+		}
+		name = markerName{storeID: record.StoreID, originHash: d.hashOrigin(temporaryName), revision: record.Revision, stamp: store.GetStamp()}
+		return d.fs.Rename(d.Join(temporaryName), d.Join(name.String()))
+	})
+	if err == nil {
+		err = sidestore.SyncDirectory(d.fs, d.path)
+	}
+	if err == nil {
+		err = errors.Join(d.removeMarkers(name.String()), sidestore.SyncDirectory(d.fs, d.path))
+	}
+	if err != nil {
+		return fmt.Errorf("create marker file: %w", err)
+	}
+	if hadMarker, err := store.GetValue(markerValueName); err != nil {
+		return err
+	} else if hadMarker == nil {
+		write := &logstore.Write{}
+		write.SetValue(markerValueName, []byte{1})
+		if err := store.Commit(write); err != nil {
+			return err
+		}
+	}
+	defer d.marker.lock()()
+	d.marker.name = name
+	d.marker.isIdle.Store(true)
+	return nil
+}
+
+// SaveStamp renames the marker if stamp, which must be durable, or the record has changed.
+func (d *Directory) SaveStamp(stamp logstore.Stamp) error {
+	defer d.marker.lock()()
+	name := d.marker.name
+	name.stamp, name.revision = stamp, d.GetRecord().Revision
+	isIdle := name == d.marker.name
+	if d.marker.isIdle.Store(isIdle); isIdle {
+		return nil
+	}
+	return d.renameMarkerLocked(name)
+}
+
+// renameIdleMarker runs between a sync of the WAL and its acknowledgement.
+func (d *Directory) renameIdleMarker() {
+	if d.marker.isIdle.Load() && d.marker.isIdle.Swap(false) {
+		defer d.marker.lock()()
+		_ = d.renameMarkerLocked(d.marker.name) // SaveStamp reports a lasting failure, and Check a missing marker.
+	}
+}
+
+func (d *Directory) renameMarkerLocked(name markerName) error {
+	name.renameCount++
+	if err := d.fs.Rename(d.Join(d.marker.name.String()), d.Join(name.String())); err != nil {
+		return fmt.Errorf("rename marker file: %w", err)
+	}
+	d.marker.name = name
+	return nil
+}
+
+// checkMarkerIsSole detects a restore over the directory of a running node.
+func (d *Directory) checkMarkerIsSole() error {
+	defer d.marker.lock()()
+	if d.marker.name.storeID == 0 {
+		return nil
+	}
+	names, err := d.listMarkers()
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil //nolint:nilerr // A lack of file descriptors says nothing about the directory.
+	}
+	if expected := d.marker.name.String(); !slices.Equal(names, []string{expected}) {
+		return fmt.Errorf("it has the marker files %q, expected %q", names, expected)
+	}
+	return nil
+}

@@ -1,0 +1,95 @@
+package identity
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/sidestore"
+)
+
+// RecordFileName is the file that holds the Record.
+const RecordFileName = "store.json"
+
+// Record names a directory's store and cluster.
+type Record struct {
+	// FormatVersion is the cluster version that a binary must support to open the directory.
+	FormatVersion uint32 `json:"format_version"`
+	// ClusterVersion is the active cluster version, or 0 for the first.
+	ClusterVersion uint32 `json:"cluster_version,omitempty"`
+	StoreID        uint64 `json:"store_id,string"`
+	ClusterID      uint64 `json:"cluster_id,string"`
+	// Revision counts the updates. The marker repeats it, which exposes a restore of this file alone.
+	Revision uint64 `json:"revision"`
+	// HasMainStore is set once the main store has been created.
+	HasMainStore bool `json:"has_main_store"`
+	// Origin is the inode and birth time of the main store's directory. A copy has another.
+	Origin string `json:"origin"`
+	// IsCopy means that the files were copied or restored, so that the store may have
+	// forgotten what it told any peer that is not in ConfirmedBy. It is never cleared,
+	// because an old copy does not know all the peers that it has had.
+	IsCopy      bool     `json:"is_copy,omitempty"`
+	ConfirmedBy []uint64 `json:"confirmed_by,omitempty"`
+	// IsLost makes the next start replace the store with an empty one.
+	IsLost bool `json:"is_lost,omitempty"`
+	// FormerStoreIDs lists the lost stores whose files are kept until their groups no longer need them.
+	FormerStoreIDs []uint64 `json:"former_store_ids,omitempty"`
+}
+
+// GetRecord returns the durable record, which must not be modified. It never waits.
+func (d *Directory) GetRecord() *Record { return d.record.Load() }
+
+func (d *Directory) loadRecord() error {
+	data, err := d.ReadFile(RecordFileName)
+	if err != nil {
+		return err
+	}
+	// Unmarshal skips a field of another type, so the version is known even if a later format changed the others.
+	record := &Record{}
+	err = json.Unmarshal(data, record)
+	if version := record.FormatVersion; version > pb.MaxClusterVersion || (err == nil && version == 0) {
+		return fmt.Errorf("%s has format version %d, and this release supports versions 1 to %d", RecordFileName, version, pb.MaxClusterVersion)
+	}
+	if err != nil {
+		return fmt.Errorf("decode %s: %w", RecordFileName, err)
+	}
+	d.record.Store(record)
+	return nil
+}
+
+// UpdateRecord replaces the record atomically. update must not modify the elements of its slices.
+func (d *Directory) UpdateRecord(update func(*Record)) error {
+	d.updateMutex.Lock()
+	defer d.updateMutex.Unlock()
+	updated := *d.GetRecord()
+	update(&updated)
+	updated.Revision++
+	data, err := json.MarshalIndent(updated, "", "  ")
+	if err != nil {
+		return err
+	}
+	if err := sidestore.RetryWithBallast(d.fs, d.path, func() error { return d.writeRecordFile(append(data, '\n')) }); err != nil {
+		return fmt.Errorf("write %s: %w", RecordFileName, err)
+	}
+	d.record.Store(&updated)
+	return nil
+}
+
+func (d *Directory) writeRecordFile(data []byte) error {
+	temporaryPath := d.Join(RecordFileName + ".tmp")
+	file, err := d.fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := d.fs.Rename(temporaryPath, d.Join(RecordFileName)); err != nil {
+		return err
+	}
+	return sidestore.SyncDirectory(d.fs, d.path)
+}
