@@ -61,8 +61,8 @@ var mutations = []mutation{
 		[]test{crashEnumeration, randomFaults},
 	},
 	{
-		"vote-request-hold", "replica/replica.go",
-		[]edit{{"votes = append(votes, m)", "r.send(m)"}},
+		"vote-request-hold", "replica/raftgroup/ready.go",
+		[]edit{{"votes = append(votes, m)", "g.sendMessage(m)"}},
 		[]test{{"simulation", "TestVoteRequestWaitsForTheDisk"}},
 	},
 	{
@@ -101,8 +101,8 @@ var mutations = []mutation{
 		[]test{{"simulation", "TestGroupSurvivesLeaderFailureRightAfterRemoval"}},
 	},
 	{
-		"commit-from-pre-vote", "replica/election.go",
-		[]edit{{"m.GetRejectHint() == 0", "true"}},
+		"commit-from-pre-vote", "replica/raftgroup/commit.go",
+		[]edit{{"e.SenderCommitTerm == 0", "true"}},
 		[]test{{"simulation", "TestGroupSurvivesLeaderFailureBetweenDemotionAndRemoval"}, {"simulation", "TestGroupSurvivesLeaderFailureRightAfterPromotion"}},
 	},
 }

@@ -203,7 +203,9 @@ func (a *Append) checkResources(s *sequencer) *api.Error {
 // fetch. Without this check, two imports could each block a different follower.
 func (a *Append) isReadyOn(s *sequencer, storeID uint64) bool {
 	return storeID == s.set.StoreID || (slices.Contains(a.StagedStores, storeID) &&
-		slices.ContainsFunc(s.leader.followers, func(f follower) bool { return f.storeID == storeID && f.match >= f.missingPayloadIndex }))
+		slices.ContainsFunc(s.leader.followers, func(f follower) bool {
+			return f.storeID == storeID && s.raft.GetMatch(f.replicaID) >= f.missingPayloadIndex
+		}))
 }
 
 // checkSpace refuses a write unless the leader and a live quorum are below
@@ -235,8 +237,8 @@ func (a *Append) addToEntry(s *sequencer, p *proposal) {
 		s.proposeEntry()
 	}
 	index := s.leader.lastIndex + 1
-	a.setResult(s.tail.NextOffset, index, s.term)
-	if key := applyBatch(s.tail, a.Batch, index, s.term, s.timeUnixMs); key != nil {
+	a.setResult(s.tail.NextOffset, index, s.raft.GetTerm())
+	if key := applyBatch(s.tail, a.Batch, index, s.raft.GetTerm(), s.timeUnixMs); key != nil {
 		if s.leader.tailKeys == nil {
 			s.leader.tailKeys = map[logstore.KeyHash]*pb.KeyRecord{}
 		}

@@ -46,15 +46,13 @@ func (r *replica) publish(descriptor *pb.Descriptor) {
 	}
 }
 
-// applyEntries handles a MsgStorageApply, whose entries are committed and durable on this node.
-func (r *replica) applyEntries(m *raftpb.Message) {
-	first, last := m.Entries[0].GetIndex(), m.Entries[len(m.Entries)-1].GetIndex()
+// applyEntries applies entries that are committed, and durable on this node.
+func (r *replica) applyEntries(first, last uint64) {
 	checkStorage(r.log.VisitEntries(first, last, func(entry *logstore.Entry) bool {
 		r.applyEntry(entry)
 		r.set.recent.add(r, entry)
 		return true
 	}))
-	r.deliver(m.Responses)
 	if r.state.FirstOffset > r.log.GetFirstOffset() || r.state.TruncatedIndex > r.log.GetBase().Index {
 		r.truncate(&pb.Truncation{BeforeOffset: r.state.FirstOffset, ThroughIndex: r.state.TruncatedIndex})
 	}
@@ -91,7 +89,7 @@ func (r *replica) applyEntry(entry *logstore.Entry) {
 		}
 	}
 	r.markProposed(entry)
-	if r.leader != nil && r.leader.tail == nil && entry.Term == r.term {
+	if r.leader != nil && r.leader.tail == nil && entry.Term == r.raft.GetTerm() {
 		r.startSequencing()
 	}
 }

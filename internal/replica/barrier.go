@@ -1,10 +1,7 @@
 package replica
 
 import (
-	"encoding/binary"
 	"slices"
-
-	"go.etcd.io/raft/v3"
 
 	"github.com/milvale/sidelog/api"
 )
@@ -39,20 +36,24 @@ func (r *replica) requestReadIndex() {
 	for i := len(barriers) - 1; i >= 0 && barriers[i].readID == 0; i-- {
 		barriers[i].readID = r.lastReadID
 	}
-	r.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, r.lastReadID))
+	r.raft.RequestReadIndex(r.lastReadID)
 }
 
-// confirmReads records Raft's answers and releases the barriers that are satisfied.
-func (r *replica) confirmReads(readStates []raft.ReadState) {
-	leader := r.leader
-	for _, readState := range readStates {
-		readID := binary.BigEndian.Uint64(readState.RequestCtx)
-		for i := range leader.barriers {
-			if b := &leader.barriers[i]; b.readID == readID {
-				b.isConfirmed, b.minIndex = true, max(b.minIndex, readState.Index)
-			}
+// confirmRead records Raft's answer to a ReadIndex request.
+func (r *replica) confirmRead(readID, index uint64) {
+	if r.leader == nil {
+		return
+	}
+	for i := range r.leader.barriers {
+		if b := &r.leader.barriers[i]; b.readID == readID {
+			b.isConfirmed, b.minIndex = true, max(b.minIndex, index)
 		}
 	}
+}
+
+// releaseBarriers answers the barriers that are satisfied.
+func (r *replica) releaseBarriers() {
+	leader := r.leader
 	count := 0
 	for ; count < len(leader.barriers) && leader.barriers[count].isConfirmed && leader.barriers[count].minIndex <= r.applied.Index; count++ {
 		leader.barriers[count].done(nil)

@@ -3,10 +3,8 @@ package replica
 import (
 	"slices"
 
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/replica/raftgroup"
 )
 
 // Only leaders call Raft's Tick. A follower keeps its leader, and so ignores
@@ -43,12 +41,10 @@ type electionState struct {
 	isTransfer bool
 }
 
-// updateRole follows a change of Raft's term, leader or role. softState is nil if only the term changed.
-func (r *replica) updateRole(softState *raft.SoftState, termChanged bool) {
-	if softState != nil {
-		r.leaderID, r.leaderStore = softState.Lead, r.findStore(softState.Lead)
-	}
-	isLeader := r.leaderID == r.id
+// updateRole follows a change of Raft's term, leader or role.
+func (r *replica) updateRole(termChanged bool) {
+	r.leaderStore = r.findStore(r.raft.GetLeaderID())
+	isLeader := r.raft.GetLeaderID() == r.id
 	if r.leader != nil && (!isLeader || termChanged) {
 		r.stepDown(termChanged)
 	}
@@ -57,7 +53,7 @@ func (r *replica) updateRole(softState *raft.SoftState, termChanged bool) {
 		r.set.Host.Elected(r.election.isTransfer)
 		r.election = electionState{}
 		r.startLeading()
-	case r.leaderID != 0:
+	case r.raft.GetLeaderID() != 0:
 		r.election = electionState{}
 	case termChanged && r.election.campaignTicks < voteDelayTicks:
 		r.scheduleCampaign(voteDelayTicks)
@@ -90,42 +86,38 @@ func (r *replica) getCandidateFitness(storeID uint64) fitness {
 }
 
 func (r *replica) forgetLeader() {
-	if r.leaderID != 0 {
+	if r.raft.GetLeaderID() != 0 {
 		r.election.failedStore = r.leaderStore
-		_ = r.raft.ForgetLeader()
-		r.markDirty()
+		r.raft.ForgetLeader()
 		r.scheduleCampaign(1)
 	}
 }
 
 // observeElection updates a non-leader's election state before Raft sees the envelope.
-func (r *replica) observeElection(envelope *Envelope) {
-	m := envelope.Message
-	isFromLeader := m.GetFrom() == r.leaderID
-	if envelope.Kind == KindStepDown && isFromLeader && m.GetTerm() >= r.term {
-		r.forgetLeader()
-	}
-	if envelope.Kind != KindRaft {
-		return
-	}
-	switch m.GetType() {
-	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
+func (r *replica) observeElection(e *Envelope) {
+	isFromLeader := e.From == r.raft.GetLeaderID()
+	switch e.Kind {
+	case raftgroup.KindStepDown:
+		if isFromLeader && e.Term >= r.raft.GetTerm() {
+			r.forgetLeader()
+		}
+	case raftgroup.KindAppend, raftgroup.KindHeartbeat, raftgroup.KindKeepalive, raftgroup.KindSnapshot:
 		if isFromLeader {
 			r.election.silentTicks, r.election.silentSweeps = 0, 0
 		}
-	case raftpb.MsgPreVoteResp:
-		r.learnCommit(envelope)
-	case raftpb.MsgPreVote, raftpb.MsgVote:
-		if r.leaderID != 0 && m.GetTerm() > r.term && (isFromLeader || !r.set.Host.GetStore(r.leaderStore).Live) {
+	case raftgroup.KindPreVoteResponse:
+		r.learnCommit(e)
+	case raftgroup.KindPreVote, raftgroup.KindVote:
+		if r.raft.GetLeaderID() != 0 && e.Term > r.raft.GetTerm() && (isFromLeader || !r.set.Host.GetStore(r.leaderStore).Live) {
 			r.forgetLeader()
 		}
-		if m.GetType() == raftpb.MsgPreVote && !r.canCampaign() {
-			r.learnCommit(envelope)
+		if e.Kind == raftgroup.KindPreVote && !r.canCampaign() {
+			r.learnCommit(e)
 		}
-		if m.GetType() == raftpb.MsgVote || m.GetTerm() <= r.term {
+		if e.Kind == raftgroup.KindVote || e.Term <= r.raft.GetTerm() {
 			return
 		}
-		if last := r.log.GetLast(); m.GetLogTerm() < last.Term || (m.GetLogTerm() == last.Term && m.GetIndex() < last.Index) {
+		if last := r.log.GetLast(); e.LogTerm < last.Term || (e.LogTerm == last.Term && e.Index < last.Index) {
 			// That candidate cannot get this vote, so there is no reason to wait for it.
 			r.election.campaignTicks = min(r.election.campaignTicks, 1+r.election.attemptCount)
 		} else if r.election.attemptCount == 0 {
@@ -134,19 +126,9 @@ func (r *replica) observeElection(envelope *Envelope) {
 	}
 }
 
-// learnCommit takes the commit index from a pre-vote or its rejection, whose
-// RejectHint is the term at that index. Otherwise a learner with the longest log
-// could refuse every candidate for ever: one that has not applied the learner's
-// demotion needs its vote, and a learner that has not applied its promotion does not campaign.
+// learnCommit campaigns soon after a new commit index, which may have changed the configuration.
 func (r *replica) learnCommit(envelope *Envelope) {
-	m := envelope.Message
-	if m.GetRejectHint() == 0 || envelope.Commit <= r.commit || r.leaderID != 0 || r.raft.HasReady() {
-		return
-	}
-	if term, ok := r.log.GetTerm(envelope.Commit); ok && term == m.GetRejectHint() {
-		// Raft accepts a commit index only from a leader.
-		r.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: m.From, To: m.To, Term: new(r.term), Commit: new(envelope.Commit)})
-		_ = r.raft.ForgetLeader()
+	if r.raft.LearnCommit(envelope) {
 		r.scheduleCampaign(1)
 	}
 }
@@ -154,7 +136,7 @@ func (r *replica) learnCommit(envelope *Envelope) {
 // tickFollower reports whether the replica must stay active.
 func (r *replica) tickFollower() bool {
 	election := &r.election
-	if r.leaderID != 0 {
+	if r.raft.GetLeaderID() != 0 {
 		if r.set.Host.GetStore(r.leaderStore).Live {
 			return false
 		}
@@ -167,7 +149,7 @@ func (r *replica) tickFollower() bool {
 		r.notifyWatchers(api.Refusedf(api.Code_CODE_UNAVAILABLE, "the replica of group %s on %s has no leader", r.getTarget(), r.set.getOwnAddress()))
 	}
 	// A vote that waits for the disk is not a failed campaign.
-	if len(r.writes) == 0 {
+	if !r.raft.HasPendingWrites() {
 		election.campaignTicks--
 	}
 	if election.campaignTicks <= 0 {
@@ -185,8 +167,7 @@ func (r *replica) campaign() {
 	r.election.attemptCount++
 	backoffTicks := min(2+3*r.election.attemptCount, maxBackoffTicks)
 	r.election.campaignTicks = backoffTicks + r.set.Random.IntN(backoffTicks)
-	_ = r.raft.Campaign()
-	r.markDirty()
+	r.raft.Campaign()
 }
 
 // canCampaign excludes a replica that, as leader, could not supply one of its uncommitted payloads.
@@ -197,7 +178,7 @@ func (r *replica) canCampaign() bool {
 
 func (r *replica) hasDamagedUncommittedPayload() bool {
 	r.damagedIndexes = slices.DeleteFunc(r.damagedIndexes, func(index uint64) bool {
-		if index <= r.commit || index > r.log.GetLast().Index {
+		if index <= r.raft.GetCommit() || index > r.log.GetLast().Index {
 			return true
 		}
 		entry, err := r.log.GetEntry(index)
@@ -241,7 +222,7 @@ func (r *replica) handleStoreEvent(storeID uint64, event StoreEvent) {
 		r.wakeFollower(storeID)
 	case event == StoreRestarted && storeID == r.leaderStore:
 		r.forgetLeader()
-	case r.leaderID == 0 && r.election.attemptCount > 1:
+	case r.raft.GetLeaderID() == 0 && r.election.attemptCount > 1:
 		r.election.attemptCount = 0
 		r.scheduleCampaign(2)
 	}

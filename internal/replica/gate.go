@@ -8,12 +8,13 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/replica/raftgroup"
 	"github.com/milvale/sidelog/internal/sidestore"
 )
 
 // The gate keeps out of a follower's Raft log every entry that the node cannot
 // store: one whose payload is not synced here (I4), or one that a full or
-// backlogged store has no room for (I8). It steps a MsgApp only up to such an
+// backlogged store has no room for (I8). It steps an append only up to such an
 // entry and holds no message, because the payload may have been truncated or
 // its only source may be dead. When the obstacle is gone, or after a delay, it
 // asks the leader to probe again.
@@ -42,30 +43,29 @@ type gateState struct {
 }
 
 // admitAppend cuts m before the first entry that cannot be stored. It reports whether to step m at all.
-func (r *replica) admitAppend(fromStore uint64, m *raftpb.Message) bool {
-	if m.GetTerm() < r.term || m.GetIndex() < r.commit {
+func (r *replica) admitAppend(fromStore uint64, m *Envelope) bool {
+	if m.Term < r.raft.GetTerm() || m.Index < r.raft.GetCommit() {
 		return true // Raft appends none of its entries.
 	}
 	if r.gate.blockedIndex != 0 {
-		if m.GetTerm() != r.gate.blockedTerm {
+		if m.Term != r.gate.blockedTerm {
 			r.gate.blockedIndex = 0
-		} else if m.GetIndex() >= r.gate.blockedIndex {
+		} else if m.Index >= r.gate.blockedIndex {
 			return false // A rejection would only make the leader send it all again.
 		}
 	}
 	count := r.countStorable(m.Entries, r.isQuorumWaiting(m))
 	if count == len(m.Entries) {
-		if m.GetIndex()+uint64(count) >= r.gate.blockedIndex {
+		if m.Index+uint64(count) >= r.gate.blockedIndex {
 			r.gate.blockedIndex = 0
 		}
 		return true
 	}
-	refused := m.Entries[count:]
-	m.Entries = m.Entries[:count]
+	refused := m.CutEntries(count)
 	r.drainReady()
-	if term, ok := r.log.GetTerm(m.GetIndex()); ok && term == m.GetLogTerm() {
-		r.block(refused[0].GetIndex(), m.GetTerm())
-		r.fetchPayloads(fromStore, refused, m.GetCommit())
+	if term, ok := r.log.GetTerm(m.Index); ok && term == m.LogTerm {
+		r.block(refused[0].GetIndex(), m.Term)
+		r.fetchPayloads(fromStore, refused, m.Commit)
 	}
 	return true
 }
@@ -73,8 +73,8 @@ func (r *replica) admitAppend(fromStore uint64, m *raftpb.Message) bool {
 // isQuorumWaiting reports whether m repeats a refused entry that has not committed
 // without this replica. A full store takes it into its reserve, because the
 // truncation that frees space must commit after it. The leader refuses further writes.
-func (r *replica) isQuorumWaiting(m *raftpb.Message) bool {
-	return r.gate.retryCount >= reserveRetryCount && r.gate.lastBlockedIndex > max(m.GetIndex(), m.GetCommit())
+func (r *replica) isQuorumWaiting(m *Envelope) bool {
+	return r.gate.retryCount >= reserveRetryCount && r.gate.lastBlockedIndex > max(m.Index, m.Commit)
 }
 
 // countStorable returns the length of the prefix of entries that can be stored, and holds its payloads.
@@ -167,10 +167,10 @@ func (r *replica) finishFetch(manifest *pb.Manifest, err error) {
 }
 
 func (r *replica) resume() {
-	r.drainReady() // The refused MsgApp may have changed the term and the leader in this very turn.
+	r.drainReady() // The refused append may have changed the term and the leader in this very turn.
 	r.gate.blockedIndex = 0
 	if r.leader == nil {
-		r.sendSignal(KindResume, r.leaderID, r.commit)
+		r.raft.SendSignal(raftgroup.KindResume, r.raft.GetLeaderID())
 	}
 }
 
@@ -207,7 +207,6 @@ func (r *replica) tickGate() bool {
 
 // drainReady brings the log, the term and the leader up to date with Raft, ahead of Process.
 func (r *replica) drainReady() {
-	for r.raft.HasReady() {
-		r.handleReady()
+	for r.handleReady() {
 	}
 }

@@ -3,12 +3,10 @@ package replica
 import (
 	"slices"
 
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/replica/raftgroup"
 )
 
 const (
@@ -39,21 +37,16 @@ type leaderState struct {
 	damagedTicks int
 }
 
-// follower is what a leader tracks about another member, beside Raft's own progress.
+// follower holds what decides when a leader ticks for another member, and whether it counts as caught up.
 type follower struct {
 	member
-	match uint64
-	// commit is the commit index that the follower last reported, or was last told.
-	commit uint64
 	// announcedFirstOffset is the last truncation point that caused a heartbeat while it was blocked.
 	announcedFirstOffset uint64
 	// missingPayloadIndex is the last entry whose payload it may have to fetch.
 	missingPayloadIndex  uint64
 	isBlocked, isWatched bool
-	// isWoken means that the follower must get heartbeats until it answers.
-	isWoken bool
-	// needsProbe lets the next MsgApp pass even if it is empty.
-	needsProbe bool
+	// needsHeartbeat means that the follower must get heartbeats until it answers.
+	needsHeartbeat bool
 	// hasResponded is cleared by every tick.
 	hasResponded bool
 }
@@ -75,7 +68,7 @@ func (r *replica) updateFollowers() {
 		if member.replicaID == r.id {
 			continue
 		}
-		current := follower{missingPayloadIndex: r.log.GetLastPayloadIndex(), needsProbe: true}
+		current := follower{missingPayloadIndex: r.log.GetLastPayloadIndex()}
 		if known := r.findFollower(member.replicaID); known != nil {
 			current = *known
 		}
@@ -97,11 +90,11 @@ func (r *replica) findFollower(replicaID uint64) *follower {
 // stepDown follows Raft out of leadership.
 func (r *replica) stepDown(termChanged bool) {
 	refusal := r.newNotLeaderError()
-	if r.leaderID == 0 && r.leader.transferee != 0 && termChanged {
+	if r.raft.GetLeaderID() == 0 && r.leader.transferee != 0 && termChanged {
 		refusal.LeaderAddress = r.set.Host.GetAddress(r.findStore(r.leader.transferee))
-	} else if r.leaderID == 0 {
+	} else if r.raft.GetLeaderID() == 0 {
 		for _, follower := range r.leader.followers {
-			r.sendSignal(KindStepDown, follower.replicaID, r.commit)
+			r.raft.SendSignal(raftgroup.KindStepDown, follower.replicaID)
 		}
 	}
 	r.stopLeading(refusal)
@@ -133,7 +126,7 @@ func (r *replica) stopLeading(refusal *api.Error) {
 
 func (r *replica) newNotLeaderError() *api.Error {
 	err := api.Refusedf(api.Code_CODE_NOT_LEADER, "node %s does not lead group %s", r.set.getOwnAddress(), r.getTarget())
-	if r.leaderID != 0 && r.leaderID != r.id {
+	if r.raft.GetLeaderID() != 0 && r.raft.GetLeaderID() != r.id {
 		err.LeaderAddress = r.set.Host.GetAddress(r.leaderStore)
 	}
 	return err
@@ -141,32 +134,26 @@ func (r *replica) newNotLeaderError() *api.Error {
 
 // observeFollower updates what the leader knows about the envelope's sender.
 func (r *replica) observeFollower(envelope *Envelope) {
-	m := envelope.Message
-	f := r.findFollower(m.GetFrom())
+	f := r.findFollower(envelope.From)
 	if f == nil {
 		return
 	}
 	r.activate()
-	if envelope.Kind == KindRaft && m.GetType() == raftpb.MsgPreVote {
+	if envelope.Kind == raftgroup.KindPreVote {
 		r.wakeFollower(f.storeID)
 	}
-	if m.GetTerm() != r.term {
+	if envelope.Term != r.raft.GetTerm() {
 		return
 	}
-	switch {
-	case envelope.Kind == KindResume:
-		f.isBlocked, f.needsProbe = false, true
-		// Together these make Raft send the entries after the follower's last acknowledgement.
-		r.raft.ReportUnreachable(f.replicaID)
-		r.step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: m.From, To: m.To, Term: m.Term})
-	case envelope.Kind == KindRaft && (m.GetType() == raftpb.MsgAppResp || m.GetType() == raftpb.MsgHeartbeatResp):
+	switch envelope.Kind {
+	case raftgroup.KindResume:
+		f.isBlocked = false
+	case raftgroup.KindAppendResponse, raftgroup.KindHeartbeatResponse:
 		f.isBlocked, f.isWatched, f.hasResponded = envelope.Blocked, envelope.Watched, true
-		if m.GetType() == raftpb.MsgAppResp && !m.GetReject() {
-			f.match, f.commit = max(f.match, m.GetIndex()), max(f.commit, envelope.Commit)
-		} else {
-			f.commit, f.isWoken, f.needsProbe = envelope.Commit, false, true
+		if envelope.Kind == raftgroup.KindHeartbeatResponse || envelope.Reject {
+			f.needsHeartbeat = false
 		}
-	case envelope.Kind == KindWatch:
+	case raftgroup.KindWatch:
 		f.isWatched = true
 		r.markDirty()
 	}
@@ -176,7 +163,7 @@ func (r *replica) observeFollower(envelope *Envelope) {
 func (r *replica) wakeFollower(storeID uint64) {
 	for i := range r.leader.followers {
 		if f := &r.leader.followers[i]; f.storeID == storeID {
-			f.isWoken = true
+			f.needsHeartbeat = true
 		}
 	}
 	r.activate()
@@ -192,9 +179,9 @@ func (r *replica) tickLeader() bool {
 	lastIndex := r.log.GetLast().Index
 	for i := range leader.followers {
 		f := &leader.followers[i]
-		if (f.isWoken || (f.commit < lastIndex && !f.isBlocked)) && r.set.Host.GetStore(f.storeID).Live {
+		if (f.needsHeartbeat || (r.raft.GetFollowerCommit(f.replicaID) < lastIndex && !f.isBlocked)) && r.set.Host.GetStore(f.storeID).Live {
 			isUnsettled = true
-			isStuck = isStuck || f.isWoken || (f.match < leader.tickedIndex && !f.hasResponded)
+			isStuck = isStuck || f.needsHeartbeat || (!f.hasResponded && r.raft.GetMatch(f.replicaID) < leader.tickedIndex)
 		}
 		if f.isBlocked && f.announcedFirstOffset < r.log.GetFirstOffset() {
 			f.announcedFirstOffset, isStuck = r.log.GetFirstOffset(), true
@@ -204,9 +191,8 @@ func (r *replica) tickLeader() bool {
 	leader.tickedIndex = lastIndex
 	if isStuck {
 		r.raft.Tick()
-		r.markDirty()
 	}
-	if leader.transferee != 0 && r.raft.BasicStatus().LeadTransferee == raft.None {
+	if leader.transferee != 0 && !r.raft.IsTransferring() {
 		leader.transferee = 0
 	}
 	isUnfit := r.yieldIfUnfit(fitnessImportsRefused)
@@ -238,14 +224,14 @@ func (r *replica) yieldIfUnfit(required fitness) bool {
 
 // isCaughtUp reports whether the follower is live, nearly current and has no payload to fetch.
 func (r *replica) isCaughtUp(f *follower) bool {
-	return f.match > 0 && f.match+maxCaughtUpLagEntries >= r.commit && f.match >= f.missingPayloadIndex &&
+	match := r.raft.GetMatch(f.replicaID)
+	return match > 0 && match+maxCaughtUpLagEntries >= r.raft.GetCommit() && match >= f.missingPayloadIndex &&
 		!f.isBlocked && r.set.Host.GetStore(f.storeID).Live
 }
 
 func (r *replica) transferLeader(f *follower) {
 	r.leader.transferee = f.replicaID
 	r.raft.TransferLeader(f.replicaID)
-	r.markDirty()
 	r.activate()
 }
 
@@ -272,8 +258,7 @@ func (r *replica) yieldIfDamaged() bool {
 		return false
 	}
 	if r.leader.damagedTicks++; r.leader.damagedTicks >= damagedPayloadTicks {
-		// Raft has no call to step down, but does so on seeing a higher term.
-		r.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &r.leader.followers[0].replicaID, To: new(r.id), Term: new(r.term + 1)})
+		r.raft.StepDown()
 	}
 	return true
 }

@@ -3,9 +3,6 @@ package replica
 import (
 	"slices"
 
-	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
-
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/pb"
@@ -42,7 +39,7 @@ func (m *membershipRequest) complete(r *replica, err *api.Error) {
 
 func (m *membershipRequest) sequence(s *sequencer, p *proposal) {
 	descriptor := s.getDescriptor().CloneVT()
-	confChange, obstacle := m.plan(s, descriptor)
+	replicaID, obstacle := m.plan(s, descriptor)
 	if obstacle != "" {
 		s.finish(p, api.Refusedf(api.Code_CODE_CONFLICT, "cannot apply %s to store %x in group %s: %s", m.change.Kind, m.change.StoreId, s.getTarget(), obstacle))
 		return
@@ -50,51 +47,48 @@ func (m *membershipRequest) sequence(s *sequencer, p *proposal) {
 	s.proposeEntry()
 	descriptor.Index = s.leader.lastIndex + 1
 	s.leader.membershipIndex = descriptor.Index
-	var err error
-	confChange.Context, err = descriptor.MarshalVT()
-	checkStorage(err)
 	s.members = append(s.members, p)
-	s.recordProposed(s.raft.ProposeConfChange(confChange))
+	s.recordProposed(s.raft.ProposeMembership(descriptor, replicaID))
 }
 
-// plan changes descriptor, or names what prevents the change.
-func (m *membershipRequest) plan(s *sequencer, descriptor *pb.Descriptor) (change *raftpb.ConfChange, obstacle string) {
+// plan changes descriptor and returns the changed member, or names what prevents the change.
+func (m *membershipRequest) plan(s *sequencer, descriptor *pb.Descriptor) (replicaID uint64, obstacle string) {
 	member := descriptor.FindStore(m.change.StoreId)
 	switch {
 	case s.leader.membershipIndex > s.applied.Index:
-		return nil, "another change is in progress"
+		return 0, "another change is in progress"
 	case m.change.DescriptorIndex != descriptor.Index:
-		return nil, "the configuration has changed"
+		return 0, "the configuration has changed"
 	case m.change.Kind == pb.MembershipChange_KIND_ADD_LEARNER:
 		if member != nil || m.change.StoreId == 0 {
-			return nil, "it is a member already"
+			return 0, "it is a member already"
 		}
 		member = &pb.Member{ReplicaId: descriptor.NextReplicaId, StoreId: m.change.StoreId, Learner: true}
 		descriptor.Members = append(descriptor.Members, member)
 		descriptor.NextReplicaId++
-		return &raftpb.ConfChange{Type: raftpb.ConfChangeAddLearnerNode.Enum(), NodeId: &member.ReplicaId}, ""
+		return member.ReplicaId, ""
 	case member == nil:
-		return nil, "it is not a member"
+		return 0, "it is not a member"
 	case member.ReplicaId == s.id:
-		return nil, "it is the leader"
+		return 0, "it is the leader"
 	case m.change.Kind == pb.MembershipChange_KIND_PROMOTE:
 		if !member.Learner || !s.isCaughtUp(s.findFollower(member.ReplicaId)) {
-			return nil, "it is not a caught-up learner"
+			return 0, "it is not a caught-up learner"
 		}
 		member.Learner = false
-		return &raftpb.ConfChange{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: &member.ReplicaId}, ""
+		return member.ReplicaId, ""
 	}
 	if member.Learner {
 		descriptor.Members = slices.DeleteFunc(descriptor.Members, func(other *pb.Member) bool { return other == member })
-		return &raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: &member.ReplicaId}, ""
+		return member.ReplicaId, ""
 	}
 	// A voter becomes a learner first. Placement destroys a removed replica, and the others
 	// need its vote until they know that it has none. Storing the second entry tells them.
 	member.Learner, m.isDemotion = true, true
 	if descriptor.CountVoters() < minVoterCount || s.countCurrentVoters(descriptor) < descriptor.GetQuorum() {
-		return nil, "too few healthy voters would remain"
+		return 0, "too few healthy voters would remain"
 	}
-	return &raftpb.ConfChange{Type: raftpb.ConfChangeAddLearnerNode.Enum(), NodeId: &member.ReplicaId}, ""
+	return member.ReplicaId, ""
 }
 
 func (r *replica) countCurrentVoters(descriptor *pb.Descriptor) (count int) {
@@ -109,11 +103,7 @@ func (r *replica) countCurrentVoters(descriptor *pb.Descriptor) (count int) {
 // applyMembershipChange also runs for entries that the state already reflects,
 // because the configuration always follows the log.
 func (r *replica) applyMembershipChange(entry *logstore.Entry) {
-	confChange, descriptor := &raftpb.ConfChange{}, &pb.Descriptor{}
-	checkStorage(proto.Unmarshal(entry.Raft.Data, confChange))
-	checkStorage(descriptor.UnmarshalVT(confChange.Context))
-	r.setDescriptors(append(r.descriptors, descriptor))
-	r.raft.ApplyConfChange(confChange)
+	r.setDescriptors(append(r.descriptors, r.raft.ApplyMembership(entry.Raft)))
 	if r.leader != nil {
 		r.updateFollowers()
 	}

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/milvale/sidelog/api"
@@ -76,7 +75,6 @@ type sequencer struct {
 	entry      pb.Entry
 	entryBytes int
 	members    []*proposal
-	buffer     []byte
 	// sequencedBytes is the log size of what this sequencer added, which the log does not hold yet.
 	sequencedBytes uint64
 	// yieldTo, if set, is the fitness that a refused request needs of a leader.
@@ -113,22 +111,9 @@ func (s *sequencer) proposeEntry() {
 		return
 	}
 	s.entry.TimeUnixMs = s.timeUnixMs
-	s.recordProposed(s.raft.Propose(s.encodeEntry()))
+	s.recordProposed(s.raft.Propose(&s.entry))
 	clear(s.entry.Batches)
 	s.entry.Payload, s.entry.Batches, s.entry.Command, s.entryBytes = nil, s.entry.Batches[:0], nil, 0
-}
-
-// encodeEntry returns bytes that are valid until the next call. Raft copies a proposal.
-func (s *sequencer) encodeEntry() []byte {
-	sizeBytes := s.entry.SizeVT()
-	data := slices.Grow(s.buffer, sizeBytes)[:sizeBytes]
-	if _, err := s.entry.MarshalToSizedBufferVT(data); err != nil {
-		panic(fmt.Sprintf("encode entry of group %s: %v", s.getTarget(), err))
-	}
-	if sizeBytes <= 2*maxEntryBytes {
-		s.buffer = data[:0]
-	}
-	return data
 }
 
 // recordProposed handles Raft's answer to the proposal of s.members. Raft
@@ -143,7 +128,7 @@ func (s *sequencer) recordProposed(err error) {
 			s.finish(p, s.newNotLeaderError())
 			continue
 		}
-		p.index, p.term = s.leader.lastIndex, s.term
+		p.index, p.term = s.leader.lastIndex, s.raft.GetTerm()
 		s.proposed = append(s.proposed, p)
 	}
 	clear(s.members)

@@ -1,23 +1,10 @@
 package replica
 
 import (
-	"slices"
-
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/pb"
-)
-
-const (
-	// checkQuorumTicks is how long a ticking leader waits for a quorum, or for a transfer.
-	checkQuorumTicks = 20
-	maxMessageBytes  = 512 << 10
-	// maxInflightBytes and maxInflightMessages apply to each follower of each group.
-	maxInflightBytes    = 8 << 20
-	maxInflightMessages = 256
+	"github.com/milvale/sidelog/internal/replica/raftgroup"
 )
 
 // replica is one member of one group.
@@ -25,11 +12,10 @@ type replica struct {
 	set  *Set
 	id   uint64
 	log  *logstore.Log
-	raft *raft.RawNode
+	raft *raftgroup.Group
 
-	// These fields follow Raft's state as of the last Ready.
-	term, commit          uint64
-	leaderID, leaderStore uint64
+	// leaderStore is the store of raft.GetLeaderID, or 0.
+	leaderStore uint64
 	// leader is set while this replica leads.
 	leader *leaderState
 
@@ -47,8 +33,6 @@ type replica struct {
 	// senders locates the replicas that wrote to this one but are not in its configuration.
 	senders map[uint64]uint64
 
-	// writes holds the submitted writes that are not durable yet, in order.
-	writes []pendingWrite
 	// proposed holds the proposals that await the application of their entries, in index order.
 	proposed []*proposal
 	// decidedCount is the number of them that the running application has decided.
@@ -76,34 +60,10 @@ type member struct {
 	isLearner          bool
 }
 
-// pendingWrite holds the messages that must wait for a write (I5).
-type pendingWrite struct {
-	write    *logstore.Write
-	messages []*raftpb.Message
-}
-
 func newReplica(set *Set, log *logstore.Log, checkpoint *pb.Checkpoint) *replica {
 	r := &replica{set: set, id: log.ReplicaID(), log: log}
-	r.term, _, r.commit = log.GetHardState()
 	r.loadCheckpoint(checkpoint)
-	var err error
-	r.raft, err = raft.NewRawNode(&raft.Config{
-		ID:                        r.id,
-		ElectionTick:              checkQuorumTicks,
-		HeartbeatTick:             1,
-		Storage:                   (*raftStorage)(r),
-		Applied:                   r.applied.Index,
-		AsyncStorageWrites:        true,
-		MaxSizePerMsg:             maxMessageBytes,
-		MaxInflightMsgs:           maxInflightMessages,
-		MaxInflightBytes:          maxInflightBytes,
-		CheckQuorum:               true,
-		PreVote:                   true,
-		DisableProposalForwarding: true,
-		StepDownOnRemoval:         true,
-		Logger:                    (*raftLogger)(r),
-	})
-	checkStorage(err)
+	r.raft = raftgroup.New(&set.shared, raftOwner{r}, log, r.getDescriptor(), r.applied.Index)
 	return r
 }
 
@@ -149,55 +109,38 @@ func (r *replica) activate() {
 	}
 }
 
-// step passes a message to Raft, which only refuses responses of removed members.
-func (r *replica) step(m *raftpb.Message) {
-	_ = r.raft.Step(m)
-	r.markDirty()
-}
-
 func (r *replica) receive(fromStore uint64, envelope *Envelope) {
 	if !r.checkConfirmed() {
 		return
 	}
-	m := envelope.Message
-	if r.findStore(m.GetFrom()) != fromStore {
+	if r.findStore(envelope.From) != fromStore {
 		if r.senders == nil {
 			r.senders = map[uint64]uint64{}
 		}
-		r.senders[m.GetFrom()] = fromStore
+		r.senders[envelope.From] = fromStore
 	}
 	if r.leader != nil {
 		r.observeFollower(envelope)
 	} else {
 		r.observeElection(envelope)
 	}
-	if envelope.Kind == KindCommit {
-		r.receiveCommit(envelope)
-	}
-	if envelope.Kind != KindRaft {
+	switch envelope.Kind {
+	case raftgroup.KindAppend:
+		if !r.admitAppend(fromStore, envelope) {
+			return
+		}
+	case raftgroup.KindSnapshot:
+		r.receiveSnapshot(envelope)
 		return
-	}
-	switch m.GetType() {
-	case raftpb.MsgApp:
-		if !r.admitAppend(fromStore, m) {
-			return
-		}
-	case raftpb.MsgSnap:
-		if !r.admitSnapshot(envelope) {
-			return
-		}
-	case raftpb.MsgHeartbeat:
+	case raftgroup.KindHeartbeat, raftgroup.KindKeepalive:
 		r.receiveTruncationPoint(envelope)
-		if r.isRedundantHeartbeat(m) {
-			return
-		}
-	case raftpb.MsgTimeoutNow:
+	case raftgroup.KindTimeoutNow:
 		if !r.canCampaign() {
 			return
 		}
 		r.election.isTransfer = true
 	}
-	r.step(m)
+	r.raft.Receive(envelope)
 }
 
 // process turns queued requests into entries, and handles everything that Raft has ready.
@@ -207,142 +150,31 @@ func (r *replica) process() {
 			r.proposeQueued()
 			r.requestReadIndex()
 		}
-		if !r.raft.HasReady() {
+		if !r.handleReady() {
 			break
 		}
-		r.handleReady()
 	}
 	if r.leader != nil {
 		r.announceCommit(false)
 	}
-	r.submitWrite(nil)
+	r.raft.SubmitWrite()
 	r.log.ReleasePayloads()
 	r.updateTotals()
 }
 
-func (r *replica) handleReady() {
-	ready := r.raft.Ready()
-	termChanged := false
-	if hardState := ready.HardState; hardState != nil {
-		termChanged = hardState.GetTerm() != r.term
-		r.term, r.commit = hardState.GetTerm(), hardState.GetCommit()
+// handleReady reports whether Raft had anything ready.
+func (r *replica) handleReady() bool {
+	hadReady := r.raft.HandleReady()
+	if hadReady && r.leader != nil {
+		r.releaseBarriers()
 	}
-	if termChanged || ready.SoftState != nil {
-		r.updateRole(ready.SoftState, termChanged)
-	}
-	var votes []*raftpb.Message
-	for _, m := range ready.Messages {
-		switch m.GetType() {
-		case raftpb.MsgStorageAppend:
-			r.appendToLog(m, votes)
-			votes = nil
-		case raftpb.MsgStorageApply:
-			r.applyEntries(m)
-		case raftpb.MsgVote:
-			// I5: a candidate that could forget its term could win that term twice.
-			votes = append(votes, m)
-		default:
-			r.send(m)
-		}
-	}
-	r.submitWrite(votes)
-	if r.leader != nil {
-		r.confirmReads(ready.ReadStates)
-	}
-}
-
-// appendToLog handles a MsgStorageAppend. Its responses and votes wait for the write.
-func (r *replica) appendToLog(m *raftpb.Message, votes []*raftpb.Message) {
-	if m.Snapshot != nil {
-		r.restoreSnapshot(m.Snapshot)
-	}
-	if m.Term != nil {
-		r.log.SetHardState(m.GetTerm(), m.GetVote(), m.GetCommit())
-	}
-	if len(m.Entries) > 0 {
-		checkStorage(r.log.Append(m.Entries))
-	}
-	r.submitWrite(append(m.Responses, votes...))
-}
-
-// submitWrite submits the log's changes, and delivers messages once every change so far is durable.
-func (r *replica) submitWrite(messages []*raftpb.Message) {
-	if write := r.log.TakeWrite(); write != nil {
-		r.writes = append(r.writes, pendingWrite{write, messages})
-		r.set.submit(write, r)
-	} else if count := len(r.writes); count > 0 {
-		r.writes[count-1].messages = append(r.writes[count-1].messages, messages...)
-	} else {
-		r.deliver(messages)
-	}
+	return hadReady
 }
 
 func (r *replica) completeWrite(write *logstore.Write) {
-	if r.isClosed {
-		return
+	if !r.isClosed {
+		r.raft.CompleteWrite(write)
 	}
-	completed := r.writes[0]
-	if completed.write != write {
-		panic("writes of group " + r.getTarget().String() + " completed out of order")
-	}
-	r.writes = slices.Delete(r.writes, 0, 1)
-	r.log.Complete(write)
-	r.deliver(completed.messages)
-}
-
-func (r *replica) deliver(messages []*raftpb.Message) {
-	for _, m := range messages {
-		if m.GetTo() == r.id {
-			r.step(m)
-		} else {
-			r.send(m)
-		}
-	}
-}
-
-func (r *replica) send(m *raftpb.Message) {
-	envelope := &r.set.outgoing
-	*envelope = Envelope{GroupID: r.log.GroupID(), Message: m, Commit: r.commit, Blocked: r.gate.blockedIndex != 0, Watched: r.isWatched()}
-	switch m.GetType() {
-	case raftpb.MsgApp:
-		if r.leader != nil && r.isOnlyCommit(m) {
-			return
-		}
-	case raftpb.MsgHeartbeatResp:
-		if len(m.Context) == len(unansweredContext) {
-			return
-		}
-	case raftpb.MsgHeartbeat:
-		envelope.TruncatedIndex, envelope.FirstOffset = r.log.GetBase().Index, r.log.GetFirstOffset()
-	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp:
-		if commitTerm, ok := r.log.GetTerm(r.commit); ok && (m.GetType() == raftpb.MsgPreVote || (m.GetReject() && !r.canCampaign())) {
-			m.RejectHint = &commitTerm // For learnCommit.
-		}
-	case raftpb.MsgReadIndex, raftpb.MsgTransferLeader:
-		return // Raft forwards these if it stepped down just before the request.
-	case raftpb.MsgSnap:
-		// If the snapshot is lost, the follower rejects the next append and gets another.
-		r.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFinish)
-	}
-	if storeID := r.findStore(m.GetTo()); storeID != 0 && storeID != r.set.StoreID {
-		r.set.Host.Send(storeID, envelope)
-	}
-}
-
-// sendSignal sends an envelope that is not a Raft message.
-func (r *replica) sendSignal(kind Kind, to, commit uint64) {
-	if storeID := r.findStore(to); storeID != 0 {
-		s := r.set
-		s.outgoing = Envelope{GroupID: r.log.GroupID(), Kind: kind, Message: r.prepareMessage(to), Commit: commit}
-		s.Host.Send(storeID, &s.outgoing)
-	}
-}
-
-// prepareMessage returns a message in this replica's term that is valid until the next call.
-func (r *replica) prepareMessage(to uint64) *raftpb.Message {
-	s := r.set
-	s.signal, s.signalTarget = raftpb.Message{From: &r.id, To: &s.signalTarget, Term: &r.term}, to
-	return &s.signal
 }
 
 // tick reports whether the replica must stay active.

@@ -6,11 +6,10 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/replica/raftgroup"
 	"github.com/milvale/sidelog/internal/sidestore"
 )
 
@@ -47,10 +46,7 @@ type Set struct {
 	totals      Totals
 	// commitCount is the number of commit announcements since the last tick.
 	commitCount int
-	// These are reused for every Host.Send.
-	outgoing     Envelope
-	signal       raftpb.Message
-	signalTarget uint64
+	shared      raftgroup.Shared
 	// sequencer is reused for every replica.
 	sequencer sequencer
 	// pendingBytes is the size of the proposals that await an answer.
@@ -70,6 +66,7 @@ func (f writeCallback) completeWrite(*logstore.Write) { f() }
 func NewSet(config Config) *Set {
 	return &Set{
 		Config:      config,
+		shared:      raftgroup.Shared{Logger: config.Logger},
 		replicas:    map[uint64]*replica{},
 		tombstones:  map[uint64]uint64{},
 		writeOwners: map[*logstore.Write]writeOwner{},
@@ -99,7 +96,7 @@ func (s *Set) Create(descriptor *pb.Descriptor, done func()) {
 		log.SetHardState(base.Term, 0, base.Index)
 		r := s.addReplica(log, checkpoint)
 		r.scheduleCampaign(creationDelayTicks)
-		r.submitWrite(nil)
+		r.raft.SubmitWrite()
 	}
 	s.submit(logstore.NewBarrier(descriptor.GroupId), writeCallback(done))
 }
@@ -153,9 +150,9 @@ func (s *Set) CompleteWrite(write *logstore.Write) {
 	owner.completeWrite(write)
 }
 
-// Receive handles an envelope from a store. It retains neither envelope nor its Message.
+// Receive handles an envelope from a store. It does not retain envelope.
 func (s *Set) Receive(fromStore uint64, envelope *Envelope) {
-	to := envelope.Message.GetTo()
+	to := envelope.To
 	r := s.replicas[envelope.GroupID]
 	if r != nil && r.id < to {
 		// A store holds one member at a time, so the group has removed the older one.
@@ -165,7 +162,7 @@ func (s *Set) Receive(fromStore uint64, envelope *Envelope) {
 	switch {
 	case r != nil && r.id == to:
 		r.receive(fromStore, envelope)
-	case r == nil && envelope.Kind == KindRaft && to > s.tombstones[envelope.GroupID]:
+	case r == nil && to > s.tombstones[envelope.GroupID]:
 		s.receiveForMissingReplica(fromStore, envelope)
 	}
 }
@@ -173,22 +170,13 @@ func (s *Set) Receive(fromStore uint64, envelope *Envelope) {
 // receiveForMissingReplica answers a leader as an empty log would, which makes
 // it send a snapshot, and creates the replica from that snapshot. It never votes.
 func (s *Set) receiveForMissingReplica(fromStore uint64, envelope *Envelope) {
-	m := envelope.Message
-	response := &raftpb.Message{From: m.To, To: m.From, Term: m.Term}
-	switch m.GetType() {
-	case raftpb.MsgHeartbeat:
-		response.Type = raftpb.MsgHeartbeatResp.Enum()
-	case raftpb.MsgApp:
-		response.Type, response.Index, response.Reject = raftpb.MsgAppResp.Enum(), m.Index, new(true)
-	case raftpb.MsgSnap:
+	if envelope.Kind == raftgroup.KindSnapshot {
 		if snapshot := s.decodeSnapshot(envelope); snapshot != nil && s.isStoreConfirmed(snapshot.Group) {
-			s.createFromSnapshot(envelope.GroupID, m.GetTo(), snapshot).receive(fromStore, envelope)
+			s.createFromSnapshot(envelope.GroupID, envelope.To, snapshot).receive(fromStore, envelope)
 		}
-		return
-	default:
-		return
+	} else if response := s.shared.AnswerAsEmptyLog(envelope); response != nil {
+		s.Host.Send(fromStore, response)
 	}
-	s.Host.Send(fromStore, &Envelope{GroupID: envelope.GroupID, Message: response})
 }
 
 // isStoreConfirmed reports whether enough voters to cover every quorum have
@@ -273,7 +261,7 @@ func (s *Set) FinishFetch(request FetchRequest, err error) {
 
 // ReportDamage reports that a referenced side file cannot be read.
 func (s *Set) ReportDamage(name sidestore.FileName) {
-	if r := s.replicas[name.GroupID]; r != nil && name.Index > r.commit && !slices.Contains(r.damagedIndexes, name.Index) {
+	if r := s.replicas[name.GroupID]; r != nil && name.Index > r.raft.GetCommit() && !slices.Contains(r.damagedIndexes, name.Index) {
 		r.damagedIndexes = append(r.damagedIndexes, name.Index)
 		r.activate()
 	}
@@ -281,7 +269,7 @@ func (s *Set) ReportDamage(name sidestore.FileName) {
 
 // Campaign starts an election in a group that has no leader.
 func (s *Set) Campaign(groupID uint64) {
-	if r := s.replicas[groupID]; r != nil && r.leaderID == 0 && r.election.attemptCount == 0 && r.canCampaign() {
+	if r := s.replicas[groupID]; r != nil && r.raft.GetLeaderID() == 0 && r.election.attemptCount == 0 && r.canCampaign() {
 		r.campaign()
 	}
 }
@@ -295,7 +283,7 @@ type Target struct {
 func (s *Set) findReplica(target Target) (*replica, *api.Error) {
 	r := s.replicas[target.GroupID]
 	switch {
-	case r == nil && s.tombstones[target.GroupID] > maxReplicaID:
+	case r == nil && s.tombstones[target.GroupID] > raftgroup.MaxReplicaID:
 		return nil, newDeletedError(target)
 	case r == nil:
 		return nil, api.Refusedf(api.Code_CODE_REPLICA_NOT_FOUND, "node %s has no replica of group %s", s.getOwnAddress(), target)

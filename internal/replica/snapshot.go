@@ -3,9 +3,6 @@ package replica
 import (
 	"slices"
 
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/pb"
 )
@@ -24,9 +21,10 @@ const (
 	largeSnapshotTicks    = 10
 )
 
-func (r *replica) makeSnapshot() (*raftpb.Snapshot, error) {
+// makeSnapshot returns nil if the previous large snapshot is too recent.
+func (r *replica) makeSnapshot() []byte {
 	if r.set.tickCount < r.nextSnapshotTick {
-		return nil, raft.ErrSnapshotTemporarilyUnavailable
+		return nil
 	}
 	keys, err := r.log.ListKeys()
 	checkStorage(err)
@@ -35,13 +33,14 @@ func (r *replica) makeSnapshot() (*raftpb.Snapshot, error) {
 	}
 	base := r.log.GetBase()
 	data, err := (&pb.Snapshot{Base: base.ToProto(), Group: r.descriptors[0], State: r.state, Keys: keys}).MarshalVT()
-	return &raftpb.Snapshot{Data: data, Metadata: &raftpb.SnapshotMetadata{Index: &base.Index, Term: &base.Term}}, err
+	checkStorage(err)
+	return data
 }
 
-// decodeSnapshot returns the snapshot of a MsgSnap, or nil if it is malformed.
+// decodeSnapshot returns the snapshot of a KindSnapshot, or nil if it is malformed.
 func (s *Set) decodeSnapshot(envelope *Envelope) *pb.Snapshot {
 	snapshot := &pb.Snapshot{}
-	err := snapshot.UnmarshalVT(envelope.Message.Snapshot.Data)
+	err := snapshot.UnmarshalVT(envelope.Snapshot)
 	hasMalformedKey := slices.ContainsFunc(snapshot.Keys, func(key *pb.KeyRecord) bool { return len(key.KeyHash) != len(logstore.KeyHash{}) })
 	if err != nil || hasMalformedKey || snapshot.Base.GetIndex() == 0 || snapshot.State == nil ||
 		snapshot.Group.GetGroupId() != envelope.GroupID || snapshot.Group.CountVoters() == 0 {
@@ -51,15 +50,10 @@ func (s *Set) decodeSnapshot(envelope *Envelope) *pb.Snapshot {
 	return snapshot
 }
 
-// admitSnapshot gives a MsgSnap the metadata that Raft needs.
-func (r *replica) admitSnapshot(envelope *Envelope) bool {
-	snapshot := r.set.decodeSnapshot(envelope)
-	if snapshot != nil {
-		envelope.Message.Snapshot.Metadata = &raftpb.SnapshotMetadata{
-			Index: &snapshot.Base.Index, Term: &snapshot.Base.Term, ConfState: makeConfState(snapshot.Group, r.id),
-		}
+func (r *replica) receiveSnapshot(envelope *Envelope) {
+	if snapshot := r.set.decodeSnapshot(envelope); snapshot != nil {
+		r.raft.ReceiveSnapshot(envelope, snapshot.Base, snapshot.Group)
 	}
-	return snapshot != nil
 }
 
 func restoreLog(log *logstore.Log, snapshot *pb.Snapshot) *pb.Checkpoint {
@@ -78,28 +72,10 @@ func (s *Set) createFromSnapshot(groupID, replicaID uint64, snapshot *pb.Snapsho
 }
 
 // restoreSnapshot replaces the log with a snapshot that Raft has accepted.
-func (r *replica) restoreSnapshot(accepted *raftpb.Snapshot) {
+func (r *replica) restoreSnapshot(data []byte) {
 	snapshot := &pb.Snapshot{}
-	checkStorage(snapshot.UnmarshalVT(accepted.Data))
+	checkStorage(snapshot.UnmarshalVT(data))
 	r.loadCheckpoint(restoreLog(r.log, snapshot))
 	r.failProposed("a snapshot replaced the log")
 	r.notifyWatchers(nil)
-}
-
-// makeConfState converts a descriptor for Raft. A replica that the group adds
-// later lists itself as a learner, since Raft ignores a snapshot that lacks its
-// receiver. A learner counts in no quorum, and adding it again changes nothing.
-func makeConfState(descriptor *pb.Descriptor, ownID uint64) *raftpb.ConfState {
-	confState := &raftpb.ConfState{AutoLeave: new(false)}
-	for _, member := range descriptor.Members {
-		if member.Learner {
-			confState.Learners = append(confState.Learners, member.ReplicaId)
-		} else {
-			confState.Voters = append(confState.Voters, member.ReplicaId)
-		}
-	}
-	if ownID >= descriptor.NextReplicaId && descriptor.FindReplica(ownID) == nil {
-		confState.Learners = append(confState.Learners, ownID)
-	}
-	return confState
 }

@@ -78,7 +78,7 @@ func (s *Set) GetSummary(groupID uint64) (*pb.ReplicaSummary, *api.Error) {
 
 func (r *replica) summarize(summary *pb.ReplicaSummary) *pb.ReplicaSummary {
 	size := r.log.GetSize()
-	summary.Group, summary.ReplicaId, summary.LeaderStoreId, summary.Term = r.getDescriptor(), r.id, r.leaderStore, r.term
+	summary.Group, summary.ReplicaId, summary.LeaderStoreId, summary.Term = r.getDescriptor(), r.id, r.leaderStore, r.raft.GetTerm()
 	summary.FirstIndex, summary.AppliedIndex = r.log.GetBase().Index+1, r.applied.Index
 	summary.InlineBytes, summary.SideBytes, summary.SideFileCount = size.InlineBytes, size.SideBytes, size.SideFileCount
 	summary.NextOffset, summary.TotalSideBytes, summary.Deleted = r.applied.NextOffset, r.applied.SideBytes, r.state.Deleted
@@ -92,7 +92,7 @@ func (r *replica) summarize(summary *pb.ReplicaSummary) *pb.ReplicaSummary {
 		if !r.isCaughtUp(f) {
 			summary.LaggingStoreIds = append(summary.LaggingStoreIds, f.storeID)
 		}
-		summary.MaxLagEntries = max(summary.MaxLagEntries, r.commit-min(f.match, r.commit))
+		summary.MaxLagEntries = max(summary.MaxLagEntries, r.raft.GetCommit()-min(r.raft.GetMatch(f.replicaID), r.raft.GetCommit()))
 	}
 	return summary
 }

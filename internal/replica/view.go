@@ -41,7 +41,7 @@ func (r *replica) makeView() *View {
 	state := r.state
 	size, uncommittedSize := r.splitSize()
 	return &View{
-		Descriptor: r.getDescriptor(), LeaderStore: r.leaderStore, Term: r.term,
+		Descriptor: r.getDescriptor(), LeaderStore: r.leaderStore, Term: r.raft.GetTerm(),
 		Base: r.log.GetBase(), Applied: r.applied, FirstOffset: max(state.FirstOffset, r.log.GetFirstOffset()),
 		Size: size, UncommittedSize: uncommittedSize,
 		Epoch: state.Epoch, Sealed: r.isSealed(), Cursors: state.Cursors, Snapshot: state.Snapshot,

@@ -6,12 +6,11 @@ import (
 	"path"
 	"slices"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
+	"github.com/milvale/sidelog/internal/replica/raftgroup"
 	"github.com/milvale/sidelog/internal/sidestore"
 )
 
@@ -95,27 +94,27 @@ func (g *group) checkEqualState(state *pb.GroupState) {
 	g.c.check(state.EqualVT(g.states[state.Index]), "same state at each index", "group %d: state %v, expected %v", g.id, state, g.states[state.Index])
 }
 
-func (n *node) checkEnvelope(to *node, envelope *replica.Envelope) {
-	g, m := n.c.getGroup(envelope.GroupID), envelope.Message
-	n.c.counts[getEnvelopeType(envelope)]++
+func (n *node) checkEnvelope(to *node, m *replica.Envelope) {
+	g := n.c.getGroup(m.GroupID)
+	n.c.counts[m.Kind.String()]++
 	n.c.counts["envelope"]++
-	if envelope.Kind != replica.KindRaft {
-		return
+	if m.Kind == raftgroup.KindHeartbeat || m.Kind == raftgroup.KindKeepalive {
+		n.c.counts["heartbeat or keepalive"]++
 	}
-	switch m.GetType() {
-	case raftpb.MsgApp, raftpb.MsgHeartbeat:
-		n.checkOneLeaderPerTerm(g, m.GetTerm())
-	case raftpb.MsgSnap:
+	switch m.Kind {
+	case raftgroup.KindAppend, raftgroup.KindHeartbeat, raftgroup.KindKeepalive, raftgroup.KindCommit:
+		n.checkOneLeaderPerTerm(g, m.Term)
+	case raftgroup.KindSnapshot:
 		snapshot := &pb.Snapshot{}
-		n.c.checkNoError(snapshot.UnmarshalVT(m.Snapshot.Data), "decode snapshot")
+		n.c.checkNoError(snapshot.UnmarshalVT(m.Snapshot), "decode snapshot")
 		n.c.check(snapshot.Group.Index <= snapshot.Base.Index, "snapshot has the configuration of its index", "group %d: %v", g.id, snapshot)
 		g.checkEqualState(snapshot.State)
 		g.snapshotIndexes[to.id] = max(g.snapshotIndexes[to.id], snapshot.State.Index)
-	case raftpb.MsgVote:
-		n.recordVote(replicaKey{g.id, m.GetFrom()}, vote{m.GetTerm(), m.GetFrom()})
-	case raftpb.MsgVoteResp:
-		if !m.GetReject() {
-			n.recordVote(replicaKey{g.id, m.GetFrom()}, vote{m.GetTerm(), m.GetTo()})
+	case raftgroup.KindVote:
+		n.recordVote(replicaKey{g.id, m.From}, vote{m.Term, m.From})
+	case raftgroup.KindVoteResponse:
+		if !m.Reject {
+			n.recordVote(replicaKey{g.id, m.From}, vote{m.Term, m.To})
 		}
 	}
 }

@@ -171,8 +171,8 @@ func (c *cluster) checkQuiet() {
 	}
 	c.runFor(sweepInterval)
 	countNew := func(kind string) int { return c.counts[kind] - before[kind] }
-	heartbeatCount := countNew("MsgHeartbeat")
-	c.check(heartbeatCount <= followerCount && countNew("MsgHeartbeatResp") <= heartbeatCount && countNew("envelope") == heartbeatCount+countNew("MsgHeartbeatResp"),
+	heartbeatCount := countNew("heartbeat or keepalive")
+	c.check(heartbeatCount <= followerCount && countNew("HeartbeatResponse") <= heartbeatCount && countNew("envelope") == heartbeatCount+countNew("HeartbeatResponse"),
 		"settled groups are quiet", "%d envelopes, %d of them heartbeats, for %d followers in %v", countNew("envelope"), heartbeatCount, followerCount, sweepInterval)
 }
 

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/milvale/sidelog/internal/replica"
 )
 
@@ -125,24 +123,8 @@ func (c *cluster) deliverFrame(from, to *node, frame []byte) {
 }
 
 func describeEnvelope(e *replica.Envelope) string {
-	m := e.Message
 	return fmt.Sprintf("group=%d %s from=%d to=%d term=%d index=%d log_term=%d entries=%d commit=%d/%d reject=%t blocked=%t",
-		e.GroupID, getEnvelopeType(e), m.GetFrom(), m.GetTo(), m.GetTerm(), m.GetIndex(), m.GetLogTerm(), len(m.Entries), m.GetCommit(), e.Commit, m.GetReject(), e.Blocked)
-}
-
-func getEnvelopeType(e *replica.Envelope) string {
-	switch e.Kind {
-	case replica.KindResume:
-		return "Resume"
-	case replica.KindStepDown:
-		return "StepDown"
-	case replica.KindCommit:
-		return "Commit"
-	case replica.KindWatch:
-		return "Watch"
-	default:
-		return raftpb.MessageType_name[int32(e.Message.GetType())]
-	}
+		e.GroupID, e.Kind, e.From, e.To, e.Term, e.Index, e.LogTerm, len(e.Entries), e.Commit, e.SenderCommit, e.Reject, e.Blocked)
 }
 
 func (c *cluster) runDetectors() bool {

@@ -63,7 +63,7 @@ func TestIdempotencyOutlivesTruncationAndTravelsInSnapshots(t *testing.T) {
 		s.commitOperation(s.node3, keyed)
 		s.commitOperation(s.node3, sequenced)
 		require.Equal(t, 2, s.counts["duplicate"])
-		require.Positive(t, s.counts["MsgSnap"])
+		require.Positive(t, s.counts["Snapshot"])
 	})
 }
 

@@ -6,18 +6,18 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/replica"
+	"github.com/milvale/sidelog/internal/replica/raftgroup"
 )
 
-// R1: a candidate that sent MsgVote before its term was durable could win that term again after a restart.
+// R1: a candidate that sent a vote request before its term was durable could win that term again after a restart.
 func TestVoteRequestWaitsForTheDisk(t *testing.T) {
 	runScenario(t, 3, 3, func(t *testing.T, s *scenario) {
 		term := s.g.getLast().Term
 		s.node2.setDiskStalled(true)
-		requestCount := s.countDuring("MsgVote", func() {
+		requestCount := s.countDuring("Vote", func() {
 			s.startTransfer(s.node1, s.node2)
 			s.runFor(time.Second)
 		})
@@ -46,7 +46,7 @@ func TestReadOnPausedFormerLeaderIsNotStale(t *testing.T) {
 	runScenario(t, 3, 3, func(t *testing.T, s *scenario) {
 		var deliveries []func()
 		s.network.shouldDrop = func(from, to *node, e *replica.Envelope) bool {
-			if frame := e.AppendTo(nil); e.Message.GetType() == raftpb.MsgHeartbeatResp {
+			if frame := e.AppendTo(nil); e.Kind == raftgroup.KindHeartbeatResponse {
 				deliveries = append(deliveries, func() { s.deliverFrame(from, to, frame) })
 			}
 			return to == s.node1
@@ -110,7 +110,7 @@ func TestLeaderWithStalledWALHandsOver(t *testing.T) {
 
 func TestSettledGroupSendsNothing(t *testing.T) {
 	runScenario(t, 3, 3, func(t *testing.T, s *scenario) {
-		require.Zero(t, s.countDuring("MsgHeartbeat", func() {
+		require.Zero(t, s.countDuring("heartbeat or keepalive", func() {
 			for range 40 {
 				s.commitAppend(s.node1)
 			}

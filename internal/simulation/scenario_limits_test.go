@@ -118,6 +118,6 @@ func TestSweepSendsOneHeartbeatToEachFollowerWhileOneIsBlocked(t *testing.T) {
 		s.fillDisk(s.node3, exhaustedFreeBytes)
 		s.commitAppend(s.node1)
 		s.runFor(stepTimeout)
-		require.Equal(t, 2, s.countDuring("MsgHeartbeat", func() { s.runFor(sweepInterval) }))
+		require.Equal(t, 2, s.countDuring("heartbeat or keepalive", func() { s.runFor(sweepInterval) }))
 	})
 }

@@ -152,7 +152,7 @@ func TestGroupSurvivesLeaderFailureBetweenDemotionAndRemoval(t *testing.T) {
 		s.runFor(replica.TickInterval)
 		demotionIndex := s.g.getLast().Index + 1
 		s.network.shouldDrop = func(from, to *node, e *replica.Envelope) bool {
-			return from == s.node1 && to != s.node2 && e.Commit >= demotionIndex
+			return from == s.node1 && to != s.node2 && max(e.Commit, e.SenderCommit) >= demotionIndex
 		}
 		s.g.changeMembership(s.node1, remove, s.node2.id, ignoreAnswer)
 		s.runFor(3 * replica.TickInterval)
@@ -171,9 +171,9 @@ func TestGroupSurvivesLeaderFailureRightAfterPromotion(t *testing.T) {
 		promotionIndex := s.g.getLast().Index + 1
 		s.network.shouldDrop = func(from, to *node, e *replica.Envelope) bool {
 			if to != added {
-				return from == s.node1 && e.Message.GetIndex()+uint64(len(e.Message.Entries)) > promotionIndex
+				return from == s.node1 && e.Index+uint64(len(e.Entries)) > promotionIndex
 			}
-			return from == s.node1 && e.Commit >= promotionIndex
+			return from == s.node1 && max(e.Commit, e.SenderCommit) >= promotionIndex
 		}
 		// The append is proposed before the promotion commits, and reaches only the learner.
 		s.node2.isDiskStalled, s.node3.isDiskStalled = true, true

@@ -32,7 +32,7 @@ func TestFollowerBlockedOnTruncatedPayloadGetsSnapshot(t *testing.T) {
 		s.commitAppend(s.node1)
 		s.commitTruncation(s.node1, 1)
 		s.waitUntilCaughtUp(stepTimeout, s.node3)
-		require.Positive(t, s.counts["MsgSnap"])
+		require.Positive(t, s.counts["Snapshot"])
 	})
 }
 

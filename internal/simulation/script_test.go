@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/faultfs"
@@ -142,10 +141,10 @@ func (s *scenario) countDuring(kind string, run func()) int {
 	return s.counts[kind] - before
 }
 
-// dropEntries drops every MsgApp that has entries. Heartbeats still pass.
+// dropEntries drops every append that has entries. Heartbeats still pass.
 func (s *scenario) dropEntries() {
 	s.network.shouldDrop = func(_, _ *node, e *replica.Envelope) bool {
-		return e.Message.GetType() == raftpb.MsgApp && len(e.Message.Entries) > 0
+		return len(e.Entries) > 0
 	}
 }
 

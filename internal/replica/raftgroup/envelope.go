@@ -1,0 +1,74 @@
+package raftgroup
+
+import "go.etcd.io/raft/v3/raftpb"
+
+// Kind says what an Envelope means.
+type Kind uint8
+
+// The kinds through KindTimeoutNow are the library's messages. The others belong to shortcuts.
+const (
+	KindAppend Kind = iota + 1
+	KindAppendResponse
+	KindHeartbeat
+	KindHeartbeatResponse
+	KindPreVote
+	KindPreVoteResponse
+	KindVote
+	KindVoteResponse
+	KindSnapshot
+	KindTimeoutNow
+	// KindKeepalive is a heartbeat that only a follower in a later term answers.
+	KindKeepalive
+	// KindCommit is a keepalive without a truncation point, whose purpose is its commit index.
+	KindCommit
+	// KindResume tells a leader that a blocked follower can take entries again.
+	KindResume
+	// KindStepDown tells a follower that its leader no longer leads.
+	KindStepDown
+	// KindWatch tells a leader that a follower has begun to serve readers.
+	KindWatch
+	kindCount
+)
+
+func (k Kind) String() string { return kindFormats[k].name }
+
+// Envelope is a message between two replicas of a group.
+type Envelope struct {
+	GroupID uint64
+	Kind    Kind
+	// From and To are replica IDs.
+	From, To uint64
+
+	// These fields are those of the library's message.
+	Term, Index, LogTerm, Commit, RejectHint uint64
+	Reject                                   bool
+	Entries                                  []*raftpb.Entry
+	Context, Snapshot                        []byte
+
+	// SenderCommit is the sender's commit index. It tells a leader when to stop ticking.
+	SenderCommit uint64
+	// SenderCommitTerm is the term of the entry at SenderCommit, on some pre-votes and their rejections.
+	SenderCommitTerm uint64
+	// Blocked means that the sender drops entries until it sends KindResume.
+	Blocked bool
+	// Watched means that the sender serves readers, and needs each commit index at once.
+	Watched bool
+	// TruncatedIndex and FirstOffset repeat the committed truncation point on heartbeats
+	// and keepalives, because a full follower may never reach the entry that frees it.
+	TruncatedIndex, FirstOffset uint64
+}
+
+// CutEntries keeps the first count entries of a KindAppend, and returns the others. The result
+// is an append that the leader could have sent: its commit index takes effect only through its last entry.
+func (e *Envelope) CutEntries(count int) (removed []*raftpb.Entry) {
+	e.Entries, removed = e.Entries[:count], e.Entries[count:]
+	return removed
+}
+
+// getSenderTerm returns the term that the sender of a KindPreVote, or of its rejection, was in.
+func (e *Envelope) getSenderTerm() uint64 {
+	if e.Kind == KindPreVote {
+		return e.Term - 1
+	}
+	return e.Term
+}
