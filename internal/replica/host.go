@@ -27,14 +27,14 @@ const MetaGroupID = 1
 
 // Host is the node around a Set. No method may block or call back into the Set.
 type Host interface {
-	// Send delivers the envelope to a store, or loses it. It must not retain envelope.
-	Send(storeID uint64, envelope *Envelope)
-	// Submit commits a write after the group's earlier ones, then calls Set.CompleteWrite.
-	Submit(write *logstore.Write)
+	Environment
+	Effects
+}
+
+// Environment holds the inputs that other goroutines change. A Set reads each at most once in a turn.
+type Environment interface {
 	// IsBacklogged reports that too many submitted bytes are not durable yet (I8).
 	IsBacklogged() bool
-	// Fetch stages a payload on this node, then calls Set.FinishFetch.
-	Fetch(request FetchRequest)
 	// GetStore describes a peer, or this store itself.
 	GetStore(storeID uint64) StoreStatus
 	GetAddress(storeID uint64) string
@@ -43,6 +43,16 @@ type Host interface {
 	GetClusterVersion() uint32
 	// Now only labels entries, for retention and for the expiry of keys and producers.
 	Now() time.Time
+}
+
+// Effects holds the outputs of a Set.
+type Effects interface {
+	// Send delivers the envelope to a store, or loses it. It must not retain envelope.
+	Send(storeID uint64, envelope *Envelope)
+	// Submit commits a write after the group's earlier ones, then calls Set.CompleteWrite.
+	Submit(write *logstore.Write)
+	// Fetch stages a payload on this node, then calls Set.FinishFetch.
+	Fetch(request FetchRequest)
 	// ReplicaChanged reports a new configuration. previous is nil for a new
 	// replica, and current is nil for a removed or deleted one.
 	ReplicaChanged(previous, current *pb.Descriptor)

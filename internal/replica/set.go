@@ -34,6 +34,8 @@ type Config struct {
 // entries, messages and writes. Callbacks run on the calling goroutine.
 type Set struct {
 	Config
+	// turn replaces Config.Host.
+	turn     *turnHost
 	replicas map[uint64]*replica
 	// ordered holds the same replicas, for deterministic iteration.
 	ordered    []*replica
@@ -64,8 +66,11 @@ func (f writeCallback) completeWrite(*logstore.Write) { f() }
 
 // NewSet returns an empty set.
 func NewSet(config Config) *Set {
+	turn := newTurnHost(config.Host)
+	config.Host = turn
 	return &Set{
 		Config:      config,
+		turn:        turn,
 		shared:      raftgroup.Shared{Logger: config.Logger},
 		replicas:    map[uint64]*replica{},
 		tombstones:  map[uint64]uint64{},
@@ -217,7 +222,7 @@ func (s *Set) Tick() {
 // CountDirty returns the number of replicas that have work for Process.
 func (s *Set) CountDirty() int { return len(s.dirty) }
 
-// Process performs the work that earlier calls recorded.
+// Process performs the work that earlier calls recorded, and ends the turn.
 func (s *Set) Process() {
 	// A callback may mark further replicas.
 	for i := 0; i < len(s.dirty); i++ {
@@ -229,6 +234,7 @@ func (s *Set) Process() {
 	}
 	clear(s.dirty)
 	s.dirty = s.dirty[:0]
+	s.turn.endTurn()
 }
 
 // StoreEvent is a change in the failure detector's view of a store.

@@ -198,6 +198,7 @@ func (n *node) runTurn() {
 	if n.isTurnScheduled = false; n.isPaused {
 		return
 	}
+	n.set.Process() // Ends the turn in which the checkers have queried the Set.
 	tasks := n.inbox
 	n.inbox = nil
 	for _, task := range tasks {
