@@ -30,6 +30,8 @@ type call struct {
 	done         AppendCallback
 	costBytes    int
 	encodedBytes int
+	// recordBytes is the data and metadata of a single record.
+	recordBytes int
 	// usage is the group's, and includes costBytes.
 	usage *usage
 }
@@ -47,6 +49,8 @@ type batch struct {
 	uploadData []byte
 	// isOpen allows further plain appends to join.
 	isOpen bool
+	// isSplit marks a part of a batch that was refused for its size.
+	isSplit bool
 
 	// sequence is 0 until the first attempt.
 	sequence  uint64

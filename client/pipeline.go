@@ -51,6 +51,8 @@ type pipeline struct {
 	isUploading bool
 	// needsRewind is set while a failed batch waits for the other attempts to end.
 	needsRewind bool
+	// splitSequence, if nonzero, is the batch to split at that rewind.
+	splitSequence uint64
 	// isRecovering is set from a failure until the next success.
 	isRecovering bool
 	router       leaderRouter
@@ -79,6 +81,7 @@ func (p *pipeline) enqueueRecord(call call, data []byte, settings *appendSetting
 		p.push(b)
 	}
 	call.encodedBytes = b.addRecord(&api.NewRecord{Data: data, Metadata: settings.metadata, Digest: settings.digest})
+	call.recordBytes = len(data) + len(settings.metadata)
 	b.calls = append(b.calls, call)
 	b.isOpen = isPlain && len(*b.records) < maxCoalescedBytes && len(b.calls) < api.MaxBatchRecords
 	p.schedule()
@@ -181,7 +184,10 @@ func (p *pipeline) canSend() bool {
 // schedule starts whatever can start. Every change of state ends with it.
 func (p *pipeline) schedule() {
 	if p.needsRewind && p.inFlightCount == 0 {
-		p.needsRewind, p.unsent = false, p.head
+		if b := p.head; b != nil && p.splitSequence != 0 && b.sequence == p.splitSequence && len(b.calls) > 1 {
+			p.splitHead()
+		}
+		p.needsRewind, p.splitSequence, p.unsent = false, 0, p.head
 	}
 	switch {
 	case p.head != nil && p.head.uploadData != nil && !p.isUploading:
@@ -254,10 +260,11 @@ func (p *pipeline) handleResponse(source *node, response *api.AppendResponse, du
 	if response.Error == nil {
 		b.isUnknown = false
 		b.complete(p.group.newAppendResult(response, b.settings.key != ""), nil, due)
-		p.remove(b)
 		if p.isRecovering && !p.needsRewind {
-			p.isRecovering, p.retrier = false, retrier{}
+			// After a split the next batch is probably too large as well, and whatever follows it would be sent in vain.
+			p.isRecovering, p.retrier = b.isSplit, retrier{}
 		}
+		p.remove(b)
 	} else if final := p.recordFailure(b, response.Error); final != nil {
 		b.complete(AppendResult{}, withOutcome(final, b.isUnknown), due)
 		p.remove(b)
@@ -272,6 +279,11 @@ func (p *pipeline) recordFailure(b *batch, failure *api.Error) *api.Error {
 	switch {
 	case failure.Code == api.Code_CODE_OUT_OF_ORDER && b.previousSequence != 0:
 		// The predecessor failed, or was a duplicate of an older key.
+	case b.shouldSplit(failure):
+		// Any other batch is sent again, and split once it is refused as the head.
+		if b == p.head {
+			p.splitSequence = b.sequence
+		}
 	case failure.Code == api.Code_CODE_PRODUCER_EXPIRED:
 		raise(&p.group.nextOffset, failure.NextOffset)
 		if b.isUnknown && b.settings.key == "" || failure.NextOffset <= b.minOffset {
