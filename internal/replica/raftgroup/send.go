@@ -61,15 +61,24 @@ func (g *Group) SendSignal(kind Kind, to uint64) {
 // AnswerAsEmptyLog returns the response of a store that lacks the receiver of e, or nil.
 // It makes the leader send a snapshot, and never votes, acknowledges or confirms a read.
 func (shared *Shared) AnswerAsEmptyLog(e *Envelope) *Envelope {
-	response := &Envelope{GroupID: e.GroupID, From: e.To, To: e.From, Term: e.Term}
 	switch e.Kind {
 	case KindHeartbeat, KindKeepalive:
-		response.Kind = KindHeartbeatResponse
+		return shared.addressResponse(e, &Envelope{Kind: KindHeartbeatResponse})
 	case KindAppend:
-		response.Kind, response.Index, response.Reject = KindAppendResponse, e.Index, true
+		return shared.addressResponse(e, &Envelope{Kind: KindAppendResponse, Index: e.Index, Reject: true})
 	default:
 		return nil
 	}
+}
+
+// MakeResume returns the KindResume of a store that lacks the receiver of e, or nil if e is malformed.
+func (shared *Shared) MakeResume(e *Envelope) *Envelope {
+	return shared.addressResponse(e, &Envelope{Kind: KindResume})
+}
+
+// addressResponse completes the response to e, and checks it as that of a member without any state.
+func (shared *Shared) addressResponse(e, response *Envelope) *Envelope {
+	response.GroupID, response.From, response.To, response.Term = e.GroupID, e.To, e.From, e.Term
 	if !shared.admitEnvelope(response, &senderState{id: e.To}) {
 		return nil
 	}
