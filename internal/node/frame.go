@@ -17,6 +17,9 @@ const (
 	envelopeLengthBytes = 4
 	// targetFrameBytes is the size at which a frame is sent before the turn ends.
 	targetFrameBytes = 192 << 10
+	// A larger envelope gets a frame to itself. The transport may refuse it for its
+	// size, which must not lose the messages of other groups.
+	maxSharedEnvelopeBytes = 1 << 20
 )
 
 func (h workerHost) Send(storeID uint64, envelope *replica.Envelope) {
@@ -28,6 +31,10 @@ func (h workerHost) Send(storeID uint64, envelope *replica.Envelope) {
 	start := len(*frame)
 	*frame = envelope.AppendTo(binary.LittleEndian.AppendUint32(*frame, 0))
 	binary.LittleEndian.PutUint32((*frame)[start:], uint32(len(*frame)-start-envelopeLengthBytes))
+	if start > 0 && len(*frame)-start > maxSharedEnvelopeBytes {
+		h.node.transport.Send(storeID, slices.Clone((*frame)[:start]))
+		*frame = (*frame)[start:]
+	}
 	if len(*frame) >= targetFrameBytes {
 		h.flushFrame(storeID, frame)
 	}

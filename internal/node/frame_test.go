@@ -4,8 +4,15 @@ import (
 	"bytes"
 	"encoding/binary"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/replica"
+	"github.com/milvale/sidelog/internal/replica/raftgroup"
+	"github.com/milvale/sidelog/internal/transport"
 )
 
 // The workers split their runs again without a check, so every run must hold whole envelopes of that worker.
@@ -44,5 +51,30 @@ func FuzzReceiveFrame(f *testing.F) {
 			require.True(t, bytes.HasPrefix(expected[w], received))
 			require.True(t, err != nil || len(received) == len(expected[w]))
 		}
+	})
+}
+
+func TestOversizedEnvelopeLosesNoMessageOfAnotherGroup(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, leader := c.createGroup(), c.nodes[0]
+		g.appendRecords([]byte("first"))
+		synctest.Wait()
+		proposal, err := leader.prepareAppend(&api.AppendRequest{GroupId: g.id, Records: []*api.NewRecord{{Data: []byte("second")}}})
+		require.NoError(t, err)
+		isSaved := false
+		proposal.Done = func(_ *replica.Append, err *api.Error) { isSaved = err == nil }
+		oversized := &replica.Envelope{GroupID: g.id + 1, Kind: raftgroup.KindSnapshot, Snapshot: make([]byte, transport.MaxFrameBytes)}
+		w := leader.getWorker(g.id)
+		w.post(task{run: func(set *replica.Set) {
+			set.Append(proposal)
+			set.Process()
+			for _, follower := range c.listOthers(leader) {
+				workerHost{w}.Send(follower.StoreID(), oversized)
+			}
+		}})
+		// A lost message is repeated only after a tick without a response.
+		time.Sleep(replica.TickInterval / 2)
+		synctest.Wait()
+		require.True(t, isSaved)
 	})
 }
