@@ -47,6 +47,7 @@ func (n *Node) streamPayload(ctx context.Context, payload *sidestore.Payload, re
 	ctx, cancel := n.bindContext(ctx)
 	defer cancel()
 	first, end := int(request.SkipBytes/sidestore.ChunkBytes), sidestore.CountChunks(int64(payload.Manifest().SizeBytes))
+	payload.MarkRevocable()
 	err = payload.ReadChunks(ctx, pool, first, end, sidestore.PriorityImport, func(index int, chunk *sidestore.Chunk) error {
 		if index == first {
 			return emit(chunk.Bytes()[request.SkipBytes%sidestore.ChunkBytes:])
@@ -56,8 +57,23 @@ func (n *Node) streamPayload(ctx context.Context, payload *sidestore.Payload, re
 	switch {
 	case errors.Is(err, sidestore.ErrDamaged):
 		return n.newDamagedError(request)
+	case errors.Is(err, sidestore.ErrReleased):
+		return n.explainRelease(ctx, request)
 	case err != nil && n.ctx.Err() != nil:
 		return n.newStoppedError(api.Refusedf)
 	}
 	return err
+}
+
+// explainRelease returns the error of a download whose side file was released,
+// which is the one that a new request gets: the record was truncated, or the replica removed.
+func (n *Node) explainRelease(ctx context.Context, request *api.ReadRecordRequest) error {
+	_, payload, err := n.findRecord(ctx, request)
+	if err != nil {
+		return err
+	}
+	if payload != nil {
+		payload.Unpin()
+	}
+	return api.Refusedf(api.Code_CODE_UNAVAILABLE, "the side file of offset %d of group %.140q on %s was replaced during the download", request.Offset, request.Group, n.config.Address)
 }

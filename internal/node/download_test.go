@@ -5,12 +5,16 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
 )
+
+// fileRemovalTimeout is the promised time from a truncation to the removal of its files.
+const fileRemovalTimeout = 10 * time.Second
 
 func TestStalledDownloadsAreLimitedAndBlockNobody(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
@@ -47,5 +51,26 @@ func TestStalledDownloadsAreLimitedAndBlockNobody(t *testing.T) {
 		downloads.Wait()
 		c.waitForSideFiles(1)
 		g.requireRecords(leader, 1, data)
+	})
+}
+
+func TestStalledDownloadDoesNotKeepATruncatedFile(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, leader := c.createGroup(), c.nodes[0]
+		g.appendRecords(generateData(1, 6<<20))
+		resumed, result := make(chan struct{}), make(chan error, 1)
+		go func() {
+			result <- leader.ReadRecord(t.Context(), &api.ReadRecordRequest{GroupId: g.id}, func(*api.ReadRecordResponse) error {
+				<-resumed
+				return nil
+			})
+		}()
+		time.Sleep(time.Minute)
+		g.truncateBefore(1)
+		time.Sleep(fileRemovalTimeout)
+		files := leader.listSideFiles()
+		close(resumed)
+		require.Empty(t, files)
+		requireCode(t, api.Code_CODE_TRUNCATED, <-result)
 	})
 }

@@ -87,7 +87,8 @@ var ErrNotReferenced = errors.New("the side file is not referenced")
 
 // Verify checks the size and content of every name of reference's payload, at
 // the lowest priority. A failure marks the payload damaged and returns
-// ErrDamaged; a success clears the mark that a transient read error left.
+// ErrDamaged; a success clears the mark that a transient read error left. It
+// fails with ErrReleased rather than delay the removal of a released file.
 func (s *Store) Verify(ctx context.Context, reference Reference) error {
 	s.mu.Lock()
 	link := s.links[reference.Name]
@@ -105,7 +106,7 @@ func (s *Store) Verify(ctx context.Context, reference Reference) error {
 		return fmt.Errorf("verify %s: %w", reference.Name, ErrNotReferenced)
 	}
 	for _, reference := range references {
-		source := chunkSource{payload: payload, pool: s.verifyPool, class: classVerify, name: reference.Name.String()}
+		source := chunkSource{payload: payload, revocablePin: payload, pool: s.verifyPool, class: classVerify, name: reference.Name.String()}
 		err := source.readChunks(ctx, 0, len(state.manifest.ChunkChecksums), func(int, *Chunk) error { return nil })
 		if err != nil {
 			return err

@@ -1,6 +1,10 @@
 package sidestore
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+	"time"
+)
 
 // Link asks for one reference to Payload under Name.
 type Link struct {
@@ -41,6 +45,7 @@ func (s *Store) linkAndSync(links []Link) (files []DurableFile, damaged []Refere
 			err = fmt.Errorf("link %s: %w", link.Name, err)
 			break
 		}
+		link.Payload.state.releaseTime = time.Time{}
 		files = append(files, DurableFile{link.Name})
 	}
 	if err == nil {
@@ -144,7 +149,7 @@ func (s *Store) evictLinkLocked(evicted *link) error {
 
 // Release drops one reference per name. The batch that dropped them must be
 // durable (I2). It does no I/O: a file is unlinked in the background once it
-// has neither a reference nor a pin.
+// has neither a reference nor a pin, and reads keep their pins only for readGracePeriod.
 func (s *Store) Release(names []FileName) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -154,10 +159,15 @@ func (s *Store) Release(names []FileName) {
 }
 
 func (s *Store) releaseLocked(name FileName) {
-	link := s.links[name]
-	if link == nil || link.referenceCount == 0 {
+	released := s.links[name]
+	if released == nil || released.referenceCount == 0 {
 		panic(fmt.Sprintf("sidestore: release of %s, which has no reference (I2)", name))
 	}
-	link.referenceCount--
-	s.collectLocked(link.state)
+	released.referenceCount--
+	state := released.state
+	if !slices.ContainsFunc(state.links, func(other *link) bool { return other.referenceCount > 0 }) {
+		state.releaseTime = time.Now()
+		s.scheduleRevocationLocked(state)
+	}
+	s.collectLocked(state)
 }

@@ -35,6 +35,9 @@ type payloadState struct {
 	generation uint64
 	skipsGrace bool
 	graceTimer *time.Timer
+	// releaseTime is when the last reference was dropped. It is zero for a payload that has one or never had one.
+	releaseTime time.Time
+	reads       []*chunkSource
 }
 
 // link is one (index, term) name of a payload.
@@ -67,9 +70,9 @@ func (p *payloadState) stopGraceTimer() {
 // Payload is one pin on a synced payload: until Unpin, the payload can be read
 // and linked, whatever happens to its references (I2).
 type Payload struct {
-	store    *Store
-	state    *payloadState
-	unpinned bool
+	store                 *Store
+	state                 *payloadState
+	unpinned, isRevocable bool
 }
 
 // Acquire pins the payload of manifest. It returns nil unless that payload is
@@ -235,7 +238,7 @@ func (s *Store) dropLinkLocked(link *link) {
 	file := &orphan{name: link.name.String()}
 	if len(link.state.links) == 0 {
 		file.chargedBytes = link.state.getChargedBytes()
-		if !s.isDamagedLocked(link.state) && s.addSpareLocked(file) {
+		if !s.isDamagedLocked(link.state) && s.addSpareLocked(file, link.state.releaseTime) {
 			return
 		}
 	}

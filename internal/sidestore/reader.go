@@ -1,6 +1,7 @@
 package sidestore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,6 +33,9 @@ func (p *Payload) ReadChunks(ctx context.Context, pool *ChunkPool, firstIndex, e
 		return errUnpinned
 	}
 	source := chunkSource{payload: s.pinLocked(p.state), pool: pool, class: priority.getReadClass()}
+	if p.isRevocable {
+		source.revocablePin = p
+	}
 	s.mu.Unlock()
 	defer source.payload.Unpin()
 	return source.readChunks(ctx, firstIndex, endIndex, emit)
@@ -40,11 +44,16 @@ func (p *Payload) ReadChunks(ctx context.Context, pool *ChunkPool, firstIndex, e
 // chunkSource is one sequential read of a pinned payload.
 type chunkSource struct {
 	payload *Payload
-	pool    *ChunkPool
-	class   ioClass
+	// revocablePin, if set, makes the read revocable. It is dropped together with payload.
+	revocablePin *Payload
+	pool         *ChunkPool
+	class        ioClass
 	// name is the name to read if the payload still has it.
 	name string
 
+	cancel context.CancelCauseFunc
+	// fileMutex is held for reading during a read of file, which is nil once closed.
+	fileMutex  sync.RWMutex
 	file       *dataFile
 	generation uint64
 }
@@ -59,12 +68,15 @@ func (c *chunkSource) readChunks(ctx context.Context, firstIndex, endIndex int, 
 	if err := c.openFile(); err != nil {
 		return c.wrapError(err)
 	}
-	defer c.file.Close()
-	ctx, cancel := context.WithCancel(ctx)
+	defer c.closeFile()
+	ctx, c.cancel = context.WithCancelCause(ctx)
+	if c.revocablePin != nil {
+		defer c.payload.store.addRead(c)()
+	}
 	var reads sync.WaitGroup
 	var window []pendingRead
 	defer func() {
-		cancel()
+		c.cancel(nil)
 		reads.Wait()
 		for _, read := range window {
 			read.chunk.Release()
@@ -76,7 +88,7 @@ func (c *chunkSource) readChunks(ctx context.Context, firstIndex, endIndex int, 
 			// Waiting for the pool while holding a chunk could deadlock.
 			chunk, err := c.pool.getChunk(ctx, GetChunkLength(int64(c.payload.Manifest().SizeBytes), nextIndex), len(window) == 0)
 			if err != nil {
-				return err
+				return cmp.Or(context.Cause(ctx), err)
 			}
 			if chunk == nil {
 				break
@@ -106,6 +118,9 @@ func (c *chunkSource) openFile() error {
 	if err := s.getFailure(); err != nil {
 		return err
 	}
+	if c.payload.unpinned {
+		return ErrReleased
+	}
 	if names := state.listNames(); !slices.Contains(names, c.name) {
 		c.name = names[0]
 	}
@@ -122,13 +137,31 @@ func (c *chunkSource) openFile() error {
 	})
 }
 
+func (c *chunkSource) closeFile() {
+	c.fileMutex.Lock()
+	defer c.fileMutex.Unlock()
+	if c.file != nil {
+		_ = c.file.Close() // Nothing was written.
+		c.file = nil
+	}
+}
+
+func (c *chunkSource) readFile(chunk *Chunk, offset int64) error {
+	c.fileMutex.RLock()
+	defer c.fileMutex.RUnlock()
+	if c.file == nil {
+		return ErrReleased
+	}
+	return c.file.readChunk(chunk, offset)
+}
+
 func (c *chunkSource) fillChunk(ctx context.Context, index int, chunk *Chunk) error {
 	s, lengthBytes := c.payload.store, len(chunk.Bytes())
 	slot, err := s.scheduler.acquireSlot(ctx, c.class, int64(lengthBytes), 0)
 	if err != nil {
 		return err
 	}
-	err = c.file.readChunk(chunk, int64(index)*ChunkBytes)
+	err = c.readFile(chunk, int64(index)*ChunkBytes)
 	slot.release()
 	if err != nil {
 		return err

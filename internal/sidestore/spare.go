@@ -68,9 +68,11 @@ func (l *spareList) takeNearest(sizeBytes int64) *orphan {
 }
 
 // addSpareLocked reports whether it kept file, the last name of an intact payload.
-func (s *Store) addSpareLocked(file *orphan) bool {
+// The time for which a pin has kept the file since releaseTime counts towards spareTimeout.
+func (s *Store) addSpareLocked(file *orphan, releaseTime time.Time) bool {
+	timeout := time.Until(releaseTime.Add(spareTimeout))
 	spares, headroomBytes := &s.spares, s.space.getImportHeadroomBytes()
-	if s.ctx.Err() != nil || len(s.writers) == 0 || len(spares.files) >= maxSpareCount ||
+	if s.ctx.Err() != nil || timeout <= 0 || len(s.writers) == 0 || len(spares.files) >= maxSpareCount ||
 		headroomBytes < minSpareHeadroomBytes || spares.totalBytes+file.chargedBytes > headroomBytes/spareSpaceDivisor {
 		return false
 	}
@@ -78,7 +80,7 @@ func (s *Store) addSpareLocked(file *orphan) bool {
 	s.orphans[file.name] = file
 	spares.files = slices.Insert(spares.files, spares.findPosition(file.chargedBytes), file)
 	spares.totalBytes += file.chargedBytes
-	time.AfterFunc(spareTimeout, func() {
+	time.AfterFunc(timeout, func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if index := slices.Index(spares.files, file); index >= 0 {

@@ -114,7 +114,9 @@ func sendChunk(conn net.Conn, chunk *sidestore.Chunk) error {
 }
 
 // sendPayload sends the chunks from firstIndex, each checked against the manifest before it leaves the node.
+// It takes a pin that serves nothing else, so that a slow peer cannot keep a truncated file.
 func (s *Service) sendPayload(ctx context.Context, conn net.Conn, payload *sidestore.Payload, firstIndex int, priority sidestore.Priority) error {
+	payload.MarkRevocable()
 	return payload.ReadChunks(ctx, s.readPool, firstIndex, len(payload.Manifest().ChunkChecksums), priority,
 		func(_ int, chunk *sidestore.Chunk) error { return sendChunk(conn, chunk) })
 }
