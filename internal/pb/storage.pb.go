@@ -1742,9 +1742,11 @@ type Snapshot struct {
 	Base  *Position              `protobuf:"bytes,1,opt,name=base,proto3" json:"base,omitempty"`
 	// The configuration as of base.index, never a later one.
 	Group *Descriptor `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
-	// As of base.index or later.
-	State         *GroupState  `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
-	Keys          []*KeyRecord `protobuf:"bytes,4,rep,name=keys,proto3" json:"keys,omitempty"`
+	// As of base.index or later. A streamed snapshot omits a large one.
+	State *GroupState  `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
+	Keys  []*KeyRecord `protobuf:"bytes,4,rep,name=keys,proto3" json:"keys,omitempty"`
+	// The receiver fetches the keys, and an omitted state, as SnapshotPieces. It needs cluster version 2.
+	Streamed      bool `protobuf:"varint,5,opt,name=streamed,proto3" json:"streamed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1807,6 +1809,155 @@ func (x *Snapshot) GetKeys() []*KeyRecord {
 	return nil
 }
 
+func (x *Snapshot) GetStreamed() bool {
+	if x != nil {
+		return x.Streamed
+	}
+	return false
+}
+
+// SnapshotRequest asks a replica for its current state, and for that state's keys after after_sequence.
+type SnapshotRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	GroupId uint64                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	// The replica that is asked.
+	ReplicaId     uint64 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	AfterSequence uint64 `protobuf:"varint,3,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotRequest) Reset() {
+	*x = SnapshotRequest{}
+	mi := &file_internal_pb_storage_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotRequest) ProtoMessage() {}
+
+func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_storage_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
+func (*SnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *SnapshotRequest) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *SnapshotRequest) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *SnapshotRequest) GetAfterSequence() uint64 {
+	if x != nil {
+		return x.AfterSequence
+	}
+	return 0
+}
+
+// SnapshotPiece is one bounded part of the answer to a SnapshotRequest.
+type SnapshotPiece struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The unpruned keys whose sequence is in (after_sequence, through_sequence], in order.
+	Keys            []*KeyRecord `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	AfterSequence   uint64       `protobuf:"varint,2,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
+	ThroughSequence uint64       `protobuf:"varint,3,opt,name=through_sequence,json=throughSequence,proto3" json:"through_sequence,omitempty"`
+	// The next part of the state's producers.
+	Producers []*ProducerState `protobuf:"bytes,4,rep,name=producers,proto3" json:"producers,omitempty"`
+	// Set in the last piece, without its producers.
+	State         *GroupState `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotPiece) Reset() {
+	*x = SnapshotPiece{}
+	mi := &file_internal_pb_storage_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotPiece) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotPiece) ProtoMessage() {}
+
+func (x *SnapshotPiece) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_storage_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotPiece.ProtoReflect.Descriptor instead.
+func (*SnapshotPiece) Descriptor() ([]byte, []int) {
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *SnapshotPiece) GetKeys() []*KeyRecord {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *SnapshotPiece) GetAfterSequence() uint64 {
+	if x != nil {
+		return x.AfterSequence
+	}
+	return 0
+}
+
+func (x *SnapshotPiece) GetThroughSequence() uint64 {
+	if x != nil {
+		return x.ThroughSequence
+	}
+	return 0
+}
+
+func (x *SnapshotPiece) GetProducers() []*ProducerState {
+	if x != nil {
+		return x.Producers
+	}
+	return nil
+}
+
+func (x *SnapshotPiece) GetState() *GroupState {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
 // ReplicaSummary describes one replica to placement and to operators.
 type ReplicaSummary struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1845,7 +1996,7 @@ type ReplicaSummary struct {
 
 func (x *ReplicaSummary) Reset() {
 	*x = ReplicaSummary{}
-	mi := &file_internal_pb_storage_proto_msgTypes[19]
+	mi := &file_internal_pb_storage_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1857,7 +2008,7 @@ func (x *ReplicaSummary) String() string {
 func (*ReplicaSummary) ProtoMessage() {}
 
 func (x *ReplicaSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[19]
+	mi := &file_internal_pb_storage_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1870,7 +2021,7 @@ func (x *ReplicaSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaSummary.ProtoReflect.Descriptor instead.
 func (*ReplicaSummary) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{19}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReplicaSummary) GetGroup() *Descriptor {
@@ -2030,7 +2181,7 @@ type MemberProblem struct {
 
 func (x *MemberProblem) Reset() {
 	*x = MemberProblem{}
-	mi := &file_internal_pb_storage_proto_msgTypes[20]
+	mi := &file_internal_pb_storage_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2042,7 +2193,7 @@ func (x *MemberProblem) String() string {
 func (*MemberProblem) ProtoMessage() {}
 
 func (x *MemberProblem) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[20]
+	mi := &file_internal_pb_storage_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2055,7 +2206,7 @@ func (x *MemberProblem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberProblem.ProtoReflect.Descriptor instead.
 func (*MemberProblem) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{20}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MemberProblem) GetStoreId() uint64 {
@@ -2086,7 +2237,7 @@ type CloneRequest struct {
 
 func (x *CloneRequest) Reset() {
 	*x = CloneRequest{}
-	mi := &file_internal_pb_storage_proto_msgTypes[21]
+	mi := &file_internal_pb_storage_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2098,7 +2249,7 @@ func (x *CloneRequest) String() string {
 func (*CloneRequest) ProtoMessage() {}
 
 func (x *CloneRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[21]
+	mi := &file_internal_pb_storage_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2111,7 +2262,7 @@ func (x *CloneRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloneRequest.ProtoReflect.Descriptor instead.
 func (*CloneRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{21}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CloneRequest) GetSourceGroupId() uint64 {
@@ -2155,7 +2306,7 @@ type ReplicaCheck struct {
 
 func (x *ReplicaCheck) Reset() {
 	*x = ReplicaCheck{}
-	mi := &file_internal_pb_storage_proto_msgTypes[22]
+	mi := &file_internal_pb_storage_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2167,7 +2318,7 @@ func (x *ReplicaCheck) String() string {
 func (*ReplicaCheck) ProtoMessage() {}
 
 func (x *ReplicaCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[22]
+	mi := &file_internal_pb_storage_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2180,7 +2331,7 @@ func (x *ReplicaCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaCheck.ProtoReflect.Descriptor instead.
 func (*ReplicaCheck) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{22}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReplicaCheck) GetGroupId() uint64 {
@@ -2403,12 +2554,24 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	" \x01(\v2\x16.sidelog.v1.ImportFileR\n" +
 	"importFile\x124\n" +
 	"\n" +
-	"stream_run\x18\v \x01(\v2\x15.sidelog.v1.StreamRunR\tstreamRun\"\xd3\x01\n" +
+	"stream_run\x18\v \x01(\v2\x15.sidelog.v1.StreamRunR\tstreamRun\"\xef\x01\n" +
 	"\bSnapshot\x12.\n" +
 	"\x04base\x18\x01 \x01(\v2\x1a.sidelog.internal.PositionR\x04base\x122\n" +
 	"\x05group\x18\x02 \x01(\v2\x1c.sidelog.internal.DescriptorR\x05group\x122\n" +
 	"\x05state\x18\x03 \x01(\v2\x1c.sidelog.internal.GroupStateR\x05state\x12/\n" +
-	"\x04keys\x18\x04 \x03(\v2\x1b.sidelog.internal.KeyRecordR\x04keys\"\xa6\x06\n" +
+	"\x04keys\x18\x04 \x03(\v2\x1b.sidelog.internal.KeyRecordR\x04keys\x12\x1a\n" +
+	"\bstreamed\x18\x05 \x01(\bR\bstreamed\"r\n" +
+	"\x0fSnapshotRequest\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12%\n" +
+	"\x0eafter_sequence\x18\x03 \x01(\x04R\rafterSequence\"\x85\x02\n" +
+	"\rSnapshotPiece\x12/\n" +
+	"\x04keys\x18\x01 \x03(\v2\x1b.sidelog.internal.KeyRecordR\x04keys\x12%\n" +
+	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\x12)\n" +
+	"\x10through_sequence\x18\x03 \x01(\x04R\x0fthroughSequence\x12=\n" +
+	"\tproducers\x18\x04 \x03(\v2\x1f.sidelog.internal.ProducerStateR\tproducers\x122\n" +
+	"\x05state\x18\x05 \x01(\v2\x1c.sidelog.internal.GroupStateR\x05state\"\xa6\x06\n" +
 	"\x0eReplicaSummary\x122\n" +
 	"\x05group\x18\x01 \x01(\v2\x1c.sidelog.internal.DescriptorR\x05group\x12\x1d\n" +
 	"\n" +
@@ -2480,7 +2643,7 @@ func file_internal_pb_storage_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_storage_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_pb_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_pb_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_pb_storage_proto_goTypes = []any{
 	(Problem)(0),               // 0: sidelog.internal.Problem
 	(MembershipChange_Kind)(0), // 1: sidelog.internal.MembershipChange.Kind
@@ -2503,29 +2666,31 @@ var file_internal_pb_storage_proto_goTypes = []any{
 	(*Checkpoint)(nil),         // 18: sidelog.internal.Checkpoint
 	(*KeyRecord)(nil),          // 19: sidelog.internal.KeyRecord
 	(*Snapshot)(nil),           // 20: sidelog.internal.Snapshot
-	(*ReplicaSummary)(nil),     // 21: sidelog.internal.ReplicaSummary
-	(*MemberProblem)(nil),      // 22: sidelog.internal.MemberProblem
-	(*CloneRequest)(nil),       // 23: sidelog.internal.CloneRequest
-	(*ReplicaCheck)(nil),       // 24: sidelog.internal.ReplicaCheck
-	(*api.ImportFile)(nil),     // 25: sidelog.v1.ImportFile
-	(*api.StreamRun)(nil),      // 26: sidelog.v1.StreamRun
-	(*api.RestoreStatus)(nil),  // 27: sidelog.v1.RestoreStatus
-	(*api.Cursor)(nil),         // 28: sidelog.v1.Cursor
-	(*api.Fence)(nil),          // 29: sidelog.v1.Fence
-	(*api.Retention)(nil),      // 30: sidelog.v1.Retention
-	(*api.Snapshot)(nil),       // 31: sidelog.v1.Snapshot
+	(*SnapshotRequest)(nil),    // 21: sidelog.internal.SnapshotRequest
+	(*SnapshotPiece)(nil),      // 22: sidelog.internal.SnapshotPiece
+	(*ReplicaSummary)(nil),     // 23: sidelog.internal.ReplicaSummary
+	(*MemberProblem)(nil),      // 24: sidelog.internal.MemberProblem
+	(*CloneRequest)(nil),       // 25: sidelog.internal.CloneRequest
+	(*ReplicaCheck)(nil),       // 26: sidelog.internal.ReplicaCheck
+	(*api.ImportFile)(nil),     // 27: sidelog.v1.ImportFile
+	(*api.StreamRun)(nil),      // 28: sidelog.v1.StreamRun
+	(*api.RestoreStatus)(nil),  // 29: sidelog.v1.RestoreStatus
+	(*api.Cursor)(nil),         // 30: sidelog.v1.Cursor
+	(*api.Fence)(nil),          // 31: sidelog.v1.Fence
+	(*api.Retention)(nil),      // 32: sidelog.v1.Retention
+	(*api.Snapshot)(nil),       // 33: sidelog.v1.Snapshot
 }
 var file_internal_pb_storage_proto_depIdxs = []int32{
 	2,  // 0: sidelog.internal.Descriptor.members:type_name -> sidelog.internal.Member
 	1,  // 1: sidelog.internal.MembershipChange.kind:type_name -> sidelog.internal.MembershipChange.Kind
-	25, // 2: sidelog.internal.Batch.import_file:type_name -> sidelog.v1.ImportFile
-	26, // 3: sidelog.internal.Batch.stream_run:type_name -> sidelog.v1.StreamRun
-	27, // 4: sidelog.internal.RestoreStep.status:type_name -> sidelog.v1.RestoreStatus
+	27, // 2: sidelog.internal.Batch.import_file:type_name -> sidelog.v1.ImportFile
+	28, // 3: sidelog.internal.Batch.stream_run:type_name -> sidelog.v1.StreamRun
+	29, // 4: sidelog.internal.RestoreStep.status:type_name -> sidelog.v1.RestoreStatus
 	19, // 5: sidelog.internal.RestoreStep.keys:type_name -> sidelog.internal.KeyRecord
 	7,  // 6: sidelog.internal.Command.truncate:type_name -> sidelog.internal.Truncation
-	28, // 7: sidelog.internal.Command.set_cursor:type_name -> sidelog.v1.Cursor
-	29, // 8: sidelog.internal.Command.fence:type_name -> sidelog.v1.Fence
-	30, // 9: sidelog.internal.Command.set_retention:type_name -> sidelog.v1.Retention
+	30, // 7: sidelog.internal.Command.set_cursor:type_name -> sidelog.v1.Cursor
+	31, // 8: sidelog.internal.Command.fence:type_name -> sidelog.v1.Fence
+	32, // 9: sidelog.internal.Command.set_retention:type_name -> sidelog.v1.Retention
 	8,  // 10: sidelog.internal.Command.restore:type_name -> sidelog.internal.RestoreStep
 	5,  // 11: sidelog.internal.Entry.payload:type_name -> sidelog.internal.Manifest
 	6,  // 12: sidelog.internal.Entry.batches:type_name -> sidelog.internal.Batch
@@ -2533,30 +2698,33 @@ var file_internal_pb_storage_proto_depIdxs = []int32{
 	11, // 14: sidelog.internal.LogState.base:type_name -> sidelog.internal.Position
 	12, // 15: sidelog.internal.LogState.term_starts:type_name -> sidelog.internal.TermStart
 	14, // 16: sidelog.internal.ProducerState.results:type_name -> sidelog.internal.AppendResult
-	28, // 17: sidelog.internal.GroupState.cursors:type_name -> sidelog.v1.Cursor
-	31, // 18: sidelog.internal.GroupState.snapshot:type_name -> sidelog.v1.Snapshot
-	30, // 19: sidelog.internal.GroupState.retention:type_name -> sidelog.v1.Retention
+	30, // 17: sidelog.internal.GroupState.cursors:type_name -> sidelog.v1.Cursor
+	33, // 18: sidelog.internal.GroupState.snapshot:type_name -> sidelog.v1.Snapshot
+	32, // 19: sidelog.internal.GroupState.retention:type_name -> sidelog.v1.Retention
 	15, // 20: sidelog.internal.GroupState.producers:type_name -> sidelog.internal.ProducerState
 	17, // 21: sidelog.internal.GroupState.pinned_counts:type_name -> sidelog.internal.DailyCount
-	27, // 22: sidelog.internal.GroupState.restore:type_name -> sidelog.v1.RestoreStatus
+	29, // 22: sidelog.internal.GroupState.restore:type_name -> sidelog.v1.RestoreStatus
 	16, // 23: sidelog.internal.Checkpoint.state:type_name -> sidelog.internal.GroupState
 	3,  // 24: sidelog.internal.Checkpoint.descriptors:type_name -> sidelog.internal.Descriptor
 	14, // 25: sidelog.internal.KeyRecord.result:type_name -> sidelog.internal.AppendResult
-	25, // 26: sidelog.internal.KeyRecord.import_file:type_name -> sidelog.v1.ImportFile
-	26, // 27: sidelog.internal.KeyRecord.stream_run:type_name -> sidelog.v1.StreamRun
+	27, // 26: sidelog.internal.KeyRecord.import_file:type_name -> sidelog.v1.ImportFile
+	28, // 27: sidelog.internal.KeyRecord.stream_run:type_name -> sidelog.v1.StreamRun
 	11, // 28: sidelog.internal.Snapshot.base:type_name -> sidelog.internal.Position
 	3,  // 29: sidelog.internal.Snapshot.group:type_name -> sidelog.internal.Descriptor
 	16, // 30: sidelog.internal.Snapshot.state:type_name -> sidelog.internal.GroupState
 	19, // 31: sidelog.internal.Snapshot.keys:type_name -> sidelog.internal.KeyRecord
-	3,  // 32: sidelog.internal.ReplicaSummary.group:type_name -> sidelog.internal.Descriptor
-	22, // 33: sidelog.internal.ReplicaSummary.problems:type_name -> sidelog.internal.MemberProblem
-	0,  // 34: sidelog.internal.MemberProblem.problem:type_name -> sidelog.internal.Problem
-	3,  // 35: sidelog.internal.CloneRequest.group:type_name -> sidelog.internal.Descriptor
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	19, // 32: sidelog.internal.SnapshotPiece.keys:type_name -> sidelog.internal.KeyRecord
+	15, // 33: sidelog.internal.SnapshotPiece.producers:type_name -> sidelog.internal.ProducerState
+	16, // 34: sidelog.internal.SnapshotPiece.state:type_name -> sidelog.internal.GroupState
+	3,  // 35: sidelog.internal.ReplicaSummary.group:type_name -> sidelog.internal.Descriptor
+	24, // 36: sidelog.internal.ReplicaSummary.problems:type_name -> sidelog.internal.MemberProblem
+	0,  // 37: sidelog.internal.MemberProblem.problem:type_name -> sidelog.internal.Problem
+	3,  // 38: sidelog.internal.CloneRequest.group:type_name -> sidelog.internal.Descriptor
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_storage_proto_init() }
@@ -2576,14 +2744,14 @@ func file_internal_pb_storage_proto_init() {
 		(*Command_Restore)(nil),
 	}
 	file_internal_pb_storage_proto_msgTypes[8].OneofWrappers = []any{}
-	file_internal_pb_storage_proto_msgTypes[21].OneofWrappers = []any{}
+	file_internal_pb_storage_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_storage_proto_rawDesc), len(file_internal_pb_storage_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

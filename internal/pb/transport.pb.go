@@ -98,6 +98,10 @@ const (
 	BulkMessage_KIND_ERROR BulkMessage_Kind = 9
 	// The receiver of an upload is writing payloads at a healthy rate, though maybe not this one.
 	BulkMessage_KIND_PROGRESS BulkMessage_Kind = 10
+	// Starts a snapshot stream: snapshot_request. It needs cluster version 2.
+	BulkMessage_KIND_SNAPSHOT BulkMessage_Kind = 11
+	// Answers KIND_SNAPSHOT: snapshot_piece. The piece that has a state ends the stream.
+	BulkMessage_KIND_SNAPSHOT_PIECE BulkMessage_Kind = 12
 )
 
 // Enum value maps for BulkMessage_Kind.
@@ -114,19 +118,23 @@ var (
 		8:  "KIND_ABORT",
 		9:  "KIND_ERROR",
 		10: "KIND_PROGRESS",
+		11: "KIND_SNAPSHOT",
+		12: "KIND_SNAPSHOT_PIECE",
 	}
 	BulkMessage_Kind_value = map[string]int32{
-		"KIND_UNSPECIFIED": 0,
-		"KIND_OFFER":       1,
-		"KIND_FETCH":       2,
-		"KIND_ACCEPT":      3,
-		"KIND_CHUNK":       4,
-		"KIND_END":         5,
-		"KIND_SYNCED":      6,
-		"KIND_RELEASE":     7,
-		"KIND_ABORT":       8,
-		"KIND_ERROR":       9,
-		"KIND_PROGRESS":    10,
+		"KIND_UNSPECIFIED":    0,
+		"KIND_OFFER":          1,
+		"KIND_FETCH":          2,
+		"KIND_ACCEPT":         3,
+		"KIND_CHUNK":          4,
+		"KIND_END":            5,
+		"KIND_SYNCED":         6,
+		"KIND_RELEASE":        7,
+		"KIND_ABORT":          8,
+		"KIND_ERROR":          9,
+		"KIND_PROGRESS":       10,
+		"KIND_SNAPSHOT":       11,
+		"KIND_SNAPSHOT_PIECE": 12,
 	}
 )
 
@@ -358,13 +366,15 @@ type BulkMessage struct {
 	GroupId  uint64                 `protobuf:"varint,2,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	UploadId []byte                 `protobuf:"bytes,3,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
 	// -1 in an offer whose size is unknown.
-	SizeBytes     int64      `protobuf:"zigzag64,4,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
-	Manifest      *Manifest  `protobuf:"bytes,5,opt,name=manifest,proto3" json:"manifest,omitempty"`
-	Urgent        bool       `protobuf:"varint,6,opt,name=urgent,proto3" json:"urgent,omitempty"`
-	Error         *api.Error `protobuf:"bytes,7,opt,name=error,proto3" json:"error,omitempty"`
-	FirstChunk    uint64     `protobuf:"varint,8,opt,name=first_chunk,json=firstChunk,proto3" json:"first_chunk,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SizeBytes       int64            `protobuf:"zigzag64,4,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	Manifest        *Manifest        `protobuf:"bytes,5,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	Urgent          bool             `protobuf:"varint,6,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	Error           *api.Error       `protobuf:"bytes,7,opt,name=error,proto3" json:"error,omitempty"`
+	FirstChunk      uint64           `protobuf:"varint,8,opt,name=first_chunk,json=firstChunk,proto3" json:"first_chunk,omitempty"`
+	SnapshotRequest *SnapshotRequest `protobuf:"bytes,9,opt,name=snapshot_request,json=snapshotRequest,proto3" json:"snapshot_request,omitempty"`
+	SnapshotPiece   *SnapshotPiece   `protobuf:"bytes,10,opt,name=snapshot_piece,json=snapshotPiece,proto3" json:"snapshot_piece,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BulkMessage) Reset() {
@@ -453,6 +463,20 @@ func (x *BulkMessage) GetFirstChunk() uint64 {
 	return 0
 }
 
+func (x *BulkMessage) GetSnapshotRequest() *SnapshotRequest {
+	if x != nil {
+		return x.SnapshotRequest
+	}
+	return nil
+}
+
+func (x *BulkMessage) GetSnapshotPiece() *SnapshotPiece {
+	if x != nil {
+		return x.SnapshotPiece
+	}
+	return nil
+}
+
 var File_internal_pb_transport_proto protoreflect.FileDescriptor
 
 const file_internal_pb_transport_proto_rawDesc = "" +
@@ -484,7 +508,7 @@ const file_internal_pb_transport_proto_rawDesc = "" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rKIND_LIVENESS\x10\x01\x12\r\n" +
 	"\tKIND_RAFT\x10\x02\x12\r\n" +
-	"\tKIND_BULK\x10\x03\"\xfa\x03\n" +
+	"\tKIND_BULK\x10\x03\"\xbc\x05\n" +
 	"\vBulkMessage\x126\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\".sidelog.internal.BulkMessage.KindR\x04kind\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12\x1b\n" +
@@ -495,7 +519,10 @@ const file_internal_pb_transport_proto_rawDesc = "" +
 	"\x06urgent\x18\x06 \x01(\bR\x06urgent\x12'\n" +
 	"\x05error\x18\a \x01(\v2\x11.sidelog.v1.ErrorR\x05error\x12\x1f\n" +
 	"\vfirst_chunk\x18\b \x01(\x04R\n" +
-	"firstChunk\"\xc1\x01\n" +
+	"firstChunk\x12L\n" +
+	"\x10snapshot_request\x18\t \x01(\v2!.sidelog.internal.SnapshotRequestR\x0fsnapshotRequest\x12F\n" +
+	"\x0esnapshot_piece\x18\n" +
+	" \x01(\v2\x1f.sidelog.internal.SnapshotPieceR\rsnapshotPiece\"\xed\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -513,7 +540,9 @@ const file_internal_pb_transport_proto_rawDesc = "" +
 	"\n" +
 	"KIND_ERROR\x10\t\x12\x11\n" +
 	"\rKIND_PROGRESS\x10\n" +
-	"B(Z&github.com/milvale/sidelog/internal/pbb\x06proto3"
+	"\x12\x11\n" +
+	"\rKIND_SNAPSHOT\x10\v\x12\x17\n" +
+	"\x13KIND_SNAPSHOT_PIECE\x10\fB(Z&github.com/milvale/sidelog/internal/pbb\x06proto3"
 
 var (
 	file_internal_pb_transport_proto_rawDescOnce sync.Once
@@ -530,13 +559,15 @@ func file_internal_pb_transport_proto_rawDescGZIP() []byte {
 var file_internal_pb_transport_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_internal_pb_transport_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_pb_transport_proto_goTypes = []any{
-	(PeerHello_Kind)(0),   // 0: sidelog.internal.PeerHello.Kind
-	(BulkMessage_Kind)(0), // 1: sidelog.internal.BulkMessage.Kind
-	(*PeerStamp)(nil),     // 2: sidelog.internal.PeerStamp
-	(*PeerHello)(nil),     // 3: sidelog.internal.PeerHello
-	(*BulkMessage)(nil),   // 4: sidelog.internal.BulkMessage
-	(*Manifest)(nil),      // 5: sidelog.internal.Manifest
-	(*api.Error)(nil),     // 6: sidelog.v1.Error
+	(PeerHello_Kind)(0),     // 0: sidelog.internal.PeerHello.Kind
+	(BulkMessage_Kind)(0),   // 1: sidelog.internal.BulkMessage.Kind
+	(*PeerStamp)(nil),       // 2: sidelog.internal.PeerStamp
+	(*PeerHello)(nil),       // 3: sidelog.internal.PeerHello
+	(*BulkMessage)(nil),     // 4: sidelog.internal.BulkMessage
+	(*Manifest)(nil),        // 5: sidelog.internal.Manifest
+	(*api.Error)(nil),       // 6: sidelog.v1.Error
+	(*SnapshotRequest)(nil), // 7: sidelog.internal.SnapshotRequest
+	(*SnapshotPiece)(nil),   // 8: sidelog.internal.SnapshotPiece
 }
 var file_internal_pb_transport_proto_depIdxs = []int32{
 	0, // 0: sidelog.internal.PeerHello.kind:type_name -> sidelog.internal.PeerHello.Kind
@@ -545,11 +576,13 @@ var file_internal_pb_transport_proto_depIdxs = []int32{
 	1, // 3: sidelog.internal.BulkMessage.kind:type_name -> sidelog.internal.BulkMessage.Kind
 	5, // 4: sidelog.internal.BulkMessage.manifest:type_name -> sidelog.internal.Manifest
 	6, // 5: sidelog.internal.BulkMessage.error:type_name -> sidelog.v1.Error
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	7, // 6: sidelog.internal.BulkMessage.snapshot_request:type_name -> sidelog.internal.SnapshotRequest
+	8, // 7: sidelog.internal.BulkMessage.snapshot_piece:type_name -> sidelog.internal.SnapshotPiece
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_transport_proto_init() }
