@@ -2,13 +2,8 @@ package placement
 
 import (
 	"context"
-	"fmt"
-	"maps"
-	"slices"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/pb"
-	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/control"
 )
 
@@ -50,6 +45,11 @@ func (s *Service) SetNodeState(ctx context.Context, request *api.SetNodeStateReq
 
 func (l *leader) setNodeState(ctx context.Context, request *api.SetNodeStateRequest) (status *api.NodeStatus, err error) {
 	err = l.update(ctx, func(c *control.Controller) (err error) {
+		if request.State == api.NodeState_NODE_STATE_DECOMMISSIONING && !request.RemoveZone {
+			if err := c.CheckZoneRemains(request.Address); err != nil {
+				return err
+			}
+		}
 		status, err = c.SetNodeState(request.Address, request.State)
 		return err
 	})
@@ -73,71 +73,4 @@ func (l *leader) setDefaultRetention(ctx context.Context, retention *api.Retenti
 		c.SetDefaultRetention(retention.CloneVT())
 		return nil
 	})
-}
-
-// CheckSafeToStop reports whether every group keeps a majority of live,
-// caught-up voters without the node.
-func (s *Service) CheckSafeToStop(ctx context.Context, request *api.CheckSafeToStopRequest) (*api.CheckSafeToStopResponse, error) {
-	return runOnLeader(ctx, s, request, (*leader).checkSafeToStop, api.ClusterClient.CheckSafeToStop)
-}
-
-// checkSafeToStop asks the node's peers directly, because reports may be older
-// than the previous step of a rolling restart.
-func (l *leader) checkSafeToStop(ctx context.Context, request *api.CheckSafeToStopRequest) (*api.CheckSafeToStopResponse, error) {
-	err := l.prepare(ctx)
-	if err != nil {
-		return nil, err
-	}
-	var stoppedID uint64
-	var configs map[uint64]*pb.Descriptor
-	addresses := map[uint64]string{}
-	l.inspect(func(c *control.Controller) {
-		stoppedID, err = c.FindStore(request.Address)
-		configs = c.ListConfigs()
-		maps.DeleteFunc(configs, func(_ uint64, config *pb.Descriptor) bool { return catalog.FindMember(config, stoppedID) == nil })
-		for _, config := range configs {
-			for _, member := range config.Members {
-				addresses[member.StoreId] = c.GetAddress(member.StoreId)
-			}
-		}
-	})
-	if err != nil {
-		return nil, err
-	}
-	inventory := l.service.takeInventory(ctx, addresses, "")
-	var reasons []string
-	for _, groupID := range slices.Sorted(maps.Keys(configs)) {
-		if reason := explainUnsafeStop(inventory.replicas[groupID], stoppedID); reason != "" {
-			reasons = append(reasons, fmt.Sprintf("group %q %s", configs[groupID].Name, reason))
-		}
-	}
-	if len(reasons) > 0 {
-		return &api.CheckSafeToStopResponse{Reason: fmt.Sprintf("%d groups depend on this node; %s", len(reasons), reasons[0])}, nil
-	}
-	return &api.CheckSafeToStopResponse{Safe: true}, nil
-}
-
-// explainUnsafeStop takes one group's reachable replicas by store, and returns
-// "" if the group can do without stoppedID.
-func explainUnsafeStop(replicas map[uint64]*pb.ReplicaSummary, stoppedID uint64) string {
-	var leaderReplica *pb.ReplicaSummary
-	for storeID, replica := range replicas {
-		if replica.LeaderStoreId == storeID && replica.Term >= leaderReplica.GetTerm() {
-			leaderReplica = replica
-		}
-	}
-	if leaderReplica == nil {
-		return "has no leader"
-	}
-	voters := catalog.ListVoters(leaderReplica.Group)
-	healthyCount := 0
-	for _, storeID := range voters {
-		if storeID != stoppedID && replicas[storeID] != nil && !slices.Contains(leaderReplica.LaggingStoreIds, storeID) {
-			healthyCount++
-		}
-	}
-	if healthyCount <= len(voters)/2 {
-		return fmt.Sprintf("would have %d of %d voters live and caught up", healthyCount, len(voters))
-	}
-	return ""
 }

@@ -145,6 +145,9 @@ func (r *reporter) applyResponse(response *metapb.ReportResponse) error {
 		return nil
 	}
 	r.catalogOffset = response.CatalogOffset
+	if response.Health != nil {
+		r.health.Store(&receivedHealth{counts: response.Health, time: time.Now()})
+	}
 	r.locator.setMetaAddresses(response.MetaAddresses)
 	// Only a change is passed on, so that a graceful stop's drain is not undone.
 	if isDraining := response.State == api.NodeState_NODE_STATE_DRAINING; isDraining != r.isDraining {

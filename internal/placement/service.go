@@ -19,6 +19,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -63,6 +64,7 @@ type Service struct {
 	connections *connectionPool
 	locator     locator
 	membership  membership
+	health      atomic.Pointer[receivedHealth]
 
 	ctx        context.Context
 	cancel     context.CancelCauseFunc

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/milvale/sidelog/api"
@@ -27,11 +28,12 @@ const (
 type replicaState struct {
 	replicaID, configIndex uint64
 	leaderTerm             uint64 // 0 on a follower
-	isDeleted              bool
+	isDeleted, isDamaged   bool
 }
 
 type trackedReplica struct {
 	state                           replicaState
+	problems                        []*pb.MemberProblem
 	reportedLoad, reportedSizeBytes uint64
 	totalCostBytes                  uint64
 	load                            float64
@@ -49,6 +51,9 @@ type replicaTracker struct {
 func (t *replicaTracker) isScanDue(status *api.NodeStatus, now time.Time) bool {
 	last, age := t.scanStatus, now.Sub(t.scanTime)
 	if status.ReplicaCount != last.GetReplicaCount() || status.LeaderCount != last.GetLeaderCount() || status.ElectionCount != last.GetElectionCount() {
+		return true
+	}
+	if status.HealthChangeCount != last.GetHealthChangeCount() || status.DamagedFileCount != last.GetDamagedFileCount() {
 		return true
 	}
 	isBusy := status.InlineBytes != last.GetInlineBytes() || status.SideBytes != last.GetSideBytes()
@@ -89,15 +94,16 @@ func (t *replicaTracker) scan(status *api.NodeStatus, replicas []*pb.ReplicaSumm
 
 // buildReport returns nil if the replica has not changed enough and force is not set.
 func (r *trackedReplica) buildReport(replica *pb.ReplicaSummary, isLeader, force bool) *metapb.ReplicaReport {
-	state := replicaState{replicaID: replica.ReplicaId, configIndex: replica.Group.GetIndex(), isDeleted: replica.Deleted}
+	state := replicaState{replicaID: replica.ReplicaId, configIndex: replica.Group.GetIndex(), isDeleted: replica.Deleted, isDamaged: replica.DamagedFileCount > 0}
 	var load, sizeBytes uint64
 	if isLeader {
 		state.leaderTerm, load, sizeBytes = replica.Term, uint64(r.load), replica.InlineBytes+replica.SideBytes
 	}
-	if !force && state == r.state && !differs(load, r.reportedLoad, minLoadChange) && !differs(sizeBytes, r.reportedSizeBytes, minSizeChangeBytes) {
+	isUnchanged := state == r.state && slices.EqualFunc(replica.Problems, r.problems, (*pb.MemberProblem).EqualVT)
+	if !force && isUnchanged && !differs(load, r.reportedLoad, minLoadChange) && !differs(sizeBytes, r.reportedSizeBytes, minSizeChangeBytes) {
 		return nil
 	}
-	r.state, r.reportedLoad, r.reportedSizeBytes = state, load, sizeBytes
+	r.state, r.problems, r.reportedLoad, r.reportedSizeBytes = state, replica.Problems, load, sizeBytes
 	return &metapb.ReplicaReport{Replica: replica, Load: load}
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/control"
+	"github.com/milvale/sidelog/internal/placement/health"
 	"github.com/milvale/sidelog/internal/placement/metapb"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
@@ -28,7 +29,9 @@ const (
 
 // Verify checks every replica and compares it with its peers. The meta group is
 // checked like any other, but is not part of the group, replica and file counts.
+// The result becomes part of the cluster's status.
 func (s *Service) Verify(ctx context.Context, request *api.VerifyRequest) (*api.VerifyResponse, error) {
+	defer wakeup.Notify(s.wakeReporter) // The next report's response updates this node's metrics.
 	return runOnLeader(ctx, s, request, (*leader).verify, api.ClusterClient.Verify)
 }
 
@@ -41,6 +44,20 @@ type verification struct {
 	// pending holds the groups without a verdict.
 	pending  map[uint64]*groupCheck
 	response *api.VerifyResponse
+	// checkedIDs holds the groups with a verdict, and failures the errors by group ID.
+	checkedIDs map[uint64]bool
+	failures   map[uint64]*metapb.VerificationFailure
+}
+
+// nodeSubject stands for the group ID in the errors that concern a whole node.
+const nodeSubject = 0
+
+func newVerification(l *leader, prefix string) *verification {
+	return &verification{
+		leader: l, prefix: prefix, response: &api.VerifyResponse{},
+		addresses: map[uint64]string{}, reachable: map[uint64]string{},
+		checkedIDs: map[uint64]bool{}, failures: map[uint64]*metapb.VerificationFailure{},
+	}
 }
 
 // groupCheck is one attempt to verify one group.
@@ -56,11 +73,13 @@ func (l *leader) verify(ctx context.Context, request *api.VerifyRequest) (*api.V
 	if err := l.prepare(ctx); err != nil {
 		return nil, err
 	}
-	v := &verification{
-		leader: l, prefix: request.Prefix, response: &api.VerifyResponse{},
-		addresses: map[uint64]string{}, reachable: map[uint64]string{},
-	}
+	v := newVerification(l, request.Prefix)
+	run := control.VerificationRun{Prefix: request.Prefix, Result: v.response, CheckedIDs: v.checkedIDs}
+	hasGroup := strings.HasPrefix(catalog.MetaGroupName, request.Prefix)
 	l.inspect(func(c *control.Controller) {
+		run.PriorRunCount = c.GetVerificationRunCount()
+		groups, _ := l.service.catalog.ListGroups(request.Prefix, "", 1)
+		hasGroup = hasGroup || len(groups) > 0
 		for _, node := range c.GetStatus().Nodes {
 			v.addresses[node.StoreId] = node.Address
 			isRetired := node.State == api.NodeState_NODE_STATE_LOST || node.State == api.NodeState_NODE_STATE_DECOMMISSIONED
@@ -69,6 +88,9 @@ func (l *leader) verify(ctx context.Context, request *api.VerifyRequest) (*api.V
 			}
 		}
 	})
+	if !hasGroup {
+		return nil, api.Refusedf(api.Code_CODE_GROUP_NOT_FOUND, "no group name has the prefix %.200q, so nothing was verified", request.Prefix)
+	}
 	for attempt := range verifyAttempts {
 		v.listReplicas(ctx)
 		v.checkReplicas(ctx)
@@ -82,8 +104,35 @@ func (l *leader) verify(ctx context.Context, request *api.VerifyRequest) (*api.V
 			break
 		}
 	}
+	v.checkHealth(ctx)
 	v.findOrphans(ctx)
-	return v.response, ctx.Err()
+	if ctx.Err() != nil {
+		return nil, ctx.Err() // The errors of a cancelled call say nothing about the cluster.
+	}
+	for _, groupID := range slices.Sorted(maps.Keys(v.failures)) {
+		run.Failures = append(run.Failures, v.failures[groupID])
+	}
+	return v.response, l.update(ctx, func(c *control.Controller) error {
+		c.RecordVerification(run)
+		return nil
+	})
+}
+
+// checkHealth fails the groups whose replicas agree in what they hold, but that are not healthy (I12).
+func (v *verification) checkHealth(ctx context.Context) {
+	query := healthQuery{addresses: v.reachable, prefix: v.prefix, isFinal: health.Verdict.IsHealthy}
+	for _, groupID := range slices.Sorted(maps.Keys(v.checkedIDs)) {
+		if v.failures[groupID] == nil {
+			query.groupIDs = append(query.groupIDs, groupID)
+		}
+	}
+	verdicts := v.queryHealth(ctx, query)
+	for _, groupID := range query.groupIDs {
+		if verdict, exists := verdicts[groupID]; exists && !verdict.IsHealthy() {
+			v.response.LaggingReplicaCount += uint64(len(verdict.Problems))
+			v.recordError(groupID, "group %q is not healthy: %s", verdict.Config.Name, verdict.Describe(func(storeID uint64) string { return v.addresses[storeID] }))
+		}
+	}
 }
 
 // listReplicas starts an attempt on each pending group, or at first on all groups.
@@ -166,9 +215,10 @@ func (v *verification) isInconclusive(check *groupCheck) bool {
 }
 
 func (v *verification) recordGroup(groupID uint64, check *groupCheck) {
+	v.checkedIDs[groupID] = true
 	for storeID, replica := range check.replicas {
 		if !check.isMember(storeID) {
-			v.recordError("group %q (ID %d): node %s holds replica %d, which should not exist", check.name, groupID, v.addresses[storeID], replica.ReplicaId)
+			v.recordError(groupID, "group %q (ID %d): node %s holds replica %d, which should not exist", check.name, groupID, v.addresses[storeID], replica.ReplicaId)
 		}
 	}
 	isCounted := check.config != nil && groupID != catalog.MetaGroupID
@@ -179,35 +229,35 @@ func (v *verification) recordGroup(groupID uint64, check *groupCheck) {
 	for _, member := range check.config.GetMembers() {
 		address, result := v.addresses[member.StoreId], check.results[member.StoreId]
 		if result.GetCheck() == nil {
-			v.recordUnchecked(check, member, result.GetError())
+			v.recordUnchecked(groupID, check, member, result.GetError())
 			continue
 		}
-		v.recordReplica(fmt.Sprintf("group %q on node %s", check.name, address), result.Check, isCounted)
+		v.recordReplica(groupID, fmt.Sprintf("group %q on node %s", check.name, address), result.Check, isCounted)
 		if check.hasCommon && result.Check.HasLogChecksum {
 			checksums[result.Check.LogChecksum] = append(checksums[result.Check.LogChecksum], address)
 		}
 	}
 	if len(checksums) > 1 {
 		v.response.DivergentGroupCount++
-		v.recordError("group %q: the logs differ between the nodes %v", check.name, slices.Collect(maps.Values(checksums)))
+		v.recordError(groupID, "group %q: the logs differ between the nodes %v", check.name, slices.Collect(maps.Values(checksums)))
 	}
 }
 
-func (v *verification) recordUnchecked(check *groupCheck, member *pb.Member, failure *api.Error) {
+func (v *verification) recordUnchecked(groupID uint64, check *groupCheck, member *pb.Member, failure *api.Error) {
 	if member.Learner && failure == nil {
 		return // it has not received its snapshot yet
 	}
 	v.response.UnreachableReplicaCount++
 	if _, isReachable := v.reachable[member.StoreId]; !isReachable {
-		v.recordError("group %q: node %s is unreachable or lost", check.name, v.addresses[member.StoreId])
+		v.recordError(groupID, "group %q: node %s is unreachable or lost", check.name, v.addresses[member.StoreId])
 	} else if failure != nil {
-		v.recordError("group %q on node %s: %v", check.name, v.addresses[member.StoreId], failure)
+		v.recordError(groupID, "group %q on node %s: %v", check.name, v.addresses[member.StoreId], failure)
 	} else {
-		v.recordError("group %q: node %s lacks replica %d", check.name, v.addresses[member.StoreId], member.ReplicaId)
+		v.recordError(groupID, "group %q: node %s lacks replica %d", check.name, v.addresses[member.StoreId], member.ReplicaId)
 	}
 }
 
-func (v *verification) recordReplica(subject string, check *pb.ReplicaCheck, isCounted bool) {
+func (v *verification) recordReplica(groupID uint64, subject string, check *pb.ReplicaCheck, isCounted bool) {
 	if isCounted {
 		v.response.ReplicaCount++
 		v.response.SideFileCount += check.SideFileCount
@@ -217,10 +267,10 @@ func (v *verification) recordReplica(subject string, check *pb.ReplicaCheck, isC
 	v.response.DamagedCount += check.DamagedCount
 	v.response.DriftBytes += check.DriftBytes
 	for _, message := range check.Errors {
-		v.recordError("%s: %s", subject, message)
+		v.recordError(groupID, "%s: %s", subject, message)
 	}
 	if len(check.Errors) == 0 && check.DanglingCount+check.DamagedCount+check.DriftBytes > 0 {
-		v.recordError("%s: %d dangling references, %d damaged files, %d bytes of drift", subject, check.DanglingCount, check.DamagedCount, check.DriftBytes)
+		v.recordError(groupID, "%s: %d dangling references, %d damaged files, %d bytes of drift", subject, check.DanglingCount, check.DamagedCount, check.DriftBytes)
 	}
 }
 
@@ -232,7 +282,7 @@ func (v *verification) findOrphans(ctx context.Context) {
 		defer mu.Unlock()
 		for _, fileName := range orphans.GetFileNames() {
 			v.response.OrphanCount++
-			v.recordError("node %s: side file %q has no reference", v.addresses[storeID], fileName)
+			v.recordError(nodeSubject, "node %s: side file %q has no reference", v.addresses[storeID], fileName)
 		}
 		return err
 	}))
@@ -241,13 +291,18 @@ func (v *verification) findOrphans(ctx context.Context) {
 func (v *verification) recordFailures(failures map[uint64]error) {
 	for storeID, err := range failures {
 		delete(v.reachable, storeID)
-		v.recordError("node %s cannot be checked: %v", v.addresses[storeID], err)
+		v.recordError(nodeSubject, "node %s cannot be checked: %v", v.addresses[storeID], err)
 	}
 }
 
-func (v *verification) recordError(format string, args ...any) {
+func (v *verification) recordError(groupID uint64, format string, args ...any) {
+	message := fmt.Sprintf(format, args...)
 	v.response.ErrorCount++
 	if len(v.response.Errors) < maxVerifyErrors {
-		v.response.Errors = append(v.response.Errors, fmt.Sprintf(format, args...))
+		v.response.Errors = append(v.response.Errors, message)
 	}
+	if v.failures[groupID] == nil {
+		v.failures[groupID] = &metapb.VerificationFailure{GroupId: groupID, FirstError: message}
+	}
+	v.failures[groupID].ErrorCount++
 }

@@ -42,7 +42,8 @@ func TestVerdictOnGroup(t *testing.T) {
 			}
 			c.change(check)
 			addresses := map[uint64]string{1: "a:1", 2: "b:1", 3: "c:1", 4: "d:1"}
-			v := &verification{addresses: addresses, reachable: addresses, response: &api.VerifyResponse{}}
+			v := newVerification(nil, "")
+			v.addresses, v.reachable = addresses, addresses
 			require.Equal(t, c.isInconclusive, v.isInconclusive(check))
 			v.recordGroup(2, check)
 			require.Len(t, v.response.Errors, int(v.response.ErrorCount))

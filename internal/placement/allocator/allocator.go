@@ -23,13 +23,27 @@ var (
 	copysetLimits  = [MaxReplicaCount + 1]int{3: 8, 5: 4}
 )
 
-// Candidate is a store that may hold replicas.
+// State orders stores by how well they can take a replica.
+type State int
+
+const (
+	// Retired stores are lost or being decommissioned. They get no replica.
+	Retired State = iota
+	// Unusable stores are dead or full. They get a replica only if there is no other store.
+	Unusable
+	// Suspected stores are unreachable, but not yet for long enough to count as dead.
+	Suspected
+	// Draining stores get a replica only if that improves a group's zone spread, or there is no other store.
+	Draining
+	// Available stores are live, active and have space.
+	Available
+)
+
+// Candidate describes a store.
 type Candidate struct {
-	ID   uint64
-	Zone string
-	// Available is false for a store that is unreachable or full. It gets a
-	// replica only if too few stores are available.
-	Available bool
+	ID    uint64
+	Zone  string
+	State State
 }
 
 type store struct {
@@ -37,6 +51,11 @@ type store struct {
 	replicaCount int
 	copysets     [MaxReplicaCount + 1][]*copyset // by size
 }
+
+func (s *store) isAvailable() bool { return s.State == Available }
+
+// isUsable reports whether the store can take a replica now.
+func (s *store) isUsable() bool { return s.State >= Draining }
 
 type copysetKey [MaxReplicaCount]uint64
 
@@ -52,8 +71,10 @@ type Allocator struct {
 	candidates []*store
 	copysets   map[copysetKey]*copyset
 	groups     map[uint64]*copyset
-	zoneLimits [MaxReplicaCount + 1]int // replicas of one group in one zone, by group size
-	tieBreaker uint64
+	// The replicas of one group in one zone, by group size: with the stores that are
+	// usable now, and with all stores in service.
+	zoneLimits, expectedZoneLimits [MaxReplicaCount + 1]int
+	tieBreaker                     uint64
 }
 
 // New returns an allocator without stores.
@@ -61,45 +82,22 @@ func New() *Allocator {
 	return &Allocator{stores: map[uint64]*store{}, copysets: map[copysetKey]*copyset{}, groups: map[uint64]*copyset{}}
 }
 
-// SetCandidates replaces the stores that may receive replicas.
+// SetCandidates replaces the known stores. Retired ones belong in the list, because
+// their zones decide where their replicas go.
 func (a *Allocator) SetCandidates(candidates []Candidate) {
 	for _, s := range a.candidates {
-		s.Available = false
+		s.State = Retired
 	}
 	a.candidates = a.candidates[:0]
-	zoneSizes := map[string]int{}
 	for _, candidate := range candidates {
 		s := a.getStore(candidate.ID)
 		s.Candidate = candidate
-		a.candidates = append(a.candidates, s)
-		if s.Available {
-			zoneSizes[s.Zone]++
+		if s.State != Retired {
+			a.candidates = append(a.candidates, s)
 		}
 	}
 	slices.SortFunc(a.candidates, compareIDs)
-	for size := range a.zoneLimits {
-		a.zoneLimits[size] = computeZoneLimit(zoneSizes, size)
-	}
-}
-
-// computeZoneLimit returns the lowest number of replicas per zone at which
-// groups of replicaCount fit without giving any store more than twice the mean.
-// Without that bound, one store in a new zone would get a replica of every group.
-func computeZoneLimit(zoneSizes map[string]int, replicaCount int) int {
-	storeCount := 0
-	for _, size := range zoneSizes {
-		storeCount += size
-	}
-	for limit := 1; limit < replicaCount && storeCount > 0; limit++ {
-		capacity := 0 // in replicas per group, times storeCount
-		for _, size := range zoneSizes {
-			capacity += min(min(limit, size)*storeCount, 2*replicaCount*size)
-		}
-		if capacity >= replicaCount*storeCount {
-			return limit
-		}
-	}
-	return replicaCount
+	a.updateZoneLimits()
 }
 
 // Assign records that a group belongs on storeIDs. An empty list forgets the group.
@@ -199,15 +197,10 @@ func sumReplicas(members []*store) (total int) {
 	return total
 }
 
-func countInZone(members []*store, zone string) (count int) {
-	for _, s := range members {
-		if s.Zone == zone {
-			count++
-		}
-	}
-	return count
+func areAvailable(members []*store) bool {
+	return !slices.ContainsFunc(members, func(s *store) bool { return !s.isAvailable() })
 }
 
-func areAvailable(members []*store) bool {
-	return !slices.ContainsFunc(members, func(s *store) bool { return !s.Available })
+func areUsable(members []*store) bool {
+	return !slices.ContainsFunc(members, func(s *store) bool { return !s.isUsable() })
 }

@@ -30,7 +30,7 @@ func newFixture(storeCount, zoneCount int) *fixture {
 
 func (f *fixture) addStores(count, zoneCount int) {
 	for range count {
-		f.candidates = append(f.candidates, Candidate{ID: f.random.Uint64(), Zone: fmt.Sprint(len(f.candidates) % zoneCount), Available: true})
+		f.candidates = append(f.candidates, Candidate{ID: f.random.Uint64(), Zone: fmt.Sprint(len(f.candidates) % zoneCount), State: Available})
 	}
 	f.SetCandidates(f.candidates)
 }
@@ -172,7 +172,7 @@ func TestGroupsSpreadIntoNewZones(t *testing.T) {
 	f := newFixture(4, 1)
 	f.addGroups(300)
 	for i := range 8 {
-		f.candidates = append(f.candidates, Candidate{ID: uint64(i + 1), Zone: fmt.Sprint(1 + i%2), Available: true})
+		f.candidates = append(f.candidates, Candidate{ID: uint64(i + 1), Zone: fmt.Sprint(1 + i%2), State: Available})
 	}
 	f.SetCandidates(f.candidates)
 	f.rebalanceFully(t)
@@ -182,7 +182,7 @@ func TestGroupsSpreadIntoNewZones(t *testing.T) {
 func TestLoneStoreInNewZoneIsNotOverloaded(t *testing.T) {
 	f := newFixture(30, 1)
 	f.addGroups(3000)
-	f.candidates = append(f.candidates, Candidate{ID: 1, Zone: "new", Available: true})
+	f.candidates = append(f.candidates, Candidate{ID: 1, Zone: "new", State: Available})
 	f.SetCandidates(f.candidates)
 	f.rebalanceFully(t)
 	m := f.measure(t)
@@ -195,8 +195,9 @@ func TestChoicesAreValidOnAnyCluster(t *testing.T) {
 		available := map[uint64]bool{}
 		for i := range f.candidates {
 			f.candidates[i].Zone = rapid.SampledFrom([]string{"", "a", "b", "c"}).Draw(t, "zone")
-			f.candidates[i].Available = rapid.IntRange(0, 4).Draw(t, "availability") > 0
-			if f.candidates[i].Available {
+			f.candidates[i].State = Unusable
+			if rapid.IntRange(0, 4).Draw(t, "availability") > 0 {
+				f.candidates[i].State = Available
 				available[f.candidates[i].ID] = true
 			}
 		}
@@ -242,12 +243,12 @@ func BenchmarkAllocate200000GroupsOn1000Stores(b *testing.B) {
 func TestUnavailableStoreKeepsItsReplicasWhenAnotherZoneGrows(t *testing.T) {
 	f := newFixture(3, 3)
 	f.addGroups(100)
-	f.candidates[1].Available = false
+	f.candidates[1].State = Unusable
 	f.addStores(1, 3)
 	f.rebalanceFully(t)
 	require.Equal(t, 1, f.measure(t).maxPerZone3)
 
-	f.candidates[1].Available = true
+	f.candidates[1].State = Available
 	f.SetCandidates(f.candidates)
 	f.rebalanceFully(t)
 	require.Equal(t, 1, f.measure(t).maxPerZone3)

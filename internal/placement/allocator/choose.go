@@ -11,7 +11,7 @@ func (a *Allocator) Allocate(replicaCount int) []uint64 {
 	}
 	anchor := a.candidates[0]
 	for _, s := range a.candidates {
-		if (s.Available && !anchor.Available) || (s.Available == anchor.Available && s.replicaCount < anchor.replicaCount) {
+		if s.State > anchor.State || (s.State == anchor.State && s.replicaCount < anchor.replicaCount) {
 			anchor = s
 		}
 	}
@@ -21,27 +21,41 @@ func (a *Allocator) Allocate(replicaCount int) []uint64 {
 // chooseCopyset returns a copyset that contains anchor: a new one while anchor
 // has few, and otherwise the one with the fewest replicas.
 func (a *Allocator) chooseCopyset(anchor *store, size int) []*store {
-	existing := a.findCopyset([]*store{anchor}, size, nil)
-	if existing != nil && len(anchor.copysets[size]) >= copysetTargets[size] {
+	query := search{kept: []*store{anchor}, size: size, zoneLimit: a.zoneLimits[size]}
+	hasEnough := len(anchor.copysets[size]) >= copysetTargets[size]
+	if existing := query.findCopyset(cost{}); existing != nil && hasEnough {
 		return existing
 	}
-	fresh := a.extend([]*store{anchor}, size, nil)
-	if existing != nil && (!a.isUsable(fresh) || !a.isWithinLimits(fresh)) {
+	fresh := a.extend(query)
+	if existing := query.findCopyset(query.getCost(fresh)); existing != nil && (hasEnough || !a.isWithinLimits(fresh)) {
 		return existing
 	}
 	return fresh
 }
 
-// Replace returns storeIDs with another available store instead of removedID,
-// or nil if there is none. It prefers preferredID, which may be 0.
+// Replace returns storeIDs with another usable store instead of removedID, or nil
+// if there is none. It prefers preferredID, which may be 0. It returns nil rather
+// than lower the zone spread while a store that would keep it may yet return.
 func (a *Allocator) Replace(storeIDs []uint64, removedID, preferredID uint64) []uint64 {
-	removed, size := a.getStore(removedID), len(storeIDs)
-	kept := subtract(a.getStores(storeIDs), removed)
-	if s := a.stores[preferredID]; s != nil && s.Available && !slices.Contains(kept, s) && a.fitsZone(kept, s, size) {
+	former, removed := a.getStores(storeIDs), a.getStore(removedID)
+	kept := subtract(former, removed)
+	keepsSpreadWith := func(s *store) bool {
+		return !slices.Contains(kept, s) && countInZone(kept, s.Zone) <= countInZone(kept, removed.Zone)
+	}
+	if s := a.stores[preferredID]; s != nil && s.isAvailable() && keepsSpreadWith(s) {
 		return listIDs(append(kept, s))
 	}
-	members := a.complete(kept, size, removed)
-	if members == nil || !areAvailable(subtract(members, kept...)) {
+	zoneLimit := min(a.zoneLimits[len(former)], countInZone(former, removed.Zone))
+	members := a.complete(search{kept: kept, excluded: removed, size: len(former), zoneLimit: zoneLimit})
+	if members == nil || !areUsable(subtract(members, kept...)) {
+		return nil
+	}
+	isAwaited := func(s *store) bool { return (s.State == Suspected || s.State == Draining) && keepsSpreadWith(s) }
+	if !keepsSpread(former, members) && slices.ContainsFunc(a.candidates, isAwaited) {
+		return nil
+	}
+	// Exchanging one draining store for another would never end.
+	if removed.isUsable() && !areAvailable(subtract(members, kept...)) {
 		return nil
 	}
 	return listIDs(members)
@@ -52,7 +66,7 @@ func (a *Allocator) Replace(storeIDs []uint64, removedID, preferredID uint64) []
 func (a *Allocator) Resize(storeIDs []uint64, replicaCount int) []uint64 {
 	members := a.getStores(storeIDs)
 	if len(members) < replicaCount {
-		return listIDs(a.complete(members, replicaCount, nil))
+		return listIDs(a.complete(search{kept: members, size: replicaCount, zoneLimit: a.zoneLimits[replicaCount]}))
 	}
 	for len(members) > replicaCount {
 		members = subtract(members, findMostRedundant(members))
@@ -64,50 +78,82 @@ func (a *Allocator) Resize(storeIDs []uint64, replicaCount int) []uint64 {
 // many, or nil if no such move is needed or possible.
 func (a *Allocator) Diversify(storeIDs []uint64) []uint64 {
 	members := a.getStores(storeIDs)
-	if !areAvailable(members) || a.isUsable(members) {
+	if !areUsable(members) || a.isWithinZoneLimit(members) {
 		return nil
 	}
 	removed := findMostRedundant(members)
-	kept := subtract(members, removed)
-	moved := a.complete(kept, len(members), removed)
-	if moved == nil || !areAvailable(moved) || !a.fitsZone(kept, subtract(moved, kept...)[0], len(members)) {
+	moved := a.complete(search{kept: subtract(members, removed), excluded: removed, size: len(members), zoneLimit: a.zoneLimits[len(members)]})
+	if moved == nil || !areUsable(moved) || keepsSpread(moved, members) {
 		return nil
 	}
 	return listIDs(moved)
 }
 
-// findMostRedundant returns the member whose removal costs least: an
-// unavailable one, or else the fullest store of the most frequent zone.
+// findMostRedundant returns the member whose removal costs least: one that cannot
+// hold its replica, or else the worst and fullest store of the most frequent zone.
 func findMostRedundant(members []*store) *store {
 	getRank := func(s *store) []int {
-		return []int{convertBool(!s.Available), countInZone(members, s.Zone), s.replicaCount}
+		return []int{-int(min(s.State, Suspected)), countInZone(members, s.Zone), -int(s.State), s.replicaCount}
 	}
 	return slices.MaxFunc(members, func(x, y *store) int { return slices.Compare(getRank(x), getRank(y)) })
 }
 
-// complete adds stores other than excluded to kept until there are size. It
-// reuses a copyset unless that would overload the added stores, so the groups
-// of one copyset tend to move together.
-func (a *Allocator) complete(kept []*store, size int, excluded *store) []*store {
-	fresh := a.extend(kept, size, excluded)
-	existing := a.findCopyset(kept, size, excluded)
+// search asks for stores other than excluded that complete kept to size stores.
+type search struct {
+	kept            []*store
+	excluded        *store
+	size, zoneLimit int
+}
+
+// cost is what the added stores lack, the most important first: they are not
+// usable, they exceed the zone limit, they are not available.
+type cost [3]int
+
+// getStoreCost returns the cost of adding s to members.
+func (q search) getStoreCost(members []*store, s *store) cost {
+	return cost{convertBool(!s.isUsable()), max(0, countInZone(members, s.Zone)+1-q.zoneLimit), convertBool(!s.isAvailable())}
+}
+
+// getCost returns the cost of extending q.kept to members.
+func (q search) getCost(members []*store) (total cost) {
+	present := append(make([]*store, 0, MaxReplicaCount), q.kept...)
+	for _, s := range members {
+		if slices.Contains(q.kept, s) {
+			continue
+		}
+		for i, part := range q.getStoreCost(present, s) {
+			total[i] += part
+		}
+		present = append(present, s)
+	}
+	return total
+}
+
+// complete answers the search. It reuses a copyset unless that would overload the
+// added stores, so the groups of one copyset tend to move together.
+func (a *Allocator) complete(query search) []*store {
+	fresh := a.extend(query)
+	existing := query.findCopyset(query.getCost(fresh))
 	if existing == nil {
 		return fresh
 	}
-	slack := max(8, a.getMeanReplicaCount()/2) * (size - len(kept))
+	slack := max(8, a.getMeanReplicaCount()/2) * (query.size - len(query.kept))
 	if fresh != nil && a.isWithinLimits(fresh) && sumReplicas(existing) > sumReplicas(fresh)+slack {
 		return fresh
 	}
 	return existing
 }
 
-// findCopyset returns the usable copyset with the fewest replicas that
-// contains kept and not excluded, or nil.
-func (a *Allocator) findCopyset(kept []*store, size int, excluded *store) []*store {
+// findCopyset returns the copyset with the fewest replicas that answers the
+// search with usable stores at no more than maxCost, or nil.
+func (q search) findCopyset(maxCost cost) []*store {
 	var best []*store
-	for _, set := range kept[0].copysets[size] {
-		lacksKept := slices.ContainsFunc(kept, func(s *store) bool { return !slices.Contains(set.members, s) })
-		if lacksKept || slices.Contains(set.members, excluded) || !a.isUsable(set.members) {
+	for _, set := range q.kept[0].copysets[q.size] {
+		lacksKept := slices.ContainsFunc(q.kept, func(s *store) bool { return !slices.Contains(set.members, s) })
+		if lacksKept || slices.Contains(set.members, q.excluded) {
+			continue
+		}
+		if setCost := q.getCost(set.members); setCost[0] > 0 || slices.Compare(setCost[:], maxCost[:]) > 0 {
 			continue
 		}
 		if best == nil || sumReplicas(set.members) < sumReplicas(best) {
@@ -117,22 +163,21 @@ func (a *Allocator) findCopyset(kept []*store, size int, excluded *store) []*sto
 	return best
 }
 
-// extend adds the best-ranked candidates other than excluded to kept until
-// there are size. It returns nil if there are too few.
-func (a *Allocator) extend(kept []*store, size int, excluded *store) []*store {
-	members := slices.Clone(kept)
+// extend answers the search with the best-ranked candidates. It returns nil if there are too few.
+func (a *Allocator) extend(query search) []*store {
+	members, size := slices.Clone(query.kept), query.size
 	for len(members) < size {
 		var best *store
-		var bestRank [6]int
+		var bestRank [7]int
 		// Ties break differently on each call, or the same sets would form again.
 		a.tieBreaker += 0x9e3779b97f4a7c15
 		for _, s := range a.candidates {
-			if s == excluded || slices.Contains(members, s) {
+			if s == query.excluded || slices.Contains(members, s) {
 				continue
 			}
-			rank := [6]int{
-				convertBool(!s.Available),
-				convertBool(!a.fitsZone(members, s, size)),
+			storeCost := query.getStoreCost(members, s)
+			rank := [7]int{
+				storeCost[0], storeCost[1], storeCost[2],
 				max(0, len(s.copysets[size])+1-copysetLimits[size]),
 				convertBool(len(s.copysets[size]) >= copysetTargets[size]),
 				s.replicaCount,
@@ -148,17 +193,6 @@ func (a *Allocator) extend(kept []*store, size int, excluded *store) []*store {
 		members = append(members, best)
 	}
 	return members
-}
-
-func (a *Allocator) fitsZone(members []*store, added *store, size int) bool {
-	return countInZone(members, added.Zone) < a.zoneLimits[size]
-}
-
-// isUsable reports whether all members are available and within the zone limit.
-func (a *Allocator) isUsable(members []*store) bool {
-	return !slices.ContainsFunc(members, func(s *store) bool {
-		return !s.Available || countInZone(members, s.Zone) > a.zoneLimits[len(members)]
-	})
 }
 
 // isWithinLimits reports whether members is a copyset already or may become one.

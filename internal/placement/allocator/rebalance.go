@@ -19,14 +19,14 @@ type Mover interface {
 // from stores with many replicas to stores with few. It stops after maxMoves.
 func (a *Allocator) Rebalance(mover Mover, maxMoves int) {
 	for _, set := range a.copysets {
-		for maxMoves > 0 && areAvailable(set.members) && !a.isUsable(set.members) {
+		for maxMoves > 0 && areUsable(set.members) && !a.isWithinZoneLimit(set.members) {
 			if !moveGroup(mover, set, a.getStores(a.Diversify(listIDs(set.members)))) {
 				break
 			}
 			maxMoves--
 		}
 	}
-	receivers := slices.DeleteFunc(slices.Clone(a.candidates), func(s *store) bool { return !s.Available })
+	receivers := slices.DeleteFunc(slices.Clone(a.candidates), func(s *store) bool { return !s.isAvailable() })
 	slices.SortStableFunc(receivers, func(x, y *store) int { return cmp.Compare(x.replicaCount, y.replicaCount) })
 	// The tolerance exceeds the spread that Allocate leaves, so a new cluster moves nothing.
 	tolerance := max(3, a.getMeanReplicaCount()/10)
@@ -46,10 +46,10 @@ func (a *Allocator) Rebalance(mover Mover, maxMoves int) {
 func (a *Allocator) fillStore(mover Mover, receiver *store, tolerance int) bool {
 	fullest, fullestInZone := receiver, receiver
 	for _, s := range a.candidates {
-		if s.Available && s.replicaCount > fullest.replicaCount {
+		if s.isAvailable() && s.replicaCount > fullest.replicaCount {
 			fullest = s
 		}
-		if s.Available && s.Zone == receiver.Zone && s.replicaCount > fullestInZone.replicaCount {
+		if s.isAvailable() && s.Zone == receiver.Zone && s.replicaCount > fullestInZone.replicaCount {
 			fullestInZone = s
 		}
 	}
@@ -86,7 +86,7 @@ func (a *Allocator) moveReplica(mover Mover, donor, receiver *store) bool {
 			}
 			members := append(subtract(set.members, donor), receiver)
 			exists := a.copysets[buildKey(members)] != nil
-			if exists == mustExist && a.isUsable(members) && a.isWithinLimits(members) && moveGroup(mover, set, members) {
+			if exists == mustExist && a.isBalancingTarget(set.members, members) && a.isWithinLimits(members) && moveGroup(mover, set, members) {
 				return true
 			}
 		}
@@ -96,15 +96,14 @@ func (a *Allocator) moveReplica(mover Mover, donor, receiver *store) bool {
 
 // relocateGroup moves a group of donor to one of receiver's copysets. That
 // copies several replicas, but needs no further copyset on donor's peers. A group
-// with a draining or full member stays, because that member's zone does not count
-// toward the zone limit, and the group could lose it.
+// with a member that is not available stays.
 func (a *Allocator) relocateGroup(mover Mover, donor, receiver *store) bool {
 	for _, set := range donor.listCopysets() {
 		if !areAvailable(set.members) {
 			continue
 		}
 		members := a.chooseCopyset(receiver, len(set.members))
-		if members == nil || !a.isUsable(members) {
+		if members == nil || !a.isBalancingTarget(set.members, members) {
 			continue
 		}
 		// Each move lowers the sum of squared replica counts, so rebalancing ends.
@@ -114,6 +113,12 @@ func (a *Allocator) relocateGroup(mover Mover, donor, receiver *store) bool {
 		}
 	}
 	return false
+}
+
+// isBalancingTarget reports whether balancing may move a group from source to members.
+// The zone limit alone does not protect its spread, since an outage can raise that limit.
+func (a *Allocator) isBalancingTarget(source, members []*store) bool {
+	return areAvailable(members) && a.isWithinZoneLimit(members) && keepsSpread(source, members)
 }
 
 // listCopysets returns the store's copysets, those with the most groups first.

@@ -33,6 +33,8 @@ type Catalog struct {
 	// DirectoryVersion is the highest Store.version.
 	DirectoryVersion uint64
 	DefaultRetention *api.Retention
+	// Verification is nil before the first Verify call.
+	Verification *metapb.Verification
 	// RequiredVersion and ClusterVersion only rise.
 	RequiredVersion, ClusterVersion uint32
 	RevokedCertificates             security.RevocationList
@@ -82,6 +84,9 @@ func (c *Catalog) Apply(mutation *metapb.Mutation) {
 		}
 		c.Groups[groupID] = group
 	}
+	if mutation.Verification != nil {
+		c.Verification = mutation.Verification
+	}
 	if mutation.DefaultRetention != nil {
 		c.DefaultRetention = mutation.DefaultRetention
 	}
@@ -95,6 +100,7 @@ func (c *Catalog) BuildSnapshot() *metapb.Mutation {
 		NextGroupId:         c.NextGroupID,
 		DeletedGroupIds:     slices.Collect(maps.Keys(c.DeletedInheritedIDs)),
 		DefaultRetention:    c.DefaultRetention,
+		Verification:        c.Verification,
 		RequiredVersion:     c.RequiredVersion,
 		RevokedCertificates: c.RevokedCertificates,
 		ClusterVersion:      c.ClusterVersion,

@@ -110,6 +110,7 @@ func (c *Controller) completeGroupAction(s *store, g *group, action *metapb.Acti
 	case metapb.Action_KIND_CAMPAIGN:
 		// After a failed campaign the group elects a leader by timeout.
 		g.busy, g.campaignDeadline = false, time.Time{}
+		c.awaitFirstLeader(g)
 	default:
 		g.busy = false
 	}

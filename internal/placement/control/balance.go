@@ -92,7 +92,7 @@ func (b balancer) isSettled(s *store) bool {
 
 // isMovable reports whether the group is healthy and has no change under way.
 func (b balancer) isMovable(g *group) bool {
-	return !g.busy && g.isSettled() && b.isLive(g.leader) && b.countLive(g.target) == len(g.target)
+	return !g.busy && g.isSettled() && b.isLive(g.leader) && b.judgeGroup(g).IsHealthy()
 }
 
 // CanReceive leaves a fifth of a store's space for the groups that it has.

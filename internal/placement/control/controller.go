@@ -53,6 +53,7 @@ type group struct {
 
 	leader, term    uint64
 	sizeBytes, load uint64
+	observed        observation
 
 	// Bits by member index, meaningful while config is the initial one.
 	holders, creating uint8
@@ -90,6 +91,11 @@ type Controller struct {
 	now, startTime, nextSweep, nextRetry time.Time
 	warm                                 bool
 
+	// healthCounts is the result of the last countUnhealthyGroups.
+	healthCounts    *api.ClusterStatus
+	nextHealthCount time.Time
+	verification    verificationState
+
 	ready, delayed []*group // groups to reconcile now, and after RetryInterval
 
 	// The output of the next Plan.
@@ -116,6 +122,7 @@ func New(committed *catalog.Catalog, metaConfig *pb.Descriptor, deadAfter time.D
 		reservedIDs:         map[uint64]bool{},
 		deletedInheritedIDs: maps.Clone(committed.DeletedInheritedIDs),
 		now:                 now,
+		verification:        newVerificationState(committed.Verification),
 		startTime:           now,
 		mutation:            &metapb.Mutation{},
 		dirtyGroups:         map[uint64]*group{},
@@ -178,6 +185,7 @@ func (c *Controller) Plan(now time.Time) Plan {
 		}
 	}
 	c.sendRemovals()
+	c.saveVerification()
 	return Plan{Mutations: c.takeMutations(), Batches: c.takeBatches()}
 }
 

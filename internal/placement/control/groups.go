@@ -30,6 +30,7 @@ func (c *Controller) CreateGroup(name string, replicaCount int) (uint64, error) 
 	g := c.addGroup(catalog.NewDescriptor(c.nextGroupID, name, target), target)
 	c.nextGroupID++
 	g.campaignDeadline = c.now.Add(campaignDelay)
+	c.awaitFirstLeader(g)
 	if leader := chooseLeader(g.getTargetStores()); leader != nil {
 		g.leader = leader.record.Id
 		leader.leaderCount++

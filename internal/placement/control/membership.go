@@ -47,7 +47,7 @@ func (c *Controller) needsReplacement(g *group, s *store) bool {
 	case s.live:
 		return !hasVoter && !s.isAvailable()
 	case hasVoter:
-		return c.now.Sub(s.lastReport) >= c.deadAfter
+		return c.isDead(s)
 	default:
 		return c.now.Sub(s.lastReport) >= min(c.deadAfter, copyTargetTimeout)
 	}
@@ -99,7 +99,7 @@ func (c *Controller) reconcile(g *group) {
 
 // planStep returns the next step of a move: add a learner, promote it, remove
 // the surplus voter. A voter leaves only after its replacement votes, so a move
-// never lowers the number of live voters below the replica count.
+// never lowers the number of healthy voters below the replica count.
 func (c *Controller) planStep(g *group) *metapb.Action {
 	buildChange := func(kind pb.MembershipChange_Kind, storeID uint64) *metapb.Action {
 		change := &pb.MembershipChange{Kind: kind, StoreId: storeID, DescriptorIndex: g.config.Index}
@@ -127,17 +127,33 @@ func (c *Controller) planStep(g *group) *metapb.Action {
 }
 
 // findSurplusMember returns the store of a member that is not in the target and
-// can leave now, or 0. Unreachable voters leave first and the leader last.
+// can leave now, or 0. Unreachable voters leave first, then those of the most
+// crowded zone, which keeps the spread between the steps of a move, and the leader last.
 func (c *Controller) findSurplusMember(g *group) (surplusID uint64) {
 	voters := catalog.ListVoters(g.config)
+	bestRank := 0
 	for _, member := range g.config.Members {
 		switch storeID := member.StoreId; {
 		case slices.Contains(g.target, storeID):
 		case member.Learner, !c.isLive(storeID) && len(voters) > len(g.target):
 			return storeID
-		case c.countLive(voters) > len(g.target) && (surplusID == 0 || surplusID == g.leader):
-			surplusID = storeID
+		case c.countLive(voters) > len(g.target):
+			rank := 2 * c.countVotersInZone(voters, storeID)
+			if storeID == g.leader {
+				rank--
+			}
+			if rank > bestRank {
+				surplusID, bestRank = storeID, rank
+			}
 		}
+	}
+	if surplusID == 0 {
+		return 0
+	}
+	// A healthy voter stays while the group needs it to make up its replica count (I12).
+	verdict := c.judgeGroup(g)
+	if !verdict.HasLeader || verdict.CountHealthyWithout(surplusID) < min(verdict.CountHealthy(), len(g.target)) {
+		return 0
 	}
 	return surplusID
 }

@@ -28,7 +28,12 @@ func (c *Controller) Report(request *metapb.ReportRequest, now time.Time) *metap
 	s.nextSequence++
 	s.status, s.lastReport = request.Status, now
 	for _, report := range request.Replicas {
-		if g := c.observeReplica(s, report.Replica); g != nil && g.leader == s.record.Id {
+		g := c.observeReplica(s, report.Replica)
+		if g == nil {
+			continue
+		}
+		c.observeHealth(g, s.record.Id, report.Replica)
+		if g.leader == s.record.Id {
 			g.load = report.Load
 		}
 	}
@@ -36,7 +41,7 @@ func (c *Controller) Report(request *metapb.ReportRequest, now time.Time) *metap
 		s.live = true
 		c.refreshCandidates()
 	}
-	response := &metapb.ReportResponse{State: s.record.State}
+	response := &metapb.ReportResponse{Health: c.getHealthCounts(), State: s.record.State}
 	for _, formerID := range request.FormerStoreIds {
 		if discard := c.retireFormerStore(formerID, s); discard != nil {
 			response.Discards = append(response.Discards, discard)

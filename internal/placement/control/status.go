@@ -6,7 +6,6 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
-	"github.com/milvale/sidelog/internal/placement/catalog"
 )
 
 // GetAddress returns the address of a store, or "".
@@ -42,10 +41,10 @@ func (c *Controller) ListConfigs() map[uint64]*pb.Descriptor {
 	return configs
 }
 
-// GetStatus returns the nodes, ordered by address, and the group counts. It
+// GetStatus returns the nodes, ordered by address, and the health of the groups. It
 // omits a lost store once it has been replaced in every group.
 func (c *Controller) GetStatus() *api.ClusterStatus {
-	status := &api.ClusterStatus{GroupCount: uint64(len(c.groupsByName))}
+	status := c.buildHealthStatus()
 	for _, s := range c.stores {
 		if s.record.State != api.NodeState_NODE_STATE_LOST || s.memberCount > 0 {
 			status.Nodes = append(status.Nodes, s.buildStatus())
@@ -54,16 +53,6 @@ func (c *Controller) GetStatus() *api.ClusterStatus {
 	slices.SortFunc(status.Nodes, func(a, b *api.NodeStatus) int {
 		return cmp.Or(cmp.Compare(a.Address, b.Address), cmp.Compare(a.State, b.State))
 	})
-	for _, g := range c.groupsByName {
-		voters := catalog.ListVoters(g.config)
-		liveCount := c.countLive(voters)
-		if liveCount < len(g.target) {
-			status.UnderReplicatedGroupCount++
-		}
-		if liveCount <= len(voters)/2 {
-			status.UnavailableGroupCount++
-		}
-	}
 	return status
 }
 

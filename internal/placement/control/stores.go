@@ -77,9 +77,11 @@ func (s *store) canLead() bool {
 }
 
 // isAvailable reports whether the store may be given a replica.
-func (s *store) isAvailable() bool {
+func (s *store) isAvailable() bool { return s.canLead() && s.hasSpace() }
+
+func (s *store) hasSpace() bool {
 	space := s.status.GetSpace()
-	return s.canLead() && (space == "" || space == "ok")
+	return space == "" || space == "ok"
 }
 
 func (c *Controller) countInService() (count int) {
@@ -105,11 +107,11 @@ func (c *Controller) refreshStores() {
 func (c *Controller) refreshCandidates() {
 	var candidates []allocator.Candidate
 	allLive := true
-	for storeID, s := range c.stores {
+	for _, s := range c.stores {
 		if s.isInService() {
 			allLive = allLive && s.live
-			candidates = append(candidates, allocator.Candidate{ID: storeID, Zone: s.record.Zone, Available: s.isAvailable()})
 		}
+		candidates = append(candidates, c.getCandidate(s))
 	}
 	c.allocator.SetCandidates(candidates)
 	if !c.warm && (allLive || c.now.Sub(c.startTime) >= livenessTimeout/2) {

@@ -1,0 +1,202 @@
+package control
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/placement/catalog"
+	"github.com/milvale/sidelog/internal/placement/health"
+)
+
+const (
+	maxListedGroups = 20
+	// healthCountInterval is the longest time between two countings of the unhealthy groups.
+	healthCountInterval = 5 * time.Second
+	// handoverTimeout is how long a group counts as led while its next leader's first report is due.
+	handoverTimeout = 3 * ReportInterval
+)
+
+// observation is what the reports say about a group's health (I12). Action results
+// are left out: a node reports only what changed since its previous report, so
+// nothing would correct a transient state that arrived by another path.
+type observation struct {
+	// leader is the store that reported itself as the leader of term, or 0.
+	leader, term     uint64
+	handoverDeadline time.Time
+	// problems is the latest leader's view of the voters. It is complete if isKnown.
+	problems      []*pb.MemberProblem
+	isKnown       bool
+	damagedStores []uint64
+}
+
+// observeHealth takes in one replica of a report from storeID.
+func (c *Controller) observeHealth(g *group, storeID uint64, replica *pb.ReplicaSummary) {
+	o := &g.observed
+	o.damagedStores = slices.DeleteFunc(o.damagedStores, func(other uint64) bool { return other == storeID })
+	if replica.DamagedFileCount > 0 {
+		o.damagedStores = append(o.damagedStores, storeID)
+	}
+	switch {
+	case replica.LeaderStoreId == storeID && replica.Term >= o.term:
+		o.problems = o.mergeProblems(replica)
+		o.leader, o.term, o.handoverDeadline, o.isKnown = storeID, replica.Term, time.Time{}, true
+	case o.leader == storeID:
+		o.leader, o.handoverDeadline = 0, c.now.Add(handoverTimeout)
+	}
+}
+
+// mergeProblems returns the problems of the voters in a leader's summary. Until a
+// voter answers a new leader, what the previous leader saw of it still holds.
+func (o *observation) mergeProblems(leader *pb.ReplicaSummary) (merged []*pb.MemberProblem) {
+	for _, entry := range leader.Problems {
+		problem := entry.Problem
+		if problem == pb.Problem_PROBLEM_UNCONFIRMED && o.isKnown {
+			problem = health.FindProblem(o.problems, entry.StoreId)
+		}
+		// A learner's problem would outlast its promotion, which proves that it has none.
+		if problem != pb.Problem_PROBLEM_NONE && catalog.IsVoter(leader.Group, entry.StoreId) {
+			merged = append(merged, &pb.MemberProblem{StoreId: entry.StoreId, Problem: problem})
+		}
+	}
+	return merged
+}
+
+// awaitFirstLeader marks a new group, whose replicas have no entry to lack, as led until its leader can report.
+func (c *Controller) awaitFirstLeader(g *group) {
+	if g.observed.leader == 0 {
+		g.observed.isKnown, g.observed.handoverDeadline = true, c.now.Add(handoverTimeout)
+	}
+}
+
+// judgeGroup returns the group's health according to the reports.
+func (c *Controller) judgeGroup(g *group) health.Verdict {
+	o := &g.observed
+	hasLeader := c.isLive(o.leader) || c.now.Before(o.handoverDeadline)
+	return health.Judge(g.config, len(g.target), hasLeader, func(storeID uint64) health.Replica {
+		return health.Replica{
+			IsReachable: c.isLive(storeID), Exists: g.allHolders == 0 || g.holders&g.getMemberBit(storeID) != 0,
+			IsDamaged: slices.Contains(o.damagedStores, storeID), Observed: health.FindProblem(o.problems, storeID),
+		}
+	})
+}
+
+// finding is a group's health and zone spread.
+type finding struct {
+	health.Verdict
+	crowdedZone  string
+	crowdedCount int // 0 without a zone violation
+}
+
+func (c *Controller) inspectGroup(g *group) finding {
+	f, voters := finding{Verdict: c.judgeGroup(g)}, g.target
+	if !g.isOnTarget {
+		voters = catalog.ListVoters(g.config)
+	}
+	// The middle of a move has an extra voter, usually in the zone of the one that leaves.
+	if len(voters) == len(g.target) {
+		f.crowdedZone, f.crowdedCount = c.allocator.FindCrowdedZone(voters)
+	}
+	return f
+}
+
+// getSeverity is 0 for a group that needs no attention.
+func (f finding) getSeverity() int {
+	switch {
+	case f.IsUnavailable():
+		return 3
+	case f.IsUnderReplicated():
+		return 2
+	case !f.IsHealthy() || f.crowdedCount > 0:
+		return 1
+	default:
+		return 0
+	}
+}
+
+func (c *Controller) describeFinding(f finding) *api.GroupHealth {
+	reason := f.Describe(c.GetAddress)
+	if f.crowdedCount > 0 {
+		if reason != "" {
+			reason += "; "
+		}
+		reason += fmt.Sprintf("%d of %d voters are in zone %q", f.crowdedCount, f.VoterCount, f.crowdedZone)
+	}
+	return &api.GroupHealth{
+		Group: f.Config.Name, GroupId: f.Config.GroupId, Reason: reason,
+		Unavailable: f.IsUnavailable(), UnderReplicated: f.IsUnderReplicated(), ZoneViolation: f.crowdedCount > 0,
+	}
+}
+
+// countUnhealthyGroups refreshes c.healthCounts, and returns the worst user groups in order.
+func (c *Controller) countUnhealthyGroups() (worst []finding) {
+	counts := &api.ClusterStatus{GroupCount: uint64(len(c.groupsByName))}
+	compare := func(a, b finding) int {
+		return cmp.Or(cmp.Compare(b.getSeverity(), a.getSeverity()), cmp.Compare(a.Config.Name, b.Config.Name))
+	}
+	for _, g := range c.sweepOrder {
+		if g.isDeleted {
+			continue
+		}
+		f := c.inspectGroup(g)
+		if g.id == catalog.MetaGroupID {
+			counts.MetaGroup = c.describeFinding(f)
+			continue
+		}
+		if f.getSeverity() == 0 {
+			continue
+		}
+		if f.IsUnavailable() {
+			counts.UnavailableGroupCount++
+		}
+		if f.IsUnderReplicated() {
+			counts.UnderReplicatedGroupCount++
+		}
+		if f.crowdedCount > 0 {
+			counts.ZoneViolationGroupCount++
+		}
+		if index, _ := slices.BinarySearchFunc(worst, f, compare); index < maxListedGroups {
+			worst = slices.Insert(worst[:min(len(worst), maxListedGroups-1)], index, f)
+		}
+	}
+	c.healthCounts, c.nextHealthCount = counts, c.now.Add(healthCountInterval)
+	return worst
+}
+
+// buildHealthStatus returns a cluster status that has only the fields about groups and verification.
+func (c *Controller) buildHealthStatus() *api.ClusterStatus {
+	worst := c.countUnhealthyGroups()
+	status := c.healthCounts.CloneVT()
+	for _, f := range worst {
+		status.UnhealthyGroups = append(status.UnhealthyGroups, c.describeFinding(f))
+	}
+	status.Verification = c.verification.status.CloneVT()
+	return status
+}
+
+// getHealthCounts returns the part of the cluster status that every node exports as
+// metrics, or nil while the controller cannot tell.
+func (c *Controller) getHealthCounts() *api.ClusterStatus {
+	if !c.warm {
+		return nil
+	}
+	if !c.now.Before(c.nextHealthCount) {
+		c.countUnhealthyGroups()
+	}
+	counts := c.healthCounts.CloneVT()
+	if status := c.verification.status; status != nil {
+		counts.Verification = &api.VerificationStatus{LastTimeUnixMs: status.LastTimeUnixMs, ErrorCount: status.ErrorCount, FailedGroupCount: status.FailedGroupCount}
+	}
+	return counts
+}
+
+// GetReplicaCount returns the number of voters that a group should have, or 0 if it does not exist.
+func (c *Controller) GetReplicaCount(groupID uint64) int {
+	if g := c.groups[groupID]; g != nil {
+		return len(g.target)
+	}
+	return 0
+}

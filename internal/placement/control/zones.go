@@ -1,0 +1,64 @@
+package control
+
+import (
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/placement/allocator"
+)
+
+// getCandidate describes a store to the allocator.
+func (c *Controller) getCandidate(s *store) allocator.Candidate {
+	candidate := allocator.Candidate{ID: s.record.Id, Zone: s.record.Zone, State: allocator.Unusable}
+	switch {
+	case !s.isInService():
+		candidate.State = allocator.Retired
+	case s.isAvailable():
+		candidate.State = allocator.Available
+	case !s.live && !c.isDead(s):
+		candidate.State = allocator.Suspected
+	case s.live && s.hasSpace():
+		candidate.State = allocator.Draining
+	}
+	return candidate
+}
+
+// isDead reports whether the store has been silent for long enough to lose its replicas.
+func (c *Controller) isDead(s *store) bool { return !s.live && c.now.Sub(s.lastReport) >= c.deadAfter }
+
+// CheckZoneRemains refuses the decommissioning of the node at address if no other
+// node of its zone could take its replicas.
+func (c *Controller) CheckZoneRemains(address string) error {
+	storeID, err := c.FindStore(address)
+	if err != nil {
+		return err
+	}
+	leaving := c.stores[storeID]
+	if leaving.record.Zone == "" || !leaving.isInService() {
+		return nil
+	}
+	hasOtherZone := false
+	for _, s := range c.stores {
+		if s == leaving || !s.isInService() {
+			continue
+		}
+		if s.record.Zone == leaving.record.Zone && (!c.isDead(s) || c.isDead(leaving)) {
+			return nil
+		}
+		hasOtherZone = hasOtherZone || s.record.Zone != leaving.record.Zone
+	}
+	if !hasOtherZone {
+		return nil
+	}
+	return api.Refusedf(api.Code_CODE_CONFLICT,
+		"node %s is the last one of zone %.200q, so groups may no longer survive the loss of a zone: add a node to that zone first, or confirm with --remove-zone",
+		address, leaving.record.Zone)
+}
+
+// countVotersInZone returns how many of voters are in the zone of storeID.
+func (c *Controller) countVotersInZone(voters []uint64, storeID uint64) (count int) {
+	for _, voterID := range voters {
+		if c.getStore(voterID).record.Zone == c.getStore(storeID).record.Zone {
+			count++
+		}
+	}
+	return count
+}

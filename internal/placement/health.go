@@ -1,0 +1,144 @@
+package placement
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/placement/catalog"
+	"github.com/milvale/sidelog/internal/placement/control"
+	"github.com/milvale/sidelog/internal/placement/health"
+	"github.com/milvale/sidelog/internal/wakeup"
+)
+
+const (
+	minHealthRetryDelay = 50 * time.Millisecond
+	maxHealthRetryDelay = time.Second
+	// healthCountsLifetime is how long a node exports the group counts without hearing from a meta leader.
+	healthCountsLifetime = 15 * time.Second
+)
+
+// receivedHealth is the latest ReportResponse.health.
+type receivedHealth struct {
+	counts *api.ClusterStatus
+	time   time.Time
+}
+
+// GetHealthCounts returns the counts of the cluster status that came with the latest
+// report's response, or nil. isCurrent is false once they are too old to describe the groups.
+func (s *Service) GetHealthCounts() (counts *api.ClusterStatus, isCurrent bool) {
+	received := s.health.Load()
+	if received == nil {
+		return nil, false
+	}
+	return received.counts, time.Since(received.time) < healthCountsLifetime
+}
+
+// healthQuery asks the stores themselves for the health of groups, because
+// reports may be older than the operator's previous step.
+type healthQuery struct {
+	groupIDs  []uint64
+	addresses map[uint64]string // the stores to ask
+	prefix    string            // of all the groups' names
+	// isFinal reports whether waiting for the group's voters cannot change the caller's answer.
+	isFinal func(health.Verdict) bool
+}
+
+// queryHealth returns a verdict on each group that still exists. A healthy voter has
+// applied all that was committed when the query began, and gets pb.MaxReplicaLag for that.
+func (l *leader) queryHealth(ctx context.Context, query healthQuery) map[uint64]health.Verdict {
+	verdicts, requiredIndexes := map[uint64]health.Verdict{}, map[uint64]uint64{}
+	addresses, pending := maps.Clone(query.addresses), slices.Clone(query.groupIDs)
+	deadline := time.Now().Add(pb.MaxReplicaLag)
+	for delay := minHealthRetryDelay; ; delay = min(2*delay, maxHealthRetryDelay) {
+		isLast := !time.Now().Before(deadline)
+		inventory := l.service.takeInventory(ctx, addresses, query.prefix)
+		for storeID := range inventory.failures {
+			delete(addresses, storeID)
+		}
+		if len(inventory.failures) > 0 {
+			pending = slices.Clone(query.groupIDs) // Earlier verdicts may have counted on those stores.
+		}
+		isReachable := func(storeID uint64) bool { return addresses[storeID] != "" }
+		l.inspect(func(c *control.Controller) {
+			pending = slices.DeleteFunc(pending, func(groupID uint64) bool {
+				config, group := c.GetConfig(groupID), health.Inventory{Replicas: inventory.replicas[groupID], IsReachable: isReachable}
+				if config == nil {
+					delete(verdicts, groupID)
+					return true
+				}
+				if requiredIndexes[groupID] == 0 {
+					requiredIndexes[groupID] = group.GetCommittedIndex()
+				}
+				verdicts[groupID] = group.Judge(config, c.GetReplicaCount(groupID), requiredIndexes[groupID])
+				return query.isFinal(verdicts[groupID])
+			})
+		})
+		if len(pending) == 0 || isLast || !wakeup.Sleep(ctx, delay) {
+			return verdicts
+		}
+	}
+}
+
+// countProblems returns the number of the group's voters that have one of problems.
+func countProblems(verdict health.Verdict, problems ...pb.Problem) (count int) {
+	for _, entry := range verdict.Problems {
+		if slices.Contains(problems, entry.Problem) {
+			count++
+		}
+	}
+	return count
+}
+
+// CheckSafeToStop reports whether every group keeps a majority of healthy voters without the node.
+func (s *Service) CheckSafeToStop(ctx context.Context, request *api.CheckSafeToStopRequest) (*api.CheckSafeToStopResponse, error) {
+	return runOnLeader(ctx, s, request, (*leader).checkSafeToStop, api.ClusterClient.CheckSafeToStop)
+}
+
+func (l *leader) checkSafeToStop(ctx context.Context, request *api.CheckSafeToStopRequest) (*api.CheckSafeToStopResponse, error) {
+	err := l.prepare(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var stoppedID uint64
+	isSafe := func(verdict health.Verdict) bool {
+		return verdict.CountHealthyWithout(stoppedID) > verdict.VoterCount/2
+	}
+	query := healthQuery{addresses: map[uint64]string{}, isFinal: func(verdict health.Verdict) bool {
+		// A healthy voter of a busy group looks like this for a moment.
+		return isSafe(verdict) || countProblems(verdict, pb.Problem_PROBLEM_LAGGING, pb.Problem_PROBLEM_UNCONFIRMED) == 0
+	}}
+	l.inspect(func(c *control.Controller) {
+		stoppedID, err = c.FindStore(request.Address)
+		for groupID, config := range c.ListConfigs() {
+			if catalog.FindMember(config, stoppedID) == nil {
+				continue
+			}
+			query.groupIDs = append(query.groupIDs, groupID)
+			for _, member := range config.Members {
+				query.addresses[member.StoreId] = c.GetAddress(member.StoreId)
+			}
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	verdicts := l.queryHealth(ctx, query)
+	maps.DeleteFunc(verdicts, func(_ uint64, verdict health.Verdict) bool { return isSafe(verdict) })
+	if len(verdicts) == 0 {
+		return &api.CheckSafeToStopResponse{Safe: true}, ctx.Err()
+	}
+	first := verdicts[slices.Min(slices.Collect(maps.Keys(verdicts)))]
+	reason := fmt.Sprintf("%d groups depend on this node; group %q would have %d of %d voters healthy",
+		len(verdicts), first.Config.Name, first.CountHealthyWithout(stoppedID), first.VoterCount)
+	l.inspect(func(c *control.Controller) {
+		if causes := first.Describe(c.GetAddress); causes != "" {
+			reason += ": " + causes
+		}
+	})
+	return &api.CheckSafeToStopResponse{Reason: reason}, ctx.Err()
+}

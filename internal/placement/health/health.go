@@ -1,0 +1,138 @@
+// Package health defines a healthy replica and a healthy group (I12). The cluster
+// status, the metrics, the status page, safe-to-stop, verification and the
+// controller's moves all take their answer from Judge. It performs no I/O.
+//
+// A replica is healthy if its store can be reached, it exists, it has no damaged
+// file, and its group's leader has seen it keep up. The leader's part is measured
+// in package replica, and arrives as ReplicaSummary.problems.
+package health
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/milvale/sidelog/internal/pb"
+)
+
+// Replica is what is known about the replica of one voter.
+type Replica struct {
+	IsReachable, Exists, IsDamaged bool
+	// Observed is the problem that the group's leader sees.
+	Observed pb.Problem
+}
+
+func (r Replica) getProblem() pb.Problem {
+	switch {
+	case !r.IsReachable:
+		return pb.Problem_PROBLEM_UNREACHABLE
+	case !r.Exists:
+		return pb.Problem_PROBLEM_MISSING
+	case r.Observed == pb.Problem_PROBLEM_NONE && r.IsDamaged:
+		return pb.Problem_PROBLEM_DAMAGED
+	default:
+		return r.Observed
+	}
+}
+
+// FindProblem returns the problem of storeID in problems.
+func FindProblem(problems []*pb.MemberProblem, storeID uint64) pb.Problem {
+	for _, entry := range problems {
+		if entry.StoreId == storeID {
+			return entry.Problem
+		}
+	}
+	return pb.Problem_PROBLEM_NONE
+}
+
+// Verdict is the health of one group.
+type Verdict struct {
+	Config *pb.Descriptor
+	// ReplicaCount is the number of voters that the group should have.
+	ReplicaCount int
+	HasLeader    bool
+	VoterCount   int
+	// Problems lists the voters that have a problem of their own.
+	Problems []*pb.MemberProblem
+}
+
+// Judge returns the health of the group with that configuration. Learners never count.
+func Judge(config *pb.Descriptor, replicaCount int, hasLeader bool, getReplica func(storeID uint64) Replica) Verdict {
+	verdict := Verdict{Config: config, ReplicaCount: replicaCount, HasLeader: hasLeader}
+	for _, member := range config.Members {
+		if member.Learner {
+			continue
+		}
+		verdict.VoterCount++
+		if problem := getReplica(member.StoreId).getProblem(); problem != pb.Problem_PROBLEM_NONE {
+			verdict.Problems = append(verdict.Problems, &pb.MemberProblem{StoreId: member.StoreId, Problem: problem})
+		}
+	}
+	return verdict
+}
+
+// CountHealthy returns the number of healthy voters. Without a leader, nobody has seen any keep up.
+func (v Verdict) CountHealthy() int {
+	if !v.HasLeader {
+		return 0
+	}
+	return v.VoterCount - len(v.Problems)
+}
+
+// CountHealthyWithout returns the number of healthy voters on other stores than storeID.
+func (v Verdict) CountHealthyWithout(storeID uint64) int {
+	member := v.Config.FindStore(storeID)
+	if v.HasLeader && member != nil && !member.Learner && FindProblem(v.Problems, storeID) == pb.Problem_PROBLEM_NONE {
+		return v.CountHealthy() - 1
+	}
+	return v.CountHealthy()
+}
+
+// IsHealthy reports whether the group has enough voters, and all of them are healthy.
+func (v Verdict) IsHealthy() bool { return len(v.Problems) == 0 && !v.IsUnderReplicated() }
+
+// IsUnderReplicated reports whether the group has fewer healthy voters than its replica count.
+func (v Verdict) IsUnderReplicated() bool { return v.CountHealthy() < v.ReplicaCount }
+
+// IsUnavailable reports whether the group cannot commit. A damaged file does not keep a voter from storing entries.
+func (v Verdict) IsUnavailable() bool {
+	storingCount := v.CountHealthy()
+	for _, entry := range v.Problems {
+		if entry.Problem == pb.Problem_PROBLEM_DAMAGED {
+			storingCount++
+		}
+	}
+	return !v.HasLeader || storingCount <= v.VoterCount/2
+}
+
+var problemTexts = map[pb.Problem]string{
+	pb.Problem_PROBLEM_UNREACHABLE:    "is unreachable",
+	pb.Problem_PROBLEM_UNCONFIRMED:    "has not answered the new leader yet",
+	pb.Problem_PROBLEM_LAGGING:        "is behind its leader",
+	pb.Problem_PROBLEM_NEEDS_SNAPSHOT: "is behind the truncation point",
+	pb.Problem_PROBLEM_DISK_FULL:      "lacks entries and disk space",
+	pb.Problem_PROBLEM_DISK_STALLED:   "has a stalled disk",
+	pb.Problem_PROBLEM_DAMAGED:        "has damaged side files",
+	pb.Problem_PROBLEM_MISSING:        "has no replica",
+}
+
+// Describe names the nodes and causes, or returns "" for a healthy group.
+func (v Verdict) Describe(getAddress func(storeID uint64) string) string {
+	if v.IsHealthy() {
+		return ""
+	}
+	var causes []string
+	if !v.HasLeader {
+		causes = append(causes, "no leader")
+	}
+	if v.VoterCount < v.ReplicaCount {
+		causes = append(causes, fmt.Sprintf("%d of %d voters exist", v.VoterCount, v.ReplicaCount))
+	}
+	for _, entry := range v.Problems {
+		causes = append(causes, getAddress(entry.StoreId)+" "+problemTexts[entry.Problem])
+	}
+	if index := slices.IndexFunc(v.Config.Members, (*pb.Member).GetLearner); index >= 0 {
+		causes = append(causes, getAddress(v.Config.Members[index].StoreId)+" is a learner")
+	}
+	return strings.Join(causes, "; ")
+}
