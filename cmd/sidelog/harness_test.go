@@ -73,12 +73,16 @@ func (s shell) startProcess(command *exec.Cmd) *devcluster.Process {
 // start runs a command in the background and returns its standard output.
 func (s shell) start(args ...string) (*devcluster.Process, *bufio.Reader) {
 	s.t.Helper()
+	return s.startCommand(s.newCommand(args...))
+}
+
+func (s shell) startCommand(command *exec.Cmd) (*devcluster.Process, *bufio.Reader) {
+	s.t.Helper()
 	reader, writer, err := os.Pipe()
 	require.NoError(s.t, err)
 	defer writer.Close()
 	s.t.Cleanup(func() { _ = reader.Close() })
 	require.NoError(s.t, reader.SetReadDeadline(time.Now().Add(waitTimeout)))
-	command := s.newCommand(args...)
 	command.Stdout, command.Stderr = writer, s.t.Output()
 	return s.startProcess(command), bufio.NewReader(reader)
 }

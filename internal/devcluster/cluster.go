@@ -195,16 +195,22 @@ func (c *Cluster) buildCommand(node *Node) []string {
 
 // AddNode starts one more node, and returns once it is ready and registered.
 func (c *Cluster) AddNode(ctx context.Context) (*Node, error) {
+	node, err := c.StartNode()
+	if err != nil {
+		return nil, err
+	}
+	return node, waitUntilRegistered(ctx, []*Node{node})
+}
+
+// StartNode is AddNode without the wait, so it needs no meta leader.
+func (c *Cluster) StartNode() (*Node, error) {
 	node, err := c.newNode()
 	if err != nil {
 		return nil, err
 	}
 	node.Command = c.buildCommand(node)
 	c.Nodes = append(c.Nodes, node)
-	if err := node.StartProcess(); err != nil {
-		return nil, err
-	}
-	return node, waitUntilRegistered(ctx, []*Node{node})
+	return node, node.StartProcess()
 }
 
 // Addresses returns the listen address of every node.
