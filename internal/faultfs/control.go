@@ -8,6 +8,9 @@ import (
 	"io"
 	"net/http"
 	"path"
+	"time"
+
+	"github.com/milvale/sidelog/internal/clock"
 )
 
 // ControlPath is where a server mounts the control handler.
@@ -16,6 +19,7 @@ const ControlPath = "/debug/faults/"
 const (
 	powerLossRoute  = "power-loss"
 	setFaultsRoute  = "set"
+	clockRoute      = "clock"
 	maxControlBytes = 1 << 20
 	// A browser cannot send this type to another origin without a preflight request.
 	controlContentType = "application/json"
@@ -24,14 +28,15 @@ const (
 // NewControlHandler returns the handler for ControlPath:
 //
 //	POST set         replaces the active faults with the Faults in the JSON body
+//	POST clock       moves wall to offset_ns, in the JSON body, from the operating system's clock
 //	POST power-loss  rewrites the disk, answers, and then calls exit
 //
 // File operations stay blocked while exit runs, so exit must not wait for them.
-func NewControlHandler(fs *FS, exit func()) http.Handler {
+func NewControlHandler(fs *FS, wall *clock.Wall, exit func()) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		route := path.Base(r.URL.Path)
 		switch {
-		case route != setFaultsRoute && route != powerLossRoute:
+		case route != setFaultsRoute && route != clockRoute && route != powerLossRoute:
 			http.NotFound(w, r)
 		case r.Method != http.MethodPost:
 			w.Header().Set("Allow", http.MethodPost)
@@ -39,20 +44,30 @@ func NewControlHandler(fs *FS, exit func()) http.Handler {
 		case r.Header.Get("Content-Type") != controlContentType:
 			http.Error(w, "Content-Type must be "+controlContentType, http.StatusUnsupportedMediaType)
 		case route == setFaultsRoute:
-			serveSetFaults(fs, w, r)
+			serveSetting(w, r, fs.SetFaults)
+		case route == clockRoute:
+			serveSetting(w, r, func(fault clockFault) error {
+				wall.SetOffset(fault.Offset)
+				return nil
+			})
 		default:
 			servePowerLoss(fs, w, exit)
 		}
 	})
 }
 
-func serveSetFaults(fs *FS, w http.ResponseWriter, r *http.Request) {
+type clockFault struct {
+	Offset time.Duration `json:"offset_ns"`
+}
+
+// serveSetting passes the request's JSON body to apply.
+func serveSetting[T any](w http.ResponseWriter, r *http.Request, apply func(T) error) {
 	decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxControlBytes))
 	decoder.DisallowUnknownFields()
-	var faults Faults
-	err := decoder.Decode(&faults)
+	var setting T
+	err := decoder.Decode(&setting)
 	if err == nil {
-		err = fs.SetFaults(faults)
+		err = apply(setting)
 	}
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
@@ -94,6 +109,11 @@ func (c *Control) PowerLoss(ctx context.Context) error {
 // SetFaults replaces the node's active faults.
 func (c *Control) SetFaults(ctx context.Context, faults Faults) error {
 	return c.postJSON(ctx, setFaultsRoute, faults)
+}
+
+// SetClockOffset makes the node's wall clock differ from the machine's by offset, until the node restarts.
+func (c *Control) SetClockOffset(ctx context.Context, offset time.Duration) error {
+	return c.postJSON(ctx, clockRoute, clockFault{offset})
 }
 
 func (c *Control) postJSON(ctx context.Context, route string, value any) error {

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/milvale/sidelog/internal/clock"
 	"github.com/milvale/sidelog/internal/faultfs"
 )
 
@@ -139,7 +140,7 @@ func TestTraceAndObserverSeeEveryMutation(t *testing.T) {
 func TestControl(t *testing.T) {
 	d := newMemoryDisk(t, 1)
 	exited := make(chan struct{})
-	server := httptest.NewServer(faultfs.NewControlHandler(d.FS, func() { close(exited) }))
+	server := httptest.NewServer(faultfs.NewControlHandler(d.FS, &clock.Wall{}, func() { close(exited) }))
 	defer server.Close()
 	control := faultfs.NewControl(server.Listener.Addr().String())
 

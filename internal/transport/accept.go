@@ -83,7 +83,7 @@ func (t *Transport) serveConn(conn net.Conn) error {
 		if p.isMonitored.Load() && p.session.Load() == nil {
 			wakeup.Notify(p.redial)
 		}
-		return p.answerPings(conn)
+		return p.answerPings(conn, negotiateWireVersion(hello))
 	case pb.PeerHello_KIND_RAFT:
 		t.handler.PeerChanged(p.storeID, PeerConnected)
 		return p.receiveFrames(ctx, conn)
@@ -93,7 +93,7 @@ func (t *Transport) serveConn(conn net.Conn) error {
 	}
 }
 
-func (p *peer) answerPings(conn net.Conn) error {
+func (p *peer) answerPings(conn net.Conn, wireVersion uint32) error {
 	for {
 		if err := conn.SetDeadline(time.Now().Add(inboundSessionTimeout)); err != nil {
 			return err
@@ -105,7 +105,7 @@ func (p *peer) answerPings(conn net.Conn) error {
 		if err := p.recordStamp(request.stamp); err != nil {
 			return err
 		}
-		if err := writePing(conn, p.transport.buildPing(request.timestamp)); err != nil {
+		if err := p.transport.writePingReply(conn, request, wireVersion); err != nil {
 			return fmt.Errorf("write ping reply: %w", err)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/milvale/sidelog/internal/clock"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
@@ -48,6 +49,7 @@ type peer struct {
 	wasUsed     atomic.Bool
 	isSuspected atomic.Bool
 	health      atomic.Uint32
+	clock       atomic.Pointer[clock.Observation]
 
 	// mu guards the fields below and the changes of isMonitored and isSuspected.
 	mu             sync.Mutex

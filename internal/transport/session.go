@@ -158,6 +158,9 @@ func (s *session) readPingReplies() error {
 	p := s.peer
 	for {
 		reply, err := readPing(s.conn)
+		if err == nil {
+			err = s.readClock(reply)
+		}
 		if err != nil {
 			return fmt.Errorf("read ping reply: %w", err)
 		}

@@ -23,6 +23,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/milvale/sidelog/internal/clock"
 	"github.com/milvale/sidelog/internal/pb"
 )
 
@@ -114,6 +115,8 @@ type Config struct {
 	Handler Handler
 	// GetMinWireVersion returns the lowest version that a peer may speak. It never falls. The default returns 1.
 	GetMinWireVersion func() uint32
+	// Clock is reported to peers. It defaults to the operating system's.
+	Clock *clock.Wall
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
@@ -152,6 +155,9 @@ func New(config Config) *Transport {
 	}
 	if config.GetMinWireVersion == nil {
 		config.GetMinWireVersion = func() uint32 { return pb.ClusterVersion1 }
+	}
+	if config.Clock == nil {
+		config.Clock = &clock.Wall{}
 	}
 	if config.Dial == nil {
 		config.Dial = func(ctx context.Context, address string) (net.Conn, error) {

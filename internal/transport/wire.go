@@ -4,6 +4,7 @@ package transport
 //
 //	message: length u32 | body checksum u32 | protobuf body
 //	ping:    stamp 16 B | timestamp u64 | health u32 | checksum u32
+//	clock:   Unix microseconds i64 | checksum u32; follows each ping reply from wire version 2 on
 //	frame:   stamp 16 B | length u32 | body checksum u32 | header checksum u32 | body
 
 import (
@@ -127,11 +128,16 @@ type ping struct {
 	health    uint32
 }
 
-func writePing(writer io.Writer, message ping) error {
-	buffer := appendStamp(make([]byte, 0, pingBytes), message.stamp)
+func appendPing(buffer []byte, message ping) []byte {
+	start := len(buffer)
+	buffer = appendStamp(buffer, message.stamp)
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(message.timestamp))
 	buffer = binary.LittleEndian.AppendUint32(buffer, message.health)
-	_, err := writer.Write(appendTrailer(buffer, 0))
+	return appendTrailer(buffer, start)
+}
+
+func writePing(writer io.Writer, message ping) error {
+	_, err := writer.Write(appendPing(make([]byte, 0, pingBytes), message))
 	return err
 }
 

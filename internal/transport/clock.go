@@ -1,0 +1,60 @@
+package transport
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"io"
+	"time"
+
+	"github.com/milvale/sidelog/internal/clock"
+	"github.com/milvale/sidelog/internal/pb"
+)
+
+// clockBytes is the length of the wall clock value that follows a ping reply from wire version 2 on.
+const clockBytes = 8 + crc32.Size
+
+// GetPeerClock returns nil before the peer's first ping reply, and for a peer on wire version 1.
+func (t *Transport) GetPeerClock(store uint64) *clock.Observation {
+	if p := (*t.peers.Load())[store]; p != nil {
+		return p.clock.Load()
+	}
+	return nil
+}
+
+// ListClocks returns the observations of all peers' clocks, stale ones included.
+func (t *Transport) ListClocks() (observations []*clock.Observation) {
+	for _, p := range *t.peers.Load() {
+		observations = append(observations, p.clock.Load())
+	}
+	return observations
+}
+
+func (t *Transport) writePingReply(writer io.Writer, request ping, wireVersion uint32) error {
+	buffer := appendPing(make([]byte, 0, pingBytes+clockBytes), t.buildPing(request.timestamp))
+	if wireVersion >= pb.ClusterVersion2 {
+		buffer = appendTrailer(binary.LittleEndian.AppendUint64(buffer, uint64(t.config.Clock.ReadAt(time.Now()).UnixMicro())), pingBytes)
+	}
+	_, err := writer.Write(buffer)
+	return err
+}
+
+// readClock reads the value that follows reply, and updates the observation of the peer's clock.
+func (s *session) readClock(reply ping) error {
+	p, t := s.peer, s.peer.transport
+	if s.wireVersion < pb.ClusterVersion2 {
+		p.clock.Store(nil)
+		return nil
+	}
+	var data [clockBytes]byte
+	if _, err := io.ReadFull(s.conn, data[:]); err != nil {
+		return err
+	}
+	if err := verifyTrailer("clock", data[:]); err != nil {
+		return err
+	}
+	now := time.Now()
+	p.clock.Store(p.clock.Load().Update(clock.Reading{
+		Value: time.UnixMicro(int64(binary.LittleEndian.Uint64(data[:]))), Start: t.startTime.Add(reply.timestamp), End: now, OwnValue: t.config.Clock.ReadAt(now),
+	}))
+	return nil
+}
