@@ -14,6 +14,7 @@ const stallThreshold = 2 * time.Second
 
 func (n *Node) startMaintenance() {
 	n.runPeriodically(replica.TickInterval, n.newHealthCheck())
+	n.runPeriodically(2*replica.TickInterval, n.newClockCheck())
 	n.runPeriodically(time.Second, n.updatePeers)
 	n.runPeriodically(5*time.Second, n.newCompactor())
 	n.runPeriodically(retentionInterval, newRetentionEnforcer(n).enforceRetention)

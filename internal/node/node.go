@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/clock"
 	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/sidestore"
 	"github.com/milvale/sidelog/internal/storage/identity"
@@ -42,6 +43,8 @@ type Config struct {
 	Zone    string
 	// FS defaults to the operating system's file system.
 	FS vfs.FS
+	// Clock defaults to the operating system's wall clock.
+	Clock *clock.Wall
 	// Dial connects to a peer. The default dials plain TCP.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// MaxDiskBytes, if nonzero, caps the data directory.
@@ -81,6 +84,7 @@ type Node struct {
 	isDraining, isStopping, isStalled atomic.Bool
 	// confirmingPeers holds the IDs of the stores that have checked a copied directory (I7). It is nil for an original.
 	confirmingPeers *sync.Map
+	ownClock        atomic.Pointer[clock.Observation]
 	damageSignal    chan struct{}
 
 	uploadCount                  atomic.Int64
@@ -90,6 +94,7 @@ type Node struct {
 // Open returns a node whose recovery has finished (I6).
 func Open(config Config) (*Node, error) {
 	config.FS = cmp.Or(config.FS, vfs.Default)
+	config.Clock = cmp.Or(config.Clock, &clock.Wall{})
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.MaxRecordBytes = cmp.Or(config.MaxRecordBytes, api.DefaultMaxRecordBytes)
 	n, err := open(config)
@@ -150,8 +155,9 @@ func (n *Node) start(contents *logstore.Contents) error {
 	}
 	n.transport = transport.New(transport.Config{
 		StoreID: n.storeID, Address: n.config.Address, Dial: n.config.Dial, Handler: peerHandler{n}, Logger: n.config.Logger,
-		GetMinWireVersion: n.GetRequiredVersion,
+		GetMinWireVersion: n.GetRequiredVersion, Clock: n.config.Clock,
 	})
+	n.observeOwnClock()
 	n.transfer = transfer.New(transfer.Config{Files: n.files, Transport: n.transport, Logger: n.config.Logger, MaxRecordBytes: n.config.MaxRecordBytes})
 	n.checkWitnesses()
 	for groupID, replicaID := range contents.Tombstones {

@@ -36,6 +36,7 @@ func (s *server) openInstance() (*instance, error) {
 		Address:   config.Advertise,
 		Zone:      config.Zone,
 		FS:        s.fs,
+		Clock:     &s.clock,
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			return s.dialNode(ctx, address, protocolPeer)
 		},

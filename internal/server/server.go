@@ -20,6 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/clock"
 	"github.com/milvale/sidelog/internal/faultfs"
 	"github.com/milvale/sidelog/internal/node"
 	"github.com/milvale/sidelog/internal/security"
@@ -43,6 +44,7 @@ type server struct {
 	// credentials is nil without TLS.
 	credentials *security.Credentials
 	revocations security.RevocationGuard
+	clock       clock.Wall
 	// faultControls is nil without Config.FaultLayer.
 	faultControls http.Handler
 	limits        *limits
@@ -115,7 +117,7 @@ func newServer(config Config) (*server, error) {
 	if config.FaultLayer {
 		faultFS := faultfs.New(vfs.Default, config.FaultSeed)
 		s.fs = faultFS
-		s.faultControls = faultfs.NewControlHandler(faultFS, func() { os.Exit(powerLossExitCode) })
+		s.faultControls = faultfs.NewControlHandler(faultFS, &s.clock, func() { os.Exit(powerLossExitCode) })
 	}
 	s.metrics = newMetrics(s)
 	s.peerHTTP = s.newPeerHTTPTransport()
