@@ -36,6 +36,8 @@ type Config struct {
 	ClusterID uint64
 	// TLS is nil for plain TCP.
 	TLS *tls.Config
+	// GetTLS, if set, replaces TLS and is called for every new connection, so that it can follow a change of the CA.
+	GetTLS func() *tls.Config
 	// MaxBufferedBytes bounds the appends that have no result yet. An append blocks
 	// while its group has its share: 3/8 of the limit, or less while others use it.
 	MaxBufferedBytes int64

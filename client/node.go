@@ -11,8 +11,6 @@ import (
 	"google.golang.org/grpc"
 	grpcbackoff "google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
@@ -67,6 +65,8 @@ type node struct {
 	isSuspected  atomic.Bool
 	// foreignRefusal is set while a node of another cluster answers at address.
 	foreignRefusal atomic.Pointer[api.Error]
+	// rejection is set while either end rejects the other's certificate.
+	rejection atomic.Pointer[api.Error]
 }
 
 func newNode(client *Client, address string) *node {
@@ -85,7 +85,7 @@ func (n *node) getConnection(index int) (*grpc.ClientConn, error) {
 		return nil, err
 	}
 	if n.connections[index] == nil {
-		options := append(buildDialOptions(n.client.config, index >= firstBulkConnection),
+		options := append(n.buildDialOptions(index >= firstBulkConnection),
 			grpc.WithChainUnaryInterceptor(n.interceptCall), grpc.WithChainStreamInterceptor(n.interceptStream))
 		connection, err := grpc.NewClient("passthrough:///"+n.address, options...)
 		if err != nil {
@@ -110,17 +110,13 @@ func dialBulk(ctx context.Context, address string) (net.Conn, error) {
 	return tcpwindow.Limit(conn), nil
 }
 
-func buildDialOptions(config Config, isBulk bool) []grpc.DialOption {
+func (n *node) buildDialOptions(isBulk bool) []grpc.DialOption {
 	options := codec.DialOptions()
 	if isBulk {
 		options = append(options, grpc.WithContextDialer(dialBulk))
 	}
-	transportCredentials := insecure.NewCredentials()
-	if config.TLS != nil {
-		transportCredentials = credentials.NewTLS(config.TLS)
-	}
 	return slices.Concat(options, []grpc.DialOption{
-		grpc.WithTransportCredentials(transportCredentials),
+		grpc.WithTransportCredentials(n.newCredentials()),
 		grpc.WithNoProxy(),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxResponseBytes)),
 		grpc.WithStaticStreamWindowSize(streamWindowBytes),
@@ -135,7 +131,7 @@ func buildDialOptions(config Config, isBulk bool) []grpc.DialOption {
 			Backoff:           grpcbackoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 400 * time.Millisecond},
 			MinConnectTimeout: 3 * time.Second,
 		}),
-	}, config.DialOptions)
+	}, n.client.config.DialOptions)
 }
 
 func (n *node) close() {

@@ -67,6 +67,9 @@ func (r *retrier) recordFailure(router router, target *node, failure *api.Error)
 		target.checkLiveness()
 	}
 	failingFor := time.Since(r.firstFailureTime)
+	if rejection := target.findLastingRejection(failingFor); rejection != nil && failure.Code == api.Code_CODE_UNAVAILABLE {
+		return 0, rejection
+	}
 	if final := router.recordFailure(target, failure, failingFor); final != nil {
 		return 0, final
 	}

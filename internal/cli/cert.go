@@ -27,7 +27,7 @@ func newCertCommand(options *globalOptions) *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	command.AddCommand(newCreateAuthorityCommand(options), newCreateNodeCertCommand(options), newCreateClientCertCommand(options),
-		newRevokeCommand(options), newListRevokedCommand(options))
+		options.addClientFlags(newRevokeCommand(options)), options.addClientFlags(newListRevokedCommand(options)))
 	return command
 }
 

@@ -42,11 +42,15 @@ func (o *globalOptions) newClient(dialOptions ...grpc.DialOption) (*client.Clien
 			return nil, fmt.Errorf("invalid --addr, expected HOST:PORT: %w", err)
 		}
 	}
-	tlsConfig, err := o.loadTLS()
-	if err != nil {
-		return nil, err
+	config := client.Config{Addresses: o.addresses, ClusterID: o.clusterID, DialOptions: dialOptions}
+	if o.certDirectory != "" {
+		credentials, err := security.LoadClientCredentials(o.certDirectory, o.certName)
+		if err != nil {
+			return nil, err
+		}
+		config.GetTLS = func() *tls.Config { return credentials.NewDialConfig() }
 	}
-	return client.New(client.Config{Addresses: o.addresses, ClusterID: o.clusterID, TLS: tlsConfig, DialOptions: dialOptions})
+	return client.New(config)
 }
 
 // session is one client command's connection to a cluster.
@@ -65,7 +69,7 @@ func (o *globalOptions) runClient(command *cobra.Command, body func(context.Cont
 	ctx, watchdog := startWatchdog(command.Context(), o.timeout)
 	defer watchdog.stop()
 	reporter := &retryReporter{output: command.ErrOrStderr(), watchdog: watchdog}
-	logClient, err := o.newClient(grpc.WithChainUnaryInterceptor(reporter.interceptCall))
+	logClient, err := o.newClient(grpc.WithChainUnaryInterceptor(reporter.interceptCall), grpc.WithChainStreamInterceptor(reporter.interceptStream))
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -27,6 +28,8 @@ type retryReporter struct {
 
 	mutex    sync.Mutex
 	messages []string
+	// outageStart is when streams began to fail, or zero. The watchdog is suspended while a command follows a group.
+	outageStart time.Time
 }
 
 // interceptCall is a grpc.UnaryClientInterceptor.
@@ -37,16 +40,37 @@ func (r *retryReporter) interceptCall(ctx context.Context, method string, reques
 	if method == grpc_health_v1.Health_Check_FullMethodName {
 		return err
 	}
-	r.reportFailure(api.AsError(err))
+	r.reportFailure(api.AsError(err), r.watchdog.getIdleTime())
 	if routes, ok := response.(*api.Routes); ok && len(routes.GetRoutes()) > 0 {
-		r.reportFailure(routes.GetRoutes()[0].GetError())
+		r.reportFailure(routes.GetRoutes()[0].GetError(), r.watchdog.getIdleTime())
 	}
 	return err
 }
 
+// interceptStream is a grpc.StreamClientInterceptor.
+func (r *retryReporter) interceptStream(ctx context.Context, description *grpc.StreamDesc, connection *grpc.ClientConn,
+	method string, open grpc.Streamer, options ...grpc.CallOption,
+) (grpc.ClientStream, error) {
+	stream, err := open(ctx, description, connection, method, options...)
+	r.reportFailure(api.AsError(err), r.updateOutage(err != nil))
+	return stream, err
+}
+
+// updateOutage returns how long no stream could be opened.
+func (r *retryReporter) updateOutage(isFailure bool) time.Duration {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !isFailure {
+		r.outageStart = time.Time{}
+		return 0
+	}
+	r.outageStart = cmp.Or(r.outageStart, time.Now())
+	return time.Since(r.outageStart)
+}
+
 // reportFailure prints each cause once.
-func (r *retryReporter) reportFailure(failure *api.Error) {
-	if failure.GetCode() != api.Code_CODE_UNAVAILABLE || r.watchdog.getIdleTime() < retryReportDelay {
+func (r *retryReporter) reportFailure(failure *api.Error, failingFor time.Duration) {
+	if failure.GetCode() != api.Code_CODE_UNAVAILABLE || failingFor < retryReportDelay {
 		return
 	}
 	r.mutex.Lock()

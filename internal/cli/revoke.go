@@ -16,7 +16,7 @@ func newRevokeCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "revoke {FILE | --serial HEX}",
 		Short: "Make every node refuse one certificate for good, and close its connections",
-		Args:  cobra.MaximumNArgs(1),
+		Args:  requireArgs(0, 1),
 		RunE: func(command *cobra.Command, args []string) (err error) {
 			certificate := &api.RevokedCertificate{}
 			switch {

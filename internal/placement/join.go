@@ -36,15 +36,16 @@ type membership struct {
 // getIdentity describes this node to a peer.
 func (s *Service) getIdentity(ctx context.Context) *metapb.Identity {
 	identity := &metapb.Identity{
-		ClusterId:        s.node.ClusterID(),
-		StoreId:          s.node.StoreID(),
-		Address:          s.config.Address,
-		Zone:             s.config.Zone,
-		Leading:          s.getLeader() != nil,
-		MetaAddresses:    s.listMetaAddresses(ctx),
-		MetaGeneration:   s.getGeneration(),
-		ClusterVersion:   s.node.GetClusterVersion(),
-		SupportedVersion: pb.MaxClusterVersion,
+		ClusterId:           s.node.ClusterID(),
+		StoreId:             s.node.StoreID(),
+		Address:             s.config.Address,
+		Zone:                s.config.Zone,
+		Leading:             s.getLeader() != nil,
+		MetaAddresses:       s.listMetaAddresses(ctx),
+		MetaGeneration:      s.getGeneration(),
+		ClusterVersion:      s.node.GetClusterVersion(),
+		SupportedVersion:    pb.MaxClusterVersion,
+		RevokedCertificates: s.node.ListRevokedCertificates(),
 	}
 	if meta, err := s.node.GetReplica(ctx, catalog.MetaGroupID); err == nil && meta.Group.GetIndex() == catalog.InitialIndex {
 		identity.FoundingConfig, identity.FounderAddresses = meta.Group, map[uint64]string{}
@@ -153,6 +154,10 @@ func (s *Service) adoptCluster(ctx context.Context, member *metapb.Identity) err
 		return api.Refusedf(api.Code_CODE_CONFLICT, "node %s belongs to cluster %016x, not %016x", s.config.Address, clusterID, member.ClusterId)
 	}
 	if err := s.addMissingAddresses(member.FounderAddresses, map[uint64]string{member.StoreId: member.Address}); err != nil {
+		return err
+	}
+	// Once it has a cluster ID, this node forwards its callers' requests with its own certificate.
+	if err := s.node.AddRevokedCertificates(member.RevokedCertificates); err != nil {
 		return err
 	}
 	if catalog.IsVoter(member.FoundingConfig, s.node.StoreID()) {

@@ -95,7 +95,11 @@ func (g *RevocationGuard) AdmitConnection(conn *tls.Conn) error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.revoked.Contains(identity.Serial) {
-		return api.Refusedf(api.Code_CODE_PERMISSION_DENIED, "certificate %q with serial %s is revoked", identity.Name, identity.Serial)
+		code := api.Code_CODE_PERMISSION_DENIED
+		if identity.IsNode() {
+			code = api.Code_CODE_UNAVAILABLE // A client whose request was being forwarded can try another node.
+		}
+		return api.Refusedf(code, "certificate %q with serial %s is revoked", identity.Name, identity.Serial)
 	}
 	if g.serials == nil {
 		g.serials = map[weak.Pointer[tls.Conn]]string{}

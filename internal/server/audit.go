@@ -2,11 +2,12 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"path"
 
-	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/milvale/sidelog/api"
 )
@@ -15,7 +16,7 @@ import (
 func isDestructive(request any) bool {
 	switch request := request.(type) {
 	case *api.CommandRequest:
-		return request.GetSetCursor() == nil
+		return request.GetSetCursor() == nil && request.GetRestore() == nil
 	case *api.RecoverGroupRequest:
 		return request.AcceptDataLoss
 	case *api.RecoverMetaRequest:
@@ -39,13 +40,36 @@ func (s *server) auditRequest(ctx context.Context, method string, request any, e
 	if isRerouted || caller.identity.IsAnonymous() {
 		return
 	}
-	const maxRequestBytes = 1 << 10
-	encoded, _ := protojson.MarshalOptions{UseProtoNames: true}.Marshal(request.(proto.Message)) // It fails only on invalid UTF-8.
 	result := "ok"
 	if failure != nil {
 		result = failure.Code.Label() + " (" + failure.Outcome.Label() + ")"
 	}
 	s.config.Logger.LogAttrs(ctx, slog.LevelInfo, "audit", slog.String("operation", path.Base(method)),
 		slog.String("caller", caller.identity.Name), slog.String("serial", caller.identity.Serial), slog.String("remote_address", caller.RemoteAddr().String()),
-		slog.String("request", string(encoded[:min(len(encoded), maxRequestBytes)])), slog.String("result", result))
+		slog.Any("request", describeMessage(request.(proto.Message).ProtoReflect())), slog.String("result", result))
+}
+
+// describeMessage returns the fields that are set, each cut to a bounded length.
+func describeMessage(message protoreflect.Message) slog.Value {
+	var attributes []slog.Attr
+	for fields, index := message.Descriptor().Fields(), 0; index < fields.Len(); index++ {
+		field := fields.Get(index)
+		if !message.Has(field) {
+			continue
+		}
+		value := slog.StringValue(fmt.Sprintf("%.200v", message.Get(field).String()))
+		switch content := message.Get(field).Interface().(type) {
+		case protoreflect.Message:
+			value = describeMessage(content)
+		case protoreflect.EnumNumber:
+			if known := field.Enum().Values().ByNumber(content); known != nil {
+				value = slog.StringValue(string(known.Name()))
+			}
+		}
+		attributes = append(attributes, slog.Attr{Key: string(field.Name()), Value: value})
+	}
+	if len(attributes) == 0 {
+		return slog.StringValue("{}") // An empty group would not be logged.
+	}
+	return slog.GroupValue(attributes...)
 }

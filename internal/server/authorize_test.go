@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	"net/http"
 	"strings"
@@ -117,6 +118,18 @@ func TestSecuredCluster(t *testing.T) {
 		s.receiveUntil(func() bool { return len(s.lastEvents) == 2 })
 		require.Equal(t, api.Code_CODE_PERMISSION_DENIED, s.lastEvents["other"].Error.GetCode())
 		require.Equal(t, api.Code_CODE_GROUP_NOT_FOUND, s.lastEvents["team.a"].Error.GetCode())
+	})
+
+	t.Run("a foreign group_id is refused before any wait for min_offset", func(t *testing.T) {
+		log := api.NewLogClient(reader.dial(otherLeader))
+		ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+		defer cancel()
+		_, err := log.Read(ctx, &api.ReadRequest{Group: "team.a", GroupId: otherID, MinOffset: 99, Consistency: api.Consistency_CONSISTENCY_FOLLOWER})
+		requireCode(t, api.Code_CODE_GROUP_NOT_FOUND, err)
+		read, err := log.ReadRecord(ctx, &api.ReadRecordRequest{Group: "team.a", GroupId: otherID, MinOffset: 99, Consistency: api.Consistency_CONSISTENCY_FOLLOWER})
+		require.NoError(t, err)
+		_, err = read.Recv()
+		requireCode(t, api.Code_CODE_GROUP_NOT_FOUND, err)
 	})
 
 	t.Run("callers without a certificate reach no RPC", func(t *testing.T) {

@@ -68,10 +68,12 @@ func (s *server) getGRPCDialOptions() []grpc.DialOption {
 }
 
 func (s *server) interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-	if err := authorizeRPC(getSession(ctx), info.FullMethod, request); err != nil {
-		return nil, s.metrics.countError(err)
+	var response any
+	err := authorizeRPC(getSession(ctx), info.FullMethod, request)
+	if err == nil {
+		response, err = handler(ctx, request)
 	}
-	response, err := handler(ctx, request)
+	s.auditRequest(ctx, info.FullMethod, request, err)
 	if verified, ok := response.(*api.VerifyResponse); ok && err == nil {
 		s.lastVerification.Store(&verification{Time: time.Now(), Result: verified})
 	}

@@ -151,6 +151,10 @@ func (s *server) bindInstance(handler apiHandler) errorHandler {
 		if err != nil {
 			return err
 		}
-		return handler(c)
+		// The target of a redirect logs the request.
+		if err = handler(c); w.Header().Get("Location") == "" {
+			s.auditRequest(r.Context(), c.method, c.message, err)
+		}
+		return err
 	}
 }

@@ -23,6 +23,9 @@ type call struct {
 	groupID uint64
 	// hopCount is the number of nodes that have passed this request on.
 	hopCount uint64
+	// method and message are the equivalent gRPC call, once authorize has seen it.
+	method  string
+	message any
 
 	// unparsed holds the query parameters that no parse method has consumed.
 	unparsed   url.Values
@@ -47,6 +50,7 @@ func newCall(current *instance, w http.ResponseWriter, r *http.Request) (*call, 
 // invalid and unknown parameters: a misspelled expected_offset must not turn a
 // conditional append into an unconditional one.
 func (c *call) authorize(method string, request any) error {
+	c.method, c.message = method, request
 	if err := authorizeRPC(c.caller, method, request); err != nil {
 		return err
 	}

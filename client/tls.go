@@ -1,0 +1,84 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/milvale/sidelog/api"
+)
+
+// rejectionTimeout is how long a call retries while no node is usable and its target rejects TLS.
+const rejectionTimeout = 3 * time.Second
+
+// nodeCredentials takes a new TLS configuration for each connection to a node,
+// and records a rejected certificate, which gRPC reports like any failed connection.
+type nodeCredentials struct {
+	credentials.TransportCredentials
+	node      *node
+	getConfig func() *tls.Config
+}
+
+func (n *node) newCredentials() credentials.TransportCredentials {
+	config := &n.client.config
+	getConfig := config.GetTLS
+	if getConfig == nil && config.TLS == nil {
+		return insecure.NewCredentials()
+	} else if getConfig == nil {
+		getConfig = func() *tls.Config { return config.TLS }
+	}
+	return nodeCredentials{credentials.NewTLS(getConfig()), n, getConfig}
+}
+
+func (c nodeCredentials) Clone() credentials.TransportCredentials { return c }
+
+func (c nodeCredentials) ClientHandshake(ctx context.Context, authority string, raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	conn, info, err := credentials.NewTLS(c.getConfig()).ClientHandshake(ctx, authority, raw)
+	if err != nil {
+		c.node.recordHandshake(err)
+		return nil, nil, err
+	}
+	return &firstReadConn{Conn: conn, report: c.node.recordHandshake}, info, nil
+}
+
+// firstReadConn reports its first read, at which a TLS 1.3 client learns whether the server accepted its certificate.
+type firstReadConn struct {
+	net.Conn
+	report func(error)
+}
+
+func (c *firstReadConn) Read(data []byte) (int, error) {
+	count, err := c.Conn.Read(data)
+	if c.report != nil {
+		c.report(err)
+		c.report = nil
+	}
+	return count, err
+}
+
+func (n *node) recordHandshake(err error) {
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	// crypto/tls reports an alert from the other end as this operation.
+	operation, _ := errors.AsType[*net.OpError](err)
+	if isUntrusted || (operation != nil && operation.Op == "remote error") {
+		n.rejection.Store(api.Refusedf(api.Code_CODE_PERMISSION_DENIED, "TLS handshake with node %s: %v", n.address, err))
+	} else if err == nil {
+		n.rejection.Store(nil)
+	}
+}
+
+// findLastingRejection returns the error that ends a call whose attempts on n
+// have failed for failingFor, if waiting cannot help it.
+func (n *node) findLastingRejection(failingFor time.Duration) *api.Error {
+	rejection := n.rejection.Load()
+	if rejection == nil || slices.ContainsFunc(n.client.listNodes(), (*node).checkLiveness) || failingFor < rejectionTimeout {
+		return nil
+	}
+	return rejection
+}

@@ -1,0 +1,29 @@
+package devtest
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// FirstRelease is the commit that released cluster version 1.
+const FirstRelease = "99022a9"
+
+// BuildRelease builds the sidelog binary of a commit from the repository's history.
+// Outside CI, a checkout without that commit skips the test.
+func BuildRelease(t testing.TB, commit string) string {
+	t.Helper()
+	if err := exec.Command("git", "cat-file", "-e", commit).Run(); err != nil && os.Getenv("CI") == "" {
+		t.Skipf("the checkout lacks commit %s: %v", commit, err)
+	}
+	directory := t.TempDir()
+	binary := filepath.Join(directory, "sidelog")
+	// -trimpath lets the build cache serve every run, although the directory differs.
+	const script = `git -C "$(git rev-parse --show-toplevel)" archive "$1" | tar -x -C "$2" && go build -C "$2" -trimpath -buildvcs=false -o "$3" ./cmd/sidelog`
+	output, err := exec.Command("sh", "-c", script, "sh", commit, directory, binary).CombinedOutput()
+	require.NoError(t, err, "build commit %s: %s", commit, output)
+	return binary
+}
