@@ -78,11 +78,18 @@ func (n *Node) MarkDeleted(ctx context.Context, groupID uint64, force bool) erro
 
 // ListReplicas describes every local replica. The descriptors must not be modified.
 func (n *Node) ListReplicas(ctx context.Context) ([]*pb.ReplicaSummary, error) {
-	summaries, err := collect(ctx, n, (*replica.Set).ListSummaries)
-	return slices.Concat(summaries...), err
+	parts, err := collect(ctx, n, (*replica.Set).ListSummaries)
+	summaries, damagedCounts := slices.Concat(parts...), map[uint64]uint64{}
+	for _, reference := range n.files.ListDamaged() {
+		damagedCounts[reference.Name.GroupID]++
+	}
+	for _, summary := range summaries {
+		summary.DamagedFileCount = damagedCounts[summary.Group.GroupId]
+	}
+	return summaries, err
 }
 
-// GetReplica describes one local replica.
+// GetReplica describes one local replica, except for its damaged files.
 func (n *Node) GetReplica(ctx context.Context, groupID uint64) (*pb.ReplicaSummary, error) {
 	return call(ctx, n.getWorker(groupID), func(set *replica.Set, done func(*pb.ReplicaSummary, *api.Error)) { done(set.GetSummary(groupID)) })
 }

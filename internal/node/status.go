@@ -14,7 +14,7 @@ func (n *Node) GetStatus() *api.NodeStatus {
 	status := &api.NodeStatus{
 		Address: n.config.Address, StoreId: n.storeID, ClusterId: n.ClusterID(), Zone: n.config.Zone, Live: true,
 		ClusterVersion: n.GetClusterVersion(), RequiredVersion: n.GetRequiredVersion(), SupportedVersion: pb.MaxClusterVersion,
-		ReplicaCount: totals.ReplicaCount, LeaderCount: totals.LeaderCount,
+		ReplicaCount: totals.ReplicaCount, LeaderCount: totals.LeaderCount, HealthChangeCount: totals.HealthChangeCount,
 		InlineBytes: totals.InlineBytes, SideBytes: totals.SideBytes, SideFileCount: totals.SideFileCount,
 		DiskUsedBytes: uint64(space.UsedBytes), DiskAvailableBytes: uint64(max(space.AvailableBytes, 0)), Space: space.Level.String(),
 		UploadsInFlight: uint64(n.uploadCount.Load()), ElectionCount: n.electionCount.Load(), TransferCount: n.transferCount.Load(),

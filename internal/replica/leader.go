@@ -35,6 +35,8 @@ type leaderState struct {
 	// transferee is the replica that is about to lead, or 0. Proposals wait meanwhile.
 	transferee   uint64
 	damagedTicks int
+	// isStalled is this store's StoreStatus.Stalled at the last tick.
+	isStalled bool
 }
 
 // follower holds what decides when a leader ticks for another member, and whether it counts as caught up.
@@ -49,6 +51,7 @@ type follower struct {
 	needsHeartbeat bool
 	// hasResponded is cleared by every tick.
 	hasResponded bool
+	health       followerHealth
 }
 
 func (r *replica) startLeading() {
@@ -68,7 +71,7 @@ func (r *replica) updateFollowers() {
 		if member.replicaID == r.id {
 			continue
 		}
-		current := follower{missingPayloadIndex: r.log.GetLastPayloadIndex()}
+		current := follower{health: newFollowerHealth(), missingPayloadIndex: r.log.GetLastPayloadIndex()}
 		if known := r.findFollower(member.replicaID); known != nil {
 			current = *known
 		}
@@ -76,6 +79,7 @@ func (r *replica) updateFollowers() {
 		followers = append(followers, current)
 	}
 	r.leader.followers = followers
+	r.activate()
 }
 
 func (r *replica) findFollower(replicaID uint64) *follower {
@@ -173,7 +177,7 @@ func (r *replica) wakeFollower(storeID uint64) {
 // group sends no heartbeats either. It reports whether to stay active.
 func (r *replica) tickLeader() bool {
 	leader := r.leader
-	isUnsettled := len(leader.barriers) > 0
+	isUnsettled := r.tickHealth() || len(leader.barriers) > 0
 	isStuck := leader.transferee != 0 || r.hasStuckRead() || !r.hasLiveQuorum()
 	r.announceCommit(true)
 	lastIndex := r.log.GetLast().Index
@@ -220,13 +224,6 @@ func (r *replica) yieldIfUnfit(required fitness) bool {
 		r.transferLeader(best)
 	}
 	return hasFitterStore
-}
-
-// isCaughtUp reports whether the follower is live, nearly current and has no payload to fetch.
-func (r *replica) isCaughtUp(f *follower) bool {
-	match := r.raft.GetMatch(f.replicaID)
-	return match > 0 && match+maxCaughtUpLagEntries >= r.raft.GetCommit() && match >= f.missingPayloadIndex &&
-		!f.isBlocked && r.set.Host.GetStore(f.storeID).Live
 }
 
 func (r *replica) transferLeader(f *follower) {

@@ -10,6 +10,8 @@ import (
 type Totals struct {
 	logstore.Size
 	ReplicaCount, LeaderCount uint64
+	// HealthChangeCount counts the changes in the leaders' verdicts on their members. It never falls.
+	HealthChangeCount uint64
 	// retentionCount counts the leaders whose own retention truncates.
 	retentionCount uint64
 }
@@ -24,6 +26,7 @@ func (t *Totals) addMultiple(other Totals, factor int64) {
 	t.SideFileCount += uint64(factor) * other.SideFileCount
 	t.ReplicaCount += uint64(factor) * other.ReplicaCount
 	t.LeaderCount += uint64(factor) * other.LeaderCount
+	t.HealthChangeCount += uint64(factor) * other.HealthChangeCount
 	t.retentionCount += uint64(factor) * other.retentionCount
 }
 
@@ -84,15 +87,8 @@ func (r *replica) summarize(summary *pb.ReplicaSummary) *pb.ReplicaSummary {
 	summary.NextOffset, summary.TotalSideBytes, summary.Deleted = r.applied.NextOffset, r.applied.SideBytes, r.state.Deleted
 	last := r.log.GetLast()
 	summary.FirstOffset, summary.LastIndex, summary.LastTerm, summary.LastNextOffset = r.log.GetFirstOffset(), last.Index, last.Term, last.NextOffset
-	if r.leader == nil {
-		return summary
-	}
-	for i := range r.leader.followers {
-		f := &r.leader.followers[i]
-		if !r.isCaughtUp(f) {
-			summary.LaggingStoreIds = append(summary.LaggingStoreIds, f.storeID)
-		}
-		summary.MaxLagEntries = max(summary.MaxLagEntries, r.raft.GetCommit()-min(r.raft.GetMatch(f.replicaID), r.raft.GetCommit()))
+	if r.leader != nil {
+		r.summarizeHealth(summary)
 	}
 	return summary
 }
