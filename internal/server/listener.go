@@ -179,7 +179,8 @@ func (s *server) dialNode(ctx context.Context, address, protocol string) (net.Co
 		return nil, err
 	}
 	if err := s.revocations.AdmitConnection(conn.(*tls.Conn)); err != nil {
-		return nil, errors.Join(err, conn.Close())
+		// gRPC would pass an *api.Error on as if the node had answered with it.
+		return nil, errors.Join(errors.New(err.Error()), conn.Close())
 	}
 	return conn, nil
 }
