@@ -1567,10 +1567,11 @@ type ImportQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	File  *ImportFile            `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
 	// May be empty; see STATE_DIGEST_REQUIRED.
-	Digest        []byte `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
-	Metadata      []byte `protobuf:"bytes,3,opt,name=metadata,proto3" json:"metadata,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Digest               []byte  `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	Metadata             []byte  `protobuf:"bytes,3,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	SnapshotCoversBefore *uint64 `protobuf:"varint,4,opt,name=snapshot_covers_before,json=snapshotCoversBefore,proto3,oneof" json:"snapshot_covers_before,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ImportQuery) Reset() {
@@ -1622,6 +1623,13 @@ func (x *ImportQuery) GetMetadata() []byte {
 		return x.Metadata
 	}
 	return nil
+}
+
+func (x *ImportQuery) GetSnapshotCoversBefore() uint64 {
+	if x != nil && x.SnapshotCoversBefore != nil {
+		return *x.SnapshotCoversBefore
+	}
+	return 0
 }
 
 type CheckImportResponse struct {
@@ -3832,11 +3840,13 @@ const file_api_log_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12\x15\n" +
 	"\x06job_id\x18\x03 \x01(\tR\x05jobId\x12-\n" +
-	"\x05files\x18\x04 \x03(\v2\x17.sidelog.v1.ImportQueryR\x05files\"m\n" +
+	"\x05files\x18\x04 \x03(\v2\x17.sidelog.v1.ImportQueryR\x05files\"\xc3\x01\n" +
 	"\vImportQuery\x12*\n" +
 	"\x04file\x18\x01 \x01(\v2\x16.sidelog.v1.ImportFileR\x04file\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1a\n" +
-	"\bmetadata\x18\x03 \x01(\fR\bmetadata\"\x9f\x01\n" +
+	"\bmetadata\x18\x03 \x01(\fR\bmetadata\x129\n" +
+	"\x16snapshot_covers_before\x18\x04 \x01(\x04H\x00R\x14snapshotCoversBefore\x88\x01\x01B\x19\n" +
+	"\x17_snapshot_covers_before\"\x9f\x01\n" +
 	"\x13CheckImportResponse\x12-\n" +
 	"\x05files\x18\x01 \x03(\v2\x17.sidelog.v1.ImportCheckR\x05files\x12(\n" +
 	"\x10max_record_bytes\x18\x02 \x01(\x04R\x0emaxRecordBytes\x12/\n" +
@@ -4198,6 +4208,7 @@ func file_api_log_proto_init() {
 		(*UploadResponse_Staged)(nil),
 		(*UploadResponse_Result)(nil),
 	}
+	file_api_log_proto_msgTypes[20].OneofWrappers = []any{}
 	file_api_log_proto_msgTypes[22].OneofWrappers = []any{}
 	file_api_log_proto_msgTypes[28].OneofWrappers = []any{}
 	file_api_log_proto_msgTypes[36].OneofWrappers = []any{

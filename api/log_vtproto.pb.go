@@ -593,6 +593,10 @@ func (m *ImportQuery) CloneVT() *ImportQuery {
 		copy(tmpBytes, rhs)
 		r.Metadata = tmpBytes
 	}
+	if rhs := m.SnapshotCoversBefore; rhs != nil {
+		tmpVal := *rhs
+		r.SnapshotCoversBefore = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2110,6 +2114,9 @@ func (this *ImportQuery) EqualVT(that *ImportQuery) bool {
 		return false
 	}
 	if string(this.Metadata) != string(that.Metadata) {
+		return false
+	}
+	if p, q := this.SnapshotCoversBefore, that.SnapshotCoversBefore; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4535,6 +4542,11 @@ func (m *ImportQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SnapshotCoversBefore != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SnapshotCoversBefore))
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Metadata) > 0 {
 		i -= len(m.Metadata)
@@ -7030,6 +7042,9 @@ func (m *ImportQuery) SizeVT() (n int) {
 	l = len(m.Metadata)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SnapshotCoversBefore != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.SnapshotCoversBefore))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10960,6 +10975,26 @@ func (m *ImportQuery) UnmarshalVT(dAtA []byte) error {
 				m.Metadata = []byte{}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotCoversBefore", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SnapshotCoversBefore = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18636,6 +18671,26 @@ func (m *ImportQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Metadata = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotCoversBefore", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SnapshotCoversBefore = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"sync"
 	"unicode/utf8"
@@ -38,11 +39,14 @@ type appendSettings struct {
 	snapshotCoversBefore *uint64
 	metadata             []byte
 	digest               []byte
+	jobID                string
+	importFile           *api.ImportFile
+	stream               *api.StreamPosition
 }
 
 // WithKey makes the append idempotent across processes: a repeated key returns
-// the first result, or CODE_KEY_CONFLICT if the bytes differ. The client's own
-// retries need no key.
+// the first result, or CODE_KEY_CONFLICT if the bytes or the metadata differ. The
+// client's own retries need no key.
 func WithKey(key string) AppendOption { return func(s *appendSettings) { s.key = key } }
 
 // WithExpectedOffset refuses the append with CODE_OFFSET_MISMATCH unless its
@@ -65,6 +69,9 @@ func WithMetadata(metadata []byte) AppendOption {
 // api.ComputeDigest. With WithKey, a duplicate upload then sends no data.
 func WithDigest(digest []byte) AppendOption { return func(s *appendSettings) { s.digest = digest } }
 
+// WithJobID names the job that the records belong to. Readers get it as Record.JobId.
+func WithJobID(jobID string) AppendOption { return func(s *appendSettings) { s.jobID = jobID } }
+
 // AsSnapshot marks a single record as an application snapshot that covers the
 // offsets below coversBefore.
 func AsSnapshot(coversBefore uint64) AppendOption {
@@ -84,13 +91,14 @@ func applyOptions(options []AppendOption) appendSettings {
 
 // isPlain reports whether the append may share a batch with others of its epoch.
 func (s *appendSettings) isPlain() bool {
-	return s.key == "" && s.expectedOffset == nil && s.snapshotCoversBefore == nil && s.digest == nil
+	return s.key == "" && s.expectedOffset == nil && s.snapshotCoversBefore == nil && s.digest == nil && s.jobID == ""
 }
 
 // fillOptions sets every field of options except the producer.
 func (s *appendSettings) fillOptions(options *api.AppendOptions) {
 	options.IdempotencyKey, options.Epoch = s.key, s.epoch
 	options.ExpectedOffset, options.SnapshotCoversBefore = s.expectedOffset, s.snapshotCoversBefore
+	options.JobId, options.ImportFile, options.Stream = s.jobID, s.importFile, s.stream
 }
 
 func (s *appendSettings) validate() error {
@@ -100,7 +108,7 @@ func (s *appendSettings) validate() error {
 	if !utf8.ValidString(s.key) {
 		return api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "idempotency key %.140q is not valid UTF-8", s.key)
 	}
-	return validateRecord(s.metadata, s.digest)
+	return cmp.Or(api.ValidateJobID(s.jobID), validateRecord(s.metadata, s.digest))
 }
 
 func validateRecord(metadata, digest []byte) error {

@@ -1,19 +1,14 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 	"sync"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/api/codec"
 )
 
 // DefaultMaxImportsInFlight is the default of ImportOptions.MaxInFlight.
@@ -27,19 +22,41 @@ type ImportFile struct {
 	// Source holds SizeBytes bytes.
 	Source    io.ReaderAt
 	SizeBytes int64
-	// Name is part of the file's idempotency key. The default is the base name of Path.
+	// Name identifies the file. The default is Path relative to Directory, or its
+	// base name. Only with the default is the file recognized by its path as well.
 	Name string
+	// Directory is the imported directory that holds Path, if any.
+	Directory string
 	// Options may set the epoch, or replace the record's metadata, which is Name by default.
 	Options []AppendOption
 }
 
+// GetName returns Name or its default.
+func (f *ImportFile) GetName() string {
+	if f.Name != "" || f.Path == "" {
+		return f.Name
+	}
+	if name, err := filepath.Rel(f.Directory, f.Path); err == nil && f.Directory != "" {
+		return filepath.ToSlash(name)
+	}
+	return filepath.Base(f.Path)
+}
+
 // ImportOptions configures an Import. Callbacks for different files run concurrently.
 type ImportOptions struct {
-	// JobID is part of every key. Change it to import the same files again.
+	// JobID names the import. Within a job, the bytes of a name cannot change.
+	// Change the ID to import the same files again. Readers get it as Record.JobId.
 	JobID string
 	// MaxInFlight bounds the files that are being read, sent or committed.
 	MaxInFlight int
-	// OnStart is called once a file has been opened.
+	// SkipAmbiguous reports an ambiguous file as a duplicate instead of failing. It implies HashAll.
+	SkipAmbiguous bool
+	// HashAll reads every file before the first is sent, so that a plan also finds
+	// the files that were saved before cluster version 2.
+	HashAll bool
+	// OnCheck is called repeatedly while the checks before the first byte advance.
+	OnCheck func()
+	// OnStart is called when a file's turn begins.
 	OnStart func(fileIndex int, sizeBytes int64)
 	// OnProgress reports the bytes sent so far. The count restarts if a retry resends them.
 	OnProgress func(fileIndex int, sentBytes int64)
@@ -52,159 +69,135 @@ type ImportResult struct {
 	AppendResult
 	SizeBytes int64
 	Digest    []byte
-	// Err is CODE_CONFLICT for a file that was skipped because an earlier file of its group failed.
+	// IsAmbiguous is set if the file may or may not be the earlier record that AppendResult locates.
+	IsAmbiguous bool
+	// Err is CODE_KEY_CONFLICT for a file that is ambiguous or differs from the saved one, and
+	// CODE_CONFLICT for a file that was skipped because an earlier file of its group failed.
 	Err error
 }
 
-// Import appends each file as one record. Files are sent in parallel and
-// committed in the given order within each group. After a file fails, the later
-// files of its group are not committed; other groups continue.
+// Import appends each file as one record, exactly once: running it again within
+// 30 days neither duplicates nor resends the files that it committed. docs/api.md
+// says what identifies a file.
 //
-// A file's idempotency key is its name, its content digest and the job ID, so
-// running an interrupted import again neither duplicates nor resends the files
-// that it committed.
+// Files are sent in parallel and committed in the given order within each group.
+// A group receives nothing if one of its files is too large, is ambiguous or
+// differs from the saved one. After any other failure, the later files of that
+// group are not committed. Other groups continue; use PlanImport to check all first.
 //
 // Import returns one result for each file, and the error of the first file that failed.
 func (c *Client) Import(ctx context.Context, files []ImportFile, options ImportOptions) ([]ImportResult, error) {
-	if options.MaxInFlight < 0 {
-		return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "ImportOptions.MaxInFlight is negative: %d", options.MaxInFlight)
+	plan, err := c.newImportPlan(files, options)
+	if err != nil {
+		return nil, err
 	}
-	queues := make(map[*Group]*importQueue)
-	turns := make([]*importTurn, len(files))
-	for i, file := range files {
-		if file.Group == nil {
-			return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "ImportFile %d (%q) has no Group", i, file.getName())
+	return plan.Run(ctx)
+}
+
+// Run imports the missing files, and returns like Import. It sends nothing if Results returns an error.
+func (p *ImportPlan) Run(ctx context.Context) ([]ImportResult, error) {
+	if results, err := p.Results(); err != nil {
+		return results, err
+	}
+	queues := make(map[*groupPlan]*importQueue)
+	turns := make([]*importTurn, len(p.files))
+	for i, file := range p.files {
+		if queues[file.plan] == nil {
+			queues[file.plan] = newImportQueue(file.Group)
 		}
-		if queues[file.Group] == nil {
-			queues[file.Group] = newImportQueue(file.Group)
-		}
-		turns[i] = queues[file.Group].addTurn()
+		turns[i], file.done = queues[file.plan].addTurn(), make(chan struct{})
 	}
 
-	results := make([]ImportResult, len(files))
 	// Slots are taken in file order, so the file that others wait for always has one.
-	slots := make(chan struct{}, cmp.Or(options.MaxInFlight, DefaultMaxImportsInFlight))
+	slots := make(chan struct{}, p.options.MaxInFlight)
 	var running sync.WaitGroup
-	for i := range files {
+	for i, file := range p.files {
 		slots <- struct{}{}
 		running.Go(func() {
 			defer func() { <-slots }()
-			results[i].Err = c.importFile(ctx, i, &files[i], turns[i], &options, &results[i])
-			turns[i].finish(files[i].getName(), results[i].Err)
-			if options.OnDone != nil {
-				options.OnDone(i, results[i])
+			file.plan.checkOnce.Do(func() { file.plan.check(ctx) })
+			file.result.Err = p.importFile(ctx, i, turns[i])
+			turns[i].finish(file.GetName(), file.result.Err)
+			close(file.done)
+			if p.options.OnDone != nil {
+				p.options.OnDone(i, file.result)
 			}
 		})
 	}
 	running.Wait()
-	for i, result := range results {
-		if result.Err != nil {
-			return results, fmt.Errorf("import %q into group %q: %w", files[i].getName(), files[i].Group.name, result.Err)
-		}
-	}
-	return results, nil
+	return p.Results()
 }
 
-func (f *ImportFile) getName() string {
-	if f.Name == "" && f.Path != "" {
-		return filepath.Base(f.Path)
+func (p *ImportPlan) importFile(ctx context.Context, fileIndex int, turn *importTurn) error {
+	file := p.files[fileIndex]
+	result := &file.result
+	if result.Err != nil {
+		return result.Err
 	}
-	return f.Name
-}
-
-func (c *Client) importFile(ctx context.Context, fileIndex int, file *ImportFile, turn *importTurn, options *ImportOptions, result *ImportResult) (err error) {
-	if err := cmp.Or(c.checkContext(ctx, nil), turn.checkEarlierFiles()); err != nil {
-		return err
+	if p.options.OnStart != nil {
+		p.options.OnStart(fileIndex, result.SizeBytes)
 	}
-	source, sizeBytes := file.Source, file.SizeBytes
-	if source == nil {
-		var opened *os.File
-		if opened, sizeBytes, err = openRegularFile(file.Path); err != nil {
-			return newLocalError(api.Code_CODE_INVALID_ARGUMENT, err, "open import file")
-		}
-		defer opened.Close()
-		source = opened
-	}
-	result.SizeBytes = sizeBytes
-	if options.OnStart != nil {
-		options.OnStart(fileIndex, sizeBytes)
-	}
-	onProgress := func(sentBytes int64) {
-		if options.OnProgress != nil {
-			options.OnProgress(fileIndex, sentBytes)
-		}
-	}
-	if 0 <= sizeBytes && sizeBytes < api.SideloadThresholdBytes {
+	if file.firstListing != nil {
 		turn.setAdmitted(true)
-		data := make([]byte, sizeBytes)
-		if readBytes, err := io.ReadFull(io.NewSectionReader(source, 0, sizeBytes), data); err != nil {
-			return newLocalError(api.Code_CODE_INVALID_ARGUMENT, err, "read upload source: got %d of %d bytes", readBytes, sizeBytes)
+		<-file.firstListing.done
+		*result = file.firstListing.result
+		result.Duplicate = result.Err == nil
+		return result.Err
+	}
+	if result.Duplicate {
+		return nil
+	}
+	if refusal := file.plan.refusal; refusal != nil {
+		return refusal
+	}
+	if err := cmp.Or(p.client.checkContext(ctx, nil), turn.checkEarlierFiles()); err != nil {
+		return err
+	}
+	return file.read(func(source io.ReaderAt, checkUnchanged func() error) (err error) {
+		result.AppendResult, err = p.sendFile(ctx, fileIndex, turn, source, checkUnchanged)
+		if api.GetCode(err) == api.Code_CODE_DIGEST_MISMATCH {
+			return cmp.Or(checkUnchanged(), err)
 		}
-		result.Digest = api.ComputeDigest(data)
-		result.AppendResult, err = file.Group.importInline(ctx, data, file.buildSettings(result.Digest, options.JobID), turn, onProgress)
 		return err
-	}
-	if result.Digest, err = c.computeDigest(ctx, io.NewSectionReader(source, 0, max(sizeBytes, 0))); err != nil {
-		return err
-	}
-	u := file.Group.newUpload(file.buildSettings(result.Digest, options.JobID))
-	u.turn, u.onProgress = turn, onProgress
-	result.AppendResult, err = u.runFrom(ctx, source, sizeBytes)
-	return err
+	})
 }
 
-func (f *ImportFile) buildSettings(digest []byte, jobID string) appendSettings {
-	settings := applyOptions(append([]AppendOption{WithMetadata([]byte(f.getName()))}, f.Options...))
-	settings.digest, settings.key = digest, fmt.Sprintf("import %q %x %q", f.getName(), digest, jobID)
-	return settings
-}
-
-// importInline looks the key up first, so that a duplicate is not sent.
-func (g *Group) importInline(ctx context.Context, data []byte, settings appendSettings, turn *importTurn, onProgress func(int64)) (AppendResult, error) {
-	if err := settings.validate(); err != nil {
+func (p *ImportPlan) sendFile(ctx context.Context, fileIndex int, turn *importTurn, source io.ReaderAt, checkUnchanged func() error) (AppendResult, error) {
+	file := p.files[fileIndex]
+	if err := p.computeDigest(ctx, file, source); err != nil {
 		return AppendResult{}, err
 	}
-	found, err := g.LookupKey(ctx, settings.key)
-	if err != nil {
-		return AppendResult{}, withOutcome(err, false)
+	sizeBytes, settings := file.result.SizeBytes, file.buildSettings(file.result.Digest)
+	onProgress := func(sentBytes int64) {
+		if p.options.OnProgress != nil {
+			p.options.OnProgress(fileIndex, sentBytes)
+		}
 	}
-	if found.Result != nil && bytes.Equal(found.Digest, settings.digest) {
-		result := g.newAppendResult(found.Result, true)
-		result.Duplicate = true
-		return result, nil
+	if sizeBytes >= api.SideloadThresholdBytes {
+		u := file.Group.newUpload(settings)
+		u.turn, u.onProgress, u.checkSource = turn, onProgress, checkUnchanged
+		return u.runFrom(ctx, source, sizeBytes)
 	}
-	onProgress(int64(len(data)))
+	turn.setAdmitted(true)
+	data := make([]byte, sizeBytes)
+	if _, err := io.ReadFull(io.NewSectionReader(source, 0, sizeBytes), data); err != nil {
+		return AppendResult{}, newSourceError(err)
+	}
+	if err := checkUnchanged(); err != nil {
+		return AppendResult{}, err
+	}
+	onProgress(sizeBytes)
 	return turn.appendInline(ctx, data, &settings)
 }
 
-// openRegularFile checks the type first, because opening a named pipe blocks.
-func openRegularFile(path string) (*os.File, int64, error) {
-	info, err := os.Stat(path)
-	if err != nil {
-		return nil, 0, err
-	}
-	if !info.Mode().IsRegular() {
-		return nil, 0, fmt.Errorf("%q is not a regular file", path)
-	}
-	file, err := os.Open(path)
-	return file, info.Size(), err
-}
-
-func (c *Client) computeDigest(ctx context.Context, source io.Reader) ([]byte, error) {
-	chunk := codec.Pool{}.Get(uploadChunkBytes)
-	defer codec.Pool{}.Put(chunk)
-	hasher := xxh3.New128()
-	for {
-		if err := c.checkContext(ctx, nil); err != nil {
-			return nil, err
-		}
-		isLast, err := readChunk(source, chunk)
-		if err != nil {
-			return nil, newSourceError(err)
-		}
-		_, _ = hasher.Write(*chunk) // It never fails.
-		if isLast {
-			return api.SumDigest(hasher), nil
+// Results returns one result for each file, and the error of the first that has
+// one. Before Run, a file without Duplicate or Err is missing.
+func (p *ImportPlan) Results() (results []ImportResult, err error) {
+	for _, file := range p.files {
+		results = append(results, file.result)
+		if err == nil && file.result.Err != nil {
+			err = fmt.Errorf("import %q into group %q: %w", file.GetName(), file.Group.name, file.result.Err)
 		}
 	}
+	return results, err
 }

@@ -56,6 +56,8 @@ type upload struct {
 	// turn orders the files of an import. It is nil for other uploads.
 	turn       *importTurn
 	onProgress func(sentBytes int64)
+	// checkSource, if set, can prevent the commit of bytes that have been staged.
+	checkSource func() error
 
 	lastFailure error
 	// isUnknown is set once a commit may have been applied.
@@ -130,6 +132,11 @@ func (u *upload) attempt(ctx context.Context, target *node) (*api.AppendResponse
 	}()
 	if err := u.turn.waitToCommit(received); err != nil {
 		return nil, withOutcome(err, false)
+	}
+	if u.checkSource != nil {
+		if err := u.checkSource(); err != nil {
+			return nil, err
+		}
 	}
 	isCommitSent := !isDone(received) && stream.Send(&api.UploadRequest{Step: &api.UploadRequest_Commit{Commit: &api.UploadCommit{}}}) == nil
 	<-received

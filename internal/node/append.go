@@ -3,10 +3,8 @@ package node
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
 )
@@ -53,10 +51,10 @@ func (n *Node) prepareAppend(request *api.AppendRequest) (*replica.Append, error
 	if err != nil {
 		return nil, err
 	}
-	if len(batch.KeyHash) > 0 && len(request.Records) == 1 {
-		batch.Digest = api.ComputeDigest(request.Records[0].GetData())
-	} else if len(batch.KeyHash) > 0 {
-		batch.Digest = api.ComputeDigest(batch.Frames)
+	if isKeyed(batch) && len(request.Records) == 1 {
+		setDigest(batch, request.Options, api.ComputeDigest(request.Records[0].GetData()))
+	} else if isKeyed(batch) {
+		setDigest(batch, request.Options, api.ComputeDigest(batch.Frames))
 	}
 	target, err := n.resolveTarget(request)
 	return &replica.Append{Target: target, Batch: batch, Options: request.Options}, err
@@ -88,16 +86,7 @@ func (n *Node) encodeBatch(records []*api.NewRecord, options *api.AppendOptions)
 	if options != nil {
 		batch.SnapshotCoversBefore = options.SnapshotCoversBefore
 	}
-	if key := options.GetIdempotencyKey(); key != "" {
-		hash := hashKey(key)
-		batch.KeyHash = hash[:]
-	}
-	return batch, nil
-}
-
-func hashKey(key string) logstore.KeyHash {
-	hash := sha256.Sum256([]byte(key))
-	return logstore.KeyHash(hash[:])
+	return batch, n.encodeKey(batch, records, options)
 }
 
 func validateOptions(options *api.AppendOptions, recordCount int) error {
@@ -141,22 +130,4 @@ func checkDigest(actual, expected []byte) error {
 		return api.Refusedf(api.Code_CODE_DIGEST_MISMATCH, "the record has digest %x, expected %.32x", actual, expected)
 	}
 	return nil
-}
-
-// LookupKey finds the append that used an idempotency key.
-func (n *Node) LookupKey(ctx context.Context, request *api.LookupKeyRequest) (*api.LookupKeyResponse, error) {
-	target, err := n.resolveTarget(request)
-	if err != nil {
-		return nil, err
-	}
-	hash := hashKey(request.IdempotencyKey)
-	key, err := call(ctx, n.getWorker(target.GroupID), func(set *replica.Set, done func(*pb.KeyRecord, *api.Error)) { set.LookupKey(target, hash, done) })
-	if err != nil {
-		return nil, err
-	}
-	if key == nil {
-		return &api.LookupKeyResponse{}, nil
-	}
-	result := &api.AppendResponse{Offset: key.Result.GetOffset(), Index: key.Result.GetIndex(), Term: key.Result.GetTerm(), Duplicate: true}
-	return &api.LookupKeyResponse{Result: result, Digest: key.Digest}, nil
 }

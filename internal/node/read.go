@@ -126,7 +126,7 @@ func (n *Node) Read(ctx context.Context, request *api.ReadRequest) (page *api.Re
 		var arena recordArena
 		sizeBytes := 0
 		return n.visitRecords(view, request.FromOffset, func(entry *logstore.Entry, record logstore.Record) bool {
-			if sizeBytes += len(record.Data) + len(record.Metadata) + recordOverheadBytes; sizeBytes > maxBytes && len(page.Records) > 0 {
+			if sizeBytes += len(record.Data) + len(record.Metadata) + len(record.Batch.JobId) + recordOverheadBytes; sizeBytes > maxBytes && len(page.Records) > 0 {
 				return false
 			}
 			page.Records = append(page.Records, arena.copyRecord(entry, record))

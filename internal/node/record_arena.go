@@ -1,6 +1,8 @@
 package node
 
 import (
+	"strings"
+
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/logstore"
 )
@@ -28,6 +30,7 @@ func (a *recordArena) copyRecord(entry *logstore.Entry, stored logstore.Record) 
 	}
 	record.Offset, record.BatchEnd, record.TimeUnixMs = stored.Offset, stored.BatchEnd, entry.Body.TimeUnixMs
 	record.Data, record.Metadata = a.copyBytes(stored.Data), a.copyBytes(stored.Metadata)
+	record.JobId = strings.Clone(stored.Batch.JobId)
 	if coversBefore := stored.Batch.SnapshotCoversBefore; coversBefore != nil {
 		record.SnapshotCoversBefore = new(*coversBefore)
 	}

@@ -107,8 +107,8 @@ func markRefused(err error) error {
 
 func (u *Upload) makeAppend(digest []byte) *replica.Append {
 	batch := u.batch.CloneVT()
-	if len(batch.KeyHash) > 0 {
-		batch.Digest = digest
+	if isKeyed(batch) {
+		setDigest(batch, u.header.Options, digest)
 	}
 	return &replica.Append{Target: u.target, Batch: batch, Options: u.header.Options}
 }

@@ -1,5 +1,12 @@
 package pb
 
+import "github.com/milvale/sidelog/api"
+
+// MakeDuplicateResponse returns the answer to an append that repeats the record's batch.
+func (r *KeyRecord) MakeDuplicateResponse() *api.AppendResponse {
+	return &api.AppendResponse{Offset: r.Result.GetOffset(), Index: r.Result.GetIndex(), Term: r.Result.GetTerm(), Duplicate: true}
+}
+
 // Clip returns what remains of the record in a log that ends at nextOffset: the
 // record itself, nil, or a changed copy.
 //

@@ -1,11 +1,9 @@
 package replica
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/sidestore"
 )
@@ -43,7 +41,7 @@ var ErrReplicasLagging = api.Refusedf(api.Code_CODE_OVERLOADED, "the replicas th
 
 // Append queues a request.
 func (s *Set) Append(request *Append) {
-	request.proposal = proposal{request: request, sizeBytes: len(request.Batch.Frames)}
+	request.proposal = proposal{request: request, sizeBytes: len(request.Batch.Frames) + len(request.Batch.JobId) + request.Options.GetImportFile().SizeVT()}
 	s.enqueue(request.Target, &request.proposal)
 }
 
@@ -80,13 +78,11 @@ func (a *Append) findDuplicate(s *sequencer) *api.Error {
 	if s.tail.Deleted {
 		return newDeletedError(s.getTarget())
 	}
-	var result *pb.AppendResult
-	if key := s.findKey(a.Batch.KeyHash); key != nil {
-		if len(a.Batch.Digest) > 0 && !bytes.Equal(key.Digest, a.Batch.Digest) {
-			return NewKeyConflictError(a.Options.GetIdempotencyKey(), key.Result.GetOffset())
-		}
-		result, a.KeyDigest = key.Result, key.Digest
-	} else if a.Batch.ProducerId != 0 {
+	result, err := a.findKeyDuplicate(s)
+	if err != nil {
+		return err
+	}
+	if result == nil && a.Batch.ProducerId != 0 {
 		producer := s.findProducer(a.Batch.ProducerId)
 		if result = findResult(producer, a.Batch.Sequence); result == nil {
 			return a.checkExpiration(s, producer)
@@ -102,18 +98,6 @@ func (a *Append) findDuplicate(s *sequencer) *api.Error {
 // NewKeyConflictError returns the error for a key that was used for other bytes.
 func NewKeyConflictError(key string, offset uint64) *api.Error {
 	return api.Refusedf(api.Code_CODE_KEY_CONFLICT, "idempotency key %.140q was used for different bytes, at offset %d", key, offset)
-}
-
-func (s *sequencer) findKey(hash []byte) *pb.KeyRecord {
-	if len(hash) == 0 {
-		return nil
-	}
-	if key := s.leader.tailKeys[logstore.KeyHash(hash)]; key != nil {
-		return key
-	}
-	key, err := s.log.GetKey(logstore.KeyHash(hash))
-	checkStorage(err)
-	return key
 }
 
 // checkExpiration refuses a sequence that may have been appended and forgotten since.
@@ -156,6 +140,9 @@ func (a *Append) checkConditions(s *sequencer) *api.Error {
 	}
 	if tail.Sealed {
 		return s.newRangeError(api.Code_CODE_SEALED, "is sealed at offset %d", tail.NextOffset)
+	}
+	if err := a.checkPinnedLimit(s); err != nil {
+		return err
 	}
 	// While a payload is staged, earlier appends may still bring the log to expected_offset.
 	if a.Options != nil && a.Options.ExpectedOffset != nil {
@@ -238,12 +225,8 @@ func (a *Append) addToEntry(s *sequencer, p *proposal) {
 	}
 	index := s.leader.lastIndex + 1
 	a.setResult(s.tail.NextOffset, index, s.raft.GetTerm())
-	if key := applyBatch(s.tail, a.Batch, index, s.raft.GetTerm(), s.timeUnixMs); key != nil {
-		if s.leader.tailKeys == nil {
-			s.leader.tailKeys = map[logstore.KeyHash]*pb.KeyRecord{}
-		}
-		s.leader.tailKeys[logstore.KeyHash(key.KeyHash)] = key
-	}
+	s.downgradeKey(a.Batch)
+	s.addTailKeys(applyBatch(s.tail, a.Batch, index, s.raft.GetTerm(), s.timeUnixMs))
 	s.entry.Batches, s.members = append(s.entry.Batches, a.Batch), append(s.members, p)
 	s.entryBytes += p.sizeBytes
 	s.sequencedBytes += a.getLogBytes()

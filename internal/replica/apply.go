@@ -76,12 +76,7 @@ func (r *replica) applyEntry(entry *logstore.Entry) {
 	if entry.Index > r.state.Index {
 		r.state.Index = entry.Index
 		for _, batch := range entry.Body.Batches {
-			if key := applyBatch(r.state, batch, entry.Index, entry.Term, entry.Body.TimeUnixMs); key != nil {
-				r.log.PutKey(key)
-				if r.leader != nil {
-					delete(r.leader.tailKeys, logstore.KeyHash(key.KeyHash))
-				}
-			}
+			r.storeKeys(applyBatch(r.state, batch, entry.Index, entry.Term, entry.Body.TimeUnixMs))
 		}
 		if entry.Body.Command != nil {
 			// The clone does not keep the entry's memory alive.

@@ -18,8 +18,8 @@ const (
 	producerExpiration = time.Hour
 )
 
-// applyBatch advances state by one batch, and returns its key record if it has a key.
-func applyBatch(state *pb.GroupState, batch *pb.Batch, index, term uint64, timeUnixMs int64) *pb.KeyRecord {
+// applyBatch advances state by one batch, and returns its key records if it has a key.
+func applyBatch(state *pb.GroupState, batch *pb.Batch, index, term uint64, timeUnixMs int64) []*pb.KeyRecord {
 	offset := state.NextOffset
 	state.NextOffset += uint64(batch.RecordCount)
 	state.TimeUnixMs = max(state.TimeUnixMs, timeUnixMs)
@@ -32,11 +32,7 @@ func applyBatch(state *pb.GroupState, batch *pb.Batch, index, term uint64, timeU
 	if len(batch.KeyHash) == 0 {
 		return nil
 	}
-	state.KeyCount++
-	return &pb.KeyRecord{
-		KeyHash: slices.Clone(batch.KeyHash), Digest: slices.Clone(batch.Digest), TimeUnixMs: state.TimeUnixMs,
-		Result: &pb.AppendResult{Sequence: state.KeyCount, Offset: offset, Index: index, Term: term},
-	}
+	return applyKey(state, batch, offset, index, term)
 }
 
 // getResumeOffset returns the offset from which a new consumer reads the log.

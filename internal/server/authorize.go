@@ -15,11 +15,13 @@ type rule func(caller *session, request any) error
 // rules lists every RPC that a client may call. Any other method, the internal
 // peer service included, requires a node certificate.
 var rules = map[string]rule{
-	api.Log_Append_FullMethodName:    requireOnGroup(security.RoleWrite),
-	api.Log_LookupKey_FullMethodName: requireOnGroup(security.RoleRead),
-	api.Log_Read_FullMethodName:      requireOnGroup(security.RoleRead),
-	api.Log_GetGroup_FullMethodName:  requireOnGroup(security.RoleRead),
-	api.Log_Execute_FullMethodName:   authorizeCommand,
+	api.Log_Append_FullMethodName:       requireOnGroup(security.RoleWrite),
+	api.Log_LookupKey_FullMethodName:    requireOnGroup(security.RoleRead),
+	api.Log_LookupStream_FullMethodName: requireOnGroup(security.RoleRead),
+	api.Log_CheckImport_FullMethodName:  requireOnGroup(security.RoleWrite),
+	api.Log_Read_FullMethodName:         requireOnGroup(security.RoleRead),
+	api.Log_GetGroup_FullMethodName:     requireOnGroup(security.RoleRead),
+	api.Log_Execute_FullMethodName:      authorizeCommand,
 
 	// The handlers of these streams authorize each group that a message names.
 	api.Log_AppendStream_FullMethodName: requireAnywhere(security.RoleWrite),

@@ -15,6 +15,8 @@ import (
 const (
 	requestOverheadBytes = 512
 	recordOverheadBytes  = 128
+	// maxImportFileBytes is about the most that a valid job ID and api.ImportFile hold.
+	maxImportFileBytes = api.MaxJobIDBytes + (2+api.MaxImportAliases)*api.MaxImportNameBytes
 )
 
 // logService implements api.LogServer. The HTTP handlers call its unary methods
@@ -66,6 +68,7 @@ func measureAppend(request *api.AppendRequest) (costBytes int64, err error) {
 			len(request.Records), sizeBytes, api.MaxBatchRecords, api.MaxBatchBytes)
 	}
 	keyBytes := min(len(request.Options.GetIdempotencyKey()), api.MaxKeyBytes)
+	keyBytes += min(len(request.Options.GetJobId())+request.Options.GetImportFile().SizeVT(), maxImportFileBytes)
 	return int64(requestOverheadBytes + keyBytes + len(request.Records)*recordOverheadBytes + sizeBytes), nil
 }
 
@@ -94,6 +97,14 @@ func (l *logService) startAppend(ctx context.Context, request *api.AppendRequest
 
 func (l *logService) LookupKey(ctx context.Context, request *api.LookupKeyRequest) (*api.LookupKeyResponse, error) {
 	return l.node.LookupKey(ctx, request)
+}
+
+func (l *logService) LookupStream(ctx context.Context, request *api.LookupStreamRequest) (*api.LookupStreamResponse, error) {
+	return l.node.LookupStream(ctx, request)
+}
+
+func (l *logService) CheckImport(ctx context.Context, request *api.CheckImportRequest) (*api.CheckImportResponse, error) {
+	return l.node.CheckImport(ctx, request)
 }
 
 func (l *logService) Read(ctx context.Context, request *api.ReadRequest) (*api.ReadResponse, error) {

@@ -1,0 +1,70 @@
+package api
+
+import (
+	"fmt"
+	"strings"
+	"unicode/utf8"
+)
+
+// Limits on the identity of an imported file.
+const (
+	// MaxJobIDBytes limits a job ID.
+	MaxJobIDBytes = 1 << 10
+	// MaxImportNameBytes limits the name, the source and each alias of an ImportFile.
+	MaxImportNameBytes = 4 << 10
+	// MaxImportAliases limits the aliases of an ImportFile.
+	MaxImportAliases = 16
+	// MaxImportQueries limits the files of one CheckImportRequest.
+	MaxImportQueries = 64
+)
+
+const importKeyFormat = "import %q %x %q"
+
+// FormatImportKey returns the idempotency key of an imported file. It is all
+// that a group stores of the file below cluster version 2, so it must never change.
+func FormatImportKey(jobID string, name, digest []byte, copyIndex uint32) string {
+	key := fmt.Sprintf(importKeyFormat, name, digest, jobID)
+	if copyIndex > 0 {
+		key += fmt.Sprint(" ", copyIndex)
+	}
+	return key
+}
+
+// ParseImportKey recognizes the key of a client that sends no ImportFile. For any other key, file is nil.
+func ParseImportKey(key string) (jobID string, file *ImportFile) {
+	if !strings.HasPrefix(key, `import "`) {
+		return "", nil
+	}
+	var name, digest []byte
+	_, err := fmt.Sscanf(key, importKeyFormat, &name, &digest, &jobID)
+	if err != nil || len(digest) != DigestBytes || key != FormatImportKey(jobID, name, digest, 0) || ValidateJobID(jobID) != nil {
+		return "", nil
+	}
+	return jobID, &ImportFile{Name: name}
+}
+
+// ValidateJobID checks a job ID, which may be empty.
+func ValidateJobID(jobID string) error {
+	if len(jobID) > MaxJobIDBytes || !utf8.ValidString(jobID) {
+		return Refusedf(Code_CODE_INVALID_ARGUMENT, "invalid job ID %.140q: expected at most %d bytes of UTF-8", jobID, MaxJobIDBytes)
+	}
+	return nil
+}
+
+// Validate checks the limits of the file's fields.
+func (f *ImportFile) Validate() error {
+	if len(f.GetAliases()) > MaxImportAliases {
+		return Refusedf(Code_CODE_TOO_LARGE, "imported file %.140q has %d aliases, over the limit of %d", f.Name, len(f.Aliases), MaxImportAliases)
+	}
+	for _, text := range append([][]byte{f.GetName(), f.GetSource()}, f.GetAliases()...) {
+		if len(text) > MaxImportNameBytes {
+			return Refusedf(Code_CODE_TOO_LARGE, "name or source %.140q of an imported file has %d bytes, over the limit of %d", text, len(text), MaxImportNameBytes)
+		}
+	}
+	return nil
+}
+
+// DescribeAliasMatch says why a file is ambiguous whose bytes were saved at offset under one of its aliases.
+func DescribeAliasMatch(alias []byte, offset uint64) string {
+	return fmt.Sprintf("is ambiguous: equal bytes were saved at offset %d under the name %.140q, which may be the same file", offset, alias)
+}

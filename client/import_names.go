@@ -1,0 +1,107 @@
+package client
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/milvale/sidelog/api"
+)
+
+// The leader judges one file at a time. This file has the rules for files of
+// one import that share a name, which need the whole list.
+
+// fileNames holds the files of each name, in the order of the import.
+type fileNames map[string][]*plannedFile
+
+func groupByName(files []*plannedFile) fileNames {
+	names := make(fileNames, len(files))
+	for _, file := range files {
+		name := string(file.identity.Name)
+		names[name] = append(names[name], file)
+	}
+	return names
+}
+
+// findRepeatedSizes returns the names of which two files may have equal bytes.
+func (n fileNames) findRepeatedSizes() map[string]bool {
+	repeated := make(map[string]bool)
+	for name, files := range n {
+		sizes := make(map[int64]bool)
+		for _, file := range files {
+			sizes[file.result.SizeBytes] = true
+		}
+		repeated[name] = len(sizes) < len(files)
+	}
+	return repeated
+}
+
+// assignCopies makes sure that no record stands for two files, and returns the
+// files to query again. A file that is saved from its own path keeps that
+// record. The others take the free copy indexes of their name and bytes in order,
+// which does not depend on where they are or on the other files of the list.
+func assignCopies(files []*plannedFile) []*plannedFile {
+	type content struct{ name, digest string }
+	type copyKey struct {
+		content
+		index uint32
+	}
+	takenCopies, takenNames := make(map[copyKey]bool), make(map[string]bool)
+	for _, file := range selectFiles(files, (*plannedFile).isSavedFromSource) {
+		savedAs := file.check.SavedAs
+		takenCopies[copyKey{content{string(savedAs.Name), string(file.result.Digest)}, savedAs.Copy}] = true
+		takenNames[string(savedAs.Name)] = true
+	}
+	nextCopies := make(map[content]uint32)
+	return selectFiles(files, func(file *plannedFile) bool {
+		identity, aliasCount := file.identity, len(file.identity.Aliases)
+		if file.result.Digest == nil || file.isSavedFromSource() {
+			return identity.SharesName && file.result.Digest != nil
+		}
+		key := content{string(identity.Name), string(file.result.Digest)}
+		identity.Copy = nextCopies[key]
+		for takenCopies[copyKey{key, identity.Copy}] {
+			identity.Copy++
+		}
+		nextCopies[key] = identity.Copy + 1
+		file.removeAliases(func(alias string) bool { return takenNames[alias] })
+		return identity.SharesName || identity.Copy > 0 || len(identity.Aliases) < aliasCount
+	})
+}
+
+// checkSharedName replaces the checks that the leader omits for a shared name.
+// Unless the files look like a rerun, a job cannot tell a missing file from an
+// edited one, and an import without a job cannot tell a moved file from a new one.
+func checkSharedName(files []*plannedFile, jobID string) {
+	if len(files) < 2 || len(files[0].identity.Name) == 0 || isRerun(files) {
+		return
+	}
+	const cause = "the files of that name are not those that were saved, in that order"
+	for _, file := range files {
+		switch check := file.check; {
+		case jobID != "" && check.State == api.ImportCheck_STATE_MISSING:
+			check.State = api.ImportCheck_STATE_CONFLICT
+			check.Reason = fmt.Sprintf("file %.140q may have changed since job %.140q saved it: %s", file.identity.Name, jobID, cause)
+		case jobID == "" && check.State == api.ImportCheck_STATE_SAVED && !file.isSavedFromSource():
+			check.State = api.ImportCheck_STATE_AMBIGUOUS
+			check.Reason = fmt.Sprintf("file %.140q is ambiguous: its bytes were saved at offset %d, but %s", file.identity.Name, check.Result.GetOffset(), cause)
+		}
+	}
+}
+
+// isRerun reports whether the saved files come first, in the order of their
+// offsets, and include the latest record of their name.
+func isRerun(files []*plannedFile) bool {
+	var offsets []uint64
+	for index, file := range files {
+		if file.check.State != api.ImportCheck_STATE_SAVED {
+			continue
+		}
+		if len(offsets) < index {
+			return false
+		}
+		offsets = append(offsets, file.check.Result.GetOffset())
+	}
+	// The last file was queried first, so no other answer is older.
+	latestOffset := files[len(files)-1].check.LatestOffset
+	return slices.IsSorted(offsets) && (latestOffset == nil || slices.Contains(offsets, *latestOffset))
+}

@@ -1,0 +1,47 @@
+package client
+
+import (
+	"context"
+
+	"github.com/milvale/sidelog/api"
+)
+
+// WithStream makes a batch the next part of the stream that key names: a
+// sequence of any length that is appended once and in order. The batch fails
+// with CODE_KEY_CONFLICT unless it continues the stream at its end or repeats its
+// last batch. Use it only after LookupStream has succeeded, because a node of
+// cluster version 1 ignores position.
+func WithStream(key string, position *api.StreamPosition) AppendOption {
+	return func(s *appendSettings) { s.key, s.stream = key, position }
+}
+
+// LookupStream returns the end of a stream, and a page of its runs. It fails with
+// CODE_UPGRADE_REQUIRED below cluster version 2.
+func (g *Group) LookupStream(ctx context.Context, key string, fromRunIndex uint64) (*api.LookupStreamResponse, error) {
+	return callAddedMethod(ctx, g, api.LogClient.LookupStream,
+		&api.LookupStreamRequest{Group: g.name, GroupId: g.id, IdempotencyKey: key, FromRunIndex: fromRunIndex})
+}
+
+// OrderedAppender appends records in the order of its calls, and none after one that failed.
+type OrderedAppender struct{ appends pipeline }
+
+// NewOrderedAppender returns an appender that is independent of the group's other appends.
+func (g *Group) NewOrderedAppender() *OrderedAppender {
+	appender := &OrderedAppender{appends: pipeline{stopsAtFailure: true}}
+	appender.appends.initialize(g)
+	return appender
+}
+
+// AppendAsync is Group.AppendAsync for a record that is stored inline. Once an
+// append has failed, the later ones fail with CODE_CONFLICT.
+func (a *OrderedAppender) AppendAsync(ctx context.Context, data []byte, done AppendCallback, options ...AppendOption) {
+	settings := applyOptions(options)
+	call, ok := a.appends.group.admit(ctx, len(data)+len(settings.metadata), &settings, done)
+	if ok {
+		a.appends.enqueueRecord(call, data, &settings)
+		return
+	}
+	a.appends.mutex.Lock()
+	defer a.appends.mutex.Unlock()
+	a.appends.isStopped = true
+}

@@ -1,0 +1,164 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+
+	"github.com/zeebo/xxh3"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/logstore"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/replica"
+)
+
+// encodeKey sets the fields that identify a batch, except those that depend on its digest.
+func (n *Node) encodeKey(batch *pb.Batch, records []*api.NewRecord, options *api.AppendOptions) error {
+	key, file, stream := options.GetIdempotencyKey(), options.GetImportFile(), options.GetStream()
+	if batch.JobId = options.GetJobId(); key == "" && file == nil && stream == nil && batch.JobId == "" {
+		return nil
+	}
+	if err := n.validateKey(options, len(records)); err != nil {
+		return err
+	}
+	switch {
+	case file != nil:
+		batch.ImportFile = &api.ImportFile{Name: file.Name, Copy: file.Copy, Source: file.Source}
+	case stream != nil:
+		batch.KeyHash = replica.HashStreamKey(key)
+	case key != "":
+		batch.KeyHash = replica.HashKey(key)
+		if jobID, file := api.ParseImportKey(key); file != nil && len(records) == 1 && batch.JobId == "" {
+			batch.JobId, batch.ImportFile = jobID, file
+		}
+	default:
+		return nil
+	}
+	batch.MetadataHash = hashMetadata(batch, records[0].GetMetadata())
+	return nil
+}
+
+func (n *Node) validateKey(options *api.AppendOptions, recordCount int) error {
+	if err := api.ValidateJobID(options.JobId); err != nil {
+		return err
+	}
+	switch file, stream := options.ImportFile, options.Stream; {
+	case file != nil && (recordCount != 1 || stream != nil):
+		return api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "import_file needs one record and no stream; the batch has %d records", recordCount)
+	case file != nil:
+		// An import works during an upgrade, with fewer checks and without its job ID.
+		return file.Validate()
+	case stream != nil && (options.IdempotencyKey == "" || len(stream.Digest) != api.DigestBytes || stream.Position > api.MaxSkipOffset):
+		return api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "a stream needs an idempotency_key, a digest of %d bytes and a position of at most %d", api.DigestBytes, api.MaxSkipOffset)
+	case stream != nil:
+		return n.RequireClusterVersion(pb.ClusterVersion2, "a stream")
+	case options.JobId != "":
+		return n.RequireClusterVersion(pb.ClusterVersion2, "a job ID")
+	}
+	return nil
+}
+
+// hashMetadata identifies what readers see of a keyed batch and its digest may
+// not cover. metadata is that of the first record. The result is never 0.
+func hashMetadata(batch *pb.Batch, metadata []byte) uint64 {
+	// Metadata that repeats the end of a file's name depends on how the file was listed.
+	if name := batch.ImportFile.GetName(); bytes.Equal(name, metadata) || bytes.HasSuffix(name, append([]byte{'/'}, metadata...)) {
+		metadata = nil
+	}
+	var buffer [128]byte
+	encoded := protowire.AppendString(protowire.AppendBytes(binary.AppendUvarint(buffer[:0], uint64(batch.RecordCount)), metadata), batch.JobId)
+	if batch.SnapshotCoversBefore != nil {
+		encoded = binary.AppendUvarint(encoded, *batch.SnapshotCoversBefore)
+	}
+	return xxh3.Hash(encoded) | 1
+}
+
+func isKeyed(batch *pb.Batch) bool { return batch.MetadataHash != 0 }
+
+// setDigest completes the key of a keyed batch. digest is empty before an upload's bytes have arrived.
+func setDigest(batch *pb.Batch, options *api.AppendOptions, digest []byte) {
+	batch.Digest = digest
+	if file := options.GetImportFile(); file != nil && len(digest) > 0 {
+		batch.KeyHash = replica.HashKey(api.FormatImportKey(batch.JobId, file.Name, digest, file.Copy))
+	}
+}
+
+// LookupKey finds the append that used an idempotency key.
+func (n *Node) LookupKey(ctx context.Context, request *api.LookupKeyRequest) (*api.LookupKeyResponse, error) {
+	target, err := n.resolveTarget(request)
+	if err != nil {
+		return nil, err
+	}
+	hash := logstore.KeyHash(replica.HashKey(request.IdempotencyKey))
+	key, err := call(ctx, n.getWorker(target.GroupID), func(set *replica.Set, done func(*pb.KeyRecord, *api.Error)) { set.LookupKey(target, hash, done) })
+	if err != nil {
+		return nil, err
+	}
+	if key == nil {
+		return &api.LookupKeyResponse{}, nil
+	}
+	return &api.LookupKeyResponse{Result: key.MakeDuplicateResponse(), Digest: key.Digest}, nil
+}
+
+// LookupStream says how far a stream has been appended.
+func (n *Node) LookupStream(ctx context.Context, request *api.LookupStreamRequest) (*api.LookupStreamResponse, error) {
+	target, err := n.resolveTarget(request)
+	if err != nil {
+		return nil, err
+	}
+	hash := replica.HashStreamKey(request.IdempotencyKey)
+	response, err := call(ctx, n.getWorker(target.GroupID), func(set *replica.Set, done func(*api.LookupStreamResponse, *api.Error)) {
+		set.LookupStream(target, hash, request.FromRunIndex, done)
+	})
+	// A leader can hold a stream before it hears of the activation, and must not deny that stream.
+	if err == nil && response.LastRun == nil {
+		err = n.RequireClusterVersion(pb.ClusterVersion2, "a stream")
+	}
+	if err != nil {
+		return nil, err
+	}
+	return response, nil
+}
+
+// CheckImport says which files of an import are saved, missing or in conflict.
+func (n *Node) CheckImport(ctx context.Context, request *api.CheckImportRequest) (*api.CheckImportResponse, error) {
+	queries, err := makeImportQueries(request)
+	if err != nil {
+		return nil, err
+	}
+	target, err := n.resolveTarget(request)
+	if err != nil {
+		return nil, err
+	}
+	var checks []*api.ImportCheck
+	status, err := n.makeGroupStatus(call(ctx, n.getWorker(target.GroupID), func(set *replica.Set, done func(*replica.View, *api.Error)) {
+		set.CheckImport(target, queries, func(found []*api.ImportCheck, view *replica.View, err *api.Error) {
+			checks = found
+			done(view, err)
+		})
+	}))
+	if err != nil {
+		return nil, err
+	}
+	return &api.CheckImportResponse{Files: checks, MaxRecordBytes: uint64(n.config.MaxRecordBytes), Status: status}, nil
+}
+
+func makeImportQueries(request *api.CheckImportRequest) ([]replica.ImportQuery, error) {
+	if len(request.Files) > api.MaxImportQueries {
+		return nil, api.Refusedf(api.Code_CODE_TOO_LARGE, "the request has %d files, over the limit of %d", len(request.Files), api.MaxImportQueries)
+	}
+	queries := make([]replica.ImportQuery, len(request.Files))
+	for index, query := range request.Files {
+		if query.GetFile() == nil || (len(query.Digest) != 0 && len(query.Digest) != api.DigestBytes) {
+			return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "query %d needs a file, and a digest of 0 or %d bytes", index, api.DigestBytes)
+		}
+		if err := query.File.Validate(); err != nil {
+			return nil, err
+		}
+		batch := &pb.Batch{RecordCount: 1, JobId: request.JobId, ImportFile: query.File, SnapshotCoversBefore: query.SnapshotCoversBefore}
+		queries[index] = replica.ImportQuery{JobID: request.JobId, File: query.File, Digest: query.Digest, MetadataHash: hashMetadata(batch, query.Metadata)}
+	}
+	return queries, api.ValidateJobID(request.JobId)
+}

@@ -1,0 +1,125 @@
+package replica
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
+)
+
+// This file decides whether a file of an import is in the log. docs/api.md
+// states the same rules for importers. An append and CheckImport share them, so
+// a check before the first byte predicts what the append will find.
+
+// ImportQuery identifies one file.
+type ImportQuery struct {
+	JobID string
+	File  *api.ImportFile
+	// Digest is empty if the caller has not read the file.
+	Digest       []byte
+	MetadataHash uint64
+}
+
+type keyFinder func(hash []byte) *pb.KeyRecord
+
+// CheckImport passes done the state of each file, and a view of the same moment. It is linearizable.
+func (s *Set) CheckImport(target Target, queries []ImportQuery, done func([]*api.ImportCheck, *View, *api.Error)) {
+	s.read(target, api.Consistency_CONSISTENCY_LEADER, func(r *replica, refusal *api.Error) {
+		if refusal != nil {
+			done(nil, nil, refusal)
+			return
+		}
+		checks := make([]*api.ImportCheck, len(queries))
+		for index, query := range queries {
+			_, checks[index] = query.check(r.getAppliedKey)
+		}
+		done(checks, r.makeView(), nil)
+	})
+}
+
+// check returns the file's state, and the record that the state refers to, if any.
+func (q *ImportQuery) check(find keyFinder) (*pb.KeyRecord, *api.ImportCheck) {
+	byName := find(deriveKey(keyKindImportName, q.JobID, q.File.Name))
+	var bySource *pb.KeyRecord
+	if len(q.File.Source) > 0 {
+		bySource = find(deriveKey(keyKindImportSource, q.JobID, q.File.Source))
+	}
+	check := &api.ImportCheck{}
+	if byName != nil {
+		check.LatestOffset = new(byName.Result.GetOffset())
+	}
+	if len(q.Digest) == 0 {
+		isKnown := func(alias []byte) bool { return find(deriveKey(keyKindImportName, q.JobID, alias)) != nil }
+		if byName != nil || bySource != nil || slices.ContainsFunc(q.File.Aliases, isKnown) {
+			check.State = api.ImportCheck_STATE_DIGEST_REQUIRED
+		}
+		return nil, check
+	}
+	key, state, reason := q.decide(find, byName, bySource)
+	if state == api.ImportCheck_STATE_SAVED || state == api.ImportCheck_STATE_OTHER_SOURCE {
+		if !bytes.Equal(key.Digest, q.Digest) || hasOtherMetadata(key, q.MetadataHash) {
+			state, reason = api.ImportCheck_STATE_CONFLICT, fmt.Sprintf("was saved at offset %d with different metadata", key.Result.GetOffset())
+		}
+	}
+	if check.State = state; reason != "" {
+		check.Reason = fmt.Sprintf("file %.140q %s", q.File.Name, reason)
+	}
+	if key != nil {
+		check.Result, check.SavedAs = key.MakeDuplicateResponse(), key.ImportFile
+	}
+	return key, check
+}
+
+// decide takes the latest records of the file's name and of its source, which may be nil.
+func (q *ImportQuery) decide(find keyFinder, byName, bySource *pb.KeyRecord) (_ *pb.KeyRecord, _ api.ImportCheck_State, reason string) {
+	findBytes := func(name []byte, copyIndex uint32) *pb.KeyRecord {
+		return find(HashKey(api.FormatImportKey(q.JobID, name, q.Digest, copyIndex)))
+	}
+	if bySource != nil && bytes.Equal(bySource.Digest, q.Digest) {
+		return bySource, api.ImportCheck_STATE_SAVED, ""
+	}
+	if bySource != nil && q.JobID != "" {
+		return q.reportChange(bySource)
+	}
+	if saved := findBytes(q.File.Name, q.File.Copy); saved != nil {
+		return q.decideSavedBytes(saved, byName, bySource)
+	}
+	if byName != nil && q.JobID != "" && len(q.File.Name) > 0 && !q.File.SharesName {
+		return q.reportChange(byName)
+	}
+	for _, alias := range q.File.Aliases {
+		if saved := findBytes(alias, 0); saved != nil {
+			return saved, api.ImportCheck_STATE_AMBIGUOUS, api.DescribeAliasMatch(alias, saved.Result.GetOffset())
+		}
+	}
+	return nil, api.ImportCheck_STATE_MISSING, ""
+}
+
+func (q *ImportQuery) reportChange(saved *pb.KeyRecord) (*pb.KeyRecord, api.ImportCheck_State, string) {
+	return saved, api.ImportCheck_STATE_CONFLICT, fmt.Sprintf("has changed: job %.140q saved different bytes for it at offset %d", q.JobID, saved.Result.GetOffset())
+}
+
+// decideSavedBytes handles a file whose name and bytes are in the log. Within a
+// job that identifies it. Without a job ID, it may be a new file or version.
+func (q *ImportQuery) decideSavedBytes(saved, byName, bySource *pb.KeyRecord) (_ *pb.KeyRecord, _ api.ImportCheck_State, reason string) {
+	offset, source := saved.Result.GetOffset(), saved.ImportFile.GetSource()
+	if q.JobID != "" {
+		return saved, api.ImportCheck_STATE_SAVED, ""
+	}
+	latest := bySource
+	if latest.GetResult().GetOffset() <= offset && !q.File.SharesName {
+		latest = byName
+	}
+	switch {
+	case latest.GetResult().GetOffset() > offset && !bytes.Equal(latest.Digest, q.Digest):
+		return saved, api.ImportCheck_STATE_AMBIGUOUS, fmt.Sprintf("is ambiguous: its bytes were saved at offset %d, and different bytes of the same name later, at offset %d",
+			offset, latest.Result.GetOffset())
+	case saved.Pinned && byName == nil:
+		return saved, api.ImportCheck_STATE_AMBIGUOUS, fmt.Sprintf("is ambiguous: its bytes were saved at offset %d, and a recovery or restore dropped a later file of the same name", offset)
+	case len(source) > 0 && len(q.File.Source) > 0 && !bytes.Equal(source, q.File.Source):
+		return saved, api.ImportCheck_STATE_OTHER_SOURCE, fmt.Sprintf("is ambiguous: the same name and bytes were saved at offset %d from another source, %.512q", offset, source)
+	}
+	return saved, api.ImportCheck_STATE_SAVED, ""
+}

@@ -1,0 +1,201 @@
+package replica
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/logstore"
+	"github.com/milvale/sidelog/internal/pb"
+)
+
+// All deduplication state is key records in one table, so whatever copies that
+// table carries imports and streams too. A keyed batch writes these records:
+//
+//	Append  its key.
+//	Import  its key, which names the bytes; and the latest bytes of its name and of its source.
+//	Stream  the stream's last run; and the same run by its index.
+//
+// A record is a function of its batch alone, never of the record that it
+// replaces, because replicas do not prune alike.
+
+const (
+	// PinnedKeyLifetime is how long the records of an import and the end of a stream are kept.
+	PinnedKeyLifetime = pinnedDayCount * day
+	// maxPinnedCount bounds the files and streams that a group accepts in that
+	// time. Their records are never evicted, so the group refuses further ones.
+	maxPinnedCount = 10_000_000
+
+	pinnedDayCount = 30
+	day            = 24 * time.Hour
+)
+
+// keyKind separates the derived keys from each other and, as no UTF-8 text starts with one, from clients' keys.
+type keyKind byte
+
+const (
+	keyKindImportName keyKind = 0xf8 + iota
+	keyKindImportSource
+	keyKindStream
+	keyKindStreamRun
+)
+
+// HashKey returns the hash of a client's idempotency key.
+func HashKey(key string) []byte { return hashBytes([]byte(key)) }
+
+func deriveKey(kind keyKind, scope string, name []byte) []byte {
+	return hashBytes(append(protowire.AppendString([]byte{byte(kind)}, scope), name...))
+}
+
+func deriveRunKey(streamHash []byte, runIndex uint64) []byte {
+	return deriveKey(keyKindStreamRun, string(streamHash), binary.AppendUvarint(nil, runIndex))
+}
+
+func hashBytes(data []byte) []byte {
+	hash := sha256.Sum256(data)
+	return slices.Clone(hash[:len(logstore.KeyHash{})])
+}
+
+// applyKey advances state by the key of a batch that starts at offset, and returns the records to store.
+func applyKey(state *pb.GroupState, batch *pb.Batch, offset, index, term uint64) (records []*pb.KeyRecord) {
+	// The clones do not keep the entry's memory alive.
+	digest, file, run := slices.Clone(batch.Digest), batch.ImportFile.CloneVT(), batch.StreamRun.CloneVT()
+	addRecord := func(hash []byte, isPinned bool) {
+		state.KeyCount++
+		records = append(records, &pb.KeyRecord{
+			KeyHash: hash, Digest: digest, MetadataHash: batch.MetadataHash, TimeUnixMs: state.TimeUnixMs,
+			Result: &pb.AppendResult{Sequence: state.KeyCount, Offset: offset, Index: index, Term: term},
+			Pinned: isPinned, ImportFile: file, StreamRun: run,
+		})
+	}
+	addRecord(slices.Clone(batch.KeyHash), file != nil || run != nil)
+	if file != nil {
+		addRecord(deriveKey(keyKindImportName, batch.JobId, file.Name), true)
+	}
+	if len(file.GetSource()) > 0 {
+		addRecord(deriveKey(keyKindImportSource, batch.JobId, file.Source), true)
+	}
+	if run != nil {
+		addRecord(deriveRunKey(batch.KeyHash, run.Index), false)
+	}
+	if addsPinnedKey(batch) {
+		incrementPinnedCount(state)
+	}
+	return records
+}
+
+// addsPinnedKey reports whether batch is an imported file or the start of a stream.
+func addsPinnedKey(batch *pb.Batch) bool {
+	run := batch.StreamRun
+	return batch.ImportFile != nil || (run != nil && run.Index == 0 && run.EndPosition-run.StartPosition == uint64(batch.RecordCount))
+}
+
+func incrementPinnedCount(state *pb.GroupState) {
+	today := state.TimeUnixMs / day.Milliseconds()
+	counts := slices.DeleteFunc(state.PinnedCounts, func(count *pb.DailyCount) bool { return count.Day < today-pinnedDayCount })
+	if len(counts) == 0 || counts[len(counts)-1].Day < today {
+		counts = append(counts, &pb.DailyCount{Day: today})
+	}
+	counts[len(counts)-1].Count++
+	state.PinnedCounts = counts
+}
+
+// countPinnableKeys returns how many more files and streams the group accepts at timeUnixMs.
+func countPinnableKeys(state *pb.GroupState, timeUnixMs int64) uint64 {
+	remaining := uint64(maxPinnedCount)
+	for _, count := range state.PinnedCounts {
+		if count.Day >= timeUnixMs/day.Milliseconds()-pinnedDayCount {
+			remaining -= min(count.Count, remaining)
+		}
+	}
+	return remaining
+}
+
+func (a *Append) checkPinnedLimit(s *sequencer) *api.Error {
+	if addsPinnedKey(a.Batch) && countPinnableKeys(s.tail, s.timeUnixMs) == 0 {
+		return s.newRangeError(api.Code_CODE_RETENTION_LIMIT, "has accepted its limit of %d imported files and streams in %d days", maxPinnedCount, pinnedDayCount)
+	}
+	return nil
+}
+
+// getAppliedKey returns the record of an applied batch, or nil.
+func (r *replica) getAppliedKey(hash []byte) *pb.KeyRecord {
+	key, err := r.log.GetKey(logstore.KeyHash(hash))
+	checkStorage(err)
+	return key
+}
+
+// findKey is getAppliedKey for the whole log, uncommitted tail included.
+func (s *sequencer) findKey(hash []byte) *pb.KeyRecord {
+	if key := s.leader.tailKeys[logstore.KeyHash(hash)]; key != nil {
+		return key
+	}
+	return s.getAppliedKey(hash)
+}
+
+func (s *sequencer) addTailKeys(keys []*pb.KeyRecord) {
+	for _, key := range keys {
+		if s.leader.tailKeys == nil {
+			s.leader.tailKeys = map[logstore.KeyHash]*pb.KeyRecord{}
+		}
+		s.leader.tailKeys[logstore.KeyHash(key.KeyHash)] = key
+	}
+}
+
+// storeKeys stores applied records. A leader keeps a tail record that already replaces one of them.
+func (r *replica) storeKeys(keys []*pb.KeyRecord) {
+	for _, key := range keys {
+		r.log.PutKey(key)
+		hash := logstore.KeyHash(key.KeyHash)
+		if r.leader != nil && r.leader.tailKeys[hash].GetResult().GetSequence() <= key.Result.Sequence {
+			delete(r.leader.tailKeys, hash)
+		}
+	}
+}
+
+// findKeyDuplicate returns the result of the batch that already used the key, or nil.
+func (a *Append) findKeyDuplicate(s *sequencer) (*pb.AppendResult, *api.Error) {
+	var key *pb.KeyRecord
+	switch {
+	case len(a.Batch.KeyHash) == 0:
+		return nil, nil
+	case a.Options.GetStream() != nil:
+		return a.continueStream(s)
+	case a.Options.GetImportFile() != nil:
+		var check *api.ImportCheck
+		query := ImportQuery{JobID: a.Batch.JobId, File: a.Options.ImportFile, Digest: a.Batch.Digest, MetadataHash: a.Batch.MetadataHash}
+		if key, check = query.check(s.findKey); check.Reason != "" {
+			return nil, api.Refusedf(api.Code_CODE_KEY_CONFLICT, "%s", check.Reason)
+		}
+	default:
+		key = s.findKey(a.Batch.KeyHash)
+	}
+	switch {
+	case key == nil:
+		return nil, nil
+	case len(a.Batch.Digest) > 0 && !slices.Equal(key.Digest, a.Batch.Digest):
+		return nil, NewKeyConflictError(a.Options.GetIdempotencyKey(), key.Result.GetOffset())
+	case hasOtherMetadata(key, a.Batch.MetadataHash):
+		return nil, api.Refusedf(api.Code_CODE_KEY_CONFLICT, "idempotency key %.140q was used with different metadata, job ID or snapshot mark, at offset %d",
+			a.Options.GetIdempotencyKey(), key.Result.GetOffset())
+	}
+	a.KeyDigest = key.Digest
+	return key.Result, nil
+}
+
+// hasOtherMetadata is false for a record from before cluster version 2, which has no hash.
+func hasOtherMetadata(key *pb.KeyRecord, metadataHash uint64) bool {
+	return key.MetadataHash != 0 && key.MetadataHash != metadataHash
+}
+
+// downgradeKey leaves only the key and the digest of a batch until cluster
+// version 2 is active. They identify the batch after the activation too.
+func (s *sequencer) downgradeKey(batch *pb.Batch) {
+	if batch.MetadataHash != 0 && s.set.Host.GetClusterVersion() < pb.ClusterVersion2 {
+		batch.MetadataHash, batch.JobId, batch.ImportFile = 0, "", nil
+	}
+}
