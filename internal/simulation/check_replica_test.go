@@ -98,6 +98,7 @@ func (n *node) checkEnvelope(to *node, m *replica.Envelope) {
 	g := n.c.getGroup(m.GroupID)
 	n.c.counts[m.Kind.String()]++
 	n.c.counts["envelope"]++
+	n.checkCommitIndex(m)
 	if m.Kind == raftgroup.KindHeartbeat || m.Kind == raftgroup.KindKeepalive {
 		n.c.counts["heartbeat or keepalive"]++
 	}

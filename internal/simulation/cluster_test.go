@@ -60,6 +60,8 @@ type cluster struct {
 	skipsViewChecks bool
 	// counts records how often each fault, answer and message type occurred.
 	counts map[string]int
+	// acknowledgedIndexes holds the highest index that each replica has acknowledged in each term.
+	acknowledgedIndexes map[acknowledgementKey]uint64
 }
 
 // runCluster runs script on a new cluster of nodeCount nodes, and returns that cluster.
@@ -68,7 +70,7 @@ func runCluster(t *testing.T, seed uint64, nodeCount int, script func(*cluster))
 		c = &cluster{
 			t: t, random: rand.New(rand.NewPCG(seed, 0)), hasher: xxh3.New(),
 			chunks: sidestore.NewChunkPool(4 * sidestore.ChunkBytes), counts: map[string]int{},
-			network: network{maxDelay: time.Millisecond},
+			network: network{maxDelay: time.Millisecond}, acknowledgedIndexes: map[acknowledgementKey]uint64{},
 		}
 		defer c.closeNodes()
 		for range nodeCount {

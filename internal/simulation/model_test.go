@@ -189,5 +189,5 @@ func (s *modelState) matchesView(view *replica.View) bool {
 		}
 	}
 	return len(view.Cursors) == len(s.cursors) && view.Epoch == s.epoch && view.KeyCount == s.keyCount &&
-		view.Snapshot.EqualVT(s.snapshot) && view.Retention.EqualVT(s.retention)
+		view.Snapshot.EqualVT(s.snapshot) && view.UsesDefaultRetention == (s.retention == nil) && (s.retention == nil || view.Retention.EqualVT(s.retention))
 }

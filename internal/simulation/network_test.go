@@ -22,6 +22,8 @@ type network struct {
 	lossProbability, duplicateProbability, staleProbability float64
 	// lieProbability is the chance that one detector inverts one verdict for one interval.
 	lieProbability float64
+	// raceProbability is the chance that an input of a Set changes after one call of its Host.
+	raceProbability float64
 	// reportsLoss says that a loss causes a StoreReconnected event, as it does over TCP.
 	reportsLoss bool
 	// reachesSuspects delivers envelopes to a suspected peer, which the transport drops.
@@ -39,7 +41,7 @@ type peerView struct {
 	hasLostEnvelope bool
 	// isFrozen keeps the detector from changing status.
 	isFrozen bool
-	// afterRead, if set, runs after each read of status, as another goroutine could.
+	// afterRead, if set, runs after each time that the Set reads status, as another goroutine could.
 	afterRead func()
 }
 
@@ -55,12 +57,8 @@ func (n *node) GetStore(storeID uint64) replica.StoreStatus {
 		isStalled := n.isCommitting && n.c.now-n.commitStart > stallThreshold
 		return replica.StoreStatus{Live: true, Stalled: isStalled, Draining: n.isDraining, Space: n.files.GetSpaceLevel()}
 	}
-	view := n.getPeer(storeID)
-	status := view.status
+	status := n.getPeer(storeID).status
 	status.Unconfirmed = n.unconfirmedPeers[storeID]
-	if view.afterRead != nil {
-		view.afterRead()
-	}
 	return status
 }
 

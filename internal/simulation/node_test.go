@@ -44,6 +44,7 @@ type node struct {
 	votes map[replicaKey][]vote
 	// unconfirmedPeers holds the stores that have not confirmed this node's copied directory.
 	unconfirmedPeers map[uint64]bool
+	race             raceState
 }
 
 // process is the state of a node that a crash discards.
@@ -127,12 +128,16 @@ func (n *node) start() {
 	n.checkSizesAndReferences()
 	n.checkNoOrphans()
 
-	p.set = replica.NewSet(replica.Config{StoreID: n.id, Store: p.store, Host: n, Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)), Logger: logger})
+	p.set = replica.NewSet(replica.Config{
+		StoreID: n.id, Store: p.store, Host: racingHost{n}, Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)),
+		Logger: slog.New(violationHandler{slog.DiscardHandler, n}),
+	})
 	for _, groupID := range slices.Sorted(maps.Keys(contents.Tombstones)) {
 		p.set.LoadTombstone(groupID, contents.Tombstones[groupID])
 	}
 	for _, stored := range contents.Replicas {
 		n.checkVoteIsDurable(stored.Log)
+		n.checkAcknowledgementIsDurable(stored.Log)
 		c.getGroup(stored.Log.GroupID()).checkEqualState(stored.Checkpoint.State)
 		p.set.LoadReplica(stored)
 	}

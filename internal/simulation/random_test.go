@@ -30,11 +30,13 @@ func runSeed(t *testing.T, seed uint64) *cluster {
 			duplicateProbability: drawElement(c, 0, 0.1),
 			staleProbability:     drawElement(c, 0, 0.03),
 			lieProbability:       drawElement(c, 0, 0, 0.02, 0.2),
+			raceProbability:      drawElement(c, 0, 0.01, 0.1, 0.4),
 			reachesSuspects:      c.drawBool(0.7),
 			reportsLoss:          c.drawBool(0.7),
 		}
 		for _, n := range c.nodes {
 			n.maxCommitDelay = drawElement(c, time.Millisecond, 10*time.Millisecond, 200*time.Millisecond)
+			n.race.hasFormerVersion = c.drawBool(0.5)
 		}
 		faults := c.drawActions(c.listFaults())
 		faults = append(faults, slices.Repeat([]func(*group){c.drawReplicaFault()}, 1+len(faults)/4)...)
@@ -102,7 +104,7 @@ func checkCoverage(t *testing.T, totals map[string]int) {
 	for _, kind := range []string{
 		"acknowledged", "duplicate", "unknown", "fenced", "sealed", "offset_mismatch", "key_conflict", "out_of_order", "producer_expired", "disk_full",
 		"Snapshot", "TimeoutNow", "Keepalive", "Resume", "StepDown", "Commit", "Watch", "fetch", "repair", "replicas lagging", "truncation", "skip", "deletion",
-		"membership change", "removed replica", "lost store", "power loss in commit", "failed store",
+		"membership change", "removed replica", "lost store", "power loss in commit", "failed store", "race", "unlimited keepalive",
 	} {
 		require.Positive(t, totals[kind], "no seed reached the event %q", kind)
 	}
