@@ -31,7 +31,14 @@ func (c *Client) SetNodeState(ctx context.Context, address string, state api.Nod
 	return callCluster(ctx, c, c.newAnyNodeRouter(), api.ClusterClient.SetNodeState, &api.SetNodeStateRequest{Address: address, State: state})
 }
 
-// CheckSafeToStop reports whether every group keeps a majority without the node at address.
+// DecommissionNode starts moving every replica off the node at address. The last
+// node of a zone is refused with CODE_CONFLICT unless removeZone is set.
+func (c *Client) DecommissionNode(ctx context.Context, address string, removeZone bool) (*api.NodeStatus, error) {
+	request := &api.SetNodeStateRequest{Address: address, State: api.NodeState_NODE_STATE_DECOMMISSIONING, RemoveZone: removeZone}
+	return callCluster(ctx, c, c.newAnyNodeRouter(), api.ClusterClient.SetNodeState, request)
+}
+
+// CheckSafeToStop reports whether every group keeps a healthy majority without the node at address.
 func (c *Client) CheckSafeToStop(ctx context.Context, address string) (*api.CheckSafeToStopResponse, error) {
 	return callCluster(ctx, c, c.newAnyNodeRouter(), api.ClusterClient.CheckSafeToStop, &api.CheckSafeToStopRequest{Address: address})
 }

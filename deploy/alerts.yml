@@ -17,6 +17,35 @@ groups:
         annotations:
           summary: "{{ $value }} replicas on {{ $labels.instance }} know no leader."
 
+      # Every node exports the cluster's counts, so max() gives one alert for the cluster.
+      - alert: SidelogGroupsUnavailable
+        expr: max by (job) (sidelog_unavailable_groups) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} groups have no leader, or no majority that stores entries."
+
+      - alert: SidelogGroupsUnderReplicated
+        expr: max by (job) (sidelog_under_replicated_groups) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} groups have fewer healthy voters than their replica count."
+
+      - alert: SidelogMetaGroupUnhealthy
+        expr: max by (job) (sidelog_meta_group_healthy) == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The meta group has no leader, or too few healthy voters."
+
+      - alert: SidelogZoneViolation
+        expr: max by (job) (sidelog_zone_violation_groups) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} groups have too many voters in one zone."
+
       - alert: SidelogGroupsLagging
         expr: sidelog_lagging_groups > 0
         for: 15m
@@ -60,10 +89,10 @@ groups:
           summary: "{{ $labels.instance }} has {{ $value }} damaged side files that no peer has replaced."
 
       - alert: SidelogVerificationFailed
-        expr: sidelog_verification_errors > 0
+        expr: max by (job) (sidelog_verification_errors) > 0
         labels: {severity: critical}
         annotations:
-          summary: "The last verification through {{ $labels.instance }} found {{ $value }} errors."
+          summary: "Verification found {{ $value }} errors that no later run has cleared."
 
       - alert: SidelogInternalErrors
         expr: increase(sidelog_request_errors_total{code="internal"}[10m]) > 0

@@ -107,14 +107,14 @@ func newNodeUndrainCommand(options *globalOptions) *cobra.Command {
 }
 
 func newNodeDecommissionCommand(options *globalOptions) *cobra.Command {
-	var wait bool
+	var wait, removeZone bool
 	command := &cobra.Command{
 		Use:   "decommission ADDRESS",
 		Short: "Move every replica off a node, live or dead, and retire it",
 		Args:  requireArgs(1, 1),
 		RunE: func(command *cobra.Command, args []string) error {
 			return options.runClient(command, func(ctx context.Context, s *session) error {
-				status, err := s.client.SetNodeState(ctx, args[0], api.NodeState_NODE_STATE_DECOMMISSIONING)
+				status, err := s.client.DecommissionNode(ctx, args[0], removeZone)
 				if err == nil && wait {
 					s.disableDefaultTimeout()
 					status, err = waitForNode(ctx, s, status, (*api.NodeStatus).GetReplicaCount, func(node *api.NodeStatus) bool {
@@ -129,6 +129,7 @@ func newNodeDecommissionCommand(options *globalOptions) *cobra.Command {
 		},
 	}
 	command.Flags().BoolVar(&wait, "wait", false, "wait until the node is decommissioned")
+	command.Flags().BoolVar(&removeZone, "remove-zone", false, "confirm that it is the last node of its zone")
 	return command
 }
 
@@ -164,7 +165,7 @@ func newSafeToStopCommand(options *globalOptions) *cobra.Command {
 	var wait bool
 	command := &cobra.Command{
 		Use:   "safe-to-stop ADDRESS",
-		Short: "Exit with 0 if every group keeps its majority without the node",
+		Short: "Exit with 0 if every group keeps a healthy majority without the node",
 		Args:  requireArgs(1, 1),
 		RunE: func(command *cobra.Command, args []string) error {
 			return options.runClient(command, func(ctx context.Context, s *session) error {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -34,7 +35,7 @@ func newInitCommand(options *globalOptions) *cobra.Command {
 func newStatusCommand(options *globalOptions) *cobra.Command {
 	return &cobra.Command{
 		Use:   "status",
-		Short: "Show the cluster and its nodes",
+		Short: "Show the cluster, its nodes and its unhealthy groups",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return options.runOnClusterStatus(command, func(s *session, status *api.ClusterStatus) error {
@@ -42,12 +43,10 @@ func newStatusCommand(options *globalOptions) *cobra.Command {
 					{"cluster", formatID(status.GetClusterId())},
 					{"cluster version", formatClusterVersion(status)},
 					{"meta leader", cmp.Or(status.GetMetaLeader(), "-")},
-					{"groups", fmt.Sprintf("%d (%d under-replicated, %d unavailable)",
-						status.GetGroupCount(), status.GetUnderReplicatedGroupCount(), status.GetUnavailableGroupCount())},
-					{"default retention", formatRetention(status.GetDefaultRetention())},
-					{},
 				}
-				return s.printTable(status, append(rows, buildNodeRows(status.GetNodes()...)...))
+				return s.printTable(status, slices.Concat(rows, buildHealthRows(status),
+					[][]any{{"default retention", formatRetention(status.GetDefaultRetention())}, {}},
+					buildNodeRows(status.GetNodes()...), buildUnhealthyGroupRows(status.GetUnhealthyGroups())))
 			})
 		},
 	}

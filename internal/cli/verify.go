@@ -36,6 +36,7 @@ func newVerifyCommand(options *globalOptions) *cobra.Command {
 					{"drift bytes", report.GetDriftBytes()},
 					{"divergent groups", report.GetDivergentGroupCount()},
 					{"unreachable replicas", report.GetUnreachableReplicaCount()},
+					{"lagging replicas", report.GetLaggingReplicaCount()},
 				})
 				if report.GetErrorCount() > 0 {
 					return fmt.Errorf("verification found %d errors:\n%s", report.GetErrorCount(), strings.Join(report.GetErrors(), "\n"))

@@ -74,8 +74,8 @@ func (s *server) interceptUnary(ctx context.Context, request any, info *grpc.Una
 		response, err = handler(ctx, request)
 	}
 	s.auditRequest(ctx, info.FullMethod, request, err)
-	if verified, ok := response.(*api.VerifyResponse); ok && err == nil {
-		s.lastVerification.Store(&verification{Time: time.Now(), Result: verified})
+	if status, ok := response.(*api.ClusterStatus); ok && err == nil {
+		redactClusterStatus(status, getSession(ctx).identity)
 	}
 	return response, s.metrics.countError(err)
 }

@@ -49,15 +49,12 @@ func (c nodeCollector) Collect(samples chan<- prometheus.Metric) {
 	if s.credentials != nil {
 		w.writeGauge("certificate_expiry_timestamp_seconds", "Expiry time of the node certificate.", uint64(s.credentials.GetExpiry().Unix()))
 	}
-	if last := s.lastVerification.Load(); last != nil {
-		w.writeGauge("verification_timestamp_seconds", "Time of the last verification requested through this node.", uint64(last.Time.Unix()))
-		w.writeGauge("verification_errors", "Errors that the last verification found.", last.Result.ErrorCount)
-	}
 	current := s.instance.Load()
 	w.writeGauge("ready", "1 once recovery has finished.", toSample(current != nil))
 	if current != nil {
 		collectNodeStatus(w, current)
 		collectReplicas(w, current)
+		collectClusterHealth(w, current)
 	}
 }
 
@@ -90,11 +87,11 @@ func collectReplicas(w sampleWriter, current *instance) {
 	var leaderlessCount, laggingCount, maxLagEntries uint64
 	for _, replica := range replicas {
 		leaderlessCount += toSample(replica.LeaderStoreId == 0)
-		laggingCount += toSample(len(replica.LaggingStoreIds) > 0)
+		laggingCount += toSample(len(replica.Problems) > 0)
 		maxLagEntries = max(maxLagEntries, replica.MaxLagEntries)
 	}
 	w.writeGauge("leaderless_replicas", "Replicas on this node that know no leader.", leaderlessCount)
-	w.writeGauge("lagging_groups", "Groups led by this node with a member that is unreachable or catching up.", laggingCount)
+	w.writeGauge("lagging_groups", "Groups led by this node with a voter or learner that it has not seen keep up.", laggingCount)
 	w.writeGauge("max_lag_entries", "The most entries that a member of a group led by this node lacks.", maxLagEntries)
 }
 

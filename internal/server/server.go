@@ -56,9 +56,8 @@ type server struct {
 	peerHTTP *http.Transport
 
 	// instance is nil until recovery has finished (I6).
-	instance         atomic.Pointer[instance]
-	draining         atomic.Bool
-	lastVerification atomic.Pointer[verification]
+	instance atomic.Pointer[instance]
+	draining atomic.Bool
 }
 
 // Run serves until ctx ends or a fatal error occurs. When ctx ends, it transfers

@@ -28,19 +28,13 @@ var statusPageSource string
 var statusTemplate = template.Must(template.New("status").Funcs(template.FuncMap{
 	"formatBytes":   humanize.IBytes,
 	"formatCount":   func(count uint64) string { return humanize.Comma(int64(count)) },
-	"formatAge":     humanize.Time,
+	"formatAge":     func(unixMs int64) string { return humanize.Time(time.UnixMilli(unixMs)) },
 	"formatLatency": formatLatency,
 	"formatState": func(state api.NodeState) string {
 		return strings.ToLower(strings.TrimPrefix(state.String(), "NODE_STATE_"))
 	},
 	"add": func(a, b uint64) uint64 { return a + b },
 }).Parse(statusPageSource))
-
-// verification is the result of a Verify call that this node answered.
-type verification struct {
-	Time   time.Time
-	Result *api.VerifyResponse
-}
 
 type statusPage struct {
 	Scheme string
@@ -53,7 +47,6 @@ type statusPage struct {
 	UploadCount, StoredBytes     uint64
 	Latencies                    []latencySummary
 	LargestGroups, LaggingGroups []*pb.ReplicaSummary
-	Verification                 *verification
 	Errors                       []string
 }
 
@@ -61,7 +54,7 @@ func handleStatusPage(c *call) error {
 	if err := c.caller.identity.Authorize(security.RoleRead, ""); err != nil {
 		return err
 	}
-	page := &statusPage{Scheme: c.server.getScheme(), Local: c.node.GetStatus(), Verification: c.server.lastVerification.Load()}
+	page := &statusPage{Scheme: c.server.getScheme(), Local: c.node.GetStatus()}
 	ctx, cancel := context.WithTimeout(c.request.Context(), collectTimeout)
 	defer cancel()
 	page.setCluster(c.placement.GetClusterStatus(ctx, &api.GetClusterStatusRequest{}))

@@ -1,0 +1,17 @@
+package api
+
+// Label names the group's worst condition.
+func (h *GroupHealth) Label() string {
+	switch {
+	case h.GetUnavailable():
+		return "unavailable"
+	case h.GetUnderReplicated():
+		return "under-replicated"
+	case h.GetZoneViolation():
+		return "zone-violation"
+	case h.GetReason() != "":
+		return "degraded"
+	default:
+		return "healthy"
+	}
+}

@@ -1,0 +1,53 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/milvale/sidelog/api"
+)
+
+// buildHealthRows returns the lines of `status` about the groups and their verification.
+func buildHealthRows(status *api.ClusterStatus) [][]any {
+	rows := [][]any{{"groups", fmt.Sprintf("%d (%d under-replicated, %d unavailable)",
+		status.GetGroupCount(), status.GetUnderReplicatedGroupCount(), status.GetUnavailableGroupCount())}}
+	// A meta leader of the first release reports nothing else.
+	if status.GetMetaGroup() == nil {
+		return rows
+	}
+	rows = append(rows,
+		[]any{"meta group", cmp.Or(status.GetMetaGroup().GetReason(), "healthy")},
+		[]any{"zone violations", status.GetZoneViolationGroupCount()},
+		[]any{"verification", formatVerification(status.GetVerification())})
+	for _, message := range status.GetVerification().GetErrors() {
+		rows = append(rows, []any{"", message})
+	}
+	return rows
+}
+
+func formatVerification(verification *api.VerificationStatus) string {
+	if verification == nil {
+		return "none"
+	}
+	lastRun := "last run " + time.UnixMilli(verification.GetLastTimeUnixMs()).UTC().Format(time.RFC3339)
+	if prefix := verification.GetLastPrefix(); prefix != "" {
+		lastRun += fmt.Sprintf(" with prefix %q", prefix)
+	}
+	if verification.GetErrorCount() == 0 {
+		return fmt.Sprintf("passed (%s)", lastRun)
+	}
+	return fmt.Sprintf("failed: %d errors, %d groups affected (%s)", verification.GetErrorCount(), verification.GetFailedGroupCount(), lastRun)
+}
+
+// buildUnhealthyGroupRows returns a table that follows an empty line, or nothing.
+func buildUnhealthyGroupRows(groups []*api.GroupHealth) [][]any {
+	if len(groups) == 0 {
+		return nil
+	}
+	rows := [][]any{{}, {"GROUP", "HEALTH", "REASON"}}
+	for _, group := range groups {
+		rows = append(rows, []any{group.GetGroup(), group.Label(), group.GetReason()})
+	}
+	return rows
+}
