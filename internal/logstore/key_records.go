@@ -17,6 +17,10 @@ import (
 
 // PutKey stores the record of an applied keyed append.
 func (l *Log) PutKey(record *pb.KeyRecord) {
+	// The staged keys may include a later record of this hash.
+	if l.stagedSequence > 0 && record.Result.GetSequence() <= l.stagedSequence {
+		return
+	}
 	hash := KeyHash(record.KeyHash)
 	if l.unsavedKeys == nil {
 		l.unsavedKeys = map[KeyHash]*pb.KeyRecord{}
@@ -24,7 +28,7 @@ func (l *Log) PutKey(record *pb.KeyRecord) {
 	l.unsavedKeys[hash] = record
 	write := l.getWrite()
 	write.setKey(record)
-	write.keys = append(write.keys, hash)
+	write.keys = append(write.keys, record)
 }
 
 func (w *Write) setKey(record *pb.KeyRecord) {
@@ -35,6 +39,7 @@ func (w *Write) setKey(record *pb.KeyRecord) {
 func (w *Write) deleteKeys() {
 	w.deleteGroupRange(prefixKey)
 	w.deleteGroupRange(prefixKeyIndex)
+	w.add(operation{kind: operationDelete, key: makeKey(prefixStagedKeys, w.groupID)})
 }
 
 // GetKey returns the record of an applied keyed append, or nil.
@@ -49,7 +54,7 @@ func (l *Log) GetKey(hash KeyHash) (*pb.KeyRecord, error) {
 	return decodeKeyRecord(value)
 }
 
-// ListKeys returns all key records, for a snapshot.
+// ListKeys returns all key records, for a snapshot of cluster version 1.
 func (l *Log) ListKeys() ([]*pb.KeyRecord, error) {
 	records := slices.SortedFunc(maps.Values(l.unsavedKeys), func(a, b *pb.KeyRecord) int {
 		return bytes.Compare(a.KeyHash, b.KeyHash)

@@ -29,9 +29,10 @@ type Log struct {
 	files []sidestore.FileName
 	held  []*sidestore.Payload
 	// unsavedKeys holds the key records of writes that are not complete.
-	unsavedKeys  map[KeyHash]*pb.KeyRecord
-	write        *Write
-	stateChanged bool
+	unsavedKeys    map[KeyHash]*pb.KeyRecord
+	stagedSequence uint64
+	write          *Write
+	stateChanged   bool
 }
 
 // NewLog returns an empty log for a replica that the store does not hold. Its
@@ -150,6 +151,13 @@ func (l *Log) HoldPayload(manifest *pb.Manifest) bool {
 	return payload != nil
 }
 
+// DiscardPayload removes a staged payload that no entry will reference, without its grace period.
+func (l *Log) DiscardPayload(manifest *pb.Manifest) {
+	if payload := l.store.config.Files.Acquire(l.groupID, manifest); payload != nil {
+		payload.Discard()
+	}
+}
+
 // ReleasePayloads ends the effect of every HoldPayload.
 func (l *Log) ReleasePayloads() {
 	for _, payload := range l.held {
@@ -253,11 +261,10 @@ func (l *Log) sumRecordBytes(index, recordCount uint64) (sizeBytes uint64, err e
 	return sizeBytes, err
 }
 
-// Restore replaces the whole log and all key records with a snapshot's.
+// Restore replaces the whole log with a snapshot. The stored key records stay,
+// since they describe committed entries; keys are the later ones.
 func (l *Log) Restore(base Position, checkpoint *pb.Checkpoint, keys []*pb.KeyRecord) {
-	if l.last.Index > 0 {
-		l.dropAll()
-	}
+	l.dropEntries(l.GetBase().Index+1, l.last.Index)
 	l.last, l.lastTermIndex = base, 0
 	l.state.Commit = base.Index
 	l.setBase(base, base.NextOffset, 0, checkpoint)
@@ -273,17 +280,12 @@ func (l *Log) setBase(base Position, firstOffset, skippedBytes uint64, checkpoin
 	l.SaveCheckpoint(checkpoint)
 }
 
-func (l *Log) dropAll() {
-	l.dropEntries(l.GetBase().Index+1, l.last.Index)
-	l.getWrite().deleteKeys()
-	l.unsavedKeys = nil
-}
-
 // Destroy returns the log's last write, which removes the replica and leaves a
 // tombstone for all replica IDs through replicaID.
 func (l *Log) Destroy(replicaID uint64) *Write {
 	l.ReleasePayloads()
-	l.dropAll()
+	l.dropEntries(l.GetBase().Index+1, l.last.Index)
+	l.getWrite().deleteKeys()
 	l.write.add(operation{kind: operationDelete, key: makeKey(prefixState, l.groupID)})
 	l.write.add(operation{kind: operationDelete, key: makeKey(prefixCheckpoint, l.groupID)})
 	l.write.setTombstone(replicaID)
@@ -317,8 +319,11 @@ func (l *Log) TakeWrite() *Write {
 
 // Complete tells the log that a write which it produced is durable.
 func (l *Log) Complete(write *Write) {
-	for _, hash := range write.keys {
-		delete(l.unsavedKeys, hash)
+	for _, record := range write.keys {
+		// A later write may have replaced the record.
+		if hash := KeyHash(record.KeyHash); l.unsavedKeys[hash] == record {
+			delete(l.unsavedKeys, hash)
+		}
 	}
 	if len(l.unsavedKeys) == 0 {
 		l.unsavedKeys = nil

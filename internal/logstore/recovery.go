@@ -39,6 +39,9 @@ func (s *Store) Recover() (*Contents, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load tombstones: %w", err)
 	}
+	if err := s.recoverStagedKeys(contents.Replicas); err != nil {
+		return nil, err
+	}
 	references, err := loadReferences(s.db, makePrefixBounds(prefixReference))
 	if err != nil {
 		return nil, fmt.Errorf("load references: %w", err)

@@ -159,7 +159,10 @@ func (n *testNode) changeLog(c command) {
 func restoreSnapshot(log *Log, model *modelLog, base Position) {
 	model.baseIndex, model.baseTerm, model.appliedIndex = base.Index, base.Term, base.Index
 	model.baseOffset, model.firstOffset = base.NextOffset, base.NextOffset
-	model.entries, model.keys = nil, map[byte]uint64{}
+	model.entries = nil
+	if model.keys == nil {
+		model.keys = map[byte]uint64{}
+	}
 	log.Restore(base, makeCheckpoint(base.Index), nil)
 }
 

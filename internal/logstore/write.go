@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/sidestore"
 )
 
@@ -28,7 +29,7 @@ type Write struct {
 	// files corresponds to links. A batch references nothing else (I1).
 	files    []sidestore.DurableFile
 	released []sidestore.FileName
-	keys     []KeyHash
+	keys     []*pb.KeyRecord
 	// conditional holds the changes of a background scan, which may be outdated by the time they commit.
 	conditional []conditionalOperation
 	// sizeBytes estimates the memory that the write keeps alive.

@@ -18,6 +18,7 @@ import (
 const (
 	cloneWriteBytes      = 4 << 20
 	cloneWriteEntryCount = 4096
+	cloneWriteKeyCount   = 1024
 )
 
 // cloner copies a replica's log into the log of a new group. Until the last
@@ -68,14 +69,14 @@ func (c *cloner) cloneLog(ctx context.Context) (*pb.ReplicaSummary, error) {
 	c.log.Restore(base, &pb.Checkpoint{AppliedIndex: base.Index, State: &pb.GroupState{Index: export.Last.Index, Deleted: true}, Descriptors: descriptors}, nil)
 	c.log.SetHardState(export.Last.Term, 0, base.Index)
 	copyError := c.copyEntries(ctx)
+	if copyError == nil {
+		copyError = c.copyKeys(ctx)
+	}
 	// A changed source explains any other error.
 	if err := cmp.Or(c.checkSource(ctx), copyError); err != nil {
 		return nil, err
 	}
 	export.Clip(c.log.GetLast())
-	for _, key := range export.Keys {
-		c.log.PutKey(key)
-	}
 	checkpoint := &pb.Checkpoint{AppliedIndex: export.AppliedIndex, State: export.State, Descriptors: descriptors}
 	c.log.SetHardState(export.Last.Term, 0, export.Last.Index)
 	if err := c.log.Truncate(&pb.Truncation{BeforeOffset: export.FirstOffset}, checkpoint); err != nil {
@@ -113,6 +114,24 @@ func (c *cloner) copyEntries(ctx context.Context) error {
 		copyError = cmp.Or(ctx.Err(), c.copyEntry(ctx, entry))
 		if copyError == nil && (entry.InlineBytes-committed.InlineBytes >= cloneWriteBytes || entry.Index-committed.Index >= cloneWriteEntryCount) {
 			committed, copyError = entry.Position, c.commitLog()
+		}
+		return copyError == nil
+	})
+	return cmp.Or(copyError, err)
+}
+
+// copyKeys copies the keys of the exported state, as far as they describe the copied entries.
+// Later keys, which a snapshot may have staged, belong to entries that the source lacks.
+func (c *cloner) copyKeys(ctx context.Context) error {
+	var copyError error
+	keyCount, nextOffset := 0, c.log.GetLast().NextOffset
+	err := c.store.VisitKeys(c.request.SourceGroupId, 0, c.export.State.KeyCount, func(record *pb.KeyRecord) bool {
+		if record = record.Clip(nextOffset); record == nil {
+			return true
+		}
+		c.log.PutKey(record)
+		if keyCount++; keyCount%cloneWriteKeyCount == 0 {
+			copyError = cmp.Or(ctx.Err(), c.commitLog())
 		}
 		return copyError == nil
 	})

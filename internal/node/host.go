@@ -26,7 +26,9 @@ func (h workerHost) IsBacklogged() bool { return h.node.writer.GetQueuedBytes() 
 func (h workerHost) Fetch(request replica.FetchRequest) {
 	n := h.node
 	n.background.Go(func() {
-		err := n.transfer.Fetch(n.ctx, request.GroupID, request.Manifest, request.Sources, request.Urgent)
+		ctx, cancel := n.bindContext(request.Context)
+		defer cancel()
+		err := n.transfer.Fetch(ctx, request.GroupID, request.Manifest, request.Sources, request.Urgent)
 		if err != nil {
 			n.config.Logger.Debug("payload fetch failed", "group_id", request.GroupID, "error", err)
 		}

@@ -158,7 +158,9 @@ func (n *Node) start(contents *logstore.Contents) error {
 		GetMinWireVersion: n.GetRequiredVersion, Clock: n.config.Clock,
 	})
 	n.observeOwnClock()
-	n.transfer = transfer.New(transfer.Config{Files: n.files, Transport: n.transport, Logger: n.config.Logger, MaxRecordBytes: n.config.MaxRecordBytes})
+	n.transfer = transfer.New(transfer.Config{
+		Files: n.files, Transport: n.transport, Logger: n.config.Logger, MaxRecordBytes: n.config.MaxRecordBytes, SendSnapshot: n.sendSnapshot,
+	})
 	n.checkWitnesses()
 	for groupID, replicaID := range contents.Tombstones {
 		n.getWorker(groupID).set.LoadTombstone(groupID, replicaID)

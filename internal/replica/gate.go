@@ -1,9 +1,6 @@
 package replica
 
 import (
-	"bytes"
-	"slices"
-
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/milvale/sidelog/api"
@@ -20,8 +17,6 @@ import (
 // asks the leader to probe again.
 
 const (
-	// maxFetchCount bounds the payloads that one replica fetches at a time.
-	maxFetchCount   = 4
 	minRetryTicks   = 2
 	maxRetryTicks   = 30
 	stuckRetryCount = 4
@@ -33,8 +28,9 @@ type gateState struct {
 	// blockedIndex is the entry that was refused, or 0.
 	blockedIndex uint64
 	blockedTerm  uint64
-	// fetching holds the upload IDs of the running fetches.
-	fetching [][]byte
+	// fetches holds the payloads that refused entries wait for, until those entries are applied or truncated.
+	fetches           []*payloadFetch
+	runningFetchCount int
 	// retryTicks counts down to the next probe while nothing is being fetched.
 	retryTicks int
 	// retryCount is the number of probes since lastBlockedIndex changed.
@@ -120,52 +116,6 @@ func (r *replica) block(index, term uint64) {
 	r.activate()
 }
 
-// fetchPayloads starts fetching the first missing payloads of entries.
-func (r *replica) fetchPayloads(leaderStore uint64, entries []*raftpb.Entry, commit uint64) {
-	if r.set.Host.GetStore(r.set.StoreID).Space >= sidestore.SpaceExhausted {
-		return
-	}
-	payloadCount := 0
-	for _, entry := range entries {
-		if !hasPayload(entry) {
-			continue
-		}
-		if payloadCount++; payloadCount > maxFetchCount || len(r.gate.fetching) >= maxFetchCount {
-			return
-		}
-		manifest := decodeBody(entry).Payload.CloneVT()
-		if manifest == nil || r.findFetch(manifest) >= 0 || r.log.HoldPayload(manifest) {
-			continue
-		}
-		r.gate.fetching = append(r.gate.fetching, manifest.UploadId)
-		r.set.Host.Fetch(FetchRequest{GroupID: r.log.GroupID(), Manifest: manifest, Sources: r.listSources(leaderStore), Urgent: entry.GetIndex() > commit})
-	}
-}
-
-func (r *replica) findFetch(manifest *pb.Manifest) int {
-	return slices.IndexFunc(r.gate.fetching, func(uploadID []byte) bool { return bytes.Equal(uploadID, manifest.UploadId) })
-}
-
-// listSources returns the leader, which is certain to reference the payload, and then the other members.
-func (r *replica) listSources(leaderStore uint64) []uint64 {
-	sources := []uint64{leaderStore}
-	for _, member := range r.getDescriptor().Members {
-		if member.StoreId != leaderStore && member.StoreId != r.set.StoreID {
-			sources = append(sources, member.StoreId)
-		}
-	}
-	return sources
-}
-
-func (r *replica) finishFetch(manifest *pb.Manifest, err error) {
-	if position := r.findFetch(manifest); position >= 0 {
-		r.gate.fetching = slices.Delete(r.gate.fetching, position, position+1)
-	}
-	if err == nil && r.gate.blockedIndex != 0 {
-		r.resume()
-	}
-}
-
 func (r *replica) resume() {
 	r.drainReady() // The refused append may have changed the term and the leader in this very turn.
 	r.gate.blockedIndex = 0
@@ -180,7 +130,8 @@ func (r *replica) receiveTruncationPoint(envelope *Envelope) {
 	if beforeOffset := min(envelope.FirstOffset, r.applied.NextOffset); beforeOffset > r.log.GetFirstOffset() {
 		r.truncate(&pb.Truncation{BeforeOffset: beforeOffset, ThroughIndex: envelope.TruncatedIndex})
 	}
-	// The refused entry is gone, so a running fetch must not delay the snapshot.
+	r.dropFetches(envelope.TruncatedIndex)
+	// The refused entry is gone, so the replica needs a snapshot.
 	if r.gate.blockedIndex != 0 && r.gate.blockedIndex <= envelope.TruncatedIndex {
 		r.resume()
 	}
@@ -192,7 +143,7 @@ func (r *replica) tickGate() bool {
 	if gate.blockedIndex == 0 {
 		return false
 	}
-	if len(gate.fetching) > 0 {
+	if gate.runningFetchCount > 0 {
 		return true
 	}
 	if gate.retryTicks--; gate.retryTicks > 0 {

@@ -10,6 +10,7 @@
 package replica
 
 import (
+	"context"
 	"time"
 
 	"github.com/milvale/sidelog/api"
@@ -53,6 +54,8 @@ type Effects interface {
 	Submit(write *logstore.Write)
 	// Fetch stages a payload on this node, then calls Set.FinishFetch.
 	Fetch(request FetchRequest)
+	// FetchSnapshot passes each piece to Set.StoreSnapshotPiece, one at a time, or calls Set.FailSnapshotFetch.
+	FetchSnapshot(fetch *SnapshotFetch)
 	// ReplicaChanged reports a new configuration. previous is nil for a new
 	// replica, and current is nil for a removed or deleted one.
 	ReplicaChanged(previous, current *pb.Descriptor)
@@ -62,6 +65,8 @@ type Effects interface {
 
 // FetchRequest asks for a payload that a leader's entry references.
 type FetchRequest struct {
+	// Context ends when no entry needs the payload any more.
+	Context  context.Context
 	GroupID  uint64
 	Manifest *pb.Manifest
 	// Sources lists the stores to ask, in order.

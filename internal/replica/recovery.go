@@ -14,16 +14,15 @@ import (
 // into a new group, of which that store is the only voter. Every copied entry
 // counts as committed. The group then grows like any other, by learners.
 
-// Export is what a copy of a replica needs besides its stored entries.
+// Export is what a copy of a replica needs besides its stored entries and keys.
 type Export struct {
 	Base, Last   logstore.Position
 	FirstOffset  uint64
 	AppliedIndex uint64
 	State        *pb.GroupState
-	Keys         []*pb.KeyRecord
 }
 
-// Export passes done the replica's state, once all its entries are in the log store.
+// Export passes done the replica's state, once all its entries and keys are in the log store.
 func (s *Set) Export(groupID uint64, done func(*Export, *api.Error)) {
 	r := s.replicas[groupID]
 	if r == nil {
@@ -32,21 +31,18 @@ func (s *Set) Export(groupID uint64, done func(*Export, *api.Error)) {
 		return
 	}
 	r.process()
-	keys, err := r.log.ListKeys()
-	checkStorage(err)
 	export := &Export{
 		Base: r.log.GetBase(), Last: r.log.GetLast(), FirstOffset: r.log.GetFirstOffset(),
-		AppliedIndex: r.applied.Index, State: r.state.CloneVT(), Keys: keys,
+		AppliedIndex: r.applied.Index, State: r.state.CloneVT(),
 	}
 	s.submit(logstore.NewBarrier(groupID), writeCallback(func() { done(export, nil) }))
 }
 
-// Clip removes every trace of the entries after last. The state can be ahead
+// Clip removes every trace of the entries after last from the state. The state can be ahead
 // even of a whole log, if the replica was catching up after a snapshot.
 func (e *Export) Clip(last logstore.Position) {
 	isDropped := func(result *pb.AppendResult) bool { return result.GetIndex() > last.Index }
 	e.Last, e.AppliedIndex, e.FirstOffset = last, min(e.AppliedIndex, last.Index), min(e.FirstOffset, last.NextOffset)
-	e.Keys = slices.DeleteFunc(e.Keys, func(key *pb.KeyRecord) bool { return isDropped(key.Result) })
 	state := e.State
 	if state.Index <= last.Index {
 		return

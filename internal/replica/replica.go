@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"math"
+
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/pb"
@@ -130,7 +132,7 @@ func (r *replica) receive(fromStore uint64, envelope *Envelope) {
 			return
 		}
 	case raftgroup.KindSnapshot:
-		r.receiveSnapshot(envelope)
+		r.receiveSnapshot(fromStore, envelope)
 		return
 	case raftgroup.KindHeartbeat, raftgroup.KindKeepalive:
 		r.receiveTruncationPoint(envelope)
@@ -157,6 +159,7 @@ func (r *replica) process() {
 	if r.leader != nil {
 		r.announceCommit(false)
 	}
+	r.dropFetches(r.applied.Index)
 	r.raft.SubmitWrite()
 	r.log.ReleasePayloads()
 	r.updateTotals()
@@ -203,6 +206,7 @@ func (r *replica) sweep() {
 // close fails all waiting requests with refusal, or as unknown if they were proposed.
 func (r *replica) close(refusal *api.Error) {
 	r.isClosed = true
+	r.dropFetches(math.MaxUint64)
 	r.stopLeading(refusal)
 	r.failProposed(refusal.Message)
 	r.notifyWatchers(refusal)

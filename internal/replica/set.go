@@ -42,6 +42,9 @@ type Set struct {
 	tombstones map[uint64]uint64
 	dirty      []*replica
 	active     []*replica
+	// snapshotFetches and stagedLogs are keyed by group ID.
+	snapshotFetches map[uint64]*SnapshotFetch
+	stagedLogs      map[uint64]*stagedLog
 	// writeOwners maps each submitted write to what runs when it is durable.
 	writeOwners map[*logstore.Write]writeOwner
 	tickCount   uint64
@@ -69,12 +72,14 @@ func NewSet(config Config) *Set {
 	turn := newTurnHost(config.Host)
 	config.Host = turn
 	return &Set{
-		Config:      config,
-		turn:        turn,
-		shared:      raftgroup.Shared{Logger: config.Logger},
-		replicas:    map[uint64]*replica{},
-		tombstones:  map[uint64]uint64{},
-		writeOwners: map[*logstore.Write]writeOwner{},
+		Config:          config,
+		turn:            turn,
+		shared:          raftgroup.Shared{Logger: config.Logger},
+		replicas:        map[uint64]*replica{},
+		tombstones:      map[uint64]uint64{},
+		snapshotFetches: map[uint64]*SnapshotFetch{},
+		stagedLogs:      map[uint64]*stagedLog{},
+		writeOwners:     map[*logstore.Write]writeOwner{},
 	}
 }
 
@@ -96,7 +101,7 @@ func (s *Set) Create(descriptor *pb.Descriptor, done func()) {
 		base := logstore.Position{Index: descriptor.Index, Term: descriptor.Index, NextOffset: descriptor.Index - 1}
 		state := &pb.GroupState{Index: base.Index, FirstOffset: base.NextOffset, NextOffset: base.NextOffset}
 		checkpoint := &pb.Checkpoint{AppliedIndex: base.Index, State: state, Descriptors: []*pb.Descriptor{descriptor}}
-		log := s.Store.NewLog(descriptor.GroupId, member.ReplicaId)
+		log := s.takeStagedLog(descriptor.GroupId, member.ReplicaId)
 		log.Restore(base, checkpoint, nil)
 		log.SetHardState(base.Term, 0, base.Index)
 		r := s.addReplica(log, checkpoint)
@@ -111,6 +116,7 @@ func (s *Set) Create(descriptor *pb.Descriptor, done func()) {
 func (s *Set) Remove(groupID, replicaID uint64, done func()) {
 	replicaID = max(replicaID, s.tombstones[groupID])
 	s.tombstones[groupID] = replicaID
+	s.dropIncomingSnapshot(groupID, replicaID)
 	r := s.replicas[groupID]
 	if r == nil || r.id > replicaID {
 		s.submit(logstore.NewTombstone(groupID, replicaID), writeCallback(done))
@@ -176,7 +182,7 @@ func (s *Set) Receive(fromStore uint64, envelope *Envelope) {
 // it send a snapshot, and creates the replica from that snapshot. It never votes.
 func (s *Set) receiveForMissingReplica(fromStore uint64, envelope *Envelope) {
 	if envelope.Kind == raftgroup.KindSnapshot {
-		if snapshot := s.decodeSnapshot(envelope); snapshot != nil && s.isStoreConfirmed(snapshot.Group) {
+		if snapshot := s.decodeSnapshot(envelope); snapshot != nil && s.isStoreConfirmed(snapshot.Group) && s.admitSnapshot(fromStore, envelope, snapshot) {
 			s.createFromSnapshot(envelope.GroupID, envelope.To, snapshot).receive(fromStore, envelope)
 		}
 	} else if response := s.shared.AnswerAsEmptyLog(envelope); response != nil {
@@ -207,6 +213,7 @@ func (s *Set) Tick() {
 	s.tickCount++
 	s.recent = recentEntries{}
 	if s.tickCount%sweepStepTicks == 0 {
+		s.expireStagedLogs()
 		const stepCount = sweepTicks / sweepStepTicks
 		for position := int(s.tickCount / sweepStepTicks % stepCount); position < len(s.ordered); position += stepCount {
 			s.ordered[position].sweep()
@@ -261,7 +268,7 @@ func (s *Set) HandleStoreEvent(storeID uint64, event StoreEvent) {
 // FinishFetch reports the end of a Host.Fetch.
 func (s *Set) FinishFetch(request FetchRequest, err error) {
 	if r := s.replicas[request.GroupID]; r != nil {
-		r.finishFetch(request.Manifest, err)
+		r.finishFetch(request, err)
 	}
 }
 

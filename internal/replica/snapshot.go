@@ -14,25 +14,41 @@ import (
 // on a later configuration can fork the log. Its GroupState is the sender's
 // current one, which is safe because that state is a function of committed
 // entries only, and the receiver skips the entries that it already reflects.
+//
+// From cluster version 2 on a snapshot is streamed: the message has no keys,
+// and its state only if that is small. See snapshot_fetch.go for the rest.
 
 const (
-	// A snapshot with more than largeSnapshotKeyCount keys is built at most once in largeSnapshotTicks.
+	// maxInlineStateBytes bounds a message that the leader repeats until its receiver has fetched the rest.
+	maxInlineStateBytes = 16 << 10
+	// An unstreamed snapshot with more than largeSnapshotKeyCount keys is built at most once in largeSnapshotTicks.
 	largeSnapshotKeyCount = 4096
 	largeSnapshotTicks    = 10
 )
 
-// makeSnapshot returns nil if the previous large snapshot is too recent.
+// makeSnapshot returns nil if the previous large, unstreamed snapshot is too recent.
 func (r *replica) makeSnapshot() []byte {
+	snapshot := &pb.Snapshot{Base: r.log.GetBase().ToProto(), Group: r.descriptors[0], State: r.state}
+	if r.set.Host.GetClusterVersion() >= pb.ClusterVersion2 {
+		if snapshot.Streamed = true; r.state.SizeVT() > maxInlineStateBytes {
+			snapshot.State = nil
+		}
+		return encodeSnapshot(snapshot)
+	}
 	if r.set.tickCount < r.nextSnapshotTick {
 		return nil
 	}
-	keys, err := r.log.ListKeys()
+	var err error
+	snapshot.Keys, err = r.log.ListKeys()
 	checkStorage(err)
-	if len(keys) > largeSnapshotKeyCount {
+	if len(snapshot.Keys) > largeSnapshotKeyCount {
 		r.nextSnapshotTick = r.set.tickCount + largeSnapshotTicks
 	}
-	base := r.log.GetBase()
-	data, err := (&pb.Snapshot{Base: base.ToProto(), Group: r.descriptors[0], State: r.state, Keys: keys}).MarshalVT()
+	return encodeSnapshot(snapshot)
+}
+
+func encodeSnapshot(snapshot *pb.Snapshot) []byte {
+	data, err := snapshot.MarshalVT()
 	checkStorage(err)
 	return data
 }
@@ -41,8 +57,7 @@ func (r *replica) makeSnapshot() []byte {
 func (s *Set) decodeSnapshot(envelope *Envelope) *pb.Snapshot {
 	snapshot := &pb.Snapshot{}
 	err := snapshot.UnmarshalVT(envelope.Snapshot)
-	hasMalformedKey := slices.ContainsFunc(snapshot.Keys, func(key *pb.KeyRecord) bool { return len(key.KeyHash) != len(logstore.KeyHash{}) })
-	if err != nil || hasMalformedKey || snapshot.Base.GetIndex() == 0 || snapshot.State == nil ||
+	if err != nil || hasMalformedKey(snapshot.Keys) || snapshot.Base.GetIndex() == 0 || (snapshot.State == nil && !snapshot.Streamed) ||
 		snapshot.Group.GetGroupId() != envelope.GroupID || snapshot.Group.CountVoters() == 0 {
 		s.Logger.Error("dropped a malformed snapshot", "group_id", envelope.GroupID, "error", err)
 		return nil
@@ -50,8 +65,24 @@ func (s *Set) decodeSnapshot(envelope *Envelope) *pb.Snapshot {
 	return snapshot
 }
 
-func (r *replica) receiveSnapshot(envelope *Envelope) {
-	if snapshot := r.set.decodeSnapshot(envelope); snapshot != nil {
+func hasMalformedKey(records []*pb.KeyRecord) bool {
+	return slices.ContainsFunc(records, func(record *pb.KeyRecord) bool { return len(record.KeyHash) != len(logstore.KeyHash{}) })
+}
+
+// listKeysAfter reuses the memory of records.
+func listKeysAfter(records []*pb.KeyRecord, sequence uint64) []*pb.KeyRecord {
+	return slices.DeleteFunc(records, func(record *pb.KeyRecord) bool { return record.Result.GetSequence() <= sequence })
+}
+
+func (r *replica) receiveSnapshot(fromStore uint64, envelope *Envelope) {
+	snapshot := r.set.decodeSnapshot(envelope)
+	if snapshot == nil {
+		return
+	}
+	r.dropFetches(snapshot.Base.Index)
+	// Raft only answers an obsolete snapshot, so that one need not be complete.
+	isObsolete := envelope.Term < r.raft.GetTerm() || snapshot.Base.Index <= r.raft.GetCommit()
+	if isObsolete || r.set.admitSnapshot(fromStore, envelope, snapshot) {
 		r.raft.ReceiveSnapshot(envelope, snapshot.Base, snapshot.Group)
 	}
 }
@@ -63,7 +94,7 @@ func restoreLog(log *logstore.Log, snapshot *pb.Snapshot) *pb.Checkpoint {
 }
 
 func (s *Set) createFromSnapshot(groupID, replicaID uint64, snapshot *pb.Snapshot) *replica {
-	log := s.Store.NewLog(groupID, replicaID)
+	log := s.takeStagedLog(groupID, replicaID)
 	checkpoint := restoreLog(log, snapshot)
 	log.SetHardState(snapshot.Base.Term, 0, snapshot.Base.Index)
 	r := s.addReplica(log, checkpoint)
@@ -75,6 +106,7 @@ func (s *Set) createFromSnapshot(groupID, replicaID uint64, snapshot *pb.Snapsho
 func (r *replica) restoreSnapshot(data []byte) {
 	snapshot := &pb.Snapshot{}
 	checkStorage(snapshot.UnmarshalVT(data))
+	snapshot.Keys = listKeysAfter(snapshot.Keys, r.state.KeyCount)
 	r.loadCheckpoint(restoreLog(r.log, snapshot))
 	r.failProposed("a snapshot replaced the log")
 	r.notifyWatchers(nil)

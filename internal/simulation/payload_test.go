@@ -88,6 +88,11 @@ func (n *node) copyPayload(groupID uint64, manifest *pb.Manifest, sources []uint
 
 func (n *node) Fetch(request replica.FetchRequest) {
 	n.schedule(n.c.drawDelay(4*n.c.network.maxDelay), func() {
+		if err := request.Context.Err(); err != nil {
+			n.c.record("fetch cancelled", "store %d, group %d, upload %x", n.id, request.GroupID, request.Manifest.UploadId)
+			n.post(func() { n.set.FinishFetch(request, err) })
+			return
+		}
 		if n.areFetchesSuspended {
 			n.schedule(replica.TickInterval, func() { n.Fetch(request) })
 			return

@@ -3,11 +3,13 @@
 //
 // An upload streams from the client to the leader, which writes each chunk and
 // forwards it to every follower at once. A fetch copies a payload that a replica
-// missed or lost. Each stream has a bulk connection to itself:
+// missed or lost, and a snapshot stream the state and keys that it lacks.
+// Each stream has a bulk connection to itself:
 //
 //	upload:  OFFER -> ACCEPT, CHUNK..., END -> SYNCED, RELEASE or ABORT
 //	         OFFER -> SYNCED, RELEASE or ABORT      (the follower has the payload)
 //	fetch:   FETCH -> ACCEPT, CHUNK...
+//	snapshot: SNAPSHOT -> SNAPSHOT_PIECE...
 //
 // ERROR can replace any reply. A stream that fails closes its connection.
 //
@@ -23,6 +25,8 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
@@ -56,6 +60,8 @@ type Config struct {
 	Logger *slog.Logger
 	// MaxRecordBytes limits uploads from clients. The default is api.DefaultMaxRecordBytes.
 	MaxRecordBytes int64
+	// SendSnapshot answers the peers' snapshot requests.
+	SendSnapshot SnapshotSender
 }
 
 // Service is one node's end of all payload transfers.
@@ -76,6 +82,9 @@ type Service struct {
 
 	uploads, urgentFetches, backgroundFetches *admission
 	slowUploadCount                           atomic.Int64
+
+	sendSnapshot                   SnapshotSender
+	snapshotFetches, snapshotSends *semaphore.Weighted
 
 	claims    claimTable
 	followers followerTable
@@ -102,6 +111,9 @@ func New(config Config) *Service {
 		uploads:           newAdmission(uploadWindowCount),
 		urgentFetches:     newAdmission(fetchWindowCount),
 		backgroundFetches: newAdmission(fetchWindowCount),
+		sendSnapshot:      config.SendSnapshot,
+		snapshotFetches:   semaphore.NewWeighted(maxSnapshotFetchCount),
+		snapshotSends:     semaphore.NewWeighted(maxSnapshotSendCount),
 	}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	return s
@@ -151,14 +163,17 @@ func (s *Service) ServeBulk(from uint64, conn net.Conn) {
 }
 
 func (s *Service) serveStream(ctx context.Context, conn net.Conn) error {
-	request, err := readMessage(conn, pb.BulkMessage_KIND_OFFER, pb.BulkMessage_KIND_FETCH)
+	request, err := readMessage(conn, pb.BulkMessage_KIND_OFFER, pb.BulkMessage_KIND_FETCH, pb.BulkMessage_KIND_SNAPSHOT)
 	if err != nil {
 		return err
 	}
-	if request.Kind == pb.BulkMessage_KIND_OFFER {
+	switch request.Kind {
+	case pb.BulkMessage_KIND_OFFER:
 		err = s.serveOffer(ctx, conn, request)
-	} else {
+	case pb.BulkMessage_KIND_FETCH:
 		err = s.serveFetch(ctx, conn, request)
+	default:
+		err = s.serveSnapshot(ctx, conn, request.SnapshotRequest)
 	}
 	if err != nil {
 		sendError(conn, s.toRefusal(ctx, err))

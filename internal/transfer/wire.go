@@ -68,6 +68,14 @@ func validateMessage(message *pb.BulkMessage) error {
 		return validateManifest(message.Manifest)
 	case pb.BulkMessage_KIND_END, pb.BulkMessage_KIND_SYNCED:
 		return validateManifest(message.Manifest)
+	case pb.BulkMessage_KIND_SNAPSHOT:
+		if message.SnapshotRequest == nil {
+			return errors.New("snapshot_request is missing")
+		}
+	case pb.BulkMessage_KIND_SNAPSHOT_PIECE:
+		if message.SnapshotPiece == nil {
+			return errors.New("snapshot_piece is missing")
+		}
 	case pb.BulkMessage_KIND_CHUNK:
 		if message.SizeBytes < 1 || message.SizeBytes > sidestore.ChunkBytes {
 			return fmt.Errorf("chunk has %d bytes, expected 1 to %d", message.SizeBytes, sidestore.ChunkBytes)

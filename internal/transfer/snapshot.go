@@ -1,0 +1,68 @@
+package transfer
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"github.com/milvale/sidelog/internal/pb"
+)
+
+// These limit the snapshot streams of a node, each of which holds one piece and one state (I8).
+const (
+	maxSnapshotFetchCount = 4
+	maxSnapshotSendCount  = 16
+)
+
+// SnapshotSender passes send the pieces that answer request. The last one has a state.
+type SnapshotSender func(ctx context.Context, request *pb.SnapshotRequest, send func(*pb.SnapshotPiece) error) error
+
+// FetchSnapshot passes receive each piece of the snapshot that store sends for
+// request. It first waits for its turn among the node's snapshot fetches.
+func (s *Service) FetchSnapshot(ctx context.Context, store uint64, request *pb.SnapshotRequest, receive func(*pb.SnapshotPiece) error) error {
+	ctx, end, err := s.beginTask(ctx)
+	if err != nil {
+		return err
+	}
+	defer end()
+	if err := s.snapshotFetches.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.snapshotFetches.Release(1)
+	conn, message, err := s.openStream(ctx, store, &pb.BulkMessage{Kind: pb.BulkMessage_KIND_SNAPSHOT, SnapshotRequest: request}, pb.BulkMessage_KIND_SNAPSHOT_PIECE)
+	if err != nil {
+		return err
+	}
+	for err == nil && message.SnapshotPiece.State == nil {
+		if err = receive(message.SnapshotPiece); err == nil {
+			message, err = readPiece(conn)
+		}
+	}
+	// The last piece may cancel ctx, which would close a connection that is still in use.
+	conn.end(err == nil)
+	if err != nil {
+		return err
+	}
+	return receive(message.SnapshotPiece)
+}
+
+func readPiece(conn net.Conn) (*pb.BulkMessage, error) {
+	if err := conn.SetReadDeadline(time.Now().Add(peerTimeout)); err != nil {
+		return nil, err
+	}
+	return readMessage(conn, pb.BulkMessage_KIND_SNAPSHOT_PIECE)
+}
+
+// serveSnapshot is the sender's side of a snapshot stream.
+func (s *Service) serveSnapshot(ctx context.Context, conn net.Conn, request *pb.SnapshotRequest) error {
+	// The receiver gives up after peerTimeout.
+	waitContext, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	if err := s.snapshotSends.Acquire(waitContext, 1); err != nil {
+		return err
+	}
+	defer s.snapshotSends.Release(1)
+	return s.sendSnapshot(ctx, request, func(piece *pb.SnapshotPiece) error {
+		return writeMessage(conn, &pb.BulkMessage{Kind: pb.BulkMessage_KIND_SNAPSHOT_PIECE, SnapshotPiece: piece})
+	})
+}
