@@ -51,10 +51,7 @@ func (w *workload) readReplica(ctx context.Context, g *group, address string) (*
 	if !status.Sealed {
 		return nil, fmt.Errorf("it has not applied the seal, and its next offset is %d", status.NextOffset)
 	}
-	replica := &history.Replica{
-		Address: address, FirstOffset: status.FirstOffset, InlineBytes: status.InlineBytes,
-		SideBytes: status.SideBytes, SideFileCount: status.SideFileCount, LogSizeBytes: status.LogSizeBytes,
-	}
+	replica := &history.Replica{Address: address, FirstOffset: status.FirstOffset, Size: history.NewSize(status)}
 	for offset := status.FirstOffset; offset < status.NextOffset; {
 		page, err := w.readPage(ctx, g, offset, options)
 		if err != nil {

@@ -102,9 +102,13 @@ func (w *workload) readFromEachReplica(ctx context.Context, _ *rand.Rand, g *gro
 }
 
 func (w *workload) getStatus(ctx context.Context, g *group) (*api.GroupStatus, error) {
-	operation := w.beginOperation(history.KindGetStatus, 0)
-	status, err := g.GetStatus(ctx, client.ReadOptions{})
-	operation.FirstOffset, operation.NextOffset = status.GetFirstOffset(), status.GetNextOffset()
+	return w.readStatus(ctx, g, history.KindGetStatus, client.ReadOptions{})
+}
+
+func (w *workload) readStatus(ctx context.Context, g *group, kind history.Kind, options client.ReadOptions) (*api.GroupStatus, error) {
+	operation := w.beginOperation(kind, 0)
+	status, err := g.GetStatus(ctx, options)
+	operation.FirstOffset, operation.NextOffset, operation.Size = status.GetFirstOffset(), status.GetNextOffset(), history.NewSize(status)
 	for _, cursor := range status.GetCursors() {
 		operation.CursorOffset = cursor.Offset
 	}
@@ -113,10 +117,12 @@ func (w *workload) getStatus(ctx context.Context, g *group) (*api.GroupStatus, e
 }
 
 func (w *workload) readFromFollower(ctx context.Context, random *rand.Rand, g *group) {
-	w.readSample(ctx, random, g, client.ReadOptions{
+	options := client.ReadOptions{
 		Follower: true, Address: chooseOne(random, append([]string{""}, g.GetRoute().GetReplicas()...)...),
 		MinOffset: chooseOne(random, 0, 0, g.nextOffset.Load()),
-	})
+	}
+	w.readSample(ctx, random, g, options)
+	_, _ = w.readStatus(ctx, g, history.KindFollowerStatus, options)
 }
 
 // tailGroups follows the hot groups until ctx ends.

@@ -119,14 +119,18 @@ func (o *globalOptions) runGroupCall(command *cobra.Command, name string, buildR
 	})
 }
 
+func formatLogSize(inlineBytes, sideBytes, sideFileCount uint64) string {
+	return fmt.Sprintf("%d bytes (%s inline, %s in %d side files)", inlineBytes+sideBytes, formatSize(inlineBytes), formatSize(sideBytes), sideFileCount)
+}
+
 func buildGroupRows(status *api.GroupStatus) [][]any {
 	rows := [][]any{
 		{"group", status.GetGroup()},
 		{"ID", status.GetGroupId()},
 		{"first offset", status.GetFirstOffset()},
 		{"next offset", status.GetNextOffset()},
-		{"log size", fmt.Sprintf("%d bytes (%s inline, %s in %d side files)", status.GetLogSizeBytes(),
-			formatSize(status.GetInlineBytes()), formatSize(status.GetSideBytes()), status.GetSideFileCount())},
+		{"log size", formatLogSize(status.GetInlineBytes(), status.GetSideBytes(), status.GetSideFileCount())},
+		{"uncommitted", formatLogSize(status.GetUncommittedInlineBytes(), status.GetUncommittedSideBytes(), status.GetUncommittedSideFileCount())},
 		{"leader", fmt.Sprintf("%s (term %d)", cmp.Or(status.GetLeader(), "-"), status.GetTerm())},
 		{"replicas", strings.Join(status.GetReplicas(), ",")},
 		{"learners", cmp.Or(strings.Join(status.GetLearners(), ","), "-")},

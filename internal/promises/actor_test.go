@@ -123,7 +123,7 @@ func (a *actor) importFiles(ctx context.Context, group *client.Group) {
 	var previous recordID
 	for range 4 {
 		id := a.allocateRecord(recordHeaderBytes + a.random.IntN(3*api.SideloadThresholdBytes))
-		calls = append(calls, appendCall{records: []recordID{id}, predecessor: previous, needsPredecessor: previous != 0})
+		calls = append(calls, appendCall{records: []recordID{id}, metadataBytes: uint64(len(id.String())), predecessor: previous, needsPredecessor: previous != 0})
 		files = append(files, client.ImportFile{Group: group, Name: id.String(), Source: bytes.NewReader(id.generateData()), SizeBytes: int64(id.getSizeBytes())})
 		previous = id
 	}

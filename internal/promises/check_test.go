@@ -34,6 +34,7 @@ func checkGroup(g *groupHistory, outages []interval) []string {
 	for _, seen := range g.views {
 		c.checkView(seen)
 	}
+	c.checkSizes()
 	c.checkFences()
 	c.checkSkips()
 	return c.violations
@@ -174,9 +175,33 @@ func (c *checker) checkView(seen view) {
 		})
 		c.require(seen.firstOffset <= seen.cursor || isSkipped, "cursor", "view %+v is truncated past its cursor", seen)
 		limitBytes := c.retention.GetMaxBytes()
-		c.require(limitBytes == 0 || seen.logSizeBytes <= limitBytes, "byte limit", "view %+v exceeds %d bytes", seen, limitBytes)
+		c.require(limitBytes == 0 || seen.storedBytes <= limitBytes, "byte limit", "view %+v exceeds %d bytes", seen, limitBytes)
 	}
 	c.require(mergeStates(before, seen.state) == seen.state, "linearizable read", "view %+v started after %+v was shown", seen, before)
+}
+
+// checkSizes compares each status with the records at its offsets, if clients saw all of them.
+func (c *checker) checkSizes() {
+	metadataBytes := map[recordID]uint64{}
+	for _, call := range c.appends {
+		metadataBytes[call.records[0]] = call.metadataBytes
+	}
+	for _, seen := range c.views {
+		var expected size
+		isKnown := seen.hasCommandState
+		for offset := seen.firstOffset; isKnown && offset < seen.nextOffset; offset++ {
+			var id recordID
+			id, isKnown = c.recordAt[offset]
+			if expected.inlineBytes += metadataBytes[id]; id.getSizeBytes() < api.SideloadThresholdBytes {
+				expected.inlineBytes += id.getSizeBytes()
+			} else {
+				expected.sideBytes += id.getSizeBytes()
+				expected.sideFileCount++
+			}
+		}
+		expected.totalBytes = expected.inlineBytes + expected.sideBytes
+		c.require(!isKnown || seen.size == expected, "exact size", "view %+v has records of size %+v", seen, expected)
+	}
 }
 
 // checkSkips requires that a truncation had dropped every record below an acknowledged skip.

@@ -50,6 +50,8 @@ type appendCall struct {
 	records        []recordID
 	epoch          uint64
 	expectedOffset *uint64
+	// metadataBytes is set for a call with one record.
+	metadataBytes uint64
 	// predecessor, if it is in the log, must come first. With needsPredecessor it must be there.
 	predecessor      recordID
 	needsPredecessor bool
@@ -68,8 +70,12 @@ type view struct {
 	// hasCommandState is set if the response has epoch and cursor.
 	hasCommandState bool
 	isFence         bool
-	logSizeBytes    uint64
+	// size and storedBytes are set with hasCommandState. storedBytes includes uncommitted entries.
+	size        size
+	storedBytes uint64
 }
+
+type size struct{ inlineBytes, sideBytes, sideFileCount, totalBytes uint64 }
 
 type truncation struct {
 	interval
@@ -157,7 +163,8 @@ func (h *history) recordStatus(kind string, seen view, status *api.GroupStatus, 
 		return
 	}
 	seen.state = state{firstOffset: status.FirstOffset, nextOffset: status.NextOffset, epoch: status.Epoch, sealCount: countSeals(status.Sealed)}
-	seen.hasCommandState, seen.logSizeBytes = true, status.LogSizeBytes
+	seen.hasCommandState, seen.storedBytes = true, status.LogSizeBytes+status.UncommittedLogSizeBytes
+	seen.size = size{status.InlineBytes, status.SideBytes, status.SideFileCount, status.LogSizeBytes}
 	for _, cursor := range status.Cursors {
 		seen.cursor = cursor.Offset
 	}

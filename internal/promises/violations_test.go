@@ -11,6 +11,7 @@ import (
 
 // buildValidHistory returns a batch, an append with an unknown outcome, a fence and a seal.
 func buildValidHistory() *groupHistory {
+	logSize := size{inlineBytes: 6, totalBytes: 6}
 	return &groupHistory{
 		finalLog: []recordID{1, 2, 3},
 		appends: []appendCall{
@@ -18,8 +19,8 @@ func buildValidHistory() *groupHistory {
 			{interval: interval{3, 4}, records: []recordID{3}, predecessor: 1, err: api.Unknownf(api.Code_CODE_TIMEOUT, "timeout")},
 		},
 		views: []view{
-			{interval: interval{5, 6}, state: state{nextOffset: 3, epoch: 1}, isLinearizable: true, hasCommandState: true, isFence: true},
-			{interval: interval{7, 8}, state: state{nextOffset: 3, epoch: 1, sealCount: 1}, isLinearizable: true, hasCommandState: true, logSizeBytes: 9},
+			{interval: interval{5, 6}, state: state{nextOffset: 3, epoch: 1}, isLinearizable: true, hasCommandState: true, isFence: true, size: logSize},
+			{interval: interval{7, 8}, state: state{nextOffset: 3, epoch: 1, sealCount: 1}, isLinearizable: true, hasCommandState: true, size: logSize, storedBytes: 9},
 		},
 	}
 }
@@ -44,6 +45,7 @@ func TestCheckerReportsEachViolation(t *testing.T) {
 		"skip": func(g *groupHistory) {
 			g.truncations = []truncation{{interval: interval{9, 10}, beforeOffset: 5, isSkip: true}}
 		},
+		"exact size":        func(g *groupHistory) { g.views[1].size.inlineBytes++ },
 		"byte limit":        func(g *groupHistory) { g.retention = &api.Retention{MaxBytes: 8} },
 		"linearizable read": func(g *groupHistory) { g.views[1].epoch = 0 },
 		"fence":             func(g *groupHistory) { g.views[0].nextOffset = 2 },

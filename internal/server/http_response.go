@@ -112,6 +112,8 @@ func encodeGroupStatus(status *api.GroupStatus) object {
 		"term": status.Term, "epoch": status.Epoch, "sealed": status.Sealed,
 		"log_size_bytes": status.LogSizeBytes, "inline_bytes": status.InlineBytes,
 		"side_bytes": status.SideBytes, "side_file_count": status.SideFileCount,
+		"uncommitted_log_size_bytes": status.UncommittedLogSizeBytes, "uncommitted_inline_bytes": status.UncommittedInlineBytes,
+		"uncommitted_side_bytes": status.UncommittedSideBytes, "uncommitted_side_file_count": status.UncommittedSideFileCount,
 		"cursors": cursors, "snapshot": encodeSnapshot(status.Snapshot),
 		"retention": object{
 			"use_cluster_default": retention.GetUseClusterDefault(), "truncate_consumed": retention.GetTruncateConsumed(),

@@ -150,21 +150,36 @@ func checkReplicas(g *Group) error {
 	return nil
 }
 
-// checkSizes recounts from the records that a replica returned, so it shares no code with the server's recount.
+// sumSizes uses the records that clients read, so it shares no code with the server's recount.
+func sumSizes(records []Record) (size Size) {
+	for _, record := range records {
+		if size.InlineBytes += MetadataBytes; record.Sideloaded {
+			size.SideBytes += record.SizeBytes
+			size.SideFileCount++
+		} else {
+			size.InlineBytes += record.SizeBytes
+		}
+	}
+	size.LogSizeBytes = size.InlineBytes + size.SideBytes
+	return size
+}
+
+// checkSizes requires that every status, also under load, has the sizes of exactly its offsets.
 func checkSizes(g *Group) error {
 	for _, replica := range g.Replicas {
-		var inlineBytes, sideBytes, sideFileCount uint64
-		for _, record := range replica.Records {
-			if inlineBytes += MetadataBytes; record.Sideloaded {
-				sideBytes += record.SizeBytes
-				sideFileCount++
-			} else {
-				inlineBytes += record.SizeBytes
-			}
+		if expected := sumSizes(replica.Records); replica.Size != expected {
+			return fmt.Errorf("%s reports %+v, expected %+v", replica.Address, replica.Size, expected)
 		}
-		reported := [...]uint64{replica.InlineBytes, replica.SideBytes, replica.SideFileCount, replica.LogSizeBytes}
-		if expected := [...]uint64{inlineBytes, sideBytes, sideFileCount, inlineBytes + sideBytes}; reported != expected {
-			return fmt.Errorf("%s reports inline bytes, side bytes, side files and log size %v, expected %v", replica.Address, reported, expected)
+	}
+	for _, operation := range g.Operations {
+		isStatus := operation.Kind == KindGetStatus || operation.Kind == KindFollowerStatus
+		// checkReads reports a status beyond the final log.
+		if !isStatus || operation.Outcome != OutcomeOK || operation.NextOffset > uint64(len(g.Log)) {
+			continue
+		}
+		if expected := sumSizes(g.Log[min(operation.FirstOffset, operation.NextOffset):operation.NextOffset]); operation.Size != expected {
+			return fmt.Errorf("%s after %v reports %+v for offsets [%d, %d), expected %+v",
+				operation.Kind, operation.ReturnTime, operation.Size, operation.FirstOffset, operation.NextOffset, expected)
 		}
 	}
 	return nil

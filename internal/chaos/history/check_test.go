@@ -37,6 +37,8 @@ func newValidGroup() *Group {
 		{Offset: 2, Content: Content{AppendID: 2, SizeBytes: 1 << 20, Digest: 102}, BatchEnd: true, Sideloaded: true},
 		{Offset: 3, Content: Content{AppendID: 4, SizeBytes: 30, Digest: 103}, BatchEnd: true},
 	}
+	const inlineBytes = 20 + 30 + 3*MetadataBytes
+	size := Size{InlineBytes: inlineBytes, SideBytes: 1 << 20, SideFileCount: 1, LogSizeBytes: inlineBytes + 1<<20}
 	g := &Group{Name: "test", Log: log, FirstOffset: 1, Operations: []Operation{
 		batchAppend:     {Kind: KindAppend, AppendID: 1, Sent: []Content{log[0].Content, log[1].Content}, ExpectedOffset: new(uint64(0))},
 		importAppend:    {Kind: KindAppend, AppendID: 2, Sent: []Content{log[2].Content}, Offset: 2, PreviousID: 1},
@@ -55,7 +57,7 @@ func newValidGroup() *Group {
 		truncatedRead:        {Kind: KindLeaderRead, FirstOffset: 1, NextOffset: 4, Outcome: OutcomeRefused, Code: api.Code_CODE_TRUNCATED},
 		followerRead:         {Kind: KindFollowerRead, MinOffset: 1, NextOffset: 2, Records: slices.Clone(log[:2])},
 		tailPage:             {Kind: KindTail, Offset: 1, NextOffset: 4, Records: slices.Clone(log[1:])},
-		statusRead:           {Kind: KindGetStatus, FirstOffset: 1, NextOffset: 4, CursorOffset: 2},
+		statusRead:           {Kind: KindGetStatus, FirstOffset: 1, NextOffset: 4, CursorOffset: 2, Size: size},
 	}}
 	for index := range g.Operations {
 		operation := &g.Operations[index]
@@ -65,11 +67,7 @@ func newValidGroup() *Group {
 		}
 	}
 	for _, address := range []string{"a", "b", "c"} {
-		const inlineBytes = 20 + 30 + 3*MetadataBytes
-		g.Replicas = append(g.Replicas, Replica{
-			Address: address, FirstOffset: 1, Records: slices.Clone(log[1:]),
-			InlineBytes: inlineBytes, SideBytes: 1 << 20, SideFileCount: 1, LogSizeBytes: inlineBytes + 1<<20,
-		})
+		g.Replicas = append(g.Replicas, Replica{Address: address, FirstOffset: 1, Records: slices.Clone(log[1:]), Size: size})
 	}
 	return g
 }
@@ -106,6 +104,7 @@ func TestCheckersRejectInvalidHistories(t *testing.T) {
 		{"missing replica", checkReplicas, func(g *Group) { g.Replicas = g.Replicas[:2] }},
 		{"side file counted twice", checkSizes, func(g *Group) { g.Replicas[1].SideBytes *= 2 }},
 		{"one byte of drift", checkSizes, func(g *Group) { g.Replicas[0].LogSizeBytes++ }},
+		{"status with uncommitted bytes", checkSizes, func(g *Group) { g.Operations[statusRead].Size.InlineBytes += 5 }},
 		{"damaged bytes served", checkErrorCodes, func(g *Group) { g.Operations[followerRead].Code = api.Code_CODE_DIGEST_MISMATCH }},
 		{"stale leader read", checkLinearizability, func(g *Group) { g.Operations[leaderRead].NextOffset = 2 }},
 		{"stale status", checkLinearizability, func(g *Group) { g.Operations[statusRead].NextOffset = 3 }},

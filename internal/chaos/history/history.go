@@ -21,10 +21,11 @@ const (
 	// KindPayloadRead streams the bytes of one record, from any replica.
 	KindPayloadRead Kind = "payload-read"
 	// KindTail is one page of a subscription.
-	KindTail      Kind = "tail"
-	KindGetStatus Kind = "get-status"
-	KindSetCursor Kind = "set-cursor"
-	KindTruncate  Kind = "truncate"
+	KindTail           Kind = "tail"
+	KindGetStatus      Kind = "get-status"
+	KindFollowerStatus Kind = "follower-status"
+	KindSetCursor      Kind = "set-cursor"
+	KindTruncate       Kind = "truncate"
 )
 
 // Outcome says whether an operation took effect.
@@ -75,6 +76,8 @@ type Operation struct {
 	NextOffset  uint64 `json:"next_offset,omitempty"`
 	// CursorOffset is the result of KindGetStatus.
 	CursorOffset uint64 `json:"cursor_offset,omitempty"`
+	// Size is a result of KindGetStatus and KindFollowerStatus.
+	Size Size `json:"size,omitzero"`
 	// MinOffset is the argument of KindFollowerRead.
 	MinOffset uint64   `json:"min_offset,omitempty"`
 	Records   []Record `json:"records,omitempty"`
@@ -90,13 +93,23 @@ type Operation struct {
 
 // Replica is what one replica returned after its group was sealed.
 type Replica struct {
-	Address       string   `json:"address"`
-	FirstOffset   uint64   `json:"first_offset"`
-	Records       []Record `json:"records"`
-	InlineBytes   uint64   `json:"inline_bytes"`
-	SideBytes     uint64   `json:"side_bytes"`
-	SideFileCount uint64   `json:"side_file_count"`
-	LogSizeBytes  uint64   `json:"log_size_bytes"`
+	Address     string   `json:"address"`
+	FirstOffset uint64   `json:"first_offset"`
+	Records     []Record `json:"records"`
+	Size
+}
+
+// Size holds the sizes in a group's status.
+type Size struct {
+	InlineBytes   uint64 `json:"inline_bytes"`
+	SideBytes     uint64 `json:"side_bytes"`
+	SideFileCount uint64 `json:"side_file_count"`
+	LogSizeBytes  uint64 `json:"log_size_bytes"`
+}
+
+// NewSize returns the sizes in status, which may be nil.
+func NewSize(status *api.GroupStatus) Size {
+	return Size{status.GetInlineBytes(), status.GetSideBytes(), status.GetSideFileCount(), status.GetLogSizeBytes()}
 }
 
 // Group is the history of one group.
