@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -20,7 +21,8 @@ import (
 const usage = `usage: tsdb [--addr HOST:PORT,...] [--database NAME] COMMAND
   replica --name NAME --dir DIR [--listen ADDR] [--checkpoint-interval N]
   write            add the CSV rows series,time,value from standard input
-  import FILE...   add CSV files as SSTables; a rerun adds nothing twice
+  import --job-id ID FILE...
+                   add CSV files as SSTables; a rerun with the same ID adds nothing twice
   split SERIES     divide the range that contains SERIES`
 
 const connectTimeout = 15 * time.Second
@@ -101,11 +103,22 @@ func runWrite(ctx context.Context, root *keyRange, args []string) error {
 	return root.write(ctx, points)
 }
 
-func runImport(ctx context.Context, root *keyRange, paths []string) error {
-	if len(paths) == 0 {
-		return errors.New("import needs at least one FILE")
+func runImport(ctx context.Context, root *keyRange, args []string) error {
+	flags := flag.NewFlagSet("import", flag.ExitOnError)
+	jobID := flags.String("job-id", "", "names this set of files, such as host7-2027-01-31")
+	_ = flags.Parse(args) // It exits on an error.
+	if *jobID == "" || flags.NArg() == 0 {
+		return errors.New("import needs --job-id and at least one FILE")
 	}
-	return root.importFiles(ctx, paths, func(path string, r *keyRange, result client.ImportResult) {
+	pathsByName := make(map[string]string)
+	for _, path := range flags.Args() {
+		name := filepath.Base(path)
+		if other, ok := pathsByName[name]; ok {
+			return fmt.Errorf("%q and %q have the same name: import them with different --job-id values", other, path)
+		}
+		pathsByName[name] = path
+	}
+	return root.importFiles(ctx, *jobID, flags.Args(), func(path string, r *keyRange, result client.ImportResult) {
 		fmt.Printf("%q range=%s offset=%d duplicate=%t\n", path, r.group.Name(), result.Offset, result.Duplicate)
 	})
 }

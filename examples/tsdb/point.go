@@ -17,6 +17,7 @@ const (
 	pointPrefix    = "d"
 	pointLimit     = "e"
 	progressPrefix = "p"
+	sourcePrefix   = "s"
 )
 
 // point adds Value to the counter of one series at one time. Additions are not

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -51,7 +52,29 @@ func encodeProgressKey(r *keyRange) []byte {
 	return append([]byte(progressPrefix), encodeValue(int64(r.group.ID()))...)
 }
 
+// bindRange records the cluster and group from which the store takes a range, and
+// fails if that was another one. A recovered or restored group has a new ID, and
+// may hold other records at the offsets that the store has applied.
+func (s *store) bindRange(r *keyRange) error {
+	key, source := []byte(sourcePrefix+r.group.Name()), fmt.Sprintf("group %d of cluster %016x", r.group.ID(), r.client.ClusterID())
+	bound, closer, err := s.db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return s.db.Set(key, []byte(source), pebble.Sync)
+	}
+	if err != nil {
+		return err
+	}
+	defer closer.Close()
+	if string(bound) != source {
+		return fmt.Errorf("the store holds range %s from %s, which is now %s: empty --dir to rebuild it", r.group.Name(), bound, source)
+	}
+	return nil
+}
+
 func (s *store) getProgress(r *keyRange) (uint64, error) {
+	if err := s.bindRange(r); err != nil {
+		return 0, err
+	}
 	value, closer, err := s.db.Get(encodeProgressKey(r))
 	if errors.Is(err, pebble.ErrNotFound) {
 		return 0, nil

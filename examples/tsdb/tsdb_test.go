@@ -165,11 +165,17 @@ func (h *harness) checkQuery(replica *process) []point {
 	return points
 }
 
-func TestReplicasAgreeAfterCrashesAndSplit(t *testing.T) {
+func newHarness(t *testing.T) *harness {
+	t.Parallel()
 	cluster := devtest.StartCluster(t, devcluster.Config{})
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
-	defer cancel()
-	h := &harness{t: t, ctx: ctx, cluster: cluster, directory: t.TempDir(), random: rand.New(rand.NewPCG(1, 2)), expected: map[point]int64{}}
+	t.Cleanup(cancel)
+	return &harness{t: t, ctx: ctx, cluster: cluster, directory: t.TempDir(), random: rand.New(rand.NewPCG(1, 2)), expected: map[point]int64{}}
+}
+
+func TestReplicasAgreeAfterCrashesAndSplit(t *testing.T) {
+	h := newHarness(t)
+	ctx, cluster := h.ctx, h.cluster
 	c, err := client.New(client.Config{Addresses: cluster.Addresses()})
 	require.NoError(t, err)
 	defer c.Close()
@@ -180,7 +186,7 @@ func TestReplicasAgreeAfterCrashesAndSplit(t *testing.T) {
 
 	t.Log("importing while the leader and a replica are killed")
 	stopWriter := h.startWriter(root, 250)
-	importer := h.start(append([]string{"import"}, earlyFiles...)...)
+	importer := h.start(append([]string{"import", "--job-id", "night"}, earlyFiles...)...)
 	h.readLine(importer)
 	leader := h.findLeader(root.group)
 	require.NoError(t, leader.Kill())
@@ -195,7 +201,7 @@ func TestReplicasAgreeAfterCrashesAndSplit(t *testing.T) {
 	t.Log("killing the importer, splitting, and importing again")
 	lateFiles := h.generateFiles("late", 8)
 	stopWriter = h.startWriter(root, 0)
-	importer = h.start(append([]string{"import"}, lateFiles[:6]...)...)
+	importer = h.start(append([]string{"import", "--job-id", "night"}, lateFiles[:6]...)...)
 	h.readLine(importer)
 	require.NoError(t, importer.Kill())
 	require.NoError(t, replicaB.Kill())
@@ -205,7 +211,7 @@ func TestReplicasAgreeAfterCrashesAndSplit(t *testing.T) {
 	require.NoError(t, err)
 	leader = h.findLeader(children[0].group)
 	require.NoError(t, leader.Kill())
-	output := h.run(append(append([]string{"import"}, earlyFiles...), lateFiles...)...)
+	output := h.run(append(append([]string{"import", "--job-id", "night"}, earlyFiles...), lateFiles...)...)
 	require.Greater(t, strings.Count(output, "duplicate=true"), len(earlyFiles), output)
 	require.Contains(t, output, "range=tsdb.1")
 	require.NoError(t, replicaA.Kill())
@@ -225,6 +231,39 @@ func TestReplicasAgreeAfterCrashesAndSplit(t *testing.T) {
 	answer := h.checkQuery(replicaA)
 	require.Equal(t, answer, h.checkQuery(replicaB))
 	require.Equal(t, answer, h.checkQuery(replicaC))
+}
+
+func TestFilesOfOneNameAndARestoredLogGiveRightSumsOrAnError(t *testing.T) {
+	h := newHarness(t)
+	writeHostFile := func(rows string) string {
+		path := filepath.Join(t.TempDir(), "points.csv")
+		require.NoError(t, os.WriteFile(path, []byte(rows), 0o644))
+		return path
+	}
+	first, second, third := writeHostFile("cpu,1,1\nmem,1,1\n"), writeHostFile("cpu,1,1\nmem,1,1\n"), writeHostFile("cpu,1,1\nmem,1,5\n")
+	require.Error(t, h.start("import", "--job-id", "both", first, second).Wait())
+	require.Error(t, h.start("import", first).Wait())
+	h.run("import", "--job-id", "host1", first)
+	h.run("split", "mem")
+	h.run("import", "--job-id", "host1", first)
+	h.run("import", "--job-id", "host2", second)
+	h.run("import", "--job-id", "host3", third)
+	require.Error(t, h.start("import", "--job-id", "host2", third).Wait())
+	h.expected = map[point]int64{{Series: "cpu", Time: 1}: 3, {Series: "mem", Time: 1}: 7}
+	replica := h.startReplica("a")
+	h.checkQuery(replica)
+	require.NoError(t, replica.Kill())
+
+	backupDirectory := t.TempDir()
+	for _, args := range [][]string{{"backup", backupDirectory}, {"group", "delete", "tsdb.1", "--force"}, {"restore", backupDirectory, "--prefix", "tsdb.1"}} {
+		output, err := exec.Command(devtest.GetBinary(t), append(args, "--addr", h.cluster.Nodes[0].Address)...).CombinedOutput()
+		require.NoError(t, err, "%s", output)
+	}
+	replica = h.startReplica("a")
+	defer context.AfterFunc(h.ctx, func() { _ = replica.Kill() })()
+	require.EqualError(t, replica.Wait(), "exit status 1")
+	h.run("import", "--job-id", "host3", third)
+	h.checkQuery(h.startReplica("b"))
 }
 
 func TestReadPointsNamesTheInvalidRow(t *testing.T) {

@@ -32,12 +32,13 @@ func (r *keyRange) write(ctx context.Context, points []point) error {
 	return r.forEachChild(ctx, func(child *keyRange) error { return child.write(ctx, points) })
 }
 
-// importFiles converts CSV files to SSTables and imports those.
+// importFiles converts CSV files to SSTables and imports those. jobID and a file's
+// base name identify it. Its bytes could not: equal rows from two sources count twice.
 //
 // It always starts at the root, also if that has split: a file that an earlier
 // run committed there is then recognized by its key, instead of being divided
 // and added to the children as well.
-func (r *keyRange) importFiles(ctx context.Context, paths []string, onImported func(path string, r *keyRange, result client.ImportResult)) error {
+func (r *keyRange) importFiles(ctx context.Context, jobID string, paths []string, onImported func(path string, r *keyRange, result client.ImportResult)) error {
 	directory, err := os.MkdirTemp("", "tsdb-import-")
 	if err != nil {
 		return err
@@ -58,7 +59,7 @@ func (r *keyRange) importFiles(ctx context.Context, paths []string, onImported f
 
 	var childPaths []string
 	for len(files) > 0 {
-		results, err := r.client.Import(ctx, files, client.ImportOptions{OnDone: func(i int, result client.ImportResult) {
+		results, err := r.client.Import(ctx, files, client.ImportOptions{JobID: jobID, OnDone: func(i int, result client.ImportResult) {
 			if result.Err == nil {
 				onImported(sourcePaths[files[i].Path], r, result)
 			}
@@ -75,7 +76,7 @@ func (r *keyRange) importFiles(ctx context.Context, paths []string, onImported f
 	if len(childPaths) == 0 {
 		return nil
 	}
-	return r.forEachChild(ctx, func(child *keyRange) error { return child.importFiles(ctx, childPaths, onImported) })
+	return r.forEachChild(ctx, func(child *keyRange) error { return child.importFiles(ctx, jobID, childPaths, onImported) })
 }
 
 // convertFile writes the points of a CSV file that lie in the range as an
