@@ -4,7 +4,6 @@ import (
 	"archive/zip"
 	"bytes"
 	"context"
-	"flag"
 	"os"
 	"path/filepath"
 	"testing"
@@ -20,9 +19,8 @@ import (
 )
 
 // fixturePath holds the data directories of a cluster of format 1, which every later release must open.
+// The first release wrote it, and it is never regenerated.
 const fixturePath = "testdata/format1.zip"
-
-var rewriteFixture = flag.Bool("rewrite-fixture", false, "regenerate "+fixturePath+"; never do so once format 1 is released")
 
 var (
 	fixturePayload = bytes.Repeat([]byte("sideloaded record "), 60_000)
@@ -79,53 +77,7 @@ func makeFixtureBatch() *api.AppendRequest {
 	}
 }
 
-func generateFixture(t *testing.T) {
-	root := t.TempDir()
-	c, ctx := newFixtureCluster(t, root), t.Context()
-	c.startNodes()
-	cluster, stopPlacement := c.startPlacement()
-	_, err := cluster.CreateGroups(ctx, &api.CreateGroupsRequest{Groups: []string{"events", "sealed", "deleted"}})
-	require.NoError(t, err)
-	_, err = cluster.DeleteGroup(ctx, &api.DeleteGroupRequest{Group: "deleted"})
-	require.NoError(t, err)
-	_, err = cluster.SetDefaultRetention(ctx, &api.Retention{MaxBytes: 1 << 30})
-	require.NoError(t, err)
-
-	events, sealed := testGroup{c, 2}, testGroup{c, 3}
-	events.appendWithOptions(fixturePayload, &api.AppendOptions{IdempotencyKey: "truncated"})
-	appendBatch(events, makeFixtureBatch())
-	events.appendWithOptions(fixtureRecords[1], &api.AppendOptions{IdempotencyKey: "payload"})
-	events.appendRecords(fixtureRecords[2])
-	events.appendWithOptions(fixtureRecords[3], &api.AppendOptions{SnapshotCoversBefore: new(uint64(3))})
-	events.truncateBefore(2)
-	events.setCursor("reader", 4)
-	events.setRetention(&api.Retention{MaxBytes: 1 << 25})
-	events.executeCommand(&api.CommandRequest{Command: &api.CommandRequest_Fence{Fence: &api.Fence{Epoch: 5}}})
-	for _, n := range c.nodes {
-		require.NoError(t, n.store.Compact(ctx))
-	}
-	sealed.appendRecords([]byte("last"))
-	sealed.executeCommand(&api.CommandRequest{Command: &api.CommandRequest_Seal{Seal: &api.Seal{}}})
-	events.appendWithOptions(fixtureRecords[4], &api.AppendOptions{Epoch: 5})
-	events.requireRecordsOnAll(2, fixtureRecords...)
-	c.waitForSideFiles(1)
-	stopPlacement()
-	c.requireCleanStop()
-
-	for _, n := range c.nodes {
-		require.NoError(t, os.RemoveAll(filepath.Join(n.options.Directory, "ballast")))
-	}
-	var archive bytes.Buffer
-	writer := zip.NewWriter(&archive)
-	require.NoError(t, writer.AddFS(os.DirFS(root)))
-	require.NoError(t, writer.Close())
-	require.NoError(t, os.WriteFile(fixturePath, archive.Bytes(), 0o644))
-}
-
 func TestFormat1Fixture(t *testing.T) {
-	if *rewriteFixture {
-		generateFixture(t)
-	}
 	archive, err := zip.OpenReader(fixturePath)
 	require.NoError(t, err)
 	defer archive.Close()
