@@ -255,7 +255,7 @@ func TestFilesOfOneNameAndARestoredLogGiveRightSumsOrAnError(t *testing.T) {
 	require.NoError(t, replica.Kill())
 
 	backupDirectory := t.TempDir()
-	for _, args := range [][]string{{"backup", backupDirectory}, {"group", "delete", "tsdb.1", "--force"}, {"restore", backupDirectory, "--prefix", "tsdb.1"}} {
+	for _, args := range [][]string{{"backup", backupDirectory}, {"group", "delete", "tsdb.1", "--force"}, {"restore", backupDirectory, "tsdb.1"}} {
 		output, err := exec.Command(devtest.GetBinary(t), append(args, "--addr", h.cluster.Nodes[0].Address)...).CombinedOutput()
 		require.NoError(t, err, "%s", output)
 	}
