@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -30,6 +31,12 @@ func buildNodeRows(nodes ...*api.NodeStatus) [][]any {
 			node.GetLive(), node.GetReplicaCount(), node.GetLeaderCount(), formatSize(node.GetInlineBytes()),
 			formatSize(node.GetSideBytes()), node.GetSideFileCount(), formatSize(node.GetDiskAvailableBytes()), cmp.Or(node.GetSpace(), "-"),
 		})
+	}
+	if slices.ContainsFunc(nodes, func(node *api.NodeStatus) bool { return node.GetNotLiveReason() != "" }) {
+		rows[0] = append(rows[0], "NOT LIVE BECAUSE")
+		for index, node := range nodes {
+			rows[index+1] = append(rows[index+1], cmp.Or(node.GetNotLiveReason(), "-"))
+		}
 	}
 	return rows
 }
@@ -147,6 +154,7 @@ func waitForNode(ctx context.Context, s *session, node *api.NodeStatus,
 		for _, member := range status.GetNodes() {
 			if member.GetStoreId() == node.GetStoreId() {
 				node = member
+				break // A refused copy of that store may follow.
 			}
 		}
 		if remaining := getRemaining(node); remaining < minRemaining {

@@ -35,6 +35,10 @@ func (n *Node) Append(request *api.AppendRequest, done func(*api.AppendResponse)
 
 // submitAppend is the blocking form of an append.
 func (n *Node) submitAppend(ctx context.Context, proposal *replica.Append) (*replica.Append, error) {
+	// The group may have lost its name during an upload.
+	if _, err := n.settings.displaced.checkTarget(proposal.Target); err != nil {
+		return nil, err
+	}
 	return call(ctx, n.getWorker(proposal.Target.GroupID), func(set *replica.Set, done func(*replica.Append, *api.Error)) {
 		proposal.Done = done
 		set.Append(proposal)

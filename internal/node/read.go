@@ -62,7 +62,7 @@ func (n *Node) readView(ctx context.Context, request readRequest, read func(*rep
 // cannot follow the group. notify must not block.
 func (n *Node) Watch(target replica.Target, offset uint64, notify func(error)) (cancel func()) {
 	w, watcher := n.getWorker(target.GroupID), &replica.Watcher{Target: target, Offset: offset, Notify: notify}
-	if !w.post(task{run: func(set *replica.Set) { set.Watch(watcher) }}) {
+	if !w.post(task{run: func(set *replica.Set) { n.settings.displaced.watch(set, watcher) }}) {
 		notify(n.newStoppedError(api.Refusedf))
 	}
 	return func() { w.post(task{run: func(set *replica.Set) { set.Unwatch(watcher) }}) }

@@ -57,16 +57,19 @@ type groupRequest interface {
 	GetGroupId() uint64
 }
 
-// resolveTarget finds the group ID of a request that has only a name.
+// resolveTarget finds the group ID of a request that has only a name. It refuses a name that the group has lost.
 func (n *Node) resolveTarget(request groupRequest) (replica.Target, error) {
 	target := replica.Target{GroupID: request.GetGroupId(), Name: request.GetGroup()}
 	if target.GroupID != 0 {
-		return target, nil
+		return n.settings.displaced.checkTarget(target)
+	}
+	if groupID := n.settings.displaced.findGroupID(target.Name); groupID != 0 {
+		return replica.Target{GroupID: groupID}, nil
 	}
 	n.registry.mutex.RLock()
 	target.GroupID = n.registry.groupIDs[target.Name]
 	n.registry.mutex.RUnlock()
-	if target.GroupID == 0 {
+	if target.GroupID == 0 || n.settings.displaced.getName(target.GroupID) != "" {
 		return target, api.Refusedf(api.Code_CODE_REPLICA_NOT_FOUND, "node %s has no replica of group %.140q", n.config.Address, target.Name)
 	}
 	return target, nil

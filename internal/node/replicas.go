@@ -85,13 +85,16 @@ func (n *Node) ListReplicas(ctx context.Context) ([]*pb.ReplicaSummary, error) {
 	}
 	for _, summary := range summaries {
 		summary.DamagedFileCount = damagedCounts[summary.Group.GroupId]
+		n.settings.displaced.rename(summary)
 	}
 	return summaries, err
 }
 
 // GetReplica describes one local replica, except for its damaged files.
 func (n *Node) GetReplica(ctx context.Context, groupID uint64) (*pb.ReplicaSummary, error) {
-	return call(ctx, n.getWorker(groupID), func(set *replica.Set, done func(*pb.ReplicaSummary, *api.Error)) { done(set.GetSummary(groupID)) })
+	summary, err := call(ctx, n.getWorker(groupID), func(set *replica.Set, done func(*pb.ReplicaSummary, *api.Error)) { done(set.GetSummary(groupID)) })
+	n.settings.displaced.rename(summary)
+	return summary, err
 }
 
 // SetDraining makes the node hand over its leaderships, and take one only if no other store can.

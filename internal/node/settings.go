@@ -29,6 +29,7 @@ type settings struct {
 	retention atomic.Pointer[api.Retention]
 	// isRetentionCurrent is set once the meta leader has sent the default to this process.
 	isRetentionCurrent atomic.Bool
+	displaced          displacedNames
 }
 
 func (s *settings) load(store *logstore.Store) error {
@@ -48,7 +49,7 @@ func (s *settings) load(store *logstore.Store) error {
 	}
 	s.addresses.Store(&addresses)
 	s.retention.Store(retention)
-	return nil
+	return s.displaced.load(store)
 }
 
 // saveValue queues a value without waiting for it, so that a stalled disk cannot hold up its caller.

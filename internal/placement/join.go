@@ -45,6 +45,7 @@ func (s *Service) getIdentity(ctx context.Context) *metapb.Identity {
 		MetaGeneration:      s.getGeneration(),
 		ClusterVersion:      s.node.GetClusterVersion(),
 		SupportedVersion:    pb.MaxClusterVersion,
+		InstanceId:          s.instanceID,
 		RevokedCertificates: s.node.ListRevokedCertificates(),
 	}
 	if meta, err := s.node.GetReplica(ctx, catalog.MetaGroupID); err == nil && meta.Group.GetIndex() == catalog.InitialIndex {
@@ -71,6 +72,7 @@ func (s *Service) probe(ctx context.Context, address string, request *metapb.Pro
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	request.ClusterId, request.MetaGeneration = s.node.ClusterID(), s.getGeneration()
+	request.StoreId, request.Address, request.Leading = s.node.StoreID(), s.config.Address, s.getLeader() != nil
 	identity, err := peer.Probe(ctx, request)
 	if err != nil {
 		return nil, err

@@ -29,7 +29,8 @@ type leader struct {
 	wake    chan struct{}
 	batches sync.WaitGroup
 	// needsMarker is set while the log ends in a mutation; see appendMarker.
-	needsMarker bool
+	needsMarker  bool
+	reachability reachability
 
 	// Guarded by service.mu.
 	controller                   *control.Controller
@@ -204,25 +205,40 @@ func (l *leader) update(ctx context.Context, change func(*control.Controller) er
 	if err != nil {
 		return err
 	}
+	return l.waitForRound(ctx, round)
+}
+
+func (l *leader) waitForRound(ctx context.Context, round uint64) error {
 	wakeup.Notify(l.wake)
 	return l.waitUntil(ctx, func(*control.Controller) bool { return l.committedRound >= round })
 }
 
-func (l *leader) receiveReport(request *metapb.ReportRequest) (response *metapb.ReportResponse, err error) {
-	s := l.service
+func (l *leader) receiveReport(ctx context.Context, request *metapb.ReportRequest) (response *metapb.ReportResponse, err error) {
+	s, probeError := l.service, l.probeReporter(ctx, request)
+	var round uint64
 	l.inspect(func(c *control.Controller) {
 		if err = c.CheckVersion(request.Status); err != nil {
 			return
 		}
-		response = c.Report(request, time.Now())
+		if err = c.AdmitReport(request, probeError, time.Now()); err != nil {
+			return
+		}
+		round, response = l.plannedRound+1, c.Report(request, time.Now())
 		l.exchangeRevocations(request, response)
 		response.RequiredVersion, response.ClusterVersion = s.catalog.RequiredVersion, s.catalog.ClusterVersion
 		response.CatalogOffset, response.DefaultRetention = s.nextOffset, s.catalog.DefaultRetention
 		response.DirectoryVersion, response.Addresses = s.catalog.DirectoryVersion, s.catalog.ListAddresses(request.DirectoryVersion)
 		response.MetaAddresses = s.catalog.BuildRoute(c.GetConfig(catalog.MetaGroupID)).Replicas
 	})
+	if err != nil {
+		return nil, err
+	}
 	if request.Sequence == 0 || len(request.Replicas) > 0 {
 		wakeup.Notify(l.wake)
 	}
-	return response, err
+	// A revocation is permanent, so the change that it follows from must be committed.
+	if len(response.RevokedGroupIds) > 0 {
+		return response, l.waitForRound(ctx, round)
+	}
+	return response, nil
 }

@@ -31,6 +31,7 @@ func (l *leader) getClusterStatus(ctx context.Context, _ *api.GetClusterStatusRe
 	s := l.service
 	l.inspect(func(c *control.Controller) {
 		status = c.GetStatus()
+		c.ExplainLiveness(status)
 		status.DefaultRetention = s.catalog.DefaultRetention.CloneVT()
 		status.ClusterVersion = max(s.catalog.ClusterVersion, s.node.GetClusterVersion())
 	})
@@ -44,6 +45,9 @@ func (s *Service) SetNodeState(ctx context.Context, request *api.SetNodeStateReq
 }
 
 func (l *leader) setNodeState(ctx context.Context, request *api.SetNodeStateRequest) (status *api.NodeStatus, err error) {
+	if request.State == api.NodeState_NODE_STATE_LOST {
+		l.suspectIfUnreachable(ctx, request.Address)
+	}
 	err = l.update(ctx, func(c *control.Controller) (err error) {
 		if request.State == api.NodeState_NODE_STATE_DECOMMISSIONING && !request.RemoveZone {
 			if err := c.CheckZoneRemains(request.Address); err != nil {

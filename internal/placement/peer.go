@@ -41,7 +41,7 @@ func (s *Service) buildRecipient(storeID uint64) *metapb.Recipient {
 }
 
 func (p *peerServer) Probe(ctx context.Context, request *metapb.ProbeRequest) (*metapb.Identity, error) {
-	if err := p.service.observeGeneration(ctx, request.ClusterId, request.MetaGeneration); err != nil {
+	if err := p.service.observeProber(ctx, request); err != nil {
 		return nil, api.AsError(err)
 	}
 	reserved := request.ReserveForStoreId != 0 && p.service.reserve(request.ReserveForStoreId, request.ClusterId)
@@ -64,7 +64,7 @@ func (p *peerServer) Adopt(ctx context.Context, member *metapb.Identity) (*metap
 	return p.service.getIdentity(ctx), nil
 }
 
-func (p *peerServer) Report(_ context.Context, request *metapb.ReportRequest) (*metapb.ReportResponse, error) {
+func (p *peerServer) Report(ctx context.Context, request *metapb.ReportRequest) (*metapb.ReportResponse, error) {
 	if err := p.checkCluster(request.Status.GetClusterId()); err != nil {
 		return nil, err
 	}
@@ -75,7 +75,7 @@ func (p *peerServer) Report(_ context.Context, request *metapb.ReportRequest) (*
 	if l == nil {
 		return nil, p.service.refuseAsFollower()
 	}
-	return l.receiveReport(request)
+	return l.receiveReport(ctx, request)
 }
 
 func (p *peerServer) RunActions(ctx context.Context, request *metapb.RunActionsRequest) (*metapb.RunActionsResponse, error) {

@@ -97,6 +97,10 @@ func (l *leader) replaceGroup(ctx context.Context, clone *pb.CloneRequest, store
 	if err != nil {
 		return nil, err
 	}
+	// Replacement nodes may still be starting. If they stay absent, BeginRecovery says so.
+	waitCtx, cancel := context.WithTimeout(ctx, actionTimeout)
+	defer cancel()
+	_ = l.waitUntil(waitCtx, func(c *control.Controller) bool { return c.HasRecoveryTarget(clone.SourceGroupId, storeID) })
 	err = l.update(ctx, func(c *control.Controller) (err error) {
 		clone.Group, err = c.BeginRecovery(clone.SourceGroupId, storeID)
 		return err

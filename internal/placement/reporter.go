@@ -81,13 +81,19 @@ func (r *reporter) runRound(ctx context.Context) error {
 		return err
 	}
 	r.hasReported = true
+	r.reportedOffset.Store(new(r.catalogOffset))
 	return nil
 }
 
 func (r *reporter) report(ctx context.Context) error {
 	status := r.getNodeStatus()
+	var deletedIDs []uint64
 	if r.sequence == 0 {
 		r.sessionID = rand.Uint64()
+		var err error
+		if deletedIDs, err = r.listInheritedDeletions(ctx); err != nil {
+			return fmt.Errorf("list deleted groups: %w", err)
+		}
 	}
 	var changes []*metapb.ReplicaReport
 	if r.sequence == 0 || r.tracker.isScanDue(status, time.Now()) {
@@ -103,12 +109,13 @@ func (r *reporter) report(ctx context.Context) error {
 			Status: status, SessionId: r.sessionID, Sequence: r.sequence,
 			Replicas: changes[:count], HasMore: count < len(changes),
 			DirectoryVersion: r.directoryVersion, FormerStoreIds: r.node.FormerStoreIDs(),
+			InstanceId: r.instanceID, DeletedGroupIds: deletedIDs,
 		}
 		r.addRevocations(request)
 		if err := r.sendReport(ctx, request); err != nil {
 			return err
 		}
-		r.sequence++
+		r.sequence, deletedIDs = r.sequence+1, nil
 		if changes = changes[count:]; len(changes) == 0 {
 			return nil
 		}
@@ -128,6 +135,9 @@ func (r *reporter) sendReport(ctx context.Context, request *metapb.ReportRequest
 	}
 	if response.SessionExpired {
 		return errSessionExpired
+	}
+	if err := r.revokeNames(ctx, request, response.RevokedGroupIds); err != nil {
+		return fmt.Errorf("revoke the names of %d groups: %w", len(response.RevokedGroupIds), err)
 	}
 	// The next response repeats whatever fails here, so the session goes on.
 	if err := r.applyResponse(response); err != nil {

@@ -18,6 +18,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -64,7 +65,12 @@ type Service struct {
 	connections *connectionPool
 	locator     locator
 	membership  membership
-	health      atomic.Pointer[receivedHealth]
+	instanceID  uint64
+	// reportedOffset is the catalog offset in the response to the latest complete report, or nil.
+	reportedOffset atomic.Pointer[uint64]
+	// namesChecked is closed by runNameCheck.
+	namesChecked chan struct{}
+	health       atomic.Pointer[receivedHealth]
 
 	ctx        context.Context
 	cancel     context.CancelCauseFunc
@@ -95,6 +101,8 @@ func Start(config Config) (*Service, error) {
 		node:         config.Node,
 		logger:       cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		connections:  newConnectionPool(config.DialOptions),
+		instanceID:   rand.Uint64(),
+		namesChecked: make(chan struct{}),
 		wakeReporter: make(chan struct{}, 1),
 		wakeMetaLog:  make(chan struct{}, 1),
 		catalog:      catalog.New(),
@@ -106,6 +114,7 @@ func Start(config Config) (*Service, error) {
 	}
 	s.background.Go(s.runReporter)
 	s.background.Go(s.runMetaLog)
+	s.background.Go(s.runNameCheck)
 	return s, nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"strings"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
@@ -16,6 +17,8 @@ import (
 
 // clusterIDParameter is the alternative to the header api.ClusterIDKey.
 const clusterIDParameter = "cluster_id"
+
+var logMethodPrefix = "/" + api.Log_ServiceDesc.ServiceName + "/"
 
 // checkCluster refuses a request unless each of namedIDs is this node's cluster.
 func (s *server) checkCluster(namedIDs []string) error {
@@ -37,19 +40,23 @@ func (s *server) checkCluster(namedIDs []string) error {
 	return nil
 }
 
-func (s *server) checkRPCCluster(ctx context.Context) error {
+// checkRPCCluster also holds a call for a group until the names of the node's groups are checked.
+func (s *server) checkRPCCluster(ctx context.Context, method string) error {
+	if current := s.instance.Load(); current != nil && strings.HasPrefix(method, logMethodPrefix) {
+		current.placement.WaitForNameCheck()
+	}
 	return s.metrics.countError(s.checkCluster(metadata.ValueFromIncomingContext(ctx, api.ClusterIDKey)))
 }
 
-func (s *server) guardUnaryCluster(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-	if err := s.checkRPCCluster(ctx); err != nil {
+func (s *server) guardUnaryCluster(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	if err := s.checkRPCCluster(ctx, info.FullMethod); err != nil {
 		return nil, err
 	}
 	return handler(ctx, request)
 }
 
-func (s *server) guardStreamCluster(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-	if err := s.checkRPCCluster(stream.Context()); err != nil {
+func (s *server) guardStreamCluster(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+	if err := s.checkRPCCluster(stream.Context(), info.FullMethod); err != nil {
 		return err
 	}
 	return handler(service, stream)

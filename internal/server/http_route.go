@@ -51,6 +51,7 @@ func (c *call) route(operation routedOperation) error {
 	if operation.forward == nil {
 		operation.forward = c.redirect
 	}
+	c.placement.WaitForNameCheck()
 	ctx, cancel := context.WithTimeout(c.request.Context(), electionTimeout)
 	defer cancel()
 	for {

@@ -176,6 +176,11 @@ func (t *Transport) acceptHandshake(conn net.Conn) (*peer, *pb.PeerHello, error)
 		return nil, nil, err
 	}
 	p := t.getOrCreatePeer(hello.FromStoreId)
+	// A copy of a running store's directory must not displace it (I11). The
+	// session with a boot that has ended closes at once, or is soon suspected.
+	if s := p.session.Load(); s != nil && s.bootID != hello.GetStamp().GetBootId() && s.ctx.Err() == nil && !p.isSuspected.Load() {
+		return nil, nil, refuseHandshake(conn, fmt.Errorf("store %016x still answers at %s", p.storeID, t.handler.GetAddress(p.storeID)))
+	}
 	if err := p.adoptBoot(ctx, stampFromProto(reply.Witness), stampFromProto(hello.Stamp)); err != nil {
 		return nil, nil, refuseHandshake(conn, err)
 	}

@@ -111,6 +111,21 @@ func TestRestartedStoreIsReportedAndFoundAtItsNewAddress(t *testing.T) {
 	})
 }
 
+func TestCopyOfRunningStoreIsHeardOnlyOnceTheOriginalStops(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, a, b := startPair(t)
+		duplicate := startStore(t, network, 2, withBoot(102, 1), func(_ *testStore, config *Config) { config.Address = "copy" })
+		duplicate.AddPeer(1)
+		advanceTime(3 * time.Second)
+		require.Equal(t, getTestAddress(2), a.GetAddress(2))
+		require.Empty(t, a.takeEvents(2))
+
+		b.stop()
+		advanceTime(3 * time.Second)
+		require.Equal(t, "copy", a.GetAddress(2))
+	})
+}
+
 func TestRolledBackStoreIsNotHeardAndKeepsItsWitness(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network, a, b := startPair(t)

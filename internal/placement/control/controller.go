@@ -87,6 +87,7 @@ type Controller struct {
 	// reservedIDs holds the IDs of the groups that a running recovery is building.
 	reservedIDs         map[uint64]bool
 	deletedInheritedIDs map[uint64]bool
+	refusals            map[uint64]refusal // by store
 
 	now, startTime, nextSweep, nextRetry time.Time
 	warm                                 bool
@@ -119,6 +120,7 @@ func New(committed *catalog.Catalog, metaConfig *pb.Descriptor, deadAfter time.D
 		directoryVersion:    max(committed.DirectoryVersion, generationStart),
 		requiredVersion:     committed.RequiredVersion,
 		activeVersion:       committed.ClusterVersion,
+		refusals:            map[uint64]refusal{},
 		reservedIDs:         map[uint64]bool{},
 		deletedInheritedIDs: maps.Clone(committed.DeletedInheritedIDs),
 		now:                 now,

@@ -8,6 +8,7 @@ import (
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/allocator"
 	"github.com/milvale/sidelog/internal/placement/catalog"
+	"github.com/milvale/sidelog/internal/placement/metapb"
 )
 
 const minReplicaCount = 3
@@ -36,6 +37,12 @@ func (c *Controller) BeginRecovery(formerID, storeID uint64) (*pb.Descriptor, er
 	c.nextGroupID++
 	c.mutation.NextGroupId = c.nextGroupID
 	return config, nil
+}
+
+// HasRecoveryTarget reports whether BeginRecovery would find enough live stores.
+func (c *Controller) HasRecoveryTarget(formerID, storeID uint64) bool {
+	_, err := c.chooseRecoveryTarget(formerID, storeID)
+	return err == nil
 }
 
 // chooseRecoveryTarget keeps the group's replica count if there are enough live stores.
@@ -79,7 +86,7 @@ func (c *Controller) EndRecovery(config *pb.Descriptor) {
 func (c *Controller) Rebuild(replicas map[uint64]map[uint64]*pb.ReplicaSummary, addresses map[uint64]string, failures map[uint64]error) {
 	// Of two groups with one name, the later has replaced the earlier.
 	for _, groupID := range slices.Backward(slices.Sorted(maps.Keys(replicas))) {
-		c.adoptGroup(FindNewestReplica(replicas[groupID]))
+		c.adoptGroup(FindNewestReplica(replicas[groupID]), c.activeVersion)
 		for storeID, replica := range replicas[groupID] {
 			c.observeReplica(c.getStore(storeID), replica)
 		}
@@ -94,6 +101,9 @@ func (c *Controller) Rebuild(replicas map[uint64]map[uint64]*pb.ReplicaSummary, 
 	for storeID, s := range c.stores {
 		if successor := successors[addresses[storeID]]; successor != nil && successor != s {
 			c.markLost(s, successor)
+		} else if failures[storeID] != nil {
+			// The operator has declared that it will not return. If it does, it is active again.
+			c.editStore(s, func(record *metapb.Store) { record.State = api.NodeState_NODE_STATE_LOST })
 		}
 	}
 }
@@ -108,18 +118,23 @@ func FindNewestReplica(replicas map[uint64]*pb.ReplicaSummary) (newest *pb.Repli
 	return newest
 }
 
-// adoptGroup adds a group of an earlier generation that the catalog lacks. If
-// its name is taken, the group stays out of the catalog and keeps its replicas.
-func (c *Controller) adoptGroup(replica *pb.ReplicaSummary) {
+// adoptGroup adds a group of an earlier generation that the catalog lacks. If its
+// name is taken, it gets its displaced name, which needs cluster version 2 at the
+// replica's store. Otherwise it stays out of the catalog and keeps its replicas.
+func (c *Controller) adoptGroup(replica *pb.ReplicaSummary, clusterVersion uint32) {
 	config := replica.GetGroup()
 	groupID := config.GetGroupId()
 	if config == nil || !catalog.IsInherited(groupID, c.nextGroupID) || c.groups[groupID] != nil || c.IsDeleted(groupID) {
 		return
 	}
 	if replica.Deleted {
-		c.deletedInheritedIDs[groupID] = true
-		c.mutation.DeletedGroupIds = append(c.mutation.DeletedGroupIds, groupID)
-	} else if target := c.chooseAdoptedTarget(config); c.groupsByName[config.Name] == nil {
+		c.observeDeletion(groupID)
+		return
+	}
+	if c.groupsByName[config.Name] != nil && clusterVersion >= pb.ClusterVersion2 {
+		config = config.WithName(config.GetDisplacedName())
+	}
+	if target := c.chooseAdoptedTarget(config); c.groupsByName[config.Name] == nil {
 		c.setTarget(c.addGroup(config, target), target)
 	}
 }

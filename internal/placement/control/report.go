@@ -27,8 +27,15 @@ func (c *Controller) Report(request *metapb.ReportRequest, now time.Time) *metap
 	}
 	s.nextSequence++
 	s.status, s.lastReport = request.Status, now
+	for _, groupID := range request.DeletedGroupIds {
+		c.observeDeletion(groupID)
+	}
+	var revokedIDs []uint64
 	for _, report := range request.Replicas {
 		g := c.observeReplica(s, report.Replica)
+		if c.hasLostName(report.Replica) {
+			revokedIDs = append(revokedIDs, report.Replica.Group.GetGroupId())
+		}
 		if g == nil {
 			continue
 		}
@@ -41,7 +48,7 @@ func (c *Controller) Report(request *metapb.ReportRequest, now time.Time) *metap
 		s.live = true
 		c.refreshCandidates()
 	}
-	response := &metapb.ReportResponse{Health: c.getHealthCounts(), State: s.record.State}
+	response := &metapb.ReportResponse{Health: c.getHealthCounts(), State: s.record.State, RevokedGroupIds: revokedIDs}
 	for _, formerID := range request.FormerStoreIds {
 		if discard := c.retireFormerStore(formerID, s); discard != nil {
 			response.Discards = append(response.Discards, discard)
@@ -55,8 +62,9 @@ func (c *Controller) Report(request *metapb.ReportRequest, now time.Time) *metap
 func (c *Controller) registerStore(status *api.NodeStatus) *store {
 	s := c.getStore(status.StoreId)
 	isNew := s.record.Version == 0
-	// An empty directory may have stood in for a disk that was not mounted.
-	hasReturned := s.record.State == api.NodeState_NODE_STATE_LOST && c.warm && !c.isLive(s.record.SuccessorId)
+	// An empty directory may have stood in for a disk that was not mounted, or that was being moved.
+	isReplaced := c.isLive(s.record.SuccessorId) && c.GetAddress(s.record.SuccessorId) == status.Address
+	hasReturned := s.record.State == api.NodeState_NODE_STATE_LOST && c.warm && !isReplaced
 	if isNew || hasReturned {
 		for _, other := range c.stores {
 			if other != s && other.record.Address == status.Address {
@@ -118,7 +126,7 @@ func (c *Controller) retireFormerStore(formerID uint64, s *store) *metapb.Discar
 // replica's group, or nil if that does not exist.
 func (c *Controller) observeReplica(s *store, replica *pb.ReplicaSummary) *group {
 	groupID := replica.GetGroup().GetGroupId()
-	c.adoptGroup(replica)
+	c.adoptGroup(replica, s.status.GetClusterVersion())
 	if replica.GetDeleted() {
 		c.DeleteGroup(groupID)
 	}
@@ -160,7 +168,8 @@ func (c *Controller) observeConfig(g *group, config *pb.Descriptor) {
 			c.scheduleRemoval(member.StoreId, g.id, member.ReplicaId)
 		}
 	}
-	g.config, g.isRecorded = config, false
+	// A replica that has not learned of its displaced name still reports the former one.
+	g.config, g.isRecorded = config.WithName(g.config.Name), false
 	c.refreshGroup(g)
 }
 

@@ -1,0 +1,42 @@
+package pb
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+)
+
+const (
+	displacedInfix = ".displaced-"
+	// maxDisplacedPrefixBytes leaves room for the infix and any ID in a valid group name.
+	maxDisplacedPrefixBytes = 96
+)
+
+// GetDisplacedName returns the name of the group once it has lost its own (I11).
+// It follows from the descriptor, so all nodes agree on it without consensus.
+func (d *Descriptor) GetDisplacedName() string {
+	if ParseDisplacedName(d.GetName()) == d.GetGroupId() {
+		return d.GetName()
+	}
+	return fmt.Sprintf("%.*s%s%d", maxDisplacedPrefixBytes, d.GetName(), displacedInfix, d.GetGroupId())
+}
+
+// ParseDisplacedName returns the group ID at the end of a displaced name, or 0.
+func ParseDisplacedName(name string) uint64 {
+	index := strings.LastIndex(name, displacedInfix)
+	if index < 0 {
+		return 0
+	}
+	groupID, _ := strconv.ParseUint(name[index+len(displacedInfix):], 10, 64) // 0 if it is no number
+	return groupID
+}
+
+// WithName returns the descriptor, or a copy of it, with that name.
+func (d *Descriptor) WithName(name string) *Descriptor {
+	if d.Name == name {
+		return d
+	}
+	renamed := d.CloneVT()
+	renamed.Name = name
+	return renamed
+}
