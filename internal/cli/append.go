@@ -1,9 +1,6 @@
 package cli
 
 import (
-	"bufio"
-	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -14,11 +11,6 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
-)
-
-const (
-	maxLineBytes     = api.MaxBatchBytes - api.MaxMetadataBytes
-	maxLinesInFlight = 4096
 )
 
 // appendFlags holds the flags of `append` and `snapshot put`.
@@ -34,12 +26,14 @@ func (f *appendFlags) addFlags(flags *pflag.FlagSet) {
 	addEpochFlag(flags, &f.epoch)
 }
 
-// buildOptions returns the options of the record with this index in the input.
-func (f *appendFlags) buildOptions(flags *pflag.FlagSet, keySuffix string, recordIndex uint64) []client.AppendOption {
-	options := []client.AppendOption{client.WithEpoch(f.epoch), client.WithMetadata([]byte(f.metadata))}
-	if f.key != "" {
-		options = append(options, client.WithKey(f.key+keySuffix))
-	}
+// buildOptions returns the options of the record with this index in the input. key may be empty.
+func (f *appendFlags) buildOptions(flags *pflag.FlagSet, key string, recordIndex uint64) []client.AppendOption {
+	return append(f.buildConditions(flags, recordIndex), client.WithKey(key), client.WithMetadata([]byte(f.metadata)))
+}
+
+// buildConditions returns the options of a batch that starts with that record.
+func (f *appendFlags) buildConditions(flags *pflag.FlagSet, recordIndex uint64) []client.AppendOption {
+	options := []client.AppendOption{client.WithEpoch(f.epoch)}
 	if flags.Changed("expected-offset") {
 		options = append(options, client.WithExpectedOffset(f.expectedOffset+recordIndex))
 	}
@@ -68,7 +62,7 @@ func newAppendCommand(options *globalOptions) *cobra.Command {
 				if lines {
 					return input.appendLines(ctx, &flags)
 				}
-				return input.appendRecord(ctx, flags.buildOptions(command.Flags(), "", 0))
+				return input.appendRecord(ctx, flags.buildOptions(command.Flags(), flags.key, 0))
 			})
 		},
 	}
@@ -135,73 +129,4 @@ func (in appendInput) appendRecord(ctx context.Context, options []client.AppendO
 // addOutcome says whether a failed append may have been saved.
 func addOutcome(err error) error {
 	return fmt.Errorf("%w (outcome: %s)", err, api.AsError(err).GetOutcome().Label())
-}
-
-type lineResult struct {
-	client.AppendResult
-	err error
-}
-
-// appendLines pipelines the lines and prints their offsets in order. It stops at
-// the first line that fails.
-func (in appendInput) appendLines(ctx context.Context, flags *appendFlags) (err error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	pending := make(chan chan lineResult, maxLinesInFlight)
-	var inputError error
-	go func() {
-		defer close(pending)
-		inputError = in.sendLines(ctx, flags, pending)
-	}()
-	output := bufio.NewWriter(watchedWriter{in.command.OutOrStdout(), in.watchdog})
-	defer func() { err = cmp.Or(err, output.Flush()) }()
-	for lineNumber := 1; ; lineNumber++ {
-		if len(pending) == 0 {
-			_ = output.Flush() // Its error is sticky.
-		}
-		resume := in.watchdog.suspend() // With no line in flight, only the input can be slow.
-		done, ok := <-pending
-		resume()
-		if !ok {
-			return inputError
-		}
-		if len(done) == 0 {
-			_ = output.Flush()
-		}
-		result := <-done
-		if result.err != nil {
-			return fmt.Errorf("line %d: %w; earlier lines are saved, and later lines that were in flight may be", lineNumber, addOutcome(result.err))
-		}
-		if in.json {
-			err = printJSON(output, appendOutput(result.AppendResult))
-		} else {
-			_, err = fmt.Fprintln(output, result.Offset)
-		}
-		if err != nil {
-			return err
-		}
-	}
-}
-
-func (in appendInput) sendLines(ctx context.Context, flags *appendFlags, pending chan<- chan lineResult) error {
-	scanner := bufio.NewScanner(in.openStream(ctx))
-	scanner.Buffer(nil, maxLineBytes)
-	lineCount := uint64(0)
-	// After a read error, the scanner still yields the incomplete last line.
-	for ; scanner.Scan() && scanner.Err() == nil; lineCount++ {
-		done := make(chan lineResult, 1)
-		select {
-		case pending <- done:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-		options := flags.buildOptions(in.command.Flags(), fmt.Sprint(":", lineCount+1), lineCount)
-		in.group.AppendAsync(ctx, bytes.Clone(scanner.Bytes()), func(result client.AppendResult, err error) {
-			done <- lineResult{result, err}
-		}, options...)
-	}
-	if err := cmp.Or(scanner.Err(), ctx.Err()); err != nil {
-		return fmt.Errorf("read line %d, of at most %d bytes: %w", lineCount+1, maxLineBytes, err)
-	}
-	return nil
 }

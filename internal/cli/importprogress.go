@@ -53,7 +53,7 @@ func newImportProgress(s *session, files []importFile) *importProgress {
 	}
 	totalBytes := int64(0)
 	for _, file := range files {
-		totalBytes += file.sizeBytes
+		totalBytes += file.info.Size()
 	}
 	p.bars = mpb.New(mpb.WithOutput(s.command.ErrOrStderr()))
 	p.totalBar = p.addBar(fmt.Sprintf("%d files", len(files)), totalBytes, mpb.BarPriority(math.MaxInt32))
@@ -87,7 +87,7 @@ func (p *importProgress) updateFile(fileIndex int, sentBytes int64) {
 	defer p.mutex.Unlock()
 	p.setSentBytes(fileIndex, sentBytes)
 	if p.fileBars[fileIndex] == nil && len(p.fileBars) < maxFileBars {
-		p.fileBars[fileIndex] = p.addBar(p.files[fileIndex].name, p.files[fileIndex].sizeBytes)
+		p.fileBars[fileIndex] = p.addBar(p.files[fileIndex].name, p.files[fileIndex].info.Size())
 	}
 	if bar := p.fileBars[fileIndex]; bar != nil {
 		bar.SetCurrent(sentBytes)

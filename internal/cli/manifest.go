@@ -1,19 +1,26 @@
 package cli
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
+	"time"
 	"unicode"
 
 	textunicode "golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 const maxReportedErrors = 20
@@ -23,15 +30,19 @@ type importEntry struct {
 	group, path string
 	// origin prefixes errors: "MANIFEST:LINE: ", or empty for an argument.
 	origin string
+	// epoch, if set, replaces --epoch.
+	epoch *uint64
+	// includesHidden also imports the names below a directory that start with a dot.
+	includesHidden bool
 }
 
 // importFile is one regular file of an importEntry.
 type importFile struct {
 	importEntry
-	// name is part of the idempotency key: the base name of a file that was
-	// listed itself, or the path below the directory that was listed.
-	name      string
-	sizeBytes int64
+	// name is the base name of a file that was listed itself, or the path below directory.
+	name, directory string
+	// info is nil for a hidden file or directory, which is skipped.
+	info fs.FileInfo
 }
 
 // loadManifest reads the manifest at path, or standard input if path is "-".
@@ -47,7 +58,7 @@ func loadManifest(path string) ([]importEntry, error) {
 	return parseManifest(file, path)
 }
 
-// parseManifest parses lines of "GROUP PATH". PATH is the rest of the line,
+// parseManifest parses lines of "GROUP[@EPOCH] PATH". PATH is the rest of the line,
 // optionally in double quotes, and is relative to the manifest's directory.
 func parseManifest(input io.Reader, manifestPath string) ([]importEntry, error) {
 	content, err := io.ReadAll(transform.NewReader(input, textunicode.BOMOverride(transform.Nop)))
@@ -87,7 +98,15 @@ func parseManifestLine(line, directory string) (importEntry, error) {
 	if !filepath.IsAbs(path) {
 		path = filepath.Join(directory, path)
 	}
-	return importEntry{group: group, path: path}, api.ValidateName("group", group)
+	group, epochText, hasEpoch := strings.Cut(group, "@")
+	entry := importEntry{group: group, path: path}
+	if hasEpoch {
+		epoch, err := strconv.ParseUint(epochText, 10, 64)
+		if entry.epoch = &epoch; err != nil {
+			return entry, fmt.Errorf("invalid epoch %.140q of group %.140q: expected GROUP@EPOCH with a decimal number", epochText, group)
+		}
+	}
+	return entry, api.ValidateName("group", group)
 }
 
 // listImportFiles expands directories, in lexical order, and checks that every file is readable.
@@ -114,19 +133,30 @@ func listEntryFiles(entry importEntry) ([]importFile, error) {
 	var files []importFile
 	// The trailing separator makes WalkDir follow a root that is a symbolic link.
 	err := filepath.WalkDir(entry.path+string(filepath.Separator), func(path string, child fs.DirEntry, err error) error {
-		if err != nil || child.IsDir() {
+		childEntry := entry
+		childEntry.path = path
+		name, nameError := filepath.Rel(entry.path, path)
+		if err := cmp.Or(err, nameError); err != nil {
 			return err
 		}
-		name, err := filepath.Rel(entry.path, path)
-		if err != nil {
-			return err
+		if name != "." && child.Name()[0] == '.' && !entry.includesHidden {
+			if files = append(files, importFile{importEntry: childEntry}); child.IsDir() {
+				return fs.SkipDir
+			}
+			return nil
 		}
-		file, err := inspectFile(importEntry{group: entry.group, path: path, origin: entry.origin}, name)
+		if child.IsDir() {
+			return nil
+		}
+		file, err := inspectFile(childEntry, name)
+		file.directory = entry.path
 		files = append(files, file)
 		return err
 	})
 	if err == nil && len(files) == 0 {
 		err = fmt.Errorf("directory %s holds no files", entry.path)
+	} else if err == nil && !slices.ContainsFunc(files, func(file importFile) bool { return file.info != nil }) {
+		err = fmt.Errorf("directory %s holds no files other than hidden ones, which --include-hidden imports", entry.path)
 	}
 	return files, err
 }
@@ -143,7 +173,41 @@ func inspectFile(entry importEntry, name string) (importFile, error) {
 	if err != nil {
 		return importFile{}, err
 	}
-	return importFile{importEntry: entry, name: name, sizeBytes: info.Size()}, file.Close()
+	return importFile{importEntry: entry, name: name, info: info}, file.Close()
+}
+
+// removeHiddenFiles reports each file that it removes.
+func removeHiddenFiles(files []importFile, report io.Writer) []importFile {
+	return slices.DeleteFunc(files, func(file importFile) bool {
+		if file.info == nil {
+			fmt.Fprintf(report, "%sskipped hidden %s; --include-hidden imports it\n", file.origin, escapeText(file.path))
+		}
+		return file.info == nil
+	})
+}
+
+// checkFilesSettled fails for each file that changes within settleTime of its last
+// change. An upload notices only a change during its own, often shorter, time.
+func checkFilesSettled(ctx context.Context, files []importFile, settleTime time.Duration) error {
+	var delay time.Duration
+	for _, file := range files {
+		// A modification time in the future, from another machine's clock, counts as now.
+		delay = max(delay, settleTime-max(time.Since(file.info.ModTime()), 0))
+	}
+	if delay > 0 && !wakeup.Sleep(ctx, delay) {
+		return context.Cause(ctx)
+	}
+	var errs []error
+	for _, file := range files {
+		info, err := os.Stat(file.path)
+		if err == nil {
+			err = client.CheckUnchanged(file.info, info)
+		}
+		if err != nil {
+			errs = append(errs, fmt.Errorf("%s%s: %s", file.origin, escapeText(file.path), escapeText(err.Error())))
+		}
+	}
+	return joinFirstErrors(errs)
 }
 
 // joinFirstErrors is errors.Join with a bound on the length of the message.

@@ -38,6 +38,7 @@ type recordOutput struct {
 	BatchEnd             bool    `json:"batch_end"`
 	TimeUnixMs           int64   `json:"time_unix_ms"`
 	SnapshotCoversBefore *uint64 `json:"snapshot_covers_before,omitempty"`
+	JobID                string  `json:"job_id,omitempty"`
 	Path                 string  `json:"path,omitempty"`
 }
 
@@ -45,7 +46,7 @@ func newRecordOutput(record *api.Record) recordOutput {
 	return recordOutput{
 		Offset: record.GetOffset(), SizeBytes: record.GetSizeBytes(), Digest: hex.EncodeToString(record.GetDigest()),
 		Metadata: base64.StdEncoding.EncodeToString(record.GetMetadata()), Sideloaded: record.GetSideloaded(),
-		BatchEnd: record.GetBatchEnd(), TimeUnixMs: record.GetTimeUnixMs(), SnapshotCoversBefore: record.SnapshotCoversBefore,
+		BatchEnd: record.GetBatchEnd(), TimeUnixMs: record.GetTimeUnixMs(), SnapshotCoversBefore: record.SnapshotCoversBefore, JobID: record.GetJobId(),
 	}
 }
 
@@ -91,7 +92,7 @@ func (p *recordPrinter) printRecord(ctx context.Context, record *api.Record) (er
 	case p.flags.raw:
 		err = p.group.WriteData(ctx, record, p.output)
 	case p.flags.noData || p.isTerminal && record.GetSideloaded():
-		_, err = fmt.Fprintf(p.output, "%d\t%d bytes\t%x\t%s\n", record.GetOffset(), record.GetSizeBytes(), record.GetDigest(), escapeText(string(record.GetMetadata())))
+		_, err = fmt.Fprintf(p.output, "%d\t%d bytes\t%x\t%s\n", record.GetOffset(), record.GetSizeBytes(), record.GetDigest(), formatLabels(record))
 	case p.isTerminal:
 		_, err = fmt.Fprintln(p.output, escapeText(string(record.GetData())))
 	default:
@@ -103,6 +104,15 @@ func (p *recordPrinter) printRecord(ctx context.Context, record *api.Record) (er
 		err = p.output.Flush()
 	}
 	return err
+}
+
+// formatLabels returns the record's metadata, and its job ID in a further column if it has one.
+func formatLabels(record *api.Record) string {
+	labels := escapeText(string(record.GetMetadata()))
+	if record.GetJobId() != "" {
+		labels += "\t" + escapeText(record.GetJobId())
+	}
+	return labels
 }
 
 // printJSONWithData streams the data field, so that no side file is held in memory.

@@ -35,7 +35,7 @@ func newSnapshotPutCommand(options *globalOptions) *cobra.Command {
 		Args:  requireArgs(1, 2),
 		RunE: func(command *cobra.Command, args []string) error {
 			return runWithInput(command, options, args, func(ctx context.Context, input appendInput) error {
-				return input.appendRecord(ctx, append(flags.buildOptions(command.Flags(), "", 0), client.AsSnapshot(coversBefore)))
+				return input.appendRecord(ctx, append(flags.buildOptions(command.Flags(), flags.key, 0), client.AsSnapshot(coversBefore)))
 			})
 		},
 	}

@@ -35,9 +35,11 @@ type httpAppend struct {
 
 func handleAppendRecord(c *call) error {
 	a := &httpAppend{call: c, header: &api.UploadHeader{
-		Group: c.group, Metadata: c.parseMetadata(), Digest: c.parseDigest(),
+		Group: c.group, Metadata: c.parseEscapedHeader(metadataHeader), Digest: c.parseDigest(),
 		Options: &api.AppendOptions{
 			IdempotencyKey:       c.request.Header.Get(idempotencyKeyHeader),
+			JobId:                string(c.parseEscapedHeader(jobIDHeader)),
+			ImportFile:           c.parseImportFile(),
 			ExpectedOffset:       c.parseOptionalUint("expected_offset"),
 			Epoch:                c.parseEpoch(),
 			SnapshotCoversBefore: c.parseOptionalUint("snapshot_covers_before"),

@@ -123,6 +123,10 @@ func (c *call) parseBool(name string) bool {
 	if text == "" {
 		return present
 	}
+	return c.convertBool(name, text)
+}
+
+func (c *call) convertBool(name, text string) bool {
 	value, err := strconv.ParseBool(text)
 	if err != nil {
 		c.recordParseError("invalid %s %.100q: expected true or false", name, text)
@@ -162,12 +166,4 @@ func (c *call) parseDigest() []byte {
 		c.recordParseError("invalid %s %.100q: expected an XXH3-128 as %d hexadecimal digits", digestHeader, text, 2*api.DigestBytes)
 	}
 	return digest
-}
-
-func (c *call) parseMetadata() []byte {
-	metadata, err := url.PathUnescape(c.request.Header.Get(metadataHeader))
-	if err != nil {
-		c.recordParseError("invalid %s: expected percent-encoded bytes: %v", metadataHeader, err)
-	}
-	return []byte(metadata)
 }

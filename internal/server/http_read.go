@@ -115,6 +115,9 @@ func (r *httpRead) writeHeaders() {
 	if metadata := r.record.GetMetadata(); len(metadata) > 0 {
 		header.Set(metadataHeader, url.PathEscape(string(metadata)))
 	}
+	if jobID := r.record.GetJobId(); jobID != "" {
+		header.Set(jobIDHeader, url.PathEscape(jobID))
+	}
 	if r.record.SnapshotCoversBefore != nil {
 		header.Set(snapshotHeader, strconv.FormatUint(r.record.GetSnapshotCoversBefore(), 10))
 	}
