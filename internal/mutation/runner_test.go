@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -18,30 +19,59 @@ var runsMutants = flag.Bool("mutate", false, "build every mutant and run its tes
 // failurePattern finds the line that best explains a failure.
 var failurePattern = regexp.MustCompile(`violated ".*|panic at .*|Error:\s+.*(\n\s+\t.*)?`)
 
-func (m mutation) getSourcePath(t *testing.T) string {
-	path, err := filepath.Abs(filepath.Join("..", m.path))
-	require.NoError(t, err)
-	return path
+// mutant is the source without the safeguards of one or more mutations.
+type mutant struct {
+	name  string
+	parts []mutation
+	tests []test
 }
 
-func (m mutation) mutateSource(t *testing.T) string {
-	content, err := os.ReadFile(m.getSourcePath(t))
-	require.NoError(t, err)
-	source := string(content)
-	for _, e := range m.edits {
-		require.Equal(t, 1, strings.Count(source, e.original), "mutation %s: occurrences of %q in %s", m.name, e.original, m.path)
-		source = strings.Replace(source, e.original, e.replacement, 1)
+func listMutants(t *testing.T) (mutants []mutant) {
+	byName := map[string]mutation{}
+	for _, m := range slices.Concat(mutations, raftMutations) {
+		byName[m.name] = m
+		mutants = append(mutants, mutant{m.name, []mutation{m}, m.tests})
 	}
-	return source
+	for _, combination := range combinations {
+		combined := mutant{name: combination.name, tests: combination.tests}
+		for _, name := range combination.parts {
+			require.Contains(t, byName, name)
+			combined.parts = append(combined.parts, byName[name])
+		}
+		mutants = append(mutants, combined)
+	}
+	return mutants
+}
+
+// mutateSources returns the changed files by their absolute paths.
+func (m mutant) mutateSources(t *testing.T) map[string]string {
+	sources := map[string]string{}
+	for _, part := range m.parts {
+		path, err := filepath.Abs(filepath.Join("..", part.path))
+		require.NoError(t, err)
+		if sources[path] == "" {
+			content, err := os.ReadFile(path)
+			require.NoError(t, err)
+			sources[path] = string(content)
+		}
+		for _, e := range part.edits {
+			require.Equal(t, 1, strings.Count(sources[path], e.original), "mutation %s: occurrences of %q in %s", part.name, e.original, part.path)
+			sources[path] = strings.Replace(sources[path], e.original, e.replacement, 1)
+		}
+	}
+	return sources
 }
 
 // writeOverlay returns the path of a file for the -overlay flag.
-func (m mutation) writeOverlay(t *testing.T) string {
-	directory := t.TempDir()
-	mutantPath, overlayPath := filepath.Join(directory, "mutant.go"), filepath.Join(directory, "overlay.json")
-	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{m.getSourcePath(t): mutantPath}})
+func (m mutant) writeOverlay(t *testing.T) string {
+	replacements := map[string]string{}
+	for path, source := range m.mutateSources(t) {
+		replacements[path] = filepath.Join(t.TempDir(), "mutant.go")
+		require.NoError(t, os.WriteFile(replacements[path], []byte(source), 0o600))
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
 	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(mutantPath, []byte(m.mutateSource(t)), 0o600))
+	overlayPath := filepath.Join(t.TempDir(), "overlay.json")
 	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
 	return overlayPath
 }
@@ -66,8 +96,8 @@ func (target test) isDeclared(t *testing.T) bool {
 }
 
 func TestMutationsMatchTheSource(t *testing.T) {
-	for _, m := range mutations {
-		m.mutateSource(t)
+	for _, m := range listMutants(t) {
+		m.mutateSources(t)
 		for _, target := range m.tests {
 			require.True(t, target.isDeclared(t), "mutation %s: package %s has no %s", m.name, target.packageName, target.name)
 		}
@@ -80,7 +110,7 @@ func TestMutantsAreCaught(t *testing.T) {
 	}
 	// A test that fails anyway would catch every mutant.
 	hasPassed := map[test]bool{}
-	for _, m := range mutations {
+	for _, m := range listMutants(t) {
 		t.Run(m.name, func(t *testing.T) {
 			overlayPath := m.writeOverlay(t)
 			for _, target := range m.tests {

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/internal/replica"
 )
 
 // reconnectDuringSweep makes the leader's detector report the isolated follower as live right after its next read.
@@ -42,5 +44,22 @@ func TestFormerLeaderThatReconnectsDuringSweepAppliesNoUncommittedEntry(t *testi
 		leader := s.waitForLeader(failoverTimeout, s.node2, s.node3)
 		s.commitAppend(leader)
 		s.reconnectDuringSweep(leader, s.node1)
+	})
+}
+
+// I9: the decisions of one turn rest on one view of each peer, and the next turn gets a new one.
+func TestTurnReadsEachStoreOnce(t *testing.T) {
+	runScenario(t, 3, 3, func(t *testing.T, s *scenario) {
+		readCount, view := 0, s.node1.getPeer(s.node2.id)
+		view.afterRead = func() { readCount++ }
+		for range 2 {
+			s.node1.set.Process()
+			readCount = 0
+			for range 3 {
+				s.node1.set.HandleStoreEvent(s.node2.id, replica.StoreChanged)
+				s.node1.set.Tick()
+			}
+			require.Equal(t, 1, readCount)
+		}
 	})
 }

@@ -1,0 +1,80 @@
+package mutation
+
+const raftGroupPackage = "replica/raftgroup"
+
+var ruleTable = test{raftGroupPackage, "TestEachRuleRejectsItsViolation"}
+
+// raftMutations remove the safeguards of I10.
+var raftMutations = []mutation{
+	{
+		"one-read-per-turn", "replica/turn.go",
+		[]edit{{"if !isRead {", "if !isRead || true {"}},
+		[]test{{"simulation", "TestTurnReadsEachStoreOnce"}},
+	},
+	{
+		"keepalive-commit-limit", "replica/raftgroup/commit.go",
+		[]edit{{"e.Commit = g.getCommitFor(replicaID)\n", "e.Commit = g.commit\n"}},
+		[]test{{raftGroupPackage, "TestKeepaliveAndAnnouncementStopAtTheMatchIndex"}},
+	},
+	{
+		"announcement-commit-limit", "replica/raftgroup/commit.go",
+		[]edit{{"e.Commit = g.getCommitFor(replicaID);", "e.Commit = g.commit;"}},
+		[]test{randomFaults},
+	},
+	{
+		"received-commit-limit", "replica/raftgroup/commit.go",
+		[]edit{{"if last.Term == e.Term {", "if true {"}},
+		[]test{{raftGroupPackage, "TestUnlimitedKeepaliveCommitsOnlyEntriesThatTheLeaderHas"}, randomFaults},
+	},
+	{
+		"lost-entries-report", "replica/raftgroup/commit.go",
+		[]edit{{"e.Commit > last.Index &&", "false &&"}},
+		[]test{{raftGroupPackage, "TestHeartbeatBeyondTheLogReportsLostEntries"}},
+	},
+	{
+		"learned-commit-term", "replica/raftgroup/commit.go",
+		[]edit{{"max(g.term, e.getSenderTerm())", "g.term"}},
+		[]test{{raftGroupPackage, "TestCommitIndexIsLearnedOnlyForAMatchingEntryAndWithTheSendersTerm"}},
+	},
+	{
+		"learned-commit-pending-ready", "replica/raftgroup/commit.go",
+		[]edit{{" || g.node.HasReady()", ""}},
+		[]test{{raftGroupPackage, "TestCommitIndexIsNotLearnedForAnEntryThatIsAboutToBeOverwritten"}},
+	},
+	{
+		"log-update-before-send", "replica/raftgroup/ready.go",
+		[]edit{{"\t\t\tg.updateLog(m)\n", ""}, {"g.submitWrite(append(m.Responses", "g.updateLog(m); g.submitWrite(append(m.Responses"}},
+		[]test{{raftGroupPackage, "TestPreVoteNamesTheCommittedEntryThatArrivedInTheSameTurn"}},
+	},
+	{
+		"acknowledgement-hold", "replica/raftgroup/ready.go",
+		[]edit{{"g.submitWrite(append(m.Responses, votes...))", "g.deliver(m.Responses); g.submitWrite(votes)"}},
+		[]test{randomFaults},
+	},
+	{
+		"outgoing-check", "replica/raftgroup/check.go",
+		[]edit{{"err := checkEnvelope(e, s)", "var err error"}},
+		[]test{{raftGroupPackage, "TestEnvelopeThatViolatesARuleIsDroppedAndLogged"}},
+	},
+	{"match-index-rule", "replica/raftgroup/check.go", []edit{{"e.Commit > match", "false"}}, []test{ruleTable}},
+	{"leader-term-rule", "replica/raftgroup/check.go", []edit{{"case e.Term != s.ledTerm:", "case false:"}}, []test{ruleTable}},
+	{"durable-index-rule", "replica/raftgroup/check.go", []edit{{"e.Index > s.durable.lastIndex", "false"}}, []test{ruleTable}},
+}
+
+var sweepRaceTests = []test{
+	randomFaults,
+	{"simulation", "TestLaggingFollowerThatReconnectsDuringSweepCatchesUp"},
+	{"simulation", "TestFormerLeaderThatReconnectsDuringSweepAppliesNoUncommittedEntry"},
+}
+
+// combinations remove safeguards that each cover for the others.
+var combinations = []struct {
+	name  string
+	parts []string
+	tests []test
+}{
+	{"sweep-race", []string{"one-read-per-turn", "keepalive-commit-limit"}, sweepRaceTests},
+	{"unchecked-sweep-race", []string{"one-read-per-turn", "keepalive-commit-limit", "outgoing-check"}, sweepRaceTests},
+	{"unchecked-acknowledgement-hold", []string{"acknowledgement-hold", "outgoing-check"}, []test{randomFaults}},
+	{"unchecked-vote-request-hold", []string{"vote-request-hold", "outgoing-check"}, []test{{"simulation", "TestVoteRequestWaitsForTheDisk"}}},
+}
