@@ -56,6 +56,8 @@ var faults = []fault{
 	{name: "disk-stall", weight: 1, inject: (*episode).injectStalledDisk, isLocal: true},
 	{name: "fsync-error", weight: 2, inject: (*episode).injectSyncError, isLocal: true},
 	{name: "resize", weight: 3, inject: (*episode).injectResize, isLocal: true},
+	{name: "takeover-foreign", weight: 1, inject: (*episode).injectForeignTakeover, isCrash: true},
+	{name: "takeover-empty", weight: 1, inject: (*episode).injectEmptyTakeover, isCrash: true, isDamaging: true},
 	{name: "wipe", weight: 1, inject: (*episode).injectWipe, isCrash: true, isDamaging: true},
 	{name: "restore", weight: 1, inject: (*episode).injectRestore, isCrash: true, isDamaging: true},
 	// A rollback is detectable only while a peer that witnessed the lost writes is reachable (I7).
