@@ -33,8 +33,15 @@ func (n *Node) computeClockSkew() time.Duration {
 	return clock.ComputeSkew(time.Now(), n.ownClock.Load(), n.transport.ListClocks())
 }
 
+func (h workerHost) GetClock(storeID uint64) *clock.Observation {
+	if storeID == h.node.storeID {
+		return h.node.ownClock.Load()
+	}
+	return h.node.transport.GetPeerClock(storeID)
+}
+
 // getKeyExpiryTime returns the Unix time in milliseconds against which the ages of the
 // group's keys are measured. It is 0 while no majority of the voters' clocks is known (I9).
 func (n *Node) getKeyExpiryTime(view *replica.View) int64 {
-	return min(time.Now().UnixMilli(), view.TimeUnixMs)
+	return min(view.Now.EarliestUnixMs, view.TimeUnixMs)
 }

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/clock"
 	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/replica"
 )
@@ -109,13 +110,15 @@ func (n *retentionEnforcer) findOversizedOffset(view *replica.View) (uint64, err
 	return n.store.FindOversized(view.Descriptor.GroupId, view.Base, view.Applied, maxBytes)
 }
 
-// findExpiredOffset returns the offset below which every record is older than max_age.
+// findExpiredOffset returns the offset below which every record is older than max_age
+// by the clocks of a majority of the voters. Without such a majority, it is 0 (I9).
 func (n *retentionEnforcer) findExpiredOffset(view *replica.View) (uint64, error) {
-	if view.Retention.MaxAgeMs == 0 {
+	if view.Retention.MaxAgeMs == 0 || view.Now.EarliestUnixMs == 0 {
 		return 0, nil
 	}
 	groupID := view.Descriptor.GroupId
-	minTime, maxTime := time.Now().UnixMilli()-int64(min(view.Retention.MaxAgeMs, math.MaxInt64)), int64(math.MaxInt64)
+	minTime := view.Now.EarliestUnixMs - int64(min(view.Retention.MaxAgeMs, math.MaxInt64))
+	maxTime := view.Now.LatestUnixMs + 2*clock.Tolerance.Milliseconds()
 	search, isKnown := n.searches[groupID]
 	if !isKnown || search.minTimeUnixMs > minTime || search.Index < view.Base.Index || search.Index > view.Applied.Index {
 		search.Expiry = logstore.Expiry{Position: view.Base}
@@ -125,6 +128,9 @@ func (n *retentionEnforcer) findExpiredOffset(view *replica.View) (uint64, error
 	expiry, err := n.store.FindExpired(groupID, search.Position, view.Applied, minTime, maxTime)
 	if err != nil {
 		return 0, err
+	}
+	if expiry.NeedsTimeMark {
+		n.getWorker(groupID).post(task{run: func(set *replica.Set) { set.MarkTime(replica.Target{GroupID: groupID}) }})
 	}
 	n.searches[groupID] = expirySearch{expiry, minTime}
 	return expiry.NextOffset, nil

@@ -226,7 +226,7 @@ func (a *Append) addToEntry(s *sequencer, p *proposal) {
 	index := s.leader.lastIndex + 1
 	a.setResult(s.tail.NextOffset, index, s.raft.GetTerm())
 	s.downgradeKey(a.Batch)
-	s.addTailKeys(applyBatch(s.tail, a.Batch, index, s.raft.GetTerm(), s.timeUnixMs))
+	s.addTailKeys(applyBatch(s.tail, a.Batch, index, s.raft.GetTerm(), s.now))
 	s.entry.Batches, s.members = append(s.entry.Batches, a.Batch), append(s.members, p)
 	s.entryBytes += p.sizeBytes
 	s.sequencedBytes += a.getLogBytes()

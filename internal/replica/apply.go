@@ -76,7 +76,7 @@ func (r *replica) applyEntry(entry *logstore.Entry) {
 	if entry.Index > r.state.Index {
 		r.state.Index = entry.Index
 		for _, batch := range entry.Body.Batches {
-			r.storeKeys(applyBatch(r.state, batch, entry.Index, entry.Term, entry.Body.TimeUnixMs))
+			r.storeKeys(applyBatch(r.state, batch, entry.Index, entry.Term, getEntryTime(&entry.Body)))
 		}
 		if entry.Body.Command != nil {
 			// The clone does not keep the entry's memory alive.

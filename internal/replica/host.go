@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/clock"
 	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/sidestore"
@@ -42,7 +43,9 @@ type Environment interface {
 	GetDefaultRetention() *api.Retention
 	// GetClusterVersion returns the active cluster version, which limits what may be proposed and sent.
 	GetClusterVersion() uint32
-	// Now only labels entries, for retention and for the expiry of keys and producers.
+	// GetClock returns what is known of a store's wall clock, or nil if the store is unreachable.
+	GetClock(storeID uint64) *clock.Observation
+	// Now is the monotonic time by which those observations advance. Its wall clock value is never used (I9).
 	Now() time.Time
 }
 

@@ -116,7 +116,7 @@ func countPinnableKeys(state *pb.GroupState, timeUnixMs int64) uint64 {
 }
 
 func (a *Append) checkPinnedLimit(s *sequencer) *api.Error {
-	if addsPinnedKey(a.Batch) && countPinnableKeys(s.tail, s.timeUnixMs) == 0 {
+	if addsPinnedKey(a.Batch) && countPinnableKeys(s.tail, s.now.unixMs) == 0 {
 		return s.newRangeError(api.Code_CODE_RETENTION_LIMIT, "has accepted its limit of %d imported files and streams in %d days", maxPinnedCount, pinnedDayCount)
 	}
 	return nil

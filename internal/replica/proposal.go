@@ -69,8 +69,8 @@ func (r *replica) finish(p *proposal, err *api.Error) {
 // never enters the log and applying an entry cannot fail.
 type sequencer struct {
 	*replica
-	tail       *pb.GroupState
-	timeUnixMs int64
+	tail *pb.GroupState
+	now  entryTime
 	// entry is being filled, for the proposals in members.
 	entry      pb.Entry
 	entryBytes int
@@ -87,8 +87,9 @@ func (r *replica) proposeQueued() {
 		return
 	}
 	s := &r.set.sequencer
-	s.replica, s.tail, s.timeUnixMs, s.sequencedBytes, s.yieldTo = r, leader.tail, r.set.Host.Now().UnixMilli(), 0, fitnessDead
-	hasQuorum := r.hasLiveQuorum()
+	now, hasTime := r.chooseEntryTime()
+	s.replica, s.tail, s.now, s.sequencedBytes, s.yieldTo = r, leader.tail, now, 0, fitnessDead
+	hasQuorum := hasTime && r.hasLiveQuorum()
 	for _, p := range leader.queue {
 		if hasQuorum {
 			p.request.sequence(s, p)
@@ -110,7 +111,7 @@ func (s *sequencer) proposeEntry() {
 	if len(s.members) == 0 {
 		return
 	}
-	s.entry.TimeUnixMs = s.timeUnixMs
+	s.entry.TimeUnixMs, s.entry.TimeUncertaintyMs = s.now.unixMs, s.now.uncertaintyMs
 	s.recordProposed(s.raft.Propose(&s.entry))
 	clear(s.entry.Batches)
 	s.entry.Payload, s.entry.Batches, s.entry.Command, s.entryBytes = nil, s.entry.Batches[:0], nil, 0

@@ -19,15 +19,16 @@ const (
 )
 
 // applyBatch advances state by one batch, and returns its key records if it has a key.
-func applyBatch(state *pb.GroupState, batch *pb.Batch, index, term uint64, timeUnixMs int64) []*pb.KeyRecord {
+func applyBatch(state *pb.GroupState, batch *pb.Batch, index, term uint64, now entryTime) []*pb.KeyRecord {
 	offset := state.NextOffset
 	state.NextOffset += uint64(batch.RecordCount)
-	state.TimeUnixMs = max(state.TimeUnixMs, timeUnixMs)
+	advanceTime(state, now)
 	if batch.SnapshotCoversBefore != nil && *batch.SnapshotCoversBefore >= getResumeOffset(state) {
 		state.Snapshot = &api.Snapshot{Offset: offset, CoversBefore: *batch.SnapshotCoversBefore}
 	}
 	if batch.ProducerId != 0 {
 		recordProducer(state, batch, &pb.AppendResult{Sequence: batch.Sequence, Offset: offset, Index: index, Term: term})
+		expireProducers(state, state.TimeUnixMs-now.uncertaintyMs)
 	}
 	if len(batch.KeyHash) == 0 {
 		return nil
@@ -73,9 +74,11 @@ func recordProducer(state *pb.GroupState, batch *pb.Batch, result *pb.AppendResu
 	producer.Results = append(slices.DeleteFunc(producer.Results, func(result *pb.AppendResult) bool {
 		return result.Sequence < producer.MinSequence
 	}), result)
+}
 
-	// Time decides only when a producer is forgotten. Offsets decide whether a retry is safe (I9).
-	for len(state.Producers) > maxProducerCount || state.TimeUnixMs-state.Producers[0].TimeUnixMs > producerExpiration.Milliseconds() {
+// expireProducers decides only when a producer is forgotten. Offsets decide whether a retry is safe (I9).
+func expireProducers(state *pb.GroupState, agreedTimeUnixMs int64) {
+	for len(state.Producers) > maxProducerCount || agreedTimeUnixMs-state.Producers[0].TimeUnixMs > producerExpiration.Milliseconds() {
 		state.ExpiredOffset = state.Producers[0].EndOffset
 		state.Producers = slices.Delete(state.Producers, 0, 1)
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/clock"
 )
 
 // turnHost gives each input of the Environment one value in a turn, which ends with Set.Process.
@@ -13,6 +14,7 @@ type turnHost struct {
 	// environment is not embedded, so that a new input does not compile until it has a method here.
 	environment Environment
 	stores      map[uint64]StoreStatus
+	clocks      map[uint64]*clock.Observation
 	inputs      turnInputs
 }
 
@@ -36,21 +38,30 @@ func (v *turnValue[T]) getOrRead(environment Environment, read func(Environment)
 }
 
 func newTurnHost(host Host) *turnHost {
-	return &turnHost{Effects: host, environment: host, stores: map[uint64]StoreStatus{}}
+	return &turnHost{Effects: host, environment: host, stores: map[uint64]StoreStatus{}, clocks: map[uint64]*clock.Observation{}}
 }
 
 func (h *turnHost) endTurn() {
 	clear(h.stores)
+	clear(h.clocks)
 	h.inputs = turnInputs{}
 }
 
-func (h *turnHost) GetStore(storeID uint64) StoreStatus {
-	status, isRead := h.stores[storeID]
+func getOrReadForStore[T any](values map[uint64]T, environment Environment, read func(Environment, uint64) T, storeID uint64) T {
+	value, isRead := values[storeID]
 	if !isRead {
-		status = h.environment.GetStore(storeID)
-		h.stores[storeID] = status
+		value = read(environment, storeID)
+		values[storeID] = value
 	}
-	return status
+	return value
+}
+
+func (h *turnHost) GetStore(storeID uint64) StoreStatus {
+	return getOrReadForStore(h.stores, h.environment, Environment.GetStore, storeID)
+}
+
+func (h *turnHost) GetClock(storeID uint64) *clock.Observation {
+	return getOrReadForStore(h.clocks, h.environment, Environment.GetClock, storeID)
 }
 
 func (h *turnHost) IsBacklogged() bool {

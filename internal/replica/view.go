@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/clock"
 	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/pb"
 )
@@ -35,6 +36,8 @@ type View struct {
 	KeyCount             uint64
 	// TimeUnixMs is the time of the latest append.
 	TimeUnixMs int64
+	// Now is the current time, as far as a majority of the voters agrees on it (I9).
+	Now clock.Bounds
 }
 
 func (r *replica) makeView() *View {
@@ -46,7 +49,7 @@ func (r *replica) makeView() *View {
 		Size: size, UncommittedSize: uncommittedSize,
 		Epoch: state.Epoch, Sealed: r.isSealed(), Cursors: state.Cursors, Snapshot: state.Snapshot,
 		Retention: r.getRetention(state), UsesDefaultRetention: state.Retention == nil,
-		KeyCount: state.KeyCount, TimeUnixMs: state.TimeUnixMs, Recent: r.set.recent.get(r),
+		KeyCount: state.KeyCount, TimeUnixMs: state.TimeUnixMs, Now: r.computeTimeBounds(), Recent: r.set.recent.get(r),
 	}
 }
 

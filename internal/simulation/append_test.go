@@ -57,6 +57,7 @@ type attempt struct {
 	stageOn []*node
 
 	isAnswered, isRefused, isCommitted bool
+	sendTime                           time.Time
 	answer                             *replica.Append
 	err                                *api.Error
 }
@@ -86,7 +87,7 @@ func (o *operation) resolve() {
 }
 
 func (o *operation) newAttempt() *attempt {
-	a := &attempt{operation: o, id: o.g.c.allocateID(), startIndex: o.g.getLast().Index}
+	a := &attempt{operation: o, id: o.g.c.allocateID(), startIndex: o.g.getLast().Index, sendTime: o.g.c.getTrueTime()}
 	if o.producer != nil {
 		a.minSequence = o.producer.unresolved[0].sequence
 	}

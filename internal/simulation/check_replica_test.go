@@ -80,6 +80,9 @@ func (n *node) checkViewIsCommitted(g *group, view *replica.View) {
 	n.c.check(view.Applied == applied.Position && view.Base == g.getEntry(view.Base.Index).Position &&
 		applied.firstOffset <= view.FirstOffset && view.FirstOffset <= g.getLast().firstOffset && view.Base.NextOffset <= view.FirstOffset,
 		"reads return committed state", "store %d, group %d: view %+v, expected %+v", n.id, g.id, view, applied.Position)
+	expectedSize := g.sumRecordSizes(view.FirstOffset, applied.NextOffset)
+	n.c.check(view.Size == expectedSize, "sizes cover exactly the offsets", "store %d, group %d: view %+v, expected %+v", n.id, g.id, view, expectedSize)
+	g.checkAgreedTime(view.Now.EarliestUnixMs)
 	maxStateIndex := max(applied.Index, g.snapshotIndexes[n.id])
 	n.c.check(g.hasStateSince(applied.Index, func(e *committedEntry) bool {
 		return e.Index <= maxStateIndex && e.matchesView(view) && view.Sealed == (e.isSealed && e.NextOffset == applied.NextOffset)

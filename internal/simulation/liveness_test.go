@@ -181,20 +181,9 @@ func (n *node) checkReportedSizes() {
 	for _, g := range n.c.groups {
 		n.set.GetView(g.getTarget(), api.Consistency_CONSISTENCY_FOLLOWER, func(view *replica.View, err *api.Error) {
 			if err == nil {
-				expected := g.countRetainedBytes()
-				n.c.check(view.Size.TotalBytes() == expected, "size equals recount", "store %d, group %d: size %+v, expected %d bytes", n.id, g.id, view.Size, expected)
+				expected := g.sumRecordSizes(g.getLast().firstOffset, g.getLast().NextOffset)
+				n.c.check(view.Size == expected && view.UncommittedSize.TotalBytes() == 0, "size equals recount", "store %d, group %d: view %+v, expected size %+v", n.id, g.id, view, expected)
 			}
 		})
 	}
-}
-
-func (g *group) countRetainedBytes() (sizeBytes uint64) {
-	for _, a := range g.attempts {
-		for i := range a.recordCount {
-			if a.isCommitted && a.committed.Offset+uint64(i) >= g.getLast().firstOffset {
-				sizeBytes += uint64(attemptIDBytes + len(a.makeData(i)))
-			}
-		}
-	}
-	return sizeBytes
 }

@@ -27,10 +27,13 @@ type group struct {
 	usesForce bool
 
 	// entries holds index i+1 at position i.
-	entries    []committedEntry
-	descriptor *pb.Descriptor
-	attempts   map[uint64]*attempt
-	keys       map[logstore.KeyHash]*operation
+	entries           []committedEntry
+	descriptor        *pb.Descriptor
+	formerDescriptors []*pb.Descriptor
+	// recordSizes holds the size of the record at each committed offset.
+	recordSizes map[uint64]logstore.Size
+	attempts    map[uint64]*attempt
+	keys        map[logstore.KeyHash]*operation
 	// fenceTokens is true for the token of a committed fence, and false for that of a refused one.
 	fenceTokens map[uint64]bool
 	producers   []*producer
@@ -69,7 +72,7 @@ func (c *cluster) addGroup(members, creators []*node) *group {
 		c: c, id: id, voterCount: len(members), leaderHint: members[0].id,
 		entries:    []committedEntry{{Position: logstore.Position{Index: 1, Term: 1}}},
 		descriptor: &pb.Descriptor{GroupId: id, Name: fmt.Sprint("group-", id), Index: 1, NextReplicaId: uint64(len(members) + 1)},
-		attempts:   map[uint64]*attempt{}, keys: map[logstore.KeyHash]*operation{}, fenceTokens: map[uint64]bool{},
+		attempts:   map[uint64]*attempt{}, keys: map[logstore.KeyHash]*operation{}, fenceTokens: map[uint64]bool{}, recordSizes: map[uint64]logstore.Size{},
 		leaderBoots: map[uint64]uint64{}, states: map[uint64]*pb.GroupState{}, snapshotIndexes: map[uint64]uint64{}, knownStores: map[uint64]bool{},
 	}
 	for i, n := range members {
@@ -111,7 +114,7 @@ func (g *group) commitEntry(entry *logstore.Entry) {
 	next := committedEntry{Position: previous.Position, data: entry.Raft.Data, modelState: previous.modelState}
 	next.Index, next.Term = entry.Index, entry.Term
 	for _, batch := range entry.Body.Batches {
-		g.commitBatch(&next, batch, entry.Body.Payload)
+		g.commitBatch(&next, batch, &entry.Body)
 	}
 	if entry.Body.Command != nil {
 		g.commitCommand(&next, entry.Body.Command)
@@ -122,16 +125,25 @@ func (g *group) commitEntry(entry *logstore.Entry) {
 		g.c.checkNoError(descriptor.UnmarshalVT(change.Context), "decode descriptor")
 		g.c.check(descriptor.Index == entry.Index && descriptor.CountVoters() >= 3, "valid membership", "group %d, index %d: %v", g.id, entry.Index, descriptor)
 		g.c.record("membership change", "group %d, index %d: %s", g.id, entry.Index, describeMembers(descriptor))
-		g.descriptor = descriptor
+		g.formerDescriptors, g.descriptor = append(g.formerDescriptors, g.descriptor), descriptor
 	}
 	g.entries = append(g.entries, next)
 }
 
-func (g *group) commitBatch(next *committedEntry, batch *pb.Batch, manifest *pb.Manifest) {
+func (g *group) commitBatch(next *committedEntry, batch *pb.Batch, body *pb.Entry) {
+	manifest := body.Payload
 	metadata, _, _, err := pb.ConsumeRecordFrame(batch.Frames)
 	g.c.checkNoError(err, "decode record")
 	a := g.attempts[binary.BigEndian.Uint64(metadata)]
 	g.checkCommittedAppend(next, a, batch, manifest)
+	g.checkEntryTime(body, a.sendTime)
+	for i := range a.recordCount {
+		size := logstore.Size{InlineBytes: attemptIDBytes, SideBytes: manifest.GetSizeBytes(), SideFileCount: 1}
+		if manifest == nil {
+			size = logstore.Size{InlineBytes: uint64(attemptIDBytes + len(a.makeData(i)))}
+		}
+		g.recordSizes[next.NextOffset+uint64(i)] = size
+	}
 	o := a.operation
 	a.isCommitted, o.committed = true, &pb.AppendResult{Offset: next.NextOffset, Index: next.Index, Term: next.Term}
 	if o.key != nil {
@@ -179,6 +191,14 @@ func (g *group) commitCommand(next *committedEntry, command *pb.Command) {
 		g.c.counts["deletion"]++
 		next.isSealed, next.isDeleted = true, true
 	}
+}
+
+func (g *group) sumRecordSizes(firstOffset, nextOffset uint64) (sum logstore.Size) {
+	for offset := firstOffset; offset < nextOffset; offset++ {
+		size := g.recordSizes[offset]
+		sum = logstore.Size{InlineBytes: sum.InlineBytes + size.InlineBytes, SideBytes: sum.SideBytes + size.SideBytes, SideFileCount: sum.SideFileCount + size.SideFileCount}
+	}
+	return sum
 }
 
 // matchesView compares the fields that follow GroupState.Index.

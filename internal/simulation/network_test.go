@@ -130,6 +130,9 @@ func (c *cluster) runDetectors() bool {
 		for _, peer := range c.nodes {
 			if n.isUp() && !n.isPaused && peer != n && !n.getPeer(peer.id).isFrozen {
 				n.pingPeer(peer)
+				n.observeClock(peer)
+			} else if n.isUp() && !n.isPaused && peer == n {
+				n.observeClock(n)
 			}
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/clock"
 	"github.com/milvale/sidelog/internal/faultfs"
 	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/pb"
@@ -34,7 +35,7 @@ type node struct {
 	// process is nil while the node is down.
 	*process
 	isLost, isHeldDown bool
-	clockOffset        time.Duration
+	wall               wallClock
 	// maxCommitDelay is the longest that a commit waits, and again the longest until it completes.
 	maxCommitDelay time.Duration
 	diskFaults     faultfs.Faults
@@ -76,6 +77,7 @@ type process struct {
 	hasFailed atomic.Bool
 
 	peers          map[uint64]*peerView
+	clocks         map[uint64]*clock.Observation
 	reportedStatus replica.StoreStatus
 	// checkedIndexes holds the applied index through which each replica was checked.
 	checkedIndexes map[replicaKey]uint64
@@ -114,6 +116,7 @@ func (n *node) start() {
 	c, logger := n.c, slog.New(slog.DiscardHandler)
 	c.record("start", "store %d", n.id)
 	p := &process{bootID: c.allocateID(), fs: faultfs.New(n.disk, c.random.Uint64()), peers: map[uint64]*peerView{}, checkedIndexes: map[replicaKey]uint64{}}
+	p.clocks = map[uint64]*clock.Observation{}
 	n.process = p
 	n.setDiskFaults(faultfs.Faults{FreeBytes: n.diskFaults.FreeBytes})
 	var err error
@@ -265,10 +268,6 @@ func (n *node) GetDefaultRetention() *api.Retention { return nil }
 
 func (n *node) GetClusterVersion() uint32 { return pb.MaxClusterVersion }
 func (n *node) Elected(bool)              { n.c.record("elected", "store %d", n.id) }
-
-func (n *node) Now() time.Time {
-	return time.Date(2020, time.January, 1, 0, 0, 0, 0, time.UTC).Add(n.c.now + n.clockOffset)
-}
 
 func (n *node) ReplicaChanged(_, current *pb.Descriptor) {
 	if current != nil {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/clock"
 	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/replica/raftgroup"
@@ -59,6 +60,11 @@ func (h racingHost) GetClusterVersion() uint32 {
 	return h.node.GetClusterVersion()
 }
 
+func (h racingHost) GetClock(storeID uint64) *clock.Observation {
+	defer h.changeInput(storeID)
+	return h.node.GetClock(storeID)
+}
+
 func (h racingHost) Now() time.Time {
 	defer h.changeInput(h.id)
 	return h.node.Now()
@@ -95,7 +101,9 @@ func (h racingHost) changeInput(storeID uint64) {
 	c.counts["race"]++
 	switch c.random.IntN(10) {
 	case 0:
-		h.clockOffset += c.drawDelay(maxTurnDelay)
+		h.wall.move(c.drawDelay(maxTurnDelay))
+		h.observeClock(h.node)
+		h.observeClock(c.drawNode())
 	case 1:
 		// This limit is never reached, so the model need not know it.
 		h.race.defaultRetention = drawElement(c, nil, &api.Retention{MaxBytes: 1 << 40})

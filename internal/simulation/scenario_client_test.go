@@ -73,7 +73,8 @@ func TestRetryOfExpiredProducerIsRefused(t *testing.T) {
 		first.setProducer(&producer{id: 1})
 		other.setProducer(&producer{id: 2})
 		s.commitOperation(s.node1, first)
-		s.node1.clockOffset = 2 * time.Hour
+		s.jumpClocks(2*time.Hour, s.node1, s.node2)
+		s.runFor(clockSettleTime)
 		s.commitOperation(s.node1, other)
 		require.Equal(t, api.Code_CODE_PRODUCER_EXPIRED, s.waitForAnswer(s.startAttempt(s.node1, first)).GetCode())
 

@@ -167,10 +167,10 @@ func (c *cluster) listFaults() []action {
 			n.injectSyncFailure(pattern)
 		}},
 		{2, func(g *group) {
-			n := g.drawVictim()
-			n.clockOffset += drawElement(c, 2*time.Hour, 2*time.Hour, -3*time.Hour)
-			c.record("clock jump", "store %d, offset %v", n.id, n.clockOffset)
+			c.jumpClocks(drawElement(c, 2*time.Hour, 2*time.Hour, -3*time.Hour), g.drawVictim())
 		}},
+		// Only a jump of a majority can expire a producer.
+		{1, func(*group) { c.jumpClocks(2*time.Hour, c.nodes...) }},
 		{3, func(g *group) {
 			n, target := g.chooseNode(), c.drawNode()
 			n.post(func() {

@@ -13,9 +13,9 @@ import (
 // clockBytes is the length of the wall clock value that follows a ping reply from wire version 2 on.
 const clockBytes = 8 + crc32.Size
 
-// GetPeerClock returns nil before the peer's first ping reply, and for a peer on wire version 1.
+// GetPeerClock returns nil for a peer that is suspected, has not answered a ping yet, or speaks wire version 1.
 func (t *Transport) GetPeerClock(store uint64) *clock.Observation {
-	if p := (*t.peers.Load())[store]; p != nil {
+	if p := (*t.peers.Load())[store]; p != nil && !p.isSuspected.Load() {
 		return p.clock.Load()
 	}
 	return nil

@@ -1,0 +1,66 @@
+package replica
+
+import (
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/clock"
+	"github.com/milvale/sidelog/internal/pb"
+)
+
+// entryTime holds an entry's time_unix_ms and time_uncertainty_ms. What the entry
+// creates is stamped with unixMs, and what it expires is judged by unixMs - uncertaintyMs (I9).
+type entryTime struct{ unixMs, uncertaintyMs int64 }
+
+func getEntryTime(entry *pb.Entry) entryTime {
+	return entryTime{entry.TimeUnixMs, entry.TimeUncertaintyMs}
+}
+
+// advanceTime sets the state's time to an entry's. An agreed time may lower it, so
+// that one stamp from the future does not delay all later expiry.
+func advanceTime(state *pb.GroupState, now entryTime) {
+	if now.unixMs < state.TimeUnixMs {
+		if now.uncertaintyMs == 0 {
+			return // One clock stamped the entry, and it may be behind.
+		}
+		for _, producer := range state.Producers {
+			producer.TimeUnixMs = min(producer.TimeUnixMs, now.unixMs)
+		}
+		for _, count := range state.PinnedCounts {
+			count.Day = min(count.Day, now.unixMs/day.Milliseconds())
+		}
+	}
+	state.TimeUnixMs = now.unixMs
+}
+
+// computeTimeBounds returns the bounds on which the group's voters agree.
+func (r *replica) computeTimeBounds() clock.Bounds {
+	voters := make([]*clock.Observation, 0, clock.MaxUsualVoterCount)
+	for _, member := range r.members {
+		if !member.isLearner {
+			voters = append(voters, r.set.Host.GetClock(member.storeID))
+		}
+	}
+	return clock.Agree(r.set.Host.Now(), voters)
+}
+
+// chooseEntryTime returns false if too few clocks are known to stamp an entry.
+func (r *replica) chooseEntryTime() (entryTime, bool) {
+	bounds := r.computeTimeBounds()
+	// Record times stay in order although each reading of a peer's clock differs a little.
+	unixMs := bounds.LatestUnixMs
+	if previous := r.leader.tail.TimeUnixMs; previous > unixMs && previous-unixMs <= clock.Tolerance.Milliseconds() {
+		unixMs = previous
+	}
+	if r.set.Host.GetClusterVersion() < pb.ClusterVersion2 {
+		return entryTime{unixMs: unixMs}, true // A peer may send no clock, and would ignore the uncertainty.
+	}
+	return entryTime{unixMs, max(unixMs-bounds.EarliestUnixMs, 1)}, bounds.HasLatest
+}
+
+// MarkTime proposes an entry that holds only the time, which bounds the age of the records before it.
+func (s *Set) MarkTime(target Target) { s.enqueue(target, &proposal{request: timeMark{}}) }
+
+type timeMark struct{}
+
+func (timeMark) sequence(s *sequencer, p *proposal) { s.members = append(s.members, p) }
+
+func (timeMark) complete(*replica, *api.Error) {}
