@@ -9,30 +9,96 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/internal/faultfs"
+	"github.com/milvale/sidelog/internal/storage/identity"
 )
 
-func withSmallFileSystem(n *testNode) {
-	t := n.cluster.t
-	mountPoint := t.TempDir()
+func mountSmallFileSystem(t *testing.T, mountPoint string) {
 	err := syscall.Mount("tmpfs", mountPoint, "tmpfs", 0, "size=128m")
 	if errors.Is(err, os.ErrPermission) {
 		t.Skipf("mounting a tmpfs is not permitted: %v", err)
 	}
 	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, syscall.Unmount(mountPoint, syscall.MNT_DETACH)) })
+	t.Cleanup(func() { _ = syscall.Unmount(mountPoint, syscall.MNT_DETACH) }) // The test may have unmounted it.
+}
+
+func withSmallFileSystem(n *testNode) {
+	mountPoint := n.cluster.t.TempDir()
+	mountSmallFileSystem(n.cluster.t, mountPoint)
 	n.baseFS, n.options.Directory = vfs.Default, filepath.Join(mountPoint, "data")
 }
 
+func (n *testNode) fillFileSystem() {
+	file, err := os.OpenFile(n.options.Directory+".filler", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	require.NoError(n.cluster.t, err)
+	defer file.Close()
+	for block := make([]byte, 1<<20); err == nil; {
+		_, err = file.Write(block)
+	}
+	require.ErrorIs(n.cluster.t, err, syscall.ENOSPC)
+}
+
 func TestRestartAndTruncateOnFullFileSystem(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) { checkFullDiskRecovery(t, c, (*testNode).fillFileSystem) }, withSmallFileSystem)
+}
+
+func TestStartAndTruncateOnFullFileSystemWithLargeWAL(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
-		checkFullDiskRecovery(t, c, func(n *testNode) {
-			file, err := os.Create(n.options.Directory + ".filler")
-			require.NoError(t, err)
-			defer file.Close()
-			for block := make([]byte, 4<<10); err == nil; {
-				_, err = file.Write(block)
+		const recordCount = 200
+		g := c.createGroup()
+		records := g.fillWAL(recordCount)
+		g.requireRecordsOnAll(recordCount-1, records[recordCount-1])
+		// The second start also lacks whatever the first one found to free.
+		for range 2 {
+			for _, n := range c.nodes {
+				n.crashNode()
 			}
-			require.ErrorIs(t, err, syscall.ENOSPC)
-		})
+			for _, n := range c.nodes {
+				n.fillFileSystem()
+				n.faults = faultfs.New(n.baseFS, 1)
+				n.openInTime(func() { _ = os.Remove(n.options.Directory + ".filler") })
+			}
+			g.requireRecordsOnAll(recordCount-1, records[recordCount-1])
+		}
+		g.truncateBefore(recordCount)
+		waitUntil(t, "an append is accepted", func() bool { _, err := g.tryAppend([]byte("small"), nil); return err == nil })
+		g.requireRecordsOnAll(recordCount, []byte("small"))
+		c.requireCleanStop()
 	}, withSmallFileSystem)
+}
+
+func TestLostStoreIsReplacedOnFullFileSystem(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		createGroupWithPayload(c)
+		n, formerID := c.nodes[2], c.nodes[2].StoreID()
+		require.NoError(t, n.directory.MarkLost())
+		n.stop()
+		n.fillFileSystem()
+		n.start()
+		require.Equal(t, []uint64{formerID}, n.FormerStoreIDs())
+	}, withSmallFileSystem)
+}
+
+func TestNodeStopsWhenItsVolumeIsUnmounted(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, n := c.createGroup(), c.nodes[2]
+		c.nodes[1].stop()
+		require.NoError(t, syscall.Unmount(filepath.Dir(n.options.Directory), syscall.MNT_DETACH))
+		_, err := g.tryAppend([]byte("needs the node"), nil)
+		require.Error(t, err)
+		require.ErrorIs(t, n.Err(), identity.ErrReplaced)
+		_ = n.Close() // The main store fails to close.
+		require.NoDirExists(t, n.options.Directory)
+	}, withSmallFileSystem)
+}
+
+func TestMountedSubdirectoryIsRefused(t *testing.T) {
+	for _, name := range []string{"db", "side"} {
+		mountPoint := filepath.Join(t.TempDir(), name)
+		require.NoError(t, os.Mkdir(mountPoint, 0o700))
+		mountSmallFileSystem(t, mountPoint)
+		_, err := Open(Config{Directory: filepath.Dir(mountPoint)})
+		require.ErrorContains(t, err, mountPoint+" is a symbolic link or a mount point")
+	}
 }

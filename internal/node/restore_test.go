@@ -92,10 +92,8 @@ func TestRestoreOfCopyOfIdleNodeIsDetectedAfterOneWrite(t *testing.T) {
 		time.Sleep(time.Second)
 		restored.runScript(copyScript)
 		g.appendRecords([]byte("acknowledged"))
-		require.NoError(t, restored.faults.PowerLoss())
+		restored.crashNode()
 		holder.stop()
-		_ = restored.Close() // It has lost power.
-		restored.stop()
 
 		restored.runScript(deleteScript + overwriteScript)
 		restored.start()
@@ -146,9 +144,7 @@ func TestCrashesAndAttributeChangesNeedNoConfirmation(t *testing.T) {
 				g.appendRecords([]byte("needs the node"))
 				time.Sleep(250 * time.Millisecond)
 			}
-			require.NoError(t, n.faults.PowerLoss())
-			_ = n.Close() // It has lost power.
-			n.stop()
+			n.crashNode()
 			n.runScript(`chmod -R g+w $DIR; chown -R $(id -u) $DIR; find $DIR -exec touch {} +; mv $DIR $COPY; mv $COPY $DIR`)
 			n.start()
 			require.Equal(t, storeID, n.StoreID())

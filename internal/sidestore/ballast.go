@@ -10,6 +10,10 @@ import (
 const (
 	ballastFileName = "ballast"
 	maxBallastBytes = 16 << 20
+	// The start ballast is for a start on a full disk, after the running node has spent the other.
+	// It is released in steps, so that the program which filled the disk cannot take the rest.
+	startBallastFileName  = "ballast.start"
+	startBallastStepBytes = 8 << 10
 	// maxWrittenBallastBytes applies without fallocate, where every byte must be written.
 	maxWrittenBallastBytes = 256 << 10
 )
@@ -24,31 +28,36 @@ type ballast struct {
 	token chan struct{}
 }
 
-func newBallast(fs vfs.FS, directory string, logger *slog.Logger) ballast {
-	return ballast{fs: fs, path: fs.PathJoin(directory, ballastFileName), logger: logger, token: make(chan struct{}, 1)}
+func newBallast(fs vfs.FS, path string, logger *slog.Logger) ballast {
+	return ballast{fs: fs, path: path, logger: logger, token: make(chan struct{}, 1)}
 }
 
-// RetryWithBallast repeats operation once if it hit a full disk and removing the ballast
+// RetryWithBallast repeats operation if it hit a full disk and removing a ballast
 // of the data directory freed space. It needs no open Store.
 func RetryWithBallast(fs vfs.FS, directory string, operation func() error) error {
 	err := operation()
-	if isDiskFull(err) && fs.Remove(fs.PathJoin(directory, ballastFileName)) == nil {
-		return operation()
+	for _, name := range []string{ballastFileName, startBallastFileName} {
+		if isDiskFull(err) && fs.Remove(fs.PathJoin(directory, name)) == nil && SyncDirectory(fs, directory) == nil {
+			err = operation()
+		}
 	}
 	return err
 }
 
-// exists asks the file system each time, because an operator may delete the file.
-func (b *ballast) exists() bool {
+// measureBytes asks the file system each time, because an operator may delete the file.
+func (b *ballast) measureBytes() int64 {
 	info, err := b.fs.Stat(b.path)
-	return err == nil && info.Size() > 0
+	if err != nil {
+		return 0
+	}
+	return info.Size()
 }
 
 // createFile does nothing if the file exists. After a failure the next poll calls it again.
 func (b *ballast) createFile(sizeBytes int64) {
 	b.token <- struct{}{}
 	defer func() { <-b.token }()
-	if b.exists() {
+	if b.measureBytes() > 0 {
 		return
 	}
 	file, err := b.fs.Create(b.path, vfs.WriteCategoryUnspecified)
@@ -56,7 +65,8 @@ func (b *ballast) createFile(sizeBytes int64) {
 		if err = callFallocate(file, sizeBytes); errors.Is(err, errors.ErrUnsupported) {
 			_, err = file.Write(make([]byte, min(sizeBytes, maxWrittenBallastBytes)))
 		}
-		err = errors.Join(err, file.Close())
+		// A start after a power loss may need the space.
+		err = errors.Join(err, file.Sync(), file.Close(), SyncDirectory(b.fs, b.fs.PathDir(b.path)))
 	}
 	if err != nil {
 		b.logger.Debug("cannot create the ballast file", "path", b.path, "error", err)
@@ -67,9 +77,32 @@ func (b *ballast) createFile(sizeBytes int64) {
 func (b *ballast) removeFile() bool {
 	b.token <- struct{}{}
 	defer func() { <-b.token }()
-	if !b.exists() || b.fs.Remove(b.path) != nil {
+	if b.measureBytes() == 0 || b.fs.Remove(b.path) != nil {
 		return false
 	}
 	b.logger.Warn("the file system is full; removed the ballast file", "path", b.path)
 	return true
+}
+
+// shrinkFile frees releasedBytes or whatever is left, and reports whether it freed space.
+func (b *ballast) shrinkFile(releasedBytes int64) bool {
+	b.token <- struct{}{}
+	defer func() { <-b.token }()
+	sizeBytes := b.measureBytes()
+	return sizeBytes > 0 && truncateDurably(b.fs, b.path, max(sizeBytes-roundUpToBlock(releasedBytes), 0)) == nil
+}
+
+func computeBallastBytes(quota, disk spaceLimit) int64 {
+	return min(quota.unitBytes/2, disk.unitBytes/2, maxBallastBytes)
+}
+
+// fillStartBallast creates the start ballast if it is missing or nearly spent.
+func (a *spaceAccount) fillStartBallast() {
+	a.mu.Lock()
+	sizeBytes := computeBallastBytes(a.getLimitsLocked()) / 4
+	a.mu.Unlock()
+	if a.startBallast.measureBytes() < min(sizeBytes, maxWrittenBallastBytes) {
+		a.startBallast.shrinkFile(sizeBytes)
+	}
+	a.startBallast.createFile(sizeBytes)
 }

@@ -78,9 +78,13 @@ func (s *Store) syncDirectoryOrFail() error {
 		return nil
 	}
 	err = fmt.Errorf("sync side directory %s: %w", s.directoryPath, err)
+	s.fail(err)
+	return err
+}
+
+func (s *Store) fail(err error) {
 	s.cancel(err)
 	if s.config.OnFatal != nil {
 		s.config.OnFatal(err)
 	}
-	return err
 }

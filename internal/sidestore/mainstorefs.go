@@ -33,7 +33,7 @@ const (
 // MainStoreFS returns the file system for Pebble. It schedules the write-back
 // of flushes and compactions, reports WAL sync latency to the scheduler, and
 // answers ENOSPC by removing the ballast. It remains usable after Close.
-func (s *Store) MainStoreFS() vfs.FS { return &mainStoreFS{FS: s.fs, store: s} }
+func (s *Store) MainStoreFS() vfs.FS { return &mainStoreFS{FS: s.overlay, store: s} }
 
 // StopWaitingForSpace makes the main store's writes fail on a full disk, so that it can be closed.
 func (s *Store) StopWaitingForSpace() { s.isStopping.Store(true) }
@@ -51,23 +51,22 @@ type mainStoreFS struct {
 func (m *mainStoreFS) Unwrap() vfs.FS { return m.FS }
 
 func (m *mainStoreFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	var file vfs.File
-	err := m.retryWhileFull(category, func() (err error) {
-		file, err = m.FS.Create(name, category)
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	return &mainStoreFile{File: wrapWAL(file, category), fs: m, category: category}, nil
+	return m.openFile(category, func() (vfs.File, error) { return m.FS.Create(name, category) })
 }
 
 func (m *mainStoreFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := m.FS.ReuseForWrite(oldName, newName, category)
-	if err != nil {
+	return m.openFile(category, func() (vfs.File, error) { return m.FS.ReuseForWrite(oldName, newName, category) })
+}
+
+func (m *mainStoreFS) openFile(category vfs.DiskWriteCategory, open func() (vfs.File, error)) (file vfs.File, err error) {
+	if err := m.retryWhileFull(category, func() error { file, err = open(); return err }); err != nil {
 		return nil, err
 	}
-	return &mainStoreFile{File: wrapWAL(file, category), fs: m, category: category}, nil
+	// Under the overlay, zeros would take the space that its tables need.
+	if !m.store.overlay.isActive.Load() {
+		file = wrapWAL(file, category)
+	}
+	return &mainStoreFile{File: file, fs: m, category: category}, nil
 }
 
 func (m *mainStoreFS) Rename(oldName, newName string) error {
@@ -76,8 +75,9 @@ func (m *mainStoreFS) Rename(oldName, newName string) error {
 
 // Remove frees a table in steps with pauses, because WAL syncs queue behind the
 // discards. Pebble calls it in the background, once no version needs the table.
+// Under the overlay, the MANIFEST on the disk still does.
 func (m *mainStoreFS) Remove(path string) error {
-	if strings.HasSuffix(path, ".sst") {
+	if strings.HasSuffix(path, ".sst") && !m.store.overlay.isActive.Load() {
 		sizeBytes, err := m.store.getUnsharedSize(path)
 		for err == nil && sizeBytes > removalStepBytes && m.store.GetSpaceLevel() == SpaceOK && !m.store.isStopping.Load() {
 			startTime := time.Now()
@@ -101,9 +101,15 @@ func (m *mainStoreFS) retryWhileFull(category vfs.DiskWriteCategory, operation f
 	for {
 		err := operation()
 		if !isDiskFull(err) {
+			if err != nil && isTableCategory(category) {
+				time.Sleep(diskFullRetryInterval)
+			}
 			return err
 		}
 		if category != compactionCategory && m.store.space.handleDiskFull() {
+			continue
+		}
+		if category == walCategory && m.store.overlay.isActive.Load() && m.store.space.startBallast.shrinkFile(startBallastStepBytes) {
 			continue
 		}
 		time.Sleep(diskFullRetryInterval)
@@ -158,6 +164,14 @@ func (f *mainStoreFile) Write(data []byte) (writtenCount int, err error) {
 func (f *mainStoreFile) isLate() bool {
 	walBytes := f.fs.walBytes.Load() - f.startWALBytes
 	return f.category == flushCategory && (flushPace*walBytes > f.sizeBytes+lateWriteBackBytes || f.fs.store.hasFlushBacklog.Load())
+}
+
+// Preallocate leaves the last free blocks to the writes that need them.
+func (f *mainStoreFile) Preallocate(offset, lengthBytes int64) error {
+	if f.fs.store.GetSpaceLevel() == SpaceExhausted || f.fs.store.overlay.isActive.Load() {
+		return nil
+	}
+	return f.File.Preallocate(offset, lengthBytes)
 }
 
 // SyncTo is redundant for a table, whose write-back Write schedules.

@@ -97,6 +97,7 @@ type spaceAccount struct {
 	logger       *slog.Logger
 	pollSignal   chan struct{}
 	ballast      ballast
+	startBallast ballast
 	level        atomic.Uint32
 
 	mu sync.Mutex
@@ -117,7 +118,8 @@ func newSpaceAccount(fs vfs.FS, directory string, maxDiskBytes int64, logger *sl
 	a := &spaceAccount{
 		fs: fs, directory: directory, maxDiskBytes: min(maxDiskBytes, unlimitedBytes), logger: logger,
 		pollSignal:    make(chan struct{}, 1),
-		ballast:       newBallast(fs, directory, logger),
+		ballast:       newBallast(fs, fs.PathJoin(directory, ballastFileName), logger),
+		startBallast:  newBallast(fs, fs.PathJoin(directory, startBallastFileName), logger),
 		diskFreeBytes: unlimitedBytes, diskTotalBytes: unlimitedBytes,
 	}
 	a.pollFileSystem()
@@ -239,7 +241,7 @@ func (a *spaceAccount) pollFileSystem() {
 		a.diskFreeBytes = int64(min(usage.AvailBytes, unlimitedBytes)) - (a.consumedBytes - consumedBefore)
 		quota, disk = a.getLimitsLocked()
 	})
-	if ballastBytes := min(quota.unitBytes/2, disk.unitBytes/2, maxBallastBytes); disk.getHeadroomBytes(PriorityBackground) > ballastBytes {
+	if ballastBytes := computeBallastBytes(quota, disk); disk.getHeadroomBytes(PriorityBackground) > ballastBytes {
 		a.ballast.createFile(ballastBytes)
 	}
 }

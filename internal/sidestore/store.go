@@ -65,6 +65,7 @@ type Store struct {
 	logger        *slog.Logger
 	directoryPath string
 	directory     vfs.File
+	overlay       *overlayFS
 	scheduler     *scheduler
 	space         *spaceAccount
 	verifyPool    *ChunkPool
@@ -109,6 +110,7 @@ func Open(config Config) (*Store, error) {
 		fs:            config.FS,
 		logger:        config.Logger,
 		directoryPath: config.FS.PathJoin(config.Directory, DirectoryName),
+		overlay:       newOverlayFS(config.FS),
 		scheduler:     newScheduler(),
 		verifyPool:    NewChunkPool(2 * ReadAheadChunkCount * ChunkBytes),
 		createPermit:  semaphore.NewWeighted(1),

@@ -1,0 +1,198 @@
+package node
+
+import (
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/internal/faultfs"
+)
+
+const inlineRecordBytes = 128 << 10
+
+// fillWAL appends inline records while no flush can succeed, so that all stay in the WALs.
+func (g testGroup) fillWAL(recordCount int) (records [][]byte) {
+	for _, n := range g.nodes {
+		n.setFaults(faultfs.Faults{Rules: []faultfs.Rule{{Operations: []faultfs.Operation{faultfs.OperationCreate}, PathPattern: "*.sst", Error: faultfs.EIO}}})
+	}
+	for seed := range recordCount {
+		records = append(records, generateData(byte(seed), inlineRecordBytes))
+	}
+	g.appendRecords(records...)
+	return records
+}
+
+// crashNode leaves a crash image without a ballast.
+func (n *testNode) crashNode() {
+	require.NoError(n.cluster.t, n.faults.PowerLoss())
+	_ = n.Close() // It has lost power.
+	n.stop()
+	require.NoError(n.cluster.t, n.baseFS.RemoveAll(n.options.Directory+"/ballast"))
+}
+
+// openInTime fails the test if the start hangs, and then calls freeSpace to end it.
+func (n *testNode) openInTime(freeSpace func()) {
+	timer := time.AfterFunc(waitTimeout, freeSpace)
+	n.open()
+	require.True(n.cluster.t, timer.Stop(), "%s did not start on a full disk", n.options.Address)
+}
+
+func (n *testNode) startWithFreeBytes(freeBytes int64) {
+	n.faults = faultfs.New(n.baseFS, 1)
+	n.setFaults(faultfs.Faults{FreeBytes: &freeBytes})
+	n.openInTime(func() { n.setFaults(faultfs.Faults{}) })
+}
+
+func (n *testNode) measureWALBytes() (sizeBytes int64) {
+	names, err := n.baseFS.List(n.options.Directory + "/db")
+	require.NoError(n.cluster.t, err)
+	for _, name := range names {
+		if info, err := n.baseFS.Stat(n.options.Directory + "/db/" + name); err == nil && strings.HasSuffix(name, ".log") {
+			sizeBytes += info.Size()
+		}
+	}
+	return sizeBytes
+}
+
+// withSmallMemTables gives memtables of 2 MiB. The flush backlog of 4 of them stalls the writes.
+func withSmallMemTables(n *testNode) { n.options.MaxDiskBytes = 128 << 20 }
+
+func TestStartAndTruncateWithLargestWALAtEachFreeSpace(t *testing.T) {
+	const recordCount = 50
+	for _, freeBytes := range []int64{0, 1 << 20, 6 << 20, 16 << 20} {
+		runCluster(t, func(t *testing.T, c *testCluster) {
+			g := c.createGroup()
+			records := g.fillWAL(recordCount)
+			g.appendRecords([]byte("last"))
+			g.requireRecordsOnAll(recordCount, []byte("last"))
+			for _, n := range c.nodes {
+				n.crashNode()
+				require.Greater(t, n.measureWALBytes(), int64(recordCount*inlineRecordBytes))
+			}
+			for _, n := range c.nodes {
+				n.startWithFreeBytes(freeBytes)
+			}
+			g.requireRecordsOnAll(0, records...)
+			g.truncateBefore(recordCount)
+			for _, n := range c.nodes {
+				waitUntil(t, "the WALs are removed", func() bool { return n.measureWALBytes() < 2<<20 })
+			}
+			c.requireCleanStop()
+			c.startNodes()
+			g.requireRecordsOnAll(recordCount, []byte("last"))
+			require.Equal(t, uint64(recordCount), g.getFirstOffset())
+		}, withSmallMemTables)
+	}
+}
+
+// The node takes records, rotates WALs and compacts in memory, and then moves its tables to the disk.
+func TestPowerLossAtEveryOperationOfAStartOnAFullDisk(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, n := c.createGroup(), c.nodes[2]
+		storeID := n.StoreID()
+		g.appendRecords([]byte("in a table"))
+		require.NoError(t, n.store.Compact(t.Context()))
+		records := append([][]byte{[]byte("in a table")}, g.fillWAL(4)...)
+		g.requireRecordsOnAll(0, records...)
+		n.crashNode()
+
+		type crash struct {
+			image       vfs.FS
+			recordCount int
+		}
+		var mutex sync.Mutex
+		var crashes []crash
+		savedCount := len(records)
+		n.faults = faultfs.New(n.baseFS, 1)
+		n.setFaults(faultfs.Faults{FreeBytes: new(int64(0))})
+		n.faults.SetObserver(func(event faultfs.Event) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if event.Operation != faultfs.OperationWrite && strings.Contains(event.Path, "/db") {
+				crashes = append(crashes, crash{n.takeCrashImage(uint64(len(crashes))), savedCount})
+			}
+		})
+		n.openInTime(func() { n.setFaults(faultfs.Faults{}) })
+		// This rule keeps the tables in memory while there is room for records.
+		n.setFaults(faultfs.Faults{Rules: []faultfs.Rule{{Operations: []faultfs.Operation{faultfs.OperationRename}, PathPattern: "*.dbtmp", Error: faultfs.EIO, SkipCount: 1}}})
+		time.Sleep(1500 * time.Millisecond)
+		n.setFaults(faultfs.Faults{Rules: []faultfs.Rule{{Operations: []faultfs.Operation{faultfs.OperationCreate}, PathPattern: "*.dbtmp", Error: faultfs.EIO}}})
+		c.nodes[1].stop()
+		c.nodes[0].setFaults(faultfs.Faults{})
+		appendAndCompact := func() {
+			records = append(records, generateData(byte(len(records)), 1000))
+			g.appendRecords(records[len(records)-1])
+			mutex.Lock()
+			savedCount++
+			mutex.Unlock()
+			require.NoError(t, n.store.Compact(t.Context()))
+		}
+		for range 3 {
+			appendAndCompact()
+		}
+		require.Greater(t, n.measureWALBytes(), int64(4*inlineRecordBytes))
+		n.setFaults(faultfs.Faults{})
+		waitUntil(t, "the WALs are removed", func() bool { return n.measureWALBytes() < 4*inlineRecordBytes })
+		appendAndCompact()
+		n.faults.SetObserver(nil)
+		c.stopNodes()
+
+		for _, crash := range slices.Concat(crashes, []crash{{n.baseFS, len(records)}}) {
+			n.baseFS = crash.image
+			n.start()
+			require.Equal(t, storeID, n.StoreID())
+			summary, err := n.GetReplica(t.Context(), g.id)
+			require.NoError(t, err)
+			require.GreaterOrEqual(t, summary.LastNextOffset, uint64(crash.recordCount))
+			n.stop()
+			report, err := Fsck(n.baseFS, n.options.Directory)
+			require.NoError(t, err)
+			require.Empty(t, report.Errors)
+		}
+	})
+}
+
+func TestPowerLossBetweenShorteningAndUnlinkOfATable(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, n := c.createGroup(), c.nodes[2]
+		storeID, records := n.StoreID(), g.fillWAL(40)
+		n.setFaults(faultfs.Faults{})
+		g.requireRecords(n, 0, records...)
+		require.NoError(t, n.store.Compact(t.Context()))
+
+		var mutex sync.Mutex
+		var images []vfs.FS
+		isShortened := map[string]bool{}
+		n.faults.SetObserver(func(event faultfs.Event) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if event.Operation == faultfs.OperationTruncate {
+				isShortened[event.Path] = true
+			} else if event.Operation == faultfs.OperationRemove && isShortened[event.Path] {
+				for seed := range uint64(4) {
+					images = append(images, n.takeCrashImage(seed))
+				}
+			}
+		})
+		g.truncateBefore(1)
+		waitUntil(t, "a shortened table is about to be unlinked", func() bool {
+			require.NoError(t, n.store.Compact(t.Context()))
+			mutex.Lock()
+			defer mutex.Unlock()
+			return len(images) > 0
+		})
+		n.faults.SetObserver(nil)
+		c.stopNodes()
+		for _, n.baseFS = range images {
+			n.start()
+			require.Equal(t, storeID, n.StoreID())
+			g.requireRecords(n, 1, records[1:]...)
+			c.requireCleanStop()
+		}
+	})
+}

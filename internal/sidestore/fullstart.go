@@ -1,0 +1,145 @@
+package sidestore
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/record"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/wal"
+
+	"github.com/milvale/sidelog/internal/wakeup"
+)
+
+const (
+	// A start needs room for twice its WALs, since a table can exceed its WAL, and for openMarginBytes.
+	openMarginBytes = 8 << 20
+	// persistMarginBytes stays free for the WAL while the overlay moves to the disk.
+	persistMarginBytes   = 16 << 10
+	persistRetryInterval = time.Second
+)
+
+// OpenMainStore calls open, which opens the main store in directory on MainStoreFS. If the
+// disk may lack room for the flush of its WALs, new tables stay in memory until there is room.
+func (s *Store) OpenMainStore(directory string, open func() error) error {
+	if err := s.prepareFullStart(directory); err != nil {
+		return fmt.Errorf("prepare %s for a start on a full disk: %w", directory, err)
+	}
+	if err := open(); err != nil {
+		return err
+	}
+	if s.overlay.isActive.Load() {
+		s.goroutines.Go(s.persistOverlay)
+	} else {
+		s.space.fillStartBallast()
+	}
+	return nil
+}
+
+func (s *Store) prepareFullStart(directory string) error {
+	logs, err := wal.Scan(wal.Dir{FS: s.fs, Dirname: directory})
+	if err != nil || len(logs) == 0 {
+		return nil //nolint:nilerr // The main store is new, or its own Open reports the error.
+	}
+	paths, sizes, walBytes := make([]string, len(logs)), make([]int64, len(logs)), int64(0)
+	for i, log := range logs {
+		_, paths[i] = log.SegmentLocation(0)
+		info, err := s.fs.Stat(paths[i])
+		if err != nil {
+			return err
+		}
+		sizes[i], walBytes = info.Size(), walBytes+info.Size()
+	}
+	if s.measureFreeBytes() >= 2*walBytes+openMarginBytes {
+		return nil
+	}
+	// The WALs become the only durable copy, and Pebble accepts a torn tail only in the
+	// newest. The truncations also free the preallocated blocks, which is room for the next WAL.
+	sizes[len(logs)-1] = findEndOfRecords(logs[len(logs)-1], sizes[len(logs)-1])
+	for i, path := range paths {
+		if err := truncateDurably(s.fs, path, sizes[i]); errors.Is(err, errors.ErrUnsupported) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	s.logger.Warn("the disk is nearly full; new tables of the main store stay in memory until there is room", "wal_bytes", walBytes)
+	return errors.Join(s.removeStagedFiles(), s.overlay.activate(directory, paths, walBytes))
+}
+
+func (s *Store) measureFreeBytes() int64 {
+	usage, err := s.fs.GetDiskUsage(s.config.Directory)
+	if err != nil || usage.TotalBytes == 0 {
+		return unlimitedBytes
+	}
+	return int64(min(usage.AvailBytes, unlimitedBytes))
+}
+
+// findEndOfRecords returns sizeBytes for a corrupt WAL, so that Pebble reports it.
+func findEndOfRecords(log wal.LogicalLog, sizeBytes int64) int64 {
+	reader := log.OpenForRead()
+	defer reader.Close()
+	for {
+		if _, offset, err := reader.NextRecord(); errors.Is(err, io.EOF) || errors.Is(err, record.ErrUnexpectedEOF) {
+			return offset.Physical
+		} else if err != nil {
+			return sizeBytes
+		}
+	}
+}
+
+func truncateDurably(fs vfs.FS, path string, sizeBytes int64) error {
+	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(truncateFile(file, sizeBytes), file.Sync(), file.Close())
+}
+
+// removeStagedFiles needs no main store, since none references a staged name.
+func (s *Store) removeStagedFiles() error {
+	names, err := s.listSideFiles()
+	for _, name := range names {
+		if strings.HasSuffix(name, StagedSuffix) {
+			err = errors.Join(err, s.fs.Remove(s.getPath(name)))
+		}
+	}
+	return err
+}
+
+// persistOverlay waits until truncation has freed enough space or shrunk the tables.
+// It may spend the ballast, because the removal of the replayed WALs returns the space.
+func (s *Store) persistOverlay() {
+	for isRunning := true; isRunning; isRunning = wakeup.Sleep(s.ctx, persistRetryInterval) {
+		if !s.releaseBallast(s.overlay.getRequiredBytes() + persistMarginBytes - s.measureFreeBytes()) {
+			continue
+		}
+		switch err := s.overlay.persistFiles(); {
+		case err == nil:
+			s.logger.Info("the main store's tables are on the disk again")
+			s.space.fillStartBallast()
+			s.space.requestPoll()
+			return
+		case errors.Is(err, errOverlayUndecided):
+			s.fail(err)
+			return
+		default:
+			s.logger.Warn("cannot move the main store's tables to the disk yet", "error", err)
+		}
+	}
+}
+
+// releaseBallast frees missingBytes, or nothing if the ballasts do not hold that much.
+func (s *Store) releaseBallast(missingBytes int64) bool {
+	ballastBytes := s.space.ballast.measureBytes()
+	if missingBytes > ballastBytes+s.space.startBallast.measureBytes() {
+		return false
+	}
+	if missingBytes > 0 {
+		s.space.ballast.removeFile()
+	}
+	return missingBytes <= ballastBytes || s.space.startBallast.shrinkFile(missingBytes-ballastBytes)
+}
