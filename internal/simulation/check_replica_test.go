@@ -112,8 +112,10 @@ func (n *node) checkEnvelope(to *node, m *replica.Envelope) {
 		snapshot := &pb.Snapshot{}
 		n.c.checkNoError(snapshot.UnmarshalVT(m.Snapshot), "decode snapshot")
 		n.c.check(snapshot.Group.Index <= snapshot.Base.Index, "snapshot has the configuration of its index", "group %d: %v", g.id, snapshot)
-		g.checkEqualState(snapshot.State)
-		g.snapshotIndexes[to.id] = max(g.snapshotIndexes[to.id], snapshot.State.Index)
+		if snapshot.State != nil {
+			g.checkEqualState(snapshot.State)
+			g.snapshotIndexes[to.id] = max(g.snapshotIndexes[to.id], snapshot.State.Index)
+		}
 	case raftgroup.KindVote:
 		n.recordVote(replicaKey{g.id, m.From}, vote{m.Term, m.From})
 	case raftgroup.KindVoteResponse:

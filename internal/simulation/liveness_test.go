@@ -78,6 +78,7 @@ func (c *cluster) checkRecovery() {
 	c.runUntil(convergenceTimeout, c.findDivergence)
 	c.runFor(time.Second)
 	c.checkQuiet()
+	c.runUntil(stagedKeyTimeout, c.findKeyMismatch)
 	for _, n := range c.nodes {
 		if n.isUp() {
 			clear(n.damagedUploads)

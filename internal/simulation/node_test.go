@@ -35,6 +35,7 @@ type node struct {
 	// process is nil while the node is down.
 	*process
 	isLost, isHeldDown bool
+	isBelowVersion2    bool
 	wall               wallClock
 	// maxCommitDelay is the longest that a commit waits, and again the longest until it completes.
 	maxCommitDelay time.Duration
@@ -140,6 +141,7 @@ func (n *node) start() {
 	}
 	for _, stored := range contents.Replicas {
 		n.checkVoteIsDurable(stored.Log)
+		n.checkRecoveredKeys(stored)
 		n.checkAcknowledgementIsDurable(stored.Log)
 		c.getGroup(stored.Log.GroupID()).checkEqualState(stored.Checkpoint.State)
 		p.set.LoadReplica(stored)
@@ -266,8 +268,14 @@ func (n *node) IsBacklogged() bool                  { return n.isBacklogged }
 func (n *node) GetAddress(storeID uint64) string    { return fmt.Sprint("store-", storeID) }
 func (n *node) GetDefaultRetention() *api.Retention { return nil }
 
-func (n *node) GetClusterVersion() uint32 { return pb.MaxClusterVersion }
-func (n *node) Elected(bool)              { n.c.record("elected", "store %d", n.id) }
+func (n *node) GetClusterVersion() uint32 {
+	if n.isBelowVersion2 {
+		return pb.ClusterVersion2 - 1
+	}
+	return pb.MaxClusterVersion
+}
+
+func (n *node) Elected(bool) { n.c.record("elected", "store %d", n.id) }
 
 func (n *node) ReplicaChanged(_, current *pb.Descriptor) {
 	if current != nil {

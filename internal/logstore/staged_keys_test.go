@@ -1,0 +1,46 @@
+package logstore
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/internal/pb"
+)
+
+func requireKeySequence(t *testing.T, log *Log, id byte, expected uint64) {
+	t.Helper()
+	record, err := log.GetKey(KeyHash(makeKeyRecord(id, 0).KeyHash))
+	require.NoError(t, err)
+	require.Equal(t, expected, record.GetResult().GetSequence())
+}
+
+func TestAppliedKeyDoesNotReplaceALaterStagedRecord(t *testing.T) {
+	n := startTestNode(t)
+	n.runScript("create g2\ncommit")
+	n.putKeys(2, 1, 1)
+	n.logs[2].StageKeys([]*pb.KeyRecord{makeKeyRecord(1, 2), makeKeyRecord(1, 3)}, 4)
+	n.commitLog(n.logs[2])
+	n.close()
+	n.open()
+
+	log := n.logs[2]
+	require.EqualValues(t, 4, log.GetStagedSequence())
+	require.Equal(t, []uint64{1}, n.listSequences(2, 0, 1), "the former state keeps its record")
+	log.PutKey(makeKeyRecord(1, 2))
+	requireKeySequence(t, log, 1, 3)
+	log.PutKey(makeKeyRecord(1, 5))
+	requireKeySequence(t, log, 1, 5)
+}
+
+func TestLookupFindsTheLatestOfTwoUnsavedRecords(t *testing.T) {
+	n := startTestNode(t)
+	n.runScript("create g2\ncommit")
+	log := n.logs[2]
+	log.PutKey(makeKeyRecord(1, 1))
+	first := log.TakeWrite()
+	log.PutKey(makeKeyRecord(1, 2))
+	require.NoError(t, n.store.Commit(first))
+	log.Complete(first)
+	requireKeySequence(t, log, 1, 2)
+}
