@@ -42,6 +42,7 @@ type appendSettings struct {
 	jobID                string
 	importFile           *api.ImportFile
 	stream               *api.StreamPosition
+	restoredTimeUnixMs   *int64
 }
 
 // WithKey makes the append idempotent across processes: a repeated key returns
@@ -91,7 +92,7 @@ func applyOptions(options []AppendOption) appendSettings {
 
 // isPlain reports whether the append may share a batch with others of its epoch.
 func (s *appendSettings) isPlain() bool {
-	return s.key == "" && s.expectedOffset == nil && s.snapshotCoversBefore == nil && s.digest == nil && s.jobID == ""
+	return s.key == "" && s.expectedOffset == nil && s.snapshotCoversBefore == nil && s.digest == nil && s.jobID == "" && s.restoredTimeUnixMs == nil
 }
 
 // fillOptions sets every field of options except the producer.
@@ -99,6 +100,7 @@ func (s *appendSettings) fillOptions(options *api.AppendOptions) {
 	options.IdempotencyKey, options.Epoch = s.key, s.epoch
 	options.ExpectedOffset, options.SnapshotCoversBefore = s.expectedOffset, s.snapshotCoversBefore
 	options.JobId, options.ImportFile, options.Stream = s.jobID, s.importFile, s.stream
+	options.RestoredTimeUnixMs = s.restoredTimeUnixMs
 }
 
 func (s *appendSettings) validate() error {

@@ -1,15 +1,19 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/backup"
 	"github.com/milvale/sidelog/internal/devcluster"
 )
 
@@ -37,7 +41,7 @@ func requireSameGroup(sh shell, expectedName, actualName string) {
 	expected, actual := sh.getGroupStatus(expectedName), sh.getGroupStatus(actualName)
 	require.NotEqual(sh.t, expected.GroupId, actual.GroupId)
 	for _, status := range []*api.GroupStatus{expected, actual} {
-		status.Group, status.GroupId, status.Leader, status.Replicas, status.Term = "", 0, "", nil, 0
+		status.Group, status.GroupId, status.Leader, status.Replicas, status.Term, status.Restore = "", 0, "", nil, 0, nil
 	}
 	require.Equal(sh.t, expected.String(), actual.String())
 	require.Equal(sh.t, runJSONLines[recordOutput](sh, "read", expectedName, "--no-data"), runJSONLines[recordOutput](sh, "read", actualName, "--no-data"))
@@ -97,42 +101,185 @@ func TestInterruptedRestoreContinues(t *testing.T) {
 	requireSameGroup(sh, "g", "copy")
 }
 
-func TestBackupIsIncrementalAndDestroysNothing(t *testing.T) {
-	t.Parallel()
-	sh, _ := startCluster(t, devcluster.Config{})
-	sh.run("group", "create", "g", "occupied")
-	sh.withInput("mine").run("append", "occupied")
-	sh.withInput(generateData(1, sideloadedBytes)).run("append", "g")
-	sh.withInput(generateData(2, sideloadedBytes)).run("append", "g")
-	directory := t.TempDir()
-	sh.run("backup", directory, "g")
-	payloads := listFiles(t, directory, "g", "*.payload")
-	keptInfo, err := os.Stat(payloads[1])
-	require.NoError(t, err)
-
-	sh.run("truncate", "g", "--before", "1")
-	writeFile(t, directory, "g/.partial-interrupted", "partial")
-	notesPath, logPath := writeFile(t, directory, "g/notes.txt", "notes"), filepath.Join(directory, "g", "log.backup")
-	sh.run("backup", directory, "--prefix", "g")
-	require.Equal(t, []string{payloads[1], logPath, notesPath}, listFiles(t, directory, "*", "*"))
-	info, err := os.Stat(payloads[1])
-	require.NoError(t, err)
-	require.True(t, os.SameFile(keptInfo, info), "an intact payload must not be fetched again")
-
-	sh.requireFailure("already exists", "restore", directory, "g", "--as", "occupied")
-	require.Equal(t, "mine\n", sh.run("read", "occupied"))
-
-	for _, path := range []string{payloads[1], logPath} {
-		content := readFile(t, path)
-		require.NoError(t, os.WriteFile(path, []byte(content[:len(content)-1]), 0o644))
-		sh.requireFailure(filepath.Base(path)+" is damaged", "restore", directory, "g", "--as", "copy")
-		require.NoError(t, os.WriteFile(path, []byte(content), 0o644))
+// listGenerationStates returns the state of each generation, oldest first.
+func listGenerationStates(sh shell, directory string) (states []string) {
+	for _, generation := range *runJSON[[]backup.GenerationSummary](sh, "generation", "list", directory) {
+		states = append(states, generation.State)
 	}
-	require.NotContains(t, sh.run("group", "list"), "copy")
+	return states
+}
 
-	sh.run("group", "delete", "g")
-	sh.run("group", "create", "g")
-	sh.requireFailure("backup of another group", "backup", directory, "g")
-	sh.run("restore", directory)
-	requireSameBytes(t, generateData(2, sideloadedBytes), sh.run("read", "g", "--from", "1", "--raw"))
+// measureFiles returns the size of each file below directory, by its path and modification time.
+func measureFiles(t *testing.T, directory string) map[string]int64 {
+	sizes := map[string]int64{}
+	require.NoError(t, filepath.Walk(directory, func(path string, info os.FileInfo, err error) error {
+		if err == nil && !info.IsDir() {
+			sizes[fmt.Sprint(path, " ", info.ModTime())] = info.Size()
+		}
+		return err
+	}))
+	return sizes
+}
+
+func TestBackupRefusesAnotherCluster(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	startWithGroup := func(seed byte) shell {
+		sh, _ := startCluster(t, devcluster.Config{})
+		sh.run("group", "create", "metrics")
+		sh.withInput(generateData(seed, sideloadedBytes)).run("append", "metrics")
+		return sh
+	}
+	startWithGroup(1).run("backup", directory)
+	sh, before := startWithGroup(2), measureFiles(t, directory)
+	sh.requireFailure("backups of another cluster", "backup", directory)
+	require.Equal(t, before, measureFiles(t, directory))
+	sh.run("restore", directory, "--as", "former")
+	requireSameBytes(t, generateData(1, sideloadedBytes), sh.run("read", "former", "--raw"))
+}
+
+func TestBackupGenerations(t *testing.T) {
+	t.Parallel()
+	cluster, _ := startCluster(t, devcluster.Config{})
+	for name, run := range map[string]func(t *testing.T, sh shell, directory string){
+		"an accidental truncation erases no copy": func(t *testing.T, sh shell, directory string) {
+			sh.run("group", "create", "accident")
+			sh.withInput(generateData(1, sideloadedBytes)).run("append", "accident")
+			sh.run("backup", directory, "accident")
+			before := measureFiles(t, directory)
+			sh.run("truncate", "accident", "--before", "1")
+			sh.run("backup", directory, "accident")
+			require.Subset(t, measureFiles(t, directory), before)
+
+			sh.requireFailure("already exists", "restore", directory, "--generation", "1")
+			sh.run("restore", directory, "--generation", "1", "--as", "rescued")
+			requireSameBytes(t, generateData(1, sideloadedBytes), sh.run("read", "rescued", "--raw"))
+			require.Contains(t, sh.run("generation", "list", directory, "--generation", "1"), "accident")
+			require.Equal(t, "intact generations: [1 2]\n", sh.run("generation", "verify", directory))
+			sh.requireFailure("expected either --generation", "generation", "prune", directory)
+			require.Contains(t, sh.run("generation", "prune", directory, "--keep-last", "1"), "removed generations [1]: 3 files")
+			sh.requireFailure("has no generation 1", "restore", directory, "--generation", "1")
+		},
+		"an import continues after a restore": func(t *testing.T, sh shell, directory string) {
+			source := t.TempDir()
+			writeFiles := func(count int) {
+				for index := range count {
+					writeFile(t, source, fmt.Sprint("part-", index), generateData(byte(index), 100+index%2*sideloadedBytes))
+				}
+			}
+			sh.run("group", "create", "imported")
+			writeFiles(3)
+			sh.run("import", "imported", source, "--job-id", "night")
+			records := sh.run("read", "imported", "--json", "--no-data")
+			sh.run("backup", directory, "imported")
+			sh.run("group", "delete", "imported")
+			sh.run("restore", directory)
+			writeFiles(5)
+			sh.run("import", "imported", source, "--job-id", "night")
+			require.EqualValues(t, 5, sh.getGroupStatus("imported").NextOffset)
+			require.Contains(t, sh.run("read", "imported", "--json", "--no-data"), records, "times and job IDs must be kept")
+		},
+		"a finished restore with retention can be rerun": func(t *testing.T, sh shell, directory string) {
+			sh.run("group", "create", "expiring")
+			sh.withInput("record").run("append", "expiring")
+			sh.run("backup", directory, "expiring")
+			restore := []string{"restore", directory, "--as", "expired", "--max-age", "1ms"}
+			sh.requireFailure("would drop 1 of its 1 records at once", restore...)
+			sh.run(append(restore, "--allow-drop")...)
+			waitUntil(t, "the record expires", func() bool { return sh.getGroupStatus("expired").FirstOffset == 1 })
+			sh.run(restore...)
+		},
+		"an unchanged backup writes little": func(t *testing.T, sh shell, directory string) {
+			appendBatch(t, createGroup(sh, "unchanged"), 10_000)
+			sh.run("backup", directory, "unchanged")
+			before := measureFiles(t, directory)
+			sh.run("backup", directory, "unchanged")
+			for file, sizeBytes := range measureFiles(t, directory) {
+				require.LessOrEqual(t, sizeBytes-before[file], int64(1<<10), file)
+			}
+		},
+		"a deleted group stays deleted": func(t *testing.T, sh shell, directory string) {
+			sh.run("group", "create", "team.kept", "team.deleted")
+			sh.run("backup", directory, "--prefix", "team.")
+			sh.run("group", "delete", "team.deleted")
+			sh.run("backup", directory, "--prefix", "team.")
+			sh.run("group", "delete", "team.kept")
+			sh.run("restore", directory)
+			require.Equal(t, "team.kept", runJSON[api.GroupStatus](sh, "group", "status", "team.kept").Group)
+			sh.requireFailure("does not exist", "group", "status", "team.deleted")
+			sh.requireFailure("it is not in generation 2", "restore", directory, "team.deleted")
+		},
+		"a URL is not a directory": func(t *testing.T, sh shell, directory string) {
+			sh.run("group", "create", "url")
+			for _, args := range [][]string{
+				{"backup", "s3://bucket/x", "url"}, {"backup", "host:/x", "url"}, {"restore", "s3://bucket/x"}, {"read", "url", "--output-dir", "s3://bucket/x"},
+			} {
+				command := sh.newCommand(args...)
+				command.Dir = directory
+				output, err := command.CombinedOutput()
+				require.Error(t, err, "%q", args)
+				require.Contains(t, string(output), "is a URL or a remote path")
+			}
+			require.Empty(t, listFiles(t, directory, "*"))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sh := cluster
+			sh.t = t
+			run(t, sh, t.TempDir())
+		})
+	}
+}
+
+func TestBackupSavesEveryAvailableGroup(t *testing.T) {
+	t.Parallel()
+	sh, cluster := startCluster(t, devcluster.Config{NodeCount: 5})
+	create := []string{"group", "create"}
+	for index := range 400 {
+		create = append(create, fmt.Sprint("g", index))
+	}
+	sh.run(create...)
+	logClient, err := client.New(client.Config{Addresses: sh.addresses})
+	require.NoError(t, err)
+	defer logClient.Close()
+	routes, err := logClient.ListGroups(t.Context(), "")
+	require.NoError(t, err)
+	waitUntil(t, "the meta group has a replica on every node", func() bool {
+		replicaCount := 0
+		for _, address := range sh.addresses {
+			status, err := logClient.GetNodeStatus(t.Context(), address)
+			require.NoError(t, err)
+			replicaCount += int(status.ReplicaCount)
+		}
+		return replicaCount >= 3*len(routes)+5
+	})
+	stopped := routes[0].Replicas[:2]
+	var available, unavailable []string
+	for _, route := range routes {
+		if slices.Contains(route.Replicas, stopped[0]) && slices.Contains(route.Replicas, stopped[1]) {
+			unavailable = append(unavailable, route.Group)
+		} else {
+			available = append(available, route.Group)
+		}
+	}
+	require.Greater(t, len(unavailable), 32)
+	for _, address := range stopped {
+		require.NoError(t, cluster.FindNode(address).Kill())
+	}
+	for _, name := range available {
+		group, err := logClient.OpenGroup(t.Context(), name)
+		require.NoError(t, err)
+		appendBatch(t, group, 1)
+	}
+
+	directory := t.TempDir()
+	stdout, stderr, err := sh.tryRun("backup", directory, "--timeout", "5s")
+	require.Error(t, err)
+	require.Equal(t, len(available), strings.Count(stdout, "\n"), stderr)
+	require.Contains(t, stderr, fmt.Sprintf("%d failed: %s\n", len(unavailable), strings.Join(unavailable, " ")))
+	require.Equal(t, []string{"partial"}, listGenerationStates(sh, directory))
+	sh.run("restore", directory, available[0], "--as", "copy")
+	require.Equal(t, "0\n", sh.run("read", "copy"))
+	sh.requireFailure("it has no copy in generation 1", "restore", directory, unavailable[0])
 }

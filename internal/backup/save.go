@@ -1,173 +1,202 @@
 package backup
 
 import (
-	"bufio"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
-	"os"
-	"path/filepath"
+	"maps"
+	"slices"
 	"strings"
-
-	"github.com/zeebo/xxh3"
-	"golang.org/x/sync/errgroup"
-	"google.golang.org/protobuf/encoding/protodelim"
+	"sync"
+	"time"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
-	"github.com/milvale/sidelog/internal/localfile"
+	"github.com/milvale/sidelog/internal/backup/backuppb"
+	"github.com/milvale/sidelog/internal/pb"
 )
 
-// maxSaveAttempts bounds the restarts of a backup that truncation overtakes.
-const maxSaveAttempts = 5
+// SaveOptions configures a run.
+type SaveOptions struct {
+	// Groups lists the groups to save. If it is empty, those whose name starts with Prefix are saved.
+	Groups []string
+	Prefix string
+	// AcceptReplaced saves a group even if it does not continue the saved group of its name.
+	AcceptReplaced bool
+	// Timeout fails a group that makes no progress for this long.
+	Timeout time.Duration
+}
 
-// Save copies the group's state and retained records as of one linearizable
-// read. It changes nothing in the cluster.
-func (s *Store) Save(ctx context.Context, name string) (Summary, error) {
-	group, err := s.Client.OpenGroup(ctx, name)
+// Result is the outcome of Save or Restore. It is valid with an error too.
+type Result struct {
+	// Generation is the one that was written or read, if Groups is not empty.
+	Generation uint64
+	// Groups describes the groups that succeeded, ordered by name.
+	Groups   []Summary
+	Warnings []string
+}
+
+// saveRun is one call of Save.
+type saveRun struct {
+	directory *Directory
+	client    *client.Client
+	options   SaveOptions
+	// previous is the latest readable generation, or nil.
+	previous   *backuppb.Generation
+	generation *backuppb.Generation
+	// canListKeys is false while the cluster may have nodes without that method.
+	canListKeys bool
+
+	mutex sync.Mutex
+	// copies holds the groups of the new generation, by name.
+	copies map[string]*backuppb.GroupCopy
+	result Result
+}
+
+// Save adds a generation, unless it can save no group. It changes neither the
+// cluster nor an earlier generation.
+//
+// The generation has a new copy of each selected group, as of one linearizable
+// read, and shares the previous generation's copies of all others. A selected
+// group that no longer exists is left out. One that fails keeps its previous
+// copy, makes the generation partial, and is named in the error.
+func (d *Directory) Save(ctx context.Context, logClient *client.Client, options SaveOptions) (Result, error) {
+	node, err := callWithTimeout(ctx, options.Timeout, logClient.GetAnyNodeStatus)
 	if err != nil {
-		return Summary{}, err
+		return Result{}, fmt.Errorf("identify the cluster: %w", err)
 	}
-	directory := filepath.Join(s.Directory, group.Name())
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return Summary{}, err
+	if err := d.createLayout(); err != nil {
+		return Result{}, fmt.Errorf("create the backup directory: %w", err)
 	}
-	lock, err := localfile.LockDirectory(directory)
+	lock, err := d.lockExclusively(writeLockName)
 	if err != nil {
-		return Summary{}, err
+		return Result{}, err
 	}
 	defer lock.Close()
-	for attempt := 1; ; attempt++ {
-		status, err := group.GetStatus(ctx, client.ReadOptions{})
-		if err == nil {
-			err = s.saveGroup(ctx, group, status, directory)
-		}
-		if api.GetCode(err) != api.Code_CODE_TRUNCATED || attempt == maxSaveAttempts {
-			return newSummary(group, status), err
-		}
+	r := &saveRun{
+		directory: d, client: logClient, options: options, canListKeys: node.ClusterVersion >= pb.ClusterVersion2,
+		generation: &backuppb.Generation{Number: 1, ClusterId: node.ClusterId, TimeUnixMs: time.Now().UnixMilli()},
+		copies:     map[string]*backuppb.GroupCopy{},
 	}
+	if err := r.loadPreviousGeneration(); err != nil {
+		return Result{}, err
+	}
+	names, listError := r.selectGroups(ctx)
+	failures := runTasks(ctx, names, options.Timeout, r.saveGroup)
+	err = r.commitGeneration(listError, failures)
+	return r.result, err
 }
 
-func (s *Store) saveGroup(ctx context.Context, group *client.Group, status *api.GroupStatus, directory string) error {
-	if err := s.checkReplaceable(directory, status); err != nil {
-		return err
-	}
-	payloadNames := map[string]bool{}
-	err := localfile.WriteAtomically(filepath.Join(directory, logFileName), func(output io.Writer) error {
-		downloads, downloadContext := errgroup.WithContext(ctx)
-		downloads.SetLimit(maxPayloadsInFlight)
-		err := writeLog(output, status, s.newRecordReader(ctx, group, status.GetFirstOffset()), func(record *api.Record) error {
-			payloadNames[getPayloadName(record)] = true
-			downloads.Go(func() error { return s.savePayload(downloadContext, group, record, directory) })
-			return downloadContext.Err()
-		})
-		if err := cmp.Or(downloads.Wait(), err); err != nil {
-			return err
-		}
-		return localfile.SyncDirectory(directory) // I1: the payloads' names precede the rename.
-	})
+// loadPreviousGeneration passes over damaged manifests, which must not stop new backups.
+func (r *saveRun) loadPreviousGeneration() error {
+	numbers, err := r.directory.listGenerationNumbers()
 	if err != nil {
 		return err
 	}
-	for _, path := range []string{directory, s.Directory, filepath.Join(s.Directory, "..")} {
-		if err := localfile.SyncDirectory(path); err != nil {
+	for _, number := range slices.Backward(numbers) {
+		r.generation.Number = max(r.generation.Number, number+1)
+		if r.previous, err = r.directory.readGeneration(number); err == nil {
+			break
+		} else if errors.Is(err, errNewerFormat) {
 			return err
 		}
+		r.result.Warnings = append(r.result.Warnings, fmt.Sprintf("generation %d is ignored: %v", number, err))
 	}
-	return removeUnreferencedFiles(directory, payloadNames)
-}
-
-// checkReplaceable keeps a scheduled backup from replacing the only copy of a
-// lost group with its empty successor of the same name.
-func (s *Store) checkReplaceable(directory string, status *api.GroupStatus) error {
-	log, err := s.openLog(directory)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+	if clusterID := r.previous.GetClusterId(); clusterID != 0 && clusterID != r.generation.ClusterId { // I11
+		return fmt.Errorf("%s holds backups of another cluster (%s) than this one (%s); use another directory",
+			r.directory.path, api.FormatID(clusterID), api.FormatID(r.generation.ClusterId))
 	}
-	if err != nil {
-		return fmt.Errorf("read the previous backup (remove it to start over): %w", err)
-	}
-	defer log.file.Close()
-	previous := log.status
-	if previous.GetGroupId() != status.GetGroupId() || previous.GetNextOffset() > status.GetNextOffset() {
-		return fmt.Errorf("%s holds a backup of another group (ID %d, next offset %d) than this one (ID %d, next offset %d); use another directory",
-			directory, previous.GetGroupId(), previous.GetNextOffset(), status.GetGroupId(), status.GetNextOffset())
+	for _, saved := range r.previous.GetGroups() {
+		r.copies[saved.Status.GetGroup()] = saved
 	}
 	return nil
 }
 
-func writeLog(output io.Writer, status *api.GroupStatus, readRecord func() (*api.Record, error), savePayload func(*api.Record) error) error {
-	hasher := xxh3.New()
-	body := bufio.NewWriterSize(io.MultiWriter(output, hasher), 64<<10)
-	_, _ = body.WriteString(formatLine) // Flush reports write errors.
-	if _, err := protodelim.MarshalTo(body, status); err != nil {
-		return err
+// selectGroups returns the names to save, and forgets the selected groups that
+// were deleted. Without a meta group, it returns the names of the previous generation and an error.
+func (r *saveRun) selectGroups(ctx context.Context) (names []string, _ error) {
+	if len(r.options.Groups) > 0 {
+		return r.options.Groups, nil
 	}
-	for range status.GetNextOffset() - status.GetFirstOffset() {
-		record, err := readRecord()
-		if err == nil && record.GetSideloaded() {
-			err = savePayload(record)
+	routes, err := callWithTimeout(ctx, r.options.Timeout, func(ctx context.Context) ([]*api.Route, error) {
+		return r.client.ListGroups(ctx, r.options.Prefix)
+	})
+	for _, route := range routes {
+		names = append(names, route.Group)
+	}
+	for name := range r.copies {
+		if !strings.HasPrefix(name, r.options.Prefix) {
+			continue
 		}
 		if err != nil {
-			return err
-		}
-		if _, err := protodelim.MarshalTo(body, record); err != nil {
-			return err
+			names = append(names, name)
+		} else if _, exists := slices.BinarySearch(names, name); !exists {
+			delete(r.copies, name)
 		}
 	}
-	if err := body.Flush(); err != nil {
-		return err
+	if err != nil {
+		return names, fmt.Errorf("list the groups, so only those of the previous generation were tried: %w", err)
 	}
-	_, err := output.Write(api.SumDigest(hasher))
-	return err
+	return names, nil
 }
 
-// newRecordReader returns a function that returns consecutive records from
-// offset. The caller must not read past the end of the log.
-func (s *Store) newRecordReader(ctx context.Context, group *client.Group, offset uint64) func() (*api.Record, error) {
-	var records []*api.Record
-	return func() (*api.Record, error) {
-		if len(records) == 0 {
-			page, err := group.Read(ctx, offset, client.ReadOptions{})
-			if err != nil {
-				return nil, err
-			}
-			if records = page.GetRecords(); len(records) == 0 {
-				return nil, fmt.Errorf("the log has no record at offset %d", offset)
-			}
-			s.reportProgress()
-		}
-		record := records[0]
-		records, offset = records[1:], offset+1
-		if !record.GetSideloaded() {
-			return record, group.WriteData(ctx, record, io.Discard) // Checks the digest.
-		}
-		return record, nil
-	}
-}
-
-// savePayload fetches a side file unless an earlier run left an intact copy.
-func (s *Store) savePayload(ctx context.Context, group *client.Group, record *api.Record, directory string) error {
-	if s.checkPayload(directory, record) == nil {
+func (r *saveRun) saveGroup(ctx context.Context, t *task, name string) error {
+	s := &groupSaver{saveRun: r, task: t}
+	saved, err := s.saveCopy(ctx, name)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	switch {
+	case err == nil:
+		r.copies[name] = saved
+		r.result.Groups = append(r.result.Groups, summarizeCopy(saved))
+	case api.GetCode(err) == api.Code_CODE_GROUP_NOT_FOUND && len(r.options.Groups) == 0:
+		delete(r.copies, name) // It was deleted after the listing.
 		return nil
 	}
-	return localfile.WriteAtomically(filepath.Join(directory, getPayloadName(record)), func(output io.Writer) error {
-		return group.WriteData(ctx, record, io.MultiWriter(output, progressWriter{s}))
-	})
+	return err
 }
 
-// removeUnreferencedFiles removes the payloads of truncated records and the
-// partial files of interrupted runs.
-func removeUnreferencedFiles(directory string, payloadNames map[string]bool) error {
-	entries, err := os.ReadDir(directory)
-	for _, entry := range entries {
-		name := entry.Name()
-		if strings.HasPrefix(name, localfile.PartialPrefix) || payloadNamePattern.MatchString(name) && !payloadNames[name] {
-			err = errors.Join(err, os.Remove(filepath.Join(directory, name)))
+// commitGeneration needs no cluster, so an interrupted run still keeps the groups that it saved.
+func (r *saveRun) commitGeneration(listError error, failures GroupErrors) error {
+	cause := errors.Join(listError, failures.asError())
+	if len(r.result.Groups) == 0 && cause == nil {
+		return errors.New("found no group to save")
+	} else if len(r.result.Groups) == 0 {
+		return fmt.Errorf("no generation was added: %w", cause)
+	}
+	generation := r.generation
+	for _, name := range slices.Sorted(maps.Keys(r.copies)) {
+		generation.Groups = append(generation.Groups, r.copies[name])
+	}
+	if listError != nil {
+		generation.Failures = append(generation.Failures, &backuppb.Failure{Cause: formatCause(listError)})
+	}
+	for _, name := range slices.Sorted(maps.Keys(failures)) {
+		generation.Failures = append(generation.Failures, &backuppb.Failure{Group: name, Cause: formatCause(failures[name])})
+	}
+	if err := r.directory.writeGeneration(generation); err != nil {
+		r.result.Groups = nil
+		return errors.Join(fmt.Errorf("commit generation %d: %w", generation.Number, err), cause)
+	}
+	r.result.Generation = generation.Number
+	if r.result.sortGroups(); r.result.countGroupsWithoutKeys() > 0 {
+		r.result.Warnings = append(r.result.Warnings, "the backup lacks idempotency keys and import records, which a cluster can list only once every node is upgraded")
+	}
+	if cause != nil {
+		return fmt.Errorf("generation %d is partial: %d groups were saved; %w", generation.Number, len(r.result.Groups), cause)
+	}
+	return nil
+}
+
+func (r *Result) sortGroups() {
+	slices.SortFunc(r.Groups, func(a, b Summary) int { return strings.Compare(a.Group, b.Group) })
+}
+
+func (r *Result) countGroupsWithoutKeys() (count int) {
+	for _, summary := range r.Groups {
+		if summary.LacksKeys {
+			count++
 		}
 	}
-	return err
+	return count
 }

@@ -1,116 +1,111 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
-	"slices"
-	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/milvale/sidelog/internal/backup"
 )
 
-const maxGroupsInFlight = 32
-
 func newBackupCommand(options *globalOptions) *cobra.Command {
-	var prefix string
+	var save backup.SaveOptions
 	command := &cobra.Command{
 		Use:   "backup DIR [GROUP...]",
-		Short: "Copy groups (default: all) to a directory",
-		Long: "Copy each group, as of one point in its log, to DIR/GROUP. A rerun fetches only the side files\n" +
-			"that DIR lacks, and replaces a group's previous backup only once the new one is complete.",
+		Short: "Add a generation with copies of groups (default: all) to a directory",
+		Long: "Add a generation to DIR, with each group as of one point in its log. It shares unchanged data with\n" +
+			"the earlier generations and replaces none; only 'generation prune' removes them. If a group is\n" +
+			"unavailable, the others are saved in a partial generation and the command fails.",
 		Args: requireArgs(1, math.MaxInt),
 		RunE: func(command *cobra.Command, args []string) error {
-			directory, names := args[0], args[1:]
-			if len(names) > 0 && prefix != "" {
+			save.Groups, save.Timeout = args[1:], options.timeout
+			if len(save.Groups) > 0 && save.Prefix != "" {
 				return errors.New("expected either GROUP... or --prefix")
 			}
-			if err := validateGroupNames(names); err != nil {
+			directory, err := backup.NewDirectory(vfs.Default, args[0])
+			if err := errors.Join(err, validateGroupNames(save.Groups)); err != nil {
 				return err
 			}
-			return options.runClient(command, func(ctx context.Context, s *session) error {
-				if len(names) == 0 {
-					routes, err := s.client.ListGroups(ctx, prefix)
-					if err != nil {
-						return err
-					}
-					for _, route := range routes {
-						names = append(names, route.GetGroup())
-					}
-				}
-				return copyGroups(ctx, s, directory, names, func(store *backup.Store, name string) (backup.Summary, error) {
-					return store.Save(ctx, name)
-				})
+			return options.runBackupClient(command, "added generation", func(ctx context.Context, s *session) (backup.Result, error) {
+				return directory.Save(ctx, s.client, save)
 			})
 		},
 	}
-	command.Flags().StringVar(&prefix, "prefix", "", "copy only the groups whose name starts with this")
+	command.Flags().StringVar(&save.Prefix, "prefix", "", "copy only the groups whose name starts with this")
+	command.Flags().BoolVar(&save.AcceptReplaced, "accept-replaced", false, "save a group even if it does not continue the saved group of its name")
 	return command
 }
 
 func newRestoreCommand(options *globalOptions) *cobra.Command {
-	var newName string
+	var (
+		restore   backup.RestoreOptions
+		retention retentionFlags
+	)
 	command := &cobra.Command{
 		Use:   "restore DIR [GROUP...]",
 		Short: "Create groups (default: all) from a backup, with their former offsets and new IDs",
-		Long: "Create groups from a backup. An existing group is never overwritten, and a rerun continues an\n" +
-			"interrupted restore. Keep writers and readers away from a group until its restore has finished.",
+		Long: "Create groups from the latest complete generation. An existing group is never overwritten, and a\n" +
+			"rerun continues an interrupted restore. A group whose retention would drop records at once is refused\n" +
+			"without --allow-drop. The retention flags replace the saved policy.",
 		Args: requireArgs(1, math.MaxInt),
 		RunE: func(command *cobra.Command, args []string) (err error) {
-			directory, names := args[0], args[1:]
-			if len(names) == 0 {
-				names, err = backup.ListGroups(directory)
-			}
-			if err := cmp.Or(err, validateGroupNames(names)); err != nil {
+			restore.Groups, restore.Generation, restore.Timeout = args[1:], getGenerationFlag(command), options.timeout
+			if restore.Retention, err = retention.buildPolicy(); err != nil {
 				return err
 			}
-			if newName != "" && len(names) != 1 {
-				return fmt.Errorf("--as needs exactly one group, found %d", len(names))
+			directory, err := backup.NewDirectory(vfs.Default, args[0])
+			if restore.NewName != "" {
+				err = errors.Join(err, validateGroupNames([]string{restore.NewName}))
 			}
-			return options.runClient(command, func(ctx context.Context, s *session) error {
-				return copyGroups(ctx, s, directory, names, func(store *backup.Store, name string) (backup.Summary, error) {
-					return store.Restore(ctx, name, cmp.Or(newName, name))
-				})
+			if err := errors.Join(err, validateGroupNames(restore.Groups)); err != nil {
+				return err
+			}
+			opened, err := directory.OpenRestore(restore)
+			if err != nil {
+				return err
+			}
+			defer opened.Close()
+			return options.runBackupClient(command, "restored generation", func(ctx context.Context, s *session) (backup.Result, error) {
+				return opened.Run(ctx, s.client)
 			})
 		},
 	}
-	command.Flags().StringVar(&newName, "as", "", "restore one group under this `name`")
+	flags := command.Flags()
+	flags.StringVar(&restore.NewName, "as", "", "restore one group under this `name`")
+	flags.BoolVar(&restore.AllowDrop, "allow-drop", false, "restore a group even if its retention drops records at once")
+	flags.BoolVar(&retention.useClusterDefault, "cluster-default", false, "follow the cluster's default retention")
+	retention.addFlags(flags)
+	addGenerationFlag(command, "restore this generation, which may be partial")
 	return command
 }
 
-// copyGroups runs copyGroup for each name. One group's failure does not stop the others.
-func copyGroups(ctx context.Context, s *session, directory string, names []string, copyGroup func(*backup.Store, string) (backup.Summary, error)) error {
-	if len(names) == 0 {
-		return errors.New("found no group to copy")
+// runBackupClient prints one line for each group, and the rest of the result on standard error.
+func (o *globalOptions) runBackupClient(command *cobra.Command, action string, run func(context.Context, *session) (backup.Result, error)) error {
+	return o.runClient(command, func(ctx context.Context, s *session) error {
+		s.watchdog.suspend() // Each group has its own timeout.
+		result, runError := run(ctx, s)
+		err := o.printSummaries(command, result.Groups)
+		for _, warning := range result.Warnings {
+			fmt.Fprintln(command.ErrOrStderr(), "warning:", escapeText(warning))
+		}
+		if runError == nil {
+			fmt.Fprintln(command.ErrOrStderr(), action, result.Generation)
+		}
+		return errors.Join(runError, err)
+	})
+}
+
+func (o *globalOptions) printSummaries(command *cobra.Command, summaries []backup.Summary) error {
+	for _, summary := range summaries {
+		err := o.printResult(command, summary, "group %s (ID %d): %d records from offset %d, %s", summary.Group, summary.GroupID,
+			summary.NextOffset-summary.FirstOffset, summary.FirstOffset, formatSize(summary.LogSizeBytes))
+		if err != nil {
+			return err
+		}
 	}
-	store := &backup.Store{Client: s.client, Directory: directory, OnProgress: s.watchdog.reportProgress}
-	var (
-		workers errgroup.Group
-		mutex   sync.Mutex
-		errs    []error
-	)
-	workers.SetLimit(maxGroupsInFlight)
-	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
-		workers.Go(func() error {
-			if ctx.Err() != nil {
-				return ctx.Err()
-			}
-			summary, err := copyGroup(store, name)
-			mutex.Lock()
-			defer mutex.Unlock()
-			if err != nil {
-				errs = append(errs, fmt.Errorf("group %s: %w", name, err))
-				return nil
-			}
-			return s.print(summary, "group %s (ID %d): %d records from offset %d, %s", summary.Group, summary.GroupID,
-				summary.NextOffset-summary.FirstOffset, summary.FirstOffset, formatSize(summary.LogSizeBytes))
-		})
-	}
-	err := workers.Wait()
-	return errors.Join(joinFirstErrors(errs), err)
+	return nil
 }

@@ -10,6 +10,8 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/pflag"
+
+	"github.com/milvale/sidelog/internal/localfile"
 )
 
 // applyEnvironment sets each flag that the command line omitted from its
@@ -21,6 +23,19 @@ func applyEnvironment(flags *pflag.FlagSet) error {
 		if value := os.Getenv(variable); value != "" && !flag.Changed {
 			if err := flags.Set(flag.Name, value); err != nil {
 				errs = append(errs, fmt.Errorf("environment variable %s: %w", variable, err))
+			}
+		}
+	})
+	return errors.Join(errs...)
+}
+
+// validateDirectoryFlags refuses a URL in --dir and --*-dir, which would create a local directory such as "s3:".
+func validateDirectoryFlags(flags *pflag.FlagSet) error {
+	var errs []error
+	flags.Visit(func(flag *pflag.Flag) {
+		if path := flag.Value.String(); path != "" && (flag.Name == "dir" || strings.HasSuffix(flag.Name, "-dir")) {
+			if err := localfile.ValidatePath(path); err != nil {
+				errs = append(errs, fmt.Errorf("invalid --%s: %w", flag.Name, err))
 			}
 		}
 	})

@@ -37,7 +37,10 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
-			return applyEnvironment(command.Flags())
+			if err := applyEnvironment(command.Flags()); err != nil {
+				return err
+			}
+			return validateDirectoryFlags(command.Flags())
 		},
 	}
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
@@ -51,6 +54,7 @@ func newRootCommand() *cobra.Command {
 		newDevCommand(options),
 		newServeCommand(),
 		newFsckCommand(options),
+		newGenerationCommand(options),
 		newCertCommand(options),
 		newVersionCommand(options),
 	)

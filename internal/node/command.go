@@ -31,6 +31,8 @@ func (n *Node) executeCommand(ctx context.Context, request *api.CommandRequest, 
 	switch kind := request.Command.(type) {
 	case *api.CommandRequest_Truncate:
 		command.ThroughIndex, err = n.findTruncationIndex(ctx, target, kind.Truncate.GetBeforeOffset())
+	case *api.CommandRequest_Restore:
+		command.RestoredKeys, err = n.decodeRestoredKeys(kind.Restore)
 	case *api.CommandRequest_SetCursor:
 		err = api.ValidateName("cursor", kind.SetCursor.GetName())
 	case *api.CommandRequest_SetRetention:
@@ -76,7 +78,7 @@ func (n *Node) makeGroupStatus(view *replica.View, err error) (*api.GroupStatus,
 		LogSizeBytes: view.Size.TotalBytes(), InlineBytes: view.Size.InlineBytes, SideBytes: view.Size.SideBytes, SideFileCount: view.Size.SideFileCount,
 		UncommittedLogSizeBytes: view.UncommittedSize.TotalBytes(), UncommittedInlineBytes: view.UncommittedSize.InlineBytes,
 		UncommittedSideBytes: view.UncommittedSize.SideBytes, UncommittedSideFileCount: view.UncommittedSize.SideFileCount,
-		Epoch: view.Epoch, Sealed: view.Sealed, Cursors: view.Cursors, Snapshot: view.Snapshot, Retention: &api.Retention{},
+		Epoch: view.Epoch, Sealed: view.Sealed, Cursors: view.Cursors, Snapshot: view.Snapshot, Restore: view.Restore, Retention: &api.Retention{},
 	}
 	if view.Retention != nil {
 		status.Retention = view.Retention.CloneVT()

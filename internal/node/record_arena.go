@@ -29,6 +29,9 @@ func (a *recordArena) copyRecord(entry *logstore.Entry, stored logstore.Record) 
 		a.bytes = make([]byte, 0, max(sizeBytes, min(2*cap(a.bytes), maxSlabBytes)))
 	}
 	record.Offset, record.BatchEnd, record.TimeUnixMs = stored.Offset, stored.BatchEnd, entry.Body.TimeUnixMs
+	if restored := entry.Body.RestoredTimeUnixMs; restored != nil {
+		record.TimeUnixMs = *restored
+	}
 	record.Data, record.Metadata = a.copyBytes(stored.Data), a.copyBytes(stored.Metadata)
 	record.JobId = strings.Clone(stored.Batch.JobId)
 	if coversBefore := stored.Batch.SnapshotCoversBefore; coversBefore != nil {

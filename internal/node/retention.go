@@ -89,16 +89,7 @@ func (n *retentionEnforcer) planRetention(view *replica.View) (*api.Truncate, er
 	if err != nil {
 		return nil, err
 	}
-	forcedOffset := max(oversizedOffset, expiredOffset)
-	// The latest snapshot needs the records from covers_before on. They stay until
-	// the records after it exceed max_bytes, or until its own record has expired.
-	if snapshot := view.Snapshot; snapshot != nil && oversizedOffset <= snapshot.Offset+1 && expiredOffset <= snapshot.Offset {
-		forcedOffset = min(forcedOffset, snapshot.CoversBefore)
-	}
-	if consumedOffset := findConsumedOffset(view); view.Retention.TruncateConsumed && consumedOffset >= forcedOffset {
-		return &api.Truncate{BeforeOffset: consumedOffset}, nil
-	}
-	return &api.Truncate{BeforeOffset: forcedOffset, Force: true}, nil
+	return view.Retention.ComputeTruncation(oversizedOffset, expiredOffset, view.Cursors, view.Snapshot), nil
 }
 
 // findOversizedOffset counts only committed records, because an uncommitted one may never replace what it pushed out.
@@ -134,20 +125,4 @@ func (n *retentionEnforcer) findExpiredOffset(view *replica.View) (uint64, error
 	}
 	n.searches[groupID] = expirySearch{expiry, minTime}
 	return expiry.NextOffset, nil
-}
-
-// findConsumedOffset returns the offset that every cursor has passed and the
-// latest snapshot covers. With neither a cursor nor a snapshot, it is 0.
-func findConsumedOffset(view *replica.View) uint64 {
-	var offsets []uint64
-	for _, cursor := range view.Cursors {
-		offsets = append(offsets, cursor.Offset)
-	}
-	if view.Snapshot != nil {
-		offsets = append(offsets, view.Snapshot.CoversBefore)
-	}
-	if len(offsets) == 0 {
-		return 0
-	}
-	return slices.Min(offsets)
 }

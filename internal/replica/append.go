@@ -135,6 +135,9 @@ func (a *Append) checkOrder(s *sequencer) *api.Error {
 
 func (a *Append) checkConditions(s *sequencer) *api.Error {
 	tail := s.tail
+	if err := a.checkRestore(s); err != nil {
+		return err
+	}
 	if err := s.checkEpoch(a.Options.GetEpoch()); err != nil {
 		return err
 	}
@@ -223,6 +226,7 @@ func (a *Append) addToEntry(s *sequencer, p *proposal) {
 	if a.Payload != nil || s.entryBytes+len(a.Batch.Frames) > maxEntryBytes {
 		s.proposeEntry()
 	}
+	s.setRestoredTime(a.getRestoredTime())
 	index := s.leader.lastIndex + 1
 	a.setResult(s.tail.NextOffset, index, s.raft.GetTerm())
 	s.downgradeKey(a.Batch)

@@ -78,7 +78,9 @@ func (r *replica) applyEntry(entry *logstore.Entry) {
 		for _, batch := range entry.Body.Batches {
 			r.storeKeys(applyBatch(r.state, batch, entry.Index, entry.Term, getEntryTime(&entry.Body)))
 		}
-		if entry.Body.Command != nil {
+		if step := entry.Body.Command.GetRestore(); step != nil {
+			r.storeKeys(applyRestore(r.state, step, entry.Index, entry.Term))
+		} else if entry.Body.Command != nil {
 			// The clone does not keep the entry's memory alive.
 			applyCommand(r.state, entry.Body.Command.CloneVT())
 		}

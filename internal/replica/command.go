@@ -13,6 +13,8 @@ type Command struct {
 	ThroughIndex uint64
 	// Policy is set if a retention policy asks for the truncation. That policy must still be in effect.
 	Policy *api.Retention
+	// RestoredKeys accompanies a restore step: its decoded keys.
+	RestoredKeys []*pb.KeyRecord
 	// Delete, instead of Request, commits the group's final seal. Force overrides lagging cursors.
 	Delete, Force bool
 	// Done gets a view that includes the command's effect.
@@ -23,7 +25,9 @@ type Command struct {
 }
 
 // Execute queues a command.
-func (s *Set) Execute(command *Command) { s.enqueue(command.Target, &proposal{request: command}) }
+func (s *Set) Execute(command *Command) {
+	s.enqueue(command.Target, &proposal{request: command, sizeBytes: command.Request.GetRestore().SizeVT()})
+}
 
 func (c *Command) complete(r *replica, err *api.Error) {
 	if err != nil {
@@ -44,7 +48,11 @@ func (c *Command) sequence(s *sequencer, p *proposal) {
 		return
 	}
 	s.proposeEntry()
-	applyCommand(s.tail, command)
+	if step := command.GetRestore(); step != nil {
+		s.addTailKeys(applyRestore(s.tail, step, s.leader.lastIndex+1, s.raft.GetTerm()))
+	} else {
+		applyCommand(s.tail, command)
+	}
 	s.entry.Command, s.members = command, append(s.members, p)
 	s.proposeEntry()
 }
@@ -62,6 +70,8 @@ func (c *Command) plan(s *sequencer) (*pb.Command, *api.Error) {
 		return c.planTruncation(s, kind.Truncate)
 	case *api.CommandRequest_Skip:
 		return planSkip(s, kind.Skip.GetToOffset())
+	case *api.CommandRequest_Restore:
+		return c.planRestore(s, kind.Restore)
 	case *api.CommandRequest_SetCursor:
 		return planCursor(s, kind.SetCursor)
 	case *api.CommandRequest_DeleteCursor:

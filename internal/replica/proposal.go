@@ -115,6 +115,7 @@ func (s *sequencer) proposeEntry() {
 	s.recordProposed(s.raft.Propose(&s.entry))
 	clear(s.entry.Batches)
 	s.entry.Payload, s.entry.Batches, s.entry.Command, s.entryBytes = nil, s.entry.Batches[:0], nil, 0
+	s.entry.RestoredTimeUnixMs = nil
 }
 
 // recordProposed handles Raft's answer to the proposal of s.members. Raft

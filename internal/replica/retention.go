@@ -13,7 +13,7 @@ func (a *Append) checkSnapshot(s *sequencer) *api.Error {
 		return nil
 	case *covered > tail.NextOffset && !a.CheckOnly:
 		return s.newRangeError(api.Code_CODE_NOT_WRITTEN, "ends at offset %d, before snapshot_covers_before %d", tail.NextOffset, *covered)
-	case a.Options != nil && a.Options.RestoredTimeUnixMs != nil:
+	case a.getRestoredTime() != nil:
 		return nil // A backup also holds the snapshots that were superseded.
 	case *covered < tail.FirstOffset:
 		return s.newRangeError(api.Code_CODE_TRUNCATED, "starts at offset %d, so no consumer could resume from snapshot_covers_before %d", tail.FirstOffset, *covered)

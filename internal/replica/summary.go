@@ -43,7 +43,7 @@ func (r *replica) updateTotals() {
 	r.counted.Size, r.counted.ReplicaCount = r.log.GetSize(), 1
 	if r.leader != nil {
 		r.counted.LeaderCount = 1
-		if isTruncating(r.state.Retention) {
+		if r.state.Retention.IsTruncating() {
 			r.counted.retentionCount = 1
 		}
 	}

@@ -30,6 +30,7 @@ type View struct {
 	Sealed                bool
 	Cursors               []*api.Cursor
 	Snapshot              *api.Snapshot
+	Restore               *api.RestoreStatus
 	// Retention is the one in effect, or nil to keep everything.
 	Retention            *api.Retention
 	UsesDefaultRetention bool
@@ -47,7 +48,7 @@ func (r *replica) makeView() *View {
 		Descriptor: r.getDescriptor(), LeaderStore: r.leaderStore, Term: r.raft.GetTerm(),
 		Base: r.log.GetBase(), Applied: r.applied, FirstOffset: max(state.FirstOffset, r.log.GetFirstOffset()),
 		Size: size, UncommittedSize: uncommittedSize,
-		Epoch: state.Epoch, Sealed: r.isSealed(), Cursors: state.Cursors, Snapshot: state.Snapshot,
+		Epoch: state.Epoch, Sealed: r.isSealed(), Cursors: state.Cursors, Snapshot: state.Snapshot, Restore: state.Restore,
 		Retention: r.getRetention(state), UsesDefaultRetention: state.Retention == nil,
 		KeyCount: state.KeyCount, TimeUnixMs: state.TimeUnixMs, Now: r.computeTimeBounds(), Recent: r.set.recent.get(r),
 	}
@@ -59,14 +60,13 @@ func (r *replica) isSealed() bool {
 }
 
 func (r *replica) getRetention(state *pb.GroupState) *api.Retention {
+	if isRestoring(state) {
+		return nil
+	}
 	if state.Retention != nil || r.log.GroupID() == MetaGroupID {
 		return state.Retention
 	}
 	return r.set.Host.GetDefaultRetention()
-}
-
-func isTruncating(retention *api.Retention) bool {
-	return retention.GetTruncateConsumed() || retention.GetDropOldest() || retention.GetMaxAgeMs() > 0
 }
 
 // NewTruncatedError tells a consumer that is behind the truncation point where it can resume.
@@ -133,14 +133,14 @@ func (s *Set) LookupKey(target Target, hash logstore.KeyHash, done func(*pb.KeyR
 
 // ListRetentionViews returns the views of the groups that this set leads and whose retention may drop a record.
 func (s *Set) ListRetentionViews() (views []*View) {
-	if s.totals.retentionCount == 0 && !isTruncating(s.Host.GetDefaultRetention()) {
+	if s.totals.retentionCount == 0 && !s.Host.GetDefaultRetention().IsTruncating() {
 		return nil
 	}
 	for _, r := range s.ordered {
 		if r.leader == nil || r.state.FirstOffset == r.state.NextOffset {
 			continue
 		}
-		if isTruncating(r.getRetention(r.state)) {
+		if r.getRetention(r.state).IsTruncating() {
 			views = append(views, r.makeView())
 		}
 	}

@@ -21,7 +21,6 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/api/codec"
-	"github.com/milvale/sidelog/internal/security"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
@@ -130,7 +129,7 @@ func (s *appendStream) acceptRequests(count int) bool {
 func (s *appendStream) startRequest(request *api.AppendRequest, sampleTime *time.Time) error {
 	costBytes, refusal := measureAppend(request)
 	if refusal == nil {
-		refusal = s.caller.authorizeGroup(security.RoleWrite, request.Group)
+		refusal = s.caller.authorizeAppend(request.Group, request.Options)
 	}
 	if refusal != nil {
 		if err := s.budget.Acquire(s.stream.Context(), requestOverheadBytes); err != nil {

@@ -15,10 +15,11 @@ type rule func(caller *session, request any) error
 // rules lists every RPC that a client may call. Any other method, the internal
 // peer service included, requires a node certificate.
 var rules = map[string]rule{
-	api.Log_Append_FullMethodName:       requireOnGroup(security.RoleWrite),
+	api.Log_Append_FullMethodName:       authorizeAppendRequest,
 	api.Log_LookupKey_FullMethodName:    requireOnGroup(security.RoleRead),
 	api.Log_LookupStream_FullMethodName: requireOnGroup(security.RoleRead),
 	api.Log_CheckImport_FullMethodName:  requireOnGroup(security.RoleWrite),
+	api.Log_ListKeys_FullMethodName:     requireOnGroup(security.RoleRead),
 	api.Log_Read_FullMethodName:         requireOnGroup(security.RoleRead),
 	api.Log_GetGroup_FullMethodName:     requireOnGroup(security.RoleRead),
 	api.Log_Execute_FullMethodName:      authorizeCommand,
@@ -96,6 +97,19 @@ func requireOnGroups(role security.Role) rule {
 		}
 		return caller.identity.AuthorizeAny(role)
 	}
+}
+
+// authorizeAppend reserves a supplied time for admins, because it decides when retention drops the records.
+func (s *session) authorizeAppend(group string, options *api.AppendOptions) error {
+	if options != nil && options.RestoredTimeUnixMs != nil {
+		return s.authorizeGroup(security.RoleAdmin, group)
+	}
+	return s.authorizeGroup(security.RoleWrite, group)
+}
+
+func authorizeAppendRequest(caller *session, request any) error {
+	appendRequest := request.(*api.AppendRequest)
+	return caller.authorizeAppend(appendRequest.GetGroup(), appendRequest.GetOptions())
 }
 
 // authorizeCommand reserves for admins the commands that can drop records which

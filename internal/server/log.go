@@ -107,6 +107,10 @@ func (l *logService) CheckImport(ctx context.Context, request *api.CheckImportRe
 	return l.node.CheckImport(ctx, request)
 }
 
+func (l *logService) ListKeys(ctx context.Context, request *api.ListKeysRequest) (*api.ListKeysResponse, error) {
+	return l.node.ListKeys(ctx, request)
+}
+
 func (l *logService) Read(ctx context.Context, request *api.ReadRequest) (*api.ReadResponse, error) {
 	defer l.metrics.readLatency.observeSince(time.Now())
 	return l.node.Read(ctx, request)

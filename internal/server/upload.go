@@ -9,7 +9,6 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/api/codec"
-	"github.com/milvale/sidelog/internal/security"
 )
 
 // uploadStream runs the protocol described at api.UploadRequest. It is also the
@@ -119,7 +118,7 @@ func (u *uploadStream) receiveHeader() (*api.UploadHeader, error) {
 	if header == nil {
 		return nil, newProtocolError("expected header as the first message")
 	}
-	return header, getSession(u.stream.Context()).authorizeGroup(security.RoleWrite, header.Group)
+	return header, getSession(u.stream.Context()).authorizeAppend(header.Group, header.Options)
 }
 
 // Read returns the record's bytes, and io.EOF after the finish message.

@@ -1,0 +1,234 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/milvale/sidelog/internal/backup/backuppb"
+	"github.com/milvale/sidelog/internal/localfile"
+)
+
+// PrunePolicy selects the generations to remove: either Generation,
+// or those that neither KeepLast nor KeepWithin keeps. The latest complete
+// generation and the files of format 1 always stay.
+type PrunePolicy struct {
+	Generation *uint64
+	// KeepLast keeps this many complete generations, and the partial ones after the oldest of them.
+	KeepLast int
+	// KeepWithin keeps the generations that started within this time of the
+	// latest complete one, so that backups that stopped do not age out.
+	KeepWithin time.Duration
+	DryRun     bool
+}
+
+// PruneResult describes what Prune removed, or would remove.
+type PruneResult struct {
+	Generations []uint64 `json:"removed_generations"`
+	FileCount   int      `json:"removed_file_count"`
+	SizeBytes   uint64   `json:"removed_bytes"`
+}
+
+func (p PrunePolicy) validate() error {
+	hasRule := p.KeepLast != 0 || p.KeepWithin != 0
+	switch {
+	case p.KeepLast < 0 || p.KeepWithin < 0:
+		return fmt.Errorf("--keep-last is %d and --keep-within is %v, expected neither to be negative", p.KeepLast, p.KeepWithin)
+	case hasRule == (p.Generation != nil):
+		return errors.New("expected either --generation, or a positive --keep-last or --keep-within")
+	}
+	return nil
+}
+
+// Prune removes generations, and then every data file that no remaining one
+// needs. It fails while another command uses the directory. After an
+// interruption each generation is whole or gone, and the next call removes the rest.
+func (d *Directory) Prune(ctx context.Context, policy PrunePolicy) (PruneResult, error) {
+	if err := policy.validate(); err != nil {
+		return PruneResult{}, err
+	}
+	if _, err := d.fs.Stat(d.joinPath(generationsDirectory)); err != nil {
+		return PruneResult{}, fmt.Errorf("%s has no generation to prune: %w", d.path, err)
+	}
+	for _, name := range []string{writeLockName, readLockName} {
+		lock, err := d.lockExclusively(name)
+		if err != nil {
+			return PruneResult{}, err
+		}
+		defer lock.Close()
+	}
+	p := &pruner{Directory: d, policy: policy, references: map[uint64]*references{}, result: PruneResult{Generations: []uint64{}}}
+	if err := p.planRemovals(); err != nil {
+		return PruneResult{}, err
+	}
+	if err := p.removeManifests(); err != nil {
+		return p.result, err
+	}
+	err := p.removeDataFiles(ctx)
+	return p.result, err
+}
+
+type pruner struct {
+	*Directory
+	policy PrunePolicy
+	// references holds, by group ID, what the remaining generations need.
+	references map[uint64]*references
+	result     PruneResult
+}
+
+type references struct {
+	fileNames map[string]bool
+	// offsetRanges holds the [first, next) of each copy. Payloads are named by offset, so no segment needs reading.
+	offsetRanges map[[2]uint64]bool
+}
+
+// planRemovals fails if a generation that stays cannot be read, since its references are then unknown.
+func (p *pruner) planRemovals() error {
+	numbers, err := p.listGenerationNumbers()
+	if err != nil {
+		return err
+	}
+	if number := p.policy.Generation; number != nil {
+		if *number == format1Generation {
+			return fmt.Errorf("generation 0 is a backup of format 1, which only the removal of its directories %s removes", p.joinPath("GROUP"))
+		}
+		if err := p.checkGenerationExists(numbers, *number); err != nil {
+			return err
+		}
+	}
+	var latestComplete *backuppb.Generation
+	completeCount := 0
+	for _, number := range slices.Backward(numbers) {
+		if number == format1Generation {
+			break
+		}
+		generation, err := p.readGeneration(number)
+		isRemoved := p.policy.Generation != nil && *p.policy.Generation == number
+		if p.policy.Generation == nil && completeCount >= max(p.policy.KeepLast, 1) {
+			isRemoved = p.policy.KeepWithin == 0 || (err == nil && latestComplete.TimeUnixMs-generation.TimeUnixMs > p.policy.KeepWithin.Milliseconds())
+		}
+		if isComplete(generation) {
+			if completeCount++; completeCount == 1 {
+				latestComplete = generation
+			}
+		}
+		switch {
+		case isRemoved && err == nil && generation == latestComplete:
+			return fmt.Errorf("generation %d is the latest complete one, which is never removed", number)
+		case isRemoved:
+			p.result.Generations = append(p.result.Generations, number)
+		case err != nil:
+			return fmt.Errorf("nothing was removed, because the files that generation %d needs are unknown; remove it with --generation: %w", number, err)
+		default:
+			p.addReferences(generation)
+		}
+	}
+	slices.Sort(p.result.Generations)
+	return nil
+}
+
+func (p *pruner) addReferences(generation *backuppb.Generation) {
+	for _, saved := range generation.Groups {
+		if saved.Generation == format1Generation {
+			continue
+		}
+		groupID := saved.Status.GetGroupId()
+		if p.references[groupID] == nil {
+			p.references[groupID] = &references{fileNames: map[string]bool{}, offsetRanges: map[[2]uint64]bool{}}
+		}
+		needed := p.references[groupID]
+		needed.offsetRanges[[2]uint64{saved.Status.GetFirstOffset(), saved.Status.GetNextOffset()}] = true
+		for _, segment := range saved.Segments {
+			needed.fileNames[formatDataFileName(segment.Digest, segmentSuffix)] = true
+		}
+		for _, digest := range saved.KeyFiles {
+			needed.fileNames[formatDataFileName(digest, keyFileSuffix)] = true
+		}
+	}
+}
+
+// removeManifests always syncs: an interrupted call may have removed manifests that a power loss would bring back (I2).
+func (p *pruner) removeManifests() error {
+	for _, number := range p.result.Generations {
+		if err := p.removeFile(p.getManifestPath(number)); err != nil {
+			return err
+		}
+	}
+	directory := p.joinPath(generationsDirectory)
+	if err := p.removeUnneededFiles(directory, nil); err != nil {
+		return err
+	}
+	return p.syncDirectory(directory)
+}
+
+func (p *pruner) removeDataFiles(ctx context.Context) error {
+	names, err := p.listOptionalDirectory(p.joinPath(dataDirectory))
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		groupID, err := strconv.ParseUint(name, 10, 64)
+		if err != nil {
+			continue
+		}
+		path, needed := p.joinPath(dataDirectory, name), p.references[groupID]
+		if err := errors.Join(context.Cause(ctx), p.removeUnneededFiles(path, needed)); err != nil {
+			return err
+		}
+		if needed == nil && !p.policy.DryRun {
+			_ = p.fs.Remove(path) // It fails if the directory holds a file of another program.
+		}
+	}
+	return nil
+}
+
+func (p *pruner) removeUnneededFiles(directory string, needed *references) error {
+	names, err := p.fs.List(directory)
+	for _, name := range names {
+		if err == nil && needed.isUnneeded(name) {
+			err = p.removeFile(filepath.Join(directory, name))
+		}
+	}
+	return err
+}
+
+var dataFileNamePattern = regexp.MustCompile(`^[0-9a-f]{32}(\.records|\.keys)$`)
+
+// isUnneeded is false for any name that Save does not create. r may be nil.
+func (r *references) isUnneeded(name string) bool {
+	if match := payloadNamePattern.FindStringSubmatch(name); match != nil {
+		offset, _ := strconv.ParseUint(match[1], 10, 64) // The pattern bounds it.
+		return r == nil || !r.containsOffset(offset)
+	}
+	if dataFileNamePattern.MatchString(name) {
+		return r == nil || !r.fileNames[name]
+	}
+	return strings.HasPrefix(name, localfile.PartialPrefix)
+}
+
+func (r *references) containsOffset(offset uint64) bool {
+	for offsetRange := range r.offsetRanges {
+		if offsetRange[0] <= offset && offset < offsetRange[1] {
+			return true
+		}
+	}
+	return false
+}
+
+func (p *pruner) removeFile(path string) error {
+	info, err := p.fs.Stat(path)
+	if err == nil && !p.policy.DryRun {
+		err = p.fs.Remove(path)
+	}
+	if err == nil {
+		p.result.FileCount++
+		p.result.SizeBytes += uint64(info.Size())
+	}
+	return err
+}

@@ -1,0 +1,75 @@
+package backup
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/internal/backup/backuppb"
+)
+
+func TestPrunePolicies(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	require.NoError(t, f.createLayout())
+	// One generation a day, long ago. 2, 5 and 7 are partial.
+	for number := uint64(1); number <= 7; number++ {
+		generation := &backuppb.Generation{Number: number, TimeUnixMs: int64(number) * (24 * time.Hour).Milliseconds()}
+		if number == 2 || number == 5 || number == 7 {
+			generation.Failures = []*backuppb.Failure{{Group: "g"}}
+		}
+		require.NoError(t, f.writeGeneration(generation))
+	}
+	for _, c := range []struct {
+		policy   PrunePolicy
+		expected []uint64
+	}{
+		{PrunePolicy{KeepLast: 1}, []uint64{1, 2, 3, 4, 5}},
+		{PrunePolicy{KeepLast: 2}, []uint64{1, 2, 3}},
+		{PrunePolicy{KeepLast: 9}, []uint64{}},
+		{PrunePolicy{KeepWithin: time.Hour}, []uint64{1, 2, 3, 4, 5}},
+		{PrunePolicy{KeepWithin: 72 * time.Hour}, []uint64{1, 2}},
+		{PrunePolicy{KeepLast: 3, KeepWithin: time.Hour}, []uint64{1, 2}},
+		{PrunePolicy{Generation: new(uint64(7))}, []uint64{7}},
+	} {
+		c.policy.DryRun = true
+		result, err := f.Prune(t.Context(), c.policy)
+		require.NoError(t, err)
+		require.Equal(t, c.expected, result.Generations, "%+v", c.policy)
+	}
+	for message, policy := range map[string]PrunePolicy{
+		"expected either":         {},
+		"neither to be negative":  {KeepLast: -1},
+		"the latest complete one": {Generation: new(uint64(6))},
+		"has no generation 8":     {Generation: new(uint64(8))},
+	} {
+		_, err := f.Prune(t.Context(), policy)
+		require.ErrorContains(t, err, message)
+	}
+	require.Len(t, f.verifyGenerations(), 7)
+}
+
+func TestPruneRemovesOnlyUnreferencedFiles(t *testing.T) {
+	runCases(t, map[string]func(fixture){"shared, deleted and foreign files": func(f fixture) {
+		kept, deleted := f.createGroup("kept"), f.createGroup("deleted")
+		f.appendRecords(kept, 2, payloadBytes)
+		f.appendRecords(deleted, 1, payloadBytes)
+		f.saveGroups()
+		f.truncateGroup(kept, 1)
+		require.NoError(f, deleted.Delete(f.Context(), true))
+		f.saveGroups()
+		notesPath := f.getDataPath(kept.ID()) + "/notes.txt"
+		require.NoError(f, os.WriteFile(notesPath, nil, 0o600))
+
+		result, err := f.Prune(f.Context(), PrunePolicy{KeepLast: 1})
+		require.NoError(f, err)
+		require.Greater(f, result.SizeBytes, uint64(2*payloadBytes))
+		require.Len(f, f.listDataFiles(".payload"), 1)
+		require.NoDirExists(f, f.getDataPath(deleted.ID()))
+		require.FileExists(f, notesPath)
+		f.restoreGroups(RestoreOptions{NewName: "copy"})
+		f.requireSameRecords(f.readRecords(kept), f.openGroup("copy"))
+	}})
+}

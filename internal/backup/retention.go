@@ -1,0 +1,71 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/milvale/sidelog/api"
+)
+
+// getRetention returns the policy that the restored group gets.
+func (r *groupRestorer) getRetention() *api.Retention {
+	retention := r.options.Retention
+	if retention == nil {
+		retention = r.saved.Retention
+	}
+	if retention == nil || retention.UseClusterDefault {
+		return &api.Retention{UseClusterDefault: true}
+	}
+	return retention
+}
+
+// checkRetention refuses a policy that would drop restored records at once.
+func (r *groupRestorer) checkRetention() error {
+	if r.options.AllowDrop {
+		return nil
+	}
+	retention, source := r.getRetention(), "its retention"
+	if retention.UseClusterDefault {
+		retention, source = r.cluster.DefaultRetention, "the cluster's default retention"
+	}
+	keptOffset, err := r.findFirstKeptOffset(retention)
+	if err != nil || keptOffset <= r.saved.FirstOffset {
+		return err
+	}
+	return fmt.Errorf("%s would drop %d of its %d records at once; pass --allow-drop, or another policy such as --keep-all",
+		source, keptOffset-r.saved.FirstOffset, r.saved.NextOffset-r.saved.FirstOffset)
+}
+
+var errStopVisit = errors.New("stop the visit")
+
+// findFirstKeptOffset predicts the truncation of api.Retention, by this machine's clock.
+func (r *groupRestorer) findFirstKeptOffset(retention *api.Retention) (uint64, error) {
+	maxBytes, minTimeUnixMs := uint64(math.MaxUint64), int64(math.MinInt64)
+	if retention.GetDropOldest() && retention.MaxBytes > 0 {
+		maxBytes = retention.MaxBytes
+	}
+	if retention.GetMaxAgeMs() > 0 && !r.usesMarker { // With a marker, every record is new.
+		minTimeUnixMs = time.Now().UnixMilli() - int64(min(retention.MaxAgeMs, math.MaxInt64))
+	}
+	oversizedOffset, expiredOffset, sizeBytes := r.saved.FirstOffset, r.saved.FirstOffset, r.saved.LogSizeBytes
+	if sizeBytes > maxBytes || minTimeUnixMs > math.MinInt64 {
+		err := r.reader.visitRecords(0, func(record *api.Record) error {
+			if sizeBytes > maxBytes {
+				sizeBytes, oversizedOffset = sizeBytes-min(sizeBytes, record.SizeBytes+uint64(len(record.Metadata))), record.Offset+1
+			}
+			if record.Offset == expiredOffset && record.TimeUnixMs < minTimeUnixMs {
+				expiredOffset++
+			}
+			if max(oversizedOffset, expiredOffset) <= record.Offset {
+				return errStopVisit
+			}
+			return nil
+		})
+		if err != nil && !errors.Is(err, errStopVisit) {
+			return 0, err
+		}
+	}
+	return retention.ComputeTruncation(oversizedOffset, expiredOffset, r.saved.Cursors, r.saved.Snapshot).BeforeOffset, nil
+}

@@ -1,0 +1,327 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/backup/backuppb"
+	"github.com/milvale/sidelog/internal/localfile"
+)
+
+const (
+	// maxSaveAttempts bounds the restarts of a copy that truncation overtakes.
+	maxSaveAttempts = 5
+	// A segment ends at maxSegmentBytes. A last one below minSegmentBytes is written
+	// again with the new records, so that frequent runs do not multiply the files.
+	maxSegmentBytes = 4 << 20
+	minSegmentBytes = 64 << 10
+	// A key file holds one aligned range of keyFileSequences sequences, so that
+	// new and expired keys change only the files at the ends.
+	keyFileSequences = 4096
+)
+
+// groupSaver makes one group's copy.
+type groupSaver struct {
+	*saveRun
+	*task
+	group    *client.Group
+	dataPath string
+	// checkedGroupID is the group that loadPreviousCopy last accepted.
+	checkedGroupID uint64
+	// reusable holds segments of this very log, from the previous copy or the previous attempt.
+	reusable []*backuppb.Segment
+	// formerDataPath may hold payloads of this log under another group ID or format.
+	formerDataPath string
+}
+
+func (s *groupSaver) saveCopy(ctx context.Context, name string) (*backuppb.GroupCopy, error) {
+	for attempt := 1; ; attempt++ {
+		saved, err := s.attemptCopy(ctx, name)
+		// After a deletion or a recovery, the name may belong to a new group.
+		isOvertaken := api.GetCode(err) == api.Code_CODE_TRUNCATED || api.GetCode(err) == api.Code_CODE_GROUP_NOT_FOUND
+		if !isOvertaken || s.group == nil || attempt == maxSaveAttempts {
+			return saved, err
+		}
+	}
+}
+
+func (s *groupSaver) attemptCopy(ctx context.Context, name string) (*backuppb.GroupCopy, error) {
+	saved := &backuppb.GroupCopy{Generation: s.generation.Number}
+	var page *api.ListKeysResponse
+	err := s.waitForGroup(func() (err error) {
+		if s.group, err = s.client.OpenGroup(ctx, name); err == nil {
+			page, err = s.listFirstKeys(ctx, saved)
+		}
+		return err
+	})
+	if err == nil {
+		err = s.prepareDataDirectory()
+	}
+	if err == nil {
+		err = s.saveKeys(ctx, saved, page)
+	}
+	if err == nil && isBeingRestored(saved.Status) {
+		err = errors.New("its restore has not finished")
+	}
+	if err == nil && s.group.ID() != s.checkedGroupID {
+		err = s.loadPreviousCopy(ctx, saved.Status)
+	}
+	if err == nil {
+		err = s.saveRecords(ctx, saved)
+	}
+	if err != nil {
+		return nil, err
+	}
+	// I1. Files of an interrupted run count too: their names may not be durable yet.
+	return saved, s.directory.syncDirectory(s.dataPath)
+}
+
+// prepareDataDirectory removes the partial files of interrupted runs.
+func (s *groupSaver) prepareDataDirectory() error {
+	fs := s.directory.fs
+	s.dataPath = s.directory.getDataPath(s.group.ID())
+	if err := fs.MkdirAll(s.dataPath, 0o700); err != nil {
+		return err
+	}
+	names, err := fs.List(s.dataPath)
+	for _, name := range names {
+		if strings.HasPrefix(name, localfile.PartialPrefix) {
+			err = errors.Join(err, fs.Remove(filepath.Join(s.dataPath, name)))
+		}
+	}
+	return err
+}
+
+// listFirstKeys returns a last page without keys if the cluster cannot list them.
+func (s *groupSaver) listFirstKeys(ctx context.Context, saved *backuppb.GroupCopy) (*api.ListKeysResponse, error) {
+	if s.canListKeys {
+		return s.group.ListKeys(ctx, 0)
+	}
+	saved.LacksKeys = true
+	status, err := s.group.GetStatus(ctx, client.ReadOptions{})
+	return &api.ListKeysResponse{Status: status}, err
+}
+
+// saveKeys saves page and those after it, and sets the copy's status, which the last page holds.
+func (s *groupSaver) saveKeys(ctx context.Context, saved *backuppb.GroupCopy, page *api.ListKeysResponse) (err error) {
+	var pending api.ListKeysResponse
+	writePending := func() error {
+		content, _ := pending.MarshalVT() // It has no field that can fail.
+		digest := api.ComputeDigest(content)
+		saved.KeyFiles, pending.Keys = append(saved.KeyFiles, digest), nil
+		return s.directory.writeDataFile(s.dataPath, digest, keyFileSuffix, content)
+	}
+	for afterSequence := uint64(0); ; s.reportProgress() {
+		for _, key := range page.Keys {
+			if len(pending.Keys) > 0 && key.Sequence/keyFileSequences != afterSequence/keyFileSequences {
+				if err := writePending(); err != nil {
+					return err
+				}
+			}
+			pending.Keys, afterSequence = append(pending.Keys, key), key.Sequence
+		}
+		if saved.Status = page.Status; saved.Status != nil {
+			break
+		}
+		if page, err = s.group.ListKeys(ctx, afterSequence); err != nil {
+			return err
+		}
+	}
+	if len(pending.Keys) == 0 {
+		return nil
+	}
+	return writePending()
+}
+
+// loadPreviousCopy finds what can be shared with the previous copy of the name.
+// It refuses a group that does not continue that copy (I11): a scheduled run
+// would otherwise make the empty successor of a lost group the one that Restore takes.
+func (s *groupSaver) loadPreviousCopy(ctx context.Context, status *api.GroupStatus) error {
+	s.reusable, s.formerDataPath = nil, ""
+	previous := findCopy(s.previous, status.Group)
+	if previous == nil {
+		s.checkedGroupID = status.GroupId
+		return nil
+	}
+	former := previous.Status
+	isSameGroup := former.GroupId == status.GroupId && former.NextOffset <= status.NextOffset
+	isContinued := isSameGroup || former.NextOffset == 0
+	if expected := s.readLastRecord(previous); expected != nil && status.FirstOffset <= expected.Offset && expected.Offset < status.NextOffset {
+		page, err := s.group.Read(ctx, expected.Offset, client.ReadOptions{MaxRecords: 1})
+		if err != nil {
+			return err
+		}
+		// Equal times tell one log from another with the same bytes. Restores and recoveries keep them.
+		isContinued = len(page.Records) == 1 && isSameRecord(expected, page.Records[0]) && expected.TimeUnixMs == page.Records[0].TimeUnixMs
+		if isContinued && isSameGroup {
+			s.reusable = previous.Segments
+		}
+	}
+	isRestored := status.Restore != nil && former.GroupId != status.GroupId
+	if !isContinued && !isRestored && !s.options.AcceptReplaced {
+		return fmt.Errorf("%s holds a backup of another group (ID %d, next offset %d) than this one (ID %d, next offset %d); restore that one, or pass --accept-replaced",
+			s.directory.path, former.GroupId, former.NextOffset, status.GroupId, status.NextOffset)
+	}
+	s.checkedGroupID = status.GroupId
+	return nil
+}
+
+// readLastRecord returns nil if the copy is empty or damaged.
+func (s *groupSaver) readLastRecord(previous *backuppb.GroupCopy) (last *api.Record) {
+	reader, err := s.directory.openCopy(previous, s.reportProgress)
+	if err != nil {
+		return nil
+	}
+	defer reader.close()
+	if reader.dataPath != s.dataPath {
+		s.formerDataPath = reader.dataPath
+	}
+	_ = reader.visitRecords(max(previous.Status.NextOffset, 1)-1, func(record *api.Record) error {
+		last = record
+		return nil
+	})
+	return last
+}
+
+func isSameRecord(expected, actual *api.Record) bool {
+	return bytes.Equal(expected.Digest, actual.Digest) && bytes.Equal(expected.Metadata, actual.Metadata)
+}
+
+// saveRecords fetches the records that no intact reusable segment holds. Downloads and file writes run beside it.
+func (s *groupSaver) saveRecords(ctx context.Context, saved *backuppb.GroupCopy) error {
+	transfers, ctx := errgroup.WithContext(ctx)
+	transfers.SetLimit(maxPayloadsInFlight)
+	w := &segmentWriter{groupSaver: s, saved: saved, nextOffset: saved.Status.FirstOffset, transfers: transfers, writeSlot: make(chan struct{}, 1)}
+	// startPayload skips payloads once ctx has ended.
+	err := cmp.Or(w.addSegments(ctx), context.Cause(ctx))
+	if len(saved.Segments) > 0 {
+		s.reusable = saved.Segments
+	}
+	return cmp.Or(transfers.Wait(), err)
+}
+
+// savePayload fetches a side file unless an earlier run left an intact copy.
+func (s *groupSaver) savePayload(ctx context.Context, record *api.Record) error {
+	path := getPayloadPath(s.dataPath, record)
+	if s.formerDataPath != "" {
+		_ = s.directory.fs.Link(getPayloadPath(s.formerDataPath, record), path) // A failure only costs the download.
+	}
+	if s.directory.checkPayload(path, record.Digest, s.reportProgress) == nil {
+		return nil
+	}
+	return localfile.WriteAtomicallyFS(s.directory.fs, path, func(output io.Writer) error {
+		return s.group.WriteData(ctx, record, io.MultiWriter(output, progressWriter(s.reportProgress)))
+	})
+}
+
+// segmentWriter fills a copy's list of segments.
+type segmentWriter struct {
+	*groupSaver
+	saved *backuppb.GroupCopy
+	// nextOffset is the first offset that no segment of the copy holds.
+	nextOffset uint64
+	transfers  *errgroup.Group
+	// writeSlot lets one segment be written while the next is fetched.
+	writeSlot chan struct{}
+}
+
+func (w *segmentWriter) startPayload(ctx context.Context, record *api.Record) {
+	if record.Sideloaded && record.Offset >= w.saved.Status.FirstOffset && ctx.Err() == nil {
+		w.transfers.Go(func() error { return w.savePayload(ctx, record) })
+	}
+}
+
+func (w *segmentWriter) addSegments(ctx context.Context) error {
+	endOffset := w.saved.Status.NextOffset
+	for index, segment := range w.reusable {
+		isSmallTail := index == len(w.reusable)-1 && segment.SizeBytes < minSegmentBytes && segment.NextOffset < endOffset
+		if segment.NextOffset <= w.nextOffset || isSmallTail {
+			continue
+		}
+		// A cluster that was restored from disk images may have lost a truncation.
+		if err := w.fetchSegments(ctx, segment.FirstOffset); err != nil {
+			return err
+		}
+		records, err := w.directory.readSegment(w.dataPath, segment)
+		if err != nil {
+			// The same range gives the same file, which also repairs the earlier generations.
+			if err := w.fetchSegments(ctx, segment.NextOffset); err != nil {
+				return err
+			}
+			continue
+		}
+		w.addSegment(segment)
+		for _, record := range records {
+			w.startPayload(ctx, record)
+		}
+		if w.reportProgress(); ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+	}
+	return w.fetchSegments(ctx, endOffset)
+}
+
+func (w *segmentWriter) addSegment(segment *backuppb.Segment) {
+	w.saved.Segments, w.nextOffset = append(w.saved.Segments, segment), segment.NextOffset
+}
+
+// fetchSegments adds the records below endOffset from the cluster.
+func (w *segmentWriter) fetchSegments(ctx context.Context, endOffset uint64) error {
+	readRecord := newRecordReader(ctx, w.group, w.nextOffset, w.reportProgress)
+	for w.nextOffset < endOffset {
+		var page api.ReadResponse
+		segment := &backuppb.Segment{FirstOffset: w.nextOffset, NextOffset: w.nextOffset}
+		for sizeBytes := 0; segment.NextOffset < endOffset && sizeBytes < maxSegmentBytes; segment.NextOffset++ {
+			record, err := readRecord()
+			if err != nil {
+				return err
+			}
+			w.startPayload(ctx, record)
+			page.Records, sizeBytes = append(page.Records, record), sizeBytes+record.SizeVT()
+		}
+		content, _ := page.MarshalVT() // It has no field that can fail.
+		segment.Digest, segment.SizeBytes = api.ComputeDigest(content), uint64(len(content))
+		w.addSegment(segment)
+		w.writeSlot <- struct{}{}
+		w.transfers.Go(func() error {
+			defer func() { <-w.writeSlot }()
+			defer w.reportProgress()
+			return w.directory.writeDataFile(w.dataPath, segment.Digest, segmentSuffix, content)
+		})
+	}
+	return nil
+}
+
+// newRecordReader returns a function that returns consecutive records from
+// offset. The caller must not read past the end of the log.
+func newRecordReader(ctx context.Context, group *client.Group, offset uint64, reportProgress func()) func() (*api.Record, error) {
+	var records []*api.Record
+	return func() (*api.Record, error) {
+		if len(records) == 0 {
+			page, err := group.Read(ctx, offset, client.ReadOptions{})
+			if err != nil {
+				return nil, err
+			}
+			if records = page.GetRecords(); len(records) == 0 {
+				return nil, fmt.Errorf("the log has no record at offset %d", offset)
+			}
+			reportProgress()
+		}
+		record := records[0]
+		records, offset = records[1:], offset+1
+		if !record.GetSideloaded() {
+			return record, group.WriteData(ctx, record, io.Discard) // Checks the digest.
+		}
+		return record, nil
+	}
+}

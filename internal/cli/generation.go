@@ -1,0 +1,126 @@
+package cli
+
+import (
+	"errors"
+	"strconv"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+
+	"github.com/milvale/sidelog/internal/backup"
+)
+
+const generationFlagName = "generation"
+
+func newGenerationCommand(options *globalOptions) *cobra.Command {
+	return newParentCommand("generation", "List, verify and prune the generations of a backup directory, without a cluster",
+		newGenerationListCommand(options), newGenerationVerifyCommand(options), newGenerationPruneCommand(options))
+}
+
+// generationValue is a flag that holds a decimal generation number. Manifest names have leading zeros.
+type generationValue uint64
+
+func (v *generationValue) Set(text string) error {
+	if (*offsetValue)(v).Set(text) != nil {
+		return errors.New("expected a generation number")
+	}
+	return nil
+}
+
+func (v *generationValue) String() string { return strconv.FormatUint(uint64(*v), 10) }
+
+func (*generationValue) Type() string { return "number" }
+
+func addGenerationFlag(command *cobra.Command, usage string) {
+	command.Flags().Var(new(generationValue), generationFlagName, usage)
+}
+
+// getGenerationFlag returns nil if the flag is not set.
+func getGenerationFlag(command *cobra.Command) *uint64 {
+	if flag := command.Flags().Lookup(generationFlagName); flag.Changed {
+		return (*uint64)(flag.Value.(*generationValue))
+	}
+	return nil
+}
+
+// newDirectoryCommand returns a command whose only argument is a backup directory.
+func newDirectoryCommand(name, short, generationUsage string, run func(*cobra.Command, *backup.Directory) error) *cobra.Command {
+	command := &cobra.Command{
+		Use:   name + " DIR",
+		Short: short,
+		Args:  requireArgs(1, 1),
+		RunE: func(command *cobra.Command, args []string) error {
+			directory, err := backup.NewDirectory(vfs.Default, args[0])
+			if err != nil {
+				return err
+			}
+			return run(command, directory)
+		},
+	}
+	addGenerationFlag(command, generationUsage)
+	return command
+}
+
+func newGenerationListCommand(options *globalOptions) *cobra.Command {
+	return newDirectoryCommand("list", "List the generations", "list this generation's groups instead",
+		func(command *cobra.Command, directory *backup.Directory) error {
+			if number := getGenerationFlag(command); number != nil {
+				return listGenerationGroups(options, command, directory, *number)
+			}
+			generations, err := directory.ListGenerations()
+			if err != nil {
+				return err
+			}
+			rows := [][]any{{"GENERATION", "STATE", "STARTED", "CLUSTER", "GROUPS", "FAILED", "LOG SIZE"}}
+			for _, g := range generations {
+				rows = append(rows, []any{g.Generation, g.State, g.Time.Format(time.RFC3339), g.ClusterID, g.GroupCount, len(g.FailedGroups), formatSize(g.LogSizeBytes)})
+			}
+			return options.printRows(command, generations, rows)
+		})
+}
+
+func listGenerationGroups(options *globalOptions, command *cobra.Command, directory *backup.Directory, number uint64) error {
+	groups, err := directory.ListGroups(number)
+	if err != nil {
+		return err
+	}
+	rows := [][]any{{"GROUP", "ID", "FIRST", "NEXT", "LOG SIZE", "SAVED IN", "KEYS"}}
+	for _, g := range groups {
+		rows = append(rows, []any{g.Group, g.GroupID, g.FirstOffset, g.NextOffset, formatSize(g.LogSizeBytes), g.Generation, !g.LacksKeys})
+	}
+	return options.printRows(command, groups, rows)
+}
+
+func newGenerationVerifyCommand(options *globalOptions) *cobra.Command {
+	return newDirectoryCommand("verify", "Check the checksum of every file that a generation (default: each) needs", "check only this generation",
+		func(command *cobra.Command, directory *backup.Directory) error {
+			intact, err := directory.Verify(command.Context(), getGenerationFlag(command))
+			if len(intact) == 0 {
+				return err
+			}
+			return errors.Join(err, options.printResult(command, map[string]any{"intact_generations": intact}, "intact generations: %v", intact))
+		})
+}
+
+func newGenerationPruneCommand(options *globalOptions) *cobra.Command {
+	var policy backup.PrunePolicy
+	command := newDirectoryCommand("prune", "Remove generations, and the files that only they need; the latest complete one always stays", "remove this generation",
+		func(command *cobra.Command, directory *backup.Directory) error {
+			policy.Generation = getGenerationFlag(command)
+			result, err := directory.Prune(command.Context(), policy)
+			if err != nil {
+				return err
+			}
+			verb := "removed"
+			if policy.DryRun {
+				verb = "would remove"
+			}
+			return options.printResult(command, result, "%s generations %v: %d files, %s", verb, result.Generations, result.FileCount, formatSize(result.SizeBytes))
+		})
+	flags := command.Flags()
+	flags.IntVar(&policy.KeepLast, "keep-last", 0, "keep this many complete generations, and the partial ones after the oldest of them")
+	flags.DurationVar(&policy.KeepWithin, "keep-within", 0, "keep the generations that are at most this much older than the latest complete one")
+	flags.BoolVar(&policy.DryRun, "dry-run", false, "only show what would be removed")
+	return command
+}

@@ -1,0 +1,68 @@
+package node
+
+import (
+	"context"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/logstore"
+	"github.com/milvale/sidelog/internal/pb"
+)
+
+const (
+	keyPageBytes       = 1 << 20
+	maxRestoreKeyBytes = 1 << 20
+)
+
+// ListKeys returns one page of key records. The key index keeps a record that a
+// later one replaced, so the pages hold the keys as of the last page's status.
+func (n *Node) ListKeys(ctx context.Context, request *api.ListKeysRequest) (*api.ListKeysResponse, error) {
+	target, err := n.resolveTarget(request)
+	if err != nil {
+		return nil, err
+	}
+	view, err := n.getView(ctx, target, api.Consistency_CONSISTENCY_LEADER)
+	if err != nil {
+		return nil, err
+	}
+	page, sizeBytes := &api.ListKeysResponse{}, 0
+	if request.AfterSequence < view.KeyCount {
+		err = n.VisitKeys(ctx, target.GroupID, request.AfterSequence, view.KeyCount, func(record *pb.KeyRecord) bool {
+			encoded, _ := record.MarshalVT() // It has no field that can fail.
+			page.Keys = append(page.Keys, &api.SavedKey{Sequence: record.Result.GetSequence(), Record: encoded})
+			sizeBytes += len(encoded)
+			return sizeBytes < keyPageBytes
+		})
+	}
+	if err == nil && sizeBytes < keyPageBytes {
+		page.Status, err = n.makeGroupStatus(view, nil)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return page, nil
+}
+
+// decodeRestoredKeys validates a step. A malformed record or an unknown field would stop every replica that applies it.
+func (n *Node) decodeRestoredKeys(step *api.Restore) ([]*pb.KeyRecord, error) {
+	if err := n.RequireClusterVersion(pb.ClusterVersion2, "a restore with times and keys"); err != nil {
+		return nil, err
+	}
+	if len(step.GetId()) != api.DigestBytes {
+		return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "the restore's id has %d bytes, expected %d", len(step.GetId()), api.DigestBytes)
+	}
+	if sizeBytes := (&api.Restore{Keys: step.Keys}).SizeVT(); sizeBytes > maxRestoreKeyBytes {
+		return nil, api.Refusedf(api.Code_CODE_TOO_LARGE, "the restore step has %d bytes of keys, over the limit of %d", sizeBytes, maxRestoreKeyBytes)
+	}
+	var records []*pb.KeyRecord
+	for index, encoded := range step.Keys {
+		record := &pb.KeyRecord{}
+		if record.UnmarshalVT(encoded) != nil || len(record.KeyHash) != len(logstore.KeyHash{}) || record.Result == nil {
+			return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "key %d of the restore step is not a record from ListKeys", index)
+		}
+		if err := pb.CheckKnownFields(record); err != nil {
+			return nil, api.Refusedf(api.Code_CODE_UPGRADE_REQUIRED, "key %d of the restore step: %v", index, err)
+		}
+		records = append(records, record)
+	}
+	return records, nil
+}
