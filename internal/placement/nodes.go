@@ -25,6 +25,9 @@ func (s *Service) GetClusterStatus(ctx context.Context, request *api.GetClusterS
 }
 
 func (l *leader) getClusterStatus(ctx context.Context, _ *api.GetClusterStatusRequest) (status *api.ClusterStatus, err error) {
+	if err := l.waitUntil(ctx, func(c *control.Controller) bool { return c.IsWarm() && c.IsHealthKnown() }); err != nil {
+		return nil, err
+	}
 	if err := l.prepare(ctx); err != nil {
 		return nil, err
 	}

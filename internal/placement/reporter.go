@@ -21,6 +21,9 @@ const (
 	maxReportRetry     = 500 * time.Millisecond
 	replicasPerReport  = 4000
 	failureLogInterval = 30 * time.Second
+	// secondReportDelay is short because a new meta leader's status waits for the
+	// outcome of the elections that a session's first report caught halfway.
+	secondReportDelay = 150 * time.Millisecond
 )
 
 var errSessionExpired = errors.New("the meta leader does not know this node's session")
@@ -45,7 +48,7 @@ func (s *Service) runReporter() {
 	r := &reporter{Service: s, keptGroupCounts: map[uint64]int{}}
 	retryDelay, nextLog := minReportRetry, time.Now().Add(leaderTimeout)
 	for {
-		delay := wakeup.GetDelay(s.node.StoreID(), control.ReportInterval)
+		delay, previousSessionID := wakeup.GetDelay(s.node.StoreID(), control.ReportInterval), r.sessionID
 		if err := r.runRound(s.ctx); errors.Is(err, ErrForeignCluster) {
 			s.cancel(err)
 		} else if err != nil {
@@ -56,6 +59,9 @@ func (s *Service) runReporter() {
 			delay, retryDelay = retryDelay, min(2*retryDelay, maxReportRetry)
 		} else {
 			retryDelay, nextLog = minReportRetry, time.Now().Add(leaderTimeout)
+			if r.sessionID != previousSessionID {
+				delay = secondReportDelay
+			}
 		}
 		if !wakeup.SleepUnlessNotified(s.ctx, delay, s.wakeReporter) {
 			return

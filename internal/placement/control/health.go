@@ -84,6 +84,19 @@ func (c *Controller) judgeGroup(g *group) health.Verdict {
 	})
 }
 
+// IsHealthKnown reports whether the reports describe every group whose voters are live,
+// or have had the time to. A new controller cannot bridge a change of leader.
+func (c *Controller) IsHealthKnown() bool {
+	if c.now.Sub(c.startTime) >= livenessTimeout/2 {
+		return true
+	}
+	isUnconfirmed := func(entry *pb.MemberProblem) bool { return entry.Problem == pb.Problem_PROBLEM_UNCONFIRMED }
+	return !slices.ContainsFunc(c.sweepOrder, func(g *group) bool {
+		isAwaited := !g.observed.isKnown || slices.ContainsFunc(g.observed.problems, isUnconfirmed)
+		return isAwaited && !g.isDeleted && c.countLive(g.target) == len(g.target)
+	})
+}
+
 // finding is a group's health and zone spread.
 type finding struct {
 	health.Verdict

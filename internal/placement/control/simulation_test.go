@@ -24,6 +24,7 @@ type simulatedGroup struct {
 	leader, term    uint64
 	load, sizeBytes uint64
 	deleted         bool
+	problems        []*pb.MemberProblem
 }
 
 type simulatedNode struct {
@@ -127,7 +128,7 @@ func (s *simulation) replicate(group *simulatedGroup) {
 		if node.isUp && node.tombstones[groupID] < member.ReplicaId && (group.leader != 0 || node.replicas[groupID] != nil) {
 			node.replicas[groupID] = &pb.ReplicaSummary{
 				Group: group.config, ReplicaId: member.ReplicaId, LeaderStoreId: group.leader, Term: group.term,
-				Deleted: group.deleted, SideBytes: group.sizeBytes,
+				Deleted: group.deleted, SideBytes: group.sizeBytes, Problems: group.problems,
 			}
 			node.changed[groupID] = true
 		}

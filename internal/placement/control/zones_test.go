@@ -1,0 +1,207 @@
+package control
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/placement/catalog"
+)
+
+// newZonedSimulation returns a settled cluster with zoneSizes nodes in the zones "0", "1" and so on.
+func newZonedSimulation(t *testing.T, seed uint64, groupCount int, zoneSizes ...int) *simulation {
+	s := newSimulation(t, seed, 3)
+	for zone, size := range zoneSizes {
+		for len(s.listZone(fmt.Sprint(zone))) < size {
+			s.addNode().status.Zone = fmt.Sprint(zone)
+		}
+	}
+	s.run(5 * time.Second)
+	s.createGroups(groupCount)
+	s.run(2 * settleTime)
+	return s
+}
+
+func (s *simulation) listZone(zone string) []*simulatedNode {
+	return slices.DeleteFunc(slices.Clone(s.nodes), func(node *simulatedNode) bool { return node.status.Zone != zone })
+}
+
+func (s *simulation) setState(node *simulatedNode, state api.NodeState) error {
+	_, err := s.controller.SetNodeState(node.status.Address, state)
+	return err
+}
+
+// countVotersByZone counts the voters that a group has at this moment, live or not.
+func (s *simulation) countVotersByZone(group *simulatedGroup) map[string]int {
+	counts := map[string]int{}
+	for _, storeID := range catalog.ListVoters(group.config) {
+		counts[s.nodesByID[storeID].status.Zone]++
+	}
+	return counts
+}
+
+// runSpread is run with a check, after each step, that every group has voters in
+// three zones, and unless it is moving no majority in one.
+func (s *simulation) runSpread(duration time.Duration) {
+	s.t.Helper()
+	for range duration / RetryInterval {
+		s.step()
+		for _, group := range s.groups {
+			counts, voterCount := s.countVotersByZone(group), len(catalog.ListVoters(group.config))
+			if len(counts) < 3 || (voterCount%2 == 1 && slices.Max(slices.Collect(maps.Values(counts))) > voterCount/2) {
+				s.t.Fatalf("group %q has these voters by zone: %v", group.config.Name, counts)
+			}
+		}
+	}
+}
+
+func TestNoReplicaLeavesTheSmallZone(t *testing.T) {
+	for name, inject := range map[string]func(*simulation, []*simulatedNode){
+		"drain": func(s *simulation, zone []*simulatedNode) {
+			require.NoError(s.t, s.setState(zone[0], api.NodeState_NODE_STATE_DRAINING))
+		},
+		"death": func(s *simulation, zone []*simulatedNode) { s.setUp(zone[0], false) },
+		"death beside a drained node": func(s *simulation, zone []*simulatedNode) {
+			require.NoError(s.t, s.setState(zone[1], api.NodeState_NODE_STATE_DRAINING))
+			s.setUp(zone[0], false)
+		},
+		"death beside a restarting node": func(s *simulation, zone []*simulatedNode) {
+			s.setUp(zone[0], false)
+			s.runSpread(simulatedDeadAfter - 10*time.Second)
+			s.setUp(zone[1], false)
+			s.runSpread(40 * time.Second)
+			s.setUp(zone[1], true)
+		},
+		"decommission under a new controller": func(s *simulation, zone []*simulatedNode) {
+			require.NoError(s.t, s.setState(zone[0], api.NodeState_NODE_STATE_DECOMMISSIONING))
+			s.setUp(zone[1], false)
+			s.controller.SuspectStores([]uint64{zone[1].status.StoreId})
+			s.runSpread(time.Second)
+			s.restartController()
+			s.runSpread(5 * time.Second)
+			s.setUp(zone[1], true)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newZonedSimulation(t, 1, 0, 3, 3, 2)
+			for index := range 120 {
+				_, err := s.controller.CreateGroup(fmt.Sprint("g", index), 3)
+				require.NoError(t, err)
+			}
+			s.run(2 * settleTime)
+			inject(s, s.listZone("2"))
+			s.runSpread(2 * simulatedDeadAfter)
+			s.requireConverged()
+			require.Zero(t, s.controller.GetStatus().ZoneViolationGroupCount)
+		})
+	}
+}
+
+// Each zone always keeps a node that is, or soon becomes, able to hold a replica.
+func TestZoneSpreadSurvivesRandomOperations(t *testing.T) {
+	for seed := range uint64(16) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			zoneSizes := [][]int{{3, 3, 2}, {5, 3, 2}, {4, 4, 3}, {6, 2, 2}, {4, 3, 2, 1}, {2, 2, 2}}[seed%6]
+			s := newZonedSimulation(t, seed, 40, zoneSizes...)
+			for range 12 {
+				s.runZoneOperation()
+			}
+			for _, node := range s.nodes {
+				if s.catalog.Stores[node.status.StoreId].GetState() == api.NodeState_NODE_STATE_DRAINING {
+					require.NoError(t, s.setState(node, api.NodeState_NODE_STATE_ACTIVE))
+				}
+			}
+			s.runSpread(time.Minute)
+			s.requireConverged()
+			require.Zero(t, s.controller.GetStatus().ZoneViolationGroupCount)
+		})
+	}
+}
+
+func (s *simulation) runZoneOperation() {
+	index := s.random.IntN(len(s.nodes))
+	node := s.nodes[index]
+	isInService := func(other *simulatedNode) bool { return s.controller.getStore(other.status.StoreId).isInService() }
+	// A group of 5 needs two nodes of a zone.
+	hasSpareNode := len(slices.DeleteFunc(s.listZone(node.status.Zone), func(other *simulatedNode) bool { return !isInService(other) })) > 2
+	switch operation := s.random.IntN(8); {
+	case !isInService(node):
+	case operation == 0:
+		_ = s.setState(node, api.NodeState_NODE_STATE_DRAINING) // refused for a group's last active voter
+	case operation == 1:
+		require.NoError(s.t, s.setState(node, api.NodeState_NODE_STATE_ACTIVE))
+	case operation == 2 && hasSpareNode:
+		require.NoError(s.t, s.setState(node, api.NodeState_NODE_STATE_DECOMMISSIONING))
+	case operation <= 3:
+		downtime := simulatedDeadAfter / 2
+		if hasSpareNode {
+			downtime = 3 * simulatedDeadAfter / 2
+		}
+		s.setUp(node, false)
+		s.runSpread(downtime)
+		s.setUp(node, true)
+	case operation == 4:
+		s.addNode().status.Zone = node.status.Zone
+	case operation == 5:
+		s.setUp(node, false)
+		s.startStore(index).status.Zone = node.status.Zone
+	case operation == 6:
+		for _, name := range slices.Sorted(maps.Keys(s.controller.groupsByName))[:20] {
+			_, err := s.controller.SetReplicaCount(name, 0, 3+2*s.random.IntN(2))
+			require.NoError(s.t, err)
+		}
+	default:
+		s.restartController()
+	}
+	s.runSpread(15 * time.Second)
+}
+
+func TestDeadZoneIsReportedAndRefilled(t *testing.T) {
+	for _, zoneSizes := range [][]int{{3, 3, 2}, {3, 3, 1}} {
+		s := newZonedSimulation(t, 1, 100, zoneSizes...)
+		for _, node := range s.listZone("2") {
+			s.setUp(node, false)
+		}
+		s.runSpread(simulatedDeadAfter - 2*time.Second)
+		s.run(time.Minute)
+		s.requireConverged()
+		status := s.controller.GetStatus()
+		require.EqualValues(t, 100, status.ZoneViolationGroupCount)
+		require.Len(t, status.UnhealthyGroups, maxListedGroups)
+		require.True(t, status.MetaGroup.ZoneViolation)
+
+		for _, node := range s.listZone("2") {
+			s.setUp(node, true)
+		}
+		s.run(time.Minute)
+		s.runSpread(time.Second)
+		require.Empty(t, s.controller.GetStatus().UnhealthyGroups)
+	}
+}
+
+func TestZoneTooSmallForEveryGroupIsReported(t *testing.T) {
+	s := newZonedSimulation(t, 1, 200, 10, 10, 1)
+	require.Less(t, len(s.listZone("2")[0].replicas), 100)
+	require.Greater(t, s.controller.GetStatus().ZoneViolationGroupCount, uint64(100))
+}
+
+func TestLastNodeOfZoneNeedsConfirmation(t *testing.T) {
+	s := newZonedSimulation(t, 1, 10, 3, 3, 2)
+	first, second := s.listZone("2")[0], s.listZone("2")[1]
+	require.NoError(t, s.controller.CheckZoneRemains(first.status.Address))
+	s.setUp(second, false)
+	s.run(simulatedDeadAfter + time.Second)
+	require.ErrorContains(t, s.controller.CheckZoneRemains(first.status.Address), `zone "2"`, "the other node is dead")
+	require.NoError(t, s.controller.CheckZoneRemains(second.status.Address))
+	s.setUp(second, true)
+	require.NoError(t, s.setState(first, api.NodeState_NODE_STATE_DECOMMISSIONING))
+	s.run(2 * time.Second)
+	require.Equal(t, api.Code_CODE_CONFLICT, api.GetCode(s.controller.CheckZoneRemains(second.status.Address)))
+}
