@@ -104,6 +104,7 @@ func (c *Controller) completeGroupAction(s *store, g *group, action *metapb.Acti
 	case metapb.Action_KIND_CREATE:
 		bit := g.getMemberBit(s.record.Id)
 		g.creating &^= bit
+		g.completeFounderCreation(s.record.Id, failure == nil)
 		if failure == nil {
 			g.holders |= bit
 		}

@@ -57,6 +57,7 @@ type group struct {
 
 	// Bits by member index, meaningful while config is the initial one.
 	holders, creating uint8
+	late              *lateFounders // usually nil
 	// campaignDeadline is nonzero from creation until the first campaign ends.
 	campaignDeadline time.Time
 
@@ -134,7 +135,7 @@ func New(committed *catalog.Catalog, metaConfig *pb.Descriptor, deadAfter time.D
 		c.getStore(record.Id).record = record
 	}
 	for _, record := range committed.Groups {
-		c.addGroup(record.Config, record.TargetStoreIds)
+		c.addGroup(record.Config, record.TargetStoreIds).trackFounders(record.InitialConfig)
 	}
 	if c.groups[catalog.MetaGroupID] == nil {
 		founders := slices.Sorted(slices.Values(catalog.ListVoters(metaConfig)))
@@ -254,7 +255,7 @@ func (g *group) getTargetStores() []*store { return g.targetStores[:len(g.target
 
 // isSettled reports whether reconcile has nothing to do.
 func (g *group) isSettled() bool {
-	return g.isOnTarget && g.isRecorded && g.holders&g.allHolders == g.allHolders && g.campaignDeadline.IsZero()
+	return g.isOnTarget && g.isRecorded && g.holders&g.allHolders == g.allHolders && g.late == nil && g.campaignDeadline.IsZero()
 }
 
 func (c *Controller) enqueue(g *group) {
@@ -285,7 +286,7 @@ func (c *Controller) takeMutations() []*metapb.Mutation {
 		}
 		g := c.groups[groupID]
 		g.isRecorded = true
-		last.Groups = append(last.Groups, &metapb.Group{Config: g.config, TargetStoreIds: g.target})
+		last.Groups = append(last.Groups, c.buildGroupRecord(g))
 	}
 	c.mutation, c.dirtyGroups = &metapb.Mutation{}, map[uint64]*group{}
 	return mutations

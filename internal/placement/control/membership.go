@@ -73,6 +73,8 @@ func (c *Controller) resizeMetaGroup() {
 func (c *Controller) reconcile(g *group) {
 	if g.config.Index == catalog.InitialIndex {
 		c.createReplicas(g)
+	} else if g.late != nil {
+		c.createLateFounders(g)
 	}
 	if g.busy || !g.campaignDeadline.IsZero() {
 		return

@@ -143,6 +143,7 @@ func (c *Controller) observeReplica(s *store, replica *pb.ReplicaSummary) *group
 		s.removals[groupID] = max(s.removals[groupID], replica.ReplicaId)
 	}
 	g.holders |= g.getMemberBit(s.record.Id)
+	g.observeFounder(s.record.Id)
 	if replica.LeaderStoreId == s.record.Id {
 		g.sizeBytes = replica.InlineBytes + replica.SideBytes
 	}
@@ -167,6 +168,9 @@ func (c *Controller) observeConfig(g *group, config *pb.Descriptor) {
 		if catalog.IsRemoved(config, member.ReplicaId) {
 			c.scheduleRemoval(member.StoreId, g.id, member.ReplicaId)
 		}
+	}
+	if g.config.Index == catalog.InitialIndex {
+		g.trackFounders(g.config)
 	}
 	// A replica that has not learned of its displaced name still reports the former one.
 	g.config, g.isRecorded = config.WithName(g.config.Name), false

@@ -183,8 +183,10 @@ type Group struct {
 	Config *pb.Descriptor `protobuf:"bytes,1,opt,name=config,proto3" json:"config,omitempty"`
 	// The voters that the group should have, in ascending order.
 	TargetStoreIds []uint64 `protobuf:"fixed64,2,rep,packed,name=target_store_ids,json=targetStoreIds,proto3" json:"target_store_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set while config is a later one and a founding member may lack its replica. Needs cluster version 2.
+	InitialConfig *pb.Descriptor `protobuf:"bytes,3,opt,name=initial_config,json=initialConfig,proto3" json:"initial_config,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Group) Reset() {
@@ -227,6 +229,13 @@ func (x *Group) GetConfig() *pb.Descriptor {
 func (x *Group) GetTargetStoreIds() []uint64 {
 	if x != nil {
 		return x.TargetStoreIds
+	}
+	return nil
+}
+
+func (x *Group) GetInitialConfig() *pb.Descriptor {
+	if x != nil {
+		return x.InitialConfig
 	}
 	return nil
 }
@@ -2005,10 +2014,11 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12+\n" +
 	"\x05state\x18\x04 \x01(\x0e2\x15.sidelog.v1.NodeStateR\x05state\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12!\n" +
-	"\fsuccessor_id\x18\x06 \x01(\x06R\vsuccessorId\"g\n" +
+	"\fsuccessor_id\x18\x06 \x01(\x06R\vsuccessorId\"\xac\x01\n" +
 	"\x05Group\x124\n" +
 	"\x06config\x18\x01 \x01(\v2\x1c.sidelog.internal.DescriptorR\x06config\x12(\n" +
-	"\x10target_store_ids\x18\x02 \x03(\x06R\x0etargetStoreIds\"\xeb\x03\n" +
+	"\x10target_store_ids\x18\x02 \x03(\x06R\x0etargetStoreIds\x12C\n" +
+	"\x0einitial_config\x18\x03 \x01(\v2\x1c.sidelog.internal.DescriptorR\rinitialConfig\"\xeb\x03\n" +
 	"\bMutation\x12/\n" +
 	"\x06stores\x18\x01 \x03(\v2\x17.sidelog.internal.StoreR\x06stores\x12*\n" +
 	"\x11deleted_group_ids\x18\x02 \x03(\x04R\x0fdeletedGroupIds\x12/\n" +
@@ -2253,72 +2263,73 @@ var file_internal_placement_metapb_meta_proto_goTypes = []any{
 var file_internal_placement_metapb_meta_proto_depIdxs = []int32{
 	32, // 0: sidelog.internal.Store.state:type_name -> sidelog.v1.NodeState
 	33, // 1: sidelog.internal.Group.config:type_name -> sidelog.internal.Descriptor
-	1,  // 2: sidelog.internal.Mutation.stores:type_name -> sidelog.internal.Store
-	2,  // 3: sidelog.internal.Mutation.groups:type_name -> sidelog.internal.Group
-	34, // 4: sidelog.internal.Mutation.default_retention:type_name -> sidelog.v1.Retention
-	35, // 5: sidelog.internal.Mutation.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
-	4,  // 6: sidelog.internal.Mutation.verification:type_name -> sidelog.internal.Verification
-	36, // 7: sidelog.internal.Verification.last_result:type_name -> sidelog.v1.VerifyResponse
-	5,  // 8: sidelog.internal.Verification.failures:type_name -> sidelog.internal.VerificationFailure
-	33, // 9: sidelog.internal.Identity.founding_config:type_name -> sidelog.internal.Descriptor
-	28, // 10: sidelog.internal.Identity.founder_addresses:type_name -> sidelog.internal.Identity.FounderAddressesEntry
-	37, // 11: sidelog.internal.Identity.meta_replica:type_name -> sidelog.internal.ReplicaSummary
-	29, // 12: sidelog.internal.Identity.known_addresses:type_name -> sidelog.internal.Identity.KnownAddressesEntry
-	35, // 13: sidelog.internal.Identity.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
-	37, // 14: sidelog.internal.ReplicaReport.replica:type_name -> sidelog.internal.ReplicaSummary
-	38, // 15: sidelog.internal.ReportRequest.status:type_name -> sidelog.v1.NodeStatus
-	9,  // 16: sidelog.internal.ReportRequest.replicas:type_name -> sidelog.internal.ReplicaReport
-	35, // 17: sidelog.internal.ReportRequest.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
-	32, // 18: sidelog.internal.ReportResponse.state:type_name -> sidelog.v1.NodeState
-	30, // 19: sidelog.internal.ReportResponse.addresses:type_name -> sidelog.internal.ReportResponse.AddressesEntry
-	34, // 20: sidelog.internal.ReportResponse.default_retention:type_name -> sidelog.v1.Retention
-	11, // 21: sidelog.internal.ReportResponse.discards:type_name -> sidelog.internal.Discard
-	35, // 22: sidelog.internal.ReportResponse.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
-	39, // 23: sidelog.internal.ReportResponse.health:type_name -> sidelog.v1.ClusterStatus
-	0,  // 24: sidelog.internal.Action.kind:type_name -> sidelog.internal.Action.Kind
-	33, // 25: sidelog.internal.Action.config:type_name -> sidelog.internal.Descriptor
-	40, // 26: sidelog.internal.Action.change:type_name -> sidelog.internal.MembershipChange
-	41, // 27: sidelog.internal.ActionResult.error:type_name -> sidelog.v1.Error
-	37, // 28: sidelog.internal.ActionResult.replica:type_name -> sidelog.internal.ReplicaSummary
-	6,  // 29: sidelog.internal.RunActionsRequest.recipient:type_name -> sidelog.internal.Recipient
-	13, // 30: sidelog.internal.RunActionsRequest.actions:type_name -> sidelog.internal.Action
-	31, // 31: sidelog.internal.RunActionsRequest.addresses:type_name -> sidelog.internal.RunActionsRequest.AddressesEntry
-	14, // 32: sidelog.internal.RunActionsResponse.results:type_name -> sidelog.internal.ActionResult
-	6,  // 33: sidelog.internal.ListReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
-	37, // 34: sidelog.internal.ListReplicasResponse.replicas:type_name -> sidelog.internal.ReplicaSummary
-	6,  // 35: sidelog.internal.CheckReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
-	20, // 36: sidelog.internal.CheckReplicasRequest.ranges:type_name -> sidelog.internal.IndexRange
-	41, // 37: sidelog.internal.CheckResult.error:type_name -> sidelog.v1.Error
-	42, // 38: sidelog.internal.CheckResult.check:type_name -> sidelog.internal.ReplicaCheck
-	22, // 39: sidelog.internal.CheckReplicasResponse.results:type_name -> sidelog.internal.CheckResult
-	6,  // 40: sidelog.internal.RevokeNamesRequest.recipient:type_name -> sidelog.internal.Recipient
-	6,  // 41: sidelog.internal.CloneReplicaRequest.recipient:type_name -> sidelog.internal.Recipient
-	43, // 42: sidelog.internal.CloneReplicaRequest.clone:type_name -> sidelog.internal.CloneRequest
-	7,  // 43: sidelog.internal.Peer.Probe:input_type -> sidelog.internal.ProbeRequest
-	8,  // 44: sidelog.internal.Peer.Adopt:input_type -> sidelog.internal.Identity
-	10, // 45: sidelog.internal.Peer.Report:input_type -> sidelog.internal.ReportRequest
-	15, // 46: sidelog.internal.Peer.RunActions:input_type -> sidelog.internal.RunActionsRequest
-	17, // 47: sidelog.internal.Peer.ResolveLocally:input_type -> sidelog.internal.ResolveLocallyRequest
-	18, // 48: sidelog.internal.Peer.ListReplicas:input_type -> sidelog.internal.ListReplicasRequest
-	21, // 49: sidelog.internal.Peer.CheckReplicas:input_type -> sidelog.internal.CheckReplicasRequest
-	6,  // 50: sidelog.internal.Peer.FindOrphans:input_type -> sidelog.internal.Recipient
-	27, // 51: sidelog.internal.Peer.CloneReplica:input_type -> sidelog.internal.CloneReplicaRequest
-	25, // 52: sidelog.internal.Peer.RevokeNames:input_type -> sidelog.internal.RevokeNamesRequest
-	8,  // 53: sidelog.internal.Peer.Probe:output_type -> sidelog.internal.Identity
-	8,  // 54: sidelog.internal.Peer.Adopt:output_type -> sidelog.internal.Identity
-	12, // 55: sidelog.internal.Peer.Report:output_type -> sidelog.internal.ReportResponse
-	16, // 56: sidelog.internal.Peer.RunActions:output_type -> sidelog.internal.RunActionsResponse
-	44, // 57: sidelog.internal.Peer.ResolveLocally:output_type -> sidelog.v1.Routes
-	19, // 58: sidelog.internal.Peer.ListReplicas:output_type -> sidelog.internal.ListReplicasResponse
-	23, // 59: sidelog.internal.Peer.CheckReplicas:output_type -> sidelog.internal.CheckReplicasResponse
-	24, // 60: sidelog.internal.Peer.FindOrphans:output_type -> sidelog.internal.FindOrphansResponse
-	37, // 61: sidelog.internal.Peer.CloneReplica:output_type -> sidelog.internal.ReplicaSummary
-	26, // 62: sidelog.internal.Peer.RevokeNames:output_type -> sidelog.internal.RevokeNamesResponse
-	53, // [53:63] is the sub-list for method output_type
-	43, // [43:53] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	33, // 2: sidelog.internal.Group.initial_config:type_name -> sidelog.internal.Descriptor
+	1,  // 3: sidelog.internal.Mutation.stores:type_name -> sidelog.internal.Store
+	2,  // 4: sidelog.internal.Mutation.groups:type_name -> sidelog.internal.Group
+	34, // 5: sidelog.internal.Mutation.default_retention:type_name -> sidelog.v1.Retention
+	35, // 6: sidelog.internal.Mutation.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	4,  // 7: sidelog.internal.Mutation.verification:type_name -> sidelog.internal.Verification
+	36, // 8: sidelog.internal.Verification.last_result:type_name -> sidelog.v1.VerifyResponse
+	5,  // 9: sidelog.internal.Verification.failures:type_name -> sidelog.internal.VerificationFailure
+	33, // 10: sidelog.internal.Identity.founding_config:type_name -> sidelog.internal.Descriptor
+	28, // 11: sidelog.internal.Identity.founder_addresses:type_name -> sidelog.internal.Identity.FounderAddressesEntry
+	37, // 12: sidelog.internal.Identity.meta_replica:type_name -> sidelog.internal.ReplicaSummary
+	29, // 13: sidelog.internal.Identity.known_addresses:type_name -> sidelog.internal.Identity.KnownAddressesEntry
+	35, // 14: sidelog.internal.Identity.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	37, // 15: sidelog.internal.ReplicaReport.replica:type_name -> sidelog.internal.ReplicaSummary
+	38, // 16: sidelog.internal.ReportRequest.status:type_name -> sidelog.v1.NodeStatus
+	9,  // 17: sidelog.internal.ReportRequest.replicas:type_name -> sidelog.internal.ReplicaReport
+	35, // 18: sidelog.internal.ReportRequest.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	32, // 19: sidelog.internal.ReportResponse.state:type_name -> sidelog.v1.NodeState
+	30, // 20: sidelog.internal.ReportResponse.addresses:type_name -> sidelog.internal.ReportResponse.AddressesEntry
+	34, // 21: sidelog.internal.ReportResponse.default_retention:type_name -> sidelog.v1.Retention
+	11, // 22: sidelog.internal.ReportResponse.discards:type_name -> sidelog.internal.Discard
+	35, // 23: sidelog.internal.ReportResponse.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	39, // 24: sidelog.internal.ReportResponse.health:type_name -> sidelog.v1.ClusterStatus
+	0,  // 25: sidelog.internal.Action.kind:type_name -> sidelog.internal.Action.Kind
+	33, // 26: sidelog.internal.Action.config:type_name -> sidelog.internal.Descriptor
+	40, // 27: sidelog.internal.Action.change:type_name -> sidelog.internal.MembershipChange
+	41, // 28: sidelog.internal.ActionResult.error:type_name -> sidelog.v1.Error
+	37, // 29: sidelog.internal.ActionResult.replica:type_name -> sidelog.internal.ReplicaSummary
+	6,  // 30: sidelog.internal.RunActionsRequest.recipient:type_name -> sidelog.internal.Recipient
+	13, // 31: sidelog.internal.RunActionsRequest.actions:type_name -> sidelog.internal.Action
+	31, // 32: sidelog.internal.RunActionsRequest.addresses:type_name -> sidelog.internal.RunActionsRequest.AddressesEntry
+	14, // 33: sidelog.internal.RunActionsResponse.results:type_name -> sidelog.internal.ActionResult
+	6,  // 34: sidelog.internal.ListReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
+	37, // 35: sidelog.internal.ListReplicasResponse.replicas:type_name -> sidelog.internal.ReplicaSummary
+	6,  // 36: sidelog.internal.CheckReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
+	20, // 37: sidelog.internal.CheckReplicasRequest.ranges:type_name -> sidelog.internal.IndexRange
+	41, // 38: sidelog.internal.CheckResult.error:type_name -> sidelog.v1.Error
+	42, // 39: sidelog.internal.CheckResult.check:type_name -> sidelog.internal.ReplicaCheck
+	22, // 40: sidelog.internal.CheckReplicasResponse.results:type_name -> sidelog.internal.CheckResult
+	6,  // 41: sidelog.internal.RevokeNamesRequest.recipient:type_name -> sidelog.internal.Recipient
+	6,  // 42: sidelog.internal.CloneReplicaRequest.recipient:type_name -> sidelog.internal.Recipient
+	43, // 43: sidelog.internal.CloneReplicaRequest.clone:type_name -> sidelog.internal.CloneRequest
+	7,  // 44: sidelog.internal.Peer.Probe:input_type -> sidelog.internal.ProbeRequest
+	8,  // 45: sidelog.internal.Peer.Adopt:input_type -> sidelog.internal.Identity
+	10, // 46: sidelog.internal.Peer.Report:input_type -> sidelog.internal.ReportRequest
+	15, // 47: sidelog.internal.Peer.RunActions:input_type -> sidelog.internal.RunActionsRequest
+	17, // 48: sidelog.internal.Peer.ResolveLocally:input_type -> sidelog.internal.ResolveLocallyRequest
+	18, // 49: sidelog.internal.Peer.ListReplicas:input_type -> sidelog.internal.ListReplicasRequest
+	21, // 50: sidelog.internal.Peer.CheckReplicas:input_type -> sidelog.internal.CheckReplicasRequest
+	6,  // 51: sidelog.internal.Peer.FindOrphans:input_type -> sidelog.internal.Recipient
+	27, // 52: sidelog.internal.Peer.CloneReplica:input_type -> sidelog.internal.CloneReplicaRequest
+	25, // 53: sidelog.internal.Peer.RevokeNames:input_type -> sidelog.internal.RevokeNamesRequest
+	8,  // 54: sidelog.internal.Peer.Probe:output_type -> sidelog.internal.Identity
+	8,  // 55: sidelog.internal.Peer.Adopt:output_type -> sidelog.internal.Identity
+	12, // 56: sidelog.internal.Peer.Report:output_type -> sidelog.internal.ReportResponse
+	16, // 57: sidelog.internal.Peer.RunActions:output_type -> sidelog.internal.RunActionsResponse
+	44, // 58: sidelog.internal.Peer.ResolveLocally:output_type -> sidelog.v1.Routes
+	19, // 59: sidelog.internal.Peer.ListReplicas:output_type -> sidelog.internal.ListReplicasResponse
+	23, // 60: sidelog.internal.Peer.CheckReplicas:output_type -> sidelog.internal.CheckReplicasResponse
+	24, // 61: sidelog.internal.Peer.FindOrphans:output_type -> sidelog.internal.FindOrphansResponse
+	37, // 62: sidelog.internal.Peer.CloneReplica:output_type -> sidelog.internal.ReplicaSummary
+	26, // 63: sidelog.internal.Peer.RevokeNames:output_type -> sidelog.internal.RevokeNamesResponse
+	54, // [54:64] is the sub-list for method output_type
+	44, // [44:54] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_internal_placement_metapb_meta_proto_init() }
