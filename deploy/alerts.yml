@@ -94,6 +94,13 @@ groups:
         annotations:
           summary: "Verification found {{ $value }} errors that no later run has cleared."
 
+      - alert: SidelogClockSkew
+        expr: abs(sidelog_clock_skew_seconds) > 5
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} differs from its peers' by {{ $value | humanizeDuration }}."
+
       - alert: SidelogInternalErrors
         expr: increase(sidelog_request_errors_total{code="internal"}[10m]) > 0
         labels: {severity: warning}

@@ -58,6 +58,7 @@ var faults = []fault{
 	{name: "resize", weight: 3, inject: (*episode).injectResize, isLocal: true},
 	{name: "takeover-foreign", weight: 1, inject: (*episode).injectForeignTakeover, isCrash: true},
 	{name: "takeover-empty", weight: 1, inject: (*episode).injectEmptyTakeover, isCrash: true, isDamaging: true},
+	{name: "clock-jump", weight: 2, inject: (*episode).injectClockJump, isExclusive: true},
 	{name: "wipe", weight: 1, inject: (*episode).injectWipe, isCrash: true, isDamaging: true},
 	{name: "restore", weight: 1, inject: (*episode).injectRestore, isCrash: true, isDamaging: true},
 	// A rollback is detectable only while a peer that witnessed the lost writes is reachable (I7).

@@ -86,6 +86,9 @@ func newWorkload(ctx context.Context, connection *client.Client, groupCount int)
 		if g.Group, err = connection.CreateGroup(ctx, g.history.Name, replicaCount); err == nil {
 			_, err = g.SetCursor(ctx, cursorName, 0)
 		}
+		if err == nil {
+			_, err = g.SetRetention(ctx, &api.Retention{MaxAgeMs: uint64(maxRecordAge.Milliseconds())})
+		}
 		return err
 	})
 }

@@ -43,6 +43,7 @@ func newStatusCommand(options *globalOptions) *cobra.Command {
 					{"cluster", formatID(status.GetClusterId())},
 					{"cluster version", formatClusterVersion(status)},
 					{"meta leader", cmp.Or(status.GetMetaLeader(), "-")},
+					{"clocks", formatClocks(status.GetNodes())},
 				}
 				return s.printTable(status, slices.Concat(rows, buildHealthRows(status),
 					[][]any{{"default retention", formatRetention(status.GetDefaultRetention())}, {}},

@@ -70,6 +70,7 @@ func collectNodeStatus(w sampleWriter, current *instance) {
 	w.writeGauge("disk_available_bytes", "Disk space left.", status.DiskAvailableBytes)
 	w.writeGauge("uploads_in_flight", "Payloads being staged.", status.UploadsInFlight)
 	w.writeGauge("peers", "Nodes that this node exchanges messages with.", status.PeerCount)
+	w.write(prometheus.GaugeValue, "clock_skew_seconds", "How far this node's clock is ahead of its peers' median.", status.GetClockSkew().Seconds())
 	w.writeCounter("elections_total", "Elections won, leadership transfers included.", status.ElectionCount)
 	w.writeCounter("leader_transfers_total", "Elections won through a leadership transfer.", status.TransferCount)
 	w.writeCounter("payload_written_bytes_total", "Payload bytes synced to side files.", status.PayloadWrittenBytes)
