@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -62,7 +63,9 @@ func TestDropOldestWithLinesAndSnapshots(t *testing.T) {
 	state := generateData(1, sideloadedBytes)
 	sh.withInput(state).run("snapshot", "put", "g", "--covers-before", "4990")
 	waitUntil(t, "the covered lines are dropped", func() bool { return sh.getGroupStatus("g").FirstOffset >= 4990 })
-	requireSameBytes(t, state, sh.run("snapshot", "get", "g"))
+	path := filepath.Join(t.TempDir(), "snapshot")
+	sh.run("snapshot", "get", "g", path)
+	requireSameBytes(t, state, readFile(t, path))
 }
 
 func TestUncommittedBytesHaveTheirOwnFields(t *testing.T) {
