@@ -86,6 +86,16 @@ var mutations = []mutation{
 		[]test{{"simulation", "TestDuplicateIsAnsweredOnceCommitted"}},
 	},
 	{
+		"agreed-time", "clock/agreement.go",
+		[]edit{{"lower[len(lower)-count]", "lower[len(lower)-1]"}},
+		[]test{{"simulation", "TestLeaderWithWrongClockExpiresNoProducer"}, randomFaults},
+	},
+	{
+		"agreed-stamp", "clock/agreement.go",
+		[]edit{{"upper[count-1]", "upper[0]"}},
+		[]test{randomFaults},
+	},
+	{
 		"producer-expiration", "replica/append.go",
 		[]edit{{"expiredOffset = producer.ExpiredOffset", "expiredOffset = 0"}},
 		[]test{{"simulation", "TestRetryOfExpiredProducerIsRefused"}},
