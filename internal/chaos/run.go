@@ -71,7 +71,7 @@ func (r *runner) runOnCluster(ctx context.Context) error {
 		defer r.network.close()
 		cluster, err := devcluster.Start(ctx, devcluster.Config{
 			Binary: r.config.Binary, Directory: r.directory, NodeCount: r.config.NodeCount,
-			FaultLayer: true, FaultSeed: r.config.Seed, ConfigureNode: r.network.addProxy, ExtraArgs: r.config.ServeArgs,
+			FaultLayer: true, FaultSeed: r.config.Seed, ConfigureNode: r.configureNode, ExtraArgs: r.config.ServeArgs,
 		})
 		if err != nil {
 			return err

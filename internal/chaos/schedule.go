@@ -56,6 +56,8 @@ var faults = []fault{
 	{name: "disk-stall", weight: 1, inject: (*episode).injectStalledDisk, isLocal: true},
 	{name: "fsync-error", weight: 2, inject: (*episode).injectSyncError, isLocal: true},
 	{name: "resize", weight: 3, inject: (*episode).injectResize, isLocal: true},
+	{name: "drain", weight: 1, inject: (*episode).injectDrain, isExclusive: true},
+	{name: "lag", weight: 1, inject: (*episode).injectLag, isExclusive: true},
 	{name: "takeover-foreign", weight: 1, inject: (*episode).injectForeignTakeover, isCrash: true},
 	{name: "takeover-empty", weight: 1, inject: (*episode).injectEmptyTakeover, isCrash: true, isDamaging: true},
 	{name: "clock-jump", weight: 2, inject: (*episode).injectClockJump, isExclusive: true},
@@ -123,7 +125,7 @@ func (r *runner) runSchedule(ctx context.Context) error {
 
 func (r *runner) checkCluster(ctx context.Context, random *rand.Rand) error {
 	r.logEvent("verify")
-	if err := r.waitUntilVerified(ctx, false); err != nil {
+	if err := r.waitUntilHealthy(ctx); err != nil {
 		return err
 	}
 	// This precedes every fault that replaces a disk, which would erase the evidence.

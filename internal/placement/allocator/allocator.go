@@ -29,8 +29,9 @@ type State int
 const (
 	// Retired stores are lost or being decommissioned. They get no replica.
 	Retired State = iota
-	// Unusable stores are dead or full. They get a replica only if there is no other store.
-	Unusable
+	// Dead and Full stores get a replica only if there is no other store.
+	Dead
+	Full
 	// Suspected stores are unreachable, but not yet for long enough to count as dead.
 	Suspected
 	// Draining stores get a replica only if that improves a group's zone spread, or there is no other store.

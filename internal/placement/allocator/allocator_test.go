@@ -195,7 +195,7 @@ func TestChoicesAreValidOnAnyCluster(t *testing.T) {
 		available := map[uint64]bool{}
 		for i := range f.candidates {
 			f.candidates[i].Zone = rapid.SampledFrom([]string{"", "a", "b", "c"}).Draw(t, "zone")
-			f.candidates[i].State = Unusable
+			f.candidates[i].State = Dead
 			if rapid.IntRange(0, 4).Draw(t, "availability") > 0 {
 				f.candidates[i].State = Available
 				available[f.candidates[i].ID] = true
@@ -243,7 +243,7 @@ func BenchmarkAllocate200000GroupsOn1000Stores(b *testing.B) {
 func TestUnavailableStoreKeepsItsReplicasWhenAnotherZoneGrows(t *testing.T) {
 	f := newFixture(3, 3)
 	f.addGroups(100)
-	f.candidates[1].State = Unusable
+	f.candidates[1].State = Dead
 	f.addStores(1, 3)
 	f.rebalanceFully(t)
 	require.Equal(t, 1, f.measure(t).maxPerZone3)

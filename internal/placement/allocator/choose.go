@@ -89,11 +89,11 @@ func (a *Allocator) Diversify(storeIDs []uint64) []uint64 {
 	return listIDs(moved)
 }
 
-// findMostRedundant returns the member whose removal costs least: one that cannot
-// hold its replica, or else the worst and fullest store of the most frequent zone.
+// findMostRedundant returns the member whose removal costs least: one that is
+// dead or retired, or else the worst and fullest store of the most frequent zone.
 func findMostRedundant(members []*store) *store {
 	getRank := func(s *store) []int {
-		return []int{-int(min(s.State, Suspected)), countInZone(members, s.Zone), -int(s.State), s.replicaCount}
+		return []int{-int(min(s.State, Full)), countInZone(members, s.Zone), -int(s.State), s.replicaCount}
 	}
 	return slices.MaxFunc(members, func(x, y *store) int { return slices.Compare(getRank(x), getRank(y)) })
 }

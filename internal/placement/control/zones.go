@@ -7,15 +7,19 @@ import (
 
 // getCandidate describes a store to the allocator.
 func (c *Controller) getCandidate(s *store) allocator.Candidate {
-	candidate := allocator.Candidate{ID: s.record.Id, Zone: s.record.Zone, State: allocator.Unusable}
+	candidate := allocator.Candidate{ID: s.record.Id, Zone: s.record.Zone}
 	switch {
 	case !s.isInService():
 		candidate.State = allocator.Retired
 	case s.isAvailable():
 		candidate.State = allocator.Available
-	case !s.live && !c.isDead(s):
+	case c.isDead(s):
+		candidate.State = allocator.Dead
+	case !s.live:
 		candidate.State = allocator.Suspected
-	case s.live && s.hasSpace():
+	case !s.hasSpace():
+		candidate.State = allocator.Full
+	default:
 		candidate.State = allocator.Draining
 	}
 	return candidate
