@@ -57,7 +57,7 @@ func (r *retrier) recordFailure(router router, target *node, failure *api.Error)
 		r.firstFailureTime = time.Now()
 	}
 	r.failureCount++
-	r.lastFailure = failure
+	r.recordCause(failure)
 	if failure.Code == api.Code_CODE_INTERNAL {
 		if r.internalCount++; r.internalCount >= maxInternalFailures {
 			return 0, failure
@@ -80,6 +80,14 @@ func (r *retrier) recordFailure(router router, target *node, failure *api.Error)
 		return 0, nil
 	}
 	return computeRetryDelay(r.failureCount, failingFor), nil
+}
+
+// recordCause keeps the failure that a timeout will report. A redirect only
+// leads back to the node whose failure caused the search for the leader.
+func (r *retrier) recordCause(failure *api.Error) {
+	if r.lastFailure == nil || failure.LeaderAddress == "" || r.lastFailure.Code == api.Code_CODE_NOT_LEADER {
+		r.lastFailure = failure
+	}
 }
 
 // computeRetryDelay doubles up to 100 ms, which suits an election, and then
@@ -116,7 +124,9 @@ func (c *Client) retry(ctx context.Context, router router, attempt attemptFunc) 
 		if ctx.Err() != nil && isTransient(failure.Code) {
 			// Calls with short timeouts must also discover a silent node.
 			target.checkLiveness()
-			if state.lastFailure == nil {
+			if failure.Code != api.Code_CODE_TIMEOUT {
+				state.recordCause(failure)
+			} else if state.lastFailure == nil {
 				state.lastFailure = newNoAnswerError(target)
 			}
 			continue

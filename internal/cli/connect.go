@@ -69,7 +69,8 @@ func (o *globalOptions) runClient(command *cobra.Command, body func(context.Cont
 	ctx, watchdog := startWatchdog(command.Context(), o.timeout)
 	defer watchdog.stop()
 	reporter := &retryReporter{output: command.ErrOrStderr(), watchdog: watchdog}
-	logClient, err := o.newClient(grpc.WithChainUnaryInterceptor(reporter.interceptCall), grpc.WithChainStreamInterceptor(reporter.interceptStream))
+	logClient, err := o.newClient(grpc.WithChainUnaryInterceptor(reporter.interceptCall),
+		grpc.WithChainStreamInterceptor(reporter.interceptStream, (&uploadWatch{reporter: reporter}).interceptStream))
 	if err != nil {
 		return err
 	}
