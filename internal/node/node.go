@@ -67,17 +67,18 @@ type Node struct {
 	background sync.WaitGroup
 	closeOnce  sync.Once
 
-	directory *identity.Directory
-	storeID   uint64
-	files     *sidestore.Store
-	store     *logstore.Store
-	writer    *logstore.Writer
-	transport *transport.Transport
-	transfer  *transfer.Service
-	workers   []*worker
-	downloads *downloads
-	registry  registry
-	settings  settings
+	directory     *identity.Directory
+	storeID       uint64
+	files         *sidestore.Store
+	store         *logstore.Store
+	writer        *logstore.Writer
+	transport     *transport.Transport
+	transfer      *transfer.Service
+	workers       []*worker
+	downloads     *downloads
+	registry      registry
+	settings      settings
+	retainedFiles retainedFiles
 
 	revocations revocations
 

@@ -14,6 +14,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/catalog"
+	"github.com/milvale/sidelog/internal/storage/identity"
 )
 
 // runScript runs a shell script with the node's directory in $DIR and a path for a copy in $COPY.
@@ -120,7 +121,7 @@ func TestPartialRestoreIsDetectedAndLosesNothing(t *testing.T) {
 				restored.stop()
 				restored.runScript(copyScript)
 				restored.start()
-				require.NoError(t, restored.DiscardFormerStore(9, nil)) // Updates the record.
+				require.NoError(t, restored.directory.UpdateRecord(func(*identity.Record) {}))
 				g.appendRecords(later)
 				g.requireRecords(restored, 2, later)
 				restored.stop()

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -120,25 +119,4 @@ func (n *Node) SetClusterID(clusterID uint64) error {
 		return api.Refusedf(api.Code_CODE_CONFLICT, "data directory %s belongs to cluster %016x, not %016x", n.config.Directory, current, clusterID)
 	}
 	return nil
-}
-
-// FormerStoreIDs returns the lost stores whose files the data directory still keeps.
-func (n *Node) FormerStoreIDs() []uint64 { return n.directory.GetRecord().FormerStoreIDs }
-
-// DiscardFormerStore deletes a lost store's side files, except those of
-// keepGroupIDs. Without any such group it deletes the store altogether.
-func (n *Node) DiscardFormerStore(storeID uint64, keepGroupIDs []uint64) error {
-	// Side files do not name their store, so they stay while several stores may own them.
-	if formerIDs := n.FormerStoreIDs(); len(formerIDs) == 1 && formerIDs[0] == storeID {
-		n.files.DiscardOrphans(keepGroupIDs)
-	}
-	if len(keepGroupIDs) > 0 {
-		return nil
-	}
-	if err := n.directory.RemoveLostMainStore(storeID); err != nil {
-		return err
-	}
-	return n.directory.UpdateRecord(func(i *identity.Record) {
-		i.FormerStoreIDs = slices.DeleteFunc(slices.Clone(i.FormerStoreIDs), func(id uint64) bool { return id == storeID })
-	})
 }

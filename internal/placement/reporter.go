@@ -41,11 +41,10 @@ type reporter struct {
 	catalogOffset, directoryVersion uint64
 	retention                       *api.Retention
 	isDraining                      bool
-	keptGroupCounts                 map[uint64]int // by former store
 }
 
 func (s *Service) runReporter() {
-	r := &reporter{Service: s, keptGroupCounts: map[uint64]int{}}
+	r := &reporter{Service: s}
 	retryDelay, nextLog := minReportRetry, time.Now().Add(leaderTimeout)
 	for {
 		delay, previousSessionID := wakeup.GetDelay(s.node.StoreID(), control.ReportInterval), r.sessionID
@@ -172,13 +171,9 @@ func (r *reporter) applyResponse(response *metapb.ReportResponse) error {
 	}
 	// Discarding comes first because it frees the space that the other steps may need.
 	for _, discard := range response.Discards {
-		if count, ok := r.keptGroupCounts[discard.StoreId]; ok && count == len(discard.KeepGroupIds) {
-			continue
-		}
 		if err := r.node.DiscardFormerStore(discard.StoreId, discard.KeepGroupIds); err != nil {
 			return fmt.Errorf("discard the files of former store %016x: %w", discard.StoreId, err)
 		}
-		r.keptGroupCounts[discard.StoreId] = len(discard.KeepGroupIds)
 	}
 	if err := r.storeAddresses(response.Addresses); err != nil {
 		return err

@@ -2,7 +2,6 @@ package control
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/milvale/sidelog/api"
@@ -88,38 +87,6 @@ func (c *Controller) markLost(lost, successor *store) {
 	c.editStore(lost, func(record *metapb.Store) {
 		record.State, record.SuccessorId = api.NodeState_NODE_STATE_LOST, successor.record.Id
 	})
-}
-
-// retireFormerStore handles a store whose files remain in the directory of s.
-// Those files may be a group's last copy until the group has removed the former
-// store, which takes a quorum without it.
-func (c *Controller) retireFormerStore(formerID uint64, s *store) *metapb.Discard {
-	if !c.warm || c.now.Sub(c.startTime) < livenessTimeout {
-		return nil
-	}
-	discard := &metapb.Discard{StoreId: formerID}
-	former := c.stores[formerID]
-	if former != nil && former.live {
-		// The directory was a copy, and the original still runs. A store that
-		// stopped just before s started looks live too, until its timeout.
-		if former.lastReport.Sub(s.sessionTime) > livenessTimeout {
-			return discard
-		}
-		return nil
-	}
-	if former != nil && former.record.State != api.NodeState_NODE_STATE_LOST {
-		c.markLost(former, s)
-	}
-	// The files of a store that never registered are kept for any group that lacks a member.
-	isNeeded := func(member *pb.Member) bool {
-		return member.StoreId == formerID || (former == nil && !c.isLive(member.StoreId))
-	}
-	for _, g := range c.groups {
-		if slices.ContainsFunc(g.config.Members, isNeeded) {
-			discard.KeepGroupIds = append(discard.KeepGroupIds, g.id)
-		}
-	}
-	return discard
 }
 
 // observeReplica takes in the state of one replica on s. It returns the

@@ -1,0 +1,95 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/internal/devcluster"
+	"github.com/milvale/sidelog/internal/faultfs"
+)
+
+func TestPersistentDiskErrorEndsUploadsWithItsCause(t *testing.T) {
+	t.Parallel()
+	s, cluster := startCluster(t, devcluster.Config{NodeCount: 3, FaultLayer: true})
+	s.run("group", "create", "g")
+	path := writeFile(t, t.TempDir(), "part.sst", generateData(1, sideloadedBytes))
+	setFaults := func(nodes []*devcluster.Node, rules ...faultfs.Rule) {
+		for _, node := range nodes {
+			require.NoError(t, faultfs.NewControl(node.Address).SetFaults(t.Context(), faultfs.Faults{Rules: rules}))
+		}
+	}
+	var followers []*devcluster.Node
+	for _, node := range cluster.Nodes {
+		if node.Address != s.getGroupStatus("g").Leader {
+			followers = append(followers, node)
+		}
+	}
+	for _, fault := range []struct {
+		nodes     []*devcluster.Node
+		operation faultfs.Operation
+	}{{cluster.Nodes, faultfs.OperationCreate}, {cluster.Nodes, faultfs.OperationSync}, {followers, faultfs.OperationCreate}} {
+		setFaults(fault.nodes, faultfs.Rule{Operations: []faultfs.Operation{fault.operation}, PathPattern: "side/*", Error: faultfs.EIO})
+		var commands sync.WaitGroup
+		for _, args := range [][]string{{"append", "g", path}, {"import", "g", path}, {"snapshot", "put", "g", path, "--covers-before", "0"}} {
+			commands.Go(func() {
+				_, stderr, err := s.tryRun(append(args, "--timeout", "1500ms")...)
+				assert.EqualError(t, err, "exit status 1", "sidelog %q: %s", args, stderr)
+				assert.Contains(t, stderr, "input/output error", "sidelog %q", args)
+			})
+		}
+		commands.Wait()
+		setFaults(fault.nodes)
+	}
+	require.Equal(t, "0\n", s.run("append", "g", path))
+}
+
+func TestNodeExitsWhenItsDirectoryIsDeleted(t *testing.T) {
+	t.Parallel()
+	s, cluster := startCluster(t, devcluster.Config{NodeCount: 3})
+	s.run("group", "create", "g")
+	for _, node := range cluster.Nodes[:2] {
+		require.NoError(t, os.Rename(node.Directory, node.Directory+".deleted"))
+		require.NoError(t, os.RemoveAll(node.Directory+".deleted"))
+	}
+	s.withInput("record").requireFailure("--timeout", "append", "g", "--timeout", "2s")
+	for _, node := range cluster.Nodes[:2] {
+		waitUntil(t, "the node has exited", func() bool { return !node.IsRunning() })
+		require.Contains(t, node.ReadLogTail(), "no longer the one that the node opened")
+		require.NoDirExists(t, node.Directory)
+	}
+}
+
+// Each node holds one copy of every group, and has no room for a second.
+func TestLostStoreIsRebuiltOnANearlyFullNode(t *testing.T) {
+	t.Parallel()
+	s, cluster := startCluster(t, devcluster.Config{NodeCount: 3, ExtraArgs: []string{"--max-disk", "64MiB"}})
+	groups := []string{"a", "b", "c"}
+	s.run(append([]string{"group", "create"}, groups...)...)
+	path := writeFile(t, t.TempDir(), "part.sst", generateData(1, sideloadedBytes))
+	fileCount := 0
+	for ; ; fileCount++ {
+		if _, stderr, err := s.tryRun("append", groups[fileCount%len(groups)], path); err != nil {
+			require.Regexp(t, "is full|not enough disk space", stderr)
+			break
+		}
+	}
+	lost := cluster.Nodes[2]
+	require.NoError(t, lost.Stop())
+	record := readFile(t, filepath.Join(lost.Directory, "store.json"))
+	writeFile(t, lost.Directory, "store.json", strings.Replace(record, "{", `{"is_lost": true,`, 1))
+	require.NoError(t, lost.Restart(t.Context()))
+	waitUntil(t, "the node is rebuilt", func() bool {
+		if len(listFiles(t, lost.Directory, "lost-*")) > 0 {
+			return false
+		}
+		_, _, err := s.tryRun("verify")
+		return err == nil
+	})
+	require.Len(t, listFiles(t, lost.Directory, "side", "*.payload"), fileCount)
+}

@@ -1,0 +1,54 @@
+package control
+
+import (
+	"slices"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/placement/metapb"
+)
+
+// retireFormerStore handles a store whose files remain in the directory of s. Those
+// files may be a group's last copy, so they stay until the group has removed the
+// former store. That needs a rebuilt replica first, for which they may leave no room.
+func (c *Controller) retireFormerStore(formerID uint64, s *store) *metapb.Discard {
+	if !c.warm || c.now.Sub(c.startTime) < livenessTimeout {
+		return nil
+	}
+	discard := &metapb.Discard{StoreId: formerID}
+	former := c.stores[formerID]
+	if former != nil && former.live {
+		// The directory was a copy, and the original still runs. A store that
+		// stopped just before s started looks live too, until its timeout.
+		if former.lastReport.Sub(s.sessionTime) > livenessTimeout {
+			return discard
+		}
+		return nil
+	}
+	if former != nil && former.record.State != api.NodeState_NODE_STATE_LOST {
+		c.markLost(former, s)
+	}
+	// The files of a store that never registered are kept for any group that lacks a member.
+	isNeeded := func(member *pb.Member) bool {
+		return member.StoreId == formerID || (former == nil && !c.isLive(member.StoreId))
+	}
+	// By then the leaders' reports describe their followers after the former store's last write.
+	mayDiscardEarly := s.lacksRoomForRebuild() && c.now.Sub(s.sessionTime) >= livenessTimeout
+	for _, g := range c.groups {
+		if slices.ContainsFunc(g.config.Members, isNeeded) && (!mayDiscardEarly || !c.isSafeWithout(g, formerID)) {
+			discard.KeepGroupIds = append(discard.KeepGroupIds, g.id)
+		}
+	}
+	return discard
+}
+
+// lacksRoomForRebuild reports whether a second copy of the store's files, and the reserve, may not fit.
+func (s *store) lacksRoomForRebuild() bool {
+	return !s.hasSpace() || s.status.GetDiskAvailableBytes() < 2*s.status.GetDiskUsedBytes()
+}
+
+// isSafeWithout reports whether the group has a leader and a quorum of healthy voters
+// on other stores, each of which holds every acknowledged record undamaged (I12).
+func (c *Controller) isSafeWithout(g *group, storeID uint64) bool {
+	return c.isLive(g.observed.leader) && c.judgeGroup(g).CountHealthyWithout(storeID) >= max(g.config.GetQuorum(), 2)
+}

@@ -1,0 +1,27 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestFullSuccessorDiscardsOnlyFilesOfGroupsWithAHealthyQuorum(t *testing.T) {
+	s := newSimulation(t, 1, 3)
+	groupIDs := s.createGroups(10)
+	s.run(5 * time.Second)
+	former := s.nodes[1]
+	s.setUp(former, false)
+	s.setUp(s.nodes[2], false)
+	successor := s.startStore(1)
+	successor.status.Space, successor.formerIDs = "imports-refused", []uint64{former.status.StoreId}
+	s.run(20 * time.Second)
+	require.Subset(t, successor.discards[0].KeepGroupIds, groupIDs, "one other copy is left")
+
+	s.setUp(s.nodes[2], true)
+	damagedID := groupIDs[0]
+	s.nodes[0].replicas[damagedID].DamagedFileCount, s.nodes[0].changed[damagedID] = 1, true
+	s.run(10 * time.Second)
+	require.Equal(t, []uint64{damagedID}, successor.discards[0].KeepGroupIds)
+}
