@@ -74,7 +74,7 @@ func TestWrongClockExpiresNoKey(t *testing.T) {
 		earlier.appendWithOptions([]byte("a"), &api.AppendOptions{IdempotencyKey: "key"})
 		injectFault()
 		later.appendWithOptions([]byte("a"), &api.AppendOptions{IdempotencyKey: "key"})
-		for _, offset := range []time.Duration{c.nodes[0].options.Clock.ReadAt(time.Now()).Sub(time.Now()), 0} {
+		for _, offset := range []time.Duration{time.Until(c.nodes[0].options.Clock.ReadAt(time.Now())), 0} {
 			c.nodes[0].jumpClock(offset)
 			for _, g := range []testGroup{earlier, later} {
 				g.appendRecords([]byte("advances the group's time"))
