@@ -107,8 +107,12 @@ func (s *session) authorizeAppend(group string, options *api.AppendOptions) erro
 	return s.authorizeGroup(security.RoleWrite, group)
 }
 
+// authorizeAppendRequest also takes the api.UploadHeader of an HTTP append.
 func authorizeAppendRequest(caller *session, request any) error {
-	appendRequest := request.(*api.AppendRequest)
+	appendRequest := request.(interface {
+		GetGroup() string
+		GetOptions() *api.AppendOptions
+	})
 	return caller.authorizeAppend(appendRequest.GetGroup(), appendRequest.GetOptions())
 }
 
