@@ -9,11 +9,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/sidestore"
-	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 // damageWhileDown kills the target, runs damage on its directory and restarts it.
@@ -28,42 +26,6 @@ func (e *episode) damageWhileDown(ctx context.Context, damage func(directory str
 }
 
 func (e *episode) injectWipe(ctx context.Context) error { return e.damageWhileDown(ctx, os.RemoveAll) }
-
-// restoreOldCopy copies the target's directory, lets it acknowledge more writes, and then calls restore.
-func (e *episode) restoreOldCopy(ctx context.Context, restore func(backup, directory string) error) error {
-	backup := e.target.Directory + ".backup"
-	return runSteps(
-		e.target.kill,
-		func() error { return os.CopyFS(backup, os.DirFS(e.target.Directory)) },
-		func() error { return e.target.restart(ctx) },
-		func() error {
-			wakeup.Sleep(ctx, chooseDuration(e.random, 500*time.Millisecond, 2*time.Second))
-			return e.damageWhileDown(ctx, func(directory string) error { return restore(backup, directory) })
-		},
-	)
-}
-
-// injectRestore replaces the directory with an old copy, as a file-level backup tool does.
-func (e *episode) injectRestore(ctx context.Context) error {
-	return e.restoreOldCopy(ctx, replaceDirectory)
-}
-
-func replaceDirectory(source, destination string) error {
-	return errors.Join(os.RemoveAll(destination), os.Rename(source, destination))
-}
-
-// injectRollback keeps the inode of the main store's directory, as a block-level
-// snapshot does, so that the node cannot tell by itself that it went backwards.
-func (e *episode) injectRollback(ctx context.Context) error {
-	return e.restoreOldCopy(ctx, func(backup, directory string) error {
-		current, old := filepath.Join(directory, logstore.DirectoryName), filepath.Join(backup, logstore.DirectoryName)
-		paths, err := listFiles(current, "*")
-		for _, path := range paths {
-			err = errors.Join(err, os.RemoveAll(path))
-		}
-		return errors.Join(err, os.CopyFS(current, os.DirFS(old)), replaceDirectory(current, old), replaceDirectory(backup, directory))
-	})
-}
 
 // injectSideFileDamage damages a third of the side files, of a running or a stopped node.
 func (e *episode) injectSideFileDamage(ctx context.Context) error {

@@ -63,6 +63,9 @@ var faults = []fault{
 	{name: "clock-jump", weight: 2, inject: (*episode).injectClockJump, isExclusive: true},
 	{name: "wipe", weight: 1, inject: (*episode).injectWipe, isCrash: true, isDamaging: true},
 	{name: "restore", weight: 1, inject: (*episode).injectRestore, isCrash: true, isDamaging: true},
+	{name: "restore-in-place", weight: 1, inject: (*episode).injectRestoreInPlace, isCrash: true, isDamaging: true},
+	{name: "restore-beside-lagging", weight: 1, inject: (*episode).injectRestoreBesideLaggingNodes, isCrash: true, isDamaging: true, isExclusive: true},
+	{name: "directory-removal", weight: 1, inject: (*episode).injectDirectoryRemoval, isDamaging: true},
 	// A rollback is detectable only while a peer that witnessed the lost writes is reachable (I7).
 	{name: "rollback", weight: 1, inject: (*episode).injectRollback, isCrash: true, isDamaging: true, isExclusive: true},
 	{name: "side-file-damage", weight: 1, inject: (*episode).injectSideFileDamage, isDamaging: true},
