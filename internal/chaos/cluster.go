@@ -121,9 +121,9 @@ func (m *member) waitUntilLostStoreRemoved(ctx context.Context) error {
 	})
 }
 
-var panicPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE).*$`)
+var panicPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE|.*violates Raft's rules).*$`)
 
-// checkLog finds a panic that coincided with an injected crash.
+// checkLog finds a panic that coincided with an injected crash, and a violation of I10.
 func (m *member) checkLog() error {
 	text, err := os.ReadFile(m.LogPath)
 	if line := panicPattern.Find(text); line != nil {

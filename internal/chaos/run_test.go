@@ -13,6 +13,7 @@ import (
 	"github.com/milvale/sidelog/internal/chaos/history"
 	"github.com/milvale/sidelog/internal/devcluster"
 	"github.com/milvale/sidelog/internal/devcluster/devtest"
+	"github.com/milvale/sidelog/internal/replica/raftgroup"
 	"github.com/milvale/sidelog/internal/sidestore"
 )
 
@@ -113,4 +114,6 @@ func TestNodeChecksRejectBadNodes(t *testing.T) {
 	require.NoError(t, m.checkLog())
 	require.NoError(t, os.WriteFile(m.LogPath, []byte("ready\npanic: index out of range\n"), 0o600))
 	require.ErrorContains(t, m.checkLog(), "index out of range")
+	require.NoError(t, os.WriteFile(m.LogPath, []byte("ready\nlevel=ERROR msg="+raftgroup.ViolationMessage+"\n"), 0o600))
+	require.ErrorContains(t, m.checkLog(), "I10")
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"testing"
 	"testing/cryptotest"
@@ -14,6 +15,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
+
+	"github.com/milvale/sidelog/internal/replica/raftgroup"
 )
 
 var (
@@ -101,6 +104,7 @@ func runSeed(t *testing.T, seed uint64) map[string]int {
 		s.checkFinalState()
 		s.logger.Info("passed", "trace_hash", s.trace.Sum64())
 	})
+	require.False(t, strings.Contains(log.String(), raftgroup.ViolationMessage), raftgroup.ViolationMessage)
 	return s.eventCounts
 }
 

@@ -3,7 +3,6 @@ package simulation
 import (
 	"context"
 	"log/slog"
-	"strings"
 
 	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/replica"
@@ -26,7 +25,7 @@ func (h violationHandler) Handle(_ context.Context, record slog.Record) error {
 		attributes = append(attributes, attribute.String())
 		return true
 	})
-	h.n.c.check(!strings.Contains(record.Message, "(I10)"), "messages obey Raft's rules (I10)", "store %d: %s", h.n.id, attributes)
+	h.n.c.check(record.Message != raftgroup.ViolationMessage, "messages obey Raft's rules (I10)", "store %d: %s", h.n.id, attributes)
 	return nil
 }
 

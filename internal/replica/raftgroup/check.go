@@ -5,6 +5,9 @@ import (
 	"fmt"
 )
 
+// ViolationMessage is logged as an error for each envelope that checkEnvelope refuses.
+const ViolationMessage = "dropped an outgoing message that violates Raft's rules (I10)"
+
 // errObsolete describes an envelope that obeyed the rules when it was built, but whose term,
 // leadership or receiver has gone since. It is dropped, which Raft always tolerates.
 var errObsolete = errors.New("the envelope is obsolete")
@@ -113,8 +116,7 @@ func checkCommitTerm(e *Envelope, s *senderState) error {
 func (shared *Shared) admitEnvelope(e *Envelope, s *senderState) bool {
 	err := checkEnvelope(e, s)
 	if err != nil && !errors.Is(err, errObsolete) {
-		shared.Logger.Error("dropped an outgoing message that violates Raft's rules (I10)",
-			"group_id", e.GroupID, "kind", e.Kind.String(), "from", e.From, "to", e.To, "term", e.Term, "error", err)
+		shared.Logger.Error(ViolationMessage, "group_id", e.GroupID, "kind", e.Kind.String(), "from", e.From, "to", e.To, "term", e.Term, "error", err)
 	}
 	return err == nil
 }

@@ -49,7 +49,7 @@ func (g *Group) SendKeepalive(replicaID uint64) {
 func (g *Group) receiveCommit(e *Envelope) {
 	heartbeat := Envelope{Kind: KindHeartbeat, From: e.From, To: e.To, Term: e.Term, Context: e.Context}
 	last := g.log.GetLast()
-	if e.Commit > last.Index && e.Kind != KindKeepalive {
+	if e.Commit > last.Index && e.Kind != KindKeepalive && e.Term >= g.term {
 		// Only this replica's acknowledgement can have raised the leader's match index.
 		g.owner.CheckStorage(fmt.Errorf("%w: replica %d of group %d acknowledged index %d, but its log ends at index %d (I7)",
 			logstore.ErrDamaged, g.id, e.GroupID, e.Commit, last.Index))

@@ -123,12 +123,14 @@ func TestUnlimitedKeepaliveCommitsOnlyEntriesThatTheLeaderHas(t *testing.T) {
 }
 
 func TestHeartbeatBeyondTheLogReportsLostEntries(t *testing.T) {
+	m := startFollower(t)
+	require.NotPanics(t, func() { m.receive(Envelope{Kind: KindHeartbeat, From: 3, Term: 1, Commit: 4}) }, "a former leader is ignored")
 	defer func() {
 		err, _ := recover().(error)
 		require.ErrorIs(t, err, logstore.ErrDamaged)
 		require.ErrorContains(t, err, "acknowledged index 4, but its log ends at index 3")
 	}()
-	startFollower(t).receive(Envelope{Kind: KindHeartbeat, From: 2, Term: 2, Commit: 4})
+	m.receive(Envelope{Kind: KindHeartbeat, From: 2, Term: 2, Commit: 4})
 }
 
 // With the term of an overwritten entry, LearnCommit would commit that entry on the pre-vote's receiver.
