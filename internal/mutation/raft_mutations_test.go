@@ -56,6 +56,11 @@ var raftMutations = []mutation{
 		[]edit{{"err := checkEnvelope(e, s)", "var err error"}},
 		[]test{{raftGroupPackage, "TestEnvelopeThatViolatesARuleIsDroppedAndLogged"}},
 	},
+	{
+		"payload-hold", "logstore/log.go",
+		[]edit{{"l.held = append(l.held, payload)", "payload.Unpin()"}},
+		[]test{randomFaults},
+	},
 	{"match-index-rule", "replica/raftgroup/check.go", []edit{{"e.Commit > match", "false"}}, []test{ruleTable}},
 	{"leader-term-rule", "replica/raftgroup/check.go", []edit{{"case e.Term != s.ledTerm:", "case false:"}}, []test{ruleTable}},
 	{"durable-index-rule", "replica/raftgroup/check.go", []edit{{"e.Index > s.durable.lastIndex", "false"}}, []test{ruleTable}},

@@ -44,10 +44,16 @@ func (n *node) stagePayload(groupID uint64, uploadID, data []byte, manifest *pb.
 	if err := writer.WriteChunk(chunk, nil); err != nil {
 		return nil, err
 	}
+	var payload *sidestore.Payload
 	if manifest == nil {
-		return writer.Finish()
+		payload, err = writer.Finish()
+	} else {
+		payload, err = writer.FinishCopy(manifest)
 	}
-	return writer.FinishCopy(manifest)
+	if err == nil {
+		n.race.stagedGroupID, n.race.stagedManifest = groupID, payload.Manifest()
+	}
+	return payload, err
 }
 
 // readPayload returns nil unless the side store serves the payload.

@@ -6,6 +6,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/clock"
 	"github.com/milvale/sidelog/internal/logstore"
+	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/replica/raftgroup"
 	"github.com/milvale/sidelog/internal/sidestore"
@@ -24,6 +25,9 @@ type raceState struct {
 	defaultRetention  *api.Retention
 	// hasFormerVersion means that the node has not heard of the active cluster version.
 	hasFormerVersion bool
+	// These name the payload that the node staged last.
+	stagedGroupID  uint64
+	stagedManifest *pb.Manifest
 }
 
 func (h racingHost) isRacing() bool { return h.c.network.raceProbability > 0 }
@@ -110,9 +114,22 @@ func (h racingHost) changeInput(storeID uint64) {
 		h.race.hasFormerVersion = h.race.hasFormerVersion && c.drawBool(0.8)
 	case 2:
 		h.changeStore(c.drawNode().id)
+	case 3:
+		h.expireStagedPayload()
 	default:
 		h.changeStore(storeID)
 	}
+}
+
+// expireStagedPayload ends a grace period early. Only a pin or a reference then keeps the file (I4).
+func (h racingHost) expireStagedPayload() {
+	if h.race.stagedManifest == nil {
+		return
+	}
+	if payload := h.files.Acquire(h.race.stagedGroupID, h.race.stagedManifest); payload != nil {
+		payload.Discard()
+	}
+	h.race.stagedManifest = nil
 }
 
 // changeStore changes a store's status until the next ping at the latest. As in a real node, the event follows in a later turn.
