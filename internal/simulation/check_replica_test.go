@@ -109,6 +109,7 @@ func (n *node) checkEnvelope(to *node, m *replica.Envelope) {
 	case raftgroup.KindAppend, raftgroup.KindHeartbeat, raftgroup.KindKeepalive, raftgroup.KindCommit:
 		n.checkOneLeaderPerTerm(g, m.Term)
 	case raftgroup.KindSnapshot:
+		g.knownStores[to.id] = true // A replica that starts from the state of a deleted group is never published.
 		snapshot := &pb.Snapshot{}
 		n.c.checkNoError(snapshot.UnmarshalVT(m.Snapshot), "decode snapshot")
 		n.c.check(snapshot.Group.Index <= snapshot.Base.Index, "snapshot has the configuration of its index", "group %d: %v", g.id, snapshot)
