@@ -15,8 +15,12 @@ import (
 	"github.com/milvale/sidelog/internal/backup/backuppb"
 )
 
-// maxPayloadsInFlight bounds the transfers and the checks of one group.
-const maxPayloadsInFlight = 8
+const (
+	// maxPayloadsInFlight bounds the transfers and the checks of one group.
+	maxPayloadsInFlight = 8
+	// progressRecordCount small records that were read count as progress.
+	progressRecordCount = 256
+)
 
 // Summary describes a group that was saved, listed or restored.
 type Summary struct {
@@ -88,6 +92,9 @@ func (r *copyReader) computeRestoreID() []byte {
 func (r *copyReader) visitRecords(fromOffset uint64, visit func(*api.Record) error) error {
 	nextOffset := max(fromOffset, r.saved.Status.GetFirstOffset())
 	visitIfNext := func(record *api.Record) error {
+		if record.Offset%progressRecordCount == 0 || record.SizeBytes > minSegmentBytes {
+			r.reportProgress()
+		}
 		if record.Offset != nextOffset {
 			return nil
 		}
@@ -107,7 +114,6 @@ func (r *copyReader) visitRecords(fromOffset uint64, visit func(*api.Record) err
 		if err != nil {
 			return err
 		}
-		r.reportProgress()
 		for _, record := range records {
 			if err := visitIfNext(record); err != nil {
 				return err

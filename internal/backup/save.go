@@ -179,6 +179,9 @@ func (r *saveRun) commitGeneration(listError error, failures GroupErrors) error 
 		return errors.Join(fmt.Errorf("commit generation %d: %w", generation.Number, err), cause)
 	}
 	r.result.Generation = generation.Number
+	if count := r.countDeletedGroups(); count > 0 {
+		r.result.Warnings = append(r.result.Warnings, fmt.Sprintf("%d groups no longer exist; their last copies are in generation %d", count, r.previous.Number))
+	}
 	if r.result.sortGroups(); r.result.countGroupsWithoutKeys() > 0 {
 		r.result.Warnings = append(r.result.Warnings, "the backup lacks idempotency keys and import records, which a cluster can list only once every node is upgraded")
 	}
@@ -186,6 +189,15 @@ func (r *saveRun) commitGeneration(listError error, failures GroupErrors) error 
 		return fmt.Errorf("generation %d is partial: %d groups were saved; %w", generation.Number, len(r.result.Groups), cause)
 	}
 	return nil
+}
+
+func (r *saveRun) countDeletedGroups() (count int) {
+	for _, saved := range r.previous.GetGroups() {
+		if r.copies[saved.Status.GetGroup()] == nil {
+			count++
+		}
+	}
+	return count
 }
 
 func (r *Result) sortGroups() {

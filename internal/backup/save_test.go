@@ -10,8 +10,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/faultfs"
 )
 
@@ -131,6 +133,26 @@ func TestGenerations(t *testing.T) {
 			f.verifyGenerations()
 		},
 	})
+}
+
+func TestBackupWithoutAListOfGroups(t *testing.T) {
+	t.Parallel()
+	refuseListing := func(ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+		if method == api.Cluster_ListGroups_FullMethodName {
+			return api.Refusedf(api.Code_CODE_CONFLICT, "injected failure of the meta group")
+		}
+		return invoke(ctx, method, request, response, connection, options...)
+	}
+	f := newFixture(t, startClient(t, client.Config{DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(refuseListing)}}))
+	group := f.createGroup("known")
+	_, err := f.trySave()
+	require.ErrorContains(t, err, "no generation was added")
+	f.saveGroups("known")
+	f.appendRecords(group, 1, 1)
+	result, err := f.trySave()
+	require.ErrorContains(t, err, "generation 2 is partial")
+	require.EqualValues(t, 1, result.Groups[0].NextOffset)
+	require.Contains(t, f.restoreGroups(RestoreOptions{Generation: &result.Generation}).Warnings[0], "may lack groups")
 }
 
 // prepareSecondRun saves a group, and changes it so that the next run writes every kind of file.

@@ -46,6 +46,8 @@ type Report struct {
 	// Rebuild is the time from restarting with a lost or damaged disk to a clean verification.
 	Rebuild Durations `json:"rebuild"`
 
+	Backups BackupCounts `json:"backups"`
+
 	mutex sync.Mutex
 }
 
@@ -135,6 +137,7 @@ func (r *Report) FormatRows() [][]any {
 		{"restart", fmt.Sprintf("%v, up to %d replicas per node", &r.Restart, r.MaxNodeReplicaCount)},
 		{"file removal", r.FileRemoval.String()},
 		{"rebuild", r.Rebuild.String()},
+		{"backups", r.Backups.String()},
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.WriteGaps)) {
 		rows = append(rows, []any{"write gap, " + name, r.WriteGaps[name].String()})

@@ -31,6 +31,7 @@ type runner struct {
 	report    *Report
 	events    *log.Logger
 	workload  *workload
+	backups   *backupClient
 	// network and members are unset for an existing cluster.
 	network *network
 	members []*member
@@ -91,6 +92,9 @@ func (r *runner) runOnCluster(ctx context.Context) error {
 	if r.workload, err = newWorkload(ctx, connection, r.config.GroupCount); err != nil {
 		return fmt.Errorf("create the groups: %w", err)
 	}
+	if r.backups, err = newBackupClient(r.workload, r.report, filepath.Join(r.directory, "backup")); err != nil {
+		return err
+	}
 	r.runAndCheck(ctx)
 	return nil
 }
@@ -112,6 +116,7 @@ func (r *runner) runAndCheck(ctx context.Context) {
 		m.dumpGoroutines()
 	}
 	if r.config.isExternal() && len(r.report.Violations) == 0 {
+		r.report.addViolations(r.backups.deleteRestores(ctx))
 		r.report.addViolations(r.workload.visitGroups(ctx, func(ctx context.Context, _ int, g *group) error { return g.Delete(ctx, true) }))
 	}
 }
@@ -124,6 +129,7 @@ func (r *runner) runLoad(ctx context.Context) error {
 	startTime := time.Now()
 	defer func() { r.report.DurationSeconds = time.Since(startTime).Seconds() }()
 	defer r.workload.startClients(ctx, r.config.Seed)()
+	defer r.backups.start(ctx, r.config.Seed)()
 	if r.config.isExternal() {
 		wakeup.Sleep(ctx, r.config.Duration)
 		return nil
@@ -137,6 +143,10 @@ func (r *runner) checkFinalState(ctx context.Context) error {
 	verifyError := r.waitUntilVerified(ctx, r.config.isExternal())
 	if err := r.workload.readFinalState(ctx); err != nil {
 		return errors.Join(verifyError, err)
+	}
+	if verifyError == nil {
+		r.report.addViolations(r.backups.checkRestores(ctx))
+		verifyError = r.waitUntilVerified(ctx, r.config.isExternal())
 	}
 	if verifyError == nil {
 		verifyError = r.stopAndCheckDisks()

@@ -139,6 +139,9 @@ func buildGroupRows(status *api.GroupStatus) [][]any {
 		{"retention", formatRetention(status.GetRetention())},
 		{"snapshot", formatSnapshot(status.GetSnapshot())},
 	}
+	if restore := status.GetRestore(); restore != nil && !restore.Finished {
+		rows = append(rows, []any{"restore", "unfinished; appends are refused"})
+	}
 	for _, cursor := range status.GetCursors() {
 		rows = append(rows, []any{"cursor " + cursor.GetName(), cursor.GetOffset()})
 	}

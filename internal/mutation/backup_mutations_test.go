@@ -1,0 +1,34 @@
+package mutation
+
+var (
+	destinationFailures = test{"backup", "TestDestinationFailures"}
+	restoreResumption   = test{"backup", "TestRestoreResumesAfterEveryCommand"}
+)
+
+var backupMutations = []mutation{
+	{
+		"backup-group-directory-sync", "backup/save_group.go",
+		[]edit{{"s.directory.syncDirectory(s.dataPath)", "nil"}},
+		[]test{destinationFailures},
+	},
+	{
+		"backup-data-directory-sync", "backup/generation.go",
+		[]edit{{"d.syncDirectory(d.joinPath(dataDirectory))", "error(nil)"}},
+		[]test{destinationFailures},
+	},
+	{
+		"backup-manifest-sync", "backup/generation.go",
+		[]edit{{"d.syncDirectory(d.joinPath(generationsDirectory))", "nil"}},
+		[]test{destinationFailures},
+	},
+	{
+		"prune-sync-before-removal", "backup/prune.go",
+		[]edit{{"p.syncDirectory(directory)", "nil"}},
+		[]test{destinationFailures},
+	},
+	{
+		"restore-retention-check", "backup/retention.go",
+		[]edit{{"if r.options.AllowDrop {", "if true {"}},
+		[]test{{"backup", "TestRestore"}, restoreResumption},
+	},
+}
