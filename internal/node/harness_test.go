@@ -68,10 +68,12 @@ func runCluster(t *testing.T, test func(*testing.T, *testCluster), options ...no
 	})
 }
 
-func (c *testCluster) joinNodes() {
+func (c *testCluster) joinNodes() { c.joinNodesAtVersion(pb.MaxClusterVersion) }
+
+func (c *testCluster) joinNodesAtVersion(version uint32) {
 	for _, n := range c.nodes {
 		require.NoError(c.t, n.SetClusterID(testClusterID))
-		require.NoError(c.t, n.RaiseClusterVersion(0, pb.MaxClusterVersion))
+		require.NoError(c.t, n.RaiseClusterVersion(0, version))
 		for _, peer := range c.nodes {
 			require.NoError(c.t, n.SetAddresses(map[uint64]string{peer.StoreID(): peer.options.Address}))
 		}

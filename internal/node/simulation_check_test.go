@@ -14,6 +14,8 @@ import (
 
 // appendAttempt is one call. Its name is the record's metadata, so the log tells which attempt it holds.
 type appendAttempt struct {
+	// metadata is name, unless the attempt repeats an earlier one.
+	metadata string
 	name     string
 	record   *simulatedRecord
 	response *api.AppendResponse
@@ -44,8 +46,8 @@ func (g *simulatedGroup) updateModel(update func()) {
 	update()
 }
 
-func (g *simulatedGroup) beginAttempt(record *simulatedRecord, index int) *appendAttempt {
-	attempt := &appendAttempt{name: fmt.Sprintf("%s/%d", record.name, index), record: record}
+func (g *simulatedGroup) beginAttempt(record *simulatedRecord, index, metadataIndex int) *appendAttempt {
+	attempt := &appendAttempt{name: fmt.Sprintf("%s/%d", record.name, index), metadata: fmt.Sprintf("%s/%d", record.name, metadataIndex), record: record}
 	g.updateModel(func() { g.attempts[attempt.name] = attempt })
 	return attempt
 }
@@ -64,7 +66,7 @@ func (g *simulatedGroup) finishAttempt(attempt *appendAttempt, response *api.App
 		kind = "acknowledged import"
 	}
 	g.simulation.recordEvent(kind, "group", g.id, "attempt", attempt.name, "size_bytes", len(attempt.record.data), "index", response.GetIndex(), "error", err.GetMessage())
-	assert.NotContains(g.t, []api.Code{api.Code_CODE_DIGEST_MISMATCH, api.Code_CODE_KEY_CONFLICT}, err.GetCode(), "attempt %s sent correct bytes", attempt.name)
+	assert.NotEqual(g.t, api.Code_CODE_DIGEST_MISMATCH, err.GetCode(), "attempt %s sent correct bytes", attempt.name)
 }
 
 // observeRecord adds a record that a replica served to the model, and returns the bytes that it must have.
@@ -138,9 +140,15 @@ func (g *simulatedGroup) checkAnswers() {
 		offsets[attempt.record] = offset
 	}
 	for _, attempt := range g.attempts {
+		if attempt.err.GetCode() == api.Code_CODE_KEY_CONFLICT {
+			offset, isStored := offsets[attempt.record]
+			require.True(g.t, isStored && g.log[offset].name != attempt.metadata, "attempt %s conflicts with no attempt in the log", attempt.name)
+			require.ErrorContains(g.t, attempt.err, fmt.Sprintf("different metadata, job ID or snapshot mark, at offset %d", offset))
+		}
 		if response := attempt.response; response != nil {
 			stored := g.log[response.Offset]
 			require.True(g.t, stored != nil && stored.record == attempt.record, "acknowledged attempt %s is not at offset %d", attempt.name, response.Offset)
+			require.Equal(g.t, attempt.metadata, stored.name, "metadata at the offset of attempt %s", attempt.name)
 			require.Equal(g.t, stored != attempt, response.Duplicate, "duplicate flag of attempt %s", attempt.name)
 		}
 	}

@@ -109,17 +109,30 @@ func (r stallingReader) Read([]byte) (int, error) {
 // appendRecord retries after a refusal, and with a key also after an unknown outcome.
 func (g *simulatedGroup) appendRecord(ctx context.Context, record *simulatedRecord) {
 	for index, fault := 0, record.fault; index < maxAttemptCount; index, fault = index+1, noClientFault {
-		p, attempt := g.findLeaderProcess(ctx), g.beginAttempt(record, index)
-		response, err := sendRecord(ctx, p, attempt, fault)
-		if p.hasLostPower.Load() {
-			response, err = nil, api.Unknownf(api.Code_CODE_UNAVAILABLE, "%s lost power", p.config.Address)
+		err := g.runAttempt(ctx, record, index, index, fault)
+		if api.GetCode(err) == api.Code_CODE_KEY_CONFLICT {
+			// An earlier attempt is in the log, so the attempt with its metadata is a duplicate.
+			for earlier := 0; earlier < index && err != nil; earlier++ {
+				err = g.runAttempt(ctx, record, maxAttemptCount+earlier, earlier, noClientFault)
+			}
+			return
 		}
-		g.finishAttempt(attempt, response, api.AsError(err))
 		isRetryable := record.header.Options.IdempotencyKey != "" || api.AsError(err).GetOutcome() == api.Outcome_OUTCOME_REFUSED
 		if err == nil || !isRetryable || !wakeup.Sleep(ctx, 20*time.Millisecond<<index) {
 			return
 		}
 	}
+}
+
+// runAttempt sends the record with the name of the attempt at metadataIndex as its metadata.
+func (g *simulatedGroup) runAttempt(ctx context.Context, record *simulatedRecord, index, metadataIndex int, fault clientFault) error {
+	p, attempt := g.findLeaderProcess(ctx), g.beginAttempt(record, index, metadataIndex)
+	response, err := sendRecord(ctx, p, attempt, fault)
+	if p.hasLostPower.Load() {
+		response, err = nil, api.Unknownf(api.Code_CODE_UNAVAILABLE, "%s lost power", p.config.Address)
+	}
+	g.finishAttempt(attempt, response, api.AsError(err))
+	return err
 }
 
 func sendRecord(ctx context.Context, p *process, attempt *appendAttempt, fault clientFault) (*api.AppendResponse, error) {
@@ -130,7 +143,7 @@ func sendRecord(ctx context.Context, p *process, attempt *appendAttempt, fault c
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	header, head, tail := record.header.CloneVT(), bytes.NewReader(record.data[:record.faultOffset]), bytes.NewReader(record.data[record.faultOffset:])
-	header.Metadata = []byte(attempt.name)
+	header.Metadata = []byte(attempt.metadata)
 	switch fault {
 	case sourceFails:
 		return p.AppendFrom(ctx, header, io.MultiReader(head, iotest.ErrReader(errors.New("the client disconnected"))))

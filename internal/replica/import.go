@@ -116,8 +116,6 @@ func (q *ImportQuery) decideSavedBytes(saved, byName, bySource *pb.KeyRecord) (_
 	case latest.GetResult().GetOffset() > offset && !bytes.Equal(latest.Digest, q.Digest):
 		return saved, api.ImportCheck_STATE_AMBIGUOUS, fmt.Sprintf("is ambiguous: its bytes were saved at offset %d, and different bytes of the same name later, at offset %d",
 			offset, latest.Result.GetOffset())
-	case saved.Pinned && byName == nil:
-		return saved, api.ImportCheck_STATE_AMBIGUOUS, fmt.Sprintf("is ambiguous: its bytes were saved at offset %d, and a recovery or restore dropped a later file of the same name", offset)
 	case len(source) > 0 && len(q.File.Source) > 0 && !bytes.Equal(source, q.File.Source):
 		return saved, api.ImportCheck_STATE_OTHER_SOURCE, fmt.Sprintf("is ambiguous: the same name and bytes were saved at offset %d from another source, %.512q", offset, source)
 	}

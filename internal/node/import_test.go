@@ -1,0 +1,178 @@
+package node
+
+import (
+	"strconv"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/placement/catalog"
+	"github.com/milvale/sidelog/internal/replica"
+)
+
+func makeImportOptions(jobID, name string) *api.AppendOptions {
+	return &api.AppendOptions{JobId: jobID, ImportFile: &api.ImportFile{Name: []byte(name), Source: []byte("/data/" + name)}}
+}
+
+// makeStreamOptions describes the record at position of a stream whose digests depend on the position alone.
+func makeStreamOptions(position uint64) *api.AppendOptions {
+	getDigest := func(position uint64) []byte { return api.ComputeDigest(strconv.AppendUint(nil, position, 10)) }
+	return &api.AppendOptions{IdempotencyKey: "stream", Stream: &api.StreamPosition{Position: position, PreviousDigest: getDigest(position), Digest: getDigest(position + 1)}}
+}
+
+func (g testGroup) checkImport(jobID, name, data string) api.ImportCheck_State {
+	g.t.Helper()
+	query := &api.ImportQuery{File: makeImportOptions(jobID, name).ImportFile, Digest: api.ComputeDigest([]byte(data))}
+	response, err := g.getLeader().CheckImport(g.t.Context(), &api.CheckImportRequest{GroupId: g.id, JobId: jobID, Files: []*api.ImportQuery{query}})
+	require.NoError(g.t, err)
+	return response.Files[0].State
+}
+
+func (g testGroup) getStreamEnd() *api.StreamRun {
+	g.t.Helper()
+	response, err := g.getLeader().LookupStream(g.t.Context(), &api.LookupStreamRequest{GroupId: g.id, IdempotencyKey: "stream"})
+	require.NoError(g.t, err)
+	return response.LastRun
+}
+
+// appendPipelined appends recordCount empty records without waiting for each.
+func (g testGroup) appendPipelined(recordCount int, makeOptions func(index int) *api.AppendOptions) {
+	const windowCount = 10_000
+	var pending sync.WaitGroup
+	leader := g.getLeader()
+	for index := range recordCount {
+		pending.Add(1)
+		leader.Append(&api.AppendRequest{GroupId: g.id, Records: []*api.NewRecord{{}}, Options: makeOptions(index)}, func(response *api.AppendResponse) {
+			assert.Nil(g.t, response.Error)
+			pending.Done()
+		})
+		if index%windowCount == 0 {
+			pending.Wait()
+		}
+	}
+	pending.Wait()
+}
+
+// runUpgradedCluster is runCluster for a group that setUp has written at cluster version 1.
+func runUpgradedCluster(t *testing.T, setUp, test func(testGroup)) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		c.startNodes()
+		c.joinNodesAtVersion(pb.ClusterVersion1)
+		g := c.createGroup()
+		setUp(g)
+		c.joinNodes()
+		test(g)
+	})
+}
+
+func TestAppendsEvictNoImportOrStream(t *testing.T) {
+	runUpgradedCluster(t, func(g testGroup) {
+		g.appendWithOptions([]byte("A"), makeImportOptions("job", "earlier"))
+	}, func(g testGroup) {
+		const streamLength, surplusCount = 1000, 10
+		g.appendWithOptions([]byte("B"), makeImportOptions("job", "later"))
+		g.appendWithOptions([]byte("C"), &api.AppendOptions{IdempotencyKey: api.FormatImportKey("job", []byte("key only"), api.ComputeDigest([]byte("C")), 0)})
+		g.appendPipelined(streamLength, func(index int) *api.AppendOptions { return makeStreamOptions(uint64(index)) })
+		g.appendPipelined(maxKeyCount+surplusCount, func(index int) *api.AppendOptions { return &api.AppendOptions{IdempotencyKey: strconv.Itoa(index)} })
+		g.appendPipelined(surplusCount, func(index int) *api.AppendOptions { return makeImportOptions("job", strconv.Itoa(index)) })
+		time.Sleep(time.Minute + time.Second)
+
+		require.False(g.t, g.hasKey(strconv.Itoa(surplusCount-1)))
+		require.True(g.t, g.hasKey(strconv.Itoa(surplusCount)), "imports must not evict the keys of appends")
+		for name, data := range map[string]string{"earlier": "A", "later": "B", "key only": "C"} {
+			require.True(g.t, g.appendWithOptions([]byte(data), makeImportOptions("job", name)).Duplicate, name)
+		}
+		require.EqualValues(g.t, streamLength, g.getStreamEnd().GetEndPosition())
+		streamRecordCount := 0
+		require.NoError(g.t, g.getLeader().VisitKeys(g.t.Context(), g.id, 0, 3*streamLength, func(record *pb.KeyRecord) bool {
+			if record.StreamRun != nil {
+				streamRecordCount++
+			}
+			return true
+		}))
+		require.Equal(g.t, 1, streamRecordCount, "the former states of a stream must be evicted")
+	})
+}
+
+func TestImportRecordsAreKeptFor30Days(t *testing.T) {
+	runUpgradedCluster(t, func(g testGroup) {
+		g.appendWithOptions([]byte("A"), makeImportOptions("", "earlier"))
+	}, func(g testGroup) {
+		// Each restart prunes within a minute, against the time of the latest append.
+		advanceTime := func(duration time.Duration) {
+			g.stopNodes()
+			time.Sleep(duration)
+			g.startNodes()
+			g.getLeader()
+			time.Sleep(10 * time.Second)
+			g.appendRecords(nil)
+			g.stopNodes()
+			g.startNodes()
+			time.Sleep(2 * time.Minute)
+		}
+		g.appendWithOptions([]byte("B"), makeImportOptions("", "later"))
+		g.appendWithOptions(nil, &api.AppendOptions{IdempotencyKey: "ordinary"})
+		g.appendWithOptions(nil, makeStreamOptions(0))
+		g.truncateBefore(4)
+		for _, expected := range []api.ImportCheck_State{api.ImportCheck_STATE_SAVED, api.ImportCheck_STATE_MISSING} {
+			if expected == api.ImportCheck_STATE_SAVED {
+				advanceTime(replica.PinnedKeyLifetime - time.Hour)
+			} else {
+				advanceTime(2 * time.Hour)
+			}
+			require.False(g.t, g.hasKey("ordinary"))
+			require.Equal(g.t, expected, g.checkImport("", "earlier", "A"))
+			require.Equal(g.t, expected, g.checkImport("", "later", "B"))
+			require.Equal(g.t, expected == api.ImportCheck_STATE_SAVED, g.getStreamEnd() != nil)
+		}
+	})
+}
+
+func TestKeysOfClusterVersion1(t *testing.T) {
+	appendKeyed := func(g testGroup, metadata string) *api.AppendResponse {
+		return appendBatch(g, &api.AppendRequest{Records: []*api.NewRecord{{Metadata: []byte(metadata)}}, Options: &api.AppendOptions{IdempotencyKey: "key"}})
+	}
+	runUpgradedCluster(t, func(g testGroup) {
+		appendKeyed(g, "first")
+		g.appendWithOptions(generateData(1, payloadBytes), makeImportOptions("job", "file"))
+		for _, options := range []*api.AppendOptions{makeStreamOptions(0), {JobId: "job"}} {
+			_, err := g.tryAppend(nil, options)
+			requireCode(g.t, api.Code_CODE_UPGRADE_REQUIRED, err)
+		}
+		require.NoError(g.t, g.getLeader().VisitKeys(g.t.Context(), g.id, 0, 10, func(record *pb.KeyRecord) bool {
+			expected := &pb.KeyRecord{KeyHash: record.KeyHash, Digest: record.Digest, Result: record.Result, TimeUnixMs: record.TimeUnixMs}
+			return assert.Equal(g.t, expected.String(), record.String(), "the first release must understand every field")
+		}))
+	}, func(g testGroup) {
+		require.True(g.t, appendKeyed(g, "second").Duplicate)
+		require.True(g.t, g.appendWithOptions(generateData(1, payloadBytes), makeImportOptions("job", "file")).Duplicate)
+	})
+}
+
+func TestRecoveryKeepsImportsAndStreamsOfTheKeptRecords(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, survivor := c.createGroup(), c.nodes[0]
+		g.appendWithOptions(nil, makeStreamOptions(0))
+		for _, data := range []string{"A", "B", "C"} {
+			g.appendWithOptions([]byte(data), makeImportOptions("", "current"))
+		}
+		g.appendWithOptions(nil, makeStreamOptions(1))
+		descriptor := catalog.NewDescriptor(cloneGroupID, "clone", []uint64{survivor.StoreID()})
+		_, err := survivor.CloneReplica(t.Context(), &pb.CloneRequest{SourceGroupId: g.id, Group: descriptor, BeforeOffset: new(uint64(3))})
+		require.NoError(t, err)
+		clone := testGroup{c, cloneGroupID}
+		require.Equal(t, api.ImportCheck_STATE_AMBIGUOUS, clone.checkImport("", "current", "A"))
+		require.Equal(t, api.ImportCheck_STATE_SAVED, clone.checkImport("", "current", "B"))
+		require.Equal(t, api.ImportCheck_STATE_MISSING, clone.checkImport("", "current", "C"))
+		end := clone.getStreamEnd()
+		require.True(t, end.LostEnd)
+		require.EqualValues(t, 1, end.EndPosition)
+	})
+}
