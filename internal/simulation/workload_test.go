@@ -145,6 +145,17 @@ func (c *cluster) listFaults() []action {
 		})},
 		{1, c.makeProcessFault("failing WAL sync", func(n *node, isActive bool) { n.failsWALSync = isActive })},
 		{6, c.injectPartition},
+		{4, func(g *group) {
+			// The sweep would otherwise meet a fault only once or twice in a run.
+			n := g.drawVictim()
+			c.record("tick burst", "store %d", n.id)
+			n.post(func() {
+				for range sweepInterval / replica.TickInterval {
+					n.set.Process()
+					n.set.Tick()
+				}
+			})
+		}},
 		{2, c.makeProcessFault("pause", (*node).setPaused)},
 		{3, c.makeProcessFault("stalled disk", (*node).setDiskStalled)},
 		{1, c.makeProcessFault("drain", func(n *node, isActive bool) { n.isDraining = isActive })},
