@@ -2,7 +2,11 @@ package mutation
 
 const raftGroupPackage = "replica/raftgroup"
 
-var ruleTable = test{raftGroupPackage, "TestEachRuleRejectsItsViolation"}
+var (
+	ruleTable = test{raftGroupPackage, "TestEachRuleRejectsItsViolation"}
+	// Only about 2% of the seeds reach a particular race.
+	longRandomFaults = test{"simulation", "TestRandomFaults -seed-count 600"}
+)
 
 // raftMutations remove the safeguards of I10.
 var raftMutations = []mutation{
@@ -59,7 +63,7 @@ var raftMutations = []mutation{
 	{
 		"payload-hold", "logstore/log.go",
 		[]edit{{"l.held = append(l.held, payload)", "payload.Unpin()"}},
-		[]test{randomFaults},
+		[]test{longRandomFaults},
 	},
 	{"match-index-rule", "replica/raftgroup/check.go", []edit{{"e.Commit > match", "false"}}, []test{ruleTable}},
 	{"leader-term-rule", "replica/raftgroup/check.go", []edit{{"case e.Term != s.ledTerm:", "case false:"}}, []test{ruleTable}},
@@ -67,7 +71,7 @@ var raftMutations = []mutation{
 }
 
 var sweepRaceTests = []test{
-	randomFaults,
+	longRandomFaults,
 	{"simulation", "TestLaggingFollowerThatReconnectsDuringSweepCatchesUp"},
 	{"simulation", "TestFormerLeaderThatReconnectsDuringSweepAppliesNoUncommittedEntry"},
 }

@@ -76,8 +76,12 @@ func (m mutant) writeOverlay(t *testing.T) string {
 	return overlayPath
 }
 
+// getFunctionName removes the flags that may follow the name.
+func (target test) getFunctionName() string { return strings.Fields(target.name)[0] }
+
 func (target test) run(t *testing.T, flags ...string) (output string, err error) {
-	arguments := append([]string{"test", "../" + target.packageName, "-v", "-vet=off", "-failfast", "-run", "^" + target.name + "$"}, flags...)
+	arguments := slices.Concat([]string{"test", "../" + target.packageName, "-v", "-vet=off", "-failfast", "-run", "^" + target.getFunctionName() + "$"},
+		flags, strings.Fields(target.name)[1:])
 	combined, err := exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput()
 	return string(combined), err
 }
@@ -88,7 +92,7 @@ func (target test) isDeclared(t *testing.T) bool {
 	for _, path := range paths {
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
-		if strings.Contains(string(content), "func "+target.name+"(") {
+		if strings.Contains(string(content), "func "+target.getFunctionName()+"(") {
 			return true
 		}
 	}
@@ -121,7 +125,7 @@ func TestMutantsAreCaught(t *testing.T) {
 				}
 				// A build failure prints no such line.
 				output, _ := target.run(t, "-overlay", overlayPath)
-				require.True(t, strings.Contains(output, "--- FAIL: "+target.name), "%s did not catch the mutant:\n%.2000s", target.name, output)
+				require.True(t, strings.Contains(output, "--- FAIL: "+target.getFunctionName()), "%s did not catch the mutant:\n%.2000s", target.name, output)
 				t.Logf("caught by %s.%s: %.160s", target.packageName, target.name, strings.Join(strings.Fields(failurePattern.FindString(output)), " "))
 			}
 		})
