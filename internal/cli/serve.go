@@ -38,6 +38,7 @@ func newServeCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&config.Directory, "dir", "", "data `directory` (required)")
+	flags.StringVar(&config.StampDirectory, "stamp-dir", "", "`directory` on another volume for one empty file, which exposes a rollback of the data volume")
 	flags.StringVar(&config.Listen, "listen", defaultAddress, "`HOST:PORT` for clients and peers")
 	flags.StringVar(&config.Advertise, "advertise", "", "`HOST:PORT` by which others reach this node (default: --listen)")
 	flags.StringSliceVar(&config.Join, "join", nil, "`addresses` of a few nodes of the cluster, separated by commas")

@@ -38,6 +38,8 @@ var errClosed = errors.New("the node is closed")
 type Config struct {
 	// Directory is the data directory. It is created if it does not exist.
 	Directory string
+	// StampDirectory, if set, is on another volume and exposes a rollback of the data directory's (I7).
+	StampDirectory string
 	// Address is the one that peers and clients use.
 	Address string
 	Zone    string
@@ -122,7 +124,7 @@ func open(config Config) (*Node, error) {
 }
 
 func (n *Node) openStores() (contents *logstore.Contents, err error) {
-	if n.directory, err = identity.Open(n.config.FS, n.config.Directory); err != nil {
+	if n.directory, err = identity.Open(n.config.FS, n.config.Directory, n.config.StampDirectory); err != nil {
 		return nil, err
 	}
 	n.files, err = sidestore.Open(sidestore.Config{

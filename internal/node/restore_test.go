@@ -203,6 +203,32 @@ func TestCopyNeedsConfirmationForAGroupThatItLearnsOfLater(t *testing.T) {
 	}, withRealDirectory)
 }
 
+func TestRolledBackImageIsDetectedByItsStampDirectory(t *testing.T) {
+	stampDirectory := t.TempDir()
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g := c.createGroup()
+		holder, lagging, rolledBack := c.nodes[0], c.nodes[1], c.nodes[2]
+		lagging.stop()
+		rolledBack.restart()
+		require.False(t, rolledBack.directory.GetRecord().IsCopy)
+		time.Sleep(time.Second)
+		image := rolledBack.takeCrashImage(1)
+		g.moveLeader(holder)
+		g.appendRecords([]byte("acknowledged"))
+		c.stopNodes()
+
+		rolledBack.baseFS = image
+		rolledBack.start()
+		lagging.start()
+		g.requireNoLeader(lagging, rolledBack)
+
+		// The operator's way out if the holder is gone for good.
+		require.NoError(t, rolledBack.directory.UpdateRecord(func(r *identity.Record) { r.IsCopy = false }))
+		rolledBack.restart()
+		g.appendRecords([]byte("after the accepted loss"))
+	}, func(n *testNode) { n.options.StampDirectory = stampDirectory })
+}
+
 // The peer that saw the later writes shares no group with the image, and does not dial it.
 func TestRolledBackImageAsksEveryKnownStoreBeforeItVotes(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
@@ -282,6 +308,27 @@ func TestImportIsNotAcknowledgedThroughReplacedSideDirectory(t *testing.T) {
 		_, err := g.tryAppend(generateData(1, payloadBytes), nil)
 		require.Error(t, err)
 	}, withRealDirectory)
+}
+
+func TestRestoreFromHardLinksIsDetected(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		n := c.nodes[2]
+		n.stop()
+		n.runScript(`cp -al $DIR $COPY`)
+		n.start()
+		n.stop()
+		n.runScript(`find $DIR -type f -delete; cp -al $COPY/. $DIR`)
+		n.start()
+		require.True(t, n.directory.GetRecord().IsCopy)
+	}, withRealDirectory)
+}
+
+func TestStampDirectoryWithinTheDataDirectoryIsRefused(t *testing.T) {
+	directory := t.TempDir()
+	for _, stampDirectory := range []string{directory, directory + "/db/stamps"} {
+		_, err := Open(Config{Directory: directory, StampDirectory: stampDirectory})
+		require.ErrorContains(t, err, "within the data directory")
+	}
 }
 
 func TestLinkedSubdirectoryIsRefusedAndUnchanged(t *testing.T) {

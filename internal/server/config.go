@@ -30,6 +30,8 @@ type Config struct {
 	Zone      string
 	// Join lists addresses of nodes in the cluster.
 	Join []string
+	// StampDirectory is optional; see node.Config.
+	StampDirectory string
 	// MaxDiskBytes caps the data directory. 0 means the file system's capacity.
 	MaxDiskBytes   int64
 	MaxRecordBytes int64

@@ -41,6 +41,7 @@ func (s *server) openInstance() (*instance, error) {
 			return s.dialNode(ctx, address, protocolPeer)
 		},
 		OnRevocation:   s.revocations.Revoke,
+		StampDirectory: config.StampDirectory,
 		MaxDiskBytes:   config.MaxDiskBytes,
 		MaxRecordBytes: config.MaxRecordBytes,
 		Logger:         config.Logger,

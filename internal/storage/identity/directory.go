@@ -1,8 +1,9 @@
 // Package identity owns a node's data directory, and establishes which store it holds (I7, I11).
 //
-//	record.go  store.json, which names the store and its cluster
-//	marker.go  detects at a start that files were copied or restored
-//	guard.go   detects that the directory of a running node was deleted or replaced
+//	record.go    store.json, which names the store and its cluster
+//	marker.go    detects at a start that files were copied or restored
+//	external.go  detects at a start that the volume was rolled back
+//	guard.go     detects that the directory of a running node was deleted or replaced
 package identity
 
 import (
@@ -41,6 +42,8 @@ type Directory struct {
 	path   string
 	lock   io.Closer
 	marker marker
+	// external is used by one goroutine at a time, and never by a commit.
+	external externalStamp
 
 	// updateMutex orders the updates of record. Readers do not wait for it.
 	updateMutex sync.Mutex
@@ -51,7 +54,8 @@ type Directory struct {
 func NewRandomID() uint64 { return rand.Uint64() | 2 }
 
 // Open creates the directory if necessary, locks it, and sets a lost store aside.
-func Open(fileSystem vfs.FS, path string) (*Directory, error) {
+// stampDirectory is "" or a directory on another volume.
+func Open(fileSystem vfs.FS, path, stampDirectory string) (*Directory, error) {
 	if err := sidestore.CreateDirectory(fileSystem, path, 0o750); err != nil {
 		return nil, fmt.Errorf("create data directory %s: %w", path, err)
 	}
@@ -59,6 +63,7 @@ func Open(fileSystem vfs.FS, path string) (*Directory, error) {
 	if err != nil {
 		return nil, err
 	}
+	d.external.directory = stampDirectory
 	if err = d.checkLayout(); err == nil {
 		err = d.prepareStore()
 	}
@@ -128,6 +133,9 @@ func (d *Directory) ReadFile(name string) ([]byte, error) {
 func (d *Directory) checkLayout() error {
 	if isInMemory(d.fs) {
 		return nil
+	}
+	if d.external.isWithin(d.path) {
+		return fmt.Errorf("the stamp directory %s is within the data directory, expected one on another volume", d.external.directory)
 	}
 	for _, name := range []string{logstore.DirectoryName, sidestore.DirectoryName} {
 		isSeparate, err := isLinkOrMountPoint(d.Join(name), d.path)
@@ -229,7 +237,11 @@ func (d *Directory) BindMainStore(store *logstore.Store) (isNewCopy bool, err er
 		if isNewCopy, err = d.CheckMarkers(store); err != nil {
 			return false, err
 		}
-		isNewCopy = isNewCopy || origin != record.Origin
+		isRolledBack, err := d.external.isAheadOf(store, record.StoreID)
+		if err != nil {
+			return false, err
+		}
+		isNewCopy = isNewCopy || isRolledBack || origin != record.Origin
 	} else {
 		write := &logstore.Write{}
 		write.SetValue(storeIDValueName, storeID)

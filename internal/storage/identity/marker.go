@@ -21,6 +21,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
@@ -98,6 +99,16 @@ func (d *Directory) hashOrigin(name string) uint64 {
 	return xxh3.HashString(readOrigin(d.Join(name)) + readGeneration(d.Join(name)))
 }
 
+// countLinks exposes a copy that was made of hard links, which share their inodes with the original.
+func (d *Directory) countLinks(name string) int {
+	if info, err := d.fs.Stat(d.Join(name)); err == nil {
+		if status, ok := info.Sys().(*syscall.Stat_t); ok && !isInMemory(d.fs) {
+			return int(status.Nlink)
+		}
+	}
+	return 1
+}
+
 // CheckMarkers returns logstore.ErrDamaged if store is behind a marker. Otherwise
 // it reports whether the files may have been restored since the last start.
 func (d *Directory) CheckMarkers(store *logstore.Store) (isCopy bool, err error) {
@@ -114,7 +125,8 @@ func (d *Directory) CheckMarkers(store *logstore.Store) (isCopy bool, err error)
 	record, stamps := d.GetRecord(), []logstore.Stamp{stamp}
 	for _, name := range names {
 		m := parseMarkerName(name)
-		isCopy = isCopy || m.storeID != record.StoreID || m.originHash != d.hashOrigin(name) || m.revision > record.Revision
+		isCopy = isCopy || m.storeID != record.StoreID || m.originHash != d.hashOrigin(name) || m.revision > record.Revision ||
+			d.countLinks(name) > len(names)
 		if m.storeID == record.StoreID {
 			stamps = append(stamps, m.stamp)
 		}
@@ -176,19 +188,22 @@ func (d *Directory) createMarker(store *logstore.Store) error {
 	defer d.marker.lock()()
 	d.marker.name = name
 	d.marker.isIdle.Store(true)
-	return nil
+	return d.external.saveName(name)
 }
 
 // SaveStamp renames the marker if stamp, which must be durable, or the record has changed.
-func (d *Directory) SaveStamp(stamp logstore.Stamp) error {
-	defer d.marker.lock()()
+// Calls must not overlap.
+func (d *Directory) SaveStamp(stamp logstore.Stamp) (err error) {
+	unlock := d.marker.lock()
 	name := d.marker.name
 	name.stamp, name.revision = stamp, d.GetRecord().Revision
 	isIdle := name == d.marker.name
-	if d.marker.isIdle.Store(isIdle); isIdle {
-		return nil
+	if d.marker.isIdle.Store(isIdle); !isIdle {
+		err = d.renameMarkerLocked(name)
 	}
-	return d.renameMarkerLocked(name)
+	name = d.marker.name
+	unlock()
+	return errors.Join(err, d.external.saveName(name))
 }
 
 // renameIdleMarker runs between a sync of the WAL and its acknowledgement.
