@@ -1,0 +1,109 @@
+# One boundary around Raft
+
+## Problem
+
+A1: the sweep built a heartbeat by hand, with the leader's commit index. It was right only if two reads of the failure
+detector agreed. If a lagging follower reconnected between them, it panicked or applied its divergent tail. Both are
+reproduced on the old code: `TestLaggingFollowerThatReconnectsDuringSweepCatchesUp` and
+`TestFormerLeaderThatReconnectsDuringSweepAppliesNoUncommittedEntry` (the log forked in 3 of 3 seeds).
+
+The kind is wider: messages were built in six places, nothing checked them, and safety rested on facts about the library
+and about timing that nobody had written down.
+
+## Decision
+
+`internal/replica/raftgroup` holds the `RawNode`, its storage and logger, the envelope, its wire form and every shortcut.
+`replica` keeps only policy: when to tick, campaign, announce or block. A wrong policy can cost time, but cannot choose
+a term, an index or a commit index. `TestNoOtherPackageUsesRaftOrBuildsEnvelopes` enforces the boundary; other packages
+may hold `raftpb.Entry` values. Four layers now each stop A1 alone:
+
+1. The keepalive's commit index is `min(commit, match)`, with the match index read from the library.
+2. Each input has one value in a turn (`replica/turn.go`; `TestTurnReadsEachStoreOnce`).
+3. `checkEnvelope` drops and logs a violation (`TestEachRuleRejectsItsViolation`).
+4. The receiver does not trust the index (S3; `TestUnlimitedKeepaliveCommitsOnlyEntriesThatTheLeaderHas`).
+
+| Question | Options | Choice |
+|---|---|---|
+| A violation in production | Panic, or drop and log | Drop. Loss is always safe, and a deterministic bug would stop many nodes at once. Both simulations and `chaos` fail on the log line. |
+| Inputs | Read all at the turn's start, or on first use | On first use. A worker has up to 300 peers, and most turns need two. `Environment` is not embedded in the cache, so a new input does not compile without a method there. |
+| Match index | Our copy, or `WithProgress` | The library's. It does not allocate, and appends do not need it. |
+| Proposal buffer | A new one each time, or reuse | Reuse, pinned by `TestContractProposalIsCopied`. |
+| Dropping the response to a keepalive | Count the responses, or mark the context | A count can drop the wrong response. The mark is compared by content, never leaves the node, and is malformed on the wire. |
+
+Wire version 1 is unchanged: `TestEachKindKeepsItsBytesOfWireVersion1` holds bytes that the encoder of 99022a9 produced.
+Only `wire.go` knows that it reuses `RejectHint` and the context's length.
+
+## The check
+
+| Envelope | Rule |
+|---|---|
+| All | Well formed, from this member. Every commit index and truncation point in it is at most the own commit index. |
+| Append, snapshot, heartbeat, keepalive, commit, timeout-now | The sender leads that term, and the term is durable. |
+| Append | Its last entry is in the leader's log. |
+| Heartbeat, keepalive, commit | Commit index <= the receiver's match index. |
+| Vote request, granted vote | Term and vote equal the durable ones. |
+| Acknowledgement | The term is the durable one, and the index <= the durable last index. |
+| Heartbeat response | It confirms a read only in a term that the sender has reached. |
+| Pre-vote, its rejection | A commit term is that of the sender's committed entry, in the sender's present term. |
+
+An envelope whose term, leadership or receiver has gone since it was built is dropped silently. Before, these were sent.
+A new kind is refused until it has a rule. The check does not look inside a snapshot; the simulation does.
+
+## Remaining shortcuts
+
+Two facts are used throughout: Raft's safety survives any loss, delay or duplication of messages, and any timing of
+elections. Names in the last column are tests in `contract_test.go`, without the prefix `TestContract`.
+
+| | Shortcut | Why it is safe | Library assumptions |
+|---|---|---|---|
+| S1 | A leader drops an empty append unless it probes (`sendMessage`). | Loss. For progress, the first append and the one after a heartbeat response, rejection or resume always pass. | `LostEmptyAppendsPauseNothing` |
+| S2 | `AnnounceCommit` and `SendKeepalive` build heartbeats, and the receiver drops its response. | The library's own heartbeat carries the same `min(match, commit)` and no context is needed. If the library has left the term since the last Ready, its match index is 0. The response is lost; that of a later term is an append response, and is sent. | `HeartbeatCommitIsLimitedToTheMatchIndex`, `MatchIndexRisesOnly...`, `HeartbeatResponseRepeatsTheContext`, `HeartbeatOfEarlierTerm...` |
+| S3 | A follower lowers a heartbeat's commit index to its last index, or to 0 unless its last entry has the leader's term. It skips a keepalive that changes nothing (`receiveCommit`). | A lower commit index is always valid, and a skip is loss. A log that ends in term T is a prefix of the log of T's leader (log matching), so this is safe even with a leader of 99022a9. The log may be one Ready behind, but within term T it only grows, and in a later term the library ignores the message. Other logs learn the index from appends. | `FollowerTrustsTheCommitIndexOfAHeartbeat` |
+| S4 | `LearnCommit` takes a commit index from a pre-vote or its rejection, through a heartbeat and `ForgetLeader`. | The sender's entry (index, term) is committed, and this log has it, so it has the same prefix. No Ready is pending, so the log is the library's. The member enters the sender's term, which keeps "whatever I know as committed was committed in my term or before". Its vote is kept. It has no leader, so it does not lead. | `HeartbeatAndForgetLeaderKeepTheVoteOfTheTerm` |
+| S5 | The gate cuts an append (`CutEntries`), or drops it. | A prefix is an append that the leader could have sent, and commits only through its last entry. | `AppendCommitsOnlyThroughItsLastEntry`, `AppendOfEarlierTermOrBelowCommitStoresNothing` |
+| S6 | A resume becomes `ReportUnreachable` and a heartbeat response (`observeFollower`). | Both change only flow control. The follower did send it in this term, so it may count as active. Without a context it confirms no read. | `UnreachableReportAndHeartbeatResponseResend...`, `ReadIsConfirmedOnlyByItsOwnContext` |
+| S7 | `StepDown` steps a response of the next term. | A candidate also enters the next term on its own, and this member casts no vote. | `OwnResponseOfLaterTermEndsTheLeadership` |
+| S8 | A store without the replica answers heartbeats and rejects appends (`AnswerAsEmptyLog`). | It is checked as a member without state, so it cannot vote, acknowledge or confirm a read. It can keep `CheckQuorum` from deposing a leader, on which no read relies. A tombstone keeps a removed replica ID from starting again. | `RejectionRepeatsASnapshot...` |
+| S9 | A snapshot is reported as finished when it is sent. | That moves the next probe, not the match index. | The same |
+| S10 | Followers are never ticked; their owner calls `ForgetLeader` and `Campaign`. Leaders are ticked at times. Step-down and watch signals. | Timing only. Reads use ReadIndex and no lease. | `FollowerIgnoresVoteRequestsUntil...`, `LeaderDoesNotAnswerAPreVote` |
+| S11 | Heartbeats carry the truncation point. | It is committed, and the receiver drops only entries that it has applied. | None |
+| S12 | A snapshot has the configuration of its index, a later state, and its receiver as a learner. A streamed one is held back until its state is here. | The configuration follows the log (R11), and a learner is in no quorum. The state is a function of committed entries, and covered entries are skipped. Holding is delay. | `SnapshotReplacesTheConfigurationOnlyIf...`, `MembershipChangesAtApply...` |
+| S13 | A new commit index alone is not written. | The paper's commit index is volatile. Membership changes take effect at apply, and need the index that came with the next change: each entry stores the commit index of its write. Loading raises it to the checkpoint's (R4). | `AppliedIndexAboveCommitPanics` |
+| S14 | The incoming message and the proposal buffer are reused. | The library retains neither. | `StepRetainsNeither...`, `ProposalIsCopied` |
+
+One addition to the library: vote requests wait for their write (R1; `VoteRequestsAndAppendsDoNotWaitForTheWrite`).
+R2 to R9, R11 and R12 have contract tests too. R10 is about cost and randomness, on which nothing relies.
+
+No shortcut was deleted. S4 was the candidate, but without it two membership scenarios elect no leader.
+
+## Siblings found while writing the arguments
+
+| Fault | Fix | Test |
+|---|---|---|
+| A Ready's messages were sent before its entries reached the log. A pre-vote in the same turn as an overwriting append paired the new commit index with the overwritten entry's term, and S4 would commit that entry on a receiver that had it. Only `Set.Campaign` can run in such a turn. | The log changes first, and the check compares the term. | `TestPreVoteNamesTheCommittedEntryThatArrivedInTheSameTurn` |
+| S4 left the member in its older term. The library acknowledges its commit index to any leader that appends below it, even one that lacks that entry (figure 8 of the paper). By my reading such acknowledgements cannot form a majority, but the match index was false. | It enters the sender's term. | `TestCommitIndexIsLearnedOnlyForAMatchingEntryAndWithTheSendersTerm` |
+| A follower that has lost acknowledged entries panicked on a heartbeat (R6), and could vote after its restart. | A heartbeat or announcement beyond the log is an `ErrDamaged`, so the store counts as lost (I7). A keepalive is no proof, because 99022a9 can send a wrong one. | `TestHeartbeatBeyondTheLogReportsLostEntries` |
+
+Not fixable here: a follower of 99022a9 trusts a leader of 99022a9, and no receiver can detect that release's wrong commit term.
+
+## The stricter simulation
+
+After any call of the Host, `racingHost` may change a peer's or the node's own status, the backlog, the clocks, the default
+retention or the cluster version, or expire a staged payload. Leaders also send the unlimited keepalives of 99022a9. New
+checkers compare commit indexes and restarts with the acknowledgements on the wire. Keys are never pruned in it, and
+`Unconfirmed` changes only between turns.
+
+With layers 1 and 2 reverted, it found A1 in 9 of 1,000 seeds: a run has only one or two sweeps. A fault that runs 100
+ticks at once made that 18. Races after up to every call gave 25, and I kept the lower rates, since such seeds mostly get
+refusals. The mutants `sweep-race` and `unchecked-sweep-race` therefore run 600 seeds.
+
+It raised one wrong alarm (5 of 3,120 seeds): the harness did not see a replica that starts from the snapshot of a deleted
+group, so it never removed it, and counted its keys as left over.
+
+## Cost
+
+No committed benchmark isolates the core, so I timed a temporary one: three Sets on one goroutine, 1,000 groups, one
+256-byte append per entry, without disk. Before and after the move it took 184 allocations and 11,402 bytes per append.
+Twelve alternating runs on a busy machine had medians of 33.4 and 34.0 µs, within ranges of 25.7-40.5 and 24.5-41.4. Eight
+earlier pairs had the new code slower by 4 to 37%, so a few percent are possible. The check was 0.4% of a profile.
+A keepalive that changes nothing no longer allocates (`TestIdleGroupAllocatesNothing`).
