@@ -25,3 +25,5 @@ is killed between those two calls.
 
 A scheduled backup that runs after a group was lost and re-created would replace the only copy with an empty log. `backup`
 therefore refuses a directory that holds another group ID or a longer log.
+
+The last two sections describe the first release; see [backup-generations.md](backup-generations.md).

@@ -166,9 +166,9 @@ func (f fixture) prepareSecondRun(name string) {
 }
 
 // visitPowerLosses cuts the power before each of run's file operations in turn, and once after the last.
-func (f fixture) visitPowerLosses(run func(fixture) error, check func(f fixture, isFinished bool)) {
+func (f fixture) visitPowerLosses(seedCount uint64, run func(fixture) error, check func(f fixture, isFinished bool)) {
 	for operationCount, isFinished := int64(0), false; !isFinished; operationCount++ {
-		for seed := range uint64(3) {
+		for seed := range seedCount {
 			crashed, disk := f.cloneDirectory(), faultfs.New(vfs.Default, uint64(operationCount)<<8|seed)
 			disk.CutPowerAfter(operationCount)
 			crashed.fs = disk
@@ -189,7 +189,7 @@ func TestDestinationFailures(t *testing.T) {
 		"power loss during a backup": func(f fixture) {
 			f.prepareSecondRun("power")
 			f.appendRecords(f.createGroup("power-new"), 1, 10)
-			f.visitPowerLosses(func(f fixture) error {
+			f.visitPowerLosses(3, func(f fixture) error {
 				_, err := f.trySave("power", "power-new")
 				return err
 			}, func(f fixture, isFinished bool) {
@@ -218,7 +218,7 @@ func TestDestinationFailures(t *testing.T) {
 				_, err := f.Prune(f.Context(), PrunePolicy{KeepLast: 1})
 				return err
 			}
-			f.visitPowerLosses(prune, func(f fixture, _ bool) {
+			f.visitPowerLosses(20, prune, func(f fixture, _ bool) {
 				require.Contains(f, f.verifyGenerations(), uint64(2))
 				require.NoError(f, prune(f))
 				require.Equal(f, []uint64{2}, f.verifyGenerations())
