@@ -15,7 +15,7 @@ import (
 )
 
 // listVotersBehind returns the voters that have not applied all that an earlier leader status showed.
-func listVotersBehind(ctx context.Context, g *group, earlier *api.GroupStatus) (addresses []string, err error) {
+func listVotersBehind(ctx context.Context, g *client.Group, earlier *api.GroupStatus) (addresses []string, err error) {
 	current, err := g.GetStatus(ctx, client.ReadOptions{})
 	if err != nil {
 		return nil, err
@@ -52,7 +52,7 @@ func (r *runner) waitUntilHealthy(ctx context.Context) error {
 	readContext, cancel = context.WithTimeout(ctx, livenessTimeout/4)
 	defer cancel()
 	// A read fails if a move has just removed its replica, which proves nothing.
-	if behind, _ := listVotersBehind(readContext, g, earlier); len(behind) > 0 {
+	if behind, _ := listVotersBehind(readContext, g.Group, earlier); len(behind) > 0 {
 		return fmt.Errorf("verify passed, but group %s lacks offsets below %d on %v", g.Name(), earlier.NextOffset, behind)
 	}
 	return r.waitUntilSpread(ctx)
@@ -104,7 +104,7 @@ func (e *episode) checkLagIsReported(ctx context.Context, g *group) (violation, 
 	if err != nil {
 		return nil, err
 	}
-	behind, err := listVotersBehind(ctx, g, earlier)
+	behind, err := listVotersBehind(ctx, g.Group, earlier)
 	if err != nil || !slices.Contains(behind, e.target.Advertise) {
 		return nil, errors.Join(err, fmt.Errorf("node %d still stores the records of group %s on a full disk", e.target.Index, g.Name()))
 	}

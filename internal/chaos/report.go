@@ -47,6 +47,7 @@ type Report struct {
 	Rebuild Durations `json:"rebuild"`
 
 	Backups BackupCounts `json:"backups"`
+	Keys    KeyCounts    `json:"keys"`
 
 	mutex sync.Mutex
 }
@@ -138,6 +139,7 @@ func (r *Report) FormatRows() [][]any {
 		{"file removal", r.FileRemoval.String()},
 		{"rebuild", r.Rebuild.String()},
 		{"backups", r.Backups.String()},
+		{"keys", r.Keys.String()},
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.WriteGaps)) {
 		rows = append(rows, []any{"write gap, " + name, r.WriteGaps[name].String()})

@@ -26,12 +26,13 @@ const (
 )
 
 type runner struct {
-	config    Config
-	directory string
-	report    *Report
-	events    *log.Logger
-	workload  *workload
-	backups   *backupClient
+	config      Config
+	directory   string
+	report      *Report
+	events      *log.Logger
+	workload    *workload
+	backups     *backupClient
+	keyedGroups []*keyedGroup
 	// network and members are unset for an existing cluster.
 	network *network
 	members []*member
@@ -95,6 +96,9 @@ func (r *runner) runOnCluster(ctx context.Context) error {
 	if r.backups, err = newBackupClient(r.workload, r.report, filepath.Join(r.directory, "backup")); err != nil {
 		return err
 	}
+	if r.keyedGroups, err = newKeyedGroups(ctx, connection, r.report); err != nil {
+		return err
+	}
 	r.runAndCheck(ctx)
 	return nil
 }
@@ -116,7 +120,7 @@ func (r *runner) runAndCheck(ctx context.Context) {
 		m.dumpGoroutines()
 	}
 	if r.config.isExternal() && len(r.report.Violations) == 0 {
-		r.report.addViolations(r.backups.deleteRestores(ctx))
+		r.report.addViolations(r.backups.deleteRestores(ctx), r.deleteKeyedGroups(ctx))
 		r.report.addViolations(r.workload.visitGroups(ctx, func(ctx context.Context, _ int, g *group) error { return g.Delete(ctx, true) }))
 	}
 }
@@ -130,6 +134,7 @@ func (r *runner) runLoad(ctx context.Context) error {
 	defer func() { r.report.DurationSeconds = time.Since(startTime).Seconds() }()
 	defer r.workload.startClients(ctx, r.config.Seed)()
 	defer r.backups.start(ctx, r.config.Seed)()
+	defer r.startKeyClients(ctx)()
 	if r.config.isExternal() {
 		wakeup.Sleep(ctx, r.config.Duration)
 		return nil
@@ -145,7 +150,7 @@ func (r *runner) checkFinalState(ctx context.Context) error {
 		return errors.Join(verifyError, err)
 	}
 	if verifyError == nil {
-		r.report.addViolations(r.backups.checkRestores(ctx))
+		r.report.addViolations(r.backups.checkRestores(ctx), r.checkKeyedGroups(ctx))
 		verifyError = r.waitUntilVerified(ctx, r.config.isExternal())
 	}
 	if verifyError == nil {

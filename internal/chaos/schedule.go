@@ -58,6 +58,7 @@ var faults = []fault{
 	{name: "resize", weight: 3, inject: (*episode).injectResize, isLocal: true},
 	{name: "drain", weight: 1, inject: (*episode).injectDrain, isExclusive: true},
 	{name: "lag", weight: 1, inject: (*episode).injectLag, isExclusive: true},
+	{name: "snapshot", weight: 2, inject: (*episode).injectSnapshot, isCrash: true, isExclusive: true},
 	{name: "takeover-foreign", weight: 1, inject: (*episode).injectForeignTakeover, isCrash: true},
 	{name: "takeover-empty", weight: 1, inject: (*episode).injectEmptyTakeover, isCrash: true, isDamaging: true},
 	{name: "clock-jump", weight: 2, inject: (*episode).injectClockJump, isExclusive: true},
