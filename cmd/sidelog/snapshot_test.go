@@ -24,18 +24,18 @@ var (
 	keyedMaxAge     = flag.Duration("keyed-max-age", 2*time.Second, "retention of those groups")
 )
 
-// appendKeys appends one record for each key in [0, keyCount), and returns the number of duplicates.
-func appendKeys(t *testing.T, group *client.Group, keyCount int) int64 {
+// appendKeys appends one record to each group for each key in [0, keyCount), and returns the number of duplicates.
+func appendKeys(t *testing.T, groups []*client.Group, keyCount int) int64 {
 	var pending sync.WaitGroup
 	var duplicateCount atomic.Int64
-	pending.Add(keyCount)
-	for number := range keyCount {
-		group.AppendAsync(t.Context(), []byte("record"), func(result client.AppendResult, err error) {
+	pending.Add(keyCount * len(groups))
+	for number := range keyCount * len(groups) {
+		groups[number%len(groups)].AppendAsync(t.Context(), []byte("record"), func(result client.AppendResult, err error) {
 			defer pending.Done()
 			if assert.NoError(t, err) && result.Duplicate {
 				duplicateCount.Add(1)
 			}
-		}, client.WithKey(strconv.Itoa(number)))
+		}, client.WithKey(strconv.Itoa(number/len(groups))))
 	}
 	pending.Wait()
 	return duplicateCount.Load()
@@ -69,16 +69,14 @@ func TestKeyedGroupsCatchUpUnderRetention(t *testing.T) {
 		groups[index], err = c.CreateGroup(ctx, fmt.Sprint("group", index), 3)
 		require.NoError(t, err)
 		sh.run("group", "set", groups[index].Name(), "--max-age", keyedMaxAge.String())
-		appendKeys(t, groups[index], *groupKeyCount)
 		writers.Go(func() error { return writeKeys(ctx, groups[index]) })
 	}
+	appendKeys(t, groups, *groupKeyCount)
 
 	restarted := cluster.Nodes[2]
 	require.NoError(t, restarted.Kill())
-	// The writers move the first offset past everything that the node has.
-	for _, group := range groups {
-		appendKeys(t, group, *groupKeyCount+100)
-	}
+	keyCount := *groupKeyCount + 100
+	appendKeys(t, groups, keyCount)
 	last := groups[len(groups)-1]
 	status, err := last.GetStatus(ctx, client.ReadOptions{})
 	require.NoError(t, err)
@@ -105,7 +103,7 @@ func TestKeyedGroupsCatchUpUnderRetention(t *testing.T) {
 			status, _ := group.GetStatus(ctx, client.ReadOptions{})
 			return status.GetLeader() == restarted.Address
 		})
-		require.EqualValues(t, *groupKeyCount+100, appendKeys(t, group, *groupKeyCount+100))
 	}
+	require.EqualValues(t, keyCount*len(groups), appendKeys(t, groups, keyCount))
 	sh.run("verify")
 }
