@@ -53,6 +53,7 @@ func TestNodeThatOthersCannotReachIsNotLive(t *testing.T) {
 	sh, cluster := startCluster(t, devcluster.Config{})
 	_, foreign := startCluster(t, devcluster.Config{})
 	liveStores := sh.listLiveStores()
+	checkClusterIDFlag(sh, foreign.Nodes[0])
 	unused, foreignAddress, taken := devtest.ReserveAddresses(t, 1)[0], foreign.Nodes[0].Address, cluster.Nodes[1].Address
 	for _, advertise := range []string{unused, foreignAddress, taken} {
 		sh.startOutsider(t.TempDir(), advertise)
@@ -74,6 +75,22 @@ func TestNodeThatOthersCannotReachIsNotLive(t *testing.T) {
 	}
 }
 
+// checkClusterIDFlag runs commands that are given the address of a foreign node.
+func checkClusterIDFlag(sh shell, foreign *devcluster.Node) {
+	clusterID := runJSON[struct {
+		ID string `json:"cluster_id"`
+	}](sh, "status").ID
+	sh.via(foreign).requireFailure("expected cluster "+clusterID, "group", "create", "g", "--cluster-id", clusterID)
+	sh.requireFailure("invalid cluster ID", "status", "--cluster-id", "12")
+	sh.addresses = []string{foreign.Address, sh.addresses[0]}
+	sh.requireFailure("belong to different clusters", "status")
+	require.Contains(sh.t, sh.runScript("SIDELOG_CLUSTER_ID="+clusterID+" sidelog status"), clusterID)
+
+	unjoined := devtest.ReserveAddresses(sh.t, 1)[0]
+	sh.startProcess(sh.newCommand("serve", "--dir", sh.t.TempDir(), "--listen", unjoined))
+	require.Contains(sh.t, sh.run("node", "status", unjoined, "--cluster-id", clusterID), unjoined)
+}
+
 func TestCopyOfRunningNodeDoesNotDisplaceIt(t *testing.T) {
 	t.Parallel()
 	sh, cluster := startCluster(t, devcluster.Config{})
@@ -81,7 +98,7 @@ func TestCopyOfRunningNodeDoesNotDisplaceIt(t *testing.T) {
 	sh.withInput("before").run("append", "g")
 	liveStores := sh.listLiveStores()
 	original := sh.findMetaFollower(cluster)
-	// Two nodes hold no evidence against a copy of an idle node, so it passes their check (I7).
+	// The peers hold no evidence against a current copy of an idle node (I7).
 	sh.waitForVerify()
 	directory := filepath.Join(t.TempDir(), "copy")
 	require.NoError(t, original.Pause())

@@ -178,10 +178,12 @@ func checkNodeChanges(t *testing.T, isViaNewNode bool) {
 	page.listRowCommands("Move a disk", 0)
 	require.NoError(t, replacement.Stop())
 	replacement.SetAddress(devtest.ReserveAddresses(t, 1)[0])
+	replacement.Command = append(replacement.Command, "--zone", "another-zone")
 	restartNodes(t, replacement)
 	waitUntil(t, "the node has its new address", func() bool {
 		return slices.Contains(connect().getGroupStatus("files").Replicas, replacement.Address)
 	})
+	require.Contains(t, connect().run("status"), "another-zone")
 	connect().waitForReplication(3)
 
 	page.listRowCommands("Replace a disk", 0)
@@ -226,6 +228,31 @@ func TestManualRestartsNodesInTurn(t *testing.T) {
 func checkAppend(sh shell) {
 	sh.run("group", "create", "probe")
 	sh.withInput("probe").run("append", "probe")
+}
+
+func TestManualFreesFullDisks(t *testing.T) {
+	t.Parallel()
+	page := readManualPage(t, "operations.md")
+	sh, cluster := startCluster(t, devcluster.Config{ExtraArgs: []string{"--max-disk", "48MiB"}})
+	sh = sh.via(sh.findMetaFollower(cluster))
+	record := generateData(1, 8<<20)
+	tryAppend := func(name string) (isSaved bool, stderr string) {
+		_, stderr, err := sh.withInput(record).tryRun("append", name)
+		return err == nil, stderr
+	}
+	sh.run("group", "create", "truncated", "deleted", "kept")
+	for _, step := range []struct{ name, command string }{
+		{"truncated", page.findMatch("- `(sidelog truncate [^`]*)`")},
+		{"deleted", "sidelog " + page.findMatch("` or `(group delete)`") + " GROUP"},
+	} {
+		waitUntil(t, "the disks are full", func() bool {
+			isSaved, stderr := tryAppend(step.name)
+			require.True(t, isSaved || strings.Contains(stderr, "disk"), stderr)
+			return !isSaved && sh.getGroupStatus(step.name).NextOffset > 0
+		})
+		sh.runScript(step.command, "GROUP", step.name, " N", fmt.Sprint(" ", sh.getGroupStatus(step.name).NextOffset))
+		waitUntil(t, "writes resume", func() bool { isSaved, _ := tryAppend("kept"); return isSaved })
+	}
 }
 
 func TestManualRecoversFromTheLossOfTwoOfThreeNodes(t *testing.T) {

@@ -2,12 +2,13 @@ package cli
 
 import (
 	"encoding/json"
-	"fmt"
 	"io"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/milvale/sidelog/api"
 )
 
 // printJSON prints value as one line of JSON.
@@ -55,7 +56,7 @@ func convertValue(field protoreflect.FieldDescriptor, value protoreflect.Value) 
 	case protoreflect.Fixed64Kind:
 		// Random IDs use all 64 bits, which a parser that reads numbers as
 		// floating point would round.
-		return formatID(value.Uint())
+		return api.FormatID(value.Uint())
 	default:
 		return value.Interface()
 	}
@@ -65,5 +66,3 @@ func convertValue(field protoreflect.FieldDescriptor, value protoreflect.Value) 
 func formatEnumName(name string) string {
 	return strings.ToLower(strings.TrimPrefix(name, "NODE_STATE_"))
 }
-
-func formatID(id uint64) string { return fmt.Sprintf("%016x", id) }

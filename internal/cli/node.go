@@ -27,7 +27,7 @@ func buildNodeRows(nodes ...*api.NodeStatus) [][]any {
 	rows := [][]any{{"ADDRESS", "STORE", "ZONE", "STATE", "LIVE", "REPLICAS", "LEADERS", "INLINE", "SIDE", "FILES", "AVAILABLE", "SPACE"}}
 	for _, node := range nodes {
 		rows = append(rows, []any{
-			node.GetAddress(), formatID(node.GetStoreId()), cmp.Or(node.GetZone(), "-"), formatEnumName(node.GetState().String()),
+			node.GetAddress(), api.FormatID(node.GetStoreId()), cmp.Or(node.GetZone(), "-"), formatEnumName(node.GetState().String()),
 			node.GetLive(), node.GetReplicaCount(), node.GetLeaderCount(), formatSize(node.GetInlineBytes()),
 			formatSize(node.GetSideBytes()), node.GetSideFileCount(), formatSize(node.GetDiskAvailableBytes()), cmp.Or(node.GetSpace(), "-"),
 		})

@@ -24,9 +24,9 @@ func newInitCommand(options *globalOptions) *cobra.Command {
 					return err
 				}
 				if !response.GetCreated() {
-					return s.print(response, "cluster %s already exists", formatID(response.GetClusterId()))
+					return s.print(response, "cluster %s already exists", api.FormatID(response.GetClusterId()))
 				}
-				return s.print(response, "created cluster %s", formatID(response.GetClusterId()))
+				return s.print(response, "created cluster %s", api.FormatID(response.GetClusterId()))
 			})
 		},
 	}
@@ -40,7 +40,7 @@ func newStatusCommand(options *globalOptions) *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			return options.runOnClusterStatus(command, func(s *session, status *api.ClusterStatus) error {
 				rows := [][]any{
-					{"cluster", formatID(status.GetClusterId())},
+					{"cluster", api.FormatID(status.GetClusterId())},
 					{"cluster version", formatClusterVersion(status)},
 					{"meta leader", cmp.Or(status.GetMetaLeader(), "-")},
 					{"clocks", formatClocks(status.GetNodes())},

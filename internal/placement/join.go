@@ -173,7 +173,7 @@ func (s *Service) adoptCluster(ctx context.Context, member *metapb.Identity) err
 	if err := s.node.RaiseClusterVersion(0, member.ClusterVersion); err != nil {
 		return err
 	}
-	s.logger.Info("joined cluster", "cluster_id", formatID(member.ClusterId), "via", member.Address)
+	s.logger.Info("joined cluster", "cluster_id", api.FormatID(member.ClusterId), "via", member.Address)
 	s.locator.setMetaAddresses(member.MetaAddresses)
 	wakeup.Notify(s.wakeMetaLog)
 	wakeup.Notify(s.wakeReporter)
@@ -255,5 +255,3 @@ func (s *Service) storeAddresses(addresses map[uint64]string) error {
 	}
 	return nil
 }
-
-func formatID(id uint64) string { return fmt.Sprintf("%016x", id) }

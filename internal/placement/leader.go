@@ -106,7 +106,7 @@ func (l *leader) runRound() error {
 			return err
 		}
 		for _, store := range mutation.Stores {
-			s.logger.Info("node changed", "address", store.Address, "store_id", formatID(store.Id), "state", store.State)
+			s.logger.Info("node changed", "address", store.Address, "store_id", api.FormatID(store.Id), "state", store.State)
 		}
 	}
 	for _, batch := range plan.Batches {

@@ -42,8 +42,12 @@ func (s *server) checkCluster(namedIDs []string) error {
 
 // checkRPCCluster also holds a call for a group until the names of the node's groups are checked.
 func (s *server) checkRPCCluster(ctx context.Context, method string) error {
-	if current := s.instance.Load(); current != nil && strings.HasPrefix(method, logMethodPrefix) {
+	switch current := s.instance.Load(); {
+	case current == nil:
+	case strings.HasPrefix(method, logMethodPrefix):
 		current.placement.WaitForNameCheck()
+	case method == api.Cluster_GetNodeStatus_FullMethodName && current.node.ClusterID() == 0:
+		return nil // Any cluster's client may watch a node join.
 	}
 	return s.metrics.countError(s.checkCluster(metadata.ValueFromIncomingContext(ctx, api.ClusterIDKey)))
 }
