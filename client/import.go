@@ -54,7 +54,7 @@ type ImportOptions struct {
 	// HashAll reads every file before the first is sent, so that a plan also finds
 	// the files that were saved before cluster version 2.
 	HashAll bool
-	// OnCheck is called repeatedly while the checks before the first byte advance.
+	// OnCheck is called repeatedly while files are inspected, hashed and looked up.
 	OnCheck func()
 	// OnStart is called when a file's turn begins.
 	OnStart func(fileIndex int, sizeBytes int64)
@@ -69,6 +69,8 @@ type ImportResult struct {
 	AppendResult
 	SizeBytes int64
 	Digest    []byte
+	// MovedFrom is the former path of a duplicate that was recognized by its name and bytes alone.
+	MovedFrom string
 	// IsAmbiguous is set if the file may or may not be the earlier record that AppendResult locates.
 	IsAmbiguous bool
 	// Err is CODE_KEY_CONFLICT for a file that is ambiguous or differs from the saved one, and

@@ -181,6 +181,7 @@ func (p *ImportPlan) computeDigest(ctx context.Context, file *plannedFile, sourc
 			return newSourceError(err)
 		}
 		_, _ = hasher.Write(*chunk) // It never fails.
+		p.reportProgress()
 	}
 	if int64(hashedBytes) != file.result.SizeBytes {
 		return newLocalError(api.Code_CODE_INVALID_ARGUMENT, io.ErrUnexpectedEOF, "read upload source: got %d of %d bytes", hashedBytes, file.result.SizeBytes)

@@ -7,8 +7,7 @@ import (
 	"github.com/milvale/sidelog/api"
 )
 
-// The leader judges one file at a time. This file has the rules for files of
-// one import that share a name, which need the whole list.
+// The leader judges one file at a time. This file has the rules that need the whole list.
 
 // fileNames holds the files of each name, in the order of the import.
 type fileNames map[string][]*plannedFile
@@ -66,6 +65,26 @@ func assignCopies(files []*plannedFile) []*plannedFile {
 		file.removeAliases(func(alias string) bool { return takenNames[alias] })
 		return identity.SharesName || identity.Copy > 0 || len(identity.Aliases) < aliasCount
 	})
+}
+
+// acceptMovedFiles treats a file as saved if the file that was saved from another
+// path is gone, and the list looks like a rerun. In a new directory that merely
+// repeats one file of a deleted one, a file before it is missing or a known name has new bytes.
+func acceptMovedFiles(files []*plannedFile) {
+	isMissing := func(file *plannedFile) bool { return file.check.State == api.ImportCheck_STATE_MISSING }
+	if slices.ContainsFunc(files, func(f *plannedFile) bool {
+		return isMissing(f) && f.check.LatestOffset != nil && !f.identity.SharesName
+	}) {
+		return
+	}
+	for _, file := range files {
+		if isMissing(file) {
+			return
+		}
+		if source := string(file.check.SavedAs.GetSource()); file.check.State == api.ImportCheck_STATE_OTHER_SOURCE && file.wasMovedFrom(source) {
+			file.check.State, file.result.MovedFrom = api.ImportCheck_STATE_SAVED, source
+		}
+	}
 }
 
 // checkSharedName replaces the checks that the leader omits for a shared name.

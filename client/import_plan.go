@@ -160,12 +160,22 @@ func (g *groupPlan) findStates(ctx context.Context, files []*plannedFile) error 
 	if err := g.query(ctx, assignCopies(files)); err != nil {
 		return err
 	}
-	for _, sameName := range names {
-		g.decide(sameName)
+	files = selectValidFiles(files)
+	acceptMovedFiles(files)
+	for _, sameName := range groupByName(files) {
+		checkSharedName(sameName, g.options.JobID)
+	}
+	for _, file := range files {
+		g.setResult(file)
 	}
 	return nil
 }
 
+func selectValidFiles(files []*plannedFile) []*plannedFile {
+	return selectFiles(files, func(*plannedFile) bool { return true })
+}
+
+// selectFiles omits the files that have an error.
 func selectFiles(files []*plannedFile, isSelected func(*plannedFile) bool) []*plannedFile {
 	return slices.DeleteFunc(slices.Clone(files), func(file *plannedFile) bool { return file.result.Err != nil || !isSelected(file) })
 }
@@ -187,7 +197,6 @@ func (g *groupPlan) hashFiles(ctx context.Context, files []*plannedFile) {
 				err := g.computeDigest(ctx, file, source)
 				return cmp.Or(checkUnchanged(), err)
 			})
-			g.reportProgress()
 		})
 	}
 	running.Wait()
@@ -197,7 +206,7 @@ func (g *groupPlan) hashFiles(ctx context.Context, files []*plannedFile) {
 // files first: another run of the import commits in order, so the files that the
 // answers show as saved are a prefix even while that run advances.
 func (g *groupPlan) query(ctx context.Context, files []*plannedFile) (err error) {
-	files = selectFiles(files, func(*plannedFile) bool { return true })
+	files = selectValidFiles(files)
 	slices.Reverse(files)
 	for chunk := range slices.Chunk(files, api.MaxImportQueries) {
 		request := &api.CheckImportRequest{Group: g.group.name, GroupId: g.group.id, JobId: g.options.JobID}
@@ -217,20 +226,7 @@ func (g *groupPlan) query(ctx context.Context, files []*plannedFile) (err error)
 	return nil
 }
 
-// decide turns the checks of the files of one name into their results.
-func (g *groupPlan) decide(sameName []*plannedFile) {
-	sameName = selectFiles(sameName, func(*plannedFile) bool { return true })
-	for _, file := range sameName {
-		if check := file.check; check.State == api.ImportCheck_STATE_OTHER_SOURCE && file.wasMovedFrom(string(check.SavedAs.GetSource())) {
-			check.State = api.ImportCheck_STATE_SAVED
-		}
-	}
-	checkSharedName(sameName, g.options.JobID)
-	for _, file := range sameName {
-		g.setResult(file)
-	}
-}
-
+// setResult turns the file's check into its result.
 func (g *groupPlan) setResult(file *plannedFile) {
 	check, result := file.check, &file.result
 	if check.Result != nil {

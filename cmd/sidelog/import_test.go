@@ -82,6 +82,7 @@ func TestImportIdentity(t *testing.T) {
 	for name, test := range map[string]func(importFixture){
 		"EqualFiles":      testImportEqualFiles,
 		"EqualFileLater":  testImportEqualFileLater,
+		"MovedOrRepeated": testImportMovedOrRepeatedFile,
 		"RevertedFile":    testImportRevertedFile,
 		"EditedFile":      testImportEditedFile,
 		"EditedSameName":  testImportEditedFileOfSharedName,
@@ -133,6 +134,19 @@ func testImportEqualFileLater(f importFixture) {
 	f.requireImport("mon tue", "AABC")
 	require.NoError(f.t, os.RemoveAll(filepath.Join(f.root, "mon")))
 	f.requireRefusal("tue wed", `wed/q.*ambiguous.*offset 2`, "AABC")
+}
+
+func testImportMovedOrRepeatedFile(f importFixture) {
+	f.writeFiles("mon/m=A", "mon/p=B")
+	f.requireImport("mon", "AB")
+	f.rename("mon", "tue")
+	_, stderr, err := f.tryRun(f.buildArgs("tue")...)
+	require.NoError(f.t, err)
+	require.Regexp(f.t, `tue/m counts as moved from .*mon/m`, stderr)
+	f.writeFiles("tue/p=C", "tue/a=D")
+	for _, args := range []string{"tue/m tue/p", "tue/a tue/m"} {
+		f.requireRefusal(args, `tue/m.*ambiguous.*mon/m`, "AB")
+	}
 }
 
 func testImportRevertedFile(f importFixture) {

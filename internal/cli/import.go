@@ -178,7 +178,11 @@ func summarizeImport(s *session, files []importFile, results []client.ImportResu
 		savedCount, duplicateCount int
 		savedBytes                 uint64
 	)
-	for _, result := range results {
+	for index, result := range results {
+		if result.Duplicate && result.MovedFrom != "" {
+			fmt.Fprintf(s.command.ErrOrStderr(), "%s counts as moved from %s, which is saved at offset %d; a new --job-id imports it again\n",
+				escapeText(files[index].path), escapeText(result.MovedFrom), result.Offset)
+		}
 		switch {
 		case result.Err != nil:
 		case result.Duplicate:

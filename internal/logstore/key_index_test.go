@@ -58,7 +58,7 @@ func TestVisitKeysReturnsARangeInSequenceOrder(t *testing.T) {
 
 	n.logs[2].PutKey(makeKeyRecord(1, 7))
 	n.commitLog(n.logs[2])
-	require.NoError(t, n.store.PruneKeys(2, 4, 0, n.commitWrite))
+	require.NoError(t, n.store.DeleteKeys(2, matchSequencesBelow(4), n.commitWrite))
 	require.Equal(t, []uint64{4, 5, 6, 7}, n.listSequences(2, 0, math.MaxUint64), "pruning also drops the earlier record of a reused key")
 	require.Equal(t, 4, n.countRows(prefixKey, 2))
 

@@ -77,15 +77,6 @@ func decodeKeyRecord(value []byte) (*pb.KeyRecord, error) {
 	return record, nil
 }
 
-// PruneKeys passes commit the writes that delete the group's key records that
-// are older than minTimeUnixMs or numbered below minSequence. Replicas need not
-// prune alike: each keeps at least the keys that the API promises.
-func (s *Store) PruneKeys(groupID, minSequence uint64, minTimeUnixMs int64, commit func(*Write) error) error {
-	return s.DeleteKeys(groupID, func(record *pb.KeyRecord) bool {
-		return record.Result.GetSequence() < minSequence || record.TimeUnixMs < minTimeUnixMs
-	}, commit)
-}
-
 // DeleteKeys passes commit the writes that delete the group's key records for
 // which isExpired is true. It sees each record twice, in no particular order. A
 // key that a client has used again since the scan is kept.

@@ -20,10 +20,14 @@ func TestFindOversizedKeepsTheLongestSuffixWithinMaxBytes(t *testing.T) {
 	}
 }
 
-func TestPruneKeysSparesAKeyThatWasUsedAgain(t *testing.T) {
+func matchSequencesBelow(minSequence uint64) func(*pb.KeyRecord) bool {
+	return func(record *pb.KeyRecord) bool { return record.Result.GetSequence() < minSequence }
+}
+
+func TestDeleteKeysSkipsReusedKey(t *testing.T) {
 	n := startTestNode(t)
 	n.runScript("create g2\nkey g2 id=1 offset=1\nkey g2 id=2 offset=2\ncommit")
-	require.NoError(t, n.store.PruneKeys(2, 1, 0, func(write *Write) error {
+	require.NoError(t, n.store.DeleteKeys(2, matchSequencesBelow(1), func(write *Write) error {
 		n.runScript("key g2 id=2 offset=7\ncommit")
 		return n.store.Commit(write)
 	}))
