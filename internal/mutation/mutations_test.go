@@ -96,6 +96,30 @@ var mutations = []mutation{
 		[]test{randomFaults},
 	},
 	{
+		"streamed-snapshot", "replica/snapshot.go",
+		[]edit{{">= pb.ClusterVersion2", "> pb.MaxClusterVersion"}},
+		[]test{
+			{"node", "TestSnapshotTrafficFollowsTheMissingKeys"},
+			{"node", "TestSnapshotWithMoreKeyBytesThanAFrame"},
+			{"simulation", "TestLargeProducerTableIsStreamed"},
+		},
+	},
+	{
+		"snapshot-keys", "replica/snapshot_fetch.go",
+		[]edit{{" && snapshot.State.KeyCount <= storedSequence", ""}},
+		[]test{{"simulation", "TestSnapshotSendsOnlyTheMissingKeys"}, randomFaults},
+	},
+	{
+		"staged-key-deletion", "logstore/staged_keys.go",
+		[]edit{{"write.deleteKeys()", ""}},
+		[]test{{"simulation", "TestStagedKeysOfAnAbandonedReplicaAreDeleted"}},
+	},
+	{
+		"fetch-cancellation", "replica/payload_fetch.go",
+		[]edit{{"if fetch.index <= index {", "if false {"}},
+		[]test{{"simulation", "TestTruncationCancelsFetchesAndRemovesStagedFiles"}, {"node", "TestTruncationEndsARunningFetch"}},
+	},
+	{
 		"producer-expiration", "replica/append.go",
 		[]edit{{"expiredOffset = producer.ExpiredOffset", "expiredOffset = 0"}},
 		[]test{{"simulation", "TestRetryOfExpiredProducerIsRefused"}},
