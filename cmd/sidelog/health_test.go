@@ -75,7 +75,9 @@ func TestFailedVerificationStaysVisibleUntilItsGroupPasses(t *testing.T) {
 	s.run("group", "create", "damaged")
 	s.run("group", "create", "sound")
 	s.withInput(generateData(1, sideloadedBytes)).run("append", "damaged")
-	waitUntil(t, "every node has the file", func() bool { return len(listFiles(t, cluster.Nodes[0].Directory, "..", "node*", "side", "*.payload")) == 3 })
+	waitUntil(t, "every node has the file", func() bool {
+		return len(listFiles(t, cluster.Nodes[0].Directory, "..", "node*", "side", "*.payload")) == 3
+	})
 	s.run("verify")
 	require.NoError(t, os.Truncate(listFiles(t, cluster.Nodes[1].Directory, "side", "*.payload")[0], 10))
 	s.requireFailure(`group "damaged" on node `+cluster.Nodes[1].Address, "verify")
