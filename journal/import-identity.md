@@ -39,6 +39,9 @@ are pinned for 30 days; no more are written, which bounds them. Pinned records a
 A check of size and time around the upload misses a slow writer, because a small upload takes milliseconds. The CLI
 therefore watches recently modified files for 500 ms. A writer that pauses for longer is not detected.
 
+A run with 5,000 small files found what no test had: 5 stored paths were garbage. `AppendStream` decodes in place and copied
+only the fields that it knew. `server.TestDetachedOptionsDoNotAliasTheMessage` now fills every field by reflection.
+
 ## Options for lines
 
 | Option | Why not |

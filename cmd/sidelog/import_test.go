@@ -103,6 +103,21 @@ func TestImportIdentity(t *testing.T) {
 	}
 }
 
+// Small files are pipelined, so the node reuses a message's buffer while its files are still queued.
+func TestImportOfManySmallFilesIsRepeatable(t *testing.T) {
+	t.Parallel()
+	const fileCount = 2000
+	sh, _ := startCluster(t, devcluster.Config{})
+	f := newImportFixture(t, sh, 1)
+	for index := range fileCount {
+		f.writeFiles(fmt.Sprintf("in/%d=%d", index, index))
+	}
+	for range 2 {
+		f.run(f.buildArgs("in")...)
+		require.EqualValues(t, fileCount, f.getGroupStatus(f.group).NextOffset)
+	}
+}
+
 func testImportEqualFiles(f importFixture) {
 	f.writeFiles("a/mon/part.sst=A", "a/tue/part.sst=B", "a/wed/part.sst=A")
 	f.requireImport("a/mon", "A")

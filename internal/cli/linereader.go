@@ -17,6 +17,8 @@ const (
 	maxLineBytes = api.MaxBatchBytes - api.MaxMetadataBytes
 	// maxBatchLines bounds a batch, and the lines that are read ahead of it.
 	maxBatchLines = 16384
+	// maxLineBatchBytes bounds a batch of several lines.
+	maxLineBatchBytes = 1 << 20
 )
 
 // lineReader reads ahead, so that a batch takes the lines that have arrived and waits for no others.
@@ -56,8 +58,8 @@ func (r *lineReader) scan(ctx context.Context, input io.Reader) error {
 	return nil
 }
 
-// peek returns the next lines: one, or several that are stored inline together
-// if each has overheadBytes more. At the end of the input the error is io.EOF.
+// peek returns the next lines, which fit in one batch if each has overheadBytes more. A line
+// that belongs in a side file comes alone. At the end of the input the error is io.EOF.
 func (r *lineReader) peek(maxCount uint64, overheadBytes int) ([][]byte, error) {
 	if len(r.pending) == 0 {
 		resume := r.watchdog.suspend() // With no line in flight, only the input can be slow.
@@ -73,7 +75,8 @@ func (r *lineReader) peek(maxCount uint64, overheadBytes int) ([][]byte, error) 
 		if count == len(r.pending) {
 			r.pending = append(r.pending, <-r.arrived)
 		}
-		if sizeBytes += len(r.pending[count]) + overheadBytes; sizeBytes >= api.SideloadThresholdBytes {
+		sizeBytes += len(r.pending[count]) + overheadBytes
+		if sizeBytes > maxLineBatchBytes || max(len(r.pending[0]), len(r.pending[count])) >= api.SideloadThresholdBytes {
 			break
 		}
 	}

@@ -91,10 +91,7 @@ func parseManifestLine(line, directory string) (importEntry, error) {
 	if separatorIndex < 0 {
 		return importEntry{}, fmt.Errorf("expected GROUP and PATH separated by a space or a tab, found %.140q", line)
 	}
-	group, path := line[:separatorIndex], strings.TrimSpace(line[separatorIndex:])
-	if len(path) > 2 && path[0] == '"' && path[len(path)-1] == '"' {
-		path = path[1 : len(path)-1]
-	}
+	group, path := trimQuotes(line[:separatorIndex]), trimQuotes(strings.TrimSpace(line[separatorIndex:]))
 	if !filepath.IsAbs(path) {
 		path = filepath.Join(directory, path)
 	}
@@ -107,6 +104,13 @@ func parseManifestLine(line, directory string) (importEntry, error) {
 		}
 	}
 	return entry, api.ValidateName("group", group)
+}
+
+func trimQuotes(field string) string {
+	if len(field) > 2 && field[0] == '"' && field[len(field)-1] == '"' {
+		return field[1 : len(field)-1]
+	}
+	return field
 }
 
 // listImportFiles expands directories, in lexical order, and checks that every file is readable.

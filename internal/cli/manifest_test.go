@@ -26,7 +26,7 @@ func TestParseManifestVariants(t *testing.T) {
 		"UTF-16LE":        encodeUTF16(unicode.LittleEndian),
 		"UTF-16BE":        encodeUTF16(unicode.BigEndian),
 		"comments":        "# nightly\n\n  range-1\t/data/a b.sst  \n \t\n  # second\nrange-2   é #2.sst",
-		"quotation marks": "range-1 \"/data/a b.sst\"\nrange-2 \"é #2.sst\"\n",
+		"quotation marks": "range-1 \"/data/a b.sst\"\n\"range-2\" \"é #2.sst\"\n",
 	} {
 		entries, err := parseManifest(strings.NewReader(content), "/jobs/manifest")
 		require.NoError(t, err, name)

@@ -109,7 +109,8 @@ func (s *appendStream) startRequests(encoded []byte) error {
 func detachRequest(request *api.AppendRequest) {
 	request.Group = strings.Clone(request.Group)
 	if options := request.Options; options != nil {
-		options.IdempotencyKey = strings.Clone(options.IdempotencyKey)
+		options.IdempotencyKey, options.JobId = strings.Clone(options.IdempotencyKey), strings.Clone(options.JobId)
+		options.ImportFile, options.Stream = options.ImportFile.CloneVT(), options.Stream.CloneVT()
 	}
 	if isSideloaded(request) {
 		request.Records[0] = request.Records[0].CloneVT()
