@@ -84,6 +84,12 @@ A follower also cancels its fetches, and discards their staged files, once a hea
 | Interruptions | The other tests of `scenario_snapshot_test.go`, `node.TestCloneDuringASnapshotHasTheFormerKeys`, `logstore.TestKeyIndexIsRebuiltAfterABootOfAnOlderBinary` |
 | G7 | `node.TestStalledDownloadDoesNotKeepATruncatedFile`, `node.TestTruncationEndsARunningFetch`, `simulation.TestTruncationCancelsFetchesAndRemovesStagedFiles` |
 
+The mutation list turns streaming, the wait for keys, the deletion of staged keys and the cancellation off, and names the tests that
+then fail. The scaled-down process test and the convergence scenario were not run against the former code.
+
+An uncommitted experiment moved a cluster of the real 99022a9 binary to this one and back, one node at a time, then to version 2.
+Every restarted node needed a snapshot. In all 13 steps it caught up, and every earlier key was a duplicate.
+
 ## Left
 
 Below cluster version 2 a snapshot still lists all keys on the worker, so G1 and G2 remain during a rolling upgrade.

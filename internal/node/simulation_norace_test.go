@@ -3,3 +3,5 @@
 package node
 
 const defaultSeedCount = 24
+
+const isRaceBuild = false

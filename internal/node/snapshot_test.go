@@ -115,6 +115,9 @@ func TestSnapshotTrafficFollowsTheMissingKeys(t *testing.T) {
 }
 
 func TestSnapshotWithMoreKeyBytesThanAFrame(t *testing.T) {
+	if isRaceBuild {
+		t.Skip("copying the keys takes a minute under the race detector")
+	}
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		const keyCount, digestBytes = 1100, 64 << 10
 		g, leader, follower := c.createGroup(), c.nodes[0], c.nodes[2]
