@@ -495,9 +495,12 @@ func (x *ResolveGroupsRequest) GetGroups() []string {
 }
 
 type ListGroupsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Prefix        string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	After         string                 `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	After  string                 `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	// Answers without a meta leader, from the reachable meta replicas. The result
+	// may lack groups, and may have deleted ones.
+	Stale         bool `protobuf:"varint,3,opt,name=stale,proto3" json:"stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -544,6 +547,13 @@ func (x *ListGroupsRequest) GetAfter() string {
 		return x.After
 	}
 	return ""
+}
+
+func (x *ListGroupsRequest) GetStale() bool {
+	if x != nil {
+		return x.Stale
+	}
+	return false
 }
 
 type SetReplicaCountRequest struct {
@@ -2070,10 +2080,11 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x05force\x18\x03 \x01(\bR\x05force\"\x15\n" +
 	"\x13DeleteGroupResponse\".\n" +
 	"\x14ResolveGroupsRequest\x12\x16\n" +
-	"\x06groups\x18\x01 \x03(\tR\x06groups\"A\n" +
+	"\x06groups\x18\x01 \x03(\tR\x06groups\"W\n" +
 	"\x11ListGroupsRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\tR\x05after\"n\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
+	"\x05stale\x18\x03 \x01(\bR\x05stale\"n\n" +
 	"\x16SetReplicaCountRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12#\n" +
 	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\x12\x19\n" +

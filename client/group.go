@@ -112,10 +112,19 @@ func (c *Client) CreateGroups(ctx context.Context, names []string, replicaCount 
 
 // ListGroups returns the groups whose name starts with prefix, ordered by name.
 func (c *Client) ListGroups(ctx context.Context, prefix string) ([]*api.Route, error) {
+	return c.listGroups(ctx, prefix, false)
+}
+
+// ListStaleGroups is ListGroups without a meta majority. The result may lack groups, and may have deleted ones.
+func (c *Client) ListStaleGroups(ctx context.Context, prefix string) ([]*api.Route, error) {
+	return c.listGroups(ctx, prefix, true)
+}
+
+func (c *Client) listGroups(ctx context.Context, prefix string, isStale bool) ([]*api.Route, error) {
 	var routes []*api.Route
 	router := c.newAnyNodeRouter()
 	for after := ""; ; {
-		page, err := callCluster(ctx, c, router, api.ClusterClient.ListGroups, &api.ListGroupsRequest{Prefix: prefix, After: after})
+		page, err := callCluster(ctx, c, router, api.ClusterClient.ListGroups, &api.ListGroupsRequest{Prefix: prefix, After: after, Stale: isStale})
 		if err != nil {
 			return nil, err
 		}

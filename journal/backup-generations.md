@@ -39,6 +39,10 @@ One timeout for the whole command let 32 unavailable groups hold every worker un
 would never finish on a slow disk. Each group now has its own idle timeout, and gives up its slot after 250 ms without a
 first answer, while it keeps waiting.
 
+With two of five nodes down the meta group can lack its majority too; my test hit that when a fifth member was still a learner,
+and saved nothing. `ListGroups` therefore has a stale form, and such a run makes a partial generation
+(`TestBackupWithoutAMetaMajority`).
+
 ## Restore steps instead of the marker cursor
 
 The marker cursor ([backup-offsets.md](backup-offsets.md)) cannot say that a restore *finished*: once retention has dropped

@@ -232,6 +232,22 @@ func TestBackupGenerations(t *testing.T) {
 	}
 }
 
+// waitForMetaVoters waits until the meta group has a voter on each of five nodes.
+func waitForMetaVoters(sh shell, groupCount uint64) {
+	logClient, err := client.New(client.Config{Addresses: sh.addresses})
+	require.NoError(sh.t, err)
+	defer logClient.Close()
+	waitUntil(sh.t, "the meta group has 5 healthy voters", func() bool {
+		status, err := logClient.GetClusterStatus(sh.t.Context())
+		require.NoError(sh.t, err)
+		var replicaCount uint64
+		for _, node := range status.Nodes {
+			replicaCount += node.ReplicaCount
+		}
+		return replicaCount >= 3*groupCount+5 && !status.MetaGroup.GetUnderReplicated()
+	})
+}
+
 func TestBackupSavesEveryAvailableGroup(t *testing.T) {
 	t.Parallel()
 	sh, cluster := startCluster(t, devcluster.Config{NodeCount: 5})
@@ -245,15 +261,7 @@ func TestBackupSavesEveryAvailableGroup(t *testing.T) {
 	defer logClient.Close()
 	routes, err := logClient.ListGroups(t.Context(), "")
 	require.NoError(t, err)
-	waitUntil(t, "the meta group has a replica on every node", func() bool {
-		replicaCount := 0
-		for _, address := range sh.addresses {
-			status, err := logClient.GetNodeStatus(t.Context(), address)
-			require.NoError(t, err)
-			replicaCount += int(status.ReplicaCount)
-		}
-		return replicaCount >= 3*len(routes)+5
-	})
+	waitForMetaVoters(sh, uint64(len(routes)))
 	stopped := routes[0].Replicas[:2]
 	var available, unavailable []string
 	for _, route := range routes {
@@ -282,4 +290,23 @@ func TestBackupSavesEveryAvailableGroup(t *testing.T) {
 	sh.run("restore", directory, available[0], "--as", "copy")
 	require.Equal(t, "0\n", sh.run("read", "copy"))
 	sh.requireFailure("it has no copy in generation 1", "restore", directory, unavailable[0])
+}
+
+func TestBackupWithoutAMetaMajority(t *testing.T) {
+	t.Parallel()
+	sh, cluster := startCluster(t, devcluster.Config{NodeCount: 5})
+	group := createGroup(sh, "g")
+	appendBatch(t, group, 3)
+	waitForMetaVoters(sh, 1)
+	sh.addresses = sh.getGroupStatus("g").Replicas[:2]
+	for _, node := range cluster.Nodes {
+		if !slices.Contains(sh.addresses, node.Address) {
+			require.NoError(t, node.Kill())
+		}
+	}
+	appendBatch(t, group, 1)
+	directory := t.TempDir()
+	sh.requireFailure("generation 1 is partial: 1 groups were saved; get the current list of groups", "backup", directory, "--timeout", "5s")
+	groups := *runJSON[[]backup.Summary](sh, "generation", "list", directory, "--generation", "1")
+	require.EqualValues(t, 4, groups[0].NextOffset)
 }

@@ -112,32 +112,32 @@ func (r *saveRun) loadPreviousGeneration() error {
 	return nil
 }
 
-// selectGroups returns the names to save, and forgets the selected groups that
-// were deleted. Without a meta group, it returns the names of the previous generation and an error.
-func (r *saveRun) selectGroups(ctx context.Context) (names []string, _ error) {
+// selectGroups returns the names to save, and forgets the selected groups that were deleted.
+// Without a meta majority, it returns an error and every name that a node or the previous generation knows.
+func (r *saveRun) selectGroups(ctx context.Context) ([]string, error) {
 	if len(r.options.Groups) > 0 {
 		return r.options.Groups, nil
 	}
-	routes, err := callWithTimeout(ctx, r.options.Timeout, func(ctx context.Context) ([]*api.Route, error) {
-		return r.client.ListGroups(ctx, r.options.Prefix)
-	})
-	for _, route := range routes {
-		names = append(names, route.Group)
+	previousNames := slices.DeleteFunc(slices.Collect(maps.Keys(r.copies)), func(name string) bool { return !strings.HasPrefix(name, r.options.Prefix) })
+	names, err := r.listNames(ctx, r.client.ListGroups)
+	if err != nil {
+		names, _ = r.listNames(ctx, r.client.ListStaleGroups)
+		return append(names, previousNames...), fmt.Errorf("get the current list of groups: %w", err)
 	}
-	for name := range r.copies {
-		if !strings.HasPrefix(name, r.options.Prefix) {
-			continue
-		}
-		if err != nil {
-			names = append(names, name)
-		} else if _, exists := slices.BinarySearch(names, name); !exists {
+	for _, name := range previousNames {
+		if _, exists := slices.BinarySearch(names, name); !exists {
 			delete(r.copies, name)
 		}
 	}
-	if err != nil {
-		return names, fmt.Errorf("list the groups, so only those of the previous generation were tried: %w", err)
-	}
 	return names, nil
+}
+
+func (r *saveRun) listNames(ctx context.Context, listGroups func(context.Context, string) ([]*api.Route, error)) (names []string, _ error) {
+	routes, err := callWithTimeout(ctx, r.options.Timeout, func(ctx context.Context) ([]*api.Route, error) { return listGroups(ctx, r.options.Prefix) })
+	for _, route := range routes {
+		names = append(names, route.Group)
+	}
+	return names, err
 }
 
 func (r *saveRun) saveGroup(ctx context.Context, t *task, name string) error {

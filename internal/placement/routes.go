@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/control"
 	"github.com/milvale/sidelog/internal/placement/metapb"
 )
@@ -133,6 +134,9 @@ func (s *Service) resolveWithoutLeader(ctx context.Context, names []string) *api
 
 // ListGroups returns one page of routes, ordered by name.
 func (s *Service) ListGroups(ctx context.Context, request *api.ListGroupsRequest) (*api.Routes, error) {
+	if request.Stale {
+		return s.listStaleGroups(ctx, request), nil
+	}
 	return runOnLeader(ctx, s, request, (*leader).listGroups, api.ClusterClient.ListGroups)
 }
 
@@ -140,15 +144,22 @@ func (l *leader) listGroups(ctx context.Context, request *api.ListGroupsRequest)
 	if err := l.prepare(ctx); err != nil {
 		return nil, err
 	}
-	page := &api.Routes{}
+	var page *api.Routes
 	l.inspect(func(*control.Controller) {
-		groups, hasMore := l.service.catalog.ListGroups(request.Prefix, request.After, groupsPerPage)
-		for _, group := range groups {
-			page.Routes = append(page.Routes, l.buildRoute(group.Config.Name, group.Config.GroupId))
-		}
-		if hasMore {
-			page.NextPage = groups[len(groups)-1].Config.Name
-		}
+		page = l.service.buildPage(request, func(config *pb.Descriptor) *api.Route { return l.buildRoute(config.Name, config.GroupId) })
 	})
 	return page, nil
+}
+
+// buildPage needs the lock.
+func (s *Service) buildPage(request *api.ListGroupsRequest, buildRoute func(*pb.Descriptor) *api.Route) *api.Routes {
+	page := &api.Routes{}
+	groups, hasMore := s.catalog.ListGroups(request.Prefix, request.After, groupsPerPage)
+	for _, group := range groups {
+		page.Routes = append(page.Routes, buildRoute(group.Config))
+	}
+	if hasMore {
+		page.NextPage = groups[len(groups)-1].Config.Name
+	}
+	return page
 }

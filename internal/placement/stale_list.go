@@ -1,0 +1,54 @@
+package placement
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"google.golang.org/grpc/metadata"
+
+	"github.com/milvale/sidelog/api"
+)
+
+// listStaleGroups merges one page of the catalogs of this node and of the reachable meta replicas.
+func (s *Service) listStaleGroups(ctx context.Context, request *api.ListGroupsRequest) *api.Routes {
+	pages := []*api.Routes{s.listLocalGroups(request)}
+	if isForwarded(ctx) {
+		return pages[0]
+	}
+	ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(api.WithClusterID(ctx, s.node.ClusterID()), forwardedKey, "1"), probeTimeout)
+	defer cancel()
+	return mergePages(append(pages, mapConcurrently(s.listMetaAddresses(ctx), maxJoinProbes, func(address string) *api.Routes {
+		channel, err := s.connections.getChannel(address)
+		if err != nil {
+			return nil
+		}
+		page, _ := api.NewClusterClient(channel).ListGroups(ctx, request) // nil if unreachable
+		return page
+	})...))
+}
+
+func (s *Service) listLocalGroups(request *api.ListGroupsRequest) *api.Routes {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.buildPage(request, s.catalog.BuildRoute)
+}
+
+// mergePages ends where the first of the pages that have a successor ends.
+func mergePages(pages []*api.Routes) *api.Routes {
+	merged, routes := &api.Routes{}, map[string]*api.Route{}
+	for _, page := range pages {
+		if next := page.GetNextPage(); next != "" && (merged.NextPage == "" || next < merged.NextPage) {
+			merged.NextPage = next
+		}
+		for _, route := range page.GetRoutes() {
+			routes[route.Group] = chooseRoute(routes[route.Group], route)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(routes)) {
+		if merged.NextPage == "" || name <= merged.NextPage {
+			merged.Routes = append(merged.Routes, routes[name])
+		}
+	}
+	return merged
+}
