@@ -50,3 +50,12 @@ attempt, once none has succeeded for `--timeout`. The first version reported "do
 failure replaced the cause, which the client now keeps.
 
 Test, which hung without the change: `sidelog.TestPersistentDiskErrorEndsUploadsWithItsCause`.
+
+## Found with real processes on 200 MiB ext4 volumes
+
+- Writes were refused after 15 MB. Memtables, and so the preallocated and recycled WALs, were scaled to `--max-disk` but not to
+  the file system (`node.TestWALsLeaveRoomOnASmallFileSystem`).
+- With every disk `exhausted`, the meta leader's first catalog change was refused, and it restarted its controller in a loop:
+  no `status`, `verify` or `group delete`. It now uses the reserve (`sidelog.TestAdministrationWorksWithZeroFreeBytes`).
+
+Both tests failed before the change.

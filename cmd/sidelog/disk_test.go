@@ -93,3 +93,18 @@ func TestLostStoreIsRebuiltOnANearlyFullNode(t *testing.T) {
 	})
 	require.Len(t, listFiles(t, lost.Directory, "side", "*.payload"), fileCount)
 }
+
+func TestAdministrationWorksWithZeroFreeBytes(t *testing.T) {
+	t.Parallel()
+	s, cluster := startCluster(t, devcluster.Config{NodeCount: 3, FaultLayer: true})
+	s.run("group", "create", "g")
+	s.run("append", "g", writeFile(t, t.TempDir(), "part.sst", generateData(1, sideloadedBytes)))
+	for _, node := range cluster.Nodes {
+		require.NoError(t, faultfs.NewControl(node.Address).SetFaults(t.Context(), faultfs.Faults{FreeBytes: new(int64(0))}))
+	}
+	waitUntil(t, "every disk is exhausted", func() bool { return strings.Count(s.run("node", "list"), "exhausted") == 3 })
+	s.run("verify", "--timeout", "10s")
+	s.run("group", "delete", "g", "--timeout", "10s")
+	require.JSONEq(t, `{"groups": []}`, s.run("group", "list", "--json", "--timeout", "10s"))
+	waitUntil(t, "the side files are gone", func() bool { return countSideFiles(t, cluster) == 0 })
+}

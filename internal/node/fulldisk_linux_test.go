@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -29,6 +30,11 @@ func withSmallFileSystem(n *testNode) {
 	n.baseFS, n.options.Directory = vfs.Default, filepath.Join(mountPoint, "data")
 }
 
+func (n *testNode) resizeFileSystem(sizeBytes uint64) {
+	err := syscall.Mount("tmpfs", filepath.Dir(n.options.Directory), "tmpfs", syscall.MS_REMOUNT, fmt.Sprint("size=", sizeBytes))
+	require.NoError(n.cluster.t, err)
+}
+
 func (n *testNode) fillFileSystem() {
 	file, err := os.OpenFile(n.options.Directory+".filler", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	require.NoError(n.cluster.t, err)
@@ -49,6 +55,11 @@ func TestStartAndTruncateOnFullFileSystemWithLargeWAL(t *testing.T) {
 		g := c.createGroup()
 		records := g.fillWAL(recordCount)
 		g.requireRecordsOnAll(recordCount-1, records[recordCount-1])
+		for _, n := range c.nodes {
+			usage, err := vfs.Default.GetDiskUsage(n.options.Directory)
+			require.NoError(t, err)
+			n.resizeFileSystem(usage.UsedBytes + 1<<20)
+		}
 		// The second start also lacks whatever the first one found to free.
 		for range 2 {
 			for _, n := range c.nodes {
@@ -65,6 +76,17 @@ func TestStartAndTruncateOnFullFileSystemWithLargeWAL(t *testing.T) {
 		waitUntil(t, "an append is accepted", func() bool { _, err := g.tryAppend([]byte("small"), nil); return err == nil })
 		g.requireRecordsOnAll(recordCount, []byte("small"))
 		c.requireCleanStop()
+	}, withSmallFileSystem, func(n *testNode) { n.resizeFileSystem(4 << 30) }) // Only a large disk gets large memtables.
+}
+
+// Pebble preallocates each WAL at the size of a memtable, and keeps several for reuse.
+func TestWALsLeaveRoomOnASmallFileSystem(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g := c.createGroup()
+		for seed := range byte(200) {
+			g.appendRecords(generateData(seed, inlineRecordBytes))
+		}
+		require.Less(t, c.nodes[0].measureWALBytes(), int64(20<<20))
 	}, withSmallFileSystem)
 }
 

@@ -213,6 +213,8 @@ func (s *sequencer) checkSpace(level sidestore.SpaceLevel, required fitness) *ap
 		return status.Live && status.Space < level
 	})
 	switch {
+	case !hasQuorum && fullStore != 0 && s.log.GroupID() == MetaGroupID:
+		// A refusal would stop the controller, and with it the deletions and discards that free space.
 	case !hasQuorum && fullStore != 0:
 		return api.Refusedf(api.Code_CODE_DISK_FULL, "the disk of node %s is full, and group %s has no majority without it", s.set.Host.GetAddress(fullStore), s.getTarget())
 	case s.set.Host.GetStore(s.set.StoreID).Space >= level:

@@ -138,6 +138,13 @@ func (s *Store) GetSpace() Space {
 	return Space{s.GetSpaceLevel(), a.sideBytes + a.mainStoreBytes, max(0, min(quota.availableBytes, disk.availableBytes))}
 }
 
+// GetCapacityBytes returns the lower of the cap and the file system's size.
+func (s *Store) GetCapacityBytes() int64 {
+	s.space.mu.Lock()
+	defer s.space.mu.Unlock()
+	return min(s.space.maxDiskBytes, s.space.diskTotalBytes)
+}
+
 // SetMainStoreBytes reports the main store's disk usage, which counts against the cap.
 func (s *Store) SetMainStoreBytes(sizeBytes int64) {
 	s.space.updateAccount(func() { s.space.mainStoreBytes = sizeBytes })
