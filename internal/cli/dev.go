@@ -51,7 +51,7 @@ func newDevCommand(options *globalOptions) *cobra.Command {
 				return fmt.Errorf("unknown command %q for %q", args[0], command.CommandPath())
 			}
 			if maxDiskBytes > 0 {
-				config.ExtraArgs = []string{"--max-disk", strconv.FormatInt(maxDiskBytes, 10)}
+				config.ExtraArgs = append(config.ExtraArgs, "--max-disk", strconv.FormatInt(maxDiskBytes, 10))
 			}
 			config.ExtraArgs = append(config.ExtraArgs, args...)
 			if !command.Flags().Changed("nodes") {
@@ -65,6 +65,7 @@ func newDevCommand(options *globalOptions) *cobra.Command {
 	flags.IntVar(&config.NodeCount, "nodes", 3, "number of nodes; without it, every node that --dir holds is started")
 	flags.IntVar(&config.BasePort, "base-port", 7400, "node i listens on 127.0.0.1:`PORT`+i; 0 chooses free ports")
 	addSizeFlag(flags, &maxDiskBytes, "max-disk", 0, "limit on each node's data directory")
+	addMemoryFlag(flags, &config.ExtraArgs)
 	flags.BoolVar(&config.FaultLayer, "fault-layer", false, "run the nodes on the fault layer, for 'dev power-cut'")
 	flags.Uint64Var(&config.FaultSeed, "fault-seed", 0, "node i gets this fault seed plus i")
 	command.AddCommand(newPowerCutCommand(options, &config.Directory))

@@ -7,6 +7,7 @@ import (
 	"runtime"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/placement"
@@ -45,6 +46,7 @@ func newServeCommand() *cobra.Command {
 	flags.StringVar(&config.Zone, "zone", "", "failure domain; a group's replicas are spread over zones")
 	addSizeFlag(flags, &config.MaxDiskBytes, "max-disk", 0, "limit on the data directory (default: the file system's free space)")
 	addSizeFlag(flags, &config.MaxRecordBytes, "max-record", api.DefaultMaxRecordBytes, "limit on one record")
+	addSizeFlag(flags, &config.MemoryBytes, "memory", 0, "limit on resident memory (default: half of the machine's or cgroup's, at most 2GiB plus 17KiB per replica)")
 	flags.IntVar(&config.MaxConnections, "max-connections", 0, "limit on client connections (0: the built-in limit)")
 	flags.IntVar(&config.MaxUploads, "max-uploads", 0, "limit on concurrent uploads (0: the built-in limit)")
 	flags.IntVar(&config.MaxSubscriptions, "max-subscriptions", 0, "limit on subscriptions (0: the built-in limit)")
@@ -58,6 +60,14 @@ func newServeCommand() *cobra.Command {
 	flags.IntVar(&maxProcs, "max-procs", 0, "limit on the cores used at once, like GOMAXPROCS (0: all)")
 	cobra.CheckErr(command.MarkFlagRequired("dir"))
 	return command
+}
+
+// addMemoryFlag defines --memory for a command that starts nodes, and passes it on in serveArgs.
+func addMemoryFlag(flags *pflag.FlagSet, serveArgs *[]string) {
+	flags.Func("memory", "limit on the `size` of each local node's resident memory", func(text string) error {
+		*serveArgs = append(*serveArgs, "--memory", text)
+		return new(sizeValue).Set(text)
+	})
 }
 
 func newLogger(output io.Writer, format, levelName string) (*slog.Logger, error) {

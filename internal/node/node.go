@@ -19,6 +19,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/clock"
 	"github.com/milvale/sidelog/internal/logstore"
+	"github.com/milvale/sidelog/internal/memory"
 	"github.com/milvale/sidelog/internal/sidestore"
 	"github.com/milvale/sidelog/internal/storage/identity"
 	"github.com/milvale/sidelog/internal/transfer"
@@ -53,6 +54,8 @@ type Config struct {
 	MaxDiskBytes int64
 	// MaxRecordBytes defaults to api.DefaultMaxRecordBytes.
 	MaxRecordBytes int64
+	// Memory sizes the queues, pools and caches (I8).
+	Memory memory.Budget
 	// OnRevocation, if set, gets the revoked certificates at the start and after each change. It must not block.
 	OnRevocation func([]*api.RevokedCertificate)
 	Logger       *slog.Logger

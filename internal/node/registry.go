@@ -51,6 +51,13 @@ func (n *Node) listPeers() []uint64 {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(n.registry.memberCounts)), func(storeID uint64) bool { return storeID == n.storeID })
 }
 
+// CountReplicas returns the number of groups that have a replica on this store.
+func (n *Node) CountReplicas() int {
+	n.registry.mutex.RLock()
+	defer n.registry.mutex.RUnlock()
+	return len(n.registry.groupIDs)
+}
+
 // groupRequest is any request that names a group.
 type groupRequest interface {
 	GetGroup() string

@@ -35,6 +35,8 @@ type Config struct {
 	// MaxDiskBytes caps the data directory. 0 means the file system's capacity.
 	MaxDiskBytes   int64
 	MaxRecordBytes int64
+	// MemoryBytes is the memory budget (I8). 0 selects the default of memory.NewBudget.
+	MemoryBytes int64
 	// DeadAfter is how long a node is unreachable before its replicas are replaced.
 	DeadAfter time.Duration
 

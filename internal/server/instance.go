@@ -44,6 +44,7 @@ func (s *server) openInstance() (*instance, error) {
 		StampDirectory: config.StampDirectory,
 		MaxDiskBytes:   config.MaxDiskBytes,
 		MaxRecordBytes: config.MaxRecordBytes,
+		Memory:         s.budget,
 		Logger:         config.Logger,
 	})
 	if err != nil {

@@ -22,6 +22,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/clock"
 	"github.com/milvale/sidelog/internal/faultfs"
+	"github.com/milvale/sidelog/internal/memory"
 	"github.com/milvale/sidelog/internal/node"
 	"github.com/milvale/sidelog/internal/security"
 	"github.com/milvale/sidelog/internal/wakeup"
@@ -40,6 +41,7 @@ const (
 
 type server struct {
 	config Config
+	budget memory.Budget
 	fs     vfs.FS
 	// credentials is nil without TLS.
 	credentials *security.Credentials
@@ -82,7 +84,7 @@ func Run(ctx context.Context, config Config) error {
 	tasks.Go(func() { s.acceptConnections(background, listener) })
 	// Serve fails only with ErrServerClosed, because the listener is in memory.
 	tasks.Go(func() { _ = s.httpServer.Serve(s.httpListener) })
-	tasks.Go(func() { tuneGarbageCollector(background) })
+	tasks.Go(func() { memory.TuneCollector(background, s.budget, s.countReplicas, config.Logger) })
 	tasks.Go(func() { s.metrics.rotateLatencyWindows(background) })
 	defer func() {
 		stopBackground()
@@ -103,9 +105,12 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func newServer(config Config) (*server, error) {
-	s := &server{config: config, fs: vfs.Default, limits: newLimits(config), httpListener: newConnListener()}
+	budget, err := memory.NewBudget(config.MemoryBytes)
+	if err != nil {
+		return nil, err
+	}
+	s := &server{config: config, budget: budget, fs: vfs.Default, limits: newLimits(config), httpListener: newConnListener()}
 	if config.CertDirectory != "" {
-		var err error
 		if s.credentials, err = security.LoadNodeCredentials(config.CertDirectory, config.Logger); err != nil {
 			return nil, err
 		}
@@ -155,6 +160,13 @@ func (s *server) getInstance() (*instance, error) {
 		return current, nil
 	}
 	return nil, api.Refusedf(api.Code_CODE_UNAVAILABLE, "node %s is recovering its store or stopping", s.config.Advertise)
+}
+
+func (s *server) countReplicas() int {
+	if current := s.instance.Load(); current != nil {
+		return current.node.CountReplicas()
+	}
+	return 0
 }
 
 // stopHTTP lets handlers write their last response, then closes all connections.

@@ -1,0 +1,122 @@
+// Package memory divides a node's one memory budget into shares, and keeps the
+// process within it (I8).
+//
+// Each kind of buffer has its own share, so clients cannot take the memory of
+// replication, truncation or recovery, and a holder of one share never waits for
+// more of the same. What no share takes is left to the replicas' state, the
+// runtime and the garbage that awaits collection.
+package memory
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/dustin/go-humanize"
+)
+
+const (
+	// MinBudgetBytes gives each share room for the largest item that it must hold.
+	MinBudgetBytes = 512 << 20
+	// defaultBudgetBytes is the largest default, before the replicas are added.
+	defaultBudgetBytes = 2 << 30
+	// replicaBytes is what a replica adds to the default, the collector's headroom included.
+	replicaBytes = 17 << 10
+	// shareDenominator is the unit of shareNumerators.
+	shareDenominator = 64
+)
+
+// Share names a part of the budget.
+type Share int
+
+// The shares that clients fill grow with the budget.
+const (
+	// Connections holds the socket buffers, flow-control windows and stacks of connections and calls.
+	Connections Share = iota
+	// Requests holds the requests that are being received, decoded or handled.
+	Requests
+	// Responses holds the responses that have not left the process.
+	Responses
+
+	// The remaining shares are queues inside the node. They stop growing at
+	// defaultBudgetBytes, because a longer queue only adds latency.
+
+	// Appends holds the appends that are accepted and not yet answered.
+	Appends
+	// Uploads holds the payload chunks that come from clients.
+	Uploads
+	// Downloads holds the payload chunks that go to clients.
+	Downloads
+	// PeerSends holds the frames that are queued for peers.
+	PeerSends
+	// PeerReceives holds the frames from peers until a worker has taken them.
+	PeerReceives
+	// PeerPayloads holds the payload chunks that peers send or fetch.
+	PeerPayloads
+	// Backlog holds the entries that await the main store's sync.
+	Backlog
+	// CatchUp holds the entries that are read for lagging followers.
+	CatchUp
+	// MainStore holds the main store's memtables, caches and indexes.
+	MainStore
+	shareCount
+)
+
+var shareNumerators = [shareCount]int64{
+	Connections: 4, Requests: 4, Responses: 4, Appends: 2, Uploads: 9, Downloads: 2,
+	PeerSends: 4, PeerReceives: 2, PeerPayloads: 4, Backlog: 3, CatchUp: 2, MainStore: 6,
+}
+
+// Budget is the resident memory that a node may use. The zero value is a budget of 2 GiB.
+type Budget struct {
+	// baseBytes is what the shares divide.
+	baseBytes int64
+	// maxBytes, if it exceeds baseBytes, is how far the replicas may raise the limit.
+	maxBytes int64
+}
+
+// NewBudget returns a budget of totalBytes. For 0 it returns the default: half of
+// the machine's or cgroup's memory, but at most 2 GiB plus what the replicas need.
+func NewBudget(totalBytes int64) (Budget, error) {
+	switch {
+	case totalBytes == 0:
+		return newDefaultBudget(getMachineBytes()), nil
+	case totalBytes < MinBudgetBytes:
+		return Budget{}, fmt.Errorf("--memory is %s, expected at least %s",
+			humanize.IBytes(uint64(max(totalBytes, 0))), humanize.IBytes(MinBudgetBytes))
+	default:
+		return Budget{baseBytes: totalBytes}, nil
+	}
+}
+
+func newDefaultBudget(machineBytes int64) Budget {
+	maxBytes := max(machineBytes/2, MinBudgetBytes)
+	return Budget{baseBytes: min(maxBytes, defaultBudgetBytes), maxBytes: maxBytes}
+}
+
+// getMachineBytes returns the smaller of the machine's memory and the cgroup's limit.
+func getMachineBytes() int64 {
+	machineBytes := uint64(math.MaxInt64)
+	for _, getLimit := range []memlimit.Provider{memlimit.FromSystem, memlimit.FromCgroup} {
+		if limitBytes, err := getLimit(); err == nil && limitBytes > 0 {
+			machineBytes = min(machineBytes, limitBytes)
+		}
+	}
+	return int64(machineBytes)
+}
+
+// GetLimitBytes returns the resident memory that a node with replicaCount replicas may use.
+func (b Budget) GetLimitBytes(replicaCount int) int64 {
+	baseBytes := cmp.Or(b.baseBytes, defaultBudgetBytes)
+	return max(baseBytes, min(baseBytes+int64(replicaCount)*replicaBytes, b.maxBytes))
+}
+
+// GetShareBytes returns the size of share, which never changes while the node runs.
+func (b Budget) GetShareBytes(share Share) int64 {
+	baseBytes := b.GetLimitBytes(0)
+	if share >= Appends {
+		baseBytes = min(baseBytes, defaultBudgetBytes)
+	}
+	return baseBytes / shareDenominator * shareNumerators[share]
+}

@@ -1,0 +1,118 @@
+package memory
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/time/rate"
+
+	"github.com/milvale/sidelog/internal/wakeup"
+)
+
+const (
+	// gcPercent collects a small heap a quarter as often as Go's default does.
+	gcPercent = 400
+	// idleRSSBytes is the size up to which a node grows however little it allocates.
+	idleRSSBytes = 448 << 20
+	// collectionInterval is the time between collections that a busy node aims for.
+	collectionInterval = 8 * time.Second
+	// minExternalBytes is assumed for the memory outside the Go runtime.
+	minExternalBytes = 64 << 20
+	limitStepBytes   = 16 << 20
+	// runtimeOverheadBytes estimates stacks, runtime metadata and fragmentation.
+	runtimeOverheadBytes = 64 << 20
+	tuningInterval       = 500 * time.Millisecond
+	warningInterval      = 10 * time.Minute
+)
+
+// usage is a sample of the process's memory.
+type usage struct {
+	liveBytes int64
+	// scannedBytes is the part of the heap that holds pointers.
+	scannedBytes int64
+	// externalBytes is the resident memory that the runtime's limit does not
+	// cover: the binary, payload chunks, and Pebble's buffers in a cgo build.
+	externalBytes int64
+	// recentBytes is about what was allocated in the last collectionInterval.
+	recentBytes int64
+}
+
+// TuneCollector sets the runtime's soft memory limit until ctx ends, so that a
+// busy node uses its budget to collect rarely and an idle node stays small.
+// GOGC or GOMEMLIMIT in the environment disables the tuning.
+func TuneCollector(ctx context.Context, budget Budget, countReplicas func() int, logger *slog.Logger) {
+	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
+		return
+	}
+	defer debug.SetGCPercent(debug.SetGCPercent(gcPercent))
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(idleRSSBytes - minExternalBytes))
+	var sampler usageSampler
+	warnings := rate.Sometimes{Interval: warningInterval}
+	limitBytes := int64(0)
+	for wakeup.Sleep(ctx, tuningInterval) {
+		replicaCount, current := countReplicas(), sampler.sampleUsage()
+		budgetBytes := budget.GetLimitBytes(replicaCount)
+		nextBytes := chooseRuntimeLimit(budgetBytes, current)
+		if nextBytes+current.externalBytes > budgetBytes {
+			warnings.Do(func() {
+				logger.Warn("the node needs more than its memory budget; raise --memory or add nodes", "budget_bytes", budgetBytes,
+					"live_heap_bytes", current.liveBytes, "external_bytes", current.externalBytes, "replicas", replicaCount)
+			})
+		}
+		// SetMemoryLimit stops the world, so it is called only for a change.
+		if nextBytes != limitBytes {
+			limitBytes = nextBytes
+			debug.SetMemoryLimit(limitBytes)
+		}
+	}
+}
+
+// chooseRuntimeLimit returns the soft limit for the Go runtime. It exceeds the
+// budget only if the live heap does, because the collector would otherwise run continuously.
+func chooseRuntimeLimit(budgetBytes int64, current usage) int64 {
+	// A collection costs in proportion to the heap with pointers, so the headroom follows that.
+	headroomBytes := max(current.liveBytes/2, 2*min(current.scannedBytes, current.liveBytes), current.recentBytes)
+	preferredBytes := max(idleRSSBytes-current.externalBytes, current.liveBytes+headroomBytes+runtimeOverheadBytes)
+	// The margin covers the growth of externalBytes until the next sample.
+	allowedBytes := budgetBytes - budgetBytes/8 - current.externalBytes
+	requiredBytes := current.liveBytes + current.liveBytes/8 + runtimeOverheadBytes
+	return max(min(preferredBytes, allowedBytes), requiredBytes) / limitStepBytes * limitStepBytes
+}
+
+type usageSampler struct {
+	allocatedBytes, recentBytes int64
+}
+
+// sampleUsage is called once in each tuningInterval.
+func (s *usageSampler) sampleUsage() usage {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}, {Name: "/gc/heap/allocs:bytes"},
+		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+	}
+	metrics.Read(samples)
+	getBytes := func(index int) int64 { return int64(samples[index].Value.Uint64()) }
+	// The estimate follows a rising rate at once and decays gradually, so that a burst finds room.
+	const sampleCount = int64(collectionInterval / tuningInterval)
+	s.recentBytes = max((getBytes(2)-s.allocatedBytes)*sampleCount, s.recentBytes-s.recentBytes/4)
+	s.allocatedBytes = getBytes(2)
+	externalBytes := getResidentBytes() - (getBytes(3) - getBytes(4))
+	return usage{liveBytes: getBytes(0), scannedBytes: getBytes(1), recentBytes: s.recentBytes, externalBytes: max(externalBytes, minExternalBytes)}
+}
+
+// getResidentBytes returns 0 on a system without /proc.
+func getResidentBytes() int64 {
+	process, err := procfs.Self()
+	if err != nil {
+		return 0
+	}
+	status, err := process.Stat()
+	if err != nil {
+		return 0
+	}
+	return int64(status.ResidentMemory())
+}
