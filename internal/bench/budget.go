@@ -5,6 +5,7 @@ import (
 	"maps"
 	"net"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/semaphore"
 
@@ -37,6 +38,28 @@ func newDiskBudget(config Config, nodes []*api.NodeStatus) diskBudget {
 		}
 	}
 	return budget
+}
+
+// footprint tracks the bytes that imports occupy on all replicas together.
+type footprint struct {
+	mutex                   sync.Mutex
+	currentBytes, peakBytes int64
+}
+
+// add counts sizeBytes until the returned function is called, which also calls release.
+func (f *footprint) add(sizeBytes int64, release func()) func() {
+	f.change(sizeBytes)
+	return func() {
+		f.change(-sizeBytes)
+		release()
+	}
+}
+
+func (f *footprint) change(deltaBytes int64) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.currentBytes += deltaBytes
+	f.peakBytes = max(f.peakBytes, f.currentBytes)
 }
 
 func getHost(address string) string {

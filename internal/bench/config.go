@@ -29,6 +29,12 @@ type Config struct {
 	TailGroupCount int `json:"tail_groups"`
 	// ReadBackShare is the fraction of imports that are read back during the run.
 	ReadBackShare float64 `json:"read_back_share"`
+	// ConsumerCount is the number of further readers that each download every import.
+	ConsumerCount int `json:"consumers"`
+	// LeaderReadRate is the linearizable reads of a group's last record per second.
+	LeaderReadRate float64 `json:"leader_read_rate"`
+	// BatchRecordBytes, if positive, sends each import as one inline batch of records of this size.
+	BatchRecordBytes int64 `json:"batch_record_bytes"`
 	// Retention is the time between an import's replication and its truncation.
 	Retention time.Duration `json:"retention_ns"`
 	// DiskBudgetBytes limits the imports stored on one host, whose nodes are
@@ -58,7 +64,9 @@ type Config struct {
 	ServeArgs []string `json:"-"`
 	// ProbeDuration is the time spent on each method of the disk probe. 0 disables it.
 	ProbeDuration time.Duration `json:"-"`
-	Fault         FaultConfig   `json:"-"`
+	// SustainedProbe adds a probe with the duration and the disk footprint of the window.
+	SustainedProbe bool        `json:"-"`
+	Fault          FaultConfig `json:"-"`
 
 	// Progress receives one line for each step.
 	Progress io.Writer `json:"-"`
@@ -95,6 +103,11 @@ func (c Config) Validate() error {
 	isLocal := len(c.Addresses) == 0
 	require(c.FiveReplicaShare >= 0 && c.FiveReplicaShare <= 1, "five-replica share %g is not in [0, 1]", c.FiveReplicaShare)
 	require(c.ReadBackShare >= 0 && c.ReadBackShare <= 1, "read-back share %g is not in [0, 1]", c.ReadBackShare)
+	require(c.ConsumerCount >= 0, "consumer count %d is negative", c.ConsumerCount)
+	require(c.LeaderReadRate >= 0 && c.LeaderReadRate <= 1e6, "leader read rate %g is not in [0, 1e6]", c.LeaderReadRate)
+	require(c.BatchRecordBytes == 0 || c.BatchRecordBytes >= api.MaxBatchBytes/api.MaxBatchRecords && c.MaxImportBytes <= api.MaxBatchBytes,
+		"batches need a record size of at least %d bytes and a maximum import size of at most %d, not %d and %d",
+		api.MaxBatchBytes/api.MaxBatchRecords, api.MaxBatchBytes, c.BatchRecordBytes, c.MaxImportBytes)
 	require(c.ClientCount <= 1 || !isLocal && !c.StartAt.IsZero(), "client count %d needs the address of a cluster and a start time", c.ClientCount)
 	require(!c.GenerateTLS || isLocal && c.TLS == nil, "temporary certificates need a local cluster and no certificate directory")
 	require(!c.GenerateTLS || c.Fault.Kind != FaultPowerLoss, "fault %s does not work with TLS", FaultPowerLoss)

@@ -41,6 +41,8 @@ type DiskProbe struct {
 	Mode         ProbeMode `json:"mode"`
 	WriterCount  int       `json:"writer_count"`
 	MiBPerSecond float64   `json:"mib_per_s"`
+	// filesPerWriter is the number of files that each writer keeps, or overwrites in turn.
+	filesPerWriter int
 }
 
 // probeDisk measures what a store of side files could reach at best: each
@@ -57,7 +59,7 @@ func probeDisk(ctx context.Context, parent, label string, duration time.Duration
 		{Direct: true, Mode: ProbeUnlink, WriterCount: 8},
 		{Mode: ProbeUnlink, WriterCount: 8},
 		{Direct: true, Mode: ProbeOverwrite, WriterCount: 4},
-		{Direct: true, Mode: ProbeKeep, WriterCount: 3},
+		{Direct: true, Mode: ProbeKeep, WriterCount: 3, filesPerWriter: maxKeptFileCount / 3},
 	}
 	for index := range probes {
 		probe := &probes[index]
@@ -69,13 +71,29 @@ func probeDisk(ctx context.Context, parent, label string, duration time.Duration
 	return probes, nil
 }
 
+// probeSustained replaces the contents of directory with footprintBytes of files,
+// and returns the MiB/s of overwriting them in turn for duration. Unlike a short
+// probe of a few files, that does not fit the cache of a disk or hypervisor.
+func probeSustained(ctx context.Context, directory string, footprintBytes int64, duration time.Duration) (float64, error) {
+	if err := errors.Join(os.RemoveAll(directory), os.Mkdir(directory, 0o700)); err != nil {
+		return 0, fmt.Errorf("probe the disk: %w", err)
+	}
+	probe := DiskProbe{Direct: true, Mode: ProbeKeep, WriterCount: 4}
+	probe.filesPerWriter = max(int(footprintBytes/probeFileBytes)/probe.WriterCount, 1)
+	if _, err := measureBandwidth(ctx, directory, probe, time.Hour); err != nil {
+		return 0, fmt.Errorf("write %d bytes to probe the disk: %w", footprintBytes, err)
+	}
+	probe.Mode = ProbeOverwrite
+	return measureBandwidth(ctx, directory, probe, duration)
+}
+
 // measureBandwidth returns MiB/s.
 func measureBandwidth(ctx context.Context, directory string, probe DiskProbe, duration time.Duration) (float64, error) {
 	var writers errgroup.Group
 	var fileCount atomic.Int64
 	start := time.Now()
-	isDone := func() bool {
-		return ctx.Err() != nil || time.Since(start) >= duration || probe.Mode == ProbeKeep && fileCount.Load() >= maxKeptFileCount
+	isDone := func(index int) bool {
+		return ctx.Err() != nil || time.Since(start) >= duration || probe.Mode == ProbeKeep && index == probe.filesPerWriter
 	}
 	for writer := range probe.WriterCount {
 		writers.Go(func() error {
@@ -84,11 +102,10 @@ func measureBandwidth(ctx context.Context, directory string, probe DiskProbe, du
 				return err
 			}
 			workload.Record{Seed: uint64(start.UnixNano()), Group: writer, ID: 1}.Fill(buffer, 0)
-			for index := 0; err == nil && !isDone(); fileCount.Add(1) {
-				if probe.Mode == ProbeKeep {
-					index++
-				}
-				err = writeProbeFile(filepath.Join(directory, fmt.Sprintf("probe%d-%d", writer, index)), buffer[:probeWriteBytes], probe)
+			for index := 0; err == nil && !isDone(index); index++ {
+				name := fmt.Sprintf("%d-%d-%d", probe.filesPerWriter, writer, index%max(probe.filesPerWriter, 1))
+				err = writeProbeFile(filepath.Join(directory, name), buffer[:probeWriteBytes], probe)
+				fileCount.Add(1)
 			}
 			return errors.Join(err, unix.Munmap(buffer))
 		})

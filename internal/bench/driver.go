@@ -29,10 +29,14 @@ type driver struct {
 	// namePrefix is unique to this run and client.
 	namePrefix string
 	// groups holds this client's groups, hottest first.
-	groups  []*group
-	budget  diskBudget
-	monitor *monitor
-	checks  checkRecorder
+	groups    []*group
+	budget    diskBudget
+	monitor   *monitor
+	checks    checkRecorder
+	reads     readRecorder
+	footprint footprint
+	// consumerSlots holds, for each consumer, one element per running download.
+	consumerSlots []chan struct{}
 	// appendContext is shared by the small writes of one second, since a timer
 	// for each would cost more than the write.
 	appendContext atomic.Pointer[context.Context]
@@ -48,7 +52,11 @@ type group struct {
 }
 
 func newDriver(config Config, c *client.Client) *driver {
-	return &driver{config: config, client: c, namePrefix: fmt.Sprintf("%s-%s-", config.GroupPrefix, strings.ToLower(rand.Text()[:8]))}
+	d := &driver{config: config, client: c, namePrefix: fmt.Sprintf("%s-%s-", config.GroupPrefix, strings.ToLower(rand.Text()[:8]))}
+	for range config.ConsumerCount {
+		d.consumerSlots = append(d.consumerSlots, make(chan struct{}, consumerConcurrency))
+	}
+	return d
 }
 
 func (d *driver) getGroup(number int) *group { return d.groups[number/d.config.ClientCount] }

@@ -14,12 +14,27 @@ func (r *Report) FormatRows() [][]any {
 	}
 	add("Cluster", "%d nodes, %d groups (created in %.1f s), %v window", len(r.Nodes), r.Config.GroupCount, r.CreateSeconds, r.Config.Duration)
 	add("Small writes", "%.0f/s, p50 %v, p99 %v, p99.9 %v, max %v, %d failed", r.SmallPerSecond, r.SmallP50, r.SmallP99, r.SmallP999, r.SmallMax, r.SmallErrorCount)
+	if r.Config.Idle > 0 {
+		add("  nearly idle", "p99 %v", r.IdleP99)
+	}
 	if r.Config.ImportsInFlight > 0 {
 		add("  importing groups", "p99 %v", r.ImportingP99)
 		add("  before imports", "%.0f/s, p50 %v, p99 %v, p99.9 %v", r.SmallOnly.SmallPerSecond, r.SmallOnly.SmallP50, r.SmallOnly.SmallP99, r.SmallOnly.SmallP999)
 		add("Import goodput", "%.0f MiB/s (%.0f sent, %.0f acknowledged)", r.ImportMiBPerSecond, r.SentMiBPerSecond, r.AcknowledgedMiBPerSecond)
 		add("Imports", "%d acknowledged, %d failed, %d not replicated in time, %.0f in flight, p50 %v",
 			r.ImportCount, r.ImportErrorCount, r.Checks.UnreplicatedImportCount, r.MeanImportsInFlight, r.ImportP50)
+	}
+	if r.Config.LeaderReadRate > 0 {
+		add("Leader reads", "%.0f/s, p50 %v, p99 %v", r.LeaderReadsPerSecond, r.LeaderReadP50, r.LeaderReadP99)
+	}
+	if r.DownloadCount > 0 {
+		add("Downloads", "%d, p50 %v, max %v", r.DownloadCount, r.DownloadP50, r.DownloadMax)
+	}
+	if r.Config.ConsumerCount > 0 {
+		add("Consumers", "%d at %.0f MiB/s each, lag p50 %v, max %v", r.Config.ConsumerCount, r.ConsumerMiBPerSecond, r.ConsumerLagP50, r.ConsumerLagMax)
+	}
+	if r.SustainedDiskEfficiency != nil {
+		add("Sustained efficiency", "%.2f of %.0f MiB/s over %s", *r.SustainedDiskEfficiency, r.SustainedDiskMiBPerSecond, humanize.IBytes(uint64(r.PeakImportBytes)))
 	}
 	if r.DiskEfficiency != nil {
 		add("Disk efficiency", "%.2f of %.0f MiB/s", *r.DiskEfficiency, *r.DiskMiBPerSecond)

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/api/codec"
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/bench/workload"
 )
@@ -39,29 +41,61 @@ func (d *driver) Import(ctx context.Context, payload *workload.Import) error {
 	if err != nil {
 		return err
 	}
+	releaseSpace = d.footprint.add(payload.SizeBytes*int64(len(g.GetRoute().GetReplicas())), releaseSpace)
 	payload.Begin()
 	source := heldSource{payload, sync.OnceValue(g.addHold)}
 	uploadContext, cancel := context.WithTimeout(ctx, importTimeout)
 	defer cancel()
-	g.possibleCount.Add(1)
-	result, err := g.Upload(uploadContext, source, payload.SizeBytes)
-	d.checks.recordError(g, g.recordAppend(result.Offset, payload.ID, err))
+	offsets, err := d.sendImport(uploadContext, g, source)
 	if err != nil {
 		g.removeHold(source.getHold())
 		releaseSpace()
 		return err
 	}
-	g.addImport(result.Offset, releaseSpace)
+	g.addImport(offsets.to-1, releaseSpace)
 	d.tasks.Go(func() {
 		defer g.removeHold(source.getHold())
-		d.followImport(ctx, g, payload, result.Offset)
+		d.followImport(ctx, g, payload, offsets)
 	})
 	return nil
 }
 
+// offsetRange is the offsets [from, to).
+type offsetRange struct{ from, to uint64 }
+
+// sendImport appends the payload as one record or one batch, and updates the ledger.
+func (d *driver) sendImport(ctx context.Context, g *group, source heldSource) (offsetRange, error) {
+	if d.config.BatchRecordBytes == 0 {
+		g.possibleCount.Add(1)
+		result, err := g.Upload(ctx, source, source.SizeBytes)
+		d.checks.recordError(g, g.recordAppend(result.Offset, source.ID, err))
+		return offsetRange{result.Offset, result.Offset + 1}, err
+	}
+	source.getHold()
+	records := source.Split(d.config.BatchRecordBytes)
+	buffer := codec.Pool{}.Get(int(source.SizeBytes))
+	defer codec.Pool{}.Put(buffer)
+	batch, data := make([]*api.NewRecord, len(records)), *buffer
+	for index, record := range records {
+		batch[index], data = &api.NewRecord{Data: data[:record.SizeBytes]}, data[record.SizeBytes:]
+		record.Fill(batch[index].Data, 0)
+	}
+	g.possibleCount.Add(int64(len(records)))
+	result, err := g.AppendBatch(ctx, batch)
+	for index, record := range records {
+		d.checks.recordError(g, g.recordAppend(result.Offset+uint64(index), record.ID, err))
+	}
+	return offsetRange{result.Offset, result.Offset + uint64(len(records))}, err
+}
+
 // followImport returns when the acknowledged import may be truncated.
-func (d *driver) followImport(ctx context.Context, g *group, payload *workload.Import, offset uint64) {
-	if readTimes := d.waitForReplicas(ctx, g, offset); len(readTimes) > 0 {
+func (d *driver) followImport(ctx context.Context, g *group, payload *workload.Import, offsets offsetRange) {
+	var downloads sync.WaitGroup
+	defer downloads.Wait()
+	for _, slots := range d.consumerSlots {
+		downloads.Go(func() { d.consumeImport(ctx, slots, g, offsets, payload.SizeBytes) })
+	}
+	if readTimes := d.waitForReplicas(ctx, g, offsets.to-1); len(readTimes) > 0 {
 		// The time that it took to notice a dead replica is not the cluster's.
 		payload.MarkReplicated(len(readTimes), slices.MaxFunc(readTimes, time.Time.Compare))
 	} else if ctx.Err() == nil {
@@ -69,11 +103,7 @@ func (d *driver) followImport(ctx context.Context, g *group, payload *workload.I
 	}
 	retainedUntil := time.Now().Add(d.config.Retention)
 	if isSelected(int(payload.ID), d.config.ReadBackShare) {
-		readContext, cancel := context.WithTimeout(ctx, requestTimeout)
-		defer cancel()
-		if err := d.checkRange(readContext, g, offset, offset+1); ctx.Err() == nil {
-			d.checks.recordReadError(g, err)
-		}
+		_ = d.downloadImport(ctx, g, offsets) // It has recorded the error.
 	}
 	workload.SleepUntil(ctx, retainedUntil)
 }
@@ -121,6 +151,7 @@ func (d *driver) waitForReplicas(ctx context.Context, g *group, offset uint64) [
 func hasRecord(ctx context.Context, g *group, address string, offset uint64) bool {
 	ctx, cancel := context.WithTimeout(ctx, replicaPollTimeout)
 	defer cancel()
-	page, err := g.Read(ctx, offset, client.ReadOptions{Follower: true, Address: address, MinOffset: offset + 1, MaxRecords: 1})
-	return err == nil && len(page.Records) == 1
+	// The read starts behind the record, whose inline data would add to the load.
+	page, err := g.Read(ctx, offset+1, client.ReadOptions{Follower: true, Address: address, MinOffset: offset + 1, MaxRecords: 1})
+	return err == nil && page.NextOffset > offset
 }

@@ -108,6 +108,17 @@ func (l *ledger) addHold() *uint64 {
 	return hold
 }
 
+// holdLastRecord holds the last known record, unless its truncation was
+// requested. It also returns a next offset that the group has certainly reached.
+func (l *ledger) holdLastRecord() (hold *uint64, minLength uint64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	minLength = l.firstOffset + uint64(len(l.ids))
+	hold = new(max(max(minLength, 1)-1, l.requestedOffset))
+	l.holds = append(l.holds, hold)
+	return hold, minLength
+}
+
 func (l *ledger) moveHold(hold *uint64, offset uint64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -8,11 +8,13 @@ import (
 	"os"
 	"reflect"
 	"slices"
+
+	"github.com/milvale/sidelog/internal/bench/workload"
 )
 
 // ReadMeasurements reads a file that holds the output of `sidelog bench --json`.
 func ReadMeasurements(path string) (Measurements, error) {
-	var m Measurements
+	m := Measurements{Config: Config{Config: workload.Config{SmallBytes: workload.SmallRecordBytes}}} // Older reports lack the size.
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return m, err
@@ -51,6 +53,8 @@ func Merge(parts []Measurements) (*Report, error) {
 			return nil, fmt.Errorf("client %d ran with other flags or another start time than client 0", index)
 		}
 		merged.Seconds.Add(part.Seconds)
+		merged.Reads.add(part.Reads)
+		merged.PeakImportBytes += part.PeakImportBytes
 		merged.Checks.add(part.Checks)
 		merged.CreateSeconds = max(merged.CreateSeconds, part.CreateSeconds)
 		merged.ClientCPUCores += part.ClientCPUCores

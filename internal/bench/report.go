@@ -10,19 +10,27 @@ type Measurements struct {
 	// CreateSeconds is the time to create the groups and elect their leaders.
 	CreateSeconds float64 `json:"create_s"`
 	// ClientCPUCores is the load generator's own use in the window.
-	ClientCPUCores    float64           `json:"client_cpu_cores"`
-	FirstRequestError string            `json:"first_request_error,omitempty"`
-	Checks            Checks            `json:"checks"`
-	Fault             *FaultReport      `json:"fault,omitempty"`
-	DiskProbes        []DiskProbe       `json:"disk_probes,omitempty"`
-	Nodes             []NodeReport      `json:"nodes"`
-	ClusterSeconds    []ClusterSecond   `json:"raw_cluster_seconds"`
-	Seconds           workload.Timeline `json:"raw_client_seconds"`
+	ClientCPUCores    float64      `json:"client_cpu_cores"`
+	FirstRequestError string       `json:"first_request_error,omitempty"`
+	Checks            Checks       `json:"checks"`
+	Fault             *FaultReport `json:"fault,omitempty"`
+	// PeakImportBytes is the most that imports occupied on all replicas together.
+	PeakImportBytes int64 `json:"peak_import_bytes"`
+	// SustainedDiskMiBPerSecond is the result of Config.SustainedProbe.
+	SustainedDiskMiBPerSecond float64           `json:"sustained_disk_mib_per_s,omitempty"`
+	Reads                     Reads             `json:"raw_reads"`
+	DiskProbes                []DiskProbe       `json:"disk_probes,omitempty"`
+	Nodes                     []NodeReport      `json:"nodes"`
+	ClusterSeconds            []ClusterSecond   `json:"raw_cluster_seconds"`
+	Seconds                   workload.Timeline `json:"raw_client_seconds"`
 }
 
 // Report is the result of a run. Its figures cover the window.
 type Report struct {
 	workload.Summary
+	ReadSummary
+	// IdleP99 is the small-write p99 of the idle phase, or 0 without one.
+	IdleP99 workload.Milliseconds `json:"idle_p99_ms"`
 	// ElectionCount excludes planned leadership transfers.
 	ElectionCount int64 `json:"election_count"`
 	TransferCount int64 `json:"transfer_count"`
@@ -33,6 +41,8 @@ type Report struct {
 	DiskMiBPerSecond *float64 `json:"disk_mib_per_s"`
 	// DiskEfficiency is the goodput on all replicas over the disk's bandwidth.
 	DiskEfficiency *float64 `json:"disk_efficiency"`
+	// SustainedDiskEfficiency is the same over SustainedDiskMiBPerSecond.
+	SustainedDiskEfficiency *float64 `json:"sustained_disk_efficiency"`
 	// WriteAmplification is the disk bytes beyond those of the small writes, per replica payload byte.
 	WriteAmplification *float64 `json:"write_amplification"`
 	// MaxWriteAmplification subtracts only 3 copies of the small writes' data.
@@ -74,6 +84,7 @@ func NewReport(m Measurements) *Report {
 	cluster := m.sumClusterSeconds(window)
 	r := &Report{
 		Summary: m.Seconds.Summarize(window), SmallOnly: m.Seconds.Summarize(m.Config.GetSmallOnlySpan()),
+		ReadSummary: m.Reads.summarize(window, m.Config.ConsumerCount), IdleP99: m.Seconds.Summarize(m.Config.GetIdleSpan()).SmallP99,
 		ElectionCount: cluster.ElectionCount, TransferCount: cluster.TransferCount,
 		VerifyErrorCount: m.Checks.ErrorCount, FailedNodes: []string{}, Timeline: m.buildTimeline(), Measurements: m,
 	}
@@ -114,13 +125,16 @@ func (r *Report) computeDiskFigures(window workload.Span, diskBytes int64) {
 	if bandwidth > 0 {
 		r.DiskEfficiency = new(r.ImportMiBPerSecond * meanReplicaCount / bandwidth)
 	}
+	if r.SustainedDiskMiBPerSecond > 0 {
+		r.SustainedDiskEfficiency = new(r.ImportMiBPerSecond * meanReplicaCount / r.SustainedDiskMiBPerSecond)
+	}
 	// The disk counters include unfinished uploads, so the divisor does too. A
 	// file system in memory has no such counters.
 	if diskBytes > 0 {
 		computeRatio := func(smallBytes float64) *float64 {
 			return new((float64(diskBytes) - smallBytes*float64(sum.SmallCount)) / (float64(sum.SentBytes) * meanReplicaCount))
 		}
-		r.WriteAmplification, r.MaxWriteAmplification = computeRatio(r.SmallDiskBytes), computeRatio(3*workload.SmallRecordBytes)
+		r.WriteAmplification, r.MaxWriteAmplification = computeRatio(r.SmallDiskBytes), computeRatio(3*float64(max(r.Config.SmallBytes, r.Config.MeanSmallBytes)))
 	}
 }
 
@@ -149,6 +163,8 @@ func (m Measurements) buildTimeline() []TimelineRow {
 
 func (m Measurements) getPhase(second int) string {
 	switch smallOnly := m.Config.GetSmallOnlySpan(); {
+	case second < m.Config.GetIdleSpan().To:
+		return "idle"
 	case second < smallOnly.From:
 		return "warm-up"
 	case second < smallOnly.To:

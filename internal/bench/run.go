@@ -71,6 +71,10 @@ func runLocal(ctx context.Context, config Config) (measurements *Measurements, e
 	}
 	err = runProbe("after")
 	measurements.DiskProbes = probes
+	if err == nil && config.SustainedProbe {
+		config.logProgress("overwriting %d MiB for %v", measurements.PeakImportBytes/workload.Mebibyte, config.Duration)
+		measurements.SustainedDiskMiBPerSecond, err = probeSustained(ctx, directory, measurements.PeakImportBytes, config.Duration)
+	}
 	return measurements, err
 }
 
@@ -189,6 +193,12 @@ func (d *driver) runLoad(ctx context.Context, cluster *devcluster.Cluster, measu
 	defer cancel()
 	d.repeat(windowContext, truncationInterval, func(context.Context) { d.truncateGroups(ctx) })
 	d.repeat(loadContext, time.Second, d.monitor.refreshDeadNodes)
+	d.reads.windowStart = start.Add(time.Duration(window.From) * time.Second)
+	d.tasks.Go(func() {
+		generator.RunArrivals(windowContext, d.config.LeaderReadRate, func(number int, due time.Time) {
+			d.tasks.Go(func() { d.readFromLeader(ctx, d.getGroup(number), due) })
+		})
+	})
 
 	var observers sync.WaitGroup
 	var faultErr error
@@ -207,6 +217,7 @@ func (d *driver) runLoad(ctx context.Context, cluster *devcluster.Cluster, measu
 	d.tasks.Wait()
 
 	measurements.ClusterSeconds, measurements.Nodes = d.monitor.seconds, d.monitor.nodes
+	measurements.Reads, measurements.PeakImportBytes = d.reads.reads, d.footprint.peakBytes
 	if err := generator.GetFirstError(); err != nil {
 		measurements.FirstRequestError = err.Error()
 	}

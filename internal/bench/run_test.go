@@ -115,6 +115,23 @@ func TestCanceledRunDeletesItsData(t *testing.T) {
 	requireEmptyDirectory(t, config.Directory)
 }
 
+func TestRunWithBatchesConsumersAndLeaderReads(t *testing.T) {
+	config := newLightConfig(t)
+	config.BatchRecordBytes, config.ConsumerCount, config.LeaderReadRate = 4000, 2, 100
+	config.Idle, config.SmallOnly, config.Duration = time.Second, 0, 2*time.Second
+	config.SmallBytes, config.MeanSmallBytes = 300, 1024
+	report, err := Run(t.Context(), config)
+	require.NoError(t, err)
+	require.Empty(t, report.Checks.Errors)
+	require.Equal(t, "idle", report.Timeline[0].Phase)
+	require.Positive(t, report.IdleP99)
+	require.Positive(t, report.ImportMiBPerSecond)
+	require.Positive(t, report.ConsumerMiBPerSecond)
+	require.Positive(t, report.LeaderReadsPerSecond)
+	require.Positive(t, report.Checks.TruncationCount)
+	require.Zero(t, report.Checks.ReadErrorCount)
+}
+
 func TestRunWithTLS(t *testing.T) {
 	config := newLightConfig(t)
 	config.GenerateTLS = true

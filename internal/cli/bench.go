@@ -16,6 +16,7 @@ import (
 
 func newBenchCommand(options *globalOptions) *cobra.Command {
 	config := bench.NewConfig()
+	var flood string
 	command := &cobra.Command{
 		Use:   "bench",
 		Short: "Measure import goodput and small-write latency, and check every result",
@@ -30,6 +31,9 @@ func newBenchCommand(options *globalOptions) *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			config.Progress = command.ErrOrStderr()
+			if err := applyFloodDefaults(command.Flags(), flood); err != nil {
+				return err
+			}
 			if command.Flags().Changed("addr") {
 				config.Addresses, config.ClusterID = options.addresses, options.clusterID
 			}
@@ -45,9 +49,30 @@ func newBenchCommand(options *globalOptions) *cobra.Command {
 	}
 	options.addClientFlags(command)
 	addWorkloadFlags(command.Flags(), &config)
+	command.Flags().StringVar(&flood, "flood", "", "import inline data: records (200 in flight, 4 to 255 KiB) or batches (16 in flight, 4 MB)")
 	addBenchClusterFlags(command.Flags(), &config)
 	command.AddCommand(newBenchMergeCommand(options))
 	return command
+}
+
+// floodDefaults holds the flag defaults that each value of --flood changes.
+var floodDefaults = map[string]map[string]string{
+	"":        nil,
+	"records": {"import-min-size": "4KiB", "import-max-size": "255KiB", "batch-record-size": "255KiB"},
+	"batches": {"import-min-size": "4000000", "import-max-size": "4000000", "batch-record-size": "4000", "imports-in-flight": "16"},
+}
+
+func applyFloodDefaults(flags *pflag.FlagSet, flood string) (err error) {
+	defaults, ok := floodDefaults[flood]
+	if !ok {
+		return fmt.Errorf("--flood %q is neither records nor batches", flood)
+	}
+	for name, value := range defaults {
+		if !flags.Changed(name) {
+			err = errors.Join(err, flags.Set(name, value))
+		}
+	}
+	return err
 }
 
 func addWorkloadFlags(flags *pflag.FlagSet, c *bench.Config) {
@@ -55,11 +80,14 @@ func addWorkloadFlags(flags *pflag.FlagSet, c *bench.Config) {
 	flags.IntVar(&c.GroupCount, "groups", c.GroupCount, "number of groups; small writes follow Zipf(1.1) over them")
 	flags.Float64Var(&c.FiveReplicaShare, "five-replica-share", 0, "fraction of groups with 5 replicas")
 	flags.DurationVar(&c.Duration, "duration", c.Duration, "length of the measured window")
+	flags.DurationVar(&c.Idle, "idle", 0, "first phase with 3,000 small writes per second, whose p99 is reported")
 	flags.DurationVar(&c.WarmUp, "warm-up", c.WarmUp, "small writes before anything is measured")
 	flags.DurationVar(&c.SmallOnly, "small-only", c.SmallOnly, "measured phase of small writes before the imports start")
 	flags.DurationVar(&c.Ramp, "ramp", c.Ramp, "imports before the window starts")
 
-	flags.Float64Var(&c.SmallRate, "small-rate", c.SmallRate, "256-byte writes per second, open loop")
+	flags.Float64Var(&c.SmallRate, "small-rate", c.SmallRate, "small writes per second, open loop")
+	addSizeFlag(flags, &c.SmallBytes, "small-size", c.SmallBytes, "size of a small write, or its median")
+	addSizeFlag(flags, &c.MeanSmallBytes, "small-size-mean", 0, "draw the sizes from a log-normal distribution with this mean")
 	flags.IntVar(&c.SmallInFlight, "small-in-flight", 0, "keep this many small writes outstanding instead (closed loop)")
 	flags.DurationVar(&c.SmallTimeout, "small-timeout", c.SmallTimeout, "latency above which a small write counts as failed")
 	flags.Float64Var(&c.BurstRate, "burst-rate", 0, "small writes per second during bursts")
@@ -70,10 +98,13 @@ func addWorkloadFlags(flags *pflag.FlagSet, c *bench.Config) {
 	flags.Var((*rateValue)(&c.ImportRateMiB), "import-rate", "pace imports to this many MiB/s, or to a size such as 1GiB per second; 0 for unpaced")
 	addSizeFlag(flags, &c.MinImportBytes, "import-min-size", c.MinImportBytes, "smallest import")
 	addSizeFlag(flags, &c.MaxImportBytes, "import-max-size", c.MaxImportBytes, "largest import")
+	addSizeFlag(flags, &c.BatchRecordBytes, "batch-record-size", 0, "send each import as one batch of records of this size")
 	flags.Float64Var(&c.HotImportShare, "hot-import-share", c.HotImportShare, "fraction of imports sent to the 10 hottest groups")
 
 	flags.IntVar(&c.TailGroupCount, "tail-groups", c.TailGroupCount, "number of hottest groups to tail and check")
 	flags.Float64Var(&c.ReadBackShare, "read-back-share", c.ReadBackShare, "fraction of imports to read back under load")
+	flags.IntVar(&c.ConsumerCount, "consumers", 0, "number of readers that each download every import")
+	flags.Float64Var(&c.LeaderReadRate, "leader-read-rate", 0, "linearizable reads of a group's last record per second")
 	flags.DurationVar(&c.Retention, "retention", c.Retention, "time for which a replicated import is kept")
 }
 
@@ -84,6 +115,7 @@ func addBenchClusterFlags(flags *pflag.FlagSet, c *bench.Config) {
 	flags.StringArrayVar(&c.ServeArgs, "serve-arg", nil, "extra argument of each local node; repeatable")
 	addSizeFlag(flags, &c.DiskBudgetBytes, "disk-budget", 0, "limit on stored imports per host (default: half of its free space)")
 	flags.DurationVar(&c.ProbeDuration, "disk-probe", c.ProbeDuration, "time to measure the local disk with each of 5 methods; 0 to skip")
+	flags.BoolVar(&c.SustainedProbe, "sustained-probe", false, "also overwrite as many bytes as the imports occupied, for as long as the window")
 	flags.Float64Var(&c.DiskBandwidthMiB, "disk-bandwidth", 0, "MiB/s of all the cluster's disks together, instead of measuring it")
 
 	flags.StringVar(&c.Fault.Kind, "fault", "", "stop local nodes under load: kill or power-loss")

@@ -2,9 +2,9 @@
 // it. It knows nothing about the system under test, so sidelog and the systems
 // that it is compared with run the same code.
 //
-// A run has four phases, and small writes continue through all of them:
+// A run has five phases, and small writes continue through all of them:
 //
-//	warm-up | small-only | import ramp | window
+//	idle | warm-up | small-only | import ramp | window
 //
 // Every measurement is kept per second (see Timeline), so the figures of a
 // phase are a sum over its seconds, and the results of several clients add up.
@@ -24,13 +24,17 @@ import (
 const (
 	// Mebibyte is the unit of import rates.
 	Mebibyte = 1 << 20
-	// SmallRecordBytes is the size of a small write.
+	// SmallRecordBytes is the default size of a small write.
 	SmallRecordBytes = 256
+	// IdleRate is the small writes per second of the idle phase.
+	IdleRate = 3000
 	// HotGroupCount is the number of groups that share Config.HotImportShare.
 	HotGroupCount = 10
 
 	zipfExponent = 1.1
 	maxTimeout   = time.Minute
+	// maxSmallBytes keeps small writes below the size of a side file.
+	maxSmallBytes = 255 << 10
 )
 
 // Config describes the load of all clients together.
@@ -43,6 +47,10 @@ type Config struct {
 	SmallRate float64 `json:"small_rate"`
 	// SmallInFlight, if positive, replaces SmallRate with a closed loop.
 	SmallInFlight int `json:"small_in_flight"`
+	// SmallBytes is the median size of a small write. If MeanSmallBytes is
+	// larger, sizes are log-normal with that mean; otherwise they are equal.
+	SmallBytes     int64 `json:"small_bytes"`
+	MeanSmallBytes int64 `json:"mean_small_bytes"`
 	// SmallTimeout is the latency above which a write counts as failed.
 	SmallTimeout time.Duration `json:"small_timeout_ns"`
 	// BurstRate, if positive, replaces SmallRate during the last BurstDuration
@@ -62,6 +70,7 @@ type Config struct {
 	HotImportShare float64 `json:"hot_import_share"`
 
 	// The phases, in whole seconds.
+	Idle      time.Duration `json:"idle_ns"`
 	WarmUp    time.Duration `json:"warm_up_ns"`
 	SmallOnly time.Duration `json:"small_only_ns"`
 	Ramp      time.Duration `json:"ramp_ns"`
@@ -75,7 +84,7 @@ type Config struct {
 func NewConfig() Config {
 	return Config{
 		Seed: 1, GroupCount: 2000, ClientCount: 1,
-		SmallRate: 20000, SmallTimeout: 5 * time.Second,
+		SmallRate: 20000, SmallBytes: SmallRecordBytes, SmallTimeout: 5 * time.Second,
 		BurstPeriod: 5 * time.Second, BurstDuration: time.Second,
 		ImportsInFlight: 200, MinImportBytes: 8 * Mebibyte, MaxImportBytes: 64 * Mebibyte, HotImportShare: 0.1,
 		WarmUp: time.Second, SmallOnly: 2 * time.Second, Ramp: 2 * time.Second, Duration: 10 * time.Second,
@@ -96,6 +105,8 @@ func (c Config) Validate() error {
 		require(rate >= 0 && rate <= 1e8, "rate %g is not in [0, 1e8]", rate)
 	}
 	require(c.SmallInFlight >= 0 && c.ImportsInFlight >= 0, "in-flight limits must not be negative: %d small writes, %d imports", c.SmallInFlight, c.ImportsInFlight)
+	require(c.SmallBytes >= idBytes && c.SmallBytes <= maxSmallBytes, "small-write size %d is not in [%d, %d]", c.SmallBytes, idBytes, maxSmallBytes)
+	require(c.MeanSmallBytes == 0 || c.MeanSmallBytes >= c.SmallBytes, "mean small-write size %d is below the median %d", c.MeanSmallBytes, c.SmallBytes)
 	require(c.SmallTimeout > 0 && c.SmallTimeout <= maxTimeout, "small-write timeout %v is not in (0, %v]", c.SmallTimeout, maxTimeout)
 	require(c.BurstRate == 0 || c.BurstDuration > 0 && c.BurstDuration <= c.BurstPeriod, "burst duration %v is not in (0, burst period %v]", c.BurstDuration, c.BurstPeriod)
 	require(c.BurstRate == 0 || c.SmallInFlight == 0, "burst rate %g needs an open loop, but %d small writes are in flight", c.BurstRate, c.SmallInFlight)
@@ -103,7 +114,7 @@ func (c Config) Validate() error {
 	require(c.MinImportBytes >= idBytes && c.MinImportBytes <= c.MaxImportBytes, "minimum import size %d is not in [%d, maximum import size %d]", c.MinImportBytes, idBytes, c.MaxImportBytes)
 	require(c.HotImportShare >= 0 && c.HotImportShare <= 1, "hot import share %g is not in [0, 1]", c.HotImportShare)
 	require(c.Duration >= time.Second, "duration %v is below 1s", c.Duration)
-	for _, phase := range []time.Duration{c.WarmUp, c.SmallOnly, c.Ramp, c.Duration} {
+	for _, phase := range []time.Duration{c.Idle, c.WarmUp, c.SmallOnly, c.Ramp, c.Duration} {
 		require(phase >= 0 && phase%time.Second == 0, "phase duration %v is not a whole number of seconds", phase)
 	}
 	return errors.Join(problems...)
@@ -115,10 +126,13 @@ type Span struct{ From, To int }
 // GetSeconds returns the length of the span.
 func (s Span) GetSeconds() float64 { return float64(s.To - s.From) }
 
+// GetIdleSpan returns the phase with IdleRate small writes per second and nothing else.
+func (c Config) GetIdleSpan() Span { return Span{0, int(c.Idle / time.Second)} }
+
 // GetSmallOnlySpan returns the phase without imports. A run that has no
 // imports skips it and the ramp.
 func (c Config) GetSmallOnlySpan() Span {
-	from := int(c.WarmUp / time.Second)
+	from := int((c.Idle + c.WarmUp) / time.Second)
 	if c.ImportsInFlight == 0 {
 		return Span{from, from}
 	}

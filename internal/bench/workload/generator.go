@@ -80,6 +80,19 @@ func (g *Generator) Run(ctx context.Context, target Target) Timeline {
 	return timeline
 }
 
+// RunArrivals calls start for this client's part of rate Poisson arrivals per
+// second, spread over the groups like small writes, from the end of the idle
+// phase until ctx ends. start gets the intended time, and should not block.
+func (g *Generator) RunArrivals(ctx context.Context, rate float64, start func(group int, due time.Time)) {
+	groups, random := newSmallDistribution(g.config), g.newRandom(maxWriterCount+1)
+	for due := g.start.Add(g.config.Idle); rate > 0 && ctx.Err() == nil; {
+		due = due.Add(time.Duration(min(random.ExpFloat64()/(rate*groups.share), 1e6) * 1e9))
+		if time.Until(due) <= 0 || SleepUntil(ctx, due) {
+			start(groups.drawGroup(random), due)
+		}
+	}
+}
+
 // newRandom returns an independent source for each client and stream.
 func (g *Generator) newRandom(stream int) *rand.Rand {
 	return rand.New(rand.NewPCG(g.config.Seed, mixWord(uint64(g.config.ClientIndex)<<32+uint64(stream)+wordIncrement)))

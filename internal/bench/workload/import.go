@@ -103,15 +103,33 @@ func (p *Import) Begin() {
 // ReadAt implements io.ReaderAt. A byte counts as sent when it is first read.
 func (p *Import) ReadAt(buffer []byte, offset int64) (int, error) {
 	count, err := p.Record.ReadAt(buffer, offset)
+	if count > 0 {
+		p.markSent(offset + int64(count))
+	}
+	return count, err
+}
+
+// Split returns the payload as records of recordBytes, of which the last also
+// takes the remainder. Each has an ID of its own. All bytes count as sent.
+func (p *Import) Split(recordBytes int64) []Record {
+	p.markSent(p.SizeBytes)
+	records := make([]Record, max(p.SizeBytes/recordBytes, 1))
+	for index := range records {
+		records[index] = Record{p.Seed, p.Group, p.ID + uint64(index)<<32, recordBytes}
+	}
+	records[len(records)-1].SizeBytes = p.SizeBytes - int64(len(records)-1)*recordBytes
+	return records
+}
+
+func (p *Import) markSent(endOffset int64) {
 	now := time.Since(p.importer.start)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if newBytes := offset + int64(count) - p.sentBytes; count > 0 && newBytes > 0 {
+	if newBytes := endOffset - p.sentBytes; newBytes > 0 {
 		p.sentBytes += newBytes
 		p.sentBySecond[int(now/time.Second)] += newBytes
 		p.importer.recorder.update(now, func(second *Second) { second.SentBytes += newBytes })
 	}
-	return count, err
 }
 
 func (p *Import) retractSentBytes() {

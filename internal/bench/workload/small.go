@@ -62,9 +62,11 @@ func (w *smallWriter) run(ctx context.Context) {
 		return
 	}
 	if w.config.SmallInFlight > 0 {
+		w.runOpenLoop(ctx, w.config.Idle)
+		SleepUntil(ctx, w.start.Add(w.config.Idle))
 		w.runClosedLoop(ctx)
 	} else {
-		w.runOpenLoop(ctx)
+		w.runOpenLoop(ctx, toDuration(w.config.GetWindow().To))
 	}
 	for deadline := time.Now().Add(w.config.SmallTimeout); len(w.inFlight) > 0 && time.Now().Before(deadline); {
 		time.Sleep(time.Millisecond)
@@ -83,8 +85,7 @@ func (w *smallWriter) runClosedLoop(ctx context.Context) {
 
 // runOpenLoop goes through the whole schedule even if the target makes it
 // late, so a stall cannot remove the writes that would have suffered from it.
-func (w *smallWriter) runOpenLoop(ctx context.Context) {
-	end := toDuration(w.config.GetWindow().To)
+func (w *smallWriter) runOpenLoop(ctx context.Context, end time.Duration) {
 	for due := w.drawArrival(0); due < end && !errors.Is(ctx.Err(), context.Canceled); {
 		now := time.Since(w.start)
 		if now < due {
@@ -122,6 +123,9 @@ func (w *smallWriter) drawArrival(previous time.Duration) time.Duration {
 // getRate returns the rate at elapsed, and the time until which it applies.
 func (w *smallWriter) getRate(elapsed time.Duration) (float64, time.Duration) {
 	config := &w.config
+	if elapsed < config.Idle {
+		return IdleRate, config.Idle
+	}
 	if config.BurstRate == 0 {
 		return config.SmallRate, math.MaxInt64
 	}
@@ -160,14 +164,25 @@ func (w *smallWriter) countAttempt(due time.Duration) smallWrite {
 	return write
 }
 
-func (w *smallWriter) send(write smallWrite) {
-	if len(w.slab) == 0 {
-		w.slab = make([]byte, slabBytes)
+// drawSize uses that a log-normal distribution's mean is its median times exp(sigma² / 2).
+func (w *smallWriter) drawSize() int64 {
+	median, mean := w.config.SmallBytes, w.config.MeanSmallBytes
+	if mean <= median {
+		return median
 	}
-	data := w.slab[:SmallRecordBytes:SmallRecordBytes]
-	w.slab = w.slab[SmallRecordBytes:]
+	sigma := math.Sqrt(2 * math.Log(float64(mean)/float64(median)))
+	return int64(min(max(float64(median)*math.Exp(sigma*w.random.NormFloat64()), idBytes), maxSmallBytes))
+}
+
+func (w *smallWriter) send(write smallWrite) {
+	sizeBytes := w.drawSize()
+	if int64(len(w.slab)) < sizeBytes {
+		w.slab = make([]byte, max(slabBytes, sizeBytes))
+	}
+	data := w.slab[:sizeBytes:sizeBytes]
+	w.slab = w.slab[sizeBytes:]
 	w.lastID++
-	record := Record{Seed: w.config.Seed, Group: write.group, ID: w.lastID, SizeBytes: SmallRecordBytes}
+	record := Record{Seed: w.config.Seed, Group: write.group, ID: w.lastID, SizeBytes: sizeBytes}
 	record.Fill(data, 0)
 	w.target.AppendSmall(record, data, func(err error) { w.complete(write, err) })
 }
