@@ -112,7 +112,11 @@ func addBenchClusterFlags(flags *pflag.FlagSet, c *bench.Config) {
 	flags.IntVar(&c.NodeCount, "nodes", c.NodeCount, "number of local nodes")
 	flags.StringVar(&c.Directory, "dir", "", "parent of the local nodes' temporary directory (default: the system's)")
 	flags.BoolVar(&c.GenerateTLS, "tls", false, "secure the local nodes and the client with temporary certificates")
-	flags.StringArrayVar(&c.ServeArgs, "serve-arg", nil, "extra argument of each local node; repeatable")
+	flags.Func("serve-arg", "extra `argument` of each local node; repeatable", func(argument string) error {
+		c.ServeArgs = append(c.ServeArgs, argument)
+		return nil
+	})
+	addMemoryFlag(flags, &c.ServeArgs)
 	addSizeFlag(flags, &c.DiskBudgetBytes, "disk-budget", 0, "limit on stored imports per host (default: half of its free space)")
 	flags.DurationVar(&c.ProbeDuration, "disk-probe", c.ProbeDuration, "time to measure the local disk with each of 5 methods; 0 to skip")
 	flags.BoolVar(&c.SustainedProbe, "sustained-probe", false, "also overwrite as many bytes as the imports occupied, for as long as the window")
