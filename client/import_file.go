@@ -27,6 +27,8 @@ type plannedFile struct {
 	settings appendSettings
 	// info is the state of Path before it was first read, or nil for a Source.
 	info fs.FileInfo
+	// isBehindLink means that a directory of Path is a symbolic link.
+	isBehindLink bool
 	// firstListing is set if an earlier ImportFile of the group is the same file.
 	firstListing *plannedFile
 	// check is the leader's latest answer.
@@ -70,7 +72,7 @@ func (f *plannedFile) inspectPath() (err error) {
 		return err
 	}
 	source, err := resolveDirectory(f.Path)
-	f.identity.Source = []byte(source)
+	f.identity.Source, f.isBehindLink = []byte(source), source != absolutePath
 	// A file's name is some end of its path, depending on what was listed.
 	for _, path := range []string{source, absolutePath} {
 		for index := len(path) - 1; index >= 0 && len(f.identity.Aliases) < api.MaxImportAliases; index-- {

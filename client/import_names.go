@@ -68,10 +68,10 @@ func assignCopies(files []*plannedFile) []*plannedFile {
 }
 
 // acceptMovedFiles treats a file as saved if the file that was saved from another
-// path is gone, and the list looks like a rerun. In a new directory that merely
-// repeats one file of a deleted one, a file before it is missing or a known name has new bytes.
-func acceptMovedFiles(files []*plannedFile) {
-	isMissing := func(file *plannedFile) bool { return file.check.State == api.ImportCheck_STATE_MISSING }
+// path is gone. Without a job ID the list must also look like a rerun: in a new directory that
+// merely repeats one file of a deleted one, a file before it is missing or a known name has new bytes.
+func acceptMovedFiles(files []*plannedFile, jobID string) {
+	isMissing := func(file *plannedFile) bool { return jobID == "" && file.check.State == api.ImportCheck_STATE_MISSING }
 	if slices.ContainsFunc(files, func(f *plannedFile) bool {
 		return isMissing(f) && f.check.LatestOffset != nil && !f.identity.SharesName
 	}) {
@@ -123,4 +123,18 @@ func isRerun(files []*plannedFile) bool {
 	// The last file was queried first, so no other answer is older.
 	latestOffset := files[len(files)-1].check.LatestOffset
 	return slices.IsSorted(offsets) && (latestOffset == nil || slices.Contains(offsets, *latestOffset))
+}
+
+// checkLinkedFile catches a link that points at an earlier directory again. Its file
+// is saved from that source, but the listed path has had other bytes since.
+func checkLinkedFile(files []*plannedFile, jobID string) {
+	file := files[0]
+	if len(files) > 1 || jobID != "" || !file.isBehindLink || file.check.State != api.ImportCheck_STATE_SAVED {
+		return
+	}
+	if offset, latestOffset := file.check.Result.GetOffset(), file.check.GetLatestOffset(); latestOffset > offset {
+		file.check.State = api.ImportCheck_STATE_AMBIGUOUS
+		file.check.Reason = fmt.Sprintf("file %.140q is ambiguous: it was saved at offset %d and a file of the same name later, at offset %d, and its path has a symbolic link",
+			file.identity.Name, offset, latestOffset)
+	}
 }

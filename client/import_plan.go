@@ -161,9 +161,10 @@ func (g *groupPlan) findStates(ctx context.Context, files []*plannedFile) error 
 		return err
 	}
 	files = selectValidFiles(files)
-	acceptMovedFiles(files)
+	acceptMovedFiles(files, g.options.JobID)
 	for _, sameName := range groupByName(files) {
 		checkSharedName(sameName, g.options.JobID)
+		checkLinkedFile(sameName, g.options.JobID)
 	}
 	for _, file := range files {
 		g.setResult(file)

@@ -73,3 +73,11 @@ Each failed with the first release's binary or with the fix reverted. Subtests a
 `sidelog.TestImportsAndLinesResumeAcrossUpgrade` reruns imports and lines of the real first release before, during and after
 the upgrade. `node.TestRandomFaults` labelled each attempt of a key with other metadata, which D8 refuses. It now checks each
 such conflict against the final log, and repeats the stored attempt to check the duplicate.
+
+## Two silent skips that the independent check found
+
+- Equal files of two hosts, imported one after the other with the date as job ID, counted once. "Within a job, name and bytes
+  identify a file" was the wrong guess. The rule for another source now applies with a job ID too (`EqualFileInJob`).
+- A link `current` that went from `v1` to `v2` and back was a duplicate, because the resolved source matched. The group does
+  not record the unresolved path, so any saved file behind a link is now ambiguous once its name has a later record
+  (`RevertedLink`). That also refuses a harmless rerun of an older directory below a linked mount; an error is the safe side.

@@ -84,6 +84,8 @@ func TestImportIdentity(t *testing.T) {
 		"EqualFileLater":  testImportEqualFileLater,
 		"MovedOrRepeated": testImportMovedOrRepeatedFile,
 		"RevertedFile":    testImportRevertedFile,
+		"RevertedLink":    testImportRevertedLink,
+		"EqualFileInJob":  testImportEqualFileLaterInJob,
 		"EditedFile":      testImportEditedFile,
 		"EditedSameName":  testImportEditedFileOfSharedName,
 		"OtherPath":       testImportOtherPath,
@@ -172,6 +174,31 @@ func testImportRevertedFile(f importFixture) {
 	f.writeFiles("current.sst=A", "first=C")
 	f.requireRefusal("first current.sst", `ambiguous.*offset 0.*offset 1.*--job-id`, "AB")
 	f.requireImport("current.sst --job-id=third", "ABA")
+}
+
+func testImportRevertedLink(f importFixture) {
+	f.writeFiles("v1/p=A", "v2/p=B")
+	setLink := func(target string) {
+		require.NoError(f.t, os.Symlink(target, filepath.Join(f.root, "next")))
+		f.rename("next", "current")
+	}
+	setLink("v1")
+	f.requireImport("current", "A")
+	setLink("v2")
+	f.requireImport("current", "AB")
+	f.requireImport("current", "AB")
+	setLink("v1")
+	f.requireRefusal("current", `ambiguous.*offset 0.*offset 1.*--job-id`, "AB")
+	f.requireImport("current --job-id=third", "ABA")
+}
+
+func testImportEqualFileLaterInJob(f importFixture) {
+	f.writeFiles("h1/p.csv=A", "h2/p.csv=A")
+	f.requireImport("h1/p.csv --job-id=j", "A")
+	f.requireRefusal("h2/p.csv --job-id=j", `ambiguous.*offset 0.*h1/p.csv`, "A")
+	for range 2 {
+		f.requireImport("h1/p.csv h2/p.csv --job-id=j", "AA")
+	}
 }
 
 func testImportEditedFile(f importFixture) {

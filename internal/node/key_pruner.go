@@ -31,7 +31,10 @@ func (n *Node) newKeyPruner() func() error {
 			if pruned, ok := prunedCounts[groupID]; err != nil || (ok && view.KeyCount < pruned+maxKeyCount/4) {
 				continue
 			}
-			prunedCounts[groupID] = view.KeyCount
+			// Without an agreed time nothing expires, so the next step scans again.
+			if view.Now.EarliestUnixMs > 0 {
+				prunedCounts[groupID] = view.KeyCount
+			}
 			err = n.pruneKeys(view)
 		}
 		return err

@@ -101,19 +101,16 @@ func (q *ImportQuery) reportChange(saved *pb.KeyRecord) (*pb.KeyRecord, api.Impo
 	return saved, api.ImportCheck_STATE_CONFLICT, fmt.Sprintf("has changed: job %.140q saved different bytes for it at offset %d", q.JobID, saved.Result.GetOffset())
 }
 
-// decideSavedBytes handles a file whose name and bytes are in the log. Within a
-// job that identifies it. Without a job ID, it may be a new file or version.
+// decideSavedBytes handles a file whose name and bytes are in the log. It may be
+// an equal file from another source or, without a job ID, a new version.
 func (q *ImportQuery) decideSavedBytes(saved, byName, bySource *pb.KeyRecord) (_ *pb.KeyRecord, _ api.ImportCheck_State, reason string) {
 	offset, source := saved.Result.GetOffset(), saved.ImportFile.GetSource()
-	if q.JobID != "" {
-		return saved, api.ImportCheck_STATE_SAVED, ""
-	}
 	latest := bySource
 	if latest.GetResult().GetOffset() <= offset && !q.File.SharesName {
 		latest = byName
 	}
 	switch {
-	case latest.GetResult().GetOffset() > offset && !bytes.Equal(latest.Digest, q.Digest):
+	case q.JobID == "" && latest.GetResult().GetOffset() > offset && !bytes.Equal(latest.Digest, q.Digest):
 		return saved, api.ImportCheck_STATE_AMBIGUOUS, fmt.Sprintf("is ambiguous: its bytes were saved at offset %d, and different bytes of the same name later, at offset %d",
 			offset, latest.Result.GetOffset())
 	case len(source) > 0 && len(q.File.Source) > 0 && !bytes.Equal(source, q.File.Source):
