@@ -120,6 +120,8 @@ func TestFirstReleaseUpgradesOneNodeAtATimeUnderLoad(t *testing.T) {
 	require.LessOrEqual(t, getVersion(), uint32(pb.ClusterVersion1))
 	upgraded := shell{t: t, addresses: []string{cluster.Nodes[2].Address}}
 	upgraded.requireFailure("needs cluster version 2", "cert", "revoke", "--serial", "1")
+	mixedData := strings.Join(importedData, "")
+	sh.run("backup", backupDirectory, "files")
 	replaceBinary(0, newBinary)
 	waitUntil(t, "the cluster version rises", func() bool { return getVersion() == pb.MaxClusterVersion })
 	waitForWrites()
@@ -142,8 +144,10 @@ func TestFirstReleaseUpgradesOneNodeAtATimeUnderLoad(t *testing.T) {
 	}
 	requireSameBytes(t, strings.Join(importedData, ""), sh.run("read", "files", "--raw"))
 	sh.run("group", "delete", "files")
-	sh.run("restore", backupDirectory)
+	sh.run("restore", backupDirectory, "--generation", "0")
 	requireSameBytes(t, importedData[0]+importedData[1], runOld("read", "files", "--raw"))
+	sh.run("restore", backupDirectory, "files", "--as", "mixed")
+	requireSameBytes(t, mixedData, sh.run("read", "mixed", "--raw"))
 	sh.run("verify")
 
 	// The first release can neither open an upgraded directory nor join with an empty one.
