@@ -181,20 +181,24 @@ func (l *Log) dropSuffix(first uint64) error {
 	if err != nil {
 		return err
 	}
-	l.dropEntries(first, l.last.Index)
+	l.dropEntries(previous, l.last)
 	l.last, l.lastTermIndex = previous, 0
 	return nil
 }
 
 // dropEntries is the one removal path: overwrite, truncation, snapshot and
 // replica removal all drop a prefix or a suffix through it. It drops the
-// references actually held, whatever their terms.
-func (l *Log) dropEntries(first, last uint64) {
+// entries in (previous, through] and the references actually held, whatever their terms.
+func (l *Log) dropEntries(previous, through Position) {
+	// entryOverheadBytes is about what a stored entry has besides its records.
+	const entryOverheadBytes = 64
+	first, last := previous.Index+1, through.Index
 	if first > last {
 		return
 	}
 	write := l.getWrite()
 	write.add(operation{kind: operationDeleteEntries, first: first, last: last})
+	write.droppedBytes += int(through.GetSizeSince(previous).InlineBytes + (last-previous.Index)*entryOverheadBytes)
 	start, end := l.findFile(first), l.findFile(last+1)
 	for _, name := range l.files[start:end] {
 		write.add(operation{kind: operationDelete, key: makeKey(prefixReference, l.groupID, name.Index)})
@@ -234,7 +238,7 @@ func (l *Log) Truncate(truncation *pb.Truncation, checkpoint *pb.Checkpoint) err
 	if err != nil {
 		return err
 	}
-	l.dropEntries(l.GetBase().Index+1, base.Index)
+	l.dropEntries(l.base, base)
 	l.setBase(base, firstOffset, skippedBytes, checkpoint)
 	return nil
 }
@@ -264,7 +268,7 @@ func (l *Log) sumRecordBytes(index, recordCount uint64) (sizeBytes uint64, err e
 // Restore replaces the whole log with a snapshot. The stored key records stay,
 // since they describe committed entries; keys are the later ones.
 func (l *Log) Restore(base Position, checkpoint *pb.Checkpoint, keys []*pb.KeyRecord) {
-	l.dropEntries(l.GetBase().Index+1, l.last.Index)
+	l.dropEntries(l.base, l.last)
 	l.last, l.lastTermIndex = base, 0
 	l.state.Commit = base.Index
 	l.setBase(base, base.NextOffset, 0, checkpoint)
@@ -284,7 +288,7 @@ func (l *Log) setBase(base Position, firstOffset, skippedBytes uint64, checkpoin
 // tombstone for all replica IDs through replicaID.
 func (l *Log) Destroy(replicaID uint64) *Write {
 	l.ReleasePayloads()
-	l.dropEntries(l.GetBase().Index+1, l.last.Index)
+	l.dropEntries(l.base, l.last)
 	l.getWrite().deleteKeys()
 	l.write.add(operation{kind: operationDelete, key: makeKey(prefixState, l.groupID)})
 	l.write.add(operation{kind: operationDelete, key: makeKey(prefixCheckpoint, l.groupID)})
@@ -295,7 +299,9 @@ func (l *Log) Destroy(replicaID uint64) *Write {
 
 // SaveCheckpoint stores the replica's applied state.
 func (l *Log) SaveCheckpoint(checkpoint *pb.Checkpoint) {
-	l.getWrite().setMessage(makeKey(prefixCheckpoint, l.groupID), checkpoint)
+	write := l.getWrite()
+	// The checkpoint that it replaces has about the same size.
+	write.droppedBytes += len(write.setMessage(makeKey(prefixCheckpoint, l.groupID), checkpoint))
 }
 
 func (l *Log) getWrite() *Write {

@@ -23,23 +23,16 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/milvale/sidelog/internal/memory"
 	"github.com/milvale/sidelog/internal/sidestore"
 )
 
 // DirectoryName is the main store's directory within a data directory.
 const DirectoryName = "db"
-
-const (
-	defaultMemTableBytes = 32 << 20
-	minMemTableBytes     = 1 << 20
-	blockCacheBytes      = 32 << 20
-)
 
 // ErrDamaged marks errors that mean the main store has lost or altered data.
 var ErrDamaged = errors.New("main store is damaged")
@@ -56,6 +49,8 @@ type Config struct {
 	BootID uint64
 	// MaxDiskBytes, if nonzero, scales down the WAL of a small store.
 	MaxDiskBytes int64
+	// Memory bounds the memtables and caches by its share memory.MainStore (I8).
+	Memory memory.Budget
 	// MustExist makes a missing database an ErrDamaged instead of creating it.
 	MustExist bool
 	ReadOnly  bool
@@ -73,6 +68,10 @@ type Store struct {
 	history history
 	// hasKeyIndex is false until BuildKeyIndex has indexed the keys that an older binary wrote.
 	hasKeyIndex atomic.Bool
+	// droppedBytes is the running total of Write.droppedBytes.
+	droppedBytes atomic.Int64
+	// flushBacklog is true while several memtables wait for the running flush.
+	flushBacklog atomic.Bool
 	// batch is reused by every commit, so that its buffer grows only once.
 	batch *pebble.Batch
 	// pebbleContext ends with the first error that Pebble considers fatal.
@@ -139,47 +138,6 @@ func hasMissingData(err error) bool {
 		strings.Contains(err.Error(), " name from file ")
 }
 
-func (s *Store) makePebbleOptions() *pebble.Options {
-	memTableBytes := int64(defaultMemTableBytes)
-	if s.config.MaxDiskBytes > 0 {
-		memTableBytes = min(memTableBytes, max(minMemTableBytes, s.config.MaxDiskBytes/64))
-	}
-	options := &pebble.Options{
-		FS:                          orderedMarkerFS{failStopFS{s.config.FS, s.pebbleContext, s.failPebble}},
-		FormatMajorVersion:          pebble.FormatValueSeparation,
-		ErrorIfNotExists:            s.config.MustExist,
-		ReadOnly:                    s.config.ReadOnly,
-		MemTableSize:                uint64(memTableBytes),
-		MemTableStopWritesThreshold: 4,
-		// Pebble charges memtables to the cache.
-		CacheSize: blockCacheBytes + 2*memTableBytes,
-		// Every memtable spans all groups, so each compaction out of L0 rewrites the whole level below.
-		L0CompactionThreshold: 12,
-		// A write stall would stop votes and truncation; the Writer's queue is the backpressure.
-		L0StopWritesThreshold: 1000,
-		LBaseMaxBytes:         8 * memTableBytes,
-		// Frees truncated entries on a node that has no further traffic.
-		FlushDelayDeleteRange: 10 * time.Second,
-		Logger:                pebbleLogger{s},
-		EventListener: &pebble.EventListener{
-			FlushBegin:      func(info pebble.FlushInfo) { s.reportFlushBacklog(info.InputBytes > uint64(memTableBytes)) },
-			WriteStallBegin: func(pebble.WriteStallBeginInfo) { s.reportFlushBacklog(true) },
-			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				_ = s.fail(fmt.Errorf("%w: %s: %w", ErrDamaged, info.Path, info.Details))
-			},
-		},
-	}
-	options.TargetFileSizes[0] = memTableBytes / 2
-	options.Levels[0] = pebble.LevelOptions{BlockSize: 16 << 10, FilterPolicy: bloom.FilterPolicy(10)}
-	return options
-}
-
-func (s *Store) reportFlushBacklog(hasBacklog bool) {
-	if s.config.Files != nil {
-		s.config.Files.SetFlushBacklog(hasBacklog)
-	}
-}
-
 // Close closes the database. No commit or read may be running.
 func (s *Store) Close() error { return s.db.Close() }
 
@@ -191,8 +149,14 @@ func (s *Store) Compact(ctx context.Context) error {
 	return s.db.Compact(ctx, []byte{0}, []byte{0xff}, false)
 }
 
-// GetTableBytes returns the size of the database's tables, which compaction can shrink.
-func (s *Store) GetTableBytes() int64 { return s.db.Metrics().Total().TablesSize }
+// GetTableBytes returns the size of the database's tables and blob files, which compaction can shrink.
+func (s *Store) GetTableBytes() int64 {
+	metrics := s.db.Metrics()
+	return metrics.Total().TablesSize + int64(metrics.BlobFiles.LiveSize)
+}
+
+// GetDroppedBytes estimates the stored bytes that commits have deleted or overwritten since Open.
+func (s *Store) GetDroppedBytes() int64 { return s.droppedBytes.Load() }
 
 // GetValue returns a value saved with Write.SetValue, or nil.
 func (s *Store) GetValue(name string) ([]byte, error) { return getValue(s.db, makeValueKey(name)) }

@@ -34,6 +34,8 @@ type Write struct {
 	conditional []conditionalOperation
 	// sizeBytes estimates the memory that the write keeps alive.
 	sizeBytes int
+	// droppedBytes estimates the stored bytes that the write deletes or overwrites.
+	droppedBytes int
 	// OnDurable, if set, is called by the committing goroutine. It must not block.
 	OnDurable func()
 }
@@ -148,6 +150,9 @@ func (s *Store) commitLinked(writes []*Write) error {
 		return err
 	}
 	for _, write := range writes {
+		if write.droppedBytes > 0 {
+			s.droppedBytes.Add(int64(write.droppedBytes))
+		}
 		// I2: a crash here leaves uncounted orphans, which recovery deletes.
 		if len(write.released) > 0 {
 			s.config.Files.Release(write.released)
@@ -205,6 +210,7 @@ func (s *Store) encodeConditional(batch *pebble.Batch, write *Write) error {
 		case !bytes.Equal(value, op.expectedValue):
 		case op.kind == operationDelete:
 			_ = batch.Delete(op.key, nil)
+			write.droppedBytes += len(op.key) + len(value)
 		default:
 			_ = batch.Set(op.key, op.value, nil)
 		}

@@ -57,7 +57,7 @@ var mutations = []mutation{
 	},
 	{
 		"size-on-overwrite", "logstore/log.go",
-		[]edit{{"l.dropEntries(first, l.last.Index)", "l.dropEntries(first, l.last.Index); previous.InlineBytes, previous.SideBytes = l.last.InlineBytes, l.last.SideBytes"}},
+		[]edit{{"l.dropEntries(previous, l.last)", "l.dropEntries(previous, l.last); previous.InlineBytes, previous.SideBytes = l.last.InlineBytes, l.last.SideBytes"}},
 		[]test{crashEnumeration, randomFaults},
 	},
 	{

@@ -1,0 +1,60 @@
+package logstore
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+
+	"github.com/milvale/sidelog/internal/memory"
+)
+
+const (
+	minMemTableBytes = 1 << 20
+	maxMemTableCount = 4
+)
+
+func (s *Store) makePebbleOptions() *pebble.Options {
+	// The share holds maxMemTableCount memtables, the block cache and the batch, each of that size.
+	cacheBytes := s.config.Memory.GetShareBytes(memory.MainStore) / (maxMemTableCount + 2)
+	memTableBytes := cacheBytes
+	if s.config.MaxDiskBytes > 0 {
+		memTableBytes = min(memTableBytes, max(minMemTableBytes, s.config.MaxDiskBytes/64))
+	}
+	options := &pebble.Options{
+		FS:                          orderedMarkerFS{failStopFS{s.config.FS, s.pebbleContext, s.failPebble}},
+		FormatMajorVersion:          pebble.FormatValueSeparation,
+		ErrorIfNotExists:            s.config.MustExist,
+		ReadOnly:                    s.config.ReadOnly,
+		MemTableSize:                uint64(memTableBytes),
+		MemTableStopWritesThreshold: maxMemTableCount,
+		// Pebble charges memtables to the cache.
+		CacheSize: cacheBytes + 2*memTableBytes,
+		// Every memtable spans all groups, so each compaction out of L0 rewrites the whole level below.
+		L0CompactionThreshold: 12,
+		// A write stall would stop votes and truncation; the Writer's queue is the backpressure.
+		L0StopWritesThreshold: 1000,
+		LBaseMaxBytes:         8 * memTableBytes,
+		// Frees truncated entries on a node that has no further traffic.
+		FlushDelayDeleteRange: 10 * time.Second,
+		Logger:                pebbleLogger{s},
+		EventListener: &pebble.EventListener{
+			FlushBegin:      func(info pebble.FlushInfo) { s.reportFlushBacklog(info.InputBytes > uint64(memTableBytes)) },
+			WriteStallBegin: func(pebble.WriteStallBeginInfo) { s.reportFlushBacklog(true) },
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				_ = s.fail(fmt.Errorf("%w: %s: %w", ErrDamaged, info.Path, info.Details))
+			},
+		},
+	}
+	options.TargetFileSizes[0] = memTableBytes / 2
+	options.Levels[0] = pebble.LevelOptions{BlockSize: 16 << 10, FilterPolicy: bloom.FilterPolicy(10)}
+	return options
+}
+
+func (s *Store) reportFlushBacklog(hasBacklog bool) {
+	s.flushBacklog.Store(hasBacklog)
+	if s.config.Files != nil {
+		s.config.Files.SetFlushBacklog(hasBacklog)
+	}
+}
