@@ -80,6 +80,7 @@ type Node struct {
 	transport     *transport.Transport
 	transfer      *transfer.Service
 	workers       []*worker
+	catchUp       *catchUpBudget
 	downloads     *downloads
 	registry      registry
 	settings      settings
@@ -159,6 +160,7 @@ func (n *Node) openStores() (contents *logstore.Contents, err error) {
 
 func (n *Node) start(contents *logstore.Contents) error {
 	n.writer = logstore.NewWriter(n.store)
+	n.catchUp = newCatchUpBudget(n.config.Memory.GetShareBytes(memory.CatchUp), n.startPieceRead)
 	for range min(runtime.GOMAXPROCS(0), maxWorkerCount) {
 		n.workers = append(n.workers, newWorker(n))
 	}

@@ -48,7 +48,9 @@ func (r *replica) publish(descriptor *pb.Descriptor) {
 
 // applyEntries applies entries that are committed, and durable on this node.
 func (r *replica) applyEntries(first, last uint64) {
+	sizeBytes := 0
 	checkStorage(r.log.VisitEntries(first, last, func(entry *logstore.Entry) bool {
+		sizeBytes += getEntryBytes(entry)
 		r.applyEntry(entry)
 		r.set.recent.add(r, entry)
 		return true
@@ -59,7 +61,7 @@ func (r *replica) applyEntries(first, last uint64) {
 	if last-r.checkpointed.Index >= checkpointEntryCount || r.applied.InlineBytes-r.checkpointed.InlineBytes >= checkpointBytes {
 		r.log.SaveCheckpoint(r.takeCheckpoint())
 	}
-	r.log.Evict(last)
+	r.evictApplied(sizeBytes)
 	r.publishDescriptor()
 	r.answerProposed()
 	r.notifyWatchers(nil)

@@ -59,6 +59,10 @@ type Effects interface {
 	Fetch(request FetchRequest)
 	// FetchSnapshot passes each piece to Set.StoreSnapshotPiece, one at a time, or calls Set.FailSnapshotFetch.
 	FetchSnapshot(fetch *SnapshotFetch)
+	// ReadPiece calls Piece.Read when the host's budget allows, then Set.SendPiece.
+	ReadPiece(piece *Piece)
+	// ReleasePiece follows each ReadPiece once. It returns the piece's budget, and a read that has not started may be skipped.
+	ReleasePiece(piece *Piece)
 	// ReplicaChanged reports a new configuration. previous is nil for a new
 	// replica, and current is nil for a removed or deleted one.
 	ReplicaChanged(previous, current *pb.Descriptor)

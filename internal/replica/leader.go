@@ -37,6 +37,9 @@ type leaderState struct {
 	damagedTicks int
 	// isStalled is this store's StoreStatus.Stalled at the last tick.
 	isStalled bool
+	catchUps  []*catchUp
+	// retainedBytes is the size of the applied entries that are kept in memory for them.
+	retainedBytes int
 }
 
 // follower holds what decides when a leader ticks for another member, and whether it counts as caught up.
@@ -112,6 +115,7 @@ func (r *replica) stopLeading(refusal *api.Error) {
 	if leader == nil {
 		return
 	}
+	r.stopCatchUps()
 	r.leader = nil
 	for _, p := range leader.queue {
 		r.finish(p, refusal)
@@ -177,7 +181,8 @@ func (r *replica) wakeFollower(storeID uint64) {
 // group sends no heartbeats either. It reports whether to stay active.
 func (r *replica) tickLeader() bool {
 	leader := r.leader
-	isUnsettled := r.tickHealth() || len(leader.barriers) > 0
+	r.updateCatchUps()
+	isUnsettled := r.tickHealth() || len(leader.barriers) > 0 || len(leader.catchUps) > 0
 	isStuck := leader.transferee != 0 || r.hasStuckRead() || !r.hasLiveQuorum()
 	r.announceCommit(true)
 	lastIndex := r.log.GetLast().Index
@@ -185,7 +190,7 @@ func (r *replica) tickLeader() bool {
 		f := &leader.followers[i]
 		if (f.needsHeartbeat || (r.raft.GetFollowerCommit(f.replicaID) < lastIndex && !f.isBlocked)) && r.set.Host.GetStore(f.storeID).Live {
 			isUnsettled = true
-			isStuck = isStuck || f.needsHeartbeat || (!f.hasResponded && r.raft.GetMatch(f.replicaID) < leader.tickedIndex)
+			isStuck = isStuck || f.needsHeartbeat || (!f.hasResponded && r.raft.GetMatch(f.replicaID) < leader.tickedIndex && !r.isWaitingForPiece(f))
 		}
 		if f.isBlocked && f.announcedFirstOffset < r.log.GetFirstOffset() {
 			f.announcedFirstOffset, isStuck = r.log.GetFirstOffset(), true

@@ -158,6 +158,7 @@ func (r *replica) process() {
 	}
 	if r.leader != nil {
 		r.announceCommit(false)
+		r.updateCatchUps()
 	}
 	r.dropFetches(r.applied.Index)
 	r.raft.SubmitWrite()

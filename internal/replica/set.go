@@ -57,6 +57,8 @@ type Set struct {
 	// pendingBytes is the size of the proposals that await an answer.
 	pendingBytes int
 	recent       recentEntries
+	// retainedBytes is the sum over the leaders.
+	retainedBytes int
 }
 
 type writeOwner interface {

@@ -77,6 +77,8 @@ type process struct {
 	// hasFailed means that a directory sync has stopped the side store, which stops the node.
 	hasFailed atomic.Bool
 
+	pieces pieceState
+
 	peers          map[uint64]*peerView
 	clocks         map[uint64]*clock.Observation
 	reportedStatus replica.StoreStatus

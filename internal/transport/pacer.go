@@ -162,13 +162,7 @@ func (c *pacedConn) Write(data []byte) (writtenBytes int, err error) {
 	}
 	for writtenBytes < len(data) && err == nil {
 		piece := data[writtenBytes:min(len(data), writtenBytes+pacedWriteBytes)]
-		if err := c.path.waitForBytes(c.ctx, len(piece)); err != nil {
-			return writtenBytes, err
-		}
-		if !c.node.isActive.Load() {
-			wakeup.Notify(c.node.wake)
-		}
-		if err := c.node.controller.waitForBytes(c.ctx, len(piece)); err != nil {
+		if err := c.node.waitForPath(c.ctx, c.path, len(piece)); err != nil {
 			return writtenBytes, err
 		}
 		var pieceBytes int

@@ -61,6 +61,8 @@ type Shared struct {
 	incomingType   raftpb.MessageType
 	incomingReject bool
 	proposal       []byte
+	// offeredEntries is set during SendEntries.
+	offeredEntries []*raftpb.Entry
 }
 
 // Group is one member of one Raft group.
@@ -75,16 +77,19 @@ type Group struct {
 	term, commit, leaderID uint64
 	// ledTerm is the last term in which this member led, or 0.
 	ledTerm uint64
-	durable durableState
+	// appliedIndex never exceeds the library's.
+	appliedIndex uint64
+	durable      durableState
 	// writes holds the submitted writes that are not durable yet, in order.
 	writes []pendingWrite
 	// followers is empty unless this member leads.
-	followers []follower
+	followers      []follower
+	hasEvictedRead bool
 }
 
 // New starts a member as a follower. descriptor is the configuration at appliedIndex.
 func New(shared *Shared, owner Owner, log *logstore.Log, descriptor *pb.Descriptor, appliedIndex uint64) *Group {
-	g := &Group{shared: shared, owner: owner, log: log, id: log.ReplicaID()}
+	g := &Group{shared: shared, owner: owner, log: log, id: log.ReplicaID(), appliedIndex: appliedIndex}
 	g.term, _, g.commit = log.GetHardState()
 	config := makeConfig(g.id, &storage{g, descriptor}, (*logger)(g))
 	config.Applied = appliedIndex

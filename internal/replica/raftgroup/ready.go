@@ -41,8 +41,10 @@ func (g *Group) HandleReady() bool {
 			g.submitWrite(append(m.Responses, votes...))
 			votes = nil
 		case raftpb.MsgStorageApply:
-			g.owner.ApplyEntries(m.Entries[0].GetIndex(), m.Entries[len(m.Entries)-1].GetIndex())
+			lastIndex := m.Entries[len(m.Entries)-1].GetIndex()
+			g.owner.ApplyEntries(m.Entries[0].GetIndex(), lastIndex)
 			g.deliver(m.Responses)
+			g.appliedIndex = lastIndex
 		case raftpb.MsgVote:
 			// I5: a candidate that could forget its term could win that term twice.
 			votes = append(votes, m)

@@ -26,14 +26,19 @@ func (s *storage) Entries(low, high, maxBytes uint64) (entries []*raftpb.Entry, 
 		return nil, raft.ErrCompacted
 	}
 	var sizeBytes uint64
-	s.owner.CheckStorage(s.log.VisitEntries(low, high-1, func(entry *logstore.Entry) bool {
-		sizeBytes += uint64(len(entry.Raft.Data)) + entryOverheadBytes
+	addEntry := func(entry *raftpb.Entry) bool {
+		sizeBytes += uint64(len(entry.Data)) + entryOverheadBytes
 		if sizeBytes > maxBytes && len(entries) > 0 {
 			return false
 		}
-		entries = append(entries, entry.Raft)
+		entries = append(entries, entry)
 		return true
-	}))
+	}
+	if low <= s.GetLastEvictedIndex() {
+		s.visitOfferedEntries(low, high-1, addEntry)
+	} else {
+		s.owner.CheckStorage(s.log.VisitEntries(low, high-1, func(entry *logstore.Entry) bool { return addEntry(entry.Raft) }))
+	}
 	return entries, nil
 }
 

@@ -1,0 +1,230 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/milvale/sidelog/internal/logstore"
+)
+
+// A leader keeps an entry in memory until it has applied it. A follower that needs earlier
+// entries gets them in pieces, which the host reads beside the Set, one at a time for each
+// follower. The host counts a piece against its budget until the leader releases it: when the
+// follower has acknowledged it, or is not expected to.
+
+const (
+	// PieceBytes is the size after which a piece takes no further entry.
+	PieceBytes = 256 << 10
+	// entryOverheadBytes is what an entry adds to a size besides its data.
+	entryOverheadBytes = 128
+	// pieceTimeoutTicks keeps a follower that never answers from holding the budget of its store's other groups.
+	pieceTimeoutTicks = 20
+	// maxRetainedBytes bounds the applied entries that one Set keeps for followers that have nearly caught up (I8).
+	maxRetainedBytes = 2 << 20
+)
+
+// Piece is a run of applied entries for one follower.
+type Piece struct {
+	GroupID uint64
+	// StoreID is the follower's store.
+	StoreID uint64
+	// IsUrgent means that a quorum, a leadership transfer or the catalog waits for the follower.
+	IsUrgent bool
+	// EstimatedBytes assumes entries of the log's mean size.
+	EstimatedBytes int64
+
+	firstIndex, lastIndex uint64
+	entries               []*raftpb.Entry
+	err                   error
+	// sentIndex is the last entry that was sent, at sentTick.
+	sentIndex, sentTick uint64
+}
+
+// Read reads the piece and returns its size. Any goroutine may call it, once, before Set.SendPiece.
+func (p *Piece) Read(store *logstore.Store) (sizeBytes int64) {
+	p.err = store.VisitEntries(p.GroupID, p.firstIndex, p.lastIndex, func(entry *logstore.Entry) bool {
+		p.entries = append(p.entries, entry.Raft)
+		sizeBytes += int64(getEntryBytes(entry))
+		return sizeBytes < PieceBytes
+	})
+	return sizeBytes
+}
+
+func getEntryBytes(entry *logstore.Entry) int { return len(entry.Raft.Data) + entryOverheadBytes }
+
+// catchUp holds the pieces of one follower. It exists while there are any.
+type catchUp struct {
+	replicaID uint64
+	// unread is the piece that the host is to read, or nil.
+	unread *Piece
+	// sent holds the pieces that await an acknowledgement, in index order.
+	sent []*Piece
+	// isNearEnd means that the last piece held every entry that was evicted when it was requested.
+	isNearEnd bool
+}
+
+func (r *replica) findCatchUp(replicaID uint64) *catchUp {
+	for _, c := range r.leader.catchUps {
+		if c.replicaID == replicaID {
+			return c
+		}
+	}
+	return nil
+}
+
+// updateCatchUps releases the pieces that are finished, and requests those that followers can take.
+func (r *replica) updateCatchUps() {
+	leader := r.leader
+	if !r.raft.ConsumeEvictedRead() && len(leader.catchUps) == 0 {
+		return
+	}
+	for i := range leader.followers {
+		r.updateCatchUp(&leader.followers[i])
+	}
+	leader.catchUps = slices.DeleteFunc(leader.catchUps, func(c *catchUp) bool {
+		if r.findFollower(c.replicaID) == nil {
+			r.releasePieces(c)
+		}
+		return c.unread == nil && len(c.sent) == 0
+	})
+	if len(leader.catchUps) > 0 {
+		r.activate()
+	}
+	if leader.retainedBytes > 0 {
+		r.evictApplied(0)
+	}
+}
+
+func (r *replica) updateCatchUp(f *follower) {
+	c, progress := r.findCatchUp(f.replicaID), r.raft.GetProgress(f.replicaID)
+	isEvicted := r.log.GetBase().Index < progress.Next && progress.Next <= r.raft.GetLastEvictedIndex()
+	if c == nil && !isEvicted {
+		return
+	}
+	if !progress.IsReplicating || f.isBlocked || !r.set.Host.GetStore(f.storeID).Live {
+		if c != nil {
+			r.releasePieces(c)
+		}
+		return
+	}
+	if c == nil {
+		c = &catchUp{replicaID: f.replicaID}
+		r.leader.catchUps = append(r.leader.catchUps, c)
+	}
+	c.sent = slices.DeleteFunc(c.sent, func(piece *Piece) bool {
+		isFinished := piece.sentIndex <= progress.Match || r.set.tickCount > piece.sentTick+pieceTimeoutTicks
+		if isFinished {
+			r.set.Host.ReleasePiece(piece)
+		}
+		return isFinished
+	})
+	isUrgent := isEvicted && r.isWaitingFor(f)
+	if c.unread != nil && (!isEvicted || c.unread.firstIndex != progress.Next || (isUrgent && !c.unread.IsUrgent)) {
+		r.releaseUnreadPiece(c)
+	}
+	if c.unread == nil && isEvicted && !progress.IsPaused {
+		base, lastIndex := r.log.GetBase(), r.raft.GetLastEvictedIndex()
+		meanBytes := r.applied.GetSizeSince(base).InlineBytes/(r.applied.Index-base.Index) + entryOverheadBytes
+		c.unread = &Piece{
+			GroupID: r.log.GroupID(), StoreID: f.storeID, IsUrgent: isUrgent,
+			EstimatedBytes: int64(min(meanBytes*(lastIndex+1-progress.Next), PieceBytes)), firstIndex: progress.Next, lastIndex: lastIndex,
+		}
+		r.set.Host.ReadPiece(c.unread)
+	}
+}
+
+// isWaitingFor reports whether more than the follower's own reads wait until it has caught up.
+func (r *replica) isWaitingFor(f *follower) bool {
+	if r.log.GroupID() == MetaGroupID || r.leader.transferee == f.replicaID {
+		return true
+	}
+	if f.isLearner || r.raft.GetCommit() == r.log.GetLast().Index {
+		return false
+	}
+	currentCount := 1
+	for i := range r.leader.followers {
+		other := &r.leader.followers[i]
+		if store := r.set.Host.GetStore(other.storeID); !other.isLearner && !other.isBlocked && store.Live && !store.Stalled &&
+			r.raft.GetProgress(other.replicaID).Next > r.raft.GetLastEvictedIndex() {
+			currentCount++
+		}
+	}
+	return currentCount < r.getDescriptor().GetQuorum()
+}
+
+// isWaitingForPiece reports whether the follower has nothing to answer until the host has read its piece.
+func (r *replica) isWaitingForPiece(f *follower) bool {
+	c := r.findCatchUp(f.replicaID)
+	return c != nil && c.unread != nil && r.raft.GetMatch(f.replicaID)+1 == c.unread.firstIndex
+}
+
+// SendPiece reports that the host has read a piece. It ignores one that was released.
+func (s *Set) SendPiece(piece *Piece) {
+	entries := piece.entries
+	piece.entries = nil
+	r := s.replicas[piece.GroupID]
+	if r == nil || r.leader == nil {
+		return
+	}
+	position := slices.IndexFunc(r.leader.catchUps, func(c *catchUp) bool { return c.unread == piece })
+	if position < 0 {
+		return
+	}
+	// Only a truncation removes applied entries of a leader, and it removes the first ones.
+	if !errors.Is(piece.err, logstore.ErrEntryMissing) {
+		checkStorage(piece.err)
+	} else if piece.firstIndex > r.log.GetBase().Index {
+		checkStorage(fmt.Errorf("%w: %w", logstore.ErrDamaged, piece.err))
+	}
+	c := r.leader.catchUps[position]
+	r.raft.SendEntries(c.replicaID, entries)
+	r.markDirty()
+	piece.sentIndex, piece.sentTick = piece.firstIndex+uint64(len(entries))-1, s.tickCount
+	c.unread, c.sent, c.isNearEnd = nil, append(c.sent, piece), piece.sentIndex == piece.lastIndex
+	piece.sentIndex = min(piece.sentIndex, r.raft.GetProgress(c.replicaID).Next-1)
+}
+
+func (r *replica) releaseUnreadPiece(c *catchUp) {
+	if c.unread != nil {
+		r.set.Host.ReleasePiece(c.unread)
+		c.unread = nil
+	}
+}
+
+func (r *replica) releasePieces(c *catchUp) {
+	r.releaseUnreadPiece(c)
+	for _, piece := range c.sent {
+		r.set.Host.ReleasePiece(piece)
+	}
+	c.sent = nil
+}
+
+// stopCatchUps runs when the leadership ends.
+func (r *replica) stopCatchUps() {
+	for _, c := range r.leader.catchUps {
+		r.releasePieces(c)
+	}
+	r.leader.catchUps = nil
+	if r.leader.retainedBytes > 0 {
+		r.evictApplied(0)
+	}
+}
+
+// evictApplied drops the applied entries from memory, of which addedBytes are new. A leader keeps them
+// while it reads a follower's last piece. A busy group would otherwise evict more during every read.
+func (r *replica) evictApplied(addedBytes int) {
+	if leader := r.leader; leader != nil {
+		isNeeded := slices.ContainsFunc(leader.catchUps, func(c *catchUp) bool { return c.isNearEnd && c.unread != nil })
+		if isNeeded && r.set.retainedBytes+addedBytes <= maxRetainedBytes {
+			leader.retainedBytes += addedBytes
+			r.set.retainedBytes += addedBytes
+			return
+		}
+		r.set.retainedBytes -= leader.retainedBytes
+		leader.retainedBytes = 0
+	}
+	r.log.Evict(r.applied.Index)
+}
