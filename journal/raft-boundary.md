@@ -100,6 +100,11 @@ refusals. The mutants `sweep-race` and `unchecked-sweep-race` therefore run 600 
 It raised one wrong alarm (5 of 3,120 seeds): the harness did not see a replica that starts from the snapshot of a deleted
 group, so it never removed it, and counted its keys as left over.
 
+The mutant `payload-hold` was caught by the default seeds at one commit and by none of 600 at a later one, so it has a scenario.
+
+At 3d653ed, seeds 500,001 to 520,000 passed in 383 s (52 seeds/s with `GOMAXPROCS=10` on a busy machine), and so did 8,000
+others at 487f114. A cluster of real processes that mixed 99022a9 with this code kept equal logs through kills and a truncation.
+
 ## Cost
 
 No committed benchmark isolates the core, so I timed a temporary one: three Sets on one goroutine, 1,000 groups, one

@@ -4,7 +4,7 @@ const raftGroupPackage = "replica/raftgroup"
 
 var (
 	ruleTable = test{raftGroupPackage, "TestEachRuleRejectsItsViolation"}
-	// Only about 2% of the seeds reach a particular race.
+	// Only about 2% of the seeds reach the race in the sweep.
 	longRandomFaults = test{"simulation", "TestRandomFaults -seed-count 600"}
 )
 
@@ -63,7 +63,7 @@ var raftMutations = []mutation{
 	{
 		"payload-hold", "logstore/log.go",
 		[]edit{{"l.held = append(l.held, payload)", "payload.Unpin()"}},
-		[]test{longRandomFaults},
+		[]test{{"simulation", "TestStagedPayloadThatExpiresDuringTheTurnIsStillStored"}},
 	},
 	{"match-index-rule", "replica/raftgroup/check.go", []edit{{"e.Commit > match", "false"}}, []test{ruleTable}},
 	{"leader-term-rule", "replica/raftgroup/check.go", []edit{{"case e.Term != s.ledTerm:", "case false:"}}, []test{ruleTable}},

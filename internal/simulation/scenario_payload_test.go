@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/replica"
 )
 
 // I4: the entry reaches the follower's log only after its payload.
@@ -132,5 +133,27 @@ func TestTruncationCommitsWhenBothFollowersFillUp(t *testing.T) {
 		}
 		s.runFor(failoverTimeout)
 		s.commitTruncation(s.waitForLeader(failoverTimeout, s.nodes...), 1)
+	})
+}
+
+// I4: the gate's pin keeps a payload whose grace period ends between an append's arrival and its write.
+func TestStagedPayloadThatExpiresDuringTheTurnIsStillStored(t *testing.T) {
+	runScenario(t, 3, 3, func(t *testing.T, s *scenario) {
+		s.network.shouldDrop = func(from, to *node, e *replica.Envelope) bool {
+			if to != s.node2 || len(e.Entries) == 0 {
+				return false
+			}
+			s.network.shouldDrop = nil
+			delayed := *e
+			to.post(func() {
+				to.set.Receive(from.id, &delayed)
+				racingHost{to}.expireStagedPayload()
+			})
+			return true
+		}
+		require.Zero(t, s.countDuring("fetch", func() {
+			s.commitOperation(s.node1, s.newImport(), s.node2, s.node3)
+			s.waitUntilCaughtUp(stepTimeout, s.node2)
+		}))
 	})
 }
