@@ -38,7 +38,7 @@ func newRetentionEnforcer(n *Node) *retentionEnforcer {
 }
 
 func (n *retentionEnforcer) enforceRetention() error {
-	isDefaultCurrent := n.settings.isRetentionCurrent.Load()
+	isDefaultCurrent := n.settings.isRetentionCurrent()
 	parts, err := collect(n.ctx, n.Node, (*replica.Set).ListRetentionViews)
 	if err != nil {
 		return err
@@ -54,7 +54,7 @@ func (n *retentionEnforcer) enforceRetention() error {
 	defer truncations.Wait() //nolint:errcheck // The functions return nil.
 	for _, view := range views {
 		if view.UsesDefaultRetention && !isDefaultCurrent {
-			continue // The stored default may have been lifted while this node was down.
+			continue // The stored default may have been lifted while this node was down or cut off.
 		}
 		truncate, err := n.planRetention(view)
 		if err != nil && !errors.Is(err, logstore.ErrEntryMissing) {

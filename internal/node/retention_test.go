@@ -116,6 +116,10 @@ func TestDefaultRetentionSurvivesRestartAndCanBeOverridden(t *testing.T) {
 			require.NoError(t, n.SetDefaultRetention(&api.Retention{MaxBytes: 200, DropOldest: true}))
 		}
 		overriding.requireStableFirstOffset(3)
+		// Or while they were cut off from the meta group.
+		time.Sleep(defaultRetentionLease)
+		overriding.appendRecords(repeatRecord(5, 100)...)
+		overriding.requireStableFirstOffset(3)
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/logstore"
@@ -26,9 +27,19 @@ type settings struct {
 	mutex     sync.Mutex
 	addresses atomic.Pointer[map[uint64]string]
 	retention atomic.Pointer[api.Retention]
-	// isRetentionCurrent is set once the meta leader has sent the default to this process.
-	isRetentionCurrent atomic.Bool
-	displaced          displacedNames
+	// retentionTime is when the meta leader last sent the default to this process, or nil.
+	retentionTime atomic.Pointer[time.Time]
+	displaced     displacedNames
+}
+
+// defaultRetentionLease is shorter than the silence after which the meta leader
+// stops waiting for a node, and acknowledges a new default without it.
+const defaultRetentionLease = 3 * time.Second
+
+// isRetentionCurrent reports whether the default may truncate. Otherwise it may have been lifted unnoticed.
+func (s *settings) isRetentionCurrent() bool {
+	confirmed := s.retentionTime.Load()
+	return confirmed != nil && time.Since(*confirmed) < defaultRetentionLease
 }
 
 func (s *settings) load(store *logstore.Store) error {
@@ -86,11 +97,11 @@ func (n *Node) SetAddresses(changes map[uint64]string) error {
 	return n.saveValue(addressesValueName, data)
 }
 
-// SetDefaultRetention sets the retention of the groups that have none of their own.
+// SetDefaultRetention sets or confirms the retention of the groups that have none of their own.
 func (n *Node) SetDefaultRetention(retention *api.Retention) error {
 	n.settings.mutex.Lock()
 	defer n.settings.mutex.Unlock()
-	defer n.settings.isRetentionCurrent.Store(true)
+	defer n.settings.retentionTime.Store(new(time.Now()))
 	if retention = cmp.Or(retention.CloneVT(), &api.Retention{}); retention.EqualVT(n.settings.retention.Load()) {
 		return nil
 	}

@@ -2,7 +2,6 @@ package placement
 
 import (
 	"context"
-	"slices"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
@@ -47,13 +46,10 @@ func (l *leader) revokeCertificate(ctx context.Context, certificate *api.Revoked
 	if err != nil {
 		return nil, err
 	}
-	list := &api.RevokedCertificates{}
-	return list, l.waitUntil(ctx, func(c *control.Controller) bool {
-		list.Certificates = l.service.catalog.RevokedCertificates
-		return !slices.ContainsFunc(c.GetStatus().Nodes, func(node *api.NodeStatus) bool {
-			return node.Live && l.revocationCounts[node.StoreId] < len(list.Certificates)
-		})
-	})
+	if err := l.waitUntilSettingsApply(ctx); err != nil {
+		return nil, err
+	}
+	return l.listRevokedCertificates(ctx, nil)
 }
 
 // ListRevokedCertificates returns the cluster's revocation list.
@@ -77,10 +73,6 @@ func (l *leader) exchangeRevocations(request *metapb.ReportRequest, response *me
 			l.controller.RevokeCertificate(certificate)
 		}
 	}
-	if l.revocationCounts == nil {
-		l.revocationCounts = map[uint64]int{}
-	}
-	l.revocationCounts[request.Status.StoreId] = int(request.RevokedCertificateCount)
 	if int(request.RevokedCertificateCount) != len(committed) {
 		response.RevokedCertificates = committed
 	}

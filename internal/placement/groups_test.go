@@ -205,9 +205,10 @@ func TestDefaultRetentionReachesEveryNode(t *testing.T) {
 	require.NoError(t, err)
 	for _, route := range routes {
 		log := api.NewLogClient(dial(t, route.Leader))
-		h.waitUntil(func(t *assert.CollectT) {
+		h.waitUntil(func(collect *assert.CollectT) {
 			_, err := log.Append(h.ctx, &api.AppendRequest{Group: route.Group, Records: []*api.NewRecord{{Data: make([]byte, 100)}}})
-			require.Equal(t, api.Code_CODE_RETENTION_LIMIT, api.GetCode(err))
+			assert.Error(t, err, "a node applies the former default")
+			require.Equal(collect, api.Code_CODE_RETENTION_LIMIT, api.GetCode(err))
 		})
 	}
 }

@@ -35,9 +35,8 @@ type leader struct {
 	// Guarded by service.mu.
 	controller                   *control.Controller
 	plannedRound, committedRound uint64
-	roundDone                    chan struct{} // closed and replaced after each round
-	// revocationCounts holds, by store, the length of the revocation list that it enforces.
-	revocationCounts map[uint64]int
+	roundDone                    chan struct{}              // closed and replaced after each round
+	appliedSettings              map[uint64]appliedSettings // by store
 }
 
 func (s *Service) getLeader() *leader {
@@ -224,6 +223,7 @@ func (l *leader) receiveReport(ctx context.Context, request *metapb.ReportReques
 			return
 		}
 		round, response = l.plannedRound+1, c.Report(request, time.Now())
+		l.recordSettings(request)
 		l.exchangeRevocations(request, response)
 		response.RequiredVersion, response.ClusterVersion = s.catalog.RequiredVersion, s.catalog.ClusterVersion
 		response.CatalogOffset, response.DefaultRetention = s.nextOffset, s.catalog.DefaultRetention

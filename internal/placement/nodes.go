@@ -64,7 +64,7 @@ func (l *leader) setNodeState(ctx context.Context, request *api.SetNodeStateRequ
 }
 
 // SetDefaultRetention sets the retention of the groups that have none of their
-// own. Each node receives it with the response to its next report.
+// own, and waits until every live node applies it.
 func (s *Service) SetDefaultRetention(ctx context.Context, retention *api.Retention) (*api.Retention, error) {
 	if retention.UseClusterDefault {
 		return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "the default retention cannot set use_cluster_default")
@@ -76,8 +76,12 @@ func (s *Service) SetDefaultRetention(ctx context.Context, retention *api.Retent
 }
 
 func (l *leader) setDefaultRetention(ctx context.Context, retention *api.Retention) (*api.Retention, error) {
-	return retention, l.update(ctx, func(c *control.Controller) error {
+	err := l.update(ctx, func(c *control.Controller) error {
 		c.SetDefaultRetention(retention.CloneVT())
 		return nil
 	})
+	if err != nil {
+		return nil, err
+	}
+	return retention, l.waitUntilSettingsApply(ctx)
 }

@@ -114,7 +114,7 @@ func (r *reporter) report(ctx context.Context) error {
 			Status: status, SessionId: r.sessionID, Sequence: r.sequence,
 			Replicas: changes[:count], HasMore: count < len(changes),
 			DirectoryVersion: r.directoryVersion, FormerStoreIds: r.node.FormerStoreIDs(),
-			InstanceId: r.instanceID, DeletedGroupIds: deletedIDs,
+			InstanceId: r.instanceID, DeletedGroupIds: deletedIDs, DefaultRetention: r.retention,
 		}
 		r.addRevocations(request)
 		if err := r.sendReport(ctx, request); err != nil {
@@ -160,6 +160,10 @@ func (r *reporter) applyResponse(response *metapb.ReportResponse) error {
 		return nil
 	}
 	r.catalogOffset = response.CatalogOffset
+	if err := r.node.SetDefaultRetention(response.DefaultRetention); err != nil {
+		return fmt.Errorf("store the default retention: %w", err)
+	}
+	r.retention = response.DefaultRetention
 	if response.Health != nil {
 		r.health.Store(&receivedHealth{counts: response.Health, time: time.Now()})
 	}
@@ -179,11 +183,5 @@ func (r *reporter) applyResponse(response *metapb.ReportResponse) error {
 		return err
 	}
 	r.directoryVersion = response.DirectoryVersion
-	if !response.DefaultRetention.EqualVT(r.retention) {
-		if err := r.node.SetDefaultRetention(response.DefaultRetention); err != nil {
-			return fmt.Errorf("store the default retention: %w", err)
-		}
-		r.retention = response.DefaultRetention
-	}
 	return r.node.RaiseClusterVersion(response.RequiredVersion, response.ClusterVersion)
 }

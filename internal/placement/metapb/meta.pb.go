@@ -898,8 +898,10 @@ type ReportRequest struct {
 	// In a session's first request: the certificates that the node refuses.
 	RevokedCertificates     []*api.RevokedCertificate `protobuf:"bytes,10,rep,name=revoked_certificates,json=revokedCertificates,proto3" json:"revoked_certificates,omitempty"`
 	RevokedCertificateCount uint32                    `protobuf:"varint,11,opt,name=revoked_certificate_count,json=revokedCertificateCount,proto3" json:"revoked_certificate_count,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The default that the node applies. Absent until it has received one.
+	DefaultRetention *api.Retention `protobuf:"bytes,12,opt,name=default_retention,json=defaultRetention,proto3" json:"default_retention,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReportRequest) Reset() {
@@ -1007,6 +1009,13 @@ func (x *ReportRequest) GetRevokedCertificateCount() uint32 {
 		return x.RevokedCertificateCount
 	}
 	return 0
+}
+
+func (x *ReportRequest) GetDefaultRetention() *api.Retention {
+	if x != nil {
+		return x.DefaultRetention
+	}
+	return nil
 }
 
 // Discard permits a node to delete the files of a former store.
@@ -2087,7 +2096,7 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"_\n" +
 	"\rReplicaReport\x12:\n" +
 	"\areplica\x18\x01 \x01(\v2 .sidelog.internal.ReplicaSummaryR\areplica\x12\x12\n" +
-	"\x04load\x18\x02 \x01(\x04R\x04load\"\x85\x04\n" +
+	"\x04load\x18\x02 \x01(\x04R\x04load\"\xc9\x04\n" +
 	"\rReportRequest\x12.\n" +
 	"\x06status\x18\x01 \x01(\v2\x16.sidelog.v1.NodeStatusR\x06status\x12\x1d\n" +
 	"\n" +
@@ -2102,7 +2111,8 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x11deleted_group_ids\x18\t \x03(\x04R\x0fdeletedGroupIds\x12Q\n" +
 	"\x14revoked_certificates\x18\n" +
 	" \x03(\v2\x1e.sidelog.v1.RevokedCertificateR\x13revokedCertificates\x12:\n" +
-	"\x19revoked_certificate_count\x18\v \x01(\rR\x17revokedCertificateCount\"J\n" +
+	"\x19revoked_certificate_count\x18\v \x01(\rR\x17revokedCertificateCount\x12B\n" +
+	"\x11default_retention\x18\f \x01(\v2\x15.sidelog.v1.RetentionR\x10defaultRetention\"J\n" +
 	"\aDiscard\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12$\n" +
 	"\x0ekeep_group_ids\x18\x02 \x03(\x04R\fkeepGroupIds\"\xef\x05\n" +
@@ -2280,56 +2290,57 @@ var file_internal_placement_metapb_meta_proto_depIdxs = []int32{
 	38, // 16: sidelog.internal.ReportRequest.status:type_name -> sidelog.v1.NodeStatus
 	9,  // 17: sidelog.internal.ReportRequest.replicas:type_name -> sidelog.internal.ReplicaReport
 	35, // 18: sidelog.internal.ReportRequest.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
-	32, // 19: sidelog.internal.ReportResponse.state:type_name -> sidelog.v1.NodeState
-	30, // 20: sidelog.internal.ReportResponse.addresses:type_name -> sidelog.internal.ReportResponse.AddressesEntry
-	34, // 21: sidelog.internal.ReportResponse.default_retention:type_name -> sidelog.v1.Retention
-	11, // 22: sidelog.internal.ReportResponse.discards:type_name -> sidelog.internal.Discard
-	35, // 23: sidelog.internal.ReportResponse.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
-	39, // 24: sidelog.internal.ReportResponse.health:type_name -> sidelog.v1.ClusterStatus
-	0,  // 25: sidelog.internal.Action.kind:type_name -> sidelog.internal.Action.Kind
-	33, // 26: sidelog.internal.Action.config:type_name -> sidelog.internal.Descriptor
-	40, // 27: sidelog.internal.Action.change:type_name -> sidelog.internal.MembershipChange
-	41, // 28: sidelog.internal.ActionResult.error:type_name -> sidelog.v1.Error
-	37, // 29: sidelog.internal.ActionResult.replica:type_name -> sidelog.internal.ReplicaSummary
-	6,  // 30: sidelog.internal.RunActionsRequest.recipient:type_name -> sidelog.internal.Recipient
-	13, // 31: sidelog.internal.RunActionsRequest.actions:type_name -> sidelog.internal.Action
-	31, // 32: sidelog.internal.RunActionsRequest.addresses:type_name -> sidelog.internal.RunActionsRequest.AddressesEntry
-	14, // 33: sidelog.internal.RunActionsResponse.results:type_name -> sidelog.internal.ActionResult
-	6,  // 34: sidelog.internal.ListReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
-	37, // 35: sidelog.internal.ListReplicasResponse.replicas:type_name -> sidelog.internal.ReplicaSummary
-	6,  // 36: sidelog.internal.CheckReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
-	20, // 37: sidelog.internal.CheckReplicasRequest.ranges:type_name -> sidelog.internal.IndexRange
-	41, // 38: sidelog.internal.CheckResult.error:type_name -> sidelog.v1.Error
-	42, // 39: sidelog.internal.CheckResult.check:type_name -> sidelog.internal.ReplicaCheck
-	22, // 40: sidelog.internal.CheckReplicasResponse.results:type_name -> sidelog.internal.CheckResult
-	6,  // 41: sidelog.internal.RevokeNamesRequest.recipient:type_name -> sidelog.internal.Recipient
-	6,  // 42: sidelog.internal.CloneReplicaRequest.recipient:type_name -> sidelog.internal.Recipient
-	43, // 43: sidelog.internal.CloneReplicaRequest.clone:type_name -> sidelog.internal.CloneRequest
-	7,  // 44: sidelog.internal.Peer.Probe:input_type -> sidelog.internal.ProbeRequest
-	8,  // 45: sidelog.internal.Peer.Adopt:input_type -> sidelog.internal.Identity
-	10, // 46: sidelog.internal.Peer.Report:input_type -> sidelog.internal.ReportRequest
-	15, // 47: sidelog.internal.Peer.RunActions:input_type -> sidelog.internal.RunActionsRequest
-	17, // 48: sidelog.internal.Peer.ResolveLocally:input_type -> sidelog.internal.ResolveLocallyRequest
-	18, // 49: sidelog.internal.Peer.ListReplicas:input_type -> sidelog.internal.ListReplicasRequest
-	21, // 50: sidelog.internal.Peer.CheckReplicas:input_type -> sidelog.internal.CheckReplicasRequest
-	6,  // 51: sidelog.internal.Peer.FindOrphans:input_type -> sidelog.internal.Recipient
-	27, // 52: sidelog.internal.Peer.CloneReplica:input_type -> sidelog.internal.CloneReplicaRequest
-	25, // 53: sidelog.internal.Peer.RevokeNames:input_type -> sidelog.internal.RevokeNamesRequest
-	8,  // 54: sidelog.internal.Peer.Probe:output_type -> sidelog.internal.Identity
-	8,  // 55: sidelog.internal.Peer.Adopt:output_type -> sidelog.internal.Identity
-	12, // 56: sidelog.internal.Peer.Report:output_type -> sidelog.internal.ReportResponse
-	16, // 57: sidelog.internal.Peer.RunActions:output_type -> sidelog.internal.RunActionsResponse
-	44, // 58: sidelog.internal.Peer.ResolveLocally:output_type -> sidelog.v1.Routes
-	19, // 59: sidelog.internal.Peer.ListReplicas:output_type -> sidelog.internal.ListReplicasResponse
-	23, // 60: sidelog.internal.Peer.CheckReplicas:output_type -> sidelog.internal.CheckReplicasResponse
-	24, // 61: sidelog.internal.Peer.FindOrphans:output_type -> sidelog.internal.FindOrphansResponse
-	37, // 62: sidelog.internal.Peer.CloneReplica:output_type -> sidelog.internal.ReplicaSummary
-	26, // 63: sidelog.internal.Peer.RevokeNames:output_type -> sidelog.internal.RevokeNamesResponse
-	54, // [54:64] is the sub-list for method output_type
-	44, // [44:54] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	34, // 19: sidelog.internal.ReportRequest.default_retention:type_name -> sidelog.v1.Retention
+	32, // 20: sidelog.internal.ReportResponse.state:type_name -> sidelog.v1.NodeState
+	30, // 21: sidelog.internal.ReportResponse.addresses:type_name -> sidelog.internal.ReportResponse.AddressesEntry
+	34, // 22: sidelog.internal.ReportResponse.default_retention:type_name -> sidelog.v1.Retention
+	11, // 23: sidelog.internal.ReportResponse.discards:type_name -> sidelog.internal.Discard
+	35, // 24: sidelog.internal.ReportResponse.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	39, // 25: sidelog.internal.ReportResponse.health:type_name -> sidelog.v1.ClusterStatus
+	0,  // 26: sidelog.internal.Action.kind:type_name -> sidelog.internal.Action.Kind
+	33, // 27: sidelog.internal.Action.config:type_name -> sidelog.internal.Descriptor
+	40, // 28: sidelog.internal.Action.change:type_name -> sidelog.internal.MembershipChange
+	41, // 29: sidelog.internal.ActionResult.error:type_name -> sidelog.v1.Error
+	37, // 30: sidelog.internal.ActionResult.replica:type_name -> sidelog.internal.ReplicaSummary
+	6,  // 31: sidelog.internal.RunActionsRequest.recipient:type_name -> sidelog.internal.Recipient
+	13, // 32: sidelog.internal.RunActionsRequest.actions:type_name -> sidelog.internal.Action
+	31, // 33: sidelog.internal.RunActionsRequest.addresses:type_name -> sidelog.internal.RunActionsRequest.AddressesEntry
+	14, // 34: sidelog.internal.RunActionsResponse.results:type_name -> sidelog.internal.ActionResult
+	6,  // 35: sidelog.internal.ListReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
+	37, // 36: sidelog.internal.ListReplicasResponse.replicas:type_name -> sidelog.internal.ReplicaSummary
+	6,  // 37: sidelog.internal.CheckReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
+	20, // 38: sidelog.internal.CheckReplicasRequest.ranges:type_name -> sidelog.internal.IndexRange
+	41, // 39: sidelog.internal.CheckResult.error:type_name -> sidelog.v1.Error
+	42, // 40: sidelog.internal.CheckResult.check:type_name -> sidelog.internal.ReplicaCheck
+	22, // 41: sidelog.internal.CheckReplicasResponse.results:type_name -> sidelog.internal.CheckResult
+	6,  // 42: sidelog.internal.RevokeNamesRequest.recipient:type_name -> sidelog.internal.Recipient
+	6,  // 43: sidelog.internal.CloneReplicaRequest.recipient:type_name -> sidelog.internal.Recipient
+	43, // 44: sidelog.internal.CloneReplicaRequest.clone:type_name -> sidelog.internal.CloneRequest
+	7,  // 45: sidelog.internal.Peer.Probe:input_type -> sidelog.internal.ProbeRequest
+	8,  // 46: sidelog.internal.Peer.Adopt:input_type -> sidelog.internal.Identity
+	10, // 47: sidelog.internal.Peer.Report:input_type -> sidelog.internal.ReportRequest
+	15, // 48: sidelog.internal.Peer.RunActions:input_type -> sidelog.internal.RunActionsRequest
+	17, // 49: sidelog.internal.Peer.ResolveLocally:input_type -> sidelog.internal.ResolveLocallyRequest
+	18, // 50: sidelog.internal.Peer.ListReplicas:input_type -> sidelog.internal.ListReplicasRequest
+	21, // 51: sidelog.internal.Peer.CheckReplicas:input_type -> sidelog.internal.CheckReplicasRequest
+	6,  // 52: sidelog.internal.Peer.FindOrphans:input_type -> sidelog.internal.Recipient
+	27, // 53: sidelog.internal.Peer.CloneReplica:input_type -> sidelog.internal.CloneReplicaRequest
+	25, // 54: sidelog.internal.Peer.RevokeNames:input_type -> sidelog.internal.RevokeNamesRequest
+	8,  // 55: sidelog.internal.Peer.Probe:output_type -> sidelog.internal.Identity
+	8,  // 56: sidelog.internal.Peer.Adopt:output_type -> sidelog.internal.Identity
+	12, // 57: sidelog.internal.Peer.Report:output_type -> sidelog.internal.ReportResponse
+	16, // 58: sidelog.internal.Peer.RunActions:output_type -> sidelog.internal.RunActionsResponse
+	44, // 59: sidelog.internal.Peer.ResolveLocally:output_type -> sidelog.v1.Routes
+	19, // 60: sidelog.internal.Peer.ListReplicas:output_type -> sidelog.internal.ListReplicasResponse
+	23, // 61: sidelog.internal.Peer.CheckReplicas:output_type -> sidelog.internal.CheckReplicasResponse
+	24, // 62: sidelog.internal.Peer.FindOrphans:output_type -> sidelog.internal.FindOrphansResponse
+	37, // 63: sidelog.internal.Peer.CloneReplica:output_type -> sidelog.internal.ReplicaSummary
+	26, // 64: sidelog.internal.Peer.RevokeNames:output_type -> sidelog.internal.RevokeNamesResponse
+	55, // [55:65] is the sub-list for method output_type
+	45, // [45:55] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_internal_placement_metapb_meta_proto_init() }

@@ -347,6 +347,13 @@ func (m *ReportRequest) CloneVT() *ReportRequest {
 		}
 		r.RevokedCertificates = tmpContainer
 	}
+	if rhs := m.DefaultRetention; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Retention }); ok {
+			r.DefaultRetention = vtpb.CloneVT()
+		} else {
+			r.DefaultRetention = proto.Clone(rhs).(*api.Retention)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1305,6 +1312,13 @@ func (this *ReportRequest) EqualVT(that *ReportRequest) bool {
 		}
 	}
 	if this.RevokedCertificateCount != that.RevokedCertificateCount {
+		return false
+	}
+	if equal, ok := interface{}(this.DefaultRetention).(interface{ EqualVT(*api.Retention) bool }); ok {
+		if !equal.EqualVT(that.DefaultRetention) {
+			return false
+		}
+	} else if !proto.Equal(this.DefaultRetention, that.DefaultRetention) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2715,6 +2729,28 @@ func (m *ReportRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DefaultRetention != nil {
+		if vtmsg, ok := interface{}(m.DefaultRetention).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.DefaultRetention)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x62
 	}
 	if m.RevokedCertificateCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevokedCertificateCount))
@@ -4295,6 +4331,16 @@ func (m *ReportRequest) SizeVT() (n int) {
 	}
 	if m.RevokedCertificateCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RevokedCertificateCount))
+	}
+	if m.DefaultRetention != nil {
+		if size, ok := interface{}(m.DefaultRetention).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.DefaultRetention)
+		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7085,6 +7131,50 @@ func (m *ReportRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DefaultRetention", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.DefaultRetention == nil {
+				m.DefaultRetention = &api.Retention{}
+			}
+			if unmarshal, ok := interface{}(m.DefaultRetention).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.DefaultRetention); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12019,6 +12109,50 @@ func (m *ReportRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DefaultRetention", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.DefaultRetention == nil {
+				m.DefaultRetention = &api.Retention{}
+			}
+			if unmarshal, ok := interface{}(m.DefaultRetention).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.DefaultRetention); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
