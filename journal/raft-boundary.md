@@ -70,6 +70,7 @@ elections. Names in the last column are tests in `contract_test.go`, without the
 | S12 | A snapshot has the configuration of its index, a later state, and its receiver as a learner. A streamed one is held back until its state is here. | The configuration follows the log (R11), and a learner is in no quorum. The state is a function of committed entries, and covered entries are skipped. Holding is delay. | `SnapshotReplacesTheConfigurationOnlyIf...`, `MembershipChangesAtApply...` |
 | S13 | A new commit index alone is not written. | The paper's commit index is volatile. Membership changes take effect at apply, and need the index that came with the next change: each entry stores the commit index of its write. Loading raises it to the checkpoint's (R4). | `AppliedIndexAboveCommitPanics` |
 | S14 | The incoming message and the proposal buffer are reused. | The library retains neither. | `StepRetainsNeither...`, `ProposalIsCopied` |
+| S15 | `Storage.Entries` returns nothing for entries that are applied and evicted. The owner reads them beside the worker, and `SendEntries` offers them while it steps heartbeat responses ([catch-up](catch-up.md)). | The library still builds every append. An empty result gives the empty append that a full window gives, and `Next` stays. Offered entries were applied, so they are committed and equal the log's for as long as it has them, in any term; truncated ones fail with `ErrCompacted` first. They are found by index, and the check compares the last one's term. A piece dies with its leadership, so one read from a later incarnation of the log is never offered. The library's own reads (applying, the scan before a campaign) start after its applied index, which is never below ours. The response is that of S6, but here the follower did not just send it: it can delay `CheckQuorum`, on which no read relies, and only until the follower's window is full. | `EmptyReadSendsOnlyAnEmptyAppend...`, `HeartbeatResponseSendsAShortRead...`, `ApplyingAndCampaigningReadOnlyAfter...` (in `contract_catchup_test.go`) |
 
 One addition to the library: vote requests wait for their write (R1; `VoteRequestsAndAppendsDoNotWaitForTheWrite`).
 R2 to R9, R11 and R12 have contract tests too. R10 is about cost and randomness, on which nothing relies.

@@ -3,7 +3,8 @@ package mutation
 const raftGroupPackage = "replica/raftgroup"
 
 var (
-	ruleTable = test{raftGroupPackage, "TestEachRuleRejectsItsViolation"}
+	ruleTable     = test{raftGroupPackage, "TestEachRuleRejectsItsViolation"}
+	catchUpBounds = test{"node", "TestCatchUpReadsNothingOnAWorkerAndBoundsTheBytesInFlight"}
 	// Only about 2% of the seeds reach the race in the sweep.
 	longRandomFaults = test{"simulation", "TestRandomFaults -seed-count 600"}
 )
@@ -64,6 +65,37 @@ var raftMutations = []mutation{
 		"payload-hold", "logstore/log.go",
 		[]edit{{"l.held = append(l.held, payload)", "payload.Unpin()"}},
 		[]test{{"simulation", "TestStagedPayloadThatExpiresDuringTheTurnIsStillStored"}},
+	},
+	{
+		"offered-entries-start", "replica/raftgroup/catchup.go",
+		[]edit{{"offered[first-offered[0].GetIndex():]", "offered"}},
+		[]test{{raftGroupPackage, "TestEvictedEntriesAreSentOnlyWhenOfferedAtTheNextIndex"}},
+	},
+	{
+		"only-applied-entries-withheld", "replica/raftgroup/catchup.go",
+		[]edit{{"min(g.log.GetFirstCachedIndex()-1, g.appliedIndex)", "g.log.GetFirstCachedIndex() - 1"}},
+		[]test{randomFaults},
+	},
+	{
+		"no-read-on-worker", "replica/raftgroup/storage.go",
+		[]edit{{"low <= s.GetLastEvictedIndex()", "false"}},
+		[]test{catchUpBounds},
+	},
+	{"peer-window", "node/catchup_budget.go", []edit{{"w.usedBytes >= b.windowBytes", "false"}}, []test{catchUpBounds}},
+	{
+		"piece-release", "replica/leader.go",
+		[]edit{{"\tr.stopCatchUps()\n", ""}},
+		[]test{{"simulation", "TestPieceOutlivesItsLeadershipAndAnOverwrite"}},
+	},
+	{
+		"piece-timeout", "replica/catchup.go",
+		[]edit{{" || r.set.tickCount > piece.sentTick+pieceTimeoutTicks", ""}},
+		[]test{{"simulation", "TestUnacknowledgedPieceIsReleased"}},
+	},
+	{
+		"retained-entries", "replica/catchup.go",
+		[]edit{{"if isNeeded &&", "if isNeeded && false &&"}},
+		[]test{{"simulation", "TestFollowerOfABusyGroupReturnsToEntriesInMemory"}},
 	},
 	{"match-index-rule", "replica/raftgroup/check.go", []edit{{"e.Commit > match", "false"}}, []test{ruleTable}},
 	{"leader-term-rule", "replica/raftgroup/check.go", []edit{{"case e.Term != s.ledTerm:", "case false:"}}, []test{ruleTable}},

@@ -95,7 +95,7 @@ func newNotWrittenError(view *replica.View, offset uint64) error {
 
 // visitRecords visits the view's records from offset on, until visit returns
 // false. The arguments of visit are valid only during the call.
-func (n *Node) visitRecords(view *replica.View, offset uint64, visit func(*logstore.Entry, logstore.Record) bool) error {
+func (n *Node) visitRecords(ctx context.Context, view *replica.View, offset uint64, visit func(*logstore.Entry, logstore.Record) bool) error {
 	if offset < view.FirstOffset {
 		return newTruncatedError(view, offset)
 	}
@@ -112,7 +112,7 @@ func (n *Node) visitRecords(view *replica.View, offset uint64, visit func(*logst
 	if err != nil {
 		return err
 	}
-	return n.store.VisitRecords(groupID, previous.Index+1, view.Applied.Index, offset, visit)
+	return n.visitStoredRecords(ctx, groupID, previous.Index+1, view.Applied.Index, offset, visit)
 }
 
 // Read returns one page of records.
@@ -125,7 +125,7 @@ func (n *Node) Read(ctx context.Context, request *api.ReadRequest) (page *api.Re
 		}
 		var arena recordArena
 		sizeBytes := 0
-		return n.visitRecords(view, request.FromOffset, func(entry *logstore.Entry, record logstore.Record) bool {
+		return n.visitRecords(ctx, view, request.FromOffset, func(entry *logstore.Entry, record logstore.Record) bool {
 			if sizeBytes += len(record.Data) + len(record.Metadata) + len(record.Batch.JobId) + recordOverheadBytes; sizeBytes > maxBytes && len(page.Records) > 0 {
 				return false
 			}
@@ -180,7 +180,7 @@ func (n *Node) findRecord(ctx context.Context, request *api.ReadRecordRequest) (
 			if request.Offset >= getNextOffset(view) {
 				return newNotWrittenError(view, request.Offset)
 			}
-			return n.visitRecords(view, request.Offset, func(entry *logstore.Entry, stored logstore.Record) bool {
+			return n.visitRecords(ctx, view, request.Offset, func(entry *logstore.Entry, stored logstore.Record) bool {
 				if record, manifest = new(recordArena).copyRecord(entry, stored), entry.Body.Payload.CloneVT(); manifest != nil {
 					payload = n.files.Acquire(view.Descriptor.GroupId, manifest)
 				}

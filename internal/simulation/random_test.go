@@ -105,6 +105,7 @@ func checkCoverage(t *testing.T, totals map[string]int) {
 		"acknowledged", "duplicate", "unknown", "fenced", "sealed", "offset_mismatch", "key_conflict", "out_of_order", "producer_expired", "disk_full",
 		"Snapshot", "TimeoutNow", "Keepalive", "Resume", "StepDown", "Commit", "Watch", "fetch", "repair", "replicas lagging", "truncation", "skip", "deletion",
 		"membership change", "removed replica", "lost store", "power loss in commit", "failed store", "snapshot key", "snapshot fetch failed", "race", "unlimited keepalive",
+		"piece", "missing piece", "released piece",
 	} {
 		require.Positive(t, totals[kind], "no seed reached the event %q", kind)
 	}

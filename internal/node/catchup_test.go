@@ -1,0 +1,167 @@
+package node
+
+import (
+	"bytes"
+	"runtime/debug"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/faultfs"
+	"github.com/milvale/sidelog/internal/memory"
+	"github.com/milvale/sidelog/internal/replica"
+)
+
+// checkpointDelay lets a sweep checkpoint every replica, so that a restart reads no earlier entry into a cache.
+const checkpointDelay = 11 * time.Second
+
+// readCounter counts the file reads of a cluster by the kind of goroutine.
+type readCounter struct{ onWorkers, scheduled, others atomic.Int64 }
+
+func (c *readCounter) wrapFS(n *testNode) {
+	n.baseFS = errorfs.Wrap(n.baseFS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind != errorfs.OpFileRead && operation.Kind != errorfs.OpFileReadAt {
+			return nil
+		}
+		switch stack := debug.Stack(); {
+		case bytes.Contains(stack, []byte("node.(*worker).run")):
+			c.onWorkers.Add(1)
+		case bytes.Contains(stack, []byte("ScheduleRead")):
+			c.scheduled.Add(1)
+		default:
+			c.others.Add(1)
+		}
+		return nil
+	}))
+}
+
+func (c *readCounter) reset() {
+	c.onWorkers.Store(0)
+	c.scheduled.Store(0)
+	c.others.Store(0)
+}
+
+func generateRecords(count, sizeBytes int) (records [][]byte) {
+	for index := range count {
+		records = append(records, generateData(byte(index), sizeBytes))
+	}
+	return records
+}
+
+// missRecords stops node 2, appends records to each group, and empties the other nodes' caches.
+func (c *testCluster) missRecords(groups []testGroup, records [][]byte) {
+	c.nodes[2].stop()
+	for _, g := range groups {
+		g.appendRecords(records...)
+	}
+	time.Sleep(checkpointDelay)
+	c.nodes[0].restart()
+	c.nodes[1].restart()
+	for _, g := range groups {
+		g.moveLeader(c.nodes[0])
+	}
+	time.Sleep(time.Second)
+}
+
+func TestCatchUpReadsNothingOnAWorkerAndBoundsTheBytesInFlight(t *testing.T) {
+	const groupCount, recordBytes = 8, 16 << 10
+	var reads readCounter
+	budget, err := memory.NewBudget(memory.MinBudgetBytes)
+	require.NoError(t, err)
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		var groups []testGroup
+		for range groupCount {
+			groups = append(groups, c.createGroup())
+		}
+		records, follower := generateRecords(64, recordBytes), c.nodes[2]
+		c.missRecords(groups, records)
+		c.isolateNode(follower)
+		follower.start()
+		reads.reset()
+		// With slow syncs, the follower's writer holds every byte that is in flight.
+		follower.setFaults(faultfs.Faults{Rules: []faultfs.Rule{{Operations: []faultfs.Operation{faultfs.OperationSync}, Delay: 100 * time.Millisecond}}})
+		c.network.Heal()
+		var peakBytes int64
+		for range 300 {
+			time.Sleep(10 * time.Millisecond)
+			peakBytes = max(peakBytes, follower.writer.GetQueuedBytes())
+		}
+		windowBytes := budget.GetShareBytes(memory.CatchUp) / peerWindowDivisor
+		require.Greater(t, peakBytes, windowBytes/2)
+		assert.LessOrEqual(t, peakBytes, windowBytes+2*replica.PieceBytes)
+
+		follower.setFaults(faultfs.Faults{})
+		for _, g := range groups {
+			g.requireRecords(follower, 0, records...)
+		}
+		require.Zero(t, reads.onWorkers.Load())
+		require.Positive(t, reads.scheduled.Load())
+		waitUntil(t, "every piece is released", func() bool {
+			b := c.nodes[0].catchUp
+			b.mutex.Lock()
+			defer b.mutex.Unlock()
+			return len(b.peers) == 0
+		})
+	}, reads.wrapFS, func(n *testNode) { n.options.Memory = budget })
+}
+
+func TestOnlyLongReadsOfOldRecordsWaitForTheDiskScheduler(t *testing.T) {
+	const recordBytes = 16 << 10
+	var reads readCounter
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, records, follower := c.createGroup(), generateRecords(100, recordBytes), c.nodes[2]
+		countScheduledReads := func(maxRecords int) int64 {
+			follower.restart()
+			g.requireRecords(follower, uint64(len(records)-1), records[len(records)-1])
+			reads.reset()
+			page, err := follower.Read(t.Context(), &api.ReadRequest{
+				GroupId: g.id, Consistency: api.Consistency_CONSISTENCY_FOLLOWER, FromOffset: 1, MaxRecords: uint32(maxRecords), MaxBytes: maxPageBytes,
+			})
+			require.NoError(t, err)
+			require.Len(t, page.Records, min(maxRecords, len(records)-1))
+			for index, record := range page.Records {
+				require.True(t, bytes.Equal(records[1+index], record.Data), "offset %d has wrong bytes", 1+index)
+			}
+			return reads.scheduled.Load()
+		}
+		g.appendRecords(records...)
+		require.Zero(t, countScheduledReads(len(records)))
+		time.Sleep(2 * coldAge)
+		require.Zero(t, countScheduledReads(2))
+		require.Positive(t, countScheduledReads(len(records)))
+		require.Less(t, reads.others.Load(), reads.scheduled.Load())
+	}, reads.wrapFS)
+}
+
+func TestCatchUpBudgetAlternatesPeersAndStartsUrgentPiecesAtOnce(t *testing.T) {
+	var started []*replica.Piece
+	b := newCatchUpBudget(2*maxPieceBytes*int64(pieceClassCount), func(piece *replica.Piece) { started = append(started, piece) })
+	var pieces [4][3]replica.Piece
+	for storeID := range pieces {
+		for index := range pieces[storeID] {
+			pieces[storeID][index].StoreID = uint64(storeID)
+			b.addPiece(&pieces[storeID][index])
+		}
+	}
+	require.Len(t, started, b.maxReadCount)
+	urgent := &replica.Piece{IsUrgent: true}
+	b.addPiece(urgent)
+	require.Same(t, urgent, started[len(started)-1])
+	started = started[:len(started)-1]
+
+	// Each piece fills its peer's window, so every peer gets one.
+	for index := 0; index < len(started); index++ {
+		b.finishRead(started[index], b.windowBytes)
+	}
+	require.Len(t, started, len(pieces))
+	b.releasePiece(&pieces[2][1])
+	require.Len(t, started, len(pieces))
+	b.releasePiece(&pieces[2][0])
+	require.Len(t, started, len(pieces)+1)
+	require.Same(t, &pieces[2][2], started[len(pieces)], "a released piece must be skipped")
+}

@@ -1,0 +1,47 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/logstore"
+	"github.com/milvale/sidelog/internal/sidestore"
+)
+
+const (
+	// coldAge is the age from which an entry is assumed to come from the disk. Tailing readers read younger ones.
+	coldAge = 5 * time.Second
+	// unscheduledReadBytes is what any request reads at once, so that a point read never waits behind imports.
+	unscheduledReadBytes = 64 << 10
+	// coldPieceBytes is what a request reads under one slot of the disk scheduler.
+	coldPieceBytes = 256 << 10
+)
+
+// visitStoredRecords is logstore.Store.VisitRecords with long runs of cold entries under the disk
+// scheduler. It waits between two calls of the store, so it holds no iterator meanwhile.
+func (n *Node) visitStoredRecords(ctx context.Context, groupID, first, last, offset uint64, visit func(*logstore.Entry, logstore.Record) bool) error {
+	coldUnixMs := n.config.Clock.ReadAt(time.Now()).Add(-coldAge).UnixMilli()
+	remainingBytes, isDone := unscheduledReadBytes, false
+	readPiece := func() error {
+		isDone = true
+		return n.store.VisitRecords(groupID, first, last, offset, func(entry *logstore.Entry, record logstore.Record) bool {
+			if !visit(entry, record) {
+				return false
+			}
+			remainingBytes -= len(record.Data) + len(record.Metadata) + recordOverheadBytes
+			if remainingBytes <= 0 && record.Offset+1 == entry.NextOffset && entry.Index < last && entry.Body.TimeUnixMs < coldUnixMs {
+				first, remainingBytes, isDone = entry.Index+1, coldPieceBytes, false
+			}
+			return isDone
+		})
+	}
+	err := readPiece()
+	for err == nil && !isDone {
+		if err = n.files.ScheduleRead(ctx, sidestore.PriorityImport, coldPieceBytes, readPiece); err != nil && errors.Is(err, context.Cause(ctx)) {
+			return api.Refusedf(api.Code_CODE_TIMEOUT, "wait for the disk of %s: %v", n.config.Address, err)
+		}
+	}
+	return err
+}
