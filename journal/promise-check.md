@@ -59,3 +59,33 @@ No violation and 0 bytes of drift, all with new seeds and on the first attempt.
 | Its large-record test, seeds 92011 to 92013 | 13,468 | 60 |
 | 7 `chaos` runs, one of them for 6 minutes on a real disk | 1,012,349 | 409, with 583 crashes |
 | 3 runs of `bench --fault power-loss` | 1.65 million records read back | 3 |
+
+## The areas of issue 10
+
+The list was made again from the brief, `interface.md`, the issue and `docs/`, by a helper who wrote no product code. The
+implementation was read only to classify a violation. Each rule has a bad history in a `TestCheckerReportsEach*` test.
+
+| Test | Faults | Promises |
+|---|---|---|
+| `TestRetentionAndKeysSurviveWrongClocks` | One clock 1 minute to 19 years off, beside a kill or pause; outages longer than the retention; power loss of all | No record goes before `max_age`, and all go in the end. Times are never early, and right while all voters run. `status` names the skewed node only. `drop_oldest` drops nothing that fits. An acknowledged snapshot stays. Every node, as the only undrained one, leads and knows every key. |
+| `TestImportsSurviveKillsRestoresAndRecovery` | Crashes; killed and concurrent commands; truncation; loss of two nodes of three, and their return | Files and lines are saved once and in order, with their job ID, or the command names a cause. Printed offsets are true. Changed input fails. No backup harms a generation. Restored and recovered groups equal the original, times included, and reruns complete them exactly. Returning nodes lose no write. |
+| `TestPromisesHoldWhenAddressesAndDirectoriesChange` | A foreign leader at a killed node's address; restores over a directory, with new and with the same inodes; removal of a running node's directory | All rules of the append path. The foreign groups stay empty. The old copy is exposed. The node without a directory exits. |
+| `TestReportedHealthIsTrue` | Kill, pause, full and stalled disk, drain, rolling restart; zones of 2, 2 and 1 | `status`, the metric, `verify` and `safe-to-stop` report a voter that lacks an acknowledged record. No group leaves a zone. A drained node leads nothing. |
+| `TestRolesAndRevocationsHoldUnderFaults` | Kill, pause; revocation before a restart of all, and while a node is down | Each role can do exactly its rows of the table, over HTTP and gRPC. A revoked certificate does nothing. Cursor deletions are audited with their caller. |
+
+With the binary of 99022a9 the health test reports "under-replicated", "verify" and "exact size", and the directory test
+never gets past its first restore, because the old copy is not exposed.
+
+### Findings
+
+| Finding | Verdict |
+|---|---|
+| A leader whose `side/` syncs stall, while its WAL works, keeps leading. A 256 KiB append hung for 150 s, while `status`, `verify` and `safe-to-stop` reported full health. | Product (I12). |
+| With one `--job-id`, `h1/p` and then `h2/p` with equal bytes gave one record and exit 0. So did a link that was pointed at A, B and A again. Found by hand. | Product; 8b0dcb0. |
+| A follower's status named a snapshot whose records it had dropped (first offset 3120, snapshot at 3063). 3 times in 6 runs. | Product, transient. |
+| For 2 s after the start of a cluster, one clock that is ahead stamps future times although all voters run. | The docs lacked this window. It errs on the side of keeping. |
+| A small asynchronous append entered before the preceding 256 KiB one, twice in 4 runs. | The check. `guarantees.md` allows it after an unknown outcome, and the rule lacked that limit. The exemption is exactly that sentence. |
+| A follower's log under `drop_oldest` was shorter than the limit. | The check. After a Raft snapshot it lacks the records that caused the drop. The rule applies to linearizable reads. |
+
+Not recorded: lifetimes of 7 and 30 days and the limit of 250,000 keys, partitions, upgrades, volume images, `--dead-after`,
+decommissioning, the status page, alerts, CA replacement, partial generations, and `recover group --before-offset`.

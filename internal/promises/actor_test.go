@@ -185,6 +185,7 @@ func (a *actor) readPage(ctx context.Context, group *client.Group) {
 		}
 		if err == nil {
 			a.recordSighting(group.ID(), record.Offset, data.Bytes())
+			a.updateGroup(group.ID(), func(g *groupHistory) { g.recordTimes[record.Offset] = record.TimeUnixMs * 1e6 })
 		}
 	}
 }

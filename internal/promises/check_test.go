@@ -9,13 +9,24 @@ import (
 	"github.com/milvale/sidelog/api"
 )
 
+// violations holds one line for each broken promise, which starts with the promise's name.
+type violations []string
+
+func (v *violations) require(holds bool, promise, format string, args ...any) {
+	if !holds {
+		*v = append(*v, promise+": "+fmt.Sprintf(format, args...))
+	}
+}
+
 // checker compares one group's history with the promises. Every checked value
 // only grows, so linearizability needs no search: a linearizable call must
 // reflect everything that any response had shown before the call started.
 type checker struct {
 	*groupHistory
-	outages    []interval
-	violations []string
+	violations
+	outages []interval
+	// origins holds, for each record, the first call that may have appended it.
+	origins map[recordID]appendCall
 	// recordAt and offsetOf combine all acknowledgements and reads.
 	recordAt map[uint64]recordID
 	offsetOf map[recordID]uint64
@@ -23,7 +34,7 @@ type checker struct {
 	shown []view
 }
 
-func checkGroup(g *groupHistory, outages []interval) []string {
+func checkGroup(g *groupHistory, outages []interval) violations {
 	c := &checker{groupHistory: g, outages: outages, recordAt: map[uint64]recordID{}, offsetOf: map[recordID]uint64{}}
 	c.mergeRecords()
 	c.mergeViews()
@@ -37,13 +48,8 @@ func checkGroup(g *groupHistory, outages []interval) []string {
 	c.checkSizes()
 	c.checkFences()
 	c.checkSkips()
+	c.checkRetention()
 	return c.violations
-}
-
-func (c *checker) require(holds bool, promise, format string, args ...any) {
-	if !holds {
-		c.violations = append(c.violations, promise+": "+fmt.Sprintf(format, args...))
-	}
 }
 
 func (c *checker) addRecord(offset uint64, id recordID) {
@@ -103,18 +109,17 @@ func (c *checker) findStateBefore(time int64) state {
 
 func isRefused(err *api.Error) bool { return err != nil && err.Outcome == api.Outcome_OUTCOME_REFUSED }
 
-// checkOrigins finds, for each record of the log, the first call that may have appended it.
 func (c *checker) checkOrigins() {
-	origins := map[recordID]appendCall{}
+	c.origins = map[recordID]appendCall{}
 	for _, call := range c.appends {
 		for _, id := range call.records {
-			if known, isKnown := origins[id]; !isRefused(call.err) && (!isKnown || call.start < known.start) {
-				origins[id] = call
+			if known, isKnown := c.origins[id]; !isRefused(call.err) && (!isKnown || call.start < known.start) {
+				c.origins[id] = call
 			}
 		}
 	}
 	for id, offset := range c.offsetOf {
-		call, isKnown := origins[id]
+		call, isKnown := c.origins[id]
 		c.require(isKnown, "refused is not applied", "record %v at offset %d was refused, or never sent to this group", id, offset)
 		before := c.findStateBefore(call.start)
 		c.require(offset >= before.nextOffset, "real-time order", "record %v is at offset %d, and was sent after next_offset %d was shown", id, offset, before.nextOffset)
@@ -139,7 +144,11 @@ func (c *checker) checkAppend(call appendCall) {
 	c.require(call.expectedOffset == nil || *call.expectedOffset == offset, "expected offset", "record %v is at offset %d", call.records[0], offset)
 	previousOffset, hasPredecessor := c.offsetOf[call.predecessor]
 	isOrdered := (hasPredecessor && previousOffset < offset) || (!hasPredecessor && !call.needsPredecessor)
-	c.require(isOrdered, "call order", "record %v at offset %d does not follow record %v", call.records[0], offset, call.predecessor)
+	// An asynchronous append with an unknown outcome may enter behind a later one, if either is sideloaded.
+	isSideloaded := max(call.records[0].getSizeBytes(), call.predecessor.getSizeBytes()) >= api.SideloadThresholdBytes
+	mayOvertake := !call.needsPredecessor && isSideloaded && c.origins[call.predecessor].err != nil
+	c.require(isOrdered || mayOvertake, "call order", "record %v at offset %d does not follow record %v, which is at offset %d and had error %v",
+		call.records[0], offset, call.predecessor, previousOffset, c.origins[call.predecessor].err)
 }
 
 // checkAvailability takes a successful call that needs a majority.
@@ -156,7 +165,8 @@ func (c *checker) checkView(seen view) {
 		c.require(seen.nextOffset <= finalOffset, "durable", "view %+v is beyond the final log of %d records", seen, finalOffset)
 		c.require(seen.sealCount == 0 || seen.nextOffset == finalOffset, "seal", "sealed view %+v differs from the final log of %d records", seen, finalOffset)
 	}
-	if !c.retention.GetTruncateConsumed() && !c.retention.GetDropOldest() {
+	passesCursors := c.retention.GetDropOldest() || c.retention.GetMaxAgeMs() > 0
+	if !c.retention.GetTruncateConsumed() && !passesCursors {
 		isRequested := seen.firstOffset == 0 || slices.ContainsFunc(c.truncations, func(call truncation) bool {
 			return call.beforeOffset >= seen.firstOffset && call.start < seen.end && !isRefused(call.err)
 		})
@@ -169,7 +179,7 @@ func (c *checker) checkView(seen view) {
 	before := c.findStateBefore(seen.start)
 	if !seen.hasCommandState {
 		before.epoch, before.cursor = 0, 0
-	} else if !c.retention.GetDropOldest() {
+	} else if !passesCursors {
 		isSkipped := slices.ContainsFunc(c.truncations, func(call truncation) bool {
 			return call.isSkip && call.beforeOffset == seen.firstOffset && !isRefused(call.err)
 		})

@@ -38,8 +38,9 @@ func (a *actor) injectFaults(faults []fault, duration time.Duration) {
 		for _, index := range a.random.Perm(len(faults)) {
 			nodes := slices.Clone(a.cluster.Nodes)
 			a.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-			a.t.Logf("%5.1f s, event %d: %s, starting with node %d", time.Since(startTime).Seconds(), a.advanceClock(), faults[index].name, nodes[0].Index)
+			a.t.Logf("%5.1f s, Unix time %d ns: %s, starting with node %d", time.Since(startTime).Seconds(), a.advanceClock(), faults[index].name, nodes[0].Index)
 			faults[index].inject(a, nodes)
+			a.countEvent("fault: " + faults[index].name)
 			a.runLoad(2 * time.Second)
 		}
 	}
@@ -113,6 +114,13 @@ func (a *actor) wipeNode(nodes []*devcluster.Node) {
 // restoreNode starts an old copy of one node beside a node that missed the later
 // writes. With three nodes, they are a majority that lacks acknowledged records.
 func (a *actor) restoreNode(nodes []*devcluster.Node) {
+	a.restoreCopy(nodes, func(source, destination string) {
+		require.NoError(a.t, os.RemoveAll(destination))
+		require.NoError(a.t, os.Rename(source, destination))
+	})
+}
+
+func (a *actor) restoreCopy(nodes []*devcluster.Node, restore func(source, destination string)) {
 	restored, lagging := nodes[0], nodes[1]
 	storeID, copyDirectory := a.getStoreID(restored), restored.Directory+".copy"
 	a.killNodes(restored, lagging)
@@ -121,8 +129,7 @@ func (a *actor) restoreNode(nodes []*devcluster.Node) {
 	a.runLoad(3 * time.Second)
 	a.killNodes(restored)
 	a.killNodes(nodes[2:]...)
-	require.NoError(a.t, os.RemoveAll(restored.Directory))
-	require.NoError(a.t, os.Rename(copyDirectory, restored.Directory))
+	restore(copyDirectory, restored.Directory)
 	a.startNodes(restored, lagging)
 	a.runLoad(3 * time.Second)
 	a.startNodes(nodes[2:]...)

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/milvale/sidelog/api"
 )
@@ -41,7 +42,7 @@ func identifyRecord(data []byte) recordID {
 	return id
 }
 
-// interval locates a call in the order of all events.
+// interval holds the Unix times of a call in nanoseconds. No two events have the same time.
 type interval struct{ start, end int64 }
 
 // appendCall is one call. The calls that repeat an idempotency key have the same records.
@@ -50,6 +51,8 @@ type appendCall struct {
 	records        []recordID
 	epoch          uint64
 	expectedOffset *uint64
+	hasKey         bool
+	isSnapshot     bool
 	// metadataBytes is set for a call with one record.
 	metadataBytes uint64
 	// predecessor, if it is in the log, must come first. With needsPredecessor it must be there.
@@ -73,6 +76,7 @@ type view struct {
 	// size and storedBytes are set with hasCommandState. storedBytes includes uncommitted entries.
 	size        size
 	storedBytes uint64
+	snapshot    *api.Snapshot
 }
 
 type size struct{ inlineBytes, sideBytes, sideFileCount, totalBytes uint64 }
@@ -98,6 +102,10 @@ type groupHistory struct {
 	views       []view
 	truncations []truncation
 	sightings   []sighting
+	// recordTimes holds, by offset, the Unix times in nanoseconds that reads returned.
+	recordTimes map[uint64]int64
+	// steadyIntervals are those in which every voter ran, and at most one had a wrong clock.
+	steadyIntervals []interval
 	// finalLog is the whole log as one tail delivered it, or nil if the group had no tail.
 	finalLog []recordID
 	// deletionTime is when a deletion was acknowledged, or 0.
@@ -105,7 +113,11 @@ type groupHistory struct {
 }
 
 type history struct {
-	clock, recordCount atomic.Int64
+	startTime   time.Time
+	recordCount atomic.Int64
+
+	clockMutex sync.Mutex
+	clock      int64
 
 	mutex  sync.Mutex
 	groups map[uint64]*groupHistory
@@ -116,10 +128,15 @@ type history struct {
 }
 
 func newHistory() *history {
-	return &history{groups: map[uint64]*groupHistory{}, resultCounts: map[string]int{}}
+	return &history{startTime: time.Now(), groups: map[uint64]*groupHistory{}, resultCounts: map[string]int{}}
 }
 
-func (h *history) advanceClock() int64 { return h.clock.Add(1) }
+func (h *history) advanceClock() int64 {
+	h.clockMutex.Lock()
+	defer h.clockMutex.Unlock()
+	h.clock = max(h.clock+1, h.startTime.UnixNano()+int64(time.Since(h.startTime)))
+	return h.clock
+}
 
 func (h *history) endInterval(start int64) interval { return interval{start, h.advanceClock()} }
 
@@ -131,7 +148,7 @@ func (h *history) updateGroup(groupID uint64, update func(*groupHistory)) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.groups[groupID] == nil {
-		h.groups[groupID] = &groupHistory{}
+		h.groups[groupID] = &groupHistory{recordTimes: map[uint64]int64{}}
 	}
 	update(h.groups[groupID])
 }
@@ -141,9 +158,13 @@ func (h *history) countResult(kind string, err error) {
 	if failure := api.AsError(err); failure != nil {
 		result = failure.Outcome.Label() + " " + failure.Code.Label()
 	}
+	h.countEvent(kind + ": " + result)
+}
+
+func (h *history) countEvent(description string) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.resultCounts[kind+": "+result]++
+	h.resultCounts[description]++
 }
 
 // recordAppend completes call, whose start is set.
@@ -164,6 +185,7 @@ func (h *history) recordStatus(kind string, seen view, status *api.GroupStatus, 
 	}
 	seen.state = state{firstOffset: status.FirstOffset, nextOffset: status.NextOffset, epoch: status.Epoch, sealCount: countSeals(status.Sealed)}
 	seen.hasCommandState, seen.storedBytes = true, status.LogSizeBytes+status.UncommittedLogSizeBytes
+	seen.snapshot = status.Snapshot
 	seen.size = size{status.InlineBytes, status.SideBytes, status.SideFileCount, status.LogSizeBytes}
 	for _, cursor := range status.Cursors {
 		seen.cursor = cursor.Offset

@@ -25,7 +25,14 @@ func (a *actor) sendHTTP(ctx context.Context, method, path, key string, body io.
 	if key != "" {
 		request.Header.Set("Idempotency-Key", key)
 	}
-	response, err := httpClient.Do(request)
+	if a.clusterID != "" {
+		request.Header.Set("Sidelog-Cluster-Id", a.clusterID)
+	}
+	return sendRequest(httpClient, request)
+}
+
+func sendRequest(sender *http.Client, request *http.Request) ([]byte, error) {
+	response, err := sender.Do(request)
 	if err != nil {
 		return nil, err
 	}

@@ -24,41 +24,30 @@ const fileRemovalTimeout = 10 * time.Second
 // TestLargeRecordsAndSkipsSurviveCrashes keeps uploads running during truncation,
 // so that new payloads overwrite dropped files and others are freed in steps.
 func TestLargeRecordsAndSkipsSurviveCrashes(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		t.Run(fmt.Sprintf("seed %d", seed), func(t *testing.T) { runLargeSeed(t, seed) })
-	}
+	runSeeds(t, runLargeSeed)
 }
 
 func runLargeSeed(t *testing.T, seed uint64) {
 	r := startRun(t, seed, 3)
 	defer r.checkHistory()
 	groups := []*client.Group{r.createGroup("skipped", 3, &api.Retention{})}
-	var clients sync.WaitGroup
-	loadContext, stopLoad := context.WithCancel(r.ctx)
-	defer func() {
-		stopLoad()
-		clients.Wait()
-	}()
+	load := r.newLoad()
+	defer load.stop()
 	for index := range 2 {
-		group, importer, skipper, skipped := r.createGroup(fmt.Sprint("large", index), 3, &api.Retention{}), r.newActor(), r.newActor(), groups[:1]
+		group := r.createGroup(fmt.Sprint("large", index), 3, &api.Retention{})
 		groups = append(groups, group)
-		clients.Go(func() { importer.repeatOperations(loadContext, []*client.Group{group}, (*actor).replaceLargeRecord) })
-		clients.Go(func() {
-			skipper.repeatOperations(loadContext, skipped, (*actor).appendRecord, (*actor).dropRecords, (*actor).skipOffsets, (*actor).readPage)
-		})
+		load.startActors(1, []*client.Group{group}, (*actor).replaceLargeRecord)
+		load.startActors(1, groups[:1], (*actor).appendRecord, (*actor).dropRecords, (*actor).skipOffsets, (*actor).readPage)
 	}
 
 	operator := r.newActor()
 	operator.injectFaults(crashFaults, *faultDuration)
-	stopLoad()
-	clients.Wait()
+	load.stop()
 	r.sealGroups(operator, groups)
 	r.waitUntil("replicas and side files equal the logs", func() error { return r.checkReplicas(groups) })
 	r.waitUntil("verify finds no error", r.verifyCluster)
 	operator.checkFileRemoval(groups)
-	for _, kind := range []string{"large append", "large read", "append", "truncate", "skip"} {
-		require.Positive(t, r.resultCounts[kind+": ok"], "no %s succeeded", kind)
-	}
+	r.requireSuccesses("large append", "large read", "append", "truncate", "skip")
 }
 
 // replaceLargeRecord appends 8 to 64 MiB, mostly under 16 MiB. It then drops all

@@ -42,18 +42,27 @@ type run struct {
 	cluster   *devcluster.Cluster
 	addresses []string
 	client    *client.Client
+	// clusterID, if set, is sent with every HTTP request.
+	clusterID string
+	// commandEnvironment is added to the environment of every command.
+	commandEnvironment []string
 
 	actorCount uint64
 }
 
 func startRun(t *testing.T, seed uint64, nodeCount int) *run {
+	return startConfiguredRun(t, seed, devcluster.Config{NodeCount: nodeCount})
+}
+
+func startConfiguredRun(t *testing.T, seed uint64, config devcluster.Config) *run {
+	config.FaultLayer, config.FaultSeed, config.Env = true, 100*seed, []string{"GOMAXPROCS=2"}
 	ctx, cancel := context.WithTimeout(t.Context(), *faultDuration+5*time.Minute)
 	t.Cleanup(cancel)
 	r := &run{history: newHistory(), t: t, ctx: ctx, seed: seed}
-	r.cluster = devtest.StartCluster(t, devcluster.Config{NodeCount: nodeCount, FaultLayer: true, FaultSeed: 100 * seed, Env: []string{"GOMAXPROCS=2"}})
+	r.cluster = devtest.StartCluster(t, config)
 	r.addresses = r.cluster.Addresses()
 	var err error
-	r.client, err = client.New(client.Config{Addresses: r.addresses})
+	r.client, err = client.New(client.Config{Addresses: r.addresses, TLS: config.TLS})
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = r.client.Close() })
 	return r
@@ -95,30 +104,72 @@ func (r *run) sealGroups(operator *actor, groups []*client.Group) {
 	}
 }
 
+func (r *run) reportViolations(subject string, found violations) {
+	r.t.Helper()
+	if len(found) > 0 {
+		r.t.Errorf("%s has %d violations, among them %q", subject, len(found), found[:min(len(found), 5)])
+	}
+}
+
 func (r *run) checkHistory() {
 	for groupID, g := range r.groups {
-		if violations := checkGroup(g, r.outages); len(violations) > 0 {
-			r.t.Errorf("group %d has %d violations, among them %q", groupID, len(violations), violations[:min(len(violations), 5)])
-		}
+		r.reportViolations(fmt.Sprint("group ", groupID), checkGroup(g, r.outages))
 	}
 	for _, result := range slices.Sorted(maps.Keys(r.resultCounts)) {
 		r.t.Logf("%7d %s", r.resultCounts[result], result)
 	}
 }
 
-func TestPromisesHoldUnderFaults(t *testing.T) {
-	t.Parallel()
+// requireSuccesses keeps a run from passing because nothing was recorded.
+func (r *run) requireSuccesses(kinds ...string) {
+	for _, kind := range kinds {
+		require.Positive(r.t, r.resultCounts[kind+": ok"], "no %s succeeded", kind)
+	}
+}
+
+// load is a set of concurrent clients.
+type load struct {
+	run     *run
+	ctx     context.Context
+	cancel  context.CancelFunc
+	clients sync.WaitGroup
+}
+
+func (r *run) newLoad() *load {
+	ctx, cancel := context.WithCancel(r.ctx)
+	return &load{run: r, ctx: ctx, cancel: cancel}
+}
+
+func (l *load) startActors(count int, groups []*client.Group, operations ...operation) {
+	for range count {
+		a := l.run.newActor()
+		l.clients.Go(func() { a.repeatOperations(l.ctx, groups, operations...) })
+	}
+}
+
+func (l *load) stop() {
+	l.cancel()
+	l.clients.Wait()
+}
+
+func runSeeds(t *testing.T, runSeed func(*testing.T, uint64)) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprintf("seed %d", seed), func(t *testing.T) { runSeed(t, seed) })
 	}
 }
 
-func runSeed(t *testing.T, seed uint64) {
-	nodeCount := 5 - 2*int(seed%2)
-	r := startRun(t, seed, nodeCount)
+func chooseNodeCount(seed uint64) int { return 5 - 2*int(seed%2) }
+
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, func(t *testing.T, seed uint64) { startRun(t, seed, chooseNodeCount(seed)).checkAppendPath(allFaults) })
+}
+
+// checkAppendPath runs every kind of append, read and command under faults.
+func (r *run) checkAppendPath(faults []fault) {
 	truncated := []*client.Group{
 		r.createGroup("plain", 3, &api.Retention{}),
-		r.createGroup("wide", nodeCount, &api.Retention{}),
+		r.createGroup("wide", len(r.addresses), &api.Retention{}),
 		r.createGroup("limited", 3, &api.Retention{MaxBytes: 12 << 20}),
 		r.createGroup("fenced", 3, &api.Retention{}),
 	}
@@ -128,29 +179,22 @@ func runSeed(t *testing.T, seed uint64) {
 	fenced := truncated[3:]
 	groups := slices.Concat(unfenced, fenced)
 
-	var clients, archivers sync.WaitGroup
+	var archivers sync.WaitGroup
 	ctx, cancel := context.WithCancel(r.ctx)
-	loadContext, stopLoad := context.WithCancel(ctx)
+	load := r.newLoad()
 	defer func() {
-		stopLoad()
 		cancel()
-		clients.Wait()
+		load.stop()
 		archivers.Wait()
 		r.checkHistory()
 	}()
-	startActors := func(count int, groups []*client.Group, operations ...operation) {
-		for range count {
-			a := r.newActor()
-			clients.Go(func() { a.repeatOperations(loadContext, groups, operations...) })
-		}
-	}
-	startActors(6, unfenced, (*actor).appendRecord, (*actor).appendBatch, (*actor).appendWithKey, (*actor).appendAtOffset, (*actor).postRecord)
-	startActors(2, unfenced, (*actor).appendPipeline, (*actor).importFiles)
-	startActors(2, fenced, (*actor).fenceAndAppend)
-	startActors(6, groups, (*actor).readPage, (*actor).readByHTTP)
-	startActors(1, truncated, (*actor).truncateLog)
+	load.startActors(6, unfenced, (*actor).appendRecord, (*actor).appendBatch, (*actor).appendWithKey, (*actor).appendAtOffset, (*actor).postRecord)
+	load.startActors(2, unfenced, (*actor).appendPipeline, (*actor).importFiles)
+	load.startActors(2, fenced, (*actor).fenceAndAppend)
+	load.startActors(6, groups, (*actor).readPage, (*actor).readByHTTP)
+	load.startActors(1, truncated, (*actor).truncateLog)
 	recreator := r.newActor()
-	clients.Go(func() { recreator.recreateGroups(ctx, loadContext) })
+	load.clients.Go(func() { recreator.recreateGroups(ctx, load.ctx) })
 	for _, group := range groups {
 		if a := r.newActor(); group.Name() != "ring" {
 			archivers.Go(func() { a.archiveLog(ctx, group) })
@@ -158,17 +202,14 @@ func runSeed(t *testing.T, seed uint64) {
 	}
 
 	operator := r.newActor()
-	operator.injectFaults(allFaults, *faultDuration)
-	stopLoad()
-	clients.Wait()
+	operator.injectFaults(faults, *faultDuration)
+	load.stop()
 	r.sealGroups(operator, groups)
 	archivers.Wait()
 	r.waitUntil("replicas and side files equal the logs", func() error { return r.checkReplicas(groups) })
 	r.waitUntil("verify finds no error", r.verifyCluster)
-	for _, kind := range []string{
+	r.requireSuccesses(
 		"append", "batch", "keyed append", "conditional append", "pipelined append", "import", "append with epoch", "HTTP append",
 		"fence", "cursor", "truncate", "create", "delete", "leader read", "follower read", "HTTP read",
-	} {
-		require.Positive(t, r.resultCounts[kind+": ok"], "no %s succeeded", kind)
-	}
+	)
 }

@@ -38,10 +38,14 @@ func TestCheckerReportsEachViolation(t *testing.T) {
 		"atomic batch":           func(g *groupHistory) { g.appends[1].records = []recordID{3, 4} },
 		"expected offset":        func(g *groupHistory) { g.appends[1].expectedOffset = new(uint64(1)) },
 		"call order":             func(g *groupHistory) { g.appends[0].predecessor = 3 },
-		"deletion":               func(g *groupHistory) { g.deletionTime = 6 },
-		"seal":                   func(g *groupHistory) { g.views[1].nextOffset = 2 },
-		"truncation on request":  func(g *groupHistory) { g.views[1].firstOffset = 1 },
-		"cursor":                 func(g *groupHistory) { g.views[1].firstOffset = 1 },
+		"call order/acknowledged upload": func(g *groupHistory) {
+			g.finalLog[2], g.appends[0].predecessor = api.SideloadThresholdBytes, api.SideloadThresholdBytes
+			g.appends[1] = appendCall{interval: interval{0, 4}, records: g.finalLog[2:], offset: 2}
+		},
+		"deletion":              func(g *groupHistory) { g.deletionTime = 6 },
+		"seal":                  func(g *groupHistory) { g.views[1].nextOffset = 2 },
+		"truncation on request": func(g *groupHistory) { g.views[1].firstOffset = 1 },
+		"cursor":                func(g *groupHistory) { g.views[1].firstOffset = 1 },
 		"skip": func(g *groupHistory) {
 			g.truncations = []truncation{{interval: interval{9, 10}, beforeOffset: 5, isSkip: true}}
 		},
@@ -52,6 +56,24 @@ func TestCheckerReportsEachViolation(t *testing.T) {
 	} {
 		g := buildValidHistory()
 		violate(g)
-		require.Contains(t, "\n"+strings.Join(checkGroup(g, nil), "\n"), "\n"+promise+": ")
+		requireViolation(t, checkGroup(g, nil), promise)
+	}
+}
+
+// requireViolation ignores the part of name after a slash, which tells apart the cases of one promise.
+func requireViolation(t *testing.T, found violations, name string) {
+	t.Helper()
+	promise, _, _ := strings.Cut(name, "/")
+	require.Contains(t, "\n"+strings.Join(found, "\n"), "\n"+promise+": ", name)
+}
+
+// checkBadHistories requires that build returns a valid history, and that check reports each change to it.
+func checkBadHistories[H any](t *testing.T, build func() H, check func(H) violations, changes map[string]func(H)) {
+	t.Helper()
+	require.Empty(t, check(build()))
+	for name, change := range changes {
+		changed := build()
+		change(changed)
+		requireViolation(t, check(changed), name)
 	}
 }
