@@ -30,11 +30,11 @@ type history struct {
 func (s *Store) loadHistory() error {
 	h := &s.history
 	h.earlierBoots, h.witnesses, h.dirtyWitnesses = map[uint64]uint64{}, map[uint64]Stamp{}, map[uint64]struct{}{}
-	err := scanUint64s(s.db, prefixBoot, 1, func(bootID uint64, values []uint64) {
+	err := scanUint64s(s.reader, prefixBoot, 1, func(bootID uint64, values []uint64) {
 		h.earlierBoots[bootID] = values[0]
 		h.syncCount.Store(max(h.syncCount.Load(), values[0]))
 	})
-	return errors.Join(err, scanUint64s(s.db, prefixWitness, 2, func(storeID uint64, values []uint64) {
+	return errors.Join(err, scanUint64s(s.reader, prefixWitness, 2, func(storeID uint64, values []uint64) {
 		h.witnesses[storeID] = Stamp{BootID: values[0], SyncCount: values[1]}
 	}))
 }

@@ -71,7 +71,7 @@ func (s *Store) VisitKeys(groupID, afterSequence, throughSequence uint64, visit 
 	if !s.hasKeyIndex.Load() {
 		return s.visitUnindexedKeys(groupID, afterSequence, throughSequence, visit)
 	}
-	return scanKeys(s.db, &pebble.IterOptions{
+	return scanKeys(s.reader, &pebble.IterOptions{
 		LowerBound: makeKey(prefixKeyIndex, groupID, afterSequence+1),
 		UpperBound: makeKey(prefixKeyIndex, groupID, min(throughSequence, math.MaxUint64-1)+1),
 	}, visit)
@@ -80,7 +80,7 @@ func (s *Store) VisitKeys(groupID, afterSequence, throughSequence uint64, visit 
 // visitUnindexedKeys reads all keys of the group, and sorts those in the range.
 func (s *Store) visitUnindexedKeys(groupID, afterSequence, throughSequence uint64, visit func(*pb.KeyRecord) bool) error {
 	var records []*pb.KeyRecord
-	err := scanKeys(s.db, makeGroupBounds(prefixKey, groupID), func(record *pb.KeyRecord) bool {
+	err := scanKeys(s.reader, makeGroupBounds(prefixKey, groupID), func(record *pb.KeyRecord) bool {
 		if sequence := record.Result.GetSequence(); afterSequence < sequence && sequence <= throughSequence {
 			records = append(records, record)
 		}

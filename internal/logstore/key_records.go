@@ -47,7 +47,7 @@ func (l *Log) GetKey(hash KeyHash) (*pb.KeyRecord, error) {
 	if record := l.unsavedKeys[hash]; record != nil {
 		return record, nil
 	}
-	value, err := getValue(l.store.db, makeKeyRecordKey(l.groupID, hash[:]))
+	value, err := getValue(l.store.reader, makeKeyRecordKey(l.groupID, hash[:]))
 	if value == nil {
 		return nil, err
 	}
@@ -59,7 +59,7 @@ func (l *Log) ListKeys() ([]*pb.KeyRecord, error) {
 	records := slices.SortedFunc(maps.Values(l.unsavedKeys), func(a, b *pb.KeyRecord) int {
 		return bytes.Compare(a.KeyHash, b.KeyHash)
 	})
-	err := scan(l.store.db, makeGroupBounds(prefixKey, l.groupID), func(_, value []byte) error {
+	err := scan(l.store.reader, makeGroupBounds(prefixKey, l.groupID), func(_, value []byte) error {
 		record, err := decodeKeyRecord(value)
 		if err == nil && l.unsavedKeys[KeyHash(record.KeyHash)] == nil {
 			records = append(records, record)
@@ -101,7 +101,7 @@ func (s *Store) updateKeys(bounds *pebble.IterOptions, commit func(*Write) error
 	// The committer reads each condition, which delays the writes of all groups.
 	const maxOperationsPerWrite = 128
 	write := &Write{}
-	err := scan(s.db, bounds, func(key, value []byte) error {
+	err := scan(s.reader, bounds, func(key, value []byte) error {
 		record, err := decodeKeyRecord(value)
 		if err != nil {
 			return err

@@ -7,11 +7,11 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// Every Pebble key is one of these prefixes followed by big-endian integers.
+// Every Pebble key is one of these prefixes followed by big-endian integers. The segment log owns 'g', 'h' and 'i'.
 const (
 	prefixBoot       = 'b' // boot ID -> the boot's last sync count
 	prefixCheckpoint = 'c' // group ID -> pb.Checkpoint
-	prefixEntry      = 'e' // group ID, index -> see appendEntryHeader
+	prefixEntry      = 'e' // group ID, index -> an entry from before the segment log; see appendEntryHeader
 	prefixKey        = 'k' // group ID, 16-byte key hash -> pb.KeyRecord
 	prefixStagedKeys = 'p' // group ID -> the sequence through which a snapshot's keys are stored
 	prefixKeyIndex   = 'q' // group ID, sequence -> pb.KeyRecord

@@ -1,14 +1,13 @@
 package logstore
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/storage/segmentlog"
 )
 
 // The methods in this file read applied entries from any goroutine. Applied
@@ -23,7 +22,10 @@ func newMissingError(groupID, index uint64) error {
 
 // VisitEntries visits the stored entries from first through last until visit returns false.
 func (s *Store) VisitEntries(groupID, first, last uint64, visit func(*Entry) bool) error {
-	return visitEntries(s.db, groupID, first, last, visit)
+	return s.visitValues(groupID, first, last, func(index uint64, value []byte) (bool, error) {
+		entry, err := decodeEntry(index, value)
+		return err == nil && visit(entry), err
+	})
 }
 
 // VisitRecords visits the records from offset on in the stored entries from
@@ -31,7 +33,7 @@ func (s *Store) VisitEntries(groupID, first, last uint64, visit func(*Entry) boo
 // arguments of visit are valid only during the call. Entry.Raft is nil.
 func (s *Store) VisitRecords(groupID, first, last, offset uint64, visit func(*Entry, Record) bool) error {
 	var entry Entry
-	return visitValues(s.db, groupID, first, last, func(index uint64, value []byte) (proceed bool, err error) {
+	return s.visitValues(groupID, first, last, func(index uint64, value []byte) (proceed bool, err error) {
 		header, data, err := decodeEntryHeader(index, value)
 		if err != nil || header.NextOffset <= offset || raftpb.EntryType(header.entryType) != raftpb.EntryNormal {
 			return true, err
@@ -45,37 +47,38 @@ func (s *Store) VisitRecords(groupID, first, last, offset uint64, visit func(*En
 	})
 }
 
-func visitEntries(reader pebble.Reader, groupID, first, last uint64, visit func(*Entry) bool) error {
-	return visitValues(reader, groupID, first, last, func(index uint64, value []byte) (bool, error) {
-		entry, err := decodeEntry(index, value)
-		return err == nil && visit(entry), err
-	})
-}
-
 // visitValues returns ErrEntryMissing at the first gap in the indexes.
-func visitValues(reader pebble.Reader, groupID, first, last uint64, visit func(index uint64, value []byte) (proceed bool, err error)) error {
+func (s *Store) visitValues(groupID, first, last uint64, visit valueVisitor) error {
 	if first > last {
 		return nil
 	}
-	next := first
-	err := scan(reader, makeEntryBounds(groupID, first, last), func(key, value []byte) error {
-		if getKeyPart(key, 1) != next {
-			return errStopScan
-		}
-		proceed, err := visit(next, value)
-		if err != nil {
-			return fmt.Errorf("read group %d: %w", groupID, err)
-		}
-		if next++; !proceed || next > last {
-			next = last + 1
-			return errStopScan
-		}
-		return nil
-	})
-	if err == nil && next <= last {
-		return newMissingError(groupID, next)
+	view, err := s.segments.OpenView(groupID, first)
+	if err != nil {
+		return err
 	}
-	return err
+	defer view.Close()
+	return s.visitConsecutive(&view, first, last, visit)
+}
+
+func (s *Store) visitConsecutive(view *segmentlog.View, first, last uint64, visit valueVisitor) error {
+	next := first
+	err := s.visitStored(view, first, last, func(index uint64, value []byte) (bool, error) {
+		if index != next {
+			return false, nil
+		}
+		proceed, err := visit(index, value)
+		if next++; !proceed {
+			next = last + 1
+		}
+		return next <= last, err
+	})
+	if err != nil {
+		return fmt.Errorf("read group %d: %w", view.GroupID(), err)
+	}
+	if next <= last {
+		return newMissingError(view.GroupID(), next)
+	}
+	return nil
 }
 
 // FindOffset returns the position of the last entry in [low, high] whose
@@ -97,21 +100,18 @@ func (s *Store) search(groupID uint64, low, high Position, estimate func(low, hi
 	if high.Index-low.Index <= 1 {
 		return low, nil
 	}
-	iterator, err := s.db.NewIter(makeGroupBounds(prefixEntry, groupID))
+	view, err := s.segments.OpenView(groupID, low.Index+1)
 	if err != nil {
 		return Position{}, err
 	}
-	defer iterator.Close()
+	defer view.Close()
 	for probe := 0; high.Index-low.Index > 1; probe++ {
 		fraction := 0.5
 		if probe%3 != 2 {
 			fraction = estimate(low, high)
 		}
 		index := min(max(low.Index+uint64(fraction*float64(high.Index-low.Index)), low.Index+1), high.Index-1)
-		if !iterator.SeekGE(makeKey(prefixEntry, groupID, index)) || getKeyPart(iterator.Key(), 1) != index {
-			return Position{}, cmp.Or(markDamage(iterator.Error()), newMissingError(groupID, index))
-		}
-		header, err := readHeader(iterator)
+		header, err := s.readHeader(&view, index)
 		if err != nil {
 			return Position{}, err
 		}
@@ -124,12 +124,11 @@ func (s *Store) search(groupID uint64, low, high Position, estimate func(low, hi
 	return low, nil
 }
 
-func readHeader(iterator *pebble.Iterator) (entryHeader, error) {
-	value, err := iterator.ValueAndErr()
-	if err != nil {
-		return entryHeader{}, markDamage(err)
-	}
-	header, _, err := decodeEntryHeader(getKeyPart(iterator.Key(), 1), value)
+func (s *Store) readHeader(view *segmentlog.View, index uint64) (header entryHeader, err error) {
+	err = s.visitConsecutive(view, index, index, func(_ uint64, value []byte) (_ bool, err error) {
+		header, _, err = decodeEntryHeader(index, value)
+		return false, err
+	})
 	return header, err
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/storage/segmentlog"
 )
 
 // FileChecker reads a referenced side file, checks its contents and returns its
@@ -21,7 +22,7 @@ type FileChecker func(sidestore.Reference) (sizeBytes uint64, err error)
 
 // ListGroups returns the IDs of the groups that have a stored replica.
 func (s *Store) ListGroups() (groupIDs []uint64, err error) {
-	err = scan(s.db, makePrefixBounds(prefixState), func(key, _ []byte) error {
+	err = scan(s.reader, makePrefixBounds(prefixState), func(key, _ []byte) error {
 		groupIDs = append(groupIDs, getKeyPart(key, 0))
 		return nil
 	})
@@ -33,9 +34,13 @@ func (s *Store) ListGroups() (groupIDs []uint64, err error) {
 // file. It also hashes the entries from fromIndex through throughIndex. It may
 // run during writes, and returns nil if the store holds no such replica.
 func (s *Store) Recount(groupID, fromIndex, throughIndex uint64, checkFile FileChecker) (*pb.ReplicaCheck, error) {
-	snapshot := s.db.NewSnapshot()
-	defer snapshot.Close()
-	log, err := s.loadOneLog(snapshot, groupID)
+	view, snapshot, closeSnapshot, err := s.segments.OpenSnapshot(groupID)
+	if err != nil {
+		return nil, err
+	}
+	defer closeSnapshot()
+	defer view.Close()
+	log, err := s.loadOneLog(snapshot, &view)
 	if log == nil || err != nil {
 		return nil, err
 	}
@@ -47,7 +52,8 @@ func (s *Store) Recount(groupID, fromIndex, throughIndex uint64, checkFile FileC
 	if r.references, err = loadReferences(snapshot, makeGroupBounds(prefixReference, groupID)); err != nil {
 		return nil, err
 	}
-	if err := scan(snapshot, makeEntryBounds(groupID, 0, math.MaxUint64), r.countEntry); err != nil {
+	err = s.visitStored(&view, 0, math.MaxUint64, func(index uint64, value []byte) (bool, error) { return true, r.countEntry(index, value) })
+	if err != nil {
 		return nil, fmt.Errorf("recount group %d: %w", groupID, err)
 	}
 	for _, reference := range r.references {
@@ -63,17 +69,12 @@ func (s *Store) Recount(groupID, fromIndex, throughIndex uint64, checkFile FileC
 	return r.check, nil
 }
 
-func (s *Store) loadOneLog(reader pebble.Reader, groupID uint64) (*Log, error) {
-	state, err := getValue(reader, makeKey(prefixState, groupID))
+func (s *Store) loadOneLog(reader pebble.Reader, view *segmentlog.View) (*Log, error) {
+	state, err := getValue(reader, makeKey(prefixState, view.GroupID()))
 	if state == nil {
 		return nil, err
 	}
-	entries, err := reader.NewIter(makeGroupBounds(prefixEntry, groupID))
-	if err != nil {
-		return nil, err
-	}
-	defer entries.Close()
-	return s.loadLog(entries, groupID, state)
+	return s.loadLog(view, state)
 }
 
 type recount struct {
@@ -93,8 +94,8 @@ func (r *recount) report(format string, args ...any) {
 	r.check.Errors = append(r.check.Errors, fmt.Sprintf("group %d: ", r.check.GroupId)+fmt.Sprintf(format, args...))
 }
 
-func (r *recount) countEntry(key, value []byte) error {
-	entry, err := decodeEntry(getKeyPart(key, 1), value)
+func (r *recount) countEntry(index uint64, value []byte) error {
+	entry, err := decodeEntry(index, value)
 	if err != nil {
 		return err
 	}
@@ -149,7 +150,7 @@ func (r *recount) countFile(entry *Entry) error {
 	}
 	// A file that cannot be checked is reported as such, not as drift.
 	r.size.SideBytes += reference.Manifest.SizeBytes
-	current, err := getValue(r.store.db, makeKey(prefixReference, reference.Name.GroupID, reference.Name.Index))
+	current, err := getValue(r.store.reader, makeKey(prefixReference, reference.Name.GroupID, reference.Name.Index))
 	if len(current) < 8 || binary.BigEndian.Uint64(current) != entry.Term {
 		return err // The reference was dropped after the snapshot.
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/storage/segmentlog"
 )
 
 // StoredReplica is a replica as a restart finds it.
@@ -32,17 +33,17 @@ type Contents struct {
 func (s *Store) Recover() (*Contents, error) {
 	contents := &Contents{Tombstones: map[uint64]uint64{}}
 	var err error
-	if contents.Replicas, err = s.loadReplicas(s.db); err != nil {
+	if contents.Replicas, err = s.loadReplicas(s.reader); err != nil {
 		return nil, fmt.Errorf("load replicas: %w", err)
 	}
-	err = scanUint64s(s.db, prefixTombstone, 1, func(groupID uint64, values []uint64) { contents.Tombstones[groupID] = values[0] })
+	err = scanUint64s(s.reader, prefixTombstone, 1, func(groupID uint64, values []uint64) { contents.Tombstones[groupID] = values[0] })
 	if err != nil {
 		return nil, fmt.Errorf("load tombstones: %w", err)
 	}
 	if err := s.recoverStagedKeys(contents.Replicas); err != nil {
 		return nil, err
 	}
-	references, err := loadReferences(s.db, makePrefixBounds(prefixReference))
+	references, err := loadReferences(s.reader, makePrefixBounds(prefixReference))
 	if err != nil {
 		return nil, fmt.Errorf("load references: %w", err)
 	}
@@ -74,13 +75,13 @@ func assignReferences(replicas []StoredReplica, references []sidestore.Reference
 }
 
 func (s *Store) loadReplicas(reader pebble.Reader) (replicas []StoredReplica, err error) {
-	entries, err := reader.NewIter(makePrefixBounds(prefixEntry))
-	if err != nil {
-		return nil, err
-	}
-	defer entries.Close()
 	err = scan(reader, makePrefixBounds(prefixState), func(key, value []byte) error {
-		log, err := s.loadLog(entries, getKeyPart(key, 0), value)
+		view, err := s.segments.OpenView(getKeyPart(key, 0), 0)
+		if err != nil {
+			return err
+		}
+		defer view.Close()
+		log, err := s.loadLog(&view, value)
 		replicas = append(replicas, StoredReplica{Log: log})
 		return err
 	})
@@ -101,18 +102,19 @@ func (s *Store) loadReplicas(reader pebble.Reader) (replicas []StoredReplica, er
 	return replicas, err
 }
 
-// loadLog decodes a log's state and finds its last entry with entries, an iterator that covers the group.
-func (s *Store) loadLog(entries *pebble.Iterator, groupID uint64, encodedState []byte) (*Log, error) {
-	log := s.NewLog(groupID, 0)
+// loadLog decodes a log's state and finds its last entry in view, which starts at index 0.
+func (s *Store) loadLog(view *segmentlog.View, encodedState []byte) (*Log, error) {
+	log := s.NewLog(view.GroupID(), 0)
 	if err := log.state.UnmarshalVT(encodedState); err != nil {
-		return nil, fmt.Errorf("%w: decode state of group %d: %w", ErrDamaged, groupID, err)
+		return nil, fmt.Errorf("%w: decode state of group %d: %w", ErrDamaged, log.groupID, err)
 	}
 	log.base = NewPosition(log.state.Base)
 	log.last = log.base
-	if !entries.SeekLT(makeKey(prefixEntry, groupID+1)) || getKeyPart(entries.Key(), 0) != groupID {
-		return log, markDamage(entries.Error())
+	lastIndex, err := s.findLastIndex(view)
+	if err != nil || lastIndex == 0 {
+		return log, err
 	}
-	header, err := readHeader(entries)
+	header, err := s.readHeader(view, lastIndex)
 	log.last, log.state.Commit = header.Position, max(log.state.Commit, header.commit)
 	return log, err
 }
@@ -134,7 +136,7 @@ func (r *StoredReplica) loadCheckpoint(value []byte) error {
 
 // ListReferences returns all stored references, ordered by group and index.
 func (s *Store) ListReferences() ([]sidestore.Reference, error) {
-	return loadReferences(s.db, makePrefixBounds(prefixReference))
+	return loadReferences(s.reader, makePrefixBounds(prefixReference))
 }
 
 func loadReferences(reader pebble.Reader, bounds *pebble.IterOptions) (references []sidestore.Reference, err error) {

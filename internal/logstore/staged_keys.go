@@ -38,7 +38,7 @@ func NewKeyDeletion(groupID uint64) *Write {
 // keys of replicas that were never created, since nothing else would.
 func (s *Store) recoverStagedKeys(replicas []StoredReplica) error {
 	var deletions []*Write
-	err := scanUint64s(s.db, prefixStagedKeys, 1, func(groupID uint64, values []uint64) {
+	err := scanUint64s(s.reader, prefixStagedKeys, 1, func(groupID uint64, values []uint64) {
 		for len(replicas) > 0 && replicas[0].Log.groupID < groupID {
 			replicas = replicas[1:]
 		}

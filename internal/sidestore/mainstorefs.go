@@ -16,6 +16,14 @@ const (
 	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
 )
 
+// The main store's segment log names its files with SegmentPrefix. A segment of
+// commits is treated as a WAL, and one of survivors as a table.
+const (
+	SegmentPrefix                          = "segment-"
+	SegmentCategory  vfs.DiskWriteCategory = "segment-commits"
+	SurvivorCategory vfs.DiskWriteCategory = "segment-survivors"
+)
+
 const (
 	// writeBackBytes is how much of a table accumulates in the page cache.
 	writeBackBytes = 512 << 10
@@ -73,11 +81,11 @@ func (m *mainStoreFS) Rename(oldName, newName string) error {
 	return m.retryWhileFull(vfs.WriteCategoryUnspecified, func() error { return m.FS.Rename(oldName, newName) })
 }
 
-// Remove frees a table in steps with pauses, because WAL syncs queue behind the
+// Remove frees a table or a segment in steps with pauses, because WAL syncs queue behind the
 // discards. Pebble calls it in the background, once no version needs the table.
 // Under the overlay, the MANIFEST on the disk still does.
 func (m *mainStoreFS) Remove(path string) error {
-	if strings.HasSuffix(path, ".sst") && !m.store.overlay.isActive.Load() {
+	if (strings.HasSuffix(path, ".sst") || isSegment(m, path)) && !m.store.overlay.isActive.Load() {
 		sizeBytes, err := m.store.getUnsharedSize(path)
 		for err == nil && sizeBytes > removalStepBytes && m.store.GetSpaceLevel() == SpaceOK && !m.store.isStopping.Load() {
 			startTime := time.Now()
@@ -90,7 +98,15 @@ func (m *mainStoreFS) Remove(path string) error {
 }
 
 func isTableCategory(category vfs.DiskWriteCategory) bool {
-	return category == flushCategory || category == compactionCategory
+	return category == flushCategory || category == compactionCategory || category == SurvivorCategory
+}
+
+func isWALCategory(category vfs.DiskWriteCategory) bool {
+	return category == walCategory || category == SegmentCategory
+}
+
+func isSegment(fs vfs.FS, path string) bool {
+	return strings.HasPrefix(fs.PathBase(path), SegmentPrefix)
 }
 
 // retryWhileFull repeats operation, which must not be a sync, while the disk is
@@ -109,7 +125,7 @@ func (m *mainStoreFS) retryWhileFull(category vfs.DiskWriteCategory, operation f
 		if category != compactionCategory && m.store.space.handleDiskFull() {
 			continue
 		}
-		if category == walCategory && m.store.overlay.isActive.Load() && m.store.space.startBallast.shrinkFile(startBallastStepBytes) {
+		if (isWALCategory(category) || category == SurvivorCategory) && m.store.overlay.isActive.Load() && m.store.space.startBallast.shrinkFile(startBallastStepBytes) {
 			continue
 		}
 		time.Sleep(diskFullRetryInterval)
@@ -194,7 +210,7 @@ func (f *mainStoreFile) runSync(sync func() error) (err error) {
 		err = sync()
 	}
 	switch {
-	case err == nil && f.category == walCategory:
+	case err == nil && isWALCategory(f.category):
 		f.fs.store.scheduler.recordWALSync(time.Since(startTime))
 	case isDiskFull(err):
 		f.fs.store.space.handleDiskFull()

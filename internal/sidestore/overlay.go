@@ -25,8 +25,8 @@ const (
 // overlayFS lets Pebble open on a full disk. Pebble flushes the replayed WALs before
 // it accepts the truncation that would make room, and no ballast is certain to hold them.
 //
-// While the overlay is active, only WALs are written to the disk. Every other new file is
-// in memory, and removals are deferred. The disk therefore keeps the MANIFEST and the tables
+// While the overlay is active, only WALs and segments change on the disk. Every other new file is
+// in memory, and its removal is deferred. The disk therefore keeps the MANIFEST and the tables
 // from before the start and every WAL since, from which a restart recovers the same state.
 type overlayFS struct {
 	vfs.FS
@@ -76,7 +76,7 @@ func (o *overlayFS) findLayerLocked(path string) vfs.FS {
 func (o *overlayFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	isActive, unlock := o.lock()
 	defer unlock()
-	if !isActive || category == walCategory {
+	if !isActive || category == walCategory || isSegment(o, path) {
 		return o.FS.Create(path, category)
 	}
 	file, err := o.memory.Create(path, category)
@@ -90,7 +90,7 @@ func (o *overlayFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fil
 func (o *overlayFS) ReuseForWrite(oldPath, newPath string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	isActive, unlock := o.lock()
 	defer unlock()
-	if !isActive {
+	if !isActive || isSegment(o, oldPath) {
 		return o.FS.ReuseForWrite(oldPath, newPath, category)
 	}
 	o.deferredRemovals = append(o.deferredRemovals, oldPath)
@@ -132,7 +132,7 @@ func (o *overlayFS) Remove(path string) error {
 		o.sizeBytes -= file.sizeBytes
 		delete(o.files, path)
 		return o.memory.Remove(path)
-	case !isActive || o.unreadWALs[path] || o.PathBase(path) == overlayTemporaryName:
+	case !isActive || o.unreadWALs[path] || isSegment(o, path) || o.PathBase(path) == overlayTemporaryName:
 		return o.FS.Remove(path)
 	default:
 		o.deferredRemovals = append(o.deferredRemovals, path)

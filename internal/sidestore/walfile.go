@@ -21,7 +21,7 @@ type walFile struct {
 
 // wrapWAL returns any other file than a WAL unchanged.
 func wrapWAL(file vfs.File, category vfs.DiskWriteCategory) vfs.File {
-	if category != walCategory {
+	if !isWALCategory(category) {
 		return file
 	}
 	info, err := file.Stat()

@@ -1,0 +1,163 @@
+package logstore
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"math"
+	"math/rand/v2"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/milvale/sidelog/internal/memory"
+	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/storage/segmentlog"
+)
+
+// A store commits through Pebble's WAL, entries included, for as long as a binary
+// of cluster version 1 may open it. After that it commits through the segment log
+// for good. The switch copies nothing, so it needs no space and no crash can
+// interrupt it: the entries in Pebble stay there until they are dropped. They
+// always precede those of their group that are in segments.
+
+const (
+	maxSegmentBytes = 32 << 20
+	minSegmentBytes = 8 << 10
+	// layerEntryBytes is the memory share for each entry between two checkpoints, six times what the entry takes.
+	layerEntryBytes = 6 * 64
+)
+
+func (s *Store) openSegments(directory string) (err error) {
+	segmentBytes := max(minSegmentBytes, min(maxSegmentBytes, cmp.Or(s.config.MaxDiskBytes, math.MaxInt64)/64))
+	s.segments, err = segmentlog.Open(segmentlog.Config{
+		FS: s.config.FS, Directory: directory, DB: s.db, SegmentBytes: segmentBytes, Logger: s.config.Logger,
+		CheckpointEntryCount: int(s.config.Memory.GetShareBytes(memory.MainStore) / layerEntryBytes),
+		ReadOnly:             s.config.ReadOnly, DisableMaintenance: s.config.DisableMaintenance,
+		GetFailure: s.getFailure, Fail: func(err error) { _ = s.fail(markDamage(err)) },
+		GetSpace: func() segmentlog.Space {
+			space := s.config.Files.GetSpace()
+			return segmentlog.Space{AvailableBytes: space.AvailableBytes, IsShort: space.Level != sidestore.SpaceOK}
+		},
+	})
+	if err != nil {
+		return markDamage(err)
+	}
+	s.reader = s.segments.GetReader()
+	s.hasPebbleEntries.Store(true)
+	if s.segments.IsActive() {
+		return s.checkForPebbleEntries()
+	}
+	return nil
+}
+
+// activateSegments switches to the segment log as soon as the configuration allows it.
+func (s *Store) activateSegments() error {
+	if s.segments.IsActive() || s.config.CanUseSegments == nil || !s.config.CanUseSegments() {
+		return nil
+	}
+	if err := s.segments.Activate(rand.Uint64()); err != nil {
+		return err
+	}
+	return s.checkForPebbleEntries()
+}
+
+func (s *Store) checkForPebbleEntries() error {
+	hasEntries := false
+	err := scan(s.reader, makePrefixBounds(prefixEntry), func(_, _ []byte) error {
+		hasEntries = true
+		return errStopScan
+	})
+	s.hasPebbleEntries.Store(hasEntries || err != nil)
+	s.lastPebbleIndexes = map[uint64]uint64{}
+	return err
+}
+
+// WriteCheckpoint moves the index of recent entries from memory to Pebble, and frees the segments without live entries.
+func (s *Store) WriteCheckpoint(ctx context.Context) error {
+	return markDamage(s.segments.Checkpoint(ctx))
+}
+
+// CompactSegments frees the space of all dropped entries in segments.
+func (s *Store) CompactSegments(ctx context.Context) error {
+	return markDamage(s.segments.Compact(ctx))
+}
+
+// addEntry and dropEntries run on the committing goroutine.
+func (s *Store) addEntry(groupID uint64, entry *Entry) {
+	var buffer [7 * binary.MaxVarintLen64]byte
+	header := appendEntryHeader(buffer[:0], entry)
+	if s.segments.IsActive() {
+		s.frame.AddEntry(groupID, entry.Index, header, entry.Raft.Data)
+		return
+	}
+	op := s.batch.SetDeferred(entryKeyBytes, len(header)+len(entry.Raft.Data))
+	appendUint64s(append(op.Key[:0], prefixEntry), groupID, entry.Index)
+	copy(op.Value[copy(op.Value, header):], entry.Raft.Data)
+	_ = op.Finish()
+}
+
+// dropEntries returns how many of the entries are in Pebble.
+func (s *Store) dropEntries(groupID, first, last uint64) (pebbleCount uint64, err error) {
+	if s.segments.IsActive() {
+		s.frame.DropEntries(groupID, first, last)
+		if !s.hasPebbleEntries.Load() {
+			return 0, nil
+		}
+		lastPebbleIndex, isKnown := s.lastPebbleIndexes[groupID]
+		if !isKnown {
+			if lastPebbleIndex, err = findLastPebbleIndex(s.db.NewIter(makeGroupBounds(prefixEntry, groupID))); err != nil {
+				return 0, err
+			}
+			s.lastPebbleIndexes[groupID] = lastPebbleIndex
+		}
+		if last = min(last, lastPebbleIndex); first > last {
+			return 0, nil
+		}
+	}
+	encodeEntryDeletion(s.batch, groupID, first, last)
+	return last - first + 1, nil
+}
+
+// findLastPebbleIndex closes the iterator, which covers one group's entries. It returns 0 if there are none.
+func findLastPebbleIndex(iterator *pebble.Iterator, err error) (uint64, error) {
+	if err != nil {
+		return 0, err
+	}
+	var index uint64
+	if iterator.Last() {
+		index = getKeyPart(iterator.Key(), 1)
+	}
+	return index, markDamage(iterator.Close())
+}
+
+func (s *Store) findLastIndex(view *segmentlog.View) (uint64, error) {
+	index, err := view.FindLast()
+	if err != nil || index > 0 || !s.hasPebbleEntries.Load() {
+		return index, markDamage(err)
+	}
+	return findLastPebbleIndex(view.NewIterator(makeGroupBounds(prefixEntry, view.GroupID())))
+}
+
+// valueVisitor receives a stored entry, which is valid only during the call.
+type valueVisitor = func(index uint64, value []byte) (proceed bool, err error)
+
+// visitStored visits the entries from first through last that view has, in order, wherever they are stored.
+func (s *Store) visitStored(view *segmentlog.View, first, last uint64, visit valueVisitor) error {
+	if s.hasPebbleEntries.Load() && view.IncludesDB() {
+		iterator, err := view.NewIterator(makeEntryBounds(view.GroupID(), first, last))
+		if err != nil {
+			return err
+		}
+		proceed := true
+		err = scanAndClose(iterator, func(key, value []byte) (err error) {
+			if proceed, err = visit(getKeyPart(key, 1), value); err == nil && !proceed {
+				return errStopScan
+			}
+			return err
+		})
+		if err != nil || !proceed {
+			return err
+		}
+	}
+	return markDamage(view.Visit(first, last, visit))
+}

@@ -1,0 +1,139 @@
+package segmentlog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// The functions of this file require maintenanceToken.
+
+// checkpointSegmentCount is the number of segments after which a checkpoint is due. It bounds the replay.
+const checkpointSegmentCount = 4
+
+func (l *Log) isCheckpointDueLocked() bool {
+	return l.active.frameBytes >= checkpointSegmentCount*l.config.SegmentBytes || l.active.entryCount >= l.config.CheckpointEntryCount
+}
+
+// writeCheckpoint merges the active layer into the rows. The merge is not atomic:
+// a layer gives the same view on top of rows that hold any of its groups already.
+func (l *Log) writeCheckpoint() (err error) {
+	defer l.failOnError(&err, "write checkpoint")
+	l.mutex.Lock()
+	frozen, tail := l.active, l.tail
+	l.active, l.frozen = newLayer(0), frozen
+	l.mutex.Unlock()
+
+	iterator, err := l.newRowIterator()
+	if err != nil {
+		return err
+	}
+	defer iterator.Close()
+	writer := l.newRowWriter()
+	defer writer.batch.Close()
+	for _, groupID := range slices.Sorted(maps.Keys(frozen.groups)) {
+		changes := frozen.groups[groupID]
+		if err := writer.dropRows(iterator, groupID, changes.dropped); err != nil {
+			return err
+		}
+		writer.addRows(groupID, changes.added)
+		if err := writer.applyIfFull(); err != nil {
+			return err
+		}
+	}
+	if err := writer.applyBatch(); err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	l.frozen = nil
+	l.mutex.Unlock()
+	return l.saveCheckpoint(tail)
+}
+
+// failOnError stops the store, because the live bytes in memory may differ from the stored ones.
+func (l *Log) failOnError(err *error, action string) {
+	if *err != nil {
+		*err = fmt.Errorf("%s: %w", action, *err)
+		l.config.Fail(*err)
+	}
+}
+
+func (l *Log) newRowIterator() (*pebble.Iterator, error) {
+	return l.config.DB.NewIter(&pebble.IterOptions{LowerBound: []byte{prefixRow}, UpperBound: []byte{prefixRow + 1}})
+}
+
+// saveCheckpoint syncs Pebble's WAL, and with it the rows and the batches of all
+// frames before checkpoint. Only then does it mark the segments that they do not need.
+func (l *Log) saveCheckpoint(checkpoint position) error {
+	batch := l.config.DB.NewBatch()
+	defer batch.Close()
+	_ = batch.Set(checkpointKey, appendUvarints(nil, l.salt, checkpoint.sequence, checkpoint.segment, checkpoint.offset), nil)
+	err := l.config.DB.ApplyNoSyncWait(batch, pebble.Sync)
+	if err == nil {
+		err = batch.SyncWait()
+	}
+	if err = cmp.Or(l.config.GetFailure(), err); err != nil {
+		return err
+	}
+	l.maintenance.checkpoint = checkpoint
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, s := range l.segments {
+		if !s.isObsolete && s.liveBytes == 0 && l.isIndexed(s) {
+			s.isObsolete, s.obsoleteGeneration = true, l.generation
+			l.maintenance.obsolete = append(l.maintenance.obsolete, s)
+		}
+	}
+	l.generation++
+	return nil
+}
+
+// isIndexed reports whether the rows locate all live entries of s, and no replay reads it.
+func (l *Log) isIndexed(s *segment) bool {
+	return s.hasSurvivors || s.number < l.maintenance.checkpoint.segment
+}
+
+// freeSegments makes spares of the obsolete segments that no view can reach, and removes all but maxSpareCount.
+func (l *Log) freeSegments(maxSpareCount int) (err error) {
+	var removed, pinned []*segment
+	l.mutex.Lock()
+	oldestGeneration := uint64(math.MaxUint64)
+	for generation := range l.viewCounts {
+		oldestGeneration = min(oldestGeneration, generation)
+	}
+	slices.SortFunc(l.maintenance.obsolete, func(a, b *segment) int { return cmp.Compare(a.number, b.number) })
+	for _, s := range l.maintenance.obsolete {
+		if s.obsoleteGeneration >= oldestGeneration {
+			pinned = append(pinned, s)
+			continue
+		}
+		l.handles.evict(s.number)
+		if s.hasSurvivors || s.sizeBytes < l.config.SegmentBytes/2 || s.sizeBytes > 2*l.config.SegmentBytes {
+			removed = append(removed, s)
+		} else {
+			l.spares = append(l.spares, s)
+		}
+	}
+	if len(l.spares) > maxSpareCount {
+		removed, l.spares = append(removed, l.spares[maxSpareCount:]...), l.spares[:maxSpareCount]
+	}
+	l.mutex.Unlock()
+	l.maintenance.obsolete = pinned
+	for _, s := range removed {
+		// No sync follows: a segment that returns after a crash is still obsolete.
+		if removeErr := l.config.FS.Remove(s.path); removeErr != nil && !errors.Is(removeErr, fs.ErrNotExist) {
+			err, l.maintenance.obsolete = removeErr, append(l.maintenance.obsolete, s)
+			continue
+		}
+		l.mutex.Lock()
+		delete(l.segments, s.number)
+		l.mutex.Unlock()
+	}
+	return err
+}

@@ -1,0 +1,90 @@
+package segmentlog
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// maxHandleCount bounds the descriptors that stay open for reading (I8).
+const maxHandleCount = 64
+
+type handle struct {
+	vfs.File
+	// referenceCount includes the cache's own reference.
+	referenceCount int
+}
+
+// handleCache evicts at random.
+type handleCache struct {
+	fs      vfs.FS
+	mutex   sync.Mutex
+	handles map[uint64]*handle
+}
+
+func openSegment(fileSystem vfs.FS, s *segment, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fileSystem.Open(s.path, options...)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return file, err
+}
+
+func (c *handleCache) acquire(s *segment) (*handle, error) {
+	c.mutex.Lock()
+	if h := c.handles[s.number]; h != nil {
+		h.referenceCount++
+		c.mutex.Unlock()
+		return h, nil
+	}
+	c.mutex.Unlock()
+	file, err := openSegment(c.fs, s, vfs.RandomReadsOption)
+	if err != nil {
+		return nil, err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.evictLocked(s.number)
+	for number := range c.handles {
+		if len(c.handles) < maxHandleCount {
+			break
+		}
+		c.evictLocked(number)
+	}
+	c.handles[s.number] = &handle{File: file, referenceCount: 2}
+	return c.handles[s.number], nil
+}
+
+func (c *handleCache) release(h *handle) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	h.releaseLocked()
+}
+
+func (h *handle) releaseLocked() {
+	if h.referenceCount--; h.referenceCount == 0 {
+		_ = h.Close() // It was only read.
+	}
+}
+
+func (c *handleCache) evict(number uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.evictLocked(number)
+}
+
+func (c *handleCache) evictLocked(number uint64) {
+	if h := c.handles[number]; h != nil {
+		delete(c.handles, number)
+		h.releaseLocked()
+	}
+}
+
+func (c *handleCache) closeAll() {
+	for number := range c.handles {
+		c.evict(number)
+	}
+}

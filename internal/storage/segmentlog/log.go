@@ -1,0 +1,209 @@
+// Package segmentlog is one append-only log of checksummed frames, in segment
+// files, that is both the WAL of the main store and the home of its entries.
+//
+// A frame is one atomic batch and the only commit point (I3). It holds entries,
+// drops of entries, and a Pebble batch with all other changes. Once the frame is
+// synced, that batch is applied to Pebble without a sync. Pebble therefore holds
+// a prefix of the frames after a crash, and Open replays the rest.
+//
+// An entry is written once. Its location is first in memory (layer.go). A
+// checkpoint moves the locations to Pebble, one row for many entries (rows.go), so
+// neither memory nor the time of Open grows with the retained entries. A segment
+// is recycled or removed once a synced index has no entry in it and no View can
+// reach it. The survivors of sparse segments are copied first (rewrite.go).
+//
+// The segments go through the page cache, which serves the readers of recent
+// entries. With O_DIRECT each of their entries would cost a disk read.
+package segmentlog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/milvale/sidelog/internal/wakeup"
+)
+
+// ErrDamaged marks errors that mean the main store has lost or altered data (I7).
+var ErrDamaged = errors.New("main store is damaged")
+
+// Space is the state of the disk.
+type Space struct {
+	AvailableBytes int64
+	// IsShort means that the node refuses some writes for lack of space.
+	IsShort bool
+}
+
+// Config configures a Log.
+type Config struct {
+	FS vfs.FS
+	// Directory holds the segments.
+	Directory string
+	// DB holds the index, under the key prefixes 'g', 'h' and 'i'. Its WAL must be enabled.
+	DB           *pebble.DB
+	SegmentBytes int64
+	// CheckpointEntryCount is the number of entries after which a checkpoint is due. Each takes up to 64 bytes of memory.
+	CheckpointEntryCount int
+	ReadOnly             bool
+	// DisableMaintenance leaves all checkpoints and rewrites to calls of Checkpoint and Compact.
+	DisableMaintenance bool
+	Logger             *slog.Logger
+	// GetSpace must not block.
+	GetSpace func() Space
+	// GetFailure returns the error that stopped the store. After one, DB may report a skipped sync as a success.
+	GetFailure func() error
+	// Fail stops the store.
+	Fail func(error)
+}
+
+// Log is safe for concurrent use, except that only one goroutine at a time may call Activate or Commit.
+type Log struct {
+	config Config
+	// reader is config.DB, or in a read-only log an indexed batch with the replayed changes.
+	reader pebble.Reader
+	// salt is 0 until Activate. It never leaves the store, so no record can imitate a frame.
+	salt uint64
+
+	// The tokens are channels because they are held across I/O. writerToken guards
+	// writer. publishToken is held while Pebble has a frame that the layers lack.
+	writerToken, publishToken, maintenanceToken token
+	writer                                      *segmentWriter
+	maintenance                                 maintenanceState
+	maintenanceSignal                           chan struct{}
+	stopMaintenance                             context.CancelFunc
+	goroutines                                  sync.WaitGroup
+	handles                                     handleCache
+
+	mutex sync.Mutex
+	// active receives the commits. frozen is nil, or the layer that a checkpoint is merging.
+	active, frozen *layer
+	// tail follows the last frame that is in a layer.
+	tail       position
+	segments   map[uint64]*segment
+	nextNumber uint64
+	// spares are obsolete segments that wait for reuse.
+	spares []*segment
+	// startedCount counts the segments that Commit has started.
+	startedCount int
+	// viewCounts holds the number of open views of each generation. A segment
+	// that became obsolete in one generation is unreachable for all later ones.
+	viewCounts map[uint64]int
+	generation uint64
+}
+
+// position is a boundary between frames.
+type position struct {
+	// sequence is the number of frames before it.
+	sequence uint64
+	// The next frame is at offset in that segment, or starts a later segment.
+	segment, offset uint64
+}
+
+type token chan struct{}
+
+func (t token) acquire() { t <- struct{}{} }
+func (t token) release() { <-t }
+
+func (t token) acquireContext(ctx context.Context) error {
+	select {
+	case t <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// Open replays the frames after the last checkpoint. If the log was never activated, it writes nothing.
+func Open(config Config) (*Log, error) {
+	l := &Log{
+		config: config, reader: config.DB, active: newLayer(0), segments: map[uint64]*segment{}, viewCounts: map[uint64]int{},
+		writerToken: make(token, 1), publishToken: make(token, 1), maintenanceToken: make(token, 1),
+		maintenanceSignal: make(chan struct{}, 1), stopMaintenance: func() {},
+		handles: handleCache{fs: config.FS, handles: map[uint64]*handle{}},
+	}
+	if err := l.recoverState(); err != nil {
+		return nil, errors.Join(err, l.Close())
+	}
+	if !config.ReadOnly && !config.DisableMaintenance {
+		var ctx context.Context
+		ctx, l.stopMaintenance = context.WithCancel(context.Background())
+		l.goroutines.Go(func() { l.runMaintenance(ctx) })
+	}
+	return l, nil
+}
+
+// Close must precede that of the DB. No commit may be running, and no view open.
+func (l *Log) Close() (err error) {
+	l.stopMaintenance()
+	l.goroutines.Wait()
+	l.handles.closeAll()
+	if batch, ok := l.reader.(*pebble.Batch); ok {
+		err = batch.Close()
+	}
+	return errors.Join(err, l.closeWriter())
+}
+
+// GetReader returns the DB as of the last frame.
+func (l *Log) GetReader() pebble.Reader { return l.reader }
+
+// IsActive reports whether Activate has ever run on this DB. Only the committer may call it.
+func (l *Log) IsActive() bool { return l.salt != 0 }
+
+// Activate precedes the first Commit. From then on the DB is incomplete without
+// the log, and must be changed only through Commit. salt must be random.
+func (l *Log) Activate(salt uint64) error {
+	l.maintenanceToken.acquire()
+	defer l.maintenanceToken.release()
+	l.mutex.Lock()
+	l.salt, l.tail = salt|1, position{segment: l.nextNumber}
+	l.mutex.Unlock()
+	return l.saveCheckpoint(l.tail)
+}
+
+// Commit makes the frame and batch durable together, and resets the frame. After
+// an error the store must stop, because a failed sync is never retried.
+func (l *Log) Commit(frame *Frame, batch *pebble.Batch) error {
+	defer frame.reset()
+	l.writerToken.acquire()
+	defer l.writerToken.release()
+	sequence := l.tail.sequence + 1
+	_ = batch.Set(appliedKey, appendUvarints(nil, sequence), nil)
+	frame.setMetadata(batch.Repr())
+	start, err := l.writeFrame(frame, sequence)
+	if err != nil {
+		return err
+	}
+
+	l.publishToken.acquire()
+	defer l.publishToken.release()
+	if err := l.config.DB.Apply(batch, pebble.NoSync); err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.tail = position{sequence, l.writer.segment.number, uint64(l.writer.offset)}
+	l.writer.segment.sizeBytes = max(l.writer.segment.sizeBytes, l.writer.offset)
+	err = l.active.applyFrame(frame.operations, l.tail.segment, start, l.writer.offset-start)
+	if l.isCheckpointDueLocked() {
+		wakeup.Notify(l.maintenanceSignal)
+	}
+	if err != nil {
+		return fmt.Errorf("index frame %d: %w", sequence, err)
+	}
+	return nil
+}
+
+// GetSizeBytes returns the size of all segment files.
+func (l *Log) GetSizeBytes() (sizeBytes int64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, s := range l.segments {
+		sizeBytes += s.sizeBytes
+	}
+	return sizeBytes
+}

@@ -1,0 +1,220 @@
+package segmentlog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+)
+
+// This file decides when to write a checkpoint, and which segments to rewrite.
+
+const (
+	maintenanceInterval = time.Second
+	// Garbage must last from one round to the next before it causes a rewrite,
+	// since the other entries of its segment are often dropped soon afterwards.
+	roundInterval = 8 * time.Second
+	maxSpareCount = 4
+	// maxVictimCount bounds how long a rewrite delays the next checkpoint.
+	maxVictimCount = 8
+)
+
+// maintenanceState is guarded by maintenanceToken.
+type maintenanceState struct {
+	checkpoint position
+	obsolete   []*segment
+	// needsCheckpoint means that a segment without live bytes may not be marked as obsolete.
+	needsCheckpoint bool
+	// The round's fields hold the time, the tail's sequence and startedCount at the last round.
+	roundTime         time.Time
+	roundSequence     uint64
+	roundStartedCount int
+	// spareCount is the number of segments that the last round needed. It is 0 if that was idle.
+	spareCount int
+}
+
+func (l *Log) runMaintenance(ctx context.Context) {
+	ticker := time.NewTicker(maintenanceInterval)
+	defer ticker.Stop()
+	for l.config.GetFailure() == nil {
+		select {
+		case <-ticker.C:
+		case <-l.maintenanceSignal:
+		case <-ctx.Done():
+			return
+		}
+		if err := l.maintain(ctx, false); err != nil && ctx.Err() == nil {
+			l.config.Logger.Warn("cannot free the space of dropped entries", "error", err)
+		}
+	}
+}
+
+// Compact frees the space of all dropped entries that no view can reach.
+func (l *Log) Compact(ctx context.Context) error { return l.maintain(ctx, true) }
+
+// Checkpoint writes a checkpoint, and frees the segments without live entries.
+func (l *Log) Checkpoint(ctx context.Context) error {
+	return l.runExclusively(ctx, func() error {
+		if err := l.writeCheckpoint(); err != nil {
+			return err
+		}
+		return l.freeSegments(maxSpareCount)
+	})
+}
+
+// runExclusively skips task if the log is not active.
+func (l *Log) runExclusively(ctx context.Context, task func() error) error {
+	if err := l.maintenanceToken.acquireContext(ctx); err != nil {
+		return err
+	}
+	defer l.maintenanceToken.release()
+	err := l.config.GetFailure()
+	if err == nil && l.IsActive() {
+		err = task()
+	}
+	if errors.Is(err, ErrDamaged) {
+		l.config.Fail(err)
+	}
+	return err
+}
+
+func (l *Log) maintain(ctx context.Context, isForced bool) error {
+	return l.runExclusively(ctx, func() error {
+		for {
+			policy, err := l.checkpointIfDue(ctx, isForced)
+			if err != nil {
+				return err
+			}
+			// A segment that cannot be removed must not stop the rewrites.
+			freeErr := l.freeSegments(policy.spareCount)
+			victims := l.selectVictims(policy)
+			if len(victims) == 0 {
+				return freeErr
+			}
+			if err := l.rewriteSegments(ctx, victims); err != nil {
+				l.maintenance.needsCheckpoint = true
+				return err
+			}
+		}
+	})
+}
+
+// policy is what one step of maintenance bases its decisions on.
+type policy struct {
+	Space
+	isForced, isIdle bool
+	spareCount       int
+}
+
+func (l *Log) checkpointIfDue(ctx context.Context, isForced bool) (policy, error) {
+	m, p := &l.maintenance, policy{Space: l.config.GetSpace(), isForced: isForced}
+	isRound := time.Since(m.roundTime) >= roundInterval
+	l.mutex.Lock()
+	startedCount, sequence := l.startedCount, l.tail.sequence
+	hasGarbage := l.active.hasDrops || l.tail.segment != m.checkpoint.segment
+	isDue := l.isCheckpointDueLocked() || (hasGarbage && (isRound || p.IsShort))
+	l.mutex.Unlock()
+	p.isIdle = isRound && sequence == m.roundSequence
+	if !isForced && !p.IsShort && !p.isIdle {
+		p.spareCount = min(maxSpareCount, max(m.spareCount, startedCount-m.roundStartedCount))
+	}
+	if isDue || isForced || m.needsCheckpoint || (p.isIdle && sequence != m.checkpoint.sequence) {
+		m.needsCheckpoint = false
+		if err := l.writeCheckpoint(); err != nil {
+			return p, err
+		}
+	}
+	if isForced || p.IsShort || p.isIdle {
+		if err := l.closeSparseSegment(ctx, isForced); err != nil {
+			return p, err
+		}
+	}
+	if isRound {
+		m.spareCount = max(startedCount-m.roundStartedCount, int(min(sequence-m.roundSequence, 1)))
+		m.roundTime, m.roundSequence, m.roundStartedCount = time.Now(), sequence, startedCount
+		l.mutex.Lock()
+		for _, s := range l.segments {
+			if l.isIndexed(s) {
+				s.agedGarbageBytes, s.recentGarbageBytes = s.recentGarbageBytes, s.sizeBytes-s.liveBytes
+			}
+		}
+		l.mutex.Unlock()
+	}
+	return p, nil
+}
+
+// getMinGarbageBytes returns the garbage that is never worth a rewrite.
+func (l *Log) getMinGarbageBytes() int64 { return max(l.config.SegmentBytes/32, pageBytes) }
+
+// closeSparseSegment ends the tail's segment if it is mostly garbage, which could otherwise stay until it is full.
+func (l *Log) closeSparseSegment(ctx context.Context, isForced bool) error {
+	l.mutex.Lock()
+	s := l.segments[l.maintenance.checkpoint.segment]
+	isSparse := s != nil && !s.hasSurvivors && (isForced || int64(l.maintenance.checkpoint.offset) > 2*s.liveBytes+l.getMinGarbageBytes())
+	l.mutex.Unlock()
+	if !isSparse {
+		return nil
+	}
+	if err := l.writerToken.acquireContext(ctx); err != nil {
+		return err
+	}
+	err := l.config.GetFailure()
+	if err == nil {
+		err = l.closeWriter()
+		l.mutex.Lock()
+		l.tail.segment, l.tail.offset = l.nextNumber, 0
+		l.mutex.Unlock()
+	}
+	l.writerToken.release()
+	if err != nil {
+		return err
+	}
+	return l.writeCheckpoint()
+}
+
+// selectVictims returns the sparsest segments, as long as the garbage exceeds a fifth of the live bytes and two segments.
+func (l *Log) selectVictims(p policy) (victims []*segment) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	var candidates []*segment
+	var liveBytes, garbageBytes, agedBytes int64
+	for _, s := range l.segments {
+		if liveBytes += s.liveBytes; s.liveBytes > 0 && l.isIndexed(s) {
+			candidates = append(candidates, s)
+			garbageBytes, agedBytes = garbageBytes+s.sizeBytes-s.liveBytes, agedBytes+s.agedGarbageBytes
+		}
+	}
+	allowedBytes := max(2*l.config.SegmentBytes, liveBytes/5)
+	switch {
+	case p.isForced:
+		allowedBytes = 0
+	case p.IsShort:
+		allowedBytes = max(l.getMinGarbageBytes(), liveBytes/16)
+	case p.isIdle:
+		allowedBytes = max(l.getMinGarbageBytes(), liveBytes/5)
+	}
+	if garbageBytes <= allowedBytes {
+		return nil
+	}
+	isUrgent := p.isForced || p.IsShort || p.isIdle || garbageBytes > p.AvailableBytes/2
+	getLiveShare := func(s *segment) float64 { return float64(s.liveBytes) / float64(s.sizeBytes) }
+	slices.SortFunc(candidates, func(a, b *segment) int {
+		return cmp.Or(cmp.Compare(getLiveShare(a), getLiveShare(b)), cmp.Compare(a.number, b.number))
+	})
+	// The copies must fit the disk. The ballast makes room for a small number of them.
+	roomBytes, copiedBytes := max(p.AvailableBytes*3/4, l.config.SegmentBytes/8), int64(0)
+	for _, s := range candidates {
+		isCheap := getLiveShare(s) <= 1.0/16
+		isWorthCopying := s.sizeBytes-s.liveBytes > max(s.sizeBytes/32, 2*frameAlignment)
+		isNeeded := isWorthCopying && (isCheap || agedBytes > allowedBytes || (isUrgent && garbageBytes > allowedBytes))
+		// Short segments join a rewrite that happens anyway, which bounds the number of files.
+		isMerged := len(victims) > 0 && s.sizeBytes < l.config.SegmentBytes/8
+		fits := copiedBytes+s.liveBytes <= roomBytes && (len(victims) == 0 || copiedBytes+s.liveBytes <= l.config.SegmentBytes)
+		if (isNeeded || isMerged) && fits && (len(victims) < maxVictimCount || isMerged) {
+			victims, copiedBytes = append(victims, s), copiedBytes+s.liveBytes
+			garbageBytes, agedBytes = garbageBytes-(s.sizeBytes-s.liveBytes), agedBytes-s.agedGarbageBytes
+		}
+	}
+	return victims
+}

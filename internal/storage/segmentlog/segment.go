@@ -1,0 +1,146 @@
+package segmentlog
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/milvale/sidelog/internal/sidestore"
+)
+
+const (
+	// A segment of commits has the suffix of a WAL, and one of survivors is never replayed.
+	commitSuffix   = ".log"
+	survivorSuffix = ".data"
+	// A new segment is preallocated in this many steps, so that a short one wastes little.
+	preallocationStepCount = 8
+)
+
+// segment is one file. Log.mutex guards sizeBytes, and maintenanceToken the fields after it.
+type segment struct {
+	// number is never reused for a segment of commits.
+	number       uint64
+	hasSurvivors bool
+	path         string
+	sizeBytes    int64
+	// liveBytes is the size of the entries that the rows locate in the segment.
+	liveBytes int64
+	// recentGarbageBytes and agedGarbageBytes were measured in the last round and the one before.
+	recentGarbageBytes, agedGarbageBytes int64
+	// isObsolete means that no synced row and no replay needs the segment. Views
+	// through obsoleteGeneration may.
+	isObsolete         bool
+	obsoleteGeneration uint64
+}
+
+func (l *Log) newSegment(number uint64, hasSurvivors bool) *segment {
+	suffix := commitSuffix
+	if hasSurvivors {
+		suffix = survivorSuffix
+	}
+	name := fmt.Sprintf("%s%08d%s", sidestore.SegmentPrefix, number, suffix)
+	return &segment{number: number, hasSurvivors: hasSurvivors, path: l.config.FS.PathJoin(l.config.Directory, name)}
+}
+
+// parseSegmentName returns nil for the name of any other file.
+func (l *Log) parseSegmentName(name string) *segment {
+	digits, _, _ := strings.Cut(strings.TrimPrefix(name, sidestore.SegmentPrefix), ".")
+	number, err := strconv.ParseUint(digits, 10, 63)
+	if s := l.newSegment(number, strings.HasSuffix(name, survivorSuffix)); err == nil && l.config.FS.PathBase(s.path) == name {
+		return s
+	}
+	return nil
+}
+
+// segmentWriter appends frames to one segment.
+type segmentWriter struct {
+	segment                *segment
+	file                   vfs.File
+	seed                   uint64
+	offset, allocatedBytes int64
+}
+
+// createSegment returns once the segment's name is durable. A segment of commits
+// reuses a spare if there is one, because the sync of an overwrite changes no metadata.
+func (l *Log) createSegment(hasSurvivors bool) (_ *segmentWriter, err error) {
+	l.mutex.Lock()
+	s, spare := l.newSegment(l.nextNumber, hasSurvivors), (*segment)(nil)
+	l.nextNumber++
+	if !hasSurvivors {
+		l.startedCount++
+		if len(l.spares) > 0 {
+			spare, l.spares = l.spares[0], l.spares[1:]
+			s.sizeBytes = spare.sizeBytes
+			delete(l.segments, spare.number)
+		}
+	}
+	l.segments[s.number] = s
+	w := &segmentWriter{segment: s, seed: computeSeed(l.salt, s.number), allocatedBytes: s.sizeBytes}
+	l.mutex.Unlock()
+	switch {
+	case hasSurvivors:
+		w.file, err = l.config.FS.Create(s.path, sidestore.SurvivorCategory)
+	case spare != nil:
+		w.file, err = l.config.FS.ReuseForWrite(spare.path, s.path, sidestore.SegmentCategory)
+	default:
+		w.file, err = l.config.FS.Create(s.path, sidestore.SegmentCategory)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("create segment: %w", err)
+	}
+	if err := sidestore.SyncDirectory(l.config.FS, l.config.Directory); err != nil {
+		// A failed sync is never retried, and Pebble depends on this directory too.
+		err = fmt.Errorf("sync the name of %s: %w", s.path, errors.Join(err, w.file.Close()))
+		l.config.Fail(err)
+		return nil, err
+	}
+	return w, nil
+}
+
+func (w *segmentWriter) appendFrame(frame *Frame, sequence uint64, alignment int64) error {
+	if len(frame.data) > maxFrameBytes {
+		return fmt.Errorf("a frame has %d bytes, expected at most %d", len(frame.data), int64(maxFrameBytes))
+	}
+	count, err := w.file.Write(frame.encode(w.seed, sequence, w.offset, alignment))
+	w.offset += int64(count)
+	return err
+}
+
+// writeFrame returns the frame's offset in the writer's segment once the frame is
+// synced. Only the last frame can therefore be torn. It requires writerToken.
+func (l *Log) writeFrame(frame *Frame, sequence uint64) (offset int64, err error) {
+	if l.writer != nil && l.writer.offset+int64(len(frame.data)) > l.config.SegmentBytes {
+		if err := l.closeWriter(); err != nil {
+			return 0, err
+		}
+	}
+	if l.writer == nil {
+		if l.writer, err = l.createSegment(false); err != nil {
+			return 0, err
+		}
+	}
+	w, alignment := l.writer, int64(pageBytes)
+	offset = w.offset
+	if l.config.GetSpace().AvailableBytes < l.config.SegmentBytes {
+		// The last free blocks must hold many votes and truncations. Like any WAL,
+		// this relies on a torn write keeping the bytes that it does not change.
+		alignment = frameAlignment
+	} else if stepBytes := l.config.SegmentBytes / preallocationStepCount; offset >= w.allocatedBytes && stepBytes >= pageBytes {
+		w.allocatedBytes = min(offset+stepBytes, l.config.SegmentBytes)
+		_ = w.file.Preallocate(offset, w.allocatedBytes-offset) // It only prevents fragmentation.
+	}
+	if err := w.appendFrame(frame, sequence, alignment); err != nil {
+		return 0, err
+	}
+	return offset, w.file.SyncData()
+}
+
+func (l *Log) closeWriter() (err error) {
+	if l.writer != nil {
+		err, l.writer = l.writer.file.Close(), nil
+	}
+	return err
+}
