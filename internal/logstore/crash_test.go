@@ -150,10 +150,13 @@ func matchUnrepairedImage(t *testing.T, image crashImage) map[uint64]*modelLog {
 	require.NoError(t, err)
 	defer store.Close()
 	tombstones := map[uint64]uint64{}
-	require.NoError(t, scanUint64s(store.db, prefixTombstone, 1, func(groupID uint64, values []uint64) { tombstones[groupID] = values[0] }))
+	require.NoError(t, scanUint64s(store.reader, prefixTombstone, 1, func(groupID uint64, values []uint64) { tombstones[groupID] = values[0] }))
 	models := map[uint64]*modelLog{}
 	for groupID, candidates := range image.candidates {
-		log, err := store.loadOneLog(store.db, groupID)
+		view, err := store.segments.OpenView(groupID, 0)
+		require.NoError(t, err)
+		log, err := store.loadOneLog(store.reader, &view)
+		view.Close()
 		require.NoError(t, err)
 		actual := readLogView(t, log, tombstones[groupID])
 		// Equal views can differ in the applied index. The latest is valid for all of them.

@@ -197,8 +197,8 @@ func (l *Log) dropEntries(previous, through Position) {
 		return
 	}
 	write := l.getWrite()
-	write.add(operation{kind: operationDeleteEntries, first: first, last: last})
-	write.droppedBytes += int(through.GetSizeSince(previous).InlineBytes + (last-previous.Index)*entryOverheadBytes)
+	droppedBytes := int(through.GetSizeSince(previous).InlineBytes + (last-previous.Index)*entryOverheadBytes)
+	write.add(operation{kind: operationDeleteEntries, first: first, last: last, droppedBytes: droppedBytes})
 	start, end := l.findFile(first), l.findFile(last+1)
 	for _, name := range l.files[start:end] {
 		write.add(operation{kind: operationDelete, key: makeKey(prefixReference, l.groupID, name.Index)})

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -46,6 +47,10 @@ type testNode struct {
 	upload *sidestore.Writer
 	// maxSideBytes must be 0 for spares, which need ample space.
 	maxSideBytes int64
+	// maxMainBytes scales the segments.
+	maxMainBytes int64
+	// isFormat1 keeps the entries in Pebble.
+	isFormat1 atomic.Bool
 
 	mutex sync.Mutex
 	// candidates holds each group's last acknowledged state, then the state after each later write.
@@ -60,7 +65,7 @@ type pendingWrite struct {
 // newTestNode returns a node that is not open yet.
 func newTestNode(t *testing.T, base vfs.FS, seed uint64) *testNode {
 	return &testNode{
-		t: t, fs: faultfs.New(base, seed), pool: sidestore.NewChunkPool(sidestore.ChunkBytes), maxSideBytes: testDiskBytes,
+		t: t, fs: faultfs.New(base, seed), pool: sidestore.NewChunkPool(sidestore.ChunkBytes), maxSideBytes: testDiskBytes, maxMainBytes: testDiskBytes,
 		models: map[uint64]*modelLog{}, candidates: map[uint64][]modelLog{},
 	}
 }
@@ -83,7 +88,8 @@ func (n *testNode) open() *Contents {
 	n.files = n.openSideStore()
 	n.store, err = Open(Config{
 		FS: n.files.MainStoreFS(), Directory: dataDirectory, Files: n.files, BootID: rand.Uint64(),
-		MaxDiskBytes: testDiskBytes, MustExist: len(n.models) > 0, Logger: slog.New(slog.DiscardHandler),
+		MaxDiskBytes: n.maxMainBytes, MustExist: len(n.models) > 0, Logger: slog.New(slog.DiscardHandler),
+		CanUseSegments: func() bool { return !n.isFormat1.Load() },
 	})
 	require.NoError(n.t, err)
 	contents, err := n.store.Recover()

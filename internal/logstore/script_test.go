@@ -27,6 +27,8 @@ import (
 //	clone gG @LABEL from=GROUP          pins a hard link to the payload of GROUP
 //	link gG index=I term=T @LABEL       names a side file but commits no reference
 //	upload gG                           starts an upload that runs until close; needs virtual time
+//	format1 | format2                   entries go to Pebble from the next open, or to segments from the next commit
+//	checkpoint | compact                of the segment log
 //	unpin | commit | kill | close | open
 
 func (n *testNode) runScript(script string) {
@@ -71,6 +73,12 @@ func (n *testNode) runCommand(line string) {
 	case "commit":
 		require.NoError(n.t, n.commit())
 		n.waitForUnlinks()
+	case "format1", "format2":
+		n.isFormat1.Store(c.name == "format1")
+	case "checkpoint":
+		require.NoError(n.t, n.store.WriteCheckpoint(n.t.Context()))
+	case "compact":
+		require.NoError(n.t, n.store.CompactSegments(n.t.Context()))
 	case "kill":
 		n.kill()
 	case "close":

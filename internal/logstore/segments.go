@@ -27,6 +27,14 @@ const (
 	layerEntryBytes = 6 * 64
 )
 
+// adaptToSegments shrinks the memtables, which hold no entries, and with them Pebble's WALs.
+func (s *Store) adaptToSegments(options *pebble.Options) *pebble.Options {
+	if s.config.CanUseSegments != nil {
+		options.MemTableSize = min(options.MemTableSize, uint64(s.config.Memory.GetShareBytes(memory.MainStore)/24))
+	}
+	return options
+}
+
 func (s *Store) openSegments(directory string) (err error) {
 	segmentBytes := max(minSegmentBytes, min(maxSegmentBytes, cmp.Or(s.config.MaxDiskBytes, math.MaxInt64)/64))
 	s.segments, err = segmentlog.Open(segmentlog.Config{
@@ -42,34 +50,23 @@ func (s *Store) openSegments(directory string) (err error) {
 	if err != nil {
 		return markDamage(err)
 	}
-	s.reader = s.segments.GetReader()
-	s.hasPebbleEntries.Store(true)
-	if s.segments.IsActive() {
-		return s.checkForPebbleEntries()
+	s.reader, s.lastPebbleIndexes = s.segments.GetReader(), map[uint64]uint64{}
+	if err := s.activateSegments(); err != nil {
+		return err
 	}
-	return nil
+	s.mayHavePebbleEntries = !s.segments.IsActive()
+	return scan(s.reader, makePrefixBounds(prefixEntry), func(_, _ []byte) error {
+		s.mayHavePebbleEntries = true
+		return errStopScan
+	})
 }
 
 // activateSegments switches to the segment log as soon as the configuration allows it.
 func (s *Store) activateSegments() error {
-	if s.segments.IsActive() || s.config.CanUseSegments == nil || !s.config.CanUseSegments() {
+	if s.segments.IsActive() || s.config.ReadOnly || s.config.CanUseSegments == nil || !s.config.CanUseSegments() {
 		return nil
 	}
-	if err := s.segments.Activate(rand.Uint64()); err != nil {
-		return err
-	}
-	return s.checkForPebbleEntries()
-}
-
-func (s *Store) checkForPebbleEntries() error {
-	hasEntries := false
-	err := scan(s.reader, makePrefixBounds(prefixEntry), func(_, _ []byte) error {
-		hasEntries = true
-		return errStopScan
-	})
-	s.hasPebbleEntries.Store(hasEntries || err != nil)
-	s.lastPebbleIndexes = map[uint64]uint64{}
-	return err
+	return s.segments.Activate(rand.Uint64())
 }
 
 // WriteCheckpoint moves the index of recent entries from memory to Pebble, and frees the segments without live entries.
@@ -100,7 +97,7 @@ func (s *Store) addEntry(groupID uint64, entry *Entry) {
 func (s *Store) dropEntries(groupID, first, last uint64) (pebbleCount uint64, err error) {
 	if s.segments.IsActive() {
 		s.frame.DropEntries(groupID, first, last)
-		if !s.hasPebbleEntries.Load() {
+		if !s.mayHavePebbleEntries {
 			return 0, nil
 		}
 		lastPebbleIndex, isKnown := s.lastPebbleIndexes[groupID]
@@ -132,7 +129,7 @@ func findLastPebbleIndex(iterator *pebble.Iterator, err error) (uint64, error) {
 
 func (s *Store) findLastIndex(view *segmentlog.View) (uint64, error) {
 	index, err := view.FindLast()
-	if err != nil || index > 0 || !s.hasPebbleEntries.Load() {
+	if err != nil || index > 0 || !s.mayHavePebbleEntries {
 		return index, markDamage(err)
 	}
 	return findLastPebbleIndex(view.NewIterator(makeGroupBounds(prefixEntry, view.GroupID())))
@@ -143,7 +140,7 @@ type valueVisitor = func(index uint64, value []byte) (proceed bool, err error)
 
 // visitStored visits the entries from first through last that view has, in order, wherever they are stored.
 func (s *Store) visitStored(view *segmentlog.View, first, last uint64, visit valueVisitor) error {
-	if s.hasPebbleEntries.Load() && view.IncludesDB() {
+	if s.mayHavePebbleEntries && view.IncludesDB() {
 		iterator, err := view.NewIterator(makeEntryBounds(view.GroupID(), first, last))
 		if err != nil {
 			return err

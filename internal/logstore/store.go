@@ -29,13 +29,14 @@ import (
 
 	"github.com/milvale/sidelog/internal/memory"
 	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/storage/segmentlog"
 )
 
 // DirectoryName is the main store's directory within a data directory.
 const DirectoryName = "db"
 
 // ErrDamaged marks errors that mean the main store has lost or altered data.
-var ErrDamaged = errors.New("main store is damaged")
+var ErrDamaged = segmentlog.ErrDamaged
 
 // Config configures a Store.
 type Config struct {
@@ -47,10 +48,14 @@ type Config struct {
 	Files *sidestore.Store
 	// BootID is random, and differs on every Open of a store.
 	BootID uint64
-	// MaxDiskBytes, if nonzero, scales down the WAL of a small store.
+	// MaxDiskBytes, if nonzero, scales down the segments and the WAL of a small store.
 	MaxDiskBytes int64
 	// Memory bounds the memtables and caches by its share memory.MainStore (I8).
 	Memory memory.Budget
+	// CanUseSegments, if set, reports whether no binary of cluster version 1 can open the store any more. It must not block.
+	CanUseSegments func() bool
+	// DisableMaintenance leaves the segments' checkpoints and rewrites to WriteCheckpoint and CompactSegments, for a deterministic caller.
+	DisableMaintenance bool
 	// MustExist makes a missing database an ErrDamaged instead of creating it.
 	MustExist bool
 	ReadOnly  bool
@@ -62,17 +67,25 @@ type Config struct {
 // Store is the main store of a node. Its methods are safe for concurrent use,
 // except that only one goroutine at a time may commit.
 type Store struct {
-	config  Config
-	db      *pebble.DB
-	failure atomic.Pointer[error]
-	history history
+	config   Config
+	db       *pebble.DB
+	segments *segmentlog.Log
+	// reader is db, unless a read-only store has replayed frames on top of it.
+	reader pebble.Reader
+	// mayHavePebbleEntries is false if all entries are in segments. It is immutable after Open.
+	mayHavePebbleEntries bool
+	// lastPebbleIndexes caches, for the committer, a bound on each group's entries in Pebble.
+	lastPebbleIndexes map[uint64]uint64
+	failure           atomic.Pointer[error]
+	history           history
 	// hasKeyIndex is false until BuildKeyIndex has indexed the keys that an older binary wrote.
 	hasKeyIndex atomic.Bool
 	// droppedBytes is the running total of Write.droppedBytes.
 	droppedBytes atomic.Int64
 	// flushBacklog is true while several memtables wait for the running flush.
 	flushBacklog atomic.Bool
-	// batch is reused by every commit, so that its buffer grows only once.
+	// frame and batch are reused by every commit, so that their buffers grow only once.
+	frame segmentlog.Frame
 	batch *pebble.Batch
 	// pebbleContext ends with the first error that Pebble considers fatal.
 	pebbleContext context.Context
@@ -92,7 +105,10 @@ func Open(config Config) (*Store, error) {
 		return nil, fmt.Errorf("open main store %s: %w", path, markDamage(err))
 	}
 	s.db, s.batch = db, db.NewBatch(pebble.WithMaxRetainedSizeBytes(maxBatchBytes))
-	err = s.loadHistory()
+	err = s.openSegments(path)
+	if err == nil {
+		err = s.loadHistory()
+	}
 	if err == nil {
 		err = s.loadKeyIndexState()
 	}
@@ -100,7 +116,7 @@ func Open(config Config) (*Store, error) {
 		err = s.recordBoot()
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("open main store %s: %w", path, err), db.Close())
+		return nil, errors.Join(fmt.Errorf("open main store %s: %w", path, err), s.Close())
 	}
 	return s, nil
 }
@@ -112,7 +128,7 @@ func (s *Store) openPebble(path string) (*pebble.DB, error) {
 	result := make(chan error)
 	go func() {
 		var err error
-		db, err = pebble.Open(path, s.makePebbleOptions())
+		db, err = pebble.Open(path, s.adaptToSegments(s.makePebbleOptions()))
 		select {
 		case result <- err:
 		case <-s.pebbleContext.Done():
@@ -139,10 +155,17 @@ func hasMissingData(err error) bool {
 }
 
 // Close closes the database. No commit or read may be running.
-func (s *Store) Close() error { return s.db.Close() }
+func (s *Store) Close() (err error) {
+	if s.segments != nil {
+		err = s.segments.Close()
+	}
+	return errors.Join(err, s.db.Close())
+}
 
 // GetDiskUsageBytes returns the space that the database occupies.
-func (s *Store) GetDiskUsageBytes() int64 { return int64(s.db.Metrics().DiskSpaceUsage()) }
+func (s *Store) GetDiskUsageBytes() int64 {
+	return int64(s.db.Metrics().DiskSpaceUsage()) + s.segments.GetSizeBytes()
+}
 
 // Compact rewrites the whole database, which frees the space of dropped entries.
 func (s *Store) Compact(ctx context.Context) error {
@@ -159,7 +182,7 @@ func (s *Store) GetTableBytes() int64 {
 func (s *Store) GetDroppedBytes() int64 { return s.droppedBytes.Load() }
 
 // GetValue returns a value saved with Write.SetValue, or nil.
-func (s *Store) GetValue(name string) ([]byte, error) { return getValue(s.db, makeValueKey(name)) }
+func (s *Store) GetValue(name string) ([]byte, error) { return getValue(s.reader, makeValueKey(name)) }
 
 // fail stops all further commits, because a failed sync is never retried. It
 // returns the first failure.
@@ -212,6 +235,10 @@ func scan(reader pebble.Reader, bounds *pebble.IterOptions, visit func(key, valu
 	if err != nil {
 		return err
 	}
+	return scanAndClose(iterator, visit)
+}
+
+func scanAndClose(iterator *pebble.Iterator, visit func(key, value []byte) error) (err error) {
 	for valid := iterator.First(); valid && err == nil; valid = err == nil && iterator.Next() {
 		var value []byte
 		if value, err = iterator.ValueAndErr(); err == nil {

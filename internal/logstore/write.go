@@ -2,7 +2,6 @@ package logstore
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 
@@ -34,7 +33,7 @@ type Write struct {
 	conditional []conditionalOperation
 	// sizeBytes estimates the memory that the write keeps alive.
 	sizeBytes int
-	// droppedBytes estimates the stored bytes that the write deletes or overwrites.
+	// droppedBytes estimates the bytes in Pebble that the write deletes or overwrites.
 	droppedBytes int
 	// OnDurable, if set, is called by the committing goroutine. It must not block.
 	OnDurable func()
@@ -57,6 +56,8 @@ type operation struct {
 	entry      *Entry
 	// first and last bound operationDeleteEntries. For operationSetReference, first indexes Write.files.
 	first, last uint64
+	// droppedBytes estimates the size of the entries of operationDeleteEntries.
+	droppedBytes int
 }
 
 // conditionalOperation is an operationSet or operationDelete that takes effect
@@ -170,6 +171,9 @@ func (s *Store) commitBatch(writes []*Write, advanceStamp bool) error {
 	if err := s.getFailure(); err != nil {
 		return err
 	}
+	if err := s.activateSegments(); err != nil {
+		return s.fail(fmt.Errorf("start the segment log: %w", err))
+	}
 	batch := s.batch
 	batch.Reset()
 	for _, write := range writes {
@@ -178,7 +182,9 @@ func (s *Store) commitBatch(writes []*Write, advanceStamp bool) error {
 		}
 	}
 	for _, write := range writes {
-		encodeWrite(batch, write)
+		if err := s.encodeWrite(write); err != nil {
+			return s.fail(err)
+		}
 	}
 	s.history.saveWitnesses(batch)
 	syncCount := s.history.syncCount.Load()
@@ -189,15 +195,21 @@ func (s *Store) commitBatch(writes []*Write, advanceStamp bool) error {
 	if batch.Empty() {
 		return nil
 	}
-	err := s.db.ApplyNoSyncWait(batch, pebble.Sync)
-	if err == nil {
-		err = batch.SyncWait()
-	}
-	if err = errors.Join(err, s.getFailure()); err != nil {
+	if err := errors.Join(s.syncBatch(), s.getFailure()); err != nil {
 		return s.fail(fmt.Errorf("sync main store: %w", err))
 	}
 	s.history.syncCount.Store(syncCount)
 	return nil
+}
+
+func (s *Store) syncBatch() error {
+	if s.segments.IsActive() {
+		return s.segments.Commit(&s.frame, s.batch)
+	}
+	if err := s.db.ApplyNoSyncWait(s.batch, pebble.Sync); err != nil {
+		return err
+	}
+	return s.batch.SyncWait()
 }
 
 // encodeConditional runs before the batch's other writes, which may change the same keys.
@@ -219,7 +231,8 @@ func (s *Store) encodeConditional(batch *pebble.Batch, write *Write) error {
 }
 
 // encodeWrite ignores the errors of Pebble's batch methods, which only an indexed batch returns.
-func encodeWrite(batch *pebble.Batch, write *Write) {
+func (s *Store) encodeWrite(write *Write) error {
+	batch := s.batch
 	for i := range write.operations {
 		switch op := &write.operations[i]; op.kind {
 		case operationSet:
@@ -229,26 +242,22 @@ func encodeWrite(batch *pebble.Batch, write *Write) {
 		case operationDeleteRange:
 			_ = batch.DeleteRange(op.key, op.value, nil)
 		case operationSetEntry:
-			encodeEntry(batch, write.groupID, op.entry)
+			s.addEntry(write.groupID, op.entry)
 		case operationDeleteEntries:
-			encodeEntryDeletion(batch, write.groupID, op.first, op.last)
+			pebbleCount, err := s.dropEntries(write.groupID, op.first, op.last)
+			if err != nil {
+				return err
+			}
+			write.droppedBytes += int(float64(op.droppedBytes) * float64(pebbleCount) / float64(op.last-op.first+1))
 		case operationSetReference:
 			name := write.files[op.first].Name()
 			_ = batch.Set(makeKey(prefixReference, name.GroupID, name.Index), append(appendUint64s(nil, name.Term), op.value...), nil)
 		}
 	}
+	return nil
 }
 
 const entryKeyBytes = 1 + 8 + 8
-
-func encodeEntry(batch *pebble.Batch, groupID uint64, entry *Entry) {
-	var buffer [7 * binary.MaxVarintLen64]byte
-	header := appendEntryHeader(buffer[:0], entry)
-	op := batch.SetDeferred(entryKeyBytes, len(header)+len(entry.Raft.Data))
-	appendUint64s(append(op.Key[:0], prefixEntry), groupID, entry.Index)
-	copy(op.Value[copy(op.Value, header):], entry.Raft.Data)
-	_ = op.Finish()
-}
 
 func encodeEntryDeletion(batch *pebble.Batch, groupID, first, last uint64) {
 	if last-first >= maxPointDeletes {
