@@ -128,6 +128,10 @@ func checkCrashImage(t *testing.T, image crashImage) {
 	}
 	n.requireConsistent()
 
+	step = "after a compaction"
+	n.runCommand("compact")
+	n.requireConsistent()
+
 	step = "after a second truncation"
 	for groupID, model := range n.models {
 		if model.exists {
@@ -135,9 +139,10 @@ func checkCrashImage(t *testing.T, image crashImage) {
 			require.Zero(t, n.logs[groupID].GetSize())
 		}
 	}
-	n.runCommand("commit")
+	n.runScript("commit\ncompact")
 	n.requireConsistent()
 	require.Empty(t, n.listSideFiles())
+	require.Zero(t, n.store.segments.GetSizeBytes(), "segments without entries")
 	step = ""
 }
 

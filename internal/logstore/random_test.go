@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/faultfs"
@@ -67,7 +68,7 @@ func generateCommand(random *rand.Rand, n *testNode) string {
 	case choice < 86:
 		return fmt.Sprintf("pin g%d @%c", groupID, 'a'+random.IntN(12))
 	}
-	return "commit"
+	return [...]string{"commit", "commit", "commit", "commit", "checkpoint", "checkpoint", "compact", "format2"}[random.IntN(8)]
 }
 
 // requireOffsetsFound compares the store's search with a linear scan of the model.
@@ -89,7 +90,12 @@ func TestRandomHistoriesMatchModel(t *testing.T) {
 	for seed := range uint64(*modelSeedCount) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			runRandomHistory(startTestNode(t), rand.New(rand.NewPCG(seed, 0)))
+			n := newTestNode(t, vfs.NewMem(), 1)
+			n.maxMainBytes = smallSegmentsDiskBytes << (seed % 4)
+			n.isFormat1.Store(seed%3 == 0)
+			n.open()
+			t.Cleanup(n.close)
+			runRandomHistory(n, rand.New(rand.NewPCG(seed, 0)))
 		})
 	}
 }

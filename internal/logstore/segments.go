@@ -42,10 +42,7 @@ func (s *Store) openSegments(directory string) (err error) {
 		CheckpointEntryCount: int(s.config.Memory.GetShareBytes(memory.MainStore) / layerEntryBytes),
 		ReadOnly:             s.config.ReadOnly, DisableMaintenance: s.config.DisableMaintenance,
 		GetFailure: s.getFailure, Fail: func(err error) { _ = s.fail(markDamage(err)) },
-		GetSpace: func() segmentlog.Space {
-			space := s.config.Files.GetSpace()
-			return segmentlog.Space{AvailableBytes: space.AvailableBytes, IsShort: space.Level != sidestore.SpaceOK}
-		},
+		GetSpace: s.getSpace,
 	})
 	if err != nil {
 		return markDamage(err)
@@ -59,6 +56,14 @@ func (s *Store) openSegments(directory string) (err error) {
 		s.mayHavePebbleEntries = true
 		return errStopScan
 	})
+}
+
+func (s *Store) getSpace() segmentlog.Space {
+	if s.config.Files == nil {
+		return segmentlog.Space{AvailableBytes: 1 << 60}
+	}
+	space := s.config.Files.GetSpace()
+	return segmentlog.Space{AvailableBytes: space.AvailableBytes, IsShort: space.Level != sidestore.SpaceOK}
 }
 
 // activateSegments switches to the segment log as soon as the configuration allows it.
