@@ -14,22 +14,24 @@ import (
 // It does not retain request.Records.
 func (n *Node) Append(request *api.AppendRequest, done func(*api.AppendResponse)) {
 	requestID := request.RequestId
-	finish := func(result *replica.Append, err *api.Error) {
-		response := &api.AppendResponse{Error: err}
-		if err == nil {
-			response = makeAppendResponse(result)
-		}
-		response.RequestId = requestID
-		done(response)
-	}
 	proposal, err := n.prepareAppend(request)
 	if err != nil {
-		finish(nil, api.AsError(err))
+		done(&api.AppendResponse{RequestId: requestID, Error: api.AsError(err)})
 		return
 	}
-	proposal.Done = finish
-	if !n.getWorker(proposal.Target.GroupID).post(task{append: proposal}) {
-		finish(nil, n.newStoppedError(api.Refusedf))
+	w := n.getWorker(proposal.Target.GroupID)
+	proposal.Done = func(result *replica.Append, err *api.Error) {
+		var response *api.AppendResponse
+		if err == nil {
+			response = makeAppendResponse(result)
+		} else {
+			response = &api.AppendResponse{Error: err}
+		}
+		response.RequestId = requestID
+		w.responses = append(w.responses, pendingResponse{done, response})
+	}
+	if !w.post(task{append: proposal}) {
+		done(&api.AppendResponse{RequestId: requestID, Error: n.newStoppedError(api.Refusedf)})
 	}
 }
 

@@ -80,6 +80,7 @@ type Node struct {
 	transport     *transport.Transport
 	transfer      *transfer.Service
 	workers       []*worker
+	cadence       cadence
 	catchUp       *catchUpBudget
 	downloads     *downloads
 	registry      registry

@@ -20,7 +20,7 @@ const maxTurnReplicas = 128
 const maxInboxBytes = 4 << 20
 
 // worker is the goroutine that runs one replica.Set. Each turn takes the whole
-// inbox, so batches grow with the load and need no timer.
+// inbox, so batches grow with the load. The node's cadence decides when a turn starts.
 type worker struct {
 	node *Node
 	set  *replica.Set
@@ -32,10 +32,23 @@ type worker struct {
 	hasRoom    *sync.Cond
 	isStopped  bool
 
-	// frames and writes collect one turn's output.
-	frames  map[uint64]*[]byte
-	writes  []*logstore.Write
-	decoder replica.Decoder
+	// turnMutex is held during a turn. It guards the output, which waits for the end of a round.
+	turnMutex sync.Mutex
+	frames    map[uint64]*[]byte
+	writes    []*logstore.Write
+	responses []pendingResponse
+
+	// tasks is the inbox of the running turn.
+	tasks []task
+	// startedAppendCount is what the next flush adds to cadence.pendingCount.
+	startedAppendCount int
+	decoder            replica.Decoder
+}
+
+// pendingResponse is a call of the callback of Node.Append.
+type pendingResponse struct {
+	done     func(*api.AppendResponse)
+	response *api.AppendResponse
 }
 
 // task is one item of an inbox. The frequent kinds have fields, to spare a closure.
@@ -95,6 +108,11 @@ func (w *worker) takeInbox(spare []task, stop bool) []task {
 	defer w.mutex.Unlock()
 	tasks := w.inbox
 	w.inbox, w.inboxBytes, w.isStopped = spare, 0, stop
+	// A notification that arrived during the wait for a round announces only these tasks.
+	select {
+	case <-w.wake:
+	default:
+	}
 	w.hasRoom.Broadcast()
 	return tasks
 }
@@ -103,14 +121,11 @@ func (w *worker) run(stored []logstore.StoredReplica, onLoaded func()) {
 	onLoaded = sync.OnceFunc(onLoaded)
 	defer onLoaded()
 	defer w.stop()
-	for _, replica := range stored {
-		w.set.LoadReplica(replica)
-	}
-	w.finishTurn()
+	w.loadReplicas(stored)
 	onLoaded()
 	tickTimer := time.NewTimer(w.getTickDelay())
 	defer tickTimer.Stop()
-	var tasks []task
+	var turnDuration time.Duration
 	for {
 		isTick := false
 		select {
@@ -119,20 +134,54 @@ func (w *worker) run(stored []logstore.StoredReplica, onLoaded func()) {
 			isTick = true
 			tickTimer.Reset(w.getTickDelay())
 		case <-w.node.ctx.Done():
-			w.set.Close()
+			w.closeReplicas()
 			return
 		}
-		tasks = w.takeInbox(tasks[:0], false)
-		for i := range tasks {
-			w.runTask(&tasks[i])
-			w.limitTurn()
+		round := w.node.cadence.joinRound(time.Now(), turnDuration)
+		if round != nil {
+			time.Sleep(time.Until(round.startTime))
 		}
-		clear(tasks)
-		if isTick {
-			w.set.Process()
-			w.set.Tick()
+		startTime := time.Now()
+		w.runTurn(isTick, round == nil)
+		turnDuration = time.Since(startTime)
+		if round != nil && round.leave() {
+			w.node.flushWorkers()
 		}
-		w.finishTurn()
+	}
+}
+
+func (w *worker) loadReplicas(stored []logstore.StoredReplica) {
+	w.turnMutex.Lock()
+	defer w.turnMutex.Unlock()
+	for _, replica := range stored {
+		w.set.LoadReplica(replica)
+	}
+	w.finishTurn()
+}
+
+func (w *worker) closeReplicas() {
+	w.turnMutex.Lock()
+	defer w.turnMutex.Unlock()
+	w.set.Close()
+}
+
+// runTurn runs the whole inbox. Unless shouldFlush is set, it leaves its output for Node.flushWorkers.
+func (w *worker) runTurn(isTick, shouldFlush bool) {
+	w.turnMutex.Lock()
+	defer w.turnMutex.Unlock()
+	w.tasks = w.takeInbox(w.tasks[:0], false)
+	for i := range w.tasks {
+		w.runTask(&w.tasks[i])
+		w.limitTurn()
+	}
+	clear(w.tasks)
+	if isTick {
+		w.set.Process()
+		w.set.Tick()
+	}
+	w.set.Process()
+	if shouldFlush {
+		flushOutput(w)
 	}
 }
 
@@ -147,6 +196,7 @@ func (w *worker) runTask(t *task) {
 	case t.write != nil:
 		w.set.CompleteWrite(t.write)
 	case t.append != nil:
+		w.startedAppendCount++
 		w.set.Append(t.append)
 	default:
 		t.run(w.set)
@@ -161,14 +211,26 @@ func (w *worker) limitTurn() {
 
 func (w *worker) finishTurn() {
 	w.set.Process()
+	flushOutput(w)
+}
+
+func (w *worker) submitWrites() {
 	if len(w.writes) > 0 {
 		w.node.writer.Submit(w.writes...)
 		clear(w.writes)
 		w.writes = w.writes[:0]
 	}
-	for storeID, frame := range w.frames {
-		w.flushFrame(storeID, frame)
+}
+
+func (w *worker) deliverResponses() {
+	if change := w.startedAppendCount - len(w.responses); change != 0 {
+		w.node.cadence.pendingCount.Add(int64(change))
 	}
+	for _, pending := range w.responses {
+		pending.done(pending.response)
+	}
+	clear(w.responses)
+	w.responses, w.startedAppendCount = w.responses[:0], 0
 }
 
 // stop turns a storage failure into the node's, and refuses the appends that are still queued.
@@ -180,11 +242,13 @@ func (w *worker) stop() {
 		}
 		w.node.fail(storageError.Err)
 	}
+	w.turnMutex.Lock() // It stays locked, so that no other worker flushes the output of a failed turn.
 	for _, t := range w.takeInbox(nil, true) {
 		if t.append != nil {
 			t.append.Done(t.append, w.node.newStoppedError(api.Refusedf))
 		}
 	}
+	w.deliverResponses()
 }
 
 // call runs start on a worker and waits until it, or a later turn, calls done.
