@@ -143,6 +143,7 @@ func (n *Node) openStores() (contents *logstore.Contents, err error) {
 		n.store, err = logstore.Open(logstore.Config{
 			FS: n.files.MainStoreFS(), Directory: n.config.Directory, Files: n.files, BootID: identity.NewRandomID(),
 			MaxDiskBytes: n.files.GetCapacityBytes(), MustExist: n.directory.GetRecord().HasMainStore, Logger: n.config.Logger, OnFatal: n.fail,
+			CanUseSegments: n.makeSegmentGate(),
 		})
 		return err
 	})
