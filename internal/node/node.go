@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/admission"
 	"github.com/milvale/sidelog/internal/clock"
 	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/memory"
@@ -83,6 +84,7 @@ type Node struct {
 	cadence       cadence
 	catchUp       *catchUpBudget
 	downloads     *downloads
+	bulkWindow    admission.Window
 	registry      registry
 	settings      settings
 	retainedFiles retainedFiles
