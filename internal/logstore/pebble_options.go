@@ -41,6 +41,7 @@ func (s *Store) makePebbleOptions() *pebble.Options {
 		Logger:                pebbleLogger{s},
 		EventListener: &pebble.EventListener{
 			FlushBegin:      func(info pebble.FlushInfo) { s.reportFlushBacklog(info.InputBytes > uint64(memTableBytes)) },
+			FlushEnd:        func(pebble.FlushInfo) { s.flushBacklog.Store(false) },
 			WriteStallBegin: func(pebble.WriteStallBeginInfo) { s.reportFlushBacklog(true) },
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				_ = s.fail(fmt.Errorf("%w: %s: %w", ErrDamaged, info.Path, info.Details))

@@ -5,7 +5,6 @@ import (
 
 	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/replica"
-	"github.com/milvale/sidelog/internal/sidestore"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
@@ -16,7 +15,7 @@ func (n *Node) startMaintenance() {
 	n.runPeriodically(replica.TickInterval, n.newHealthCheck())
 	n.runPeriodically(2*replica.TickInterval, n.newClockCheck())
 	n.runPeriodically(time.Second, n.updatePeers)
-	n.runPeriodically(5*time.Second, n.newCompactor())
+	n.runPeriodically(logstore.CompactorInterval, n.newCompactor())
 	n.runPeriodically(retentionInterval, newRetentionEnforcer(n).enforceRetention)
 	n.runPeriodically(time.Minute, n.newKeyPruner())
 	n.runPeriodically(scrubInterval, n.newScrubber())
@@ -56,26 +55,8 @@ func (n *Node) updatePeers() error {
 	return nil
 }
 
-// newCompactor returns a step that frees the space of truncated inline records
-// when the node is idle or short of space. Pebble compacts only under new writes.
+// newCompactor returns a step that frees the space of truncated inline records and of deleted rows.
 func (n *Node) newCompactor() func() error {
-	const minGarbageBytes = 1 << 20
-	var previousStamp logstore.Stamp
-	// peakBytes is the most that the logs or the tables held since the last compaction. The
-	// tables show records that came and went between two steps. overheadBytes is what
-	// they held besides the records after that compaction.
-	var peakBytes, overheadBytes uint64
-	return func() error {
-		stamp, liveBytes := n.store.GetStamp(), n.sumReplicas().InlineBytes
-		isIdle, isShortOfSpace := stamp == previousStamp, n.files.GetSpaceLevel() != sidestore.SpaceOK
-		previousStamp, peakBytes = stamp, max(peakBytes, liveBytes, max(uint64(n.store.GetTableBytes()), overheadBytes)-overheadBytes)
-		garbageBytes := peakBytes - liveBytes
-		isWorthwhile := (isIdle && garbageBytes > liveBytes) || (isShortOfSpace && garbageBytes > liveBytes/16)
-		if garbageBytes < minGarbageBytes || !isWorthwhile {
-			return nil
-		}
-		err := n.store.Compact(n.ctx)
-		peakBytes, overheadBytes = liveBytes, max(uint64(n.store.GetTableBytes()), liveBytes)-liveBytes
-		return err
-	}
+	compactor := logstore.NewCompactor(n.store, int64(n.sumReplicas().InlineBytes))
+	return func() error { return compactor.CompactIfDue(n.ctx, int64(n.sumReplicas().InlineBytes)) }
 }

@@ -1,0 +1,83 @@
+package logstore
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/milvale/sidelog/internal/sidestore"
+)
+
+const (
+	// CompactorInterval is how often the owner of a Compactor calls CompactIfDue.
+	CompactorInterval = time.Second
+	// compactionDelay lets short-lived records die before a compaction copies them.
+	compactionDelay = 8 * time.Second
+	// Garbage up to toleratedGarbageBytes (less on a small disk), or to liveBytes/toleratedGarbageDivisor, is left to Pebble.
+	toleratedGarbageBytes   = 64 << 20
+	toleratedGarbageDivisor = 8
+	minGarbageBytes         = 1 << 20
+)
+
+// Compactor frees the space of dropped entries and rows. Pebble compacts by the
+// sizes of its levels, which a deletion hardly changes, so the Compactor goes by
+// the dropped bytes instead.
+type Compactor struct {
+	store *Store
+	// compactedBytes is the store's total of dropped bytes when the last compaction began.
+	compactedBytes atomic.Int64
+	isCompacting   atomic.Bool
+	previousStamp  Stamp
+	// lastCommitTime is when a commit was last seen, and lastToleratedTime when the garbage was last tolerable.
+	lastCommitTime, lastToleratedTime time.Time
+}
+
+// NewCompactor returns the Compactor of a store whose logs hold liveBytes of inline records.
+func NewCompactor(store *Store, liveBytes int64) *Compactor {
+	c := &Compactor{store: store, lastToleratedTime: time.Now()}
+	// What earlier boots dropped shows only in the tables' size. An eighth is allowed for keys and headers.
+	c.compactedBytes.Store(min(0, liveBytes+liveBytes/8-store.GetTableBytes()))
+	return c
+}
+
+func (c *Compactor) getGarbageBytes() int64 {
+	return c.store.GetDroppedBytes() - c.compactedBytes.Load()
+}
+
+// CompactIfDue compacts the store if its garbage is large beside liveBytes, or
+// beside the free space. One goroutine calls it.
+func (c *Compactor) CompactIfDue(ctx context.Context, liveBytes int64) error {
+	now, garbageBytes, space := time.Now(), c.getGarbageBytes(), c.store.config.Files.GetSpace()
+	if stamp := c.store.GetStamp(); stamp != c.previousStamp {
+		c.previousStamp, c.lastCommitTime = stamp, now
+	}
+	if garbageBytes >= minGarbageBytes {
+		// A compaction costs no more than the tables, however much the logs hold.
+		liveBytes = min(liveBytes, c.store.GetTableBytes())
+	}
+	if garbageBytes <= max(min(toleratedGarbageBytes, c.store.config.Files.GetCapacityBytes()/32), liveBytes/toleratedGarbageDivisor) {
+		c.lastToleratedTime = now
+	}
+	isOverdue := now.Sub(c.lastToleratedTime) >= compactionDelay
+	isIdle := now.Sub(c.lastCommitTime) >= compactionDelay && garbageBytes > liveBytes
+	needsSpace := (space.Level != sidestore.SpaceOK || garbageBytes > space.AvailableBytes/8) && garbageBytes > liveBytes/16
+	if garbageBytes < minGarbageBytes || !(isOverdue || isIdle || needsSpace) {
+		return nil
+	}
+	droppedBytes := c.store.GetDroppedBytes()
+	c.isCompacting.Store(true)
+	defer c.isCompacting.Store(false)
+	if err := c.store.Compact(ctx); err != nil {
+		return err
+	}
+	c.compactedBytes.Store(droppedBytes)
+	c.lastToleratedTime = now
+	return nil
+}
+
+// NeedsBackpressure reports whether bulk appends should wait: the flushes are behind,
+// so that Pebble would soon stall all writes, or garbage is about to fill the disk.
+// Both end without further writes.
+func (c *Compactor) NeedsBackpressure() bool {
+	return c.store.flushBacklog.Load() || (c.isCompacting.Load() && c.getGarbageBytes() > c.store.config.Files.GetSpace().AvailableBytes/2)
+}

@@ -1,0 +1,143 @@
+package node
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/logstore"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/sidestore"
+)
+
+const (
+	// reclaimTimeout is how long after a truncation the dropped bytes may stay on the disk.
+	reclaimTimeout    = 30 * time.Second
+	mediumRecordBytes = 128 << 10
+)
+
+// runAtEachVersion passes test the first node of a cluster of each cluster version, since the version selects where entries are stored.
+func runAtEachVersion(t *testing.T, maxDiskBytes int64, test func(*testing.T, *testNode)) {
+	t.Parallel()
+	for _, version := range []uint32{1, pb.MaxClusterVersion} {
+		t.Run(fmt.Sprint("version", version), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := newCluster(t, func(n *testNode) { n.options.MaxDiskBytes = maxDiskBytes })
+				c.startNodes()
+				c.joinNodesAtVersion(version)
+				test(t, c.nodes[0])
+				c.requireCleanStop()
+			})
+		})
+	}
+}
+
+func (c *testCluster) createGroups(count int) (groups []testGroup) {
+	for range count {
+		groups = append(groups, c.createGroup())
+	}
+	return groups
+}
+
+// measureMainStoreBytes sums the lengths of the main store's files, whatever the node reports.
+func (n *testNode) measureMainStoreBytes() (sizeBytes int64) {
+	directory := n.baseFS.PathJoin(n.options.Directory, logstore.DirectoryName)
+	names, err := n.baseFS.List(directory)
+	require.NoError(n.cluster.t, err)
+	for _, name := range names {
+		if info, err := n.baseFS.Stat(n.baseFS.PathJoin(directory, name)); err == nil {
+			sizeBytes += info.Size()
+		}
+	}
+	return sizeBytes
+}
+
+// appendSmallRecords writes 20 records a second, so that the node is never idle.
+func (g testGroup) appendSmallRecords(duration time.Duration) {
+	for range duration / pollInterval {
+		g.appendRecords([]byte("small"))
+		time.Sleep(pollInterval)
+	}
+}
+
+// The records of all groups are interleaved, so that no file holds only dropped ones.
+func TestTruncatedBytesAreFreedUnderLightTraffic(t *testing.T) {
+	// The bound of 256 MiB shrinks with a disk below 2 GiB.
+	const maxDiskBytes, maxUnreclaimedBytes = 256 << 20, 32 << 20
+	runAtEachVersion(t, maxDiskBytes, func(t *testing.T, n *testNode) {
+		const groupCount, recordCount = 16, 30
+		groups, data := n.cluster.createGroups(groupCount), generateData(1, mediumRecordBytes)
+		for range recordCount {
+			for _, g := range groups {
+				g.appendRecords(data)
+			}
+		}
+		for _, g := range groups[1:] {
+			g.truncateBefore(recordCount)
+		}
+		groups[0].appendSmallRecords(reclaimTimeout)
+		require.LessOrEqual(t, n.measureMainStoreBytes(), int64(recordCount*mediumRecordBytes+maxUnreclaimedBytes))
+		groups[0].requireRecords(n, 0, data, data)
+	})
+}
+
+func TestTruncatedBytesAreFreedAfterARestart(t *testing.T) {
+	const maxDiskBytes = 96 << 20
+	runAtEachVersion(t, maxDiskBytes, func(t *testing.T, n *testNode) {
+		const recordCount = 120
+		groups, data := n.cluster.createGroups(3), generateData(1, mediumRecordBytes)
+		for range recordCount {
+			groups[1].appendRecords(data)
+			groups[2].appendRecords(data)
+		}
+		groups[1].truncateBefore(recordCount)
+		groups[2].truncateBefore(recordCount)
+		n.restart()
+		groups[0].appendSmallRecords(reclaimTimeout)
+		require.Less(t, n.measureMainStoreBytes(), int64(maxDiskBytes/4))
+	})
+}
+
+// Twice the disk's size passes through logs that keep a fifth of it.
+func TestTruncatedBytesDoNotFillTheDisk(t *testing.T) {
+	const maxDiskBytes = 48 << 20
+	runAtEachVersion(t, maxDiskBytes, func(t *testing.T, n *testNode) {
+		groups, data := n.cluster.createGroups(9), generateData(1, mediumRecordBytes)
+		for _, g := range groups[1:] {
+			g.setRetention(&api.Retention{MaxBytes: maxDiskBytes / 40, DropOldest: true})
+		}
+		for range 2 * maxDiskBytes / (8 * mediumRecordBytes) {
+			for _, g := range groups[1:] {
+				g.appendRecords(data)
+			}
+			groups[0].appendSmallRecords(200 * time.Millisecond)
+			require.Equal(t, sidestore.SpaceOK, n.files.GetSpaceLevel())
+			require.Less(t, n.measureMainStoreBytes(), int64(maxDiskBytes*3/4))
+		}
+		groups[0].appendRecords(generateData(2, payloadBytes))
+	})
+}
+
+// Cursors are saved in checkpoints, which every truncation overwrites. Keys outlive their records.
+func TestOverwrittenAndDeletedRowsAreFreed(t *testing.T) {
+	const maxDiskBytes = 48 << 20
+	runAtEachVersion(t, maxDiskBytes, func(t *testing.T, n *testNode) {
+		groups := n.cluster.createGroups(2)
+		for cursor := range byte(200) {
+			groups[1].setCursor(fmt.Sprintf("%x", generateData(cursor, 60)), 0)
+		}
+		for offset := range uint64(1500) {
+			groups[1].appendWithOptions(bytes.Repeat([]byte{1}, 8), &api.AppendOptions{IdempotencyKey: fmt.Sprint(offset)})
+			groups[1].executeCommand(&api.CommandRequest{Command: &api.CommandRequest_Truncate{Truncate: &api.Truncate{BeforeOffset: offset + 1, Force: true}}})
+			time.Sleep(5 * time.Millisecond)
+			require.Less(t, n.measureMainStoreBytes(), int64(maxDiskBytes/2))
+		}
+		groups[0].appendSmallRecords(reclaimTimeout)
+		require.Less(t, n.measureMainStoreBytes(), int64(maxDiskBytes/4))
+	})
+}
