@@ -20,6 +20,9 @@ type Raw struct {
 	buffers mem.BufferSlice
 }
 
+// NewRaw returns the message that buffers encode. It takes ownership of them.
+func NewRaw(buffers mem.BufferSlice) *Raw { return &Raw{buffers: buffers} }
+
 // NewDataMessage returns the UploadRequest or ReadRecordResponse that has only
 // the data field. It takes ownership of data, which must come from Pool.Get.
 func NewDataMessage(data *[]byte) *Raw {

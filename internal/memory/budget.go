@@ -32,8 +32,10 @@ type Share int
 
 // The shares that clients fill grow with the budget.
 const (
-	// Connections holds the socket buffers, flow-control windows and stacks of connections and calls.
+	// Connections holds the buffers and stacks of the clients' connections.
 	Connections Share = iota
+	// Calls holds the stacks and headers of running calls, and their subscriptions.
+	Calls
 	// Requests holds the requests that are being received, decoded or handled.
 	Requests
 	// Responses holds the responses that have not left the process.
@@ -60,12 +62,14 @@ const (
 	CatchUp
 	// MainStore holds the main store's memtables, caches and indexes.
 	MainStore
+	// Producers holds the groups' producer tables.
+	Producers
 	shareCount
 )
 
 var shareNumerators = [shareCount]int64{
-	Connections: 4, Requests: 4, Responses: 4, Appends: 2, Uploads: 9, Downloads: 2,
-	PeerSends: 4, PeerReceives: 2, PeerPayloads: 4, Backlog: 3, CatchUp: 2, MainStore: 6,
+	Connections: 5, Calls: 3, Requests: 9, Responses: 4, Appends: 2, Uploads: 7, Downloads: 2,
+	PeerSends: 3, PeerReceives: 2, PeerPayloads: 3, Backlog: 2, CatchUp: 2, MainStore: 6, Producers: 1,
 }
 
 // Budget is the resident memory that a node may use. The zero value is a budget of 2 GiB.

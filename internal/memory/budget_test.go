@@ -22,7 +22,7 @@ func TestDefaultBudgetFollowsMachineAndReplicas(t *testing.T) {
 	}
 }
 
-func TestSharesLeaveAQuarterOfEveryBudget(t *testing.T) {
+func TestSharesLeaveAFifthOfEveryBudget(t *testing.T) {
 	for _, totalBytes := range []int64{MinBudgetBytes, 1 << 30, 2 << 30, 100 << 30} {
 		budget, err := NewBudget(totalBytes)
 		require.NoError(t, err)
@@ -32,7 +32,7 @@ func TestSharesLeaveAQuarterOfEveryBudget(t *testing.T) {
 			require.Positive(t, budget.GetShareBytes(share))
 			sumBytes += budget.GetShareBytes(share)
 		}
-		require.LessOrEqual(t, sumBytes, totalBytes/4*3)
+		require.LessOrEqual(t, sumBytes, totalBytes/5*4)
 	}
 }
 

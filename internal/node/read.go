@@ -8,6 +8,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/logstore"
+	"github.com/milvale/sidelog/internal/memory"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/sidestore"
@@ -18,6 +19,8 @@ const (
 	maxPageBytes     = 3 << 20
 	// recordOverheadBytes approximates the fields of an api.Record other than its data and metadata.
 	recordOverheadBytes = 48
+	// recordObjectBytes is an api.Record with its digest and its pointer in a page.
+	recordObjectBytes = 224
 	// maxReadAttempts bounds the retries of a read that truncation keeps overtaking.
 	maxReadAttempts = 16
 )
@@ -115,9 +118,21 @@ func (n *Node) visitRecords(ctx context.Context, view *replica.View, offset uint
 	return n.visitStoredRecords(ctx, groupID, previous.Index+1, view.Applied.Index, offset, visit)
 }
 
-// Read returns one page of records.
-func (n *Node) Read(ctx context.Context, request *api.ReadRequest) (page *api.ReadResponse, err error) {
+// getRecordCost returns the memory of a record in a response: a copy of it, and the encoding of that.
+func getRecordCost(record logstore.Record) int64 {
+	return int64(len(record.Data)+len(record.Metadata)+len(record.Batch.JobId)+recordOverheadBytes)*9/4 + recordObjectBytes
+}
+
+// Read returns one page of records, for the node's own use.
+func (n *Node) Read(ctx context.Context, request *api.ReadRequest) (*api.ReadResponse, error) {
+	return n.ReadCharged(ctx, request, nil)
+}
+
+// ReadCharged returns a page that ends where charge cannot grow, or a
+// memory.ShortageError if that is before its first record (I8).
+func (n *Node) ReadCharged(ctx context.Context, request *api.ReadRequest, charge *memory.Charge) (page *api.ReadResponse, err error) {
 	maxBytes := int(min(cmp.Or(request.MaxBytes, defaultPageBytes), maxPageBytes))
+	var shortage error
 	err = n.readView(ctx, request, func(view *replica.View) error {
 		page = &api.ReadResponse{GroupId: view.Descriptor.GroupId, FirstOffset: view.FirstOffset, NextOffset: getNextOffset(view), Sealed: view.Sealed}
 		if request.FromOffset > page.NextOffset && request.Consistency != api.Consistency_CONSISTENCY_FOLLOWER {
@@ -129,10 +144,16 @@ func (n *Node) Read(ctx context.Context, request *api.ReadRequest) (page *api.Re
 			if sizeBytes += len(record.Data) + len(record.Metadata) + len(record.Batch.JobId) + recordOverheadBytes; sizeBytes > maxBytes && len(page.Records) > 0 {
 				return false
 			}
+			if shortage = charge.Use(getRecordCost(record)); shortage != nil {
+				return false
+			}
 			page.Records = append(page.Records, arena.copyRecord(entry, record))
 			return len(page.Records) != int(request.MaxRecords)
 		})
 	})
+	if err == nil && len(page.Records) == 0 {
+		err = shortage
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -142,7 +163,12 @@ func (n *Node) Read(ctx context.Context, request *api.ReadRequest) (page *api.Re
 // ReadRecord streams one record. The first response describes it; the data of
 // each is valid only during emit. Every chunk is checked before it is emitted.
 func (n *Node) ReadRecord(ctx context.Context, request *api.ReadRecordRequest, emit func(*api.ReadRecordResponse) error) error {
-	record, payload, err := n.findRecord(ctx, request)
+	return n.ReadRecordCharged(ctx, request, nil, emit)
+}
+
+// ReadRecordCharged is ReadRecord, but returns a memory.ShortageError if charge cannot grow by an inline record (I8).
+func (n *Node) ReadRecordCharged(ctx context.Context, request *api.ReadRecordRequest, charge *memory.Charge, emit func(*api.ReadRecordResponse) error) error {
+	record, payload, err := n.findChargedRecord(ctx, request, charge)
 	if err != nil {
 		return err
 	}
@@ -172,22 +198,32 @@ func (n *Node) ReadRecord(ctx context.Context, request *api.ReadRecordRequest, e
 }
 
 // findRecord returns a record and, if it is sideloaded, its pinned payload.
-func (n *Node) findRecord(ctx context.Context, request *api.ReadRecordRequest) (record *api.Record, payload *sidestore.Payload, err error) {
+func (n *Node) findRecord(ctx context.Context, request *api.ReadRecordRequest) (*api.Record, *sidestore.Payload, error) {
+	return n.findChargedRecord(ctx, request, nil)
+}
+
+func (n *Node) findChargedRecord(ctx context.Context, request *api.ReadRecordRequest, charge *memory.Charge) (record *api.Record, payload *sidestore.Payload, err error) {
 	// A payload that cannot be pinned is damaged, unless a second view shows that it was truncated.
 	for range 2 {
 		var manifest *pb.Manifest
+		var shortage error
 		err = n.readView(ctx, request, func(view *replica.View) error {
 			if request.Offset >= getNextOffset(view) {
 				return newNotWrittenError(view, request.Offset)
 			}
 			return n.visitRecords(ctx, view, request.Offset, func(entry *logstore.Entry, stored logstore.Record) bool {
+				if entry.Body.Payload == nil {
+					if shortage = charge.Use(getRecordCost(stored)); shortage != nil {
+						return false
+					}
+				}
 				if record, manifest = new(recordArena).copyRecord(entry, stored), entry.Body.Payload.CloneVT(); manifest != nil {
 					payload = n.files.Acquire(view.Descriptor.GroupId, manifest)
 				}
 				return false
 			})
 		})
-		if err != nil || manifest == nil || payload != nil {
+		if err = cmp.Or(err, shortage); err != nil || manifest == nil || payload != nil {
 			return record, payload, err
 		}
 	}

@@ -119,7 +119,7 @@ func Start(config Config) (*Service, error) {
 }
 
 // Register adds api.Cluster and the internal service sidelog.internal.Peer to server.
-func (s *Service) Register(server *grpc.Server) {
+func (s *Service) Register(server grpc.ServiceRegistrar) {
 	api.RegisterClusterServer(server, s)
 	metapb.RegisterPeerServer(server, &peerServer{service: s})
 }

@@ -84,6 +84,9 @@ func (s *appendStream) receiveRequests() error {
 // startRequests decodes an AppendRequests in place, because the node copies inline records anyway.
 func (s *appendStream) startRequests(encoded []byte) error {
 	var message api.AppendRequests
+	if err := getGRPCCall(s.stream.Context()).admitObjects(encoded, (*api.AppendRequests)(nil)); err != nil {
+		return err
+	}
 	if err := message.UnmarshalVTUnsafe(encoded); err != nil {
 		return api.Unknownf(api.Code_CODE_INVALID_ARGUMENT, "decode AppendRequests of %d bytes: %v", len(encoded), err)
 	}

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"strings"
+
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/reflection/grpc_reflection_v1"
 	"google.golang.org/grpc/reflection/grpc_reflection_v1alpha"
@@ -56,7 +58,8 @@ var rules = map[string]rule{
 }
 
 func authorizeRPC(caller *session, method string, request any) error {
-	if caller.refusal != nil {
+	// Without TLS only the method tells a node from a client, and clients must not lock out placement.
+	if caller.refusal != nil && (!caller.isOverLimit || !strings.HasPrefix(method, peerMethodPrefix)) {
 		return caller.refusal
 	}
 	if check, ok := rules[method]; ok {

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
 	"github.com/milvale/sidelog/api"
@@ -50,20 +49,6 @@ func (s *server) checkRPCCluster(ctx context.Context, method string) error {
 		return nil // Any cluster's client may watch a node join.
 	}
 	return s.metrics.countError(s.checkCluster(metadata.ValueFromIncomingContext(ctx, api.ClusterIDKey)))
-}
-
-func (s *server) guardUnaryCluster(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-	if err := s.checkRPCCluster(ctx, info.FullMethod); err != nil {
-		return nil, err
-	}
-	return handler(ctx, request)
-}
-
-func (s *server) guardStreamCluster(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-	if err := s.checkRPCCluster(stream.Context(), info.FullMethod); err != nil {
-		return err
-	}
-	return handler(service, stream)
 }
 
 // guardHTTPCluster names this node's cluster in every response, and refuses a request for another.

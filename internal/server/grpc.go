@@ -25,28 +25,32 @@ const (
 	streamWindowBytes = 512 << 10
 	// connectionWindowBytes costs no memory: gRPC returns this credit on receipt.
 	connectionWindowBytes = 16 << 20
-	// socketBufferBytes is the size of one read or write system call.
-	socketBufferBytes       = 256 << 10
+	// A plaintext connection borrows these buffers only during a system call.
+	readBufferBytes, writeBufferBytes = 256 << 10, 64 << 10
+	// A TLS connection keeps its read buffer, and moves one record per system call anyway.
+	tlsBufferBytes          = 16 << 10
 	maxStreamsPerConnection = 4096
-	maxHeaderBytes          = 64 << 10
+	maxGRPCHeaderBytes      = 8 << 10
 	// keepaliveInterval and keepaliveTimeout free the uploads and subscriptions of an unreachable client.
 	keepaliveInterval = 20 * time.Second
 	keepaliveTimeout  = 20 * time.Second
 )
 
-func (s *server) newGRPCServer(health grpc_health_v1.HealthServer) *grpc.Server {
-	grpcServer := grpc.NewServer(append(codec.ServerOptions(),
+func (s *server) newGRPCServer(health grpc_health_v1.HealthServer) callRegistrar {
+	readBytes, writeBytes := readBufferBytes, writeBufferBytes
+	if s.credentials != nil {
+		readBytes, writeBytes = tlsBufferBytes, tlsBufferBytes
+	}
+	grpcServer := callRegistrar{server: s}
+	grpcServer.Server = grpc.NewServer(append(codec.ServerOptions(),
 		grpc.Creds(sessionCredentials{insecure.NewCredentials()}),
 		grpc.StatsHandler(sessionTracker{s}),
-		grpc.ChainUnaryInterceptor(s.guardUnaryCluster, s.interceptUnary),
-		grpc.ChainStreamInterceptor(s.guardStreamCluster, s.interceptStream),
 		grpc.StaticStreamWindowSize(streamWindowBytes),
 		grpc.StaticConnWindowSize(connectionWindowBytes),
-		grpc.ReadBufferSize(socketBufferBytes),
-		grpc.WriteBufferSize(socketBufferBytes),
-		grpc.MaxRecvMsgSize(maxMessageBytes),
+		grpc.ReadBufferSize(readBytes),
+		grpc.WriteBufferSize(writeBytes),
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
-		grpc.MaxHeaderListSize(maxHeaderBytes),
+		grpc.MaxHeaderListSize(maxGRPCHeaderBytes),
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
@@ -68,6 +72,9 @@ func (s *server) getGRPCDialOptions() []grpc.DialOption {
 }
 
 func (s *server) interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	if err := s.checkRPCCluster(ctx, info.FullMethod); err != nil {
+		return nil, err
+	}
 	var response any
 	err := authorizeRPC(getSession(ctx), info.FullMethod, request)
 	if err == nil {
@@ -80,8 +87,11 @@ func (s *server) interceptUnary(ctx context.Context, request any, info *grpc.Una
 	return response, s.metrics.countError(err)
 }
 
-func (s *server) interceptStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-	if err := authorizeRPC(getSession(stream.Context()), info.FullMethod, nil); err != nil {
+func (s *server) runStream(stream *grpcCall, service any, handler grpc.StreamHandler) error {
+	if err := s.checkRPCCluster(stream.ctx, stream.method); err != nil {
+		return err
+	}
+	if err := authorizeRPC(stream.caller, stream.method, nil); err != nil {
 		return s.metrics.countError(err)
 	}
 	err := handler(service, stream)

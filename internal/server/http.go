@@ -12,10 +12,14 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/faultfs"
+	"github.com/milvale/sidelog/internal/memory"
 	"github.com/milvale/sidelog/internal/security"
 )
 
-const httpIdleTimeout = 2 * time.Minute
+const (
+	httpIdleTimeout = 2 * time.Minute
+	maxHeaderBytes  = 64 << 10
+)
 
 // errorHandler is a handler whose error becomes the JSON error response.
 type errorHandler func(http.ResponseWriter, *http.Request) error
@@ -99,7 +103,7 @@ func (s *server) guardRequests(handler errorHandler) http.HandlerFunc {
 		_ = http.NewResponseController(w).EnableFullDuplex()
 		err := s.admitRequest(r)
 		if err == nil {
-			err = handler(w, r)
+			err = s.runHTTPCall(handler, w, r)
 		}
 		if err != nil {
 			failure := api.AsError(s.metrics.countError(err))
@@ -134,6 +138,10 @@ func (s *server) admitRequest(r *http.Request) error {
 func restrictHandler(check rule, handler http.Handler) errorHandler {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		if err := check(getSession(r.Context()), nil); err != nil {
+			return err
+		}
+		// Operators need these pages most while clients exhaust the memory.
+		if err := reserveResponse(r, pageBytes, memory.PrioritySmall); err != nil {
 			return err
 		}
 		handler.ServeHTTP(w, r)

@@ -4,11 +4,15 @@ import (
 	"net/http"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/memory"
 )
 
 func handleListGroups(c *call) error {
 	request := &api.ListGroupsRequest{Prefix: c.parseString("prefix"), After: c.parseString("after")}
 	if err := c.authorize(api.Cluster_ListGroups_FullMethodName, request); err != nil {
+		return err
+	}
+	if err := reserveResponse(c.request, groupListBytes, memory.PriorityBulk); err != nil {
 		return err
 	}
 	ctx, cancel := c.newContext()

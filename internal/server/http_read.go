@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"io"
+	"math"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -46,7 +47,7 @@ func (r *httpRead) attempt(groupID uint64) error {
 		// The pin keeps a fallback to another replica within the same incarnation of the name.
 		r.read.GroupId = route.GroupId
 	}
-	err := r.copyRecord(r.read, r.node.ReadRecord)
+	err := r.copyRecord(r.read, r.log.readRecord)
 	if api.GetCode(err) == api.Code_CODE_DAMAGED {
 		err = r.copyFromOtherReplicas(err)
 	}
@@ -99,6 +100,11 @@ func (r *httpRead) writeMessage(response *api.ReadRecordResponse) error {
 	}
 	if err := http.NewResponseController(r.writer).SetWriteDeadline(time.Now().Add(transferIdleTimeout)); err != nil {
 		return err
+	}
+	// The charge of an inline record counts as unsent until the handler returns.
+	active := getActiveCall(r.request.Context())
+	if sizeBytes := active.response.Take(math.MaxInt64); sizeBytes > 0 {
+		active.holdResponse(sizeBytes, getStallDeadline(sizeBytes))
 	}
 	count, err := r.writer.Write(response.Data)
 	r.writtenBytes += uint64(count)

@@ -7,7 +7,6 @@ import (
 	"net"
 	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/health"
 
 	"github.com/milvale/sidelog/api"
@@ -22,7 +21,7 @@ type instance struct {
 	placement *placement.Service
 	log       *logService
 
-	grpcServer   *grpc.Server
+	grpcServer   callRegistrar
 	grpcListener *connListener
 	health       *health.Server
 	// stopping is closed to end the streams that never finish by themselves.

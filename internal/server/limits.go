@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/memory"
 )
 
 const (
@@ -14,8 +15,10 @@ const (
 	maxMessageBytes = 2*api.MaxBatchBytes + 1<<20
 	// maxStreams limits the AppendStream, Subscribe and ReadRecord calls of a node.
 	maxStreams = 4096
-	// maxNodeAppendBytes limits the appends that a node has accepted and not yet answered (I8).
-	maxNodeAppendBytes = 64 << 20
+	// connectionBytes covers the buffers and goroutines of one client connection.
+	connectionBytes = 80 << 10
+	// maxPeerConnections is several for each node of the largest cluster.
+	maxPeerConnections = 8192
 	// maxStreamAppendBytes limits the appends of one stream whose responses are not yet sent.
 	maxStreamAppendBytes = 16 << 20
 
@@ -28,21 +31,23 @@ const (
 
 // limits holds the node-wide bounds on what clients can occupy.
 type limits struct {
-	connections, uploads, streams, subscriptions *slotLimit
-	// appendBytes applies backpressure; the other limits refuse.
+	connections, peerConnections, uploads, streams, subscriptions *slotLimit
+	// appendBytes limits the appends that are accepted and not yet answered (I8). It applies backpressure; the other limits refuse.
 	appendBytes *semaphore.Weighted
 }
 
-func newLimits(config Config) *limits {
+func newLimits(config Config, budget memory.Budget, descriptors memory.DescriptorBudget) *limits {
 	newLimit := func(resource string, capacity int) *slotLimit {
 		return &slotLimit{address: config.Advertise, resource: resource, capacity: int64(capacity)}
 	}
+	connectionCount := min(config.MaxConnections, descriptors.ClientCount, int(budget.GetShareBytes(memory.Connections)/connectionBytes))
 	return &limits{
-		connections:   newLimit("connections", config.MaxConnections),
-		uploads:       newLimit("uploads", config.MaxUploads),
-		streams:       newLimit("streams", maxStreams),
-		subscriptions: newLimit("subscriptions", config.MaxSubscriptions),
-		appendBytes:   semaphore.NewWeighted(maxNodeAppendBytes),
+		connections:     newLimit("connections", connectionCount),
+		peerConnections: newLimit("peer connections", min(maxPeerConnections, descriptors.PeerCount)),
+		uploads:         newLimit("uploads", min(config.MaxUploads, descriptors.UploadCount)),
+		streams:         newLimit("streams", maxStreams),
+		subscriptions:   newLimit("subscriptions", config.MaxSubscriptions),
+		appendBytes:     semaphore.NewWeighted(budget.GetShareBytes(memory.Appends)),
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
 
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/security"
@@ -35,8 +36,9 @@ const (
 )
 
 const (
-	handshakeTimeout = 10 * time.Second
-	acceptRetryDelay = 50 * time.Millisecond
+	handshakeTimeout      = 10 * time.Second
+	acceptRetryDelay      = 50 * time.Millisecond
+	acceptWarningInterval = 10 * time.Second
 
 	// grpcPrefix starts the HTTP/2 preface and no HTTP/1.1 method.
 	grpcPrefix         = "PRI"
@@ -44,18 +46,22 @@ const (
 )
 
 func (s *server) acceptConnections(ctx context.Context, listener *net.TCPListener) {
+	warnings := rate.Sometimes{Interval: acceptWarningInterval}
 	for {
+		s.pending.waitForRoom(ctx)
 		conn, err := listener.AcceptTCP()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
 		if err != nil {
-			s.config.Logger.Warn("accept failed", "error", err)
+			warnings.Do(func() { s.config.Logger.Warn("accept failed", "error", err) })
 			wakeup.Sleep(ctx, acceptRetryDelay)
 			continue
 		}
+		removePending := s.pending.add(conn)
 		go func() {
-			if err := s.dispatchConnection(ctx, conn); err != nil {
+			if err := s.dispatchConnection(ctx, conn, removePending); err != nil {
+				removePending()
 				s.metrics.rejectedConnections.Inc()
 				s.config.Logger.Debug("connection rejected", "remote_address", conn.RemoteAddr(), "error", err)
 				conn.Close()
@@ -65,12 +71,12 @@ func (s *server) acceptConnections(ctx context.Context, listener *net.TCPListene
 }
 
 // dispatchConnection passes conn to the server of its protocol, which then owns it.
-func (s *server) dispatchConnection(ctx context.Context, conn *net.TCPConn) error {
+func (s *server) dispatchConnection(ctx context.Context, conn *net.TCPConn, removePending func()) error {
 	protocol, caller, err := s.identifyConnection(ctx, conn)
 	if err != nil {
 		return err
 	}
-	caller.window = tcpwindow.NewLimiter(conn)
+	caller.socket, caller.window, caller.removePending = conn, tcpwindow.NewLimiter(conn), removePending
 	if protocol != protocolGRPC && protocol != protocolPeer {
 		return s.httpListener.deliver(caller)
 	}
@@ -84,6 +90,11 @@ func (s *server) dispatchConnection(ctx context.Context, conn *net.TCPConn) erro
 	if err := cmp.Or(caller.refusal, caller.identity.Authorize(security.RoleNode, "")); err != nil {
 		return fmt.Errorf("peer protocol: %w", err)
 	}
+	if err := s.limits.peerConnections.acquire(); err != nil {
+		return err
+	}
+	defer s.limits.peerConnections.release()
+	removePending()
 	current.node.ServePeer(caller.Conn)
 	return nil
 }

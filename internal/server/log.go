@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/memory"
 	"github.com/milvale/sidelog/internal/node"
 	"github.com/milvale/sidelog/internal/security"
 )
@@ -37,7 +38,7 @@ func (l *logService) Append(ctx context.Context, request *api.AppendRequest) (*a
 		return nil, err
 	}
 	if err := l.limits.appendBytes.Acquire(ctx, costBytes); err != nil {
-		return nil, api.Refusedf(api.Code_CODE_OVERLOADED, "node %s has %d bytes of appends in flight: %v", l.address, maxNodeAppendBytes, err)
+		return nil, api.Refusedf(api.Code_CODE_OVERLOADED, "node %s has too many bytes of appends in flight: %v", l.address, err)
 	}
 	responses := make(chan *api.AppendResponse, 1)
 	l.startAppend(ctx, request, func(response *api.AppendResponse) {
@@ -111,9 +112,20 @@ func (l *logService) ListKeys(ctx context.Context, request *api.ListKeysRequest)
 	return l.node.ListKeys(ctx, request)
 }
 
-func (l *logService) Read(ctx context.Context, request *api.ReadRequest) (*api.ReadResponse, error) {
+func (l *logService) Read(ctx context.Context, request *api.ReadRequest) (page *api.ReadResponse, err error) {
 	defer l.metrics.readLatency.observeSince(time.Now())
-	return l.node.Read(ctx, request)
+	err = getActiveCall(ctx).buildResponse(ctx, func(charge *memory.Charge) (err error) {
+		page, err = l.node.ReadCharged(ctx, request, charge)
+		return err
+	})
+	return page, err
+}
+
+// readRecord charges an inline record to the call of ctx.
+func (l *logService) readRecord(ctx context.Context, request *api.ReadRecordRequest, emit func(*api.ReadRecordResponse) error) error {
+	call := getActiveCall(ctx)
+	defer call.response.Release()
+	return call.buildResponse(ctx, func(charge *memory.Charge) error { return l.node.ReadRecordCharged(ctx, request, charge, emit) })
 }
 
 func (l *logService) ReadRecord(request *api.ReadRecordRequest, stream api.Log_ReadRecordServer) error {
@@ -126,7 +138,7 @@ func (l *logService) ReadRecord(request *api.ReadRecordRequest, stream api.Log_R
 	defer l.limits.streams.release()
 	// A stalled reader pins the side file and a read buffer, hence the idle timeout.
 	return runWithIdleGuard(func(guard idleGuard) error {
-		return l.node.ReadRecord(stream.Context(), request, func(response *api.ReadRecordResponse) error {
+		return l.readRecord(stream.Context(), request, func(response *api.ReadRecordResponse) error {
 			return guard.call(transferIdleTimeout, func() error { return stream.Send(response) })
 		})
 	})

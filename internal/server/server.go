@@ -50,6 +50,8 @@ type server struct {
 	// faultControls is nil without Config.FaultLayer.
 	faultControls http.Handler
 	limits        *limits
+	callMemory    *callMemory
+	pending       pendingConnections
 	metrics       *metrics
 
 	httpServer   *http.Server
@@ -85,6 +87,7 @@ func Run(ctx context.Context, config Config) error {
 	// Serve fails only with ErrServerClosed, because the listener is in memory.
 	tasks.Go(func() { _ = s.httpServer.Serve(s.httpListener) })
 	tasks.Go(func() { memory.TuneCollector(background, s.budget, s.countReplicas, config.Logger) })
+	tasks.Go(func() { s.callMemory.evictStalledCalls(background) })
 	tasks.Go(func() { s.metrics.rotateLatencyWindows(background) })
 	defer func() {
 		stopBackground()
@@ -109,7 +112,15 @@ func newServer(config Config) (*server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &server{config: config, budget: budget, fs: vfs.Default, limits: newLimits(config), httpListener: newConnListener()}
+	descriptors, err := memory.GetDescriptorBudget()
+	if err != nil {
+		return nil, err
+	}
+	s := &server{
+		config: config, budget: budget, fs: vfs.Default, httpListener: newConnListener(),
+		limits: newLimits(config, budget, descriptors), callMemory: newCallMemory(config.Advertise, budget),
+		pending: pendingConnections{capacity: min(descriptors.PendingCount, maxPendingCount)},
+	}
 	if config.CertDirectory != "" {
 		if s.credentials, err = security.LoadNodeCredentials(config.CertDirectory, config.Logger); err != nil {
 			return nil, err

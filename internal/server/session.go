@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/milvale/sidelog/api"
@@ -17,12 +18,21 @@ const unadmittedLifetime = 2 * time.Second
 // session is one gRPC or HTTP connection and its caller.
 type session struct {
 	net.Conn
+	// socket is the connection below TLS.
+	socket *net.TCPConn
 	// window is adjusted while an upload is read from the connection.
 	window   *tcpwindow.Limiter
 	identity *security.Identity
 	// refusal answers every request if the certificate is not admitted or the connection limit was reached.
-	refusal   error
-	holdsSlot bool
+	refusal     error
+	isOverLimit bool
+	// slot is the limit that counts the connection. Without one it stays in server.pending until removePending.
+	slot          *slotLimit
+	removePending func()
+
+	mutex sync.Mutex
+	// calls is nil once the connection has ended.
+	calls map[*activeCall]struct{}
 }
 
 type sessionKey struct{}
@@ -32,22 +42,31 @@ func getSession(ctx context.Context) *session { return ctx.Value(sessionKey{}).(
 
 // beginSession counts the connection against its limit and returns the context
 // for its requests. Anonymous callers take no slot, so they cannot lock out
-// clients, and neither do nodes, so clients cannot lock out placement.
+// clients, and nodes have their own, so clients cannot lock out placement.
 func (s *server) beginSession(ctx context.Context, caller *session) context.Context {
-	isAuthenticatedNode := s.credentials != nil && caller.identity.IsNode()
-	if !isAuthenticatedNode && !caller.identity.IsAnonymous() {
-		caller.refusal = s.limits.connections.acquire()
-		caller.holdsSlot = caller.refusal == nil
+	limit := s.limits.connections
+	if s.credentials != nil && caller.identity.IsNode() {
+		limit = s.limits.peerConnections
 	}
-	if !isAuthenticatedNode && !caller.holdsSlot {
+	if !caller.identity.IsAnonymous() {
+		caller.refusal = limit.acquire()
+		if caller.isOverLimit = caller.refusal != nil; !caller.isOverLimit {
+			caller.slot = limit
+			caller.removePending()
+		}
+	}
+	if caller.slot == nil {
 		time.AfterFunc(unadmittedLifetime, func() { caller.Close() })
 	}
+	s.callMemory.addSession(caller)
 	return context.WithValue(ctx, sessionKey{}, caller)
 }
 
 func (s *server) endSession(caller *session) {
-	if caller.holdsSlot {
-		s.limits.connections.release()
+	s.callMemory.removeSession(caller)
+	caller.removePending()
+	if caller.slot != nil {
+		caller.slot.release()
 	}
 }
 

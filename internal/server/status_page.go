@@ -15,6 +15,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/memory"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/security"
 )
@@ -52,6 +53,9 @@ type statusPage struct {
 
 func handleStatusPage(c *call) error {
 	if err := c.caller.identity.Authorize(security.RoleRead, ""); err != nil {
+		return err
+	}
+	if err := reserveResponse(c.request, pageBytes+listedReplicaBytes*int64(c.node.CountReplicas()), memory.PriorityBulk); err != nil {
 		return err
 	}
 	page := &statusPage{Scheme: c.server.getScheme(), Local: c.node.GetStatus()}

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/memory"
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/security"
 	"github.com/milvale/sidelog/internal/wakeup"
@@ -34,6 +35,10 @@ const (
 	maxEventsPerMessage = 256
 	// parallelQueueLength is the backlog from which another reader is woken.
 	parallelQueueLength = 32
+	// subscriptionBytes covers a subscription with its watch, apart from the group's name.
+	subscriptionBytes = 400
+	// eventBytes covers an event without records, built and encoded.
+	eventBytes = 1536
 )
 
 type subscription struct {
@@ -62,6 +67,7 @@ type subscribeStream struct {
 	service *logService
 	stream  api.Log_SubscribeServer
 	caller  *session
+	call    *grpcCall
 	// ready wakes one reader.
 	ready     chan struct{}
 	sendMutex sync.Mutex
@@ -78,7 +84,7 @@ func (l *logService) Subscribe(stream api.Log_SubscribeServer) error {
 	}
 	defer l.limits.streams.release()
 	s := &subscribeStream{
-		service: l, stream: stream, caller: getSession(stream.Context()),
+		service: l, stream: stream, caller: getSession(stream.Context()), call: getGRPCCall(stream.Context()),
 		ready: make(chan struct{}, 1), subscriptions: map[uint64]*subscription{},
 	}
 	defer s.removeAll()
@@ -111,19 +117,37 @@ func (s *subscribeStream) receiveRequests() error {
 			s.removeLocked(s.subscriptions[groupID])
 		}
 		s.mutex.Unlock()
-		var refusals []turn
-		for _, request := range message.Add {
-			if err := s.add(request); err != nil {
-				event := &api.SubscribeEvent{Group: request.Group, GroupId: request.GroupId, Error: api.AsError(err)}
-				refusals = append(refusals, turn{subscription: &subscription{}, event: event})
-			}
-		}
-		for turns := range slices.Chunk(refusals, maxEventsPerMessage) {
-			if err := s.sendEvents(turns); err != nil {
+		for requests := range slices.Chunk(message.Add, maxEventsPerMessage) {
+			if err := s.addAll(requests); err != nil {
 				return err
 			}
 		}
 	}
+}
+
+// addAll adds requests, and sends an event for each one that is refused.
+func (s *subscribeStream) addAll(requests []*api.ReadRequest) error {
+	var refusals []turn
+	sizeBytes := int64(0)
+	for _, request := range requests {
+		if err := s.add(request); err != nil {
+			event := &api.SubscribeEvent{Group: request.Group, GroupId: request.GroupId, Error: api.AsError(err)}
+			refusals, sizeBytes = append(refusals, turn{subscription: &subscription{}, event: event}), sizeBytes+int64(event.SizeVT())
+		}
+	}
+	if len(refusals) == 0 {
+		return nil
+	}
+	charge := s.call.memory.responses.NewCharge()
+	defer charge.Release()
+	if err := charge.Build(s.call.ctx, func() error { return charge.Use(getResponseCost(sizeBytes)) }); err != nil {
+		return err
+	}
+	return s.sendEvents(refusals, &charge)
+}
+
+func getSubscriptionCost(request *api.ReadRequest) int64 {
+	return subscriptionBytes + int64(len(request.Group))
 }
 
 // add starts following a group. It replaces an earlier subscription to that group.
@@ -138,9 +162,11 @@ func (s *subscribeStream) add(request *api.ReadRequest) error {
 		}
 		request.GroupId = route.GroupId
 	}
-	// Waiting for min_offset or for a ReadIndex round would block a shared reader.
-	request.Consistency, request.MinOffset = api.Consistency_CONSISTENCY_FOLLOWER, 0
-	request.MaxBytes = min(cmp.Or(request.MaxBytes, maxPageBytes), maxPageBytes)
+	// Waiting for min_offset or for a ReadIndex round would block a shared reader. The copy keeps no unknown fields.
+	request = &api.ReadRequest{
+		Group: request.Group, GroupId: request.GroupId, FromOffset: request.FromOffset, Consistency: api.Consistency_CONSISTENCY_FOLLOWER,
+		MaxRecords: request.MaxRecords, MaxBytes: min(cmp.Or(request.MaxBytes, maxPageBytes), maxPageBytes),
+	}
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -150,6 +176,10 @@ func (s *subscribeStream) add(request *api.ReadRequest) error {
 	s.removeLocked(s.subscriptions[request.GroupId])
 	if err := s.service.limits.subscriptions.acquire(); err != nil {
 		return err
+	}
+	if !s.call.memory.calls.TryAcquire(getSubscriptionCost(request), memory.PriorityBulk) {
+		s.service.limits.subscriptions.release()
+		return s.call.memory.newShortageError("subscriptions")
 	}
 	added := &subscription{request: request}
 	s.subscriptions[request.GroupId] = added
@@ -174,6 +204,7 @@ func (s *subscribeStream) removeLocked(sub *subscription) {
 	sub.removed = true
 	delete(s.subscriptions, sub.request.GroupId)
 	s.service.limits.subscriptions.release()
+	s.call.memory.calls.Release(getSubscriptionCost(sub.request))
 	if sub.element != nil {
 		s.queue.Remove(sub.element)
 	}
@@ -206,8 +237,10 @@ func (s *subscribeStream) dequeue() (*subscription, error) {
 }
 
 func (s *subscribeStream) runReader(ctx context.Context) error {
+	charge := s.call.memory.responses.NewCharge()
+	defer charge.Release()
 	for ctx.Err() == nil {
-		turns := s.readTurns(ctx)
+		turns := s.readTurns(ctx, &charge)
 		if len(turns) == 0 {
 			select {
 			case <-s.ready:
@@ -215,9 +248,10 @@ func (s *subscribeStream) runReader(ctx context.Context) error {
 			}
 			continue
 		}
-		if err := s.sendEvents(turns); err != nil {
+		if err := s.sendEvents(turns, &charge); err != nil {
 			return err
 		}
+		charge.Release()
 		for _, finished := range turns {
 			s.scheduleNextTurn(finished)
 		}
@@ -225,13 +259,22 @@ func (s *subscribeStream) runReader(ctx context.Context) error {
 	return nil
 }
 
-func (s *subscribeStream) readTurns(ctx context.Context) (turns []turn) {
+// readTurns waits for memory only for its first page, while charge is empty.
+func (s *subscribeStream) readTurns(ctx context.Context, charge *memory.Charge) (turns []turn) {
 	for sizeBytes := 0; sizeBytes < targetMessageBytes && len(turns) < maxEventsPerMessage; {
 		sub, watchError := s.dequeue()
 		if sub == nil {
 			break
 		}
-		result := s.readPage(ctx, sub, watchError)
+		var result turn
+		read := func() (shortage error) {
+			result, shortage = s.readPage(ctx, sub, watchError, charge)
+			return shortage
+		}
+		if len(turns) == 0 && charge.Build(ctx, read) != nil || len(turns) > 0 && read() != nil {
+			// A turn without an event queues sub again.
+			return append(turns, turn{subscription: sub})
+		}
 		turns = append(turns, result)
 		sizeBytes += result.event.SizeVT()
 	}
@@ -239,8 +282,11 @@ func (s *subscribeStream) readTurns(ctx context.Context) (turns []turn) {
 }
 
 // readPage reads the next page of sub. The first page is reported even if it is
-// empty, which confirms the subscription.
-func (s *subscribeStream) readPage(ctx context.Context, sub *subscription, err error) turn {
+// empty, which confirms the subscription. It fails only with a memory.ShortageError.
+func (s *subscribeStream) readPage(ctx context.Context, sub *subscription, err error, charge *memory.Charge) (turn, error) {
+	if err := charge.Use(eventBytes); err != nil {
+		return turn{}, err
+	}
 	request := sub.request
 	event := &api.SubscribeEvent{Group: request.Group, GroupId: request.GroupId}
 	if err == nil {
@@ -248,11 +294,14 @@ func (s *subscribeStream) readPage(ctx context.Context, sub *subscription, err e
 		err = s.caller.identity.Authorize(security.RoleRead, request.Group)
 	}
 	if err == nil {
-		event.Page, err = s.service.node.Read(ctx, request)
+		event.Page, err = s.service.node.ReadCharged(ctx, request, charge)
+	}
+	if _, isShortage := errors.AsType[memory.ShortageError](err); isShortage {
+		return turn{}, err
 	}
 	if err != nil {
 		event.Page, event.Error = nil, api.AsError(err)
-		return turn{subscription: sub, event: event, last: true}
+		return turn{subscription: sub, event: event, last: true}, nil
 	}
 	page := event.Page
 	request.FromOffset += uint64(len(page.Records))
@@ -262,12 +311,12 @@ func (s *subscribeStream) readPage(ctx context.Context, sub *subscription, err e
 		result.event = event
 	}
 	sub.started = true
-	return result
+	return result, nil
 }
 
 // sendEvents omits removed subscriptions, so that no event of a replaced
 // subscription follows one of its successor.
-func (s *subscribeStream) sendEvents(turns []turn) error {
+func (s *subscribeStream) sendEvents(turns []turn, charge *memory.Charge) error {
 	s.sendMutex.Lock()
 	defer s.sendMutex.Unlock()
 	events := make([]*api.SubscribeEvent, 0, len(turns))
@@ -281,7 +330,7 @@ func (s *subscribeStream) sendEvents(turns []turn) error {
 	if len(events) == 0 {
 		return nil
 	}
-	return s.stream.Send(&api.SubscribeResponse{Events: events})
+	return s.call.sendCharged(&api.SubscribeResponse{Events: events}, charge)
 }
 
 func (s *subscribeStream) scheduleNextTurn(finished turn) {

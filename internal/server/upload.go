@@ -44,6 +44,7 @@ func (l *logService) runUpload(u *uploadStream) error {
 		return err
 	}
 	defer upload.Close()
+	getGRPCCall(ctx).prefetchMessages()
 	if duplicate := upload.Duplicate(); duplicate != nil {
 		return u.sendResult(duplicate)
 	}
@@ -93,12 +94,16 @@ func (u *uploadStream) receiveMessage(timeout time.Duration) (*api.UploadRequest
 	}
 	if !raw.OpenData(&u.data) {
 		request := &api.UploadRequest{}
-		if err := raw.Decode(request); err != nil {
-			return nil, newProtocolError(err.Error())
+		if err := raw.Borrow(func(encoded []byte) error { return getGRPCCall(u.stream.Context()).decodeMessage(encoded, request) }); err != nil {
+			return nil, err
 		}
 		// Data that is not in the canonical encoding takes this slower path.
 		step, isData := request.Step.(*api.UploadRequest_Data)
 		if !isData {
+			if request.GetHeader() == nil {
+				// Syncs and the commit follow, and may take long.
+				getGRPCCall(u.stream.Context()).prefetchMessages()
+			}
 			return request, nil
 		}
 		u.data.Reset(mem.BufferSlice{mem.SliceBuffer(step.Data)})

@@ -1,0 +1,117 @@
+package server
+
+import (
+	"context"
+	"strings"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/status"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/memory"
+	"github.com/milvale/sidelog/internal/placement/metapb"
+)
+
+// streamCallBytes covers the several goroutines of a streaming call.
+const streamCallBytes = 2 * callBytes
+
+// transportStream is what gRPC's ServerTransportStream offers beyond its
+// interface. It is the only way to learn a message's size before gRPC opens the
+// flow-control window for it and buffers it.
+type transportStream interface {
+	ReadMessageHeader(header []byte) error
+	Read(sizeBytes int) (mem.BufferSlice, error)
+	WriteStatus(*status.Status) error
+}
+
+// grpcCall is a grpc.ServerStream whose messages are charged to the memory budget.
+type grpcCall struct {
+	grpc.ServerStream
+	activeCall
+	ctx       context.Context
+	transport transportStream
+	method    string
+	isUnary   bool
+	// hasManyRequests is set if the client streams.
+	hasManyRequests bool
+	isPeer          bool
+
+	// Only the receiving goroutine uses these.
+	header [messageHeaderBytes]byte
+	// prefetched is non-nil while a goroutine reads ahead.
+	prefetched chan receivedMessage
+}
+
+func getGRPCCall(ctx context.Context) *grpcCall { return ctx.Value(activeCallKey{}).(*grpcCall) }
+
+func (c *grpcCall) Context() context.Context { return c.ctx }
+
+// callRegistrar registers every method as a stream, because gRPC reads and
+// decodes a unary request before any interceptor runs.
+type callRegistrar struct {
+	*grpc.Server
+	server *server
+}
+
+func (r callRegistrar) RegisterService(service *grpc.ServiceDesc, implementation any) {
+	s, converted := r.server, *service
+	converted.Methods, converted.Streams = nil, nil
+	add := func(stream grpc.StreamDesc, handle func(*grpcCall) error) {
+		method := "/" + service.ServiceName + "/" + stream.StreamName
+		stream.Handler = func(_ any, raw grpc.ServerStream) error { return s.runCall(raw, method, &stream, handle) }
+		converted.Streams = append(converted.Streams, stream)
+	}
+	for _, method := range service.Methods {
+		add(grpc.StreamDesc{StreamName: method.MethodName}, func(call *grpcCall) error {
+			defer call.response.Release()
+			receive := func(request any) error { return s.metrics.countError(call.RecvMsg(request)) }
+			response, err := method.Handler(implementation, call.ctx, receive, s.interceptUnary)
+			if err != nil {
+				return err
+			}
+			return call.SendMsg(response)
+		})
+	}
+	for _, stream := range service.Streams {
+		add(stream, func(call *grpcCall) error { return s.runStream(call, implementation, stream.Handler) })
+	}
+	r.Server.RegisterService(&converted, implementation)
+}
+
+func (s *server) runCall(stream grpc.ServerStream, method string, description *grpc.StreamDesc, handle func(*grpcCall) error) error {
+	ctx := stream.Context()
+	call := &grpcCall{
+		ServerStream: stream, transport: grpc.ServerTransportStreamFromContext(ctx).(transportStream), method: method,
+		isUnary: !description.ClientStreams && !description.ServerStreams, hasManyRequests: description.ClientStreams,
+		isPeer: strings.HasPrefix(method, peerMethodPrefix),
+	}
+	call.ctx = context.WithValue(ctx, activeCallKey{}, call)
+	call.caller, call.requests = getSession(ctx), s.callMemory.clients
+	// The status ends the stream's context, and with it every wait of the handler.
+	call.abort = func(cause *api.Error) { _ = call.transport.WriteStatus(cause.GRPCStatus()) }
+	sizeBytes, priority := int64(callBytes), memory.PriorityBulk
+	switch {
+	case call.isPeer:
+		// Clients must not reach the peers' pools.
+		if err := authorizeRPC(call.caller, method, nil); err != nil {
+			return s.metrics.countError(err)
+		}
+		call.requests, priority = s.callMemory.peers, memory.PrioritySmall
+	case method == api.Log_Execute_FullMethodName, method == grpc_health_v1.Health_Check_FullMethodName:
+		// Truncation and health checks have a reserve that long reads and streams cannot fill.
+		priority = memory.PrioritySmall
+	case method == api.Log_Upload_FullMethodName:
+		call.requests, sizeBytes = s.callMemory.uploads, streamCallBytes
+	case !call.isUnary:
+		sizeBytes = streamCallBytes
+	}
+	if err := s.callMemory.beginCall(&call.activeCall, sizeBytes, priority); err != nil {
+		return s.metrics.countError(err)
+	}
+	defer call.finish()
+	return handle(call)
+}
+
+var peerMethodPrefix = "/" + metapb.Peer_ServiceDesc.ServiceName + "/"
