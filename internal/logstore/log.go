@@ -229,12 +229,7 @@ func (l *Log) Truncate(truncation *pb.Truncation, checkpoint *pb.Checkpoint) err
 	if checkpoint.AppliedIndex < truncation.ThroughIndex {
 		return fmt.Errorf("truncate group %d through index %d with a checkpoint at %d", l.groupID, truncation.ThroughIndex, checkpoint.AppliedIndex)
 	}
-	base, err := l.GetPosition(max(truncation.ThroughIndex, l.GetBase().Index))
-	if err != nil {
-		return err
-	}
-	firstOffset := max(truncation.BeforeOffset, l.state.FirstOffset, base.NextOffset)
-	skippedBytes, err := l.sumRecordBytes(base.Index+1, firstOffset-base.NextOffset)
+	base, firstOffset, skippedBytes, err := l.locateTruncation(truncation)
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,8 @@ package node
 import (
 	"bytes"
 	"runtime/debug"
+	"strconv"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -108,6 +110,45 @@ func TestCatchUpReadsNothingOnAWorkerAndBoundsTheBytesInFlight(t *testing.T) {
 			return len(b.peers) == 0
 		})
 	}, reads.wrapFS, func(n *testNode) { n.options.Memory = budget })
+}
+
+func TestKeyLookupsAndTruncationsReadNothingOnAWorker(t *testing.T) {
+	const recordCount, keyCount, recordBytes = 300, 2000, 1000
+	var reads readCounter
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g := c.createGroup()
+		makeOptions := func(index int) *api.AppendOptions { return &api.AppendOptions{IdempotencyKey: strconv.Itoa(index)} }
+		// Each batch has two records, so the truncation ends inside an entry.
+		var pending sync.WaitGroup
+		for _, data := range generateRecords(recordCount/2, recordBytes) {
+			pending.Add(1)
+			c.nodes[0].Append(&api.AppendRequest{GroupId: g.id, Records: []*api.NewRecord{{Data: data}, {Data: data}}}, func(*api.AppendResponse) { pending.Done() })
+		}
+		pending.Wait()
+		g.appendWithOptions([]byte("A"), makeImportOptions("job", "file"))
+		g.appendWithOptions(nil, makeStreamOptions(0))
+		g.appendPipelined(keyCount, makeOptions)
+		for name, operation := range map[string]func(){
+			"append":       func() { require.True(t, g.appendWithOptions(nil, makeOptions(7)).Duplicate) },
+			"import":       func() { require.True(t, g.appendWithOptions([]byte("A"), makeImportOptions("job", "file")).Duplicate) },
+			"check import": func() { require.Equal(t, api.ImportCheck_STATE_SAVED, g.checkImport("job", "file", "A")) },
+			"key":          func() { require.True(t, g.hasKey("7")) },
+			"stream":       func() { require.NotNil(t, g.getStreamEnd()) },
+			"truncation":   func() { g.truncateBefore(recordCount/2 + 1) },
+		} {
+			time.Sleep(checkpointDelay)
+			c.stopNodes()
+			c.startNodes()
+			g.getLeader()
+			reads.reset()
+			operation()
+			g.getLeader() // The heartbeats of this read carry the truncation point.
+			time.Sleep(time.Second)
+			assert.Zero(t, reads.onWorkers.Load(), name)
+			assert.Positive(t, reads.others.Load(), name)
+		}
+		c.requireCleanStop()
+	}, reads.wrapFS)
 }
 
 func TestOnlyLongReadsOfOldRecordsWaitForTheDiskScheduler(t *testing.T) {

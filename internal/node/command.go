@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
 )
 
@@ -30,7 +31,7 @@ func (n *Node) executeCommand(ctx context.Context, request *api.CommandRequest, 
 	command := &replica.Command{Target: target, Request: request, Policy: policy}
 	switch kind := request.Command.(type) {
 	case *api.CommandRequest_Truncate:
-		command.ThroughIndex, err = n.findTruncationIndex(ctx, target, kind.Truncate.GetBeforeOffset())
+		command.Truncation, err = n.planTruncation(ctx, target, kind.Truncate.GetBeforeOffset())
 	case *api.CommandRequest_Restore:
 		command.RestoredKeys, err = n.decodeRestoredKeys(kind.Restore)
 	case *api.CommandRequest_SetCursor:
@@ -53,19 +54,18 @@ func (n *Node) submitCommand(ctx context.Context, command *replica.Command) (*re
 	})
 }
 
-// findTruncationIndex searches the log on the request's goroutine, so that no replica's worker has to.
-func (n *Node) findTruncationIndex(ctx context.Context, target replica.Target, beforeOffset uint64) (throughIndex uint64, err error) {
+// planTruncation searches the log on the request's goroutine, so that no replica's worker has to.
+func (n *Node) planTruncation(ctx context.Context, target replica.Target, beforeOffset uint64) (truncation *pb.Truncation, err error) {
 	err = n.readView(ctx, &api.ReadRequest{Group: target.Name, GroupId: target.GroupID}, func(view *replica.View) error {
 		if beforeOffset > view.Applied.NextOffset {
 			err := api.Refusedf(api.Code_CODE_NOT_WRITTEN, "cannot truncate group %q before offset %d: the next offset is %d", view.Descriptor.Name, beforeOffset, view.Applied.NextOffset)
 			err.FirstOffset, err.NextOffset = view.FirstOffset, view.Applied.NextOffset
 			return err
 		}
-		position, err := n.store.FindOffset(target.GroupID, view.Base, view.Applied, max(beforeOffset, view.FirstOffset))
-		throughIndex = position.Index
+		truncation, err = n.store.PlanTruncation(target.GroupID, view.Base, view.Applied, max(beforeOffset, view.FirstOffset))
 		return err
 	})
-	return throughIndex, err
+	return truncation, err
 }
 
 func (n *Node) makeGroupStatus(view *replica.View, err error) (*api.GroupStatus, error) {

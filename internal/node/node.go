@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/admission"
@@ -83,6 +84,7 @@ type Node struct {
 	workers       []*worker
 	cadence       cadence
 	catchUp       *catchUpBudget
+	keyReads      *semaphore.Weighted
 	downloads     *downloads
 	bulkWindow    admission.Window
 	registry      registry
@@ -164,6 +166,7 @@ func (n *Node) openStores() (contents *logstore.Contents, err error) {
 
 func (n *Node) start(contents *logstore.Contents) error {
 	n.writer = logstore.NewWriter(n.store)
+	n.keyReads = semaphore.NewWeighted(maxKeyReadCount)
 	n.catchUp = newCatchUpBudget(n.config.Memory.GetShareBytes(memory.CatchUp), n.startPieceRead)
 	for range min(runtime.GOMAXPROCS(0), maxWorkerCount) {
 		n.workers = append(n.workers, newWorker(n))

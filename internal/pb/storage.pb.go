@@ -568,7 +568,11 @@ type Truncation struct {
 	// Only a skip exceeds the log's next offset, and advances that.
 	BeforeOffset uint64 `protobuf:"varint,1,opt,name=before_offset,json=beforeOffset,proto3" json:"before_offset,omitempty"`
 	// The last entry that holds no record at or above before_offset.
-	ThroughIndex  uint64 `protobuf:"varint,2,opt,name=through_index,json=throughIndex,proto3" json:"through_index,omitempty"`
+	ThroughIndex uint64 `protobuf:"varint,2,opt,name=through_index,json=throughIndex,proto3" json:"through_index,omitempty"`
+	// From cluster version 2 on: that entry's totals, and the inline bytes of the next
+	// entry's records below before_offset. Without them each replica reads both entries.
+	Through       *Position `protobuf:"bytes,3,opt,name=through,proto3" json:"through,omitempty"`
+	SkippedBytes  uint64    `protobuf:"varint,4,opt,name=skipped_bytes,json=skippedBytes,proto3" json:"skipped_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -613,6 +617,20 @@ func (x *Truncation) GetBeforeOffset() uint64 {
 func (x *Truncation) GetThroughIndex() uint64 {
 	if x != nil {
 		return x.ThroughIndex
+	}
+	return 0
+}
+
+func (x *Truncation) GetThrough() *Position {
+	if x != nil {
+		return x.Through
+	}
+	return nil
+}
+
+func (x *Truncation) GetSkippedBytes() uint64 {
+	if x != nil {
+		return x.SkippedBytes
 	}
 	return 0
 }
@@ -2445,11 +2463,13 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"importFile\x124\n" +
 	"\n" +
 	"stream_run\x18\x13 \x01(\v2\x15.sidelog.v1.StreamRunR\tstreamRunB\x19\n" +
-	"\x17_snapshot_covers_before\"V\n" +
+	"\x17_snapshot_covers_before\"\xb1\x01\n" +
 	"\n" +
 	"Truncation\x12#\n" +
 	"\rbefore_offset\x18\x01 \x01(\x04R\fbeforeOffset\x12#\n" +
-	"\rthrough_index\x18\x02 \x01(\x04R\fthroughIndex\"q\n" +
+	"\rthrough_index\x18\x02 \x01(\x04R\fthroughIndex\x124\n" +
+	"\athrough\x18\x03 \x01(\v2\x1a.sidelog.internal.PositionR\athrough\x12#\n" +
+	"\rskipped_bytes\x18\x04 \x01(\x04R\fskippedBytes\"q\n" +
 	"\vRestoreStep\x121\n" +
 	"\x06status\x18\x01 \x01(\v2\x19.sidelog.v1.RestoreStatusR\x06status\x12/\n" +
 	"\x04keys\x18\x02 \x03(\v2\x1b.sidelog.internal.KeyRecordR\x04keys\"\xfd\x02\n" +
@@ -2685,46 +2705,47 @@ var file_internal_pb_storage_proto_depIdxs = []int32{
 	1,  // 1: sidelog.internal.MembershipChange.kind:type_name -> sidelog.internal.MembershipChange.Kind
 	27, // 2: sidelog.internal.Batch.import_file:type_name -> sidelog.v1.ImportFile
 	28, // 3: sidelog.internal.Batch.stream_run:type_name -> sidelog.v1.StreamRun
-	29, // 4: sidelog.internal.RestoreStep.status:type_name -> sidelog.v1.RestoreStatus
-	19, // 5: sidelog.internal.RestoreStep.keys:type_name -> sidelog.internal.KeyRecord
-	7,  // 6: sidelog.internal.Command.truncate:type_name -> sidelog.internal.Truncation
-	30, // 7: sidelog.internal.Command.set_cursor:type_name -> sidelog.v1.Cursor
-	31, // 8: sidelog.internal.Command.fence:type_name -> sidelog.v1.Fence
-	32, // 9: sidelog.internal.Command.set_retention:type_name -> sidelog.v1.Retention
-	8,  // 10: sidelog.internal.Command.restore:type_name -> sidelog.internal.RestoreStep
-	5,  // 11: sidelog.internal.Entry.payload:type_name -> sidelog.internal.Manifest
-	6,  // 12: sidelog.internal.Entry.batches:type_name -> sidelog.internal.Batch
-	9,  // 13: sidelog.internal.Entry.command:type_name -> sidelog.internal.Command
-	11, // 14: sidelog.internal.LogState.base:type_name -> sidelog.internal.Position
-	12, // 15: sidelog.internal.LogState.term_starts:type_name -> sidelog.internal.TermStart
-	14, // 16: sidelog.internal.ProducerState.results:type_name -> sidelog.internal.AppendResult
-	30, // 17: sidelog.internal.GroupState.cursors:type_name -> sidelog.v1.Cursor
-	33, // 18: sidelog.internal.GroupState.snapshot:type_name -> sidelog.v1.Snapshot
-	32, // 19: sidelog.internal.GroupState.retention:type_name -> sidelog.v1.Retention
-	15, // 20: sidelog.internal.GroupState.producers:type_name -> sidelog.internal.ProducerState
-	17, // 21: sidelog.internal.GroupState.pinned_counts:type_name -> sidelog.internal.DailyCount
-	29, // 22: sidelog.internal.GroupState.restore:type_name -> sidelog.v1.RestoreStatus
-	16, // 23: sidelog.internal.Checkpoint.state:type_name -> sidelog.internal.GroupState
-	3,  // 24: sidelog.internal.Checkpoint.descriptors:type_name -> sidelog.internal.Descriptor
-	14, // 25: sidelog.internal.KeyRecord.result:type_name -> sidelog.internal.AppendResult
-	27, // 26: sidelog.internal.KeyRecord.import_file:type_name -> sidelog.v1.ImportFile
-	28, // 27: sidelog.internal.KeyRecord.stream_run:type_name -> sidelog.v1.StreamRun
-	11, // 28: sidelog.internal.Snapshot.base:type_name -> sidelog.internal.Position
-	3,  // 29: sidelog.internal.Snapshot.group:type_name -> sidelog.internal.Descriptor
-	16, // 30: sidelog.internal.Snapshot.state:type_name -> sidelog.internal.GroupState
-	19, // 31: sidelog.internal.Snapshot.keys:type_name -> sidelog.internal.KeyRecord
-	19, // 32: sidelog.internal.SnapshotPiece.keys:type_name -> sidelog.internal.KeyRecord
-	15, // 33: sidelog.internal.SnapshotPiece.producers:type_name -> sidelog.internal.ProducerState
-	16, // 34: sidelog.internal.SnapshotPiece.state:type_name -> sidelog.internal.GroupState
-	3,  // 35: sidelog.internal.ReplicaSummary.group:type_name -> sidelog.internal.Descriptor
-	24, // 36: sidelog.internal.ReplicaSummary.problems:type_name -> sidelog.internal.MemberProblem
-	0,  // 37: sidelog.internal.MemberProblem.problem:type_name -> sidelog.internal.Problem
-	3,  // 38: sidelog.internal.CloneRequest.group:type_name -> sidelog.internal.Descriptor
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	11, // 4: sidelog.internal.Truncation.through:type_name -> sidelog.internal.Position
+	29, // 5: sidelog.internal.RestoreStep.status:type_name -> sidelog.v1.RestoreStatus
+	19, // 6: sidelog.internal.RestoreStep.keys:type_name -> sidelog.internal.KeyRecord
+	7,  // 7: sidelog.internal.Command.truncate:type_name -> sidelog.internal.Truncation
+	30, // 8: sidelog.internal.Command.set_cursor:type_name -> sidelog.v1.Cursor
+	31, // 9: sidelog.internal.Command.fence:type_name -> sidelog.v1.Fence
+	32, // 10: sidelog.internal.Command.set_retention:type_name -> sidelog.v1.Retention
+	8,  // 11: sidelog.internal.Command.restore:type_name -> sidelog.internal.RestoreStep
+	5,  // 12: sidelog.internal.Entry.payload:type_name -> sidelog.internal.Manifest
+	6,  // 13: sidelog.internal.Entry.batches:type_name -> sidelog.internal.Batch
+	9,  // 14: sidelog.internal.Entry.command:type_name -> sidelog.internal.Command
+	11, // 15: sidelog.internal.LogState.base:type_name -> sidelog.internal.Position
+	12, // 16: sidelog.internal.LogState.term_starts:type_name -> sidelog.internal.TermStart
+	14, // 17: sidelog.internal.ProducerState.results:type_name -> sidelog.internal.AppendResult
+	30, // 18: sidelog.internal.GroupState.cursors:type_name -> sidelog.v1.Cursor
+	33, // 19: sidelog.internal.GroupState.snapshot:type_name -> sidelog.v1.Snapshot
+	32, // 20: sidelog.internal.GroupState.retention:type_name -> sidelog.v1.Retention
+	15, // 21: sidelog.internal.GroupState.producers:type_name -> sidelog.internal.ProducerState
+	17, // 22: sidelog.internal.GroupState.pinned_counts:type_name -> sidelog.internal.DailyCount
+	29, // 23: sidelog.internal.GroupState.restore:type_name -> sidelog.v1.RestoreStatus
+	16, // 24: sidelog.internal.Checkpoint.state:type_name -> sidelog.internal.GroupState
+	3,  // 25: sidelog.internal.Checkpoint.descriptors:type_name -> sidelog.internal.Descriptor
+	14, // 26: sidelog.internal.KeyRecord.result:type_name -> sidelog.internal.AppendResult
+	27, // 27: sidelog.internal.KeyRecord.import_file:type_name -> sidelog.v1.ImportFile
+	28, // 28: sidelog.internal.KeyRecord.stream_run:type_name -> sidelog.v1.StreamRun
+	11, // 29: sidelog.internal.Snapshot.base:type_name -> sidelog.internal.Position
+	3,  // 30: sidelog.internal.Snapshot.group:type_name -> sidelog.internal.Descriptor
+	16, // 31: sidelog.internal.Snapshot.state:type_name -> sidelog.internal.GroupState
+	19, // 32: sidelog.internal.Snapshot.keys:type_name -> sidelog.internal.KeyRecord
+	19, // 33: sidelog.internal.SnapshotPiece.keys:type_name -> sidelog.internal.KeyRecord
+	15, // 34: sidelog.internal.SnapshotPiece.producers:type_name -> sidelog.internal.ProducerState
+	16, // 35: sidelog.internal.SnapshotPiece.state:type_name -> sidelog.internal.GroupState
+	3,  // 36: sidelog.internal.ReplicaSummary.group:type_name -> sidelog.internal.Descriptor
+	24, // 37: sidelog.internal.ReplicaSummary.problems:type_name -> sidelog.internal.MemberProblem
+	0,  // 38: sidelog.internal.MemberProblem.problem:type_name -> sidelog.internal.Problem
+	3,  // 39: sidelog.internal.CloneRequest.group:type_name -> sidelog.internal.Descriptor
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_storage_proto_init() }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -49,14 +50,20 @@ func (r *replica) publish(descriptor *pb.Descriptor) {
 // applyEntries applies entries that are committed, and durable on this node.
 func (r *replica) applyEntries(first, last uint64) {
 	sizeBytes := 0
+	var truncation *pb.Truncation
 	checkStorage(r.log.VisitEntries(first, last, func(entry *logstore.Entry) bool {
 		sizeBytes += getEntryBytes(entry)
+		truncation = cmp.Or(entry.Body.Command.GetTruncate(), truncation)
 		r.applyEntry(entry)
 		r.set.recent.add(r, entry)
 		return true
 	}))
 	if r.state.FirstOffset > r.log.GetFirstOffset() || r.state.TruncatedIndex > r.log.GetBase().Index {
-		r.truncate(&pb.Truncation{BeforeOffset: r.state.FirstOffset, ThroughIndex: r.state.TruncatedIndex})
+		// Only the entry's own truncation has the totals that spare a read of the store.
+		if truncation == nil || truncation.BeforeOffset != r.state.FirstOffset || truncation.ThroughIndex != r.state.TruncatedIndex {
+			truncation = &pb.Truncation{BeforeOffset: r.state.FirstOffset, ThroughIndex: r.state.TruncatedIndex}
+		}
+		r.truncate(truncation)
 	}
 	if last-r.checkpointed.Index >= checkpointEntryCount || r.applied.InlineBytes-r.checkpointed.InlineBytes >= checkpointBytes {
 		r.log.SaveCheckpoint(r.takeCheckpoint())

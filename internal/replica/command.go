@@ -9,8 +9,8 @@ import (
 type Command struct {
 	Target  Target
 	Request *api.CommandRequest
-	// ThroughIndex accompanies a truncation: the last applied entry whose records all lie below before_offset.
-	ThroughIndex uint64
+	// Truncation accompanies a truncation: the result of logstore.Store.PlanTruncation.
+	Truncation *pb.Truncation
 	// Policy is set if a retention policy asks for the truncation. That policy must still be in effect.
 	Policy *api.Retention
 	// RestoredKeys accompanies a restore step: its decoded keys.
@@ -129,7 +129,11 @@ func (c *Command) planTruncation(s *sequencer, truncate *api.Truncate) (*pb.Comm
 	if err := c.checkLatestSnapshot(s, truncate); err != nil {
 		return nil, err
 	}
-	return &pb.Command{Kind: &pb.Command_Truncate{Truncate: &pb.Truncation{BeforeOffset: before, ThroughIndex: c.ThroughIndex}}}, nil
+	truncation := c.Truncation
+	if s.set.Host.GetClusterVersion() < pb.ClusterVersion2 {
+		truncation = &pb.Truncation{BeforeOffset: before, ThroughIndex: truncation.ThroughIndex}
+	}
+	return &pb.Command{Kind: &pb.Command_Truncate{Truncate: truncation}}, nil
 }
 
 // planSkip returns a truncation that also drops its own entry, so retained offsets stay dense.

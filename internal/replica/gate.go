@@ -127,7 +127,10 @@ func (r *replica) resume() {
 // receiveTruncationPoint applies as much of a heartbeat's truncation point as the
 // replica holds. The point is committed, so it holds whatever the term of the sender.
 func (r *replica) receiveTruncationPoint(envelope *Envelope) {
-	if beforeOffset := min(envelope.FirstOffset, r.applied.NextOffset); beforeOffset > r.log.GetFirstOffset() {
+	// A replica that is about to apply the leader's truncation entry waits for it, since that needs no read of the store.
+	last := r.log.GetLast()
+	hasEntry := last.Term == envelope.Term && envelope.SenderCommit <= min(envelope.Commit, last.Index)
+	if beforeOffset := min(envelope.FirstOffset, r.applied.NextOffset); beforeOffset > r.log.GetFirstOffset() && !hasEntry {
 		r.truncate(&pb.Truncation{BeforeOffset: beforeOffset, ThroughIndex: envelope.TruncatedIndex})
 	}
 	r.dropFetches(envelope.TruncatedIndex)

@@ -63,6 +63,8 @@ type Effects interface {
 	ReadPiece(piece *Piece)
 	// ReleasePiece follows each ReadPiece once. It returns the piece's budget, and a read that has not started may be skipped.
 	ReleasePiece(piece *Piece)
+	// ReadKeys calls KeyRead.Read, then Set.FinishKeyRead.
+	ReadKeys(read *KeyRead)
 	// ReplicaChanged reports a new configuration. previous is nil for a new
 	// replica, and current is nil for a removed or deleted one.
 	ReplicaChanged(previous, current *pb.Descriptor)

@@ -26,16 +26,19 @@ type keyFinder func(hash []byte) *pb.KeyRecord
 
 // CheckImport passes done the state of each file, and a view of the same moment. It is linearizable.
 func (s *Set) CheckImport(target Target, queries []ImportQuery, done func([]*api.ImportCheck, *View, *api.Error)) {
-	s.read(target, api.Consistency_CONSISTENCY_LEADER, func(r *replica, refusal *api.Error) {
-		if refusal != nil {
-			done(nil, nil, refusal)
-			return
-		}
+	checkAll := func(find keyFinder) []*api.ImportCheck {
 		checks := make([]*api.ImportCheck, len(queries))
 		for index, query := range queries {
-			_, checks[index] = query.check(r.getAppliedKey)
+			_, checks[index] = query.check(find)
 		}
-		done(checks, r.makeView(), nil)
+		return checks
+	}
+	queryKeys(s, target, checkAll, func(r *replica, checks []*api.ImportCheck, refusal *api.Error) {
+		if refusal != nil {
+			done(nil, nil, refusal)
+		} else {
+			done(checks, r.makeView(), nil)
+		}
 	})
 }
 

@@ -122,19 +122,12 @@ func (a *Append) checkPinnedLimit(s *sequencer) *api.Error {
 	return nil
 }
 
-// getAppliedKey returns the record of an applied batch, or nil.
-func (r *replica) getAppliedKey(hash []byte) *pb.KeyRecord {
-	key, err := r.log.GetKey(logstore.KeyHash(hash))
-	checkStorage(err)
-	return key
-}
-
 // findKey is getAppliedKey for the whole log, uncommitted tail included.
 func (s *sequencer) findKey(hash []byte) *pb.KeyRecord {
 	if key := s.leader.tailKeys[logstore.KeyHash(hash)]; key != nil {
 		return key
 	}
-	return s.getAppliedKey(hash)
+	return s.getAppliedKey(s.leader.queueKeys.read, hash)
 }
 
 func (s *sequencer) addTailKeys(keys []*pb.KeyRecord) {
@@ -150,9 +143,15 @@ func (s *sequencer) addTailKeys(keys []*pb.KeyRecord) {
 func (r *replica) storeKeys(keys []*pb.KeyRecord) {
 	for _, key := range keys {
 		r.log.PutKey(key)
+		if r.leader == nil {
+			continue
+		}
 		hash := logstore.KeyHash(key.KeyHash)
-		if r.leader != nil && r.leader.tailKeys[hash].GetResult().GetSequence() <= key.Result.Sequence {
+		if r.leader.tailKeys[hash].GetResult().GetSequence() <= key.Result.Sequence {
 			delete(r.leader.tailKeys, hash)
+		}
+		for _, read := range r.leader.keyReads {
+			read.recordApplied(hash, key)
 		}
 	}
 }

@@ -28,6 +28,9 @@ type leaderState struct {
 	tickedIndex uint64
 	// queue holds the proposals that are not sequenced yet.
 	queue     []*proposal
+	queueKeys queueKeys
+	// keyReads holds the reads whose results are still to be used.
+	keyReads  []*KeyRead
 	barriers  []barrier
 	followers []follower
 	// membershipIndex is the index of the last proposed membership change.
@@ -122,6 +125,9 @@ func (r *replica) stopLeading(refusal *api.Error) {
 	}
 	for _, b := range leader.barriers {
 		b.done(refusal)
+	}
+	for _, read := range leader.keyReads {
+		read.done(refusal)
 	}
 	expirationTick := r.set.tickCount + proposalGraceTicks
 	if r.set.Host.GetStore(r.set.StoreID).Stalled {

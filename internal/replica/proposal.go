@@ -86,11 +86,19 @@ func (r *replica) proposeQueued() {
 	if len(leader.queue) == 0 || leader.tail == nil || leader.transferee != 0 {
 		return
 	}
-	s := &r.set.sequencer
+	if count := r.countReadyProposals(); count > 0 {
+		r.sequenceProposals(count)
+	}
+	r.readQueueKeys()
+}
+
+// sequenceProposals takes the first count proposals from the queue.
+func (r *replica) sequenceProposals(count int) {
+	leader, s := r.leader, &r.set.sequencer
 	now, hasTime := r.chooseEntryTime()
 	s.replica, s.tail, s.now, s.sequencedBytes, s.yieldTo = r, leader.tail, now, 0, fitnessDead
 	hasQuorum := hasTime && r.hasLiveQuorum()
-	for _, p := range leader.queue {
+	for _, p := range leader.queue[:count] {
 		if hasQuorum {
 			p.request.sequence(s, p)
 		} else {
@@ -98,8 +106,7 @@ func (r *replica) proposeQueued() {
 		}
 	}
 	s.proposeEntry()
-	clear(leader.queue)
-	leader.queue = leader.queue[:0]
+	leader.queue = slices.Delete(leader.queue, 0, count)
 	if s.yieldTo != fitnessDead {
 		r.yieldIfUnfit(s.yieldTo)
 	}

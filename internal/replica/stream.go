@@ -43,22 +43,19 @@ func (a *Append) continueStream(s *sequencer) (*pb.AppendResult, *api.Error) {
 
 // LookupStream passes done the stream's last run and a page of its runs. It is linearizable.
 func (s *Set) LookupStream(target Target, hash []byte, fromRunIndex uint64, done func(*api.LookupStreamResponse, *api.Error)) {
-	s.read(target, api.Consistency_CONSISTENCY_LEADER, func(r *replica, refusal *api.Error) {
-		if refusal != nil {
-			done(nil, refusal)
-			return
-		}
-		last := r.getAppliedKey(hash).GetStreamRun()
+	listRuns := func(find keyFinder) *api.LookupStreamResponse {
+		last := find(hash).GetStreamRun()
 		response := &api.LookupStreamResponse{LastRun: last, NextRunIndex: fromRunIndex}
 		for ; last != nil && response.NextRunIndex <= last.Index && response.NextRunIndex-fromRunIndex < maxRunsPerLookup; response.NextRunIndex++ {
 			run := last
 			if response.NextRunIndex < last.Index {
-				run = r.getAppliedKey(deriveRunKey(hash, response.NextRunIndex)).GetStreamRun()
+				run = find(deriveRunKey(hash, response.NextRunIndex)).GetStreamRun()
 			}
 			if run != nil {
 				response.Runs = append(response.Runs, run)
 			}
 		}
-		done(response, nil)
-	})
+		return response
+	}
+	queryKeys(s, target, listRuns, func(_ *replica, response *api.LookupStreamResponse, refusal *api.Error) { done(response, refusal) })
 }

@@ -123,19 +123,6 @@ func (s *Set) GetView(target Target, consistency api.Consistency, done func(*Vie
 	})
 }
 
-// LookupKey passes done the key's record, or nil. It is linearizable.
-func (s *Set) LookupKey(target Target, hash logstore.KeyHash, done func(*pb.KeyRecord, *api.Error)) {
-	s.read(target, api.Consistency_CONSISTENCY_LEADER, func(r *replica, refusal *api.Error) {
-		if refusal != nil {
-			done(nil, refusal)
-			return
-		}
-		key, err := r.log.GetKey(hash)
-		checkStorage(err)
-		done(key, nil)
-	})
-}
-
 // ListRetentionViews returns the views of the groups that this set leads and whose retention may drop a record.
 func (s *Set) ListRetentionViews() (views []*View) {
 	if s.totals.retentionCount == 0 && !s.Host.GetDefaultRetention().IsTruncating() {

@@ -7,7 +7,7 @@ import (
 	"github.com/milvale/sidelog/internal/replica"
 )
 
-// This file stands in for the node package's catch-up reads.
+// This file stands in for the reads that the node package runs beside its workers.
 
 // maxHeldPieceCount is so small that a piece which is never released stops all catch-up.
 const maxHeldPieceCount = 2
@@ -17,6 +17,14 @@ type pieceState struct {
 	queued, started []*replica.Piece
 	// areSuspended delays every read, and areResultsSuspended every Set.SendPiece.
 	areSuspended, areResultsSuspended bool
+}
+
+func (n *node) ReadKeys(read *replica.KeyRead) {
+	n.scheduleReadStep(&n.pieces.areSuspended, func() {
+		read.Read(n.store)
+		n.c.record("key read", "store %d, group %d", n.id, read.GroupID)
+		n.scheduleReadStep(&n.pieces.areResultsSuspended, func() { n.post(func() { n.set.FinishKeyRead(read) }) })
+	})
 }
 
 func (n *node) ReadPiece(piece *replica.Piece) {
@@ -37,21 +45,21 @@ func (n *node) startPieceReads() {
 	for p := &n.pieces; len(p.queued) > 0 && len(p.started) < maxHeldPieceCount; {
 		piece := p.queued[0]
 		p.queued, p.started = p.queued[1:], append(p.started, piece)
-		n.schedulePieceStep(&p.areSuspended, func() {
+		n.scheduleReadStep(&p.areSuspended, func() {
 			sizeBytes := piece.Read(n.store)
 			n.c.record("piece", "store %d to %d, group %d, %d bytes", n.id, piece.StoreID, piece.GroupID, sizeBytes)
 			if sizeBytes == 0 {
 				n.c.counts["missing piece"]++
 			}
-			n.schedulePieceStep(&p.areResultsSuspended, func() { n.post(func() { n.sendPiece(piece) }) })
+			n.scheduleReadStep(&p.areResultsSuspended, func() { n.post(func() { n.sendPiece(piece) }) })
 		})
 	}
 }
 
-func (n *node) schedulePieceStep(isSuspended *bool, step func()) {
+func (n *node) scheduleReadStep(isSuspended *bool, step func()) {
 	n.schedule(n.c.drawDelay(max(n.maxCommitDelay, time.Millisecond)), func() {
 		if *isSuspended {
-			n.schedule(replica.TickInterval, func() { n.schedulePieceStep(isSuspended, step) })
+			n.schedule(replica.TickInterval, func() { n.scheduleReadStep(isSuspended, step) })
 		} else {
 			step()
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
 )
@@ -40,6 +41,10 @@ func (g *group) checkCommittedCommand(state *committedEntry, command *pb.Command
 			check(state.firstOffset == state.NextOffset && state.NextOffset < before && !state.isSealed, "only an empty, unsealed log skips")
 		} else {
 			check(state.firstOffset < before && before <= state.NextOffset && g.getEntry(kind.Truncate.ThroughIndex).NextOffset <= before, "truncation stays within the log")
+		}
+		if through := kind.Truncate.Through; through != nil {
+			check(logstore.NewPosition(through) == g.getEntry(kind.Truncate.ThroughIndex).Position &&
+				kind.Truncate.SkippedBytes == g.sumRecordSizes(through.NextOffset, before).InlineBytes, "a truncation carries the log's totals")
 		}
 		for _, offset := range state.cursors {
 			check(g.usesForce || before <= offset, "truncation past a cursor needs force")

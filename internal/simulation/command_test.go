@@ -114,10 +114,10 @@ func (g *group) truncate(n *node, beforeOffset uint64, done func(*replica.View, 
 			done(nil, refusal)
 			return
 		}
-		position, err := n.store.FindOffset(g.id, view.Base, view.Applied, max(beforeOffset, view.FirstOffset))
-		g.c.checkNoError(err, "find truncation index")
+		truncation, err := n.store.PlanTruncation(g.id, view.Base, view.Applied, max(beforeOffset, view.FirstOffset))
+		g.c.checkNoError(err, "plan truncation")
 		request := &api.CommandRequest{Command: &api.CommandRequest_Truncate{Truncate: &api.Truncate{BeforeOffset: beforeOffset, Force: g.usesForce}}}
-		n.schedule(g.c.drawRequestDelay(), func() { g.execute(n, &replica.Command{Request: request, ThroughIndex: position.Index}, done) })
+		n.schedule(g.c.drawRequestDelay(), func() { g.execute(n, &replica.Command{Request: request, Truncation: truncation}, done) })
 	})
 }
 

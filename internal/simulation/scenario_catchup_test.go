@@ -74,6 +74,13 @@ func TestPieceOutlivesItsLeadershipAndAnOverwrite(t *testing.T) {
 	})
 }
 
+func TestLeadershipTransferReleasesThePiece(t *testing.T) {
+	runSuspendedCatchUps(t, func(s *scenario) {
+		s.startTransfer(s.node1, s.node2)
+		s.commitAppend(s.waitForLeader(stepTimeout, s.node2))
+	})
+}
+
 func TestPieceBecomesUrgentWhenTheQuorumWaits(t *testing.T) {
 	runSuspendedCatchUps(t, func(s *scenario) {
 		s.node2.cutPower()

@@ -1,0 +1,36 @@
+package logstore
+
+import "github.com/milvale/sidelog/internal/pb"
+
+// PlanTruncation returns the truncation of the applied records below beforeOffset, with the totals that
+// spare every replica a read when it applies it. beforeOffset must lie between the offsets of base and applied.
+func (s *Store) PlanTruncation(groupID uint64, base, applied Position, beforeOffset uint64) (*pb.Truncation, error) {
+	through, err := s.FindOffset(groupID, base, applied, beforeOffset)
+	if err != nil {
+		return nil, err
+	}
+	truncation := &pb.Truncation{BeforeOffset: beforeOffset, ThroughIndex: through.Index, Through: through.ToProto()}
+	if through.NextOffset < beforeOffset {
+		err = s.VisitRecords(groupID, through.Index+1, through.Index+1, 0, func(_ *Entry, record Record) bool {
+			if record.Offset < beforeOffset {
+				truncation.SkippedBytes += uint64(len(record.Metadata) + len(record.Data))
+			}
+			return record.Offset < beforeOffset
+		})
+	}
+	return truncation, err
+}
+
+// locateTruncation returns the base, the first offset and the skipped bytes after a truncation.
+// It reads the store unless PlanTruncation planned it, and no later one has overtaken it.
+func (l *Log) locateTruncation(truncation *pb.Truncation) (base Position, firstOffset, skippedBytes uint64, err error) {
+	if truncation.Through != nil && truncation.ThroughIndex >= l.base.Index && truncation.BeforeOffset >= l.state.FirstOffset {
+		return NewPosition(truncation.Through), truncation.BeforeOffset, truncation.SkippedBytes, nil
+	}
+	if base, err = l.GetPosition(max(truncation.ThroughIndex, l.base.Index)); err != nil {
+		return Position{}, 0, 0, err
+	}
+	firstOffset = max(truncation.BeforeOffset, l.state.FirstOffset, base.NextOffset)
+	skippedBytes, err = l.sumRecordBytes(base.Index+1, firstOffset-base.NextOffset)
+	return base, firstOffset, skippedBytes, err
+}
