@@ -5,6 +5,7 @@ const raftGroupPackage = "replica/raftgroup"
 var (
 	ruleTable     = test{raftGroupPackage, "TestEachRuleRejectsItsViolation"}
 	catchUpBounds = test{"node", "TestCatchUpReadsNothingOnAWorkerAndBoundsTheBytesInFlight"}
+	noWorkerReads = test{"node", "TestKeyLookupsAndTruncationsReadNothingOnAWorker"}
 	// Only about 2% of the seeds reach the race in the sweep.
 	longRandomFaults = test{"simulation", "TestRandomFaults -seed-count 600"}
 )
@@ -85,7 +86,7 @@ var raftMutations = []mutation{
 	{
 		"piece-release", "replica/leader.go",
 		[]edit{{"\tr.stopCatchUps()\n", ""}},
-		[]test{{"simulation", "TestPieceOutlivesItsLeadershipAndAnOverwrite"}},
+		[]test{{"simulation", "TestLeadershipTransferReleasesThePiece"}},
 	},
 	{
 		"piece-timeout", "replica/catchup.go",
@@ -97,6 +98,18 @@ var raftMutations = []mutation{
 		[]edit{{"if isNeeded &&", "if isNeeded && false &&"}},
 		[]test{{"simulation", "TestFollowerOfABusyGroupReturnsToEntriesInMemory"}},
 	},
+	{
+		"keys-applied-during-read", "replica/keys.go",
+		[]edit{{"read.recordApplied(hash, key)", "_ = read"}},
+		[]test{{"simulation", "TestKeyThatIsAppliedDuringItsReadIsADuplicate"}},
+	},
+	{
+		"keys-unsaved-before-read", "replica/key_read.go",
+		[]edit{{"r.log.CloneUnsavedKeys()", "nil"}},
+		[]test{{"simulation", "TestKeyThatIsUnsavedDuringItsReadIsADuplicate"}},
+	},
+	{"no-key-read-on-worker", "replica/key_read.go", []edit{{"; isRead {", "; isRead && false {"}}, []test{noWorkerReads}},
+	{"truncation-totals", "logstore/truncation.go", []edit{{"truncation.Through != nil", "false"}}, []test{noWorkerReads}},
 	{"match-index-rule", "replica/raftgroup/check.go", []edit{{"e.Commit > match", "false"}}, []test{ruleTable}},
 	{"leader-term-rule", "replica/raftgroup/check.go", []edit{{"case e.Term != s.ledTerm:", "case false:"}}, []test{ruleTable}},
 	{"durable-index-rule", "replica/raftgroup/check.go", []edit{{"e.Index > s.durable.lastIndex", "false"}}, []test{ruleTable}},

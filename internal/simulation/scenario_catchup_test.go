@@ -119,3 +119,48 @@ func TestFollowerOfABusyGroupReturnsToEntriesInMemory(t *testing.T) {
 		s.network.shouldDrop, pieces.areSuspended = nil, false
 	})
 }
+
+// requireDuplicateOfRunningAttempt repeats a keyed append whose first attempt waits for the followers.
+// The second attempt's read finds no record, and its result arrives once interleave has run.
+func (s *scenario) requireDuplicateOfRunningAttempt(interleave func(startSecond func())) {
+	o := s.newKeyedAppend()
+	s.dropEntries()
+	first := s.startAttempt(s.node1, o)
+	s.runFor(replica.TickInterval)
+	s.node1.pieces.areResultsSuspended = true
+	var second *attempt
+	interleave(func() {
+		second = s.startAttempt(s.node1, o)
+		s.runFor(replica.TickInterval)
+	})
+	require.True(s.t, first.isAnswered)
+	require.False(s.t, second.isAnswered)
+	s.node1.pieces.areResultsSuspended = false
+	require.Equal(s.t, 1, s.countDuring("duplicate", func() { require.Nil(s.t, s.waitForAnswer(second)) }))
+}
+
+func (s *scenario) commitDroppedEntries() {
+	s.network.shouldDrop = nil
+	s.runFor(4 * replica.TickInterval)
+}
+
+func TestKeyThatIsAppliedDuringItsReadIsADuplicate(t *testing.T) {
+	runScenario(t, 3, 3, func(_ *testing.T, s *scenario) {
+		s.requireDuplicateOfRunningAttempt(func(startSecond func()) {
+			startSecond()
+			s.commitDroppedEntries()
+		})
+	})
+}
+
+func TestKeyThatIsUnsavedDuringItsReadIsADuplicate(t *testing.T) {
+	runScenario(t, 3, 3, func(_ *testing.T, s *scenario) {
+		s.requireDuplicateOfRunningAttempt(func(startSecond func()) {
+			s.node1.isDiskStalled = true
+			s.commitDroppedEntries()
+			startSecond()
+			s.node1.isDiskStalled = false
+			s.runFor(replica.TickInterval)
+		})
+	})
+}
