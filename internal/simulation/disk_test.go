@@ -58,6 +58,7 @@ func (n *node) commitWrites() {
 		n.schedule(50*time.Millisecond, n.commitWrites)
 		return
 	}
+	n.maintainSegments()
 	batch := n.takeBatch()
 	if n.failsWALSync {
 		n.injectSyncFailure("*.log")
@@ -82,6 +83,21 @@ func (n *node) commitWrites() {
 			n.scheduleCommit()
 		})
 	}
+}
+
+// maintainSegments stands in for the segment log's goroutine. Its schedule takes nothing from the seed's random numbers.
+// A checkpoint precedes a crash point, because it syncs Pebble's WAL, which is otherwise written at varying times.
+func (n *node) maintainSegments() {
+	maintain := n.store.WriteCheckpoint
+	switch syncCount := n.store.GetStamp().SyncCount; {
+	case len(n.diskFaults.Rules) > 0 || n.hasFailed.Load():
+		return
+	case syncCount%61 == 0:
+		maintain = n.store.CompactSegments
+	case syncCount%17 != 0 && n.crashPoint == "":
+		return
+	}
+	n.c.checkNoError(maintain(n.c.t.Context()), "maintain segments")
 }
 
 func (n *node) restartAfterFailure() {

@@ -23,8 +23,8 @@ import (
 const (
 	dataDirectory = "/data"
 	maxTurnDelay  = 300 * time.Microsecond
-	// mainStoreScaleBytes selects Pebble's smallest memtable, which makes a restart cheap.
-	mainStoreScaleBytes = 64 << 20
+	// mainStoreScaleBytes selects Pebble's smallest memtable, which makes a restart cheap, and segments of 16 commits.
+	mainStoreScaleBytes = 4 << 20
 )
 
 // node is one store. It implements replica.Host.
@@ -127,6 +127,7 @@ func (n *node) start() {
 	c.checkNoError(err, "open side store")
 	p.store, err = logstore.Open(logstore.Config{
 		FS: p.files.MainStoreFS(), Directory: dataDirectory, Files: p.files, BootID: p.bootID, MaxDiskBytes: mainStoreScaleBytes, Logger: logger,
+		CanUseSegments: func() bool { return !n.isBelowVersion2 }, DisableMaintenance: true,
 	})
 	c.checkNoError(err, "open main store")
 	contents, err := p.store.Recover()
