@@ -1,0 +1,164 @@
+package segmentlog
+
+import (
+	"errors"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/internal/faultfs"
+)
+
+// commitFrames commits frames of one page, each with one entry.
+func (l *testLog) commitFrames(count int) {
+	for range count {
+		l.addEntries(1, 1, 1000)
+		l.commit()
+	}
+}
+
+const framesPerSegment = testSegmentBytes / pageBytes
+
+// Pebble's WAL is not synced, so only the frames themselves show what was acknowledged.
+func TestInvalidFrameBeforeValidOneIsDamage(t *testing.T) {
+	l := startTestLog(t)
+	l.commitFrames(framesPerSegment + 3)
+	for frameIndex := range framesPerSegment + 3 {
+		for _, offset := range []int64{0, 9, 17, 33, 500} {
+			image := l.loadCrashImage(1)
+			image.flipBit(l.listSegmentPaths()[frameIndex/framesPerSegment], int64(frameIndex%framesPerSegment)*pageBytes+offset)
+			if err := image.open(); frameIndex < framesPerSegment+2 {
+				require.ErrorIs(t, err, ErrDamaged, "frame %d, offset %d", frameIndex, offset)
+				continue
+			}
+			require.NotNil(t, image.Log, "the last frame may be torn")
+			image.groups[1] = modelGroup{1, l.groups[1].entries[:frameIndex]}
+			image.requireConsistent()
+			image.close()
+		}
+	}
+}
+
+func TestLostLastFrameIsDamageIfPebbleHasIt(t *testing.T) {
+	l := startTestLog(t)
+	l.commitFrames(3)
+	l.close()
+	l.flipBit(l.listSegmentPaths()[0], 2*pageBytes+500)
+	require.ErrorIs(t, l.open(), ErrDamaged)
+}
+
+func TestMissingSegmentIsDamage(t *testing.T) {
+	l := startTestLog(t)
+	l.commitFrames(framesPerSegment)
+	l.compact()
+	l.commitFrames(framesPerSegment + 1)
+	l.writeCheckpoint()
+	l.commitFrames(2 * framesPerSegment)
+	paths := l.listSegmentPaths()
+	require.Len(t, paths, 5)
+	for _, path := range paths[:len(paths)-1] {
+		image := l.loadCrashImage(1)
+		require.NoError(t, image.fs.Remove(path))
+		require.ErrorIs(t, image.open(), ErrDamaged, path)
+	}
+}
+
+func TestAlteredEntryIsNeitherReadNorCopied(t *testing.T) {
+	l := startTestLog(t)
+	l.commitFrames(3)
+	l.writeCheckpoint()
+	l.flipBit(l.listSegmentPaths()[0], pageBytes+500)
+	require.ErrorIs(t, l.compareGroup(1, 1), ErrDamaged)
+	require.NoError(t, l.compareGroup(1, 3))
+	require.ErrorIs(t, l.Compact(t.Context()), ErrDamaged)
+	require.ErrorIs(t, l.config.GetFailure(), ErrDamaged)
+}
+
+// The frames of the former segment lie at the offsets where the new one's would.
+func TestStaleFramesOfReusedSegmentAreIgnored(t *testing.T) {
+	l := startTestLog(t)
+	l.commitFrames(framesPerSegment + 1)
+	l.dropPrefix(1, framesPerSegment)
+	l.commit()
+	l.writeCheckpoint()
+	l.commitFrames(framesPerSegment)
+	require.Len(t, l.listSegmentPaths(), 2)
+	require.EqualValues(t, 2*testSegmentBytes, l.GetSizeBytes())
+	image := l.loadCrashImage(1)
+	require.NoError(t, image.open())
+	image.requireConsistent()
+}
+
+// After a failed sync the next process reads the frame from the page cache, and its peers may then count on it.
+func TestReplayedFrameIsDurable(t *testing.T) {
+	l := startTestLog(t)
+	l.commitFrames(1)
+	l.injectError(faultfs.OperationSync, "segment-*")
+	l.addEntries(1, 1, 1000)
+	require.ErrorIs(t, l.tryCommit(), syscall.EIO)
+	l.close()
+	require.NoError(t, l.open())
+	l.requireConsistent()
+	image := l.loadCrashImage(1)
+	require.NoError(t, image.open())
+	image.requireConsistent()
+}
+
+func TestFailedRewriteKeepsItsVictims(t *testing.T) {
+	for _, operation := range []faultfs.Operation{faultfs.OperationCreate, faultfs.OperationWrite, faultfs.OperationSync} {
+		l := startTestLog(t)
+		l.commitFrames(3)
+		l.injectError(operation, "*.data")
+		require.ErrorIs(t, l.Compact(t.Context()), syscall.EIO)
+		require.NoError(t, l.config.GetFailure())
+		l.compact()
+		require.Len(t, l.listSegmentPaths(), 1)
+		image := l.loadCrashImage(1)
+		require.NoError(t, image.open())
+		image.requireConsistent()
+	}
+}
+
+// The main store's file system hides a failed sync from Pebble, and reports it through GetFailure.
+func TestCheckpointFreesNothingAfterFailure(t *testing.T) {
+	l := startTestLog(t)
+	l.commitFrames(2*framesPerSegment + 1)
+	l.dropPrefix(1, 2*framesPerSegment)
+	l.commit()
+	failure := errors.New("sync failed")
+	l.fs.SetObserver(func(event faultfs.Event) {
+		if event.Operation == faultfs.OperationSync {
+			l.config.Fail(failure)
+		}
+	})
+	require.ErrorIs(t, l.Compact(t.Context()), failure)
+	require.Len(t, l.listSegmentPaths(), 3)
+}
+
+func TestReadOnlyLogReplaysInMemory(t *testing.T) {
+	l := startTestLog(t)
+	require.NoError(t, l.config.DB.Set([]byte("a1"), nil, pebble.Sync))
+	batch := l.config.DB.NewBatch()
+	require.NoError(t, errors.Join(batch.DeleteRange([]byte("a"), []byte("b"), nil), batch.Set([]byte("b"), nil, nil)))
+	require.NoError(t, l.Commit(&l.frame, batch))
+	l.commitFrames(3)
+	image := l.loadCrashImage(1)
+	image.config.ReadOnly = true
+	require.NoError(t, image.open())
+	var readers sync.WaitGroup
+	for range 4 {
+		readers.Go(func() {
+			assert.NoError(t, image.compareGroup(1, 0))
+			iterator, err := image.GetReader().NewIter(nil)
+			assert.NoError(t, err)
+			assert.True(t, iterator.First())
+			assert.Equal(t, "b", string(iterator.Key()))
+			assert.NoError(t, iterator.Close())
+		})
+	}
+	readers.Wait()
+}
