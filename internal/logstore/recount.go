@@ -47,8 +47,9 @@ func (s *Store) Recount(groupID, fromIndex, throughIndex uint64, checkFile FileC
 	r := &recount{
 		store: s, check: &pb.ReplicaCheck{GroupId: groupID}, hasher: xxh3.New(), checkFile: checkFile,
 		fromIndex: fromIndex, throughIndex: throughIndex, firstOffset: log.state.FirstOffset,
-		nextIndex: log.GetBase().Index + 1, nextOffset: log.GetBase().NextOffset,
+		nextIndex: log.GetBase().Index + 1, nextOffset: log.GetBase().NextOffset, scan: sidestore.Scan{Store: s.config.Files},
 	}
+	defer r.scan.Suspend()
 	if r.references, err = loadReferences(snapshot, makeGroupBounds(prefixReference, groupID)); err != nil {
 		return nil, err
 	}
@@ -88,6 +89,7 @@ type recount struct {
 	// references holds those that no entry has matched yet.
 	references []sidestore.Reference
 	size       Size
+	scan       sidestore.Scan
 }
 
 func (r *recount) report(format string, args ...any) {
@@ -95,6 +97,7 @@ func (r *recount) report(format string, args ...any) {
 }
 
 func (r *recount) countEntry(index uint64, value []byte) error {
+	r.scan.AddBytes(len(value))
 	entry, err := decodeEntry(index, value)
 	if err != nil {
 		return err
@@ -140,6 +143,7 @@ func (r *recount) countFile(entry *Entry) error {
 		r.report("entry %d has no matching reference", entry.Index)
 	}
 	r.size.SideFileCount++
+	r.scan.Suspend()
 	sizeBytes, checkErr := r.checkFile(reference)
 	if checkErr == nil {
 		r.size.SideBytes += sizeBytes

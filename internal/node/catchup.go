@@ -7,7 +7,14 @@ import (
 
 // This file reads the entries that lagging followers need, beside the workers.
 
-func (h workerHost) ReadPiece(piece *replica.Piece)    { h.node.catchUp.addPiece(piece) }
+func (h workerHost) ReadPiece(piece *replica.Piece) {
+	registry := &h.node.registry
+	registry.mutex.RLock()
+	storeCount := len(registry.memberCounts)
+	registry.mutex.RUnlock()
+	h.node.catchUp.addPiece(piece, storeCount)
+}
+
 func (h workerHost) ReleasePiece(piece *replica.Piece) { h.node.catchUp.releasePiece(piece) }
 
 // startPieceRead runs on a worker, which keeps n.background from having ended.

@@ -10,7 +10,7 @@ import (
 const (
 	// maxPieceBytes approximates a piece that ends in the largest inline entry.
 	maxPieceBytes = 4 << 20
-	// peerWindowDivisor makes a peer's window 4 MiB of the default budget: 400 MiB/s at 10 ms per acknowledgement.
+	// peerWindowDivisor makes a peer's window at most 4 MiB of the default budget: 400 MiB/s at 10 ms per acknowledgement.
 	peerWindowDivisor = 16
 )
 
@@ -29,11 +29,12 @@ const (
 type catchUpBudget struct {
 	// startRead must not block, and must lead to one call of finishRead.
 	startRead    func(*replica.Piece)
-	windowBytes  int64
+	shareBytes   int64
 	maxReadCount int
 
-	mutex      sync.Mutex
-	readCounts [pieceClassCount]int
+	mutex       sync.Mutex
+	windowBytes int64
+	readCounts  [pieceClassCount]int
 	// peers holds the stores that have pieces. The one whose read started last is at the end.
 	peers []*catchUpPeer
 }
@@ -54,7 +55,7 @@ type catchUpWindow struct {
 
 func newCatchUpBudget(shareBytes int64, startRead func(*replica.Piece)) *catchUpBudget {
 	return &catchUpBudget{
-		startRead: startRead, windowBytes: shareBytes / peerWindowDivisor,
+		startRead: startRead, shareBytes: shareBytes,
 		maxReadCount: int(shareBytes / maxPieceBytes / int64(pieceClassCount)),
 	}
 }
@@ -83,8 +84,11 @@ func (b *catchUpBudget) update(piece *replica.Piece, change func(*catchUpWindow)
 	}
 }
 
-func (b *catchUpBudget) addPiece(piece *replica.Piece) {
+// addPiece queues a piece. storeCount stores share groups with this one, and about as many with the follower's.
+// Their windows together fill about a third of its backlog, so it keeps taking the entries of other groups.
+func (b *catchUpBudget) addPiece(piece *replica.Piece, storeCount int) {
 	b.update(piece, func(w *catchUpWindow) {
+		b.windowBytes = b.shareBytes / int64(max(peerWindowDivisor, 2*storeCount))
 		if w.charges == nil {
 			w.charges = map[*replica.Piece]int64{}
 		}

@@ -186,12 +186,12 @@ func TestCatchUpBudgetAlternatesPeersAndStartsUrgentPiecesAtOnce(t *testing.T) {
 	for storeID := range pieces {
 		for index := range pieces[storeID] {
 			pieces[storeID][index].StoreID = uint64(storeID)
-			b.addPiece(&pieces[storeID][index])
+			b.addPiece(&pieces[storeID][index], len(pieces))
 		}
 	}
 	require.Len(t, started, b.maxReadCount)
 	urgent := &replica.Piece{IsUrgent: true}
-	b.addPiece(urgent)
+	b.addPiece(urgent, len(pieces))
 	require.Same(t, urgent, started[len(started)-1])
 	started = started[:len(started)-1]
 
@@ -205,4 +205,8 @@ func TestCatchUpBudgetAlternatesPeersAndStartsUrgentPiecesAtOnce(t *testing.T) {
 	b.releasePiece(&pieces[2][0])
 	require.Len(t, started, len(pieces)+1)
 	require.Same(t, &pieces[2][2], started[len(pieces)], "a released piece must be skipped")
+
+	const storeCount = 100
+	b.addPiece(&replica.Piece{}, storeCount)
+	require.LessOrEqual(t, storeCount*b.windowBytes, b.shareBytes/2)
 }
