@@ -108,7 +108,7 @@ var raftMutations = []mutation{
 		[]edit{{"r.log.CloneUnsavedKeys()", "nil"}},
 		[]test{{"simulation", "TestKeyThatIsUnsavedDuringItsReadIsADuplicate"}},
 	},
-	{"no-key-read-on-worker", "replica/key_read.go", []edit{{"; isRead {", "; isRead && false {"}}, []test{noWorkerReads}},
+	{"no-key-read-on-worker", "replica/proposal.go", []edit{{"r.countReadyProposals();", "len(leader.queue);"}}, []test{noWorkerReads}},
 	{"truncation-totals", "logstore/truncation.go", []edit{{"truncation.Through != nil", "false"}}, []test{noWorkerReads}},
 	{"match-index-rule", "replica/raftgroup/check.go", []edit{{"e.Commit > match", "false"}}, []test{ruleTable}},
 	{"leader-term-rule", "replica/raftgroup/check.go", []edit{{"case e.Term != s.ledTerm:", "case false:"}}, []test{ruleTable}},

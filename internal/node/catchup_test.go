@@ -123,8 +123,8 @@ func TestKeyLookupsAndTruncationsReadNothingOnAWorker(t *testing.T) {
 		for _, data := range generateRecords(recordCount/2, recordBytes) {
 			pending.Add(1)
 			c.nodes[0].Append(&api.AppendRequest{GroupId: g.id, Records: []*api.NewRecord{{Data: data}, {Data: data}}}, func(*api.AppendResponse) { pending.Done() })
+			pending.Wait()
 		}
-		pending.Wait()
 		g.appendWithOptions([]byte("A"), makeImportOptions("job", "file"))
 		g.appendWithOptions(nil, makeStreamOptions(0))
 		g.appendPipelined(keyCount, makeOptions)
