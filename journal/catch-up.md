@@ -1,0 +1,63 @@
+# Catch-up and other reads beside the workers
+
+## Problem
+
+N5. A leader evicts an entry when it applies it, and the library read every older one through `Storage.Entries`, on the worker.
+Its limits are per follower and group (R5): 500 groups times 8 MiB were read, encoded and queued at once. The workers
+served no small write meanwhile, and the bytes sat in memory.
+
+## Decision
+
+| Part | Choice | Why |
+|---|---|---|
+| How the library is kept from reading | `Storage.Entries` returns nothing for applied, evicted entries; `SendEntries` offers them later | The library still builds every append and keeps its own flow control. S15 in [raft-boundary](raft-boundary.md) |
+| What is read | Only applied entries, and only for a follower in `StateReplicate` | No delay can outdate a committed entry. An empty probe finds the follower's position, so no read is wasted on a rejection. It costs one round trip. |
+| Unit | A piece of 256 KiB, counting 128 B per entry; one read at a time per follower, requested when the last one is sent | A FIFO of pieces is round robin among groups, and one group alone still fills the window. |
+| Node's budget | 8 reads (2 at `--memory 512MiB`) in the scheduler's background class, half of them for one peer | A piece can end in a 4 MB entry, and its size is unknown before the read. |
+| Peer's budget | 4 MiB unacknowledged; less from 9 stores on | All leaders of a rebuilt node together must stay below its backlog limit, at which it refuses live entries too. |
+| Urgent pieces | Their own reads, window and scheduler class | A quorum, a transfer or the meta group waits. A queued piece is requested again when it becomes urgent. |
+| Network | The ordinary Raft connection, after the bulk pacer's rate limits | A second connection would reorder the last piece and the live appends behind it. |
+| Receiver | Nothing new here | The writer paces large writes, whoever sent them. |
+| End of a catch-up | While it reads the last piece, a leader evicts nothing, up to 2 MiB per worker | A busy group otherwise applies more during every read, and its follower never returns to the entries in memory. |
+
+Not built or measured:
+
+- **`ErrCompacted` for a miss.** The library sends a snapshot. At the truncation point that one is obsolete, and the exchange repeats.
+- **Appends built by hand.** They need a second flow control, and the library's `Next` would be wrong.
+- **A cache that is filled ahead of the library.** It gives no per-peer bound, because `Entries` does not name the follower.
+- **Refusing committed entries at half the backlog.** Urgent pieces look the same, and each refusal costs 200 ms or more.
+
+## Other reads on a worker
+
+| Read | How often | Now |
+|---|---|---|
+| Key lookup of a keyed append, import or stream | Each one; up to 4 and the aliases for an import | Moved. The query runs beside the worker to collect records, then on it to decide. Records that were unsaved or are applied meanwhile take precedence. The group's later proposals wait, which keeps their order. |
+| `LookupKey`, `LookupStream`, `CheckImport` | Up to thousands per call | Moved, the same way. |
+| `GetPosition` and `sumRecordBytes` at a truncation | Two reads of the oldest entries on each replica, each second under retention | Gone from cluster version 2 on: the proposer reads them, and the entry carries them. A follower that holds the entry ignores the heartbeat's truncation point. |
+| The same at a heartbeat's truncation point | Only on a follower that lacks the entry | Left: two entries. |
+| Applying after a restart | At most 256 entries or 4 MiB per group | Left: it ends before the node serves. The uncommitted tail is read later, but recovery has just read its end. |
+| Applying after a snapshot | | None: entries stay in memory until they are applied. |
+| `GetPosition` at an overwrite; a damaged uncommitted payload's entry | One entry next to the tail, per event | Left. |
+| An import whose second run takes another path | A concurrent import of the same name | Left: one record. |
+| `ListKeys` | Snapshots below cluster version 2 | Left; see [streamed-snapshots](streamed-snapshots.md). |
+
+Deferring the truncation until an asynchronous read had finished was rejected: a view's size would no longer cover exactly its offsets.
+
+## Cold reads by clients
+
+A read cannot tell whether it will hit a cache, so age stands in. After its first 64 KiB, a read of entries older than 5 s
+takes a slot of the scheduler's read class for each 256 KiB. Point reads and tailing readers never take one. `Subscribe` and
+backups use the same path. `verify` scans in the verification class.
+
+## Tests
+
+| Case | Test |
+|---|---|
+| No read on a worker; bytes in flight | `node.TestCatchUpReadsNothingOnAWorkerAndBoundsTheBytesInFlight`, `node.TestCatchUpBudgetAlternatesPeersAndStartsUrgentPiecesAtOnce` |
+| Keys and truncation | `node.TestKeyLookupsAndTruncationsReadNothingOnAWorker`, `simulation.TestKeyThatIs...DuringItsReadIsADuplicate`, and the checker "a truncation carries the log's totals" |
+| Delayed, truncated and outdated pieces | `simulation/scenario_catchup_test.go`. `TestRandomFaults` delays each read and its result apart, holds 2 pieces per node so that a leak stops it, and must reach a missing and a released piece. |
+| Cold reads | `node.TestOnlyLongReadsOfOldRecordsWaitForTheDiskScheduler`, `sidestore.TestScanHoldsOneSlotUntilItIsSuspended` |
+
+Eleven mutants belong to these. Three survived at first, all through weak tests: an isolated leader releases its pieces because
+the follower looks dead, not because it steps down; a second lookup hits the cache that the first has filled; and a log of two
+entries is read whole by recovery.
