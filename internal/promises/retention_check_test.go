@@ -32,7 +32,7 @@ func (c *checker) checkRetention() {
 		if c.retention.GetDropOldest() && seen.isLinearizable && seen.firstOffset > 0 {
 			c.require(c.mayExceedLimit(seen.firstOffset-1, seen.nextOffset), "drop oldest", "view %+v lacks a record that fits", seen)
 		}
-		c.require(!seen.isLinearizable || seen.snapshot == nil || seen.firstOffset <= seen.snapshot.CoversBefore, "snapshot", "view %+v lacks records that snapshot %v does not cover", seen, seen.snapshot)
+		c.require(seen.snapshot == nil || seen.firstOffset <= seen.snapshot.CoversBefore, "snapshot", "view %+v lacks records that snapshot %v does not cover", seen, seen.snapshot)
 		for _, call := range snapshots {
 			if seen.isLinearizable && seen.hasCommandState && call.end < seen.start && (seen.snapshot == nil || seen.snapshot.Offset < call.offset) {
 				mayBeDropped := c.isExpired(call, seen.end) || c.retention.GetDropOldest() && c.mayExceedLimit(call.offset+1, seen.nextOffset)

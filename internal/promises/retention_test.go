@@ -32,6 +32,7 @@ var retentionFaults = []fault{
 		a.startNodes(nodes[0])
 	}},
 	{"power loss of all", (*actor).cutPower},
+	{"default retention lifted during a pause", (*actor).liftDefaultRetention},
 }
 
 // TestRetentionAndKeysSurviveWrongClocks truncates so quickly that a returning node needs Raft snapshots.
@@ -103,6 +104,27 @@ func (a *actor) moveClock(nodes []*devcluster.Node, sign time.Duration) {
 	a.mutex.Unlock()
 	crashFaults[a.random.IntN(2)].inject(a, nodes[1:])
 	require.NoError(a.t, control.SetClockOffset(a.ctx, 0))
+}
+
+// liftDefaultRetention records appends that follow `retention set --keep-all`, so that the checker allows them no truncation.
+func (a *actor) liftDefaultRetention(nodes []*devcluster.Node) {
+	var names []string
+	for range 2 * len(nodes) {
+		names = append(names, fmt.Sprint("default", a.recordCount.Add(1)))
+	}
+	groups, err := a.client.CreateGroups(a.ctx, names, len(nodes))
+	require.NoError(a.t, err)
+	a.requireCommand("retention", "set", "--max-age=1ms")
+	require.NoError(a.t, nodes[0].Pause())
+	a.requireCommand("retention", "set", "--keep-all")
+	require.NoError(a.t, nodes[0].Resume())
+	for _, group := range groups {
+		a.appendNewKeys(a.ctx, group)
+	}
+	a.runLoad(3 * time.Second)
+	for _, group := range groups {
+		require.NotNil(a.t, a.getStatus(a.ctx, group))
+	}
 }
 
 // moveLeaderships drains every node but leader, so that its replicas answer from their own state.
