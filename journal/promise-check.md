@@ -67,7 +67,7 @@ implementation was read only to classify a violation. Each rule has a bad histor
 
 | Test | Faults | Promises |
 |---|---|---|
-| `TestRetentionAndKeysSurviveWrongClocks` | One clock 1 minute to 19 years off, beside a kill or pause; outages longer than the retention; power loss of all | No record goes before `max_age`, and all go in the end. Times are never early, and right while all voters run. `status` names the skewed node only. `drop_oldest` drops nothing that fits. An acknowledged snapshot stays. Every node, as the only undrained one, leads and knows every key. |
+| `TestRetentionAndKeysSurviveWrongClocks` | One clock 1 minute to 19 years off, beside a kill or pause; outages longer than the retention; power loss of all; a default retention lifted during a pause | No record goes before `max_age`, and all go in the end. Times are never early, and right while all voters run. `status` names the skewed node only. `drop_oldest` drops nothing that fits. An acknowledged snapshot stays. Every node, as the only undrained one, leads and knows every key. |
 | `TestImportsSurviveKillsRestoresAndRecovery` | Crashes; killed and concurrent commands; truncation; loss of two nodes of three, and their return | Files and lines are saved once and in order, with their job ID, or the command names a cause. Printed offsets are true. Changed input fails. No backup harms a generation. Restored and recovered groups equal the original, times included, and reruns complete them exactly. Returning nodes lose no write. |
 | `TestPromisesHoldWhenAddressesAndDirectoriesChange` | A foreign leader at a killed node's address; restores over a directory, with new and with the same inodes; removal of a running node's directory | All rules of the append path. The foreign groups stay empty. The old copy is exposed. The node without a directory exits. |
 | `TestReportedHealthIsTrue` | Kill, pause, full and stalled disk, drain, rolling restart; zones of 2, 2 and 1 | `status`, the metric, `verify` and `safe-to-stop` report a voter that lacks an acknowledged record. No group leaves a zone. A drained node leads nothing. |
@@ -80,9 +80,10 @@ never gets past its first restore, because the old copy is not exposed.
 
 | Finding | Verdict |
 |---|---|
-| A leader whose `side/` syncs stall, while its WAL works, keeps leading. A 256 KiB append hung for 150 s, while `status`, `verify` and `safe-to-stop` reported full health. | Product (I12). |
+| A leader whose `side/` syncs stall, while its WAL works, keeps leading. A 256 KiB append hung for 150 s, while `status`, `verify` and `safe-to-stop` reported full health. With EIO from creation its imports fail instead. On a follower both are reported. | Product (I12), open. `impairDisk` lacks the variant `PathPattern: "side/*"` until then. |
+| After `recover group`, `OpenGroup` of a long-lived client returned the former ID (seed 8200). By reading: its lookup reached only a lost node, and it fell back to its cache. | Product, open. The test connects a new client until then. |
 | With one `--job-id`, `h1/p` and then `h2/p` with equal bytes gave one record and exit 0. So did a link that was pointed at A, B and A again. Found by hand. | Product; 8b0dcb0. |
-| A follower's status named a snapshot whose records it had dropped (first offset 3120, snapshot at 3063). 3 times in 6 runs. | Product, transient. |
+| A follower's status named a snapshot whose records it had dropped (first offset 3120, snapshot at 3063). 3 times in 6 runs. | Product, transient; fixed. |
 | For 2 s after the start of a cluster, one clock that is ahead stamps future times although all voters run. | The docs lacked this window. It errs on the side of keeping. |
 | A small asynchronous append entered before the preceding 256 KiB one, twice in 4 runs. | The check. `guarantees.md` allows it after an unknown outcome, and the rule lacked that limit. The exemption is exactly that sentence. |
 | A follower's log under `drop_oldest` was shorter than the limit. | The check. After a Raft snapshot it lacks the records that caused the drop. The rule applies to linearizable reads. |

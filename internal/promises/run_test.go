@@ -2,6 +2,7 @@ package promises
 
 import (
 	"context"
+	"crypto/tls"
 	"flag"
 	"fmt"
 	"maps"
@@ -61,11 +62,15 @@ func startConfiguredRun(t *testing.T, seed uint64, config devcluster.Config) *ru
 	r := &run{history: newHistory(), t: t, ctx: ctx, seed: seed}
 	r.cluster = devtest.StartCluster(t, config)
 	r.addresses = r.cluster.Addresses()
-	var err error
-	r.client, err = client.New(client.Config{Addresses: r.addresses, TLS: config.TLS})
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = r.client.Close() })
+	r.connectClient(config.TLS)
 	return r
+}
+
+func (r *run) connectClient(tlsConfig *tls.Config) {
+	connected, err := client.New(client.Config{Addresses: r.addresses, TLS: tlsConfig})
+	require.NoError(r.t, err)
+	r.t.Cleanup(func() { _ = connected.Close() })
+	r.client = connected
 }
 
 func (r *run) newActor() *actor {
