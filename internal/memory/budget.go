@@ -68,7 +68,7 @@ const (
 )
 
 var shareNumerators = [shareCount]int64{
-	Connections: 5, Calls: 3, Requests: 9, Responses: 4, Appends: 2, Uploads: 7, Downloads: 2,
+	Connections: 5, Calls: 3, Requests: 8, Responses: 4, Appends: 2, Uploads: 7, Downloads: 3,
 	PeerSends: 3, PeerReceives: 2, PeerPayloads: 3, Backlog: 2, CatchUp: 2, MainStore: 6, Producers: 1,
 }
 

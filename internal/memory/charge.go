@@ -74,6 +74,13 @@ func (c *Charge) Build(ctx context.Context, build func() error) error {
 	}
 }
 
+// ReportShortage makes the pool's owner end its stalled holders.
+func (c *Charge) ReportShortage() {
+	if c != nil {
+		c.pool.reportShortage()
+	}
+}
+
 // Take moves up to sizeBytes out of c and returns how many. The caller releases them to the pool.
 func (c *Charge) Take(sizeBytes int64) int64 {
 	sizeBytes = min(sizeBytes, c.heldBytes)

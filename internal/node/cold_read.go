@@ -25,6 +25,11 @@ func (n *Node) visitStoredRecords(ctx context.Context, groupID, first, last, off
 	coldUnixMs := n.config.Clock.ReadAt(time.Now()).Add(-coldAge).UnixMilli()
 	remainingBytes, isDone := unscheduledReadBytes, false
 	readPiece := func() error {
+		// No charge covers the entry that a read has loaded, so the number of reads is limited (I8).
+		if err := n.storeReads.Acquire(ctx, 1); err != nil {
+			return api.Refusedf(api.Code_CODE_TIMEOUT, "wait for the main store of %s: %v", n.config.Address, err)
+		}
+		defer n.storeReads.Release(1)
 		isDone = true
 		return n.store.VisitRecords(groupID, first, last, offset, func(entry *logstore.Entry, record logstore.Record) bool {
 			if !visit(entry, record) {

@@ -3,43 +3,60 @@ package node
 import (
 	"context"
 	"errors"
-	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/memory"
 	"github.com/milvale/sidelog/internal/sidestore"
 )
 
-// A download never waits for a buffer that another one holds, so a stalled
-// client delays nobody else. The first few have buffers for read-ahead, and the
-// others one chunk each (I8).
 const (
-	maxDownloadCount          = 256
-	maxReadAheadDownloadCount = 16
+	readAheadBytes = sidestore.ReadAheadChunkCount * sidestore.ChunkBytes
+	// A download waits for its buffer in downloadWaitCount steps of downloadWaitInterval.
+	downloadWaitInterval = 250 * time.Millisecond
+	downloadWaitCount    = 40
 )
 
+// downloads gives each running download its own buffers, so a stalled client
+// delays no other. The first few have buffers for read-ahead, and the others one chunk each (I8).
 type downloads struct {
-	readAheadCount, singleChunkCount atomic.Int64
-	readAheadPool                    *sidestore.ChunkPool
+	maxCount      int64
+	readAheadPool *sidestore.ChunkPool
+	// slots counts all downloads, and readAheadSlots those that use readAheadPool.
+	slots, readAheadSlots *semaphore.Weighted
 }
 
-func newDownloads() *downloads {
-	return &downloads{readAheadPool: sidestore.NewChunkPool(maxReadAheadDownloadCount * sidestore.ReadAheadChunkCount * sidestore.ChunkBytes)}
-}
-
-func (d *downloads) acquirePool(address string) (pool *sidestore.ChunkPool, release func(), err error) {
-	if d.readAheadCount.Add(1) <= maxReadAheadDownloadCount {
-		return d.readAheadPool, func() { d.readAheadCount.Add(-1) }, nil
+func newDownloads(budget memory.Budget) *downloads {
+	shareBytes := budget.GetShareBytes(memory.Downloads)
+	readAheadCount := shareBytes / 2 / readAheadBytes
+	maxCount := readAheadCount + shareBytes/2/sidestore.ChunkBytes
+	return &downloads{
+		maxCount: maxCount, readAheadPool: sidestore.NewChunkPool(readAheadCount * readAheadBytes),
+		slots: semaphore.NewWeighted(maxCount), readAheadSlots: semaphore.NewWeighted(readAheadCount),
 	}
-	d.readAheadCount.Add(-1)
-	if d.singleChunkCount.Add(1) <= maxDownloadCount-maxReadAheadDownloadCount {
-		return sidestore.NewChunkPool(sidestore.ChunkBytes), func() { d.singleChunkCount.Add(-1) }, nil
-	}
-	d.singleChunkCount.Add(-1)
-	return nil, nil, api.Refusedf(api.Code_CODE_OVERLOADED, "node %s is at its limit of %d downloads", address, maxDownloadCount)
 }
 
-func (n *Node) streamPayload(ctx context.Context, payload *sidestore.Payload, request *api.ReadRecordRequest, emit func([]byte) error) error {
-	pool, release, err := n.downloads.acquirePool(n.config.Address)
+// acquirePool reports a shortage to charge while it waits, so that the server ends stalled downloads.
+func (d *downloads) acquirePool(ctx context.Context, address string, charge *memory.Charge) (pool *sidestore.ChunkPool, release func(), err error) {
+	for step, hasSlot := 0, d.slots.TryAcquire(1); !hasSlot; step++ {
+		if step == downloadWaitCount || ctx.Err() != nil {
+			return nil, nil, api.Refusedf(api.Code_CODE_OVERLOADED, "node %s is at its limit of %d downloads", address, d.maxCount)
+		}
+		charge.ReportShortage()
+		stepCtx, cancel := context.WithTimeout(ctx, downloadWaitInterval)
+		hasSlot = d.slots.Acquire(stepCtx, 1) == nil
+		cancel()
+	}
+	if !d.readAheadSlots.TryAcquire(1) {
+		return sidestore.NewChunkPool(sidestore.ChunkBytes), func() { d.slots.Release(1) }, nil
+	}
+	return d.readAheadPool, func() { d.readAheadSlots.Release(1); d.slots.Release(1) }, nil
+}
+
+func (n *Node) streamPayload(ctx context.Context, payload *sidestore.Payload, request *api.ReadRecordRequest, charge *memory.Charge, emit func([]byte) error) error {
+	pool, release, err := n.downloads.acquirePool(ctx, n.config.Address, charge)
 	if err != nil {
 		return err
 	}

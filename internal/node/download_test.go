@@ -35,7 +35,7 @@ func TestStalledDownloadsAreLimitedAndBlockNobody(t *testing.T) {
 			})
 			<-isStalled
 		}
-		for range maxDownloadCount - 1 {
+		for range leader.downloads.maxCount - 1 {
 			startStalledDownload()
 		}
 		g.requireRecords(leader, 0, data)

@@ -5,13 +5,11 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/logstore"
+	"github.com/milvale/sidelog/internal/memory"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/sidestore"
 )
-
-// maxBacklogBytes is the size of unsynced writes at which followers stop taking entries (I8).
-const maxBacklogBytes = 96 << 20
 
 // workerHost implements replica.Host. Its methods run on the worker's goroutine.
 type workerHost struct{ *worker }
@@ -21,7 +19,10 @@ func (h workerHost) Submit(write *logstore.Write) {
 	h.writes = append(h.writes, write)
 }
 
-func (h workerHost) IsBacklogged() bool { return h.node.writer.GetQueuedBytes() > maxBacklogBytes }
+// IsBacklogged reports whether the unsynced writes fill their share, so that followers stop taking entries (I8).
+func (h workerHost) IsBacklogged() bool {
+	return int64(h.node.writer.GetQueuedBytes()) > h.node.config.Memory.GetShareBytes(memory.Backlog)
+}
 
 func (h workerHost) Fetch(request replica.FetchRequest) {
 	n := h.node

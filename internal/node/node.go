@@ -86,6 +86,7 @@ type Node struct {
 	catchUp       *catchUpBudget
 	keyReads      *semaphore.Weighted
 	downloads     *downloads
+	storeReads    *semaphore.Weighted
 	bulkWindow    admission.Window
 	registry      registry
 	settings      settings
@@ -118,7 +119,8 @@ func Open(config Config) (*Node, error) {
 }
 
 func open(config Config) (*Node, error) {
-	n := &Node{config: config, downloads: newDownloads(), damageSignal: make(chan struct{}, 1)}
+	n := &Node{config: config, downloads: newDownloads(config.Memory), damageSignal: make(chan struct{}, 1)}
+	n.storeReads = semaphore.NewWeighted(config.Memory.GetShareBytes(memory.Responses) / api.MaxBatchBytes)
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	contents, err := n.openStores()
 	if err == nil {
@@ -173,11 +175,12 @@ func (n *Node) start(contents *logstore.Contents) error {
 	}
 	n.transport = transport.New(transport.Config{
 		StoreID: n.storeID, Address: n.config.Address, Dial: n.config.Dial, Handler: peerHandler{n}, Logger: n.config.Logger,
-		GetMinWireVersion: n.GetRequiredVersion, Clock: n.config.Clock,
+		GetMinWireVersion: n.GetRequiredVersion, Memory: n.config.Memory, Clock: n.config.Clock,
 	})
 	n.observeOwnClock()
 	n.transfer = transfer.New(transfer.Config{
 		Files: n.files, Transport: n.transport, Logger: n.config.Logger, MaxRecordBytes: n.config.MaxRecordBytes, SendSnapshot: n.sendSnapshot,
+		Memory: n.config.Memory,
 	})
 	n.checkWitnesses()
 	for groupID, replicaID := range contents.Tombstones {

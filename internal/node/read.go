@@ -186,7 +186,7 @@ func (n *Node) ReadRecordCharged(ctx context.Context, request *api.ReadRecordReq
 		return err
 	}
 	if payload != nil && request.SkipBytes < record.SizeBytes {
-		return n.streamPayload(ctx, payload, request, emitData)
+		return n.streamPayload(ctx, payload, request, charge, emitData)
 	}
 	data := record.Data[min(request.SkipBytes, uint64(len(record.Data))):]
 	for record.Data = nil; len(data) > api.MaxChunkBytes; data = data[api.MaxChunkBytes:] {

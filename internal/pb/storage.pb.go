@@ -701,6 +701,7 @@ type Command struct {
 	//	*Command_SetRetention
 	//	*Command_Delete
 	//	*Command_Restore
+	//	*Command_KeepProducerCount
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -815,6 +816,15 @@ func (x *Command) GetRestore() *RestoreStep {
 	return nil
 }
 
+func (x *Command) GetKeepProducerCount() uint32 {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_KeepProducerCount); ok {
+			return x.KeepProducerCount
+		}
+	}
+	return 0
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -851,6 +861,11 @@ type Command_Restore struct {
 	Restore *RestoreStep `protobuf:"bytes,8,opt,name=restore,proto3,oneof"`
 }
 
+type Command_KeepProducerCount struct {
+	// Forgets all but this many of the most recent producers. It needs cluster version 2.
+	KeepProducerCount uint32 `protobuf:"varint,9,opt,name=keep_producer_count,json=keepProducerCount,proto3,oneof"`
+}
+
 func (*Command_Truncate) isCommand_Kind() {}
 
 func (*Command_SetCursor) isCommand_Kind() {}
@@ -866,6 +881,8 @@ func (*Command_SetRetention) isCommand_Kind() {}
 func (*Command_Delete) isCommand_Kind() {}
 
 func (*Command_Restore) isCommand_Kind() {}
+
+func (*Command_KeepProducerCount) isCommand_Kind() {}
 
 // Entry is the data of a normal Raft entry: batches, one batch with a payload,
 // or a command.
@@ -2472,7 +2489,7 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\rskipped_bytes\x18\x04 \x01(\x04R\fskippedBytes\"q\n" +
 	"\vRestoreStep\x121\n" +
 	"\x06status\x18\x01 \x01(\v2\x19.sidelog.v1.RestoreStatusR\x06status\x12/\n" +
-	"\x04keys\x18\x02 \x03(\v2\x1b.sidelog.internal.KeyRecordR\x04keys\"\xfd\x02\n" +
+	"\x04keys\x18\x02 \x03(\v2\x1b.sidelog.internal.KeyRecordR\x04keys\"\xaf\x03\n" +
 	"\aCommand\x12:\n" +
 	"\btruncate\x18\x01 \x01(\v2\x1c.sidelog.internal.TruncationH\x00R\btruncate\x123\n" +
 	"\n" +
@@ -2482,7 +2499,8 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\x04seal\x18\x05 \x01(\bH\x00R\x04seal\x12<\n" +
 	"\rset_retention\x18\x06 \x01(\v2\x15.sidelog.v1.RetentionH\x00R\fsetRetention\x12\x18\n" +
 	"\x06delete\x18\a \x01(\bH\x00R\x06delete\x129\n" +
-	"\arestore\x18\b \x01(\v2\x1d.sidelog.internal.RestoreStepH\x00R\arestoreB\x06\n" +
+	"\arestore\x18\b \x01(\v2\x1d.sidelog.internal.RestoreStepH\x00R\arestore\x120\n" +
+	"\x13keep_producer_count\x18\t \x01(\rH\x00R\x11keepProducerCountB\x06\n" +
 	"\x04kind\"\xc9\x02\n" +
 	"\x05Entry\x124\n" +
 	"\apayload\x18\x01 \x01(\v2\x1a.sidelog.internal.ManifestR\apayload\x12 \n" +
@@ -2763,6 +2781,7 @@ func file_internal_pb_storage_proto_init() {
 		(*Command_SetRetention)(nil),
 		(*Command_Delete)(nil),
 		(*Command_Restore)(nil),
+		(*Command_KeepProducerCount)(nil),
 	}
 	file_internal_pb_storage_proto_msgTypes[8].OneofWrappers = []any{}
 	file_internal_pb_storage_proto_msgTypes[23].OneofWrappers = []any{}

@@ -106,6 +106,10 @@ func (r *httpRead) writeMessage(response *api.ReadRecordResponse) error {
 	if sizeBytes := active.response.Take(math.MaxInt64); sizeBytes > 0 {
 		active.holdResponse(sizeBytes, getStallDeadline(sizeBytes))
 	}
+	// A blocked write must count as a stall even if a download's own buffer holds the data.
+	active.memory.responses.Overdraw(writeBufferBytes)
+	active.holdResponse(writeBufferBytes, getStallDeadline(int64(len(response.Data))))
+	defer active.releaseResponse(writeBufferBytes)
 	count, err := r.writer.Write(response.Data)
 	r.writtenBytes += uint64(count)
 	return err

@@ -29,6 +29,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/memory"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/sidestore"
 	"github.com/milvale/sidelog/internal/transport"
@@ -42,12 +43,8 @@ const (
 	// An admission runs this many large payloads at once, and as many bytes of small ones.
 	uploadWindowCount = 5
 	fetchWindowCount  = 4
-	// maxSlowUploads limits the uploads that hold a partly filled chunk and no admission.
-	maxSlowUploads = 208
-
-	ingestPoolBytes  = (maxSlowUploads + 2*uploadWindowCount*(windowChunks+2)) * sidestore.ChunkBytes
-	receivePoolBytes = 64 << 20
-	readPoolBytes    = 64 << 20
+	// windowIngestBytes is what one window of each lane can take of the ingest pool.
+	windowIngestBytes = 2 * (windowChunks + 2) * sidestore.ChunkBytes
 )
 
 var errClosed = errors.New("the node is stopping")
@@ -60,6 +57,8 @@ type Config struct {
 	Logger *slog.Logger
 	// MaxRecordBytes limits uploads from clients. The default is api.DefaultMaxRecordBytes.
 	MaxRecordBytes int64
+	// Memory sizes the chunk pools, and lowers the number of concurrent uploads if it is small.
+	Memory memory.Budget
 	// SendSnapshot answers the peers' snapshot requests.
 	SendSnapshot SnapshotSender
 }
@@ -81,7 +80,9 @@ type Service struct {
 	ingestPool, readPool, receivePool *sidestore.ChunkPool
 
 	uploads, urgentFetches, backgroundFetches *admission
-	slowUploadCount                           atomic.Int64
+	// slowUploadCount counts the uploads that hold a partly filled chunk and no admission.
+	slowUploadCount atomic.Int64
+	maxSlowUploads  int64
 
 	sendSnapshot                   SnapshotSender
 	snapshotFetches, snapshotSends *semaphore.Weighted
@@ -100,15 +101,18 @@ func New(config Config) *Service {
 	if config.MaxRecordBytes <= 0 {
 		config.MaxRecordBytes = api.DefaultMaxRecordBytes
 	}
+	ingestBytes, peerBytes := config.Memory.GetShareBytes(memory.Uploads), config.Memory.GetShareBytes(memory.PeerPayloads)
+	windowCount := min(uploadWindowCount, ingestBytes*3/4/windowIngestBytes)
 	s := &Service{
+		maxSlowUploads:    (ingestBytes - windowCount*windowIngestBytes) / sidestore.ChunkBytes,
 		files:             config.Files,
 		transport:         config.Transport,
 		logger:            config.Logger,
 		maxRecordBytes:    config.MaxRecordBytes,
-		ingestPool:        sidestore.NewChunkPool(ingestPoolBytes),
-		readPool:          sidestore.NewChunkPool(readPoolBytes),
-		receivePool:       sidestore.NewChunkPool(receivePoolBytes),
-		uploads:           newAdmission(uploadWindowCount),
+		ingestPool:        sidestore.NewChunkPool(ingestBytes),
+		readPool:          sidestore.NewChunkPool(peerBytes / 2),
+		receivePool:       sidestore.NewChunkPool(peerBytes / 2),
+		uploads:           newAdmission(windowCount),
 		urgentFetches:     newAdmission(fetchWindowCount),
 		backgroundFetches: newAdmission(fetchWindowCount),
 		sendSnapshot:      config.SendSnapshot,

@@ -99,14 +99,14 @@ func (r *sourceReader) waitForChunk(ctx context.Context, chunk *sidestore.Chunk)
 		case <-idleTimer.C:
 			return isSlow, api.Refusedf(api.Code_CODE_TIMEOUT, "upload received no data for %v", sourceIdleTimeout)
 		case <-slowTimer.C:
-			isStalled, hasRoom := time.Since(startTime) >= stalledChunkTime, r.service.slowUploadCount.Add(1) <= maxSlowUploads
+			isStalled, hasRoom := time.Since(startTime) >= stalledChunkTime, r.service.slowUploadCount.Add(1) <= r.service.maxSlowUploads
 			if isSlow = hasRoom && (isStalled || !r.service.transport.IsSaturated()); isSlow {
 				r.ticket.release()
 				defer r.service.slowUploadCount.Add(-1)
 			} else {
 				r.service.slowUploadCount.Add(-1)
 				if isStalled {
-					return false, api.Refusedf(api.Code_CODE_OVERLOADED, "the node is at its limit of %d slow uploads", maxSlowUploads)
+					return false, api.Refusedf(api.Code_CODE_OVERLOADED, "the node is at its limit of %d slow uploads", r.service.maxSlowUploads)
 				}
 				slowTimer.Reset(slowChunkTime)
 			}

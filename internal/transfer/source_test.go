@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/memory"
 	"github.com/milvale/sidelog/internal/sidestore"
 )
 
@@ -67,10 +68,11 @@ func TestModeratelySlowClientsGiveUpTheirAdmissions(t *testing.T) {
 
 func TestTricklingClientsBeyondTheLimitAreRefused(t *testing.T) {
 	runOnMemnet(t, 3, nil, func(t *testing.T, c *testCluster) {
-		c.nodes[1].ingestPool = sidestore.NewChunkPool(ingestPoolBytes)
+		c.nodes[1].ingestPool = sidestore.NewChunkPool(memory.Budget{}.GetShareBytes(memory.Uploads))
+		maxSlowUploads := uint64(c.nodes[1].maxSlowUploads)
 		data := make([]byte, 8*mib)
 		elapsed, overloadedCount := c.measureUploadBehind(t, maxSlowUploads+uploadWindowCount, data, 1, sourceIdleTimeout/2)
-		require.Less(t, elapsed, maxSlowUploads*slowChunkTime/uploadWindowCount+2*stalledChunkTime)
+		require.Less(t, elapsed, time.Duration(maxSlowUploads)*slowChunkTime/uploadWindowCount+2*stalledChunkTime)
 		require.Positive(t, overloadedCount)
 		c.requireNothingLeft(t)
 	})

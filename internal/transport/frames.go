@@ -18,9 +18,8 @@ const (
 	maxCopiedFrameBytes = 2 << 10
 	// frameBufferBytes is the buffer that each end of a Raft connection keeps.
 	frameBufferBytes = 32 << 10
-	// Frames from largeFrameBytes are charged to a budget of receiveBudgetBytes per node (I8).
-	largeFrameBytes    = 256 << 10
-	receiveBudgetBytes = 2 * MaxFrameBytes
+	// Frames from largeFrameBytes are charged to Transport.receiveBudget (I8).
+	largeFrameBytes = 256 << 10
 )
 
 var errFrameRejected = errors.New("frame rejected")
@@ -129,11 +128,12 @@ func (p *peer) receiveFrames(ctx context.Context, conn net.Conn) error {
 
 // deliverLargeFrame holds part of the node's budget, so it limits the time that the sender may take.
 func (p *peer) deliverLargeFrame(ctx context.Context, conn net.Conn, reader io.Reader, header frameHeader) error {
-	budget := p.transport.receiveBudget
-	if err := budget.Acquire(ctx, int64(header.sizeBytes)); err != nil {
+	// A frame above a small budget takes all of it.
+	budget, costBytes := p.transport.receiveBudget, min(int64(header.sizeBytes), p.transport.config.getReceiveBudgetBytes())
+	if err := budget.Acquire(ctx, costBytes); err != nil {
 		return err
 	}
-	defer budget.Release(int64(header.sizeBytes))
+	defer budget.Release(costBytes)
 	if err := conn.SetReadDeadline(getFrameDeadline(header.sizeBytes)); err != nil {
 		return err
 	}

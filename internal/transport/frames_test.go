@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/milvale/sidelog/internal/memory"
+
 	"github.com/milvale/sidelog/internal/pb"
 )
 
@@ -35,6 +37,8 @@ func TestFramesOfAllSizesArriveInOrder(t *testing.T) {
 	})
 }
 
+var sendBudgetBytes = memory.Budget{}.GetShareBytes(memory.PeerSends)
+
 func TestSlowPeerCostsBoundedMemoryAndIsToldOfTheLoss(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network, a, b := startPair(t)
@@ -44,7 +48,7 @@ func TestSlowPeerCostsBoundedMemoryAndIsToldOfTheLoss(t *testing.T) {
 		for a.Send(2, frame) {
 			advanceTime(5 * time.Millisecond)
 		}
-		require.Less(t, a.queuedBytes.Load(), int64(sendBudgetBytes*2/5))
+		require.Less(t, a.queuedBytes.Load(), sendBudgetBytes*2/5)
 		require.True(t, a.Send(3, make([]byte, 32<<20)))
 		advanceTime(2 * time.Second)
 		require.Len(t, c.takeFrames(), 1)
@@ -58,7 +62,9 @@ func TestSlowPeerCostsBoundedMemoryAndIsToldOfTheLoss(t *testing.T) {
 
 func TestManySlowPeersLeaveRoomForAHealthyOne(t *testing.T) {
 	var nodeBytes atomic.Int64
-	newQueue := func() *sendQueue { return &sendQueue{nodeBytes: &nodeBytes, ready: make(chan struct{}, 1)} }
+	newQueue := func() *sendQueue {
+		return &sendQueue{nodeBytes: &nodeBytes, budgetBytes: sendBudgetBytes, ready: make(chan struct{}, 1)}
+	}
 	queues, frame := make([]*sendQueue, 100), make([]byte, 16<<10)
 	for index := range queues {
 		queues[index] = newQueue()
@@ -69,7 +75,7 @@ func TestManySlowPeersLeaveRoomForAHealthyOne(t *testing.T) {
 			hasPushed = queue.push(frame) || hasPushed
 		}
 	}
-	require.LessOrEqual(t, nodeBytes.Load(), int64(sendBudgetBytes))
+	require.LessOrEqual(t, nodeBytes.Load(), sendBudgetBytes)
 	require.True(t, newQueue().push(make([]byte, 1<<20)))
 	for _, queue := range queues {
 		queue.dropAll()

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/internal/clock"
+	"github.com/milvale/sidelog/internal/memory"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
@@ -67,7 +68,7 @@ func newPeer(t *Transport, storeID uint64) *peer {
 		transport: t,
 		storeID:   storeID,
 		boot:      bootState{adoptSlot: make(chan struct{}, 1)},
-		queue:     sendQueue{nodeBytes: &t.queuedBytes, ready: make(chan struct{}, 1)},
+		queue:     sendQueue{nodeBytes: &t.queuedBytes, budgetBytes: t.config.Memory.GetShareBytes(memory.PeerSends), ready: make(chan struct{}, 1)},
 		path:      pathPacer{controller: newRateController(minPathBytesPerSecond)},
 		redial:    make(chan struct{}, 1),
 	}

@@ -7,12 +7,8 @@ import (
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
-const (
-	// sendBudgetBytes bounds the frames that a node has queued or is writing (I8).
-	sendBudgetBytes = 128 << 20
-	// frameOverheadBytes is charged for each frame's header and queue entry.
-	frameOverheadBytes = 64
-)
+// frameOverheadBytes is charged for each frame's header and queue entry.
+const frameOverheadBytes = 64
 
 // sendQueue holds the frames for one peer.
 //
@@ -20,7 +16,9 @@ const (
 // still free. One slow peer therefore stops at a third of the budget, n slow
 // peers leave 2/(n+2) of it, and a peer with an empty queue finds room.
 type sendQueue struct {
-	nodeBytes *atomic.Int64
+	// nodeBytes counts the frames that the node has queued or is writing, and budgetBytes bounds it (I8).
+	nodeBytes   *atomic.Int64
+	budgetBytes int64
 	// ready is signaled when frames becomes non-empty.
 	ready chan struct{}
 
@@ -40,7 +38,8 @@ func (q *sendQueue) push(frame []byte) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	// The term in costBytes keeps a few large frames from taking all that is free.
-	if freeBytes := sendBudgetBytes - q.nodeBytes.Add(costBytes); 2*q.heldBytes+costBytes/4 > freeBytes {
+	// A frame above a small budget passes while little else is queued.
+	if freeBytes := max(q.budgetBytes, costBytes*3/2) - q.nodeBytes.Add(costBytes); 2*q.heldBytes+costBytes/4 > freeBytes {
 		q.nodeBytes.Add(-costBytes)
 		q.hasDropped = true
 		return false

@@ -24,6 +24,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/milvale/sidelog/internal/clock"
+	"github.com/milvale/sidelog/internal/memory"
 	"github.com/milvale/sidelog/internal/pb"
 )
 
@@ -117,8 +118,15 @@ type Config struct {
 	GetMinWireVersion func() uint32
 	// Clock is reported to peers. It defaults to the operating system's.
 	Clock *clock.Wall
+	// Memory sizes the send queues and the frames that are being received.
+	Memory memory.Budget
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
+}
+
+// getReceiveBudgetBytes leaves the other half of the share to the handler's queues.
+func (c *Config) getReceiveBudgetBytes() int64 {
+	return c.Memory.GetShareBytes(memory.PeerReceives) / 2
 }
 
 // Transport is one store's end of all peer connections.
@@ -169,7 +177,7 @@ func New(config Config) *Transport {
 		handler:       config.Handler,
 		logger:        config.Logger,
 		startTime:     time.Now(),
-		receiveBudget: semaphore.NewWeighted(receiveBudgetBytes),
+		receiveBudget: semaphore.NewWeighted(config.getReceiveBudgetBytes()),
 		pacer:         newPacer(),
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
