@@ -148,7 +148,7 @@ func (n *Node) openStores() (contents *logstore.Contents, err error) {
 	err = n.files.OpenMainStore(n.directory.Join(logstore.DirectoryName), func() (err error) {
 		n.store, err = logstore.Open(logstore.Config{
 			FS: n.files.MainStoreFS(), Directory: n.config.Directory, Files: n.files, BootID: identity.NewRandomID(),
-			MaxDiskBytes: n.files.GetCapacityBytes(), MustExist: n.directory.GetRecord().HasMainStore, Logger: n.config.Logger, OnFatal: n.fail,
+			MaxDiskBytes: n.files.GetCapacityBytes(), MustExist: n.directory.GetRecord().HasMainStore, Memory: n.config.Memory, Logger: n.config.Logger, OnFatal: n.fail,
 			CanUseSegments: n.makeSegmentGate(),
 		})
 		return err
