@@ -2,7 +2,6 @@ package logstore
 
 import (
 	"context"
-	"sync/atomic"
 	"time"
 
 	"github.com/milvale/sidelog/internal/sidestore"
@@ -23,11 +22,8 @@ const (
 // sizes of its levels, which a deletion hardly changes, so the Compactor goes by
 // the dropped bytes instead.
 type Compactor struct {
-	store *Store
-	// compactedBytes is the store's total of dropped bytes when the last compaction began.
-	compactedBytes atomic.Int64
-	isCompacting   atomic.Bool
-	previousStamp  Stamp
+	store         *Store
+	previousStamp Stamp
 	// lastCommitTime is when a commit was last seen, and lastToleratedTime when the garbage was last tolerable.
 	lastCommitTime, lastToleratedTime time.Time
 }
@@ -36,18 +32,16 @@ type Compactor struct {
 func NewCompactor(store *Store, liveBytes int64) *Compactor {
 	c := &Compactor{store: store, lastToleratedTime: time.Now()}
 	// What earlier boots dropped shows only in the tables' size. An eighth is allowed for keys and headers.
-	c.compactedBytes.Store(min(0, liveBytes+liveBytes/8-store.GetTableBytes()))
+	c.store.compactedBytes.Store(min(0, liveBytes+liveBytes/8-store.GetTableBytes()))
 	return c
 }
 
-func (c *Compactor) getGarbageBytes() int64 {
-	return c.store.GetDroppedBytes() - c.compactedBytes.Load()
-}
+func (s *Store) getGarbageBytes() int64 { return s.droppedBytes.Load() - s.compactedBytes.Load() }
 
 // CompactIfDue compacts the store if its garbage is large beside liveBytes, or
 // beside the free space. One goroutine calls it.
 func (c *Compactor) CompactIfDue(ctx context.Context, liveBytes int64) error {
-	now, garbageBytes, space := time.Now(), c.getGarbageBytes(), c.store.config.Files.GetSpace()
+	now, garbageBytes, space := time.Now(), c.store.getGarbageBytes(), c.store.config.Files.GetSpace()
 	if stamp := c.store.GetStamp(); stamp != c.previousStamp {
 		c.previousStamp, c.lastCommitTime = stamp, now
 	}
@@ -64,20 +58,20 @@ func (c *Compactor) CompactIfDue(ctx context.Context, liveBytes int64) error {
 	if garbageBytes < minGarbageBytes || !(isOverdue || isIdle || needsSpace) {
 		return nil
 	}
-	droppedBytes := c.store.GetDroppedBytes()
-	c.isCompacting.Store(true)
-	defer c.isCompacting.Store(false)
+	droppedBytes := c.store.droppedBytes.Load()
+	c.store.isCompacting.Store(true)
+	defer c.store.isCompacting.Store(false)
 	if err := c.store.Compact(ctx); err != nil {
 		return err
 	}
-	c.compactedBytes.Store(droppedBytes)
+	c.store.compactedBytes.Store(droppedBytes)
 	c.lastToleratedTime = now
 	return nil
 }
 
-// NeedsBackpressure reports whether bulk appends should wait: the flushes are behind,
+// needsBackpressure reports whether bulk writes should wait: the flushes are behind,
 // so that Pebble would soon stall all writes, or garbage is about to fill the disk.
 // Both end without further writes.
-func (c *Compactor) NeedsBackpressure() bool {
-	return c.store.flushBacklog.Load() || (c.isCompacting.Load() && c.getGarbageBytes() > c.store.config.Files.GetSpace().AvailableBytes/2)
+func (s *Store) needsBackpressure() bool {
+	return s.flushBacklog.Load() || (s.isCompacting.Load() && s.getGarbageBytes() > s.config.Files.GetSpace().AvailableBytes/2)
 }

@@ -2,6 +2,7 @@ package logstore
 
 import (
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -13,6 +14,8 @@ import (
 const (
 	minMemTableBytes = 1 << 20
 	maxMemTableCount = 4
+	// maxOpenTableCount is Pebble's default. Half of the descriptors are left to the segments.
+	maxOpenTableCount = 1000
 )
 
 func (s *Store) makePebbleOptions() *pebble.Options {
@@ -22,11 +25,13 @@ func (s *Store) makePebbleOptions() *pebble.Options {
 	if s.config.MaxDiskBytes > 0 {
 		memTableBytes = min(memTableBytes, max(minMemTableBytes, s.config.MaxDiskBytes/64))
 	}
+	descriptors, _ := memory.GetDescriptorBudget() // The server reports a limit that is too low.
 	options := &pebble.Options{
 		FS:                          orderedMarkerFS{failStopFS{s.config.FS, s.pebbleContext, s.failPebble}},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		ErrorIfNotExists:            s.config.MustExist,
 		ReadOnly:                    s.config.ReadOnly,
+		MaxOpenFiles:                min(descriptors.MainStoreCount/2, maxOpenTableCount),
 		MemTableSize:                uint64(memTableBytes),
 		MemTableStopWritesThreshold: maxMemTableCount,
 		// Pebble charges memtables to the cache.
@@ -50,7 +55,21 @@ func (s *Store) makePebbleOptions() *pebble.Options {
 	}
 	options.TargetFileSizes[0] = memTableBytes / 2
 	options.Levels[0] = pebble.LevelOptions{BlockSize: 16 << 10, FilterPolicy: bloom.FilterPolicy(10)}
+	// The switch makes truncation cheap for entries in Pebble. It is off because Pebble marks
+	// the feature as experimental, and is meant for the comparison in journal/main-store.md.
+	if os.Getenv("USE_VALUE_SEPARATION") == "1" {
+		separateValues(options)
+	}
 	return options
+}
+
+// separateValues makes a flush write the entries to blob files, so that compactions
+// copy only their keys. A blob file is deleted with its last entry, or rewritten if it is sparse.
+func separateValues(options *pebble.Options) {
+	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		// Every flush spans all groups, so a lower depth would make most compactions copy the values.
+		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 200, MaxBlobReferenceDepth: 200, TargetGarbageRatio: 0.08}
+	}
 }
 
 func (s *Store) reportFlushBacklog(hasBacklog bool) {

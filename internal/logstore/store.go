@@ -84,6 +84,9 @@ type Store struct {
 	droppedBytes atomic.Int64
 	// flushBacklog is true while several memtables wait for the running flush.
 	flushBacklog atomic.Bool
+	// compactedBytes is droppedBytes as of the start of the last completed compaction of the Compactor.
+	compactedBytes atomic.Int64
+	isCompacting   atomic.Bool
 	// frame and batch are reused by every commit, so that their buffers grow only once.
 	frame segmentlog.Frame
 	batch *pebble.Batch
@@ -177,9 +180,6 @@ func (s *Store) GetTableBytes() int64 {
 	metrics := s.db.Metrics()
 	return metrics.Total().TablesSize + int64(metrics.BlobFiles.LiveSize)
 }
-
-// GetDroppedBytes estimates the stored bytes that commits have deleted or overwritten since Open.
-func (s *Store) GetDroppedBytes() int64 { return s.droppedBytes.Load() }
 
 // GetValue returns a value saved with Write.SetValue, or nil.
 func (s *Store) GetValue(name string) ([]byte, error) { return getValue(s.reader, makeValueKey(name)) }
