@@ -78,7 +78,7 @@ func (n *Node) makeGroupStatus(view *replica.View, err error) (*api.GroupStatus,
 		LogSizeBytes: view.Size.TotalBytes(), InlineBytes: view.Size.InlineBytes, SideBytes: view.Size.SideBytes, SideFileCount: view.Size.SideFileCount,
 		UncommittedLogSizeBytes: view.UncommittedSize.TotalBytes(), UncommittedInlineBytes: view.UncommittedSize.InlineBytes,
 		UncommittedSideBytes: view.UncommittedSize.SideBytes, UncommittedSideFileCount: view.UncommittedSize.SideFileCount,
-		Epoch: view.Epoch, Sealed: view.Sealed, Cursors: view.Cursors, Snapshot: view.Snapshot, Restore: view.Restore, Retention: &api.Retention{},
+		Epoch: view.Epoch, Sealed: view.Sealed, Cursors: view.Cursors, Snapshot: view.GetUsableSnapshot(), Restore: view.Restore, Retention: &api.Retention{},
 	}
 	if view.Retention != nil {
 		status.Retention = view.Retention.CloneVT()

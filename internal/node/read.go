@@ -87,7 +87,7 @@ func (n *Node) waitForOffset(ctx context.Context, target replica.Target, offset 
 func getNextOffset(view *replica.View) uint64 { return max(view.Applied.NextOffset, view.FirstOffset) }
 
 func newTruncatedError(view *replica.View, offset uint64) error {
-	return replica.NewTruncatedError(view.Descriptor.Name, offset, view.FirstOffset, getNextOffset(view), view.Snapshot)
+	return replica.NewTruncatedError(view.Descriptor.Name, offset, view.FirstOffset, getNextOffset(view), view.GetUsableSnapshot())
 }
 
 func newNotWrittenError(view *replica.View, offset uint64) error {

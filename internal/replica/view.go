@@ -44,19 +44,23 @@ type View struct {
 func (r *replica) makeView() *View {
 	state := r.state
 	size, uncommittedSize := r.splitSize()
-	// A heartbeat can truncate the log before the state has applied that truncation.
-	firstOffset, snapshot := max(state.FirstOffset, r.log.GetFirstOffset()), state.Snapshot
-	if snapshot.GetCoversBefore() < firstOffset {
-		snapshot = nil
-	}
 	return &View{
 		Descriptor: r.getDescriptor(), LeaderStore: r.leaderStore, Term: r.raft.GetTerm(),
-		Base: r.log.GetBase(), Applied: r.applied, FirstOffset: firstOffset,
+		Base: r.log.GetBase(), Applied: r.applied, FirstOffset: max(state.FirstOffset, r.log.GetFirstOffset()),
 		Size: size, UncommittedSize: uncommittedSize,
-		Epoch: state.Epoch, Sealed: r.isSealed(), Cursors: state.Cursors, Snapshot: snapshot, Restore: state.Restore,
+		Epoch: state.Epoch, Sealed: r.isSealed(), Cursors: state.Cursors, Snapshot: state.Snapshot, Restore: state.Restore,
 		Retention: r.getRetention(state), UsesDefaultRetention: state.Retention == nil,
 		KeyCount: state.KeyCount, TimeUnixMs: state.TimeUnixMs, Now: r.computeTimeBounds(), Recent: r.set.recent.get(r),
 	}
+}
+
+// GetUsableSnapshot returns Snapshot unless the log lacks records after it. A
+// heartbeat can truncate the log before the state has applied that truncation.
+func (v *View) GetUsableSnapshot() *api.Snapshot {
+	if v.Snapshot.GetCoversBefore() < v.FirstOffset {
+		return nil
+	}
+	return v.Snapshot
 }
 
 // isSealed reports whether the applied records are all that there will ever be.
