@@ -11,6 +11,9 @@ import (
 	"github.com/milvale/sidelog/internal/storage/segmentlog"
 )
 
+// maxCachedLastBytes is the largest last entry that stays in memory after recovery.
+const maxCachedLastBytes = 2 << 10
+
 // StoredReplica is a replica as a restart finds it.
 type StoredReplica struct {
 	Log        *Log
@@ -114,9 +117,17 @@ func (s *Store) loadLog(view *segmentlog.View, encodedState []byte) (*Log, error
 	if err != nil || lastIndex == 0 {
 		return log, err
 	}
-	header, err := s.readHeader(view, lastIndex)
-	log.last, log.state.Commit = header.Position, max(log.state.Commit, header.commit)
-	return log, err
+	return log, s.visitConsecutive(view, lastIndex, lastIndex, func(index uint64, value []byte) (bool, error) {
+		header, _, err := decodeEntryHeader(index, value)
+		log.last, log.state.Commit = header.Position, max(log.state.Commit, header.commit)
+		// The worker applies the last entry once it hears that it is committed, and should not read the disk then.
+		if err == nil && len(value) <= maxCachedLastBytes {
+			var entry *Entry
+			entry, err = decodeEntry(index, value)
+			log.cache = []*Entry{entry}
+		}
+		return false, err
+	})
 }
 
 func (r *StoredReplica) loadCheckpoint(value []byte) error {
@@ -130,6 +141,7 @@ func (r *StoredReplica) loadCheckpoint(value []byte) error {
 		return fmt.Errorf("%w: group %d holds (%d, %d] with applied index %d and commit index %d",
 			ErrDamaged, log.groupID, log.GetBase().Index, log.last.Index, checkpoint.AppliedIndex, log.state.Commit)
 	}
+	log.Evict(checkpoint.AppliedIndex)
 	r.Checkpoint = checkpoint
 	return nil
 }

@@ -31,14 +31,22 @@ const (
 func (s *Store) adaptToSegments(options *pebble.Options) *pebble.Options {
 	if s.config.CanUseSegments != nil {
 		options.MemTableSize = min(options.MemTableSize, uint64(s.config.Memory.GetShareBytes(memory.MainStore)/24))
+		options.MaxOpenFiles = getOpenFileCount()
 	}
 	return options
+}
+
+// getOpenFileCount returns the descriptors of the segments, and those of Pebble's tables (I8).
+func getOpenFileCount() int {
+	budget, _ := memory.GetDescriptorBudget() // With an error it is the smallest budget.
+	return budget.MainStoreCount / 2
 }
 
 func (s *Store) openSegments(directory string) (err error) {
 	segmentBytes := max(minSegmentBytes, min(maxSegmentBytes, cmp.Or(s.config.MaxDiskBytes, math.MaxInt64)/64))
 	s.segments, err = segmentlog.Open(segmentlog.Config{
-		FS: s.config.FS, Directory: directory, DB: s.db, SegmentBytes: segmentBytes, Logger: s.config.Logger,
+		MaxOpenFileCount: getOpenFileCount(),
+		FS:               s.config.FS, Directory: directory, DB: s.db, SegmentBytes: segmentBytes, Logger: s.config.Logger,
 		CheckpointEntryCount: int(s.config.Memory.GetShareBytes(memory.MainStore) / layerEntryBytes),
 		ReadOnly:             s.config.ReadOnly, DisableMaintenance: s.config.DisableMaintenance,
 		GetFailure: s.getFailure, Fail: func(err error) { _ = s.fail(markDamage(err)) },

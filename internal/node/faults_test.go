@@ -40,7 +40,7 @@ func TestFirstImportSurvivesPowerLossOfAllNodes(t *testing.T) {
 }
 
 func TestTruncationFreesSpaceWithoutFurtherTraffic(t *testing.T) {
-	runCluster(t, func(t *testing.T, c *testCluster) {
+	runClusterAtEachVersion(t, func(t *testing.T, c *testCluster) {
 		const inlineCount, inlineBytes = 80, 200 << 10
 		g := c.createGroup()
 		g.appendRecords(generateData(1, payloadBytes))
@@ -50,11 +50,11 @@ func TestTruncationFreesSpaceWithoutFurtherTraffic(t *testing.T) {
 		for _, n := range c.nodes {
 			require.NoError(t, n.store.Compact(t.Context()))
 		}
-		require.Greater(t, c.nodes[0].store.GetTableBytes(), int64(inlineCount*inlineBytes))
+		require.Greater(t, c.nodes[0].measureEntryFileBytes(), int64(inlineCount*inlineBytes))
 		g.truncateBefore(1 + inlineCount)
 		c.waitForSideFiles(0)
 		for _, n := range c.nodes {
-			waitUntil(t, "the main store has shrunk", func() bool { return n.store.GetTableBytes() < 1<<20 })
+			waitUntil(t, "the main store has shrunk", func() bool { return n.measureEntryFileBytes() < 1<<20 })
 		}
 	})
 }

@@ -46,11 +46,11 @@ func (n *testNode) fillFileSystem() {
 }
 
 func TestRestartAndTruncateOnFullFileSystem(t *testing.T) {
-	runCluster(t, func(t *testing.T, c *testCluster) { checkFullDiskRecovery(t, c, (*testNode).fillFileSystem) }, withSmallFileSystem)
+	runClusterAtEachVersion(t, func(t *testing.T, c *testCluster) { checkFullDiskRecovery(t, c, (*testNode).fillFileSystem) }, withSmallFileSystem)
 }
 
 func TestStartAndTruncateOnFullFileSystemWithLargeWAL(t *testing.T) {
-	runCluster(t, func(t *testing.T, c *testCluster) {
+	runClusterAtEachVersion(t, func(t *testing.T, c *testCluster) {
 		const recordCount = 200
 		g := c.createGroup()
 		records := g.fillWAL(recordCount)
@@ -81,17 +81,17 @@ func TestStartAndTruncateOnFullFileSystemWithLargeWAL(t *testing.T) {
 
 // Pebble preallocates each WAL at the size of a memtable, and keeps several for reuse.
 func TestWALsLeaveRoomOnASmallFileSystem(t *testing.T) {
-	runCluster(t, func(t *testing.T, c *testCluster) {
+	runClusterAtEachVersion(t, func(t *testing.T, c *testCluster) {
 		g := c.createGroup()
 		for seed := range byte(200) {
 			g.appendRecords(generateData(seed, inlineRecordBytes))
 		}
-		require.Less(t, c.nodes[0].measureWALBytes(), int64(20<<20))
+		require.Less(t, c.nodes[0].measureWALBytes()-min(c.nodes[0].measureSegmentBytes(), 200*inlineRecordBytes), int64(20<<20))
 	}, withSmallFileSystem)
 }
 
 func TestLostStoreIsReplacedOnFullFileSystem(t *testing.T) {
-	runCluster(t, func(t *testing.T, c *testCluster) {
+	runClusterAtEachVersion(t, func(t *testing.T, c *testCluster) {
 		createGroupWithPayload(c)
 		n, formerID := c.nodes[2], c.nodes[2].StoreID()
 		require.NoError(t, n.directory.MarkLost())

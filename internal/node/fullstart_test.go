@@ -1,16 +1,22 @@
 package node
 
 import (
+	"fmt"
+	"path"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/wal"
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/faultfs"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/sidestore"
 )
 
 const inlineRecordBytes = 128 << 10
@@ -48,15 +54,47 @@ func (n *testNode) startWithFreeBytes(freeBytes int64) {
 	n.openInTime(func() { n.setFaults(faultfs.Faults{}) })
 }
 
-func (n *testNode) measureWALBytes() (sizeBytes int64) {
+// measureWALBytes includes the segments of commits.
+func (n *testNode) measureWALBytes() int64 { return n.measureMainStoreFiles("*.log") }
+
+func (n *testNode) measureSegmentBytes() int64 {
+	return n.measureMainStoreFiles(sidestore.SegmentPrefix + "*")
+}
+
+func (n *testNode) measureEntryFileBytes() int64 {
+	return n.store.GetTableBytes() + n.measureSegmentBytes()
+}
+
+func (n *testNode) measureMainStoreFiles(pattern string) (sizeBytes int64) {
 	names, err := n.baseFS.List(n.options.Directory + "/db")
 	require.NoError(n.cluster.t, err)
 	for _, name := range names {
-		if info, err := n.baseFS.Stat(n.options.Directory + "/db/" + name); err == nil && strings.HasSuffix(name, ".log") {
+		isMatch, _ := path.Match(pattern, name)
+		if info, err := n.baseFS.Stat(n.options.Directory + "/db/" + name); err == nil && isMatch {
 			sizeBytes += info.Size()
 		}
 	}
 	return sizeBytes
+}
+
+// compactMainStore moves every entry out of the files that a commit writes.
+func (n *testNode) compactMainStore() {
+	require.NoError(n.cluster.t, n.store.CompactSegments(n.cluster.t.Context()))
+	require.NoError(n.cluster.t, n.store.Compact(n.cluster.t.Context()))
+}
+
+// runClusterAtEachVersion is runCluster with entries in Pebble, and then in segments.
+func runClusterAtEachVersion(t *testing.T, test func(*testing.T, *testCluster), options ...nodeOption) {
+	for _, version := range []uint32{pb.ClusterVersion1, pb.MaxClusterVersion} {
+		t.Run(fmt.Sprint("version", version), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := newCluster(t, options...)
+				c.startNodes()
+				c.joinNodesAtVersion(version)
+				test(t, c)
+			})
+		})
+	}
 }
 
 // withSmallMemTables gives memtables of 2 MiB. The flush backlog of 4 of them stalls the writes.
@@ -65,7 +103,7 @@ func withSmallMemTables(n *testNode) { n.options.MaxDiskBytes = 128 << 20 }
 func TestStartAndTruncateWithLargestWALAtEachFreeSpace(t *testing.T) {
 	const recordCount = 50
 	for _, freeBytes := range []int64{0, 1 << 20, 6 << 20, 16 << 20} {
-		runCluster(t, func(t *testing.T, c *testCluster) {
+		runClusterAtEachVersion(t, func(t *testing.T, c *testCluster) {
 			g := c.createGroup()
 			records := g.fillWAL(recordCount)
 			g.appendRecords([]byte("last"))
@@ -92,14 +130,20 @@ func TestStartAndTruncateWithLargestWALAtEachFreeSpace(t *testing.T) {
 
 // The node takes records, rotates WALs and compacts in memory, and then moves its tables to the disk.
 func TestPowerLossAtEveryOperationOfAStartOnAFullDisk(t *testing.T) {
-	runCluster(t, func(t *testing.T, c *testCluster) {
+	runClusterAtEachVersion(t, func(t *testing.T, c *testCluster) {
 		g, n := c.createGroup(), c.nodes[2]
 		storeID := n.StoreID()
 		g.appendRecords([]byte("in a table"))
-		require.NoError(t, n.store.Compact(t.Context()))
+		n.compactMainStore()
 		records := append([][]byte{[]byte("in a table")}, g.fillWAL(4)...)
 		g.requireRecordsOnAll(0, records...)
 		n.crashNode()
+		logs, err := wal.Scan(wal.Dir{FS: n.baseFS, Dirname: n.options.Directory + "/db"})
+		require.NoError(t, err)
+		hasReplayedWAL := func() bool {
+			_, err := n.baseFS.Stat(fmt.Sprintf("%s/db/%s.log", n.options.Directory, logs[len(logs)-1].Num))
+			return err == nil
+		}
 
 		type crash struct {
 			image       vfs.FS
@@ -109,7 +153,9 @@ func TestPowerLossAtEveryOperationOfAStartOnAFullDisk(t *testing.T) {
 		var crashes []crash
 		savedCount := len(records)
 		n.faults = faultfs.New(n.baseFS, 1)
-		n.setFaults(faultfs.Faults{FreeBytes: new(int64(0))})
+		// Tables without entries are small enough for the start ballast.
+		keepTablesInMemory := []faultfs.Rule{{Operations: []faultfs.Operation{faultfs.OperationCreate}, PathPattern: "*.dbtmp", Error: faultfs.EIO}}
+		n.setFaults(faultfs.Faults{FreeBytes: new(int64(0)), Rules: keepTablesInMemory})
 		n.faults.SetObserver(func(event faultfs.Event) {
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -121,7 +167,7 @@ func TestPowerLossAtEveryOperationOfAStartOnAFullDisk(t *testing.T) {
 		// This rule keeps the tables in memory while there is room for records.
 		n.setFaults(faultfs.Faults{Rules: []faultfs.Rule{{Operations: []faultfs.Operation{faultfs.OperationRename}, PathPattern: "*.dbtmp", Error: faultfs.EIO, SkipCount: 1}}})
 		time.Sleep(1500 * time.Millisecond)
-		n.setFaults(faultfs.Faults{Rules: []faultfs.Rule{{Operations: []faultfs.Operation{faultfs.OperationCreate}, PathPattern: "*.dbtmp", Error: faultfs.EIO}}})
+		n.setFaults(faultfs.Faults{Rules: keepTablesInMemory})
 		c.nodes[1].stop()
 		c.nodes[0].setFaults(faultfs.Faults{})
 		appendAndCompact := func() {
@@ -130,14 +176,17 @@ func TestPowerLossAtEveryOperationOfAStartOnAFullDisk(t *testing.T) {
 			mutex.Lock()
 			savedCount++
 			mutex.Unlock()
-			require.NoError(t, n.store.Compact(t.Context()))
+			n.compactMainStore()
 		}
 		for range 3 {
 			appendAndCompact()
 		}
-		require.Greater(t, n.measureWALBytes(), int64(4*inlineRecordBytes))
+		require.Greater(t, n.measureWALBytes()+n.measureSegmentBytes(), int64(4*inlineRecordBytes))
+		require.True(t, hasReplayedWAL())
 		n.setFaults(faultfs.Faults{})
-		waitUntil(t, "the WALs are removed", func() bool { return n.measureWALBytes() < 4*inlineRecordBytes })
+		waitUntil(t, "the WALs are removed", func() bool {
+			return n.measureWALBytes() < 4*inlineRecordBytes && !hasReplayedWAL()
+		})
 		appendAndCompact()
 		n.faults.SetObserver(nil)
 		c.stopNodes()
@@ -158,12 +207,12 @@ func TestPowerLossAtEveryOperationOfAStartOnAFullDisk(t *testing.T) {
 }
 
 func TestPowerLossBetweenShorteningAndUnlinkOfATable(t *testing.T) {
-	runCluster(t, func(t *testing.T, c *testCluster) {
+	runClusterAtEachVersion(t, func(t *testing.T, c *testCluster) {
 		g, n := c.createGroup(), c.nodes[2]
 		storeID, records := n.StoreID(), g.fillWAL(40)
 		n.setFaults(faultfs.Faults{})
 		g.requireRecords(n, 0, records...)
-		require.NoError(t, n.store.Compact(t.Context()))
+		n.compactMainStore()
 
 		var mutex sync.Mutex
 		var images []vfs.FS
@@ -181,7 +230,7 @@ func TestPowerLossBetweenShorteningAndUnlinkOfATable(t *testing.T) {
 		})
 		g.truncateBefore(1)
 		waitUntil(t, "a shortened table is about to be unlinked", func() bool {
-			require.NoError(t, n.store.Compact(t.Context()))
+			n.compactMainStore()
 			mutex.Lock()
 			defer mutex.Unlock()
 			return len(images) > 0

@@ -75,11 +75,12 @@ func (m *mainStoreFS) openFile(category vfs.DiskWriteCategory, open func() (vfs.
 	if err := m.retryWhileFull(category, func() error { file, err = open(); return err }); err != nil {
 		return nil, err
 	}
-	// Under the overlay, zeros would take the space that its tables need.
-	if !m.store.overlay.isActive.Load() {
-		file = wrapWAL(file, category)
-	}
-	return &mainStoreFile{File: file, fs: m, category: category}, nil
+	return &mainStoreFile{File: wrapWAL(file, category, m.hasRoom), fs: m, category: category}, nil
+}
+
+// hasRoom reports whether a file may take blocks ahead of its writes. Under the overlay, the tables need them.
+func (m *mainStoreFS) hasRoom() bool {
+	return m.store.GetSpaceLevel() != SpaceExhausted && !m.store.overlay.isActive.Load()
 }
 
 func (m *mainStoreFS) Rename(oldName, newName string) error {
@@ -189,7 +190,7 @@ func (f *mainStoreFile) isLate() bool {
 
 // Preallocate leaves the last free blocks to the writes that need them.
 func (f *mainStoreFile) Preallocate(offset, lengthBytes int64) error {
-	if f.fs.store.GetSpaceLevel() == SpaceExhausted || f.fs.store.overlay.isActive.Load() {
+	if !f.fs.hasRoom() {
 		return nil
 	}
 	return f.File.Preallocate(offset, lengthBytes)

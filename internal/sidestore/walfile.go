@@ -17,10 +17,12 @@ const (
 type walFile struct {
 	vfs.File
 	offsetBytes, sizeBytes int64
+	// hasRoom is false when another file may need the last free blocks.
+	hasRoom func() bool
 }
 
 // wrapWAL returns any other file than a WAL unchanged.
-func wrapWAL(file vfs.File, category vfs.DiskWriteCategory) vfs.File {
+func wrapWAL(file vfs.File, category vfs.DiskWriteCategory, hasRoom func() bool) vfs.File {
 	if !isWALCategory(category) {
 		return file
 	}
@@ -28,14 +30,14 @@ func wrapWAL(file vfs.File, category vfs.DiskWriteCategory) vfs.File {
 	if err != nil {
 		return file
 	}
-	return &walFile{File: file, sizeBytes: info.Size()}
+	return &walFile{File: file, sizeBytes: info.Size(), hasRoom: hasRoom}
 }
 
 func (f *walFile) Write(data []byte) (int, error) {
 	count, err := f.File.Write(data)
 	f.offsetBytes += int64(count)
 	// Syncs of whole blocks gain too little to write their bytes twice.
-	if err == nil && f.offsetBytes > f.sizeBytes && count < walBlockBytes/2 {
+	if err == nil && f.offsetBytes > f.sizeBytes && count < walBlockBytes/2 && f.hasRoom() {
 		f.extend()
 	}
 	return count, err

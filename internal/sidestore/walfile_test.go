@@ -16,7 +16,7 @@ func TestWALGrowsInStepsAndKeepsItsRecords(t *testing.T) {
 		path := fs.PathJoin(directory, "000001.log")
 		created, err := fs.Create(path, walCategory)
 		require.NoError(t, err)
-		file := wrapWAL(created, walCategory)
+		file := wrapWAL(created, walCategory, func() bool { return true })
 		var expected []byte
 		sizes := map[int64]bool{}
 		for index := range 600 {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -82,6 +81,12 @@ func (l *Log) saveCheckpoint(checkpoint position) error {
 		return err
 	}
 	l.maintenance.checkpoint = checkpoint
+	l.markObsolete()
+	return nil
+}
+
+// markObsolete requires that the rows are synced.
+func (l *Log) markObsolete() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, s := range l.segments {
@@ -91,7 +96,6 @@ func (l *Log) saveCheckpoint(checkpoint position) error {
 		}
 	}
 	l.generation++
-	return nil
 }
 
 // isIndexed reports whether the rows locate all live entries of s, and no replay reads it.
@@ -99,41 +103,53 @@ func (l *Log) isIndexed(s *segment) bool {
 	return s.hasSurvivors || s.number < l.maintenance.checkpoint.segment
 }
 
-// freeSegments makes spares of the obsolete segments that no view can reach, and removes all but maxSpareCount.
+// freeSegments makes spares of the obsolete segments that no view can reach, and removes all
+// but maxSpareCount. Removals are slow, so it leaves the rest when a checkpoint is due.
 func (l *Log) freeSegments(maxSpareCount int) (err error) {
-	var removed, pinned []*segment
-	l.mutex.Lock()
-	oldestGeneration := uint64(math.MaxUint64)
-	for generation := range l.viewCounts {
-		oldestGeneration = min(oldestGeneration, generation)
+	for i, s := range l.takeRemovable(maxSpareCount) {
+		l.mutex.Lock()
+		isDeferred := i > 0 && l.isCheckpointDueLocked()
+		l.mutex.Unlock()
+		if isDeferred {
+			l.maintenance.obsolete = append(l.maintenance.obsolete, s)
+		} else if removeErr := l.removeSegment(s); removeErr != nil {
+			err, l.maintenance.obsolete = removeErr, append(l.maintenance.obsolete, s)
+		}
 	}
-	slices.SortFunc(l.maintenance.obsolete, func(a, b *segment) int { return cmp.Compare(a.number, b.number) })
-	for _, s := range l.maintenance.obsolete {
-		if s.obsoleteGeneration >= oldestGeneration {
-			pinned = append(pinned, s)
+	return err
+}
+
+func (l *Log) takeRemovable(maxSpareCount int) (removable []*segment) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	obsolete, scopes := l.maintenance.obsolete, slices.Collect(maps.Keys(l.viewCounts))
+	slices.SortFunc(obsolete, func(a, b *segment) int { return cmp.Compare(a.number, b.number) })
+	l.maintenance.obsolete = nil
+	for _, s := range obsolete {
+		if slices.ContainsFunc(scopes, func(scope viewScope) bool { return scope.canReach(s) }) {
+			l.maintenance.obsolete = append(l.maintenance.obsolete, s)
 			continue
 		}
 		l.handles.evict(s.number)
 		if s.hasSurvivors || s.sizeBytes < l.config.SegmentBytes/2 || s.sizeBytes > 2*l.config.SegmentBytes {
-			removed = append(removed, s)
+			removable = append(removable, s)
 		} else {
 			l.spares = append(l.spares, s)
 		}
 	}
 	if len(l.spares) > maxSpareCount {
-		removed, l.spares = append(removed, l.spares[maxSpareCount:]...), l.spares[:maxSpareCount]
+		removable, l.spares = append(removable, l.spares[maxSpareCount:]...), l.spares[:maxSpareCount]
 	}
-	l.mutex.Unlock()
-	l.maintenance.obsolete = pinned
-	for _, s := range removed {
-		// No sync follows: a segment that returns after a crash is still obsolete.
-		if removeErr := l.config.FS.Remove(s.path); removeErr != nil && !errors.Is(removeErr, fs.ErrNotExist) {
-			err, l.maintenance.obsolete = removeErr, append(l.maintenance.obsolete, s)
-			continue
-		}
-		l.mutex.Lock()
-		delete(l.segments, s.number)
-		l.mutex.Unlock()
+	return removable
+}
+
+// removeSegment needs no sync: a segment that returns after a crash is still obsolete.
+func (l *Log) removeSegment(s *segment) error {
+	if err := l.config.FS.Remove(s.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
-	return err
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	delete(l.segments, s.number)
+	return nil
 }

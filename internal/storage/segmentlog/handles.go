@@ -9,9 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// maxHandleCount bounds the descriptors that stay open for reading (I8).
-const maxHandleCount = 64
-
 type handle struct {
 	vfs.File
 	// referenceCount includes the cache's own reference.
@@ -20,9 +17,10 @@ type handle struct {
 
 // handleCache evicts at random.
 type handleCache struct {
-	fs      vfs.FS
-	mutex   sync.Mutex
-	handles map[uint64]*handle
+	fs       vfs.FS
+	maxCount int
+	mutex    sync.Mutex
+	handles  map[uint64]*handle
 }
 
 func openSegment(fileSystem vfs.FS, s *segment, options ...vfs.OpenOption) (vfs.File, error) {
@@ -49,7 +47,7 @@ func (c *handleCache) acquire(s *segment) (*handle, error) {
 	defer c.mutex.Unlock()
 	c.evictLocked(s.number)
 	for number := range c.handles {
-		if len(c.handles) < maxHandleCount {
+		if len(c.handles) < c.maxCount {
 			break
 		}
 		c.evictLocked(number)

@@ -55,7 +55,7 @@ func newTestLog(t *testing.T, base vfs.FS) *testLog {
 	l := &testLog{t: t, fs: faultfs.New(base, 1), groups: map[uint64]modelGroup{}}
 	l.space.Store(&Space{AvailableBytes: 1 << 40})
 	l.config = Config{
-		FS: l.fs, Directory: testDirectory, SegmentBytes: testSegmentBytes, CheckpointEntryCount: 1 << 20, DisableMaintenance: true,
+		FS: l.fs, Directory: testDirectory, SegmentBytes: testSegmentBytes, CheckpointEntryCount: 1 << 20, MaxOpenFileCount: 3, DisableMaintenance: true,
 		Logger: slog.New(slog.DiscardHandler), GetSpace: func() Space { return *l.space.Load() },
 		Fail: func(err error) { l.failure.CompareAndSwap(nil, &err) },
 		GetFailure: func() error {

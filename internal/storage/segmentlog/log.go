@@ -47,6 +47,8 @@ type Config struct {
 	// DB holds the index, under the key prefixes 'g', 'h' and 'i'. Its WAL must be enabled.
 	DB           *pebble.DB
 	SegmentBytes int64
+	// MaxOpenFileCount bounds the descriptors that stay open for reading (I8).
+	MaxOpenFileCount int
 	// CheckpointEntryCount is the number of entries after which a checkpoint is due. Each takes up to 64 bytes of memory.
 	CheckpointEntryCount int
 	ReadOnly             bool
@@ -90,10 +92,9 @@ type Log struct {
 	spares []*segment
 	// startedCount counts the segments that Commit has started.
 	startedCount int
-	// viewCounts holds the number of open views of each generation. A segment
-	// that became obsolete in one generation is unreachable for all later ones.
-	viewCounts map[uint64]int
+	// generation advances with each synced change of the rows.
 	generation uint64
+	viewCounts map[viewScope]int
 }
 
 // position is a boundary between frames.
@@ -109,6 +110,15 @@ type token chan struct{}
 func (t token) acquire() { t <- struct{}{} }
 func (t token) release() { <-t }
 
+func (t token) tryAcquire() bool {
+	select {
+	case t <- struct{}{}:
+		return true
+	default:
+		return false
+	}
+}
+
 func (t token) acquireContext(ctx context.Context) error {
 	select {
 	case t <- struct{}{}:
@@ -121,13 +131,20 @@ func (t token) acquireContext(ctx context.Context) error {
 // Open replays the frames after the last checkpoint. If the log was never activated, it writes nothing.
 func Open(config Config) (*Log, error) {
 	l := &Log{
-		config: config, reader: config.DB, active: newLayer(0), segments: map[uint64]*segment{}, viewCounts: map[uint64]int{},
+		config: config, reader: config.DB, active: newLayer(0), segments: map[uint64]*segment{}, viewCounts: map[viewScope]int{},
 		writerToken: make(token, 1), publishToken: make(token, 1), maintenanceToken: make(token, 1),
 		maintenanceSignal: make(chan struct{}, 1), stopMaintenance: func() {},
-		handles: handleCache{fs: config.FS, handles: map[uint64]*handle{}},
+		handles: handleCache{fs: config.FS, maxCount: config.MaxOpenFileCount, handles: map[uint64]*handle{}},
 	}
 	if err := l.recoverState(); err != nil {
 		return nil, errors.Join(err, l.Close())
+	}
+	if !config.ReadOnly && l.IsActive() {
+		// Pebble syncs what it recovers. On a full disk the first commit may need this space.
+		l.markObsolete()
+		if config.GetSpace().IsShort {
+			_ = l.freeSegments(0) // The maintenance tries again.
+		}
 	}
 	if !config.ReadOnly && !config.DisableMaintenance {
 		var ctx context.Context

@@ -24,8 +24,6 @@ const (
 type maintenanceState struct {
 	checkpoint position
 	obsolete   []*segment
-	// needsCheckpoint means that a segment without live bytes may not be marked as obsolete.
-	needsCheckpoint bool
 	// The round's fields hold the time, the tail's sequence and startedCount at the last round.
 	roundTime         time.Time
 	roundSequence     uint64
@@ -93,7 +91,6 @@ func (l *Log) maintain(ctx context.Context, isForced bool) error {
 				return freeErr
 			}
 			if err := l.rewriteSegments(ctx, victims); err != nil {
-				l.maintenance.needsCheckpoint = true
 				return err
 			}
 		}
@@ -119,13 +116,17 @@ func (l *Log) checkpointIfDue(ctx context.Context, isForced bool) (policy, error
 	if !isForced && !p.IsShort && !p.isIdle {
 		p.spareCount = min(maxSpareCount, max(m.spareCount, startedCount-m.roundStartedCount))
 	}
-	if isDue || isForced || m.needsCheckpoint || (p.isIdle && sequence != m.checkpoint.sequence) {
-		m.needsCheckpoint = false
+	// On a full disk, a checkpoint or a commit may wait for the space that is already obsolete.
+	if p.IsShort {
+		_ = l.freeSegments(0) // maintain tries again.
+	}
+	if isDue || isForced || (p.isIdle && sequence != m.checkpoint.sequence) {
 		if err := l.writeCheckpoint(); err != nil {
 			return p, err
 		}
 	}
 	if isForced || p.IsShort || p.isIdle {
+		_ = l.freeSegments(0)
 		if err := l.closeSparseSegment(ctx, isForced); err != nil {
 			return p, err
 		}
@@ -156,8 +157,14 @@ func (l *Log) closeSparseSegment(ctx context.Context, isForced bool) error {
 	if !isSparse {
 		return nil
 	}
-	if err := l.writerToken.acquireContext(ctx); err != nil {
-		return err
+	// A commit that waits for space holds the token, and must not stop the maintenance.
+	if !l.writerToken.tryAcquire() {
+		if !isForced {
+			return nil
+		}
+		if err := l.writerToken.acquireContext(ctx); err != nil {
+			return err
+		}
 	}
 	err := l.config.GetFailure()
 	if err == nil {
@@ -185,10 +192,11 @@ func (l *Log) selectVictims(p policy) (victims []*segment) {
 			garbageBytes, agedBytes = garbageBytes+s.sizeBytes-s.liveBytes, agedBytes+s.agedGarbageBytes
 		}
 	}
-	allowedBytes := max(2*l.config.SegmentBytes, liveBytes/5)
+	// A victim must have more than one part in garbageDivisor of garbage. A rewritten segment has less.
+	allowedBytes, garbageDivisor := max(2*l.config.SegmentBytes, liveBytes/5), int64(32)
 	switch {
 	case p.isForced:
-		allowedBytes = 0
+		allowedBytes, garbageDivisor = 0, 1024
 	case p.IsShort:
 		allowedBytes = max(l.getMinGarbageBytes(), liveBytes/16)
 	case p.isIdle:
@@ -206,7 +214,7 @@ func (l *Log) selectVictims(p policy) (victims []*segment) {
 	roomBytes, copiedBytes := max(p.AvailableBytes*3/4, l.config.SegmentBytes/8), int64(0)
 	for _, s := range candidates {
 		isCheap := getLiveShare(s) <= 1.0/16
-		isWorthCopying := s.sizeBytes-s.liveBytes > max(s.sizeBytes/32, 2*frameAlignment)
+		isWorthCopying := s.sizeBytes-s.liveBytes > s.sizeBytes/garbageDivisor+2*frameAlignment
 		isNeeded := isWorthCopying && (isCheap || agedBytes > allowedBytes || (isUrgent && garbageBytes > allowedBytes))
 		// Short segments join a rewrite that happens anyway, which bounds the number of files.
 		isMerged := len(victims) > 0 && s.sizeBytes < l.config.SegmentBytes/8

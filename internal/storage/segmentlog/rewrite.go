@@ -32,8 +32,8 @@ type rewrite struct {
 }
 
 // rewriteSegments makes the victims obsolete. The copies are synced before a row
-// names them, and the rows before a victim is freed. An error before the rows
-// change leaves a segment without live bytes, which the next checkpoint frees.
+// names them, and the rows before a victim is freed. A crash before the rows
+// change leaves a segment without live bytes, which is obsolete.
 func (l *Log) rewriteSegments(ctx context.Context, victims []*segment) error {
 	r := &rewrite{log: l, victims: map[uint64]bool{}, reader: l.newEntryReader(), copiedBytes: map[uint64]int64{}}
 	defer r.reader.close()
@@ -55,7 +55,8 @@ func (l *Log) rewriteSegments(ctx context.Context, victims []*segment) error {
 	r.writer.segment.sizeBytes = r.writer.offset
 	l.mutex.Unlock()
 	if err := errors.Join(err, r.writer.file.Close()); err != nil {
-		return fmt.Errorf("write %s: %w", r.writer.segment.path, err)
+		// On a full disk, a checkpoint may need the space.
+		return fmt.Errorf("write %s: %w", r.writer.segment.path, errors.Join(err, l.removeSegment(r.writer.segment)))
 	}
 	for _, s := range victims {
 		if copiedBytes := r.copiedBytes[s.number]; copiedBytes != s.liveBytes {

@@ -20,44 +20,61 @@ const (
 	prefetchCount  = 64
 )
 
+// viewScope bounds the segments that a view can reach.
+type viewScope struct{ generation, nextNumber uint64 }
+
+// canReach reports whether the obsolete segment s existed when the view was opened, and was still needed then.
+func (scope viewScope) canReach(s *segment) bool {
+	return s.number < scope.nextNumber && scope.generation <= s.obsoleteGeneration
+}
+
 // View is one group's entries at one moment. No later drop, checkpoint or rewrite
-// affects it, and no segment is freed while it is open. One goroutine may use it.
+// affects it, and no segment that it can reach is freed. One goroutine may use it.
 type View struct {
-	log                 *Log
-	groupID, generation uint64
-	active, frozen      groupChanges
+	log            *Log
+	groupID        uint64
+	scope          viewScope
+	active, frozen groupChanges
 	// rows is nil if the layers hold the whole view.
 	rows *pebble.Iterator
 }
 
 // OpenView returns a view of the group's entries from index first on.
-func (l *Log) OpenView(groupID, first uint64) (v View, err error) {
+func (l *Log) OpenView(groupID, first uint64) (View, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	v = View{log: l, groupID: groupID, generation: l.generation, active: l.active.getChanges(groupID), frozen: l.frozen.getChanges(groupID)}
+	return l.openViewLocked(l.reader, groupID, first)
+}
+
+// openViewLocked needs a reader that is current while the mutex is held. Its rows
+// then include all layers but the two that the view copies, and no later one.
+func (l *Log) openViewLocked(reader pebble.Reader, groupID, first uint64) (v View, err error) {
+	v = View{log: l, groupID: groupID, scope: viewScope{l.generation, l.nextNumber}, active: l.active.getChanges(groupID), frozen: l.frozen.getChanges(groupID)}
 	if !v.active.added.contains(first) && !v.frozen.added.contains(first) {
-		// Under the mutex, the rows hold all layers but these two, and no later one. NewIter does no I/O.
-		if v.rows, err = l.reader.NewIter(makeRowBounds(groupID)); err != nil {
+		// NewIter does no I/O.
+		if v.rows, err = reader.NewIter(makeRowBounds(groupID)); err != nil {
 			return View{}, err
 		}
 	}
-	l.viewCounts[v.generation]++
+	l.viewCounts[v.scope]++
 	return v, nil
 }
 
-// OpenSnapshot returns a view of the group, and a reader of the DB as of the same frame. Call closeReader after the view's Close.
+// OpenSnapshot returns a view of the group, and a reader of the DB as of the same commit. Call closeReader after the view's Close.
 func (l *Log) OpenSnapshot(groupID uint64) (view View, reader pebble.Reader, closeReader func(), err error) {
-	if l.config.ReadOnly {
-		view, err = l.OpenView(groupID, 0)
-		return view, l.reader, func() {}, err
-	}
 	l.publishToken.acquire()
 	defer l.publishToken.release()
-	if view, err = l.OpenView(groupID, 0); err != nil {
-		return View{}, nil, nil, err
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	reader, closeReader = l.reader, func() {}
+	if !l.config.ReadOnly {
+		snapshot := l.config.DB.NewSnapshot()
+		reader, closeReader = snapshot, func() { _ = snapshot.Close() }
 	}
-	snapshot := l.config.DB.NewSnapshot()
-	return view, snapshot, func() { _ = snapshot.Close() }, nil
+	if view, err = l.openViewLocked(reader, groupID, 0); err != nil {
+		closeReader()
+	}
+	return view, reader, closeReader, err
 }
 
 // GroupID returns the view's group.
@@ -71,8 +88,8 @@ func (v *View) Close() {
 	l := v.log
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.viewCounts[v.generation]--; l.viewCounts[v.generation] == 0 {
-		delete(l.viewCounts, v.generation)
+	if l.viewCounts[v.scope]--; l.viewCounts[v.scope] == 0 {
+		delete(l.viewCounts, v.scope)
 	}
 }
 
