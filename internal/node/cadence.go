@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -65,6 +66,42 @@ func (c *cadence) joinRound(now time.Time, previousTurnDuration time.Duration) *
 
 // leave reports whether the caller was the round's last worker.
 func (r *round) leave() bool { return r.workerCount.Add(-1) == 0 }
+
+// waitForRound answers queries until the round starts. A subscription
+// reads its groups one after the other, so each must not cost it a period.
+func (w *worker) waitForRound(r *round, timer *time.Timer) {
+	timer.Reset(time.Until(r.startTime))
+	for {
+		w.runQueries()
+		select {
+		case <-w.wake:
+		case <-timer.C:
+			return
+		}
+	}
+}
+
+func (w *worker) runQueries() {
+	queries := w.tasks[:0]
+	w.mutex.Lock()
+	w.inbox = slices.DeleteFunc(w.inbox, func(t task) bool {
+		if t.isQuery {
+			queries = append(queries, t)
+		}
+		return t.isQuery
+	})
+	w.mutex.Unlock()
+	if len(queries) == 0 {
+		return
+	}
+	w.turnMutex.Lock()
+	defer w.turnMutex.Unlock()
+	for _, query := range queries {
+		query.run(w.set)
+	}
+	w.set.Process()
+	clear(queries)
+}
 
 // flushWorkers passes on the output of every worker that is not in a turn. The others do
 // that after their turn, so a worker that is stuck delays the rest only until the next round.

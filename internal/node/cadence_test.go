@@ -78,3 +78,19 @@ func TestStuckWorkerDoesNotHoldTheOutputOfItsRound(t *testing.T) {
 		require.Less(t, time.Since(startTime), 2*replica.TickInterval)
 	})
 }
+
+func TestFollowerReadsDoNotWaitForRounds(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g := c.createGroup()
+		g.appendRecords([]byte("first"))
+		leader := g.getLeader()
+		leader.cadence.pendingCount.Add(busyAppendCount)
+		startTime := time.Now()
+		for range 100 {
+			status, err := g.getStatus(leader, api.Consistency_CONSISTENCY_FOLLOWER)
+			require.NoError(t, err)
+			require.EqualValues(t, 1, status.NextOffset)
+		}
+		require.Less(t, time.Since(startTime), maxRoundPeriod)
+	})
+}

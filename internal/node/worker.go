@@ -59,6 +59,8 @@ type task struct {
 	write     *logstore.Write
 	append    *replica.Append
 	run       func(*replica.Set)
+	// isQuery marks a run that reads only applied state. It overtakes the tasks that wait for a round.
+	isQuery bool
 }
 
 func newWorker(n *Node) *worker {
@@ -83,7 +85,7 @@ func (w *worker) post(t task) bool {
 	if w.isStopped {
 		return false
 	}
-	if w.inbox = append(w.inbox, t); len(w.inbox) == 1 {
+	if w.inbox = append(w.inbox, t); len(w.inbox) == 1 || t.isQuery {
 		wakeup.Notify(w.wake)
 	}
 	return true
@@ -99,7 +101,9 @@ func (w *worker) postEnvelopes(fromStore uint64, envelopes []byte) {
 	if !w.isStopped {
 		w.inbox = append(w.inbox, task{envelopes: envelopes, fromStore: fromStore})
 		w.inboxBytes += len(envelopes)
-		wakeup.Notify(w.wake)
+		if len(w.inbox) == 1 {
+			wakeup.Notify(w.wake)
+		}
 	}
 }
 
@@ -126,6 +130,8 @@ func (w *worker) run(stored []logstore.StoredReplica, onLoaded func()) {
 	onLoaded()
 	tickTimer := time.NewTimer(w.getTickDelay())
 	defer tickTimer.Stop()
+	roundTimer := time.NewTimer(0)
+	defer roundTimer.Stop()
 	var turnDuration time.Duration
 	for {
 		isTick := false
@@ -140,7 +146,7 @@ func (w *worker) run(stored []logstore.StoredReplica, onLoaded func()) {
 		}
 		round := w.node.cadence.joinRound(time.Now(), turnDuration)
 		if round != nil {
-			time.Sleep(time.Until(round.startTime))
+			w.waitForRound(round, roundTimer)
 		}
 		startTime := time.Now()
 		w.runTurn(isTick, round == nil)
@@ -257,15 +263,20 @@ func (w *worker) stop() {
 
 // call runs start on a worker and waits until it, or a later turn, calls done.
 func call[T any](ctx context.Context, w *worker, start func(set *replica.Set, done func(T, *api.Error))) (T, error) {
+	return callAs(ctx, w, task{}, start)
+}
+
+// callAs is call with the other fields of its task.
+func callAs[T any](ctx context.Context, w *worker, t task, start func(set *replica.Set, done func(T, *api.Error))) (T, error) {
 	var value, zero T
 	answer := make(chan *api.Error, 1)
-	isPosted := w.post(task{run: func(set *replica.Set) {
+	t.run = func(set *replica.Set) {
 		start(set, func(result T, err *api.Error) {
 			value = result
 			answer <- err
 		})
-	}})
-	if !isPosted {
+	}
+	if !w.post(t) {
 		return zero, w.node.newStoppedError(api.Refusedf)
 	}
 	select {
