@@ -79,6 +79,14 @@ func measureKeptLog(b *testing.B, canUseSegments func() bool) {
 	}
 }
 
+// reportMetric also prints the figure at once under -v, since a large run takes minutes.
+func (k *keptStore) reportMetric(value float64, unit string) {
+	k.b.ReportMetric(value, unit)
+	if testing.Verbose() {
+		k.b.Logf("%.3f %s", value, unit)
+	}
+}
+
 func (k *keptStore) open() {
 	var err error
 	k.files, err = sidestore.Open(sidestore.Config{FS: vfs.Default, Directory: k.directory})
@@ -128,9 +136,9 @@ func (k *keptStore) measureFill() {
 	require.NoError(k.b, writer.Commit(k.b.Context(), &Write{}))
 	writer.Close()
 	recordCount := float64(*keptRecordCount)
-	k.b.ReportMetric(recordCount/time.Since(startTime).Seconds(), "fill-records/s")
-	k.b.ReportMetric(float64(k.getWrittenBytes()-startWrittenBytes)/recordCount, "written-B/record")
-	k.b.ReportMetric(float64(k.measureAllocatedBytes())/recordCount, "stored-B/record")
+	k.reportMetric(recordCount/time.Since(startTime).Seconds(), "fill-records/s")
+	k.reportMetric(float64(k.getWrittenBytes()-startWrittenBytes)/recordCount, "written-B/record")
+	k.reportMetric(float64(k.measureAllocatedBytes())/recordCount, "stored-B/record")
 }
 
 // fillShard appends the records of its groups. All shards draw the same sequence of groups.
@@ -172,13 +180,13 @@ func (k *keptStore) measureRestart() {
 	k.dropPageCache()
 	startTime := time.Now()
 	k.open()
-	k.b.ReportMetric(time.Since(startTime).Seconds(), "restart-s")
+	k.reportMetric(time.Since(startTime).Seconds(), "restart-s")
 	require.Len(k.b, k.logs, *keptGroupCount)
 	require.EqualValues(k.b, *keptRecordCount**keptRecordBytes, k.sumLiveBytes())
 	debug.FreeOSMemory()
 	status, err := k.getProcess().NewStatus()
 	require.NoError(k.b, err)
-	k.b.ReportMetric(float64(status.RssAnon)/(1<<20), "restart-RSS-MiB")
+	k.reportMetric(float64(status.RssAnon)/(1<<20), "restart-RSS-MiB")
 }
 
 // readRecords checks the records of the entries from first through last.
@@ -223,9 +231,9 @@ func (k *keptStore) measureColdReads(readerCount int, name string) {
 	}
 	require.NoError(k.b, readers.Wait())
 	sorted := slices.Sorted(slices.Values(slices.Concat(latencies...)))
-	k.b.ReportMetric(float64(len(sorted))/time.Since(startTime).Seconds(), name+"-reads/s")
-	k.b.ReportMetric(sorted[len(sorted)/2].Seconds()*1000, name+"-p50-ms")
-	k.b.ReportMetric(sorted[len(sorted)*99/100].Seconds()*1000, name+"-p99-ms")
+	k.reportMetric(float64(len(sorted))/time.Since(startTime).Seconds(), name+"-reads/s")
+	k.reportMetric(sorted[len(sorted)/2].Seconds()*1000, name+"-p50-ms")
+	k.reportMetric(sorted[len(sorted)*99/100].Seconds()*1000, name+"-p99-ms")
 }
 
 // measureSequentialReads reads logs from their start, four at a time and in pieces of 1 MiB, as a rebuild does.
@@ -246,7 +254,7 @@ func (k *keptStore) measureSequentialReads(logs []*Log, name string) {
 		})
 	}
 	require.NoError(k.b, readers.Wait())
-	k.b.ReportMetric(float64(readCount.Load())*float64(*keptRecordBytes)/(1<<20)/time.Since(startTime).Seconds(), name+"-MiB/s")
+	k.reportMetric(float64(readCount.Load())*float64(*keptRecordBytes)/(1<<20)/time.Since(startTime).Seconds(), name+"-MiB/s")
 }
 
 // measureTruncation drops 1/divisor of every log, and waits until the unreclaimed bytes are
@@ -263,7 +271,7 @@ func (k *keptStore) measureTruncation(divisor uint64, name string) {
 		writer.Submit(log.TakeWrite())
 	}
 	require.NoError(k.b, writer.Commit(k.b.Context(), &Write{}))
-	k.b.ReportMetric(time.Since(startTime).Seconds(), name+"-commit-s")
+	k.reportMetric(time.Since(startTime).Seconds(), name+"-commit-s")
 	ctx, cancel := context.WithTimeout(k.b.Context(), keptReclaimLimit)
 	defer cancel()
 	for k.measureAllocatedBytes() > maxBytes && wakeup.Sleep(ctx, CompactorInterval/10) {
@@ -271,9 +279,9 @@ func (k *keptStore) measureTruncation(divisor uint64, name string) {
 			require.NoError(k.b, err)
 		}
 	}
-	k.b.ReportMetric(time.Since(startTime).Seconds(), name+"-free-s")
-	k.b.ReportMetric(float64(k.getWrittenBytes()-startWrittenBytes)/(1<<20), name+"-written-MiB")
-	k.b.ReportMetric(float64(k.measureAllocatedBytes())/(1<<20), name+"-stored-MiB")
+	k.reportMetric(time.Since(startTime).Seconds(), name+"-free-s")
+	k.reportMetric(float64(k.getWrittenBytes()-startWrittenBytes)/(1<<20), name+"-written-MiB")
+	k.reportMetric(float64(k.measureAllocatedBytes())/(1<<20), name+"-stored-MiB")
 	for _, log := range k.logs {
 		first := log.GetBase().Index + 1
 		require.NoError(k.b, k.readRecords(log.GroupID(), first, min(first, log.GetLast().Index)))
