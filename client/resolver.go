@@ -32,6 +32,8 @@ type lookup struct {
 	done   chan struct{}
 	mutex  sync.Mutex
 	routes map[string]*api.Route
+	// hasAnswer is set once any node has responded.
+	hasAnswer bool
 }
 
 // enqueue returns a round that starts after this call and includes names.
@@ -71,12 +73,22 @@ func (r *resolver) run() {
 func (r *resolver) resolve(current *lookup) {
 	seeds := r.client.seeds
 	first := r.client.newAnyNodeRouter().chooseNode()
-	nodes := []*node{first}
+	usable := []*node{first}
+	var suspected []*node
 	for _, index := range rand.Perm(len(seeds)) {
-		if seeds[index] != first && seeds[index].isUsable() {
-			nodes = append(nodes, seeds[index])
+		if seed := seeds[index]; seed != first && seed.isUsable() {
+			usable = append(usable, seed)
+		} else if seed != first {
+			suspected = append(suspected, seed)
 		}
 	}
+	// Without any answer a caller falls back on a cached route, so an outdated suspicion must not cause that.
+	if r.queryNodes(usable, current); !current.hasAnswer {
+		r.queryNodes(suspected, current)
+	}
+}
+
+func (r *resolver) queryNodes(nodes []*node, current *lookup) {
 	names := slices.Collect(maps.Keys(current.routes))
 	for nodeCount := 1; len(nodes) > 0 && len(names) > 0; nodeCount = min(2*nodeCount, len(nodes)) {
 		var requests sync.WaitGroup
@@ -108,6 +120,7 @@ func (r *resolver) queryNode(target *node, names []string, current *lookup) {
 	failed := &api.Route{Error: api.AsError(err)}
 	current.mutex.Lock()
 	defer current.mutex.Unlock()
+	current.hasAnswer = current.hasAnswer || err == nil
 	for i, name := range names {
 		switch {
 		case isDefinite(current.routes[name]):
