@@ -44,9 +44,13 @@ func BenchmarkCatchUp(b *testing.B) {
 }
 
 func (f fixture) measureCatchUp(missed backlog) {
-	all, node := f.createGroups(generateGroupNames(probeGroupCount+missed.groupCount)), f.cluster.Nodes[2]
+	names, node := generateGroupNames(probeGroupCount+missed.groupCount), f.cluster.Nodes[2]
+	all := f.createGroups(names)
 	f.appendToEach(all)
-	probed, groups := all[:probeGroupCount], all[probeGroupCount:]
+	// The probes have their own connections, so that they do not queue behind the readers' pages.
+	probed, err := f.newClient().OpenGroups(f.Context(), names[:probeGroupCount])
+	require.NoError(f, err)
+	groups := all[probeGroupCount:]
 	if !missed.isWiped {
 		require.NoError(f, node.Kill())
 	}
@@ -55,7 +59,7 @@ func (f fixture) measureCatchUp(missed backlog) {
 		require.NoError(f, node.Kill())
 		require.NoError(f, os.RemoveAll(node.Directory))
 	}
-	f.appendToEach(all[:probeGroupCount])
+	f.appendToEach(probed)
 	f.probeDuring("idle", probed, func() { time.Sleep(3 * time.Second) })
 	f.probeDuring("catch-up", probed, func() {
 		require.NoError(f, node.Restart(f.Context()))
