@@ -1612,7 +1612,9 @@ type Checkpoint struct {
 	// state.index exceeds applied_index while a replica catches up after a snapshot.
 	State *GroupState `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
 	// The configuration at the log's base, then each later one through applied_index.
-	Descriptors   []*Descriptor `protobuf:"bytes,3,rep,name=descriptors,proto3" json:"descriptors,omitempty"`
+	Descriptors []*Descriptor `protobuf:"bytes,3,rep,name=descriptors,proto3" json:"descriptors,omitempty"`
+	// Snapshot.latest_group, until the replica has applied that configuration.
+	LatestGroup   *Descriptor `protobuf:"bytes,4,opt,name=latest_group,json=latestGroup,proto3" json:"latest_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1664,6 +1666,13 @@ func (x *Checkpoint) GetState() *GroupState {
 func (x *Checkpoint) GetDescriptors() []*Descriptor {
 	if x != nil {
 		return x.Descriptors
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetLatestGroup() *Descriptor {
+	if x != nil {
+		return x.LatestGroup
 	}
 	return nil
 }
@@ -1781,7 +1790,10 @@ type Snapshot struct {
 	State *GroupState  `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
 	Keys  []*KeyRecord `protobuf:"bytes,4,rep,name=keys,proto3" json:"keys,omitempty"`
 	// The receiver fetches the keys, and an omitted state, as SnapshotPieces. It needs cluster version 2.
-	Streamed      bool `protobuf:"varint,5,opt,name=streamed,proto3" json:"streamed,omitempty"`
+	Streamed bool `protobuf:"varint,5,opt,name=streamed,proto3" json:"streamed,omitempty"`
+	// The sender's configuration, if that is later than group. Raft never sees it:
+	// its voters must confirm a copied store (I7). It needs cluster version 2.
+	LatestGroup   *Descriptor `protobuf:"bytes,6,opt,name=latest_group,json=latestGroup,proto3" json:"latest_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1849,6 +1861,13 @@ func (x *Snapshot) GetStreamed() bool {
 		return x.Streamed
 	}
 	return false
+}
+
+func (x *Snapshot) GetLatestGroup() *Descriptor {
+	if x != nil {
+		return x.LatestGroup
+	}
+	return nil
 }
 
 // SnapshotRequest asks a replica for its current state, and for that state's keys after after_sequence.
@@ -2574,12 +2593,13 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\n" +
 	"DailyCount\x12\x10\n" +
 	"\x03day\x18\x01 \x01(\x03R\x03day\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\xa5\x01\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xe6\x01\n" +
 	"\n" +
 	"Checkpoint\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x122\n" +
 	"\x05state\x18\x02 \x01(\v2\x1c.sidelog.internal.GroupStateR\x05state\x12>\n" +
-	"\vdescriptors\x18\x03 \x03(\v2\x1c.sidelog.internal.DescriptorR\vdescriptors\"\xc4\x02\n" +
+	"\vdescriptors\x18\x03 \x03(\v2\x1c.sidelog.internal.DescriptorR\vdescriptors\x12?\n" +
+	"\flatest_group\x18\x04 \x01(\v2\x1c.sidelog.internal.DescriptorR\vlatestGroup\"\xc4\x02\n" +
 	"\tKeyRecord\x12\x19\n" +
 	"\bkey_hash\x18\x01 \x01(\fR\akeyHash\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x126\n" +
@@ -2592,13 +2612,14 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	" \x01(\v2\x16.sidelog.v1.ImportFileR\n" +
 	"importFile\x124\n" +
 	"\n" +
-	"stream_run\x18\v \x01(\v2\x15.sidelog.v1.StreamRunR\tstreamRun\"\xef\x01\n" +
+	"stream_run\x18\v \x01(\v2\x15.sidelog.v1.StreamRunR\tstreamRun\"\xb0\x02\n" +
 	"\bSnapshot\x12.\n" +
 	"\x04base\x18\x01 \x01(\v2\x1a.sidelog.internal.PositionR\x04base\x122\n" +
 	"\x05group\x18\x02 \x01(\v2\x1c.sidelog.internal.DescriptorR\x05group\x122\n" +
 	"\x05state\x18\x03 \x01(\v2\x1c.sidelog.internal.GroupStateR\x05state\x12/\n" +
 	"\x04keys\x18\x04 \x03(\v2\x1b.sidelog.internal.KeyRecordR\x04keys\x12\x1a\n" +
-	"\bstreamed\x18\x05 \x01(\bR\bstreamed\"r\n" +
+	"\bstreamed\x18\x05 \x01(\bR\bstreamed\x12?\n" +
+	"\flatest_group\x18\x06 \x01(\v2\x1c.sidelog.internal.DescriptorR\vlatestGroup\"r\n" +
 	"\x0fSnapshotRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x1d\n" +
 	"\n" +
@@ -2745,25 +2766,27 @@ var file_internal_pb_storage_proto_depIdxs = []int32{
 	29, // 23: sidelog.internal.GroupState.restore:type_name -> sidelog.v1.RestoreStatus
 	16, // 24: sidelog.internal.Checkpoint.state:type_name -> sidelog.internal.GroupState
 	3,  // 25: sidelog.internal.Checkpoint.descriptors:type_name -> sidelog.internal.Descriptor
-	14, // 26: sidelog.internal.KeyRecord.result:type_name -> sidelog.internal.AppendResult
-	27, // 27: sidelog.internal.KeyRecord.import_file:type_name -> sidelog.v1.ImportFile
-	28, // 28: sidelog.internal.KeyRecord.stream_run:type_name -> sidelog.v1.StreamRun
-	11, // 29: sidelog.internal.Snapshot.base:type_name -> sidelog.internal.Position
-	3,  // 30: sidelog.internal.Snapshot.group:type_name -> sidelog.internal.Descriptor
-	16, // 31: sidelog.internal.Snapshot.state:type_name -> sidelog.internal.GroupState
-	19, // 32: sidelog.internal.Snapshot.keys:type_name -> sidelog.internal.KeyRecord
-	19, // 33: sidelog.internal.SnapshotPiece.keys:type_name -> sidelog.internal.KeyRecord
-	15, // 34: sidelog.internal.SnapshotPiece.producers:type_name -> sidelog.internal.ProducerState
-	16, // 35: sidelog.internal.SnapshotPiece.state:type_name -> sidelog.internal.GroupState
-	3,  // 36: sidelog.internal.ReplicaSummary.group:type_name -> sidelog.internal.Descriptor
-	24, // 37: sidelog.internal.ReplicaSummary.problems:type_name -> sidelog.internal.MemberProblem
-	0,  // 38: sidelog.internal.MemberProblem.problem:type_name -> sidelog.internal.Problem
-	3,  // 39: sidelog.internal.CloneRequest.group:type_name -> sidelog.internal.Descriptor
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	3,  // 26: sidelog.internal.Checkpoint.latest_group:type_name -> sidelog.internal.Descriptor
+	14, // 27: sidelog.internal.KeyRecord.result:type_name -> sidelog.internal.AppendResult
+	27, // 28: sidelog.internal.KeyRecord.import_file:type_name -> sidelog.v1.ImportFile
+	28, // 29: sidelog.internal.KeyRecord.stream_run:type_name -> sidelog.v1.StreamRun
+	11, // 30: sidelog.internal.Snapshot.base:type_name -> sidelog.internal.Position
+	3,  // 31: sidelog.internal.Snapshot.group:type_name -> sidelog.internal.Descriptor
+	16, // 32: sidelog.internal.Snapshot.state:type_name -> sidelog.internal.GroupState
+	19, // 33: sidelog.internal.Snapshot.keys:type_name -> sidelog.internal.KeyRecord
+	3,  // 34: sidelog.internal.Snapshot.latest_group:type_name -> sidelog.internal.Descriptor
+	19, // 35: sidelog.internal.SnapshotPiece.keys:type_name -> sidelog.internal.KeyRecord
+	15, // 36: sidelog.internal.SnapshotPiece.producers:type_name -> sidelog.internal.ProducerState
+	16, // 37: sidelog.internal.SnapshotPiece.state:type_name -> sidelog.internal.GroupState
+	3,  // 38: sidelog.internal.ReplicaSummary.group:type_name -> sidelog.internal.Descriptor
+	24, // 39: sidelog.internal.ReplicaSummary.problems:type_name -> sidelog.internal.MemberProblem
+	0,  // 40: sidelog.internal.MemberProblem.problem:type_name -> sidelog.internal.Problem
+	3,  // 41: sidelog.internal.CloneRequest.group:type_name -> sidelog.internal.Descriptor
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_storage_proto_init() }

@@ -21,7 +21,7 @@ func (r *replica) loadCheckpoint(checkpoint *pb.Checkpoint) {
 	applied, err := r.log.GetPosition(checkpoint.AppliedIndex)
 	checkStorage(err)
 	r.applied, r.checkpointed = applied, applied
-	r.state = checkpoint.State
+	r.state, r.latestDescriptor = checkpoint.State, checkpoint.LatestGroup
 	r.setDescriptors(checkpoint.Descriptors)
 	r.publishDescriptor()
 }
@@ -29,7 +29,7 @@ func (r *replica) loadCheckpoint(checkpoint *pb.Checkpoint) {
 // takeCheckpoint returns a checkpoint that the caller must save at once.
 func (r *replica) takeCheckpoint() *pb.Checkpoint {
 	r.checkpointed = r.applied
-	return &pb.Checkpoint{AppliedIndex: r.applied.Index, State: r.state, Descriptors: r.descriptors}
+	return &pb.Checkpoint{AppliedIndex: r.applied.Index, State: r.state, Descriptors: r.descriptors, LatestGroup: r.latestDescriptor}
 }
 
 func (r *replica) publishDescriptor() {

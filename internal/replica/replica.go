@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/milvale/sidelog/api"
@@ -25,6 +26,8 @@ type replica struct {
 	state   *pb.GroupState
 	// descriptors holds the configuration at the log's base and each later applied one.
 	descriptors []*pb.Descriptor
+	// latestDescriptor is a later configuration that came with a snapshot, or nil once it is applied.
+	latestDescriptor *pb.Descriptor
 	// members repeats the last descriptor's, without the pointers that every message would follow.
 	members []member
 	name    string
@@ -74,6 +77,9 @@ func (r *replica) getDescriptor() *pb.Descriptor { return r.descriptors[len(r.de
 func (r *replica) setDescriptors(descriptors []*pb.Descriptor) {
 	r.descriptors = descriptors
 	current := r.getDescriptor()
+	if r.latestDescriptor.GetIndex() <= current.Index {
+		r.latestDescriptor = nil
+	}
 	r.name, r.members = current.Name, make([]member, len(current.Members))
 	for i, m := range current.Members {
 		r.members[i] = member{m.ReplicaId, m.StoreId, m.Learner}
@@ -92,8 +98,10 @@ func (r *replica) findStore(replicaID uint64) uint64 {
 	return r.senders[replicaID]
 }
 
+// checkConfirmed judges by the latest known configuration. The voters of an earlier one
+// may be gone for good, and have not seen what this store acknowledged since they left (I7).
 func (r *replica) checkConfirmed() bool {
-	r.isConfirmed = r.isConfirmed || r.set.isStoreConfirmed(r.getDescriptor())
+	r.isConfirmed = r.isConfirmed || r.set.isStoreConfirmed(cmp.Or(r.latestDescriptor, r.getDescriptor()))
 	return r.isConfirmed
 }
 

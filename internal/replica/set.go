@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -185,7 +186,7 @@ func (s *Set) Receive(fromStore uint64, envelope *Envelope) {
 // it send a snapshot, and creates the replica from that snapshot. It never votes.
 func (s *Set) receiveForMissingReplica(fromStore uint64, envelope *Envelope) {
 	if envelope.Kind == raftgroup.KindSnapshot {
-		if snapshot := s.decodeSnapshot(envelope); snapshot != nil && s.isStoreConfirmed(snapshot.Group) && s.admitSnapshot(fromStore, envelope, snapshot) {
+		if snapshot := s.decodeSnapshot(envelope); snapshot != nil && s.isStoreConfirmed(cmp.Or(snapshot.LatestGroup, snapshot.Group)) && s.admitSnapshot(fromStore, envelope, snapshot) {
 			s.createFromSnapshot(envelope.GroupID, envelope.To, snapshot).receive(fromStore, envelope)
 		}
 	} else if response := s.shared.AnswerAsEmptyLog(envelope); response != nil {

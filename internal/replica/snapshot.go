@@ -30,6 +30,9 @@ const (
 func (r *replica) makeSnapshot() []byte {
 	snapshot := &pb.Snapshot{Base: r.log.GetBase().ToProto(), Group: r.descriptors[0], State: r.state}
 	if r.set.Host.GetClusterVersion() >= pb.ClusterVersion2 {
+		if len(r.descriptors) > 1 {
+			snapshot.LatestGroup = r.getDescriptor()
+		}
 		if snapshot.Streamed = true; r.state.SizeVT() > maxInlineStateBytes {
 			snapshot.State = nil
 		}
@@ -88,7 +91,9 @@ func (r *replica) receiveSnapshot(fromStore uint64, envelope *Envelope) {
 }
 
 func restoreLog(log *logstore.Log, snapshot *pb.Snapshot) *pb.Checkpoint {
-	checkpoint := &pb.Checkpoint{AppliedIndex: snapshot.Base.Index, State: snapshot.State, Descriptors: []*pb.Descriptor{snapshot.Group}}
+	checkpoint := &pb.Checkpoint{
+		AppliedIndex: snapshot.Base.Index, State: snapshot.State, Descriptors: []*pb.Descriptor{snapshot.Group}, LatestGroup: snapshot.LatestGroup,
+	}
 	log.Restore(logstore.NewPosition(snapshot.Base), checkpoint, snapshot.Keys)
 	return checkpoint
 }

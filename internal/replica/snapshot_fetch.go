@@ -45,10 +45,10 @@ type SnapshotFetch struct {
 
 // heldSnapshot is a KindSnapshot without its state.
 type heldSnapshot struct {
-	fromStore uint64
-	envelope  Envelope
-	base      *pb.Position
-	group     *pb.Descriptor
+	fromStore          uint64
+	envelope           Envelope
+	base               *pb.Position
+	group, latestGroup *pb.Descriptor
 }
 
 // stagedLog holds the keys of a replica that does not exist yet.
@@ -78,7 +78,7 @@ func (s *Set) admitSnapshot(fromStore uint64, envelope *Envelope, snapshot *pb.S
 		s.endSnapshotFetch(envelope.GroupID)
 		return false
 	}
-	held := heldSnapshot{fromStore: fromStore, envelope: *envelope, base: snapshot.Base, group: snapshot.Group}
+	held := heldSnapshot{fromStore: fromStore, envelope: *envelope, base: snapshot.Base, group: snapshot.Group, latestGroup: snapshot.LatestGroup}
 	held.envelope.Snapshot, held.envelope.Context = nil, nil // They would keep their whole frame in memory.
 	switch fetch := s.snapshotFetches[envelope.GroupID]; {
 	case fetch == nil || fetch.held.envelope.To < envelope.To:
@@ -167,7 +167,7 @@ func (s *Set) finishSnapshotFetch(held heldSnapshot, state *pb.GroupState) {
 		return
 	}
 	s.endSnapshotFetch(held.envelope.GroupID)
-	held.envelope.Snapshot = encodeSnapshot(&pb.Snapshot{Base: held.base, Group: held.group, State: state, Streamed: true})
+	held.envelope.Snapshot = encodeSnapshot(&pb.Snapshot{Base: held.base, Group: held.group, LatestGroup: held.latestGroup, State: state, Streamed: true})
 	s.Receive(held.fromStore, &held.envelope)
 }
 
