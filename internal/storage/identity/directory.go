@@ -113,9 +113,13 @@ func (d *Directory) Join(names ...string) string {
 	return d.fs.PathJoin(append([]string{d.path}, names...)...)
 }
 
-func (d *Directory) hasFiles(name string) bool {
-	names, _ := d.fs.List(d.Join(name))
-	return len(names) > 0
+// hasFiles fails for a directory that cannot be listed, because an empty one may be deleted.
+func (d *Directory) hasFiles(name string) (bool, error) {
+	names, err := d.fs.List(d.Join(name))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return false, fmt.Errorf("list %s: %w", d.Join(name), err)
+	}
+	return len(names) > 0, nil
 }
 
 // ReadFile returns the content of a file below the directory.
@@ -151,12 +155,19 @@ func (d *Directory) checkLayout() error {
 
 // prepareStore decides whether the directory holds a store, or is to hold a new one.
 func (d *Directory) prepareStore() error {
-	err := d.loadRecord()
-	if errors.Is(err, fs.ErrNotExist) {
-		if d.hasFiles(logstore.DirectoryName) {
+	hasMainStoreFiles, err := d.hasFiles(logstore.DirectoryName)
+	if err != nil {
+		return err
+	}
+	if err := d.loadRecord(); errors.Is(err, fs.ErrNotExist) {
+		if hasMainStoreFiles {
 			return fmt.Errorf("%s is missing beside %s/: restore it, or empty the directory to rejoin as a new store", RecordFileName, logstore.DirectoryName)
 		}
-		d.record.Store(&Record{FormatVersion: pb.ClusterVersion1, StoreID: unknownStoreID, IsLost: d.hasFiles(sidestore.DirectoryName)})
+		hasSideFiles, err := d.hasFiles(sidestore.DirectoryName)
+		if err != nil {
+			return err
+		}
+		d.record.Store(&Record{FormatVersion: pb.ClusterVersion1, StoreID: unknownStoreID, IsLost: hasSideFiles})
 	} else if err != nil {
 		return err
 	}
@@ -170,7 +181,7 @@ func (d *Directory) prepareStore() error {
 	}
 	formerIDs := slices.Clone(former.FormerStoreIDs)
 	// A marker is created only after HasMainStore is durable. Beside a record without it, that record was restored.
-	if !former.IsLost && len(markers) > 0 && d.hasFiles(logstore.DirectoryName) {
+	if !former.IsLost && len(markers) > 0 && hasMainStoreFiles {
 		if err := d.MarkLost(); err != nil {
 			return err
 		}
