@@ -23,7 +23,8 @@ type PrunePolicy struct {
 	// KeepLast keeps this many complete generations, and the partial ones after the oldest of them.
 	KeepLast int
 	// KeepWithin keeps the generations that started within this time of the
-	// latest complete one, so that backups that stopped do not age out.
+	// latest complete one, so that backups that stopped do not age out. If that
+	// one is stamped in the future, the present time takes its place (I9).
 	KeepWithin time.Duration
 	DryRun     bool
 }
@@ -103,7 +104,7 @@ func (p *pruner) planRemovals() error {
 		}
 	}
 	var latestComplete *backuppb.Generation
-	completeCount := 0
+	completeCount, referenceUnixMs := 0, time.Now().UnixMilli()
 	for _, number := range slices.Backward(numbers) {
 		if number == format1Generation {
 			break
@@ -111,11 +112,11 @@ func (p *pruner) planRemovals() error {
 		generation, err := p.readGeneration(number)
 		isRemoved := p.policy.Generation != nil && *p.policy.Generation == number
 		if p.policy.Generation == nil && completeCount >= max(p.policy.KeepLast, 1) {
-			isRemoved = p.policy.KeepWithin == 0 || (err == nil && latestComplete.TimeUnixMs-generation.TimeUnixMs > p.policy.KeepWithin.Milliseconds())
+			isRemoved = p.policy.KeepWithin == 0 || (err == nil && referenceUnixMs-generation.TimeUnixMs > p.policy.KeepWithin.Milliseconds())
 		}
 		if isComplete(generation) {
 			if completeCount++; completeCount == 1 {
-				latestComplete = generation
+				latestComplete, referenceUnixMs = generation, min(referenceUnixMs, generation.TimeUnixMs)
 			}
 		}
 		switch {

@@ -51,6 +51,19 @@ func TestPrunePolicies(t *testing.T) {
 	require.Len(t, f.verifyGenerations(), 7)
 }
 
+// I9: the clock of one run must not make the earlier generations look old.
+func TestGenerationFromTheFutureAgesNoOther(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	require.NoError(t, f.createLayout())
+	for index, age := range []time.Duration{100 * time.Hour, 48 * time.Hour, 24 * time.Hour, -1000 * time.Hour} {
+		require.NoError(t, f.writeGeneration(&backuppb.Generation{Number: uint64(index + 1), TimeUnixMs: time.Now().Add(-age).UnixMilli()}))
+	}
+	result, err := f.Prune(t.Context(), PrunePolicy{KeepWithin: 72 * time.Hour})
+	require.NoError(t, err)
+	require.Equal(t, []uint64{1}, result.Generations)
+}
+
 func TestPruneRemovesOnlyUnreferencedFiles(t *testing.T) {
 	runCases(t, map[string]func(fixture){"shared, deleted and foreign files": func(f fixture) {
 		kept, deleted := f.createGroup("kept"), f.createGroup("deleted")
