@@ -170,7 +170,8 @@ func (c *cluster) runController() bool {
 			g.changeMembership(g.chooseNode(), kind, storeID, ignoreAnswer)
 		}
 		for _, n := range c.nodes {
-			if descriptor := g.descriptor; isLive && descriptor.Index == 1 && n.getSummary(g) == nil && descriptor.FindStore(n.id) != nil && c.drawBool(0.1) {
+			// A founder that has left the group gets the creation too, as it could from a delayed request.
+			if descriptor := g.getInitialDescriptor(); isLive && n.getSummary(g) == nil && descriptor.FindStore(n.id) != nil && c.drawBool(0.1) {
 				n.post(func() { n.set.Create(descriptor.CloneVT(), func() {}) })
 			}
 			if replicaID := g.findFormerReplica(n); replicaID != 0 && c.drawBool(0.3) {

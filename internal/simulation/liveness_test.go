@@ -3,12 +3,10 @@ package simulation
 import (
 	"fmt"
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/faultfs"
-	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
 )
 
@@ -48,19 +46,8 @@ func (c *cluster) checkRecoveryWithout(failed *node) {
 	failed.cutPower()
 	c.endFaults(failed)
 	for _, g := range c.groups {
-		if !g.lacksReplica() {
-			g.checkAcceptsImport(convergenceTimeout)
-		}
+		g.checkAcceptsImport(convergenceTimeout)
 	}
-}
-
-// lacksReplica reports a running voter that missed the creation and that only a
-// leader can initialise now. It cannot vote, so it counts as a second failure.
-func (g *group) lacksReplica() bool {
-	return g.descriptor.Index > 1 && slices.ContainsFunc(g.descriptor.Members, func(member *pb.Member) bool {
-		n := g.c.getNode(member.StoreId)
-		return !member.Learner && n.isUp() && n.getSummary(g) == nil
-	})
 }
 
 // checkRecovery ends all faults. Every group must then converge without a new

@@ -193,6 +193,13 @@ func (g *group) commitCommand(next *committedEntry, command *pb.Command) {
 	}
 }
 
+func (g *group) getInitialDescriptor() *pb.Descriptor {
+	if len(g.formerDescriptors) > 0 {
+		return g.formerDescriptors[0]
+	}
+	return g.descriptor
+}
+
 func (g *group) sumRecordSizes(firstOffset, nextOffset uint64) (sum logstore.Size) {
 	for offset := firstOffset; offset < nextOffset; offset++ {
 		size := g.recordSizes[offset]
@@ -208,6 +215,7 @@ func (s *modelState) matchesView(view *replica.View) bool {
 			return false
 		}
 	}
+	hasRetention := view.Retention.EqualVT(s.retention) || (s.retention == nil && view.Retention.EqualVT(racingDefaultRetention))
 	return len(view.Cursors) == len(s.cursors) && view.Epoch == s.epoch && view.KeyCount == s.keyCount &&
-		view.Snapshot.EqualVT(s.snapshot) && view.UsesDefaultRetention == (s.retention == nil) && (s.retention == nil || view.Retention.EqualVT(s.retention))
+		view.Snapshot.EqualVT(s.snapshot) && view.UsesDefaultRetention == (s.retention == nil) && hasRetention
 }

@@ -16,6 +16,9 @@ import (
 // another goroutine of a real node can change. The harness itself calls the node's methods.
 type racingHost struct{ *node }
 
+// racingDefaultRetention has a limit that is never reached, so it changes no answer.
+var racingDefaultRetention = &api.Retention{MaxBytes: 1 << 40}
+
 // raceState holds the inputs of a node that only racingHost changes.
 type raceState struct {
 	// ownStatus replaces the node's own status, and isBacklogInverted its backlog, until raceEnd.
@@ -109,8 +112,7 @@ func (h racingHost) changeInput(storeID uint64) {
 		h.observeClock(h.node)
 		h.observeClock(c.drawNode())
 	case 1:
-		// This limit is never reached, so the model need not know it.
-		h.race.defaultRetention = drawElement(c, nil, &api.Retention{MaxBytes: 1 << 40})
+		h.race.defaultRetention = drawElement(c, nil, racingDefaultRetention)
 		h.race.hasFormerVersion = h.race.hasFormerVersion && c.drawBool(0.8)
 	case 2:
 		h.changeStore(c.drawNode().id)
