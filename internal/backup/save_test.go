@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/faultfs"
+	"github.com/milvale/sidelog/internal/localfile"
 )
 
 const payloadBytes = api.SideloadThresholdBytes
@@ -100,6 +102,47 @@ func TestGenerations(t *testing.T) {
 			}
 			_, err := f.client.OpenGroup(f.Context(), "damage-copy")
 			require.Equal(f, api.Code_CODE_GROUP_NOT_FOUND, api.GetCode(err))
+		},
+		"a short file is refused": func(f fixture) {
+			group := f.createGroup("short")
+			f.appendRecords(group, 1, payloadBytes)
+			f.saveGroups("short")
+			for _, path := range f.listDataFiles("") {
+				content, err := os.ReadFile(path)
+				require.NoError(f, err)
+				require.NoError(f, os.Truncate(path, int64(len(content)-1)))
+				_, err = f.tryRestore(RestoreOptions{NewName: "short-copy"})
+				require.ErrorContains(f, err, filepath.Base(path)+" is damaged")
+				require.NoError(f, os.WriteFile(path, content, 0o600))
+			}
+			_, err := f.client.OpenGroup(f.Context(), "short-copy")
+			require.Equal(f, api.Code_CODE_GROUP_NOT_FOUND, api.GetCode(err))
+		},
+		"a run removes partial files and no others": func(f fixture) {
+			dataPath := f.getDataPath(f.createGroup("leftovers").ID())
+			f.saveGroups("leftovers")
+			partialPath, notesPath := filepath.Join(dataPath, localfile.PartialPrefix+"interrupted"), filepath.Join(dataPath, "notes.txt")
+			require.NoError(f, errors.Join(os.WriteFile(partialPath, nil, 0o600), os.WriteFile(notesPath, nil, 0o600)))
+			f.saveGroups("leftovers")
+			require.NoFileExists(f, partialPath)
+			require.FileExists(f, notesPath)
+		},
+		"a restore leaves a used group unchanged, and fills an unused one": func(f fixture) {
+			source, used := f.createGroup("target-source"), f.createGroup("target-used")
+			f.appendRecords(source, 2, payloadBytes)
+			f.appendRecords(used, 1, 4)
+			f.saveGroups("target-source")
+			usedRecords, sourceRecords := f.readRecords(used), f.readRecords(source)
+			_, err := f.tryRestore(RestoreOptions{NewName: "target-used"})
+			require.ErrorContains(f, err, "already exists")
+			f.requireSameRecords(usedRecords, used)
+
+			require.NoError(f, source.Delete(f.Context(), true))
+			source = f.createGroup("target-source")
+			_, err = f.trySave("target-source")
+			require.ErrorContains(f, err, "holds a backup of another group")
+			f.restoreGroups(RestoreOptions{})
+			f.requireSameRecords(sourceRecords, source)
 		},
 		"a damaged manifest stops restore and prune, but not backup": func(f fixture) {
 			f.createGroup("manifest")

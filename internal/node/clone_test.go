@@ -97,12 +97,17 @@ func TestInterruptedCloneIsCompleteOrUnreadable(t *testing.T) {
 		c.nodes[2].stop()
 		var mutex sync.Mutex
 		var images []vfs.FS
+		// An image from before a sync may hold the whole pending write. One from
+		// before a file's next write holds exactly the synced ones, whatever its seed.
+		isSynced := map[string]bool{}
 		survivor.faults.SetObserver(func(event faultfs.Event) {
 			mutex.Lock()
 			defer mutex.Unlock()
-			if event.Operation == faultfs.OperationSync || event.Operation == faultfs.OperationSyncDirectory {
+			isSync := event.Operation == faultfs.OperationSync || event.Operation == faultfs.OperationSyncDirectory
+			if isSync || isSynced[event.Path] {
 				images = append(images, survivor.takeCrashImage(uint64(len(images))))
 			}
+			isSynced[event.Path] = isSync
 		})
 		clone, _, err := g.cloneReplica(survivor)
 		require.NoError(t, err)

@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"os"
 	"path/filepath"
@@ -238,10 +239,10 @@ func TestUnusableDirectoryIsRefusedAndUnchanged(t *testing.T) {
 
 // A later format may change the other fields of the identity file.
 func TestLaterFormatIsRefusedByItsVersion(t *testing.T) {
-	directory := t.TempDir()
-	require.NoError(t, os.WriteFile(filepath.Join(directory, identity.RecordFileName), []byte(`{"store_id": [1, 2], "format_version": 9}`), 0o600))
+	directory, record := t.TempDir(), fmt.Appendf(nil, `{"store_id": [1, 2], "format_version": %d}`, pb.MaxClusterVersion+1)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, identity.RecordFileName), record, 0o600))
 	_, err := Open(Config{Directory: directory})
-	require.ErrorContains(t, err, "has format version 9, and this release supports versions 1 to 2")
+	require.ErrorContains(t, err, fmt.Sprintf("has format version %d, and this release supports versions 1 to %d", pb.MaxClusterVersion+1, pb.MaxClusterVersion))
 }
 
 // Placement creates an initial replica wherever it is missing, also on a copy that has forgotten it.

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"testing"
@@ -40,14 +41,14 @@ func dialRaw(t *testing.T, network *memnet.Network, from *testStore, kind pb.Pee
 
 func TestHandshakeChecksHello(t *testing.T) {
 	for expected, edit := range map[string]func(*pb.PeerHello){
-		"wire versions 8 to 9 do not overlap": func(h *pb.PeerHello) { h.MinVersion, h.MaxVersion = 8, 9 },
-		"wire versions 0 to 0 do not overlap": func(h *pb.PeerHello) { h.MinVersion, h.MaxVersion = 0, 0 },
-		"cluster ID is 0000000000000008":      func(h *pb.PeerHello) { h.ClusterId = 8 },
-		"not store 0000000000000009":          func(h *pb.PeerHello) { h.ToStoreId, h.Witness.SyncCount = 9, 99 },
-		"invalid peer store ID":               func(h *pb.PeerHello) { h.FromStoreId = 2 },
-		"invalid connection kind 9":           func(h *pb.PeerHello) { h.Kind = 9 },
-		"session 999 has ended":               func(h *pb.PeerHello) { h.Kind = pb.PeerHello_KIND_BULK },
-		"gone backwards":                      func(h *pb.PeerHello) { h.Witness.SyncCount = 99 },
+		fmt.Sprintf("wire versions %d to 9 do not overlap", maxWireVersion+1): func(h *pb.PeerHello) { h.MinVersion, h.MaxVersion = maxWireVersion+1, 9 },
+		"wire versions 0 to 0 do not overlap":                                 func(h *pb.PeerHello) { h.MinVersion, h.MaxVersion = 0, 0 },
+		"cluster ID is 0000000000000008":                                      func(h *pb.PeerHello) { h.ClusterId = 8 },
+		"not store 0000000000000009":                                          func(h *pb.PeerHello) { h.ToStoreId, h.Witness.SyncCount = 9, 99 },
+		"invalid peer store ID":                                               func(h *pb.PeerHello) { h.FromStoreId = 2 },
+		"invalid connection kind 9":                                           func(h *pb.PeerHello) { h.Kind = 9 },
+		"session 999 has ended":                                               func(h *pb.PeerHello) { h.Kind = pb.PeerHello_KIND_BULK },
+		"gone backwards":                                                      func(h *pb.PeerHello) { h.Witness.SyncCount = 99 },
 	} {
 		t.Run(expected, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
