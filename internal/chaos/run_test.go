@@ -36,14 +36,30 @@ func requireCleanRun(t *testing.T, config Config) *Report {
 	return report
 }
 
+// The list of faults is fixed, because a new one would change the whole schedule of the seed. Every other fault has its own test.
 func TestSeededRun(t *testing.T) {
 	config := newTestConfig(t)
 	config.Duration, config.CrashCount = 0, 15
+	config.Faults = []string{
+		"kill", "stop", "pause", "power-loss", "power-loss-majority", "power-loss-all", "partition", "partition-one-way", "disk-full", "disk-full-all",
+		"disk-slow", "disk-stall", "fsync-error", "resize", "wipe", "restore", "rollback", "side-file-damage", "main-store-damage",
+	}
 	report := requireCleanRun(t, config)
 	require.GreaterOrEqual(t, report.CrashCount, config.CrashCount)
 	require.Positive(t, report.CrashImageCount)
 	require.Positive(t, report.ImportCount)
 	require.Zero(t, report.DriftBytes)
+}
+
+func TestClockJumpsAndReplacedDirectories(t *testing.T) {
+	for _, name := range []string{"clock-jump", "restore-in-place", "restore-beside-lagging", "directory-removal"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			config := newTestConfig(t)
+			config.Faults, config.NodeCount, config.Duration = []string{name}, 3, time.Second
+			require.Positive(t, requireCleanRun(t, config).FaultCounts[name])
+		})
+	}
 }
 
 func TestRunOnExistingCluster(t *testing.T) {
