@@ -43,6 +43,8 @@ type appendSettings struct {
 	importFile           *api.ImportFile
 	stream               *api.StreamPosition
 	restoredTimeUnixMs   *int64
+	// isBlocking is set if the caller waits for the result.
+	isBlocking bool
 }
 
 // WithKey makes the append idempotent across processes: a repeated key returns
@@ -132,7 +134,9 @@ func (g *Group) Append(ctx context.Context, data []byte, options ...AppendOption
 		return g.Upload(ctx, bytes.NewReader(data), int64(len(data)), options...)
 	}
 	waiter := waiterPool.Get().(*waiter)
-	g.AppendAsync(ctx, data, waiter.done, options...)
+	settings := applyOptions(options)
+	settings.isBlocking = true
+	g.appendRecord(ctx, data, &settings, waiter.done)
 	return waiter.wait()
 }
 
@@ -152,13 +156,19 @@ func (g *Group) AppendAsync(ctx context.Context, data []byte, done AppendCallbac
 // metadata may total api.MaxBatchBytes, unless there is only one.
 func (g *Group) AppendBatch(ctx context.Context, records []*api.NewRecord, options ...AppendOption) (AppendResult, error) {
 	waiter := waiterPool.Get().(*waiter)
-	g.AppendBatchAsync(ctx, records, waiter.done, options...)
+	settings := applyOptions(options)
+	settings.isBlocking = true
+	g.appendBatch(ctx, records, &settings, waiter.done)
 	return waiter.wait()
 }
 
 // AppendBatchAsync is to AppendBatch what AppendAsync is to Append.
 func (g *Group) AppendBatchAsync(ctx context.Context, records []*api.NewRecord, done AppendCallback, options ...AppendOption) {
 	settings := applyOptions(options)
+	g.appendBatch(ctx, records, &settings, done)
+}
+
+func (g *Group) appendBatch(ctx context.Context, records []*api.NewRecord, settings *appendSettings, done AppendCallback) {
 	if settings.metadata != nil || settings.digest != nil {
 		done(AppendResult{}, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT,
 			"WithMetadata and WithDigest do not apply to a batch: set the fields of each record"))
@@ -166,7 +176,7 @@ func (g *Group) AppendBatchAsync(ctx context.Context, records []*api.NewRecord, 
 	}
 	if len(records) == 1 && len(records[0].GetData()) >= api.SideloadThresholdBytes {
 		settings.metadata, settings.digest = records[0].Metadata, records[0].Digest
-		g.appendRecord(ctx, records[0].Data, &settings, done)
+		g.appendRecord(ctx, records[0].Data, settings, done)
 		return
 	}
 	sizeBytes, err := measureBatch(records)
@@ -174,32 +184,36 @@ func (g *Group) AppendBatchAsync(ctx context.Context, records []*api.NewRecord, 
 		done(AppendResult{}, err)
 		return
 	}
-	if call, ok := g.admit(ctx, sizeBytes, &settings, done); ok {
-		g.appends.enqueueBatch(call, records, &settings)
+	if call, ok := g.admit(ctx, sizeBytes, settings, done); ok {
+		g.selectPipeline(ctx, sizeBytes, settings).enqueueBatch(call, records, settings)
 	}
 }
 
 func (g *Group) appendRecord(ctx context.Context, data []byte, settings *appendSettings, done AppendCallback) {
-	call, ok := g.admit(ctx, len(data)+len(settings.metadata), settings, done)
+	sizeBytes := len(data) + len(settings.metadata)
+	call, ok := g.admit(ctx, sizeBytes, settings, done)
 	switch {
 	case !ok:
 	case len(data) >= api.SideloadThresholdBytes:
-		g.appends.enqueueUpload(call, data, settings)
+		g.selectPipeline(ctx, sizeBytes, settings).enqueueUpload(call, data, settings)
 	default:
-		g.appends.enqueueRecord(call, data, settings)
+		g.selectPipeline(ctx, sizeBytes, settings).enqueueRecord(call, data, settings)
 	}
+}
+
+func (g *Group) getCost(sizeBytes int, settings *appendSettings) int {
+	// One large record, which is not copied, must not exhaust the budget either.
+	return int(min(int64(sizeBytes+len(settings.key)+callOverheadBytes), g.client.budget.limitBytes/4+1))
 }
 
 // admit charges a call to the budget. If it returns false, it has called done.
 func (g *Group) admit(ctx context.Context, sizeBytes int, settings *appendSettings, done AppendCallback) (call, bool) {
-	admitted := call{ctx: ctx, done: done, costBytes: sizeBytes + len(settings.key) + callOverheadBytes, usage: &g.usage}
-	// One large record, which is not copied, must not exhaust the budget either.
-	admitted.costBytes = int(min(int64(admitted.costBytes), g.client.budget.limitBytes/4+1))
+	admitted := call{ctx: ctx, done: done, costBytes: g.getCost(sizeBytes, settings), usage: &g.usage}
 	err := settings.validate()
 	if err == nil {
 		err = g.client.checkContext(ctx, nil)
 	}
-	if err == nil && !g.client.budget.acquire(ctx, g.client.lifetime.Done(), &g.usage, admitted.costBytes) {
+	if err == nil && !g.acquireBudget(&admitted, sizeBytes) {
 		err = g.client.checkContext(ctx, api.Refusedf(api.Code_CODE_OVERLOADED,
 			"pending appends are at Config.MaxBufferedBytes (%d) or at the group's share of it", g.client.budget.limitBytes))
 	}

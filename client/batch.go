@@ -52,6 +52,8 @@ type batch struct {
 	// isSplit marks a part of a batch that was refused for its size.
 	isSplit bool
 
+	// position rises from the head to the tail, and is equal for the parts of a split batch.
+	position uint64
 	// sequence is 0 until the first attempt.
 	sequence  uint64
 	minOffset uint64

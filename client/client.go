@@ -40,6 +40,7 @@ type Config struct {
 	GetTLS func() *tls.Config
 	// MaxBufferedBytes bounds the appends that have no result yet. An append blocks
 	// while its group has its share: 3/8 of the limit, or less while others use it.
+	// Appends of 32 KiB or more have half of the limit and half of that share.
 	MaxBufferedBytes int64
 	// DialOptions are added to those of every connection.
 	DialOptions []grpc.DialOption
@@ -54,8 +55,10 @@ type Client struct {
 	cancel   context.CancelFunc
 	seeds    []*node
 	budget   *budget
-	sweeper  sweeper
-	resolver resolver
+	// bulkBudget limits the bulk appends in budget.
+	bulkBudget *budget
+	sweeper    sweeper
+	resolver   resolver
 	// probeSlots bounds the concurrent leader probes.
 	probeSlots chan struct{}
 	clusterID  atomic.Uint64
@@ -87,6 +90,7 @@ func New(config Config) (*Client, error) {
 		nodes:      make(map[string]*node),
 		groups:     make(map[string]*Group),
 	}
+	c.bulkBudget = newBudget(c.budget.limitBytes/2 + 1)
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.resolver.client = c
 	c.clusterID.Store(config.ClusterID)

@@ -22,6 +22,10 @@ type Group struct {
 	appends         pipeline
 	usage           usage
 	uploadProducers producerPool
+	// getBulkPipeline returns the pipeline of blocking bulk calls, which they use once isConcurrent is set.
+	getBulkPipeline func() *pipeline
+	isConcurrent    atomic.Bool
+	bulkUsage       usage
 
 	route atomic.Pointer[route]
 	// replicaSeed spreads the follower reads of different clients.
@@ -187,6 +191,7 @@ func (c *Client) registerGroup(name string, found *api.Route) *Group {
 	group := &Group{client: c, name: name, id: found.GroupId, replicaSeed: rand.N(math.MaxInt16)}
 	group.appends.initialize(group)
 	group.usage.initialize()
+	group.initializeBulk()
 	group.route.Store(&route{replicas: c.seeds})
 	group.setRoute(found.Replicas, found.Leader)
 

@@ -35,10 +35,12 @@ const (
 // A node has one connection for each kind of traffic, so that a small write
 // never queues behind a payload in a socket buffer.
 const (
-	// controlConnection carries appends, commands, probes and pings.
+	// controlConnection carries small appends, commands, probes and pings.
 	controlConnection = iota
 	// readConnection carries pages and subscriptions.
 	readConnection
+	// bulkAppendConnection carries large inline appends.
+	bulkAppendConnection
 	// firstBulkConnection and those after it carry uploads and record streams.
 	firstBulkConnection
 
@@ -49,9 +51,9 @@ const (
 // node holds the connections to one address and tracks whether it answers.
 // Nodes are pinged on demand only, so an idle client sends nothing.
 type node struct {
-	client  *Client
-	address string
-	appends appendStream
+	client               *Client
+	address              string
+	appends, bulkAppends appendStream
 
 	mutex       sync.Mutex
 	connections [connectionCount]*grpc.ClientConn
@@ -73,7 +75,8 @@ func newNode(client *Client, address string) *node {
 	n := &node{client: client, address: address, creationTime: time.Now()}
 	n.answerTime.Store(-int64(pingInterval))
 	n.pingTime.Store(-int64(pingInterval))
-	n.appends.node = n
+	n.appends.node, n.appends.connectionIndex = n, controlConnection
+	n.bulkAppends.node, n.bulkAppends.connectionIndex, n.bulkAppends.baseRequestID = n, bulkAppendConnection, firstBulkRequestID
 	return n
 }
 

@@ -45,8 +45,12 @@ type pipeline struct {
 	abandonedSequence uint64
 	isStopped         bool
 
-	// target is the node of the scheduled and in-flight attempts.
+	lastPosition uint64
+	barriers     []barrier
+
+	// target and its stream have the scheduled and in-flight attempts.
 	target      *node
+	stream      *appendStream
 	isScheduled bool
 	isUploading bool
 	// needsRewind is set while a failed batch waits for the other attempts to end.
@@ -116,7 +120,8 @@ func (p *pipeline) push(b *batch) {
 	} else {
 		p.tail.next = b
 	}
-	b.previous, b.isSkipped, p.tail = p.tail, p.isStopped, b
+	p.lastPosition++
+	b.previous, b.isSkipped, b.position, p.tail = p.tail, p.isStopped, p.lastPosition, b
 	if p.unsent == nil {
 		p.unsent = b
 	}
@@ -154,6 +159,7 @@ func (p *pipeline) remove(b *batch) {
 		p.inFlightCount--
 	}
 	b.recycle()
+	p.releaseBarriers()
 }
 
 // canSend reports whether p.unsent may be sent now.
@@ -193,12 +199,13 @@ func (p *pipeline) schedule() {
 	case p.head != nil && p.head.uploadData != nil && !p.isUploading:
 		p.isUploading = true
 		go p.uploadHead(p.head)
-	case !p.isScheduled && p.canSend():
+	case !p.isScheduled && p.canSend() && (p.inFlightCount == 0 || p.fitsStream()):
 		if p.inFlightCount == 0 {
 			p.target, p.hasProgress = p.router.chooseNode(), true
+			p.stream = p.chooseStream()
 		}
 		p.isScheduled = true
-		p.target.appends.enqueue(p)
+		p.stream.enqueue(p)
 	}
 }
 
@@ -215,14 +222,14 @@ func (p *pipeline) uploadHead(b *batch) {
 }
 
 // collect adds the batches that can be sent to message, until that is full.
-func (p *pipeline) collect(target *node, message *outgoingMessage) {
+func (p *pipeline) collect(stream *appendStream, message *outgoingMessage) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if !p.isScheduled || p.target != target {
+	if !p.isScheduled || p.stream != stream {
 		return // The pipeline was rerouted while it waited.
 	}
 	p.isScheduled = false
-	for p.canSend() && !message.isFull() {
+	for p.canSend() && p.fitsStream() && !message.isFull() {
 		b := p.unsent
 		if b.sequence == 0 {
 			p.lastSequence++
@@ -315,10 +322,10 @@ func (p *pipeline) backOff(failure *api.Error) *api.Error {
 }
 
 // handleOpenFailure reroutes a scheduled pipeline whose node has no stream.
-func (p *pipeline) handleOpenFailure(source *node, failure *api.Error, due *completions) {
+func (p *pipeline) handleOpenFailure(source *appendStream, failure *api.Error, due *completions) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if !p.isScheduled || p.target != source {
+	if !p.isScheduled || p.stream != source {
 		return
 	}
 	p.isScheduled = false

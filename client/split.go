@@ -41,6 +41,7 @@ func (p *pipeline) splitHead() {
 	*second.records, *first.records = append(*second.records, (*first.records)[firstBytes:]...), (*first.records)[:firstBytes]
 	second.calls = append(second.calls, first.calls[firstCount:]...)
 	first.calls = slices.Delete(first.calls, firstCount, len(first.calls))
+	second.position = first.position
 	first.isSplit, second.isSplit, second.isSkipped = true, true, first.isSkipped
 
 	second.previous, second.next, first.next = first, first.next, second

@@ -11,15 +11,18 @@ import (
 const maxBatchBytes = 8 << 20
 
 // Writer commits the writes of all groups in the background. Each batch takes
-// everything that is ready, so one WAL sync serves many groups. A group whose
-// write waits for a directory sync skips batches instead of delaying them; the
-// writes of one group always commit in the order of submission.
+// every small write that is ready, so one WAL sync serves many groups, and as many
+// bulk writes as the disk scheduler allows. A group whose write waits for its turn
+// or for a directory sync skips batches instead of delaying them; the writes of one
+// group always commit in the order of submission.
 type Writer struct {
 	store *Store
 
 	mutex sync.Mutex
 	// ready holds writes for the next batch.
 	ready []*Write
+	// bulk holds the writes that follow those of their groups in ready.
+	bulk bulkQueue
 	// unlinked holds writes for the next directory sync.
 	unlinked []*Write
 	// waiting holds, for each group with an unlinked write, that write and all later ones.
@@ -35,7 +38,7 @@ type Writer struct {
 
 // NewWriter starts a writer. It must be the store's only committer until Close.
 func NewWriter(store *Store) *Writer {
-	w := &Writer{store: store, waiting: map[uint64][]*Write{}}
+	w := &Writer{store: store, waiting: map[uint64][]*Write{}, bulk: bulkQueue{groups: map[uint64]*bulkGroup{}}}
 	w.readySignal, w.unlinkedSignal = sync.NewCond(&w.mutex), sync.NewCond(&w.mutex)
 	w.stopped.Go(w.runLinks)
 	w.stopped.Go(w.runCommits)
@@ -52,12 +55,18 @@ func (w *Writer) Submit(writes ...*Write) {
 			w.unlinked = append(w.unlinked, write)
 			w.unlinkedSignal.Signal()
 		} else if _, isWaiting := w.waiting[write.groupID]; !isWaiting {
-			w.ready = append(w.ready, write)
+			w.addReady(write)
 			continue
 		}
 		w.waiting[write.groupID] = append(w.waiting[write.groupID], write)
 	}
 	w.readySignal.Signal()
+}
+
+func (w *Writer) addReady(write *Write) {
+	if !w.bulk.add(write) {
+		w.ready = append(w.ready, write)
+	}
 }
 
 // Commit queues a write and waits until it is durable. If the store fails, it returns only when ctx ends.
@@ -96,27 +105,74 @@ func (w *Writer) Close() {
 	w.stopped.Wait()
 }
 
-// take waits for writes and removes up to maxBatchBytes of them from queue. It returns nil after Close.
-func (w *Writer) take(queue *[]*Write, signal *sync.Cond) []*Write {
+// takeUnlinked waits for writes that need a directory sync. It returns nil after Close.
+func (w *Writer) takeUnlinked() []*Write {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for len(*queue) == 0 && !w.closed {
-		signal.Wait()
+	for len(w.unlinked) == 0 && !w.closed {
+		w.unlinkedSignal.Wait()
 	}
 	if w.closed {
 		return nil
 	}
+	writes, _ := takePrefix(&w.unlinked)
+	return writes
+}
+
+// takeBatch waits for the writes of the next batch. It returns nil after Close.
+func (w *Writer) takeBatch() []*Write {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for !w.closed {
+		writes, sizeBytes := takePrefix(&w.ready)
+		var pause time.Duration
+		// A bulk write must not overtake a write of its group that is still in w.ready.
+		if len(w.bulk.order) > 0 && len(w.ready) == 0 {
+			writes, pause = w.addBulkWrites(writes, sizeBytes)
+		}
+		switch {
+		case len(writes) > 0:
+			return writes
+		case pause > 0:
+			timer := time.AfterFunc(pause, func() { w.Submit() })
+			w.readySignal.Wait()
+			timer.Stop()
+		case len(w.bulk.order) == 0:
+			w.readySignal.Wait()
+		}
+	}
+	return nil
+}
+
+// addBulkWrites completes a batch that has smallBytes so far. The allowance is at
+// least that much, so a backlog of small writes, which lowers the scheduler's bound, starves no group.
+func (w *Writer) addBulkWrites(writes []*Write, smallBytes int) (_ []*Write, pause time.Duration) {
+	files := w.store.config.Files
+	allowanceBytes, pause := files.GetInlineAllowance()
+	if pause == 0 {
+		allowanceBytes = min(max(allowanceBytes, int64(smallBytes)), maxBatchBytes/2)
+	}
+	writes, bulkBytes := w.bulk.take(writes, allowanceBytes)
+	files.BeginInlineWrite(bulkBytes, len(w.bulk.order) > 0)
+	return writes, pause
+}
+
+// takePrefix removes up to maxBatchBytes of writes from queue.
+func takePrefix(queue *[]*Write) (_ []*Write, sizeBytes int) {
+	if len(*queue) == 0 {
+		return nil, 0
+	}
 	count := 0
-	for sizeBytes := 0; count < len(*queue) && sizeBytes < maxBatchBytes; count++ {
+	for ; count < len(*queue) && sizeBytes < maxBatchBytes; count++ {
 		sizeBytes += (*queue)[count].sizeBytes
 	}
 	writes := (*queue)[:count]
 	*queue = append(make([]*Write, 0, len(*queue)), (*queue)[count:]...)
-	return writes
+	return writes, sizeBytes
 }
 
 func (w *Writer) runLinks() {
-	for writes := w.take(&w.unlinked, w.unlinkedSignal); writes != nil; writes = w.take(&w.unlinked, w.unlinkedSignal) {
+	for writes := w.takeUnlinked(); writes != nil; writes = w.takeUnlinked() {
 		w.linkStart.Store(new(time.Now()))
 		if w.store.linkFiles(writes) != nil {
 			return
@@ -136,7 +192,9 @@ func (w *Writer) releaseWaiting(linked []*Write) {
 		for count < len(queue) && len(queue[count].links) == 0 {
 			count++
 		}
-		w.ready = append(w.ready, queue[:count]...)
+		for _, released := range queue[:count] {
+			w.addReady(released)
+		}
 		if count == len(queue) {
 			delete(w.waiting, write.groupID)
 		} else {
@@ -147,7 +205,7 @@ func (w *Writer) releaseWaiting(linked []*Write) {
 }
 
 func (w *Writer) runCommits() {
-	for writes := w.take(&w.ready, w.readySignal); writes != nil; writes = w.take(&w.ready, w.readySignal) {
+	for writes := w.takeBatch(); writes != nil; writes = w.takeBatch() {
 		sizeBytes := 0
 		for _, write := range writes {
 			sizeBytes += write.sizeBytes

@@ -253,14 +253,21 @@ func (u *Upload) commit(ctx context.Context, expectedDigest []byte) (*replica.Ap
 	if u.staged != nil {
 		return u.proposePayload(ctx)
 	}
-	proposal, err := u.node.prepareAppend(&api.AppendRequest{
+	request := &api.AppendRequest{
 		Group: u.target.Name, GroupId: u.target.GroupID, Options: u.header.Options,
 		Records: []*api.NewRecord{{Data: u.inlineData, Metadata: u.header.Metadata}},
-	})
+	}
+	proposal, err := u.node.prepareAppend(request)
 	if err != nil {
 		return nil, err
 	}
-	return u.node.submitAppend(ctx, proposal)
+	permit, err := u.node.AdmitAppend(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	result, err := u.node.submitAppend(ctx, proposal)
+	permit.Release(err == nil && !result.Duplicate)
+	return result, err
 }
 
 func (u *Upload) proposePayload(ctx context.Context) (*replica.Append, error) {

@@ -93,6 +93,8 @@ type scheduler struct {
 	// virtualTime is the virtual start time of the last granted request.
 	virtualTime int64
 	isPaused    bool
+	// inlineBytes is the bulk data in the running WAL batch.
+	inlineBytes int64
 }
 
 type classQueue struct {
@@ -222,6 +224,7 @@ func (s *scheduler) recordWALSync(latency time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Now()
+	latency = s.discountInlineWriteLocked(latency)
 	s.quota.recordSync(now, latency)
 	s.controller.recordSync(now, latency, s.inFlightBytes > 0 || s.isPaused)
 	s.dispatchLocked()
