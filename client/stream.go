@@ -14,10 +14,13 @@ import (
 // maxMessageBytes closes an AppendRequests message. The last batch may exceed it.
 const maxMessageBytes = 256 << 10
 
-// appendStream carries the appends of all groups that one node leads. Its sender
+// appendStream carries the small or the bulk appends of all groups that one node leads. Its sender
 // puts whatever is ready into one message, so messages grow with the load.
 type appendStream struct {
-	node *node
+	node            *node
+	connectionIndex int
+	// baseRequestID precedes the stream's first request ID.
+	baseRequestID uint64
 
 	mutex sync.Mutex
 	ready []*pipeline
@@ -55,6 +58,7 @@ func (s *appendStream) runSender(wake <-chan struct{}) {
 	var session *appendSession
 	var ready []*pipeline
 	message := newOutgoingMessage()
+	message.lastRequestID = s.baseRequestID
 	for {
 		select {
 		case <-wake:
@@ -63,7 +67,7 @@ func (s *appendStream) runSender(wake <-chan struct{}) {
 		}
 		var err error
 		if session == nil || session.hasEnded() {
-			session, err = openAppendSession(s.node)
+			session, err = openAppendSession(s.node, s.connectionIndex)
 		} else {
 			time.Sleep(session.getSendDelay())
 		}
@@ -73,7 +77,7 @@ func (s *appendStream) runSender(wake <-chan struct{}) {
 			continue
 		}
 		for i, p := range ready {
-			p.collect(s.node, message)
+			p.collect(s, message)
 			if message.isFull() || i == len(ready)-1 {
 				session.send(message)
 			}
@@ -84,7 +88,7 @@ func (s *appendStream) runSender(wake <-chan struct{}) {
 func (s *appendStream) failReady(ready []*pipeline, failure *api.Error) {
 	var due completions
 	for _, p := range ready {
-		p.handleOpenFailure(s.node, failure, &due)
+		p.handleOpenFailure(s, failure, &due)
 	}
 	// A callback may append and so wait for the budget, which only this sender can free.
 	go due.run(s.node.client.budget)
@@ -137,8 +141,8 @@ type appendSession struct {
 	pacing  sendPacing
 }
 
-func openAppendSession(target *node) (*appendSession, error) {
-	connection, err := target.getConnection(controlConnection)
+func openAppendSession(target *node, connectionIndex int) (*appendSession, error) {
+	connection, err := target.getConnection(connectionIndex)
 	if err != nil {
 		return nil, err
 	}
