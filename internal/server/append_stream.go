@@ -7,7 +7,8 @@ package server
 //
 // Two byte budgets stop the receiver, and through flow control the client (I8).
 // The node's is returned when an append is answered, the stream's only when the
-// response is sent, so a client that does not read blocks only itself.
+// response is sent, so a client that does not read blocks only itself. A bulk
+// append also stops the receiver until the node admits it, which keeps the order.
 
 import (
 	"errors"
@@ -150,11 +151,12 @@ func (s *appendStream) submitRequest(request *api.AppendRequest, costBytes int64
 	if err := s.budget.Acquire(ctx, costBytes); err != nil {
 		return err
 	}
-	if err := s.service.limits.appendBytes.Acquire(ctx, costBytes); err != nil {
+	permit, err := s.service.admitAppend(ctx, request, costBytes)
+	if err != nil {
 		return err
 	}
 	s.service.startAppend(ctx, request, func(response *api.AppendResponse) {
-		s.service.limits.appendBytes.Release(costBytes)
+		s.service.releaseAppend(permit, costBytes, response)
 		if sampleTime != nil {
 			s.service.metrics.appendLatency.observeSince(*sampleTime)
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/admission"
 	"github.com/milvale/sidelog/internal/memory"
 	"github.com/milvale/sidelog/internal/node"
 	"github.com/milvale/sidelog/internal/security"
@@ -37,12 +38,13 @@ func (l *logService) Append(ctx context.Context, request *api.AppendRequest) (*a
 	if err != nil {
 		return nil, err
 	}
-	if err := l.limits.appendBytes.Acquire(ctx, costBytes); err != nil {
-		return nil, api.Refusedf(api.Code_CODE_OVERLOADED, "node %s has too many bytes of appends in flight: %v", l.address, err)
+	permit, err := l.admitAppend(ctx, request, costBytes)
+	if err != nil {
+		return nil, err
 	}
 	responses := make(chan *api.AppendResponse, 1)
 	l.startAppend(ctx, request, func(response *api.AppendResponse) {
-		l.limits.appendBytes.Release(costBytes)
+		l.releaseAppend(permit, costBytes, response)
 		responses <- response
 	})
 	select {
@@ -55,6 +57,27 @@ func (l *logService) Append(ctx context.Context, request *api.AppendRequest) (*a
 	case <-ctx.Done():
 		return nil, api.Unknownf(api.Code_CODE_TIMEOUT, "append to group %q was not confirmed by a majority: %v", request.Group, ctx.Err())
 	}
+}
+
+// admitAppend waits until request may start. A bulk append waits for its turn
+// before it takes any of the bytes that small appends need too.
+func (l *logService) admitAppend(ctx context.Context, request *api.AppendRequest, costBytes int64) (permit *admission.Permit, err error) {
+	if !isSideloaded(request) {
+		if permit, err = l.node.AdmitAppend(ctx, request); err != nil {
+			return nil, err
+		}
+	}
+	if err := l.limits.appendBytes.Acquire(ctx, costBytes); err != nil {
+		permit.Release(false)
+		return nil, api.Refusedf(api.Code_CODE_OVERLOADED, "node %s has too many bytes of appends in flight: %v", l.address, err)
+	}
+	return permit, nil
+}
+
+// releaseAppend returns what admitAppend took.
+func (l *logService) releaseAppend(permit *admission.Permit, costBytes int64, response *api.AppendResponse) {
+	l.limits.appendBytes.Release(costBytes)
+	permit.Release(response.Error == nil && !response.Duplicate)
 }
 
 // measureAppend checks the batch limits and returns the memory that request

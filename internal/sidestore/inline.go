@@ -30,7 +30,7 @@ func (s *scheduler) getInlineAllowance(now time.Time) (allowanceBytes int64, pau
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.controller.recordRequest(now)
-	if pause = max(s.controller.getProbePause(now), s.quota.pacedEndTime.Sub(now)-quotaSlack); pause > 0 {
+	if pause = max(s.controller.getProbePause(now), s.quota.pacedEndTime.Sub(now.Add(quotaSlack))); pause > 0 {
 		return 0, pause
 	}
 	return max(s.controller.limitBytes, minInlineAllowanceBytes), 0
