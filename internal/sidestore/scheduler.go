@@ -37,7 +37,11 @@ const (
 // getWeight returns the class's relative share of bytes while all classes are backlogged.
 func (c ioClass) getWeight() int64 {
 	switch c {
-	case classImport, classRead:
+	case classRead:
+		// Consumers hold truncation back, so imports must not outrun them. Up to
+		// 4 consumers for each replica can read every import and keep up.
+		return 32
+	case classImport:
 		return 8
 	case classBackground:
 		return 4
