@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/memory"
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/replica/raftgroup"
 	"github.com/milvale/sidelog/internal/transport"
@@ -21,7 +22,7 @@ func FuzzReceiveFrame(f *testing.F) {
 	f.Add([]byte{1, 0, 0, 0, 2, 0xff, 0xff, 0xff, 0xff, 1})
 	f.Add([]byte{1, 0, 0})
 	f.Fuzz(func(t *testing.T, frame []byte) {
-		if len(frame) > maxInboxBytes {
+		if len(frame) > getMaxInboxBytes(memory.Budget{}) {
 			t.Skip("the inbox would block")
 		}
 		n := &Node{workers: []*worker{{}, {}, {}}}

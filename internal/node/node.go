@@ -31,6 +31,8 @@ import (
 
 const maxWorkerCount = 8
 
+func countWorkers() int { return min(runtime.GOMAXPROCS(0), maxWorkerCount) }
+
 // ErrStoreLost means that the store may have lost acknowledged writes (I7). The
 // next Open of its directory sets it aside and starts a new, empty store.
 var ErrStoreLost = errors.New("the store has lost data")
@@ -170,7 +172,7 @@ func (n *Node) start(contents *logstore.Contents) error {
 	n.writer = logstore.NewWriter(n.store)
 	n.keyReads = semaphore.NewWeighted(maxKeyReadCount)
 	n.catchUp = newCatchUpBudget(n.config.Memory.GetShareBytes(memory.CatchUp), n.startPieceRead)
-	for range min(runtime.GOMAXPROCS(0), maxWorkerCount) {
+	for range countWorkers() {
 		n.workers = append(n.workers, newWorker(n))
 	}
 	n.transport = transport.New(transport.Config{

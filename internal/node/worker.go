@@ -8,6 +8,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/logstore"
+	"github.com/milvale/sidelog/internal/memory"
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
@@ -16,8 +17,11 @@ import (
 // cache, so that the writer and the peers work at the same time as the worker.
 const maxTurnReplicas = 128
 
-// maxInboxBytes is the size of queued envelopes at which a worker stops its peer connections (I8).
-const maxInboxBytes = 4 << 20
+// getMaxInboxBytes returns the size of queued envelopes at which a worker stops its peer
+// connections (I8). The transport has the other half of the share.
+func getMaxInboxBytes(budget memory.Budget) int {
+	return int(budget.GetShareBytes(memory.PeerReceives) / 2 / maxWorkerCount)
+}
 
 // worker is the goroutine that runs one replica.Set. Each turn takes the whole
 // inbox, so batches grow with the load. The node's cadence decides when a turn starts.
@@ -68,7 +72,8 @@ func newWorker(n *Node) *worker {
 	w.hasRoom = sync.NewCond(&w.mutex)
 	w.set = replica.NewSet(replica.Config{
 		StoreID: n.storeID, Store: n.store, Host: workerHost{w}, Logger: n.config.Logger,
-		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		MaxProducerBytes: n.config.Memory.GetShareBytes(memory.Producers) / int64(countWorkers()),
+		Random:           rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	})
 	return w
 }
@@ -95,7 +100,7 @@ func (w *worker) post(t task) bool {
 func (w *worker) postEnvelopes(fromStore uint64, envelopes []byte) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for w.inboxBytes > maxInboxBytes && !w.isStopped {
+	for w.inboxBytes > getMaxInboxBytes(w.node.config.Memory) && !w.isStopped {
 		w.hasRoom.Wait()
 	}
 	if !w.isStopped {

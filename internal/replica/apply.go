@@ -22,6 +22,7 @@ func (r *replica) loadCheckpoint(checkpoint *pb.Checkpoint) {
 	checkStorage(err)
 	r.applied, r.checkpointed = applied, applied
 	r.state, r.latestDescriptor = checkpoint.State, checkpoint.LatestGroup
+	r.countProducerResults()
 	r.setDescriptors(checkpoint.Descriptors)
 	r.publishDescriptor()
 }
@@ -29,6 +30,7 @@ func (r *replica) loadCheckpoint(checkpoint *pb.Checkpoint) {
 // takeCheckpoint returns a checkpoint that the caller must save at once.
 func (r *replica) takeCheckpoint() *pb.Checkpoint {
 	r.checkpointed = r.applied
+	r.countProducerResults()
 	return &pb.Checkpoint{AppliedIndex: r.applied.Index, State: r.state, Descriptors: r.descriptors, LatestGroup: r.latestDescriptor}
 }
 

@@ -47,6 +47,11 @@ func (c *Command) sequence(s *sequencer, p *proposal) {
 		s.answerWhenCommitted(p, err)
 		return
 	}
+	s.proposeCommand(p, command)
+}
+
+// proposeCommand proposes command as an entry of its own.
+func (s *sequencer) proposeCommand(p *proposal, command *pb.Command) {
 	s.proposeEntry()
 	if step := command.GetRestore(); step != nil {
 		s.addTailKeys(applyRestore(s.tail, step, s.leader.lastIndex+1, s.raft.GetTerm()))

@@ -54,7 +54,8 @@ type replica struct {
 	// nextSnapshotTick paces large snapshots.
 	nextSnapshotTick uint64
 	// counted is the replica's share of set.totals.
-	counted Totals
+	counted   Totals
+	producers producerUsage
 
 	position                                 int
 	isDirty, isActive, isClosed, isConfirmed bool
@@ -155,6 +156,7 @@ func (r *replica) receive(fromStore uint64, envelope *Envelope) {
 
 // process turns queued requests into entries, and handles everything that Raft has ready.
 func (r *replica) process() {
+	r.limitProducers()
 	for {
 		if r.leader != nil {
 			r.proposeQueued()
@@ -206,6 +208,7 @@ func (r *replica) sweep() {
 		r.markDirty()
 	}
 	if r.leader != nil {
+		r.limitProducers()
 		r.sweepLeader()
 	} else {
 		r.sweepFollower()

@@ -29,6 +29,8 @@ type Config struct {
 	Host    Host
 	Random  *rand.Rand
 	Logger  *slog.Logger
+	// MaxProducerBytes is the budget of the producer tables. 0 means none.
+	MaxProducerBytes int64
 }
 
 // Set holds the replicas that one worker runs. Its methods only record work;
@@ -48,9 +50,10 @@ type Set struct {
 	snapshotFetches map[uint64]*SnapshotFetch
 	stagedLogs      map[uint64]*stagedLog
 	// writeOwners maps each submitted write to what runs when it is durable.
-	writeOwners map[*logstore.Write]writeOwner
-	tickCount   uint64
-	totals      Totals
+	writeOwners    map[*logstore.Write]writeOwner
+	tickCount      uint64
+	totals         Totals
+	producerTotals producerTotals
 	// commitCount is the number of commit announcements since the last tick.
 	commitCount int
 	shared      raftgroup.Shared

@@ -117,6 +117,8 @@ func applyCommand(state *pb.GroupState, command *pb.Command) {
 		if kind.SetRetention.UseClusterDefault {
 			state.Retention = nil
 		}
+	case *pb.Command_KeepProducerCount:
+		trimProducers(state, kind.KeepProducerCount)
 	case *pb.Command_Delete:
 		state.Sealed, state.Deleted = true, true
 	}

@@ -37,6 +37,7 @@ func (s *Set) GetTotals() Totals { return s.totals }
 func (r *replica) updateTotals() {
 	r.set.totals.addMultiple(r.counted, -1)
 	r.counted = Totals{}
+	r.updateProducerTotals()
 	if r.isClosed {
 		return
 	}
