@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/wal"
@@ -58,7 +59,10 @@ func (s *Store) prepareFullStart(directory string) error {
 	}
 	// The WALs become the only durable copy, and Pebble accepts a torn tail only in the
 	// newest. The truncations also free the preallocated blocks, which is room for the next WAL.
-	sizes[len(logs)-1] = findEndOfRecords(logs[len(logs)-1], sizes[len(logs)-1])
+	last := len(logs) - 1
+	if sizes[last], err = findEndOfRecords(logs[last], sizes[last]); err != nil {
+		return fmt.Errorf("read %s: %w", paths[last], err)
+	}
 	for i, path := range paths {
 		if err := truncateDurably(s.fs, path, sizes[i]); errors.Is(err, errors.ErrUnsupported) {
 			return nil
@@ -79,14 +83,18 @@ func (s *Store) measureFreeBytes() int64 {
 }
 
 // findEndOfRecords returns sizeBytes for a corrupt WAL, so that Pebble reports it.
-func findEndOfRecords(log wal.LogicalLog, sizeBytes int64) int64 {
+// It fails after a read error, which Pebble may not meet again.
+func findEndOfRecords(log wal.LogicalLog, sizeBytes int64) (int64, error) {
 	reader := log.OpenForRead()
 	defer reader.Close()
 	for {
-		if _, offset, err := reader.NextRecord(); errors.Is(err, io.EOF) || errors.Is(err, record.ErrUnexpectedEOF) {
-			return offset.Physical
-		} else if err != nil {
-			return sizeBytes
+		switch _, offset, err := reader.NextRecord(); {
+		case errors.Is(err, io.EOF) || errors.Is(err, record.ErrUnexpectedEOF):
+			return offset.Physical, nil
+		case record.IsInvalidRecord(err) || pebble.IsCorruptionError(err):
+			return sizeBytes, nil
+		case err != nil:
+			return 0, err
 		}
 	}
 }

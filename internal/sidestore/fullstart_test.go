@@ -1,0 +1,32 @@
+package sidestore
+
+import (
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/internal/faultfs"
+)
+
+// If the start went on, the WAL would keep a torn tail, for which the next start would take the store for lost.
+func TestStartOnFullDiskFailsIfTheLastWALCannotBeRead(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.faults.MkdirAll("/db", 0o700))
+		file, err := f.faults.Create("/db/000002.log", vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = file.Write([]byte("torn"))
+		require.NoError(t, err)
+		require.NoError(t, file.Close())
+		rule := faultfs.Rule{Operations: []faultfs.Operation{faultfs.OperationRead}, PathPattern: "*.log", Count: 1, Error: faultfs.EIO}
+		require.NoError(t, f.faults.SetFaults(faultfs.Faults{FreeBytes: new(int64(1 << 20)), Rules: []faultfs.Rule{rule}}))
+
+		open := func() error { return nil }
+		require.ErrorIs(t, f.OpenMainStore("/db", open), syscall.EIO)
+		require.NoError(t, f.OpenMainStore("/db", open))
+		info, err := f.faults.Stat("/db/000002.log")
+		require.NoError(t, err)
+		require.Zero(t, info.Size())
+	})
+}
