@@ -75,11 +75,24 @@ func (w *smallWriter) run(ctx context.Context) {
 
 func (w *smallWriter) runClosedLoop(ctx context.Context) {
 	for ctx.Err() == nil {
-		select {
-		case w.inFlight <- struct{}{}:
+		if w.acquireSlot(ctx) {
 			w.send(w.countAttempt(time.Since(w.start)))
-		case <-ctx.Done():
 		}
+	}
+}
+
+// acquireSlot tries without ctx first, because a select locks the channel of ctx, which all writers share.
+func (w *smallWriter) acquireSlot(ctx context.Context) bool {
+	select {
+	case w.inFlight <- struct{}{}:
+		return true
+	default:
+	}
+	select {
+	case w.inFlight <- struct{}{}:
+		return true
+	case <-ctx.Done():
+		return false
 	}
 }
 
