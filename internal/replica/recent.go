@@ -1,38 +1,70 @@
 package replica
 
-import "github.com/milvale/sidelog/internal/logstore"
+import (
+	"slices"
 
-// maxRecentBytes bounds the entries that one Set keeps for tailing readers (I8).
-const maxRecentBytes = 2 << 20
+	"github.com/milvale/sidelog/internal/logstore"
+)
 
-// recentEntries holds what the watched replicas have applied since the last
-// tick, so that a tailing reader does not seek in the main store. Lists only
-// grow, because views share them.
+// maxGenerationBytes ends a generation of recentEntries. A Set keeps two (I8).
+const maxGenerationBytes = 1 << 20
+
+// recentEntries holds what the watched replicas have applied in this generation and
+// the previous one, so that a tailing reader does not seek in the main store. A
+// generation ends with a tick or at maxGenerationBytes.
 type recentEntries struct {
-	byReplica map[*replica][]*logstore.Entry
+	byReplica map[*replica]*recentList
+	// sizeBytes is the size of this generation.
 	sizeBytes int
+}
+
+type recentList struct {
+	// entries is never changed in place, because views share it.
+	entries []*logstore.Entry
+	// previousCount is the number of entries from the previous generation.
+	previousCount int
+	// hasReader is set if this generation has seen a watcher or a view.
+	hasReader bool
 }
 
 func (c *recentEntries) add(r *replica, entry *logstore.Entry) {
 	// A reader that is busy with the previous entries has no watcher yet.
-	entries := c.byReplica[r]
-	if len(entries) == 0 && len(r.watchers) == 0 || c.sizeBytes >= maxRecentBytes {
+	list, hasWatcher := c.byReplica[r], len(r.watchers) > 0
+	if list == nil && !hasWatcher || len(entry.Raft.Data) > maxGenerationBytes {
 		return
 	}
-	if len(entries) > 0 && entries[len(entries)-1].Index+1 != entry.Index {
-		entries = nil // A snapshot skipped entries.
+	if list == nil || list.entries[len(list.entries)-1].Index+1 != entry.Index {
+		if c.byReplica == nil {
+			c.byReplica = map[*replica]*recentList{}
+		}
+		list = &recentList{}
+		c.byReplica[r] = list
 	}
-	if c.byReplica == nil {
-		c.byReplica = map[*replica][]*logstore.Entry{}
+	list.entries, list.hasReader = append(list.entries, entry), list.hasReader || hasWatcher
+	if c.sizeBytes += len(entry.Raft.Data); c.sizeBytes >= maxGenerationBytes {
+		c.endGeneration()
 	}
-	c.byReplica[r] = append(entries, entry)
-	c.sizeBytes += len(entry.Raft.Data)
 }
 
-// get returns consecutive entries that end at the replica's applied index, or nil.
-func (c *recentEntries) get(r *replica) []*logstore.Entry {
-	if entries := c.byReplica[r]; len(entries) > 0 && entries[len(entries)-1].Index == r.applied.Index {
-		return entries
+func (c *recentEntries) endGeneration() {
+	for r, list := range c.byReplica {
+		if kept := list.entries[list.previousCount:]; list.hasReader && len(kept) > 0 {
+			*list = recentList{entries: slices.Clone(kept), previousCount: len(kept)}
+		} else {
+			delete(c.byReplica, r)
+		}
 	}
-	return nil
+	if c.sizeBytes = 0; len(c.byReplica) == 0 {
+		c.byReplica = nil
+	}
+}
+
+// findEntries returns consecutive entries that end at the replica's applied index, or nil. It keeps the list alive.
+func (c *recentEntries) findEntries(r *replica) []*logstore.Entry {
+	list := c.byReplica[r]
+	if list == nil || list.entries[len(list.entries)-1].Index != r.applied.Index {
+		return nil
+	}
+	list.hasReader = true
+	return list.entries
 }

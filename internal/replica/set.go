@@ -218,7 +218,7 @@ func (s *Set) IsConfirmed() bool {
 // Tick advances the active replicas and the sweep by one TickInterval.
 func (s *Set) Tick() {
 	s.tickCount++
-	s.recent = recentEntries{}
+	s.recent.endGeneration()
 	if s.tickCount%sweepStepTicks == 0 {
 		s.expireStagedLogs()
 		const stepCount = sweepTicks / sweepStepTicks

@@ -50,7 +50,7 @@ func (r *replica) makeView() *View {
 		Size: size, UncommittedSize: uncommittedSize,
 		Epoch: state.Epoch, Sealed: r.isSealed(), Cursors: state.Cursors, Snapshot: state.Snapshot, Restore: state.Restore,
 		Retention: r.getRetention(state), UsesDefaultRetention: state.Retention == nil,
-		KeyCount: state.KeyCount, TimeUnixMs: state.TimeUnixMs, Now: r.computeTimeBounds(), Recent: r.set.recent.get(r),
+		KeyCount: state.KeyCount, TimeUnixMs: state.TimeUnixMs, Now: r.computeTimeBounds(), Recent: r.set.recent.findEntries(r),
 	}
 }
 
