@@ -48,7 +48,7 @@ func TestRuntimeLimitUsesBudgetOnlyUnderLoad(t *testing.T) {
 	busy := idle
 	busy.recentBytes = 8 << 30
 	for _, budgetBytes := range []int64{MinBudgetBytes, 1 << 30, 2 << 30} {
-		require.Equal(t, budgetBytes/8*7, chooseRuntimeLimit(budgetBytes, busy)+busy.externalBytes)
+		require.Equal(t, budgetBytes/8*7-minMarginBytes, chooseRuntimeLimit(budgetBytes, busy)+busy.externalBytes)
 	}
 
 	busy.liveBytes = 1 << 30

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 )
 
 const (
@@ -11,6 +12,8 @@ const (
 	MaxSmallBytes = 64 << 10
 	// minGrantBytes is what a builder gets after a wait, so that it produces more than its first item.
 	minGrantBytes = 256 << 10
+	// maxResponseWait refuses the callers deep in a queue. If they do not read either, each would stall in turn, ahead of every later caller.
+	maxResponseWait = 4 * time.Second
 )
 
 // ChoosePriority returns the priority of a message of sizeBytes.
@@ -19,6 +22,16 @@ func ChoosePriority(sizeBytes int64) Priority {
 		return PrioritySmall
 	}
 	return PriorityBulk
+}
+
+// AcquireResponse is Acquire for a response of sizeBytes, with a limit on the wait.
+func (p *Pool) AcquireResponse(ctx context.Context, sizeBytes int64) error {
+	if p.TryAcquire(sizeBytes, ChoosePriority(sizeBytes)) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxResponseWait)
+	defer cancel()
+	return p.Acquire(ctx, sizeBytes, ChoosePriority(sizeBytes))
 }
 
 // Charge holds the memory of a response that grows while it is built. It is for
@@ -67,7 +80,7 @@ func (c *Charge) Build(ctx context.Context, build func() error) error {
 		if ChoosePriority(shortage.SizeBytes) == PrioritySmall {
 			sizeBytes = MaxSmallBytes
 		}
-		if err := c.pool.Acquire(ctx, sizeBytes, ChoosePriority(sizeBytes)); err != nil {
+		if err := c.pool.AcquireResponse(ctx, sizeBytes); err != nil {
 			return fmt.Errorf("%w: %w", shortage, err)
 		}
 		c.heldBytes = sizeBytes

@@ -23,11 +23,14 @@ const (
 	collectionInterval = 8 * time.Second
 	// minExternalBytes is assumed for the memory outside the Go runtime.
 	minExternalBytes = 64 << 20
+	minMarginBytes   = 32 << 20
 	limitStepBytes   = 16 << 20
 	// runtimeOverheadBytes estimates stacks, runtime metadata and fragmentation.
 	runtimeOverheadBytes = 64 << 20
-	tuningInterval       = 500 * time.Millisecond
-	warningInterval      = 10 * time.Minute
+	// A node that allocates more than busyBytes per collectionInterval is sampled more often.
+	idleInterval, busyInterval = 500 * time.Millisecond, 100 * time.Millisecond
+	busyBytes                  = 128 << 20
+	warningInterval            = 10 * time.Minute
 )
 
 // usage is a sample of the process's memory.
@@ -54,8 +57,11 @@ func TuneCollector(ctx context.Context, budget Budget, countReplicas func() int,
 	var sampler usageSampler
 	warnings := rate.Sometimes{Interval: warningInterval}
 	limitBytes := int64(0)
-	for wakeup.Sleep(ctx, tuningInterval) {
-		replicaCount, current := countReplicas(), sampler.sampleUsage()
+	for interval := idleInterval; wakeup.Sleep(ctx, interval); {
+		replicaCount, current := countReplicas(), sampler.sampleUsage(interval)
+		if interval = idleInterval; current.recentBytes > busyBytes {
+			interval = busyInterval
+		}
 		budgetBytes := budget.GetLimitBytes(replicaCount)
 		nextBytes := chooseRuntimeLimit(budgetBytes, current)
 		if nextBytes+current.externalBytes > budgetBytes {
@@ -64,8 +70,8 @@ func TuneCollector(ctx context.Context, budget Budget, countReplicas func() int,
 					"live_heap_bytes", current.liveBytes, "external_bytes", current.externalBytes, "replicas", replicaCount)
 			})
 		}
-		// SetMemoryLimit stops the world, so it is called only for a change.
-		if nextBytes != limitBytes {
+		// SetMemoryLimit stops the world, so it is called only for a change, and a rise must be worth it.
+		if nextBytes < limitBytes || nextBytes > limitBytes+limitStepBytes {
 			limitBytes = nextBytes
 			debug.SetMemoryLimit(limitBytes)
 		}
@@ -79,7 +85,7 @@ func chooseRuntimeLimit(budgetBytes int64, current usage) int64 {
 	headroomBytes := max(current.liveBytes/2, 2*min(current.scannedBytes, current.liveBytes), current.recentBytes)
 	preferredBytes := max(idleRSSBytes-current.externalBytes, current.liveBytes+headroomBytes+runtimeOverheadBytes)
 	// The margin covers the growth of externalBytes until the next sample.
-	allowedBytes := budgetBytes - budgetBytes/8 - current.externalBytes
+	allowedBytes := budgetBytes - budgetBytes/8 - minMarginBytes - current.externalBytes
 	requiredBytes := current.liveBytes + current.liveBytes/8 + runtimeOverheadBytes
 	return max(min(preferredBytes, allowedBytes), requiredBytes) / limitStepBytes * limitStepBytes
 }
@@ -88,8 +94,8 @@ type usageSampler struct {
 	allocatedBytes, recentBytes int64
 }
 
-// sampleUsage is called once in each tuningInterval.
-func (s *usageSampler) sampleUsage() usage {
+// sampleUsage takes the time since the previous call.
+func (s *usageSampler) sampleUsage(interval time.Duration) usage {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}, {Name: "/gc/heap/allocs:bytes"},
 		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
@@ -97,8 +103,8 @@ func (s *usageSampler) sampleUsage() usage {
 	metrics.Read(samples)
 	getBytes := func(index int) int64 { return int64(samples[index].Value.Uint64()) }
 	// The estimate follows a rising rate at once and decays gradually, so that a burst finds room.
-	const sampleCount = int64(collectionInterval / tuningInterval)
-	s.recentBytes = max((getBytes(2)-s.allocatedBytes)*sampleCount, s.recentBytes-s.recentBytes/4)
+	sampleCount := int64(collectionInterval / interval)
+	s.recentBytes = max((getBytes(2)-s.allocatedBytes)*sampleCount, s.recentBytes-4*s.recentBytes/sampleCount)
 	s.allocatedBytes = getBytes(2)
 	externalBytes := getResidentBytes() - (getBytes(3) - getBytes(4))
 	return usage{liveBytes: getBytes(0), scannedBytes: getBytes(1), recentBytes: s.recentBytes, externalBytes: max(externalBytes, minExternalBytes)}

@@ -64,7 +64,7 @@ func (c *grpcCall) sendCharged(message any, charge *memory.Charge) error {
 			return cause
 		}
 	default:
-		if pool.Acquire(c.ctx, costBytes, memory.ChoosePriority(sizeBytes)) != nil {
+		if pool.AcquireResponse(c.ctx, costBytes) != nil {
 			return c.memory.newShortageError("responses")
 		}
 	}

@@ -141,7 +141,7 @@ func (s *subscribeStream) addAll(requests []*api.ReadRequest) error {
 	charge := s.call.memory.responses.NewCharge()
 	defer charge.Release()
 	if err := charge.Build(s.call.ctx, func() error { return charge.Use(getResponseCost(sizeBytes)) }); err != nil {
-		return err
+		return s.call.memory.convertShortage(err)
 	}
 	return s.sendEvents(refusals, &charge)
 }
@@ -240,7 +240,10 @@ func (s *subscribeStream) runReader(ctx context.Context) error {
 	charge := s.call.memory.responses.NewCharge()
 	defer charge.Release()
 	for ctx.Err() == nil {
-		turns := s.readTurns(ctx, &charge)
+		turns, err := s.readTurns(ctx, &charge)
+		if err != nil {
+			return s.call.memory.convertShortage(err)
+		}
 		if len(turns) == 0 {
 			select {
 			case <-s.ready:
@@ -260,7 +263,7 @@ func (s *subscribeStream) runReader(ctx context.Context) error {
 }
 
 // readTurns waits for memory only for its first page, while charge is empty.
-func (s *subscribeStream) readTurns(ctx context.Context, charge *memory.Charge) (turns []turn) {
+func (s *subscribeStream) readTurns(ctx context.Context, charge *memory.Charge) (turns []turn, err error) {
 	for sizeBytes := 0; sizeBytes < targetMessageBytes && len(turns) < maxEventsPerMessage; {
 		sub, watchError := s.dequeue()
 		if sub == nil {
@@ -271,14 +274,18 @@ func (s *subscribeStream) readTurns(ctx context.Context, charge *memory.Charge) 
 			result, shortage = s.readPage(ctx, sub, watchError, charge)
 			return shortage
 		}
-		if len(turns) == 0 && charge.Build(ctx, read) != nil || len(turns) > 0 && read() != nil {
+		if len(turns) == 0 {
+			if err := charge.Build(ctx, read); err != nil {
+				return nil, err
+			}
+		} else if read() != nil {
 			// A turn without an event queues sub again.
-			return append(turns, turn{subscription: sub})
+			return append(turns, turn{subscription: sub}), nil
 		}
 		turns = append(turns, result)
 		sizeBytes += result.event.SizeVT()
 	}
-	return turns
+	return turns, nil
 }
 
 // readPage reads the next page of sub. The first page is reported even if it is
