@@ -174,9 +174,10 @@ func (r *reporter) applyResponse(response *metapb.ReportResponse) error {
 		r.node.SetDraining(isDraining)
 	}
 	// Discarding comes first because it frees the space that the other steps may need.
+	// They do not depend on it: the fault that lost a store can also keep its files from being removed.
 	for _, discard := range response.Discards {
 		if err := r.node.DiscardFormerStore(discard.StoreId, discard.KeepGroupIds); err != nil {
-			return fmt.Errorf("discard the files of former store %016x: %w", discard.StoreId, err)
+			r.logger.Warn("cannot discard the files of a former store", "store_id", api.FormatID(discard.StoreId), "error", err)
 		}
 	}
 	if err := r.storeAddresses(response.Addresses); err != nil {
