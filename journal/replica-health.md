@@ -69,3 +69,11 @@ nodes and 200,000 groups. The difference is the count every 5 s and the larger r
 | F2 | `simulation.TestFollowerBehindTruncationPointIsNotCaughtUp`, `simulation.TestFollowerOneEntryBehindForGoodIsUnhealthy`, `health.TestInventoryVerdicts` | The first two, ported: the transfer is accepted; no store is lagging |
 | F3 | `sidelog.TestFailedVerificationStaysVisibleUntilItsGroupPasses`, `control.TestVerificationFailuresOutliveUnrelatedRuns` | `verify --prefix nosuch` exits 0 |
 | Siblings | `control.TestStatusFollowsWhatLeadersObserve`, `control.TestHealthyVoterStaysWhileAnotherLags`, the `lag` fault of `chaos` | They need the new fields |
+
+## A leader that cannot store payloads
+
+The independent check found that a leader whose `side/` stalled or failed looked healthy: a follower shows that fault by
+lagging, but a leader proposes nothing. A store now reports a staged-file operation that runs for over 2 s, and a failure
+that a probe of one block confirms, so a single EIO moves no leadership
+(`TestLeaderThatCannotStorePayloadsIsReportedAndHandsOver`). The first version reused the WAL's `Stalled` bit; uploads were
+then not offered to such followers, and the client got "stalled disk" instead of the I/O error.

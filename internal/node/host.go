@@ -40,10 +40,10 @@ func (h workerHost) Fetch(request replica.FetchRequest) {
 func (h workerHost) GetStore(storeID uint64) replica.StoreStatus {
 	n := h.node
 	if storeID == n.storeID {
-		return replica.StoreStatus{Live: true, Stalled: n.isStalled.Load(), Draining: n.isDraining.Load(), Space: n.files.GetSpaceLevel()}
+		return replica.StoreStatus{Live: true, Stalled: n.isStalled.Load() || n.payloadsFail.Load(), Draining: n.isDraining.Load(), Space: n.files.GetSpaceLevel()}
 	}
 	peer := n.transport.GetPeer(storeID)
-	status := replica.StoreStatus{Live: peer.Live, Stalled: peer.Stalled, Draining: peer.Draining, Space: sidestore.SpaceLevel(peer.Space)}
+	status := replica.StoreStatus{Live: peer.Live, Stalled: peer.Stalled || peer.PayloadsFail, Draining: peer.Draining, Space: sidestore.SpaceLevel(peer.Space)}
 	status.Unconfirmed = n.isUnconfirmedBy(storeID)
 	return status
 }

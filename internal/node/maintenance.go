@@ -15,6 +15,7 @@ func (n *Node) startMaintenance() {
 	n.runPeriodically(replica.TickInterval, n.newHealthCheck())
 	n.runPeriodically(2*replica.TickInterval, n.newClockCheck())
 	n.runPeriodically(time.Second, n.updatePeers)
+	n.runPeriodically(time.Second, func() error { return n.files.ProbeWrites(n.ctx) })
 	n.runPeriodically(logstore.CompactorInterval, n.newCompactor())
 	n.runPeriodically(retentionInterval, newRetentionEnforcer(n).enforceRetention)
 	n.runPeriodically(time.Minute, n.newKeyPruner())
@@ -40,8 +41,10 @@ func (n *Node) newHealthCheck() func() error {
 	previousLevel := n.files.GetSpaceLevel()
 	return func() error {
 		isStalled, level := n.writer.GetStallDuration() > stallThreshold, n.files.GetSpaceLevel()
-		if n.isStalled.Swap(isStalled) != isStalled || level != previousLevel {
-			n.config.Logger.Warn("disk state changed", "stalled", isStalled, "space", level.String())
+		payloadsFail := !n.files.CanStorePayloads(stallThreshold)
+		wasStalled, payloadsFailed := n.isStalled.Swap(isStalled), n.payloadsFail.Swap(payloadsFail)
+		if wasStalled != isStalled || payloadsFailed != payloadsFail || level != previousLevel {
+			n.config.Logger.Warn("disk state changed", "stalled", isStalled, "payloads_fail", payloadsFail, "space", level.String())
 			n.reportStoreEvent(n.storeID, replica.StoreChanged)
 		}
 		previousLevel = level

@@ -96,7 +96,7 @@ type Node struct {
 
 	revocations revocations
 
-	isDraining, isStopping, isStalled atomic.Bool
+	isDraining, isStopping, isStalled, payloadsFail atomic.Bool
 	// confirmingPeers holds the IDs of the stores that have checked a copied directory (I7). It is nil for an original.
 	confirmingPeers *sync.Map
 	ownClock        atomic.Pointer[clock.Observation]

@@ -97,7 +97,8 @@ func (r *healthRun) impairDisk(a *actor, nodes []*devcluster.Node) {
 	r.setFaults(nodes[:1], []faultfs.Faults{
 		{FreeBytes: new(int64(128 << 10))},
 		{Rules: []faultfs.Rule{{Operations: syncs, Stall: true}}},
-	}[a.random.IntN(2)])
+		{Rules: []faultfs.Rule{{Operations: syncs, PathPattern: "side/*", Stall: true}}},
+	}[a.random.IntN(3)])
 	r.sampleHealth(a, nodes)
 	r.setFaults(nodes[:1], faultfs.Faults{})
 }

@@ -201,8 +201,6 @@ func (r *importRun) recoverFromTwoLostNodes(a *actor) {
 		}
 	}
 	r.requireCommand("verify")
-	// A client whose lookup reaches only a lost node opens the group that it has cached.
-	r.connectClient(nil)
 	r.openCopy("imports", kept).rerunJobs(r.jobs)
 
 	posts, err := r.client.OpenGroup(r.ctx, "posts")

@@ -87,7 +87,7 @@ type FetchRequest struct {
 // StoreStatus is what the failure detector knows about a store.
 type StoreStatus struct {
 	Live bool
-	// Stalled means that its WAL has stopped syncing.
+	// Stalled means that its WAL has stopped syncing, or that it cannot store payloads.
 	Stalled  bool
 	Draining bool
 	Space    sidestore.SpaceLevel

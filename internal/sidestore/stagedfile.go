@@ -132,7 +132,7 @@ func (f *stagedFile) startWrite(write chunkWrite, reservedBytes int64) error {
 		defer write.complete()
 		defer slot.release()
 		if len(data) > 0 {
-			f.recordError(f.file.writeBlocks(data, write.offset))
+			f.recordError(f.writer.store.writeHealth.observe(func() error { return f.file.writeBlocks(data, write.offset) }))
 		}
 	})
 	return nil
@@ -165,11 +165,13 @@ func (f *stagedFile) createFile() error {
 	if f.file = s.reuseSpare(f.name, f.writer.request.SizeBytes); f.file != nil {
 		return nil
 	}
-	file, err := s.fs.Create(s.getPath(f.name), writeCategory)
-	if err == nil {
-		f.file = newDataFile(file)
-	}
-	return err
+	return s.writeHealth.observe(func() error {
+		file, err := s.fs.Create(s.getPath(f.name), writeCategory)
+		if err == nil {
+			f.file = newDataFile(file)
+		}
+		return err
+	})
 }
 
 // allocateSpace allocates the reserved blocks unless those through endOffset already are.
@@ -219,7 +221,7 @@ func (f *stagedFile) syncFile(sizeBytes int64) error {
 			return err
 		}
 	}
-	if err := f.file.Sync(); err != nil {
+	if err := s.writeHealth.observe(f.file.Sync); err != nil {
 		return fmt.Errorf("sync %s: %w", f.name, err)
 	}
 	s.syncedBytes.Add(sizeBytes)

@@ -71,6 +71,7 @@ type Store struct {
 	verifyPool    *ChunkPool
 	createPermit  *semaphore.Weighted
 	syncPermits   *semaphore.Weighted
+	writeHealth   writeHealth
 
 	// ctx ends with the cause ErrClosed or that of a failed directory sync.
 	ctx          context.Context

@@ -38,6 +38,8 @@ type Health struct {
 	// Space is a sidestore.SpaceLevel.
 	Space             uint8
 	Stalled, Draining bool
+	// PayloadsFail means that side files stall or fail. Uploads are still offered, so that they report the cause.
+	PayloadsFail bool
 }
 
 // PeerStatus is the failure detector's view of a peer. No safety property may depend on it (I9).

@@ -26,8 +26,9 @@ const (
 	pingBytes          = 32
 	frameHeaderBytes   = 28
 
-	healthStalledBit  = 1 << 8
-	healthDrainingBit = 1 << 9
+	healthStalledBit      = 1 << 8
+	healthDrainingBit     = 1 << 9
+	healthPayloadsFailBit = 1 << 10
 )
 
 // ErrMalformed is wrapped by the errors for input that violates the protocol.
@@ -110,6 +111,9 @@ func encodeHealth(health Health) uint32 {
 	if health.Stalled {
 		bits |= healthStalledBit
 	}
+	if health.PayloadsFail {
+		bits |= healthPayloadsFailBit
+	}
 	if health.Draining {
 		bits |= healthDrainingBit
 	}
@@ -117,7 +121,7 @@ func encodeHealth(health Health) uint32 {
 }
 
 func decodeHealth(bits uint32) Health {
-	return Health{Space: uint8(bits), Stalled: bits&healthStalledBit != 0, Draining: bits&healthDrainingBit != 0}
+	return Health{Space: uint8(bits), Stalled: bits&healthStalledBit != 0, Draining: bits&healthDrainingBit != 0, PayloadsFail: bits&healthPayloadsFailBit != 0}
 }
 
 // ping is both the request and the reply on a liveness connection.

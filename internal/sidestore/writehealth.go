@@ -1,0 +1,98 @@
+package sidestore
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+)
+
+// writeHealth observes the disk operations of staged files, because a store
+// whose WAL works can still be unable to store a payload (I12).
+type writeHealth struct {
+	mu sync.Mutex
+	// running holds the start time of each operation in progress.
+	running map[*time.Time]struct{}
+	// needsProbe is set by a failed operation. isFailing is set if the probe failed too.
+	needsProbe, isFailing bool
+}
+
+// observe runs one operation. A full disk has its own state, and is no failure here.
+func (h *writeHealth) observe(operation func() error) error {
+	startTime := new(time.Now())
+	h.mu.Lock()
+	if h.running == nil {
+		h.running = map[*time.Time]struct{}{}
+	}
+	h.running[startTime] = struct{}{}
+	h.mu.Unlock()
+	err := operation()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	delete(h.running, startTime)
+	h.needsProbe = h.needsProbe || (err != nil && !isDiskFull(err))
+	return err
+}
+
+// CanStorePayloads is false while an operation on a staged file has run for
+// longer than stallThreshold, or the last call of ProbeWrites failed.
+func (s *Store) CanStorePayloads(stallThreshold time.Duration) bool {
+	h := &s.writeHealth
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for startTime := range h.running {
+		if time.Since(*startTime) > stallThreshold {
+			return false
+		}
+	}
+	return !h.isFailing
+}
+
+// ProbeWrites stages and discards one block if an operation has failed since the
+// last call. That tells a lasting failure from a single one, and notices its end.
+// It returns the error with which a lasting failure begins.
+func (s *Store) ProbeWrites(ctx context.Context) error {
+	h := &s.writeHealth
+	h.mu.Lock()
+	isDue := h.needsProbe || h.isFailing
+	h.needsProbe = false
+	h.mu.Unlock()
+	if !isDue {
+		return nil
+	}
+	err := s.stageProbe(ctx)
+	if errors.Is(err, ErrNoSpace) {
+		err = nil
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	wasFailing := h.isFailing
+	if h.isFailing = err != nil; wasFailing {
+		return nil
+	}
+	return err
+}
+
+func (s *Store) stageProbe(ctx context.Context) error {
+	chunk, err := s.verifyPool.Get(ctx, blockBytes)
+	if err != nil {
+		return err
+	}
+	defer chunk.Release()
+	clear(chunk.Bytes())
+	chunk.Seal(blockBytes)
+	// No group has ID 0.
+	writer, err := s.Stage(StageRequest{UploadID: []byte("probe"), SizeBytes: blockBytes, Priority: PriorityUrgent})
+	if err != nil {
+		return err
+	}
+	defer context.AfterFunc(ctx, writer.Abort)()
+	if err := writer.WriteChunk(chunk, nil); err != nil {
+		return err
+	}
+	payload, err := writer.Finish()
+	if err == nil {
+		payload.Discard()
+	}
+	return err
+}
