@@ -7,7 +7,6 @@ import (
 const (
 	minWindowBytes     = 512 << 10
 	initialWindowBytes = 2 << 20
-	maxWindowBytes     = 16 << 20
 	windowStepBytes    = 256 << 10
 
 	// allowedQueueDelay is what a full window may add to the latency of a commit.
@@ -27,7 +26,7 @@ const (
 // The baseline is the lowest latency of the last two periods. Each period begins
 // with an empty window, or a standing queue would become the baseline.
 type windowController struct {
-	limitBytes int64
+	limitBytes, maxBytes int64
 	// baselines holds the minimum of the current and of the previous period, or 0.
 	baselines       [2]time.Duration
 	periodStartTime time.Time
@@ -74,7 +73,7 @@ func (c *windowController) recordCommit(now time.Time, latency time.Duration) {
 	if c.minLatency > baseline+max(allowedQueueDelay, baseline/4) {
 		c.limitBytes = max(c.limitBytes/4*3, minWindowBytes)
 	} else if c.wasLimited {
-		c.limitBytes = min(c.limitBytes+windowStepBytes, maxWindowBytes)
+		c.limitBytes = min(c.limitBytes+windowStepBytes, c.maxBytes)
 	}
 	c.intervalStartTime, c.minLatency, c.wasLimited = now, 0, false
 }

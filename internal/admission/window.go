@@ -15,7 +15,7 @@ import (
 
 // Window bounds the bytes of uncommitted bulk appends. Groups share it by
 // self-clocked fair queueing, and one group holds at most half of it, plus one
-// append. The zero value is ready for use.
+// append.
 type Window struct {
 	mutex         sync.Mutex
 	controller    windowController
@@ -26,6 +26,11 @@ type Window struct {
 	virtualTime int64
 	// groups holds the groups that have a permit or wait for one.
 	groups map[uint64]*groupShare
+}
+
+// NewWindow returns a window that grows to at most maxBytes.
+func NewWindow(maxBytes int64) *Window {
+	return &Window{groups: map[uint64]*groupShare{}, controller: windowController{limitBytes: initialWindowBytes, maxBytes: maxBytes}}
 }
 
 type groupShare struct {
@@ -64,9 +69,6 @@ func (w *Window) Acquire(ctx context.Context, groupID uint64, sizeBytes int) (*P
 func (w *Window) enqueue(groupID uint64, sizeBytes int64) *Permit {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.groups == nil {
-		w.groups, w.controller = map[uint64]*groupShare{}, windowController{limitBytes: initialWindowBytes}
-	}
 	group := w.groups[groupID]
 	if group == nil {
 		group = &groupShare{id: groupID}

@@ -5,7 +5,13 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/admission"
+	"github.com/milvale/sidelog/internal/memory"
 )
+
+// newBulkWindow leaves most of the memory for appends to the small ones.
+func newBulkWindow(budget memory.Budget) *admission.Window {
+	return admission.NewWindow(budget.GetShareBytes(memory.Appends) / 4)
+}
 
 // AdmitAppend waits until request may be passed to Append. The caller releases
 // the permit, which is nil unless the request is a bulk inline append, with the response.

@@ -89,7 +89,7 @@ type Node struct {
 	keyReads      *semaphore.Weighted
 	downloads     *downloads
 	storeReads    *semaphore.Weighted
-	bulkWindow    admission.Window
+	bulkWindow    *admission.Window
 	registry      registry
 	settings      settings
 	retainedFiles retainedFiles
@@ -121,7 +121,7 @@ func Open(config Config) (*Node, error) {
 }
 
 func open(config Config) (*Node, error) {
-	n := &Node{config: config, downloads: newDownloads(config.Memory), damageSignal: make(chan struct{}, 1)}
+	n := &Node{config: config, bulkWindow: newBulkWindow(config.Memory), downloads: newDownloads(config.Memory), damageSignal: make(chan struct{}, 1)}
 	n.storeReads = semaphore.NewWeighted(config.Memory.GetShareBytes(memory.Responses) / api.MaxBatchBytes)
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	contents, err := n.openStores()

@@ -1,0 +1,81 @@
+package logstore
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func newSizedWrite(groupID uint64, sizeBytes int) *Write {
+	write := &Write{groupID: groupID}
+	write.SetValue(fmt.Sprint("value", groupID), make([]byte, sizeBytes))
+	return write
+}
+
+// commitInBatches submits the writes at once, and returns them by batch in the order of their commits.
+func commitInBatches(t *testing.T, writes []*Write) (batches [][]*Write) {
+	n := startTestNode(t)
+	n.writer = NewWriter(n.store)
+	var durable sync.WaitGroup
+	var lastSyncCount uint64
+	for _, write := range writes {
+		durable.Add(1)
+		write.OnDurable = func() {
+			if syncCount := n.store.history.syncCount.Load(); syncCount != lastSyncCount {
+				batches, lastSyncCount = append(batches, nil), syncCount
+			}
+			batches[len(batches)-1] = append(batches[len(batches)-1], write)
+			durable.Done()
+		}
+	}
+	n.writer.Submit(writes...)
+	durable.Wait()
+	return batches
+}
+
+func TestSmallWritesOvertakeBulkWrites(t *testing.T) {
+	var writes []*Write
+	for range 40 {
+		writes = append(writes, newSizedWrite(1, 250<<10))
+	}
+	otherBulk, blocker := newSizedWrite(2, 250<<10), newSizedWrite(3, 1<<20)
+	smallBehindBulk, small := newSizedWrite(3, 256), newSizedWrite(4, 256)
+	batches := commitInBatches(t, append(writes, otherBulk, blocker, smallBehindBulk, small))
+	for _, write := range []*Write{small, smallBehindBulk, otherBulk} {
+		require.True(t, slices.Contains(batches[0], write), "a write of %d bytes to group %d waited for group 1", write.sizeBytes, write.groupID)
+	}
+	require.Less(t, len(batches[0]), 24, "the first batch exceeds the scheduler's initial bound of 4 MiB")
+}
+
+func TestWriterKeepsEachGroupsOrderAcrossSizes(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	var writes []*Write
+	expected, actual := map[uint64][]*Write{}, map[uint64][]*Write{}
+	for range 200 {
+		write := newSizedWrite(1+random.Uint64N(8), []int{0, 256, 20 << 10, 40 << 10, 250 << 10}[random.IntN(5)])
+		writes, expected[write.groupID] = append(writes, write), append(expected[write.groupID], write)
+	}
+	for _, write := range slices.Concat(commitInBatches(t, writes)...) {
+		actual[write.groupID] = append(actual[write.groupID], write)
+	}
+	for groupID := range expected {
+		require.True(t, slices.Equal(expected[groupID], actual[groupID]), "group %d", groupID)
+	}
+}
+
+func TestOversizedWriteIsPaidForByLaterBatches(t *testing.T) {
+	queue := bulkQueue{groups: map[uint64]*bulkGroup{}}
+	for groupID := range uint64(3) {
+		require.True(t, queue.add(newSizedWrite(groupID, 4_000_000)))
+	}
+	var counts []int
+	for len(queue.order) > 0 {
+		batch, _ := queue.take(nil, 1<<20)
+		counts = append(counts, len(batch))
+	}
+	require.Equal(t, []int{1, 0, 0, 1, 0, 0, 0, 1}, counts)
+}
