@@ -16,6 +16,8 @@ const (
 	toleratedGarbageBytes   = 64 << 20
 	toleratedGarbageDivisor = 8
 	minGarbageBytes         = 1 << 20
+	// backpressureInterval is the time between two batches with bulk writes under backpressure.
+	backpressureInterval = 50 * time.Millisecond
 )
 
 // Compactor frees the space of dropped entries and rows. Pebble compacts by the
@@ -71,7 +73,10 @@ func (c *Compactor) CompactIfDue(ctx context.Context, liveBytes int64) error {
 
 // needsBackpressure reports whether bulk writes should wait: the flushes are behind,
 // so that Pebble would soon stall all writes, or garbage is about to fill the disk.
-// Both end without further writes.
+// Only the committer may call it.
 func (s *Store) needsBackpressure() bool {
+	if s.segments.IsActive() {
+		return false
+	}
 	return s.flushBacklog.Load() || (s.isCompacting.Load() && s.getGarbageBytes() > s.config.Files.GetSpace().AvailableBytes/2)
 }
