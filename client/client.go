@@ -57,8 +57,10 @@ type Client struct {
 	budget   *budget
 	// bulkBudget limits the bulk appends in budget.
 	bulkBudget *budget
-	sweeper    sweeper
-	resolver   resolver
+	// sessionCount is the number of open append streams.
+	sessionCount atomic.Int64
+	sweeper      sweeper
+	resolver     resolver
 	// probeSlots bounds the concurrent leader probes.
 	probeSlots chan struct{}
 	clusterID  atomic.Uint64

@@ -28,3 +28,10 @@ func TestSendPacingFollowsTheLowestLatency(t *testing.T) {
 	pacing.recordSend(3, now)
 	require.Zero(t, pacing.getDelay(now), "a fast cluster needs no interval")
 }
+
+func TestSharedPeriodNeedsManyCallsAndManyStreams(t *testing.T) {
+	require.Zero(t, getSharedPeriod(callsPerMillisecond-1, 300))
+	require.Zero(t, getSharedPeriod(1_000_000, 5))
+	require.Equal(t, 2*time.Millisecond, getSharedPeriod(1000, 12))
+	require.Equal(t, maxSendInterval, getSharedPeriod(1_000_000, 300))
+}

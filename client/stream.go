@@ -164,6 +164,10 @@ func (s *appendSession) hasEnded() bool {
 }
 
 func (s *appendSession) getSendDelay() time.Duration {
+	client := s.node.client
+	if period := getSharedPeriod(client.budget.callCount.Load(), client.sessionCount.Load()); period > 0 {
+		return wakeup.GetDelay(0, period)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.pacing.getDelay(time.Now())
@@ -195,6 +199,8 @@ func (s *appendSession) send(message *outgoingMessage) {
 
 func (s *appendSession) runReceiver() {
 	defer s.cancel()
+	s.node.client.sessionCount.Add(1)
+	defer s.node.client.sessionCount.Add(-1)
 	var senders []*pipeline
 	var due completions
 	for {
