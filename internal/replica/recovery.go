@@ -89,7 +89,12 @@ func (s *Set) GetTombstone(groupID uint64) uint64 { return s.tombstones[groupID]
 // checkVoterCount keeps a recovered group from acknowledging a write that one
 // disk could lose. The meta group is exempt, because its own growth needs writes.
 func (r *replica) checkVoterCount(request request) *api.Error {
-	voterCount := r.getDescriptor().CountVoters()
+	voterCount := 0
+	for _, member := range r.members {
+		if !member.isLearner {
+			voterCount++
+		}
+	}
 	if voterCount >= minVoterCount || r.log.GroupID() == MetaGroupID {
 		return nil
 	}
