@@ -25,7 +25,8 @@ func FuzzReceiveFrame(f *testing.F) {
 		if len(frame) > getMaxInboxBytes(memory.Budget{}) {
 			t.Skip("the inbox would block")
 		}
-		n := &Node{workers: []*worker{{}, {}, {}}}
+		n := &Node{}
+		n.workers = []*worker{{node: n}, {node: n}, {node: n}}
 		err := peerHandler{n}.ReceiveFrame(7, frame)
 
 		expected, rest := map[*worker][]byte{}, frame

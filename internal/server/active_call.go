@@ -88,12 +88,12 @@ type activeCall struct {
 	memory   *callMemory
 	caller   *session
 	requests requestPools
-	// abort ends the call, so that it releases its request.
-	abort func(*api.Error)
 	// response is the memory of the response that the handler builds. Only the handler uses it.
 	response memory.Charge
 
 	mutex sync.Mutex
+	// abort ends the call, so that it releases its request. It is nil once the handler has returned.
+	abort func(*api.Error)
 	// ownBytes is the charge on memory.calls, held until the handler has returned and unsentBytes is 0.
 	ownBytes    int64
 	hasReturned bool
@@ -112,7 +112,7 @@ type activeCallKey struct{}
 // getActiveCall returns the call of a gRPC or HTTP handler.
 func getActiveCall(ctx context.Context) *activeCall {
 	if call, isGRPC := ctx.Value(activeCallKey{}).(*grpcCall); isGRPC {
-		return &call.activeCall
+		return call.activeCall
 	}
 	return ctx.Value(activeCallKey{}).(*activeCall)
 }
@@ -153,7 +153,7 @@ func (c *activeCall) update(change func()) {
 }
 
 func (c *activeCall) finish() {
-	c.update(func() { c.hasReturned = true })
+	c.update(func() { c.hasReturned, c.abort = true, nil })
 	c.releaseRequest()
 }
 
@@ -289,7 +289,8 @@ func (m *callMemory) evictFromSession(caller *session, isShort map[*memory.Pool]
 	now := time.Now()
 	for _, call := range calls {
 		call.mutex.Lock()
-		isRequestStalled := call.requestBytes > 0 && isShort[call.requests.admitted] && now.After(call.requestDeadline)
+		abort := call.abort
+		isRequestStalled := abort != nil && call.requestBytes > 0 && isShort[call.requests.admitted] && now.After(call.requestDeadline)
 		isResponseStalled := call.unsentBytes > 0 && (isShort[m.responses] || isShort[m.calls]) && now.After(call.sendDeadline)
 		call.mutex.Unlock()
 		if isResponseStalled {
@@ -298,7 +299,7 @@ func (m *callMemory) evictFromSession(caller *session, isShort map[*memory.Pool]
 		}
 		if isRequestStalled {
 			m.evictionCount.Add(1)
-			call.abort(api.Unknownf(api.Code_CODE_OVERLOADED, "node %s ended a stalled request, because other requests need its memory", m.address))
+			abort(api.Unknownf(api.Code_CODE_OVERLOADED, "node %s ended a stalled request, because other requests need its memory", m.address))
 		}
 	}
 }

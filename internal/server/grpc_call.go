@@ -29,7 +29,8 @@ type transportStream interface {
 // grpcCall is a grpc.ServerStream whose messages are charged to the memory budget.
 type grpcCall struct {
 	grpc.ServerStream
-	activeCall
+	// activeCall is a separate object, so that a queued message can refer to it without keeping the stream alive.
+	*activeCall
 	ctx       context.Context
 	transport transportStream
 	method    string
@@ -47,6 +48,9 @@ type grpcCall struct {
 func getGRPCCall(ctx context.Context) *grpcCall { return ctx.Value(activeCallKey{}).(*grpcCall) }
 
 func (c *grpcCall) Context() context.Context { return c.ctx }
+
+// writeStatus ends the stream's context, and with it every wait of the handler.
+func (c *grpcCall) writeStatus(cause *api.Error) { _ = c.transport.WriteStatus(cause.GRPCStatus()) }
 
 // callRegistrar registers every method as a stream, because gRPC reads and
 // decodes a unary request before any interceptor runs.
@@ -83,14 +87,13 @@ func (r callRegistrar) RegisterService(service *grpc.ServiceDesc, implementation
 func (s *server) runCall(stream grpc.ServerStream, method string, description *grpc.StreamDesc, handle func(*grpcCall) error) error {
 	ctx := stream.Context()
 	call := &grpcCall{
-		ServerStream: stream, transport: grpc.ServerTransportStreamFromContext(ctx).(transportStream), method: method,
+		activeCall: &activeCall{}, ServerStream: stream, transport: grpc.ServerTransportStreamFromContext(ctx).(transportStream), method: method,
 		isUnary: !description.ClientStreams && !description.ServerStreams, hasManyRequests: description.ClientStreams,
 		isPeer: strings.HasPrefix(method, peerMethodPrefix),
 	}
 	call.ctx = context.WithValue(ctx, activeCallKey{}, call)
 	call.caller, call.requests = getSession(ctx), s.callMemory.clients
-	// The status ends the stream's context, and with it every wait of the handler.
-	call.abort = func(cause *api.Error) { _ = call.transport.WriteStatus(cause.GRPCStatus()) }
+	call.abort = call.writeStatus
 	sizeBytes, priority := int64(callBytes), memory.PriorityBulk
 	switch {
 	case call.isPeer:
@@ -107,7 +110,7 @@ func (s *server) runCall(stream grpc.ServerStream, method string, description *g
 	case !call.isUnary:
 		sizeBytes = streamCallBytes
 	}
-	if err := s.callMemory.beginCall(&call.activeCall, sizeBytes, priority); err != nil {
+	if err := s.callMemory.beginCall(call.activeCall, sizeBytes, priority); err != nil {
 		return s.metrics.countError(err)
 	}
 	defer call.finish()

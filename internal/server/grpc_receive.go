@@ -133,12 +133,25 @@ func (c *grpcCall) readBody(sizeBytes, costBytes int64) (mem.BufferSlice, error)
 	}
 	body, err := c.readBytes(sizeBytes)
 	// A stream that the client has closed can buffer nothing more, so it needs no charge for its window.
-	if err == nil && !c.hasManyRequests && !errors.Is(c.readHeader().err, io.EOF) {
-		body.Free()
-		err = api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "the call did not end after its request message")
+	if err == nil && !c.hasManyRequests {
+		if err = c.readEnd(); err != nil {
+			body.Free()
+		}
 	}
 	c.holdRequest(0, time.Now().Add(requestHoldTimeout))
 	return body, err
+}
+
+// readEnd waits for the client to close its side of the stream.
+func (c *grpcCall) readEnd() error {
+	switch err := c.readHeader().err; {
+	case err == nil:
+		return api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "the call has a second request message")
+	case errors.Is(err, io.EOF):
+		return nil
+	default:
+		return err
+	}
 }
 
 // checkCallerMayHoldMemory keeps a caller that every method will refuse out of the pools.
@@ -209,7 +222,7 @@ func (c *grpcCall) chargeWindow(next *receivedMessage) {
 		cause := c.memory.newShortageError("requests")
 		// The handler may still act on the messages before this one.
 		cause.Outcome = api.Outcome_OUTCOME_UNKNOWN
-		c.abort(cause)
+		c.writeStatus(cause)
 		next.err = cause
 		return
 	}

@@ -85,7 +85,8 @@ type queuedMessage struct {
 	cleanup runtime.Cleanup
 }
 
-func (c *grpcCall) trackBuffers(buffers mem.BufferSlice, costBytes int64) mem.BufferSlice {
+// trackBuffers must not be a method of grpcCall: a cleanup whose argument reaches the stream keeps the message alive.
+func (c *activeCall) trackBuffers(buffers mem.BufferSlice, costBytes int64) mem.BufferSlice {
 	if len(buffers) == 0 {
 		buffers = mem.BufferSlice{mem.SliceBuffer(nil)}
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -33,8 +34,9 @@ import (
 )
 
 const (
-	unreadCallCount = 400
-	validBatchCount = 800
+	unreadCallCount  = 400
+	validBatchCount  = 800
+	maxIdleHeapBytes = 48 << 20
 )
 
 // budgetCluster is three processes with the smallest memory budget, and one group.
@@ -150,6 +152,10 @@ func TestUnreadResponsesStayWithinTheBudgetAndBlockNoReader(t *testing.T) {
 			}
 			cancel()
 			c.requireBudgetHeld()
+			waitUntil(t, func(check *assert.CollectT) {
+				c.send("GET", c.leader, "/debug/pprof/heap?gc=1", nil).requireStatus(http.StatusOK)
+				require.Less(check, c.sumMetric("go_memstats_heap_alloc_bytes"), float64(maxIdleHeapBytes), "the dropped responses are garbage")
+			})
 		})
 	}
 }
@@ -208,6 +214,27 @@ func TestLargeRequestsAreChargedBeforeTheyAreDecoded(t *testing.T) {
 	calls.Wait()
 	require.Positive(t, appendedCount.Load())
 	c.requireBudgetHeld()
+}
+
+func TestCallEndsAfterOneRequest(t *testing.T) {
+	t.Parallel()
+	address, c := reserveAddress(t), testCaller{t: t}
+	node := startNode(t, Config{Directory: t.TempDir(), Listen: address})
+	defer func() { require.NoError(t, node.stop()) }()
+	c.waitUntilReady(address)
+	sendRequests := func(ctx context.Context, count int) grpc.ClientStream {
+		stream, err := c.dial(address).NewStream(ctx, &grpc.StreamDesc{ClientStreams: true}, api.Cluster_GetNodeStatus_FullMethodName)
+		require.NoError(t, err)
+		for range count {
+			require.NoError(t, stream.SendMsg(&api.GetNodeStatusRequest{}))
+		}
+		return stream
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+	defer cancel()
+	require.Error(t, sendRequests(ctx, 1).RecvMsg(&api.NodeStatus{}))
+	require.Contains(t, string(c.send("GET", address, "/metrics", nil).body), `errors_total{code="invalid_argument"} 0`, "a deadline is no protocol error")
+	requireCode(t, api.Code_CODE_INVALID_ARGUMENT, sendRequests(t.Context(), 2).RecvMsg(&api.NodeStatus{}))
 }
 
 // stallingConn blocks its writes after remainingBytes, until stopped is closed.
