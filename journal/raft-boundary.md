@@ -87,6 +87,89 @@ No shortcut was deleted. S4 was the candidate, but without it two membership sce
 
 Not fixable here: a follower of 99022a9 trusts a leader of 99022a9, and no receiver can detect that release's wrong commit term.
 
+## Independent review
+
+By a helper who wrote none of this code, against the paper (figure 2, sections 5.4 and 6), the thesis (chapter 4, sections 6.4
+and 9.6), and `raft.go` and `read_only.go` of v3.7.0. It is a review by reading, except where a test is named. No shortcut
+breaks Raft's safety. The faults were in what surrounds them.
+
+| | What I tried to break | Verdict |
+|---|---|---|
+| S1 | A dropped probe that pauses a follower. Only an append with entries, or a full window, pauses; every response that unpauses also sets `needsProbe`. | Safe |
+| S2 | A stale `g.commit` or term with a newer match index. `reset` zeroes the match, and the next leadership needs a Ready first. | Safe |
+| S3 | A pending Ready with a snapshot of the same term. `restore` replaces a log only if it lacks the snapshot's entry, so only a log that ends below it. | Safe |
+| S4 | A candidate that becomes a follower in its own term and votes again: `reset` keeps the vote of an unchanged term. A member without a vote that forgets a real leader and votes in that term: that leader already has a majority. | Safe |
+| S5 | A cut append whose commit index passes the cut (`maybeAppend` takes the minimum). An append that skips the gate by a stale term or commit index: the library's are never lower. | Safe |
+| S6, S15 | A made-up heartbeat response that confirms a read: `stepLeader` returns before `recvAck` without a context. In S15 it also sets `RecentActive`, which affects only `CheckQuorum` and snapshots. A short or empty read before unstable entries: `slice` returns it without them. | Safe |
+| S7 | A step-down after the library has moved on: ignored. | Safe |
+| S8 | A rejection that lowers the match index: `MaybeDecrTo` never does. A vote or a read context: there is none. | Safe |
+| S9 | `BecomeProbe` moves only `Next`. | Safe |
+| S10 | A delayed timeout-now, step-down or watch. A read in a group of one voter, which the library answers at once: `requestReadIndex` waits for an applied entry of the term. | Safe |
+| S11 | A truncation point from a deposed leader, or beyond the applied index. | Safe |
+| S12 | A state that goes backwards between two snapshots. A replayed entry that overwrites a later staged key (`PutKey` skips it). A held message with a state from another leader. A snapshot without a state that counts as obsolete by a stale commit index. | Safe for Raft; F1 |
+| S13 | A restart that is two membership changes behind. The append with the second carries a commit index that covers the first, also when it is cut or sent by S15. | Safe |
+| S14 | The library keeps the pointers `From` and `Term`, which are not reused, and `Context`. | Safe |
+
+The list lacked these:
+
+| | Shortcut | Why it is safe |
+|---|---|---|
+| S16 | A replica starts with a made-up base: index and term equal to its first configuration's index, with no vote. A founder may start so after membership changes. | All founders make up the same base, and a late start is a delayed one. Two late founders cannot form a stale majority: the first change needed a majority of the founders, which keep their replicas or tombstones. A recovered group's configuration is not an initial one, so it is never created empty. The simulation now creates founders at any time, removed ones too, and no longer excuses a group that lacks one. |
+| S17 | A message for a higher replica ID destroys the store's replica. | The sender has applied the addition, which follows the committed removal. |
+| S18 | A replica that a snapshot creates starts in the term of the snapshot's base. | That ID has never voted, and the same message raises the term before anything is sent. |
+| S19 | A copied store is silent until voters confirm it. | Silence is loss. See F1 and the first open point. |
+| S20 | `recover group` commits a whole log by decree. | It makes a new group ID, so no Raft group sees two histories. |
+| S21 | A leader reads keys beside the worker, and truncations carry their totals. | Neither touches Raft. A read is overlaid with the records that were unsaved at its start or applied since, and dies with the leadership. Totals are a function of committed entries. |
+
+### Can a healthy store meet a heartbeat beyond its log?
+
+No. The commit index is at most the match index of term T, which only this replica's acknowledgement in T raises, after its
+write. Within T the log never shrinks, and a later term reaches `g.term` in the same Ready as the shorter log.
+
+| Case | Why not |
+|---|---|
+| A delayed message, or a pending Ready | `TestDelayedCommitIndexBeyondAnOverwrittenLogReportsNothing`. Pending entries and snapshots are not acknowledged yet. |
+| A replica that is being created, or a held snapshot | Nothing is acknowledged before the write that installs it. A tombstone keeps an ID from starting again. |
+| A leader of 99022a9 | Its announcements use `min(commit, match)` with a match index of that term. Its unlimited heartbeats all decode as keepalives. |
+| Many stores at once | Frames have checksums, and the rule has no input but one replica's own acknowledgement. It takes disks that lose synced writes, for which the witnesses give the same verdict. |
+
+It can follow from an earlier violation: two histories under one group ID, after `recover meta` on both sides of a partition
+or an undetected image. A bug that raised match indexes would cost every follower's store, so S2's check must stay.
+
+### Findings
+
+Each test failed on its assertion before the fix.
+
+| | Fault | Fix | Tests |
+|---|---|---|---|
+| F1 | A copy was confirmed by the voters in the snapshot's configuration, which for an untruncated log are the founders. `is_copy` is now permanent, so a node that was once moved could never join a group with two founders gone. It could also join one whose present voters had not confirmed it. | The snapshot and the checkpoint carry the latest configuration, for this check only. | `simulation.TestCopyJoinsAGroupWhoseFoundersAreGone`, `TestCopyThatRestartsBefore...`, `TestCopyJoinsNoGroupWhose...` |
+| F2 | Without `store.json`, a `db/` that could not be listed counted as empty and was deleted; an unlistable `side/` lost its retention. | The start fails. | `identity.TestUnlistableDirectoryIsNotTakenForEmpty` |
+| F3 | On a full disk, one failed read left the last WAL's torn tail in place. With a newer WAL behind it, Pebble calls that corruption. | The start fails. | `sidestore.TestStartOnFullDiskFailsIfTheLastWALCannotBeRead` |
+| F4 | One backup by a clock in the future made `--keep-within` remove every other generation. | Age is measured from the present at the latest. | `backup.TestGenerationFromTheFutureAgesNoOther` |
+| F5 | A lost store's directory that could not be removed kept its node from learning addresses and the cluster version. | It is logged and skipped. | `placement.TestFailedDiscardBlocksNeitherAddressesNorTheUpgrade` |
+
+I found nothing in the version gate, revoked names or agreed time. Open, both by reading, and both stated in the docs:
+
+- Three confirmations of five cover every quorum, but a voter that holds an entry need not have witnessed the copy. If only the
+  leader was in contact with the store since the copy was made, and is down, the copy passes. Asking all four would silence a
+  current copy for good whenever one voter is dead: two faults, against five.
+- After `recover meta`, the catalog lacks the groups without a reachable replica, so a lost store's files of those groups are
+  discarded. Keeping them needs a command that releases them, since no `group delete` can name them.
+
+### Changed tests
+
+| Test | Verdict |
+|---|---|
+| `chaos.TestSeededRun` | Weaker. New faults changed its schedule: it no longer reached a power loss of all nodes. It has its former faults again, and the four new ones without a test have one. |
+| `matchesView` | Weaker: any default retention passed. Restored. |
+| `TestBackupIsIncrementalAndDestroysNothing` | Lost: short files, partial and foreign files, a used and an unused target. Restored in `backup.TestGenerations`. |
+| Versions in `directory_test.go` and `handshake_test.go` | Weaker: 8 and 9 are not the next version. Restored. |
+| `TestRetryOfExpiredProducerIsRefused`, the membership scenarios, `logstore`'s model | As strict; their mutants are caught. Keeping keys across a snapshot is the new rule, and is compared exactly. |
+| `knownStores`, the acknowledgement check, `TestCurrentCopyServesOnlyAfterConfirmation` | As strict or stricter. The check is skipped only on a disk that a scenario replaced. |
+| `node.TestRandomFaults` | As strict: a key conflict passes only if the log has that record with other metadata. |
+| `chaos`'s rollback | As strict: in 3 of 3 episodes the node's own checks passed, and a peer exposed it. |
+| `TestInterruptedCloneIsCompleteOrUnreadable` | A weakness of the test, and no ordering dependency. With the barrier kept and the crash seeds shifted by 5, it missed "partial" in 8 of 10 runs: an image from before a sync may hold the whole write. It now also takes one after each sync, and passed with six shifts and without the barrier. |
+
 ## The stricter simulation
 
 After any call of the Host, `racingHost` may change a peer's or the node's own status, the backlog, the clocks, the default

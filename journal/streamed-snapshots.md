@@ -54,7 +54,7 @@ None of these was built or measured.
 - `imports` overwrites a hash once per batch. `Log.Complete` dropped the unsaved record of a later write when an earlier one
   became durable, so a lookup could see the older record (`TestLookupFindsTheLatestOfTwoUnsavedRecords`).
 - Skipping the barrier in `Set.Export` when no write was pending made `TestInterruptedCloneIsCompleteOrUnreadable` miss its
-  "partial" outcome in 18 of 30 runs. Its crash seeds are the ordinals of the syncs, which is the likely reason. The barrier stays.
+  "partial" outcome in 18 of 30 runs. Its crash seeds are the ordinals of the syncs, which the [review](raft-boundary.md#independent-review) confirmed as the reason.
 
 ## Truncated files (G7)
 
