@@ -28,7 +28,7 @@ const (
 	maxDecodedBytes = 32 << 20
 	// A stream reads ahead maxPrefetchedCount messages of maxPrefetchedBytes, without a charge.
 	maxPrefetchedCount = 3
-	maxPrefetchedBytes = 256
+	maxPrefetchedBytes = 1 << 10
 )
 
 // receivedMessage is a message whose header was read.
@@ -52,11 +52,18 @@ func (c *grpcCall) RecvMsg(message any) error {
 	if next.err != nil {
 		return next.err
 	}
-	costBytes := c.getMessageCost(next.sizeBytes)
-	if !next.isRead {
-		if next.body, next.err = c.readBody(next.sizeBytes, costBytes); next.err != nil {
-			return next.err
+	switch {
+	case next.isRead:
+	case c.method == api.Log_Upload_FullMethodName && next.sizeBytes <= maxPrefetchedBytes:
+		// A header, a finish and a commit are each followed by a long wait, in which most clients send nothing.
+		if next.body, next.err = c.readBytes(next.sizeBytes); next.err == nil {
+			c.prefetchMessages()
 		}
+	default:
+		next.body, next.err = c.readBody(next.sizeBytes, c.getMessageCost(next.sizeBytes))
+	}
+	if next.err != nil {
+		return next.err
 	}
 	defer next.body.Free()
 	if _, isRaw := message.(*codec.Raw); isRaw {

@@ -216,6 +216,27 @@ func TestLargeRequestsAreChargedBeforeTheyAreDecoded(t *testing.T) {
 	c.requireBudgetHeld()
 }
 
+func TestUploadsThatSendNoDataHoldNoWindow(t *testing.T) {
+	t.Parallel()
+	c := startBudgetCluster(t, "")
+	log := api.NewLogClient(c.dialWith())
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	var uploads sync.WaitGroup
+	for range 200 {
+		uploads.Go(func() {
+			stream, err := log.Upload(ctx)
+			if err == nil {
+				// An error shows in Recv.
+				_ = stream.Send(&api.UploadRequest{Step: &api.UploadRequest_Header{Header: &api.UploadHeader{Group: "g", SizeBytes: new(uint64(1 << 20))}}})
+				_, err = stream.Recv()
+			}
+			assert.NotEqual(t, api.Code_CODE_OVERLOADED, api.GetCode(err), "%v", err)
+		})
+	}
+	uploads.Wait()
+}
+
 func TestCallEndsAfterOneRequest(t *testing.T) {
 	t.Parallel()
 	address, c := reserveAddress(t), testCaller{t: t}

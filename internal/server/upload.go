@@ -44,6 +44,7 @@ func (l *logService) runUpload(u *uploadStream) error {
 		return err
 	}
 	defer upload.Close()
+	// The header is valid, so the limit on uploads bounds it during the wait for admission.
 	getGRPCCall(ctx).prefetchMessages()
 	if duplicate := upload.Duplicate(); duplicate != nil {
 		return u.sendResult(duplicate)
@@ -100,10 +101,6 @@ func (u *uploadStream) receiveMessage(timeout time.Duration) (*api.UploadRequest
 		// Data that is not in the canonical encoding takes this slower path.
 		step, isData := request.Step.(*api.UploadRequest_Data)
 		if !isData {
-			if request.GetHeader() == nil {
-				// Syncs and the commit follow, and may take long.
-				getGRPCCall(u.stream.Context()).prefetchMessages()
-			}
 			return request, nil
 		}
 		u.data.Reset(mem.BufferSlice{mem.SliceBuffer(step.Data)})

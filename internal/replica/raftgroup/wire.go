@@ -175,8 +175,9 @@ func (d *Decoder) Decode(buffer []byte) (envelope *Envelope, rest []byte, err er
 }
 
 func (d *reader) readEntries(firstIndex, count uint64) []*raftpb.Entry {
-	const minEntryBytes = 3
-	if count > uint64(len(d.rest)/minEntryBytes) {
+	// No message of maxMessageBytes has more entries, and each takes 40 times its smallest encoding in memory (I8).
+	const minEntryBytes, maxEntryCount = 3, maxMessageBytes / 2
+	if count > uint64(min(len(d.rest)/minEntryBytes, maxEntryCount)) {
 		d.advance(-1)
 	}
 	if count == 0 || d.failed {

@@ -2,6 +2,7 @@ package raftgroup
 
 import (
 	"encoding/hex"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -59,6 +60,12 @@ func TestTruncatedEnvelopeIsRejected(t *testing.T) {
 			require.ErrorIs(t, err, errMalformedEnvelope, "%d of %d bytes", length, len(encoded))
 		}
 	}
+}
+
+func TestEnvelopeWithTooManyEntriesIsRejected(t *testing.T) {
+	envelope := Envelope{Kind: KindAppend, GroupID: 2, From: 1, To: 3, Term: 7, Entries: slices.Repeat(makeEntries(1, 7), maxMessageBytes)}
+	_, _, err := new(Decoder).Decode(envelope.AppendTo(nil))
+	require.ErrorIs(t, err, errMalformedEnvelope)
 }
 
 func TestEnvelopeThatRaftMustNotSeeIsRejected(t *testing.T) {
