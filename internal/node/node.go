@@ -22,6 +22,7 @@ import (
 	"github.com/milvale/sidelog/internal/clock"
 	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/memory"
+	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/sidestore"
 	"github.com/milvale/sidelog/internal/storage/identity"
 	"github.com/milvale/sidelog/internal/transfer"
@@ -151,7 +152,7 @@ func (n *Node) openStores() (contents *logstore.Contents, err error) {
 		n.store, err = logstore.Open(logstore.Config{
 			FS: n.files.MainStoreFS(), Directory: n.config.Directory, Files: n.files, BootID: identity.NewRandomID(),
 			MaxDiskBytes: n.files.GetCapacityBytes(), MustExist: n.directory.GetRecord().HasMainStore, Memory: n.config.Memory, Logger: n.config.Logger, OnFatal: n.fail,
-			CanUseSegments: n.makeSegmentGate(),
+			CanUseSegments: func() bool { return n.GetRequiredVersion() >= pb.ClusterVersion2 },
 		})
 		return err
 	})

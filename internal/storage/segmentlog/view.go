@@ -2,22 +2,16 @@ package segmentlog
 
 import (
 	"encoding/binary"
-	"fmt"
 	"math"
-	"sync"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
 
+// A view collects this many locations from short rows before it reads, so that the reader can prefetch.
+// The count doubles, since a caller may want only the first entries.
 const (
-	// One read covers the entries that lie within maxReadGapBytes of each other, up to maxReadBytes.
-	maxReadGapBytes = 4 << 10
-	maxReadBytes    = 128 << 10
-	// A read that takes longer than cachedReadTime went to the disk. The next
-	// prefetchCount entries are then requested together, to overlap their latencies.
-	cachedReadTime = 50 * time.Microsecond
-	prefetchCount  = 64
+	minCollectedCount = 32
+	maxCollectedCount = 2048
 )
 
 // viewScope bounds the segments that a view can reach.
@@ -106,18 +100,11 @@ func (v *View) NewIterator(bounds *pebble.IterOptions) (*pebble.Iterator, error)
 func (v *View) Visit(first, last uint64, visit func(index uint64, value []byte) (proceed bool, err error)) error {
 	reader := v.log.newEntryReader()
 	defer reader.close()
-	proceed := true
-	// visitRun reads the parts of r that neither list hides.
-	visitRun := func(r run, older, newer []indexRange) (_ bool, err error) {
-		var outer, inner [2]run
-		for _, part := range r.clip(first, last).appendRemainders(outer[:0], older) {
-			for _, part := range part.appendRemainders(inner[:0], newer) {
-				if proceed, err = reader.readRun(v.groupID, part, visit); err != nil || !proceed {
-					return false, err
-				}
-			}
-		}
-		return true, nil
+	proceed, collected, limit := true, run{}, minCollectedCount
+	readCollected := func() (err error) {
+		proceed, err = reader.readRun(v.groupID, collected, visit)
+		collected.locations, limit = collected.locations[:0], min(2*limit, maxCollectedCount)
+		return err
 	}
 	if v.rows != nil && !v.active.added.contains(first) && !v.frozen.added.contains(first) {
 		// The rows may already hold the frozen layer's entries.
@@ -126,17 +113,33 @@ func (v *View) Visit(first, last uint64, visit func(index uint64, value []byte) 
 			rowsLast = min(last, v.frozen.added.first-1)
 		}
 		err := visitRows(v.rows, v.groupID, indexRange{first, rowsLast}, func(row run) (bool, error) {
-			return visitRun(row.clip(first, rowsLast), v.frozen.dropped, v.active.dropped)
+			var outer, inner [2]run
+			for _, part := range row.clip(first, rowsLast).appendRemainders(outer[:0], v.frozen.dropped) {
+				for _, part := range part.appendRemainders(inner[:0], v.active.dropped) {
+					if count := len(collected.locations); count >= limit || (count > 0 && part.first != collected.getLast()+1) {
+						if err := readCollected(); err != nil || !proceed {
+							return false, err
+						}
+					}
+					collected = run{part.first - uint64(len(collected.locations)), append(collected.locations, part.locations...)}
+				}
+			}
+			return true, nil
 		})
+		if err == nil && proceed {
+			err = readCollected()
+		}
 		if err != nil || !proceed {
 			return err
 		}
 	}
-	if _, err := visitRun(v.frozen.added, nil, v.active.dropped); err != nil || !proceed {
-		return err
+	var buffer [3]run
+	for _, part := range append(v.frozen.added.clip(first, last).appendRemainders(buffer[:0], v.active.dropped), v.active.added.clip(first, last)) {
+		if proceed, err := reader.readRun(v.groupID, part, visit); err != nil || !proceed {
+			return err
+		}
 	}
-	_, err := visitRun(v.active.added, nil, nil)
-	return err
+	return nil
 }
 
 // FindLast returns the index of the last entry, or 0. The view must start at index 0.
@@ -175,105 +178,4 @@ func (v *View) findLastInRows(limit uint64) (last uint64, err error) {
 		return 0, v.rows.Error()
 	}
 	return binary.BigEndian.Uint64(v.rows.Key()[1+8:]), nil
-}
-
-var readBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
-// entryReader reads entries from segments that the caller keeps from being freed.
-type entryReader struct {
-	log    *Log
-	buffer *[]byte
-	// file is nil, or open on segment.
-	file    *handle
-	segment *segment
-	seed    uint64
-}
-
-func (l *Log) newEntryReader() entryReader {
-	return entryReader{log: l, buffer: readBuffers.Get().(*[]byte)}
-}
-
-func (r *entryReader) close() {
-	r.releaseFile()
-	if cap(*r.buffer) <= 2*maxReadBytes {
-		readBuffers.Put(r.buffer)
-	}
-}
-
-func (r *entryReader) releaseFile() {
-	if r.file != nil {
-		r.log.handles.release(r.file)
-		r.file = nil
-	}
-}
-
-func (r *entryReader) selectSegment(number uint64) (err error) {
-	if r.file != nil && r.segment.number == number {
-		return nil
-	}
-	r.releaseFile()
-	if r.segment, err = r.log.getSegment(number); err != nil {
-		return err
-	}
-	r.seed = computeSeed(r.log.salt, number)
-	r.file, err = r.log.handles.acquire(r.segment)
-	return err
-}
-
-// findSpan returns how many of the first locations one read covers, and its range.
-func findSpan(locations []location) (count int, offset, sizeBytes int64) {
-	offset, sizeBytes = int64(locations[0].offset), int64(locations[0].sizeBytes)
-	for count = 1; count < len(locations) && locations[count].segment == locations[0].segment; count++ {
-		gapBytes := int64(locations[count].offset) - offset - sizeBytes
-		extendedBytes := sizeBytes + gapBytes + int64(locations[count].sizeBytes)
-		if gapBytes < 0 || gapBytes > maxReadGapBytes || extendedBytes > maxReadBytes {
-			break
-		}
-		sizeBytes = extendedBytes
-	}
-	return count, offset, sizeBytes
-}
-
-func (r *entryReader) readRun(groupID uint64, entries run, visit func(index uint64, value []byte) (bool, error)) (proceed bool, err error) {
-	index, prefetchedCount := entries.first, 0
-	for locations := entries.locations; len(locations) > 0; {
-		if err := r.selectSegment(locations[0].segment); err != nil {
-			return false, err
-		}
-		count, offset, sizeBytes := findSpan(locations)
-		startTime := time.Now()
-		if *r.buffer, err = readAtMost(r.file, *r.buffer, offset, sizeBytes); err != nil {
-			return false, fmt.Errorf("read entry %d of group %d: %w", index, groupID, err)
-		}
-		isCold, data := time.Since(startTime) > cachedReadTime, *r.buffer
-		for _, l := range locations[:count] {
-			start := min(int(int64(l.offset)-offset), len(data))
-			value, isValid := checkEntry(data[start:min(start+int(l.sizeBytes), len(data))], r.seed, groupID, index)
-			if !isValid {
-				return false, fmt.Errorf("%w: entry %d of group %d at offset %d of %s has a wrong checksum", ErrDamaged, index, groupID, l.offset, r.segment.path)
-			}
-			if proceed, err := visit(index, value); err != nil || !proceed {
-				return false, err
-			}
-			index++
-		}
-		locations, prefetchedCount = locations[count:], prefetchedCount-count
-		if isCold && prefetchedCount <= 0 {
-			prefetchedCount = r.prefetch(locations[:min(len(locations), prefetchCount)])
-		}
-	}
-	return true, nil
-}
-
-// prefetch returns how many locations it covered. It ignores errors, which the reads report.
-func (r *entryReader) prefetch(locations []location) (prefetchedCount int) {
-	const maxPrefetchBytes = 1 << 20
-	for totalBytes := int64(0); prefetchedCount < len(locations) && totalBytes < maxPrefetchBytes; {
-		count, offset, sizeBytes := findSpan(locations[prefetchedCount:])
-		if r.selectSegment(locations[prefetchedCount].segment) == nil {
-			_ = r.file.Prefetch(offset, sizeBytes)
-		}
-		prefetchedCount, totalBytes = prefetchedCount+count, totalBytes+sizeBytes
-	}
-	return prefetchedCount
 }
