@@ -41,12 +41,14 @@ func newLimits(config Config, budget memory.Budget, descriptors memory.Descripto
 		return &slotLimit{address: config.Advertise, resource: resource, capacity: int64(capacity)}
 	}
 	connectionCount := min(config.MaxConnections, descriptors.ClientCount, int(budget.GetShareBytes(memory.Connections)/connectionBytes))
+	// Streams and subscriptions share the calls' pool. Each alone cannot exceed this, and the metrics should show so.
+	callsBytes := int(budget.GetShareBytes(memory.Calls) / 4 * 3)
 	return &limits{
 		connections:     newLimit("connections", connectionCount),
 		peerConnections: newLimit("peer connections", min(maxPeerConnections, descriptors.PeerCount)),
 		uploads:         newLimit("uploads", min(config.MaxUploads, descriptors.UploadCount)),
-		streams:         newLimit("streams", maxStreams),
-		subscriptions:   newLimit("subscriptions", config.MaxSubscriptions),
+		streams:         newLimit("streams", min(maxStreams, callsBytes/streamCallBytes)),
+		subscriptions:   newLimit("subscriptions", min(config.MaxSubscriptions, callsBytes/subscriptionBytes)),
 		appendBytes:     semaphore.NewWeighted(budget.GetShareBytes(memory.Appends)),
 	}
 }
