@@ -1,0 +1,79 @@
+package mutation
+
+var (
+	segmentCrashEnumeration = test{"logstore", "TestPowerLossAtEveryOperationOnSegments"}
+	segmentModel            = test{"storage/segmentlog", "TestRandomHistoriesMatchModel"}
+)
+
+var segmentMutations = []mutation{
+	{
+		"frame-sync", "storage/segmentlog/segment.go",
+		[]edit{{"w.file.SyncData()", "nil"}},
+		[]test{segmentCrashEnumeration, randomFaults},
+	},
+	{
+		"segment-directory-sync", "storage/segmentlog/segment.go",
+		[]edit{{"sidestore.SyncDirectory(l.config.FS, l.config.Directory)", "error(nil)"}},
+		[]test{segmentCrashEnumeration},
+	},
+	{
+		"segment-seed", "storage/segmentlog/frame.go",
+		[]edit{{"PutUint64(buffer[:], number)", "PutUint64(buffer[:], 0)"}},
+		[]test{segmentCrashEnumeration, {"storage/segmentlog", "TestStaleFramesOfReusedSegmentAreIgnored"}},
+	},
+	{
+		"entry-checksum", "storage/segmentlog/frame.go",
+		[]edit{{"index == expectedIndex &&", "index == expectedIndex ||"}},
+		[]test{{"storage/segmentlog", "TestAlteredEntryIsNeitherReadNorCopied"}},
+	},
+	{
+		"checkpoint-sync", "storage/segmentlog/checkpoint.go",
+		[]edit{{"l.config.DB.ApplyNoSyncWait(batch, pebble.Sync)", "l.config.DB.Apply(batch, pebble.NoSync)"}},
+		[]test{segmentCrashEnumeration, segmentModel},
+	},
+	{
+		"checkpoint-failure", "storage/segmentlog/checkpoint.go",
+		[]edit{{"cmp.Or(l.config.GetFailure(), err)", "cmp.Or(err)"}},
+		[]test{{"storage/segmentlog", "TestCheckpointFreesNothingAfterFailure"}},
+	},
+	{
+		"replayed-segment", "storage/segmentlog/checkpoint.go",
+		[]edit{{"s.liveBytes == 0 && l.isIndexed(s)", "s.liveBytes == 0"}},
+		[]test{segmentModel},
+	},
+	{
+		"view-pin", "storage/segmentlog/view.go",
+		[]edit{{"return s.number < scope.nextNumber &&", "return false &&"}},
+		[]test{{"storage/segmentlog", "TestOpenViewKeepsItsSegments"}},
+	},
+	{
+		"survivor-sync", "storage/segmentlog/rewrite.go",
+		[]edit{{"r.writer.file.Sync()", "nil"}},
+		[]test{segmentCrashEnumeration},
+	},
+	{
+		"interrupted-checkpoint", "storage/segmentlog/recovery.go",
+		[]edit{{"changes.hide(indexRange{changes.added.first, changes.added.getLast()})", ""}},
+		[]test{{"storage/segmentlog", "TestPowerLossInsideCheckpointAndRewrite"}},
+	},
+	{
+		"replayed-frame-sync", "storage/segmentlog/recovery.go",
+		[]edit{{"err := r.writeLastFrameAgain();", "err := error(nil);"}},
+		[]test{{"storage/segmentlog", "TestReplayedFrameIsDurable"}},
+	},
+	{
+		"frame-after-damage", "storage/segmentlog/recovery.go",
+		[]edit{{"isValid && header.sequence > missingSequence", "isValid && false"}},
+		[]test{{"storage/segmentlog", "TestInvalidFrameBeforeValidOneIsDamage"}},
+	},
+	{
+		"applied-sequence", "storage/segmentlog/recovery.go",
+		[]edit{{"l.tail.sequence < r.appliedSequence", "false"}},
+		[]test{{"storage/segmentlog", "TestLostLastFrameIsDamageIfPebbleHasIt"}},
+	},
+	{
+		"drop-in-pebble", "logstore/segments.go",
+		[]edit{{"last = min(last, lastPebbleIndex)", "last = min(last, 0*lastPebbleIndex)"}},
+		[]test{segmentCrashEnumeration},
+	},
+}
