@@ -33,6 +33,10 @@ type Compactor struct {
 // NewCompactor returns the Compactor of a store whose logs hold liveBytes of inline records.
 func NewCompactor(store *Store, liveBytes int64) *Compactor {
 	c := &Compactor{store: store, lastToleratedTime: time.Now()}
+	if store.mayHavePebbleEntries {
+		// The records in segments must not hide the dropped ones in Pebble.
+		liveBytes = max(0, liveBytes-store.segments.GetSizeBytes())
+	}
 	// What earlier boots dropped shows only in the tables' size. An eighth is allowed for keys and headers.
 	c.store.compactedBytes.Store(min(0, liveBytes+liveBytes/8-store.GetTableBytes()))
 	return c

@@ -50,7 +50,8 @@ func (s *Store) openSegments(directory string) (err error) {
 		CheckpointEntryCount: int(s.config.Memory.GetShareBytes(memory.MainStore) / layerEntryBytes),
 		ReadOnly:             s.config.ReadOnly, DisableMaintenance: s.config.DisableMaintenance,
 		GetFailure: s.getFailure, Fail: func(err error) { _ = s.fail(markDamage(err)) },
-		GetSpace: s.getSpace,
+		GetSpace: s.getSpace, ScheduleRead: s.scheduleRewriteRead,
+		OnRowsDropped: func(sizeBytes int64) { s.droppedBytes.Add(sizeBytes) },
 	})
 	if err != nil {
 		return markDamage(err)
@@ -72,6 +73,14 @@ func (s *Store) getSpace() segmentlog.Space {
 	}
 	space := s.config.Files.GetSpace()
 	return segmentlog.Space{AvailableBytes: space.AvailableBytes, IsShort: space.Level != sidestore.SpaceOK}
+}
+
+// scheduleRewriteRead gives a rewrite's reads the weight of its writes.
+func (s *Store) scheduleRewriteRead(ctx context.Context, sizeBytes int64, read func() error) error {
+	if s.config.Files == nil {
+		return read()
+	}
+	return s.config.Files.ScheduleRead(ctx, sidestore.PriorityUrgent, sizeBytes, read)
 }
 
 // activateSegments switches to the segment log as soon as the configuration allows it.

@@ -1,12 +1,13 @@
-// Package logstore keeps the logs of all groups of a node in one Pebble
-// database, and keeps them consistent with the side files.
+// Package logstore keeps the logs of all groups of a node in one main store, and
+// keeps them consistent with the side files. The entries are in a segment log, and
+// all else is in a Pebble database that follows it (segments.go).
 //
 // A Log is one replica's view of its log. Changing it does no I/O beyond
 // reads: each change is added to a Write, which Store.Commit or a Writer then
 // makes durable in three steps:
 //
 //  1. Link the new side files and sync their directory (I1).
-//  2. Commit one atomic batch and sync the WAL (I3).
+//  2. Write and sync one atomic batch (I3).
 //  3. Release the side files whose references the batch dropped (I2).
 //
 // A crash between any two steps leaves only unreferenced files, which no size
@@ -80,7 +81,7 @@ type Store struct {
 	history           history
 	// hasKeyIndex is false until BuildKeyIndex has indexed the keys that an older binary wrote.
 	hasKeyIndex atomic.Bool
-	// droppedBytes is the running total of Write.droppedBytes.
+	// droppedBytes is the running total of Write.droppedBytes and of the segment log's dropped rows.
 	droppedBytes atomic.Int64
 	// flushBacklog is true while several memtables wait for the running flush.
 	flushBacklog atomic.Bool

@@ -24,7 +24,7 @@ var (
 var mutations = []mutation{
 	{
 		"file-sync", "sidestore/stagedfile.go",
-		[]edit{{"f.file.Sync()", "error(nil)"}},
+		[]edit{{"s.writeHealth.observe(f.file.Sync)", "error(nil)"}},
 		[]test{crashEnumeration, randomFaults},
 	},
 	{

@@ -2,6 +2,7 @@ package segmentlog
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -41,14 +42,15 @@ func (g modelGroup) getNext() uint64 { return g.first + uint64(len(g.entries)) }
 // testLog is a Log on the fault layer, with a model of its groups.
 type testLog struct {
 	*Log
-	t       *testing.T
-	fs      *faultfs.FS
-	config  Config
-	failure atomic.Pointer[error]
-	space   atomic.Pointer[Space]
-	frame   Frame
-	version int
-	groups  map[uint64]modelGroup
+	t                                   *testing.T
+	fs                                  *faultfs.FS
+	config                              Config
+	failure                             atomic.Pointer[error]
+	space                               atomic.Pointer[Space]
+	frame                               Frame
+	scheduledReadCount, droppedRowBytes atomic.Int64
+	version                             int
+	groups                              map[uint64]modelGroup
 }
 
 func newTestLog(t *testing.T, base vfs.FS) *testLog {
@@ -57,7 +59,9 @@ func newTestLog(t *testing.T, base vfs.FS) *testLog {
 	l.config = Config{
 		FS: l.fs, Directory: testDirectory, SegmentBytes: testSegmentBytes, CheckpointEntryCount: 1 << 20, MaxOpenFileCount: 3, DisableMaintenance: true,
 		Logger: slog.New(slog.DiscardHandler), GetSpace: func() Space { return *l.space.Load() },
-		Fail: func(err error) { l.failure.CompareAndSwap(nil, &err) },
+		Fail:          func(err error) { l.failure.CompareAndSwap(nil, &err) },
+		ScheduleRead:  func(_ context.Context, _ int64, read func() error) error { l.scheduledReadCount.Add(1); return read() },
+		OnRowsDropped: func(sizeBytes int64) { l.droppedRowBytes.Add(sizeBytes) },
 		GetFailure: func() error {
 			if err := l.failure.Load(); err != nil {
 				return *err

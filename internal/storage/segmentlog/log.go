@@ -57,6 +57,10 @@ type Config struct {
 	Logger             *slog.Logger
 	// GetSpace must not block.
 	GetSpace func() Space
+	// ScheduleRead runs read, a read of the disk for a rewrite, when the disk has room for it.
+	ScheduleRead func(ctx context.Context, sizeBytes int64, read func() error) error
+	// OnRowsDropped receives the size of the deleted rows, which stay in the DB until a compaction.
+	OnRowsDropped func(sizeBytes int64)
 	// GetFailure returns the error that stopped the store. After one, DB may report a skipped sync as a success.
 	GetFailure func() error
 	// Fail stops the store.

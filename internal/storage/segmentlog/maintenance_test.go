@@ -109,3 +109,33 @@ func TestReplayIsBounded(t *testing.T) {
 		image.requireConsistent()
 	})
 }
+
+func TestRewriteSchedulesOnlyTheScansThatReachTheDisk(t *testing.T) {
+	t.Parallel()
+	for _, readDelay := range []time.Duration{0, cachedScanTime} {
+		synctest.Test(t, func(t *testing.T) {
+			l := newTestLog(t, vfs.NewMem())
+			l.config.SegmentBytes = 8 * scanStepBytes
+			require.NoError(t, l.open())
+			l.commitFrames(4 * scanStepBytes / pageBytes)
+			rule := faultfs.Rule{Operations: []faultfs.Operation{faultfs.OperationRead}, PathPattern: "segment-*", Delay: readDelay}
+			if readDelay > 0 {
+				require.NoError(t, l.fs.SetFaults(faultfs.Faults{Rules: []faultfs.Rule{rule}}))
+			}
+			l.compact()
+			require.Equal(t, readDelay > 0, l.scheduledReadCount.Load() > 0)
+			l.requireConsistent()
+		})
+	}
+}
+
+func TestDroppedRowsAreReported(t *testing.T) {
+	const entryCount = 10_000
+	l := startTestLog(t)
+	l.addEntries(1, entryCount, 1)
+	l.commit()
+	l.writeCheckpoint()
+	require.Zero(t, l.droppedRowBytes.Load())
+	l.requireNoLeak()
+	require.InDelta(t, 2*entryCount, l.droppedRowBytes.Load(), entryCount/5)
+}

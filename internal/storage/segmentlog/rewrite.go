@@ -6,12 +6,19 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 )
 
 // The functions of this file require maintenanceToken.
 
-// survivorFrameBytes is the size from which a frame of survivors is written.
-const survivorFrameBytes = 256 << 10
+const (
+	// survivorFrameBytes is the size from which a frame of survivors is written.
+	survivorFrameBytes = 256 << 10
+	// A victim is scanned in steps. After one that took longer than cachedScanTime, the next is scheduled.
+	// Most victims are in the page cache, and a flood would outrun their scans if those waited too.
+	scanStepBytes  = 512 << 10
+	cachedScanTime = time.Millisecond
+)
 
 // movedRow is a row of which some entries were copied.
 type movedRow struct {
@@ -74,19 +81,36 @@ func (l *Log) findGroups(ctx context.Context, s *segment, groups map[uint64]inde
 	}
 	defer file.Close()
 	var frame storedFrame
-	for offset, seed := int64(0), computeSeed(l.salt, s.number); ctx.Err() == nil; offset += frame.frameBytes {
-		if isValid, err := frame.readFrom(file, seed, offset); err != nil || !isValid {
-			return err
-		}
-		for _, op := range frame.operations {
-			if indexes, exists := groups[op.groupID]; op.sizeBytes > 0 && exists {
-				groups[op.groupID] = indexRange{min(indexes.first, op.first), max(indexes.last, op.first)}
-			} else if op.sizeBytes > 0 {
-				groups[op.groupID] = op.indexRange
+	offset, seed, isValid, isCold := int64(0), computeSeed(l.salt, s.number), true, false
+	scanStep := func() (err error) {
+		startTime, start := time.Now(), offset
+		for ; offset < start+scanStepBytes; offset += frame.frameBytes {
+			if isValid, err = frame.readFrom(file, seed, offset); err != nil || !isValid {
+				return err
 			}
+			widenRanges(groups, frame.operations)
+		}
+		isCold = time.Since(startTime) > cachedScanTime*time.Duration((offset-start)/scanStepBytes)
+		return context.Cause(ctx)
+	}
+	for isValid && err == nil {
+		if isCold {
+			err = l.config.ScheduleRead(ctx, scanStepBytes, scanStep)
+		} else {
+			err = scanStep()
 		}
 	}
-	return context.Cause(ctx)
+	return err
+}
+
+func widenRanges(groups map[uint64]indexRange, operations []operation) {
+	for _, op := range operations {
+		if indexes, exists := groups[op.groupID]; op.sizeBytes > 0 && exists {
+			groups[op.groupID] = indexRange{min(indexes.first, op.first), max(indexes.last, op.first)}
+		} else if op.sizeBytes > 0 {
+			groups[op.groupID] = op.indexRange
+		}
+	}
 }
 
 func (r *rewrite) copyGroups(ctx context.Context, groups map[uint64]indexRange) error {

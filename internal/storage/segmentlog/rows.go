@@ -128,8 +128,9 @@ type rowWriter struct {
 	log   *Log
 	batch *pebble.Batch
 	// deltas holds the change of live bytes in batch, by segment.
-	deltas map[uint64]int64
-	buffer []byte
+	deltas       map[uint64]int64
+	droppedBytes int64
+	buffer       []byte
 }
 
 func (l *Log) newRowWriter() *rowWriter {
@@ -167,6 +168,7 @@ func (w *rowWriter) dropRows(iterator *pebble.Iterator, groupID uint64, ranges [
 		var remainders []run
 		err := visitRows(iterator, groupID, indexRange{max(dropped.first, visitedThrough+1), dropped.last}, func(row run) (bool, error) {
 			w.countLocations(row.locations, -1)
+			w.droppedBytes += int64(rowKeyBytes + len(iterator.Value()))
 			if visitedThrough = row.getLast(); len(lastIndexes) <= maxPointDeletes {
 				lastIndexes = append(lastIndexes, visitedThrough)
 			}
@@ -216,7 +218,10 @@ func (w *rowWriter) applyBatch() error {
 	}
 	clear(w.deltas)
 	defer w.batch.Reset()
-	return w.log.config.DB.Apply(w.batch, pebble.NoSync)
+	err := w.log.config.DB.Apply(w.batch, pebble.NoSync)
+	w.log.config.OnRowsDropped(w.droppedBytes)
+	w.droppedBytes = 0
+	return err
 }
 
 func (l *Log) getSegment(number uint64) (*segment, error) {
