@@ -6,6 +6,7 @@ import (
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -47,8 +48,9 @@ type usage struct {
 
 // TuneCollector sets the runtime's soft memory limit until ctx ends, so that a
 // busy node uses its budget to collect rarely and an idle node stays small.
+// isFull is set while the live memory exceeds three quarters of the budget.
 // GOGC or GOMEMLIMIT in the environment disables the tuning.
-func TuneCollector(ctx context.Context, budget Budget, countReplicas func() int, logger *slog.Logger) {
+func TuneCollector(ctx context.Context, budget Budget, countReplicas func() int, isFull *atomic.Bool, logger *slog.Logger) {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
@@ -63,6 +65,7 @@ func TuneCollector(ctx context.Context, budget Budget, countReplicas func() int,
 			interval = busyInterval
 		}
 		budgetBytes := budget.GetLimitBytes(replicaCount)
+		isFull.Store(current.liveBytes+current.externalBytes > budgetBytes/4*3)
 		nextBytes := chooseRuntimeLimit(budgetBytes, current)
 		if nextBytes+current.externalBytes > budgetBytes {
 			warnings.Do(func() {

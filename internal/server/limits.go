@@ -34,6 +34,8 @@ type limits struct {
 	connections, peerConnections, uploads, streams, subscriptions *slotLimit
 	// appendBytes limits the appends that are accepted and not yet answered (I8). It applies backpressure; the other limits refuse.
 	appendBytes *semaphore.Weighted
+	// isMemoryFull refuses new cursors, which stay in memory until they are deleted.
+	isMemoryFull atomic.Bool
 }
 
 func newLimits(config Config, budget memory.Budget, descriptors memory.DescriptorBudget) *limits {

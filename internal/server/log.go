@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/milvale/sidelog/api"
@@ -169,7 +170,23 @@ func (l *logService) ReadRecord(request *api.ReadRecordRequest, stream api.Log_R
 
 func (l *logService) Execute(ctx context.Context, request *api.CommandRequest) (*api.GroupStatus, error) {
 	defer l.metrics.commandLatency.observeSince(time.Now())
+	if err := l.checkCursorMemory(ctx, request); err != nil {
+		return nil, err
+	}
 	return l.node.Execute(ctx, request)
+}
+
+// checkCursorMemory refuses a new cursor while the memory is full (I8). An existing one can always move.
+func (l *logService) checkCursorMemory(ctx context.Context, request *api.CommandRequest) error {
+	name := request.GetSetCursor().GetName()
+	if name == "" || !l.limits.isMemoryFull.Load() {
+		return nil
+	}
+	status, err := l.node.GetGroup(ctx, &api.GetGroupRequest{Group: request.Group, GroupId: request.GroupId})
+	if err != nil || slices.ContainsFunc(status.Cursors, func(cursor *api.Cursor) bool { return cursor.Name == name }) {
+		return err
+	}
+	return api.Refusedf(api.Code_CODE_OVERLOADED, "node %s has no free memory for a new cursor; delete cursors or groups, or raise its --memory", l.address)
 }
 
 func (l *logService) GetGroup(ctx context.Context, request *api.GetGroupRequest) (*api.GroupStatus, error) {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -235,6 +236,26 @@ func TestUploadsThatSendNoDataHoldNoWindow(t *testing.T) {
 		})
 	}
 	uploads.Wait()
+}
+
+// The nodes run in this process and count its heap, so the test is not parallel.
+func TestFullMemoryRefusesOnlyNewCursors(t *testing.T) {
+	c := startCluster(t, Config{MemoryBytes: memory.MinBudgetBytes})
+	leader, _ := c.createGroup(c.addresses[0], "g")
+	setCursor := func(name string) httpResult {
+		return c.send("PUT", leader, "/v1/groups/g/cursors/"+name+"?offset=0", nil)
+	}
+	setCursor("existing").requireStatus(http.StatusOK)
+	ballast := make([]byte, memory.MinBudgetBytes/4*3)
+	runtime.GC()
+	index := 0
+	waitUntil(t, func(check *assert.CollectT) {
+		index++
+		require.Contains(check, string(setCursor("new"+strconv.Itoa(index)).body), "no free memory for a new cursor")
+	})
+	setCursor("existing").requireStatus(http.StatusOK)
+	c.appendRecord(leader, "g", []byte("record"))
+	runtime.KeepAlive(ballast)
 }
 
 func TestCallEndsAfterOneRequest(t *testing.T) {

@@ -86,7 +86,9 @@ func Run(ctx context.Context, config Config) error {
 	tasks.Go(func() { s.acceptConnections(background, listener) })
 	// Serve fails only with ErrServerClosed, because the listener is in memory.
 	tasks.Go(func() { _ = s.httpServer.Serve(s.httpListener) })
-	tasks.Go(func() { memory.TuneCollector(background, s.budget, s.countReplicas, config.Logger) })
+	tasks.Go(func() {
+		memory.TuneCollector(background, s.budget, s.countReplicas, &s.limits.isMemoryFull, config.Logger)
+	})
 	tasks.Go(func() { s.callMemory.evictStalledCalls(background) })
 	tasks.Go(func() { s.metrics.rotateLatencyWindows(background) })
 	defer func() {
