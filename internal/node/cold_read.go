@@ -24,12 +24,7 @@ const (
 func (n *Node) visitStoredRecords(ctx context.Context, groupID, first, last, offset uint64, visit func(*logstore.Entry, logstore.Record) bool) error {
 	coldUnixMs := n.config.Clock.ReadAt(time.Now()).Add(-coldAge).UnixMilli()
 	remainingBytes, isDone := unscheduledReadBytes, false
-	readPiece := func() error {
-		// No charge covers the entry that a read has loaded, so the number of reads is limited (I8).
-		if err := n.storeReads.Acquire(ctx, 1); err != nil {
-			return api.Refusedf(api.Code_CODE_TIMEOUT, "wait for the main store of %s: %v", n.config.Address, err)
-		}
-		defer n.storeReads.Release(1)
+	visitPiece := func() error {
 		isDone = true
 		return n.store.VisitRecords(groupID, first, last, offset, func(entry *logstore.Entry, record logstore.Record) bool {
 			if !visit(entry, record) {
@@ -42,6 +37,7 @@ func (n *Node) visitStoredRecords(ctx context.Context, groupID, first, last, off
 			return isDone
 		})
 	}
+	readPiece := func() error { return n.limitRead(ctx, n.readLimits.records, visitPiece) }
 	err := readPiece()
 	for err == nil && !isDone {
 		if err = n.files.ScheduleRead(ctx, sidestore.PriorityImport, coldPieceBytes, readPiece); err != nil && errors.Is(err, context.Cause(ctx)) {

@@ -62,8 +62,10 @@ func (n *Node) planTruncation(ctx context.Context, target replica.Target, before
 			err.FirstOffset, err.NextOffset = view.FirstOffset, view.Applied.NextOffset
 			return err
 		}
-		truncation, err = n.store.PlanTruncation(target.GroupID, view.Base, view.Applied, max(beforeOffset, view.FirstOffset))
-		return err
+		return n.limitRead(ctx, n.readLimits.truncations, func() (err error) {
+			truncation, err = n.store.PlanTruncation(target.GroupID, view.Base, view.Applied, max(beforeOffset, view.FirstOffset))
+			return err
+		})
 	})
 	return truncation, err
 }

@@ -89,7 +89,7 @@ type Node struct {
 	catchUp       *catchUpBudget
 	keyReads      *semaphore.Weighted
 	downloads     *downloads
-	storeReads    *semaphore.Weighted
+	readLimits    readLimits
 	bulkWindow    *admission.Window
 	registry      registry
 	settings      settings
@@ -123,7 +123,7 @@ func Open(config Config) (*Node, error) {
 
 func open(config Config) (*Node, error) {
 	n := &Node{config: config, bulkWindow: newBulkWindow(config.Memory), downloads: newDownloads(config.Memory), damageSignal: make(chan struct{}, 1)}
-	n.storeReads = semaphore.NewWeighted(config.Memory.GetShareBytes(memory.Responses) / api.MaxBatchBytes)
+	n.readLimits = newReadLimits(config.Memory)
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	contents, err := n.openStores()
 	if err == nil {

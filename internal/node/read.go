@@ -112,7 +112,11 @@ func (n *Node) visitRecords(ctx context.Context, view *replica.View, offset uint
 		return nil
 	}
 	groupID := view.Descriptor.GroupId
-	previous, err := n.store.FindOffset(groupID, view.Base, view.Applied, offset)
+	var previous logstore.Position
+	err := n.limitRead(ctx, n.readLimits.records, func() (err error) {
+		previous, err = n.store.FindOffset(groupID, view.Base, view.Applied, offset)
+		return err
+	})
 	if err != nil {
 		return err
 	}

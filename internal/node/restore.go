@@ -26,11 +26,14 @@ func (n *Node) ListKeys(ctx context.Context, request *api.ListKeysRequest) (*api
 	}
 	page, sizeBytes := &api.ListKeysResponse{}, 0
 	if request.AfterSequence < view.KeyCount {
-		err = n.VisitKeys(ctx, target.GroupID, request.AfterSequence, view.KeyCount, func(record *pb.KeyRecord) bool {
+		addKey := func(record *pb.KeyRecord) bool {
 			encoded, _ := record.MarshalVT() // It has no field that can fail.
 			page.Keys = append(page.Keys, &api.SavedKey{Sequence: record.Result.GetSequence(), Record: encoded})
 			sizeBytes += len(encoded)
 			return sizeBytes < keyPageBytes
+		}
+		err = n.limitRead(ctx, n.readLimits.keys, func() error {
+			return n.VisitKeys(ctx, target.GroupID, request.AfterSequence, view.KeyCount, addKey)
 		})
 	}
 	if err == nil && sizeBytes < keyPageBytes {
