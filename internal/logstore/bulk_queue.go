@@ -29,8 +29,9 @@ type bulkGroup struct {
 	smallCount int
 }
 
+// isBulk excludes the node's own values, which must be durable before the later writes of any group.
 func (w *Write) isBulk() bool {
-	if !api.IsBulk(w.sizeBytes, 1) {
+	if w.groupID == 0 || !api.IsBulk(w.sizeBytes, 1) {
 		return false
 	}
 	recordCount := 0

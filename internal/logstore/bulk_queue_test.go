@@ -51,6 +51,11 @@ func TestSmallWritesOvertakeBulkWrites(t *testing.T) {
 	require.Less(t, len(batches[0]), 24, "the first batch exceeds the scheduler's initial bound of 4 MiB")
 }
 
+func TestLargeValueOfTheNodePrecedesLaterWrites(t *testing.T) {
+	writes := []*Write{newSizedWrite(0, 100<<10), newSizedWrite(1, 256)}
+	require.True(t, slices.Equal(writes, slices.Concat(commitInBatches(t, writes)...)))
+}
+
 func TestWriterKeepsEachGroupsOrderAcrossSizes(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	var writes []*Write
@@ -70,7 +75,7 @@ func TestWriterKeepsEachGroupsOrderAcrossSizes(t *testing.T) {
 func TestOversizedWriteIsPaidForByLaterBatches(t *testing.T) {
 	queue := bulkQueue{groups: map[uint64]*bulkGroup{}}
 	for groupID := range uint64(3) {
-		require.True(t, queue.add(newSizedWrite(groupID, 4_000_000)))
+		require.True(t, queue.add(newSizedWrite(1+groupID, 4_000_000)))
 	}
 	var counts []int
 	for len(queue.order) > 0 {
