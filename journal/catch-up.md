@@ -49,6 +49,34 @@ A read cannot tell whether it will hit a cache, so age stands in. After its firs
 takes a slot of the scheduler's read class for each 256 KiB. Point reads and tailing readers never take one. `Subscribe` and
 backups use the same path. `verify` scans in the verification class.
 
+## Measurements
+
+`costs.BenchmarkCatchUp`: three processes, 2,000 open-loop probe writes/s to other groups, from the restart until every
+group has caught up. On the quiet machine, three alternating runs of commit c4ee0e9 (Pebble, with the writer's pacing of bulk
+writes), against the same commit with the three mechanisms switched off in the source. The idle p99 was 3 to 5 ms.
+
+| | Reads on the workers | Beside them |
+|---|---|---|
+| Wiped, 8 million records of 100 B in 500 groups: p99 | 1,344, 1,046, 1,277 ms | 13.9, 16.1, 12.0 ms |
+| Its p99.9 | 1,635, 1,346, 1,680 ms | 23, 27, 14 ms |
+| Its duration | 4.5, 3.9, 4.5 s | 3.0, 4.7, 2.7 s |
+| Its peak RSS | 1,703, 1,700, 1,643 MiB | 382, 433, 372 MiB |
+| Missed 256 MiB in one group: p99 | 16, 20, 30 ms | 7.5, 7.0, 7.3 ms |
+| Its duration, restart included | 1.3, 1.4, 0.7 s | 1.3, 0.7, 1.3 s |
+| Missed 2 GiB of 16 KiB records in 500 groups | No run finished | One run: p99 10.7 ms, p99.9 13 ms, 10.2 s, 377 MiB |
+| 32 clients read the 8 million records: p99 | 20, 12, 16 ms | 13, 20, 13 ms (no gain) |
+| Keyed appends to one group, 64 in flight | 47, 61, 53 µs each | 59, 61, 59 µs |
+| The same again, all duplicates | 30, 29, 28 µs each | 53, 53, 52 µs |
+
+- The 2 GiB case had a limit of 35 s for writing, catch-up and reading together, which was too short: the other five runs printed
+  nothing. On the shared machine, with 1 GiB and before the writer's pacing, one run each gave a p99 of 2,564 and 27 ms (idle 18 and
+  19 ms), 1,748 and 355 MiB, and 8.2 and 12.1 s.
+- Duplicates are 1.8 times slower. A closed loop waits for two more goroutine hand-overs in each round; no lookup runs twice.
+  I did not profile it. The price buys a worker that no cold lookup stalls.
+- Every read in these runs hit the page cache. So the gain of scheduling cold reads, and of moving key and truncation reads, is
+  not measured in time. The tests count them.
+- Not measured: 20 million records, a real network, a catch-up during imports, and the segment log.
+
 ## Tests
 
 | Case | Test |
