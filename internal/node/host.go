@@ -21,7 +21,7 @@ func (h workerHost) Submit(write *logstore.Write) {
 
 // IsBacklogged reports whether the unsynced writes fill their share, so that followers stop taking entries (I8).
 func (h workerHost) IsBacklogged() bool {
-	return int64(h.node.writer.GetQueuedBytes()) > h.node.config.Memory.GetShareBytes(memory.Backlog)
+	return h.node.writer.GetQueuedBytes() > h.node.config.Memory.GetShareBytes(memory.Backlog)
 }
 
 func (h workerHost) Fetch(request replica.FetchRequest) {
