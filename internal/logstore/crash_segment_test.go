@@ -103,7 +103,7 @@ func TestPowerLossAtEveryOperationOnSegments(t *testing.T) {
 		t.Run(scenario.name, func(t *testing.T) {
 			t.Parallel()
 			n := newTestNode(t, vfs.NewMem(), 1)
-			n.maxMainBytes = smallSegmentsDiskBytes
+			n.maxMainBytes, n.crashImageCount = smallSegmentsDiskBytes, *imagesPerCrashPoint
 			n.runScript(scenario.setup)
 			n.fs.StartTrace()
 			n.enumerateCrashPoints("", scenario.script)
@@ -123,7 +123,9 @@ func TestPowerLossAtEveryOperationInFormat1(t *testing.T) {
 	for _, scenario := range crashScenarios {
 		t.Run(scenario.name, func(t *testing.T) {
 			t.Parallel()
-			newTestNode(t, vfs.NewMem(), 1).enumerateCrashPoints("format1\n"+scenario.setup, scenario.script)
+			n := newTestNode(t, vfs.NewMem(), 1)
+			n.crashImageCount = *imagesPerCrashPoint
+			n.enumerateCrashPoints("format1\n"+scenario.setup, scenario.script)
 		})
 	}
 }

@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -286,7 +287,7 @@ func TestPowerLossAtEveryOperation(t *testing.T) {
 func (n *testNode) enumerateCrashPoints(setup, script string) {
 	defer n.close()
 	n.runScript(setup)
-	recorder, imageCount := newCrashRecorder(n), 4**imagesPerCrashPoint
+	recorder, imageCount := newCrashRecorder(n), cmp.Or(n.crashImageCount, 4**imagesPerCrashPoint)
 	n.fs.SetObserver(func(event faultfs.Event) { recorder.recordImages("before "+event.String(), imageCount) })
 	defer n.fs.SetObserver(nil)
 	for line := range strings.Lines(script) {

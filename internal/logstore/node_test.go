@@ -49,6 +49,8 @@ type testNode struct {
 	maxSideBytes int64
 	// maxMainBytes scales the segments.
 	maxMainBytes int64
+	// crashImageCount, if set, replaces the default number of images at each crash point.
+	crashImageCount int
 	// isFormat1 keeps the entries in Pebble.
 	isFormat1 atomic.Bool
 

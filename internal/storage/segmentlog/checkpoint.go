@@ -16,6 +16,9 @@ import (
 // checkpointSegmentCount is the number of segments after which a checkpoint is due. It bounds the replay.
 const checkpointSegmentCount = 4
 
+// maxSpareExcessBytes keeps a segment that one large frame has extended from being reused.
+const maxSpareExcessBytes = 1 << 20
+
 func (l *Log) isCheckpointDueLocked() bool {
 	return l.active.frameBytes >= checkpointSegmentCount*l.config.SegmentBytes || l.active.entryCount >= l.config.CheckpointEntryCount
 }
@@ -131,7 +134,7 @@ func (l *Log) takeRemovable(maxSpareCount int) (removable []*segment) {
 			continue
 		}
 		l.handles.evict(s.number)
-		if s.hasSurvivors || s.sizeBytes < l.config.SegmentBytes/2 || s.sizeBytes > 2*l.config.SegmentBytes {
+		if s.hasSurvivors || s.sizeBytes < l.config.SegmentBytes/2 || s.sizeBytes > l.config.SegmentBytes+maxSpareExcessBytes {
 			removable = append(removable, s)
 		} else {
 			l.spares = append(l.spares, s)

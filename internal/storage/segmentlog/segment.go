@@ -139,8 +139,15 @@ func (l *Log) writeFrame(frame *Frame, sequence uint64) (offset int64, err error
 }
 
 func (l *Log) closeWriter() (err error) {
-	if l.writer != nil {
-		err, l.writer = l.writer.file.Close(), nil
+	if l.writer == nil {
+		return nil
 	}
+	// The file system of the main store fills a WAL with zeros beyond its last write.
+	if info, err := l.writer.file.Stat(); err == nil {
+		l.mutex.Lock()
+		l.writer.segment.sizeBytes = max(l.writer.segment.sizeBytes, info.Size())
+		l.mutex.Unlock()
+	}
+	err, l.writer = l.writer.file.Close(), nil
 	return err
 }
