@@ -43,8 +43,7 @@ type worker struct {
 	responses []pendingResponse
 
 	// tasks is the inbox of the running turn.
-	tasks      []task
-	prefetcher prefetcher
+	tasks []task
 	// startedAppendCount is what the next flush adds to cadence.pendingCount.
 	startedAppendCount int
 	decoder            replica.Decoder
@@ -182,7 +181,6 @@ func (w *worker) runTurn(isTick, shouldFlush bool) {
 	w.turnMutex.Lock()
 	defer w.turnMutex.Unlock()
 	w.tasks = w.takeInbox(w.tasks[:0], false)
-	w.prefetcher.startTurn(w.tasks)
 	for i := range w.tasks {
 		w.runTask(&w.tasks[i])
 		w.limitTurn()
@@ -207,10 +205,8 @@ func (w *worker) runTask(t *task) {
 	case t.envelopes != nil:
 		w.receiveEnvelopes(t.fromStore, t.envelopes)
 	case t.write != nil:
-		w.prefetcher.advance(w.set)
 		w.set.CompleteWrite(t.write)
 	case t.append != nil:
-		w.prefetcher.advance(w.set)
 		w.startedAppendCount++
 		w.set.Append(t.append)
 	default:

@@ -15,7 +15,6 @@ import (
 	"github.com/milvale/sidelog/internal/clock"
 	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/pb"
-	"github.com/milvale/sidelog/internal/prefetch"
 	"github.com/milvale/sidelog/internal/sidestore"
 )
 
@@ -24,6 +23,7 @@ const (
 	// A round of 2 ms at 150,000 writes/s has about this many requests.
 	benchmarkRoundAppendCount = 200
 	benchmarkRoundsPerTick    = 50
+	benchmarkTurnReplicas     = 128
 )
 
 // benchmarkHost connects Sets on one goroutine. Its writes count as durable without reaching the store.
@@ -32,11 +32,10 @@ type benchmarkHost struct {
 	set   *Set
 	hosts *[benchmarkStoreCount]benchmarkHost
 	clock clock.Observation
-	// inbox holds the work of the next turn, and groupIDs the group of each item.
-	inbox    []benchmarkTask
-	groupIDs []uint64
-	encoded  []byte
-	decoder  Decoder
+	// inbox holds the work of the next turn.
+	inbox   []benchmarkTask
+	encoded []byte
+	decoder Decoder
 }
 
 type benchmarkTask struct {
@@ -46,17 +45,15 @@ type benchmarkTask struct {
 	append    *Append
 }
 
-func (h *benchmarkHost) postTask(groupID uint64, task benchmarkTask) {
-	h.inbox, h.groupIDs = append(h.inbox, task), append(h.groupIDs, groupID)
-}
+func (h *benchmarkHost) postTask(task benchmarkTask) { h.inbox = append(h.inbox, task) }
 
 func (h *benchmarkHost) Send(storeID uint64, envelope *Envelope) {
 	h.encoded = envelope.AppendTo(h.encoded[:0])
-	h.hosts[storeID-1].postTask(envelope.GroupID, benchmarkTask{fromStore: h.set.StoreID, envelope: slices.Clone(h.encoded)})
+	h.hosts[storeID-1].postTask(benchmarkTask{fromStore: h.set.StoreID, envelope: slices.Clone(h.encoded)})
 }
 
 func (h *benchmarkHost) Submit(write *logstore.Write) {
-	h.postTask(write.GroupID(), benchmarkTask{write: write})
+	h.postTask(benchmarkTask{write: write})
 }
 
 func (h *benchmarkHost) IsBacklogged() bool                  { return false }
@@ -69,12 +66,9 @@ func (h *benchmarkHost) ReplicaChanged(_, _ *pb.Descriptor)  {}
 func (h *benchmarkHost) Elected(bool)                        {}
 func (h *benchmarkHost) GetDefaultRetention() *api.Retention { return nil }
 
-func (h *benchmarkHost) runTurn(shouldPrefetch bool) {
+func (h *benchmarkHost) runTurn() {
 	taskCount := len(h.inbox)
-	for index, task := range h.inbox {
-		if shouldPrefetch && index%prefetch.BatchSize == 0 {
-			h.set.Prefetch(h.groupIDs[index:min(index+prefetch.BatchSize, taskCount)])
-		}
+	for _, task := range h.inbox {
 		switch {
 		case task.write != nil:
 			h.set.CompleteWrite(task.write)
@@ -84,11 +78,11 @@ func (h *benchmarkHost) runTurn(shouldPrefetch bool) {
 			envelope, _, _ := h.decoder.Decode(task.envelope)
 			h.set.Receive(task.fromStore, envelope)
 		}
-		if h.set.CountDirty() >= 128 {
+		if h.set.CountDirty() >= benchmarkTurnReplicas {
 			h.set.Process()
 		}
 	}
-	h.inbox, h.groupIDs = slices.Delete(h.inbox, 0, taskCount), slices.Delete(h.groupIDs, 0, taskCount)
+	h.inbox = slices.Delete(h.inbox, 0, taskCount)
 	h.set.Process()
 }
 
@@ -118,7 +112,7 @@ func startBenchmarkHosts(b *testing.B, groupCount uint64) *[benchmarkStoreCount]
 	}
 	for range 20 {
 		for index := range hosts {
-			hosts[index].runTurn(false)
+			hosts[index].runTurn()
 		}
 	}
 	return hosts
@@ -127,15 +121,11 @@ func startBenchmarkHosts(b *testing.B, groupCount uint64) *[benchmarkStoreCount]
 // BenchmarkAppend measures what three replicas spend on one request of 256 bytes, without network and disk.
 func BenchmarkAppend(b *testing.B) {
 	for _, groupCount := range []uint64{200, 20_000} {
-		for _, shouldPrefetch := range []bool{false, true} {
-			b.Run(fmt.Sprintf("groups=%d/prefetch=%t", groupCount, shouldPrefetch), func(b *testing.B) {
-				runAppendBenchmark(b, groupCount, shouldPrefetch)
-			})
-		}
+		b.Run(fmt.Sprintf("groups=%d", groupCount), func(b *testing.B) { runAppendBenchmark(b, groupCount) })
 	}
 }
 
-func runAppendBenchmark(b *testing.B, groupCount uint64, shouldPrefetch bool) {
+func runAppendBenchmark(b *testing.B, groupCount uint64) {
 	hosts, random := startBenchmarkHosts(b, groupCount), rand.New(rand.NewPCG(1, 2))
 	frames := pb.AppendRecordFrame(nil, nil, make([]byte, 256))
 	done := func(_ *Append, err *api.Error) {
@@ -147,12 +137,12 @@ func runAppendBenchmark(b *testing.B, groupCount uint64, shouldPrefetch bool) {
 	for sequence := uint64(1); b.Loop(); sequence++ {
 		groupID := MetaGroupID + 1 + random.Uint64N(groupCount)
 		batch := &pb.Batch{RecordCount: 1, InlineBytes: 256, Frames: frames, ProducerId: 1, Sequence: sequence, MinSequence: sequence}
-		hosts[groupID%benchmarkStoreCount].postTask(groupID, benchmarkTask{append: &Append{Target: Target{GroupID: groupID}, Batch: batch, Done: done}})
+		hosts[groupID%benchmarkStoreCount].postTask(benchmarkTask{append: &Append{Target: Target{GroupID: groupID}, Batch: batch, Done: done}})
 		if sequence%benchmarkRoundAppendCount != 0 {
 			continue
 		}
 		for index := range hosts {
-			hosts[index].runTurn(shouldPrefetch)
+			hosts[index].runTurn()
 			if sequence%(benchmarkRoundAppendCount*benchmarkRoundsPerTick) == 0 {
 				hosts[index].set.Tick()
 			}

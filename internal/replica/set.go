@@ -10,7 +10,6 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/pb"
-	"github.com/milvale/sidelog/internal/prefetch"
 	"github.com/milvale/sidelog/internal/replica/raftgroup"
 	"github.com/milvale/sidelog/internal/sidestore"
 )
@@ -226,12 +225,7 @@ func (s *Set) Tick() {
 			s.ordered[position].sweep()
 		}
 	}
-	index := 0
 	s.active = slices.DeleteFunc(s.active, func(r *replica) bool {
-		if index%prefetch.BatchSize == 0 {
-			prefetchReplicas(s.active[index:])
-		}
-		index++
 		r.isActive = !r.isClosed && r.tick()
 		return !r.isActive
 	})

@@ -72,8 +72,6 @@ type Group struct {
 	log    *logstore.Log
 	node   *raft.RawNode
 	id     uint64
-	// storage is here to spare each call of the library a cache miss.
-	storage storage
 
 	// term, commit and leaderID are the library's as of the last Ready, and so is the log.
 	term, commit, leaderID uint64
@@ -93,8 +91,7 @@ type Group struct {
 func New(shared *Shared, owner Owner, log *logstore.Log, descriptor *pb.Descriptor, appliedIndex uint64) *Group {
 	g := &Group{shared: shared, owner: owner, log: log, id: log.ReplicaID(), appliedIndex: appliedIndex}
 	g.term, _, g.commit = log.GetHardState()
-	g.storage = storage{g, descriptor}
-	config := makeConfig(g.id, &g.storage, (*logger)(g))
+	config := makeConfig(g.id, &storage{g, descriptor}, (*logger)(g))
 	config.Applied = appliedIndex
 	var err error
 	g.node, err = raft.NewRawNode(config)
