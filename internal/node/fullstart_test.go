@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/wal"
 	"github.com/stretchr/testify/require"
 
+	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/faultfs"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/sidestore"
@@ -26,10 +27,14 @@ func (g testGroup) fillWAL(recordCount int) (records [][]byte) {
 	for _, n := range g.nodes {
 		n.setFaults(faultfs.Faults{Rules: []faultfs.Rule{{Operations: []faultfs.Operation{faultfs.OperationCreate}, PathPattern: "*.sst", Error: faultfs.EIO}}})
 	}
+	// A follower that lags would commit large batches, which take whole memtables and stall it early.
+	status, err := g.getStatus(g.getLeader(), api.Consistency_CONSISTENCY_FOLLOWER)
+	require.NoError(g.t, err)
 	for seed := range recordCount {
 		records = append(records, generateData(byte(seed), inlineRecordBytes))
+		g.appendRecords(records[seed])
+		g.requireRecordsOnAll(status.NextOffset+uint64(seed), records[seed])
 	}
-	g.appendRecords(records...)
 	return records
 }
 
