@@ -44,6 +44,16 @@ compactor, on the same commit, so the store is the only difference. The floods r
 The windows were 7 to 12 s, which is shorter than the age at which garbage is rewritten. At 20,000 writes/s both stores
 write about 3,500 bytes per write, because each sync writes whole pages.
 
+Not measured: disk bytes per write over minutes, with rewrites running, and floods since bulk admission.
+
+With the CLI on real processes, 882 MiB of interleaved 100 kB records were truncated to 95 MiB while 4 records/s were written.
+`db/` had 306 MiB after 10 s and 192 MiB after 30 s.
+
+## Checked
+
+3,000 seeds of the replica simulation and 300 of the whole-node simulation; 14 new mutants, and the 10 earlier ones of the
+stores; three `chaos` runs with `--max-disk=512MiB` and 341 crashes, without a violation.
+
 ## What went wrong
 
 An independent review found five faults in the first version. Each has a test in `internal/logstore`.
