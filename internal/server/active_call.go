@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/memory"
 	"github.com/milvale/sidelog/internal/wakeup"
@@ -47,6 +49,10 @@ type callMemory struct {
 	clients, uploads, peers requestPools
 	shortageSignal          chan struct{}
 	evictionCount           atomic.Uint64
+	// ordinaryCallBytes is how much of calls every kind of call but Subscribe may fill.
+	ordinaryCallBytes int64
+	// unsizedUploads limits the uploads of unknown size that were told to send, and are not admitted by the node yet.
+	unsizedUploads *semaphore.Weighted
 
 	// sessions is a set of *session.
 	sessions sync.Map
@@ -60,7 +66,17 @@ func newCallMemory(address string, budget memory.Budget) *callMemory {
 	m.clients = requestPools{newPool(5 * unitBytes), newPool(4 * unitBytes)}
 	m.uploads = requestPools{newPool(4 * unitBytes), newPool(2 * unitBytes)}
 	m.peers = requestPools{newPool(2 * unitBytes), newPool(unitBytes)}
+	m.ordinaryCallBytes = budget.GetShareBytes(memory.Calls) / 8 * 7
+	m.unsizedUploads = semaphore.NewWeighted(unitBytes / (api.SideloadThresholdBytes + streamWindowBytes))
 	return m
+}
+
+// chooseOrdinaryPriority gives a call half of the reserve of calls, because idle subscriptions can fill the rest for good.
+func (m *callMemory) chooseOrdinaryPriority() memory.Priority {
+	if m.calls.GetUsedBytes() < m.ordinaryCallBytes {
+		return memory.PrioritySmall
+	}
+	return memory.PriorityBulk
 }
 
 func (m *callMemory) listPools() map[string]*memory.Pool {

@@ -94,7 +94,7 @@ func (s *server) runCall(stream grpc.ServerStream, method string, description *g
 	call.ctx = context.WithValue(ctx, activeCallKey{}, call)
 	call.caller, call.requests = getSession(ctx), s.callMemory.clients
 	call.abort = call.writeStatus
-	sizeBytes, priority := int64(callBytes), memory.PriorityBulk
+	sizeBytes, priority := int64(callBytes), s.callMemory.chooseOrdinaryPriority()
 	switch {
 	case call.isPeer:
 		// Clients must not reach the peers' pools.
@@ -102,9 +102,12 @@ func (s *server) runCall(stream grpc.ServerStream, method string, description *g
 			return s.metrics.countError(err)
 		}
 		call.requests, priority = s.callMemory.peers, memory.PrioritySmall
-	case method == api.Log_Execute_FullMethodName, method == grpc_health_v1.Health_Check_FullMethodName:
-		// Truncation and health checks have a reserve that long reads and streams cannot fill.
+	case method == api.Log_Execute_FullMethodName, method == api.Cluster_ResolveGroups_FullMethodName,
+		method == grpc_health_v1.Health_Check_FullMethodName:
+		// Truncation, the lookup before it and health checks have a reserve that long reads and streams cannot fill.
 		priority = memory.PrioritySmall
+	case method == api.Log_Subscribe_FullMethodName:
+		sizeBytes, priority = streamCallBytes, memory.PriorityBulk
 	case method == api.Log_Upload_FullMethodName:
 		call.requests, sizeBytes = s.callMemory.uploads, streamCallBytes
 	case !call.isUnary:

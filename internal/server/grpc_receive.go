@@ -145,7 +145,12 @@ func (c *grpcCall) readBody(sizeBytes, costBytes int64) (mem.BufferSlice, error)
 			body.Free()
 		}
 	}
-	c.holdRequest(0, time.Now().Add(requestHoldTimeout))
+	holdTimeout := requestHoldTimeout
+	if c.method == api.Log_Upload_FullMethodName {
+		// An upload holds its data while it queues behind earlier ones, which is not its client's fault.
+		holdTimeout = commitIdleTimeout
+	}
+	c.holdRequest(0, time.Now().Add(holdTimeout))
 	return body, err
 }
 

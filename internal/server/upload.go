@@ -1,8 +1,10 @@
 package server
 
 import (
+	"context"
 	"errors"
 	"io"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc/mem"
@@ -21,6 +23,27 @@ type uploadStream struct {
 	data mem.Reader
 	// finish is set once the finish message has arrived.
 	finish *api.UploadFinish
+	// readBytes counts the record's bytes that Read has returned.
+	readBytes int
+	// slot is nil if the header declares a size.
+	slot *unsizedUploadSlot
+}
+
+// unsizedUploadSlot is a unit of callMemory.unsizedUploads. The node admits an upload
+// of unknown size only after its first bytes, which may be an inline record. Without
+// the slot, a burst of them would fill the pools, and be refused in the middle of their data.
+type unsizedUploadSlot struct {
+	release func()
+	// stallTimer releases the slot of a client that is slow to send those bytes.
+	stallTimer *time.Timer
+}
+
+func (m *callMemory) acquireUnsizedUploadSlot(ctx context.Context) (*unsizedUploadSlot, error) {
+	if m.unsizedUploads.Acquire(ctx, 1) != nil {
+		return nil, m.newShortageError("uploads")
+	}
+	release := sync.OnceFunc(func() { m.unsizedUploads.Release(1) })
+	return &unsizedUploadSlot{release: release, stallTimer: time.AfterFunc(stallTimeout, release)}, nil
 }
 
 func (l *logService) Upload(stream api.Log_UploadServer) error {
@@ -51,12 +74,20 @@ func (l *logService) runUpload(u *uploadStream) error {
 	}
 
 	startTime := time.Now()
+	if header.SizeBytes == nil && upload.NeedsData() {
+		if u.slot, err = getGRPCCall(ctx).memory.acquireUnsizedUploadSlot(ctx); err != nil {
+			return err
+		}
+	}
 	staged, err := upload.Stage(ctx, u, func() {
 		if upload.NeedsData() {
 			// If the send fails, so does the next receive, which reports it.
 			_ = u.stream.Send(&api.UploadResponse{Step: &api.UploadResponse_Ready{Ready: &api.UploadReady{}}})
 		}
 	})
+	if u.slot != nil {
+		u.slot.release()
+	}
 	if err != nil {
 		return err
 	}
@@ -125,6 +156,9 @@ func (u *uploadStream) receiveHeader() (*api.UploadHeader, error) {
 
 // Read returns the record's bytes, and io.EOF after the finish message.
 func (u *uploadStream) Read(buffer []byte) (int, error) {
+	if u.slot != nil && u.readBytes >= api.SideloadThresholdBytes {
+		u.slot.release() // The node reads on once it has admitted the upload.
+	}
 	for u.data.Remaining() == 0 && u.finish == nil {
 		request, err := u.receiveMessage(transferIdleTimeout)
 		if err != nil {
@@ -134,7 +168,11 @@ func (u *uploadStream) Read(buffer []byte) (int, error) {
 			return 0, newProtocolError("expected data or finish")
 		}
 	}
-	return u.data.Read(buffer)
+	count, err := u.data.Read(buffer)
+	if u.readBytes += count; u.slot != nil && u.readBytes >= api.SideloadThresholdBytes {
+		u.slot.stallTimer.Stop()
+	}
+	return count, err
 }
 
 // receiveCommit waits for commit. A finish message can precede it if the node

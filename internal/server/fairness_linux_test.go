@@ -1,0 +1,66 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/client"
+)
+
+// An UploadStream cannot read its source again, so a refusal after `ready` fails it.
+func TestUploadsOfUnknownSizeWaitBeforeTheySend(t *testing.T) {
+	t.Parallel()
+	const uploadCount = 100
+	c := startBudgetCluster(t, "")
+	ctx, cancel := context.WithTimeout(t.Context(), 4*waitTimeout)
+	defer cancel()
+	data := generateBytes(1, 1<<20)
+	var uploads errgroup.Group
+	for range uploadCount {
+		uploads.Go(func() error {
+			_, err := c.group.UploadStream(ctx, bytes.NewReader(data))
+			return err
+		})
+	}
+	require.NoError(t, uploads.Wait())
+	status, err := c.group.GetStatus(ctx, client.ReadOptions{})
+	require.NoError(t, err)
+	require.EqualValues(t, uploadCount, status.NextOffset)
+	c.requireBudgetHeld()
+}
+
+func TestIdleSubscriptionsLeaveRoomForOtherCalls(t *testing.T) {
+	t.Parallel()
+	c := startBudgetCluster(t, "")
+	conn := c.dial(c.leader)
+	log := api.NewLogClient(conn)
+	ctx, cancel := context.WithCancel(t.Context())
+	for isRefused := false; !isRefused; {
+		stream, err := log.Subscribe(ctx)
+		require.NoError(t, err)
+		// An error shows in Recv.
+		_ = stream.Send(&api.SubscribeRequest{Add: []*api.ReadRequest{{Group: "g"}}})
+		_, err = stream.Recv()
+		if isRefused = err != nil; isRefused {
+			requireCode(t, api.Code_CODE_OVERLOADED, err)
+		}
+	}
+
+	_, err := api.NewClusterClient(conn).ResolveGroups(ctx, &api.ResolveGroupsRequest{Groups: []string{"g"}})
+	require.NoError(t, err)
+	for _, data := range [][]byte{[]byte("small"), generateBytes(1, 1<<20)} {
+		appendCtx, cancel := context.WithTimeout(ctx, waitTimeout)
+		_, err = c.group.Append(appendCtx, data)
+		cancel()
+		require.NoError(t, err)
+	}
+	_, err = log.Read(ctx, &api.ReadRequest{Group: "g"})
+	require.NoError(t, err)
+	cancel()
+	c.requireBudgetHeld()
+}
