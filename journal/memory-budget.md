@@ -71,3 +71,17 @@ writes the whole table, but the tables' sum is bounded.
 - The charges for connections, calls and subscriptions are estimates, not measurements of each object.
 - Frames below 256 KiB from peers are bounded per connection, and the peers' connections by count, not by a share.
 - The admin can create more groups than the budget holds. The node then warns.
+
+## Independent review
+
+| Finding, on real processes | Result |
+|---|---|
+| 200 concurrent `UploadStream` calls of 3 MiB: 104 failed with the default budget, 178 with 512 MiB, none with 99022a9. An upload of unknown size got `ready` before any admission, so all sent at once and the waiting pool refused them in the middle of their data. | Such uploads queue for a slot before `ready`. That alone left 8 failures with `-race`, where slow uploads give up their tickets and return together, so an admitted upload now overdraws the waiting pool. The transfer admission bounds that, and the upload limit bounds duplicates that are only hashed. `TestUploadsOfUnknownSizeWaitBeforeTheySend`, `TestAdmittedUploadWaitsEvenIfThePoolsAreFull` |
+| By reading: an upload that queued for 10 s behind earlier ones counted as stalled. | Its timeout is 10 minutes. No test. |
+| 2,000 idle `Tail` calls filled the calls' share of three 512 MiB nodes for good. `OpenGroup`, `GetStatus` and uploads timed out, so a new client could not truncate. | Other calls get an eighth more, and `ResolveGroups` the reserve. `TestIdleSubscriptionsLeaveRoomForOtherCalls` |
+| 400 `AppendStream` calls with one append of 48 KiB in flight each: 151 ended with `overloaded` on the default budget, none with 99022a9. Each waiting stream is charged its window, and up to 64 KiB it fills the small messages' reserve too. | Open. The changelog says to retry, which the Go client does. |
+| 100 HTTP downloads at 2 MiB/s: 36 got 503 on the default budget. | Open. The limit of 64 is documented; 99022a9 had 256. |
+
+Found nothing: 60 clients with ordered asynchronous appends of mixed sizes and random timeouts, under pauses of the leader and of both
+followers, at 512 MiB and also with `-race` (order, exactly once, outcomes, and every pool empty afterwards); the largest batches beside
+small writes at 512 MiB; 20,000 groups, all subscribed, with 1,000 `Tail` calls on the default budget.

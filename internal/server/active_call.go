@@ -106,6 +106,8 @@ type activeCall struct {
 	requests requestPools
 	// response is the memory of the response that the handler builds. Only the handler uses it.
 	response memory.Charge
+	// isAdmittedUpload means that a limit on transfers or on uploads of unknown size counts the call.
+	isAdmittedUpload atomic.Bool
 
 	mutex sync.Mutex
 	// abort ends the call, so that it releases its request. It is nil once the handler has returned.
@@ -196,11 +198,20 @@ func (c *activeCall) releaseRequest() {
 	}
 }
 
+// acquireWaiting never refuses an admitted upload, whose client may be unable to send the data again.
+func (c *activeCall) acquireWaiting(sizeBytes int64, priority memory.Priority) bool {
+	if c.isAdmittedUpload.Load() {
+		c.requests.waiting.Overdraw(sizeBytes)
+		return true
+	}
+	return c.requests.waiting.TryAcquire(sizeBytes, priority)
+}
+
 // admitRequest replaces the call's request charge by one of sizeBytes. If it must
 // wait, it is charged waitingBytes for what it buffers meanwhile, or is refused.
 func (c *activeCall) admitRequest(ctx context.Context, sizeBytes, waitingBytes int64, priority memory.Priority, getDeadline func() time.Time) error {
 	if !c.requests.admitted.TryAcquire(sizeBytes, priority) {
-		if !c.requests.waiting.TryAcquire(waitingBytes, priority) {
+		if !c.acquireWaiting(waitingBytes, priority) {
 			return c.memory.newShortageError("requests")
 		}
 		defer c.requests.waiting.Release(waitingBytes)

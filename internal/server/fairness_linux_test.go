@@ -4,12 +4,15 @@ import (
 	"bytes"
 	"context"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/memory"
 )
 
 // An UploadStream cannot read its source again, so a refusal after `ready` fails it.
@@ -32,6 +35,29 @@ func TestUploadsOfUnknownSizeWaitBeforeTheySend(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, uploadCount, status.NextOffset)
 	c.requireBudgetHeld()
+}
+
+func TestAdmittedUploadWaitsEvenIfThePoolsAreFull(t *testing.T) {
+	t.Parallel()
+	m := newCallMemory("node", memory.Budget{})
+	const overdrawnBytes = 1 << 30
+	m.uploads.admitted.Overdraw(overdrawnBytes)
+	m.uploads.waiting.Overdraw(overdrawnBytes)
+	call := &activeCall{memory: m, requests: m.uploads}
+	admitData := func() error {
+		return call.admitRequest(t.Context(), streamWindowBytes, streamWindowBytes, memory.PriorityBulk, time.Now)
+	}
+	requireCode(t, api.Code_CODE_OVERLOADED, admitData())
+
+	call.isAdmittedUpload.Store(true)
+	var waiter errgroup.Group
+	waiter.Go(admitData)
+	waitUntil(t, func(check *assert.CollectT) {
+		require.Greater(check, m.uploads.waiting.GetUsedBytes(), int64(overdrawnBytes))
+	})
+	m.uploads.admitted.Release(overdrawnBytes)
+	require.NoError(t, waiter.Wait())
+	require.EqualValues(t, overdrawnBytes, m.uploads.waiting.GetUsedBytes())
 }
 
 func TestIdleSubscriptionsLeaveRoomForOtherCalls(t *testing.T) {

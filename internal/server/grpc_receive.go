@@ -230,7 +230,7 @@ func (c *grpcCall) prefetchMessages() {
 
 // chargeWindow holds the window behind an unread message until that is taken or the call ends.
 func (c *grpcCall) chargeWindow(next *receivedMessage) {
-	if !c.requests.waiting.TryAcquire(streamWindowBytes, memory.PriorityBulk) {
+	if !c.acquireWaiting(streamWindowBytes, memory.PriorityBulk) {
 		cause := c.memory.newShortageError("requests")
 		// The handler may still act on the messages before this one.
 		cause.Outcome = api.Outcome_OUTCOME_UNKNOWN

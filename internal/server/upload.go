@@ -38,12 +38,17 @@ type unsizedUploadSlot struct {
 	stallTimer *time.Timer
 }
 
-func (m *callMemory) acquireUnsizedUploadSlot(ctx context.Context) (*unsizedUploadSlot, error) {
+func (c *activeCall) acquireUnsizedUploadSlot(ctx context.Context) (*unsizedUploadSlot, error) {
+	m := c.memory
 	if m.unsizedUploads.Acquire(ctx, 1) != nil {
 		return nil, m.newShortageError("uploads")
 	}
 	release := sync.OnceFunc(func() { m.unsizedUploads.Release(1) })
-	return &unsizedUploadSlot{release: release, stallTimer: time.AfterFunc(stallTimeout, release)}, nil
+	c.isAdmittedUpload.Store(true)
+	return &unsizedUploadSlot{release: release, stallTimer: time.AfterFunc(stallTimeout, func() {
+		c.isAdmittedUpload.Store(false)
+		release()
+	})}, nil
 }
 
 func (l *logService) Upload(stream api.Log_UploadServer) error {
@@ -75,12 +80,15 @@ func (l *logService) runUpload(u *uploadStream) error {
 
 	startTime := time.Now()
 	if header.SizeBytes == nil && upload.NeedsData() {
-		if u.slot, err = getGRPCCall(ctx).memory.acquireUnsizedUploadSlot(ctx); err != nil {
+		if u.slot, err = getGRPCCall(ctx).acquireUnsizedUploadSlot(ctx); err != nil {
 			return err
 		}
 	}
 	staged, err := upload.Stage(ctx, u, func() {
 		if upload.NeedsData() {
+			if header.GetSizeBytes() >= api.SideloadThresholdBytes {
+				getGRPCCall(ctx).isAdmittedUpload.Store(true)
+			}
 			// If the send fails, so does the next receive, which reports it.
 			_ = u.stream.Send(&api.UploadResponse{Step: &api.UploadResponse_Ready{Ready: &api.UploadReady{}}})
 		}
@@ -157,7 +165,9 @@ func (u *uploadStream) receiveHeader() (*api.UploadHeader, error) {
 // Read returns the record's bytes, and io.EOF after the finish message.
 func (u *uploadStream) Read(buffer []byte) (int, error) {
 	if u.slot != nil && u.readBytes >= api.SideloadThresholdBytes {
-		u.slot.release() // The node reads on once it has admitted the upload.
+		// The node reads on once it has admitted the upload.
+		getGRPCCall(u.stream.Context()).isAdmittedUpload.Store(true)
+		u.slot.release()
 	}
 	for u.data.Remaining() == 0 && u.finish == nil {
 		request, err := u.receiveMessage(transferIdleTimeout)
