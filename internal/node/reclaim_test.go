@@ -103,13 +103,13 @@ func TestTruncatedBytesAreFreedAfterARestart(t *testing.T) {
 	})
 }
 
-// Twice the disk's size passes through logs that keep a fifth of it.
+// Twice the disk's size passes through logs that keep almost half of it.
 func TestTruncatedBytesDoNotFillTheDisk(t *testing.T) {
 	const maxDiskBytes = 48 << 20
 	runAtEachVersion(t, maxDiskBytes, func(t *testing.T, n *testNode) {
 		groups, data := n.cluster.createGroups(9), generateData(1, mediumRecordBytes)
 		for _, g := range groups[1:] {
-			g.setRetention(&api.Retention{MaxBytes: maxDiskBytes / 40, DropOldest: true})
+			g.setRetention(&api.Retention{MaxBytes: maxDiskBytes / 18, DropOldest: true})
 		}
 		for range 2 * maxDiskBytes / (8 * mediumRecordBytes) {
 			for _, g := range groups[1:] {
