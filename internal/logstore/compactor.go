@@ -1,7 +1,9 @@
 package logstore
 
 import (
+	"bytes"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/milvale/sidelog/internal/sidestore"
@@ -16,8 +18,6 @@ const (
 	toleratedGarbageBytes   = 64 << 20
 	toleratedGarbageDivisor = 8
 	minGarbageBytes         = 1 << 20
-	// backpressureInterval is the time between two batches with bulk writes under backpressure.
-	backpressureInterval = 50 * time.Millisecond
 )
 
 // Compactor frees the space of dropped entries and rows. Pebble compacts by the
@@ -65,9 +65,7 @@ func (c *Compactor) CompactIfDue(ctx context.Context, liveBytes int64) error {
 		return nil
 	}
 	droppedBytes := c.store.droppedBytes.Load()
-	c.store.isCompacting.Store(true)
-	defer c.store.isCompacting.Store(false)
-	if err := c.store.Compact(ctx); err != nil {
+	if err := c.store.compactInPieces(ctx, space.AvailableBytes/4); err != nil {
 		return err
 	}
 	c.store.compactedBytes.Store(droppedBytes)
@@ -75,12 +73,23 @@ func (c *Compactor) CompactIfDue(ctx context.Context, liveBytes int64) error {
 	return nil
 }
 
-// needsBackpressure reports whether bulk writes should wait: the flushes are behind,
-// so that Pebble would soon stall all writes, or garbage is about to fill the disk.
-// Only the committer may call it.
-func (s *Store) needsBackpressure() bool {
-	if s.segments.IsActive() {
-		return false
+// compactInPieces compacts one key range after another, each with about pieceBytes in
+// the last level. One compaction of everything would need room for a second copy of it.
+func (s *Store) compactInPieces(ctx context.Context, pieceBytes int64) error {
+	levels, err := s.db.SSTables()
+	if err != nil {
+		return err
 	}
-	return s.flushBacklog.Load() || (s.isCompacting.Load() && s.getGarbageBytes() > s.config.Files.GetSpace().AvailableBytes/2)
+	start, sizeBytes := []byte{0}, int64(0)
+	for _, table := range levels[len(levels)-1] {
+		end := table.Largest.UserKey
+		if sizeBytes += int64(table.Size); sizeBytes < pieceBytes || bytes.Compare(start, end) >= 0 {
+			continue
+		}
+		if err := s.db.Compact(ctx, start, end, false); err != nil {
+			return err
+		}
+		start, sizeBytes = append(slices.Clone(end), 0), 0
+	}
+	return s.db.Compact(ctx, start, []byte{0xff}, false)
 }

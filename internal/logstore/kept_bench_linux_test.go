@@ -56,10 +56,6 @@ type keptStore struct {
 // BenchmarkKeptLog measures a store whose logs are kept. Run it with -benchtime 1x.
 func BenchmarkKeptLog(b *testing.B) {
 	b.Run("pebble", func(b *testing.B) { measureKeptLog(b, nil) })
-	b.Run("blobs", func(b *testing.B) {
-		b.Setenv("USE_VALUE_SEPARATION", "1")
-		measureKeptLog(b, nil)
-	})
 	b.Run("segments", func(b *testing.B) { measureKeptLog(b, func() bool { return true }) })
 }
 

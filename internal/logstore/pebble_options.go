@@ -2,7 +2,6 @@ package logstore
 
 import (
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -46,7 +45,6 @@ func (s *Store) makePebbleOptions() *pebble.Options {
 		Logger:                pebbleLogger{s},
 		EventListener: &pebble.EventListener{
 			FlushBegin:      func(info pebble.FlushInfo) { s.reportFlushBacklog(info.InputBytes > uint64(memTableBytes)) },
-			FlushEnd:        func(pebble.FlushInfo) { s.flushBacklog.Store(false) },
 			WriteStallBegin: func(pebble.WriteStallBeginInfo) { s.reportFlushBacklog(true) },
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				_ = s.fail(fmt.Errorf("%w: %s: %w", ErrDamaged, info.Path, info.Details))
@@ -55,25 +53,10 @@ func (s *Store) makePebbleOptions() *pebble.Options {
 	}
 	options.TargetFileSizes[0] = memTableBytes / 2
 	options.Levels[0] = pebble.LevelOptions{BlockSize: 16 << 10, FilterPolicy: bloom.FilterPolicy(10)}
-	// The switch makes truncation cheap for entries in Pebble. It is off because Pebble marks
-	// the feature as experimental, and is meant for the comparison in journal/main-store.md.
-	if os.Getenv("USE_VALUE_SEPARATION") == "1" {
-		separateValues(options)
-	}
 	return options
 }
 
-// separateValues makes a flush write the entries to blob files, so that compactions
-// copy only their keys. A blob file is deleted with its last entry, or rewritten if it is sparse.
-func separateValues(options *pebble.Options) {
-	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		// Every flush spans all groups, so a lower depth would make most compactions copy the values.
-		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 200, MaxBlobReferenceDepth: 200, TargetGarbageRatio: 0.08}
-	}
-}
-
 func (s *Store) reportFlushBacklog(hasBacklog bool) {
-	s.flushBacklog.Store(hasBacklog)
 	if s.config.Files != nil {
 		s.config.Files.SetFlushBacklog(hasBacklog)
 	}

@@ -83,11 +83,8 @@ type Store struct {
 	hasKeyIndex atomic.Bool
 	// droppedBytes is the running total of Write.droppedBytes and of the segment log's dropped rows.
 	droppedBytes atomic.Int64
-	// flushBacklog is true while several memtables wait for the running flush.
-	flushBacklog atomic.Bool
 	// compactedBytes is droppedBytes as of the start of the last completed compaction of the Compactor.
 	compactedBytes atomic.Int64
-	isCompacting   atomic.Bool
 	// frame and batch are reused by every commit, so that their buffers grow only once.
 	frame segmentlog.Frame
 	batch *pebble.Batch
@@ -176,11 +173,8 @@ func (s *Store) Compact(ctx context.Context) error {
 	return s.db.Compact(ctx, []byte{0}, []byte{0xff}, false)
 }
 
-// GetTableBytes returns the size of the database's tables and blob files, which compaction can shrink.
-func (s *Store) GetTableBytes() int64 {
-	metrics := s.db.Metrics()
-	return metrics.Total().TablesSize + int64(metrics.BlobFiles.LiveSize)
-}
+// GetTableBytes returns the size of the database's tables, which compaction can shrink.
+func (s *Store) GetTableBytes() int64 { return s.db.Metrics().Total().TablesSize }
 
 // GetValue returns a value saved with Write.SetValue, or nil.
 func (s *Store) GetValue(name string) ([]byte, error) { return getValue(s.reader, makeValueKey(name)) }

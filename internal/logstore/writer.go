@@ -22,8 +22,7 @@ type Writer struct {
 	// ready holds writes for the next batch.
 	ready []*Write
 	// bulk holds the writes that follow those of their groups in ready.
-	bulk         bulkQueue
-	lastBulkTime time.Time
+	bulk bulkQueue
 	// unlinked holds writes for the next directory sync.
 	unlinked []*Write
 	// waiting holds, for each group with an unlinked write, that write and all later ones.
@@ -148,11 +147,6 @@ func (w *Writer) takeBatch() []*Write {
 // addBulkWrites completes a batch that has smallBytes so far. The allowance is at
 // least that much, so a backlog of small writes, which lowers the scheduler's bound, starves no group.
 func (w *Writer) addBulkWrites(writes []*Write, smallBytes int) (_ []*Write, pause time.Duration) {
-	// Backpressure only slows the bulk writes, because a truncation may be queued behind one.
-	if pause := time.Until(w.lastBulkTime.Add(backpressureInterval)); pause > 0 && w.store.needsBackpressure() {
-		return writes, pause
-	}
-	w.lastBulkTime = time.Now()
 	files := w.store.config.Files
 	allowanceBytes, pause := files.GetInlineAllowance()
 	if pause == 0 {

@@ -4,13 +4,11 @@ import (
 	"bytes"
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/sidestore"
 )
@@ -21,20 +19,16 @@ const (
 	mediumRecordBytes = 128 << 10
 )
 
-// runAtEachVersion passes test the first node of a cluster of each cluster version, since the version selects where entries are stored.
-func runAtEachVersion(t *testing.T, maxDiskBytes int64, test func(*testing.T, *testNode)) {
-	t.Parallel()
-	for _, version := range []uint32{1, pb.MaxClusterVersion} {
-		t.Run(fmt.Sprint("version", version), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				c := newCluster(t, func(n *testNode) { n.options.MaxDiskBytes = maxDiskBytes })
-				c.startNodes()
-				c.joinNodesAtVersion(version)
-				test(t, c.nodes[0])
-				c.requireCleanStop()
-			})
-		})
+// runOnSmallDisks passes test the first node of a cluster of each version, since the version selects where entries are stored.
+func runOnSmallDisks(t *testing.T, maxDiskBytes int64, test func(*testing.T, *testNode)) {
+	if isRaceBuild {
+		t.Skip("the race detector needs minutes for this much data")
 	}
+	t.Parallel()
+	runClusterAtEachVersion(t, func(t *testing.T, c *testCluster) {
+		test(t, c.nodes[0])
+		c.requireCleanStop()
+	}, func(n *testNode) { n.options.MaxDiskBytes = maxDiskBytes })
 }
 
 func (c *testCluster) createGroups(count int) (groups []testGroup) {
@@ -42,19 +36,6 @@ func (c *testCluster) createGroups(count int) (groups []testGroup) {
 		groups = append(groups, c.createGroup())
 	}
 	return groups
-}
-
-// measureMainStoreBytes sums the lengths of the main store's files, whatever the node reports.
-func (n *testNode) measureMainStoreBytes() (sizeBytes int64) {
-	directory := n.baseFS.PathJoin(n.options.Directory, logstore.DirectoryName)
-	names, err := n.baseFS.List(directory)
-	require.NoError(n.cluster.t, err)
-	for _, name := range names {
-		if info, err := n.baseFS.Stat(n.baseFS.PathJoin(directory, name)); err == nil {
-			sizeBytes += info.Size()
-		}
-	}
-	return sizeBytes
 }
 
 // appendSmallRecords writes 20 records a second, so that the node is never idle.
@@ -69,7 +50,7 @@ func (g testGroup) appendSmallRecords(duration time.Duration) {
 func TestTruncatedBytesAreFreedUnderLightTraffic(t *testing.T) {
 	// The bound of 256 MiB shrinks with a disk below 2 GiB.
 	const maxDiskBytes, maxUnreclaimedBytes = 256 << 20, 32 << 20
-	runAtEachVersion(t, maxDiskBytes, func(t *testing.T, n *testNode) {
+	runOnSmallDisks(t, maxDiskBytes, func(t *testing.T, n *testNode) {
 		const groupCount, recordCount = 16, 30
 		groups, data := n.cluster.createGroups(groupCount), generateData(1, mediumRecordBytes)
 		for range recordCount {
@@ -81,14 +62,14 @@ func TestTruncatedBytesAreFreedUnderLightTraffic(t *testing.T) {
 			g.truncateBefore(recordCount)
 		}
 		groups[0].appendSmallRecords(reclaimTimeout)
-		require.LessOrEqual(t, n.measureMainStoreBytes(), int64(recordCount*mediumRecordBytes+maxUnreclaimedBytes))
+		require.LessOrEqual(t, n.measureMainStoreFiles("*"), int64(recordCount*mediumRecordBytes+maxUnreclaimedBytes))
 		groups[0].requireRecords(n, 0, data, data)
 	})
 }
 
 func TestTruncatedBytesAreFreedAfterARestart(t *testing.T) {
 	const maxDiskBytes = 96 << 20
-	runAtEachVersion(t, maxDiskBytes, func(t *testing.T, n *testNode) {
+	runOnSmallDisks(t, maxDiskBytes, func(t *testing.T, n *testNode) {
 		const recordCount = 120
 		groups, data := n.cluster.createGroups(3), generateData(1, mediumRecordBytes)
 		for range recordCount {
@@ -99,25 +80,31 @@ func TestTruncatedBytesAreFreedAfterARestart(t *testing.T) {
 		groups[2].truncateBefore(recordCount)
 		n.restart()
 		groups[0].appendSmallRecords(reclaimTimeout)
-		require.Less(t, n.measureMainStoreBytes(), int64(maxDiskBytes/4))
+		require.Less(t, n.measureMainStoreFiles("*"), int64(maxDiskBytes/4))
 	})
 }
 
-// Twice the disk's size passes through logs that keep almost half of it.
+// Twice the disk's size passes through logs that keep almost half of it,
+// or a fifth while the entries are in Pebble, whose compactions need more room.
 func TestTruncatedBytesDoNotFillTheDisk(t *testing.T) {
 	const maxDiskBytes = 48 << 20
-	runAtEachVersion(t, maxDiskBytes, func(t *testing.T, n *testNode) {
+	runOnSmallDisks(t, maxDiskBytes, func(t *testing.T, n *testNode) {
 		groups, data := n.cluster.createGroups(9), generateData(1, mediumRecordBytes)
+		keptBytes := uint64(maxDiskBytes / 18)
+		if n.GetClusterVersion() < pb.ClusterVersion2 {
+			keptBytes = maxDiskBytes / 40
+		}
 		for _, g := range groups[1:] {
-			g.setRetention(&api.Retention{MaxBytes: maxDiskBytes / 18, DropOldest: true})
+			g.setRetention(&api.Retention{MaxBytes: keptBytes, DropOldest: true})
 		}
 		for range 2 * maxDiskBytes / (8 * mediumRecordBytes) {
 			for _, g := range groups[1:] {
 				g.appendRecords(data)
 			}
-			groups[0].appendSmallRecords(200 * time.Millisecond)
+			groups[0].appendRecords([]byte("small"))
+			time.Sleep(time.Second)
 			require.Equal(t, sidestore.SpaceOK, n.files.GetSpaceLevel())
-			require.Less(t, n.measureMainStoreBytes(), int64(maxDiskBytes*3/4))
+			require.Less(t, n.measureMainStoreFiles("*"), int64(maxDiskBytes*3/4))
 		}
 		groups[0].appendRecords(generateData(2, payloadBytes))
 	})
@@ -126,7 +113,7 @@ func TestTruncatedBytesDoNotFillTheDisk(t *testing.T) {
 // Cursors are saved in checkpoints, which every truncation overwrites. Keys outlive their records.
 func TestOverwrittenAndDeletedRowsAreFreed(t *testing.T) {
 	const maxDiskBytes = 48 << 20
-	runAtEachVersion(t, maxDiskBytes, func(t *testing.T, n *testNode) {
+	runOnSmallDisks(t, maxDiskBytes, func(t *testing.T, n *testNode) {
 		groups := n.cluster.createGroups(2)
 		for cursor := range byte(200) {
 			groups[1].setCursor(fmt.Sprintf("%x", generateData(cursor, 60)), 0)
@@ -135,9 +122,9 @@ func TestOverwrittenAndDeletedRowsAreFreed(t *testing.T) {
 			groups[1].appendWithOptions(bytes.Repeat([]byte{1}, 8), &api.AppendOptions{IdempotencyKey: fmt.Sprint(offset)})
 			groups[1].executeCommand(&api.CommandRequest{Command: &api.CommandRequest_Truncate{Truncate: &api.Truncate{BeforeOffset: offset + 1, Force: true}}})
 			time.Sleep(5 * time.Millisecond)
-			require.Less(t, n.measureMainStoreBytes(), int64(maxDiskBytes/2))
+			require.Less(t, n.measureMainStoreFiles("*"), int64(maxDiskBytes/2))
 		}
 		groups[0].appendSmallRecords(reclaimTimeout)
-		require.Less(t, n.measureMainStoreBytes(), int64(maxDiskBytes/4))
+		require.Less(t, n.measureMainStoreFiles("*"), int64(maxDiskBytes/4))
 	})
 }

@@ -14,8 +14,6 @@ const (
 	walCategory        vfs.DiskWriteCategory = "pebble-wal"
 	flushCategory      vfs.DiskWriteCategory = "pebble-memtable-flush"
 	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
-	// blobRewriteCategory is treated as compactionCategory.
-	blobRewriteCategory vfs.DiskWriteCategory = "pebble-blob-file-rewrite"
 )
 
 // The main store's segment log names its files with SegmentPrefix. A segment of
@@ -61,9 +59,6 @@ type mainStoreFS struct {
 func (m *mainStoreFS) Unwrap() vfs.FS { return m.FS }
 
 func (m *mainStoreFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if category == blobRewriteCategory {
-		category = compactionCategory
-	}
 	return m.openFile(category, func() (vfs.File, error) { return m.FS.Create(name, category) })
 }
 
@@ -91,7 +86,7 @@ func (m *mainStoreFS) Rename(oldName, newName string) error {
 // discards. Pebble calls it in the background, once no version needs the table.
 // Under the overlay, the MANIFEST on the disk still does.
 func (m *mainStoreFS) Remove(path string) error {
-	if (strings.HasSuffix(path, ".sst") || strings.HasSuffix(path, ".blob") || isSegment(m, path)) && !m.store.overlay.isActive.Load() {
+	if (strings.HasSuffix(path, ".sst") || isSegment(m, path)) && !m.store.overlay.isActive.Load() {
 		sizeBytes, err := m.store.getUnsharedSize(path)
 		for err == nil && sizeBytes > removalStepBytes && m.store.GetSpaceLevel() == SpaceOK && !m.store.isStopping.Load() {
 			startTime := time.Now()
