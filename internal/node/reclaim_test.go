@@ -106,7 +106,8 @@ func TestTruncatedBytesDoNotFillTheDisk(t *testing.T) {
 			require.Equal(t, sidestore.SpaceOK, n.files.GetSpaceLevel())
 			require.Less(t, n.measureMainStoreFiles("*"), int64(maxDiskBytes*3/4))
 		}
-		groups[0].appendRecords(generateData(2, payloadBytes))
+		payload := generateData(2, payloadBytes)
+		groups[0].requireRecordsOnAll(groups[0].appendWithOptions(payload, nil).Offset, payload)
 	})
 }
 
