@@ -62,12 +62,12 @@ had 41 MiB of memory after that restart, so it hardly grows with the log.
 - With 10 as `MaxBlobReferenceDepth`, CockroachDB's value, most compactions would copy the values, because every flush spans all
   groups. 200 was chosen by that reasoning, not by measurement.
 - Value separation broke the premise of `TestPowerLossBetweenShorteningAndUnlinkOfATable`, since no large table is rewritten, so
-  it stayed behind its switch. The crash enumeration and the node tests otherwise passed with it; the simulation and the
+  it stayed behind its switch. The other node tests passed with it. The crash enumeration, the simulation and the
   mutation list were not run with it.
 - The backpressure was never measured, and is not needed with entries in segments, so it was removed.
 - One manual compaction of everything needs room for a second copy. On a 48 MiB disk that was 44% full it caused `disk_full`
-  in most runs. Compacting one key range after another fixed most of those runs, and not all, so the test keeps a fifth of the disk
-  at cluster version 1.
+  in most runs. Compacting one key range after another left about one failure in ten, whose cause was not examined. The test
+  keeps a fifth of the disk at cluster version 1.
 
 ## What stays of design 1
 

@@ -61,7 +61,7 @@ func (c *Compactor) CompactIfDue(ctx context.Context, liveBytes int64) error {
 	isOverdue := now.Sub(c.lastToleratedTime) >= compactionDelay
 	isIdle := now.Sub(c.lastCommitTime) >= compactionDelay && garbageBytes > liveBytes
 	needsSpace := (space.Level != sidestore.SpaceOK || garbageBytes > space.AvailableBytes/8) && garbageBytes > liveBytes/16
-	if garbageBytes < minGarbageBytes || !(isOverdue || isIdle || needsSpace) {
+	if isDue := isOverdue || isIdle || needsSpace; !isDue || garbageBytes < minGarbageBytes {
 		return nil
 	}
 	droppedBytes := c.store.droppedBytes.Load()
