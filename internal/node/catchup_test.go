@@ -128,13 +128,17 @@ func TestKeyLookupsAndTruncationsReadNothingOnAWorker(t *testing.T) {
 		g.appendWithOptions([]byte("A"), makeImportOptions("job", "file"))
 		g.appendWithOptions(nil, makeStreamOptions(0))
 		g.appendPipelined(keyCount, makeOptions)
+		var otherCount int64
 		for name, operation := range map[string]func(){
 			"append":       func() { require.True(t, g.appendWithOptions(nil, makeOptions(7)).Duplicate) },
 			"import":       func() { require.True(t, g.appendWithOptions([]byte("A"), makeImportOptions("job", "file")).Duplicate) },
 			"check import": func() { require.Equal(t, api.ImportCheck_STATE_SAVED, g.checkImport("job", "file", "A")) },
 			"key":          func() { require.True(t, g.hasKey("7")) },
 			"stream":       func() { require.NotNil(t, g.getStreamEnd()) },
-			"truncation":   func() { g.truncateBefore(recordCount/2 + 1) },
+			"truncation": func() {
+				time.Sleep(time.Second) // A replica that lacked the entry would read at the heartbeat's truncation point.
+				g.truncateBefore(recordCount/2 + 1)
+			},
 		} {
 			time.Sleep(checkpointDelay)
 			c.stopNodes()
@@ -145,8 +149,10 @@ func TestKeyLookupsAndTruncationsReadNothingOnAWorker(t *testing.T) {
 			g.getLeader() // The heartbeats of this read carry the truncation point.
 			time.Sleep(time.Second)
 			assert.Zero(t, reads.onWorkers.Load(), name)
-			assert.Positive(t, reads.others.Load(), name)
+			otherCount += reads.others.Load()
 		}
+		// The key pruner can fill a cache before any one operation.
+		require.Positive(t, otherCount)
 		c.requireCleanStop()
 	}, reads.wrapFS)
 }

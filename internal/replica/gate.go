@@ -127,9 +127,12 @@ func (r *replica) resume() {
 // receiveTruncationPoint applies as much of a heartbeat's truncation point as the
 // replica holds. The point is committed, so it holds whatever the term of the sender.
 func (r *replica) receiveTruncationPoint(envelope *Envelope) {
-	// A replica that is about to apply the leader's truncation entry waits for it, since that needs no read of the store.
+	if min(envelope.FirstOffset, r.applied.NextOffset) > r.log.GetFirstOffset() {
+		r.drainReady() // The leader's truncation entry may have arrived in this very turn.
+	}
+	// A replica that holds that entry waits until it applies it, which needs no read of the store.
 	last := r.log.GetLast()
-	hasEntry := last.Term == envelope.Term && envelope.SenderCommit <= min(envelope.Commit, last.Index)
+	hasEntry := last.Term == envelope.Term && envelope.SenderCommit <= last.Index
 	if beforeOffset := min(envelope.FirstOffset, r.applied.NextOffset); beforeOffset > r.log.GetFirstOffset() && !hasEntry {
 		r.truncate(&pb.Truncation{BeforeOffset: beforeOffset, ThroughIndex: envelope.TruncatedIndex})
 	}
