@@ -88,4 +88,7 @@ writes), against the same commit with the three mechanisms switched off in the s
 
 Eleven mutants belong to these. Three survived at first, all through weak tests: an isolated leader releases its pieces because
 the follower looks dead, not because it steps down; a second lookup hits the cache that the first has filled; and a log of two
-entries is read whole by recovery.
+entries is read whole by recovery. A fourth, which withholds unapplied entries, makes the simulation spin, so a unit test catches it.
+
+The truncation test then failed now and then, rightly: a heartbeat reached a follower that held the entry but had not
+acknowledged it, or got it in the same turn, and that follower read the store. It now waits for the entry in both cases.

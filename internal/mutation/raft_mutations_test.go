@@ -75,7 +75,7 @@ var raftMutations = []mutation{
 	{
 		"only-applied-entries-withheld", "replica/raftgroup/catchup.go",
 		[]edit{{"min(g.log.GetFirstCachedIndex()-1, g.appliedIndex)", "g.log.GetFirstCachedIndex() - 1"}},
-		[]test{randomFaults},
+		[]test{{raftGroupPackage, "TestUnappliedEntriesAreNeverWithheld"}},
 	},
 	{
 		"no-read-on-worker", "replica/raftgroup/storage.go",

@@ -59,3 +59,11 @@ func TestOfferedEntriesAreNotSentAfterTheLeadershipHasEnded(t *testing.T) {
 	m.SendEntries(3, makeEntries(3, 2, 2, 2))
 	require.Empty(t, listSentIndexes(m.drainReady()))
 }
+
+// After a restart no entry is in memory. The library would ask for the unapplied ones for ever.
+func TestUnappliedEntriesAreNeverWithheld(t *testing.T) {
+	m := startFollower(t)
+	m.exchange(Envelope{Kind: KindHeartbeat, From: 2, Term: 2, Commit: 2})
+	m.log.Evict(3)
+	require.EqualValues(t, 2, m.GetLastEvictedIndex())
+}
