@@ -120,6 +120,8 @@ The list lacked these:
 | S19 | A copied store is silent until voters confirm it. | Silence is loss. See F1 and the first open point. |
 | S20 | `recover group` commits a whole log by decree. | It makes a new group ID, so no Raft group sees two histories. |
 | S21 | A leader reads keys beside the worker, and truncations carry their totals. | Neither touches Raft. A read is overlaid with the records that were unsaved at its start or applied since, and dies with the leadership. Totals are a function of committed entries. |
+| S22 | The writer lets other groups overtake a bulk write. | The order within a group holds, which is all that I5 needs. A large value of the node could be overtaken too; it is never bulk now. |
+| S23 | A leader trims the producer table by its own memory. | The trim is a committed command, and raises the expired offset as an expiry does, so a doubtful retry is refused. |
 
 ### Can a healthy store meet a heartbeat beyond its log?
 
