@@ -13,6 +13,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/milvale/sidelog/internal/faultfs"
 )
 
@@ -109,8 +111,26 @@ func (n *Node) Stop() error {
 	}
 }
 
-// Pause freezes the process with SIGSTOP.
-func (n *Node) Pause() error { return n.process.Load().Signal(syscall.SIGSTOP) }
+// Pause freezes the process with SIGSTOP, and waits until that has taken effect.
+func (n *Node) Pause() error {
+	if err := n.process.Load().Signal(syscall.SIGSTOP); err != nil {
+		return err
+	}
+	// The other threads run on until one is scheduled and takes the signal.
+	for deadline := time.Now().Add(stopTimeout); n.isPausePending() && time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond)
+	}
+	return nil
+}
+
+// isPausePending reports whether no thread has stopped yet. It is false on a system without /proc.
+func (n *Node) isPausePending() bool {
+	threads, err := procfs.AllThreads(n.PID())
+	return err == nil && n.IsRunning() && !slices.ContainsFunc(threads, func(thread procfs.Proc) bool {
+		status, err := thread.Stat()
+		return err == nil && status.State == "T"
+	})
+}
 
 // Resume continues a paused process.
 func (n *Node) Resume() error { return n.process.Load().Signal(syscall.SIGCONT) }
