@@ -46,3 +46,60 @@ same share of the disk as all imports (N6). On the shared machine, with Pebble, 
 - The first writer paused forever: the quota's zero `time.Time` saturates in `Sub`, and subtracting the slack overflowed.
 - A large write of the node's own values counted as bulk, so a replica could become durable before its peers' addresses.
   A review found it (`TestLargeValueOfTheNodePrecedesLaterWrites`).
+
+## On the quiet machine
+
+Segment log, 4 s windows, one line per run. The variants were environment switches on a branch that was not kept. The
+disk's short probes gave 3,659 and 4,865 MiB/s.
+
+| Flood | Variant | MiB/s | p50, p99, p99.9, ms | Write amplification, upper bound | The same from `/proc/diskstats` |
+|---|---|---|---|---|---|
+| Records | Default; the host withheld 8 CPU seconds | 254 | 11, 48, 57 | 1.84 | 1.12 |
+| | Default | 389 | 12, 38, 74 | 1.45 | 1.10 |
+| | No window | 387 | 22, 170, 307 | 1.36 | 1.05 |
+| | No queue in the writer | 328 | 12, 27, 34 | 1.49 | 1.15 |
+| Batches | Default; the host withheld 8 CPU seconds | 336 | 14, 62, 103 | 1.25 | 1.04 |
+| | Default | 381 | 14, 29, 37 | 1.14 | 1.03 |
+| | No window | 427 | 17, 38, 53 | 1.16 | 1.01 |
+| | No queue in the writer | 370 | 21, 47, 70 | 1.17 | 1.11 |
+
+**No run was inside the bound, and none near 50% of the short probe** (16 to 35%; 33 to 56% of the sustained one below).
+
+- The window is the gain for records, and the writer's queue for batches. For records the queue showed a loss, in one run.
+  The client's part was not timed alone.
+- The disk was only 60 to 80% busy. One goroutine copies a batch into the page cache and then syncs it, about 2 MiB in 5 ms,
+  and a small write waits for two such batches. Direct writes from a second buffer are the next thing to try.
+- Segments are removed and created rather than reused: up to 350 MiB/s of discards, which syncs wait behind.
+- The report's write amplification exceeds the device's (a 2 s sample). Probably the kernel charges a whole large folio to the process
+  each time a frame dirties it. That was not confirmed.
+
+After these runs the writer's allowance was capped at 1 MiB, to trade goodput for latency. **That cap was not measured.**
+
+| Other loads, one run each | Imports, MiB/s | p99, ms | Reads |
+|---|---|---|---|
+| 50,000 writes/s of varied sizes, 5,000 leader reads/s | 607 | 22 | Leader reads: p99 8 ms |
+| Three consumers of every import | 342 | 14 | 361 MiB/s each; slowest download 1.0 s, highest lag 1.1 s |
+| Main job (all its runs below) | | | Slowest download 60 to 88 ms |
+
+The read weight was not timed alone, and downloads on 12 nodes were not measured.
+
+## Where the disk goes in the main job
+
+| Variant | Goodput, MiB/s | p99, ms | Device: MiB/s, busy, flushes/s |
+|---|---|---|---|
+| Default | 731, 616, 693 | 14, 15, 14 | 2,247, 1,881, 2,264; 95-98%; 1,070-1,320 |
+| `allowedQueueDelay` of 5 ms | 779, 737 | 21, 20 | 2,463, 2,183; 98-99%; 870-1,060 |
+| At most one WAL sync per 5 ms under bulk I/O | 613, 688 | 18, 21 | 2,055, 2,209; 92-94%; 630-880 |
+
+The third default run had both probes: 3,659 MiB/s for 100 ms on a few files, and **2,284 MiB/s** over the imports' own footprint
+for the length of the window. Of the short probe:
+
+| Share | Use |
+|---|---|
+| 57% | Three copies of the goodput, which is 91% of the sustained probe |
+| 2% | Uploads that were unfinished at the window's end |
+| 3% | The WAL, metadata, and the difference between the device's sample and the window |
+| 38% | Not available: the disk does not sustain the short probe's rate |
+
+So the gap to 70% is the probe's, not the flushes'. The cadence cuts flushes by up to a half and gains nothing; it was dropped. 5 ms of
+delay gains 7 to 20% but raises the p99 by 6 ms, and the load of varied sizes is at 22 ms already, so 3 ms stays.

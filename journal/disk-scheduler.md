@@ -84,3 +84,4 @@ goroutines also call `Link` separately. Wrong guess: that creates are slow after
 The tables above come from a loaded machine and from the store alone. [import-alternatives](import-alternatives.md)
 repeats fixed against adaptive on the whole system and tunes `allowedQueueDelay`; the sync of a directly written file
 no longer takes a slot. [side-file-throughput](side-file-throughput.md) revisits unlinks and bursts of small files.
+[admission](admission.md) adds inline bytes, raises the weight of client reads, and accounts for the disk.

@@ -5,6 +5,8 @@ import "time"
 const (
 	// minInlineAllowanceBytes keeps a sync worthwhile when the bound is at its floor.
 	minInlineAllowanceBytes = 256 << 10
+	// maxInlineAllowanceBytes bounds the copying before a sync, for which small writes wait too, and which the controller does not see.
+	maxInlineAllowanceBytes = ChunkBytes
 	// quotaSlack lets inline bytes run ahead of a quota. Side files always use all of it, and would starve them otherwise.
 	quotaSlack = 5 * time.Millisecond
 )
@@ -33,14 +35,14 @@ func (s *scheduler) getInlineAllowance(now time.Time) (allowanceBytes int64, pau
 	if pause = max(s.controller.getProbePause(now), s.quota.pacedEndTime.Sub(now.Add(quotaSlack))); pause > 0 {
 		return 0, pause
 	}
-	return max(s.controller.limitBytes, minInlineAllowanceBytes), 0
+	return min(max(s.controller.limitBytes, minInlineAllowanceBytes), maxInlineAllowanceBytes), 0
 }
 
 func (s *scheduler) beginInlineWrite(now time.Time, sizeBytes int64, isLimited bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.inlineBytes = sizeBytes
-	s.controller.wasLimited = s.controller.wasLimited || isLimited
+	s.controller.wasLimited = s.controller.wasLimited || isLimited && s.controller.limitBytes < maxInlineAllowanceBytes
 	s.quota.recordGrant(now, sizeBytes)
 }
 

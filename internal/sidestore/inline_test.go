@@ -26,14 +26,18 @@ func runInlineFlood(t *testing.T, diskMiBs, entryBytes int64) (allowanceBytes in
 }
 
 func TestInlineAllowanceFollowsTheDisk(t *testing.T) {
-	for _, diskMiBs := range []int64{200, 1000} {
+	for _, diskMiBs := range []int64{100, 200} {
 		expectedBytes := float64(diskMiBs<<20) * allowedQueueDelay.Seconds()
 		require.InEpsilon(t, expectedBytes, float64(runInlineFlood(t, diskMiBs, 64<<10)), 0.4, "%d MiB/s", diskMiBs)
 	}
 }
 
+func TestInlineAllowanceIsBoundedOnAFastDisk(t *testing.T) {
+	require.EqualValues(t, maxInlineAllowanceBytes, runInlineFlood(t, 4000, 64<<10))
+}
+
 func TestEntryThatCannotBeSplitIsNoQueueDelay(t *testing.T) {
-	require.Greater(t, runInlineFlood(t, 800, 4<<20), int64(ChunkBytes))
+	require.EqualValues(t, maxInlineAllowanceBytes, runInlineFlood(t, 800, 4<<20))
 }
 
 func TestReadsOfThreeConsumersOutpaceImports(t *testing.T) {
