@@ -85,3 +85,5 @@ writes the whole table, but the tables' sum is bounded.
 Found nothing: 60 clients with ordered asynchronous appends of mixed sizes and random timeouts, under pauses of the leader and of both
 followers, at 512 MiB and also with `-race` (order, exactly once, outcomes, and every pool empty afterwards); the largest batches beside
 small writes at 512 MiB; 20,000 groups, all subscribed, with 1,000 `Tail` calls on the default budget.
+- No speed was measured for this entry: neither the cost of the charges and of the scan of each append message, nor the gain of the
+  larger heap, nor the full load at `--memory 1GiB`.
