@@ -14,24 +14,22 @@ import (
 // It does not retain request.Records.
 func (n *Node) Append(request *api.AppendRequest, done func(*api.AppendResponse)) {
 	requestID := request.RequestId
-	proposal, err := n.prepareAppend(request)
-	if err != nil {
-		done(&api.AppendResponse{RequestId: requestID, Error: api.AsError(err)})
-		return
-	}
-	w := n.getWorker(proposal.Target.GroupID)
-	proposal.Done = func(result *replica.Append, err *api.Error) {
-		var response *api.AppendResponse
+	finish := func(result *replica.Append, err *api.Error) {
+		response := &api.AppendResponse{Error: err}
 		if err == nil {
 			response = makeAppendResponse(result)
-		} else {
-			response = &api.AppendResponse{Error: err}
 		}
 		response.RequestId = requestID
-		w.responses = append(w.responses, pendingResponse{done, response})
+		done(response)
 	}
-	if !w.post(task{append: proposal}) {
-		done(&api.AppendResponse{RequestId: requestID, Error: n.newStoppedError(api.Refusedf)})
+	proposal, err := n.prepareAppend(request)
+	if err != nil {
+		finish(nil, api.AsError(err))
+		return
+	}
+	proposal.Done = finish
+	if !n.getWorker(proposal.Target.GroupID).post(task{append: proposal}) {
+		finish(nil, n.newStoppedError(api.Refusedf))
 	}
 }
 

@@ -85,7 +85,6 @@ type Node struct {
 	transport     *transport.Transport
 	transfer      *transfer.Service
 	workers       []*worker
-	cadence       cadence
 	catchUp       *catchUpBudget
 	keyReads      *semaphore.Weighted
 	downloads     *downloads

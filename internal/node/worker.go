@@ -24,7 +24,7 @@ func getMaxInboxBytes(budget memory.Budget) int {
 }
 
 // worker is the goroutine that runs one replica.Set. Each turn takes the whole
-// inbox, so batches grow with the load. The node's cadence decides when a turn starts.
+// inbox, so batches grow with the load and need no timer.
 type worker struct {
 	node *Node
 	set  *replica.Set
@@ -36,23 +36,10 @@ type worker struct {
 	hasRoom    *sync.Cond
 	isStopped  bool
 
-	// turnMutex is held during a turn. It guards the output, which waits for the end of a round.
-	turnMutex sync.Mutex
-	frames    map[uint64]*[]byte
-	writes    []*logstore.Write
-	responses []pendingResponse
-
-	// tasks is the inbox of the running turn.
-	tasks []task
-	// startedAppendCount is what the next flush adds to cadence.pendingCount.
-	startedAppendCount int
-	decoder            replica.Decoder
-}
-
-// pendingResponse is a call of the callback of Node.Append.
-type pendingResponse struct {
-	done     func(*api.AppendResponse)
-	response *api.AppendResponse
+	// frames and writes collect one turn's output.
+	frames  map[uint64]*[]byte
+	writes  []*logstore.Write
+	decoder replica.Decoder
 }
 
 // task is one item of an inbox. The frequent kinds have fields, to spare a closure.
@@ -62,8 +49,6 @@ type task struct {
 	write     *logstore.Write
 	append    *replica.Append
 	run       func(*replica.Set)
-	// isQuery marks a run that reads only applied state. It overtakes the tasks that wait for a round.
-	isQuery bool
 }
 
 func newWorker(n *Node) *worker {
@@ -89,7 +74,7 @@ func (w *worker) post(t task) bool {
 	if w.isStopped {
 		return false
 	}
-	if w.inbox = append(w.inbox, t); len(w.inbox) == 1 || t.isQuery {
+	if w.inbox = append(w.inbox, t); len(w.inbox) == 1 {
 		wakeup.Notify(w.wake)
 	}
 	return true
@@ -105,9 +90,7 @@ func (w *worker) postEnvelopes(fromStore uint64, envelopes []byte) {
 	if !w.isStopped {
 		w.inbox = append(w.inbox, task{envelopes: envelopes, fromStore: fromStore})
 		w.inboxBytes += len(envelopes)
-		if len(w.inbox) == 1 {
-			wakeup.Notify(w.wake)
-		}
+		wakeup.Notify(w.wake)
 	}
 }
 
@@ -117,11 +100,6 @@ func (w *worker) takeInbox(spare []task, stop bool) []task {
 	defer w.mutex.Unlock()
 	tasks := w.inbox
 	w.inbox, w.inboxBytes, w.isStopped = spare, 0, stop
-	// A notification that arrived during the wait for a round announces only these tasks.
-	select {
-	case <-w.wake:
-	default:
-	}
 	w.hasRoom.Broadcast()
 	return tasks
 }
@@ -130,13 +108,14 @@ func (w *worker) run(stored []logstore.StoredReplica, onLoaded func()) {
 	onLoaded = sync.OnceFunc(onLoaded)
 	defer onLoaded()
 	defer w.stop()
-	w.loadReplicas(stored)
+	for _, replica := range stored {
+		w.set.LoadReplica(replica)
+	}
+	w.finishTurn()
 	onLoaded()
 	tickTimer := time.NewTimer(w.getTickDelay())
 	defer tickTimer.Stop()
-	roundTimer := time.NewTimer(0)
-	defer roundTimer.Stop()
-	var turnDuration time.Duration
+	var tasks []task
 	for {
 		isTick := false
 		select {
@@ -145,54 +124,20 @@ func (w *worker) run(stored []logstore.StoredReplica, onLoaded func()) {
 			isTick = true
 			tickTimer.Reset(w.getTickDelay())
 		case <-w.node.ctx.Done():
-			w.closeReplicas()
+			w.set.Close()
 			return
 		}
-		round := w.node.cadence.joinRound(time.Now(), turnDuration)
-		if round != nil {
-			w.waitForRound(round, roundTimer)
+		tasks = w.takeInbox(tasks[:0], false)
+		for i := range tasks {
+			w.runTask(&tasks[i])
+			w.limitTurn()
 		}
-		startTime := time.Now()
-		w.runTurn(isTick, round == nil)
-		turnDuration = time.Since(startTime)
-		if round != nil && round.leave() {
-			w.node.flushWorkers()
+		clear(tasks)
+		if isTick {
+			w.set.Process()
+			w.set.Tick()
 		}
-	}
-}
-
-func (w *worker) loadReplicas(stored []logstore.StoredReplica) {
-	w.turnMutex.Lock()
-	defer w.turnMutex.Unlock()
-	for _, replica := range stored {
-		w.set.LoadReplica(replica)
-	}
-	w.finishTurn()
-}
-
-func (w *worker) closeReplicas() {
-	w.turnMutex.Lock()
-	defer w.turnMutex.Unlock()
-	w.set.Close()
-}
-
-// runTurn runs the whole inbox. Unless shouldFlush is set, it leaves its output for Node.flushWorkers.
-func (w *worker) runTurn(isTick, shouldFlush bool) {
-	w.turnMutex.Lock()
-	defer w.turnMutex.Unlock()
-	w.tasks = w.takeInbox(w.tasks[:0], false)
-	for i := range w.tasks {
-		w.runTask(&w.tasks[i])
-		w.limitTurn()
-	}
-	clear(w.tasks)
-	if isTick {
-		w.set.Process()
-		w.set.Tick()
-	}
-	w.set.Process()
-	if shouldFlush {
-		flushOutput(w)
+		w.finishTurn()
 	}
 }
 
@@ -207,7 +152,6 @@ func (w *worker) runTask(t *task) {
 	case t.write != nil:
 		w.set.CompleteWrite(t.write)
 	case t.append != nil:
-		w.startedAppendCount++
 		w.set.Append(t.append)
 	default:
 		t.run(w.set)
@@ -222,26 +166,14 @@ func (w *worker) limitTurn() {
 
 func (w *worker) finishTurn() {
 	w.set.Process()
-	flushOutput(w)
-}
-
-func (w *worker) submitWrites() {
 	if len(w.writes) > 0 {
 		w.node.writer.Submit(w.writes...)
 		clear(w.writes)
 		w.writes = w.writes[:0]
 	}
-}
-
-func (w *worker) deliverResponses() {
-	if change := w.startedAppendCount - len(w.responses); change != 0 {
-		w.node.cadence.pendingCount.Add(int64(change))
+	for storeID, frame := range w.frames {
+		w.flushFrame(storeID, frame)
 	}
-	for _, pending := range w.responses {
-		pending.done(pending.response)
-	}
-	clear(w.responses)
-	w.responses, w.startedAppendCount = w.responses[:0], 0
 }
 
 // stop turns a storage failure into the node's, and refuses the appends that are still queued.
@@ -253,31 +185,24 @@ func (w *worker) stop() {
 		}
 		w.node.fail(storageError.Err)
 	}
-	w.turnMutex.Lock() // It stays locked, so that no other worker flushes the output of a failed turn.
 	for _, t := range w.takeInbox(nil, true) {
 		if t.append != nil {
 			t.append.Done(t.append, w.node.newStoppedError(api.Refusedf))
 		}
 	}
-	w.deliverResponses()
 }
 
 // call runs start on a worker and waits until it, or a later turn, calls done.
 func call[T any](ctx context.Context, w *worker, start func(set *replica.Set, done func(T, *api.Error))) (T, error) {
-	return callAs(ctx, w, task{}, start)
-}
-
-// callAs is call with the other fields of its task.
-func callAs[T any](ctx context.Context, w *worker, t task, start func(set *replica.Set, done func(T, *api.Error))) (T, error) {
 	var value, zero T
 	answer := make(chan *api.Error, 1)
-	t.run = func(set *replica.Set) {
+	isPosted := w.post(task{run: func(set *replica.Set) {
 		start(set, func(result T, err *api.Error) {
 			value = result
 			answer <- err
 		})
-	}
-	if !w.post(t) {
+	}})
+	if !isPosted {
 		return zero, w.node.newStoppedError(api.Refusedf)
 	}
 	select {
