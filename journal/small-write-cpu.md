@@ -37,9 +37,10 @@ Roofline: with Zipf(1.1) over 20,000 groups, a window of 1, 2, 4 and 10 ms holds
 per write (computed). At 23 µs per cold entry and replica, the workers alone need 1.9 cores at 2 ms. Batching cannot lower that
 much. What it can remove is packets and wake-ups.
 
-## Rounds
+## Rounds: removed
 
-A node with more than 32 pending appends runs its workers in rounds (`node/cadence.go`).
+Commits b1e656a and 8565768 ran the workers of a node with more than 32 pending appends in rounds of up to 2 ms. The commit
+"Remove the workers' rounds" took them out again, with the tests that are named below.
 
 | Question | Options | Choice |
 |---|---|---|
@@ -54,26 +55,34 @@ pages a second per reader. They now overtake the waiting tasks (`TestFollowerRea
 On 12 nodes few appends are pending on each, and the client made 30,000 write calls a second for 150,000 writes. A client with
 many pending calls and many streams now sends on one period (`getSharedPeriod`).
 
-**Neither gain is established.** These are single runs on the starved separate machine, in this order, with Pebble as the main store:
+The first runs on the separate machine were too starved to show anything. In the second, the variant changed every second
+within one run. These are medians of 3 to 5 seconds each, with the segment log and without prefetch. The host still
+withheld 69 to 153 vCPU-seconds in the runs of the first three loads, and 0 to 38 in the others.
 
-| Load | Variant | Cores per node | p50, p99 | Rate |
-|---|---|---|---|---|
-| 3 nodes | No rounds (the machine's first run) | 4.22 | 455, 1,253 ms | |
-| | Rounds | 3.43 | 88, 553 ms | |
-| | Rounds and prefetch | 3.62 | 40, 239 ms | |
-| 12 nodes | No rounds | 1.41 | 56, 257 ms | |
-| | Rounds and prefetch | 1.41 | 49, 151 ms | |
-| | That, and a client period of 2 ms | 1.37 | 52, 220 ms | |
-| 512 in flight | No rounds | 3.55 | 6.5, 23 ms | 69,000/s |
-| | Rounds | 2.94 | 7.8, 24 ms | 59,000/s |
-| 65,536 in flight | No rounds | 5.36 | 116, 438 ms | 401,000/s |
-| | Rounds and prefetch | 5.49 | 116, 283 ms | 489,000/s |
+| Load | Variant | Cores per node | Client cores | p50, p99 (ms) | Rate |
+|---|---|---|---|---|---|
+| 3 nodes | Neither | 4.41 | 2.60 | 14.0, 46 | |
+| | Rounds | 3.58 | 2.66 | 19.8, 42 | |
+| | Rounds of 1 ms | 3.97 | 2.63 | 18.8, 60 | |
+| 12 nodes | Neither | 2.01 | 3.44 | 9.9, 36 | |
+| | Rounds | 1.79 | 3.21 | 18.0, 52 | |
+| | Rounds and the client's period | 1.81 | 2.46 | 15.4, 36 | |
+| | That, with `GOMAXPROCS` 6 on the nodes | 1.91 | 3.03 | 8.0, 25 | |
+| 3 nodes, 200 imports | Neither | 6.12 | 4.09 | 11.5, 31 | 637 MiB/s |
+| | Rounds | 4.56 | 3.80 | 18.7, 44 | 420 MiB/s |
+| | Rounds of 1 ms | 5.05 | 3.87 | 15.9, 39 | 568 MiB/s |
+| 512 in flight, 2,000 groups | Neither | 4.86 | 2.79 | 3.2, 7.8 | 140,000/s |
+| | Rounds | 2.90 | 1.98 | 4.9, 8.6 | 98,000/s |
+| 65,536 in flight | Neither | 6.04 | 5.57 | 73, 167 | 772,000/s |
+| | Rounds | 5.91 | 5.41 | 76, 161 | 740,000/s |
+| 32,768 in flight, 200 groups | Neither | 3.13 | 8.93 | 12.5, 28 | 1,465,000/s |
+| | Rounds | 3.15 | 9.37 | 13.1, 30 | 1,497,000/s |
 
-A local run that switched the variant every second showed no difference, at a p50 of 150 ms, where turns are long anyway. Both
-mechanisms act only on a machine with idle cores, which I did not get. What holds by count: 100 appends to one group in 20 ms
-become at most 11 entries (`TestAppendsOfOneRoundShareAnEntryAndKeepTheirOrder`), and a client of 12 nodes sends at most 6,000
-messages a second. The cost is up to four periods per write, and 15% of the rate with 512 in flight. Not measured: the effect
-on the p99 beside imports. To compare, set `maxRoundPeriod` or the result of `getSharedPeriod` to 0.
+Rounds save 11 to 25% of a node's CPU at 150,000/s, but add 6 to 8 ms to the median. Beside imports they raise the p99 and lower
+the goodput, which is the number that matters, so they were removed. The client's period stays: it saved a quarter of the client's CPU
+and lowered the p99, although it was timed only together with rounds. So 2.5 cores per node and 1,200,000/s with 20,000 groups are
+missed. The cause is the workers' cost per entry on cold replicas, half of it inside the library. The best lead for nodes that
+share a machine is a lower `GOMAXPROCS`, which has had only this one run.
 
 ## Prefetch: removed
 
