@@ -98,6 +98,7 @@ var segmentScenarios = []struct {
 }
 
 func TestPowerLossAtEveryOperationOnSegments(t *testing.T) {
+	skipEnumerationInRaceBuild(t)
 	t.Parallel()
 	for _, scenario := range segmentScenarios {
 		t.Run(scenario.name, func(t *testing.T) {
@@ -119,6 +120,7 @@ func TestPowerLossAtEveryOperationOnSegments(t *testing.T) {
 }
 
 func TestPowerLossAtEveryOperationInFormat1(t *testing.T) {
+	skipEnumerationInRaceBuild(t)
 	t.Parallel()
 	for _, scenario := range crashScenarios {
 		t.Run(scenario.name, func(t *testing.T) {

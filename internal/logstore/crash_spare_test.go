@@ -66,6 +66,7 @@ var spareScenarios = []struct {
 }
 
 func TestPowerLossAtEveryOperationOnSpares(t *testing.T) {
+	skipEnumerationInRaceBuild(t)
 	t.Parallel()
 	for _, scenario := range spareScenarios {
 		t.Run(scenario.name, func(t *testing.T) {

@@ -274,6 +274,7 @@ var crashScenarios = []struct{ name, setup, script string }{
 }
 
 func TestPowerLossAtEveryOperation(t *testing.T) {
+	skipEnumerationInRaceBuild(t)
 	t.Parallel()
 	for _, scenario := range crashScenarios {
 		t.Run(scenario.name, func(t *testing.T) {

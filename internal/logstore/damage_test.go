@@ -18,6 +18,7 @@ import (
 // TestDamagedFileIsReportedAsDamage deletes, shortens and alters each file of the
 // main store. Any error other than ErrDamaged would keep the node from rejoining.
 func TestDamagedFileIsReportedAsDamage(t *testing.T) {
+	skipEnumerationInRaceBuild(t)
 	const offsetCount = 120
 	n := startNodeWithImports(t)
 	n.runScript("close\nopen\nvote g2 term=3\ncommit\nclose")

@@ -107,6 +107,7 @@ func TestFailedPayloadSyncIsNeverRetried(t *testing.T) {
 }
 
 func TestFailedSyncStopsTheStore(t *testing.T) {
+	skipEnumerationInRaceBuild(t)
 	for pathPattern, operation := range map[string]faultfs.Operation{"*.log": faultfs.OperationSync, "side": faultfs.OperationSyncDirectory} {
 		t.Run(string(operation), func(t *testing.T) {
 			n := startNodeWithImports(t)

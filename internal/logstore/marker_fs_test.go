@@ -92,6 +92,7 @@ func crashPebble(t *testing.T, wrap func(vfs.FS) vfs.FS, countImages func(faultf
 }
 
 func TestPebbleKeepsSyncedWritesAtEveryCrashPoint(t *testing.T) {
+	skipEnumerationInRaceBuild(t)
 	t.Parallel()
 	wrap := func(fs vfs.FS) vfs.FS { return orderedMarkerFS{fs} }
 	require.NoError(t, errors.Join(crashPebble(t, wrap, func(event faultfs.Event) int {

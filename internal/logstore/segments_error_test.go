@@ -65,6 +65,7 @@ func (n *testNode) adoptRecoveredState() {
 // After each error the process restarts without a power loss, so it can still read what a failed
 // sync has lost. Whatever it then builds on must survive a power loss.
 func TestErrorAtEveryOperationOnSegments(t *testing.T) {
+	skipEnumerationInRaceBuild(t)
 	t.Parallel()
 	for _, rule := range []faultfs.Rule{
 		{PathPattern: "segment-*", Operations: []faultfs.Operation{faultfs.OperationSync}},
@@ -119,6 +120,7 @@ func checkInjectedError(t *testing.T, rule faultfs.Rule) (wasInjected bool) {
 // A damaged segment gives ErrDamaged or the acknowledged state. Only damage
 // to the last frame may pass for a torn write, which the stamps then detect (I7).
 func TestDamagedSegmentNeverGivesOtherData(t *testing.T) {
+	skipEnumerationInRaceBuild(t)
 	t.Parallel()
 	n := newTestNode(t, vfs.NewMem(), 1)
 	n.maxMainBytes = smallSegmentsDiskBytes

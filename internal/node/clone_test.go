@@ -88,6 +88,7 @@ func TestAbandonedCloneLeavesNothing(t *testing.T) {
 }
 
 func TestInterruptedCloneIsCompleteOrUnreadable(t *testing.T) {
+	t.Parallel()
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		g, data := createGroupWithPayload(c)
 		records := append([][]byte{data, []byte("after")}, repeatRecord(30, 200<<10)...)

@@ -140,6 +140,7 @@ func (n *testNode) forEachMainStoreFile(part string, damage func(path string)) {
 }
 
 func TestDamagedMainStoreKeepsSideFiles(t *testing.T) {
+	t.Parallel()
 	removeFiles := func(part string) func(*testNode) {
 		return func(n *testNode) {
 			n.forEachMainStoreFile(part, func(path string) { require.NoError(n.cluster.t, n.baseFS.Remove("/data/"+path)) })

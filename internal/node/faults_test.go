@@ -14,6 +14,7 @@ import (
 )
 
 func TestFirstImportSurvivesPowerLossOfAllNodes(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(8) {
 		runCluster(t, func(t *testing.T, c *testCluster) {
 			g, data := c.createGroup(), generateData(1, payloadBytes)
@@ -40,6 +41,7 @@ func TestFirstImportSurvivesPowerLossOfAllNodes(t *testing.T) {
 }
 
 func TestTruncationFreesSpaceWithoutFurtherTraffic(t *testing.T) {
+	t.Parallel()
 	runClusterAtEachVersion(t, func(t *testing.T, c *testCluster) {
 		const inlineCount, inlineBytes = 80, 200 << 10
 		g := c.createGroup()
@@ -158,12 +160,14 @@ func checkFullDiskRecovery(t *testing.T, c *testCluster, takeRemainingSpace func
 }
 
 func TestRestartAndTruncateAtDiskLimit(t *testing.T) {
+	t.Parallel()
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		checkFullDiskRecovery(t, c, func(n *testNode) { n.options.MaxDiskBytes = int64(n.GetStatus().DiskUsedBytes) })
 	}, func(n *testNode) { n.options.MaxDiskBytes = 64 << 20 })
 }
 
 func TestDiskFilledByAnotherProgram(t *testing.T) {
+	t.Parallel()
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		g, data := c.createGroup(), generateData(1, 4<<20)
 		g.appendRecords(data, data, data, data)

@@ -106,6 +106,7 @@ func runClusterAtEachVersion(t *testing.T, test func(*testing.T, *testCluster), 
 func withSmallMemTables(n *testNode) { n.options.MaxDiskBytes = 128 << 20 }
 
 func TestStartAndTruncateWithLargestWALAtEachFreeSpace(t *testing.T) {
+	skipLargeDataInRaceBuild(t)
 	const recordCount = 50
 	for _, freeBytes := range []int64{0, 1 << 20, 6 << 20, 16 << 20} {
 		runClusterAtEachVersion(t, func(t *testing.T, c *testCluster) {
@@ -135,6 +136,7 @@ func TestStartAndTruncateWithLargestWALAtEachFreeSpace(t *testing.T) {
 
 // The node takes records, rotates WALs and compacts in memory, and then moves its tables to the disk.
 func TestPowerLossAtEveryOperationOfAStartOnAFullDisk(t *testing.T) {
+	skipLargeDataInRaceBuild(t)
 	runClusterAtEachVersion(t, func(t *testing.T, c *testCluster) {
 		g, n := c.createGroup(), c.nodes[2]
 		storeID := n.StoreID()
@@ -212,6 +214,7 @@ func TestPowerLossAtEveryOperationOfAStartOnAFullDisk(t *testing.T) {
 }
 
 func TestPowerLossBetweenShorteningAndUnlinkOfATable(t *testing.T) {
+	t.Parallel()
 	runClusterAtEachVersion(t, func(t *testing.T, c *testCluster) {
 		g, n := c.createGroup(), c.nodes[2]
 		storeID, records := n.StoreID(), g.fillWAL(40)

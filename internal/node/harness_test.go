@@ -58,6 +58,12 @@ func withRealDirectory(n *testNode) {
 	n.baseFS, n.options.Directory = vfs.Default, n.cluster.t.TempDir()+"/data"
 }
 
+func skipLargeDataInRaceBuild(t *testing.T) {
+	if isRaceBuild {
+		t.Skip("the race detector needs minutes for this much data; the build without it runs this test")
+	}
+}
+
 // runCluster runs test on virtual time, with nodes on in-memory file systems by default.
 func runCluster(t *testing.T, test func(*testing.T, *testCluster), options ...nodeOption) {
 	synctest.Test(t, func(t *testing.T) {

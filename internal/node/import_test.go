@@ -73,6 +73,7 @@ func runUpgradedCluster(t *testing.T, setUp, test func(testGroup)) {
 }
 
 func TestAppendsEvictNoImportOrStream(t *testing.T) {
+	skipLargeDataInRaceBuild(t)
 	runUpgradedCluster(t, func(g testGroup) {
 		g.appendWithOptions([]byte("A"), makeImportOptions("job", "earlier"))
 	}, func(g testGroup) {
@@ -102,6 +103,7 @@ func TestAppendsEvictNoImportOrStream(t *testing.T) {
 }
 
 func TestImportRecordsAreKeptFor30Days(t *testing.T) {
+	t.Parallel()
 	runUpgradedCluster(t, func(g testGroup) {
 		g.appendWithOptions([]byte("A"), makeImportOptions("", "earlier"))
 	}, func(g testGroup) {

@@ -13,6 +13,7 @@ import (
 )
 
 func TestLeaderThatCannotStorePayloadsIsReportedAndHandsOver(t *testing.T) {
+	t.Parallel()
 	for name, rule := range map[string]faultfs.Rule{
 		"stalled syncs":  {Operations: []faultfs.Operation{faultfs.OperationSync}, PathPattern: "side/*", Stall: true},
 		"failed creates": {Operations: []faultfs.Operation{faultfs.OperationCreate}, PathPattern: "side/*", Error: "EIO"},

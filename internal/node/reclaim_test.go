@@ -21,9 +21,7 @@ const (
 
 // runOnSmallDisks passes test the first node of a cluster of each version, since the version selects where entries are stored.
 func runOnSmallDisks(t *testing.T, maxDiskBytes int64, test func(*testing.T, *testNode)) {
-	if isRaceBuild {
-		t.Skip("the race detector needs minutes for this much data")
-	}
+	skipLargeDataInRaceBuild(t)
 	t.Parallel()
 	runClusterAtEachVersion(t, func(t *testing.T, c *testCluster) {
 		test(t, c.nodes[0])

@@ -46,6 +46,7 @@ func TestLeaderWithFlippedBitServesOnlyCorrectBytes(t *testing.T) {
 }
 
 func TestScrubRepairsUnreadFile(t *testing.T) {
+	t.Parallel()
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		_, data := createGroupWithPayload(c)
 		for _, n := range c.nodes[:2] {

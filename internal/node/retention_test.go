@@ -173,6 +173,7 @@ func TestReplacedRetentionTruncatesNothing(t *testing.T) {
 }
 
 func TestKeysBeyondTheCountLimitArePruned(t *testing.T) {
+	skipLargeDataInRaceBuild(t)
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		const surplusCount, windowCount = 1000, 10_000
 		g := c.createGroup()

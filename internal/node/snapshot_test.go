@@ -92,6 +92,7 @@ func (c countingConn) Write(buffer []byte) (int, error) {
 }
 
 func TestSnapshotTrafficFollowsTheMissingKeys(t *testing.T) {
+	t.Parallel()
 	var totalBytes atomic.Int64
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		g, follower := c.createGroup(), c.nodes[2]
@@ -115,9 +116,7 @@ func TestSnapshotTrafficFollowsTheMissingKeys(t *testing.T) {
 }
 
 func TestSnapshotWithMoreKeyBytesThanAFrame(t *testing.T) {
-	if isRaceBuild {
-		t.Skip("copying the keys takes a minute under the race detector")
-	}
+	skipLargeDataInRaceBuild(t)
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		const keyCount, digestBytes = 1100, 64 << 10
 		g, leader, follower := c.createGroup(), c.nodes[0], c.nodes[2]
@@ -180,6 +179,7 @@ func TestCloneDuringASnapshotHasTheFormerKeys(t *testing.T) {
 }
 
 func TestTruncationEndsARunningFetch(t *testing.T) {
+	t.Parallel()
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		g, follower := c.createGroup(), c.nodes[2]
 		follower.stop()
