@@ -86,6 +86,10 @@ func TestOnePortServesEveryProtocol(t *testing.T) {
 	t.Run("metrics cover the alert rules and name no group", func(t *testing.T) {
 		leader, _ := c.createGroup(address, "secret-name")
 		c.appendRecord(leader, "secret-name", []byte("x"))
+		// The cluster's counts arrive with the response to a periodic report, after every node has reported once.
+		waitUntil(t, func(check *assert.CollectT) {
+			require.Contains(check, string(c.send("GET", leader, "/metrics", nil).body), "\nsidelog_unavailable_groups ")
+		})
 		exposition := string(c.send("GET", leader, "/metrics", nil).requireStatus(http.StatusOK).body)
 		require.NotContains(t, exposition, "secret-name")
 		require.Contains(t, exposition, `sidelog_request_duration_seconds_count{operation="append"} 1`)
