@@ -216,6 +216,14 @@ func (e *episode) injectSnapshot(ctx context.Context) error {
 		return members[max(0, slices.IndexFunc(members, func(m *member) bool { return slices.Contains(addresses, m.Advertise) }))]
 	}
 	lagging := findMember(status.Replicas...)
+	// With one of fewer than 5 voters down, a wrong clock leaves no majority that agrees on the time, so nothing may expire (I9).
+	if len(status.Replicas) < 5 {
+		for _, address := range status.Replicas {
+			if err := findMember(address).setClockOffset(ctx, 0); err != nil {
+				return err
+			}
+		}
+	}
 	if err := errors.Join(lagging.kill(), g.waitUntilTruncated(ctx), lagging.restart(ctx)); err != nil {
 		return err
 	}

@@ -86,7 +86,14 @@ func lockPath(path string, openFlags, lockMode int) (io.Closer, error) {
 		}
 		return nil, fmt.Errorf("lock %s: %w", path, err)
 	}
-	return file, nil
+	return lockedFile{file}, nil
+}
+
+type lockedFile struct{ *os.File }
+
+// Close unlocks explicitly, because a child process shares the lock between its fork and its exec.
+func (f lockedFile) Close() error {
+	return errors.Join(syscall.Flock(int(f.Fd()), syscall.LOCK_UN), f.File.Close())
 }
 
 // remotePathPattern matches s3://bucket/key, file:/path and host:/path.
