@@ -52,8 +52,11 @@ type chunkSource struct {
 	name string
 
 	cancel context.CancelCauseFunc
-	// fileMutex is held for reading during a read of file, which is nil once closed.
-	fileMutex  sync.RWMutex
+	// fileMutex guards file and isClosing. It is not held during a read, because a
+	// goroutine that waits for a mutex stops the virtual time of the simulation.
+	fileMutex  sync.Mutex
+	fileReads  sync.WaitGroup
+	isClosing  bool
 	file       *dataFile
 	generation uint64
 }
@@ -139,6 +142,10 @@ func (c *chunkSource) openFile() error {
 
 func (c *chunkSource) closeFile() {
 	c.fileMutex.Lock()
+	c.isClosing = true
+	c.fileMutex.Unlock()
+	c.fileReads.Wait()
+	c.fileMutex.Lock()
 	defer c.fileMutex.Unlock()
 	if c.file != nil {
 		_ = c.file.Close() // Nothing was written.
@@ -147,11 +154,14 @@ func (c *chunkSource) closeFile() {
 }
 
 func (c *chunkSource) readFile(chunk *Chunk, offset int64) error {
-	c.fileMutex.RLock()
-	defer c.fileMutex.RUnlock()
-	if c.file == nil {
+	c.fileMutex.Lock()
+	if c.isClosing {
+		c.fileMutex.Unlock()
 		return ErrReleased
 	}
+	c.fileReads.Add(1)
+	c.fileMutex.Unlock()
+	defer c.fileReads.Done()
 	return c.file.readChunk(chunk, offset)
 }
 
