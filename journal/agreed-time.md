@@ -49,3 +49,13 @@ voters expires nothing on its upgraded nodes.
 
 `chaos --faults clock-jump` failed within 8 episodes on a binary that judged by the highest clock.
 `simulation.TestRetryOfExpiredProducerIsRefused` expired a producer by moving one clock, which is now the forbidden result. It moves two.
+
+## A leader whose clock is behind stamped early by a reply's delay
+
+The final promise check (`TestRetentionAndKeysSurviveWrongClocks`, seed 9501, on a loaded machine) found 18 records whose time was
+10.7 to 11.8 ms before their call, all while one node's clock was behind. A reading only says that the peer's clock is between
+`Value` and `Value` plus the round trip, and the estimate was the point of that range nearest to the observer's clock. For an observer
+that is behind, this is the lower end, so its "upper" bound was early by the delay of the reply, which can reach 2 s. The simulation
+missed it because its readings have a round trip of zero. An observer outside the range now takes the upper end. Always taking it
+would stamp every healthy cluster's records up to a round trip in the future. The same test failed once earlier without a kept log;
+this may have been the cause.

@@ -47,7 +47,8 @@ type Observation struct {
 	end, settledTime, staleTime time.Time
 	// minValue is a value that the clock has certainly reached.
 	minValue time.Time
-	// estimate is the value nearest to the observer's own clock that the reading allows.
+	// estimate is the observer's own clock if the reading allows that value. Otherwise it is the
+	// highest value that the reading allows, so that an observer whose clock is behind stamps nothing early.
 	estimate time.Time
 	// maxUnsettled is the highest estimate from before the jumps that have not settled.
 	maxUnsettled time.Time
@@ -58,7 +59,10 @@ func (o *Observation) Update(reading Reading) *Observation {
 	maxValue := reading.Value.Add(reading.End.Sub(reading.Start))
 	next := &Observation{
 		end: reading.End, settledTime: reading.End.Add(settleTime), staleTime: reading.Start.Add(settleTime),
-		minValue: reading.Value, estimate: maxTime(reading.Value, minTime(reading.OwnValue, maxValue)),
+		minValue: reading.Value, estimate: minTime(reading.OwnValue, maxValue),
+	}
+	if reading.OwnValue.Before(reading.Value) {
+		next.estimate = maxValue
 	}
 	next.maxUnsettled = next.estimate
 	if o == nil || reading.End.After(o.staleTime) {

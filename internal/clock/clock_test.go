@@ -121,3 +121,19 @@ func TestAgreeDoesNotAllocate(t *testing.T) {
 	o.runFor(2*settleTime, 5)
 	require.Zero(t, testing.AllocsPerRun(10, func() { Agree(o.now, o.observations) }))
 }
+
+func TestObserverWithClockBehindDoesNotStampEarlyAfterASlowReply(t *testing.T) {
+	start := time.Now()
+	var own, peer *Observation
+	var now time.Time
+	for second := range 5 {
+		sendTime := start.Add(time.Duration(second) * time.Second)
+		now = sendTime.Add(300 * time.Millisecond)
+		ownValue := now.Round(0).Add(-time.Minute)
+		own = own.Update(Reading{Value: ownValue, Start: now, End: now, OwnValue: ownValue})
+		peer = peer.Update(Reading{Value: sendTime.Round(0), Start: sendTime, End: now, OwnValue: ownValue})
+	}
+	bounds := Agree(now, []*Observation{own, peer, peer})
+	require.NotZero(t, bounds.EarliestUnixMs)
+	require.GreaterOrEqual(t, bounds.LatestUnixMs, now.UnixMilli())
+}
