@@ -93,3 +93,15 @@ follower had just had a full disk. Its cause was not isolated.
 
 On a checksum mismatch Pebble searches the block for a single flipped bit, at a cost that grows with the block's
 size. A node with a damaged table took up to 14.6 s to rejoin, against 0.1 s otherwise. The search cannot be disabled.
+
+## The campaign after the wrong-answer fixes
+
+28 runs with every fault, two per 8-core VM, on tmpfs (8 at 69dd4c7, 20 at d9b696f). Three failed.
+
+| Seed | Failure | Cause | Fix (bef1fa9) |
+|---|---|---|---|
+| 7004, 7102 | `write.lock is locked by another sidelog process` | A `flock` belongs to the open file, and a child holds every descriptor between its fork and its exec. `chaos` starts nodes while it makes backups, so `Close` sometimes released nothing. This is inferred from the code; the unit test shows the mechanism with `dup`. | `Close` unlocks first. |
+| 7113, 3 nodes | `snapshot` waited 2 minutes for a truncation | The test. A clock was still 100 years ahead from an earlier episode, and the fault then killed another voter. No majority agreed on the time, so `max_age` rightly kept everything. | The fault corrects the clocks of a group with 3 voters. |
+
+The same seeds then passed. In one `disk-stall` of seed 7004 a group took 10.1 s to accept a write, where 2.2 s is usual. That is
+not explained.

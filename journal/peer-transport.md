@@ -72,3 +72,9 @@ Not measured: a real network, several senders into one receiver, and the jitter 
 Under `-race`, the transfer tests died once with `ThreadSanitizer: CHECK failed`, the symptom of golang/go#78156. In
 the runtime's `time.go`, a channel timer that is already due fires on the goroutine that selects on it, and all timers of
 a `synctest` bubble share one race context. The transport and `memnet` no longer create timers with a delay of zero or less.
+
+That does not remove every due timer: a ticker also becomes due while its goroutine handles another case. The clock tests of
+`internal/node`, which cover long virtual times, crashed in two runs of two. `.ci/run` now runs each test of that package in its own
+process with `GOMAXPROCS=1`, where no two threads can fire timers at once. The detector works from happens-before edges, so it still
+reports races. The crash enumerations of `logstore` and the largest data sets of `node` took over 14 minutes under the detector, and
+run only without it.

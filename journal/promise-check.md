@@ -80,8 +80,8 @@ never gets past its first restore, because the old copy is not exposed.
 
 | Finding | Verdict |
 |---|---|
-| A leader whose `side/` syncs stall, while its WAL works, keeps leading. A 256 KiB append hung for 150 s, while `status`, `verify` and `safe-to-stop` reported full health. With EIO from creation its imports fail instead. On a follower both are reported. | Product (I12), open. `impairDisk` lacks the variant `PathPattern: "side/*"` until then. |
-| After `recover group`, `OpenGroup` of a long-lived client returned the former ID (seed 8200). By reading: its lookup reached only a lost node, and it fell back to its cache. | Product, open. The test connects a new client until then. |
+| A leader whose `side/` syncs stall, while its WAL works, keeps leading. A 256 KiB append hung for 150 s, while `status`, `verify` and `safe-to-stop` reported full health. With EIO from creation its imports fail instead. On a follower both are reported. | Product (I12); fixed: such a leader is reported and hands over. |
+| After `recover group`, `OpenGroup` of a long-lived client returned the former ID (seed 8200). By reading: its lookup reached only a lost node, and it fell back to its cache. | Product; fixed: the lookup also asks suspected nodes. |
 | With one `--job-id`, `h1/p` and then `h2/p` with equal bytes gave one record and exit 0. So did a link that was pointed at A, B and A again. Found by hand. | Product; 8b0dcb0. |
 | A follower's status named a snapshot whose records it had dropped (first offset 3120, snapshot at 3063). 3 times in 6 runs. | Product, transient; fixed. |
 | For 2 s after the start of a cluster, one clock that is ahead stamps future times although all voters run. | The docs lacked this window. It errs on the side of keeping. |

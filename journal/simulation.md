@@ -96,3 +96,10 @@ Seeds 200,001 to 210,000 at bb0ecc6 had 4 failures, all of the quiet check, whic
 Since 52e2c1b a sweep sends its own heartbeats, and if one follower needed Raft's, the others got both. With the fix
 (a1e7f4d), seeds 210,001 to 240,000 passed, the last 10,000 at 6fcb960 with the skip command in the workload. At
 bb0ecc6 the mutation runner caught all 16 mutants.
+
+## A mutex froze virtual time
+
+Two of 2,000 whole-node seeds hung at d9b696f. The revocation of a download waited for a `sync.RWMutex` that a read on a stalled
+disk held. `synctest` advances time only when every goroutine is durably blocked, which a mutex does not count as, so the stall never
+ended. A real node would have continued with the disk. 8691372 waits on a `WaitGroup` instead, and 3,500 seeds passed, those 2,000
+included.
