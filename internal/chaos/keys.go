@@ -219,6 +219,9 @@ func (e *episode) injectSnapshot(ctx context.Context) error {
 	// With one of fewer than 5 voters down, a wrong clock leaves no majority that agrees on the time, so nothing may expire (I9).
 	if len(status.Replicas) < 5 {
 		for _, address := range status.Replicas {
+			if address == lagging.Advertise {
+				continue
+			}
 			if err := findMember(address).setClockOffset(ctx, 0); err != nil {
 				return err
 			}

@@ -48,7 +48,7 @@ type Observation struct {
 	// minValue is a value that the clock has certainly reached.
 	minValue time.Time
 	// estimate is the observer's own clock if the reading allows that value. Otherwise it is the
-	// highest value that the reading allows, so that an observer whose clock is behind stamps nothing early.
+	// highest value that the reading allows, since the lowest is early by the reply's delay.
 	estimate time.Time
 	// maxUnsettled is the highest estimate from before the jumps that have not settled.
 	maxUnsettled time.Time

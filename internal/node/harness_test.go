@@ -93,6 +93,9 @@ func newCluster(t *testing.T, options ...nodeOption) *testCluster {
 		logger := slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", address)
 		n := &testNode{cluster: c, baseFS: vfs.NewMem(), options: Config{Directory: "/data", Address: address, Dial: c.network.NewDialer(address), Logger: logger}}
 		n.wrapConn = func(accepted net.Conn) net.Conn { return accepted }
+		if isRaceBuild {
+			n.options.WorkerCount = 4 // .ci/run sets GOMAXPROCS=1, and one worker would hide the races between workers.
+		}
 		for _, option := range options {
 			option(n)
 		}

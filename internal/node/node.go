@@ -32,8 +32,6 @@ import (
 
 const maxWorkerCount = 8
 
-func countWorkers() int { return min(runtime.GOMAXPROCS(0), maxWorkerCount) }
-
 // ErrStoreLost means that the store may have lost acknowledged writes (I7). The
 // next Open of its directory sets it aside and starts a new, empty store.
 var ErrStoreLost = errors.New("the store has lost data")
@@ -59,6 +57,8 @@ type Config struct {
 	MaxDiskBytes int64
 	// MaxRecordBytes defaults to api.DefaultMaxRecordBytes.
 	MaxRecordBytes int64
+	// WorkerCount is the number of Raft workers. It defaults to GOMAXPROCS, but at most maxWorkerCount.
+	WorkerCount int
 	// Memory sizes the queues, pools and caches (I8).
 	Memory memory.Budget
 	// OnRevocation, if set, gets the revoked certificates at the start and after each change. It must not block.
@@ -110,6 +110,7 @@ type Node struct {
 func Open(config Config) (*Node, error) {
 	config.FS = cmp.Or(config.FS, vfs.Default)
 	config.Clock = cmp.Or(config.Clock, &clock.Wall{})
+	config.WorkerCount = cmp.Or(config.WorkerCount, min(runtime.GOMAXPROCS(0), maxWorkerCount))
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.MaxRecordBytes = cmp.Or(config.MaxRecordBytes, api.DefaultMaxRecordBytes)
 	n, err := open(config)
@@ -172,7 +173,7 @@ func (n *Node) start(contents *logstore.Contents) error {
 	n.writer = logstore.NewWriter(n.store)
 	n.keyReads = semaphore.NewWeighted(maxKeyReadCount)
 	n.catchUp = newCatchUpBudget(n.config.Memory.GetShareBytes(memory.CatchUp), n.startPieceRead)
-	for range countWorkers() {
+	for range n.config.WorkerCount {
 		n.workers = append(n.workers, newWorker(n))
 	}
 	n.transport = transport.New(transport.Config{

@@ -56,7 +56,7 @@ func newWorker(n *Node) *worker {
 	w.hasRoom = sync.NewCond(&w.mutex)
 	w.set = replica.NewSet(replica.Config{
 		StoreID: n.storeID, Store: n.store, Host: workerHost{w}, Logger: n.config.Logger,
-		MaxProducerBytes: n.config.Memory.GetShareBytes(memory.Producers) / int64(countWorkers()),
+		MaxProducerBytes: n.config.Memory.GetShareBytes(memory.Producers) / int64(n.config.WorkerCount),
 		Random:           rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	})
 	return w
