@@ -30,7 +30,7 @@ var raftMutations = []mutation{
 	{
 		"received-commit-limit", "replica/raftgroup/commit.go",
 		[]edit{{"if last.Term == e.Term {", "if true {"}},
-		[]test{{raftGroupPackage, "TestUnlimitedKeepaliveCommitsOnlyEntriesThatTheLeaderHas"}, randomFaults},
+		[]test{{raftGroupPackage, "TestUnlimitedKeepaliveCommitsOnlyEntriesThatTheLeaderHas"}, longRandomFaults},
 	},
 	{
 		"lost-entries-report", "replica/raftgroup/commit.go",
