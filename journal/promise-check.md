@@ -90,3 +90,12 @@ never gets past its first restore, because the old copy is not exposed.
 
 Not recorded: lifetimes of 7 and 30 days and the limit of 250,000 keys, partitions, upgrades, volume images, `--dead-after`,
 decommissioning, the status page, alerts, CA replacement, partial generations, and `recover group --before-offset`.
+
+### The round's last check
+
+Seeds 9500 and 9501 with 40 s of faults failed at d9b696f: record times up to 12 ms early (see `agreed-time.md`). At 5fa82b3 the same
+seeds passed, with 530,818 calls under 160 faults.
+
+While the machine's load average was 150, `server.TestSubscribeFollowsManyGroups` once waited for a record without end under the race
+detector. The test ignored error events, and its wait for 300 replicas also counted the meta group, so it could subscribe to a group
+whose replica did not exist yet. Both are fixed. That this was the cause is not shown: 282 runs with pauses or starved CPUs passed.

@@ -56,7 +56,7 @@ func (c *testCluster) createGroups(address string, count int) (names []string) {
 	waitUntil(c.t, func(check *assert.CollectT) {
 		status, err := cluster.GetNodeStatus(c.t.Context(), &api.GetNodeStatusRequest{})
 		require.NoError(check, err)
-		require.GreaterOrEqual(check, status.ReplicaCount, uint64(count))
+		require.Greater(check, status.ReplicaCount, uint64(count), "the count includes the meta group")
 	})
 	return names
 }
@@ -76,7 +76,8 @@ func TestSubscribeFollowsManyGroups(t *testing.T) {
 			c.appendRecord(address, group, []byte(group))
 		}
 		for _, group := range groups[:20] {
-			s.receiveUntil(func() bool { return s.nextOffsets[group] == round+1 })
+			s.receiveUntil(func() bool { return s.nextOffsets[group] == round+1 || s.lastEvents[group].Error != nil })
+			require.Nil(t, s.lastEvents[group].Error, "the subscription of %s has ended", group)
 		}
 	}
 
