@@ -177,7 +177,7 @@ func TestControllerOnASharedDisk(t *testing.T) {
 func TestPebbleFeedsAndObeysTheScheduler(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 
-		db, err := pebble.Open("/node/db", &pebble.Options{FS: f.MainStoreFS()})
+		db, err := pebble.Open("/node/db", &pebble.Options{FS: f.MainStoreFS(), FormatMajorVersion: pebble.FormatValueSeparation})
 		require.NoError(t, err)
 		f.setRules(makeRule(faultfs.OperationSync, faultfs.Rule{PathPattern: "*.log", Delay: 7 * time.Millisecond}))
 		require.NoError(t, db.Set([]byte("key"), generateData(1, mebibyte), pebble.Sync))

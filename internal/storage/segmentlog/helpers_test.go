@@ -86,6 +86,9 @@ func (silentLogger) Infof(string, ...any) {}
 func (l *testLog) open() (err error) {
 	require.NoError(l.t, sidestore.CreateDirectory(l.fs, testDirectory, 0o700))
 	l.config.DB, err = pebble.Open(testDirectory, &pebble.Options{
+		// The writer of the default table format pools channels, which must not pass from one synctest bubble to another.
+		FormatMajorVersion: pebble.FormatValueSeparation,
+
 		FS: l.fs, ReadOnly: l.config.ReadOnly, MemTableSize: 1 << 20, Logger: silentLogger{pebble.DefaultLogger},
 	})
 	require.NoError(l.t, err)
