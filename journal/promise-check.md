@@ -99,3 +99,8 @@ seeds passed, with 530,818 calls under 160 faults.
 While the machine's load average was 150, `server.TestSubscribeFollowsManyGroups` once waited for a record without end under the race
 detector. The test ignored error events, and its wait for 300 replicas also counted the meta group, so it could subscribe to a group
 whose replica did not exist yet. Both are fixed. That this was the cause is not shown: 282 runs with pauses or starved CPUs passed.
+
+New seeds 9600 and 9601 at bb83d13 had no violation in 726,441 calls, but seed 9600 of the address test stopped in its own setup. Two
+takeovers followed each other, and `node undrain` named the second cluster's node 2.3 s after its return to its own address. A new meta
+leader accepts a changed address only after the former one has been silent for the liveness timeout, so the command was refused with
+`not_found`. The test now requires that the node becomes live at that address before it goes on.

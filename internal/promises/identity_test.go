@@ -2,6 +2,7 @@ package promises
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -61,6 +62,16 @@ func (a *actor) takeOverAddress(victim *devcluster.Node, foreign *run, foreignGr
 	intruder.SetAddress(ownAddress)
 	foreign.startNodes(intruder)
 	a.startNodes(victim)
+	// The meta leader accepts a store's new address only once the former one has been silent for the liveness timeout.
+	foreign.waitUntil("the intruder is live at its own address", func() error {
+		status, err := foreign.client.GetClusterStatus(foreign.ctx)
+		for _, node := range status.GetNodes() {
+			if node.Address == ownAddress && node.Live {
+				return nil
+			}
+		}
+		return errors.Join(err, fmt.Errorf("no live node has the address %s", ownAddress))
+	})
 }
 
 // restoreOverDirectory acts as rsync --archive --delete, and with keepsInodes as its --inplace.
