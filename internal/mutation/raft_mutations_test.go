@@ -6,7 +6,7 @@ var (
 	ruleTable     = test{raftGroupPackage, "TestEachRuleRejectsItsViolation"}
 	catchUpBounds = test{"node", "TestCatchUpReadsNothingOnAWorkerAndBoundsTheBytesInFlight"}
 	noWorkerReads = test{"node", "TestKeyLookupsAndTruncationsReadNothingOnAWorker"}
-	// Only about 2% of the seeds reach the race in the sweep.
+	// Few seeds reach the race in the sweep, or a keepalive for a divergent log.
 	longRandomFaults = test{"simulation", "TestRandomFaults -seed-count 600"}
 )
 

@@ -61,7 +61,6 @@ func (a *actor) takeOverAddress(victim *devcluster.Node, foreign *run, foreignGr
 	foreign.killNodes(intruder)
 	intruder.SetAddress(ownAddress)
 	foreign.startNodes(intruder)
-	a.startNodes(victim)
 	// The meta leader accepts a store's new address only once the former one has been silent for the liveness timeout.
 	foreign.waitUntil("the intruder is live at its own address", func() error {
 		status, err := foreign.client.GetClusterStatus(foreign.ctx)
@@ -72,6 +71,7 @@ func (a *actor) takeOverAddress(victim *devcluster.Node, foreign *run, foreignGr
 		}
 		return errors.Join(err, fmt.Errorf("no live node has the address %s", ownAddress))
 	})
+	a.startNodes(victim)
 }
 
 // restoreOverDirectory acts as rsync --archive --delete, and with keepsInodes as its --inplace.
