@@ -1,5 +1,5 @@
 // Package localfile writes the files of client-side commands, such as backups
-// and downloaded records. A node's own files go through vfs.FS instead.
+// and downloaded records. A node uses only SyncDirectoryFS, with its own vfs.FS.
 package localfile
 
 import (

@@ -6,6 +6,8 @@ import (
 	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/milvale/sidelog/internal/localfile"
 )
 
 // CreateDirectory creates path and its missing parents durably.
@@ -33,11 +35,7 @@ func openDirectory(fileSystem vfs.FS, path string) (vfs.File, error) {
 
 // SyncDirectory makes the entries of the directory at path durable.
 func SyncDirectory(fileSystem vfs.FS, path string) error {
-	directory, err := fileSystem.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return localfile.SyncDirectoryFS(fileSystem, path)
 }
 
 // directorySyncState lets concurrent callers share a sync. Syncs never overlap,

@@ -71,11 +71,6 @@ func (shared *Shared) AnswerAsEmptyLog(e *Envelope) *Envelope {
 	}
 }
 
-// MakeResume returns the KindResume of a store that lacks the receiver of e, or nil if e is malformed.
-func (shared *Shared) MakeResume(e *Envelope) *Envelope {
-	return shared.addressResponse(e, &Envelope{Kind: KindResume})
-}
-
 // addressResponse completes the response to e, and checks it as that of a member without any state.
 func (shared *Shared) addressResponse(e, response *Envelope) *Envelope {
 	response.GroupID, response.From, response.To, response.Term = e.GroupID, e.To, e.From, e.Term
