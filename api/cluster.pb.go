@@ -672,9 +672,11 @@ type ClusterStatus struct {
 	UnhealthyGroups []*GroupHealth `protobuf:"bytes,10,rep,name=unhealthy_groups,json=unhealthyGroups,proto3" json:"unhealthy_groups,omitempty"`
 	MetaGroup       *GroupHealth   `protobuf:"bytes,11,opt,name=meta_group,json=metaGroup,proto3" json:"meta_group,omitempty"`
 	// Absent before the first Verify.
-	Verification  *VerificationStatus `protobuf:"bytes,12,opt,name=verification,proto3" json:"verification,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Verification *VerificationStatus `protobuf:"bytes,12,opt,name=verification,proto3" json:"verification,omitempty"`
+	// Groups whose availability a new meta leader does not know yet. They are not counted as unavailable.
+	UnknownGroupCount uint64 `protobuf:"varint,13,opt,name=unknown_group_count,json=unknownGroupCount,proto3" json:"unknown_group_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -791,6 +793,13 @@ func (x *ClusterStatus) GetVerification() *VerificationStatus {
 	return nil
 }
 
+func (x *ClusterStatus) GetUnknownGroupCount() uint64 {
+	if x != nil {
+		return x.UnknownGroupCount
+	}
+	return 0
+}
+
 type GroupHealth struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Group           string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -799,7 +808,9 @@ type GroupHealth struct {
 	UnderReplicated bool                   `protobuf:"varint,4,opt,name=under_replicated,json=underReplicated,proto3" json:"under_replicated,omitempty"`
 	ZoneViolation   bool                   `protobuf:"varint,5,opt,name=zone_violation,json=zoneViolation,proto3" json:"zone_violation,omitempty"`
 	// Names the nodes and causes. Empty if the group is healthy.
-	Reason        string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
+	Reason string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The meta leader does not know yet whether the group is available.
+	Unknown       bool `protobuf:"varint,7,opt,name=unknown,proto3" json:"unknown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -874,6 +885,13 @@ func (x *GroupHealth) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *GroupHealth) GetUnknown() bool {
+	if x != nil {
+		return x.Unknown
+	}
+	return false
 }
 
 // VerificationStatus is what the Verify calls so far have established.
@@ -1044,8 +1062,10 @@ type NodeStatus struct {
 	ClockSkewMs int64 `protobuf:"varint,30,opt,name=clock_skew_ms,json=clockSkewMs,proto3" json:"clock_skew_ms,omitempty"`
 	// Changes in the health of the replicas of groups that it led, since the process started.
 	HealthChangeCount uint64 `protobuf:"varint,31,opt,name=health_change_count,json=healthChangeCount,proto3" json:"health_change_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// In a ClusterStatus: live is false only because the meta leader still awaits the node's report.
+	LivenessUnknown bool `protobuf:"varint,32,opt,name=liveness_unknown,json=livenessUnknown,proto3" json:"liveness_unknown,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1293,6 +1313,13 @@ func (x *NodeStatus) GetHealthChangeCount() uint64 {
 		return x.HealthChangeCount
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetLivenessUnknown() bool {
+	if x != nil {
+		return x.LivenessUnknown
+	}
+	return false
 }
 
 type SetNodeStateRequest struct {
@@ -1921,7 +1948,9 @@ type RevokedCertificate struct {
 	// The certificate's serial number in hexadecimal.
 	Serial string `protobuf:"bytes,1,opt,name=serial,proto3" json:"serial,omitempty"`
 	// Describes the certificate to operators.
-	Name          string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// Identifies the issuing CA, as in the audit log. Empty means every CA. It is dropped before cluster version 3.
+	Issuer        string `protobuf:"bytes,3,opt,name=issuer,proto3" json:"issuer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1970,9 +1999,16 @@ func (x *RevokedCertificate) GetName() string {
 	return ""
 }
 
+func (x *RevokedCertificate) GetIssuer() string {
+	if x != nil {
+		return x.Issuer
+	}
+	return ""
+}
+
 type RevokedCertificates struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Ordered by serial.
+	// Ordered by serial, then by issuer.
 	Certificates  []*RevokedCertificate `protobuf:"bytes,1,rep,name=certificates,proto3" json:"certificates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2089,7 +2125,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12#\n" +
 	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\x12\x19\n" +
 	"\bgroup_id\x18\x03 \x01(\x04R\agroupId\"\x19\n" +
-	"\x17GetClusterStatusRequest\"\x81\x05\n" +
+	"\x17GetClusterStatusRequest\"\xb1\x05\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
@@ -2107,14 +2143,16 @@ const file_api_cluster_proto_rawDesc = "" +
 	" \x03(\v2\x17.sidelog.v1.GroupHealthR\x0funhealthyGroups\x126\n" +
 	"\n" +
 	"meta_group\x18\v \x01(\v2\x17.sidelog.v1.GroupHealthR\tmetaGroup\x12B\n" +
-	"\fverification\x18\f \x01(\v2\x1e.sidelog.v1.VerificationStatusR\fverification\"\xca\x01\n" +
+	"\fverification\x18\f \x01(\v2\x1e.sidelog.v1.VerificationStatusR\fverification\x12.\n" +
+	"\x13unknown_group_count\x18\r \x01(\x04R\x11unknownGroupCount\"\xe4\x01\n" +
 	"\vGroupHealth\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12 \n" +
 	"\vunavailable\x18\x03 \x01(\bR\vunavailable\x12)\n" +
 	"\x10under_replicated\x18\x04 \x01(\bR\x0funderReplicated\x12%\n" +
 	"\x0ezone_violation\x18\x05 \x01(\bR\rzoneViolation\x12\x16\n" +
-	"\x06reason\x18\x06 \x01(\tR\x06reason\"\x84\x02\n" +
+	"\x06reason\x18\x06 \x01(\tR\x06reason\x12\x18\n" +
+	"\aunknown\x18\a \x01(\bR\aunknown\"\x84\x02\n" +
 	"\x12VerificationStatus\x12)\n" +
 	"\x11last_time_unix_ms\x18\x01 \x01(\x03R\x0elastTimeUnixMs\x12\x1f\n" +
 	"\vlast_prefix\x18\x02 \x01(\tR\n" +
@@ -2125,7 +2163,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"errorCount\x12,\n" +
 	"\x12failed_group_count\x18\x05 \x01(\x04R\x10failedGroupCount\x12\x16\n" +
 	"\x06errors\x18\x06 \x03(\tR\x06errors\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\xf9\b\n" +
+	"\x14GetNodeStatusRequest\"\xa4\t\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x19\n" +
@@ -2163,7 +2201,8 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x11supported_version\x18\x1c \x01(\rR\x10supportedVersion\x12&\n" +
 	"\x0fnot_live_reason\x18\x1d \x01(\tR\rnotLiveReason\x12\"\n" +
 	"\rclock_skew_ms\x18\x1e \x01(\x03R\vclockSkewMs\x12.\n" +
-	"\x13health_change_count\x18\x1f \x01(\x04R\x11healthChangeCount\"}\n" +
+	"\x13health_change_count\x18\x1f \x01(\x04R\x11healthChangeCount\x12)\n" +
+	"\x10liveness_unknown\x18  \x01(\bR\x0flivenessUnknown\"}\n" +
 	"\x13SetNodeStateRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.sidelog.v1.NodeStateR\x05state\x12\x1f\n" +
@@ -2216,10 +2255,11 @@ const file_api_cluster_proto_rawDesc = "" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x1c\n" +
 	"\treachable\x18\x02 \x03(\tR\treachable\x12 \n" +
-	"\vunreachable\x18\x03 \x03(\tR\vunreachable\"@\n" +
+	"\vunreachable\x18\x03 \x03(\tR\vunreachable\"X\n" +
 	"\x12RevokedCertificate\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\tR\x06serial\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"Y\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
+	"\x06issuer\x18\x03 \x01(\tR\x06issuer\"Y\n" +
 	"\x13RevokedCertificates\x12B\n" +
 	"\fcertificates\x18\x01 \x03(\v2\x1e.sidelog.v1.RevokedCertificateR\fcertificates\" \n" +
 	"\x1eListRevokedCertificatesRequest*\x8f\x01\n" +

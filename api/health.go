@@ -5,6 +5,8 @@ func (h *GroupHealth) Label() string {
 	switch {
 	case h.GetUnavailable():
 		return "unavailable"
+	case h.GetUnknown():
+		return "unknown"
 	case h.GetUnderReplicated():
 		return "under-replicated"
 	case h.GetZoneViolation():
