@@ -44,6 +44,7 @@ type electionState struct {
 // updateRole follows a change of Raft's term, leader or role.
 func (r *replica) updateRole(termChanged bool) {
 	r.leaderStore = r.findStore(r.raft.GetLeaderID())
+	r.endObsoleteSnapshotFetch()
 	isLeader := r.raft.GetLeaderID() == r.id
 	if r.leader != nil && (!isLeader || termChanged) {
 		r.stepDown(termChanged)

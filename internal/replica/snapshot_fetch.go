@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,12 +21,17 @@ import (
 // The leader repeats its snapshot until then. Each repetition replaces the held
 // message, so the installed snapshot is recent, and restarts a fetch that has
 // failed. Staged keys outlive the fetch, so every round has less to transfer.
+//
+// Every member has such a state, so a fetch that fails goes on with the next
+// one. A new term ends the fetch, whose source may be the reason for that term.
 
 const (
 	// stagedLogTicks is how long the keys of a replica that does not exist yet outlive their last piece.
 	stagedLogTicks = 600
-	// maxReserveKeyCount is the most keys that a full store fetches for one snapshot.
+	// maxReserveKeyCount is the most keys that a full store fetches for a snapshot that frees nothing.
 	maxReserveKeyCount = 1024
+	// storedKeyBytes estimates the space of one key: two rows each in a segment, in Pebble's WAL and in a table.
+	storedKeyBytes = 512
 )
 
 var errFetchEnded = errors.New("the snapshot fetch has ended")
@@ -39,9 +45,14 @@ type SnapshotFetch struct {
 
 	cancel context.CancelFunc
 	held   heldSnapshot
+	// fallbacks are the sources to try after this one. The slice is immutable.
+	fallbacks []member
 	// producers collects the parts of the state's table.
 	producers []*pb.ProducerState
 }
+
+// HasFallback reports whether another source will be asked if this fetch fails.
+func (f *SnapshotFetch) HasFallback() bool { return len(f.fallbacks) > 0 }
 
 // heldSnapshot is a KindSnapshot without its state.
 type heldSnapshot struct {
@@ -74,26 +85,54 @@ func (s *Set) admitSnapshot(fromStore uint64, envelope *Envelope, snapshot *pb.S
 	if !snapshot.Streamed || (snapshot.State != nil && snapshot.State.KeyCount <= storedSequence) {
 		return true
 	}
-	if snapshot.State.GetKeyCount() > storedSequence+maxReserveKeyCount && s.Host.GetStore(s.StoreID).Space >= sidestore.SpaceExhausted {
+	if snapshot.State.GetKeyCount() > storedSequence+s.countKeysForFullStore(envelope.GroupID) && s.Host.GetStore(s.StoreID).Space >= sidestore.SpaceExhausted {
 		s.endSnapshotFetch(envelope.GroupID)
 		return false
 	}
 	held := heldSnapshot{fromStore: fromStore, envelope: *envelope, base: snapshot.Base, group: snapshot.Group, latestGroup: snapshot.LatestGroup}
 	held.envelope.Snapshot, held.envelope.Context = nil, nil // They would keep their whole frame in memory.
 	switch fetch := s.snapshotFetches[envelope.GroupID]; {
-	case fetch == nil || fetch.held.envelope.To < envelope.To:
-		s.startSnapshotFetch(held)
-	case fetch.held.envelope.To == envelope.To && fetch.held.envelope.Term <= envelope.Term:
+	case fetch == nil || held.compareEpoch(&fetch.held) > 0:
+		s.startSnapshotFetch(held, s.listSnapshotSources(&held))
+	case held.compareEpoch(&fetch.held) == 0:
 		fetch.held = held
 	}
 	return false
 }
 
-func (s *Set) startSnapshotFetch(held heldSnapshot) {
+// compareEpoch orders messages by their receiving replica, and then by term.
+func (h *heldSnapshot) compareEpoch(other *heldSnapshot) int {
+	return cmp.Or(cmp.Compare(h.envelope.To, other.envelope.To), cmp.Compare(h.envelope.Term, other.envelope.Term))
+}
+
+// countKeysForFullStore returns how many keys a full store fetches. Heartbeats truncate
+// its applied entries, but only the snapshot frees the others, which pay for further keys (I15).
+func (s *Set) countKeysForFullStore(groupID uint64) uint64 {
+	r := s.replicas[groupID]
+	if r == nil {
+		return maxReserveKeyCount
+	}
+	unapplied := r.log.GetLast().GetSizeSince(r.applied)
+	return maxReserveKeyCount + (unapplied.InlineBytes+unapplied.SideBytes)/storedKeyBytes
+}
+
+// listSnapshotSources returns the sender, the other live members, and the sender
+// again, because the host gives up early on every source but the last.
+func (s *Set) listSnapshotSources(held *heldSnapshot) []member {
+	sources := []member{{replicaID: held.envelope.From, storeID: held.fromStore}}
+	for _, other := range cmp.Or(held.latestGroup, held.group).Members {
+		if other.StoreId != held.fromStore && other.StoreId != s.StoreID && s.Host.GetStore(other.StoreId).Live {
+			sources = append(sources, member{replicaID: other.ReplicaId, storeID: other.StoreId})
+		}
+	}
+	return slices.Compact(append(sources, sources[0]))
+}
+
+func (s *Set) startSnapshotFetch(held heldSnapshot, sources []member) {
 	groupID, replicaID := held.envelope.GroupID, held.envelope.To
 	s.endSnapshotFetch(groupID)
-	request := &pb.SnapshotRequest{GroupId: groupID, ReplicaId: held.envelope.From, AfterSequence: s.getStoredSequence(groupID, replicaID)}
-	fetch := &SnapshotFetch{StoreID: held.fromStore, Request: request, held: held}
+	request := &pb.SnapshotRequest{GroupId: groupID, ReplicaId: sources[0].replicaID, AfterSequence: s.getStoredSequence(groupID, replicaID)}
+	fetch := &SnapshotFetch{StoreID: sources[0].storeID, Request: request, held: held, fallbacks: sources[1:]}
 	fetch.Context, fetch.cancel = context.WithCancel(context.Background())
 	s.snapshotFetches[groupID] = fetch
 	s.Host.FetchSnapshot(fetch)
@@ -106,9 +145,20 @@ func (s *Set) endSnapshotFetch(groupID uint64) {
 	}
 }
 
-// FailSnapshotFetch reports that no further piece will come.
+// endObsoleteSnapshotFetch ends a fetch whose message Raft would reject for its term.
+func (r *replica) endObsoleteSnapshotFetch() {
+	if fetch := r.set.snapshotFetches[r.log.GroupID()]; fetch != nil && fetch.held.envelope.Term < r.raft.GetTerm() {
+		r.set.endSnapshotFetch(r.log.GroupID())
+	}
+}
+
+// FailSnapshotFetch reports that no further piece will come from the fetch's source.
 func (s *Set) FailSnapshotFetch(fetch *SnapshotFetch) {
-	if s.snapshotFetches[fetch.Request.GroupId] == fetch {
+	switch {
+	case s.snapshotFetches[fetch.Request.GroupId] != fetch:
+	case fetch.HasFallback():
+		s.startSnapshotFetch(fetch.held, fetch.fallbacks)
+	default:
 		s.endSnapshotFetch(fetch.Request.GroupId)
 	}
 }
@@ -129,7 +179,7 @@ func (s *Set) StoreSnapshotPiece(fetch *SnapshotFetch, piece *pb.SnapshotPiece, 
 	fetch.producers = append(fetch.producers, piece.Producers...)
 	if piece.State != nil {
 		piece.State.Producers = fetch.producers
-		s.finishSnapshotFetch(fetch.held, piece.State)
+		s.finishSnapshotFetch(fetch, piece.State)
 	}
 	s.submit(logstore.NewBarrier(groupID), writeCallback(func() { done(nil) }))
 }
@@ -161,9 +211,14 @@ func (s *Set) stageKeys(groupID, replicaID uint64, records []*pb.KeyRecord, thro
 }
 
 // finishSnapshotFetch delivers the held message with state, unless that is older than the message.
-func (s *Set) finishSnapshotFetch(held heldSnapshot, state *pb.GroupState) {
+func (s *Set) finishSnapshotFetch(fetch *SnapshotFetch, state *pb.GroupState) {
+	held := fetch.held
 	if state.Index < held.base.Index {
-		s.startSnapshotFetch(held)
+		if fetch.StoreID == held.fromStore {
+			s.startSnapshotFetch(held, s.listSnapshotSources(&held)) // It has a later state by now.
+		} else {
+			s.FailSnapshotFetch(fetch)
+		}
 		return
 	}
 	s.endSnapshotFetch(held.envelope.GroupID)

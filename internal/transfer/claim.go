@@ -10,9 +10,6 @@ import (
 	"github.com/milvale/sidelog/internal/sidestore"
 )
 
-// joinTimeout is how long a fetch waits for an upload of the same payload that writes nothing.
-const joinTimeout = 5 * time.Second
-
 var errSuperseded = errors.New("a later attempt of the same upload took over")
 
 type payloadKey struct {
@@ -97,7 +94,7 @@ func (t *claimTable) takeClaim(ctx context.Context, key payloadKey) (*claim, err
 }
 
 // joinClaim waits for the current owner of key, if any, and passes an urgent
-// priority on to it. It supersedes an upload that writes nothing for joinTimeout.
+// priority on to it. It supersedes an upload whose source sends nothing for sourceTimeout.
 func (t *claimTable) joinClaim(ctx context.Context, key payloadKey, priority sidestore.Priority) error {
 	t.mu.Lock()
 	current := t.claims[key]
@@ -106,14 +103,14 @@ func (t *claimTable) joinClaim(ctx context.Context, key payloadKey, priority sid
 		return nil
 	}
 	for lastChunkCount := int64(-1); ; {
-		var chunkCount int64
+		chunkCount, isWaitingForDisk := int64(0), false
 		if file := current.file.Load(); file != nil {
-			chunkCount = file.chunkCount.Load()
+			chunkCount, isWaitingForDisk = file.chunkCount.Load(), len(file.pendingWrites) > 0
 			if priority == sidestore.PriorityUrgent {
 				file.writer.SetPriority(priority)
 			}
 		}
-		if current.isUpload && chunkCount == lastChunkCount {
+		if current.isUpload && chunkCount == lastChunkCount && !isWaitingForDisk {
 			current.cancel(errSuperseded)
 		}
 		lastChunkCount = chunkCount
@@ -122,7 +119,7 @@ func (t *claimTable) joinClaim(ctx context.Context, key payloadKey, priority sid
 			return nil
 		case <-ctx.Done():
 			return context.Cause(ctx)
-		case <-time.After(joinTimeout):
+		case <-time.After(sourceTimeout):
 		}
 	}
 }

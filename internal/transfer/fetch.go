@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"slices"
+	"os"
 	"strings"
 	"time"
 
@@ -109,12 +109,16 @@ func (s *Service) tryFetch(ctx context.Context, key payloadKey, request fetchReq
 // localError marks the failure of a fetch that no other source can avoid.
 type localError struct{ error }
 
-// downloadChunks tries each source once, healthy ones first. Each continues where the last one failed.
+// downloadChunks tries each source, healthy ones first, and then with peerTimeout those
+// that it left after sourceTimeout. Each continues where the last one failed.
 func (s *Service) downloadChunks(ctx context.Context, request fetchRequest, file *stagedFile) error {
 	code := api.Code_CODE_NOT_FOUND
 	causes := []string{fmt.Sprintf("no source has upload %x of group %d", request.manifest.UploadId, request.groupID)}
-	for _, store := range s.orderSources(request.sources) {
-		err := s.downloadFrom(ctx, store, request, file)
+	sources := s.orderSources(request.sources)
+	for index, lastIndex := 0, len(sources)-1; index < len(sources); index++ {
+		store, hasFallback := sources[index], index < lastIndex
+		err := s.downloadFrom(ctx, store, request, file, getSourceTimeout(hasFallback))
+		s.sourceTimeouts.recordResult(store, err)
 		if err == nil {
 			return nil
 		}
@@ -124,6 +128,9 @@ func (s *Service) downloadChunks(ctx context.Context, request fetchRequest, file
 		if local, ok := errors.AsType[localError](err); ok {
 			return local.error
 		}
+		if hasFallback && errors.Is(err, os.ErrDeadlineExceeded) {
+			sources = append(sources, store)
+		}
 		if answer := api.GetCode(err); answer != api.Code_CODE_NOT_FOUND && answer != api.Code_CODE_DAMAGED {
 			code = api.Code_CODE_UNAVAILABLE
 		}
@@ -132,23 +139,9 @@ func (s *Service) downloadChunks(ctx context.Context, request fetchRequest, file
 	return api.Refusedf(code, "%s", strings.Join(causes, "; "))
 }
 
-func (s *Service) orderSources(sources []uint64) []uint64 {
-	var healthy, unhealthy []uint64
-	for _, store := range sources {
-		switch {
-		case store == s.transport.StoreID():
-		case s.checkFollower(store, false) == nil:
-			healthy = append(healthy, store)
-		default:
-			unhealthy = append(unhealthy, store)
-		}
-	}
-	return slices.Concat(healthy, unhealthy)
-}
-
-func (s *Service) downloadFrom(ctx context.Context, store uint64, request fetchRequest, file *stagedFile) (err error) {
+func (s *Service) downloadFrom(ctx context.Context, store uint64, request fetchRequest, file *stagedFile, timeout time.Duration) (err error) {
 	firstIndex := int(file.chunkCount.Load())
-	conn, _, err := s.openStream(ctx, store, &pb.BulkMessage{
+	conn, _, err := s.openStream(ctx, store, timeout, &pb.BulkMessage{
 		Kind:       pb.BulkMessage_KIND_FETCH,
 		GroupId:    request.groupID,
 		Manifest:   request.manifest,
@@ -160,7 +153,7 @@ func (s *Service) downloadFrom(ctx context.Context, store uint64, request fetchR
 	}
 	defer func() { conn.end(err == nil) }()
 	for index := firstIndex; index < len(request.manifest.ChunkChecksums); index++ {
-		chunk, err := s.downloadChunk(ctx, conn, request.manifest, index)
+		chunk, err := s.downloadChunk(ctx, conn, request.manifest, index, timeout)
 		if err != nil {
 			return err
 		}
@@ -174,8 +167,8 @@ func (s *Service) downloadFrom(ctx context.Context, store uint64, request fetchR
 }
 
 // downloadChunk returns chunk index only if it matches manifest.
-func (s *Service) downloadChunk(ctx context.Context, conn net.Conn, manifest *pb.Manifest, index int) (*sidestore.Chunk, error) {
-	if err := conn.SetReadDeadline(time.Now().Add(peerTimeout)); err != nil {
+func (s *Service) downloadChunk(ctx context.Context, conn net.Conn, manifest *pb.Manifest, index int, timeout time.Duration) (*sidestore.Chunk, error) {
+	if err := conn.SetReadDeadline(time.Now().Add(timeout)); err != nil {
 		return nil, err
 	}
 	header, err := readMessage(conn, pb.BulkMessage_KIND_CHUNK)

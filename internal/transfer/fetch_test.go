@@ -68,10 +68,10 @@ func TestDownloadRejectsAChunkThatDiffersFromTheManifest(t *testing.T) {
 	runOnMemnet(t, 3, nil, func(t *testing.T, c *testCluster) {
 		manifest := stageWithoutStore3(t, c, 1, generateData(1, 2*mib))
 		request := &pb.BulkMessage{Kind: pb.BulkMessage_KIND_FETCH, GroupId: testGroupID, Manifest: manifest, FirstChunk: 1}
-		conn, _, err := c.nodes[3].openStream(t.Context(), 1, request, pb.BulkMessage_KIND_ACCEPT)
+		conn, _, err := c.nodes[3].openStream(t.Context(), 1, peerTimeout, request, pb.BulkMessage_KIND_ACCEPT)
 		require.NoError(t, err)
 		defer conn.end(false)
-		_, err = c.nodes[3].downloadChunk(t.Context(), conn, manifest, 0)
+		_, err = c.nodes[3].downloadChunk(t.Context(), conn, manifest, 0, peerTimeout)
 		require.ErrorIs(t, err, sidestore.ErrMismatch)
 	})
 }
@@ -89,6 +89,36 @@ func TestFetchLeavesAStalledSource(t *testing.T) {
 			fetches.Go(func() error { return c.nodes[3].Fetch(ctx, testGroupID, manifest, []uint64{1, 2}, true) })
 		}
 		require.NoError(t, fetches.Wait())
+		c.nodes[3].requirePayload(t, manifest, data)
+	})
+}
+
+// The fetches need many rounds of their admission, and only the first round may wait.
+func TestManyFetchesWaitOnceForAStalledSource(t *testing.T) {
+	runOnMemnet(t, 3, nil, func(t *testing.T, c *testCluster) {
+		data := generateData(1, windowBytes)
+		var manifests []*pb.Manifest
+		for uploadNumber := range uint64(3 * fetchWindowCount) {
+			manifests = append(manifests, stageWithoutStore3(t, c, uploadNumber, data))
+		}
+		c.nodes[1].setFaults(t, onOperation(faultfs.OperationRead, faultfs.Rule{Stall: true}))
+		startTime := time.Now()
+		var fetches errgroup.Group
+		for _, manifest := range manifests {
+			fetches.Go(func() error { return c.nodes[3].Fetch(t.Context(), testGroupID, manifest, []uint64{1, 2}, false) })
+		}
+		require.NoError(t, fetches.Wait())
+		require.Less(t, time.Since(startTime), 4*time.Second)
+	})
+}
+
+func TestFetchReturnsToASlowSourceThatHasTheOnlyCopy(t *testing.T) {
+	runOnMemnet(t, 3, nil, func(t *testing.T, c *testCluster) {
+		data := generateData(1, 2*mib)
+		manifest := stageWithoutStore3(t, c, 1, data)
+		c.nodes[2].corruptChunk(t, 0)
+		c.nodes[1].setFaults(t, onOperation(faultfs.OperationRead, faultfs.Rule{Delay: peerTimeout / 2}))
+		require.NoError(t, c.nodes[3].Fetch(t.Context(), testGroupID, manifest, []uint64{1, 2}, true))
 		c.nodes[3].requirePayload(t, manifest, data)
 	})
 }
@@ -124,7 +154,7 @@ func TestFetchSupersedesAnUploadWhoseClientStalls(t *testing.T) {
 		advanceTime(time.Second)
 		startTime := time.Now()
 		require.NoError(t, c.nodes[3].Fetch(t.Context(), testGroupID, manifest, []uint64{2}, true))
-		require.Less(t, time.Since(startTime), 2*joinTimeout)
+		require.Less(t, time.Since(startTime), 2*sourceTimeout)
 		c.nodes[3].requirePayload(t, manifest, data)
 	})
 }

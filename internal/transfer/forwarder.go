@@ -67,7 +67,7 @@ func (w *forwarder) run(ctx context.Context, payload *sidestore.Payload) (err er
 	if payload != nil {
 		offer.Manifest = payload.Manifest()
 	}
-	conn, reply, err := f.service.openStream(ctx, w.store, offer, pb.BulkMessage_KIND_ACCEPT, pb.BulkMessage_KIND_SYNCED)
+	conn, reply, err := f.service.openStream(ctx, w.store, peerTimeout, offer, pb.BulkMessage_KIND_ACCEPT, pb.BulkMessage_KIND_SYNCED)
 	if err != nil {
 		return err
 	}

@@ -87,8 +87,9 @@ type Service struct {
 	sendSnapshot                   SnapshotSender
 	snapshotFetches, snapshotSends *semaphore.Weighted
 
-	claims    claimTable
-	followers followerTable
+	claims         claimTable
+	followers      followerTable
+	sourceTimeouts sourceTimeouts
 	// writtenBytes counts the payload bytes that all transfers have written.
 	writtenBytes atomic.Int64
 }

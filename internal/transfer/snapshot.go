@@ -18,8 +18,9 @@ const (
 type SnapshotSender func(ctx context.Context, request *pb.SnapshotRequest, send func(*pb.SnapshotPiece) error) error
 
 // FetchSnapshot passes receive each piece of the snapshot that store sends for
-// request. It first waits for its turn among the node's snapshot fetches.
-func (s *Service) FetchSnapshot(ctx context.Context, store uint64, request *pb.SnapshotRequest, receive func(*pb.SnapshotPiece) error) error {
+// request. It first waits for its turn among the node's snapshot fetches. With
+// hasFallback it fails early, or at once, if store seems stalled.
+func (s *Service) FetchSnapshot(ctx context.Context, store uint64, request *pb.SnapshotRequest, hasFallback bool, receive func(*pb.SnapshotPiece) error) (err error) {
 	ctx, end, err := s.beginTask(ctx)
 	if err != nil {
 		return err
@@ -29,13 +30,18 @@ func (s *Service) FetchSnapshot(ctx context.Context, store uint64, request *pb.S
 		return err
 	}
 	defer s.snapshotFetches.Release(1)
-	conn, message, err := s.openStream(ctx, store, &pb.BulkMessage{Kind: pb.BulkMessage_KIND_SNAPSHOT, SnapshotRequest: request}, pb.BulkMessage_KIND_SNAPSHOT_PIECE)
+	if err := s.checkSource(store); err != nil && hasFallback {
+		return err
+	}
+	defer func() { s.sourceTimeouts.recordResult(store, err) }()
+	timeout := getSourceTimeout(hasFallback)
+	conn, message, err := s.openStream(ctx, store, timeout, &pb.BulkMessage{Kind: pb.BulkMessage_KIND_SNAPSHOT, SnapshotRequest: request}, pb.BulkMessage_KIND_SNAPSHOT_PIECE)
 	if err != nil {
 		return err
 	}
 	for err == nil && message.SnapshotPiece.State == nil {
 		if err = receive(message.SnapshotPiece); err == nil {
-			message, err = readPiece(conn)
+			message, err = readPiece(conn, timeout)
 		}
 	}
 	// The last piece may cancel ctx, which would close a connection that is still in use.
@@ -46,8 +52,8 @@ func (s *Service) FetchSnapshot(ctx context.Context, store uint64, request *pb.S
 	return receive(message.SnapshotPiece)
 }
 
-func readPiece(conn net.Conn) (*pb.BulkMessage, error) {
-	if err := conn.SetReadDeadline(time.Now().Add(peerTimeout)); err != nil {
+func readPiece(conn net.Conn, timeout time.Duration) (*pb.BulkMessage, error) {
+	if err := conn.SetReadDeadline(time.Now().Add(timeout)); err != nil {
 		return nil, err
 	}
 	return readMessage(conn, pb.BulkMessage_KIND_SNAPSHOT_PIECE)

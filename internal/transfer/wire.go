@@ -161,15 +161,15 @@ func (s stream) end(isComplete bool) {
 	_ = s.Close()
 }
 
-// openStream sends request to store and returns its reply. The caller must end the stream.
-func (s *Service) openStream(ctx context.Context, store uint64, request *pb.BulkMessage, expected ...pb.BulkMessage_Kind) (stream, *pb.BulkMessage, error) {
+// openStream sends request to store and waits up to timeout for its reply. The caller must end the stream.
+func (s *Service) openStream(ctx context.Context, store uint64, timeout time.Duration, request *pb.BulkMessage, expected ...pb.BulkMessage_Kind) (stream, *pb.BulkMessage, error) {
 	for {
 		conn, err := s.transport.OpenBulk(ctx, store)
 		if err != nil {
 			return stream{}, nil, err
 		}
 		opened := stream{BulkConn: conn, stopClosing: context.AfterFunc(ctx, func() { _ = conn.Close() })}
-		reply, err := exchangeMessage(conn, request, expected)
+		reply, err := exchangeMessage(conn, timeout, request, expected)
 		if err == nil {
 			return opened, reply, nil
 		}
@@ -180,11 +180,11 @@ func (s *Service) openStream(ctx context.Context, store uint64, request *pb.Bulk
 	}
 }
 
-func exchangeMessage(conn net.Conn, request *pb.BulkMessage, expected []pb.BulkMessage_Kind) (*pb.BulkMessage, error) {
+func exchangeMessage(conn net.Conn, timeout time.Duration, request *pb.BulkMessage, expected []pb.BulkMessage_Kind) (*pb.BulkMessage, error) {
 	if err := writeMessage(conn, request); err != nil {
 		return nil, err
 	}
-	if err := conn.SetReadDeadline(time.Now().Add(peerTimeout)); err != nil {
+	if err := conn.SetReadDeadline(time.Now().Add(timeout)); err != nil {
 		return nil, err
 	}
 	reply, err := readMessage(conn, expected...)
