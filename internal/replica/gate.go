@@ -125,7 +125,7 @@ func (r *replica) resume() {
 }
 
 // receiveTruncationPoint applies as much of a heartbeat's truncation point as the
-// replica holds. The point is committed, so it holds whatever the term of the sender.
+// replica has applied (I15). The point is committed, so it holds whatever the term of the sender.
 func (r *replica) receiveTruncationPoint(envelope *Envelope) {
 	if min(envelope.FirstOffset, r.applied.NextOffset) > r.log.GetFirstOffset() {
 		r.drainReady() // The leader's truncation entry may have arrived in this very turn.
@@ -134,7 +134,7 @@ func (r *replica) receiveTruncationPoint(envelope *Envelope) {
 	last := r.log.GetLast()
 	hasEntry := last.Term == envelope.Term && envelope.SenderCommit <= last.Index
 	if beforeOffset := min(envelope.FirstOffset, r.applied.NextOffset); beforeOffset > r.log.GetFirstOffset() && !hasEntry {
-		r.truncate(&pb.Truncation{BeforeOffset: beforeOffset, ThroughIndex: envelope.TruncatedIndex})
+		r.truncate(&pb.Truncation{BeforeOffset: beforeOffset, ThroughIndex: min(envelope.TruncatedIndex, r.applied.Index)})
 	}
 	r.dropFetches(envelope.TruncatedIndex)
 	// The refused entry is gone, so the replica needs a snapshot.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -70,8 +71,38 @@ func (s *Store) prepareFullStart(directory string) error {
 			return err
 		}
 	}
+	if err := s.writeMainStoreLogsAgain(directory, paths); err != nil {
+		return err
+	}
 	s.logger.Warn("the disk is nearly full; new tables of the main store stay in memory until there is room", "wal_bytes", walBytes)
 	return errors.Join(s.removeStagedFiles(), s.overlay.activate(directory, paths, walBytes))
+}
+
+// writeMainStoreLogsAgain makes the WALs and MANIFESTs durable, which an ordinary start replaces.
+// A failed sync may have left clean pages that the disk lacks, and another sync would skip those.
+func (s *Store) writeMainStoreLogsAgain(directory string, walPaths []string) error {
+	names, err := s.fs.List(directory)
+	for _, name := range names {
+		if path := s.fs.PathJoin(directory, name); strings.HasPrefix(name, "MANIFEST-") || slices.Contains(walPaths, path) {
+			// A file system that copies on write needs room for it.
+			if err := s.space.retryWithBallast(func() error { return writeFileAgain(s.fs, path) }); err != nil {
+				return fmt.Errorf("write %s again: %w", path, err)
+			}
+		}
+	}
+	return err
+}
+
+// writeFileAgain overwrites a file with its own bytes, and syncs it. It may be repeated after a failed sync.
+func writeFileAgain(fs vfs.FS, path string) error {
+	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if _, err = io.Copy(io.NewOffsetWriter(file, 0), file); err == nil {
+		err = file.Sync()
+	}
+	return errors.Join(err, file.Close())
 }
 
 func (s *Store) measureFreeBytes() int64 {

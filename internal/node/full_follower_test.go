@@ -1,0 +1,70 @@
+package node
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/faultfs"
+	"github.com/milvale/sidelog/internal/sidestore"
+)
+
+// I15: the snapshot has more keys than a full store fetches, and its base is beyond the follower's log.
+func TestExhaustedFollowerRecoversByATruncationBeyondItsLog(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		const missedKeyCount = 3000
+		g, follower := c.createGroup(), c.nodes[2]
+		follower.options.MaxDiskBytes = 16 << 20
+		follower.restart()
+		keyCount, data := 0, generateData(1, mediumRecordBytes)
+		for ; follower.files.GetSpaceLevel() != sidestore.SpaceExhausted; keyCount++ {
+			g.appendWithOptions(data, &api.AppendOptions{IdempotencyKey: strconv.Itoa(keyCount)})
+			time.Sleep(10 * time.Millisecond)
+		}
+		g.appendKeys(keyCount, missedKeyCount)
+		g.truncateAll()
+		g.waitUntilCaughtUp(follower)
+		waitUntil(t, "the follower has space", func() bool { return follower.files.GetSpaceLevel() == sidestore.SpaceOK })
+		require.Equal(t, keyCount+missedKeyCount, g.countStoredKeys(follower))
+		c.requireCleanStop()
+	})
+}
+
+// On a full disk the WAL and the MANIFEST of the previous process stay the only durable copies.
+func TestFailedSyncThenStartOnAFullDiskThenPowerLoss(t *testing.T) {
+	t.Parallel()
+	for name, pathPattern := range map[string]string{"WAL": "db/0*.log", "MANIFEST": "MANIFEST-*"} {
+		t.Run(name, func(t *testing.T) {
+			runClusterAtEachVersion(t, func(t *testing.T, c *testCluster) {
+				g, n := c.createGroup(), c.nodes[2]
+				storeID, data := n.StoreID(), generateData(1, inlineRecordBytes)
+				g.appendRecords(data)
+				g.requireRecordsOnAll(0, data)
+				n.setFaults(faultfs.Faults{Rules: []faultfs.Rule{{Operations: []faultfs.Operation{faultfs.OperationSync}, PathPattern: pathPattern, Error: faultfs.EIO}}})
+				g.appendRecords(data)
+				time.Sleep(time.Second)
+				if name == "MANIFEST" {
+					_ = n.store.Compact(n.ctx) // It fails.
+				} else {
+					_ = n.store.WriteCheckpoint(n.ctx) // It fails.
+				}
+				require.Error(t, n.Err())
+				_ = n.Close() // The node has failed.
+				n.stop()
+
+				keepTablesInMemory := faultfs.Rule{Operations: []faultfs.Operation{faultfs.OperationCreate}, PathPattern: "*.dbtmp", Error: faultfs.EIO}
+				n.setFaults(faultfs.Faults{FreeBytes: new(int64(1 << 20)), Rules: []faultfs.Rule{keepTablesInMemory}})
+				n.open()
+				time.Sleep(time.Second)
+				n.crashNode()
+				n.start()
+				require.Equal(t, storeID, n.StoreID())
+				g.requireRecords(n, 0, data, data)
+			})
+		})
+	}
+}
