@@ -2,74 +2,111 @@ package main
 
 import (
 	"fmt"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/devcluster"
 	"github.com/milvale/sidelog/internal/devcluster/devtest"
-	"github.com/milvale/sidelog/internal/pb"
 )
 
-func TestImportsAndLinesResumeAcrossUpgrade(t *testing.T) {
-	t.Parallel()
-	oldBinary := devtest.BuildRelease(t, devtest.FirstRelease)
-	sh, cluster := startCluster(t, devcluster.Config{Binary: oldBinary, ExtraArgs: []string{"--max-record", "1MiB"}})
+// releasedJobs is a cluster of a released binary, whose command has run two import jobs and appended keyed lines.
+type releasedJobs struct {
+	sh           shell
+	cluster      *devcluster.Cluster
+	binary       string
+	files, lines importFixture
+}
+
+func runReleasedJobs(t *testing.T, release string) releasedJobs {
+	binary := devtest.BuildRelease(t, release)
+	sh, cluster := startCluster(t, devcluster.Config{Binary: binary, ExtraArgs: []string{"--max-record", "1MiB"}})
 	files := newImportFixture(t, sh, api.SideloadThresholdBytes)
-	lines, gap := files, files
-	lines.group, gap.group = "lines", "gap"
-	sh.run("group", "create", lines.group, gap.group)
-	runOld := func(input string, args ...string) {
-		command := sh.withInput(input).newCommand(args...)
-		command.Path = oldBinary
-		output, err := command.CombinedOutput()
-		require.NoError(t, err, "first release's sidelog %q: %s", args, output)
-	}
-
-	// The first release skips the third file, and can leave a gap in the lines.
+	lines := files
+	lines.group = "lines"
+	sh.runBinary(binary, "group", "create", lines.group)
 	files.writeFiles("mon/p=A", "tue/p=B", "wed/p=A", "night/sub/q=C", "new/r=D")
-	runOld("", files.buildArgs("mon tue wed")...)
-	runOld("", files.buildArgs("night --job-id=j")...)
-	runOld(formatNumbers(0, 100), "append", lines.group, "--lines", "--key", "k")
-	runOld("0", "append", gap.group, "--key", "k:1")
-	runOld("2", "append", gap.group, "--key", "k:3")
 	writeFile(t, files.root, "oversized", generateData(1, 1<<20+1))
-	requireRerun := func(lineCount int) {
-		files.requireImport("mon tue wed", "ABCA")
-		files.requireImport("night --job-id=j", "ABCA")
-		files.requireRefusal("night/sub/q --job-id=j", `ambiguous.*offset 2`, "ABCA")
-		files.requireRefusal("new oversized", `nothing was sent`, "ABCA")
-		require.Equal(t, 3, strings.Count(sh.run(files.buildArgs("mon tue wed new --dry-run")...), "\tsaved\t"))
+	sh.runBinary(binary, files.buildArgs("mon tue wed")...)
+	sh.runBinary(binary, files.buildArgs("night --job-id=j")...)
+	sh.withInput(formatNumbers(0, 100)).runBinary(binary, "append", lines.group, "--lines", "--key", "k")
+	return releasedJobs{sh, cluster, binary, files, lines}
+}
 
-		input := formatNumbers(0, lineCount)
-		lines.requireLinesFailure("x"+input, "input has changed", "--key", "k")
-		require.Equal(t, input, lines.appendLines(input))
-		// The line after the refused one would fit.
-		sh.run("group", "set", lines.group, "--max-bytes", fmt.Sprint(len(input)+100))
-		lines.requireLinesFailure(input+strings.Repeat("x", 2000)+"\n"+formatNumbers(0, 20), fmt.Sprintf("line %d: .*refused", lineCount+1), "--key", "k")
-		sh.run("group", "set", lines.group, "--keep-all")
-		require.Equal(t, input, sh.run("read", lines.group))
-		gap.requireLinesFailure("0\n1\n2\n", "line 3 is saved.*line 2 was refused", "--key", "k")
-	}
+// requireRerun repeats the jobs, which must leave expectedFiles, and extends the lines to lineCount.
+func (j releasedJobs) requireRerun(expectedFiles string, lineCount int) {
+	sh, files, lines := j.sh, j.files, j.lines
+	files.requireImport("mon tue wed", expectedFiles)
+	files.requireImport("night --job-id=j", expectedFiles)
+	files.requireRefusal("new oversized", `nothing was sent`, expectedFiles)
+	require.Equal(sh.t, 3, strings.Count(sh.run(files.buildArgs("mon tue wed new --dry-run")...), "\tsaved\t"))
 
-	requireRerun(200)
-	for _, node := range cluster.Nodes {
+	input := formatNumbers(0, lineCount)
+	lines.requireLinesFailure("x"+input, "input has changed", "--key", "k")
+	require.Equal(sh.t, input, lines.appendLines(input))
+	// The line after the refused one would fit.
+	sh.run("group", "set", lines.group, "--max-bytes", fmt.Sprint(len(input)+100))
+	lines.requireLinesFailure(input+strings.Repeat("x", 2000)+"\n"+formatNumbers(0, 20), fmt.Sprintf("line %d: .*refused", lineCount+1), "--key", "k")
+	sh.run("group", "set", lines.group, "--keep-all")
+	require.Equal(sh.t, input, sh.run("read", lines.group))
+}
+
+func TestImportsAndLinesResumeAcrossRollingUpgrade(t *testing.T) {
+	t.Parallel()
+	j := runReleasedJobs(t, devtest.SecondRelease)
+	j.requireRerun("ABAC", 200)
+	for _, node := range j.cluster.Nodes {
 		require.NoError(t, node.Stop())
 		node.Command[0] = devtest.GetBinary(t)
 		require.NoError(t, node.Restart(t.Context()))
 		if node.Index == 1 {
-			requireRerun(300)
+			j.requireRerun("ABAC", 300)
 		}
 	}
-	waitUntil(t, "the cluster version rises", func() bool { return runJSON[clusterSummary](sh, "status").ClusterVersion == pb.MaxClusterVersion })
-	requireRerun(400)
-	requireRerun(500)
+	j.sh.waitForMaxClusterVersion()
+	j.requireRerun("ABAC", 400)
 
 	// Either release finds the files of the other, also in a sealed group.
-	files.requireImport("new", "ABCAD")
-	sh.run("group", "seal", files.group)
-	runOld("", files.buildArgs("new")...)
-	files.requireImport("night --job-id=j", "ABCAD")
+	j.files.requireImport("new", "ABACD")
+	j.sh.run("group", "seal", j.files.group)
+	j.sh.runBinary(j.binary, j.files.buildArgs("new")...)
+	j.files.requireImport("night --job-id=j", "ABACD")
+}
+
+func TestStoppedClusterOfFirstReleaseOpensAndResumesItsJobs(t *testing.T) {
+	t.Parallel()
+	j := runReleasedJobs(t, devtest.FirstRelease)
+	// The first release skips the third file, and can leave a gap in the lines.
+	sh, gap, backupDirectory := j.sh, j.lines, filepath.Join(t.TempDir(), "backup")
+	gap.group = "gap"
+	sh.runBinary(j.binary, "group", "create", gap.group)
+	sh.withInput("0").runBinary(j.binary, "append", gap.group, "--key", "k:1")
+	sh.withInput("2").runBinary(j.binary, "append", gap.group, "--key", "k:3")
+	sh.runBinary(j.binary, "backup", backupDirectory, j.files.group)
+
+	for _, node := range j.cluster.Nodes {
+		require.NoError(t, node.Kill())
+	}
+	var starts errgroup.Group
+	for _, node := range j.cluster.Nodes {
+		node.Command[0] = devtest.GetBinary(t)
+		starts.Go(func() error { return node.Restart(t.Context()) })
+	}
+	require.NoError(t, starts.Wait())
+	sh.waitForMaxClusterVersion()
+	for _, lineCount := range []int{200, 300} {
+		j.requireRerun("ABCA", lineCount)
+		j.files.requireRefusal("night/sub/q --job-id=j", `ambiguous.*offset 2`, "ABCA")
+		gap.requireLinesFailure("0\n1\n2\n", "line 3 is saved.*line 2 was refused", "--key", "k")
+	}
+	j.files.requireImport("new", "ABCAD")
+	sh.run("restore", backupDirectory, j.files.group, "--as", "restored")
+	restored := sh.run("read", "restored", "--raw")
+	require.EqualValues(t, 3, sh.getGroupStatus("restored").NextOffset)
+	require.True(t, strings.HasPrefix(sh.run("read", j.files.group, "--raw"), restored))
+	sh.run("verify")
 }

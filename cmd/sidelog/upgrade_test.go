@@ -54,18 +54,24 @@ func (w *keyedWriter) run(ctx context.Context, isStopping *atomic.Bool) error {
 	return nil
 }
 
-func TestFirstReleaseUpgradesOneNodeAtATimeUnderLoad(t *testing.T) {
+// runBinary is run with the command of another release.
+func (s shell) runBinary(binary string, args ...string) string {
+	command := s.newCommand(args...)
+	command.Path = binary
+	output, err := command.CombinedOutput()
+	require.NoError(s.t, err, "released sidelog %q: %s", args, output)
+	return string(output)
+}
+
+func (s shell) waitForMaxClusterVersion() {
+	waitUntil(s.t, "the cluster version rises", func() bool { return runJSON[clusterSummary](s, "status").ClusterVersion == pb.MaxClusterVersion })
+}
+
+func TestSecondReleaseUpgradesOneNodeAtATimeUnderLoad(t *testing.T) {
 	t.Parallel()
-	oldBinary, newBinary := devtest.BuildRelease(t, devtest.FirstRelease), devtest.GetBinary(t)
+	oldBinary, newBinary := devtest.BuildRelease(t, devtest.SecondRelease), devtest.GetBinary(t)
 	sh, cluster := startCluster(t, devcluster.Config{Binary: oldBinary})
-	runOld := func(args ...string) string {
-		command := sh.newCommand(args...)
-		command.Path = oldBinary
-		output, err := command.CombinedOutput()
-		require.NoError(t, err, "first release's sidelog %q: %s", args, output)
-		return string(output)
-	}
-	getVersion := func() uint32 { return runJSON[clusterSummary](sh, "status").ClusterVersion }
+	runOld := func(args ...string) string { return sh.runBinary(oldBinary, args...) }
 
 	// Each stage imports its own directory, with the CLI of either release.
 	var importDirectories []string
@@ -117,13 +123,11 @@ func TestFirstReleaseUpgradesOneNodeAtATimeUnderLoad(t *testing.T) {
 	replaceBinary(1, newBinary)
 	replaceBinary(0, oldBinary)
 	replaceBinary(2, newBinary)
-	require.LessOrEqual(t, getVersion(), uint32(pb.ClusterVersion1))
-	upgraded := shell{t: t, addresses: []string{cluster.Nodes[2].Address}}
-	upgraded.requireFailure("needs cluster version 2", "cert", "revoke", "--serial", "1")
+	require.EqualValues(t, pb.ClusterVersion2, runJSON[clusterSummary](sh, "status").ClusterVersion)
 	mixedData := strings.Join(importedData, "")
 	sh.run("backup", backupDirectory, "files")
 	replaceBinary(0, newBinary)
-	waitUntil(t, "the cluster version rises", func() bool { return getVersion() == pb.MaxClusterVersion })
+	sh.waitForMaxClusterVersion()
 	waitForWrites()
 	importFiles(runOld)
 	replaceBinary(1, newBinary)
@@ -144,13 +148,13 @@ func TestFirstReleaseUpgradesOneNodeAtATimeUnderLoad(t *testing.T) {
 	}
 	requireSameBytes(t, strings.Join(importedData, ""), sh.run("read", "files", "--raw"))
 	sh.run("group", "delete", "files")
-	sh.run("restore", backupDirectory, "--generation", "0")
+	sh.run("restore", backupDirectory, "--generation", "1")
 	requireSameBytes(t, importedData[0]+importedData[1], runOld("read", "files", "--raw"))
 	sh.run("restore", backupDirectory, "files", "--as", "mixed")
 	requireSameBytes(t, mixedData, sh.run("read", "mixed", "--raw"))
 	sh.run("verify")
 
-	// The first release can neither open an upgraded directory nor join with an empty one.
+	// The second release can neither open an upgraded directory nor join with an empty one.
 	node := cluster.Nodes[0]
 	require.NoError(t, node.Stop())
 	output, err := exec.CommandContext(t.Context(), oldBinary, node.Command[1:]...).CombinedOutput()

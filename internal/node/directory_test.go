@@ -222,9 +222,9 @@ func TestUnusableDirectoryIsRefusedAndUnchanged(t *testing.T) {
 		require.NoError(t, n.baseFS.Remove("/data/"+identity.RecordFileName))
 		_, err = Open(n.options)
 		require.ErrorContains(t, err, "store.json is missing")
-		n.writeFile(identity.RecordFileName, 0, bytes.Replace(content, []byte(`"format_version": 2`), []byte(`"format_version": 9`), 1))
+		n.writeFile(identity.RecordFileName, 0, bytes.Replace(content, fmt.Appendf(nil, `"format_version": %d`, pb.MaxClusterVersion), []byte(`"format_version": 9`), 1))
 		_, err = Open(n.options)
-		require.ErrorContains(t, err, "has format version 9, and this release supports versions 1 to 2")
+		require.ErrorContains(t, err, "has format version 9, and this release supports versions 1 to ")
 		_, err = Fsck(n.baseFS, "/data")
 		require.ErrorContains(t, err, "has format version 9")
 

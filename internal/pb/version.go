@@ -24,8 +24,10 @@ const (
 	ClusterVersion1 = 1
 	// ClusterVersion2 adds agreed time, import records, streamed snapshots, restored keys and times, and revocation.
 	ClusterVersion2 = 2
+	// ClusterVersion3 adds the repair of damaged entries from other replicas.
+	ClusterVersion3 = 3
 	// MaxClusterVersion is the highest version that this binary supports.
-	MaxClusterVersion = ClusterVersion2
+	MaxClusterVersion = ClusterVersion3
 )
 
 // CheckKnownFields fails if message holds, at any depth, a field of a later

@@ -9,8 +9,11 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// FirstRelease is the commit that released cluster version 1.
-const FirstRelease = "99022a9"
+// The commits that released cluster versions 1 and 2.
+const (
+	FirstRelease  = "99022a9"
+	SecondRelease = "e5d310c"
+)
 
 // BuildRelease builds the sidelog binary of a commit from the repository's history.
 // Outside CI, a checkout without that commit skips the test.
