@@ -4,9 +4,11 @@ import (
 	"archive/zip"
 	"bytes"
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -14,27 +16,53 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/clock"
 	"github.com/milvale/sidelog/internal/placement"
 	"github.com/milvale/sidelog/internal/transport/memnet"
 )
 
-// fixturePath holds the data directories of a cluster of format 1, which every later release must open.
-// The first release wrote it, and it is never regenerated.
-const fixturePath = "testdata/format1.zip"
+// Each fixture holds the data directories of a cluster, which every later release must open. None is ever regenerated.
+const (
+	// Commit 99022a9 wrote format1FixturePath.
+	format1FixturePath = "testdata/format1.zip"
+	// Three processes of commit e5d310c wrote format2FixturePath, and were killed. The records before
+	// the snapshot are in a rewritten segment, and all later changes are in frames after the checkpoint.
+	format2FixturePath = "testdata/format2.zip"
+)
 
 var (
 	fixturePayload = bytes.Repeat([]byte("sideloaded record "), 60_000)
-	// fixtureRecords are the records of the group "events" from offset 2 on.
+	// fixtureRecords are the records of the group "events" of format 1 from offset 2 on.
 	fixtureRecords = [][]byte{[]byte("third of a batch"), fixturePayload, {}, []byte("state"), []byte("in the WAL")}
 )
 
-func newFixtureCluster(t *testing.T, root string) *testCluster {
-	return newCluster(t, func(n *testNode) { n.baseFS, n.options.Directory = vfs.Default, filepath.Join(root, n.options.Address) })
+// runFixtureCluster checks a copy of a fixture with Fsck, and runs test on its nodes. Their
+// clocks start at the fixture's modification time, so that its keys do not expire.
+func runFixtureCluster(t *testing.T, path string, addresses []string, test func(*testCluster, *placement.Service)) {
+	archive, err := zip.OpenReader(path)
+	require.NoError(t, err)
+	defer archive.Close()
+	root := t.TempDir()
+	require.NoError(t, os.CopyFS(root, archive))
+	c := newCluster(t, func(n *testNode) {
+		n.baseFS, n.options.Directory, n.options.Clock = vfs.Default, filepath.Join(root, n.options.Address), &clock.Wall{}
+		n.options.Clock.SetOffset(time.Until(archive.File[0].Modified))
+		n.options.Address = addresses[len(n.cluster.nodes)]
+		n.options.Dial = n.cluster.network.NewDialer(n.options.Address)
+	})
+	c.requireCleanStop()
+	c.startNodes()
+	cluster, stopPlacement := c.startPlacement(addresses)
+	defer stopPlacement()
+	test(c, cluster)
+	for _, n := range c.nodes {
+		require.Empty(t, n.FormerStoreIDs())
+	}
 }
 
 // startPlacement runs placement on every node, and returns the first node's service.
-func (c *testCluster) startPlacement() (first *placement.Service, stop func()) {
-	network, join := memnet.New(), []string{"node0", "node1", "node2"}
+func (c *testCluster) startPlacement(join []string) (first *placement.Service, stop func()) {
+	network := memnet.New()
 	var stops []func()
 	for _, n := range c.nodes {
 		address := n.options.Address
@@ -78,37 +106,50 @@ func makeFixtureBatch() *api.AppendRequest {
 }
 
 func TestFormat1Fixture(t *testing.T) {
-	archive, err := zip.OpenReader(fixturePath)
-	require.NoError(t, err)
-	defer archive.Close()
-	root := t.TempDir()
-	require.NoError(t, os.CopyFS(root, archive))
-	c := newFixtureCluster(t, root)
-	c.requireCleanStop()
-	c.startNodes()
-	cluster, stopPlacement := c.startPlacement()
-	defer stopPlacement()
-	checkFixtureGroups(t, c)
-	checkFixtureCatalog(t.Context(), t, cluster)
-	for _, n := range c.nodes {
-		require.Empty(t, n.FormerStoreIDs())
-	}
+	runFixtureCluster(t, format1FixturePath, []string{"node0", "node1", "node2"}, func(c *testCluster, cluster *placement.Service) {
+		checkFixtureGroups(t, c, fixtureRecords, 39)
+		require.True(t, appendBatch(testGroup{c, 2}, makeFixtureBatch()).Duplicate)
+		checkFixtureCatalog(t.Context(), t, cluster, 5)
+	})
 }
 
-func checkFixtureGroups(t *testing.T, c *testCluster) {
+func TestFormat2Fixture(t *testing.T) {
+	// The addresses are names on the in-memory network.
+	runFixtureCluster(t, format2FixturePath, []string{"127.0.0.1:17420", "127.0.0.1:17421", "127.0.0.1:17422"}, func(c *testCluster, cluster *placement.Service) {
+		records := [][]byte{[]byte("rewritten"), fixturePayload, {}, []byte("state"), []byte("after the checkpoint")}
+		checkFixtureGroups(t, c, records, 42)
+		events, files, lines := testGroup{c, 2}, testGroup{c, 5}, testGroup{c, 6}
+		require.True(t, events.appendWithOptions(records[4], &api.AppendOptions{IdempotencyKey: "replayed", Epoch: 5}).Duplicate)
+
+		files.requireRecordsOnAll(0, fixturePayload, []byte("small"))
+		for name, data := range map[string][]byte{"payload": fixturePayload, "small": []byte("small")} {
+			options := makeImportOptions("job", name)
+			options.ImportFile.Source = []byte("/tmp/fixture/input/" + name)
+			require.True(t, files.appendWithOptions(data, options).Duplicate)
+		}
+		require.Equal(t, api.ImportCheck_STATE_CONFLICT, files.checkImport("job", "small", "changed"))
+
+		for offset := range uint64(100) {
+			lines.requireRecordsOnAll(offset, fmt.Append(nil, offset))
+		}
+		require.Equal(t, uint64(100), lines.getStreamEnd().GetEndPosition())
+		checkFixtureCatalog(t.Context(), t, cluster, 7)
+	})
+}
+
+func checkFixtureGroups(t *testing.T, c *testCluster, records [][]byte, inlineBytes uint64) {
 	events, sealed := testGroup{c, 2}, testGroup{c, 3}
-	events.requireRecordsOnAll(2, fixtureRecords...)
+	events.requireRecordsOnAll(2, records...)
 	leader, status := events.findLeader()
 	status.Leader, status.Replicas, status.Term = "", nil, 0
 	expected := &api.GroupStatus{
-		Group: "events", GroupId: 2, FirstOffset: 2, NextOffset: 7, InlineBytes: 39, SideBytes: 1_080_000, LogSizeBytes: 1_080_039, SideFileCount: 1,
+		Group: "events", GroupId: 2, FirstOffset: 2, NextOffset: 7, InlineBytes: inlineBytes, SideBytes: 1_080_000, LogSizeBytes: 1_080_000 + inlineBytes, SideFileCount: 1,
 		Epoch: 5, Cursors: []*api.Cursor{{Name: "reader", Offset: 4}}, Snapshot: &api.Snapshot{Offset: 5, CoversBefore: 3}, Retention: &api.Retention{MaxBytes: 1 << 25},
 	}
 	require.Equal(t, expected.String(), status.String())
 	page, err := leader.Read(t.Context(), &api.ReadRequest{Group: "events", FromOffset: 2})
 	require.NoError(t, err)
 	require.Equal(t, "metadata", string(page.Records[0].Metadata))
-	require.True(t, appendBatch(events, makeFixtureBatch()).Duplicate)
 	for key, offset := range map[string]uint64{"truncated": 0, "payload": 3} {
 		response := events.appendWithOptions(fixturePayload, &api.AppendOptions{IdempotencyKey: key})
 		require.True(t, response.Duplicate)
@@ -121,10 +162,10 @@ func checkFixtureGroups(t *testing.T, c *testCluster) {
 	requireCode(t, api.Code_CODE_SEALED, err)
 }
 
-func checkFixtureCatalog(ctx context.Context, t *testing.T, cluster *placement.Service) {
+func checkFixtureCatalog(ctx context.Context, t *testing.T, cluster *placement.Service, nextGroupID uint64) {
 	routes, err := cluster.CreateGroups(ctx, &api.CreateGroupsRequest{Groups: []string{"events", "sealed", "deleted"}})
 	require.NoError(t, err)
-	for index, expectedID := range []uint64{2, 3, 5} {
+	for index, expectedID := range []uint64{2, 3, nextGroupID} {
 		require.Equal(t, expectedID, routes.Routes[index].GroupId)
 	}
 	status, err := cluster.GetClusterStatus(ctx, &api.GetClusterStatusRequest{})
