@@ -12,34 +12,45 @@ import (
 )
 
 func newRevokeCommand(options *globalOptions) *cobra.Command {
-	var serial string
+	var serial, issuer string
 	command := &cobra.Command{
-		Use:   "revoke {FILE | --serial HEX}",
+		Use:   "revoke {FILE | --serial HEX [--issuer HEX]}",
 		Short: "Make every node refuse one certificate for good, and close its connections",
 		Args:  requireArgs(0, 1),
 		RunE: func(command *cobra.Command, args []string) (err error) {
 			certificate := &api.RevokedCertificate{}
 			switch {
-			case len(args) == 1 && serial == "":
+			case len(args) == 1 && serial == "" && issuer == "":
 				certificate, err = security.DescribeCertificate(args[0])
 			case len(args) == 0 && serial != "":
-				certificate.Serial, err = security.ParseSerial(serial)
+				if certificate.Serial, err = security.ParseSerial(serial); err == nil {
+					certificate.Issuer, err = security.ParseIssuer(issuer)
+				}
 			default:
-				err = errors.New("expected either a certificate file or --serial")
+				err = errors.New("expected either a certificate file or --serial, with an optional --issuer")
 			}
 			if err != nil {
 				return err
 			}
 			return options.runClient(command, func(ctx context.Context, s *session) error {
-				if _, err := s.client.RevokeCertificate(ctx, certificate); err != nil {
+				list, err := s.client.RevokeCertificate(ctx, certificate)
+				if err != nil {
 					return err
 				}
-				return s.print(certificate, "revoked the certificate with serial %s", certificate.Serial)
+				if security.RevocationList(list.GetCertificates()).Contains(certificate.Serial, "") {
+					certificate.Issuer = ""
+				}
+				return s.print(certificate, "revoked the certificate with serial %s (issuer: %s)", certificate.Serial, formatIssuer(certificate))
 			})
 		},
 	}
 	command.Flags().StringVar(&serial, "serial", "", "the certificate's serial number, as in the audit log")
+	command.Flags().StringVar(&issuer, "issuer", "", "the certificate's issuer, as in the audit log (default: every CA)")
 	return command
+}
+
+func formatIssuer(certificate *api.RevokedCertificate) string {
+	return cmp.Or(certificate.GetIssuer(), "any")
 }
 
 func newListRevokedCommand(options *globalOptions) *cobra.Command {
@@ -53,9 +64,9 @@ func newListRevokedCommand(options *globalOptions) *cobra.Command {
 				if err != nil {
 					return err
 				}
-				rows := [][]any{{"SERIAL", "NAME"}}
+				rows := [][]any{{"SERIAL", "NAME", "ISSUER"}}
 				for _, certificate := range list.GetCertificates() {
-					rows = append(rows, []any{certificate.GetSerial(), cmp.Or(certificate.GetName(), "-")})
+					rows = append(rows, []any{certificate.GetSerial(), cmp.Or(certificate.GetName(), "-"), formatIssuer(certificate)})
 				}
 				return s.printTable(list, rows)
 			})

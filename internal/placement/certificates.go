@@ -22,20 +22,28 @@ func (s *Service) RevokeCertificate(ctx context.Context, request *api.RevokedCer
 	if err != nil {
 		return nil, err
 	}
+	issuer, err := security.ParseIssuer(request.Issuer)
+	if err != nil {
+		return nil, err
+	}
 	if len(request.Name) > maxCertificateNameBytes {
 		return nil, api.Refusedf(api.Code_CODE_TOO_LARGE, "name has %d bytes, over the limit of %d", len(request.Name), maxCertificateNameBytes)
 	}
 	if err := s.node.RequireClusterVersion(pb.ClusterVersion2, "revoking a certificate"); err != nil {
 		return nil, err
 	}
-	certificate := &api.RevokedCertificate{Serial: serial, Name: request.Name}
+	certificate := &api.RevokedCertificate{Serial: serial, Issuer: issuer, Name: request.Name}
 	return runOnLeader(ctx, s, certificate, (*leader).revokeCertificate, api.ClusterClient.RevokeCertificate)
 }
 
 func (l *leader) revokeCertificate(ctx context.Context, certificate *api.RevokedCertificate) (*api.RevokedCertificates, error) {
 	err := l.update(ctx, func(c *control.Controller) error {
+		// An earlier binary cannot store the issuer. Refusing instead would leave a stolen key valid until the upgrade ends.
+		if max(l.service.catalog.ClusterVersion, l.service.node.GetClusterVersion()) < pb.ClusterVersion3 {
+			certificate = &api.RevokedCertificate{Serial: certificate.Serial, Name: certificate.Name}
+		}
 		switch committed := l.service.catalog.RevokedCertificates; {
-		case committed.Contains(certificate.Serial):
+		case committed.Covers(certificate.Serial, certificate.Issuer):
 		case len(committed) >= maxRevokedCertificateCount:
 			return api.Refusedf(api.Code_CODE_TOO_LARGE, "%d certificates are revoked, which is the limit: replace the CA", len(committed))
 		default:
@@ -69,7 +77,7 @@ func (l *leader) listRevokedCertificates(ctx context.Context, _ *api.ListRevoked
 func (l *leader) exchangeRevocations(request *metapb.ReportRequest, response *metapb.ReportResponse) {
 	committed := l.service.catalog.RevokedCertificates
 	for _, certificate := range request.RevokedCertificates {
-		if !committed.Contains(certificate.Serial) {
+		if !committed.Contains(certificate.Serial, certificate.Issuer) {
 			l.controller.RevokeCertificate(certificate)
 		}
 	}

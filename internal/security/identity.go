@@ -70,9 +70,9 @@ func (g Grant) String() string {
 type Identity struct {
 	Name   string
 	Grants []Grant
-	// Serial is the certificate's serial number in hexadecimal, or empty without a certificate.
-	Serial string
-	// NotAfter is the certificate's expiry time, or zero without a certificate.
+	// Serial and Issuer identify the certificate in a RevocationList. They are empty without a certificate.
+	Serial, Issuer string
+	// NotAfter is the expiry time of the certificate's chain, or zero without a certificate.
 	NotAfter time.Time
 }
 
@@ -87,7 +87,10 @@ func GetIdentity(state tls.ConnectionState) *Identity {
 		return &Identity{}
 	}
 	certificate := state.VerifiedChains[0][0]
-	identity := &Identity{Name: certificate.Subject.CommonName, Serial: formatSerial(certificate), NotAfter: certificate.NotAfter}
+	identity := &Identity{
+		Name: certificate.Subject.CommonName, Serial: formatSerial(certificate), Issuer: formatIssuer(certificate),
+		NotAfter: getChainExpiry(state.VerifiedChains),
+	}
 	for _, uri := range certificate.URIs {
 		if grant, err := ParseGrant(uri.Opaque); err == nil && uri.Scheme == grantScheme {
 			identity.Grants = append(identity.Grants, grant)
@@ -131,10 +134,11 @@ func (i *Identity) AuthorizeAny(role Role) error {
 	return i.newDenial(role, "any group")
 }
 
-// checkExpiry stops a connection from outliving the validity of its certificate.
+// checkExpiry refuses requests until ConnectionGuard closes the connection. The code is
+// retriable, because the next connection may present a renewed certificate.
 func (i *Identity) checkExpiry() error {
 	if !i.NotAfter.IsZero() && time.Now().After(i.NotAfter) {
-		return api.Refusedf(api.Code_CODE_PERMISSION_DENIED, "certificate %q expired at %s", i.Name, i.NotAfter.Format(time.RFC3339))
+		return api.Refusedf(api.Code_CODE_UNAVAILABLE, "certificate %q of this connection, or its CA, expired at %s", i.Name, i.NotAfter.Format(time.RFC3339))
 	}
 	return nil
 }

@@ -1,32 +1,37 @@
 package security
 
 import (
-	"crypto/tls"
+	"cmp"
+	"crypto/sha256"
 	"crypto/x509"
+	"encoding/hex"
 	"encoding/pem"
 	"fmt"
 	"math/big"
 	"os"
-	"runtime"
 	"slices"
 	"strings"
-	"sync"
-	"weak"
 
 	"github.com/milvale/sidelog/api"
 )
 
-// A certificate is revoked by its serial number. A fingerprint would not do,
-// because anybody can derive a second valid ECDSA signature from the first.
+// A certificate is revoked by its issuer and serial number. A fingerprint would not
+// do, because anybody can derive a second valid ECDSA signature from the first.
 
-// maxSerialDigits allows the 20 bytes of RFC 5280.
-const maxSerialDigits = 40
+const (
+	// maxSerialDigits allows the 20 bytes of RFC 5280.
+	maxSerialDigits = 40
+	issuerBytes     = 8
+)
 
-// RevocationList is ordered by serial, and immutable. It only ever grows, so
+// RevocationList is ordered by serial and issuer, and immutable. It only ever grows, so
 // copies merge in any order, and equal length means equal content if one includes the other.
+// An entry without an issuer revokes its serial for every CA.
 type RevocationList []*api.RevokedCertificate
 
-func compareSerials(a, b *api.RevokedCertificate) int { return strings.Compare(a.Serial, b.Serial) }
+func compareRevocations(a, b *api.RevokedCertificate) int {
+	return cmp.Or(strings.Compare(a.Serial, b.Serial), strings.Compare(a.Issuer, b.Issuer))
+}
 
 // Merge returns the union of l and added.
 func (l RevocationList) Merge(added []*api.RevokedCertificate) RevocationList {
@@ -34,17 +39,37 @@ func (l RevocationList) Merge(added []*api.RevokedCertificate) RevocationList {
 		return l
 	}
 	merged := slices.Concat(l, added)
-	slices.SortStableFunc(merged, compareSerials)
-	return slices.CompactFunc(merged, func(a, b *api.RevokedCertificate) bool { return a.Serial == b.Serial })
+	slices.SortStableFunc(merged, compareRevocations)
+	return slices.CompactFunc(merged, func(a, b *api.RevokedCertificate) bool { return compareRevocations(a, b) == 0 })
 }
 
-// Contains reports whether the list has serial, which is in the form of ParseSerial.
-func (l RevocationList) Contains(serial string) bool {
-	_, found := slices.BinarySearchFunc(l, &api.RevokedCertificate{Serial: serial}, compareSerials)
+// Contains reports whether an entry has exactly this serial and issuer, both in canonical form.
+func (l RevocationList) Contains(serial, issuer string) bool {
+	_, found := slices.BinarySearchFunc(l, &api.RevokedCertificate{Serial: serial, Issuer: issuer}, compareRevocations)
 	return found
 }
 
+// Covers reports whether the certificate with this serial and issuer is revoked.
+func (l RevocationList) Covers(serial, issuer string) bool {
+	return l.Contains(serial, "") || l.Contains(serial, issuer)
+}
+
 func formatSerial(certificate *x509.Certificate) string { return certificate.SerialNumber.Text(16) }
+
+// formatIssuer hashes the issuer's name and its key identifier, because two CAs can have one name. Both are signed.
+func formatIssuer(certificate *x509.Certificate) string {
+	digest := sha256.Sum256(slices.Concat(certificate.RawIssuer, certificate.AuthorityKeyId))
+	return hex.EncodeToString(digest[:issuerBytes])
+}
+
+// ParseIssuer returns the canonical form of an issuer from the audit log. The empty text stands for every CA.
+func ParseIssuer(text string) (string, error) {
+	digest, err := hex.DecodeString(text)
+	if err != nil || (text != "" && len(digest) != issuerBytes) {
+		return "", api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "invalid issuer %.100q: expected the %d hexadecimal digits of the audit log", text, 2*issuerBytes)
+	}
+	return hex.EncodeToString(digest), nil
+}
 
 // ParseSerial accepts hexadecimal digits in either case, with or without colons, and returns the canonical form.
 func ParseSerial(text string) (string, error) {
@@ -57,7 +82,7 @@ func ParseSerial(text string) (string, error) {
 	return "", api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "invalid serial %.100q: expected up to %d hexadecimal digits", text, maxSerialDigits)
 }
 
-// DescribeCertificate returns the serial and name of the node or client certificate in a PEM file.
+// DescribeCertificate returns the serial, issuer and name of the node or client certificate in a PEM file.
 func DescribeCertificate(path string) (*api.RevokedCertificate, error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
@@ -74,55 +99,5 @@ func DescribeCertificate(path string) (*api.RevokedCertificate, error) {
 	if certificate.IsCA {
 		return nil, fmt.Errorf("%s is a certificate authority, expected a node or client certificate", path)
 	}
-	return &api.RevokedCertificate{Serial: formatSerial(certificate), Name: certificate.Subject.CommonName}, nil
-}
-
-// RevocationGuard refuses revoked certificates, and closes the connections that
-// were authenticated with one before its revocation. The zero value is ready.
-type RevocationGuard struct {
-	mutex   sync.Mutex
-	revoked RevocationList
-	// serials holds the open connections. Weak pointers spare each protocol a wrapper with a Close hook.
-	serials map[weak.Pointer[tls.Conn]]string
-}
-
-// AdmitConnection fails if the certificate of conn's remote end is revoked.
-func (g *RevocationGuard) AdmitConnection(conn *tls.Conn) error {
-	identity := GetIdentity(conn.ConnectionState())
-	if identity.Serial == "" {
-		return nil
-	}
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if g.revoked.Contains(identity.Serial) {
-		code := api.Code_CODE_PERMISSION_DENIED
-		if identity.IsNode() {
-			code = api.Code_CODE_UNAVAILABLE // A client whose request was being forwarded can try another node.
-		}
-		return api.Refusedf(code, "certificate %q with serial %s is revoked", identity.Name, identity.Serial)
-	}
-	if g.serials == nil {
-		g.serials = map[weak.Pointer[tls.Conn]]string{}
-	}
-	g.serials[weak.Make(conn)] = identity.Serial
-	runtime.AddCleanup(conn, g.forgetConnection, weak.Make(conn))
-	return nil
-}
-
-func (g *RevocationGuard) forgetConnection(pointer weak.Pointer[tls.Conn]) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	delete(g.serials, pointer)
-}
-
-// Revoke adds certificates, and closes their connections.
-func (g *RevocationGuard) Revoke(certificates []*api.RevokedCertificate) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	g.revoked = g.revoked.Merge(certificates)
-	for pointer, serial := range g.serials {
-		if conn := pointer.Value(); conn != nil && g.revoked.Contains(serial) {
-			_ = conn.NetConn().Close() // Closing conn itself could wait for the remote end.
-		}
-	}
+	return &api.RevokedCertificate{Serial: formatSerial(certificate), Issuer: formatIssuer(certificate), Name: certificate.Subject.CommonName}, nil
 }

@@ -32,7 +32,11 @@ func getKeyPath(directory, name string) string         { return filepath.Join(di
 type keyMaterial struct {
 	fileContents [][]byte
 	authorities  *x509.CertPool
-	certificate  tls.Certificate
+	// authorityList holds the certificates of authorities.
+	authorityList []*x509.Certificate
+	certificate   tls.Certificate
+	// expiry is that of certificate's whole chain.
+	expiry time.Time
 }
 
 // Credentials serves the current contents of a certificate directory. Every
@@ -96,10 +100,13 @@ func (c *Credentials) reloadFiles() error {
 	if material.certificate, err = tls.X509KeyPair(material.fileContents[1], material.fileContents[2]); err != nil {
 		return fmt.Errorf("load %s and %s: %w", paths[1], paths[2], err)
 	}
-	options := x509.VerifyOptions{Roots: material.authorities, KeyUsages: []x509.ExtKeyUsage{c.usage}}
-	if _, err := material.certificate.Leaf.Verify(options); err != nil {
+	options := x509.VerifyOptions{Roots: material.authorities, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{c.usage}}
+	options.Intermediates.AppendCertsFromPEM(material.fileContents[1])
+	chains, err := material.certificate.Leaf.Verify(options)
+	if err != nil {
 		return fmt.Errorf("verify %s against %s: %w", paths[1], paths[0], err)
 	}
+	material.authorityList, material.expiry = parseCertificates(material.fileContents[0]), getChainExpiry(chains)
 	c.current = material
 	return nil
 }
@@ -116,8 +123,8 @@ func (c *Credentials) getMaterial() *keyMaterial {
 	return c.current
 }
 
-// GetExpiry returns the time at which the current certificate expires.
-func (c *Credentials) GetExpiry() time.Time { return c.getMaterial().certificate.Leaf.NotAfter }
+// GetExpiry returns the time at which the current certificate or a CA of its chain expires.
+func (c *Credentials) GetExpiry() time.Time { return c.getMaterial().expiry }
 
 // VerifyHost checks that the current certificate is valid for a host name or IP address.
 func (c *Credentials) VerifyHost(host string) error {

@@ -46,7 +46,7 @@ func (s *server) auditRequest(ctx context.Context, method string, request any, e
 	}
 	s.config.Logger.LogAttrs(ctx, slog.LevelInfo, "audit", slog.String("operation", path.Base(method)),
 		slog.String("caller", caller.identity.Name), slog.String("serial", caller.identity.Serial), slog.String("remote_address", caller.RemoteAddr().String()),
-		slog.Any("request", describeMessage(request.(proto.Message).ProtoReflect())), slog.String("result", result))
+		slog.String("issuer", caller.identity.Issuer), slog.Any("request", describeMessage(request.(proto.Message).ProtoReflect())), slog.String("result", result))
 }
 
 // describeMessage returns the fields that are set, each cut to a bounded length.

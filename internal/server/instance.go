@@ -39,7 +39,7 @@ func (s *server) openInstance() (*instance, error) {
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			return s.dialNode(ctx, address, protocolPeer)
 		},
-		OnRevocation:   s.revocations.Revoke,
+		OnRevocation:   s.tlsGuard.Revoke,
 		StampDirectory: config.StampDirectory,
 		MaxDiskBytes:   config.MaxDiskBytes,
 		MaxRecordBytes: config.MaxRecordBytes,

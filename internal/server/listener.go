@@ -133,6 +133,7 @@ func (s *server) acceptTLS(conn net.Conn) (string, *session, error) {
 		_, _ = io.WriteString(conn, "HTTP/1.0 400 Bad Request\r\n\r\nThis node does not use TLS.\n")
 		return "", nil, errors.New("the caller uses TLS, and this node runs without --cert-dir")
 	}
+	localExpiry := s.credentials.GetExpiry()
 	secured := tls.Server(conn, s.credentials.NewAcceptConfig(protocolHTTP, protocolGRPC, protocolPeer))
 	if err := secured.Handshake(); err != nil {
 		return "", nil, fmt.Errorf("TLS handshake: %w", err)
@@ -140,7 +141,7 @@ func (s *server) acceptTLS(conn net.Conn) (string, *session, error) {
 	state := secured.ConnectionState()
 	caller := &session{Conn: secured, identity: security.GetIdentity(state)}
 	// The handshake completes, so that the caller can be told the cause.
-	if caller.refusal = cmp.Or(s.revocations.AdmitConnection(secured), s.checkRoleVersions(caller.identity)); caller.refusal != nil {
+	if caller.refusal = cmp.Or(s.tlsGuard.AdmitConnection(secured, localExpiry), s.checkRoleVersions(caller.identity)); caller.refusal != nil {
 		caller.identity.Grants = nil
 	}
 	return state.NegotiatedProtocol, caller, nil
@@ -184,12 +185,13 @@ func (s *server) dialNode(ctx context.Context, address, protocol string) (net.Co
 	if s.credentials == nil {
 		return dialer.DialContext(ctx, "tcp", address)
 	}
+	localExpiry := s.credentials.GetExpiry()
 	tlsDialer := tls.Dialer{NetDialer: dialer, Config: s.credentials.NewDialConfig(protocol)}
 	conn, err := tlsDialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	if err := s.revocations.AdmitConnection(conn.(*tls.Conn)); err != nil {
+	if err := s.tlsGuard.AdmitConnection(conn.(*tls.Conn), localExpiry); err != nil {
 		// gRPC would pass an *api.Error on as if the node had answered with it.
 		return nil, errors.Join(errors.New(err.Error()), conn.Close())
 	}

@@ -47,7 +47,7 @@ func (c nodeCollector) Collect(samples chan<- prometheus.Metric) {
 		w.writeGauge("limit_capacity", "Slots beyond which requests are refused.", uint64(limit.capacity), "resource", limit.resource)
 	}
 	if s.credentials != nil {
-		w.writeGauge("certificate_expiry_timestamp_seconds", "Expiry time of the node certificate.", uint64(s.credentials.GetExpiry().Unix()))
+		w.writeGauge("certificate_expiry_timestamp_seconds", "Earliest expiry time in the node certificate's chain.", uint64(s.credentials.GetExpiry().Unix()))
 	}
 	current := s.instance.Load()
 	w.writeGauge("ready", "1 once recovery has finished.", toSample(current != nil))

@@ -45,7 +45,7 @@ type server struct {
 	fs     vfs.FS
 	// credentials is nil without TLS.
 	credentials *security.Credentials
-	revocations security.RevocationGuard
+	tlsGuard    security.ConnectionGuard
 	clock       clock.Wall
 	// faultControls is nil without Config.FaultLayer.
 	faultControls http.Handler
@@ -91,6 +91,9 @@ func Run(ctx context.Context, config Config) error {
 	})
 	tasks.Go(func() { s.callMemory.evictStalledCalls(background) })
 	tasks.Go(func() { s.metrics.rotateLatencyWindows(background) })
+	if s.credentials != nil {
+		tasks.Go(func() { s.tlsGuard.SweepConnections(background, s.credentials) })
+	}
 	defer func() {
 		stopBackground()
 		listener.Close()
