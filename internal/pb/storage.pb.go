@@ -1614,7 +1614,9 @@ type Checkpoint struct {
 	// The configuration at the log's base, then each later one through applied_index.
 	Descriptors []*Descriptor `protobuf:"bytes,3,rep,name=descriptors,proto3" json:"descriptors,omitempty"`
 	// Snapshot.latest_group, until the replica has applied that configuration.
-	LatestGroup   *Descriptor `protobuf:"bytes,4,opt,name=latest_group,json=latestGroup,proto3" json:"latest_group,omitempty"`
+	LatestGroup *Descriptor `protobuf:"bytes,4,opt,name=latest_group,json=latestGroup,proto3" json:"latest_group,omitempty"`
+	// The position of applied_index, for a start at which that entry is damaged (I13). Set from cluster version 3 on.
+	Applied       *Position `protobuf:"bytes,5,opt,name=applied,proto3" json:"applied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1673,6 +1675,13 @@ func (x *Checkpoint) GetDescriptors() []*Descriptor {
 func (x *Checkpoint) GetLatestGroup() *Descriptor {
 	if x != nil {
 		return x.LatestGroup
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetApplied() *Position {
+	if x != nil {
+		return x.Applied
 	}
 	return nil
 }
@@ -2354,6 +2363,8 @@ type ReplicaCheck struct {
 	DamagedCount   uint64   `protobuf:"varint,7,opt,name=damaged_count,json=damagedCount,proto3" json:"damaged_count,omitempty"`
 	DriftBytes     uint64   `protobuf:"varint,8,opt,name=drift_bytes,json=driftBytes,proto3" json:"drift_bytes,omitempty"`
 	Errors         []string `protobuf:"bytes,9,rep,name=errors,proto3" json:"errors,omitempty"`
+	// The entries that cannot be read, in ascending order. damaged_count includes them.
+	DamagedEntries []*EntryRange `protobuf:"bytes,10,rep,name=damaged_entries,json=damagedEntries,proto3" json:"damaged_entries,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2449,6 +2460,66 @@ func (x *ReplicaCheck) GetErrors() []string {
 		return x.Errors
 	}
 	return nil
+}
+
+func (x *ReplicaCheck) GetDamagedEntries() []*EntryRange {
+	if x != nil {
+		return x.DamagedEntries
+	}
+	return nil
+}
+
+// EntryRange holds the indexes from first through last.
+type EntryRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EntryRange) Reset() {
+	*x = EntryRange{}
+	mi := &file_internal_pb_storage_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntryRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntryRange) ProtoMessage() {}
+
+func (x *EntryRange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_storage_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntryRange.ProtoReflect.Descriptor instead.
+func (*EntryRange) Descriptor() ([]byte, []int) {
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *EntryRange) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *EntryRange) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
 }
 
 var File_internal_pb_storage_proto protoreflect.FileDescriptor
@@ -2593,13 +2664,14 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\n" +
 	"DailyCount\x12\x10\n" +
 	"\x03day\x18\x01 \x01(\x03R\x03day\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\xe6\x01\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\x9c\x02\n" +
 	"\n" +
 	"Checkpoint\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x122\n" +
 	"\x05state\x18\x02 \x01(\v2\x1c.sidelog.internal.GroupStateR\x05state\x12>\n" +
 	"\vdescriptors\x18\x03 \x03(\v2\x1c.sidelog.internal.DescriptorR\vdescriptors\x12?\n" +
-	"\flatest_group\x18\x04 \x01(\v2\x1c.sidelog.internal.DescriptorR\vlatestGroup\"\xc4\x02\n" +
+	"\flatest_group\x18\x04 \x01(\v2\x1c.sidelog.internal.DescriptorR\vlatestGroup\x124\n" +
+	"\aapplied\x18\x05 \x01(\v2\x1a.sidelog.internal.PositionR\aapplied\"\xc4\x02\n" +
 	"\tKeyRecord\x12\x19\n" +
 	"\bkey_hash\x18\x01 \x01(\fR\akeyHash\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x126\n" +
@@ -2666,7 +2738,7 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\x0fsource_group_id\x18\x01 \x01(\x04R\rsourceGroupId\x122\n" +
 	"\x05group\x18\x02 \x01(\v2\x1c.sidelog.internal.DescriptorR\x05group\x12(\n" +
 	"\rbefore_offset\x18\x03 \x01(\x04H\x00R\fbeforeOffset\x88\x01\x01B\x10\n" +
-	"\x0e_before_offset\"\xca\x02\n" +
+	"\x0e_before_offset\"\x91\x03\n" +
 	"\fReplicaCheck\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12!\n" +
 	"\flog_checksum\x18\x02 \x01(\x06R\vlogChecksum\x12(\n" +
@@ -2677,7 +2749,13 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\rdamaged_count\x18\a \x01(\x04R\fdamagedCount\x12\x1f\n" +
 	"\vdrift_bytes\x18\b \x01(\x04R\n" +
 	"driftBytes\x12\x16\n" +
-	"\x06errors\x18\t \x03(\tR\x06errors*\xd9\x01\n" +
+	"\x06errors\x18\t \x03(\tR\x06errors\x12E\n" +
+	"\x0fdamaged_entries\x18\n" +
+	" \x03(\v2\x1c.sidelog.internal.EntryRangeR\x0edamagedEntries\"6\n" +
+	"\n" +
+	"EntryRange\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last*\xd9\x01\n" +
 	"\aProblem\x12\x10\n" +
 	"\fPROBLEM_NONE\x10\x00\x12\x17\n" +
 	"\x13PROBLEM_UNREACHABLE\x10\x01\x12\x17\n" +
@@ -2702,7 +2780,7 @@ func file_internal_pb_storage_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_storage_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_pb_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_pb_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_pb_storage_proto_goTypes = []any{
 	(Problem)(0),               // 0: sidelog.internal.Problem
 	(MembershipChange_Kind)(0), // 1: sidelog.internal.MembershipChange.Kind
@@ -2731,26 +2809,27 @@ var file_internal_pb_storage_proto_goTypes = []any{
 	(*MemberProblem)(nil),      // 24: sidelog.internal.MemberProblem
 	(*CloneRequest)(nil),       // 25: sidelog.internal.CloneRequest
 	(*ReplicaCheck)(nil),       // 26: sidelog.internal.ReplicaCheck
-	(*api.ImportFile)(nil),     // 27: sidelog.v1.ImportFile
-	(*api.StreamRun)(nil),      // 28: sidelog.v1.StreamRun
-	(*api.RestoreStatus)(nil),  // 29: sidelog.v1.RestoreStatus
-	(*api.Cursor)(nil),         // 30: sidelog.v1.Cursor
-	(*api.Fence)(nil),          // 31: sidelog.v1.Fence
-	(*api.Retention)(nil),      // 32: sidelog.v1.Retention
-	(*api.Snapshot)(nil),       // 33: sidelog.v1.Snapshot
+	(*EntryRange)(nil),         // 27: sidelog.internal.EntryRange
+	(*api.ImportFile)(nil),     // 28: sidelog.v1.ImportFile
+	(*api.StreamRun)(nil),      // 29: sidelog.v1.StreamRun
+	(*api.RestoreStatus)(nil),  // 30: sidelog.v1.RestoreStatus
+	(*api.Cursor)(nil),         // 31: sidelog.v1.Cursor
+	(*api.Fence)(nil),          // 32: sidelog.v1.Fence
+	(*api.Retention)(nil),      // 33: sidelog.v1.Retention
+	(*api.Snapshot)(nil),       // 34: sidelog.v1.Snapshot
 }
 var file_internal_pb_storage_proto_depIdxs = []int32{
 	2,  // 0: sidelog.internal.Descriptor.members:type_name -> sidelog.internal.Member
 	1,  // 1: sidelog.internal.MembershipChange.kind:type_name -> sidelog.internal.MembershipChange.Kind
-	27, // 2: sidelog.internal.Batch.import_file:type_name -> sidelog.v1.ImportFile
-	28, // 3: sidelog.internal.Batch.stream_run:type_name -> sidelog.v1.StreamRun
+	28, // 2: sidelog.internal.Batch.import_file:type_name -> sidelog.v1.ImportFile
+	29, // 3: sidelog.internal.Batch.stream_run:type_name -> sidelog.v1.StreamRun
 	11, // 4: sidelog.internal.Truncation.through:type_name -> sidelog.internal.Position
-	29, // 5: sidelog.internal.RestoreStep.status:type_name -> sidelog.v1.RestoreStatus
+	30, // 5: sidelog.internal.RestoreStep.status:type_name -> sidelog.v1.RestoreStatus
 	19, // 6: sidelog.internal.RestoreStep.keys:type_name -> sidelog.internal.KeyRecord
 	7,  // 7: sidelog.internal.Command.truncate:type_name -> sidelog.internal.Truncation
-	30, // 8: sidelog.internal.Command.set_cursor:type_name -> sidelog.v1.Cursor
-	31, // 9: sidelog.internal.Command.fence:type_name -> sidelog.v1.Fence
-	32, // 10: sidelog.internal.Command.set_retention:type_name -> sidelog.v1.Retention
+	31, // 8: sidelog.internal.Command.set_cursor:type_name -> sidelog.v1.Cursor
+	32, // 9: sidelog.internal.Command.fence:type_name -> sidelog.v1.Fence
+	33, // 10: sidelog.internal.Command.set_retention:type_name -> sidelog.v1.Retention
 	8,  // 11: sidelog.internal.Command.restore:type_name -> sidelog.internal.RestoreStep
 	5,  // 12: sidelog.internal.Entry.payload:type_name -> sidelog.internal.Manifest
 	6,  // 13: sidelog.internal.Entry.batches:type_name -> sidelog.internal.Batch
@@ -2758,35 +2837,37 @@ var file_internal_pb_storage_proto_depIdxs = []int32{
 	11, // 15: sidelog.internal.LogState.base:type_name -> sidelog.internal.Position
 	12, // 16: sidelog.internal.LogState.term_starts:type_name -> sidelog.internal.TermStart
 	14, // 17: sidelog.internal.ProducerState.results:type_name -> sidelog.internal.AppendResult
-	30, // 18: sidelog.internal.GroupState.cursors:type_name -> sidelog.v1.Cursor
-	33, // 19: sidelog.internal.GroupState.snapshot:type_name -> sidelog.v1.Snapshot
-	32, // 20: sidelog.internal.GroupState.retention:type_name -> sidelog.v1.Retention
+	31, // 18: sidelog.internal.GroupState.cursors:type_name -> sidelog.v1.Cursor
+	34, // 19: sidelog.internal.GroupState.snapshot:type_name -> sidelog.v1.Snapshot
+	33, // 20: sidelog.internal.GroupState.retention:type_name -> sidelog.v1.Retention
 	15, // 21: sidelog.internal.GroupState.producers:type_name -> sidelog.internal.ProducerState
 	17, // 22: sidelog.internal.GroupState.pinned_counts:type_name -> sidelog.internal.DailyCount
-	29, // 23: sidelog.internal.GroupState.restore:type_name -> sidelog.v1.RestoreStatus
+	30, // 23: sidelog.internal.GroupState.restore:type_name -> sidelog.v1.RestoreStatus
 	16, // 24: sidelog.internal.Checkpoint.state:type_name -> sidelog.internal.GroupState
 	3,  // 25: sidelog.internal.Checkpoint.descriptors:type_name -> sidelog.internal.Descriptor
 	3,  // 26: sidelog.internal.Checkpoint.latest_group:type_name -> sidelog.internal.Descriptor
-	14, // 27: sidelog.internal.KeyRecord.result:type_name -> sidelog.internal.AppendResult
-	27, // 28: sidelog.internal.KeyRecord.import_file:type_name -> sidelog.v1.ImportFile
-	28, // 29: sidelog.internal.KeyRecord.stream_run:type_name -> sidelog.v1.StreamRun
-	11, // 30: sidelog.internal.Snapshot.base:type_name -> sidelog.internal.Position
-	3,  // 31: sidelog.internal.Snapshot.group:type_name -> sidelog.internal.Descriptor
-	16, // 32: sidelog.internal.Snapshot.state:type_name -> sidelog.internal.GroupState
-	19, // 33: sidelog.internal.Snapshot.keys:type_name -> sidelog.internal.KeyRecord
-	3,  // 34: sidelog.internal.Snapshot.latest_group:type_name -> sidelog.internal.Descriptor
-	19, // 35: sidelog.internal.SnapshotPiece.keys:type_name -> sidelog.internal.KeyRecord
-	15, // 36: sidelog.internal.SnapshotPiece.producers:type_name -> sidelog.internal.ProducerState
-	16, // 37: sidelog.internal.SnapshotPiece.state:type_name -> sidelog.internal.GroupState
-	3,  // 38: sidelog.internal.ReplicaSummary.group:type_name -> sidelog.internal.Descriptor
-	24, // 39: sidelog.internal.ReplicaSummary.problems:type_name -> sidelog.internal.MemberProblem
-	0,  // 40: sidelog.internal.MemberProblem.problem:type_name -> sidelog.internal.Problem
-	3,  // 41: sidelog.internal.CloneRequest.group:type_name -> sidelog.internal.Descriptor
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	11, // 27: sidelog.internal.Checkpoint.applied:type_name -> sidelog.internal.Position
+	14, // 28: sidelog.internal.KeyRecord.result:type_name -> sidelog.internal.AppendResult
+	28, // 29: sidelog.internal.KeyRecord.import_file:type_name -> sidelog.v1.ImportFile
+	29, // 30: sidelog.internal.KeyRecord.stream_run:type_name -> sidelog.v1.StreamRun
+	11, // 31: sidelog.internal.Snapshot.base:type_name -> sidelog.internal.Position
+	3,  // 32: sidelog.internal.Snapshot.group:type_name -> sidelog.internal.Descriptor
+	16, // 33: sidelog.internal.Snapshot.state:type_name -> sidelog.internal.GroupState
+	19, // 34: sidelog.internal.Snapshot.keys:type_name -> sidelog.internal.KeyRecord
+	3,  // 35: sidelog.internal.Snapshot.latest_group:type_name -> sidelog.internal.Descriptor
+	19, // 36: sidelog.internal.SnapshotPiece.keys:type_name -> sidelog.internal.KeyRecord
+	15, // 37: sidelog.internal.SnapshotPiece.producers:type_name -> sidelog.internal.ProducerState
+	16, // 38: sidelog.internal.SnapshotPiece.state:type_name -> sidelog.internal.GroupState
+	3,  // 39: sidelog.internal.ReplicaSummary.group:type_name -> sidelog.internal.Descriptor
+	24, // 40: sidelog.internal.ReplicaSummary.problems:type_name -> sidelog.internal.MemberProblem
+	0,  // 41: sidelog.internal.MemberProblem.problem:type_name -> sidelog.internal.Problem
+	3,  // 42: sidelog.internal.CloneRequest.group:type_name -> sidelog.internal.Descriptor
+	27, // 43: sidelog.internal.ReplicaCheck.damaged_entries:type_name -> sidelog.internal.EntryRange
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_storage_proto_init() }
@@ -2814,7 +2895,7 @@ func file_internal_pb_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_storage_proto_rawDesc), len(file_internal_pb_storage_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
