@@ -95,6 +95,22 @@ func newEntry(previous Position, raftEntry *raftpb.Entry) (*Entry, error) {
 	return entry, nil
 }
 
+// derivePrevious inverts newEntry, except for the term. It fails if the entry may have skipped offsets.
+func (e *Entry) derivePrevious() (previous Position, isKnown bool) {
+	previous = e.Position
+	previous.Index, previous.Term = e.Index-1, 0
+	for _, batch := range e.Body.Batches {
+		previous.NextOffset -= uint64(batch.RecordCount)
+		previous.InlineBytes -= batch.InlineBytes
+	}
+	if manifest := e.Body.Payload; manifest != nil {
+		previous.SideBytes -= manifest.SizeBytes
+		previous.SideFileCount--
+	}
+	truncation := e.Body.Command.GetTruncate()
+	return previous, truncation == nil || truncation.BeforeOffset < e.NextOffset
+}
+
 func (e *Entry) decodeBody() error {
 	if e.Raft.GetType() != raftpb.EntryNormal {
 		return nil

@@ -35,11 +35,10 @@ type Expiry struct {
 // FindExpired returns the longest prefix of (low, high] whose records are older than minTimeUnixMs.
 //
 // A time above maxTimeUnixMs is from a wrong clock. Such a record is at least as
-// old as the next entry with a plausible time, and expires with that entry.
+// old as the next entry with a plausible time, and expires with that entry. So does a damaged entry.
 func (s *Store) FindExpired(groupID uint64, low, high Position, minTimeUnixMs, maxTimeUnixMs int64) (Expiry, error) {
 	expiry, isAgeUnknown := Expiry{Position: low}, false
-	// Visited entries are about to be dropped, so the scan is bounded by the write rate.
-	err := s.VisitEntries(groupID, low.Index+1, high.Index, func(entry *Entry) bool {
+	visit := func(entry *Entry) bool {
 		timeUnixMs, hasRecords := entry.Body.TimeUnixMs, len(entry.Body.Batches) > 0
 		if restored := entry.Body.RestoredTimeUnixMs; restored != nil && !isAgeUnknown {
 			timeUnixMs = min(timeUnixMs, *restored)
@@ -57,7 +56,13 @@ func (s *Store) FindExpired(groupID uint64, low, high Position, minTimeUnixMs, m
 			return false
 		}
 		return true
-	})
+	}
+	// Visited entries are about to be dropped, so the scan is bounded by the write rate.
+	err := s.VisitEntries(groupID, low.Index+1, high.Index, visit)
+	for damage := AsDamagedEntry(err); damage != nil; damage = AsDamagedEntry(err) {
+		isAgeUnknown = true
+		err = s.VisitEntries(groupID, damage.Index+1, high.Index, visit)
+	}
 	expiry.NeedsTimeMark = isAgeUnknown
 	return expiry, err
 }

@@ -23,6 +23,12 @@ type Log struct {
 	base, last    Position
 	lastTermIndex uint64
 	state         pb.LogState
+	// lacksLastTotals means that the last entry was damaged at the start, so that the totals of last are lower bounds.
+	lacksLastTotals bool
+	// lastRead is nil, or the last position that GetPosition read from the store.
+	lastRead *Position
+	// checkpointed is nil, or the applied position of the last checkpoint.
+	checkpointed *pb.Position
 	// cache holds consecutive entries that end at last, among them all that are not durable.
 	cache []*Entry
 	// files lists the referenced side files in index order.
@@ -81,12 +87,13 @@ func (l *Log) SetHardState(term, vote, commit uint64) {
 
 // Append adds consecutive entries, and first drops every entry at or above the
 // first one's index. The payload of each entry must be synced on this node (I4).
+// If GetPosition fails for the index before the first, Append returns that error and changes nothing.
 func (l *Log) Append(entries []*raftpb.Entry) error {
 	first := entries[0].GetIndex()
 	if first <= l.GetBase().Index || first > l.last.Index+1 {
 		return fmt.Errorf("append index %d to group %d, which holds (%d, %d]", first, l.groupID, l.GetBase().Index, l.last.Index)
 	}
-	if first <= l.last.Index {
+	if first <= l.last.Index || l.lacksLastTotals {
 		if err := l.dropSuffix(first); err != nil {
 			return err
 		}
@@ -182,7 +189,7 @@ func (l *Log) dropSuffix(first uint64) error {
 		return err
 	}
 	l.dropEntries(previous, l.last)
-	l.last, l.lastTermIndex = previous, 0
+	l.last, l.lastTermIndex, l.lacksLastTotals = previous, 0, false
 	return nil
 }
 
@@ -274,6 +281,10 @@ func (l *Log) Restore(base Position, checkpoint *pb.Checkpoint, keys []*pb.KeyRe
 
 func (l *Log) setBase(base Position, firstOffset, skippedBytes uint64, checkpoint *pb.Checkpoint) {
 	l.base = base
+	l.raiseLastTotals(base)
+	if l.lacksLastTotals {
+		l.last.InlineBytes = max(l.last.InlineBytes, base.InlineBytes+skippedBytes)
+	}
 	l.state.Base, l.state.FirstOffset, l.state.SkippedBytes = base.ToProto(), firstOffset, skippedBytes
 	l.stateChanged = true
 	l.SaveCheckpoint(checkpoint)
@@ -295,6 +306,7 @@ func (l *Log) Destroy(replicaID uint64) *Write {
 // SaveCheckpoint stores the replica's applied state.
 func (l *Log) SaveCheckpoint(checkpoint *pb.Checkpoint) {
 	write := l.getWrite()
+	l.checkpointed = checkpoint.Applied
 	// The checkpoint that it replaces has about the same size.
 	write.droppedBytes += len(write.setMessage(makeKey(prefixCheckpoint, l.groupID), checkpoint))
 }

@@ -22,19 +22,44 @@ func (l *Log) GetTerm(index uint64) (uint64, bool) {
 	return l.base.Term, true
 }
 
-// GetPosition returns the position of an entry, or of the base.
+// GetPosition returns the position of an entry, or of the base. That of a damaged
+// entry is known if the checkpoint holds it, or if the next entry is intact.
+// After a success, the next call for the same entry cannot fail.
 func (l *Log) GetPosition(index uint64) (Position, error) {
-	switch index {
-	case l.last.Index:
+	switch {
+	case index == l.last.Index && !l.lacksLastTotals:
 		return l.last, nil
-	case l.base.Index:
+	case index == l.base.Index:
 		return l.GetBase(), nil
+	case l.checkpointed != nil && index == l.checkpointed.Index:
+		return NewPosition(l.checkpointed), nil
+	case index >= l.GetFirstCachedIndex():
+		return l.readPosition(index)
 	}
+	if term, exists := l.GetTerm(index); !exists || l.lastRead == nil || l.lastRead.Index != index || l.lastRead.Term != term {
+		position, err := l.readPosition(index)
+		if err != nil {
+			return Position{}, err
+		}
+		l.lastRead = &position
+	}
+	return *l.lastRead, nil
+}
+
+func (l *Log) readPosition(index uint64) (Position, error) {
 	entry, err := l.GetEntry(index)
-	if err != nil {
-		return Position{}, err
+	if err == nil {
+		return entry.Position, nil
 	}
-	return entry.Position, nil
+	if AsDamagedEntry(err) != nil && index < l.last.Index {
+		if next, nextErr := l.GetEntry(index + 1); nextErr == nil {
+			if position, isKnown := next.derivePrevious(); isKnown {
+				position.Term, _ = l.GetTerm(index)
+				return position, nil
+			}
+		}
+	}
+	return Position{}, err
 }
 
 // GetEntry returns one retained entry.
@@ -55,6 +80,7 @@ func (l *Log) VisitEntries(first, last uint64, visit func(*Entry) bool) error {
 	if first < firstCached {
 		proceed := true
 		err := l.store.VisitEntries(l.groupID, first, min(last, firstCached-1), func(entry *Entry) bool {
+			l.raiseLastTotals(entry.Position)
 			proceed = visit(entry)
 			return proceed
 		})

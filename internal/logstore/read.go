@@ -111,7 +111,12 @@ func (s *Store) search(groupID uint64, low, high Position, estimate func(low, hi
 			fraction = estimate(low, high)
 		}
 		index := min(max(low.Index+uint64(fraction*float64(high.Index-low.Index)), low.Index+1), high.Index-1)
-		header, err := s.readHeader(&view, index)
+		header, err := s.readNearestHeader(&view, index, low.Index, high.Index)
+		if AsDamagedEntry(err) != nil {
+			if previous, isFound := s.findLowBefore(groupID, high, isLow); isFound {
+				return previous, nil
+			}
+		}
 		if err != nil {
 			return Position{}, err
 		}
@@ -122,6 +127,31 @@ func (s *Store) search(groupID uint64, low, high Position, estimate func(low, hi
 		}
 	}
 	return low, nil
+}
+
+// readNearestHeader reads the header at index or, if that entry is damaged, of the
+// nearest intact one in (low, high). A search then fails only if its result depends on the damage.
+func (s *Store) readNearestHeader(view *segmentlog.View, index, low, high uint64) (entryHeader, error) {
+	header, err := s.readHeader(view, index)
+	for next := index + 1; AsDamagedEntry(err) != nil && next < high; next++ {
+		header, err = s.readHeader(view, next)
+	}
+	for previous := index - 1; AsDamagedEntry(err) != nil && previous > low; previous-- {
+		header, err = s.readHeader(view, previous)
+	}
+	return header, err
+}
+
+// findLowBefore ends a search in which all entries between low and high are damaged. It
+// succeeds if the entry at high shows that the position before it satisfies isLow.
+func (s *Store) findLowBefore(groupID uint64, high Position, isLow func(Position) bool) (previous Position, isFound bool) {
+	log, _ := s.loadState(s.reader, groupID) // The caller reports the damaged entry instead.
+	if log == nil || log.base.Index >= high.Index {
+		return Position{}, false
+	}
+	log.last = high
+	previous, err := log.GetPosition(high.Index - 1)
+	return previous, err == nil && isLow(previous)
 }
 
 func (s *Store) readHeader(view *segmentlog.View, index uint64) (header entryHeader, err error) {

@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -31,8 +32,9 @@ func (s *Store) ListGroups() (groupIDs []uint64, err error) {
 
 // Recount checks one replica's reported size against a full recount, which
 // uses none of the running totals: it decodes every record and checks every
-// file. It also hashes the entries from fromIndex through throughIndex. It may
-// run during writes, and returns nil if the store holds no such replica.
+// file. It also hashes the entries from fromIndex through throughIndex. It lists
+// damaged entries, and then compares no size. It may run during writes,
+// and returns nil if the store holds no such replica.
 func (s *Store) Recount(groupID, fromIndex, throughIndex uint64, checkFile FileChecker) (*pb.ReplicaCheck, error) {
 	view, snapshot, closeSnapshot, err := s.segments.OpenSnapshot(groupID)
 	if err != nil {
@@ -53,29 +55,35 @@ func (s *Store) Recount(groupID, fromIndex, throughIndex uint64, checkFile FileC
 	if r.references, err = loadReferences(snapshot, makeGroupBounds(prefixReference, groupID)); err != nil {
 		return nil, err
 	}
+	view.OnDamage = r.countDamagedEntry
 	err = s.visitStored(&view, 0, math.MaxUint64, func(index uint64, value []byte) (bool, error) { return true, r.countEntry(index, value) })
+	if err == nil && r.followsDamage {
+		err = r.skipDamagedEntries(log.last)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("recount group %d: %w", groupID, err)
 	}
 	for _, reference := range r.references {
 		r.report("reference %s has no entry", reference.Name)
 	}
-	if reported := log.GetSize(); reported != r.size {
+	if r.firstDamage != nil {
+		r.report("%d entries are damaged; the first: %v", r.damagedEntryCount, r.firstDamage)
+	} else if reported := log.GetSize(); reported != r.size && !log.lacksLastTotals {
 		r.check.DriftBytes = subtractAbsolute(reported.InlineBytes, r.size.InlineBytes) + subtractAbsolute(reported.SideBytes, r.size.SideBytes)
 		r.report("reported size %+v differs from the recount %+v", reported, r.size)
 	}
 	r.check.SideFileCount, r.check.VerifiedBytes = r.size.SideFileCount, r.size.TotalBytes()
 	r.check.LogChecksum = r.hasher.Sum64()
-	r.check.HasLogChecksum = fromIndex > log.GetBase().Index && throughIndex <= log.last.Index
+	r.check.HasLogChecksum = fromIndex > log.GetBase().Index && throughIndex <= log.last.Index && r.firstDamage == nil
 	return r.check, nil
 }
 
 func (s *Store) loadOneLog(reader pebble.Reader, view *segmentlog.View) (*Log, error) {
-	state, err := getValue(reader, makeKey(prefixState, view.GroupID()))
-	if state == nil {
+	log, err := s.loadState(reader, view.GroupID())
+	if log == nil {
 		return nil, err
 	}
-	return s.loadLog(view, state)
+	return log, s.loadLast(log, view)
 }
 
 type recount struct {
@@ -90,6 +98,38 @@ type recount struct {
 	references []sidestore.Reference
 	size       Size
 	scan       sidestore.Scan
+
+	firstDamage       *DamagedEntryError
+	damagedEntryCount int
+	// followsDamage means that the entry before nextIndex is damaged.
+	followsDamage bool
+}
+
+func (r *recount) countDamagedEntry(damage *DamagedEntryError) bool {
+	r.checkIndex(damage.Index)
+	r.check.DamagedEntries = appendIndex(r.check.DamagedEntries, damage.Index)
+	r.check.DamagedCount++
+	r.damagedEntryCount++
+	r.firstDamage, r.followsDamage = cmp.Or(r.firstDamage, damage), true
+	return true
+}
+
+// skipDamagedEntries checks the files of the damaged entries that end at through, and continues from its offset.
+func (r *recount) skipDamagedEntries(through Position) error {
+	r.nextOffset, r.followsDamage = through.NextOffset, false
+	for ; len(r.references) > 0 && r.references[0].Name.Index <= through.Index; r.references = r.references[1:] {
+		if err := r.countReference(r.references[0]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *recount) checkIndex(index uint64) {
+	if index != r.nextIndex {
+		r.report("found entry %d, expected %d", index, r.nextIndex)
+	}
+	r.nextIndex = index + 1
 }
 
 func (r *recount) report(format string, args ...any) {
@@ -102,10 +142,13 @@ func (r *recount) countEntry(index uint64, value []byte) error {
 	if err != nil {
 		return err
 	}
-	if entry.Index != r.nextIndex {
-		r.report("found entry %d, expected %d", entry.Index, r.nextIndex)
+	r.checkIndex(index)
+	if r.followsDamage {
+		previous, _ := entry.derivePrevious()
+		if err := r.skipDamagedEntries(previous); err != nil {
+			return err
+		}
 	}
-	r.nextIndex = entry.Index + 1
 	if r.fromIndex <= entry.Index && entry.Index <= r.throughIndex {
 		_, _ = r.hasher.Write(binary.BigEndian.AppendUint64(nil, entry.Term))
 		_, _ = r.hasher.Write(entry.Raft.Data)
@@ -142,6 +185,10 @@ func (r *recount) countFile(entry *Entry) error {
 	} else {
 		r.report("entry %d has no matching reference", entry.Index)
 	}
+	return r.countReference(reference)
+}
+
+func (r *recount) countReference(reference sidestore.Reference) error {
 	r.size.SideFileCount++
 	r.scan.Suspend()
 	sizeBytes, checkErr := r.checkFile(reference)
@@ -155,7 +202,7 @@ func (r *recount) countFile(entry *Entry) error {
 	// A file that cannot be checked is reported as such, not as drift.
 	r.size.SideBytes += reference.Manifest.SizeBytes
 	current, err := getValue(r.store.reader, makeKey(prefixReference, reference.Name.GroupID, reference.Name.Index))
-	if len(current) < 8 || binary.BigEndian.Uint64(current) != entry.Term {
+	if len(current) < 8 || binary.BigEndian.Uint64(current) != reference.Name.Term {
 		return err // The reference was dropped after the snapshot.
 	}
 	if errors.Is(checkErr, fs.ErrNotExist) {

@@ -62,10 +62,13 @@ func (s *Store) Recover() (*Contents, error) {
 // assignReferences gives each log its files, and checks them against its totals. Both lists are ordered by group ID.
 func assignReferences(replicas []StoredReplica, references []sidestore.Reference) error {
 	for _, replica := range replicas {
-		log := replica.Log
+		log, sideBytes := replica.Log, uint64(0)
 		for len(references) > 0 && references[0].Name.GroupID == log.groupID {
 			log.files = append(log.files, references[0].Name)
-			references = references[1:]
+			sideBytes, references = sideBytes+references[0].Manifest.SizeBytes, references[1:]
+		}
+		if log.lacksLastTotals {
+			log.last.SideBytes, log.last.SideFileCount = log.base.SideBytes+sideBytes, log.base.SideFileCount+uint64(len(log.files))
 		}
 		if expected := log.GetSize().SideFileCount; uint64(len(log.files)) != expected {
 			return fmt.Errorf("%w: group %d has %d references, expected %d", ErrDamaged, log.groupID, len(log.files), expected)
@@ -84,9 +87,12 @@ func (s *Store) loadReplicas(reader pebble.Reader) (replicas []StoredReplica, er
 			return err
 		}
 		defer view.Close()
-		log, err := s.loadLog(&view, value)
+		log, err := s.decodeState(view.GroupID(), value)
+		if err != nil {
+			return err
+		}
 		replicas = append(replicas, StoredReplica{Log: log})
-		return err
+		return s.loadLast(log, &view)
 	})
 	if err != nil {
 		return nil, err
@@ -105,19 +111,33 @@ func (s *Store) loadReplicas(reader pebble.Reader) (replicas []StoredReplica, er
 	return replicas, err
 }
 
-// loadLog decodes a log's state and finds its last entry in view, which starts at index 0.
-func (s *Store) loadLog(view *segmentlog.View, encodedState []byte) (*Log, error) {
-	log := s.NewLog(view.GroupID(), 0)
+// decodeState returns a log that ends at its base.
+func (s *Store) decodeState(groupID uint64, encodedState []byte) (*Log, error) {
+	log := s.NewLog(groupID, 0)
 	if err := log.state.UnmarshalVT(encodedState); err != nil {
 		return nil, fmt.Errorf("%w: decode state of group %d: %w", ErrDamaged, log.groupID, err)
 	}
 	log.base = NewPosition(log.state.Base)
 	log.last = log.base
+	return log, nil
+}
+
+// loadState is decodeState for the state in reader. It returns nil if there is none.
+func (s *Store) loadState(reader pebble.Reader, groupID uint64) (*Log, error) {
+	state, err := getValue(reader, makeKey(prefixState, groupID))
+	if state == nil {
+		return nil, err
+	}
+	return s.decodeState(groupID, state)
+}
+
+// loadLast finds the log's last entry in view, which starts at index 0.
+func (s *Store) loadLast(log *Log, view *segmentlog.View) error {
 	lastIndex, err := s.findLastIndex(view)
 	if err != nil || lastIndex == 0 {
-		return log, err
+		return err
 	}
-	return log, s.visitConsecutive(view, lastIndex, lastIndex, func(index uint64, value []byte) (bool, error) {
+	err = s.visitConsecutive(view, lastIndex, lastIndex, func(index uint64, value []byte) (bool, error) {
 		header, _, err := decodeEntryHeader(index, value)
 		log.last, log.state.Commit = header.Position, max(log.state.Commit, header.commit)
 		// The worker applies the last entry once it hears that it is committed, and should not read the disk then.
@@ -128,6 +148,10 @@ func (s *Store) loadLog(view *segmentlog.View, encodedState []byte) (*Log, error
 		}
 		return false, err
 	})
+	if AsDamagedEntry(err) != nil {
+		return log.estimateLast(view, lastIndex)
+	}
+	return err
 }
 
 func (r *StoredReplica) loadCheckpoint(value []byte) error {
@@ -140,6 +164,9 @@ func (r *StoredReplica) loadCheckpoint(value []byte) error {
 	if checkpoint.AppliedIndex < log.GetBase().Index || log.state.Commit > log.last.Index || checkpoint.State == nil || len(checkpoint.Descriptors) == 0 {
 		return fmt.Errorf("%w: group %d holds (%d, %d] with applied index %d and commit index %d",
 			ErrDamaged, log.groupID, log.GetBase().Index, log.last.Index, checkpoint.AppliedIndex, log.state.Commit)
+	}
+	if log.checkpointed = checkpoint.Applied; log.checkpointed != nil {
+		log.raiseLastTotals(NewPosition(log.checkpointed))
 	}
 	log.Evict(checkpoint.AppliedIndex)
 	r.Checkpoint = checkpoint

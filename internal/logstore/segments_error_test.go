@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"path"
@@ -140,7 +141,7 @@ func TestDamagedSegmentNeverGivesOtherData(t *testing.T) {
 		for offset := 0; offset < min(len(data), 16<<10); offset += 1 + offset%61 + offset/16 {
 			data[offset] ^= 1 << (offset % 8)
 			if err := n.readAllLogs(image); err != nil {
-				require.ErrorIs(t, err, ErrDamaged, "%s, offset %d", name, offset)
+				require.True(t, errors.Is(err, ErrDamaged) || AsDamagedEntry(err) != nil, "%s, offset %d: %v", name, offset, err)
 				damagedCount++
 			}
 			data[offset] ^= 1 << (offset % 8)

@@ -36,7 +36,7 @@ import (
 // DirectoryName is the main store's directory within a data directory.
 const DirectoryName = "db"
 
-// ErrDamaged marks errors that mean the main store has lost or altered data.
+// ErrDamaged marks errors that mean the main store cannot establish what it has acknowledged. See also DamagedEntryError.
 var ErrDamaged = segmentlog.ErrDamaged
 
 // Config configures a Store.

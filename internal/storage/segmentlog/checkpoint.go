@@ -134,7 +134,7 @@ func (l *Log) takeRemovable(maxSpareCount int) (removable []*segment) {
 			continue
 		}
 		l.handles.evict(s.number)
-		if s.hasSurvivors || s.sizeBytes < l.config.SegmentBytes/2 || s.sizeBytes > l.config.SegmentBytes+maxSpareExcessBytes {
+		if s.hasSurvivors || s.hasDamage.Load() || s.sizeBytes < l.config.SegmentBytes/2 || s.sizeBytes > l.config.SegmentBytes+maxSpareExcessBytes {
 			removable = append(removable, s)
 		} else {
 			l.spares = append(l.spares, s)
@@ -148,6 +148,9 @@ func (l *Log) takeRemovable(maxSpareCount int) (removable []*segment) {
 
 // removeSegment needs no sync: a segment that returns after a crash is still obsolete.
 func (l *Log) removeSegment(s *segment) error {
+	if l.repairWriter != nil && l.repairWriter.segment == s {
+		_ = l.closeRepairWriter() // None of its data is needed.
+	}
 	if err := l.config.FS.Remove(s.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

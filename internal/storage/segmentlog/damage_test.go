@@ -60,10 +60,18 @@ func TestMissingSegmentIsDamage(t *testing.T) {
 	l.commitFrames(2 * framesPerSegment)
 	paths := l.listSegmentPaths()
 	require.Len(t, paths, 5)
-	for _, path := range paths[:len(paths)-1] {
+	for i, path := range paths[:len(paths)-1] {
 		image := l.loadCrashImage(1)
 		require.NoError(t, image.fs.Remove(path))
-		require.ErrorIs(t, image.open(), ErrDamaged, path)
+		if isReplayed := i >= 2; isReplayed {
+			require.ErrorIs(t, image.open(), ErrDamaged, path)
+			continue
+		}
+		require.NoError(t, image.open(), path)
+		require.Len(t, image.listDamaged(1), framesPerSegment)
+		image.repairGroup(1)
+		image.requireConsistent()
+		image.requireNoLeak()
 	}
 }
 
@@ -72,10 +80,15 @@ func TestAlteredEntryIsNeitherReadNorCopied(t *testing.T) {
 	l.commitFrames(3)
 	l.writeCheckpoint()
 	l.flipBit(l.listSegmentPaths()[0], pageBytes+500)
-	require.ErrorIs(t, l.compareGroup(1, 1), ErrDamaged)
+	var damage *DamagedEntryError
+	require.ErrorAs(t, l.compareGroup(1, 1), &damage)
+	require.NotErrorIs(t, damage, ErrDamaged)
+	require.EqualValues(t, 2, damage.Index)
 	require.NoError(t, l.compareGroup(1, 3))
-	require.ErrorIs(t, l.Compact(t.Context()), ErrDamaged)
-	require.ErrorIs(t, l.config.GetFailure(), ErrDamaged)
+	l.compact()
+	require.NoError(t, l.config.GetFailure())
+	require.Equal(t, []uint64{2}, l.listDamaged(1))
+	l.requireNoLeak()
 }
 
 // The frames of the former segment lie at the offsets where the new one's would.

@@ -29,7 +29,8 @@ import (
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
-// ErrDamaged marks errors that mean the main store has lost or altered data (I7).
+// ErrDamaged marks errors that mean the main store cannot establish what it has
+// acknowledged (I7). Damage to the contents of an entry is a DamagedEntryError instead.
 var ErrDamaged = errors.New("main store is damaged")
 
 // Space is the state of the disk.
@@ -80,10 +81,12 @@ type Log struct {
 	writerToken, publishToken, maintenanceToken token
 	writer                                      *segmentWriter
 	maintenance                                 maintenanceState
-	maintenanceSignal                           chan struct{}
-	stopMaintenance                             context.CancelFunc
-	goroutines                                  sync.WaitGroup
-	handles                                     handleCache
+	// repairWriter is nil, or the segment that receives repaired entries. maintenanceToken guards it.
+	repairWriter      *segmentWriter
+	maintenanceSignal chan struct{}
+	stopMaintenance   context.CancelFunc
+	goroutines        sync.WaitGroup
+	handles           handleCache
 
 	mutex sync.Mutex
 	// active receives the commits. frozen is nil, or the layer that a checkpoint is merging.
@@ -166,7 +169,7 @@ func (l *Log) Close() (err error) {
 	if batch, ok := l.reader.(*pebble.Batch); ok {
 		err = batch.Close()
 	}
-	return errors.Join(err, l.closeWriter())
+	return errors.Join(err, l.closeWriter(), l.closeRepairWriter())
 }
 
 // GetReader returns the DB as of the last frame.

@@ -187,7 +187,7 @@ func (l *Log) selectVictims(p policy) (victims []*segment) {
 	var candidates []*segment
 	var liveBytes, garbageBytes, agedBytes int64
 	for _, s := range l.segments {
-		if liveBytes += s.liveBytes; s.liveBytes > 0 && l.isIndexed(s) {
+		if liveBytes += s.liveBytes; s.liveBytes > 0 && l.isIndexed(s) && s.canRewrite() {
 			candidates = append(candidates, s)
 			garbageBytes, agedBytes = garbageBytes+s.sizeBytes-s.liveBytes, agedBytes+s.agedGarbageBytes
 		}

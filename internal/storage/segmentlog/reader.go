@@ -1,6 +1,8 @@
 package segmentlog
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -17,6 +19,24 @@ const (
 	maxPrefetchBytes = 1 << 20
 )
 
+var errWrongChecksum = errors.New("wrong checksum")
+
+// DamagedEntryError means that one entry is altered or unreadable. The log still has
+// its index, and all other entries are unaffected (I13). It wraps no error, so that
+// it never passes for ErrDamaged or for a missing file.
+type DamagedEntryError struct {
+	GroupID, Index uint64
+	Cause          error
+	location       location
+}
+
+func (e *DamagedEntryError) Error() string {
+	if e.location == (location{}) {
+		return fmt.Sprintf("entry %d of group %d is damaged: %v", e.Index, e.GroupID, e.Cause)
+	}
+	return fmt.Sprintf("entry %d of group %d, at offset %d of segment %d, is damaged: %v", e.Index, e.GroupID, e.location.offset, e.location.segment, e.Cause)
+}
+
 var readBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // entryReader reads entries from segments that the caller keeps from being freed.
@@ -27,10 +47,12 @@ type entryReader struct {
 	file    *handle
 	segment *segment
 	seed    uint64
+	// onDamage is as View.OnDamage.
+	onDamage func(*DamagedEntryError) (proceed bool)
 }
 
-func (l *Log) newEntryReader() entryReader {
-	return entryReader{log: l, buffer: readBuffers.Get().(*[]byte)}
+func (l *Log) newEntryReader(onDamage func(*DamagedEntryError) bool) entryReader {
+	return entryReader{log: l, buffer: readBuffers.Get().(*[]byte), onDamage: onDamage}
 }
 
 func (r *entryReader) close() {
@@ -77,22 +99,23 @@ func findSpan(locations []location) (count int, offset, sizeBytes int64) {
 func (r *entryReader) readRun(groupID uint64, entries run, visit func(index uint64, value []byte) (bool, error)) (proceed bool, err error) {
 	index, prefetchedCount, refillCount := entries.first, 0, 0
 	for locations := entries.locations; len(locations) > 0; {
-		if err := r.selectSegment(locations[0].segment); err != nil {
-			return false, err
-		}
 		count, offset, sizeBytes := findSpan(locations)
-		startTime := time.Now()
-		if *r.buffer, err = readAtMost(r.file, *r.buffer, offset, sizeBytes); err != nil {
-			return false, fmt.Errorf("read entry %d of group %d: %w", index, groupID, err)
-		}
-		isCold, data := refillCount > 0 || time.Since(startTime) > cachedReadTime, *r.buffer
+		readTime, readErr := r.readRange(locations[0].segment, offset, sizeBytes)
+		isCold, isSpanRead := refillCount > 0 || readTime > cachedReadTime, readErr == nil
 		for _, l := range locations[:count] {
-			start := min(int(int64(l.offset)-offset), len(data))
-			value, isValid := checkEntry(data[start:min(start+int(l.sizeBytes), len(data))], r.seed, groupID, index)
-			if !isValid {
-				return false, fmt.Errorf("%w: entry %d of group %d at offset %d of %s has a wrong checksum", ErrDamaged, index, groupID, l.offset, r.segment.path)
+			// A bad block must cost only the entries in it.
+			if !isSpanRead {
+				offset = int64(l.offset)
+				_, readErr = r.readRange(l.segment, offset, int64(l.sizeBytes))
 			}
-			if proceed, err := visit(index, value); err != nil || !proceed {
+			data := *r.buffer
+			start := min(int(int64(l.offset)-offset), len(data))
+			if value, isValid := checkEntry(data[start:min(start+int(l.sizeBytes), len(data))], r.seed, groupID, index); isValid && readErr == nil {
+				proceed, err = visit(index, value)
+			} else {
+				proceed, err = r.reportDamage(&DamagedEntryError{groupID, index, cmp.Or(readErr, errWrongChecksum), l})
+			}
+			if err != nil || !proceed {
 				return false, err
 			}
 			index++
@@ -104,6 +127,26 @@ func (r *entryReader) readRun(groupID uint64, entries run, visit func(index uint
 		}
 	}
 	return true, nil
+}
+
+// readRange fills r.buffer, and returns how long the read took.
+func (r *entryReader) readRange(number uint64, offset, sizeBytes int64) (_ time.Duration, err error) {
+	if err := r.selectSegment(number); err != nil {
+		return 0, err
+	}
+	startTime := time.Now()
+	*r.buffer, err = readAtMost(r.file, *r.buffer, offset, sizeBytes)
+	return time.Since(startTime), err
+}
+
+func (r *entryReader) reportDamage(damage *DamagedEntryError) (proceed bool, err error) {
+	if r.segment != nil {
+		r.segment.hasDamage.Store(true)
+	}
+	if r.onDamage == nil {
+		return false, damage
+	}
+	return r.onDamage(damage), nil
 }
 
 // prefetch returns how many locations it covered. It ignores errors, which the reads report.

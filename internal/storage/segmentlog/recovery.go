@@ -29,8 +29,10 @@ func (l *Log) recoverState() error {
 	}
 	l.tail, l.nextNumber = *checkpoint, max(l.nextNumber, checkpoint.segment)
 	if checkpoint.offset > 0 {
-		if _, err := l.getSegment(checkpoint.segment); err != nil {
+		if s, err := l.getSegment(checkpoint.segment); err != nil {
 			return err
+		} else if s.sizeBytes+pageBytes <= int64(checkpoint.offset) {
+			return fmt.Errorf("%w: %s has %d bytes, expected at least %d", ErrDamaged, s.path, s.sizeBytes, checkpoint.offset)
 		}
 	}
 	if err := l.loadLiveBytes(); err != nil {
@@ -79,15 +81,21 @@ func (l *Log) loadLiveBytes() error {
 		if _, isValid := consumeUvarints(iterator.Value(), &liveBytes); !isValid || len(iterator.Key()) != 1+8 {
 			return cmp.Or(iterator.Error(), fmt.Errorf("%w: malformed value at key %x", ErrDamaged, iterator.Key()))
 		}
-		s, err := l.getSegment(binary.BigEndian.Uint64(iterator.Key()[1:]))
-		if err != nil {
-			return err
-		}
+		s := l.requireSegment(binary.BigEndian.Uint64(iterator.Key()[1:]))
 		if s.liveBytes = int64(liveBytes); s.sizeBytes < s.liveBytes {
-			return fmt.Errorf("%w: %s has %d bytes, expected at least %d", ErrDamaged, s.path, s.sizeBytes, s.liveBytes)
+			s.sizeBytes = s.liveBytes
+			s.hasDamage.Store(true)
 		}
 	}
 	return iterator.Error()
+}
+
+// requireSegment returns a segment that holds entries. If its file is missing, each of them reads as damaged.
+func (l *Log) requireSegment(number uint64) *segment {
+	if l.segments[number] == nil {
+		l.segments[number], l.nextNumber = l.newSegment(number, true), max(l.nextNumber, number+1)
+	}
+	return l.segments[number]
 }
 
 // replay indexes the frames after the checkpoint, and applies the batches that Pebble lacks.

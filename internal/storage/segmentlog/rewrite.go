@@ -2,11 +2,15 @@ package segmentlog
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2"
 )
 
 // The functions of this file require maintenanceToken.
@@ -18,6 +22,8 @@ const (
 	// Most victims are in the page cache, and a flood would outrun their scans if those waited too.
 	scanStepBytes  = 512 << 10
 	cachedScanTime = time.Millisecond
+	// minRetryDelay doubles with each rewrite that leaves damaged entries in a victim.
+	minRetryDelay = time.Minute
 )
 
 // movedRow is a row of which some entries were copied.
@@ -34,46 +40,62 @@ type rewrite struct {
 	writer  *segmentWriter
 	frame   Frame
 	rows    []movedRow
-	// copiedBytes holds the size of the copied entries, by victim.
-	copiedBytes map[uint64]int64
+	// unvisitedBytes is the size of the victims' live entries that no visited row has located.
+	unvisitedBytes int64
 }
+
+// canRewrite is false for a while after a rewrite has left damaged entries in s.
+func (s *segment) canRewrite() bool { return s.retryDelay == 0 || !time.Now().Before(s.retryTime) }
 
 // rewriteSegments makes the victims obsolete. The copies are synced before a row
 // names them, and the rows before a victim is freed. A crash before the rows
 // change leaves a segment without live bytes, which is obsolete.
+//
+// A damaged entry keeps its location, and so its victim, until it is repaired or
+// dropped: a read error may be temporary, and this copy the only one (I13).
 func (l *Log) rewriteSegments(ctx context.Context, victims []*segment) error {
-	r := &rewrite{log: l, victims: map[uint64]bool{}, reader: l.newEntryReader(), copiedBytes: map[uint64]int64{}}
+	r := &rewrite{log: l, victims: map[uint64]bool{}, reader: l.newEntryReader(func(*DamagedEntryError) bool { return true })}
 	defer r.reader.close()
 	groups := map[uint64]indexRange{}
 	for _, s := range victims {
-		r.victims[s.number] = true
-		if err := l.findGroups(ctx, s, groups); err != nil {
-			return fmt.Errorf("scan %s: %w", s.path, err)
-		}
+		r.victims[s.number], r.unvisitedBytes = true, r.unvisitedBytes+s.liveBytes
+		_ = l.findGroups(ctx, s, groups) // findRows finds the rest, or returns the context's error.
 	}
-	var err error
+	err := r.findRows(ctx, groups)
+	if err != nil {
+		return err
+	}
 	if r.writer, err = l.createSegment(true); err != nil {
 		return err
 	}
-	if err = r.copyGroups(ctx, groups); err == nil {
+	if err = r.copyRows(ctx); err == nil {
 		err = r.writer.file.Sync()
 	}
-	l.mutex.Lock()
-	r.writer.segment.sizeBytes = r.writer.offset
-	l.mutex.Unlock()
+	l.recordSize(r.writer)
 	if err := errors.Join(err, r.writer.file.Close()); err != nil {
 		// On a full disk, a checkpoint may need the space.
 		return fmt.Errorf("write %s: %w", r.writer.segment.path, errors.Join(err, l.removeSegment(r.writer.segment)))
 	}
+	if err := r.saveRows(); err != nil {
+		return err
+	}
 	for _, s := range victims {
-		if copiedBytes := r.copiedBytes[s.number]; copiedBytes != s.liveBytes {
-			return fmt.Errorf("%w: the valid frames of %s hold %d live bytes, expected %d", ErrDamaged, s.path, copiedBytes, s.liveBytes)
+		if s.liveBytes > 0 {
+			s.retryDelay = max(minRetryDelay, 2*s.retryDelay)
+			s.retryTime = time.Now().Add(s.retryDelay)
+			l.config.Logger.Warn("a segment stays until its damaged entries are repaired or truncated", "path", s.path, "damaged_bytes", s.liveBytes)
 		}
 	}
-	return r.saveRows()
+	return nil
 }
 
-// findGroups widens each group's range to the indexes that s holds.
+func (l *Log) recordSize(w *segmentWriter) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	w.segment.sizeBytes = w.offset
+}
+
+// findGroups widens each group's range to the indexes that s holds before its first invalid frame.
 func (l *Log) findGroups(ctx context.Context, s *segment, groups map[uint64]indexRange) error {
 	file, err := openSegment(l.config.FS, s)
 	if err != nil {
@@ -113,46 +135,69 @@ func widenRanges(groups map[uint64]indexRange, operations []operation) {
 	}
 }
 
-func (r *rewrite) copyGroups(ctx context.Context, groups map[uint64]indexRange) error {
+// findRows collects the rows that locate entries in the victims. If the rows within
+// groups do not account for all live bytes, a frame is damaged, and it scans the whole index.
+func (r *rewrite) findRows(ctx context.Context, groups map[uint64]indexRange) error {
 	iterator, err := r.log.newRowIterator()
 	if err != nil {
 		return err
 	}
 	defer iterator.Close()
+	liveBytes := r.unvisitedBytes
 	for _, groupID := range slices.Sorted(maps.Keys(groups)) {
-		err := visitRows(iterator, groupID, groups[groupID], func(row run) (bool, error) {
-			if err := context.Cause(ctx); err != nil {
-				return false, err
-			}
-			return true, r.copyRow(groupID, row)
-		})
-		if err != nil {
+		if err := r.findGroupRows(ctx, iterator, groupID, groups[groupID]); err != nil {
 			return err
 		}
 	}
-	return r.writeFrame()
+	if r.unvisitedBytes == 0 {
+		return nil
+	}
+	r.rows, r.unvisitedBytes = nil, liveBytes
+	for key := []byte{prefixRow}; r.unvisitedBytes > 0 && iterator.SeekGE(key) && len(iterator.Key()) == rowKeyBytes; {
+		groupID := binary.BigEndian.Uint64(iterator.Key()[1:])
+		if err := r.findGroupRows(ctx, iterator, groupID, indexRange{0, math.MaxUint64}); err != nil {
+			return err
+		}
+		key = append(makeRowKey(groupID, math.MaxUint64), 0)
+	}
+	if err := iterator.Error(); err != nil || r.unvisitedBytes == 0 {
+		return err
+	}
+	return fmt.Errorf("%w: the index locates %d bytes in segments %v, expected %d", ErrDamaged, liveBytes-r.unvisitedBytes, slices.Sorted(maps.Keys(r.victims)), liveBytes)
+}
+
+func (r *rewrite) findGroupRows(ctx context.Context, iterator *pebble.Iterator, groupID uint64, indexes indexRange) error {
+	return visitRows(iterator, groupID, indexes, func(row run) (bool, error) {
+		previousBytes := r.unvisitedBytes
+		for _, l := range row.locations {
+			if r.victims[l.segment] {
+				r.unvisitedBytes -= int64(l.sizeBytes)
+			}
+		}
+		if r.unvisitedBytes != previousBytes {
+			r.rows = append(r.rows, movedRow{groupID, run{row.first, slices.Clone(row.locations)}})
+		}
+		return true, context.Cause(ctx)
+	})
+}
+
+func (r *rewrite) copyRows(ctx context.Context) error {
+	for _, row := range r.rows {
+		if err := context.Cause(ctx); err != nil {
+			return err
+		}
+		if err := r.copyRow(row.groupID, row.run); err != nil {
+			return err
+		}
+	}
+	return r.writeFrame(frameAlignment)
 }
 
 func (r *rewrite) copyRow(groupID uint64, row run) error {
-	isInVictim := func(l location) bool { return r.victims[l.segment] }
-	if !slices.ContainsFunc(row.locations, isInVictim) {
-		return nil
-	}
-	moved := run{row.first, slices.Clone(row.locations)}
-	r.rows = append(r.rows, movedRow{groupID, moved})
-	copyEntry := func(index uint64, value []byte) (bool, error) {
-		r.frame.AddEntry(groupID, index, nil, value)
-		op, l := r.frame.operations[len(r.frame.operations)-1], &moved.locations[index-row.first]
-		r.copiedBytes[l.segment] += int64(l.sizeBytes)
-		*l = location{r.writer.segment.number, uint32(r.writer.offset) + op.offset, op.sizeBytes}
-		if len(r.frame.data) < survivorFrameBytes {
-			return true, nil
-		}
-		return true, r.writeFrame()
-	}
+	copyEntry := func(index uint64, value []byte) (bool, error) { return true, r.moveEntry(groupID, row, index, value) }
 	for start := 0; start < len(row.locations); start++ {
 		end := start
-		for end < len(row.locations) && isInVictim(row.locations[end]) {
+		for end < len(row.locations) && r.victims[row.locations[end].segment] {
 			end++
 		}
 		if _, err := r.reader.readRun(groupID, run{row.first + uint64(start), row.locations[start:end]}, copyEntry); err != nil {
@@ -163,12 +208,25 @@ func (r *rewrite) copyRow(groupID uint64, row run) error {
 	return nil
 }
 
-func (r *rewrite) writeFrame() error {
+// moveEntry adds an entry to the frame, and sets its new location in row.
+func (r *rewrite) moveEntry(groupID uint64, row run, index uint64, value []byte) error {
+	if len(r.frame.data) >= survivorFrameBytes {
+		if err := r.writeFrame(frameAlignment); err != nil {
+			return err
+		}
+	}
+	r.frame.AddEntry(groupID, index, nil, value)
+	op := r.frame.operations[len(r.frame.operations)-1]
+	row.locations[index-row.first] = location{r.writer.segment.number, uint32(r.writer.offset) + op.offset, op.sizeBytes}
+	return nil
+}
+
+func (r *rewrite) writeFrame(alignment int64) error {
 	if r.frame.IsEmpty() {
 		return nil
 	}
 	defer r.frame.reset()
-	return r.writer.appendFrame(&r.frame, 0, frameAlignment)
+	return r.writer.appendFrame(&r.frame, 0, alignment)
 }
 
 // saveRows reads each former row again, to subtract its live bytes in the batch that replaces it.

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -25,7 +27,9 @@ type segment struct {
 	number       uint64
 	hasSurvivors bool
 	path         string
-	sizeBytes    int64
+	// hasDamage means that a read has failed. The file is then never reused.
+	hasDamage atomic.Bool
+	sizeBytes int64
 	// liveBytes is the size of the entries that the rows locate in the segment.
 	liveBytes int64
 	// recentGarbageBytes and agedGarbageBytes were measured in the last round and the one before.
@@ -34,6 +38,9 @@ type segment struct {
 	// through obsoleteGeneration may.
 	isObsolete         bool
 	obsoleteGeneration uint64
+	// After a rewrite has left damaged entries in the segment, the next waits until retryTime, for retryDelay.
+	retryTime  time.Time
+	retryDelay time.Duration
 }
 
 func (l *Log) newSegment(number uint64, hasSurvivors bool) *segment {

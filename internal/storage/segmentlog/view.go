@@ -25,6 +25,9 @@ func (scope viewScope) canReach(s *segment) bool {
 // View is one group's entries at one moment. No later drop, checkpoint or rewrite
 // affects it, and no segment that it can reach is freed. One goroutine may use it.
 type View struct {
+	// OnDamage, if set, receives each damaged entry that Visit meets. Otherwise the first is Visit's error.
+	OnDamage func(*DamagedEntryError) (proceed bool)
+
 	log            *Log
 	groupID        uint64
 	scope          viewScope
@@ -98,7 +101,7 @@ func (v *View) NewIterator(bounds *pebble.IterOptions) (*pebble.Iterator, error)
 // Visit visits the stored entries from first through last in order, until visit
 // returns false. It checks each checksum. value is valid only during the call.
 func (v *View) Visit(first, last uint64, visit func(index uint64, value []byte) (proceed bool, err error)) error {
-	reader := v.log.newEntryReader()
+	reader := v.log.newEntryReader(v.OnDamage)
 	defer reader.close()
 	proceed, collected, limit := true, run{}, minCollectedCount
 	readCollected := func() (err error) {

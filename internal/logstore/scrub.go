@@ -1,0 +1,131 @@
+package logstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/milvale/sidelog/internal/pb"
+)
+
+// damagedEntryBytes is what a scrub counts for an entry that it cannot read.
+const damagedEntryBytes = 4096
+
+// ScrubResult describes one step of a scrub.
+type ScrubResult struct {
+	// Damaged is in ascending order.
+	Damaged []*pb.EntryRange
+	// NextIndex starts the next step. It is 0 at the end of the log.
+	NextIndex             uint64
+	ReadBytes, EntryCount int
+}
+
+// ScrubEntries checks the group's stored entries from firstIndex on, until it has read maxBytes. Any goroutine may call it.
+func (s *Store) ScrubEntries(groupID, firstIndex uint64, maxBytes int) (result ScrubResult, err error) {
+	view, err := s.segments.OpenView(groupID, firstIndex)
+	if err != nil {
+		return result, err
+	}
+	defer view.Close()
+	countEntry := func(index uint64, sizeBytes int) (proceed bool) {
+		result.EntryCount++
+		if result.ReadBytes += sizeBytes; result.ReadBytes >= maxBytes {
+			result.NextIndex = index + 1
+		}
+		return result.NextIndex == 0
+	}
+	view.OnDamage = func(damage *DamagedEntryError) bool {
+		result.Damaged = appendIndex(result.Damaged, damage.Index)
+		return countEntry(damage.Index, damagedEntryBytes)
+	}
+	err = s.visitStored(&view, firstIndex, math.MaxUint64, func(index uint64, value []byte) (bool, error) { return countEntry(index, len(value)), nil })
+	return result, err
+}
+
+// appendIndex adds an index that follows all ranges.
+func appendIndex(ranges []*pb.EntryRange, index uint64) []*pb.EntryRange {
+	if count := len(ranges); count > 0 && ranges[count-1].Last+1 == index {
+		ranges[count-1].Last = index
+		return ranges
+	}
+	return append(ranges, &pb.EntryRange{First: index, Last: index})
+}
+
+// ScrubIndex checks every block of Pebble's tables, bypassing its cache, and describes
+// each damaged table. That does not stop the store. pace precedes each read, and its error ends the scrub.
+func (s *Store) ScrubIndex(ctx context.Context, pace func(sizeBytes int) error) (damagedTables []string, err error) {
+	paths, err := s.listTablePaths()
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	for _, path := range paths {
+		checkErr := s.checkTable(ctx, path, func(sizeBytes int) error {
+			if err := pace(sizeBytes); err != nil {
+				cancel(err)
+			}
+			return ctx.Err()
+		})
+		if checkErr == nil {
+			continue
+		}
+		// A compaction may have replaced the table.
+		current, err := s.listTablePaths()
+		if err := errors.Join(context.Cause(ctx), err); err != nil {
+			return damagedTables, err
+		}
+		if slices.Contains(current, path) {
+			damagedTables = append(damagedTables, fmt.Sprintf("%s: %v", path, checkErr))
+		}
+	}
+	return damagedTables, nil
+}
+
+func (s *Store) listTablePaths() (paths []string, err error) {
+	levels, err := s.db.SSTables()
+	for _, table := range slices.Concat(levels...) {
+		paths = append(paths, s.getTablePath(table))
+	}
+	return paths, err
+}
+
+func (s *Store) getTablePath(table pebble.SSTableInfo) string {
+	return s.config.FS.PathJoin(s.config.Directory, DirectoryName, table.BackingSSTNum.String()+".sst")
+}
+
+func (s *Store) checkTable(ctx context.Context, path string, pace func(sizeBytes int) error) error {
+	file, err := s.config.FS.Open(path)
+	if err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(pacedFile{file, pace})
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	options := s.makePebbleOptions()
+	options.EnsureDefaults()
+	reader, err := sstable.NewReader(ctx, readable, options.MakeReaderOptions())
+	if err != nil {
+		return errors.Join(err, readable.Close())
+	}
+	return errors.Join(reader.ValidateBlockChecksums(), reader.Close())
+}
+
+type pacedFile struct {
+	vfs.File
+	pace func(sizeBytes int) error
+}
+
+func (f pacedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if err := f.pace(len(buffer)); err != nil {
+		return 0, err
+	}
+	return f.File.ReadAt(buffer, offset)
+}
