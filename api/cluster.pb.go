@@ -1064,8 +1064,10 @@ type NodeStatus struct {
 	HealthChangeCount uint64 `protobuf:"varint,31,opt,name=health_change_count,json=healthChangeCount,proto3" json:"health_change_count,omitempty"`
 	// In a ClusterStatus: live is false only because the meta leader still awaits the node's report.
 	LivenessUnknown bool `protobuf:"varint,32,opt,name=liveness_unknown,json=livenessUnknown,proto3" json:"liveness_unknown,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Replicas that have stopped applying entries. Verify and the node's log name the cause.
+	HaltedReplicaCount uint64 `protobuf:"varint,60,opt,name=halted_replica_count,json=haltedReplicaCount,proto3" json:"halted_replica_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1320,6 +1322,13 @@ func (x *NodeStatus) GetLivenessUnknown() bool {
 		return x.LivenessUnknown
 	}
 	return false
+}
+
+func (x *NodeStatus) GetHaltedReplicaCount() uint64 {
+	if x != nil {
+		return x.HaltedReplicaCount
+	}
+	return 0
 }
 
 type SetNodeStateRequest struct {
@@ -2163,7 +2172,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"errorCount\x12,\n" +
 	"\x12failed_group_count\x18\x05 \x01(\x04R\x10failedGroupCount\x12\x16\n" +
 	"\x06errors\x18\x06 \x03(\tR\x06errors\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\xa4\t\n" +
+	"\x14GetNodeStatusRequest\"\xd6\t\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x19\n" +
@@ -2202,7 +2211,8 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x0fnot_live_reason\x18\x1d \x01(\tR\rnotLiveReason\x12\"\n" +
 	"\rclock_skew_ms\x18\x1e \x01(\x03R\vclockSkewMs\x12.\n" +
 	"\x13health_change_count\x18\x1f \x01(\x04R\x11healthChangeCount\x12)\n" +
-	"\x10liveness_unknown\x18  \x01(\bR\x0flivenessUnknown\"}\n" +
+	"\x10liveness_unknown\x18  \x01(\bR\x0flivenessUnknown\x120\n" +
+	"\x14halted_replica_count\x18< \x01(\x04R\x12haltedReplicaCount\"}\n" +
 	"\x13SetNodeStateRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.sidelog.v1.NodeStateR\x05state\x12\x1f\n" +

@@ -380,6 +380,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.ClockSkewMs = m.ClockSkewMs
 	r.HealthChangeCount = m.HealthChangeCount
 	r.LivenessUnknown = m.LivenessUnknown
+	r.HaltedReplicaCount = m.HaltedReplicaCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1190,6 +1191,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 		return false
 	}
 	if this.LivenessUnknown != that.LivenessUnknown {
+		return false
+	}
+	if this.HaltedReplicaCount != that.HaltedReplicaCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2423,6 +2427,13 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HaltedReplicaCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HaltedReplicaCount))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.LivenessUnknown {
 		i--
@@ -3728,6 +3739,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.LivenessUnknown {
 		n += 3
+	}
+	if m.HaltedReplicaCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HaltedReplicaCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6642,6 +6656,25 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LivenessUnknown = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HaltedReplicaCount", wireType)
+			}
+			m.HaltedReplicaCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HaltedReplicaCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10936,6 +10969,25 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LivenessUnknown = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HaltedReplicaCount", wireType)
+			}
+			m.HaltedReplicaCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HaltedReplicaCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -81,6 +81,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is at space level {{ $labels.level }}."
 
+      - alert: SidelogHaltedReplicas
+        expr: sidelog_halted_replicas > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value }} replicas that have stopped applying entries."
+
       - alert: SidelogDamagedFiles
         expr: sidelog_damaged_side_files > 0
         for: 10m

@@ -49,6 +49,9 @@ func (n *Node) CheckReplica(ctx context.Context, groupID, fromIndex, throughInde
 	if check == nil {
 		return nil, api.Refusedf(api.Code_CODE_REPLICA_NOT_FOUND, "node %s has no stored replica of group %d", n.config.Address, groupID)
 	}
+	if summary.HaltCause != "" {
+		check.Errors = append(check.Errors, fmt.Sprintf("group %d: the replica is halted: %s", groupID, summary.HaltCause))
+	}
 	check.HasLogChecksum = check.HasLogChecksum && throughIndex <= summary.AppliedIndex
 	return check, nil
 }

@@ -51,6 +51,11 @@ func (n *Node) Campaign(groupIDs []uint64) {
 	}
 }
 
+// HaltReplica halts the group's local replica, for a reader that cannot apply one of its records (I14).
+func (n *Node) HaltReplica(groupID uint64, cause error) {
+	n.getWorker(groupID).post(task{run: func(set *replica.Set) { set.HaltReplica(groupID, cause) }})
+}
+
 // TransferLeader starts handing a group's leadership to the voter on storeID.
 func (n *Node) TransferLeader(ctx context.Context, groupID, storeID uint64) error {
 	_, err := call(ctx, n.getWorker(groupID), func(set *replica.Set, done func(struct{}, *api.Error)) {

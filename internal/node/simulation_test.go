@@ -105,6 +105,7 @@ func runSeed(t *testing.T, seed uint64) map[string]int {
 		s.logger.Info("passed", "trace_hash", s.trace.Sum64())
 	})
 	require.False(t, strings.Contains(log.String(), raftgroup.ViolationMessage), raftgroup.ViolationMessage)
+	require.False(t, strings.Contains(log.String(), "panic: "), "a replica halted on a panic (I14)")
 	return s.eventCounts
 }
 

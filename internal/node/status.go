@@ -19,7 +19,7 @@ func (n *Node) GetStatus() *api.NodeStatus {
 		DiskUsedBytes: uint64(space.UsedBytes), DiskAvailableBytes: uint64(max(space.AvailableBytes, 0)), Space: space.Level.String(),
 		UploadsInFlight: uint64(n.uploadCount.Load()), ElectionCount: n.electionCount.Load(), TransferCount: n.transferCount.Load(),
 		PayloadWrittenBytes: uint64(stats.SyncedBytes), DamagedFileCount: uint64(stats.DamagedCount), PeerCount: uint64(len(n.listPeers())),
-		ClockSkewMs: n.computeClockSkew().Milliseconds(),
+		ClockSkewMs: n.computeClockSkew().Milliseconds(), HaltedReplicaCount: totals.HaltedCount,
 	}
 	if n.isDraining.Load() {
 		status.State = api.NodeState_NODE_STATE_DRAINING

@@ -197,9 +197,13 @@ func call[T any](ctx context.Context, w *worker, start func(set *replica.Set, do
 	var value, zero T
 	answer := make(chan *api.Error, 1)
 	isPosted := w.post(task{run: func(set *replica.Set) {
+		// A replica that halts on a panic may repeat its last answers.
+		isAnswered := false
 		start(set, func(result T, err *api.Error) {
-			value = result
-			answer <- err
+			if !isAnswered {
+				value, isAnswered = result, true
+				answer <- err
+			}
 		})
 	}})
 	if !isPosted {

@@ -37,6 +37,7 @@ const (
 	Problem_PROBLEM_DAMAGED        Problem = 7
 	// The member's store has no replica of the group.
 	Problem_PROBLEM_MISSING Problem = 8
+	Problem_PROBLEM_HALTED  Problem = 9
 )
 
 // Enum value maps for Problem.
@@ -51,6 +52,7 @@ var (
 		6: "PROBLEM_DISK_STALLED",
 		7: "PROBLEM_DAMAGED",
 		8: "PROBLEM_MISSING",
+		9: "PROBLEM_HALTED",
 	}
 	Problem_value = map[string]int32{
 		"PROBLEM_NONE":           0,
@@ -62,6 +64,7 @@ var (
 		"PROBLEM_DISK_STALLED":   6,
 		"PROBLEM_DAMAGED":        7,
 		"PROBLEM_MISSING":        8,
+		"PROBLEM_HALTED":         9,
 	}
 )
 
@@ -2053,8 +2056,10 @@ type ReplicaSummary struct {
 	HasProblemList bool `protobuf:"varint,20,opt,name=has_problem_list,json=hasProblemList,proto3" json:"has_problem_list,omitempty"`
 	// The side files of this replica that await repair.
 	DamagedFileCount uint64 `protobuf:"varint,21,opt,name=damaged_file_count,json=damagedFileCount,proto3" json:"damaged_file_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set while the replica applies nothing after applied_index (I14).
+	HaltCause     string `protobuf:"bytes,30,opt,name=halt_cause,json=haltCause,proto3" json:"halt_cause,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaSummary) Reset() {
@@ -2232,6 +2237,13 @@ func (x *ReplicaSummary) GetDamagedFileCount() uint64 {
 		return x.DamagedFileCount
 	}
 	return 0
+}
+
+func (x *ReplicaSummary) GetHaltCause() string {
+	if x != nil {
+		return x.HaltCause
+	}
+	return ""
 }
 
 type MemberProblem struct {
@@ -2702,7 +2714,7 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\x12)\n" +
 	"\x10through_sequence\x18\x03 \x01(\x04R\x0fthroughSequence\x12=\n" +
 	"\tproducers\x18\x04 \x03(\v2\x1f.sidelog.internal.ProducerStateR\tproducers\x122\n" +
-	"\x05state\x18\x05 \x01(\v2\x1c.sidelog.internal.GroupStateR\x05state\"\xa6\x06\n" +
+	"\x05state\x18\x05 \x01(\v2\x1c.sidelog.internal.GroupStateR\x05state\"\xc5\x06\n" +
 	"\x0eReplicaSummary\x122\n" +
 	"\x05group\x18\x01 \x01(\v2\x1c.sidelog.internal.DescriptorR\x05group\x12\x1d\n" +
 	"\n" +
@@ -2730,7 +2742,9 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\x10last_next_offset\x18\x12 \x01(\x04R\x0elastNextOffset\x12;\n" +
 	"\bproblems\x18\x13 \x03(\v2\x1f.sidelog.internal.MemberProblemR\bproblems\x12(\n" +
 	"\x10has_problem_list\x18\x14 \x01(\bR\x0ehasProblemList\x12,\n" +
-	"\x12damaged_file_count\x18\x15 \x01(\x04R\x10damagedFileCount\"_\n" +
+	"\x12damaged_file_count\x18\x15 \x01(\x04R\x10damagedFileCount\x12\x1d\n" +
+	"\n" +
+	"halt_cause\x18\x1e \x01(\tR\thaltCause\"_\n" +
 	"\rMemberProblem\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x123\n" +
 	"\aproblem\x18\x02 \x01(\x0e2\x19.sidelog.internal.ProblemR\aproblem\"\xa6\x01\n" +
@@ -2755,7 +2769,7 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\n" +
 	"EntryRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last*\xd9\x01\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last*\xed\x01\n" +
 	"\aProblem\x12\x10\n" +
 	"\fPROBLEM_NONE\x10\x00\x12\x17\n" +
 	"\x13PROBLEM_UNREACHABLE\x10\x01\x12\x17\n" +
@@ -2765,7 +2779,8 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\x11PROBLEM_DISK_FULL\x10\x05\x12\x18\n" +
 	"\x14PROBLEM_DISK_STALLED\x10\x06\x12\x13\n" +
 	"\x0fPROBLEM_DAMAGED\x10\a\x12\x13\n" +
-	"\x0fPROBLEM_MISSING\x10\bB(Z&github.com/milvale/sidelog/internal/pbb\x06proto3"
+	"\x0fPROBLEM_MISSING\x10\b\x12\x12\n" +
+	"\x0ePROBLEM_HALTED\x10\tB(Z&github.com/milvale/sidelog/internal/pbb\x06proto3"
 
 var (
 	file_internal_pb_storage_proto_rawDescOnce sync.Once

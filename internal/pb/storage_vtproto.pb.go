@@ -758,6 +758,7 @@ func (m *ReplicaSummary) CloneVT() *ReplicaSummary {
 	r.LastNextOffset = m.LastNextOffset
 	r.HasProblemList = m.HasProblemList
 	r.DamagedFileCount = m.DamagedFileCount
+	r.HaltCause = m.HaltCause
 	if rhs := m.LaggingStoreIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2059,6 +2060,9 @@ func (this *ReplicaSummary) EqualVT(that *ReplicaSummary) bool {
 		return false
 	}
 	if this.DamagedFileCount != that.DamagedFileCount {
+		return false
+	}
+	if this.HaltCause != that.HaltCause {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4072,6 +4076,15 @@ func (m *ReplicaSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.HaltCause) > 0 {
+		i -= len(m.HaltCause)
+		copy(dAtA[i:], m.HaltCause)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HaltCause)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
+	}
 	if m.DamagedFileCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DamagedFileCount))
 		i--
@@ -5325,6 +5338,10 @@ func (m *ReplicaSummary) SizeVT() (n int) {
 	}
 	if m.DamagedFileCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DamagedFileCount))
+	}
+	l = len(m.HaltCause)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10177,6 +10194,38 @@ func (m *ReplicaSummary) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HaltCause", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HaltCause = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15495,6 +15544,42 @@ func (m *ReplicaSummary) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HaltCause", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.HaltCause = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

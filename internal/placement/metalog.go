@@ -39,7 +39,7 @@ func (s *Service) runMetaLog() {
 		case api.GetCode(err) == api.Code_CODE_REPLICA_NOT_FOUND:
 			s.resetCatalog(0)
 			delay, err = control.ReportInterval, nil
-		case err != nil:
+		case err != nil, meta.HaltCause != "":
 		case meta.LeaderStoreId == s.node.StoreID():
 			err = s.lead(s.ctx)
 		case meta.NextOffset > s.nextOffset:
@@ -99,7 +99,9 @@ func (s *Service) readPage(ctx context.Context, consistency api.Consistency) (is
 		if err != nil {
 			return false, err
 		} else if err := cmp.Or(mutation.UnmarshalVT(data), pb.CheckKnownFields(mutation)); err != nil {
-			return false, fmt.Errorf("decode the record: %w", err)
+			err = fmt.Errorf("apply the catalog record at offset %d: %w", record.Offset, err)
+			s.node.HaltReplica(catalog.MetaGroupID, err)
+			return false, err
 		}
 		s.applyRecord(mutation, len(data), record.SnapshotCoversBefore != nil)
 	}

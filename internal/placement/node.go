@@ -31,6 +31,7 @@ type Node interface {
 
 	CreateReplicas(ctx context.Context, descriptors []*pb.Descriptor) error
 	Campaign(groupIDs []uint64)
+	HaltReplica(groupID uint64, cause error)
 	TransferLeader(ctx context.Context, groupID, storeID uint64) error
 	ChangeMembership(ctx context.Context, groupID uint64, change *pb.MembershipChange) (*pb.Descriptor, error)
 	MarkDeleted(ctx context.Context, groupID uint64, force bool) error

@@ -26,9 +26,9 @@ const (
 
 // replicaState holds the facts of which every change is reported.
 type replicaState struct {
-	replicaID, configIndex uint64
-	leaderTerm             uint64 // 0 on a follower
-	isDeleted, isDamaged   bool
+	replicaID, configIndex         uint64
+	leaderTerm                     uint64 // 0 on a follower
+	isDeleted, isDamaged, isHalted bool
 }
 
 type trackedReplica struct {
@@ -95,6 +95,7 @@ func (t *replicaTracker) scan(status *api.NodeStatus, replicas []*pb.ReplicaSumm
 // buildReport returns nil if the replica has not changed enough and force is not set.
 func (r *trackedReplica) buildReport(replica *pb.ReplicaSummary, isLeader, force bool) *metapb.ReplicaReport {
 	state := replicaState{replicaID: replica.ReplicaId, configIndex: replica.Group.GetIndex(), isDeleted: replica.Deleted, isDamaged: replica.DamagedFileCount > 0}
+	state.isHalted = replica.HaltCause != ""
 	var load, sizeBytes uint64
 	if isLeader {
 		state.leaderTerm, load, sizeBytes = replica.Term, uint64(r.load), replica.InlineBytes+replica.SideBytes

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -18,13 +19,13 @@ const (
 )
 
 func (r *replica) loadCheckpoint(checkpoint *pb.Checkpoint) {
-	applied, err := r.log.GetPosition(checkpoint.AppliedIndex)
-	checkStorage(err)
-	r.applied, r.checkpointed = applied, applied
 	r.state, r.latestDescriptor = checkpoint.State, checkpoint.LatestGroup
 	r.countProducerResults()
 	r.setDescriptors(checkpoint.Descriptors)
 	r.publishDescriptor()
+	applied, err := r.log.GetPosition(checkpoint.AppliedIndex)
+	checkStorage(err)
+	r.applied, r.checkpointed = applied, applied
 }
 
 // takeCheckpoint returns a checkpoint that the caller must save at once.
@@ -50,16 +51,36 @@ func (r *replica) publish(descriptor *pb.Descriptor) {
 }
 
 // applyEntries applies entries that are committed, and durable on this node.
-func (r *replica) applyEntries(first, last uint64) {
+// A halted replica leaves them in the store for resumeApply.
+func (r *replica) applyEntries(last uint64) {
+	if r.halt == nil && r.applyThrough(last) {
+		return
+	}
+	r.halt.committedIndex = last
+	r.log.Evict(last)
+	if r.leader != nil {
+		r.raft.StepDown() // A campaign from before the halt may have succeeded.
+	}
+}
+
+// applyThrough reports whether it applied every entry through last. If not, the replica has halted.
+func (r *replica) applyThrough(last uint64) bool {
 	sizeBytes := 0
 	var truncation *pb.Truncation
-	checkStorage(r.log.VisitEntries(first, last, func(entry *logstore.Entry) bool {
+	var entryErr error
+	readErr := r.log.VisitEntries(r.applied.Index+1, last, func(entry *logstore.Entry) bool {
+		if entryErr = entry.Body.CheckKnownFields(); entryErr != nil {
+			return false
+		}
 		sizeBytes += getEntryBytes(entry)
 		truncation = cmp.Or(entry.Body.Command.GetTruncate(), truncation)
 		r.applyEntry(entry)
 		r.set.recent.add(r, entry)
 		return true
-	}))
+	})
+	if errors.Is(readErr, logstore.ErrDamaged) {
+		checkStorage(readErr)
+	}
 	if r.state.FirstOffset > r.log.GetFirstOffset() || r.state.TruncatedIndex > r.log.GetBase().Index {
 		// Only the entry's own truncation has the totals that spare a read of the store.
 		if truncation == nil || truncation.BeforeOffset != r.state.FirstOffset || truncation.ThroughIndex != r.state.TruncatedIndex {
@@ -67,19 +88,21 @@ func (r *replica) applyEntries(first, last uint64) {
 		}
 		r.truncate(truncation)
 	}
-	if last-r.checkpointed.Index >= checkpointEntryCount || r.applied.InlineBytes-r.checkpointed.InlineBytes >= checkpointBytes {
+	if r.applied.Index-r.checkpointed.Index >= checkpointEntryCount || r.applied.InlineBytes-r.checkpointed.InlineBytes >= checkpointBytes {
 		r.log.SaveCheckpoint(r.takeCheckpoint())
 	}
 	r.evictApplied(sizeBytes)
 	r.publishDescriptor()
 	r.answerProposed()
 	r.notifyWatchers(nil)
+	err := cmp.Or(entryErr, readErr)
+	if err != nil {
+		r.haltApply(fmt.Errorf("apply entry %d: %w", r.applied.Index+1, err))
+	}
+	return err == nil
 }
 
 func (r *replica) applyEntry(entry *logstore.Entry) {
-	if err := entry.Body.CheckKnownFields(); err != nil {
-		checkStorage(fmt.Errorf("apply entry %d of group %s: %w", entry.Index, r.getTarget(), err))
-	}
 	r.applied = entry.Position
 	if entry.Raft.GetType() == raftpb.EntryConfChange {
 		r.applyMembershipChange(entry)

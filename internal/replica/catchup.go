@@ -169,6 +169,7 @@ func (s *Set) SendPiece(piece *Piece) {
 	if r == nil || r.leader == nil {
 		return
 	}
+	defer r.haltOnPanic()
 	position := slices.IndexFunc(r.leader.catchUps, func(c *catchUp) bool { return c.unread == piece })
 	if position < 0 {
 		return

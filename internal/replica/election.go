@@ -174,7 +174,7 @@ func (r *replica) campaign() {
 // canCampaign excludes a replica that, as leader, could not supply one of its uncommitted payloads.
 func (r *replica) canCampaign() bool {
 	member := r.getDescriptor().FindReplica(r.id)
-	return member != nil && !member.Learner && r.checkConfirmed() && !r.hasDamagedUncommittedPayload()
+	return r.halt == nil && member != nil && !member.Learner && r.checkConfirmed() && !r.hasDamagedUncommittedPayload()
 }
 
 func (r *replica) hasDamagedUncommittedPayload() bool {

@@ -53,6 +53,7 @@ func (r *replica) startKeyRead(read *KeyRead) {
 // FinishKeyRead reports that the host has called KeyRead.Read.
 func (s *Set) FinishKeyRead(read *KeyRead) {
 	if r := s.replicas[read.GroupID]; r != nil && r.leader != nil && slices.Contains(r.leader.keyReads, read) {
+		defer r.haltOnPanic()
 		checkStorage(read.err)
 		read.done(nil)
 	}

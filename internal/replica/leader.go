@@ -276,6 +276,8 @@ func (s *Set) findLeader(target Target) (*replica, *api.Error) {
 	switch {
 	case err != nil:
 		return nil, err
+	case r.halt != nil:
+		return nil, r.newHaltedError()
 	case r.leader != nil:
 		return r, nil
 	case r.state.Deleted:

@@ -33,8 +33,8 @@ type proposal struct {
 	request   request
 	sizeBytes int
 	// index and term locate the entry, once it is proposed.
-	index, term uint64
-	isApplied   bool
+	index, term           uint64
+	isApplied, isFinished bool
 	// expirationTick is set when the leadership ends.
 	expirationTick uint64
 }
@@ -58,7 +58,12 @@ func (s *Set) enqueue(target Target, p *proposal) {
 	r.markDirty()
 }
 
+// finish answers p once. After a panic, an answered proposal may still be listed.
 func (r *replica) finish(p *proposal, err *api.Error) {
+	if p.isFinished {
+		return
+	}
+	p.isFinished = true
 	r.pendingBytes -= p.sizeBytes
 	r.set.pendingBytes -= p.sizeBytes
 	p.request.complete(r, err)

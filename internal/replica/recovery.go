@@ -30,7 +30,10 @@ func (s *Set) Export(groupID uint64, done func(*Export, *api.Error)) {
 		done(nil, err)
 		return
 	}
-	r.process()
+	if r.runIsolated(r.process); r.isClosed {
+		done(nil, r.newHaltedError())
+		return
+	}
 	export := &Export{
 		Base: r.log.GetBase(), Last: r.log.GetLast(), FirstOffset: r.log.GetFirstOffset(),
 		AppliedIndex: r.applied.Index, State: r.state.CloneVT(),

@@ -21,6 +21,8 @@ type replica struct {
 	leaderStore uint64
 	// leader is set while this replica leads.
 	leader *leaderState
+	// halt is set while this replica is halted (I14).
+	halt *haltState
 
 	applied logstore.Position
 	state   *pb.GroupState
@@ -64,13 +66,6 @@ type replica struct {
 type member struct {
 	replicaID, storeID uint64
 	isLearner          bool
-}
-
-func newReplica(set *Set, log *logstore.Log, checkpoint *pb.Checkpoint) *replica {
-	r := &replica{set: set, id: log.ReplicaID(), log: log}
-	r.loadCheckpoint(checkpoint)
-	r.raft = raftgroup.New(&set.shared, raftOwner{r}, log, r.getDescriptor(), r.applied.Index)
-	return r
 }
 
 func (r *replica) getDescriptor() *pb.Descriptor { return r.descriptors[len(r.descriptors)-1] }

@@ -112,7 +112,7 @@ func (s *Set) Create(descriptor *pb.Descriptor, done func()) {
 		log.SetHardState(base.Term, 0, base.Index)
 		r := s.addReplica(log, checkpoint)
 		r.scheduleCampaign(creationDelayTicks)
-		r.raft.SubmitWrite()
+		r.runIsolated(r.raft.SubmitWrite)
 	}
 	s.submit(logstore.NewBarrier(descriptor.GroupId), writeCallback(done))
 }
@@ -147,12 +147,20 @@ func (s *Set) Close() {
 func (s *Set) getOwnAddress() string { return s.Host.GetAddress(s.StoreID) }
 
 func (s *Set) addReplica(log *logstore.Log, checkpoint *pb.Checkpoint) *replica {
-	r := newReplica(s, log, checkpoint)
-	r.position = len(s.ordered)
+	r := &replica{set: s, id: log.ReplicaID(), log: log, position: len(s.ordered)}
 	s.ordered = append(s.ordered, r)
 	s.replicas[log.GroupID()] = r
-	r.markDirty()
+	r.start(checkpoint)
 	return r
+}
+
+// start leaves the replica closed, and without r.raft, if it fails.
+func (r *replica) start(checkpoint *pb.Checkpoint) {
+	r.runIsolated(func() {
+		r.loadCheckpoint(checkpoint)
+		r.raft = raftgroup.New(&r.set.shared, raftOwner{r}, r.log, r.getDescriptor(), r.applied.Index)
+		r.markDirty()
+	})
 }
 
 func (s *Set) submit(write *logstore.Write, owner writeOwner) {
@@ -164,6 +172,9 @@ func (s *Set) submit(write *logstore.Write, owner writeOwner) {
 func (s *Set) CompleteWrite(write *logstore.Write) {
 	owner := s.writeOwners[write]
 	delete(s.writeOwners, write)
+	if r, isReplica := owner.(*replica); isReplica {
+		defer r.haltOnPanic()
+	}
 	owner.completeWrite(write)
 }
 
@@ -177,8 +188,8 @@ func (s *Set) Receive(fromStore uint64, envelope *Envelope) {
 		r = nil
 	}
 	switch {
-	case r != nil && r.id == to:
-		r.receive(fromStore, envelope)
+	case r != nil && r.id == to && !r.isRefusedByHalt(envelope):
+		r.runIsolated(func() { r.receive(fromStore, envelope) })
 	case r == nil && to > s.tombstones[envelope.GroupID]:
 		s.receiveForMissingReplica(fromStore, envelope)
 	}
@@ -189,7 +200,8 @@ func (s *Set) Receive(fromStore uint64, envelope *Envelope) {
 func (s *Set) receiveForMissingReplica(fromStore uint64, envelope *Envelope) {
 	if envelope.Kind == raftgroup.KindSnapshot {
 		if snapshot := s.decodeSnapshot(envelope); snapshot != nil && s.isStoreConfirmed(cmp.Or(snapshot.LatestGroup, snapshot.Group)) && s.admitSnapshot(fromStore, envelope, snapshot) {
-			s.createFromSnapshot(envelope.GroupID, envelope.To, snapshot).receive(fromStore, envelope)
+			r := s.createFromSnapshot(envelope.GroupID, envelope.To, snapshot)
+			r.runIsolated(func() { r.receive(fromStore, envelope) })
 		}
 	} else if response := s.shared.AnswerAsEmptyLog(envelope); response != nil {
 		s.Host.Send(fromStore, response)
@@ -222,11 +234,14 @@ func (s *Set) Tick() {
 		s.expireStagedLogs()
 		const stepCount = sweepTicks / sweepStepTicks
 		for position := int(s.tickCount / sweepStepTicks % stepCount); position < len(s.ordered); position += stepCount {
-			s.ordered[position].sweep()
+			r := s.ordered[position]
+			r.retryHalted()
+			r.runIsolated(r.sweep)
 		}
 	}
 	s.active = slices.DeleteFunc(s.active, func(r *replica) bool {
-		r.isActive = !r.isClosed && r.tick()
+		r.runIsolated(func() { r.isActive = r.tick() })
+		r.isActive = r.isActive && !r.isClosed
 		return !r.isActive
 	})
 	s.commitCount = 0
@@ -240,9 +255,7 @@ func (s *Set) Process() {
 	// A callback may mark further replicas.
 	for i := 0; i < len(s.dirty); i++ {
 		r := s.dirty[i]
-		if !r.isClosed {
-			r.process()
-		}
+		r.runIsolated(r.process)
 		r.isDirty = false
 	}
 	clear(s.dirty)
@@ -266,21 +279,19 @@ const (
 func (s *Set) HandleStoreEvent(storeID uint64, event StoreEvent) {
 	for _, r := range s.ordered {
 		if r.leaderStore == storeID || r.getDescriptor().FindStore(storeID) != nil {
-			r.handleStoreEvent(storeID, event)
+			r.runIsolated(func() { r.handleStoreEvent(storeID, event) })
 		}
 	}
 }
 
 // FinishFetch reports the end of a Host.Fetch.
 func (s *Set) FinishFetch(request FetchRequest, err error) {
-	if r := s.replicas[request.GroupID]; r != nil {
-		r.finishFetch(request, err)
-	}
+	s.runOnReplica(request.GroupID, func(r *replica) { r.finishFetch(request, err) })
 }
 
 // ReportDamage reports that a referenced side file cannot be read.
 func (s *Set) ReportDamage(name sidestore.FileName) {
-	if r := s.replicas[name.GroupID]; r != nil && name.Index > r.raft.GetCommit() && !slices.Contains(r.damagedIndexes, name.Index) {
+	if r := s.replicas[name.GroupID]; r != nil && !r.isClosed && name.Index > r.raft.GetCommit() && !slices.Contains(r.damagedIndexes, name.Index) {
 		r.damagedIndexes = append(r.damagedIndexes, name.Index)
 		r.activate()
 	}
@@ -288,8 +299,8 @@ func (s *Set) ReportDamage(name sidestore.FileName) {
 
 // Campaign starts an election in a group that has no leader.
 func (s *Set) Campaign(groupID uint64) {
-	if r := s.replicas[groupID]; r != nil && r.raft.GetLeaderID() == 0 && r.election.attemptCount == 0 && r.canCampaign() {
-		r.campaign()
+	if r := s.replicas[groupID]; r != nil && r.canCampaign() && r.raft.GetLeaderID() == 0 && r.election.attemptCount == 0 {
+		r.runIsolated(r.campaign)
 	}
 }
 
@@ -308,6 +319,9 @@ func (s *Set) findReplica(target Target) (*replica, *api.Error) {
 		return nil, api.Refusedf(api.Code_CODE_REPLICA_NOT_FOUND, "node %s has no replica of group %s", s.getOwnAddress(), target)
 	case target.Name != "" && target.Name != r.name:
 		return nil, api.Refusedf(api.Code_CODE_GROUP_NOT_FOUND, "group %s does not exist", target)
+	case r.halt != nil && (r.isClosed || r.halt.isVoteOnly || r.leaderStore != 0):
+		// Without a leader, its applied records may be the most that anyone can read.
+		return nil, r.newHaltedError()
 	case !r.checkConfirmed():
 		return nil, api.Refusedf(api.Code_CODE_UNAVAILABLE, "the data directory of %s was copied, and the peers of group %s have not confirmed it yet", s.getOwnAddress(), target)
 	}

@@ -113,6 +113,7 @@ func (r *replica) restoreSnapshot(data []byte) {
 	checkStorage(snapshot.UnmarshalVT(data))
 	snapshot.Keys = listKeysAfter(snapshot.Keys, r.state.KeyCount)
 	r.loadCheckpoint(restoreLog(r.log, snapshot))
+	r.endHalt()
 	r.failProposed("a snapshot replaced the log")
 	r.notifyWatchers(nil)
 }

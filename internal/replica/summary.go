@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"strings"
+
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/pb"
@@ -9,7 +11,7 @@ import (
 // Totals sums a set's replicas.
 type Totals struct {
 	logstore.Size
-	ReplicaCount, LeaderCount uint64
+	ReplicaCount, LeaderCount, HaltedCount uint64
 	// HealthChangeCount counts the changes in the leaders' verdicts on their members. It never falls.
 	HealthChangeCount uint64
 	// retentionCount counts the leaders whose own retention truncates.
@@ -26,6 +28,7 @@ func (t *Totals) addMultiple(other Totals, factor int64) {
 	t.SideFileCount += uint64(factor) * other.SideFileCount
 	t.ReplicaCount += uint64(factor) * other.ReplicaCount
 	t.LeaderCount += uint64(factor) * other.LeaderCount
+	t.HaltedCount += uint64(factor) * other.HaltedCount
 	t.HealthChangeCount += uint64(factor) * other.HealthChangeCount
 	t.retentionCount += uint64(factor) * other.retentionCount
 }
@@ -38,10 +41,13 @@ func (r *replica) updateTotals() {
 	r.set.totals.addMultiple(r.counted, -1)
 	r.counted = Totals{}
 	r.updateProducerTotals()
-	if r.isClosed {
+	if r.isClosed && (r.halt == nil || r.id <= r.set.tombstones[r.log.GroupID()]) {
 		return
 	}
 	r.counted.Size, r.counted.ReplicaCount = r.log.GetSize(), 1
+	if r.halt != nil {
+		r.counted.HaltedCount = 1
+	}
 	if r.leader != nil {
 		r.counted.LeaderCount = 1
 		if r.state.Retention.IsTruncating() {
@@ -82,7 +88,8 @@ func (s *Set) GetSummary(groupID uint64) (*pb.ReplicaSummary, *api.Error) {
 
 func (r *replica) summarize(summary *pb.ReplicaSummary) *pb.ReplicaSummary {
 	size := r.log.GetSize()
-	summary.Group, summary.ReplicaId, summary.LeaderStoreId, summary.Term = r.getDescriptor(), r.id, r.leaderStore, r.raft.GetTerm()
+	summary.Group, summary.ReplicaId, summary.LeaderStoreId = r.getDescriptor(), r.id, r.leaderStore
+	summary.Term, _, _ = r.log.GetHardState()
 	summary.FirstIndex, summary.AppliedIndex = r.log.GetBase().Index+1, r.applied.Index
 	summary.InlineBytes, summary.SideBytes, summary.SideFileCount = size.InlineBytes, size.SideBytes, size.SideFileCount
 	summary.NextOffset, summary.TotalSideBytes, summary.Deleted = r.applied.NextOffset, r.applied.SideBytes, r.state.Deleted
@@ -90,6 +97,9 @@ func (r *replica) summarize(summary *pb.ReplicaSummary) *pb.ReplicaSummary {
 	summary.FirstOffset, summary.LastIndex, summary.LastTerm, summary.LastNextOffset = r.log.GetFirstOffset(), last.Index, last.Term, last.NextOffset
 	if r.leader != nil {
 		r.summarizeHealth(summary)
+	}
+	if r.halt != nil {
+		summary.HaltCause = strings.ToValidUTF8(r.halt.cause.Error(), "?")
 	}
 	return summary
 }

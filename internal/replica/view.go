@@ -170,6 +170,8 @@ func (s *Set) Watch(watcher *Watcher) {
 		watcher.Notify(err)
 	case r.isSatisfied(watcher):
 		watcher.Notify(nil)
+	case r.halt != nil:
+		watcher.Notify(r.newHaltedError())
 	default:
 		r.recordFollowerRead()
 		r.watchers = append(r.watchers, watcher)

@@ -65,6 +65,7 @@ func collectNodeStatus(w sampleWriter, current *instance) {
 	w.writeGauge("inline_bytes", "Log bytes in the main store.", status.InlineBytes)
 	w.writeGauge("side_bytes", "Log bytes in side files.", status.SideBytes)
 	w.writeGauge("side_files", "Referenced side files.", status.SideFileCount)
+	w.writeGauge("halted_replicas", "Replicas that have stopped applying entries.", status.HaltedReplicaCount)
 	w.writeGauge("damaged_side_files", "Side files that await repair.", status.DamagedFileCount)
 	w.writeGauge("disk_used_bytes", "Disk space in use.", status.DiskUsedBytes)
 	w.writeGauge("disk_available_bytes", "Disk space left.", status.DiskAvailableBytes)

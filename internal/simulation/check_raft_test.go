@@ -26,6 +26,7 @@ func (h violationHandler) Handle(_ context.Context, record slog.Record) error {
 		return true
 	})
 	h.n.c.check(record.Message != raftgroup.ViolationMessage, "messages obey Raft's rules (I10)", "store %d: %s", h.n.id, attributes)
+	h.n.c.check(record.Message != replica.HaltMessage || h.n.c.allowsHalts, "every replica can apply every entry (I14)", "store %d: %s", h.n.id, attributes)
 	return nil
 }
 

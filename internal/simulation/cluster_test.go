@@ -44,6 +44,9 @@ func (q *eventQueue) Pop() any {
 
 // cluster is one simulated run.
 type cluster struct {
+	// allowsHalts is set by a script that makes a replica halt.
+	allowsHalts bool
+
 	t      *testing.T
 	random *rand.Rand
 	now    time.Duration

@@ -31,15 +31,14 @@ type observation struct {
 	problems      []*pb.MemberProblem
 	isKnown       bool
 	damagedStores []uint64
+	haltedStores  []uint64
 }
 
 // observeHealth takes in one replica of a report from storeID.
 func (c *Controller) observeHealth(g *group, storeID uint64, replica *pb.ReplicaSummary) {
 	o := &g.observed
-	o.damagedStores = slices.DeleteFunc(o.damagedStores, func(other uint64) bool { return other == storeID })
-	if replica.DamagedFileCount > 0 {
-		o.damagedStores = append(o.damagedStores, storeID)
-	}
+	o.damagedStores = setMembership(o.damagedStores, storeID, replica.DamagedFileCount > 0)
+	o.haltedStores = setMembership(o.haltedStores, storeID, replica.HaltCause != "")
 	switch {
 	case replica.LeaderStoreId == storeID && replica.Term >= o.term:
 		o.problems = o.mergeProblems(replica)
@@ -47,6 +46,15 @@ func (c *Controller) observeHealth(g *group, storeID uint64, replica *pb.Replica
 	case o.leader == storeID:
 		o.leader, o.handoverDeadline = 0, c.now.Add(handoverTimeout)
 	}
+}
+
+// setMembership returns storeIDs with storeID if isMember, and otherwise without it.
+func setMembership(storeIDs []uint64, storeID uint64, isMember bool) []uint64 {
+	storeIDs = slices.DeleteFunc(storeIDs, func(other uint64) bool { return other == storeID })
+	if isMember {
+		return append(storeIDs, storeID)
+	}
+	return storeIDs
 }
 
 // mergeProblems returns the problems of the voters in a leader's summary. Until a
@@ -79,6 +87,7 @@ func (c *Controller) judgeGroup(g *group) health.Verdict {
 	return health.Judge(g.config, len(g.target), hasLeader, func(storeID uint64) health.Replica {
 		return health.Replica{
 			IsReachable: c.isLive(storeID), Exists: g.allHolders == 0 || g.holders&g.getMemberBit(storeID) != 0,
+			IsHalted:  slices.Contains(o.haltedStores, storeID),
 			IsDamaged: slices.Contains(o.damagedStores, storeID), Observed: health.FindProblem(o.problems, storeID),
 		}
 	})

@@ -17,7 +17,7 @@ import (
 
 // Replica is what is known about the replica of one voter.
 type Replica struct {
-	IsReachable, Exists, IsDamaged bool
+	IsReachable, Exists, IsDamaged, IsHalted bool
 	// Observed is the problem that the group's leader sees.
 	Observed pb.Problem
 }
@@ -28,6 +28,8 @@ func (r Replica) getProblem() pb.Problem {
 		return pb.Problem_PROBLEM_UNREACHABLE
 	case !r.Exists:
 		return pb.Problem_PROBLEM_MISSING
+	case r.IsHalted:
+		return pb.Problem_PROBLEM_HALTED
 	case r.Observed == pb.Problem_PROBLEM_NONE && r.IsDamaged:
 		return pb.Problem_PROBLEM_DAMAGED
 	default:
@@ -114,6 +116,7 @@ var problemTexts = map[pb.Problem]string{
 	pb.Problem_PROBLEM_DISK_STALLED:   "has a stalled disk",
 	pb.Problem_PROBLEM_DAMAGED:        "has damaged side files",
 	pb.Problem_PROBLEM_MISSING:        "has no replica",
+	pb.Problem_PROBLEM_HALTED:         "has halted its replica",
 }
 
 // Describe names the nodes and causes, or returns "" for a healthy group.

@@ -41,7 +41,7 @@ func (i Inventory) Judge(config *pb.Descriptor, replicaCount int, requiredIndex 
 		summary := i.Replicas[storeID]
 		replica := Replica{
 			IsReachable: i.IsReachable(storeID), Exists: summary.GetReplicaId() == config.FindStore(storeID).ReplicaId,
-			IsDamaged: summary.GetDamagedFileCount() > 0, Observed: FindProblem(leader.GetProblems(), storeID),
+			IsDamaged: summary.GetDamagedFileCount() > 0, IsHalted: summary.GetHaltCause() != "", Observed: FindProblem(leader.GetProblems(), storeID),
 		}
 		// A leader without a problem list names only the stores.
 		isBehind := summary.GetAppliedIndex() < requiredIndex || slices.Contains(leader.GetLaggingStoreIds(), storeID)
