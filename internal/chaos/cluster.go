@@ -121,7 +121,7 @@ func (m *member) waitUntilLostStoreRemoved(ctx context.Context) error {
 	})
 }
 
-var panicPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE|.*violates Raft's rules).*$`)
+var panicPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE|.*violates Raft's rules|.*halted a replica.*panic: ).*$`)
 
 // checkLog finds a panic that coincided with an injected crash, and a violation of I10.
 func (m *member) checkLog() error {
