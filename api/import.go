@@ -68,3 +68,6 @@ func (f *ImportFile) Validate() error {
 func DescribeAliasMatch(alias []byte, offset uint64) string {
 	return fmt.Sprintf("is ambiguous: equal bytes were saved at offset %d under the name %.140q, which may be the same file", offset, alias)
 }
+
+// IsCorrection reports whether the file, which may be nil, supersedes an earlier record of its job.
+func (f *ImportFile) IsCorrection() bool { return f != nil && f.CorrectsOffset != nil }

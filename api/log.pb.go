@@ -415,9 +415,12 @@ type ImportFile struct {
 	Aliases [][]byte `protobuf:"bytes,4,rep,name=aliases,proto3" json:"aliases,omitempty"`
 	// Set if another file of the import has this name, so that other bytes under
 	// the name are no sign of a change.
-	SharesName    bool `protobuf:"varint,5,opt,name=shares_name,json=sharesName,proto3" json:"shares_name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SharesName bool `protobuf:"varint,5,opt,name=shares_name,json=sharesName,proto3" json:"shares_name,omitempty"`
+	// The fields below need cluster version 3.
+	// Saves other bytes of a job's file, if its latest record is at this offset.
+	CorrectsOffset *uint64 `protobuf:"varint,6,opt,name=corrects_offset,json=correctsOffset,proto3,oneof" json:"corrects_offset,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ImportFile) Reset() {
@@ -483,6 +486,13 @@ func (x *ImportFile) GetSharesName() bool {
 		return x.SharesName
 	}
 	return false
+}
+
+func (x *ImportFile) GetCorrectsOffset() uint64 {
+	if x != nil && x.CorrectsOffset != nil {
+		return *x.CorrectsOffset
+	}
+	return 0
 }
 
 // StreamPosition places a batch in a stream: a sequence of records of any
@@ -727,7 +737,9 @@ type AppendResponse struct {
 	Duplicate bool   `protobuf:"varint,4,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
 	RequestId uint64 `protobuf:"varint,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Only on AppendStream.
-	Error         *Error `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
+	Error *Error `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
+	// The duplicate is an earlier attempt of this producer and sequence.
+	OwnAttempt    bool `protobuf:"varint,7,opt,name=own_attempt,json=ownAttempt,proto3" json:"own_attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -802,6 +814,13 @@ func (x *AppendResponse) GetError() *Error {
 		return x.Error
 	}
 	return nil
+}
+
+func (x *AppendResponse) GetOwnAttempt() bool {
+	if x != nil {
+		return x.OwnAttempt
+	}
+	return false
 }
 
 type AppendRequests struct {
@@ -3761,7 +3780,7 @@ const file_api_log_proto_rawDesc = "" +
 	"\x15restored_time_unix_ms\x18\r \x01(\x03H\x02R\x12restoredTimeUnixMs\x88\x01\x01B\x12\n" +
 	"\x10_expected_offsetB\x19\n" +
 	"\x17_snapshot_covers_beforeB\x18\n" +
-	"\x16_restored_time_unix_ms\"\x87\x01\n" +
+	"\x16_restored_time_unix_ms\"\xc9\x01\n" +
 	"\n" +
 	"ImportFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
@@ -3769,7 +3788,9 @@ const file_api_log_proto_rawDesc = "" +
 	"\x06source\x18\x03 \x01(\fR\x06source\x12\x18\n" +
 	"\aaliases\x18\x04 \x03(\fR\aaliases\x12\x1f\n" +
 	"\vshares_name\x18\x05 \x01(\bR\n" +
-	"sharesName\"m\n" +
+	"sharesName\x12,\n" +
+	"\x0fcorrects_offset\x18\x06 \x01(\x04H\x00R\x0ecorrectsOffset\x88\x01\x01B\x12\n" +
+	"\x10_corrects_offset\"m\n" +
 	"\x0eStreamPosition\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12'\n" +
 	"\x0fprevious_digest\x18\x02 \x01(\fR\x0epreviousDigest\x12\x16\n" +
@@ -3787,7 +3808,7 @@ const file_api_log_proto_rawDesc = "" +
 	"\arecords\x18\x03 \x03(\v2\x15.sidelog.v1.NewRecordR\arecords\x123\n" +
 	"\aoptions\x18\x04 \x01(\v2\x19.sidelog.v1.AppendOptionsR\aoptions\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x05 \x01(\x04R\trequestId\"\xb8\x01\n" +
+	"request_id\x18\x05 \x01(\x04R\trequestId\"\xd9\x01\n" +
 	"\x0eAppendResponse\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -3795,7 +3816,9 @@ const file_api_log_proto_rawDesc = "" +
 	"\tduplicate\x18\x04 \x01(\bR\tduplicate\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x05 \x01(\x04R\trequestId\x12'\n" +
-	"\x05error\x18\x06 \x01(\v2\x11.sidelog.v1.ErrorR\x05error\"G\n" +
+	"\x05error\x18\x06 \x01(\v2\x11.sidelog.v1.ErrorR\x05error\x12\x1f\n" +
+	"\vown_attempt\x18\a \x01(\bR\n" +
+	"ownAttempt\"G\n" +
 	"\x0eAppendRequests\x125\n" +
 	"\brequests\x18\x01 \x03(\v2\x19.sidelog.v1.AppendRequestR\brequests\"K\n" +
 	"\x0fAppendResponses\x128\n" +
@@ -4196,6 +4219,7 @@ func file_api_log_proto_init() {
 	}
 	file_api_error_proto_init()
 	file_api_log_proto_msgTypes[2].OneofWrappers = []any{}
+	file_api_log_proto_msgTypes[3].OneofWrappers = []any{}
 	file_api_log_proto_msgTypes[10].OneofWrappers = []any{
 		(*UploadRequest_Header)(nil),
 		(*UploadRequest_Data)(nil),

@@ -133,6 +133,10 @@ func (m *ImportFile) CloneVT() *ImportFile {
 		}
 		r.Aliases = tmpContainer
 	}
+	if rhs := m.CorrectsOffset; rhs != nil {
+		tmpVal := *rhs
+		r.CorrectsOffset = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -235,6 +239,7 @@ func (m *AppendResponse) CloneVT() *AppendResponse {
 	r.Duplicate = m.Duplicate
 	r.RequestId = m.RequestId
 	r.Error = m.Error.CloneVT()
+	r.OwnAttempt = m.OwnAttempt
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1465,6 +1470,9 @@ func (this *ImportFile) EqualVT(that *ImportFile) bool {
 	if this.SharesName != that.SharesName {
 		return false
 	}
+	if p, q := this.CorrectsOffset, that.CorrectsOffset; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1601,6 +1609,9 @@ func (this *AppendResponse) EqualVT(that *AppendResponse) bool {
 		return false
 	}
 	if !this.Error.EqualVT(that.Error) {
+		return false
+	}
+	if this.OwnAttempt != that.OwnAttempt {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3481,6 +3492,11 @@ func (m *ImportFile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CorrectsOffset != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.CorrectsOffset))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.SharesName {
 		i--
 		if m.SharesName {
@@ -3745,6 +3761,16 @@ func (m *AppendResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OwnAttempt {
+		i--
+		if m.OwnAttempt {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Error != nil {
 		size, err := m.Error.MarshalToSizedBufferVT(dAtA[:i])
@@ -6607,6 +6633,9 @@ func (m *ImportFile) SizeVT() (n int) {
 	if m.SharesName {
 		n += 2
 	}
+	if m.CorrectsOffset != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.CorrectsOffset))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6715,6 +6744,9 @@ func (m *AppendResponse) SizeVT() (n int) {
 	if m.Error != nil {
 		l = m.Error.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OwnAttempt {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8602,6 +8634,26 @@ func (m *ImportFile) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SharesName = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CorrectsOffset", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CorrectsOffset = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9295,6 +9347,26 @@ func (m *AppendResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwnAttempt", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OwnAttempt = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16308,6 +16380,26 @@ func (m *ImportFile) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SharesName = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CorrectsOffset", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CorrectsOffset = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16996,6 +17088,26 @@ func (m *AppendResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwnAttempt", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OwnAttempt = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -19,7 +19,7 @@ type AppendResult struct {
 	Offset uint64
 	// Index and Term identify the Raft entry, which other appends may share.
 	Index, Term uint64
-	// Duplicate is set if the key given by WithKey was already in the log. The
+	// Duplicate is set if the key given by WithKey was in the log before this call. The
 	// other fields then describe that earlier append.
 	Duplicate bool
 }
@@ -260,10 +260,10 @@ func (w *waiter) wait() (AppendResult, error) {
 	return outcome.result, outcome.err
 }
 
-// newAppendResult learns from a successful response. Without a key, a duplicate
-// is the client's own retry and is not reported.
+// newAppendResult learns from a successful response. A duplicate is not reported if it
+// is the call's own earlier attempt, as every duplicate without a key is.
 func (g *Group) newAppendResult(response *api.AppendResponse, hasKey bool) AppendResult {
 	raise(&g.term, response.Term)
 	raise(&g.nextOffset, response.Offset+1)
-	return AppendResult{Offset: response.Offset, Index: response.Index, Term: response.Term, Duplicate: response.Duplicate && hasKey}
+	return AppendResult{Offset: response.Offset, Index: response.Index, Term: response.Term, Duplicate: response.Duplicate && hasKey && !response.OwnAttempt}
 }

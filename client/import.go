@@ -27,6 +27,8 @@ type ImportFile struct {
 	Name string
 	// Directory is the imported directory that holds Path, if any.
 	Directory string
+	// IsCorrection saves the file as a new record if its job has saved other bytes for it.
+	IsCorrection bool
 	// Options may set the epoch, or replace the record's metadata, which is Name by default.
 	Options []AppendOption
 }
@@ -44,7 +46,7 @@ func (f *ImportFile) GetName() string {
 
 // ImportOptions configures an Import. Callbacks for different files run concurrently.
 type ImportOptions struct {
-	// JobID names the import. Within a job, the bytes of a name cannot change.
+	// JobID names the import. Within a job, only a correction changes the bytes of a name.
 	// Change the ID to import the same files again. Readers get it as Record.JobId.
 	JobID string
 	// MaxInFlight bounds the files that are being read, sent or committed.
@@ -54,6 +56,8 @@ type ImportOptions struct {
 	// HashAll reads every file before the first is sent, so that a plan also finds
 	// the files that were saved before cluster version 2.
 	HashAll bool
+	// AllowOpenFiles accepts a file that some process has open for writing.
+	AllowOpenFiles bool
 	// OnCheck is called repeatedly while files are inspected, hashed and looked up.
 	OnCheck func()
 	// OnStart is called when a file's turn begins.

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -46,6 +47,9 @@ func (f *plannedFile) inspect(jobID string) error {
 	if f.Source == nil {
 		if err := f.inspectPath(); err != nil {
 			return newLocalError(api.Code_CODE_INVALID_ARGUMENT, err, "open import file")
+		}
+		if err := f.read(func(io.ReaderAt, func() error) error { return nil }); err != nil {
+			return err
 		}
 	}
 	if f.result.SizeBytes < 0 {
@@ -143,9 +147,14 @@ func (f *plannedFile) read(use func(source io.ReaderAt, checkUnchanged func() er
 	}
 	defer file.Close()
 	checkUnchanged := func() error {
+		// In this order, a writer cannot add bytes and close between the two checks.
+		var writerError error
+		if !f.plan.options.AllowOpenFiles {
+			writerError = checkNoWriter(file)
+		}
 		info, err := file.Stat()
 		if err == nil {
-			err = CheckUnchanged(f.info, info)
+			err = cmp.Or(CheckUnchanged(f.info, info), writerError)
 		}
 		if err != nil {
 			return newSourceError(err)
@@ -164,6 +173,20 @@ func CheckUnchanged(before, after fs.FileInfo) error {
 		return nil
 	}
 	return fmt.Errorf("file %q changed during the import (%d bytes before, %d now); import it once it is complete", before.Name(), before.Size(), after.Size())
+}
+
+// writerCheckCount lets a descriptor close that a child process holds between its fork and its exec.
+const writerCheckCount = 8
+
+// checkNoWriter fails for a file that may be incomplete although it does not change.
+func checkNoWriter(file *os.File) error {
+	for checkIndex := range writerCheckCount {
+		if !hasWriter(file) {
+			return nil
+		}
+		time.Sleep(time.Millisecond << checkIndex)
+	}
+	return fmt.Errorf("file %q is open for writing; import it once its writer has closed it", file.Name())
 }
 
 // computeDigest sets the file's digest, unless it has one.

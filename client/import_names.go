@@ -107,22 +107,39 @@ func checkSharedName(files []*plannedFile, jobID string) {
 	}
 }
 
-// isRerun reports whether the saved files come first, in the order of their
-// offsets, and include the latest record of their name.
+// acceptCorrection turns the conflict of a correction into a missing file, which supersedes the record in conflict.
+func acceptCorrection(file *plannedFile) {
+	if check := file.check; file.isPendingCorrection() {
+		if file.identity.CorrectsOffset = check.LatestOffset; check.Result != nil {
+			file.identity.CorrectsOffset = &check.Result.Offset
+		}
+		file.check = &api.ImportCheck{}
+	}
+}
+
+func (f *plannedFile) isPendingCorrection() bool {
+	return f.IsCorrection && f.check.State == api.ImportCheck_STATE_CONFLICT
+}
+
+// isRerun reports whether the saved files come first, in the order of their offsets
+// unless they were corrected, and include the latest record of their name.
 func isRerun(files []*plannedFile) bool {
-	var offsets []uint64
+	var offsets, originalOffsets []uint64
 	for index, file := range files {
-		if file.check.State != api.ImportCheck_STATE_SAVED {
+		if file.check.State != api.ImportCheck_STATE_SAVED && !file.isPendingCorrection() {
 			continue
 		}
 		if len(offsets) < index {
 			return false
 		}
 		offsets = append(offsets, file.check.Result.GetOffset())
+		if !file.check.SavedAs.IsCorrection() {
+			originalOffsets = append(originalOffsets, file.check.Result.GetOffset())
+		}
 	}
 	// The last file was queried first, so no other answer is older.
 	latestOffset := files[len(files)-1].check.LatestOffset
-	return slices.IsSorted(offsets) && (latestOffset == nil || slices.Contains(offsets, *latestOffset))
+	return slices.IsSorted(originalOffsets) && (latestOffset == nil || slices.Contains(offsets, *latestOffset))
 }
 
 // checkLinkedFile catches a link that points at an earlier directory again. Its file

@@ -167,6 +167,7 @@ func (g *groupPlan) findStates(ctx context.Context, files []*plannedFile) error 
 		checkLinkedFile(sameName, g.options.JobID)
 	}
 	for _, file := range files {
+		acceptCorrection(file)
 		g.setResult(file)
 	}
 	return nil

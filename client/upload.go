@@ -46,7 +46,7 @@ func (g *Group) UploadStream(ctx context.Context, source io.Reader, options ...A
 }
 
 // upload is one record's way through the protocol of api.UploadRequest. Its
-// upload ID and its key or sequence are the same in every attempt.
+// upload ID and its key and sequence are the same in every attempt.
 type upload struct {
 	leaderRouter
 	settings appendSettings
@@ -87,10 +87,9 @@ func (u *upload) run(ctx context.Context) (AppendResult, error) {
 	if err := u.settings.validate(); err != nil {
 		return AppendResult{}, err
 	}
-	if u.settings.key == "" {
-		u.header.Options.Producer = u.group.uploadProducers.acquire()
-		defer u.group.uploadProducers.release(u.header.Options.Producer)
-	}
+	// With a key, the producer only tells this call's earlier attempt from another call's.
+	u.header.Options.Producer = u.group.uploadProducers.acquire()
+	defer u.group.uploadProducers.release(u.header.Options.Producer)
 	var response *api.AppendResponse
 	err := u.group.client.retry(ctx, u, func(ctx context.Context, target *node) (err error) {
 		if response, err = u.attempt(ctx, target); err != nil {
@@ -105,9 +104,12 @@ func (u *upload) run(ctx context.Context) (AppendResult, error) {
 	return u.group.newAppendResult(response, u.settings.key != ""), nil
 }
 
-// recordFailure implements router. It renews an expired producer if no attempt can be in the log.
+// canRenewProducer reports whether no attempt can be in the log, or the key would find it.
+func (u *upload) canRenewProducer() bool { return !u.isUnknown || u.settings.key != "" }
+
+// recordFailure implements router.
 func (u *upload) recordFailure(target *node, failure *api.Error, failingFor time.Duration) *api.Error {
-	if failure.Code == api.Code_CODE_PRODUCER_EXPIRED && !u.isUnknown && failure.NextOffset > u.header.Options.Producer.GetMinOffset() {
+	if failure.Code == api.Code_CODE_PRODUCER_EXPIRED && u.canRenewProducer() && failure.NextOffset > u.header.Options.Producer.GetMinOffset() {
 		raise(&u.group.nextOffset, failure.NextOffset)
 		return nil
 	}
@@ -163,8 +165,8 @@ func (u *upload) stage(ctx context.Context, target *node) (api.Log_UploadClient,
 	if err != nil {
 		return nil, nil, err
 	}
-	if producer := u.header.Options.Producer; producer != nil && !u.isUnknown {
-		producer.MinOffset = u.group.nextOffset.Load()
+	if u.canRenewProducer() {
+		u.header.Options.Producer.MinOffset = u.group.nextOffset.Load()
 	}
 	// When Send fails, the next Recv returns the cause.
 	_ = stream.Send(&api.UploadRequest{Step: &api.UploadRequest_Header{Header: u.header}})
@@ -255,7 +257,7 @@ func isDone(done <-chan struct{}) bool {
 	}
 }
 
-// producerPool gives each concurrent upload without a key its own producer,
+// producerPool gives each concurrent upload its own producer,
 // because uploads finish in any order and would hold back a shared window.
 // Reuse keeps the group's producer table small.
 type producerPool struct {

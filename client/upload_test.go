@@ -11,6 +11,7 @@ import (
 	"testing"
 	"testing/iotest"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
@@ -24,6 +25,7 @@ func TestUpload(t *testing.T) {
 	f.run("Sizes", testUploadSizes)
 	f.run("FailingSource", testUploadFailingSource)
 	f.run("LostResult", testUploadLostResult)
+	f.run("OwnAttemptIsNoDuplicate", testOwnAttemptIsNoDuplicate)
 	f.run("InterruptedData", testUploadInterruptedData)
 	f.run("ImportOrderAndRerun", testImportOrderAndRerun)
 	f.run("ImportFailedFile", testImportFailedFile)
@@ -83,6 +85,40 @@ func testUploadLostResult(t *testing.T, f *fixture) {
 	require.False(t, result.Duplicate)
 	require.EqualValues(t, 1, f.getStatus(group).NextOffset)
 	f.requireRecord(group, 0, data)
+}
+
+// Each call loses its first result, and is made twice: only the second is a duplicate.
+func testOwnAttemptIsNoDuplicate(t *testing.T, f *fixture) {
+	const appendMethod, uploadMethod = api.Log_AppendStream_FullMethodName, api.Log_Upload_FullMethodName
+	type appendFunc func(*client.Group, string) (client.AppendResult, error)
+	appendKeyed := func(group *client.Group, data string) (client.AppendResult, error) {
+		return group.Append(f.ctx, []byte(data), client.WithKey(fmt.Sprint(len(data))))
+	}
+	appendStream := func(group *client.Group, data string) (client.AppendResult, error) {
+		return group.Append(f.ctx, []byte(data), client.WithStream("lines", &api.StreamPosition{Digest: api.ComputeDigest(nil)}))
+	}
+	importFile := func(group *client.Group, data string) (client.AppendResult, error) {
+		results, err := f.client.Import(f.ctx, []client.ImportFile{makeImportFile(group, fmt.Sprint(len(data)), data)}, client.ImportOptions{})
+		return results[0].AppendResult, err
+	}
+	isResult := func(message any) bool {
+		response, isUpload := message.(*api.UploadResponse)
+		return response.GetResult() != nil || !isUpload && message.(*api.AppendResponses).Responses[0].Error == nil
+	}
+	group, large := f.createGroup(), string(generateData(1, api.SideloadThresholdBytes))
+	for offset, test := range []struct {
+		method, data string
+		send         appendFunc
+	}{
+		{appendMethod, "A", appendKeyed}, {uploadMethod, large, appendKeyed}, {appendMethod, "A", appendStream},
+		{appendMethod, "A", importFile}, {uploadMethod, large, importFile},
+	} {
+		for _, isDuplicate := range []bool{false, true} {
+			result, err := test.send(f.reopen(group, streamHooks{method: test.method, afterReceive: failOnce(isResult)}.buildConfig()), test.data)
+			require.NoError(t, err)
+			assert.Equal(t, []any{uint64(offset), isDuplicate}, []any{result.Offset, result.Duplicate})
+		}
+	}
 }
 
 func testUploadInterruptedData(t *testing.T, f *fixture) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -80,21 +81,24 @@ func TestImportIdentity(t *testing.T) {
 	t.Parallel()
 	sh, _ := startCluster(t, devcluster.Config{ExtraArgs: []string{"--max-record", "1MiB"}})
 	for name, test := range map[string]func(importFixture){
-		"EqualFiles":      testImportEqualFiles,
-		"EqualFileLater":  testImportEqualFileLater,
-		"MovedOrRepeated": testImportMovedOrRepeatedFile,
-		"RevertedFile":    testImportRevertedFile,
-		"RevertedLink":    testImportRevertedLink,
-		"EqualFileInJob":  testImportEqualFileLaterInJob,
-		"EditedFile":      testImportEditedFile,
-		"EditedSameName":  testImportEditedFileOfSharedName,
-		"OtherPath":       testImportOtherPath,
-		"ListedTwice":     testImportListedTwice,
-		"Concurrent":      testImportConcurrentRuns,
-		"IncompleteFiles": testImportIncompleteFiles,
-		"Limits":          testImportLimits,
-		"DryRun":          testImportDryRun,
-		"KeyMetadata":     testKeyCoversMetadata,
+		"EqualFiles":        testImportEqualFiles,
+		"EqualFileLater":    testImportEqualFileLater,
+		"MovedOrRepeated":   testImportMovedOrRepeatedFile,
+		"RevertedFile":      testImportRevertedFile,
+		"RevertedLink":      testImportRevertedLink,
+		"EqualFileInJob":    testImportEqualFileLaterInJob,
+		"EditedFile":        testImportEditedFile,
+		"EditedSameName":    testImportEditedFileOfSharedName,
+		"OpenFile":          testImportOpenFile,
+		"Correction":        testImportCorrection,
+		"CorrectedSameName": testImportCorrectionOfSharedName,
+		"OtherPath":         testImportOtherPath,
+		"ListedTwice":       testImportListedTwice,
+		"Concurrent":        testImportConcurrentRuns,
+		"IncompleteFiles":   testImportIncompleteFiles,
+		"Limits":            testImportLimits,
+		"DryRun":            testImportDryRun,
+		"KeyMetadata":       testKeyCoversMetadata,
 	} {
 		for storage, sizeBytes := range map[string]int{"inline": 10, "sideloaded": api.SideloadThresholdBytes} {
 			t.Run(name+"/"+storage, func(t *testing.T) {
@@ -224,6 +228,53 @@ func testImportEditedFileOfSharedName(f importFixture) {
 	}
 	f.writeFiles("b/tue/p=B", "b/wed/p=C")
 	f.requireImport("b/mon b/tue b/wed --job-id=j", "ABC")
+}
+
+func testImportOpenFile(f importFixture) {
+	if runtime.GOOS != "linux" {
+		f.t.Skip("only Linux has leases")
+	}
+	f.writeFiles("in/a=A", "in/half=B")
+	writer, err := os.OpenFile(filepath.Join(f.root, "in/half"), os.O_WRONLY|os.O_APPEND, 0)
+	require.NoError(f.t, err)
+	defer writer.Close()
+	f.requireRefusal("in", `in/half.* is open for writing`, "")
+	f.requireImport("in --allow-open", "AB")
+}
+
+func testImportCorrection(f importFixture) {
+	const job = "night --job-id=j"
+	correction := job + " --correct=" + f.root + "/night/2"
+	f.writeFiles("night/1=A", "night/2=B", "night/3=C", "other=E")
+	f.requireImport(job, "ABC")
+	f.writeFiles("night/2=X", "night/4=D")
+	f.requireRefusal(job, `has changed.*--correct ".*night/2"`, "ABC")
+	f.requireRefusal(job+" --correct="+f.root+"/night/1", `night/2.*has changed`, "ABC")
+	f.requireRefusal(job+" --correct="+f.root+"/other", `other is not a file of this import`, "ABC")
+	for _, args := range []string{correction, correction, job} {
+		f.requireImport(args, "ABCXD")
+	}
+	require.Regexp(f.t, `(?m)^3\t.*\t2\tj$`, f.run("read", f.group, "--no-data"))
+
+	// The first version is superseded, wherever it is read from.
+	f.writeFiles("night/2=B")
+	f.requireRefusal(job, `has changed.*offset 3`, "ABCXD")
+	f.rename("night", "moved")
+	f.requireRefusal("moved --job-id=j", `has changed.*offset 3`, "ABCXD")
+	f.rename("moved", "night")
+	for range 2 {
+		f.requireImport(correction, "ABCXDB")
+	}
+}
+
+func testImportCorrectionOfSharedName(f importFixture) {
+	f.writeFiles("mon/p=A", "tue/p=B", "wed/p=C", "thu/p=D")
+	f.requireImport("mon tue --job-id=j", "AB")
+	f.writeFiles("mon/p=B")
+	for range 2 {
+		f.requireImport("mon tue wed --job-id=j --correct="+f.root+"/mon/p", "ABBC")
+	}
+	f.requireImport("mon tue wed thu --job-id=j", "ABBCD")
 }
 
 func testImportOtherPath(f importFixture) {

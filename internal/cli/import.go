@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,6 +23,7 @@ type importFlags struct {
 	includesHidden bool
 	settleTime     time.Duration
 	epoch          uint64
+	correctedPaths []string
 	options        client.ImportOptions
 }
 
@@ -49,6 +51,8 @@ func newImportCommand(options *globalOptions) *cobra.Command {
 	}
 	command.Flags().StringVar(&flags.manifestPath, "manifest", "", "`FILE` with one GROUP[@EPOCH] PATH per line, or - for standard input")
 	command.Flags().StringVar(&flags.options.JobID, "job-id", "", "names the import, whose files then cannot change; a new value imports the same files again")
+	command.Flags().StringArrayVar(&flags.correctedPaths, "correct", nil, "save the listed file `PATH` as a new record if its job has saved other bytes for it; can be repeated")
+	command.Flags().BoolVar(&flags.options.AllowOpenFiles, "allow-open", false, "accept files that a process has open for writing")
 	command.Flags().BoolVar(&flags.isDryRun, "dry-run", false, "change nothing, and show which files are saved, missing or in conflict")
 	command.Flags().BoolVar(&flags.options.SkipAmbiguous, "skip-ambiguous", false, "treat a file as saved if its bytes are, but it may be another file or version")
 	command.Flags().BoolVar(&flags.includesHidden, "include-hidden", false, "also import the names below a directory that start with a dot")
@@ -73,7 +77,30 @@ func (f *importFlags) listFiles(command *cobra.Command, args []string) ([]import
 		return nil, err
 	}
 	files = removeHiddenFiles(files, command.ErrOrStderr())
+	if err := markCorrections(files, f.correctedPaths); err != nil {
+		return nil, err
+	}
 	return files, checkFilesSettled(command.Context(), files, f.settleTime)
+}
+
+// markCorrections sets isCorrection of the files that paths name, by any spelling.
+func markCorrections(files []importFile, paths []string) error {
+	for _, path := range paths {
+		info, err := os.Stat(path)
+		if err != nil {
+			return fmt.Errorf("--correct: %w", err)
+		}
+		isListed := false
+		for index, file := range files {
+			if os.SameFile(info, file.info) {
+				files[index].isCorrection, isListed = true, true
+			}
+		}
+		if !isListed {
+			return fmt.Errorf("--correct %s is not a file of this import", path)
+		}
+	}
+	return nil
 }
 
 func listImportEntries(manifestPath string, args []string) ([]importEntry, error) {
@@ -134,7 +161,7 @@ func planImport(ctx context.Context, s *session, files []importFile, flags impor
 	for _, file := range files {
 		if group := groups[file.group]; group != nil {
 			options := []client.AppendOption{client.WithEpoch(*file.epoch)}
-			requests = append(requests, client.ImportFile{Group: group, Path: file.path, Directory: file.directory, Options: options})
+			requests = append(requests, client.ImportFile{Group: group, Path: file.path, Directory: file.directory, IsCorrection: file.isCorrection, Options: options})
 		}
 	}
 	flags.options.HashAll, flags.options.OnCheck = flags.isDryRun, s.watchdog.reportProgress

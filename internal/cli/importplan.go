@@ -70,7 +70,7 @@ func listImportErrors(files []importFile, results []client.ImportResult) (errs [
 		case result.IsAmbiguous:
 			advice = "; a new --job-id imports it as a new file, and --skip-ambiguous treats it as saved"
 		case code == api.Code_CODE_KEY_CONFLICT:
-			advice = "; a new --job-id imports the listed files again"
+			advice = fmt.Sprintf("; to save this version as a new record and go on with the job, add --correct %q", file.path)
 		case code != api.Code_CODE_TOO_LARGE && failedGroups[file.group]:
 			continue
 		}

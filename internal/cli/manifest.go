@@ -42,7 +42,8 @@ type importFile struct {
 	// name is the base name of a file that was listed itself, or the path below directory.
 	name, directory string
 	// info is nil for a hidden file or directory, which is skipped.
-	info fs.FileInfo
+	info         fs.FileInfo
+	isCorrection bool
 }
 
 // loadManifest reads the manifest at path, or standard input if path is "-".

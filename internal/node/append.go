@@ -46,7 +46,7 @@ func (n *Node) submitAppend(ctx context.Context, proposal *replica.Append) (*rep
 }
 
 func makeAppendResponse(result *replica.Append) *api.AppendResponse {
-	return &api.AppendResponse{Offset: result.Result.Offset, Index: result.Result.Index, Term: result.Result.Term, Duplicate: result.Duplicate}
+	return &api.AppendResponse{Offset: result.Result.Offset, Index: result.Result.Index, Term: result.Result.Term, Duplicate: result.Duplicate, OwnAttempt: result.IsOwnAttempt}
 }
 
 // prepareAppend does the copying and hashing of an append, so that the worker need not.

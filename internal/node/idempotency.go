@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 
@@ -25,7 +26,7 @@ func (n *Node) encodeKey(batch *pb.Batch, records []*api.NewRecord, options *api
 	}
 	switch {
 	case file != nil:
-		batch.ImportFile = &api.ImportFile{Name: file.Name, Copy: file.Copy, Source: file.Source}
+		batch.ImportFile = &api.ImportFile{Name: file.Name, Copy: file.Copy, Source: file.Source, CorrectsOffset: file.CorrectsOffset}
 	case stream != nil:
 		batch.KeyHash = replica.HashStreamKey(key)
 	case key != "":
@@ -47,6 +48,8 @@ func (n *Node) validateKey(options *api.AppendOptions, recordCount int) error {
 	switch file, stream := options.ImportFile, options.Stream; {
 	case file != nil && (recordCount != 1 || stream != nil):
 		return api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "import_file needs one record and no stream; the batch has %d records", recordCount)
+	case file != nil && file.CorrectsOffset != nil:
+		return cmp.Or(file.Validate(), n.RequireClusterVersion(pb.ClusterVersion3, "a correction"))
 	case file != nil:
 		// An import works during an upgrade, with fewer checks and without its job ID.
 		return file.Validate()

@@ -28,6 +28,8 @@ type Append struct {
 	// Result locates the batch. It is unset after a CheckOnly that found no duplicate.
 	Result    pb.AppendResult
 	Duplicate bool
+	// IsOwnAttempt is set if the duplicate was found by its producer and sequence.
+	IsOwnAttempt bool
 	// KeyDigest is set if the duplicate was found by its key.
 	KeyDigest []byte
 	// Descriptor is set by a CheckOnly.
@@ -78,15 +80,16 @@ func (a *Append) findDuplicate(s *sequencer) *api.Error {
 	if s.tail.Deleted {
 		return newDeletedError(s.getTarget())
 	}
-	result, err := a.findKeyDuplicate(s)
-	if err != nil {
-		return err
+	producer := s.findProducer(a.Batch.ProducerId)
+	result := findResult(producer, a.Batch.Sequence)
+	if a.IsOwnAttempt = result != nil; result == nil {
+		var err *api.Error
+		if result, err = a.findKeyDuplicate(s); err != nil {
+			return err
+		}
 	}
 	if result == nil && a.Batch.ProducerId != 0 {
-		producer := s.findProducer(a.Batch.ProducerId)
-		if result = findResult(producer, a.Batch.Sequence); result == nil {
-			return a.checkExpiration(s, producer)
-		}
+		return a.checkExpiration(s, producer)
 	}
 	if result != nil {
 		a.Duplicate = true

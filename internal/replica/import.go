@@ -84,13 +84,13 @@ func (q *ImportQuery) decide(find keyFinder, byName, bySource *pb.KeyRecord) (_ 
 		return bySource, api.ImportCheck_STATE_SAVED, ""
 	}
 	if bySource != nil && q.JobID != "" {
-		return q.reportChange(bySource)
+		return q.decideChange(bySource)
 	}
 	if saved := findBytes(q.File.Name, q.File.Copy); saved != nil {
 		return q.decideSavedBytes(saved, byName, bySource)
 	}
 	if byName != nil && q.JobID != "" && len(q.File.Name) > 0 && !q.File.SharesName {
-		return q.reportChange(byName)
+		return q.decideChange(byName)
 	}
 	for _, alias := range q.File.Aliases {
 		if saved := findBytes(alias, 0); saved != nil {
@@ -100,7 +100,11 @@ func (q *ImportQuery) decide(find keyFinder, byName, bySource *pb.KeyRecord) (_ 
 	return nil, api.ImportCheck_STATE_MISSING, ""
 }
 
-func (q *ImportQuery) reportChange(saved *pb.KeyRecord) (*pb.KeyRecord, api.ImportCheck_State, string) {
+// decideChange handles a file of a job whose latest record, saved, has other bytes.
+func (q *ImportQuery) decideChange(saved *pb.KeyRecord) (*pb.KeyRecord, api.ImportCheck_State, string) {
+	if offset := q.File.CorrectsOffset; offset != nil && *offset == saved.Result.GetOffset() {
+		return nil, api.ImportCheck_STATE_MISSING, ""
+	}
 	return saved, api.ImportCheck_STATE_CONFLICT, fmt.Sprintf("has changed: job %.140q saved different bytes for it at offset %d", q.JobID, saved.Result.GetOffset())
 }
 
@@ -112,8 +116,10 @@ func (q *ImportQuery) decideSavedBytes(saved, byName, bySource *pb.KeyRecord) (_
 	if latest.GetResult().GetOffset() <= offset && !q.File.SharesName {
 		latest = byName
 	}
-	switch {
-	case q.JobID == "" && latest.GetResult().GetOffset() > offset && !bytes.Equal(latest.Digest, q.Digest):
+	switch isSuperseded := latest.GetResult().GetOffset() > offset && !bytes.Equal(latest.Digest, q.Digest); {
+	case isSuperseded && q.JobID != "" && latest.ImportFile.IsCorrection():
+		return q.decideChange(latest)
+	case isSuperseded && q.JobID == "":
 		return saved, api.ImportCheck_STATE_AMBIGUOUS, fmt.Sprintf("is ambiguous: its bytes were saved at offset %d, and different bytes of the same name later, at offset %d",
 			offset, latest.Result.GetOffset())
 	case len(source) > 0 && len(q.File.Source) > 0 && !bytes.Equal(source, q.File.Source):

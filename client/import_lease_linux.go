@@ -1,0 +1,27 @@
+package client
+
+import (
+	"errors"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// hasWriter reports whether the kernel knows of a process that has file open for writing: it then
+// refuses a read lease. The result is false if the caller may not take one, as for another user's file.
+func hasWriter(file *os.File) bool {
+	_, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
+	if err == nil {
+		_, _ = unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_UNLCK) // Closing the file releases it too.
+	}
+	var fileSystem unix.Statfs_t
+	if !errors.Is(err, unix.EAGAIN) || unix.Fstatfs(int(file.Fd()), &fileSystem) != nil {
+		return false
+	}
+	// These also refuse a lease that their server has not delegated.
+	switch uint32(fileSystem.Type) {
+	case unix.NFS_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC:
+		return false
+	}
+	return true
+}

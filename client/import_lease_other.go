@@ -1,0 +1,8 @@
+//go:build !linux
+
+package client
+
+import "os"
+
+// hasWriter is false because only Linux has leases.
+func hasWriter(*os.File) bool { return false }
