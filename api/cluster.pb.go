@@ -1686,7 +1686,9 @@ type RecoverGroupRequest struct {
 	// Without it, nothing is changed and the response is a preview.
 	AcceptDataLoss bool `protobuf:"varint,3,opt,name=accept_data_loss,json=acceptDataLoss,proto3" json:"accept_data_loss,omitempty"`
 	// Drops the log from the entry that holds this offset on.
-	BeforeOffset  *uint64 `protobuf:"varint,4,opt,name=before_offset,json=beforeOffset,proto3,oneof" json:"before_offset,omitempty"`
+	BeforeOffset *uint64 `protobuf:"varint,4,opt,name=before_offset,json=beforeOffset,proto3,oneof" json:"before_offset,omitempty"`
+	// Accepts placeholders for lost records between the kept ones.
+	FillLost      bool `protobuf:"varint,5,opt,name=fill_lost,json=fillLost,proto3" json:"fill_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1749,21 +1751,33 @@ func (x *RecoverGroupRequest) GetBeforeOffset() uint64 {
 	return 0
 }
 
+func (x *RecoverGroupRequest) GetFillLost() bool {
+	if x != nil {
+		return x.FillLost
+	}
+	return false
+}
+
 type RecoverGroupResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
 	FormerGroupId uint64                 `protobuf:"varint,2,opt,name=former_group_id,json=formerGroupId,proto3" json:"former_group_id,omitempty"`
 	// 0 in a preview.
 	GroupId uint64 `protobuf:"varint,3,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	// The address of the replica that is kept.
+	// The address of the node with the newest log.
 	Source string `protobuf:"bytes,4,opt,name=source,proto3" json:"source,omitempty"`
 	// The kept offsets are [first_offset, next_offset).
 	FirstOffset uint64 `protobuf:"varint,5,opt,name=first_offset,json=firstOffset,proto3" json:"first_offset,omitempty"`
 	NextOffset  uint64 `protobuf:"varint,6,opt,name=next_offset,json=nextOffset,proto3" json:"next_offset,omitempty"`
 	// The kept records from this offset on were not known to be committed.
 	CommittedOffset uint64 `protobuf:"varint,7,opt,name=committed_offset,json=committedOffset,proto3" json:"committed_offset,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The records below next_offset that have no intact copy, in order. Those from
+	// first_offset on become placeholders: empty records with the metadata {"sidelog":"lost"}.
+	LostOffsets []*OffsetRange `protobuf:"bytes,8,rep,name=lost_offsets,json=lostOffsets,proto3" json:"lost_offsets,omitempty"`
+	// The lost entries whose effect no surviving state has. They may have been commands.
+	LostEntryCount uint64 `protobuf:"varint,9,opt,name=lost_entry_count,json=lostEntryCount,proto3" json:"lost_entry_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RecoverGroupResponse) Reset() {
@@ -1845,6 +1859,73 @@ func (x *RecoverGroupResponse) GetCommittedOffset() uint64 {
 	return 0
 }
 
+func (x *RecoverGroupResponse) GetLostOffsets() []*OffsetRange {
+	if x != nil {
+		return x.LostOffsets
+	}
+	return nil
+}
+
+func (x *RecoverGroupResponse) GetLostEntryCount() uint64 {
+	if x != nil {
+		return x.LostEntryCount
+	}
+	return 0
+}
+
+// OffsetRange is the offsets [first_offset, next_offset).
+type OffsetRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstOffset   uint64                 `protobuf:"varint,1,opt,name=first_offset,json=firstOffset,proto3" json:"first_offset,omitempty"`
+	NextOffset    uint64                 `protobuf:"varint,2,opt,name=next_offset,json=nextOffset,proto3" json:"next_offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OffsetRange) Reset() {
+	*x = OffsetRange{}
+	mi := &file_api_cluster_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OffsetRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OffsetRange) ProtoMessage() {}
+
+func (x *OffsetRange) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cluster_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OffsetRange.ProtoReflect.Descriptor instead.
+func (*OffsetRange) Descriptor() ([]byte, []int) {
+	return file_api_cluster_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *OffsetRange) GetFirstOffset() uint64 {
+	if x != nil {
+		return x.FirstOffset
+	}
+	return 0
+}
+
+func (x *OffsetRange) GetNextOffset() uint64 {
+	if x != nil {
+		return x.NextOffset
+	}
+	return 0
+}
+
 type RecoverMetaRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Without it, nothing is changed and the response is a preview.
@@ -1855,7 +1936,7 @@ type RecoverMetaRequest struct {
 
 func (x *RecoverMetaRequest) Reset() {
 	*x = RecoverMetaRequest{}
-	mi := &file_api_cluster_proto_msgTypes[23]
+	mi := &file_api_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1867,7 +1948,7 @@ func (x *RecoverMetaRequest) String() string {
 func (*RecoverMetaRequest) ProtoMessage() {}
 
 func (x *RecoverMetaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[23]
+	mi := &file_api_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1880,7 +1961,7 @@ func (x *RecoverMetaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverMetaRequest.ProtoReflect.Descriptor instead.
 func (*RecoverMetaRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{23}
+	return file_api_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RecoverMetaRequest) GetAcceptDataLoss() bool {
@@ -1903,7 +1984,7 @@ type RecoverMetaResponse struct {
 
 func (x *RecoverMetaResponse) Reset() {
 	*x = RecoverMetaResponse{}
-	mi := &file_api_cluster_proto_msgTypes[24]
+	mi := &file_api_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1915,7 +1996,7 @@ func (x *RecoverMetaResponse) String() string {
 func (*RecoverMetaResponse) ProtoMessage() {}
 
 func (x *RecoverMetaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[24]
+	mi := &file_api_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1928,7 +2009,7 @@ func (x *RecoverMetaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverMetaResponse.ProtoReflect.Descriptor instead.
 func (*RecoverMetaResponse) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{24}
+	return file_api_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RecoverMetaResponse) GetGeneration() uint64 {
@@ -1966,7 +2047,7 @@ type RevokedCertificate struct {
 
 func (x *RevokedCertificate) Reset() {
 	*x = RevokedCertificate{}
-	mi := &file_api_cluster_proto_msgTypes[25]
+	mi := &file_api_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1978,7 +2059,7 @@ func (x *RevokedCertificate) String() string {
 func (*RevokedCertificate) ProtoMessage() {}
 
 func (x *RevokedCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[25]
+	mi := &file_api_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1991,7 +2072,7 @@ func (x *RevokedCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedCertificate.ProtoReflect.Descriptor instead.
 func (*RevokedCertificate) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{25}
+	return file_api_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RevokedCertificate) GetSerial() string {
@@ -2025,7 +2106,7 @@ type RevokedCertificates struct {
 
 func (x *RevokedCertificates) Reset() {
 	*x = RevokedCertificates{}
-	mi := &file_api_cluster_proto_msgTypes[26]
+	mi := &file_api_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2037,7 +2118,7 @@ func (x *RevokedCertificates) String() string {
 func (*RevokedCertificates) ProtoMessage() {}
 
 func (x *RevokedCertificates) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[26]
+	mi := &file_api_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2050,7 +2131,7 @@ func (x *RevokedCertificates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedCertificates.ProtoReflect.Descriptor instead.
 func (*RevokedCertificates) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{26}
+	return file_api_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RevokedCertificates) GetCertificates() []*RevokedCertificate {
@@ -2061,14 +2142,16 @@ func (x *RevokedCertificates) GetCertificates() []*RevokedCertificate {
 }
 
 type ListRevokedCertificatesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without the names, any reader may list them.
+	OmitNames     bool `protobuf:"varint,1,opt,name=omit_names,json=omitNames,proto3" json:"omit_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListRevokedCertificatesRequest) Reset() {
 	*x = ListRevokedCertificatesRequest{}
-	mi := &file_api_cluster_proto_msgTypes[27]
+	mi := &file_api_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2080,7 +2163,7 @@ func (x *ListRevokedCertificatesRequest) String() string {
 func (*ListRevokedCertificatesRequest) ProtoMessage() {}
 
 func (x *ListRevokedCertificatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[27]
+	mi := &file_api_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2093,7 +2176,14 @@ func (x *ListRevokedCertificatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevokedCertificatesRequest.ProtoReflect.Descriptor instead.
 func (*ListRevokedCertificatesRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{27}
+	return file_api_cluster_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *ListRevokedCertificatesRequest) GetOmitNames() bool {
+	if x != nil {
+		return x.OmitNames
+	}
+	return false
 }
 
 var File_api_cluster_proto protoreflect.FileDescriptor
@@ -2242,13 +2332,14 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\verror_count\x18\v \x01(\x04R\n" +
 	"errorCount\x12\x16\n" +
 	"\x06errors\x18\f \x03(\tR\x06errors\x122\n" +
-	"\x15lagging_replica_count\x18\r \x01(\x04R\x13laggingReplicaCount\"\xac\x01\n" +
+	"\x15lagging_replica_count\x18\r \x01(\x04R\x13laggingReplicaCount\"\xc9\x01\n" +
 	"\x13RecoverGroupRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12(\n" +
 	"\x10accept_data_loss\x18\x03 \x01(\bR\x0eacceptDataLoss\x12(\n" +
-	"\rbefore_offset\x18\x04 \x01(\x04H\x00R\fbeforeOffset\x88\x01\x01B\x10\n" +
-	"\x0e_before_offset\"\xf6\x01\n" +
+	"\rbefore_offset\x18\x04 \x01(\x04H\x00R\fbeforeOffset\x88\x01\x01\x12\x1b\n" +
+	"\tfill_lost\x18\x05 \x01(\bR\bfillLostB\x10\n" +
+	"\x0e_before_offset\"\xdc\x02\n" +
 	"\x14RecoverGroupResponse\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12&\n" +
 	"\x0fformer_group_id\x18\x02 \x01(\x04R\rformerGroupId\x12\x19\n" +
@@ -2257,7 +2348,13 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\ffirst_offset\x18\x05 \x01(\x04R\vfirstOffset\x12\x1f\n" +
 	"\vnext_offset\x18\x06 \x01(\x04R\n" +
 	"nextOffset\x12)\n" +
-	"\x10committed_offset\x18\a \x01(\x04R\x0fcommittedOffset\">\n" +
+	"\x10committed_offset\x18\a \x01(\x04R\x0fcommittedOffset\x12:\n" +
+	"\flost_offsets\x18\b \x03(\v2\x17.sidelog.v1.OffsetRangeR\vlostOffsets\x12(\n" +
+	"\x10lost_entry_count\x18\t \x01(\x04R\x0elostEntryCount\"Q\n" +
+	"\vOffsetRange\x12!\n" +
+	"\ffirst_offset\x18\x01 \x01(\x04R\vfirstOffset\x12\x1f\n" +
+	"\vnext_offset\x18\x02 \x01(\x04R\n" +
+	"nextOffset\">\n" +
 	"\x12RecoverMetaRequest\x12(\n" +
 	"\x10accept_data_loss\x18\x01 \x01(\bR\x0eacceptDataLoss\"u\n" +
 	"\x13RecoverMetaResponse\x12\x1e\n" +
@@ -2271,8 +2368,10 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06issuer\x18\x03 \x01(\tR\x06issuer\"Y\n" +
 	"\x13RevokedCertificates\x12B\n" +
-	"\fcertificates\x18\x01 \x03(\v2\x1e.sidelog.v1.RevokedCertificateR\fcertificates\" \n" +
-	"\x1eListRevokedCertificatesRequest*\x8f\x01\n" +
+	"\fcertificates\x18\x01 \x03(\v2\x1e.sidelog.v1.RevokedCertificateR\fcertificates\"?\n" +
+	"\x1eListRevokedCertificatesRequest\x12\x1d\n" +
+	"\n" +
+	"omit_names\x18\x01 \x01(\bR\tomitNames*\x8f\x01\n" +
 	"\tNodeState\x12\x15\n" +
 	"\x11NODE_STATE_ACTIVE\x10\x00\x12\x17\n" +
 	"\x13NODE_STATE_DRAINING\x10\x01\x12\x1e\n" +
@@ -2311,7 +2410,7 @@ func file_api_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_api_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_api_cluster_proto_goTypes = []any{
 	(NodeState)(0),                         // 0: sidelog.v1.NodeState
 	(*InitRequest)(nil),                    // 1: sidelog.v1.InitRequest
@@ -2337,63 +2436,65 @@ var file_api_cluster_proto_goTypes = []any{
 	(*VerifyResponse)(nil),                 // 21: sidelog.v1.VerifyResponse
 	(*RecoverGroupRequest)(nil),            // 22: sidelog.v1.RecoverGroupRequest
 	(*RecoverGroupResponse)(nil),           // 23: sidelog.v1.RecoverGroupResponse
-	(*RecoverMetaRequest)(nil),             // 24: sidelog.v1.RecoverMetaRequest
-	(*RecoverMetaResponse)(nil),            // 25: sidelog.v1.RecoverMetaResponse
-	(*RevokedCertificate)(nil),             // 26: sidelog.v1.RevokedCertificate
-	(*RevokedCertificates)(nil),            // 27: sidelog.v1.RevokedCertificates
-	(*ListRevokedCertificatesRequest)(nil), // 28: sidelog.v1.ListRevokedCertificatesRequest
-	(*Error)(nil),                          // 29: sidelog.v1.Error
-	(*Retention)(nil),                      // 30: sidelog.v1.Retention
+	(*OffsetRange)(nil),                    // 24: sidelog.v1.OffsetRange
+	(*RecoverMetaRequest)(nil),             // 25: sidelog.v1.RecoverMetaRequest
+	(*RecoverMetaResponse)(nil),            // 26: sidelog.v1.RecoverMetaResponse
+	(*RevokedCertificate)(nil),             // 27: sidelog.v1.RevokedCertificate
+	(*RevokedCertificates)(nil),            // 28: sidelog.v1.RevokedCertificates
+	(*ListRevokedCertificatesRequest)(nil), // 29: sidelog.v1.ListRevokedCertificatesRequest
+	(*Error)(nil),                          // 30: sidelog.v1.Error
+	(*Retention)(nil),                      // 31: sidelog.v1.Retention
 }
 var file_api_cluster_proto_depIdxs = []int32{
-	29, // 0: sidelog.v1.Route.error:type_name -> sidelog.v1.Error
+	30, // 0: sidelog.v1.Route.error:type_name -> sidelog.v1.Error
 	3,  // 1: sidelog.v1.Routes.routes:type_name -> sidelog.v1.Route
 	16, // 2: sidelog.v1.ClusterStatus.nodes:type_name -> sidelog.v1.NodeStatus
-	30, // 3: sidelog.v1.ClusterStatus.default_retention:type_name -> sidelog.v1.Retention
+	31, // 3: sidelog.v1.ClusterStatus.default_retention:type_name -> sidelog.v1.Retention
 	13, // 4: sidelog.v1.ClusterStatus.unhealthy_groups:type_name -> sidelog.v1.GroupHealth
 	13, // 5: sidelog.v1.ClusterStatus.meta_group:type_name -> sidelog.v1.GroupHealth
 	14, // 6: sidelog.v1.ClusterStatus.verification:type_name -> sidelog.v1.VerificationStatus
 	21, // 7: sidelog.v1.VerificationStatus.last_result:type_name -> sidelog.v1.VerifyResponse
 	0,  // 8: sidelog.v1.NodeStatus.state:type_name -> sidelog.v1.NodeState
 	0,  // 9: sidelog.v1.SetNodeStateRequest.state:type_name -> sidelog.v1.NodeState
-	26, // 10: sidelog.v1.RevokedCertificates.certificates:type_name -> sidelog.v1.RevokedCertificate
-	1,  // 11: sidelog.v1.Cluster.Init:input_type -> sidelog.v1.InitRequest
-	5,  // 12: sidelog.v1.Cluster.CreateGroups:input_type -> sidelog.v1.CreateGroupsRequest
-	6,  // 13: sidelog.v1.Cluster.DeleteGroup:input_type -> sidelog.v1.DeleteGroupRequest
-	8,  // 14: sidelog.v1.Cluster.ResolveGroups:input_type -> sidelog.v1.ResolveGroupsRequest
-	9,  // 15: sidelog.v1.Cluster.ListGroups:input_type -> sidelog.v1.ListGroupsRequest
-	10, // 16: sidelog.v1.Cluster.SetReplicaCount:input_type -> sidelog.v1.SetReplicaCountRequest
-	30, // 17: sidelog.v1.Cluster.SetDefaultRetention:input_type -> sidelog.v1.Retention
-	11, // 18: sidelog.v1.Cluster.GetClusterStatus:input_type -> sidelog.v1.GetClusterStatusRequest
-	15, // 19: sidelog.v1.Cluster.GetNodeStatus:input_type -> sidelog.v1.GetNodeStatusRequest
-	17, // 20: sidelog.v1.Cluster.SetNodeState:input_type -> sidelog.v1.SetNodeStateRequest
-	18, // 21: sidelog.v1.Cluster.CheckSafeToStop:input_type -> sidelog.v1.CheckSafeToStopRequest
-	20, // 22: sidelog.v1.Cluster.Verify:input_type -> sidelog.v1.VerifyRequest
-	22, // 23: sidelog.v1.Cluster.RecoverGroup:input_type -> sidelog.v1.RecoverGroupRequest
-	24, // 24: sidelog.v1.Cluster.RecoverMeta:input_type -> sidelog.v1.RecoverMetaRequest
-	26, // 25: sidelog.v1.Cluster.RevokeCertificate:input_type -> sidelog.v1.RevokedCertificate
-	28, // 26: sidelog.v1.Cluster.ListRevokedCertificates:input_type -> sidelog.v1.ListRevokedCertificatesRequest
-	2,  // 27: sidelog.v1.Cluster.Init:output_type -> sidelog.v1.InitResponse
-	4,  // 28: sidelog.v1.Cluster.CreateGroups:output_type -> sidelog.v1.Routes
-	7,  // 29: sidelog.v1.Cluster.DeleteGroup:output_type -> sidelog.v1.DeleteGroupResponse
-	4,  // 30: sidelog.v1.Cluster.ResolveGroups:output_type -> sidelog.v1.Routes
-	4,  // 31: sidelog.v1.Cluster.ListGroups:output_type -> sidelog.v1.Routes
-	3,  // 32: sidelog.v1.Cluster.SetReplicaCount:output_type -> sidelog.v1.Route
-	30, // 33: sidelog.v1.Cluster.SetDefaultRetention:output_type -> sidelog.v1.Retention
-	12, // 34: sidelog.v1.Cluster.GetClusterStatus:output_type -> sidelog.v1.ClusterStatus
-	16, // 35: sidelog.v1.Cluster.GetNodeStatus:output_type -> sidelog.v1.NodeStatus
-	16, // 36: sidelog.v1.Cluster.SetNodeState:output_type -> sidelog.v1.NodeStatus
-	19, // 37: sidelog.v1.Cluster.CheckSafeToStop:output_type -> sidelog.v1.CheckSafeToStopResponse
-	21, // 38: sidelog.v1.Cluster.Verify:output_type -> sidelog.v1.VerifyResponse
-	23, // 39: sidelog.v1.Cluster.RecoverGroup:output_type -> sidelog.v1.RecoverGroupResponse
-	25, // 40: sidelog.v1.Cluster.RecoverMeta:output_type -> sidelog.v1.RecoverMetaResponse
-	27, // 41: sidelog.v1.Cluster.RevokeCertificate:output_type -> sidelog.v1.RevokedCertificates
-	27, // 42: sidelog.v1.Cluster.ListRevokedCertificates:output_type -> sidelog.v1.RevokedCertificates
-	27, // [27:43] is the sub-list for method output_type
-	11, // [11:27] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	24, // 10: sidelog.v1.RecoverGroupResponse.lost_offsets:type_name -> sidelog.v1.OffsetRange
+	27, // 11: sidelog.v1.RevokedCertificates.certificates:type_name -> sidelog.v1.RevokedCertificate
+	1,  // 12: sidelog.v1.Cluster.Init:input_type -> sidelog.v1.InitRequest
+	5,  // 13: sidelog.v1.Cluster.CreateGroups:input_type -> sidelog.v1.CreateGroupsRequest
+	6,  // 14: sidelog.v1.Cluster.DeleteGroup:input_type -> sidelog.v1.DeleteGroupRequest
+	8,  // 15: sidelog.v1.Cluster.ResolveGroups:input_type -> sidelog.v1.ResolveGroupsRequest
+	9,  // 16: sidelog.v1.Cluster.ListGroups:input_type -> sidelog.v1.ListGroupsRequest
+	10, // 17: sidelog.v1.Cluster.SetReplicaCount:input_type -> sidelog.v1.SetReplicaCountRequest
+	31, // 18: sidelog.v1.Cluster.SetDefaultRetention:input_type -> sidelog.v1.Retention
+	11, // 19: sidelog.v1.Cluster.GetClusterStatus:input_type -> sidelog.v1.GetClusterStatusRequest
+	15, // 20: sidelog.v1.Cluster.GetNodeStatus:input_type -> sidelog.v1.GetNodeStatusRequest
+	17, // 21: sidelog.v1.Cluster.SetNodeState:input_type -> sidelog.v1.SetNodeStateRequest
+	18, // 22: sidelog.v1.Cluster.CheckSafeToStop:input_type -> sidelog.v1.CheckSafeToStopRequest
+	20, // 23: sidelog.v1.Cluster.Verify:input_type -> sidelog.v1.VerifyRequest
+	22, // 24: sidelog.v1.Cluster.RecoverGroup:input_type -> sidelog.v1.RecoverGroupRequest
+	25, // 25: sidelog.v1.Cluster.RecoverMeta:input_type -> sidelog.v1.RecoverMetaRequest
+	27, // 26: sidelog.v1.Cluster.RevokeCertificate:input_type -> sidelog.v1.RevokedCertificate
+	29, // 27: sidelog.v1.Cluster.ListRevokedCertificates:input_type -> sidelog.v1.ListRevokedCertificatesRequest
+	2,  // 28: sidelog.v1.Cluster.Init:output_type -> sidelog.v1.InitResponse
+	4,  // 29: sidelog.v1.Cluster.CreateGroups:output_type -> sidelog.v1.Routes
+	7,  // 30: sidelog.v1.Cluster.DeleteGroup:output_type -> sidelog.v1.DeleteGroupResponse
+	4,  // 31: sidelog.v1.Cluster.ResolveGroups:output_type -> sidelog.v1.Routes
+	4,  // 32: sidelog.v1.Cluster.ListGroups:output_type -> sidelog.v1.Routes
+	3,  // 33: sidelog.v1.Cluster.SetReplicaCount:output_type -> sidelog.v1.Route
+	31, // 34: sidelog.v1.Cluster.SetDefaultRetention:output_type -> sidelog.v1.Retention
+	12, // 35: sidelog.v1.Cluster.GetClusterStatus:output_type -> sidelog.v1.ClusterStatus
+	16, // 36: sidelog.v1.Cluster.GetNodeStatus:output_type -> sidelog.v1.NodeStatus
+	16, // 37: sidelog.v1.Cluster.SetNodeState:output_type -> sidelog.v1.NodeStatus
+	19, // 38: sidelog.v1.Cluster.CheckSafeToStop:output_type -> sidelog.v1.CheckSafeToStopResponse
+	21, // 39: sidelog.v1.Cluster.Verify:output_type -> sidelog.v1.VerifyResponse
+	23, // 40: sidelog.v1.Cluster.RecoverGroup:output_type -> sidelog.v1.RecoverGroupResponse
+	26, // 41: sidelog.v1.Cluster.RecoverMeta:output_type -> sidelog.v1.RecoverMetaResponse
+	28, // 42: sidelog.v1.Cluster.RevokeCertificate:output_type -> sidelog.v1.RevokedCertificates
+	28, // 43: sidelog.v1.Cluster.ListRevokedCertificates:output_type -> sidelog.v1.RevokedCertificates
+	28, // [28:44] is the sub-list for method output_type
+	12, // [12:28] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_api_cluster_proto_init() }
@@ -2410,7 +2511,7 @@ func file_api_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cluster_proto_rawDesc), len(file_api_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

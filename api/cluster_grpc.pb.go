@@ -63,8 +63,8 @@ type ClusterClient interface {
 	// with its peers.
 	Verify(ctx context.Context, in *VerifyRequest, opts ...grpc.CallOption) (*VerifyResponse, error)
 	// RecoverGroup replaces a group that has lost its majority with a group of the
-	// same name and a new ID, made from its best reachable replica. It can lose
-	// acknowledged records. It fails with CODE_CONFLICT if a majority is reachable.
+	// same name and a new ID, made from its reachable replicas and lost stores. It can lose
+	// acknowledged records. It fails with CODE_CONFLICT if a majority is reachable and not halted.
 	RecoverGroup(ctx context.Context, in *RecoverGroupRequest, opts ...grpc.CallOption) (*RecoverGroupResponse, error)
 	// RecoverMeta replaces a meta group that has lost its majority with one that
 	// is rebuilt from the nodes. It fails with CODE_CONFLICT if a majority is reachable.
@@ -269,8 +269,8 @@ type ClusterServer interface {
 	// with its peers.
 	Verify(context.Context, *VerifyRequest) (*VerifyResponse, error)
 	// RecoverGroup replaces a group that has lost its majority with a group of the
-	// same name and a new ID, made from its best reachable replica. It can lose
-	// acknowledged records. It fails with CODE_CONFLICT if a majority is reachable.
+	// same name and a new ID, made from its reachable replicas and lost stores. It can lose
+	// acknowledged records. It fails with CODE_CONFLICT if a majority is reachable and not halted.
 	RecoverGroup(context.Context, *RecoverGroupRequest) (*RecoverGroupResponse, error)
 	// RecoverMeta replaces a meta group that has lost its majority with one that
 	// is rebuilt from the nodes. It fails with CODE_CONFLICT if a majority is reachable.

@@ -1990,9 +1990,11 @@ type ListKeysResponse struct {
 	// Ordered by sequence. A key may replace one of an earlier page.
 	Keys []*SavedKey `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	// Set on the last page only. All pages together hold the keys as of this status.
-	Status        *GroupStatus `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Status *GroupStatus `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
+	// Set with status if the group was recovered at cluster version 3: its ID before the first such recovery.
+	OriginalGroupId uint64 `protobuf:"varint,3,opt,name=original_group_id,json=originalGroupId,proto3" json:"original_group_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListKeysResponse) Reset() {
@@ -2037,6 +2039,13 @@ func (x *ListKeysResponse) GetStatus() *GroupStatus {
 		return x.Status
 	}
 	return nil
+}
+
+func (x *ListKeysResponse) GetOriginalGroupId() uint64 {
+	if x != nil {
+		return x.OriginalGroupId
+	}
+	return 0
 }
 
 type SavedKey struct {
@@ -3900,10 +3909,11 @@ const file_api_log_proto_rawDesc = "" +
 	"\x0fListKeysRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12%\n" +
-	"\x0eafter_sequence\x18\x03 \x01(\x04R\rafterSequence\"m\n" +
+	"\x0eafter_sequence\x18\x03 \x01(\x04R\rafterSequence\"\x99\x01\n" +
 	"\x10ListKeysResponse\x12(\n" +
 	"\x04keys\x18\x01 \x03(\v2\x14.sidelog.v1.SavedKeyR\x04keys\x12/\n" +
-	"\x06status\x18\x02 \x01(\v2\x17.sidelog.v1.GroupStatusR\x06status\">\n" +
+	"\x06status\x18\x02 \x01(\v2\x17.sidelog.v1.GroupStatusR\x06status\x12*\n" +
+	"\x11original_group_id\x18\x03 \x01(\x04R\x0foriginalGroupId\">\n" +
 	"\bSavedKey\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\"\xd3\x02\n" +

@@ -732,6 +732,7 @@ func (m *ListKeysResponse) CloneVT() *ListKeysResponse {
 	}
 	r := new(ListKeysResponse)
 	r.Status = m.Status.CloneVT()
+	r.OriginalGroupId = m.OriginalGroupId
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([]*SavedKey, len(rhs))
 		for k, v := range rhs {
@@ -2326,6 +2327,9 @@ func (this *ListKeysResponse) EqualVT(that *ListKeysResponse) bool {
 		}
 	}
 	if !this.Status.EqualVT(that.Status) {
+		return false
+	}
+	if this.OriginalGroupId != that.OriginalGroupId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4928,6 +4932,11 @@ func (m *ListKeysResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OriginalGroupId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OriginalGroupId))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Status != nil {
 		size, err := m.Status.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -7215,6 +7224,9 @@ func (m *ListKeysResponse) SizeVT() (n int) {
 	if m.Status != nil {
 		l = m.Status.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OriginalGroupId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OriginalGroupId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11936,6 +11948,25 @@ func (m *ListKeysResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OriginalGroupId", wireType)
+			}
+			m.OriginalGroupId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OriginalGroupId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19688,6 +19719,25 @@ func (m *ListKeysResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OriginalGroupId", wireType)
+			}
+			m.OriginalGroupId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OriginalGroupId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

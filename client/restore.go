@@ -29,6 +29,11 @@ func (c *Client) GetAnyNodeStatus(ctx context.Context) (*api.NodeStatus, error) 
 	return status, err
 }
 
+// ListRevokedSerials is ListRevokedCertificates without the names. It needs only the read role.
+func (c *Client) ListRevokedSerials(ctx context.Context) (*api.RevokedCertificates, error) {
+	return callCluster(ctx, c, c.newAnyNodeRouter(), api.ClusterClient.ListRevokedCertificates, &api.ListRevokedCertificatesRequest{OmitNames: true})
+}
+
 // ListKeys returns the page of key records that follows afterSequence. The last page has a Status.
 func (g *Group) ListKeys(ctx context.Context, afterSequence uint64) (*api.ListKeysResponse, error) {
 	return callLog(ctx, g.client, g.newLeaderRouter(), readConnection, api.LogClient.ListKeys,

@@ -99,7 +99,7 @@ func (l *format1Log) loadHeader() error {
 	if err != nil {
 		return err
 	}
-	l.timeUnixMs, l.bodyBytes = info.ModTime().UnixMilli(), info.Size()-api.DigestBytes
+	l.timeUnixMs, l.bodyBytes = info.ModTime().UnixMilli(), max(info.Size()-api.DigestBytes, 0)
 	if _, err := l.file.ReadAt(l.digest, l.bodyBytes); err != nil {
 		return fmt.Errorf("%s is damaged: read its digest: %w", l.path, err)
 	}

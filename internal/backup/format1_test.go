@@ -15,8 +15,10 @@ import (
 )
 
 // extractFormat1 fills the directory with a backup that the first release made. Never regenerate it.
-func (f fixture) extractFormat1() {
-	archive, err := zip.OpenReader("testdata/format1.zip")
+func (f fixture) extractFormat1() { f.extractArchive("testdata/format1.zip") }
+
+func (f fixture) extractArchive(path string) {
+	archive, err := zip.OpenReader(path)
 	require.NoError(f, err)
 	defer archive.Close()
 	require.NoError(f, os.CopyFS(f.path, archive))

@@ -140,13 +140,33 @@ func (d *Directory) readGeneration(number uint64) (*backuppb.Generation, error) 
 	}
 	generation := &backuppb.Generation{}
 	body, hasFormatLine := bytes.CutPrefix(content[:bodyBytes], []byte(manifestFormatLine))
-	if !hasFormatLine || generation.UnmarshalVT(body) != nil || pb.CheckKnownFields(generation) != nil {
+	if !hasFormatLine || generation.UnmarshalVT(body) != nil || checkKnownFields(generation) != nil {
 		return nil, fmt.Errorf("cannot read %s: %w", path, errNewerFormat)
 	}
 	if generation.Number != number {
 		return nil, fmt.Errorf("%s holds generation %d, expected %d", path, generation.Number, number)
 	}
+	for index, saved := range generation.Groups {
+		name := saved.Status.GetGroup()
+		if api.ValidateName("group", name) != nil || (index > 0 && name <= generation.Groups[index-1].Status.Group) {
+			return nil, fmt.Errorf("%s is damaged: the name %.140q of group %d is invalid or out of order", path, name, index)
+		}
+	}
 	return generation, nil
+}
+
+// checkKnownFields first drops the unknown fields of each retention. Earlier releases stored those that a client sent.
+func checkKnownFields(generation *backuppb.Generation) error {
+	retentions := []*api.Retention{generation.Settings.GetDefaultRetention()}
+	for _, saved := range generation.Groups {
+		retentions = append(retentions, saved.Status.GetRetention())
+	}
+	for _, retention := range retentions {
+		if retention != nil {
+			retention.ProtoReflect().SetUnknown(nil)
+		}
+	}
+	return pb.CheckKnownFields(generation)
 }
 
 // writeGeneration is the commit point of a run. The group directories must be synced.

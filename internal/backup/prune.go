@@ -68,6 +68,9 @@ func (d *Directory) Prune(ctx context.Context, policy PrunePolicy) (PruneResult,
 	if err := p.planRemovals(); err != nil {
 		return PruneResult{}, err
 	}
+	if err := p.checkRestorability(ctx); err != nil {
+		return PruneResult{}, err
+	}
 	if err := p.removeManifests(); err != nil {
 		return p.result, err
 	}
@@ -80,7 +83,9 @@ type pruner struct {
 	policy PrunePolicy
 	// references holds, by group ID, what the remaining generations need.
 	references map[uint64]*references
-	result     PruneResult
+	// kept holds the generations that stay, the latest first, and removed the latest readable one that goes.
+	kept, removed []*backuppb.Generation
+	result        PruneResult
 }
 
 type references struct {
@@ -124,9 +129,13 @@ func (p *pruner) planRemovals() error {
 			return fmt.Errorf("generation %d is the latest complete one, which is never removed", number)
 		case isRemoved:
 			p.result.Generations = append(p.result.Generations, number)
+			if err == nil && p.removed == nil {
+				p.removed = append(p.removed, generation)
+			}
 		case err != nil:
 			return fmt.Errorf("nothing was removed, because the files that generation %d needs are unknown; remove it with --generation: %w", number, err)
 		default:
+			p.kept = append(p.kept, generation)
 			p.addReferences(generation)
 		}
 	}

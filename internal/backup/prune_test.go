@@ -2,11 +2,13 @@ package backup
 
 import (
 	"os"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/backup/backuppb"
 )
 
@@ -85,4 +87,52 @@ func TestPruneRemovesOnlyUnreferencedFiles(t *testing.T) {
 		f.restoreGroups(RestoreOptions{NewName: "copy"})
 		f.requireSameRecords(f.readRecords(kept), f.openGroup("copy"))
 	}})
+}
+
+func TestPruneKeepsTheLastRestorableGeneration(t *testing.T) {
+	cases := map[string]func(fixture){"each group is intact in another generation": func(f fixture) {
+		groups := []*client.Group{f.createGroup("first"), f.createGroup("second")}
+		for index, damaged := range groups {
+			for _, group := range groups {
+				f.appendRecords(group, 1, payloadBytes)
+				f.truncateGroup(group, uint64(index))
+			}
+			f.saveGroups("first", "second")
+			f.flipLastBit(getPayloadPath(f.getDataPath(damaged.ID()), f.readRecords(damaged)[0]))
+		}
+		for _, policy := range []PrunePolicy{{KeepLast: 1}, {Generation: new(uint64(1))}} {
+			_, err := f.Prune(f.Context(), policy)
+			require.ErrorContains(f, err, "group second: generation 2")
+		}
+		f.restoreGroups(RestoreOptions{Generation: new(uint64(1)), Groups: []string{"second"}, NewName: "second-copy"})
+	}}
+	for kind, damageFile := range map[string]func(fixture, string){
+		"missing": func(f fixture, path string) { require.NoError(f, os.Remove(path)) },
+		"short":   func(f fixture, path string) { require.NoError(f, os.Truncate(path, 1)) },
+		"altered": fixture.flipLastBit,
+	} {
+		for _, suffix := range []string{segmentSuffix, keyFileSuffix, ".payload"} {
+			cases[kind+suffix] = func(f fixture) {
+				group := f.createGroup(kind + suffix)
+				f.appendRecords(group, 1, 1)
+				f.saveGroups(group.Name())
+				sharedPaths := f.listDataFiles(suffix)
+				f.appendRecords(group, 1, payloadBytes)
+				f.saveGroups(group.Name())
+				damageFile(f, slices.DeleteFunc(f.listDataFiles(suffix), func(path string) bool { return slices.Contains(sharedPaths, path) })[0])
+				for _, policy := range []PrunePolicy{{KeepLast: 1}, {Generation: new(uint64(1))}} {
+					_, err := f.Prune(f.Context(), policy)
+					require.ErrorContains(f, err, "nothing was removed")
+				}
+				intact, _ := f.Verify(f.Context(), nil)
+				require.Equal(f, []uint64{1}, intact)
+
+				f.saveGroups(group.Name())
+				_, err := f.Prune(f.Context(), PrunePolicy{KeepLast: 1})
+				require.NoError(f, err)
+				require.Equal(f, []uint64{3}, f.verifyGenerations())
+			}
+		}
+	}
+	runCases(t, cases)
 }

@@ -82,6 +82,7 @@ func (d *Directory) Save(ctx context.Context, logClient *client.Client, options 
 		return Result{}, err
 	}
 	names, listError := r.selectGroups(ctx)
+	r.saveSettings(ctx, listError)
 	failures := runTasks(ctx, names, options.Timeout, r.saveGroup)
 	err = r.commitGeneration(listError, failures)
 	return r.result, err

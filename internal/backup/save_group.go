@@ -74,7 +74,7 @@ func (s *groupSaver) attemptCopy(ctx context.Context, name string) (*backuppb.Gr
 		err = errors.New("its restore has not finished")
 	}
 	if err == nil && s.group.ID() != s.checkedGroupID {
-		err = s.loadPreviousCopy(ctx, saved.Status)
+		err = s.loadPreviousCopy(ctx, saved)
 	}
 	if err == nil {
 		err = s.saveRecords(ctx, saved)
@@ -130,7 +130,7 @@ func (s *groupSaver) saveKeys(ctx context.Context, saved *backuppb.GroupCopy, pa
 			}
 			pending.Keys, afterSequence = append(pending.Keys, key), key.Sequence
 		}
-		if saved.Status = page.Status; saved.Status != nil {
+		if saved.Status, saved.OriginalGroupId = page.Status, page.OriginalGroupId; saved.Status != nil {
 			break
 		}
 		if page, err = s.group.ListKeys(ctx, afterSequence); err != nil {
@@ -146,7 +146,8 @@ func (s *groupSaver) saveKeys(ctx context.Context, saved *backuppb.GroupCopy, pa
 // loadPreviousCopy finds what can be shared with the previous copy of the name.
 // It refuses a group that does not continue that copy (I11): a scheduled run
 // would otherwise make the empty successor of a lost group the one that Restore takes.
-func (s *groupSaver) loadPreviousCopy(ctx context.Context, status *api.GroupStatus) error {
+func (s *groupSaver) loadPreviousCopy(ctx context.Context, saved *backuppb.GroupCopy) error {
+	status := saved.Status
 	s.reusable, s.formerDataPath = nil, ""
 	previous := findCopy(s.previous, status.Group)
 	if previous == nil {
@@ -155,7 +156,8 @@ func (s *groupSaver) loadPreviousCopy(ctx context.Context, status *api.GroupStat
 	}
 	former := previous.Status
 	isSameGroup := former.GroupId == status.GroupId && former.NextOffset <= status.NextOffset
-	isContinued := isSameGroup || former.NextOffset == 0
+	// A recovered group may have no record in common with the copy.
+	isContinued := (getOriginalGroupID(previous) == getOriginalGroupID(saved) && former.NextOffset <= status.NextOffset) || former.NextOffset == 0
 	if expected := s.readLastRecord(previous); expected != nil && status.FirstOffset <= expected.Offset && expected.Offset < status.NextOffset {
 		page, err := s.group.Read(ctx, expected.Offset, client.ReadOptions{MaxRecords: 1})
 		if err != nil {
@@ -174,6 +176,10 @@ func (s *groupSaver) loadPreviousCopy(ctx context.Context, status *api.GroupStat
 	}
 	s.checkedGroupID = status.GroupId
 	return nil
+}
+
+func getOriginalGroupID(saved *backuppb.GroupCopy) uint64 {
+	return cmp.Or(saved.OriginalGroupId, saved.Status.GroupId)
 }
 
 // readLastRecord returns nil if the copy is empty or damaged.

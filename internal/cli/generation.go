@@ -105,7 +105,7 @@ func newGenerationVerifyCommand(options *globalOptions) *cobra.Command {
 
 func newGenerationPruneCommand(options *globalOptions) *cobra.Command {
 	var policy backup.PrunePolicy
-	command := newDirectoryCommand("prune", "Remove generations, and the files that only they need; the latest complete one always stays", "remove this generation",
+	command := newDirectoryCommand("prune", "Remove generations, and the files that only they need; one that can be restored always stays", "remove this generation",
 		func(command *cobra.Command, directory *backup.Directory) error {
 			policy.Generation = getGenerationFlag(command)
 			result, err := directory.Prune(command.Context(), policy)

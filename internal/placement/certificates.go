@@ -62,7 +62,14 @@ func (l *leader) revokeCertificate(ctx context.Context, certificate *api.Revoked
 
 // ListRevokedCertificates returns the cluster's revocation list.
 func (s *Service) ListRevokedCertificates(ctx context.Context, request *api.ListRevokedCertificatesRequest) (*api.RevokedCertificates, error) {
-	return runOnLeader(ctx, s, request, (*leader).listRevokedCertificates, api.ClusterClient.ListRevokedCertificates)
+	list, err := runOnLeader(ctx, s, request, (*leader).listRevokedCertificates, api.ClusterClient.ListRevokedCertificates)
+	if request.GetOmitNames() {
+		list = list.CloneVT()
+		for _, certificate := range list.GetCertificates() {
+			certificate.Name = ""
+		}
+	}
+	return list, err
 }
 
 func (l *leader) listRevokedCertificates(ctx context.Context, _ *api.ListRevokedCertificatesRequest) (*api.RevokedCertificates, error) {

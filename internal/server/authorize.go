@@ -48,7 +48,7 @@ var rules = map[string]rule{
 	api.Cluster_CheckSafeToStop_FullMethodName:     requireOnCluster(security.RoleAdmin),
 
 	api.Cluster_RevokeCertificate_FullMethodName:       requireOnCluster(security.RoleAdmin),
-	api.Cluster_ListRevokedCertificates_FullMethodName: requireOnCluster(security.RoleAdmin),
+	api.Cluster_ListRevokedCertificates_FullMethodName: authorizeRevocationList,
 
 	grpc_health_v1.Health_Check_FullMethodName:                                   allowEveryone,
 	grpc_health_v1.Health_List_FullMethodName:                                    allowEveryone,
@@ -100,6 +100,14 @@ func requireOnGroups(role security.Role) rule {
 		}
 		return caller.identity.AuthorizeAny(role)
 	}
+}
+
+// authorizeRevocationList lets a reader's backup save the revocations, without the names of their holders.
+func authorizeRevocationList(caller *session, request any) error {
+	if list, _ := request.(*api.ListRevokedCertificatesRequest); list.GetOmitNames() {
+		return caller.identity.AuthorizeAny(security.RoleRead)
+	}
+	return caller.identity.Authorize(security.RoleAdmin, "")
 }
 
 // authorizeAppend reserves a supplied time for admins, because it decides when retention drops the records.

@@ -32,8 +32,10 @@ type Generation struct {
 	// When the run started.
 	TimeUnixMs int64 `protobuf:"varint,3,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
 	// Ordered by name. Includes the earlier copies of groups that the run did not save.
-	Groups        []*GroupCopy `protobuf:"bytes,4,rep,name=groups,proto3" json:"groups,omitempty"`
-	Failures      []*Failure   `protobuf:"bytes,5,rep,name=failures,proto3" json:"failures,omitempty"`
+	Groups   []*GroupCopy `protobuf:"bytes,4,rep,name=groups,proto3" json:"groups,omitempty"`
+	Failures []*Failure   `protobuf:"bytes,5,rep,name=failures,proto3" json:"failures,omitempty"`
+	// Absent if no run so far could read them.
+	Settings      *ClusterSettings `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -103,6 +105,75 @@ func (x *Generation) GetFailures() []*Failure {
 	return nil
 }
 
+func (x *Generation) GetSettings() *ClusterSettings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+// ClusterSettings is the part of the catalog that also applies to a cluster with other nodes.
+type ClusterSettings struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The generation whose run read them.
+	Generation          uint64                    `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	DefaultRetention    *api.Retention            `protobuf:"bytes,2,opt,name=default_retention,json=defaultRetention,proto3" json:"default_retention,omitempty"`
+	RevokedCertificates []*api.RevokedCertificate `protobuf:"bytes,3,rep,name=revoked_certificates,json=revokedCertificates,proto3" json:"revoked_certificates,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *ClusterSettings) Reset() {
+	*x = ClusterSettings{}
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClusterSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClusterSettings) ProtoMessage() {}
+
+func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClusterSettings.ProtoReflect.Descriptor instead.
+func (*ClusterSettings) Descriptor() ([]byte, []int) {
+	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ClusterSettings) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *ClusterSettings) GetDefaultRetention() *api.Retention {
+	if x != nil {
+		return x.DefaultRetention
+	}
+	return nil
+}
+
+func (x *ClusterSettings) GetRevokedCertificates() []*api.RevokedCertificate {
+	if x != nil {
+		return x.RevokedCertificates
+	}
+	return nil
+}
+
 // Failure is a group that a run was asked to save and did not.
 type Failure struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -115,7 +186,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[1]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -127,7 +198,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[1]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -140,7 +211,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{1}
+	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Failure) GetGroup() string {
@@ -168,14 +239,16 @@ type GroupCopy struct {
 	// The digests of the key files, in the order of their sequences.
 	KeyFiles [][]byte `protobuf:"bytes,4,rep,name=key_files,json=keyFiles,proto3" json:"key_files,omitempty"`
 	// The cluster could not list its idempotency keys.
-	LacksKeys     bool `protobuf:"varint,5,opt,name=lacks_keys,json=lacksKeys,proto3" json:"lacks_keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LacksKeys bool `protobuf:"varint,5,opt,name=lacks_keys,json=lacksKeys,proto3" json:"lacks_keys,omitempty"`
+	// As in sidelog.v1.ListKeysResponse.
+	OriginalGroupId uint64 `protobuf:"varint,6,opt,name=original_group_id,json=originalGroupId,proto3" json:"original_group_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GroupCopy) Reset() {
 	*x = GroupCopy{}
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[2]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -187,7 +260,7 @@ func (x *GroupCopy) String() string {
 func (*GroupCopy) ProtoMessage() {}
 
 func (x *GroupCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[2]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -200,7 +273,7 @@ func (x *GroupCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupCopy.ProtoReflect.Descriptor instead.
 func (*GroupCopy) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{2}
+	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GroupCopy) GetStatus() *api.GroupStatus {
@@ -238,6 +311,13 @@ func (x *GroupCopy) GetLacksKeys() bool {
 	return false
 }
 
+func (x *GroupCopy) GetOriginalGroupId() uint64 {
+	if x != nil {
+		return x.OriginalGroupId
+	}
+	return 0
+}
+
 // Segment is a file with the records [first_offset, next_offset).
 type Segment struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -251,7 +331,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[3]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -263,7 +343,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[3]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -276,7 +356,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{3}
+	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Segment) GetDigest() []byte {
@@ -311,7 +391,7 @@ var File_internal_backup_backuppb_backup_proto protoreflect.FileDescriptor
 
 const file_internal_backup_backuppb_backup_proto_rawDesc = "" +
 	"\n" +
-	"%internal/backup/backuppb/backup.proto\x12\x17sidelog.internal.backup\x1a\rapi/log.proto\"\xdf\x01\n" +
+	"%internal/backup/backuppb/backup.proto\x12\x17sidelog.internal.backup\x1a\x11api/cluster.proto\x1a\rapi/log.proto\"\xa5\x02\n" +
 	"\n" +
 	"Generation\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1d\n" +
@@ -320,10 +400,17 @@ const file_internal_backup_backuppb_backup_proto_rawDesc = "" +
 	"\ftime_unix_ms\x18\x03 \x01(\x03R\n" +
 	"timeUnixMs\x12:\n" +
 	"\x06groups\x18\x04 \x03(\v2\".sidelog.internal.backup.GroupCopyR\x06groups\x12<\n" +
-	"\bfailures\x18\x05 \x03(\v2 .sidelog.internal.backup.FailureR\bfailures\"5\n" +
+	"\bfailures\x18\x05 \x03(\v2 .sidelog.internal.backup.FailureR\bfailures\x12D\n" +
+	"\bsettings\x18\x06 \x01(\v2(.sidelog.internal.backup.ClusterSettingsR\bsettings\"\xc8\x01\n" +
+	"\x0fClusterSettings\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12B\n" +
+	"\x11default_retention\x18\x02 \x01(\v2\x15.sidelog.v1.RetentionR\x10defaultRetention\x12Q\n" +
+	"\x14revoked_certificates\x18\x03 \x03(\v2\x1e.sidelog.v1.RevokedCertificateR\x13revokedCertificates\"5\n" +
 	"\aFailure\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x14\n" +
-	"\x05cause\x18\x02 \x01(\tR\x05cause\"\xd6\x01\n" +
+	"\x05cause\x18\x02 \x01(\tR\x05cause\"\x82\x02\n" +
 	"\tGroupCopy\x12/\n" +
 	"\x06status\x18\x01 \x01(\v2\x17.sidelog.v1.GroupStatusR\x06status\x12\x1e\n" +
 	"\n" +
@@ -332,7 +419,8 @@ const file_internal_backup_backuppb_backup_proto_rawDesc = "" +
 	"\bsegments\x18\x03 \x03(\v2 .sidelog.internal.backup.SegmentR\bsegments\x12\x1b\n" +
 	"\tkey_files\x18\x04 \x03(\fR\bkeyFiles\x12\x1d\n" +
 	"\n" +
-	"lacks_keys\x18\x05 \x01(\bR\tlacksKeys\"\x84\x01\n" +
+	"lacks_keys\x18\x05 \x01(\bR\tlacksKeys\x12*\n" +
+	"\x11original_group_id\x18\x06 \x01(\x04R\x0foriginalGroupId\"\x84\x01\n" +
 	"\aSegment\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12!\n" +
 	"\ffirst_offset\x18\x02 \x01(\x04R\vfirstOffset\x12\x1f\n" +
@@ -353,24 +441,30 @@ func file_internal_backup_backuppb_backup_proto_rawDescGZIP() []byte {
 	return file_internal_backup_backuppb_backup_proto_rawDescData
 }
 
-var file_internal_backup_backuppb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_backup_backuppb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_backup_backuppb_backup_proto_goTypes = []any{
-	(*Generation)(nil),      // 0: sidelog.internal.backup.Generation
-	(*Failure)(nil),         // 1: sidelog.internal.backup.Failure
-	(*GroupCopy)(nil),       // 2: sidelog.internal.backup.GroupCopy
-	(*Segment)(nil),         // 3: sidelog.internal.backup.Segment
-	(*api.GroupStatus)(nil), // 4: sidelog.v1.GroupStatus
+	(*Generation)(nil),             // 0: sidelog.internal.backup.Generation
+	(*ClusterSettings)(nil),        // 1: sidelog.internal.backup.ClusterSettings
+	(*Failure)(nil),                // 2: sidelog.internal.backup.Failure
+	(*GroupCopy)(nil),              // 3: sidelog.internal.backup.GroupCopy
+	(*Segment)(nil),                // 4: sidelog.internal.backup.Segment
+	(*api.Retention)(nil),          // 5: sidelog.v1.Retention
+	(*api.RevokedCertificate)(nil), // 6: sidelog.v1.RevokedCertificate
+	(*api.GroupStatus)(nil),        // 7: sidelog.v1.GroupStatus
 }
 var file_internal_backup_backuppb_backup_proto_depIdxs = []int32{
-	2, // 0: sidelog.internal.backup.Generation.groups:type_name -> sidelog.internal.backup.GroupCopy
-	1, // 1: sidelog.internal.backup.Generation.failures:type_name -> sidelog.internal.backup.Failure
-	4, // 2: sidelog.internal.backup.GroupCopy.status:type_name -> sidelog.v1.GroupStatus
-	3, // 3: sidelog.internal.backup.GroupCopy.segments:type_name -> sidelog.internal.backup.Segment
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	3, // 0: sidelog.internal.backup.Generation.groups:type_name -> sidelog.internal.backup.GroupCopy
+	2, // 1: sidelog.internal.backup.Generation.failures:type_name -> sidelog.internal.backup.Failure
+	1, // 2: sidelog.internal.backup.Generation.settings:type_name -> sidelog.internal.backup.ClusterSettings
+	5, // 3: sidelog.internal.backup.ClusterSettings.default_retention:type_name -> sidelog.v1.Retention
+	6, // 4: sidelog.internal.backup.ClusterSettings.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	7, // 5: sidelog.internal.backup.GroupCopy.status:type_name -> sidelog.v1.GroupStatus
+	4, // 6: sidelog.internal.backup.GroupCopy.segments:type_name -> sidelog.internal.backup.Segment
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_backup_backuppb_backup_proto_init() }
@@ -384,7 +478,7 @@ func file_internal_backup_backuppb_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_backup_backuppb_backup_proto_rawDesc), len(file_internal_backup_backuppb_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,43 @@
+package main
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/internal/devcluster"
+	"github.com/milvale/sidelog/internal/security"
+)
+
+func TestFullRestoreBringsBackRevocationsAndDefaultRetention(t *testing.T) {
+	t.Parallel()
+	c, directory := startSecuredCluster(t, map[string]string{"reader": "read", "leaked": "write"}), t.TempDir()
+	c.runAsAdmin("group", "create", "g")
+	c.appendLine("g", "record")
+	keepAll := c.runAsAdmin("retention", "get")
+	c.runAsAdmin("retention", "set", "--max-age", "1000h")
+	expected := c.runAsAdmin("retention", "get")
+	c.shell.run(c.withCertificate("reader", "backup", directory)...)
+	c.runAsAdmin("cert", "revoke", filepath.Join(c.certDirectory, "client.leaked.crt"))
+	c.shell.run(c.withCertificate("reader", "backup", directory)...)
+	require.NotContains(t, readFile(t, filepath.Join(directory, "_generations", "00000002.generation")), "leaked")
+	c.Kill()
+
+	config, err := security.LoadClientTLS(c.certDirectory, "")
+	require.NoError(t, err)
+	c.shell, c.Cluster = startCluster(t, devcluster.Config{TLS: config, ConfigureNode: func(index int, _ string) (devcluster.NodeOptions, error) {
+		return devcluster.NodeOptions{ExtraArgs: []string{"--cert-dir", c.nodeDirectories[index]}}, nil
+	}})
+	// The revocation is later than this generation.
+	c.runAsAdmin("restore", directory, "--generation", "1")
+	c.shell.withInput("refused").requireFailure("revoked", c.withCertificate("leaked", "append", "g")...)
+	require.Equal(t, expected, c.runAsAdmin("retention", "get"))
+
+	// A default could drop records of the groups that a cluster already has.
+	c.runAsAdmin("retention", "set", "--keep-all")
+	_, stderr, err := c.shell.tryRun(c.withCertificate("admin", "restore", directory)...)
+	require.NoError(t, err, stderr)
+	require.Contains(t, stderr, "was not restored, because the cluster already has groups")
+	require.Equal(t, keepAll, c.runAsAdmin("retention", "get"))
+}

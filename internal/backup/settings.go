@@ -1,0 +1,116 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/backup/backuppb"
+	"github.com/milvale/sidelog/internal/pb"
+)
+
+const (
+	// maxSettingsTimeout bounds the delay of a run whose groups need no meta majority.
+	maxSettingsTimeout = 10 * time.Second
+	// Each revocation waits for a report from every node.
+	maxRevocationsInFlight = 64
+)
+
+// saveSettings keeps the previous generation's settings if it cannot read the current ones.
+func (r *saveRun) saveSettings(ctx context.Context, listError error) {
+	settings, err := r.previous.GetSettings(), listError
+	if err == nil {
+		settings, err = callWithTimeout(ctx, min(r.options.Timeout, maxSettingsTimeout), r.fetchSettings)
+	}
+	if r.generation.Settings = settings; err != nil {
+		r.generation.Settings = r.previous.GetSettings()
+		r.result.Warnings = append(r.result.Warnings, fmt.Sprintf("the current revocations and default retention were not saved: %v", err))
+	}
+}
+
+func (r *saveRun) fetchSettings(ctx context.Context) (*backuppb.ClusterSettings, error) {
+	cluster, err := r.client.GetClusterStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var revoked *api.RevokedCertificates
+	if cluster.ClusterVersion >= pb.ClusterVersion2 {
+		if revoked, err = r.client.ListRevokedCertificates(ctx); api.GetCode(err) == api.Code_CODE_PERMISSION_DENIED {
+			revoked, err = r.client.ListRevokedSerials(ctx)
+		}
+	}
+	return &backuppb.ClusterSettings{Generation: r.generation.Number, DefaultRetention: cluster.DefaultRetention, RevokedCertificates: revoked.GetCertificates()}, err
+}
+
+// restoreSettings precedes the groups of a full restore, so that no revoked certificate can ever read them.
+func (r *Restore) restoreSettings(ctx context.Context) error {
+	if len(r.options.Groups) > 0 || r.options.NewName != "" || r.generation.Number == format1Generation {
+		return nil
+	}
+	settings, isOtherCluster := r.generation.Settings, r.generation.ClusterId != r.cluster.ClusterId
+	if isOtherCluster && settings == nil {
+		r.addWarning("generation %d has no revocations and no default retention; repeat 'cert revoke' and 'retention set'", r.generation.Number)
+	} else if isOtherCluster && settings.Generation != r.generation.Number {
+		r.addWarning("generation %d has the revocations and the default retention of generation %d; repeat any later change", r.generation.Number, settings.Generation)
+	}
+	err := r.restoreRevocations(ctx)
+	if err == nil && isOtherCluster {
+		err = r.restoreDefaultRetention(ctx, settings.GetDefaultRetention())
+	}
+	// The admin of a prefix may restore groups, and no settings.
+	if api.GetCode(err) == api.Code_CODE_PERMISSION_DENIED {
+		r.addWarning("%v", err)
+		return nil
+	}
+	return err
+}
+
+// findRevocations returns those of the latest readable generation, because no revocation is ever undone.
+func (r *Restore) findRevocations() []*api.RevokedCertificate {
+	numbers, _ := r.directory.listGenerationNumbers() // The selected generation is readable.
+	for _, number := range slices.Backward(numbers) {
+		if generation, _ := r.directory.readGeneration(number); generation.GetSettings() != nil {
+			return generation.Settings.RevokedCertificates
+		}
+	}
+	return r.generation.Settings.GetRevokedCertificates()
+}
+
+func (r *Restore) restoreRevocations(ctx context.Context) error {
+	revocations, ctx := errgroup.WithContext(ctx)
+	revocations.SetLimit(maxRevocationsInFlight)
+	for _, certificate := range r.findRevocations() {
+		revocations.Go(func() error {
+			_, err := callWithTimeout(ctx, r.options.Timeout, func(ctx context.Context) (*api.RevokedCertificates, error) {
+				return r.client.RevokeCertificate(ctx, certificate)
+			})
+			if err != nil {
+				return fmt.Errorf("the revocation of certificate %s was not restored: %w", certificate.Serial, err)
+			}
+			return nil
+		})
+	}
+	return revocations.Wait()
+}
+
+// restoreDefaultRetention changes only a cluster without groups and without a default, where it can drop no record.
+func (r *Restore) restoreDefaultRetention(ctx context.Context, saved *api.Retention) (err error) {
+	switch current := r.cluster.DefaultRetention; {
+	case saved.SizeVT() == 0 || saved.EqualVT(current):
+		return nil
+	case r.cluster.GroupCount > 0 || current.SizeVT() > 0:
+		r.addWarning("the default retention (%v) was not restored, because the cluster already has groups or a default; 'sidelog retention set' changes it", saved)
+		return nil
+	}
+	r.cluster.DefaultRetention, err = callWithTimeout(ctx, r.options.Timeout, func(ctx context.Context) (*api.Retention, error) {
+		return r.client.SetDefaultRetention(ctx, saved)
+	})
+	if err != nil {
+		return fmt.Errorf("the default retention was not restored: %w", err)
+	}
+	return nil
+}
