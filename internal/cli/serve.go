@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 	"log/slog"
@@ -55,6 +56,8 @@ func newServeCommand() *cobra.Command {
 	flags.BoolVar(&config.Insecure, "insecure", false, "allow an address other than loopback without TLS")
 	flags.BoolVar(&config.FaultLayer, "fault-layer", false, "for tests only: let any client inject disk faults and power loss")
 	flags.Uint64Var(&config.FaultSeed, "fault-seed", 0, "seed of the fault layer")
+	flags.Func("fault-bad-blocks", "`JSON` list of the path and offset of each block that the fault layer cannot read",
+		func(value string) error { return json.Unmarshal([]byte(value), &config.FaultBadBlocks) })
 	flags.StringVar(&logFormat, "log-format", "text", "text or json")
 	flags.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
 	flags.IntVar(&maxProcs, "max-procs", 0, "limit on the cores used at once, like GOMAXPROCS (0: all)")

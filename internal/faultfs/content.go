@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	blockBytes = 4096
+	// BlockBytes is the unit in which a disk loses writes or fails reads.
+	BlockBytes = 4096
 	// maxTornExtents bounds the writes needed to tear a large appended range.
 	maxTornExtents = 256
 )
@@ -53,11 +54,11 @@ func (c *content) saveBlocks(file io.ReaderAt, start, end int64) error {
 	if c.overwritten == nil {
 		c.overwritten = map[int64][]byte{}
 	}
-	for offset := start - start%blockBytes; offset < min(end, c.syncedBytes); offset += blockBytes {
+	for offset := start - start%BlockBytes; offset < min(end, c.syncedBytes); offset += BlockBytes {
 		if c.overwritten[offset] != nil {
 			continue
 		}
-		block := make([]byte, min(blockBytes, c.syncedBytes-offset))
+		block := make([]byte, min(BlockBytes, c.syncedBytes-offset))
 		if _, err := file.ReadAt(block, offset); err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
@@ -127,7 +128,7 @@ func (c *content) chooseOutcome(random *rand.Rand) outcome {
 		result.sizeBytes = c.syncedBytes + random.Int64N(c.sizeBytes-c.syncedBytes+1)
 	}
 	dirty := c.listOverwritten()
-	extentBytes := ((c.sizeBytes-c.syncedBytes)/(blockBytes*maxTornExtents) + 1) * blockBytes
+	extentBytes := ((c.sizeBytes-c.syncedBytes)/(BlockBytes*maxTornExtents) + 1) * BlockBytes
 	for start := c.syncedBytes; start < result.sizeBytes; {
 		end := start - start%extentBytes + extentBytes
 		dirty = append(dirty, patch{start: start, end: end})

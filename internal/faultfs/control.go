@@ -19,6 +19,7 @@ const ControlPath = "/debug/faults/"
 const (
 	powerLossRoute  = "power-loss"
 	setFaultsRoute  = "set"
+	badBlocksRoute  = "bad-blocks"
 	clockRoute      = "clock"
 	maxControlBytes = 1 << 20
 	// A browser cannot send this type to another origin without a preflight request.
@@ -28,6 +29,7 @@ const (
 // NewControlHandler returns the handler for ControlPath:
 //
 //	POST set         replaces the active faults with the Faults in the JSON body
+//	POST bad-blocks  adds the BadBlocks in the JSON body
 //	POST clock       moves wall to offset_ns, in the JSON body, from the operating system's clock
 //	POST power-loss  rewrites the disk, answers, and then calls exit
 //
@@ -36,7 +38,7 @@ func NewControlHandler(fs *FS, wall *clock.Wall, exit func()) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		route := path.Base(r.URL.Path)
 		switch {
-		case route != setFaultsRoute && route != clockRoute && route != powerLossRoute:
+		case route != setFaultsRoute && route != badBlocksRoute && route != clockRoute && route != powerLossRoute:
 			http.NotFound(w, r)
 		case r.Method != http.MethodPost:
 			w.Header().Set("Allow", http.MethodPost)
@@ -45,6 +47,8 @@ func NewControlHandler(fs *FS, wall *clock.Wall, exit func()) http.Handler {
 			http.Error(w, "Content-Type must be "+controlContentType, http.StatusUnsupportedMediaType)
 		case route == setFaultsRoute:
 			serveSetting(w, r, fs.SetFaults)
+		case route == badBlocksRoute:
+			serveSetting(w, r, fs.AddBadBlocks)
 		case route == clockRoute:
 			serveSetting(w, r, func(fault clockFault) error {
 				wall.SetOffset(fault.Offset)
@@ -109,6 +113,11 @@ func (c *Control) PowerLoss(ctx context.Context) error {
 // SetFaults replaces the node's active faults.
 func (c *Control) SetFaults(ctx context.Context, faults Faults) error {
 	return c.postJSON(ctx, setFaultsRoute, faults)
+}
+
+// AddBadBlocks makes blocks unreadable until the node restarts.
+func (c *Control) AddBadBlocks(ctx context.Context, blocks []BadBlock) error {
+	return c.postJSON(ctx, badBlocksRoute, blocks)
 }
 
 // SetClockOffset makes the node's wall clock differ from the machine's by offset, until the node restarts.

@@ -55,6 +55,9 @@ func (f *file) runOperation(operation Operation, offset, length int64, action fu
 
 func (f *file) Read(buffer []byte) (count int, err error) {
 	err = f.runOperation(OperationRead, f.position, int64(len(buffer)), func() error {
+		if err := f.checkReadable(f.position, len(buffer)); err != nil {
+			return err
+		}
 		count, err = f.base.Read(buffer)
 		f.position += int64(count)
 		return err
@@ -67,6 +70,9 @@ func (f *file) ReadAt(buffer []byte, offset int64) (count int, err error) {
 		return 0, err
 	}
 	err = f.runOperation(OperationRead, offset, int64(len(buffer)), func() error {
+		if err := f.checkReadable(offset, len(buffer)); err != nil {
+			return err
+		}
 		count, err = f.base.ReadAt(buffer, offset)
 		return err
 	})
@@ -110,6 +116,7 @@ func (f *file) writeRange(offset int64, length int, writeToBase func() (int, err
 		if count, err = writeToBase(); count > 0 {
 			c.recordWrite(offset, offset+int64(count))
 			f.setDirty(true)
+			f.removeBadBlocks(offset, count)
 		}
 		return err
 	})

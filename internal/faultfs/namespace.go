@@ -26,11 +26,12 @@ type inode struct {
 	id uint64
 
 	// Guarded by FS.mu.
-	children       map[string]*inode // nil for a file; filled lazily from the base
-	links          []entry
-	hasKnownLinks  bool // set for a file that this FS created
-	allocatedBytes int64
-	retainedHandle vfs.File
+	children        map[string]*inode // nil for a file; filled lazily from the base
+	links           []entry
+	hasKnownLinks   bool // set for a file that this FS created
+	allocatedBytes  int64
+	retainedHandle  vfs.File
+	badBlockOffsets []int64
 
 	// mu serializes the writes and syncs of a file, and guards content.
 	mu      sync.Mutex

@@ -21,7 +21,7 @@ func (f *file) SetDirectIO(enabled bool) error {
 
 func (f *file) checkAlignment(operation Operation, buffer []byte, offset int64) error {
 	address := int64(uintptr(unsafe.Pointer(unsafe.SliceData(buffer))))
-	if f.isDirect.Load() && (address|offset|int64(len(buffer)))%blockBytes != 0 {
+	if f.isDirect.Load() && (address|offset|int64(len(buffer)))%BlockBytes != 0 {
 		return &os.PathError{Op: string(operation), Path: f.name, Err: syscall.EINVAL}
 	}
 	return nil

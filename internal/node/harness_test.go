@@ -125,13 +125,18 @@ func (n *testNode) start() {
 
 // open keeps the fault layer, so what the previous Node did not sync stays unsynced.
 func (n *testNode) open() {
-	t := n.cluster.t
-	t.Helper()
+	n.cluster.t.Helper()
+	require.NoError(n.cluster.t, n.tryOpen())
+}
+
+func (n *testNode) tryOpen() error {
 	n.options.FS = n.faults
 	opened, err := Open(n.options)
-	require.NoError(t, err)
+	if err != nil {
+		return err
+	}
 	listener, err := n.cluster.network.Listen(n.options.Address)
-	require.NoError(t, err)
+	require.NoError(n.cluster.t, err)
 	n.Node, n.listener = opened, listener
 	wrapConn := n.wrapConn
 	n.serving.Go(func() {
@@ -139,6 +144,7 @@ func (n *testNode) open() {
 			n.serving.Go(func() { opened.ServePeer(wrapConn(conn)) })
 		}
 	})
+	return nil
 }
 
 func (n *testNode) stop() {

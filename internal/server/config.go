@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/faultfs"
 )
 
 // Defaults for the zero values of Config.
@@ -54,7 +55,9 @@ type Config struct {
 	// FaultLayer runs the store on internal/faultfs and serves its controls. For tests only.
 	FaultLayer bool
 	FaultSeed  uint64
-	Logger     *slog.Logger
+	// FaultBadBlocks are unreadable from the start.
+	FaultBadBlocks []faultfs.BadBlock
+	Logger         *slog.Logger
 }
 
 func (c *Config) applyDefaults() {

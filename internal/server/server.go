@@ -136,6 +136,9 @@ func newServer(config Config) (*server, error) {
 	}
 	if config.FaultLayer {
 		faultFS := faultfs.New(vfs.Default, config.FaultSeed)
+		if err := faultFS.AddBadBlocks(config.FaultBadBlocks); err != nil {
+			return nil, err
+		}
 		s.fs = faultFS
 		s.faultControls = faultfs.NewControlHandler(faultFS, &s.clock, func() { os.Exit(powerLossExitCode) })
 	}

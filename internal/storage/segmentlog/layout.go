@@ -1,0 +1,49 @@
+package segmentlog
+
+import "github.com/zeebo/xxh3"
+
+// FrameLayout locates the parts of a frame in its segment, for fault injection.
+type FrameLayout struct {
+	// Sequence is 0 in a segment that is never replayed.
+	Sequence uint64
+	// The header, operations, batch and padding each end where the next part starts.
+	Offset, OperationsOffset, BatchOffset, PaddingOffset, End int64
+	HasIntactBody                                             bool
+	Operations                                                []OperationLayout
+}
+
+// OperationLayout locates the entry at FirstIndex or, if End is 0, describes a drop.
+type OperationLayout struct {
+	GroupID, FirstIndex, LastIndex uint64
+	Offset, ValueOffset, End       int64
+}
+
+// ListFrames returns the consecutive frames at the start of a segment's content. It
+// lacks the salt, so it accepts a damaged or stale header that is well-formed.
+func ListFrames(content []byte) (frames []FrameLayout) {
+	for offset := int64(0); offset < int64(len(content)); offset = frames[len(frames)-1].End {
+		stored := storedFrame{data: content[offset:]}
+		stored.frameHeader, _ = decodeHeader(stored.data, 0, offset)
+		usedBytes := headerBytes + stored.operationBytes + stored.metadataBytes
+		isConsecutive := len(frames) == 0 || frames[0].Sequence == 0 || stored.sequence == frames[len(frames)-1].Sequence+1
+		if !isConsecutive || usedBytes == headerBytes || usedBytes > min(stored.frameBytes, int64(len(stored.data))) {
+			break
+		}
+		frame := FrameLayout{
+			Sequence: stored.sequence, Offset: offset, OperationsOffset: offset + headerBytes, BatchOffset: offset + headerBytes + stored.operationBytes,
+			PaddingOffset: offset + usedBytes, End: offset + min(stored.frameBytes, int64(len(stored.data))),
+			HasIntactBody: xxh3.Hash(stored.data[headerBytes:usedBytes]) == stored.bodyChecksum,
+		}
+		_ = stored.decodeOperations() // A torn frame keeps the operations before the malformed one.
+		for _, op := range stored.operations {
+			layout := OperationLayout{GroupID: op.groupID, FirstIndex: op.first, LastIndex: op.last}
+			if _, _, value, _, isEntry := consumeEntry(stored.data[op.offset:][:op.sizeBytes]); isEntry {
+				layout.Offset, layout.End = offset+int64(op.offset), offset+int64(op.offset+op.sizeBytes)
+				layout.ValueOffset = layout.End - int64(len(value))
+			}
+			frame.Operations = append(frame.Operations, layout)
+		}
+		frames = append(frames, frame)
+	}
+	return frames
+}
