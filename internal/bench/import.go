@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"crypto/rand"
 	"maps"
 	"slices"
 	"sync"
@@ -19,7 +20,7 @@ const (
 	replicaPollTimeout = 500 * time.Millisecond
 )
 
-// heldSource stops the group's truncation when the last byte is read. The
+// heldSource stops the group's truncation when the last byte is sent. The
 // import cannot commit earlier, so it stays until every replica has it, and a
 // slow upload does not hold back the truncation of a busy group.
 type heldSource struct {
@@ -27,11 +28,20 @@ type heldSource struct {
 	getHold func() *uint64
 }
 
-func (s heldSource) ReadAt(buffer []byte, offset int64) (int, error) {
-	if offset+int64(len(buffer)) >= s.SizeBytes {
+func (s heldSource) recordProgress(_ int, sentBytes int64) {
+	if s.MarkSent(sentBytes); sentBytes >= s.SizeBytes {
 		s.getHold()
 	}
-	return s.Import.ReadAt(buffer, offset)
+}
+
+// importFile sends the payload as `sidelog import` sends a file. Its name is random, so no run repeats another's.
+func (d *driver) importFile(ctx context.Context, g *group, source heldSource) (client.AppendResult, error) {
+	file := client.ImportFile{Group: g.Group, Name: rand.Text(), Source: source.Record, SizeBytes: source.SizeBytes}
+	results, err := d.client.Import(ctx, []client.ImportFile{file}, client.ImportOptions{JobID: "bench", OnProgress: source.recordProgress})
+	if len(results) == 0 {
+		return client.AppendResult{}, err
+	}
+	return results[0].AppendResult, results[0].Err
 }
 
 // Import implements workload.Target.
@@ -67,7 +77,7 @@ type offsetRange struct{ from, to uint64 }
 func (d *driver) sendImport(ctx context.Context, g *group, source heldSource) (offsetRange, error) {
 	if d.config.BatchRecordBytes == 0 {
 		g.possibleCount.Add(1)
-		result, err := g.Upload(ctx, source, source.SizeBytes)
+		result, err := d.importFile(ctx, g, source)
 		d.checks.recordError(g, g.recordAppend(result.Offset, source.ID, err))
 		return offsetRange{result.Offset, result.Offset + 1}, err
 	}

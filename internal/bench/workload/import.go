@@ -104,7 +104,7 @@ func (p *Import) Begin() {
 func (p *Import) ReadAt(buffer []byte, offset int64) (int, error) {
 	count, err := p.Record.ReadAt(buffer, offset)
 	if count > 0 {
-		p.markSent(offset + int64(count))
+		p.MarkSent(offset + int64(count))
 	}
 	return count, err
 }
@@ -112,7 +112,7 @@ func (p *Import) ReadAt(buffer []byte, offset int64) (int, error) {
 // Split returns the payload as records of recordBytes, of which the last also
 // takes the remainder. Each has an ID of its own. All bytes count as sent.
 func (p *Import) Split(recordBytes int64) []Record {
-	p.markSent(p.SizeBytes)
+	p.MarkSent(p.SizeBytes)
 	records := make([]Record, max(p.SizeBytes/recordBytes, 1))
 	for index := range records {
 		records[index] = Record{p.Seed, p.Group, p.ID + uint64(index)<<32, recordBytes}
@@ -121,7 +121,8 @@ func (p *Import) Split(recordBytes int64) []Record {
 	return records
 }
 
-func (p *Import) markSent(endOffset int64) {
+// MarkSent counts the bytes below endOffset as sent, each once.
+func (p *Import) MarkSent(endOffset int64) {
 	now := time.Since(p.importer.start)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
