@@ -22,6 +22,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/dial"
 )
 
 // DefaultMaxBufferedBytes is the default of Config.MaxBufferedBytes.
@@ -38,6 +39,8 @@ type Config struct {
 	TLS *tls.Config
 	// GetTLS, if set, replaces TLS and is called for every new connection, so that it can follow a change of the CA.
 	GetTLS func() *tls.Config
+	// LookupHost, if set, resolves the nodes' host names to IP addresses instead of net.DefaultResolver.
+	LookupHost func(ctx context.Context, host string) ([]string, error)
 	// MaxBufferedBytes bounds the appends that have no result yet. An append blocks
 	// while its group has its share: 3/8 of the limit, or less while others use it.
 	// Appends of 32 KiB or more have half of the limit and half of that share.
@@ -54,6 +57,7 @@ type Client struct {
 	lifetime context.Context
 	cancel   context.CancelFunc
 	seeds    []*node
+	dialer   dial.Dialer
 	budget   *budget
 	// bulkBudget limits the bulk appends in budget.
 	bulkBudget *budget
@@ -94,7 +98,7 @@ func New(config Config) (*Client, error) {
 	}
 	c.bulkBudget = newBudget(c.budget.limitBytes/2 + 1)
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
-	c.resolver.client = c
+	c.resolver.client, c.dialer.LookupHost = c, config.LookupHost
 	c.clusterID.Store(config.ClusterID)
 	c.seeds = c.getNodes(config.Addresses)
 	return c, nil

@@ -177,7 +177,8 @@ func (n *node) checkCluster(err error) error {
 	refusal := api.AsError(err)
 	n.foreignRefusal.Store(refusal)
 	n.isSuspected.Store(true)
-	if slices.ContainsFunc(n.client.listNodes(), func(other *node) bool { return other.foreignRefusal.Load() == nil }) {
+	n.recheckConnections()
+	if slices.ContainsFunc(n.client.listNodes(), func(other *node) bool { return !other.isForeign() }) {
 		refusal = api.Refusedf(api.Code_CODE_UNAVAILABLE, "%s", refusal.Message)
 	}
 	return foreignNodeError{refusal}

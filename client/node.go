@@ -17,7 +17,6 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/api/codec"
-	"github.com/milvale/sidelog/internal/tcpwindow"
 )
 
 const (
@@ -57,7 +56,9 @@ type node struct {
 
 	mutex       sync.Mutex
 	connections [connectionCount]*grpc.ClientConn
-	bulkCount   atomic.Uint32
+	// remotes holds the remote address of each connection's latest socket.
+	remotes   [connectionCount]net.Addr
+	bulkCount atomic.Uint32
 
 	// answerTime and pingTime are in nanoseconds since creationTime.
 	creationTime time.Time
@@ -88,7 +89,7 @@ func (n *node) getConnection(index int) (*grpc.ClientConn, error) {
 		return nil, err
 	}
 	if n.connections[index] == nil {
-		options := append(n.buildDialOptions(index >= firstBulkConnection),
+		options := append(n.buildDialOptions(index),
 			grpc.WithChainUnaryInterceptor(n.interceptCall), grpc.WithChainStreamInterceptor(n.interceptStream))
 		connection, err := grpc.NewClient("passthrough:///"+n.address, options...)
 		if err != nil {
@@ -104,21 +105,9 @@ func (n *node) getBulkConnection() (*grpc.ClientConn, error) {
 	return n.getConnection(firstBulkConnection + int(n.bulkCount.Add(1)%bulkConnectionCount))
 }
 
-// dialBulk limits the queue that downloads build in the network. Nodes do the same for uploads.
-func dialBulk(ctx context.Context, address string) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	return tcpwindow.Limit(conn), nil
-}
-
-func (n *node) buildDialOptions(isBulk bool) []grpc.DialOption {
-	options := codec.DialOptions()
-	if isBulk {
-		options = append(options, grpc.WithContextDialer(dialBulk))
-	}
-	return slices.Concat(options, []grpc.DialOption{
+func (n *node) buildDialOptions(index int) []grpc.DialOption {
+	return slices.Concat(codec.DialOptions(), []grpc.DialOption{
+		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return n.dialSocket(ctx, index) }),
 		grpc.WithTransportCredentials(n.newCredentials()),
 		grpc.WithNoProxy(),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxResponseBytes)),
@@ -187,6 +176,7 @@ func (n *node) ping(startTime int64) {
 	case codes.Unavailable, codes.DeadlineExceeded, codes.Canceled:
 		if n.answerTime.Load() < startTime {
 			n.isSuspected.Store(true)
+			n.recheckConnections()
 		}
 		if !isFromForeignNode(err) {
 			n.foreignRefusal.Store(nil)

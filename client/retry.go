@@ -66,6 +66,9 @@ func (r *retrier) recordFailure(router router, target *node, failure *api.Error)
 	if failure.Code == api.Code_CODE_UNAVAILABLE {
 		target.checkLiveness()
 	}
+	if isRoutable(failure.Code) && failure.Code != api.Code_CODE_OVERLOADED {
+		target.recheckConnections()
+	}
 	failingFor := time.Since(r.firstFailureTime)
 	if rejection := target.findLastingRejection(failingFor); rejection != nil && failure.Code == api.Code_CODE_UNAVAILABLE {
 		return 0, rejection

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/dial"
 )
 
 // rejectionTimeout is how long a call retries while no node is usable and its target rejects TLS.
@@ -41,6 +42,7 @@ func (c nodeCredentials) Clone() credentials.TransportCredentials { return c }
 func (c nodeCredentials) ClientHandshake(ctx context.Context, authority string, raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	conn, info, err := credentials.NewTLS(c.getConfig()).ClientHandshake(ctx, authority, raw)
 	if err != nil {
+		dial.Demote(raw.RemoteAddr())
 		c.node.recordHandshake(err)
 		return nil, nil, err
 	}
@@ -66,9 +68,13 @@ func (n *node) recordHandshake(err error) {
 	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
 	// crypto/tls reports an alert from the other end as this operation.
 	operation, _ := errors.AsType[*net.OpError](err)
-	if isUntrusted || (operation != nil && operation.Op == "remote error") {
+	_, isPlaintext := errors.AsType[tls.RecordHeaderError](err)
+	switch {
+	case isPlaintext:
+		n.rejection.Store(api.Refusedf(api.Code_CODE_PERMISSION_DENIED, "node %s does not use TLS", n.address))
+	case isUntrusted || (operation != nil && operation.Op == "remote error"):
 		n.rejection.Store(api.Refusedf(api.Code_CODE_PERMISSION_DENIED, "TLS handshake with node %s: %v", n.address, err))
-	} else if err == nil {
+	case err == nil:
 		n.rejection.Store(nil)
 	}
 }

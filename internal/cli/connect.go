@@ -15,6 +15,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/dial"
 	"github.com/milvale/sidelog/internal/security"
 )
 
@@ -183,7 +184,7 @@ func waitForListener(ctx context.Context, address string, tlsConfig *tls.Config)
 }
 
 func probeTLS(ctx context.Context, address string, tlsConfig *tls.Config) error {
-	connection, err := (&tls.Dialer{Config: tlsConfig}).DialContext(ctx, "tcp", address)
+	connection, err := new(dial.Dialer).Dial(ctx, address, dial.NewTLSHandshake(address, tlsConfig))
 	if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted {
 		return fmt.Errorf("connect to %s: %w; %w", address, err, errTLSMismatch)
 	}
@@ -198,7 +199,7 @@ func probeTLS(ctx context.Context, address string, tlsConfig *tls.Config) error 
 }
 
 func probeListener(ctx context.Context, address string) error {
-	connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	connection, err := new(dial.Dialer).Dial(ctx, address, nil)
 	if err != nil {
 		return err
 	}

@@ -8,17 +8,25 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/dial"
 	"github.com/milvale/sidelog/internal/placement/metapb"
 )
 
 // maxResponseBytes holds the replica list of a node with a million replicas.
 const maxResponseBytes = 512 << 20
 
-const reconnectTimeout = 500 * time.Millisecond
+const (
+	reconnectTimeout = 500 * time.Millisecond
+	// targetPrefix leaves the resolution of names to the dialer.
+	targetPrefix = "passthrough:///"
+)
 
 // connectionPool keeps one gRPC channel per address. A channel closes its
 // connection when idle, so a node normally holds one: to the meta leader.
@@ -32,6 +40,7 @@ type connectionPool struct {
 func newConnectionPool(options []grpc.DialOption) *connectionPool {
 	defaults := []grpc.DialOption{
 		grpc.WithNoProxy(),
+		grpc.WithChainUnaryInterceptor(recheckAfterCall),
 		grpc.WithIdleTimeout(15 * time.Second),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 5 * time.Second}),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxResponseBytes)),
@@ -52,12 +61,43 @@ func (p *connectionPool) getChannel(address string) (*grpc.ClientConn, error) {
 	if channel := p.channels[address]; channel != nil {
 		return channel, nil
 	}
-	channel, err := grpc.NewClient("passthrough:///"+address, p.options...)
+	channel, err := grpc.NewClient(targetPrefix+address, p.options...)
 	if err != nil {
 		return nil, api.Refusedf(api.Code_CODE_UNAVAILABLE, "connect to %q: %v", address, err)
 	}
 	p.channels[address] = channel
 	return channel, nil
+}
+
+// recheckAfterCall is a grpc.UnaryClientInterceptor. Calls keep a connection open,
+// so without it one to the wrong node would never be dialed again.
+func recheckAfterCall(ctx context.Context, method string, request, response any, channel *grpc.ClientConn,
+	invoke grpc.UnaryInvoker, options ...grpc.CallOption,
+) error {
+	var remote peer.Peer
+	options = append(slices.Clip(options), grpc.Peer(&remote))
+	err := invoke(ctx, method, request, response, channel, options...)
+	probe, isProbe := request.(*metapb.ProbeRequest)
+	if isProbe && status.Code(err) == codes.Unavailable && remote.Addr != nil {
+		// An earlier call's recheck may have closed the connection, which is no evidence that the node is down.
+		err = invoke(ctx, method, request, response, channel, options...)
+	}
+	switch {
+	case isProbe && err == nil:
+		identity := response.(*metapb.Identity)
+		isForeign := probe.ClusterId != 0 && identity.ClusterId != 0 && identity.ClusterId != probe.ClusterId
+		if isForeign || targetPrefix+identity.Address != channel.Target() {
+			recheckConnection(remote, true)
+		}
+	case err != nil && status.Code(err) != codes.Canceled:
+		// Any running node answers a probe. Other calls also fail on the right node, and a probe follows them.
+		recheckConnection(remote, isProbe)
+	}
+	return err
+}
+
+func recheckConnection(remote peer.Peer, isWrongNode bool) {
+	dial.Recheck(remote.Addr, func(context.Context) bool { return isWrongNode })
 }
 
 func (p *connectionPool) getPeer(address string) (metapb.PeerClient, error) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+	"google.golang.org/grpc"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
@@ -64,7 +65,7 @@ func (s *Service) getAddress(storeID uint64) string {
 	return s.node.GetAddress(storeID)
 }
 
-func (s *Service) probe(ctx context.Context, address string, request *metapb.ProbeRequest) (*metapb.Identity, error) {
+func (s *Service) probe(ctx context.Context, address string, request *metapb.ProbeRequest, options ...grpc.CallOption) (*metapb.Identity, error) {
 	peer, err := s.connections.getPeer(address)
 	if err != nil {
 		return nil, err
@@ -73,7 +74,7 @@ func (s *Service) probe(ctx context.Context, address string, request *metapb.Pro
 	defer cancel()
 	request.ClusterId, request.MetaGeneration = s.node.ClusterID(), s.getGeneration()
 	request.StoreId, request.Address, request.Leading = s.node.StoreID(), s.config.Address, s.getLeader() != nil
-	identity, err := peer.Probe(ctx, request)
+	identity, err := peer.Probe(ctx, request, options...)
 	if err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -58,6 +59,8 @@ type Config struct {
 	// FaultBadBlocks are unreadable from the start.
 	FaultBadBlocks []faultfs.BadBlock
 	Logger         *slog.Logger
+	// lookupHost replaces net.DefaultResolver for connections to other nodes.
+	lookupHost func(ctx context.Context, host string) ([]string, error)
 }
 
 func (c *Config) applyDefaults() {

@@ -66,7 +66,7 @@ func (s *server) newRouter() http.Handler {
 		handle(pattern, s.bindInstance(handler))
 	}
 	// Health checks bypass the limits and need no credentials.
-	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	mux.HandleFunc("GET /healthz", s.handleLiveness)
 	mux.HandleFunc("GET /readyz", s.handleReadiness)
 
 	handle("GET /metrics", restrictHandler(requireAnywhere(security.RoleRead), s.metrics.newHandler()))

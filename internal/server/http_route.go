@@ -1,17 +1,21 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"slices"
 	"strconv"
 	"time"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/dial"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
@@ -23,6 +27,9 @@ const (
 	electionTimeout  = 4 * time.Second
 	routeRetryDelay  = 25 * time.Millisecond
 	nodeProbeTimeout = 500 * time.Millisecond
+
+	// nodeAddressHeader names the advertised address of the node that answers another node's probe.
+	nodeAddressHeader = "Sidelog-Node-Address"
 
 	// hopParameter counts redirects. Nodes can briefly disagree about the leader,
 	// so later hops are delayed, and the request fails before a client's own limit does.
@@ -121,27 +128,43 @@ func getSingleRoute(routes *api.Routes, err error) (*api.Route, error) {
 }
 
 // isOtherLiveNode probes address, because a follower still names a leader that
-// has just died, and a client cannot recover from a redirect to it. A node of
-// another cluster refuses the probe.
+// has just died, and a client cannot recover from a redirect to it.
 func (c *call) isOtherLiveNode(ctx context.Context, address string) bool {
-	if address == "" || address == c.server.config.Advertise {
-		return false
-	}
+	return address != "" && address != c.server.config.Advertise && c.server.probeNode(ctx, address, c.node.ClusterID())
+}
+
+// probeNode reports whether the node of clusterID that advertises address answers there.
+func (s *server) probeNode(ctx context.Context, address string, clusterID uint64) bool {
 	ctx, cancel := context.WithTimeout(ctx, nodeProbeTimeout)
 	defer cancel()
-	target := url.URL{Scheme: c.server.getScheme(), Host: address, Path: "/healthz"}
+	var conn net.Conn
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { conn = info.Conn }})
+	target := url.URL{Scheme: s.getScheme(), Host: address, Path: "/healthz"}
 	probe, err := http.NewRequestWithContext(ctx, http.MethodGet, target.String(), nil)
 	if err != nil {
 		return false
 	}
-	probe.Header.Set(api.ClusterIDKey, api.FormatID(c.node.ClusterID()))
-	response, err := c.server.peerHTTP.RoundTrip(probe)
+	probe.Header.Set(api.ClusterIDKey, api.FormatID(clusterID))
+	response, err := s.peerHTTP.RoundTrip(probe)
 	if err != nil {
 		return false
 	}
 	defer response.Body.Close()
+	// Forwarded requests share these connections, so one to the wrong node must not return to the pool.
+	if response.StatusCode != http.StatusOK || cmp.Or(response.Header.Get(nodeAddressHeader), address) != address {
+		dial.Demote(conn.RemoteAddr())
+		conn.Close()
+		return false
+	}
 	_, err = io.Copy(io.Discard, response.Body)
-	return err == nil && response.StatusCode == http.StatusOK
+	return err == nil
+}
+
+func (s *server) handleLiveness(w http.ResponseWriter, r *http.Request) {
+	if getSession(r.Context()).identity.IsNode() {
+		w.Header().Set(nodeAddressHeader, s.config.Advertise)
+	}
+	fmt.Fprintln(w, "ok")
 }
 
 // getForwardURL returns this request's URL on another node of this cluster.
@@ -170,11 +193,11 @@ func (s *server) getScheme() string {
 }
 
 func (s *server) newPeerHTTPTransport() *http.Transport {
-	dial := func(ctx context.Context, _, address string) (net.Conn, error) {
+	dialHTTP := func(ctx context.Context, _, address string) (net.Conn, error) {
 		return s.dialNode(ctx, address, protocolHTTP)
 	}
 	return &http.Transport{
-		DialContext: dial, DialTLSContext: dial,
+		DialContext: dialHTTP, DialTLSContext: dialHTTP,
 		MaxIdleConnsPerHost: 8, IdleConnTimeout: httpIdleTimeout / 4, DisableCompression: true,
 	}
 }

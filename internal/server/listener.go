@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
+	"github.com/milvale/sidelog/internal/dial"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/security"
 	"github.com/milvale/sidelog/internal/tcpwindow"
@@ -181,21 +182,24 @@ func peekBytes(conn *net.TCPConn, count int) ([]byte, error) {
 
 // dialNode connects to another node. protocol selects its server under TLS.
 func (s *server) dialNode(ctx context.Context, address, protocol string) (net.Conn, error) {
-	dialer := &net.Dialer{Timeout: handshakeTimeout}
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
 	if s.credentials == nil {
-		return dialer.DialContext(ctx, "tcp", address)
+		return s.dialer.Dial(ctx, address, nil)
 	}
 	localExpiry := s.credentials.GetExpiry()
-	tlsDialer := tls.Dialer{NetDialer: dialer, Config: s.credentials.NewDialConfig(protocol)}
-	conn, err := tlsDialer.DialContext(ctx, "tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	if err := s.tlsGuard.AdmitConnection(conn.(*tls.Conn), localExpiry); err != nil {
-		// gRPC would pass an *api.Error on as if the node had answered with it.
-		return nil, errors.Join(errors.New(err.Error()), conn.Close())
-	}
-	return conn, nil
+	handshake := dial.NewTLSHandshake(address, s.credentials.NewDialConfig(protocol))
+	return s.dialer.Dial(ctx, address, func(ctx context.Context, conn net.Conn) (net.Conn, error) {
+		secured, err := handshake(ctx, conn)
+		if err != nil {
+			return nil, err
+		}
+		if err := s.tlsGuard.AdmitConnection(secured.(*tls.Conn), localExpiry); err != nil {
+			// gRPC would pass an *api.Error on as if the node had answered with it.
+			return nil, errors.New(err.Error())
+		}
+		return secured, nil
+	})
 }
 
 // connListener is a net.Listener that yields the sessions passed to deliver.

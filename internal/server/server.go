@@ -21,6 +21,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/clock"
+	"github.com/milvale/sidelog/internal/dial"
 	"github.com/milvale/sidelog/internal/faultfs"
 	"github.com/milvale/sidelog/internal/memory"
 	"github.com/milvale/sidelog/internal/node"
@@ -45,6 +46,7 @@ type server struct {
 	fs     vfs.FS
 	// credentials is nil without TLS.
 	credentials *security.Credentials
+	dialer      dial.Dialer
 	tlsGuard    security.ConnectionGuard
 	clock       clock.Wall
 	// faultControls is nil without Config.FaultLayer.
@@ -126,6 +128,7 @@ func newServer(config Config) (*server, error) {
 		limits: newLimits(config, budget, descriptors), callMemory: newCallMemory(config.Advertise, budget),
 		pending: pendingConnections{capacity: min(descriptors.PendingCount, maxPendingCount)},
 	}
+	s.dialer.LookupHost = config.lookupHost
 	if config.CertDirectory != "" {
 		if s.credentials, err = security.LoadNodeCredentials(config.CertDirectory, config.Logger); err != nil {
 			return nil, err

@@ -10,6 +10,7 @@ package tcpwindow
 import (
 	"crypto/tls"
 	"net"
+	"net/netip"
 	"sync"
 	"syscall"
 	"time"
@@ -41,7 +42,7 @@ func NewLimiter(conn net.Conn) *Limiter {
 	if secured, isTLS := conn.(*tls.Conn); isTLS {
 		conn = secured.NetConn()
 	}
-	tcpConn, isTCP := conn.(*net.TCPConn)
+	tcpConn, isTCP := conn.(syscall.Conn)
 	if !isTCP || IsWithinHost(conn) {
 		return nil
 	}
@@ -55,8 +56,8 @@ func NewLimiter(conn net.Conn) *Limiter {
 // IsWithinHost reports whether both ends of conn are on this host, so that it has no link to congest.
 func IsWithinHost(conn net.Conn) bool {
 	local, isLocalTCP := conn.LocalAddr().(*net.TCPAddr)
-	remote, isRemoteTCP := conn.RemoteAddr().(*net.TCPAddr)
-	return isLocalTCP && isRemoteTCP && (remote.IP.IsLoopback() || remote.IP.Equal(local.IP))
+	remote, isRemoteTCP := conn.RemoteAddr().(interface{ AddrPort() netip.AddrPort }) // Package dial wraps the *net.TCPAddr.
+	return isLocalTCP && isRemoteTCP && (remote.AddrPort().Addr().IsLoopback() || local.IP.Equal(remote.AddrPort().Addr().AsSlice()))
 }
 
 // Adjust updates the window if that is due. Readers of bulk data call it before every read.

@@ -20,6 +20,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/milvale/sidelog/internal/dial"
 	"github.com/milvale/sidelog/internal/pb"
 )
 
@@ -121,6 +122,8 @@ func (p *peer) dialConn(ctx context.Context, kind pb.PeerHello_Kind, sessionID u
 	reply, err := p.startHandshake(ctx, conn, kind, sessionID)
 	if !stop() {
 		err = ctx.Err()
+	} else if err != nil {
+		dial.Demote(conn.RemoteAddr()) // Another IP address of the name may lead to the expected store.
 	}
 	if err != nil {
 		_ = conn.Close()

@@ -1,0 +1,70 @@
+package client
+
+import (
+	"context"
+	"net"
+	"slices"
+
+	"google.golang.org/grpc/connectivity"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/dial"
+	"github.com/milvale/sidelog/internal/tcpwindow"
+)
+
+// dialSocket opens the socket of the connection with that index.
+func (n *node) dialSocket(ctx context.Context, index int) (net.Conn, error) {
+	conn, err := n.client.dialer.Dial(ctx, n.address, nil)
+	if err != nil {
+		return nil, err
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.remotes[index] = conn.RemoteAddr()
+	if index >= firstBulkConnection {
+		// This limits the queue that downloads build in the network. Nodes do the same for uploads.
+		return tcpwindow.Limit(conn), nil
+	}
+	return conn, nil
+}
+
+// listRemotes returns the remote address of each connection, or nil for one that is not open.
+func (n *node) listRemotes() []net.Addr {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	remotes := make([]net.Addr, connectionCount)
+	for index, connection := range n.connections {
+		if connection != nil && connection.GetState() == connectivity.Ready {
+			remotes[index] = n.remotes[index]
+		}
+	}
+	return remotes
+}
+
+// recheckConnections follows a failure that a connection to the wrong node would
+// explain. It closes such connections in the background, and gRPC dials again.
+func (n *node) recheckConnections() {
+	for index, remote := range n.listRemotes() {
+		dial.Recheck(remote, func(ctx context.Context) bool { return n.reachesWrongNode(ctx, index) })
+	}
+}
+
+// reachesWrongNode reports whether a connection leads to a node that is unavailable, is outside the
+// cluster or advertises another address. A name for several nodes thus moves on to the next of them.
+func (n *node) reachesWrongNode(ctx context.Context, index int) bool {
+	status, err := invoke(ctx, n, index, api.NewClusterClient, api.ClusterClient.GetNodeStatus, &api.GetNodeStatusRequest{})
+	if err != nil {
+		return api.GetCode(err) != api.Code_CODE_OVERLOADED
+	}
+	return status.Address != n.address || status.ClusterId == 0
+}
+
+// isForeign reports whether the address leads to another cluster, and none of its IP addresses remains to be tried.
+func (n *node) isForeign() bool {
+	if n.foreignRefusal.Load() == nil {
+		return false
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return !slices.ContainsFunc(n.remotes[:], dial.HasUntriedIP)
+}
