@@ -10,8 +10,11 @@ import (
 
 // buildHealthRows returns the lines of `status` about the groups and their verification.
 func buildHealthRows(status *api.ClusterStatus) [][]any {
-	rows := [][]any{{"groups", fmt.Sprintf("%d (%d under-replicated, %d unavailable)",
-		status.GetGroupCount(), status.GetUnderReplicatedGroupCount(), status.GetUnavailableGroupCount())}}
+	counts := fmt.Sprintf("%d under-replicated, %d unavailable", status.GetUnderReplicatedGroupCount(), status.GetUnavailableGroupCount())
+	if status.GetUnknownGroupCount() > 0 {
+		counts += fmt.Sprintf(", %d not known yet", status.GetUnknownGroupCount())
+	}
+	rows := [][]any{{"groups", fmt.Sprintf("%d (%s)", status.GetGroupCount(), counts)}}
 	// A meta leader of the first release reports nothing else.
 	if status.GetMetaGroup() == nil {
 		return rows

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -23,12 +25,21 @@ func newNodeCommand(options *globalOptions) *cobra.Command {
 	)
 }
 
+func formatLiveness(node *api.NodeStatus) string {
+	if node.GetLivenessUnknown() {
+		return "unknown"
+	}
+	return strconv.FormatBool(node.GetLive())
+}
+
+func isDown(node *api.NodeStatus) bool { return !node.GetLive() && !node.GetLivenessUnknown() }
+
 func buildNodeRows(nodes ...*api.NodeStatus) [][]any {
 	rows := [][]any{{"ADDRESS", "STORE", "ZONE", "STATE", "LIVE", "REPLICAS", "LEADERS", "INLINE", "SIDE", "FILES", "AVAILABLE", "SPACE"}}
 	for _, node := range nodes {
 		rows = append(rows, []any{
 			node.GetAddress(), api.FormatID(node.GetStoreId()), cmp.Or(node.GetZone(), "-"), formatEnumName(node.GetState().String()),
-			node.GetLive(), node.GetReplicaCount(), node.GetLeaderCount(), formatSize(node.GetInlineBytes()),
+			formatLiveness(node), node.GetReplicaCount(), node.GetLeaderCount(), formatSize(node.GetInlineBytes()),
 			formatSize(node.GetSideBytes()), node.GetSideFileCount(), formatSize(node.GetDiskAvailableBytes()), cmp.Or(node.GetSpace(), "-"),
 		})
 	}
@@ -82,9 +93,9 @@ func newNodeDrainCommand(options *globalOptions) *cobra.Command {
 		RunE: func(command *cobra.Command, args []string) error {
 			return options.runClient(command, func(ctx context.Context, s *session) error {
 				status, err := s.client.SetNodeState(ctx, args[0], api.NodeState_NODE_STATE_DRAINING)
-				if err == nil && status.GetLive() {
+				if err == nil && !isDown(status) {
 					status, err = waitForNode(ctx, s, status, (*api.NodeStatus).GetLeaderCount, func(node *api.NodeStatus) bool {
-						return node.GetLeaderCount() == 0 || !node.GetLive()
+						return (node.GetLive() && node.GetLeaderCount() == 0) || isDown(node)
 					})
 				}
 				if err != nil {
@@ -145,7 +156,7 @@ func newNodeDecommissionCommand(options *globalOptions) *cobra.Command {
 func waitForNode(ctx context.Context, s *session, node *api.NodeStatus,
 	getRemaining func(*api.NodeStatus) uint64, isDone func(*api.NodeStatus) bool,
 ) (*api.NodeStatus, error) {
-	minRemaining := getRemaining(node)
+	minRemaining := uint64(math.MaxUint64)
 	err := pollUntil(ctx, func() (bool, error) {
 		status, err := s.client.GetClusterStatus(ctx)
 		if err != nil {
@@ -157,7 +168,7 @@ func waitForNode(ctx context.Context, s *session, node *api.NodeStatus,
 				break // A refused copy of that store may follow.
 			}
 		}
-		if remaining := getRemaining(node); remaining < minRemaining {
+		if remaining := getRemaining(node); remaining < minRemaining && !node.GetLivenessUnknown() {
 			minRemaining = remaining
 			s.watchdog.reportProgress()
 		}

@@ -105,6 +105,7 @@ func (l *leader) checkSafeToStop(ctx context.Context, request *api.CheckSafeToSt
 		return nil, err
 	}
 	var stoppedID uint64
+	var isUnknown bool
 	isSafe := func(verdict health.Verdict) bool {
 		return verdict.CountHealthyWithout(stoppedID) > verdict.VoterCount/2
 	}
@@ -114,6 +115,7 @@ func (l *leader) checkSafeToStop(ctx context.Context, request *api.CheckSafeToSt
 	}}
 	l.inspect(func(c *control.Controller) {
 		stoppedID, err = c.FindStore(request.Address)
+		isUnknown = c.IsLivenessUnknown(stoppedID)
 		for groupID, config := range c.ListConfigs() {
 			if catalog.FindMember(config, stoppedID) == nil {
 				continue
@@ -126,6 +128,10 @@ func (l *leader) checkSafeToStop(ctx context.Context, request *api.CheckSafeToSt
 	})
 	if err != nil {
 		return nil, err
+	}
+	// The catalog may lack a membership change that only the node's report reveals.
+	if isUnknown {
+		return &api.CheckSafeToStopResponse{Reason: "not known yet: the node has not reported its replicas to the meta leader"}, nil
 	}
 	verdicts := l.queryHealth(ctx, query)
 	maps.DeleteFunc(verdicts, func(_ uint64, verdict health.Verdict) bool { return isSafe(verdict) })

@@ -77,6 +77,7 @@ func (s *Service) lead(ctx context.Context) error {
 		cancel()
 		l.batches.Wait()
 	}()
+	l.batches.Go(func() { l.probeUnknownStores(ctx) })
 	s.logger.Info("leading the meta group", "term", l.term, "catalog_offset", s.nextOffset)
 	wakeup.Notify(s.wakeReporter)
 	for {

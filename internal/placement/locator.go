@@ -138,18 +138,21 @@ func (s *Service) findLeader(ctx context.Context) (*leaderRoute, error) {
 	if route := s.locator.getRoute(); route != nil {
 		return route, nil
 	}
-	search := s.locator.searches.DoChan("", func() (any, error) {
-		s.locator.recordSearch(s.searchLeader(s.ctx))
-		return nil, nil
-	})
 	select {
-	case <-search:
+	case <-s.startLeaderSearch():
 	case <-ctx.Done():
 	}
 	if route := s.locator.getRoute(); route != nil {
 		return route, nil
 	}
 	return nil, api.Refusedf(api.Code_CODE_UNAVAILABLE, "%s", s.locator.explainOutage(s.config.Address))
+}
+
+func (s *Service) startLeaderSearch() <-chan singleflight.Result {
+	return s.locator.searches.DoChan("", func() (any, error) {
+		s.locator.recordSearch(s.searchLeader(s.ctx))
+		return nil, nil
+	})
 }
 
 // searchLeader probes the known meta replicas and follows their hints. A few

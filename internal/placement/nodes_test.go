@@ -3,6 +3,7 @@ package placement_test
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -142,4 +143,21 @@ func TestRequestsOutliveAPausedMetaLeader(t *testing.T) {
 	resolved := h.resolve(h.connect(paused), "g")
 	require.NotEqual(t, api.Code_CODE_GROUP_NOT_FOUND, resolved.Error.GetCode(), "a deposed leader answered from its stale catalog")
 	require.Contains(t, []uint64{0, route.GroupId}, resolved.GroupId)
+}
+
+func TestStatusCallsNoRunningNodeDownAfterTheMetaLeaderPauses(t *testing.T) {
+	h := startHarness(t, devcluster.Config{NodeCount: 5})
+	h.createGroups(h.connect(h.Nodes[0]), 3, buildNames("g", 50)...)
+	paused := h.findMetaLeader()
+	via := h.connect(h.pickOther(paused))
+	require.NoError(t, paused.Pause())
+	for isKnown := false; !isKnown; time.Sleep(pollInterval) {
+		status := h.waitForStatus(via, func(*assert.CollectT, *api.ClusterStatus) {})
+		require.Zero(t, status.UnavailableGroupCount, status.UnhealthyGroups)
+		isKnown = status.UnknownGroupCount == 0
+		for _, node := range status.Nodes {
+			require.True(t, node.Live || node.LivenessUnknown || node.Address == paused.Address, "%s is down: %s", node.Address, node.NotLiveReason)
+			isKnown = isKnown && !node.LivenessUnknown
+		}
+	}
 }

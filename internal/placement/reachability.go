@@ -6,6 +6,9 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/peer"
+
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/placement/control"
 	"github.com/milvale/sidelog/internal/placement/metapb"
@@ -40,7 +43,12 @@ func (l *leader) probeReporter(ctx context.Context, request *metapb.ReportReques
 		return nil
 	}
 	l.service.connections.reconnect(ctx, status.Address)
-	identity, err := l.service.probe(ctx, status.Address, &metapb.ProbeRequest{})
+	var remote peer.Peer
+	identity, err := l.service.probe(ctx, status.Address, &metapb.ProbeRequest{}, grpc.Peer(&remote))
+	if err == nil && identity.InstanceId != request.InstanceId {
+		// The connection may lead to a former holder of the name that still advertises it.
+		recheckConnection(remote, false)
+	}
 	switch {
 	case err != nil && age < addressValidity:
 		return nil
@@ -69,6 +77,9 @@ func (s *Service) observeProber(ctx context.Context, request *metapb.ProbeReques
 	}
 	if mayLead && s.locator.getRoute() == nil {
 		s.locator.setMetaAddresses([]string{request.Address})
+	}
+	if mayLead && request.Leading {
+		s.observeLeaderClaim(request.Address)
 	}
 	return s.addMissingAddresses(map[uint64]string{request.StoreId: request.Address})
 }

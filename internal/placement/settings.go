@@ -32,7 +32,7 @@ func (l *leader) waitUntilSettingsApply(ctx context.Context) error {
 		return !slices.ContainsFunc(c.GetStatus().Nodes, func(node *api.NodeStatus) bool {
 			applied := l.appliedSettings[node.StoreId]
 			isCurrent := applied.revocationCount >= len(committed.RevokedCertificates) && applied.retention.EqualVT(committed.DefaultRetention)
-			return node.Live && node.SupportedVersion >= pb.ClusterVersion2 && !isCurrent
+			return node.LivenessUnknown || (node.Live && node.SupportedVersion >= pb.ClusterVersion2 && !isCurrent)
 		})
 	})
 }

@@ -33,6 +33,7 @@ func collectClusterHealth(w sampleWriter, current *instance) {
 	if isCurrent {
 		w.writeGauge("under_replicated_groups", "Groups of the cluster with fewer healthy voters than their replica count.", counts.UnderReplicatedGroupCount)
 		w.writeGauge("unavailable_groups", "Groups of the cluster without a leader or a majority that stores entries.", counts.UnavailableGroupCount)
+		w.writeGauge("unknown_groups", "Groups of the cluster whose availability a new meta leader does not know yet.", counts.UnknownGroupCount)
 		w.writeGauge("zone_violation_groups", "Groups of the cluster with too many voters in one zone, the meta group included.",
 			counts.ZoneViolationGroupCount+toSample(counts.MetaGroup.GetZoneViolation()))
 	}

@@ -43,12 +43,12 @@ type statusPage struct {
 	// Cluster is nil, and Nodes holds only Local, if the meta group did not answer.
 	Cluster *api.ClusterStatus
 	Nodes   []*api.NodeStatus
-	// NodeCount and LiveNodeCount exclude decommissioned nodes.
-	NodeCount, LiveNodeCount     uint64
-	UploadCount, StoredBytes     uint64
-	Latencies                    []latencySummary
-	LargestGroups, LaggingGroups []*pb.ReplicaSummary
-	Errors                       []string
+	// These counts exclude decommissioned nodes.
+	NodeCount, LiveNodeCount, UnknownNodeCount uint64
+	UploadCount, StoredBytes                   uint64
+	Latencies                                  []latencySummary
+	LargestGroups, LaggingGroups               []*pb.ReplicaSummary
+	Errors                                     []string
 }
 
 func handleStatusPage(c *call) error {
@@ -91,6 +91,7 @@ func (p *statusPage) setCluster(cluster *api.ClusterStatus, err error) {
 		if status.State != api.NodeState_NODE_STATE_DECOMMISSIONED {
 			p.NodeCount++
 			p.LiveNodeCount += toSample(status.Live)
+			p.UnknownNodeCount += toSample(status.LivenessUnknown)
 		}
 		p.UploadCount += status.UploadsInFlight
 		p.StoredBytes += status.InlineBytes + status.SideBytes

@@ -86,6 +86,8 @@ func (c *Controller) explainSilence(s *store) string {
 	switch silence := c.now.Sub(s.lastReport); {
 	case s.record.SuccessorId != 0:
 		return fmt.Sprintf("store %016x has replaced it", s.record.SuccessorId)
+	case c.IsLivenessUnknown(s.record.Id):
+		return "not known yet: the meta leader awaits its report"
 	case s.status == nil:
 		return "it has not reported to this meta leader"
 	case silence > livenessTimeout:

@@ -90,8 +90,8 @@ type Controller struct {
 	deletedInheritedIDs map[uint64]bool
 	refusals            map[uint64]refusal // by store
 
-	now, startTime, nextSweep, nextRetry time.Time
-	warm                                 bool
+	now, startTime, lastSweep, nextSweep, nextRetry time.Time
+	warm                                            bool
 
 	// healthCounts is the result of the last countUnhealthyGroups.
 	healthCounts    *api.ClusterStatus
@@ -145,6 +145,9 @@ func New(committed *catalog.Catalog, metaConfig *pb.Descriptor, deadAfter time.D
 		}
 	}
 	c.observeConfig(c.groups[catalog.MetaGroupID], metaConfig)
+	for _, s := range c.stores {
+		s.wait = startReportWait(now)
+	}
 	return c
 }
 

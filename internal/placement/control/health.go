@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/milvale/sidelog/api"
@@ -93,6 +94,29 @@ func (c *Controller) judgeGroup(g *group) health.Verdict {
 	})
 }
 
+// judgeKnownProblems is judgeGroup for the status. It leaves out the problems that only reflect a creation
+// in progress or a report that is still awaited. In the latter case isUnknown is true, unless
+// the group's leader has vouched for it or it is unavailable in any case.
+func (c *Controller) judgeKnownProblems(g *group) (verdict health.Verdict, isUnknown bool) {
+	verdict = c.judgeGroup(g)
+	o, isCreating := &g.observed, !g.campaignDeadline.IsZero()
+	if verdict.IsHealthy() || (!isCreating && !c.awaitsVoterReports(g)) {
+		return verdict, false
+	}
+	if !verdict.HasLeader && (isCreating || !o.isKnown || c.IsLivenessUnknown(o.leader)) {
+		verdict.HasLeader, isUnknown = true, !isCreating
+	}
+	verdict.Problems = slices.DeleteFunc(verdict.Problems, func(entry *pb.MemberProblem) bool {
+		if c.IsLivenessUnknown(entry.StoreId) {
+			entry.Problem = health.FindProblem(o.problems, entry.StoreId)
+		}
+		isUnconfirmed := entry.Problem == pb.Problem_PROBLEM_UNCONFIRMED
+		isUnknown = isUnknown || isUnconfirmed
+		return isUnconfirmed || entry.Problem == pb.Problem_PROBLEM_NONE || (entry.Problem == pb.Problem_PROBLEM_MISSING && (isCreating || !o.isKnown))
+	})
+	return verdict, isUnknown && !verdict.IsUnavailable()
+}
+
 // IsHealthKnown reports whether the reports describe every group whose voters are live,
 // or have had the time to. A new controller cannot bridge a change of leader.
 func (c *Controller) IsHealthKnown() bool {
@@ -109,12 +133,14 @@ func (c *Controller) IsHealthKnown() bool {
 // finding is a group's health and zone spread.
 type finding struct {
 	health.Verdict
+	isUnknown    bool
 	crowdedZone  string
 	crowdedCount int // 0 without a zone violation
 }
 
 func (c *Controller) inspectGroup(g *group) finding {
-	f, voters := finding{Verdict: c.judgeGroup(g)}, g.target
+	f, voters := finding{}, g.target
+	f.Verdict, f.isUnknown = c.judgeKnownProblems(g)
 	if !g.isOnTarget {
 		voters = catalog.ListVoters(g.config)
 	}
@@ -129,10 +155,12 @@ func (c *Controller) inspectGroup(g *group) finding {
 func (f finding) getSeverity() int {
 	switch {
 	case f.IsUnavailable():
-		return 3
+		return 4
 	case f.IsUnderReplicated():
-		return 2
+		return 3
 	case !f.IsHealthy() || f.crowdedCount > 0:
+		return 2
+	case f.isUnknown:
 		return 1
 	default:
 		return 0
@@ -140,15 +168,18 @@ func (f finding) getSeverity() int {
 }
 
 func (c *Controller) describeFinding(f finding) *api.GroupHealth {
-	reason := f.Describe(c.GetAddress)
+	var reasons []string
+	if f.isUnknown {
+		reasons = append(reasons, "not known yet: the meta leader awaits its voters' reports")
+	}
+	if causes := f.Describe(c.GetAddress); causes != "" {
+		reasons = append(reasons, causes)
+	}
 	if f.crowdedCount > 0 {
-		if reason != "" {
-			reason += "; "
-		}
-		reason += fmt.Sprintf("%d of %d voters are in zone %q", f.crowdedCount, f.VoterCount, f.crowdedZone)
+		reasons = append(reasons, fmt.Sprintf("%d of %d voters are in zone %q", f.crowdedCount, f.VoterCount, f.crowdedZone))
 	}
 	return &api.GroupHealth{
-		Group: f.Config.Name, GroupId: f.Config.GroupId, Reason: reason,
+		Group: f.Config.Name, GroupId: f.Config.GroupId, Reason: strings.Join(reasons, "; "), Unknown: f.isUnknown,
 		Unavailable: f.IsUnavailable(), UnderReplicated: f.IsUnderReplicated(), ZoneViolation: f.crowdedCount > 0,
 	}
 }
@@ -174,6 +205,9 @@ func (c *Controller) countUnhealthyGroups() (worst []finding) {
 		if f.IsUnavailable() {
 			counts.UnavailableGroupCount++
 		}
+		if f.isUnknown {
+			counts.UnknownGroupCount++
+		}
 		if f.IsUnderReplicated() {
 			counts.UnderReplicatedGroupCount++
 		}
@@ -185,6 +219,9 @@ func (c *Controller) countUnhealthyGroups() (worst []finding) {
 		}
 	}
 	c.healthCounts, c.nextHealthCount = counts, c.now.Add(healthCountInterval)
+	if counts.UnknownGroupCount > 0 || counts.MetaGroup.GetUnknown() {
+		c.nextHealthCount = c.now.Add(ReportInterval)
+	}
 	return worst
 }
 

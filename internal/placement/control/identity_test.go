@@ -40,7 +40,10 @@ func TestStoreChangesItsAddressOnlyOnceItIsSilent(t *testing.T) {
 
 func TestStatusExplainsRefusedAndSilentStores(t *testing.T) {
 	f := newFoundedFixture()
-	require.Error(t, f.admit(2*livenessTimeout, 9, "new", errors.New("unreachable newcomer")))
+	for range 2 * livenessTimeout / sweepInterval {
+		f.Plan(f.now.Add(sweepInterval))
+	}
+	require.Error(t, f.admit(0, 9, "new", errors.New("unreachable newcomer")))
 	require.Error(t, f.admit(0, 2, "moved", errors.New("unreachable member")))
 	f.reportReplicas(1)
 	status := f.GetStatus()

@@ -18,6 +18,7 @@ const minReplicaCount = 3
 func (c *Controller) SuspectStores(storeIDs []uint64) {
 	for _, storeID := range storeIDs {
 		c.getStore(storeID).live = false
+		c.EndReportWait(storeID)
 	}
 	c.refreshCandidates()
 }

@@ -26,6 +26,7 @@ func (c *Controller) Report(request *metapb.ReportRequest, now time.Time) *metap
 	}
 	s.nextSequence++
 	s.status, s.lastReport = request.Status, now
+	c.ExtendReportWait(s.record.Id)
 	for _, groupID := range request.DeletedGroupIds {
 		c.observeDeletion(groupID)
 	}
@@ -45,6 +46,7 @@ func (c *Controller) Report(request *metapb.ReportRequest, now time.Time) *metap
 	}
 	if !s.live && !request.HasMore && s.record.State != api.NodeState_NODE_STATE_LOST {
 		s.live = true
+		c.EndReportWait(s.record.Id)
 		c.refreshCandidates()
 	}
 	response := &metapb.ReportResponse{Health: c.getHealthCounts(), State: s.record.State, RevokedGroupIds: revokedIDs}

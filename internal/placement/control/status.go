@@ -47,7 +47,7 @@ func (c *Controller) GetStatus() *api.ClusterStatus {
 	status := c.buildHealthStatus()
 	for _, s := range c.stores {
 		if s.record.State != api.NodeState_NODE_STATE_LOST || s.memberCount > 0 {
-			status.Nodes = append(status.Nodes, s.buildStatus())
+			status.Nodes = append(status.Nodes, c.buildStoreStatus(s))
 		}
 	}
 	slices.SortFunc(status.Nodes, func(a, b *api.NodeStatus) int {
@@ -56,14 +56,14 @@ func (c *Controller) GetStatus() *api.ClusterStatus {
 	return status
 }
 
-func (s *store) buildStatus() *api.NodeStatus {
+func (c *Controller) buildStoreStatus(s *store) *api.NodeStatus {
 	status := s.status.CloneVT()
 	// The last report of a dead store describes replicas that have moved since.
 	if status == nil || (!s.live && s.memberCount == 0) {
 		status = &api.NodeStatus{}
 	}
 	status.StoreId, status.Address, status.Zone = s.record.Id, s.record.Address, s.record.Zone
-	status.State, status.Live = s.record.State, s.live
+	status.State, status.Live, status.LivenessUnknown = s.record.State, s.live, c.IsLivenessUnknown(s.record.Id)
 	if !s.live {
 		status.ReplicaCount, status.LeaderCount = uint64(s.memberCount), 0
 	}

@@ -19,6 +19,7 @@ type store struct {
 	// live is true while reports arrive, once all replicas have been reported.
 	live                    bool
 	lastReport, sessionTime time.Time
+	wait                    reportWait
 
 	// removals maps group IDs to the highest replica ID that is to be destroyed.
 	removals    map[uint64]uint64
@@ -95,9 +96,14 @@ func (c *Controller) countInService() (count int) {
 
 // refreshStores updates liveness, and resets the tallies for countGroup.
 func (c *Controller) refreshStores() {
+	// After a pause of this process, the stores' silence may be its own.
+	wasPaused := c.now.Sub(c.lastSweep) > livenessTimeout/2
+	c.lastSweep = c.now
 	for _, s := range c.stores {
-		if c.now.Sub(s.lastReport) > livenessTimeout {
-			s.live = false
+		if s.live && c.now.Sub(s.lastReport) > livenessTimeout {
+			if s.live = false; wasPaused {
+				s.wait = startReportWait(c.now)
+			}
 		}
 		s.tally = tally{}
 	}
@@ -181,7 +187,7 @@ func (c *Controller) SetNodeState(address string, state api.NodeState) (*api.Nod
 		}
 		c.editStore(s, func(record *metapb.Store) { record.State = state })
 	}
-	return s.buildStatus(), nil
+	return c.buildStoreStatus(s), nil
 }
 
 func (c *Controller) checkNodeState(s *store, state api.NodeState) error {
@@ -205,6 +211,9 @@ func (c *Controller) checkNodeState(s *store, state api.NodeState) error {
 	case api.NodeState_NODE_STATE_LOST:
 		if s.live {
 			return api.Refusedf(api.Code_CODE_CONFLICT, "cannot mark node %s as lost: it is live; decommission it instead", address)
+		}
+		if c.IsLivenessUnknown(s.record.Id) {
+			return api.Refusedf(api.Code_CODE_UNAVAILABLE, "cannot mark node %s as lost: its liveness is not known yet", address)
 		}
 	default:
 		return api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "invalid state %s: expected active, draining, decommissioning or lost", state)

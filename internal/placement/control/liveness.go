@@ -1,0 +1,69 @@
+package control
+
+// A new controller has heard from no store, and silence proves nothing until the
+// stores have found it. So a store is live, down, or of unknown liveness (I12).
+// Decisions treat an unknown store as not live; the status does not call it down.
+
+import (
+	"slices"
+	"time"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
+)
+
+// maxUnknownDuration is how long a store that answers probes may take to complete its first report.
+const maxUnknownDuration = 30 * time.Second
+
+// reportWait is the controller's wait for a store's first complete report.
+type reportWait struct {
+	// deadline is when the wait ends or has ended. Signs of life move it, up to maxDeadline.
+	deadline, maxDeadline time.Time
+}
+
+func startReportWait(now time.Time) reportWait {
+	return reportWait{deadline: now.Add(livenessTimeout), maxDeadline: now.Add(maxUnknownDuration)}
+}
+
+// moveDeadline does nothing once the wait has ended.
+func (w *reportWait) moveDeadline(now time.Time, timeout time.Duration) {
+	if now.Before(w.deadline) {
+		w.deadline = now.Add(min(timeout, w.maxDeadline.Sub(now)))
+	}
+}
+
+// IsLivenessUnknown reports whether the store is not live only because its report is still awaited.
+func (c *Controller) IsLivenessUnknown(storeID uint64) bool {
+	s := c.stores[storeID]
+	return s != nil && !s.live && c.now.Before(s.wait.deadline) &&
+		s.record.State != api.NodeState_NODE_STATE_LOST && s.record.State != api.NodeState_NODE_STATE_DECOMMISSIONED
+}
+
+// ListUnknownStores returns the addresses of the stores whose liveness is unknown.
+func (c *Controller) ListUnknownStores() map[uint64]string {
+	addresses := map[uint64]string{}
+	for storeID, s := range c.stores {
+		if c.IsLivenessUnknown(storeID) && s.record.Address != "" {
+			addresses[storeID] = s.record.Address
+		}
+	}
+	return addresses
+}
+
+// ExtendReportWait gives a store that has answered a probe or begun its report more time, unless its reports are refused.
+func (c *Controller) ExtendReportWait(storeID uint64) {
+	if _, isRefused := c.refusals[storeID]; !isRefused {
+		c.getStore(storeID).wait.moveDeadline(c.now, livenessTimeout)
+	}
+}
+
+// EndReportWait records that the store's liveness is known.
+func (c *Controller) EndReportWait(storeID uint64) { c.getStore(storeID).wait.moveDeadline(c.now, 0) }
+
+// awaitsVoterReports reports whether a voter of g has not had the time to report the outcome of an election.
+func (c *Controller) awaitsVoterReports(g *group) bool {
+	return slices.ContainsFunc(g.config.Members, func(member *pb.Member) bool {
+		s := c.stores[member.StoreId]
+		return !member.Learner && (c.IsLivenessUnknown(member.StoreId) || (c.isLive(member.StoreId) && c.now.Sub(s.wait.deadline) < handoverTimeout))
+	})
+}

@@ -1,0 +1,96 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/api"
+)
+
+func countDownNodes(status *api.ClusterStatus) (count int) {
+	for _, node := range status.Nodes {
+		if !node.Live && !node.LivenessUnknown {
+			count++
+		}
+	}
+	return count
+}
+
+// runWithAnsweredProbes runs for one second in which every node answers the meta leader's probe.
+func (s *simulation) runWithAnsweredProbes() *api.ClusterStatus {
+	for storeID := range s.controller.ListUnknownStores() {
+		s.controller.ExtendReportWait(storeID)
+	}
+	s.run(time.Second)
+	return s.controller.GetStatus()
+}
+
+func TestLateFirstReportsShowNoOutage(t *testing.T) {
+	s := newSimulation(t, 1, 300)
+	s.createGroups(1000)
+	s.run(3 * time.Second)
+	s.restartController()
+	for _, node := range s.nodes {
+		node.isUp = false
+	}
+	for second := range 10 {
+		for _, node := range s.nodes[:30*(second+1)] {
+			node.isUp = true
+		}
+		status := s.runWithAnsweredProbes()
+		require.Zero(t, countDownNodes(status))
+		require.Zero(t, status.UnavailableGroupCount+status.UnderReplicatedGroupCount+s.controller.getHealthCounts().GetUnavailableGroupCount())
+		require.Equal(t, second < 9, status.UnknownGroupCount > 0)
+	}
+}
+
+func TestUnknownLivenessEndsInAnOutage(t *testing.T) {
+	for name, wait := range map[string]func(*simulation){
+		"silent nodes": func(s *simulation) { s.run(livenessTimeout) },
+		"refused connections": func(s *simulation) {
+			for storeID := range s.controller.ListUnknownStores() {
+				s.controller.EndReportWait(storeID)
+			}
+		},
+		"nodes that answer and never report": func(s *simulation) {
+			for range maxUnknownDuration / time.Second {
+				s.runWithAnsweredProbes()
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSimulation(t, 1, 3)
+			s.createGroups(5)
+			s.setUp(s.nodes[1], false)
+			s.setUp(s.nodes[2], false)
+			s.restartController()
+			require.Equal(t, "unknown", s.runWithAnsweredProbes().UnhealthyGroups[0].Label())
+			require.ErrorContains(t, s.setState(s.nodes[1], api.NodeState_NODE_STATE_LOST), "not known yet")
+			wait(s)
+			status := s.controller.GetStatus()
+			require.Equal(t, []any{2, uint64(5), uint64(0)}, []any{countDownNodes(status), status.UnavailableGroupCount, status.UnknownGroupCount})
+		})
+	}
+}
+
+func TestPausedControllerCallsNoNodeDown(t *testing.T) {
+	s := newSimulation(t, 1, 3)
+	s.createGroups(5)
+	s.run(5 * time.Second)
+	s.controller.Plan(s.now.Add(2 * livenessTimeout))
+	require.Zero(t, countDownNodes(s.controller.GetStatus()))
+	require.Zero(t, s.controller.GetStatus().UnavailableGroupCount)
+}
+
+func TestGroupInCreationIsNotUnavailable(t *testing.T) {
+	s := newSimulation(t, 1, 3)
+	s.lossPercent = 100
+	_, err := s.controller.CreateGroup("slow", 3)
+	require.NoError(t, err)
+	for range 2 * handoverTimeout / RetryInterval {
+		s.step()
+		require.Zero(t, s.controller.GetStatus().UnavailableGroupCount)
+	}
+}
