@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"sync"
@@ -17,6 +18,9 @@ const (
 	// maxLeaderStreamCount is the number of streams from which a subscription
 	// reads from a follower rather than opening another stream to a leader.
 	maxLeaderStreamCount = 4
+	// refusalTimeout ends a group that its replicas keep refusing as overloaded. Other
+	// subscriptions can hold a node's capacity for good, so waiting may never help.
+	refusalTimeout = 10 * time.Second
 )
 
 // Event is the next page of one group, or the error that ends it.
@@ -32,7 +36,8 @@ type Event struct {
 
 // Subscription follows many groups, over one stream to each node that it reads
 // from. If a replica fails, its groups continue on other replicas without a gap
-// or a repeat. It is safe for concurrent use.
+// or a repeat. A group for which no replica has had capacity for 10 s ends with
+// CODE_OVERLOADED. It is safe for concurrent use.
 type Subscription struct {
 	client   *Client
 	lifetime context.Context
@@ -42,6 +47,9 @@ type Subscription struct {
 	mutex   sync.Mutex
 	watches map[uint64]*watch
 	streams map[*node]*subscribeStream
+	// lastFailure is the latest failed attempt of any group.
+	lastFailure     *api.Error
+	lastFailureTime time.Time
 }
 
 // watch is the state of one followed group.
@@ -51,9 +59,11 @@ type watch struct {
 	// stream is nil between attempts and after the last event.
 	stream     *subscribeStream
 	attachTime time.Time
-	router     *replicaRouter
-	retrier    retrier
-	isRemoved  atomic.Bool
+	// refusalTime is that of the first CODE_OVERLOADED since the last page, or zero.
+	refusalTime time.Time
+	router      *replicaRouter
+	retrier     retrier
+	isRemoved   atomic.Bool
 }
 
 type queuedEvent struct {
@@ -119,11 +129,11 @@ func (s *Subscription) Remove(group *Group) {
 }
 
 // Receive waits for the next event of any group. It fails only if ctx ends or
-// the subscription is closed.
+// the subscription is closed. A timeout names the cause if a group is being retried.
 func (s *Subscription) Receive(ctx context.Context) (Event, error) {
 	for s.lifetime.Err() == nil {
-		if err := s.client.checkContext(ctx, nil); err != nil {
-			return Event{}, err
+		if ctx.Err() != nil {
+			return Event{}, s.client.checkContext(ctx, s.getRecentFailure())
 		}
 		select {
 		case queued := <-s.events:
@@ -135,6 +145,15 @@ func (s *Subscription) Receive(ctx context.Context) (Event, error) {
 		}
 	}
 	return Event{}, newLocalError(api.Code_CODE_UNAVAILABLE, ErrClosed, "receive from subscription")
+}
+
+func (s *Subscription) getRecentFailure() *api.Error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if time.Since(s.lastFailureTime) > refreshAfter {
+		return nil
+	}
+	return s.lastFailure
 }
 
 // Close ends the subscription.
@@ -220,6 +239,7 @@ func (w *watch) advance(page *api.ReadResponse) Event {
 	if page == nil {
 		return Event{}
 	}
+	w.refusalTime = time.Time{}
 	for len(page.Records) > 0 && page.Records[0].Offset < w.nextOffset {
 		page.Records = page.Records[1:]
 	}
@@ -244,15 +264,27 @@ func (s *Subscription) handleFailure(w *watch, failure *api.Error) Event {
 		w.retrier = retrier{} // The attempt worked for a while, so this is a new outage.
 	}
 	delay, final := w.retrier.recordFailure(w.router, source, failure)
-	if final != nil {
+	if final = cmp.Or(final, w.recordRefusal(failure)); final != nil {
 		return Event{Group: w.group, Err: final, IsLast: true}
 	}
+	s.lastFailure, s.lastFailureTime = failure, time.Now()
 	time.AfterFunc(delay, func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.attach(w)
 	})
 	return Event{}
+}
+
+// recordRefusal returns the error that ends the group after refusalTimeout, or nil.
+func (w *watch) recordRefusal(failure *api.Error) *api.Error {
+	if failure.Code != api.Code_CODE_OVERLOADED {
+		return nil
+	}
+	if w.refusalTime = cmp.Or(w.refusalTime, time.Now()); time.Since(w.refusalTime) < refusalTimeout {
+		return nil
+	}
+	return api.Refusedf(failure.Code, "no replica has accepted the subscription to group %q for %v: %s", w.group.name, refusalTimeout, failure.Message)
 }
 
 func (s *Subscription) handleStreamEnd(source *subscribeStream, failure *api.Error) {

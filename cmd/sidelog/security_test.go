@@ -179,6 +179,8 @@ func TestFollowSurvivesOrFailsWhenTheAuthorityIsReplaced(t *testing.T) {
 		sh.run("cert", "create-node", "127.0.0.1", "--overwrite", "--ca-dir", authority, "--cert-dir", directory)
 	}
 	trust(newAuthority)
+	// Removing a CA closes its connections without a restart.
+	require.EqualError(t, waitForExit(t, forgottenProcess), "exit status 1")
 	for _, node := range c.Nodes {
 		c.runAsAdmin("node", "safe-to-stop", node.Address, "--wait")
 		require.NoError(t, node.Stop())
@@ -187,6 +189,5 @@ func TestFollowSurvivesOrFailsWhenTheAuthorityIsReplaced(t *testing.T) {
 
 	c.appendLine("events", "second")
 	require.Equal(t, "second", readLine(t, output))
-	require.EqualError(t, waitForExit(t, forgottenProcess), "exit status 1")
 	require.Contains(t, forgottenLog(), "unknown authority")
 }

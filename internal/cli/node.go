@@ -156,17 +156,19 @@ func newNodeDecommissionCommand(options *globalOptions) *cobra.Command {
 func waitForNode(ctx context.Context, s *session, node *api.NodeStatus,
 	getRemaining func(*api.NodeStatus) uint64, isDone func(*api.NodeStatus) bool,
 ) (*api.NodeStatus, error) {
-	minRemaining := uint64(math.MaxUint64)
+	minRemaining, requestedState := uint64(math.MaxUint64), node.GetState()
 	err := pollUntil(ctx, func() (bool, error) {
 		status, err := s.client.GetClusterStatus(ctx)
 		if err != nil {
 			return false, err
 		}
-		for _, member := range status.GetNodes() {
-			if member.GetStoreId() == node.GetStoreId() {
-				node = member
-				break // A refused copy of that store may follow.
-			}
+		// A refused copy of the store may follow the first match.
+		index := slices.IndexFunc(status.GetNodes(), func(member *api.NodeStatus) bool { return member.GetStoreId() == node.GetStoreId() })
+		if index < 0 {
+			return false, fmt.Errorf("store %s was lost and replaced", api.FormatID(node.GetStoreId()))
+		}
+		if node = status.GetNodes()[index]; node.GetState() != requestedState && !isDone(node) {
+			return false, fmt.Errorf("its state has changed to %s", formatEnumName(node.GetState().String()))
 		}
 		if remaining := getRemaining(node); remaining < minRemaining && !node.GetLivenessUnknown() {
 			minRemaining = remaining

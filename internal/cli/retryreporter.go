@@ -28,8 +28,9 @@ type retryReporter struct {
 
 	mutex    sync.Mutex
 	messages []string
-	// outageStart is when streams began to fail, or zero. The watchdog is suspended while a command follows a group.
-	outageStart time.Time
+	// outageStarts holds the time at which each failing method began to fail. The
+	// watchdog is suspended while a command follows a group or runs without a timeout.
+	outageStarts map[string]time.Time
 }
 
 // interceptCall is a grpc.UnaryClientInterceptor.
@@ -40,7 +41,7 @@ func (r *retryReporter) interceptCall(ctx context.Context, method string, reques
 	if method == grpc_health_v1.Health_Check_FullMethodName {
 		return err
 	}
-	r.reportFailure(api.AsError(err), r.watchdog.getIdleTime())
+	r.reportFailure(api.AsError(err), max(r.watchdog.getIdleTime(), r.updateOutage(method, err != nil)))
 	if routes, ok := response.(*api.Routes); ok && len(routes.GetRoutes()) > 0 {
 		r.reportFailure(routes.GetRoutes()[0].GetError(), r.watchdog.getIdleTime())
 	}
@@ -52,25 +53,47 @@ func (r *retryReporter) interceptStream(ctx context.Context, description *grpc.S
 	method string, open grpc.Streamer, options ...grpc.CallOption,
 ) (grpc.ClientStream, error) {
 	stream, err := open(ctx, description, connection, method, options...)
-	r.reportFailure(api.AsError(err), r.updateOutage(err != nil))
+	r.reportFailure(api.AsError(err), r.updateOutage(method, err != nil))
+	if err == nil && method == api.Log_Subscribe_FullMethodName {
+		return reportedSubscription{stream, r}, nil
+	}
 	return stream, err
 }
 
-// updateOutage returns how long no stream could be opened.
-func (r *retryReporter) updateOutage(isFailure bool) time.Duration {
+// reportedSubscription reports the replicas that end a subscription because they cannot deliver.
+type reportedSubscription struct {
+	grpc.ClientStream
+	reporter *retryReporter
+}
+
+func (s reportedSubscription) RecvMsg(message any) error {
+	err := s.ClientStream.RecvMsg(message)
+	if response, ok := message.(*api.SubscribeResponse); ok && err == nil {
+		for _, event := range response.GetEvents() {
+			s.reporter.reportFailure(event.GetError(), retryReportDelay) // The replica has waited for an election.
+		}
+	}
+	return err
+}
+
+// updateOutage returns how long the calls of method have failed.
+func (r *retryReporter) updateOutage(method string, isFailure bool) time.Duration {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if !isFailure {
-		r.outageStart = time.Time{}
+		delete(r.outageStarts, method)
 		return 0
 	}
-	r.outageStart = cmp.Or(r.outageStart, time.Now())
-	return time.Since(r.outageStart)
+	if r.outageStarts == nil {
+		r.outageStarts = map[string]time.Time{}
+	}
+	r.outageStarts[method] = cmp.Or(r.outageStarts[method], time.Now())
+	return time.Since(r.outageStarts[method])
 }
 
 // reportFailure prints each cause once.
 func (r *retryReporter) reportFailure(failure *api.Error, failingFor time.Duration) {
-	if failure.GetCode() != api.Code_CODE_UNAVAILABLE || failingFor < retryReportDelay {
+	if code := failure.GetCode(); (code != api.Code_CODE_UNAVAILABLE && code != api.Code_CODE_OVERLOADED) || failingFor < retryReportDelay {
 		return
 	}
 	r.mutex.Lock()

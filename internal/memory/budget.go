@@ -19,8 +19,11 @@ import (
 const (
 	// MinBudgetBytes gives each share room for the largest item that it must hold.
 	MinBudgetBytes = 512 << 20
-	// defaultBudgetBytes is the largest default, before the replicas are added.
+	// defaultBudgetBytes is the largest default, before the subscriptions and replicas are added.
 	defaultBudgetBytes = 2 << 30
+	// subscriptionBytes is what the default adds, if the machine has room, so that a node
+	// reaches its default limit on subscriptions. Four fifths of it go to the share Calls.
+	subscriptionBytes = 80 << 20
 	// replicaBytes is what a replica adds to the default, the collector's headroom included.
 	replicaBytes = 17 << 10
 	// shareDenominator is the unit of shareNumerators.
@@ -76,12 +79,12 @@ var shareNumerators = [shareCount]int64{
 type Budget struct {
 	// baseBytes is what the shares divide.
 	baseBytes int64
-	// maxBytes, if it exceeds baseBytes, is how far the replicas may raise the limit.
+	// maxBytes, if it exceeds baseBytes, is how far the subscriptions and replicas may raise the limit.
 	maxBytes int64
 }
 
 // NewBudget returns a budget of totalBytes. For 0 it returns the default: half of
-// the machine's or cgroup's memory, but at most 2 GiB plus what the replicas need.
+// the machine's or cgroup's memory, but at most 2 GiB plus what subscriptions and replicas need.
 func NewBudget(totalBytes int64) (Budget, error) {
 	switch {
 	case totalBytes == 0:
@@ -113,14 +116,17 @@ func getMachineBytes() int64 {
 // GetLimitBytes returns the resident memory that a node with replicaCount replicas may use.
 func (b Budget) GetLimitBytes(replicaCount int) int64 {
 	baseBytes := cmp.Or(b.baseBytes, defaultBudgetBytes)
-	return max(baseBytes, min(baseBytes+int64(replicaCount)*replicaBytes, b.maxBytes))
+	return max(baseBytes, min(baseBytes+subscriptionBytes+int64(replicaCount)*replicaBytes, b.maxBytes))
 }
 
 // GetShareBytes returns the size of share, which never changes while the node runs.
 func (b Budget) GetShareBytes(share Share) int64 {
-	baseBytes := b.GetLimitBytes(0)
+	baseBytes, addedBytes := cmp.Or(b.baseBytes, defaultBudgetBytes), int64(0)
+	if share == Calls {
+		addedBytes = (b.GetLimitBytes(0) - baseBytes) / 5 * 4
+	}
 	if share >= Appends {
 		baseBytes = min(baseBytes, defaultBudgetBytes)
 	}
-	return baseBytes / shareDenominator * shareNumerators[share]
+	return baseBytes/shareDenominator*shareNumerators[share] + addedBytes
 }

@@ -14,8 +14,8 @@ func TestDefaultBudgetFollowsMachineAndReplicas(t *testing.T) {
 	}{
 		{256 << 20, 0, MinBudgetBytes},
 		{2 << 30, 100_000, 1 << 30},
-		{64 << 30, 0, 2 << 30},
-		{64 << 30, 100_000, 2<<30 + 100_000*replicaBytes},
+		{64 << 30, 0, 2<<30 + subscriptionBytes},
+		{64 << 30, 100_000, 2<<30 + subscriptionBytes + 100_000*replicaBytes},
 		{6 << 30, 100_000, 3 << 30},
 	} {
 		require.Equal(t, test.expectedBytes, newDefaultBudget(test.machineBytes).GetLimitBytes(test.replicaCount), "%+v", test)

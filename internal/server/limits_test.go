@@ -1,6 +1,7 @@
 package server
 
 import (
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/memory"
 )
 
 func TestIdleGuardFailsTheRPCAndTheLateCall(t *testing.T) {
@@ -26,4 +28,19 @@ func TestIdleGuardFailsTheRPCAndTheLateCall(t *testing.T) {
 		close(unblock)
 		requireCode(t, api.Code_CODE_TIMEOUT, <-lateResult)
 	})
+}
+
+func TestDefaultBudgetHoldsTheDefaultSubscriptionLimit(t *testing.T) {
+	budget, err := memory.NewBudget(0)
+	require.NoError(t, err)
+	if budget.GetLimitBytes(1_000_000) < 5<<29 {
+		t.Skip("the machine has less than 5 GiB of memory")
+	}
+	calls, request := newCallMemory("node", budget).calls, &api.ReadRequest{Group: strings.Repeat("g", 64)}
+	require.True(t, calls.TryAcquire(100*streamCallBytes, memory.PriorityBulk))
+	admittedCount := 0
+	for calls.TryAcquire(getSubscriptionCost(request), memory.PriorityBulk) {
+		admittedCount++
+	}
+	require.GreaterOrEqual(t, admittedCount, DefaultMaxSubscriptions)
 }
