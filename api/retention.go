@@ -37,3 +37,14 @@ func findConsumedOffset(cursors []*Cursor, snapshot *Snapshot) uint64 {
 	}
 	return slices.Min(offsets)
 }
+
+// Validate refuses a policy that a node cannot enforce whole, such as one with a field of a later release.
+func (r *Retention) Validate() error {
+	switch {
+	case len(r.ProtoReflect().GetUnknown()) > 0:
+		return Refusedf(Code_CODE_UPGRADE_REQUIRED, "the retention has a field that this node does not know: upgrade the cluster, or omit that field")
+	case r.GetDropOldest() && r.MaxBytes == 0:
+		return Refusedf(Code_CODE_INVALID_ARGUMENT, "drop_oldest needs a nonzero max_bytes")
+	}
+	return nil
+}

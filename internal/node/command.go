@@ -37,9 +37,7 @@ func (n *Node) executeCommand(ctx context.Context, request *api.CommandRequest, 
 	case *api.CommandRequest_SetCursor:
 		err = api.ValidateName("cursor", kind.SetCursor.GetName())
 	case *api.CommandRequest_SetRetention:
-		if kind.SetRetention.GetDropOldest() && kind.SetRetention.MaxBytes == 0 {
-			err = api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "retention has drop_oldest but no max_bytes")
-		}
+		err = kind.SetRetention.Validate()
 	}
 	if err != nil {
 		return nil, markRefused(err)
@@ -80,10 +78,7 @@ func (n *Node) makeGroupStatus(view *replica.View, err error) (*api.GroupStatus,
 		LogSizeBytes: view.Size.TotalBytes(), InlineBytes: view.Size.InlineBytes, SideBytes: view.Size.SideBytes, SideFileCount: view.Size.SideFileCount,
 		UncommittedLogSizeBytes: view.UncommittedSize.TotalBytes(), UncommittedInlineBytes: view.UncommittedSize.InlineBytes,
 		UncommittedSideBytes: view.UncommittedSize.SideBytes, UncommittedSideFileCount: view.UncommittedSize.SideFileCount,
-		Epoch: view.Epoch, Sealed: view.Sealed, Cursors: view.Cursors, Snapshot: view.GetUsableSnapshot(), Restore: view.Restore, Retention: &api.Retention{},
-	}
-	if view.Retention != nil {
-		status.Retention = view.Retention.CloneVT()
+		Epoch: view.Epoch, Sealed: view.Sealed, Cursors: view.Cursors, Snapshot: view.GetUsableSnapshot(), Restore: view.Restore, Retention: pb.CopyRetention(view.Retention),
 	}
 	status.Retention.UseClusterDefault = view.UsesDefaultRetention
 	for _, member := range view.Descriptor.Members {

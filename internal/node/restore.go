@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/pb"
 )
 
@@ -45,7 +44,7 @@ func (n *Node) ListKeys(ctx context.Context, request *api.ListKeysRequest) (*api
 	return page, nil
 }
 
-// decodeRestoredKeys validates a step. A malformed record or an unknown field would stop every replica that applies it.
+// decodeRestoredKeys validates a step, and returns its keys.
 func (n *Node) decodeRestoredKeys(step *api.Restore) ([]*pb.KeyRecord, error) {
 	if err := n.RequireClusterVersion(pb.ClusterVersion2, "a restore with times and keys"); err != nil {
 		return nil, err
@@ -59,7 +58,7 @@ func (n *Node) decodeRestoredKeys(step *api.Restore) ([]*pb.KeyRecord, error) {
 	var records []*pb.KeyRecord
 	for index, encoded := range step.Keys {
 		record := &pb.KeyRecord{}
-		if record.UnmarshalVT(encoded) != nil || len(record.KeyHash) != len(logstore.KeyHash{}) || record.Result == nil {
+		if record.UnmarshalVT(encoded) != nil || !record.IsWellFormed() {
 			return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "key %d of the restore step is not a record from ListKeys", index)
 		}
 		if err := pb.CheckKnownFields(record); err != nil {

@@ -1,14 +1,5 @@
 package pb
 
-import (
-	"fmt"
-
-	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protopath"
-	"google.golang.org/protobuf/reflect/protorange"
-	"google.golang.org/protobuf/reflect/protoreflect"
-)
-
 // The cluster version says what nodes may propose, send and store. It rises in
 // two steps, so that a binary never meets data that it would misread:
 //
@@ -29,26 +20,3 @@ const (
 	// MaxClusterVersion is the highest version that this binary supports.
 	MaxClusterVersion = ClusterVersion3
 )
-
-// CheckKnownFields fails if message holds, at any depth, a field of a later
-// release. Replicated data that fails must stop its reader instead of being skipped.
-func CheckKnownFields(message proto.Message) error {
-	return protorange.Range(message.ProtoReflect(), func(path protopath.Values) error {
-		if nested, ok := path.Index(-1).Value.Interface().(protoreflect.Message); ok && len(nested.GetUnknown()) > 0 {
-			return fmt.Errorf("%s has a field that cluster version %d does not define: upgrade this node", nested.Descriptor().FullName(), MaxClusterVersion)
-		}
-		return nil
-	})
-}
-
-// CheckKnownFields is the function of that name, without reflection for a plain append.
-func (e *Entry) CheckKnownFields() error {
-	isPlain := len(e.unknownFields) == 0 && e.Command == nil && e.Payload == nil
-	for _, batch := range e.Batches {
-		isPlain = isPlain && len(batch.unknownFields) == 0
-	}
-	if isPlain {
-		return nil
-	}
-	return CheckKnownFields(e)
-}

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/control"
 	"github.com/milvale/sidelog/internal/placement/metapb"
@@ -98,7 +97,7 @@ func (s *Service) readPage(ctx context.Context, consistency api.Consistency) (is
 		mutation := &metapb.Mutation{}
 		if err != nil {
 			return false, err
-		} else if err := cmp.Or(mutation.UnmarshalVT(data), pb.CheckKnownFields(mutation)); err != nil {
+		} else if err := cmp.Or(mutation.UnmarshalVT(data), catalog.CheckMutation(mutation)); err != nil {
 			err = fmt.Errorf("apply the catalog record at offset %d: %w", record.Offset, err)
 			s.node.HaltReplica(catalog.MetaGroupID, err)
 			return false, err
@@ -123,6 +122,10 @@ func (s *Service) applyRecord(mutation *metapb.Mutation, sizeBytes int, isSnapsh
 // commitMutation appends a mutation and applies it. The expected offset makes
 // it fail if the catalog that it was derived from is out of date.
 func (s *Service) commitMutation(ctx context.Context, mutation *metapb.Mutation, isSnapshot bool) error {
+	mutation, err := catalog.PrepareMutation(mutation)
+	if err != nil {
+		return fmt.Errorf("check a catalog mutation: %w", err)
+	}
 	data, err := mutation.MarshalVT()
 	if err != nil {
 		return fmt.Errorf("encode a catalog mutation: %w", err)

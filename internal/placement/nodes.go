@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/control"
 )
 
@@ -69,15 +70,15 @@ func (s *Service) SetDefaultRetention(ctx context.Context, retention *api.Retent
 	if retention.UseClusterDefault {
 		return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "the default retention cannot set use_cluster_default")
 	}
-	if retention.DropOldest && retention.MaxBytes == 0 {
-		return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "drop_oldest needs a nonzero max_bytes")
+	if err := retention.Validate(); err != nil {
+		return nil, err
 	}
 	return runOnLeader(ctx, s, retention, (*leader).setDefaultRetention, api.ClusterClient.SetDefaultRetention)
 }
 
 func (l *leader) setDefaultRetention(ctx context.Context, retention *api.Retention) (*api.Retention, error) {
 	err := l.update(ctx, func(c *control.Controller) error {
-		c.SetDefaultRetention(retention.CloneVT())
+		c.SetDefaultRetention(pb.CopyRetention(retention))
 		return nil
 	})
 	if err != nil {

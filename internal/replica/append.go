@@ -64,7 +64,7 @@ func (a *Append) sequence(s *sequencer, p *proposal) {
 	} else if err := a.checkResources(s); err != nil || a.CheckOnly {
 		a.Descriptor = s.getDescriptor()
 		s.finish(p, err)
-	} else {
+	} else if s.admitPart(p, &pb.Entry{Payload: a.Payload, Batches: []*pb.Batch{a.Batch}}) {
 		a.addToEntry(s, p)
 	}
 }

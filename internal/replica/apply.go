@@ -69,7 +69,7 @@ func (r *replica) applyThrough(last uint64) bool {
 	var truncation *pb.Truncation
 	var entryErr error
 	readErr := r.log.VisitEntries(r.applied.Index+1, last, func(entry *logstore.Entry) bool {
-		if entryErr = entry.Body.CheckKnownFields(); entryErr != nil {
+		if entryErr = entry.Body.CheckApplicable(); entryErr != nil {
 			return false
 		}
 		sizeBytes += getEntryBytes(entry)
@@ -116,7 +116,7 @@ func (r *replica) applyEntry(entry *logstore.Entry) {
 			r.storeKeys(applyRestore(r.state, step, entry.Index, entry.Term))
 		} else if entry.Body.Command != nil {
 			// The clone does not keep the entry's memory alive.
-			applyCommand(r.state, entry.Body.Command.CloneVT())
+			applyCommand(r.state, entry.Body.Command.CloneVT(), entry.Index)
 		}
 	}
 	r.markProposed(entry)

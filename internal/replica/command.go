@@ -52,11 +52,14 @@ func (c *Command) sequence(s *sequencer, p *proposal) {
 
 // proposeCommand proposes command as an entry of its own.
 func (s *sequencer) proposeCommand(p *proposal, command *pb.Command) {
+	if !s.admitPart(p, &pb.Entry{Command: command}) {
+		return
+	}
 	s.proposeEntry()
 	if step := command.GetRestore(); step != nil {
 		s.addTailKeys(applyRestore(s.tail, step, s.leader.lastIndex+1, s.raft.GetTerm()))
 	} else {
-		applyCommand(s.tail, command)
+		applyCommand(s.tail, command, s.leader.lastIndex+1)
 	}
 	s.entry.Command, s.members = command, append(s.members, p)
 	s.proposeEntry()
@@ -92,7 +95,7 @@ func (c *Command) plan(s *sequencer) (*pb.Command, *api.Error) {
 		}
 		return &pb.Command{Kind: &pb.Command_Seal{Seal: true}}, nil
 	case *api.CommandRequest_SetRetention:
-		return &pb.Command{Kind: &pb.Command_SetRetention{SetRetention: kind.SetRetention.CloneVT()}}, nil
+		return &pb.Command{Kind: &pb.Command_SetRetention{SetRetention: pb.CopyRetention(kind.SetRetention)}}, nil
 	default:
 		return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "the request for group %s holds no command", s.getTarget())
 	}
@@ -153,7 +156,7 @@ func planSkip(s *sequencer, toOffset uint64) (*pb.Command, *api.Error) {
 	case tail.FirstOffset < tail.NextOffset:
 		return nil, s.newRangeError(api.Code_CODE_CONFLICT, "cannot skip to offset %d: it holds offsets [%d, %d)", toOffset, tail.FirstOffset, tail.NextOffset)
 	}
-	// The tail has no records, so no entry is being filled and the next index is the command's.
+	s.proposeEntry() // It may hold a time mark. After it, the next index is the command's.
 	return &pb.Command{Kind: &pb.Command_Truncate{Truncate: &pb.Truncation{BeforeOffset: toOffset, ThroughIndex: s.leader.lastIndex + 1}}}, nil
 }
 

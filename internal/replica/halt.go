@@ -186,7 +186,7 @@ func (r *replica) scheduleReload() {
 			s.Logger.Error("cannot reload a halted replica", "group_id", groupID, "error", err)
 			return
 		}
-		next := &replica{set: s, id: r.id, log: stored.Log, published: r.published, position: r.position}
+		next := &replica{set: s, id: r.id, log: stored.Log, published: r.published, position: r.position, counted: r.counted}
 		next.halt = &haltState{cause: r.halt.cause, retryTick: r.halt.retryTick, isVoteOnly: true}
 		s.replicas[groupID], s.ordered[r.position] = next, next
 		next.start(stored.Checkpoint)

@@ -118,6 +118,16 @@ func (r *replica) sequenceProposals(count int) {
 	r.activate()
 }
 
+// admitPart reports whether every replica can apply what p adds to an entry, and refuses p
+// otherwise (I14). It must precede the change of the tail state.
+func (s *sequencer) admitPart(p *proposal, part *pb.Entry) bool {
+	err := part.CheckApplicable()
+	if err != nil {
+		s.finish(p, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "group %s could not apply the write: %v", s.getTarget(), err))
+	}
+	return err == nil
+}
+
 // proposeEntry proposes the entry that is being filled, if any.
 func (s *sequencer) proposeEntry() {
 	if len(s.members) == 0 {

@@ -88,12 +88,16 @@ func findCursor(state *pb.GroupState, name string) int {
 	return slices.IndexFunc(state.Cursors, func(cursor *api.Cursor) bool { return cursor.Name == name })
 }
 
-func applyCommand(state *pb.GroupState, command *pb.Command) {
+// applyCommand advances state by the command of the entry at index.
+func applyCommand(state *pb.GroupState, command *pb.Command, index uint64) {
 	switch kind := command.Kind.(type) {
 	case *pb.Command_Truncate:
 		state.FirstOffset = max(state.FirstOffset, kind.Truncate.BeforeOffset)
-		state.NextOffset = max(state.NextOffset, kind.Truncate.BeforeOffset)
 		state.TruncatedIndex = max(state.TruncatedIndex, kind.Truncate.ThroughIndex)
+		if kind.Truncate.BeforeOffset > state.NextOffset {
+			// A skip drops its own entry. The release of cluster version 2 could name the entry before it.
+			state.NextOffset, state.TruncatedIndex = kind.Truncate.BeforeOffset, index
+		}
 		if state.Snapshot.GetCoversBefore() < state.FirstOffset {
 			state.Snapshot = nil
 		}

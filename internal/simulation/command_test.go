@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/pb"
@@ -76,12 +78,33 @@ func (g *group) execute(n *node, command *replica.Command, done func(*replica.Vi
 			g.fenceTokens[fence.Token] = false
 		}
 		if err == nil {
+			g.c.countCommandType(request)
 			g.checkLinearizable(n, startIndex, view.Applied.Index)
 			g.c.check(g.hasStateSince(startIndex, func(e *committedEntry) bool { return g.hasEffect(e, command) }),
 				"acknowledged is committed", "store %d, group %d: command %v", n.id, g.id, request)
 		}
 		done(view, err)
 	})
+}
+
+// countCommandType counts the type of an api.CommandRequest or a pb.Command.
+func (c *cluster) countCommandType(command proto.Message) {
+	message := command.ProtoReflect()
+	if field := message.WhichOneof(message.Descriptor().Oneofs().Get(0)); field != nil {
+		c.counts[string(field.FullName())]++
+	}
+}
+
+// listCommandTypes returns all that countCommandType can count. It follows the
+// descriptors, so checkCoverage fails until the workload issues a new type.
+func listCommandTypes() (names []string) {
+	for _, command := range []proto.Message{&api.CommandRequest{}, &pb.Command{}} {
+		fields := command.ProtoReflect().Descriptor().Oneofs().Get(0).Fields()
+		for index := range fields.Len() {
+			names = append(names, string(fields.Get(index).FullName()))
+		}
+	}
+	return names
 }
 
 func (g *group) hasEffect(state *committedEntry, command *replica.Command) bool {
@@ -100,6 +123,8 @@ func (g *group) hasEffect(state *committedEntry, command *replica.Command) bool 
 		return g.fenceTokens[kind.Fence.Token]
 	case *api.CommandRequest_SetRetention:
 		return state.retention.EqualVT(kind.SetRetention)
+	case *api.CommandRequest_Restore:
+		return slices.Equal(state.restore.GetId(), kind.Restore.Id)
 	case *api.CommandRequest_Seal:
 		return state.isSealed
 	default:

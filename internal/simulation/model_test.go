@@ -63,6 +63,7 @@ type modelState struct {
 	cursors                      map[string]uint64
 	snapshot                     *api.Snapshot
 	retention                    *api.Retention
+	restore                      *api.RestoreStatus
 }
 
 // addGroup adds a group with one voter on each of members, and creates its replicas on creators.
@@ -118,6 +119,8 @@ func (g *group) commitEntry(entry *logstore.Entry) {
 	}
 	if entry.Body.Command != nil {
 		g.commitCommand(&next, entry.Body.Command)
+	} else if len(entry.Body.Batches) == 0 && entry.Body.TimeUnixMs != 0 {
+		g.c.counts["time mark"]++
 	}
 	if entry.Raft.GetType() == raftpb.EntryConfChange {
 		change, descriptor := &raftpb.ConfChange{}, &pb.Descriptor{}
@@ -163,6 +166,7 @@ func (g *group) commitBatch(next *committedEntry, batch *pb.Batch, body *pb.Entr
 
 func (g *group) commitCommand(next *committedEntry, command *pb.Command) {
 	g.checkCommittedCommand(next, command)
+	g.c.countCommandType(command)
 	switch kind := command.Kind.(type) {
 	case *pb.Command_Truncate:
 		g.c.counts["truncation"]++
@@ -185,6 +189,8 @@ func (g *group) commitCommand(next *committedEntry, command *pb.Command) {
 		next.epoch, g.fenceTokens[kind.Fence.Token] = kind.Fence.Epoch, true
 	case *pb.Command_SetRetention:
 		next.retention = kind.SetRetention
+	case *pb.Command_Restore:
+		next.restore = kind.Restore.Status
 	case *pb.Command_Seal:
 		next.isSealed = true
 	case *pb.Command_Delete:
@@ -217,5 +223,5 @@ func (s *modelState) matchesView(view *replica.View) bool {
 	}
 	hasRetention := view.Retention.EqualVT(s.retention) || (s.retention == nil && view.Retention.EqualVT(racingDefaultRetention))
 	return len(view.Cursors) == len(s.cursors) && view.Epoch == s.epoch && view.KeyCount == s.keyCount &&
-		view.Snapshot.EqualVT(s.snapshot) && view.UsesDefaultRetention == (s.retention == nil) && hasRetention
+		view.Snapshot.EqualVT(s.snapshot) && view.Restore.EqualVT(s.restore) && view.UsesDefaultRetention == (s.retention == nil) && hasRetention
 }

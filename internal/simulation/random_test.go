@@ -63,6 +63,7 @@ func (c *cluster) addRandomGroup() {
 	}
 	g := c.addGroup(members, members[drawElement(c, 0, 0, 0, 1):])
 	g.usesForce = c.drawBool(0.6)
+	c.schedule(c.drawDelay(time.Second), g.restore)
 }
 
 // scheduleActions runs up to maxBurstCount actions at a time, at random intervals, until end.
@@ -101,12 +102,12 @@ func checkCoverage(t *testing.T, totals map[string]int) {
 	if totals["seed"] < 100 {
 		return // A replay of a few seeds need not reach every event.
 	}
-	for _, kind := range []string{
+	for _, kind := range append(listCommandTypes(), "time mark",
 		"acknowledged", "duplicate", "unknown", "fenced", "sealed", "offset_mismatch", "key_conflict", "out_of_order", "producer_expired", "disk_full",
 		"Snapshot", "TimeoutNow", "Keepalive", "Resume", "StepDown", "Commit", "Watch", "fetch", "repair", "replicas lagging", "truncation", "skip", "deletion",
 		"membership change", "removed replica", "lost store", "power loss in commit", "failed store", "snapshot key", "snapshot fetch failed", "race", "unlimited keepalive",
 		"piece", "missing piece", "released piece",
-	} {
+	) {
 		require.Positive(t, totals[kind], "no seed reached the event %q", kind)
 	}
 }

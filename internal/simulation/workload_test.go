@@ -50,11 +50,22 @@ func (c *cluster) listRequests() []action {
 		{2, func(g *group) {
 			skip := &api.Skip{ToOffset: g.getLast().NextOffset + c.random.Uint64N(100)}
 			g.truncate(g.chooseNode(), g.getLast().NextOffset, func(*replica.View, *api.Error) {
-				if g.usesForce {
-					sendCommand(g, &api.CommandRequest{Command: &api.CommandRequest_Skip{Skip: skip}})
+				if n := g.chooseNode(); g.usesForce {
+					if c.drawBool(0.5) {
+						g.markTime(n)
+					}
+					g.execute(n, &replica.Command{Request: &api.CommandRequest{Command: &api.CommandRequest_Skip{Skip: skip}}}, ignoreAnswer)
 				}
 			})
 		}},
+		{3, func(g *group) { g.markTime(g.chooseNode()) }},
+		{1, func(g *group) {
+			// The limit is never reached, so that the final writes succeed.
+			retention := &api.Retention{MaxBytes: 1<<40 + c.allocateID(), DropOldest: c.drawBool(0.5)}
+			sendCommand(g, &api.CommandRequest{Command: &api.CommandRequest_SetRetention{SetRetention: retention}})
+		}},
+		{1, (*group).restore},
+		{1, (*group).exceedProducerBudget},
 		{3, func(g *group) {
 			cursor := &api.SetCursor{Name: drawElement(c, "a", "b"), Offset: g.drawOffset(), Rewind: c.drawBool(0.3)}
 			sendCommand(g, &api.CommandRequest{Command: &api.CommandRequest_SetCursor{SetCursor: cursor}})
@@ -72,6 +83,27 @@ func (c *cluster) listRequests() []action {
 				g.execute(g.chooseNode(), &replica.Command{Delete: true, Force: g.usesForce}, ignoreAnswer)
 			}
 		}},
+	}
+}
+
+func (g *group) markTime(n *node) { n.post(func() { n.set.MarkTime(g.getTarget()) }) }
+
+// restore sends the only step of an empty backup, which only an unused group accepts.
+func (g *group) restore() {
+	step := &api.Restore{Id: makeUploadID(g.c.allocateID()), Finish: true}
+	g.execute(g.chooseNode(), &replica.Command{Request: &api.CommandRequest{Command: &api.CommandRequest_Restore{Restore: step}}}, ignoreAnswer)
+}
+
+// exceedProducerBudget makes a leader trim its producer table.
+func (g *group) exceedProducerBudget() {
+	const newProducerCount = 20
+	n := g.chooseNode()
+	n.post(func() { n.set.MaxProducerBytes = 1 })
+	n.schedule(requestTimeout, func() { n.post(func() { n.set.MaxProducerBytes = 0 }) })
+	for range newProducerCount {
+		o := g.newOperation()
+		o.setProducer(&producer{id: g.c.allocateID()})
+		o.run()
 	}
 }
 

@@ -88,7 +88,7 @@ func (c *Catalog) Apply(mutation *metapb.Mutation) {
 		c.Verification = mutation.Verification
 	}
 	if mutation.DefaultRetention != nil {
-		c.DefaultRetention = mutation.DefaultRetention
+		c.DefaultRetention = pb.CopyRetention(mutation.DefaultRetention)
 	}
 }
 
