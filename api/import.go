@@ -1,6 +1,7 @@
 package api
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"strings"
 	"unicode/utf8"
@@ -56,7 +57,10 @@ func (f *ImportFile) Validate() error {
 	if len(f.GetAliases()) > MaxImportAliases {
 		return Refusedf(Code_CODE_TOO_LARGE, "imported file %.140q has %d aliases, over the limit of %d", f.Name, len(f.Aliases), MaxImportAliases)
 	}
-	for _, text := range append([][]byte{f.GetName(), f.GetSource()}, f.GetAliases()...) {
+	if length := len(f.GetSha256()); length != 0 && length != sha256.Size {
+		return Refusedf(Code_CODE_INVALID_ARGUMENT, "the SHA-256 of imported file %.140q has %d bytes, expected %d", f.Name, length, sha256.Size)
+	}
+	for _, text := range append([][]byte{f.GetName(), f.GetSource(), f.GetListedPath()}, f.GetAliases()...) {
 		if len(text) > MaxImportNameBytes {
 			return Refusedf(Code_CODE_TOO_LARGE, "name or source %.140q of an imported file has %d bytes, over the limit of %d", text, len(text), MaxImportNameBytes)
 		}

@@ -402,7 +402,7 @@ func (x *AppendOptions) GetRestoredTimeUnixMs() int64 {
 }
 
 // ImportFile, the job ID and the record's digest identify a file of an import.
-// docs/api.md has the rules.
+// docs/import.md has the rules.
 type ImportFile struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The base name, or the path below the imported directory.
@@ -419,8 +419,18 @@ type ImportFile struct {
 	// The fields below need cluster version 3.
 	// Saves other bytes of a job's file, if its latest record is at this offset.
 	CorrectsOffset *uint64 `protobuf:"varint,6,opt,name=corrects_offset,json=correctsOffset,proto3,oneof" json:"corrects_offset,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The name identifies the file within its job and group, whatever its source.
+	NameIsId bool `protobuf:"varint,7,opt,name=name_is_id,json=nameIsId,proto3" json:"name_is_id,omitempty"`
+	// The group stores the remaining fields for importers, and does not check them.
+	// The SHA-256 of the bytes from which the importer computed the record's digest.
+	Sha256    []byte  `protobuf:"bytes,8,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	SizeBytes *uint64 `protobuf:"varint,9,opt,name=size_bytes,json=sizeBytes,proto3,oneof" json:"size_bytes,omitempty"`
+	// Nonzero and unchanged if the file is renamed: a hash of its inode and modification time.
+	Fingerprint uint64 `protobuf:"fixed64,10,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// The absolute path as listed, if source differs from it.
+	ListedPath    []byte `protobuf:"bytes,11,opt,name=listed_path,json=listedPath,proto3" json:"listed_path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ImportFile) Reset() {
@@ -493,6 +503,41 @@ func (x *ImportFile) GetCorrectsOffset() uint64 {
 		return *x.CorrectsOffset
 	}
 	return 0
+}
+
+func (x *ImportFile) GetNameIsId() bool {
+	if x != nil {
+		return x.NameIsId
+	}
+	return false
+}
+
+func (x *ImportFile) GetSha256() []byte {
+	if x != nil {
+		return x.Sha256
+	}
+	return nil
+}
+
+func (x *ImportFile) GetSizeBytes() uint64 {
+	if x != nil && x.SizeBytes != nil {
+		return *x.SizeBytes
+	}
+	return 0
+}
+
+func (x *ImportFile) GetFingerprint() uint64 {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return 0
+}
+
+func (x *ImportFile) GetListedPath() []byte {
+	if x != nil {
+		return x.ListedPath
+	}
+	return nil
 }
 
 // StreamPosition places a batch in a stream: a sequence of records of any
@@ -1658,6 +1703,8 @@ type CheckImportResponse struct {
 	// The leader's limit on one record.
 	MaxRecordBytes uint64       `protobuf:"varint,2,opt,name=max_record_bytes,json=maxRecordBytes,proto3" json:"max_record_bytes,omitempty"`
 	Status         *GroupStatus `protobuf:"bytes,3,opt,name=status,proto3" json:"status,omitempty"`
+	// The active cluster version; 0 from a release before version 3.
+	ClusterVersion uint32 `protobuf:"varint,4,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1713,6 +1760,13 @@ func (x *CheckImportResponse) GetStatus() *GroupStatus {
 	return nil
 }
 
+func (x *CheckImportResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
 // ImportCheck is what an append of the file would find.
 type ImportCheck struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1723,7 +1777,9 @@ type ImportCheck struct {
 	// Why an append would be refused.
 	Reason string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The offset of the latest record of this name and job.
-	LatestOffset  *uint64 `protobuf:"varint,5,opt,name=latest_offset,json=latestOffset,proto3,oneof" json:"latest_offset,omitempty"`
+	LatestOffset *uint64 `protobuf:"varint,5,opt,name=latest_offset,json=latestOffset,proto3,oneof" json:"latest_offset,omitempty"`
+	// If the query has no digest: that of an earlier record with its sha256, which replaced it.
+	Digest        []byte `protobuf:"bytes,6,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1791,6 +1847,13 @@ func (x *ImportCheck) GetLatestOffset() uint64 {
 		return *x.LatestOffset
 	}
 	return 0
+}
+
+func (x *ImportCheck) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
 }
 
 type LookupStreamRequest struct {
@@ -3789,7 +3852,7 @@ const file_api_log_proto_rawDesc = "" +
 	"\x15restored_time_unix_ms\x18\r \x01(\x03H\x02R\x12restoredTimeUnixMs\x88\x01\x01B\x12\n" +
 	"\x10_expected_offsetB\x19\n" +
 	"\x17_snapshot_covers_beforeB\x18\n" +
-	"\x16_restored_time_unix_ms\"\xc9\x01\n" +
+	"\x16_restored_time_unix_ms\"\xf5\x02\n" +
 	"\n" +
 	"ImportFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
@@ -3798,8 +3861,18 @@ const file_api_log_proto_rawDesc = "" +
 	"\aaliases\x18\x04 \x03(\fR\aaliases\x12\x1f\n" +
 	"\vshares_name\x18\x05 \x01(\bR\n" +
 	"sharesName\x12,\n" +
-	"\x0fcorrects_offset\x18\x06 \x01(\x04H\x00R\x0ecorrectsOffset\x88\x01\x01B\x12\n" +
-	"\x10_corrects_offset\"m\n" +
+	"\x0fcorrects_offset\x18\x06 \x01(\x04H\x00R\x0ecorrectsOffset\x88\x01\x01\x12\x1c\n" +
+	"\n" +
+	"name_is_id\x18\a \x01(\bR\bnameIsId\x12\x16\n" +
+	"\x06sha256\x18\b \x01(\fR\x06sha256\x12\"\n" +
+	"\n" +
+	"size_bytes\x18\t \x01(\x04H\x01R\tsizeBytes\x88\x01\x01\x12 \n" +
+	"\vfingerprint\x18\n" +
+	" \x01(\x06R\vfingerprint\x12\x1f\n" +
+	"\vlisted_path\x18\v \x01(\fR\n" +
+	"listedPathB\x12\n" +
+	"\x10_corrects_offsetB\r\n" +
+	"\v_size_bytes\"m\n" +
 	"\x0eStreamPosition\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12'\n" +
 	"\x0fprevious_digest\x18\x02 \x01(\fR\x0epreviousDigest\x12\x16\n" +
@@ -3878,17 +3951,19 @@ const file_api_log_proto_rawDesc = "" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1a\n" +
 	"\bmetadata\x18\x03 \x01(\fR\bmetadata\x129\n" +
 	"\x16snapshot_covers_before\x18\x04 \x01(\x04H\x00R\x14snapshotCoversBefore\x88\x01\x01B\x19\n" +
-	"\x17_snapshot_covers_before\"\x9f\x01\n" +
+	"\x17_snapshot_covers_before\"\xc8\x01\n" +
 	"\x13CheckImportResponse\x12-\n" +
 	"\x05files\x18\x01 \x03(\v2\x17.sidelog.v1.ImportCheckR\x05files\x12(\n" +
 	"\x10max_record_bytes\x18\x02 \x01(\x04R\x0emaxRecordBytes\x12/\n" +
-	"\x06status\x18\x03 \x01(\v2\x17.sidelog.v1.GroupStatusR\x06status\"\x87\x03\n" +
+	"\x06status\x18\x03 \x01(\v2\x17.sidelog.v1.GroupStatusR\x06status\x12'\n" +
+	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersion\"\x9f\x03\n" +
 	"\vImportCheck\x123\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1d.sidelog.v1.ImportCheck.StateR\x05state\x122\n" +
 	"\x06result\x18\x02 \x01(\v2\x1a.sidelog.v1.AppendResponseR\x06result\x121\n" +
 	"\bsaved_as\x18\x03 \x01(\v2\x16.sidelog.v1.ImportFileR\asavedAs\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12(\n" +
-	"\rlatest_offset\x18\x05 \x01(\x04H\x00R\flatestOffset\x88\x01\x01\"\x87\x01\n" +
+	"\rlatest_offset\x18\x05 \x01(\x04H\x00R\flatestOffset\x88\x01\x01\x12\x16\n" +
+	"\x06digest\x18\x06 \x01(\fR\x06digest\"\x87\x01\n" +
 	"\x05State\x12\x11\n" +
 	"\rSTATE_MISSING\x10\x00\x12\x0f\n" +
 	"\vSTATE_SAVED\x10\x01\x12\x19\n" +

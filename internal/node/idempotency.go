@@ -26,7 +26,7 @@ func (n *Node) encodeKey(batch *pb.Batch, records []*api.NewRecord, options *api
 	}
 	switch {
 	case file != nil:
-		batch.ImportFile = &api.ImportFile{Name: file.Name, Copy: file.Copy, Source: file.Source, CorrectsOffset: file.CorrectsOffset}
+		batch.ImportFile = n.encodeImportFile(file)
 	case stream != nil:
 		batch.KeyHash = replica.HashStreamKey(key)
 	case key != "":
@@ -41,6 +41,16 @@ func (n *Node) encodeKey(batch *pb.Batch, records []*api.NewRecord, options *api
 	return nil
 }
 
+// encodeImportFile returns the fields that a group stores. An import works without the optional ones of cluster version 3.
+func (n *Node) encodeImportFile(file *api.ImportFile) *api.ImportFile {
+	stored := &api.ImportFile{Name: file.Name, Copy: file.Copy, Source: file.Source}
+	if n.GetClusterVersion() >= pb.ClusterVersion3 {
+		stored.CorrectsOffset, stored.NameIsId = file.CorrectsOffset, file.NameIsId
+		stored.Sha256, stored.SizeBytes, stored.Fingerprint, stored.ListedPath = file.Sha256, file.SizeBytes, file.Fingerprint, file.ListedPath
+	}
+	return stored
+}
+
 func (n *Node) validateKey(options *api.AppendOptions, recordCount int) error {
 	if err := api.ValidateJobID(options.JobId); err != nil {
 		return err
@@ -48,8 +58,8 @@ func (n *Node) validateKey(options *api.AppendOptions, recordCount int) error {
 	switch file, stream := options.ImportFile, options.Stream; {
 	case file != nil && (recordCount != 1 || stream != nil):
 		return api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "import_file needs one record and no stream; the batch has %d records", recordCount)
-	case file != nil && file.CorrectsOffset != nil:
-		return cmp.Or(file.Validate(), n.RequireClusterVersion(pb.ClusterVersion3, "a correction"))
+	case file.IsCorrection() || file.GetNameIsId():
+		return cmp.Or(file.Validate(), n.RequireClusterVersion(pb.ClusterVersion3, "a correction or ID of an imported file"))
 	case file != nil:
 		// An import works during an upgrade, with fewer checks and without its job ID.
 		return file.Validate()
@@ -145,7 +155,7 @@ func (n *Node) CheckImport(ctx context.Context, request *api.CheckImportRequest)
 	if err != nil {
 		return nil, err
 	}
-	return &api.CheckImportResponse{Files: checks, MaxRecordBytes: uint64(n.config.MaxRecordBytes), Status: status}, nil
+	return &api.CheckImportResponse{Files: checks, MaxRecordBytes: uint64(n.config.MaxRecordBytes), Status: status, ClusterVersion: n.GetClusterVersion()}, nil
 }
 
 func makeImportQueries(request *api.CheckImportRequest) ([]replica.ImportQuery, error) {

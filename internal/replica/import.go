@@ -9,7 +9,7 @@ import (
 	"github.com/milvale/sidelog/internal/pb"
 )
 
-// This file decides whether a file of an import is in the log. docs/api.md
+// This file decides whether a file of an import is in the log. docs/import.md
 // states the same rules for importers. An append and CheckImport share them, so
 // a check before the first byte predicts what the append will find.
 
@@ -43,13 +43,21 @@ func (s *Set) CheckImport(target Target, queries []ImportQuery, done func([]*api
 }
 
 // check returns the file's state, and the record that the state refers to, if any.
-func (q *ImportQuery) check(find keyFinder) (*pb.KeyRecord, *api.ImportCheck) {
+func (q ImportQuery) check(find keyFinder) (*pb.KeyRecord, *api.ImportCheck) {
 	byName := find(deriveKey(keyKindImportName, q.JobID, q.File.Name))
 	var bySource *pb.KeyRecord
 	if len(q.File.Source) > 0 {
 		bySource = find(deriveKey(keyKindImportSource, q.JobID, q.File.Source))
 	}
+	// The source of a file with an ID only finds the record from before it got that ID.
+	if q.File.NameIsId && bySource.GetImportFile().GetNameIsId() {
+		bySource = nil
+	}
 	check := &api.ImportCheck{}
+	if len(q.Digest) == 0 {
+		q.Digest = findDigest(q.File.Sha256, bySource, byName)
+		check.Digest = q.Digest
+	}
 	if byName != nil {
 		check.LatestOffset = new(byName.Result.GetOffset())
 	}
@@ -75,6 +83,16 @@ func (q *ImportQuery) check(find keyFinder) (*pb.KeyRecord, *api.ImportCheck) {
 	return key, check
 }
 
+// findDigest returns the digest of the first record that was saved with sha256, or nil.
+func findDigest(sha256 []byte, records ...*pb.KeyRecord) []byte {
+	for _, record := range records {
+		if len(sha256) > 0 && bytes.Equal(record.GetImportFile().GetSha256(), sha256) {
+			return record.Digest
+		}
+	}
+	return nil
+}
+
 // decide takes the latest records of the file's name and of its source, which may be nil.
 func (q *ImportQuery) decide(find keyFinder, byName, bySource *pb.KeyRecord) (_ *pb.KeyRecord, _ api.ImportCheck_State, reason string) {
 	findBytes := func(name []byte, copyIndex uint32) *pb.KeyRecord {
@@ -93,8 +111,12 @@ func (q *ImportQuery) decide(find keyFinder, byName, bySource *pb.KeyRecord) (_ 
 		return q.decideChange(byName)
 	}
 	for _, alias := range q.File.Aliases {
-		if saved := findBytes(alias, 0); saved != nil {
+		switch saved := findBytes(alias, 0); {
+		case saved == nil:
+		case !q.File.NameIsId:
 			return saved, api.ImportCheck_STATE_AMBIGUOUS, api.DescribeAliasMatch(alias, saved.Result.GetOffset())
+		case !saved.ImportFile.GetNameIsId():
+			return saved, api.ImportCheck_STATE_OTHER_SOURCE, api.DescribeAliasMatch(alias, saved.Result.GetOffset())
 		}
 	}
 	return nil, api.ImportCheck_STATE_MISSING, ""
@@ -122,7 +144,7 @@ func (q *ImportQuery) decideSavedBytes(saved, byName, bySource *pb.KeyRecord) (_
 	case isSuperseded && q.JobID == "":
 		return saved, api.ImportCheck_STATE_AMBIGUOUS, fmt.Sprintf("is ambiguous: its bytes were saved at offset %d, and different bytes of the same name later, at offset %d",
 			offset, latest.Result.GetOffset())
-	case len(source) > 0 && len(q.File.Source) > 0 && !bytes.Equal(source, q.File.Source):
+	case !q.File.NameIsId && len(source) > 0 && len(q.File.Source) > 0 && !bytes.Equal(source, q.File.Source):
 		return saved, api.ImportCheck_STATE_OTHER_SOURCE, fmt.Sprintf("is ambiguous: the same name and bytes were saved at offset %d from another source, %.512q", offset, source)
 	}
 	return saved, api.ImportCheck_STATE_SAVED, ""

@@ -15,6 +15,8 @@ const (
 	importAliasHeader      = "Sidelog-Import-Alias"
 	importCopyHeader       = "Sidelog-Import-Copy"
 	importSharesNameHeader = "Sidelog-Import-Shares-Name"
+	importNameIsIDHeader   = "Sidelog-Import-Name-Is-Id"
+	importCorrectsHeader   = "Sidelog-Import-Corrects-Offset"
 )
 
 func (c *call) parseEscapedHeader(name string) []byte {
@@ -44,6 +46,12 @@ func (c *call) parseImportFile() *api.ImportFile {
 	}
 	if text := header.Get(importSharesNameHeader); text != "" {
 		file.SharesName = c.convertBool(importSharesNameHeader, text)
+	}
+	if text := header.Get(importNameIsIDHeader); text != "" {
+		file.NameIsId = c.convertBool(importNameIsIDHeader, text)
+	}
+	if text := header.Get(importCorrectsHeader); text != "" {
+		file.CorrectsOffset = new(c.convertUint(importCorrectsHeader, text))
 	}
 	// A mistake in these headers must not turn an import into an append that a rerun repeats.
 	switch isImport := len(file.Name) > 0; {

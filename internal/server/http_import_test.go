@@ -58,4 +58,11 @@ func TestHTTPImportAgreesWithGoClient(t *testing.T) {
 		post(nil, headers...).requireRefusal(http.StatusBadRequest, "invalid_argument")
 	}
 	require.EqualValues(t, 4, c.send("GET", follower, "/v1/groups/g", nil).requireJSON(http.StatusOK)["next_offset"])
+
+	post(bytes.NewReader([]byte("B")), jobIDHeader, "night%0A1", importNameHeader, "a%20%C3%A9", importCorrectsHeader, "1").requireRefusal(http.StatusConflict, "key_conflict")
+	for _, source := range []string{"/host1/q", "/host2/q"} {
+		require.EqualValues(t, 4, post(nil, importNameHeader, "q", importSourceHeader, source, importNameIsIDHeader, "true").requireJSON(http.StatusOK)["offset"])
+		correction := post(bytes.NewReader([]byte("B")), jobIDHeader, "night%0A1", importNameHeader, "a%20%C3%A9", importCorrectsHeader, "0")
+		require.EqualValues(t, 5, correction.requireJSON(http.StatusOK)["offset"])
+	}
 }
