@@ -50,7 +50,8 @@ type testNode struct {
 	// maxMainBytes scales the segments.
 	maxMainBytes int64
 	// crashImageCount, if set, replaces the default number of images at each crash point.
-	crashImageCount int
+	crashImageCount    int
+	disableMaintenance bool
 	// isFormat1 keeps the entries in Pebble.
 	isFormat1 atomic.Bool
 
@@ -91,7 +92,8 @@ func (n *testNode) open() *Contents {
 	n.store, err = Open(Config{
 		FS: n.files.MainStoreFS(), Directory: dataDirectory, Files: n.files, BootID: rand.Uint64(),
 		MaxDiskBytes: n.maxMainBytes, MustExist: len(n.models) > 0, Logger: slog.New(slog.DiscardHandler),
-		CanUseSegments: func() bool { return !n.isFormat1.Load() },
+		CanUseSegments: func() bool { return !n.isFormat1.Load() }, CanUseFormat3: func() bool { return true },
+		DisableMaintenance: n.disableMaintenance,
 	})
 	require.NoError(n.t, err)
 	contents, err := n.store.Recover()

@@ -51,7 +51,8 @@ func (s *Store) openSegments(directory string) (err error) {
 		ReadOnly:             s.config.ReadOnly, DisableMaintenance: s.config.DisableMaintenance,
 		GetFailure: s.getFailure, Fail: func(err error) { _ = s.fail(markDamage(err)) },
 		GetSpace: s.getSpace, ScheduleRead: s.scheduleRewriteRead,
-		OnRowsDropped: func(sizeBytes int64) { s.droppedBytes.Add(sizeBytes) },
+		CanWriteSummaries: func() bool { return s.config.CanUseFormat3 != nil && s.config.CanUseFormat3() },
+		OnRowsDropped:     func(sizeBytes int64) { s.droppedBytes.Add(sizeBytes) },
 	})
 	if err != nil {
 		return markDamage(err)

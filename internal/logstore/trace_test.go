@@ -30,6 +30,7 @@ func formatTrace(events []faultfs.Event) string {
 // Run with -rewrite to accept a changed order of operations.
 func TestOrderOfOperations(t *testing.T) {
 	n := newTestNode(t, vfs.NewMem(), 1)
+	n.disableMaintenance = true
 	defer n.close()
 	n.fs.StartTrace()
 	datadriven.RunTest(t, "testdata/trace", func(t *testing.T, data *datadriven.TestData) string {

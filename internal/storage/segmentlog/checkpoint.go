@@ -73,9 +73,17 @@ func (l *Log) newRowIterator() (*pebble.Iterator, error) {
 // saveCheckpoint syncs Pebble's WAL, and with it the rows and the batches of all
 // frames before checkpoint. Only then does it mark the segments that they do not need.
 func (l *Log) saveCheckpoint(checkpoint position) error {
+	if err := l.config.DB.Set(checkpointKey, appendUvarints(nil, l.salt, checkpoint.sequence, checkpoint.segment, checkpoint.offset), pebble.NoSync); err != nil {
+		return err
+	}
+	// A later write to the WAL may tear, and garble its whole page. The padding keeps the checkpoint out of that page.
+	padding := make([]byte, pageBytes)
+	if l.isDiskFull() {
+		padding = nil
+	}
 	batch := l.config.DB.NewBatch()
 	defer batch.Close()
-	_ = batch.Set(checkpointKey, appendUvarints(nil, l.salt, checkpoint.sequence, checkpoint.segment, checkpoint.offset), nil)
+	_ = batch.LogData(padding, nil)
 	err := l.config.DB.ApplyNoSyncWait(batch, pebble.Sync)
 	if err == nil {
 		err = batch.SyncWait()

@@ -21,14 +21,19 @@ func (l *testLog) commitFrames(count int) {
 	}
 }
 
-const framesPerSegment = testSegmentBytes / pageBytes
+const (
+	framesPerSegment = testSegmentBytes / pageBytes
+	// batchOffset lies in the batch of each of these frames.
+	batchOffset = 1050
+)
 
 // Pebble's WAL is not synced, so only the frames themselves show what was acknowledged.
 func TestInvalidFrameBeforeValidOneIsDamage(t *testing.T) {
 	l := startTestLog(t)
+	l.Log.config.CanWriteSummaries = func() bool { return false }
 	l.commitFrames(framesPerSegment + 3)
 	for frameIndex := range framesPerSegment + 3 {
-		for _, offset := range []int64{0, 9, 17, 33, 500} {
+		for _, offset := range []int64{0, 9, 17, 33, batchOffset} {
 			image := l.loadCrashImage(1)
 			image.flipBit(l.listSegmentPaths()[frameIndex/framesPerSegment], int64(frameIndex%framesPerSegment)*pageBytes+offset)
 			if err := image.open(); frameIndex < framesPerSegment+2 {
@@ -47,7 +52,7 @@ func TestLostLastFrameIsDamageIfPebbleHasIt(t *testing.T) {
 	l := startTestLog(t)
 	l.commitFrames(3)
 	l.close()
-	l.flipBit(l.listSegmentPaths()[0], 2*pageBytes+500)
+	l.flipBit(l.listSegmentPaths()[0], 2*pageBytes+batchOffset)
 	require.ErrorIs(t, l.open(), ErrDamaged)
 }
 

@@ -11,7 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// A frame is a header, operations, a Pebble batch and padding. The header holds, in little-endian order:
+// A frame is a header, operations, a Pebble batch and padding (see summary.go). The header holds, in little-endian order:
 //
 //	8  XXH3 of the rest of the header, seeded with the salt, the segment's number and the frame's offset
 //	8  XXH3 of the operations and the batch
@@ -33,9 +33,12 @@ const (
 	frameAlignment = 64
 	// pageBytes is what a commit is padded to, so that no later write touches a page with acknowledged data.
 	pageBytes = 4096
+	// maxEntryBytes is far above any entry. It bounds what a wrong location makes a read allocate.
+	maxEntryBytes = 1 << 28
 	// maxFrameBytes keeps every offset within 32 bits.
-	maxFrameBytes          = 1 << 31
-	maxRetainedBufferBytes = 16 << 20
+	maxFrameBytes           = 1 << 31
+	maxRetainedBufferBytes  = 16 << 20
+	maxRetainedSummaryBytes = 1 << 20
 
 	kindEntry = 1
 	kindDrop  = 2
@@ -53,9 +56,9 @@ type operation struct {
 
 // Frame collects the operations of one commit. The zero value is empty.
 type Frame struct {
-	data          []byte
-	operations    []operation
-	metadataBytes int
+	data                        []byte
+	operations                  []operation
+	metadataBytes, summaryBytes int
 }
 
 func (f *Frame) reserveHeader() {
@@ -92,18 +95,21 @@ func (f *Frame) reset() {
 	if cap(f.data) > maxRetainedBufferBytes {
 		*f = Frame{}
 	}
-	f.data, f.operations, f.metadataBytes = f.data[:0], f.operations[:0], 0
+	*f = Frame{data: f.data[:0], operations: f.operations[:0]}
 }
 
 // encode returns the frame as it is stored at offset, padded to end at a multiple of alignment.
 func (f *Frame) encode(seed, sequence uint64, offset, alignment int64) []byte {
 	for _, op := range f.operations {
 		if entry := f.data[op.offset:][:op.sizeBytes]; len(entry) > 0 {
-			binary.LittleEndian.PutUint32(entry[1:], crc32.Update(uint32(seed), crcTable, entry[entryPrefixBytes:]))
+			binary.LittleEndian.PutUint32(entry[1:], computeEntryChecksum(entry, seed))
 		}
 	}
-	end := len(f.data)
-	f.data = append(f.data, make([]byte, roundUp(offset+int64(end), alignment)-offset-int64(end))...)
+	end, endOffset := len(f.data)-f.summaryBytes, offset+int64(len(f.data))
+	if f.summaryBytes > 0 {
+		binary.LittleEndian.PutUint64(f.data[end:], xxh3.HashSeed(f.data[end+8:], seed+uint64(offset)))
+	}
+	f.data = append(f.data, make([]byte, roundUp(endOffset, alignment)-endOffset)...)
 	binary.LittleEndian.PutUint64(f.data[8:], xxh3.Hash(f.data[headerBytes:end]))
 	binary.LittleEndian.PutUint64(f.data[16:], sequence)
 	binary.LittleEndian.PutUint32(f.data[24:], uint32(end-headerBytes-f.metadataBytes))
@@ -111,6 +117,10 @@ func (f *Frame) encode(seed, sequence uint64, offset, alignment int64) []byte {
 	binary.LittleEndian.PutUint32(f.data[32:], uint32(len(f.data)))
 	binary.LittleEndian.PutUint64(f.data, xxh3.HashSeed(f.data[8:headerBytes], seed+uint64(offset)))
 	return f.data
+}
+
+func computeEntryChecksum(entry []byte, seed uint64) uint32 {
+	return crc32.Update(uint32(seed), crcTable, entry[entryPrefixBytes:])
 }
 
 func roundUp(value, alignment int64) int64 { return (value + alignment - 1) / alignment * alignment }
@@ -135,7 +145,7 @@ func decodeHeader(data []byte, seed uint64, offset int64) (header frameHeader, i
 		binary.LittleEndian.Uint64(data[8:]), binary.LittleEndian.Uint64(data[16:]),
 		int64(binary.LittleEndian.Uint32(data[24:])), int64(binary.LittleEndian.Uint32(data[28:])), int64(binary.LittleEndian.Uint32(data[32:])),
 	}
-	return header, header.frameBytes%frameAlignment == 0 && header.frameBytes >= headerBytes+header.operationBytes+header.metadataBytes &&
+	return header, header.frameBytes%frameAlignment == 0 && header.frameBytes >= header.getBodyEnd() &&
 		binary.LittleEndian.Uint64(data) == xxh3.HashSeed(data[8:headerBytes], seed+uint64(offset))
 }
 
@@ -147,21 +157,27 @@ type storedFrame struct {
 	operations []operation
 }
 
-// readFrom returns false if the file has no complete frame at offset.
+// readFrom returns false if the file has no complete frame at offset. An invalid header reads as zeros.
 func (f *storedFrame) readFrom(file io.ReaderAt, seed uint64, offset int64) (isValid bool, err error) {
 	f.data, err = readAtMost(file, f.data, offset, headerBytes)
 	if f.frameHeader, isValid = decodeHeader(f.data, seed, offset); err != nil || !isValid {
+		f.frameHeader = frameHeader{}
 		return false, err
 	}
 	f.offset = offset
 	if f.data, err = readAtMost(file, f.data, offset, f.frameBytes); err != nil {
 		return false, err
 	}
-	end := headerBytes + f.operationBytes + f.metadataBytes
-	if int64(len(f.data)) < end || xxh3.Hash(f.data[headerBytes:end]) != f.bodyChecksum {
+	if !f.hasValidBody() {
 		return false, nil
 	}
 	return true, f.decodeOperations()
+}
+
+func (h frameHeader) getBodyEnd() int64 { return headerBytes + h.operationBytes + h.metadataBytes }
+
+func (f *storedFrame) hasValidBody() bool {
+	return int64(len(f.data)) >= f.getBodyEnd() && xxh3.Hash(f.data[headerBytes:f.getBodyEnd()]) == f.bodyChecksum
 }
 
 func (f *storedFrame) getMetadata() []byte {
@@ -203,7 +219,7 @@ func consumeEntry(data []byte) (groupID, index uint64, value, rest []byte, isVal
 func checkEntry(data []byte, seed, expectedGroupID, expectedIndex uint64) (value []byte, isValid bool) {
 	groupID, index, value, rest, isValid := consumeEntry(data)
 	return value, isValid && len(rest) == 0 && groupID == expectedGroupID && index == expectedIndex &&
-		binary.LittleEndian.Uint32(data[1:]) == crc32.Update(uint32(seed), crcTable, data[entryPrefixBytes:])
+		binary.LittleEndian.Uint32(data[1:]) == computeEntryChecksum(data, seed)
 }
 
 // readAtMost reads into buffer's memory, and returns fewer bytes at the end of the file.

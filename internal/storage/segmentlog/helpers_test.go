@@ -3,6 +3,7 @@ package segmentlog
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -59,9 +60,10 @@ func newTestLog(t *testing.T, base vfs.FS) *testLog {
 	l.config = Config{
 		FS: l.fs, Directory: testDirectory, SegmentBytes: testSegmentBytes, CheckpointEntryCount: 1 << 20, MaxOpenFileCount: 3, DisableMaintenance: true,
 		Logger: slog.New(slog.DiscardHandler), GetSpace: func() Space { return *l.space.Load() },
-		Fail:          func(err error) { l.failure.CompareAndSwap(nil, &err) },
-		ScheduleRead:  func(_ context.Context, _ int64, read func() error) error { l.scheduledReadCount.Add(1); return read() },
-		OnRowsDropped: func(sizeBytes int64) { l.droppedRowBytes.Add(sizeBytes) },
+		CanWriteSummaries: func() bool { return true },
+		Fail:              func(err error) { l.failure.CompareAndSwap(nil, &err) },
+		ScheduleRead:      func(_ context.Context, _ int64, read func() error) error { l.scheduledReadCount.Add(1); return read() },
+		OnRowsDropped:     func(sizeBytes int64) { l.droppedRowBytes.Add(sizeBytes) },
 		GetFailure: func() error {
 			if err := l.failure.Load(); err != nil {
 				return *err
@@ -227,14 +229,20 @@ func (l *testLog) sumLiveBytes() (liveBytes int64) {
 }
 
 func (l *testLog) flipBit(path string, offset int64) {
-	file, err := l.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	file, err := l.fs.Open(path)
 	require.NoError(l.t, err)
 	defer file.Close()
 	data := make([]byte, 1)
 	_, err = file.ReadAt(data, offset)
 	require.NoError(l.t, err)
-	_, err = file.WriteAt([]byte{data[0] ^ 1}, offset)
+	l.writeAt(path, []byte{data[0] ^ 1}, offset)
+}
+
+func (l *testLog) writeAt(path string, data []byte, offset int64) {
+	file, err := l.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	require.NoError(l.t, err)
+	_, err = file.WriteAt(data, offset)
+	require.NoError(l.t, errors.Join(err, file.Sync(), file.Close()))
 }
 
 func (l *testLog) injectError(operation faultfs.Operation, pathPattern string) {

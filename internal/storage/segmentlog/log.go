@@ -19,14 +19,11 @@ package segmentlog
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 // ErrDamaged marks errors that mean the main store cannot establish what it has
@@ -53,9 +50,11 @@ type Config struct {
 	// CheckpointEntryCount is the number of entries after which a checkpoint is due. Each takes up to 64 bytes of memory.
 	CheckpointEntryCount int
 	ReadOnly             bool
-	// DisableMaintenance leaves all checkpoints and rewrites to calls of Checkpoint and Compact.
+	// DisableMaintenance leaves all checkpoints and rewrites to calls of Checkpoint and Compact, and adds no empty frames (seal.go).
 	DisableMaintenance bool
 	Logger             *slog.Logger
+	// CanWriteSummaries reports whether the store has format 3 (summary.go). It must not block.
+	CanWriteSummaries func() bool
 	// GetSpace must not block.
 	GetSpace func() Space
 	// ScheduleRead runs read, a read of the disk for a rewrite, when the disk has room for it.
@@ -81,6 +80,14 @@ type Log struct {
 	writerToken, publishToken, maintenanceToken token
 	writer                                      *segmentWriter
 	maintenance                                 maintenanceState
+	// writerToken also guards the next three fields. lastSummary is the encoded summary of the last frame.
+	lastSummary []byte
+	validator   commitValidator
+	commitErr   error
+	// commitSignal holds a value if a commit has ended since the sealer last looked.
+	commitSignal chan struct{}
+	// isMaintained means that Open has started the background goroutines.
+	isMaintained bool
 	// repairWriter is nil, or the segment that receives repaired entries. maintenanceToken guards it.
 	repairWriter      *segmentWriter
 	maintenanceSignal chan struct{}
@@ -140,7 +147,7 @@ func Open(config Config) (*Log, error) {
 	l := &Log{
 		config: config, reader: config.DB, active: newLayer(0), segments: map[uint64]*segment{}, viewCounts: map[viewScope]int{},
 		writerToken: make(token, 1), publishToken: make(token, 1), maintenanceToken: make(token, 1),
-		maintenanceSignal: make(chan struct{}, 1), stopMaintenance: func() {},
+		maintenanceSignal: make(chan struct{}, 1), stopMaintenance: func() {}, commitSignal: make(chan struct{}, 1), validator: commitValidator{},
 		handles: handleCache{fs: config.FS, maxCount: config.MaxOpenFileCount, handles: map[uint64]*handle{}},
 	}
 	if err := l.recoverState(); err != nil {
@@ -157,6 +164,8 @@ func Open(config Config) (*Log, error) {
 		var ctx context.Context
 		ctx, l.stopMaintenance = context.WithCancel(context.Background())
 		l.goroutines.Go(func() { l.runMaintenance(ctx) })
+		l.goroutines.Go(func() { l.runSealer(ctx) })
+		l.isMaintained = true
 	}
 	return l, nil
 }
@@ -165,6 +174,9 @@ func Open(config Config) (*Log, error) {
 func (l *Log) Close() (err error) {
 	l.stopMaintenance()
 	l.goroutines.Wait()
+	if l.isMaintained {
+		l.writeFinalCheckpoint()
+	}
 	l.handles.closeAll()
 	if batch, ok := l.reader.(*pebble.Batch); ok {
 		err = batch.Close()
@@ -187,39 +199,6 @@ func (l *Log) Activate(salt uint64) error {
 	l.salt, l.tail = salt|1, position{segment: l.nextNumber}
 	l.mutex.Unlock()
 	return l.saveCheckpoint(l.tail)
-}
-
-// Commit makes the frame and batch durable together, and resets the frame. After
-// an error the store must stop, because a failed sync is never retried.
-func (l *Log) Commit(frame *Frame, batch *pebble.Batch) error {
-	defer frame.reset()
-	l.writerToken.acquire()
-	defer l.writerToken.release()
-	sequence := l.tail.sequence + 1
-	_ = batch.Set(appliedKey, appendUvarints(nil, sequence), nil)
-	frame.setMetadata(batch.Repr())
-	start, err := l.writeFrame(frame, sequence)
-	if err != nil {
-		return err
-	}
-
-	l.publishToken.acquire()
-	defer l.publishToken.release()
-	if err := l.config.DB.Apply(batch, pebble.NoSync); err != nil {
-		return err
-	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.tail = position{sequence, l.writer.segment.number, uint64(l.writer.offset)}
-	l.writer.segment.sizeBytes = max(l.writer.segment.sizeBytes, l.writer.offset)
-	err = l.active.applyFrame(frame.operations, l.tail.segment, start, l.writer.offset-start)
-	if l.isCheckpointDueLocked() {
-		wakeup.Notify(l.maintenanceSignal)
-	}
-	if err != nil {
-		return fmt.Errorf("index frame %d: %w", sequence, err)
-	}
-	return nil
 }
 
 // GetSizeBytes returns the size of all segment files.

@@ -3,13 +3,9 @@ package segmentlog
 import (
 	"cmp"
 	"encoding/binary"
-	"errors"
 	"fmt"
-	"maps"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 func (l *Log) recoverState() error {
@@ -81,141 +77,21 @@ func (l *Log) loadLiveBytes() error {
 		if _, isValid := consumeUvarints(iterator.Value(), &liveBytes); !isValid || len(iterator.Key()) != 1+8 {
 			return cmp.Or(iterator.Error(), fmt.Errorf("%w: malformed value at key %x", ErrDamaged, iterator.Key()))
 		}
-		s := l.requireSegment(binary.BigEndian.Uint64(iterator.Key()[1:]))
-		if s.liveBytes = int64(liveBytes); s.sizeBytes < s.liveBytes {
-			s.sizeBytes = s.liveBytes
-			s.hasDamage.Store(true)
-		}
+		l.requireSegment(binary.BigEndian.Uint64(iterator.Key()[1:]), int64(liveBytes)).liveBytes = int64(liveBytes)
 	}
 	return iterator.Error()
 }
 
-// requireSegment returns a segment that holds entries. If its file is missing, each of them reads as damaged.
-func (l *Log) requireSegment(number uint64) *segment {
-	if l.segments[number] == nil {
-		l.segments[number], l.nextNumber = l.newSegment(number, true), max(l.nextNumber, number+1)
+// requireSegment returns a segment that must hold minBytes. If its file is missing or short, the lost entries read as damaged.
+func (l *Log) requireSegment(number uint64, minBytes int64) *segment {
+	s := l.segments[number]
+	if s == nil {
+		s = l.newSegment(number, true)
+		l.segments[number], l.nextNumber = s, max(l.nextNumber, number+1)
 	}
-	return l.segments[number]
-}
-
-// replay indexes the frames after the checkpoint, and applies the batches that Pebble lacks.
-type replay struct {
-	log             *Log
-	appliedSequence uint64
-	// previous is the last valid frame. Its batch waits until the frame is known to be durable.
-	previous, current *storedFrame
-}
-
-func (r *replay) replayFrames() error {
-	l := r.log
-	segments := slices.DeleteFunc(slices.Collect(maps.Values(l.segments)), func(s *segment) bool { return s.hasSurvivors || s.number < l.tail.segment })
-	slices.SortFunc(segments, func(a, b *segment) int { return cmp.Compare(a.number, b.number) })
-	// A boot starts a new segment, so a torn frame may be followed by a valid one with its sequence.
-	for _, step := range []func(*segment, vfs.File, int64) error{r.replaySegment, r.checkUnusedSpace} {
-		for _, s := range segments {
-			if err := r.runStep(s, step); err != nil {
-				return fmt.Errorf("replay %s: %w", s.path, err)
-			}
-		}
+	if s.sizeBytes < minBytes {
+		s.sizeBytes = minBytes
+		s.hasDamage.Store(true)
 	}
-	if l.tail.sequence < r.appliedSequence {
-		return fmt.Errorf("%w: the segments end at frame %d, expected frame %d", ErrDamaged, l.tail.sequence, r.appliedSequence)
-	}
-	// An interrupted checkpoint may have merged some of these entries into the rows.
-	for _, changes := range l.active.groups {
-		if len(changes.added.locations) > 0 {
-			changes.hide(indexRange{changes.added.first, changes.added.getLast()})
-		}
-	}
-	if r.previous.sequence > r.appliedSequence && !l.config.ReadOnly {
-		if err := r.writeLastFrameAgain(); err != nil {
-			return fmt.Errorf("sync frame %d: %w", r.previous.sequence, err)
-		}
-	}
-	return r.applyPrevious()
-}
-
-// runStep passes step the offset in s that follows the tail, and skips a segment before the tail.
-func (r *replay) runStep(s *segment, step func(*segment, vfs.File, int64) error) error {
-	var offset int64
-	if tail := r.log.tail; s.number < tail.segment {
-		return nil
-	} else if s.number == tail.segment {
-		offset = int64(tail.offset)
-	}
-	file, err := openSegment(r.log.config.FS, s)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	return step(s, file, offset)
-}
-
-func (r *replay) replaySegment(s *segment, file vfs.File, offset int64) error {
-	l, seed := r.log, computeSeed(r.log.salt, s.number)
-	for {
-		frame := r.current
-		if isValid, err := frame.readFrom(file, seed, offset); err != nil || !isValid {
-			return err
-		}
-		if frame.sequence != l.tail.sequence+1 {
-			return fmt.Errorf("%w: found frame %d at offset %d, expected frame %d", ErrDamaged, frame.sequence, offset, l.tail.sequence+1)
-		}
-		// A frame is written only after the sync of its predecessor.
-		if err := r.applyPrevious(); err != nil {
-			return err
-		}
-		if err := l.active.applyFrame(frame.operations, s.number, offset, frame.frameBytes); err != nil {
-			return fmt.Errorf("%w: frame %d: %w", ErrDamaged, frame.sequence, err)
-		}
-		offset += frame.frameBytes
-		l.tail = position{frame.sequence, s.number, uint64(offset)}
-		r.previous, r.current = frame, r.previous
-	}
-}
-
-// checkUnusedSpace tells damage from a torn tail: the header of any later frame proves that the invalid one was synced (I7).
-func (r *replay) checkUnusedSpace(s *segment, file vfs.File, offset int64) (err error) {
-	const chunkBytes = 1 << 20
-	seed, missingSequence := computeSeed(r.log.salt, s.number), r.log.tail.sequence+1
-	for data := r.current.data; offset < s.sizeBytes; offset += chunkBytes {
-		if data, err = readAtMost(file, data, offset, min(chunkBytes, s.sizeBytes-offset)); err != nil {
-			return err
-		}
-		for start := 0; start < len(data); start += frameAlignment {
-			if header, isValid := decodeHeader(data[start:], seed, offset+int64(start)); isValid && header.sequence > missingSequence {
-				return fmt.Errorf("%w: frame %d is invalid, and frame %d follows it", ErrDamaged, missingSequence, header.sequence)
-			}
-		}
-	}
-	return nil
-}
-
-// writeLastFrameAgain makes the last frame durable. The previous process may have
-// died before its sync, or that sync may have failed and left clean pages that the disk lacks.
-func (r *replay) writeLastFrameAgain() error {
-	file, err := r.log.config.FS.OpenReadWrite(r.log.segments[r.log.tail.segment].path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	// WriteAt may modify its argument.
-	if _, err = file.WriteAt(slices.Clone(r.previous.data), r.previous.offset); err == nil {
-		err = file.Sync()
-	}
-	return errors.Join(err, file.Close())
-}
-
-func (r *replay) applyPrevious() error {
-	if r.previous.sequence <= r.appliedSequence {
-		return nil
-	}
-	batch := r.log.config.DB.NewBatch()
-	defer batch.Close()
-	if err := batch.SetRepr(slices.Clone(r.previous.getMetadata())); err != nil {
-		return fmt.Errorf("%w: frame %d: %w", ErrDamaged, r.previous.sequence, err)
-	}
-	if replayed, isReadOnly := r.log.reader.(*pebble.Batch); isReadOnly {
-		return replayed.Apply(batch, nil)
-	}
-	return r.log.config.DB.Apply(batch, pebble.NoSync)
+	return s
 }

@@ -139,7 +139,9 @@ func TestRepairBesideCommitsAndPowerLoss(t *testing.T) {
 			for range 10 {
 				l.addEntries(1, 6, 100)
 				l.commit()
-				l.writeCheckpoint()
+				if random.IntN(2) == 0 {
+					l.writeCheckpoint()
+				}
 				l.damageEntry(1, l.groups[1].getNext()-1-random.Uint64N(3))
 				l.damageEntry(1, l.groups[1].first+random.Uint64N(3))
 				if random.IntN(3) == 0 {

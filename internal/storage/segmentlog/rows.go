@@ -78,6 +78,7 @@ func decodeRow(iterator *pebble.Iterator, locations []location) (run, error) {
 			end = 0
 			value, isValid = consumeUvarints(value, &segment)
 		}
+		isValid = isValid && sizeBytes <= maxEntryBytes
 		locations = append(locations, location{segment, uint32(end + distance>>1), uint32(sizeBytes)})
 		end += distance>>1 + sizeBytes
 	}

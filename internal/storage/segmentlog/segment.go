@@ -131,7 +131,7 @@ func (l *Log) writeFrame(frame *Frame, sequence uint64) (offset int64, err error
 	}
 	w, alignment := l.writer, int64(pageBytes)
 	offset = w.offset
-	if l.config.GetSpace().AvailableBytes < l.config.SegmentBytes {
+	if l.isDiskFull() {
 		// The last free blocks must hold many votes and truncations. Like any WAL,
 		// this relies on a torn write keeping the bytes that it does not change.
 		alignment = frameAlignment

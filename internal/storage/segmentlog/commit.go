@@ -1,0 +1,124 @@
+package segmentlog
+
+import (
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/milvale/sidelog/internal/wakeup"
+)
+
+// Commit makes the frame and batch durable together, and resets the frame. After
+// an error the store must stop, because a failed sync is never retried.
+func (l *Log) Commit(frame *Frame, batch *pebble.Batch) error {
+	defer frame.reset()
+	l.writerToken.acquire()
+	defer l.writerToken.release()
+	defer wakeup.Notify(l.commitSignal)
+	return l.commitFrame(frame, batch)
+}
+
+// commitFrame requires writerToken. It writes nothing after an error, since a later frame would prove that the failed one is durable.
+func (l *Log) commitFrame(frame *Frame, batch *pebble.Batch) (err error) {
+	if l.commitErr != nil {
+		return l.commitErr
+	}
+	defer func() { l.commitErr = err }()
+	sequence := l.tail.sequence + 1
+	_ = batch.Set(appliedKey, appendUvarints(nil, sequence), nil)
+	// An invalid frame on the disk would fail every replay.
+	if err := l.validator.validateCommit(frame.operations, batch); err != nil {
+		return fmt.Errorf("validate frame %d: %w", sequence, err)
+	}
+	frame.setMetadata(batch.Repr())
+	// On a full disk, a truncation must not need room for the batch before it (I15).
+	if len(l.lastSummary) > 0 && l.config.CanWriteSummaries() && (len(l.lastSummary) <= pageBytes || !l.isDiskFull()) {
+		frame.addSummary(l.lastSummary)
+	}
+	start, err := l.writeFrame(frame, sequence)
+	if err != nil {
+		return err
+	}
+	summary := frameSummary{l.writer.segment.number, uint64(start), uint64(l.writer.offset - start), frame.operations, batch.Repr()}
+	l.setLastSummary(summary)
+
+	l.publishToken.acquire()
+	defer l.publishToken.release()
+	if err := l.config.DB.Apply(batch, pebble.NoSync); err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.writer.segment.sizeBytes = max(l.writer.segment.sizeBytes, l.writer.offset)
+	err = l.advanceTailLocked(summary)
+	if l.isCheckpointDueLocked() {
+		wakeup.Notify(l.maintenanceSignal)
+	}
+	return err
+}
+
+// isDiskFull reports whether the last free blocks are too few for padding and summaries.
+func (l *Log) isDiskFull() bool { return l.config.GetSpace().AvailableBytes < l.config.SegmentBytes }
+
+func (l *Log) setLastSummary(summary frameSummary) {
+	if cap(l.lastSummary) > maxRetainedSummaryBytes {
+		l.lastSummary = nil
+	}
+	l.lastSummary = appendSummary(l.lastSummary[:0], summary)
+}
+
+// advanceTailLocked adds the next frame to the active layer.
+func (l *Log) advanceTailLocked(frame frameSummary) error {
+	l.tail = position{l.tail.sequence + 1, frame.segment, frame.offset + frame.frameBytes}
+	if err := l.active.applyFrame(frame.operations, frame.segment, int64(frame.offset), int64(frame.frameBytes)); err != nil {
+		return fmt.Errorf("index frame %d: %w", l.tail.sequence, err)
+	}
+	return nil
+}
+
+// commitValidator rejects the commits that a replay could not apply. It holds, by group, the range of the
+// entries that were added since the checkpoint which Open found, because a replay may start at any later one.
+type commitValidator map[uint64]indexRange
+
+func (v commitValidator) validateCommit(operations []operation, batch *pebble.Batch) error {
+	for _, op := range operations {
+		switch added, exists := v[op.groupID]; {
+		case op.first == 0 || op.first > op.last:
+			return fmt.Errorf("group %d: the range [%d, %d] is invalid", op.groupID, op.first, op.last)
+		case op.sizeBytes > maxEntryBytes:
+			return fmt.Errorf("group %d: entry %d has %d bytes, expected at most %d", op.groupID, op.first, op.sizeBytes, maxEntryBytes)
+		case op.sizeBytes > 0 && !exists:
+			v[op.groupID] = op.indexRange
+		case op.sizeBytes > 0 && op.first == added.last+1:
+			v[op.groupID] = indexRange{added.first, op.first}
+		case op.sizeBytes > 0:
+			return fmt.Errorf("group %d: the new entry has index %d, expected %d", op.groupID, op.first, added.last+1)
+		case !exists:
+		case op.first <= added.first && op.last >= added.last:
+			delete(v, op.groupID)
+		case op.first <= added.first:
+			v[op.groupID] = indexRange{max(added.first, op.last+1), added.last}
+		case op.last >= added.last:
+			v[op.groupID] = indexRange{added.first, min(added.last, op.first-1)}
+		default:
+			return fmt.Errorf("group %d: the dropped range [%d, %d] lies inside [%d, %d]", op.groupID, op.first, op.last, added.first, added.last)
+		}
+	}
+	return validateBatch(batch)
+}
+
+func validateBatch(batch *pebble.Batch) error {
+	for reader, count := batch.Reader(), uint32(0); ; count++ {
+		switch kind, _, _, exists, err := reader.Next(); {
+		case err != nil:
+			// Pebble's error would pass for damage to the store.
+			return fmt.Errorf("record %d of the batch is malformed: %s", count, err.Error())
+		case !exists && count != batch.Count():
+			return fmt.Errorf("the batch has %d records, expected %d", count, batch.Count())
+		case !exists:
+			return nil
+		case kind != pebble.InternalKeyKindSet && kind != pebble.InternalKeyKindDelete && kind != pebble.InternalKeyKindRangeDelete:
+			return fmt.Errorf("record %d of the batch has the unsupported kind %s", count, kind)
+		}
+	}
+}

@@ -1,0 +1,215 @@
+package segmentlog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// replay indexes the frames after the checkpoint, and applies the batches that Pebble lacks.
+//
+// A frame is written only after the sync of its predecessor. An invalid frame is
+// therefore damaged if the header of a later one exists, and torn otherwise (I7).
+type replay struct {
+	log             *Log
+	appliedSequence uint64
+	// previous is the last valid frame. Its batch waits until the frame is known to be durable.
+	previous, current *storedFrame
+	// readErr is a read error since the last indexed frame. tailErr is one at a position where the next may be.
+	readErr, tailErr error
+}
+
+func (r *replay) replayFrames() error {
+	l := r.log
+	err := r.replaySegments()
+	// A read error may be temporary, so it never proves that the store is lost.
+	if r.tailErr != nil || (err != nil && r.readErr != nil) {
+		return fmt.Errorf("the end of the log is unknown, because the bytes after frame %d are unreadable: %w", l.tail.sequence, cmp.Or(r.tailErr, r.readErr))
+	} else if err != nil {
+		return err
+	}
+	// An interrupted checkpoint may have merged some of these entries into the rows.
+	for groupID, changes := range l.active.groups {
+		if len(changes.added.locations) > 0 {
+			l.validator[groupID] = indexRange{changes.added.first, changes.added.getLast()}
+			changes.hide(l.validator[groupID])
+		}
+	}
+	if r.previous.sequence > r.appliedSequence && !l.config.ReadOnly {
+		if err := r.writeLastFrameAgain(); err != nil {
+			return fmt.Errorf("sync frame %d: %w", r.previous.sequence, err)
+		}
+	}
+	return r.applyPrevious()
+}
+
+func (r *replay) replaySegments() error {
+	l, checkpoint := r.log, r.log.tail
+	segments := slices.DeleteFunc(slices.Collect(maps.Values(l.segments)), func(s *segment) bool { return s.hasSurvivors || s.number < checkpoint.segment })
+	slices.SortFunc(segments, func(a, b *segment) int { return cmp.Compare(a.number, b.number) })
+	// A boot starts a new segment, so a torn frame may be followed by a valid one with its sequence.
+	for _, s := range segments {
+		var offset int64
+		if s.number == checkpoint.segment {
+			offset = int64(checkpoint.offset)
+		}
+		if err := r.replaySegment(s, offset); err != nil {
+			return fmt.Errorf("replay %s: %w", s.path, err)
+		}
+	}
+	if l.tail.sequence < r.appliedSequence {
+		return fmt.Errorf("%w: the segments end at frame %d, expected frame %d", ErrDamaged, l.tail.sequence, r.appliedSequence)
+	}
+	return nil
+}
+
+func (r *replay) replaySegment(s *segment, offset int64) error {
+	opened, err := openSegment(r.log.config.FS, s)
+	if err != nil {
+		return err
+	}
+	defer opened.Close()
+	seed, followsTail := computeSeed(r.log.salt, s.number), true
+	file := pageReader{opened, func(err error) {
+		s.hasDamage.Store(true)
+		if r.readErr = err; followsTail {
+			r.tailErr = err
+		}
+	}}
+	for offset < s.sizeBytes {
+		frame := r.current
+		isValid, err := frame.readFrom(file, seed, offset)
+		switch {
+		case err != nil:
+		case frame.sequence > r.log.tail.sequence+1:
+			followsTail, err = true, r.restorePredecessor(frame, seed) // The next iteration reads the frame again.
+		case isValid || (frame.frameBytes > 0 && frame.correctEntries(seed)):
+			followsTail, offset, err = true, offset+frame.frameBytes, r.acceptCurrent(s)
+		default:
+			followsTail = false
+			offset = findHeader(file, seed, offset+max(frame.frameBytes, frameAlignment), s.sizeBytes)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *replay) acceptCurrent(s *segment) error {
+	frame := r.current
+	if expected := r.log.tail.sequence + 1; frame.sequence != expected {
+		return fmt.Errorf("%w: found frame %d at offset %d, expected frame %d", ErrDamaged, frame.sequence, frame.offset, expected)
+	}
+	err := r.indexFrame(frameSummary{s.number, uint64(frame.offset), uint64(frame.frameBytes), frame.operations, frame.getMetadata()})
+	r.previous, r.current = frame, r.previous
+	return err
+}
+
+// restorePredecessor replays the damaged frame after the tail from its summary in successor.
+func (r *replay) restorePredecessor(successor *storedFrame, seed uint64) error {
+	l, sequence := r.log, r.log.tail.sequence+1
+	summary, isFound := successor.findPreviousSummary(seed)
+	if !isFound || successor.sequence != sequence+1 {
+		return fmt.Errorf("%w: frame %d is invalid, and frame %d follows it", ErrDamaged, sequence, successor.sequence)
+	}
+	l.config.Logger.Warn("replayed a damaged frame from its summary", "segment", summary.segment, "offset", summary.offset)
+	l.requireSegment(summary.segment, int64(summary.offset+summary.frameBytes)).hasDamage.Store(true)
+	if err := r.indexFrame(summary); err != nil {
+		return err
+	}
+	return r.applyBatch(sequence, summary.batch)
+}
+
+func (r *replay) indexFrame(summary frameSummary) error {
+	if err := r.applyPrevious(); err != nil {
+		return err
+	}
+	r.readErr, r.tailErr = nil, nil
+	r.log.setLastSummary(summary)
+	if err := r.log.advanceTailLocked(summary); err != nil {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return nil
+}
+
+// writeLastFrameAgain makes the last frame durable. The previous process may have
+// died before its sync, or that sync may have failed and left clean pages that the disk lacks.
+func (r *replay) writeLastFrameAgain() error {
+	file, err := r.log.config.FS.OpenReadWrite(r.log.segments[r.log.tail.segment].path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	// WriteAt may modify its argument.
+	if _, err = file.WriteAt(slices.Clone(r.previous.data), r.previous.offset); err == nil {
+		err = file.Sync()
+	}
+	return errors.Join(err, file.Close())
+}
+
+func (r *replay) applyPrevious() error {
+	if r.previous.sequence <= r.appliedSequence {
+		return nil
+	}
+	return r.applyBatch(r.previous.sequence, r.previous.getMetadata())
+}
+
+func (r *replay) applyBatch(sequence uint64, encoded []byte) error {
+	if sequence <= r.appliedSequence {
+		return nil
+	}
+	r.appliedSequence = sequence
+	batch := r.log.config.DB.NewBatch()
+	defer batch.Close()
+	if err := batch.SetRepr(slices.Clone(encoded)); err != nil {
+		return fmt.Errorf("%w: frame %d: %w", ErrDamaged, sequence, err)
+	}
+	if replayed, isReadOnly := r.log.reader.(*pebble.Batch); isReadOnly {
+		return replayed.Apply(batch, nil)
+	}
+	return r.log.config.DB.Apply(batch, pebble.NoSync)
+}
+
+// findHeader returns the offset of the first valid header from offset on, or else end.
+func findHeader(file pageReader, seed uint64, offset, end int64) int64 {
+	const chunkBytes = 1 << 20
+	for data := []byte(nil); offset < end; offset += chunkBytes {
+		data, _ = readAtMost(file, data, offset, min(chunkBytes, end-offset))
+		for start := 0; start < len(data); start += frameAlignment {
+			if _, isValid := decodeHeader(data[start:], seed, offset+int64(start)); isValid {
+				return offset + int64(start)
+			}
+		}
+	}
+	return end
+}
+
+// pageReader returns zeros for the pages that it cannot read, and passes their errors to onError. Its only error is io.EOF.
+type pageReader struct {
+	file    io.ReaderAt
+	onError func(error)
+}
+
+func (r pageReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	if count, err := r.file.ReadAt(buffer, offset); err == nil || errors.Is(err, io.EOF) {
+		return count, err
+	}
+	for start := 0; start < len(buffer); {
+		position := offset + int64(start)
+		page := buffer[start:min(len(buffer), start+pageBytes-int(position%pageBytes))]
+		if count, err := r.file.ReadAt(page, position); errors.Is(err, io.EOF) {
+			return start + count, err
+		} else if err != nil {
+			clear(page)
+			r.onError(err)
+		}
+		start += len(page)
+	}
+	return len(buffer), nil
+}

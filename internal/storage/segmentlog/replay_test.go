@@ -1,0 +1,271 @@
+package segmentlog
+
+import (
+	"bytes"
+	"crypto/subtle"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/batchrepr"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+func makeVoteKey(number int) []byte { return fmt.Append(nil, "vote", number) }
+
+// commitVote commits the frame with a batch that adds the key of one more vote.
+func (l *testLog) commitVote(number int) {
+	batch := l.config.DB.NewBatch()
+	defer batch.Close()
+	require.NoError(l.t, batch.Set(makeVoteKey(number), makeVoteKey(number), nil))
+	require.NoError(l.t, l.Commit(&l.frame, batch))
+}
+
+// replayFixture is the crash image of a short history in one segment, of which Pebble has no frame.
+type replayFixture struct {
+	*testLog
+	// data aliases the segment.
+	data []byte
+	// states and frameEnds hold the model and the offset after each frame.
+	states    []map[uint64]modelGroup
+	frameEnds []int
+}
+
+// newReplayFixture writes frames without padding to pages, so that most bytes matter.
+func newReplayFixture(t *testing.T, seed uint64, hasSummaries bool) *replayFixture {
+	l, f, random := newTestLog(t, vfs.NewMem()), &replayFixture{}, rand.New(rand.NewPCG(seed, 2))
+	l.config.CanWriteSummaries = func() bool { return hasSummaries }
+	l.space.Store(&Space{})
+	require.NoError(t, l.open())
+	image := l.loadCrashImage(1)
+	for number := range 6 {
+		l.dropPrefix(1, random.IntN(len(l.groups[1].entries)+1))
+		l.dropSuffix(2, random.IntN(len(l.groups[2].entries)/2+1))
+		l.addEntries(1, 1+random.IntN(2), 1+random.IntN(30))
+		l.addEntries(2, 1+random.IntN(2), 1+random.IntN(30))
+		l.commitVote(number)
+		f.states, f.frameEnds = append(f.states, maps.Clone(l.groups)), append(f.frameEnds, int(l.tail.offset))
+	}
+	files, err := l.fs.CrashImage(1)
+	require.NoError(t, err)
+	f.data, err = files.UnsafeGetFileDataBuffer(l.listSegmentPaths()[0])
+	require.NoError(t, err)
+	image.config.ReadOnly = true
+	require.NoError(t, image.open())
+	f.testLog, image.config.FS = image, files
+	return f
+}
+
+// replayAltered replays the segment with mask XORed into it at offset. The log must then be exactly
+// that after frameCount frames, except for damagedCount entries. frameCount is 0 if the store is lost.
+func (f *replayFixture) replayAltered(offset int, mask []byte) (frameCount, damagedCount int) {
+	altered := f.data[offset:]
+	subtle.XORBytes(altered, altered, mask)
+	defer subtle.XORBytes(altered, altered, mask)
+	replayed, err := Open(f.config)
+	if err != nil {
+		require.ErrorIs(f.t, err, ErrDamaged)
+		return 0, 0
+	}
+	require.NoError(f.t, f.Close())
+	frameCount = int(replayed.tail.sequence)
+	f.Log, f.groups = replayed, f.states[frameCount-1]
+	for number := range f.states {
+		value, closer, err := f.GetReader().Get(makeVoteKey(number))
+		if require.Equal(f.t, number < frameCount, err == nil); err == nil {
+			require.Equal(f.t, makeVoteKey(number), value)
+			require.NoError(f.t, closer.Close())
+		}
+	}
+	return frameCount, len(f.listDamaged(1)) + len(f.listDamaged(2))
+}
+
+func TestReplayWithEveryByteAltered(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(2) {
+		for _, hasSummaries := range []bool{false, true} {
+			f, totalDamagedCount := newReplayFixture(t, seed, hasSummaries), 0
+			for offset := range f.data {
+				frameCount, damagedCount := f.replayAltered(offset, []byte{[]byte{1 << (offset % 8), 0xff}[seed]})
+				expectedCounts := []int{len(f.states)}
+				if isInLastFrame := offset >= f.frameEnds[len(f.states)-2]; isInLastFrame {
+					expectedCounts = append(expectedCounts, len(f.states)-1)
+				} else if !hasSummaries {
+					expectedCounts = append(expectedCounts, 0)
+				}
+				require.Contains(t, expectedCounts, frameCount, "offset %d", offset)
+				require.LessOrEqual(t, damagedCount, 1)
+				totalDamagedCount += damagedCount
+			}
+			require.Positive(t, totalDamagedCount)
+		}
+	}
+}
+
+// listValueOffsets returns the offset of each byte of an entry's value, by frame.
+func (f *replayFixture) listValueOffsets() (offsets [][]int) {
+	var frame storedFrame
+	for offset := int64(0); len(offsets) < len(f.states); offset += frame.frameBytes {
+		_, err := frame.readFrom(bytes.NewReader(f.data), computeSeed(f.salt, 0), offset)
+		require.NoError(f.t, err)
+		var frameOffsets []int
+		for _, op := range frame.operations {
+			_, _, value, _, _ := consumeEntry(frame.data[op.offset:][:op.sizeBytes])
+			for i := range value {
+				frameOffsets = append(frameOffsets, int(offset)+int(op.offset+op.sizeBytes)-1-i)
+			}
+		}
+		offsets = append(offsets, frameOffsets)
+	}
+	return offsets
+}
+
+func TestOneAlteredByteOfValueLosesNoFrameInFormat2(t *testing.T) {
+	f := newReplayFixture(t, 1, false)
+	for _, offset := range slices.Concat(f.listValueOffsets()...) {
+		frameCount, _ := f.replayAltered(offset, []byte{byte(offset) | 1})
+		require.Len(t, f.states, frameCount, "offset %d", offset)
+	}
+}
+
+func TestLossOfAllValuesBeforeTheLastFrameLosesNoFrame(t *testing.T) {
+	f := newReplayFixture(t, 1, true)
+	mask := make([]byte, len(f.data))
+	for _, offset := range slices.Concat(f.listValueOffsets()[:len(f.states)-1]...) {
+		mask[offset] = 0xff
+	}
+	frameCount, damagedCount := f.replayAltered(0, mask)
+	require.Len(t, f.states, frameCount)
+	require.Positive(t, damagedCount)
+}
+
+// badPageFS fails every read of a segment that touches one page.
+type badPageFS struct {
+	vfs.FS
+	offset int64
+}
+
+func (fs badPageFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.Open(path, options...)
+	return badPageFile{file, fs.offset}, err
+}
+
+type badPageFile struct {
+	vfs.File
+	offset int64
+}
+
+func (f badPageFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if offset < f.offset+pageBytes && f.offset < offset+int64(len(buffer)) {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(buffer, offset)
+}
+
+func TestUnreadablePageCostsOnlyItsEntries(t *testing.T) {
+	const frameCount = 5
+	l := startTestLog(t)
+	l.commitFrames(frameCount)
+	for page := range int64(framesPerSegment) {
+		image := l.loadCrashImage(1)
+		image.writeAt(l.listSegmentPaths()[0], []byte{0}, testSegmentBytes-1)
+		image.config.FS = badPageFS{image.fs, page * pageBytes}
+		switch err := image.open(); {
+		case page < frameCount-1:
+			require.NoError(t, err)
+			require.Equal(t, []uint64{uint64(page + 1)}, image.listDamaged(1))
+		case page <= frameCount:
+			require.ErrorIs(t, err, syscall.EIO, "page %d may hold the last frame", page)
+			require.NotErrorIs(t, err, ErrDamaged)
+		default:
+			require.NoError(t, err)
+			image.requireConsistent()
+		}
+		image.close()
+	}
+}
+
+func TestLastFrameIsProtectedAfterPause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, writtenBytes := startMaintainedLog(t)
+		l.commitFrames(3)
+		time.Sleep(2 * sealDelay)
+		synctest.Wait()
+		image := l.loadCrashImage(1)
+		image.writeAt(l.listSegmentPaths()[0], make([]byte, pageBytes), 2*pageBytes)
+		require.NoError(t, image.open())
+		require.Equal(t, []uint64{3}, image.listDamaged(1))
+		time.Sleep(10 * sealDelay)
+		require.EqualValues(t, 4*pageBytes, writtenBytes.Load(), "a pause adds one frame")
+	})
+}
+
+func TestStartAfterCloseReadsNoSegment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, _ := startMaintainedLog(t)
+		l.commitFrames(3)
+		l.close()
+		l.failReads("segment-*")
+		require.NoError(t, l.open())
+		require.Len(t, l.listDamaged(1), 3)
+	})
+}
+
+func TestFirstFrameOfBootHoldsSummaryOfReplayedFrame(t *testing.T) {
+	l := startTestLog(t)
+	l.commitFrames(1)
+	l = l.loadCrashImage(1)
+	require.NoError(t, l.open())
+	l.commit()
+	image := l.loadCrashImage(1)
+	require.NoError(t, image.fs.Remove(l.listSegmentPaths()[0]))
+	require.NoError(t, image.open())
+	require.Equal(t, []uint64{1}, image.listDamaged(1))
+	image.requireNoLeak()
+}
+
+func TestInvalidCommitIsNotWritten(t *testing.T) {
+	for name, invalidate := range map[string]func(*Frame, *pebble.Batch){
+		"gap":             func(frame *Frame, _ *pebble.Batch) { frame.AddEntry(1, 5, nil, nil) },
+		"repeated index":  func(frame *Frame, _ *pebble.Batch) { frame.AddEntry(1, 3, nil, nil) },
+		"inner drop":      func(frame *Frame, _ *pebble.Batch) { frame.DropEntries(1, 2, 2) },
+		"malformed batch": func(_ *Frame, batch *pebble.Batch) { batch.Repr()[batchrepr.HeaderLen] = 0xf0 },
+	} {
+		l := startTestLog(t)
+		l.commitFrames(3)
+		batch := l.config.DB.NewBatch()
+		require.NoError(t, batch.Set(makeVoteKey(0), nil, nil))
+		invalidate(&l.frame, batch)
+		err := l.Commit(&l.frame, batch)
+		require.Error(t, err, name)
+		require.False(t, errors.Is(err, ErrDamaged) || pebble.IsCorruptionError(err), name)
+		image := l.loadCrashImage(1)
+		require.NoError(t, image.open(), name)
+		image.requireConsistent()
+	}
+}
+
+// The checkpoint has freed the segments that a replay from an earlier one would need.
+func TestCheckpointSurvivesGarbledLastPageOfWAL(t *testing.T) {
+	l := startTestLog(t)
+	l.commitFrames(2 * framesPerSegment)
+	l.compact()
+	image := l.loadCrashImage(1)
+	names, err := image.fs.List(testDirectory)
+	require.NoError(t, err)
+	path := testDirectory + "/" + names[slices.IndexFunc(names, func(name string) bool { return name[0] == '0' && strings.HasSuffix(name, ".log") })]
+	info, err := image.fs.Stat(path)
+	require.NoError(t, err)
+	image.writeAt(path, bytes.Repeat([]byte{0xa5}, pageBytes), info.Size()/pageBytes*pageBytes)
+	require.NoError(t, image.open())
+	image.requireConsistent()
+}
