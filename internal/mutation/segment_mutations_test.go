@@ -52,24 +52,54 @@ var segmentMutations = []mutation{
 		[]test{segmentCrashEnumeration},
 	},
 	{
-		"interrupted-checkpoint", "storage/segmentlog/recovery.go",
-		[]edit{{"changes.hide(indexRange{changes.added.first, changes.added.getLast()})", ""}},
+		"interrupted-checkpoint", "storage/segmentlog/replay.go",
+		[]edit{{"changes.hide(l.validator[groupID])", ""}},
 		[]test{{"storage/segmentlog", "TestPowerLossInsideCheckpointAndRewrite"}},
 	},
 	{
-		"replayed-frame-sync", "storage/segmentlog/recovery.go",
+		"replayed-frame-sync", "storage/segmentlog/replay.go",
 		[]edit{{"err := r.writeLastFrameAgain();", "err := error(nil);"}},
 		[]test{{"storage/segmentlog", "TestReplayedFrameIsDurable"}},
 	},
 	{
-		"frame-after-damage", "storage/segmentlog/recovery.go",
-		[]edit{{"isValid && header.sequence > missingSequence", "isValid && false"}},
+		"frame-after-damage", "storage/segmentlog/replay.go",
+		[]edit{{"offset+int64(start)); isValid {", "offset+int64(start)); isValid && false {"}},
 		[]test{{"storage/segmentlog", "TestInvalidFrameBeforeValidOneIsDamage"}},
 	},
 	{
-		"applied-sequence", "storage/segmentlog/recovery.go",
+		"applied-sequence", "storage/segmentlog/replay.go",
 		[]edit{{"l.tail.sequence < r.appliedSequence", "false"}},
 		[]test{{"storage/segmentlog", "TestLostLastFrameIsDamageIfPebbleHasIt"}},
+	},
+	{
+		"frame-summary", "storage/segmentlog/commit.go",
+		[]edit{{"frame.addSummary(l.lastSummary)", ""}},
+		[]test{{"storage/segmentlog", "TestReplayWithEveryByteAltered"}},
+	},
+	{
+		"commit-validation", "storage/segmentlog/commit.go",
+		[]edit{{"l.validator.validateCommit(frame.operations, batch)", "error(nil)"}},
+		[]test{{"storage/segmentlog", "TestInvalidCommitIsNotWritten"}},
+	},
+	{
+		"unreadable-tail", "storage/segmentlog/replay.go",
+		[]edit{{"r.tailErr = err", ""}},
+		[]test{{"storage/segmentlog", "TestUnreadablePageCostsOnlyItsEntries"}},
+	},
+	{
+		"checkpoint-padding", "storage/segmentlog/checkpoint.go",
+		[]edit{{"padding := make([]byte, pageBytes)", "padding := []byte{}"}},
+		[]test{{"storage/segmentlog", "TestCheckpointSurvivesGarbledLastPageOfWAL"}},
+	},
+	{
+		"repair-sync", "storage/segmentlog/repair.go",
+		[]edit{{"r.writer.file.SyncData()", "nil"}},
+		[]test{{"storage/segmentlog", "TestRepairBesideCommitsAndPowerLoss"}},
+	},
+	{
+		"repair-term", "logstore/damage.go",
+		[]edit{{"term == entry.Term", "term > 0"}},
+		[]test{{"logstore", "TestRepairIgnoresCopyOfAnotherTerm"}},
 	},
 	{
 		"drop-in-pebble", "logstore/segments.go",
