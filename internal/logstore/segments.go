@@ -20,12 +20,8 @@ import (
 // interrupt it: the entries in Pebble stay there until they are dropped. They
 // always precede those of their group that are in segments.
 
-const (
-	maxSegmentBytes = 32 << 20
-	minSegmentBytes = 8 << 10
-	// layerEntryBytes is the memory share for each entry between two checkpoints, six times what the entry takes.
-	layerEntryBytes = 6 * 64
-)
+// layerEntryBytes is the memory share for each entry between two checkpoints, six times what the entry takes.
+const layerEntryBytes = 6 * 64
 
 // adaptToSegments shrinks the memtables, which hold no entries, and with them Pebble's WALs.
 func (s *Store) adaptToSegments(options *pebble.Options) *pebble.Options {
@@ -43,7 +39,7 @@ func getOpenFileCount() int {
 }
 
 func (s *Store) openSegments(directory string) (err error) {
-	segmentBytes := max(minSegmentBytes, min(maxSegmentBytes, cmp.Or(s.config.MaxDiskBytes, math.MaxInt64)/64))
+	segmentBytes := sidestore.GetSegmentBytes(cmp.Or(s.config.MaxDiskBytes, math.MaxInt64))
 	s.segments, err = segmentlog.Open(segmentlog.Config{
 		MaxOpenFileCount: getOpenFileCount(),
 		FS:               s.config.FS, Directory: directory, DB: s.db, SegmentBytes: segmentBytes, Logger: s.config.Logger,
@@ -73,7 +69,7 @@ func (s *Store) getSpace() segmentlog.Space {
 		return segmentlog.Space{AvailableBytes: 1 << 60}
 	}
 	space := s.config.Files.GetSpace()
-	return segmentlog.Space{AvailableBytes: space.AvailableBytes, IsShort: space.Level != sidestore.SpaceOK}
+	return segmentlog.Space{AvailableBytes: space.AvailableBytes, ReserveBytes: space.ReserveBytes, IsShort: space.Level != sidestore.SpaceOK, IsCritical: space.IsCritical}
 }
 
 // scheduleRewriteRead gives a rewrite's reads the weight of its writes.

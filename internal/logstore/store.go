@@ -165,9 +165,11 @@ func (s *Store) Close() (err error) {
 	return errors.Join(err, s.db.Close())
 }
 
-// GetDiskUsageBytes returns the space that the database occupies.
+// GetDiskUsageBytes returns the space that the database occupies, without a compaction's second copy:
+// its output while it runs, and its input until that is removed. The reserve is there to hold it.
 func (s *Store) GetDiskUsageBytes() int64 {
-	return int64(s.db.Metrics().DiskSpaceUsage()) + s.segments.GetSizeBytes()
+	metrics := s.db.Metrics()
+	return int64(metrics.DiskSpaceUsage()-metrics.Table.Local.ObsoleteSize) - metrics.Compact.InProgressBytes + s.segments.GetSizeBytes()
 }
 
 // Compact rewrites the whole database, which frees the space of dropped entries.

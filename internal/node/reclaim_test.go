@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/faultfs"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/sidestore"
 )
@@ -125,5 +126,21 @@ func TestOverwrittenAndDeletedRowsAreFreed(t *testing.T) {
 		}
 		groups[0].appendSmallRecords(reclaimTimeout)
 		require.Less(t, n.measureMainStoreFiles("*"), int64(maxDiskBytes/4))
+	})
+}
+
+func TestInputOfAFinishedCompactionIsNotUsedSpace(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, n := c.createGroup(), c.nodes[0]
+		g.appendKeys(0, snapshotKeyCount)
+		n.compactMainStore()
+		n.setFaults(faultfs.Faults{Rules: []faultfs.Rule{{Operations: []faultfs.Operation{faultfs.OperationRemove}, PathPattern: "*.sst", Stall: true}}})
+		for round := range 8 {
+			g.appendKeys(snapshotKeyCount+round, 1)
+			n.compactMainStore()
+		}
+		obsoleteBytes := n.measureMainStoreFiles("*.sst") - n.store.GetTableBytes()
+		require.Less(t, n.store.GetDiskUsageBytes(), n.measureMainStoreFiles("*")-obsoleteBytes/2)
 	})
 }

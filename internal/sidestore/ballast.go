@@ -16,6 +16,8 @@ const (
 	startBallastStepBytes = 8 << 10
 	// maxWrittenBallastBytes applies without fallocate, where every byte must be written.
 	maxWrittenBallastBytes = 256 << 10
+	// maxGrowthBytes is how much of the rewrite ballast one poll writes without fallocate.
+	maxGrowthBytes = 4 << 20
 )
 
 // ballast is a file whose removal gives the main store room for votes and
@@ -73,6 +75,23 @@ func (b *ballast) createFile(sizeBytes int64) {
 	}
 }
 
+// growFile extends the file to sizeBytes, or creates it. After a failure the next poll calls it again.
+func (b *ballast) growFile(sizeBytes int64) {
+	b.token <- struct{}{}
+	defer func() { <-b.token }()
+	file, err := b.fs.OpenReadWrite(b.path, vfs.WriteCategoryUnspecified)
+	if err == nil {
+		if err = allocateBlocks(file, sizeBytes); errors.Is(err, errors.ErrUnsupported) {
+			currentBytes := min(b.measureBytes(), sizeBytes)
+			_, err = file.WriteAt(make([]byte, min(sizeBytes-currentBytes, maxGrowthBytes)), currentBytes)
+		}
+		err = errors.Join(err, file.Sync(), file.Close(), SyncDirectory(b.fs, b.fs.PathDir(b.path)))
+	}
+	if err != nil {
+		b.logger.Debug("cannot extend the ballast file", "path", b.path, "error", err)
+	}
+}
+
 // removeFile reports whether it freed space.
 func (b *ballast) removeFile() bool {
 	b.token <- struct{}{}
@@ -89,7 +108,14 @@ func (b *ballast) shrinkFile(releasedBytes int64) bool {
 	b.token <- struct{}{}
 	defer func() { <-b.token }()
 	sizeBytes := b.measureBytes()
-	return sizeBytes > 0 && truncateDurably(b.fs, b.path, max(sizeBytes-roundUpToBlock(releasedBytes), 0)) == nil
+	if sizeBytes == 0 {
+		return false
+	}
+	err := truncateDurably(b.fs, b.path, max(sizeBytes-roundUpToBlock(releasedBytes), 0))
+	if errors.Is(err, errors.ErrUnsupported) {
+		err = b.fs.Remove(b.path)
+	}
+	return err == nil
 }
 
 func computeBallastBytes(quota, disk spaceLimit) int64 {

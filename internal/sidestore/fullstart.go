@@ -55,7 +55,7 @@ func (s *Store) prepareFullStart(directory string) error {
 		}
 		sizes[i], walBytes = info.Size(), walBytes+info.Size()
 	}
-	if s.measureFreeBytes() >= 2*walBytes+openMarginBytes {
+	if s.space.measureFreeBytes() >= 2*walBytes+openMarginBytes {
 		return nil
 	}
 	// The WALs become the only durable copy, and Pebble accepts a torn tail only in the
@@ -105,14 +105,6 @@ func writeFileAgain(fs vfs.FS, path string) error {
 	return errors.Join(err, file.Close())
 }
 
-func (s *Store) measureFreeBytes() int64 {
-	usage, err := s.fs.GetDiskUsage(s.config.Directory)
-	if err != nil || usage.TotalBytes == 0 {
-		return unlimitedBytes
-	}
-	return int64(min(usage.AvailBytes, unlimitedBytes))
-}
-
 // findEndOfRecords returns sizeBytes for a corrupt WAL, so that Pebble reports it.
 // It fails after a read error, which Pebble may not meet again.
 func findEndOfRecords(log wal.LogicalLog, sizeBytes int64) (int64, error) {
@@ -153,7 +145,7 @@ func (s *Store) removeStagedFiles() error {
 // It may spend the ballast, because the removal of the replayed WALs returns the space.
 func (s *Store) persistOverlay() {
 	for isRunning := true; isRunning; isRunning = wakeup.Sleep(s.ctx, persistRetryInterval) {
-		if !s.releaseBallast(s.overlay.getRequiredBytes() + persistMarginBytes - s.measureFreeBytes()) {
+		if !s.releaseBallast(s.overlay.getRequiredBytes() + persistMarginBytes - s.space.measureFreeBytes()) {
 			continue
 		}
 		switch err := s.overlay.persistFiles(); {

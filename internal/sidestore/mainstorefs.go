@@ -3,6 +3,7 @@ package sidestore
 import (
 	"context"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -54,6 +55,8 @@ type mainStoreFS struct {
 	store *Store
 	// walBytes counts the bytes written to the WAL.
 	walBytes atomic.Int64
+	// failedCategories holds each category of tables whose last write failed.
+	failedCategories sync.Map
 }
 
 func (m *mainStoreFS) Unwrap() vfs.FS { return m.FS }
@@ -67,6 +70,9 @@ func (m *mainStoreFS) ReuseForWrite(oldName, newName string, category vfs.DiskWr
 }
 
 func (m *mainStoreFS) openFile(category vfs.DiskWriteCategory, open func() (vfs.File, error)) (file vfs.File, err error) {
+	if _, hasFailed := m.failedCategories.LoadAndDelete(category); hasFailed {
+		time.Sleep(diskFullRetryInterval)
+	}
 	if err := m.retryWhileFull(category, func() error { file, err = open(); return err }); err != nil {
 		return nil, err
 	}
@@ -112,27 +118,44 @@ func isSegment(fs vfs.FS, path string) bool {
 
 // retryWhileFull repeats operation, which must not be a sync, while the disk is
 // full: Pebble stops or panics if a WAL or MANIFEST write fails, whereas a stalled
-// node resumes by itself. A table fails after one pause instead, and never takes
-// the ballast from the WAL if it is only a compaction: Pebble deletes it and tries again.
+// node resumes by itself. A table fails at once instead, so that its owner deletes
+// it. The pause precedes the next attempt, when it holds no blocks that others need (I15).
 func (m *mainStoreFS) retryWhileFull(category vfs.DiskWriteCategory, operation func() error) error {
 	for {
 		err := operation()
-		if !isDiskFull(err) {
-			if err != nil && isTableCategory(category) {
-				time.Sleep(diskFullRetryInterval)
+		switch {
+		case err == nil:
+			return nil
+		case isDiskFull(err) && m.releaseSpace(category):
+		case isTableCategory(category):
+			m.failedCategories.Store(category, true)
+			return err
+		case !isDiskFull(err):
+			return err
+		default:
+			time.Sleep(diskFullRetryInterval)
+			if m.store.isStopping.Load() || m.store.ctx.Err() != nil {
+				return err
 			}
-			return err
 		}
-		if category != compactionCategory && m.store.space.handleDiskFull() {
-			continue
-		}
-		if (isWALCategory(category) || category == SurvivorCategory) && m.store.overlay.isActive.Load() && m.store.space.startBallast.shrinkFile(startBallastStepBytes) {
-			continue
-		}
-		time.Sleep(diskFullRetryInterval)
-		if isTableCategory(category) || m.store.isStopping.Load() || m.store.ctx.Err() != nil {
-			return err
-		}
+	}
+}
+
+// releaseSpace spends some of the ballasts that a write of category may use, and reports whether there was any.
+func (m *mainStoreFS) releaseSpace(category vfs.DiskWriteCategory) bool {
+	space := m.store.space
+	switch {
+	case category == compactionCategory:
+		return false
+	case space.handleDiskFull():
+		return true
+	case category == flushCategory:
+		// A backlog of flushes stalls Pebble, and with it the checkpoints that free segments.
+		return m.store.hasFlushBacklog.Load() && space.releaseRewriteStep()
+	case isWALCategory(category) && m.store.overlay.isActive.Load() && space.startBallast.shrinkFile(startBallastStepBytes):
+		return true
+	default:
+		return space.releaseRewriteStep() || (category == SurvivorCategory && m.store.overlay.isActive.Load() && space.startBallast.shrinkFile(startBallastStepBytes))
 	}
 }
 

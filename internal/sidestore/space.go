@@ -43,6 +43,10 @@ type Space struct {
 	UsedBytes int64
 	// AvailableBytes is the lower of what the cap and the file system leave, reserves included.
 	AvailableBytes int64
+	// ReserveBytes is what a rewrite may use beyond AvailableBytes: the ballast, and the file system's room above the cap (I15).
+	ReserveBytes int64
+	// IsCritical is set from halfway between SpaceImportsRefused and SpaceWritesRefused.
+	IsCritical bool
 }
 
 const (
@@ -56,6 +60,7 @@ const (
 // spaceLimit is the cap or the file system. Its thresholds are multiples of unitBytes:
 //
 //	4    imports stop
+//	3    rewrites free space at any cost
 //	2.5  catch-up fetches stop
 //	2    small writes stop
 //	1    exhausted
@@ -81,6 +86,8 @@ func (l spaceLimit) getLevel() SpaceLevel {
 	}
 }
 
+func (l spaceLimit) isCritical() bool { return l.availableBytes < 3*l.unitBytes }
+
 func (l spaceLimit) getHeadroomBytes(priority Priority) int64 {
 	if priority == PriorityImport {
 		return l.availableBytes - 4*l.unitBytes
@@ -91,14 +98,15 @@ func (l spaceLimit) getHeadroomBytes(priority Priority) int64 {
 // spaceAccount tracks the cap exactly, and the file system by polling it and
 // subtracting what this node has allocated or reserved since.
 type spaceAccount struct {
-	fs           vfs.FS
-	directory    string
-	maxDiskBytes int64
-	logger       *slog.Logger
-	pollSignal   chan struct{}
-	ballast      ballast
-	startBallast ballast
-	level        atomic.Uint32
+	fs             vfs.FS
+	directory      string
+	maxDiskBytes   int64
+	logger         *slog.Logger
+	pollSignal     chan struct{}
+	ballast        ballast
+	startBallast   ballast
+	rewriteBallast ballast
+	level          atomic.Uint32
 
 	mu sync.Mutex
 	// sideBytes counts side files and reservations.
@@ -109,6 +117,8 @@ type spaceAccount struct {
 	// consumedBytes is the running total of allocations.
 	consumedBytes                 int64
 	diskFreeBytes, diskTotalBytes int64
+	// ballastBytes is the size of ballast and rewriteBallast at the last poll.
+	ballastBytes int64
 }
 
 func newSpaceAccount(fs vfs.FS, directory string, maxDiskBytes int64, logger *slog.Logger) *spaceAccount {
@@ -117,10 +127,11 @@ func newSpaceAccount(fs vfs.FS, directory string, maxDiskBytes int64, logger *sl
 	}
 	a := &spaceAccount{
 		fs: fs, directory: directory, maxDiskBytes: min(maxDiskBytes, unlimitedBytes), logger: logger,
-		pollSignal:    make(chan struct{}, 1),
-		ballast:       newBallast(fs, fs.PathJoin(directory, ballastFileName), logger),
-		startBallast:  newBallast(fs, fs.PathJoin(directory, startBallastFileName), logger),
-		diskFreeBytes: unlimitedBytes, diskTotalBytes: unlimitedBytes,
+		pollSignal:     make(chan struct{}, 1),
+		ballast:        newBallast(fs, fs.PathJoin(directory, ballastFileName), logger),
+		startBallast:   newBallast(fs, fs.PathJoin(directory, startBallastFileName), logger),
+		rewriteBallast: newBallast(fs, fs.PathJoin(directory, rewriteBallastFileName), logger),
+		diskFreeBytes:  unlimitedBytes, diskTotalBytes: unlimitedBytes,
 	}
 	a.pollFileSystem()
 	return a
@@ -135,7 +146,11 @@ func (s *Store) GetSpace() Space {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	quota, disk := a.getLimitsLocked()
-	return Space{s.GetSpaceLevel(), a.sideBytes + a.mainStoreBytes, max(0, min(quota.availableBytes, disk.availableBytes))}
+	availableBytes := max(0, min(quota.availableBytes, disk.availableBytes))
+	return Space{
+		Level: s.GetSpaceLevel(), UsedBytes: a.sideBytes + a.mainStoreBytes, AvailableBytes: availableBytes,
+		ReserveBytes: max(0, disk.availableBytes) - availableBytes + a.ballastBytes, IsCritical: quota.isCritical() || disk.isCritical(),
+	}
 }
 
 // GetCapacityBytes returns the lower of the cap and the file system's size.
@@ -216,7 +231,7 @@ func (a *spaceAccount) addSideBytes(deltaBytes int64) {
 
 func (a *spaceAccount) requestPoll() { wakeup.Notify(a.pollSignal) }
 
-func (a *spaceAccount) runPoller(ctx context.Context) {
+func (a *spaceAccount) runPoller(ctx context.Context, overlay *overlayFS) {
 	loggedLevel := SpaceOK
 	for wakeup.Sleep(ctx, minSpacePollInterval) {
 		select {
@@ -225,12 +240,24 @@ func (a *spaceAccount) runPoller(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+		// While tables wait in memory, they need every free block.
+		if !overlay.isActive.Load() {
+			a.fillRewriteBallast()
+		}
 		a.pollFileSystem()
 		if level := SpaceLevel(a.level.Load()); level != loggedLevel {
 			a.logger.Warn("disk space level changed", "from", loggedLevel.String(), "to", level.String())
 			loggedLevel = level
 		}
 	}
+}
+
+func (a *spaceAccount) measureFreeBytes() int64 {
+	usage, err := a.fs.GetDiskUsage(a.directory)
+	if err != nil || usage.TotalBytes == 0 {
+		return unlimitedBytes
+	}
+	return int64(min(usage.AvailBytes, unlimitedBytes))
 }
 
 // pollFileSystem keeps the previous figures if the file system reports none.
@@ -243,7 +270,9 @@ func (a *spaceAccount) pollFileSystem() {
 		return
 	}
 	var quota, disk spaceLimit
+	ballastBytes := a.ballast.measureBytes() + a.rewriteBallast.measureBytes()
 	a.updateAccount(func() {
+		a.ballastBytes = ballastBytes
 		a.diskTotalBytes = int64(min(usage.TotalBytes, unlimitedBytes))
 		a.diskFreeBytes = int64(min(usage.AvailBytes, unlimitedBytes)) - (a.consumedBytes - consumedBefore)
 		quota, disk = a.getLimitsLocked()

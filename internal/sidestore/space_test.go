@@ -124,14 +124,46 @@ func TestWALUsesTheBallastAndLevelsRecover(t *testing.T) {
 func TestCompactionOnAFullDiskPausesAndKeepsTheBallast(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newBallastFixture(t)
-		table, err := f.MainStoreFS().Create("/node/1.sst", compactionCategory)
+		mainStoreFS := f.MainStoreFS()
+		table, err := mainStoreFS.Create("/node/1.sst", compactionCategory)
 		require.NoError(t, err)
 		defer table.Close()
 		f.setFreeBytes(0)
 		startTime := time.Now()
 		_, err = table.Write(make([]byte, mebibyte))
 		require.ErrorIs(t, err, syscall.ENOSPC)
+		require.Zero(t, time.Since(startTime), "the incomplete table holds its blocks during the pause")
+		nextTable, err := mainStoreFS.Create("/node/2.sst", compactionCategory)
+		require.NoError(t, err)
+		defer nextTable.Close()
 		require.Equal(t, diskFullRetryInterval, time.Since(startTime))
 		require.True(t, f.hasBallast())
+	})
+}
+
+func TestRewriteBallastServesOnlyWhatFreesSpaceAndGrowsBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newBallastFixture(t)
+		f.SetMainStoreBytes(8 * mebibyte)
+		advanceTime(2 * spacePollInterval)
+		writeTable := func(category vfs.DiskWriteCategory) error {
+			table, err := f.MainStoreFS().Create("/node/table", category)
+			require.NoError(t, err)
+			_, err = table.Write(make([]byte, GetSegmentBytes(f.GetCapacityBytes())))
+			require.NoError(t, table.Close())
+			require.NoError(t, f.faults.Remove("/node/table"))
+			return err
+		}
+		require.NoError(t, f.faults.Remove(f.space.ballast.path))
+		filler := newBallast(f.faults, "/node/filler", f.logger)
+		for range 3 {
+			filler.growFile(filler.measureBytes() + f.space.measureFreeBytes())
+			require.Zero(t, f.space.measureFreeBytes())
+			require.ErrorIs(t, writeTable(compactionCategory), syscall.ENOSPC)
+			require.ErrorIs(t, writeTable(flushCategory), syscall.ENOSPC)
+			require.NoError(t, writeTable(SurvivorCategory))
+			require.True(t, filler.shrinkFile(mebibyte/8)) // The garbage of the victim.
+			advanceTime(spacePollInterval)
+		}
 	})
 }

@@ -135,7 +135,7 @@ func Open(config Config) (*Store, error) {
 	}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	s.space = newSpaceAccount(s.fs, config.Directory, config.MaxDiskBytes, s.logger)
-	s.goroutines.Go(func() { s.space.runPoller(s.ctx) })
+	s.goroutines.Go(func() { s.space.runPoller(s.ctx, s.overlay) })
 	s.goroutines.Go(s.runUnlinker)
 	return s, nil
 }

@@ -33,8 +33,10 @@ var ErrDamaged = errors.New("main store is damaged")
 // Space is the state of the disk.
 type Space struct {
 	AvailableBytes int64
-	// IsShort means that the node refuses some writes for lack of space.
-	IsShort bool
+	// ReserveBytes is what a rewrite may use beyond AvailableBytes (I15).
+	ReserveBytes int64
+	// IsShort means that the node refuses imports for lack of space, and IsCritical that it does or soon will refuse all appends.
+	IsShort, IsCritical bool
 }
 
 // Config configures a Log.

@@ -1,14 +1,12 @@
 package segmentlog
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"time"
 )
 
-// This file decides when to write a checkpoint, and which segments to rewrite.
+// This file decides when to write a checkpoint, and when to rewrite segments.
 
 const (
 	maintenanceInterval = time.Second
@@ -16,20 +14,24 @@ const (
 	// since the other entries of its segment are often dropped soon afterwards.
 	roundInterval = 8 * time.Second
 	maxSpareCount = 4
-	// maxVictimCount bounds how long a rewrite delays the next checkpoint.
-	maxVictimCount = 8
+	// The delay after a failed rewrite of a segment doubles up to maxFailureDelay.
+	maxFailureDelay = 16 * time.Second
 )
 
 // maintenanceState is guarded by maintenanceToken.
 type maintenanceState struct {
 	checkpoint position
 	obsolete   []*segment
+	// pinned holds the victims and the new segment while a rewrite copies. They do not become obsolete.
+	pinned []*segment
 	// The round's fields hold the time, the tail's sequence and startedCount at the last round.
 	roundTime         time.Time
 	roundSequence     uint64
 	roundStartedCount int
 	// spareCount is the number of segments that the last round needed. It is 0 if that was idle.
 	spareCount int
+	// dropTime is when the maintenance last saw that entries were dropped.
+	dropTime time.Time
 }
 
 func (l *Log) runMaintenance(ctx context.Context) {
@@ -91,6 +93,9 @@ func (l *Log) maintain(ctx context.Context, isForced bool) error {
 				return freeErr
 			}
 			if err := l.rewriteSegments(ctx, victims); err != nil {
+				for _, s := range victims {
+					s.deferRewrite(min(max(maintenanceInterval, 2*s.retryDelay), maxFailureDelay))
+				}
 				return err
 			}
 		}
@@ -101,7 +106,10 @@ func (l *Log) maintain(ctx context.Context, isForced bool) error {
 type policy struct {
 	Space
 	isForced, isIdle bool
-	spareCount       int
+	// defersCostlyRewrites is set while entries keep being dropped, which makes those rewrites
+	// cheaper. One step in each round has it clear, so that the space returns in the end.
+	defersCostlyRewrites bool
+	spareCount           int
 }
 
 func (l *Log) checkpointIfDue(ctx context.Context, isForced bool) (policy, error) {
@@ -111,7 +119,11 @@ func (l *Log) checkpointIfDue(ctx context.Context, isForced bool) (policy, error
 	startedCount, sequence := l.startedCount, l.tail.sequence
 	hasGarbage := l.active.hasDrops || l.tail.segment != m.checkpoint.segment
 	isDue := l.isCheckpointDueLocked() || (hasGarbage && (isRound || p.IsShort))
+	if l.active.hasDrops {
+		m.dropTime = time.Now()
+	}
 	l.mutex.Unlock()
+	p.defersCostlyRewrites = !isRound && time.Since(m.dropTime) < roundInterval
 	p.isIdle = isRound && sequence == m.roundSequence
 	if !isForced && !p.IsShort && !p.isIdle {
 		p.spareCount = min(maxSpareCount, max(m.spareCount, startedCount-m.roundStartedCount))
@@ -178,51 +190,4 @@ func (l *Log) closeSparseSegment(ctx context.Context, isForced bool) error {
 		return err
 	}
 	return l.writeCheckpoint()
-}
-
-// selectVictims returns the sparsest segments, as long as the garbage exceeds a fifth of the live bytes and two segments.
-func (l *Log) selectVictims(p policy) (victims []*segment) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	var candidates []*segment
-	var liveBytes, garbageBytes, agedBytes int64
-	for _, s := range l.segments {
-		if liveBytes += s.liveBytes; s.liveBytes > 0 && l.isIndexed(s) && s.canRewrite() {
-			candidates = append(candidates, s)
-			garbageBytes, agedBytes = garbageBytes+s.sizeBytes-s.liveBytes, agedBytes+s.agedGarbageBytes
-		}
-	}
-	// A victim must have more than one part in garbageDivisor of garbage. A rewritten segment has less.
-	allowedBytes, garbageDivisor := max(2*l.config.SegmentBytes, liveBytes/5), int64(32)
-	switch {
-	case p.isForced:
-		allowedBytes, garbageDivisor = 0, 1024
-	case p.IsShort:
-		allowedBytes = max(l.getMinGarbageBytes(), liveBytes/16)
-	case p.isIdle:
-		allowedBytes = max(l.getMinGarbageBytes(), liveBytes/5)
-	}
-	if garbageBytes <= allowedBytes {
-		return nil
-	}
-	isUrgent := p.isForced || p.IsShort || p.isIdle || garbageBytes > p.AvailableBytes/2
-	getLiveShare := func(s *segment) float64 { return float64(s.liveBytes) / float64(s.sizeBytes) }
-	slices.SortFunc(candidates, func(a, b *segment) int {
-		return cmp.Or(cmp.Compare(getLiveShare(a), getLiveShare(b)), cmp.Compare(a.number, b.number))
-	})
-	// The copies must fit the disk. The ballast makes room for a small number of them.
-	roomBytes, copiedBytes := max(p.AvailableBytes*3/4, l.config.SegmentBytes/8), int64(0)
-	for _, s := range candidates {
-		isCheap := getLiveShare(s) <= 1.0/16
-		isWorthCopying := s.sizeBytes-s.liveBytes > s.sizeBytes/garbageDivisor+2*frameAlignment
-		isNeeded := isWorthCopying && (isCheap || agedBytes > allowedBytes || (isUrgent && garbageBytes > allowedBytes))
-		// Short segments join a rewrite that happens anyway, which bounds the number of files.
-		isMerged := len(victims) > 0 && s.sizeBytes < l.config.SegmentBytes/8
-		fits := copiedBytes+s.liveBytes <= roomBytes && (len(victims) == 0 || copiedBytes+s.liveBytes <= l.config.SegmentBytes)
-		if (isNeeded || isMerged) && fits && (len(victims) < maxVictimCount || isMerged) {
-			victims, copiedBytes = append(victims, s), copiedBytes+s.liveBytes
-			garbageBytes, agedBytes = garbageBytes-(s.sizeBytes-s.liveBytes), agedBytes-s.agedGarbageBytes
-		}
-	}
-	return victims
 }

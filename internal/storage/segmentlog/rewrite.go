@@ -44,8 +44,12 @@ type rewrite struct {
 	unvisitedBytes int64
 }
 
-// canRewrite is false for a while after a rewrite has left damaged entries in s.
+// canRewrite is false for a while after a rewrite of s has failed, or has left damaged entries in it.
 func (s *segment) canRewrite() bool { return s.retryDelay == 0 || !time.Now().Before(s.retryTime) }
+
+func (s *segment) deferRewrite(delay time.Duration) {
+	s.retryDelay, s.retryTime = delay, time.Now().Add(delay)
+}
 
 // rewriteSegments makes the victims obsolete. The copies are synced before a row
 // names them, and the rows before a victim is freed. A crash before the rows
@@ -68,9 +72,7 @@ func (l *Log) rewriteSegments(ctx context.Context, victims []*segment) error {
 	if r.writer, err = l.createSegment(true); err != nil {
 		return err
 	}
-	if err = r.copyRows(ctx); err == nil {
-		err = r.writer.file.Sync()
-	}
+	err = r.copyBesideCheckpoints(ctx, victims)
 	l.recordSize(r.writer)
 	if err := errors.Join(err, r.writer.file.Close()); err != nil {
 		// On a full disk, a checkpoint may need the space.
@@ -81,8 +83,7 @@ func (l *Log) rewriteSegments(ctx context.Context, victims []*segment) error {
 	}
 	for _, s := range victims {
 		if s.liveBytes > 0 {
-			s.retryDelay = max(minRetryDelay, 2*s.retryDelay)
-			s.retryTime = time.Now().Add(s.retryDelay)
+			s.deferRewrite(max(minRetryDelay, 2*s.retryDelay))
 			l.config.Logger.Warn("a segment stays until its damaged entries are repaired or truncated", "path", s.path, "damaged_bytes", s.liveBytes)
 		}
 	}

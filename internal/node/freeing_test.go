@@ -1,0 +1,175 @@
+package node
+
+import (
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/faultfs"
+	"github.com/milvale/sidelog/internal/sidestore"
+)
+
+var freeingSeedCount = flag.Uint64("freeing-seeds", 3, "number of seeds of TestFreeingSpaceNeedsNoFreeSpace")
+
+const freeingDiskBytes = 32 << 20
+
+// filledGroup is a group with the records that it must hold.
+type filledGroup struct {
+	testGroup
+	recordBytes, keysPerRecord int
+	keyCount, sizeBytes        int
+	seedsByOffset              map[uint64]byte
+}
+
+// freeingRun fills the disks of a cluster and frees them again.
+type freeingRun struct {
+	*testCluster
+	random *rand.Rand
+	groups []*filledGroup
+}
+
+// I15: the groups share all segments, so no space returns without a rewrite.
+func TestFreeingSpaceNeedsNoFreeSpace(t *testing.T) {
+	skipLargeDataInRaceBuild(t)
+	t.Parallel()
+	for seed := range *freeingSeedCount {
+		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+			t.Parallel()
+			runCluster(t, func(t *testing.T, c *testCluster) {
+				r := &freeingRun{testCluster: c, random: rand.New(rand.NewPCG(seed, 0))}
+				for _, n := range c.nodes {
+					n.setFaults(faultfs.Faults{CapacityBytes: freeingDiskBytes})
+				}
+				defer r.logFilesAfterFailure()
+				exhaustions := []func(*testNode){fillVolume, fillVolumeAndRestart, lowerMaxDisk}
+				// The second round needs the reserve that the first one has spent.
+				for _, exhaustDisk := range []func(*testNode){exhaustions[seed%3], exhaustions[r.random.IntN(3)]} {
+					r.appendUntilRefused()
+					for _, n := range c.nodes {
+						exhaustDisk(n)
+					}
+					time.Sleep(time.Duration(2+r.random.IntN(15)) * time.Second)
+					r.freeGroups()
+					waitUntil(t, "every node accepts writes", func() bool { return !r.isAnyNodeFull() })
+					r.appendRecord(r.groups[0])
+					r.requireKeptRecords()
+				}
+				c.requireCleanStop()
+			}, func(n *testNode) { n.options.MaxDiskBytes = freeingDiskBytes })
+		})
+	}
+}
+
+func (n *testNode) getVolumeUsage() vfs.DiskUsage {
+	usage, err := n.faults.GetDiskUsage(n.options.Directory)
+	require.NoError(n.cluster.t, err)
+	return usage
+}
+
+func (n *testNode) startOnVolume(capacityBytes uint64) {
+	n.faults = faultfs.New(n.baseFS, 1)
+	n.setFaults(faultfs.Faults{CapacityBytes: int64(capacityBytes)})
+	n.openInTime(func() { n.setFaults(faultfs.Faults{}) })
+}
+
+// fillVolume acts as another program that takes all free bytes.
+func fillVolume(n *testNode) {
+	n.setFaults(faultfs.Faults{CapacityBytes: int64(n.getVolumeUsage().UsedBytes)})
+}
+
+// fillVolumeAndRestart also takes the bytes that the ballast would release.
+func fillVolumeAndRestart(n *testNode) {
+	fillVolume(n)
+	require.NoError(n.cluster.t, n.faults.RemoveAll(n.options.Directory+"/ballast"))
+	usedBytes := n.getVolumeUsage().UsedBytes
+	n.crashNode()
+	n.startOnVolume(usedBytes)
+}
+
+func lowerMaxDisk(n *testNode) {
+	capacityBytes := n.getVolumeUsage().TotalBytes
+	n.options.MaxDiskBytes = n.files.GetSpace().UsedBytes * 15 / 16
+	n.stop()
+	n.startOnVolume(capacityBytes)
+}
+
+func (r *freeingRun) isAnyNodeFull() bool {
+	return slices.ContainsFunc(r.nodes, func(n *testNode) bool { return n.files.GetSpaceLevel() >= sidestore.SpaceWritesRefused })
+}
+
+func (r *freeingRun) appendUntilRefused() {
+	for range 2 + r.random.IntN(3) {
+		g := &filledGroup{testGroup: r.createGroup(), recordBytes: 16<<10 + r.random.IntN(32<<10), seedsByOffset: map[uint64]byte{}}
+		g.keysPerRecord = []int{0, 1, 50}[r.random.IntN(3)]
+		r.groups = append(r.groups, g)
+	}
+	for step := 0; !r.isAnyNodeFull(); step++ {
+		r.tryAppendRecord(r.groups[step%len(r.groups)])
+		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+func (r *freeingRun) appendRecord(g *filledGroup) {
+	waitUntil(r.t, "an append is accepted", func() bool { return r.tryAppendRecord(g) })
+}
+
+// tryAppendRecord appends one record, and then the group's keys with empty records.
+func (r *freeingRun) tryAppendRecord(g *filledGroup) bool {
+	seed := byte(r.random.Uint32())
+	response, err := g.tryAppend(generateData(seed, g.recordBytes), nil)
+	if err != nil {
+		return false
+	}
+	g.seedsByOffset[response.Offset], g.sizeBytes = seed, g.sizeBytes+g.recordBytes
+	leader := g.getLeader()
+	for range g.keysPerRecord {
+		g.keyCount++
+		options := &api.AppendOptions{IdempotencyKey: fmt.Sprint(g.keyCount)}
+		leader.Append(&api.AppendRequest{GroupId: g.id, Records: []*api.NewRecord{{}}, Options: options}, func(*api.AppendResponse) {})
+	}
+	return true
+}
+
+// freeGroups truncates or deletes the largest groups, until a third of the bytes is gone.
+func (r *freeingRun) freeGroups() {
+	slices.SortFunc(r.groups, func(a, b *filledGroup) int { return b.sizeBytes - a.sizeBytes })
+	remainingBytes := 0
+	for _, g := range r.groups {
+		remainingBytes += g.sizeBytes / 3
+	}
+	for ; remainingBytes > 0; r.groups = r.groups[1:] {
+		g := r.groups[0]
+		if remainingBytes -= g.sizeBytes; r.random.IntN(2) == 0 {
+			g.truncateAll()
+			continue
+		}
+		for _, n := range r.nodes {
+			require.NoError(r.t, n.RemoveReplica(r.t.Context(), g.id, math.MaxUint64))
+		}
+	}
+}
+
+func (r *freeingRun) requireKeptRecords() {
+	for _, g := range r.groups {
+		for offset, seed := range g.seedsByOffset {
+			g.requireRecordsOnAll(offset, generateData(seed, g.recordBytes))
+		}
+	}
+}
+
+func (r *freeingRun) logFilesAfterFailure() {
+	for _, n := range r.nodes {
+		if r.t.Failed() {
+			r.t.Logf("%s: %+v, %d bytes in segments, %d in tables, %d in Pebble's WALs", n.options.Address, n.files.GetSpace(),
+				n.measureSegmentBytes(), n.measureMainStoreFiles("*.sst"), n.measureMainStoreFiles("0*.log"))
+		}
+	}
+}
