@@ -9,7 +9,7 @@ package identity
 //   - A restore that leaves the current marker puts the main store behind its stamp.
 //     That also exposes a WAL that lost synced writes, which Pebble takes for a torn tail.
 //
-// The renames are not synced. They are atomic and keep the inode, so after a power
+// The periodic renames are not synced. They are atomic and keep the inode, so after a power
 // loss every name that is left is authentic and not ahead of the main store. A change
 // time would not do: chown and chmod alter it, and a crash can lose its last value.
 
@@ -206,11 +206,13 @@ func (d *Directory) SaveStamp(stamp logstore.Stamp) (err error) {
 	return errors.Join(err, d.external.saveName(name))
 }
 
-// renameIdleMarker runs between a sync of the WAL and its acknowledgement.
+// renameIdleMarker runs between a sync of the WAL and its acknowledgement. It syncs
+// the rename, or a power loss could bring back the name that an idle copy has.
 func (d *Directory) renameIdleMarker() {
 	if d.marker.isIdle.Load() && d.marker.isIdle.Swap(false) {
 		defer d.marker.lock()()
-		_ = d.renameMarkerLocked(d.marker.name) // SaveStamp reports a lasting failure, and Check a missing marker.
+		_ = d.renameMarkerLocked(d.marker.name)   // SaveStamp reports a lasting failure, and Check a missing marker.
+		_ = sidestore.SyncDirectory(d.fs, d.path) // After a failure the marker is still authentic.
 	}
 }
 
