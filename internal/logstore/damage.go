@@ -28,6 +28,12 @@ func AsDamagedEntry(err error) *DamagedEntryError {
 	return damage
 }
 
+// isSingleEntryDamage reports whether err is a DamagedEntryError that says nothing about the adjacent entries.
+func isSingleEntryDamage(err error) bool {
+	damage := AsDamagedEntry(err)
+	return damage != nil && !damage.IsInIndex
+}
+
 // Encode returns the entry with its term and totals, for DecodeEntry on another node.
 func (e *Entry) Encode() []byte { return append(appendEntryHeader(nil, e), e.Raft.Data...) }
 

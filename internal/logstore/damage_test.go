@@ -73,7 +73,7 @@ func TestFailedManifestSyncIsNeverRetried(t *testing.T) {
 	select {
 	case <-flushed:
 		assert.Fail(t, "the flush was repeated")
-	case <-time.After(3 * flushRetryInterval):
+	case <-time.After(3 * pebbleRetryInterval):
 	}
 	n.close()
 	n.open()

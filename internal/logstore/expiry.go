@@ -59,9 +59,9 @@ func (s *Store) FindExpired(groupID uint64, low, high Position, minTimeUnixMs, m
 	}
 	// Visited entries are about to be dropped, so the scan is bounded by the write rate.
 	err := s.VisitEntries(groupID, low.Index+1, high.Index, visit)
-	for damage := AsDamagedEntry(err); damage != nil; damage = AsDamagedEntry(err) {
+	for isSingleEntryDamage(err) {
 		isAgeUnknown = true
-		err = s.VisitEntries(groupID, damage.Index+1, high.Index, visit)
+		err = s.VisitEntries(groupID, AsDamagedEntry(err).Index+1, high.Index, visit)
 	}
 	expiry.NeedsTimeMark = isAgeUnknown
 	return expiry, err

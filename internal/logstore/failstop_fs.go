@@ -2,15 +2,17 @@ package logstore
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// flushRetryInterval keeps Pebble's immediate retry of a failed flush from spinning.
-const flushRetryInterval = 100 * time.Millisecond
+// pebbleRetryInterval keeps Pebble's immediate retry of a failed flush or table read from spinning.
+const pebbleRetryInterval = 100 * time.Millisecond
 
 // failStopFS freezes the database's files once ctx ends.
 //
@@ -47,7 +49,7 @@ func (fs failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 		return fs.openWAL(func() (vfs.File, error) { return fs.FS.Create(name, category) })
 	}
 	if err := context.Cause(fs.ctx); err != nil {
-		time.Sleep(flushRetryInterval)
+		time.Sleep(pebbleRetryInterval)
 		return nil, err
 	}
 	file, err := fs.FS.Create(name, category)
@@ -70,6 +72,14 @@ func (fs failStopFS) openWAL(open func() (vfs.File, error)) (file vfs.File, err 
 	return failStopFile{file, fs}, err
 }
 
+func (fs failStopFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.Open(name, options...)
+	if err != nil || !strings.HasSuffix(name, ".sst") {
+		return file, err
+	}
+	return tableFile{file}, nil
+}
+
 func (fs failStopFS) OpenDir(name string) (vfs.File, error) {
 	file, err := fs.FS.OpenDir(name)
 	if err != nil {
@@ -86,6 +96,16 @@ func (fs failStopFS) Remove(name string) error {
 }
 
 func (fs failStopFS) Unwrap() vfs.FS { return fs.FS }
+
+type tableFile struct{ vfs.File }
+
+func (f tableFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := f.File.ReadAt(buffer, offset)
+	if err != nil && !errors.Is(err, io.EOF) {
+		time.Sleep(pebbleRetryInterval)
+	}
+	return count, err
+}
 
 type manifestFile struct {
 	vfs.File

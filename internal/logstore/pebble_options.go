@@ -1,7 +1,6 @@
 package logstore
 
 import (
-	"fmt"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -46,14 +45,23 @@ func (s *Store) makePebbleOptions() *pebble.Options {
 		EventListener: &pebble.EventListener{
 			FlushBegin:      func(info pebble.FlushInfo) { s.reportFlushBacklog(info.InputBytes > uint64(memTableBytes)) },
 			WriteStallBegin: func(pebble.WriteStallBeginInfo) { s.reportFlushBacklog(true) },
-			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				_ = s.fail(fmt.Errorf("%w: %s: %w", ErrDamaged, info.Path, info.Details))
-			},
+			// The reader gets the error, and decides whether the store can do without the block (I13).
+			DataCorruption:  func(pebble.DataCorruptionInfo) {},
+			BackgroundError: s.handleBackgroundError,
 		},
 	}
 	options.TargetFileSizes[0] = memTableBytes / 2
 	options.Levels[0] = pebble.LevelOptions{BlockSize: 16 << 10, FilterPolicy: bloom.FilterPolicy(10)}
 	return options
+}
+
+// handleBackgroundError stops the store at an altered block, since no compaction could free space beside it again.
+func (s *Store) handleBackgroundError(err error) {
+	if pebble.IsCorruptionError(err) {
+		_ = s.fail(markDamage(err))
+	} else if message := err.Error(); s.lastBackgroundError.Swap(message) != message {
+		s.config.Logger.Warn("a background task of Pebble failed", "error", err)
+	}
 }
 
 func (s *Store) reportFlushBacklog(hasBacklog bool) {

@@ -133,10 +133,10 @@ func (s *Store) search(groupID uint64, low, high Position, estimate func(low, hi
 // nearest intact one in (low, high). A search then fails only if its result depends on the damage.
 func (s *Store) readNearestHeader(view *segmentlog.View, index, low, high uint64) (entryHeader, error) {
 	header, err := s.readHeader(view, index)
-	for next := index + 1; AsDamagedEntry(err) != nil && next < high; next++ {
+	for next := index + 1; isSingleEntryDamage(err) && next < high; next++ {
 		header, err = s.readHeader(view, next)
 	}
-	for previous := index - 1; AsDamagedEntry(err) != nil && previous > low; previous-- {
+	for previous := index - 1; isSingleEntryDamage(err) && previous > low; previous-- {
 		header, err = s.readHeader(view, previous)
 	}
 	return header, err

@@ -60,7 +60,11 @@ func (s *Store) Recount(groupID, fromIndex, throughIndex uint64, checkFile FileC
 	if err == nil && r.followsDamage {
 		err = r.skipDamagedEntries(log.last)
 	}
-	if err != nil {
+	if damage := AsDamagedEntry(err); damage != nil {
+		r.check.DamagedCount++
+		r.report("the index is damaged from entry %d on: %v", r.nextIndex, damage.Cause)
+		return r.check, nil
+	} else if err != nil {
 		return nil, fmt.Errorf("recount group %d: %w", groupID, err)
 	}
 	for _, reference := range r.references {

@@ -158,7 +158,21 @@ func (s *Store) findLastIndex(view *segmentlog.View) (uint64, error) {
 type valueVisitor = func(index uint64, value []byte) (proceed bool, err error)
 
 // visitStored visits the entries from first through last that view has, in order, wherever they are stored.
+// An error of Pebble becomes a DamagedEntryError, because no vote and no end of a log depends on this read (I13).
 func (s *Store) visitStored(view *segmentlog.View, first, last uint64, visit valueVisitor) error {
+	next, visitErr := first, error(nil)
+	err := s.visitPebbleAndSegments(view, first, last, func(index uint64, value []byte) (proceed bool, _ error) {
+		next = index + 1
+		proceed, visitErr = visit(index, value)
+		return proceed, visitErr
+	})
+	if err == nil || visitErr != nil || AsDamagedEntry(err) != nil {
+		return err
+	}
+	return &DamagedEntryError{GroupID: view.GroupID(), Index: next, Cause: err, IsInIndex: true}
+}
+
+func (s *Store) visitPebbleAndSegments(view *segmentlog.View, first, last uint64, visit valueVisitor) error {
 	if s.mayHavePebbleEntries && view.IncludesDB() {
 		iterator, err := view.NewIterator(makeEntryBounds(view.GroupID(), first, last))
 		if err != nil {
@@ -175,5 +189,5 @@ func (s *Store) visitStored(view *segmentlog.View, first, last uint64, visit val
 			return err
 		}
 	}
-	return markDamage(view.Visit(first, last, visit))
+	return view.Visit(first, last, visit)
 }

@@ -80,7 +80,9 @@ type Store struct {
 	// lastPebbleIndexes caches, for the committer, a bound on each group's entries in Pebble.
 	lastPebbleIndexes map[uint64]uint64
 	failure           atomic.Pointer[error]
-	history           history
+	// lastBackgroundError holds a message, which is not logged twice in a row.
+	lastBackgroundError atomic.Value
+	history             history
 	// hasKeyIndex is false until BuildKeyIndex has indexed the keys that an older binary wrote.
 	hasKeyIndex atomic.Bool
 	// droppedBytes is the running total of Write.droppedBytes and of the segment log's dropped rows.
@@ -205,12 +207,7 @@ func (s *Store) getFailure() error {
 	return nil
 }
 
-func markDamage(err error) error {
-	if pebble.IsCorruptionError(err) {
-		return fmt.Errorf("%w: %w", ErrDamaged, err)
-	}
-	return err
-}
+func markDamage(err error) error { return segmentlog.MarkDamage(err) }
 
 // getValue returns a copy of the key's value, or nil if the key does not exist.
 func getValue(reader pebble.Reader, key []byte) ([]byte, error) {

@@ -19,6 +19,7 @@ package segmentlog
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync"
 
@@ -29,6 +30,14 @@ import (
 // ErrDamaged marks errors that mean the main store cannot establish what it has
 // acknowledged (I7). Damage to the contents of an entry is a DamagedEntryError instead.
 var ErrDamaged = errors.New("main store is damaged")
+
+// MarkDamage makes an error of Pebble about altered data an ErrDamaged.
+func MarkDamage(err error) error {
+	if pebble.IsCorruptionError(err) && !errors.Is(err, ErrDamaged) {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return err
+}
 
 // Space is the state of the disk.
 type Space struct {

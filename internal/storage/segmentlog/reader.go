@@ -27,12 +27,14 @@ var errWrongChecksum = errors.New("wrong checksum")
 type DamagedEntryError struct {
 	GroupID, Index uint64
 	Cause          error
-	location       location
+	// IsInIndex means that a block of Pebble is at fault. It may hide any number of the following entries, and Repair cannot replace it.
+	IsInIndex bool
+	location  location
 }
 
 func (e *DamagedEntryError) Error() string {
-	if e.location == (location{}) {
-		return fmt.Sprintf("entry %d of group %d is damaged: %v", e.Index, e.GroupID, e.Cause)
+	if e.IsInIndex {
+		return fmt.Sprintf("the index block of entry %d of group %d is damaged: %v", e.Index, e.GroupID, e.Cause)
 	}
 	return fmt.Sprintf("entry %d of group %d, at offset %d of segment %d, is damaged: %v", e.Index, e.GroupID, e.location.offset, e.location.segment, e.Cause)
 }
@@ -113,7 +115,7 @@ func (r *entryReader) readRun(groupID uint64, entries run, visit func(index uint
 			if value, isValid := checkEntry(data[start:min(start+int(l.sizeBytes), len(data))], r.seed, groupID, index); isValid && readErr == nil {
 				proceed, err = visit(index, value)
 			} else {
-				proceed, err = r.reportDamage(&DamagedEntryError{groupID, index, cmp.Or(readErr, errWrongChecksum), l})
+				proceed, err = r.reportDamage(&DamagedEntryError{groupID, index, cmp.Or(readErr, errWrongChecksum), false, l})
 			}
 			if err != nil || !proceed {
 				return false, err

@@ -78,7 +78,9 @@ func (r *repair) findDamaged(groupID uint64, selectValues ValueSelector) error {
 		return true
 	}
 	indexes := slices.Collect(maps.Keys(values))
-	return view.Visit(slices.Min(indexes), slices.Max(indexes), func(uint64, []byte) (bool, error) { return true, nil })
+	// An unreadable row must not prevent the other repairs.
+	_ = view.Visit(slices.Min(indexes), slices.Max(indexes), func(uint64, []byte) (bool, error) { return true, nil })
+	return nil
 }
 
 func (r *repair) writeValues() (err error) {

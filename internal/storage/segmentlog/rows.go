@@ -104,7 +104,7 @@ func visitRows(iterator *pebble.Iterator, groupID uint64, indexes indexRange, vi
 			return err
 		}
 	}
-	return iterator.Error()
+	return MarkDamage(iterator.Error())
 }
 
 // readUvarints leaves targets unchanged if the key does not exist.

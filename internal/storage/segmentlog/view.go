@@ -129,8 +129,11 @@ func (v *View) Visit(first, last uint64, visit func(index uint64, value []byte) 
 			}
 			return true, nil
 		})
-		if err == nil && proceed {
-			err = readCollected()
+		// The entries before an unreadable row are still visited.
+		if proceed {
+			if readErr := readCollected(); readErr != nil || !proceed {
+				return readErr
+			}
 		}
 		if err != nil || !proceed {
 			return err
