@@ -1049,7 +1049,13 @@ type NodeStatus struct {
 	CpuSeconds          float64 `protobuf:"fixed64,22,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
 	PeerCount           uint64  `protobuf:"varint,23,opt,name=peer_count,json=peerCount,proto3" json:"peer_count,omitempty"`
 	DamagedFileCount    uint64  `protobuf:"varint,24,opt,name=damaged_file_count,json=damagedFileCount,proto3" json:"damaged_file_count,omitempty"`
-	Version             string  `protobuf:"bytes,25,opt,name=version,proto3" json:"version,omitempty"`
+	// Entries of the main store that await repair.
+	DamagedEntryCount uint64 `protobuf:"varint,40,opt,name=damaged_entry_count,json=damagedEntryCount,proto3" json:"damaged_entry_count,omitempty"`
+	// Entries repaired from other replicas since the process started.
+	RepairedEntryCount uint64 `protobuf:"varint,41,opt,name=repaired_entry_count,json=repairedEntryCount,proto3" json:"repaired_entry_count,omitempty"`
+	// Tables of the main store's index that failed the last scrub.
+	DamagedTableCount uint64 `protobuf:"varint,42,opt,name=damaged_table_count,json=damagedTableCount,proto3" json:"damaged_table_count,omitempty"`
+	Version           string `protobuf:"bytes,25,opt,name=version,proto3" json:"version,omitempty"`
 	// The active cluster version, as far as the node knows it.
 	ClusterVersion uint32 `protobuf:"varint,26,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// The cluster version that a binary needs to open the node's directory.
@@ -1264,6 +1270,27 @@ func (x *NodeStatus) GetPeerCount() uint64 {
 func (x *NodeStatus) GetDamagedFileCount() uint64 {
 	if x != nil {
 		return x.DamagedFileCount
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetDamagedEntryCount() uint64 {
+	if x != nil {
+		return x.DamagedEntryCount
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetRepairedEntryCount() uint64 {
+	if x != nil {
+		return x.RepairedEntryCount
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetDamagedTableCount() uint64 {
+	if x != nil {
+		return x.DamagedTableCount
 	}
 	return 0
 }
@@ -2262,7 +2289,8 @@ const file_api_cluster_proto_rawDesc = "" +
 	"errorCount\x12,\n" +
 	"\x12failed_group_count\x18\x05 \x01(\x04R\x10failedGroupCount\x12\x16\n" +
 	"\x06errors\x18\x06 \x03(\tR\x06errors\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\xd6\t\n" +
+	"\x14GetNodeStatusRequest\"\xe8\n" +
+	"\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x19\n" +
@@ -2293,7 +2321,10 @@ const file_api_cluster_proto_rawDesc = "" +
 	"cpuSeconds\x12\x1d\n" +
 	"\n" +
 	"peer_count\x18\x17 \x01(\x04R\tpeerCount\x12,\n" +
-	"\x12damaged_file_count\x18\x18 \x01(\x04R\x10damagedFileCount\x12\x18\n" +
+	"\x12damaged_file_count\x18\x18 \x01(\x04R\x10damagedFileCount\x12.\n" +
+	"\x13damaged_entry_count\x18( \x01(\x04R\x11damagedEntryCount\x120\n" +
+	"\x14repaired_entry_count\x18) \x01(\x04R\x12repairedEntryCount\x12.\n" +
+	"\x13damaged_table_count\x18* \x01(\x04R\x11damagedTableCount\x12\x18\n" +
 	"\aversion\x18\x19 \x01(\tR\aversion\x12'\n" +
 	"\x0fcluster_version\x18\x1a \x01(\rR\x0eclusterVersion\x12)\n" +
 	"\x10required_version\x18\x1b \x01(\rR\x0frequiredVersion\x12+\n" +

@@ -372,6 +372,9 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.CpuSeconds = m.CpuSeconds
 	r.PeerCount = m.PeerCount
 	r.DamagedFileCount = m.DamagedFileCount
+	r.DamagedEntryCount = m.DamagedEntryCount
+	r.RepairedEntryCount = m.RepairedEntryCount
+	r.DamagedTableCount = m.DamagedTableCount
 	r.Version = m.Version
 	r.ClusterVersion = m.ClusterVersion
 	r.RequiredVersion = m.RequiredVersion
@@ -1219,6 +1222,15 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 		return false
 	}
 	if this.LivenessUnknown != that.LivenessUnknown {
+		return false
+	}
+	if this.DamagedEntryCount != that.DamagedEntryCount {
+		return false
+	}
+	if this.RepairedEntryCount != that.RepairedEntryCount {
+		return false
+	}
+	if this.DamagedTableCount != that.DamagedTableCount {
 		return false
 	}
 	if this.HaltedReplicaCount != that.HaltedReplicaCount {
@@ -2510,6 +2522,27 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.DamagedTableCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DamagedTableCount))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.RepairedEntryCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RepairedEntryCount))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.DamagedEntryCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DamagedEntryCount))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.LivenessUnknown {
 		i--
@@ -3895,6 +3928,15 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.LivenessUnknown {
 		n += 3
+	}
+	if m.DamagedEntryCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DamagedEntryCount))
+	}
+	if m.RepairedEntryCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RepairedEntryCount))
+	}
+	if m.DamagedTableCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DamagedTableCount))
 	}
 	if m.HaltedReplicaCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HaltedReplicaCount))
@@ -6843,6 +6885,63 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LivenessUnknown = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DamagedEntryCount", wireType)
+			}
+			m.DamagedEntryCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DamagedEntryCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepairedEntryCount", wireType)
+			}
+			m.RepairedEntryCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RepairedEntryCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DamagedTableCount", wireType)
+			}
+			m.DamagedTableCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DamagedTableCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HaltedReplicaCount", wireType)
@@ -11338,6 +11437,63 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LivenessUnknown = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DamagedEntryCount", wireType)
+			}
+			m.DamagedEntryCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DamagedEntryCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepairedEntryCount", wireType)
+			}
+			m.RepairedEntryCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RepairedEntryCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DamagedTableCount", wireType)
+			}
+			m.DamagedTableCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DamagedTableCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HaltedReplicaCount", wireType)

@@ -63,7 +63,7 @@ const (
 	Code_CODE_CONFLICT Code = 20
 	// The cursor, snapshot or node does not exist.
 	Code_CODE_NOT_FOUND Code = 21
-	// This replica's copy of a side file is damaged. Read from another replica.
+	// This replica's copy of a record is damaged. Read from another replica.
 	Code_CODE_DAMAGED           Code = 22
 	Code_CODE_TIMEOUT           Code = 23
 	Code_CODE_PERMISSION_DENIED Code = 24

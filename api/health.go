@@ -17,3 +17,8 @@ func (h *GroupHealth) Label() string {
 		return "healthy"
 	}
 }
+
+// CountDamaged returns the number of the node's damaged side files, entries and index tables.
+func (x *NodeStatus) CountDamaged() uint64 {
+	return x.GetDamagedFileCount() + x.GetDamagedEntryCount() + x.GetDamagedTableCount()
+}

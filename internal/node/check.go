@@ -49,6 +49,7 @@ func (n *Node) CheckReplica(ctx context.Context, groupID, fromIndex, throughInde
 	if check == nil {
 		return nil, api.Refusedf(api.Code_CODE_REPLICA_NOT_FOUND, "node %s has no stored replica of group %d", n.config.Address, groupID)
 	}
+	n.reportDamagedEntries(groupID, check.DamagedEntries)
 	if summary.HaltCause != "" {
 		check.Errors = append(check.Errors, fmt.Sprintf("group %d: the replica is halted: %s", groupID, summary.HaltCause))
 	}

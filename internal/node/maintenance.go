@@ -20,7 +20,9 @@ func (n *Node) startMaintenance() {
 	n.runPeriodically(retentionInterval, newRetentionEnforcer(n).enforceRetention)
 	n.runPeriodically(time.Minute, n.newKeyPruner())
 	n.runPeriodically(scrubInterval, n.newScrubber())
-	n.background.Go(n.runRepairs)
+	n.runPeriodically(mainStoreScrubInterval, n.scrubMainStore)
+	n.background.Go(func() { n.runRepairs(n.damageSignal, repairInterval, n.repairFiles) })
+	n.background.Go(func() { n.runRepairs(n.damagedEntries.signal, minRepairDelay, n.repairEntries) })
 	n.background.Go(n.buildKeyIndex)
 }
 

@@ -101,9 +101,11 @@ type Node struct {
 	confirmingPeers *sync.Map
 	ownClock        atomic.Pointer[clock.Observation]
 	damageSignal    chan struct{}
+	damagedEntries  *entryDamage
 
-	uploadCount                  atomic.Int64
-	electionCount, transferCount atomic.Uint64
+	uploadCount                           atomic.Int64
+	electionCount, transferCount          atomic.Uint64
+	repairedEntryCount, damagedTableCount atomic.Uint64
 }
 
 // Open returns a node whose recovery has finished (I6).
@@ -123,7 +125,7 @@ func Open(config Config) (*Node, error) {
 
 func open(config Config) (*Node, error) {
 	n := &Node{config: config, bulkWindow: newBulkWindow(config.Memory), downloads: newDownloads(config.Memory), damageSignal: make(chan struct{}, 1)}
-	n.readLimits = newReadLimits(config.Memory)
+	n.readLimits, n.damagedEntries = newReadLimits(config.Memory), newEntryDamage()
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	contents, err := n.openStores()
 	if err == nil {
@@ -184,7 +186,7 @@ func (n *Node) start(contents *logstore.Contents) error {
 	n.observeOwnClock()
 	n.transfer = transfer.New(transfer.Config{
 		Files: n.files, Transport: n.transport, Logger: n.config.Logger, MaxRecordBytes: n.config.MaxRecordBytes, SendSnapshot: n.sendSnapshot,
-		Memory: n.config.Memory,
+		ReadEntries: n.readEntryCopies, Memory: n.config.Memory,
 	})
 	n.checkWitnesses()
 	for groupID, replicaID := range contents.Tombstones {
@@ -266,7 +268,8 @@ func (n *Node) Close() (err error) {
 	return err
 }
 
-// readStore runs read unless the node has stopped. Damage that read finds stops the node.
+// readStore runs read unless the node has stopped. A damaged entry that read finds
+// is queued for repair (I13). Only the loss of the whole store stops the node.
 func (n *Node) readStore(read func() error) error {
 	n.storeMutex.RLock()
 	defer n.storeMutex.RUnlock()
@@ -274,6 +277,9 @@ func (n *Node) readStore(read func() error) error {
 		return n.newStoppedError(api.Refusedf)
 	}
 	err := read()
+	if damage := logstore.AsDamagedEntry(err); damage != nil {
+		n.reportDamagedEntry(damage)
+	}
 	if errors.Is(err, logstore.ErrDamaged) {
 		n.fail(err)
 		return n.newStoppedError(api.Refusedf)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"sort"
+	"time"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/logstore"
@@ -12,6 +13,7 @@ import (
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 const (
@@ -23,6 +25,8 @@ const (
 	recordObjectBytes = 224
 	// maxReadAttempts bounds the retries of a read that truncation keeps overtaking.
 	maxReadAttempts = 16
+	// damagedReadDelay separates the attempts of a read that waits for the repair of an entry.
+	damagedReadDelay = 200 * time.Millisecond
 )
 
 // readRequest is what ReadRequest and ReadRecordRequest share.
@@ -37,7 +41,7 @@ func (n *Node) getView(ctx context.Context, target replica.Target, consistency a
 }
 
 // readView runs read, on the caller's goroutine, against a view of the group.
-// If truncation removes an entry under it, read runs again with a new view.
+// If an entry is damaged, or truncation removes it, read runs again with a new view.
 func (n *Node) readView(ctx context.Context, request readRequest, read func(*replica.View) error) error {
 	target, err := n.resolveTarget(request)
 	if err != nil {
@@ -53,9 +57,15 @@ func (n *Node) readView(ctx context.Context, request readRequest, read func(*rep
 		if view, err = n.getView(ctx, target, request.GetConsistency()); err != nil {
 			return err
 		}
-		if err = n.readStore(func() error { return read(view) }); !errors.Is(err, logstore.ErrEntryMissing) {
+		err = n.readStore(func() error { return read(view) })
+		if logstore.AsDamagedEntry(err) != nil {
+			wakeup.Sleep(ctx, damagedReadDelay)
+		} else if !errors.Is(err, logstore.ErrEntryMissing) {
 			return err
 		}
+	}
+	if logstore.AsDamagedEntry(err) != nil {
+		return api.Refusedf(api.Code_CODE_DAMAGED, "read group %s on %s: %v", target, n.config.Address, err)
 	}
 	return api.Refusedf(api.Code_CODE_UNAVAILABLE, "read group %s: %v", target, err)
 }
@@ -97,29 +107,55 @@ func newNotWrittenError(view *replica.View, offset uint64) error {
 }
 
 // visitRecords visits the view's records from offset on, until visit returns
-// false. The arguments of visit are valid only during the call.
+// false. The arguments of visit are valid only during the call. It may end early
+// at a damaged entry, but never before the first record.
 func (n *Node) visitRecords(ctx context.Context, view *replica.View, offset uint64, visit func(*logstore.Entry, logstore.Record) bool) error {
 	if offset < view.FirstOffset {
 		return newTruncatedError(view, offset)
 	}
 	if recent := view.Recent; len(recent) > 0 && recent[0].NextOffset-recent[0].CountRecords() <= offset {
-		for _, entry := range recent[sort.Search(len(recent), func(i int) bool { return recent[i].NextOffset > offset }):] {
-			if proceed, err := entry.VisitRecordsFrom(offset, visit); !proceed || err != nil {
-				return err
-			}
-		}
+		return visitLoadedRecords(recent, offset, visit)
+	}
+	hasVisited := false
+	first, err := n.findIndex(ctx, view, offset)
+	if err == nil {
+		err = n.visitStoredRecords(ctx, view.Descriptor.GroupId, first, view.Applied.Index, offset, func(entry *logstore.Entry, record logstore.Record) bool {
+			hasVisited = true
+			return visit(entry, record)
+		})
+	}
+	damage := logstore.AsDamagedEntry(err)
+	if damage == nil {
+		return err
+	}
+	if n.reportDamagedEntry(damage); hasVisited {
 		return nil
 	}
-	groupID := view.Descriptor.GroupId
-	var previous logstore.Position
-	err := n.limitRead(ctx, n.readLimits.records, func() (err error) {
-		previous, err = n.store.FindOffset(groupID, view.Base, view.Applied, offset)
-		return err
-	})
+	entries, err := n.fetchAppliedEntries(ctx, view, offset)
 	if err != nil {
 		return err
 	}
-	return n.visitStoredRecords(ctx, groupID, previous.Index+1, view.Applied.Index, offset, visit)
+	return visitLoadedRecords(entries, offset, visit)
+}
+
+// findIndex returns the index of the entry that holds offset, or the one after the view's last.
+func (n *Node) findIndex(ctx context.Context, view *replica.View, offset uint64) (uint64, error) {
+	var previous logstore.Position
+	err := n.limitRead(ctx, n.readLimits.records, func() (err error) {
+		previous, err = n.store.FindOffset(view.Descriptor.GroupId, view.Base, view.Applied, offset)
+		return err
+	})
+	return previous.Index + 1, err
+}
+
+// visitLoadedRecords is visitRecords for consecutive entries in memory.
+func visitLoadedRecords(entries []*logstore.Entry, offset uint64, visit func(*logstore.Entry, logstore.Record) bool) error {
+	for _, entry := range entries[sort.Search(len(entries), func(i int) bool { return entries[i].NextOffset > offset }):] {
+		if proceed, err := entry.VisitRecordsFrom(offset, visit); !proceed || err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // getRecordCost returns the memory of a record in a response: a copy of it, and the encoding of that.

@@ -13,35 +13,42 @@ import (
 const (
 	repairInterval    = time.Second
 	repairConcurrency = 4
-	// scrubInterval separates two passes of the scrub. A file is first read in the second pass that finds it.
-	scrubInterval       = 30 * time.Second
-	scrubBytesPerSecond = 4 << 20
+	// minRepairInterval lets reports of damage accumulate into batches.
+	minRepairInterval = 20 * time.Millisecond
 )
 
-// runRepairs fetches a good copy of each damaged side file. The log is never cut at a bad entry.
-func (n *Node) runRepairs() {
-	for {
-		damaged := n.files.ListDamaged()
-		var repairs errgroup.Group
-		repairs.SetLimit(repairConcurrency)
-		for _, reference := range damaged {
-			n.getWorker(reference.Name.GroupID).post(task{run: func(set *replica.Set) { set.ReportDamage(reference.Name) }})
-		}
-		for _, reference := range damaged {
-			repairs.Go(func() error { return n.repairFile(reference) })
-		}
+// runRepairs calls repair after each notification of signal, and again after
+// retryInterval while damage remains. The log is never cut at a damaged entry or file (I13).
+func (n *Node) runRepairs(signal <-chan struct{}, retryInterval time.Duration, repair func() (hasDamage bool)) {
+	for isRunning := true; isRunning; isRunning = wakeup.Sleep(n.ctx, minRepairInterval) {
 		var retry <-chan time.Time
-		if err := repairs.Wait(); err != nil && n.ctx.Err() == nil {
-			n.config.Logger.Warn("side file repair failed", "damaged_files", len(damaged), "error", err)
-			retry = time.After(repairInterval)
+		if repair() {
+			retry = time.After(retryInterval)
 		}
 		select {
 		case <-retry:
-		case <-n.damageSignal:
+		case <-signal:
 		case <-n.ctx.Done():
-			return
 		}
 	}
+}
+
+// repairFiles fetches an intact copy of each damaged side file. It reports whether any fetch failed.
+func (n *Node) repairFiles() (hasDamage bool) {
+	damaged := n.files.ListDamaged()
+	var repairs errgroup.Group
+	repairs.SetLimit(repairConcurrency)
+	for _, reference := range damaged {
+		n.getWorker(reference.Name.GroupID).post(task{run: func(set *replica.Set) { set.ReportDamage(reference.Name) }})
+	}
+	for _, reference := range damaged {
+		repairs.Go(func() error { return n.repairFile(reference) })
+	}
+	err := repairs.Wait()
+	if err != nil && n.ctx.Err() == nil {
+		n.config.Logger.Warn("side file repair failed", "damaged_files", len(damaged), "error", err)
+	}
+	return err != nil
 }
 
 func (n *Node) repairFile(reference sidestore.Reference) error {
@@ -53,43 +60,9 @@ func (n *Node) repairFile(reference sidestore.Reference) error {
 	if err != nil {
 		return err
 	}
-	var sources []uint64
-	for _, member := range summary.Group.Members {
-		if member.StoreId != n.storeID {
-			sources = append(sources, member.StoreId)
-		}
-	}
-	if err := n.transfer.Repair(n.ctx, reference, sources); err != nil {
+	if err := n.transfer.Repair(n.ctx, reference, summary.Group.ListStores()); err != nil {
 		return err
 	}
 	n.config.Logger.Info("repaired side file", "file", reference.Name.String())
 	return nil
-}
-
-// newScrubber returns a step that reads every side file once, at a fixed low rate.
-// It spares files that are truncated soon after they were written.
-func (n *Node) newScrubber() func() error {
-	var previous map[sidestore.FileName]bool
-	return func() error {
-		references, err := n.store.ListReferences()
-		current := make(map[sidestore.FileName]bool, len(references))
-		for _, reference := range references {
-			current[reference.Name] = true
-			if !previous[reference.Name] {
-				continue
-			}
-			payload := n.files.Acquire(reference.Name.GroupID, reference.Manifest)
-			if payload == nil {
-				continue // It was truncated since the listing, or awaits repair.
-			}
-			// A failure marks the file as damaged, which wakes runRepairs.
-			_ = n.files.Verify(n.ctx, reference)
-			payload.Unpin()
-			if !wakeup.Sleep(n.ctx, time.Duration(reference.Manifest.SizeBytes/(scrubBytesPerSecond/1000))*time.Millisecond) {
-				break
-			}
-		}
-		previous = current
-		return err
-	}
 }

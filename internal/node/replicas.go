@@ -84,7 +84,8 @@ func (n *Node) MarkDeleted(ctx context.Context, groupID uint64, force bool) erro
 // ListReplicas describes every local replica. The descriptors must not be modified.
 func (n *Node) ListReplicas(ctx context.Context) ([]*pb.ReplicaSummary, error) {
 	parts, err := collect(ctx, n, (*replica.Set).ListSummaries)
-	summaries, damagedCounts := slices.Concat(parts...), map[uint64]uint64{}
+	summaries := slices.Concat(parts...)
+	damagedCounts, _ := n.damagedEntries.countByGroup()
 	for _, reference := range n.files.ListDamaged() {
 		damagedCounts[reference.Name.GroupID]++
 	}

@@ -57,7 +57,7 @@ func (n *retentionEnforcer) enforceRetention() error {
 			continue // The stored default may have been lifted while this node was down or cut off.
 		}
 		truncate, err := n.planRetention(view)
-		if err != nil && !errors.Is(err, logstore.ErrEntryMissing) {
+		if err != nil && !errors.Is(err, logstore.ErrEntryMissing) && logstore.AsDamagedEntry(err) == nil {
 			return err
 		}
 		if truncate.GetBeforeOffset() <= view.FirstOffset {

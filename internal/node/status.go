@@ -21,6 +21,8 @@ func (n *Node) GetStatus() *api.NodeStatus {
 		PayloadWrittenBytes: uint64(stats.SyncedBytes), DamagedFileCount: uint64(stats.DamagedCount), PeerCount: uint64(len(n.listPeers())),
 		ClockSkewMs: n.computeClockSkew().Milliseconds(), HaltedReplicaCount: totals.HaltedCount,
 	}
+	_, status.DamagedEntryCount = n.damagedEntries.countByGroup()
+	status.RepairedEntryCount, status.DamagedTableCount = n.repairedEntryCount.Load(), n.damagedTableCount.Load()
 	if n.isDraining.Load() {
 		status.State = api.NodeState_NODE_STATE_DRAINING
 	}

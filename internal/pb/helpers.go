@@ -70,3 +70,11 @@ func (d *Descriptor) CountVoters() int {
 
 // GetQuorum returns the number of voters that form a majority.
 func (d *Descriptor) GetQuorum() int { return d.CountVoters()/2 + 1 }
+
+// ListStores returns the stores of all members, learners included.
+func (d *Descriptor) ListStores() (storeIDs []uint64) {
+	for _, member := range d.GetMembers() {
+		storeIDs = append(storeIDs, member.StoreId)
+	}
+	return storeIDs
+}

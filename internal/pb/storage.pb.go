@@ -2054,7 +2054,7 @@ type ReplicaSummary struct {
 	Problems []*MemberProblem `protobuf:"bytes,19,rep,name=problems,proto3" json:"problems,omitempty"`
 	// False on a follower, and on a leader whose release fills only lagging_store_ids.
 	HasProblemList bool `protobuf:"varint,20,opt,name=has_problem_list,json=hasProblemList,proto3" json:"has_problem_list,omitempty"`
-	// The side files of this replica that await repair.
+	// The side files and entries of this replica that await repair.
 	DamagedFileCount uint64 `protobuf:"varint,21,opt,name=damaged_file_count,json=damagedFileCount,proto3" json:"damaged_file_count,omitempty"`
 	// Set while the replica applies nothing after applied_index (I14).
 	HaltCause     string `protobuf:"bytes,30,opt,name=halt_cause,json=haltCause,proto3" json:"halt_cause,omitempty"`

@@ -102,6 +102,8 @@ const (
 	BulkMessage_KIND_SNAPSHOT BulkMessage_Kind = 11
 	// Answers KIND_SNAPSHOT: snapshot_piece. The piece that has a state ends the stream.
 	BulkMessage_KIND_SNAPSHOT_PIECE BulkMessage_Kind = 12
+	// Asks for copies of entries: entry_request. An EntryResponse follows KIND_ACCEPT. It needs cluster version 3.
+	BulkMessage_KIND_ENTRIES BulkMessage_Kind = 13
 )
 
 // Enum value maps for BulkMessage_Kind.
@@ -120,6 +122,7 @@ var (
 		10: "KIND_PROGRESS",
 		11: "KIND_SNAPSHOT",
 		12: "KIND_SNAPSHOT_PIECE",
+		13: "KIND_ENTRIES",
 	}
 	BulkMessage_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":    0,
@@ -135,6 +138,7 @@ var (
 		"KIND_PROGRESS":       10,
 		"KIND_SNAPSHOT":       11,
 		"KIND_SNAPSHOT_PIECE": 12,
+		"KIND_ENTRIES":        13,
 	}
 )
 
@@ -373,6 +377,7 @@ type BulkMessage struct {
 	FirstChunk      uint64           `protobuf:"varint,8,opt,name=first_chunk,json=firstChunk,proto3" json:"first_chunk,omitempty"`
 	SnapshotRequest *SnapshotRequest `protobuf:"bytes,9,opt,name=snapshot_request,json=snapshotRequest,proto3" json:"snapshot_request,omitempty"`
 	SnapshotPiece   *SnapshotPiece   `protobuf:"bytes,10,opt,name=snapshot_piece,json=snapshotPiece,proto3" json:"snapshot_piece,omitempty"`
+	EntryRequest    *EntryRequest    `protobuf:"bytes,11,opt,name=entry_request,json=entryRequest,proto3" json:"entry_request,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -477,11 +482,18 @@ func (x *BulkMessage) GetSnapshotPiece() *SnapshotPiece {
 	return nil
 }
 
+func (x *BulkMessage) GetEntryRequest() *EntryRequest {
+	if x != nil {
+		return x.EntryRequest
+	}
+	return nil
+}
+
 var File_internal_pb_transport_proto protoreflect.FileDescriptor
 
 const file_internal_pb_transport_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/pb/transport.proto\x12\x10sidelog.internal\x1a\x0fapi/error.proto\x1a\x19internal/pb/storage.proto\"C\n" +
+	"\x1binternal/pb/transport.proto\x12\x10sidelog.internal\x1a\x0fapi/error.proto\x1a\x18internal/pb/repair.proto\x1a\x19internal/pb/storage.proto\"C\n" +
 	"\tPeerStamp\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x1d\n" +
 	"\n" +
@@ -508,7 +520,7 @@ const file_internal_pb_transport_proto_rawDesc = "" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rKIND_LIVENESS\x10\x01\x12\r\n" +
 	"\tKIND_RAFT\x10\x02\x12\r\n" +
-	"\tKIND_BULK\x10\x03\"\xbc\x05\n" +
+	"\tKIND_BULK\x10\x03\"\x93\x06\n" +
 	"\vBulkMessage\x126\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\".sidelog.internal.BulkMessage.KindR\x04kind\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12\x1b\n" +
@@ -522,7 +534,8 @@ const file_internal_pb_transport_proto_rawDesc = "" +
 	"firstChunk\x12L\n" +
 	"\x10snapshot_request\x18\t \x01(\v2!.sidelog.internal.SnapshotRequestR\x0fsnapshotRequest\x12F\n" +
 	"\x0esnapshot_piece\x18\n" +
-	" \x01(\v2\x1f.sidelog.internal.SnapshotPieceR\rsnapshotPiece\"\xed\x01\n" +
+	" \x01(\v2\x1f.sidelog.internal.SnapshotPieceR\rsnapshotPiece\x12C\n" +
+	"\rentry_request\x18\v \x01(\v2\x1e.sidelog.internal.EntryRequestR\fentryRequest\"\xff\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -542,7 +555,8 @@ const file_internal_pb_transport_proto_rawDesc = "" +
 	"\rKIND_PROGRESS\x10\n" +
 	"\x12\x11\n" +
 	"\rKIND_SNAPSHOT\x10\v\x12\x17\n" +
-	"\x13KIND_SNAPSHOT_PIECE\x10\fB(Z&github.com/milvale/sidelog/internal/pbb\x06proto3"
+	"\x13KIND_SNAPSHOT_PIECE\x10\f\x12\x10\n" +
+	"\fKIND_ENTRIES\x10\rB(Z&github.com/milvale/sidelog/internal/pbb\x06proto3"
 
 var (
 	file_internal_pb_transport_proto_rawDescOnce sync.Once
@@ -568,6 +582,7 @@ var file_internal_pb_transport_proto_goTypes = []any{
 	(*api.Error)(nil),       // 6: sidelog.v1.Error
 	(*SnapshotRequest)(nil), // 7: sidelog.internal.SnapshotRequest
 	(*SnapshotPiece)(nil),   // 8: sidelog.internal.SnapshotPiece
+	(*EntryRequest)(nil),    // 9: sidelog.internal.EntryRequest
 }
 var file_internal_pb_transport_proto_depIdxs = []int32{
 	0, // 0: sidelog.internal.PeerHello.kind:type_name -> sidelog.internal.PeerHello.Kind
@@ -578,11 +593,12 @@ var file_internal_pb_transport_proto_depIdxs = []int32{
 	6, // 5: sidelog.internal.BulkMessage.error:type_name -> sidelog.v1.Error
 	7, // 6: sidelog.internal.BulkMessage.snapshot_request:type_name -> sidelog.internal.SnapshotRequest
 	8, // 7: sidelog.internal.BulkMessage.snapshot_piece:type_name -> sidelog.internal.SnapshotPiece
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	9, // 8: sidelog.internal.BulkMessage.entry_request:type_name -> sidelog.internal.EntryRequest
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_transport_proto_init() }
@@ -590,6 +606,7 @@ func file_internal_pb_transport_proto_init() {
 	if File_internal_pb_transport_proto != nil {
 		return
 	}
+	file_internal_pb_repair_proto_init()
 	file_internal_pb_storage_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -81,6 +81,7 @@ func (m *BulkMessage) CloneVT() *BulkMessage {
 	r.FirstChunk = m.FirstChunk
 	r.SnapshotRequest = m.SnapshotRequest.CloneVT()
 	r.SnapshotPiece = m.SnapshotPiece.CloneVT()
+	r.EntryRequest = m.EntryRequest.CloneVT()
 	if rhs := m.UploadId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -216,6 +217,9 @@ func (this *BulkMessage) EqualVT(that *BulkMessage) bool {
 		return false
 	}
 	if !this.SnapshotPiece.EqualVT(that.SnapshotPiece) {
+		return false
+	}
+	if !this.EntryRequest.EqualVT(that.EntryRequest) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -411,6 +415,16 @@ func (m *BulkMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EntryRequest != nil {
+		size, err := m.EntryRequest.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5a
 	}
 	if m.SnapshotPiece != nil {
 		size, err := m.SnapshotPiece.MarshalToSizedBufferVT(dAtA[:i])
@@ -615,6 +629,10 @@ func (m *BulkMessage) SizeVT() (n int) {
 	}
 	if m.SnapshotPiece != nil {
 		l = m.SnapshotPiece.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.EntryRequest != nil {
+		l = m.EntryRequest.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -1323,6 +1341,42 @@ func (m *BulkMessage) UnmarshalVT(dAtA []byte) error {
 				m.SnapshotPiece = &SnapshotPiece{}
 			}
 			if err := m.SnapshotPiece.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EntryRequest", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.EntryRequest == nil {
+				m.EntryRequest = &EntryRequest{}
+			}
+			if err := m.EntryRequest.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -2055,6 +2109,42 @@ func (m *BulkMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.SnapshotPiece = &SnapshotPiece{}
 			}
 			if err := m.SnapshotPiece.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EntryRequest", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.EntryRequest == nil {
+				m.EntryRequest = &EntryRequest{}
+			}
+			if err := m.EntryRequest.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -53,7 +53,8 @@ func (t *replicaTracker) isScanDue(status *api.NodeStatus, now time.Time) bool {
 	if status.ReplicaCount != last.GetReplicaCount() || status.LeaderCount != last.GetLeaderCount() || status.ElectionCount != last.GetElectionCount() {
 		return true
 	}
-	if status.HealthChangeCount != last.GetHealthChangeCount() || status.DamagedFileCount != last.GetDamagedFileCount() {
+	if status.HealthChangeCount != last.GetHealthChangeCount() || status.DamagedFileCount != last.GetDamagedFileCount() || status.DamagedEntryCount != last.GetDamagedEntryCount() ||
+		status.RepairedEntryCount != last.GetRepairedEntryCount() {
 		return true
 	}
 	isBusy := status.InlineBytes != last.GetInlineBytes() || status.SideBytes != last.GetSideBytes()

@@ -202,6 +202,11 @@ func (v *verification) checkReplicas(ctx context.Context) {
 // isInconclusive reports whether a truncation, creation, move or deletion may
 // have interfered with the attempt.
 func (v *verification) isInconclusive(check *groupCheck) bool {
+	for _, result := range check.results {
+		if len(result.GetCheck().GetDamagedEntries()) > 0 {
+			return false // Another attempt would follow the repair, and hide the damage from the operator.
+		}
+	}
 	for storeID := range check.replicas {
 		if !check.isMember(storeID) {
 			return true

@@ -23,16 +23,19 @@ func (r *replica) loadCheckpoint(checkpoint *pb.Checkpoint) {
 	r.countProducerResults()
 	r.setDescriptors(checkpoint.Descriptors)
 	r.publishDescriptor()
-	applied, err := r.log.GetPosition(checkpoint.AppliedIndex)
-	checkStorage(err)
-	r.applied, r.checkpointed = applied, applied
+	r.hasCheckpointedTotals = checkpoint.Applied != nil || checkpoint.AppliedIndex == r.log.GetBase().Index
+	r.loadAppliedPosition(checkpoint.AppliedIndex)
 }
 
 // takeCheckpoint returns a checkpoint that the caller must save at once.
 func (r *replica) takeCheckpoint() *pb.Checkpoint {
 	r.checkpointed = r.applied
 	r.countProducerResults()
-	return &pb.Checkpoint{AppliedIndex: r.applied.Index, State: r.state, Descriptors: r.descriptors, LatestGroup: r.latestDescriptor}
+	checkpoint := &pb.Checkpoint{AppliedIndex: r.applied.Index, State: r.state, Descriptors: r.descriptors, LatestGroup: r.latestDescriptor}
+	if r.hasCheckpointedTotals = r.canCheckpointTotals(); r.hasCheckpointedTotals {
+		checkpoint.Applied = r.applied.ToProto()
+	}
+	return checkpoint
 }
 
 func (r *replica) publishDescriptor() {
@@ -78,8 +81,8 @@ func (r *replica) applyThrough(last uint64) bool {
 		r.set.recent.add(r, entry)
 		return true
 	})
-	if errors.Is(readErr, logstore.ErrDamaged) {
-		checkStorage(readErr)
+	if errors.Is(readErr, logstore.ErrDamaged) || logstore.AsDamagedEntry(readErr) != nil {
+		r.checkRead(readErr)
 	}
 	if r.state.FirstOffset > r.log.GetFirstOffset() || r.state.TruncatedIndex > r.log.GetBase().Index {
 		// Only the entry's own truncation has the totals that spare a read of the store.
@@ -131,8 +134,15 @@ func (r *replica) truncate(truncation *pb.Truncation) {
 	if truncation.ThroughIndex > r.applied.Index || truncation.BeforeOffset > r.applied.NextOffset {
 		return
 	}
-	for len(r.descriptors) > 1 && r.descriptors[1].Index <= truncation.ThroughIndex {
-		r.descriptors = r.descriptors[1:]
+	checkpointed := r.checkpointed
+	checkpoint := r.takeCheckpoint()
+	for len(checkpoint.Descriptors) > 1 && checkpoint.Descriptors[1].Index <= truncation.ThroughIndex {
+		checkpoint.Descriptors = checkpoint.Descriptors[1:]
 	}
-	checkStorage(r.log.Truncate(truncation, r.takeCheckpoint()))
+	if r.checkRead(r.log.Truncate(truncation, checkpoint)) {
+		r.descriptors = checkpoint.Descriptors
+	} else {
+		// Nothing was saved. The next entry or heartbeat repeats the truncation.
+		r.checkpointed, r.hasCheckpointedTotals = checkpointed, false
+	}
 }

@@ -22,6 +22,10 @@ const (
 	entryOverheadBytes = 128
 	// pieceTimeoutTicks keeps a follower that never answers from holding the budget of its store's other groups.
 	pieceTimeoutTicks = 20
+	// damagedPieceRetryTicks separates the reads of a piece that starts with a damaged entry.
+	damagedPieceRetryTicks = 3
+	// maxDamagedReadCount is the number of such reads after which another voter is to supply the entry.
+	maxDamagedReadCount = 10
 	// maxRetainedBytes bounds the applied entries that one Set keeps for followers that have nearly caught up (I8).
 	maxRetainedBytes = 2 << 20
 )
@@ -55,7 +59,7 @@ func (p *Piece) Read(store *logstore.Store) (sizeBytes int64) {
 
 func getEntryBytes(entry *logstore.Entry) int { return len(entry.Raft.Data) + entryOverheadBytes }
 
-// catchUp holds the pieces of one follower. It exists while there are any.
+// catchUp holds the pieces of one follower. It exists while there are any, or while a damaged entry delays the next.
 type catchUp struct {
 	replicaID uint64
 	// unread is the piece that the host is to read, or nil.
@@ -64,6 +68,9 @@ type catchUp struct {
 	sent []*Piece
 	// isNearEnd means that the last piece held every entry that was evicted when it was requested.
 	isNearEnd bool
+	// damagedReadCount counts the consecutive pieces that started with a damaged entry. The next is due at retryTick.
+	damagedReadCount int
+	retryTick        uint64
 }
 
 func (r *replica) findCatchUp(replicaID uint64) *catchUp {
@@ -88,7 +95,7 @@ func (r *replica) updateCatchUps() {
 		if r.findFollower(c.replicaID) == nil {
 			r.releasePieces(c)
 		}
-		return c.unread == nil && len(c.sent) == 0
+		return c.unread == nil && len(c.sent) == 0 && c.damagedReadCount == 0
 	})
 	if len(leader.catchUps) > 0 {
 		r.activate()
@@ -125,7 +132,10 @@ func (r *replica) updateCatchUp(f *follower) {
 	if c.unread != nil && (!isEvicted || c.unread.firstIndex != progress.Next || (isUrgent && !c.unread.IsUrgent)) {
 		r.releaseUnreadPiece(c)
 	}
-	if c.unread == nil && isEvicted && !progress.IsPaused {
+	if !isEvicted {
+		c.damagedReadCount = 0
+	}
+	if c.unread == nil && isEvicted && !progress.IsPaused && r.set.tickCount >= c.retryTick {
 		base, lastIndex := r.log.GetBase(), r.raft.GetLastEvictedIndex()
 		meanBytes := r.applied.GetSizeSince(base).InlineBytes/(r.applied.Index-base.Index) + entryOverheadBytes
 		c.unread = &Piece{
@@ -176,16 +186,40 @@ func (s *Set) SendPiece(piece *Piece) {
 	}
 	// Only a truncation removes applied entries of a leader, and it removes the first ones.
 	if !errors.Is(piece.err, logstore.ErrEntryMissing) {
-		checkStorage(piece.err)
+		r.checkRead(piece.err)
 	} else if piece.firstIndex > r.log.GetBase().Index {
 		checkStorage(fmt.Errorf("%w: %w", logstore.ErrDamaged, piece.err))
 	}
 	c := r.leader.catchUps[position]
+	if len(entries) == 0 && logstore.AsDamagedEntry(piece.err) != nil {
+		r.postponeDamagedPiece(c)
+		return
+	}
+	c.damagedReadCount = 0
 	r.raft.SendEntries(c.replicaID, entries)
 	r.markDirty()
 	piece.sentIndex, piece.sentTick = piece.firstIndex+uint64(len(entries))-1, s.tickCount
 	c.unread, c.sent, c.isNearEnd = nil, append(c.sent, piece), piece.sentIndex == piece.lastIndex
 	piece.sentIndex = min(piece.sentIndex, r.raft.GetProgress(c.replicaID).Next-1)
+}
+
+// postponeDamagedPiece waits for the repair of the piece's first entry (I13). If that takes long, another voter
+// gets the leadership. That happens once for each entry, because its copy may be damaged too.
+func (r *replica) postponeDamagedPiece(c *catchUp) {
+	index := c.unread.firstIndex
+	r.releaseUnreadPiece(c)
+	c.damagedReadCount++
+	c.retryTick = r.set.tickCount + damagedPieceRetryTicks
+	if c.damagedReadCount < maxDamagedReadCount || r.damage.transferredIndex == index || r.leader.transferee != 0 {
+		return
+	}
+	for i := range r.leader.followers {
+		if f := &r.leader.followers[i]; !f.isLearner && r.raft.GetMatch(f.replicaID) >= index && r.isCaughtUp(f) {
+			r.damage.transferredIndex = index
+			r.transferLeader(f)
+			return
+		}
+	}
 }
 
 func (r *replica) releaseUnreadPiece(c *catchUp) {
@@ -200,7 +234,7 @@ func (r *replica) releasePieces(c *catchUp) {
 	for _, piece := range c.sent {
 		r.set.Host.ReleasePiece(piece)
 	}
-	c.sent = nil
+	c.sent, c.damagedReadCount = nil, 0
 }
 
 // stopCatchUps runs when the leadership ends.

@@ -171,10 +171,10 @@ func (r *replica) campaign() {
 	r.raft.Campaign()
 }
 
-// canCampaign excludes a replica that, as leader, could not supply one of its uncommitted payloads.
+// canCampaign excludes a replica that, as leader, could not supply one of its unapplied entries or uncommitted payloads.
 func (r *replica) canCampaign() bool {
 	member := r.getDescriptor().FindReplica(r.id)
-	return r.halt == nil && member != nil && !member.Learner && r.checkConfirmed() && !r.hasDamagedUncommittedPayload()
+	return r.halt == nil && member != nil && !member.Learner && r.checkConfirmed() && !r.hasDamagedUnappliedEntry() && !r.hasDamagedUncommittedPayload()
 }
 
 func (r *replica) hasDamagedUncommittedPayload() bool {

@@ -50,7 +50,7 @@ func (r *replica) admitAppend(fromStore uint64, m *Envelope) bool {
 			return false // A rejection would only make the leader send it all again.
 		}
 	}
-	count := r.countStorable(m.Entries, r.isQuorumWaiting(m))
+	count := r.countStorable(m.Entries[:r.countAppendable(m)], r.isQuorumWaiting(m))
 	if count == len(m.Entries) {
 		if m.Index+uint64(count) >= r.gate.blockedIndex {
 			r.gate.blockedIndex = 0

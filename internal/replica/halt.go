@@ -85,7 +85,7 @@ func (r *replica) endHalt() {
 // The halt ends after the last one, and stays if one of them cannot be applied.
 func (r *replica) resumeApply() {
 	halt := r.halt
-	if halt == nil {
+	if halt == nil || (r.damage.lacksAppliedTotals && !r.loadAppliedPosition(r.applied.Index)) {
 		return
 	}
 	r.markDirty()

@@ -65,6 +65,8 @@ type Effects interface {
 	ReleasePiece(piece *Piece)
 	// ReadKeys calls KeyRead.Read, then Set.FinishKeyRead.
 	ReadKeys(read *KeyRead)
+	// ReportDamagedEntry asks for a repair. Set.UpdateDamage follows each attempt.
+	ReportDamagedEntry(damage *logstore.DamagedEntryError)
 	// ReplicaChanged reports a new configuration. previous is nil for a new
 	// replica, and current is nil for a removed or deleted one.
 	ReplicaChanged(previous, current *pb.Descriptor)

@@ -258,10 +258,10 @@ func (s *Set) TransferLeader(groupID, storeID uint64) *api.Error {
 	return nil
 }
 
-// yieldIfDamaged ends a leadership that is stuck on an entry whose payload no
+// yieldIfDamaged ends a leadership that is stuck on a damaged entry, or on a payload that no
 // follower can fetch, so that another leader can overwrite that entry.
 func (r *replica) yieldIfDamaged() bool {
-	if len(r.damagedIndexes) == 0 || !r.hasDamagedUncommittedPayload() {
+	if !r.hasDamagedUnappliedEntry() && !r.hasDamagedUncommittedPayload() {
 		r.leader.damagedTicks = 0
 		return false
 	}

@@ -21,3 +21,4 @@ func (r raftOwner) MakeSnapshot() []byte             { return r.makeSnapshot() }
 func (r raftOwner) RestoreSnapshot(data []byte)      { r.restoreSnapshot(data) }
 func (r raftOwner) CanCampaign() bool                { return r.canCampaign() }
 func (r raftOwner) CheckStorage(err error)           { checkStorage(err) }
+func (r raftOwner) CheckRead(err error) bool         { return r.checkRead(err) }

@@ -49,6 +49,7 @@ type replica struct {
 	watchers     []*Watcher
 	election     electionState
 	gate         gateState
+	damage       damageState
 	// damagedIndexes lists entries whose side files were found damaged before they committed.
 	damagedIndexes []uint64
 	lastReadID     uint64
@@ -61,6 +62,8 @@ type replica struct {
 
 	position                                 int
 	isDirty, isActive, isClosed, isConfirmed bool
+	// hasCheckpointedTotals means that the last checkpoint holds the applied position.
+	hasCheckpointedTotals bool
 }
 
 type member struct {
@@ -116,7 +119,11 @@ func (r *replica) activate() {
 }
 
 func (r *replica) receive(fromStore uint64, envelope *Envelope) {
-	if !r.checkConfirmed() {
+	if !r.checkConfirmed() || r.damage.isReplacingPrefix {
+		return
+	}
+	if envelope.IsRepair {
+		r.receiveRepairSnapshot(fromStore, envelope)
 		return
 	}
 	if r.findStore(envelope.From) != fromStore {
@@ -198,7 +205,7 @@ func (r *replica) tick() bool {
 
 // sweep catches whatever a lost wake-up left undone, and bounds the work of a restart.
 func (r *replica) sweep() {
-	if r.applied.Index > r.checkpointed.Index {
+	if r.applied.Index > r.checkpointed.Index || (!r.hasCheckpointedTotals && r.canCheckpointTotals()) {
 		r.log.SaveCheckpoint(r.takeCheckpoint())
 		r.markDirty()
 	}

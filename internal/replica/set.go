@@ -157,8 +157,12 @@ func (s *Set) addReplica(log *logstore.Log, checkpoint *pb.Checkpoint) *replica 
 // start leaves the replica closed, and without r.raft, if it fails.
 func (r *replica) start(checkpoint *pb.Checkpoint) {
 	r.runIsolated(func() {
+		if !r.log.HasLastTotals() {
+			r.damage.lastAtStart = r.getEntryID(r.log.GetLast().Index)
+		}
 		r.loadCheckpoint(checkpoint)
 		r.raft = raftgroup.New(&r.set.shared, raftOwner{r}, r.log, r.getDescriptor(), r.applied.Index)
+		r.loadStoredCommit()
 		r.markDirty()
 	})
 }
@@ -319,7 +323,7 @@ func (s *Set) findReplica(target Target) (*replica, *api.Error) {
 		return nil, api.Refusedf(api.Code_CODE_REPLICA_NOT_FOUND, "node %s has no replica of group %s", s.getOwnAddress(), target)
 	case target.Name != "" && target.Name != r.name:
 		return nil, api.Refusedf(api.Code_CODE_GROUP_NOT_FOUND, "group %s does not exist", target)
-	case r.halt != nil && (r.isClosed || r.halt.isVoteOnly || r.leaderStore != 0):
+	case r.halt != nil && (r.isClosed || r.halt.isVoteOnly || r.damage.lacksAppliedTotals || r.leaderStore != 0):
 		// Without a leader, its applied records may be the most that anyone can read.
 		return nil, r.newHaltedError()
 	case !r.checkConfirmed():

@@ -90,10 +90,14 @@ func (r *replica) receiveSnapshot(fromStore uint64, envelope *Envelope) {
 	}
 }
 
-func restoreLog(log *logstore.Log, snapshot *pb.Snapshot) *pb.Checkpoint {
-	checkpoint := &pb.Checkpoint{
+func makeCheckpoint(snapshot *pb.Snapshot) *pb.Checkpoint {
+	return &pb.Checkpoint{
 		AppliedIndex: snapshot.Base.Index, State: snapshot.State, Descriptors: []*pb.Descriptor{snapshot.Group}, LatestGroup: snapshot.LatestGroup,
 	}
+}
+
+func restoreLog(log *logstore.Log, snapshot *pb.Snapshot) *pb.Checkpoint {
+	checkpoint := makeCheckpoint(snapshot)
 	log.Restore(logstore.NewPosition(snapshot.Base), checkpoint, snapshot.Keys)
 	return checkpoint
 }
@@ -112,7 +116,12 @@ func (r *replica) restoreSnapshot(data []byte) {
 	snapshot := &pb.Snapshot{}
 	checkStorage(snapshot.UnmarshalVT(data))
 	snapshot.Keys = listKeysAfter(snapshot.Keys, r.state.KeyCount)
-	r.loadCheckpoint(restoreLog(r.log, snapshot))
+	r.finishRestore(restoreLog(r.log, snapshot))
+}
+
+// finishRestore continues from the checkpoint of a snapshot.
+func (r *replica) finishRestore(checkpoint *pb.Checkpoint) {
+	r.loadCheckpoint(checkpoint)
 	r.endHalt()
 	r.failProposed("a snapshot replaced the log")
 	r.notifyWatchers(nil)

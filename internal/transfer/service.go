@@ -10,6 +10,7 @@
 //	         OFFER -> SYNCED, RELEASE or ABORT      (the follower has the payload)
 //	fetch:   FETCH -> ACCEPT, CHUNK...
 //	snapshot: SNAPSHOT -> SNAPSHOT_PIECE...
+//	entries: ENTRIES -> ACCEPT, EntryResponse
 //
 // ERROR can replace any reply. A stream that fails closes its connection.
 //
@@ -61,6 +62,8 @@ type Config struct {
 	Memory memory.Budget
 	// SendSnapshot answers the peers' snapshot requests.
 	SendSnapshot SnapshotSender
+	// ReadEntries answers the peers' requests for copies of entries.
+	ReadEntries EntryReader
 }
 
 // Service is one node's end of all payload transfers.
@@ -86,6 +89,8 @@ type Service struct {
 
 	sendSnapshot                   SnapshotSender
 	snapshotFetches, snapshotSends *semaphore.Weighted
+	readEntries                    EntryReader
+	entryFetches, entrySends       *semaphore.Weighted
 
 	claims         claimTable
 	followers      followerTable
@@ -119,6 +124,9 @@ func New(config Config) *Service {
 		sendSnapshot:      config.SendSnapshot,
 		snapshotFetches:   semaphore.NewWeighted(maxSnapshotFetchCount),
 		snapshotSends:     semaphore.NewWeighted(maxSnapshotSendCount),
+		readEntries:       config.ReadEntries,
+		entryFetches:      semaphore.NewWeighted(maxEntryStreamCount),
+		entrySends:        semaphore.NewWeighted(maxEntryStreamCount),
 	}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	return s
@@ -168,7 +176,7 @@ func (s *Service) ServeBulk(from uint64, conn net.Conn) {
 }
 
 func (s *Service) serveStream(ctx context.Context, conn net.Conn) error {
-	request, err := readMessage(conn, pb.BulkMessage_KIND_OFFER, pb.BulkMessage_KIND_FETCH, pb.BulkMessage_KIND_SNAPSHOT)
+	request, err := readMessage(conn, pb.BulkMessage_KIND_OFFER, pb.BulkMessage_KIND_FETCH, pb.BulkMessage_KIND_SNAPSHOT, pb.BulkMessage_KIND_ENTRIES)
 	if err != nil {
 		return err
 	}
@@ -177,6 +185,8 @@ func (s *Service) serveStream(ctx context.Context, conn net.Conn) error {
 		err = s.serveOffer(ctx, conn, request)
 	case pb.BulkMessage_KIND_FETCH:
 		err = s.serveFetch(ctx, conn, request)
+	case pb.BulkMessage_KIND_ENTRIES:
+		err = s.serveEntries(ctx, conn, request.EntryRequest)
 	default:
 		err = s.serveSnapshot(ctx, conn, request.SnapshotRequest)
 	}

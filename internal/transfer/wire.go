@@ -72,6 +72,10 @@ func validateMessage(message *pb.BulkMessage) error {
 		if message.SnapshotRequest == nil {
 			return errors.New("snapshot_request is missing")
 		}
+	case pb.BulkMessage_KIND_ENTRIES:
+		if message.EntryRequest == nil {
+			return errors.New("entry_request is missing")
+		}
 	case pb.BulkMessage_KIND_SNAPSHOT_PIECE:
 		if message.SnapshotPiece == nil {
 			return errors.New("snapshot_piece is missing")

@@ -61,6 +61,9 @@ func checkLeaderEnvelope(e *Envelope, s *senderState) error {
 	}
 	switch e.Kind {
 	case KindAppend:
+		if hasPlaceholder(e.Entries) {
+			return fmt.Errorf("entry %d is the placeholder of a damaged entry (I13)", e.Index+1)
+		}
 		// By the log matching property, the last entry vouches for the others. It may have been truncated.
 		lastIndex, lastTerm := e.Index+uint64(len(e.Entries)), e.LogTerm
 		if len(e.Entries) > 0 {

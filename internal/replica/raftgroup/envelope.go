@@ -56,6 +56,8 @@ type Envelope struct {
 	// TruncatedIndex and FirstOffset repeat the committed truncation point on heartbeats
 	// and keepalives, because a full follower may never reach the entry that frees it.
 	TruncatedIndex, FirstOffset uint64
+	// IsRepair marks a KindSnapshot that the receiver requested in place of damaged entries. It is never encoded.
+	IsRepair bool
 }
 
 // CutEntries keeps the first count entries of a KindAppend, and returns the others. The result

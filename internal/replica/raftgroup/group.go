@@ -50,6 +50,8 @@ type Owner interface {
 	CanCampaign() bool
 	// CheckStorage must not return if err is set.
 	CheckStorage(err error)
+	// CheckRead is CheckStorage, but returns false for a damaged entry.
+	CheckRead(err error) (isIntact bool)
 }
 
 // Shared holds what the groups of one goroutine have in common, and the memory that they reuse.
@@ -89,14 +91,19 @@ type Group struct {
 
 // New starts a member as a follower. descriptor is the configuration at appliedIndex.
 func New(shared *Shared, owner Owner, log *logstore.Log, descriptor *pb.Descriptor, appliedIndex uint64) *Group {
-	g := &Group{shared: shared, owner: owner, log: log, id: log.ReplicaID(), appliedIndex: appliedIndex}
-	g.term, _, g.commit = log.GetHardState()
+	g := &Group{shared: shared, owner: owner, log: log, id: log.ReplicaID()}
+	g.startNode(descriptor, appliedIndex)
+	return g
+}
+
+func (g *Group) startNode(descriptor *pb.Descriptor, appliedIndex uint64) {
+	g.term, _, g.commit = g.log.GetHardState()
+	g.leaderID, g.appliedIndex = 0, appliedIndex
 	config := makeConfig(g.id, &storage{g, descriptor}, (*logger)(g))
 	config.Applied = appliedIndex
 	var err error
 	g.node, err = raft.NewRawNode(config)
-	owner.CheckStorage(err)
-	return g
+	g.owner.CheckStorage(err)
 }
 
 func makeConfig(id uint64, storage raft.Storage, logger raft.Logger) *raft.Config {

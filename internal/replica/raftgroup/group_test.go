@@ -37,6 +37,11 @@ func (m *testMember) CheckStorage(err error) {
 	}
 }
 
+func (m *testMember) CheckRead(err error) bool {
+	m.CheckStorage(err)
+	return true
+}
+
 func startMember(t *testing.T) *testMember {
 	m := &testMember{t: t, appliedIndex: 1}
 	// No entry is evicted, so the log never reads its store.

@@ -44,6 +44,4 @@ func (shared *Shared) makeMessage(e *Envelope) *raftpb.Message {
 
 // StepDown ends the leadership. The library has no call for that, but steps down on seeing a
 // later term. Any member may enter the next term at any time, as a candidate does.
-func (g *Group) StepDown() {
-	g.step(g.shared.makeMessage(&Envelope{Kind: KindAppendResponse, From: g.id, To: g.id, Term: g.term + 1, Reject: true}))
-}
+func (g *Group) StepDown() { g.EnterTerm(g.term + 1) }

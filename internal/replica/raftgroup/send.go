@@ -32,6 +32,8 @@ func (g *Group) sendMessage(m *raftpb.Message) {
 	switch {
 	case kind == 0:
 		return // The library forwards a read or a transfer if it stepped down just before the request.
+	case hasPlaceholder(m.Entries):
+		return // The follower rejects a later append, which makes the library read the entry again.
 	case kind == KindAppend && g.isLeader() && !g.consumeProbe(m.GetTo()) && len(m.Entries) == 0:
 		return // AnnounceCommit replaces it.
 	case kind == KindHeartbeatResponse && string(m.Context) == string(discardedResponseContext):

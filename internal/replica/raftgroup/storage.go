@@ -36,8 +36,11 @@ func (s *storage) Entries(low, high, maxBytes uint64) (entries []*raftpb.Entry, 
 	}
 	if low <= s.GetLastEvictedIndex() {
 		s.visitOfferedEntries(low, high-1, addEntry)
-	} else {
-		s.owner.CheckStorage(s.log.VisitEntries(low, high-1, func(entry *logstore.Entry) bool { return addEntry(entry.Raft) }))
+		return entries, nil
+	}
+	readErr := s.log.VisitEntries(low, high-1, func(entry *logstore.Entry) bool { return addEntry(entry.Raft) })
+	if !s.owner.CheckRead(readErr) && len(entries) == 0 {
+		entries = append(entries, s.makePlaceholder(low))
 	}
 	return entries, nil
 }

@@ -1,0 +1,129 @@
+package node
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/milvale/sidelog/internal/logstore"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/wakeup"
+)
+
+// The delay between the attempts to repair one group doubles from minRepairDelay to maxRepairDelay.
+const (
+	minRepairDelay = 250 * time.Millisecond
+	maxRepairDelay = 8 * time.Second
+)
+
+// entryDamage lists the stored entries that await repair (I13). It is not durable: after a
+// restart, reads and the scrub find them again. Ranges keep it small for a large damaged extent.
+type entryDamage struct {
+	// signal is notified when a repair becomes due.
+	signal chan struct{}
+
+	mutex  sync.Mutex
+	groups map[uint64]*groupDamage
+}
+
+// groupDamage holds results of mergeRanges, which are immutable.
+type groupDamage struct {
+	// known includes reported, which holds the reports since the last attempt started.
+	known, reported []*pb.EntryRange
+	dueTime         time.Time
+	retryDelay      time.Duration
+}
+
+func newEntryDamage() *entryDamage {
+	return &entryDamage{signal: make(chan struct{}, 1), groups: map[uint64]*groupDamage{}}
+}
+
+// mergeRanges returns the union as ascending ranges that are not adjacent.
+func mergeRanges(lists ...[]*pb.EntryRange) (merged []*pb.EntryRange) {
+	ranges := slices.Concat(lists...)
+	slices.SortFunc(ranges, func(a, b *pb.EntryRange) int { return cmp.Compare(a.First, b.First) })
+	for _, next := range ranges {
+		if count := len(merged); count > 0 && next.First <= merged[count-1].Last+1 {
+			merged[count-1].Last = max(merged[count-1].Last, next.Last)
+		} else {
+			merged = append(merged, next.CloneVT())
+		}
+	}
+	return merged
+}
+
+func countEntries(ranges []*pb.EntryRange) (entryCount uint64) {
+	for _, entries := range ranges {
+		entryCount += entries.Last - entries.First + 1
+	}
+	return entryCount
+}
+
+// addRanges reports whether ranges are the group's first damage. Entries that are not listed yet make its repair due.
+func (d *entryDamage) addRanges(groupID uint64, ranges []*pb.EntryRange) (isFirst bool) {
+	if len(ranges) == 0 {
+		return false
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	group := cmp.Or(d.groups[groupID], &groupDamage{})
+	if known := mergeRanges(group.known, ranges); countEntries(known) > countEntries(group.known) {
+		d.groups[groupID] = &groupDamage{known: known, reported: mergeRanges(group.reported, ranges)}
+		wakeup.Notify(d.signal)
+	}
+	return len(group.known) == 0
+}
+
+// startAttempts returns the damage of each group whose repair is due. finishAttempt must follow for each.
+func (d *entryDamage) startAttempts() map[uint64][]*pb.EntryRange {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	due, now := map[uint64][]*pb.EntryRange{}, time.Now()
+	for groupID, group := range d.groups {
+		if !group.dueTime.After(now) {
+			due[groupID], group.reported = group.known, nil
+		}
+	}
+	return due
+}
+
+// finishAttempt returns the group's damage: remaining, and what was reported during the attempt.
+func (d *entryDamage) finishAttempt(groupID uint64, remaining []*pb.EntryRange) []*pb.EntryRange {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	group := d.groups[groupID]
+	if group.known = mergeRanges(remaining, group.reported); len(group.known) == 0 {
+		delete(d.groups, groupID)
+	} else if len(group.reported) == 0 {
+		group.retryDelay = min(max(2*group.retryDelay, minRepairDelay), maxRepairDelay)
+		group.dueTime = time.Now().Add(group.retryDelay)
+	}
+	return group.known
+}
+
+// countByGroup returns the number of damaged entries by group ID, and their sum.
+func (d *entryDamage) countByGroup() (counts map[uint64]uint64, totalCount uint64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	counts = make(map[uint64]uint64, len(d.groups))
+	for groupID, group := range d.groups {
+		counts[groupID] = countEntries(group.known)
+		totalCount += counts[groupID]
+	}
+	return counts, totalCount
+}
+
+func (n *Node) reportDamagedEntry(damage *logstore.DamagedEntryError) {
+	n.reportDamagedEntries(damage.GroupID, []*pb.EntryRange{{First: damage.Index, Last: damage.Index}}, "error", damage)
+}
+
+func (n *Node) reportDamagedEntries(groupID uint64, ranges []*pb.EntryRange, logAttributes ...any) {
+	if n.damagedEntries.addRanges(groupID, ranges) {
+		n.config.Logger.Error("found damaged entries", append([]any{"group_id", groupID, "first_index", ranges[0].First, "entries", countEntries(ranges)}, logAttributes...)...)
+	}
+}
+
+func (h workerHost) ReportDamagedEntry(damage *logstore.DamagedEntryError) {
+	h.node.reportDamagedEntry(damage)
+}
