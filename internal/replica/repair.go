@@ -7,7 +7,6 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/pb"
-	"github.com/milvale/sidelog/internal/replica/raftgroup"
 )
 
 // Any replica is a source for the repair of another, with or without a leader (I13). Entries
@@ -49,8 +48,7 @@ func (s *Set) AdmitCopies(fromStore uint64, copies *pb.EntryCopies, done func(is
 			return
 		}
 		if copies.Snapshot != nil {
-			envelope := &Envelope{GroupID: copies.GroupId, Kind: raftgroup.KindSnapshot, From: copies.ReplicaId, To: r.id, Term: r.raft.GetTerm(), Snapshot: copies.Snapshot, IsRepair: true}
-			r.receive(fromStore, envelope)
+			r.receive(fromStore, r.raft.MakeRepairEnvelope(copies.ReplicaId, copies.Snapshot))
 		}
 		isAdmitted = true
 	})

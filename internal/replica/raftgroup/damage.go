@@ -49,6 +49,11 @@ func (g *Group) RaiseCommit(commit uint64) {
 	}
 }
 
+// MakeRepairEnvelope addresses another member's snapshot to this one. The envelope is for the owner, and never leaves the node.
+func (g *Group) MakeRepairEnvelope(from uint64, snapshot []byte) *Envelope {
+	return &Envelope{GroupID: g.log.GroupID(), Kind: KindSnapshot, From: from, To: g.id, Term: g.term, Snapshot: snapshot, IsRepair: true}
+}
+
 // Restart replaces the library's state with the log's, as a restart of the process would. The member must
 // not lead, the library must have nothing ready, and the log's entries, term and vote must be durable.
 // descriptor is the configuration at appliedIndex.
