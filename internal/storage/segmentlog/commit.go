@@ -15,6 +15,7 @@ func (l *Log) Commit(frame *Frame, batch *pebble.Batch) error {
 	l.writerToken.acquire()
 	defer l.writerToken.release()
 	defer wakeup.Notify(l.commitSignal)
+	_ = batch.Set(appliedKey, appendUvarints(nil, l.tail.sequence+1), nil)
 	return l.commitFrame(frame, batch)
 }
 
@@ -25,7 +26,6 @@ func (l *Log) commitFrame(frame *Frame, batch *pebble.Batch) (err error) {
 	}
 	defer func() { l.commitErr = err }()
 	sequence := l.tail.sequence + 1
-	_ = batch.Set(appliedKey, appendUvarints(nil, sequence), nil)
 	// An invalid frame on the disk would fail every replay.
 	if err := l.validator.validateCommit(frame.operations, batch); err != nil {
 		return fmt.Errorf("validate frame %d: %w", sequence, err)

@@ -204,8 +204,14 @@ func TestLastFrameIsProtectedAfterPause(t *testing.T) {
 		image.writeAt(l.listSegmentPaths()[0], make([]byte, pageBytes), 2*pageBytes)
 		require.NoError(t, image.open())
 		require.Equal(t, []uint64{3}, image.listDamaged(1))
-		time.Sleep(10 * sealDelay)
+		time.Sleep(5 * sealDelay)
 		require.EqualValues(t, 4*pageBytes, writtenBytes.Load(), "a pause adds one frame")
+
+		require.NoError(t, l.config.DB.Flush())
+		image = l.loadCrashImage(1)
+		image.flipBit(l.listSegmentPaths()[0], 3*pageBytes)
+		require.NoError(t, image.open())
+		image.requireConsistent()
 	})
 }
 

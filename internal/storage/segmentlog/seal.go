@@ -35,6 +35,7 @@ func (l *Log) sealIfIdle() {
 	if len(l.commitSignal) > 0 || l.writer == nil || !l.canSeal() {
 		return
 	}
+	// The batch leaves appliedKey unchanged, so that no start requires this frame.
 	batch := l.config.DB.NewBatch()
 	defer batch.Close()
 	if err := l.commitFrame(&Frame{}, batch); err != nil {
