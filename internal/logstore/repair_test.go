@@ -17,8 +17,10 @@ const databaseDirectory = dataDirectory + "/" + DirectoryName
 
 // startNodeWithCopies returns a node whose group 2 holds the entries 2 through 9, with one record each, and a peer's copies of them.
 func startNodeWithCopies(t *testing.T) (*testNode, map[uint64]*Entry) {
-	n, copies := startTestNode(t), map[uint64]*Entry{}
-	n.runScript("create g2\nappend g2 index=2 term=2 100 101 @a 103 104\nappend g2 index=7 term=3 105 106 107\nvote g2 term=4\ncommit\ncheckpoint")
+	n, copies := newTestNode(t, vfs.NewMem(), 1), map[uint64]*Entry{}
+	n.disableMaintenance = true
+	t.Cleanup(n.close)
+	n.runScript("open\ncreate g2\nappend g2 index=2 term=2 100 101 @a 103 104\nappend g2 index=7 term=3 105 106 107\nvote g2 term=4\ncommit\ncheckpoint")
 	require.NoError(t, n.store.VisitEntries(2, 2, 9, func(entry *Entry) bool {
 		var err error
 		copies[entry.Index], err = DecodeEntry(entry.Index, entry.Encode())
@@ -42,7 +44,8 @@ func (n *testNode) damageEntries(entries ...*Entry) {
 	names, err := n.fs.List(databaseDirectory)
 	require.NoError(n.t, err)
 	for _, name := range names {
-		data, _ := readFile(n.fs, databaseDirectory+"/"+name) // The maintenance may have removed it.
+		data, err := readFile(n.fs, databaseDirectory+"/"+name)
+		require.NoError(n.t, err)
 		for _, entry := range entries {
 			if offset := bytes.Index(data, entry.Encode()); offset >= 0 && strings.HasPrefix(name, "segment-") {
 				n.flipBit(databaseDirectory+"/"+name, offset+len(entry.Encode())-1)
@@ -70,6 +73,13 @@ func TestDamagedEntriesAreListedAndRepaired(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, result.Damaged)
 		require.Zero(t, result.NextIndex)
+		suspects, err := n.store.ScrubSegments(func(int) error { return nil })
+		require.NoError(t, err)
+		if hasOneFrame := script == ""; hasOneFrame {
+			require.Equal(t, []*pb.EntryRange{{First: 2, Last: 9}}, suspects[2])
+		} else {
+			require.Equal(t, expected, suspects[2])
+		}
 		check, err := n.store.Recount(2, 2, 9, newFileChecker(n.fs))
 		require.NoError(t, err)
 		require.Equal(t, expected, check.DamagedEntries)

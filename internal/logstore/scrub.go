@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -48,7 +49,28 @@ func (s *Store) ScrubEntries(groupID, firstIndex uint64, maxBytes int) (result S
 	return result, err
 }
 
-// appendIndex adds an index that follows all ranges.
+// ScrubSegments reads all segments sequentially, and returns by group the entries in frames that are altered or
+// unreadable, even with an error. ScrubEntries tells which of them are damaged. pace is as in ScrubIndex.
+func (s *Store) ScrubSegments(pace func(sizeBytes int) error) (map[uint64][]*pb.EntryRange, error) {
+	return s.scrubSegments(false, pace)
+}
+
+// ListSuspectEntries is ScrubSegments for the segments whose first damage a read, a rewrite,
+// the start or ScrubSegments has met since the last call. Without any, it does no I/O.
+func (s *Store) ListSuspectEntries(pace func(sizeBytes int) error) (map[uint64][]*pb.EntryRange, error) {
+	return s.scrubSegments(true, pace)
+}
+
+func (s *Store) scrubSegments(onlyNewDamage bool, pace func(sizeBytes int) error) (map[uint64][]*pb.EntryRange, error) {
+	suspects := map[uint64][]*pb.EntryRange{}
+	err := s.segments.Scrub(onlyNewDamage, pace, func(groupID, index uint64) { suspects[groupID] = appendIndex(suspects[groupID], index) })
+	for _, ranges := range suspects {
+		slices.SortFunc(ranges, func(a, b *pb.EntryRange) int { return cmp.Compare(a.First, b.First) })
+	}
+	return suspects, err
+}
+
+// appendIndex adds index to the last range if it is adjacent, or else as a new one.
 func appendIndex(ranges []*pb.EntryRange, index uint64) []*pb.EntryRange {
 	if count := len(ranges); count > 0 && ranges[count-1].Last+1 == index {
 		ranges[count-1].Last = index

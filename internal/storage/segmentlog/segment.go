@@ -21,7 +21,7 @@ const (
 	preallocationStepCount = 8
 )
 
-// segment is one file. Log.mutex guards sizeBytes, and maintenanceToken the fields after it.
+// segment is one file. Log.mutex guards isScrubbed and sizeBytes, and maintenanceToken the fields after them.
 type segment struct {
 	// number is never reused for a segment of commits.
 	number       uint64
@@ -29,7 +29,9 @@ type segment struct {
 	path         string
 	// hasDamage means that a read has failed. The file is then never reused.
 	hasDamage atomic.Bool
-	sizeBytes int64
+	// isScrubbed means that Scrub has taken the segment because of hasDamage.
+	isScrubbed bool
+	sizeBytes  int64
 	// liveBytes is the size of the entries that the rows locate in the segment.
 	liveBytes int64
 	// recentGarbageBytes and agedGarbageBytes were measured in the last round and the one before.

@@ -1,0 +1,135 @@
+package segmentlog
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"slices"
+)
+
+// Scrub reads segments sequentially, and then scans the index once. It passes visit each entry that
+// lies in an invalid or unreadable frame, in no order and possibly twice. Only a read of such an entry
+// shows whether it is damaged. pace receives the size of each read, and its error ends the scrub.
+//
+// With onlyNewDamage it reads only the segments in which damage has been noticed, each
+// once, so that one failed read leads to the repair of a whole segment (I13).
+func (l *Log) Scrub(onlyNewDamage bool, pace func(sizeBytes int) error, visit func(groupID, index uint64)) error {
+	c := &scrub{log: l, pace: pace, visit: visit, invalid: map[uint64][]byteRange{}}
+	var segments []*segment
+	l.mutex.Lock()
+	for _, s := range l.segments {
+		if !s.isObsolete && (!onlyNewDamage || (s.hasDamage.Load() && !s.isScrubbed)) {
+			segments, s.isScrubbed = append(segments, s), s.isScrubbed || onlyNewDamage
+		}
+	}
+	l.mutex.Unlock()
+	if len(segments) == 0 {
+		return nil
+	}
+	slices.SortFunc(segments, func(a, b *segment) int { return cmp.Compare(a.number, b.number) })
+	for _, s := range segments {
+		if err := c.scanSegment(s); err != nil {
+			return err
+		}
+	}
+	// A checkpoint moves entries from the layers to the rows, so this order misses none.
+	c.scanLayers()
+	return c.scanRows()
+}
+
+// byteRange holds the offsets from start up to end.
+type byteRange struct{ start, end int64 }
+
+type scrub struct {
+	log   *Log
+	pace  func(sizeBytes int) error
+	visit func(groupID, index uint64)
+	// invalid holds, by segment and in order, the ranges outside of valid frames.
+	invalid map[uint64][]byteRange
+}
+
+// scanSegment may run while s is freed, after which no row locates an entry in it.
+func (c *scrub) scanSegment(s *segment) error {
+	l, validEnd, end := c.log, int64(0), int64(math.MaxInt64)
+	l.mutex.Lock()
+	sizeBytes, seed := s.sizeBytes, computeSeed(l.salt, s.number)
+	if s.number == l.tail.segment && !s.hasSurvivors {
+		sizeBytes, end = int64(l.tail.offset), int64(l.tail.offset)
+	}
+	l.mutex.Unlock()
+	addInvalidRange := func(end int64) { c.invalid[s.number] = append(c.invalid[s.number], byteRange{validEnd, end}) }
+	// Only the index tells a damaged last frame from unused space.
+	defer addInvalidRange(end)
+	opened, err := openSegment(l.config.FS, s)
+	if err != nil {
+		return c.pace(pageBytes)
+	}
+	defer opened.Close()
+	file, frame := pageReader{opened, func(error) {}}, storedFrame{}
+	for offset := int64(0); offset < sizeBytes; {
+		start := offset
+		if isValid, _ := frame.readFrom(file, seed, offset); !isValid {
+			offset = findHeader(file, seed, offset+frameAlignment, min(offset+scanStepBytes, sizeBytes))
+		} else {
+			if validEnd < offset {
+				addInvalidRange(offset)
+				s.hasDamage.Store(true)
+			}
+			offset += frame.frameBytes
+			validEnd = offset
+		}
+		if err := c.pace(int(offset - start)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *scrub) scanRun(groupID uint64, entries run) {
+	for i, l := range entries.locations {
+		ranges, offset := c.invalid[l.segment], int64(l.offset)
+		index, _ := slices.BinarySearchFunc(ranges, offset, func(r byteRange, offset int64) int { return cmp.Compare(r.end-1, offset) })
+		if index < len(ranges) && ranges[index].start <= offset {
+			c.visit(groupID, entries.first+uint64(i))
+		}
+	}
+}
+
+func (c *scrub) scanLayers() {
+	var runs []movedRow
+	c.log.mutex.Lock()
+	for _, y := range []*layer{c.log.active, cmp.Or(c.log.frozen, &layer{})} {
+		for groupID, changes := range y.groups {
+			runs = append(runs, movedRow{groupID, changes.added})
+		}
+	}
+	c.log.mutex.Unlock()
+	for _, r := range runs {
+		c.scanRun(r.groupID, r.run)
+	}
+}
+
+// scanRows opens an iterator for each group, since an open one keeps replaced tables on the disk.
+func (c *scrub) scanRows() (err error) {
+	for key := []byte{prefixRow}; key != nil && err == nil; {
+		key, err = c.scanNextGroup(key)
+	}
+	return err
+}
+
+// scanNextGroup returns the key after the first group from key on, or nil if there is none.
+func (c *scrub) scanNextGroup(key []byte) ([]byte, error) {
+	iterator, err := c.log.newRowIterator()
+	if err != nil {
+		return nil, err
+	}
+	defer iterator.Close()
+	if !iterator.SeekGE(key) || len(iterator.Key()) != rowKeyBytes {
+		return nil, iterator.Error()
+	}
+	groupID := binary.BigEndian.Uint64(iterator.Key()[1:])
+	return append(makeRowKey(groupID, math.MaxUint64), 0), visitRows(iterator, groupID, indexRange{0, math.MaxUint64}, func(row run) (bool, error) {
+		c.scanRun(groupID, row)
+		return true, c.pace(rowKeyBytes + len(iterator.Value()))
+	})
+}
