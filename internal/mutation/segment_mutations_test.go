@@ -47,7 +47,7 @@ var segmentMutations = []mutation{
 		[]test{{"storage/segmentlog", "TestOpenViewKeepsItsSegments"}},
 	},
 	{
-		"survivor-sync", "storage/segmentlog/rewrite.go",
+		"survivor-sync", "storage/segmentlog/rewrite_copy.go",
 		[]edit{{"r.writer.file.Sync()", "nil"}},
 		[]test{segmentCrashEnumeration},
 	},
