@@ -240,17 +240,18 @@ func TestFirstFrameOfBootHoldsSummaryOfReplayedFrame(t *testing.T) {
 }
 
 func TestInvalidCommitIsNotWritten(t *testing.T) {
-	for name, invalidate := range map[string]func(*Frame, *pebble.Batch){
+	invalidations := map[string]func(*Frame, *pebble.Batch){
 		"gap":             func(frame *Frame, _ *pebble.Batch) { frame.AddEntry(1, 5, nil, nil) },
 		"repeated index":  func(frame *Frame, _ *pebble.Batch) { frame.AddEntry(1, 3, nil, nil) },
 		"inner drop":      func(frame *Frame, _ *pebble.Batch) { frame.DropEntries(1, 2, 2) },
 		"malformed batch": func(_ *Frame, batch *pebble.Batch) { batch.Repr()[batchrepr.HeaderLen] = 0xf0 },
-	} {
+	}
+	for _, name := range slices.Sorted(maps.Keys(invalidations)) {
 		l := startTestLog(t)
 		l.commitFrames(3)
 		batch := l.config.DB.NewBatch()
 		require.NoError(t, batch.Set(makeVoteKey(0), nil, nil))
-		invalidate(&l.frame, batch)
+		invalidations[name](&l.frame, batch)
 		err := l.Commit(&l.frame, batch)
 		require.Error(t, err, name)
 		require.False(t, errors.Is(err, ErrDamaged) || pebble.IsCorruptionError(err), name)
