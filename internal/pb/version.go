@@ -16,6 +16,7 @@ const (
 	// ClusterVersion2 adds agreed time, import records, streamed snapshots, restored keys and times, and revocation.
 	ClusterVersion2 = 2
 	// ClusterVersion3 adds the repair of damaged entries from other replicas.
+	// Its format repeats the summary of each frame of the segment log in the next.
 	ClusterVersion3 = 3
 	// MaxClusterVersion is the highest version that this binary supports.
 	MaxClusterVersion = ClusterVersion3
