@@ -2,8 +2,8 @@ package placement_test
 
 import (
 	"bytes"
+	"sync"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -146,18 +146,24 @@ func TestRequestsOutliveAPausedMetaLeader(t *testing.T) {
 }
 
 func TestStatusCallsNoRunningNodeDownAfterTheMetaLeaderPauses(t *testing.T) {
-	h := startHarness(t, devcluster.Config{NodeCount: 5})
+	h := startHarness(t, devcluster.Config{NodeCount: 8})
 	h.createGroups(h.connect(h.Nodes[0]), 3, buildNames("g", 50)...)
 	paused := h.findMetaLeader()
-	via := h.connect(h.pickOther(paused))
 	require.NoError(t, paused.Pause())
-	for isKnown := false; !isKnown; time.Sleep(pollInterval) {
-		status := h.waitForStatus(via, func(*assert.CollectT, *api.ClusterStatus) {})
-		require.Zero(t, status.UnavailableGroupCount, status.UnhealthyGroups)
-		isKnown = status.UnknownGroupCount == 0
-		for _, node := range status.Nodes {
-			require.True(t, node.Live || node.LivenessUnknown || node.Address == paused.Address, "%s is down: %s", node.Address, node.NotLiveReason)
-			isKnown = isKnown && !node.LivenessUnknown
+	defer func() { require.NoError(t, paused.Resume()) }()
+	// Every node is asked, because the first to find the new leader sees the fewest reports.
+	var calls sync.WaitGroup
+	for _, via := range h.Nodes {
+		if via == paused {
+			continue
 		}
+		calls.Go(func() {
+			status := h.waitForStatus(h.connect(via), func(*assert.CollectT, *api.ClusterStatus) {})
+			assert.Zero(t, status.UnavailableGroupCount, status.UnhealthyGroups)
+			for _, node := range status.Nodes {
+				assert.True(t, node.Live || node.LivenessUnknown || node.Address == paused.Address, "%s is down: %s", node.Address, node.NotLiveReason)
+			}
+		})
 	}
+	calls.Wait()
 }

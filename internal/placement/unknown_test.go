@@ -1,0 +1,45 @@
+package placement
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/placement/catalog"
+	"github.com/milvale/sidelog/internal/placement/control"
+)
+
+// leadingNode confirms the leadership of term 0.
+type leadingNode struct{ Node }
+
+func (leadingNode) GetGroup(context.Context, *api.GetGroupRequest) (*api.GroupStatus, error) {
+	return &api.GroupStatus{}, nil
+}
+
+// newLeaderWithoutReports returns a leader that serves requests, and to which no store has reported.
+func newLeaderWithoutReports(t *testing.T) *leader {
+	s, _ := startMockPeer(t)
+	s.node, s.catalog = leadingNode{s.node}, catalog.New()
+	startTime, config := time.Now(), catalog.NewDescriptor(catalog.MetaGroupID, catalog.MetaGroupName, []uint64{2})
+	controller := control.New(s.catalog, config, time.Minute, startTime)
+	controller.AddFounderAddress(2, s.getAddress(2))
+	controller.Plan(startTime.Add(3 * time.Second))
+	return &leader{service: s, ctx: t.Context(), controller: controller, roundDone: make(chan struct{})}
+}
+
+func TestUnknownNodeIsNotSafeToStop(t *testing.T) {
+	l := newLeaderWithoutReports(t)
+	verdict, err := l.checkSafeToStop(t.Context(), &api.CheckSafeToStopRequest{Address: l.service.getAddress(2)})
+	require.NoError(t, err)
+	require.False(t, verdict.Safe)
+	require.Contains(t, verdict.Reason, "not known yet")
+}
+
+func TestSettingsWaitForAnUnknownNode(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.ErrorIs(t, newLeaderWithoutReports(t).waitUntilSettingsApply(ctx), context.Canceled)
+}
