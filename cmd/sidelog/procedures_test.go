@@ -303,6 +303,9 @@ func TestManualRecoversGroups(t *testing.T) {
 	// The other tests of the manual lose the meta group.
 	page.listRowCommands("A majority of the meta group is lost", 2)
 	page.listRowCommands("Every replica of a group is lost", 3)
+	// TestRecoverGroupThatStoppedAtEntryWithoutIntactCopy and TestRecoverMergesTheLostStoresOfAllNodes run these.
+	page.listRowCommands("A group is stopped at an entry that has no intact copy, or cannot be applied", 1)
+	page.listRowCommands("The nodes have set their stores aside as [`lost-*`](#lost-stores)", 2)
 	page.requireTableTested("Situation")
 }
 

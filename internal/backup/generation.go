@@ -140,7 +140,7 @@ func (d *Directory) readGeneration(number uint64) (*backuppb.Generation, error) 
 	}
 	generation := &backuppb.Generation{}
 	body, hasFormatLine := bytes.CutPrefix(content[:bodyBytes], []byte(manifestFormatLine))
-	if !hasFormatLine || generation.UnmarshalVT(body) != nil || checkKnownFields(generation) != nil {
+	if !hasFormatLine || generation.UnmarshalVT(body) != nil || pb.CheckKnownFields(generation) != nil {
 		return nil, fmt.Errorf("cannot read %s: %w", path, errNewerFormat)
 	}
 	if generation.Number != number {
@@ -153,20 +153,6 @@ func (d *Directory) readGeneration(number uint64) (*backuppb.Generation, error) 
 		}
 	}
 	return generation, nil
-}
-
-// checkKnownFields first drops the unknown fields of each retention. Earlier releases stored those that a client sent.
-func checkKnownFields(generation *backuppb.Generation) error {
-	retentions := []*api.Retention{generation.Settings.GetDefaultRetention()}
-	for _, saved := range generation.Groups {
-		retentions = append(retentions, saved.Status.GetRetention())
-	}
-	for _, retention := range retentions {
-		if retention != nil {
-			retention.ProtoReflect().SetUnknown(nil)
-		}
-	}
-	return pb.CheckKnownFields(generation)
 }
 
 // writeGeneration is the commit point of a run. The group directories must be synced.

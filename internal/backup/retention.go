@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
 )
 
 // getRetention returns the policy that the restored group gets.
@@ -18,7 +19,7 @@ func (r *groupRestorer) getRetention() *api.Retention {
 	if retention == nil || retention.UseClusterDefault {
 		return &api.Retention{UseClusterDefault: true}
 	}
-	return retention
+	return pb.CopyRetention(retention) // A cluster refuses the unknown fields that an earlier release stored.
 }
 
 // checkRetention refuses a policy that would drop restored records at once.

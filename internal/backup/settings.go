@@ -59,7 +59,7 @@ func (r *Restore) restoreSettings(ctx context.Context) error {
 	}
 	err := r.restoreRevocations(ctx)
 	if err == nil && isOtherCluster {
-		err = r.restoreDefaultRetention(ctx, settings.GetDefaultRetention())
+		err = r.restoreDefaultRetention(ctx, pb.CopyRetention(settings.GetDefaultRetention()))
 	}
 	// The admin of a prefix may restore groups, and no settings.
 	if api.GetCode(err) == api.Code_CODE_PERMISSION_DENIED {

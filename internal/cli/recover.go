@@ -31,14 +31,14 @@ func newRecoverCommand(options *globalOptions) *cobra.Command {
 }
 
 func newRecoverGroupCommand(options *globalOptions) *cobra.Command {
-	var isAll, acceptDataLoss bool
+	var isAll, acceptDataLoss, fillLost bool
 	var beforeOffset uint64
 	command := &cobra.Command{
 		Use:   "group {NAME... | --all}",
-		Short: "Replace groups with the log of their best reachable replica, under new IDs",
+		Short: "Replace groups with what their reachable replicas and lost stores hold, under new IDs",
 		Args:  requireArgs(0, math.MaxInt),
 		RunE: func(command *cobra.Command, names []string) error {
-			template := &api.RecoverGroupRequest{AcceptDataLoss: acceptDataLoss}
+			template := &api.RecoverGroupRequest{AcceptDataLoss: acceptDataLoss, FillLost: fillLost}
 			if command.Flags().Changed("before-offset") {
 				template.BeforeOffset = &beforeOffset
 			}
@@ -54,8 +54,9 @@ func newRecoverGroupCommand(options *globalOptions) *cobra.Command {
 			return options.runClient(command, func(ctx context.Context, s *session) error { return recoverGroups(ctx, s, template, names) })
 		},
 	}
-	command.Flags().BoolVar(&isAll, "all", false, "recover every group that has no reachable majority")
+	command.Flags().BoolVar(&isAll, "all", false, "recover every group that has no working majority")
 	command.Flags().BoolVar(&acceptDataLoss, acceptDataLossFlag, false, "perform the recovery; without it the command only shows what would be kept")
+	command.Flags().BoolVar(&fillLost, "fill-lost", false, "put an empty record at the offset of each record that has no intact copy, and keep the later ones")
 	command.Flags().Uint64Var(&beforeOffset, "before-offset", 0, "keep only the records below this `offset`, such as that of a damaged one")
 	return command
 }
@@ -106,7 +107,7 @@ func recoverGroups(ctx context.Context, s *session, template *api.RecoverGroupRe
 	case err != nil:
 		return err
 	case len(results) == 0:
-		_, err = fmt.Fprintln(s.command.ErrOrStderr(), "every group has a reachable majority")
+		_, err = fmt.Fprintln(s.command.ErrOrStderr(), "every group has a working majority")
 		return err
 	case !template.AcceptDataLoss:
 		return errPreview
@@ -123,6 +124,15 @@ func describeRecovery(result *api.RecoverGroupResponse) string {
 		result.Group, result.FormerGroupId, action, result.FirstOffset, result.NextOffset, result.Source, result.NextOffset)
 	if result.CommittedOffset < result.NextOffset {
 		text += fmt.Sprintf("; offsets [%d, %d) were not known to be committed", result.CommittedOffset, result.NextOffset)
+	}
+	if len(result.LostOffsets) > 0 {
+		text += "; no intact copy exists of offsets " + api.FormatOffsetRanges(result.LostOffsets)
+	}
+	if result.GroupId == 0 && result.NeedsPlaceholders() {
+		text += fmt.Sprintf(", so it needs --fill-lost or --before-offset %d", result.FindFirstPlaceholder())
+	}
+	if result.LostEntryCount > 0 {
+		text += fmt.Sprintf("; %d lost entries may have changed its cursors, epoch, seal or retention", result.LostEntryCount)
 	}
 	return text
 }
@@ -152,7 +162,12 @@ func newRecoverMetaCommand(options *globalOptions) *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return options.runClient(command, func(ctx context.Context, s *session) error {
-				response, err := s.client.RecoverMeta(ctx, request)
+				// The preview times out if no node answers. Reading the lost stores reports no progress.
+				response, err := s.client.RecoverMeta(ctx, &api.RecoverMetaRequest{})
+				if err == nil && request.AcceptDataLoss {
+					s.disableDefaultTimeout()
+					response, err = s.client.RecoverMeta(ctx, request)
+				}
 				if err != nil {
 					return err
 				}

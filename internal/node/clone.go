@@ -11,158 +11,206 @@ import (
 	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
+	"github.com/milvale/sidelog/internal/replica/logmerge"
 	"github.com/milvale/sidelog/internal/sidestore"
 )
 
-// A clone is committed in writes of about this size (I8).
+// These limits bound the memory of a node's clones (I8).
 const (
-	cloneWriteBytes      = 4 << 20
-	cloneWriteEntryCount = 4096
-	cloneWriteKeyCount   = 1024
+	maxCloneCount       = 8
+	cloneWriteBytes     = 4 << 20
+	cloneWriteItemCount = 1024
+	cloneChunkCount     = 2
 )
-
-// cloner copies a replica's log into the log of a new group. Until the last
-// write, the copy's checkpoint marks it as deleted, so a copy that a crash
-// interrupted is never served and placement removes it.
-type cloner struct {
-	*Node
-	request *pb.CloneRequest
-	export  *replica.Export
-	log     *logstore.Log
-}
 
 // GetTombstone returns the highest removed replica ID of the group, or 0.
 func (n *Node) GetTombstone(ctx context.Context, groupID uint64) (uint64, error) {
 	return call(ctx, n.getWorker(groupID), func(set *replica.Set, done func(uint64, *api.Error)) { done(set.GetTombstone(groupID), nil) })
 }
 
-// CloneReplica creates the only replica of a new group from a local replica,
-// uncommitted entries included, and leaves the latter unchanged. A group ID may
-// be requested once. The summary's next_offset is the source's applied one.
-func (n *Node) CloneReplica(ctx context.Context, request *pb.CloneRequest) (*pb.ReplicaSummary, error) {
+// CloneReplica creates the only replica of a new group from what this node and peers hold of
+// another group, uncommitted entries included, and changes none of that. A group ID may be
+// requested once. Without request.Group it only reads, and reports what a clone would keep.
+func (n *Node) CloneReplica(ctx context.Context, request *pb.CloneRequest, peers ...logmerge.Source) (report *api.RecoverGroupResponse, err error) {
 	ctx, cancel := n.bindContext(ctx)
 	defer cancel()
-	groupID, member := request.Group.GetGroupId(), request.Group.FindStore(n.storeID)
-	if _, err := n.GetReplica(ctx, groupID); member == nil || api.GetCode(err) != api.Code_CODE_REPLICA_NOT_FOUND {
-		return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "group %d is not a new group with a member on %s", groupID, n.config.Address)
-	}
-	export, err := call(ctx, n.getWorker(request.SourceGroupId), func(set *replica.Set, done func(*replica.Export, *api.Error)) {
-		set.Export(request.SourceGroupId, done)
-	})
-	if err != nil {
+	if err := n.copies.cloneSlots.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	c := &cloner{Node: n, request: request, export: export, log: n.store.NewLog(groupID, member.ReplicaId)}
-	var summary *pb.ReplicaSummary
-	err = n.readStore(func() (err error) {
-		if summary, err = c.cloneLog(ctx); err != nil {
-			n.writer.Submit(c.log.Destroy(math.MaxUint64))
+	defer n.copies.cloneSlots.Release(1)
+	sources := logmerge.Sources{GroupID: request.SourceGroupId, Nodes: append([]logmerge.Source{n.readCopy}, peers...)}
+	err = n.readStore(func() error {
+		source, err := sources.DescribeLog(ctx)
+		if err != nil {
+			return err
 		}
+		if request.Group != nil {
+			report, err = (&cloner{Node: n, request: request, sources: sources, source: source}).createReplica(ctx)
+			return err
+		}
+		result, err := sources.Merge(ctx, source, request, previewSink{sources})
+		report = result.Report
 		return err
 	})
-	return summary, err
+	return report, err
 }
 
-func (c *cloner) cloneLog(ctx context.Context) (*pb.ReplicaSummary, error) {
-	export, descriptors := c.export, []*pb.Descriptor{c.request.Group}
-	base := export.Base
-	c.log.Restore(base, &pb.Checkpoint{AppliedIndex: base.Index, State: &pb.GroupState{Index: export.Last.Index, Deleted: true}, Descriptors: descriptors}, nil)
-	c.log.SetHardState(export.Last.Term, 0, base.Index)
-	copyError := c.copyEntries(ctx)
-	if copyError == nil {
-		copyError = c.copyKeys(ctx)
+// previewSink checks the payloads, and stores nothing.
+type previewSink struct{ sources logmerge.Sources }
+
+func (previewSink) SetBase(logstore.Position)       {}
+func (previewSink) AppendEntry(*raftpb.Entry) error { return nil }
+func (previewSink) PutKey(*pb.KeyRecord) error      { return nil }
+
+func (p previewSink) StagePayload(ctx context.Context, entry *logstore.Entry) (bool, error) {
+	return p.sources.HasPayload(ctx, entry)
+}
+
+// cloner is the logmerge.Sink that fills the log of a new group. Until the last
+// write, the copy's checkpoint marks it as deleted, so a copy that a crash
+// interrupted is never served and placement removes it.
+type cloner struct {
+	*Node
+	request *pb.CloneRequest
+	sources logmerge.Sources
+	source  *pb.LogCopy
+	log     *logstore.Log
+	// payload is pinned from StagePayload until the next AppendEntry.
+	payload                        *sidestore.Payload
+	unsavedBytes, unsavedItemCount int
+}
+
+func (c *cloner) createReplica(ctx context.Context) (*api.RecoverGroupResponse, error) {
+	groupID, member := c.request.Group.GroupId, c.request.Group.FindStore(c.storeID)
+	if _, err := c.GetReplica(ctx, groupID); member == nil || api.GetCode(err) != api.Code_CODE_REPLICA_NOT_FOUND {
+		return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "group %d is not a new group with a member on %s", groupID, c.config.Address)
 	}
+	c.log = c.store.NewLog(groupID, member.ReplicaId)
+	result, err := c.sources.Merge(ctx, c.source, c.request, c)
 	// A changed source explains any other error.
-	if err := cmp.Or(c.checkSource(ctx), copyError); err != nil {
+	if err = cmp.Or(c.checkSource(ctx), err); err == nil {
+		err = c.startReplica(result)
+	}
+	if err != nil {
+		c.writer.Submit(c.log.Destroy(math.MaxUint64))
 		return nil, err
 	}
-	export.Clip(c.log.GetLast())
-	checkpoint := &pb.Checkpoint{AppliedIndex: export.AppliedIndex, State: export.State, Descriptors: descriptors}
-	c.log.SetHardState(export.Last.Term, 0, export.Last.Index)
-	if err := c.log.Truncate(&pb.Truncation{BeforeOffset: export.FirstOffset}, checkpoint); err != nil {
-		return nil, err
+	return result.Report, nil
+}
+
+func (c *cloner) startReplica(result logmerge.Result) error {
+	if report := result.Report; report.NeedsPlaceholders() && !c.request.FillLost {
+		return api.Refusedf(api.Code_CODE_DAMAGED, "the record at offset %d is damaged on every reachable node (lost offsets: %s); "+
+			"fill_lost puts empty records at those offsets, and before_offset %[1]d keeps only the earlier records", report.FindFirstPlaceholder(), api.FormatOffsetRanges(report.LostOffsets))
+	}
+	checkpoint := &pb.Checkpoint{AppliedIndex: result.State.Index, State: result.State, Descriptors: []*pb.Descriptor{c.request.Group}}
+	if c.GetClusterVersion() >= pb.ClusterVersion3 {
+		checkpoint.State.OriginalGroupId = cmp.Or(result.State.OriginalGroupId, c.request.SourceGroupId)
+	}
+	c.log.SetHardState(c.source.LastTerm, 0, c.log.GetLast().Index)
+	if err := c.log.Truncate(&pb.Truncation{BeforeOffset: result.FirstOffset}, checkpoint); err != nil {
+		return err
 	}
 	if err := c.commitLog(); err != nil {
-		return nil, err
+		return err
 	}
 	// Only the node's end may interrupt this call, since the worker takes over the log.
-	return call(c.ctx, c.getWorker(c.log.GroupID()), func(set *replica.Set, done func(*pb.ReplicaSummary, *api.Error)) {
+	_, err := call(c.ctx, c.getWorker(c.log.GroupID()), func(set *replica.Set, done func(*pb.ReplicaSummary, *api.Error)) {
 		if set.AddCopy(logstore.StoredReplica{Log: c.log, Checkpoint: checkpoint}) {
 			done(set.GetSummary(c.request.Group.GroupId))
 		} else {
 			done(nil, api.Refusedf(api.Code_CODE_UNAVAILABLE, "the recovery into group %d was abandoned", c.request.Group.GroupId))
 		}
 	})
+	return err
 }
 
 // checkSource fails if the source's log has changed, which only a leader can cause.
 func (c *cloner) checkSource(ctx context.Context) error {
-	source, err := c.GetReplica(ctx, c.request.SourceGroupId)
-	if err == nil && (source.LastIndex != c.export.Last.Index || source.LastTerm != c.export.Last.Term || source.FirstOffset != c.export.FirstOffset) {
-		return api.Refusedf(api.Code_CODE_CONFLICT, "group %q has a leader again: its log on %s changed during the recovery", source.Group.Name, c.config.Address)
+	current, err := c.sources.DescribeLog(ctx)
+	if err == nil && (current.CompareLast(c.source) != 0 || current.FirstOffset != c.source.FirstOffset) {
+		return api.Refusedf(api.Code_CODE_CONFLICT, "group %q has a leader again: its log changed during the recovery", c.request.Group.Name)
 	}
 	return err
 }
 
-func (c *cloner) copyEntries(ctx context.Context) error {
-	var copyError error
-	committed := c.export.Base
-	err := c.store.VisitEntries(c.request.SourceGroupId, committed.Index+1, c.export.Last.Index, func(entry *logstore.Entry) bool {
-		if before := c.request.BeforeOffset; before != nil && entry.NextOffset > *before {
-			return false
-		}
-		copyError = cmp.Or(ctx.Err(), c.copyEntry(ctx, entry))
-		if copyError == nil && (entry.InlineBytes-committed.InlineBytes >= cloneWriteBytes || entry.Index-committed.Index >= cloneWriteEntryCount) {
-			committed, copyError = entry.Position, c.commitLog()
-		}
-		return copyError == nil
-	})
-	return cmp.Or(copyError, err)
+func (c *cloner) SetBase(base logstore.Position) {
+	state := &pb.GroupState{Index: c.source.LastIndex, Deleted: true}
+	c.log.Restore(base, &pb.Checkpoint{AppliedIndex: base.Index, State: state, Descriptors: []*pb.Descriptor{c.request.Group}}, nil)
+	c.log.SetHardState(c.source.LastTerm, 0, base.Index)
 }
 
-// copyKeys copies the keys of the exported state, as far as they describe the copied entries.
-// Later keys, which a snapshot may have staged, belong to entries that the source lacks.
-func (c *cloner) copyKeys(ctx context.Context) error {
-	var copyError error
-	keyCount, nextOffset := 0, c.log.GetLast().NextOffset
-	err := c.store.VisitKeys(c.request.SourceGroupId, 0, c.export.State.KeyCount, func(record *pb.KeyRecord) bool {
-		if record = record.Clip(nextOffset); record == nil {
-			return true
-		}
-		c.log.PutKey(record)
-		if keyCount++; keyCount%cloneWriteKeyCount == 0 {
-			copyError = cmp.Or(ctx.Err(), c.commitLog())
-		}
-		return copyError == nil
-	})
-	return cmp.Or(copyError, err)
+// StagePayload reads the whole payload, because no learner could catch up past a damaged one.
+func (c *cloner) StagePayload(ctx context.Context, entry *logstore.Entry) (isIntact bool, err error) {
+	local := logmerge.Sources{GroupID: c.sources.GroupID, Nodes: c.sources.Nodes[:1]}
+	if isIntact, err = local.HasPayload(ctx, entry); isIntact {
+		c.payload, err = c.linkPayload(entry)
+	}
+	if c.payload == nil && err == nil {
+		c.payload, err = c.fetchPayload(ctx, entry)
+	}
+	return c.payload != nil, err
 }
 
-func (c *cloner) copyEntry(ctx context.Context, entry *logstore.Entry) error {
-	if entry.Body.Payload != nil {
-		payload, err := c.clonePayload(ctx, entry)
+// linkPayload returns nil if the local file is neither referenced nor retained.
+func (c *cloner) linkPayload(entry *logstore.Entry) (*sidestore.Payload, error) {
+	name := sidestore.FileName{GroupID: c.sources.GroupID, Index: entry.Index, Term: entry.Term}
+	if payload := c.files.Acquire(name.GroupID, entry.Body.Payload); payload != nil {
+		defer payload.Unpin()
+		return payload.Clone(c.log.GroupID())
+	}
+	return c.files.CloneRetained(name, c.log.GroupID(), entry.Body.Payload)
+}
+
+// fetchPayload returns nil if no node has one of the chunks intact.
+func (c *cloner) fetchPayload(ctx context.Context, entry *logstore.Entry) (*sidestore.Payload, error) {
+	manifest, pool := entry.Body.Payload, sidestore.NewChunkPool(cloneChunkCount*sidestore.ChunkBytes)
+	writer, err := c.files.Stage(sidestore.StageRequest{
+		GroupID: c.log.GroupID(), UploadID: manifest.UploadId, SizeBytes: int64(manifest.SizeBytes), Priority: sidestore.PriorityUrgent, IsCopy: true,
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer writer.Abort()
+	isIntact, err := c.sources.VisitChunks(ctx, entry, func(data []byte) error {
+		chunk, err := pool.Get(ctx, len(data))
 		if err != nil {
 			return err
 		}
-		defer payload.Discard()
+		defer chunk.Release()
+		chunk.Seal(copy(chunk.Bytes(), data))
+		return writer.WriteChunk(chunk, nil)
+	})
+	if !isIntact {
+		return nil, err
 	}
-	return c.log.Append([]*raftpb.Entry{replica.CopyEntry(entry)})
+	return writer.FinishCopy(manifest)
 }
 
-// clonePayload reads the whole payload first, because no learner could catch up past a damaged one.
-func (c *cloner) clonePayload(ctx context.Context, entry *logstore.Entry) (*sidestore.Payload, error) {
-	name := sidestore.FileName{GroupID: c.request.SourceGroupId, Index: entry.Index, Term: entry.Term}
-	if err := c.repairFile(sidestore.Reference{Name: name, Manifest: entry.Body.Payload}); err != nil {
-		c.config.Logger.Warn("side file repair failed", "file", name.String(), "error", err)
+func (c *cloner) AppendEntry(entry *raftpb.Entry) error {
+	err := c.log.Append([]*raftpb.Entry{entry})
+	if c.payload != nil {
+		c.payload.Discard()
+		c.payload = nil
 	}
-	payload := c.files.Acquire(name.GroupID, entry.Body.Payload)
-	if payload == nil {
-		offset := entry.NextOffset - 1
-		return nil, cmp.Or[error](ctx.Err(), api.Refusedf(api.Code_CODE_DAMAGED,
-			"the record at offset %d is damaged on %s, and no reachable replica has it; before_offset %d keeps only the earlier records", offset, c.config.Address, offset))
+	if err != nil {
+		return err
 	}
-	defer payload.Unpin()
-	return payload.Clone(c.log.GroupID())
+	return c.commitIfFull(len(entry.Data))
+}
+
+func (c *cloner) PutKey(record *pb.KeyRecord) error {
+	c.log.PutKey(record)
+	return c.commitIfFull(record.SizeVT())
+}
+
+func (c *cloner) commitIfFull(addedBytes int) error {
+	c.unsavedBytes, c.unsavedItemCount = c.unsavedBytes+addedBytes, c.unsavedItemCount+1
+	if c.unsavedBytes < cloneWriteBytes && c.unsavedItemCount < cloneWriteItemCount {
+		return nil
+	}
+	c.unsavedBytes, c.unsavedItemCount = 0, 0
+	return c.commitLog()
 }
 
 func (c *cloner) commitLog() error {

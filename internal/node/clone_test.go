@@ -18,7 +18,7 @@ import (
 
 const cloneGroupID = 100
 
-func (g testGroup) cloneReplica(n *testNode) (testGroup, *pb.ReplicaSummary, error) {
+func (g testGroup) cloneReplica(n *testNode) (testGroup, *api.RecoverGroupResponse, error) {
 	descriptor := catalog.NewDescriptor(cloneGroupID, "clone", []uint64{n.StoreID()})
 	summary, err := n.CloneReplica(g.t.Context(), &pb.CloneRequest{SourceGroupId: g.id, Group: descriptor})
 	return testGroup{g.testCluster, cloneGroupID}, summary, err
@@ -38,7 +38,7 @@ func TestCloneKeepsUncommittedEntries(t *testing.T) {
 
 		clone, summary, err := g.cloneReplica(survivor)
 		require.NoError(t, err)
-		require.Equal(t, []uint64{2, 3}, []uint64{summary.NextOffset, summary.LastNextOffset})
+		require.Equal(t, []uint64{2, 3}, []uint64{summary.CommittedOffset, summary.NextOffset})
 		require.NoError(t, survivor.RemoveReplica(t.Context(), g.id, math.MaxUint64))
 		survivor.restart()
 		clone.requireRecords(survivor, 0, data, []byte("after"), []byte("uncommitted"))

@@ -61,6 +61,7 @@ func (n *Node) isUnconfirmedBy(storeID uint64) bool {
 }
 
 func (n *Node) startDirectoryTasks() {
+	n.startCopyService()
 	n.runPeriodically(2*replica.TickInterval, n.newStampSaver())
 	n.runPeriodically(directoryCheckInterval, func() error {
 		if err := n.directory.Check(); err != nil {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"slices"
 	"sync"
 
@@ -16,6 +17,14 @@ type retainedFiles struct {
 
 // FormerStoreIDs returns the lost stores whose files the data directory still keeps.
 func (n *Node) FormerStoreIDs() []uint64 { return n.directory.GetRecord().FormerStoreIDs }
+
+// GetListedGeneration returns identity.Record.ListedGeneration.
+func (n *Node) GetListedGeneration() uint64 { return n.directory.GetRecord().ListedGeneration }
+
+// SetListedGeneration durably sets identity.Record.ListedGeneration.
+func (n *Node) SetListedGeneration(generation uint64) error {
+	return n.directory.UpdateRecord(func(r *identity.Record) { r.ListedGeneration = generation })
+}
 
 // DiscardFormerStore deletes a lost store's side files, except those of keepGroupIDs.
 // Without any such group it deletes the store altogether. A repeated call is cheap.
@@ -34,10 +43,12 @@ func (n *Node) DiscardFormerStore(storeID uint64, keepGroupIDs []uint64) error {
 		retained.keptGroupIDs[storeID] = keepGroupIDs
 		n.discardSideFilesLocked()
 	}
-	if len(keepGroupIDs) > 0 {
+	// While a recovery reads the lost stores, a later call removes this one.
+	if len(keepGroupIDs) > 0 || !n.copies.salvageLock.TryAcquire(1) {
 		return nil
 	}
-	if err := n.directory.RemoveLostMainStore(storeID); err != nil {
+	defer n.copies.salvageLock.Release(1)
+	if err := errors.Join(n.closeSalvageLocked(), n.directory.RemoveLostMainStore(storeID)); err != nil {
 		return err
 	}
 	return n.directory.UpdateRecord(func(r *identity.Record) {

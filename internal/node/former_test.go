@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/internal/storage/identity"
 )
 
 func TestFilesOfSeveralLostStoresAreDiscardedByGroup(t *testing.T) {
@@ -30,5 +32,18 @@ func TestFilesOfSeveralLostStoresAreDiscardedByGroup(t *testing.T) {
 		requireFileCount(1, formerIDs[1])
 		requireFileCount(0, formerIDs[0])
 		require.Empty(t, n.FormerStoreIDs())
+	})
+}
+
+func TestLostStoreSurvivesRecordThatOmitsIt(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		createGroupWithPayload(c)
+		n, formerID := c.nodes[2], c.nodes[2].StoreID()
+		require.NoError(t, n.directory.MarkLost())
+		n.restart()
+		require.NoError(t, n.directory.UpdateRecord(func(r *identity.Record) { r.FormerStoreIDs = nil }))
+		n.restart()
+		require.Len(t, n.listSideFiles(), 1)
+		require.Equal(t, []uint64{formerID}, n.FormerStoreIDs())
 	})
 }

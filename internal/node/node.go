@@ -93,6 +93,7 @@ type Node struct {
 	registry      registry
 	settings      settings
 	retainedFiles retainedFiles
+	copies        copyState
 
 	revocations revocations
 

@@ -36,6 +36,7 @@ func (n *Node) ListKeys(ctx context.Context, request *api.ListKeysRequest) (*api
 		})
 	}
 	if err == nil && sizeBytes < keyPageBytes {
+		page.OriginalGroupId = view.OriginalGroupID
 		page.Status, err = n.makeGroupStatus(view, nil)
 	}
 	if err != nil {

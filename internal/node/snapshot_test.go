@@ -157,24 +157,24 @@ func TestSnapshotCarriesAProducerTableOfSeveralPieces(t *testing.T) {
 func TestCloneDuringASnapshotHasTheFormerKeys(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		g, survivor := c.createGroup(), c.nodes[2]
-		g.appendKeys(0, 2*cloneWriteKeyCount)
+		g.appendKeys(0, 2*cloneWriteItemCount)
 		g.waitUntilCaughtUp(survivor)
 		survivor.stop()
-		g.appendKeys(2*cloneWriteKeyCount, snapshotKeyCount)
+		g.appendKeys(2*cloneWriteItemCount, snapshotKeyCount)
 		g.truncateAll()
 		c.isolateNode(survivor)
 		survivor.start()
 		survivor.setFaults(faultfs.Faults{Rules: []faultfs.Rule{{Operations: []faultfs.Operation{faultfs.OperationSync}, PathPattern: "db/*", Delay: 4 * pollInterval}}})
 		c.network.Heal()
-		waitUntil(t, "keys are staged", func() bool { return g.countStoredKeys(survivor) > 2*cloneWriteKeyCount })
+		waitUntil(t, "keys are staged", func() bool { return g.countStoredKeys(survivor) > 2*cloneWriteItemCount })
 		c.isolateNode(survivor)
 
 		clone, summary, err := g.cloneReplica(survivor)
 		require.NoError(t, err)
-		require.EqualValues(t, 2*cloneWriteKeyCount, summary.LastNextOffset)
-		require.Equal(t, 2*cloneWriteKeyCount, clone.countStoredKeys(survivor))
+		require.EqualValues(t, 2*cloneWriteItemCount, summary.NextOffset)
+		require.Equal(t, 2*cloneWriteItemCount, clone.countStoredKeys(survivor))
 		require.True(t, clone.hasKey("0"))
-		require.False(t, clone.hasKey(strconv.Itoa(2*cloneWriteKeyCount)))
+		require.False(t, clone.hasKey(strconv.Itoa(2*cloneWriteItemCount)))
 	})
 }
 

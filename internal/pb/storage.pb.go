@@ -1400,10 +1400,12 @@ type GroupState struct {
 	// Truncation.through_index of the command that set first_offset.
 	TruncatedIndex uint64 `protobuf:"varint,15,opt,name=truncated_index,json=truncatedIndex,proto3" json:"truncated_index,omitempty"`
 	// The imported files and the streams that started on each recent day, in order.
-	PinnedCounts  []*DailyCount      `protobuf:"bytes,24,rep,name=pinned_counts,json=pinnedCounts,proto3" json:"pinned_counts,omitempty"`
-	Restore       *api.RestoreStatus `protobuf:"bytes,25,opt,name=restore,proto3" json:"restore,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PinnedCounts []*DailyCount      `protobuf:"bytes,24,rep,name=pinned_counts,json=pinnedCounts,proto3" json:"pinned_counts,omitempty"`
+	Restore      *api.RestoreStatus `protobuf:"bytes,25,opt,name=restore,proto3" json:"restore,omitempty"`
+	// As in sidelog.v1.ListKeysResponse. It needs cluster version 3.
+	OriginalGroupId uint64 `protobuf:"varint,32,opt,name=original_group_id,json=originalGroupId,proto3" json:"original_group_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GroupState) Reset() {
@@ -1553,6 +1555,13 @@ func (x *GroupState) GetRestore() *api.RestoreStatus {
 		return x.Restore
 	}
 	return nil
+}
+
+func (x *GroupState) GetOriginalGroupId() uint64 {
+	if x != nil {
+		return x.OriginalGroupId
+	}
+	return 0
 }
 
 type DailyCount struct {
@@ -2057,9 +2066,11 @@ type ReplicaSummary struct {
 	// The side files and entries of this replica that await repair.
 	DamagedFileCount uint64 `protobuf:"varint,21,opt,name=damaged_file_count,json=damagedFileCount,proto3" json:"damaged_file_count,omitempty"`
 	// Set while the replica applies nothing after applied_index (I14).
-	HaltCause     string `protobuf:"bytes,30,opt,name=halt_cause,json=haltCause,proto3" json:"halt_cause,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HaltCause string `protobuf:"bytes,30,opt,name=halt_cause,json=haltCause,proto3" json:"halt_cause,omitempty"`
+	// Without a leader: an unapplied entry or payload is damaged, so the replica does not campaign (I13).
+	HasDamagedTail bool `protobuf:"varint,40,opt,name=has_damaged_tail,json=hasDamagedTail,proto3" json:"has_damaged_tail,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplicaSummary) Reset() {
@@ -2246,6 +2257,13 @@ func (x *ReplicaSummary) GetHaltCause() string {
 	return ""
 }
 
+func (x *ReplicaSummary) GetHasDamagedTail() bool {
+	if x != nil {
+		return x.HasDamagedTail
+	}
+	return false
+}
+
 type MemberProblem struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StoreId       uint64                 `protobuf:"fixed64,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
@@ -2298,69 +2316,6 @@ func (x *MemberProblem) GetProblem() Problem {
 	return Problem_PROBLEM_NONE
 }
 
-// CloneRequest asks a store to copy its replica of one group into a new group.
-type CloneRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SourceGroupId uint64                 `protobuf:"varint,1,opt,name=source_group_id,json=sourceGroupId,proto3" json:"source_group_id,omitempty"`
-	// Its only member is on that store.
-	Group *Descriptor `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
-	// Omits the entry that holds this offset, and all later ones.
-	BeforeOffset  *uint64 `protobuf:"varint,3,opt,name=before_offset,json=beforeOffset,proto3,oneof" json:"before_offset,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CloneRequest) Reset() {
-	*x = CloneRequest{}
-	mi := &file_internal_pb_storage_proto_msgTypes[23]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CloneRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CloneRequest) ProtoMessage() {}
-
-func (x *CloneRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[23]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CloneRequest.ProtoReflect.Descriptor instead.
-func (*CloneRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{23}
-}
-
-func (x *CloneRequest) GetSourceGroupId() uint64 {
-	if x != nil {
-		return x.SourceGroupId
-	}
-	return 0
-}
-
-func (x *CloneRequest) GetGroup() *Descriptor {
-	if x != nil {
-		return x.Group
-	}
-	return nil
-}
-
-func (x *CloneRequest) GetBeforeOffset() uint64 {
-	if x != nil && x.BeforeOffset != nil {
-		return *x.BeforeOffset
-	}
-	return 0
-}
-
 // ReplicaCheck is the result of verifying one replica.
 type ReplicaCheck struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2383,7 +2338,7 @@ type ReplicaCheck struct {
 
 func (x *ReplicaCheck) Reset() {
 	*x = ReplicaCheck{}
-	mi := &file_internal_pb_storage_proto_msgTypes[24]
+	mi := &file_internal_pb_storage_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2395,7 +2350,7 @@ func (x *ReplicaCheck) String() string {
 func (*ReplicaCheck) ProtoMessage() {}
 
 func (x *ReplicaCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[24]
+	mi := &file_internal_pb_storage_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2408,7 +2363,7 @@ func (x *ReplicaCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaCheck.ProtoReflect.Descriptor instead.
 func (*ReplicaCheck) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{24}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReplicaCheck) GetGroupId() uint64 {
@@ -2492,7 +2447,7 @@ type EntryRange struct {
 
 func (x *EntryRange) Reset() {
 	*x = EntryRange{}
-	mi := &file_internal_pb_storage_proto_msgTypes[25]
+	mi := &file_internal_pb_storage_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2504,7 +2459,7 @@ func (x *EntryRange) String() string {
 func (*EntryRange) ProtoMessage() {}
 
 func (x *EntryRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[25]
+	mi := &file_internal_pb_storage_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2517,7 +2472,7 @@ func (x *EntryRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryRange.ProtoReflect.Descriptor instead.
 func (*EntryRange) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{25}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *EntryRange) GetFirst() uint64 {
@@ -2649,7 +2604,7 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"end_offset\x18\x04 \x01(\x04R\tendOffset\x12 \n" +
 	"\ftime_unix_ms\x18\x05 \x01(\x03R\n" +
 	"timeUnixMs\x128\n" +
-	"\aresults\x18\x06 \x03(\v2\x1e.sidelog.internal.AppendResultR\aresults\"\xaa\x05\n" +
+	"\aresults\x18\x06 \x03(\v2\x1e.sidelog.internal.AppendResultR\aresults\"\xd6\x05\n" +
 	"\n" +
 	"GroupState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12!\n" +
@@ -2672,7 +2627,8 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"timeUnixMs\x12'\n" +
 	"\x0ftruncated_index\x18\x0f \x01(\x04R\x0etruncatedIndex\x12A\n" +
 	"\rpinned_counts\x18\x18 \x03(\v2\x1c.sidelog.internal.DailyCountR\fpinnedCounts\x123\n" +
-	"\arestore\x18\x19 \x01(\v2\x19.sidelog.v1.RestoreStatusR\arestore\"4\n" +
+	"\arestore\x18\x19 \x01(\v2\x19.sidelog.v1.RestoreStatusR\arestore\x12*\n" +
+	"\x11original_group_id\x18  \x01(\x04R\x0foriginalGroupId\"4\n" +
 	"\n" +
 	"DailyCount\x12\x10\n" +
 	"\x03day\x18\x01 \x01(\x03R\x03day\x12\x14\n" +
@@ -2714,7 +2670,7 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\x12)\n" +
 	"\x10through_sequence\x18\x03 \x01(\x04R\x0fthroughSequence\x12=\n" +
 	"\tproducers\x18\x04 \x03(\v2\x1f.sidelog.internal.ProducerStateR\tproducers\x122\n" +
-	"\x05state\x18\x05 \x01(\v2\x1c.sidelog.internal.GroupStateR\x05state\"\xc5\x06\n" +
+	"\x05state\x18\x05 \x01(\v2\x1c.sidelog.internal.GroupStateR\x05state\"\xef\x06\n" +
 	"\x0eReplicaSummary\x122\n" +
 	"\x05group\x18\x01 \x01(\v2\x1c.sidelog.internal.DescriptorR\x05group\x12\x1d\n" +
 	"\n" +
@@ -2744,15 +2700,11 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\x10has_problem_list\x18\x14 \x01(\bR\x0ehasProblemList\x12,\n" +
 	"\x12damaged_file_count\x18\x15 \x01(\x04R\x10damagedFileCount\x12\x1d\n" +
 	"\n" +
-	"halt_cause\x18\x1e \x01(\tR\thaltCause\"_\n" +
+	"halt_cause\x18\x1e \x01(\tR\thaltCause\x12(\n" +
+	"\x10has_damaged_tail\x18( \x01(\bR\x0ehasDamagedTail\"_\n" +
 	"\rMemberProblem\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x123\n" +
-	"\aproblem\x18\x02 \x01(\x0e2\x19.sidelog.internal.ProblemR\aproblem\"\xa6\x01\n" +
-	"\fCloneRequest\x12&\n" +
-	"\x0fsource_group_id\x18\x01 \x01(\x04R\rsourceGroupId\x122\n" +
-	"\x05group\x18\x02 \x01(\v2\x1c.sidelog.internal.DescriptorR\x05group\x12(\n" +
-	"\rbefore_offset\x18\x03 \x01(\x04H\x00R\fbeforeOffset\x88\x01\x01B\x10\n" +
-	"\x0e_before_offset\"\x91\x03\n" +
+	"\aproblem\x18\x02 \x01(\x0e2\x19.sidelog.internal.ProblemR\aproblem\"\x91\x03\n" +
 	"\fReplicaCheck\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12!\n" +
 	"\flog_checksum\x18\x02 \x01(\x06R\vlogChecksum\x12(\n" +
@@ -2795,7 +2747,7 @@ func file_internal_pb_storage_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_storage_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_pb_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_pb_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_pb_storage_proto_goTypes = []any{
 	(Problem)(0),               // 0: sidelog.internal.Problem
 	(MembershipChange_Kind)(0), // 1: sidelog.internal.MembershipChange.Kind
@@ -2822,29 +2774,28 @@ var file_internal_pb_storage_proto_goTypes = []any{
 	(*SnapshotPiece)(nil),      // 22: sidelog.internal.SnapshotPiece
 	(*ReplicaSummary)(nil),     // 23: sidelog.internal.ReplicaSummary
 	(*MemberProblem)(nil),      // 24: sidelog.internal.MemberProblem
-	(*CloneRequest)(nil),       // 25: sidelog.internal.CloneRequest
-	(*ReplicaCheck)(nil),       // 26: sidelog.internal.ReplicaCheck
-	(*EntryRange)(nil),         // 27: sidelog.internal.EntryRange
-	(*api.ImportFile)(nil),     // 28: sidelog.v1.ImportFile
-	(*api.StreamRun)(nil),      // 29: sidelog.v1.StreamRun
-	(*api.RestoreStatus)(nil),  // 30: sidelog.v1.RestoreStatus
-	(*api.Cursor)(nil),         // 31: sidelog.v1.Cursor
-	(*api.Fence)(nil),          // 32: sidelog.v1.Fence
-	(*api.Retention)(nil),      // 33: sidelog.v1.Retention
-	(*api.Snapshot)(nil),       // 34: sidelog.v1.Snapshot
+	(*ReplicaCheck)(nil),       // 25: sidelog.internal.ReplicaCheck
+	(*EntryRange)(nil),         // 26: sidelog.internal.EntryRange
+	(*api.ImportFile)(nil),     // 27: sidelog.v1.ImportFile
+	(*api.StreamRun)(nil),      // 28: sidelog.v1.StreamRun
+	(*api.RestoreStatus)(nil),  // 29: sidelog.v1.RestoreStatus
+	(*api.Cursor)(nil),         // 30: sidelog.v1.Cursor
+	(*api.Fence)(nil),          // 31: sidelog.v1.Fence
+	(*api.Retention)(nil),      // 32: sidelog.v1.Retention
+	(*api.Snapshot)(nil),       // 33: sidelog.v1.Snapshot
 }
 var file_internal_pb_storage_proto_depIdxs = []int32{
 	2,  // 0: sidelog.internal.Descriptor.members:type_name -> sidelog.internal.Member
 	1,  // 1: sidelog.internal.MembershipChange.kind:type_name -> sidelog.internal.MembershipChange.Kind
-	28, // 2: sidelog.internal.Batch.import_file:type_name -> sidelog.v1.ImportFile
-	29, // 3: sidelog.internal.Batch.stream_run:type_name -> sidelog.v1.StreamRun
+	27, // 2: sidelog.internal.Batch.import_file:type_name -> sidelog.v1.ImportFile
+	28, // 3: sidelog.internal.Batch.stream_run:type_name -> sidelog.v1.StreamRun
 	11, // 4: sidelog.internal.Truncation.through:type_name -> sidelog.internal.Position
-	30, // 5: sidelog.internal.RestoreStep.status:type_name -> sidelog.v1.RestoreStatus
+	29, // 5: sidelog.internal.RestoreStep.status:type_name -> sidelog.v1.RestoreStatus
 	19, // 6: sidelog.internal.RestoreStep.keys:type_name -> sidelog.internal.KeyRecord
 	7,  // 7: sidelog.internal.Command.truncate:type_name -> sidelog.internal.Truncation
-	31, // 8: sidelog.internal.Command.set_cursor:type_name -> sidelog.v1.Cursor
-	32, // 9: sidelog.internal.Command.fence:type_name -> sidelog.v1.Fence
-	33, // 10: sidelog.internal.Command.set_retention:type_name -> sidelog.v1.Retention
+	30, // 8: sidelog.internal.Command.set_cursor:type_name -> sidelog.v1.Cursor
+	31, // 9: sidelog.internal.Command.fence:type_name -> sidelog.v1.Fence
+	32, // 10: sidelog.internal.Command.set_retention:type_name -> sidelog.v1.Retention
 	8,  // 11: sidelog.internal.Command.restore:type_name -> sidelog.internal.RestoreStep
 	5,  // 12: sidelog.internal.Entry.payload:type_name -> sidelog.internal.Manifest
 	6,  // 13: sidelog.internal.Entry.batches:type_name -> sidelog.internal.Batch
@@ -2852,19 +2803,19 @@ var file_internal_pb_storage_proto_depIdxs = []int32{
 	11, // 15: sidelog.internal.LogState.base:type_name -> sidelog.internal.Position
 	12, // 16: sidelog.internal.LogState.term_starts:type_name -> sidelog.internal.TermStart
 	14, // 17: sidelog.internal.ProducerState.results:type_name -> sidelog.internal.AppendResult
-	31, // 18: sidelog.internal.GroupState.cursors:type_name -> sidelog.v1.Cursor
-	34, // 19: sidelog.internal.GroupState.snapshot:type_name -> sidelog.v1.Snapshot
-	33, // 20: sidelog.internal.GroupState.retention:type_name -> sidelog.v1.Retention
+	30, // 18: sidelog.internal.GroupState.cursors:type_name -> sidelog.v1.Cursor
+	33, // 19: sidelog.internal.GroupState.snapshot:type_name -> sidelog.v1.Snapshot
+	32, // 20: sidelog.internal.GroupState.retention:type_name -> sidelog.v1.Retention
 	15, // 21: sidelog.internal.GroupState.producers:type_name -> sidelog.internal.ProducerState
 	17, // 22: sidelog.internal.GroupState.pinned_counts:type_name -> sidelog.internal.DailyCount
-	30, // 23: sidelog.internal.GroupState.restore:type_name -> sidelog.v1.RestoreStatus
+	29, // 23: sidelog.internal.GroupState.restore:type_name -> sidelog.v1.RestoreStatus
 	16, // 24: sidelog.internal.Checkpoint.state:type_name -> sidelog.internal.GroupState
 	3,  // 25: sidelog.internal.Checkpoint.descriptors:type_name -> sidelog.internal.Descriptor
 	3,  // 26: sidelog.internal.Checkpoint.latest_group:type_name -> sidelog.internal.Descriptor
 	11, // 27: sidelog.internal.Checkpoint.applied:type_name -> sidelog.internal.Position
 	14, // 28: sidelog.internal.KeyRecord.result:type_name -> sidelog.internal.AppendResult
-	28, // 29: sidelog.internal.KeyRecord.import_file:type_name -> sidelog.v1.ImportFile
-	29, // 30: sidelog.internal.KeyRecord.stream_run:type_name -> sidelog.v1.StreamRun
+	27, // 29: sidelog.internal.KeyRecord.import_file:type_name -> sidelog.v1.ImportFile
+	28, // 30: sidelog.internal.KeyRecord.stream_run:type_name -> sidelog.v1.StreamRun
 	11, // 31: sidelog.internal.Snapshot.base:type_name -> sidelog.internal.Position
 	3,  // 32: sidelog.internal.Snapshot.group:type_name -> sidelog.internal.Descriptor
 	16, // 33: sidelog.internal.Snapshot.state:type_name -> sidelog.internal.GroupState
@@ -2876,13 +2827,12 @@ var file_internal_pb_storage_proto_depIdxs = []int32{
 	3,  // 39: sidelog.internal.ReplicaSummary.group:type_name -> sidelog.internal.Descriptor
 	24, // 40: sidelog.internal.ReplicaSummary.problems:type_name -> sidelog.internal.MemberProblem
 	0,  // 41: sidelog.internal.MemberProblem.problem:type_name -> sidelog.internal.Problem
-	3,  // 42: sidelog.internal.CloneRequest.group:type_name -> sidelog.internal.Descriptor
-	27, // 43: sidelog.internal.ReplicaCheck.damaged_entries:type_name -> sidelog.internal.EntryRange
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	26, // 42: sidelog.internal.ReplicaCheck.damaged_entries:type_name -> sidelog.internal.EntryRange
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_storage_proto_init() }
@@ -2903,14 +2853,13 @@ func file_internal_pb_storage_proto_init() {
 		(*Command_KeepProducerCount)(nil),
 	}
 	file_internal_pb_storage_proto_msgTypes[8].OneofWrappers = []any{}
-	file_internal_pb_storage_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_storage_proto_rawDesc), len(file_internal_pb_storage_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   26,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

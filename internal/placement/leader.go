@@ -237,8 +237,8 @@ func (l *leader) receiveReport(ctx context.Context, request *metapb.ReportReques
 	if request.Sequence == 0 || len(request.Replicas) > 0 {
 		wakeup.Notify(l.wake)
 	}
-	// A revocation is permanent, so the change that it follows from must be committed.
-	if len(response.RevokedGroupIds) > 0 {
+	// A revocation or a discard is permanent, so the change that it follows from must be committed.
+	if len(response.RevokedGroupIds) > 0 || len(response.Discards) > 0 {
 		return response, l.waitForRound(ctx, round)
 	}
 	return response, nil

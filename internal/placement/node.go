@@ -6,6 +6,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/replica/logmerge"
 	"github.com/milvale/sidelog/internal/security"
 )
 
@@ -19,6 +20,9 @@ type Node interface {
 	RaiseClusterVersion(required, active uint32) error
 	FormerStoreIDs() []uint64
 	DiscardFormerStore(storeID uint64, keepGroupIDs []uint64) error
+	SalvageFormerStores(ctx context.Context) ([]*pb.Descriptor, error)
+	GetListedGeneration() uint64
+	SetListedGeneration(generation uint64) error
 	SetAddresses(addresses map[uint64]string) error
 	GetAddress(storeID uint64) string
 	ListAddresses() map[uint64]string
@@ -39,7 +43,8 @@ type Node interface {
 	RevokeNames(ctx context.Context, groupIDs []uint64) error
 	ListDeletedGroupIDs(ctx context.Context) ([]uint64, error)
 	GetTombstone(ctx context.Context, groupID uint64) (uint64, error)
-	CloneReplica(ctx context.Context, request *pb.CloneRequest) (*pb.ReplicaSummary, error)
+	CloneReplica(ctx context.Context, request *pb.CloneRequest, peers ...logmerge.Source) (*api.RecoverGroupResponse, error)
+	ReadCopy(ctx context.Context, request *pb.CopyRequest) (*pb.CopyResponse, error)
 	ListReplicas(ctx context.Context) ([]*pb.ReplicaSummary, error)
 	GetReplica(ctx context.Context, groupID uint64) (*pb.ReplicaSummary, error)
 	CheckReplica(ctx context.Context, groupID, fromIndex, throughIndex uint64) (*pb.ReplicaCheck, error)

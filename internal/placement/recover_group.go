@@ -6,15 +6,19 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/control"
 	"github.com/milvale/sidelog/internal/placement/metapb"
+	"github.com/milvale/sidelog/internal/replica/logmerge"
 )
 
-// RecoverGroup replaces a group that has no reachable majority in three steps:
-// reserve a new ID, copy the best replica to that ID on its own store, and move
+// RecoverGroup replaces a group that has no working majority in three steps:
+// reserve a new ID, merge the reachable copies into that ID on one store, and move
 // the name. Only the last step changes the former group. The new group is
 // readable at once, and writable when the controller has given it three voters.
 func (s *Service) RecoverGroup(ctx context.Context, request *api.RecoverGroupRequest) (*api.RecoverGroupResponse, error) {
@@ -33,7 +37,7 @@ func (l *leader) recoverGroup(ctx context.Context, request *api.RecoverGroupRequ
 	l.inspect(func(c *control.Controller) {
 		record := l.service.catalog.FindGroup(request.Group)
 		former = c.GetConfig(record.GetConfig().GetGroupId())
-		for _, storeID := range slices.Concat(catalog.ListVoters(former), record.GetTargetStoreIds()) {
+		for _, storeID := range slices.Concat(catalog.ListVoters(former), record.GetTargetStoreIds(), c.ListSalvageStores()) {
 			addresses[storeID] = c.GetAddress(storeID)
 		}
 	})
@@ -45,63 +49,117 @@ func (l *leader) recoverGroup(ctx context.Context, request *api.RecoverGroupRequ
 	}
 	inventory := l.service.takeInventory(ctx, addresses, former.Name)
 	replicas := inventory.replicas[former.GroupId]
-	storeID, err := chooseSurvivor(former, replicas)
+	if err := checkMajorityLost(former.Name, replicas); err != nil {
+		return nil, err
+	}
+	maps.DeleteFunc(addresses, func(storeID uint64, _ string) bool { return inventory.failures[storeID] != nil })
+	recovery, err := l.service.chooseSources(ctx, former, addresses)
 	if err != nil {
 		return nil, err
 	}
-	kept := replicas[storeID]
-	response := &api.RecoverGroupResponse{Group: former.Name, FormerGroupId: former.GroupId, Source: addresses[storeID]}
+	recovery.Clone = &pb.CloneRequest{SourceGroupId: former.GroupId, BeforeOffset: request.BeforeOffset, FillLost: request.FillLost}
+	var response *api.RecoverGroupResponse
 	if request.AcceptDataLoss {
 		l.inspect(func(c *control.Controller) { c.SuspectStores(slices.Collect(maps.Keys(inventory.failures))) })
-		clone := &pb.CloneRequest{SourceGroupId: former.GroupId, BeforeOffset: request.BeforeOffset}
-		if kept, err = l.replaceGroup(ctx, clone, storeID, response.Source); err != nil {
-			return nil, err
-		}
-		response.GroupId = kept.Group.GroupId
+		response, err = l.replaceGroup(ctx, recovery)
+	} else {
+		response, err = l.service.sendRecovery(ctx, recovery)
 	}
-	response.FirstOffset, response.NextOffset = kept.FirstOffset, kept.LastNextOffset
-	if request.BeforeOffset != nil {
-		response.NextOffset = max(kept.FirstOffset, min(kept.LastNextOffset, *request.BeforeOffset))
+	if err != nil {
+		return nil, err
 	}
-	response.CommittedOffset = min(kept.NextOffset, response.NextOffset)
+	response.Group, response.FormerGroupId, response.GroupId = former.Name, former.GroupId, recovery.Clone.Group.GetGroupId()
 	return response, nil
 }
 
-// checkMajorityLost takes a group's reachable replicas by store.
+// checkMajorityLost takes a group's reachable replicas by store. It fails if they can elect a
+// leader: a voter that is neither halted nor damaged, and whose log is as new as those of a quorum.
 func checkMajorityLost(name string, replicas map[uint64]*pb.ReplicaSummary) error {
 	config := control.FindNewestReplica(replicas).GetGroup()
 	voters := catalog.ListVoters(config)
 	reachable := slices.DeleteFunc(slices.Clone(voters), func(storeID uint64) bool { return replicas[storeID] == nil })
-	if len(reachable) >= config.GetQuorum() {
+	isElectable := func(storeID uint64) bool {
+		candidate, voteCount := replicas[storeID], 0
+		for _, voterID := range reachable {
+			if voter := replicas[voterID]; cmp.Or(cmp.Compare(candidate.LastTerm, voter.LastTerm), cmp.Compare(candidate.LastIndex, voter.LastIndex)) >= 0 {
+				voteCount++
+			}
+		}
+		// The summaries are not of one instant, so a leader's may be behind its followers'.
+		return candidate.HaltCause == "" && !candidate.HasDamagedTail && (voteCount >= config.GetQuorum() || candidate.LeaderStoreId == storeID)
+	}
+	if len(reachable) >= config.GetQuorum() && slices.ContainsFunc(reachable, isElectable) {
 		return api.Refusedf(api.Code_CODE_CONFLICT, "group %q needs no recovery: %d of its %d voters are reachable", name, len(reachable), len(voters))
 	}
 	return nil
 }
 
-// chooseSurvivor returns the store whose replica would win a Raft election among replicas.
-func chooseSurvivor(former *pb.Descriptor, replicas map[uint64]*pb.ReplicaSummary) (uint64, error) {
-	if len(replicas) == 0 {
-		return 0, api.Refusedf(api.Code_CODE_NOT_FOUND,
+// chooseSources finds the stores of addresses that hold a part of the group. The
+// recipient is the one with the newest log, which probably fetches the least.
+func (s *Service) chooseSources(ctx context.Context, former *pb.Descriptor, addresses map[uint64]string) (*metapb.RecoverReplicaRequest, error) {
+	recovery := &metapb.RecoverReplicaRequest{SourceAddresses: map[uint64]string{}}
+	var newest *pb.LogCopy
+	for _, storeID := range slices.Sorted(maps.Keys(addresses)) {
+		response, err := s.newCopySource(storeID, addresses[storeID])(ctx, &pb.CopyRequest{GroupId: former.GroupId})
+		if err != nil {
+			return nil, err
+		} else if response.Copy == nil {
+			continue
+		}
+		recovery.SourceAddresses[storeID] = addresses[storeID]
+		if newest == nil || response.Copy.CompareLast(newest) > 0 {
+			newest, recovery.Recipient = response.Copy, s.buildRecipient(storeID)
+		}
+	}
+	if newest == nil {
+		return nil, api.Refusedf(api.Code_CODE_NOT_FOUND,
 			"group %q has no reachable replica: start one of its nodes, or mark them as lost, delete the group with force and restore a backup", former.Name)
 	}
-	storeID := slices.MaxFunc(slices.Sorted(maps.Keys(replicas)), func(a, b uint64) int {
-		x, y := replicas[a], replicas[b]
-		return cmp.Or(cmp.Compare(x.LastTerm, y.LastTerm), cmp.Compare(x.LastIndex, y.LastIndex), cmp.Compare(x.AppliedIndex, y.AppliedIndex))
-	})
-	return storeID, checkMajorityLost(former.Name, replicas)
+	return recovery, nil
 }
 
-// replaceGroup returns the new group's replica as it was before it applied the source's uncommitted entries.
-func (l *leader) replaceGroup(ctx context.Context, clone *pb.CloneRequest, storeID uint64, address string) (*pb.ReplicaSummary, error) {
-	peer, err := l.service.connections.getPeer(address)
+func (s *Service) newCopySource(storeID uint64, address string) logmerge.Source {
+	return func(ctx context.Context, request *pb.CopyRequest) (*pb.CopyResponse, error) {
+		peer, err := s.connections.getPeer(address)
+		if err != nil {
+			return nil, err
+		}
+		response, err := peer.ReadCopy(ctx, &metapb.ReadCopyRequest{Recipient: s.buildRecipient(storeID), Copy: request})
+		return response, describeSourceError(address, err)
+	}
+}
+
+// describeSourceError names the node that a recovery cannot read. Clients do not retry its codes. err may be nil.
+func describeSourceError(address string, err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case status.Code(err) == codes.Unimplemented:
+		return api.Refusedf(api.Code_CODE_UPGRADE_REQUIRED, "node %s runs an earlier release: upgrade it before the recovery", address)
+	}
+	return api.Refusedf(api.Code_CODE_INTERNAL, "cannot read the copies on node %s; repeat the command, or stop that node to recover without them: %v", address, api.AsError(err))
+}
+
+func (s *Service) sendRecovery(ctx context.Context, recovery *metapb.RecoverReplicaRequest) (*api.RecoverGroupResponse, error) {
+	address := recovery.SourceAddresses[recovery.Recipient.StoreId]
+	peer, err := s.connections.getPeer(address)
 	if err != nil {
 		return nil, err
 	}
+	response, err := peer.RecoverReplica(ctx, recovery)
+	if err == nil {
+		response.Source = address
+	}
+	return response, err
+}
+
+func (l *leader) replaceGroup(ctx context.Context, recovery *metapb.RecoverReplicaRequest) (*api.RecoverGroupResponse, error) {
+	clone, storeID := recovery.Clone, recovery.Recipient.StoreId
 	// Replacement nodes may still be starting. If they stay absent, BeginRecovery says so.
 	waitCtx, cancel := context.WithTimeout(ctx, actionTimeout)
 	defer cancel()
 	_ = l.waitUntil(waitCtx, func(c *control.Controller) bool { return c.HasRecoveryTarget(clone.SourceGroupId, storeID) })
-	err = l.update(ctx, func(c *control.Controller) (err error) {
+	err := l.update(ctx, func(c *control.Controller) (err error) {
 		clone.Group, err = c.BeginRecovery(clone.SourceGroupId, storeID)
 		return err
 	})
@@ -111,7 +169,7 @@ func (l *leader) replaceGroup(ctx context.Context, clone *pb.CloneRequest, store
 	if err != nil {
 		return nil, err
 	}
-	replica, err := peer.CloneReplica(ctx, &metapb.CloneReplicaRequest{Recipient: l.service.buildRecipient(storeID), Clone: clone})
+	response, err := l.service.sendRecovery(ctx, recovery)
 	if err != nil {
 		return nil, err
 	}
@@ -119,17 +177,35 @@ func (l *leader) replaceGroup(ctx context.Context, clone *pb.CloneRequest, store
 		return nil, err
 	}
 	l.service.logger.Warn("recovered a group; acknowledged records may be lost", "group", clone.Group.Name, "former_group_id", clone.SourceGroupId,
-		"group_id", clone.Group.GroupId, "source", address, "first_offset", replica.FirstOffset, "next_offset", replica.LastNextOffset)
-	return replica, nil
+		"group_id", clone.Group.GroupId, "source", response.Source, "first_offset", response.FirstOffset, "next_offset", response.NextOffset,
+		"lost_offsets", api.FormatOffsetRanges(response.LostOffsets), "lost_entry_count", response.LostEntryCount)
+	return response, nil
 }
 
-func (p *peerServer) CloneReplica(ctx context.Context, request *metapb.CloneReplicaRequest) (*pb.ReplicaSummary, error) {
+func (p *peerServer) RecoverReplica(ctx context.Context, request *metapb.RecoverReplicaRequest) (*api.RecoverGroupResponse, error) {
 	if err := p.checkRecipient(request.Recipient); err != nil {
 		return nil, err
 	}
-	replica, err := p.service.node.CloneReplica(ctx, cmp.Or(request.Clone, &pb.CloneRequest{}))
+	var peers []logmerge.Source
+	for storeID, address := range request.SourceAddresses {
+		if storeID != request.Recipient.StoreId {
+			peers = append(peers, p.service.newCopySource(storeID, address))
+		}
+	}
+	response, err := p.service.node.CloneReplica(ctx, cmp.Or(request.Clone, &pb.CloneRequest{}), peers...)
 	if err != nil {
 		return nil, api.AsError(err)
 	}
-	return replica, nil
+	return response, nil
+}
+
+func (p *peerServer) ReadCopy(ctx context.Context, request *metapb.ReadCopyRequest) (*pb.CopyResponse, error) {
+	if err := p.checkRecipient(request.Recipient); err != nil {
+		return nil, err
+	}
+	response, err := p.service.node.ReadCopy(ctx, request.Copy)
+	if err != nil {
+		return nil, api.AsError(err)
+	}
+	return response, nil
 }

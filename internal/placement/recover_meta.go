@@ -67,6 +67,11 @@ func (s *Service) runGenerationCheck(ctx context.Context) {
 // returns once the reachable nodes have reported to it. After an interruption,
 // either that generation runs or there is still no majority.
 func (s *Service) RecoverMeta(ctx context.Context, request *api.RecoverMetaRequest) (*api.RecoverMetaResponse, error) {
+	if request.AcceptDataLoss && s.node.ClusterID() != 0 {
+		if err := s.indexLostStores(ctx); err != nil {
+			return nil, err
+		}
+	}
 	ctx, cancel := context.WithTimeout(ctx, initTimeout)
 	defer cancel()
 	s.membership.initMu.Lock()
@@ -93,6 +98,19 @@ func (s *Service) RecoverMeta(ctx context.Context, request *api.RecoverMetaReque
 		return nil, api.Unknownf(api.Code_CODE_UNAVAILABLE, "generation %d of the meta group exists but is not ready: %v", response.Generation, err)
 	}
 	return response, nil
+}
+
+// indexLostStores has no timeout, because the nodes read all files of their lost stores. They keep the result for rebuildCatalog.
+func (s *Service) indexLostStores(ctx context.Context) error {
+	survey, addresses := s.surveyNodes(ctx), map[uint64]string{}
+	if err := survey.checkMajorityLost(); err != nil {
+		return err
+	}
+	for storeID, node := range survey.nodes {
+		addresses[storeID] = node.Address
+	}
+	_, err := s.collectFormerGroups(ctx, addresses)
+	return err
 }
 
 // survey is the result of probing every address that any reachable node knows.
@@ -178,5 +196,11 @@ func (s *Service) rebuildCatalog(ctx context.Context, controller *control.Contro
 	addresses := s.node.ListAddresses()
 	addresses[s.node.StoreID()] = s.config.Address
 	inventory := s.takeInventory(ctx, addresses, "")
+	reachable := maps.Clone(addresses)
+	maps.DeleteFunc(reachable, func(storeID uint64, _ string) bool { return inventory.failures[storeID] != nil })
+	ctx, cancel := context.WithTimeout(ctx, inventoryTimeout)
+	defer cancel()
+	formerGroups, _ := s.collectFormerGroups(ctx, reachable) // The other nodes send theirs later.
 	controller.Rebuild(inventory.replicas, addresses, inventory.failures)
+	controller.AdoptFormerGroups(formerGroups)
 }

@@ -176,6 +176,9 @@ func (r *reporter) applyResponse(response *metapb.ReportResponse) error {
 	// Discarding comes first because it frees the space that the other steps may need.
 	// They do not depend on it: the fault that lost a store can also keep its files from being removed.
 	for _, discard := range response.Discards {
+		if !r.mayDiscard(response.CatalogOffset) {
+			break
+		}
 		if err := r.node.DiscardFormerStore(discard.StoreId, discard.KeepGroupIds); err != nil {
 			r.logger.Warn("cannot discard the files of a former store", "store_id", api.FormatID(discard.StoreId), "error", err)
 		}

@@ -115,6 +115,7 @@ func Start(config Config) (*Service, error) {
 	s.background.Go(s.runReporter)
 	s.background.Go(s.runMetaLog)
 	s.background.Go(s.runNameCheck)
+	s.background.Go(func() { s.runFormerGroupListing(s.ctx) })
 	return s, nil
 }
 

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"slices"
-
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/milvale/sidelog/api"
@@ -10,61 +8,31 @@ import (
 	"github.com/milvale/sidelog/internal/pb"
 )
 
-// A group that has lost its majority is recovered by copying one replica's log
-// into a new group, of which that store is the only voter. Every copied entry
+// A group that has lost its majority is recovered by merging its copies (package logmerge)
+// into a new group, of which one store is the only voter. Every copied entry
 // counts as committed. The group then grows like any other, by learners.
 
-// Export is what a copy of a replica needs besides its stored entries and keys.
-type Export struct {
-	Base, Last   logstore.Position
-	FirstOffset  uint64
-	AppliedIndex uint64
-	State        *pb.GroupState
-}
-
-// Export passes done the replica's state, once all its entries and keys are in the log store.
-func (s *Set) Export(groupID uint64, done func(*Export, *api.Error)) {
+// DescribeCopy passes done the replica's description, or nil without a replica, once all its entries and keys are in the log store.
+func (s *Set) DescribeCopy(groupID uint64, done func(*pb.LogCopy, *api.Error)) {
 	r := s.replicas[groupID]
 	if r == nil {
-		_, err := s.GetSummary(groupID)
-		done(nil, err)
+		done(nil, nil)
 		return
 	}
-	if r.runIsolated(r.process); r.isClosed {
-		done(nil, r.newHaltedError())
-		return
-	}
-	export := &Export{
-		Base: r.log.GetBase(), Last: r.log.GetLast(), FirstOffset: r.log.GetFirstOffset(),
-		AppliedIndex: r.applied.Index, State: r.state.CloneVT(),
-	}
-	s.submit(logstore.NewBarrier(groupID), writeCallback(func() { done(export, nil) }))
-}
-
-// Clip removes every trace of the entries after last from the state. The state can be ahead
-// even of a whole log, if the replica was catching up after a snapshot.
-func (e *Export) Clip(last logstore.Position) {
-	isDropped := func(result *pb.AppendResult) bool { return result.GetIndex() > last.Index }
-	e.Last, e.AppliedIndex, e.FirstOffset = last, min(e.AppliedIndex, last.Index), min(e.FirstOffset, last.NextOffset)
-	state := e.State
-	if state.Index <= last.Index {
-		return
-	}
-	state.Index, state.TruncatedIndex, state.NextOffset = last.Index, min(state.TruncatedIndex, last.Index), last.NextOffset
-	offsets := []*uint64{&state.FirstOffset, &state.ExpiredOffset}
-	for _, cursor := range state.Cursors {
-		offsets = append(offsets, &cursor.Offset)
-	}
-	for _, producer := range state.Producers {
-		producer.Results = slices.DeleteFunc(producer.Results, isDropped)
-		offsets = append(offsets, &producer.EndOffset, &producer.ExpiredOffset)
-	}
-	for _, offset := range offsets {
-		*offset = min(*offset, last.NextOffset)
-	}
-	if state.Snapshot.GetOffset() >= last.NextOffset {
-		state.Snapshot = nil
-	}
+	var described *pb.LogCopy
+	r.runIsolated(r.process)
+	r.runIsolated(func() {
+		described = r.log.DescribeCopy(&pb.Checkpoint{State: r.state.CloneVT(), Descriptors: r.descriptors})
+	})
+	s.submit(logstore.NewBarrier(groupID), writeCallback(func() {
+		if described != nil {
+			done(described, nil)
+		} else if stored, err := r.log.Reload(); err != nil { // After a panic only the durable state is valid (I14).
+			done(nil, api.AsError(err))
+		} else {
+			done(stored.Log.DescribeCopy(stored.Checkpoint), nil)
+		}
+	}))
 }
 
 // CopyEntry returns the entry that takes the index of entry in the copy. The

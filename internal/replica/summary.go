@@ -98,6 +98,7 @@ func (r *replica) summarize(summary *pb.ReplicaSummary) *pb.ReplicaSummary {
 	if r.leader != nil {
 		r.summarizeHealth(summary)
 	}
+	summary.HasDamagedTail = r.leaderStore == 0 && !r.isClosed && (len(r.damagedIndexes) > 0 || r.hasDamagedUnappliedEntry())
 	if r.halt != nil {
 		summary.HaltCause = strings.ToValidUTF8(r.halt.cause.Error(), "?")
 	}

@@ -35,6 +35,7 @@ type View struct {
 	Retention            *api.Retention
 	UsesDefaultRetention bool
 	KeyCount             uint64
+	OriginalGroupID      uint64
 	// TimeUnixMs is the time of the latest append.
 	TimeUnixMs int64
 	// Now is the current time, as far as a majority of the voters agrees on it (I9).
@@ -49,7 +50,7 @@ func (r *replica) makeView() *View {
 		Base: r.log.GetBase(), Applied: r.applied, FirstOffset: max(state.FirstOffset, r.log.GetFirstOffset()),
 		Size: size, UncommittedSize: uncommittedSize,
 		Epoch: state.Epoch, Sealed: r.isSealed(), Cursors: state.Cursors, Snapshot: state.Snapshot, Restore: state.Restore,
-		Retention: r.getRetention(state), UsesDefaultRetention: state.Retention == nil,
+		Retention: r.getRetention(state), UsesDefaultRetention: state.Retention == nil, OriginalGroupID: state.OriginalGroupId,
 		KeyCount: state.KeyCount, TimeUnixMs: state.TimeUnixMs, Now: r.computeTimeBounds(), Recent: r.set.recent.findEntries(r),
 	}
 }

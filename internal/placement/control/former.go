@@ -1,10 +1,12 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/metapb"
 )
 
@@ -27,6 +29,10 @@ func (c *Controller) retireFormerStore(formerID uint64, s *store) *metapb.Discar
 	}
 	if former != nil && former.record.State != api.NodeState_NODE_STATE_LOST {
 		c.markLost(former, s)
+	}
+	// A recovery has deleted the group that listed the former store, and its successor has too few copies yet (I13).
+	if s.hasSpace() && c.hasUnfinishedRecovery() {
+		return nil
 	}
 	// The files of a store that never registered are kept for any group that lacks a member.
 	isNeeded := func(member *pb.Member) bool {
@@ -51,4 +57,43 @@ func (s *store) lacksRoomForRebuild() bool {
 // on other stores, each of which holds every acknowledged record undamaged (I12).
 func (c *Controller) isSafeWithout(g *group, storeID uint64) bool {
 	return c.isLive(g.observed.leader) && c.judgeGroup(g).CountHealthyWithout(storeID) >= max(g.config.GetQuorum(), 2)
+}
+
+// hasUnfinishedRecovery reports whether a user group has fewer voters than any but a recovered one has.
+func (c *Controller) hasUnfinishedRecovery() bool {
+	for _, g := range c.groups {
+		if g.id != catalog.MetaGroupID && g.config.CountVoters() < minReplicaCount {
+			return true
+		}
+	}
+	return false
+}
+
+// ListSalvageStores returns the live stores whose directories keep a lost store.
+func (c *Controller) ListSalvageStores() (storeIDs []uint64) {
+	for storeID, s := range c.stores {
+		if s.live && s.hasFormerStores {
+			storeIDs = append(storeIDs, storeID)
+		}
+	}
+	return storeIDs
+}
+
+// AdoptFormerGroups adds the groups of earlier generations that only lost stores hold. They are unavailable until their recovery.
+func (c *Controller) AdoptFormerGroups(configs []*pb.Descriptor) {
+	SortForAdoption(configs)
+	for _, config := range configs {
+		if len(config.Members) > 0 {
+			c.adoptGroup(&pb.ReplicaSummary{Group: config}, c.activeVersion)
+		} else {
+			c.observeDeletion(config.GroupId)
+		}
+	}
+}
+
+// SortForAdoption puts the later of two groups first, which has replaced any earlier one of its name, and then the later configuration.
+func SortForAdoption(configs []*pb.Descriptor) {
+	slices.SortFunc(configs, func(a, b *pb.Descriptor) int {
+		return cmp.Or(cmp.Compare(b.GroupId, a.GroupId), cmp.Compare(b.Index, a.Index))
+	})
 }

@@ -25,3 +25,16 @@ func TestFullSuccessorDiscardsOnlyFilesOfGroupsWithAHealthyQuorum(t *testing.T) 
 	s.run(10 * time.Second)
 	require.Equal(t, []uint64{damagedID}, successor.discards[0].KeepGroupIds)
 }
+
+func TestFormerStoreFilesAreKeptWhileARecoveredGroupHasOneCopy(t *testing.T) {
+	s := newSimulation(t, 1, 3)
+	groupID := s.createGroups(1)[0]
+	s.run(10 * time.Second)
+	c, storeID := s.controller, s.nodes[0].status.StoreId
+	const formerID = 12345
+	require.NotNil(t, c.retireFormerStore(formerID, c.stores[storeID]))
+	config, err := c.BeginRecovery(groupID, storeID)
+	require.NoError(t, err)
+	require.NoError(t, c.FinishRecovery(groupID, config))
+	require.Nil(t, c.retireFormerStore(formerID, c.stores[storeID]))
+}

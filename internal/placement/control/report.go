@@ -50,6 +50,7 @@ func (c *Controller) Report(request *metapb.ReportRequest, now time.Time) *metap
 		c.refreshCandidates()
 	}
 	response := &metapb.ReportResponse{Health: c.getHealthCounts(), State: s.record.State, RevokedGroupIds: revokedIDs}
+	s.hasFormerStores = len(request.FormerStoreIds) > 0
 	for _, formerID := range request.FormerStoreIds {
 		if discard := c.retireFormerStore(formerID, s); discard != nil {
 			response.Discards = append(response.Discards, discard)

@@ -20,6 +20,7 @@ type store struct {
 	live                    bool
 	lastReport, sessionTime time.Time
 	wait                    reportWait
+	hasFormerStores         bool
 
 	// removals maps group IDs to the highest replica ID that is to be destroyed.
 	removals    map[uint64]uint64

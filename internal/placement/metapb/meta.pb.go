@@ -1960,28 +1960,28 @@ func (*RevokeNamesResponse) Descriptor() ([]byte, []int) {
 	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{25}
 }
 
-type CloneReplicaRequest struct {
+type ReadCopyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Recipient     *Recipient             `protobuf:"bytes,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
-	Clone         *pb.CloneRequest       `protobuf:"bytes,2,opt,name=clone,proto3" json:"clone,omitempty"`
+	Copy          *pb.CopyRequest        `protobuf:"bytes,2,opt,name=copy,proto3" json:"copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *CloneReplicaRequest) Reset() {
-	*x = CloneReplicaRequest{}
+func (x *ReadCopyRequest) Reset() {
+	*x = ReadCopyRequest{}
 	mi := &file_internal_placement_metapb_meta_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *CloneReplicaRequest) String() string {
+func (x *ReadCopyRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*CloneReplicaRequest) ProtoMessage() {}
+func (*ReadCopyRequest) ProtoMessage() {}
 
-func (x *CloneReplicaRequest) ProtoReflect() protoreflect.Message {
+func (x *ReadCopyRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_placement_metapb_meta_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1993,21 +1993,180 @@ func (x *CloneReplicaRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use CloneReplicaRequest.ProtoReflect.Descriptor instead.
-func (*CloneReplicaRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use ReadCopyRequest.ProtoReflect.Descriptor instead.
+func (*ReadCopyRequest) Descriptor() ([]byte, []int) {
 	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{26}
 }
 
-func (x *CloneReplicaRequest) GetRecipient() *Recipient {
+func (x *ReadCopyRequest) GetRecipient() *Recipient {
 	if x != nil {
 		return x.Recipient
 	}
 	return nil
 }
 
-func (x *CloneReplicaRequest) GetClone() *pb.CloneRequest {
+func (x *ReadCopyRequest) GetCopy() *pb.CopyRequest {
+	if x != nil {
+		return x.Copy
+	}
+	return nil
+}
+
+type FormerGroups struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One without members stands for a deleted group.
+	Groups []*pb.Descriptor `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
+	// For AdoptGroups: the catalog that is to adopt them.
+	ClusterId      uint64 `protobuf:"fixed64,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	MetaGeneration uint64 `protobuf:"varint,3,opt,name=meta_generation,json=metaGeneration,proto3" json:"meta_generation,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *FormerGroups) Reset() {
+	*x = FormerGroups{}
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerGroups) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerGroups) ProtoMessage() {}
+
+func (x *FormerGroups) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerGroups.ProtoReflect.Descriptor instead.
+func (*FormerGroups) Descriptor() ([]byte, []int) {
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *FormerGroups) GetGroups() []*pb.Descriptor {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *FormerGroups) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *FormerGroups) GetMetaGeneration() uint64 {
+	if x != nil {
+		return x.MetaGeneration
+	}
+	return 0
+}
+
+type AdoptGroupsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdoptGroupsResponse) Reset() {
+	*x = AdoptGroupsResponse{}
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdoptGroupsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdoptGroupsResponse) ProtoMessage() {}
+
+func (x *AdoptGroupsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdoptGroupsResponse.ProtoReflect.Descriptor instead.
+func (*AdoptGroupsResponse) Descriptor() ([]byte, []int) {
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{28}
+}
+
+type RecoverReplicaRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Recipient *Recipient             `protobuf:"bytes,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
+	Clone     *pb.CloneRequest       `protobuf:"bytes,2,opt,name=clone,proto3" json:"clone,omitempty"`
+	// The stores that hold a part of the source group, the recipient included.
+	SourceAddresses map[uint64]string `protobuf:"bytes,3,rep,name=source_addresses,json=sourceAddresses,proto3" json:"source_addresses,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *RecoverReplicaRequest) Reset() {
+	*x = RecoverReplicaRequest{}
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoverReplicaRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoverReplicaRequest) ProtoMessage() {}
+
+func (x *RecoverReplicaRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoverReplicaRequest.ProtoReflect.Descriptor instead.
+func (*RecoverReplicaRequest) Descriptor() ([]byte, []int) {
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *RecoverReplicaRequest) GetRecipient() *Recipient {
+	if x != nil {
+		return x.Recipient
+	}
+	return nil
+}
+
+func (x *RecoverReplicaRequest) GetClone() *pb.CloneRequest {
 	if x != nil {
 		return x.Clone
+	}
+	return nil
+}
+
+func (x *RecoverReplicaRequest) GetSourceAddresses() map[uint64]string {
+	if x != nil {
+		return x.SourceAddresses
 	}
 	return nil
 }
@@ -2016,7 +2175,7 @@ var File_internal_placement_metapb_meta_proto protoreflect.FileDescriptor
 
 const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\n" +
-	"$internal/placement/metapb/meta.proto\x12\x10sidelog.internal\x1a\x11api/cluster.proto\x1a\x0fapi/error.proto\x1a\rapi/log.proto\x1a\x19internal/pb/storage.proto\"\xaf\x01\n" +
+	"$internal/placement/metapb/meta.proto\x12\x10sidelog.internal\x1a\x11api/cluster.proto\x1a\x0fapi/error.proto\x1a\rapi/log.proto\x1a\x1ainternal/pb/recovery.proto\x1a\x19internal/pb/storage.proto\"\xaf\x01\n" +
 	"\x05Store\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -2192,10 +2351,23 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x12RevokeNamesRequest\x129\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1b.sidelog.internal.RecipientR\trecipient\x12\x1b\n" +
 	"\tgroup_ids\x18\x02 \x03(\x04R\bgroupIds\"\x15\n" +
-	"\x13RevokeNamesResponse\"\x86\x01\n" +
-	"\x13CloneReplicaRequest\x129\n" +
+	"\x13RevokeNamesResponse\"\x7f\n" +
+	"\x0fReadCopyRequest\x129\n" +
+	"\trecipient\x18\x01 \x01(\v2\x1b.sidelog.internal.RecipientR\trecipient\x121\n" +
+	"\x04copy\x18\x02 \x01(\v2\x1d.sidelog.internal.CopyRequestR\x04copy\"\x8c\x01\n" +
+	"\fFormerGroups\x124\n" +
+	"\x06groups\x18\x01 \x03(\v2\x1c.sidelog.internal.DescriptorR\x06groups\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x02 \x01(\x06R\tclusterId\x12'\n" +
+	"\x0fmeta_generation\x18\x03 \x01(\x04R\x0emetaGeneration\"\x15\n" +
+	"\x13AdoptGroupsResponse\"\xb5\x02\n" +
+	"\x15RecoverReplicaRequest\x129\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1b.sidelog.internal.RecipientR\trecipient\x124\n" +
-	"\x05clone\x18\x02 \x01(\v2\x1e.sidelog.internal.CloneRequestR\x05clone2\xca\x06\n" +
+	"\x05clone\x18\x02 \x01(\v2\x1e.sidelog.internal.CloneRequestR\x05clone\x12g\n" +
+	"\x10source_addresses\x18\x03 \x03(\v2<.sidelog.internal.RecoverReplicaRequest.SourceAddressesEntryR\x0fsourceAddresses\x1aB\n" +
+	"\x14SourceAddressesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x012\xc4\b\n" +
 	"\x04Peer\x12C\n" +
 	"\x05Probe\x12\x1e.sidelog.internal.ProbeRequest\x1a\x1a.sidelog.internal.Identity\x12?\n" +
 	"\x05Adopt\x12\x1a.sidelog.internal.Identity\x1a\x1a.sidelog.internal.Identity\x12K\n" +
@@ -2205,8 +2377,11 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x0eResolveLocally\x12'.sidelog.internal.ResolveLocallyRequest\x1a\x12.sidelog.v1.Routes\x12]\n" +
 	"\fListReplicas\x12%.sidelog.internal.ListReplicasRequest\x1a&.sidelog.internal.ListReplicasResponse\x12`\n" +
 	"\rCheckReplicas\x12&.sidelog.internal.CheckReplicasRequest\x1a'.sidelog.internal.CheckReplicasResponse\x12Q\n" +
-	"\vFindOrphans\x12\x1b.sidelog.internal.Recipient\x1a%.sidelog.internal.FindOrphansResponse\x12W\n" +
-	"\fCloneReplica\x12%.sidelog.internal.CloneReplicaRequest\x1a .sidelog.internal.ReplicaSummary\x12Z\n" +
+	"\vFindOrphans\x12\x1b.sidelog.internal.Recipient\x1a%.sidelog.internal.FindOrphansResponse\x12[\n" +
+	"\x0eRecoverReplica\x12'.sidelog.internal.RecoverReplicaRequest\x1a .sidelog.v1.RecoverGroupResponse\x12M\n" +
+	"\bReadCopy\x12!.sidelog.internal.ReadCopyRequest\x1a\x1e.sidelog.internal.CopyResponse\x12O\n" +
+	"\x10ListFormerGroups\x12\x1b.sidelog.internal.Recipient\x1a\x1e.sidelog.internal.FormerGroups\x12T\n" +
+	"\vAdoptGroups\x12\x1e.sidelog.internal.FormerGroups\x1a%.sidelog.internal.AdoptGroupsResponse\x12Z\n" +
 	"\vRevokeNames\x12$.sidelog.internal.RevokeNamesRequest\x1a%.sidelog.internal.RevokeNamesResponseB6Z4github.com/milvale/sidelog/internal/placement/metapbb\x06proto3"
 
 var (
@@ -2222,125 +2397,142 @@ func file_internal_placement_metapb_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_placement_metapb_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_placement_metapb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_internal_placement_metapb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_internal_placement_metapb_meta_proto_goTypes = []any{
-	(Action_Kind)(0),               // 0: sidelog.internal.Action.Kind
-	(*Store)(nil),                  // 1: sidelog.internal.Store
-	(*Group)(nil),                  // 2: sidelog.internal.Group
-	(*Mutation)(nil),               // 3: sidelog.internal.Mutation
-	(*Verification)(nil),           // 4: sidelog.internal.Verification
-	(*VerificationFailure)(nil),    // 5: sidelog.internal.VerificationFailure
-	(*Recipient)(nil),              // 6: sidelog.internal.Recipient
-	(*ProbeRequest)(nil),           // 7: sidelog.internal.ProbeRequest
-	(*Identity)(nil),               // 8: sidelog.internal.Identity
-	(*ReplicaReport)(nil),          // 9: sidelog.internal.ReplicaReport
-	(*ReportRequest)(nil),          // 10: sidelog.internal.ReportRequest
-	(*Discard)(nil),                // 11: sidelog.internal.Discard
-	(*ReportResponse)(nil),         // 12: sidelog.internal.ReportResponse
-	(*Action)(nil),                 // 13: sidelog.internal.Action
-	(*ActionResult)(nil),           // 14: sidelog.internal.ActionResult
-	(*RunActionsRequest)(nil),      // 15: sidelog.internal.RunActionsRequest
-	(*RunActionsResponse)(nil),     // 16: sidelog.internal.RunActionsResponse
-	(*ResolveLocallyRequest)(nil),  // 17: sidelog.internal.ResolveLocallyRequest
-	(*ListReplicasRequest)(nil),    // 18: sidelog.internal.ListReplicasRequest
-	(*ListReplicasResponse)(nil),   // 19: sidelog.internal.ListReplicasResponse
-	(*IndexRange)(nil),             // 20: sidelog.internal.IndexRange
-	(*CheckReplicasRequest)(nil),   // 21: sidelog.internal.CheckReplicasRequest
-	(*CheckResult)(nil),            // 22: sidelog.internal.CheckResult
-	(*CheckReplicasResponse)(nil),  // 23: sidelog.internal.CheckReplicasResponse
-	(*FindOrphansResponse)(nil),    // 24: sidelog.internal.FindOrphansResponse
-	(*RevokeNamesRequest)(nil),     // 25: sidelog.internal.RevokeNamesRequest
-	(*RevokeNamesResponse)(nil),    // 26: sidelog.internal.RevokeNamesResponse
-	(*CloneReplicaRequest)(nil),    // 27: sidelog.internal.CloneReplicaRequest
-	nil,                            // 28: sidelog.internal.Identity.FounderAddressesEntry
-	nil,                            // 29: sidelog.internal.Identity.KnownAddressesEntry
-	nil,                            // 30: sidelog.internal.ReportResponse.AddressesEntry
-	nil,                            // 31: sidelog.internal.RunActionsRequest.AddressesEntry
-	(api.NodeState)(0),             // 32: sidelog.v1.NodeState
-	(*pb.Descriptor)(nil),          // 33: sidelog.internal.Descriptor
-	(*api.Retention)(nil),          // 34: sidelog.v1.Retention
-	(*api.RevokedCertificate)(nil), // 35: sidelog.v1.RevokedCertificate
-	(*api.VerifyResponse)(nil),     // 36: sidelog.v1.VerifyResponse
-	(*pb.ReplicaSummary)(nil),      // 37: sidelog.internal.ReplicaSummary
-	(*api.NodeStatus)(nil),         // 38: sidelog.v1.NodeStatus
-	(*api.ClusterStatus)(nil),      // 39: sidelog.v1.ClusterStatus
-	(*pb.MembershipChange)(nil),    // 40: sidelog.internal.MembershipChange
-	(*api.Error)(nil),              // 41: sidelog.v1.Error
-	(*pb.ReplicaCheck)(nil),        // 42: sidelog.internal.ReplicaCheck
-	(*pb.CloneRequest)(nil),        // 43: sidelog.internal.CloneRequest
-	(*api.Routes)(nil),             // 44: sidelog.v1.Routes
+	(Action_Kind)(0),                 // 0: sidelog.internal.Action.Kind
+	(*Store)(nil),                    // 1: sidelog.internal.Store
+	(*Group)(nil),                    // 2: sidelog.internal.Group
+	(*Mutation)(nil),                 // 3: sidelog.internal.Mutation
+	(*Verification)(nil),             // 4: sidelog.internal.Verification
+	(*VerificationFailure)(nil),      // 5: sidelog.internal.VerificationFailure
+	(*Recipient)(nil),                // 6: sidelog.internal.Recipient
+	(*ProbeRequest)(nil),             // 7: sidelog.internal.ProbeRequest
+	(*Identity)(nil),                 // 8: sidelog.internal.Identity
+	(*ReplicaReport)(nil),            // 9: sidelog.internal.ReplicaReport
+	(*ReportRequest)(nil),            // 10: sidelog.internal.ReportRequest
+	(*Discard)(nil),                  // 11: sidelog.internal.Discard
+	(*ReportResponse)(nil),           // 12: sidelog.internal.ReportResponse
+	(*Action)(nil),                   // 13: sidelog.internal.Action
+	(*ActionResult)(nil),             // 14: sidelog.internal.ActionResult
+	(*RunActionsRequest)(nil),        // 15: sidelog.internal.RunActionsRequest
+	(*RunActionsResponse)(nil),       // 16: sidelog.internal.RunActionsResponse
+	(*ResolveLocallyRequest)(nil),    // 17: sidelog.internal.ResolveLocallyRequest
+	(*ListReplicasRequest)(nil),      // 18: sidelog.internal.ListReplicasRequest
+	(*ListReplicasResponse)(nil),     // 19: sidelog.internal.ListReplicasResponse
+	(*IndexRange)(nil),               // 20: sidelog.internal.IndexRange
+	(*CheckReplicasRequest)(nil),     // 21: sidelog.internal.CheckReplicasRequest
+	(*CheckResult)(nil),              // 22: sidelog.internal.CheckResult
+	(*CheckReplicasResponse)(nil),    // 23: sidelog.internal.CheckReplicasResponse
+	(*FindOrphansResponse)(nil),      // 24: sidelog.internal.FindOrphansResponse
+	(*RevokeNamesRequest)(nil),       // 25: sidelog.internal.RevokeNamesRequest
+	(*RevokeNamesResponse)(nil),      // 26: sidelog.internal.RevokeNamesResponse
+	(*ReadCopyRequest)(nil),          // 27: sidelog.internal.ReadCopyRequest
+	(*FormerGroups)(nil),             // 28: sidelog.internal.FormerGroups
+	(*AdoptGroupsResponse)(nil),      // 29: sidelog.internal.AdoptGroupsResponse
+	(*RecoverReplicaRequest)(nil),    // 30: sidelog.internal.RecoverReplicaRequest
+	nil,                              // 31: sidelog.internal.Identity.FounderAddressesEntry
+	nil,                              // 32: sidelog.internal.Identity.KnownAddressesEntry
+	nil,                              // 33: sidelog.internal.ReportResponse.AddressesEntry
+	nil,                              // 34: sidelog.internal.RunActionsRequest.AddressesEntry
+	nil,                              // 35: sidelog.internal.RecoverReplicaRequest.SourceAddressesEntry
+	(api.NodeState)(0),               // 36: sidelog.v1.NodeState
+	(*pb.Descriptor)(nil),            // 37: sidelog.internal.Descriptor
+	(*api.Retention)(nil),            // 38: sidelog.v1.Retention
+	(*api.RevokedCertificate)(nil),   // 39: sidelog.v1.RevokedCertificate
+	(*api.VerifyResponse)(nil),       // 40: sidelog.v1.VerifyResponse
+	(*pb.ReplicaSummary)(nil),        // 41: sidelog.internal.ReplicaSummary
+	(*api.NodeStatus)(nil),           // 42: sidelog.v1.NodeStatus
+	(*api.ClusterStatus)(nil),        // 43: sidelog.v1.ClusterStatus
+	(*pb.MembershipChange)(nil),      // 44: sidelog.internal.MembershipChange
+	(*api.Error)(nil),                // 45: sidelog.v1.Error
+	(*pb.ReplicaCheck)(nil),          // 46: sidelog.internal.ReplicaCheck
+	(*pb.CopyRequest)(nil),           // 47: sidelog.internal.CopyRequest
+	(*pb.CloneRequest)(nil),          // 48: sidelog.internal.CloneRequest
+	(*api.Routes)(nil),               // 49: sidelog.v1.Routes
+	(*api.RecoverGroupResponse)(nil), // 50: sidelog.v1.RecoverGroupResponse
+	(*pb.CopyResponse)(nil),          // 51: sidelog.internal.CopyResponse
 }
 var file_internal_placement_metapb_meta_proto_depIdxs = []int32{
-	32, // 0: sidelog.internal.Store.state:type_name -> sidelog.v1.NodeState
-	33, // 1: sidelog.internal.Group.config:type_name -> sidelog.internal.Descriptor
-	33, // 2: sidelog.internal.Group.initial_config:type_name -> sidelog.internal.Descriptor
+	36, // 0: sidelog.internal.Store.state:type_name -> sidelog.v1.NodeState
+	37, // 1: sidelog.internal.Group.config:type_name -> sidelog.internal.Descriptor
+	37, // 2: sidelog.internal.Group.initial_config:type_name -> sidelog.internal.Descriptor
 	1,  // 3: sidelog.internal.Mutation.stores:type_name -> sidelog.internal.Store
 	2,  // 4: sidelog.internal.Mutation.groups:type_name -> sidelog.internal.Group
-	34, // 5: sidelog.internal.Mutation.default_retention:type_name -> sidelog.v1.Retention
-	35, // 6: sidelog.internal.Mutation.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	38, // 5: sidelog.internal.Mutation.default_retention:type_name -> sidelog.v1.Retention
+	39, // 6: sidelog.internal.Mutation.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
 	4,  // 7: sidelog.internal.Mutation.verification:type_name -> sidelog.internal.Verification
-	36, // 8: sidelog.internal.Verification.last_result:type_name -> sidelog.v1.VerifyResponse
+	40, // 8: sidelog.internal.Verification.last_result:type_name -> sidelog.v1.VerifyResponse
 	5,  // 9: sidelog.internal.Verification.failures:type_name -> sidelog.internal.VerificationFailure
-	33, // 10: sidelog.internal.Identity.founding_config:type_name -> sidelog.internal.Descriptor
-	28, // 11: sidelog.internal.Identity.founder_addresses:type_name -> sidelog.internal.Identity.FounderAddressesEntry
-	37, // 12: sidelog.internal.Identity.meta_replica:type_name -> sidelog.internal.ReplicaSummary
-	29, // 13: sidelog.internal.Identity.known_addresses:type_name -> sidelog.internal.Identity.KnownAddressesEntry
-	35, // 14: sidelog.internal.Identity.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
-	37, // 15: sidelog.internal.ReplicaReport.replica:type_name -> sidelog.internal.ReplicaSummary
-	38, // 16: sidelog.internal.ReportRequest.status:type_name -> sidelog.v1.NodeStatus
+	37, // 10: sidelog.internal.Identity.founding_config:type_name -> sidelog.internal.Descriptor
+	31, // 11: sidelog.internal.Identity.founder_addresses:type_name -> sidelog.internal.Identity.FounderAddressesEntry
+	41, // 12: sidelog.internal.Identity.meta_replica:type_name -> sidelog.internal.ReplicaSummary
+	32, // 13: sidelog.internal.Identity.known_addresses:type_name -> sidelog.internal.Identity.KnownAddressesEntry
+	39, // 14: sidelog.internal.Identity.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	41, // 15: sidelog.internal.ReplicaReport.replica:type_name -> sidelog.internal.ReplicaSummary
+	42, // 16: sidelog.internal.ReportRequest.status:type_name -> sidelog.v1.NodeStatus
 	9,  // 17: sidelog.internal.ReportRequest.replicas:type_name -> sidelog.internal.ReplicaReport
-	35, // 18: sidelog.internal.ReportRequest.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
-	34, // 19: sidelog.internal.ReportRequest.default_retention:type_name -> sidelog.v1.Retention
-	32, // 20: sidelog.internal.ReportResponse.state:type_name -> sidelog.v1.NodeState
-	30, // 21: sidelog.internal.ReportResponse.addresses:type_name -> sidelog.internal.ReportResponse.AddressesEntry
-	34, // 22: sidelog.internal.ReportResponse.default_retention:type_name -> sidelog.v1.Retention
+	39, // 18: sidelog.internal.ReportRequest.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	38, // 19: sidelog.internal.ReportRequest.default_retention:type_name -> sidelog.v1.Retention
+	36, // 20: sidelog.internal.ReportResponse.state:type_name -> sidelog.v1.NodeState
+	33, // 21: sidelog.internal.ReportResponse.addresses:type_name -> sidelog.internal.ReportResponse.AddressesEntry
+	38, // 22: sidelog.internal.ReportResponse.default_retention:type_name -> sidelog.v1.Retention
 	11, // 23: sidelog.internal.ReportResponse.discards:type_name -> sidelog.internal.Discard
-	35, // 24: sidelog.internal.ReportResponse.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
-	39, // 25: sidelog.internal.ReportResponse.health:type_name -> sidelog.v1.ClusterStatus
+	39, // 24: sidelog.internal.ReportResponse.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	43, // 25: sidelog.internal.ReportResponse.health:type_name -> sidelog.v1.ClusterStatus
 	0,  // 26: sidelog.internal.Action.kind:type_name -> sidelog.internal.Action.Kind
-	33, // 27: sidelog.internal.Action.config:type_name -> sidelog.internal.Descriptor
-	40, // 28: sidelog.internal.Action.change:type_name -> sidelog.internal.MembershipChange
-	41, // 29: sidelog.internal.ActionResult.error:type_name -> sidelog.v1.Error
-	37, // 30: sidelog.internal.ActionResult.replica:type_name -> sidelog.internal.ReplicaSummary
+	37, // 27: sidelog.internal.Action.config:type_name -> sidelog.internal.Descriptor
+	44, // 28: sidelog.internal.Action.change:type_name -> sidelog.internal.MembershipChange
+	45, // 29: sidelog.internal.ActionResult.error:type_name -> sidelog.v1.Error
+	41, // 30: sidelog.internal.ActionResult.replica:type_name -> sidelog.internal.ReplicaSummary
 	6,  // 31: sidelog.internal.RunActionsRequest.recipient:type_name -> sidelog.internal.Recipient
 	13, // 32: sidelog.internal.RunActionsRequest.actions:type_name -> sidelog.internal.Action
-	31, // 33: sidelog.internal.RunActionsRequest.addresses:type_name -> sidelog.internal.RunActionsRequest.AddressesEntry
+	34, // 33: sidelog.internal.RunActionsRequest.addresses:type_name -> sidelog.internal.RunActionsRequest.AddressesEntry
 	14, // 34: sidelog.internal.RunActionsResponse.results:type_name -> sidelog.internal.ActionResult
 	6,  // 35: sidelog.internal.ListReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
-	37, // 36: sidelog.internal.ListReplicasResponse.replicas:type_name -> sidelog.internal.ReplicaSummary
+	41, // 36: sidelog.internal.ListReplicasResponse.replicas:type_name -> sidelog.internal.ReplicaSummary
 	6,  // 37: sidelog.internal.CheckReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
 	20, // 38: sidelog.internal.CheckReplicasRequest.ranges:type_name -> sidelog.internal.IndexRange
-	41, // 39: sidelog.internal.CheckResult.error:type_name -> sidelog.v1.Error
-	42, // 40: sidelog.internal.CheckResult.check:type_name -> sidelog.internal.ReplicaCheck
+	45, // 39: sidelog.internal.CheckResult.error:type_name -> sidelog.v1.Error
+	46, // 40: sidelog.internal.CheckResult.check:type_name -> sidelog.internal.ReplicaCheck
 	22, // 41: sidelog.internal.CheckReplicasResponse.results:type_name -> sidelog.internal.CheckResult
 	6,  // 42: sidelog.internal.RevokeNamesRequest.recipient:type_name -> sidelog.internal.Recipient
-	6,  // 43: sidelog.internal.CloneReplicaRequest.recipient:type_name -> sidelog.internal.Recipient
-	43, // 44: sidelog.internal.CloneReplicaRequest.clone:type_name -> sidelog.internal.CloneRequest
-	7,  // 45: sidelog.internal.Peer.Probe:input_type -> sidelog.internal.ProbeRequest
-	8,  // 46: sidelog.internal.Peer.Adopt:input_type -> sidelog.internal.Identity
-	10, // 47: sidelog.internal.Peer.Report:input_type -> sidelog.internal.ReportRequest
-	15, // 48: sidelog.internal.Peer.RunActions:input_type -> sidelog.internal.RunActionsRequest
-	17, // 49: sidelog.internal.Peer.ResolveLocally:input_type -> sidelog.internal.ResolveLocallyRequest
-	18, // 50: sidelog.internal.Peer.ListReplicas:input_type -> sidelog.internal.ListReplicasRequest
-	21, // 51: sidelog.internal.Peer.CheckReplicas:input_type -> sidelog.internal.CheckReplicasRequest
-	6,  // 52: sidelog.internal.Peer.FindOrphans:input_type -> sidelog.internal.Recipient
-	27, // 53: sidelog.internal.Peer.CloneReplica:input_type -> sidelog.internal.CloneReplicaRequest
-	25, // 54: sidelog.internal.Peer.RevokeNames:input_type -> sidelog.internal.RevokeNamesRequest
-	8,  // 55: sidelog.internal.Peer.Probe:output_type -> sidelog.internal.Identity
-	8,  // 56: sidelog.internal.Peer.Adopt:output_type -> sidelog.internal.Identity
-	12, // 57: sidelog.internal.Peer.Report:output_type -> sidelog.internal.ReportResponse
-	16, // 58: sidelog.internal.Peer.RunActions:output_type -> sidelog.internal.RunActionsResponse
-	44, // 59: sidelog.internal.Peer.ResolveLocally:output_type -> sidelog.v1.Routes
-	19, // 60: sidelog.internal.Peer.ListReplicas:output_type -> sidelog.internal.ListReplicasResponse
-	23, // 61: sidelog.internal.Peer.CheckReplicas:output_type -> sidelog.internal.CheckReplicasResponse
-	24, // 62: sidelog.internal.Peer.FindOrphans:output_type -> sidelog.internal.FindOrphansResponse
-	37, // 63: sidelog.internal.Peer.CloneReplica:output_type -> sidelog.internal.ReplicaSummary
-	26, // 64: sidelog.internal.Peer.RevokeNames:output_type -> sidelog.internal.RevokeNamesResponse
-	55, // [55:65] is the sub-list for method output_type
-	45, // [45:55] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	6,  // 43: sidelog.internal.ReadCopyRequest.recipient:type_name -> sidelog.internal.Recipient
+	47, // 44: sidelog.internal.ReadCopyRequest.copy:type_name -> sidelog.internal.CopyRequest
+	37, // 45: sidelog.internal.FormerGroups.groups:type_name -> sidelog.internal.Descriptor
+	6,  // 46: sidelog.internal.RecoverReplicaRequest.recipient:type_name -> sidelog.internal.Recipient
+	48, // 47: sidelog.internal.RecoverReplicaRequest.clone:type_name -> sidelog.internal.CloneRequest
+	35, // 48: sidelog.internal.RecoverReplicaRequest.source_addresses:type_name -> sidelog.internal.RecoverReplicaRequest.SourceAddressesEntry
+	7,  // 49: sidelog.internal.Peer.Probe:input_type -> sidelog.internal.ProbeRequest
+	8,  // 50: sidelog.internal.Peer.Adopt:input_type -> sidelog.internal.Identity
+	10, // 51: sidelog.internal.Peer.Report:input_type -> sidelog.internal.ReportRequest
+	15, // 52: sidelog.internal.Peer.RunActions:input_type -> sidelog.internal.RunActionsRequest
+	17, // 53: sidelog.internal.Peer.ResolveLocally:input_type -> sidelog.internal.ResolveLocallyRequest
+	18, // 54: sidelog.internal.Peer.ListReplicas:input_type -> sidelog.internal.ListReplicasRequest
+	21, // 55: sidelog.internal.Peer.CheckReplicas:input_type -> sidelog.internal.CheckReplicasRequest
+	6,  // 56: sidelog.internal.Peer.FindOrphans:input_type -> sidelog.internal.Recipient
+	30, // 57: sidelog.internal.Peer.RecoverReplica:input_type -> sidelog.internal.RecoverReplicaRequest
+	27, // 58: sidelog.internal.Peer.ReadCopy:input_type -> sidelog.internal.ReadCopyRequest
+	6,  // 59: sidelog.internal.Peer.ListFormerGroups:input_type -> sidelog.internal.Recipient
+	28, // 60: sidelog.internal.Peer.AdoptGroups:input_type -> sidelog.internal.FormerGroups
+	25, // 61: sidelog.internal.Peer.RevokeNames:input_type -> sidelog.internal.RevokeNamesRequest
+	8,  // 62: sidelog.internal.Peer.Probe:output_type -> sidelog.internal.Identity
+	8,  // 63: sidelog.internal.Peer.Adopt:output_type -> sidelog.internal.Identity
+	12, // 64: sidelog.internal.Peer.Report:output_type -> sidelog.internal.ReportResponse
+	16, // 65: sidelog.internal.Peer.RunActions:output_type -> sidelog.internal.RunActionsResponse
+	49, // 66: sidelog.internal.Peer.ResolveLocally:output_type -> sidelog.v1.Routes
+	19, // 67: sidelog.internal.Peer.ListReplicas:output_type -> sidelog.internal.ListReplicasResponse
+	23, // 68: sidelog.internal.Peer.CheckReplicas:output_type -> sidelog.internal.CheckReplicasResponse
+	24, // 69: sidelog.internal.Peer.FindOrphans:output_type -> sidelog.internal.FindOrphansResponse
+	50, // 70: sidelog.internal.Peer.RecoverReplica:output_type -> sidelog.v1.RecoverGroupResponse
+	51, // 71: sidelog.internal.Peer.ReadCopy:output_type -> sidelog.internal.CopyResponse
+	28, // 72: sidelog.internal.Peer.ListFormerGroups:output_type -> sidelog.internal.FormerGroups
+	29, // 73: sidelog.internal.Peer.AdoptGroups:output_type -> sidelog.internal.AdoptGroupsResponse
+	26, // 74: sidelog.internal.Peer.RevokeNames:output_type -> sidelog.internal.RevokeNamesResponse
+	62, // [62:75] is the sub-list for method output_type
+	49, // [49:62] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_internal_placement_metapb_meta_proto_init() }
@@ -2354,7 +2546,7 @@ func file_internal_placement_metapb_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_placement_metapb_meta_proto_rawDesc), len(file_internal_placement_metapb_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   31,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,16 +21,19 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Peer_Probe_FullMethodName          = "/sidelog.internal.Peer/Probe"
-	Peer_Adopt_FullMethodName          = "/sidelog.internal.Peer/Adopt"
-	Peer_Report_FullMethodName         = "/sidelog.internal.Peer/Report"
-	Peer_RunActions_FullMethodName     = "/sidelog.internal.Peer/RunActions"
-	Peer_ResolveLocally_FullMethodName = "/sidelog.internal.Peer/ResolveLocally"
-	Peer_ListReplicas_FullMethodName   = "/sidelog.internal.Peer/ListReplicas"
-	Peer_CheckReplicas_FullMethodName  = "/sidelog.internal.Peer/CheckReplicas"
-	Peer_FindOrphans_FullMethodName    = "/sidelog.internal.Peer/FindOrphans"
-	Peer_CloneReplica_FullMethodName   = "/sidelog.internal.Peer/CloneReplica"
-	Peer_RevokeNames_FullMethodName    = "/sidelog.internal.Peer/RevokeNames"
+	Peer_Probe_FullMethodName            = "/sidelog.internal.Peer/Probe"
+	Peer_Adopt_FullMethodName            = "/sidelog.internal.Peer/Adopt"
+	Peer_Report_FullMethodName           = "/sidelog.internal.Peer/Report"
+	Peer_RunActions_FullMethodName       = "/sidelog.internal.Peer/RunActions"
+	Peer_ResolveLocally_FullMethodName   = "/sidelog.internal.Peer/ResolveLocally"
+	Peer_ListReplicas_FullMethodName     = "/sidelog.internal.Peer/ListReplicas"
+	Peer_CheckReplicas_FullMethodName    = "/sidelog.internal.Peer/CheckReplicas"
+	Peer_FindOrphans_FullMethodName      = "/sidelog.internal.Peer/FindOrphans"
+	Peer_RecoverReplica_FullMethodName   = "/sidelog.internal.Peer/RecoverReplica"
+	Peer_ReadCopy_FullMethodName         = "/sidelog.internal.Peer/ReadCopy"
+	Peer_ListFormerGroups_FullMethodName = "/sidelog.internal.Peer/ListFormerGroups"
+	Peer_AdoptGroups_FullMethodName      = "/sidelog.internal.Peer/AdoptGroups"
+	Peer_RevokeNames_FullMethodName      = "/sidelog.internal.Peer/RevokeNames"
 )
 
 // PeerClient is the client API for Peer service.
@@ -52,7 +55,13 @@ type PeerClient interface {
 	ListReplicas(ctx context.Context, in *ListReplicasRequest, opts ...grpc.CallOption) (*ListReplicasResponse, error)
 	CheckReplicas(ctx context.Context, in *CheckReplicasRequest, opts ...grpc.CallOption) (*CheckReplicasResponse, error)
 	FindOrphans(ctx context.Context, in *Recipient, opts ...grpc.CallOption) (*FindOrphansResponse, error)
-	CloneReplica(ctx context.Context, in *CloneReplicaRequest, opts ...grpc.CallOption) (*pb.ReplicaSummary, error)
+	// RecoverReplica is sent by the meta leader. Its recipient calls ReadCopy on the sources.
+	RecoverReplica(ctx context.Context, in *RecoverReplicaRequest, opts ...grpc.CallOption) (*api.RecoverGroupResponse, error)
+	ReadCopy(ctx context.Context, in *ReadCopyRequest, opts ...grpc.CallOption) (*pb.CopyResponse, error)
+	// ListFormerGroups returns the groups in the addressed node's lost stores.
+	ListFormerGroups(ctx context.Context, in *Recipient, opts ...grpc.CallOption) (*FormerGroups, error)
+	// AdoptGroups tells the leader of a recovered meta group of such groups.
+	AdoptGroups(ctx context.Context, in *FormerGroups, opts ...grpc.CallOption) (*AdoptGroupsResponse, error)
 	// RevokeNames passes ReportResponse.revoked_group_ids on to a member of those groups.
 	RevokeNames(ctx context.Context, in *RevokeNamesRequest, opts ...grpc.CallOption) (*RevokeNamesResponse, error)
 }
@@ -145,10 +154,40 @@ func (c *peerClient) FindOrphans(ctx context.Context, in *Recipient, opts ...grp
 	return out, nil
 }
 
-func (c *peerClient) CloneReplica(ctx context.Context, in *CloneReplicaRequest, opts ...grpc.CallOption) (*pb.ReplicaSummary, error) {
+func (c *peerClient) RecoverReplica(ctx context.Context, in *RecoverReplicaRequest, opts ...grpc.CallOption) (*api.RecoverGroupResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(pb.ReplicaSummary)
-	err := c.cc.Invoke(ctx, Peer_CloneReplica_FullMethodName, in, out, cOpts...)
+	out := new(api.RecoverGroupResponse)
+	err := c.cc.Invoke(ctx, Peer_RecoverReplica_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *peerClient) ReadCopy(ctx context.Context, in *ReadCopyRequest, opts ...grpc.CallOption) (*pb.CopyResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(pb.CopyResponse)
+	err := c.cc.Invoke(ctx, Peer_ReadCopy_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *peerClient) ListFormerGroups(ctx context.Context, in *Recipient, opts ...grpc.CallOption) (*FormerGroups, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FormerGroups)
+	err := c.cc.Invoke(ctx, Peer_ListFormerGroups_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *peerClient) AdoptGroups(ctx context.Context, in *FormerGroups, opts ...grpc.CallOption) (*AdoptGroupsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AdoptGroupsResponse)
+	err := c.cc.Invoke(ctx, Peer_AdoptGroups_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -184,7 +223,13 @@ type PeerServer interface {
 	ListReplicas(context.Context, *ListReplicasRequest) (*ListReplicasResponse, error)
 	CheckReplicas(context.Context, *CheckReplicasRequest) (*CheckReplicasResponse, error)
 	FindOrphans(context.Context, *Recipient) (*FindOrphansResponse, error)
-	CloneReplica(context.Context, *CloneReplicaRequest) (*pb.ReplicaSummary, error)
+	// RecoverReplica is sent by the meta leader. Its recipient calls ReadCopy on the sources.
+	RecoverReplica(context.Context, *RecoverReplicaRequest) (*api.RecoverGroupResponse, error)
+	ReadCopy(context.Context, *ReadCopyRequest) (*pb.CopyResponse, error)
+	// ListFormerGroups returns the groups in the addressed node's lost stores.
+	ListFormerGroups(context.Context, *Recipient) (*FormerGroups, error)
+	// AdoptGroups tells the leader of a recovered meta group of such groups.
+	AdoptGroups(context.Context, *FormerGroups) (*AdoptGroupsResponse, error)
 	// RevokeNames passes ReportResponse.revoked_group_ids on to a member of those groups.
 	RevokeNames(context.Context, *RevokeNamesRequest) (*RevokeNamesResponse, error)
 	mustEmbedUnimplementedPeerServer()
@@ -221,8 +266,17 @@ func (UnimplementedPeerServer) CheckReplicas(context.Context, *CheckReplicasRequ
 func (UnimplementedPeerServer) FindOrphans(context.Context, *Recipient) (*FindOrphansResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method FindOrphans not implemented")
 }
-func (UnimplementedPeerServer) CloneReplica(context.Context, *CloneReplicaRequest) (*pb.ReplicaSummary, error) {
-	return nil, status.Error(codes.Unimplemented, "method CloneReplica not implemented")
+func (UnimplementedPeerServer) RecoverReplica(context.Context, *RecoverReplicaRequest) (*api.RecoverGroupResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RecoverReplica not implemented")
+}
+func (UnimplementedPeerServer) ReadCopy(context.Context, *ReadCopyRequest) (*pb.CopyResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadCopy not implemented")
+}
+func (UnimplementedPeerServer) ListFormerGroups(context.Context, *Recipient) (*FormerGroups, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListFormerGroups not implemented")
+}
+func (UnimplementedPeerServer) AdoptGroups(context.Context, *FormerGroups) (*AdoptGroupsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AdoptGroups not implemented")
 }
 func (UnimplementedPeerServer) RevokeNames(context.Context, *RevokeNamesRequest) (*RevokeNamesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RevokeNames not implemented")
@@ -392,20 +446,74 @@ func _Peer_FindOrphans_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Peer_CloneReplica_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(CloneReplicaRequest)
+func _Peer_RecoverReplica_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RecoverReplicaRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(PeerServer).CloneReplica(ctx, in)
+		return srv.(PeerServer).RecoverReplica(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Peer_CloneReplica_FullMethodName,
+		FullMethod: Peer_RecoverReplica_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(PeerServer).CloneReplica(ctx, req.(*CloneReplicaRequest))
+		return srv.(PeerServer).RecoverReplica(ctx, req.(*RecoverReplicaRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Peer_ReadCopy_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReadCopyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).ReadCopy(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_ReadCopy_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).ReadCopy(ctx, req.(*ReadCopyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Peer_ListFormerGroups_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Recipient)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).ListFormerGroups(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_ListFormerGroups_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).ListFormerGroups(ctx, req.(*Recipient))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Peer_AdoptGroups_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FormerGroups)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).AdoptGroups(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_AdoptGroups_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).AdoptGroups(ctx, req.(*FormerGroups))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -468,8 +576,20 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Peer_FindOrphans_Handler,
 		},
 		{
-			MethodName: "CloneReplica",
-			Handler:    _Peer_CloneReplica_Handler,
+			MethodName: "RecoverReplica",
+			Handler:    _Peer_RecoverReplica_Handler,
+		},
+		{
+			MethodName: "ReadCopy",
+			Handler:    _Peer_ReadCopy_Handler,
+		},
+		{
+			MethodName: "ListFormerGroups",
+			Handler:    _Peer_ListFormerGroups_Handler,
+		},
+		{
+			MethodName: "AdoptGroups",
+			Handler:    _Peer_AdoptGroups_Handler,
 		},
 		{
 			MethodName: "RevokeNames",

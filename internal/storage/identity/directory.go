@@ -1,6 +1,7 @@
 // Package identity owns a node's data directory, and establishes which store it holds (I7, I11).
 //
 //	record.go    store.json, which names the store and its cluster
+//	lost.go      keeps the main stores of lost stores
 //	marker.go    detects at a start that files were copied or restored
 //	external.go  detects at a start that the volume was rolled back
 //	guard.go     detects that the directory of a running node was deleted or replaced
@@ -66,6 +67,9 @@ func Open(fileSystem vfs.FS, path, stampDirectory string) (*Directory, error) {
 	d.external.directory = stampDirectory
 	if err = d.checkLayout(); err == nil {
 		err = d.prepareStore()
+	}
+	if err == nil {
+		err = d.adoptLostMainStores()
 	}
 	if err == nil {
 		err = d.startGuard()
@@ -205,33 +209,9 @@ func (d *Directory) prepareStore() error {
 	return d.UpdateRecord(func(r *Record) {
 		*r = Record{
 			FormatVersion: r.FormatVersion, ClusterVersion: r.ClusterVersion, ClusterID: r.ClusterID, Revision: r.Revision,
-			StoreID: NewRandomID(), FormerStoreIDs: formerIDs,
+			StoreID: NewRandomID(), FormerStoreIDs: formerIDs, ListedGeneration: r.ListedGeneration,
 		}
 	})
-}
-
-// MarkLost makes the next Open replace the store with an empty one.
-func (d *Directory) MarkLost() error { return d.UpdateRecord(func(r *Record) { r.IsLost = true }) }
-
-// setMainStoreAside overwrites nothing: a restore can bring back a store that was set aside before.
-func (d *Directory) setMainStoreAside(storeID uint64) error {
-	target := d.getLostPath(storeID)
-	if _, err := d.fs.Stat(target); err == nil {
-		target = d.fs.PathJoin(target, fmt.Sprintf("%s-%016x", logstore.DirectoryName, NewRandomID()))
-	}
-	if err := d.fs.Rename(d.Join(logstore.DirectoryName), target); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
-}
-
-func (d *Directory) getLostPath(storeID uint64) string {
-	return d.Join(fmt.Sprintf("lost-%016x", storeID))
-}
-
-// RemoveLostMainStore frees the space of a former store's main store.
-func (d *Directory) RemoveLostMainStore(storeID uint64) error {
-	return d.fs.RemoveAll(d.getLostPath(storeID))
 }
 
 // BindMainStore binds a new main store to the directory, or checks that an existing one is

@@ -37,6 +37,8 @@ type Record struct {
 	IsLost bool `json:"is_lost,omitempty"`
 	// FormerStoreIDs lists the lost stores whose files are kept until their groups no longer need them.
 	FormerStoreIDs []uint64 `json:"former_store_ids,omitempty"`
+	// ListedGeneration is the latest generation of the meta group that was told of every group in the directory, those of lost stores included.
+	ListedGeneration uint64 `json:"listed_generation,omitempty"`
 }
 
 // GetRecord returns the durable record, which must not be modified. It never waits.

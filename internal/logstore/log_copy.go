@@ -1,0 +1,59 @@
+package logstore
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/milvale/sidelog/internal/pb"
+)
+
+// This file offers a replica to a recovery in the form in which Salvage offers a lost store.
+
+func describeLogState(state *pb.LogState) *pb.LogCopy {
+	described := &pb.LogCopy{
+		Base: state.Base, FirstOffset: state.FirstOffset, CommitIndex: state.Commit, TermOrigins: map[uint64]*pb.TermOrigin{},
+		LastIndex: state.Base.GetIndex(), LastTerm: state.Base.GetTerm(),
+	}
+	for _, start := range state.TermStarts {
+		described.TermOrigins[start.Term] = &pb.TermOrigin{Index: start.Index, PreviousTerm: described.LastTerm}
+		described.LastIndex, described.LastTerm = start.Index, start.Term
+	}
+	return described
+}
+
+func describeCheckpoint(checkpoint *pb.Checkpoint) *pb.LogCopy {
+	return &pb.LogCopy{State: checkpoint.State, Group: checkpoint.Descriptors[len(checkpoint.Descriptors)-1]}
+}
+
+// DescribeCopy describes the log of the replica that has checkpoint.
+func (l *Log) DescribeCopy(checkpoint *pb.Checkpoint) *pb.LogCopy {
+	described := describeLogState(&l.state)
+	described.Merge(describeCheckpoint(checkpoint))
+	described.LastIndex, described.LastTerm = l.last.Index, l.last.Term
+	return described
+}
+
+// ReadEntryPage adds a page of the group's intact entries after afterIndex to response.
+func (s *Store) ReadEntryPage(groupID, afterIndex uint64, response *pb.CopyResponse) error {
+	for page := (pb.CopyPage{Response: response}); ; {
+		err := s.visitValues(groupID, afterIndex+1, math.MaxUint64-1, func(index uint64, value []byte) (bool, error) {
+			return page.AddEntry(index, slices.Clone(value)), nil
+		})
+		if damaged := AsDamagedEntry(err); damaged != nil {
+			// Damage to the index can extend beyond the last entry, so it counts towards the page too.
+			if afterIndex = damaged.Index; !page.SkipEntry(afterIndex) {
+				return nil
+			}
+		} else if errors.Is(err, ErrEntryMissing) { // The log ends.
+			return nil
+		} else {
+			return err
+		}
+	}
+}
+
+// ReadKeyPage adds a page of the group's key records after afterSequence to response.
+func (s *Store) ReadKeyPage(groupID, afterSequence uint64, response *pb.CopyResponse) error {
+	return s.VisitKeys(groupID, afterSequence, math.MaxUint64, (&pb.CopyPage{Response: response}).AddKey)
+}

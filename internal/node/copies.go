@@ -1,0 +1,160 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"syscall"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/logstore"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/replica"
+	"github.com/milvale/sidelog/internal/sidestore"
+)
+
+// This file offers what the node holds of a group, in its replica and its lost stores, to a recovery (I13).
+
+// salvageDirectoryName holds the temporary index of the lost stores.
+const salvageDirectoryName = "salvage"
+
+type copyState struct {
+	cloneSlots *semaphore.Weighted
+	// salvageLock guards salvage, which is nil until a recovery needs it, and the lost stores' directories.
+	salvageLock *semaphore.Weighted
+	salvage     *logstore.Salvage
+}
+
+func (n *Node) startCopyService() {
+	n.copies = copyState{cloneSlots: semaphore.NewWeighted(maxCloneCount), salvageLock: semaphore.NewWeighted(1)}
+	if len(n.FormerStoreIDs()) == 0 {
+		return
+	}
+	n.background.Go(func() {
+		<-n.ctx.Done()
+		_ = n.copies.salvageLock.Acquire(context.Background(), 1) // Only its context can fail it.
+		if err := n.closeSalvageLocked(); err != nil {
+			n.config.Logger.Warn("cannot remove the index of the lost stores", "error", err)
+		}
+	})
+}
+
+func (n *Node) closeSalvageLocked() (err error) {
+	if n.copies.salvage != nil {
+		err, n.copies.salvage = n.copies.salvage.Close(), nil
+	}
+	return errors.Join(err, n.config.FS.RemoveAll(n.directory.Join(salvageDirectoryName)))
+}
+
+// useSalvage does nothing without a lost store. Its first call reads all their files, and finishes that even after ctx ends.
+func (n *Node) useSalvage(ctx context.Context, use func(*logstore.Salvage) error) error {
+	if err := n.copies.salvageLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer n.copies.salvageLock.Release(1)
+	if n.copies.salvage == nil {
+		directories := n.directory.ListLostMainStores()
+		if len(directories) == 0 {
+			return nil
+		}
+		err := n.closeSalvageLocked() // A crash may have left an index.
+		if err == nil {
+			config := logstore.Config{FS: n.config.FS, Directory: n.directory.Join(salvageDirectoryName), Memory: n.config.Memory, Logger: n.config.Logger}
+			n.copies.salvage, err = logstore.OpenSalvage(n.ctx, config, directories)
+		}
+		if err != nil {
+			return errors.Join(err, n.closeSalvageLocked())
+		}
+	}
+	return use(n.copies.salvage)
+}
+
+// SalvageFormerStores returns the user groups that the lost stores hold, and descriptors without members
+// for those that they knew to be deleted. It makes this node refuse the certificates that those stores knew to be revoked.
+func (n *Node) SalvageFormerStores(ctx context.Context) (groups []*pb.Descriptor, err error) {
+	ctx, cancel := n.bindContext(ctx)
+	defer cancel()
+	err = n.useSalvage(ctx, func(salvage *logstore.Salvage) error {
+		for groupID, salvaged := range salvage.GetCopies() {
+			if groupID != replica.MetaGroupID {
+				groups = append(groups, cmp.Or(salvaged.Group.CloneVT(), pb.NewUnnamedDescriptor(groupID, n.FormerStoreIDs()[0])))
+			}
+		}
+		for _, groupID := range salvage.ListDeletedGroups() {
+			groups = append(groups, &pb.Descriptor{GroupId: groupID})
+		}
+		revoked := &api.RevokedCertificates{}
+		if err := revoked.UnmarshalVT(salvage.GetLongestValue(revocationsValueName)); err != nil {
+			return err
+		}
+		return n.AddRevokedCertificates(revoked.Certificates)
+	})
+	return groups, err
+}
+
+// ReadCopy answers the clone of a peer.
+func (n *Node) ReadCopy(ctx context.Context, request *pb.CopyRequest) (response *pb.CopyResponse, err error) {
+	ctx, cancel := n.bindContext(ctx)
+	defer cancel()
+	err = n.readStore(func() (err error) {
+		response, err = n.readCopy(ctx, request)
+		return err
+	})
+	return response, err
+}
+
+func (n *Node) readCopy(ctx context.Context, request *pb.CopyRequest) (response *pb.CopyResponse, err error) {
+	groupID, response := request.GetGroupId(), pb.NewCopyResponse()
+	switch part := request.GetPart().(type) {
+	case *pb.CopyRequest_EntriesAfterIndex:
+		err = errors.Join(n.store.ReadEntryPage(groupID, part.EntriesAfterIndex, response),
+			n.useSalvage(ctx, func(s *logstore.Salvage) error { return s.ReadEntryPage(groupID, part.EntriesAfterIndex, response) }))
+	case *pb.CopyRequest_KeysAfterSequence:
+		err = errors.Join(n.store.ReadKeyPage(groupID, part.KeysAfterSequence, response),
+			n.useSalvage(ctx, func(s *logstore.Salvage) error { return s.ReadKeyPage(groupID, part.KeysAfterSequence, response) }))
+	case *pb.CopyRequest_Chunk_:
+		err = n.files.ScheduleRead(ctx, sidestore.PriorityUrgent, sidestore.ChunkBytes, func() (err error) {
+			name := sidestore.FileName{GroupID: groupID, Index: part.Chunk.GetIndex(), Term: part.Chunk.GetTerm()}
+			response.Chunk, err = n.readUncheckedChunk(name, int64(part.Chunk.GetChunkIndex()))
+			return err
+		})
+	default:
+		response.Copy, err = n.describeCopy(ctx, groupID)
+	}
+	return response, err
+}
+
+// describeCopy returns nil if the node holds nothing of the group.
+func (n *Node) describeCopy(ctx context.Context, groupID uint64) (*pb.LogCopy, error) {
+	described, err := call(ctx, n.getWorker(groupID), func(set *replica.Set, done func(*pb.LogCopy, *api.Error)) {
+		set.DescribeCopy(groupID, done)
+	})
+	if err != nil {
+		return nil, err
+	}
+	err = n.useSalvage(ctx, func(salvage *logstore.Salvage) error {
+		if salvaged := salvage.GetCopies()[groupID]; salvaged != nil {
+			described = cmp.Or(described, &pb.LogCopy{})
+			described.Merge(salvaged)
+		}
+		return nil
+	})
+	return described, err
+}
+
+// readUncheckedChunk reads a side file by name, because that of a lost store has no reference. It returns fewer bytes for a damaged file.
+func (n *Node) readUncheckedChunk(name sidestore.FileName, chunkIndex int64) ([]byte, error) {
+	file, err := n.config.FS.Open(getSidePath(n.directory, name))
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	chunk := make([]byte, sidestore.ChunkBytes)
+	count, _ := file.ReadAt(chunk, chunkIndex*sidestore.ChunkBytes)
+	return chunk[:count], nil
+}

@@ -1,0 +1,85 @@
+package pb
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+)
+
+// CompareLast orders copies as a Raft election orders logs.
+func (c *LogCopy) CompareLast(other *LogCopy) int {
+	return cmp.Or(cmp.Compare(c.GetLastTerm(), other.GetLastTerm()), cmp.Compare(c.GetLastIndex(), other.GetLastIndex()))
+}
+
+// Merge adds what other knows of the same group, and shares its messages. Every
+// field only advances in a log, so the order and the age of the copies do not matter.
+func (c *LogCopy) Merge(other *LogCopy) {
+	if other.Base != nil && (c.Base == nil || other.Base.Index > c.Base.Index) {
+		c.Base = other.Base
+	}
+	if other.State != nil && (c.State == nil || other.State.Index > c.State.Index) {
+		c.State = other.State
+	}
+	if other.Group.GetIndex() > c.Group.GetIndex() {
+		c.Group = other.Group
+	}
+	if other.CompareLast(c) > 0 {
+		c.LastIndex, c.LastTerm = other.LastIndex, other.LastTerm
+	}
+	c.FirstOffset, c.CommitIndex = max(c.FirstOffset, other.FirstOffset), max(c.CommitIndex, other.CommitIndex, other.State.GetIndex())
+	if c.TermOrigins == nil {
+		c.TermOrigins = map[uint64]*TermOrigin{}
+	}
+	maps.Copy(c.TermOrigins, other.TermOrigins)
+}
+
+// maxCopyPageBytes is the size at which a page of entries or keys ends.
+const maxCopyPageBytes = 256 << 10
+
+// CopyPage fills a CopyResponse from one ordered scan.
+type CopyPage struct {
+	Response        *CopyResponse
+	sizeBytes       int
+	lastAddedNumber uint64
+}
+
+// NewCopyResponse returns a response that is complete until a CopyPage overflows.
+func NewCopyResponse() *CopyResponse { return &CopyResponse{Through: math.MaxUint64} }
+
+// AddEntry keeps value, or returns false if the page is full.
+func (p *CopyPage) AddEntry(index uint64, value []byte) bool {
+	hasRoom := p.reserveRoom(index, len(value))
+	if hasRoom {
+		p.Response.Entries = append(p.Response.Entries, &CopyResponse_StoredEntry{Index: index, Value: value})
+	}
+	return hasRoom
+}
+
+// SkipEntry counts a damaged entry, or returns false if the page is full.
+func (p *CopyPage) SkipEntry(index uint64) bool { return p.reserveRoom(index, maxCopyPageBytes/256) }
+
+// AddKey keeps record, or returns false if the page is full.
+func (p *CopyPage) AddKey(record *KeyRecord) bool {
+	hasRoom := p.reserveRoom(record.Result.GetSequence(), record.SizeVT())
+	if hasRoom {
+		p.Response.Keys = append(p.Response.Keys, record)
+	}
+	return hasRoom
+}
+
+// reserveRoom never ends a page between two items with one index or sequence.
+func (p *CopyPage) reserveRoom(number uint64, sizeBytes int) bool {
+	if p.sizeBytes >= maxCopyPageBytes && number != p.lastAddedNumber {
+		p.Response.Through = min(p.Response.Through, number-1)
+		return false
+	}
+	p.sizeBytes, p.lastAddedNumber = p.sizeBytes+sizeBytes, number
+	return true
+}
+
+// NewUnnamedDescriptor describes a group of which a lost store has entries, but no
+// intact configuration. Its index is 0, so any other configuration replaces it.
+func NewUnnamedDescriptor(groupID, storeID uint64) *Descriptor {
+	return &Descriptor{GroupId: groupID, Name: fmt.Sprintf("unnamed-%d", groupID), Members: []*Member{{StoreId: storeID}}}
+}

@@ -1,0 +1,99 @@
+package placement
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"google.golang.org/grpc"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/placement/catalog"
+	"github.com/milvale/sidelog/internal/placement/control"
+	"github.com/milvale/sidelog/internal/placement/metapb"
+	"github.com/milvale/sidelog/internal/wakeup"
+)
+
+// The catalog decides when the files of a lost store go, and a recovered catalog knows
+// only the groups that it is told of. A node therefore ignores the discards of a
+// generation until that has adopted the groups of the node's lost stores (I13).
+
+// mayDiscard reports whether the catalog at catalogOffset knows every group in this node's directory.
+func (s *Service) mayDiscard(catalogOffset uint64) bool {
+	generation := catalog.GetGeneration(catalogOffset)
+	return generation == 0 || generation <= s.node.GetListedGeneration()
+}
+
+func (s *Service) runFormerGroupListing(ctx context.Context) {
+	for delay := control.ReportInterval; wakeup.Sleep(ctx, wakeup.GetDelay(s.node.StoreID(), delay)); {
+		// The complete report that precedes reportedOffset has listed the groups of the current store.
+		offset := s.reportedOffset.Load()
+		if offset == nil || s.mayDiscard(*offset) {
+			delay = control.ReportInterval
+		} else if err := s.sendFormerGroups(ctx, catalog.GetGeneration(*offset)); err != nil && ctx.Err() == nil {
+			s.logger.Warn("cannot list the groups of lost stores, whose files stay", "error", err)
+			delay *= 2 // Each attempt may read all their files.
+		}
+	}
+}
+
+func (s *Service) sendFormerGroups(ctx context.Context, generation uint64) error {
+	groups, err := s.node.SalvageFormerStores(ctx)
+	if err != nil {
+		return err
+	}
+	control.SortForAdoption(groups)
+	for page := range slices.Chunk(groups, replicasPerReport) {
+		err := s.callLeader(ctx, func(ctx context.Context, channel *grpc.ClientConn) error {
+			_, err := metapb.NewPeerClient(channel).AdoptGroups(ctx, &metapb.FormerGroups{ClusterId: s.node.ClusterID(), MetaGeneration: generation, Groups: page})
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return s.node.SetListedGeneration(generation)
+}
+
+func (p *peerServer) AdoptGroups(ctx context.Context, request *metapb.FormerGroups) (*metapb.AdoptGroupsResponse, error) {
+	if err := p.checkCluster(request.ClusterId); err != nil {
+		return nil, err
+	}
+	l := p.service.getLeader()
+	if l == nil || l.generation != request.MetaGeneration {
+		return nil, p.service.refuseAsFollower()
+	}
+	return &metapb.AdoptGroupsResponse{}, l.update(ctx, func(c *control.Controller) error {
+		c.AdoptFormerGroups(request.Groups)
+		return nil
+	})
+}
+
+func (p *peerServer) ListFormerGroups(ctx context.Context, recipient *metapb.Recipient) (*metapb.FormerGroups, error) {
+	if err := p.checkRecipient(recipient); err != nil {
+		return nil, err
+	}
+	groups, err := p.service.node.SalvageFormerStores(ctx)
+	if err != nil {
+		return nil, api.AsError(err)
+	}
+	return &metapb.FormerGroups{Groups: groups}, nil
+}
+
+// collectFormerGroups returns the groups of the lost stores on the nodes that answer, and the error of one that does not.
+func (s *Service) collectFormerGroups(ctx context.Context, addresses map[uint64]string) (groups []*pb.Descriptor, _ error) {
+	var mu sync.Mutex
+	failures := s.callStores(addresses, func(storeID uint64, peer metapb.PeerClient) error {
+		response, err := peer.ListFormerGroups(ctx, s.buildRecipient(storeID))
+		mu.Lock()
+		defer mu.Unlock()
+		groups = append(groups, response.GetGroups()...)
+		return describeSourceError(addresses[storeID], err)
+	})
+	for err := range maps.Values(failures) {
+		return groups, err
+	}
+	return groups, nil
+}

@@ -1,0 +1,203 @@
+package logmerge
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/logstore"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/replica"
+)
+
+// Sink receives the merged log: one SetBase, consecutive entries, and then the keys.
+type Sink interface {
+	SetBase(base logstore.Position)
+	// StagePayload precedes the AppendEntry of an entry with a payload, which does not follow if that is not intact.
+	StagePayload(ctx context.Context, entry *logstore.Entry) (isIntact bool, err error)
+	AppendEntry(entry *raftpb.Entry) error
+	PutKey(record *pb.KeyRecord) error
+}
+
+// Result is what the merged log needs besides its entries and keys.
+type Result struct {
+	// State is as of one of the log's entries, or its base.
+	State *pb.GroupState
+	// FirstOffset lies at the base or inside the entry after it. Later entries may truncate more.
+	FirstOffset uint64
+	// Report has the offsets and the losses.
+	Report *api.RecoverGroupResponse
+}
+
+type merger struct {
+	Result
+	request *pb.CloneRequest
+	log     *pb.LogCopy
+	sink    Sink
+	// last has the index, term and next offset of the sink's last entry. It is zero before SetBase.
+	last logstore.Position
+	// hasReplacedEntry means that the running totals differ from the source's.
+	hasReplacedEntry              bool
+	timeUnixMs, timeUncertaintyMs int64
+}
+
+var errEndOfLog = errors.New("the log has reached before_offset")
+
+// Merge passes the described log to sink. Entries that are lost before the first intact one are
+// truncated, and those after the last one are dropped. Each other lost record becomes a
+// placeholder, which is empty and has api.LostRecordMetadata, so that later records keep their offsets.
+func (s Sources) Merge(ctx context.Context, log *pb.LogCopy, request *pb.CloneRequest, sink Sink) (Result, error) {
+	m := &merger{request: request, log: log, sink: sink}
+	// Index 1 is the base of a new group.
+	m.State, m.Report = cmp.Or(log.State.CloneVT(), &pb.GroupState{Index: 1}), &api.RecoverGroupResponse{}
+	err := s.visitEntries(ctx, log, func(entry *logstore.Entry) error { return m.addEntry(ctx, entry) })
+	if err != nil && !errors.Is(err, errEndOfLog) {
+		return Result{}, err
+	}
+	if m.last.Index == 0 && log.Base == nil {
+		return Result{}, api.Refusedf(api.Code_CODE_DAMAGED, "no reachable node has an intact entry of group %d", s.GroupID)
+	} else if m.last.Index == 0 {
+		m.setBase(logstore.NewPosition(log.Base))
+	}
+	m.finishState()
+	return m.Result, s.visitKeys(ctx, m.addKey)
+}
+
+func (m *merger) setBase(base logstore.Position) {
+	m.sink.SetBase(base)
+	m.last, m.FirstOffset = base, max(m.log.FirstOffset, base.NextOffset)
+	m.Report.FirstOffset, m.Report.CommittedOffset = max(m.log.FirstOffset, m.State.FirstOffset), base.NextOffset
+	m.addLostOffsets(m.log.FirstOffset, base.NextOffset)
+	if m.State.Index < base.Index {
+		m.Report.LostEntryCount = base.Index - m.State.Index
+		m.State.Index, m.State.NextOffset = base.Index, base.NextOffset
+	}
+}
+
+func (m *merger) addEntry(ctx context.Context, entry *logstore.Entry) (err error) {
+	previous := computePreviousPosition(entry)
+	if m.last.Index == 0 && m.log.Base.GetIndex() == previous.Index {
+		m.setBase(logstore.NewPosition(m.log.Base))
+	} else if m.last.Index == 0 {
+		m.setBase(previous)
+	}
+	if before := m.request.BeforeOffset; before != nil && entry.NextOffset > *before {
+		return errEndOfLog
+	}
+	if len(entry.Body.Batches) > 0 {
+		m.timeUnixMs, m.timeUncertaintyMs = entry.Body.TimeUnixMs, entry.Body.TimeUncertaintyMs
+	}
+	if err := m.replaceEntries(previous); err != nil {
+		return err
+	}
+	// An entry that cannot be applied would halt the new group too (I14).
+	isUsable := entry.Body.CheckApplicable() == nil
+	if isUsable && entry.Body.Payload != nil {
+		if isUsable, err = m.sink.StagePayload(ctx, entry); err != nil {
+			return err
+		}
+	}
+	if !isUsable {
+		return m.replaceEntries(entry.Position)
+	}
+	truncation := entry.Body.Command.GetTruncate()
+	m.Report.FirstOffset = max(m.Report.FirstOffset, truncation.GetBeforeOffset())
+	if truncation.GetThrough() != nil && m.hasReplacedEntry {
+		body := entry.Body.CloneVT()
+		body.Command.GetTruncate().Through, body.Command.GetTruncate().SkippedBytes = nil, 0
+		return m.appendBody(entry.Position, body)
+	}
+	return m.appendEntry(entry.Position, replica.CopyEntry(entry))
+}
+
+// computePreviousPosition gives the previous entry the term of entry, which is an upper bound.
+func computePreviousPosition(entry *logstore.Entry) logstore.Position {
+	previous := entry.Position
+	previous.Index, previous.NextOffset = entry.Index-1, entry.NextOffset-entry.CountRecords()
+	for _, batch := range entry.Body.Batches {
+		previous.InlineBytes -= batch.InlineBytes
+	}
+	if manifest := entry.Body.Payload; manifest != nil {
+		previous.SideBytes, previous.SideFileCount = entry.SideBytes-manifest.SizeBytes, entry.SideFileCount-1
+	}
+	return previous
+}
+
+// replaceEntries extends the log through the index and the next offset of end with placeholders.
+func (m *merger) replaceEntries(end logstore.Position) error {
+	if end.Index == m.last.Index {
+		return nil
+	}
+	if end.NextOffset < m.last.NextOffset || end.NextOffset-m.last.NextOffset > (end.Index-m.last.Index)*api.MaxBatchRecords {
+		return api.Refusedf(api.Code_CODE_DAMAGED, "entries %d to %d are lost, and placeholders cannot fill their offsets [%d, %d); before_offset %[3]d keeps only the earlier records",
+			m.last.Index+1, end.Index, m.last.NextOffset, end.NextOffset)
+	}
+	m.hasReplacedEntry = true
+	m.addLostOffsets(m.last.NextOffset, end.NextOffset)
+	for m.last.Index < end.Index {
+		body, count := &pb.Entry{}, min(end.NextOffset-m.last.NextOffset, api.MaxBatchRecords)
+		if count > 0 {
+			frames := bytes.Repeat(pb.AppendRecordFrame(nil, []byte(api.LostRecordMetadata), nil), int(count))
+			body.TimeUnixMs, body.TimeUncertaintyMs = m.timeUnixMs, m.timeUncertaintyMs
+			body.Batches = []*pb.Batch{{RecordCount: uint32(count), Frames: frames, InlineBytes: count * uint64(len(api.LostRecordMetadata))}}
+		}
+		if m.last.Index >= m.State.Index {
+			m.Report.LostEntryCount++
+		}
+		if err := m.appendBody(logstore.Position{Index: m.last.Index + 1, Term: m.last.Term, NextOffset: m.last.NextOffset + count}, body); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *merger) appendBody(position logstore.Position, body *pb.Entry) error {
+	data, err := body.MarshalVT()
+	if err != nil {
+		return err
+	}
+	return m.appendEntry(position, &raftpb.Entry{Index: new(position.Index), Term: new(position.Term), Type: raftpb.EntryNormal.Enum(), Data: data})
+}
+
+func (m *merger) appendEntry(position logstore.Position, entry *raftpb.Entry) error {
+	if m.last = position; position.Index <= m.log.CommitIndex {
+		m.Report.CommittedOffset = position.NextOffset
+	}
+	// Placeholders may be spread over their entries differently than the lost records were.
+	if position.Index == m.State.Index {
+		m.State.NextOffset = position.NextOffset
+	}
+	return m.sink.AppendEntry(entry)
+}
+
+func (m *merger) addLostOffsets(firstOffset, nextOffset uint64) {
+	if ranges := m.Report.LostOffsets; len(ranges) > 0 && ranges[len(ranges)-1].NextOffset == firstOffset {
+		ranges[len(ranges)-1].NextOffset = nextOffset
+	} else if firstOffset < nextOffset {
+		m.Report.LostOffsets = append(m.Report.LostOffsets, &api.OffsetRange{FirstOffset: firstOffset, NextOffset: nextOffset})
+	}
+}
+
+func (m *merger) isLost(offset uint64) bool {
+	ranges := m.Report.LostOffsets
+	index, _ := slices.BinarySearchFunc(ranges, offset, func(lost *api.OffsetRange, offset uint64) int { return cmp.Compare(lost.NextOffset-1, offset) })
+	return index < len(ranges) && ranges[index].FirstOffset <= offset
+}
+
+// addKey omits the keys that the entries after the state write again, and those of
+// lost records, so that a rerun of their append or import is no duplicate.
+func (m *merger) addKey(record *pb.KeyRecord) error {
+	if record.Result.GetSequence() > m.State.KeyCount && record.Result.GetIndex() > m.State.Index {
+		return nil
+	}
+	m.State.KeyCount = max(m.State.KeyCount, record.Result.GetSequence())
+	if record = record.Clip(m.last.NextOffset); record == nil || (record.StreamRun == nil && m.isLost(record.Result.GetOffset())) {
+		return nil
+	}
+	return m.sink.PutKey(record)
+}

@@ -1,0 +1,148 @@
+package logmerge
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/logstore"
+	"github.com/milvale/sidelog/internal/pb"
+)
+
+var testBase = logstore.Position{Index: 1, Term: 1}
+
+// modelLog holds the entries after testBase.
+type modelLog []*logstore.Entry
+
+func (l modelLog) getLast() logstore.Position {
+	if len(l) == 0 {
+		return testBase
+	}
+	return l[len(l)-1].Position
+}
+
+// addEntry appends an entry whose records name its index and term.
+func (l modelLog) addEntry(term uint64, recordCount int) modelLog {
+	entry, batch := &logstore.Entry{Position: l.getLast()}, &pb.Batch{RecordCount: uint32(recordCount)}
+	entry.Index, entry.Term, entry.NextOffset = entry.Index+1, term, entry.NextOffset+uint64(recordCount)
+	for range recordCount {
+		batch.Frames = pb.AppendRecordFrame(batch.Frames, nil, fmt.Appendf(nil, "%d/%d", entry.Index, term))
+	}
+	entry.Body.Batches = []*pb.Batch{batch}
+	data, _ := entry.Body.MarshalVT()
+	entry.Raft = &raftpb.Entry{Data: data}
+	return append(slices.Clip(l), entry)
+}
+
+func listRecords(t *testing.T, data []byte) (records []string) {
+	entry := &logstore.Entry{}
+	require.NoError(t, entry.Body.UnmarshalVT(data))
+	require.NoError(t, entry.VisitRecords(func(record logstore.Record) bool {
+		records = append(records, string(record.Metadata)+string(record.Data))
+		return true
+	}))
+	return records
+}
+
+// newSource serves the intact entries of log in pages of pageLength indexes.
+func newSource(log, intact modelLog, pageLength uint64) Source {
+	described := &pb.LogCopy{Base: testBase.ToProto(), LastIndex: log.getLast().Index, LastTerm: log.getLast().Term, TermOrigins: map[uint64]*pb.TermOrigin{}}
+	for i, entry := range log {
+		if previous := log[:i].getLast(); previous.Term != entry.Term {
+			described.TermOrigins[entry.Term] = &pb.TermOrigin{Index: entry.Index, PreviousTerm: previous.Term}
+		}
+	}
+	return func(_ context.Context, request *pb.CopyRequest) (*pb.CopyResponse, error) {
+		response, after := pb.NewCopyResponse(), request.GetEntriesAfterIndex()
+		if response.Copy = described; after > 0 && after+pageLength < described.LastIndex {
+			response.Through = after + pageLength
+		}
+		for _, entry := range intact {
+			if after < entry.Index && entry.Index <= response.Through {
+				response.Entries = append(response.Entries, &pb.CopyResponse_StoredEntry{Index: entry.Index, Value: entry.Encode()})
+			}
+		}
+		return response, nil
+	}
+}
+
+// recordingSink collects the records by offset.
+type recordingSink struct {
+	Sink
+	t       *testing.T
+	last    logstore.Position
+	records map[uint64]string
+}
+
+func (s *recordingSink) SetBase(base logstore.Position) { s.last = base }
+
+func (s *recordingSink) AppendEntry(entry *raftpb.Entry) error {
+	require.Equal(s.t, s.last.Index+1, entry.GetIndex())
+	require.LessOrEqual(s.t, s.last.Term, entry.GetTerm())
+	s.last.Index, s.last.Term = entry.GetIndex(), entry.GetTerm()
+	for _, record := range listRecords(s.t, entry.Data) {
+		s.records[s.last.NextOffset] = record
+		s.last.NextOffset++
+	}
+	return nil
+}
+
+// I13: each leader extends a prefix of an earlier log, so the copies hold overwritten entries beside the right ones.
+func TestMergeKeepsExactlyTheIntactRecordsOfTheNewestLog(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(2000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		logs, isIntact := []modelLog{nil}, map[*logstore.Entry]bool{}
+		var sources Sources
+		for term := range uint64(1 + random.IntN(6)) {
+			log := logs[random.IntN(len(logs))]
+			log = log[:max(len(log)-random.IntN(4), 0)]
+			for range 1 + random.IntN(5) {
+				log = log.addEntry(term+2, random.IntN(3))
+			}
+			intact := slices.DeleteFunc(slices.Clone(log), func(*logstore.Entry) bool { return random.IntN(3) == 0 })
+			for _, entry := range intact {
+				isIntact[entry] = true
+			}
+			logs, sources.Nodes = append(logs, log), append(sources.Nodes, newSource(log, intact, 1+random.Uint64N(8)))
+		}
+		described, err := sources.DescribeLog(t.Context())
+		require.NoError(t, err)
+		sink := &recordingSink{t: t, records: map[uint64]string{}}
+		result, err := sources.Merge(t.Context(), described, &pb.CloneRequest{}, sink)
+		require.NoError(t, err, "seed %d", seed)
+
+		newest := logs[len(logs)-1]
+		for len(newest) > 0 && !isIntact[newest[len(newest)-1]] {
+			newest = newest[:len(newest)-1]
+		}
+		expected, firstIntact := map[uint64]string{}, slices.IndexFunc(newest, func(entry *logstore.Entry) bool { return isIntact[entry] })
+		var expectedLost, actualLost []uint64
+		for i, entry := range newest {
+			for j, record := range listRecords(t, entry.Raft.Data) {
+				offset := newest[:i].getLast().NextOffset + uint64(j)
+				if !isIntact[entry] {
+					record, expectedLost = api.LostRecordMetadata, append(expectedLost, offset)
+				}
+				if i >= firstIntact {
+					expected[offset] = record
+				}
+			}
+		}
+		for _, lost := range result.Report.LostOffsets {
+			for offset := lost.FirstOffset; offset < lost.NextOffset; offset++ {
+				actualLost = append(actualLost, offset)
+			}
+		}
+		require.Equal(t, expected, sink.records, "seed %d", seed)
+		require.Equal(t, expectedLost, actualLost, "seed %d", seed)
+		require.Equal(t, newest.getLast().NextOffset, result.Report.NextOffset, "seed %d", seed)
+		require.Len(t, expected, int(result.Report.NextOffset-result.Report.FirstOffset), "seed %d", seed)
+	}
+}

@@ -1,0 +1,136 @@
+// Package logmerge builds one log from the damaged or incomplete copies of a group, for a recovery (I13).
+//
+// The result is the log that ends with the newest entry of any copy, as in a Raft election.
+// The origins of its terms give the term at each earlier index, and two entries with one
+// index and term are equal, so each entry can come from whichever copy has it intact.
+package logmerge
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/logstore"
+	"github.com/milvale/sidelog/internal/pb"
+)
+
+// Source reads what one node holds. Its error fails the merge, because it proves no loss.
+type Source func(context.Context, *pb.CopyRequest) (*pb.CopyResponse, error)
+
+// Sources are the nodes that hold parts of one group.
+type Sources struct {
+	GroupID uint64
+	Nodes   []Source
+}
+
+// DescribeLog merges the nodes' descriptions.
+func (s Sources) DescribeLog(ctx context.Context) (*pb.LogCopy, error) {
+	merged := &pb.LogCopy{}
+	for _, read := range s.Nodes {
+		response, err := read(ctx, &pb.CopyRequest{GroupId: s.GroupID})
+		if err != nil {
+			return nil, err
+		} else if response.Copy != nil {
+			merged.Merge(response.Copy)
+		}
+	}
+	if merged.LastIndex == 0 {
+		return nil, api.Refusedf(api.Code_CODE_NOT_FOUND, "no reachable node has an intact part of the log of group %d", s.GroupID)
+	}
+	return merged, nil
+}
+
+// visitPages visits the union of the nodes' pages that cover the positions in (after, last]. Items beyond its Through come again in the next page.
+func (s Sources) visitPages(ctx context.Context, after, last uint64, makeRequest func(after uint64) *pb.CopyRequest, visit func(*pb.CopyResponse) error) error {
+	for after < last {
+		union := pb.NewCopyResponse()
+		for _, read := range s.Nodes {
+			page, err := read(ctx, makeRequest(after))
+			if err = cmp.Or(err, ctx.Err()); err != nil {
+				return err
+			}
+			union.Entries, union.Keys, union.Through = append(union.Entries, page.Entries...), append(union.Keys, page.Keys...), min(union.Through, page.Through)
+		}
+		if err := visit(union); err != nil {
+			return err
+		}
+		after = union.Through
+	}
+	return nil
+}
+
+// visitKeys visits each key record that any node has, in the order of their sequences.
+func (s Sources) visitKeys(ctx context.Context, visit func(*pb.KeyRecord) error) error {
+	var visitedSequence uint64
+	return s.visitPages(ctx, 0, math.MaxUint64, func(after uint64) *pb.CopyRequest {
+		return &pb.CopyRequest{GroupId: s.GroupID, Part: &pb.CopyRequest_KeysAfterSequence{KeysAfterSequence: after}}
+	}, func(page *pb.CopyResponse) (err error) {
+		slices.SortFunc(page.Keys, func(a, b *pb.KeyRecord) int { return cmp.Compare(a.Result.GetSequence(), b.Result.GetSequence()) })
+		for _, record := range page.Keys {
+			if sequence := record.Result.GetSequence(); err == nil && visitedSequence < sequence && sequence <= page.Through {
+				visitedSequence, err = sequence, visit(record)
+			}
+		}
+		return err
+	})
+}
+
+// visitEntries visits the entries of the described log that any node has intact, in order.
+func (s Sources) visitEntries(ctx context.Context, log *pb.LogCopy, visit func(*logstore.Entry) error) error {
+	terms := newTermTable(log)
+	return s.visitPages(ctx, log.Base.GetIndex(), log.LastIndex, func(after uint64) *pb.CopyRequest {
+		return &pb.CopyRequest{GroupId: s.GroupID, Part: &pb.CopyRequest_EntriesAfterIndex{EntriesAfterIndex: after}}
+	}, func(page *pb.CopyResponse) error {
+		slices.SortFunc(page.Entries, func(a, b *pb.CopyResponse_StoredEntry) int { return cmp.Compare(a.Index, b.Index) })
+		var candidates []*logstore.Entry
+		for i, stored := range page.Entries {
+			if stored.Index > min(page.Through, log.LastIndex) {
+				break
+			}
+			if entry, err := logstore.DecodeEntry(stored.Index, stored.Value); err == nil {
+				candidates = append(candidates, entry)
+			}
+			if i+1 < len(page.Entries) && page.Entries[i+1].Index == stored.Index {
+				continue
+			}
+			if entry := terms.chooseEntry(stored.Index, candidates); entry != nil {
+				if err := visit(entry); err != nil {
+					return err
+				}
+			}
+			candidates = nil
+		}
+		return nil
+	})
+}
+
+// VisitChunks visits the chunks of an entry's payload, each from the first node that has it intact.
+// It stops and returns false at a chunk that no node has.
+func (s Sources) VisitChunks(ctx context.Context, entry *logstore.Entry, visit func([]byte) error) (isIntact bool, err error) {
+	for chunkIndex, checksum := range entry.Body.Payload.ChunkChecksums {
+		chunk := &pb.CopyRequest_Chunk{Index: entry.Index, Term: entry.Term, ChunkIndex: uint32(chunkIndex)}
+		isFound := slices.ContainsFunc(s.Nodes, func(read Source) bool {
+			var response *pb.CopyResponse
+			response, err = read(ctx, &pb.CopyRequest{GroupId: s.GroupID, Part: &pb.CopyRequest_Chunk_{Chunk: chunk}})
+			if err == nil && xxh3.Hash(response.Chunk) != checksum {
+				return false
+			} else if err == nil {
+				err = visit(response.Chunk)
+			}
+			return true
+		})
+		if !isFound || err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// HasPayload reports whether every chunk of an entry's payload is intact on some node.
+func (s Sources) HasPayload(ctx context.Context, entry *logstore.Entry) (bool, error) {
+	return s.VisitChunks(ctx, entry, func([]byte) error { return nil })
+}
