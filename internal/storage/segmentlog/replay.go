@@ -91,9 +91,11 @@ func (r *replay) replaySegment(s *segment, offset int64) error {
 			followsTail, err = true, r.restorePredecessor(frame, seed) // The next iteration reads the frame again.
 		case isValid || (frame.frameBytes > 0 && frame.correctEntries(seed)):
 			followsTail, offset, err = true, offset+frame.frameBytes, r.acceptCurrent(s)
+		case frame.frameBytes > 0:
+			followsTail, offset = true, offset+frame.frameBytes
 		default:
 			followsTail = false
-			offset = findHeader(file, seed, offset+max(frame.frameBytes, frameAlignment), s.sizeBytes)
+			offset = findHeader(file, seed, offset+frameAlignment, s.sizeBytes)
 		}
 		if err != nil {
 			return err

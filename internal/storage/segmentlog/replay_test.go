@@ -18,6 +18,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/batchrepr"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/internal/faultfs"
 )
 
 func makeVoteKey(number int) []byte { return fmt.Append(nil, "vote", number) }
@@ -148,27 +150,9 @@ func TestLossOfAllValuesBeforeTheLastFrameLosesNoFrame(t *testing.T) {
 	require.Positive(t, damagedCount)
 }
 
-// badPageFS fails every read of a segment that touches one page.
-type badPageFS struct {
-	vfs.FS
-	offset int64
-}
-
-func (fs badPageFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
-	file, err := fs.FS.Open(path, options...)
-	return badPageFile{file, fs.offset}, err
-}
-
-type badPageFile struct {
-	vfs.File
-	offset int64
-}
-
-func (f badPageFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	if offset < f.offset+pageBytes && f.offset < offset+int64(len(buffer)) {
-		return 0, syscall.EIO
-	}
-	return f.File.ReadAt(buffer, offset)
+// addBadPage makes one page of the first segment unreadable.
+func (l *testLog) addBadPage(page int64) {
+	require.NoError(l.t, l.fs.AddBadBlocks([]faultfs.BadBlock{{Path: l.listSegmentPaths()[0], Offset: page * pageBytes}}))
 }
 
 func TestUnreadablePageCostsOnlyItsEntries(t *testing.T) {
@@ -178,7 +162,7 @@ func TestUnreadablePageCostsOnlyItsEntries(t *testing.T) {
 	for page := range int64(framesPerSegment) {
 		image := l.loadCrashImage(1)
 		image.writeAt(l.listSegmentPaths()[0], []byte{0}, testSegmentBytes-1)
-		image.config.FS = badPageFS{image.fs, page * pageBytes}
+		image.addBadPage(page)
 		switch err := image.open(); {
 		case page < frameCount-1:
 			require.NoError(t, err)
@@ -192,6 +176,15 @@ func TestUnreadablePageCostsOnlyItsEntries(t *testing.T) {
 		}
 		image.close()
 	}
+}
+
+func TestAlteredFrameBeforeUnreadablePageDoesNotPassForTorn(t *testing.T) {
+	l := startTestLog(t)
+	l.commitFrames(3)
+	image := l.loadCrashImage(1)
+	image.flipBit(l.listSegmentPaths()[0], pageBytes+batchOffset)
+	image.addBadPage(2)
+	require.ErrorIs(t, image.open(), syscall.EIO)
 }
 
 func TestLastFrameIsProtectedAfterPause(t *testing.T) {
