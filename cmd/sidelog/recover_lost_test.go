@@ -150,9 +150,9 @@ func TestRecoverGroupThatStoppedAtEntryWithoutIntactCopy(t *testing.T) {
 		damageText(t, node, "db/segment-*", "middle-record-1")
 		damageText(t, node, "db/segment-*", "last-record-2")
 	}
-	stdout, stderr, err := sh.tryRun("fsck", "--dir", cluster.Nodes[0].Directory, "--json")
+	stdout, stderr, err := sh.tryRun("fsck", "--dir", cluster.Nodes[0].Directory)
 	require.Error(t, err)
-	require.Contains(t, stdout, `"damaged_count":2`, stderr)
+	require.Regexp(t, `damaged in group 2 +entries \d+ to \d+\ndamaged in group 3 +entries`, stdout, stderr)
 	restartNodes(t, cluster.Nodes...)
 	waitUntil(t, "both groups have stopped", func() bool {
 		preview, _, _ := sh.tryRun("recover", "group", "--all")

@@ -78,7 +78,7 @@ func describeRestore(t testing.TB, d *Directory) (string, error) {
 		if err := reader.checkFiles(t.Context(), d.checkPayload); err != nil {
 			return "", err
 		}
-		fmt.Fprintln(&description, reader.saved.Status, reader.computeRestoreID())
+		fmt.Fprintf(&description, "%v %x\n", reader.saved.Status, reader.computeRestoreID())
 		require.NoError(t, reader.visitKeys(func(keys []*api.SavedKey) error {
 			_, err := fmt.Fprintln(&description, keys)
 			return err
@@ -88,7 +88,7 @@ func describeRestore(t testing.TB, d *Directory) (string, error) {
 			if record.Sideloaded {
 				data, err = d.readFile(getPayloadPath(reader.dataPath, record))
 			}
-			fmt.Fprintln(&description, record, api.ComputeDigest(data))
+			fmt.Fprintf(&description, "%v %x\n", record, api.ComputeDigest(data))
 			return err
 		}))
 	}

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -23,16 +25,22 @@ func newFsckCommand(options *globalOptions) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			err = options.printRows(command, report, [][]any{
+			rows := [][]any{
 				{"replicas", report.ReplicaCount},
 				{"side files", report.SideFileCount},
 				{"orphans", report.OrphanCount},
 				{"staged files", report.StagedCount},
 				{"files kept for a lost store", report.RetainedCount},
 				{"dangling references", report.DanglingCount},
-				{"damaged files", report.DamagedCount},
+				{"damaged files and entries", report.DamagedCount},
 				{"drift bytes", report.DriftBytes},
-			})
+			}
+			for _, groupID := range slices.Sorted(maps.Keys(report.DamagedEntries)) {
+				for _, damaged := range report.DamagedEntries[groupID] {
+					rows = append(rows, []any{fmt.Sprint("damaged in group ", groupID), fmt.Sprintf("entries %d to %d", damaged.First, damaged.Last)})
+				}
+			}
+			err = options.printRows(command, report, rows)
 			if !report.OK() {
 				return fmt.Errorf("directory %s is inconsistent:\n%s", directory, strings.Join(report.Errors, "\n"))
 			}

@@ -27,6 +27,11 @@ var backupMutations = []mutation{
 		[]test{destinationFailures},
 	},
 	{
+		"prune-restorability-check", "backup/prune_check.go",
+		[]edit{{"if len(p.removed) == 0 {", "if true {"}},
+		[]test{{"backup", "TestPruneKeepsTheLastRestorableGeneration"}},
+	},
+	{
 		"restore-retention-check", "backup/retention.go",
 		[]edit{{"if r.options.AllowDrop {", "if true {"}},
 		[]test{{"backup", "TestRestore"}, restoreResumption},

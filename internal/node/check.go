@@ -77,6 +77,8 @@ type FsckReport struct {
 	DanglingCount uint64 `json:"dangling_count"`
 	DamagedCount  uint64 `json:"damaged_count"`
 	DriftBytes    uint64 `json:"drift_bytes"`
+	// DamagedEntries holds the indexes of the damaged entries by group ID. DamagedCount includes them.
+	DamagedEntries map[uint64][]*pb.EntryRange `json:"damaged_entries,omitempty"`
 	// Errors describes the first 100 problems.
 	Errors []string `json:"errors"`
 }
@@ -86,6 +88,16 @@ func (r *FsckReport) OK() bool { return len(r.Errors) == 0 }
 
 func (r *FsckReport) addErrors(messages ...string) {
 	r.Errors = append(r.Errors, messages[:min(len(messages), maxReportedErrors-len(r.Errors))]...)
+}
+
+func (r *FsckReport) addDamagedEntries(groupID uint64, ranges []*pb.EntryRange) {
+	if len(ranges) == 0 {
+		return
+	}
+	if r.DamagedEntries == nil {
+		r.DamagedEntries = map[uint64][]*pb.EntryRange{}
+	}
+	r.DamagedEntries[groupID] = ranges
 }
 
 // Fsck checks the data directory of a stopped node, and changes no data.
@@ -127,7 +139,11 @@ func (r *FsckReport) checkReplicas(d *identity.Directory, store *logstore.Store)
 			r.DamagedCount += check.GetDamagedCount()
 			r.DriftBytes += check.GetDriftBytes()
 			r.addErrors(check.GetErrors()...)
-			return err
+			r.addDamagedEntries(groupID, check.GetDamagedEntries())
+			if err != nil {
+				r.addErrors(fmt.Sprintf("group %d cannot be checked: %v", groupID, err))
+			}
+			return nil
 		})
 	}
 	return errors.Join(err, checks.Wait())
