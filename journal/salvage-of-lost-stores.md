@@ -54,6 +54,13 @@ A placeholder changes the running totals, so later truncation entries lose the t
 
 The former group's live replicas are still removed once the new group's first copy is durable and checked.
 
+## Checks
+
+- One run on a busy machine: three e5d310c processes with 200 groups, 300,000 records and three side files of 20 MiB. One flipped bit on each node
+  and `verify` made that binary set two stores aside; the third kept its damaged entry. With this binary `recover meta` took 2.3 s and
+  `recover group --all` 2.4 s, and the damaged groups were equal byte for byte. Larger stores were not measured.
+- The fixtures of both formats without MANIFESTs, with a flipped bit in every table, gave no wrong record in 39 seeds each.
+
 ## Backups
 
 `prune` now reads the generations that stay. A check of sizes would be cheaper, but misses altered files. It removes nothing if one is damaged:

@@ -114,12 +114,16 @@ func TestLostStoreThatReturnsAfterMetaRecoveryIsListed(t *testing.T) {
 	t.Parallel()
 	sh, cluster := startCluster(t, devcluster.Config{})
 	sh.run("group", "create", "g")
+	sh.run("group", "create", "damaged-name")
+	sh.withInput("kept").run("append", "damaged-name")
+	waitForReplicas(t, sh, "damaged-name")
 	payload := generateData(1, sideloadedBytes)
 	sh.withInput(payload).run("append", "g")
 	waitForReplicas(t, sh, "g")
 	killNodes(t, cluster.Nodes...)
 	returning, replaced := cluster.Nodes[0], cluster.Nodes[1:]
-	zeroFiles(t, returning, "db/MANIFEST-*")
+	zeroFiles(t, returning, "db/MANIFEST-*", "db/0*.log")
+	damageText(t, returning, "db/segment-*", "damaged-name")
 	for _, node := range replaced {
 		for _, path := range slices.Concat(listFiles(t, node.Directory, "db"), listFiles(t, node.Directory, "side")) {
 			require.NoError(t, os.RemoveAll(path))
@@ -130,8 +134,9 @@ func TestLostStoreThatReturnsAfterMetaRecoveryIsListed(t *testing.T) {
 	require.Empty(t, sh.listGroupIDs())
 	time.Sleep(5 * time.Second) // From now on the meta leader answers a first report with discards.
 	restartNodes(t, returning)
-	waitUntil(t, "the group is listed", func() bool { return len(sh.listGroupIDs()) == 1 })
-	sh.run("recover", "group", "g", "--accept-data-loss")
+	waitUntil(t, "the groups are listed", func() bool { return len(sh.listGroupIDs()) == 2 })
+	sh.run("recover", "group", "--all", "--accept-data-loss")
+	require.Equal(t, "kept\n", sh.run("read", "unnamed-3"))
 	requireSameBytes(t, payload, sh.run("read", "g", "--raw"))
 }
 

@@ -2,9 +2,12 @@ package node
 
 import (
 	"archive/zip"
+	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -44,33 +47,54 @@ func TestCloneReplacesEntryThatCannotBeApplied(t *testing.T) {
 	}, withOneWorker)
 }
 
+// startLostFixture starts the nodes of a fixture without their MANIFESTs. Unless seed is 0, it also flips a bit in each table.
+func startLostFixture(t *testing.T, path string, seed uint64) *testCluster {
+	archive, err := zip.OpenReader(path)
+	require.NoError(t, err)
+	defer archive.Close()
+	root, random := t.TempDir(), rand.New(rand.NewPCG(seed, 0))
+	require.NoError(t, os.CopyFS(root, archive))
+	for _, file := range archive.File {
+		if filePath := filepath.Join(root, file.Name); strings.Contains(file.Name, "/MANIFEST-") {
+			require.NoError(t, os.Remove(filePath))
+		} else if strings.HasSuffix(file.Name, ".sst") && seed > 0 {
+			content, err := os.ReadFile(filePath)
+			require.NoError(t, err)
+			content[random.IntN(len(content))] ^= 1 << random.IntN(8)
+			require.NoError(t, os.WriteFile(filePath, content, 0o600))
+		}
+	}
+	c := newCluster(t, func(n *testNode) {
+		n.baseFS, n.options.Directory, n.options.Logger = vfs.Default, filepath.Join(root, n.options.Address), slog.New(slog.DiscardHandler)
+	})
+	c.startNodes()
+	require.Len(t, c.nodes[0].FormerStoreIDs(), 1)
+	return c
+}
+
 func TestCloneFromLostStoresOfEarlierReleases(t *testing.T) {
+	t.Parallel()
 	for path, records := range map[string][][]byte{
 		format1FixturePath: fixtureRecords,
 		format2FixturePath: {[]byte("rewritten"), fixturePayload, {}, []byte("state"), []byte("after the checkpoint")},
 	} {
-		archive, err := zip.OpenReader(path)
-		require.NoError(t, err)
-		root := t.TempDir()
-		require.NoError(t, os.CopyFS(root, archive))
-		require.NoError(t, archive.Close())
-		manifests, err := filepath.Glob(filepath.Join(root, "*", "db", "MANIFEST-*"))
-		require.NoError(t, err)
-		for _, manifest := range manifests {
-			require.NoError(t, os.Remove(manifest))
+		for seed := range uint64(3) {
+			t.Run(fmt.Sprint(path, "/", seed), func(t *testing.T) {
+				c := startLostFixture(t, path, seed)
+				clone, report := testGroup{c, 2}.mergeCopies()
+				require.False(t, report.NeedsPlaceholders())
+				require.EqualValues(t, 7, report.NextOffset)
+				firstOffset := max(report.FirstOffset, 2)
+				clone.requireRecords(c.nodes[0], firstOffset, records[firstOffset-2:]...)
+				// Only the tables of format 1 hold entries.
+				require.True(t, firstOffset == 2 || (path == format1FixturePath && seed > 0 && report.LostOffsets[0].NextOffset == firstOffset), "%v", report)
+				if seed == 0 || report.LostEntryCount == 0 {
+					status, err := clone.getStatus(c.nodes[0], api.Consistency_CONSISTENCY_FOLLOWER)
+					require.NoError(t, err)
+					require.Equal(t, []uint64{2, 5, 4, 0}, []uint64{status.FirstOffset, status.Epoch, status.Cursors[0].Offset, report.LostEntryCount})
+				}
+				c.requireCleanStop()
+			})
 		}
-		c := newCluster(t, func(n *testNode) {
-			n.baseFS, n.options.Directory, n.options.Logger = vfs.Default, filepath.Join(root, n.options.Address), slog.New(slog.DiscardHandler)
-		})
-		c.startNodes()
-		require.Len(t, c.nodes[0].FormerStoreIDs(), 1)
-		clone, report := testGroup{c, 2}.mergeCopies()
-		require.Empty(t, report.LostOffsets)
-		require.Zero(t, report.LostEntryCount)
-		clone.requireRecords(c.nodes[0], 2, records...)
-		status, err := clone.getStatus(c.nodes[0], api.Consistency_CONSISTENCY_FOLLOWER)
-		require.NoError(t, err)
-		require.Equal(t, []uint64{2, 7, 5, 4}, []uint64{status.FirstOffset, status.NextOffset, status.Epoch, status.Cursors[0].Offset})
-		c.requireCleanStop()
 	}
 }
