@@ -152,6 +152,8 @@ type streamHooks struct {
 	beforeSend func(message any) error
 	// afterReceive may return an error, which replaces the message.
 	afterReceive func(message any) error
+	// onError sees the error that ends a stream.
+	onError func(error)
 }
 
 func (h streamHooks) buildConfig() client.Config {
@@ -187,6 +189,9 @@ func (s *hookedStream) SendMsg(message any) error {
 
 func (s *hookedStream) RecvMsg(message any) error {
 	if err := s.ClientStream.RecvMsg(message); err != nil || s.hooks.afterReceive == nil {
+		if err != nil && s.hooks.onError != nil {
+			s.hooks.onError(err)
+		}
 		return err
 	}
 	return s.hooks.afterReceive(message)

@@ -1,69 +1,112 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"path/filepath"
-	"sync"
-
-	"github.com/milvale/sidelog/api"
+	"time"
 )
 
-// DefaultMaxImportsInFlight is the default of ImportOptions.MaxInFlight.
-const DefaultMaxImportsInFlight = 32
+// Defaults of ImportOptions.
+const (
+	DefaultMaxImportsInFlight = 32
+	DefaultImportTimeout      = time.Hour
+)
 
 // ImportFile is one file of an Import.
 type ImportFile struct {
 	Group *Group
-	// Path is the regular file to read, unless Source is set.
-	Path string
+	// GroupName replaces a nil Group. A name that cannot be resolved then holds up no other group.
+	GroupName string
+	// Path is the regular file to read, or the URL of an object of Store, unless Source is set.
+	Path  string
+	Store ObjectStore
 	// Source holds SizeBytes bytes.
 	Source    io.ReaderAt
 	SizeBytes int64
+	// ExpectedSizeBytes and SHA256 are optional. A file that differs from them is not committed.
+	// A file that was saved with this SHA256 is not read, and need not exist any more.
+	ExpectedSizeBytes *int64
+	SHA256            []byte
 	// Name identifies the file. The default is Path relative to Directory, or its
 	// base name. Only with the default is the file recognized by its path as well.
 	Name string
+	// ID replaces Name. It must be unique within the job and the group, and the
+	// file is also recognized if it was saved without an ID. It needs cluster version 3.
+	ID string
 	// Directory is the imported directory that holds Path, if any.
 	Directory string
+	// Copy is the file's ImportResult.Copy from an import of the full list, if this list is a part of it.
+	Copy *uint32
 	// IsCorrection saves the file as a new record if its job has saved other bytes for it.
 	IsCorrection bool
-	// Options may set the epoch, or replace the record's metadata, which is Name by default.
+	// Err is a failure that the caller has found. It blocks the group's later files like any other.
+	Err error
+	// Options may set the epoch, or replace the record's metadata, which is GetName by default.
 	Options []AppendOption
 }
 
-// GetName returns Name or its default.
+// GetName returns ID, Name or the default of Name.
 func (f *ImportFile) GetName() string {
-	if f.Name != "" || f.Path == "" {
+	switch {
+	case f.ID != "":
+		return f.ID
+	case f.Name != "" || f.Path == "":
 		return f.Name
-	}
-	if name, err := filepath.Rel(f.Directory, f.Path); err == nil && f.Directory != "" {
-		return filepath.ToSlash(name)
+	case f.Directory != "":
+		if name, err := filepath.Rel(f.Directory, f.Path); err == nil {
+			return filepath.ToSlash(name)
+		}
 	}
 	return filepath.Base(f.Path)
 }
+
+// BlockScope says which missing files are not sent if a file fails its checks.
+type BlockScope int
+
+const (
+	// BlockGroup blocks all files of the group if the file is too large, is ambiguous
+	// or differs from the saved one, and otherwise the later ones.
+	BlockGroup BlockScope = iota
+	// BlockLaterFiles blocks only the later files of the group.
+	BlockLaterFiles
+	// BlockImport checks all available groups before the first byte is sent, and blocks every file.
+	// A group that is sealed or full, or was unavailable at that time, blocks only its own files.
+	BlockImport
+)
 
 // ImportOptions configures an Import. Callbacks for different files run concurrently.
 type ImportOptions struct {
 	// JobID names the import. Within a job, only a correction changes the bytes of a name.
 	// Change the ID to import the same files again. Readers get it as Record.JobId.
 	JobID string
-	// MaxInFlight bounds the files that are being read, sent or committed.
+	// MaxInFlight bounds the files that are being read, sent or committed. If it
+	// is 0, the bound is DefaultMaxImportsInFlight, and a small file counts as a fraction.
 	MaxInFlight int
+	// MaxBytesPerSecond, unless it is 0, limits the rate at which files are sent.
+	MaxBytesPerSecond int64
+	// Timeout ends the import once no file has made progress for this long.
+	Timeout time.Duration
+	// FailedCheckScope says what a file blocks that fails its checks.
+	FailedCheckScope BlockScope
+	// CreateGroups creates each group of a GroupName that does not exist, with 3 replicas.
+	CreateGroups bool
 	// SkipAmbiguous reports an ambiguous file as a duplicate instead of failing. It implies HashAll.
 	SkipAmbiguous bool
-	// HashAll reads every file before the first is sent, so that a plan also finds
-	// the files that were saved before cluster version 2.
+	// HashAll reads the missing files too before the first is sent, so that a plan also
+	// finds a wrong SHA256, and the files that were saved before cluster version 2.
 	HashAll bool
 	// AllowOpenFiles accepts a file that some process has open for writing.
 	AllowOpenFiles bool
 	// OnCheck is called repeatedly while files are inspected, hashed and looked up.
 	OnCheck func()
-	// OnStart is called when a file's turn begins.
+	// OnStart is called when a file's first turn begins.
 	OnStart func(fileIndex int, sizeBytes int64)
 	// OnProgress reports the bytes sent so far. The count restarts if a retry resends them.
 	OnProgress func(fileIndex int, sentBytes int64)
+	// OnWait is called every 30 s while groups wait for longer than an election, with the cause of the longest wait.
+	OnWait func(groupCount int, cause error)
 	// OnDone is called once for every file.
 	OnDone func(fileIndex int, result ImportResult)
 }
@@ -73,23 +116,26 @@ type ImportResult struct {
 	AppendResult
 	SizeBytes int64
 	Digest    []byte
-	// MovedFrom is the former path of a duplicate that was recognized by its name and bytes alone.
+	// MovedFrom is the former path of a duplicate that has been moved.
 	MovedFrom string
 	// IsAmbiguous is set if the file may or may not be the earlier record that AppendResult locates.
 	IsAmbiguous bool
+	// IsBlocked is set if Err is the consequence of another file's failure.
+	IsBlocked bool
+	// Copy is set if the identity of a failed file depends on other files of the list.
+	Copy *uint32
 	// Err is CODE_KEY_CONFLICT for a file that is ambiguous or differs from the saved one, and
 	// CODE_CONFLICT for a file that was skipped because an earlier file of its group failed.
 	Err error
 }
 
 // Import appends each file as one record, exactly once: running it again within
-// 30 days neither duplicates nor resends the files that it committed. docs/api.md
+// 30 days neither duplicates nor resends the files that it committed. docs/import.md
 // says what identifies a file.
 //
-// Files are sent in parallel and committed in the given order within each group.
-// A group receives nothing if one of its files is too large, is ambiguous or
-// differs from the saved one. After any other failure, the later files of that
-// group are not committed. Other groups continue; use PlanImport to check all first.
+// Files are sent in parallel and committed in the given order within each group. After
+// a failure, the later files of that group are not committed, and other groups continue.
+// A group that is unavailable or out of space is retried until ctx ends or Timeout passes.
 //
 // Import returns one result for each file, and the error of the first file that failed.
 func (c *Client) Import(ctx context.Context, files []ImportFile, options ImportOptions) ([]ImportResult, error) {
@@ -97,7 +143,22 @@ func (c *Client) Import(ctx context.Context, files []ImportFile, options ImportO
 	if err != nil {
 		return nil, err
 	}
-	return plan.Run(ctx)
+	runImport(ctx, plan, false)
+	return plan.Results()
+}
+
+// PlanImport makes every check that needs no write: which files are saved,
+// missing, ambiguous or in conflict, and whether their groups would accept them.
+// It waits for unavailable groups. The plan's Results has the findings. The error
+// is that of invalid arguments.
+func (c *Client) PlanImport(ctx context.Context, files []ImportFile, options ImportOptions) (*ImportPlan, error) {
+	plan, err := c.newImportPlan(files, options)
+	if err != nil {
+		return nil, err
+	}
+	plan.checksConditions = true
+	runImport(ctx, plan, true)
+	return plan, nil
 }
 
 // Run imports the missing files, and returns like Import. It sends nothing if Results returns an error.
@@ -105,104 +166,17 @@ func (p *ImportPlan) Run(ctx context.Context) ([]ImportResult, error) {
 	if results, err := p.Results(); err != nil {
 		return results, err
 	}
-	queues := make(map[*groupPlan]*importQueue)
-	turns := make([]*importTurn, len(p.files))
-	for i, file := range p.files {
-		if queues[file.plan] == nil {
-			queues[file.plan] = newImportQueue(file.Group)
-		}
-		turns[i], file.done = queues[file.plan].addTurn(), make(chan struct{})
-	}
-
-	// Slots are taken in file order, so the file that others wait for always has one.
-	slots := make(chan struct{}, p.options.MaxInFlight)
-	var running sync.WaitGroup
-	for i, file := range p.files {
-		slots <- struct{}{}
-		running.Go(func() {
-			defer func() { <-slots }()
-			file.plan.checkOnce.Do(func() { file.plan.check(ctx) })
-			file.result.Err = p.importFile(ctx, i, turns[i])
-			turns[i].finish(file.GetName(), file.result.Err)
-			close(file.done)
-			if p.options.OnDone != nil {
-				p.options.OnDone(i, file.result)
-			}
-		})
-	}
-	running.Wait()
+	runImport(ctx, p, false)
 	return p.Results()
-}
-
-func (p *ImportPlan) importFile(ctx context.Context, fileIndex int, turn *importTurn) error {
-	file := p.files[fileIndex]
-	result := &file.result
-	if result.Err != nil {
-		return result.Err
-	}
-	if p.options.OnStart != nil {
-		p.options.OnStart(fileIndex, result.SizeBytes)
-	}
-	if file.firstListing != nil {
-		turn.setAdmitted(true)
-		<-file.firstListing.done
-		*result = file.firstListing.result
-		result.Duplicate = result.Err == nil
-		return result.Err
-	}
-	if result.Duplicate {
-		return nil
-	}
-	if refusal := file.plan.refusal; refusal != nil {
-		return refusal
-	}
-	if err := cmp.Or(p.client.checkContext(ctx, nil), turn.checkEarlierFiles()); err != nil {
-		return err
-	}
-	return file.read(func(source io.ReaderAt, checkUnchanged func() error) (err error) {
-		result.AppendResult, err = p.sendFile(ctx, fileIndex, turn, source, checkUnchanged)
-		if api.GetCode(err) == api.Code_CODE_DIGEST_MISMATCH {
-			return cmp.Or(checkUnchanged(), err)
-		}
-		return err
-	})
-}
-
-func (p *ImportPlan) sendFile(ctx context.Context, fileIndex int, turn *importTurn, source io.ReaderAt, checkUnchanged func() error) (AppendResult, error) {
-	file := p.files[fileIndex]
-	if err := p.computeDigest(ctx, file, source); err != nil {
-		return AppendResult{}, err
-	}
-	sizeBytes, settings := file.result.SizeBytes, file.buildSettings(file.result.Digest)
-	onProgress := func(sentBytes int64) {
-		if p.options.OnProgress != nil {
-			p.options.OnProgress(fileIndex, sentBytes)
-		}
-	}
-	if sizeBytes >= api.SideloadThresholdBytes {
-		u := file.Group.newUpload(settings)
-		u.turn, u.onProgress, u.checkSource = turn, onProgress, checkUnchanged
-		return u.runFrom(ctx, source, sizeBytes)
-	}
-	turn.setAdmitted(true)
-	data := make([]byte, sizeBytes)
-	if _, err := io.ReadFull(io.NewSectionReader(source, 0, sizeBytes), data); err != nil {
-		return AppendResult{}, newSourceError(err)
-	}
-	if err := checkUnchanged(); err != nil {
-		return AppendResult{}, err
-	}
-	onProgress(sizeBytes)
-	return turn.appendInline(ctx, data, &settings)
 }
 
 // Results returns one result for each file, and the error of the first that has
 // one. Before Run, a file without Duplicate or Err is missing.
 func (p *ImportPlan) Results() (results []ImportResult, err error) {
-	for _, file := range p.files {
-		results = append(results, file.result)
-		if err == nil && file.result.Err != nil {
-			err = fmt.Errorf("import %q into group %q: %w", file.GetName(), file.Group.name, file.result.Err)
+	results = make([]ImportResult, len(p.files))
+	for index, file := range p.files {
+		if results[index] = file.result; err == nil && file.result.Err != nil {
+			err = fmt.Errorf("import %q into group %q: %w", file.GetName(), file.plan.name, file.result.Err)
 		}
 	}
 	return results, err

@@ -16,20 +16,20 @@ import (
 
 // callAddedMethod is callLog on the leader for a method that a binary of cluster
 // version 1 lacks. Such a leader gives CODE_UPGRADE_REQUIRED.
-func callAddedMethod[Request, Response any](ctx context.Context, g *Group, method unaryMethod[api.LogClient, Request, Response], request Request) (Response, error) {
-	return callLog(ctx, g.client, g.newLeaderRouter(), controlConnection,
+func callAddedMethod[Request, Response any](ctx context.Context, router *leaderRouter, method unaryMethod[api.LogClient, Request, Response], request Request) (Response, error) {
+	return callLog(ctx, router.group.client, router, controlConnection,
 		func(stub api.LogClient, ctx context.Context, request Request, options ...grpc.CallOption) (Response, error) {
 			response, err := method(stub, ctx, request, options...)
 			if status.Code(err) == codes.Unimplemented {
-				err = newLocalError(api.Code_CODE_UPGRADE_REQUIRED, err, "a replica of group %q has not been upgraded", g.name)
+				err = newLocalError(api.Code_CODE_UPGRADE_REQUIRED, err, "a replica of group %q has not been upgraded", router.group.name)
 			}
 			return response, err
 		}, request)
 }
 
 // checkImport returns one check for each query.
-func (g *Group) checkImport(ctx context.Context, request *api.CheckImportRequest) (*api.CheckImportResponse, error) {
-	response, err := callAddedMethod(ctx, g, api.LogClient.CheckImport, request)
+func (g *Group) checkImport(ctx context.Context, router *leaderRouter, request *api.CheckImportRequest) (*api.CheckImportResponse, error) {
+	response, err := callAddedMethod(ctx, router, api.LogClient.CheckImport, request)
 	switch {
 	case api.GetCode(err) == api.Code_CODE_UPGRADE_REQUIRED:
 		return g.checkImportByKeys(ctx, request)

@@ -11,98 +11,135 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/api/codec"
 )
 
 // plannedFile is what an import knows of one listed file.
 type plannedFile struct {
 	ImportFile
-	plan     *groupPlan
+	plan *groupPlan
+	// index is the file's position in the import's list.
+	index    int
 	identity *api.ImportFile
-	// settings lacks the key and the digest.
-	settings appendSettings
-	// info is the state of Path before it was first read, or nil for a Source.
-	info fs.FileInfo
-	// isBehindLink means that a directory of Path is a symbolic link.
-	isBehindLink bool
+	// info is the version that the import saves. It is nil until the source has been inspected.
+	info *ObjectInfo
 	// firstListing is set if an earlier ImportFile of the group is the same file.
 	firstListing *plannedFile
-	// check is the leader's latest answer.
+	// check is the leader's latest answer, until the group's check has ended.
 	check  *api.ImportCheck
 	result ImportResult
-	// done is closed once result is final.
-	done chan struct{}
+	// progressBytes is how far the hashing, and after it the sending, has ever come. Only a rise is progress.
+	progressBytes int64
+	// uploadID is the same in every turn, so that a later one finds the staged bytes.
+	uploadID []byte
+	// dependsOnList is set if other files of the list affect identity.
+	dependsOnList bool
+	// isUnknown is set once a turn has failed with an unknown outcome.
+	isUnknown bool
+	// isStarted and isDone are set by the calls of OnStart and OnDone.
+	isStarted, isDone bool
 }
 
-// inspect sets the file's size, identity and settings.
-func (f *plannedFile) inspect(jobID string) error {
-	f.identity, f.result.SizeBytes = &api.ImportFile{Name: []byte(f.GetName())}, f.SizeBytes
-	f.settings = applyOptions(append([]AppendOption{WithMetadata(f.identity.Name)}, f.Options...))
-	f.settings.jobID, f.settings.importFile = jobID, f.identity
-	if f.Source == nil {
-		if err := f.inspectPath(); err != nil {
-			return newLocalError(api.Code_CODE_INVALID_ARGUMENT, err, "open import file")
-		}
-		if err := f.read(func(io.ReaderAt, func() error) error { return nil }); err != nil {
-			return err
-		}
+func (f *plannedFile) getStore() ObjectStore {
+	switch {
+	case f.Source != nil:
+		return readerAtStore{io.NewSectionReader(f.Source, 0, f.SizeBytes)}
+	case f.Store != nil:
+		return f.Store
 	}
-	if f.result.SizeBytes < 0 {
-		return api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "upload has a negative size: %d", f.result.SizeBytes)
+	return fileStore{allowsOpenFiles: f.plan.options.AllowOpenFiles}
+}
+
+// identify sets the file's identity. The file need not exist.
+func (f *plannedFile) identify() error {
+	f.identity = &api.ImportFile{Name: []byte(f.GetName()), NameIsId: f.ID != "", Sha256: f.SHA256, Copy: f.getMinCopy()}
+	switch {
+	case f.Err != nil:
+		return &localError{api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "%v", f.Err), f.Err}
+	case f.SizeBytes < 0:
+		return api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "upload has a negative size: %d", f.SizeBytes)
+	case f.Source != nil, f.Name != "" && f.ID == "":
+		// A caller that names the file may reuse its path for other files.
+	case f.Store != nil:
+		f.setSource(f.Path, f.Path)
+	default:
+		absolutePath, absoluteError := filepath.Abs(f.Path)
+		source, err := f.plan.directories.resolvePath(f.Path)
+		if err := cmp.Or(absoluteError, err); err != nil {
+			return newOpenError(err)
+		}
+		f.setSource(source, absolutePath)
 	}
 	settings := f.buildSettings(make([]byte, api.DigestBytes))
 	return cmp.Or(f.identity.Validate(), settings.validate())
 }
 
-func (f *plannedFile) inspectPath() (err error) {
-	// The type is checked before the file is opened, because opening a named pipe blocks.
-	if f.info, err = os.Stat(f.Path); err != nil {
-		return err
+func (f *plannedFile) getMinCopy() uint32 {
+	if f.Copy == nil {
+		return 0
 	}
-	if !f.info.Mode().IsRegular() {
-		return fmt.Errorf("%q is not a regular file", f.Path)
+	return *f.Copy
+}
+
+func (f *plannedFile) setSource(source, listedPath string) {
+	identity := f.identity
+	if identity.Source = []byte(source); listedPath != source {
+		identity.ListedPath = []byte(listedPath)
 	}
-	// A caller that names the file may reuse its path for other files.
-	if f.result.SizeBytes = f.info.Size(); f.Name != "" {
-		return nil
+	if f.Copy != nil {
+		return // An alias may be the name of a file that only the full list has.
 	}
-	absolutePath, err := filepath.Abs(f.Path)
-	if err != nil {
-		return err
-	}
-	source, err := resolveDirectory(f.Path)
-	f.identity.Source, f.isBehindLink = []byte(source), source != absolutePath
 	// A file's name is some end of its path, depending on what was listed.
-	for _, path := range []string{source, absolutePath} {
-		for index := len(path) - 1; index >= 0 && len(f.identity.Aliases) < api.MaxImportAliases; index-- {
-			alias := []byte(path[index+1:])
-			if path[index] == '/' && !slices.ContainsFunc(f.identity.Aliases, func(other []byte) bool { return bytes.Equal(other, alias) }) {
-				f.identity.Aliases = append(f.identity.Aliases, alias)
+	for _, path := range [][]byte{identity.Source, identity.ListedPath} {
+		for index := len(path) - 1; index >= 0 && len(identity.Aliases) < api.MaxImportAliases; index-- {
+			alias := path[index+1:]
+			if path[index] == '/' && !slices.ContainsFunc(identity.Aliases, func(other []byte) bool { return bytes.Equal(other, alias) }) {
+				identity.Aliases = append(identity.Aliases, alias)
 			}
 		}
 	}
-	return err
 }
 
-// resolveDirectory returns the one spelling of path. A last element that is a
-// symbolic link stays: two links to equal bytes are two files, as two copies are.
-func resolveDirectory(path string) (string, error) {
-	directory, name := filepath.Split(path)
-	if !filepath.IsAbs(directory) {
-		workingDirectory, err := os.Getwd()
-		if err != nil {
-			return "", err
-		}
-		// filepath.Join would remove ".." before the links are resolved.
-		directory = workingDirectory + string(filepath.Separator) + directory
+// removeAliases drops the file's own name, and the aliases that stand for other files.
+func (f *plannedFile) removeAliases(isTaken func(alias string) bool) {
+	f.identity.Aliases = slices.DeleteFunc(f.identity.Aliases, func(alias []byte) bool {
+		isOwn := bytes.Equal(alias, f.identity.Name)
+		isOther := !isOwn && isTaken(string(alias))
+		f.dependsOnList = f.dependsOnList || isOther
+		return isOwn || isOther
+	})
+}
+
+// inspect sets the file's version and size, unless it has them.
+func (f *plannedFile) inspect(ctx context.Context) error {
+	if f.info != nil {
+		return nil
 	}
-	directory, err := filepath.EvalSymlinks(directory)
-	return filepath.Join(directory, name), err
+	info, err := f.getStore().Stat(ctx, f.Path)
+	if err != nil {
+		return newOpenError(err)
+	}
+	f.plan.reportCheck(true)
+	if f.info = &info; f.Source == nil && f.Store == nil {
+		inode, timeUnixNs, err := identifyInode(f.Path)
+		if err != nil {
+			return newOpenError(err)
+		}
+		// Groups store the fingerprint, so its formula must never change.
+		f.identity.Fingerprint = xxh3.HashString(fmt.Sprint(inode, timeUnixNs)) | 1
+	}
+	f.identity.SizeBytes = new(uint64(info.SizeBytes))
+	return f.setSize(info.SizeBytes)
+}
+
+func (f *plannedFile) setSize(sizeBytes int64) error {
+	if f.result.SizeBytes = sizeBytes; f.ExpectedSizeBytes != nil && *f.ExpectedSizeBytes != sizeBytes {
+		return api.Refusedf(api.Code_CODE_DIGEST_MISMATCH, "file %.140q has a size of %d bytes, expected %d", f.identity.Name, sizeBytes, *f.ExpectedSizeBytes)
+	}
+	return nil
 }
 
 // listingKey is equal for two ImportFiles of a group that are the same file.
@@ -110,107 +147,87 @@ type listingKey struct{ path, name, metadata string }
 
 // getListingKey returns a key with an empty path for a Source, which is never listed twice.
 func (f *plannedFile) getListingKey() listingKey {
-	key := listingKey{path: string(f.identity.Source), name: f.Name}
-	if key.path == "" && f.info != nil {
+	key := listingKey{path: string(f.identity.Source), name: cmp.Or(f.ID, f.Name)}
+	if key.path == "" && f.Source == nil {
 		key.path = filepath.Clean(f.Path)
 	}
-	if !bytes.Equal(f.settings.metadata, f.identity.Name) {
-		key.metadata = string(f.settings.metadata)
+	if metadata := f.buildSettings(nil).metadata; !bytes.Equal(metadata, f.identity.Name) {
+		key.metadata = string(metadata)
 	}
 	return key
 }
 
-// wasMovedFrom reports whether source is a path that no longer holds another file.
-func (f *plannedFile) wasMovedFrom(source string) bool {
-	if !filepath.IsAbs(source) {
-		return false
+// mergeListing gives the file what a later listing of it expects.
+func (f *plannedFile) mergeListing(later *plannedFile) error {
+	if len(f.SHA256) == 0 {
+		f.SHA256, f.identity.Sha256 = later.SHA256, later.SHA256
 	}
-	info, err := os.Stat(source)
-	return errors.Is(err, fs.ErrNotExist) || (err == nil && os.SameFile(info, f.info))
+	f.ExpectedSizeBytes, f.IsCorrection = cmp.Or(f.ExpectedSizeBytes, later.ExpectedSizeBytes), f.IsCorrection || later.IsCorrection
+	if len(later.SHA256) > 0 && !bytes.Equal(f.SHA256, later.SHA256) || later.ExpectedSizeBytes != nil && *f.ExpectedSizeBytes != *later.ExpectedSizeBytes {
+		return api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "file %.140q is listed again with another size or SHA-256", f.identity.Name)
+	}
+	return nil
 }
 
-// buildSettings includes the key, which is all that a server of cluster version 1 understands.
+// wasMovedFrom reports whether the file is the saved one under another path. That the former path
+// is missing proves nothing, since it may be another host's; but a record from before cluster
+// version 3 has no fingerprint, and its release accepted that.
+func (f *plannedFile) wasMovedFrom(saved *api.ImportFile) bool {
+	source, fingerprint := string(saved.GetSource()), saved.GetFingerprint()
+	if !filepath.IsAbs(source) || f.identity.Fingerprint == 0 || fingerprint != f.identity.Fingerprint && (fingerprint != 0 || f.ID != "") {
+		return false
+	}
+	former, err := os.Stat(source)
+	if err != nil {
+		return errors.Is(err, fs.ErrNotExist)
+	}
+	current, err := os.Stat(f.Path)
+	return err == nil && os.SameFile(former, current)
+}
+
+// isSavedFromSource reports whether the group has the file's bytes from this very path.
+func (f *plannedFile) isSavedFromSource() bool {
+	return f.isSaved() && len(f.identity.Source) > 0 && bytes.Equal(f.check.SavedAs.GetSource(), f.identity.Source)
+}
+
+func (f *plannedFile) isSaved() bool   { return f.check.GetState() == api.ImportCheck_STATE_SAVED }
+func (f *plannedFile) isMissing() bool { return f.result.Err == nil && !f.result.Duplicate }
+func (f *plannedFile) isInline() bool  { return f.result.SizeBytes < api.SideloadThresholdBytes }
+func (f *plannedFile) hasSHA256() bool { return len(f.SHA256) > 0 }
+
+// buildSettings includes the key, unless digest is nil. The key is all that a server of cluster version 1 understands.
 func (f *plannedFile) buildSettings(digest []byte) appendSettings {
-	settings := f.settings
-	settings.digest, settings.key = digest, api.FormatImportKey(settings.jobID, f.identity.Name, digest, f.identity.Copy)
+	settings := applyOptions(append([]AppendOption{WithMetadata(f.identity.Name)}, f.Options...))
+	settings.jobID, settings.importFile, settings.digest, settings.key = f.plan.options.JobID, f.identity, digest, ""
+	if digest != nil {
+		settings.key = api.FormatImportKey(settings.jobID, f.identity.Name, digest, f.identity.Copy)
+	}
 	return settings
 }
 
-// read opens the file for use. checkUnchanged fails if it differs from the inspected one.
-func (f *plannedFile) read(use func(source io.ReaderAt, checkUnchanged func() error) error) error {
-	if f.Source != nil {
-		return use(f.Source, func() error { return nil })
+// reportStart calls OnStart, once.
+func (f *plannedFile) reportStart() {
+	if onStart := f.plan.options.OnStart; onStart != nil && !f.isStarted {
+		onStart(f.index, f.result.SizeBytes)
 	}
-	file, err := os.Open(f.Path)
-	if err != nil {
-		return newLocalError(api.Code_CODE_INVALID_ARGUMENT, err, "open import file")
-	}
-	defer file.Close()
-	checkUnchanged := func() error {
-		// In this order, a writer cannot add bytes and close between the two checks.
-		var writerError error
-		if !f.plan.options.AllowOpenFiles {
-			writerError = checkNoWriter(file)
-		}
-		info, err := file.Stat()
-		if err == nil {
-			err = cmp.Or(CheckUnchanged(f.info, info), writerError)
-		}
-		if err != nil {
-			return newSourceError(err)
-		}
-		return nil
-	}
-	if err := checkUnchanged(); err != nil {
-		return err
-	}
-	return use(file, checkUnchanged)
+	f.isStarted = true
 }
 
-// CheckUnchanged compares two states of a file, as Import does before it commits one.
-func CheckUnchanged(before, after fs.FileInfo) error {
-	if os.SameFile(before, after) && before.Size() == after.Size() && before.ModTime().Equal(after.ModTime()) {
-		return nil
+// reportDone completes the result, and calls OnDone.
+func (f *plannedFile) reportDone() {
+	f.isDone = true
+	switch err := f.result.Err; {
+	case err == nil:
+		f.reportStart()
+	case f.isUnknown || hasUnknownOutcome(err):
+		f.result.Err = withOutcome(err, f.isUnknown)
 	}
-	return fmt.Errorf("file %q changed during the import (%d bytes before, %d now); import it once it is complete", before.Name(), before.Size(), after.Size())
-}
-
-// writerCheckCount lets a descriptor close that a child process holds between its fork and its exec.
-const writerCheckCount = 8
-
-// checkNoWriter fails for a file that may be incomplete although it does not change.
-func checkNoWriter(file *os.File) error {
-	for checkIndex := range writerCheckCount {
-		if !hasWriter(file) {
-			return nil
-		}
-		time.Sleep(time.Millisecond << checkIndex)
+	// Copy would hide a conflict that only the full list shows.
+	if f.result.Err != nil && f.dependsOnList && (f.result.IsBlocked || api.GetCode(f.result.Err) != api.Code_CODE_KEY_CONFLICT) {
+		f.result.Copy = new(f.identity.Copy)
 	}
-	return fmt.Errorf("file %q is open for writing; import it once its writer has closed it", file.Name())
-}
-
-// computeDigest sets the file's digest, unless it has one.
-func (p *ImportPlan) computeDigest(ctx context.Context, file *plannedFile, source io.ReaderAt) error {
-	if file.result.Digest != nil {
-		return nil
+	if onDone := f.plan.options.OnDone; onDone != nil {
+		defer f.plan.progress.suspend()()
+		onDone(f.index, f.result)
 	}
-	chunk := codec.Pool{}.Get(uploadChunkBytes)
-	defer codec.Pool{}.Put(chunk)
-	hasher, reader, hashedBytes := xxh3.New128(), io.NewSectionReader(source, 0, file.result.SizeBytes), 0
-	for isLast := false; !isLast; hashedBytes += len(*chunk) {
-		err := p.client.checkContext(ctx, nil)
-		if err != nil {
-			return err
-		}
-		if isLast, err = readChunk(reader, chunk); err != nil {
-			return newSourceError(err)
-		}
-		_, _ = hasher.Write(*chunk) // It never fails.
-		p.reportProgress()
-	}
-	if int64(hashedBytes) != file.result.SizeBytes {
-		return newLocalError(api.Code_CODE_INVALID_ARGUMENT, io.ErrUnexpectedEOF, "read upload source: got %d of %d bytes", hashedBytes, file.result.SizeBytes)
-	}
-	file.result.Digest = api.SumDigest(hasher)
-	return nil
 }

@@ -21,17 +21,44 @@ func groupByName(files []*plannedFile) fileNames {
 	return names
 }
 
-// findRepeatedSizes returns the names of which two files may have equal bytes.
-func (n fileNames) findRepeatedSizes() map[string]bool {
+// findRepeatedContents returns the names of which two files may have equal bytes.
+// The files without a SHA-256 must have been inspected.
+func (n fileNames) findRepeatedContents() map[string]bool {
 	repeated := make(map[string]bool)
 	for name, files := range n {
-		sizes := make(map[int64]bool)
+		sizes, digests := make(map[int64]bool), make(map[string]bool)
 		for _, file := range files {
-			sizes[file.result.SizeBytes] = true
+			if file.hasSHA256() {
+				digests[string(file.SHA256)] = true
+			} else {
+				sizes[file.result.SizeBytes] = true
+			}
 		}
-		repeated[name] = len(sizes) < len(files)
+		if max(len(sizes), len(digests)) < len(files) {
+			repeated[name] = true
+		}
 	}
 	return repeated
+}
+
+// selectUndecidedFiles returns the files whose state depends on a digest. The files of one name are judged
+// together, so they all need one, unless the saved ones account for the name and a SHA-256 sets the others apart.
+func selectUndecidedFiles(files []*plannedFile) (undecided []*plannedFile) {
+	for _, sameName := range groupByName(selectValidFiles(files)) {
+		if !slices.ContainsFunc(sameName, func(f *plannedFile) bool { return f.check.State != api.ImportCheck_STATE_MISSING }) {
+			continue
+		}
+		isResumed := sameName[0].isSaved() && sameName[0].check.LatestOffset != nil && isRerun(sameName) &&
+			!slices.ContainsFunc(sameName, func(f *plannedFile) bool { return f.IsCorrection || f.check.SavedAs.IsCorrection() })
+		for _, file := range sameName {
+			if isResumed && file.hasSHA256() && file.result.Digest == nil {
+				file.check.State = api.ImportCheck_STATE_MISSING
+			} else {
+				undecided = append(undecided, file)
+			}
+		}
+	}
+	return undecided
 }
 
 // assignCopies makes sure that no record stands for two files, and returns the
@@ -57,7 +84,7 @@ func assignCopies(files []*plannedFile) []*plannedFile {
 			return identity.SharesName && file.result.Digest != nil
 		}
 		key := content{string(identity.Name), string(file.result.Digest)}
-		identity.Copy = nextCopies[key]
+		identity.Copy = max(nextCopies[key], file.getMinCopy())
 		for takenCopies[copyKey{key, identity.Copy}] {
 			identity.Copy++
 		}
@@ -81,9 +108,22 @@ func acceptMovedFiles(files []*plannedFile, jobID string) {
 		if isMissing(file) {
 			return
 		}
-		if source := string(file.check.SavedAs.GetSource()); file.check.State == api.ImportCheck_STATE_OTHER_SOURCE && file.wasMovedFrom(source) {
-			file.check.State, file.result.MovedFrom = api.ImportCheck_STATE_SAVED, source
+		if file.check.State == api.ImportCheck_STATE_OTHER_SOURCE && file.wasMovedFrom(file.check.SavedAs) {
+			file.check.State, file.result.MovedFrom = api.ImportCheck_STATE_SAVED, string(file.check.SavedAs.Source)
 		}
+	}
+}
+
+// checkDistinctRecords keeps two IDs from standing for one record that was saved without an ID.
+func checkDistinctRecords(files []*plannedFile) {
+	owners := make(map[uint64]*plannedFile)
+	for _, file := range selectFiles(files, func(f *plannedFile) bool { return f.ID != "" && f.isSaved() }) {
+		offset := file.check.Result.GetOffset()
+		if owner := owners[offset]; owner != nil {
+			file.check.State = api.ImportCheck_STATE_AMBIGUOUS
+			file.check.Reason = fmt.Sprintf("file %.140q is ambiguous: the record at offset %d may be this file or %.140q", file.ID, offset, owner.ID)
+		}
+		owners[offset] = file
 	}
 }
 
@@ -91,7 +131,8 @@ func acceptMovedFiles(files []*plannedFile, jobID string) {
 // Unless the files look like a rerun, a job cannot tell a missing file from an
 // edited one, and an import without a job cannot tell a moved file from a new one.
 func checkSharedName(files []*plannedFile, jobID string) {
-	if len(files) < 2 || len(files[0].identity.Name) == 0 || isRerun(files) {
+	isPartOfList := !slices.ContainsFunc(files, func(f *plannedFile) bool { return f.Copy == nil })
+	if !files[0].identity.SharesName || len(files[0].identity.Name) == 0 || isPartOfList || isRerun(files) {
 		return
 	}
 	const cause = "the files of that name are not those that were saved, in that order"
@@ -146,7 +187,7 @@ func isRerun(files []*plannedFile) bool {
 // is saved from that source, but the listed path has had other bytes since.
 func checkLinkedFile(files []*plannedFile, jobID string) {
 	file := files[0]
-	if len(files) > 1 || jobID != "" || !file.isBehindLink || file.check.State != api.ImportCheck_STATE_SAVED {
+	if len(files) > 1 || jobID != "" || len(file.identity.ListedPath) == 0 || file.check.State != api.ImportCheck_STATE_SAVED {
 		return
 	}
 	if offset, latestOffset := file.check.Result.GetOffset(), file.check.GetLatestOffset(); latestOffset > offset {

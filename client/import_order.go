@@ -57,6 +57,8 @@ func newImportQueue(group *Group) *importQueue {
 }
 
 func (q *importQueue) addTurn() *importTurn {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
 	turn := &importTurn{queue: q, index: len(q.turns)}
 	q.turns = append(q.turns, turn)
 	return turn
@@ -154,11 +156,15 @@ func (t *importTurn) finish(name string, err error) {
 	q.update(func() {
 		t.isFinished = true
 		if err != nil && (q.failure == nil || t.index < q.failedIndex) {
-			q.failure = api.Refusedf(api.Code_CODE_CONFLICT, "skipped because the earlier file %q failed: %v", name, err)
+			q.failure = newSkippedError(name, err)
 			q.failedIndex = t.index
 		}
 		for q.finishedCount < len(q.turns) && q.turns[q.finishedCount].isFinished {
 			q.finishedCount++
 		}
 	})
+}
+
+func newSkippedError(failedName string, cause error) error {
+	return api.Refusedf(api.Code_CODE_CONFLICT, "skipped because the earlier file %q failed: %v", failedName, cause)
 }

@@ -20,6 +20,8 @@ const (
 type leaderRouter struct {
 	group        *Group
 	replicaIndex int
+	// failsFast ends a call instead of waiting for a leader.
+	failsFast bool
 }
 
 func (g *Group) newLeaderRouter() *leaderRouter {
@@ -59,14 +61,16 @@ func (r *leaderRouter) recordFailure(target *node, failure *api.Error, failingFo
 	if final := r.group.checkRoute(failure, failingFor); final != nil {
 		return final
 	}
-	if failure.Code == api.Code_CODE_OVERLOADED {
-		return nil
+	if failure.Code != api.Code_CODE_OVERLOADED {
+		r.replicaIndex = slices.Index(r.group.route.Load().replicas, target) + 1
+		if failure.LeaderAddress != "" {
+			r.group.setLeader(r.group.client.getNode(failure.LeaderAddress))
+		} else {
+			r.group.clearLeader(target)
+		}
 	}
-	r.replicaIndex = slices.Index(r.group.route.Load().replicas, target) + 1
-	if failure.LeaderAddress != "" {
-		r.group.setLeader(r.group.client.getNode(failure.LeaderAddress))
-	} else {
-		r.group.clearLeader(target)
+	if r.shouldFailFast(failure, failingFor) {
+		return failure
 	}
 	return nil
 }

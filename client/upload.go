@@ -53,6 +53,7 @@ type upload struct {
 	header   *api.UploadHeader
 	// openSource returns the record's bytes from the start.
 	openSource func() (io.Reader, error)
+	chunkBytes int
 	// turn orders the files of an import. It is nil for other uploads.
 	turn       *importTurn
 	onProgress func(sentBytes int64)
@@ -71,7 +72,7 @@ func (g *Group) newUpload(settings appendSettings) *upload {
 	}
 	settings.fillOptions(header.Options)
 	_, _ = rand.Read(header.UploadId) // It never fails.
-	return &upload{leaderRouter: *g.newLeaderRouter(), settings: settings, header: header}
+	return &upload{leaderRouter: *g.newLeaderRouter(), settings: settings, header: header, chunkBytes: uploadChunkBytes}
 }
 
 func (u *upload) runFrom(ctx context.Context, source io.ReaderAt, sizeBytes int64) (AppendResult, error) {
@@ -101,11 +102,13 @@ func (u *upload) run(ctx context.Context) (AppendResult, error) {
 	if err != nil {
 		return AppendResult{}, err
 	}
-	return u.group.newAppendResult(response, u.settings.key != ""), nil
+	return u.group.newAppendResult(response, u.isKeyed()), nil
 }
 
+func (u *upload) isKeyed() bool { return u.settings.key != "" || u.settings.importFile != nil }
+
 // canRenewProducer reports whether no attempt can be in the log, or the key would find it.
-func (u *upload) canRenewProducer() bool { return !u.isUnknown || u.settings.key != "" }
+func (u *upload) canRenewProducer() bool { return !u.isUnknown || u.isKeyed() }
 
 // recordFailure implements router.
 func (u *upload) recordFailure(target *node, failure *api.Error, failingFor time.Duration) *api.Error {
@@ -193,7 +196,7 @@ func (u *upload) sendData(stream api.Log_UploadClient) error {
 	hasher := xxh3.New128()
 	sentBytes := int64(0)
 	for isLast := false; !isLast; {
-		chunk := codec.Pool{}.Get(uploadChunkBytes)
+		chunk := codec.Pool{}.Get(u.chunkBytes)
 		if isLast, err = readChunk(source, chunk); err != nil {
 			return newSourceError(err)
 		}
@@ -245,6 +248,9 @@ func receiveUploadResponse(stream api.Log_UploadClient, source *node) (*api.Uplo
 }
 
 func newSourceError(cause error) error {
+	if _, isLocal := cause.(*localError); isLocal { //nolint:errorlint // Only an import's own reader has classified its error.
+		return cause
+	}
 	return newLocalError(api.Code_CODE_INVALID_ARGUMENT, cause, "read upload source")
 }
 

@@ -36,6 +36,8 @@ type shell struct {
 	t         *testing.T
 	addresses []string
 	stdin     io.Reader
+	// environment holds further variables.
+	environment []string
 }
 
 // newOfflineShell returns a shell whose address is reserved and has no listener.
@@ -55,7 +57,10 @@ func (s shell) withInput(input string) shell {
 
 func (s shell) newCommand(args ...string) *exec.Cmd {
 	command := exec.Command(devtest.GetBinary(s.t), args...)
-	command.Env = slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, "SIDELOG_") })
+	command.Env = slices.DeleteFunc(os.Environ(), func(entry string) bool {
+		return strings.HasPrefix(entry, "SIDELOG_") || strings.HasPrefix(entry, "AWS_")
+	})
+	command.Env = append(command.Env, s.environment...)
 	command.Env = append(command.Env, "SIDELOG_ADDR="+strings.Join(s.addresses, ","))
 	command.Stdin = s.stdin
 	return command

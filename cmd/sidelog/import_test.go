@@ -80,7 +80,7 @@ func (f importFixture) requireRefusal(args, causePattern, expectedLetters string
 func TestImportIdentity(t *testing.T) {
 	t.Parallel()
 	sh, _ := startCluster(t, devcluster.Config{ExtraArgs: []string{"--max-record", "1MiB"}})
-	for name, test := range map[string]func(importFixture){
+	runImportTests(t, sh, map[string]func(importFixture){
 		"EqualFiles":        testImportEqualFiles,
 		"EqualFileLater":    testImportEqualFileLater,
 		"MovedOrRepeated":   testImportMovedOrRepeatedFile,
@@ -99,7 +99,12 @@ func TestImportIdentity(t *testing.T) {
 		"Limits":            testImportLimits,
 		"DryRun":            testImportDryRun,
 		"KeyMetadata":       testKeyCoversMetadata,
-	} {
+	})
+}
+
+// runImportTests runs each test in parallel, with inline and with sideloaded files.
+func runImportTests(t *testing.T, sh shell, tests map[string]func(importFixture)) {
+	for name, test := range tests {
 		for storage, sizeBytes := range map[string]int{"inline": 10, "sideloaded": api.SideloadThresholdBytes} {
 			t.Run(name+"/"+storage, func(t *testing.T) {
 				t.Parallel()

@@ -59,6 +59,12 @@ func TestImportsAndLinesResumeAcrossRollingUpgrade(t *testing.T) {
 	t.Parallel()
 	j := runReleasedJobs(t, devtest.SecondRelease)
 	j.requireRerun("ABAC", 200)
+	// The released command began this job. Its manifest gains digests, and later IDs.
+	begun := j.files
+	begun.group = "begun"
+	j.sh.runBinary(j.binary, begun.buildArgs("mon --job-id=j --create")...)
+	begun.requireManifestImport("AB", "mon/p=A", "tue/p=B")
+	begun.requireManifestRefusal("needs cluster version 3", "AB", "wed/p wed")
 	for _, node := range j.cluster.Nodes {
 		require.NoError(t, node.Stop())
 		node.Command[0] = devtest.GetBinary(t)
@@ -69,12 +75,17 @@ func TestImportsAndLinesResumeAcrossRollingUpgrade(t *testing.T) {
 	}
 	j.sh.waitForMaxClusterVersion()
 	j.requireRerun("ABAC", 400)
+	begun.requireManifestImport("ABAD", "mon/p=A mon", "tue/p=B tue", "wed/p=A wed", "new/r=D new")
+	j.sh.runBinary(j.binary, begun.buildArgs("mon tue wed new --job-id=j")...)
+	begun.requireLog("ABAD")
 
 	// Either release finds the files of the other, also in a sealed group.
 	j.files.requireImport("new", "ABACD")
 	j.sh.run("group", "seal", j.files.group)
 	j.sh.runBinary(j.binary, j.files.buildArgs("new")...)
 	j.files.requireImport("night --job-id=j", "ABACD")
+	j.files.rename("night", "moved")
+	j.files.requireImport("moved --job-id=j", "ABACD")
 }
 
 func TestStoppedClusterOfFirstReleaseOpensAndResumesItsJobs(t *testing.T) {

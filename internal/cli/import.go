@@ -5,231 +5,178 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
+	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/localfile"
+	"github.com/milvale/sidelog/internal/s3source"
 )
 
 const defaultSettleTime = 500 * time.Millisecond
 
-type importFlags struct {
-	manifestPath   string
-	createGroups   bool
-	isDryRun       bool
-	includesHidden bool
-	settleTime     time.Duration
-	epoch          uint64
-	correctedPaths []string
-	options        client.ImportOptions
+// importCommand is one run of `sidelog import`.
+type importCommand struct {
+	*globalOptions
+	importListFlags
+	fileLister
+	command *cobra.Command
+
+	isDryRun, keepsGoing, createsGroups bool
+	remainingPath                       string
+	correctedPaths                      []string
+	settleTime                          time.Duration
+	epoch                               uint64
+	rateMiB                             rateValue
+	options                             client.ImportOptions
 }
 
 func newImportCommand(options *globalOptions) *cobra.Command {
-	var flags importFlags
-	command := &cobra.Command{
+	c := &importCommand{globalOptions: options}
+	c.command = &cobra.Command{
 		Use:   "import {GROUP PATH... | --manifest FILE}",
 		Short: "Append many files in parallel, one record each",
-		Long: "Append files, and the files below directories, in parallel. Each group receives its files in\n" +
-			"the given order. Every listed file is saved exactly once, or the command fails and says why: a\n" +
-			"rerun within 30 days neither duplicates nor resends one. Nothing is sent unless all files pass\n" +
-			"the checks that --dry-run shows.",
-		RunE: func(command *cobra.Command, args []string) error {
-			if flags.options.MaxInFlight < 0 {
-				return fmt.Errorf("--in-flight is %d, expected at least 0", flags.options.MaxInFlight)
-			}
-			files, err := flags.listFiles(command, args)
-			if err != nil {
-				return err
-			}
-			return options.runClient(command, func(ctx context.Context, s *session) error {
-				return runImport(ctx, s, files, flags)
-			})
-		},
+		Long: "Append files, s3:// objects, and all that is below directories and s3://BUCKET/PREFIX/, in parallel.\n" +
+			"Each group receives its files in the given order. Every listed file is saved exactly once, or the\n" +
+			"command fails and says why: a rerun within 30 days neither duplicates nor resends one.\n\n" +
+			"A mistake in the input stops the import before its first byte, unless --keep-going is set. Any other\n" +
+			"failure stays within its group. A group that is unavailable or out of space is retried until the\n" +
+			"whole import has made no progress for --timeout, whose default is 1h for this command.",
+		RunE: func(_ *cobra.Command, args []string) error { return c.run(args) },
 	}
-	command.Flags().StringVar(&flags.manifestPath, "manifest", "", "`FILE` with one GROUP[@EPOCH] PATH per line, or - for standard input")
-	command.Flags().StringVar(&flags.options.JobID, "job-id", "", "names the import, whose files then cannot change; a new value imports the same files again")
-	command.Flags().StringArrayVar(&flags.correctedPaths, "correct", nil, "save the listed file `PATH` as a new record if its job has saved other bytes for it; can be repeated")
-	command.Flags().BoolVar(&flags.options.AllowOpenFiles, "allow-open", false, "accept files that a process has open for writing")
-	command.Flags().BoolVar(&flags.isDryRun, "dry-run", false, "change nothing, and show which files are saved, missing or in conflict")
-	command.Flags().BoolVar(&flags.options.SkipAmbiguous, "skip-ambiguous", false, "treat a file as saved if its bytes are, but it may be another file or version")
-	command.Flags().BoolVar(&flags.includesHidden, "include-hidden", false, "also import the names below a directory that start with a dot")
-	command.Flags().DurationVar(&flags.settleTime, "settle-time", defaultSettleTime, "how long a file must be unchanged to count as complete")
-	command.Flags().IntVar(&flags.options.MaxInFlight, "in-flight", 0, "limit on files sent at once (0: the client's default)")
-	command.Flags().BoolVar(&flags.createGroups, "create", false, "create missing groups, with 3 replicas")
-	addEpochFlag(command.Flags(), &flags.epoch)
-	return command
+	flags := c.command.Flags()
+	c.addFlags(flags)
+	flags.BoolVar(&c.keepsGoing, "keep-going", false, "despite a mistake in the input, import all files except the later ones of its group")
+	flags.StringVar(&c.remainingPath, "remaining", "", "at the end, write a manifest of the files that are not saved to `FILE`")
+	flags.Var(&c.rateMiB, "rate", "limit on the bytes sent: MiB/s, or a size per second such as 500KiB (0: none)")
+	flags.StringArrayVar(&c.correctedPaths, "correct", nil, "save the listed file `PATH` as a new record if its job has saved other bytes for it; can be repeated")
+	flags.BoolVar(&c.options.AllowOpenFiles, "allow-open", false, "accept files that a process has open for writing")
+	flags.BoolVar(&c.isDryRun, "dry-run", false, "change nothing, and show which files are saved, missing or in conflict")
+	flags.BoolVar(&c.options.SkipAmbiguous, "skip-ambiguous", false, "treat a file as saved if its bytes are, but it may be another file or version")
+	flags.BoolVar(&c.includesHidden, "include-hidden", false, "also import the names below a directory that start with a dot")
+	flags.DurationVar(&c.settleTime, "settle-time", defaultSettleTime, "how long a file must be unchanged to count as complete")
+	flags.IntVar(&c.options.MaxInFlight, "in-flight", 0, "limit on files sent at once (0: the client's default)")
+	flags.BoolVar(&c.createsGroups, "create", false, "create missing groups, with 3 replicas")
+	addEpochFlag(flags, &c.epoch)
+	return c.command
+}
+
+func (c *importCommand) run(args []string) error {
+	if err := c.validateFlags(); err != nil {
+		return err
+	}
+	if err := c.listFiles(args); err != nil {
+		return err
+	}
+	if !c.isDryRun && !c.keepsGoing && slices.ContainsFunc(c.files, func(file importFile) bool { return file.err != nil }) {
+		return c.reportImport(c.refuseFiles)
+	}
+	if !c.isDryRun && !c.command.Flags().Changed("timeout") {
+		c.timeout = client.DefaultImportTimeout
+	}
+	c.options.JobID, c.options.Timeout, c.options.MaxBytesPerSecond = c.jobID, c.timeout, int64(math.Ceil(float64(c.rateMiB)*(1<<20)))
+	c.options.HashAll, c.options.CreateGroups = c.isDryRun, c.createsGroups && !c.isDryRun
+	if c.options.FailedCheckScope = client.BlockImport; c.keepsGoing {
+		c.options.FailedCheckScope = client.BlockLaterFiles
+	}
+	return c.runClient(c.command, func(ctx context.Context, s *session) error {
+		s.watchdog.disable() // The import applies --timeout itself.
+		if c.isDryRun {
+			return c.runDry(ctx, s.client)
+		}
+		return c.reportImport(func() ([]client.ImportResult, error) { return s.client.Import(ctx, c.buildRequests(), c.options) })
+	})
+}
+
+func (c *importCommand) validateFlags() error {
+	switch isRateValid := c.rateMiB >= 0 && c.rateMiB < 1<<40; {
+	case c.options.MaxInFlight < 0:
+		return fmt.Errorf("--in-flight is %d, expected at least 0", c.options.MaxInFlight)
+	case !isRateValid:
+		return fmt.Errorf("--rate is %v MiB/s, expected a finite rate of at least 0", &c.rateMiB)
+	case c.remainingPath == "":
+		return nil
+	case c.isDryRun:
+		return errors.New("--remaining and --dry-run exclude each other")
+	}
+	if info, err := os.Stat(c.remainingPath); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("--remaining %s is not a regular file", c.remainingPath)
+	}
+	// The file is written hours later, so a path that cannot work must fail now.
+	probe, err := os.CreateTemp(filepath.Dir(c.remainingPath), localfile.PartialPrefix)
+	if err != nil {
+		return fmt.Errorf("cannot write --remaining %s: %w", c.remainingPath, err)
+	}
+	return errors.Join(probe.Close(), os.Remove(probe.Name()))
 }
 
 // listFiles makes the checks that need no cluster.
-func (f *importFlags) listFiles(command *cobra.Command, args []string) ([]importFile, error) {
-	entries, err := listImportEntries(f.manifestPath, args)
-	if err := cmp.Or(err, api.ValidateJobID(f.options.JobID)); err != nil {
-		return nil, err
-	}
-	for index := range entries {
-		entries[index].epoch, entries[index].includesHidden = cmp.Or(entries[index].epoch, &f.epoch), f.includesHidden
-	}
-	files, err := listImportFiles(entries)
+func (c *importCommand) listFiles(args []string) error {
+	c.report = c.command.ErrOrStderr()
+	entries, err := c.loadEntries(args, c.report)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	files = removeHiddenFiles(files, command.ErrOrStderr())
-	if err := markCorrections(files, f.correctedPaths); err != nil {
-		return nil, err
+	if err := c.addEntries(c.command.Context(), entries); err != nil {
+		return err
 	}
-	return files, checkFilesSettled(command.Context(), files, f.settleTime)
-}
-
-// markCorrections sets isCorrection of the files that paths name, by any spelling.
-func markCorrections(files []importFile, paths []string) error {
-	for _, path := range paths {
-		info, err := os.Stat(path)
-		if err != nil {
-			return fmt.Errorf("--correct: %w", err)
-		}
-		isListed := false
-		for index, file := range files {
-			if os.SameFile(info, file.info) {
-				files[index].isCorrection, isListed = true, true
-			}
-		}
-		if !isListed {
+	for _, path := range c.correctedPaths {
+		// All shards of a job can have the same flags.
+		if !markCorrection(c.files, path) && c.shard.count == 0 {
 			return fmt.Errorf("--correct %s is not a file of this import", path)
 		}
 	}
-	return nil
+	return checkFilesSettled(c.command.Context(), c.files, c.settleTime)
 }
 
-func listImportEntries(manifestPath string, args []string) ([]importEntry, error) {
-	if manifestPath != "" && len(args) == 0 {
-		return loadManifest(manifestPath)
+func (c *importCommand) buildRequests() []client.ImportFile {
+	requests, defaultOptions := make([]client.ImportFile, len(c.files)), []client.AppendOption{client.WithEpoch(c.epoch)}
+	for index, file := range c.files {
+		request := &requests[index]
+		*request = client.ImportFile{
+			GroupName: file.group, Path: file.path, Directory: file.directory, ID: file.id, Copy: file.copyIndex,
+			ExpectedSizeBytes: file.sizeBytes, SHA256: file.sha256, IsCorrection: file.isCorrection, Err: file.err, Options: defaultOptions,
+		}
+		if file.epoch != nil {
+			request.Options = []client.AppendOption{client.WithEpoch(*file.epoch)}
+		}
+		if s3source.IsURL(file.path) {
+			request.Store = c.objects
+		}
 	}
-	if manifestPath != "" || len(args) < 2 {
-		return nil, errors.New("expected either GROUP PATH... or --manifest FILE")
-	}
-	var entries []importEntry
-	for _, path := range args[1:] {
-		entries = append(entries, importEntry{group: args[0], path: path})
-	}
-	return entries, api.ValidateName("group", args[0])
+	return requests
 }
 
-// openImportGroups opens every group that files name. An error names the first
-// manifest line that uses a missing group. A dry run omits the groups that it would create.
-func openImportGroups(ctx context.Context, s *session, files []importFile, flags importFlags) (map[string]*client.Group, error) {
-	var names []string
-	origins := map[string]string{}
-	for _, file := range files {
-		if _, ok := origins[file.group]; !ok {
-			names, origins[file.group] = append(names, file.group), file.origin
+// refuseFiles stands in for an import that a mistake has stopped before it reached the cluster.
+func (c *importCommand) refuseFiles() ([]client.ImportResult, error) {
+	results := make([]client.ImportResult, len(c.files))
+	notSent := fmt.Errorf("%w: %w", api.Refusedf(api.Code_CODE_CONFLICT, "neither looked up nor sent"), client.ErrNotSent)
+	for index, file := range c.files {
+		if results[index] = (client.ImportResult{Err: notSent, IsBlocked: true}); file.err != nil {
+			results[index] = client.ImportResult{Err: api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "%v", file.err)}
 		}
+		c.options.OnDone(index, results[index])
 	}
-	groups, err := s.client.OpenGroups(ctx, names)
-	if api.GetCode(err) == api.Code_CODE_GROUP_NOT_FOUND && flags.createGroups && !flags.isDryRun {
-		groups, err = s.client.CreateGroups(ctx, names, 0)
-	} else if api.GetCode(err) == api.Code_CODE_GROUP_NOT_FOUND {
-		groups, err = nil, nil
-		for _, name := range names {
-			if group, err := s.client.OpenGroup(ctx, name); err == nil {
-				groups = append(groups, group)
-			} else if !flags.createGroups || api.GetCode(err) != api.Code_CODE_GROUP_NOT_FOUND {
-				return nil, fmt.Errorf("%s%w; --create creates missing groups", origins[name], err)
-			}
-			s.watchdog.reportProgress()
-		}
-	}
-	if err != nil {
-		return nil, err
-	}
-	groupsByName := map[string]*client.Group{}
-	for _, group := range groups {
-		groupsByName[group.Name()] = group
-	}
-	return groupsByName, nil
+	return results, nil
 }
 
-// planImport returns one result for each file.
-func planImport(ctx context.Context, s *session, files []importFile, flags importFlags) (*client.ImportPlan, []client.ImportResult, error) {
-	groups, err := openImportGroups(ctx, s, files, flags)
-	if err != nil {
-		return nil, nil, err
-	}
-	var requests []client.ImportFile
-	for _, file := range files {
-		if group := groups[file.group]; group != nil {
-			options := []client.AppendOption{client.WithEpoch(*file.epoch)}
-			requests = append(requests, client.ImportFile{Group: group, Path: file.path, Directory: file.directory, IsCorrection: file.isCorrection, Options: options})
-		}
-	}
-	flags.options.HashAll, flags.options.OnCheck = flags.isDryRun, s.watchdog.reportProgress
-	plan, err := s.client.PlanImport(ctx, requests, flags.options)
-	if err != nil {
-		return nil, nil, err
-	}
-	planned, _ := plan.Results() // Each result has its own error.
-	results := make([]client.ImportResult, len(files))
-	for index, file := range files {
-		if groups[file.group] != nil {
-			results[index], planned = planned[0], planned[1:]
-		}
-	}
-	return plan, results, nil
-}
-
-func runImport(ctx context.Context, s *session, files []importFile, flags importFlags) error {
-	if flags.isDryRun {
-		_, results, err := planImport(ctx, s, files, flags)
-		if err != nil {
-			return err
-		}
-		return cmp.Or(printImportPlan(s, files, results), checkImportPlan(files, results))
-	}
-	startTime := time.Now()
-	progress := newImportProgress(s, files)
-	flags.options.OnStart, flags.options.OnProgress, flags.options.OnDone = progress.startFile, progress.updateFile, progress.finishFile
-	plan, results, err := planImport(ctx, s, files, flags)
-	if err := cmp.Or(err, checkImportPlan(files, results)); err != nil {
-		return cmp.Or(err, progress.close())
-	}
-	results, err = plan.Run(ctx)
+// reportImport prints the progress and the results of importFiles, which must use c.options.
+func (c *importCommand) reportImport(importFiles func() ([]client.ImportResult, error)) error {
+	startTime, progress := time.Now(), newImportProgress(c)
+	c.options.OnStart, c.options.OnProgress, c.options.OnDone, c.options.OnWait = progress.startFile, progress.updateFile, progress.finishFile, progress.printWait
+	results, err := importFiles()
 	outputError := progress.close()
-	return cmp.Or(summarizeImport(s, files, results, time.Since(startTime)), err, outputError)
-}
-
-// summarizeImport prints the totals to standard error and returns the failures.
-func summarizeImport(s *session, files []importFile, results []client.ImportResult, elapsed time.Duration) error {
-	var (
-		savedCount, duplicateCount int
-		savedBytes                 uint64
-	)
-	for index, result := range results {
-		if result.Duplicate && result.MovedFrom != "" {
-			fmt.Fprintf(s.command.ErrOrStderr(), "%s counts as moved from %s, which is saved at offset %d; a new --job-id imports it again\n",
-				escapeText(files[index].path), escapeText(result.MovedFrom), result.Offset)
-		}
-		switch {
-		case result.Err != nil:
-		case result.Duplicate:
-			duplicateCount++
-		default:
-			savedCount++
-			savedBytes += uint64(result.SizeBytes)
-		}
+	if results == nil {
+		return err
 	}
-	if !s.json {
-		fmt.Fprintf(s.command.ErrOrStderr(), "imported %d files (%s) in %v at %s/s; %d were already imported\n", savedCount,
-			formatSize(savedBytes), elapsed.Round(time.Millisecond), formatSize(uint64(float64(savedBytes)/elapsed.Seconds())), duplicateCount)
+	if c.remainingPath != "" {
+		outputError = errors.Join(outputError, writeRemainingManifest(c.remainingPath, c.jobID, c.files, results))
 	}
-	errs, failedCount := listImportErrors(files, results)
-	if failedCount == 0 {
-		return nil
-	}
-	summary := fmt.Sprintf("%d of %d files failed; rerunning the command imports only those", failedCount, len(files))
-	if isInterrupted := s.command.Context().Err() != nil; isInterrupted {
-		return errors.New(summary)
-	}
-	return fmt.Errorf("%s. The first failure in each group:\n%w", summary, joinFirstErrors(errs))
+	return errors.Join(cmp.Or(c.summarize(results, time.Since(startTime), progress.hasSent.Load()), err), outputError)
 }

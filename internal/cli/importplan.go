@@ -2,89 +2,85 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
+	"context"
 	"encoding/hex"
 	"fmt"
-	"strconv"
+	"io"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
 )
 
-// plannedOutput is the JSON form of a file of --dry-run.
-type plannedOutput struct {
+// fileStateOutput is the JSON form of a file that a command has not saved: one of --dry-run or import-status, or a failed one.
+type fileStateOutput struct {
 	Offset    *uint64 `json:"offset"`
 	State     string  `json:"state"`
 	Group     string  `json:"group"`
 	Path      string  `json:"path"`
+	ID        string  `json:"id,omitempty"`
 	SizeBytes int64   `json:"size_bytes"`
 	Digest    string  `json:"digest"`
 	Error     string  `json:"error,omitempty"`
+	Code      string  `json:"code,omitempty"`
+	Outcome   string  `json:"outcome,omitempty"`
+	IsBlocked bool    `json:"blocked,omitempty"`
 }
 
-func newPlannedOutput(file importFile, result client.ImportResult) plannedOutput {
-	output := plannedOutput{State: "missing", Group: file.group, Path: file.path, SizeBytes: file.info.Size(), Digest: hex.EncodeToString(result.Digest)}
-	switch {
-	case api.GetCode(result.Err) == api.Code_CODE_KEY_CONFLICT:
-		output.State, output.Error = "conflict", result.Err.Error()
-	case result.Err != nil:
-		output.State, output.Error = "refused", result.Err.Error()
-	case result.Duplicate:
-		output.State, output.Offset = "saved", &result.Offset
+func newFileStateOutput(file importFile, state string, result client.ImportResult) fileStateOutput {
+	output := fileStateOutput{State: state, Group: file.group, Path: file.path, ID: file.id, SizeBytes: result.SizeBytes, Digest: hex.EncodeToString(result.Digest)}
+	if failure := api.AsError(result.Err); failure != nil {
+		output.Error, output.Code, output.Outcome, output.IsBlocked = result.Err.Error(), failure.Code.Label(), failure.Outcome.Label(), result.IsBlocked
+	} else if result.Duplicate {
+		output.Offset = &result.Offset
 	}
 	return output
 }
 
-// printImportPlan prints the lines of --dry-run, in the columns of an import.
-func printImportPlan(s *session, files []importFile, results []client.ImportResult) error {
-	writer, counts := bufio.NewWriter(watchedWriter{s.command.OutOrStdout(), s.watchdog}), map[string]int{}
-	for index, file := range files {
-		output, offset := newPlannedOutput(file, results[index]), "-"
-		if counts[output.State]++; output.Offset != nil {
-			offset = strconv.FormatUint(*output.Offset, 10)
-		}
-		if s.json {
-			_ = printJSON(writer, output) // The writer's error is sticky.
-		} else {
-			fmt.Fprintf(writer, "%s\t%s\t%s\t%s\n", offset, file.group, output.State, escapeText(file.path))
-		}
+// print uses the columns of an import unless isJSON. detail is a further column, with its tab.
+func (o fileStateOutput) print(writer io.Writer, isJSON bool, detail string) error {
+	if isJSON {
+		return printJSON(writer, o)
 	}
-	err := writer.Flush()
-	if !s.json {
-		fmt.Fprintf(s.command.ErrOrStderr(), "dry run: %d files are saved, %d missing, %d in conflict and %d refused\n",
-			counts["saved"], counts["missing"], counts["conflict"], counts["refused"])
-	}
+	_, err := fmt.Fprintf(writer, "%s\t%s\t%s\t%s%s\n", cmp.Or(formatOptional(o.Offset), "-"), o.Group, o.State, escapeText(o.Path), detail)
 	return err
 }
 
-// listImportErrors returns the errors of single files, and each group's first
-// other failure, which makes its later files fail too.
-func listImportErrors(files []importFile, results []client.ImportResult) (errs []error, failedCount int) {
-	failedGroups := map[string]bool{}
-	for index, result := range results {
-		if result.Err == nil {
-			continue
-		}
-		failedCount++
-		file, advice := files[index], ""
-		switch code := api.GetCode(result.Err); {
-		case result.IsAmbiguous:
-			advice = "; a new --job-id imports it as a new file, and --skip-ambiguous treats it as saved"
-		case code == api.Code_CODE_KEY_CONFLICT:
-			advice = fmt.Sprintf("; to save this version as a new record and go on with the job, add --correct %q", file.path)
-		case code != api.Code_CODE_TOO_LARGE && failedGroups[file.group]:
-			continue
-		}
-		failedGroups[file.group] = true
-		errs = append(errs, fmt.Errorf("%s%s: %w%s", file.origin, escapeText(file.path), addOutcome(result.Err), advice))
+func getPlannedState(result client.ImportResult) string {
+	switch {
+	case api.GetCode(result.Err) == api.Code_CODE_KEY_CONFLICT:
+		return "conflict"
+	case api.GetCode(result.Err) == api.Code_CODE_UNAVAILABLE, api.GetCode(result.Err) == api.Code_CODE_TIMEOUT:
+		return "unknown"
+	case result.Err != nil:
+		return "refused"
+	case result.Duplicate:
+		return "saved"
 	}
-	return errs, failedCount
+	return "missing"
 }
 
-// checkImportPlan returns the reasons for which the import cannot start.
-func checkImportPlan(files []importFile, results []client.ImportResult) error {
-	errs, failedCount := listImportErrors(files, results)
-	if failedCount == 0 {
-		return nil
+func (c *importCommand) runDry(ctx context.Context, logClient *client.Client) error {
+	plan, err := logClient.PlanImport(ctx, c.buildRequests(), c.options)
+	if err != nil {
+		return err
 	}
-	return fmt.Errorf("%d of %d files failed their checks, and nothing was sent:\n%w", failedCount, len(files), joinFirstErrors(errs))
+	results, _ := plan.Results() // Each result has its own error.
+	writer, counts := bufio.NewWriter(c.command.OutOrStdout()), map[string]int{}
+	for index, file := range c.files {
+		if c.createsGroups && api.GetCode(results[index].Err) == api.Code_CODE_GROUP_NOT_FOUND {
+			results[index].Err = nil
+		}
+		state := getPlannedState(results[index])
+		counts[state]++
+		_ = newFileStateOutput(file, state, results[index]).print(writer, c.json, "") // The writer's error is sticky.
+	}
+	if err := writer.Flush(); err != nil {
+		return err
+	}
+	if !c.json {
+		fmt.Fprintf(c.report, "dry run: %d files are saved, %d missing, %d in conflict and %d refused\n",
+			counts["saved"], counts["missing"], counts["conflict"], counts["refused"])
+	}
+	return c.joinFailures(results, true)
 }

@@ -3,10 +3,13 @@ package cli
 import (
 	"cmp"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
 	"math"
+	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"github.com/vbauerster/mpb/v8"
 	"github.com/vbauerster/mpb/v8/decor"
@@ -20,44 +23,45 @@ const maxFileBars = 10
 // importOutput is the JSON form of an imported file.
 type importOutput struct {
 	appendOutput
+	State     string `json:"state"`
 	Group     string `json:"group"`
 	Path      string `json:"path"`
+	ID        string `json:"id,omitempty"`
 	SizeBytes int64  `json:"size_bytes"`
 	Digest    string `json:"digest"`
 }
 
-// importProgress prints each imported file, and draws progress bars if standard
+// importProgress prints each file, and draws progress bars if standard
 // error is a terminal.
 type importProgress struct {
-	*session
-	files []importFile
+	*importCommand
+	hasSent atomic.Bool
 	// bars and totalBar are nil without a terminal.
 	bars     *mpb.Progress
 	totalBar *mpb.Bar
 
-	mutex          sync.Mutex
-	output         io.Writer
-	outputError    error
-	fileBars       map[int]*mpb.Bar
-	sentBytes      []int64
-	totalSentBytes int64
+	mutex                      sync.Mutex
+	output, errorOutput        io.Writer
+	outputError                error
+	fileBars                   map[int]*mpb.Bar
+	sizeBytes, sentBytes       []int64
+	totalBytes, totalSentBytes int64
 }
 
-func newImportProgress(s *session, files []importFile) *importProgress {
+func newImportProgress(c *importCommand) *importProgress {
 	p := &importProgress{
-		session: s, files: files, output: s.command.OutOrStdout(),
-		fileBars: map[int]*mpb.Bar{}, sentBytes: make([]int64, len(files)),
+		importCommand: c, output: c.command.OutOrStdout(), errorOutput: c.report,
+		fileBars: map[int]*mpb.Bar{}, sizeBytes: make([]int64, len(c.files)), sentBytes: make([]int64, len(c.files)),
 	}
-	if !isTerminal(s.command.ErrOrStderr()) {
+	if !isTerminal(c.report) {
 		return p
 	}
-	totalBytes := int64(0)
-	for _, file := range files {
-		totalBytes += file.info.Size()
+	for index, file := range c.files {
+		p.setSize(index, file.getSizeBytes())
 	}
-	p.bars = mpb.New(mpb.WithOutput(s.command.ErrOrStderr()))
-	p.totalBar = p.addBar(fmt.Sprintf("%d files", len(files)), totalBytes, mpb.BarPriority(math.MaxInt32))
-	if isTerminal(p.output) {
+	p.bars = mpb.New(mpb.WithOutput(c.report))
+	p.totalBar = p.addBar(fmt.Sprintf("%d files", len(c.files)), p.totalBytes, mpb.BarPriority(math.MaxInt32))
+	if p.errorOutput = p.bars; isTerminal(p.output) {
 		p.output = p.bars // Prints above the bars.
 	}
 	return p
@@ -76,18 +80,35 @@ func (p *importProgress) addBar(label string, totalBytes int64, options ...mpb.B
 	return bar
 }
 
-func (p *importProgress) startFile(int, int64) { p.watchdog.reportProgress() }
+func (p *importProgress) startFile(fileIndex int, sizeBytes int64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.setSize(fileIndex, sizeBytes)
+}
+
+func (p *importProgress) setSize(fileIndex int, sizeBytes int64) {
+	p.totalBytes += sizeBytes - p.sizeBytes[fileIndex]
+	p.sizeBytes[fileIndex] = sizeBytes
+	if p.totalBar != nil {
+		p.totalBar.SetTotal(p.totalBytes, false)
+	}
+}
+
+func (p *importProgress) printWait(groupCount int, cause error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	fmt.Fprintf(p.errorOutput, "retrying: %s (waiting groups: %d)\n", escapeText(cause.Error()), groupCount)
+}
 
 func (p *importProgress) updateFile(fileIndex int, sentBytes int64) {
-	p.watchdog.reportProgress()
-	if p.bars == nil {
+	if p.hasSent.Store(true); p.bars == nil {
 		return
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.setSentBytes(fileIndex, sentBytes)
 	if p.fileBars[fileIndex] == nil && len(p.fileBars) < maxFileBars {
-		p.fileBars[fileIndex] = p.addBar(p.files[fileIndex].name, p.files[fileIndex].info.Size())
+		p.fileBars[fileIndex] = p.addBar(filepath.Base(p.files[fileIndex].path), p.sizeBytes[fileIndex])
 	}
 	if bar := p.fileBars[fileIndex]; bar != nil {
 		bar.SetCurrent(sentBytes)
@@ -103,7 +124,6 @@ func (p *importProgress) setSentBytes(fileIndex int, sentBytes int64) {
 }
 
 func (p *importProgress) finishFile(fileIndex int, result client.ImportResult) {
-	defer p.watchdog.suspend()()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if bar := p.fileBars[fileIndex]; bar != nil {
@@ -113,18 +133,32 @@ func (p *importProgress) finishFile(fileIndex int, result client.ImportResult) {
 	if result.Err == nil {
 		p.setSentBytes(fileIndex, result.SizeBytes)
 		p.outputError = cmp.Or(p.outputError, p.printFile(p.files[fileIndex], result))
+	} else {
+		p.outputError = cmp.Or(p.outputError, p.printFailure(p.files[fileIndex], result))
 	}
 }
 
-func (p *importProgress) printFile(file importFile, result client.ImportResult) error {
-	if p.json {
-		return printJSON(p.output, importOutput{
-			appendOutput(result.AppendResult), file.group, file.path, result.SizeBytes, hex.EncodeToString(result.Digest),
-		})
+// printFailure prints every file with --json. As text, it omits those that only the end of the whole import has stopped.
+func (p *importProgress) printFailure(file importFile, result client.ImportResult) error {
+	output := newFileStateOutput(file, "failed", result)
+	switch {
+	case p.json:
+		return output.print(p.output, true, "")
+	case errors.Is(result.Err, client.ErrNotSent), p.command.Context().Err() != nil:
+		return nil
 	}
+	return output.print(p.errorOutput, false, "\t"+escapeText(output.Error))
+}
+
+func (p *importProgress) printFile(file importFile, result client.ImportResult) error {
 	state := "saved"
 	if result.Duplicate {
 		state = "duplicate"
+	}
+	if p.json {
+		return printJSON(p.output, importOutput{
+			appendOutput(result.AppendResult), state, file.group, file.path, file.id, result.SizeBytes, hex.EncodeToString(result.Digest),
+		})
 	}
 	_, err := fmt.Fprintf(p.output, "%d\t%s\t%s\t%s\n", result.Offset, file.group, state, escapeText(file.path))
 	return err

@@ -1,6 +1,10 @@
 package cli
 
 import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -9,6 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
+
+	"github.com/milvale/sidelog/client"
 )
 
 func TestParseManifestVariants(t *testing.T) {
@@ -27,13 +33,16 @@ func TestParseManifestVariants(t *testing.T) {
 		"UTF-16BE":        encodeUTF16(unicode.BigEndian),
 		"comments":        "# nightly\n\n  range-1\t/data/a b.sst  \n \t\n  # second\nrange-2   é #2.sst",
 		"quotation marks": "range-1 \"/data/a b.sst\"\n\"range-2\" \"é #2.sst\"\n",
+		"CSV":             "\ufeff# nightly\r\ngroup,path\r\nrange-1,/data/a b.sst\r\n,\r\n# second\r\n\"range-2\",\"é #2.sst\"\r\n",
+		"semicolons":      "sep=;\n;;\nNote; Path ;GROUP;\n#1; /data/a b.sst ;range-1;\n\"a;\nb\";é #2.sst;range-2",
+		"tabs":            "group\tsize\tpath\nrange-1\t\t/data/a b.sst\nrange-2\t\té #2.sst\n",
 	} {
-		entries, err := parseManifest(strings.NewReader(content), "/jobs/manifest")
+		list, err := parseManifest(strings.NewReader(content), "/jobs/manifest")
 		require.NoError(t, err, name)
-		for index := range entries {
-			entries[index].origin = ""
+		for index := range list.entries {
+			list.entries[index].origin = ""
 		}
-		require.Equal(t, []importEntry{{group: "range-1", path: "/data/a b.sst"}, {group: "range-2", path: "/jobs/é #2.sst"}}, entries, name)
+		require.Equal(t, []importEntry{{group: "range-1", path: "/data/a b.sst"}, {group: "range-2", path: "/jobs/é #2.sst", relativePath: "é #2.sst"}}, list.entries, name)
 	}
 }
 
@@ -46,6 +55,66 @@ func TestParseManifestNamesEveryBadLine(t *testing.T) {
 	require.ErrorContains(t, err, "lists no files")
 }
 
+func TestParseCSVManifestNamesEveryBadRow(t *testing.T) {
+	rows := [][2]string{
+		{"g,,,,,", "the path is empty"},
+		{"g,a,1.2E+07,,,", "invalid size"},
+		{"g,a,-1,,,", "invalid size"},
+		{"g,a,9223372036854775808,,,", "invalid size"},
+		{"g,a,1,abcd,,", "invalid sha256"},
+		{"g,a,,,4294967296,", "invalid copy"},
+		{"g,a,b,1,,,x", "the row has 7 fields"},
+		{`g,a"b,,,,`, "bare \""},
+		{"g,/a,,,,/b", "the path \"/a\" is not below"},
+		{",a,,,,", "invalid group name"},
+	}
+	text := "Group,Path,Size,SHA-256,copy,directory\n"
+	for _, row := range rows {
+		text += row[0] + "\n"
+	}
+	_, err := parseManifest(strings.NewReader(text), "m.csv")
+	for index, row := range rows {
+		require.ErrorContains(t, err, fmt.Sprintf("m.csv:%d: %s", index+2, row[1]))
+	}
+	for text, cause := range map[string]string{
+		"group,path\n": "lists no files", "group,path,path\n": "column path twice", "g,a\n": "a CSV header", "group,path,job_id\ng,a,j\ng,b,k\n": `job_id "k" differs`,
+	} {
+		_, err = parseManifest(strings.NewReader(text), "m.csv")
+		require.ErrorContains(t, err, cause)
+	}
+}
+
+func TestRemainingManifestKeepsEveryField(t *testing.T) {
+	const text = " a,\"b\"\n\xff#; "
+	failed := importEntry{
+		group: "g", path: "/in/" + text, directory: "/in", id: text, sizeBytes: new(int64(0)), sha256: bytes.Repeat([]byte{1}, 32), epoch: new(uint64(7)),
+	}
+	path := filepath.Join(t.TempDir(), "remaining.csv")
+	files := []importFile{{importEntry: importEntry{group: "g", path: "/saved"}}, {importEntry: failed}}
+	require.NoError(t, writeRemainingManifest(path, "night, 1", files, []client.ImportResult{{}, {Err: io.EOF, Copy: new(uint32(2))}}))
+	list, err := loadManifest(path)
+	require.NoError(t, err)
+	failed.origin, failed.copyIndex = path+":2: ", new(uint32(2))
+	require.Equal(t, &manifest{path: path, entries: []importEntry{failed}, jobID: "night, 1"}, list)
+}
+
+// Hosts with different releases share a job, so the assignment is fixed.
+func TestShardsPartitionTheGroups(t *testing.T) {
+	owners := ""
+	for groupIndex := range 12 {
+		for index := range uint64(4) {
+			if (&shardValue{index, 3}).ownsGroup(fmt.Sprint("range-", groupIndex)) {
+				owners += fmt.Sprint(index)
+			}
+		}
+		owners += " "
+	}
+	require.Equal(t, "2 1 1 03 1 1 2 03 1 1 03 1 ", owners)
+	for _, text := range []string{"", "1", "4/3", "0/0", "-1/3", "1/3/3"} {
+		require.Error(t, new(shardValue).Set(text), text)
+	}
+}
+
 func TestListImportFiles(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, os.MkdirAll(filepath.Join(directory, "data", "sub"), 0o755))
@@ -53,16 +122,22 @@ func TestListImportFiles(t *testing.T) {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, name), nil, 0o644))
 	}
 	require.NoError(t, os.Symlink("data", filepath.Join(directory, "link")))
-	files, err := listImportFiles([]importEntry{{path: filepath.Join(directory, "link")}, {path: filepath.Join(directory, "data/sub/a")}})
-	require.NoError(t, err)
-	var names []string
-	for _, file := range files {
-		names = append(names, file.name)
+	listNames := func(entries ...importEntry) (names []string, err error) {
+		var lister fileLister
+		require.NoError(t, lister.addEntries(t.Context(), entries))
+		for _, file := range lister.files {
+			if names = append(names, (&client.ImportFile{Path: file.path, Directory: file.directory}).GetName()); file.err != nil {
+				err = errors.Join(err, fmt.Errorf("%s%w", file.origin, file.err))
+			}
+		}
+		return names, err
 	}
+	names, err := listNames(importEntry{path: filepath.Join(directory, "link")}, importEntry{path: filepath.Join(directory, "data/sub/a")})
+	require.NoError(t, err)
 	require.Equal(t, []string{"a", "b", "sub/a", "a"}, names)
 
 	require.NoError(t, syscall.Mkfifo(filepath.Join(directory, "data", "fifo"), 0o644))
-	_, err = listImportFiles([]importEntry{{path: directory + "/data", origin: "m:1: "}, {path: t.TempDir(), origin: "m:2: "}})
+	_, err = listNames(importEntry{path: directory + "/data", origin: "m:1: "}, importEntry{path: t.TempDir(), origin: "m:2: "})
 	require.ErrorContains(t, err, "m:1: "+directory+"/data/fifo is not a regular file")
 	require.ErrorContains(t, err, "holds no files")
 }

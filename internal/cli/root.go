@@ -61,7 +61,7 @@ func newRootCommand() *cobra.Command {
 	for _, newCommand := range []func(*globalOptions) *cobra.Command{
 		newInitCommand, newStatusCommand, newNodeCommand, newVerifyCommand,
 		newGroupCommand, newRetentionCommand, newCursorCommand, newSnapshotCommand,
-		newAppendCommand, newImportCommand, newReadCommand, newTruncateCommand,
+		newAppendCommand, newImportCommand, newImportStatusCommand, newReadCommand, newTruncateCommand,
 		newBackupCommand, newRestoreCommand, newRecoverCommand,
 	} {
 		root.AddCommand(options.addClientFlags(newCommand(options)))

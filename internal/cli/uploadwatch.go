@@ -53,7 +53,7 @@ func (w *uploadWatch) recordFailure(failure *api.Error) {
 	}
 	failingFor, watchdog := time.Since(w.firstFailureTime), w.reporter.watchdog
 	w.reporter.reportFailure(failure, failingFor)
-	if w.failureCount >= minResendCount && failingFor >= watchdog.timeout {
+	if w.failureCount >= minResendCount && failingFor >= watchdog.timeout && !watchdog.isDisabled.Load() {
 		watchdog.cancel(fmt.Errorf("no upload succeeded for %v (--timeout)", watchdog.timeout))
 	}
 }

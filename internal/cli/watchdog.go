@@ -5,14 +5,16 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 // watchdog cancels a context when a timeout passes without progress. Unlike a
 // deadline, it does not limit the length of a transfer that keeps moving.
 type watchdog struct {
-	timeout time.Duration
-	cancel  context.CancelCauseFunc
+	timeout    time.Duration
+	cancel     context.CancelCauseFunc
+	isDisabled atomic.Bool
 
 	mutex        sync.Mutex
 	timer        *time.Timer
@@ -29,6 +31,12 @@ func startWatchdog(ctx context.Context, timeout time.Duration) (context.Context,
 func (w *watchdog) stop() {
 	w.suspend()
 	w.cancel(nil)
+}
+
+// disable ends the timeout for good, that of uploadWatch included.
+func (w *watchdog) disable() {
+	w.suspend()
+	w.isDisabled.Store(true)
 }
 
 // reportProgress restarts the timeout.

@@ -27,6 +27,7 @@ type outputLine struct {
 	Offset    int
 	Duplicate bool
 	Path      string
+	State     string
 }
 
 // jobRun is one run of `import` or `append --lines --key` with the first entryCount entries of a job.

@@ -99,7 +99,7 @@ func (target *importTarget) sendJob(ctx context.Context, j *job, entryCount int,
 		if j.lines == nil {
 			index = slices.Index(j.paths, line.Path)
 		}
-		if assert.NotEqual(r.t, -1, index, "job %s printed %+v", j.name, line) {
+		if assert.NotEqual(r.t, -1, index, "job %s printed %+v", j.name, line) && line.State != "failed" {
 			run.output[index] = line
 		}
 	}

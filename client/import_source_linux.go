@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"os"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -24,4 +25,21 @@ func hasWriter(file *os.File) bool {
 		return false
 	}
 	return true
+}
+
+func getInode(info os.FileInfo) uint64 {
+	if stat, isStat := info.Sys().(*syscall.Stat_t); isStat {
+		return stat.Ino
+	}
+	return 0
+}
+
+// identifyInode returns what a rename keeps and no other file has. Inode numbers are reused, but not with the same birth time.
+func identifyInode(path string) (inode uint64, timeUnixNs int64, err error) {
+	var stat unix.Statx_t
+	err = unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME|unix.STATX_MTIME, &stat)
+	if stat.Mask&unix.STATX_BTIME == 0 {
+		stat.Btime = stat.Mtime
+	}
+	return stat.Ino, stat.Btime.Sec*1e9 + int64(stat.Btime.Nsec), err
 }

@@ -1,0 +1,73 @@
+package client
+
+import (
+	"context"
+
+	"github.com/milvale/sidelog/api"
+)
+
+// lookUpGroups resolves the names of all groups in one round, and creates the missing ones together.
+func (p *ImportPlan) lookUpGroups(ctx context.Context) {
+	groups, names := listGroupPlans(p.groups, func(g *groupPlan) bool { return g.group == nil })
+	if len(groups) == 0 {
+		return
+	}
+	lookup := p.client.resolver.enqueue(names)
+	for _, g := range groups {
+		g.lookup = lookup
+	}
+	select {
+	case <-lookup.done:
+	case <-ctx.Done():
+		return
+	}
+	for _, g := range groups {
+		if route := lookup.routes[g.name]; route != nil && route.Error == nil {
+			g.group = p.client.registerGroup(g.name, route)
+		}
+	}
+	groups, names = listGroupPlans(groups, func(g *groupPlan) bool { return g.shouldCreate(lookup.routes[g.name]) })
+	// After an error, resolveGroup tries each group alone.
+	created, _ := p.client.CreateGroups(ctx, names, 0)
+	for index, group := range created {
+		groups[index].group = group
+	}
+}
+
+func listGroupPlans(all []*groupPlan, isSelected func(*groupPlan) bool) (groups []*groupPlan, names []string) {
+	for _, g := range all {
+		if isSelected(g) {
+			groups, names = append(groups, g), append(names, g.name)
+		}
+	}
+	return groups, names
+}
+
+func (g *groupPlan) shouldCreate(route *api.Route) bool {
+	return g.options.CreateGroups && route.GetError().GetCode() == api.Code_CODE_GROUP_NOT_FOUND
+}
+
+// resolveGroup sets group and router. It does not wait for a lookup, so it fails while one is running.
+func (g *groupPlan) resolveGroup(ctx context.Context) (err error) {
+	if g.group == nil && isDone(g.lookup.done) {
+		switch route := g.lookup.routes[g.name]; {
+		case !isDefinite(route):
+			g.lookup, g.lookupFailure = g.client.resolver.enqueue([]string{g.name}), route.GetError().GetMessage()
+		case g.shouldCreate(route):
+			g.group, err = g.client.CreateGroup(ctx, g.name, 0)
+		case route.Error != nil:
+			err = route.Error
+		default:
+			g.group = g.client.registerGroup(g.name, route)
+		}
+	}
+	switch {
+	case err != nil:
+		return err
+	case g.group == nil:
+		return api.Refusedf(api.Code_CODE_UNAVAILABLE, "no node has said where group %q is: %s", g.name, g.lookupFailure)
+	case g.router == nil:
+		g.lookup, g.router = nil, g.group.newFailFastRouter()
+	}
+	return nil
+}

@@ -1,8 +1,0 @@
-//go:build !linux
-
-package client
-
-import "os"
-
-// hasWriter is false because only Linux has leases.
-func hasWriter(*os.File) bool { return false }

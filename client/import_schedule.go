@@ -1,0 +1,283 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/milvale/sidelog/api"
+)
+
+// ErrNotSent is wrapped by the error of each file that BlockImport has stopped.
+var ErrNotSent = errors.New("another file failed its checks")
+
+const (
+	// maxGroupChecks bounds the groups that are checked or probed at once.
+	maxGroupChecks = 64
+	// unitsPerSlot is how many small files count as one large file, unless MaxInFlight is set.
+	unitsPerSlot = 8
+	// minUploadBytesPerSecond bounds the slots of an import with a rate limit, because nodes admit few slow uploads.
+	minUploadBytesPerSecond = 8 << 20
+	waitReportInterval      = 30 * time.Second
+)
+
+// importScheduler gives an import's slots to the groups that can use them, in turn. A group whose
+// call fails for a reason that may pass waits without a slot, until a probe finds its leader again.
+// One goroutine owns the scheduler and every groupRun. Checks and files report to it through events.
+type importScheduler struct {
+	*ImportPlan
+	ctx      context.Context
+	cancel   context.CancelCauseFunc
+	isDryRun bool
+	events   chan func()
+
+	runs []*groupRun
+	// A group is in at most one of toCheck and waiting. Those in ready may have a file to start.
+	toCheck, waiting, ready []*groupRun
+	unfinishedCount         int
+	checkingCount           int
+	// A file takes from 1 to maxFileUnits of freeUnits.
+	freeUnits, maxFileUnits int
+	// isHeld is set while BlockImport waits for the checks.
+	isHeld         bool
+	waitReportTime time.Time
+}
+
+// runImport checks the groups that are not checked yet and, unless isDryRun, sends the missing files.
+func runImport(ctx context.Context, plan *ImportPlan, isDryRun bool) {
+	s := &importScheduler{
+		ImportPlan: plan, isDryRun: isDryRun, events: make(chan func(), maxGroupChecks), unfinishedCount: len(plan.groups),
+		freeUnits: plan.options.MaxInFlight, maxFileUnits: 1, isHeld: plan.options.FailedCheckScope == BlockImport && !isDryRun,
+	}
+	if slotCount := int64(DefaultMaxImportsInFlight); s.freeUnits == 0 {
+		if limit := plan.options.MaxBytesPerSecond; limit > 0 {
+			slotCount = min(slotCount, 2+limit/minUploadBytesPerSecond)
+		}
+		s.freeUnits, s.maxFileUnits = int(slotCount)*unitsPerSlot, unitsPerSlot
+	}
+	s.ctx, s.cancel = context.WithCancelCause(ctx)
+	defer s.cancel(nil)
+	lookupContext, cancelLookup := context.WithTimeout(ctx, plan.options.Timeout)
+	plan.lookUpGroups(lookupContext)
+	cancelLookup()
+	plan.progress.record()
+	for _, group := range plan.groups {
+		g := &groupRun{groupPlan: group}
+		if s.runs = append(s.runs, g); g.isChecked {
+			s.admitGroup(g)
+		} else {
+			s.toCheck = append(s.toCheck, g)
+		}
+	}
+	s.run()
+}
+
+func (s *importScheduler) run() {
+	ticker := time.NewTicker(pollInterval)
+	defer ticker.Stop()
+	for done := s.ctx.Done(); ; {
+		s.startChecks()
+		s.releaseHold()
+		if s.startFiles(); s.unfinishedCount == 0 {
+			return
+		}
+		select {
+		case event := <-s.events:
+			event()
+		case now := <-ticker.C:
+			s.retryGroups(now)
+			if s.progress.getIdleTime() >= s.options.Timeout {
+				s.cancel(fmt.Errorf("no progress for %v: %w", s.options.Timeout, context.DeadlineExceeded))
+			}
+		case <-done:
+			done = nil
+			for _, g := range s.runs {
+				s.advanceGroup(g)
+			}
+		}
+	}
+}
+
+func (s *importScheduler) startChecks() {
+	for len(s.toCheck) > 0 && s.checkingCount < maxGroupChecks && s.ctx.Err() == nil {
+		g := s.toCheck[0]
+		if s.toCheck = s.toCheck[1:]; g.isFinished {
+			continue
+		}
+		s.checkingCount++
+		g.isChecking = true
+		go func() {
+			var err error
+			if g.checkCount > 0 {
+				err = g.queryChunk(s.ctx, nil)
+			}
+			if err == nil && !g.isChecked {
+				err = g.check(s.ctx)
+			}
+			s.events <- func() { s.finishCheck(g, err) }
+		}()
+	}
+}
+
+func (s *importScheduler) finishCheck(g *groupRun, err error) {
+	s.checkingCount--
+	switch g.isChecking = false; {
+	case err != nil && g.shouldWait(err):
+		s.delayGroup(g, err)
+	case err != nil:
+		s.finishGroup(g, err)
+	case !g.isChecked:
+		g.isChecked, g.outage = true, outage{}
+		s.admitGroup(g)
+	case isLeaderMissing(g.outage.cause):
+		g.outage = outage{}
+		s.advanceGroup(g)
+	default:
+		g.outage.retryTime = time.Time{}
+		s.advanceGroup(g)
+	}
+}
+
+func (s *importScheduler) admitGroup(g *groupRun) {
+	if !s.isDryRun {
+		g.listPending()
+	}
+	s.advanceGroup(g)
+}
+
+// releaseHold ends the wait of BlockImport once each group is checked or unavailable, and stops all groups if one has a mistake.
+func (s *importScheduler) releaseHold() {
+	if !s.isHeld || len(s.toCheck) > 0 || s.checkingCount > 0 || slices.ContainsFunc(s.waiting, (*groupRun).mayBeElecting) {
+		return
+	}
+	s.isHeld = false
+	index := slices.IndexFunc(s.runs, func(g *groupRun) bool { return g.findMistake() != nil })
+	if index < 0 {
+		return
+	}
+	notSent := newLocalError(api.Code_CODE_CONFLICT, ErrNotSent, "not sent because of the file %q of group %q", s.runs[index].findMistake().GetName(), s.runs[index].name)
+	for _, g := range s.runs {
+		s.finishGroup(g, notSent)
+	}
+}
+
+func (g *groupRun) mayBeElecting() bool { return g.outage.mayBeElection(g.group) }
+
+func (s *importScheduler) startFiles() {
+	for len(s.ready) > 0 && !s.isHeld && s.ctx.Err() == nil {
+		// Up to a window of a group's small files start together, and so share their Raft entries.
+		g := s.ready[0]
+		for isBatching := true; isBatching && g.canStartFile(); {
+			unitCount := int(min(1+g.pending[0].result.SizeBytes/(api.SideloadThresholdBytes/unitsPerSlot), int64(s.maxFileUnits)))
+			if unitCount > s.freeUnits {
+				return
+			}
+			isBatching = g.pending[0].isInline() && (len(g.pending)-1)%api.MaxProducerWindow != 0
+			s.startFile(g, unitCount)
+		}
+		if s.ready, g.isReady = s.ready[1:], g.canStartFile(); g.isReady {
+			s.ready = append(s.ready, g)
+		}
+	}
+}
+
+func (s *importScheduler) startFile(g *groupRun, unitCount int) {
+	s.freeUnits -= unitCount
+	file, turn := g.takeFile(s.ctx)
+	ctx := g.roundContext
+	go func() {
+		err := file.runTurn(ctx, turn)
+		if turn.finish(string(file.identity.Name), err); err == nil {
+			file.reportDone()
+		}
+		s.events <- func() {
+			s.freeUnits += unitCount
+			switch err := g.recordTurn(file, err); {
+			case err == nil:
+				s.advanceGroup(g)
+			case g.shouldWait(err):
+				s.delayGroup(g, err)
+			default:
+				g.pending[0].result.Err = err
+				s.finishGroup(g, nil)
+			}
+		}
+	}()
+}
+
+// advanceGroup lists the group as ready, or finishes it, if its state calls for that.
+func (s *importScheduler) advanceGroup(g *groupRun) {
+	switch isIdle := !g.isChecking && g.runningCount == 0; {
+	case g.isFinished:
+	case isIdle && g.isChecked && len(g.pending) == 0:
+		s.finishGroup(g, nil)
+	case isIdle && s.ctx.Err() != nil:
+		s.finishGroup(g, s.newStopError(g))
+	case !g.isReady && g.canStartFile():
+		s.ready, g.isReady = append(s.ready, g), true
+	}
+}
+
+// newStopError names what the group was waiting for when the import ended.
+func (s *importScheduler) newStopError(g *groupRun) error {
+	if g.outage.cause == nil {
+		return s.client.checkContext(s.ctx, nil)
+	}
+	cause := g.outage.describe(g.group)
+	failure := api.Refusedf(cause.Code, "%s; gave up after %v", cause.Message, time.Since(g.outage.startTime).Round(100*time.Millisecond))
+	return &localError{failure, errors.Join(s.ctx.Err(), context.Cause(s.ctx))}
+}
+
+func (s *importScheduler) finishGroup(g *groupRun, groupError error) {
+	if !g.isFinished {
+		g.isFinished = true
+		s.unfinishedCount--
+		g.finishFiles(groupError, s.isDryRun)
+	}
+}
+
+// delayGroup makes an idle group wait after failure.
+func (s *importScheduler) delayGroup(g *groupRun, failure error) {
+	if s.ctx.Err() == nil {
+		g.outage.record(failure, len(s.waiting))
+		s.waiting = append(s.waiting, g)
+	}
+	if g.group != nil && isOutage(failure) {
+		g.group.pingReplicas()
+		if time.Since(g.outage.startTime) > refreshAfter && s.ctx.Err() == nil {
+			g.group.startRefresh()
+		}
+	}
+	s.advanceGroup(g)
+}
+
+// retryGroups queues the probes that are due. While isHeld, it leaves out those that could keep it from ending.
+func (s *importScheduler) retryGroups(now time.Time) {
+	s.reportWait(now)
+	s.waiting = slices.DeleteFunc(s.waiting, func(g *groupRun) bool {
+		isDue := now.After(g.outage.retryTime) && (!s.isHeld || g.mayBeElecting())
+		if isDue {
+			s.toCheck = append(s.toCheck, g)
+		}
+		return isDue
+	})
+}
+
+func (s *importScheduler) reportWait(now time.Time) {
+	if s.options.OnWait == nil || len(s.waiting) == 0 || now.Sub(s.waitReportTime) < waitReportInterval {
+		return
+	}
+	g := slices.MinFunc(s.waiting, func(a, b *groupRun) int { return a.outage.startTime.Compare(b.outage.startTime) })
+	if now.Sub(g.outage.startTime) >= electionTime {
+		s.waitReportTime = now
+		groupCount := 0
+		for _, other := range s.runs {
+			if other.outage.cause != nil && !other.isFinished {
+				groupCount++
+			}
+		}
+		s.options.OnWait(groupCount, g.outage.describe(g.group))
+	}
+}

@@ -1,0 +1,149 @@
+package client_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"sync/atomic"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/devcluster"
+)
+
+func TestUnattendedImport(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, devcluster.Config{ExtraArgs: []string{"--max-disk", "128MiB"}})
+	f.run("ResumeReadsOnlyMissingFiles", testResumeReadsOnlyMissingFiles)
+	f.run("StoreOutage", testImportOutlastsStoreOutage)
+	f.run("Rate", testImportRate)
+	f.run("MaxBytes", testImportWaitsForConsumer)
+	f.run("FullDisk", testImportWaitsForDiskSpace)
+}
+
+// countingStore holds one object. Its first failureCount reads end halfway, and as many inspections fail.
+type countingStore struct {
+	data                 []byte
+	failureCount         int64
+	statCount, openCount atomic.Int64
+}
+
+func (s *countingStore) Stat(context.Context, string) (client.ObjectInfo, error) {
+	if s.statCount.Add(1) <= s.failureCount {
+		return client.ObjectInfo{}, client.ErrStoreUnavailable
+	}
+	return client.ObjectInfo{SizeBytes: int64(len(s.data))}, nil
+}
+
+func (s *countingStore) Open(context.Context, string) (io.ReadCloser, client.ObjectInfo, error) {
+	var reader io.Reader = bytes.NewReader(s.data)
+	if s.openCount.Add(1) <= s.failureCount {
+		reader = io.MultiReader(io.LimitReader(reader, int64(len(s.data)/2)), iotest.ErrReader(client.ErrStoreUnavailable))
+	}
+	return io.NopCloser(reader), client.ObjectInfo{SizeBytes: int64(len(s.data))}, nil
+}
+
+// generateObjects is generateFiles with a SHA-256, a store for each file, and one base name for all.
+func generateObjects(group *client.Group, fileCount int, failureCount int64) []client.ImportFile {
+	files := generateFiles([]*client.Group{group}, fileCount)
+	for index, file := range files {
+		data := generateData(byte(index), int(file.SizeBytes))
+		digest := sha256.Sum256(data)
+		files[index] = client.ImportFile{
+			Group: group, Path: fmt.Sprintf("test://%d/part", index), SizeBytes: file.SizeBytes, SHA256: digest[:], Store: &countingStore{data: data, failureCount: failureCount},
+		}
+	}
+	return files
+}
+
+func testResumeReadsOnlyMissingFiles(t *testing.T, f *fixture) {
+	const savedCount = 3
+	group, options := f.createGroup(), client.ImportOptions{JobID: "job"}
+	_, err := f.client.Import(f.ctx, generateObjects(group, 8, 0)[:savedCount], options)
+	require.NoError(t, err)
+	files := generateObjects(group, 8, 0)
+	plan, err := f.client.PlanImport(f.ctx, files, options)
+	require.NoError(t, err)
+	for index, file := range files {
+		store := file.Store.(*countingStore)
+		require.Zero(t, store.openCount.Load(), "file %d was read before the first byte", index)
+		require.Equal(t, index < savedCount, store.statCount.Load() == 0, "file %d", index)
+	}
+	results, err := plan.Run(f.ctx)
+	require.NoError(t, err)
+	f.requireImported(files, results)
+	for index, file := range files {
+		require.EqualValues(t, min(index/savedCount, 1), file.Store.(*countingStore).openCount.Load(), "file %d", index)
+		require.Equal(t, []any{file.SizeBytes, api.ComputeDigest(file.Store.(*countingStore).data)}, []any{results[index].SizeBytes, results[index].Digest})
+	}
+}
+
+func testImportOutlastsStoreOutage(t *testing.T, f *fixture) {
+	groups := f.createGroups(2)
+	files := generateObjects(groups[0], 4, 2)
+	results, err := f.client.Import(f.ctx, files, client.ImportOptions{})
+	require.NoError(t, err)
+	f.requireImported(files, results)
+
+	// Sending the same first half again is no progress.
+	files = generateObjects(groups[1], 6, 1<<30)[:1]
+	files[0].Store.(*countingStore).statCount.Store(1 << 30)
+	_, err = f.client.Import(f.ctx, files, client.ImportOptions{Timeout: time.Second})
+	requireRefused(t, err, api.Code_CODE_UNAVAILABLE)
+	require.ErrorContains(t, err, client.ErrStoreUnavailable.Error())
+	require.NoError(t, f.ctx.Err())
+}
+
+func testImportRate(t *testing.T, f *fixture) {
+	files, startTime := generateFiles(f.createGroups(2), 4), time.Now()
+	results, err := f.client.Import(f.ctx, files, client.ImportOptions{MaxBytesPerSecond: 2_000_000})
+	require.NoError(t, err)
+	require.Greater(t, time.Since(startTime), 440*time.Millisecond, "the files have 1 MB")
+	f.requireImported(files, results)
+}
+
+// importWhileTruncating truncates the group only after an upload was refused with code.
+func importWhileTruncating(f *fixture, group *client.Group, code api.Code, fileCount, sizeBytes int) {
+	var refusalCount atomic.Int64
+	hooked := f.reopen(group, streamHooks{method: api.Log_Upload_FullMethodName, onError: func(err error) {
+		if api.GetCode(err) == code {
+			refusalCount.Add(1)
+			status, statusError := group.GetStatus(f.ctx, client.ReadOptions{})
+			_, err = group.Truncate(f.ctx, status.GetNextOffset(), true)
+			assert.NoError(f.t, errors.Join(statusError, err))
+		}
+	}}.buildConfig())
+	files, data := make([]client.ImportFile, fileCount), generateData(1, sizeBytes)
+	for index := range files {
+		files[index] = client.ImportFile{Group: hooked, Name: fmt.Sprint(index), Source: bytes.NewReader(data), SizeBytes: int64(sizeBytes)}
+	}
+	results, err := f.client.Import(f.ctx, files, client.ImportOptions{})
+	require.NoError(f.t, err)
+	require.Positive(f.t, refusalCount.Load())
+	for index, result := range results {
+		require.Equal(f.t, []any{uint64(index), false}, []any{result.Offset, result.Duplicate})
+	}
+}
+
+func testImportWaitsForConsumer(t *testing.T, f *fixture) {
+	group := f.createGroup()
+	_, err := group.SetRetention(f.ctx, &api.Retention{MaxBytes: 1 << 20, TruncateConsumed: true})
+	require.NoError(t, err)
+	importWhileTruncating(f, group, api.Code_CODE_RETENTION_LIMIT, 10, 300_000)
+	_, err = f.client.Import(f.ctx, []client.ImportFile{makeImportFile(group, "never fits", string(make([]byte, 1<<20)))}, client.ImportOptions{})
+	requireRefused(t, err, api.Code_CODE_RETENTION_LIMIT)
+	require.NoError(t, f.ctx.Err())
+}
+
+func testImportWaitsForDiskSpace(_ *testing.T, f *fixture) {
+	importWhileTruncating(f, f.createGroup(), api.Code_CODE_DISK_FULL, 10, 16<<20)
+}

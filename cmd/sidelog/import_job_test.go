@@ -1,0 +1,295 @@
+package main
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/devcluster"
+)
+
+func TestImportJob(t *testing.T) {
+	t.Parallel()
+	sh, _ := startCluster(t, devcluster.Config{})
+	runImportTests(t, sh, map[string]func(importFixture){
+		"Digests":           testImportResumesByDigest,
+		"WrongDigest":       testImportWrongDigest,
+		"IDs":               testImportIDs,
+		"AddedIDs":          testImportAddedIDs,
+		"OtherHost":         testImportEqualFileOfOtherHost,
+		"KeepGoing":         testImportKeepGoing,
+		"RemainingIdentity": testImportRemainingKeepsIdentity,
+		"Shards":            testImportShards,
+		"Status":            testImportStatus,
+	})
+}
+
+// fileOutput is a line of `import --json`.
+type fileOutput struct {
+	Offset                                   *int
+	State, Group, Path, Code, Error, Outcome string
+	Blocked                                  bool
+}
+
+type jobOutput struct {
+	Complete      bool
+	SavedCount    int `json:"saved_count"`
+	SavedBytes    int `json:"saved_bytes"`
+	MissingCount  int `json:"missing_count"`
+	ConflictCount int `json:"conflict_count"`
+	UnknownCount  int `json:"unknown_count"`
+	Error         string
+}
+
+// writeManifest returns the flags of job j with a CSV manifest. Each row is "PATH[=LETTER] [ID]", where the letter gives the size and SHA-256.
+func (f importFixture) writeManifest(name string, rows ...string) []string {
+	text := "group,path,size,sha256,id\n"
+	for _, row := range rows {
+		file, id, _ := strings.Cut(row, " ")
+		path, letter, hasDigest := strings.Cut(file, "=")
+		digest := ","
+		if hasDigest {
+			digest = fmt.Sprintf("%d,%x", f.sizeBytes*len(letter), sha256.Sum256([]byte(strings.Repeat(letter, f.sizeBytes))))
+		}
+		text += fmt.Sprintf("%s,%s,%s,%s\n", f.group, path, digest, id)
+	}
+	return []string{"--job-id=j", "--manifest", writeFile(f.t, f.root, name, text)}
+}
+
+func (f importFixture) requireManifestImport(expectedLetters string, rows ...string) {
+	f.t.Helper()
+	f.run(append([]string{"import"}, f.writeManifest("manifest.csv", rows...)...)...)
+	f.requireLog(expectedLetters)
+}
+
+func (f importFixture) requireManifestRefusal(causePattern, expectedLetters string, rows ...string) {
+	f.t.Helper()
+	f.requireFailure(causePattern, append([]string{"import"}, f.writeManifest("manifest.csv", rows...)...)...)
+	f.requireLog(expectedLetters)
+}
+
+func (f importFixture) remove(name string) {
+	require.NoError(f.t, os.RemoveAll(filepath.Join(f.root, name)))
+}
+
+// runFailingImport returns the printed files by their base name.
+func (s shell) runFailingImport(args ...string) map[string]fileOutput {
+	s.t.Helper()
+	stdout, stderr, err := s.tryRun(append([]string{"import", "--json"}, args...)...)
+	require.EqualError(s.t, err, "exit status 1", stderr)
+	files := map[string]fileOutput{}
+	for line := range strings.Lines(stdout) {
+		var file fileOutput
+		require.NoError(s.t, json.Unmarshal([]byte(line), &file), line)
+		require.NotContains(s.t, files, filepath.Base(file.Path))
+		require.Equal(s.t, file.State == "failed", file.Offset == nil, line)
+		files[filepath.Base(file.Path)] = file
+	}
+	return files
+}
+
+func listCodes(files map[string]fileOutput) map[string]string {
+	codes := map[string]string{}
+	for name, file := range files {
+		if codes[name] = file.State + " " + file.Code; file.Blocked {
+			codes[name] = "blocked"
+		}
+	}
+	return codes
+}
+
+func testImportResumesByDigest(f importFixture) {
+	f.writeFiles("plain=A", "mon/p=B", "tue/p=B", "wed/p=C", "thu/p=B", "q=D")
+	f.requireManifestImport("ABB", "plain", "mon/p=B", "tue/p=B")
+	f.remove("mon")
+	f.remove("tue/p")
+	rows := []string{"plain=A", "mon/p=B", "tue/p=B", "wed/p=C", "thu/p=B", "q=D"}
+	f.requireManifestImport("ABBCBD", rows...)
+	f.requireManifestRefusal(`q.*has the SHA-256`, "ABBCBD", "q=X")
+
+	// A file that was saved without a SHA-256 is read again, as is one that is listed without.
+	f.writeFiles("plain=X")
+	f.requireManifestRefusal(`plain.*has changed`, "ABBCBD", "plain=X")
+	f.remove("plain")
+	f.requireManifestRefusal(`plain.*no such file`, "ABBCBD", rows...)
+	f.requireManifestRefusal(`mon/p.*no such file`, "ABBCBD", "mon/p")
+}
+
+func testImportWrongDigest(f importFixture) {
+	f.writeFiles("a=A", "b=B")
+	f.requireManifestRefusal(`(?s)nothing was sent.*manifest.csv:3: .*size of`, "", "a=A", "b=BB")
+	f.requireManifestRefusal(`manifest.csv:2: .*has the SHA-256`, "", "a=X", "b=B")
+	f.requireManifestRefusal(`has the SHA-256`, "", "a", "a=X")
+	f.requireManifestRefusal(`listed again with another`, "", "a=A", "a=X")
+	f.requireManifestImport("AB", "a=A", "b=B")
+}
+
+func testImportIDs(f importFixture) {
+	f.writeFiles("m0/part=A", "m1/part=B", "m2/part=A", "copy/other=B")
+	for index, row := range []string{"m0/part part", "m1/part one", "m2/part two"} {
+		f.requireManifestImport("ABA"[:index+1], row)
+	}
+	f.requireManifestImport("ABA", "copy/other one")
+	f.requireManifestRefusal(`"one" has changed`, "ABA", "m0/part one")
+	f.requireManifestRefusal(`ID "x" is also that of`, "ABA", "m0/part x", "m1/part x")
+	// Another host has an equal file at the same path.
+	f.requireManifestImport("ABAA", "m0/part three")
+	require.Regexp(f.t, `(?m)^3\t.*\tthree\tj$`, f.run("read", f.group, "--no-data"))
+}
+
+func testImportAddedIDs(f importFixture) {
+	f.writeFiles("in/m0/part=A", "in/m1/part=B", "in/m2/part=A", "copy/part=B")
+	f.requireManifestImport("AB", "in/m0/part", "in/m1/part")
+	f.requireManifestRefusal(`may be this file or "x"`, "AB", "in/m0/part x", "in/m0/part y")
+	f.requireManifestImport("ABA", "in/m0/part 0", "in/m1/part=B 1", "in/m2/part 2")
+	f.requireManifestImport("ABA", "in/m0/part", "in/m1/part", "in/m2/part")
+	f.rename("in", "out")
+	f.requireManifestImport("ABA", "out/m0/part 0", "out/m1/part 1", "out/m2/part 2")
+	f.requireManifestRefusal(`ambiguous`, "ABA", "copy/part 1")
+}
+
+func testImportEqualFileOfOtherHost(f importFixture) {
+	f.writeFiles("h1/_SUCCESS=A")
+	f.requireManifestImport("A", "h1/_SUCCESS=A")
+	f.remove("h1")
+	f.writeFiles("h2/_SUCCESS=A")
+	for _, row := range []string{"h2/_SUCCESS", "h2/_SUCCESS=A", "h2/_SUCCESS=A h2"} {
+		f.requireManifestRefusal(`ambiguous.*offset 0`, "A", row)
+	}
+	f.requireManifestImport("AA", "h1/_SUCCESS=A", "h2/_SUCCESS")
+}
+
+func testImportKeepGoing(f importFixture) {
+	healthy, sealed := f.group+".healthy", f.group+".sealed"
+	f.run("group", "create", healthy, sealed)
+	f.run("group", "seal", sealed)
+	f.writeFiles("a=A", "c=C", "d=D", "e=E", "f=F")
+	manifest := writeFile(f.t, f.root, "manifest", fmt.Sprintf("%[1]s a\n%[1]s b\n%[1]s c\n%[2]s d\n%[3]s e\n%[1]s.new f\n", f.group, healthy, sealed))
+	remaining := filepath.Join(f.t.TempDir(), "remaining.csv")
+	args := []string{"--manifest", manifest, "--job-id=j", "--remaining", remaining}
+	const missing = "failed invalid_argument"
+	require.Equal(f.t, map[string]string{"a": "blocked", "b": missing, "c": "blocked", "d": "blocked", "e": "blocked", "f": "blocked"}, listCodes(f.runFailingImport(args...)))
+	require.Equal(f.t, map[string]string{"a": "saved ", "b": missing, "c": "blocked", "d": "saved ", "e": "failed sealed", "f": "failed group_not_found"},
+		listCodes(f.runFailingImport(append(args, "--keep-going")...)))
+	f.requireLog("A")
+
+	// A sealed group is no mistake in the input.
+	f.writeFiles("b=B")
+	f.requireFailure(`--job-id is "k"`, "import", "--manifest", remaining, "--job-id=k")
+	require.Equal(f.t, map[string]string{"b": "saved ", "c": "saved ", "e": "failed sealed", "f": "saved "},
+		listCodes(f.runFailingImport("--manifest", remaining, "--remaining", remaining, "--create")))
+	require.Equal(f.t, 2, strings.Count(readFile(f.t, remaining), "\n"))
+	require.Equal(f.t, "duplicate", f.runFailingImport(args...)["c"].State)
+	f.requireLog("ABC")
+}
+
+func testImportRemainingKeepsIdentity(f importFixture) {
+	f.writeFiles("mon/p=A", "tue/p=A", "wed/p=B", "in/_SUCCESS=C", "out/sub/_SUCCESS=C")
+	rows, remaining := []string{"mon/p", "in", "late", "tue/p", "wed/p", "out"}, filepath.Join(f.t.TempDir(), "remaining.csv")
+	f.requireFailure(`4 of 6 files failed`, append([]string{"import", "--keep-going", "--remaining", remaining}, f.writeManifest("manifest.csv", rows...)...)...)
+	f.writeFiles("late=L")
+	f.run("import", "--manifest", remaining)
+	for range 2 {
+		f.run("import", "--manifest", remaining, "--remaining", remaining)
+	}
+	require.Regexp(f.t, `(?m)^5\t.*\tsub/_SUCCESS\tj$`, f.run("read", f.group, "--no-data"))
+	f.requireManifestImport("ACLABC", rows...)
+}
+
+func testImportShards(f importFixture) {
+	const groupCount = 12
+	f.writeFiles("a=A", "b=B")
+	text := ""
+	for index := range 2 * groupCount {
+		text += fmt.Sprintf("%s.%d %c\n", f.group, index%groupCount, "ab"[index/groupCount])
+	}
+	manifest, shards := writeFile(f.t, f.root, "manifest", text), map[string]string{}
+	f.requireFailure(`--shard needs --job-id`, "import", "--manifest", manifest, "--shard=0/2")
+	waiter, _ := f.start("import-status", "--manifest", manifest, "--job-id=j", "--wait")
+	for _, shard := range []string{"0/2", "1/2"} {
+		require.False(f.t, waiter.HasExited())
+		files := runJSONLines[fileOutput](f.shell, "import", "--manifest", manifest, "--job-id=j", "--create", "--shard", shard)
+		require.NotEmpty(f.t, files)
+		for _, file := range files {
+			require.Equal(f.t, "saved", file.State)
+			shards[file.Group] += shard
+		}
+	}
+	require.Len(f.t, shards, groupCount)
+	for _, owners := range shards {
+		require.Contains(f.t, []string{"0/20/2", "1/21/2"}, owners)
+	}
+	require.NoError(f.t, waitForExit(f.t, waiter))
+}
+
+func testImportStatus(f importFixture) {
+	getStatus := func(name string, rows ...string) jobOutput {
+		status := runJSON[jobOutput](f.shell, append([]string{"import-status"}, f.writeManifest(name, rows...)...)...)
+		require.Equal(f.t, status.SavedCount*f.sizeBytes, status.SavedBytes)
+		status.SavedBytes, status.Error = 0, ""
+		return *status
+	}
+	f.writeFiles("mon/p=A", "tue/p=B", "wed/p=C", "named=D", "in/q=E", "second/mon/p=X")
+	f.requireImport("wed/p --job-id=other", "C")
+	f.requireManifestImport("CABDE", "mon/p", "tue/p=B", "named x", "in")
+	require.Equal(f.t, jobOutput{SavedCount: 4, MissingCount: 1}, getStatus("manifest.csv", "mon/p", "tue/p=B", "wed/p", "named x", "in"))
+	require.Equal(f.t, jobOutput{SavedCount: 3, Complete: true}, getStatus("other-machine/manifest.csv", "mon/p", "tue/p=B", "renamed x"))
+	require.Equal(f.t, jobOutput{ConflictCount: 1, UnknownCount: 1, MissingCount: 1}, getStatus("other-machine/manifest.csv", "tue/p=X", "in", "named y"))
+	require.Zero(f.t, getStatus("second/manifest.csv", "mon/p").SavedCount)
+	require.Equal(f.t, 4, runJSON[jobOutput](f.shell, "import-status", "--job-id=j", "--prefix", f.group).SavedCount)
+	f.requireFailure(`--timeout.*incomplete`, append([]string{"import-status", "--wait", "--timeout=1s"}, f.writeManifest("manifest.csv", "wed/p")...)...)
+}
+
+func TestImportOutlastsGroupsWithoutMajority(t *testing.T) {
+	t.Parallel()
+	const groupCount = 40
+	sh, cluster := startCluster(t, devcluster.Config{NodeCount: 5})
+	root, text, createArgs := t.TempDir(), "", []string{"group", "create"}
+	for index := range 2 * groupCount {
+		name := fmt.Sprint("g", index/2)
+		text += fmt.Sprintln(name, writeFile(t, root, fmt.Sprint(index), generateData(byte(index), 1+index%2*api.SideloadThresholdBytes)))
+		createArgs = append(createArgs, name)
+	}
+	sh.run(createArgs...)
+	isDown, downCount := map[string]bool{}, 0
+	victims := sh.getGroupStatus("g0").Replicas[:2]
+	for _, route := range runJSON[struct{ Groups []*api.Route }](sh, "group", "list").Groups {
+		replicas := strings.Join(route.Replicas, " ") + " "
+		if isDown[route.Group] = strings.Contains(replicas, victims[0]+" ") && strings.Contains(replicas, victims[1]+" "); isDown[route.Group] {
+			downCount++
+		}
+	}
+	require.Less(t, downCount, groupCount)
+	require.NoError(t, cluster.FindNode(victims[0]).Kill())
+	require.NoError(t, cluster.FindNode(victims[1]).Pause())
+
+	// With one slot, a group that held it while waiting would stop all others.
+	args := []string{"--manifest", writeFile(t, root, "manifest", text), "--job-id=j"}
+	importer, output := sh.start(append([]string{"import", "--in-flight=1"}, args...)...)
+	for range 2 * (groupCount - downCount) {
+		require.False(t, isDown[strings.Fields(readLine(t, output))[1]])
+	}
+	files := sh.runFailingImport(append(args, "--timeout=3s")...)
+	require.Len(t, files, 2*groupCount)
+	for _, file := range files {
+		if require.Equal(t, isDown[file.Group], file.State == "failed", file); isDown[file.Group] {
+			require.Equal(t, []string{"unavailable", "refused"}, []string{file.Code, file.Outcome})
+			require.Contains(t, file.Error, "no reachable majority, because 2 of its 3 replicas")
+		}
+	}
+	status := runJSON[jobOutput](sh, append([]string{"import-status"}, args...)...)
+	require.Equal(t, []int{2 * (groupCount - downCount), 2 * downCount}, []int{status.SavedCount, status.UnknownCount})
+
+	require.NoError(t, cluster.FindNode(victims[1]).Resume())
+	require.NoError(t, waitForExit(t, importer))
+	for range 2 * downCount {
+		require.Regexp(t, `^(0\t.*\tsaved\t.*[02468]|1\t.*\tsaved\t.*[13579])$`, readLine(t, output))
+	}
+}

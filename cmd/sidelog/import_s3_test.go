@@ -1,0 +1,107 @@
+package main
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/internal/devcluster"
+	"github.com/milvale/sidelog/internal/devcluster/devtest"
+)
+
+const testBucket, testAccessKey, testSecretKey = "night", "test-access-key", "test-secret-key"
+
+// objectServer is a SeaweedFS process on the loopback interface.
+type objectServer struct {
+	t      *testing.T
+	client *s3.Client
+	// environment makes a command use only this server.
+	environment []string
+}
+
+// startObjectServer skips the test if SeaweedFS is not installed, except under .ci/run.
+func startObjectServer(t *testing.T) objectServer {
+	binary, err := exec.LookPath("weed")
+	if err != nil && os.Getenv("SIDELOG_TEST_REQUIRE_S3") == "" {
+		t.Skip("SeaweedFS (weed) is not on PATH")
+	}
+	require.NoError(t, err)
+	directory, portFlags := t.TempDir(), []string{"s3.port", "s3.port.grpc", "master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc"}
+	command := exec.Command(binary, "server", "-s3", "-dir=.", "-ip=127.0.0.1", "-master.peers=none", "-master.telemetry=false", "-s3.port.iceberg=0",
+		"-volume.minFreeSpace=0", "-volume.max=100", "-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock")
+	addresses := devtest.ReserveAddresses(t, len(portFlags))
+	for index, address := range addresses {
+		_, port, _ := net.SplitHostPort(address)
+		command.Args = append(command.Args, fmt.Sprintf("-%s=%s", portFlags[index], port))
+	}
+	endpoint := "http://" + addresses[0]
+	server := objectServer{t: t, environment: []string{
+		"AWS_ENDPOINT_URL_S3=" + endpoint, "AWS_ACCESS_KEY_ID=" + testAccessKey, "AWS_SECRET_ACCESS_KEY=" + testSecretKey,
+		"AWS_EC2_METADATA_DISABLED=true", "AWS_CONFIG_FILE=" + os.DevNull, "AWS_SHARED_CREDENTIALS_FILE=" + os.DevNull,
+	}}
+	command.Dir, command.Env = directory, append([]string{"HOME=" + directory, "TMPDIR=" + directory}, server.environment...)
+	shell{t: t}.startProcess(command)
+	server.client = s3.New(s3.Options{
+		BaseEndpoint: &endpoint, Region: "us-east-1", UsePathStyle: true, RetryMaxAttempts: 1,
+		Credentials: credentials.NewStaticCredentialsProvider(testAccessKey, testSecretKey, ""),
+	})
+	waitUntil(t, "SeaweedFS creates a bucket", func() bool {
+		_, err := server.client.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: new(testBucket)})
+		return err == nil
+	})
+	return server
+}
+
+func (s objectServer) putObject(key, data string) {
+	waitUntil(s.t, "SeaweedFS stores "+key, func() bool {
+		_, err := s.client.PutObject(s.t.Context(), &s3.PutObjectInput{Bucket: new(testBucket), Key: &key, Body: strings.NewReader(data)})
+		return err == nil
+	})
+}
+
+func TestImportFromS3(t *testing.T) {
+	t.Parallel()
+	server := startObjectServer(t)
+	sh, _ := startCluster(t, devcluster.Config{})
+	sh.environment = server.environment
+	runImportTests(t, sh, map[string]func(importFixture){"Objects": func(f importFixture) {
+		server, root := server, "s3://"+testBucket+"/"+f.group+"/"
+		server.t = f.t
+		for key, letter := range map[string]string{"in/a é+%20?#": "A", "in/sub/b": "B", "in/.hidden": "H", "c": "C", "d": "D"} {
+			server.putObject(f.group+"/"+key, strings.Repeat(letter, f.sizeBytes))
+		}
+		for range 2 {
+			f.requireManifestImport("ABC", root+"in/", root+"c=C")
+		}
+		require.Regexp(f.t, `(?m)^1\t.*\tsub/b\tj$`, f.run("read", f.group, "--no-data"))
+		f.requireManifestRefusal(`has the SHA-256`, "ABC", root+"d=X")
+		f.requireManifestRefusal(`(?s)nothing was sent.*/e: .*does not exist`, "ABC", root+"d", root+"e")
+		server.putObject(f.group+"/in/sub/b", strings.Repeat("X", f.sizeBytes))
+		f.requireManifestRefusal(`sub/b.*has changed`, "ABC", root+"in/")
+		_, err := server.client.DeleteObject(f.t.Context(), &s3.DeleteObjectInput{Bucket: new(testBucket), Key: new(f.group + "/c")})
+		require.NoError(f.t, err)
+		f.requireManifestImport("ABCD", root+"c=C", root+"d=D")
+		f.environment = append(f.environment[:len(f.environment):len(f.environment)], "AWS_SECRET_ACCESS_KEY=wrong")
+		f.requireManifestRefusal(`403`, "ABCD", root+"d")
+	}})
+
+	// The rate keeps the second object's upload running for two seconds.
+	server.putObject("first", "A")
+	server.putObject("changing", generateData(1, sideloadedBytes))
+	importer, output := sh.start("import", "g", "--create", "--json", "--rate=512KiB", "s3://night/first", "s3://night/changing")
+	readLine(t, output)
+	require.NoError(t, importer.Signal(syscall.SIGSTOP))
+	server.putObject("changing", generateData(2, sideloadedBytes))
+	require.NoError(t, importer.Signal(syscall.SIGCONT))
+	require.Regexp(t, `"state":"failed".*changed during the import`, readLine(t, output))
+	require.Error(t, waitForExit(t, importer))
+	require.Equal(t, "A\n", sh.run("read", "g"))
+}

@@ -1,0 +1,190 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/s3source"
+	"github.com/milvale/sidelog/internal/wakeup"
+)
+
+// importFile is one regular file or object of an importEntry.
+type importFile struct {
+	importEntry
+	// info is nil for an object, and for a file with a SHA-256, which the client inspects only if it is missing.
+	info fs.FileInfo
+	// listedBytes is the size from info.
+	listedBytes int64
+	// err is why the file cannot be imported, if that is known without the cluster.
+	err          error
+	isCorrection bool
+}
+
+// getSizeBytes returns 0 if neither the manifest nor the listing has the size.
+func (f *importFile) getSizeBytes() int64 { return *cmp.Or(f.sizeBytes, &f.listedBytes) }
+
+// fileLister expands directories and prefixes, in lexical order.
+type fileLister struct {
+	// includesHidden also lists the names below a directory that start with a dot. The others go to report.
+	includesHidden bool
+	report         io.Writer
+	// objects is nil unless an entry is a URL or, if isListingOnly, a prefix.
+	isListingOnly bool
+	objects       *s3source.Store
+
+	files       []importFile
+	hiddenCount int
+}
+
+func (l *fileLister) addEntries(ctx context.Context, entries []importEntry) (err error) {
+	if slices.ContainsFunc(entries, func(entry importEntry) bool {
+		return s3source.IsURL(entry.path) && (!l.isListingOnly || s3source.IsPrefix(entry.path))
+	}) {
+		if l.objects, err = s3source.New(ctx); err != nil {
+			return err
+		}
+	}
+	l.files = slices.Grow(l.files, len(entries))
+	for _, entry := range entries {
+		fileCount, hiddenCount := len(l.files), l.hiddenCount
+		switch l.addEntry(ctx, entry); {
+		case ctx.Err() != nil:
+			return context.Cause(ctx)
+		case len(l.files) > fileCount:
+		case l.hiddenCount > hiddenCount:
+			l.addFile(entry, nil, fmt.Errorf("directory %s holds no files other than hidden ones, which --include-hidden imports", entry.path))
+		default:
+			l.addFile(entry, nil, fmt.Errorf("directory %s holds no files", entry.path))
+		}
+	}
+	return nil
+}
+
+func (l *fileLister) addEntry(ctx context.Context, entry importEntry) {
+	var (
+		info fs.FileInfo
+		err  error
+	)
+	isURL := s3source.IsURL(entry.path)
+	if !isURL && entry.sha256 == nil {
+		info, err = os.Stat(entry.path)
+	}
+	switch isDirectory := info != nil && info.IsDir() || isURL && s3source.IsPrefix(entry.path); {
+	case !isDirectory:
+		l.addFile(entry, info, err)
+	case entry.id != "" || entry.sizeBytes != nil || entry.sha256 != nil:
+		l.addFile(entry, nil, fmt.Errorf("%s is a directory, which can have no size, sha256 or id", entry.path))
+	case isURL:
+		l.addPrefix(ctx, entry)
+	default:
+		l.addDirectory(entry)
+	}
+}
+
+func (l *fileLister) addFile(entry importEntry, info fs.FileInfo, err error) {
+	if info != nil && !info.Mode().IsRegular() {
+		info, err = nil, fmt.Errorf("%s is not a regular file", entry.path)
+	}
+	file := importFile{importEntry: entry, info: info, err: err}
+	if info != nil {
+		file.listedBytes = info.Size()
+	}
+	l.files = append(l.files, file)
+}
+
+// makeChild returns the entry of path, which is below the directory e.
+func (e importEntry) makeChild(path string) importEntry {
+	if name, err := filepath.Rel(e.path, path); err == nil && e.relativePath != "" {
+		e.relativePath = filepath.Join(e.relativePath, name)
+	}
+	e.path, e.directory = path, cmp.Or(e.directory, e.path)
+	return e
+}
+
+// skipHidden reports child if isHidden, unless such names are included.
+func (l *fileLister) skipHidden(child importEntry, isHidden bool) (isSkipped bool) {
+	if isSkipped = isHidden && !l.includesHidden; isSkipped {
+		l.hiddenCount++
+		fmt.Fprintf(l.report, "%sskipped hidden %s; --include-hidden imports it\n", child.origin, escapeText(child.path))
+	}
+	return isSkipped
+}
+
+func (l *fileLister) addDirectory(entry importEntry) {
+	// The trailing separator makes WalkDir follow a root that is a symbolic link.
+	root := entry.path + string(filepath.Separator)
+	_ = filepath.WalkDir(root, func(path string, found fs.DirEntry, err error) error { // Each error becomes a file's.
+		switch child := entry.makeChild(path); {
+		case err != nil:
+			l.addFile(child, nil, err)
+		case l.skipHidden(child, path != root && found.Name()[0] == '.'):
+			if found.IsDir() {
+				return fs.SkipDir
+			}
+		case !found.IsDir():
+			info, err := os.Stat(path)
+			l.addFile(child, info, err)
+		}
+		return nil
+	})
+}
+
+func (l *fileLister) addPrefix(ctx context.Context, entry importEntry) {
+	urls, err := l.objects.List(ctx, entry.path)
+	if err != nil {
+		l.addFile(entry, nil, err)
+	}
+	for _, url := range urls {
+		if child := entry.makeChild(url); !l.skipHidden(child, strings.Contains("/"+strings.TrimPrefix(url, entry.path), "/.")) {
+			l.addFile(child, nil, nil)
+		}
+	}
+}
+
+// markCorrection sets isCorrection of the files that path names, by any spelling.
+func markCorrection(files []importFile, path string) (isListed bool) {
+	info, _ := os.Stat(path) // A missing file is the same as no other.
+	for index, file := range files {
+		if filepath.Base(file.path) != filepath.Base(path) {
+			continue
+		}
+		if other, _ := os.Stat(file.path); file.path == path || os.SameFile(info, other) {
+			files[index].isCorrection, isListed = true, true
+		}
+	}
+	return isListed
+}
+
+// checkFilesSettled fails each file that changes within settleTime of its last change, and drops
+// every info. An upload notices only a change during its own, often shorter, time.
+func checkFilesSettled(ctx context.Context, files []importFile, settleTime time.Duration) error {
+	var delay time.Duration
+	for index := range files {
+		if file := &files[index]; file.info != nil {
+			// A modification time in the future, from another machine's clock, counts as now.
+			delay = max(delay, settleTime-max(time.Since(file.info.ModTime()), 0))
+		}
+	}
+	if delay > 0 && !wakeup.Sleep(ctx, delay) {
+		return context.Cause(ctx)
+	}
+	for index := range files {
+		if file := &files[index]; file.info != nil {
+			info, err := os.Stat(file.path)
+			if err == nil {
+				err = client.CheckUnchanged(file.info, info)
+			}
+			file.info, file.err = nil, err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,89 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/pflag"
+	"github.com/zeebo/xxh3"
+
+	"github.com/milvale/sidelog/api"
+)
+
+// importListFlags holds the flags that say which files a job has.
+type importListFlags struct {
+	manifestPath, jobID string
+	shard               shardValue
+}
+
+func (f *importListFlags) addFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&f.manifestPath, "manifest", "", "`FILE` with one GROUP[@EPOCH] PATH per line, or CSV with the columns group, path and optionally size, sha256 and id; - is standard input")
+	flags.StringVar(&f.jobID, "job-id", "", "names the import, whose files then cannot change; a new value imports the same files again")
+	flags.Var(&f.shard, "shard", "take only the groups of shard `I/N`, with I from 0 to N-1 or from 1 to N")
+}
+
+// loadEntries returns this shard's entries of the manifest or of the arguments GROUP PATH... It completes jobID.
+func (f *importListFlags) loadEntries(args []string, report io.Writer) ([]importEntry, error) {
+	list, err := f.loadList(args)
+	if err != nil {
+		return nil, err
+	}
+	for _, column := range list.ignoredColumns {
+		fmt.Fprintf(report, "%s: ignored the column %.140q, which is none of %s", escapeText(list.path), column, remainingHeader)
+	}
+	switch f.jobID = cmp.Or(f.jobID, list.jobID); {
+	case list.jobID != "" && list.jobID != f.jobID:
+		return nil, fmt.Errorf("--job-id is %.140q, and the job_id of %s is %.140q", f.jobID, list.path, list.jobID)
+	case f.shard.count > 0 && f.jobID == "" && len(list.entries) > 0:
+		return nil, errors.New("--shard needs --job-id, with the same value for all shards")
+	}
+	return slices.DeleteFunc(list.entries, func(entry importEntry) bool { return !f.shard.ownsGroup(entry.group) }), api.ValidateJobID(f.jobID)
+}
+
+func (f *importListFlags) loadList(args []string) (*manifest, error) {
+	if f.manifestPath != "" && len(args) == 0 {
+		return loadManifest(f.manifestPath)
+	}
+	if f.manifestPath != "" || len(args) < 2 {
+		return nil, errors.New("expected either GROUP PATH... or --manifest FILE")
+	}
+	list := &manifest{}
+	for _, path := range args[1:] {
+		list.entries = append(list.entries, importEntry{group: args[0], path: path})
+	}
+	return list, api.ValidateName("group", args[0])
+}
+
+// shardValue is a flag of the form I/N. The zero value owns every group.
+type shardValue struct{ index, count uint64 }
+
+// ownsGroup depends on the name alone, so hosts agree whatever their manifests list. It must never
+// change, because they may run different releases. Shard N is shard 0, so both ways to count cover all groups.
+func (v *shardValue) ownsGroup(name string) bool {
+	return v.count == 0 || xxh3.HashString(name)%v.count == v.index%v.count
+}
+
+func (v *shardValue) Set(text string) error {
+	indexText, countText, _ := strings.Cut(text, "/")
+	index, indexError := strconv.ParseUint(indexText, 10, 32)
+	count, countError := strconv.ParseUint(countText, 10, 32)
+	if indexError != nil || countError != nil || count == 0 || index > count {
+		return errors.New("expected I/N such as 0/3, with N at least 1 and I at most N")
+	}
+	*v = shardValue{index, count}
+	return nil
+}
+
+func (v *shardValue) String() string {
+	if v.count == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%d/%d", v.index, v.count)
+}
+
+func (*shardValue) Type() string { return "shard" }

@@ -1,0 +1,237 @@
+package cli
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/replica"
+	"github.com/milvale/sidelog/internal/wakeup"
+)
+
+const (
+	maxGroupScans = 64
+	// scanStepTimeout bounds each request of a scan, so that one group cannot hold up the report.
+	scanStepTimeout = 10 * time.Second
+	// --wait pauses for minScanInterval, and for scanIntervalPerGroup for each incomplete group.
+	minScanInterval      = 500 * time.Millisecond
+	scanIntervalPerGroup = 500 * time.Microsecond
+)
+
+// importStatusCommand is one run of `sidelog import-status`.
+type importStatusCommand struct {
+	*session
+	importListFlags
+	fileLister
+	prefix            string
+	waits, listsFiles bool
+	groups            []*jobGroup
+}
+
+func newImportStatusCommand(options *globalOptions) *cobra.Command {
+	c := &importStatusCommand{fileLister: fileLister{isListingOnly: true}}
+	command := &cobra.Command{
+		Use:   "import-status --job-id ID [--manifest FILE [--wait]]",
+		Short: "Show how much of an import job is saved, or wait until all of it is",
+		Long: "Show how much of an import job the groups have saved. It reads no source, so it works on any machine.\n" +
+			"--wait fails once the job has made no progress for --timeout, whose default is then 1h.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := c.listFiles(command); err != nil {
+				return err
+			}
+			if c.waits && !command.Flags().Changed("timeout") {
+				options.timeout = client.DefaultImportTimeout
+			}
+			return options.runClient(command, c.run)
+		},
+	}
+	flags := command.Flags()
+	c.addFlags(flags)
+	flags.Lookup("job-id").Usage = "the job, unless the manifest has the column job_id"
+	flags.BoolVar(&c.waits, "wait", false, "return once every file of the manifest is saved")
+	flags.BoolVar(&c.listsFiles, "list", false, "first print each file of the manifest or, without one, each saved file")
+	flags.StringVar(&c.prefix, "prefix", "", "without a manifest, look only at the groups whose name starts with this")
+	flags.BoolVar(&c.includesHidden, "include-hidden", false, "as for import")
+	return command
+}
+
+func (c *importStatusCommand) listFiles(command *cobra.Command) error {
+	if c.report = command.ErrOrStderr(); c.manifestPath != "" {
+		entries, err := c.loadEntries(nil, c.report)
+		if err == nil {
+			err = c.addEntries(command.Context(), entries)
+		}
+		if err != nil || len(entries) == 0 {
+			return err
+		}
+	} else if c.waits {
+		return errors.New("--wait needs --manifest, which says when the job is complete")
+	}
+	if c.jobID == "" {
+		return errors.New("--job-id is not set; 'import --dry-run' checks an import that has none")
+	}
+	return nil
+}
+
+func (c *importStatusCommand) listGroups(ctx context.Context) error {
+	if c.manifestPath == "" {
+		routes, err := c.client.ListGroups(ctx, c.prefix)
+		for _, route := range routes {
+			if c.shard.ownsGroup(route.Group) {
+				c.groups = append(c.groups, &jobGroup{name: route.Group})
+			}
+		}
+		return err
+	}
+	groups := map[string]*jobGroup{}
+	for index, file := range c.files {
+		if groups[file.group] == nil {
+			groups[file.group] = &jobGroup{name: file.group}
+			c.groups = append(c.groups, groups[file.group])
+		}
+		groups[file.group].files = append(groups[file.group].files, &c.files[index])
+	}
+	return nil
+}
+
+func (c *importStatusCommand) run(ctx context.Context, s *session) error {
+	c.session = s
+	if err := c.listGroups(ctx); err != nil {
+		return err
+	}
+	status, scanCount := c.scanGroups(ctx, true)
+	for printed := ""; c.waits && !*status.IsComplete && ctx.Err() == nil; {
+		if line := status.String(); line != printed {
+			printed = line
+			fmt.Fprintln(c.report, escapeText(line))
+		}
+		if wakeup.Sleep(ctx, minScanInterval+time.Duration(scanCount)*scanIntervalPerGroup) {
+			status, scanCount = c.scanGroups(ctx, false)
+		}
+	}
+	if err := c.printFiles(); err != nil {
+		return err
+	}
+	if err := c.print(status, "%s", status); err != nil || !c.waits || *status.IsComplete {
+		return err
+	}
+	return fmt.Errorf("job %q is incomplete", c.jobID)
+}
+
+// scanGroups updates the groups that are not complete.
+func (c *importStatusCommand) scanGroups(ctx context.Context, isFirst bool) (status *jobStatus, scanCount int) {
+	var scans errgroup.Group
+	scans.SetLimit(maxGroupScans)
+	for _, g := range c.groups {
+		if g.isComplete {
+			continue
+		}
+		scanCount++
+		scans.Go(func() error {
+			recordCount := len(g.records)
+			if err := g.scanKeys(ctx, c.client, c.jobID); isFirst || ctx.Err() == nil {
+				g.updateResults(err)
+			}
+			if isFirst || len(g.records) > recordCount {
+				c.watchdog.reportProgress()
+			}
+			return nil
+		})
+	}
+	_ = scans.Wait() // The functions return nil.
+	return newJobStatus(c.jobID, c.groups, c.manifestPath != ""), scanCount
+}
+
+func (c *importStatusCommand) printFiles() error {
+	writer := bufio.NewWriter(watchedWriter{c.command.OutOrStdout(), c.watchdog})
+	for _, g := range c.groups {
+		for index, result := range g.results {
+			if c.listsFiles {
+				_ = newFileStateOutput(*g.files[index], getPlannedState(result), result).print(writer, c.json, "") // The writer's error is sticky.
+			}
+		}
+	}
+	return writer.Flush()
+}
+
+// jobGroup is one group's part of a job.
+type jobGroup struct {
+	name  string
+	files []*importFile
+	group *client.Group
+	// records holds the job's files among the group's keys through lastSequence.
+	records      []*pb.KeyRecord
+	lastSequence uint64
+
+	// results has one element for each of files. err is that of the latest scan.
+	results    []client.ImportResult
+	err        error
+	isComplete bool
+}
+
+// scanKeys reads the keys that the group has stored since the last call.
+func (g *jobGroup) scanKeys(ctx context.Context, logClient *client.Client, jobID string) (err error) {
+	for isFirst, isLast := true, false; !isLast && err == nil; isFirst = false {
+		stepContext, cancel := context.WithTimeout(ctx, scanStepTimeout)
+		if g.group == nil {
+			g.group, err = logClient.OpenGroup(stepContext, g.name)
+		}
+		if err == nil && isFirst {
+			err = g.group.CheckAvailable(stepContext)
+		}
+		if err == nil {
+			isLast, err = g.readKeyPage(stepContext, jobID)
+		}
+		cancel()
+	}
+	// The import may yet create the group, or a recovery has replaced it.
+	if api.GetCode(err) == api.Code_CODE_GROUP_NOT_FOUND {
+		*g = jobGroup{name: g.name, files: g.files}
+		return nil
+	}
+	return err
+}
+
+func (g *jobGroup) readKeyPage(ctx context.Context, jobID string) (isLast bool, err error) {
+	page, err := g.group.ListKeys(ctx, g.lastSequence)
+	for _, key := range page.GetKeys() {
+		record := &pb.KeyRecord{}
+		if err := record.UnmarshalVT(key.Record); err != nil {
+			return false, fmt.Errorf("decode key %d of group %q: %w", key.Sequence, g.name, err)
+		}
+		// A record holds its job ID only in its hash.
+		if file := record.ImportFile; file != nil && bytes.Equal(record.KeyHash, replica.HashKey(api.FormatImportKey(jobID, file.Name, record.Digest, file.Copy))) {
+			g.records = append(g.records, record)
+		}
+		g.lastSequence = key.Sequence
+	}
+	return page.GetStatus() != nil, err
+}
+
+// updateResults follows a scan. Without a manifest, the saved files become the group's files.
+func (g *jobGroup) updateResults(scanError error) {
+	if g.err = scanError; g.files == nil {
+		for _, record := range g.records {
+			file := newSavedFile(g.name, record.ImportFile)
+			g.files, g.results = append(g.files, file), append(g.results, compareWithRecord(file, record))
+		}
+		return
+	}
+	g.results, g.isComplete = matchFiles(g.files, g.records), true
+	for index := range g.results {
+		result := &g.results[index]
+		if g.isComplete = g.isComplete && result.Duplicate; !result.Duplicate && scanError != nil {
+			result.Err = scanError
+		}
+	}
+}

@@ -1,0 +1,183 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"crypto/sha256"
+	"encoding/csv"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/localfile"
+)
+
+// remainingHeader has every column. Alone, it is the one manifest that may list no file.
+const remainingHeader = "group,path,size,sha256,id,job_id,epoch,directory,copy\n"
+
+var (
+	manifestColumns = strings.Split(strings.TrimSpace(remainingHeader), ",")
+	columnSpellings = strings.NewReplacer("sha_256", "sha256", "size_bytes", "size")
+)
+
+// csvHeader locates the header of a CSV manifest.
+type csvHeader struct {
+	delimiter              rune
+	lineNumber, rowsOffset int
+	columns                []string
+}
+
+// findCSVHeader looks for the columns group and path in the first line that is neither blank nor a comment.
+func findCSVHeader(text string) (header csvHeader, isFound bool) {
+	for line := range strings.Lines(text) {
+		header.lineNumber++
+		// Spreadsheets save empty rows as delimiters, and some name the delimiter in a first line.
+		if header.rowsOffset += len(line); isBlankOrComment(strings.Trim(line, ",;\n")) || strings.HasPrefix(line, "sep=") {
+			continue
+		}
+		for _, header.delimiter = range ",;\t" {
+			header.columns, _ = newCSVReader(line, header.delimiter).Read() // A line that is not CSV is no header.
+			for index, column := range header.columns {
+				words := strings.FieldsFunc(strings.ToLower(column), func(r rune) bool { return strings.ContainsRune(" \t\u00a0-_", r) })
+				header.columns[index] = columnSpellings.Replace(strings.Join(words, "_"))
+			}
+			if slices.Contains(header.columns, "group") && slices.Contains(header.columns, "path") {
+				return header, true
+			}
+		}
+		break
+	}
+	return csvHeader{}, false
+}
+
+func newCSVReader(text string, delimiter rune) *csv.Reader {
+	reader := csv.NewReader(strings.NewReader(text))
+	reader.Comma, reader.TrimLeadingSpace, reader.FieldsPerRecord = delimiter, delimiter != '\t', -1
+	return reader
+}
+
+func (m *manifest) parseCSV(text string, header csvHeader) error {
+	for index, column := range header.columns {
+		if !slices.Contains(manifestColumns, column) && column != "" {
+			m.ignoredColumns = append(m.ignoredColumns, column)
+		} else if slices.Index(header.columns, column) < index && column != "" {
+			return fmt.Errorf("%sthe header has the column %s twice", m.formatOrigin(header.lineNumber), column)
+		}
+	}
+	text = text[header.rowsOffset:]
+	reader, lines := newCSVReader(text, header.delimiter), strings.Split(text, "\n")
+	// Any other column may start with a number sign.
+	if header.columns[0] == "group" {
+		reader.Comment = '#'
+	}
+	var errs []error
+	for row := map[string]string{}; ; clear(row) {
+		fields, err := reader.Read()
+		if syntaxError, isSyntaxError := errors.AsType[*csv.ParseError](err); isSyntaxError {
+			errs = append(errs, fmt.Errorf("%s%w", m.formatOrigin(header.lineNumber+syntaxError.StartLine), syntaxError.Err))
+			continue
+		} else if err != nil {
+			return joinFirstErrors(errs) // A string has no error other than its end.
+		}
+		for index, field := range fields {
+			if line, column := reader.FieldPos(index); !strings.HasPrefix(lines[line-1][min(column-1, len(lines[line-1])):], `"`) {
+				fields[index] = strings.TrimSpace(field)
+			}
+			if index < len(header.columns) {
+				row[header.columns[index]] = fields[index]
+			}
+		}
+		if line, _ := reader.FieldPos(0); cmp.Or(fields...) != "" {
+			errs = m.addEntry(errs, header.lineNumber+line, func(entry *importEntry) error {
+				if len(fields) > len(header.columns) && cmp.Or(fields[len(header.columns):]...) != "" {
+					return fmt.Errorf("the row has %d fields and the header %d; put a field that contains %q in double quotes", len(fields), len(header.columns), header.delimiter)
+				}
+				return m.parseRow(entry, row)
+			})
+		}
+	}
+}
+
+func (m *manifest) parseRow(entry *importEntry, row map[string]string) error {
+	if row["path"] == "" {
+		return errors.New("the path is empty")
+	}
+	m.setPath(entry, row["path"])
+	if entry.id = row["id"]; row["directory"] != "" {
+		entry.directory = m.resolvePath(row["directory"])
+		if name, err := filepath.Rel(entry.directory, entry.path); err != nil || !filepath.IsLocal(name) {
+			return fmt.Errorf("the path %.140q is not below the directory %.140q", row["path"], row["directory"])
+		}
+	}
+	if m.jobID = cmp.Or(m.jobID, row["job_id"]); row["job_id"] != "" && row["job_id"] != m.jobID {
+		return fmt.Errorf("job_id %.140q differs from the %.140q of an earlier row", row["job_id"], m.jobID)
+	}
+	if text := row["sha256"]; text != "" {
+		var err error
+		if entry.sha256, err = hex.DecodeString(text); err != nil || len(entry.sha256) != sha256.Size {
+			return fmt.Errorf("invalid sha256 %.140q: expected %d hexadecimal digits", text, 2*sha256.Size)
+		}
+	}
+	return cmp.Or(entry.setGroup(row["group"]), api.ValidateJobID(m.jobID),
+		parseColumn(row, "size", &entry.sizeBytes), parseColumn(row, "epoch", &entry.epoch), parseColumn(row, "copy", &entry.copyIndex))
+}
+
+// parseColumn leaves value unchanged if the field is empty.
+func parseColumn[T int64 | uint64 | uint32](row map[string]string, column string, value **T) error {
+	if row[column] == "" {
+		return nil
+	}
+	// A data frame writes the integers of a column with gaps as 12.0.
+	number, err := strconv.ParseUint(strings.TrimSuffix(row[column], ".0"), 10, 64)
+	if *value = new(T(number)); err != nil || **value < 0 || uint64(**value) != number {
+		return fmt.Errorf("invalid %s %.140q: expected a decimal number without a unit or separators", column, row[column])
+	}
+	return nil
+}
+
+// writeRemainingManifest lists the files that failed, with everything that identifies them in the full list.
+func writeRemainingManifest(path, jobID string, files []importFile, results []client.ImportResult) error {
+	workingDirectory, err := filepath.Abs(".")
+	if err != nil {
+		return err
+	}
+	formatPath := func(path string) string {
+		if path != "" && !isAbsolute(path) {
+			path = workingDirectory + string(filepath.Separator) + path // filepath.Join would remove ".." after a link.
+		}
+		return quoteField(path)
+	}
+	return localfile.WriteAtomically(path, func(output io.Writer) error {
+		writer := bufio.NewWriter(output)
+		fmt.Fprint(writer, remainingHeader)
+		for index, file := range files {
+			if result := &results[index]; result.Err != nil {
+				fmt.Fprintf(writer, "%s,%s,%s,%x,%s,%s,%s,%s,%s\n", file.group, formatPath(file.path), formatOptional(file.sizeBytes), file.sha256,
+					quoteField(file.id), quoteField(jobID), formatOptional(file.epoch), formatPath(file.directory), formatOptional(cmp.Or(result.Copy, file.copyIndex)))
+			}
+		}
+		return writer.Flush()
+	})
+}
+
+// quoteField also quotes trailing spaces, which csv.Writer does not.
+func quoteField(text string) string {
+	if strings.ContainsAny(text, "\",\r\n") || text != strings.TrimSpace(text) {
+		return `"` + strings.ReplaceAll(text, `"`, `""`) + `"`
+	}
+	return text
+}
+
+func formatOptional[T any](value *T) string {
+	if value == nil {
+		return ""
+	}
+	return fmt.Sprint(*value)
+}

@@ -1,0 +1,168 @@
+// Package s3source reads the sources of an import from an S3-compatible object store.
+package s3source
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
+	"github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"github.com/milvale/sidelog/client"
+)
+
+const (
+	urlPrefix = "s3://"
+	// defaultRegion is the one that S3-compatible stores expect.
+	defaultRegion      = "us-east-1"
+	defaultIdleTimeout = 20 * time.Second
+	// maxIdleConnections exceeds an import's concurrent requests, so that none needs a new connection.
+	maxIdleConnections = 512
+)
+
+var errIdle = errors.New("no answer within the idle timeout")
+
+// Store implements client.ObjectStore for URLs of the form s3://BUCKET/KEY. KEY is not percent-encoded.
+type Store struct {
+	client *s3.Client
+	// idleTimeout ends a request that has received nothing for this long.
+	idleTimeout time.Duration
+}
+
+// IsURL reports whether path names an object or a prefix.
+func IsURL(path string) bool { return strings.HasPrefix(path, urlPrefix) }
+
+// IsPrefix reports whether url stands for all objects below it: it names a bucket or ends with a slash.
+func IsPrefix(url string) bool {
+	_, key := splitURL(url)
+	return key == "" || strings.HasSuffix(key, "/")
+}
+
+func splitURL(url string) (bucket, key string) {
+	bucket, key, _ = strings.Cut(strings.TrimPrefix(url, urlPrefix), "/")
+	return bucket, key
+}
+
+// New takes the endpoint, the region and the credentials from the SDK's usual variables and files.
+func New(ctx context.Context) (*Store, error) {
+	settings, err := config.LoadDefaultConfig(ctx, config.WithHTTPClient(awshttp.NewBuildableClient().WithTransportOptions(func(transport *http.Transport) {
+		transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxIdleConnections, maxIdleConnections
+	})))
+	if err == nil {
+		_, err = settings.Credentials.Retrieve(ctx)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("load the S3 configuration and credentials: %w", err)
+	}
+	return &Store{idleTimeout: defaultIdleTimeout, client: s3.NewFromConfig(settings, func(options *s3.Options) {
+		options.Region, options.UsePathStyle = cmp.Or(options.Region, defaultRegion), options.BaseEndpoint != nil
+		options.DisableLogOutputChecksumValidationSkipped = true
+	})}, nil
+}
+
+// disableRetries leaves them to the import, which holds no slot meanwhile.
+func disableRetries(options *s3.Options) { options.Retryer = aws.NopRetryer{} }
+
+// Stat implements client.ObjectStore.
+func (s *Store) Stat(ctx context.Context, url string) (client.ObjectInfo, error) {
+	r := s.startRequest(ctx, url)
+	defer r.Close()
+	bucket, key := splitURL(url)
+	output, err := s.client.HeadObject(r.ctx, &s3.HeadObjectInput{Bucket: &bucket, Key: &key}, disableRetries)
+	if err != nil {
+		return client.ObjectInfo{}, r.convertError(err)
+	}
+	return client.ObjectInfo{SizeBytes: aws.ToInt64(output.ContentLength), Version: aws.ToString(output.ETag)}, nil
+}
+
+// Open implements client.ObjectStore.
+func (s *Store) Open(ctx context.Context, url string) (io.ReadCloser, client.ObjectInfo, error) {
+	r := s.startRequest(ctx, url)
+	bucket, key := splitURL(url)
+	output, err := s.client.GetObject(r.ctx, &s3.GetObjectInput{Bucket: &bucket, Key: &key}, disableRetries)
+	if r.idleTimer.Stop(); err != nil {
+		defer r.Close()
+		return nil, client.ObjectInfo{}, r.convertError(err)
+	}
+	r.body = output.Body
+	return r, client.ObjectInfo{SizeBytes: aws.ToInt64(output.ContentLength), Version: aws.ToString(output.ETag)}, nil
+}
+
+// List returns the URLs of the objects below prefixURL, in the order of their keys. It omits directory markers.
+func (s *Store) List(ctx context.Context, prefixURL string) (urls []string, err error) {
+	r := s.startRequest(ctx, prefixURL)
+	defer r.Close()
+	bucket, prefix := splitURL(prefixURL)
+	for pages := s3.NewListObjectsV2Paginator(s.client, &s3.ListObjectsV2Input{Bucket: &bucket, Prefix: &prefix}); pages.HasMorePages(); {
+		r.idleTimer.Reset(s.idleTimeout)
+		page, err := pages.NextPage(r.ctx)
+		if err != nil {
+			return nil, r.convertError(err)
+		}
+		for _, object := range page.Contents {
+			if key := aws.ToString(object.Key); !strings.HasSuffix(key, "/") {
+				urls = append(urls, urlPrefix+bucket+"/"+key)
+			}
+		}
+	}
+	return urls, nil
+}
+
+// request is one call to the store, and the reader of its response's body.
+type request struct {
+	*Store
+	url       string
+	ctx       context.Context
+	cancel    context.CancelCauseFunc
+	idleTimer *time.Timer
+	body      io.ReadCloser
+}
+
+func (s *Store) startRequest(ctx context.Context, url string) *request {
+	ctx, cancel := context.WithCancelCause(ctx)
+	return &request{Store: s, url: url, ctx: ctx, cancel: cancel, idleTimer: time.AfterFunc(s.idleTimeout, func() { cancel(errIdle) })}
+}
+
+func (r *request) Read(buffer []byte) (int, error) {
+	r.idleTimer.Reset(r.idleTimeout)
+	defer r.idleTimer.Stop()
+	count, err := r.body.Read(buffer)
+	if err != nil && err != io.EOF { //nolint:errorlint // Only io.EOF itself is a regular end.
+		err = r.convertError(err)
+	}
+	return count, err
+}
+
+func (r *request) Close() (err error) {
+	if r.idleTimer.Stop(); r.body != nil {
+		err = r.body.Close()
+	}
+	r.cancel(nil)
+	return err
+}
+
+// convertError marks the errors that may pass.
+func (r *request) convertError(err error) error {
+	response, hasResponse := errors.AsType[*awshttp.ResponseError](err)
+	switch {
+	case errors.Is(context.Cause(r.ctx), errIdle):
+		err = fmt.Errorf("%w: %w of %v", client.ErrStoreUnavailable, errIdle, r.idleTimeout)
+	case r.ctx.Err() != nil:
+		err = r.ctx.Err()
+	case r.body != nil, retry.IsErrorRetryables(retry.DefaultRetryables).IsErrorRetryable(err).Bool(), hasResponse && response.HTTPStatusCode() == http.StatusTooManyRequests:
+		err = fmt.Errorf("%w: %w", client.ErrStoreUnavailable, err)
+	case hasResponse && response.HTTPStatusCode() == http.StatusNotFound:
+		err = fs.ErrNotExist
+	}
+	return fmt.Errorf("%s: %w", r.url, err)
+}

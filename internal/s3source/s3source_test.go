@@ -1,0 +1,62 @@
+package s3source
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/client"
+)
+
+func TestOnlyErrorsThatMayPassAreUnavailable(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		key := path.Base(request.URL.Path)
+		if statusCode, err := strconv.Atoi(key); err == nil {
+			writer.WriteHeader(statusCode)
+			return
+		}
+		if key != "silent" {
+			writer.Header().Set("Content-Length", "2")
+			_, _ = io.WriteString(writer, "A")
+			writer.(http.Flusher).Flush()
+		}
+		if key != "cut" {
+			<-request.Context().Done()
+		}
+	}))
+	defer server.Close()
+	for name, value := range map[string]string{
+		"AWS_ENDPOINT_URL_S3": server.URL, "AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test", "AWS_EC2_METADATA_DISABLED": "true",
+		"AWS_CONFIG_FILE": os.DevNull, "AWS_SHARED_CREDENTIALS_FILE": os.DevNull, "AWS_PROFILE": "", "AWS_IGNORE_CONFIGURED_ENDPOINT_URLS": "false",
+	} {
+		t.Setenv(name, value)
+	}
+	store, err := New(t.Context())
+	require.NoError(t, err)
+	readObject := func(key string) error {
+		reader, _, err := store.Open(t.Context(), "s3://bucket/"+key)
+		if err == nil {
+			defer reader.Close()
+			_, err = io.ReadAll(reader)
+		}
+		require.ErrorContains(t, err, "s3://bucket/"+key)
+		return err
+	}
+	for key, isUnavailable := range map[string]bool{"503": true, "500": true, "429": true, "cut": true, "403": false, "404": false} {
+		require.Equal(t, isUnavailable, errors.Is(readObject(key), client.ErrStoreUnavailable), key)
+	}
+	require.ErrorIs(t, readObject("404"), fs.ErrNotExist)
+	store.idleTimeout = 100 * time.Millisecond
+	for _, key := range []string{"silent", "stalled"} {
+		require.ErrorIs(t, readObject(key), client.ErrStoreUnavailable)
+	}
+}
