@@ -62,9 +62,10 @@ func (m *member) cutPower(ctx context.Context) error {
 
 // restart checks the crash image, starts the node and waits for its recovery.
 func (m *member) restart(ctx context.Context) error {
-	if err := m.checkCrashImage(); err != nil {
-		return err
-	}
+	return runSteps(m.checkCrashImage, func() error { return m.start(ctx) })
+}
+
+func (m *member) start(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, livenessTimeout)
 	defer cancel()
 	startTime := time.Now()

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/milvale/sidelog/internal/diskdamage"
 	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/sidestore"
 )
@@ -105,11 +106,5 @@ func damageFile(random *rand.Rand, path string) (err error) {
 	if kind == 1 {
 		return file.Truncate(offset)
 	}
-	var value [1]byte
-	if _, err := file.ReadAt(value[:], offset); err != nil {
-		return err
-	}
-	value[0] ^= 1 << random.IntN(8)
-	_, err = file.WriteAt(value[:], offset)
-	return err
+	return diskdamage.FlipBit(file, offset, random.IntN(8))
 }

@@ -53,19 +53,25 @@ func (w *workload) readReplica(ctx context.Context, g *group, address string) (*
 	}
 	replica := &history.Replica{Address: address, FirstOffset: status.FirstOffset, Size: history.NewSize(status)}
 	for offset := status.FirstOffset; offset < status.NextOffset; {
-		page, err := w.readPage(ctx, g, offset, options)
+		records, err := w.readPageWithPayloads(ctx, g, offset, options)
 		if err != nil {
 			return nil, err
 		}
-		for _, record := range page.Records {
-			if record.Sideloaded {
-				if record, err = w.readPayload(ctx, g, offset, options); err != nil {
-					return nil, err
-				}
-			}
-			replica.Records = append(replica.Records, record)
-			offset++
-		}
+		replica.Records, offset = append(replica.Records, records...), offset+uint64(len(records))
 	}
 	return replica, nil
+}
+
+// readPageWithPayloads also returns the records that precede an error.
+func (w *workload) readPageWithPayloads(ctx context.Context, g *group, offset uint64, options client.ReadOptions) (records []history.Record, err error) {
+	page, err := w.readPage(ctx, g, offset, options)
+	for index, record := range page.Records {
+		if record.Sideloaded {
+			if record, err = w.readPayload(ctx, g, offset+uint64(index), options); err != nil {
+				break
+			}
+		}
+		records = append(records, record)
+	}
+	return records, err
 }

@@ -20,6 +20,8 @@ type Report struct {
 	Directory string `json:"directory,omitempty"`
 
 	FaultCounts map[string]int `json:"fault_counts"`
+	// DamageCounts counts the flipped bits and the unreadable blocks, by what they hit.
+	DamageCounts map[string]int `json:"damage_counts"`
 	// CrashCount counts the processes that were killed or lost power.
 	CrashCount int `json:"crash_count"`
 	// CrashImageCount counts the data directories that were checked before recovery.
@@ -76,7 +78,7 @@ func (d *Durations) String() string {
 func newReport(seed uint64) *Report {
 	return &Report{
 		Seed: seed, Violations: []string{}, FaultCounts: map[string]int{}, AppendCounts: map[history.Outcome]int{},
-		ErrorCounts: map[string]int{}, WriteGaps: map[string]*Durations{},
+		ErrorCounts: map[string]int{}, DamageCounts: map[string]int{}, WriteGaps: map[string]*Durations{},
 	}
 }
 

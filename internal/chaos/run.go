@@ -10,12 +10,14 @@ import (
 	"log"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
 
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/devcluster"
+	"github.com/milvale/sidelog/internal/diskdamage"
 	"github.com/milvale/sidelog/internal/localfile"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
@@ -33,6 +35,9 @@ type runner struct {
 	workload    *workload
 	backups     *backupClient
 	keyedGroups []*keyedGroup
+	// finalGroups are those of runFinalFault.
+	finalGroups    []*group
+	recordInjector *diskdamage.Injector
 	// network and members are unset for an existing cluster.
 	network *network
 	members []*member
@@ -48,7 +53,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create the run's directory: %w", err)
 	}
-	r := &runner{config: config, directory: directory, report: newReport(config.Seed)}
+	r := &runner{config: config, directory: directory, report: newReport(config.Seed), recordInjector: diskdamage.NewInjector(diskdamage.ScopeRecords)}
 	if err := errors.Join(r.runOnCluster(ctx), ctx.Err()); err != nil {
 		return nil, errors.Join(err, os.RemoveAll(directory))
 	}
@@ -112,7 +117,7 @@ func (r *runner) runAndCheck(ctx context.Context) {
 	if len(r.report.Violations) == 0 {
 		r.report.addViolations(r.checkFinalState(ctx))
 	}
-	for _, g := range r.workload.groups {
+	for _, g := range slices.Concat(r.workload.groups, r.finalGroups) {
 		r.report.countHistory(&g.history)
 	}
 	for _, m := range r.members {
@@ -135,7 +140,7 @@ func (r *runner) runLoad(ctx context.Context) error {
 	defer r.workload.startClients(ctx, r.config.Seed)()
 	defer r.backups.start(ctx, r.config.Seed)()
 	defer r.startKeyClients(ctx)()
-	if r.config.isExternal() {
+	if r.config.isExternal() || len(selectFaults(r.config.Faults)) == 0 {
 		wakeup.Sleep(ctx, r.config.Duration)
 		return nil
 	}
@@ -155,6 +160,9 @@ func (r *runner) checkFinalState(ctx context.Context) error {
 	}
 	if verifyError == nil {
 		verifyError = r.stopAndCheckDisks()
+	}
+	if verifyError == nil && !r.config.isExternal() && (len(r.config.Faults) == 0 || slices.Contains(r.config.Faults, finalFaultName)) {
+		verifyError = r.runFinalFault(ctx)
 	}
 	for _, g := range r.workload.groups {
 		r.report.addViolations(g.history.Check()...)
@@ -187,7 +195,7 @@ func (r *runner) saveHistory() error {
 		return err
 	}
 	writer := bufio.NewWriter(file)
-	for _, g := range r.workload.groups {
+	for _, g := range slices.Concat(r.workload.groups, r.finalGroups) {
 		err = errors.Join(err, json.NewEncoder(writer).Encode(&g.history))
 	}
 	return errors.Join(err, writer.Flush(), file.Close())

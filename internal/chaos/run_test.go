@@ -62,6 +62,17 @@ func TestClockJumpsAndReplacedDirectories(t *testing.T) {
 	}
 }
 
+func TestDamageOnAllNodes(t *testing.T) {
+	for _, name := range []string{"record-damage", "record-damage-rebuild", "last-frame-damage", finalFaultName} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			config := newTestConfig(t)
+			config.Faults, config.NodeCount, config.Duration = []string{name}, 3, 2*time.Second
+			require.NotEmpty(t, requireCleanRun(t, config).DamageCounts)
+		})
+	}
+}
+
 func TestRunOnExistingCluster(t *testing.T) {
 	config := newTestConfig(t)
 	config.Addresses, config.Duration = devtest.StartCluster(t, devcluster.Config{}).Addresses(), 2*time.Second

@@ -3,7 +3,7 @@ package chaos
 // The schedule is a sequence of episodes. An episode injects one fault, holds it
 // and undoes it, sometimes beside a second fault on another node. The next
 // episode does not wait for replicas to catch up, unless it damages a disk: at
-// most one disk is damaged at a time, which every group survives.
+// most one store is lost at a time, which every group survives.
 
 import (
 	"context"
@@ -71,6 +71,10 @@ var faults = []fault{
 	{name: "rollback", weight: 1, inject: (*episode).injectRollback, isCrash: true, isDamaging: true, isExclusive: true},
 	{name: "side-file-damage", weight: 1, inject: (*episode).injectSideFileDamage, isDamaging: true},
 	{name: "main-store-damage", weight: 1, inject: (*episode).injectMainStoreDamage, isCrash: true, isDamaging: true, isExclusive: true},
+	{name: "last-frame-damage", weight: 1, inject: (*episode).injectLastFrameDamage, isCrash: true, isDamaging: true, isExclusive: true},
+	{name: "record-damage", weight: 2, inject: (*episode).injectRecordDamage, isDamaging: true, isExclusive: true},
+	{name: "record-damage-rebuild", weight: 1, inject: (*episode).injectRecordDamageDuringRebuild, isCrash: true, isDamaging: true, isExclusive: true},
+	{name: finalFaultName},
 }
 
 // ListFaults returns the names that Config.Faults accepts.

@@ -2,6 +2,7 @@ package devcluster
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -37,6 +38,8 @@ type Node struct {
 	LogPath string
 	// Command is the argument vector of the next start.
 	Command []string
+	// BadBlocks are unreadable for the next process only. They need Config.FaultLayer.
+	BadBlocks []faultfs.BadBlock
 
 	config      *Config
 	extraArgs   []string
@@ -55,6 +58,13 @@ func (n *Node) StartProcess() error {
 	}
 	defer logFile.Close()
 	command := exec.Command(n.Command[0], n.Command[1:]...)
+	if len(n.BadBlocks) > 0 {
+		encoded, err := json.Marshal(n.BadBlocks)
+		if err != nil {
+			return err
+		}
+		command.Args, n.BadBlocks = append(command.Args, "--fault-bad-blocks", string(encoded)), nil
+	}
 	command.Stdout, command.Stderr = logFile, logFile
 	// Inherited SIDELOG_* variables would set flags that Command does not show.
 	command.Env = slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, "SIDELOG_") })

@@ -53,7 +53,7 @@ type Disk struct {
 	Name      string
 	FS        vfs.FS
 	Directory string
-	// IsRunning means that the node has replayed its frames, and that its last frame may be unsynced.
+	// IsRunning means that the last frame may be unsynced.
 	IsRunning bool
 	// CheckpointedSequence is a frame that no start replays any more, or 0 if none is known.
 	CheckpointedSequence uint64

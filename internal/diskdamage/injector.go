@@ -56,6 +56,7 @@ type Injector struct {
 	damagedCopies map[entryID][]string
 	// malformedPaths holds, by disk, the segments whose frames can no longer be listed.
 	malformedPaths map[string][]string
+	damagedFrames  map[string]frameDamage
 }
 
 // Scope says which bytes an Injector may damage.
@@ -73,7 +74,7 @@ const (
 
 // NewInjector returns an Injector for undamaged disks.
 func NewInjector(scope Scope) *Injector {
-	return &Injector{scope: scope, damagedCopies: map[entryID][]string{}, malformedPaths: map[string][]string{}}
+	return &Injector{scope: scope, damagedCopies: map[entryID][]string{}, malformedPaths: map[string][]string{}, damagedFrames: map[string]frameDamage{}}
 }
 
 // FindLastSequence returns the sequence of the last frame on disk, for its CheckpointedSequence after the next checkpoint.
@@ -125,7 +126,11 @@ func (i *Injector) listCandidates(target *scannedDisk) (candidates [][]*region) 
 		}
 	}
 	for _, kind := range slices.Sorted(maps.Keys(regions)) {
-		candidates = append(candidates, regions[kind])
+		weight := 1
+		if i.scope == ScopeRecords && (kind == KindRecord || kind == damagedElsewhere) {
+			weight = 3
+		}
+		candidates = append(candidates, slices.Repeat([][]*region{regions[kind]}, weight)...)
 	}
 	return candidates
 }
@@ -140,14 +145,23 @@ func (i *Injector) isInScope(target *scannedDisk, r *region, isUnreadable bool) 
 	case r.frame == nil:
 		// The staged file of a running node becomes a copy of an entry that is not known yet.
 		return r.kind == KindSideFile || r.kind == KindUnusedTail || r.kind == KindStagedFile && !target.IsRunning
-	case r.frame.Sequence <= target.CheckpointedSequence:
-		return true
-	case isUnreadable:
-		// A start needs all but the records of the frames after the checkpoint. A bad block ends with the process.
-		return target.IsRunning
 	default:
-		return r.kind == KindRecord || r.kind == KindDroppedRecord || r.kind == KindFramePadding
+		// If the last frame is unreadable, the ends of the logs are unknown.
+		return !isUnreadable || !target.isInTornWriteWindow(r.frame)
 	}
+}
+
+// frameDamage holds, by sequence, the damaged frames that a start may replay. The value is true if more than records are damaged.
+type frameDamage map[uint64]bool
+
+// isReplayable reports whether each damaged frame has an intact summary in its successor.
+func (d frameDamage) isReplayable() bool {
+	for sequence := range d {
+		if d[sequence+1] {
+			return false
+		}
+	}
+	return true
 }
 
 // admitDamage records damage, unless one of the regions that it touches is outside the scope.
@@ -158,6 +172,8 @@ func (i *Injector) admitDamage(damage Damage, target *scannedDisk, disks []*scan
 		end = start + faultfs.BlockBytes
 	}
 	var entries []entryID
+	frames := frameDamage{}
+	maps.Copy(frames, i.damagedFrames[target.Name])
 	for _, r := range target.regions {
 		if r.path != damage.Path || r.end <= start || r.start >= end {
 			continue
@@ -168,6 +184,12 @@ func (i *Injector) admitDamage(damage Damage, target *scannedDisk, disks []*scan
 		if r.entry != (entryID{}) {
 			entries = append(entries, r.entry)
 		}
+		if r.frame != nil && r.frame.Sequence > target.CheckpointedSequence {
+			frames[r.frame.Sequence] = frames[r.frame.Sequence] || damage.IsUnreadable || r.kind != KindRecord && r.kind != KindDroppedRecord
+		}
+	}
+	if i.scope == ScopeRecords && !frames.isReplayable() {
+		return false
 	}
 	for _, entry := range entries {
 		hasIntactCopy := func(other *scannedDisk) bool {
@@ -177,6 +199,7 @@ func (i *Injector) admitDamage(damage Damage, target *scannedDisk, disks []*scan
 			return false
 		}
 	}
+	i.damagedFrames[target.Name] = frames
 	for _, entry := range entries {
 		i.damagedCopies[entry] = append(i.damagedCopies[entry], target.Name)
 	}

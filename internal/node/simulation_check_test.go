@@ -104,18 +104,23 @@ func (g *simulatedGroup) copyLog(ctx context.Context, p *process) (offset uint64
 	}
 }
 
+// settleLog copies the final log. The commit of a fence settles every attempt with an unknown outcome.
+func (g *simulatedGroup) settleLog(ctx context.Context) error {
+	p := g.findLeaderProcess(ctx)
+	_, err := p.Execute(ctx, &api.CommandRequest{GroupId: g.id, Command: &api.CommandRequest_Fence{Fence: &api.Fence{}}})
+	if err == nil {
+		_, err = g.copyLog(ctx, p)
+	}
+	return err
+}
+
 func (s *simulation) checkFinalState() {
-	// The commit of a fence settles every attempt with an unknown outcome.
 	for _, g := range s.groups {
-		waitUntil(s.t, "the log is copied and a command commits", func() bool {
-			p := g.findLeaderProcess(s.t.Context())
-			_, err := p.Execute(s.t.Context(), &api.CommandRequest{GroupId: g.id, Command: &api.CommandRequest_Fence{Fence: &api.Fence{}}})
-			if err == nil {
-				_, err = g.copyLog(s.t.Context(), p)
-			}
-			return err == nil
-		})
+		waitUntil(s.t, "the log is copied and a command commits", func() bool { return g.settleLog(s.t.Context()) == nil })
 		g.checkAnswers()
+	}
+	if s.damageScope != 0 {
+		s.waitForRepair()
 	}
 	sideFileCount := 0
 	for _, g := range s.groups {
@@ -132,6 +137,10 @@ func (s *simulation) checkFinalState() {
 // checkAnswers compares every answer with the final log.
 func (g *simulatedGroup) checkAnswers() {
 	require.Len(g.t, g.log, int(g.copiedOffset), "a replica served a record past the end of group %d", g.id)
+	g.checkAttempts(true)
+}
+
+func (g *simulatedGroup) checkAttempts(isLogComplete bool) {
 	offsets := map[*simulatedRecord]uint64{}
 	for offset, attempt := range g.log {
 		require.NotEqual(g.t, api.Outcome_OUTCOME_REFUSED, attempt.err.GetOutcome(), "refused attempt %s is at offset %d", attempt.name, offset)
@@ -140,8 +149,7 @@ func (g *simulatedGroup) checkAnswers() {
 		offsets[attempt.record] = offset
 	}
 	for _, attempt := range g.attempts {
-		if attempt.err.GetCode() == api.Code_CODE_KEY_CONFLICT {
-			offset, isStored := offsets[attempt.record]
+		if offset, isStored := offsets[attempt.record]; attempt.err.GetCode() == api.Code_CODE_KEY_CONFLICT && (isStored || isLogComplete) {
 			require.True(g.t, isStored && g.log[offset].name != attempt.metadata, "attempt %s conflicts with no attempt in the log", attempt.name)
 			require.ErrorContains(g.t, attempt.err, fmt.Sprintf("different metadata, job ID or snapshot mark, at offset %d", offset))
 		}

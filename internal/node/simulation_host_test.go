@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"net"
@@ -28,6 +29,7 @@ type simulatedHost struct {
 	// takesDamage is set on at most one host, so every committed payload has an intact copy.
 	takesDamage, hasDamage bool
 	syncDelay              time.Duration
+	checkpointedSequence   atomic.Uint64
 }
 
 // process is one run of a node. After a power loss it runs on until it is closed,
@@ -59,10 +61,13 @@ func (c processConn) Write(data []byte) (int, error) {
 
 func (s *simulation) startHosts() {
 	damagedIndex, maxDiskBytes := s.random.IntN(2*len(s.nodes)), drawElement[int64](s.random, 0, 0, 48<<20, 128<<20)
+	if s.damageScope != 0 {
+		maxDiskBytes = cmp.Or(maxDiskBytes, 256<<20) // It makes the segments short.
+	}
 	for index, n := range s.nodes {
 		h := &simulatedHost{
 			testNode: n, simulation: s, random: rand.New(rand.NewPCG(s.random.Uint64(), 0)),
-			takesDamage: index == damagedIndex, syncDelay: drawElement(s.random, 0, time.Millisecond, 20*time.Millisecond),
+			takesDamage: index == damagedIndex && s.damageScope == 0, syncDelay: drawElement(s.random, 0, time.Millisecond, 20*time.Millisecond),
 		}
 		n.options.Logger, n.options.MaxDiskBytes = s.logger.With("node", n.options.Address), maxDiskBytes
 		n.faults = faultfs.New(n.baseFS, h.random.Uint64())
@@ -84,13 +89,24 @@ func (h *simulatedHost) startProcess() {
 		return processConn{conn, p}, nil
 	}
 	previous := h.Node
-	h.open()
-	if previous != nil {
-		require.Equal(h.cluster.t, previous.StoreID(), h.StoreID(), "%s replaced an undamaged store", h.options.Address)
+	if err := h.tryOpen(); err != nil {
+		require.True(h.cluster.t, h.simulation.mayLoseStores(), "I13: %s does not start: %v", h.options.Address, err)
+		h.simulation.recordEvent("failed start", "node", h.options.Address, "error", err)
+		// The next start has no bad blocks.
+		h.faults, h.restartTime = faultfs.New(h.baseFS, h.random.Uint64()), time.Now().Add(2*time.Second)
+		return
+	}
+	if previous != nil && previous.StoreID() != h.StoreID() {
+		require.True(h.cluster.t, h.simulation.mayLoseStores(), "I13: %s replaced a store whose votes and log ends are intact", h.options.Address)
+		h.simulation.recordEvent("lost store", "node", h.options.Address)
+	}
+	if previous == nil || previous.StoreID() != h.StoreID() {
+		h.checkpointedSequence.Store(0)
 	}
 	p.Node = h.Node
 	h.faults.SetObserver(func(event faultfs.Event) { h.observeOperation(p, event) })
 	h.process.Store(p)
+	h.simulation.announceStores()
 }
 
 // observeOperation runs before each change to the disk.
@@ -138,7 +154,10 @@ func (s *simulation) superviseHosts() {
 			h.stopProcess()
 		case p.Err() != nil:
 			s.recordEvent("failed store", "node", h.options.Address, "error", p.Err())
-			require.Regexp(s.t, "input/output error|no space left", p.Err().Error(), "only an injected error may stop a node")
+			if !s.mayLoseStores() {
+				require.Regexp(s.t, "input/output error|no space left", p.Err().Error(), "only an injected error may stop a node")
+				require.NotRegexp(s.t, `read /\S+: input/output error`, p.Err().Error(), "I13: an unreadable record may not stop a node")
+			}
 			h.stopProcess()
 		}
 	}
@@ -171,7 +190,9 @@ func (h *simulatedHost) stopProcess() {
 // checkCrashImage checks I1, I2 and I3 before recovery can repair anything.
 func (h *simulatedHost) checkCrashImage() {
 	report, err := Fsck(h.baseFS, h.options.Directory)
-	require.NoError(h.cluster.t, err)
+	if !h.hasDamage || !h.simulation.mayLoseStores() {
+		require.NoError(h.cluster.t, err, "fsck of the crash image of %s", h.options.Address)
+	}
 	if !h.hasDamage {
 		require.Len(h.cluster.t, report.Errors, int(report.OrphanCount), "the crash image of %s may only have orphans", h.options.Address)
 	}

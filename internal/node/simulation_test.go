@@ -16,12 +16,13 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
 
+	"github.com/milvale/sidelog/internal/diskdamage"
 	"github.com/milvale/sidelog/internal/replica/raftgroup"
 )
 
 var (
-	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestRandomFaults")
-	seedCount = flag.Uint64("seed-count", defaultSeedCount, "number of seeds of TestRandomFaults")
+	firstSeed = flag.Uint64("first-seed", 1, "first seed of each TestRandom test")
+	seedCount = flag.Uint64("seed-count", defaultSeedCount, "number of seeds of each TestRandom test")
 	printLog  = flag.Bool("print-log", false, "print the log of a seed that passes")
 )
 
@@ -42,6 +43,8 @@ type simulation struct {
 	// schedule holds the faults by their step.
 	schedule map[int][]func()
 	clients  sync.WaitGroup
+	// damageScope is 0 in TestRandomFaults.
+	damageScope diskdamage.Scope
 
 	mutex       sync.Mutex
 	eventCounts map[string]int
@@ -72,7 +75,7 @@ func (s *simulation) extendTrace(values ...any) {
 }
 
 // runSeed returns how often each kind of event happened.
-func runSeed(t *testing.T, seed uint64) map[string]int {
+func runSeed(t *testing.T, seed uint64, damageScope diskdamage.Scope) map[string]int {
 	var log bytes.Buffer
 	defer func() {
 		if t.Failed() || *printLog {
@@ -81,7 +84,7 @@ func runSeed(t *testing.T, seed uint64) map[string]int {
 	}()
 	s := &simulation{
 		random: rand.New(rand.NewPCG(seed, 0)), logger: slog.New(slog.NewTextHandler(&log, nil)),
-		schedule: map[int][]func(){}, eventCounts: map[string]int{}, trace: xxh3.New(),
+		schedule: map[int][]func(){}, eventCounts: map[string]int{}, trace: xxh3.New(), damageScope: damageScope,
 	}
 	synctest.Test(t, func(t *testing.T) {
 		s.testCluster = newCluster(t)
@@ -92,6 +95,9 @@ func runSeed(t *testing.T, seed uint64) map[string]int {
 		}
 		s.scheduleFaults()
 		s.startClients()
+		if damageScope != 0 {
+			s.scheduleDamage()
+		}
 		for step := range int(faultPhaseDuration / controlInterval) {
 			for _, injectFault := range s.schedule[step] {
 				injectFault()
@@ -101,7 +107,11 @@ func runSeed(t *testing.T, seed uint64) map[string]int {
 		}
 		s.endFaults()
 		s.clients.Wait()
-		s.checkFinalState()
+		if s.mayLoseStores() {
+			s.checkRemainingAnswers()
+		} else {
+			s.checkFinalState()
+		}
 		s.logger.Info("passed", "trace_hash", s.trace.Sum64())
 	})
 	require.False(t, strings.Contains(log.String(), raftgroup.ViolationMessage), raftgroup.ViolationMessage)
@@ -110,9 +120,16 @@ func runSeed(t *testing.T, seed uint64) map[string]int {
 }
 
 func TestRandomFaults(t *testing.T) {
+	runSeeds(t, 0, []string{
+		"acknowledged import", "acknowledged inline", "unknown", "refused disk_full", "refused invalid_argument",
+		"truncation", "power loss", "failed store", "damaged file", "download", "reused file",
+	})
+}
+
+func runSeeds(t *testing.T, damageScope diskdamage.Scope, expectedEvents []string) {
 	var mutex sync.Mutex
 	totals := map[string]int{}
-	t.Cleanup(func() { checkCoverage(t, totals) })
+	t.Cleanup(func() { checkCoverage(t, totals, expectedEvents) })
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			if *seedCount == 1 {
@@ -120,7 +137,7 @@ func TestRandomFaults(t *testing.T) {
 			} else {
 				t.Parallel()
 			}
-			counts := runSeed(t, seed)
+			counts := runSeed(t, seed, damageScope)
 			mutex.Lock()
 			defer mutex.Unlock()
 			for kind, count := range counts {
@@ -132,15 +149,12 @@ func TestRandomFaults(t *testing.T) {
 }
 
 // checkCoverage fails if the workload has stopped reaching a kind of fault or answer.
-func checkCoverage(t *testing.T, totals map[string]int) {
+func checkCoverage(t *testing.T, totals map[string]int, expectedEvents []string) {
 	t.Logf("event counts: %v", totals)
 	if totals["seed"] < 24 {
 		return // A few seeds need not reach every event.
 	}
-	for _, kind := range []string{
-		"acknowledged import", "acknowledged inline", "unknown", "refused disk_full", "refused invalid_argument",
-		"truncation", "power loss", "failed store", "damaged file", "download", "reused file",
-	} {
+	for _, kind := range expectedEvents {
 		require.Positive(t, totals[kind], "no seed reached the event %q", kind)
 	}
 }

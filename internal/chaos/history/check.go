@@ -7,11 +7,13 @@ import (
 	"github.com/milvale/sidelog/api"
 )
 
-// checkers has one entry per property. Each returns the first violation in a group.
-var checkers = []struct {
+// checker returns the first violation of its property in a group.
+type checker struct {
 	property string
 	check    func(*Group) error
-}{
+}
+
+var checkers = []checker{
 	{"acknowledged records are unaltered", checkAcknowledged},
 	{"the log holds only sent records", checkSent},
 	{"refused appends are absent", checkRefused},
@@ -26,7 +28,9 @@ var checkers = []struct {
 }
 
 // Check returns one error for each property that the group's history violates.
-func (g *Group) Check() (violations []error) {
+func (g *Group) Check() []error { return g.runCheckers(checkers) }
+
+func (g *Group) runCheckers(checkers []checker) (violations []error) {
 	for _, checker := range checkers {
 		if err := checker.check(g); err != nil {
 			violations = append(violations, fmt.Errorf("group %s violates %q: %w", g.Name, checker.property, err))

@@ -19,6 +19,7 @@ import (
 )
 
 type options struct {
+	testName             string
 	firstSeed, seedCount uint64
 	printsLog, runsTwice bool
 }
@@ -27,6 +28,7 @@ var traceHashPattern = regexp.MustCompile(`trace_hash=\w+`)
 
 func main() {
 	var o options
+	flag.StringVar(&o.testName, "test", "TestRandomFaults", "TestRandomFaults, TestRandomRecordDamage or TestRandomFileDamage")
 	flag.Uint64Var(&o.firstSeed, "first-seed", 1, "first seed")
 	flag.Uint64Var(&o.seedCount, "seed-count", 1, "number of seeds")
 	flag.BoolVar(&o.printsLog, "print-log", false, "print the log of a seed that passes")
@@ -83,19 +85,19 @@ func buildTests(directory string) (binaryPath string, err error) {
 }
 
 func (o options) checkSeed(binaryPath string, seed uint64) ([]byte, error) {
-	output, err := runSeed(binaryPath, seed)
+	output, err := o.runSeed(binaryPath, seed)
 	if err != nil || !o.runsTwice {
 		return output, err
 	}
-	secondOutput, err := runSeed(binaryPath, seed)
+	secondOutput, err := o.runSeed(binaryPath, seed)
 	if hash := traceHashPattern.Find(output); err == nil && (hash == nil || !bytes.Equal(hash, traceHashPattern.Find(secondOutput))) {
 		return nil, fmt.Errorf("the first run has %q and the second %q", hash, traceHashPattern.Find(secondOutput))
 	}
 	return secondOutput, err
 }
 
-func runSeed(binaryPath string, seed uint64) ([]byte, error) {
-	command := exec.Command(binaryPath, "-test.run=^TestRandomFaults$", "-test.v", "-test.timeout=30s", "-print-log", "-seed-count=1", fmt.Sprint("-first-seed=", seed))
+func (o options) runSeed(binaryPath string, seed uint64) ([]byte, error) {
+	command := exec.Command(binaryPath, "-test.run=^"+o.testName+"$", "-test.v", "-test.timeout=30s", "-print-log", "-seed-count=1", fmt.Sprint("-first-seed=", seed))
 	command.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off")
 	return command.CombinedOutput()
 }
