@@ -75,10 +75,14 @@ func (g *Group) Read(ctx context.Context, fromOffset uint64, options ReadOptions
 	if err != nil {
 		return nil, err
 	}
-	page, err := callLog(ctx, g.client, router, readConnection, api.LogClient.Read, &api.ReadRequest{
+	request := &api.ReadRequest{
 		Group: g.name, GroupId: g.id, FromOffset: fromOffset, Consistency: options.getConsistency(), MinOffset: options.MinOffset,
 		MaxRecords: uint32(min(options.MaxRecords, math.MaxInt32)), MaxBytes: uint32(min(options.MaxBytes, maxResponseBytes/2)),
-	})
+	}
+	page, err := callLog(ctx, g.client, router, readConnection, api.LogClient.Read, request)
+	if api.GetCode(err) == api.Code_CODE_DAMAGED && options.Address == "" && !options.Follower {
+		page, err = g.readFromFollowers(ctx, request, api.AsError(err))
+	}
 	raise(&g.nextOffset, page.GetNextOffset())
 	return page, err
 }

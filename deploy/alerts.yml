@@ -87,6 +87,19 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has {{ $value }} replicas that have stopped applying entries."
 
+      - alert: SidelogDamagedEntries
+        expr: sidelog_damaged_entries + sidelog_damaged_index_tables > 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value }} damaged entries or index tables that no peer has replaced."
+
+      - alert: SidelogEntriesRepaired
+        expr: increase(sidelog_repaired_entries_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has repaired damaged entries, so its disk may be failing."
+
       - alert: SidelogDamagedFiles
         expr: sidelog_damaged_side_files > 0
         for: 10m

@@ -45,7 +45,7 @@ func newStatusCommand(options *globalOptions) *cobra.Command {
 					{"meta leader", cmp.Or(status.GetMetaLeader(), "-")},
 					{"clocks", formatClocks(status.GetNodes())},
 				}
-				return s.printTable(status, slices.Concat(rows, buildHealthRows(status),
+				return s.printTable(status, slices.Concat(rows, buildHealthRows(status), buildDamageRows(status.GetNodes()),
 					[][]any{{"default retention", formatRetention(status.GetDefaultRetention())}, {}},
 					buildNodeRows(status.GetNodes()...), buildUnhealthyGroupRows(status.GetUnhealthyGroups())))
 			})

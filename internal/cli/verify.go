@@ -32,7 +32,7 @@ func newVerifyCommand(options *globalOptions) *cobra.Command {
 					{"verified", formatSize(report.GetVerifiedBytes())},
 					{"orphans", report.GetOrphanCount()},
 					{"dangling references", report.GetDanglingCount()},
-					{"damaged files", report.GetDamagedCount()},
+					{"damaged files and entries", report.GetDamagedCount()},
 					{"drift bytes", report.GetDriftBytes()},
 					{"divergent groups", report.GetDivergentGroupCount()},
 					{"unreachable replicas", report.GetUnreachableReplicaCount()},

@@ -15,6 +15,8 @@ import (
 const (
 	minRepairDelay = 250 * time.Millisecond
 	maxRepairDelay = 8 * time.Second
+	// From overdueRepairDelay on, a halted replica asks every known store.
+	overdueRepairDelay = 2 * time.Second
 )
 
 // entryDamage lists the stored entries that await repair (I13). It is not durable: after a
@@ -75,16 +77,18 @@ func (d *entryDamage) addRanges(groupID uint64, ranges []*pb.EntryRange) (isFirs
 	return len(group.known) == 0
 }
 
-// startAttempts returns the damage of each group whose repair is due. finishAttempt must follow for each.
-func (d *entryDamage) startAttempts() map[uint64][]*pb.EntryRange {
+// startAttempts returns the repairs that are due, in the order of their groups. finishAttempt must follow for each.
+func (d *entryDamage) startAttempts() (due []*groupRepair) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	due, now := map[uint64][]*pb.EntryRange{}, time.Now()
+	now := time.Now()
 	for groupID, group := range d.groups {
 		if !group.dueTime.After(now) {
-			due[groupID], group.reported = group.known, nil
+			due = append(due, &groupRepair{groupID: groupID, damaged: group.known, isOverdue: group.retryDelay >= overdueRepairDelay})
+			group.reported = nil
 		}
 	}
+	slices.SortFunc(due, func(a, b *groupRepair) int { return cmp.Compare(a.groupID, b.groupID) })
 	return due
 }
 

@@ -11,7 +11,6 @@ import (
 	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
-	"github.com/milvale/sidelog/internal/sidestore"
 )
 
 // This file replaces damaged entries with copies from other replicas (I13). One unreadable
@@ -22,25 +21,19 @@ const (
 	repairBatchGroupCount = 256
 	// maxQueryCount bounds the queries of one pb.EntryRequest.
 	maxQueryCount = 1024
-	// damageSearchBytes is what one step reads in search of the end of a damaged extent.
-	damageSearchBytes = 64 << 10
 )
 
 // groupRepair is one attempt to repair one group.
 type groupRepair struct {
-	groupID uint64
-	sources []uint64
-	damaged []*pb.EntryRange
+	groupID   uint64
+	sources   []uint64
+	damaged   []*pb.EntryRange
+	isOverdue bool
 }
 
 // repairEntries makes one attempt for each group that is due. It reports whether any damage remains.
 func (n *Node) repairEntries() (hasDamage bool) {
-	due := n.damagedEntries.startAttempts()
-	for groupIDs := range slices.Chunk(slices.Sorted(maps.Keys(due)), repairBatchGroupCount) {
-		repairs := make([]*groupRepair, len(groupIDs))
-		for i, groupID := range groupIDs {
-			repairs[i] = &groupRepair{groupID: groupID, damaged: due[groupID]}
-		}
+	for repairs := range slices.Chunk(n.damagedEntries.startAttempts(), repairBatchGroupCount) {
 		err, remainingCount := n.repairGroups(repairs), uint64(0)
 		for _, repair := range repairs {
 			remainingCount += countEntries(repair.damaged)
@@ -59,10 +52,7 @@ func (n *Node) repairEntries() (hasDamage bool) {
 func (n *Node) repairGroups(repairs []*groupRepair) error {
 	sources := map[uint64]bool{}
 	for _, repair := range repairs {
-		// call fails only if the node has stopped.
-		repair.sources, _ = call(n.ctx, n.getWorker(repair.groupID), func(set *replica.Set, done func([]uint64, *api.Error)) {
-			done(set.ListRepairSources(repair.groupID), nil)
-		})
+		repair.sources = n.listRepairSources(repair)
 		for _, storeID := range repair.sources {
 			sources[storeID] = true
 		}
@@ -96,6 +86,22 @@ func (n *Node) repairGroups(repairs []*groupRepair) error {
 	})
 }
 
+// listRepairSources returns the group's members and leader. A halted replica may lack the
+// membership changes that added the only intact copy, so it finally asks every known store.
+func (n *Node) listRepairSources(repair *groupRepair) []uint64 {
+	summary, err := n.GetReplica(n.ctx, repair.groupID)
+	switch {
+	case err != nil:
+		return nil // The replica was removed, or the node has stopped.
+	case summary.HaltCause != "" && repair.isOverdue:
+		return slices.AppendSeq(summary.Group.ListStores(), maps.Keys(n.ListAddresses()))
+	case summary.LeaderStoreId != 0:
+		return append(summary.Group.ListStores(), summary.LeaderStoreId)
+	default:
+		return summary.Group.ListStores()
+	}
+}
+
 func (r *groupRepair) hasSource(storeID uint64) bool { return slices.Contains(r.sources, storeID) }
 
 func buildQueries(repairs []*groupRepair, storeID uint64) (queries []*pb.EntryQuery) {
@@ -110,21 +116,13 @@ func buildQueries(repairs []*groupRepair, storeID uint64) (queries []*pb.EntryQu
 	return queries
 }
 
-// recheckDamage reads the listed entries again, and the following ones until a step finds no damage.
-// It drops those that are intact or no longer stored. If the index is unreadable, it changes nothing.
+// recheckDamage updates repair.damaged from the store.
 func (n *Node) recheckDamage(repair *groupRepair) {
-	var damaged []*pb.EntryRange
-	nextIndex := uint64(1)
-	for _, listed := range repair.damaged {
-		for hasDamage := false; nextIndex != 0 && (nextIndex <= listed.Last || hasDamage); {
-			result, err := n.checkEntries(sidestore.PriorityUrgent, repair.groupID, max(nextIndex, listed.First), damageSearchBytes)
-			if err != nil {
-				return
-			}
-			damaged, nextIndex, hasDamage = append(damaged, result.Damaged...), result.NextIndex, len(result.Damaged) > 0
-		}
+	if damaged, err := n.findDamage(repair.groupID, repair.damaged); err == nil {
+		repair.damaged = damaged
+	} else {
+		repair.sources = nil // No copy can replace an entry whose index is unreadable.
 	}
-	repair.damaged = mergeRanges(damaged)
 }
 
 // storeCopies repairs with the copies that the replicas admit. The store compares their indexes and terms.
@@ -151,14 +149,12 @@ func (n *Node) storeCopies(fromStore uint64, groups []*pb.EntryCopies) error {
 	if len(entriesByGroup) == 0 {
 		return decodeErr
 	}
-	return errors.Join(decodeErr, n.readStore(func() error {
-		repairedCount, err := n.store.RepairEntries(n.ctx, entriesByGroup)
-		if repairedCount > 0 {
-			n.repairedEntryCount.Add(uint64(repairedCount))
-			n.config.Logger.Info("repaired entries", "entries", repairedCount, "groups", len(entriesByGroup), "source", n.GetAddress(fromStore))
-		}
-		return err
-	}))
+	repairedCount, err := n.store.RepairEntries(n.ctx, entriesByGroup)
+	if repairedCount > 0 {
+		n.repairedEntryCount.Add(uint64(repairedCount))
+		n.config.Logger.Info("repaired entries", "entries", repairedCount, "groups", len(entriesByGroup), "source", n.GetAddress(fromStore))
+	}
+	return errors.Join(decodeErr, err)
 }
 
 // decodeCopies returns the entries before the first malformed one.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
 )
 
 // These scenarios cover Raft's rules for a replica with a damaged unapplied entry (I13).
@@ -114,5 +115,40 @@ func TestSnapshotReplacesADamagedEntryThatPeersTruncated(t *testing.T) {
 		require.True(t, g.appendWithOptions(g.makeRecord(4), &api.AppendOptions{IdempotencyKey: "key"}).Duplicate)
 		damaged.restart()
 		g.requireRecordsOnAll(5, g.appendEntries(5, 6)...)
+	})
+}
+
+func TestHaltedReplicasFindAMemberThatTheyDoNotKnowYet(t *testing.T) {
+	runDamageTest(t, func(t *testing.T, c *testCluster) {
+		g, learner := c.createGroup(), c.nodes[2]
+		records := g.appendEntries(0, 2)
+		learner.replaceDisk()
+		g.addLearner(learner)
+		g.requireRecordsOnAll(0, records...)
+		for _, n := range c.nodes[:2] {
+			n.stopWithUnappliedDamage(records[0])
+		}
+		for _, n := range c.nodes[:2] {
+			n.start()
+			require.Nil(t, g.getSummary(n).Group.FindStore(learner.StoreID()))
+		}
+		g.requireRecordsOnAll(0, records...)
+	})
+}
+
+// A copy carries its source's commit index, which a leader of an earlier term must never see.
+func TestReplicaEntersTheTermOfItsSourceBeforeItStoresACopy(t *testing.T) {
+	runDamageTest(t, func(t *testing.T, c *testCluster) {
+		g, _ := c.createAppliedGroup(1)
+		source, receiver := c.nodes[1], c.nodes[2]
+		c.isolateNode(receiver)
+		g.moveLeader(source)
+		require.Less(t, g.getSummary(receiver).Term, g.getSummary(source).Term)
+		response, err := source.readEntryCopies(t.Context(), &pb.EntryRequest{Queries: []*pb.EntryQuery{{GroupId: g.id, FirstIndex: 3, LastIndex: 3}}})
+		require.NoError(t, err)
+		require.NoError(t, receiver.storeCopies(source.StoreID(), response.Groups))
+		receiver.crashNode()
+		receiver.start()
+		require.Equal(t, g.getSummary(source).Term, g.getSummary(receiver).Term)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -106,6 +107,12 @@ func (n *testNode) replaceDisk() (formerID uint64) {
 	return formerID
 }
 
+// addLearner makes the group's first membership change.
+func (g testGroup) addLearner(n *testNode) {
+	_, err := g.getLeader().ChangeMembership(g.t.Context(), g.id, &pb.MembershipChange{StoreId: n.StoreID(), DescriptorIndex: 1})
+	require.NoError(g.t, err)
+}
+
 func TestDamagedEntriesAreReadFromAnotherReplicaAndRepaired(t *testing.T) {
 	runDamageTest(t, func(t *testing.T, c *testCluster) {
 		g, records := c.createAppliedGroup(10)
@@ -190,12 +197,14 @@ func TestUnreadableSegmentOfManyGroupsIsRepaired(t *testing.T) {
 				if n.setFaults(faults); isRestarted {
 					n.open()
 				}
+				// One failed read must lead to the repair of all groups.
+				groups[1].requireRecords(n, 0, records[groups[1].id][0])
+				waitUntil(t, "the segment is freed", func() bool { return n.measureMainStoreFiles(faults.Rules[0].PathPattern) == 0 })
 				for _, g := range groups {
+					require.Zero(t, g.countDamagedEntries(n))
 					g.moveLeader(n)
 					g.requirePages(n, api.Consistency_CONSISTENCY_LEADER, 0, records[g.id])
-					waitUntil(t, "the replica is intact", func() bool { return g.countDamagedEntries(n) == 0 })
 				}
-				waitUntil(t, "the segment is freed", func() bool { return n.measureMainStoreFiles(faults.Rules[0].PathPattern) == 0 })
 			})
 		})
 	}
@@ -239,5 +248,49 @@ func TestTruncationInsideADamagedEntryWaitsForItsRepair(t *testing.T) {
 		c.nodes[0].damageEntries(g.makeRecord(0))
 		g.truncateBefore(1)
 		g.requireRecordsOnAll(1, g.makeRecord(1), g.makeRecord(2))
+	})
+}
+
+func TestRebuildWaitsAtAnEntryWithoutAnIntactCopyUntilItIsTruncated(t *testing.T) {
+	runDamageTest(t, func(t *testing.T, c *testCluster) {
+		g, records := c.createAppliedGroup(3)
+		learner := c.nodes[2]
+		learner.replaceDisk()
+		for _, n := range c.nodes[:2] {
+			n.damageEntries(records[1])
+		}
+		g.addLearner(learner)
+		time.Sleep(30 * time.Second)
+		require.EqualValues(t, 1, g.getSummary(learner).NextOffset)
+		require.EqualValues(t, 2, c.nodes[0].GetStatus().TransferCount+c.nodes[1].GetStatus().TransferCount, "each voter tries once to supply the entry")
+		records = append(records, g.appendEntries(3, 4)...)
+		g.truncateBefore(2)
+		g.requireRecordsOnAll(2, records[2:]...)
+	})
+}
+
+// Without cluster version 3 nothing is repaired, and no checkpoint holds the applied position.
+func TestDamageStaysLocalBeforeClusterVersion3(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		c.startNodes()
+		c.joinNodesAtVersion(pb.ClusterVersion2)
+		rebuilt, rebuiltRecords := c.createAppliedGroup(3)
+		c.nodes[0].damageEntries(rebuiltRecords[1])
+		rebuilt.replaceMember(c.nodes[2].replaceDisk(), c.nodes[2])
+		rebuilt.requireRecords(c.nodes[2], 0, rebuiltRecords...)
+
+		g, records := c.createAppliedGroup(2)
+		c.nodes[0].damageEntries(records[1])
+		c.nodes[0].restart()
+		records = append(records, g.appendEntries(2, 3)...)
+		time.Sleep(time.Second)
+		status := c.nodes[0].GetStatus()
+		require.Equal(t, []uint64{2, 0, 1}, []uint64{status.DamagedEntryCount, status.RepairedEntryCount, status.HaltedReplicaCount})
+		c.joinNodes()
+		c.nodes[0].waitForRepairs(2)
+		g.requireRecordsOnAll(0, records...)
+		c.requireCleanStop()
 	})
 }

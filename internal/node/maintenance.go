@@ -21,6 +21,7 @@ func (n *Node) startMaintenance() {
 	n.runPeriodically(time.Minute, n.newKeyPruner())
 	n.runPeriodically(scrubInterval, n.newScrubber())
 	n.runPeriodically(mainStoreScrubInterval, n.scrubMainStore)
+	n.runPeriodically(time.Second, n.scrubDamagedSegments)
 	n.background.Go(func() { n.runRepairs(n.damageSignal, repairInterval, n.repairFiles) })
 	n.background.Go(func() { n.runRepairs(n.damagedEntries.signal, minRepairDelay, n.repairEntries) })
 	n.background.Go(n.buildKeyIndex)

@@ -1,11 +1,13 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
 
 	"github.com/milvale/sidelog/internal/logstore"
+	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/sidestore"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
@@ -19,10 +21,10 @@ const (
 	mainStoreScrubInterval = 2 * time.Minute
 	// scrubBytesPerSecond applies to each of the two.
 	scrubBytesPerSecond = 4 << 20
-	// scrubStepBytes is what the scrub reads of one group under one slot of the disk scheduler.
-	scrubStepBytes = 32 << 10
-	// randomReadCostBytes is the least cost of an entry, since those of one group are scattered over the segments.
-	randomReadCostBytes = 8 << 10
+	// damagedSegmentSpeedup multiplies that rate for a segment in which a read has failed.
+	damagedSegmentSpeedup = 8
+	// damageSearchBytes is what one step reads in search of the end of a damaged extent.
+	damageSearchBytes = 16 << 10
 	// minScrubDelay keeps small reads from waking an idle node often.
 	minScrubDelay = 100 * time.Millisecond
 )
@@ -69,7 +71,7 @@ func (n *Node) newScrubber() func() error {
 	}
 }
 
-// scrubMainStore reads the index and every stored entry once.
+// scrubMainStore reads the index and every segment once.
 func (n *Node) scrubMainStore() error {
 	pacer := &scrubPacer{ctx: n.ctx}
 	damagedTables, indexErr := n.store.ScrubIndex(n.ctx, pacer.waitForBytes)
@@ -77,34 +79,39 @@ func (n *Node) scrubMainStore() error {
 	for _, table := range damagedTables {
 		n.config.Logger.Error("found a damaged index table", "table", table)
 	}
-	groupIDs, err := n.store.ListGroups()
-	for _, groupID := range groupIDs {
-		if groupErr := n.scrubGroup(groupID, pacer); err == nil {
-			err = groupErr
-		}
-	}
-	return errors.Join(indexErr, err)
+	suspects, err := n.store.ScrubSegments(pacer.waitForBytes)
+	return errors.Join(indexErr, err, n.checkSuspects(suspects))
 }
 
-// scrubGroup ends at the present last index, because a busy group grows faster than the scrub reads.
-func (n *Node) scrubGroup(groupID uint64, pacer *scrubPacer) error {
-	summary, _ := n.GetReplica(n.ctx, groupID) // A removed replica has no entries.
-	for index := summary.GetFirstIndex(); index != 0 && index <= summary.LastIndex; {
-		result, err := n.checkEntries(sidestore.PriorityBackground, groupID, index, scrubStepBytes)
-		n.reportDamagedEntries(groupID, result.Damaged)
-		if err := errors.Join(err, pacer.waitForBytes(max(result.ReadBytes, result.EntryCount*randomReadCostBytes))); err != nil {
-			return err
-		}
-		index = result.NextIndex
-	}
-	return nil
+// scrubDamagedSegments finds the other damaged entries of each segment in which a read has failed.
+func (n *Node) scrubDamagedSegments() error {
+	pacer := &scrubPacer{ctx: n.ctx}
+	suspects, err := n.store.ListSuspectEntries(func(sizeBytes int) error { return pacer.waitForBytes(sizeBytes / damagedSegmentSpeedup) })
+	return errors.Join(err, n.checkSuspects(suspects))
 }
 
-// checkEntries is logstore.Store.ScrubEntries under the disk scheduler.
-func (n *Node) checkEntries(priority sidestore.Priority, groupID, firstIndex uint64, maxBytes int) (result logstore.ScrubResult, err error) {
-	err = n.files.ScheduleRead(n.ctx, priority, int64(maxBytes), func() (err error) {
-		result, err = n.store.ScrubEntries(groupID, firstIndex, maxBytes)
-		return err
-	})
-	return result, err
+// checkSuspects reports the suspects that are damaged. It returns the first error.
+func (n *Node) checkSuspects(suspects map[uint64][]*pb.EntryRange) (firstErr error) {
+	for groupID, ranges := range suspects {
+		damaged, err := n.findDamage(groupID, mergeRanges(ranges))
+		n.reportDamagedEntries(groupID, damaged)
+		firstErr = cmp.Or(firstErr, err)
+	}
+	return firstErr
+}
+
+// findDamage reads the suspects, which are ascending, and the entries after each until a step
+// finds no damage. It returns those that are stored and damaged, or fails if the index is unreadable.
+func (n *Node) findDamage(groupID uint64, suspects []*pb.EntryRange) (damaged []*pb.EntryRange, err error) {
+	step := logstore.ScrubResult{NextIndex: 1}
+	for _, suspect := range suspects {
+		for err == nil && step.NextIndex != 0 && (step.NextIndex <= suspect.Last || len(step.Damaged) > 0) {
+			err = n.files.ScheduleRead(n.ctx, sidestore.PriorityUrgent, damageSearchBytes, func() (err error) {
+				step, err = n.store.ScrubEntries(groupID, max(step.NextIndex, suspect.First), damageSearchBytes)
+				return err
+			})
+			damaged = append(damaged, step.Damaged...)
+		}
+	}
+	return mergeRanges(damaged), err
 }

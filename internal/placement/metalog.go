@@ -6,9 +6,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/control"
 	"github.com/milvale/sidelog/internal/placement/metapb"
@@ -46,6 +48,10 @@ func (s *Service) runMetaLog() {
 		case meta.LeaderStoreId == 0:
 			delay /= 5
 		}
+		if api.GetCode(err) == api.Code_CODE_DAMAGED {
+			s.transferMetaLeadership(meta.Group)
+			delay = control.ReportInterval
+		}
 		if err != nil && s.ctx.Err() == nil {
 			s.logger.Info("meta group interrupted", "error", err)
 		}
@@ -53,6 +59,14 @@ func (s *Service) runMetaLog() {
 			return
 		}
 	}
+}
+
+// transferMetaLeadership lets another voter run the controller, because a catalog record is damaged
+// here (I13). Its repair needs cluster version 3, which only the controller can activate.
+func (s *Service) transferMetaLeadership(config *pb.Descriptor) {
+	voters := catalog.ListVoters(config)
+	// A follower, or a voter that is not caught up, makes this fail. The next round draws again.
+	_ = s.node.TransferLeader(s.ctx, catalog.MetaGroupID, voters[rand.N(len(voters))])
 }
 
 func (s *Service) resetCatalog(nextOffset uint64) {

@@ -1,9 +1,6 @@
 package replica
 
 import (
-	"maps"
-	"slices"
-
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/pb"
@@ -13,16 +10,6 @@ import (
 // with the same index and term are identical, so the host replaces a damaged one in the store.
 // A source that has truncated the entry offers its snapshot instead, which replaces only
 // the log's prefix: the later entries may be part of a majority.
-
-// ListRepairSources returns the stores that may hold a replica of the group. The
-// configuration of a halted replica can be outdated, so they include every sender of a message.
-func (s *Set) ListRepairSources(groupID uint64) []uint64 {
-	r := s.replicas[groupID]
-	if r == nil {
-		return nil
-	}
-	return slices.Concat(r.getDescriptor().ListStores(), r.latestDescriptor.ListStores(), slices.Sorted(maps.Values(r.senders)))
-}
 
 // DescribeCopies completes copies, whose entries were read from firstIndex on.
 func (s *Set) DescribeCopies(copies *pb.EntryCopies, firstIndex uint64) *api.Error {

@@ -46,6 +46,7 @@ func TestEachRuleRejectsItsViolation(t *testing.T) {
 		{leader, Envelope{Kind: KindAppend, Term: 5, Index: 12, LogTerm: 5, Commit: 11}, "commit index 10"},
 		{leader, Envelope{Kind: KindAppend, Term: 5, Index: 8, LogTerm: 5}, "no entry of term 5 at index 8"},
 		{leader, Envelope{Kind: KindAppend, Term: 5, Index: 12, LogTerm: 5, Entries: makeEntries(13, 5)}, "no entry of term 5 at index 13"},
+		{leader, Envelope{Kind: KindAppend, Term: 5, Index: 7, LogTerm: 4, Entries: makePlaceholders(8, 4)}, "placeholder"},
 		{unsyncedLeader, Envelope{Kind: KindAppend, Term: 5, Index: 12, LogTerm: 5}, "durable term is 4"},
 		{formerLeader, Envelope{Kind: KindAppend, Term: 5, Index: 12, LogTerm: 5}, obsolete},
 		{follower, Envelope{Kind: KindAppend, Term: 5, Index: 12, LogTerm: 5}, "last led term 3"},

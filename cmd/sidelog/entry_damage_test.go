@@ -1,0 +1,155 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/internal/devcluster"
+	"github.com/milvale/sidelog/internal/devcluster/devtest"
+	"github.com/milvale/sidelog/internal/faultfs"
+	"github.com/milvale/sidelog/internal/sidestore"
+)
+
+// damageFixture is a cluster of three nodes with one group for each, whose middle record the tests damage.
+type damageFixture struct {
+	shell
+	cluster *devcluster.Cluster
+	groups  []string
+}
+
+func newDamageFixture(t *testing.T, config devcluster.Config) damageFixture {
+	t.Parallel()
+	f := damageFixture{groups: []string{"first-group", "second-group", "third-group"}}
+	f.shell, f.cluster = startCluster(t, config)
+	for _, group := range f.groups {
+		f.run("group", "create", group)
+		for _, data := range []string{"before", makeMarker(group), "after"} {
+			f.withInput(data).run("append", group)
+		}
+	}
+	f.waitForVerify()
+	return f
+}
+
+func makeMarker(group string) string { return fmt.Sprintf("<%x>", group) }
+
+func (f damageFixture) flipBit(node *devcluster.Node, marker string) {
+	require.NoError(f.t, faultfs.FlipBitInMarker(vfs.Default, filepath.Join(node.Directory, "db"), []byte(marker)))
+}
+
+func (f damageFixture) restartWithFlippedBits(node *devcluster.Node, markers ...string) {
+	require.NoError(f.t, node.Stop())
+	for _, marker := range markers {
+		f.flipBit(node, marker)
+	}
+	require.NoError(f.t, node.Restart(f.t.Context()))
+}
+
+func (f damageFixture) requireRecords(group string, args ...string) {
+	f.t.Helper()
+	require.Equal(f.t, "before\n"+makeMarker(group)+"\nafter\n", f.run(append([]string{"read", group}, args...)...))
+}
+
+func (f damageFixture) requireAllStoresKept() {
+	f.t.Helper()
+	for _, node := range f.cluster.Nodes {
+		require.True(f.t, node.IsRunning())
+		require.Empty(f.t, listFiles(f.t, node.Directory, "lost-*"))
+	}
+}
+
+func TestFlippedBitOnEveryNodeIsReportedAndRepaired(t *testing.T) {
+	f := newDamageFixture(t, devcluster.Config{})
+	for index, node := range f.cluster.Nodes {
+		f.flipBit(node, makeMarker(f.groups[index]))
+	}
+	_, stderr, err := f.tryRun("verify")
+	require.Error(t, err)
+	require.Equal(t, 3, strings.Count(stderr, "1 entries are damaged"), stderr)
+	f.waitForReplication(3)
+	for index, node := range f.cluster.Nodes {
+		f.requireRecords(f.groups[index])
+		require.Contains(t, fetchText(t, node, "/metrics"), "\nsidelog_repaired_entries_total 1\n")
+	}
+	f.requireAllStoresKept()
+}
+
+func TestFlippedBitsDuringTheRebuildOfAnotherNode(t *testing.T) {
+	f := newDamageFixture(t, devcluster.Config{})
+	f.restartWithFlippedBits(f.cluster.Nodes[0], makeMarker(f.groups[0]), makeMarker(f.groups[1]))
+	replaced := f.cluster.Nodes[2]
+	require.NoError(t, replaced.Kill())
+	require.NoError(t, os.RemoveAll(replaced.Directory))
+	f.flipBit(f.cluster.Nodes[1], "before")
+	require.NoError(t, replaced.Restart(t.Context()))
+	f.waitForReplication(3)
+	for _, group := range f.groups {
+		f.requireRecords(group)
+	}
+	f.requireAllStoresKept()
+}
+
+func TestUnreadableSegmentIsReadFromPeersAndFreed(t *testing.T) {
+	f := newDamageFixture(t, devcluster.Config{FaultLayer: true, ExtraArgs: []string{"--max-disk", "64MiB"}})
+	node := f.cluster.Nodes[0]
+	segment := listFiles(t, node.Directory, "db", sidestore.SegmentPrefix+"*")[0]
+	require.Contains(t, readFile(t, segment), makeMarker(f.groups[0]))
+	f.run("group", "create", "filler")
+	f.withInput(strings.Repeat(strings.Repeat("x", 100_000)+"\n", 30)).run("append", "filler", "--lines")
+	f.withInput("last").run("append", "filler")
+	f.waitForVerify()
+	rule := faultfs.Rule{Operations: []faultfs.Operation{faultfs.OperationRead}, PathPattern: filepath.Base(segment), Error: faultfs.EIO}
+	require.NoError(t, faultfs.NewControl(node.Address).SetFaults(t.Context(), faultfs.Faults{Rules: []faultfs.Rule{rule}}))
+	require.Equal(t, makeMarker(f.groups[0]), fetchText(t, node, "/v1/groups/"+f.groups[0]+"/records/1?consistency=follower"))
+	require.NoError(t, f.cluster.Nodes[2].Kill())
+	require.NoError(t, os.RemoveAll(f.cluster.Nodes[2].Directory))
+	require.NoError(t, f.cluster.Nodes[2].Restart(t.Context()))
+	for _, group := range f.groups {
+		f.requireRecords(group)
+	}
+	f.waitForReplication(3)
+	waitUntil(t, "the segment is freed", func() bool { return len(listFiles(t, segment)) == 0 })
+	f.requireAllStoresKept()
+}
+
+// One node keeps the previous release, so cluster version 3 is not active and nothing can be repaired yet.
+func TestDamagedEntriesAreReadableDuringAnUpgrade(t *testing.T) {
+	const catalogMarker = "zone-in-the-catalog"
+	f := newDamageFixture(t, devcluster.Config{Binary: devtest.BuildRelease(t, devtest.SecondRelease), ExtraArgs: []string{"--zone", catalogMarker}})
+	nodes := f.cluster.Nodes
+	for _, node := range nodes {
+		node.Command[0] = devtest.GetBinary(t)
+	}
+	time.Sleep(11 * time.Second) // Each replica saves its applied index once in 10 s.
+	f.restartWithFlippedBits(nodes[0], catalogMarker)
+	f.restartWithFlippedBits(nodes[1])
+	require.NoError(t, nodes[2].Stop())
+	for _, group := range f.groups {
+		for _, node := range nodes[:2] {
+			waitUntil(t, "the replica has applied its records", func() bool {
+				return fetchText(t, node, "/v1/groups/"+group+"/records/2?consistency=follower") == "after"
+			})
+		}
+		f.flipBit(nodes[0], makeMarker(group))
+	}
+	f.flipBit(nodes[1], "before")
+	for _, group := range f.groups {
+		f.requireRecords(group)
+		f.requireRecords(group, "--consistency", "follower")
+		require.Equal(t, makeMarker(group), fetchText(t, nodes[0], "/v1/groups/"+group+"/records/1?consistency=follower"))
+		_, followed := f.start("read", group, "--follow")
+		require.Equal(t, []string{"before", makeMarker(group)}, []string{readLine(t, followed), readLine(t, followed)})
+	}
+	f.waitForStatusText("DAMAGED "+nodes[0].Address, "DAMAGED "+nodes[1].Address+": 3 entries", "has damaged side files or entries")
+	waitForMetric(t, nodes[1], "damaged_entries 3")
+	require.NoError(t, nodes[2].Restart(t.Context()))
+	f.waitForReplication(3)
+	f.requireAllStoresKept()
+}
