@@ -51,6 +51,9 @@ func ListBadBlocks(damages []Damage) (blocks []faultfs.BadBlock) {
 
 // Injector damages the disks of one cluster. It is not safe for concurrent use.
 type Injector struct {
+	// KeepsAllDisks lets ScopeRecords damage the first copy of any entry: a committed one then has a second.
+	KeepsAllDisks bool
+
 	scope Scope
 	// damagedCopies holds the names of the disks. A repaired copy stays in it.
 	damagedCopies map[entryID][]string
@@ -59,13 +62,15 @@ type Injector struct {
 	damagedFrames  map[string]frameDamage
 }
 
-// Scope says which bytes an Injector may damage.
+// Scope says which bytes an Injector may damage. Each of the first three includes its predecessor.
 type Scope int
 
 const (
 	// ScopeRecords is damage that must cost no record and no store. Every entry keeps an
 	// intact copy, and every store keeps what establishes its votes and the ends of its logs.
 	ScopeRecords Scope = iota + 1
+	// ScopeEveryCopy is ScopeRecords without the intact copy. It must cost no store and cause no wrong answer.
+	ScopeEveryCopy
 	// ScopeAllFiles is any damage. It may cost availability, and must cause no wrong answer.
 	ScopeAllFiles
 	// ScopeLastFrame is what the other scopes exclude: a flip in the last frame, which a start cannot tell from a torn write.
@@ -127,7 +132,7 @@ func (i *Injector) listCandidates(target *scannedDisk) (candidates [][]*region) 
 	}
 	for _, kind := range slices.Sorted(maps.Keys(regions)) {
 		weight := 1
-		if i.scope == ScopeRecords && (kind == KindRecord || kind == damagedElsewhere) {
+		if i.scope <= ScopeEveryCopy && (kind == KindRecord || kind == damagedElsewhere) {
 			weight = 3
 		}
 		candidates = append(candidates, slices.Repeat([][]*region{regions[kind]}, weight)...)
@@ -188,14 +193,15 @@ func (i *Injector) admitDamage(damage Damage, target *scannedDisk, disks []*scan
 			frames[r.frame.Sequence] = frames[r.frame.Sequence] || damage.IsUnreadable || r.kind != KindRecord && r.kind != KindDroppedRecord
 		}
 	}
-	if i.scope == ScopeRecords && !frames.isReplayable() {
+	if i.scope <= ScopeEveryCopy && !frames.isReplayable() {
 		return false
 	}
 	for _, entry := range entries {
 		hasIntactCopy := func(other *scannedDisk) bool {
 			return other != target && other.durableEntries[entry] && !slices.Contains(i.damagedCopies[entry], other.Name)
 		}
-		if i.scope == ScopeRecords && !slices.ContainsFunc(disks, hasIntactCopy) {
+		isFirstCopy := i.KeepsAllDisks && len(i.damagedCopies[entry]) == 0
+		if i.scope == ScopeRecords && !isFirstCopy && !slices.ContainsFunc(disks, hasIntactCopy) {
 			return false
 		}
 	}

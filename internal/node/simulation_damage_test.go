@@ -23,6 +23,11 @@ func TestRandomRecordDamage(t *testing.T) {
 		diskdamage.KindFrameHeader, diskdamage.KindUnusedTail, diskdamage.KindSideFile), "replaced disk"))
 }
 
+// TestRandomEveryCopyDamage may stop groups, and requires that no answer is wrong and no store or process is lost (I13).
+func TestRandomEveryCopyDamage(t *testing.T) {
+	runSeeds(t, diskdamage.ScopeEveryCopy, []string{"available group", "unavailable group", "download"})
+}
+
 // TestRandomFileDamage lets nodes fail and groups stop, and requires that no answer is wrong (I13).
 func TestRandomFileDamage(t *testing.T) {
 	runSeeds(t, diskdamage.ScopeAllFiles, append(listDamageLabels(
@@ -51,6 +56,8 @@ func (s *simulation) scheduleDamage() {
 		// Before any damage, the disk holds no last intact copy.
 		start += drawDuration(s.random, faultPhaseDuration/2)
 		s.scheduleStep(start, "replaced disk", h, h.replaceDisk)
+	} else {
+		injector.KeepsAllDisks = true
 	}
 	for ; start < faultPhaseDuration; start += drawDuration(s.random, maxInterval) {
 		h := drawElement(s.random, s.hosts...)

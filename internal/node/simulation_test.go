@@ -107,7 +107,7 @@ func runSeed(t *testing.T, seed uint64, damageScope diskdamage.Scope) map[string
 		}
 		s.endFaults()
 		s.clients.Wait()
-		if s.mayLoseStores() {
+		if damageScope > diskdamage.ScopeRecords {
 			s.checkRemainingAnswers()
 		} else {
 			s.checkFinalState()

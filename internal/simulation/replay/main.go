@@ -28,7 +28,7 @@ var traceHashPattern = regexp.MustCompile(`trace_hash=\w+`)
 
 func main() {
 	var o options
-	flag.StringVar(&o.testName, "test", "TestRandomFaults", "TestRandomFaults, TestRandomRecordDamage or TestRandomFileDamage")
+	flag.StringVar(&o.testName, "test", "TestRandomFaults", "name of a seeded test of internal/node")
 	flag.Uint64Var(&o.firstSeed, "first-seed", 1, "first seed")
 	flag.Uint64Var(&o.seedCount, "seed-count", 1, "number of seeds")
 	flag.BoolVar(&o.printsLog, "print-log", false, "print the log of a seed that passes")
