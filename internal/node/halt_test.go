@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -185,5 +186,40 @@ func TestFaultyEntriesOfEarlierReleasesApplyAlikeOnEveryReplica(t *testing.T) {
 			n.restart()
 		}
 		c.requireCleanStop()
+	})
+}
+
+func TestReplicaThatCannotStartStopsNoOtherGroup(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, other, victim := c.createGroup(), c.createGroup(), c.nodes[2]
+		// Raft panics on a configuration that lists a member as a voter and as a learner.
+		descriptor := g.describeReplica(victim).Group.CloneVT()
+		descriptor.GroupId, g.id = 9, 9
+		descriptor.Members = append(descriptor.Members, &pb.Member{ReplicaId: 1, StoreId: 1, Learner: true})
+		data, err := (&pb.Snapshot{Base: &pb.Position{Index: 1, Term: 1}, Group: descriptor, State: &pb.GroupState{Index: 1, KeyCount: 1}}).MarshalVT()
+		require.NoError(t, err)
+		envelope := &replica.Envelope{GroupID: g.id, Kind: raftgroup.KindSnapshot, From: 1, To: 3, Term: 1, Snapshot: data}
+		victim.getWorker(g.id).post(task{run: func(set *replica.Set) {
+			set.Receive(c.nodes[0].StoreID(), envelope)
+			assert.Empty(t, set.ListKeyedViews())
+		}})
+		time.Sleep(90 * time.Second)
+		require.Contains(t, g.describeReplica(victim).HaltCause, "panic")
+		other.appendRecords([]byte("other"))
+		other.requireRecordsOnAll(0, []byte("other"))
+		require.NoError(t, victim.RemoveReplica(t.Context(), g.id, 3))
+		require.Zero(t, victim.GetStatus().HaltedReplicaCount)
+		c.requireCleanStop()
+	}, withOneWorker)
+}
+
+func TestMalformedPlacementRequestsAreRefused(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, leader := c.createGroup(), c.nodes[0]
+		requireCode(t, api.Code_CODE_INVALID_ARGUMENT, leader.CreateReplicas(t.Context(), []*pb.Descriptor{nil}))
+		for _, change := range []*pb.MembershipChange{nil, {Kind: 99, StoreId: c.nodes[1].StoreID(), DescriptorIndex: 1}} {
+			_, err := leader.ChangeMembership(t.Context(), g.id, change)
+			requireCode(t, api.Code_CODE_INVALID_ARGUMENT, err)
+		}
 	})
 }

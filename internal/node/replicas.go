@@ -18,6 +18,11 @@ const drainPollInterval = 20 * time.Millisecond
 // CreateReplicas durably creates this store's replicas of new groups. It skips
 // those that exist or were removed.
 func (n *Node) CreateReplicas(ctx context.Context, descriptors []*pb.Descriptor) error {
+	for _, descriptor := range descriptors {
+		if err := descriptor.Validate(); err != nil {
+			return err
+		}
+	}
 	created := make(chan struct{}, len(descriptors))
 	for _, descriptor := range descriptors {
 		descriptor = descriptor.CloneVT()

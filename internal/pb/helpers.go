@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/milvale/sidelog/api"
 )
 
 // HasPayload reports whether data, an encoded Entry, references a payload.
@@ -77,4 +79,15 @@ func (d *Descriptor) ListStores() (storeIDs []uint64) {
 		storeIDs = append(storeIDs, member.StoreId)
 	}
 	return storeIDs
+}
+
+// Validate refuses a descriptor from which no replica can start.
+func (d *Descriptor) Validate() error {
+	isInvalid := func(m *Member) bool {
+		return m.ReplicaId == 0 || d.FindReplica(m.ReplicaId) != m || d.FindStore(m.StoreId) != m
+	}
+	if d.GetGroupId() == 0 || d.Index == 0 || d.CountVoters() == 0 || slices.ContainsFunc(d.Members, isInvalid) {
+		return api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "invalid descriptor {%.500v}: expected a group_id, an index, a voter and distinct members", d)
+	}
+	return nil
 }

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"context"
+	"unicode/utf8"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
@@ -25,6 +26,9 @@ func (s *Service) RevokeCertificate(ctx context.Context, request *api.RevokedCer
 	issuer, err := security.ParseIssuer(request.Issuer)
 	if err != nil {
 		return nil, err
+	}
+	if !utf8.ValidString(request.Name) {
+		return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "name %.140q is not valid UTF-8", request.Name)
 	}
 	if len(request.Name) > maxCertificateNameBytes {
 		return nil, api.Refusedf(api.Code_CODE_TOO_LARGE, "name has %d bytes, over the limit of %d", len(request.Name), maxCertificateNameBytes)

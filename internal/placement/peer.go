@@ -71,6 +71,11 @@ func (p *peerServer) Report(ctx context.Context, request *metapb.ReportRequest) 
 	if request.Status.StoreId == 0 || request.Status.Address == "" {
 		return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "a report needs status.store_id and status.address")
 	}
+	for _, report := range request.Replicas {
+		if err := report.Replica.GetGroup().Validate(); err != nil {
+			return nil, err
+		}
+	}
 	l := p.service.getLeader()
 	if l == nil {
 		return nil, p.service.refuseAsFollower()

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"time"
+	"unicode/utf8"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
@@ -31,6 +32,10 @@ const (
 // checked like any other, but is not part of the group, replica and file counts.
 // The result becomes part of the cluster's status.
 func (s *Service) Verify(ctx context.Context, request *api.VerifyRequest) (*api.VerifyResponse, error) {
+	// The catalog stores the prefix, and every cluster status repeats it.
+	if len(request.Prefix) > maxPrefixBytes || !utf8.ValidString(request.Prefix) {
+		return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "invalid prefix %.140q: expected at most %d bytes of UTF-8", request.Prefix, maxPrefixBytes)
+	}
 	defer wakeup.Notify(s.wakeReporter) // The next report's response updates this node's metrics.
 	return runOnLeader(ctx, s, request, (*leader).verify, api.ClusterClient.Verify)
 }
@@ -48,6 +53,9 @@ type verification struct {
 	checkedIDs map[uint64]bool
 	failures   map[uint64]*metapb.VerificationFailure
 }
+
+// maxPrefixBytes exceeds the length of any group name.
+const maxPrefixBytes = 1024
 
 // nodeSubject stands for the group ID in the errors that concern a whole node.
 const nodeSubject = 0

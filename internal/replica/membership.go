@@ -22,6 +22,10 @@ type membershipRequest struct {
 // ChangeMembership queues a change of one member. done gets the resulting descriptor.
 // A removal that fails may leave a voter as a learner.
 func (s *Set) ChangeMembership(groupID uint64, change *pb.MembershipChange, done func(*pb.Descriptor, *api.Error)) {
+	if change == nil || pb.MembershipChange_Kind_name[int32(change.Kind)] == "" {
+		done(nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "the membership change of group %d is missing or has the unknown kind %d", groupID, change.GetKind()))
+		return
+	}
 	s.enqueue(Target{GroupID: groupID}, &proposal{request: &membershipRequest{change: change, done: done}})
 }
 

@@ -147,7 +147,7 @@ func (s *Set) ListRetentionViews() (views []*View) {
 // ListKeyedViews returns the views of the groups that have used idempotency keys.
 func (s *Set) ListKeyedViews() (views []*View) {
 	for _, r := range s.ordered {
-		if r.state.KeyCount > 0 {
+		if r.state.KeyCount > 0 && r.halt == nil {
 			views = append(views, r.makeView())
 		}
 	}
