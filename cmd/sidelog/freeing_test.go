@@ -6,7 +6,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/devcluster"
 )
 
@@ -38,4 +40,38 @@ func TestFreeingAGroupAboveMaxDiskResumesWrites(t *testing.T) {
 			requireSameBytes(t, strings.Repeat(data, recordCount)+"accepted", s.run("read", "kept", "--raw"))
 		})
 	}
+}
+
+// I15: the follower lacks more keys than a full store fetches, and the truncation is beyond its log.
+func TestExhaustedFollowerRecoversAfterTruncation(t *testing.T) {
+	t.Parallel()
+	s, cluster := startCluster(t, devcluster.Config{NodeCount: 3})
+	follower := cluster.Nodes[2]
+	follower.Command = append(follower.Command, "--max-disk", "16MiB")
+	require.NoError(t, follower.Restart(t.Context()))
+	logClient, err := client.New(client.Config{Addresses: s.addresses})
+	require.NoError(t, err)
+	defer logClient.Close()
+	group, err := logClient.CreateGroup(t.Context(), "g", 3)
+	require.NoError(t, err)
+	recordCount := 0
+	appendKeyed := func(count, sizeBytes int) {
+		var appends errgroup.Group
+		appends.SetLimit(32)
+		for range count {
+			recordCount++
+			key := client.WithKey(fmt.Sprint(recordCount))
+			appends.Go(func() error { _, err := group.Append(t.Context(), make([]byte, sizeBytes), key); return err })
+		}
+		require.NoError(t, appends.Wait())
+	}
+	appendKeyed(200, 128<<10)
+	waitUntil(t, "the follower is exhausted", func() bool { return strings.Contains(s.run("node", "list"), "exhausted") })
+	appendKeyed(3000, 1)
+	s.run("truncate", "g", "--before", fmt.Sprint(recordCount))
+	waitUntil(t, "the follower has space", func() bool { return !strings.Contains(s.run("node", "list"), "exhausted") })
+
+	// Without the first node, a majority needs the follower.
+	require.NoError(t, cluster.Nodes[0].Kill())
+	waitUntil(t, "an append is accepted", func() bool { _, _, err := s.withInput("accepted").tryRun("append", "g"); return err == nil })
 }

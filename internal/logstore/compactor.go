@@ -42,7 +42,10 @@ func NewCompactor(store *Store, liveBytes int64) *Compactor {
 	return c
 }
 
-func (s *Store) getGarbageBytes() int64 { return s.droppedBytes.Load() - s.compactedBytes.Load() }
+// getGarbageBytes asks Pebble too, because no write knows the size of a deleted group's keys (I15).
+func (s *Store) getGarbageBytes() int64 {
+	return max(s.droppedBytes.Load()-s.compactedBytes.Load(), int64(s.db.Metrics().Table.Garbage.RangeDeletionsBytesEstimate))
+}
 
 // CompactIfDue compacts the store if its garbage is large beside liveBytes, or
 // beside the free space. One goroutine calls it.

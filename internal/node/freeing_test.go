@@ -44,12 +44,9 @@ func TestFreeingSpaceNeedsNoFreeSpace(t *testing.T) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
 			runCluster(t, func(t *testing.T, c *testCluster) {
-				r := &freeingRun{testCluster: c, random: rand.New(rand.NewPCG(seed, 0))}
-				for _, n := range c.nodes {
-					n.setFaults(faultfs.Faults{CapacityBytes: freeingDiskBytes})
-				}
+				r := newFreeingRun(c, seed)
 				defer r.logFilesAfterFailure()
-				exhaustions := []func(*testNode){fillVolume, fillVolumeAndRestart, lowerMaxDisk}
+				exhaustions := []func(*testNode){fillVolumeTwice, fillVolumeAndRestart, lowerMaxDisk}
 				// The second round needs the reserve that the first one has spent.
 				for _, exhaustDisk := range []func(*testNode){exhaustions[seed%3], exhaustions[r.random.IntN(3)]} {
 					r.appendUntilRefused()
@@ -63,8 +60,59 @@ func TestFreeingSpaceNeedsNoFreeSpace(t *testing.T) {
 					r.requireKeptRecords()
 				}
 				c.requireCleanStop()
-			}, func(n *testNode) { n.options.MaxDiskBytes = freeingDiskBytes })
+			}, withFreeingDisk)
 		})
+	}
+}
+
+// I15: every table holds the keys of several groups, so no space returns without a compaction.
+func TestDeletingGroupsOfKeysNeedsNoFreeSpace(t *testing.T) {
+	skipLargeDataInRaceBuild(t)
+	t.Parallel()
+	for name, exhaustDisk := range map[string]func(*testNode){"full": fillVolumeTwice, "restart": fillVolumeAndRestart, "cap": lowerMaxDisk} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runCluster(t, func(t *testing.T, c *testCluster) {
+				r, groups := newFreeingRun(c, 0), c.createGroups(64)
+				defer r.logFilesAfterFailure()
+				for _, g := range groups {
+					g.appendKeys(0, 800)
+					time.Sleep(200 * time.Millisecond)
+				}
+				time.Sleep(reclaimTimeout)
+				for _, n := range c.nodes {
+					n.compactMainStore()
+					time.Sleep(time.Second) // The input of the compaction is removed.
+					exhaustDisk(n)
+				}
+				time.Sleep(2 * time.Second)
+				for index, g := range groups {
+					if index%4 != 0 {
+						r.deleteGroup(g)
+					}
+				}
+				tableBytes := c.nodes[0].store.GetTableBytes()
+				for _, n := range c.nodes {
+					waitUntil(t, "the keys are freed", func() bool { return n.measureMainStoreFiles("*.sst") < tableBytes/2 })
+				}
+				waitUntil(t, "an append is accepted", func() bool { _, err := groups[0].tryAppend(nil, nil); return err == nil })
+			}, withFreeingDisk)
+		})
+	}
+}
+
+func withFreeingDisk(n *testNode) { n.options.MaxDiskBytes = freeingDiskBytes }
+
+func newFreeingRun(c *testCluster, seed uint64) *freeingRun {
+	for _, n := range c.nodes {
+		n.setFaults(faultfs.Faults{CapacityBytes: freeingDiskBytes})
+	}
+	return &freeingRun{testCluster: c, random: rand.New(rand.NewPCG(seed, 0))}
+}
+
+func (r *freeingRun) deleteGroup(g testGroup) {
+	for _, n := range r.nodes {
+		require.NoError(r.t, n.RemoveReplica(r.t.Context(), g.id, math.MaxUint64))
 	}
 }
 
@@ -85,10 +133,15 @@ func fillVolume(n *testNode) {
 	n.setFaults(faultfs.Faults{CapacityBytes: int64(n.getVolumeUsage().UsedBytes)})
 }
 
-// fillVolumeAndRestart also takes the bytes that the ballast would release.
-func fillVolumeAndRestart(n *testNode) {
+// fillVolumeTwice also takes the bytes that the ballast would release.
+func fillVolumeTwice(n *testNode) {
 	fillVolume(n)
 	require.NoError(n.cluster.t, n.faults.RemoveAll(n.options.Directory+"/ballast"))
+	fillVolume(n)
+}
+
+func fillVolumeAndRestart(n *testNode) {
+	fillVolumeTwice(n)
 	usedBytes := n.getVolumeUsage().UsedBytes
 	n.crashNode()
 	n.startOnVolume(usedBytes)
@@ -149,10 +202,8 @@ func (r *freeingRun) freeGroups() {
 		g := r.groups[0]
 		if remainingBytes -= g.sizeBytes; r.random.IntN(2) == 0 {
 			g.truncateAll()
-			continue
-		}
-		for _, n := range r.nodes {
-			require.NoError(r.t, n.RemoveReplica(r.t.Context(), g.id, math.MaxUint64))
+		} else {
+			r.deleteGroup(g.testGroup)
 		}
 	}
 }

@@ -144,19 +144,21 @@ func (m *mainStoreFS) retryWhileFull(category vfs.DiskWriteCategory, operation f
 // releaseSpace spends some of the ballasts that a write of category may use, and reports whether there was any.
 func (m *mainStoreFS) releaseSpace(category vfs.DiskWriteCategory) bool {
 	space := m.store.space
-	switch {
-	case category == compactionCategory:
+	switch category {
+	case compactionCategory:
 		return false
-	case space.handleDiskFull():
-		return true
-	case category == flushCategory:
+	case flushCategory:
 		// A backlog of flushes stalls Pebble, and with it the checkpoints that free segments.
-		return m.store.hasFlushBacklog.Load() && space.releaseRewriteStep()
-	case isWALCategory(category) && m.store.overlay.isActive.Load() && space.startBallast.shrinkFile(startBallastStepBytes):
-		return true
+		return space.handleDiskFull() || (m.store.hasFlushBacklog.Load() && space.releaseRewriteStep())
+	case SurvivorCategory:
+		return space.handleDiskFull() || space.releaseRewriteStep() || m.releaseStartStep()
 	default:
-		return space.releaseRewriteStep() || (category == SurvivorCategory && m.store.overlay.isActive.Load() && space.startBallast.shrinkFile(startBallastStepBytes))
+		return space.handleDiskFull() || m.releaseStartStep() || space.releaseRewriteStep()
 	}
+}
+
+func (m *mainStoreFS) releaseStartStep() bool {
+	return m.store.overlay.isActive.Load() && m.store.space.startBallast.shrinkFile(startBallastStepBytes)
 }
 
 // mainStoreFile is a file that Pebble writes sequentially.
