@@ -178,6 +178,7 @@ func (f *mainStoreFile) Write(data []byte) (writtenCount int, err error) {
 		writtenCount += count
 		return err
 	})
+	f.fs.store.space.recordMainStoreWrite(int64(writtenCount))
 	if f.category == walCategory {
 		f.fs.walBytes.Add(int64(writtenCount))
 	}

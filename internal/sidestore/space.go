@@ -107,6 +107,8 @@ type spaceAccount struct {
 	startBallast   ballast
 	rewriteBallast ballast
 	level          atomic.Uint32
+	// bytesUntilPoll is how much more the main store may write before the file system is polled early.
+	bytesUntilPoll atomic.Int64
 
 	mu sync.Mutex
 	// sideBytes counts side files and reservations.
@@ -133,6 +135,7 @@ func newSpaceAccount(fs vfs.FS, directory string, maxDiskBytes int64, logger *sl
 		rewriteBallast: newBallast(fs, fs.PathJoin(directory, rewriteBallastFileName), logger),
 		diskFreeBytes:  unlimitedBytes, diskTotalBytes: unlimitedBytes,
 	}
+	a.bytesUntilPoll.Store(unlimitedBytes)
 	a.pollFileSystem()
 	return a
 }
@@ -229,6 +232,13 @@ func (a *spaceAccount) addSideBytes(deltaBytes int64) {
 	}
 }
 
+// recordMainStoreWrite keeps a flood from passing through the whole reserve between two periodic polls (I15).
+func (a *spaceAccount) recordMainStoreWrite(sizeBytes int64) {
+	if a.bytesUntilPoll.Add(-sizeBytes) < 0 {
+		a.requestPoll()
+	}
+}
+
 func (a *spaceAccount) requestPoll() { wakeup.Notify(a.pollSignal) }
 
 func (a *spaceAccount) runPoller(ctx context.Context, overlay *overlayFS) {
@@ -277,6 +287,7 @@ func (a *spaceAccount) pollFileSystem() {
 		a.diskFreeBytes = int64(min(usage.AvailBytes, unlimitedBytes)) - (a.consumedBytes - consumedBefore)
 		quota, disk = a.getLimitsLocked()
 	})
+	a.bytesUntilPoll.Store(max(disk.unitBytes/8, disk.getHeadroomBytes(PriorityImport)))
 	if ballastBytes := computeBallastBytes(quota, disk); disk.getHeadroomBytes(PriorityBackground) > ballastBytes {
 		a.ballast.createFile(ballastBytes)
 	}
