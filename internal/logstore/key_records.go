@@ -17,8 +17,8 @@ import (
 
 // PutKey stores the record of an applied keyed append.
 func (l *Log) PutKey(record *pb.KeyRecord) {
-	// The staged keys may include a later record of this hash.
-	if l.stagedSequence > 0 && record.Result.GetSequence() <= l.stagedSequence {
+	// The stored keys may include a later record of this hash.
+	if stored := max(l.stagedSequence, l.recoveredSequence); stored > 0 && record.Result.GetSequence() <= stored {
 		return
 	}
 	hash := KeyHash(record.KeyHash)

@@ -37,8 +37,10 @@ type Log struct {
 	// unsavedKeys holds the key records of writes that are not complete.
 	unsavedKeys    map[KeyHash]*pb.KeyRecord
 	stagedSequence uint64
-	write          *Write
-	stateChanged   bool
+	// recoveredSequence is that of the last key that recovery found stored, or 0.
+	recoveredSequence uint64
+	write             *Write
+	stateChanged      bool
 }
 
 // NewLog returns an empty log for a replica that the store does not hold. Its

@@ -2,6 +2,7 @@ package logstore
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/milvale/sidelog/internal/pb"
 )
@@ -37,6 +38,9 @@ func NewKeyDeletion(groupID uint64) *Write {
 // recoverStagedKeys gives each log its staged sequence, and deletes the staged
 // keys of replicas that were never created, since nothing else would.
 func (s *Store) recoverStagedKeys(replicas []StoredReplica) error {
+	if err := s.recoverKeySequences(replicas); err != nil {
+		return fmt.Errorf("find the last stored keys: %w", err)
+	}
 	var deletions []*Write
 	err := scanUint64s(s.reader, prefixStagedKeys, 1, func(groupID uint64, values []uint64) {
 		for len(replicas) > 0 && replicas[0].Log.groupID < groupID {
@@ -55,4 +59,23 @@ func (s *Store) recoverStagedKeys(replicas []StoredReplica) error {
 		return fmt.Errorf("recover staged keys: %w", err)
 	}
 	return nil
+}
+
+// recoverKeySequences spares the entries that a start applies again a second write
+// of their keys, which would spend the ballasts of a full disk (I15).
+func (s *Store) recoverKeySequences(replicas []StoredReplica) error {
+	if !s.hasKeyIndex.Load() {
+		return nil
+	}
+	iterator, err := s.reader.NewIter(makePrefixBounds(prefixKeyIndex))
+	if err != nil {
+		return err
+	}
+	for _, replica := range replicas {
+		l := replica.Log
+		if l.last.Index > replica.Checkpoint.GetAppliedIndex() && iterator.SeekLT(makeKey(prefixKeyIndex, l.groupID, math.MaxUint64)) && getKeyPart(iterator.Key(), 0) == l.groupID {
+			l.recoveredSequence = getKeyPart(iterator.Key(), 1)
+		}
+	}
+	return markDamage(iterator.Close())
 }

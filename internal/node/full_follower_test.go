@@ -2,6 +2,8 @@ package node
 
 import (
 	"strconv"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -67,4 +69,28 @@ func TestFailedSyncThenStartOnAFullDiskThenPowerLoss(t *testing.T) {
 			})
 		})
 	}
+}
+
+// I15: a start applies the entries after the last checkpoint again.
+func TestStartWritesNoStoredKeyAgain(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, n := c.createGroup(), c.nodes[2]
+		g.appendKeys(0, 200) // Fewer entries than cause a checkpoint.
+		g.waitUntilCaughtUp(n)
+		time.Sleep(pollInterval)
+		n.stop()
+		var writtenBytes atomic.Int64
+		n.faults.SetObserver(func(event faultfs.Event) {
+			// A frame without keys is one page.
+			if event.Operation == faultfs.OperationWrite && strings.Contains(event.Path, sidestore.SegmentPrefix) && event.SizeBytes > 8<<10 {
+				writtenBytes.Add(event.SizeBytes)
+			}
+		})
+		n.open()
+		g.moveLeader(n)
+		require.Zero(t, writtenBytes.Load())
+		require.EqualValues(t, 200, g.appendKeys(0, 201))
+		require.EqualValues(t, 201, g.appendKeys(0, 201))
+	})
 }
