@@ -27,6 +27,9 @@ What the property test found, and my wrong guesses:
   attempt, and a flush that stalls Pebble may use the ballast. I made both changes together; 18 of 18 passed.
 - The first version of the test passed on e5d310c. With randomly chosen groups some segment is sparse by chance, and
   its space starts a cascade. Groups now take turns, and only a third of the bytes is freed.
+- Then 4 of 90 seeds hung in a write stall, some with every ballast spent. I blamed a flood that outruns the poll of the file system,
+  and made heavy writes poll early; that change was not measured alone. The logs showed that all four followed a restart, which applies up to
+  256 entries per group again and wrote all their keys again. A start now skips the stored ones. With both changes, 90 of 90 passed.
 - The keys of deleted groups were never freed if they shared tables with live ones, since no write knows their size. The compactor
   now also reads Pebble's estimate for range deletions: 4.8 MB of tables stayed before, less than half after.
 - Lending the ballasts to the compactor changed no test, and a compaction that fails each second would hand them to the
@@ -67,6 +70,6 @@ the 10 s timeout, so a slow sole source still serves. In virtual time:
 
 | Stall | e5d310c | Now |
 |---|---|---|
-| Leader's syncs, 1 and 20 groups | 10 s, 50 s | 2.1 s, 2.1 s (real processes: 2.2 s, 2.3 s) |
+| Leader's syncs, 1 and 20 groups | 10 s, 50 s (real processes too) | 2.1 s, 2.1 s (real processes: 2.2 s, 2.3 s) |
 | Leader's reads, 1 and 20 groups | Not within 120 s | 2.1 s, 2.1 s |
 | Source's reads, 12 payload fetches | 31 s | Under 4 s |
