@@ -14,7 +14,11 @@ import (
 
 // diskBudget limits the bytes that this client's imports occupy on each host,
 // from before their first byte until their truncation.
-type diskBudget map[string]hostBudget
+type diskBudget struct {
+	hosts map[string]hostBudget
+	// isLocal means that all nodes share one disk, whatever their addresses.
+	isLocal bool
+}
 
 type hostBudget struct {
 	limitBytes int64
@@ -24,17 +28,17 @@ type hostBudget struct {
 // newDiskBudget gives this client an equal part of each host's budget. The
 // default leaves half of the free space for the main store, and for files that
 // are truncated but not unlinked yet.
-func newDiskBudget(config Config, nodes []*api.NodeStatus) diskBudget {
-	budget := diskBudget{}
+func newDiskBudget(config Config, nodes []*api.NodeStatus, isLocal bool) diskBudget {
+	budget := diskBudget{map[string]hostBudget{}, isLocal}
 	for _, node := range nodes {
 		limitBytes := config.DiskBudgetBytes
 		if limitBytes == 0 {
 			limitBytes = int64(node.DiskAvailableBytes / 2)
 		}
 		limitBytes = max(limitBytes/int64(config.ClientCount), 1)
-		host := getHost(node.Address)
-		if known, ok := budget[host]; node.Live && (!ok || limitBytes < known.limitBytes) {
-			budget[host] = hostBudget{limitBytes, semaphore.NewWeighted(limitBytes)}
+		host := budget.getHost(node.Address)
+		if known, ok := budget.hosts[host]; node.Live && (!ok || limitBytes < known.limitBytes) {
+			budget.hosts[host] = hostBudget{limitBytes, semaphore.NewWeighted(limitBytes)}
 		}
 	}
 	return budget
@@ -46,25 +50,20 @@ type footprint struct {
 	currentBytes, peakBytes int64
 }
 
-// add counts sizeBytes until the returned function is called, which also calls release.
-func (f *footprint) add(sizeBytes int64, release func()) func() {
-	f.change(sizeBytes)
-	return func() {
-		f.change(-sizeBytes)
-		release()
+// addImport returns a function that sets how many bytes of one import each of its replicas stores.
+func (f *footprint) addImport(replicaCount int) (setStoredBytes func(int64)) {
+	var countedBytes int64
+	return func(storedBytes int64) {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		f.currentBytes += (storedBytes - countedBytes) * int64(replicaCount)
+		f.peakBytes, countedBytes = max(f.peakBytes, f.currentBytes), storedBytes
 	}
 }
 
-func (f *footprint) change(deltaBytes int64) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	f.currentBytes += deltaBytes
-	f.peakBytes = max(f.peakBytes, f.currentBytes)
-}
-
-func getHost(address string) string {
+func (b diskBudget) getHost(address string) string {
 	host, _, _ := net.SplitHostPort(address)
-	if host == "localhost" || net.ParseIP(host).IsLoopback() {
+	if b.isLocal || host == "localhost" || net.ParseIP(host).IsLoopback() {
 		return "localhost"
 	}
 	return host
@@ -75,20 +74,20 @@ func getHost(address string) string {
 func (b diskBudget) reserve(ctx context.Context, replicas []string, sizeBytes int64) (release func(), err error) {
 	needed := map[string]int64{}
 	for _, address := range replicas {
-		host := getHost(address)
-		if budget, ok := b[host]; ok {
+		host := b.getHost(address)
+		if budget, ok := b.hosts[host]; ok {
 			needed[host] = min(needed[host]+sizeBytes, budget.limitBytes)
 		}
 	}
 	var acquired []string
 	release = func() {
 		for _, host := range acquired {
-			b[host].free.Release(needed[host])
+			b.hosts[host].free.Release(needed[host])
 		}
 	}
 	// All callers acquire in the same order, so they cannot deadlock.
 	for _, host := range slices.Sorted(maps.Keys(needed)) {
-		if err := b[host].free.Acquire(ctx, needed[host]); err != nil {
+		if err := b.hosts[host].free.Acquire(ctx, needed[host]); err != nil {
 			release()
 			return nil, err
 		}

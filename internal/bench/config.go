@@ -11,6 +11,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/bench/workload"
+	"github.com/milvale/sidelog/internal/devcluster"
 )
 
 // The values of FaultConfig.Kind.
@@ -43,6 +44,16 @@ type Config struct {
 	// DiskBandwidthMiB, if positive, is the write bandwidth of all the cluster's
 	// disks together. It replaces the probe, which needs a local cluster.
 	DiskBandwidthMiB float64 `json:"disk_bandwidth_mib"`
+	// LinkBandwidthMiB, if positive, is what plain TCP carries in each direction of
+	// one node's link, and ClientBandwidthMiB that of all clients' links together.
+	LinkBandwidthMiB   float64 `json:"link_bandwidth_mib"`
+	ClientBandwidthMiB float64 `json:"client_bandwidth_mib"`
+	// Link, if it has a rate, is emulated for each local node, and sets both bandwidths.
+	Link devcluster.Link `json:"link"`
+	// ClientLinkRateMbit, if positive, is the rate of this process's emulated link.
+	ClientLinkRateMbit float64 `json:"-"`
+	// BaselineIdleP99, if positive, is another release's idle p99. The latency bound uses the lower one.
+	BaselineIdleP99 time.Duration `json:"baseline_idle_p99_ns"`
 	// StartAt, if set, is when the load starts. Several clients need it.
 	StartAt time.Time `json:"start_at,omitzero"`
 	// GroupPrefix starts the name of each group. A random token follows it.
@@ -87,7 +98,7 @@ type FaultConfig struct {
 func NewConfig() Config {
 	return Config{
 		Config: workload.NewConfig(), TailGroupCount: 32, ReadBackShare: 0.02, Retention: time.Second,
-		GroupPrefix: "bench", NodeCount: 3, ProbeDuration: 500 * time.Millisecond,
+		GroupPrefix: "bench", NodeCount: 3, ProbeDuration: 500 * time.Millisecond, Link: devcluster.Link{BufferBytes: workload.Mebibyte},
 		Fault: FaultConfig{At: 2 * time.Second, Duration: 3 * time.Second}, Progress: io.Discard,
 	}
 }
@@ -113,6 +124,16 @@ func (c Config) Validate() error {
 	require(!c.GenerateTLS || c.Fault.Kind != FaultPowerLoss, "fault %s does not work with TLS", FaultPowerLoss)
 	require(!isLocal || c.NodeCount >= 3, "node count %d is below 3", c.NodeCount)
 	require(!isLocal || c.NodeCount >= 5 || c.FiveReplicaShare == 0, "five-replica share %g needs 5 nodes, not %d", c.FiveReplicaShare, c.NodeCount)
+	for _, rate := range []float64{c.Link.RateMbit, c.ClientLinkRateMbit, c.LinkBandwidthMiB, c.ClientBandwidthMiB} {
+		require(rate == 0 || rate >= 1 && rate <= 1e6, "link rate or bandwidth %g is not in [1, 1e6]", rate)
+	}
+	if c.HasEmulatedLinks() {
+		require(isLocal && c.NodeCount <= devcluster.MaxNetworkNodeCount, "a link rate needs a local cluster of at most %d nodes", devcluster.MaxNetworkNodeCount)
+		require(c.Link.BufferBytes >= 128<<10 && c.Link.BufferBytes <= 1<<30, "link buffer of %d bytes is not in [128 KiB, 1 GiB]", c.Link.BufferBytes)
+		require(c.Link.Delay >= 0, "link delay %v is negative", c.Link.Delay)
+	} else {
+		require(c.Link.Delay == 0 && c.ClientLinkRateMbit == 0, "a link delay or a client link rate needs a link rate")
+	}
 	if fault := c.Fault; fault.Kind != "" {
 		require(fault.Kind == FaultKill || fault.Kind == FaultPowerLoss, "fault %q is neither %s nor %s", fault.Kind, FaultKill, FaultPowerLoss)
 		require(isLocal, "fault %q needs a local cluster", fault.Kind)

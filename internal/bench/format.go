@@ -21,8 +21,9 @@ func (r *Report) FormatRows() [][]any {
 		add("  importing groups", "p99 %v", r.ImportingP99)
 		add("  before imports", "%.0f/s, p50 %v, p99 %v, p99.9 %v", r.SmallOnly.SmallPerSecond, r.SmallOnly.SmallP50, r.SmallOnly.SmallP99, r.SmallOnly.SmallP999)
 		add("Import goodput", "%.0f MiB/s (%.0f sent, %.0f acknowledged)", r.ImportMiBPerSecond, r.SentMiBPerSecond, r.AcknowledgedMiBPerSecond)
-		add("Imports", "%d acknowledged, %d failed, %d not replicated in time, %.0f in flight, p50 %v",
-			r.ImportCount, r.ImportErrorCount, r.Checks.UnreplicatedImportCount, r.MeanImportsInFlight, r.ImportP50)
+		add("Imports", "%d acknowledged, %d failed, %d not replicated in time, %.0f in flight",
+			r.ImportCount, r.ImportErrorCount, r.Checks.UnreplicatedImportCount, r.MeanImportsInFlight)
+		add("  time of one", "p50 %v, p99 %v, max %v", r.ImportP50, r.ImportP99, r.ImportMax)
 	}
 	if r.Config.LeaderReadRate > 0 {
 		add("Leader reads", "%.0f/s, p50 %v, p99 %v", r.LeaderReadsPerSecond, r.LeaderReadP50, r.LeaderReadP99)
@@ -39,11 +40,15 @@ func (r *Report) FormatRows() [][]any {
 	if r.DiskEfficiency != nil {
 		add("Disk efficiency", "%.2f of %.0f MiB/s", *r.DiskEfficiency, *r.DiskMiBPerSecond)
 	}
+	if r.LinkEfficiency != nil {
+		add("Link efficiency", "%.2f of %.0f MiB/s", *r.LinkEfficiency, *r.LinkRooflineMiBPerSecond)
+	}
 	if r.WriteAmplification != nil {
 		add("Write amplification", "%.3f besides %.0f bytes per small write; at most %.3f", *r.WriteAmplification, r.SmallDiskBytes, *r.MaxWriteAmplification)
 	}
 	add("Elections", "%d, and %d leadership transfers", r.ElectionCount, r.TransferCount)
-	add("Within latency bound", "%t", r.WithinLatencyBound)
+	add("Within latency bound", "%t (p99 <= %v)", r.WithinLatencyBound, r.P99Bound)
+	add("Failed requests", "%d", r.FailedRequestCount)
 	add("Resources", "at most %.0f MiB RSS and %.1f cores per node; %.1f cores for the load", r.MaxRSSMiB, r.MaxNodeCPUCores, r.ClientCPUCores)
 	if len(r.FailedNodes) > 0 {
 		add("Failed nodes", "%v", r.FailedNodes)

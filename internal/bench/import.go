@@ -25,10 +25,12 @@ const (
 // slow upload does not hold back the truncation of a busy group.
 type heldSource struct {
 	*workload.Import
-	getHold func() *uint64
+	getHold        func() *uint64
+	setStoredBytes func(int64)
 }
 
 func (s heldSource) recordProgress(_ int, sentBytes int64) {
+	s.setStoredBytes(sentBytes)
 	if s.MarkSent(sentBytes); sentBytes >= s.SizeBytes {
 		s.getHold()
 	}
@@ -47,13 +49,18 @@ func (d *driver) importFile(ctx context.Context, g *group, source heldSource) (c
 // Import implements workload.Target.
 func (d *driver) Import(ctx context.Context, payload *workload.Import) error {
 	g := d.getGroup(payload.Group)
-	releaseSpace, err := d.budget.reserve(ctx, g.GetRoute().GetReplicas(), payload.SizeBytes)
+	releaseBudget, err := d.budget.reserve(ctx, g.GetRoute().GetReplicas(), payload.SizeBytes)
 	if err != nil {
 		return err
 	}
-	releaseSpace = d.footprint.add(payload.SizeBytes*int64(len(g.GetRoute().GetReplicas())), releaseSpace)
+	// An import that waits for its turn occupies nothing yet.
+	setStoredBytes := d.footprint.addImport(len(g.GetRoute().GetReplicas()))
+	releaseSpace := func() {
+		setStoredBytes(0)
+		releaseBudget()
+	}
 	payload.Begin()
-	source := heldSource{payload, sync.OnceValue(g.addHold)}
+	source := heldSource{payload, sync.OnceValue(g.addHold), setStoredBytes}
 	uploadContext, cancel := context.WithTimeout(ctx, importTimeout)
 	defer cancel()
 	offsets, err := d.sendImport(uploadContext, g, source)
@@ -62,6 +69,7 @@ func (d *driver) Import(ctx context.Context, payload *workload.Import) error {
 		releaseSpace()
 		return err
 	}
+	setStoredBytes(payload.SizeBytes)
 	g.addImport(offsets.to-1, releaseSpace)
 	d.tasks.Go(func() {
 		defer g.removeHold(source.getHold())

@@ -66,10 +66,10 @@ func TestDiskBudgetIsPerHostAndPerClient(t *testing.T) {
 	for _, address := range []string{"a:1", "a:2", "b:1"} {
 		nodes = append(nodes, &api.NodeStatus{Address: address, Live: true, DiskAvailableBytes: 400})
 	}
-	budget := newDiskBudget(config, nodes)
+	budget := newDiskBudget(config, nodes, false)
 	release, err := budget.reserve(t.Context(), []string{"a:1", "a:2", "b:1"}, 50)
 	require.NoError(t, err)
-	require.False(t, budget["a"].free.TryAcquire(1))
+	require.False(t, budget.hosts["a"].free.TryAcquire(1))
 
 	canceled, cancel := context.WithCancel(t.Context())
 	cancel()
@@ -79,5 +79,17 @@ func TestDiskBudgetIsPerHostAndPerClient(t *testing.T) {
 	release()
 	_, err = budget.reserve(t.Context(), []string{"a:1", "b:1"}, 1000)
 	require.NoError(t, err, "an import above the budget runs alone")
-	require.False(t, budget["b"].free.TryAcquire(1))
+	require.False(t, budget.hosts["b"].free.TryAcquire(1))
+}
+
+func TestFootprintCountsOnlySentBytes(t *testing.T) {
+	var f footprint
+	first, second := f.addImport(3), f.addImport(5)
+	first(10)
+	first(30)
+	second(2)
+	first(0)
+	second(10)
+	require.EqualValues(t, 100, f.peakBytes)
+	require.EqualValues(t, 50, f.currentBytes)
 }

@@ -31,6 +31,10 @@ type Report struct {
 	ReadSummary
 	// IdleP99 is the small-write p99 of the idle phase, or 0 without one.
 	IdleP99 workload.Milliseconds `json:"idle_p99_ms"`
+	// P99Bound is the limit that WithinLatencyBound applies to the p99.
+	P99Bound workload.Milliseconds `json:"p99_bound_ms"`
+	// FailedRequestCount is the failed writes and imports of the window, and the failed reads of the run.
+	FailedRequestCount int64 `json:"failed_request_count"`
 	// ElectionCount excludes planned leadership transfers.
 	ElectionCount int64 `json:"election_count"`
 	TransferCount int64 `json:"transfer_count"`
@@ -43,6 +47,9 @@ type Report struct {
 	DiskEfficiency *float64 `json:"disk_efficiency"`
 	// SustainedDiskEfficiency is the same over SustainedDiskMiBPerSecond.
 	SustainedDiskEfficiency *float64 `json:"sustained_disk_efficiency"`
+	// LinkRooflineMiBPerSecond is the goodput that the links allow, and LinkEfficiency the share of it that was reached.
+	LinkRooflineMiBPerSecond *float64 `json:"link_roofline_mib_per_s"`
+	LinkEfficiency           *float64 `json:"link_efficiency"`
 	// WriteAmplification is the disk bytes beyond those of the small writes, per replica payload byte.
 	WriteAmplification *float64 `json:"write_amplification"`
 	// MaxWriteAmplification subtracts only 3 copies of the small writes' data.
@@ -84,11 +91,16 @@ func NewReport(m Measurements) *Report {
 	cluster := m.sumClusterSeconds(window)
 	r := &Report{
 		Summary: m.Seconds.Summarize(window), SmallOnly: m.Seconds.Summarize(m.Config.GetSmallOnlySpan()),
-		ReadSummary: m.Reads.summarize(window, m.Config.ConsumerCount), IdleP99: m.Seconds.Summarize(m.Config.GetIdleSpan()).SmallP99,
+		ReadSummary: m.Reads.summarize(window, m.Config.ConsumerCount), IdleP99: m.computeIdleP99(),
 		ElectionCount: cluster.ElectionCount, TransferCount: cluster.TransferCount,
 		VerifyErrorCount: m.Checks.ErrorCount, FailedNodes: []string{}, Timeline: m.buildTimeline(), Measurements: m,
 	}
-	r.WithinLatencyBound = r.MeetsLatencyBound() && r.ElectionCount == 0
+	r.P99Bound = workload.ComputeP99Bound(r.IdleP99)
+	if baseline := m.Config.BaselineIdleP99; baseline > 0 {
+		r.P99Bound = min(r.P99Bound, workload.ComputeP99Bound(workload.Milliseconds(baseline.Seconds()*1000)))
+	}
+	r.FailedRequestCount = r.SmallErrorCount + r.ImportErrorCount + m.Checks.ReadErrorCount
+	r.WithinLatencyBound = r.MeetsP99Bound(r.P99Bound) && r.ElectionCount == 0
 	for _, node := range m.Nodes {
 		r.MaxRSSMiB, r.MaxNodeCPUCores = max(r.MaxRSSMiB, node.MaxRSSMiB), max(r.MaxNodeCPUCores, node.CPUCores)
 		if node.DownSeconds+node.RestartCount > 0 {
@@ -99,11 +111,21 @@ func NewReport(m Measurements) *Report {
 		m.Fault.summarize(m.Seconds)
 	}
 	r.computeDiskFigures(window, cluster.DiskBytes)
+	r.computeLinkFigures(window)
 	return r
 }
 
+// computeIdleP99 omits the first second of a longer phase, in which connections are opened.
+func (m Measurements) computeIdleP99() workload.Milliseconds {
+	span := m.Config.GetIdleSpan()
+	if span.To > 1 {
+		span.From = 1
+	}
+	return m.Seconds.Summarize(span).SmallP99
+}
+
 func (r *Report) computeDiskFigures(window workload.Span, diskBytes int64) {
-	bandwidth := r.Config.DiskBandwidthMiB
+	bandwidth := max(r.Config.DiskBandwidthMiB, r.SustainedDiskMiBPerSecond)
 	for _, probe := range r.DiskProbes {
 		bandwidth = max(bandwidth, probe.MiBPerSecond)
 	}

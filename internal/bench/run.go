@@ -79,10 +79,23 @@ func runLocal(ctx context.Context, config Config) (measurements *Measurements, e
 }
 
 func measureLocalCluster(ctx context.Context, config Config, directory string) (*Measurements, error) {
+	var network *devcluster.Network
+	nodeIPs := []string{"127.0.0.1"}
+	if config.HasEmulatedLinks() {
+		var err error
+		if network, err = devcluster.NewNetwork(config.NodeCount, config.Link, config.getClientLink()); err != nil {
+			return nil, err
+		}
+		defer network.Close()
+		config.LinkBandwidthMiB, config.ClientBandwidthMiB = config.Link.GetTCPBandwidthMiB(), config.getClientLink().GetTCPBandwidthMiB()
+		for index := range config.NodeCount {
+			nodeIPs = append(nodeIPs, devcluster.GetNetworkIP(index))
+		}
+	}
 	if config.GenerateTLS {
 		certDirectory := filepath.Join(directory, "certs")
 		var err error
-		if config.TLS, err = generateCertificates(certDirectory); err != nil {
+		if config.TLS, err = generateCertificates(certDirectory, nodeIPs); err != nil {
 			return nil, fmt.Errorf("generate certificates: %w", err)
 		}
 		config.ServeArgs = append([]string{"--cert-dir", certDirectory}, config.ServeArgs...)
@@ -90,7 +103,7 @@ func measureLocalCluster(ctx context.Context, config Config, directory string) (
 	config.logProgress("starting %d nodes", config.NodeCount)
 	cluster, err := devcluster.Start(ctx, devcluster.Config{
 		Binary: config.Binary, Directory: directory, NodeCount: config.NodeCount, ExtraArgs: config.ServeArgs,
-		FaultLayer: config.Fault.Kind == FaultPowerLoss, FaultSeed: config.Seed, TLS: config.TLS,
+		FaultLayer: config.Fault.Kind == FaultPowerLoss, FaultSeed: config.Seed, TLS: config.TLS, Network: network,
 	})
 	if err != nil {
 		return nil, err
@@ -143,7 +156,7 @@ func measureCluster(ctx context.Context, config Config, cluster *devcluster.Clus
 		return nil, fmt.Errorf("get the cluster's status: %w", err)
 	}
 	d, nodes := newDriver(config, c), listCurrentNodes(status)
-	d.budget, d.monitor = newDiskBudget(config, nodes), newMonitor(c, config.GetWindow(), nodes)
+	d.budget, d.monitor = newDiskBudget(config, nodes, cluster != nil), newMonitor(c, config.GetWindow(), nodes)
 	if cluster == nil {
 		defer func() {
 			config.logProgress("deleting groups %s*", d.namePrefix)

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"os/exec"
 	"strconv"
 	"strings"
 	"time"
@@ -12,6 +14,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/milvale/sidelog/internal/bench"
+	"github.com/milvale/sidelog/internal/devcluster"
 )
 
 func newBenchCommand(options *globalOptions) *cobra.Command {
@@ -40,6 +43,9 @@ func newBenchCommand(options *globalOptions) *cobra.Command {
 			if config.TLS, err = options.loadTLS(); err != nil {
 				return err
 			}
+			if config.HasEmulatedLinks() && !devcluster.IsIsolated() {
+				return rerunIsolated(command, config)
+			}
 			report, err := bench.Run(command.Context(), config)
 			if report == nil {
 				return err
@@ -53,6 +59,20 @@ func newBenchCommand(options *globalOptions) *cobra.Command {
 	addBenchClusterFlags(command.Flags(), &config)
 	command.AddCommand(newBenchMergeCommand(options))
 	return command
+}
+
+// rerunIsolated runs this command line again in a network namespace of its own.
+func rerunIsolated(command *cobra.Command, config bench.Config) error {
+	executable, err := os.Executable()
+	if err := errors.Join(err, config.Validate()); err != nil {
+		return err
+	}
+	child := exec.Command(executable, os.Args[1:]...)
+	child.Stdout, child.Stderr = command.OutOrStdout(), command.ErrOrStderr()
+	if err := devcluster.RunIsolated(command.Context(), child); err != nil {
+		return fmt.Errorf("run the benchmark in a network namespace: %w", err)
+	}
+	return nil
 }
 
 // floodDefaults holds the flag defaults that each value of --flood changes.
@@ -80,7 +100,8 @@ func addWorkloadFlags(flags *pflag.FlagSet, c *bench.Config) {
 	flags.IntVar(&c.GroupCount, "groups", c.GroupCount, "number of groups; small writes follow Zipf(1.1) over them")
 	flags.Float64Var(&c.FiveReplicaShare, "five-replica-share", 0, "fraction of groups with 5 replicas")
 	flags.DurationVar(&c.Duration, "duration", c.Duration, "length of the measured window")
-	flags.DurationVar(&c.Idle, "idle", 0, "first phase with 3,000 small writes per second, whose p99 is reported")
+	flags.DurationVar(&c.Idle, "idle", 3*time.Second, "first phase with 3,000 small writes per second, whose p99 sets the latency bound")
+	flags.DurationVar(&c.BaselineIdleP99, "baseline-idle-p99", 0, "idle p99 of another release on the same machines; the bound uses the lower one")
 	flags.DurationVar(&c.WarmUp, "warm-up", c.WarmUp, "small writes before anything is measured")
 	flags.DurationVar(&c.SmallOnly, "small-only", c.SmallOnly, "measured phase of small writes before the imports start")
 	flags.DurationVar(&c.Ramp, "ramp", c.Ramp, "imports before the window starts")
@@ -110,6 +131,7 @@ func addWorkloadFlags(flags *pflag.FlagSet, c *bench.Config) {
 
 func addBenchClusterFlags(flags *pflag.FlagSet, c *bench.Config) {
 	flags.IntVar(&c.NodeCount, "nodes", c.NodeCount, "number of local nodes")
+	flags.StringVar(&c.Binary, "server-binary", "", "sidelog executable of the local nodes (default: this one)")
 	flags.StringVar(&c.Directory, "dir", "", "parent of the local nodes' temporary directory (default: the system's)")
 	flags.BoolVar(&c.GenerateTLS, "tls", false, "secure the local nodes and the client with temporary certificates")
 	flags.Func("serve-arg", "extra `argument` of each local node; repeatable", func(argument string) error {
@@ -121,6 +143,13 @@ func addBenchClusterFlags(flags *pflag.FlagSet, c *bench.Config) {
 	flags.DurationVar(&c.ProbeDuration, "disk-probe", c.ProbeDuration, "time to measure the local disk with each of 5 methods; 0 to skip")
 	flags.BoolVar(&c.SustainedProbe, "sustained-probe", false, "also overwrite as many bytes as the imports occupied, for as long as the window")
 	flags.Float64Var(&c.DiskBandwidthMiB, "disk-bandwidth", 0, "MiB/s of all the cluster's disks together, instead of measuring it")
+
+	flags.Float64Var(&c.Link.RateMbit, "link-rate", 0, "put each local node in a network namespace with a link of this many Mbit/s each way")
+	flags.Float64Var(&c.ClientLinkRateMbit, "client-link-rate", 0, "Mbit/s of the client's link (default: a third of all nodes' links)")
+	addSizeFlag(flags, &c.Link.BufferBytes, "link-buffer", c.Link.BufferBytes, "the switch's queue for each link")
+	flags.DurationVar(&c.Link.Delay, "link-delay", 0, "delay of each link and direction; a round trip takes 4 times as long")
+	flags.Float64Var(&c.LinkBandwidthMiB, "link-bandwidth", 0, "MiB/s of plain TCP on one node of an existing cluster; see 'bench link'")
+	flags.Float64Var(&c.ClientBandwidthMiB, "client-bandwidth", 0, "MiB/s of plain TCP on all client machines together (default: unlimited)")
 
 	flags.StringVar(&c.Fault.Kind, "fault", "", "stop local nodes under load: kill or power-loss")
 	flags.IntSliceVar(&c.Fault.NodeIndexes, "fault-nodes", nil, "indexes of the nodes to stop (default: the hottest group's leader)")

@@ -1,5 +1,5 @@
 // Package devcluster starts and controls a cluster of real `sidelog serve`
-// processes on the loopback interface.
+// processes on the loopback interface, or behind emulated links.
 package devcluster
 
 import (
@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -34,6 +35,8 @@ type Config struct {
 	NodeCount int
 	// BasePort makes node i listen on BasePort+i. With 0, free ports are chosen.
 	BasePort int
+	// Network, if set, holds the nodes instead of the loopback interface. It excludes AddNode.
+	Network *Network
 	// FaultLayer runs every node on the fault layer, which Node.PowerLoss needs.
 	FaultLayer bool
 	// FaultSeed gives node i the fault seed FaultSeed+i. With 0, serve's default applies.
@@ -143,21 +146,25 @@ func (c *Cluster) newNode() (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	address, nodeNamespace := reservation.Address, (*namespace)(nil)
+	if network := c.config.Network; network != nil {
+		address, nodeNamespace = net.JoinHostPort(GetNetworkIP(index), nodePort), network.hosts[index].namespace
+	}
 	var options NodeOptions
 	if c.config.ConfigureNode != nil {
-		if options, err = c.config.ConfigureNode(index, reservation.Address); err != nil {
+		if options, err = c.config.ConfigureNode(index, address); err != nil {
 			reservation.Release()
 			return nil, fmt.Errorf("configure node %d: %w", index, err)
 		}
 	}
 	if options.Advertise == "" {
-		options.Advertise = reservation.Address
+		options.Advertise = address
 	}
 	directory := getNodeDirectory(c.config.Directory, index)
 	return &Node{
-		Index: index, Address: reservation.Address, Advertise: options.Advertise,
+		Index: index, Address: address, Advertise: options.Advertise,
 		Directory: directory, LogPath: directory + ".log",
-		config: &c.config, extraArgs: options.ExtraArgs, reservation: reservation,
+		config: &c.config, extraArgs: options.ExtraArgs, reservation: reservation, namespace: nodeNamespace,
 	}, nil
 }
 
@@ -178,6 +185,9 @@ func (c *Cluster) buildCommand(node *Node) []string {
 	command := []string{c.config.Binary, "serve", "--dir", node.Directory, "--listen", node.Address, "--join", strings.Join(c.join, ",")}
 	if node.Advertise != node.Address {
 		command = append(command, "--advertise", node.Advertise)
+	}
+	if c.config.Network != nil && c.config.TLS == nil {
+		command = append(command, "--insecure") // Nothing outside the Network can reach the address.
 	}
 	if c.config.FaultLayer {
 		command = append(command, "--fault-layer")

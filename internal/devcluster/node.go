@@ -44,6 +44,7 @@ type Node struct {
 	config      *Config
 	extraArgs   []string
 	reservation *PortReservation
+	namespace   *namespace
 	process     atomic.Pointer[Process]
 }
 
@@ -69,7 +70,7 @@ func (n *Node) StartProcess() error {
 	// Inherited SIDELOG_* variables would set flags that Command does not show.
 	command.Env = slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, "SIDELOG_") })
 	command.Env = append(command.Env, n.config.Env...)
-	process, err := StartProcess(command)
+	process, err := startProcess(command, newProcessAttributes(), n.namespace)
 	if err != nil {
 		return fmt.Errorf("node %d: %w", n.Index, err)
 	}

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"syscall"
 )
 
 // Process is a child process that, on Linux, cannot outlive this process.
@@ -18,15 +19,22 @@ type Process struct {
 
 // StartProcess starts command and reaps it when it exits.
 func StartProcess(command *exec.Cmd) (*Process, error) {
-	command.SysProcAttr = newProcessAttributes()
+	return startProcess(command, newProcessAttributes(), nil)
+}
+
+func startProcess(command *exec.Cmd, attributes *syscall.SysProcAttr, network *namespace) (*Process, error) {
+	command.SysProcAttr = attributes
 	process := &Process{command: command, exited: make(chan struct{})}
 	started := make(chan error)
 	go func() {
 		// The parent-death signal is tied to the thread that forked, so that
-		// thread must live as long as the child.
+		// thread must live as long as the child. It stays locked, so that no
+		// other goroutine runs in its namespace.
 		runtime.LockOSThread()
-		defer runtime.UnlockOSThread()
-		err := command.Start()
+		err := network.enter()
+		if err == nil {
+			err = command.Start()
+		}
 		started <- err
 		if err == nil {
 			process.exitError = command.Wait()
@@ -37,6 +45,16 @@ func StartProcess(command *exec.Cmd) (*Process, error) {
 		return nil, fmt.Errorf("start %s: %w", command.Path, err)
 	}
 	return process, nil
+}
+
+// runOnDisposableThread calls action on a thread that no other goroutine uses afterwards.
+func runOnDisposableThread(action func() error) error {
+	result := make(chan error)
+	go func() {
+		runtime.LockOSThread()
+		result <- action()
+	}()
+	return <-result
 }
 
 // PID returns the process ID.

@@ -197,10 +197,10 @@ func (w *smallWriter) send(write smallWrite) {
 	w.lastID++
 	record := Record{Seed: w.config.Seed, Group: write.group, ID: w.lastID, SizeBytes: sizeBytes}
 	record.Fill(data, 0)
-	w.target.AppendSmall(record, data, func(err error) { w.complete(write, err) })
+	w.target.AppendSmall(record, data, func(err error) { w.complete(write, sizeBytes, err) })
 }
 
-func (w *smallWriter) complete(write smallWrite, err error) {
+func (w *smallWriter) complete(write smallWrite, sizeBytes int64, err error) {
 	now := time.Since(w.start)
 	if latency := now - write.due; err != nil {
 		w.recordError(err)
@@ -208,7 +208,10 @@ func (w *smallWriter) complete(write smallWrite, err error) {
 		w.recorder.update(write.due, func(second *Second) {
 			write.visitLatencies(second, func(latencies *Latencies) { latencies.RecordSuccess(latency) })
 		})
-		w.recorder.update(now, func(second *Second) { second.SmallCount++ })
+		w.recorder.update(now, func(second *Second) {
+			second.SmallCount++
+			second.SmallBytes += sizeBytes
+		})
 	}
 	<-w.inFlight
 }

@@ -10,6 +10,8 @@ type Second struct {
 	Importing  Latencies `json:"importing,omitzero"`
 	// SmallCount is the number of small writes acknowledged in this second.
 	SmallCount int64 `json:"small_count,omitempty"`
+	// SmallBytes is their data.
+	SmallBytes int64 `json:"small_bytes,omitempty"`
 
 	// Imports holds the imports that were acknowledged or failed in this second.
 	Imports Latencies `json:"imports,omitzero"`
@@ -32,6 +34,7 @@ func (s *Second) add(other Second) {
 	s.Importing.Add(other.Importing)
 	s.Imports.Add(other.Imports)
 	s.SmallCount += other.SmallCount
+	s.SmallBytes += other.SmallBytes
 	s.SentBytes += other.SentBytes
 	s.AcknowledgedBytes += other.AcknowledgedBytes
 	s.ReplicatedBytes += other.ReplicatedBytes
@@ -85,6 +88,8 @@ type Summary struct {
 	ImportCount              int64        `json:"import_count"`
 	ImportErrorCount         int64        `json:"import_error_count"`
 	ImportP50                Milliseconds `json:"import_p50_ms"`
+	ImportP99                Milliseconds `json:"import_p99_ms"`
+	ImportMax                Milliseconds `json:"import_max_ms"`
 	MeanImportsInFlight      float64      `json:"imports_in_flight_mean"`
 	SmallPerSecond           float64      `json:"small_per_s"`
 	SmallErrorCount          int64        `json:"small_error_count"`
@@ -109,6 +114,8 @@ func (t Timeline) Summarize(span Span) Summary {
 		ImportCount:              sum.Imports.AttemptCount - sum.Imports.CountFailures(),
 		ImportErrorCount:         sum.Imports.CountFailures(),
 		ImportP50:                sum.Imports.GetQuantile(0.5),
+		ImportP99:                sum.Imports.GetQuantile(0.99),
+		ImportMax:                sum.Imports.GetQuantile(1),
 		MeanImportsInFlight:      float64(sum.ImportsInFlight) / seconds,
 		SmallPerSecond:           float64(sum.SmallCount) / seconds,
 		SmallErrorCount:          small.CountFailures(),
@@ -122,6 +129,20 @@ func (t Timeline) Summarize(span Span) Summary {
 
 // MeetsLatencyBound reports whether small writes had p99 <= 25 ms, p99 <= 50 ms
 // on importing groups and p99.9 <= 250 ms.
-func (s Summary) MeetsLatencyBound() bool {
-	return s.SmallP99 <= 25 && s.ImportingP99 <= 50 && s.SmallP999 <= 250
+func (s Summary) MeetsLatencyBound() bool { return s.MeetsP99Bound(defaultP99Bound) }
+
+// MeetsP99Bound is MeetsLatencyBound with each limit raised to at least bound.
+func (s Summary) MeetsP99Bound(bound Milliseconds) bool {
+	return s.SmallP99 <= bound && s.ImportingP99 <= max(50, bound) && s.SmallP999 <= max(250, bound)
+}
+
+const defaultP99Bound Milliseconds = 25
+
+// ComputeP99Bound returns 25 ms, or 1.5 times idleP99 on a machine that exceeds 25 ms when nearly idle.
+func ComputeP99Bound(idleP99 Milliseconds) Milliseconds {
+	// A p99 above maxTimeout stands for failed writes.
+	if idleP99 <= defaultP99Bound || idleP99 > Milliseconds(maxTimeout.Milliseconds()) {
+		return defaultP99Bound
+	}
+	return 1.5 * idleP99
 }
