@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os/exec"
 	"sync"
 	"time"
@@ -98,10 +99,23 @@ func (r *checkRecorder) recordReadError(g *group, err error) {
 	}
 }
 
+// readMode says whether and how fast a check downloads side files.
+type readMode int
+
+const (
+	readAll readMode = iota
+	readInlineOnly
+	readSlowly
+)
+
 // checkRecord compares every byte of record with the generator, and its identity with the ledger.
-func (d *driver) checkRecord(ctx context.Context, g *group, record *api.Record) error {
+func (d *driver) checkRecord(ctx context.Context, g *group, record *api.Record, mode readMode) error {
 	checker := workload.Checker{Record: workload.Record{Seed: d.config.Seed, Group: g.number, SizeBytes: int64(record.SizeBytes)}}
-	err := g.WriteData(ctx, record, &checker)
+	var destination io.Writer = &checker
+	if mode == readSlowly {
+		destination = io.MultiWriter(destination, &slowWriter{ctx, time.Now()})
+	}
+	err := g.WriteData(ctx, record, destination)
 	if err != nil && !errors.Is(err, workload.ErrWrongBytes) {
 		return fmt.Errorf("read offset %d: %w", record.Offset, err)
 	}
@@ -115,17 +129,17 @@ func (d *driver) checkRecord(ctx context.Context, g *group, record *api.Record) 
 }
 
 // checkPage checks records that must start at offset.
-func (d *driver) checkPage(ctx context.Context, g *group, offset uint64, records []*api.Record, skipSideloaded bool) error {
+func (d *driver) checkPage(ctx context.Context, g *group, offset uint64, records []*api.Record, mode readMode) error {
 	var checked Checks
 	defer d.checks.update(func(checks *Checks) { checks.add(checked) })
 	for index, record := range records {
 		if expected := offset + uint64(index); record.Offset != expected {
 			return fmt.Errorf("%w: read offset %d, expected %d", errWrongResult, record.Offset, expected)
 		}
-		if record.Sideloaded && skipSideloaded {
+		if record.Sideloaded && mode == readInlineOnly {
 			continue
 		}
-		if err := d.checkRecord(ctx, g, record); err != nil {
+		if err := d.checkRecord(ctx, g, record, mode); err != nil {
 			return err
 		}
 		checked.RecordCount++
@@ -135,7 +149,7 @@ func (d *driver) checkPage(ctx context.Context, g *group, offset uint64, records
 }
 
 // checkRange reads and checks the offsets [from, to), which must exist.
-func (d *driver) checkRange(ctx context.Context, g *group, from, to uint64) error {
+func (d *driver) checkRange(ctx context.Context, g *group, from, to uint64, mode readMode) error {
 	for from < to {
 		page, err := g.Read(ctx, from, client.ReadOptions{MaxRecords: int(min(to-from, api.MaxBatchRecords))})
 		if err != nil {
@@ -144,7 +158,7 @@ func (d *driver) checkRange(ctx context.Context, g *group, from, to uint64) erro
 		if len(page.Records) == 0 {
 			return fmt.Errorf("%w: offset %d is missing", errWrongResult, from)
 		}
-		if err := d.checkPage(ctx, g, from, page.Records, false); err != nil {
+		if err := d.checkPage(ctx, g, from, page.Records, mode); err != nil {
 			return err
 		}
 		from += uint64(len(page.Records))
@@ -164,7 +178,7 @@ func (d *driver) checkGroup(ctx context.Context, g *group) error {
 	if err := g.checkBounds(status, minLength); err != nil {
 		return err
 	}
-	return d.checkRange(ctx, g, status.FirstOffset, status.NextOffset)
+	return d.checkRange(ctx, g, status.FirstOffset, status.NextOffset, readAll)
 }
 
 // checkCluster runs after the load. Its failures are counted, so that the run still reports.

@@ -32,6 +32,8 @@ type Config struct {
 	ReadBackShare float64 `json:"read_back_share"`
 	// ConsumerCount is the number of further readers that each download every import.
 	ConsumerCount int `json:"consumers"`
+	// SlowConsumerCount is the number of readers that each download one import at a time, slowly.
+	SlowConsumerCount int `json:"slow_consumers"`
 	// LeaderReadRate is the linearizable reads of a group's last record per second.
 	LeaderReadRate float64 `json:"leader_read_rate"`
 	// BatchRecordBytes, if positive, sends each import as one inline batch of records of this size.
@@ -114,7 +116,7 @@ func (c Config) Validate() error {
 	isLocal := len(c.Addresses) == 0
 	require(c.FiveReplicaShare >= 0 && c.FiveReplicaShare <= 1, "five-replica share %g is not in [0, 1]", c.FiveReplicaShare)
 	require(c.ReadBackShare >= 0 && c.ReadBackShare <= 1, "read-back share %g is not in [0, 1]", c.ReadBackShare)
-	require(c.ConsumerCount >= 0, "consumer count %d is negative", c.ConsumerCount)
+	require(min(c.ConsumerCount, c.SlowConsumerCount) >= 0, "consumer count %d or slow consumer count %d is negative", c.ConsumerCount, c.SlowConsumerCount)
 	require(c.LeaderReadRate >= 0 && c.LeaderReadRate <= 1e6, "leader read rate %g is not in [0, 1e6]", c.LeaderReadRate)
 	require(c.BatchRecordBytes == 0 || c.BatchRecordBytes >= api.MaxBatchBytes/api.MaxBatchRecords && c.MaxImportBytes <= api.MaxBatchBytes,
 		"batches need a record size of at least %d bytes and a maximum import size of at most %d, not %d and %d",

@@ -37,6 +37,8 @@ type driver struct {
 	footprint footprint
 	// consumerSlots holds, for each consumer, one element per running download.
 	consumerSlots []chan struct{}
+	// slowConsumerSlots holds one element per busy slow consumer.
+	slowConsumerSlots chan struct{}
 	// appendContext is shared by the small writes of one second, since a timer
 	// for each would cost more than the write.
 	appendContext atomic.Pointer[context.Context]
@@ -53,6 +55,7 @@ type group struct {
 
 func newDriver(config Config, c *client.Client) *driver {
 	d := &driver{config: config, client: c, namePrefix: fmt.Sprintf("%s-%s-", config.GroupPrefix, strings.ToLower(rand.Text()[:8]))}
+	d.slowConsumerSlots = make(chan struct{}, config.SlowConsumerCount)
 	for range config.ConsumerCount {
 		d.consumerSlots = append(d.consumerSlots, make(chan struct{}, consumerConcurrency))
 	}
@@ -145,6 +148,15 @@ func (d *driver) AppendSmall(record workload.Record, data []byte, done func(erro
 		d.checks.recordError(g, g.recordAppend(result.Offset, record.ID, err))
 		done(err)
 	})
+}
+
+// AppendMedium implements workload.MixedTarget.
+func (d *driver) AppendMedium(record workload.Record, data []byte) error {
+	g := d.getGroup(record.Group)
+	g.possibleCount.Add(1)
+	result, err := g.Append(*d.appendContext.Load(), data)
+	d.checks.recordError(g, g.recordAppend(result.Offset, record.ID, err))
+	return err
 }
 
 // truncateGroups starts a truncation of each group that is due.

@@ -23,7 +23,10 @@ func (r *Report) FormatRows() [][]any {
 		add("Import goodput", "%.0f MiB/s (%.0f sent, %.0f acknowledged)", r.ImportMiBPerSecond, r.SentMiBPerSecond, r.AcknowledgedMiBPerSecond)
 		add("Imports", "%d acknowledged, %d failed, %d not replicated in time, %.0f in flight",
 			r.ImportCount, r.ImportErrorCount, r.Checks.UnreplicatedImportCount, r.MeanImportsInFlight)
-		add("  time of one", "p50 %v, p99 %v, max %v", r.ImportP50, r.ImportP99, r.ImportMax)
+		add("  time of one", "p50 %v, p99 %v, max %v; oldest unfinished %v", r.ImportP50, r.ImportP99, r.ImportMax, r.UnfinishedImportMax)
+	}
+	if r.Config.MediumRate > 0 {
+		add("Medium records", "%.0f MiB/s, p50 %v, p99 %v, max %v, %d failed", r.MediumMiBPerSecond, r.MediumP50, r.MediumP99, r.MediumMax, r.MediumErrorCount)
 	}
 	if r.Config.LeaderReadRate > 0 {
 		add("Leader reads", "%.0f/s, p50 %v, p99 %v", r.LeaderReadsPerSecond, r.LeaderReadP50, r.LeaderReadP99)
@@ -33,6 +36,9 @@ func (r *Report) FormatRows() [][]any {
 	}
 	if r.Config.ConsumerCount > 0 {
 		add("Consumers", "%d at %.0f MiB/s each, lag p50 %v, max %v", r.Config.ConsumerCount, r.ConsumerMiBPerSecond, r.ConsumerLagP50, r.ConsumerLagMax)
+	}
+	if r.Config.SlowConsumerCount > 0 {
+		add("Slow consumers", "%d at %.0f MiB/s together", r.Config.SlowConsumerCount, r.SlowConsumerMiBPerSecond)
 	}
 	if r.SustainedDiskEfficiency != nil {
 		add("Sustained efficiency", "%.2f of %.0f MiB/s over %s", *r.SustainedDiskEfficiency, r.SustainedDiskMiBPerSecond, humanize.IBytes(uint64(r.PeakImportBytes)))

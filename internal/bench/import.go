@@ -113,6 +113,7 @@ func (d *driver) followImport(ctx context.Context, g *group, payload *workload.I
 	for _, slots := range d.consumerSlots {
 		downloads.Go(func() { d.consumeImport(ctx, slots, g, offsets, payload.SizeBytes) })
 	}
+	downloads.Go(func() { d.consumeSlowly(ctx, g, offsets, payload.SizeBytes) })
 	if readTimes := d.waitForReplicas(ctx, g, offsets.to-1); len(readTimes) > 0 {
 		// The time that it took to notice a dead replica is not the cluster's.
 		payload.MarkReplicated(len(readTimes), slices.MaxFunc(readTimes, time.Time.Compare))

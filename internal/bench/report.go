@@ -99,7 +99,7 @@ func NewReport(m Measurements) *Report {
 	if baseline := m.Config.BaselineIdleP99; baseline > 0 {
 		r.P99Bound = min(r.P99Bound, workload.ComputeP99Bound(workload.Milliseconds(baseline.Seconds()*1000)))
 	}
-	r.FailedRequestCount = r.SmallErrorCount + r.ImportErrorCount + m.Checks.ReadErrorCount
+	r.FailedRequestCount = r.CountFailures() + m.Checks.ReadErrorCount
 	r.WithinLatencyBound = r.MeetsP99Bound(r.P99Bound) && r.ElectionCount == 0
 	for _, node := range m.Nodes {
 		r.MaxRSSMiB, r.MaxNodeCPUCores = max(r.MaxRSSMiB, node.MaxRSSMiB), max(r.MaxNodeCPUCores, node.CPUCores)

@@ -132,6 +132,16 @@ func TestRunWithBatchesConsumersAndLeaderReads(t *testing.T) {
 	require.Zero(t, report.Checks.ReadErrorCount)
 }
 
+func TestMixedLoadReportsEachSizeClass(t *testing.T) {
+	t.Parallel()
+	report := runBenchCommand(t, "--mixed --import-rate 8 --medium-rate 20 --burst-rate 1000 --leader-read-rate 50")
+	require.Positive(t, report.SmallPerSecond)
+	require.Positive(t, report.MediumMiBPerSecond)
+	require.Positive(t, report.ImportMiBPerSecond)
+	require.Positive(t, report.ConsumerMiBPerSecond)
+	require.Positive(t, report.SlowConsumerMiBPerSecond)
+}
+
 func TestRunWithTLS(t *testing.T) {
 	config := newLightConfig(t)
 	config.GenerateTLS = true

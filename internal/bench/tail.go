@@ -61,7 +61,7 @@ func (d *driver) checkEvent(ctx context.Context, g *tailedGroup, event client.Ev
 		g.removeHold(g.hold)
 		return
 	}
-	d.checks.recordReadError(g.group, d.checkPage(ctx, g.group, g.nextOffset, event.Page.Records, true))
+	d.checks.recordReadError(g.group, d.checkPage(ctx, g.group, g.nextOffset, event.Page.Records, readInlineOnly))
 	g.nextOffset += uint64(len(event.Page.Records))
 	g.moveHold(g.hold, g.nextOffset)
 }

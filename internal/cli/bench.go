@@ -34,7 +34,7 @@ func newBenchCommand(options *globalOptions) *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			config.Progress = command.ErrOrStderr()
-			if err := applyFloodDefaults(command.Flags(), flood); err != nil {
+			if err := applyLoadDefaults(command.Flags(), flood, config); err != nil {
 				return err
 			}
 			if command.Flags().Changed("addr") {
@@ -82,11 +82,24 @@ var floodDefaults = map[string]map[string]string{
 	"batches": {"import-min-size": "4000000", "import-max-size": "4000000", "batch-record-size": "4000", "imports-in-flight": "16"},
 }
 
-func applyFloodDefaults(flags *pflag.FlagSet, flood string) (err error) {
+// mixedDefaults holds the flag defaults that --mixed changes.
+var mixedDefaults = map[string]string{
+	"import-min-size": "1MiB", "medium-rate": "200", "burst-rate": "60000", "leader-read-rate": "2000", "consumers": "1", "slow-consumers": "4",
+}
+
+func applyLoadDefaults(flags *pflag.FlagSet, flood string, config bench.Config) error {
 	defaults, ok := floodDefaults[flood]
 	if !ok {
 		return fmt.Errorf("--flood %q is neither records nor batches", flood)
 	}
+	err := applyDefaults(flags, defaults)
+	if config.IsMixed {
+		err = errors.Join(err, applyDefaults(flags, mixedDefaults))
+	}
+	return err
+}
+
+func applyDefaults(flags *pflag.FlagSet, defaults map[string]string) (err error) {
 	for name, value := range defaults {
 		if !flags.Changed(name) {
 			err = errors.Join(err, flags.Set(name, value))
@@ -122,9 +135,13 @@ func addWorkloadFlags(flags *pflag.FlagSet, c *bench.Config) {
 	addSizeFlag(flags, &c.BatchRecordBytes, "batch-record-size", 0, "send each import as one batch of records of this size")
 	flags.Float64Var(&c.HotImportShare, "hot-import-share", c.HotImportShare, "fraction of imports sent to the 10 hottest groups")
 
+	flags.BoolVar(&c.IsMixed, "mixed", false, "send records of 64 B to 64 MiB to the same hot groups, with bursts, leader reads and consumers")
+	flags.Float64Var(&c.MediumRate, "medium-rate", 0, "records of 4 KiB to 1 MiB per second, open loop")
+
 	flags.IntVar(&c.TailGroupCount, "tail-groups", c.TailGroupCount, "number of hottest groups to tail and check")
 	flags.Float64Var(&c.ReadBackShare, "read-back-share", c.ReadBackShare, "fraction of imports to read back under load")
 	flags.IntVar(&c.ConsumerCount, "consumers", 0, "number of readers that each download every import")
+	flags.IntVar(&c.SlowConsumerCount, "slow-consumers", 0, "number of readers per client that each download one import at a time at 8 MiB/s")
 	flags.Float64Var(&c.LeaderReadRate, "leader-read-rate", 0, "linearizable reads of a group's last record per second")
 	flags.DurationVar(&c.Retention, "retention", c.Retention, "time for which a replicated import is kept")
 }

@@ -69,6 +69,12 @@ type Config struct {
 	// hottest groups. The rest is uniform over all groups.
 	HotImportShare float64 `json:"hot_import_share"`
 
+	// IsMixed makes the sizes of small writes (64 B to 4 KiB) and of imports
+	// log-uniform, and spreads imports over the groups like small writes.
+	IsMixed bool `json:"mixed"`
+	// MediumRate is the open-loop arrivals of records of 4 KiB to 1 MiB, per second. It needs a MixedTarget.
+	MediumRate float64 `json:"medium_rate"`
+
 	// The phases, in whole seconds.
 	Idle      time.Duration `json:"idle_ns"`
 	WarmUp    time.Duration `json:"warm_up_ns"`
@@ -101,7 +107,7 @@ func (c Config) Validate() error {
 	}
 	require(c.ClientIndex >= 0 && c.ClientIndex < c.ClientCount, "client index %d is not in [0, client count %d)", c.ClientIndex, c.ClientCount)
 	require(c.GroupCount >= max(c.ClientCount, 1), "group count %d is below the client count %d", c.GroupCount, c.ClientCount)
-	for _, rate := range []float64{c.SmallRate, c.BurstRate, c.ImportRateMiB} {
+	for _, rate := range []float64{c.SmallRate, c.BurstRate, c.ImportRateMiB, c.MediumRate} {
 		require(rate >= 0 && rate <= 1e8, "rate %g is not in [0, 1e8]", rate)
 	}
 	require(c.SmallInFlight >= 0 && c.ImportsInFlight >= 0, "in-flight limits must not be negative: %d small writes, %d imports", c.SmallInFlight, c.ImportsInFlight)

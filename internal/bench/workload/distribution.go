@@ -38,6 +38,9 @@ func newSmallDistribution(config Config) distribution {
 }
 
 func newImportDistribution(config Config) distribution {
+	if config.IsMixed {
+		return newSmallDistribution(config)
+	}
 	hotCount := min(HotGroupCount, config.GroupCount)
 	return newDistribution(config, func(group int) float64 {
 		weight := (1 - config.HotImportShare) / float64(config.GroupCount)

@@ -68,6 +68,11 @@ func (g *Generator) Run(ctx context.Context, target Target) Timeline {
 	imports := newImporter(g, target)
 	recorders = append(recorders, imports.recorder)
 	tasks.Go(func() { imports.run(ctx) })
+	if g.config.MediumRate > 0 {
+		medium := g.newRecorder()
+		recorders = append(recorders, medium)
+		tasks.Go(func() { g.runMediumWriter(ctx, target.(MixedTarget), medium) })
+	}
 	<-ctx.Done()
 	tasks.Wait()
 
@@ -84,8 +89,12 @@ func (g *Generator) Run(ctx context.Context, target Target) Timeline {
 // second, spread over the groups like small writes, from the end of the idle
 // phase until ctx ends. start gets the intended time, and should not block.
 func (g *Generator) RunArrivals(ctx context.Context, rate float64, start func(group int, due time.Time)) {
-	groups, random := newSmallDistribution(g.config), g.newRandom(maxWriterCount+1)
-	for due := g.start.Add(g.config.Idle); rate > 0 && ctx.Err() == nil; {
+	g.runArrivals(ctx, g.newRandom(maxWriterCount+1), g.config.Idle, rate, start)
+}
+
+func (g *Generator) runArrivals(ctx context.Context, random *rand.Rand, from time.Duration, rate float64, start func(group int, due time.Time)) {
+	groups := newSmallDistribution(g.config)
+	for due := g.start.Add(from); rate > 0 && ctx.Err() == nil; {
 		due = due.Add(time.Duration(min(random.ExpFloat64()/(rate*groups.share), 1e6) * 1e9))
 		if time.Until(due) <= 0 || SleepUntil(ctx, due) {
 			start(groups.drawGroup(random), due)

@@ -38,6 +38,9 @@ func (i *importer) run(ctx context.Context) {
 			return
 		}
 		sizeBytes := i.config.MinImportBytes + random.Int64N(i.config.MaxImportBytes-i.config.MinImportBytes+1)
+		if i.config.IsMixed {
+			sizeBytes = drawLogUniform(random, i.config.MinImportBytes, i.config.MaxImportBytes+1)
+		}
 		payload := &Import{Record: Record{i.config.Seed, groups.drawGroup(random), id, sizeBytes}, importer: i, sentBySecond: map[int]int64{}}
 		tasks.Go(func() {
 			i.send(ctx, payload)
@@ -77,6 +80,10 @@ func (i *importer) send(ctx context.Context, payload *Import) {
 		i.recorder.update(now, func(second *Second) { second.Imports.AttemptCount++ })
 		payload.retractSentBytes()
 		SleepUntil(ctx, time.Now().Add(failureBackoff))
+	case payload.begun:
+		i.recorder.update(toDuration(i.config.GetWindow().To-1), func(second *Second) {
+			second.UnfinishedImportAge = max(second.UnfinishedImportAge, now-payload.beginTime)
+		})
 	}
 }
 

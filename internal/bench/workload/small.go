@@ -179,6 +179,9 @@ func (w *smallWriter) countAttempt(due time.Duration) smallWrite {
 
 // drawSize uses that a log-normal distribution's mean is its median times exp(sigma² / 2).
 func (w *smallWriter) drawSize() int64 {
+	if w.config.IsMixed {
+		return drawLogUniform(w.random, minMixedBytes, minMediumBytes)
+	}
 	median, mean := w.config.SmallBytes, w.config.MeanSmallBytes
 	if mean <= median {
 		return median

@@ -1,5 +1,7 @@
 package workload
 
+import "time"
+
 // Second holds the measurements of one second, or their sum over several.
 type Second struct {
 	// The small writes that were due in this second, by the state of their group
@@ -12,6 +14,10 @@ type Second struct {
 	SmallCount int64 `json:"small_count,omitempty"`
 	// SmallBytes is their data.
 	SmallBytes int64 `json:"small_bytes,omitempty"`
+
+	// Medium holds the medium records that were due in this second, and MediumBytes is the data of those acknowledged in it.
+	Medium      Latencies `json:"medium,omitzero"`
+	MediumBytes int64     `json:"medium_bytes,omitempty"`
 
 	// Imports holds the imports that were acknowledged or failed in this second.
 	Imports Latencies `json:"imports,omitzero"`
@@ -26,6 +32,8 @@ type Second struct {
 	ReplicaBytes    int64 `json:"replica_bytes,omitempty"`
 	// ImportsInFlight is sampled in the middle of the second.
 	ImportsInFlight int64 `json:"imports_in_flight,omitempty"`
+	// UnfinishedImportAge is, in the last second, how long the oldest import in flight had taken.
+	UnfinishedImportAge time.Duration `json:"unfinished_import_age_ns,omitempty"`
 }
 
 func (s *Second) add(other Second) {
@@ -33,6 +41,9 @@ func (s *Second) add(other Second) {
 	s.Affected.Add(other.Affected)
 	s.Importing.Add(other.Importing)
 	s.Imports.Add(other.Imports)
+	s.Medium.Add(other.Medium)
+	s.MediumBytes += other.MediumBytes
+	s.UnfinishedImportAge = max(s.UnfinishedImportAge, other.UnfinishedImportAge)
 	s.SmallCount += other.SmallCount
 	s.SmallBytes += other.SmallBytes
 	s.SentBytes += other.SentBytes
@@ -90,6 +101,7 @@ type Summary struct {
 	ImportP50                Milliseconds `json:"import_p50_ms"`
 	ImportP99                Milliseconds `json:"import_p99_ms"`
 	ImportMax                Milliseconds `json:"import_max_ms"`
+	UnfinishedImportMax      Milliseconds `json:"import_unfinished_max_ms"`
 	MeanImportsInFlight      float64      `json:"imports_in_flight_mean"`
 	SmallPerSecond           float64      `json:"small_per_s"`
 	SmallErrorCount          int64        `json:"small_error_count"`
@@ -98,6 +110,11 @@ type Summary struct {
 	SmallP999                Milliseconds `json:"small_p999_ms"`
 	SmallMax                 Milliseconds `json:"small_max_ms"`
 	ImportingP99             Milliseconds `json:"small_p99_importing_groups_ms"`
+	MediumMiBPerSecond       float64      `json:"medium_mib_per_s"`
+	MediumErrorCount         int64        `json:"medium_error_count"`
+	MediumP50                Milliseconds `json:"medium_p50_ms"`
+	MediumP99                Milliseconds `json:"medium_p99_ms"`
+	MediumMax                Milliseconds `json:"medium_max_ms"`
 }
 
 // Summarize computes the figures of span.
@@ -116,6 +133,7 @@ func (t Timeline) Summarize(span Span) Summary {
 		ImportP50:                sum.Imports.GetQuantile(0.5),
 		ImportP99:                sum.Imports.GetQuantile(0.99),
 		ImportMax:                sum.Imports.GetQuantile(1),
+		UnfinishedImportMax:      Milliseconds(sum.UnfinishedImportAge.Milliseconds()),
 		MeanImportsInFlight:      float64(sum.ImportsInFlight) / seconds,
 		SmallPerSecond:           float64(sum.SmallCount) / seconds,
 		SmallErrorCount:          small.CountFailures(),
@@ -124,7 +142,17 @@ func (t Timeline) Summarize(span Span) Summary {
 		SmallP999:                small.GetQuantile(0.999),
 		SmallMax:                 small.GetQuantile(1),
 		ImportingP99:             sum.Importing.GetQuantile(0.99),
+		MediumMiBPerSecond:       float64(sum.MediumBytes) / Mebibyte / seconds,
+		MediumErrorCount:         sum.Medium.CountFailures(),
+		MediumP50:                sum.Medium.GetQuantile(0.5),
+		MediumP99:                sum.Medium.GetQuantile(0.99),
+		MediumMax:                sum.Medium.GetQuantile(1),
 	}
+}
+
+// CountFailures returns the number of failed appends of all sizes.
+func (s Summary) CountFailures() int64 {
+	return s.SmallErrorCount + s.MediumErrorCount + s.ImportErrorCount
 }
 
 // MeetsLatencyBound reports whether small writes had p99 <= 25 ms, p99 <= 50 ms
