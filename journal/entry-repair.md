@@ -58,6 +58,17 @@ Damage is listed as index ranges in memory. 256 groups share requests and syncs.
 streams each way, and a group's retries back off from 250 ms to 8 s. Entries and side files have separate loops, so a 64 MiB
 fetch delays no halted replica.
 
+## Measured
+
+Three processes on one shared 32-core machine, 20,000 groups, entries of 256 B, EIO on every read of two segments of one node, then one client read. One run each:
+
+| `--memory` | That read | Entries repaired | Until all were repaired | Largest RSS | Slowest of sequential appends meanwhile | Elections on that node |
+|---|---|---|---|---|---|---|
+| Default | 9 ms | 170,381 | 18 s | 772 MiB | 40 ms | 0 |
+| 512 MiB | 9 ms | 174,351 | 18 s | 394 MiB | 38 ms | 0 |
+
+The first run logged 20,000 lines, one for each group, so that message now has a rate limit (494 lines).
+
 ## What failed
 
 - The first scrub read each group's entries in order. They are scattered over the segments, so a rate that a small disk tolerates was 512 entries/s. It now reads segments sequentially.

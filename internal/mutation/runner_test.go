@@ -28,7 +28,7 @@ type mutant struct {
 
 func listMutants(t *testing.T) (mutants []mutant) {
 	byName := map[string]mutation{}
-	for _, m := range slices.Concat(mutations, segmentMutations, raftMutations, backupMutations) {
+	for _, m := range slices.Concat(mutations, segmentMutations, raftMutations, damageMutations, backupMutations) {
 		byName[m.name] = m
 		mutants = append(mutants, mutant{m.name, []mutation{m}, m.tests})
 	}

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/wakeup"
@@ -19,11 +21,16 @@ const (
 	overdueRepairDelay = 2 * time.Second
 )
 
+// After damageLogBurstCount groups, new damage is logged once a second.
+const damageLogBurstCount = 100
+
 // entryDamage lists the stored entries that await repair (I13). It is not durable: after a
 // restart, reads and the scrub find them again. Ranges keep it small for a large damaged extent.
 type entryDamage struct {
 	// signal is notified when a repair becomes due.
 	signal chan struct{}
+	// logLimit keeps a segment with entries of every group from logging a line for each.
+	logLimit *rate.Limiter
 
 	mutex  sync.Mutex
 	groups map[uint64]*groupDamage
@@ -38,7 +45,7 @@ type groupDamage struct {
 }
 
 func newEntryDamage() *entryDamage {
-	return &entryDamage{signal: make(chan struct{}, 1), groups: map[uint64]*groupDamage{}}
+	return &entryDamage{signal: make(chan struct{}, 1), logLimit: rate.NewLimiter(1, damageLogBurstCount), groups: map[uint64]*groupDamage{}}
 }
 
 // mergeRanges returns the union as ascending ranges that are not adjacent.
@@ -123,7 +130,7 @@ func (n *Node) reportDamagedEntry(damage *logstore.DamagedEntryError) {
 }
 
 func (n *Node) reportDamagedEntries(groupID uint64, ranges []*pb.EntryRange, logAttributes ...any) {
-	if n.damagedEntries.addRanges(groupID, ranges) {
+	if n.damagedEntries.addRanges(groupID, ranges) && n.damagedEntries.logLimit.Allow() {
 		n.config.Logger.Error("found damaged entries", append([]any{"group_id", groupID, "first_index", ranges[0].First, "entries", countEntries(ranges)}, logAttributes...)...)
 	}
 }

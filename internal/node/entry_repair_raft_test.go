@@ -144,11 +144,31 @@ func TestReplicaEntersTheTermOfItsSourceBeforeItStoresACopy(t *testing.T) {
 		c.isolateNode(receiver)
 		g.moveLeader(source)
 		require.Less(t, g.getSummary(receiver).Term, g.getSummary(source).Term)
-		response, err := source.readEntryCopies(t.Context(), &pb.EntryRequest{Queries: []*pb.EntryQuery{{GroupId: g.id, FirstIndex: 3, LastIndex: 3}}})
-		require.NoError(t, err)
-		require.NoError(t, receiver.storeCopies(source.StoreID(), response.Groups))
+		g.copyEntries(source, receiver)
 		receiver.crashNode()
 		receiver.start()
 		require.Equal(t, g.getSummary(source).Term, g.getSummary(receiver).Term)
 	})
+}
+
+func TestRepairedLastEntryRestoresTheCommitIndex(t *testing.T) {
+	runDamageTest(t, func(t *testing.T, c *testCluster) {
+		g, damaged := c.createGroup(), c.nodes[2]
+		records := g.appendEntries(0, 2)
+		g.requireRecordsOnAll(0, records...)
+		damaged.stopWithUnappliedDamage(records[1])
+		c.isolateNode(damaged)
+		damaged.start()
+		require.Zero(t, g.getSummary(damaged).NextOffset)
+		g.copyEntries(c.nodes[0], damaged)
+		waitUntil(t, "the first record is applied without a leader", func() bool { return g.getSummary(damaged).NextOffset > 0 })
+	})
+}
+
+// copyEntries runs one repair exchange without the network.
+func (g testGroup) copyEntries(source, receiver *testNode) {
+	query := &pb.EntryQuery{GroupId: g.id, FirstIndex: 2, LastIndex: g.getSummary(receiver).LastIndex}
+	response, err := source.readEntryCopies(g.t.Context(), &pb.EntryRequest{Queries: []*pb.EntryQuery{query}})
+	require.NoError(g.t, err)
+	require.NoError(g.t, receiver.storeCopies(source.StoreID(), response.Groups))
 }

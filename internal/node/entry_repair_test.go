@@ -288,6 +288,7 @@ func TestDamageStaysLocalBeforeClusterVersion3(t *testing.T) {
 		time.Sleep(time.Second)
 		status := c.nodes[0].GetStatus()
 		require.Equal(t, []uint64{2, 0, 1}, []uint64{status.DamagedEntryCount, status.RepairedEntryCount, status.HaltedReplicaCount})
+		require.NotZero(t, g.getSummary(c.nodes[0]).LeaderStoreId, "the replica refuses the new entry, but follows its leader")
 		c.joinNodes()
 		c.nodes[0].waitForRepairs(2)
 		g.requireRecordsOnAll(0, records...)
