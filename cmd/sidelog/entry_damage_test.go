@@ -128,6 +128,9 @@ func TestDamagedEntriesAreReadableDuringAnUpgrade(t *testing.T) {
 		node.Command[0] = devtest.GetBinary(t)
 	}
 	time.Sleep(11 * time.Second) // Each replica saves its applied index once in 10 s.
+	// An entry can hold the marker several times, and format 2 replays at most one altered byte in
+	// each. Unlike the previous release, this one stops with a checkpoint and so replays nothing.
+	f.restartWithFlippedBits(nodes[0])
 	f.restartWithFlippedBits(nodes[0], catalogMarker)
 	f.restartWithFlippedBits(nodes[1])
 	require.NoError(t, nodes[2].Stop())
