@@ -12,6 +12,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/placement"
+	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/server"
 )
 
@@ -52,6 +53,7 @@ func newServeCommand() *cobra.Command {
 	flags.IntVar(&config.MaxUploads, "max-uploads", 0, "limit on concurrent uploads (0: the built-in limit)")
 	flags.IntVar(&config.MaxSubscriptions, "max-subscriptions", 0, "limit on subscriptions (0: the built-in limit)")
 	flags.DurationVar(&config.DeadAfter, "dead-after", placement.DefaultDeadAfter, "replace the replicas of a node that is unreachable for this long")
+	flags.DurationVar(&config.LatencyTarget, "latency-target", scheduler.DefaultLatencyTarget, "p99 of small writes that bulk traffic yields to; a higher one gives imports more bandwidth")
 	flags.StringVar(&config.CertDirectory, "cert-dir", "", "`directory` of the certificates from 'sidelog cert'; enables TLS and authentication")
 	flags.BoolVar(&config.Insecure, "insecure", false, "allow an address other than loopback without TLS")
 	flags.BoolVar(&config.FaultLayer, "fault-layer", false, "for tests only: let any client inject disk faults and power loss")

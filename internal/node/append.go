@@ -13,11 +13,12 @@ import (
 // a Raft worker, and must not block. Appends to a group keep the order of the calls.
 // It does not retain request.Records.
 func (n *Node) Append(request *api.AppendRequest, done func(*api.AppendResponse)) {
-	requestID := request.RequestId
+	requestID, timer := request.RequestId, startWriteTimer(n.scheduler, request)
 	finish := func(result *replica.Append, err *api.Error) {
 		response := &api.AppendResponse{Error: err}
 		if err == nil {
 			response = makeAppendResponse(result)
+			timer.recordCommit(n.scheduler)
 		}
 		response.RequestId = requestID
 		done(response)

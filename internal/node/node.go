@@ -13,6 +13,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
@@ -23,6 +24,7 @@ import (
 	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/memory"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/sidestore"
 	"github.com/milvale/sidelog/internal/storage/identity"
 	"github.com/milvale/sidelog/internal/transfer"
@@ -57,6 +59,8 @@ type Config struct {
 	MaxDiskBytes int64
 	// MaxRecordBytes defaults to api.DefaultMaxRecordBytes.
 	MaxRecordBytes int64
+	// LatencyTarget is the p99 of small writes that bulk traffic yields to. It defaults to scheduler.DefaultLatencyTarget.
+	LatencyTarget time.Duration
 	// WorkerCount is the number of Raft workers. It defaults to GOMAXPROCS, but at most maxWorkerCount.
 	WorkerCount int
 	// Memory sizes the queues, pools and caches (I8).
@@ -79,6 +83,7 @@ type Node struct {
 
 	directory     *identity.Directory
 	storeID       uint64
+	scheduler     *scheduler.Scheduler
 	files         *sidestore.Store
 	store         *logstore.Store
 	writer        *logstore.Writer
@@ -127,6 +132,7 @@ func Open(config Config) (*Node, error) {
 func open(config Config) (*Node, error) {
 	n := &Node{config: config, bulkWindow: newBulkWindow(config.Memory), downloads: newDownloads(config.Memory), damageSignal: make(chan struct{}, 1)}
 	n.readLimits, n.damagedEntries = newReadLimits(config.Memory), newEntryDamage()
+	n.scheduler = scheduler.New(config.LatencyTarget)
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	contents, err := n.openStores()
 	if err == nil {

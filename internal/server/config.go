@@ -41,6 +41,8 @@ type Config struct {
 	MemoryBytes int64
 	// DeadAfter is how long a node is unreachable before its replicas are replaced.
 	DeadAfter time.Duration
+	// LatencyTarget is optional; see node.Config.
+	LatencyTarget time.Duration
 
 	// MaxConnections limits client connections.
 	MaxConnections int
@@ -80,6 +82,8 @@ func (c *Config) validate() error {
 		return errors.New("--insecure and --cert-dir exclude each other")
 	case c.MaxDiskBytes != 0 && c.MaxDiskBytes < 1<<20:
 		return fmt.Errorf("--max-disk is %d bytes, expected at least 1MiB; is its unit missing?", c.MaxDiskBytes)
+	case c.LatencyTarget != 0 && (c.LatencyTarget < time.Millisecond || c.LatencyTarget > time.Second):
+		return fmt.Errorf("--latency-target is %v, expected 1ms to 1s", c.LatencyTarget)
 	case min(c.MaxConnections, c.MaxUploads, c.MaxSubscriptions) < 0:
 		return fmt.Errorf("invalid limits: %d connections, %d uploads and %d subscriptions must not be negative",
 			c.MaxConnections, c.MaxUploads, c.MaxSubscriptions)

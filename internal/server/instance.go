@@ -31,11 +31,12 @@ type instance struct {
 func (s *server) openInstance() (*instance, error) {
 	config := &s.config
 	opened, err := node.Open(node.Config{
-		Directory: config.Directory,
-		Address:   config.Advertise,
-		Zone:      config.Zone,
-		FS:        s.fs,
-		Clock:     &s.clock,
+		Directory:     config.Directory,
+		Address:       config.Advertise,
+		Zone:          config.Zone,
+		FS:            s.fs,
+		Clock:         &s.clock,
+		LatencyTarget: config.LatencyTarget,
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			return s.dialNode(ctx, address, protocolPeer)
 		},

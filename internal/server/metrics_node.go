@@ -54,6 +54,7 @@ func (c nodeCollector) Collect(samples chan<- prometheus.Metric) {
 	if current != nil {
 		collectNodeStatus(w, current)
 		collectReplicas(w, current)
+		collectScheduler(w, current)
 		collectClusterHealth(w, current)
 	}
 }

@@ -1,0 +1,49 @@
+package scheduler
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// A probe takes the first probeDuration of every probePeriod of the wall clock.
+	probePeriod   = 2 * time.Second
+	probeDuration = 60 * time.Millisecond
+	// probeCount is the number of probes that a baseline covers.
+	probeCount = 8
+)
+
+func getProbePhase(moment time.Time) time.Duration {
+	return time.Duration(moment.UnixNano()) % probePeriod
+}
+
+// baseline is the latency without bulk traffic. A node cannot measure it by pausing
+// alone: nodes that share a disk or a link would adopt each other's queue delay,
+// and raise it without bound. They share a wall clock, so they all pause at the same moments.
+type baseline struct {
+	// tails and means hold the results of the last probes, oldest first.
+	tails, means []time.Duration
+	// tail is the second highest of tails, so that one outlier permits no long queue. mean is the median of means.
+	tail, mean time.Duration
+
+	writeCursor, delayCursor histogram
+	nextUpdateTime           time.Time
+	// hadTraffic says that bulk traffic was granted during the current probe.
+	hadTraffic bool
+}
+
+// update adds the result of each probe, once its slow samples have ended too.
+func (b *baseline) update(now time.Time, writes, delays *signal) {
+	if now.Before(b.nextUpdateTime) {
+		return
+	}
+	writeSamples, delaySamples := writes.probed.readSince(&b.writeCursor), delays.probed.readSince(&b.delayCursor)
+	if !b.hadTraffic && delaySamples.totalCount > 0 {
+		first := max(len(b.tails)+1-probeCount, 0)
+		b.tails = append(b.tails[first:], max(writeSamples.getP99(), delaySamples.getP99()))
+		b.means = append(b.means[first:], delaySamples.getRootMeanSquare())
+		b.tail = slices.Sorted(slices.Values(b.tails))[max(len(b.tails)-2, 0)]
+		b.mean = slices.Sorted(slices.Values(b.means))[(len(b.means)-1)/2]
+	}
+	b.hadTraffic, b.nextUpdateTime = false, now.Add(probePeriod-getProbePhase(now.Add(-probePeriod/4)))
+}

@@ -1,0 +1,260 @@
+package scheduler
+
+import (
+	"context"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+)
+
+// minBytesPerSecond is the floor of bulk traffic: a Queue never idles its resource for longer than this rate requires.
+const minBytesPerSecond = 8 << 20
+
+// Request describes one operation.
+type Request struct {
+	Class Class
+	// GroupID is 0 for work that belongs to no group.
+	GroupID   uint64
+	CostBytes int64
+}
+
+// Queue bounds the bulk bytes in flight on one resource. Classes share the bound by
+// weight, and the groups of a class equally, both by self-clocked fair queueing.
+// The requests of one group and class are granted in order.
+//
+// One permit at a time may be partial: it holds fewer bytes than it costs, for
+// proportionally longer than its operation takes. So no request is too large, and
+// the mean bytes in flight follow a bound that is no multiple of the requests' size.
+// Below one request that is a duty cycle, which a shared disk or a throughput quota needs.
+type Queue struct {
+	*Controller
+
+	mutex   sync.Mutex
+	classes [ClassCount]classQueue
+	// virtualTime is the highest classQueue.virtualTime at which a request was granted.
+	virtualTime      float64
+	heldBytes        int64
+	hasPartialPermit bool
+	isPaused         bool
+}
+
+type classQueue struct {
+	// virtualTime advances by the granted bytes divided by the class's weight.
+	virtualTime float64
+	// waiting is sorted by finishTag. grantedTag is the highest one that was granted.
+	waiting    []*Permit
+	grantedTag int64
+	// groups holds the groups that have a permit or wait for one.
+	groups map[uint64]*groupShare
+	// meanDuration is a moving average over the operations with partial permits.
+	meanDuration time.Duration
+	stats        ClassStats
+}
+
+type groupShare struct {
+	permitCount              int
+	heldBytes, lastFinishTag int64
+}
+
+// Permit is a request's position in a Queue, and then its part of the bound. Its
+// holder must not wait for another permit of the same Queue.
+type Permit struct {
+	queue     *Queue
+	request   Request
+	group     *groupShare
+	finishTag int64
+	granted   chan struct{}
+	// startTime is the time of Submit, and then that of the grant.
+	startTime time.Time
+	// heldBytes is 0 until the grant.
+	heldBytes  int64
+	isReleased bool
+}
+
+// NewQueue returns the Queue of a resource, with its Controller.
+func (s *Scheduler) NewQueue(resource Resource) *Queue {
+	q := &Queue{Controller: s.NewController(resource)}
+	for class := range q.classes {
+		q.classes[class].groups = map[uint64]*groupShare{}
+	}
+	s.addResource(resource.Name, q.GetStats)
+	return q
+}
+
+// Acquire waits for a permit. It fails only with the cause of ctx.
+func (q *Queue) Acquire(ctx context.Context, request Request) (*Permit, error) {
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	permit := q.Submit(request)
+	select {
+	case <-permit.granted:
+		return permit, nil
+	case <-ctx.Done():
+		permit.Release()
+		return nil, context.Cause(ctx)
+	}
+}
+
+// Run runs operation under a permit.
+func (q *Queue) Run(ctx context.Context, request Request, operation func() error) error {
+	permit, err := q.Acquire(ctx, request)
+	if err != nil {
+		return err
+	}
+	defer permit.Release()
+	return operation()
+}
+
+// Submit queues a request without waiting. The caller releases the permit, granted or not.
+func (q *Queue) Submit(request Request) *Permit {
+	request.CostBytes = max(request.CostBytes, 1)
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	class := &q.classes[request.Class]
+	group := class.groups[request.GroupID]
+	if group == nil {
+		group = &groupShare{}
+		class.groups[request.GroupID] = group
+	}
+	group.permitCount++
+	group.lastFinishTag = max(group.lastFinishTag, class.grantedTag) + request.CostBytes
+	permit := &Permit{queue: q, request: request, group: group, finishTag: group.lastFinishTag, granted: make(chan struct{}), startTime: time.Now()}
+	index := sort.Search(len(class.waiting), func(i int) bool { return class.waiting[i].finishTag > permit.finishTag })
+	class.waiting = slices.Insert(class.waiting, index, permit)
+	class.virtualTime = max(class.virtualTime, q.virtualTime)
+	q.dispatchLocked(permit.startTime)
+	return permit
+}
+
+// GetStats returns the resource's statistics.
+func (q *Queue) GetStats() Stats {
+	stats := q.Controller.GetStats()
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	stats.InFlightBytes = q.heldBytes
+	for index := range q.classes {
+		stats.Classes[index] = q.classes[index].stats
+		stats.Classes[index].WaitingCount = int64(len(q.classes[index].waiting))
+	}
+	return stats
+}
+
+func (q *Queue) dispatchLocked(now time.Time) {
+	for !q.isPaused {
+		class := q.selectClassLocked()
+		if class == nil {
+			return
+		}
+		limitBytes, pause := q.GetLimit(now)
+		if pause > 0 {
+			q.isPaused = true
+			q.dispatchAfter(pause, func() { q.isPaused = false })
+			return
+		}
+		index := slices.IndexFunc(class.waiting, func(p *Permit) bool { return !q.resource.IsCommitPath || 2*p.group.heldBytes < limitBytes })
+		isGranted := index >= 0 && q.hasRoomLocked(class.waiting[index].request.CostBytes, limitBytes)
+		q.RecordUse(now, !isGranted)
+		if !isGranted {
+			return
+		}
+		q.grantLocked(now, class.removeWaiting(index), limitBytes)
+	}
+}
+
+// dispatchAfter runs update with q.mutex held after delay, and grants what that permits.
+func (q *Queue) dispatchAfter(delay time.Duration, update func()) {
+	time.AfterFunc(delay, func() {
+		q.mutex.Lock()
+		defer q.mutex.Unlock()
+		update()
+		q.dispatchLocked(time.Now())
+	})
+}
+
+// selectClassLocked returns the backlogged class with the lowest virtual time, or nil.
+func (q *Queue) selectClassLocked() (selected *classQueue) {
+	for index := range q.classes {
+		if class := &q.classes[index]; len(class.waiting) > 0 && (selected == nil || class.virtualTime < selected.virtualTime) {
+			selected = class
+		}
+	}
+	return selected
+}
+
+// hasRoomLocked refuses a partial permit for a small remainder of the bound, which it would hold for long.
+func (q *Queue) hasRoomLocked(costBytes, limitBytes int64) bool {
+	freeBytes := limitBytes - q.heldBytes
+	return costBytes <= freeBytes || q.heldBytes == 0 || !q.hasPartialPermit && costBytes <= 4*freeBytes
+}
+
+func (q *Queue) grantLocked(now time.Time, p *Permit, limitBytes int64) {
+	class, costBytes := &q.classes[p.request.Class], p.request.CostBytes
+	p.heldBytes = min(costBytes, limitBytes-q.heldBytes)
+	p.group.heldBytes += p.heldBytes
+	q.heldBytes += p.heldBytes
+	q.hasPartialPermit = q.hasPartialPermit || p.heldBytes < costBytes
+	q.virtualTime = class.virtualTime
+	class.virtualTime += float64(costBytes) / classes[p.request.Class].weight
+	class.grantedTag = max(class.grantedTag, p.finishTag)
+	class.stats.GrantedCount++
+	class.stats.GrantedBytes += costBytes
+	class.stats.WaitTime += now.Sub(p.startTime)
+	p.startTime = now
+	close(p.granted)
+}
+
+func (c *classQueue) removeWaiting(index int) *Permit {
+	permit := c.waiting[index]
+	copy(c.waiting[1:], c.waiting[:index])
+	c.waiting[0], c.waiting = nil, c.waiting[1:]
+	return permit
+}
+
+// Granted is closed once the operation may start.
+func (p *Permit) Granted() <-chan struct{} { return p.granted }
+
+// Release ends the operation or withdraws the request. It ignores a nil or released permit.
+func (p *Permit) Release() {
+	if p == nil {
+		return
+	}
+	q := p.queue
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if p.isReleased {
+		return
+	}
+	p.isReleased = true
+	class, now := &q.classes[p.request.Class], time.Now()
+	p.group.heldBytes -= p.heldBytes
+	if p.group.permitCount--; p.group.permitCount == 0 {
+		delete(class.groups, p.request.GroupID)
+	}
+	switch p.heldBytes {
+	case 0:
+		class.removeWaiting(slices.Index(class.waiting, p))
+	case p.request.CostBytes:
+		q.heldBytes -= p.heldBytes
+	default:
+		p.releasePartialLocked(now, class)
+	}
+	q.dispatchLocked(now)
+}
+
+func (p *Permit) releasePartialLocked(now time.Time, class *classQueue) {
+	q, costBytes, duration := p.queue, float64(p.request.CostBytes), now.Sub(p.startTime)
+	if class.meanDuration > 0 {
+		// A stall of the resource is not the operation's cost.
+		duration = min(duration, 2*class.meanDuration)
+	}
+	class.meanDuration += (duration - class.meanDuration) / 4
+	idleSeconds := min(duration.Seconds()*(costBytes/float64(p.heldBytes)-1), costBytes/minBytesPerSecond)
+	free := func() { q.heldBytes, q.hasPartialPermit = q.heldBytes-p.heldBytes, false }
+	if idleSeconds > 0 && q.scheduler.hasSmallWrites(now) {
+		q.dispatchAfter(time.Duration(idleSeconds*float64(time.Second)), free)
+	} else {
+		free()
+	}
+}
