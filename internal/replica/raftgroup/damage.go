@@ -23,7 +23,7 @@ func (g *Group) makePlaceholder(index uint64) *raftpb.Entry {
 	return &raftpb.Entry{Index: &index, Term: &term, Type: placeholderType.Enum()}
 }
 
-// hasPlaceholder checks only the first entry, because storage.Entries returns a placeholder alone.
+// hasPlaceholder checks only the first entry, because storage.Entries returns no intact entry before a placeholder.
 func hasPlaceholder(entries []*raftpb.Entry) bool {
 	return len(entries) > 0 && entries[0].GetType() == placeholderType
 }

@@ -40,7 +40,12 @@ func (s *storage) Entries(low, high, maxBytes uint64) (entries []*raftpb.Entry, 
 	}
 	readErr := s.log.VisitEntries(low, high-1, func(entry *logstore.Entry) bool { return addEntry(entry.Raft) })
 	if !s.owner.CheckRead(readErr) && len(entries) == 0 {
-		entries = append(entries, s.makePlaceholder(low))
+		// The following entries are of no use without this one, and each read of them might wait for a failing disk.
+		for index := low; index < high; index++ {
+			if !addEntry(s.makePlaceholder(index)) {
+				break
+			}
+		}
 	}
 	return entries, nil
 }
