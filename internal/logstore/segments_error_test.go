@@ -1,7 +1,6 @@
 package logstore
 
 import (
-	"errors"
 	"fmt"
 	"log/slog"
 	"path"
@@ -118,7 +117,7 @@ func checkInjectedError(t *testing.T, rule faultfs.Rule) (wasInjected bool) {
 	return wasInjected
 }
 
-// A damaged segment gives ErrDamaged or the acknowledged state. Only damage
+// One altered bit costs at most one entry's contents, and no vote, term or index. Only damage
 // to the last frame may pass for a torn write, which the stamps then detect (I7).
 func TestDamagedSegmentNeverGivesOtherData(t *testing.T) {
 	skipEnumerationInRaceBuild(t)
@@ -140,34 +139,46 @@ func TestDamagedSegmentNeverGivesOtherData(t *testing.T) {
 		require.NoError(t, err)
 		for offset := 0; offset < min(len(data), 16<<10); offset += 1 + offset%61 + offset/16 {
 			data[offset] ^= 1 << (offset % 8)
-			if err := n.readAllLogs(image); err != nil {
-				require.True(t, errors.Is(err, ErrDamaged) || AsDamagedEntry(err) != nil, "%s, offset %d: %v", name, offset, err)
-				damagedCount++
-			}
+			entryCount, err := n.countDamagedEntries(image)
+			require.NoError(t, err, "%s, offset %d", name, offset)
+			require.LessOrEqual(t, entryCount, 1, "%s, offset %d", name, offset)
+			damagedCount += entryCount
 			data[offset] ^= 1 << (offset % 8)
 		}
 	}
 	require.Greater(t, damagedCount, 50)
 }
 
-// readAllLogs returns the first error of a read-only store on fs, whose logs must otherwise equal the models.
-func (n *testNode) readAllLogs(fs vfs.FS) error {
+// countDamagedEntries opens a read-only store on fs, whose logs must otherwise equal the models.
+func (n *testNode) countDamagedEntries(fs vfs.FS) (damagedCount int, err error) {
 	store, err := Open(Config{FS: fs, Directory: dataDirectory, ReadOnly: true, MaxDiskBytes: testDiskBytes, Logger: slog.New(slog.DiscardHandler)})
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer store.Close()
 	replicas, err := store.loadReplicas(store.reader)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	require.Len(n.t, replicas, len(n.models))
 	for _, replica := range replicas {
-		log := replica.Log
-		if err := log.VisitEntries(log.GetBase().Index+1, log.GetLast().Index, func(*Entry) bool { return true }); err != nil {
-			return err
+		log, model, previousCount := replica.Log, n.models[replica.Log.GroupID()], damagedCount
+		term, vote, _ := log.GetHardState()
+		require.Equal(n.t, []uint64{model.term, model.vote, model.baseIndex, model.getLastIndex()}, []uint64{term, vote, log.GetBase().Index, log.GetLast().Index})
+		for i, expected := range model.entries {
+			index := model.baseIndex + 1 + uint64(i)
+			entryTerm, _ := log.GetTerm(index)
+			require.Equal(n.t, expected.term, entryTerm)
+			if entry, err := log.GetEntry(index); AsDamagedEntry(err) != nil {
+				damagedCount++
+			} else {
+				require.NoError(n.t, err)
+				require.Equal(n.t, string(expected.data), string(entry.Raft.Data))
+			}
 		}
-		require.Equal(n.t, n.models[log.GroupID()].getView(), readLogView(n.t, log, 0))
+		if damagedCount == previousCount {
+			require.Equal(n.t, model.getView(), readLogView(n.t, log, 0))
+		}
 	}
-	return nil
+	return damagedCount, nil
 }

@@ -38,7 +38,7 @@ var segmentMutations = []mutation{
 	},
 	{
 		"replayed-segment", "storage/segmentlog/checkpoint.go",
-		[]edit{{"s.liveBytes == 0 && l.isIndexed(s)", "s.liveBytes == 0"}},
+		[]edit{{"!s.mayHoldLiveEntries() && l.isIndexed(s)", "!s.mayHoldLiveEntries()"}},
 		[]test{segmentModel},
 	},
 	{

@@ -101,7 +101,7 @@ func (l *Log) markObsolete() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, s := range l.segments {
-		if !s.isObsolete && s.liveBytes == 0 && l.isIndexed(s) && !slices.Contains(l.maintenance.pinned, s) {
+		if !s.isObsolete && !s.mayHoldLiveEntries() && l.isIndexed(s) && !slices.Contains(l.maintenance.pinned, s) {
 			s.isObsolete, s.obsoleteGeneration = true, l.generation
 			l.maintenance.obsolete = append(l.maintenance.obsolete, s)
 		}

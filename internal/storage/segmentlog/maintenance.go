@@ -79,27 +79,35 @@ func (l *Log) runExclusively(ctx context.Context, task func() error) error {
 	return err
 }
 
-func (l *Log) maintain(ctx context.Context, isForced bool) error {
-	return l.runExclusively(ctx, func() error {
-		for {
-			policy, err := l.checkpointIfDue(ctx, isForced)
-			if err != nil {
-				return err
-			}
-			// A segment that cannot be removed must not stop the rewrites.
-			freeErr := l.freeSegments(policy.spareCount)
-			victims := l.selectVictims(policy)
-			if len(victims) == 0 {
-				return freeErr
-			}
-			if err := l.rewriteSegments(ctx, victims); err != nil {
-				for _, s := range victims {
-					s.deferRewrite(min(max(maintenanceInterval, 2*s.retryDelay), maxFailureDelay))
-				}
-				return err
-			}
+// maintain releases maintenanceToken after each rewrite, so that a repair waits for only one.
+func (l *Log) maintain(ctx context.Context, isForced bool) (err error) {
+	for hasRewritten := true; hasRewritten && err == nil; {
+		hasRewritten = false
+		err = l.runExclusively(ctx, func() (err error) {
+			hasRewritten, err = l.runMaintenanceStep(ctx, isForced)
+			return err
+		})
+	}
+	return err
+}
+
+func (l *Log) runMaintenanceStep(ctx context.Context, isForced bool) (hasRewritten bool, err error) {
+	policy, err := l.checkpointIfDue(ctx, isForced)
+	if err != nil {
+		return false, err
+	}
+	// A segment that cannot be removed must not stop the rewrites.
+	freeErr := l.freeSegments(policy.spareCount)
+	victims := l.selectVictims(policy)
+	if len(victims) == 0 {
+		return false, freeErr
+	}
+	if err = l.rewriteSegments(ctx, victims); err != nil {
+		for _, s := range victims {
+			s.deferRewrite(min(max(maintenanceInterval, 2*s.retryDelay), maxFailureDelay))
 		}
-	})
+	}
+	return err == nil, err
 }
 
 // policy is what one step of maintenance bases its decisions on.

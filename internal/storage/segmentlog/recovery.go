@@ -72,13 +72,20 @@ func (l *Log) loadLiveBytes() error {
 		return err
 	}
 	defer iterator.Close()
+	var missing []*segment
 	for iterator.First(); iterator.Valid(); iterator.Next() {
 		var liveBytes uint64
 		if _, isValid := consumeUvarints(iterator.Value(), &liveBytes); !isValid || len(iterator.Key()) != 1+8 {
 			return cmp.Or(iterator.Error(), fmt.Errorf("%w: malformed value at key %x", ErrDamaged, iterator.Key()))
 		}
-		l.requireSegment(binary.BigEndian.Uint64(iterator.Key()[1:]), int64(liveBytes)).liveBytes = int64(liveBytes)
+		number := binary.BigEndian.Uint64(iterator.Key()[1:])
+		_, exists := l.segments[number]
+		s := l.requireSegment(number, int64(liveBytes))
+		if s.liveBytes = int64(liveBytes); !exists {
+			missing = append(missing, s)
+		}
 	}
+	l.keepUnindexedSurvivors(missing)
 	return iterator.Error()
 }
 

@@ -7,6 +7,7 @@ import (
 	"path"
 	"sync"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
@@ -185,4 +186,32 @@ func (l *testLog) repairBesideCommit(random *rand.Rand) (images []*testLog) {
 	})
 	require.NoError(l.t, err)
 	return images
+}
+
+func TestRepairWaitsForOnlyOneRewriteOfASeries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := startTestLog(t)
+		l.commitFrames(12 * framesPerSegment)
+		var rewriteCount, precedingCount int
+		repairResult := make(chan error, 1)
+		l.fs.SetObserver(func(event faultfs.Event) {
+			if event.Operation != faultfs.OperationCreate || path.Ext(event.Path) != survivorSuffix {
+				return
+			}
+			if rewriteCount++; rewriteCount == 1 {
+				go func() {
+					_, err := l.Repair(t.Context(), []uint64{1}, func(uint64, pebble.Reader) (map[uint64][]byte, error) {
+						precedingCount = rewriteCount
+						return map[uint64][]byte{}, nil
+					})
+					repairResult <- err
+				}()
+				synctest.Wait()
+			}
+		})
+		l.compact()
+		require.NoError(t, <-repairResult)
+		require.Greater(t, rewriteCount, 2)
+		require.Equal(t, 1, precedingCount)
+	})
 }

@@ -8,7 +8,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -209,14 +208,17 @@ func TestLastFrameIsProtectedAfterPause(t *testing.T) {
 }
 
 func TestStartAfterCloseReadsNoSegment(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		l, _ := startMaintainedLog(t)
-		l.commitFrames(3)
-		l.close()
-		l.failReads("segment-*")
-		require.NoError(t, l.open())
-		require.Len(t, l.listDamaged(1), 3)
-	})
+	for _, space := range []Space{{AvailableBytes: 1 << 30}, {ReserveBytes: 1 << 30}} {
+		synctest.Test(t, func(t *testing.T) {
+			l, _ := startMaintainedLog(t)
+			l.space.Store(&space)
+			l.commitFrames(3)
+			l.close()
+			l.failReads("segment-*")
+			require.NoError(t, l.open())
+			require.Len(t, l.listDamaged(1), 3)
+		})
+	}
 }
 
 func TestFirstFrameOfBootHoldsSummaryOfReplayedFrame(t *testing.T) {
@@ -260,12 +262,8 @@ func TestCheckpointSurvivesGarbledLastPageOfWAL(t *testing.T) {
 	l.commitFrames(2 * framesPerSegment)
 	l.compact()
 	image := l.loadCrashImage(1)
-	names, err := image.fs.List(testDirectory)
-	require.NoError(t, err)
-	path := testDirectory + "/" + names[slices.IndexFunc(names, func(name string) bool { return name[0] == '0' && strings.HasSuffix(name, ".log") })]
-	info, err := image.fs.Stat(path)
-	require.NoError(t, err)
-	image.writeAt(path, bytes.Repeat([]byte{0xa5}, pageBytes), info.Size()/pageBytes*pageBytes)
+	path, sizeBytes := image.findWAL()
+	image.writeAt(path, bytes.Repeat([]byte{0xa5}, pageBytes), sizeBytes/pageBytes*pageBytes)
 	require.NoError(t, image.open())
 	image.requireConsistent()
 }

@@ -32,7 +32,7 @@ func (l *Log) sealIfIdle() {
 	l.writerToken.acquire()
 	defer l.writerToken.release()
 	// Without a writer, a checkpoint has ended the segment of the last frame.
-	if len(l.commitSignal) > 0 || l.writer == nil || !l.canSeal() {
+	if len(l.commitSignal) > 0 || l.writer == nil || !l.canSeal() || l.isDiskFull() {
 		return
 	}
 	// The batch leaves appliedKey unchanged, so that no start requires this frame.
@@ -44,8 +44,9 @@ func (l *Log) sealIfIdle() {
 }
 
 // writeFinalCheckpoint ends the tail's segment, so that the next Open reads no segment.
+// It may use the reserve, because nothing else would protect the last frame while the node is stopped.
 func (l *Log) writeFinalCheckpoint() {
-	if l.canSeal() {
+	if space := l.config.GetSpace(); l.canSeal() && space.AvailableBytes+space.ReserveBytes >= l.config.SegmentBytes {
 		l.mutex.Lock()
 		l.tail.segment, l.tail.offset = l.nextNumber, 0
 		l.mutex.Unlock()
@@ -54,5 +55,5 @@ func (l *Log) writeFinalCheckpoint() {
 }
 
 func (l *Log) canSeal() bool {
-	return l.IsActive() && l.commitErr == nil && l.config.GetFailure() == nil && !l.isDiskFull()
+	return l.IsActive() && l.commitErr == nil && l.config.GetFailure() == nil
 }

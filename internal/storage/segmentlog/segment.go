@@ -34,6 +34,8 @@ type segment struct {
 	sizeBytes  int64
 	// liveBytes is the size of the entries that the rows locate in the segment.
 	liveBytes int64
+	// possibleVictims is set by keepUnindexedSurvivors.
+	possibleVictims []*segment
 	// recentGarbageBytes and agedGarbageBytes were measured in the last round and the one before.
 	recentGarbageBytes, agedGarbageBytes int64
 	// isObsolete means that no synced row and no replay needs the segment. Views

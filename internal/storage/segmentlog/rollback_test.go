@@ -1,0 +1,37 @@
+package segmentlog
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// findWAL returns the path and the size of Pebble's first WAL.
+func (l *testLog) findWAL() (path string, sizeBytes int64) {
+	names, err := l.fs.List(testDirectory)
+	require.NoError(l.t, err)
+	path = testDirectory + "/" + names[slices.IndexFunc(names, func(name string) bool { return name[0] == '0' && strings.HasSuffix(name, ".log") })]
+	info, err := l.fs.Stat(path)
+	require.NoError(l.t, err)
+	return path, info.Size()
+}
+
+// The WAL loses the rows of a rewrite whose victim is gone, so no row locates the only local copies.
+func TestUnindexedSurvivorsStayUntilTheirEntriesAreRepaired(t *testing.T) {
+	l := startTestLog(t)
+	l.commitFrames(3)
+	l.compact()
+	survivors := l.listSegmentPaths()
+	path, sizeBytes := l.findWAL()
+	image := l.loadCrashImage(1)
+	image.flipBit(path, sizeBytes-2*pageBytes-pageBytes/2)
+	require.NoError(t, image.open())
+	require.Len(t, image.listDamaged(1), 3)
+	image.compact()
+	require.Subset(t, image.listSegmentPaths(), survivors)
+	image.repairGroup(1)
+	image.requireConsistent()
+	image.requireNoLeak()
+}
