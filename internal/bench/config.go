@@ -14,12 +14,6 @@ import (
 	"github.com/milvale/sidelog/internal/devcluster"
 )
 
-// The values of FaultConfig.Kind.
-const (
-	FaultKill      = "kill"
-	FaultPowerLoss = "power-loss"
-)
-
 // Config describes one run. The fields in its JSON form, except the client
 // index, are equal for all clients of a run.
 type Config struct {
@@ -65,6 +59,8 @@ type Config struct {
 	Addresses []string    `json:"-"`
 	ClusterID uint64      `json:"-"`
 	TLS       *tls.Config `json:"-"`
+	// DegradedAddresses lists nodes with a fault that the operator injects. Goodput does not wait for their replicas.
+	DegradedAddresses []string `json:"-"`
 
 	NodeCount int `json:"-"`
 	// Binary is the sidelog executable. The default is the running one.
@@ -85,9 +81,9 @@ type Config struct {
 	Progress io.Writer `json:"-"`
 }
 
-// FaultConfig schedules the failure and restart of local nodes.
+// FaultConfig schedules a fault on local nodes.
 type FaultConfig struct {
-	// Kind is FaultKill, FaultPowerLoss, or empty for no fault.
+	// Kind is one of ListFaults, or empty for no fault.
 	Kind string
 	// NodeIndexes defaults to the leader of the hottest group.
 	NodeIndexes []int
@@ -123,7 +119,7 @@ func (c Config) Validate() error {
 		api.MaxBatchBytes/api.MaxBatchRecords, api.MaxBatchBytes, c.BatchRecordBytes, c.MaxImportBytes)
 	require(c.ClientCount <= 1 || !isLocal && !c.StartAt.IsZero(), "client count %d needs the address of a cluster and a start time", c.ClientCount)
 	require(!c.GenerateTLS || isLocal && c.TLS == nil, "temporary certificates need a local cluster and no certificate directory")
-	require(!c.GenerateTLS || c.Fault.Kind != FaultPowerLoss, "fault %s does not work with TLS", FaultPowerLoss)
+	require(!c.GenerateTLS || !c.Fault.GetTraits().needsFaultLayer, "fault %s does not work with TLS", c.Fault.Kind)
 	require(!isLocal || c.NodeCount >= 3, "node count %d is below 3", c.NodeCount)
 	require(!isLocal || c.NodeCount >= 5 || c.FiveReplicaShare == 0, "five-replica share %g needs 5 nodes, not %d", c.FiveReplicaShare, c.NodeCount)
 	for _, rate := range []float64{c.Link.RateMbit, c.ClientLinkRateMbit, c.LinkBandwidthMiB, c.ClientBandwidthMiB} {
@@ -137,9 +133,12 @@ func (c Config) Validate() error {
 		require(c.Link.Delay == 0 && c.ClientLinkRateMbit == 0, "a link delay or a client link rate needs a link rate")
 	}
 	if fault := c.Fault; fault.Kind != "" {
-		require(fault.Kind == FaultKill || fault.Kind == FaultPowerLoss, "fault %q is neither %s nor %s", fault.Kind, FaultKill, FaultPowerLoss)
+		traits, end := fault.GetTraits(), fault.At+fault.Duration
+		require(traits.inject != nil, "fault %q is not one of %q", fault.Kind, ListFaults())
+		require(!traits.NeedsLinks || c.HasEmulatedLinks(), "fault %q needs a link rate", fault.Kind)
+		require(fault.Kind != FaultLeaderKills || len(fault.NodeIndexes) <= 1, "fault %q takes at most 1 node, not %d", fault.Kind, len(fault.NodeIndexes))
 		require(isLocal, "fault %q needs a local cluster", fault.Kind)
-		require(fault.At >= 0 && fault.Duration >= 0 && fault.At+fault.Duration < c.Duration,
+		require(fault.At >= 0 && fault.Duration >= 0 && (end < c.Duration || end == c.Duration && traits.IsOngoing),
 			"a fault at %v that lasts %v does not end within the duration %v", fault.At, fault.Duration, c.Duration)
 		for _, index := range fault.NodeIndexes {
 			require(index >= 0 && index < c.NodeCount, "fault node %d is not in [0, node count %d)", index, c.NodeCount)

@@ -121,11 +121,15 @@ func (d *driver) deleteGroups(ctx context.Context) error {
 // visitAll calls visit for the items in parallel, each with requestTimeout,
 // until one fails.
 func visitAll[T any](ctx context.Context, items []T, visit func(context.Context, T) error) error {
+	return visitAllWithin(ctx, requestTimeout, items, visit)
+}
+
+func visitAllWithin[T any](ctx context.Context, timeout time.Duration, items []T, visit func(context.Context, T) error) error {
 	visits, ctx := errgroup.WithContext(ctx)
 	visits.SetLimit(groupConcurrency)
 	for _, item := range items {
 		visits.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+			ctx, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()
 			return visit(ctx, item)
 		})

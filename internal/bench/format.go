@@ -4,6 +4,8 @@ import (
 	"fmt"
 
 	"github.com/dustin/go-humanize"
+
+	"github.com/milvale/sidelog/internal/bench/workload"
 )
 
 // FormatRows returns the report as rows of a label and a text.
@@ -62,7 +64,16 @@ func (r *Report) FormatRows() [][]any {
 	if fault := r.Fault; fault != nil {
 		add("Fault", "%s of the leader of %d groups: write gap %v, other groups p99 %v, goodput %.0f MiB/s",
 			fault.Kind, fault.LedGroupCount, fault.WriteGap, fault.OtherGroupsP99, fault.OutageImportMiBPerSecond)
-		add("Restart", "ready in %.1f s, caught up in %.1f s (under load: %t); fsck passed on %d nodes",
+		const phaseFormat = "p99 %v, goodput %.0f MiB/s, %d failed"
+		add("  before", phaseFormat, fault.Before.SmallP99, fault.Before.ImportMiBPerSecond, fault.Before.CountFailures())
+		if fault.After != (workload.Summary{}) {
+			add("  from 5 s after", phaseFormat, fault.After.SmallP99, fault.After.ImportMiBPerSecond, fault.After.CountFailures())
+		}
+		add("  worst group", "unwritable for %v, %d leadership moves; %d leaderships stayed", fault.MaxUnwritable, fault.MaxLeadershipMoves, fault.FinalLedGroupCount)
+		if fault.Kind == FaultDestroy {
+			add("Rebuild", "%s at %.0f MiB/s", humanize.IBytes(fault.RebuiltBytes), fault.RebuildMiBPerSecond)
+		}
+		add("Recovery", "ready in %.1f s, caught up in %.1f s (under load: %t); fsck passed on %d nodes",
 			fault.ReadySeconds, fault.CatchUpSeconds, fault.CaughtUpUnderLoad, r.Checks.FsckNodeCount)
 	}
 	if r.FirstRequestError != "" {

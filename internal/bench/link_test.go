@@ -3,12 +3,15 @@ package bench
 import (
 	"bytes"
 	"encoding/json"
+	"net/netip"
 	"os/exec"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/milvale/sidelog/internal/bench/workload"
 	"github.com/milvale/sidelog/internal/devcluster"
@@ -43,6 +46,28 @@ func TestImportsCrossRateLimitedLinks(t *testing.T) {
 	require.Positive(t, *report.LinkEfficiency)
 	require.LessOrEqual(t, *report.LinkEfficiency, 1.0)
 	require.GreaterOrEqual(t, report.SmallP50, workload.Milliseconds(16), "a write crosses 8 links")
+}
+
+func TestLinkProbeNeedsEveryPeer(t *testing.T) {
+	t.Parallel()
+	var addresses []netip.AddrPort
+	for _, address := range devtest.ReserveAddresses(t, 2) {
+		addresses = append(addresses, netip.MustParseAddrPort(address))
+	}
+	var probes errgroup.Group
+	startAt, results := time.Now().Add(2*time.Second), make([]LinkResult, len(addresses))
+	for index, own := range addresses {
+		probes.Go(func() (err error) {
+			results[index], err = LinkProbe{own, addresses, startAt, time.Second}.Run(t.Context())
+			return err
+		})
+	}
+	require.NoError(t, probes.Wait())
+	for _, result := range results {
+		require.Positive(t, min(result.SentMiBPerSecond, result.ReceivedMiBPerSecond))
+	}
+	_, err := LinkProbe{addresses[0], addresses, time.Now().Add(time.Second), time.Hour}.Run(t.Context())
+	require.ErrorIs(t, err, syscall.ECONNREFUSED)
 }
 
 func TestLinkRooflineIsTheTightestDirection(t *testing.T) {

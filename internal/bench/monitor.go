@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -59,6 +60,8 @@ type monitor struct {
 	nodes   []NodeReport
 	// unreachable is this client's view of the nodes, and dead the cluster's.
 	unreachable, dead map[string]bool
+	// degraded lists the nodes with an injected fault, which goodput does not wait for.
+	degraded []string
 }
 
 func newMonitor(c *client.Client, window workload.Span, nodes []*api.NodeStatus) *monitor {
@@ -140,7 +143,13 @@ func (m *monitor) recordPoll(node *NodeReport, second int, previous, status *api
 func (m *monitor) isHealthy(address string) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return !m.unreachable[address] && !m.dead[address]
+	return !m.unreachable[address] && !m.dead[address] && !slices.Contains(m.degraded, address)
+}
+
+func (m *monitor) setDegradedNodes(addresses []string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.degraded = addresses
 }
 
 // refreshLiveness learns which nodes the cluster considers dead, such as those

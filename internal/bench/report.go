@@ -108,7 +108,7 @@ func NewReport(m Measurements) *Report {
 		}
 	}
 	if m.Fault != nil {
-		m.Fault.summarize(m.Seconds)
+		m.Fault.summarize(m.Seconds, window)
 	}
 	r.computeDiskFigures(window, cluster.DiskBytes)
 	r.computeLinkFigures(window)

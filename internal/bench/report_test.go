@@ -58,6 +58,32 @@ func TestReportDerivesRatiosFromTheWindow(t *testing.T) {
 	}
 }
 
+func TestFaultReportOmitsTheReactionTime(t *testing.T) {
+	timeline := make(workload.Timeline, 20)
+	for index := range timeline {
+		timeline[index].Unaffected.AttemptCount = 1
+		timeline[index].Unaffected.RecordSuccess(time.Duration(100-index) * time.Millisecond)
+		timeline[index].SentBytes, timeline[index].ReplicatedBytes = 100*workload.Mebibyte, int64(index)*workload.Mebibyte
+	}
+	report := FaultReport{Kind: "stall", AtSeconds: 6.01, RestartAtSeconds: 16.01, CatchUpSeconds: 3}
+	report.summarize(timeline, workload.Span{From: 2, To: 20})
+	require.Equal(t, 3.0, report.Before.ImportMiBPerSecond, "the mean of seconds 2 to 4")
+	require.Equal(t, 13.0, report.After.ImportMiBPerSecond, "the mean of seconds 11 to 15")
+	require.InDelta(t, 95, float64(report.MaxUnwritable), 0.6)
+}
+
+func TestLatencyBoundFollowsTheLowerIdleP99(t *testing.T) {
+	for _, c := range []struct {
+		idle, baseline, loaded time.Duration
+		isWithin               bool
+	}{{20, 0, 28, false}, {30, 0, 44, true}, {30, 0, 47, false}, {30, 28, 44, false}, {30, 20, 28, false}, {20, 30, 28, false}} {
+		m := newMeasurements(0, 1, 10, c.loaded*time.Millisecond)
+		m.Seconds[0] = newMeasurements(0, 1, 10, c.idle*time.Millisecond).Seconds[0]
+		m.Config.Idle, m.Config.SmallOnly, m.Config.BaselineIdleP99 = time.Second, 0, c.baseline*time.Millisecond
+		require.Equal(t, c.isWithin, NewReport(m).WithinLatencyBound, "%+v", c)
+	}
+}
+
 func TestMonitorCountsAcrossARestart(t *testing.T) {
 	m := newMonitor(nil, workload.Span{To: 3}, []*api.NodeStatus{{Address: "a:1"}})
 	before := &api.NodeStatus{CpuSeconds: 9, ElectionCount: 10, TransferCount: 4, MaxRssBytes: 900 << 20}

@@ -103,7 +103,7 @@ func measureLocalCluster(ctx context.Context, config Config, directory string) (
 	config.logProgress("starting %d nodes", config.NodeCount)
 	cluster, err := devcluster.Start(ctx, devcluster.Config{
 		Binary: config.Binary, Directory: directory, NodeCount: config.NodeCount, ExtraArgs: config.ServeArgs,
-		FaultLayer: config.Fault.Kind == FaultPowerLoss, FaultSeed: config.Seed, TLS: config.TLS, Network: network,
+		FaultLayer: config.Fault.GetTraits().needsFaultLayer, FaultSeed: config.Seed, TLS: config.TLS, Network: network,
 	})
 	if err != nil {
 		return nil, err
@@ -157,6 +157,7 @@ func measureCluster(ctx context.Context, config Config, cluster *devcluster.Clus
 	}
 	d, nodes := newDriver(config, c), listCurrentNodes(status)
 	d.budget, d.monitor = newDiskBudget(config, nodes, cluster != nil), newMonitor(c, config.GetWindow(), nodes)
+	d.monitor.setDegradedNodes(config.DegradedAddresses)
 	if cluster == nil {
 		defer func() {
 			config.logProgress("deleting groups %s*", d.namePrefix)

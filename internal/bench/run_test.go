@@ -57,6 +57,26 @@ func TestRunSurvivesFaults(t *testing.T) {
 	}
 }
 
+func TestDestroyedNodeIsRebuilt(t *testing.T) {
+	t.Parallel()
+	report := runBenchCommand(t, "--fault destroy --fault-at 2s --fault-duration 0s --import-rate 8 --retention 1h")
+	require.Positive(t, report.Fault.RebuiltBytes)
+	require.Positive(t, report.Fault.MaxLeadershipMoves)
+	require.EqualValues(t, 3*report.Config.GroupCount, report.Checks.ReplicaCount)
+}
+
+func TestOngoingFaultsDelayWrites(t *testing.T) {
+	t.Parallel()
+	for kind, minWait := range map[string]workload.Milliseconds{"delay": 100, "stall": 500} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			report := runBenchCommand(t, "--nodes 3 --import-rate 8 --fault "+kind)
+			require.GreaterOrEqual(t, report.Fault.MaxUnwritable, minWait)
+			require.Equal(t, 3, report.Checks.FsckNodeCount)
+		})
+	}
+}
+
 func TestClientsShareAClusterAndDeleteOnlyTheirGroups(t *testing.T) {
 	cluster := devtest.StartCluster(t, devcluster.Config{NodeCount: 5})
 	c, err := client.New(client.Config{Addresses: cluster.Addresses()})

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/netip"
 	"os"
 	"os/exec"
 	"strconv"
@@ -34,7 +35,7 @@ func newBenchCommand(options *globalOptions) *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			config.Progress = command.ErrOrStderr()
-			if err := applyLoadDefaults(command.Flags(), flood, config); err != nil {
+			if err := applyLoadDefaults(command.Flags(), flood, &config); err != nil {
 				return err
 			}
 			if command.Flags().Changed("addr") {
@@ -57,7 +58,7 @@ func newBenchCommand(options *globalOptions) *cobra.Command {
 	addWorkloadFlags(command.Flags(), &config)
 	command.Flags().StringVar(&flood, "flood", "", "import inline data: records (200 in flight, 4 to 255 KiB) or batches (16 in flight, 4 MB)")
 	addBenchClusterFlags(command.Flags(), &config)
-	command.AddCommand(newBenchMergeCommand(options))
+	command.AddCommand(newBenchMergeCommand(options), newBenchLinkCommand(options))
 	return command
 }
 
@@ -87,7 +88,7 @@ var mixedDefaults = map[string]string{
 	"import-min-size": "1MiB", "medium-rate": "200", "burst-rate": "60000", "leader-read-rate": "2000", "consumers": "1", "slow-consumers": "4",
 }
 
-func applyLoadDefaults(flags *pflag.FlagSet, flood string, config bench.Config) error {
+func applyLoadDefaults(flags *pflag.FlagSet, flood string, config *bench.Config) error {
 	defaults, ok := floodDefaults[flood]
 	if !ok {
 		return fmt.Errorf("--flood %q is neither records nor batches", flood)
@@ -95,6 +96,29 @@ func applyLoadDefaults(flags *pflag.FlagSet, flood string, config bench.Config) 
 	err := applyDefaults(flags, defaults)
 	if config.IsMixed {
 		err = errors.Join(err, applyDefaults(flags, mixedDefaults))
+	}
+	return errors.Join(err, applyFaultDefaults(flags, config))
+}
+
+// applyFaultDefaults lets an ongoing fault start after a baseline and last until the window ends.
+func applyFaultDefaults(flags *pflag.FlagSet, config *bench.Config) error {
+	traits := config.Fault.GetTraits()
+	if !traits.IsOngoing {
+		return nil
+	}
+	defaults := map[string]string{"nodes": "6", "ramp": "5s", "duration": "30s"}
+	if traits.NeedsLinks {
+		defaults["link-rate"] = "2000"
+	}
+	if config.Fault.Kind == bench.FaultLeaderKills {
+		defaults["small-timeout"] = "1m" // The wait of a write that times out is unknown.
+	}
+	err := applyDefaults(flags, defaults)
+	if !flags.Changed("fault-at") {
+		config.Fault.At = min(10*time.Second, config.Duration/3).Round(time.Second)
+	}
+	if !flags.Changed("fault-duration") {
+		config.Fault.Duration = config.Duration - config.Fault.At
 	}
 	return err
 }
@@ -168,22 +192,61 @@ func addBenchClusterFlags(flags *pflag.FlagSet, c *bench.Config) {
 	flags.Float64Var(&c.LinkBandwidthMiB, "link-bandwidth", 0, "MiB/s of plain TCP on one node of an existing cluster; see 'bench link'")
 	flags.Float64Var(&c.ClientBandwidthMiB, "client-bandwidth", 0, "MiB/s of plain TCP on all client machines together (default: unlimited)")
 
-	flags.StringVar(&c.Fault.Kind, "fault", "", "stop local nodes under load: kill or power-loss")
-	flags.IntSliceVar(&c.Fault.NodeIndexes, "fault-nodes", nil, "indexes of the nodes to stop (default: the hottest group's leader)")
+	flags.StringVar(&c.Fault.Kind, "fault", "", "inject a fault under load: "+strings.Join(bench.ListFaults(), ", "))
+	flags.IntSliceVar(&c.Fault.NodeIndexes, "fault-nodes", nil, "indexes of the faulty nodes (default: the hottest group's leader)")
 	flags.DurationVar(&c.Fault.At, "fault-at", c.Fault.At, "time of the fault in the window")
-	flags.DurationVar(&c.Fault.Duration, "fault-duration", c.Fault.Duration, "time from the fault to the restart")
+	flags.DurationVar(&c.Fault.Duration, "fault-duration", c.Fault.Duration, "length of the fault; a degraded node stays so until the window ends by default")
+	flags.StringSliceVar(&c.DegradedAddresses, "degraded-nodes", nil, "addresses of nodes that you degrade yourself; goodput does not wait for them")
 
 	flags.StringVar(&c.GroupPrefix, "group-prefix", c.GroupPrefix, "start of the names of the temporary groups")
 	flags.IntVar(&c.ClientCount, "client-count", c.ClientCount, "number of bench processes that share the load")
 	flags.IntVar(&c.ClientIndex, "client-index", 0, "index of this process, from 0")
-	flags.Func("start-at", "`time` at which all clients start the load, in RFC 3339 or Unix seconds", func(text string) (err error) {
+	addStartTimeFlag(flags, &c.StartAt)
+}
+
+func addStartTimeFlag(flags *pflag.FlagSet, startAt *time.Time) {
+	flags.Func("start-at", "`time` at which all machines start the load, in RFC 3339 or Unix seconds", func(text string) (err error) {
 		if seconds, err := strconv.ParseInt(text, 10, 64); err == nil {
-			c.StartAt = time.Unix(seconds, 0)
+			*startAt = time.Unix(seconds, 0)
 			return nil
 		}
-		c.StartAt, err = time.Parse(time.RFC3339, text)
+		*startAt, err = time.Parse(time.RFC3339, text)
 		return err
 	})
+}
+
+func newBenchLinkCommand(options *globalOptions) *cobra.Command {
+	var probe bench.LinkProbe
+	command := &cobra.Command{
+		Use:   "link OWN_IP:PORT PEER_IP:PORT...",
+		Short: "Measure what plain TCP carries between machines, for --link-bandwidth",
+		Long: "Run it on each machine at the same time. It sends test bytes to the peers and counts\n" +
+			"those that they send; it closes connections from any other IP. The peers may include\n" +
+			"the own address, so that all machines can use one list.",
+		Example: "  sidelog bench link 10.0.0.1:7500 10.0.0.{1..30}:7500 --start-at \"$UNIX_SECONDS\"",
+		Args:    cobra.MinimumNArgs(2),
+		RunE: func(command *cobra.Command, args []string) (err error) {
+			addresses := make([]netip.AddrPort, len(args))
+			for index, text := range args {
+				if addresses[index], err = netip.ParseAddrPort(text); err != nil {
+					return fmt.Errorf("address %q is not IP:PORT: %w", text, err)
+				}
+			}
+			probe.Own, probe.Peers = addresses[0], addresses[1:]
+			result, err := probe.Run(command.Context())
+			if err != nil {
+				return err
+			}
+			if options.json {
+				return printJSON(command.OutOrStdout(), result)
+			}
+			_, err = fmt.Fprintf(command.OutOrStdout(), "sent %.0f MiB/s, received %.0f MiB/s\n", result.SentMiBPerSecond, result.ReceivedMiBPerSecond)
+			return err
+		},
+	}
+	command.Flags().DurationVar(&probe.Duration, "duration", 10*time.Second, "length of the measurement, after a tenth as much warm-up")
+	addStartTimeFlag(command.Flags(), &probe.StartAt)
+	return command
 }
 
 func newBenchMergeCommand(options *globalOptions) *cobra.Command {

@@ -50,8 +50,7 @@ func (l Link) formatQdisc(device string, queueBytes int64) string {
 	return fmt.Sprintf("qdisc replace dev %s root handle 1: tbf rate %.0fbit burst %.0f limit %d", device, l.RateMbit*1e6, burstBytes, queueBytes)
 }
 
-// Network connects the nodes and this process through emulated links. Its
-// methods must not be called concurrently.
+// Network connects the nodes and this process through emulated links.
 type Network struct {
 	switchNamespace *namespace
 	// hosts holds the nodes by index, and then this process.
@@ -108,7 +107,7 @@ func (n *Network) connectHosts(links []Link) (err error) {
 		if err := n.configure(hostNamespace, "ip", commands...); err != nil {
 			return err
 		}
-		if err := n.SetLink(index, link); err != nil {
+		if err := n.setLink(index, link); err != nil {
 			return err
 		}
 	}
@@ -120,8 +119,10 @@ func GetNetworkIP(index int) string { return fmt.Sprintf("198.18.0.%d", index+1)
 
 func formatMAC(index int) string { return fmt.Sprintf("02:00:00:00:00:%02x", index+1) }
 
-// SetLink changes the link of the node with that index. Its connections stay open.
-func (n *Network) SetLink(index int, link Link) error {
+// SetLink changes the node's link, and keeps its connections open. It needs Config.Network.
+func (n *Node) SetLink(link Link) error { return n.config.Network.setLink(n.Index, link) }
+
+func (n *Network) setLink(index int, link Link) error {
 	h, bridge := n.hosts[index], "switch"
 	if link.Delay > 0 || link.LossShare > 0 {
 		bridge = fmt.Sprintf("relay%d", index)

@@ -46,13 +46,17 @@ func (n *Node) checkReady(ctx context.Context) error {
 	return nil
 }
 
-// callCluster runs call on a new connection, which has no reconnect backoff.
-func (n *Node) callCluster(call func(api.ClusterClient) error) error {
+func (n *Node) openConnection() (*grpc.ClientConn, error) {
 	transportCredentials := insecure.NewCredentials()
 	if n.config.TLS != nil {
 		transportCredentials = credentials.NewTLS(n.config.TLS)
 	}
-	connection, err := grpc.NewClient("passthrough:///"+n.Address, grpc.WithTransportCredentials(transportCredentials), grpc.WithNoProxy())
+	return grpc.NewClient("passthrough:///"+n.Address, grpc.WithTransportCredentials(transportCredentials), grpc.WithNoProxy())
+}
+
+// callCluster runs call on a new connection, which has no reconnect backoff.
+func (n *Node) callCluster(call func(api.ClusterClient) error) error {
+	connection, err := n.openConnection()
 	if err != nil {
 		return err
 	}
