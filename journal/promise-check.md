@@ -104,3 +104,26 @@ New seeds 9600 and 9601 at bb83d13 had no violation in 726,441 calls, but seed 9
 takeovers followed each other, and `node undrain` named the second cluster's node 2.3 s after its return to its own address. A new meta
 leader accepts a changed address only after the former one has been silent for the liveness timeout, so the command was refused with
 `not_found`. The test now requires that the node becomes live at that address before it goes on.
+
+## Damage, unknown fields and full disks (issue 16)
+
+The package damaged no running node, sent no unknown field, and gave full disks their space back by itself, so it checked
+none of I13 to I15. The new tests find a record's copies by its bytes, so they share neither the segment parser nor `diskdamage`.
+`TestPromisesHoldWithDamagedRecords` was added beside them by another helper, and does use the injector of `chaos`.
+
+| Test | Faults | Promises |
+|---|---|---|
+| `TestRecordsWithAnIntactCopySurviveDamage` | Flips and bad blocks in all but one copy, on running nodes; then a power loss of all, or a rebuild. Damage to every copy, then truncation. | A record with an intact copy is readable by Go and HTTP. One without fails with `damaged`, and only it. `verify` reports it. Repair completes. No store is lost. |
+| `TestDamageToAnyFileGivesNoWrongAnswer` | A flip or bad block in each of 8 kinds of file on every node; even seeds during a rebuild; then a restart | The rules of the append path, without a final log, since groups may stay down |
+| `TestUnknownFieldsStopNoReplica` | An unknown field at a random depth of 5 RPCs; kill; power loss of all | No node exits, no replica halts, a refused append is not applied |
+| `TestFullDisksFreeSpace` | Zero free bytes, or usage above `--max-disk`, on all nodes, with two groups in each segment | Truncation or deletion frees half of the dropped bytes within a minute on every node, and writes resume |
+
+| Finding | Verdict |
+|---|---|
+| A flip that makes `db/OPTIONS-*` unparsable discards the store, although that file holds no state. On three nodes it discards all. Seed 16006, then by hand. | Product (I13). The file test requires no availability, so it shows this only in its log. |
+| `store.json` has no checksum. A flip stops the start (seeds 16004, 16005) or is reported as a copied directory (16003). | Product; no wrong record. |
+| A flip in a young store's table on every node loses all three stores. | Documented. By hand, `recover` brought back all 501 records. |
+| The unknown-field test counted no decided `SetDefaultRetention`. | The check. It expected `invalid_argument`, as `Execute` gives, and got `upgrade_required`. |
+
+Not recorded: a flip in the last frame, an unapplied entry without a copy, detection by the scrub alone, `recover` from lost
+stores, `prune`, logs that already hold an unknown field, and a follower that keys have filled.

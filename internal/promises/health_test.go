@@ -69,12 +69,7 @@ func (r *run) listVoters(ctx context.Context) (voters [][]string, err error) {
 // appendToAll appends one sideloaded record to each group.
 func (r *healthRun) appendToAll(a *actor) {
 	for _, group := range r.groups {
-		id := a.allocateRecord(api.SideloadThresholdBytes)
-		r.waitUntil("a majority accepts a record", func() error {
-			ctx, cancel := context.WithTimeout(r.ctx, 10*time.Second)
-			defer cancel()
-			return a.sendKeyedRecords(ctx, "keyed append", group, []recordID{id})
-		})
+		a.requireAppend(group, api.SideloadThresholdBytes)
 	}
 }
 
