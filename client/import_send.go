@@ -77,6 +77,8 @@ func (f *plannedFile) sendUpload(ctx context.Context, turn *importTurn) (AppendR
 	u.checkSource = func() error { return f.checkUnchanged(ctx) }
 	u.openSource = func() (_ io.Reader, err error) {
 		closeReader()
+		// A reader checks the SHA-256 only until it has yielded a digest, which the leader must check from then on.
+		u.header.Digest = f.result.Digest
 		reader, err = f.openReader(ctx, true)
 		return reader, err
 	}

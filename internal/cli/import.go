@@ -8,6 +8,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -19,7 +20,11 @@ import (
 	"github.com/milvale/sidelog/internal/s3source"
 )
 
-const defaultSettleTime = 500 * time.Millisecond
+const (
+	defaultSettleTime = 500 * time.Millisecond
+	// importGCPercent replaces the runtime's 100, because most of the heap is the list, which stays to the end.
+	importGCPercent = 40
+)
 
 // importCommand is one run of `sidelog import`.
 type importCommand struct {
@@ -71,6 +76,7 @@ func (c *importCommand) run(args []string) error {
 	if err := c.validateFlags(); err != nil {
 		return err
 	}
+	debug.SetGCPercent(importGCPercent)
 	if err := c.listFiles(args); err != nil {
 		return err
 	}
