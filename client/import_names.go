@@ -89,7 +89,10 @@ func assignCopies(files []*plannedFile) []*plannedFile {
 			identity.Copy++
 		}
 		nextCopies[key] = identity.Copy + 1
-		file.removeAliases(func(alias string) bool { return takenNames[alias] })
+		file.removeAliases(func(alias string) bool {
+			// A file with a new ID may have been saved under the same name as the other file.
+			return takenNames[alias] && (file.ID == "" || takenCopies[copyKey{content{alias, key.digest}, 0}])
+		})
 		return identity.SharesName || identity.Copy > 0 || len(identity.Aliases) < aliasCount
 	})
 }

@@ -134,7 +134,7 @@ func (g *groupPlan) identifyFiles() {
 	for _, file := range g.distinct {
 		file.dependsOnList = file.Copy != nil || file.ID == "" && len(names[string(file.identity.Name)]) > 1
 		file.identity.SharesName = file.dependsOnList && file.ID == ""
-		file.removeAliases(func(alias string) bool { return names[alias] != nil })
+		file.removeAliases(func(alias string) bool { return names[alias] != nil && (file.ID == "" || ids[alias] == nil) })
 		if other := ids[string(file.identity.Name)]; other != nil && file.ID == "" {
 			file.result.Err = api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "the name %.140q is the ID of %q, in the same group", file.identity.Name, other.Path)
 		}

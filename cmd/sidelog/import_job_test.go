@@ -150,6 +150,11 @@ func testImportAddedIDs(f importFixture) {
 	f.requireManifestRefusal(`may be this file or "x"`, "AB", "in/m0/part x", "in/m0/part y")
 	f.requireManifestImport("ABA", "in/m0/part 0", "in/m1/part=B 1", "in/m2/part 2")
 	f.requireManifestImport("ABA", "in/m0/part", "in/m1/part", "in/m2/part")
+	f.rename("in/m1", "m1")
+	for _, id := range []string{"0", "part"} {
+		f.requireManifestImport("ABA", "in/m0/part "+id, "m1/part 1")
+	}
+	f.rename("m1", "in/m1")
 	f.rename("in", "out")
 	f.requireManifestImport("ABA", "out/m0/part 0", "out/m1/part 1", "out/m2/part 2")
 	f.requireManifestRefusal(`ambiguous`, "ABA", "copy/part 1")
