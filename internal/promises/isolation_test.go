@@ -69,7 +69,7 @@ func (r *isolationRun) sampleNodes() {
 	for index, node := range r.cluster.Nodes {
 		status, err := r.client.GetNodeStatus(r.ctx, node.Address)
 		require.NoError(r.t, err, "status of node %d", index)
-		r.nodes = append(r.nodes, nodeSample{r.storeIDs[index], status.StoreId, uint64(status.HaltedReplicaCount)})
+		r.nodes = append(r.nodes, nodeSample{r.storeIDs[index], status.StoreId, status.HaltedReplicaCount})
 	}
 }
 
