@@ -2,16 +2,19 @@ package node
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/faultfs"
 	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/replica/raftgroup"
+	"github.com/milvale/sidelog/internal/sidestore"
 )
 
 // The halted replica has yet to apply the addition of a learner, which is a voter in the snapshot.
@@ -81,5 +84,57 @@ func TestUnreadableUnappliedEntriesAreNotReadOneByOne(t *testing.T) {
 		require.NotEmpty(t, g.getSummary(n).HaltCause)
 		require.Less(t, time.Since(startTime), 20*readDelay, "the simulated clock counts the failed reads")
 		n.setFaults(faultfs.Faults{})
+	})
+}
+
+func TestDamagedUncommittedEntryOfADamagedSideFileHaltsNothing(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, _ := c.createAppliedGroup(1)
+		n := c.nodes[0]
+		c.isolateNode(n)
+		for offset := range 2 {
+			g.startAppend(n, g.makeRecord(1+offset))
+			synctest.Wait()
+		}
+		name := sidestore.FileName{GroupID: g.id, Index: g.getSummary(n).LastIndex - 1}
+		n.stopWithUnappliedDamage(g.makeRecord(1))
+		n.start()
+		n.getWorker(g.id).post(task{run: func(set *replica.Set) {
+			set.ReportDamage(name)
+			set.Campaign(g.id)
+		}})
+		require.Empty(t, g.getSummary(n).HaltCause)
+		require.EqualValues(t, 1, n.GetStatus().DamagedEntryCount)
+	})
+}
+
+// A source that has not learned the cluster version yet puts its keys into the snapshot.
+func TestRepairWithAnUnstreamedSnapshotKeepsItsKeys(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		c.startNodes()
+		c.joinNodesAtVersion(pb.ClusterVersion2) // No repair starts by itself.
+		g, damaged, options := c.createGroup(), c.nodes[2], &api.AppendOptions{IdempotencyKey: "key"}
+		records := g.appendEntries(0, 2)
+		g.requireRecordsOnAll(0, records...)
+		damaged.stopWithUnappliedDamage(records[0])
+		g.appendWithOptions(g.makeRecord(2), options)
+		g.truncateBefore(2)
+		damaged.start()
+		source, snapshot := g.getLeader(), &pb.Snapshot{}
+		response, err := source.readEntryCopies(t.Context(), &pb.EntryRequest{Queries: []*pb.EntryQuery{{GroupId: g.id, FirstIndex: 3, LastIndex: 3}}})
+		require.NoError(t, err)
+		require.NoError(t, snapshot.UnmarshalVT(response.Groups[0].Snapshot))
+		snapshot.Streamed = false
+		snapshot.Keys, err = source.store.NewLog(g.id, 0).ListKeys()
+		require.NoError(t, err)
+		response.Groups[0].Snapshot, err = snapshot.MarshalVT()
+		require.NoError(t, err)
+		require.NoError(t, damaged.storeCopies(source.StoreID(), response.Groups))
+		g.requireRecords(damaged, 2, g.makeRecord(2))
+		g.moveLeader(damaged)
+		require.True(t, g.appendWithOptions(g.makeRecord(2), options).Duplicate)
 	})
 }

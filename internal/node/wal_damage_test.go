@@ -1,6 +1,7 @@
 package node
 
 import (
+	"encoding/binary"
 	"testing"
 	"time"
 
@@ -17,8 +18,8 @@ func TestAlteredWALWithoutAnyFrameLeavesNoShorterLog(t *testing.T) {
 		n := c.nodes[0]
 		formerID := n.StoreID()
 		n.restart()
-		g, _ := c.createAppliedGroup(3)
-		name := g.getSummary(n).Group.Name
+		c.createAppliedGroup(3)
+		bootID := binary.BigEndian.AppendUint64(nil, n.store.GetStamp().BootID) // The WAL's first record holds it.
 		for _, peer := range c.listOthers(n) {
 			peer.stop()
 		}
@@ -26,7 +27,7 @@ func TestAlteredWALWithoutAnyFrameLeavesNoShorterLog(t *testing.T) {
 		require.NoError(t, n.store.CompactSegments(t.Context()))
 		require.NoError(t, sidestore.SyncDirectory(n.faults, n.options.Directory+"/db"))
 		n.crashNode()
-		require.NoError(t, faultfs.FlipBitInMarker(n.baseFS, n.options.Directory+"/db", []byte(name)))
+		require.NoError(t, faultfs.FlipBitInMarker(n.baseFS, n.options.Directory+"/db", bootID))
 		n.start()
 		require.Equal(t, []uint64{formerID}, n.FormerStoreIDs())
 	})

@@ -183,7 +183,9 @@ func (r *replica) hasDamagedUncommittedPayload() bool {
 			return true
 		}
 		entry, err := r.log.GetEntry(index)
-		checkStorage(err)
+		if !r.checkRead(err) {
+			return false
+		}
 		r.markDirty() // Releases the hold.
 		return entry.Body.Payload == nil || r.log.HoldPayload(entry.Body.Payload)
 	})

@@ -303,9 +303,11 @@ func (s *Set) ReportDamage(name sidestore.FileName) {
 
 // Campaign starts an election in a group that has no leader.
 func (s *Set) Campaign(groupID uint64) {
-	if r := s.replicas[groupID]; r != nil && r.canCampaign() && r.raft.GetLeaderID() == 0 && r.election.attemptCount == 0 {
-		r.runIsolated(r.campaign)
-	}
+	s.runOnReplica(groupID, func(r *replica) {
+		if r.canCampaign() && r.raft.GetLeaderID() == 0 && r.election.attemptCount == 0 {
+			r.campaign()
+		}
+	})
 }
 
 // Target names the group of a request. An empty Name matches any name.
