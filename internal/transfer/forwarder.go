@@ -45,7 +45,7 @@ type forwarder struct {
 // start sends payload, or the chunks that the fanout pushes if it is nil. The caller must be a task of the service.
 func (w *forwarder) start(payload *sidestore.Payload) {
 	if payload == nil {
-		w.chunks = make(chan *sidestore.Chunk, experimentWindowChunks)
+		w.chunks = make(chan *sidestore.Chunk, windowChunks)
 	} else {
 		payload = payload.Pin()
 	}
@@ -64,7 +64,6 @@ func (w *forwarder) start(payload *sidestore.Payload) {
 func (w *forwarder) run(ctx context.Context, payload *sidestore.Payload) (err error) {
 	f := w.fanout
 	offer := &pb.BulkMessage{Kind: pb.BulkMessage_KIND_OFFER, GroupId: f.request.GroupID, UploadId: f.request.UploadID, SizeBytes: f.request.SizeBytes}
-	offer.Error = encodeChain(f.request.chainStores)
 	if payload != nil {
 		offer.Manifest = payload.Manifest()
 	}

@@ -24,18 +24,11 @@ const diskTimeout = time.Minute
 // leader decides, or until the connection drops. The store's grace period then
 // keeps it for the next leader.
 func (s *Service) serveOffer(ctx context.Context, conn net.Conn, offer *pb.BulkMessage) error {
-	next := s.newFanout(makeChain(StageRequest{GroupID: offer.GroupId, UploadID: offer.UploadId, SizeBytes: offer.SizeBytes, Followers: decodeChain(offer.Error)}))
-	next.start(nil)
-	defer next.cancel()
-	payload, err := s.receiveOffer(ctx, conn, offer, next)
+	payload, err := s.receiveOffer(ctx, conn, offer)
 	if err != nil {
 		return err
 	}
 	defer payload.Unpin()
-	if err := next.waitForSyncs(ctx); err != nil {
-		return err
-	}
-	defer next.decide(pb.BulkMessage_KIND_RELEASE)
 	if err := writeMessage(conn, &pb.BulkMessage{Kind: pb.BulkMessage_KIND_SYNCED, Manifest: payload.Manifest()}); err != nil {
 		return err
 	}
@@ -47,7 +40,7 @@ func (s *Service) serveOffer(ctx context.Context, conn net.Conn, offer *pb.BulkM
 }
 
 // receiveOffer returns the offered payload, pinned. It receives it only if this node lacks it.
-func (s *Service) receiveOffer(ctx context.Context, conn net.Conn, offer *pb.BulkMessage, next *fanout) (*sidestore.Payload, error) {
+func (s *Service) receiveOffer(ctx context.Context, conn net.Conn, offer *pb.BulkMessage) (*sidestore.Payload, error) {
 	if offer.Manifest != nil {
 		offer.UploadId, offer.SizeBytes = offer.Manifest.UploadId, int64(offer.Manifest.SizeBytes)
 	}
@@ -67,11 +60,10 @@ func (s *Service) receiveOffer(ctx context.Context, conn net.Conn, offer *pb.Bul
 		return nil, err
 	}
 	defer s.startProgressReports(conn)()
-	manifest, err := s.receiveChunks(owner.ctx, conn, file, next)
+	manifest, err := s.receiveChunks(owner.ctx, conn, file)
 	if err != nil {
 		return nil, err
 	}
-	next.endChunks(manifest)
 	// The payload is complete, so a transfer that supersedes this one waits for the sync and then finds it.
 	ctx, cancel := context.WithTimeout(ctx, diskTimeout)
 	defer cancel()
@@ -89,21 +81,21 @@ func (s *Service) acquireOffered(offer *pb.BulkMessage) *sidestore.Payload {
 // receiveChunks writes chunks to file until END, and returns its manifest. There
 // is no timeout between chunks: the client sets their pace, and the transport
 // closes the connection of a leader that fails.
-func (s *Service) receiveChunks(ctx context.Context, conn net.Conn, file *stagedFile, next *fanout) (*pb.Manifest, error) {
+func (s *Service) receiveChunks(ctx context.Context, conn net.Conn, file *stagedFile) (*pb.Manifest, error) {
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	for {
 		message, err := readMessage(conn, pb.BulkMessage_KIND_CHUNK, pb.BulkMessage_KIND_END)
 		if err != nil || message.Kind == pb.BulkMessage_KIND_END {
 			return message.GetManifest(), err
 		}
-		if err := s.storeChunk(ctx, conn, message, file, next); err != nil {
+		if err := s.storeChunk(ctx, conn, message, file); err != nil {
 			return nil, err
 		}
 	}
 }
 
 // storeChunk receives the chunk that header announces, and queues it for the disk.
-func (s *Service) storeChunk(ctx context.Context, conn net.Conn, header *pb.BulkMessage, file *stagedFile, next *fanout) error {
+func (s *Service) storeChunk(ctx context.Context, conn net.Conn, header *pb.BulkMessage, file *stagedFile) error {
 	ctx, cancel := context.WithTimeout(ctx, diskTimeout)
 	defer cancel()
 	chunk, err := s.receiveChunk(ctx, conn, header)
@@ -111,10 +103,7 @@ func (s *Service) storeChunk(ctx context.Context, conn net.Conn, header *pb.Bulk
 		return err
 	}
 	defer chunk.Release()
-	if err := file.writeChunk(ctx, chunk); err != nil {
-		return err
-	}
-	return next.pushChunk(ctx, chunk)
+	return file.writeChunk(ctx, chunk)
 }
 
 // startProgressReports is the only writer of conn until stop returns.

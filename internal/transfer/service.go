@@ -128,13 +128,6 @@ func New(config Config) *Service {
 		entryFetches:      semaphore.NewWeighted(maxEntryStreamCount),
 		entrySends:        semaphore.NewWeighted(maxEntryStreamCount),
 	}
-	if experimentUploadCount > 0 {
-		s.uploads = newAdmission(experimentUploadCount)
-		s.ingestPool = sidestore.NewChunkPool(ingestBytes + 2*experimentUploadCount*experimentWindowChunks*sidestore.ChunkBytes)
-	}
-	if experimentReceiveMiB > 0 {
-		s.receivePool = sidestore.NewChunkPool(experimentReceiveMiB << 20)
-	}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	return s
 }

@@ -29,8 +29,6 @@ type StageRequest struct {
 	Source io.Reader
 	// OnAdmitted, if set, is called before the first Read of Source. It must not block.
 	OnAdmitted func()
-	// chainStores receive the payload from the only follower.
-	chainStores []uint64
 }
 
 // Staged is a payload that is synced and pinned on this node and on a quorum of followers.
@@ -44,9 +42,7 @@ type Staged struct {
 func (s *Staged) Manifest() *pb.Manifest { return s.payload.Manifest() }
 
 // Stores returns the followers that have synced the payload by now.
-func (s *Staged) Stores() []uint64 {
-	return append(s.fanout.listSyncedStores(), s.fanout.request.chainStores...)
-}
+func (s *Staged) Stores() []uint64 { return s.fanout.listSyncedStores() }
 
 // Release unpins the payload here and on the followers, without blocking.
 // A copy that is not linked is removed after its store's grace period.
@@ -102,7 +98,6 @@ func (s *Service) stageExisting(ctx context.Context, request StageRequest) (*Sta
 }
 
 func (s *Service) stageSource(ctx context.Context, request StageRequest) (*Staged, error) {
-	request = makeChain(request)
 	if request.SizeBytes > s.maxRecordBytes {
 		return nil, api.Refusedf(api.Code_CODE_TOO_LARGE, "upload of %d bytes exceeds the record limit of %d bytes", request.SizeBytes, s.maxRecordBytes)
 	}
