@@ -33,4 +33,5 @@ is as dangerous. Plain appends check two lengths; commands and catalog mutations
 
 ## Test
 
-`TestFirstReleaseUpgradesOneNodeAtATimeUnderLoad` builds 99022a9 from the history, and takes one node back in the middle.
+`TestSecondReleaseUpgradesOneNodeAtATimeUnderLoad` builds the previous release from the history (99022a9 for version 2,
+e5d310c for version 3), and takes one node back in the middle.

@@ -25,14 +25,14 @@ func TestRandomRecordDamage(t *testing.T) {
 
 // TestRandomEveryCopyDamage may stop groups, and requires that no answer is wrong and no store or process is lost (I13).
 func TestRandomEveryCopyDamage(t *testing.T) {
-	runSeeds(t, diskdamage.ScopeEveryCopy, []string{"available group", "unavailable group", "download"})
+	runSeeds(t, diskdamage.ScopeEveryCopy, []string{"flip in record", "available group", "unavailable group", "download"})
 }
 
 // TestRandomFileDamage lets nodes fail and groups stop, and requires that no answer is wrong (I13).
 func TestRandomFileDamage(t *testing.T) {
-	runSeeds(t, diskdamage.ScopeAllFiles, append(listDamageLabels(
-		diskdamage.KindRecord, diskdamage.KindFrameHeader, diskdamage.KindFrameBatch, diskdamage.KindTable, diskdamage.KindWAL,
-		diskdamage.KindManifest, diskdamage.KindIdentity, diskdamage.KindOtherFile), "lost store", "available group", "download"))
+	runSeeds(t, diskdamage.ScopeAllFiles, slices.Concat([]string{"failed start", "lost store", "available group", "download"}, listDamageLabels(
+		diskdamage.KindManifest, diskdamage.KindFrameHeader, diskdamage.KindFrameBatch, diskdamage.KindTable, diskdamage.KindWAL,
+		diskdamage.KindRecord, diskdamage.KindIdentity, diskdamage.KindOtherFile)))
 }
 
 func listDamageLabels(kinds ...diskdamage.Kind) (labels []string) {

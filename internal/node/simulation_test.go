@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"flag"
 	"fmt"
 	"log/slog"
@@ -22,7 +23,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first-seed", 1, "first seed of each TestRandom test")
-	seedCount = flag.Uint64("seed-count", defaultSeedCount, "number of seeds of each TestRandom test")
+	seedCount = flag.Uint64("seed-count", 0, "number of seeds of each TestRandom test (0: its default)")
 	printLog  = flag.Bool("print-log", false, "print the log of a seed that passes")
 )
 
@@ -130,7 +131,11 @@ func runSeeds(t *testing.T, damageScope diskdamage.Scope, expectedEvents []strin
 	var mutex sync.Mutex
 	totals := map[string]int{}
 	t.Cleanup(func() { checkCoverage(t, totals, expectedEvents) })
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+	count := cmp.Or(*seedCount, defaultSeedCount)
+	if *seedCount == 0 && damageScope != 0 {
+		count = (count + 2) / 3 // The three damage tests together cost as much as TestRandomFaults.
+	}
+	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			if *seedCount == 1 {
 				cryptotest.SetGlobalRandom(t, seed) // For the command replay. It excludes t.Parallel.
@@ -151,8 +156,11 @@ func runSeeds(t *testing.T, damageScope diskdamage.Scope, expectedEvents []strin
 // checkCoverage fails if the workload has stopped reaching a kind of fault or answer.
 func checkCoverage(t *testing.T, totals map[string]int, expectedEvents []string) {
 	t.Logf("event counts: %v", totals)
-	if totals["seed"] < 24 {
-		return // A few seeds need not reach every event.
+	// A few seeds need not reach every event. The first one is the most frequent.
+	if totals["seed"] < 8 {
+		return
+	} else if totals["seed"] < 24 {
+		expectedEvents = expectedEvents[:1]
 	}
 	for _, kind := range expectedEvents {
 		require.Positive(t, totals[kind], "no seed reached the event %q", kind)

@@ -1,0 +1,49 @@
+# Testing damage on all nodes at once
+
+## Problem
+
+Commit e5d310c passed 21 million appends under faults, yet one flipped bit on each of three nodes lost the cluster. The
+fault runs damaged one disk at a time and wiped it afterwards, so a discarded store counted as a repair.
+
+An oracle for I13 must know whether a record still has an intact copy. Random bytes of random files do not tell it that.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A fixed node per entry that is never damaged | Wrong: that node may lag, so the other two hold the only copies. |
+| Search the files for a record's bytes | Needs no format, but misses commands, and the neighbours in an unreadable block. |
+| List the frames of all disks at one moment, and keep a ledger by group, index and term | Chosen: `internal/diskdamage`. `chaos` pauses the nodes for the scan; the simulation uses `synctest.Wait`. |
+
+A kind of bytes is drawn before an offset, or nearly every flip would hit a side file or the ballast. Entries that are already damaged
+elsewhere and the latest entries get extra weight. The first `chaos` version made 6 hits per run and passed without any repair; with
+those weights and 16 to 80 attempts per disk it failed as it should.
+
+A rule that fails every read of a file is not how disks fail, and no repair can be tested under it. The fault layer therefore
+has bad blocks, which follow the inode and end with a write.
+
+## What the oracles exclude
+
+- A flip in a node's last frame looks like a torn write. On a running node the last two frames are excluded, since the last may
+  be unsynced. `last-frame-damage` covers the case on one node, whose peers are reachable.
+- The strict oracle also excludes EIO in the last frame or the block after it, and a damaged frame whose successor's summary is
+  damaged. The weak oracle includes those.
+- A bad block ends at a power loss, and in `chaos` with the process. New ones are injected before starts.
+
+## Findings
+
+| Code | Result |
+|---|---|
+| Before the fix | 24 of 24 seeds of `TestRandomRecordDamage` fail: 13 cannot start because of EIO in an unused tail, 10 lose a store or fail `fsck`, and 1 exits. |
+| Local damage without frame summaries | 35 of 80 seeds lose a store or fail `fsck`: a flip in a frame after the checkpoint. |
+| First version of halting | 8 of 400 seeds crash the process: `ListKeyedViews` on a halted replica without a Raft group. |
+| One bad block in a table | Pebble's statistics job retries without a pause, and floods the log. |
+| First version of the repair | 3 of 760 seeds stop a group for good. Both voters halt before the entry that added a learner, which has the only intact copy and sends nothing. A halted replica now asks every known store. |
+| Mutant without the entry checksum | 22 of 24 seeds of `TestRandomEveryCopyDamage` fail. |
+
+No run found a wrong answer.
+
+## The fixture of format 2
+
+Three processes of the released binary wrote it, with `--max-disk 64MiB` for segments of 1 MiB. A deleted group's filler between
+the records caused the rewrite, a restart moved the index into a table, and SIGKILL left the last changes after the checkpoint.
