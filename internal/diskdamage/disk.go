@@ -53,7 +53,6 @@ type Disk struct {
 	Name      string
 	FS        vfs.FS
 	Directory string
-	// IsRunning means that the last frame may be unsynced.
 	IsRunning bool
 	// CheckpointedSequence is a frame that no start replays any more, or 0 if none is known.
 	CheckpointedSequence uint64
@@ -169,9 +168,10 @@ func (s *scannedDisk) scanSegment(filePath string, frames []scannedFrame) ([]sca
 	return frames, err
 }
 
-// isInTornWriteWindow reports whether frame may be the last one at the next start, which takes a flip in it for a torn write.
+// isInTornWriteWindow reports whether frame may be the last complete one at the next start, which takes
+// a flip in it for a torn write. The frame at lastSequence may be unsynced or torn itself.
 func (s *scannedDisk) isInTornWriteWindow(frame *segmentlog.FrameLayout) bool {
-	return frame != nil && frame.Sequence > 0 && (frame.Sequence == s.lastSequence || s.IsRunning && frame.Sequence+1 == s.lastSequence)
+	return frame != nil && frame.Sequence > 0 && frame.Sequence+1 >= s.lastSequence
 }
 
 func (s *scannedDisk) addFrames(frames []scannedFrame) {

@@ -143,8 +143,10 @@ func (i *Injector) listCandidates(target *scannedDisk) (candidates [][]*region) 
 func (i *Injector) isInScope(target *scannedDisk, r *region, isUnreadable bool) bool {
 	looksTorn := !isUnreadable && r.kind != KindFramePadding && target.isInTornWriteWindow(r.frame)
 	switch {
-	case looksTorn || i.scope == ScopeLastFrame:
-		return looksTorn && i.scope == ScopeLastFrame
+	case i.scope == ScopeLastFrame:
+		return looksTorn && r.frame.Sequence == target.lastSequence
+	case looksTorn:
+		return false
 	case i.scope == ScopeAllFiles:
 		return true
 	case r.frame == nil:

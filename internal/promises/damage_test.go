@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -35,6 +36,7 @@ func TestPromisesHoldWithDamagedRecords(t *testing.T) {
 
 // damageRecords restarts nodes with flipped bits and unreadable blocks.
 func (a *actor) damageRecords(injector *diskdamage.Injector, nodes []*devcluster.Node) {
+	a.runLoad(time.Second)
 	var disks []diskdamage.Disk
 	for _, node := range nodes {
 		disks = append(disks, diskdamage.Disk{Name: fmt.Sprint(a.getStoreID(node)), FS: vfs.Default, Directory: node.Directory, DamageCount: 60})
