@@ -24,8 +24,8 @@ has bad blocks, which follow the inode and end with a write.
 
 ## What the oracles exclude
 
-- A flip in a node's last frame looks like a torn write. On a running node the last two frames are excluded, since the last may
-  be unsynced. `last-frame-damage` covers the case on one node, whose peers are reachable.
+- A flip in a node's last frame looks like a torn write. The last two frames are excluded, since the last may
+  be unsynced or torn. `last-frame-damage` covers the case on one node, whose peers are reachable.
 - The strict oracle also excludes EIO in the last frame or the block after it, and a damaged frame whose successor's summary is
   damaged. The weak oracle includes those.
 - A bad block ends at a power loss, and in `chaos` with the process. New ones are injected before starts.
@@ -42,6 +42,10 @@ has bad blocks, which follow the inode and end with a write.
 | Mutant without the entry checksum | 22 of 24 seeds of `TestRandomEveryCopyDamage` fail. |
 
 No run found a wrong answer.
+
+One run of the promise check had a node that refused to start, because EIO hid the end of its log. That is the documented answer for
+an unreadable last frame. By reading, the injector could hit one when SIGKILL had cut a write short, and it no longer can. The directory
+was not kept, and 240 further kills produced neither a torn frame nor the failure, so this cause is not confirmed.
 
 ## The fixture of format 2
 

@@ -26,8 +26,12 @@ func ListFrames(content []byte) (frames []FrameLayout) {
 		stored.frameHeader, _ = decodeHeader(stored.data, 0, offset)
 		usedBytes := headerBytes + stored.operationBytes + stored.metadataBytes
 		isConsecutive := len(frames) == 0 || frames[0].Sequence == 0 || stored.sequence == frames[len(frames)-1].Sequence+1
-		if !isConsecutive || usedBytes == headerBytes || usedBytes > min(stored.frameBytes, int64(len(stored.data))) {
+		if !isConsecutive || usedBytes == headerBytes || usedBytes > stored.frameBytes {
 			break
+		}
+		if end := int64(len(content)); offset+usedBytes > end {
+			// The file ends within a torn frame, whose bytes are not unused.
+			return append(frames, FrameLayout{Sequence: stored.sequence, Offset: offset, OperationsOffset: end, BatchOffset: end, PaddingOffset: end, End: end})
 		}
 		frame := FrameLayout{
 			Sequence: stored.sequence, Offset: offset, OperationsOffset: offset + headerBytes, BatchOffset: offset + headerBytes + stored.operationBytes,
