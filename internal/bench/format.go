@@ -64,10 +64,10 @@ func (r *Report) FormatRows() [][]any {
 	if fault := r.Fault; fault != nil {
 		add("Fault", "%s of the leader of %d groups: write gap %v, other groups p99 %v, goodput %.0f MiB/s",
 			fault.Kind, fault.LedGroupCount, fault.WriteGap, fault.OtherGroupsP99, fault.OutageImportMiBPerSecond)
-		const phaseFormat = "p99 %v, goodput %.0f MiB/s, %d failed"
-		add("  before", phaseFormat, fault.Before.SmallP99, fault.Before.ImportMiBPerSecond, fault.Before.CountFailures())
+		const phaseFormat = "p99 %v, goodput %.0f MiB/s (%.0f sent), %d failed"
+		add("  before", phaseFormat, fault.Before.SmallP99, fault.Before.ImportMiBPerSecond, fault.Before.SentMiBPerSecond, fault.Before.CountFailures())
 		if fault.After != (workload.Summary{}) {
-			add("  from 5 s after", phaseFormat, fault.After.SmallP99, fault.After.ImportMiBPerSecond, fault.After.CountFailures())
+			add("  from 5 s after", phaseFormat, fault.After.SmallP99, fault.After.ImportMiBPerSecond, fault.After.SentMiBPerSecond, fault.After.CountFailures())
 		}
 		add("  worst group", "unwritable for %v, %d leadership moves; %d leaderships stayed", fault.MaxUnwritable, fault.MaxLeadershipMoves, fault.FinalLedGroupCount)
 		if fault.Kind == FaultDestroy {

@@ -106,7 +106,7 @@ func applyFaultDefaults(flags *pflag.FlagSet, config *bench.Config) error {
 	if !traits.IsOngoing {
 		return nil
 	}
-	defaults := map[string]string{"nodes": "6", "ramp": "5s", "duration": "30s"}
+	defaults := map[string]string{"nodes": "6", "ramp": "10s", "duration": "30s"}
 	if traits.NeedsLinks {
 		defaults["link-rate"] = "2000"
 	}

@@ -19,10 +19,11 @@ const (
 	stallInterval = 50 * time.Millisecond
 
 	trickleCount = 450
-	// largeTrickleCount of the trickling uploads declare largeTrickleBytes, and the others trickleBytes.
+	// largeTrickleCount of the trickling uploads declare largeTrickleBytes, and the others
+	// 1 to 32 times minTrickleBytes, because nodes admit small and large uploads separately.
 	largeTrickleCount = 18
 	largeTrickleBytes = 1 << 30
-	trickleBytes      = 8 << 20
+	minTrickleBytes   = 512 << 10
 	trickleInterval   = 10 * time.Second
 )
 
@@ -62,7 +63,7 @@ func (n *Node) TrickleUploads(ctx context.Context, chooseGroup func(uploadIndex 
 	var uploads sync.WaitGroup
 	var admittedCount atomic.Int64
 	for index := range trickleCount {
-		sizeBytes := uint64(trickleBytes)
+		sizeBytes := uint64(minTrickleBytes) << (index % 6)
 		if index < largeTrickleCount {
 			sizeBytes = largeTrickleBytes
 		}
