@@ -1072,8 +1072,12 @@ type NodeStatus struct {
 	LivenessUnknown bool `protobuf:"varint,32,opt,name=liveness_unknown,json=livenessUnknown,proto3" json:"liveness_unknown,omitempty"`
 	// Replicas that have stopped applying entries. Verify and the node's log name the cause.
 	HaltedReplicaCount uint64 `protobuf:"varint,60,opt,name=halted_replica_count,json=haltedReplicaCount,proto3" json:"halted_replica_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The evidence for which the node is degraded, or empty. A degraded node leads nothing that another can lead.
+	DegradedReason string `protobuf:"bytes,70,opt,name=degraded_reason,json=degradedReason,proto3" json:"degraded_reason,omitempty"`
+	// Times that the node has become degraded since the process started.
+	DegradationCount uint64 `protobuf:"varint,71,opt,name=degradation_count,json=degradationCount,proto3" json:"degradation_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1354,6 +1358,20 @@ func (x *NodeStatus) GetLivenessUnknown() bool {
 func (x *NodeStatus) GetHaltedReplicaCount() uint64 {
 	if x != nil {
 		return x.HaltedReplicaCount
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetDegradedReason() string {
+	if x != nil {
+		return x.DegradedReason
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetDegradationCount() uint64 {
+	if x != nil {
+		return x.DegradationCount
 	}
 	return 0
 }
@@ -2289,8 +2307,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"errorCount\x12,\n" +
 	"\x12failed_group_count\x18\x05 \x01(\x04R\x10failedGroupCount\x12\x16\n" +
 	"\x06errors\x18\x06 \x03(\tR\x06errors\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\xe8\n" +
-	"\n" +
+	"\x14GetNodeStatusRequest\"\xbe\v\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x19\n" +
@@ -2333,7 +2350,9 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\rclock_skew_ms\x18\x1e \x01(\x03R\vclockSkewMs\x12.\n" +
 	"\x13health_change_count\x18\x1f \x01(\x04R\x11healthChangeCount\x12)\n" +
 	"\x10liveness_unknown\x18  \x01(\bR\x0flivenessUnknown\x120\n" +
-	"\x14halted_replica_count\x18< \x01(\x04R\x12haltedReplicaCount\"}\n" +
+	"\x14halted_replica_count\x18< \x01(\x04R\x12haltedReplicaCount\x12'\n" +
+	"\x0fdegraded_reason\x18F \x01(\tR\x0edegradedReason\x12+\n" +
+	"\x11degradation_count\x18G \x01(\x04R\x10degradationCount\"}\n" +
 	"\x13SetNodeStateRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.sidelog.v1.NodeStateR\x05state\x12\x1f\n" +

@@ -384,6 +384,8 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.HealthChangeCount = m.HealthChangeCount
 	r.LivenessUnknown = m.LivenessUnknown
 	r.HaltedReplicaCount = m.HaltedReplicaCount
+	r.DegradedReason = m.DegradedReason
+	r.DegradationCount = m.DegradationCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1234,6 +1236,12 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 		return false
 	}
 	if this.HaltedReplicaCount != that.HaltedReplicaCount {
+		return false
+	}
+	if this.DegradedReason != that.DegradedReason {
+		return false
+	}
+	if this.DegradationCount != that.DegradationCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2515,6 +2523,22 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DegradationCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DegradationCount))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
+	if len(m.DegradedReason) > 0 {
+		i -= len(m.DegradedReason)
+		copy(dAtA[i:], m.DegradedReason)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DegradedReason)))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.HaltedReplicaCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HaltedReplicaCount))
@@ -3940,6 +3964,13 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.HaltedReplicaCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HaltedReplicaCount))
+	}
+	l = len(m.DegradedReason)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DegradationCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DegradationCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6957,6 +6988,57 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HaltedReplicaCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DegradedReason", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DegradedReason = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DegradationCount", wireType)
+			}
+			m.DegradationCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DegradationCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11509,6 +11591,61 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HaltedReplicaCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DegradedReason", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.DegradedReason = stringValue
+			iNdEx = postIndex
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DegradationCount", wireType)
+			}
+			m.DegradationCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DegradationCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -40,6 +40,9 @@ type Health struct {
 	Stalled, Draining bool
 	// PayloadsFail means that side files stall or fail. Uploads are still offered, so that they report the cause.
 	PayloadsFail bool
+	// Degraded means that the store is much slower than its peers, or cannot store payloads while
+	// they can. Nothing should wait for it while the other voters form a majority.
+	Degraded bool
 }
 
 // PeerStatus is the failure detector's view of a peer. No safety property may depend on it (I9).

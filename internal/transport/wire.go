@@ -29,6 +29,7 @@ const (
 	healthStalledBit      = 1 << 8
 	healthDrainingBit     = 1 << 9
 	healthPayloadsFailBit = 1 << 10
+	healthDegradedBit     = 1 << 11
 )
 
 // ErrMalformed is wrapped by the errors for input that violates the protocol.
@@ -117,11 +118,17 @@ func encodeHealth(health Health) uint32 {
 	if health.Draining {
 		bits |= healthDrainingBit
 	}
+	if health.Degraded {
+		bits |= healthDegradedBit
+	}
 	return bits
 }
 
 func decodeHealth(bits uint32) Health {
-	return Health{Space: uint8(bits), Stalled: bits&healthStalledBit != 0, Draining: bits&healthDrainingBit != 0, PayloadsFail: bits&healthPayloadsFailBit != 0}
+	return Health{
+		Space: uint8(bits), Stalled: bits&healthStalledBit != 0, Draining: bits&healthDrainingBit != 0,
+		PayloadsFail: bits&healthPayloadsFailBit != 0, Degraded: bits&healthDegradedBit != 0,
+	}
 }
 
 // ping is both the request and the reply on a liveness connection.

@@ -73,6 +73,9 @@ func (s *store) isInService() bool {
 	return s.record.State == api.NodeState_NODE_STATE_ACTIVE || s.record.State == api.NodeState_NODE_STATE_DRAINING
 }
 
+// isDegraded reports whether the store should get no replica and no leadership that another can take.
+func (s *store) isDegraded() bool { return s.status.GetDegradedReason() != "" }
+
 // canLead reports whether the store may be given a leadership.
 func (s *store) canLead() bool {
 	return s.live && s.record.State == api.NodeState_NODE_STATE_ACTIVE && s.status.GetState() == api.NodeState_NODE_STATE_ACTIVE
