@@ -40,5 +40,7 @@ One run each against e5d310c: 4 nodes, 40 groups, 300 writes/s and 10 MiB/s of i
 - A disk of a fixed 200 MiB never filled under a light load. The fault now shrinks the disk relative to its use.
 - With a ramp of 5 s, goodput before a fault was 36 MiB/s and after it 141: the first of 200 imports had hardly finished. That
   would pass any check of the ratio. The ramp is now 10 s, and both phases also report the bytes sent.
+- Unpaced imports on the fault layer are no baseline: 6 nodes sent 161 MiB/s and finished 5 in an 8 s window, against 266 and
+  194 without it. Disk faults therefore pace the imports.
 - `--sustained-probe` sized its files by all imports in flight, although most of them wait in a queue and store nothing.
   The "91% of the sustained bandwidth" in [admission.md](admission.md) came from that probe, and is withdrawn.

@@ -119,7 +119,7 @@ func (c Config) Validate() error {
 		api.MaxBatchBytes/api.MaxBatchRecords, api.MaxBatchBytes, c.BatchRecordBytes, c.MaxImportBytes)
 	require(c.ClientCount <= 1 || !isLocal && !c.StartAt.IsZero(), "client count %d needs the address of a cluster and a start time", c.ClientCount)
 	require(!c.GenerateTLS || isLocal && c.TLS == nil, "temporary certificates need a local cluster and no certificate directory")
-	require(!c.GenerateTLS || !c.Fault.GetTraits().needsFaultLayer, "fault %s does not work with TLS", c.Fault.Kind)
+	require(!c.GenerateTLS || !c.Fault.GetTraits().NeedsFaultLayer, "fault %s does not work with TLS", c.Fault.Kind)
 	require(!isLocal || c.NodeCount >= 3, "node count %d is below 3", c.NodeCount)
 	require(!isLocal || c.NodeCount >= 5 || c.FiveReplicaShare == 0, "five-replica share %g needs 5 nodes, not %d", c.FiveReplicaShare, c.NodeCount)
 	for _, rate := range []float64{c.Link.RateMbit, c.ClientLinkRateMbit, c.LinkBandwidthMiB, c.ClientBandwidthMiB} {

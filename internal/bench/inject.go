@@ -33,15 +33,16 @@ type FaultTraits struct {
 	// IsOngoing marks a fault that is measured while it lasts, so it may last until the window ends.
 	IsOngoing bool
 	// NeedsLinks marks a fault that needs Config.Link.
-	NeedsLinks      bool
-	needsFaultLayer bool
+	NeedsLinks bool
+	// NeedsFaultLayer marks a fault for which all nodes run on the slower fault layer.
+	NeedsFaultLayer bool
 	// inject keeps the fault on one node until hold ends. The caller restarts the nodes that it leaves stopped.
 	inject func(injection injection, hold context.Context) error
 }
 
 var faultKinds = map[string]FaultTraits{
 	FaultKill:         {inject: injection.killNode},
-	FaultPowerLoss:    {inject: injection.cutPower, needsFaultLayer: true},
+	FaultPowerLoss:    {inject: injection.cutPower, NeedsFaultLayer: true},
 	FaultDestroy:      {inject: injection.destroyNode},
 	FaultLeaderKills:  {inject: injection.killLeaders, IsOngoing: true},
 	"delay":           {inject: injection.delayLink, IsOngoing: true, NeedsLinks: true},
@@ -49,9 +50,9 @@ var faultKinds = map[string]FaultTraits{
 	"flap":            {inject: injection.flapLink, IsOngoing: true, NeedsLinks: true},
 	"stall":           {inject: injection.stallNode, IsOngoing: true},
 	"trickle":         {inject: injection.trickleUploads, IsOngoing: true},
-	"slow-disk":       {inject: injection.slowDisk, IsOngoing: true, needsFaultLayer: true},
-	"full-disk":       {inject: injection.fillDisk, IsOngoing: true, needsFaultLayer: true},
-	"unwritable-side": {inject: injection.failSideWrites, IsOngoing: true, needsFaultLayer: true},
+	"slow-disk":       {inject: injection.slowDisk, IsOngoing: true, NeedsFaultLayer: true},
+	"full-disk":       {inject: injection.fillDisk, IsOngoing: true, NeedsFaultLayer: true},
+	"unwritable-side": {inject: injection.failSideWrites, IsOngoing: true, NeedsFaultLayer: true},
 }
 
 // ListFaults returns the values of FaultConfig.Kind.

@@ -103,7 +103,7 @@ func measureLocalCluster(ctx context.Context, config Config, directory string) (
 	config.logProgress("starting %d nodes", config.NodeCount)
 	cluster, err := devcluster.Start(ctx, devcluster.Config{
 		Binary: config.Binary, Directory: directory, NodeCount: config.NodeCount, ExtraArgs: config.ServeArgs,
-		FaultLayer: config.Fault.GetTraits().needsFaultLayer, FaultSeed: config.Seed, TLS: config.TLS, Network: network,
+		FaultLayer: config.Fault.GetTraits().NeedsFaultLayer, FaultSeed: config.Seed, TLS: config.TLS, Network: network,
 	})
 	if err != nil {
 		return nil, err

@@ -110,6 +110,9 @@ func applyFaultDefaults(flags *pflag.FlagSet, config *bench.Config) error {
 	if traits.NeedsLinks {
 		defaults["link-rate"] = "2000"
 	}
+	if traits.NeedsFaultLayer && config.ImportsInFlight > 0 {
+		defaults["import-rate"] = "100"
+	}
 	if config.Fault.Kind == bench.FaultLeaderKills {
 		defaults["small-timeout"] = "1m" // The wait of a write that times out is unknown.
 	}
