@@ -39,6 +39,7 @@ has bad blocks, which follow the inode and end with a write.
 | First version of halting | 8 of 400 seeds crash the process: `ListKeyedViews` on a halted replica without a Raft group. |
 | One bad block in a table | Pebble's statistics job retries without a pause, and floods the log. |
 | First version of the repair | 3 of 760 seeds stop a group for good. Both voters halt before the entry that added a learner, which has the only intact copy and sends nothing. A halted replica now asks every known store. |
+| That fix | 1 of 350 seeds (2067, in about one run of 12) still stops. The damaged entries are the last ones and not known to be committed, so the voters neither campaign nor halt, and never ask the learner. |
 | Mutant without the entry checksum | 22 of 24 seeds of `TestRandomEveryCopyDamage` fail. |
 
 No run found a wrong answer.
