@@ -78,3 +78,11 @@ the block's CRC, which no second checksum could confirm.
 (b) Commits are validated against the ranges added since the checkpoint that `Open` found. The active layer is not enough, because a replay
 may start at an older checkpoint. (c) A page of `LogData` follows the checkpoint in the same sync. That covers a garbled last page.
 By reading, Pebble still reports corruption if that page is garbled and a later 32 KiB block of unsynced writes survives.
+
+## Review: OPTIONS and store.json
+
+- A flip in Pebble's `OPTIONS-*` discarded the store. Pebble now reads that file as empty. Deleting it before the start would not serve a read-only open.
+- A flipped digit of `store_id` in `store.json` discarded the store too, one in `cluster_id` gave a wrong identity, and one in the name `is_copy` let an unconfirmed
+  copy vote. Format 3 adds a checksum, and unknown names are refused. An error alone would let one flip on each node stop a cluster, so the start tries every single bit.
+  The checksum omits the two fields that operators edit.
+- A flip in the current MANIFEST, or in a table block that a background task of Pebble reads, still loses the store (by reading).

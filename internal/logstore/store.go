@@ -151,12 +151,10 @@ func (s *Store) openPebble(path string) (*pebble.DB, error) {
 }
 
 // hasMissingData reports whether pebble.Open failed on a missing, short or altered file.
-// ErrDBNotPristine means a missing format marker. A short table and an altered
-// comparer or merger name in the OPTIONS file have no error type.
+// ErrDBNotPristine means a missing format marker. A short table has no error type.
 func hasMissingData(err error) bool {
 	return errors.Is(err, pebble.ErrDBDoesNotExist) || errors.Is(err, fs.ErrNotExist) ||
-		errors.Is(err, pebble.ErrDBNotPristine) || strings.Contains(err.Error(), "object size mismatch") ||
-		strings.Contains(err.Error(), " name from file ")
+		errors.Is(err, pebble.ErrDBNotPristine) || strings.Contains(err.Error(), "object size mismatch")
 }
 
 // Close closes the database. No commit or read may be running.

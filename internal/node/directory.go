@@ -23,6 +23,9 @@ const (
 
 // bindMainStore checks the main store against the directory, before recovery deletes any file.
 func (n *Node) bindMainStore() error {
+	if n.directory.IsRecordCorrected() {
+		n.config.Logger.Warn("corrected a flipped bit", "path", n.directory.Join(identity.RecordFileName))
+	}
 	isNewCopy, err := n.directory.BindMainStore(n.store)
 	if err != nil {
 		return err

@@ -49,6 +49,8 @@ type Directory struct {
 	// updateMutex orders the updates of record. Readers do not wait for it.
 	updateMutex sync.Mutex
 	record      atomic.Pointer[Record]
+
+	isRecordCorrected bool
 }
 
 // NewRandomID returns a random store or boot ID that is neither 0 nor unknownStoreID.
@@ -67,6 +69,9 @@ func Open(fileSystem vfs.FS, path, stampDirectory string) (*Directory, error) {
 	d.external.directory = stampDirectory
 	if err = d.checkLayout(); err == nil {
 		err = d.prepareStore()
+	}
+	if err == nil && d.isRecordCorrected {
+		err = d.UpdateRecord(func(*Record) {})
 	}
 	if err == nil {
 		err = d.adoptLostMainStores()

@@ -1,13 +1,11 @@
 package identity
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/sidestore"
 )
 
@@ -44,20 +42,19 @@ type Record struct {
 // GetRecord returns the durable record, which must not be modified. It never waits.
 func (d *Directory) GetRecord() *Record { return d.record.Load() }
 
+// IsRecordCorrected reports whether the record's file had a flipped bit. Open has rewritten it, and OpenUnchanged has not.
+func (d *Directory) IsRecordCorrected() bool { return d.isRecordCorrected }
+
 func (d *Directory) loadRecord() error {
 	data, err := d.ReadFile(RecordFileName)
 	if err != nil {
 		return err
 	}
-	// Unmarshal skips a field of another type, so the version is known even if a later format changed the others.
-	record := &Record{}
-	err = json.Unmarshal(data, record)
-	if version := record.FormatVersion; version > pb.MaxClusterVersion || (err == nil && version == 0) {
-		return fmt.Errorf("%s has format version %d, and this release supports versions 1 to %d", RecordFileName, version, pb.MaxClusterVersion)
-	}
+	record, isCorrected, err := decodeRecord(data)
 	if err != nil {
-		return fmt.Errorf("decode %s: %w", RecordFileName, err)
+		return err
 	}
+	d.isRecordCorrected = isCorrected
 	d.record.Store(record)
 	return nil
 }
@@ -69,11 +66,11 @@ func (d *Directory) UpdateRecord(update func(*Record)) error {
 	updated := *d.GetRecord()
 	update(&updated)
 	updated.Revision++
-	data, err := json.MarshalIndent(updated, "", "  ")
+	data, err := encodeRecord(updated)
 	if err != nil {
 		return err
 	}
-	if err := sidestore.RetryWithBallast(d.fs, d.path, func() error { return d.writeRecordFile(append(data, '\n')) }); err != nil {
+	if err := sidestore.RetryWithBallast(d.fs, d.path, func() error { return d.writeRecordFile(data) }); err != nil {
 		return fmt.Errorf("write %s: %w", RecordFileName, err)
 	}
 	d.record.Store(&updated)
