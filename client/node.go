@@ -66,6 +66,8 @@ type node struct {
 	pingTime     atomic.Int64
 	isPinging    atomic.Bool
 	isSuspected  atomic.Bool
+	// isAdvertised is set once a route has named address. Until then it may be an alias of any node.
+	isAdvertised atomic.Bool
 	// foreignRefusal is set while a node of another cluster answers at address.
 	foreignRefusal atomic.Pointer[api.Error]
 	// rejection is set while either end rejects the other's certificate.

@@ -49,14 +49,19 @@ func (n *node) recheckConnections() {
 	}
 }
 
-// reachesWrongNode reports whether a connection leads to a node that is unavailable, is outside the
-// cluster or advertises another address. A name for several nodes thus moves on to the next of them.
+// reachesWrongNode reports whether a connection leads to a node that is unavailable, silent, outside the
+// cluster, or not the one that advertises the address. A name for several nodes thus moves on to the next of them.
 func (n *node) reachesWrongNode(ctx context.Context, index int) bool {
+	startTime := n.readClock()
 	status, err := invoke(ctx, n, index, api.NewClusterClient, api.ClusterClient.GetNodeStatus, &api.GetNodeStatusRequest{})
-	if err != nil {
-		return api.GetCode(err) != api.Code_CODE_OVERLOADED
+	switch {
+	case err == nil:
+		return status.ClusterId == 0 || (n.isAdvertised.Load() && status.Address != n.address)
+	case api.GetCode(err) == api.Code_CODE_TIMEOUT:
+		// The probe may wait behind payloads, whereas a ping has its own connection.
+		return n.isSuspected.Load() && n.answerTime.Load() < startTime
 	}
-	return status.Address != n.address || status.ClusterId == 0
+	return isFromForeignNode(err) || api.GetCode(err) == api.Code_CODE_UNAVAILABLE
 }
 
 // isForeign reports whether the address leads to another cluster, and none of its IP addresses remains to be tried.

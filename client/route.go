@@ -38,6 +38,9 @@ func (g *Group) setRoute(replicaAddresses []string, leaderAddress string) {
 	if len(next.replicas) == 0 {
 		return
 	}
+	for _, replica := range next.replicas {
+		replica.isAdvertised.Store(true)
+	}
 	if leaderAddress != "" {
 		next.leader = g.client.getNode(leaderAddress)
 	}

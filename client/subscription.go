@@ -21,6 +21,8 @@ const (
 	// refusalTimeout ends a group that its replicas keep refusing as overloaded. Other
 	// subscriptions can hold a node's capacity for good, so waiting may never help.
 	refusalTimeout = 10 * time.Second
+	// maxRefusalInterval separates two series of refusals. Attempts visit five replicas within it.
+	maxRefusalInterval = 6 * maxRetryDelay
 )
 
 // Event is the next page of one group, or the error that ends it.
@@ -59,11 +61,12 @@ type watch struct {
 	// stream is nil between attempts and after the last event.
 	stream     *subscribeStream
 	attachTime time.Time
-	// refusalTime is that of the first CODE_OVERLOADED since the last page, or zero.
-	refusalTime time.Time
-	router      *replicaRouter
-	retrier     retrier
-	isRemoved   atomic.Bool
+	// firstRefusalTime and lastRefusalTime bound the current series of CODE_OVERLOADED. A page clears the latter.
+	firstRefusalTime, lastRefusalTime time.Time
+
+	router    *replicaRouter
+	retrier   retrier
+	isRemoved atomic.Bool
 }
 
 type queuedEvent struct {
@@ -239,7 +242,7 @@ func (w *watch) advance(page *api.ReadResponse) Event {
 	if page == nil {
 		return Event{}
 	}
-	w.refusalTime = time.Time{}
+	w.lastRefusalTime = time.Time{}
 	for len(page.Records) > 0 && page.Records[0].Offset < w.nextOffset {
 		page.Records = page.Records[1:]
 	}
@@ -281,7 +284,10 @@ func (w *watch) recordRefusal(failure *api.Error) *api.Error {
 	if failure.Code != api.Code_CODE_OVERLOADED {
 		return nil
 	}
-	if w.refusalTime = cmp.Or(w.refusalTime, time.Now()); time.Since(w.refusalTime) < refusalTimeout {
+	if time.Since(w.lastRefusalTime) > maxRefusalInterval {
+		w.firstRefusalTime = time.Now()
+	}
+	if w.lastRefusalTime = time.Now(); time.Since(w.firstRefusalTime) < refusalTimeout {
 		return nil
 	}
 	return api.Refusedf(failure.Code, "no replica has accepted the subscription to group %q for %v: %s", w.group.name, refusalTimeout, failure.Message)

@@ -50,3 +50,15 @@ default budget grows by 80 MiB where the machine has room, and an explicit `--me
 
 Only subscriptions end after 10 s of `overloaded`. They have no deadline, and their capacity can be held for good. Uploads are legitimately
 refused for longer, and every other call ends with its context and names its last failure.
+
+## Review
+
+Each of these has a test that failed before its change.
+
+| Finding | Change |
+|---|---|
+| Any error of the client's probe counted as a wrong node, so a congested connection was closed with its uploads. | A timeout counts only if the node's pings go unanswered too. |
+| An alias with several IP addresses never equals the advertised address. | The addresses must match only once a route has named that one. |
+| One lookup without the connection's IP address closed it. | That takes a wrong node, or six equal lookups after failures. My first version took only a wrong node, and would never have left a former holder that still advertises the name. A cache that keeps one subset through 3 s of failures still looks like a move. |
+| Two refusals with an outage between them ended a subscription. | Refusals more than 6 s apart start a new series. A reset at any other failure would never end a group with one dead replica and two full ones. |
+| A test node failed with "address already in use". | `ReservePort` listened to check the port, and a child forked meanwhile held that listener until its exec. It only binds now. |

@@ -12,6 +12,9 @@ const (
 	// recheckInterval spaces the lookups that Recheck makes for one connection.
 	recheckInterval = 500 * time.Millisecond
 	recheckTimeout  = 5 * time.Second
+	// movedLookupCount equal lookups in a row without a connection's IP address mean that its name has
+	// moved, even if the former node still claims it. One does not, since a resolver may rotate subsets.
+	movedLookupCount = 6
 )
 
 // namedConn is a connection that was dialed by name.
@@ -23,6 +26,9 @@ type namedConn struct {
 	resolvedIPs []string
 
 	hasReceived, isRechecking atomic.Bool
+	// The last unlistedCount lookups gave latestIPs, which is sorted, without ip. isRechecking guards both.
+	latestIPs     []string
+	unlistedCount int
 }
 
 // namedAddr is the RemoteAddr of conn.
@@ -70,8 +76,8 @@ func HasUntriedIP(remote net.Addr) bool {
 }
 
 // Recheck follows a failure on the connection to remote, and does not block. It closes
-// the connection if a new one could reach another node: the name no longer resolves to
-// remote, or it has other IP addresses too and isWrongNode is true. A failed lookup closes nothing.
+// the connection if a new one could reach another node: the name has moved, or it resolves
+// to another IP address and isWrongNode is true. A failed lookup closes nothing.
 func Recheck(remote net.Addr, isWrongNode func(context.Context) bool) {
 	named, ok := remote.(namedAddr)
 	if !ok || named.conn.isRechecking.Swap(true) {
@@ -83,9 +89,21 @@ func Recheck(remote net.Addr, isWrongNode func(context.Context) bool) {
 		ctx, cancel := context.WithTimeout(context.Background(), recheckTimeout)
 		defer cancel()
 		ips, err := c.dialer.resolveHost(ctx, c.address)
-		if err == nil && (!slices.Contains(ips, c.ip) || (len(ips) > 1 && isWrongNode(ctx))) {
+		hasOtherIP := slices.ContainsFunc(ips, func(ip string) bool { return ip != c.ip })
+		if err == nil && (c.recordLookup(ips) >= movedLookupCount || (hasOtherIP && isWrongNode(ctx))) {
 			Demote(remote)
 			_ = c.TCPConn.Close() // It may be closed already.
 		}
 	}()
+}
+
+// recordLookup returns unlistedCount.
+func (c *namedConn) recordLookup(ips []string) int {
+	if sorted := slices.Sorted(slices.Values(ips)); !slices.Equal(sorted, c.latestIPs) {
+		c.latestIPs, c.unlistedCount = sorted, 0
+	}
+	if !slices.Contains(ips, c.ip) {
+		c.unlistedCount++
+	}
+	return c.unlistedCount
 }

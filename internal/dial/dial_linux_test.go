@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -102,4 +103,43 @@ func TestNamedConnectionSupportsWindowLimits(t *testing.T) {
 	conn := requireDial(t, newDialer(firstIP), startServers(t), nil, firstIP)
 	require.Implements(t, (*syscall.Conn)(nil), conn)
 	require.True(t, tcpwindow.IsWithinHost(conn))
+}
+
+// A resolver may return another subset of a name's IP addresses each time.
+func TestRecheckClosesAnUnlistedIPAddressOnlyIfItsNodeIsWrong(t *testing.T) {
+	address := startServers(t)
+	for _, isWrongNode := range []bool{false, true} {
+		ips, timeout, expected := []string{firstIP}, 100*time.Millisecond, os.ErrDeadlineExceeded
+		if isWrongNode {
+			timeout, expected = time.Minute, net.ErrClosed
+		}
+		conn := requireDial(t, newDialer(ips...), address, readGreeting, firstIP)
+		ips[0] = secondIP
+		require.NoError(t, conn.SetDeadline(time.Now().Add(timeout)))
+		dial.Recheck(conn.RemoteAddr(), func(context.Context) bool { return isWrongNode })
+		_, err := io.ReadAll(conn)
+		require.ErrorIs(t, err, expected)
+	}
+}
+
+func TestRepeatedRechecksTellAMovedNameFromARotatingOne(t *testing.T) {
+	t.Parallel()
+	const maxLookupCount = 8
+	for name, laterIPs := range map[string][]string{"moved": {secondIP}, "rotating": {secondIP, silentIP}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			dialer := newDialer(firstIP)
+			conn := requireDial(t, dialer, startServers(t), readGreeting, firstIP)
+			var lookupCount atomic.Int64
+			dialer.LookupHost = func(context.Context, string) ([]string, error) {
+				return []string{laterIPs[int(lookupCount.Add(1))%len(laterIPs)]}, nil
+			}
+			isClosed := func() bool { return conn.SetDeadline(time.Time{}) != nil }
+			require.Eventually(t, func() bool {
+				dial.Recheck(conn.RemoteAddr(), func(context.Context) bool { return false })
+				return isClosed() || lookupCount.Load() >= maxLookupCount
+			}, time.Minute, 10*time.Millisecond)
+			require.Equal(t, name == "moved", isClosed())
+		})
+	}
 }

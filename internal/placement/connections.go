@@ -83,21 +83,26 @@ func recheckAfterCall(ctx context.Context, method string, request, response any,
 		err = invoke(ctx, method, request, response, channel, options...)
 	}
 	switch {
-	case isProbe && err == nil:
-		identity := response.(*metapb.Identity)
-		isForeign := probe.ClusterId != 0 && identity.ClusterId != 0 && identity.ClusterId != probe.ClusterId
-		if isForeign || targetPrefix+identity.Address != channel.Target() {
-			recheckConnection(remote, true)
-		}
-	case err != nil && status.Code(err) != codes.Canceled:
-		// Any running node answers a probe. Other calls also fail on the right node, and a probe follows them.
-		recheckConnection(remote, isProbe)
+	case status.Code(err) == codes.Canceled:
+	case api.GetCode(err) == api.Code_CODE_WRONG_CLUSTER, isProbe && (err != nil || isWrongIdentity(response.(*metapb.Identity), probe, channel)):
+		recheckConnection(remote, true)
+	case err != nil:
+		// Other calls also fail on the right node, whereas any running node answers a probe.
+		dial.Recheck(remote.Addr, func(ctx context.Context) bool {
+			probe, identity := &metapb.ProbeRequest{}, &metapb.Identity{}
+			return channel.Invoke(ctx, metapb.Peer_Probe_FullMethodName, probe, identity) != nil || isWrongIdentity(identity, probe, channel)
+		})
 	}
 	return err
 }
 
 func recheckConnection(remote peer.Peer, isWrongNode bool) {
 	dial.Recheck(remote.Addr, func(context.Context) bool { return isWrongNode })
+}
+
+func isWrongIdentity(identity *metapb.Identity, probe *metapb.ProbeRequest, channel *grpc.ClientConn) bool {
+	isForeign := probe.ClusterId != 0 && identity.ClusterId != 0 && identity.ClusterId != probe.ClusterId
+	return isForeign || targetPrefix+identity.Address != channel.Target()
 }
 
 func (p *connectionPool) getPeer(address string) (metapb.PeerClient, error) {
