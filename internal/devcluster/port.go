@@ -53,15 +53,24 @@ func reserveExactPort(port int) (*PortReservation, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("reserve port %d: %w", port, err)
 	}
-	listener, err := net.Listen("tcp", address)
-	if err == nil {
-		err = listener.Close()
-	}
-	if err != nil {
+	if err := checkTCPPort(port); err != nil {
 		_ = lock.Close()
 		return nil, fmt.Errorf("reserve port %d: %w", port, err)
 	}
 	return &PortReservation{Address: address, lock: lock}, nil
+}
+
+// checkTCPPort binds port without listening on it. A child that is forked meanwhile holds
+// the socket until its exec, and a listening one would keep the port's owner from binding.
+func checkTCPPort(port int) error {
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1),
+		syscall.Bind(socket, &syscall.SockaddrInet4{Port: port, Addr: [4]byte{127, 0, 0, 1}}), syscall.Close(socket))
 }
 
 // Release ends the reservation. It may be called more than once.

@@ -208,6 +208,9 @@ func TestDefaultRetentionReachesEveryNode(t *testing.T) {
 		h.waitUntil(func(collect *assert.CollectT) {
 			_, err := log.Append(h.ctx, &api.AppendRequest{Group: route.Group, Records: []*api.NewRecord{{Data: make([]byte, 100)}}})
 			assert.Error(t, err, "a node applies the former default")
+			if leader := api.AsError(err).GetLeaderAddress(); leader != "" {
+				log = api.NewLogClient(dial(t, leader))
+			}
 			require.Equal(collect, api.Code_CODE_RETENTION_LIMIT, api.GetCode(err))
 		})
 	}
