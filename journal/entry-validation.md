@@ -47,3 +47,7 @@ Only the loss of the store (I7) or a failed write still stops the node.
 ## Left
 
 A halted replica applies no truncation, so its log grows until it resumes, gets a snapshot or is removed. Placement does not replace it.
+
+## Review
+
+Reading found no entry that the leader admits and apply refuses. The catalog's halt now has a test on a real node, with four kinds of record.

@@ -73,3 +73,8 @@ the 10 s timeout, so a slow sole source still serves. In virtual time:
 | Leader's syncs, 1 and 20 groups | 10 s, 50 s (real processes too) | 2.1 s, 2.1 s (real processes: 2.2 s, 2.3 s) |
 | Leader's reads, 1 and 20 groups | Not within 120 s | 2.1 s, 2.1 s |
 | Source's reads, 12 payload fetches | 31 s | Under 4 s |
+
+## Review
+
+By reading, and not measured: a fetch supersedes an upload that completes no whole chunk in 2 s. Among 200 uploads on a link below 0.8 Gbit/s that is a healthy one, whose
+bytes are then sent again. A fetch's own 2 s cover only its setup and each chunk's header. The two changed tests are stricter than before: 4 s instead of 10 s, and no pause while a failed table holds its blocks.
