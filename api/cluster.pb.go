@@ -1821,8 +1821,11 @@ type RecoverGroupResponse struct {
 	LostOffsets []*OffsetRange `protobuf:"bytes,8,rep,name=lost_offsets,json=lostOffsets,proto3" json:"lost_offsets,omitempty"`
 	// The lost entries whose effect no surviving state has. They may have been commands.
 	LostEntryCount uint64 `protobuf:"varint,9,opt,name=lost_entry_count,json=lostEntryCount,proto3" json:"lost_entry_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Spans the kept entries that a leader may have overwritten, because no intact term list covers
+	// them. It is empty if they hold only commands, and absent if there are none.
+	UnverifiedOffsets *OffsetRange `protobuf:"bytes,10,opt,name=unverified_offsets,json=unverifiedOffsets,proto3" json:"unverified_offsets,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RecoverGroupResponse) Reset() {
@@ -1916,6 +1919,13 @@ func (x *RecoverGroupResponse) GetLostEntryCount() uint64 {
 		return x.LostEntryCount
 	}
 	return 0
+}
+
+func (x *RecoverGroupResponse) GetUnverifiedOffsets() *OffsetRange {
+	if x != nil {
+		return x.UnverifiedOffsets
+	}
+	return nil
 }
 
 // OffsetRange is the offsets [first_offset, next_offset).
@@ -2389,7 +2399,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x10accept_data_loss\x18\x03 \x01(\bR\x0eacceptDataLoss\x12(\n" +
 	"\rbefore_offset\x18\x04 \x01(\x04H\x00R\fbeforeOffset\x88\x01\x01\x12\x1b\n" +
 	"\tfill_lost\x18\x05 \x01(\bR\bfillLostB\x10\n" +
-	"\x0e_before_offset\"\xdc\x02\n" +
+	"\x0e_before_offset\"\xa4\x03\n" +
 	"\x14RecoverGroupResponse\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12&\n" +
 	"\x0fformer_group_id\x18\x02 \x01(\x04R\rformerGroupId\x12\x19\n" +
@@ -2400,7 +2410,9 @@ const file_api_cluster_proto_rawDesc = "" +
 	"nextOffset\x12)\n" +
 	"\x10committed_offset\x18\a \x01(\x04R\x0fcommittedOffset\x12:\n" +
 	"\flost_offsets\x18\b \x03(\v2\x17.sidelog.v1.OffsetRangeR\vlostOffsets\x12(\n" +
-	"\x10lost_entry_count\x18\t \x01(\x04R\x0elostEntryCount\"Q\n" +
+	"\x10lost_entry_count\x18\t \x01(\x04R\x0elostEntryCount\x12F\n" +
+	"\x12unverified_offsets\x18\n" +
+	" \x01(\v2\x17.sidelog.v1.OffsetRangeR\x11unverifiedOffsets\"Q\n" +
 	"\vOffsetRange\x12!\n" +
 	"\ffirst_offset\x18\x01 \x01(\x04R\vfirstOffset\x12\x1f\n" +
 	"\vnext_offset\x18\x02 \x01(\x04R\n" +
@@ -2507,44 +2519,45 @@ var file_api_cluster_proto_depIdxs = []int32{
 	0,  // 8: sidelog.v1.NodeStatus.state:type_name -> sidelog.v1.NodeState
 	0,  // 9: sidelog.v1.SetNodeStateRequest.state:type_name -> sidelog.v1.NodeState
 	24, // 10: sidelog.v1.RecoverGroupResponse.lost_offsets:type_name -> sidelog.v1.OffsetRange
-	27, // 11: sidelog.v1.RevokedCertificates.certificates:type_name -> sidelog.v1.RevokedCertificate
-	1,  // 12: sidelog.v1.Cluster.Init:input_type -> sidelog.v1.InitRequest
-	5,  // 13: sidelog.v1.Cluster.CreateGroups:input_type -> sidelog.v1.CreateGroupsRequest
-	6,  // 14: sidelog.v1.Cluster.DeleteGroup:input_type -> sidelog.v1.DeleteGroupRequest
-	8,  // 15: sidelog.v1.Cluster.ResolveGroups:input_type -> sidelog.v1.ResolveGroupsRequest
-	9,  // 16: sidelog.v1.Cluster.ListGroups:input_type -> sidelog.v1.ListGroupsRequest
-	10, // 17: sidelog.v1.Cluster.SetReplicaCount:input_type -> sidelog.v1.SetReplicaCountRequest
-	31, // 18: sidelog.v1.Cluster.SetDefaultRetention:input_type -> sidelog.v1.Retention
-	11, // 19: sidelog.v1.Cluster.GetClusterStatus:input_type -> sidelog.v1.GetClusterStatusRequest
-	15, // 20: sidelog.v1.Cluster.GetNodeStatus:input_type -> sidelog.v1.GetNodeStatusRequest
-	17, // 21: sidelog.v1.Cluster.SetNodeState:input_type -> sidelog.v1.SetNodeStateRequest
-	18, // 22: sidelog.v1.Cluster.CheckSafeToStop:input_type -> sidelog.v1.CheckSafeToStopRequest
-	20, // 23: sidelog.v1.Cluster.Verify:input_type -> sidelog.v1.VerifyRequest
-	22, // 24: sidelog.v1.Cluster.RecoverGroup:input_type -> sidelog.v1.RecoverGroupRequest
-	25, // 25: sidelog.v1.Cluster.RecoverMeta:input_type -> sidelog.v1.RecoverMetaRequest
-	27, // 26: sidelog.v1.Cluster.RevokeCertificate:input_type -> sidelog.v1.RevokedCertificate
-	29, // 27: sidelog.v1.Cluster.ListRevokedCertificates:input_type -> sidelog.v1.ListRevokedCertificatesRequest
-	2,  // 28: sidelog.v1.Cluster.Init:output_type -> sidelog.v1.InitResponse
-	4,  // 29: sidelog.v1.Cluster.CreateGroups:output_type -> sidelog.v1.Routes
-	7,  // 30: sidelog.v1.Cluster.DeleteGroup:output_type -> sidelog.v1.DeleteGroupResponse
-	4,  // 31: sidelog.v1.Cluster.ResolveGroups:output_type -> sidelog.v1.Routes
-	4,  // 32: sidelog.v1.Cluster.ListGroups:output_type -> sidelog.v1.Routes
-	3,  // 33: sidelog.v1.Cluster.SetReplicaCount:output_type -> sidelog.v1.Route
-	31, // 34: sidelog.v1.Cluster.SetDefaultRetention:output_type -> sidelog.v1.Retention
-	12, // 35: sidelog.v1.Cluster.GetClusterStatus:output_type -> sidelog.v1.ClusterStatus
-	16, // 36: sidelog.v1.Cluster.GetNodeStatus:output_type -> sidelog.v1.NodeStatus
-	16, // 37: sidelog.v1.Cluster.SetNodeState:output_type -> sidelog.v1.NodeStatus
-	19, // 38: sidelog.v1.Cluster.CheckSafeToStop:output_type -> sidelog.v1.CheckSafeToStopResponse
-	21, // 39: sidelog.v1.Cluster.Verify:output_type -> sidelog.v1.VerifyResponse
-	23, // 40: sidelog.v1.Cluster.RecoverGroup:output_type -> sidelog.v1.RecoverGroupResponse
-	26, // 41: sidelog.v1.Cluster.RecoverMeta:output_type -> sidelog.v1.RecoverMetaResponse
-	28, // 42: sidelog.v1.Cluster.RevokeCertificate:output_type -> sidelog.v1.RevokedCertificates
-	28, // 43: sidelog.v1.Cluster.ListRevokedCertificates:output_type -> sidelog.v1.RevokedCertificates
-	28, // [28:44] is the sub-list for method output_type
-	12, // [12:28] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	24, // 11: sidelog.v1.RecoverGroupResponse.unverified_offsets:type_name -> sidelog.v1.OffsetRange
+	27, // 12: sidelog.v1.RevokedCertificates.certificates:type_name -> sidelog.v1.RevokedCertificate
+	1,  // 13: sidelog.v1.Cluster.Init:input_type -> sidelog.v1.InitRequest
+	5,  // 14: sidelog.v1.Cluster.CreateGroups:input_type -> sidelog.v1.CreateGroupsRequest
+	6,  // 15: sidelog.v1.Cluster.DeleteGroup:input_type -> sidelog.v1.DeleteGroupRequest
+	8,  // 16: sidelog.v1.Cluster.ResolveGroups:input_type -> sidelog.v1.ResolveGroupsRequest
+	9,  // 17: sidelog.v1.Cluster.ListGroups:input_type -> sidelog.v1.ListGroupsRequest
+	10, // 18: sidelog.v1.Cluster.SetReplicaCount:input_type -> sidelog.v1.SetReplicaCountRequest
+	31, // 19: sidelog.v1.Cluster.SetDefaultRetention:input_type -> sidelog.v1.Retention
+	11, // 20: sidelog.v1.Cluster.GetClusterStatus:input_type -> sidelog.v1.GetClusterStatusRequest
+	15, // 21: sidelog.v1.Cluster.GetNodeStatus:input_type -> sidelog.v1.GetNodeStatusRequest
+	17, // 22: sidelog.v1.Cluster.SetNodeState:input_type -> sidelog.v1.SetNodeStateRequest
+	18, // 23: sidelog.v1.Cluster.CheckSafeToStop:input_type -> sidelog.v1.CheckSafeToStopRequest
+	20, // 24: sidelog.v1.Cluster.Verify:input_type -> sidelog.v1.VerifyRequest
+	22, // 25: sidelog.v1.Cluster.RecoverGroup:input_type -> sidelog.v1.RecoverGroupRequest
+	25, // 26: sidelog.v1.Cluster.RecoverMeta:input_type -> sidelog.v1.RecoverMetaRequest
+	27, // 27: sidelog.v1.Cluster.RevokeCertificate:input_type -> sidelog.v1.RevokedCertificate
+	29, // 28: sidelog.v1.Cluster.ListRevokedCertificates:input_type -> sidelog.v1.ListRevokedCertificatesRequest
+	2,  // 29: sidelog.v1.Cluster.Init:output_type -> sidelog.v1.InitResponse
+	4,  // 30: sidelog.v1.Cluster.CreateGroups:output_type -> sidelog.v1.Routes
+	7,  // 31: sidelog.v1.Cluster.DeleteGroup:output_type -> sidelog.v1.DeleteGroupResponse
+	4,  // 32: sidelog.v1.Cluster.ResolveGroups:output_type -> sidelog.v1.Routes
+	4,  // 33: sidelog.v1.Cluster.ListGroups:output_type -> sidelog.v1.Routes
+	3,  // 34: sidelog.v1.Cluster.SetReplicaCount:output_type -> sidelog.v1.Route
+	31, // 35: sidelog.v1.Cluster.SetDefaultRetention:output_type -> sidelog.v1.Retention
+	12, // 36: sidelog.v1.Cluster.GetClusterStatus:output_type -> sidelog.v1.ClusterStatus
+	16, // 37: sidelog.v1.Cluster.GetNodeStatus:output_type -> sidelog.v1.NodeStatus
+	16, // 38: sidelog.v1.Cluster.SetNodeState:output_type -> sidelog.v1.NodeStatus
+	19, // 39: sidelog.v1.Cluster.CheckSafeToStop:output_type -> sidelog.v1.CheckSafeToStopResponse
+	21, // 40: sidelog.v1.Cluster.Verify:output_type -> sidelog.v1.VerifyResponse
+	23, // 41: sidelog.v1.Cluster.RecoverGroup:output_type -> sidelog.v1.RecoverGroupResponse
+	26, // 42: sidelog.v1.Cluster.RecoverMeta:output_type -> sidelog.v1.RecoverMetaResponse
+	28, // 43: sidelog.v1.Cluster.RevokeCertificate:output_type -> sidelog.v1.RevokedCertificates
+	28, // 44: sidelog.v1.Cluster.ListRevokedCertificates:output_type -> sidelog.v1.RevokedCertificates
+	29, // [29:45] is the sub-list for method output_type
+	13, // [13:29] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_api_cluster_proto_init() }

@@ -538,6 +538,7 @@ func (m *RecoverGroupResponse) CloneVT() *RecoverGroupResponse {
 	r.NextOffset = m.NextOffset
 	r.CommittedOffset = m.CommittedOffset
 	r.LostEntryCount = m.LostEntryCount
+	r.UnverifiedOffsets = m.UnverifiedOffsets.CloneVT()
 	if rhs := m.LostOffsets; rhs != nil {
 		tmpContainer := make([]*OffsetRange, len(rhs))
 		for k, v := range rhs {
@@ -1476,6 +1477,9 @@ func (this *RecoverGroupResponse) EqualVT(that *RecoverGroupResponse) bool {
 		}
 	}
 	if this.LostEntryCount != that.LostEntryCount {
+		return false
+	}
+	if !this.UnverifiedOffsets.EqualVT(that.UnverifiedOffsets) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3175,6 +3179,16 @@ func (m *RecoverGroupResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnverifiedOffsets != nil {
+		size, err := m.UnverifiedOffsets.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x52
+	}
 	if m.LostEntryCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostEntryCount))
 		i--
@@ -4156,6 +4170,10 @@ func (m *RecoverGroupResponse) SizeVT() (n int) {
 	}
 	if m.LostEntryCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostEntryCount))
+	}
+	if m.UnverifiedOffsets != nil {
+		l = m.UnverifiedOffsets.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8170,6 +8188,42 @@ func (m *RecoverGroupResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnverifiedOffsets", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.UnverifiedOffsets == nil {
+				m.UnverifiedOffsets = &OffsetRange{}
+			}
+			if err := m.UnverifiedOffsets.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12809,6 +12863,42 @@ func (m *RecoverGroupResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnverifiedOffsets", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.UnverifiedOffsets == nil {
+				m.UnverifiedOffsets = &OffsetRange{}
+			}
+			if err := m.UnverifiedOffsets.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -68,3 +68,13 @@ keeping only the intact older generation would have to decide from read errors, 
 
 A recovered group can have no record in common with its backup. Accepting any group that is truncated past the backup would also accept the
 unrelated successor of a small lost group. The group's state therefore names its ID before the first recovery.
+
+## Review
+
+- Without term lists the merge took an overwritten entry silently. If that had another record count, every later record moved to another
+  offset: in the test, from 2 to 3. The report now names the unverified offsets. A first pass, in that case only, compares
+  their offsets with the next entry's, and a conflict makes all unverified entries lost. Refusing instead would have cost the verified later records.
+- The removal of the former group's live replicas stays. It is what keeps them from forming a majority with a returning node and acknowledging
+  writes under the former ID. Keeping them needs a durable frozen state, and a `recover` of a deleted ID. The cost: a group that was halted on three live
+  nodes has one copy until it is replicated again. A group that lost two of three had only one anyway.
+- Reading `prune` and the restored settings found no loss. A directory holds one cluster, so its latest generation has all revocations. `prune` reads a whole generation on each run that removes one.

@@ -131,6 +131,9 @@ func describeRecovery(result *api.RecoverGroupResponse) string {
 	if result.GroupId == 0 && result.NeedsPlaceholders() {
 		text += fmt.Sprintf(", so it needs --fill-lost or --before-offset %d", result.FindFirstPlaceholder())
 	}
+	if unverified := result.UnverifiedOffsets; unverified != nil {
+		text += fmt.Sprintf("; the records and commands at offsets [%d, %d) cannot be verified, and may differ from the acknowledged ones", unverified.FirstOffset, unverified.NextOffset)
+	}
 	if result.LostEntryCount > 0 {
 		text += fmt.Sprintf("; %d lost entries may have changed its cursors, epoch, seal or retention", result.LostEntryCount)
 	}

@@ -178,7 +178,7 @@ func (l *leader) replaceGroup(ctx context.Context, recovery *metapb.RecoverRepli
 	}
 	l.service.logger.Warn("recovered a group; acknowledged records may be lost", "group", clone.Group.Name, "former_group_id", clone.SourceGroupId,
 		"group_id", clone.Group.GroupId, "source", response.Source, "first_offset", response.FirstOffset, "next_offset", response.NextOffset,
-		"lost_offsets", api.FormatOffsetRanges(response.LostOffsets), "lost_entry_count", response.LostEntryCount)
+		"lost_offsets", api.FormatOffsetRanges(response.LostOffsets), "lost_entry_count", response.LostEntryCount, "unverified_offsets", response.UnverifiedOffsets)
 	return response, nil
 }
 

@@ -41,7 +41,7 @@ type merger struct {
 	sink    Sink
 	// last has the index, term and next offset of the sink's last entry. It is zero before SetBase.
 	last logstore.Position
-	// hasReplacedEntry means that the running totals differ from the source's.
+	// hasReplacedEntry means that the running totals may differ from the source's.
 	hasReplacedEntry              bool
 	timeUnixMs, timeUncertaintyMs int64
 }
@@ -55,7 +55,16 @@ func (s Sources) Merge(ctx context.Context, log *pb.LogCopy, request *pb.CloneRe
 	m := &merger{request: request, log: log, sink: sink}
 	// Index 1 is the base of a new group.
 	m.State, m.Report = cmp.Or(log.State.CloneVT(), &pb.GroupState{Index: 1}), &api.RecoverGroupResponse{}
-	err := s.visitEntries(ctx, log, func(entry *logstore.Entry) error { return m.addEntry(ctx, entry) })
+	hasConflict, err := s.findOffsetConflict(ctx, log)
+	if err != nil {
+		return Result{}, err
+	}
+	err = s.visitEntries(ctx, log, func(entry *logstore.Entry, isVerified bool) error {
+		if !isVerified && hasConflict {
+			return nil // Any of them may be an overwritten one, so all count as lost.
+		}
+		return m.addEntry(ctx, entry, isVerified)
+	})
 	if err != nil && !errors.Is(err, errEndOfLog) {
 		return Result{}, err
 	}
@@ -79,7 +88,7 @@ func (m *merger) setBase(base logstore.Position) {
 	}
 }
 
-func (m *merger) addEntry(ctx context.Context, entry *logstore.Entry) (err error) {
+func (m *merger) addEntry(ctx context.Context, entry *logstore.Entry, isVerified bool) (err error) {
 	previous := computePreviousPosition(entry)
 	if m.last.Index == 0 && m.log.Base.GetIndex() == previous.Index {
 		m.setBase(logstore.NewPosition(m.log.Base))
@@ -104,6 +113,10 @@ func (m *merger) addEntry(ctx context.Context, entry *logstore.Entry) (err error
 	}
 	if !isUsable {
 		return m.replaceEntries(entry.Position)
+	}
+	if !isVerified {
+		m.Report.UnverifiedOffsets = cmp.Or(m.Report.UnverifiedOffsets, &api.OffsetRange{FirstOffset: previous.NextOffset})
+		m.Report.UnverifiedOffsets.NextOffset, m.hasReplacedEntry = entry.NextOffset, true
 	}
 	truncation := entry.Body.Command.GetTruncate()
 	m.Report.FirstOffset = max(m.Report.FirstOffset, truncation.GetBeforeOffset())

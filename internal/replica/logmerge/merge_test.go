@@ -142,7 +142,37 @@ func TestMergeKeepsExactlyTheIntactRecordsOfTheNewestLog(t *testing.T) {
 		}
 		require.Equal(t, expected, sink.records, "seed %d", seed)
 		require.Equal(t, expectedLost, actualLost, "seed %d", seed)
+		require.Nil(t, result.Report.UnverifiedOffsets, "seed %d", seed)
 		require.Equal(t, newest.getLast().NextOffset, result.Report.NextOffset, "seed %d", seed)
 		require.Len(t, expected, int(result.Report.NextOffset-result.Report.FirstOffset), "seed %d", seed)
 	}
+}
+
+// Entry 3 of term 2 was overwritten in term 3. The only intact copy of that index is the overwritten one.
+func TestMergeWithoutTermListsReportsWhatItCannotVerify(t *testing.T) {
+	t.Parallel()
+	common := modelLog{}.addEntry(2, 1)
+	newest := common.addEntry(3, 1).addEntry(4, 1)
+	mergeWithOverwritten := func(recordCount int) (map[uint64]string, *api.RecoverGroupResponse) {
+		stale := common.addEntry(2, recordCount)
+		sources := Sources{Nodes: []Source{newSource(stale, stale, 8), newSource(newest, newest[2:], 8)}}
+		described, err := sources.DescribeLog(t.Context())
+		require.NoError(t, err)
+		described.TermOrigins = nil
+		sink := &recordingSink{t: t, records: map[uint64]string{}}
+		result, err := sources.Merge(t.Context(), described, &pb.CloneRequest{}, sink)
+		require.NoError(t, err)
+		return sink.records, result.Report
+	}
+	t.Run("matching offsets", func(t *testing.T) {
+		records, report := mergeWithOverwritten(1)
+		require.Equal(t, map[uint64]string{0: "2/2", 1: "3/2", 2: "4/4"}, records)
+		require.True(t, report.UnverifiedOffsets.EqualVT(&api.OffsetRange{NextOffset: 2}), "%v", report)
+	})
+	t.Run("contradicting offsets", func(t *testing.T) {
+		records, report := mergeWithOverwritten(2)
+		require.Equal(t, map[uint64]string{2: "4/4"}, records)
+		require.Equal(t, "[0, 2)", api.FormatOffsetRanges(report.LostOffsets))
+		require.Nil(t, report.UnverifiedOffsets)
+	})
 }

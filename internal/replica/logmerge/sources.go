@@ -80,7 +80,8 @@ func (s Sources) visitKeys(ctx context.Context, visit func(*pb.KeyRecord) error)
 }
 
 // visitEntries visits the entries of the described log that any node has intact, in order.
-func (s Sources) visitEntries(ctx context.Context, log *pb.LogCopy, visit func(*logstore.Entry) error) error {
+// isVerified is false for an entry that may have been overwritten.
+func (s Sources) visitEntries(ctx context.Context, log *pb.LogCopy, visit func(entry *logstore.Entry, isVerified bool) error) error {
 	terms := newTermTable(log)
 	return s.visitPages(ctx, log.Base.GetIndex(), log.LastIndex, func(after uint64) *pb.CopyRequest {
 		return &pb.CopyRequest{GroupId: s.GroupID, Part: &pb.CopyRequest_EntriesAfterIndex{EntriesAfterIndex: after}}
@@ -98,7 +99,7 @@ func (s Sources) visitEntries(ctx context.Context, log *pb.LogCopy, visit func(*
 				continue
 			}
 			if entry := terms.chooseEntry(stored.Index, candidates); entry != nil {
-				if err := visit(entry); err != nil {
+				if err := visit(entry, entry.Term == terms.maxTerm); err != nil {
 					return err
 				}
 			}

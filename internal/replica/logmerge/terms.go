@@ -1,6 +1,7 @@
 package logmerge
 
 import (
+	"context"
 	"slices"
 
 	"github.com/milvale/sidelog/internal/logstore"
@@ -43,4 +44,25 @@ func (t *termTable) chooseEntry(index uint64, candidates []*logstore.Entry) *log
 	}
 	t.minTerm = candidates[0].Term
 	return candidates[0]
+}
+
+// findOffsetConflict reports whether the offsets of an unverified entry do not fit those of the next
+// entry. One of the unverified entries was overwritten then, and keeping it would shift all later records.
+func (s Sources) findOffsetConflict(ctx context.Context, log *pb.LogCopy) (hasConflict bool, err error) {
+	if terms := newTermTable(log); terms.minTerm >= terms.maxTerm {
+		return false, nil
+	}
+	var unverified *logstore.Entry
+	err = s.visitEntries(ctx, log, func(entry *logstore.Entry, isVerified bool) error {
+		if previous := computePreviousPosition(entry); unverified != nil {
+			// Lost entries and skips leave gaps.
+			mayHaveGap := previous.Index > unverified.Index || entry.Body.Command.GetTruncate().GetBeforeOffset() == entry.NextOffset
+			hasConflict = hasConflict || previous.NextOffset < unverified.NextOffset || (previous.NextOffset > unverified.NextOffset && !mayHaveGap)
+		}
+		if unverified = entry; isVerified {
+			unverified = nil
+		}
+		return nil
+	})
+	return hasConflict, err
 }
