@@ -11,21 +11,24 @@ package chaos
 import (
 	"bytes"
 	"context"
-	"errors"
 	"io"
 	"net"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/milvale/sidelog/internal/devcluster"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/transport"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 const (
 	unknownNode      = -1
 	maxHelloBytes    = 4 << 10
 	proxyBufferBytes = 64 << 10
+	// maxChunksInFlight lets a delayed direction carry several chunks per delay, as a TCP window does.
+	maxChunksInFlight = 32
 )
 
 // link is one direction between two nodes, by index.
@@ -43,6 +46,8 @@ type network struct {
 	proxyAddresses, listenAddresses []string
 	// blockCounts lets concurrent faults block the same link.
 	blockCounts map[link]int
+	// slowLinks maps a node's index to its *slowLink.
+	slowLinks sync.Map
 }
 
 func newNetwork() *network {
@@ -167,11 +172,42 @@ func (n *network) serveConn(dialer net.Conn, acceptorIndex int, acceptorAddress 
 // forwardStream closes destination when source ends, which also ends the opposite direction.
 func (n *network) forwardStream(destination net.Conn, source io.Reader, l link) {
 	defer destination.Close()
-	buffer := make([]byte, proxyBufferBytes)
-	for {
-		byteCount, readError := source.Read(buffer)
+	ctx, cancel := context.WithCancel(n.ctx)
+	defer cancel()
+	chunks := make(chan chunk, maxChunksInFlight)
+	n.tasks.Go(func() { n.readChunks(ctx, source, l, chunks) })
+	for c := range chunks {
+		if wait := time.Until(c.arrivalTime); wait > 0 {
+			wakeup.Sleep(ctx, wait)
+		}
 		n.waitUntilUnblocked(l)
-		if _, err := destination.Write(buffer[:byteCount]); errors.Join(readError, err) != nil {
+		if _, err := destination.Write(c.data); err != nil {
+			return
+		}
+	}
+}
+
+// chunk is the result of one read. The last one of a stream may be empty.
+type chunk struct {
+	data        []byte
+	arrivalTime time.Time
+}
+
+func (n *network) readChunks(ctx context.Context, source io.Reader, l link, chunks chan<- chunk) {
+	defer close(chunks)
+	buffer := make([]byte, proxyBufferBytes)
+	for isOpen := true; isOpen; {
+		byteCount, err := source.Read(buffer)
+		c := chunk{bytes.Clone(buffer[:byteCount]), time.Now()}
+		for _, index := range []int{l.from, l.to} {
+			if slow, ok := n.slowLinks.Load(index); ok {
+				c.arrivalTime = c.arrivalTime.Add(slow.(*slowLink).scheduleChunk(byteCount))
+			}
+		}
+		select {
+		case chunks <- c:
+			isOpen = err == nil
+		case <-ctx.Done():
 			return
 		}
 	}
