@@ -17,8 +17,8 @@ type bulkQueue struct {
 	// order is sorted by finishTag.
 	order       []*bulkGroup
 	virtualTime int64
-	// creditBytes is negative after a write that exceeded the allowance. Later batches pay for it.
-	creditBytes int64
+	// sizeBytes is the size of the bulk writes.
+	sizeBytes int64
 }
 
 type bulkGroup struct {
@@ -49,6 +49,9 @@ func (q *bulkQueue) add(write *Write) bool {
 	if !isBulk && len(q.order) == 0 {
 		return false
 	}
+	if isBulk {
+		q.sizeBytes += int64(write.sizeBytes)
+	}
 	group := q.groups[write.groupID]
 	switch {
 	case group != nil:
@@ -73,26 +76,25 @@ func (q *bulkQueue) insert(group *bulkGroup) {
 	q.order = slices.Insert(q.order, index, group)
 }
 
-// take appends to batch the writes that allowanceBytes permits, and returns their bulk bytes.
-func (q *bulkQueue) take(batch []*Write, allowanceBytes int64) (_ []*Write, takenBytes int64) {
-	q.creditBytes = min(q.creditBytes+allowanceBytes, allowanceBytes)
-	for len(q.order) > 0 {
-		index := -1
-		if takenBytes < maxUrgentBytes {
-			index = slices.IndexFunc(q.order, func(group *bulkGroup) bool { return group.smallCount > 0 })
-		}
-		// Urgent writes use no credit, so they cannot starve the others.
-		if index < 0 && q.creditBytes <= 0 {
+// measureBatch returns the bulk bytes of a batch of about maxBytes. One write is never split.
+func (q *bulkQueue) measureBatch(maxBytes int64) int64 {
+	return max(min(q.sizeBytes, maxBytes), int64(q.order[0].writes[0].sizeBytes))
+}
+
+// take appends to batch the bulk writes that small writes wait for, and about allowanceBytes of others.
+func (q *bulkQueue) take(batch []*Write, allowanceBytes int64) []*Write {
+	var sizeBytes int64
+	for urgentBytes := int64(0); urgentBytes < maxUrgentBytes; urgentBytes += sizeBytes {
+		index := slices.IndexFunc(q.order, func(group *bulkGroup) bool { return group.smallCount > 0 })
+		if index < 0 {
 			break
 		}
-		var sizeBytes int64
-		batch, sizeBytes = q.takeFrom(max(index, 0), batch)
-		takenBytes += sizeBytes
-		if index < 0 {
-			q.creditBytes -= sizeBytes
-		}
+		batch, sizeBytes = q.takeFrom(index, batch)
 	}
-	return batch, takenBytes
+	for ; allowanceBytes > 0 && len(q.order) > 0; allowanceBytes -= sizeBytes {
+		batch, sizeBytes = q.takeFrom(0, batch)
+	}
+	return batch
 }
 
 // takeFrom takes the first bulk write of q.order[index], and the small writes behind it.
@@ -114,5 +116,6 @@ func (q *bulkQueue) takeFrom(index int, batch []*Write) (_ []*Write, sizeBytes i
 	} else {
 		q.insert(group)
 	}
+	q.sizeBytes -= int64(first.sizeBytes)
 	return batch, int64(first.sizeBytes)
 }

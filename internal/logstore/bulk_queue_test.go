@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/internal/scheduler"
 )
 
 func newSizedWrite(groupID uint64, sizeBytes int) *Write {
@@ -72,15 +74,18 @@ func TestWriterKeepsEachGroupsOrderAcrossSizes(t *testing.T) {
 	}
 }
 
-func TestOversizedWriteIsPaidForByLaterBatches(t *testing.T) {
-	queue := bulkQueue{groups: map[uint64]*bulkGroup{}}
-	for groupID := range uint64(3) {
-		require.True(t, queue.add(newSizedWrite(1+groupID, 4_000_000)))
+func TestBulkWritesWaitForTheDiskAndPayTheirSize(t *testing.T) {
+	n := startTestNode(t)
+	n.writer = NewWriter(n.store)
+	queue, bulk, durable := n.files.GetQueue(), newSizedWrite(1, 4_000_000), make(chan struct{}, 1)
+	permit := queue.Submit(scheduler.Request{CostBytes: 1 << 30})
+	bulk.OnDurable = func() { durable <- struct{}{} }
+	n.writer.Submit(bulk)
+	for range 2 {
+		require.NoError(t, n.writer.Commit(t.Context(), newSizedWrite(2, 256)))
 	}
-	var counts []int
-	for len(queue.order) > 0 {
-		batch, _ := queue.take(nil, 1<<20)
-		counts = append(counts, len(batch))
-	}
-	require.Equal(t, []int{1, 0, 0, 1, 0, 0, 0, 1}, counts)
+	require.Empty(t, durable, "the bulk write committed without a permit")
+	permit.Release()
+	<-durable
+	require.EqualValues(t, bulk.sizeBytes, queue.GetStats().Classes[scheduler.ClassAppend].GrantedBytes)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/milvale/sidelog/internal/memory"
+	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/sidestore"
 	"github.com/milvale/sidelog/internal/storage/segmentlog"
 )
@@ -77,7 +78,7 @@ func (s *Store) scheduleRewriteRead(ctx context.Context, sizeBytes int64, read f
 	if s.config.Files == nil {
 		return read()
 	}
-	return s.config.Files.ScheduleRead(ctx, sidestore.PriorityUrgent, sizeBytes, read)
+	return s.config.Files.GetQueue().Run(ctx, scheduler.Request{Class: scheduler.ClassMaintenance, CostBytes: sizeBytes}, read)
 }
 
 // activateSegments switches to the segment log as soon as the configuration allows it.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -35,6 +36,8 @@ type Write struct {
 	sizeBytes int
 	// droppedBytes estimates the bytes in Pebble that the write deletes or overwrites.
 	droppedBytes int
+	// readyTime, if set, is when the write began to wait for its batch.
+	readyTime time.Time
 	// OnDurable, if set, is called by the committing goroutine. It must not block.
 	OnDurable func()
 }

@@ -22,7 +22,8 @@ type Writer struct {
 	// ready holds writes for the next batch.
 	ready []*Write
 	// bulk holds the writes that follow those of their groups in ready.
-	bulk bulkQueue
+	bulk   bulkQueue
+	pacing writerPacing
 	// unlinked holds writes for the next directory sync.
 	unlinked []*Write
 	// waiting holds, for each group with an unlinked write, that write and all later ones.
@@ -40,6 +41,7 @@ type Writer struct {
 func NewWriter(store *Store) *Writer {
 	w := &Writer{store: store, waiting: map[uint64][]*Write{}, bulk: bulkQueue{groups: map[uint64]*bulkGroup{}}}
 	w.readySignal, w.unlinkedSignal = sync.NewCond(&w.mutex), sync.NewCond(&w.mutex)
+	w.pacing = writerPacing{queue: store.config.Files.GetQueue(), onGrant: func() { w.Submit() }}
 	w.stopped.Go(w.runLinks)
 	w.stopped.Go(w.runCommits)
 	return w
@@ -64,6 +66,7 @@ func (w *Writer) Submit(writes ...*Write) {
 }
 
 func (w *Writer) addReady(write *Write) {
+	w.pacing.startWrite(write)
 	if !w.bulk.add(write) {
 		w.ready = append(w.ready, write)
 	}
@@ -125,36 +128,16 @@ func (w *Writer) takeBatch() []*Write {
 	defer w.mutex.Unlock()
 	for !w.closed {
 		writes, sizeBytes := takePrefix(&w.ready)
-		var pause time.Duration
 		// A bulk write must not overtake a write of its group that is still in w.ready.
 		if len(w.bulk.order) > 0 && len(w.ready) == 0 {
-			writes, pause = w.addBulkWrites(writes, sizeBytes)
+			writes = w.pacing.addBulkWrites(writes, sizeBytes, &w.bulk)
 		}
-		switch {
-		case len(writes) > 0:
+		if len(writes) > 0 {
 			return writes
-		case pause > 0:
-			timer := time.AfterFunc(pause, func() { w.Submit() })
-			w.readySignal.Wait()
-			timer.Stop()
-		case len(w.bulk.order) == 0:
-			w.readySignal.Wait()
 		}
+		w.readySignal.Wait()
 	}
 	return nil
-}
-
-// addBulkWrites completes a batch that has smallBytes so far. The allowance is at
-// least that much, so a backlog of small writes, which lowers the scheduler's bound, starves no group.
-func (w *Writer) addBulkWrites(writes []*Write, smallBytes int) (_ []*Write, pause time.Duration) {
-	files := w.store.config.Files
-	allowanceBytes, pause := files.GetInlineAllowance()
-	if pause == 0 {
-		allowanceBytes = min(max(allowanceBytes, int64(smallBytes)), maxBatchBytes/2)
-	}
-	writes, bulkBytes := w.bulk.take(writes, allowanceBytes)
-	files.BeginInlineWrite(bulkBytes, len(w.bulk.order) > 0)
-	return writes, pause
 }
 
 // takePrefix removes up to maxBatchBytes of writes from queue.
@@ -205,6 +188,7 @@ func (w *Writer) releaseWaiting(linked []*Write) {
 }
 
 func (w *Writer) runCommits() {
+	defer func() { w.pacing.permit.Release() }()
 	for writes := w.takeBatch(); writes != nil; writes = w.takeBatch() {
 		sizeBytes := 0
 		for _, write := range writes {
@@ -215,6 +199,7 @@ func (w *Writer) runCommits() {
 			return
 		}
 		w.commitStart.Store(nil)
+		w.pacing.finishBatch(writes)
 		w.queuedBytes.Add(-int64(sizeBytes))
 	}
 }

@@ -19,7 +19,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/admission"
 	"github.com/milvale/sidelog/internal/clock"
 	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/memory"
@@ -94,7 +93,7 @@ type Node struct {
 	keyReads      *semaphore.Weighted
 	downloads     *downloads
 	readLimits    readLimits
-	bulkWindow    *admission.Window
+	appendQueue   *scheduler.Queue
 	registry      registry
 	settings      settings
 	retainedFiles retainedFiles
@@ -130,9 +129,10 @@ func Open(config Config) (*Node, error) {
 }
 
 func open(config Config) (*Node, error) {
-	n := &Node{config: config, bulkWindow: newBulkWindow(config.Memory), downloads: newDownloads(config.Memory), damageSignal: make(chan struct{}, 1)}
+	n := &Node{config: config, downloads: newDownloads(config.Memory), damageSignal: make(chan struct{}, 1)}
 	n.readLimits, n.damagedEntries = newReadLimits(config.Memory), newEntryDamage()
 	n.scheduler = scheduler.New(config.LatencyTarget)
+	n.appendQueue = newAppendQueue(n.scheduler, config.Memory)
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	contents, err := n.openStores()
 	if err == nil {
@@ -152,7 +152,7 @@ func (n *Node) openStores() (contents *logstore.Contents, err error) {
 	}
 	n.files, err = sidestore.Open(sidestore.Config{
 		FS: n.directory.FS(), Directory: n.config.Directory, MaxDiskBytes: n.config.MaxDiskBytes, Logger: n.config.Logger,
-		OnDamage: func(sidestore.Reference) { wakeup.Notify(n.damageSignal) }, OnFatal: n.fail,
+		OnDamage: func(sidestore.Reference) { wakeup.Notify(n.damageSignal) }, OnFatal: n.fail, Scheduler: n.scheduler,
 	})
 	if err != nil {
 		return nil, err

@@ -266,7 +266,7 @@ func (u *Upload) commit(ctx context.Context, expectedDigest []byte) (*replica.Ap
 		return nil, err
 	}
 	result, err := u.node.submitAppend(ctx, proposal)
-	permit.Release(err == nil && !result.Duplicate)
+	permit.Release()
 	return result, err
 }
 

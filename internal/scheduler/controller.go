@@ -1,14 +1,17 @@
 package scheduler
 
 import (
+	"math"
 	"sync"
 	"time"
 )
 
 const (
 	controlInterval = 100 * time.Millisecond
-	// allowedLateShare is the share of small writes above the target at which a bound is steady.
-	allowedLateShare = 0.005
+	// allowedLateShare is the share of small writes that may exceed the target.
+	allowedLateShare = 0.008
+	// maxHoldCount limits the intervals for which late writes stop a bound's growth.
+	maxHoldCount = 30
 	// baselineFactor times the baseline's tail is the lowest target.
 	baselineFactor = 1.25
 	// A resource is not the cause of late writes while bulk traffic adds less than negligibleShare of the target to its mean delay.
@@ -23,6 +26,7 @@ type Resource struct {
 	Name string
 	// The bound stays between MinBytes and MaxBytes. It starts at InitialBytes, which should
 	// keep the resource busy, and is lower than that only while there are small writes.
+	// If all three are equal, as for memory, the bound is exact and the resource is never left idle.
 	MinBytes, InitialBytes, MaxBytes int64
 	// IsCommitPath says that the resource is held from proposal to commit. Its delay
 	// is then the writes' whole latency. A group without a quorum keeps its
@@ -30,17 +34,20 @@ type Resource struct {
 	IsCommitPath bool
 }
 
+func (r Resource) isFixed() bool { return r.MinBytes == r.MaxBytes }
+
 // Controller sets the bound on one resource's bulk bytes in flight.
 //
-// It integrates the share of late small writes: the bound grows while that is
-// below allowedLateShare, and falls in proportion above it. A tail also has causes
+// The bound falls after an interval whose p99 exceeds the target, and grows again
+// once the share of late writes since then is allowedLateShare. A tail also has causes
 // that no bound removes, such as another resource or a paused host, and brief
 // probes miss the rare ones. They do measure a mean, so the bound falls only
 // while bulk traffic raises this resource's own mean delay.
 type Controller struct {
-	scheduler *Scheduler
-	resource  Resource
-	delays    *signal
+	Scheduler *Scheduler
+
+	resource Resource
+	delays   *signal
 
 	mutex                    sync.Mutex
 	limitBytes               float64
@@ -49,7 +56,9 @@ type Controller struct {
 	// meanDelay is a moving average over the last few intervals.
 	meanDelay   time.Duration
 	limitedTime time.Duration
-	// probeEndTime is when probes stop, unless the bound falls again.
+	// holdCount is the number of intervals without late writes that restore allowedLateShare.
+	holdCount float64
+	// probeEndTime is when probes stop, unless the bound changes again.
 	probeEndTime time.Time
 
 	intervalStartTime   time.Time
@@ -58,7 +67,7 @@ type Controller struct {
 
 // NewController returns a Controller for a resource that enforces the bound itself. Others use NewQueue.
 func (s *Scheduler) NewController(resource Resource) *Controller {
-	c := &Controller{scheduler: s, resource: resource, delays: &s.writes, limitBytes: float64(resource.InitialBytes)}
+	c := &Controller{Scheduler: s, resource: resource, delays: &s.writes, limitBytes: float64(resource.InitialBytes)}
 	if !resource.IsCommitPath {
 		c.delays = &signal{}
 	}
@@ -89,10 +98,16 @@ func (c *Controller) GetLimit(now time.Time) (limitBytes int64, pause time.Durat
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.updateLocked(now)
-	if c.isProbingLocked(now) {
-		pause = max(probeDuration-getProbePhase(now), 0)
+	if !c.isProbingLocked(now) {
+		return int64(c.limitBytes), 0
 	}
-	return int64(c.limitBytes), pause
+	// After a probe the bound returns by a quarter per round trip. On a long path, all of it at once would be a queue.
+	elapsed := getProbePhase(now) - probeDuration
+	quarterCount := min(1+max(elapsed, 0)/max(c.baseline.mean, 1), 4)
+	if elapsed < 0 || c.baseline.mean < c.Scheduler.target/2 {
+		quarterCount = 4
+	}
+	return int64(c.limitBytes) * int64(quarterCount) / 4, max(-elapsed, 0)
 }
 
 // GetStats returns the controller's part of the statistics.
@@ -107,11 +122,11 @@ func (c *Controller) GetStats() Stats {
 }
 
 func (c *Controller) isProbingLocked(now time.Time) bool {
-	return now.Before(c.probeEndTime) && c.scheduler.hasSmallWrites(now)
+	return now.Before(c.probeEndTime) && c.Scheduler.hasSmallWrites(now)
 }
 
 func (c *Controller) getTargetLocked() time.Duration {
-	return max(c.scheduler.target, time.Duration(baselineFactor*float64(c.baseline.tail)))
+	return max(c.Scheduler.target, time.Duration(baselineFactor*float64(c.baseline.tail)))
 }
 
 func (c *Controller) getAddedDelayLocked() time.Duration { return max(c.meanDelay-c.baseline.mean, 0) }
@@ -122,17 +137,14 @@ func (c *Controller) updateLocked(now time.Time) {
 	if elapsed < controlInterval {
 		return
 	}
-	c.baseline.update(now, &c.scheduler.writes, c.delays)
-	writes, delays := c.scheduler.writes.all.readSince(&c.writeCursor), c.delays.all.readSince(&c.delayCursor)
+	c.baseline.update(now, &c.Scheduler.writes, c.delays)
+	writes, delays := c.Scheduler.writes.all.readSince(&c.writeCursor), c.delays.all.readSince(&c.delayCursor)
 	c.meanDelay = (c.meanDelay + delays.getRootMeanSquare()) / 2
-	switch change := c.computeChangeLocked(&writes, &delays); {
-	case change < 0 && c.wasUsed:
-		c.limitBytes, c.probeEndTime = c.limitBytes*(1+change), now.Add(probeCount*probePeriod)
-	case change > 0 && c.wasLimited:
-		c.limitBytes *= 1 + change
+	if change := c.computeChangeLocked(&writes, &delays); !c.resource.isFixed() && (c.wasLimited || c.wasUsed && change < 0) {
+		c.limitBytes, c.probeEndTime = c.limitBytes*(1+change), now.Add(probePeriod)
 	}
 	minBytes := c.resource.InitialBytes
-	if c.scheduler.hasSmallWrites(now) {
+	if c.Scheduler.hasSmallWrites(now) {
 		minBytes = c.resource.MinBytes
 	}
 	c.limitBytes = min(max(c.limitBytes, float64(minBytes)), float64(c.resource.MaxBytes))
@@ -145,10 +157,21 @@ func (c *Controller) updateLocked(now time.Time) {
 // computeChangeLocked returns the relative change of the bound after an interval with these samples.
 func (c *Controller) computeChangeLocked(writes, delays *histogram) float64 {
 	target := c.getTargetLocked()
+	// A lower bound grows faster and falls less, so that nodes which share a resource converge to equal shares.
+	scale := math.Sqrt(c.limitBytes / float64(c.resource.InitialBytes))
+	growth := min(slowGrowth/scale, fastGrowth)
 	if headroom := 1 - float64(c.getAddedDelayLocked())/(negligibleShare*float64(target)); headroom > 0 {
-		return max(fastGrowth*headroom, slowGrowth)
+		return max(fastGrowth*headroom, growth)
 	}
 	// A follower does not see the whole latency, but a write is late if its delay here is.
 	lateShare := max(writes.getShareAbove(target), delays.getShareAbove(target))
-	return max(slowGrowth*(1-lateShare/allowedLateShare), -maxDecrease)
+	c.holdCount = min(max(c.holdCount+lateShare/allowedLateShare-1, 0), maxHoldCount)
+	switch tail := max(writes.getP99(), delays.getP99()); {
+	case tail > target:
+		return -min(1-float64(target)/float64(tail)+scale*fastGrowth, maxDecrease)
+	case c.holdCount > 0:
+		return 0
+	default:
+		return growth
+	}
 }

@@ -8,8 +8,12 @@ import (
 	"time"
 )
 
-// minBytesPerSecond is the floor of bulk traffic: a Queue never idles its resource for longer than this rate requires.
-const minBytesPerSecond = 8 << 20
+const (
+	// minBytesPerSecond is the floor of bulk traffic: a Queue never idles its resource for longer than this rate allows.
+	minBytesPerSecond = 8 << 20
+	// A few requests of at most tinyRequestBytes may exceed the bound, since each would otherwise wait for a whole large one.
+	tinyRequestBytes = 16 << 10
+)
 
 // Request describes one operation.
 type Request struct {
@@ -17,6 +21,8 @@ type Request struct {
 	// GroupID is 0 for work that belongs to no group.
 	GroupID   uint64
 	CostBytes int64
+	// OnGrant, if set, is called on a new goroutine if the permit is granted after Submit has returned.
+	OnGrant func()
 }
 
 // Queue bounds the bulk bytes in flight on one resource. Classes share the bound by
@@ -68,8 +74,8 @@ type Permit struct {
 	// startTime is the time of Submit, and then that of the grant.
 	startTime time.Time
 	// heldBytes is 0 until the grant.
-	heldBytes  int64
-	isReleased bool
+	heldBytes             int64
+	isReleased, hadToWait bool
 }
 
 // NewQueue returns the Queue of a resource, with its Controller.
@@ -125,6 +131,7 @@ func (q *Queue) Submit(request Request) *Permit {
 	class.waiting = slices.Insert(class.waiting, index, permit)
 	class.virtualTime = max(class.virtualTime, q.virtualTime)
 	q.dispatchLocked(permit.startTime)
+	permit.hadToWait = permit.heldBytes == 0
 	return permit
 }
 
@@ -154,12 +161,15 @@ func (q *Queue) dispatchLocked(now time.Time) {
 			return
 		}
 		index := slices.IndexFunc(class.waiting, func(p *Permit) bool { return !q.resource.IsCommitPath || 2*p.group.heldBytes < limitBytes })
-		isGranted := index >= 0 && q.hasRoomLocked(class.waiting[index].request.CostBytes, limitBytes)
-		q.RecordUse(now, !isGranted)
-		if !isGranted {
+		var heldBytes int64
+		if index >= 0 {
+			heldBytes = q.computeHeldBytesLocked(class.waiting[index].request.CostBytes, limitBytes)
+		}
+		q.RecordUse(now, heldBytes == 0)
+		if heldBytes == 0 {
 			return
 		}
-		q.grantLocked(now, class.removeWaiting(index), limitBytes)
+		q.grantLocked(now, class.removeWaiting(index), heldBytes)
 	}
 }
 
@@ -183,15 +193,26 @@ func (q *Queue) selectClassLocked() (selected *classQueue) {
 	return selected
 }
 
-// hasRoomLocked refuses a partial permit for a small remainder of the bound, which it would hold for long.
-func (q *Queue) hasRoomLocked(costBytes, limitBytes int64) bool {
-	freeBytes := limitBytes - q.heldBytes
-	return costBytes <= freeBytes || q.heldBytes == 0 || !q.hasPartialPermit && costBytes <= 4*freeBytes
+// computeHeldBytesLocked returns the part of the bound that a request gets now, or 0.
+// It grants no partial permit for a small remainder of the bound, which would be held for long.
+func (q *Queue) computeHeldBytesLocked(costBytes, limitBytes int64) int64 {
+	switch freeBytes := limitBytes - q.heldBytes; {
+	case costBytes <= freeBytes || q.resource.isFixed() && q.heldBytes == 0:
+		return costBytes
+	case q.resource.isFixed():
+		return 0
+	case costBytes <= tinyRequestBytes && freeBytes > -4*tinyRequestBytes:
+		return costBytes
+	case q.heldBytes == 0 || !q.hasPartialPermit && costBytes <= 4*freeBytes:
+		return freeBytes
+	default:
+		return 0
+	}
 }
 
-func (q *Queue) grantLocked(now time.Time, p *Permit, limitBytes int64) {
+func (q *Queue) grantLocked(now time.Time, p *Permit, heldBytes int64) {
 	class, costBytes := &q.classes[p.request.Class], p.request.CostBytes
-	p.heldBytes = min(costBytes, limitBytes-q.heldBytes)
+	p.heldBytes = heldBytes
 	p.group.heldBytes += p.heldBytes
 	q.heldBytes += p.heldBytes
 	q.hasPartialPermit = q.hasPartialPermit || p.heldBytes < costBytes
@@ -203,6 +224,9 @@ func (q *Queue) grantLocked(now time.Time, p *Permit, limitBytes int64) {
 	class.stats.WaitTime += now.Sub(p.startTime)
 	p.startTime = now
 	close(p.granted)
+	if p.hadToWait && p.request.OnGrant != nil {
+		go p.request.OnGrant()
+	}
 }
 
 func (c *classQueue) removeWaiting(index int) *Permit {
@@ -252,7 +276,7 @@ func (p *Permit) releasePartialLocked(now time.Time, class *classQueue) {
 	class.meanDuration += (duration - class.meanDuration) / 4
 	idleSeconds := min(duration.Seconds()*(costBytes/float64(p.heldBytes)-1), costBytes/minBytesPerSecond)
 	free := func() { q.heldBytes, q.hasPartialPermit = q.heldBytes-p.heldBytes, false }
-	if idleSeconds > 0 && q.scheduler.hasSmallWrites(now) {
+	if idleSeconds > 0 && q.Scheduler.hasSmallWrites(now) {
 		q.dispatchAfter(time.Duration(idleSeconds*float64(time.Second)), free)
 	} else {
 		free()

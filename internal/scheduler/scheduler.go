@@ -58,9 +58,11 @@ func (s *Scheduler) ShouldSampleWrite() bool { return rand.Uint32N(s.skipCount.L
 
 // RecordWrite records a small write that this node committed as the leader.
 func (s *Scheduler) RecordWrite(startTime, endTime time.Time) {
-	if now := endTime.Sub(s.startTime); s.sampleCount.Add(1)%samplesPerInterval == 0 {
-		elapsed := max(now-time.Duration(s.lastSamplingTime.Swap(int64(now))), 1)
-		s.skipCount.Store(uint32(min(time.Duration(s.skipCount.Load()+1)*controlInterval/elapsed, maxSkipCount)))
+	s.sampleCount.Add(1)
+	now, lastTime := int64(endTime.Sub(s.startTime)), s.lastSamplingTime.Load()
+	if intervalCount := (now - lastTime) / int64(controlInterval); intervalCount > 0 && s.lastSamplingTime.CompareAndSwap(lastTime, now) {
+		writeCount := int64(s.sampleCount.Swap(0) * (s.skipCount.Load() + 1))
+		s.skipCount.Store(uint32(min(writeCount/intervalCount/samplesPerInterval, maxSkipCount)))
 	}
 	s.writes.record(startTime, endTime)
 	s.RecordActivity(endTime)

@@ -156,7 +156,7 @@ func (s *appendStream) submitRequest(request *api.AppendRequest, costBytes int64
 		return err
 	}
 	s.service.startAppend(ctx, request, func(response *api.AppendResponse) {
-		s.service.releaseAppend(permit, costBytes, response)
+		s.service.releaseAppend(permit, costBytes)
 		if sampleTime != nil {
 			s.service.metrics.appendLatency.observeSince(*sampleTime)
 		}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/admission"
 	"github.com/milvale/sidelog/internal/memory"
 	"github.com/milvale/sidelog/internal/node"
 	"github.com/milvale/sidelog/internal/security"
@@ -45,7 +44,7 @@ func (l *logService) Append(ctx context.Context, request *api.AppendRequest) (*a
 	}
 	responses := make(chan *api.AppendResponse, 1)
 	l.startAppend(ctx, request, func(response *api.AppendResponse) {
-		l.releaseAppend(permit, costBytes, response)
+		l.releaseAppend(permit, costBytes)
 		responses <- response
 	})
 	select {
@@ -62,23 +61,23 @@ func (l *logService) Append(ctx context.Context, request *api.AppendRequest) (*a
 
 // admitAppend waits until request may start. A bulk append waits for its turn
 // before it takes any of the bytes that small appends need too.
-func (l *logService) admitAppend(ctx context.Context, request *api.AppendRequest, costBytes int64) (permit *admission.Permit, err error) {
+func (l *logService) admitAppend(ctx context.Context, request *api.AppendRequest, costBytes int64) (permit node.AppendPermit, err error) {
 	if !isSideloaded(request) {
 		if permit, err = l.node.AdmitAppend(ctx, request); err != nil {
-			return nil, err
+			return permit, err
 		}
 	}
 	if err := l.limits.appendBytes.Acquire(ctx, costBytes); err != nil {
-		permit.Release(false)
-		return nil, api.Refusedf(api.Code_CODE_OVERLOADED, "node %s has too many bytes of appends in flight: %v", l.address, err)
+		permit.Release()
+		return permit, api.Refusedf(api.Code_CODE_OVERLOADED, "node %s has too many bytes of appends in flight: %v", l.address, err)
 	}
 	return permit, nil
 }
 
 // releaseAppend returns what admitAppend took.
-func (l *logService) releaseAppend(permit *admission.Permit, costBytes int64, response *api.AppendResponse) {
+func (l *logService) releaseAppend(permit node.AppendPermit, costBytes int64) {
 	l.limits.appendBytes.Release(costBytes)
-	permit.Release(response.Error == nil && !response.Duplicate)
+	permit.Release()
 }
 
 // measureAppend checks the batch limits and returns the memory that request

@@ -8,6 +8,7 @@ import (
 	"syscall"
 
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/scheduler"
 )
 
 func (s *Store) isDamagedLocked(state *payloadState) bool {
@@ -106,7 +107,7 @@ func (s *Store) Verify(ctx context.Context, reference Reference) error {
 		return fmt.Errorf("verify %s: %w", reference.Name, ErrNotReferenced)
 	}
 	for _, reference := range references {
-		source := chunkSource{payload: payload, revocablePin: payload, pool: s.verifyPool, class: classVerify, name: reference.Name.String()}
+		source := chunkSource{payload: payload, revocablePin: payload, pool: s.verifyPool, class: scheduler.ClassScrub, name: reference.Name.String()}
 		err := source.readChunks(ctx, 0, len(state.manifest.ChunkChecksums), func(int, *Chunk) error { return nil })
 		if err != nil {
 			return err

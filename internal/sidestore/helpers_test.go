@@ -154,7 +154,7 @@ func (f *fixture) requireEmpty() {
 	require.Empty(f.t, f.listFiles())
 	require.Zero(f.t, f.GetSpace().UsedBytes)
 	require.Zero(f.t, f.space.pendingBytes)
-	require.Zero(f.t, f.scheduler.inFlightBytes)
+	require.Zero(f.t, f.GetQueue().GetStats().InFlightBytes)
 	require.Empty(f.t, f.payloads)
 	stats := f.GetStats()
 	require.Zero(f.t, stats.FileCount+stats.StagedCount+stats.WriterCount+stats.DamagedCount+stats.PendingUnlinkCount, "%+v", stats)

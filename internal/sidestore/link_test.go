@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/faultfs"
+	"github.com/milvale/sidelog/internal/scheduler"
 )
 
 func (f *fixture) takeTrace() (lines []string) {
@@ -179,9 +180,7 @@ func TestFailedUnlinkIsRetried(t *testing.T) {
 func TestUnlinkBypassesASaturatedScheduler(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.importPayload(makeName(1, 1), generateData(1, 10))
-		slot, err := f.scheduler.acquireSlot(t.Context(), classImport, maxLimitBytes, 0)
-		require.NoError(t, err)
-		defer slot.release()
+		defer f.GetQueue().Submit(scheduler.Request{CostBytes: 1 << 30}).Release()
 		f.Release([]FileName{makeName(1, 1)})
 		require.Len(t, f.listFiles(), 1)
 		advanceTime(maxUnlinkDelay)

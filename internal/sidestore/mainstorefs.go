@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/milvale/sidelog/internal/scheduler"
 )
 
 // The write categories that Pebble passes to vfs.FS.
@@ -40,8 +42,8 @@ const (
 )
 
 // MainStoreFS returns the file system for Pebble. It schedules the write-back
-// of flushes and compactions, reports WAL sync latency to the scheduler, and
-// answers ENOSPC by removing the ballast. It remains usable after Close.
+// of flushes and compactions, and answers ENOSPC by removing the ballast.
+// It remains usable after Close.
 func (s *Store) MainStoreFS() vfs.FS { return &mainStoreFS{FS: s.overlay, store: s} }
 
 // StopWaitingForSpace makes the main store's writes fail on a full disk, so that it can be closed.
@@ -230,16 +232,12 @@ func (f *mainStoreFile) SyncData() error { return f.runSync(f.File.SyncData) }
 
 // runSync never retries: a failed sync may have dropped the dirty pages.
 func (f *mainStoreFile) runSync(sync func() error) (err error) {
-	startTime := time.Now()
 	if isTableCategory(f.category) {
 		err = f.runScheduled(sync)
 	} else {
 		err = sync()
 	}
-	switch {
-	case err == nil && isWALCategory(f.category):
-		f.fs.store.scheduler.recordWALSync(time.Since(startTime))
-	case isDiskFull(err):
+	if isDiskFull(err) {
 		f.fs.store.space.handleDiskFull()
 		time.Sleep(diskFullRetryInterval)
 	}
@@ -248,16 +246,9 @@ func (f *mainStoreFile) runSync(sync func() error) (err error) {
 
 // runScheduled runs an operation that writes the table's dirty bytes.
 func (f *mainStoreFile) runScheduled(operation func() error) error {
+	defer func() { f.dirtyBytes = 0 }()
 	if f.isLate() {
-		defer func() { f.dirtyBytes = 0 }()
 		return operation()
 	}
-	slot, err := f.fs.store.scheduler.acquireSlot(context.Background(), classMainStore, f.dirtyBytes, 0)
-	if err != nil {
-		return err
-	}
-	defer slot.release()
-	err = operation()
-	f.dirtyBytes = 0
-	return err
+	return f.fs.store.queue.Run(context.Background(), scheduler.Request{Class: scheduler.ClassMaintenance, CostBytes: f.dirtyBytes}, operation)
 }

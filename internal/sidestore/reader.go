@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+
+	"github.com/milvale/sidelog/internal/scheduler"
 )
 
 // ReadAheadChunkCount is the most chunks that one ReadChunks call holds.
@@ -19,7 +21,7 @@ var errUnpinned = errors.New("the payload is not pinned")
 // ReadChunks emits the chunks [firstIndex, endIndex), in order and with read-ahead,
 // sealed and checked against the manifest. A missing, short or corrupt file is marked
 // damaged, and the error is ErrDamaged. A chunk is valid during emit, unless emit
-// retains it. No scheduler slot waits for emit. It is safe for concurrent use.
+// retains it. No scheduler permit waits for emit. It is safe for concurrent use.
 func (p *Payload) ReadChunks(ctx context.Context, pool *ChunkPool, firstIndex, endIndex int, priority Priority,
 	emit func(index int, chunk *Chunk) error,
 ) error {
@@ -32,7 +34,7 @@ func (p *Payload) ReadChunks(ctx context.Context, pool *ChunkPool, firstIndex, e
 		s.mu.Unlock()
 		return errUnpinned
 	}
-	source := chunkSource{payload: s.pinLocked(p.state), pool: pool, class: priority.getReadClass()}
+	source := chunkSource{payload: s.pinLocked(p.state), pool: pool, class: priority.getClass(scheduler.ClassRead)}
 	if p.isRevocable {
 		source.revocablePin = p
 	}
@@ -47,7 +49,7 @@ type chunkSource struct {
 	// revocablePin, if set, makes the read revocable. It is dropped together with payload.
 	revocablePin *Payload
 	pool         *ChunkPool
-	class        ioClass
+	class        scheduler.Class
 	// name is the name to read if the payload still has it.
 	name string
 
@@ -167,13 +169,8 @@ func (c *chunkSource) readFile(chunk *Chunk, offset int64) error {
 
 func (c *chunkSource) fillChunk(ctx context.Context, index int, chunk *Chunk) error {
 	s, lengthBytes := c.payload.store, len(chunk.Bytes())
-	slot, err := s.scheduler.acquireSlot(ctx, c.class, int64(lengthBytes), 0)
-	if err != nil {
-		return err
-	}
-	err = c.readFile(chunk, int64(index)*ChunkBytes)
-	slot.release()
-	if err != nil {
+	request := scheduler.Request{Class: c.class, GroupID: c.payload.state.key.groupID, CostBytes: roundUpToBlock(int64(lengthBytes))}
+	if err := s.queue.Run(ctx, request, func() error { return c.readFile(chunk, int64(index)*ChunkBytes) }); err != nil {
 		return err
 	}
 	s.readBytes.Add(int64(lengthBytes))

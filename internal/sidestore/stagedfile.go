@@ -7,19 +7,16 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/scheduler"
 )
 
-// smallUploadBytes is the size up to which an upload is scheduled like the
-// oldest one, so that it does not wait for a backlog of large files.
-const smallUploadBytes = 4 << 20
+// maxSyncCount limits the concurrent file syncs. The chunks are on the device by then, so a sync moves
+// a few blocks in several round trips, during which a scheduler permit would only delay the next chunk.
+const maxSyncCount = 4
 
-// maxDirectSyncCount limits the concurrent syncs of directly written files.
-const maxDirectSyncCount = 4
-
-// stagedFile is the disk side of a Writer. Its goroutine takes a scheduler slot
+// stagedFile is the disk side of a Writer. Its goroutine takes a scheduler permit
 // for each queued chunk and starts the write without waiting for earlier ones.
 type stagedFile struct {
 	writer *Writer
@@ -116,12 +113,12 @@ func (f *stagedFile) startWrite(write chunkWrite, reservedBytes int64) error {
 		return err
 	}
 	data := write.chunk.Bytes()
-	slot, err := f.acquireSlot(int64(len(data)))
+	permit, err := f.acquirePermit(int64(len(data)))
 	if err != nil {
 		return err
 	}
 	if err := f.allocateSpace(write.offset+int64(len(data)), reservedBytes); err != nil {
-		slot.release()
+		permit.Release()
 		return err
 	}
 	if f.file.isDirect.Load() {
@@ -130,7 +127,7 @@ func (f *stagedFile) startWrite(write chunkWrite, reservedBytes int64) error {
 	}
 	f.writes.Go(func() {
 		defer write.complete()
-		defer slot.release()
+		defer permit.Release()
 		if len(data) > 0 {
 			f.recordError(f.writer.store.writeHealth.observe(func() error { return f.file.writeBlocks(data, write.offset) }))
 		}
@@ -138,15 +135,12 @@ func (f *stagedFile) startWrite(write chunkWrite, reservedBytes int64) error {
 	return nil
 }
 
-// acquireSlot serves older uploads first, so that they finish and free their
-// memory. The advantage is capped, so a chunk of a new upload waits only briefly.
-func (f *stagedFile) acquireSlot(costBytes int64) (slot, error) {
-	w := f.writer
-	advantage := min(time.Since(w.startTime)/8, maxAdvantage)
-	if w.request.SizeBytes != UnknownSize && w.request.SizeBytes <= smallUploadBytes {
-		advantage = maxAdvantage
+func (f *stagedFile) acquirePermit(sizeBytes int64) (*scheduler.Permit, error) {
+	w, class := f.writer, scheduler.ClassImport
+	if w.request.SizeBytes != UnknownSize && w.request.SizeBytes <= ChunkBytes {
+		class = scheduler.ClassAppend
 	}
-	return w.store.scheduler.acquireSlot(w.ctx, w.getPriority().getWriteClass(), costBytes, advantage)
+	return w.store.queue.Acquire(w.ctx, scheduler.Request{Class: w.getPriority().getClass(class), GroupID: w.key.groupID, CostBytes: roundUpToBlock(sizeBytes)})
 }
 
 // createFile does nothing if the file exists. The kernel serializes creates and
@@ -201,11 +195,10 @@ func (f *stagedFile) syncFile(sizeBytes int64) error {
 	if err := f.createFile(); err != nil {
 		return err
 	}
-	release, err := f.waitToSync()
-	if err != nil {
+	if err := s.syncPermits.Acquire(f.writer.ctx, 1); err != nil {
 		return err
 	}
-	defer release()
+	defer s.syncPermits.Release(1)
 	if f.allocatedBytes > sizeBytes {
 		if err := truncateFile(f.file.File, sizeBytes); err != nil {
 			return err
@@ -226,18 +219,6 @@ func (f *stagedFile) syncFile(sizeBytes int64) error {
 	}
 	s.syncedBytes.Add(sizeBytes)
 	return nil
-}
-
-// waitToSync takes a scheduler slot only for a buffered file. After direct writes
-// a sync moves a few blocks in several round trips, during which a slot would
-// keep the next chunk from the device.
-func (f *stagedFile) waitToSync() (release func(), err error) {
-	s := f.writer.store
-	if f.file.isDirect.Load() {
-		return func() { s.syncPermits.Release(1) }, s.syncPermits.Acquire(f.writer.ctx, 1)
-	}
-	slot, err := s.scheduler.acquireSlot(f.writer.ctx, classSync, metadataCostBytes, 0)
-	return slot.release, err
 }
 
 // publishLocked makes the synced file available to Acquire and returns the

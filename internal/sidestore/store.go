@@ -15,6 +15,7 @@
 package sidestore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,6 +25,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
+
+	"github.com/milvale/sidelog/internal/scheduler"
 )
 
 var (
@@ -50,7 +53,9 @@ type Config struct {
 	Directory string
 	// MaxDiskBytes caps side files plus the main store; 0 means no cap.
 	MaxDiskBytes int64
-	Logger       *slog.Logger
+	// Scheduler defaults to one of the store's own.
+	Scheduler *scheduler.Scheduler
+	Logger    *slog.Logger
 	// OnDamage is called, with no lock held, for each reference that is found
 	// damaged after Recover. It must not block.
 	OnDamage func(Reference)
@@ -66,7 +71,7 @@ type Store struct {
 	directoryPath string
 	directory     vfs.File
 	overlay       *overlayFS
-	scheduler     *scheduler
+	queue         *scheduler.Queue
 	space         *spaceAccount
 	verifyPool    *ChunkPool
 	createPermit  *semaphore.Weighted
@@ -112,10 +117,10 @@ func Open(config Config) (*Store, error) {
 		logger:        config.Logger,
 		directoryPath: config.FS.PathJoin(config.Directory, DirectoryName),
 		overlay:       newOverlayFS(config.FS),
-		scheduler:     newScheduler(),
+		queue:         cmp.Or(config.Scheduler, scheduler.New(0)).NewQueue(diskResource),
 		verifyPool:    NewChunkPool(2 * ReadAheadChunkCount * ChunkBytes),
 		createPermit:  semaphore.NewWeighted(1),
-		syncPermits:   semaphore.NewWeighted(maxDirectSyncCount),
+		syncPermits:   semaphore.NewWeighted(maxSyncCount),
 		unlinkSignal:  make(chan struct{}, 1),
 		writers:       map[uploadKey]*Writer{},
 		payloads:      map[uploadKey][]*payloadState{},
@@ -184,13 +189,10 @@ type Stats struct {
 	PendingUnlinkCount int
 	// SyncedBytes and ReadBytes count payload bytes since Open.
 	SyncedBytes, ReadBytes int64
-	// InFlightLimitBytes is the scheduler's current bound.
-	InFlightLimitBytes int64
 }
 
 // GetStats returns the current counters in constant time.
 func (s *Store) GetStats() Stats {
-	limitBytes := s.scheduler.getLimitBytes()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return Stats{
@@ -201,7 +203,6 @@ func (s *Store) GetStats() Stats {
 		PendingUnlinkCount: len(s.orphans),
 		SyncedBytes:        s.syncedBytes.Load(),
 		ReadBytes:          s.readBytes.Load(),
-		InFlightLimitBytes: limitBytes,
 	}
 }
 

@@ -7,11 +7,12 @@ import (
 	"io/fs"
 	"time"
 
+	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 const (
-	// One scheduler slot covers this many unlinks or this many freed bytes.
+	// One scheduler permit covers this many unlinks or this many freed bytes.
 	unlinkBatchFileCount = 64
 	unlinkBatchBytes     = 4 << 20
 	// maxUnlinkDelay is the queue time after which unlinks bypass the scheduler.
@@ -64,16 +65,14 @@ func (s *Store) drainUnlinkQueue() error {
 	for len(s.unlinkQueue) > 0 && s.ctx.Err() == nil {
 		ctx, cancel := context.WithDeadline(s.ctx, s.unlinkQueue[0].queueTime.Add(maxUnlinkDelay))
 		s.mu.Unlock()
-		slot, timeoutErr := s.scheduler.acquireSlot(ctx, classUnlink, ChunkBytes, 0)
+		permit, timeoutErr := s.queue.Acquire(ctx, scheduler.Request{Class: scheduler.ClassMaintenance, CostBytes: ChunkBytes})
 		cancel()
 		s.mu.Lock()
 		var err error
 		if s.ctx.Err() == nil && (timeoutErr != nil || !s.shrinkLocked(s.unlinkQueue[0])) {
 			err = s.unlinkBatchLocked()
 		}
-		if timeoutErr == nil {
-			slot.release()
-		}
+		permit.Release()
 		if err != nil {
 			return err
 		}

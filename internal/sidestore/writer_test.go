@@ -114,7 +114,7 @@ func TestAbortFreesTheUploadIDAndCompletesEveryChunk(t *testing.T) {
 			require.NoError(t, writer.WriteChunk(chunk, func() { completedCount.Add(1) }))
 		}
 		synctest.Wait()
-		require.EqualValues(t, initialLimitBytes/ChunkBytes, startedCount.Load(), "one upload fills the scheduler's bound")
+		require.EqualValues(t, int(diskResource.InitialBytes)/ChunkBytes, startedCount.Load(), "one upload fills the scheduler's bound")
 
 		writer.Abort()
 		require.ErrorIs(t, writer.WriteChunk(chunk, nil), ErrAborted)
