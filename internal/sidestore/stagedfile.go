@@ -101,6 +101,10 @@ func (f *stagedFile) writeQueuedChunks() (*pb.Manifest, error) {
 		default:
 			select {
 			case <-w.signal:
+			case <-w.startReservationTimer():
+				if err := f.releaseUnusedSpace(); err != nil {
+					return nil, err
+				}
 			case <-w.ctx.Done():
 				return nil, context.Cause(w.ctx)
 			}
@@ -156,7 +160,7 @@ func (f *stagedFile) createFile() error {
 	}
 	defer s.createPermit.Release(1)
 	f.mayExist = true
-	if f.file = s.reuseSpare(f.name, f.writer.request.SizeBytes); f.file != nil {
+	if f.file = s.reuseSpare(f.name, min(f.writer.request.SizeBytes, reservationFactor*ChunkBytes)); f.file != nil {
 		return nil
 	}
 	return s.writeHealth.observe(func() error {
@@ -175,7 +179,7 @@ func (f *stagedFile) allocateSpace(endOffset, reservedBytes int64) error {
 		return nil
 	}
 	sizeBytes := f.writer.request.SizeBytes
-	if sizeBytes == UnknownSize {
+	if sizeBytes == UnknownSize || sizeBytes > reservedBytes {
 		sizeBytes = reservedBytes
 	}
 	err := allocateBlocks(f.file.File, sizeBytes)

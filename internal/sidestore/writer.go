@@ -19,12 +19,8 @@ import (
 // UnknownSize is the StageRequest.SizeBytes of a stream of undeclared length.
 const UnknownSize = -1
 
-const (
-	// reservationStepBytes is the growth of a reservation of unknown size.
-	reservationStepBytes = 8 << 20
-	// maxPayloadBytes keeps size arithmetic far from overflow.
-	maxPayloadBytes = 1 << 50
-)
+// maxPayloadBytes keeps size arithmetic far from overflow.
+const maxPayloadBytes = 1 << 50
 
 var errFinished = errors.New("the upload is already finished")
 
@@ -38,6 +34,8 @@ type StageRequest struct {
 	// IsCopy says that another node computed the digest. The upload then ends
 	// with FinishCopy instead of Finish.
 	IsCopy bool
+	// IsPacedByClient says that the chunks may arrive at any rate, so space is reserved as they do.
+	IsPacedByClient bool
 }
 
 // Writer stages one payload. One goroutine at a time calls WriteChunk and then
@@ -64,6 +62,8 @@ type Writer struct {
 	mu            sync.Mutex
 	queue         []chunkWrite
 	reservedBytes int64
+	// requiredBytes is the space of the chunks so far, and pauseOffset its value when the reservation last shrank.
+	requiredBytes, pauseOffset int64
 	// manifest is set by Finish, after the last chunk was queued.
 	manifest *pb.Manifest
 }
@@ -94,12 +94,9 @@ func (s *Store) Stage(request StageRequest) (*Writer, error) {
 		request:       request,
 		startTime:     time.Now(),
 		signal:        make(chan struct{}, 1),
-		reservedBytes: roundUpToBlock(request.SizeBytes),
+		reservedBytes: s.computeInitialReservation(request),
 	}
 	w.SetPriority(request.Priority)
-	if request.SizeBytes == UnknownSize {
-		w.reservedBytes = ChunkBytes
-	}
 	if !request.IsCopy {
 		w.hasher = xxh3.New()
 	}
@@ -167,19 +164,6 @@ func (w *Writer) queueChunk(chunk *Chunk, onWritten func()) error {
 	w.queue = append(w.queue, chunkWrite{chunk, w.sizeBytes, onWritten})
 	wakeup.Notify(w.signal)
 	return nil
-}
-
-func (w *Writer) growReservationLocked(requiredBytes int64) (err error) {
-	if requiredBytes <= w.reservedBytes {
-		return nil
-	}
-	for _, growthBytes := range []int64{reservationStepBytes, requiredBytes - w.reservedBytes} {
-		if err = w.store.space.reserve(growthBytes, w.getPriority()); err == nil {
-			w.reservedBytes += growthBytes
-			return nil
-		}
-	}
-	return err
 }
 
 // Finish waits for the writes, syncs the file and returns the pinned payload.

@@ -1,0 +1,78 @@
+package sidestore
+
+// A client declares a size for free, so the reservation of a client's upload follows the
+// bytes that arrive. It covers at most reservationFactor times those received since the
+// last pause, and a pause of reservationTimeout returns the part that is not written.
+
+import "time"
+
+const (
+	// reservationFactor lets the first chunk reserve a typical import, which then takes one allocation.
+	reservationFactor  = 64
+	reservationTimeout = 2 * time.Second
+	// reservationStepBytes is the growth of a reservation of unknown size.
+	reservationStepBytes = 8 << 20
+)
+
+// computeInitialReservation returns the whole size of an upload that does not fit, so that it is refused before its first byte.
+func (s *Store) computeInitialReservation(request StageRequest) int64 {
+	switch sizeBytes := roundUpToBlock(request.SizeBytes); {
+	case request.SizeBytes == UnknownSize:
+		return ChunkBytes
+	case request.IsPacedByClient && max(sizeBytes, ChunkBytes) <= s.space.getImportHeadroomBytes():
+		return min(sizeBytes, blockBytes)
+	default:
+		return sizeBytes
+	}
+}
+
+func (w *Writer) growReservationLocked(requiredBytes int64) (err error) {
+	if w.requiredBytes = requiredBytes; requiredBytes <= w.reservedBytes {
+		return nil
+	}
+	targets := []int64{w.reservedBytes + reservationStepBytes, requiredBytes}
+	if w.request.SizeBytes != UnknownSize {
+		// It takes no less, or several uploads could share the last space and all fail.
+		targets = []int64{min(roundUpToBlock(w.request.SizeBytes), w.pauseOffset+reservationFactor*(requiredBytes-w.pauseOffset))}
+	}
+	for _, targetBytes := range targets {
+		if err = w.store.space.reserve(targetBytes-w.reservedBytes, w.getPriority()); err == nil {
+			w.reservedBytes = targetBytes
+			return nil
+		}
+	}
+	return err
+}
+
+// startReservationTimer returns nil if the upload has no space to return.
+func (w *Writer) startReservationTimer() <-chan time.Time {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !w.request.IsPacedByClient || w.reservedBytes <= w.requiredBytes {
+		return nil
+	}
+	return time.After(reservationTimeout)
+}
+
+// releaseUnusedSpace shrinks the reservation, and the file, to the chunks that have arrived.
+func (f *stagedFile) releaseUnusedSpace() error {
+	w, space := f.writer, f.writer.store.space
+	w.mu.Lock()
+	keptBytes := w.requiredBytes
+	w.mu.Unlock()
+	freedBytes := max(0, f.accountedBytes-keptBytes)
+	if freedBytes > 0 {
+		if err := truncateFile(f.file.File, keptBytes); err != nil {
+			return err
+		}
+		f.accountedBytes, f.allocatedBytes = keptBytes, keptBytes
+		space.consumeReservation(-freedBytes) // The blocks are only reserved again.
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.requiredBytes == keptBytes && w.reservedBytes > keptBytes {
+		space.cancelReservation(w.reservedBytes - keptBytes)
+		w.reservedBytes, w.pauseOffset = keptBytes, keptBytes
+	}
+	return nil
+}
