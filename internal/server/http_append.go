@@ -31,6 +31,8 @@ type httpAppend struct {
 	isBuffered bool
 	// isConsumed means that bytes after prefix were read, so the body cannot be read again.
 	isConsumed bool
+	// failure is the error of the last attempt.
+	failure error
 }
 
 func handleAppendRecord(c *call) error {
@@ -122,7 +124,7 @@ func (a *httpAppend) attempt(groupID uint64) error {
 	}
 	a.header.GroupId = groupID
 	response, err := a.appendRecord()
-	if err == nil {
+	if a.failure = err; err == nil {
 		writeJSON(a.writer, http.StatusOK, object{"offset": response.Offset, "index": response.Index, "term": response.Term, "duplicate": response.Duplicate})
 	}
 	return err
@@ -150,7 +152,7 @@ func (a *httpAppend) appendRecord() (*api.AppendResponse, error) {
 // checkUnconsumed keeps the remainder of a partly read body from becoming a record.
 func (a *httpAppend) checkUnconsumed() error {
 	if a.isConsumed {
-		return finalError{api.Refusedf(api.Code_CODE_UNAVAILABLE, "group %q lost its leader or its majority during the upload; send the record again", a.group)}
+		return finalError{api.Refusedf(api.Code_CODE_UNAVAILABLE, "the upload to group %q failed: %s; send the record again", a.group, api.AsError(a.failure).GetMessage())}
 	}
 	return nil
 }
