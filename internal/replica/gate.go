@@ -150,6 +150,7 @@ func (r *replica) tickGate() bool {
 		return false
 	}
 	if gate.runningFetchCount > 0 {
+		r.tickFetches()
 		return true
 	}
 	if gate.retryTicks--; gate.retryTicks > 0 {

@@ -10,15 +10,27 @@ import (
 	"github.com/milvale/sidelog/internal/sidestore"
 )
 
-// maxFetchCount bounds the payloads that one replica fetches at a time.
-const maxFetchCount = 4
+// A fetch is urgent if a quorum may be waiting for it. That an entry is uncommitted when it
+// first arrives is no evidence: a follower that uploads leave out gets every entry that way.
+
+const (
+	// maxFetchCount bounds the payloads that one replica fetches at a time.
+	maxFetchCount = 4
+	// commitCheckTicks is the delay after which a replica asks whether the entry of a running fetch has committed.
+	commitCheckTicks = 3
+)
 
 // payloadFetch is the payload of an entry that the gate has refused.
 type payloadFetch struct {
 	index    uint64
 	manifest *pb.Manifest
 	// cancel is set while the fetch runs.
-	cancel context.CancelFunc
+	cancel   context.CancelFunc
+	isUrgent bool
+	// commitCheckTick is when to ask whether the entry has committed, or 0.
+	commitCheckTick uint64
+	// leaderStore sent the entry.
+	leaderStore uint64
 }
 
 // fetchPayloads starts fetching the first missing payloads of entries.
@@ -39,18 +51,68 @@ func (r *replica) fetchPayloads(leaderStore uint64, entries []*raftpb.Entry, com
 			continue
 		}
 		fetch := r.findFetch(manifest)
-		if fetch == nil {
+		isRepeated := fetch != nil
+		if !isRepeated {
 			fetch = &payloadFetch{manifest: manifest}
 			r.gate.fetches = append(r.gate.fetches, fetch)
 		}
 		// A retry at a new leader may have moved the payload to another index.
-		if fetch.index = entry.GetIndex(); fetch.cancel != nil || r.log.HoldPayload(manifest) {
-			continue
+		fetch.index, fetch.leaderStore, fetch.commitCheckTick = entry.GetIndex(), leaderStore, 0
+		isRunning, isUncommitted := fetch.cancel != nil, fetch.index > commit
+		isStuck := isUncommitted && (isRepeated || entry.GetTerm() < r.gate.blockedTerm)
+		isUrgent := isStuck || r.set.mayQuorumNeedStore(r.getDescriptor())
+		if (isRunning && isUrgent && !fetch.isUrgent) || (!isRunning && !r.log.HoldPayload(manifest)) {
+			r.startFetch(fetch, isUrgent)
 		}
-		request := FetchRequest{GroupID: r.log.GroupID(), Manifest: fetch.manifest, Sources: r.listSources(leaderStore), Urgent: fetch.index > commit}
-		request.Context, fetch.cancel = context.WithCancel(context.Background())
-		r.gate.runningFetchCount++
-		r.set.Host.Fetch(request)
+		if isUncommitted && !isUrgent {
+			fetch.commitCheckTick = r.set.tickCount + commitCheckTicks
+		}
+	}
+}
+
+// startFetch replaces the running request, if there is one.
+func (r *replica) startFetch(fetch *payloadFetch, isUrgent bool) {
+	r.stopFetch(fetch)
+	// finishFetch tells the requests for one payload apart by their manifests' addresses.
+	fetch.manifest, fetch.isUrgent = fetch.manifest.CloneVT(), isUrgent
+	request := FetchRequest{GroupID: r.log.GroupID(), Manifest: fetch.manifest, Sources: r.listSources(fetch.leaderStore), Urgent: isUrgent}
+	request.Context, fetch.cancel = context.WithCancel(context.Background())
+	r.gate.runningFetchCount++
+	r.set.Host.Fetch(request)
+}
+
+// mayQuorumNeedStore reports whether this store votes in group while another voter cannot take entries.
+// The group may then commit nothing until this store has caught up, because a follower does not know
+// which of the remaining voters are behind too.
+func (s *Set) mayQuorumNeedStore(group *pb.Descriptor) bool {
+	isVoter, hasFailedVoter := false, false
+	for _, member := range group.GetMembers() {
+		switch {
+		case member.Learner:
+		case member.StoreId == s.StoreID:
+			isVoter = true
+		default:
+			fitness := s.Host.GetStore(member.StoreId).getFitness()
+			hasFailedVoter = hasFailedVoter || (fitness != fitnessHealthy && fitness != fitnessDraining)
+		}
+	}
+	return isVoter && hasFailedVoter
+}
+
+// tickFetches restarts the running background fetches as urgent ones once another voter has failed.
+func (r *replica) tickFetches() {
+	needsProbe := false
+	for _, fetch := range r.gate.fetches {
+		switch {
+		case fetch.cancel == nil || fetch.isUrgent:
+		case r.set.mayQuorumNeedStore(r.getDescriptor()):
+			r.startFetch(fetch, true)
+		case fetch.commitCheckTick != 0 && r.set.tickCount >= fetch.commitCheckTick:
+			fetch.commitCheckTick, needsProbe = 0, true
+		}
+	}
+	if needsProbe {
+		r.resume() // The leader repeats the entry with its current commit index.
 	}
 }
 

@@ -42,6 +42,8 @@ type SnapshotFetch struct {
 	Context context.Context
 	StoreID uint64
 	Request *pb.SnapshotRequest
+	// IsUrgent means that a quorum may be waiting for the snapshot.
+	IsUrgent bool
 
 	cancel context.CancelFunc
 	held   heldSnapshot
@@ -95,9 +97,15 @@ func (s *Set) admitSnapshot(fromStore uint64, envelope *Envelope, snapshot *pb.S
 	case fetch == nil || held.compareEpoch(&fetch.held) > 0:
 		s.startSnapshotFetch(held, s.listSnapshotSources(&held))
 	case held.compareEpoch(&fetch.held) == 0:
-		fetch.held = held
+		if fetch.held = held; !fetch.IsUrgent && s.isSnapshotUrgent(&held) {
+			s.startSnapshotFetch(held, s.listSnapshotSources(&held))
+		}
 	}
 	return false
+}
+
+func (s *Set) isSnapshotUrgent(held *heldSnapshot) bool {
+	return s.mayQuorumNeedStore(cmp.Or(held.latestGroup, held.group))
 }
 
 // compareEpoch orders messages by their receiving replica, and then by term.
@@ -133,6 +141,7 @@ func (s *Set) startSnapshotFetch(held heldSnapshot, sources []member) {
 	s.endSnapshotFetch(groupID)
 	request := &pb.SnapshotRequest{GroupId: groupID, ReplicaId: sources[0].replicaID, AfterSequence: s.getStoredSequence(groupID, replicaID)}
 	fetch := &SnapshotFetch{StoreID: sources[0].storeID, Request: request, held: held, fallbacks: sources[1:]}
+	fetch.IsUrgent = s.isSnapshotUrgent(&held)
 	fetch.Context, fetch.cancel = context.WithCancel(context.Background())
 	s.snapshotFetches[groupID] = fetch
 	s.Host.FetchSnapshot(fetch)

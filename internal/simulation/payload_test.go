@@ -93,6 +93,9 @@ func (n *node) copyPayload(groupID uint64, manifest *pb.Manifest, sources []uint
 }
 
 func (n *node) Fetch(request replica.FetchRequest) {
+	if request.Urgent {
+		n.c.counts["urgent fetch"]++
+	}
 	n.schedule(n.c.drawDelay(4*n.c.network.maxDelay), func() {
 		if err := request.Context.Err(); err != nil {
 			n.c.record("fetch cancelled", "store %d, group %d, upload %x", n.id, request.GroupID, request.Manifest.UploadId)
