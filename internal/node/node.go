@@ -193,7 +193,7 @@ func (n *Node) start(contents *logstore.Contents) error {
 	n.observeOwnClock()
 	n.transfer = transfer.New(transfer.Config{
 		Files: n.files, Transport: n.transport, Logger: n.config.Logger, MaxRecordBytes: n.config.MaxRecordBytes, SendSnapshot: n.sendSnapshot,
-		ReadEntries: n.readEntryCopies, Memory: n.config.Memory,
+		ReadEntries: n.readEntryCopies, Memory: n.config.Memory, Scheduler: n.scheduler,
 	})
 	n.checkWitnesses()
 	for groupID, replicaID := range contents.Tombstones {

@@ -16,7 +16,7 @@ func (h workerHost) FetchSnapshot(fetch *replica.SnapshotFetch) {
 	n.background.Go(func() {
 		ctx, cancel := n.bindContext(fetch.Context)
 		defer cancel()
-		err := n.transfer.FetchSnapshot(ctx, fetch.StoreID, fetch.Request, fetch.HasFallback(), func(piece *pb.SnapshotPiece) error {
+		err := n.transfer.FetchSnapshot(ctx, fetch.StoreID, fetch.Request, fetch.IsUrgent, fetch.HasFallback(), func(piece *pb.SnapshotPiece) error {
 			// The last piece ends ctx, but the fetch must keep its turn until that piece is durable (I8).
 			_, err := call(n.ctx, h.worker, func(set *replica.Set, done func(struct{}, *api.Error)) {
 				set.StoreSnapshotPiece(fetch, piece, func(err error) { done(struct{}{}, api.AsError(err)) })

@@ -1,106 +1,133 @@
 package transfer
 
 import (
-	"cmp"
 	"context"
-	"slices"
-	"sync"
+
+	"github.com/milvale/sidelog/internal/scheduler"
+	"github.com/milvale/sidelog/internal/sidestore"
 )
 
-// admission limits the transfers that move data at once. A transfer costs the
-// bytes that it can have in flight. Running a few to completion, oldest first,
-// has the throughput of running all at once, with half their mean latency and a
-// fraction of their memory. Payloads smaller than a window have their own lane,
-// so they never wait for a large one.
+// The limits on payload bytes in memory (I8).
+const (
+	// windowChunks is how far an upload's source may run ahead of a disk or a follower.
+	windowChunks = 6
+	windowBytes  = windowChunks * sidestore.ChunkBytes
+	// The number of large payloads that move data at once, as uploads and for catch-up.
+	uploadWindowCount = 5
+	fetchWindowCount  = 8
+	// The minimum costs limit the number of tiny payloads, each of which also takes connections and a file.
+	minUploadCostBytes = 256 << 10
+	minFetchCostBytes  = 512 << 10
+	// streamCostBytes is the nominal cost of a snapshot or entry stream, which holds one message.
+	streamCostBytes      = 1 << 20
+	maxStreamCount       = 4
+	maxSnapshotSendCount = 16
+)
+
+// queues bound the memory of a node's transfers. A transfer costs the bytes that it
+// can have in flight. Running a few to completion has the throughput of running all
+// at once, with half their mean latency and a fraction of their memory.
+//
+// A running transfer is not preempted, so those that must never wait for a large
+// import or for catch-up have queues of their own: small uploads, and fetches for a quorum.
+type queues struct {
+	uploads, smallUploads         *scheduler.Queue
+	catchUpFetches, quorumFetches *scheduler.Queue
+	// receivedChunks orders the access to the receive pool. A permit lasts until its chunk is written.
+	// A fetch for a quorum holds one for its whole window instead, which leaves fewer streams to compete
+	// with it for the link and the disk. Such fetches leave a quarter, in case their sources stall.
+	receivedChunks                 *scheduler.Queue
+	snapshotFetches, snapshotSends *scheduler.Queue
+	entryFetches, entrySends       *scheduler.Queue
+}
+
+func newQueues(owner *scheduler.Scheduler, uploadBytes, receiveBytes int64) queues {
+	newQueue := func(name string, limitBytes int64) *scheduler.Queue {
+		return owner.NewQueue(scheduler.Resource{Name: name, MinBytes: limitBytes, InitialBytes: limitBytes, MaxBytes: limitBytes})
+	}
+	return queues{
+		uploads:         newQueue("uploads", uploadBytes),
+		smallUploads:    newQueue("small_uploads", uploadBytes),
+		catchUpFetches:  newQueue("catch_up_fetches", fetchWindowCount*windowBytes),
+		quorumFetches:   newQueue("quorum_fetches", receiveBytes*3/4),
+		receivedChunks:  newQueue("received_chunks", receiveBytes),
+		snapshotFetches: newQueue("snapshot_fetches", maxStreamCount*streamCostBytes),
+		snapshotSends:   newQueue("snapshot_sends", maxSnapshotSendCount*streamCostBytes),
+		entryFetches:    newQueue("entry_fetches", maxStreamCount*streamCostBytes),
+		entrySends:      newQueue("entry_sends", maxStreamCount*streamCostBytes),
+	}
+}
+
+// isSmallUpload reports whether a payload is smaller than a window. sizeBytes is -1 if it is unknown.
+func isSmallUpload(sizeBytes int64) bool { return sizeBytes >= 0 && sizeBytes < windowBytes }
+
+func getUploadClass(sizeBytes int64) scheduler.Class {
+	if sizeBytes >= 0 && sizeBytes <= sidestore.ChunkBytes {
+		return scheduler.ClassAppend
+	}
+	return scheduler.ClassImport
+}
+
+func getFetchClass(isUrgent bool) scheduler.Class {
+	if isUrgent {
+		return scheduler.ClassQuorum
+	}
+	return scheduler.ClassCatchUp
+}
+
+func getDiskPriority(class scheduler.Class) sidestore.Priority {
+	switch class {
+	case scheduler.ClassQuorum:
+		return sidestore.PriorityUrgent
+	case scheduler.ClassCatchUp:
+		return sidestore.PriorityBackground
+	default:
+		return sidestore.PriorityImport
+	}
+}
+
+// admitFetch waits for a fetch's turn. Groups share a queue equally.
+func (q *queues) admitFetch(ctx context.Context, request fetchRequest) (*scheduler.Permit, error) {
+	queue := q.catchUpFetches
+	if request.class == scheduler.ClassQuorum {
+		queue = q.quorumFetches
+	}
+	return queue.Acquire(ctx, request.buildQueueRequest())
+}
+
+func (r fetchRequest) buildQueueRequest() scheduler.Request {
+	return scheduler.Request{Class: r.class, GroupID: r.groupID, CostBytes: min(max(int64(r.manifest.SizeBytes), minFetchCostBytes), windowBytes)}
+}
+
+// admission is an upload's permit, which it releases while its client is slow.
 type admission struct {
-	mu           sync.Mutex
-	lastSequence uint64
-	small, large lane
+	queue   *scheduler.Queue
+	request scheduler.Request
+	// permit is nil unless the admission is held.
+	permit *scheduler.Permit
 }
 
-type lane struct {
-	freeBytes int64
-	// waiters is ordered by sequence.
-	waiters []*ticket
-}
-
-// ticket is one transfer's position in an admission. It keeps that position if it is released and acquired again.
-type ticket struct {
-	admission *admission
-	lane      *lane
-	sequence  uint64
-	costBytes int64
-	granted   chan struct{}
-	// isHeld is used only by the ticket's owner.
-	isHeld bool
-}
-
-// minCostBytes limits the number of tiny payloads, each of which also takes connections and a file.
-const minCostBytes = 256 << 10
-
-func newAdmission(windowCount int64) *admission {
-	return &admission{small: lane{freeBytes: windowCount * windowBytes}, large: lane{freeBytes: windowCount * windowBytes}}
-}
-
-// newTicket returns a ticket that is not held. sizeBytes is -1 if it is unknown.
-func (a *admission) newTicket(sizeBytes int64) *ticket {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.lastSequence++
-	t := &ticket{admission: a, lane: &a.large, sequence: a.lastSequence, costBytes: windowBytes, granted: make(chan struct{}, 1)}
-	if sizeBytes >= 0 && sizeBytes < windowBytes {
-		t.lane, t.costBytes = &a.small, max(sizeBytes, minCostBytes)
+// newAdmission returns an admission that is not held. Its request names no group, so the oldest upload goes
+// first. With equal shares, the uploads to a hot group would wait for those of all others until they time out.
+func (q *queues) newAdmission(sizeBytes int64) *admission {
+	if isSmallUpload(sizeBytes) {
+		return &admission{queue: q.smallUploads, request: scheduler.Request{Class: scheduler.ClassImport, CostBytes: max(sizeBytes, minUploadCostBytes)}}
 	}
-	return t
+	return &admission{queue: q.uploads, request: scheduler.Request{Class: scheduler.ClassImport, CostBytes: windowBytes}}
 }
 
-// acquire waits until the ticket is held.
-func (t *ticket) acquire(ctx context.Context) error {
-	if t.isHeld {
-		return nil
+// acquire waits until the admission is held.
+func (a *admission) acquire(ctx context.Context) (err error) {
+	if a.permit == nil {
+		a.permit, err = a.queue.Acquire(ctx, a.request)
+		// From now on the upload holds files and connections, so it passes those that have not started.
+		a.request.Class = scheduler.ClassAppend
 	}
-	t.admission.mu.Lock()
-	index, _ := slices.BinarySearchFunc(t.lane.waiters, t, compareTickets)
-	t.lane.waiters = slices.Insert(t.lane.waiters, index, t)
-	t.lane.grantWaiters()
-	t.admission.mu.Unlock()
-
-	select {
-	case <-t.granted:
-		t.isHeld = true
-		return nil
-	case <-ctx.Done():
-	}
-	t.admission.mu.Lock()
-	defer t.admission.mu.Unlock()
-	if index, isWaiting := slices.BinarySearchFunc(t.lane.waiters, t, compareTickets); isWaiting {
-		t.lane.waiters = slices.Delete(t.lane.waiters, index, index+1)
-	} else {
-		<-t.granted
-		t.lane.freeBytes += t.costBytes
-	}
-	t.lane.grantWaiters()
-	return context.Cause(ctx)
+	return err
 }
 
-// release does nothing if the ticket is not held.
-func (t *ticket) release() {
-	if !t.isHeld {
-		return
-	}
-	t.isHeld = false
-	t.admission.mu.Lock()
-	defer t.admission.mu.Unlock()
-	t.lane.freeBytes += t.costBytes
-	t.lane.grantWaiters()
-}
-
-func compareTickets(a, b *ticket) int { return cmp.Compare(a.sequence, b.sequence) }
-
-func (l *lane) grantWaiters() {
-	for len(l.waiters) > 0 && l.waiters[0].costBytes <= l.freeBytes {
-		l.freeBytes -= l.waiters[0].costBytes
-		l.waiters[0].granted <- struct{}{}
-		l.waiters[0], l.waiters = nil, l.waiters[1:]
-	}
+// release does nothing if the admission is not held.
+func (a *admission) release() {
+	a.permit.Release()
+	a.permit = nil
 }

@@ -13,15 +13,19 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/faultfs"
+	"github.com/milvale/sidelog/internal/scheduler"
 )
 
-func TestAdmissionServesTheOldestTicketFirst(t *testing.T) {
+func TestAdmissionServesStartedUploadsFirstAndThenTheOldest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		queue := newAdmission(1)
-		oldest, holder, canceled, newest := queue.newTicket(-1), queue.newTicket(-1), queue.newTicket(-1), queue.newTicket(-1)
+		queues := newQueues(scheduler.New(0), windowBytes, mib)
+		started, holder, canceled := queues.newAdmission(-1), queues.newAdmission(-1), queues.newAdmission(-1)
+		older, newer := queues.newAdmission(-1), queues.newAdmission(-1)
+		require.NoError(t, started.acquire(t.Context()))
+		started.release()
 		require.NoError(t, holder.acquire(t.Context()))
-		order := make(chan *ticket, 2)
-		for _, waiter := range []*ticket{newest, oldest} {
+		order := make(chan *admission, 3)
+		for _, waiter := range []*admission{older, newer, started} {
 			go func() {
 				if waiter.acquire(t.Context()) == nil {
 					order <- waiter
@@ -34,8 +38,9 @@ func TestAdmissionServesTheOldestTicketFirst(t *testing.T) {
 		defer cancel()
 		require.ErrorIs(t, canceled.acquire(ctx), context.DeadlineExceeded)
 		holder.release()
-		require.Same(t, oldest, <-order)
-		require.Same(t, newest, <-order)
+		for _, expected := range []*admission{started, older, newer} {
+			require.Same(t, expected, <-order)
+		}
 	})
 }
 
@@ -101,7 +106,7 @@ func TestSlowClientIsNotTimedOut(t *testing.T) {
 	})
 }
 
-func TestSlowUploadsKeepTheirTicketsOnASaturatedNetwork(t *testing.T) {
+func TestSlowUploadsKeepTheirAdmissionsOnASaturatedNetwork(t *testing.T) {
 	runOnMemnet(t, 3, nil, func(t *testing.T, c *testCluster) {
 		c.network.SetBandwidth("host1", 20*mib)
 		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)

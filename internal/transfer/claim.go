@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/scheduler"
 )
 
 var errSuperseded = errors.New("a later attempt of the same upload took over")
@@ -93,9 +93,9 @@ func (t *claimTable) takeClaim(ctx context.Context, key payloadKey) (*claim, err
 	return c, nil
 }
 
-// joinClaim waits for the current owner of key, if any, and passes an urgent
-// priority on to it. It supersedes an upload whose source sends nothing for sourceTimeout.
-func (t *claimTable) joinClaim(ctx context.Context, key payloadKey, priority sidestore.Priority) error {
+// joinClaim waits for the current owner of key, if any, and passes ClassQuorum
+// on to it. It supersedes an upload whose source sends nothing for sourceTimeout.
+func (t *claimTable) joinClaim(ctx context.Context, key payloadKey, class scheduler.Class) error {
 	t.mu.Lock()
 	current := t.claims[key]
 	t.mu.Unlock()
@@ -103,14 +103,14 @@ func (t *claimTable) joinClaim(ctx context.Context, key payloadKey, priority sid
 		return nil
 	}
 	for lastChunkCount := int64(-1); ; {
-		chunkCount, isWaitingForDisk := int64(0), false
+		chunkCount, isBusy := int64(0), false
 		if file := current.file.Load(); file != nil {
-			chunkCount, isWaitingForDisk = file.chunkCount.Load(), len(file.pendingWrites) > 0
-			if priority == sidestore.PriorityUrgent {
-				file.writer.SetPriority(priority)
+			chunkCount, isBusy = file.chunkCount.Load(), len(file.pendingWrites) > 0 || file.isReceiving.Load()
+			if class == scheduler.ClassQuorum {
+				file.setClass(class)
 			}
 		}
-		if current.isUpload && chunkCount == lastChunkCount && !isWaitingForDisk {
+		if current.isUpload && chunkCount == lastChunkCount && !isBusy {
 			current.cancel(errSuperseded)
 		}
 		lastChunkCount = chunkCount

@@ -9,15 +9,14 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/transport"
 )
 
-const (
-	// maxEntryStreamCount limits the entry streams in each direction. Each holds one response (I8).
-	maxEntryStreamCount = 4
-	// maxEntryResponseBytes admits a response that ends with an entry of the largest size.
-	maxEntryResponseBytes = 4 * api.MaxBatchBytes
-)
+// maxEntryResponseBytes admits a response that ends with an entry of the largest size.
+const maxEntryResponseBytes = 4 * api.MaxBatchBytes
+
+var entryStreamRequest = scheduler.Request{Class: scheduler.ClassRead, CostBytes: streamCostBytes}
 
 // EntryReader answers a peer's request for copies of entries.
 type EntryReader func(ctx context.Context, request *pb.EntryRequest) (*pb.EntryResponse, error)
@@ -33,10 +32,11 @@ func (s *Service) FetchEntries(ctx context.Context, sources []uint64,
 		return err
 	}
 	defer end()
-	if err := s.entryFetches.Acquire(taskCtx, 1); err != nil {
+	permit, err := s.queues.entryFetches.Acquire(taskCtx, entryStreamRequest)
+	if err != nil {
 		return err
 	}
-	defer s.entryFetches.Release(1)
+	defer permit.Release()
 	var failures []error
 	ordered := s.orderSources(sources)
 	for position, store := range ordered {
@@ -72,10 +72,11 @@ func (s *Service) requestEntries(ctx context.Context, store uint64, timeout time
 func (s *Service) serveEntries(ctx context.Context, conn net.Conn, request *pb.EntryRequest) error {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
-	if err := s.entrySends.Acquire(ctx, 1); err != nil {
+	permit, err := s.queues.entrySends.Acquire(ctx, entryStreamRequest)
+	if err != nil {
 		return err
 	}
-	defer s.entrySends.Release(1)
+	defer permit.Release()
 	response, err := s.readEntries(ctx, request)
 	if err != nil {
 		return err

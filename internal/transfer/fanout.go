@@ -4,9 +4,11 @@ package transfer
 // while the upload waits for it alone, with a quorum of others idle. Its lag
 // shrinks as it takes chunks, and is reset when it reports that it is busy writing other
 // payloads: dropping a follower that is merely loaded would only add a fetch to
-// its load. At maxLag it is dropped, and left out of new uploads for a while.
+// its load, and a later quorum might have to wait for that. At maxLag it is dropped,
+// and left out of new uploads for a while.
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -22,12 +24,16 @@ import (
 const (
 	lagCheckInterval = 100 * time.Millisecond
 	maxLag           = 1500 * time.Millisecond
+	// maxProbationLag replaces maxLag for a follower whose exclusion has just ended.
+	maxProbationLag = 400 * time.Millisecond
+	// A follower is slow rather than busy if this node has recently written slowRateFactor times as fast.
+	slowRateFactor = 4
 	// lagCreditPerChunk sets the lowest healthy rate, 8 MiB/s.
 	lagCreditPerChunk = 125 * time.Millisecond
 	// Once a quorum has synced, Stage waits for another follower until it has
 	// shown no progress for stragglerIdleTime, and at most for maxStragglerWait.
 	stragglerIdleTime = 300 * time.Millisecond
-	maxStragglerWait  = 2 * time.Second
+	maxStragglerWait  = peerTimeout
 )
 
 // fanout is the leader's side of one upload to all its followers.
@@ -58,8 +64,8 @@ func (s *Service) newFanout(request StageRequest) *fanout {
 		f.forwarders = append(f.forwarders, next)
 	}
 	for _, w := range f.forwarders {
-		if s.followers.get(w.store).isExcluded() && f.hasQuorumWithout(w, func(*forwarder) bool { return true }) {
-			w.setState(stateFailed, fmt.Errorf("fell behind an upload in the last %v", exclusionTime))
+		if err := s.checkSpeed(w.store); err != nil && f.hasQuorumWithout(w, func(*forwarder) bool { return true }) {
+			w.setState(stateFailed, err)
 		}
 	}
 	return f
@@ -126,14 +132,15 @@ func (f *fanout) checkLag(w *forwarder) {
 	if !f.hasQuorumWithout(w, func(other *forwarder) bool { return len(other.chunks) == 0 }) {
 		return
 	}
-	s := f.service
-	if err := s.checkFollower(w.store, false); err != nil {
+	s, lagLimit := f.service, maxLag
+	if s.followers.get(w.store).isOnProbation() {
+		lagLimit = maxProbationLag
+	}
+	if err := cmp.Or(s.checkFollower(w.store, false), s.checkSpeed(w.store)); err != nil {
 		w.fail(err)
-	} else if w.addLag(lagCheckInterval) > maxLag {
-		w.fail(fmt.Errorf("fell %v behind the other replicas", maxLag))
-		if s.followers.get(w.store).exclude() {
-			s.logger.Warn("a follower is too slow for uploads and will fetch them later", "peer", s.getNodeName(w.store))
-		}
+	} else if w.addLag(lagCheckInterval) > lagLimit {
+		w.fail(fmt.Errorf("fell %v behind the other replicas", lagLimit))
+		s.excludeFollower(w.store)
 	}
 }
 
@@ -196,6 +203,7 @@ func (f *fanout) waitForSyncs(ctx context.Context) error {
 			}
 		}
 		if !deadline.After(time.Now()) {
+			f.recordLateSyncs(quorumTime)
 			return nil
 		}
 		select {
@@ -203,6 +211,18 @@ func (f *fanout) waitForSyncs(ctx context.Context) error {
 		case <-time.After(time.Until(deadline)):
 		case <-ctx.Done():
 			return context.Cause(ctx)
+		}
+	}
+}
+
+// recordLateSyncs excludes the followers for which Stage keeps waiting in vain. Payloads that fit a window cause no lag.
+func (f *fanout) recordLateSyncs(quorumTime time.Time) {
+	for _, w := range f.forwarders {
+		if w.getState() >= stateSynced {
+			continue
+		}
+		if follower := f.service.followers.get(w.store); follower.recordLateSync(quorumTime) || follower.isOnProbation() {
+			f.service.excludeFollower(w.store)
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/sidestore"
 )
 
@@ -19,14 +20,7 @@ type fetchRequest struct {
 	groupID  uint64
 	manifest *pb.Manifest
 	sources  []uint64
-	priority sidestore.Priority
-}
-
-func getFetchPriority(isUrgent bool) sidestore.Priority {
-	if isUrgent {
-		return sidestore.PriorityUrgent
-	}
-	return sidestore.PriorityBackground
+	class    scheduler.Class
 }
 
 // Fetch stages a payload from any of sources, or joins a transfer of it that is
@@ -43,7 +37,7 @@ func (s *Service) Fetch(ctx context.Context, groupID uint64, manifest *pb.Manife
 		return s.toRefusal(ctx, err)
 	}
 	defer end()
-	payload, err := s.obtainPayload(taskCtx, fetchRequest{groupID: groupID, manifest: manifest, sources: sources, priority: getFetchPriority(urgent)})
+	payload, err := s.obtainPayload(taskCtx, fetchRequest{groupID: groupID, manifest: manifest, sources: sources, class: getFetchClass(urgent)})
 	if err != nil {
 		return s.toRefusal(taskCtx, err)
 	}
@@ -59,27 +53,23 @@ func (s *Service) Repair(ctx context.Context, reference sidestore.Reference, sou
 
 // obtainPayload holds no admission while it waits for another transfer, and no claim while it waits for admission.
 func (s *Service) obtainPayload(ctx context.Context, request fetchRequest) (*sidestore.Payload, error) {
-	fetches := s.backgroundFetches
-	if request.priority == sidestore.PriorityUrgent {
-		fetches = s.urgentFetches
-	}
-	ticket := fetches.newTicket(int64(request.manifest.SizeBytes))
 	key := payloadKey{groupID: request.groupID, uploadID: string(request.manifest.UploadId)}
 	for {
 		if payload := s.files.Acquire(request.groupID, request.manifest); payload != nil {
 			return payload, nil
 		}
-		if err := s.claims.joinClaim(ctx, key, request.priority); err != nil {
+		if err := s.claims.joinClaim(ctx, key, request.class); err != nil {
 			return nil, err
 		}
 		if payload := s.files.Acquire(request.groupID, request.manifest); payload != nil {
 			return payload, nil
 		}
-		if err := ticket.acquire(ctx); err != nil {
+		permit, err := s.queues.admitFetch(ctx, request)
+		if err != nil {
 			return nil, err
 		}
 		payload, err := s.tryFetch(ctx, key, request)
-		ticket.release()
+		permit.Release()
 		if !errors.Is(err, errSuperseded) {
 			return payload, err
 		}
@@ -96,9 +86,16 @@ func (s *Service) tryFetch(ctx context.Context, key payloadKey, request fetchReq
 	if payload := s.files.Acquire(request.groupID, request.manifest); payload != nil {
 		return payload, nil
 	}
-	file, err := s.createFile(owner, int64(request.manifest.SizeBytes), request.priority)
+	file, err := s.createFile(owner, int64(request.manifest.SizeBytes), request.class)
 	if err != nil {
 		return nil, err
+	}
+	if file.hasReceivePermit = request.class == scheduler.ClassQuorum; file.hasReceivePermit {
+		permit, err := s.queues.receivedChunks.Acquire(owner.ctx, request.buildQueueRequest())
+		if err != nil {
+			return nil, err
+		}
+		defer permit.Release()
 	}
 	if err := s.downloadChunks(owner.ctx, request, file); err != nil {
 		return nil, err
@@ -106,14 +103,14 @@ func (s *Service) tryFetch(ctx context.Context, key payloadKey, request fetchReq
 	return file.finish(ctx, request.manifest)
 }
 
-// localError marks the failure of a fetch that no other source can avoid.
-type localError struct{ error }
-
 // downloadChunks tries each source, healthy ones first, and then with peerTimeout those
 // that it left after sourceTimeout. Each continues where the last one failed.
 func (s *Service) downloadChunks(ctx context.Context, request fetchRequest, file *stagedFile) error {
 	code := api.Code_CODE_NOT_FOUND
 	causes := []string{fmt.Sprintf("no source has upload %x of group %d", request.manifest.UploadId, request.groupID)}
+	if request.class != scheduler.ClassQuorum {
+		request.sources = s.orderSourcesByLoad(request.sources)
+	}
 	sources := s.orderSources(request.sources)
 	for index, lastIndex := 0, len(sources)-1; index < len(sources); index++ {
 		store, hasFallback := sources[index], index < lastIndex
@@ -140,54 +137,43 @@ func (s *Service) downloadChunks(ctx context.Context, request fetchRequest, file
 }
 
 func (s *Service) downloadFrom(ctx context.Context, store uint64, request fetchRequest, file *stagedFile, timeout time.Duration) (err error) {
+	fetchCount := &s.followers.get(store).fetchCount
+	fetchCount.Add(1)
+	defer fetchCount.Add(-1)
 	firstIndex := int(file.chunkCount.Load())
 	conn, _, err := s.openStream(ctx, store, timeout, &pb.BulkMessage{
 		Kind:       pb.BulkMessage_KIND_FETCH,
 		GroupId:    request.groupID,
 		Manifest:   request.manifest,
 		FirstChunk: uint64(firstIndex),
-		Urgent:     request.priority == sidestore.PriorityUrgent,
+		Urgent:     file.getClass() == scheduler.ClassQuorum,
 	}, pb.BulkMessage_KIND_ACCEPT)
 	if err != nil {
 		return err
 	}
 	defer func() { conn.end(err == nil) }()
-	for index := firstIndex; index < len(request.manifest.ChunkChecksums); index++ {
-		chunk, err := s.downloadChunk(ctx, conn, request.manifest, index, timeout)
-		if err != nil {
+	for range request.manifest.ChunkChecksums[firstIndex:] {
+		if err := s.downloadChunk(ctx, conn, request.manifest, file, timeout); err != nil {
 			return err
-		}
-		err = file.writeChunk(ctx, chunk)
-		chunk.Release()
-		if err != nil {
-			return localError{err}
 		}
 	}
 	return nil
 }
 
-// downloadChunk returns chunk index only if it matches manifest.
-func (s *Service) downloadChunk(ctx context.Context, conn net.Conn, manifest *pb.Manifest, index int, timeout time.Duration) (*sidestore.Chunk, error) {
+// downloadChunk stores the next chunk of file only if it matches manifest.
+func (s *Service) downloadChunk(ctx context.Context, conn net.Conn, manifest *pb.Manifest, file *stagedFile, timeout time.Duration) error {
 	if err := conn.SetReadDeadline(time.Now().Add(timeout)); err != nil {
-		return nil, err
+		return err
 	}
 	header, err := readMessage(conn, pb.BulkMessage_KIND_CHUNK)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	chunk, err := s.receiveChunk(ctx, conn, header)
-	if err != nil {
-		return nil, err
-	}
-	if chunk.Checksum() != manifest.ChunkChecksums[index] || len(chunk.Bytes()) != sidestore.GetChunkLength(int64(manifest.SizeBytes), index) {
-		chunk.Release()
-		return nil, fmt.Errorf("chunk %d: %w", index, sidestore.ErrMismatch)
-	}
-	return chunk, nil
+	return s.storeChunk(ctx, conn, header, file, manifest)
 }
 
 // serveFetch is the source's side of a fetch.
-func (s *Service) serveFetch(ctx context.Context, conn net.Conn, request *pb.BulkMessage) error {
+func (s *Service) serveFetch(ctx context.Context, from uint64, conn net.Conn, request *pb.BulkMessage) error {
 	payload := s.files.Acquire(request.GroupId, request.Manifest)
 	if payload == nil {
 		return api.Refusedf(api.Code_CODE_NOT_FOUND, "no undamaged copy of the payload")
@@ -196,5 +182,5 @@ func (s *Service) serveFetch(ctx context.Context, conn net.Conn, request *pb.Bul
 	if err := writeMessage(conn, &pb.BulkMessage{Kind: pb.BulkMessage_KIND_ACCEPT}); err != nil {
 		return err
 	}
-	return s.sendPayload(ctx, conn, payload, int(request.FirstChunk), getFetchPriority(request.Urgent))
+	return s.sendPayload(ctx, from, conn, payload, int(request.FirstChunk), getFetchClass(request.Urgent))
 }

@@ -55,13 +55,25 @@ func (s *Service) checkSource(store uint64) error {
 	return s.checkFollower(store, false)
 }
 
-// orderSources returns the healthy sources, then those that timed out, least recently first, then the unreachable or stalled ones.
+// orderSourcesByLoad puts first the sources that serve the fewest of this node's fetches, so that a rebuild uses all of them.
+func (s *Service) orderSourcesByLoad(sources []uint64) []uint64 {
+	fetchCounts := make(map[uint64]int64, len(sources))
+	for _, store := range sources {
+		fetchCounts[store] = s.followers.get(store).fetchCount.Load()
+	}
+	return slices.SortedStableFunc(slices.Values(sources), func(a, b uint64) int { return cmp.Compare(fetchCounts[a], fetchCounts[b]) })
+}
+
+// orderSources returns the healthy sources, then the slow ones, then those that
+// timed out, least recently first, then the unreachable or stalled ones.
 func (s *Service) orderSources(sources []uint64) []uint64 {
 	ordered := slices.DeleteFunc(slices.Clone(sources), func(store uint64) bool { return store == s.transport.StoreID() })
 	penalties := make(map[uint64]time.Duration, len(ordered))
 	for _, store := range ordered {
 		if penalties[store] = s.sourceTimeouts.getAvoidanceTime(store); s.checkFollower(store, false) != nil {
 			penalties[store] = 2 * sourceAvoidanceTime
+		} else if s.checkSpeed(store) != nil {
+			penalties[store]++
 		}
 	}
 	slices.SortStableFunc(ordered, func(a, b uint64) int { return cmp.Compare(penalties[a], penalties[b]) })

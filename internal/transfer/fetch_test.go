@@ -71,7 +71,7 @@ func TestDownloadRejectsAChunkThatDiffersFromTheManifest(t *testing.T) {
 		conn, _, err := c.nodes[3].openStream(t.Context(), 1, peerTimeout, request, pb.BulkMessage_KIND_ACCEPT)
 		require.NoError(t, err)
 		defer conn.end(false)
-		_, err = c.nodes[3].downloadChunk(t.Context(), conn, manifest, 0, peerTimeout)
+		err = c.nodes[3].downloadChunk(t.Context(), conn, manifest, &stagedFile{}, peerTimeout)
 		require.ErrorIs(t, err, sidestore.ErrMismatch)
 	})
 }
@@ -131,7 +131,7 @@ func TestConcurrentFetchesTransferAPayloadOnce(t *testing.T) {
 			fetches.Go(func() error { return c.nodes[3].Fetch(t.Context(), testGroupID, manifest, []uint64{2}, index%2 == 0) })
 		}
 		require.NoError(t, fetches.Wait())
-		require.EqualValues(t, 7*mib, c.nodes[3].writtenBytes.Load())
+		require.EqualValues(t, 7*mib, c.nodes[3].writeRate.totalBytes.Load())
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/sidestore"
 )
 
@@ -16,28 +17,44 @@ type stagedFile struct {
 	// pendingWrites holds an element for each chunk that waits for the disk.
 	pendingWrites chan struct{}
 	chunkCount    atomic.Int64
+	// isReceiving is set from the announcement of a chunk until it is queued for the disk.
+	isReceiving atomic.Bool
+	// hasReceivePermit means that the owner holds a permit of receivedChunks for the whole window.
+	hasReceivePermit bool
+	// class is a scheduler.Class. It rises if a quorum begins to wait for the payload.
+	class atomic.Uint32
 }
 
 // createFile reserves space for the payload of owner, whose release discards the file if it is unfinished.
-func (s *Service) createFile(owner *claim, sizeBytes int64, priority sidestore.Priority) (*stagedFile, error) {
+func (s *Service) createFile(owner *claim, sizeBytes int64, class scheduler.Class) (*stagedFile, error) {
 	writer, err := s.files.Stage(sidestore.StageRequest{
 		GroupID:   owner.key.groupID,
 		UploadID:  []byte(owner.key.uploadID),
 		SizeBytes: sizeBytes,
-		Priority:  priority,
+		Priority:  getDiskPriority(class),
 		// The leader builds the manifest too, so that followers can sync while it does.
-		IsCopy: true,
+		IsCopy:          true,
+		IsPacedByClient: owner.isUpload,
 	})
 	if err != nil {
 		return nil, err
 	}
 	file := &stagedFile{service: s, writer: writer, pendingWrites: make(chan struct{}, windowChunks)}
+	file.setClass(class)
 	owner.file.Store(file)
 	return file, nil
 }
 
+func (f *stagedFile) getClass() scheduler.Class { return scheduler.Class(f.class.Load()) }
+
+func (f *stagedFile) setClass(class scheduler.Class) {
+	f.class.Store(uint32(class))
+	f.writer.SetPriority(getDiskPriority(class))
+}
+
 // writeChunk queues the next chunk once the window has room. The caller keeps its reference.
-func (f *stagedFile) writeChunk(ctx context.Context, chunk *sidestore.Chunk) error {
+// Unless it fails, it releases permit, which may be nil, after the write.
+func (f *stagedFile) writeChunk(ctx context.Context, chunk *sidestore.Chunk, permit *scheduler.Permit) error {
 	select {
 	case f.pendingWrites <- struct{}{}:
 	case <-ctx.Done():
@@ -45,7 +62,8 @@ func (f *stagedFile) writeChunk(ctx context.Context, chunk *sidestore.Chunk) err
 	}
 	sizeBytes := int64(len(chunk.Bytes()))
 	err := f.writer.WriteChunk(chunk, func() {
-		f.service.writtenBytes.Add(sizeBytes)
+		f.service.writeRate.recordWrite(sizeBytes)
+		permit.Release()
 		<-f.pendingWrites
 	})
 	if err != nil {

@@ -1,33 +1,87 @@
 package transfer
 
 import (
+	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 const (
 	// exclusionTime is how long new uploads leave out a follower that fell behind, if they can.
-	exclusionTime = 5 * time.Second
+	// For as long afterwards it is on probation. Falling behind then doubles the time, up to maxExclusionTime.
+	exclusionTime    = 5 * time.Second
+	maxExclusionTime = 20 * time.Second
 	// maxResendsPerFollower keeps one stalled follower from holding all of the read pool.
 	maxResendsPerFollower = 3
 )
 
-// follower is what all uploads know about one other store.
+// follower is what all transfers know about one other store.
 type follower struct {
 	// resends holds an element for each staged payload that is being read and sent to the store.
 	resends chan struct{}
+	// fetchCount is the number of payloads that this node is fetching from the store.
+	fetchCount atomic.Int64
 
 	mu               sync.Mutex
 	exclusionEndTime time.Time
+	lastExclusion    time.Duration
+	// lateSyncTime is when an upload last ended its wait for the store's sync.
+	lateSyncTime time.Time
 }
 
-// exclude starts or extends an exclusion, and reports whether it is new.
-func (f *follower) exclude() bool {
+// IsFollowerSlow reports whether uploads currently leave out store because it fell behind the other replicas.
+func (s *Service) IsFollowerSlow(store uint64) bool { return s.followers.get(store).isExcluded() }
+
+// checkSpeed returns the reason not to wait for store while other replicas suffice, if there is one.
+func (s *Service) checkSpeed(store uint64) error {
+	if s.transport.GetPeer(store).Degraded {
+		return errors.New("is degraded")
+	}
+	if s.IsFollowerSlow(store) {
+		return errors.New("fell behind a recent upload")
+	}
+	return nil
+}
+
+func (s *Service) excludeFollower(store uint64) {
+	if duration := s.followers.get(store).exclude(); duration > 0 {
+		s.logger.Warn("a follower is too slow for uploads and will fetch them later", "peer", s.getNodeName(store), "duration", duration)
+	}
+}
+
+// exclude starts an exclusion and returns its duration, or 0 if one is in effect.
+func (f *follower) exclude() time.Duration {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	isNew := time.Now().After(f.exclusionEndTime)
-	f.exclusionEndTime = time.Now().Add(exclusionTime)
-	return isNew
+	switch elapsed := time.Since(f.exclusionEndTime); {
+	case elapsed < 0:
+		return 0
+	case elapsed < exclusionTime:
+		f.lastExclusion = min(2*f.lastExclusion, maxExclusionTime)
+	default:
+		f.lastExclusion = exclusionTime
+	}
+	f.exclusionEndTime = time.Now().Add(f.lastExclusion)
+	return f.lastExclusion
+}
+
+func (f *follower) isOnProbation() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return time.Since(f.exclusionEndTime) < exclusionTime
+}
+
+// recordLateSync records a wait since waitStartTime that timed out, and reports whether that has happened
+// repeatedly. Overlapping waits count once, so one pause of the follower does not exclude it.
+func (f *follower) recordLateSync(waitStartTime time.Time) (isRepeated bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if waitStartTime.Before(f.lateSyncTime) {
+		return false
+	}
+	isRepeated, f.lateSyncTime = time.Since(f.lateSyncTime) < exclusionTime, time.Now()
+	return isRepeated
 }
 
 func (f *follower) isExcluded() bool {

@@ -116,7 +116,11 @@ func (w *forwarder) readUntilSynced(conn net.Conn) (*pb.BulkMessage, error) {
 		if err != nil || reply.Kind == pb.BulkMessage_KIND_SYNCED {
 			return reply, err
 		}
-		w.addLag(-maxLag)
+		// A node before cluster version 3 does not report its bytes.
+		if bytesPerSecond := float64(reply.SizeBytes) / progressInterval.Seconds(); reply.SizeBytes == 0 ||
+			slowRateFactor*bytesPerSecond >= w.fanout.service.writeRate.getPeakBytesPerSecond() {
+			w.addLag(-maxLag)
+		}
 		if err := conn.SetWriteDeadline(time.Now().Add(peerTimeout)); err != nil {
 			return nil, err
 		}
@@ -165,7 +169,7 @@ func (w *forwarder) resendPayload(ctx context.Context, conn net.Conn, payload *s
 	select {
 	case resends <- struct{}{}:
 		defer func() { <-resends }()
-		return s.sendPayload(ctx, conn, payload, 0, sidestore.PriorityImport)
+		return s.sendPayload(ctx, w.store, conn, payload, 0, getUploadClass(w.fanout.request.SizeBytes))
 	case <-ctx.Done():
 		return ctx.Err()
 	}
@@ -232,9 +236,10 @@ func (w *forwarder) addLag(change time.Duration) time.Duration {
 
 // getStragglerDeadline returns how long Stage waits for this follower, given when a quorum had synced.
 func (w *forwarder) getStragglerDeadline(quorumTime time.Time) time.Time {
+	isSlow := w.fanout.service.checkSpeed(w.store) != nil
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.state >= stateSynced {
+	if w.state >= stateSynced || isSlow {
 		return time.Time{}
 	}
 	return quorumTime.Add(min(max(0, w.progressTime.Sub(quorumTime))+stragglerIdleTime, maxStragglerWait))

@@ -19,6 +19,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/faultfs"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/sidestore"
 	"github.com/milvale/sidelog/internal/transport"
 	"github.com/milvale/sidelog/internal/transport/memnet"
@@ -78,6 +79,7 @@ func runOnMemnet(t *testing.T, nodeCount uint64, maxDiskBytes map[uint64]int64, 
 			c.addNode(t, listener, c.network.NewDialer(address), config)
 			n := c.nodes[store]
 			n.ingestPool, n.receivePool = sidestore.NewChunkPool(testIngestPoolBytes), sidestore.NewChunkPool(testReceivePoolBytes)
+			n.queues = newQueues(scheduler.New(0), uploadWindowCount*windowBytes, testReceivePoolBytes)
 		}
 		c.connectNodes()
 		advanceTime(time.Second)
@@ -107,7 +109,7 @@ func (c *testCluster) addNode(t testing.TB, listener net.Listener, dial func(con
 	n := &testNode{cluster: c, fs: config.FS, directory: config.FS.PathJoin(config.Directory, sidestore.DirectoryName), listener: listener}
 	c.nodes, c.addresses[store] = append(c.nodes, n), listener.Addr().String()
 	peers := transport.New(transport.Config{StoreID: store, Address: c.addresses[store], Dial: dial, Handler: n, Logger: logger})
-	n.Service = New(Config{Files: files, Transport: peers, Logger: logger, MaxRecordBytes: maxRecordBytes})
+	n.Service = New(Config{Files: files, Transport: peers, Scheduler: scheduler.New(0), Logger: logger, MaxRecordBytes: maxRecordBytes})
 	t.Cleanup(func() {
 		if _, hasFaults := n.fs.(*faultfs.FS); hasFaults {
 			n.setFaults(t)
@@ -251,8 +253,10 @@ func (c *testCluster) requireNothingLeft(t *testing.T) {
 		require.NoError(t, err)
 		require.Empty(t, names, "files of %s", n.listener.Addr())
 		require.Empty(t, n.claims.claims)
-		require.Zero(t, n.slowUploadCount.Load())
-		require.EqualValues(t, 2*uploadWindowCount*windowBytes, n.uploads.small.freeBytes+n.uploads.large.freeBytes)
+		require.Empty(t, n.slowUploads.readers)
+		for _, queue := range []*scheduler.Queue{n.queues.uploads, n.queues.smallUploads, n.queues.catchUpFetches, n.queues.quorumFetches, n.queues.receivedChunks} {
+			require.Zero(t, queue.GetStats().InFlightBytes, queue.GetStats().Name)
+		}
 		requireFreeBytes(t, n.receivePool, testReceivePoolBytes)
 	}
 	requireFreeBytes(t, c.nodes[1].ingestPool, testIngestPoolBytes)

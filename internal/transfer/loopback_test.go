@@ -82,7 +82,7 @@ func writeThreeCopies(ctx context.Context, c *testCluster, request StageRequest,
 				var chunk *sidestore.Chunk
 				if chunk, err = n.ingestPool.Get(ctx, mib); err == nil {
 					chunk.Seal(copy(chunk.Bytes(), data[offset:]))
-					err = file.writeChunk(ctx, chunk)
+					err = file.writeChunk(ctx, chunk, nil)
 					chunk.Release()
 				}
 			}

@@ -52,7 +52,7 @@ func (s *Service) receiveOffer(ctx context.Context, conn net.Conn, offer *pb.Bul
 	if payload := s.acquireOffered(offer); payload != nil {
 		return payload, nil
 	}
-	file, err := s.createFile(owner, offer.SizeBytes, sidestore.PriorityImport)
+	file, err := s.createFile(owner, offer.SizeBytes, getUploadClass(offer.SizeBytes))
 	if err != nil {
 		return nil, err
 	}
@@ -88,22 +88,10 @@ func (s *Service) receiveChunks(ctx context.Context, conn net.Conn, file *staged
 		if err != nil || message.Kind == pb.BulkMessage_KIND_END {
 			return message.GetManifest(), err
 		}
-		if err := s.storeChunk(ctx, conn, message, file); err != nil {
+		if err := s.storeChunk(ctx, conn, message, file, nil); err != nil {
 			return nil, err
 		}
 	}
-}
-
-// storeChunk receives the chunk that header announces, and queues it for the disk.
-func (s *Service) storeChunk(ctx context.Context, conn net.Conn, header *pb.BulkMessage, file *stagedFile) error {
-	ctx, cancel := context.WithTimeout(ctx, diskTimeout)
-	defer cancel()
-	chunk, err := s.receiveChunk(ctx, conn, header)
-	if err != nil {
-		return err
-	}
-	defer chunk.Release()
-	return file.writeChunk(ctx, chunk)
 }
 
 // startProgressReports is the only writer of conn until stop returns.
@@ -112,14 +100,14 @@ func (s *Service) startProgressReports(conn net.Conn) (stop func()) {
 	var reporter sync.WaitGroup
 	reporter.Go(func() {
 		for {
-			startBytes := s.writtenBytes.Load()
+			startBytes := s.writeRate.totalBytes.Load()
 			select {
 			case <-stopped:
 				return
 			case <-time.After(progressInterval):
 			}
-			if s.writtenBytes.Load()-startBytes >= minProgressBytes {
-				_ = writeMessage(conn, &pb.BulkMessage{Kind: pb.BulkMessage_KIND_PROGRESS}) // The stream's next read or write fails too.
+			if writtenBytes := s.writeRate.totalBytes.Load() - startBytes; writtenBytes >= minProgressBytes {
+				_ = writeMessage(conn, &pb.BulkMessage{Kind: pb.BulkMessage_KIND_PROGRESS, SizeBytes: writtenBytes}) // The stream's next read or write fails too.
 			}
 		}
 	})

@@ -25,28 +25,17 @@ import (
 	"log/slog"
 	"net"
 	"sync"
-	"sync/atomic"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/memory"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/sidestore"
 	"github.com/milvale/sidelog/internal/transport"
 )
 
-// The limits on payload bytes in memory (I8). Pools allocate on demand.
-const (
-	// windowChunks is how far an upload's source may run ahead of a disk or a follower.
-	windowChunks = 6
-	windowBytes  = windowChunks * sidestore.ChunkBytes
-	// An admission runs this many large payloads at once, and as many bytes of small ones.
-	uploadWindowCount = 5
-	fetchWindowCount  = 4
-	// windowIngestBytes is what one window of each lane can take of the ingest pool.
-	windowIngestBytes = 2 * (windowChunks + 2) * sidestore.ChunkBytes
-)
+// windowIngestBytes is what one window of each upload queue can take of the ingest pool.
+const windowIngestBytes = 2 * (windowChunks + 2) * sidestore.ChunkBytes
 
 var errClosed = errors.New("the node is stopping")
 
@@ -54,6 +43,7 @@ var errClosed = errors.New("the node is stopping")
 type Config struct {
 	Files     *sidestore.Store
 	Transport *transport.Transport
+	Scheduler *scheduler.Scheduler
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 	// MaxRecordBytes limits uploads from clients. The default is api.DefaultMaxRecordBytes.
@@ -81,22 +71,20 @@ type Service struct {
 
 	// Chunks from clients and from the disk wait for peers. Chunks from peers wait only for the disk.
 	ingestPool, readPool, receivePool *sidestore.ChunkPool
+	// A read keeps its chunks until the peer has taken them. These two replace readPool,
+	// so that a quorum waits for no other peer, and no other peer for a slow one.
+	quorumReadPool, slowPeerReadPool *sidestore.ChunkPool
 
-	uploads, urgentFetches, backgroundFetches *admission
-	// slowUploadCount counts the uploads that hold a partly filled chunk and no admission.
-	slowUploadCount atomic.Int64
-	maxSlowUploads  int64
+	queues      queues
+	slowUploads slowUploads
 
-	sendSnapshot                   SnapshotSender
-	snapshotFetches, snapshotSends *semaphore.Weighted
-	readEntries                    EntryReader
-	entryFetches, entrySends       *semaphore.Weighted
+	sendSnapshot SnapshotSender
+	readEntries  EntryReader
 
 	claims         claimTable
 	followers      followerTable
 	sourceTimeouts sourceTimeouts
-	// writtenBytes counts the payload bytes that all transfers have written.
-	writtenBytes atomic.Int64
+	writeRate      writeRate
 }
 
 // New returns a Service.
@@ -110,23 +98,21 @@ func New(config Config) *Service {
 	ingestBytes, peerBytes := config.Memory.GetShareBytes(memory.Uploads), config.Memory.GetShareBytes(memory.PeerPayloads)
 	windowCount := min(uploadWindowCount, ingestBytes*3/4/windowIngestBytes)
 	s := &Service{
-		maxSlowUploads:    (ingestBytes - windowCount*windowIngestBytes) / sidestore.ChunkBytes,
-		files:             config.Files,
-		transport:         config.Transport,
-		logger:            config.Logger,
-		maxRecordBytes:    config.MaxRecordBytes,
-		ingestPool:        sidestore.NewChunkPool(ingestBytes),
-		readPool:          sidestore.NewChunkPool(peerBytes / 2),
-		receivePool:       sidestore.NewChunkPool(peerBytes / 2),
-		uploads:           newAdmission(windowCount),
-		urgentFetches:     newAdmission(fetchWindowCount),
-		backgroundFetches: newAdmission(fetchWindowCount),
-		sendSnapshot:      config.SendSnapshot,
-		snapshotFetches:   semaphore.NewWeighted(maxSnapshotFetchCount),
-		snapshotSends:     semaphore.NewWeighted(maxSnapshotSendCount),
-		readEntries:       config.ReadEntries,
-		entryFetches:      semaphore.NewWeighted(maxEntryStreamCount),
-		entrySends:        semaphore.NewWeighted(maxEntryStreamCount),
+		files:            config.Files,
+		transport:        config.Transport,
+		logger:           config.Logger,
+		maxRecordBytes:   config.MaxRecordBytes,
+		ingestPool:       sidestore.NewChunkPool(ingestBytes),
+		receivePool:      sidestore.NewChunkPool(peerBytes / 2),
+		readPool:         sidestore.NewChunkPool(peerBytes / 4),
+		quorumReadPool:   sidestore.NewChunkPool(peerBytes / 6),
+		slowPeerReadPool: sidestore.NewChunkPool(peerBytes / 12),
+		queues:           newQueues(config.Scheduler, windowCount*windowBytes, peerBytes/2),
+		slowUploads: slowUploads{
+			maxCount: int((ingestBytes - windowCount*windowIngestBytes) / sidestore.ChunkBytes), readers: map[*sourceReader]struct{}{},
+		},
+		sendSnapshot: config.SendSnapshot,
+		readEntries:  config.ReadEntries,
 	}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	return s
@@ -166,7 +152,7 @@ func (s *Service) ServeBulk(from uint64, conn net.Conn) {
 	defer end()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	for err == nil {
-		err = s.serveStream(ctx, conn)
+		err = s.serveStream(ctx, from, conn)
 	}
 	level := slog.LevelDebug
 	if errors.Is(err, transport.ErrMalformed) {
@@ -175,7 +161,7 @@ func (s *Service) ServeBulk(from uint64, conn net.Conn) {
 	s.logger.Log(ctx, level, "closed a bulk connection", "peer", s.getNodeName(from), "cause", err)
 }
 
-func (s *Service) serveStream(ctx context.Context, conn net.Conn) error {
+func (s *Service) serveStream(ctx context.Context, from uint64, conn net.Conn) error {
 	request, err := readMessage(conn, pb.BulkMessage_KIND_OFFER, pb.BulkMessage_KIND_FETCH, pb.BulkMessage_KIND_SNAPSHOT, pb.BulkMessage_KIND_ENTRIES)
 	if err != nil {
 		return err
@@ -184,11 +170,11 @@ func (s *Service) serveStream(ctx context.Context, conn net.Conn) error {
 	case pb.BulkMessage_KIND_OFFER:
 		err = s.serveOffer(ctx, conn, request)
 	case pb.BulkMessage_KIND_FETCH:
-		err = s.serveFetch(ctx, conn, request)
+		err = s.serveFetch(ctx, from, conn, request)
 	case pb.BulkMessage_KIND_ENTRIES:
 		err = s.serveEntries(ctx, conn, request.EntryRequest)
 	default:
-		err = s.serveSnapshot(ctx, conn, request.SnapshotRequest)
+		err = s.serveSnapshot(ctx, conn, request)
 	}
 	if err != nil {
 		sendError(conn, s.toRefusal(ctx, err))

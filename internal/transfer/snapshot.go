@@ -6,12 +6,7 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/internal/pb"
-)
-
-// These limit the snapshot streams of a node, each of which holds one piece and one state (I8).
-const (
-	maxSnapshotFetchCount = 4
-	maxSnapshotSendCount  = 16
+	"github.com/milvale/sidelog/internal/scheduler"
 )
 
 // SnapshotSender passes send the pieces that answer request. The last one has a state.
@@ -20,22 +15,23 @@ type SnapshotSender func(ctx context.Context, request *pb.SnapshotRequest, send 
 // FetchSnapshot passes receive each piece of the snapshot that store sends for
 // request. It first waits for its turn among the node's snapshot fetches. With
 // hasFallback it fails early, or at once, if store seems stalled.
-func (s *Service) FetchSnapshot(ctx context.Context, store uint64, request *pb.SnapshotRequest, hasFallback bool, receive func(*pb.SnapshotPiece) error) (err error) {
+func (s *Service) FetchSnapshot(ctx context.Context, store uint64, request *pb.SnapshotRequest, isUrgent, hasFallback bool, receive func(*pb.SnapshotPiece) error) (err error) {
 	ctx, end, err := s.beginTask(ctx)
 	if err != nil {
 		return err
 	}
 	defer end()
-	if err := s.snapshotFetches.Acquire(ctx, 1); err != nil {
+	permit, err := s.queues.snapshotFetches.Acquire(ctx, scheduler.Request{Class: getFetchClass(isUrgent), CostBytes: streamCostBytes})
+	if err != nil {
 		return err
 	}
-	defer s.snapshotFetches.Release(1)
+	defer permit.Release()
 	if err := s.checkSource(store); err != nil && hasFallback {
 		return err
 	}
 	defer func() { s.sourceTimeouts.recordResult(store, err) }()
 	timeout := getSourceTimeout(hasFallback)
-	conn, message, err := s.openStream(ctx, store, timeout, &pb.BulkMessage{Kind: pb.BulkMessage_KIND_SNAPSHOT, SnapshotRequest: request}, pb.BulkMessage_KIND_SNAPSHOT_PIECE)
+	conn, message, err := s.openStream(ctx, store, timeout, &pb.BulkMessage{Kind: pb.BulkMessage_KIND_SNAPSHOT, SnapshotRequest: request, Urgent: isUrgent}, pb.BulkMessage_KIND_SNAPSHOT_PIECE)
 	if err != nil {
 		return err
 	}
@@ -60,15 +56,16 @@ func readPiece(conn net.Conn, timeout time.Duration) (*pb.BulkMessage, error) {
 }
 
 // serveSnapshot is the sender's side of a snapshot stream.
-func (s *Service) serveSnapshot(ctx context.Context, conn net.Conn, request *pb.SnapshotRequest) error {
+func (s *Service) serveSnapshot(ctx context.Context, conn net.Conn, request *pb.BulkMessage) error {
 	// The receiver gives up after peerTimeout.
 	waitContext, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
-	if err := s.snapshotSends.Acquire(waitContext, 1); err != nil {
+	permit, err := s.queues.snapshotSends.Acquire(waitContext, scheduler.Request{Class: getFetchClass(request.Urgent), CostBytes: streamCostBytes})
+	if err != nil {
 		return err
 	}
-	defer s.snapshotSends.Release(1)
-	return s.sendSnapshot(ctx, request, func(piece *pb.SnapshotPiece) error {
+	defer permit.Release()
+	return s.sendSnapshot(ctx, request.SnapshotRequest, func(piece *pb.SnapshotPiece) error {
 		return writeMessage(conn, &pb.BulkMessage{Kind: pb.BulkMessage_KIND_SNAPSHOT_PIECE, SnapshotPiece: piece})
 	})
 }

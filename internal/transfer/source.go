@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"github.com/milvale/sidelog/api"
@@ -17,32 +18,37 @@ const (
 	// fastChunkTime, so a few moderately slow clients cannot keep all admissions either.
 	maxClientWait = time.Second
 	fastChunkTime = 5 * time.Millisecond
-	// After stalledChunkTime an upload gives up its admission on a saturated network too,
+	// After maxChunkTime an upload gives up its admission on a saturated network too,
 	// or is refused if too many others are slow.
-	stalledChunkTime = 2 * time.Second
+	maxChunkTime = 2 * time.Second
 	// sourceIdleTimeout fails an upload whose client sends nothing.
 	sourceIdleTimeout = 30 * time.Second
 )
 
 // sourceReader cuts a client's stream into chunks and checks its length.
 type sourceReader struct {
-	service *Service
-	source  io.Reader
-	ticket  *ticket
+	service   *Service
+	source    io.Reader
+	admission *admission
+	// cancel fails the upload.
+	cancel context.CancelCauseFunc
 	// sizeBytes is the declared size, or -1.
 	sizeBytes int64
 	readBytes int64
 	isAtEnd   bool
 	// clientWait is the total time spent in waitForChunk.
 	clientWait time.Duration
+	// progressTime is when the current wait began, or last received progressStepBytes. It is nil between waits.
+	progressTime atomic.Pointer[time.Time]
+	// hasStarted is set after the first progressStepBytes.
+	hasStarted atomic.Bool
 }
 
 // readChunk returns the next sealed chunk, or nil at the end of the source.
 //
 // Only an upload that waits for the cluster needs admission. One whose client
-// is slow gives up its ticket, and queues again at its old position when a
-// chunk next arrives quickly. On a saturated network every client looks slow,
-// so all uploads then need a ticket.
+// is slow releases it, and queues again when a chunk next arrives quickly. On a
+// saturated network every client looks slow, so all uploads then need admission.
 func (r *sourceReader) readChunk(ctx context.Context) (*sidestore.Chunk, error) {
 	if r.isAtEnd {
 		return nil, nil
@@ -52,8 +58,12 @@ func (r *sourceReader) readChunk(ctx context.Context) (*sidestore.Chunk, error) 
 		return nil, err
 	}
 	isSlow, err := r.waitForChunk(ctx, chunk)
+	if err == nil && r.readBytes <= sidestore.ChunkBytes {
+		r.service.slowUploads.isAfterStall.Store(false)
+	}
 	if err == nil && !r.isAtEnd && (!isSlow || r.service.transport.IsSaturated()) {
-		err = r.ticket.acquire(ctx)
+		err = r.admission.acquire(ctx)
+		r.service.slowUploads.remove(r)
 	}
 	if err != nil || len(chunk.Bytes()) == 0 {
 		chunk.Release()
@@ -88,7 +98,10 @@ func (r *sourceReader) waitForChunk(ctx context.Context, chunk *sidestore.Chunk)
 	chunk.Retain()
 	go func() {
 		defer chunk.Release()
-		filled <- r.fillChunk(ctx, chunk, idleTimer)
+		r.progressTime.Store(&startTime)
+		err := r.fillChunk(ctx, chunk, idleTimer)
+		r.progressTime.Store(nil)
+		filled <- err
 	}()
 	for {
 		select {
@@ -99,19 +112,43 @@ func (r *sourceReader) waitForChunk(ctx context.Context, chunk *sidestore.Chunk)
 		case <-idleTimer.C:
 			return isSlow, api.Refusedf(api.Code_CODE_TIMEOUT, "upload received no data for %v", sourceIdleTimeout)
 		case <-slowTimer.C:
-			isStalled, hasRoom := time.Since(startTime) >= stalledChunkTime, r.service.slowUploadCount.Add(1) <= r.service.maxSlowUploads
-			if isSlow = hasRoom && (isStalled || !r.service.transport.IsSaturated()); isSlow {
-				r.ticket.release()
-				defer r.service.slowUploadCount.Add(-1)
-			} else {
-				r.service.slowUploadCount.Add(-1)
-				if isStalled {
-					return false, api.Refusedf(api.Code_CODE_OVERLOADED, "the node is at its limit of %d slow uploads", r.service.maxSlowUploads)
-				}
+			if isSlow, err = r.releaseAdmissionIfSlow(time.Since(startTime)); err != nil {
+				return false, err
+			} else if !isSlow {
 				slowTimer.Reset(slowChunkTime)
 			}
 		}
 	}
+}
+
+// releaseAdmissionIfSlow decides about an upload that has waited waitTime for the current chunk.
+func (r *sourceReader) releaseAdmissionIfSlow(waitTime time.Duration) (isSlow bool, err error) {
+	slow := &r.service.slowUploads
+	isOverdue, isStalled := waitTime >= maxChunkTime, r.getStallTime() >= stallTimeout
+	if !r.hasStarted.Load() {
+		// Only the first of a series of uploads that send nothing keeps its admission for stallTimeout.
+		slow.isAfterStall.CompareAndSwap(false, isStalled)
+		isStalled = slow.isAfterStall.Load()
+	}
+	switch {
+	case !isOverdue && !isStalled && r.service.transport.IsSaturated():
+		return false, nil
+	case slow.add(r):
+		r.admission.release()
+		return true, nil
+	case isOverdue:
+		return false, api.Refusedf(api.Code_CODE_OVERLOADED, "the node is at its limit of %d slow uploads", slow.maxCount)
+	default:
+		return false, nil
+	}
+}
+
+// getStallTime returns how long the upload has waited for its client's next progressStepBytes. Any goroutine may call it.
+func (r *sourceReader) getStallTime() time.Duration {
+	if progressTime := r.progressTime.Load(); progressTime != nil {
+		return time.Since(*progressTime)
+	}
+	return 0
 }
 
 // fillChunk reads until chunk is full or the source ends, and seals it.
@@ -129,6 +166,10 @@ func (r *sourceReader) fillChunk(ctx context.Context, chunk *sidestore.Chunk, id
 		readBytes, err := r.source.Read(target)
 		if readBytes > 0 {
 			idleTimer.Reset(sourceIdleTimeout)
+		}
+		if (lengthBytes+readBytes)/progressStepBytes > lengthBytes/progressStepBytes {
+			r.progressTime.Store(new(time.Now()))
+			r.hasStarted.Store(true)
 		}
 		lengthBytes += readBytes
 		r.readBytes += int64(readBytes)

@@ -69,10 +69,10 @@ func TestModeratelySlowClientsGiveUpTheirAdmissions(t *testing.T) {
 func TestTricklingClientsBeyondTheLimitAreRefused(t *testing.T) {
 	runOnMemnet(t, 3, nil, func(t *testing.T, c *testCluster) {
 		c.nodes[1].ingestPool = sidestore.NewChunkPool(memory.Budget{}.GetShareBytes(memory.Uploads))
-		maxSlowUploads := uint64(c.nodes[1].maxSlowUploads)
+		maxSlowUploads := uint64(c.nodes[1].slowUploads.maxCount)
 		data := make([]byte, 8*mib)
 		elapsed, overloadedCount := c.measureUploadBehind(t, maxSlowUploads+uploadWindowCount, data, 1, sourceIdleTimeout/2)
-		require.Less(t, elapsed, time.Duration(maxSlowUploads)*slowChunkTime/uploadWindowCount+2*stalledChunkTime)
+		require.Less(t, elapsed, time.Duration(maxSlowUploads)*slowChunkTime/uploadWindowCount+2*maxChunkTime)
 		require.Positive(t, overloadedCount)
 		c.requireNothingLeft(t)
 	})
@@ -84,7 +84,7 @@ func TestStalledClientsGiveUpTheirAdmissionsOnASaturatedNetwork(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		data := make([]byte, 8*mib)
 		var uploads sync.WaitGroup
-		for index := range uint64(4) { // These have their own lane.
+		for index := range uint64(4) { // These have their own queue.
 			uploads.Go(func() {
 				for number := 100 + index; ctx.Err() == nil; number += 4 {
 					if staged, err := c.nodes[1].Stage(ctx, c.buildRequest(1, number, data[:5*mib])); err == nil {

@@ -108,10 +108,10 @@ func (s *Service) stageSource(ctx context.Context, request StageRequest) (*Stage
 	if _, err := s.newFanout(request).checkQuorum(stateAccepted); err != nil {
 		return nil, err
 	}
-	ticket := s.uploads.newTicket(request.SizeBytes)
-	defer ticket.release()
+	admission := s.queues.newAdmission(request.SizeBytes)
+	defer admission.release()
 	key := payloadKey{groupID: request.GroupID, uploadID: string(request.UploadID)}
-	if err := ticket.acquire(ctx); err != nil {
+	if err := admission.acquire(ctx); err != nil {
 		return nil, err
 	}
 	owner, err := s.claims.takeClaim(ctx, key)
@@ -119,7 +119,7 @@ func (s *Service) stageSource(ctx context.Context, request StageRequest) (*Stage
 		return nil, err
 	}
 	fanout := s.newFanout(request)
-	payload, err := s.writeUpload(owner, request, ticket, fanout)
+	payload, err := s.writeUpload(owner, request, admission, fanout)
 	if err != nil && owner.ctx.Err() != nil {
 		err = context.Cause(owner.ctx)
 	}
@@ -137,9 +137,9 @@ func (s *Service) stageSource(ctx context.Context, request StageRequest) (*Stage
 }
 
 // writeUpload reserves space here and on a quorum, moves the data, and syncs the local copy.
-func (s *Service) writeUpload(owner *claim, request StageRequest, ticket *ticket, fanout *fanout) (*sidestore.Payload, error) {
+func (s *Service) writeUpload(owner *claim, request StageRequest, admission *admission, fanout *fanout) (*sidestore.Payload, error) {
 	ctx := owner.ctx
-	file, err := s.createFile(owner, request.SizeBytes, sidestore.PriorityImport)
+	file, err := s.createFile(owner, request.SizeBytes, getUploadClass(request.SizeBytes))
 	if err != nil {
 		return nil, err
 	}
@@ -150,14 +150,15 @@ func (s *Service) writeUpload(owner *claim, request StageRequest, ticket *ticket
 	if request.OnAdmitted != nil {
 		request.OnAdmitted()
 	}
-	source := &sourceReader{service: s, source: request.Source, sizeBytes: request.SizeBytes, ticket: ticket}
+	source := &sourceReader{service: s, source: request.Source, sizeBytes: request.SizeBytes, admission: admission, cancel: owner.cancel}
 	manifest, err := copyChunks(ctx, source, file, fanout)
+	s.slowUploads.remove(source)
 	if err != nil {
 		return nil, err
 	}
 	manifest.UploadId = slices.Clone(request.UploadID)
 	fanout.endChunks(manifest)
-	ticket.release() // The next upload moves data during this one's sync.
+	admission.release() // The next upload moves data during this one's sync.
 	return file.finish(ctx, manifest)
 }
 
@@ -173,7 +174,7 @@ func copyChunks(ctx context.Context, source *sourceReader, file *stagedFile, fan
 			manifest.Digest = api.SumDigest(hasher)
 			return manifest, nil
 		}
-		if err = file.writeChunk(ctx, chunk); err == nil {
+		if err = file.writeChunk(ctx, chunk, nil); err == nil {
 			err = fanout.pushChunk(ctx, chunk)
 		}
 		_, _ = hasher.Write(chunk.Bytes()) // It never fails.

@@ -119,7 +119,7 @@ func TestStagedPayloadSurvivesALeaderChange(t *testing.T) {
 		request.Source = nil
 		staged := c.nodes[2].mustStage(t, request)
 		require.Equal(t, []uint64{3, 4, 5}, staged.Stores())
-		require.EqualValues(t, len(data), c.nodes[3].writtenBytes.Load(), "a follower that has the payload receives nothing")
+		require.EqualValues(t, len(data), c.nodes[3].writeRate.totalBytes.Load(), "a follower that has the payload receives nothing")
 		advanceTime(afterGracePeriod)
 		for _, n := range c.nodes[2:] {
 			n.requirePayload(t, manifest, data)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/sidestore"
 	"github.com/milvale/sidelog/internal/transport"
 )
@@ -127,10 +128,54 @@ func sendChunk(conn net.Conn, chunk *sidestore.Chunk) error {
 
 // sendPayload sends the chunks from firstIndex, each checked against the manifest before it leaves the node.
 // It takes a pin that serves nothing else, so that a slow peer cannot keep a truncated file.
-func (s *Service) sendPayload(ctx context.Context, conn net.Conn, payload *sidestore.Payload, firstIndex int, priority sidestore.Priority) error {
+func (s *Service) sendPayload(ctx context.Context, store uint64, conn net.Conn, payload *sidestore.Payload, firstIndex int, class scheduler.Class) error {
+	pool := s.readPool
+	if class == scheduler.ClassQuorum {
+		pool = s.quorumReadPool
+	} else if s.checkSpeed(store) != nil {
+		pool = s.slowPeerReadPool
+	}
 	payload.MarkRevocable()
-	return payload.ReadChunks(ctx, s.readPool, firstIndex, len(payload.Manifest().ChunkChecksums), priority,
+	return payload.ReadChunks(ctx, pool, firstIndex, len(payload.Manifest().ChunkChecksums), getDiskPriority(class),
 		func(_ int, chunk *sidestore.Chunk) error { return sendChunk(conn, chunk) })
+}
+
+// localError marks a failure of this node, which no other source can avoid.
+type localError struct{ error }
+
+func (e localError) Unwrap() error { return e.error }
+
+// storeChunk receives the chunk that header announces, and queues it for the disk.
+// If manifest is not nil, the chunk must match it.
+func (s *Service) storeChunk(ctx context.Context, conn net.Conn, header *pb.BulkMessage, file *stagedFile, manifest *pb.Manifest) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, diskTimeout)
+	defer cancel()
+	file.isReceiving.Store(true)
+	defer file.isReceiving.Store(false)
+	var permit *scheduler.Permit
+	if !file.hasReceivePermit {
+		if permit, err = s.queues.receivedChunks.Acquire(ctx, scheduler.Request{Class: file.getClass(), CostBytes: header.SizeBytes}); err != nil {
+			return localError{err}
+		}
+	}
+	defer func() {
+		if err != nil {
+			permit.Release()
+		}
+	}()
+	chunk, err := s.receiveChunk(ctx, conn, header)
+	if err != nil {
+		return err
+	}
+	defer chunk.Release()
+	if index := int(file.chunkCount.Load()); manifest != nil &&
+		(chunk.Checksum() != manifest.ChunkChecksums[index] || len(chunk.Bytes()) != sidestore.GetChunkLength(int64(manifest.SizeBytes), index)) {
+		return fmt.Errorf("chunk %d: %w", index, sidestore.ErrMismatch)
+	}
+	if err := file.writeChunk(ctx, chunk, permit); err != nil {
+		return localError{err}
+	}
+	return nil
 }
 
 // receiveChunk reads the data after a CHUNK message straight into an aligned buffer, and seals it.
