@@ -14,7 +14,7 @@ import (
 	"github.com/milvale/sidelog/internal/devcluster"
 	"github.com/milvale/sidelog/internal/devcluster/devtest"
 	"github.com/milvale/sidelog/internal/faultfs"
-	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 // damageFixture is a cluster of three nodes with one group for each, whose middle record the tests damage.
@@ -99,7 +99,7 @@ func TestFlippedBitsDuringTheRebuildOfAnotherNode(t *testing.T) {
 func TestUnreadableSegmentIsReadFromPeersAndFreed(t *testing.T) {
 	f := newDamageFixture(t, devcluster.Config{FaultLayer: true, ExtraArgs: []string{"--max-disk", "64MiB"}})
 	node := f.cluster.Nodes[0]
-	segment := listFiles(t, node.Directory, "db", sidestore.SegmentPrefix+"*")[0]
+	segment := listFiles(t, node.Directory, "db", disk.SegmentPrefix+"*")[0]
 	require.Contains(t, readFile(t, segment), makeMarker(f.groups[0]))
 	f.run("group", "create", "filler")
 	f.withInput(strings.Repeat(strings.Repeat("x", 100_000)+"\n", 30)).run("append", "filler", "--lines")

@@ -15,6 +15,7 @@ import (
 	"github.com/milvale/sidelog/internal/faultfs"
 	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/storage/identity"
 	"github.com/milvale/sidelog/internal/storage/segmentlog"
 )
@@ -101,7 +102,7 @@ func (d Disk) scan(skippedPaths []string) (*scannedDisk, error) {
 		}
 		for _, name := range slices.Sorted(slices.Values(names)) {
 			filePath := path.Join(d.Directory, directory, name)
-			if !strings.HasPrefix(name, sidestore.SegmentPrefix) {
+			if !strings.HasPrefix(name, disk.SegmentPrefix) {
 				err = s.scanFile(filePath, path.Join(directory, name))
 			} else if !slices.Contains(skippedPaths, filePath) {
 				frames, err = s.scanSegment(filePath, frames)

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/faultfs"
-	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 // smallSegmentsDiskBytes gives segments of four pages.
@@ -110,7 +110,7 @@ func TestPowerLossAtEveryOperationOnSegments(t *testing.T) {
 			n.enumerateCrashPoints("", scenario.script)
 			for _, event := range n.fs.TakeTrace() {
 				if event.Operation == scenario.expectedOperation && path.Ext(event.Path) == scenario.expectedExtension &&
-					strings.HasPrefix(path.Base(event.Path), sidestore.SegmentPrefix) {
+					strings.HasPrefix(path.Base(event.Path), disk.SegmentPrefix) {
 					return
 				}
 			}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/storage/segmentlog"
 )
 
@@ -49,7 +50,7 @@ func (s *Store) Recount(groupID, fromIndex, throughIndex uint64, checkFile FileC
 	r := &recount{
 		store: s, check: &pb.ReplicaCheck{GroupId: groupID}, hasher: xxh3.New(), checkFile: checkFile,
 		fromIndex: fromIndex, throughIndex: throughIndex, firstOffset: log.state.FirstOffset,
-		nextIndex: log.GetBase().Index + 1, nextOffset: log.GetBase().NextOffset, scan: sidestore.Scan{Store: s.config.Files},
+		nextIndex: log.GetBase().Index + 1, nextOffset: log.GetBase().NextOffset, scan: disk.Scan{Volume: s.getVolume()},
 	}
 	defer r.scan.Suspend()
 	if r.references, err = loadReferences(snapshot, makeGroupBounds(prefixReference, groupID)); err != nil {
@@ -101,7 +102,7 @@ type recount struct {
 	// references holds those that no entry has matched yet.
 	references []sidestore.Reference
 	size       Size
-	scan       sidestore.Scan
+	scan       disk.Scan
 
 	firstDamage       *DamagedEntryError
 	damagedEntryCount int

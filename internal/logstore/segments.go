@@ -12,6 +12,7 @@ import (
 	"github.com/milvale/sidelog/internal/memory"
 	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/storage/segmentlog"
 )
 
@@ -40,7 +41,7 @@ func getOpenFileCount() int {
 }
 
 func (s *Store) openSegments(directory string) (err error) {
-	segmentBytes := sidestore.GetSegmentBytes(cmp.Or(s.config.MaxDiskBytes, math.MaxInt64))
+	segmentBytes := disk.GetSegmentBytes(cmp.Or(s.config.MaxDiskBytes, math.MaxInt64))
 	s.segments, err = segmentlog.Open(segmentlog.Config{
 		MaxOpenFileCount: getOpenFileCount(),
 		FS:               s.config.FS, Directory: directory, DB: s.db, SegmentBytes: segmentBytes, Logger: s.config.Logger,
@@ -63,6 +64,14 @@ func (s *Store) openSegments(directory string) (err error) {
 		s.mayHavePebbleEntries = true
 		return errStopScan
 	})
+}
+
+// getVolume returns nil for a store that was opened without side files.
+func (s *Store) getVolume() *disk.Volume {
+	if s.config.Files == nil {
+		return nil
+	}
+	return s.config.Files.Volume
 }
 
 func (s *Store) getSpace() segmentlog.Space {

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/faultfs"
-	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 // runOnSegments runs test on virtual time, with groups 2 and 3 and segments of 1 MiB.
@@ -55,7 +55,7 @@ func (n *testNode) countFiles(suffix string) (count int) {
 	names, err := n.fs.List(dataDirectory + "/" + DirectoryName)
 	require.NoError(n.t, err)
 	for _, name := range names {
-		if strings.HasPrefix(name, sidestore.SegmentPrefix) && strings.HasSuffix(name, suffix) {
+		if strings.HasPrefix(name, disk.SegmentPrefix) && strings.HasSuffix(name, suffix) {
 			count++
 		}
 	}
@@ -121,7 +121,7 @@ func TestSlowRemovalsDoNotStopCheckpoints(t *testing.T) {
 		n.truncateAll(2)
 		n.truncateAll(3)
 		n.runCommand("commit")
-		rule := faultfs.Rule{Operations: []faultfs.Operation{faultfs.OperationRemove}, PathPattern: sidestore.SegmentPrefix + "*", Delay: time.Second}
+		rule := faultfs.Rule{Operations: []faultfs.Operation{faultfs.OperationRemove}, PathPattern: disk.SegmentPrefix + "*", Delay: time.Second}
 		require.NoError(t, n.fs.SetFaults(faultfs.Faults{Rules: []faultfs.Rule{rule}}))
 		time.Sleep(10 * time.Second)
 		firstIndex := n.models[2].getLastIndex() + 1

@@ -46,7 +46,7 @@ var mutations = []mutation{
 		[]test{crashEnumeration, randomFaults},
 	},
 	{
-		"spare-link-count", "sidestore/spare.go",
+		"spare-link-count", "storage/disk/file.go",
 		[]edit{{"status.Nlink != 1", "status.Nlink == 0"}},
 		[]test{spareCrashEnumeration},
 	},

@@ -13,7 +13,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/faultfs"
 	"github.com/milvale/sidelog/internal/pb"
-	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 // sweepTime exceeds the period in which every replica saves its applied state.
@@ -186,7 +186,7 @@ func TestUnreadableSegmentOfManyGroupsIsRepaired(t *testing.T) {
 				require.NoError(t, err)
 				var faults faultfs.Faults
 				for _, name := range names {
-					if strings.HasPrefix(name, sidestore.SegmentPrefix) && strings.HasSuffix(name, ".data") {
+					if strings.HasPrefix(name, disk.SegmentPrefix) && strings.HasSuffix(name, ".data") {
 						faults.Rules = append(faults.Rules, faultfs.Rule{Operations: []faultfs.Operation{faultfs.OperationRead}, PathPattern: name, Error: faultfs.EIO})
 					}
 				}

@@ -12,6 +12,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/faultfs"
 	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 // I15: the snapshot has more keys than a full store fetches, and its base is beyond the follower's log.
@@ -83,7 +84,7 @@ func TestStartWritesNoStoredKeyAgain(t *testing.T) {
 		var writtenBytes atomic.Int64
 		n.faults.SetObserver(func(event faultfs.Event) {
 			// A frame without keys is one page.
-			if event.Operation == faultfs.OperationWrite && strings.Contains(event.Path, sidestore.SegmentPrefix) && event.SizeBytes > 8<<10 {
+			if event.Operation == faultfs.OperationWrite && strings.Contains(event.Path, disk.SegmentPrefix) && event.SizeBytes > 8<<10 {
 				writtenBytes.Add(event.SizeBytes)
 			}
 		})

@@ -17,7 +17,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/faultfs"
 	"github.com/milvale/sidelog/internal/pb"
-	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 const inlineRecordBytes = 128 << 10
@@ -63,7 +63,7 @@ func (n *testNode) startWithFreeBytes(freeBytes int64) {
 func (n *testNode) measureWALBytes() int64 { return n.measureMainStoreFiles("*.log") }
 
 func (n *testNode) measureSegmentBytes() int64 {
-	return n.measureMainStoreFiles(sidestore.SegmentPrefix + "*")
+	return n.measureMainStoreFiles(disk.SegmentPrefix + "*")
 }
 
 func (n *testNode) measureEntryFileBytes() int64 {

@@ -10,6 +10,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/semaphore"
+
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 // ChunkBytes is the unit in which payloads are checksummed, written and sent.
@@ -17,8 +19,6 @@ import (
 const ChunkBytes = 1 << 20
 
 const (
-	// blockBytes is the alignment of buffers, offsets and lengths that O_DIRECT needs.
-	blockBytes = 4096
 	// Buffers have the capacities minBufferBytes<<class, up to ChunkBytes.
 	minBufferBytes   = 64 << 10
 	bufferClassCount = 5
@@ -95,13 +95,9 @@ func (p *ChunkPool) takeBuffer(class int) *Chunk {
 }
 
 func allocateAligned(sizeBytes int) []byte {
-	buffer := make([]byte, sizeBytes+blockBytes)
-	offset := int(-uintptr(unsafe.Pointer(&buffer[0])) % blockBytes)
+	buffer := make([]byte, sizeBytes+disk.BlockBytes)
+	offset := int(-uintptr(unsafe.Pointer(&buffer[0])) % disk.BlockBytes)
 	return buffer[offset : offset+sizeBytes : offset+sizeBytes]
-}
-
-func roundUpToBlock(sizeBytes int64) int64 {
-	return (sizeBytes + blockBytes - 1) &^ (blockBytes - 1)
 }
 
 // Chunk is a reference-counted, aligned buffer with its XXH3-64. Fill Bytes,

@@ -33,7 +33,7 @@ func (s *Store) CloneRetained(name FileName, groupID uint64, manifest *pb.Manife
 func (s *Store) cloneLocked(sourceName string, busy *bool, groupID uint64, manifest *pb.Manifest) (*Payload, error) {
 	stagedName := s.addStagedNameLocked(groupID)
 	err := s.runIOLocked(busy, func() error {
-		return s.space.retryWithBallast(func() error { return s.fs.Link(s.getPath(sourceName), s.getPath(stagedName)) })
+		return s.space.RetryWithBallast(func() error { return s.fs.Link(s.getPath(sourceName), s.getPath(stagedName)) })
 	})
 	if err != nil {
 		s.dropStagedNameLocked(stagedName, 0)
@@ -41,6 +41,6 @@ func (s *Store) cloneLocked(sourceName string, busy *bool, groupID uint64, manif
 	}
 	clone := s.addPayloadLocked(groupID, manifest)
 	clone.stagedName = stagedName
-	s.space.addSideBytes(clone.getChargedBytes())
+	s.space.AddSideBytes(clone.getChargedBytes())
 	return s.pinLocked(clone), nil
 }

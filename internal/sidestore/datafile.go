@@ -8,6 +8,8 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 // dataFile does chunk I/O with O_DIRECT where the file system allows it: the
@@ -20,7 +22,7 @@ type dataFile struct {
 
 func newDataFile(file vfs.File) *dataFile {
 	f := &dataFile{File: file}
-	f.isDirect.Store(setDirectIO(file, true) == nil)
+	f.isDirect.Store(disk.SetDirectIO(file, true) == nil)
 	return f
 }
 
@@ -28,7 +30,7 @@ func (f *dataFile) disableDirectIO() error {
 	if !f.isDirect.Load() {
 		return nil
 	}
-	if err := setDirectIO(f.File, false); err != nil {
+	if err := disk.SetDirectIO(f.File, false); err != nil {
 		return err
 	}
 	f.isDirect.Store(false)
@@ -53,7 +55,7 @@ func (f *dataFile) writeBlocks(data []byte, offset int64) error {
 		if _, err := f.WriteAt(data, offset); err != nil || f.isDirect.Load() {
 			return err
 		}
-		return writeBack(f.File, offset, int64(len(data)))
+		return disk.WriteBack(f.File, offset, int64(len(data)))
 	})
 }
 
@@ -71,7 +73,7 @@ func (f *dataFile) readChunk(chunk *Chunk, offset int64) error {
 	return f.runWithFallback(func() error {
 		data := chunk.Bytes()
 		if f.isDirect.Load() {
-			data = data[:roundUpToBlock(int64(len(data)))]
+			data = data[:disk.RoundUpToBlock(int64(len(data)))]
 		}
 		switch readCount, err := f.ReadAt(data, offset); {
 		case readCount >= len(chunk.Bytes()):

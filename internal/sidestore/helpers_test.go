@@ -153,7 +153,7 @@ func (f *fixture) requireEmpty() {
 	f.t.Helper()
 	require.Empty(f.t, f.listFiles())
 	require.Zero(f.t, f.GetSpace().UsedBytes)
-	require.Zero(f.t, f.space.pendingBytes)
+	require.Zero(f.t, f.GetSpace().PendingBytes)
 	require.Zero(f.t, f.GetQueue().GetStats().InFlightBytes)
 	require.Empty(f.t, f.payloads)
 	stats := f.GetStats()

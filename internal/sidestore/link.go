@@ -107,7 +107,7 @@ func (s *Store) createLinkLocked(state *payloadState, name FileName) error {
 	created := &link{name: name, state: state, referenceCount: 1}
 	s.links[name] = created
 	err := s.runIOLocked(&state.busy, func() error {
-		return s.space.retryWithBallast(func() error { return operation(s.getPath(source), s.getPath(name.String())) })
+		return s.space.RetryWithBallast(func() error { return operation(s.getPath(source), s.getPath(name.String())) })
 	})
 	if err != nil {
 		// After an I/O error the name may or may not exist.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/milvale/sidelog/internal/faultfs"
 	"github.com/milvale/sidelog/internal/scheduler"
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 func (f *fixture) takeTrace() (lines []string) {
@@ -36,7 +37,7 @@ func TestImportOrdersItsOperations(t *testing.T) {
 		require.Empty(t, f.takeTrace(), "I2: the payload is pinned")
 		first.Unpin()
 		require.Equal(t, []string{"remove g7-i1-t1.payload"}, f.takeTrace())
-		require.EqualValues(t, 2*blockBytes, f.GetSpace().UsedBytes, "index 3 still uses the blocks")
+		require.EqualValues(t, 2*disk.BlockBytes, f.GetSpace().UsedBytes, "index 3 still uses the blocks")
 	})
 }
 

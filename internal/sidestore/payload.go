@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 // stagedGracePeriod is how long a staged payload outlives its last pin, so that
@@ -58,7 +59,9 @@ func (p *payloadState) listNames() []string {
 	return names
 }
 
-func (p *payloadState) getChargedBytes() int64 { return roundUpToBlock(int64(p.manifest.SizeBytes)) }
+func (p *payloadState) getChargedBytes() int64 {
+	return disk.RoundUpToBlock(int64(p.manifest.SizeBytes))
+}
 
 func (p *payloadState) stopGraceTimer() {
 	if p.graceTimer != nil {

@@ -40,7 +40,7 @@ type ownershipModel struct {
 func newOwnershipModel(f *fixture) *ownershipModel {
 	m := &ownershipModel{fixture: f, references: map[FileName][]int{}}
 	// Every crash image would copy the ballast.
-	require.NoError(f.t, f.fs.Remove(f.space.ballast.path))
+	require.NoError(f.t, f.fs.Remove("/node/ballast"))
 	for i := range 4 {
 		m.contents = append(m.contents, generateData(byte(i), 5000+i))
 		// Two contents share each upload ID.

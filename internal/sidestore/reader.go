@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/milvale/sidelog/internal/scheduler"
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 // ReadAheadChunkCount is the most chunks that one ReadChunks call holds.
@@ -169,8 +170,8 @@ func (c *chunkSource) readFile(chunk *Chunk, offset int64) error {
 
 func (c *chunkSource) fillChunk(ctx context.Context, index int, chunk *Chunk) error {
 	s, lengthBytes := c.payload.store, len(chunk.Bytes())
-	request := scheduler.Request{Class: c.class, GroupID: c.payload.state.key.groupID, CostBytes: roundUpToBlock(int64(lengthBytes))}
-	if err := s.queue.Run(ctx, request, func() error { return c.readFile(chunk, int64(index)*ChunkBytes) }); err != nil {
+	request := scheduler.Request{Class: c.class, GroupID: c.payload.state.key.groupID, CostBytes: disk.RoundUpToBlock(int64(lengthBytes))}
+	if err := s.GetQueue().Run(ctx, request, func() error { return c.readFile(chunk, int64(index)*ChunkBytes) }); err != nil {
 		return err
 	}
 	s.readBytes.Add(int64(lengthBytes))

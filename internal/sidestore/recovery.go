@@ -1,10 +1,13 @@
 package sidestore
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
+
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 // RecoveryReport says what Recover found.
@@ -68,7 +71,7 @@ func (s *Store) restoreReferenceLocked(reference Reference) (*payloadState, erro
 	state := s.findPayloadLocked(reference.Name.GroupID, manifest)
 	if state == nil {
 		state = s.addPayloadLocked(reference.Name.GroupID, manifest)
-		s.space.addSideBytes(state.getChargedBytes())
+		s.space.AddSideBytes(state.getChargedBytes())
 	}
 	restored := &link{name: reference.Name, state: state, referenceCount: 1}
 	s.links[restored.name] = restored
@@ -92,8 +95,8 @@ func (s *Store) recoverOrphanLocked(name string, report *RecoveryReport) error {
 	if err != nil {
 		return fmt.Errorf("stat retained side file %s: %w", name, err)
 	}
-	file.chargedBytes = roundUpToBlock(info.Size())
-	s.space.addSideBytes(file.chargedBytes)
+	file.chargedBytes = disk.RoundUpToBlock(info.Size())
+	s.space.AddSideBytes(file.chargedBytes)
 	return nil
 }
 
@@ -161,4 +164,15 @@ func (s *Store) isOwnedLocked(name string) bool {
 	}
 	_, isStaged := s.stagedNames[name]
 	return isStaged || s.orphans[name] != nil
+}
+
+// removeStagedFiles needs no main store, since none references a staged name.
+func (s *Store) removeStagedFiles() error {
+	names, err := s.listSideFiles()
+	for _, name := range names {
+		if strings.HasSuffix(name, StagedSuffix) {
+			err = errors.Join(err, s.fs.Remove(s.getPath(name)))
+		}
+	}
+	return err
 }

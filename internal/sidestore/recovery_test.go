@@ -9,6 +9,7 @@ import (
 
 	"github.com/milvale/sidelog/internal/faultfs"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 // restartStore opens a second store on the files as they are, as after kill -9.
@@ -63,7 +64,7 @@ func TestRetainedOrphansStayUntilDiscarded(t *testing.T) {
 		f.RetainOrphans()
 		_, err := f.Recover(nil)
 		require.NoError(t, err)
-		require.EqualValues(t, 3*blockBytes, f.GetSpace().UsedBytes)
+		require.EqualValues(t, 3*disk.BlockBytes, f.GetSpace().UsedBytes)
 
 		data := generateData(1, 12)
 		f.importPayload(makeName(1, 1), data)

@@ -4,7 +4,11 @@ package sidestore
 // bytes that arrive. It covers at most reservationFactor times those received since the
 // last pause, and a pause of reservationTimeout returns the part that is not written.
 
-import "time"
+import (
+	"time"
+
+	"github.com/milvale/sidelog/internal/storage/disk"
+)
 
 const (
 	// reservationFactor lets the first chunk reserve a typical import, which then takes one allocation.
@@ -16,11 +20,11 @@ const (
 
 // computeInitialReservation returns the whole size of an upload that does not fit, so that it is refused before its first byte.
 func (s *Store) computeInitialReservation(request StageRequest) int64 {
-	switch sizeBytes := roundUpToBlock(request.SizeBytes); {
+	switch sizeBytes := disk.RoundUpToBlock(request.SizeBytes); {
 	case request.SizeBytes == UnknownSize:
 		return ChunkBytes
-	case request.IsPacedByClient && max(sizeBytes, ChunkBytes) <= s.space.getImportHeadroomBytes():
-		return min(sizeBytes, blockBytes)
+	case request.IsPacedByClient && max(sizeBytes, ChunkBytes) <= s.space.GetImportHeadroomBytes():
+		return min(sizeBytes, disk.BlockBytes)
 	default:
 		return sizeBytes
 	}
@@ -33,10 +37,10 @@ func (w *Writer) growReservationLocked(requiredBytes int64) (err error) {
 	targets := []int64{w.reservedBytes + reservationStepBytes, requiredBytes}
 	if w.request.SizeBytes != UnknownSize {
 		// It takes no less, or several uploads could share the last space and all fail.
-		targets = []int64{min(roundUpToBlock(w.request.SizeBytes), w.pauseOffset+reservationFactor*(requiredBytes-w.pauseOffset))}
+		targets = []int64{min(disk.RoundUpToBlock(w.request.SizeBytes), w.pauseOffset+reservationFactor*(requiredBytes-w.pauseOffset))}
 	}
 	for _, targetBytes := range targets {
-		if err = w.store.space.reserve(targetBytes-w.reservedBytes, w.getPriority()); err == nil {
+		if err = w.store.space.Reserve(targetBytes-w.reservedBytes, w.getPriority() != PriorityImport); err == nil {
 			w.reservedBytes = targetBytes
 			return nil
 		}
@@ -62,16 +66,16 @@ func (f *stagedFile) releaseUnusedSpace() error {
 	w.mu.Unlock()
 	freedBytes := max(0, f.accountedBytes-keptBytes)
 	if freedBytes > 0 {
-		if err := truncateFile(f.file.File, keptBytes); err != nil {
+		if err := disk.TruncateFile(f.file.File, keptBytes); err != nil {
 			return err
 		}
 		f.accountedBytes, f.allocatedBytes = keptBytes, keptBytes
-		space.consumeReservation(-freedBytes) // The blocks are only reserved again.
+		space.ConsumeReservation(-freedBytes) // The blocks are only reserved again.
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.requiredBytes == keptBytes && w.reservedBytes > keptBytes {
-		space.cancelReservation(w.reservedBytes - keptBytes)
+		space.CancelReservation(w.reservedBytes - keptBytes)
 		w.reservedBytes, w.pauseOffset = keptBytes, keptBytes
 	}
 	return nil

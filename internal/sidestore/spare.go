@@ -11,10 +11,10 @@ package sidestore
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"slices"
-	"syscall"
 	"time"
+
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 const (
@@ -71,7 +71,7 @@ func (l *spareList) takeNearest(sizeBytes int64) *orphan {
 // The time for which a pin has kept the file since releaseTime counts towards spareTimeout.
 func (s *Store) addSpareLocked(file *orphan, releaseTime time.Time) bool {
 	timeout := time.Until(releaseTime.Add(spareTimeout))
-	spares, headroomBytes := &s.spares, s.space.getImportHeadroomBytes()
+	spares, headroomBytes := &s.spares, s.space.GetImportHeadroomBytes()
 	if s.ctx.Err() != nil || timeout <= 0 || len(s.writers) == 0 || len(spares.files) >= maxSpareCount ||
 		headroomBytes < minSpareHeadroomBytes || spares.totalBytes+file.chargedBytes > headroomBytes/spareSpaceDivisor {
 		return false
@@ -108,7 +108,7 @@ func (s *Store) dropAllSparesLocked() {
 func (s *Store) reuseSpare(stagedName string, sizeBytes int64) (file *dataFile) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	spare := s.spares.takeNearest(roundUpToBlock(sizeBytes))
+	spare := s.spares.takeNearest(disk.RoundUpToBlock(sizeBytes))
 	if spare == nil {
 		return nil
 	}
@@ -120,13 +120,13 @@ func (s *Store) reuseSpare(stagedName string, sizeBytes int64) (file *dataFile) 
 		return nil
 	}
 	delete(s.orphans, spare.name)
-	s.space.addSideBytes(-spare.chargedBytes)
+	s.space.AddSideBytes(-spare.chargedBytes)
 	return file
 }
 
 // openSpare may leave a file at stagedName if it fails. Create replaces it.
 func (s *Store) openSpare(spareName, stagedName string, sizeBytes int64) (*dataFile, error) {
-	spareBytes, err := s.getUnsharedSize(s.getPath(spareName))
+	spareBytes, err := disk.GetUnsharedSize(s.fs, s.getPath(spareName))
 	if err != nil {
 		return nil, err
 	}
@@ -136,22 +136,9 @@ func (s *Store) openSpare(spareName, stagedName string, sizeBytes int64) (*dataF
 	}
 	if spareBytes > sizeBytes {
 		// A size within a block would make the file system read and zero that block.
-		if err := truncateFile(file, sizeBytes&^(blockBytes-1)); err != nil {
+		if err := disk.TruncateFile(file, sizeBytes&^(disk.BlockBytes-1)); err != nil {
 			return nil, errors.Join(err, file.Close())
 		}
 	}
 	return newDataFile(file), nil
-}
-
-// getUnsharedSize fails unless changing the file is known to affect no other
-// name. Clone, a repair and an operator's backup all make hard links.
-func (s *Store) getUnsharedSize(path string) (int64, error) {
-	info, err := s.fs.Stat(path)
-	if err != nil {
-		return 0, err
-	}
-	if status, ok := info.Sys().(*syscall.Stat_t); !ok || status.Nlink != 1 {
-		return 0, fmt.Errorf("file %s may have other hard links", path)
-	}
-	return info.Size(), nil
 }

@@ -11,13 +11,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/faultfs"
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 // newSpareFixture returns a store on real files, which have link counts, and a
 // running upload, during which released files become spares.
 func newSpareFixture(t *testing.T, fs vfs.FS, directory string) (*fixture, *Writer) {
 	f := &fixture{t: t, Store: openStore(t, Config{FS: fs, Directory: directory})}
-	if f.space.getImportHeadroomBytes() < 2*minSpareHeadroomBytes {
+	if f.space.GetImportHeadroomBytes() < 2*minSpareHeadroomBytes {
 		t.Skip("the temporary directory has too little free space for spares")
 	}
 	running, err := f.Stage(StageRequest{GroupID: testGroupID, UploadID: []byte("running"), SizeBytes: 1})
@@ -33,7 +34,7 @@ func TestSpareIsOverwrittenByAnUploadOfAnotherSize(t *testing.T) {
 			f.importPayload(name, data)
 			require.Equal(t, []string{name.String()}, f.listFiles(), "the previous file is still there")
 			requireFileData(t, f.fs, f.getPath(name.String()), data)
-			require.Equal(t, roundUpToBlock(int64(sizeBytes))+blockBytes, f.GetSpace().UsedBytes)
+			require.Equal(t, disk.RoundUpToBlock(int64(sizeBytes))+disk.BlockBytes, f.GetSpace().UsedBytes)
 			f.Release([]FileName{name})
 			require.Len(t, f.listFiles(), 1, "the released file is not a spare")
 		}
@@ -110,11 +111,11 @@ func TestFailedReuseLeavesNoStagedFile(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		running, err := f.Stage(StageRequest{GroupID: testGroupID, UploadID: []byte("running"), SizeBytes: 1})
 		require.NoError(t, err)
-		f.importPayload(makeName(1, 1), generateData(1, 100*blockBytes))
+		f.importPayload(makeName(1, 1), generateData(1, 100*disk.BlockBytes))
 		f.Release([]FileName{makeName(1, 1)})
 		// As with EMFILE, the rename succeeds, and then no file can be opened.
 		f.setRules(faultfs.Rule{Operations: []faultfs.Operation{faultfs.OperationOpen, faultfs.OperationCreate}, Error: faultfs.EIO})
-		_, err = stageData(f.Store, "failed", generateData(2, 100*blockBytes))
+		_, err = stageData(f.Store, "failed", generateData(2, 100*disk.BlockBytes))
 		require.ErrorIs(t, err, syscall.EIO)
 		f.setRules()
 		running.Abort()

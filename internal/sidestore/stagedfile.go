@@ -10,6 +10,7 @@ import (
 
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/scheduler"
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 // maxSyncCount limits the concurrent file syncs. The chunks are on the device by then, so a sync moves
@@ -55,7 +56,7 @@ func (f *stagedFile) run() {
 	for _, write := range unwritten {
 		write.complete()
 	}
-	s.space.cancelReservation(reservedBytes - f.accountedBytes)
+	s.space.CancelReservation(reservedBytes - f.accountedBytes)
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -71,8 +72,8 @@ func (f *stagedFile) recordError(err error) {
 	if err == nil {
 		return
 	}
-	if isDiskFull(err) {
-		f.writer.store.space.requestPoll()
+	if disk.IsFull(err) {
+		f.writer.store.space.RequestPoll()
 		err = fmt.Errorf("%w: %w", ErrNoSpace, err)
 	}
 	f.writer.cancel(err)
@@ -126,7 +127,7 @@ func (f *stagedFile) startWrite(write chunkWrite, reservedBytes int64) error {
 		return err
 	}
 	if f.file.isDirect.Load() {
-		alignedBytes := len(data) &^ (blockBytes - 1)
+		alignedBytes := len(data) &^ (disk.BlockBytes - 1)
 		data, f.tail = data[:alignedBytes], slices.Clone(data[alignedBytes:])
 	}
 	f.writes.Go(func() {
@@ -144,7 +145,7 @@ func (f *stagedFile) acquirePermit(sizeBytes int64) (*scheduler.Permit, error) {
 	if w.request.SizeBytes != UnknownSize && w.request.SizeBytes <= ChunkBytes {
 		class = scheduler.ClassAppend
 	}
-	return w.store.queue.Acquire(w.ctx, scheduler.Request{Class: w.getPriority().getClass(class), GroupID: w.key.groupID, CostBytes: roundUpToBlock(sizeBytes)})
+	return w.store.GetQueue().Acquire(w.ctx, scheduler.Request{Class: w.getPriority().getClass(class), GroupID: w.key.groupID, CostBytes: disk.RoundUpToBlock(sizeBytes)})
 }
 
 // createFile does nothing if the file exists. The kernel serializes creates and
@@ -182,14 +183,14 @@ func (f *stagedFile) allocateSpace(endOffset, reservedBytes int64) error {
 	if sizeBytes == UnknownSize || sizeBytes > reservedBytes {
 		sizeBytes = reservedBytes
 	}
-	err := allocateBlocks(f.file.File, sizeBytes)
+	err := disk.AllocateBlocks(f.file.File, sizeBytes)
 	if errors.Is(err, errors.ErrUnsupported) {
 		sizeBytes, err = endOffset, nil
 	} else {
 		f.allocatedBytes = sizeBytes
 	}
-	s.space.consumeReservation(roundUpToBlock(sizeBytes) - f.accountedBytes)
-	f.accountedBytes = roundUpToBlock(sizeBytes)
+	s.space.ConsumeReservation(disk.RoundUpToBlock(sizeBytes) - f.accountedBytes)
+	f.accountedBytes = disk.RoundUpToBlock(sizeBytes)
 	return err
 }
 
@@ -204,14 +205,14 @@ func (f *stagedFile) syncFile(sizeBytes int64) error {
 	}
 	defer s.syncPermits.Release(1)
 	if f.allocatedBytes > sizeBytes {
-		if err := truncateFile(f.file.File, sizeBytes); err != nil {
+		if err := disk.TruncateFile(f.file.File, sizeBytes); err != nil {
 			return err
 		}
-		s.space.addSideBytes(roundUpToBlock(sizeBytes) - f.accountedBytes)
+		s.space.AddSideBytes(disk.RoundUpToBlock(sizeBytes) - f.accountedBytes)
 		f.writer.mu.Lock()
-		f.writer.reservedBytes -= f.accountedBytes - roundUpToBlock(sizeBytes)
+		f.writer.reservedBytes -= f.accountedBytes - disk.RoundUpToBlock(sizeBytes)
 		f.writer.mu.Unlock()
-		f.accountedBytes = roundUpToBlock(sizeBytes)
+		f.accountedBytes = disk.RoundUpToBlock(sizeBytes)
 	}
 	if len(f.tail) > 0 {
 		if err := f.file.writeTail(f.tail, sizeBytes-int64(len(f.tail))); err != nil {

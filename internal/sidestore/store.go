@@ -1,5 +1,4 @@
-// Package sidestore owns a node's payload files, its disk scheduler and its
-// space accounting.
+// Package sidestore owns a node's payload files.
 //
 // A payload passes through these steps:
 //
@@ -15,7 +14,6 @@
 package sidestore
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,13 +25,12 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/milvale/sidelog/internal/scheduler"
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 var (
 	// ErrInProgress means that another Writer has the same group and upload ID.
 	ErrInProgress = errors.New("the upload is already being written")
-	// ErrNoSpace means that a reservation was refused or the file system is full.
-	ErrNoSpace = errors.New("not enough disk space")
 	// ErrDamaged means that a side file is missing, unreadable or corrupt.
 	ErrDamaged = errors.New("the side file is damaged")
 	// ErrMismatch means that the written chunks differ from the declared size or manifest.
@@ -65,14 +62,14 @@ type Config struct {
 
 // Store manages the side files of all groups. It is safe for concurrent use.
 type Store struct {
+	*disk.Volume
+
 	config        Config
 	fs            vfs.FS
 	logger        *slog.Logger
 	directoryPath string
 	directory     vfs.File
-	overlay       *overlayFS
-	queue         *scheduler.Queue
-	space         *spaceAccount
+	space         *disk.Account
 	verifyPool    *ChunkPool
 	createPermit  *semaphore.Weighted
 	syncPermits   *semaphore.Weighted
@@ -86,8 +83,6 @@ type Store struct {
 	closeOnce    func() error
 
 	syncedBytes, readBytes atomic.Int64
-	isStopping             atomic.Bool
-	hasFlushBacklog        atomic.Bool
 
 	// mu is never held across a write, a sync or a scheduler wait.
 	mu sync.Mutex
@@ -116,8 +111,6 @@ func Open(config Config) (*Store, error) {
 		fs:            config.FS,
 		logger:        config.Logger,
 		directoryPath: config.FS.PathJoin(config.Directory, DirectoryName),
-		overlay:       newOverlayFS(config.FS),
-		queue:         cmp.Or(config.Scheduler, scheduler.New(0)).NewQueue(diskResource),
 		verifyPool:    NewChunkPool(2 * ReadAheadChunkCount * ChunkBytes),
 		createPermit:  semaphore.NewWeighted(1),
 		syncPermits:   semaphore.NewWeighted(maxSyncCount),
@@ -139,8 +132,11 @@ func Open(config Config) (*Store, error) {
 		return nil, fmt.Errorf("create side directory %s: %w", s.directoryPath, err)
 	}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
-	s.space = newSpaceAccount(s.fs, config.Directory, config.MaxDiskBytes, s.logger)
-	s.goroutines.Go(func() { s.space.runPoller(s.ctx, s.overlay) })
+	s.Volume = disk.Open(s.ctx, disk.Config{
+		FS: s.fs, Directory: config.Directory, MaxDiskBytes: config.MaxDiskBytes, Scheduler: config.Scheduler, Logger: s.logger,
+		RemoveStagedFiles: s.removeStagedFiles, OnFatal: s.fail,
+	})
+	s.space = s.GetAccount()
 	s.goroutines.Go(s.runUnlinker)
 	return s, nil
 }
@@ -154,6 +150,7 @@ func (s *Store) shutDown() error {
 	s.cancel(ErrClosed)
 	s.mu.Unlock()
 	s.goroutines.Wait()
+	s.WaitUntilStopped()
 
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/internal/scheduler"
+	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
@@ -65,7 +66,7 @@ func (s *Store) drainUnlinkQueue() error {
 	for len(s.unlinkQueue) > 0 && s.ctx.Err() == nil {
 		ctx, cancel := context.WithDeadline(s.ctx, s.unlinkQueue[0].queueTime.Add(maxUnlinkDelay))
 		s.mu.Unlock()
-		permit, timeoutErr := s.queue.Acquire(ctx, scheduler.Request{Class: scheduler.ClassMaintenance, CostBytes: ChunkBytes})
+		permit, timeoutErr := s.GetQueue().Acquire(ctx, scheduler.Request{Class: scheduler.ClassMaintenance, CostBytes: ChunkBytes})
 		cancel()
 		s.mu.Lock()
 		var err error
@@ -87,23 +88,12 @@ func (s *Store) shrinkLocked(file *orphan) bool {
 	if remainingBytes <= 0 || file.busy || s.orphans[file.name] != file {
 		return false
 	}
-	if s.runIOLocked(&file.busy, func() error { return s.truncateUnshared(s.getPath(file.name), remainingBytes) }) != nil {
+	if s.runIOLocked(&file.busy, func() error { return disk.TruncateUnshared(s.fs, s.getPath(file.name), remainingBytes) }) != nil {
 		return false // The unlink frees the rest.
 	}
 	file.chargedBytes = remainingBytes
-	s.space.addSideBytes(-unlinkBatchBytes)
+	s.space.AddSideBytes(-unlinkBatchBytes)
 	return true
-}
-
-func (s *Store) truncateUnshared(path string, maxSizeBytes int64) error {
-	if sizeBytes, err := s.getUnsharedSize(path); err != nil || sizeBytes <= maxSizeBytes {
-		return err
-	}
-	file, err := s.fs.OpenReadWrite(path, writeCategory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(truncateFile(file, maxSizeBytes), file.Close())
 }
 
 // unlinkBatchLocked unlinks from the head of the queue. A file that fails moves
@@ -138,6 +128,6 @@ func (s *Store) unlinkLocked(file *orphan) error {
 		return fmt.Errorf("unlink side file %s: %w", file.name, err)
 	}
 	delete(s.orphans, file.name)
-	s.space.addSideBytes(-file.chargedBytes)
+	s.space.AddSideBytes(-file.chargedBytes)
 	return nil
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"sync"
 	"time"
+
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 // writeHealth observes the disk operations of staged files, because a store
@@ -30,7 +32,7 @@ func (h *writeHealth) observe(operation func() error) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	delete(h.running, startTime)
-	h.needsProbe = h.needsProbe || (err != nil && !isDiskFull(err))
+	h.needsProbe = h.needsProbe || (err != nil && !disk.IsFull(err))
 	return err
 }
 
@@ -74,15 +76,15 @@ func (s *Store) ProbeWrites(ctx context.Context) error {
 }
 
 func (s *Store) stageProbe(ctx context.Context) error {
-	chunk, err := s.verifyPool.Get(ctx, blockBytes)
+	chunk, err := s.verifyPool.Get(ctx, disk.BlockBytes)
 	if err != nil {
 		return err
 	}
 	defer chunk.Release()
 	clear(chunk.Bytes())
-	chunk.Seal(blockBytes)
+	chunk.Seal(disk.BlockBytes)
 	// No group has ID 0.
-	writer, err := s.Stage(StageRequest{UploadID: []byte("probe"), SizeBytes: blockBytes, Priority: PriorityUrgent})
+	writer, err := s.Stage(StageRequest{UploadID: []byte("probe"), SizeBytes: disk.BlockBytes, Priority: PriorityUrgent})
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
@@ -109,7 +110,7 @@ func (s *Store) Stage(request StageRequest) (*Writer, error) {
 	if s.writers[w.key] != nil {
 		return nil, fmt.Errorf("stage upload %x of group %d: %w", request.UploadID, request.GroupID, ErrInProgress)
 	}
-	if err := s.space.reserve(w.reservedBytes, request.Priority); err != nil {
+	if err := s.space.Reserve(w.reservedBytes, request.Priority != PriorityImport); err != nil {
 		s.dropAllSparesLocked()
 		return nil, err
 	}
@@ -157,7 +158,7 @@ func (w *Writer) queueChunk(chunk *Chunk, onWritten func()) error {
 	if err := context.Cause(w.ctx); err != nil {
 		return err
 	}
-	if err := w.growReservationLocked(roundUpToBlock(endOffset)); err != nil {
+	if err := w.growReservationLocked(disk.RoundUpToBlock(endOffset)); err != nil {
 		return err
 	}
 	chunk.Retain()

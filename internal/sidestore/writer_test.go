@@ -14,6 +14,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/faultfs"
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 func makeRule(operation faultfs.Operation, rule faultfs.Rule) faultfs.Rule {
@@ -33,7 +34,7 @@ func TestFileContainsExactlyThePayload(t *testing.T) {
 		store := openStore(t, Config{FS: fs, Directory: fs.PathJoin(t.TempDir(), "a", "b")})
 		var index uint64
 		var usedBytes int64
-		for _, sizeBytes := range []int{0, 1, blockBytes, 256<<10 + 1, ChunkBytes, ChunkBytes + 5, 3*ChunkBytes - 1} {
+		for _, sizeBytes := range []int{0, 1, disk.BlockBytes, 256<<10 + 1, ChunkBytes, ChunkBytes + 5, 3*ChunkBytes - 1} {
 			for _, declaredBytes := range []int64{int64(sizeBytes), UnknownSize} {
 				index++
 				t.Run(fmt.Sprintf("%s/size=%d/declared=%d", fsName, sizeBytes, declaredBytes), func(t *testing.T) {
@@ -51,7 +52,7 @@ func TestFileContainsExactlyThePayload(t *testing.T) {
 					require.NoError(t, err)
 					requireFileData(t, fs, store.getPath(name.String()), data)
 					require.NoError(t, store.Verify(t.Context(), Reference{name, payload.Manifest()}))
-					usedBytes += roundUpToBlock(int64(sizeBytes))
+					usedBytes += disk.RoundUpToBlock(int64(sizeBytes))
 					require.Equal(t, usedBytes, store.GetSpace().UsedBytes)
 				})
 			}
@@ -114,7 +115,7 @@ func TestAbortFreesTheUploadIDAndCompletesEveryChunk(t *testing.T) {
 			require.NoError(t, writer.WriteChunk(chunk, func() { completedCount.Add(1) }))
 		}
 		synctest.Wait()
-		require.EqualValues(t, int(diskResource.InitialBytes)/ChunkBytes, startedCount.Load(), "one upload fills the scheduler's bound")
+		require.EqualValues(t, f.GetQueue().GetStats().LimitBytes/ChunkBytes, startedCount.Load(), "one upload fills the scheduler's bound")
 
 		writer.Abort()
 		require.ErrorIs(t, writer.WriteChunk(chunk, nil), ErrAborted)

@@ -28,6 +28,7 @@ import (
 
 	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 const (
@@ -156,7 +157,7 @@ func (d *Directory) createMarker(store *logstore.Store) error {
 	const temporaryName = "stamp.tmp"
 	record := d.GetRecord()
 	var name markerName
-	err := sidestore.RetryWithBallast(d.fs, d.path, func() error {
+	err := disk.RetryWithBallast(d.fs, d.path, func() error {
 		file, err := d.fs.Create(d.Join(temporaryName), vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return err

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 // RecordFileName is the file that holds the Record.
@@ -70,7 +71,7 @@ func (d *Directory) UpdateRecord(update func(*Record)) error {
 	if err != nil {
 		return err
 	}
-	if err := sidestore.RetryWithBallast(d.fs, d.path, func() error { return d.writeRecordFile(data) }); err != nil {
+	if err := disk.RetryWithBallast(d.fs, d.path, func() error { return d.writeRecordFile(data) }); err != nil {
 		return fmt.Errorf("write %s: %w", RecordFileName, err)
 	}
 	d.record.Store(&updated)

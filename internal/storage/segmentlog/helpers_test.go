@@ -19,6 +19,7 @@ import (
 
 	"github.com/milvale/sidelog/internal/faultfs"
 	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 const (
@@ -212,7 +213,7 @@ func (l *testLog) listSegmentPaths() (paths []string) {
 	names, err := l.fs.List(testDirectory)
 	require.NoError(l.t, err)
 	for _, name := range slices.Sorted(slices.Values(names)) {
-		if strings.HasPrefix(name, sidestore.SegmentPrefix) {
+		if strings.HasPrefix(name, disk.SegmentPrefix) {
 			paths = append(paths, testDirectory+"/"+name)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 const (
@@ -52,13 +53,13 @@ func (l *Log) newSegment(number uint64, hasSurvivors bool) *segment {
 	if hasSurvivors {
 		suffix = survivorSuffix
 	}
-	name := fmt.Sprintf("%s%08d%s", sidestore.SegmentPrefix, number, suffix)
+	name := fmt.Sprintf("%s%08d%s", disk.SegmentPrefix, number, suffix)
 	return &segment{number: number, hasSurvivors: hasSurvivors, path: l.config.FS.PathJoin(l.config.Directory, name)}
 }
 
 // parseSegmentName returns nil for the name of any other file.
 func (l *Log) parseSegmentName(name string) *segment {
-	digits, _, _ := strings.Cut(strings.TrimPrefix(name, sidestore.SegmentPrefix), ".")
+	digits, _, _ := strings.Cut(strings.TrimPrefix(name, disk.SegmentPrefix), ".")
 	number, err := strconv.ParseUint(digits, 10, 63)
 	if s := l.newSegment(number, strings.HasSuffix(name, survivorSuffix)); err == nil && l.config.FS.PathBase(s.path) == name {
 		return s
@@ -93,11 +94,11 @@ func (l *Log) createSegment(hasSurvivors bool) (_ *segmentWriter, err error) {
 	l.mutex.Unlock()
 	switch {
 	case hasSurvivors:
-		w.file, err = l.config.FS.Create(s.path, sidestore.SurvivorCategory)
+		w.file, err = l.config.FS.Create(s.path, disk.SurvivorCategory)
 	case spare != nil:
-		w.file, err = l.config.FS.ReuseForWrite(spare.path, s.path, sidestore.SegmentCategory)
+		w.file, err = l.config.FS.ReuseForWrite(spare.path, s.path, disk.SegmentCategory)
 	default:
-		w.file, err = l.config.FS.Create(s.path, sidestore.SegmentCategory)
+		w.file, err = l.config.FS.Create(s.path, disk.SegmentCategory)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("create segment: %w", err)

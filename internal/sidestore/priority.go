@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/milvale/sidelog/internal/scheduler"
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 // Priority says who waits for an operation.
@@ -23,14 +24,8 @@ func (p Priority) getClass(clientClass scheduler.Class) scheduler.Class {
 	return [...]scheduler.Class{clientClass, scheduler.ClassQuorum, scheduler.ClassCatchUp}[p]
 }
 
-// diskResource has a minimum at which 1 MiB writes of 0.5 ms stay below a quota of 16 MiB/s.
-var diskResource = scheduler.Resource{Name: "disk", MinBytes: 8 << 10, InitialBytes: 2 << 20, MaxBytes: 16 << 20}
-
-// GetQueue returns the disk's queue. A permit is never held across a wait for the network or for memory.
-func (s *Store) GetQueue() *scheduler.Queue { return s.queue }
-
 // ScheduleRead runs read, which reads about sizeBytes of the main store, under the
 // disk scheduler. read must not wait for the network or for other scheduled I/O.
 func (s *Store) ScheduleRead(ctx context.Context, priority Priority, sizeBytes int64, read func() error) error {
-	return s.queue.Run(ctx, scheduler.Request{Class: priority.getClass(scheduler.ClassRead), CostBytes: roundUpToBlock(sizeBytes)}, read)
+	return s.GetQueue().Run(ctx, scheduler.Request{Class: priority.getClass(scheduler.ClassRead), CostBytes: disk.RoundUpToBlock(sizeBytes)}, read)
 }

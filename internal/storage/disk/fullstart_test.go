@@ -1,4 +1,4 @@
-package sidestore
+package disk
 
 import (
 	"syscall"

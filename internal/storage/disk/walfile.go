@@ -1,4 +1,4 @@
-package sidestore
+package disk
 
 import "github.com/cockroachdb/pebble/v2/vfs"
 

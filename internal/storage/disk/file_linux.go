@@ -1,4 +1,4 @@
-package sidestore
+package disk
 
 import (
 	"errors"
@@ -41,9 +41,9 @@ func callFtruncate(file vfs.File, sizeBytes int64) error {
 	return runSystemCall("ftruncate", file, func(descriptor int) error { return unix.Ftruncate(descriptor, sizeBytes) })
 }
 
-// writeBack sends dirty pages to the device and waits. It gives no durability,
+// WriteBack sends dirty pages to the device and waits. It gives no durability,
 // but it consumes a write error, so the caller must not ignore one.
-func writeBack(file vfs.File, offset, lengthBytes int64) error {
+func WriteBack(file vfs.File, offset, lengthBytes int64) error {
 	err := runSystemCall("sync_file_range", file, func(descriptor int) error {
 		return unix.SyncFileRange(descriptor, offset, lengthBytes, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
 	})

@@ -1,4 +1,4 @@
-package sidestore
+package disk
 
 import (
 	"errors"
@@ -12,6 +12,8 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/milvale/sidelog/internal/localfile"
 )
 
 const (
@@ -146,7 +148,7 @@ func (o *overlayFS) Unwrap() vfs.FS { return o.FS }
 func (o *overlayFS) getRequiredBytes() int64 {
 	_, unlock := o.lock()
 	defer unlock()
-	return o.sizeBytes + int64(len(o.files))*roundUpToBlock(1)
+	return o.sizeBytes + int64(len(o.files))*RoundUpToBlock(1)
 }
 
 // errOverlayUndecided means that a restart may find either MANIFEST, so that neither may change.
@@ -169,7 +171,7 @@ func (o *overlayFS) persistFiles() (err error) {
 				copies[path] = file
 			}
 		}
-		return SyncDirectory(o.FS, o.directory)
+		return localfile.SyncDirectoryFS(o.FS, o.directory)
 	}
 	if err = copyFiles(false); err == nil {
 		if err = copyFiles(true); err != nil {
@@ -192,7 +194,7 @@ func (o *overlayFS) persistFiles() (err error) {
 	for _, path := range o.deferredRemovals {
 		_ = o.FS.Remove(path) // As above.
 	}
-	_ = SyncDirectory(o.FS, o.directory) // Some file systems free the space only now.
+	_ = localfile.SyncDirectoryFS(o.FS, o.directory) // Some file systems free the space only now.
 	o.memory, o.files = nil, nil
 	o.isActive.Store(false)
 	return nil
@@ -211,7 +213,7 @@ func (o *overlayFS) copyToDisk(path string) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err = io.CopyBuffer(struct{ io.Writer }{file}, source, make([]byte, ChunkBytes)); err == nil {
+	if _, err = io.CopyBuffer(struct{ io.Writer }{file}, source, make([]byte, minImportBytes)); err == nil {
 		err = file.Sync()
 	}
 	if err == nil {

@@ -1,10 +1,12 @@
-package sidestore
+package disk
 
 import (
 	"errors"
 	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/milvale/sidelog/internal/localfile"
 )
 
 const (
@@ -35,11 +37,11 @@ func newBallast(fs vfs.FS, path string, logger *slog.Logger) ballast {
 }
 
 // RetryWithBallast repeats operation if it hit a full disk and removing a ballast
-// of the data directory freed space. It needs no open Store.
+// of the data directory freed space. It needs no open Volume.
 func RetryWithBallast(fs vfs.FS, directory string, operation func() error) error {
 	err := operation()
 	for _, name := range []string{ballastFileName, startBallastFileName} {
-		if isDiskFull(err) && fs.Remove(fs.PathJoin(directory, name)) == nil && SyncDirectory(fs, directory) == nil {
+		if IsFull(err) && fs.Remove(fs.PathJoin(directory, name)) == nil && localfile.SyncDirectoryFS(fs, directory) == nil {
 			err = operation()
 		}
 	}
@@ -68,7 +70,7 @@ func (b *ballast) createFile(sizeBytes int64) {
 			_, err = file.Write(make([]byte, min(sizeBytes, maxWrittenBallastBytes)))
 		}
 		// A start after a power loss may need the space.
-		err = errors.Join(err, file.Sync(), file.Close(), SyncDirectory(b.fs, b.fs.PathDir(b.path)))
+		err = errors.Join(err, file.Sync(), file.Close(), localfile.SyncDirectoryFS(b.fs, b.fs.PathDir(b.path)))
 	}
 	if err != nil {
 		b.logger.Debug("cannot create the ballast file", "path", b.path, "error", err)
@@ -81,11 +83,11 @@ func (b *ballast) growFile(sizeBytes int64) {
 	defer func() { <-b.token }()
 	file, err := b.fs.OpenReadWrite(b.path, vfs.WriteCategoryUnspecified)
 	if err == nil {
-		if err = allocateBlocks(file, sizeBytes); errors.Is(err, errors.ErrUnsupported) {
+		if err = AllocateBlocks(file, sizeBytes); errors.Is(err, errors.ErrUnsupported) {
 			currentBytes := min(b.measureBytes(), sizeBytes)
 			_, err = file.WriteAt(make([]byte, min(sizeBytes-currentBytes, maxGrowthBytes)), currentBytes)
 		}
-		err = errors.Join(err, file.Sync(), file.Close(), SyncDirectory(b.fs, b.fs.PathDir(b.path)))
+		err = errors.Join(err, file.Sync(), file.Close(), localfile.SyncDirectoryFS(b.fs, b.fs.PathDir(b.path)))
 	}
 	if err != nil {
 		b.logger.Debug("cannot extend the ballast file", "path", b.path, "error", err)
@@ -111,7 +113,7 @@ func (b *ballast) shrinkFile(releasedBytes int64) bool {
 	if sizeBytes == 0 {
 		return false
 	}
-	err := truncateDurably(b.fs, b.path, max(sizeBytes-roundUpToBlock(releasedBytes), 0))
+	err := truncateDurably(b.fs, b.path, max(sizeBytes-RoundUpToBlock(releasedBytes), 0))
 	if errors.Is(err, errors.ErrUnsupported) {
 		err = b.fs.Remove(b.path)
 	}
@@ -123,7 +125,7 @@ func computeBallastBytes(quota, disk spaceLimit) int64 {
 }
 
 // fillStartBallast creates the start ballast if it is missing or nearly spent.
-func (a *spaceAccount) fillStartBallast() {
+func (a *Account) fillStartBallast() {
 	a.mu.Lock()
 	sizeBytes := computeBallastBytes(a.getLimitsLocked()) / 4
 	a.mu.Unlock()

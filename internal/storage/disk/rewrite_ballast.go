@@ -1,4 +1,4 @@
-package sidestore
+package disk
 
 import "math/bits"
 
@@ -22,17 +22,17 @@ func GetSegmentBytes(capacityBytes int64) int64 {
 
 // getRewriteBallastBytes returns the size that the rewrite ballast should have, and that of one step.
 // A quarter of a segment is added for the commit and the checkpoints around the copy.
-func (a *spaceAccount) getRewriteBallastBytes() (sizeBytes, stepBytes int64) {
+func (a *Account) getRewriteBallastBytes() (sizeBytes, stepBytes int64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	sizeBytes = GetSegmentBytes(min(a.maxDiskBytes, a.diskTotalBytes)) * 5 / 4
 	// No copy exceeds the main store. Rounding up to a power of two makes growth rare.
 	sizeBytes = min(sizeBytes, min(a.mainStoreBytes, 1)<<bits.Len64(uint64(a.mainStoreBytes)))
-	return roundUpToBlock(sizeBytes), max(startBallastStepBytes, sizeBytes/rewriteBallastStepCount)
+	return RoundUpToBlock(sizeBytes), max(startBallastStepBytes, sizeBytes/rewriteBallastStepCount)
 }
 
 // fillRewriteBallast leaves two steps free, so that it never takes back a step that was just released.
-func (a *spaceAccount) fillRewriteBallast() {
+func (a *Account) fillRewriteBallast() {
 	sizeBytes, stepBytes := a.getRewriteBallastBytes()
 	currentBytes := a.rewriteBallast.measureBytes()
 	if sizeBytes = min(sizeBytes, currentBytes+a.measureFreeBytes()-2*stepBytes); sizeBytes > currentBytes {
@@ -41,7 +41,7 @@ func (a *spaceAccount) fillRewriteBallast() {
 }
 
 // releaseRewriteStep reports whether it freed space.
-func (a *spaceAccount) releaseRewriteStep() bool {
+func (a *Account) releaseRewriteStep() bool {
 	_, stepBytes := a.getRewriteBallastBytes()
 	return a.rewriteBallast.shrinkFile(stepBytes)
 }

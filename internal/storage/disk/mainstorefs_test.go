@@ -1,8 +1,7 @@
-package sidestore
+package disk
 
 import (
 	"bytes"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
@@ -13,9 +12,7 @@ import (
 
 func TestTableRemovalShrinksOnlyUnsharedFiles(t *testing.T) {
 	directory := t.TempDir()
-	store, err := Open(Config{FS: vfs.Default, Directory: directory, Logger: slog.New(slog.DiscardHandler)})
-	require.NoError(t, err)
-	defer func() { require.NoError(t, store.Close()) }()
+	volume := openVolume(t, vfs.Default, directory)
 	path, data := filepath.Join(directory, "000001.sst"), bytes.Repeat([]byte{1}, 3*removalStepBytes)
 	removeAndGetSize := func(linkPath string) int64 {
 		require.NoError(t, os.WriteFile(path, data, 0o600))
@@ -25,7 +22,7 @@ func TestTableRemovalShrinksOnlyUnsharedFiles(t *testing.T) {
 		file, err := os.Open(path)
 		require.NoError(t, err)
 		defer file.Close()
-		require.NoError(t, store.MainStoreFS().Remove(path))
+		require.NoError(t, volume.MainStoreFS().Remove(path))
 		require.NoFileExists(t, path)
 		info, err := file.Stat()
 		require.NoError(t, err)

@@ -1,4 +1,4 @@
-package sidestore
+package disk
 
 import (
 	"context"
@@ -44,17 +44,17 @@ const (
 // MainStoreFS returns the file system for Pebble. It schedules the write-back
 // of flushes and compactions, and answers ENOSPC by removing the ballast.
 // It remains usable after Close.
-func (s *Store) MainStoreFS() vfs.FS { return &mainStoreFS{FS: s.overlay, store: s} }
+func (v *Volume) MainStoreFS() vfs.FS { return &mainStoreFS{FS: v.overlay, volume: v} }
 
 // StopWaitingForSpace makes the main store's writes fail on a full disk, so that it can be closed.
-func (s *Store) StopWaitingForSpace() { s.isStopping.Store(true) }
+func (v *Volume) StopWaitingForSpace() { v.isStopping.Store(true) }
 
 // SetFlushBacklog says whether several memtables wait for the running flush, which then bypasses the scheduler.
-func (s *Store) SetFlushBacklog(hasBacklog bool) { s.hasFlushBacklog.Store(hasBacklog) }
+func (v *Volume) SetFlushBacklog(hasBacklog bool) { v.hasFlushBacklog.Store(hasBacklog) }
 
 type mainStoreFS struct {
 	vfs.FS
-	store *Store
+	volume *Volume
 	// walBytes counts the bytes written to the WAL.
 	walBytes atomic.Int64
 	// failedCategories holds each category of tables whose last write failed.
@@ -83,7 +83,7 @@ func (m *mainStoreFS) openFile(category vfs.DiskWriteCategory, open func() (vfs.
 
 // hasRoom reports whether a file may take blocks ahead of its writes. Under the overlay, the tables need them.
 func (m *mainStoreFS) hasRoom() bool {
-	return m.store.GetSpaceLevel() != SpaceExhausted && !m.store.overlay.isActive.Load()
+	return m.volume.GetSpaceLevel() != SpaceExhausted && !m.volume.overlay.isActive.Load()
 }
 
 func (m *mainStoreFS) Rename(oldName, newName string) error {
@@ -94,12 +94,12 @@ func (m *mainStoreFS) Rename(oldName, newName string) error {
 // discards. Pebble calls it in the background, once no version needs the table.
 // Under the overlay, the MANIFEST on the disk still does.
 func (m *mainStoreFS) Remove(path string) error {
-	if (strings.HasSuffix(path, ".sst") || isSegment(m, path)) && !m.store.overlay.isActive.Load() {
-		sizeBytes, err := m.store.getUnsharedSize(path)
-		for err == nil && sizeBytes > removalStepBytes && m.store.GetSpaceLevel() == SpaceOK && !m.store.isStopping.Load() {
+	if (strings.HasSuffix(path, ".sst") || isSegment(m, path)) && !m.volume.overlay.isActive.Load() {
+		sizeBytes, err := GetUnsharedSize(m.volume.config.FS, path)
+		for err == nil && sizeBytes > removalStepBytes && m.volume.GetSpaceLevel() == SpaceOK && !m.volume.isStopping.Load() {
 			startTime := time.Now()
 			sizeBytes -= removalStepBytes
-			err = m.store.truncateUnshared(path, sizeBytes) // After an error, the unlink frees the rest.
+			err = TruncateUnshared(m.volume.config.FS, path, sizeBytes) // After an error, the unlink frees the rest.
 			time.Sleep(min(removalPauseFactor*time.Since(startTime), maxRemovalPause))
 		}
 	}
@@ -128,15 +128,15 @@ func (m *mainStoreFS) retryWhileFull(category vfs.DiskWriteCategory, operation f
 		switch {
 		case err == nil:
 			return nil
-		case isDiskFull(err) && m.releaseSpace(category):
+		case IsFull(err) && m.releaseSpace(category):
 		case isTableCategory(category):
 			m.failedCategories.Store(category, true)
 			return err
-		case !isDiskFull(err):
+		case !IsFull(err):
 			return err
 		default:
 			time.Sleep(diskFullRetryInterval)
-			if m.store.isStopping.Load() || m.store.ctx.Err() != nil {
+			if m.volume.isStopping.Load() || m.volume.ctx.Err() != nil {
 				return err
 			}
 		}
@@ -145,13 +145,13 @@ func (m *mainStoreFS) retryWhileFull(category vfs.DiskWriteCategory, operation f
 
 // releaseSpace spends some of the ballasts that a write of category may use, and reports whether there was any.
 func (m *mainStoreFS) releaseSpace(category vfs.DiskWriteCategory) bool {
-	space := m.store.space
+	space := m.volume.space
 	switch category {
 	case compactionCategory:
 		return false
 	case flushCategory:
 		// A backlog of flushes stalls Pebble, and with it the checkpoints that free segments.
-		return space.handleDiskFull() || (m.store.hasFlushBacklog.Load() && space.releaseRewriteStep())
+		return space.handleDiskFull() || (m.volume.hasFlushBacklog.Load() && space.releaseRewriteStep())
 	case SurvivorCategory:
 		return space.handleDiskFull() || space.releaseRewriteStep() || m.releaseStartStep()
 	default:
@@ -160,7 +160,7 @@ func (m *mainStoreFS) releaseSpace(category vfs.DiskWriteCategory) bool {
 }
 
 func (m *mainStoreFS) releaseStartStep() bool {
-	return m.store.overlay.isActive.Load() && m.store.space.startBallast.shrinkFile(startBallastStepBytes)
+	return m.volume.overlay.isActive.Load() && m.volume.space.startBallast.shrinkFile(startBallastStepBytes)
 }
 
 // mainStoreFile is a file that Pebble writes sequentially.
@@ -180,7 +180,7 @@ func (f *mainStoreFile) Write(data []byte) (writtenCount int, err error) {
 		writtenCount += count
 		return err
 	})
-	f.fs.store.space.recordMainStoreWrite(int64(writtenCount))
+	f.fs.volume.space.recordMainStoreWrite(int64(writtenCount))
 	if f.category == walCategory {
 		f.fs.walBytes.Add(int64(writtenCount))
 	}
@@ -195,7 +195,7 @@ func (f *mainStoreFile) Write(data []byte) (writtenCount int, err error) {
 	switch {
 	case f.dirtyBytes < writeBackBytes:
 	case !f.isLate():
-		err = f.runScheduled(func() error { return writeBack(f.File, f.sizeBytes-f.dirtyBytes, f.dirtyBytes) })
+		err = f.runScheduled(func() error { return WriteBack(f.File, f.sizeBytes-f.dirtyBytes, f.dirtyBytes) })
 	case f.dirtyBytes >= lateWriteBackBytes:
 		// This waits only for the previous write-back, so the flush and the disk work at the same time.
 		_, err = f.File.SyncTo(f.sizeBytes)
@@ -208,7 +208,7 @@ func (f *mainStoreFile) Write(data []byte) (writtenCount int, err error) {
 // would stall all writes, which is worse than any queue delay.
 func (f *mainStoreFile) isLate() bool {
 	walBytes := f.fs.walBytes.Load() - f.startWALBytes
-	return f.category == flushCategory && (flushPace*walBytes > f.sizeBytes+lateWriteBackBytes || f.fs.store.hasFlushBacklog.Load())
+	return f.category == flushCategory && (flushPace*walBytes > f.sizeBytes+lateWriteBackBytes || f.fs.volume.hasFlushBacklog.Load())
 }
 
 // Preallocate leaves the last free blocks to the writes that need them.
@@ -237,8 +237,8 @@ func (f *mainStoreFile) runSync(sync func() error) (err error) {
 	} else {
 		err = sync()
 	}
-	if isDiskFull(err) {
-		f.fs.store.space.handleDiskFull()
+	if IsFull(err) {
+		f.fs.volume.space.handleDiskFull()
 		time.Sleep(diskFullRetryInterval)
 	}
 	return err
@@ -250,5 +250,5 @@ func (f *mainStoreFile) runScheduled(operation func() error) error {
 	if f.isLate() {
 		return operation()
 	}
-	return f.fs.store.queue.Run(context.Background(), scheduler.Request{Class: scheduler.ClassMaintenance, CostBytes: f.dirtyBytes}, operation)
+	return f.fs.volume.queue.Run(context.Background(), scheduler.Request{Class: scheduler.ClassMaintenance, CostBytes: f.dirtyBytes}, operation)
 }

@@ -1,4 +1,4 @@
-package sidestore
+package disk
 
 import (
 	"sync/atomic"
@@ -13,7 +13,7 @@ import (
 
 func TestScanHoldsOnePermitUntilItIsSuspended(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		scan := Scan{Store: f.Store}
+		scan := Scan{Volume: f.Volume}
 		scan.AddBytes(scanStepBytes - 1)
 		require.Zero(t, f.queue.GetStats().InFlightBytes)
 		for _, sizeBytes := range []int{1, scanStepBytes} {
@@ -30,7 +30,7 @@ func TestPebbleFlushWaitsForTheScheduler(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		db, err := pebble.Open("/node/db", &pebble.Options{FS: f.MainStoreFS(), FormatMajorVersion: pebble.FormatValueSeparation})
 		require.NoError(t, err)
-		require.NoError(t, db.Set([]byte("key"), generateData(1, mebibyte), pebble.Sync))
+		require.NoError(t, db.Set([]byte("key"), generateData(mebibyte), pebble.Sync))
 		permit := f.queue.Submit(scheduler.Request{CostBytes: diskResource.MaxBytes})
 		var isFlushed atomic.Bool
 		go func() { isFlushed.Store(db.Flush() == nil) }()

@@ -1,4 +1,4 @@
-package sidestore
+package disk
 
 import (
 	"errors"
@@ -26,36 +26,36 @@ const (
 
 // OpenMainStore calls open, which opens the main store in directory on MainStoreFS. If the
 // disk may lack room for the flush of its WALs, new tables stay in memory until there is room.
-func (s *Store) OpenMainStore(directory string, open func() error) error {
-	if err := s.prepareFullStart(directory); err != nil {
+func (v *Volume) OpenMainStore(directory string, open func() error) error {
+	if err := v.prepareFullStart(directory); err != nil {
 		return fmt.Errorf("prepare %s for a start on a full disk: %w", directory, err)
 	}
 	if err := open(); err != nil {
 		return err
 	}
-	if s.overlay.isActive.Load() {
-		s.goroutines.Go(s.persistOverlay)
+	if v.overlay.isActive.Load() {
+		v.goroutines.Go(v.persistOverlay)
 	} else {
-		s.space.fillStartBallast()
+		v.space.fillStartBallast()
 	}
 	return nil
 }
 
-func (s *Store) prepareFullStart(directory string) error {
-	logs, err := wal.Scan(wal.Dir{FS: s.fs, Dirname: directory})
+func (v *Volume) prepareFullStart(directory string) error {
+	logs, err := wal.Scan(wal.Dir{FS: v.config.FS, Dirname: directory})
 	if err != nil || len(logs) == 0 {
 		return nil //nolint:nilerr // The main store is new, or its own Open reports the error.
 	}
 	paths, sizes, walBytes := make([]string, len(logs)), make([]int64, len(logs)), int64(0)
 	for i, log := range logs {
 		_, paths[i] = log.SegmentLocation(0)
-		info, err := s.fs.Stat(paths[i])
+		info, err := v.config.FS.Stat(paths[i])
 		if err != nil {
 			return err
 		}
 		sizes[i], walBytes = info.Size(), walBytes+info.Size()
 	}
-	if s.space.measureFreeBytes() >= 2*walBytes+openMarginBytes {
+	if v.space.measureFreeBytes() >= 2*walBytes+openMarginBytes {
 		return nil
 	}
 	// The WALs become the only durable copy, and Pebble accepts a torn tail only in the
@@ -65,27 +65,27 @@ func (s *Store) prepareFullStart(directory string) error {
 		return fmt.Errorf("read %s: %w", paths[last], err)
 	}
 	for i, path := range paths {
-		if err := truncateDurably(s.fs, path, sizes[i]); errors.Is(err, errors.ErrUnsupported) {
+		if err := truncateDurably(v.config.FS, path, sizes[i]); errors.Is(err, errors.ErrUnsupported) {
 			return nil
 		} else if err != nil {
 			return err
 		}
 	}
-	if err := s.writeMainStoreLogsAgain(directory, paths); err != nil {
+	if err := v.writeMainStoreLogsAgain(directory, paths); err != nil {
 		return err
 	}
-	s.logger.Warn("the disk is nearly full; new tables of the main store stay in memory until there is room", "wal_bytes", walBytes)
-	return errors.Join(s.removeStagedFiles(), s.overlay.activate(directory, paths, walBytes))
+	v.config.Logger.Warn("the disk is nearly full; new tables of the main store stay in memory until there is room", "wal_bytes", walBytes)
+	return errors.Join(v.config.RemoveStagedFiles(), v.overlay.activate(directory, paths, walBytes))
 }
 
 // writeMainStoreLogsAgain makes the WALs and MANIFESTs durable, which an ordinary start replaces.
 // A failed sync may have left clean pages that the disk lacks, and another sync would skip those.
-func (s *Store) writeMainStoreLogsAgain(directory string, walPaths []string) error {
-	names, err := s.fs.List(directory)
+func (v *Volume) writeMainStoreLogsAgain(directory string, walPaths []string) error {
+	names, err := v.config.FS.List(directory)
 	for _, name := range names {
-		if path := s.fs.PathJoin(directory, name); strings.HasPrefix(name, "MANIFEST-") || slices.Contains(walPaths, path) {
+		if path := v.config.FS.PathJoin(directory, name); strings.HasPrefix(name, "MANIFEST-") || slices.Contains(walPaths, path) {
 			// A file system that copies on write needs room for it.
-			if err := s.space.retryWithBallast(func() error { return writeFileAgain(s.fs, path) }); err != nil {
+			if err := v.space.RetryWithBallast(func() error { return writeFileAgain(v.config.FS, path) }); err != nil {
 				return fmt.Errorf("write %s again: %w", path, err)
 			}
 		}
@@ -127,50 +127,39 @@ func truncateDurably(fs vfs.FS, path string, sizeBytes int64) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(truncateFile(file, sizeBytes), file.Sync(), file.Close())
-}
-
-// removeStagedFiles needs no main store, since none references a staged name.
-func (s *Store) removeStagedFiles() error {
-	names, err := s.listSideFiles()
-	for _, name := range names {
-		if strings.HasSuffix(name, StagedSuffix) {
-			err = errors.Join(err, s.fs.Remove(s.getPath(name)))
-		}
-	}
-	return err
+	return errors.Join(TruncateFile(file, sizeBytes), file.Sync(), file.Close())
 }
 
 // persistOverlay waits until truncation has freed enough space or shrunk the tables.
 // It may spend the ballast, because the removal of the replayed WALs returns the space.
-func (s *Store) persistOverlay() {
-	for isRunning := true; isRunning; isRunning = wakeup.Sleep(s.ctx, persistRetryInterval) {
-		if !s.releaseBallast(s.overlay.getRequiredBytes() + persistMarginBytes - s.space.measureFreeBytes()) {
+func (v *Volume) persistOverlay() {
+	for isRunning := true; isRunning; isRunning = wakeup.Sleep(v.ctx, persistRetryInterval) {
+		if !v.releaseBallast(v.overlay.getRequiredBytes() + persistMarginBytes - v.space.measureFreeBytes()) {
 			continue
 		}
-		switch err := s.overlay.persistFiles(); {
+		switch err := v.overlay.persistFiles(); {
 		case err == nil:
-			s.logger.Info("the main store's tables are on the disk again")
-			s.space.fillStartBallast()
-			s.space.requestPoll()
+			v.config.Logger.Info("the main store's tables are on the disk again")
+			v.space.fillStartBallast()
+			v.space.RequestPoll()
 			return
 		case errors.Is(err, errOverlayUndecided):
-			s.fail(err)
+			v.config.OnFatal(err)
 			return
 		default:
-			s.logger.Warn("cannot move the main store's tables to the disk yet", "error", err)
+			v.config.Logger.Warn("cannot move the main store's tables to the disk yet", "error", err)
 		}
 	}
 }
 
 // releaseBallast frees missingBytes, or nothing if the ballasts do not hold that much.
-func (s *Store) releaseBallast(missingBytes int64) bool {
-	ballastBytes := s.space.ballast.measureBytes()
-	if missingBytes > ballastBytes+s.space.startBallast.measureBytes() {
+func (v *Volume) releaseBallast(missingBytes int64) bool {
+	ballastBytes := v.space.ballast.measureBytes()
+	if missingBytes > ballastBytes+v.space.startBallast.measureBytes() {
 		return false
 	}
 	if missingBytes > 0 {
-		s.space.ballast.removeFile()
+		v.space.ballast.removeFile()
 	}
-	return missingBytes <= ballastBytes || s.space.startBallast.shrinkFile(missingBytes-ballastBytes)
+	return missingBytes <= ballastBytes || v.space.startBallast.shrinkFile(missingBytes-ballastBytes)
 }

@@ -1,0 +1,77 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// BlockBytes is the unit of space accounting and the alignment of direct I/O.
+const BlockBytes = 4096
+
+// RoundUpToBlock returns the space that sizeBytes take.
+func RoundUpToBlock(sizeBytes int64) int64 { return (sizeBytes + BlockBytes - 1) &^ (BlockBytes - 1) }
+
+// descriptorlessFile offers, as methods, the system calls that vfs.File lacks.
+// The files of the fault layer do, so fault tests take the same paths as a real disk.
+type descriptorlessFile interface {
+	SetDirectIO(enabled bool) error
+	Allocate(sizeBytes int64) error
+	Truncate(sizeBytes int64) error
+}
+
+func asDescriptorless(file vfs.File) (descriptorlessFile, bool) {
+	methods, ok := file.(descriptorlessFile)
+	return methods, ok && file.Fd() == vfs.InvalidFd
+}
+
+// SetDirectIO sets or clears O_DIRECT.
+func SetDirectIO(file vfs.File, enabled bool) error {
+	if methods, ok := asDescriptorless(file); ok {
+		return methods.SetDirectIO(enabled)
+	}
+	return callFcntlDirect(file, enabled)
+}
+
+// AllocateBlocks extends a file to sizeBytes without writing it.
+func AllocateBlocks(file vfs.File, sizeBytes int64) error {
+	if methods, ok := asDescriptorless(file); ok {
+		return methods.Allocate(sizeBytes)
+	}
+	return callFallocate(file, sizeBytes)
+}
+
+// TruncateFile sets the size of a file.
+func TruncateFile(file vfs.File, sizeBytes int64) error {
+	if methods, ok := asDescriptorless(file); ok {
+		return methods.Truncate(sizeBytes)
+	}
+	return callFtruncate(file, sizeBytes)
+}
+
+// GetUnsharedSize fails unless changing the file is known to affect no other
+// name. Clone, a repair and an operator's backup all make hard links.
+func GetUnsharedSize(fs vfs.FS, path string) (int64, error) {
+	info, err := fs.Stat(path)
+	if err != nil {
+		return 0, err
+	}
+	if status, ok := info.Sys().(*syscall.Stat_t); !ok || status.Nlink != 1 {
+		return 0, fmt.Errorf("file %s may have other hard links", path)
+	}
+	return info.Size(), nil
+}
+
+// TruncateUnshared shrinks a file that has no other name to maxSizeBytes.
+func TruncateUnshared(fs vfs.FS, path string, maxSizeBytes int64) error {
+	if sizeBytes, err := GetUnsharedSize(fs, path); err != nil || sizeBytes <= maxSizeBytes {
+		return err
+	}
+	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(TruncateFile(file, maxSizeBytes), file.Close())
+}

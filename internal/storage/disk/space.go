@@ -1,0 +1,329 @@
+package disk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/dustin/go-humanize"
+
+	"github.com/milvale/sidelog/internal/wakeup"
+)
+
+// ErrNoSpace means that a reservation was refused or the file system is full.
+var ErrNoSpace = errors.New("not enough disk space")
+
+// SpaceLevel says which writes a node accepts. Higher levels refuse more.
+type SpaceLevel uint8
+
+const (
+	// SpaceOK accepts everything that fits.
+	SpaceOK SpaceLevel = iota
+	// SpaceImportsRefused refuses new imports; catch-up fetches may still fit.
+	SpaceImportsRefused
+	// SpaceWritesRefused also refuses small writes.
+	SpaceWritesRefused
+	// SpaceExhausted leaves room only for votes, truncation and deletion.
+	SpaceExhausted
+)
+
+// String returns the level as NodeStatus.space spells it.
+func (l SpaceLevel) String() string {
+	return [...]string{"ok", "imports-refused", "writes-refused", "exhausted"}[min(l, SpaceExhausted)]
+}
+
+// Space is a node's disk usage.
+type Space struct {
+	Level SpaceLevel
+	// UsedBytes counts side files, reservations and the main store.
+	UsedBytes int64
+	// PendingBytes is the part of UsedBytes that is reserved but not yet allocated.
+	PendingBytes int64
+	// AvailableBytes is the lower of what the cap and the file system leave, reserves included.
+	AvailableBytes int64
+	// ReserveBytes is what a rewrite may use beyond AvailableBytes: the ballast, and the file system's room above the cap (I15).
+	ReserveBytes int64
+	// IsCritical is set from halfway between SpaceImportsRefused and SpaceWritesRefused.
+	IsCritical bool
+}
+
+const (
+	spacePollInterval = time.Second
+	// minSpacePollInterval spaces the polls that unlinks and ENOSPC request.
+	minSpacePollInterval = 50 * time.Millisecond
+	// minImportBytes is the headroom below which all imports are refused.
+	minImportBytes = 1 << 20
+	// unlimitedBytes stands for a missing cap or an unknown file system size.
+	unlimitedBytes = math.MaxInt64 / 4
+)
+
+// spaceLimit is the cap or the file system. Its thresholds are multiples of unitBytes:
+//
+//	4    imports stop
+//	3    rewrites free space at any cost
+//	2.5  catch-up fetches stop
+//	2    small writes stop
+//	1    exhausted
+type spaceLimit struct{ availableBytes, unitBytes int64 }
+
+// newSpaceLimit scales the reserve with a small disk: 4 MiB per unit at 64 MiB,
+// 34 MiB at 1 GiB. On a large disk it scales with the main store, whose
+// compactions are what needs it.
+func newSpaceLimit(availableBytes, totalBytes, mainStoreBytes int64) spaceLimit {
+	return spaceLimit{availableBytes, min(totalBytes/16, totalBytes/32+2<<20, 256<<20+mainStoreBytes/64)}
+}
+
+func (l spaceLimit) getLevel() SpaceLevel {
+	switch {
+	case l.availableBytes < l.unitBytes:
+		return SpaceExhausted
+	case l.availableBytes < 2*l.unitBytes:
+		return SpaceWritesRefused
+	case l.getImportHeadroomBytes() < minImportBytes:
+		return SpaceImportsRefused
+	default:
+		return SpaceOK
+	}
+}
+
+func (l spaceLimit) isCritical() bool { return l.availableBytes < 3*l.unitBytes }
+
+func (l spaceLimit) getImportHeadroomBytes() int64 { return l.availableBytes - 4*l.unitBytes }
+
+func (l spaceLimit) getCatchUpHeadroomBytes() int64 { return l.availableBytes - 5*l.unitBytes/2 }
+
+// Account tracks the cap exactly, and the file system by polling it and
+// subtracting what this node has allocated or reserved since.
+type Account struct {
+	fs             vfs.FS
+	directory      string
+	maxDiskBytes   int64
+	logger         *slog.Logger
+	pollSignal     chan struct{}
+	ballast        ballast
+	startBallast   ballast
+	rewriteBallast ballast
+	level          atomic.Uint32
+	// bytesUntilPoll is how much more the main store may write before the file system is polled early.
+	bytesUntilPoll atomic.Int64
+
+	mu sync.Mutex
+	// sideBytes counts side files and reservations.
+	sideBytes      int64
+	mainStoreBytes int64
+	// pendingBytes is reserved but not yet allocated in the file system.
+	pendingBytes int64
+	// consumedBytes is the running total of allocations.
+	consumedBytes                 int64
+	diskFreeBytes, diskTotalBytes int64
+	// ballastBytes is the size of ballast and rewriteBallast at the last poll.
+	ballastBytes int64
+}
+
+func newAccount(fs vfs.FS, directory string, maxDiskBytes int64, logger *slog.Logger) *Account {
+	if maxDiskBytes <= 0 {
+		maxDiskBytes = unlimitedBytes
+	}
+	a := &Account{
+		fs: fs, directory: directory, maxDiskBytes: min(maxDiskBytes, unlimitedBytes), logger: logger,
+		pollSignal:     make(chan struct{}, 1),
+		ballast:        newBallast(fs, fs.PathJoin(directory, ballastFileName), logger),
+		startBallast:   newBallast(fs, fs.PathJoin(directory, startBallastFileName), logger),
+		rewriteBallast: newBallast(fs, fs.PathJoin(directory, rewriteBallastFileName), logger),
+		diskFreeBytes:  unlimitedBytes, diskTotalBytes: unlimitedBytes,
+	}
+	a.bytesUntilPoll.Store(unlimitedBytes)
+	a.pollFileSystem()
+	return a
+}
+
+// GetSpaceLevel returns the current level with one atomic load.
+func (v *Volume) GetSpaceLevel() SpaceLevel { return SpaceLevel(v.space.level.Load()) }
+
+// GetSpace returns the current usage without I/O.
+func (v *Volume) GetSpace() Space {
+	a := v.space
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	quota, disk := a.getLimitsLocked()
+	availableBytes := max(0, min(quota.availableBytes, disk.availableBytes))
+	return Space{
+		Level: v.GetSpaceLevel(), UsedBytes: a.sideBytes + a.mainStoreBytes, PendingBytes: a.pendingBytes, AvailableBytes: availableBytes,
+		ReserveBytes: max(0, disk.availableBytes) - availableBytes + a.ballastBytes, IsCritical: quota.isCritical() || disk.isCritical(),
+	}
+}
+
+// GetCapacityBytes returns the lower of the cap and the file system's size.
+func (v *Volume) GetCapacityBytes() int64 {
+	v.space.mu.Lock()
+	defer v.space.mu.Unlock()
+	return min(v.space.maxDiskBytes, v.space.diskTotalBytes)
+}
+
+// SetMainStoreBytes reports the main store's disk usage, which counts against the cap.
+func (v *Volume) SetMainStoreBytes(sizeBytes int64) {
+	v.space.updateAccount(func() { v.space.mainStoreBytes = sizeBytes })
+}
+
+func (a *Account) getLimitsLocked() (quota, disk spaceLimit) {
+	return newSpaceLimit(a.maxDiskBytes-a.sideBytes-a.mainStoreBytes, a.maxDiskBytes, a.mainStoreBytes),
+		newSpaceLimit(a.diskFreeBytes-a.pendingBytes, a.diskTotalBytes, a.mainStoreBytes)
+}
+
+// GetImportHeadroomBytes returns the space that is left for imports.
+func (a *Account) GetImportHeadroomBytes() int64 {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	quota, disk := a.getLimitsLocked()
+	return min(quota.getImportHeadroomBytes(), disk.getImportHeadroomBytes())
+}
+
+// updateAccount runs change under the lock and recomputes the level.
+func (a *Account) updateAccount(change func()) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	change()
+	quota, disk := a.getLimitsLocked()
+	a.level.Store(uint32(max(quota.getLevel(), disk.getLevel())))
+}
+
+// Reserve reserves the space of a side file, or fails with ErrNoSpace. Catch-up may use more than an import.
+func (a *Account) Reserve(sizeBytes int64, isCatchUp bool) (err error) {
+	a.updateAccount(func() {
+		quota, disk := a.getLimitsLocked()
+		headroomBytes := min(quota.getImportHeadroomBytes(), disk.getImportHeadroomBytes())
+		if isCatchUp {
+			headroomBytes = min(quota.getCatchUpHeadroomBytes(), disk.getCatchUpHeadroomBytes())
+		} else if headroomBytes < minImportBytes {
+			headroomBytes = 0 // As SpaceImportsRefused reports.
+		}
+		if sizeBytes > headroomBytes {
+			err = fmt.Errorf("%w: %s requested, %s available above the reserve",
+				ErrNoSpace, humanize.IBytes(uint64(sizeBytes)), humanize.IBytes(uint64(max(headroomBytes, 0))))
+			return
+		}
+		a.sideBytes += sizeBytes
+		a.pendingBytes += sizeBytes
+	})
+	return err
+}
+
+// ConsumeReservation records that reserved bytes are now allocated in the file system.
+func (a *Account) ConsumeReservation(sizeBytes int64) {
+	a.updateAccount(func() {
+		a.pendingBytes -= sizeBytes
+		a.diskFreeBytes -= sizeBytes
+		a.consumedBytes += sizeBytes
+	})
+}
+
+// CancelReservation returns reserved bytes that were not consumed.
+func (a *Account) CancelReservation(sizeBytes int64) {
+	a.updateAccount(func() {
+		a.sideBytes -= sizeBytes
+		a.pendingBytes -= sizeBytes
+	})
+}
+
+// AddSideBytes records files that were found or, if deltaBytes is negative, freed.
+func (a *Account) AddSideBytes(deltaBytes int64) {
+	a.updateAccount(func() { a.sideBytes += deltaBytes })
+	if deltaBytes < 0 {
+		a.RequestPoll()
+	}
+}
+
+// recordMainStoreWrite keeps a flood from passing through the whole reserve between two periodic polls (I15).
+func (a *Account) recordMainStoreWrite(sizeBytes int64) {
+	if a.bytesUntilPoll.Add(-sizeBytes) < 0 {
+		a.RequestPoll()
+	}
+}
+
+// RequestPoll has the file system polled soon.
+func (a *Account) RequestPoll() { wakeup.Notify(a.pollSignal) }
+
+func (a *Account) runPoller(ctx context.Context, overlay *overlayFS) {
+	loggedLevel := SpaceOK
+	for wakeup.Sleep(ctx, minSpacePollInterval) {
+		select {
+		case <-a.pollSignal:
+		case <-time.After(spacePollInterval - minSpacePollInterval):
+		case <-ctx.Done():
+			return
+		}
+		// While tables wait in memory, they need every free block.
+		if !overlay.isActive.Load() {
+			a.fillRewriteBallast()
+		}
+		a.pollFileSystem()
+		if level := SpaceLevel(a.level.Load()); level != loggedLevel {
+			a.logger.Warn("disk space level changed", "from", loggedLevel.String(), "to", level.String())
+			loggedLevel = level
+		}
+	}
+}
+
+func (a *Account) measureFreeBytes() int64 {
+	usage, err := a.fs.GetDiskUsage(a.directory)
+	if err != nil || usage.TotalBytes == 0 {
+		return unlimitedBytes
+	}
+	return int64(min(usage.AvailBytes, unlimitedBytes))
+}
+
+// pollFileSystem keeps the previous figures if the file system reports none.
+func (a *Account) pollFileSystem() {
+	a.mu.Lock()
+	consumedBefore := a.consumedBytes
+	a.mu.Unlock()
+	usage, err := a.fs.GetDiskUsage(a.directory)
+	if err != nil || usage.TotalBytes == 0 {
+		return
+	}
+	var quota, disk spaceLimit
+	ballastBytes := a.ballast.measureBytes() + a.rewriteBallast.measureBytes()
+	a.updateAccount(func() {
+		a.ballastBytes = ballastBytes
+		a.diskTotalBytes = int64(min(usage.TotalBytes, unlimitedBytes))
+		a.diskFreeBytes = int64(min(usage.AvailBytes, unlimitedBytes)) - (a.consumedBytes - consumedBefore)
+		quota, disk = a.getLimitsLocked()
+	})
+	a.bytesUntilPoll.Store(max(disk.unitBytes/8, disk.getImportHeadroomBytes()))
+	if ballastBytes := computeBallastBytes(quota, disk); disk.getCatchUpHeadroomBytes() > ballastBytes {
+		a.ballast.createFile(ballastBytes)
+	}
+}
+
+// RetryWithBallast repeats operation once if it hit a full disk and removing the
+// ballast freed space. operation must not be a sync.
+func (a *Account) RetryWithBallast(operation func() error) error {
+	err := operation()
+	if IsFull(err) && a.handleDiskFull() {
+		return operation()
+	}
+	return err
+}
+
+// handleDiskFull refuses writes until the next poll, and reports whether it freed space.
+func (a *Account) handleDiskFull() bool {
+	a.updateAccount(func() {
+		if a.diskTotalBytes != unlimitedBytes {
+			a.diskFreeBytes = 0
+		}
+	})
+	defer a.RequestPoll()
+	return a.ballast.removeFile()
+}
+
+// IsFull reports whether err means that the file system has no space.
+func IsFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}

@@ -1,0 +1,66 @@
+// Package disk owns what the side files and the main store share: the volume's
+// space, the queue for its bandwidth, and the file system that connects Pebble to both.
+package disk
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/milvale/sidelog/internal/scheduler"
+)
+
+// diskResource has a minimum at which 1 MiB writes of 0.5 ms stay below a quota of 16 MiB/s.
+var diskResource = scheduler.Resource{Name: "disk", MinBytes: 8 << 10, InitialBytes: 2 << 20, MaxBytes: 16 << 20}
+
+// Config configures a Volume.
+type Config struct {
+	FS vfs.FS
+	// Directory is the node's data directory. It must exist.
+	Directory string
+	// MaxDiskBytes caps side files plus the main store; 0 means no cap.
+	MaxDiskBytes int64
+	// Scheduler defaults to one of the volume's own.
+	Scheduler *scheduler.Scheduler
+	Logger    *slog.Logger
+	// RemoveStagedFiles makes room before the main store opens on a full disk.
+	RemoveStagedFiles func() error
+	// OnFatal is called if the main store's state on the disk has become unknown.
+	OnFatal func(error)
+}
+
+// Volume is the disk of one data directory. It is safe for concurrent use.
+type Volume struct {
+	config  Config
+	ctx     context.Context
+	queue   *scheduler.Queue
+	space   *Account
+	overlay *overlayFS
+
+	goroutines                  sync.WaitGroup
+	isStopping, hasFlushBacklog atomic.Bool
+}
+
+// Open starts the background work, which runs until ctx ends.
+func Open(ctx context.Context, config Config) *Volume {
+	v := &Volume{
+		config: config, ctx: ctx, overlay: newOverlayFS(config.FS),
+		queue: cmp.Or(config.Scheduler, scheduler.New(0)).NewQueue(diskResource),
+		space: newAccount(config.FS, config.Directory, config.MaxDiskBytes, config.Logger),
+	}
+	v.goroutines.Go(func() { v.space.runPoller(ctx, v.overlay) })
+	return v
+}
+
+// WaitUntilStopped returns once the background work has ended.
+func (v *Volume) WaitUntilStopped() { v.goroutines.Wait() }
+
+// GetQueue returns the queue for bulk I/O. A permit is never held across a wait for the network or for memory.
+func (v *Volume) GetQueue() *scheduler.Queue { return v.queue }
+
+// GetAccount returns the space accounting.
+func (v *Volume) GetAccount() *Account { return v.space }
