@@ -293,6 +293,8 @@ func TestManualRecoversGroups(t *testing.T) {
 	killNodes(t, nodes[0])
 	connect().runOnNode(page.listRowCommands("A minority of a group's disks is lost", 1)[0], nodes[0])
 	all.via(all.addNode(cluster)).waitForReplication(5)
+	// It must have replaced the lost voter before it can lose two more.
+	waitUntil(t, "the meta group is healthy", func() bool { return regexp.MustCompile(`meta group:?\s+healthy`).MatchString(connect().run("status")) })
 
 	require.Equal(t, []string{"sidelog recover group"}, page.listRowCommands("A majority of a group is lost", 1))
 	nodes = findReplicaNodes(connect(), cluster, "metrics")
