@@ -81,3 +81,8 @@ The first run logged 20,000 lines, one for each group, so that message now has a
 The new replica stops before the entry and stays a learner until a truncation passes it, as for a side file. The alternative replicates a
 hole with the same index and term. It would give up log matching for contents, turn a temporary EIO into a permanent loss once the old replica is
 removed, and need the totals, side file and membership change of an entry that nobody can read. Not built.
+
+## Review: a damaged last entry and an unknown learner
+
+Seed 2067 of the damage simulation stayed stuck: both voters had a damaged last entry, so they knew neither that it was committed nor the learner with the
+intact copy. They were not halted, and only a halted replica asked every store. A leaderless one now does too.

@@ -86,14 +86,14 @@ func (n *Node) repairGroups(repairs []*groupRepair) error {
 	})
 }
 
-// listRepairSources returns the group's members and leader. A halted replica may lack the
+// listRepairSources returns the group's members and leader. A halted or leaderless replica may lack the
 // membership changes that added the only intact copy, so it finally asks every known store.
 func (n *Node) listRepairSources(repair *groupRepair) []uint64 {
 	summary, err := n.GetReplica(n.ctx, repair.groupID)
 	switch {
 	case err != nil:
 		return nil // The replica was removed, or the node has stopped.
-	case summary.HaltCause != "" && repair.isOverdue:
+	case repair.isOverdue && (summary.HaltCause != "" || summary.LeaderStoreId == 0):
 		return slices.AppendSeq(summary.Group.ListStores(), maps.Keys(n.ListAddresses()))
 	case summary.LeaderStoreId != 0:
 		return append(summary.Group.ListStores(), summary.LeaderStoreId)

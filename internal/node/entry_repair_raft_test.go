@@ -172,3 +172,24 @@ func (g testGroup) copyEntries(source, receiver *testNode) {
 	require.NoError(g.t, err)
 	require.NoError(g.t, receiver.storeCopies(source.StoreID(), response.Groups))
 }
+
+// The voters cannot campaign, and they are not halted, because they do not know that the damaged entry is committed.
+func TestLeaderlessReplicasFindAMemberThatTheyDoNotKnowYet(t *testing.T) {
+	runDamageTest(t, func(t *testing.T, c *testCluster) {
+		g, records := c.createAppliedGroup(1)
+		learner := c.nodes[2]
+		learner.replaceDisk()
+		g.addLearner(learner)
+		records = append(records, g.appendEntries(1, 2)...)
+		g.requireRecordsOnAll(0, records...)
+		for _, n := range c.nodes[:2] {
+			n.stopWithUnappliedDamage(records[1])
+		}
+		for _, n := range c.nodes[:2] {
+			n.start()
+			require.Nil(t, g.getSummary(n).Group.FindStore(learner.StoreID()))
+			require.Empty(t, g.getSummary(n).HaltCause)
+		}
+		g.requireRecordsOnAll(0, records...)
+	})
+}
