@@ -228,6 +228,7 @@ func (f *plannedFile) reportDone() {
 	}
 	if onDone := f.plan.options.OnDone; onDone != nil {
 		defer f.plan.progress.suspend()()
+		defer f.plan.activity.suspend()()
 		onDone(f.index, f.result)
 	}
 }

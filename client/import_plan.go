@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -43,6 +44,12 @@ type groupPlan struct {
 	// router serves all checks, so that each tries the next replica.
 	router *leaderRouter
 	limits groupLimits
+	// queryTimeoutCount counts the queries that timed out. Each lengthens the next timeout, so a slow group is checked in the end.
+	queryTimeoutCount int
+	// queryRefusal, if set, fails the queries of the current check, which still inspects the files.
+	queryRefusal error
+	// activity is the progress of this group's running files, resent bytes included.
+	activity progressClock
 	// distinct holds the valid files of listed, each once. checkCount is 0 until it is set.
 	distinct   []*plannedFile
 	checkCount int
@@ -252,7 +259,7 @@ func (g *groupPlan) query(ctx context.Context, files []*plannedFile) error {
 
 // queryChunk also updates limits. Without files, it only proves that the group has a leader and a majority.
 func (g *groupPlan) queryChunk(ctx context.Context, files []*plannedFile) error {
-	if err := g.resolveGroup(ctx); err != nil {
+	if err := cmp.Or(g.resolveGroup(ctx), g.queryRefusal); err != nil {
 		return err
 	}
 	request := &api.CheckImportRequest{Group: g.name, GroupId: g.group.id, JobId: g.options.JobID}
@@ -262,10 +269,16 @@ func (g *groupPlan) queryChunk(ctx context.Context, files []*plannedFile) error 
 			File: file.identity, Digest: file.result.Digest, Metadata: settings.metadata, SnapshotCoversBefore: settings.snapshotCoversBefore,
 		})
 	}
+	deadline := time.Now().Add(importStallTime * time.Duration(1+g.queryTimeoutCount))
+	ctx, cancelDeadline := context.WithDeadline(ctx, deadline)
+	defer cancelDeadline()
 	ctx, cancel := g.group.watchLeader(ctx)
 	defer cancel()
 	response, err := g.group.checkImport(ctx, g.router, request)
 	if err != nil {
+		if time.Until(deadline) < pollInterval {
+			g.queryTimeoutCount++
+		}
 		return err
 	}
 	g.limits = newGroupLimits(response)

@@ -77,7 +77,7 @@ func (r *fileReader) Read(buffer []byte) (int, error) {
 
 func (r *fileReader) recordProgress() {
 	file, progressBytes := r.file, r.readBytes
-	if r.isSending {
+	if file.plan.activity.record(); r.isSending {
 		progressBytes += file.result.SizeBytes
 	} else {
 		file.plan.reportCheck(false)

@@ -33,7 +33,9 @@ type groupRun struct {
 	// isChecking is set while a check or a probe runs, which owns groupPlan.
 	isChecking bool
 	// isReady is set while the group is in the scheduler's list of that name.
-	isReady    bool
+	isReady bool
+	// isStalled belongs to the stallTracker.
+	isStalled  bool
 	isFinished bool
 }
 
@@ -94,6 +96,7 @@ func (g *groupRun) takeFile(ctx context.Context) (*plannedFile, *importTurn) {
 	}
 	if g.runningCount++; g.runningCount == 1 {
 		g.roundContext, g.cancelRound = g.group.watchLeader(ctx)
+		g.activity.record()
 	}
 	file := g.pending[0]
 	g.pending = g.pending[1:]

@@ -20,7 +20,9 @@ const (
 	unitsPerSlot = 8
 	// minUploadBytesPerSecond bounds the slots of an import with a rate limit, because nodes admit few slow uploads.
 	minUploadBytesPerSecond = 8 << 20
-	waitReportInterval      = 30 * time.Second
+	// stalledFilesPerSlot bounds the memory of stalled files.
+	stalledFilesPerSlot = 8
+	waitReportInterval  = 30 * time.Second
 )
 
 // importScheduler gives an import's slots to the groups that can use them, in turn. A group whose
@@ -38,8 +40,9 @@ type importScheduler struct {
 	toCheck, waiting, ready []*groupRun
 	unfinishedCount         int
 	checkingCount           int
-	// A file takes from 1 to maxFileUnits of freeUnits.
-	freeUnits, maxFileUnits int
+	// A file takes from 1 to maxFileUnits of freeUnits. Stalled files return up to maxStalledUnits.
+	freeUnits, maxFileUnits, maxStalledUnits int
+	stalls                                   stallTracker
 	// isHeld is set while BlockImport waits for the checks.
 	isHeld         bool
 	waitReportTime time.Time
@@ -57,6 +60,7 @@ func runImport(ctx context.Context, plan *ImportPlan, isDryRun bool) {
 		}
 		s.freeUnits, s.maxFileUnits = int(slotCount)*unitsPerSlot, unitsPerSlot
 	}
+	s.maxStalledUnits, s.stalls = stalledFilesPerSlot*s.freeUnits, newStallTracker()
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	defer s.cancel(nil)
 	lookupContext, cancelLookup := context.WithTimeout(ctx, plan.options.Timeout)
@@ -87,6 +91,7 @@ func (s *importScheduler) run() {
 		case event := <-s.events:
 			event()
 		case now := <-ticker.C:
+			s.stalls.update(now)
 			s.retryGroups(now)
 			if s.progress.getIdleTime() >= s.options.Timeout {
 				s.cancel(fmt.Errorf("no progress for %v: %w", s.options.Timeout, context.DeadlineExceeded))
@@ -107,7 +112,8 @@ func (s *importScheduler) startChecks() {
 			continue
 		}
 		s.checkingCount++
-		g.isChecking = true
+		g.isChecking, g.queryRefusal = true, s.stalls.checkGroup(g.group)
+		timeoutCount := g.queryTimeoutCount
 		go func() {
 			var err error
 			if g.checkCount > 0 {
@@ -116,7 +122,12 @@ func (s *importScheduler) startChecks() {
 			if err == nil && !g.isChecked {
 				err = g.check(s.ctx)
 			}
-			s.events <- func() { s.finishCheck(g, err) }
+			s.events <- func() {
+				if g.queryTimeoutCount > timeoutCount {
+					s.stalls.recordCheckTimeout(g.group)
+				}
+				s.finishCheck(g, err)
+			}
 		}()
 	}
 }
@@ -167,11 +178,17 @@ func (g *groupRun) mayBeElecting() bool { return g.outage.mayBeElection(g.group)
 
 func (s *importScheduler) startFiles() {
 	for len(s.ready) > 0 && !s.isHeld && s.ctx.Err() == nil {
-		// Up to a window of a group's small files start together, and so share their Raft entries.
 		g := s.ready[0]
+		if err := s.stalls.checkGroup(g.group); err != nil && g.canStartFile() {
+			if s.ready, g.isReady = s.ready[1:], false; g.runningCount == 0 {
+				s.delayGroup(g, err)
+			}
+			continue
+		}
+		// Up to a window of a group's small files start together, and so share their Raft entries.
 		for isBatching := true; isBatching && g.canStartFile(); {
 			unitCount := int(min(1+g.pending[0].result.SizeBytes/(api.SideloadThresholdBytes/unitsPerSlot), int64(s.maxFileUnits)))
-			if unitCount > s.freeUnits {
+			if unitCount > s.freeUnits+min(s.stalls.stalledUnitCount, s.maxStalledUnits) {
 				return
 			}
 			isBatching = g.pending[0].isInline() && (len(g.pending)-1)%api.MaxProducerWindow != 0
@@ -185,6 +202,7 @@ func (s *importScheduler) startFiles() {
 
 func (s *importScheduler) startFile(g *groupRun, unitCount int) {
 	s.freeUnits -= unitCount
+	s.stalls.addUnits(g, unitCount)
 	file, turn := g.takeFile(s.ctx)
 	ctx := g.roundContext
 	go func() {
@@ -194,6 +212,7 @@ func (s *importScheduler) startFile(g *groupRun, unitCount int) {
 		}
 		s.events <- func() {
 			s.freeUnits += unitCount
+			s.stalls.addUnits(g, -unitCount)
 			switch err := g.recordTurn(file, err); {
 			case err == nil:
 				s.advanceGroup(g)

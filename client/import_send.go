@@ -33,6 +33,7 @@ func (f *plannedFile) runTurn(ctx context.Context, turn *importTurn) error {
 	result.Duplicate = result.Duplicate && !f.isUnknown
 	f.result.AppendResult = result
 	f.plan.progress.record()
+	f.plan.activity.record()
 	return nil
 }
 

@@ -3,6 +3,7 @@ package main
 import (
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/devcluster"
+	"github.com/milvale/sidelog/internal/faultfs"
 )
 
 func TestImportJob(t *testing.T) {
@@ -254,8 +256,29 @@ func testImportStatus(f importFixture) {
 
 func TestImportOutlastsGroupsWithoutMajority(t *testing.T) {
 	t.Parallel()
+	testImportOutlastsOutage(t, `^unavailable refused .*no reachable majority, because 2 of its 3 replicas`, func(first, second *devcluster.Node) func() error {
+		require.NoError(t, errors.Join(first.Kill(), second.Pause()))
+		return second.Resume
+	})
+}
+
+// These nodes answer pings and keep their groups' leaders, so requests neither succeed nor fail.
+func TestImportOutlastsGroupsWithStalledDisks(t *testing.T) {
+	t.Parallel()
+	testImportOutlastsOutage(t, `^(unavailable|timeout) `, func(first, second *devcluster.Node) func() error {
+		setRules := func(rules ...faultfs.Rule) error {
+			faults := faultfs.Faults{Rules: rules}
+			return errors.Join(faultfs.NewControl(first.Address).SetFaults(t.Context(), faults), faultfs.NewControl(second.Address).SetFaults(t.Context(), faults))
+		}
+		require.NoError(t, setRules(faultfs.Rule{Operations: []faultfs.Operation{faultfs.OperationSync}, Stall: true}))
+		return func() error { return setRules() }
+	})
+}
+
+// testImportOutlastsOutage applies startFault to two replicas of some groups. failurePattern matches the code, outcome and cause of their files.
+func testImportOutlastsOutage(t *testing.T, failurePattern string, startFault func(first, second *devcluster.Node) (endFault func() error)) {
 	const groupCount = 40
-	sh, cluster := startCluster(t, devcluster.Config{NodeCount: 5})
+	sh, cluster := startCluster(t, devcluster.Config{NodeCount: 5, FaultLayer: true})
 	root, text, createArgs := t.TempDir(), "", []string{"group", "create"}
 	for index := range 2 * groupCount {
 		name := fmt.Sprint("g", index/2)
@@ -272,12 +295,11 @@ func TestImportOutlastsGroupsWithoutMajority(t *testing.T) {
 		}
 	}
 	require.Less(t, downCount, groupCount)
-	require.NoError(t, cluster.FindNode(victims[0]).Kill())
-	require.NoError(t, cluster.FindNode(victims[1]).Pause())
+	endFault := startFault(cluster.FindNode(victims[0]), cluster.FindNode(victims[1]))
 
-	// With one slot, a group that held it while waiting would stop all others.
+	// With two slots, groups that held them while waiting would stop all others.
 	args := []string{"--manifest", writeFile(t, root, "manifest", text), "--job-id=j"}
-	importer, output := sh.start(append([]string{"import", "--in-flight=1"}, args...)...)
+	importer, output := sh.start(append([]string{"import", "--in-flight=2"}, args...)...)
 	for range 2 * (groupCount - downCount) {
 		require.False(t, isDown[strings.Fields(readLine(t, output))[1]])
 	}
@@ -285,16 +307,22 @@ func TestImportOutlastsGroupsWithoutMajority(t *testing.T) {
 	require.Len(t, files, 2*groupCount)
 	for _, file := range files {
 		if require.Equal(t, isDown[file.Group], file.State == "failed", file); isDown[file.Group] {
-			require.Equal(t, []string{"unavailable", "refused"}, []string{file.Code, file.Outcome})
-			require.Contains(t, file.Error, "no reachable majority, because 2 of its 3 replicas")
+			require.Regexp(t, failurePattern, file.Code+" "+file.Outcome+" "+file.Error)
 		}
 	}
 	status := runJSON[jobOutput](sh, append([]string{"import-status"}, args...)...)
-	require.Equal(t, []int{2 * (groupCount - downCount), 2 * downCount}, []int{status.SavedCount, status.UnknownCount})
+	require.Equal(t, 2*(groupCount-downCount), status.SavedCount)
+	if !cluster.FindNode(victims[0]).IsRunning() {
+		require.Equal(t, 2*downCount, status.UnknownCount)
+	}
 
-	require.NoError(t, cluster.FindNode(victims[1]).Resume())
+	require.NoError(t, endFault())
 	require.NoError(t, waitForExit(t, importer))
 	for range 2 * downCount {
-		require.Regexp(t, `^(0\t.*\tsaved\t.*[02468]|1\t.*\tsaved\t.*[13579])$`, readLine(t, output))
+		line := readLine(t, output)
+		require.Regexp(t, `^(0\t.*[02468]|1\t.*[13579])$`, line)
+		if files[filepath.Base(line)].Outcome == "refused" {
+			require.Contains(t, line, "\tsaved\t")
+		}
 	}
 }
