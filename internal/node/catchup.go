@@ -1,6 +1,8 @@
 package node
 
 import (
+	"sync/atomic"
+
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/sidestore"
 )
@@ -18,30 +20,43 @@ func (h workerHost) ReadPiece(piece *replica.Piece) {
 func (h workerHost) ReleasePiece(piece *replica.Piece) { h.node.catchUp.releasePiece(piece) }
 
 // startPieceRead runs on a worker, which keeps n.background from having ended.
-func (n *Node) startPieceRead(piece *replica.Piece) {
+func (n *Node) startPieceRead(read *pieceRead) {
 	n.background.Go(func() {
-		sizeBytes, err := n.readPiece(piece)
-		if err != nil {
+		if n.readPieces(read) != nil {
 			return // The node has stopped.
 		}
-		n.getWorker(piece.GroupID).post(task{run: func(set *replica.Set) {
-			set.SendPiece(piece)
-			n.catchUp.finishRead(piece, sizeBytes)
-		}})
+		var unsentCount atomic.Int64
+		unsentCount.Store(int64(len(read.sizesBytes)))
+		for _, piece := range read.pieces[:len(read.sizesBytes)] {
+			n.getWorker(piece.GroupID).post(task{run: func(set *replica.Set) {
+				set.SendPiece(piece)
+				if unsentCount.Add(-1) == 0 {
+					n.catchUp.finishRead(read)
+				}
+			}})
+		}
 	})
 }
 
-func (n *Node) readPiece(piece *replica.Piece) (sizeBytes int64, err error) {
-	priority := sidestore.PriorityBackground
-	if piece.IsUrgent {
+// readPieces stops after replica.PieceBytes, because the estimates may be far too low (I8).
+func (n *Node) readPieces(read *pieceRead) error {
+	first, priority := read.pieces[0], sidestore.PriorityBackground
+	if first.IsUrgent {
 		priority = sidestore.PriorityUrgent
 	}
-	err = n.files.ScheduleRead(n.ctx, priority, piece.EstimatedBytes, func() error {
-		sizeBytes = piece.Read(n.store)
+	var totalBytes int64
+	err := n.files.ScheduleRead(n.ctx, priority, read.diskBytes, func() error {
+		for _, piece := range read.pieces {
+			sizeBytes := piece.Read(n.store)
+			read.sizesBytes = append(read.sizesBytes, sizeBytes)
+			if totalBytes += sizeBytes; totalBytes >= replica.PieceBytes {
+				break
+			}
+		}
 		return nil
 	})
 	if err != nil {
-		return 0, err
+		return err
 	}
-	return sizeBytes, n.transport.WaitToSend(n.ctx, piece.StoreID, int(sizeBytes))
+	return n.transport.WaitToSend(n.ctx, first.StoreID, int(totalBytes))
 }

@@ -12,7 +12,18 @@ const (
 	maxPieceBytes = 4 << 20
 	// peerWindowDivisor makes a peer's window at most 4 MiB of the default budget: 400 MiB/s at 10 ms per acknowledgement.
 	peerWindowDivisor = 16
+	// minPieceDiskBytes is the block that the disk reads for the smallest piece.
+	minPieceDiskBytes = 4 << 10
 )
+
+// pieceRead holds pieces of one peer and class that share one wait for the disk and one for the link.
+type pieceRead struct {
+	pieces []*replica.Piece
+	// diskBytes estimates the cost of reading them, and is at most replica.PieceBytes.
+	diskBytes int64
+	// sizesBytes has the sizes of the first pieces, which were read. The others return to the queue.
+	sizesBytes []int64
+}
 
 // pieceClass indexes what urgent and background pieces have apart, so that an urgent one never waits for the others.
 type pieceClass int
@@ -28,7 +39,7 @@ const (
 // so do the groups of a peer, because a follower asks for one piece at a time.
 type catchUpBudget struct {
 	// startRead must not block, and must lead to one call of finishRead.
-	startRead    func(*replica.Piece)
+	startRead    func(*pieceRead)
 	shareBytes   int64
 	maxReadCount int
 
@@ -47,13 +58,14 @@ type catchUpPeer struct {
 type catchUpWindow struct {
 	// queue may hold released pieces.
 	queue []*replica.Piece
-	// charges holds the pieces that are not released: 0 while queued, then an estimate, then their size.
-	charges   map[*replica.Piece]int64
+	// charges holds the pieces that are not released: 0 until their read has finished, then their size.
+	charges map[*replica.Piece]int64
+	// usedBytes is the sum of charges, plus replica.PieceBytes for each running read.
 	usedBytes int64
 	readCount int
 }
 
-func newCatchUpBudget(shareBytes int64, startRead func(*replica.Piece)) *catchUpBudget {
+func newCatchUpBudget(shareBytes int64, startRead func(*pieceRead)) *catchUpBudget {
 	return &catchUpBudget{
 		startRead: startRead, shareBytes: shareBytes,
 		maxReadCount: int(shareBytes / maxPieceBytes / int64(pieceClassCount)),
@@ -96,12 +108,16 @@ func (b *catchUpBudget) addPiece(piece *replica.Piece, storeCount int) {
 	})
 }
 
-// finishRead reports that the piece has left this budget's memory.
-func (b *catchUpBudget) finishRead(piece *replica.Piece, sizeBytes int64) {
-	b.update(piece, func(w *catchUpWindow) {
-		b.readCounts[getPieceClass(piece)]--
+// finishRead reports that the pieces have left this budget's memory.
+func (b *catchUpBudget) finishRead(read *pieceRead) {
+	b.update(read.pieces[0], func(w *catchUpWindow) {
+		b.readCounts[getPieceClass(read.pieces[0])]--
 		w.readCount--
-		w.setCharge(piece, sizeBytes)
+		w.usedBytes -= replica.PieceBytes
+		for index, sizeBytes := range read.sizesBytes {
+			w.setCharge(read.pieces[index], sizeBytes)
+		}
+		w.queue = append(w.queue, read.pieces[len(read.sizesBytes):]...)
 	})
 }
 
@@ -119,28 +135,37 @@ func (b *catchUpBudget) startNextRead(class pieceClass) bool {
 		if w.usedBytes >= b.windowBytes || 2*w.readCount >= b.maxReadCount {
 			continue
 		}
-		if piece := w.takePiece(); piece != nil {
+		if read := w.takeRead(); read != nil {
 			b.readCounts[class]++
 			w.readCount++
-			w.setCharge(piece, replica.PieceBytes)
+			w.usedBytes += replica.PieceBytes
 			b.peers = append(slices.Delete(b.peers, position, position+1), peer)
-			b.startRead(piece)
+			b.startRead(read)
 			return true
 		}
 	}
 	return false
 }
 
-// takePiece returns the oldest queued piece that is not released, or nil.
-func (w *catchUpWindow) takePiece() *replica.Piece {
-	for len(w.queue) > 0 {
+// takeRead removes the oldest queued pieces that are not released. It returns nil if there are none.
+func (w *catchUpWindow) takeRead() *pieceRead {
+	var pieces []*replica.Piece
+	var diskBytes int64
+	for ; len(w.queue) > 0; w.queue[0], w.queue = nil, w.queue[1:] {
 		piece := w.queue[0]
-		w.queue[0], w.queue = nil, w.queue[1:]
-		if _, isHeld := w.charges[piece]; isHeld {
-			return piece
+		if _, isHeld := w.charges[piece]; !isHeld {
+			continue
 		}
+		costBytes := max(piece.EstimatedBytes, minPieceDiskBytes)
+		if len(pieces) > 0 && diskBytes+costBytes > replica.PieceBytes {
+			break
+		}
+		pieces, diskBytes = append(pieces, piece), diskBytes+costBytes
 	}
-	return nil
+	if len(pieces) == 0 {
+		return nil
+	}
+	return &pieceRead{pieces: pieces, diskBytes: diskBytes}
 }
 
 // setCharge ignores a released piece.

@@ -187,11 +187,11 @@ func TestOnlyLongReadsOfOldRecordsWaitForTheDiskScheduler(t *testing.T) {
 
 func TestCatchUpBudgetAlternatesPeersAndStartsUrgentPiecesAtOnce(t *testing.T) {
 	var started []*replica.Piece
-	b := newCatchUpBudget(2*maxPieceBytes*int64(pieceClassCount), func(piece *replica.Piece) { started = append(started, piece) })
+	b := newCatchUpBudget(2*maxPieceBytes*int64(pieceClassCount), func(read *pieceRead) { started = append(started, read.pieces...) })
 	var pieces [4][3]replica.Piece
 	for storeID := range pieces {
 		for index := range pieces[storeID] {
-			pieces[storeID][index].StoreID = uint64(storeID)
+			pieces[storeID][index] = replica.Piece{StoreID: uint64(storeID), EstimatedBytes: replica.PieceBytes}
 			b.addPiece(&pieces[storeID][index], len(pieces))
 		}
 	}
@@ -203,7 +203,7 @@ func TestCatchUpBudgetAlternatesPeersAndStartsUrgentPiecesAtOnce(t *testing.T) {
 
 	// Each piece fills its peer's window, so every peer gets one.
 	for index := 0; index < len(started); index++ {
-		b.finishRead(started[index], b.windowBytes)
+		b.finishRead(&pieceRead{pieces: started[index : index+1], sizesBytes: []int64{b.windowBytes}})
 	}
 	require.Len(t, started, len(pieces))
 	b.releasePiece(&pieces[2][1])
@@ -215,4 +215,30 @@ func TestCatchUpBudgetAlternatesPeersAndStartsUrgentPiecesAtOnce(t *testing.T) {
 	const storeCount = 100
 	b.addPiece(&replica.Piece{}, storeCount)
 	require.LessOrEqual(t, storeCount*b.windowBytes, b.shareBytes/2)
+}
+
+func TestCatchUpBudgetBatchesSmallPiecesAndRequeuesUnreadOnes(t *testing.T) {
+	const pieceCount, sizeBytes, piecesPerRead = 1000, 400, replica.PieceBytes / minPieceDiskBytes
+	var reads []*pieceRead
+	b := newCatchUpBudget(16*maxPieceBytes, func(read *pieceRead) { reads = append(reads, read) })
+	for range pieceCount {
+		b.addPiece(&replica.Piece{EstimatedBytes: sizeBytes}, 3)
+	}
+	readPieces := map[*replica.Piece]bool{}
+	for index := 0; index < len(reads); index++ {
+		read := reads[index]
+		require.LessOrEqual(t, len(read.pieces), piecesPerRead)
+		// Each full read ends early, as it does after pieces that exceed their estimates.
+		for _, piece := range read.pieces[:min(len(read.pieces), piecesPerRead/2)] {
+			require.False(t, readPieces[piece], "a piece was read twice")
+			readPieces[piece], read.sizesBytes = true, append(read.sizesBytes, sizeBytes)
+		}
+		b.finishRead(read)
+	}
+	require.Len(t, readPieces, pieceCount, "the window holds all pieces without an acknowledgement")
+	require.Less(t, len(reads), 3*pieceCount/piecesPerRead)
+	for piece := range readPieces {
+		b.releasePiece(piece)
+	}
+	require.Empty(t, b.peers)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/milvale/sidelog/internal/clock"
 	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/replica/raftgroup"
 	"github.com/milvale/sidelog/internal/sidestore"
 )
 
@@ -36,6 +37,10 @@ type benchmarkHost struct {
 	inbox   []benchmarkTask
 	encoded []byte
 	decoder Decoder
+	// sentCounts counts the sent envelopes by kind.
+	sentCounts [raftgroup.KindWatch + 1]int
+	// pieces are never read.
+	pieces []*Piece
 }
 
 type benchmarkTask struct {
@@ -48,6 +53,7 @@ type benchmarkTask struct {
 func (h *benchmarkHost) postTask(task benchmarkTask) { h.inbox = append(h.inbox, task) }
 
 func (h *benchmarkHost) Send(storeID uint64, envelope *Envelope) {
+	h.sentCounts[envelope.Kind]++
 	h.encoded = envelope.AppendTo(h.encoded[:0])
 	h.hosts[storeID-1].postTask(benchmarkTask{fromStore: h.set.StoreID, envelope: slices.Clone(h.encoded)})
 }
@@ -63,6 +69,7 @@ func (h *benchmarkHost) GetClusterVersion() uint32           { return pb.MaxClus
 func (h *benchmarkHost) GetClock(uint64) *clock.Observation  { return &h.clock }
 func (h *benchmarkHost) Now() time.Time                      { return time.Time{} }
 func (h *benchmarkHost) ReplicaChanged(_, _ *pb.Descriptor)  {}
+func (h *benchmarkHost) ReadPiece(piece *Piece)              { h.pieces = append(h.pieces, piece) }
 func (h *benchmarkHost) Elected(bool)                        {}
 func (h *benchmarkHost) GetDefaultRetention() *api.Retention { return nil }
 
@@ -87,7 +94,7 @@ func (h *benchmarkHost) runTurn() {
 }
 
 // startBenchmarkHosts creates the groups from MetaGroupID+1 on. Host groupID % benchmarkStoreCount leads each.
-func startBenchmarkHosts(b *testing.B, groupCount uint64) *[benchmarkStoreCount]benchmarkHost {
+func startBenchmarkHosts(b testing.TB, groupCount uint64) *[benchmarkStoreCount]benchmarkHost {
 	logger := slog.New(slog.DiscardHandler)
 	files, err := sidestore.Open(sidestore.Config{FS: vfs.NewMem(), Directory: "/", Logger: logger})
 	require.NoError(b, err)

@@ -73,6 +73,12 @@ type catchUp struct {
 	retryTick        uint64
 }
 
+// hasCatchUpTimer reports whether a piece can time out or a read is to be retried.
+// An unread piece needs no tick, because Set.SendPiece follows its read.
+func (l *leaderState) hasCatchUpTimer() bool {
+	return slices.ContainsFunc(l.catchUps, func(c *catchUp) bool { return len(c.sent) > 0 || c.damagedReadCount > 0 })
+}
+
 func (r *replica) findCatchUp(replicaID uint64) *catchUp {
 	for _, c := range r.leader.catchUps {
 		if c.replicaID == replicaID {
@@ -97,7 +103,7 @@ func (r *replica) updateCatchUps() {
 		}
 		return c.unread == nil && len(c.sent) == 0 && c.damagedReadCount == 0
 	})
-	if len(leader.catchUps) > 0 {
+	if leader.hasCatchUpTimer() {
 		r.activate()
 	}
 	if leader.retainedBytes > 0 {
@@ -226,6 +232,7 @@ func (r *replica) releaseUnreadPiece(c *catchUp) {
 	if c.unread != nil {
 		r.set.Host.ReleasePiece(c.unread)
 		c.unread = nil
+		r.activate() // The follower may need heartbeats again.
 	}
 }
 

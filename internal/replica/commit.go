@@ -32,12 +32,12 @@ func (r *replica) sweepLeader() {
 	for i := range r.leader.followers {
 		f := &r.leader.followers[i]
 		f.needsHeartbeat = f.needsHeartbeat || f.isBlocked ||
-			min(r.raft.GetMatch(f.replicaID), r.raft.GetFollowerCommit(f.replicaID), r.raft.GetCommit()) < lastIndex
+			(min(r.raft.GetMatch(f.replicaID), r.raft.GetFollowerCommit(f.replicaID), r.raft.GetCommit()) < lastIndex && !r.isWaitingForPiece(f))
 		needsRaft = needsRaft || (f.needsHeartbeat && r.set.Host.GetStore(f.storeID).Live)
 	}
 	for i := range r.leader.followers {
 		if f := &r.leader.followers[i]; needsRaft {
-			f.needsHeartbeat = true // Raft's heartbeat goes to all followers.
+			f.requestHeartbeat() // Raft's heartbeat goes to all followers.
 		} else if r.set.Host.GetStore(f.storeID).Live {
 			r.raft.SendKeepalive(f.replicaID)
 		}

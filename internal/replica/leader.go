@@ -57,7 +57,9 @@ type follower struct {
 	needsHeartbeat bool
 	// hasResponded is cleared by every tick.
 	hasResponded bool
-	health       followerHealth
+	// deferredTicks counts the consecutive ticks in which heartbeatLimiter has deferred its heartbeat.
+	deferredTicks uint8
+	health        followerHealth
 }
 
 func (r *replica) startLeading() {
@@ -164,6 +166,7 @@ func (r *replica) observeFollower(envelope *Envelope) {
 		f.isBlocked = false
 	case raftgroup.KindAppendResponse, raftgroup.KindHeartbeatResponse:
 		f.isBlocked, f.isWatched, f.hasResponded = envelope.Blocked, envelope.Watched, true
+		r.set.heartbeats.recordResponse(f.storeID, r.set.tickCount)
 		if envelope.Kind == raftgroup.KindHeartbeatResponse || envelope.Reject {
 			f.needsHeartbeat = false
 		}
@@ -177,7 +180,7 @@ func (r *replica) observeFollower(envelope *Envelope) {
 func (r *replica) wakeFollower(storeID uint64) {
 	for i := range r.leader.followers {
 		if f := &r.leader.followers[i]; f.storeID == storeID {
-			f.needsHeartbeat = true
+			f.requestHeartbeat()
 		}
 	}
 	r.activate()
@@ -188,15 +191,19 @@ func (r *replica) wakeFollower(storeID uint64) {
 func (r *replica) tickLeader() bool {
 	leader := r.leader
 	r.updateCatchUps()
-	isUnsettled := r.tickHealth() || len(leader.barriers) > 0 || len(leader.catchUps) > 0
+	isUnsettled := r.tickHealth() || len(leader.barriers) > 0 || leader.hasCatchUpTimer()
 	isStuck := leader.transferee != 0 || r.hasStuckRead() || !r.hasLiveQuorum()
 	r.announceCommit(true)
 	lastIndex := r.log.GetLast().Index
 	for i := range leader.followers {
 		f := &leader.followers[i]
-		if (f.needsHeartbeat || (r.raft.GetFollowerCommit(f.replicaID) < lastIndex && !f.isBlocked)) && r.set.Host.GetStore(f.storeID).Live {
-			isUnsettled = true
-			isStuck = isStuck || f.needsHeartbeat || (!f.hasResponded && r.raft.GetMatch(f.replicaID) < leader.tickedIndex && !r.isWaitingForPiece(f))
+		isBehind := r.raft.GetFollowerCommit(f.replicaID) < lastIndex && !f.isBlocked && !r.isWaitingForPiece(f)
+		isAwaited := (f.needsHeartbeat || isBehind) && r.set.Host.GetStore(f.storeID).Live
+		isUnsettled = isUnsettled || isAwaited
+		if isAwaited && (f.needsHeartbeat || (!f.hasResponded && r.raft.GetMatch(f.replicaID) < leader.tickedIndex)) {
+			isStuck = r.set.heartbeats.admitHeartbeat(f, r.set.tickCount) || isStuck
+		} else {
+			f.deferredTicks = 0
 		}
 		if f.isBlocked && f.announcedFirstOffset < r.log.GetFirstOffset() {
 			f.announcedFirstOffset, isStuck = r.log.GetFirstOffset(), true

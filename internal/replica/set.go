@@ -55,6 +55,7 @@ type Set struct {
 	producerTotals producerTotals
 	// commitCount is the number of commit announcements since the last tick.
 	commitCount int
+	heartbeats  heartbeatLimiter
 	shared      raftgroup.Shared
 	// sequencer is reused for every replica.
 	sequencer sequencer
@@ -81,6 +82,7 @@ func NewSet(config Config) *Set {
 		Config:          config,
 		turn:            turn,
 		shared:          raftgroup.Shared{Logger: config.Logger},
+		heartbeats:      heartbeatLimiter{responseTicks: map[uint64]uint64{}},
 		replicas:        map[uint64]*replica{},
 		tombstones:      map[uint64]uint64{},
 		snapshotFetches: map[uint64]*SnapshotFetch{},
@@ -248,7 +250,7 @@ func (s *Set) Tick() {
 		r.isActive = r.isActive && !r.isClosed
 		return !r.isActive
 	})
-	s.commitCount = 0
+	s.commitCount, s.heartbeats.admittedCount = 0, 0
 }
 
 // CountDirty returns the number of replicas that have work for Process.

@@ -1,0 +1,74 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/replica/raftgroup"
+)
+
+// ledGroupCount is the number of groups that each host leads.
+const ledGroupCount = 20 * promptHeartbeatCount
+
+// runTicks lets the hosts exchange all their envelopes before each tick.
+func runTicks(tickCount int, hosts ...*benchmarkHost) {
+	for range tickCount {
+		for range 10 {
+			for _, h := range hosts {
+				h.runTurn()
+			}
+		}
+		for _, h := range hosts {
+			h.set.Tick()
+			h.set.Process()
+		}
+	}
+}
+
+// startAppends queues one append for each group of the first host.
+func startAppends(t *testing.T) (leader, follower, lateFollower *benchmarkHost) {
+	hosts := startBenchmarkHosts(t, benchmarkStoreCount*ledGroupCount)
+	leader, follower, lateFollower = &hosts[0], &hosts[1], &hosts[2]
+	runTicks(2, leader, follower, lateFollower)
+	for _, r := range leader.set.ordered {
+		if r.leader != nil {
+			batch := &pb.Batch{RecordCount: 1, Frames: pb.AppendRecordFrame(nil, nil, nil)}
+			leader.set.Append(&Append{Target: r.getTarget(), Batch: batch, Done: func(*Append, *api.Error) {}})
+		}
+	}
+	clear(leader.sentCounts[:])
+	return leader, follower, lateFollower
+}
+
+func TestHeartbeatsAreLimitedOnlyUntilTheStoreIsSilent(t *testing.T) {
+	t.Parallel()
+	const followerCount = benchmarkStoreCount - 1
+	leader, follower, _ := startAppends(t)
+	runTicks(maxDeferredTicks/2, leader, follower)
+	require.Positive(t, leader.sentCounts[raftgroup.KindHeartbeat])
+	require.LessOrEqual(t, leader.sentCounts[raftgroup.KindHeartbeat], maxDeferredTicks/2*promptHeartbeatCount*followerCount)
+
+	runTicks(maxDeferredTicks, leader, follower)
+	clear(leader.sentCounts[:])
+	runTicks(2, leader, follower)
+	require.Equal(t, 2*ledGroupCount*followerCount, leader.sentCounts[raftgroup.KindHeartbeat])
+}
+
+func TestGroupsThatWaitForAPieceAreNotTicked(t *testing.T) {
+	t.Parallel()
+	leader, follower, lateFollower := startAppends(t)
+	runTicks(1, leader, follower)
+	lateFollower.inbox = nil
+	runTicks(2*maxDeferredTicks, leader, follower, lateFollower)
+	require.Len(t, leader.pieces, ledGroupCount, "deferred heartbeats must find every lost append")
+
+	runTicks(int(maxLagTicks), leader, follower, lateFollower)
+	clear(leader.sentCounts[:])
+	runTicks(sweepTicks, leader, follower, lateFollower)
+	require.Zero(t, leader.sentCounts[raftgroup.KindHeartbeat])
+	activeCount := len(leader.set.active)
+	require.Zero(t, activeCount)
+}
