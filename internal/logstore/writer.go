@@ -35,6 +35,7 @@ type Writer struct {
 	queuedBytes                 atomic.Int64
 	// linkStart and commitStart are the start times of the running steps, or nil.
 	linkStart, commitStart atomic.Pointer[time.Time]
+	lastCommitLatency      atomic.Int64
 }
 
 // NewWriter starts a writer. It must be the store's only committer until Close.
@@ -96,6 +97,11 @@ func (w *Writer) GetStallDuration() (duration time.Duration) {
 		}
 	}
 	return duration
+}
+
+// GetLastCommitLatency returns how long the last batch took to commit.
+func (w *Writer) GetLastCommitLatency() time.Duration {
+	return time.Duration(w.lastCommitLatency.Load())
 }
 
 // Close waits for the running syncs and drops the queued writes, as a crash would.
@@ -198,7 +204,7 @@ func (w *Writer) runCommits() {
 		if w.store.commitLinked(writes) != nil {
 			return
 		}
-		w.commitStart.Store(nil)
+		w.lastCommitLatency.Store(int64(time.Since(*w.commitStart.Swap(nil))))
 		w.pacing.finishBatch(writes)
 		w.queuedBytes.Add(-int64(sizeBytes))
 	}

@@ -29,6 +29,7 @@ func (h workerHost) Fetch(request replica.FetchRequest) {
 	n.background.Go(func() {
 		ctx, cancel := n.bindContext(request.Context)
 		defer cancel()
+		defer n.degradation.trackFetch()()
 		err := n.transfer.Fetch(ctx, request.GroupID, request.Manifest, request.Sources, request.Urgent)
 		if err != nil {
 			n.config.Logger.Debug("payload fetch failed", "group_id", request.GroupID, "error", err)
@@ -38,14 +39,11 @@ func (h workerHost) Fetch(request replica.FetchRequest) {
 }
 
 func (h workerHost) GetStore(storeID uint64) replica.StoreStatus {
-	n := h.node
-	if storeID == n.storeID {
-		return replica.StoreStatus{Live: true, Stalled: n.isStalled.Load() || n.payloadsFail.Load(), Draining: n.isDraining.Load(), Space: n.files.GetSpaceLevel()}
+	peer := h.node.transport.GetPeer(storeID)
+	return replica.StoreStatus{
+		Live: peer.Live, Stalled: peer.Stalled || peer.PayloadsFail, Draining: peer.Draining, Degraded: peer.Degraded,
+		Space: sidestore.SpaceLevel(peer.Space), Unconfirmed: storeID != h.node.storeID && h.node.isUnconfirmedBy(storeID),
 	}
-	peer := n.transport.GetPeer(storeID)
-	status := replica.StoreStatus{Live: peer.Live, Stalled: peer.Stalled || peer.PayloadsFail, Draining: peer.Draining, Space: sidestore.SpaceLevel(peer.Space)}
-	status.Unconfirmed = n.isUnconfirmedBy(storeID)
-	return status
 }
 
 func (h workerHost) GetAddress(storeID uint64) string { return h.node.GetAddress(storeID) }

@@ -13,6 +13,7 @@ const stallThreshold = 2 * time.Second
 
 func (n *Node) startMaintenance() {
 	n.runPeriodically(replica.TickInterval, n.newHealthCheck())
+	n.degradation.startTasks(n)
 	n.runPeriodically(2*replica.TickInterval, n.newClockCheck())
 	n.runPeriodically(time.Second, n.updatePeers)
 	n.runPeriodically(time.Second, func() error { return n.files.ProbeWrites(n.ctx) })

@@ -100,6 +100,7 @@ type Node struct {
 	copies        copyState
 
 	revocations revocations
+	degradation degradationMonitor
 
 	isDraining, isStopping, isStalled, payloadsFail atomic.Bool
 	// confirmingPeers holds the IDs of the stores that have checked a copied directory (I7). It is nil for an original.
@@ -188,7 +189,7 @@ func (n *Node) start(contents *logstore.Contents) error {
 	}
 	n.transport = transport.New(transport.Config{
 		StoreID: n.storeID, Address: n.config.Address, Dial: n.config.Dial, Handler: peerHandler{n}, Logger: n.config.Logger,
-		GetMinWireVersion: n.GetRequiredVersion, Memory: n.config.Memory, Clock: n.config.Clock,
+		GetMinWireVersion: n.GetRequiredVersion, Memory: n.config.Memory, Clock: n.config.Clock, Degradation: &n.degradation.Detector,
 	})
 	n.observeOwnClock()
 	n.transfer = transfer.New(transfer.Config{

@@ -34,7 +34,10 @@ func (n *Node) reportStoreEvent(storeID uint64, event replica.StoreEvent) {
 func (h peerHandler) GetStamp() transport.Stamp { return transport.Stamp(h.store.GetStamp()) }
 
 func (h peerHandler) GetHealth() transport.Health {
-	return transport.Health{Space: uint8(h.files.GetSpaceLevel()), Stalled: h.isStalled.Load(), Draining: h.isDraining.Load(), PayloadsFail: h.payloadsFail.Load()}
+	return transport.Health{
+		Space: uint8(h.files.GetSpaceLevel()), Stalled: h.isStalled.Load(), Draining: h.isDraining.Load(),
+		PayloadsFail: h.payloadsFail.Load(), Degraded: h.degradation.GetStatus().IsDegraded(),
+	}
 }
 
 func (h peerHandler) GetClusterID() uint64 { return h.ClusterID() }

@@ -23,6 +23,8 @@ func (n *Node) GetStatus() *api.NodeStatus {
 	}
 	_, status.DamagedEntryCount = n.damagedEntries.countByGroup()
 	status.RepairedEntryCount, status.DamagedTableCount = n.repairedEntryCount.Load(), n.damagedTableCount.Load()
+	degradation := n.degradation.GetStatus()
+	status.DegradedReason, status.DegradationCount = degradation.Reason, degradation.DegradationCount
 	if n.isDraining.Load() {
 		status.State = api.NodeState_NODE_STATE_DRAINING
 	}

@@ -92,6 +92,8 @@ type StoreStatus struct {
 	// Stalled means that its WAL has stopped syncing, or that it cannot store payloads.
 	Stalled  bool
 	Draining bool
+	// Degraded means that it should lead no group that a healthy store can lead.
+	Degraded bool
 	Space    sidestore.SpaceLevel
 	// Unconfirmed means that this node's data directory was copied, and that the
 	// peer has not yet confirmed that the copy is current (I7).
@@ -107,6 +109,7 @@ const (
 	fitnessDraining
 	fitnessWritesRefused
 	fitnessImportsRefused
+	fitnessDegraded
 	fitnessHealthy
 )
 
@@ -122,6 +125,8 @@ func (s StoreStatus) getFitness() fitness {
 		return fitnessWritesRefused
 	case s.Space == sidestore.SpaceImportsRefused:
 		return fitnessImportsRefused
+	case s.Degraded:
+		return fitnessDegraded
 	default:
 		return fitnessHealthy
 	}

@@ -43,6 +43,7 @@ type leaderState struct {
 	catchUps  []*catchUp
 	// retainedBytes is the size of the applied entries that are kept in memory for them.
 	retainedBytes int
+	load          leaderLoad
 }
 
 // follower holds what decides when a leader ticks for another member, and whether it counts as caught up.
@@ -63,7 +64,7 @@ type follower struct {
 }
 
 func (r *replica) startLeading() {
-	r.leader = &leaderState{}
+	r.leader = &leaderState{load: leaderLoad{totalCostBytes: getTotalCostBytes(r.applied)}}
 	r.gate.blockedIndex = 0
 	r.updateFollowers()
 }
@@ -191,6 +192,7 @@ func (r *replica) wakeFollower(storeID uint64) {
 func (r *replica) tickLeader() bool {
 	leader := r.leader
 	r.updateCatchUps()
+	r.updateLoad()
 	isUnsettled := r.tickHealth() || len(leader.barriers) > 0 || leader.hasCatchUpTimer()
 	isStuck := leader.transferee != 0 || r.hasStuckRead() || !r.hasLiveQuorum()
 	r.announceCommit(true)
@@ -217,7 +219,7 @@ func (r *replica) tickLeader() bool {
 	if leader.transferee != 0 && !r.raft.IsTransferring() {
 		leader.transferee = 0
 	}
-	isUnfit := r.yieldIfUnfit(fitnessImportsRefused)
+	isUnfit := r.yieldIfUnfit(fitnessImportsRefused) || r.needsHandover()
 	return r.yieldIfDamaged() || isUnfit || isUnsettled || isStuck
 }
 
@@ -228,16 +230,7 @@ func (r *replica) yieldIfUnfit(required fitness) bool {
 	if own >= required {
 		return false
 	}
-	var best *follower
-	bestFitness, hasFitterStore := own, false
-	for i := range r.leader.followers {
-		f := &r.leader.followers[(uint64(i)+r.log.GroupID())%uint64(len(r.leader.followers))]
-		fitness := r.set.Host.GetStore(f.storeID).getFitness()
-		hasFitterStore = hasFitterStore || (!f.isLearner && fitness > own)
-		if !f.isLearner && fitness > bestFitness && r.isCaughtUp(f) {
-			best, bestFitness = f, fitness
-		}
-	}
+	best, hasFitterStore := r.findSuccessor(own)
 	if best != nil && r.leader.transferee == 0 {
 		r.transferLeader(best)
 	}
@@ -255,6 +248,9 @@ func (s *Set) TransferLeader(groupID, storeID uint64) *api.Error {
 	r, err := s.findLeader(Target{GroupID: groupID})
 	if err != nil || storeID == s.StoreID {
 		return err
+	}
+	if s.Host.GetStore(storeID).Degraded && s.Host.GetStore(s.StoreID).getFitness() == fitnessHealthy {
+		return api.Refusedf(api.Code_CODE_CONFLICT, "node %s is degraded, and would hand the leadership of group %s back", s.Host.GetAddress(storeID), r.getTarget())
 	}
 	position := slices.IndexFunc(r.leader.followers, func(f follower) bool { return f.storeID == storeID })
 	if position < 0 || r.leader.followers[position].isLearner || !r.isCaughtUp(&r.leader.followers[position]) ||

@@ -250,6 +250,7 @@ func (s *Set) Tick() {
 		r.isActive = r.isActive && !r.isClosed
 		return !r.isActive
 	})
+	s.handOverIfDegraded()
 	s.commitCount, s.heartbeats.admittedCount = 0, 0
 }
 

@@ -14,6 +14,8 @@ type Totals struct {
 	ReplicaCount, LeaderCount, HaltedCount uint64
 	// HealthChangeCount counts the changes in the leaders' verdicts on their members. It never falls.
 	HealthChangeCount uint64
+	// LeaderCostBytes is the cost of the entries that replicas have applied as leaders. It never falls.
+	LeaderCostBytes uint64
 	// retentionCount counts the leaders whose own retention truncates.
 	retentionCount uint64
 }
@@ -30,6 +32,7 @@ func (t *Totals) addMultiple(other Totals, factor int64) {
 	t.LeaderCount += uint64(factor) * other.LeaderCount
 	t.HaltedCount += uint64(factor) * other.HaltedCount
 	t.HealthChangeCount += uint64(factor) * other.HealthChangeCount
+	t.LeaderCostBytes += uint64(factor) * other.LeaderCostBytes
 	t.retentionCount += uint64(factor) * other.retentionCount
 }
 

@@ -105,7 +105,7 @@ func (p *peer) answerPings(conn net.Conn, wireVersion uint32) error {
 		if err := p.recordStamp(request.stamp); err != nil {
 			return err
 		}
-		if err := p.transport.writePingReply(conn, request, wireVersion); err != nil {
+		if err := p.writePingReply(conn, request, wireVersion); err != nil {
 			return fmt.Errorf("write ping reply: %w", err)
 		}
 	}

@@ -29,13 +29,8 @@ func (t *Transport) ListClocks() (observations []*clock.Observation) {
 	return observations
 }
 
-func (t *Transport) writePingReply(writer io.Writer, request ping, wireVersion uint32) error {
-	buffer := appendPing(make([]byte, 0, pingBytes+clockBytes), t.buildPing(request.timestamp))
-	if wireVersion >= pb.ClusterVersion2 {
-		buffer = appendTrailer(binary.LittleEndian.AppendUint64(buffer, uint64(t.config.Clock.ReadAt(time.Now()).UnixMicro())), pingBytes)
-	}
-	_, err := writer.Write(buffer)
-	return err
+func (t *Transport) appendClock(buffer []byte) []byte {
+	return appendTrailer(binary.LittleEndian.AppendUint64(buffer, uint64(t.config.Clock.ReadAt(time.Now()).UnixMicro())), len(buffer))
 }
 
 // readClock reads the value that follows reply, and updates the observation of the peer's clock.

@@ -162,6 +162,7 @@ func (p *peer) suspect(cause error) {
 	p.mu.Unlock()
 	p.queue.dropAll()
 	if !wasSuspected {
+		p.transport.config.Degradation.RecordOutage(time.Now(), p.storeID)
 		p.transport.logger.Warn("peer is unreachable", "store", fmt.Sprintf("%016x", p.storeID),
 			"address", p.transport.handler.GetAddress(p.storeID), "cause", errors.Join(cause, lastError))
 		p.transport.handler.PeerChanged(p.storeID, PeerSuspected)

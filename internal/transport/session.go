@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/peer/degradation"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
@@ -157,10 +158,7 @@ func (s *session) writePings() error {
 func (s *session) readPingReplies() error {
 	p := s.peer
 	for {
-		reply, err := readPing(s.conn)
-		if err == nil {
-			err = s.readClock(reply)
-		}
+		reply, report, err := s.readPingReply()
 		if err != nil {
 			return fmt.Errorf("read ping reply: %w", err)
 		}
@@ -169,6 +167,10 @@ func (s *session) readPingReplies() error {
 		}
 		p.path.recordRoundTrip(time.Since(p.transport.startTime)-reply.timestamp, p.transport.pacer.isActive.Load())
 		p.recordRoundTrip(reply.health)
+		p.transport.config.Degradation.RecordPingReply(time.Now(), degradation.PingReply{
+			StoreID: p.storeID, BootID: s.bootID, RoundTrip: time.Since(p.transport.startTime) - reply.timestamp,
+			IsDegraded: decodeHealth(reply.health).Degraded, Report: report,
+		})
 	}
 }
 

@@ -26,6 +26,7 @@ import (
 	"github.com/milvale/sidelog/internal/clock"
 	"github.com/milvale/sidelog/internal/memory"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/peer/degradation"
 )
 
 // Stamp identifies a point in a store's durable history (I7).
@@ -123,6 +124,8 @@ type Config struct {
 	GetMinWireVersion func() uint32
 	// Clock is reported to peers. It defaults to the operating system's.
 	Clock *clock.Wall
+	// Degradation takes in round trips and outages, and supplies the reports in ping replies. It defaults to a new one.
+	Degradation *degradation.Detector
 	// Memory sizes the send queues and the frames that are being received.
 	Memory memory.Budget
 	// Logger defaults to slog.Default().
@@ -171,6 +174,9 @@ func New(config Config) *Transport {
 	}
 	if config.Clock == nil {
 		config.Clock = &clock.Wall{}
+	}
+	if config.Degradation == nil {
+		config.Degradation = &degradation.Detector{}
 	}
 	if config.Dial == nil {
 		config.Dial = func(ctx context.Context, address string) (net.Conn, error) {

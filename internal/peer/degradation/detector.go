@@ -1,0 +1,222 @@
+// Package degradation decides whether a node is degraded: alive, but much slower
+// than the other nodes, or unable to store payloads while they can.
+//
+// Each node compares every peer with its other peers, and returns the comparison
+// in its ping replies. A node whose own link or process is slow finds all peers
+// equally slow, so it finds no outlier. Each node decides about itself alone, from
+// a majority of those comparisons and from its own disk, and publishes the result
+// in its pings. The meta leader takes no part, because it may be the degraded node
+// or have no quorum. No safety property depends on the result (I9).
+package degradation
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/milvale/sidelog/internal/pb"
+)
+
+const (
+	// Interval is the period at which Detector.UpdateStatus must be called.
+	Interval = 200 * time.Millisecond
+	// replyTimeout is the silence after which a peer is neither an observer nor a reference.
+	replyTimeout = 3 * time.Second
+	// maxSamplesPerCommit keeps one stalled commit from looking like sustained latency.
+	maxSamplesPerCommit = 4
+)
+
+// PingReply is one completed round trip to a peer.
+type PingReply struct {
+	StoreID, BootID uint64
+	RoundTrip       time.Duration
+	IsDegraded      bool
+	// Report is nil if the peer's wire version has none.
+	Report *pb.PeerReport
+}
+
+// LocalState is what a node knows without its peers.
+type LocalState struct {
+	// CommitCount grows with each commit of the main store, and LastCommitLatency belongs to the last one.
+	CommitCount       uint64
+	LastCommitLatency time.Duration
+	// RunningCommitLatency is how long the running commit has taken so far, or 0.
+	RunningCommitLatency time.Duration
+	// PayloadFailure says why the node cannot store payloads, or is "".
+	PayloadFailure string
+	// IsCatchingUp keeps a degraded node degraded.
+	IsCatchingUp bool
+	// SlowUploadStoreIDs lists the peers that receive this node's uploads too slowly.
+	SlowUploadStoreIDs []uint64
+}
+
+type peerState struct {
+	lastReply  PingReply
+	replyTime  time.Time
+	baseline   baseline
+	roundTrips latencySeries
+	outages    eventTimes
+	// comparison is the result of the last comparePeers, and is never modified.
+	comparison *pb.PeerComparison
+}
+
+// Detector is one node's part of the detection. The zero value is ready, and safe for concurrent use.
+type Detector struct {
+	status atomic.Pointer[Status]
+
+	mutex       sync.Mutex
+	peers       map[uint64]*peerState
+	commits     latencySeries
+	commitCount uint64
+	// commitSampleCount is the number of samples since commitCount changed.
+	commitSampleCount           int
+	commitSummary               *pb.LatencySummary
+	load                        leaderLoad
+	hasPeerEvidence, hasSymptom bool
+	state                       state
+}
+
+// GetStatus returns the result of the last UpdateStatus without blocking.
+func (d *Detector) GetStatus() Status {
+	if status := d.status.Load(); status != nil {
+		return *status
+	}
+	return Status{}
+}
+
+// RecordPingReply takes in a round trip and the peer's report.
+func (d *Detector) RecordPingReply(now time.Time, reply PingReply) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.peers == nil {
+		d.peers = map[uint64]*peerState{}
+	}
+	if d.peers[reply.StoreID] == nil {
+		d.peers[reply.StoreID] = &peerState{}
+	}
+	peer := d.peers[reply.StoreID]
+	if peer.lastReply.BootID != reply.BootID {
+		*peer = peerState{baseline: peer.baseline}
+	}
+	peer.lastReply, peer.replyTime = reply, now
+	peer.roundTrips.addSample(now, peer.baseline.addSample(now, reply.RoundTrip))
+}
+
+// RecordOutage notes that a peer has become unreachable.
+func (d *Detector) RecordOutage(now time.Time, storeID uint64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if peer := d.peers[storeID]; peer != nil {
+		peer.outages = append(peer.outages, now)
+	}
+}
+
+// RecordLeaderCost takes in the cost of all writes that the node has led since it started.
+func (d *Detector) RecordLeaderCost(now time.Time, totalCostBytes uint64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.load.addSample(now, totalCostBytes, d.hasPeerEvidence)
+}
+
+// BuildReport returns the report for the reply to a peer's ping.
+func (d *Detector) BuildReport(storeID, bootID uint64) *pb.PeerReport {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	report := &pb.PeerReport{Commits: d.commitSummary, LeaderLoad: d.load.getMeanRate(), HasSymptom: d.hasSymptom}
+	if peer := d.peers[storeID]; peer != nil && peer.lastReply.BootID == bootID {
+		report.Comparison = peer.comparison
+	}
+	return report
+}
+
+// UpdateStatus compares the peers with each other, and decides whether this node is degraded.
+func (d *Detector) UpdateStatus(now time.Time, local LocalState) Status {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	maps.DeleteFunc(d.peers, func(_ uint64, peer *peerState) bool { return now.Sub(peer.replyTime) > baselinePeriod })
+	var peers []*peerState
+	for _, peer := range d.peers {
+		peer.comparison = nil
+		peer.outages.dropBefore(now.Add(-outageWindow))
+		if now.Sub(peer.replyTime) <= replyTimeout {
+			peers = append(peers, peer)
+		}
+	}
+	comparePeers(now, peers, local.SlowUploadStoreIDs)
+	d.sampleCommits(now, local)
+	d.updateState(now, peers, local)
+	d.status.Store(new(d.state.Status))
+	return d.state.Status
+}
+
+func (d *Detector) sampleCommits(now time.Time, local LocalState) {
+	if local.CommitCount != d.commitCount {
+		d.commitCount, d.commitSampleCount = local.CommitCount, 1
+		d.commits.addSample(now, local.LastCommitLatency)
+	} else if local.RunningCommitLatency > 0 && d.commitSampleCount < maxSamplesPerCommit {
+		d.commitSampleCount++
+		d.commits.addSample(now, max(local.RunningCommitLatency, local.LastCommitLatency))
+	}
+	d.commitSummary = d.commits.buildSummary(now)
+}
+
+func comparePeers(now time.Time, peers []*peerState, slowUploadStoreIDs []uint64) {
+	if len(peers) < minPeerCount {
+		return
+	}
+	observations := make([]*pb.PeerObservation, len(peers))
+	for i, peer := range peers {
+		observations[i] = &pb.PeerObservation{
+			RoundTrips: peer.roundTrips.buildSummary(now), OutageCount: uint32(len(peer.outages)),
+			IsUploadSlow: slices.Contains(slowUploadStoreIDs, peer.lastReply.StoreID),
+		}
+	}
+	for i, peer := range peers {
+		peer.comparison = &pb.PeerComparison{Receiver: observations[i]}
+		// An observation within the margins is no outlier for any reference.
+		if describeObservation(observations[i], nil) == "" {
+			continue
+		}
+		others := slices.Concat(observations[:i], observations[i+1:])
+		peer.comparison.Reference = &pb.PeerObservation{
+			RoundTrips:   selectLatencyReference(others, (*pb.PeerObservation).GetRoundTrips),
+			OutageCount:  selectReference(others, (*pb.PeerObservation).GetOutageCount),
+			IsUploadSlow: len(slowUploadStoreIDs)-1 > getToleratedCount(len(others)),
+		}
+	}
+}
+
+func (d *Detector) updateState(now time.Time, peers []*peerState, local LocalState) {
+	var reports []*pb.PeerReport
+	symptomCount, degradedCount := 0, 0
+	for _, peer := range peers {
+		if peer.lastReply.Report != nil {
+			reports = append(reports, peer.lastReply.Report)
+		}
+		if peer.lastReply.Report.GetHasSymptom() {
+			symptomCount++
+		}
+		if peer.lastReply.IsDegraded {
+			degradedCount++
+		}
+	}
+	evidence := findPeerEvidence(reports)
+	if d.hasPeerEvidence = evidence != ""; d.load.isUnprecedented(reports) {
+		evidence = ""
+	}
+	if len(reports) >= minPeerCount {
+		evidence = cmp.Or(local.PayloadFailure, evidence, findDiskEvidence(d.commitSummary, reports))
+	}
+	d.hasSymptom = evidence != ""
+	switch toleratedCount := getToleratedCount(len(reports)); {
+	case d.hasSymptom:
+		if d.state.IsDegraded() || symptomCount <= toleratedCount {
+			d.state.markDegraded(now, evidence)
+		}
+	case degradedCount > toleratedCount, d.state.hasHoldExpired(now) && !local.IsCatchingUp:
+		d.state.markHealthy(now)
+	}
+}

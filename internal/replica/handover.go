@@ -1,0 +1,86 @@
+package replica
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/milvale/sidelog/internal/logstore"
+)
+
+const (
+	// maxHandoversPerTick keeps the elections of idle groups from delaying those of busy ones.
+	maxHandoversPerTick = 256
+	// RecordCostBytes is the load of one record, as the payload bytes that cost about as much.
+	RecordCostBytes   = 2 << 10
+	loadHalfLifeTicks = 50
+)
+
+// leaderLoad measures the writes of one term of leadership.
+type leaderLoad struct {
+	// totalCostBytes is the cost of the whole log at tick, and recentCostBytes decays with loadHalfLifeTicks.
+	totalCostBytes, recentCostBytes, tick uint64
+}
+
+func getTotalCostBytes(position logstore.Position) uint64 {
+	return position.NextOffset*RecordCostBytes + position.InlineBytes + position.SideBytes
+}
+
+func (r *replica) updateLoad() {
+	load, tick := &r.leader.load, r.set.tickCount
+	addedBytes := max(getTotalCostBytes(r.applied), load.totalCostBytes) - load.totalCostBytes
+	load.recentCostBytes = load.recentCostBytes>>(tick/loadHalfLifeTicks-load.tick/loadHalfLifeTicks) + addedBytes
+	load.totalCostBytes, load.tick = load.totalCostBytes+addedBytes, tick
+	r.set.totals.LeaderCostBytes += addedBytes
+}
+
+// needsHandover reports whether this store is degraded and another voter's is healthy.
+func (r *replica) needsHandover() bool {
+	if !r.set.Host.GetStore(r.set.StoreID).Degraded {
+		return false
+	}
+	_, hasCandidate := r.findSuccessor(fitnessDegraded)
+	return hasCandidate
+}
+
+// handOverIfDegraded starts the transfers of the meta group and of the busiest other groups.
+// A leader that needsHandover stays active, so later ticks take the rest.
+func (s *Set) handOverIfDegraded() {
+	if len(s.active) == 0 || !s.Host.GetStore(s.StoreID).Degraded {
+		return
+	}
+	leaders := slices.DeleteFunc(slices.Clone(s.active), func(r *replica) bool { return r.leader == nil || r.leader.transferee != 0 })
+	slices.SortStableFunc(leaders, func(a, b *replica) int { return cmp.Compare(b.getHandoverPriority(), a.getHandoverPriority()) })
+	startedCount := 0
+	for i := 0; i < len(leaders) && startedCount < maxHandoversPerTick; i++ {
+		r := leaders[i]
+		r.runIsolated(func() {
+			if successor, _ := r.findSuccessor(fitnessDegraded); successor != nil {
+				r.transferLeader(successor)
+				startedCount++
+			}
+		})
+	}
+}
+
+func (r *replica) getHandoverPriority() uint64 {
+	if r.log.GroupID() == MetaGroupID {
+		return math.MaxUint64
+	}
+	return r.leader.load.recentCostBytes
+}
+
+// findSuccessor returns the fittest caught-up voter whose store is above threshold, or nil.
+// hasCandidate reports whether any voter's store is above threshold.
+func (r *replica) findSuccessor(threshold fitness) (successor *follower, hasCandidate bool) {
+	followers, bestFitness := r.leader.followers, threshold
+	for i := range followers {
+		f := &followers[(uint64(i)+r.log.GroupID())%uint64(len(followers))]
+		fitness := r.set.Host.GetStore(f.storeID).getFitness()
+		hasCandidate = hasCandidate || (!f.isLearner && fitness > threshold)
+		if !f.isLearner && fitness > bestFitness && r.isCaughtUp(f) {
+			successor, bestFitness = f, fitness
+		}
+	}
+	return successor, hasCandidate
+}

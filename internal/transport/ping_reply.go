@@ -1,0 +1,40 @@
+package transport
+
+// A ping reply is a ping, a clock from wire version 2 on, and a pb.PeerReport message from version 3 on.
+
+import (
+	"bytes"
+	"io"
+
+	"github.com/milvale/sidelog/internal/pb"
+)
+
+const maxPeerReportBytes = 1 << 10
+
+func (p *peer) writePingReply(writer io.Writer, request ping, wireVersion uint32) error {
+	t := p.transport
+	encoded := appendPing(make([]byte, 0, 4*pingBytes), t.buildPing(request.timestamp))
+	if wireVersion >= pb.ClusterVersion2 {
+		encoded = t.appendClock(encoded)
+	}
+	reply := bytes.NewBuffer(encoded)
+	if wireVersion >= pb.ClusterVersion3 {
+		if err := WriteMessage(reply, t.config.Degradation.BuildReport(p.storeID, request.stamp.BootID)); err != nil {
+			return err
+		}
+	}
+	_, err := reply.WriteTo(writer)
+	return err
+}
+
+// readPingReply returns a nil report below wire version 3.
+func (s *session) readPingReply() (reply ping, report *pb.PeerReport, err error) {
+	if reply, err = readPing(s.conn); err == nil {
+		err = s.readClock(reply)
+	}
+	if err == nil && s.wireVersion >= pb.ClusterVersion3 {
+		report = &pb.PeerReport{}
+		err = ReadMessage(s.conn, report, maxPeerReportBytes)
+	}
+	return reply, report, err
+}
