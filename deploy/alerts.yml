@@ -113,6 +113,13 @@ groups:
         annotations:
           summary: "Verification found {{ $value }} errors that no later run has cleared."
 
+      - alert: SidelogNodeDegraded
+        expr: max_over_time(sidelog_degraded[1m]) > 0
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is degraded ({{ $labels.cause }}), and has handed over its leaderships."
+
       - alert: SidelogClockSkew
         expr: abs(sidelog_clock_skew_seconds) > 5
         for: 1m

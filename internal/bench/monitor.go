@@ -46,6 +46,9 @@ type NodeReport struct {
 	PeerCount    uint64  `json:"peer_count"`
 	DownSeconds  int     `json:"down_s"`
 	RestartCount int     `json:"restart_count"`
+	// DegradedReason is the first that the node reported, in DegradedAtSecond of the timeline.
+	DegradedReason   string `json:"degraded_reason,omitempty"`
+	DegradedAtSecond int    `json:"degraded_at_s,omitempty"`
 }
 
 // monitor polls every node once a second, and knows which ones are healthy.
@@ -115,6 +118,9 @@ func (m *monitor) recordPoll(node *NodeReport, second int, previous, status *api
 		node.DownSeconds++
 		m.seconds[second].DownNodeCount++
 		return
+	}
+	if node.DegradedReason == "" && status.DegradedReason != "" {
+		node.DegradedReason, node.DegradedAtSecond = status.DegradedReason, second
 	}
 	if previous == nil {
 		return

@@ -45,12 +45,21 @@ func newStatusCommand(options *globalOptions) *cobra.Command {
 					{"meta leader", cmp.Or(status.GetMetaLeader(), "-")},
 					{"clocks", formatClocks(status.GetNodes())},
 				}
-				return s.printTable(status, slices.Concat(rows, buildHealthRows(status), buildDamageRows(status.GetNodes()),
+				return s.printTable(status, slices.Concat(rows, buildHealthRows(status), buildDamageRows(status.GetNodes()), buildDegradedRows(status.GetNodes()),
 					[][]any{{"default retention", formatRetention(status.GetDefaultRetention())}, {}},
 					buildNodeRows(status.GetNodes()...), buildUnhealthyGroupRows(status.GetUnhealthyGroups())))
 			})
 		},
 	}
+}
+
+func buildDegradedRows(nodes []*api.NodeStatus) (rows [][]any) {
+	for _, node := range nodes {
+		if node.GetLive() && node.GetDegradedReason() != "" {
+			rows = append(rows, []any{"DEGRADED", node.GetAddress() + ": " + node.GetDegradedReason()})
+		}
+	}
+	return rows
 }
 
 // formatClusterVersion names the nodes that an unfinished upgrade waits for.

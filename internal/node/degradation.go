@@ -7,6 +7,7 @@ import (
 	"github.com/milvale/sidelog/internal/peer/degradation"
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 // overdueFetchDuration is the age of a payload fetch from which the node counts as catching up.
@@ -14,14 +15,15 @@ const overdueFetchDuration = 10 * time.Second
 
 // degradationMonitor feeds the node's own state to the detector, and acts on the result.
 type degradationMonitor struct {
-	degradation.Detector
+	*degradation.Detector
 	overdueFetchCount atomic.Int64
 }
 
 func (m *degradationMonitor) startTasks(n *Node) {
-	n.runPeriodically(degradation.Interval, func() error {
-		m.checkNode(n)
-		return nil
+	n.background.Go(func() {
+		for wakeup.SleepUnlessNotified(n.ctx, wakeup.GetDelay(n.storeID, degradation.Interval), m.UpdateDue()) {
+			m.checkNode(n)
+		}
 	})
 	n.runPeriodically(degradation.LoadInterval, func() error {
 		costBytes := n.sumReplicas().LeaderCostBytes
@@ -35,10 +37,13 @@ func (m *degradationMonitor) checkNode(n *Node) {
 		CommitCount: n.store.GetStamp().SyncCount, LastCommitLatency: n.writer.GetLastCommitLatency(),
 		RunningCommitLatency: n.writer.GetStallDuration(), IsCatchingUp: m.overdueFetchCount.Load() > 0,
 	}
-	if level := n.files.GetSpaceLevel(); level >= sidestore.SpaceImportsRefused {
-		local.PayloadFailure = "no disk space for payloads (" + level.String() + ")"
-	} else if n.payloadsFail.Load() {
-		local.PayloadFailure = "writes of side files fail or stall"
+	switch level := n.files.GetSpaceLevel(); {
+	case level >= sidestore.SpaceImportsRefused:
+		local.PayloadFailure = degradation.CauseFull.FormatReason("no disk space for payloads (%s)", level)
+	case n.isStalled.Load():
+		local.PayloadFailure = degradation.CauseDisk.FormatReason("a commit has taken more than %v", stallThreshold)
+	case n.payloadsFail.Load():
+		local.PayloadFailure = degradation.CauseWrites.FormatReason("writes of side files fail or stall")
 	}
 	wasDegraded := m.GetStatus().IsDegraded()
 	switch status := m.UpdateStatus(time.Now(), local); {

@@ -23,6 +23,7 @@ import (
 	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/memory"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/peer/degradation"
 	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/sidestore"
 	"github.com/milvale/sidelog/internal/storage/identity"
@@ -134,6 +135,7 @@ func open(config Config) (*Node, error) {
 	n.readLimits, n.damagedEntries = newReadLimits(config.Memory), newEntryDamage()
 	n.scheduler = scheduler.New(config.LatencyTarget)
 	n.appendQueue = newAppendQueue(n.scheduler, config.Memory)
+	n.degradation.Detector = degradation.NewDetector()
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	contents, err := n.openStores()
 	if err == nil {
@@ -189,7 +191,7 @@ func (n *Node) start(contents *logstore.Contents) error {
 	}
 	n.transport = transport.New(transport.Config{
 		StoreID: n.storeID, Address: n.config.Address, Dial: n.config.Dial, Handler: peerHandler{n}, Logger: n.config.Logger,
-		GetMinWireVersion: n.GetRequiredVersion, Memory: n.config.Memory, Clock: n.config.Clock, Degradation: &n.degradation.Detector,
+		GetMinWireVersion: n.GetRequiredVersion, Memory: n.config.Memory, Clock: n.config.Clock, Degradation: n.degradation.Detector,
 	})
 	n.observeOwnClock()
 	n.transfer = transfer.New(transfer.Config{

@@ -26,7 +26,7 @@ type PeerReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent if the sender cannot compare the receiver with another peer.
 	Comparison *PeerComparison `protobuf:"bytes,1,opt,name=comparison,proto3" json:"comparison,omitempty"`
-	// The commits of the sender's main store.
+	// The commits of the sender's main store. Absent if there were too few.
 	Commits *LatencySummary `protobuf:"bytes,2,opt,name=commits,proto3" json:"commits,omitempty"`
 	// The cost of the writes that the sender leads, in bytes per second.
 	LeaderLoad uint64 `protobuf:"varint,3,opt,name=leader_load,json=leaderLoad,proto3" json:"leader_load,omitempty"`
@@ -215,6 +215,7 @@ type LatencySummary struct {
 	SustainedMicros uint32 `protobuf:"varint,1,opt,name=sustained_micros,json=sustainedMicros,proto3" json:"sustained_micros,omitempty"`
 	// Separate latency spikes in the last 30 s.
 	SpikeCount    uint32 `protobuf:"varint,2,opt,name=spike_count,json=spikeCount,proto3" json:"spike_count,omitempty"`
+	MedianMicros  uint32 `protobuf:"varint,3,opt,name=median_micros,json=medianMicros,proto3" json:"median_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -263,6 +264,13 @@ func (x *LatencySummary) GetSpikeCount() uint32 {
 	return 0
 }
 
+func (x *LatencySummary) GetMedianMicros() uint32 {
+	if x != nil {
+		return x.MedianMicros
+	}
+	return 0
+}
+
 var File_internal_pb_degradation_proto protoreflect.FileDescriptor
 
 const file_internal_pb_degradation_proto_rawDesc = "" +
@@ -285,11 +293,12 @@ const file_internal_pb_degradation_proto_rawDesc = "" +
 	"\vround_trips\x18\x01 \x01(\v2 .sidelog.internal.LatencySummaryR\n" +
 	"roundTrips\x12!\n" +
 	"\foutage_count\x18\x02 \x01(\rR\voutageCount\x12$\n" +
-	"\x0eis_upload_slow\x18\x03 \x01(\bR\fisUploadSlow\"\\\n" +
+	"\x0eis_upload_slow\x18\x03 \x01(\bR\fisUploadSlow\"\x81\x01\n" +
 	"\x0eLatencySummary\x12)\n" +
 	"\x10sustained_micros\x18\x01 \x01(\rR\x0fsustainedMicros\x12\x1f\n" +
 	"\vspike_count\x18\x02 \x01(\rR\n" +
-	"spikeCountB(Z&github.com/milvale/sidelog/internal/pbb\x06proto3"
+	"spikeCount\x12#\n" +
+	"\rmedian_micros\x18\x03 \x01(\rR\fmedianMicrosB(Z&github.com/milvale/sidelog/internal/pbb\x06proto3"
 
 var (
 	file_internal_pb_degradation_proto_rawDescOnce sync.Once

@@ -83,6 +83,7 @@ func (m *LatencySummary) CloneVT() *LatencySummary {
 	r := new(LatencySummary)
 	r.SustainedMicros = m.SustainedMicros
 	r.SpikeCount = m.SpikeCount
+	r.MedianMicros = m.MedianMicros
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -179,6 +180,9 @@ func (this *LatencySummary) EqualVT(that *LatencySummary) bool {
 		return false
 	}
 	if this.SpikeCount != that.SpikeCount {
+		return false
+	}
+	if this.MedianMicros != that.MedianMicros {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -400,6 +404,11 @@ func (m *LatencySummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MedianMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MedianMicros))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.SpikeCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SpikeCount))
 		i--
@@ -486,6 +495,9 @@ func (m *LatencySummary) SizeVT() (n int) {
 	}
 	if m.SpikeCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SpikeCount))
+	}
+	if m.MedianMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MedianMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -965,6 +977,25 @@ func (m *LatencySummary) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SpikeCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MedianMicros", wireType)
+			}
+			m.MedianMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MedianMicros |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1465,6 +1496,25 @@ func (m *LatencySummary) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SpikeCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MedianMicros", wireType)
+			}
+			m.MedianMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MedianMicros |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

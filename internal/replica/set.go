@@ -289,6 +289,7 @@ func (s *Set) HandleStoreEvent(storeID uint64, event StoreEvent) {
 			r.runIsolated(func() { r.handleStoreEvent(storeID, event) })
 		}
 	}
+	s.handOverIfDegraded()
 }
 
 // FinishFetch reports the end of a Host.Fetch.

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/peer/degradation"
 	"github.com/milvale/sidelog/internal/sidestore"
 )
 
@@ -76,6 +77,10 @@ func collectNodeStatus(w sampleWriter, current *instance) {
 	w.writeGauge("uploads_in_flight", "Payloads being staged.", status.UploadsInFlight)
 	w.writeGauge("peers", "Nodes that this node exchanges messages with.", status.PeerCount)
 	w.write(prometheus.GaugeValue, "clock_skew_seconds", "How far this node's clock is ahead of its peers' median.", status.GetClockSkew().Seconds())
+	w.writeCounter("degradations_total", "Times that this node has become degraded.", status.DegradationCount)
+	for _, cause := range degradation.ListCauses() {
+		w.writeGauge("degraded", "1 for the cause for which this node is degraded.", toSample(degradation.GetCause(status.DegradedReason) == cause), "cause", string(cause))
+	}
 	w.writeCounter("elections_total", "Elections won, leadership transfers included.", status.ElectionCount)
 	w.writeCounter("leader_transfers_total", "Elections won through a leadership transfer.", status.TransferCount)
 	w.writeCounter("payload_written_bytes_total", "Payload bytes synced to side files.", status.PayloadWrittenBytes)

@@ -176,7 +176,7 @@ func New(config Config) *Transport {
 		config.Clock = &clock.Wall{}
 	}
 	if config.Degradation == nil {
-		config.Degradation = &degradation.Detector{}
+		config.Degradation = degradation.NewDetector()
 	}
 	if config.Dial == nil {
 		config.Dial = func(ctx context.Context, address string) (net.Conn, error) {

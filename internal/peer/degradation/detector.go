@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 const (
@@ -45,7 +46,7 @@ type LocalState struct {
 	LastCommitLatency time.Duration
 	// RunningCommitLatency is how long the running commit has taken so far, or 0.
 	RunningCommitLatency time.Duration
-	// PayloadFailure says why the node cannot store payloads, or is "".
+	// PayloadFailure is the Status.Reason for which the node cannot store payloads, or "".
 	PayloadFailure string
 	// IsCatchingUp keeps a degraded node degraded.
 	IsCatchingUp bool
@@ -63,14 +64,16 @@ type peerState struct {
 	comparison *pb.PeerComparison
 }
 
-// Detector is one node's part of the detection. The zero value is ready, and safe for concurrent use.
+// Detector is one node's part of the detection. It is safe for concurrent use.
 type Detector struct {
-	status atomic.Pointer[Status]
+	status    atomic.Pointer[Status]
+	updateDue chan struct{}
 
-	mutex       sync.Mutex
-	peers       map[uint64]*peerState
-	commits     latencySeries
-	commitCount uint64
+	mutex            sync.Mutex
+	peers            map[uint64]*peerState
+	commits          latencySeries
+	commitCount      uint64
+	commitSampleTime time.Time
 	// commitSampleCount is the number of samples since commitCount changed.
 	commitSampleCount           int
 	commitSummary               *pb.LatencySummary
@@ -78,6 +81,14 @@ type Detector struct {
 	hasPeerEvidence, hasSymptom bool
 	state                       state
 }
+
+// NewDetector returns the detector of a healthy node.
+func NewDetector() *Detector {
+	return &Detector{updateDue: make(chan struct{}, 1), peers: map[uint64]*peerState{}}
+}
+
+// UpdateDue signals that UpdateStatus should be called early. A process that stalls may not run at the next Interval.
+func (d *Detector) UpdateDue() <-chan struct{} { return d.updateDue }
 
 // GetStatus returns the result of the last UpdateStatus without blocking.
 func (d *Detector) GetStatus() Status {
@@ -91,9 +102,6 @@ func (d *Detector) GetStatus() Status {
 func (d *Detector) RecordPingReply(now time.Time, reply PingReply) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.peers == nil {
-		d.peers = map[uint64]*peerState{}
-	}
 	if d.peers[reply.StoreID] == nil {
 		d.peers[reply.StoreID] = &peerState{}
 	}
@@ -103,6 +111,9 @@ func (d *Detector) RecordPingReply(now time.Time, reply PingReply) {
 	}
 	peer.lastReply, peer.replyTime = reply, now
 	peer.roundTrips.addSample(now, peer.baseline.addSample(now, reply.RoundTrip))
+	if comparison := reply.Report.GetComparison(); !d.hasPeerEvidence && describeObservation(comparison.GetReceiver(), comparison.GetReference()) != "" {
+		wakeup.Notify(d.updateDue)
+	}
 }
 
 // RecordOutage notes that a peer has become unreachable.
@@ -153,6 +164,10 @@ func (d *Detector) UpdateStatus(now time.Time, local LocalState) Status {
 }
 
 func (d *Detector) sampleCommits(now time.Time, local LocalState) {
+	if now.Sub(d.commitSampleTime) < Interval*3/4 {
+		return
+	}
+	d.commitSampleTime = now
 	if local.CommitCount != d.commitCount {
 		d.commitCount, d.commitSampleCount = local.CommitCount, 1
 		d.commits.addSample(now, local.LastCommitLatency)
@@ -211,12 +226,16 @@ func (d *Detector) updateState(now time.Time, peers []*peerState, local LocalSta
 		evidence = cmp.Or(local.PayloadFailure, evidence, findDiskEvidence(d.commitSummary, reports))
 	}
 	d.hasSymptom = evidence != ""
-	switch toleratedCount := getToleratedCount(len(reports)); {
-	case d.hasSymptom:
-		if d.state.IsDegraded() || symptomCount <= toleratedCount {
-			d.state.markDegraded(now, evidence)
-		}
-	case degradedCount > toleratedCount, d.state.hasHoldExpired(now) && !local.IsCatchingUp:
+	toleratedCount := getToleratedCount(len(reports))
+	switch {
+	case d.hasSymptom && symptomCount <= toleratedCount:
+		d.state.markDegraded(now, evidence)
+	case degradedCount > toleratedCount:
+		d.state.markHealthy(now)
+	case d.hasSymptom && d.state.IsDegraded():
+		// Symptoms on many nodes move nothing, so they do not bring this node's leaderships back either.
+		d.state.markDegraded(now, evidence)
+	case d.state.hasHoldExpired(now) && !local.IsCatchingUp:
 		d.state.markHealthy(now)
 	}
 }

@@ -25,8 +25,8 @@ func isOutlier(value, reference, margin uint32) bool {
 }
 
 // getToleratedCount returns how many of otherCount other nodes may be impaired
-// before the cause is taken to be the cluster's load.
-func getToleratedCount(otherCount int) int { return otherCount / 4 }
+// before the cause is taken to be the cluster's load: an eighth, rounded.
+func getToleratedCount(otherCount int) int { return (otherCount + 4) / 8 }
 
 // selectReference returns the highest value after those of the tolerated nodes. others must not be empty.
 func selectReference[T any](others []T, getValue func(T) uint32) uint32 {
@@ -40,30 +40,31 @@ func selectReference[T any](others []T, getValue func(T) uint32) uint32 {
 
 func selectLatencyReference[T any](others []T, getSummary func(T) *pb.LatencySummary) *pb.LatencySummary {
 	return &pb.LatencySummary{
-		SustainedMicros: selectReference(others, func(other T) uint32 { return getSummary(other).GetSustainedMicros() }),
-		SpikeCount:      selectReference(others, func(other T) uint32 { return getSummary(other).GetSpikeCount() }),
+		MedianMicros: selectReference(others, func(other T) uint32 { return getSummary(other).GetMedianMicros() }),
+		SpikeCount:   selectReference(others, func(other T) uint32 { return getSummary(other).GetSpikeCount() }),
 	}
 }
 
-// describeLatency returns "" unless summary is an outlier.
-func describeLatency(subject string, summary, reference *pb.LatencySummary) string {
+// describeLatency returns "" unless summary is an outlier. When all nodes slow down together, the
+// reference's median rises two samples before the sustained latency, which covers the age of a report.
+func describeLatency(cause Cause, subject string, summary, reference *pb.LatencySummary) string {
 	switch {
-	case isOutlier(summary.GetSustainedMicros(), reference.GetSustainedMicros(), sustainedMarginMicros):
-		return fmt.Sprintf("%s of %d ms (other nodes: %d ms)", subject, summary.GetSustainedMicros()/1000, reference.GetSustainedMicros()/1000)
+	case isOutlier(summary.GetSustainedMicros(), reference.GetMedianMicros(), sustainedMarginMicros):
+		return cause.FormatReason("%s of %d ms (other nodes: %d ms)", subject, summary.GetSustainedMicros()/1000, reference.GetMedianMicros()/1000)
 	case isOutlier(summary.GetSpikeCount(), reference.GetSpikeCount(), spikeCountMargin):
-		return fmt.Sprintf("%s above %v, %d times in %v (other nodes: %d)", subject, spikeLatency, summary.GetSpikeCount(), seriesWindow, reference.GetSpikeCount())
+		return cause.FormatReason("%s above %v, %d times in %v (other nodes: %d)", subject, spikeLatency, summary.GetSpikeCount(), seriesWindow, reference.GetSpikeCount())
 	}
 	return ""
 }
 
 // describeObservation returns "" unless observation is an outlier.
 func describeObservation(observation, reference *pb.PeerObservation) string {
-	description := describeLatency("an added ping delay", observation.GetRoundTrips(), reference.GetRoundTrips())
+	description := describeLatency(CauseDelay, "added ping delay", observation.GetRoundTrips(), reference.GetRoundTrips())
 	switch {
 	case isOutlier(observation.GetOutageCount(), reference.GetOutageCount(), outageCountMargin):
-		return fmt.Sprintf("%d outages in %.0fs (other nodes: %d)", observation.GetOutageCount(), outageWindow.Seconds(), reference.GetOutageCount())
+		return CauseFlapping.FormatReason("%d outages in %.0fs (other nodes: %d)", observation.GetOutageCount(), outageWindow.Seconds(), reference.GetOutageCount())
 	case observation.GetIsUploadSlow() && !reference.GetIsUploadSlow():
-		return cmp.Or(description, "uploads far slower than to other nodes")
+		return cmp.Or(description, CauseUploads.FormatReason("uploads far slower than to other nodes"))
 	}
 	return description
 }
@@ -83,9 +84,14 @@ func findPeerEvidence(reports []*pb.PeerReport) string {
 	if len(descriptions) < max(minPeerCount, observerCount/2+1) {
 		return ""
 	}
-	return fmt.Sprintf("%d of %d peers observe %s", len(descriptions), observerCount, slices.Min(descriptions))
+	return fmt.Sprintf("%s, observed by %d of %d peers", slices.Min(descriptions), len(descriptions), observerCount)
 }
 
+// findDiskEvidence leaves idle peers out of the reference, since their disks may be as slow.
 func findDiskEvidence(commits *pb.LatencySummary, reports []*pb.PeerReport) string {
-	return describeLatency("a disk commit latency", commits, selectLatencyReference(reports, (*pb.PeerReport).GetCommits))
+	reports = slices.DeleteFunc(slices.Clone(reports), func(report *pb.PeerReport) bool { return report.Commits == nil })
+	if len(reports) < minPeerCount {
+		return ""
+	}
+	return describeLatency(CauseDisk, "commit latency", commits, selectLatencyReference(reports, (*pb.PeerReport).GetCommits))
 }

@@ -44,18 +44,21 @@ func (s *latencySeries) addSample(now time.Time, latency time.Duration) {
 	s.latencies[s.lastIndex], s.times[s.lastIndex] = latency, now
 }
 
-// buildSummary counts missing and expired samples as 0.
+// buildSummary counts missing and expired samples as 0, and returns nil if they are more than a third.
 func (s *latencySeries) buildSummary(now time.Time) *pb.LatencySummary {
 	start := now.Add(-seriesWindow)
 	s.spikes.dropBefore(start)
-	latencies := s.latencies
-	for i, sampleTime := range s.times {
-		if sampleTime.Before(start) {
-			latencies[i] = 0
+	if s.times[(s.lastIndex+1+sampleCount/3)%sampleCount].Before(start) {
+		return nil
+	}
+	var micros [sampleCount]uint32
+	for i, latency := range s.latencies {
+		if !s.times[i].Before(start) {
+			micros[i] = uint32(min(latency.Microseconds(), math.MaxUint32))
 		}
 	}
-	slices.Sort(latencies[:])
-	return &pb.LatencySummary{SustainedMicros: uint32(min(latencies[sampleCount/3].Microseconds(), math.MaxUint32)), SpikeCount: uint32(len(s.spikes))}
+	slices.Sort(micros[:])
+	return &pb.LatencySummary{SustainedMicros: micros[sampleCount/3], MedianMicros: micros[sampleCount/2], SpikeCount: uint32(len(s.spikes))}
 }
 
 // baseline is the shortest round trip to one peer. It measures distance, which is no fault.

@@ -37,6 +37,8 @@ type Network struct {
 	blocked map[route]bool
 	uplinks map[string]*uplink
 	delay   time.Duration
+	// hostDelays holds what each host adds to delay.
+	hostDelays map[string]time.Duration
 	// healed is closed and replaced when partitions end.
 	healed chan struct{}
 }
@@ -44,10 +46,11 @@ type Network struct {
 // New returns a network without delay, capacity limits or partitions.
 func New() *Network {
 	return &Network{
-		listeners: map[string]*listener{},
-		blocked:   map[route]bool{},
-		uplinks:   map[string]*uplink{},
-		healed:    make(chan struct{}),
+		listeners:  map[string]*listener{},
+		blocked:    map[route]bool{},
+		uplinks:    map[string]*uplink{},
+		hostDelays: map[string]time.Duration{},
+		healed:     make(chan struct{}),
 	}
 }
 
@@ -139,6 +142,13 @@ func (n *Network) SetDelay(delay time.Duration) {
 	n.delay = delay
 }
 
+// SetHostDelay sets the additional delay of all that host writes later.
+func (n *Network) SetHostDelay(host string, delay time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.hostDelays[host] = delay
+}
+
 // SetBandwidth limits what host sends on all its connections together. Zero removes the limit.
 func (n *Network) SetBandwidth(host string, bytesPerSecond int64) {
 	n.mu.Lock()
@@ -197,15 +207,15 @@ func (n *Network) getPartition(r route) <-chan struct{} {
 func (n *Network) scheduleDelivery(host string, sizeBytes int) time.Time {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	now, link := time.Now(), n.uplinks[host]
+	now, link, delay := time.Now(), n.uplinks[host], n.delay+n.hostDelays[host]
 	if link == nil || link.bytesPerSecond == 0 {
-		return now.Add(n.delay)
+		return now.Add(delay)
 	}
 	if link.idleTime.Before(now) {
 		link.idleTime = now
 	}
 	link.idleTime = link.idleTime.Add(time.Duration(int64(sizeBytes) * int64(time.Second) / link.bytesPerSecond))
-	return link.idleTime.Add(n.delay)
+	return link.idleTime.Add(delay)
 }
 
 type hostAddress string

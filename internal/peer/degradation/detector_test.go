@@ -1,0 +1,295 @@
+package degradation
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// conditions are what one node of the model suffers from. The zero value is a healthy node.
+type conditions struct {
+	delay, commitLatency time.Duration
+	lossShare            float64
+	// The node is stopped for pause at the start of each pausePeriod.
+	pause, pausePeriod time.Duration
+	isUnreachable      bool
+	isUploadSlow       bool
+	isIdle             bool
+	isCatchingUp       bool
+	payloadFailure     string
+	leaderLoad         uint64
+}
+
+type modelNode struct {
+	*Detector
+	conditions
+	bootID, commitCount, leaderCostBytes uint64
+	wasUnreachable                       bool
+}
+
+// model is a ring of detectors, each with up to 16 peers.
+type model struct {
+	nodes  []*modelNode
+	now    time.Time
+	random *rand.Rand
+}
+
+func newModel(nodeCount int) *model {
+	m := &model{now: time.Unix(1e9, 0), random: rand.New(rand.NewPCG(1, 2))}
+	for range nodeCount {
+		m.nodes = append(m.nodes, &modelNode{Detector: NewDetector(), bootID: 1})
+	}
+	return m
+}
+
+func (m *model) listPeers(index int) (peerIndexes []int) {
+	for distance := 1; distance < len(m.nodes); distance++ {
+		if min(distance, len(m.nodes)-distance) <= 8 {
+			peerIndexes = append(peerIndexes, (index+distance)%len(m.nodes))
+		}
+	}
+	return peerIndexes
+}
+
+func (m *model) drawDelay(n *modelNode) time.Duration {
+	delay := n.delay + time.Duration(m.random.ExpFloat64()*float64(2*time.Millisecond))
+	if m.random.Float64() < n.lossShare {
+		delay += 200 * time.Millisecond
+	}
+	if n.pause > 0 {
+		delay += max(0, n.pause-time.Duration(m.now.UnixNano())%n.pausePeriod)
+	}
+	return delay
+}
+
+func (m *model) stepNode(index int) {
+	n := m.nodes[index]
+	if !n.isIdle {
+		n.commitCount++
+	}
+	local := LocalState{CommitCount: n.commitCount, LastCommitLatency: n.commitLatency + time.Millisecond, PayloadFailure: n.payloadFailure, IsCatchingUp: n.isCatchingUp}
+	for _, peerIndex := range m.listPeers(index) {
+		peer, storeID := m.nodes[peerIndex], uint64(peerIndex)
+		if !n.isUnreachable && !peer.isUnreachable {
+			n.RecordPingReply(m.now, PingReply{
+				StoreID: storeID, BootID: peer.bootID, RoundTrip: m.drawDelay(n) + m.drawDelay(peer),
+				IsDegraded: peer.GetStatus().IsDegraded(), Report: peer.BuildReport(uint64(index), n.bootID),
+			})
+		} else if !n.wasUnreachable && !peer.wasUnreachable {
+			n.RecordOutage(m.now, storeID)
+		}
+		if n.isUploadSlow || peer.isUploadSlow {
+			local.SlowUploadStoreIDs = append(local.SlowUploadStoreIDs, storeID)
+		}
+	}
+	if m.now.Nanosecond() == 0 {
+		n.leaderCostBytes += n.leaderLoad
+		n.RecordLeaderCost(m.now, n.leaderCostBytes)
+	}
+	n.UpdateStatus(m.now, local)
+}
+
+func (m *model) runFor(duration time.Duration) {
+	for range duration / Interval {
+		m.now = m.now.Add(Interval)
+		for index := range m.nodes {
+			m.stepNode(index)
+		}
+		for _, n := range m.nodes {
+			n.wasUnreachable = n.isUnreachable
+		}
+	}
+}
+
+// injectFault runs the model for duration with the fault on some nodes, and leaves the fault on.
+func (m *model) injectFault(fault conditions, duration time.Duration, indexes ...int) {
+	for _, index := range indexes {
+		m.nodes[index].conditions = fault
+	}
+	m.runFor(duration)
+}
+
+func (m *model) listEverDegraded() (indexes []int) {
+	for index, n := range m.nodes {
+		if n.GetStatus().DegradationCount > 0 {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// timeReturn ends the fault on node 0, and returns the time until it is healthy.
+func (m *model) timeReturn() time.Duration {
+	start := m.now
+	for m.nodes[0].GetStatus().IsDegraded() && m.now.Sub(start) < time.Hour {
+		m.injectFault(conditions{}, time.Second, 0)
+	}
+	return m.now.Sub(start)
+}
+
+var delayFault = conditions{delay: 100 * time.Millisecond}
+
+var faultCases = map[string]struct {
+	fault          conditions
+	timeout        time.Duration
+	expectedReason string
+}{
+	"delay":       {delayFault, 3 * time.Second, "added ping delay of"},
+	"loss":        {conditions{lossShare: 0.1}, 30 * time.Second, "added ping delay above 150ms"},
+	"long stalls": {conditions{pause: 700 * time.Millisecond, pausePeriod: 750 * time.Millisecond}, 3 * time.Second, "added ping delay of"},
+	"rare stalls": {conditions{pause: 500 * time.Millisecond, pausePeriod: 3 * time.Second}, 16 * time.Second, "added ping delay above 150ms"},
+	"thin link":   {conditions{isUploadSlow: true}, 3 * time.Second, "uploads far slower"},
+	"slow disk":   {conditions{commitLatency: 100 * time.Millisecond}, 3 * time.Second, "slow-disk: commit latency of 101 ms (other nodes: 1 ms)"},
+	"full disk":   {conditions{payloadFailure: "no space"}, time.Second, "no space"},
+}
+
+func TestOnlyTheFaultyNodeIsDegraded(t *testing.T) {
+	for name, test := range faultCases {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for _, nodeCount := range []int{3, 6, 300} {
+				m := newModel(nodeCount)
+				m.runFor(3 * time.Second)
+				m.injectFault(test.fault, test.timeout, 1)
+				require.Contains(t, m.nodes[1].GetStatus().Reason, test.expectedReason, "%d nodes", nodeCount)
+				m.runFor(3 * time.Second)
+				require.Equal(t, []int{1}, m.listEverDegraded(), "%d nodes", nodeCount)
+			}
+		})
+	}
+}
+
+func TestSeveralFaultsInALargeCluster(t *testing.T) {
+	m := newModel(30)
+	m.runFor(3 * time.Second)
+	m.nodes[2].commitLatency, m.nodes[3].isUnreachable = time.Second, true
+	m.injectFault(delayFault, 3*time.Second, 0, 1)
+	require.Equal(t, []int{0, 1, 2}, m.listEverDegraded())
+}
+
+func TestOverloadOfManyNodesDegradesNone(t *testing.T) {
+	for _, name := range []string{"delay", "long stalls", "thin link", "slow disk"} {
+		for nodeCount, indexes := range map[int][]int{3: {0, 1}, 4: {0, 1, 2, 3}, 6: {0, 2, 4}, 30: {0, 3, 6, 9, 12, 15, 18, 21, 24, 27, 1, 11}} {
+			m := newModel(nodeCount)
+			m.runFor(3 * time.Second)
+			m.injectFault(faultCases[name].fault, 20*time.Second, indexes...)
+			require.Empty(t, m.listEverDegraded(), "%s on %d nodes", name, nodeCount)
+		}
+	}
+}
+
+func TestSecondFaultOnThreeNodesDegradesNoSecondNode(t *testing.T) {
+	m := newModel(3)
+	m.runFor(3 * time.Second)
+	m.injectFault(delayFault, 3*time.Second, 0)
+	m.injectFault(faultCases["slow disk"].fault, 10*time.Second, 1)
+	require.Equal(t, []int{0}, m.listEverDegraded())
+
+	m.injectFault(conditions{}, 3*time.Second, 0)
+	require.True(t, m.nodes[1].GetStatus().IsDegraded())
+	require.False(t, m.nodes[0].GetStatus().IsDegraded(), "the hold time must yield to a present fault")
+}
+
+func TestDistanceAndSlowerHardwareAreNoFault(t *testing.T) {
+	m := newModel(3)
+	for index, n := range m.nodes {
+		n.commitLatency = time.Duration(1+index/2) * 30 * time.Millisecond
+	}
+	m.nodes[0].delay = 80 * time.Millisecond
+	m.runFor(time.Minute)
+	require.Empty(t, m.listEverDegraded())
+
+	m.injectFault(conditions{delay: 180 * time.Millisecond}, 3*time.Second, 0)
+	require.Equal(t, []int{0}, m.listEverDegraded())
+}
+
+func TestIdleDisksAreNoReference(t *testing.T) {
+	m := newModel(17)
+	for _, n := range m.nodes {
+		n.isIdle = true
+	}
+	m.injectFault(conditions{commitLatency: 40 * time.Millisecond}, time.Minute, 0, 1, 2)
+	require.Empty(t, m.listEverDegraded())
+}
+
+func TestNodesThatFillTogetherDoNotStayDegraded(t *testing.T) {
+	m := newModel(3)
+	m.runFor(3 * time.Second)
+	for _, n := range m.nodes {
+		require.True(t, n.UpdateStatus(m.now, LocalState{PayloadFailure: "no space"}).IsDegraded())
+	}
+	m.injectFault(faultCases["full disk"].fault, time.Second, 0, 1, 2)
+	require.False(t, m.nodes[0].GetStatus().IsDegraded() || m.nodes[1].GetStatus().IsDegraded())
+}
+
+func TestFlappingIsAFaultButOneOutageOrARestartIsNot(t *testing.T) {
+	m := newModel(3)
+	m.runFor(3 * time.Second)
+	interrupt := func(index int, isRestart bool) {
+		m.injectFault(conditions{isUnreachable: true}, 4*time.Second, index)
+		if isRestart {
+			m.nodes[index].Detector, m.nodes[index].bootID = NewDetector(), m.nodes[index].bootID+1
+		}
+		m.injectFault(conditions{}, 4*time.Second, index)
+	}
+	for range 3 {
+		interrupt(1, true)
+	}
+	interrupt(0, false)
+	require.Empty(t, m.listEverDegraded())
+	interrupt(0, false)
+	require.Equal(t, []int{0}, m.listEverDegraded())
+	require.Equal(t, "flapping: 2 outages in 60s (other nodes: 0), observed by 2 of 2 peers", m.nodes[0].GetStatus().Reason)
+}
+
+func TestSaturationByLedGroupsIsNoFault(t *testing.T) {
+	const hotLoad = 400 << 20
+	m := newModel(3)
+	m.injectFault(conditions{leaderLoad: hotLoad / 10}, 10*time.Second, 0, 1, 2)
+	m.injectFault(conditions{leaderLoad: hotLoad, delay: delayFault.delay}, time.Minute, 0)
+	m.injectFault(conditions{}, 10*time.Second, 0)
+	require.Empty(t, m.listEverDegraded())
+
+	// A load that the node has carried without a symptom explains none.
+	m.injectFault(conditions{leaderLoad: hotLoad}, 10*time.Second, 0)
+	m.injectFault(conditions{leaderLoad: hotLoad, delay: delayFault.delay}, 3*time.Second, 0)
+	require.Equal(t, []int{0}, m.listEverDegraded())
+}
+
+func TestHoldTimeGrowsWithRecurrences(t *testing.T) {
+	m := newModel(3)
+	m.runFor(3 * time.Second)
+	requireHoldTime := func(expected time.Duration) {
+		m.injectFault(delayFault, 3*time.Second, 0)
+		require.InDelta(t, expected, m.timeReturn(), float64(3*time.Second))
+	}
+	for _, expected := range []time.Duration{30 * time.Second, 2 * time.Minute, 8 * time.Minute, 32 * time.Minute, 32 * time.Minute} {
+		requireHoldTime(expected)
+	}
+	m.runFor(recurrenceWindow)
+	requireHoldTime(30 * time.Second)
+}
+
+func TestNodeStaysDegradedUntilItHasCaughtUp(t *testing.T) {
+	m := newModel(3)
+	m.injectFault(conditions{isCatchingUp: true}, time.Minute, 0)
+	require.Empty(t, m.listEverDegraded())
+	m.injectFault(delayFault, 3*time.Second, 0)
+	m.injectFault(conditions{isCatchingUp: true}, time.Minute, 0)
+	require.Equal(t, time.Second, m.timeReturn())
+}
+
+func TestOneStalledCommitIsNoSustainedLatency(t *testing.T) {
+	d := NewDetector()
+	now := time.Unix(1e9, 0)
+	for commitCount := range uint64(3) {
+		require.Zero(t, d.BuildReport(1, 1).Commits.GetSustainedMicros(), "after %d commits", commitCount)
+		for latency := Interval; latency < 5*time.Second; latency += Interval {
+			now = now.Add(Interval)
+			d.UpdateStatus(now, LocalState{CommitCount: commitCount, LastCommitLatency: 5 * time.Second, RunningCommitLatency: latency})
+		}
+	}
+	require.Positive(t, d.BuildReport(1, 1).Commits.GetSustainedMicros())
+}
