@@ -76,7 +76,7 @@ func (s *simulation) extendTrace(values ...any) {
 }
 
 // runSeed returns how often each kind of event happened.
-func runSeed(t *testing.T, seed uint64, damageScope diskdamage.Scope) map[string]int {
+func runSeed(t *testing.T, seed uint64, damageScope diskdamage.Scope, extraSchedules ...func(*simulation)) map[string]int {
 	var log bytes.Buffer
 	defer func() {
 		if t.Failed() || *printLog {
@@ -98,6 +98,9 @@ func runSeed(t *testing.T, seed uint64, damageScope diskdamage.Scope) map[string
 		s.startClients()
 		if damageScope != 0 {
 			s.scheduleDamage()
+		}
+		for _, schedule := range extraSchedules {
+			schedule(s)
 		}
 		for step := range int(faultPhaseDuration / controlInterval) {
 			for _, injectFault := range s.schedule[step] {
@@ -127,12 +130,12 @@ func TestRandomFaults(t *testing.T) {
 	})
 }
 
-func runSeeds(t *testing.T, damageScope diskdamage.Scope, expectedEvents []string) {
+func runSeeds(t *testing.T, damageScope diskdamage.Scope, expectedEvents []string, extraSchedules ...func(*simulation)) {
 	var mutex sync.Mutex
 	totals := map[string]int{}
 	t.Cleanup(func() { checkCoverage(t, totals, expectedEvents) })
 	count := cmp.Or(*seedCount, defaultSeedCount)
-	if *seedCount == 0 && damageScope != 0 {
+	if *seedCount == 0 && (damageScope != 0 || len(extraSchedules) > 0) {
 		count = (count + 2) / 3 // The three damage tests together cost as much as TestRandomFaults.
 	}
 	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
@@ -142,7 +145,7 @@ func runSeeds(t *testing.T, damageScope diskdamage.Scope, expectedEvents []strin
 			} else {
 				t.Parallel()
 			}
-			counts := runSeed(t, seed, damageScope)
+			counts := runSeed(t, seed, damageScope, extraSchedules...)
 			mutex.Lock()
 			defer mutex.Unlock()
 			for kind, count := range counts {

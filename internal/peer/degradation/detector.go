@@ -69,11 +69,10 @@ type Detector struct {
 	status    atomic.Pointer[Status]
 	updateDue chan struct{}
 
-	mutex            sync.Mutex
-	peers            map[uint64]*peerState
-	commits          latencySeries
-	commitCount      uint64
-	commitSampleTime time.Time
+	mutex       sync.Mutex
+	peers       map[uint64]*peerState
+	commits     latencySeries
+	commitCount uint64
 	// commitSampleCount is the number of samples since commitCount changed.
 	commitSampleCount           int
 	commitSummary               *pb.LatencySummary
@@ -110,7 +109,9 @@ func (d *Detector) RecordPingReply(now time.Time, reply PingReply) {
 		*peer = peerState{baseline: peer.baseline}
 	}
 	peer.lastReply, peer.replyTime = reply, now
-	peer.roundTrips.addSample(now, peer.baseline.addSample(now, reply.RoundTrip))
+	if delay := peer.baseline.addSample(now, reply.RoundTrip); peer.roundTrips.admitSample(now.Add(-reply.RoundTrip)) {
+		peer.roundTrips.addSample(now, delay)
+	}
 	if comparison := reply.Report.GetComparison(); !d.hasPeerEvidence && describeObservation(comparison.GetReceiver(), comparison.GetReference()) != "" {
 		wakeup.Notify(d.updateDue)
 	}
@@ -164,10 +165,9 @@ func (d *Detector) UpdateStatus(now time.Time, local LocalState) Status {
 }
 
 func (d *Detector) sampleCommits(now time.Time, local LocalState) {
-	if now.Sub(d.commitSampleTime) < Interval*3/4 {
+	if !d.commits.admitSample(now) {
 		return
 	}
-	d.commitSampleTime = now
 	if local.CommitCount != d.commitCount {
 		d.commitCount, d.commitSampleCount = local.CommitCount, 1
 		d.commits.addSample(now, local.LastCommitLatency)

@@ -149,7 +149,7 @@ func TestOnlyTheFaultyNodeIsDegraded(t *testing.T) {
 	for name, test := range faultCases {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for _, nodeCount := range []int{3, 6, 300} {
+			for _, nodeCount := range []int{3, 6, 20} {
 				m := newModel(nodeCount)
 				m.runFor(3 * time.Second)
 				m.injectFault(test.fault, test.timeout, 1)
@@ -162,11 +162,11 @@ func TestOnlyTheFaultyNodeIsDegraded(t *testing.T) {
 }
 
 func TestSeveralFaultsInALargeCluster(t *testing.T) {
-	m := newModel(30)
+	m := newModel(300)
 	m.runFor(3 * time.Second)
 	m.nodes[2].commitLatency, m.nodes[3].isUnreachable = time.Second, true
-	m.injectFault(delayFault, 3*time.Second, 0, 1)
-	require.Equal(t, []int{0, 1, 2}, m.listEverDegraded())
+	m.injectFault(delayFault, 3*time.Second, 0, 1, 100, 200)
+	require.Equal(t, []int{0, 1, 2, 100, 200}, m.listEverDegraded())
 }
 
 func TestOverloadOfManyNodesDegradesNone(t *testing.T) {
@@ -292,4 +292,19 @@ func TestOneStalledCommitIsNoSustainedLatency(t *testing.T) {
 		}
 	}
 	require.Positive(t, d.BuildReport(1, 1).Commits.GetSustainedMicros())
+}
+
+func TestFrequentPingsDoNotShortenTheWindow(t *testing.T) {
+	d, now := NewDetector(), time.Unix(1e9, 0)
+	measureDelay := func(roundTrip, duration time.Duration) uint32 {
+		for end := now.Add(duration); now.Before(end); now = now.Add(Interval / 10) {
+			d.RecordPingReply(now, PingReply{StoreID: 1, RoundTrip: roundTrip})
+			d.RecordPingReply(now, PingReply{StoreID: 2})
+		}
+		d.UpdateStatus(now, LocalState{})
+		return d.BuildReport(1, 0).Comparison.Receiver.RoundTrips.SustainedMicros
+	}
+	measureDelay(0, 3*time.Second)
+	require.Zero(t, measureDelay(50*time.Millisecond, 1400*time.Millisecond))
+	require.EqualValues(t, 50_000, measureDelay(50*time.Millisecond, time.Second))
 }

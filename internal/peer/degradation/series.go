@@ -29,10 +29,20 @@ func (e *eventTimes) dropBefore(start time.Time) {
 
 // latencySeries holds the last sampleCount latencies of one operation.
 type latencySeries struct {
-	latencies [sampleCount]time.Duration
-	times     [sampleCount]time.Time
-	lastIndex int
-	spikes    eventTimes
+	latencies      [sampleCount]time.Duration
+	times          [sampleCount]time.Time
+	lastIndex      int
+	spikes         eventTimes
+	nextSampleTime time.Time
+}
+
+// admitSample allows one sample for each Interval on average, whatever the rate of the operation.
+func (s *latencySeries) admitSample(startTime time.Time) bool {
+	lateness := startTime.Sub(s.nextSampleTime)
+	if lateness >= 0 {
+		s.nextSampleTime = startTime.Add(Interval - min(lateness, Interval/2))
+	}
+	return lateness >= 0
 }
 
 // addSample counts consecutive latencies from spikeLatency on as one spike.
