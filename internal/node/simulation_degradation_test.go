@@ -32,9 +32,11 @@ func (s *simulation) scheduleDegradation() {
 		s.scheduleStep(elapsed, f.name, h, f.inject)
 		s.scheduleStep(min(elapsed+f.duration, end), "end of "+f.name, h, f.revert)
 	}
-	s.scheduleStep(end, "end of degradation", h, func() {
-		if h.degradation.GetStatus().IsDegraded() {
-			s.recordEvent("degraded node", "node", address)
-		}
-	})
+	for elapsed := start; elapsed < end; elapsed += 2 * time.Second {
+		s.scheduleStep(elapsed, "degradation check", h, func() {
+			if h.degradation.GetStatus().IsDegraded() {
+				s.recordEvent("degraded node", "node", address)
+			}
+		})
+	}
 }

@@ -73,8 +73,9 @@ func (m *model) stepNode(index int) {
 	for _, peerIndex := range m.listPeers(index) {
 		peer, storeID := m.nodes[peerIndex], uint64(peerIndex)
 		if !n.isUnreachable && !peer.isUnreachable {
-			n.RecordPingReply(m.now, PingReply{
-				StoreID: storeID, BootID: peer.bootID, RoundTrip: m.drawDelay(n) + m.drawDelay(peer),
+			roundTrip := m.drawDelay(n) + m.drawDelay(peer)
+			n.RecordPingReply(m.now.Add(roundTrip), PingReply{
+				StoreID: storeID, BootID: peer.bootID, RoundTrip: roundTrip,
 				IsDegraded: peer.GetStatus().IsDegraded(), Report: peer.BuildReport(uint64(index), n.bootID),
 			})
 		} else if !n.wasUnreachable && !peer.wasUnreachable {
