@@ -52,3 +52,22 @@ was not kept, and 240 further kills produced neither a torn frame nor the failur
 
 Three processes of the released binary wrote it, with `--max-disk 64MiB` for segments of 1 MiB. A deleted group's filler between
 the records caused the rewrite, a restart moved the index into a table, and SIGKILL left the last changes after the checkpoint.
+
+## Fuzzing for ten minutes
+
+At 628b9ee, one worker for each target, on an overloaded machine. The segment and backup targets had run before.
+
+| Target | Inputs |
+|---|---|
+| `FuzzDecoders`, `FuzzDecodeEnvelope`, `FuzzReadMessage`, `FuzzDecodeEntry`, `FuzzReceiveFrame` | 760,000 to 1,440,000 each |
+| `FuzzStoredRecord` | 49,585 |
+| `FuzzBulkMessagesLoseNoPayload`, `FuzzEnvelopesStopNoOtherGroup` | 6,993 and 2,734 |
+| `FuzzHTTP`, `FuzzPublicRPC`, `FuzzPeerRPC` | 4,263, 2,584 and 1,044 |
+
+No input failed. `FuzzDecodeEnvelope` ended at 600.09 s with the engine's own "context deadline exceeded" and saved no input.
+
+## Review of the eased upgrade test
+
+3e0a5fd moved the flips of `TestDamagedEntriesAreReadableDuringAnUpgrade` behind a checkpoint after a store was lost. The former
+test asked for something unsound: it altered several bytes of one entry in a format 2 frame that had to be replayed. That frame's
+batch, which may hold a vote, has no checksum apart from the whole body's, so the store cannot establish its votes. Format 3 has no such limit.

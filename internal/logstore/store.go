@@ -127,16 +127,27 @@ func Open(config Config) (*Store, error) {
 }
 
 // openPebble returns at a fatal error. pebble.Open may not: it repeats the flush
-// of the replayed WAL until that succeeds, which failStopFS then prevents.
+// of the replayed WAL until that succeeds, which failStopFS then prevents. An empty
+// directory has no WAL, so its lock is always released before the error is returned.
 func (s *Store) openPebble(path string) (*pebble.DB, error) {
+	var abandoned <-chan struct{}
+	if names, _ := s.config.FS.List(path); len(names) > 0 {
+		abandoned = s.pebbleContext.Done()
+	}
 	var db *pebble.DB
 	result := make(chan error)
 	go func() {
 		var err error
 		db, err = pebble.Open(path, s.adaptToSegments(s.makePebbleOptions()))
+		if fatalErr := context.Cause(s.pebbleContext); fatalErr != nil {
+			if err == nil {
+				_ = db.Close()
+			}
+			err = fatalErr
+		}
 		select {
 		case result <- err:
-		case <-s.pebbleContext.Done():
+		case <-abandoned:
 			if err == nil {
 				_ = db.Close()
 			}
@@ -145,7 +156,7 @@ func (s *Store) openPebble(path string) (*pebble.DB, error) {
 	select {
 	case err := <-result:
 		return db, err
-	case <-s.pebbleContext.Done():
+	case <-abandoned:
 		return nil, context.Cause(s.pebbleContext)
 	}
 }
