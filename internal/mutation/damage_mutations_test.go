@@ -19,7 +19,7 @@ var damageMutations = []mutation{
 	},
 	{
 		"repair-from-unknown-member", "node/entry_repair.go",
-		[]edit{{"&& repair.isOverdue", "&& false"}},
+		[]edit{{"repair.isOverdue &&", "false &&"}},
 		[]test{{"node", "TestHaltedReplicasFindAMemberThatTheyDoNotKnowYet"}},
 	},
 	{
