@@ -265,8 +265,11 @@ func (u *Upload) commit(ctx context.Context, expectedDigest []byte) (*replica.Ap
 	if err != nil {
 		return nil, err
 	}
+	timer := startWriteTimer(u.node.scheduler, request)
 	result, err := u.node.submitAppend(ctx, proposal)
-	permit.Release()
+	if permit.Release(); err == nil {
+		timer.recordCommit(u.node.scheduler)
+	}
 	return result, err
 }
 

@@ -32,6 +32,9 @@ type maintenanceState struct {
 	spareCount int
 	// dropTime is when the maintenance last saw that entries were dropped.
 	dropTime time.Time
+	// wasIdle means that the last round had no commit.
+	wasIdle bool
+	sort    segmentSort
 }
 
 func (l *Log) runMaintenance(ctx context.Context) {
@@ -98,8 +101,12 @@ func (l *Log) runMaintenanceStep(ctx context.Context, isForced bool) (hasRewritt
 	}
 	// A segment that cannot be removed must not stop the rewrites.
 	freeErr := l.freeSegments(policy.spareCount)
+	if len(l.maintenance.sort.groups) > 0 && !policy.IsShort {
+		return true, l.continueSort(ctx)
+	}
 	victims := l.selectVictims(policy)
 	if len(victims) == 0 {
+		l.startSortIfDue(ctx, policy)
 		return false, freeErr
 	}
 	if err = l.rewriteSegments(ctx, victims); err != nil {
@@ -153,6 +160,7 @@ func (l *Log) checkpointIfDue(ctx context.Context, isForced bool) (policy, error
 	}
 	if isRound {
 		m.spareCount = max(startedCount-m.roundStartedCount, int(min(sequence-m.roundSequence, 1)))
+		m.wasIdle = p.isIdle
 		m.roundTime, m.roundSequence, m.roundStartedCount = time.Now(), sequence, startedCount
 		l.mutex.Lock()
 		for _, s := range l.segments {

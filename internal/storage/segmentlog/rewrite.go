@@ -58,27 +58,16 @@ func (s *segment) deferRewrite(delay time.Duration) {
 // A damaged entry keeps its location, and so its victim, until it is repaired or
 // dropped: a read error may be temporary, and this copy the only one (I13).
 func (l *Log) rewriteSegments(ctx context.Context, victims []*segment) error {
-	r := &rewrite{log: l, victims: map[uint64]bool{}, reader: l.newEntryReader(func(*DamagedEntryError) bool { return true })}
+	r := l.newRewrite(victims)
 	defer r.reader.close()
 	groups := map[uint64]indexRange{}
 	for _, s := range victims {
-		r.victims[s.number], r.unvisitedBytes = true, r.unvisitedBytes+s.liveBytes
 		_ = l.findGroups(ctx, s, groups) // findRows finds the rest, or returns the context's error.
 	}
-	err := r.findRows(ctx, groups)
-	if err != nil {
+	if err := r.findRows(ctx, groups); err != nil {
 		return err
 	}
-	if r.writer, err = l.createSegment(true); err != nil {
-		return err
-	}
-	err = r.copyBesideCheckpoints(ctx, victims)
-	l.recordSize(r.writer)
-	if err := errors.Join(err, r.writer.file.Close()); err != nil {
-		// On a full disk, a checkpoint may need the space.
-		return fmt.Errorf("write %s: %w", r.writer.segment.path, errors.Join(err, l.removeSegment(r.writer.segment)))
-	}
-	if err := r.saveRows(); err != nil {
+	if err := r.moveRows(ctx, victims); err != nil {
 		return err
 	}
 	for _, s := range victims {
@@ -88,6 +77,29 @@ func (l *Log) rewriteSegments(ctx context.Context, victims []*segment) error {
 		}
 	}
 	return nil
+}
+
+func (l *Log) newRewrite(victims []*segment) *rewrite {
+	r := &rewrite{log: l, victims: map[uint64]bool{}, reader: l.newEntryReader(func(*DamagedEntryError) bool { return true })}
+	for _, s := range victims {
+		r.victims[s.number], r.unvisitedBytes = true, r.unvisitedBytes+s.liveBytes
+	}
+	return r
+}
+
+// moveRows copies the entries of r.rows to a new segment.
+func (r *rewrite) moveRows(ctx context.Context, victims []*segment) (err error) {
+	l := r.log
+	if r.writer, err = l.createSegment(true); err != nil {
+		return err
+	}
+	err = r.copyBesideCheckpoints(ctx, victims)
+	l.recordSize(r.writer)
+	if err := errors.Join(err, r.writer.file.Close()); err != nil {
+		// On a full disk, a checkpoint may need the space.
+		return fmt.Errorf("write %s: %w", r.writer.segment.path, errors.Join(err, l.removeSegment(r.writer.segment)))
+	}
+	return r.saveRows()
 }
 
 func (l *Log) recordSize(w *segmentWriter) {
@@ -169,17 +181,25 @@ func (r *rewrite) findRows(ctx context.Context, groups map[uint64]indexRange) er
 
 func (r *rewrite) findGroupRows(ctx context.Context, iterator *pebble.Iterator, groupID uint64, indexes indexRange) error {
 	return visitRows(iterator, groupID, indexes, func(row run) (bool, error) {
-		previousBytes := r.unvisitedBytes
-		for _, l := range row.locations {
-			if r.victims[l.segment] {
-				r.unvisitedBytes -= int64(l.sizeBytes)
-			}
-		}
-		if r.unvisitedBytes != previousBytes {
-			r.rows = append(r.rows, movedRow{groupID, run{row.first, slices.Clone(row.locations)}})
+		if sizeBytes := r.sumVictimBytes(row); sizeBytes > 0 {
+			r.addRow(groupID, row)
+			r.unvisitedBytes -= sizeBytes
 		}
 		return true, context.Cause(ctx)
 	})
+}
+
+func (r *rewrite) sumVictimBytes(row run) (sizeBytes int64) {
+	for _, l := range row.locations {
+		if r.victims[l.segment] {
+			sizeBytes += int64(l.sizeBytes)
+		}
+	}
+	return sizeBytes
+}
+
+func (r *rewrite) addRow(groupID uint64, row run) {
+	r.rows = append(r.rows, movedRow{groupID, run{row.first, slices.Clone(row.locations)}})
 }
 
 func (r *rewrite) copyRows(ctx context.Context) error {

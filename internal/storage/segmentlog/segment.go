@@ -39,6 +39,9 @@ type segment struct {
 	possibleVictims []*segment
 	// recentGarbageBytes and agedGarbageBytes were measured in the last round and the one before.
 	recentGarbageBytes, agedGarbageBytes int64
+	// indexTime is when a sort first found the segment indexed. skipsSort means that it needs none, or has had one.
+	indexTime time.Time
+	skipsSort bool
 	// isObsolete means that no synced row and no replay needs the segment. Views
 	// through obsoleteGeneration may.
 	isObsolete         bool
