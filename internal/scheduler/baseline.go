@@ -23,7 +23,7 @@ func getProbePhase(moment time.Time) time.Duration {
 type baseline struct {
 	// tails and means hold the results of the last probes, oldest first.
 	tails, means []time.Duration
-	// tail is the second highest of tails, so that one outlier permits no long queue. mean is the lower quartile of means.
+	// tail and mean are the second highest of each. That covers the usual noise, while one outlier permits no long queue.
 	tail, mean time.Duration
 
 	writeCursor, delayCursor histogram
@@ -42,8 +42,12 @@ func (b *baseline) update(now time.Time, writes, delays *signal) {
 		first := max(len(b.tails)+1-probeCount, 0)
 		b.tails = append(b.tails[first:], max(writeSamples.getP99(), delaySamples.getP99()))
 		b.means = append(b.means[first:], delaySamples.getRootMeanSquare())
-		b.tail = slices.Sorted(slices.Values(append([]time.Duration{0}, b.tails...)))[len(b.tails)-1]
-		b.mean = slices.Sorted(slices.Values(b.means))[len(b.means)/4]
+		b.tail, b.mean = getSecondHighest(b.tails), getSecondHighest(b.means)
 	}
 	b.hadTraffic, b.nextUpdateTime = false, now.Add(probePeriod-getProbePhase(now.Add(-probePeriod/4)))
+}
+
+// getSecondHighest returns 0 for one value.
+func getSecondHighest(values []time.Duration) time.Duration {
+	return slices.Sorted(slices.Values(append([]time.Duration{0}, values...)))[len(values)-1]
 }

@@ -2,6 +2,8 @@ package scheduler
 
 import (
 	"maps"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -32,6 +34,11 @@ func getTransientDelay(elapsed time.Duration) time.Duration {
 	return ms / 2
 }
 
+// getNoisyDelay changes every 50 ms, and has a long tail of up to 60 ms.
+func getNoisyDelay(elapsed time.Duration) time.Duration {
+	return ms/2 + time.Duration(math.Pow(rand.New(rand.NewPCG(1, uint64(elapsed/(50*ms)))).Float64(), 4)*float64(60*ms))
+}
+
 func useCommitPath(m *model) {
 	m.resource = Resource{MinBytes: 256 << 10, InitialBytes: 2 * mebibyte, MaxBytes: 16 * mebibyte, IsCommitPath: true}
 	m.writers = nil
@@ -58,6 +65,7 @@ func TestControllerUsesTheDeviceWithinTheTarget(t *testing.T) {
 		"inherently slow WAL": {1, 1000, 800, 80 * ms, func(m *model) { m.getSyncDelay = getSlowDelay }},
 		"after slow syncs":    {3, 1000, 900, 12 * ms, func(m *model) { m.target, m.getSyncDelay = 12*ms, getTransientDelay }},
 		"unrelated stalls":    {1, 500, 350, 125 * ms, func(m *model) { m.getSyncDelay = makeStalls(100*ms, 1100*ms) }},
+		"overloaded host":     {1, 500, 350, 125 * ms, func(m *model) { m.getSyncDelay = getNoisyDelay }},
 		"rare stalls":         {1, 500, 350, 125 * ms, func(m *model) { m.getSyncDelay = makeStalls(100*ms, 4100*ms) }},
 		"no small writes":     {1, 500, 490, time.Second, func(m *model) { m.hasOnlyImports, m.getSyncDelay = true, makeStalls(100*ms, 170*ms) }},
 		"quota of 60":         {1, 500, 42, 25 * ms, func(m *model) { m.device.quotaMiBPerSecond = 60 }},

@@ -109,7 +109,7 @@ func (m model) run(t *testing.T) modelResult {
 				})
 			}
 			goroutines.Go(func() {
-				for random := rand.New(rand.NewPCG(1, uint64(node))); ctx.Err() == nil; time.Sleep(time.Duration(random.Int64N(int64(10*ms)))) {
+				for random := rand.New(rand.NewPCG(1, uint64(node))); ctx.Err() == nil; time.Sleep(time.Duration(random.Int64N(int64(10 * ms)))) {
 					goroutines.Go(func() {
 						latency := m.writeSmall(queue, time.Since(startTime))
 						recordMeasurement(func() { latencies = append(latencies, latency) })
