@@ -10,7 +10,7 @@ const (
 	probePeriod   = 2 * time.Second
 	probeDuration = 60 * time.Millisecond
 	// probeCount is the number of probes that a baseline covers.
-	probeCount = 8
+	probeCount = 16
 )
 
 func getProbePhase(moment time.Time) time.Duration {
@@ -30,6 +30,9 @@ type baseline struct {
 	nextUpdateTime           time.Time
 	// hadTraffic says that bulk traffic was granted during the current probe.
 	hadTraffic bool
+	// hadStall says that a stalled bulk operation outlasted the drain. A spent throughput quota
+	// does that, so the probe and the highest earlier one may show the delay of bulk traffic.
+	hadStall bool
 }
 
 // update adds the result of each probe, once its slow samples have ended too.
@@ -38,16 +41,31 @@ func (b *baseline) update(now time.Time, writes, delays *signal) {
 		return
 	}
 	writeSamples, delaySamples := writes.probed.readSince(&b.writeCursor), delays.probed.readSince(&b.delayCursor)
-	if !b.hadTraffic && delaySamples.totalCount > 0 {
+	if b.hadStall {
+		b.tails, b.means = removeHighest(b.tails), removeHighest(b.means)
+	} else if !b.hadTraffic && delaySamples.totalCount > 0 {
 		first := max(len(b.tails)+1-probeCount, 0)
 		b.tails = append(b.tails[first:], max(writeSamples.getP99(), delaySamples.getP99()))
 		b.means = append(b.means[first:], delaySamples.getRootMeanSquare())
-		b.tail, b.mean = getSecondHighest(b.tails), getSecondHighest(b.means)
 	}
-	b.hadTraffic, b.nextUpdateTime = false, now.Add(probePeriod-getProbePhase(now.Add(-probePeriod/4)))
+	b.tail, b.mean = getSecondHighest(b.tails), getSecondHighest(b.means)
+	b.hadTraffic, b.hadStall, b.nextUpdateTime = false, false, now.Add(probePeriod-getProbePhase(now.Add(-probePeriod/4)))
 }
 
-// getSecondHighest returns 0 for one value.
+// spansDrain reports whether the time from startTime to endTime includes the end of a probe's drain.
+func spansDrain(startTime, endTime time.Time) bool {
+	return getProbePhase(endTime.Add(-probeDuration/4)) < endTime.Sub(startTime)
+}
+
+// getSecondHighest returns 0 for fewer than two values.
 func getSecondHighest(values []time.Duration) time.Duration {
-	return slices.Sorted(slices.Values(append([]time.Duration{0}, values...)))[len(values)-1]
+	return slices.Sorted(slices.Values(append([]time.Duration{0, 0}, values...)))[len(values)]
+}
+
+func removeHighest(values []time.Duration) []time.Duration {
+	if len(values) == 0 {
+		return nil
+	}
+	index := slices.Index(values, slices.Max(values))
+	return slices.Delete(values, index, index+1)
 }

@@ -53,9 +53,9 @@ type Controller struct {
 	limitBytes               float64
 	baseline                 baseline
 	writeCursor, delayCursor histogram
-	// meanDelay is a moving average over the last few intervals.
-	meanDelay   time.Duration
-	limitedTime time.Duration
+	// meanDelay is a moving average over about 2 intervals, and lastingDelay one over about 10.
+	meanDelay, lastingDelay time.Duration
+	limitedTime             time.Duration
 	// holdCount is the number of intervals without late writes that restore allowedLateShare.
 	holdCount float64
 	// probeEndTime is when probes stop, unless the bound changes again.
@@ -121,6 +121,12 @@ func (c *Controller) GetStats() Stats {
 	}
 }
 
+func (c *Controller) recordStalledProbe() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.baseline.hadStall = true
+}
+
 func (c *Controller) isProbingLocked(now time.Time) bool {
 	return now.Before(c.probeEndTime) && c.Scheduler.hasSmallWrites(now)
 }
@@ -140,6 +146,7 @@ func (c *Controller) updateLocked(now time.Time) {
 	c.baseline.update(now, &c.Scheduler.writes, c.delays)
 	writes, delays := c.Scheduler.writes.all.readSince(&c.writeCursor), c.delays.all.readSince(&c.delayCursor)
 	c.meanDelay = (c.meanDelay + delays.getRootMeanSquare()) / 2
+	c.lastingDelay += (c.meanDelay - c.lastingDelay) / 8
 	if change := c.computeChangeLocked(&writes, &delays); !c.resource.isFixed() && (c.wasLimited || c.wasUsed && change < 0) {
 		c.limitBytes, c.probeEndTime = c.limitBytes*(1+change), now.Add(probePeriod)
 	}
@@ -160,14 +167,15 @@ func (c *Controller) computeChangeLocked(writes, delays *histogram) float64 {
 	// A lower bound grows faster and falls less, so that nodes which share a resource converge to equal shares.
 	scale := math.Sqrt(c.limitBytes / float64(c.resource.InitialBytes))
 	growth := min(slowGrowth/scale, fastGrowth)
-	if headroom := 1 - float64(c.getAddedDelayLocked())/(negligibleShare*float64(target)); headroom > 0 {
+	negligibleDelay := negligibleShare * float64(target)
+	if headroom := 1 - float64(c.getAddedDelayLocked())/negligibleDelay; headroom > 0 {
 		return max(fastGrowth*headroom, growth)
 	}
 	// A follower does not see the whole latency, but a write is late if its delay here is.
 	lateShare := max(writes.getShareAbove(target), delays.getShareAbove(target))
 	c.holdCount = min(max(c.holdCount+lateShare/allowedLateShare-1, 0), maxHoldCount)
 	switch tail := max(writes.getP99(), delays.getP99()); {
-	case tail > target:
+	case tail > target && float64(c.lastingDelay-c.baseline.mean) > negligibleDelay:
 		return -min(1-float64(target)/float64(tail)+scale*fastGrowth, maxDecrease)
 	case c.holdCount > 0:
 		return 0

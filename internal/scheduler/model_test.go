@@ -22,6 +22,7 @@ var testDisk = Resource{Name: "disk", MinBytes: 8 << 10, InitialBytes: 2 * mebib
 // write that exceeds the budget of a quotaPeriod stops all writes until the next one.
 type modelDevice struct {
 	mibPerSecond, quotaMiBPerSecond float64
+	quotaPhase                      time.Duration
 
 	mutex                   sync.Mutex
 	idleTime, periodEndTime time.Time
@@ -32,7 +33,7 @@ func (d *modelDevice) writeBytes(sizeBytes int64) {
 	d.mutex.Lock()
 	now, sizeMiB := time.Now(), float64(sizeBytes)/mebibyte
 	if now.After(d.periodEndTime) {
-		d.periodEndTime, d.periodMiB = now.Add(quotaPeriod), 0
+		d.periodEndTime, d.periodMiB = now.Add(-d.quotaPhase).Truncate(quotaPeriod).Add(d.quotaPhase+quotaPeriod), 0
 	}
 	if d.periodMiB += sizeMiB; d.quotaMiBPerSecond > 0 && d.periodMiB > d.quotaMiBPerSecond*quotaPeriod.Seconds() {
 		d.idleTime, d.periodEndTime, d.periodMiB = d.periodEndTime, d.periodEndTime.Add(quotaPeriod), sizeMiB

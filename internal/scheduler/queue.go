@@ -53,7 +53,7 @@ type classQueue struct {
 	grantedTag int64
 	// groups holds the groups that have a permit or wait for one.
 	groups map[uint64]*groupShare
-	// meanDuration is a moving average over the operations with partial permits.
+	// meanDuration is a moving average over the operations, without their stalls.
 	meanDuration time.Duration
 	stats        ClassStats
 }
@@ -256,26 +256,28 @@ func (p *Permit) Release() {
 	if p.group.permitCount--; p.group.permitCount == 0 {
 		delete(class.groups, p.request.GroupID)
 	}
-	switch p.heldBytes {
-	case 0:
+	if p.heldBytes == 0 {
 		class.removeWaiting(slices.Index(class.waiting, p))
-	case p.request.CostBytes:
-		q.heldBytes -= p.heldBytes
-	default:
-		p.releasePartialLocked(now, class)
+	} else {
+		p.finishLocked(now, class)
 	}
 	q.dispatchLocked(now)
 }
 
-func (p *Permit) releasePartialLocked(now time.Time, class *classQueue) {
+func (p *Permit) finishLocked(now time.Time, class *classQueue) {
 	q, costBytes, duration := p.queue, float64(p.request.CostBytes), now.Sub(p.startTime)
 	if class.meanDuration > 0 {
+		if duration > 4*class.meanDuration && spansDrain(p.startTime, now) {
+			q.recordStalledProbe()
+		}
 		// A stall of the resource is not the operation's cost.
 		duration = min(duration, 2*class.meanDuration)
 	}
 	class.meanDuration += (duration - class.meanDuration) / 4
 	idleSeconds := min(duration.Seconds()*(costBytes/float64(p.heldBytes)-1), costBytes/minBytesPerSecond)
-	free := func() { q.heldBytes, q.hasPartialPermit = q.heldBytes-p.heldBytes, false }
+	free := func() {
+		q.heldBytes, q.hasPartialPermit = q.heldBytes-p.heldBytes, q.hasPartialPermit && p.heldBytes == p.request.CostBytes
+	}
 	if idleSeconds > 0 && q.Scheduler.hasSmallWrites(now) {
 		q.dispatchAfter(time.Duration(idleSeconds*float64(time.Second)), free)
 	} else {
