@@ -33,7 +33,7 @@ func (r *replica) sweepLeader() {
 		f := &r.leader.followers[i]
 		f.needsHeartbeat = f.needsHeartbeat || f.isBlocked ||
 			(min(r.raft.GetMatch(f.replicaID), r.raft.GetFollowerCommit(f.replicaID), r.raft.GetCommit()) < lastIndex && !r.isWaitingForPiece(f))
-		needsRaft = needsRaft || (f.needsHeartbeat && r.set.Host.GetStore(f.storeID).Live)
+		needsRaft = needsRaft || (f.needsHeartbeat && !r.leader.isWakeQueued && r.set.Host.GetStore(f.storeID).Live)
 	}
 	for i := range r.leader.followers {
 		if f := &r.leader.followers[i]; needsRaft {
@@ -42,7 +42,9 @@ func (r *replica) sweepLeader() {
 			r.raft.SendKeepalive(f.replicaID)
 		}
 	}
-	r.activate()
+	if !r.leader.isWakeQueued {
+		r.activate()
+	}
 }
 
 func (r *replica) isWatched() bool { return len(r.watchers) > 0 || r.set.tickCount < r.watchEndTick }

@@ -39,6 +39,8 @@ type electionState struct {
 	failedStore uint64
 	// isTransfer means that the running campaign was requested by the leader.
 	isTransfer bool
+	// expectsWake means that the replica has seen neither a leader nor a candidate since the restart.
+	expectsWake bool
 }
 
 // updateRole follows a change of Raft's term, leader or role.
@@ -55,6 +57,9 @@ func (r *replica) updateRole(termChanged bool) {
 		r.election = electionState{}
 		r.startLeading()
 	case r.raft.GetLeaderID() != 0:
+		if r.election.expectsWake && !termChanged {
+			r.set.wakes.recordReceived(r.set.tickCount)
+		}
 		r.election = electionState{}
 	case termChanged && r.election.campaignTicks < voteDelayTicks:
 		r.scheduleCampaign(voteDelayTicks)
@@ -109,6 +114,7 @@ func (r *replica) observeElection(e *Envelope) {
 	case raftgroup.KindPreVoteResponse:
 		r.learnCommit(e)
 	case raftgroup.KindPreVote, raftgroup.KindVote:
+		r.election.expectsWake = false
 		if r.raft.GetLeaderID() != 0 && e.Term > r.raft.GetTerm() && (isFromLeader || !r.set.Host.GetStore(r.leaderStore).Live) {
 			r.forgetLeader()
 		}
@@ -150,7 +156,7 @@ func (r *replica) tickFollower() bool {
 		r.notifyWatchers(api.Refusedf(api.Code_CODE_UNAVAILABLE, "the replica of group %s on %s has no leader", r.getTarget(), r.set.getOwnAddress()))
 	}
 	// A vote that waits for the disk is not a failed campaign.
-	if !r.raft.HasPendingWrites() {
+	if !r.raft.HasPendingWrites() && !r.isWakeDue() {
 		election.campaignTicks--
 	}
 	if election.campaignTicks <= 0 {
@@ -218,6 +224,9 @@ func (r *replica) sweepFollower() {
 }
 
 func (r *replica) handleStoreEvent(storeID uint64, event StoreEvent) {
+	if r.deferWake(storeID, event) {
+		return
+	}
 	r.activate()
 	switch {
 	case event == StoreChanged:

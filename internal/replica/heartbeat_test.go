@@ -72,3 +72,29 @@ func TestGroupsThatWaitForAPieceAreNotTicked(t *testing.T) {
 	activeCount := len(leader.set.active)
 	require.Zero(t, activeCount)
 }
+
+func TestReconnectWakesIdleLeadersGradually(t *testing.T) {
+	t.Parallel()
+	leader, follower, lateFollower := startAppends(t)
+	runTicks(3, leader, follower, lateFollower)
+	clear(lateFollower.sentCounts[:])
+	leader.set.HandleStoreEvent(lateFollower.set.StoreID, StoreReconnected)
+	runTicks(2, leader, follower, lateFollower)
+	require.Equal(t, 2*maxWakesPerTick, lateFollower.sentCounts[raftgroup.KindHeartbeatResponse])
+	runTicks(ledGroupCount/maxWakesPerTick, leader, follower, lateFollower)
+	require.Equal(t, ledGroupCount, lateFollower.sentCounts[raftgroup.KindHeartbeatResponse])
+}
+
+func TestSweepOfABusySetIsSpreadOverAllTicks(t *testing.T) {
+	t.Parallel()
+	const keepaliveCount = (benchmarkStoreCount - 1) * ledGroupCount
+	leader, follower, lateFollower := startAppends(t)
+	runTicks(sweepStepTicks-1-int(leader.set.tickCount), leader, follower, lateFollower)
+	for range sweepTicks {
+		previousCount := leader.sentCounts[raftgroup.KindKeepalive]
+		leader.set.ordered[0].activate()
+		runTicks(1, leader, follower, lateFollower)
+		require.LessOrEqual(t, leader.sentCounts[raftgroup.KindKeepalive]-previousCount, 2*keepaliveCount/sweepTicks)
+	}
+	require.Equal(t, keepaliveCount, leader.sentCounts[raftgroup.KindKeepalive])
+}

@@ -44,6 +44,8 @@ type leaderState struct {
 	// retainedBytes is the size of the applied entries that are kept in memory for them.
 	retainedBytes int
 	load          leaderLoad
+	// isWakeQueued means that the replica is in wakeQueue.leaders.
+	isWakeQueued bool
 }
 
 // follower holds what decides when a leader ticks for another member, and whether it counts as caught up.
@@ -179,12 +181,16 @@ func (r *replica) observeFollower(envelope *Envelope) {
 
 // wakeFollower makes the next ticks send heartbeats until the follower on storeID answers.
 func (r *replica) wakeFollower(storeID uint64) {
+	r.requestHeartbeatTo(storeID)
+	r.activate()
+}
+
+func (r *replica) requestHeartbeatTo(storeID uint64) {
 	for i := range r.leader.followers {
 		if f := &r.leader.followers[i]; f.storeID == storeID {
 			f.requestHeartbeat()
 		}
 	}
-	r.activate()
 }
 
 // tickLeader ticks Raft only if something has stopped making progress, so a busy

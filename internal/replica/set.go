@@ -14,13 +14,6 @@ import (
 	"github.com/milvale/sidelog/internal/sidestore"
 )
 
-const (
-	// sweepTicks is the period in which every replica is visited once, active or not.
-	sweepTicks = 100
-	// sweepStepTicks groups the sweep's heartbeats, since each exchange wakes several threads of an idle node.
-	sweepStepTicks = 10
-)
-
 // Config configures a Set.
 type Config struct {
 	StoreID uint64
@@ -56,7 +49,10 @@ type Set struct {
 	// commitCount is the number of commit announcements since the last tick.
 	commitCount int
 	heartbeats  heartbeatLimiter
-	shared      raftgroup.Shared
+	wakes       wakeQueue
+	// nextSweepTick is the first tick whose share of the sweep has not run.
+	nextSweepTick uint64
+	shared        raftgroup.Shared
 	// sequencer is reused for every replica.
 	sequencer sequencer
 	// pendingBytes is the size of the proposals that await an answer.
@@ -83,6 +79,7 @@ func NewSet(config Config) *Set {
 		turn:            turn,
 		shared:          raftgroup.Shared{Logger: config.Logger},
 		heartbeats:      heartbeatLimiter{responseTicks: map[uint64]uint64{}},
+		nextSweepTick:   sweepStepTicks,
 		replicas:        map[uint64]*replica{},
 		tombstones:      map[uint64]uint64{},
 		snapshotFetches: map[uint64]*SnapshotFetch{},
@@ -93,7 +90,9 @@ func NewSet(config Config) *Set {
 
 // LoadReplica adds a replica that recovery found.
 func (s *Set) LoadReplica(stored logstore.StoredReplica) {
-	s.addReplica(stored.Log, stored.Checkpoint).scheduleCampaign(restartDelayTicks)
+	r := s.addReplica(stored.Log, stored.Checkpoint)
+	r.scheduleCampaign(restartDelayTicks)
+	r.election.expectsWake = len(r.members) > 1
 }
 
 // LoadTombstone adds a tombstone that recovery found.
@@ -236,15 +235,8 @@ func (s *Set) IsConfirmed() bool {
 func (s *Set) Tick() {
 	s.tickCount++
 	s.recent.endGeneration()
-	if s.tickCount%sweepStepTicks == 0 {
-		s.expireStagedLogs()
-		const stepCount = sweepTicks / sweepStepTicks
-		for position := int(s.tickCount / sweepStepTicks % stepCount); position < len(s.ordered); position += stepCount {
-			r := s.ordered[position]
-			r.retryHalted()
-			r.runIsolated(r.sweep)
-		}
-	}
+	s.advanceSweep()
+	s.wakes.activateNext()
 	s.active = slices.DeleteFunc(s.active, func(r *replica) bool {
 		r.runIsolated(func() { r.isActive = r.tick() })
 		r.isActive = r.isActive && !r.isClosed
