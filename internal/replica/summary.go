@@ -71,13 +71,34 @@ func (s *Set) CountYieldable() (count int) {
 	return count
 }
 
-// ListSummaries describes every replica. The descriptors are shared, and must not be modified.
-func (s *Set) ListSummaries() []*pb.ReplicaSummary {
-	values, summaries := make([]pb.ReplicaSummary, len(s.ordered)), make([]*pb.ReplicaSummary, len(s.ordered))
-	for i, r := range s.ordered {
-		summaries[i] = r.summarize(&values[i])
+// summaryPageCount keeps a listing from delaying the Set's writes by more than about a millisecond.
+const summaryPageCount = 256
+
+// SummaryListing collects the summaries of one Set in pages. It lists each group once,
+// and every replica that exists from its first page to its last. The zero value is ready.
+type SummaryListing struct {
+	// Summaries shares its descriptors with the replicas, so they must not be modified.
+	Summaries []*pb.ReplicaSummary
+	// endPosition bounds the part of Set.ordered that is still to be visited. The listing
+	// descends, because Set.Remove moves a replica only to a lower position.
+	endPosition int
+	isListed    map[uint64]bool
+}
+
+// AddSummaryPage continues listing, and reports whether it is complete.
+func (s *Set) AddSummaryPage(listing *SummaryListing) (isComplete bool) {
+	if listing.isListed == nil {
+		listing.endPosition, listing.isListed = len(s.ordered), make(map[uint64]bool, len(s.ordered))
 	}
-	return summaries
+	end := min(listing.endPosition, len(s.ordered))
+	listing.endPosition = max(end-summaryPageCount, 0)
+	values := make([]pb.ReplicaSummary, end-listing.endPosition)
+	for i, r := range s.ordered[listing.endPosition:end] {
+		if groupID := r.log.GroupID(); !listing.isListed[groupID] {
+			listing.Summaries, listing.isListed[groupID] = append(listing.Summaries, r.summarize(&values[i])), true
+		}
+	}
+	return listing.endPosition == 0
 }
 
 // GetSummary describes one replica, even of a deleted group.

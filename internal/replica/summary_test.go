@@ -1,0 +1,29 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestListingHasEachRemainingReplicaOnceDespiteRemovals(t *testing.T) {
+	t.Parallel()
+	set := startBenchmarkHosts(t, 3*summaryPageCount)[0].set
+	var listing SummaryListing
+	pageCount := 1
+	for ; !set.AddSummaryPage(&listing); pageCount++ {
+		for position := range 10 {
+			r := set.ordered[position]
+			set.Remove(r.log.GroupID(), r.id, func() {})
+		}
+	}
+	require.Equal(t, 3, pageCount)
+	counts := map[uint64]int{}
+	for _, summary := range listing.Summaries {
+		counts[summary.Group.GroupId]++
+	}
+	require.Equal(t, len(counts), len(listing.Summaries))
+	for groupID := range set.replicas {
+		require.Equal(t, 1, counts[groupID], "group %d", groupID)
+	}
+}
