@@ -27,7 +27,7 @@ const (
 	// maxProbationLag replaces maxLag for a follower whose exclusion has just ended.
 	maxProbationLag = 400 * time.Millisecond
 	// A follower is slow rather than busy if this node has recently written slowRateFactor times as fast.
-	slowRateFactor = 4
+	slowRateFactor = 8
 	// lagCreditPerChunk sets the lowest healthy rate, 8 MiB/s.
 	lagCreditPerChunk = 125 * time.Millisecond
 	// Once a quorum has synced, Stage waits for another follower until it has

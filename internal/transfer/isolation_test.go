@@ -163,9 +163,7 @@ func TestFollowerFarSlowerThanTheLeaderIsLeftOut(t *testing.T) {
 	runOnMemnet(t, 3, nil, func(t *testing.T, c *testCluster) {
 		c.nodes[3].queues = newQueues(scheduler.New(0), windowBytes, mib)
 		data := make([]byte, largeBytes)
-		for uploadNumber := range uint64(4) {
-			c.nodes[1].mustStage(t, c.buildRequest(1, uploadNumber, data)).Abort()
-		}
+		c.nodes[1].writeRate.recordWrite(int64(200 * mib * rateInterval.Seconds()))
 		advanceTime(rateInterval)
 		// It writes 14 MiB/s, which is enough to report progress.
 		c.nodes[3].setFaults(t, onOperation(faultfs.OperationWrite, faultfs.Rule{Delay: 70 * time.Millisecond}))

@@ -8,7 +8,7 @@ import (
 
 const (
 	// rateInterval is the time over which a rate is measured, and peakLifetime how long the highest one is kept.
-	rateInterval = time.Second
+	rateInterval = 2 * time.Second
 	peakLifetime = 30 * time.Second
 )
 
