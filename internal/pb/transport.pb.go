@@ -97,6 +97,7 @@ const (
 	// Ends the stream: error.
 	BulkMessage_KIND_ERROR BulkMessage_Kind = 9
 	// The receiver of an upload is writing payloads at a healthy rate, though maybe not this one.
+	// size_bytes is what it wrote in the last 200 ms. Earlier releases send 0 and ignore it.
 	BulkMessage_KIND_PROGRESS BulkMessage_Kind = 10
 	// Starts a snapshot stream: snapshot_request. It needs cluster version 2.
 	BulkMessage_KIND_SNAPSHOT BulkMessage_Kind = 11

@@ -82,7 +82,7 @@ type FetchRequest struct {
 	Manifest *pb.Manifest
 	// Sources lists the stores to ask, in order.
 	Sources []uint64
-	// Urgent means that the entry is not committed, so a quorum may be waiting for it.
+	// Urgent means that a quorum may be waiting for the payload.
 	Urgent bool
 }
 

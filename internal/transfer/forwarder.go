@@ -116,7 +116,7 @@ func (w *forwarder) readUntilSynced(conn net.Conn) (*pb.BulkMessage, error) {
 		if err != nil || reply.Kind == pb.BulkMessage_KIND_SYNCED {
 			return reply, err
 		}
-		// A node before cluster version 3 does not report its bytes.
+		// An earlier release does not report its bytes.
 		if bytesPerSecond := float64(reply.SizeBytes) / progressInterval.Seconds(); reply.SizeBytes == 0 ||
 			slowRateFactor*bytesPerSecond >= w.fanout.service.writeRate.getPeakBytesPerSecond() {
 			w.addLag(-maxLag)
