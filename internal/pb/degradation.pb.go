@@ -152,10 +152,11 @@ type PeerObservation struct {
 	// Pings, less the shortest round trip to that peer.
 	RoundTrips *LatencySummary `protobuf:"bytes,1,opt,name=round_trips,json=roundTrips,proto3" json:"round_trips,omitempty"`
 	// Times that the peer became unreachable in the last minute without a restart.
-	OutageCount   uint32 `protobuf:"varint,2,opt,name=outage_count,json=outageCount,proto3" json:"outage_count,omitempty"`
-	IsUploadSlow  bool   `protobuf:"varint,3,opt,name=is_upload_slow,json=isUploadSlow,proto3" json:"is_upload_slow,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OutageCount uint32 `protobuf:"varint,2,opt,name=outage_count,json=outageCount,proto3" json:"outage_count,omitempty"`
+	// Times that it fell behind the other replicas of uploads in the last minute.
+	SlowUploadCount uint32 `protobuf:"varint,3,opt,name=slow_upload_count,json=slowUploadCount,proto3" json:"slow_upload_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PeerObservation) Reset() {
@@ -202,11 +203,11 @@ func (x *PeerObservation) GetOutageCount() uint32 {
 	return 0
 }
 
-func (x *PeerObservation) GetIsUploadSlow() bool {
+func (x *PeerObservation) GetSlowUploadCount() uint32 {
 	if x != nil {
-		return x.IsUploadSlow
+		return x.SlowUploadCount
 	}
-	return false
+	return 0
 }
 
 type LatencySummary struct {
@@ -288,12 +289,12 @@ const file_internal_pb_degradation_proto_rawDesc = "" +
 	"hasSymptom\"\x90\x01\n" +
 	"\x0ePeerComparison\x12=\n" +
 	"\breceiver\x18\x01 \x01(\v2!.sidelog.internal.PeerObservationR\breceiver\x12?\n" +
-	"\treference\x18\x02 \x01(\v2!.sidelog.internal.PeerObservationR\treference\"\x9d\x01\n" +
+	"\treference\x18\x02 \x01(\v2!.sidelog.internal.PeerObservationR\treference\"\xa3\x01\n" +
 	"\x0fPeerObservation\x12A\n" +
 	"\vround_trips\x18\x01 \x01(\v2 .sidelog.internal.LatencySummaryR\n" +
 	"roundTrips\x12!\n" +
-	"\foutage_count\x18\x02 \x01(\rR\voutageCount\x12$\n" +
-	"\x0eis_upload_slow\x18\x03 \x01(\bR\fisUploadSlow\"\x81\x01\n" +
+	"\foutage_count\x18\x02 \x01(\rR\voutageCount\x12*\n" +
+	"\x11slow_upload_count\x18\x03 \x01(\rR\x0fslowUploadCount\"\x81\x01\n" +
 	"\x0eLatencySummary\x12)\n" +
 	"\x10sustained_micros\x18\x01 \x01(\rR\x0fsustainedMicros\x12\x1f\n" +
 	"\vspike_count\x18\x02 \x01(\rR\n" +

@@ -64,7 +64,7 @@ func (m *PeerObservation) CloneVT() *PeerObservation {
 	r := new(PeerObservation)
 	r.RoundTrips = m.RoundTrips.CloneVT()
 	r.OutageCount = m.OutageCount
-	r.IsUploadSlow = m.IsUploadSlow
+	r.SlowUploadCount = m.SlowUploadCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -157,7 +157,7 @@ func (this *PeerObservation) EqualVT(that *PeerObservation) bool {
 	if this.OutageCount != that.OutageCount {
 		return false
 	}
-	if this.IsUploadSlow != that.IsUploadSlow {
+	if this.SlowUploadCount != that.SlowUploadCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -346,13 +346,8 @@ func (m *PeerObservation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsUploadSlow {
-		i--
-		if m.IsUploadSlow {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.SlowUploadCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SlowUploadCount))
 		i--
 		dAtA[i] = 0x18
 	}
@@ -477,8 +472,8 @@ func (m *PeerObservation) SizeVT() (n int) {
 	if m.OutageCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OutageCount))
 	}
-	if m.IsUploadSlow {
-		n += 2
+	if m.SlowUploadCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SlowUploadCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -874,9 +869,9 @@ func (m *PeerObservation) UnmarshalVT(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsUploadSlow", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowUploadCount", wireType)
 			}
-			var v int
+			m.SlowUploadCount = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -886,12 +881,11 @@ func (m *PeerObservation) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.SlowUploadCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.IsUploadSlow = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1393,9 +1387,9 @@ func (m *PeerObservation) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsUploadSlow", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowUploadCount", wireType)
 			}
-			var v int
+			m.SlowUploadCount = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1405,12 +1399,11 @@ func (m *PeerObservation) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.SlowUploadCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.IsUploadSlow = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

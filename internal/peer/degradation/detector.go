@@ -50,18 +50,28 @@ type LocalState struct {
 	PayloadFailure string
 	// IsCatchingUp keeps a degraded node degraded.
 	IsCatchingUp bool
-	// SlowUploadStoreIDs lists the peers that receive this node's uploads too slowly.
+	// SlowUploadStoreIDs lists the peers that uploads leave out for a while, because they fell behind one.
 	SlowUploadStoreIDs []uint64
 }
 
 type peerState struct {
-	lastReply  PingReply
-	replyTime  time.Time
-	baseline   baseline
-	roundTrips latencySeries
-	outages    eventTimes
+	lastReply            PingReply
+	replyTime            time.Time
+	baseline             baseline
+	roundTrips           latencySeries
+	outages, slowUploads eventTimes
+	isUploadSlow         bool
 	// comparison is the result of the last comparePeers, and is never modified.
 	comparison *pb.PeerComparison
+}
+
+func (p *peerState) updateEvents(now time.Time, isUploadSlow bool) {
+	if isUploadSlow && !p.isUploadSlow {
+		p.slowUploads = append(p.slowUploads, now)
+	}
+	p.isUploadSlow = isUploadSlow
+	p.slowUploads.dropBefore(now.Add(-eventWindow))
+	p.outages.dropBefore(now.Add(-eventWindow))
 }
 
 // Detector is one node's part of the detection. It is safe for concurrent use.
@@ -152,12 +162,12 @@ func (d *Detector) UpdateStatus(now time.Time, local LocalState) Status {
 	var peers []*peerState
 	for _, peer := range d.peers {
 		peer.comparison = nil
-		peer.outages.dropBefore(now.Add(-outageWindow))
+		peer.updateEvents(now, slices.Contains(local.SlowUploadStoreIDs, peer.lastReply.StoreID))
 		if now.Sub(peer.replyTime) <= replyTimeout {
 			peers = append(peers, peer)
 		}
 	}
-	comparePeers(now, peers, local.SlowUploadStoreIDs)
+	comparePeers(now, peers)
 	d.sampleCommits(now, local)
 	d.updateState(now, peers, local)
 	d.status.Store(new(d.state.Status))
@@ -178,7 +188,7 @@ func (d *Detector) sampleCommits(now time.Time, local LocalState) {
 	d.commitSummary = d.commits.buildSummary(now)
 }
 
-func comparePeers(now time.Time, peers []*peerState, slowUploadStoreIDs []uint64) {
+func comparePeers(now time.Time, peers []*peerState) {
 	if len(peers) < minPeerCount {
 		return
 	}
@@ -186,7 +196,7 @@ func comparePeers(now time.Time, peers []*peerState, slowUploadStoreIDs []uint64
 	for i, peer := range peers {
 		observations[i] = &pb.PeerObservation{
 			RoundTrips: peer.roundTrips.buildSummary(now), OutageCount: uint32(len(peer.outages)),
-			IsUploadSlow: slices.Contains(slowUploadStoreIDs, peer.lastReply.StoreID),
+			SlowUploadCount: uint32(len(peer.slowUploads)),
 		}
 	}
 	for i, peer := range peers {
@@ -197,9 +207,9 @@ func comparePeers(now time.Time, peers []*peerState, slowUploadStoreIDs []uint64
 		}
 		others := slices.Concat(observations[:i], observations[i+1:])
 		peer.comparison.Reference = &pb.PeerObservation{
-			RoundTrips:   selectLatencyReference(others, (*pb.PeerObservation).GetRoundTrips),
-			OutageCount:  selectReference(others, (*pb.PeerObservation).GetOutageCount),
-			IsUploadSlow: len(slowUploadStoreIDs)-1 > getToleratedCount(len(others)),
+			RoundTrips:      selectLatencyReference(others, (*pb.PeerObservation).GetRoundTrips),
+			OutageCount:     selectReference(others, (*pb.PeerObservation).GetOutageCount),
+			SlowUploadCount: selectReference(others, (*pb.PeerObservation).GetSlowUploadCount),
 		}
 	}
 }

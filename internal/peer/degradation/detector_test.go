@@ -81,7 +81,8 @@ func (m *model) stepNode(index int) {
 		} else if !n.wasUnreachable && !peer.wasUnreachable {
 			n.RecordOutage(m.now, storeID)
 		}
-		if n.isUploadSlow || peer.isUploadSlow {
+		// Uploads try a slow peer again after 5 s.
+		if (n.isUploadSlow || peer.isUploadSlow) && m.now.Unix()%6 != 0 {
 			local.SlowUploadStoreIDs = append(local.SlowUploadStoreIDs, storeID)
 		}
 	}
@@ -141,7 +142,7 @@ var faultCases = map[string]struct {
 	"loss":        {conditions{lossShare: 0.1}, 30 * time.Second, "added ping delay above 150ms"},
 	"long stalls": {conditions{pause: 700 * time.Millisecond, pausePeriod: 750 * time.Millisecond}, 3 * time.Second, "added ping delay of"},
 	"rare stalls": {conditions{pause: 500 * time.Millisecond, pausePeriod: 3 * time.Second}, 16 * time.Second, "added ping delay above 150ms"},
-	"thin link":   {conditions{isUploadSlow: true}, 3 * time.Second, "uploads far slower"},
+	"thin link":   {conditions{isUploadSlow: true}, 20 * time.Second, "fell behind uploads"},
 	"slow disk":   {conditions{commitLatency: 100 * time.Millisecond}, 3 * time.Second, "slow-disk: commit latency of 101 ms (other nodes: 1 ms)"},
 	"full disk":   {conditions{payloadFailure: "no space"}, time.Second, "no space"},
 }
@@ -223,6 +224,13 @@ func TestNodesThatFillTogetherDoNotStayDegraded(t *testing.T) {
 	}
 	m.injectFault(faultCases["full disk"].fault, time.Second, 0, 1, 2)
 	require.False(t, m.nodes[0].GetStatus().IsDegraded() || m.nodes[1].GetStatus().IsDegraded())
+}
+
+func TestOneSlowUploadFromEveryPeerIsNoFault(t *testing.T) {
+	m := newModel(6)
+	m.runFor(3 * time.Second)
+	m.injectFault(conditions{isUploadSlow: true}, 5*time.Second, 0)
+	require.Empty(t, m.listEverDegraded())
 }
 
 func TestFlappingIsAFaultButOneOutageOrARestartIsNot(t *testing.T) {

@@ -15,7 +15,8 @@ const (
 	sustainedMarginMicros = 25_000
 	spikeCountMargin      = 5
 	outageCountMargin     = 2
-	outageWindow          = time.Minute
+	slowUploadCountMargin = 3
+	eventWindow           = time.Minute
 	// minPeerCount keeps one faulty peer from deciding alone.
 	minPeerCount = 2
 )
@@ -62,9 +63,10 @@ func describeObservation(observation, reference *pb.PeerObservation) string {
 	description := describeLatency(CauseDelay, "added ping delay", observation.GetRoundTrips(), reference.GetRoundTrips())
 	switch {
 	case isOutlier(observation.GetOutageCount(), reference.GetOutageCount(), outageCountMargin):
-		return CauseFlapping.FormatReason("%d outages in %.0fs (other nodes: %d)", observation.GetOutageCount(), outageWindow.Seconds(), reference.GetOutageCount())
-	case observation.GetIsUploadSlow() && !reference.GetIsUploadSlow():
-		return cmp.Or(description, CauseUploads.FormatReason("uploads far slower than to other nodes"))
+		return CauseFlapping.FormatReason("%d outages in %.0fs (other nodes: %d)", observation.GetOutageCount(), eventWindow.Seconds(), reference.GetOutageCount())
+	case isOutlier(observation.GetSlowUploadCount(), reference.GetSlowUploadCount(), slowUploadCountMargin):
+		return cmp.Or(description, CauseUploads.FormatReason("fell behind uploads %d times in %.0fs (other nodes: %d)",
+			observation.GetSlowUploadCount(), eventWindow.Seconds(), reference.GetSlowUploadCount()))
 	}
 	return description
 }
