@@ -25,6 +25,8 @@ const (
 	Cluster_ResolveGroups_FullMethodName           = "/sidelog.v1.Cluster/ResolveGroups"
 	Cluster_ListGroups_FullMethodName              = "/sidelog.v1.Cluster/ListGroups"
 	Cluster_SetReplicaCount_FullMethodName         = "/sidelog.v1.Cluster/SetReplicaCount"
+	Cluster_MoveLeader_FullMethodName              = "/sidelog.v1.Cluster/MoveLeader"
+	Cluster_MoveReplica_FullMethodName             = "/sidelog.v1.Cluster/MoveReplica"
 	Cluster_SetDefaultRetention_FullMethodName     = "/sidelog.v1.Cluster/SetDefaultRetention"
 	Cluster_GetClusterStatus_FullMethodName        = "/sidelog.v1.Cluster/GetClusterStatus"
 	Cluster_GetNodeStatus_FullMethodName           = "/sidelog.v1.Cluster/GetNodeStatus"
@@ -53,6 +55,11 @@ type ClusterClient interface {
 	// ListGroups returns one page of routes, ordered by name.
 	ListGroups(ctx context.Context, in *ListGroupsRequest, opts ...grpc.CallOption) (*Routes, error)
 	SetReplicaCount(ctx context.Context, in *SetReplicaCountRequest, opts ...grpc.CallOption) (*Route, error)
+	// MoveLeader transfers a group's leadership. Balancing then leaves the group alone for an hour.
+	MoveLeader(ctx context.Context, in *MoveLeaderRequest, opts ...grpc.CallOption) (*Route, error)
+	// MoveReplica starts to move one replica, and returns the route after the move or after a few
+	// seconds. Repeating it is harmless. Balancing then leaves the group alone for an hour.
+	MoveReplica(ctx context.Context, in *MoveReplicaRequest, opts ...grpc.CallOption) (*Route, error)
 	SetDefaultRetention(ctx context.Context, in *Retention, opts ...grpc.CallOption) (*Retention, error)
 	GetClusterStatus(ctx context.Context, in *GetClusterStatusRequest, opts ...grpc.CallOption) (*ClusterStatus, error)
 	// GetNodeStatus describes the addressed node. It needs no quorum.
@@ -137,6 +144,26 @@ func (c *clusterClient) SetReplicaCount(ctx context.Context, in *SetReplicaCount
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Route)
 	err := c.cc.Invoke(ctx, Cluster_SetReplicaCount_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterClient) MoveLeader(ctx context.Context, in *MoveLeaderRequest, opts ...grpc.CallOption) (*Route, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Route)
+	err := c.cc.Invoke(ctx, Cluster_MoveLeader_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterClient) MoveReplica(ctx context.Context, in *MoveReplicaRequest, opts ...grpc.CallOption) (*Route, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Route)
+	err := c.cc.Invoke(ctx, Cluster_MoveReplica_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -259,6 +286,11 @@ type ClusterServer interface {
 	// ListGroups returns one page of routes, ordered by name.
 	ListGroups(context.Context, *ListGroupsRequest) (*Routes, error)
 	SetReplicaCount(context.Context, *SetReplicaCountRequest) (*Route, error)
+	// MoveLeader transfers a group's leadership. Balancing then leaves the group alone for an hour.
+	MoveLeader(context.Context, *MoveLeaderRequest) (*Route, error)
+	// MoveReplica starts to move one replica, and returns the route after the move or after a few
+	// seconds. Repeating it is harmless. Balancing then leaves the group alone for an hour.
+	MoveReplica(context.Context, *MoveReplicaRequest) (*Route, error)
 	SetDefaultRetention(context.Context, *Retention) (*Retention, error)
 	GetClusterStatus(context.Context, *GetClusterStatusRequest) (*ClusterStatus, error)
 	// GetNodeStatus describes the addressed node. It needs no quorum.
@@ -306,6 +338,12 @@ func (UnimplementedClusterServer) ListGroups(context.Context, *ListGroupsRequest
 }
 func (UnimplementedClusterServer) SetReplicaCount(context.Context, *SetReplicaCountRequest) (*Route, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetReplicaCount not implemented")
+}
+func (UnimplementedClusterServer) MoveLeader(context.Context, *MoveLeaderRequest) (*Route, error) {
+	return nil, status.Error(codes.Unimplemented, "method MoveLeader not implemented")
+}
+func (UnimplementedClusterServer) MoveReplica(context.Context, *MoveReplicaRequest) (*Route, error) {
+	return nil, status.Error(codes.Unimplemented, "method MoveReplica not implemented")
 }
 func (UnimplementedClusterServer) SetDefaultRetention(context.Context, *Retention) (*Retention, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetDefaultRetention not implemented")
@@ -462,6 +500,42 @@ func _Cluster_SetReplicaCount_Handler(srv interface{}, ctx context.Context, dec 
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ClusterServer).SetReplicaCount(ctx, req.(*SetReplicaCountRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Cluster_MoveLeader_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(MoveLeaderRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).MoveLeader(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_MoveLeader_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).MoveLeader(ctx, req.(*MoveLeaderRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Cluster_MoveReplica_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(MoveReplicaRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).MoveReplica(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_MoveReplica_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).MoveReplica(ctx, req.(*MoveReplicaRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -676,6 +750,14 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetReplicaCount",
 			Handler:    _Cluster_SetReplicaCount_Handler,
+		},
+		{
+			MethodName: "MoveLeader",
+			Handler:    _Cluster_MoveLeader_Handler,
+		},
+		{
+			MethodName: "MoveReplica",
+			Handler:    _Cluster_MoveReplica_Handler,
 		},
 		{
 			MethodName: "SetDefaultRetention",

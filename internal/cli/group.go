@@ -20,6 +20,8 @@ func newGroupCommand(options *globalOptions) *cobra.Command {
 		newGroupListCommand(options),
 		newGroupStatusCommand(options),
 		newGroupSetCommand(options),
+		newMoveLeaderCommand(options),
+		newMoveReplicaCommand(options),
 		newGroupDeleteCommand(options),
 		newGroupFenceCommand(options),
 		newGroupSealCommand(options),

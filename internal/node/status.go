@@ -6,6 +6,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 // GetStatus describes the node. Its replica totals are zero once it has stopped.
@@ -25,6 +26,9 @@ func (n *Node) GetStatus() *api.NodeStatus {
 	status.RepairedEntryCount, status.DamagedTableCount = n.repairedEntryCount.Load(), n.damagedTableCount.Load()
 	degradation := n.degradation.GetStatus()
 	status.DegradedReason, status.DegradationCount = degradation.Reason, degradation.DegradationCount
+	if space.Level == disk.SpaceOK && space.HasRefusedPayload {
+		status.Space = api.SpaceLargeImportsRefused
+	}
 	if n.isDraining.Load() {
 		status.State = api.NodeState_NODE_STATE_DRAINING
 	}

@@ -189,10 +189,22 @@ func (s *Service) SetReplicaCount(ctx context.Context, request *api.SetReplicaCo
 	return runOnLeader(ctx, s, request, (*leader).setReplicaCount, api.ClusterClient.SetReplicaCount)
 }
 
-func (l *leader) setReplicaCount(ctx context.Context, request *api.SetReplicaCountRequest) (route *api.Route, err error) {
+func (l *leader) setReplicaCount(ctx context.Context, request *api.SetReplicaCountRequest) (*api.Route, error) {
+	return l.changeRoute(ctx, request.Group,
+		func(c *control.Controller) (uint64, error) {
+			return c.SetReplicaCount(request.Group, request.GroupId, int(request.ReplicaCount))
+		},
+		func(route *api.Route) bool { return len(route.Replicas) == int(request.ReplicaCount) })
+}
+
+// changeRoute commits change, which returns the ID of the named group. It returns
+// the group's route once isDone accepts it, or after actionTimeout.
+func (l *leader) changeRoute(ctx context.Context, name string,
+	change func(*control.Controller) (uint64, error), isDone func(*api.Route) bool,
+) (route *api.Route, err error) {
 	var groupID uint64
 	err = l.update(ctx, func(c *control.Controller) (err error) {
-		groupID, err = c.SetReplicaCount(request.Group, request.GroupId, int(request.ReplicaCount))
+		groupID, err = change(c)
 		return err
 	})
 	if err != nil {
@@ -201,8 +213,8 @@ func (l *leader) setReplicaCount(ctx context.Context, request *api.SetReplicaCou
 	ctx, cancel := context.WithTimeout(ctx, actionTimeout)
 	defer cancel()
 	_ = l.waitUntil(ctx, func(*control.Controller) bool {
-		route = l.buildRoute(request.Group, groupID)
-		return route.Error != nil || len(route.Replicas) == int(request.ReplicaCount)
+		route = l.buildRoute(name, groupID)
+		return route.Error != nil || isDone(route)
 	})
 	if route.Error != nil {
 		return nil, route.Error

@@ -7,7 +7,9 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/metapb"
+	"github.com/milvale/sidelog/internal/replica"
 )
 
 const (
@@ -15,11 +17,9 @@ const (
 	busyScanInterval = 5 * time.Second
 	idleScanInterval = 15 * time.Second
 
-	// recordCostBytes is the load of one record, as the payload bytes that cost about as much.
-	recordCostBytes = 2 << 10
 	// loadTimeConstant smooths the bursts of imports.
 	loadTimeConstant = time.Minute
-	// Smaller changes are not reported, nor are those below a quarter of the reported value.
+	// Smaller changes are not reported, nor are those below a quarter of the reported load or a 16th of the reported size.
 	minLoadChange      = 16 << 10
 	minSizeChangeBytes = 1 << 20
 )
@@ -37,6 +37,7 @@ type trackedReplica struct {
 	reportedLoad, reportedSizeBytes uint64
 	totalCostBytes                  uint64
 	load                            float64
+	recordRate                      rateMeter
 	scanNumber                      uint64
 }
 
@@ -70,16 +71,26 @@ func (t *replicaTracker) scan(status *api.NodeStatus, replicas []*pb.ReplicaSumm
 	weight := 1 - math.Exp(-elapsedSeconds/loadTimeConstant.Seconds())
 	t.scanNumber, t.scanTime, t.scanStatus = t.scanNumber+1, now, status
 	for _, replica := range replicas {
-		totalCostBytes := replica.NextOffset*recordCostBytes + replica.TotalSideBytes
+		totalCostBytes := computeTotalCostBytes(replica)
 		tracked := t.replicas[replica.Group.GetGroupId()]
 		if tracked == nil {
 			tracked = &trackedReplica{totalCostBytes: totalCostBytes}
 			t.replicas[replica.Group.GetGroupId()] = tracked
 		}
 		rate := max(0, float64(totalCostBytes)-float64(tracked.totalCostBytes)) / elapsedSeconds
-		tracked.load += weight * (rate - tracked.load)
+		// A new replica's totals jump by the group's whole history.
+		if tracked.state.configIndex == replica.Group.GetIndex() && !catalog.FindMember(replica.Group, status.StoreId).GetLearner() {
+			tracked.load += weight * (rate - tracked.load)
+		}
+		isLeader := replica.LeaderStoreId == status.StoreId
+		if isLeader && tracked.state.leaderTerm == replica.Term {
+			tracked.recordRate.addSample(replica.NextOffset, elapsedSeconds)
+		} else {
+			// A reported load of 0 implies a rate of 0, so an idle group needs no second report.
+			tracked.recordRate = rateMeter{nextOffset: replica.NextOffset, hasReported: uint64(tracked.load) == 0}
+		}
 		tracked.totalCostBytes, tracked.scanNumber = totalCostBytes, t.scanNumber
-		if report := tracked.buildReport(replica, replica.LeaderStoreId == status.StoreId, reportAll); report != nil {
+		if report := tracked.buildReport(replica, isLeader, reportAll); report != nil {
 			changes = append(changes, report)
 		}
 	}
@@ -102,13 +113,18 @@ func (r *trackedReplica) buildReport(replica *pb.ReplicaSummary, isLeader, force
 		state.leaderTerm, load, sizeBytes = replica.Term, uint64(r.load), replica.InlineBytes+replica.SideBytes
 	}
 	isUnchanged := state == r.state && slices.EqualFunc(replica.Problems, r.problems, (*pb.MemberProblem).EqualVT)
-	if !force && isUnchanged && !differs(load, r.reportedLoad, minLoadChange) && !differs(sizeBytes, r.reportedSizeBytes, minSizeChangeBytes) {
+	isUnchanged = isUnchanged && !r.recordRate.isReportDue() && !differs(load, r.reportedLoad, max(minLoadChange, r.reportedLoad/4))
+	if !force && isUnchanged && !differs(sizeBytes, r.reportedSizeBytes, max(minSizeChangeBytes, r.reportedSizeBytes/16)) {
 		return nil
 	}
 	r.state, r.problems, r.reportedLoad, r.reportedSizeBytes = state, replica.Problems, load, sizeBytes
-	return &metapb.ReplicaReport{Replica: replica, Load: load}
+	return &metapb.ReplicaReport{Replica: replica, Load: load, RecordRate: r.recordRate.takeReport()}
+}
+
+func computeTotalCostBytes(summary *pb.ReplicaSummary) uint64 {
+	return summary.NextOffset*replica.RecordCostBytes + summary.TotalSideBytes
 }
 
 func differs(value, reported, minChange uint64) bool {
-	return max(value, reported)-min(value, reported) > max(minChange, reported/4)
+	return max(value, reported)-min(value, reported) > minChange
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/placement/metapb"
 )
 
 func TestTrackerReportsOnlyChanges(t *testing.T) {
@@ -48,4 +49,25 @@ func TestTrackerReportsOnlyChanges(t *testing.T) {
 
 	led.LeaderStoreId = 0
 	require.Equal(t, []uint64{2}, scan(false))
+}
+
+func TestTrackerMeasuresTheRecordRateOnlyWhileLeading(t *testing.T) {
+	const storeID = 7
+	status, now := &api.NodeStatus{StoreId: storeID}, time.Unix(1e9, 0)
+	replica := &pb.ReplicaSummary{Group: &pb.Descriptor{GroupId: 2, Index: 1}, LeaderStoreId: 8, Term: 2}
+	var tracker replicaTracker
+	scanAfter := func(recordCount uint64) []*metapb.ReplicaReport {
+		now = now.Add(5 * time.Second)
+		replica.NextOffset += recordCount
+		return tracker.scan(status, []*pb.ReplicaSummary{replica}, false, now)
+	}
+	scanAfter(0)
+	replica.Group = &pb.Descriptor{GroupId: 2, Index: 9}
+	scanAfter(1e9) // the history that a new replica copies
+	replica.LeaderStoreId, replica.Term = storeID, 3
+	report := scanAfter(0)[0]
+	require.Zero(t, report.Load)
+	require.Nil(t, report.RecordRate)
+	require.EqualValues(t, 1000, scanAfter(5000)[0].GetRecordRate())
+	require.InDelta(t, 2500, scanAfter(15000)[0].GetRecordRate(), 100)
 }

@@ -21,7 +21,8 @@ func isDestructive(request any) bool {
 		return request.AcceptDataLoss
 	case *api.RecoverMetaRequest:
 		return request.AcceptDataLoss
-	case *api.DeleteGroupRequest, *api.SetReplicaCountRequest, *api.Retention, *api.SetNodeStateRequest, *api.RevokedCertificate:
+	case *api.DeleteGroupRequest, *api.SetReplicaCountRequest, *api.Retention, *api.SetNodeStateRequest, *api.RevokedCertificate,
+		*api.MoveLeaderRequest, *api.MoveReplicaRequest:
 		return true
 	default:
 		return false

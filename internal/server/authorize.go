@@ -38,6 +38,8 @@ var rules = map[string]rule{
 	api.Cluster_GetNodeStatus_FullMethodName:       requireAnywhere(security.RoleRead),
 	api.Cluster_CreateGroups_FullMethodName:        requireOnGroups(security.RoleAdmin),
 	api.Cluster_DeleteGroup_FullMethodName:         requireOnGroup(security.RoleAdmin),
+	api.Cluster_MoveLeader_FullMethodName:          requireOnCluster(security.RoleAdmin),
+	api.Cluster_MoveReplica_FullMethodName:         requireOnCluster(security.RoleAdmin),
 	api.Cluster_SetReplicaCount_FullMethodName:     requireOnGroup(security.RoleAdmin),
 	api.Cluster_Verify_FullMethodName:              requireOnPrefix(security.RoleAdmin),
 	api.Cluster_RecoverGroup_FullMethodName:        requireOnGroup(security.RoleAdmin),

@@ -34,8 +34,11 @@ const (
 	Full
 	// Suspected stores are unreachable, but not yet for long enough to count as dead.
 	Suspected
-	// Draining stores get a replica only if that improves a group's zone spread, or there is no other store.
-	Draining
+	// Avoided stores are draining, degraded or low on space. They get a replica only if that
+	// improves a group's zone spread, or there is no other store.
+	Avoided
+	// Filling stores hold more than their share of the bytes. They are chosen only before Avoided ones.
+	Filling
 	// Available stores are live, active and have space.
 	Available
 )
@@ -56,7 +59,7 @@ type store struct {
 func (s *store) isAvailable() bool { return s.State == Available }
 
 // isUsable reports whether the store can take a replica now.
-func (s *store) isUsable() bool { return s.State >= Draining }
+func (s *store) isUsable() bool { return s.State >= Avoided }
 
 type copysetKey [MaxReplicaCount]uint64
 

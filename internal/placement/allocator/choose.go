@@ -50,15 +50,40 @@ func (a *Allocator) Replace(storeIDs []uint64, removedID, preferredID uint64) []
 	if members == nil || !areUsable(subtract(members, kept...)) {
 		return nil
 	}
-	isAwaited := func(s *store) bool { return (s.State == Suspected || s.State == Draining) && keepsSpreadWith(s) }
+	isAwaited := func(s *store) bool { return (s.State == Suspected || s.State == Avoided) && keepsSpreadWith(s) }
 	if !keepsSpread(former, members) && slices.ContainsFunc(a.candidates, isAwaited) {
 		return nil
 	}
-	// Exchanging one draining store for another would never end.
+	// Exchanging one avoided store for another would never end.
 	if removed.isUsable() && !areAvailable(subtract(members, kept...)) {
 		return nil
 	}
 	return listIDs(members)
+}
+
+// Substitute returns storeIDs with one of receiverIDs instead of removedID, or nil if each is a
+// member or lowers the zone spread. It takes the first receiver that forms no new copyset, else the
+// first within the copyset limits, else, if mayExceedLimits is set, the first.
+func (a *Allocator) Substitute(storeIDs []uint64, removedID uint64, receiverIDs []uint64, mayExceedLimits bool) []uint64 {
+	former := a.getStores(storeIDs)
+	members := append(subtract(former, a.getStore(removedID)), nil)
+	var withinLimits, beyondLimits []uint64
+	for _, receiver := range a.getStores(receiverIDs) {
+		members[len(members)-1] = receiver
+		switch {
+		case slices.Contains(former, receiver) || !keepsSpread(former, members):
+		case a.copysets[buildKey(members)] != nil:
+			return listIDs(members)
+		case withinLimits == nil && a.isWithinLimits(members):
+			withinLimits = listIDs(members)
+		case beyondLimits == nil && mayExceedLimits:
+			beyondLimits = listIDs(members)
+		}
+	}
+	if withinLimits != nil {
+		return withinLimits
+	}
+	return beyondLimits
 }
 
 // Resize returns a superset or subset of storeIDs with replicaCount stores, or
@@ -111,7 +136,7 @@ type cost [3]int
 
 // getStoreCost returns the cost of adding s to members.
 func (q search) getStoreCost(members []*store, s *store) cost {
-	return cost{convertBool(!s.isUsable()), max(0, countInZone(members, s.Zone)+1-q.zoneLimit), convertBool(!s.isAvailable())}
+	return cost{convertBool(!s.isUsable()), max(0, countInZone(members, s.Zone)+1-q.zoneLimit), int(Available - max(s.State, Avoided))}
 }
 
 // getCost returns the cost of extending q.kept to members.

@@ -11,6 +11,8 @@ type Mover interface {
 	CanReceive(storeID uint64) bool
 	// CanMove reports whether the group may move now.
 	CanMove(groupID uint64) bool
+	// FitsShare reports whether the store stays within its share of the cluster's bytes if it gets the group.
+	FitsShare(groupID, storeID uint64) bool
 	// Move must call Assign with its arguments.
 	Move(groupID uint64, storeIDs []uint64)
 }
@@ -128,14 +130,18 @@ func (s *store) listCopysets() []*copyset {
 	return sets
 }
 
-// moveGroup moves any one movable group from source to members.
+// moveGroup moves any one movable group from source to members. Only a move that
+// improves the zone spread may take a store past its share of the bytes.
 func moveGroup(mover Mover, source *copyset, members []*store) bool {
 	isBlocked := func(s *store) bool { return !mover.CanReceive(s.ID) }
-	if len(members) == 0 || slices.ContainsFunc(subtract(members, source.members...), isBlocked) {
+	receivers := subtract(members, source.members...)
+	if len(members) == 0 || slices.ContainsFunc(receivers, isBlocked) {
 		return false
 	}
+	improvesSpread := !keepsSpread(members, source.members)
 	for groupID := range source.groupIDs {
-		if mover.CanMove(groupID) {
+		exceedsShare := func(s *store) bool { return !mover.FitsShare(groupID, s.ID) }
+		if (improvesSpread || !slices.ContainsFunc(receivers, exceedsShare)) && mover.CanMove(groupID) {
 			mover.Move(groupID, listIDs(members))
 			return true
 		}

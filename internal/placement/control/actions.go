@@ -112,6 +112,10 @@ func (c *Controller) completeGroupAction(s *store, g *group, action *metapb.Acti
 		// After a failed campaign the group elects a leader by timeout.
 		g.busy, g.campaignDeadline = false, time.Time{}
 		c.awaitFirstLeader(g)
+	case metapb.Action_KIND_TRANSFER_LEADER:
+		if g.busy = false; failure != nil {
+			g.nextTransferTime = c.now.Add(transferRetryDelay)
+		}
 	default:
 		g.busy = false
 	}

@@ -10,12 +10,15 @@ import (
 )
 
 const (
-	// settleTime is how long a store must have reported without interruption
-	// before balancing gives it anything.
+	// settleTime is how long a store must have reported without interruption, neither degraded
+	// nor low on space, before balancing gives it anything.
 	settleTime = 10 * time.Second
 	// maxIncomingCount limits the unfinished balancing moves to one store.
 	maxIncomingCount = 64
 	maxMovesPerSweep = 2000
+	// For returnDuration after a store was degraded or low on space, maxReturningCount replaces maxIncomingCount.
+	returnDuration    = time.Minute
+	maxReturningCount = 4
 
 	// A store is overloaded if its load exceeds both minOverload and 1.5 times
 	// the mean. It sheds one group per shedInterval once that has lasted for
@@ -48,15 +51,20 @@ func (o *overload) shouldShed(load, meanLoad uint64, duration time.Duration, now
 // balancer evens out the stores during one sweep. It implements allocator.Mover.
 type balancer struct {
 	*Controller
-	mean tally // over the stores that can lead
+	mean tally // over the preferred stores
+	// utilization is the assigned share of the capacity of all stores that can lead.
+	utilization float64
 }
 
 func (c *Controller) balance() {
-	b := balancer{Controller: c}
+	b := balancer{Controller: c, utilization: c.computeUtilization()}
+	b.evacuateLeaders()
 	storeCount := 0
 	for _, s := range c.stores {
-		if s.canLead() {
+		s.updateFilling(b.utilization, c.now)
+		if s.isPreferred() {
 			storeCount++
+			b.mean.writeLoad += s.writeLoad
 			b.mean.leaderCount += s.leaderCount
 			b.mean.leaderLoad += s.leaderLoad
 			b.mean.replicaLoad += s.replicaLoad
@@ -66,6 +74,7 @@ func (c *Controller) balance() {
 		return
 	}
 	b.mean.leaderCount /= storeCount
+	b.mean.writeLoad /= uint64(storeCount)
 	b.mean.leaderLoad /= uint64(storeCount)
 	b.mean.replicaLoad /= uint64(storeCount)
 
@@ -74,6 +83,8 @@ func (c *Controller) balance() {
 			c.setTarget(meta, target)
 		}
 	}
+	b.balanceWrites()
+	b.balanceDisks()
 	c.allocator.Rebalance(b, maxMovesPerSweep)
 	b.balanceLeaderCounts()
 	for _, s := range c.stores {
@@ -87,34 +98,42 @@ func (c *Controller) balance() {
 }
 
 func (b balancer) isSettled(s *store) bool {
-	return s.isAvailable() && b.now.Sub(s.sessionTime) >= settleTime
+	return s.isPreferred() && b.now.Sub(s.sessionTime) >= settleTime && b.now.Sub(s.lastAvoidedTime) >= settleTime
 }
 
-// isMovable reports whether the group is healthy and has no change under way.
+// isMovable reports whether the group is healthy, is not pinned and has no change under way.
 func (b balancer) isMovable(g *group) bool {
-	return !g.busy && g.isSettled() && b.isLive(g.leader) && b.judgeGroup(g).IsHealthy()
+	return !g.busy && g.isSettled() && !b.isPinned(g) && b.isLive(g.leader) && b.judgeGroup(g).IsHealthy()
 }
 
-// CanReceive leaves a fifth of a store's space for the groups that it has.
 func (b balancer) CanReceive(storeID uint64) bool {
 	s := b.getStore(storeID)
-	return b.isSettled(s) && s.incomingCount < maxIncomingCount && s.status.DiskAvailableBytes >= s.status.DiskUsedBytes/4
+	limit := maxIncomingCount
+	if b.now.Sub(s.lastAvoidedTime) < returnDuration {
+		limit = maxReturningCount
+	}
+	return b.isSettled(s) && s.incomingCount < limit && s.hasRoomFor(0)
 }
 
 func (b balancer) CanMove(groupID uint64) bool {
 	g := b.groups[groupID]
-	return b.isMovable(g) && !b.isHot(g)
+	return b.isMovable(g) && !b.isHot(g) && !b.isWriteHot(g)
 }
 
 func (b balancer) Move(groupID uint64, storeIDs []uint64) {
 	g := b.groups[groupID]
 	for _, storeID := range g.target {
-		b.stores[storeID].replicaLoad -= g.load
+		s := b.stores[storeID]
+		s.replicaLoad -= g.load
+		s.assignedBytes -= g.sizeBytes
 	}
 	for _, storeID := range storeIDs {
-		b.stores[storeID].replicaLoad += g.load
+		s := b.stores[storeID]
+		s.replicaLoad += g.load
+		s.assignedBytes += g.sizeBytes
 		if !slices.Contains(g.target, storeID) {
-			b.stores[storeID].incomingCount++
+			s.incomingCount++
+			s.incomingBytes += g.sizeBytes
 		}
 	}
 	b.setTarget(g, storeIDs)
@@ -133,7 +152,10 @@ func (b balancer) balanceLeaderCounts() {
 	minCount, maxCount := math.MaxInt, 0
 	for _, s := range b.stores {
 		if s.canLead() {
-			minCount, maxCount = min(minCount, s.leaderCount), max(maxCount, s.leaderCount)
+			maxCount = max(maxCount, s.leaderCount)
+		}
+		if b.canTakeColdLeader(s) {
+			minCount = min(minCount, s.leaderCount)
 		}
 	}
 	if maxCount-minCount <= tolerance {
@@ -146,7 +168,8 @@ func (b balancer) balanceLeaderCounts() {
 		if leader == nil || leader.leaderCount < b.mean.leaderCount-tolerance {
 			continue
 		}
-		receiver := chooseLeader(g.getTargetStores())
+		members := g.targetStores // a copy, since DeleteFunc changes it
+		receiver := chooseLeader(slices.DeleteFunc(members[:len(g.target)], func(s *store) bool { return !s.writeOverloadTime.IsZero() }))
 		if receiver == nil || leader.leaderCount-receiver.leaderCount <= tolerance {
 			continue
 		}
@@ -157,12 +180,13 @@ func (b balancer) balanceLeaderCounts() {
 	}
 }
 
+func (b balancer) canTakeColdLeader(s *store) bool {
+	return b.isSettled(s) && s.writeOverloadTime.IsZero()
+}
+
 func (b balancer) transferLeader(g *group, receiver *store) {
-	leader := b.stores[g.leader]
-	leader.leaderCount--
-	leader.leaderLoad -= g.load
-	receiver.leaderCount++
-	receiver.leaderLoad += g.load
+	b.stores[g.leader].removeLeader(g)
+	receiver.addLeader(g)
 	b.sendToLeader(g, &metapb.Action{Kind: metapb.Action_KIND_TRANSFER_LEADER, StoreId: receiver.record.Id})
 }
 
@@ -178,7 +202,7 @@ func (b balancer) shedLeader(s *store) {
 	var bestReceiver *store
 	bestGain := int64(s.leaderLoad / 100)
 	for _, g := range b.groupsByName {
-		if g.leader != s.record.Id || !b.isMovable(g) {
+		if g.leader != s.record.Id || b.isWriteHot(g) || !b.isMovable(g) {
 			continue
 		}
 		for _, storeID := range g.target {
@@ -208,7 +232,7 @@ func (b balancer) shedReplica(s *store) {
 		if !slices.Contains(g.target, s.record.Id) || slices.Contains(g.target, coolest.record.Id) {
 			continue
 		}
-		if gain := computeGain(g.load, s.replicaLoad, coolest.replicaLoad); gain > bestGain && b.isMovable(g) {
+		if gain := computeGain(g.load, s.replicaLoad, coolest.replicaLoad); gain > bestGain && b.FitsShare(g.id, coolest.record.Id) && b.isMovable(g) {
 			bestGroup, bestGain = g, gain
 		}
 	}

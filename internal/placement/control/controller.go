@@ -53,7 +53,12 @@ type group struct {
 
 	leader, term    uint64
 	sizeBytes, load uint64
+	recordRate      uint64 // records per second
 	observed        observation
+	// Balancing leaves the group alone until pinDeadline, which an operator's move sets.
+	pinDeadline time.Time
+	// nextTransferTime is the earliest time of the next leadership transfer for write load.
+	nextTransferTime time.Time
 
 	// Bits by member index, meaningful while config is the initial one.
 	holders, creating uint8
@@ -135,7 +140,9 @@ func New(committed *catalog.Catalog, metaConfig *pb.Descriptor, deadAfter time.D
 		c.getStore(record.Id).record = record
 	}
 	for _, record := range committed.Groups {
-		c.addGroup(record.Config, record.TargetStoreIds).trackFounders(record.InitialConfig)
+		g := c.addGroup(record.Config, record.TargetStoreIds)
+		g.trackFounders(record.InitialConfig)
+		g.restorePin(record.PinDeadlineUnixMs, now)
 	}
 	if c.groups[catalog.MetaGroupID] == nil {
 		founders := slices.Sorted(slices.Values(catalog.ListVoters(metaConfig)))

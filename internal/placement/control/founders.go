@@ -73,5 +73,8 @@ func (c *Controller) buildGroupRecord(g *group) *metapb.Group {
 	if g.late != nil && c.activeVersion >= pb.ClusterVersion2 {
 		record.InitialConfig = g.late.config
 	}
+	if c.isPinned(g) && c.activeVersion >= pb.ClusterVersion3 {
+		record.PinDeadlineUnixMs = g.pinDeadline.UnixMilli()
+	}
 	return record
 }

@@ -55,9 +55,14 @@ func (c *Controller) countLive(storeIDs []uint64) (count int) {
 }
 
 // chooseLeader returns the store with the fewest leaders among those that can lead, or nil.
+// A preferred store comes before any other.
 func chooseLeader(stores []*store) (best *store) {
 	for _, s := range stores {
-		if (best == nil || s.leaderCount < best.leaderCount) && s.canLead() {
+		switch {
+		case !s.canLead():
+		case best == nil, s.isPreferred() && !best.isPreferred():
+			best = s
+		case s.isPreferred() == best.isPreferred() && s.leaderCount < best.leaderCount:
 			best = s
 		}
 	}
@@ -172,9 +177,9 @@ func (c *Controller) IsBeyondRepair(groupID uint64) bool {
 // SetReplicaCount changes the group's target to replicaCount stores and returns
 // the group's ID, which must equal pinnedID unless that is 0.
 func (c *Controller) SetReplicaCount(name string, pinnedID uint64, replicaCount int) (uint64, error) {
-	g := c.groupsByName[name]
-	if g == nil || (pinnedID != 0 && pinnedID != g.id) {
-		return 0, NewGroupNotFoundError(name)
+	g, err := c.findGroup(name, pinnedID)
+	if err != nil {
+		return 0, err
 	}
 	if len(g.target) != replicaCount {
 		target := c.allocator.Resize(g.target, replicaCount)
@@ -184,6 +189,15 @@ func (c *Controller) SetReplicaCount(name string, pinnedID uint64, replicaCount 
 		c.setTarget(g, target)
 	}
 	return g.id, nil
+}
+
+// findGroup returns the named user group, whose ID must equal expectedID unless that is 0.
+func (c *Controller) findGroup(name string, expectedID uint64) (*group, error) {
+	g := c.groupsByName[name]
+	if g == nil || (expectedID != 0 && expectedID != g.id) {
+		return nil, NewGroupNotFoundError(name)
+	}
+	return g, nil
 }
 
 // NewGroupNotFoundError returns the error for a name that certainly does not exist.

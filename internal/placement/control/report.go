@@ -41,7 +41,7 @@ func (c *Controller) Report(request *metapb.ReportRequest, now time.Time) *metap
 		}
 		c.observeHealth(g, s.record.Id, report.Replica)
 		if g.leader == s.record.Id {
-			g.load = report.Load
+			g.observeLoad(report)
 		}
 	}
 	if !s.live && !request.HasMore && s.record.State != api.NodeState_NODE_STATE_LOST {

@@ -23,6 +23,7 @@ type simulatedGroup struct {
 	config          *pb.Descriptor
 	leader, term    uint64
 	load, sizeBytes uint64
+	recordRate      uint64
 	deleted         bool
 	problems        []*pb.MemberProblem
 }
@@ -30,6 +31,7 @@ type simulatedGroup struct {
 type simulatedNode struct {
 	status              *api.NodeStatus
 	isUp                bool
+	capacityBytes       uint64 // if nonzero, the reported disk use follows the replicas
 	formerIDs           []uint64
 	discards            []*metapb.Discard
 	replicas            map[uint64]*pb.ReplicaSummary
@@ -169,6 +171,9 @@ func (s *simulation) step() {
 }
 
 func (s *simulation) report(node *simulatedNode) {
+	if node.capacityBytes > 0 {
+		node.updateDiskUse()
+	}
 	groupIDs := maps.Keys(node.changed)
 	if node.sequence == 0 {
 		node.sessionID, groupIDs = s.random.Uint64(), maps.Keys(node.replicas)
@@ -176,7 +181,7 @@ func (s *simulation) report(node *simulatedNode) {
 	request := &metapb.ReportRequest{Status: node.status, SessionId: node.sessionID, Sequence: node.sequence, FormerStoreIds: node.formerIDs}
 	for groupID := range groupIDs {
 		if replica := node.replicas[groupID]; replica != nil {
-			request.Replicas = append(request.Replicas, &metapb.ReplicaReport{Replica: replica, Load: s.groups[groupID].load})
+			request.Replicas = append(request.Replicas, &metapb.ReplicaReport{Replica: replica, Load: s.groups[groupID].load, RecordRate: new(s.groups[groupID].recordRate)})
 		}
 	}
 	clear(node.changed)

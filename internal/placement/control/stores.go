@@ -33,6 +33,11 @@ type store struct {
 
 	tally
 	leaderOverload, replicaOverload overload
+	disk                            diskState
+	// writeOverloadTime is when writeLoad became too high, or zero.
+	writeOverloadTime time.Time
+	// lastAvoidedTime is the last time at which the store was degraded or low on space.
+	lastAvoidedTime time.Time
 }
 
 // tally is recomputed by every sweep and adjusted by the decisions in between.
@@ -41,6 +46,9 @@ type tally struct {
 	incomingCount           int // groups that should have a voter here and have none yet
 	leaderCount             int
 	leaderLoad, replicaLoad uint64
+	writeLoad               uint64 // records per second, those of led groups times leaderWriteWeight
+	// assignedBytes is the size of the groups that should have a voter here. incomingBytes is that of incomingCount's.
+	assignedBytes, incomingBytes uint64
 }
 
 func (c *Controller) getStore(storeID uint64) *store {
@@ -84,9 +92,12 @@ func (s *store) canLead() bool {
 // isAvailable reports whether the store may be given a replica.
 func (s *store) isAvailable() bool { return s.canLead() && s.hasSpace() }
 
+// isPreferred reports whether the store may be given a replica or a leadership that another could take.
+func (s *store) isPreferred() bool { return s.isAvailable() && !s.isDegraded() && !s.disk.isLow }
+
 func (s *store) hasSpace() bool {
 	space := s.status.GetSpace()
-	return space == "" || space == "ok"
+	return space == "" || space == "ok" || space == api.SpaceLargeImportsRefused
 }
 
 func (c *Controller) countInService() (count int) {
@@ -116,8 +127,11 @@ func (c *Controller) refreshStores() {
 
 func (c *Controller) refreshCandidates() {
 	var candidates []allocator.Candidate
-	allLive := true
+	allLive, medianAvailableBytes := true, c.computeMedianAvailableBytes()
 	for _, s := range c.stores {
+		if s.disk.isLow = s.isLowOnSpace(medianAvailableBytes); s.disk.isLow || s.isDegraded() {
+			s.lastAvoidedTime = c.now
+		}
 		if s.isInService() {
 			allLive = allLive && s.live
 		}
@@ -132,9 +146,12 @@ func (c *Controller) refreshCandidates() {
 func (c *Controller) countGroup(g *group) {
 	for _, s := range g.getTargetStores() {
 		s.replicaLoad += g.load
+		s.writeLoad += g.recordRate
+		s.assignedBytes += g.sizeBytes
 		s.memberCount++
 		if !g.isOnTarget && !catalog.IsVoter(g.config, s.record.Id) {
 			s.incomingCount++
+			s.incomingBytes += g.sizeBytes
 		}
 	}
 	if !g.isOnTarget {
@@ -145,9 +162,20 @@ func (c *Controller) countGroup(g *group) {
 		}
 	}
 	if leader := c.stores[g.leader]; leader != nil && g.id != catalog.MetaGroupID {
-		leader.leaderCount++
-		leader.leaderLoad += g.load
+		leader.addLeader(g)
 	}
+}
+
+func (t *tally) addLeader(g *group) {
+	t.leaderCount++
+	t.leaderLoad += g.load
+	t.writeLoad += g.getLeadershipLoad()
+}
+
+func (t *tally) removeLeader(g *group) {
+	t.leaderCount--
+	t.leaderLoad -= g.load
+	t.writeLoad -= g.getLeadershipLoad()
 }
 
 func (c *Controller) finishDecommissioning() {

@@ -11,7 +11,9 @@ func (c *Controller) getCandidate(s *store) allocator.Candidate {
 	switch {
 	case !s.isInService():
 		candidate.State = allocator.Retired
-	case s.isAvailable():
+	case s.isPreferred() && s.disk.isFilling():
+		candidate.State = allocator.Filling
+	case s.isPreferred():
 		candidate.State = allocator.Available
 	case c.isDead(s):
 		candidate.State = allocator.Dead
@@ -20,7 +22,7 @@ func (c *Controller) getCandidate(s *store) allocator.Candidate {
 	case !s.hasSpace():
 		candidate.State = allocator.Full
 	default:
-		candidate.State = allocator.Draining
+		candidate.State = allocator.Avoided
 	}
 	return candidate
 }

@@ -185,8 +185,10 @@ type Group struct {
 	TargetStoreIds []uint64 `protobuf:"fixed64,2,rep,packed,name=target_store_ids,json=targetStoreIds,proto3" json:"target_store_ids,omitempty"`
 	// Set while config is a later one and a founding member may lack its replica. Needs cluster version 2.
 	InitialConfig *pb.Descriptor `protobuf:"bytes,3,opt,name=initial_config,json=initialConfig,proto3" json:"initial_config,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Balancing leaves the group alone until then. Needs cluster version 3.
+	PinDeadlineUnixMs int64 `protobuf:"varint,4,opt,name=pin_deadline_unix_ms,json=pinDeadlineUnixMs,proto3" json:"pin_deadline_unix_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Group) Reset() {
@@ -238,6 +240,13 @@ func (x *Group) GetInitialConfig() *pb.Descriptor {
 		return x.InitialConfig
 	}
 	return nil
+}
+
+func (x *Group) GetPinDeadlineUnixMs() int64 {
+	if x != nil {
+		return x.PinDeadlineUnixMs
+	}
+	return 0
 }
 
 // Mutation is one record of the meta group. A snapshot is the Mutation that
@@ -829,7 +838,9 @@ type ReplicaReport struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Replica *pb.ReplicaSummary     `protobuf:"bytes,1,opt,name=replica,proto3" json:"replica,omitempty"`
 	// On a leader: the smoothed write load in bytes per second.
-	Load          uint64 `protobuf:"varint,2,opt,name=load,proto3" json:"load,omitempty"`
+	Load uint64 `protobuf:"varint,2,opt,name=load,proto3" json:"load,omitempty"`
+	// On a leader: the records per second of the last few seconds. Absent until it has measured them in its term.
+	RecordRate    *uint64 `protobuf:"varint,3,opt,name=record_rate,json=recordRate,proto3,oneof" json:"record_rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -874,6 +885,13 @@ func (x *ReplicaReport) GetReplica() *pb.ReplicaSummary {
 func (x *ReplicaReport) GetLoad() uint64 {
 	if x != nil {
 		return x.Load
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetRecordRate() uint64 {
+	if x != nil && x.RecordRate != nil {
+		return *x.RecordRate
 	}
 	return 0
 }
@@ -2182,11 +2200,12 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12+\n" +
 	"\x05state\x18\x04 \x01(\x0e2\x15.sidelog.v1.NodeStateR\x05state\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12!\n" +
-	"\fsuccessor_id\x18\x06 \x01(\x06R\vsuccessorId\"\xac\x01\n" +
+	"\fsuccessor_id\x18\x06 \x01(\x06R\vsuccessorId\"\xdd\x01\n" +
 	"\x05Group\x124\n" +
 	"\x06config\x18\x01 \x01(\v2\x1c.sidelog.internal.DescriptorR\x06config\x12(\n" +
 	"\x10target_store_ids\x18\x02 \x03(\x06R\x0etargetStoreIds\x12C\n" +
-	"\x0einitial_config\x18\x03 \x01(\v2\x1c.sidelog.internal.DescriptorR\rinitialConfig\"\xeb\x03\n" +
+	"\x0einitial_config\x18\x03 \x01(\v2\x1c.sidelog.internal.DescriptorR\rinitialConfig\x12/\n" +
+	"\x14pin_deadline_unix_ms\x18\x04 \x01(\x03R\x11pinDeadlineUnixMs\"\xeb\x03\n" +
 	"\bMutation\x12/\n" +
 	"\x06stores\x18\x01 \x03(\v2\x17.sidelog.internal.StoreR\x06stores\x12*\n" +
 	"\x11deleted_group_ids\x18\x02 \x03(\x04R\x0fdeletedGroupIds\x12/\n" +
@@ -2252,10 +2271,13 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aA\n" +
 	"\x13KnownAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"_\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x95\x01\n" +
 	"\rReplicaReport\x12:\n" +
 	"\areplica\x18\x01 \x01(\v2 .sidelog.internal.ReplicaSummaryR\areplica\x12\x12\n" +
-	"\x04load\x18\x02 \x01(\x04R\x04load\"\xc9\x04\n" +
+	"\x04load\x18\x02 \x01(\x04R\x04load\x12$\n" +
+	"\vrecord_rate\x18\x03 \x01(\x04H\x00R\n" +
+	"recordRate\x88\x01\x01B\x0e\n" +
+	"\f_record_rate\"\xc9\x04\n" +
 	"\rReportRequest\x12.\n" +
 	"\x06status\x18\x01 \x01(\v2\x16.sidelog.v1.NodeStatusR\x06status\x12\x1d\n" +
 	"\n" +
@@ -2540,6 +2562,7 @@ func file_internal_placement_metapb_meta_proto_init() {
 	if File_internal_placement_metapb_meta_proto != nil {
 		return
 	}
+	file_internal_placement_metapb_meta_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

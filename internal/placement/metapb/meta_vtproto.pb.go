@@ -52,6 +52,7 @@ func (m *Group) CloneVT() *Group {
 	r := new(Group)
 	r.Config = m.Config.CloneVT()
 	r.InitialConfig = m.InitialConfig.CloneVT()
+	r.PinDeadlineUnixMs = m.PinDeadlineUnixMs
 	if rhs := m.TargetStoreIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -288,6 +289,10 @@ func (m *ReplicaReport) CloneVT() *ReplicaReport {
 	r := new(ReplicaReport)
 	r.Replica = m.Replica.CloneVT()
 	r.Load = m.Load
+	if rhs := m.RecordRate; rhs != nil {
+		tmpVal := *rhs
+		r.RecordRate = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -912,6 +917,9 @@ func (this *Group) EqualVT(that *Group) bool {
 	if !this.InitialConfig.EqualVT(that.InitialConfig) {
 		return false
 	}
+	if this.PinDeadlineUnixMs != that.PinDeadlineUnixMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1279,6 +1287,9 @@ func (this *ReplicaReport) EqualVT(that *ReplicaReport) bool {
 		return false
 	}
 	if this.Load != that.Load {
+		return false
+	}
+	if p, q := this.RecordRate, that.RecordRate; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2169,6 +2180,11 @@ func (m *Group) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PinDeadlineUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PinDeadlineUnixMs))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.InitialConfig != nil {
 		size, err := m.InitialConfig.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2836,6 +2852,11 @@ func (m *ReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RecordRate != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.RecordRate))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Load != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Load))
@@ -4309,6 +4330,9 @@ func (m *Group) SizeVT() (n int) {
 		l = m.InitialConfig.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.PinDeadlineUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PinDeadlineUnixMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4580,6 +4604,9 @@ func (m *ReplicaReport) SizeVT() (n int) {
 	}
 	if m.Load != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Load))
+	}
+	if m.RecordRate != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.RecordRate))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5450,6 +5477,25 @@ func (m *Group) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PinDeadlineUnixMs", wireType)
+			}
+			m.PinDeadlineUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PinDeadlineUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7108,6 +7154,26 @@ func (m *ReplicaReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordRate", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RecordRate = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10788,6 +10854,25 @@ func (m *Group) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PinDeadlineUnixMs", wireType)
+			}
+			m.PinDeadlineUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PinDeadlineUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12478,6 +12563,26 @@ func (m *ReplicaReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordRate", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RecordRate = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

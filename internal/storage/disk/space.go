@@ -52,12 +52,15 @@ type Space struct {
 	ReserveBytes int64
 	// IsCritical is set from halfway between SpaceImportsRefused and SpaceWritesRefused.
 	IsCritical bool
+	// HasRefusedPayload is set for refusalReportDuration after a refused reservation, while that would still not fit.
+	HasRefusedPayload bool
 }
 
 const (
 	spacePollInterval = time.Second
 	// minSpacePollInterval spaces the polls that unlinks and ENOSPC request.
-	minSpacePollInterval = 50 * time.Millisecond
+	minSpacePollInterval  = 50 * time.Millisecond
+	refusalReportDuration = time.Minute
 	// minImportBytes is the headroom below which all imports are refused.
 	minImportBytes = 1 << 20
 	// unlimitedBytes stands for a missing cap or an unknown file system size.
@@ -125,6 +128,9 @@ type Account struct {
 	diskFreeBytes, diskTotalBytes int64
 	// ballastBytes is the size of ballast and rewriteBallast at the last poll.
 	ballastBytes int64
+	// The size and time of the last refused reservation.
+	refusedBytes int64
+	refusalTime  time.Time
 }
 
 func newAccount(fs vfs.FS, directory string, maxDiskBytes int64, logger *slog.Logger) *Account {
@@ -157,6 +163,7 @@ func (v *Volume) GetSpace() Space {
 	return Space{
 		Level: v.GetSpaceLevel(), UsedBytes: a.sideBytes + a.mainStoreBytes, PendingBytes: a.pendingBytes, AvailableBytes: availableBytes,
 		ReserveBytes: max(0, disk.availableBytes) - availableBytes + a.ballastBytes, IsCritical: quota.isCritical() || disk.isCritical(),
+		HasRefusedPayload: a.refusedBytes > min(quota.getImportHeadroomBytes(), disk.getImportHeadroomBytes()) && time.Since(a.refusalTime) < refusalReportDuration,
 	}
 }
 
@@ -205,6 +212,7 @@ func (a *Account) Reserve(sizeBytes int64, isCatchUp bool) (err error) {
 			headroomBytes = 0 // As SpaceImportsRefused reports.
 		}
 		if sizeBytes > headroomBytes {
+			a.refusedBytes, a.refusalTime = sizeBytes, time.Now()
 			err = fmt.Errorf("%w: %s requested, %s available above the reserve",
 				ErrNoSpace, humanize.IBytes(uint64(sizeBytes)), humanize.IBytes(uint64(max(headroomBytes, 0))))
 			return

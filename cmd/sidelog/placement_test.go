@@ -1,0 +1,127 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/devcluster"
+	"github.com/milvale/sidelog/internal/wakeup"
+)
+
+func limitFirstDisk(index int, _ string) (options devcluster.NodeOptions, _ error) {
+	if index == 0 {
+		options.ExtraArgs = []string{"--max-disk", "64MiB"}
+	}
+	return options, nil
+}
+
+func TestImportsSucceedBesideASmallDisk(t *testing.T) {
+	t.Parallel()
+	s, cluster := startCluster(t, devcluster.Config{NodeCount: 3, ConfigureNode: limitFirstDisk})
+	var names []string
+	var manifest strings.Builder
+	path := writeFile(t, t.TempDir(), "part.sst", generateData(1, 2<<20))
+	for i := range 40 {
+		names = append(names, fmt.Sprint("g", i))
+		fmt.Fprintln(&manifest, names[i], path)
+	}
+	// The small node holds every group, because the other three join later.
+	s.run(append([]string{"group", "create"}, names...)...)
+	c, err := client.New(client.Config{Addresses: cluster.Addresses()})
+	require.NoError(t, err)
+	defer c.Close()
+	getSmallStatus := func() *api.NodeStatus {
+		status, err := c.GetNodeStatus(t.Context(), cluster.Nodes[0].Address)
+		require.NoError(t, err)
+		return status
+	}
+	require.EqualValues(t, len(names)+1, getSmallStatus().ReplicaCount)
+	for range 3 {
+		_, err := cluster.AddNode(t.Context())
+		require.NoError(t, err)
+	}
+	s.run("import", "g0", "--timeout", "30s", writeFile(t, t.TempDir(), "large.sst", generateData(2, 50<<20)))
+	waitUntil(t, "status shows the refusal", func() bool { return getSmallStatus().Space == api.SpaceLargeImportsRefused })
+	s.run("import", "--timeout", "30s", "--manifest", writeFile(t, t.TempDir(), "manifest", manifest.String()))
+	waitUntil(t, "the replicas have left the small node", func() bool {
+		status := getSmallStatus()
+		return status.ReplicaCount <= 4 && status.SideBytes <= 6<<20
+	})
+	waitUntil(t, "verify passes", func() bool {
+		_, _, err := s.tryRun("verify")
+		return err == nil
+	})
+}
+
+func TestMoveLeaderAndReplica(t *testing.T) {
+	t.Parallel()
+	s, cluster := startCluster(t, devcluster.Config{NodeCount: 4})
+	replicas := runJSON[api.Route](s, "group", "create", "g").Replicas
+	outsider := slices.DeleteFunc(cluster.Addresses(), func(address string) bool { return slices.Contains(replicas, address) })[0]
+	data := generateData(1, sideloadedBytes)
+	s.withInput(data).run("append", "g")
+	for _, address := range replicas {
+		s.run("group", "move-leader", "g", address)
+		require.Equal(t, address, s.getGroupStatus("g").Leader)
+	}
+	s.requireFailure("has no replica", "group", "move-leader", "g", outsider)
+	s.requireFailure("does not exist", "group", "move-leader", "missing", outsider)
+	s.requireFailure("already has a replica", "group", "move-replica", "g", replicas[0], replicas[1])
+	for range 2 {
+		require.Contains(t, s.run("group", "move-replica", "g", replicas[2], outsider, "--wait"), "has moved")
+	}
+	s.run("group", "move-leader", "g", outsider)
+	require.ElementsMatch(t, []string{replicas[0], replicas[1], outsider}, s.getGroupStatus("g").Replicas)
+	require.True(t, strings.HasPrefix(s.run("read", "g", "--from", "0"), data))
+	var logs string
+	for _, node := range cluster.Nodes {
+		logs += readFile(t, node.LogPath)
+	}
+	require.Contains(t, logs, "operation=MoveLeader")
+	require.Contains(t, logs, "operation=MoveReplica")
+}
+
+func TestHotLeadersSpread(t *testing.T) {
+	t.Parallel()
+	_, cluster := startCluster(t, devcluster.Config{NodeCount: 3})
+	c, err := client.New(client.Config{Addresses: cluster.Addresses()})
+	require.NoError(t, err)
+	defer c.Close()
+	groups, err := c.CreateGroups(t.Context(), strings.Fields("a b c d e f g h i"), 3)
+	require.NoError(t, err)
+	groups = slices.DeleteFunc(groups, func(g *client.Group) bool { return g.GetRoute().Leader != cluster.Nodes[0].Address })
+	require.Len(t, groups, 3)
+
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	records := slices.Repeat([]*api.NewRecord{{Data: []byte("x")}}, 500)
+	for _, group := range groups {
+		writers.Go(func() {
+			for wakeup.Sleep(ctx, 100*time.Millisecond) {
+				_, err := group.AppendBatch(t.Context(), records)
+				assert.NoError(t, err)
+			}
+		})
+	}
+	waitUntil(t, "each node leads one hot group", func() bool {
+		leaders := map[string]bool{}
+		for _, group := range groups {
+			status, err := group.GetStatus(ctx, client.ReadOptions{})
+			require.NoError(t, err)
+			leaders[status.Leader] = true
+		}
+		return len(leaders) == len(groups)
+	})
+}

@@ -1,0 +1,214 @@
+package control
+
+// Balancing by disk use. A store's utilization is the size of the groups that are assigned to it,
+// over its capacity. Unlike the reported use, that changes as soon as a move is decided, and has
+// no reservations or garbage in it, so no move is decided twice. Every threshold is relative to
+// the other stores: a cluster that is full everywhere moves nothing.
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/placement/allocator"
+	"github.com/milvale/sidelog/internal/placement/catalog"
+)
+
+const (
+	// Margins above the cluster's utilization. A store is filling from fillingStartMargin down to
+	// fillingEndMargin. Other balancing fills a store only up to shareMargin, so it undoes no move.
+	fillingStartMargin = 0.10
+	fillingEndMargin   = 0.05
+	shareMargin        = 0.02
+	// A filling store gives up replicas after fillingDuration, and at once from urgentUtilization.
+	fillingDuration   = 30 * time.Second
+	urgentUtilization = 0.6
+	// One sweep moves at most maxDiskMoveCount replicas from one store, in maxDiskSearchCount searches for a receiver.
+	maxDiskMoveCount   = 16
+	maxDiskSearchCount = 64
+
+	// lowSpaceBytes is the space that imports can use up before the reports show it.
+	lowSpaceBytes = 2 << 30
+	// maxEvacuationCount limits the leaderships that one sweep takes from a store that is low on space.
+	maxEvacuationCount = 128
+)
+
+// diskState holds the hysteresis of a store's two disk conditions.
+type diskState struct {
+	// isLow is the last result of isLowOnSpace.
+	isLow bool
+	// fillingTime is when the store began to exceed its share of the bytes, or zero.
+	fillingTime time.Time
+}
+
+func (d diskState) isFilling() bool { return !d.fillingTime.IsZero() }
+
+// getCapacityBytes excludes what other programs use of the file system.
+func (s *store) getCapacityBytes() uint64 {
+	return s.status.GetDiskUsedBytes() + s.status.GetDiskAvailableBytes()
+}
+
+// getUtilization returns the store's utilization with addedBytes more.
+func (s *store) getUtilization(addedBytes uint64) float64 {
+	return divideBytes(s.assignedBytes+addedBytes, s.getCapacityBytes())
+}
+
+// divideBytes returns 0 for an unknown capacity.
+func divideBytes(sizeBytes, capacityBytes uint64) float64 {
+	if capacityBytes == 0 {
+		return 0
+	}
+	return float64(sizeBytes) / float64(capacityBytes)
+}
+
+// hasRoomFor reports whether a further replica of sizeBytes leaves a fifth of the capacity to the store's groups.
+func (s *store) hasRoomFor(sizeBytes uint64) bool {
+	usedBytes := max(s.status.GetDiskUsedBytes()+s.incomingBytes, s.assignedBytes)
+	return divideBytes(usedBytes+sizeBytes, s.getCapacityBytes()) <= 0.8
+}
+
+// isLowOnSpace reports whether the store may soon refuse imports that most stores would accept.
+func (s *store) isLowOnSpace(medianAvailableBytes uint64) bool {
+	limitBytes := min(max(lowSpaceBytes, s.getCapacityBytes()/10), medianAvailableBytes/4)
+	if !s.hasSpace() || s.status.GetSpace() == api.SpaceLargeImportsRefused {
+		limitBytes = medianAvailableBytes / 4 * 3
+	} else if s.disk.isLow {
+		limitBytes += limitBytes / 2
+	}
+	return s.getCapacityBytes() > 0 && s.status.DiskAvailableBytes < limitBytes
+}
+
+func (c *Controller) computeMedianAvailableBytes() uint64 {
+	var sizes []uint64
+	for _, s := range c.stores {
+		if s.canLead() {
+			sizes = append(sizes, s.status.DiskAvailableBytes)
+		}
+	}
+	if len(sizes) == 0 {
+		return 0
+	}
+	slices.Sort(sizes)
+	return sizes[len(sizes)/2]
+}
+
+func (c *Controller) computeUtilization() float64 {
+	var assignedBytes, capacityBytes uint64
+	for _, s := range c.stores {
+		if s.canLead() {
+			assignedBytes += s.assignedBytes
+			capacityBytes += s.getCapacityBytes()
+		}
+	}
+	return divideBytes(assignedBytes, capacityBytes)
+}
+
+func (s *store) updateFilling(clusterUtilization float64, now time.Time) {
+	margin := fillingStartMargin
+	if s.disk.isFilling() {
+		margin = fillingEndMargin
+	}
+	updateStartTime(&s.disk.fillingTime, s.live && s.getUtilization(0) > clusterUtilization+margin, now)
+}
+
+func (s *store) needsSpaceUrgently() bool {
+	return s.disk.isLow || s.getUtilization(0) >= urgentUtilization
+}
+
+func (b balancer) FitsShare(groupID, storeID uint64) bool {
+	return b.stores[storeID].getUtilization(b.groups[groupID].sizeBytes) <= b.utilization+shareMargin
+}
+
+// evacuateLeaders takes the leaderships from the stores that are low on space. An import
+// succeeds without one follower, but not without its leader.
+func (b balancer) evacuateLeaders() {
+	quotas := map[uint64]int{}
+	for storeID, s := range b.stores {
+		if s.disk.isLow && s.leaderCount > 0 {
+			quotas[storeID] = maxEvacuationCount
+		}
+	}
+	for _, g := range b.sweepOrder {
+		if quotas[g.leader] == 0 || g.id == catalog.MetaGroupID {
+			continue
+		}
+		isUnsuitable := func(s *store) bool { return !s.isPreferred() || !b.canTransfer(g, s) }
+		if receiver := chooseLeader(slices.DeleteFunc(slices.Clone(g.getTargetStores()), isUnsuitable)); receiver != nil {
+			quotas[g.leader]--
+			b.transferLeader(g, receiver)
+		}
+	}
+}
+
+// balanceDisks moves replicas from the filling stores, the fullest first, to the emptiest ones.
+func (b balancer) balanceDisks() {
+	var donors, receivers []*store
+	for storeID, s := range b.stores {
+		if hasLasted(s.disk.fillingTime, fillingDuration, b.now) || (s.disk.isFilling() && s.needsSpaceUrgently()) {
+			donors = append(donors, s)
+		}
+		if b.CanReceive(storeID) {
+			receivers = append(receivers, s)
+		}
+	}
+	if len(donors) == 0 || len(receivers) == 0 {
+		return
+	}
+	groupsByStore := map[*store][]*group{}
+	for _, g := range b.sweepOrder {
+		for _, s := range g.getTargetStores() {
+			if s.disk.isFilling() && g.sizeBytes > 0 && g.id != catalog.MetaGroupID {
+				groupsByStore[s] = append(groupsByStore[s], g)
+			}
+		}
+	}
+	slices.SortFunc(donors, compareUtilization)
+	for _, donor := range slices.Backward(donors) {
+		b.shedBytes(donor, groupsByStore[donor], receivers)
+	}
+}
+
+func compareUtilization(x, y *store) int {
+	return cmp.Or(cmp.Compare(x.getUtilization(0), y.getUtilization(0)), cmp.Compare(x.record.Id, y.record.Id))
+}
+
+// shedBytes moves donor's replicas of groups, the largest first. A receiver ends fillingEndMargin
+// below the utilization that donor had, so the moves come to an end.
+func (b balancer) shedBytes(donor *store, groups []*group, receivers []*store) {
+	slices.SortStableFunc(groups, func(x, y *group) int { return cmp.Compare(y.sizeBytes, x.sizeBytes) })
+	slices.SortFunc(receivers, compareUtilization)
+	moveCount, searchCount := 0, 0
+	// After a failed search, a copyset is searched again only for a group of half the size.
+	failedSizes := map[[allocator.MaxReplicaCount]*store]uint64{}
+	for _, g := range groups {
+		if !donor.disk.isFilling() || moveCount == maxDiskMoveCount || searchCount == maxDiskSearchCount {
+			return
+		}
+		if failedBytes, hasFailed := failedSizes[g.targetStores]; (hasFailed && g.sizeBytes > failedBytes/2) || !b.canLeave(g, donor) {
+			continue
+		}
+		var receiverIDs []uint64
+		for _, s := range receivers {
+			if s.getUtilization(g.sizeBytes) <= donor.getUtilization(0)-fillingEndMargin && s.hasRoomFor(g.sizeBytes) && b.CanReceive(s.record.Id) {
+				receiverIDs = append(receiverIDs, s.record.Id)
+			}
+		}
+		searchCount++
+		target := b.allocator.Substitute(g.target, donor.record.Id, receiverIDs, donor.needsSpaceUrgently())
+		if target == nil {
+			failedSizes[g.targetStores] = g.sizeBytes
+			continue
+		}
+		moveCount++
+		b.Move(g.id, target)
+		donor.updateFilling(b.utilization, b.now)
+		slices.SortFunc(receivers, compareUtilization)
+	}
+}
+
+// canLeave is isMovable, except that donor's own replica may lag for lack of space, and that low space overrides a pin.
+func (b balancer) canLeave(g *group, donor *store) bool {
+	return !g.busy && g.isSettled() && b.isLive(g.leader) && (donor.disk.isLow || !b.isPinned(g)) &&
+		b.judgeGroup(g).CountHealthyWithout(donor.record.Id) == len(g.target)-1
+}

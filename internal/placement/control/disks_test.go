@@ -1,0 +1,152 @@
+package control
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/placement/catalog"
+	"github.com/milvale/sidelog/internal/placement/metapb"
+)
+
+func (n *simulatedNode) updateDiskUse() {
+	n.status.DiskUsedBytes = 0
+	for _, replica := range n.replicas {
+		n.status.DiskUsedBytes = min(n.status.DiskUsedBytes+replica.SideBytes, n.capacityBytes)
+	}
+	n.status.DiskAvailableBytes = n.capacityBytes - n.status.DiskUsedBytes
+}
+
+func (n *simulatedNode) listUserGroups() []uint64 {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(n.replicas)), func(groupID uint64) bool { return groupID == catalog.MetaGroupID })
+}
+
+// newDiskSimulation returns nodes of the given capacities in one zone.
+func newDiskSimulation(t *testing.T, capacitiesGiB ...uint64) *simulation {
+	s := newSimulation(t, 1, len(capacitiesGiB))
+	for i, node := range s.nodes {
+		node.status.Zone, node.capacityBytes = "", capacitiesGiB[i]<<30
+	}
+	s.run(2 * time.Second)
+	return s
+}
+
+func (s *simulation) growGroup(groupID, addedBytes uint64) {
+	s.groups[groupID].sizeBytes += addedBytes
+	s.replicate(s.groups[groupID])
+}
+
+func (s *simulation) listUtilizations() (utilizations []float64) {
+	for _, node := range s.nodes {
+		utilizations = append(utilizations, divideBytes(node.status.DiskUsedBytes, node.capacityBytes))
+	}
+	return utilizations
+}
+
+func (s *simulation) requireNoActions(duration time.Duration) {
+	s.t.Helper()
+	clear(s.actionCounts)
+	s.run(duration)
+	require.Empty(s.t, s.actionCounts)
+}
+
+func TestUnequalDisksFillEvenly(t *testing.T) {
+	t.Parallel()
+	s := newDiskSimulation(t, slices.Repeat([]uint64{100, 200, 400}, 4)...)
+	groupIDs := s.createGroups(600)
+	for range 900 { // to 68% of the total capacity
+		for range 10 {
+			s.growGroup(groupIDs[s.random.IntN(len(groupIDs))], 64<<20)
+		}
+		s.run(time.Second)
+		require.Less(t, slices.Max(s.listUtilizations()), 0.85)
+	}
+	s.run(time.Minute)
+	s.requireConverged()
+	utilizations := s.listUtilizations()
+	t.Logf("utilizations %.2f after %d moves", utilizations, s.actionCounts[metapb.Action_KIND_REMOVE])
+	require.Less(t, slices.Max(utilizations)-slices.Min(utilizations), 0.2)
+	s.restartController()
+	s.requireNoActions(3 * time.Minute)
+}
+
+func TestClusterThatIsFullEverywhereMovesNothing(t *testing.T) {
+	t.Parallel()
+	s := newDiskSimulation(t, 100, 100, 110, 110, 120, 120)
+	for _, groupID := range s.createGroups(300) {
+		s.growGroup(groupID, 600<<20)
+	}
+	for _, node := range s.nodes {
+		node.status.Space = "imports-refused"
+	}
+	s.requireNoActions(3 * time.Minute)
+
+	// With a little space left, only the leaderships leave the fullest nodes.
+	for _, node := range s.nodes {
+		node.status.Space = "ok"
+	}
+	s.run(3 * time.Minute)
+	require.Greater(t, slices.Min(s.listUtilizations()), 0.8)
+	require.Zero(t, s.actionCounts[metapb.Action_KIND_CHANGE_MEMBERSHIP])
+	s.requireNoActions(3 * time.Minute)
+}
+
+func TestStoreThatIsLowOnSpaceLosesLeadersAndBytesAndGainsNothing(t *testing.T) {
+	t.Parallel()
+	s := newDiskSimulation(t, slices.Repeat([]uint64{62}, 6)...)
+	s.createGroups(40)
+	small := s.nodes[5]
+	small.capacityBytes = 200 << 20
+	s.run(3 * time.Second)
+	require.Zero(t, s.countLeaders()[5])
+	groupIDs := small.listUserGroups()
+	s.createGroups(100)
+	s.run(time.Minute)
+	require.Equal(t, groupIDs, small.listUserGroups())
+
+	for _, groupID := range groupIDs {
+		s.groups[groupID].problems = []*pb.MemberProblem{{StoreId: small.status.StoreId, Problem: pb.Problem_PROBLEM_DISK_FULL}}
+		s.growGroup(groupID, 64<<20)
+	}
+	s.run(10 * time.Second)
+	require.Empty(t, small.listUserGroups())
+	s.run(time.Minute)
+	s.requireConverged()
+	s.requireNoActions(3 * time.Minute)
+	require.Empty(t, small.listUserGroups())
+}
+
+func TestLeadersLeaveAStoreThatRefusedAPayload(t *testing.T) {
+	t.Parallel()
+	s := newDiskSimulation(t, 1, 2, 2)
+	s.createGroups(30)
+	s.requireNoActions(time.Minute)
+	s.nodes[0].status.Space = api.SpaceLargeImportsRefused
+	s.run(3 * time.Second)
+	require.Zero(t, s.countLeaders()[0])
+}
+
+func TestDegradedStoreGainsNothingAndReturnsGradually(t *testing.T) {
+	t.Parallel()
+	for _, nodeCount := range []int{3, 6} {
+		s := newDiskSimulation(t, slices.Repeat([]uint64{100}, nodeCount)...)
+		s.nodes[0].status.DegradedReason = "slow link"
+		s.run(2 * time.Second)
+		s.createGroups(100 * nodeCount)
+		s.run(time.Minute)
+		s.requireConverged()
+		require.Equal(t, nodeCount == 3, len(s.nodes[0].listUserGroups()) > 0)
+		s.nodes[0].status.DegradedReason = ""
+		s.run(settleTime - time.Second)
+		require.Zero(t, s.countLeaders()[0])
+		s.run(5 * time.Second)
+		require.Less(t, s.countLeaders()[0], 50)
+		s.run(2 * time.Minute)
+		require.InDelta(t, 100, s.countLeaders()[0], 15)
+	}
+}
