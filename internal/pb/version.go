@@ -18,6 +18,7 @@ const (
 	// ClusterVersion3 adds the repair of damaged entries from other replicas.
 	// Its format repeats the summary of each frame of the segment log in the next.
 	// A recovered group's state names its original group ID.
+	// The catalog records until when an operator's move pins a group.
 	ClusterVersion3 = 3
 	// MaxClusterVersion is the highest version that this binary supports.
 	MaxClusterVersion = ClusterVersion3
