@@ -22,7 +22,7 @@ const (
 	// defaultBudgetBytes is the largest default, before the subscriptions and replicas are added.
 	defaultBudgetBytes = 2 << 30
 	// subscriptionBytes is what the default adds, if the machine has room, so that a node
-	// reaches its default limit on subscriptions. Four fifths of it go to the share Calls.
+	// reaches its default limit on subscriptions. Four fifths of it go to the share Clients.
 	subscriptionBytes = 80 << 20
 	// replicaBytes is what a replica adds to the default, the collector's headroom included.
 	replicaBytes = 17 << 10
@@ -33,16 +33,9 @@ const (
 // Share names a part of the budget.
 type Share int
 
-// The shares that clients fill grow with the budget.
 const (
-	// Connections holds the buffers and stacks of the clients' connections.
-	Connections Share = iota
-	// Calls holds the stacks and headers of running calls, and their subscriptions.
-	Calls
-	// Requests holds the requests that are being received, decoded or handled.
-	Requests
-	// Responses holds the responses that have not left the process.
-	Responses
+	// Clients holds the clients' connections, calls, requests and responses. It grows with the budget.
+	Clients Share = iota
 
 	// The remaining shares are queues inside the node. They stop growing at
 	// defaultBudgetBytes, because a longer queue only adds latency.
@@ -51,8 +44,6 @@ const (
 	Appends
 	// Uploads holds the payload chunks that come from clients.
 	Uploads
-	// Downloads holds the payload chunks that go to clients.
-	Downloads
 	// PeerSends holds the frames that are queued for peers.
 	PeerSends
 	// PeerReceives holds the frames from peers until a worker has taken them.
@@ -71,7 +62,7 @@ const (
 )
 
 var shareNumerators = [shareCount]int64{
-	Connections: 5, Calls: 3, Requests: 8, Responses: 4, Appends: 2, Uploads: 7, Downloads: 3,
+	Clients: 23, Appends: 2, Uploads: 7,
 	PeerSends: 3, PeerReceives: 2, PeerPayloads: 3, Backlog: 2, CatchUp: 2, MainStore: 6, Producers: 1,
 }
 
@@ -122,7 +113,7 @@ func (b Budget) GetLimitBytes(replicaCount int) int64 {
 // GetShareBytes returns the size of share, which never changes while the node runs.
 func (b Budget) GetShareBytes(share Share) int64 {
 	baseBytes, addedBytes := cmp.Or(b.baseBytes, defaultBudgetBytes), int64(0)
-	if share == Calls {
+	if share == Clients {
 		addedBytes = (b.GetLimitBytes(0) - baseBytes) / 5 * 4
 	}
 	if share >= Appends {

@@ -12,8 +12,8 @@ const (
 	MaxSmallBytes = 64 << 10
 	// minGrantBytes is what a builder gets after a wait, so that it produces more than its first item.
 	minGrantBytes = 256 << 10
-	// maxResponseWait refuses the callers deep in a queue. If they do not read either, each would stall in turn, ahead of every later caller.
-	maxResponseWait = 4 * time.Second
+	// chargeTimeout limits the wait of a caller without a deadline.
+	chargeTimeout = 2 * time.Minute
 )
 
 // ChoosePriority returns the priority of a message of sizeBytes.
@@ -24,27 +24,25 @@ func ChoosePriority(sizeBytes int64) Priority {
 	return PriorityBulk
 }
 
-// AcquireResponse is Acquire for a response of sizeBytes, with a limit on the wait.
-func (p *Pool) AcquireResponse(ctx context.Context, sizeBytes int64) error {
-	if p.TryAcquire(sizeBytes, ChoosePriority(sizeBytes)) {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, maxResponseWait)
-	defer cancel()
-	return p.Acquire(ctx, sizeBytes, ChoosePriority(sizeBytes))
+// ShortageError means that the pool PoolName did not grant SizeBytes.
+type ShortageError struct {
+	PoolName  string
+	SizeBytes int64
+}
+
+func (e ShortageError) Error() string {
+	return fmt.Sprintf("no free memory for %d more bytes of %s", e.SizeBytes, e.PoolName)
 }
 
 // Charge holds the memory of a response that grows while it is built. It is for
 // one goroutine. A nil Charge has no limit.
 type Charge struct {
+	// OnWait, if set, is called when Reserve starts, and its result when Reserve ends.
+	OnWait func() (onEnd func())
+
 	pool                 *Pool
 	heldBytes, usedBytes int64
 }
-
-// ShortageError means that a Charge could not grow to SizeBytes.
-type ShortageError struct{ SizeBytes int64 }
-
-func (e ShortageError) Error() string { return fmt.Sprintf("no memory for %d bytes", e.SizeBytes) }
 
 // NewCharge returns an empty charge on p.
 func (p *Pool) NewCharge() Charge { return Charge{pool: p} }
@@ -55,15 +53,33 @@ func (c *Charge) Use(sizeBytes int64) error {
 		return nil
 	}
 	if missingBytes := c.usedBytes + sizeBytes - c.heldBytes; missingBytes > 0 {
-		// Growing in steps keeps the shared counter off the path of each item.
+		// Growing in steps keeps the ledger's mutex off the path of each item.
 		missingBytes = max(missingBytes, c.heldBytes/8)
 		if !c.pool.TryAcquire(missingBytes, ChoosePriority(c.heldBytes+missingBytes)) {
-			return ShortageError{c.usedBytes + sizeBytes}
+			return ShortageError{c.pool.Name, c.usedBytes + sizeBytes}
 		}
 		c.heldBytes += missingBytes
 	}
 	c.usedBytes += sizeBytes
 	return nil
+}
+
+// Reserve releases everything, and then waits until c holds sizeBytes. It fails with a ShortageError.
+func (c *Charge) Reserve(ctx context.Context, sizeBytes int64) error {
+	if c == nil {
+		return nil
+	}
+	c.Release()
+	if c.OnWait != nil {
+		defer c.OnWait()()
+	}
+	ctx, cancel := context.WithTimeout(ctx, chargeTimeout)
+	defer cancel()
+	err := c.pool.Acquire(ctx, sizeBytes, ChoosePriority(sizeBytes))
+	if err == nil {
+		c.heldBytes = sizeBytes
+	}
+	return err
 }
 
 // Build runs build, which uses the empty charge c. After a ShortageError it
@@ -75,27 +91,21 @@ func (c *Charge) Build(ctx context.Context, build func() error) error {
 		if !isShortage {
 			return err
 		}
-		c.Release()
 		sizeBytes := max(shortage.SizeBytes, minGrantBytes)
 		if ChoosePriority(shortage.SizeBytes) == PrioritySmall {
 			sizeBytes = MaxSmallBytes
 		}
-		if err := c.pool.AcquireResponse(ctx, sizeBytes); err != nil {
-			return fmt.Errorf("%w: %w", shortage, err)
+		if err := c.Reserve(ctx, sizeBytes); err != nil {
+			return err
 		}
-		c.heldBytes = sizeBytes
-	}
-}
-
-// ReportShortage makes the pool's owner end its stalled holders.
-func (c *Charge) ReportShortage() {
-	if c != nil {
-		c.pool.reportShortage()
 	}
 }
 
 // Take moves up to sizeBytes out of c and returns how many. The caller releases them to the pool.
 func (c *Charge) Take(sizeBytes int64) int64 {
+	if c == nil {
+		return 0
+	}
 	sizeBytes = min(sizeBytes, c.heldBytes)
 	c.heldBytes -= sizeBytes
 	c.usedBytes = min(c.usedBytes, c.heldBytes)
@@ -103,8 +113,4 @@ func (c *Charge) Take(sizeBytes int64) int64 {
 }
 
 // Release empties c.
-func (c *Charge) Release() {
-	if sizeBytes := c.Take(c.heldBytes); sizeBytes > 0 {
-		c.pool.Release(sizeBytes)
-	}
-}
+func (c *Charge) Release() { c.pool.Release(c.Take(c.heldBytes)) }

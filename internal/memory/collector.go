@@ -56,6 +56,7 @@ func TuneCollector(ctx context.Context, budget Budget, countReplicas func() int,
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(gcPercent))
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(idleRSSBytes - minExternalBytes))
+	defer heapCeiling.limitBytes.Store(0)
 	var sampler usageSampler
 	warnings := rate.Sometimes{Interval: warningInterval}
 	limitBytes := int64(0)
@@ -66,6 +67,7 @@ func TuneCollector(ctx context.Context, budget Budget, countReplicas func() int,
 		}
 		budgetBytes := budget.GetLimitBytes(replicaCount)
 		isFull.Store(current.liveBytes+current.externalBytes > budgetBytes/4*3)
+		heapCeiling.limitBytes.Store(getAllowedBytes(budgetBytes, current) + budgetBytes/32)
 		nextBytes := chooseRuntimeLimit(budgetBytes, current)
 		if nextBytes+current.externalBytes > budgetBytes {
 			warnings.Do(func() {
@@ -87,10 +89,13 @@ func chooseRuntimeLimit(budgetBytes int64, current usage) int64 {
 	// A collection costs in proportion to the heap with pointers, so the headroom follows that.
 	headroomBytes := max(current.liveBytes/2, 2*min(current.scannedBytes, current.liveBytes), current.recentBytes)
 	preferredBytes := max(idleRSSBytes-current.externalBytes, current.liveBytes+headroomBytes+runtimeOverheadBytes)
-	// The margin covers the growth of externalBytes until the next sample.
-	allowedBytes := budgetBytes - budgetBytes/8 - minMarginBytes - current.externalBytes
 	requiredBytes := current.liveBytes + current.liveBytes/8 + runtimeOverheadBytes
-	return max(min(preferredBytes, allowedBytes), requiredBytes) / limitStepBytes * limitStepBytes
+	return max(min(preferredBytes, getAllowedBytes(budgetBytes, current)), requiredBytes) / limitStepBytes * limitStepBytes
+}
+
+// getAllowedBytes returns the runtime's part of the budget. The margin covers the growth of externalBytes until the next sample.
+func getAllowedBytes(budgetBytes int64, current usage) int64 {
+	return budgetBytes - budgetBytes/8 - minMarginBytes - current.externalBytes
 }
 
 type usageSampler struct {
@@ -101,7 +106,6 @@ type usageSampler struct {
 func (s *usageSampler) sampleUsage(interval time.Duration) usage {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}, {Name: "/gc/heap/allocs:bytes"},
-		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
 	}
 	metrics.Read(samples)
 	getBytes := func(index int) int64 { return int64(samples[index].Value.Uint64()) }
@@ -109,7 +113,7 @@ func (s *usageSampler) sampleUsage(interval time.Duration) usage {
 	sampleCount := int64(collectionInterval / interval)
 	s.recentBytes = max((getBytes(2)-s.allocatedBytes)*sampleCount, s.recentBytes-4*s.recentBytes/sampleCount)
 	s.allocatedBytes = getBytes(2)
-	externalBytes := getResidentBytes() - (getBytes(3) - getBytes(4))
+	externalBytes := getResidentBytes() - getRuntimeBytes()
 	return usage{liveBytes: getBytes(0), scannedBytes: getBytes(1), recentBytes: s.recentBytes, externalBytes: max(externalBytes, minExternalBytes)}
 }
 

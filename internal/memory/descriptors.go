@@ -19,6 +19,8 @@ type DescriptorBudget struct {
 	ClientCount, PeerCount, PendingCount int
 	// UploadCount limits the uploads, which each have a file and connections to followers.
 	UploadCount int
+	// DownloadCount limits the side files that are open for clients' reads.
+	DownloadCount int
 	// MainStoreCount limits the files that the main store keeps open.
 	MainStoreCount int
 }
@@ -34,5 +36,6 @@ func GetDescriptorBudget() (DescriptorBudget, error) {
 	count := int(min(max(limit.Cur, minDescriptorCount), maxDescriptorCount))
 	return DescriptorBudget{
 		ClientCount: count / 4, PeerCount: count / 6, PendingCount: count / 8, UploadCount: count / 32, MainStoreCount: count / 8,
+		DownloadCount: count / 16,
 	}, err
 }

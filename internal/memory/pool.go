@@ -4,140 +4,252 @@ import (
 	"container/list"
 	"context"
 	"sync"
-	"sync/atomic"
+	"time"
 
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
-// Priority selects how much of a Pool a caller may fill.
+// StarvationTimeout is the wait after which a caller counts as a Shortage. A shorter one is ordinary backpressure.
+const StarvationTimeout = time.Second
+
+// Priority selects how much of a Pool and of its Ledger a caller may fill.
 type Priority int
 
 const (
-	// PriorityBulk may fill three quarters of a pool.
+	// PriorityBulk may fill PoolConfig.MaxBulkBytes, and three quarters of the Ledger's unreserved bytes.
 	PriorityBulk Priority = iota
-	// PrioritySmall may fill all of it, and does not queue behind PriorityBulk.
+	// PrioritySmall may fill PoolConfig.MaxBytes and all unreserved bytes, and does not queue behind PriorityBulk.
 	PrioritySmall
 	priorityCount
 )
 
-// Pool counts the bytes in use of one part of a share. It takes no lock unless a caller waits.
-type Pool struct {
-	limitBytes [priorityCount]int64
-	usedBytes  atomic.Int64
-	// hasRefused is set when a caller did not get its bytes at once.
-	hasRefused     atomic.Bool
+// Ledger divides one share among pools. Each pool has a reserve, so that it makes
+// progress whatever the others hold, and borrows beyond that from the unreserved bytes.
+type Ledger struct {
 	shortageSignal chan struct{}
 
-	waiterCounts [priorityCount]atomic.Int32
-	mutex        sync.Mutex
-	waiters      [priorityCount]list.List
+	// mutex guards the ledger and its pools.
+	mutex sync.Mutex
+	pools []*Pool
+	// borrowedBytes is the sum of what the pools use beyond their reserves.
+	unreservedBytes, borrowedBytes int64
+	waiterCount                    int
+}
+
+// PoolConfig describes a Pool.
+type PoolConfig struct {
+	// Name is the pool's label in metrics and errors.
+	Name                                  string
+	ReservedBytes, MaxBulkBytes, MaxBytes int64
+}
+
+// Pool counts the bytes of one kind of buffer.
+type Pool struct {
+	PoolConfig
+	ledger    *Ledger
+	usedBytes int64
+	// refusedBytes is the largest refusal since TakeShortage.
+	refusedBytes  int64
+	waiters       [priorityCount]list.List
+	lastGrantTime time.Time
+	// isNewestNext alternates with every grant to a waiter.
+	isNewestNext bool
 }
 
 type waiter struct {
 	sizeBytes int64
+	startTime time.Time
 	granted   chan struct{}
 }
 
-// NewPool returns a pool that notifies shortageSignal when a caller does not get its bytes at once.
-func NewPool(capacityBytes int64, shortageSignal chan struct{}) *Pool {
-	return &Pool{limitBytes: [priorityCount]int64{capacityBytes / 4 * 3, capacityBytes}, shortageSignal: shortageSignal}
+// Shortage is the demand that a Pool does not meet.
+type Shortage struct {
+	// SizeBytes is what was refused, or has been awaited for StarvationTimeout.
+	SizeBytes int64
+	// IsBlocked means that no waiter was granted during that time either.
+	IsBlocked bool
+}
+
+// NewLedger returns a ledger of capacityBytes without pools.
+func NewLedger(capacityBytes int64) *Ledger {
+	return &Ledger{unreservedBytes: capacityBytes, shortageSignal: make(chan struct{}, 1)}
+}
+
+// NewPool adds a pool. All pools must be added before any is used.
+func (l *Ledger) NewPool(config PoolConfig) *Pool {
+	pool := &Pool{PoolConfig: config, ledger: l}
+	l.pools = append(l.pools, pool)
+	l.unreservedBytes -= config.ReservedBytes
+	return pool
+}
+
+// ListPools returns the pools.
+func (l *Ledger) ListPools() []*Pool { return l.pools }
+
+// GetShortageSignal returns a channel that is notified when a caller is refused or starts to wait.
+func (l *Ledger) GetShortageSignal() <-chan struct{} { return l.shortageSignal }
+
+// TakeShortages returns the pools that are short, and forgets their refusals.
+func (l *Ledger) TakeShortages() (shortages map[*Pool]Shortage, hasWaiters bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	shortages, starvationTime := map[*Pool]Shortage{}, time.Now().Add(-StarvationTimeout)
+	for _, p := range l.pools {
+		shortage := Shortage{SizeBytes: p.refusedBytes, IsBlocked: !p.lastGrantTime.After(starvationTime)}
+		p.refusedBytes = 0
+		for priority := range priorityCount {
+			for element := p.waiters[priority].Front(); element != nil; element = element.Next() {
+				if w := element.Value.(*waiter); !w.startTime.After(starvationTime) {
+					shortage.SizeBytes += w.sizeBytes
+				}
+			}
+		}
+		if shortage.SizeBytes > 0 {
+			shortages[p] = shortage
+		}
+	}
+	return shortages, l.waiterCount > 0
 }
 
 // GetUsedBytes returns the bytes that are acquired.
-func (p *Pool) GetUsedBytes() int64 { return p.usedBytes.Load() }
-
-// TakeShortage reports whether a caller waits, or was refused since the previous call.
-func (p *Pool) TakeShortage() bool { return p.hasRefused.Swap(false) || p.hasWaiters(PriorityBulk) }
-
-// hasWaiters reports whether a caller of at least this priority waits.
-func (p *Pool) hasWaiters(priority Priority) bool {
-	return p.waiterCounts[PrioritySmall].Load() > 0 || p.waiterCounts[priority].Load() > 0
+func (p *Pool) GetUsedBytes() int64 {
+	p.ledger.mutex.Lock()
+	defer p.ledger.mutex.Unlock()
+	return p.usedBytes
 }
 
-// addIfFits takes an item above the limit once the pool is almost unused, so that no size waits forever.
-func (p *Pool) addIfFits(sizeBytes int64, priority Priority) bool {
-	limitBytes := p.limitBytes[priority]
-	for {
-		usedBytes := p.usedBytes.Load()
-		if usedBytes+min(sizeBytes, limitBytes-limitBytes/8) > limitBytes {
-			return false
-		}
-		if p.usedBytes.CompareAndSwap(usedBytes, usedBytes+sizeBytes) {
-			return true
-		}
+// getLoanLocked returns how the pool's borrowed bytes change if its use changes by deltaBytes.
+func (p *Pool) getLoanLocked(deltaBytes int64) int64 {
+	return max(p.usedBytes+deltaBytes, p.ReservedBytes) - max(p.usedBytes, p.ReservedBytes)
+}
+
+func (p *Pool) addLocked(deltaBytes int64) {
+	p.ledger.borrowedBytes += p.getLoanLocked(deltaBytes)
+	p.usedBytes += deltaBytes
+}
+
+// hasRoomLocked accepts any size while the pool is almost unused, so that no size waits forever.
+func (p *Pool) hasRoomLocked(sizeBytes int64, priority Priority) bool {
+	limitBytes, lendableBytes, loanBytes := p.MaxBytes, p.ledger.unreservedBytes, p.getLoanLocked(sizeBytes)
+	if priority == PriorityBulk {
+		limitBytes, lendableBytes = p.MaxBulkBytes, lendableBytes/4*3
 	}
+	return p.usedBytes <= p.ReservedBytes/8 ||
+		p.usedBytes+sizeBytes <= limitBytes && (loanBytes == 0 || p.ledger.borrowedBytes+loanBytes <= lendableBytes)
 }
 
-func (p *Pool) reportShortage() {
-	if !p.hasRefused.Swap(true) {
-		wakeup.Notify(p.shortageSignal)
+func (p *Pool) tryAcquireLocked(sizeBytes int64, priority Priority) bool {
+	isGranted := p.waiters[PrioritySmall].Len()+p.waiters[priority].Len() == 0 && p.hasRoomLocked(sizeBytes, priority)
+	if isGranted {
+		p.addLocked(sizeBytes)
 	}
+	return isGranted
 }
 
-// TryAcquire takes sizeBytes if they are free and no earlier caller waits.
+// TryAcquire takes sizeBytes if they are free and no earlier caller waits. It is for a caller that can do without them.
 func (p *Pool) TryAcquire(sizeBytes int64, priority Priority) bool {
-	if !p.hasWaiters(priority) && p.addIfFits(sizeBytes, priority) {
-		return true
+	p.ledger.mutex.Lock()
+	isGranted := p.tryAcquireLocked(sizeBytes, priority)
+	p.ledger.mutex.Unlock()
+	if isGranted && sizeBytes > MaxSmallBytes {
+		WaitForCollector()
 	}
-	p.reportShortage()
-	return false
+	return isGranted
 }
 
-// Acquire waits for sizeBytes, in FIFO order within a priority. The caller must hold nothing of this pool.
+// AcquireNow takes sizeBytes for a caller that cannot wait, or records a Shortage and returns a ShortageError.
+func (p *Pool) AcquireNow(sizeBytes int64) error {
+	p.ledger.mutex.Lock()
+	defer p.ledger.mutex.Unlock()
+	if !p.hasRoomLocked(sizeBytes, PrioritySmall) {
+		p.refusedBytes = max(p.refusedBytes, sizeBytes)
+		wakeup.Notify(p.ledger.shortageSignal)
+		return ShortageError{p.Name, sizeBytes}
+	}
+	p.addLocked(sizeBytes)
+	return nil
+}
+
+// Acquire waits for sizeBytes, or returns a ShortageError when ctx ends. The caller must hold nothing of this pool.
 func (p *Pool) Acquire(ctx context.Context, sizeBytes int64, priority Priority) error {
-	if p.TryAcquire(sizeBytes, priority) {
+	if sizeBytes > MaxSmallBytes {
+		defer WaitForCollector()
+	}
+	l := p.ledger
+	l.mutex.Lock()
+	if p.tryAcquireLocked(sizeBytes, priority) {
+		l.mutex.Unlock()
 		return nil
 	}
-	w := &waiter{sizeBytes: sizeBytes, granted: make(chan struct{})}
-	p.mutex.Lock()
+	w := &waiter{sizeBytes: sizeBytes, startTime: time.Now(), granted: make(chan struct{})}
 	element := p.waiters[priority].PushBack(w)
-	p.waiterCounts[priority].Add(1)
-	// A Release before the count changed has not seen this waiter.
-	p.grantWaitersLocked()
-	p.mutex.Unlock()
+	l.waiterCount++
+	l.mutex.Unlock()
+	wakeup.Notify(l.shortageSignal)
 	select {
 	case <-w.granted:
 		return nil
 	case <-ctx.Done():
 	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	select {
 	case <-w.granted:
-		p.usedBytes.Add(-sizeBytes)
+		p.addLocked(-sizeBytes)
 	default:
 		p.waiters[priority].Remove(element)
-		p.waiterCounts[priority].Add(-1)
+		l.waiterCount--
 	}
-	p.grantWaitersLocked()
-	return ctx.Err()
+	l.grantWaitersLocked()
+	return ShortageError{p.Name, sizeBytes}
 }
 
-// Overdraw takes sizeBytes even beyond the capacity. The caller needs another bound on them.
+// Overdraw takes sizeBytes even beyond the limits. The caller needs another bound on them.
 func (p *Pool) Overdraw(sizeBytes int64) {
-	if p.usedBytes.Add(sizeBytes) > p.limitBytes[PrioritySmall] {
-		p.reportShortage()
-	}
+	p.ledger.mutex.Lock()
+	defer p.ledger.mutex.Unlock()
+	p.addLocked(sizeBytes)
 }
 
 // Release returns sizeBytes.
 func (p *Pool) Release(sizeBytes int64) {
-	if p.usedBytes.Add(-sizeBytes); p.hasWaiters(PriorityBulk) {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		p.grantWaitersLocked()
+	if sizeBytes == 0 {
+		return
+	}
+	p.ledger.mutex.Lock()
+	defer p.ledger.mutex.Unlock()
+	p.addLocked(-sizeBytes)
+	p.ledger.grantWaitersLocked()
+}
+
+func (l *Ledger) grantWaitersLocked() {
+	if l.waiterCount == 0 {
+		return
+	}
+	now := time.Now()
+	for _, p := range l.pools {
+		p.grantWaitersLocked(now)
 	}
 }
 
-func (p *Pool) grantWaitersLocked() {
+// grantWaitersLocked serves a queue in FIFO order until its oldest waiter starves, and then
+// from both ends in turn. A new caller thus need not wait until each of
+// hundreds of stalled clients ahead of it has been granted and has timed out.
+func (p *Pool) grantWaitersLocked(now time.Time) {
 	for priority := PrioritySmall; priority >= PriorityBulk; priority-- {
 		for queue := &p.waiters[priority]; queue.Len() > 0; {
-			w := queue.Front().Value.(*waiter)
-			if !p.addIfFits(w.sizeBytes, priority) {
+			element := queue.Front()
+			if p.isNewestNext && now.Sub(element.Value.(*waiter).startTime) >= StarvationTimeout {
+				element = queue.Back()
+			}
+			w := element.Value.(*waiter)
+			if !p.hasRoomLocked(w.sizeBytes, priority) {
 				return
 			}
-			queue.Remove(queue.Front())
-			p.waiterCounts[priority].Add(-1)
+			p.addLocked(w.sizeBytes)
+			p.lastGrantTime, p.isNewestNext = now, !p.isNewestNext
+			queue.Remove(element)
+			p.ledger.waiterCount--
 			close(w.granted)
 		}
 	}

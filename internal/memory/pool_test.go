@@ -15,15 +15,54 @@ import (
 	"github.com/milvale/sidelog/api"
 )
 
+func newTestPool(capacityBytes int64) *Pool {
+	return NewLedger(capacityBytes).NewPool(PoolConfig{ReservedBytes: capacityBytes, MaxBulkBytes: capacityBytes / 4 * 3, MaxBytes: capacityBytes})
+}
+
+func TestPoolsBorrowWhatIsNotReserved(t *testing.T) {
+	ledger, config := NewLedger(1000), PoolConfig{Name: "calls", ReservedBytes: 100, MaxBulkBytes: 1000, MaxBytes: 1000}
+	first, second := ledger.NewPool(config), ledger.NewPool(config)
+	require.True(t, first.TryAcquire(700, PriorityBulk))
+	require.False(t, first.TryAcquire(1, PriorityBulk))
+	require.NoError(t, first.AcquireNow(200))
+	require.EqualError(t, first.AcquireNow(1), "no free memory for 1 more bytes of calls")
+	require.True(t, second.TryAcquire(50, PriorityBulk) && second.TryAcquire(50, PriorityBulk), "the reserve is not lent")
+	require.False(t, second.TryAcquire(1, PrioritySmall))
+	first.Release(900)
+	require.True(t, second.TryAcquire(800, PrioritySmall))
+}
+
+func TestOnlyStarvingWaitersAreAShortageAndAreServedFromBothEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool, granted := newTestPool(1000), make(chan int)
+		pool.Overdraw(700)
+		for index := range 4 {
+			go func() {
+				assert.NoError(t, pool.Acquire(t.Context(), 700, PriorityBulk))
+				granted <- index
+			}()
+			synctest.Wait()
+		}
+		shortages, _ := pool.ledger.TakeShortages()
+		require.Empty(t, shortages)
+		time.Sleep(StarvationTimeout)
+		shortages, _ = pool.ledger.TakeShortages()
+		require.Equal(t, Shortage{SizeBytes: 2800, IsBlocked: true}, shortages[pool])
+		for _, expected := range []int{0, 3, 1, 2} {
+			pool.Release(700)
+			require.Equal(t, expected, <-granted)
+		}
+	})
+}
+
 func TestSmallCallersPassWaitingBulkOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		signal := make(chan struct{}, 1)
-		pool := NewPool(1000, signal)
+		pool := newTestPool(1000)
 		require.True(t, pool.TryAcquire(700, PriorityBulk))
-		require.False(t, pool.TakeShortage())
+		require.Empty(t, pool.ledger.GetShortageSignal())
 		go func() { assert.NoError(t, pool.Acquire(t.Context(), 5000, PriorityBulk)) }()
 		synctest.Wait()
-		require.Len(t, signal, 1)
+		require.Len(t, pool.ledger.GetShortageSignal(), 1)
 		require.False(t, pool.TryAcquire(1, PriorityBulk), "an earlier caller waits")
 		require.True(t, pool.TryAcquire(300, PrioritySmall))
 		require.False(t, pool.TryAcquire(1, PrioritySmall))
@@ -35,7 +74,7 @@ func TestSmallCallersPassWaitingBulkOnes(t *testing.T) {
 }
 
 func TestPoolHoldsItsCapacityUnderCancellations(t *testing.T) {
-	pool := NewPool(1000, nil)
+	pool := newTestPool(1000)
 	var callers sync.WaitGroup
 	for seed := range uint64(16) {
 		callers.Go(func() {
@@ -58,7 +97,7 @@ func TestPoolHoldsItsCapacityUnderCancellations(t *testing.T) {
 
 func TestBuilderHoldsNothingWhileItWaits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pool := NewPool(4<<20, nil)
+		pool := newTestPool(4 << 20)
 		require.True(t, pool.TryAcquire(2<<20, PriorityBulk))
 		charge, result := pool.NewCharge(), make(chan error)
 		go func() {

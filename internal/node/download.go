@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -14,63 +15,87 @@ import (
 
 const (
 	readAheadBytes = sidestore.ReadAheadChunkCount * sidestore.ChunkBytes
-	// A download waits for its buffer in downloadWaitCount steps of downloadWaitInterval.
-	downloadWaitInterval = 250 * time.Millisecond
-	downloadWaitCount    = 40
+	// readAheadShareDivisor gives the downloads that read ahead their part of the share memory.Clients.
+	readAheadShareDivisor = 15
+	// downloadMessageBytes is what a download without read-ahead emits at a time.
+	downloadMessageBytes = 64 << 10
+	// downloadTimeSlice is how long a download keeps its buffers before it queues for them again.
+	downloadTimeSlice = 2 * time.Second
 )
 
-// downloads gives each running download its own buffers, so a stalled client
-// delays no other. The first few have buffers for read-ahead, and the others one chunk each (I8).
+var errTimeSliceEnded = errors.New("the download's time slice has ended")
+
+// downloads gives each running download its own buffers, which are charged to its call.
+// The first few read ahead, and the others have one chunk each. If there are more
+// downloads than memory or descriptors, they run in time slices, and none is refused (I8).
 type downloads struct {
-	maxCount      int64
-	readAheadPool *sidestore.ChunkPool
-	// slots counts all downloads, and readAheadSlots those that use readAheadPool.
-	slots, readAheadSlots *semaphore.Weighted
+	readAheadPool  *sidestore.ChunkPool
+	readAheadSlots *semaphore.Weighted
+	// minCostBytes is so large that the share holds no more downloads than they have descriptors.
+	minCostBytes int64
 }
 
 func newDownloads(budget memory.Budget) *downloads {
-	shareBytes := budget.GetShareBytes(memory.Downloads)
-	readAheadCount := shareBytes / 2 / readAheadBytes
-	maxCount := readAheadCount + shareBytes/2/sidestore.ChunkBytes
+	shareBytes := budget.GetShareBytes(memory.Clients)
+	readAheadCount := shareBytes / readAheadShareDivisor / readAheadBytes
+	descriptors, _ := memory.GetDescriptorBudget() // The server reports a limit that is too low.
 	return &downloads{
-		maxCount: maxCount, readAheadPool: sidestore.NewChunkPool(readAheadCount * readAheadBytes),
-		slots: semaphore.NewWeighted(maxCount), readAheadSlots: semaphore.NewWeighted(readAheadCount),
+		readAheadPool: sidestore.NewChunkPool(readAheadCount * readAheadBytes), readAheadSlots: semaphore.NewWeighted(readAheadCount),
+		minCostBytes: shareBytes / int64(descriptors.DownloadCount),
 	}
 }
 
-// acquirePool reports a shortage to charge while it waits, so that the server ends stalled downloads.
-func (d *downloads) acquirePool(ctx context.Context, address string, charge *memory.Charge) (pool *sidestore.ChunkPool, release func(), err error) {
-	for step, hasSlot := 0, d.slots.TryAcquire(1); !hasSlot; step++ {
-		if step == downloadWaitCount || ctx.Err() != nil {
-			return nil, nil, api.Refusedf(api.Code_CODE_OVERLOADED, "node %s is at its limit of %d downloads", address, d.maxCount)
+// getCostBytes adds the copies of two messages: one that is being sent, and one that waits for it.
+func (d *downloads) getCostBytes(bufferBytes, messageBytes int64) int64 {
+	return max(bufferBytes+2*messageBytes, d.minCostBytes)
+}
+
+// download is one client's read of a side file.
+type download struct {
+	payload *sidestore.Payload
+	charge  *memory.Charge
+	emit    func([]byte) error
+	// positionBytes is the next byte to emit.
+	positionBytes uint64
+}
+
+// runTimeSlice returns errTimeSliceEnded if bytes remain, and a memory.ShortageError if ctx ends before it starts.
+func (d *downloads) runTimeSlice(ctx context.Context, current *download) error {
+	if d.readAheadSlots.TryAcquire(1) {
+		defer d.readAheadSlots.Release(1)
+		return current.emitChunks(ctx, d.readAheadPool, d.getCostBytes(readAheadBytes, sidestore.ChunkBytes), sidestore.ChunkBytes)
+	}
+	return current.emitChunks(ctx, sidestore.NewChunkPool(sidestore.ChunkBytes), d.getCostBytes(sidestore.ChunkBytes, downloadMessageBytes), downloadMessageBytes)
+}
+
+func (d *download) emitChunks(ctx context.Context, pool *sidestore.ChunkPool, costBytes int64, messageBytes int) error {
+	if err := d.charge.Reserve(ctx, costBytes); err != nil {
+		return err
+	}
+	startTime := time.Now()
+	first, end := int(d.positionBytes/sidestore.ChunkBytes), sidestore.CountChunks(int64(d.payload.Manifest().SizeBytes))
+	return d.payload.ReadChunks(ctx, pool, first, end, sidestore.PriorityImport, func(index int, chunk *sidestore.Chunk) error {
+		for data := range slices.Chunk(chunk.Bytes()[d.positionBytes%sidestore.ChunkBytes:], messageBytes) {
+			if err := d.emit(data); err != nil {
+				return err
+			}
+			d.positionBytes += uint64(len(data))
 		}
-		charge.ReportShortage()
-		stepCtx, cancel := context.WithTimeout(ctx, downloadWaitInterval)
-		hasSlot = d.slots.Acquire(stepCtx, 1) == nil
-		cancel()
-	}
-	if !d.readAheadSlots.TryAcquire(1) {
-		return sidestore.NewChunkPool(sidestore.ChunkBytes), func() { d.slots.Release(1) }, nil
-	}
-	return d.readAheadPool, func() { d.readAheadSlots.Release(1); d.slots.Release(1) }, nil
+		if index+1 < end && time.Since(startTime) > downloadTimeSlice {
+			return errTimeSliceEnded
+		}
+		return nil
+	})
 }
 
 func (n *Node) streamPayload(ctx context.Context, payload *sidestore.Payload, request *api.ReadRecordRequest, charge *memory.Charge, emit func([]byte) error) error {
-	pool, release, err := n.downloads.acquirePool(ctx, n.config.Address, charge)
-	if err != nil {
-		return err
-	}
-	defer release()
 	ctx, cancel := n.bindContext(ctx)
 	defer cancel()
-	first, end := int(request.SkipBytes/sidestore.ChunkBytes), sidestore.CountChunks(int64(payload.Manifest().SizeBytes))
 	payload.MarkRevocable()
-	err = payload.ReadChunks(ctx, pool, first, end, sidestore.PriorityImport, func(index int, chunk *sidestore.Chunk) error {
-		if index == first {
-			return emit(chunk.Bytes()[request.SkipBytes%sidestore.ChunkBytes:])
-		}
-		return emit(chunk.Bytes())
-	})
+	current, err := &download{payload: payload, charge: charge, emit: emit, positionBytes: request.SkipBytes}, errTimeSliceEnded
+	for errors.Is(err, errTimeSliceEnded) {
+		err = n.downloads.runTimeSlice(ctx, current)
+	}
 	switch {
 	case errors.Is(err, sidestore.ErrDamaged):
 		return n.newDamagedError(request)
@@ -78,6 +103,9 @@ func (n *Node) streamPayload(ctx context.Context, payload *sidestore.Payload, re
 		return n.explainRelease(ctx, request)
 	case err != nil && n.ctx.Err() != nil:
 		return n.newStoppedError(api.Refusedf)
+	case errors.As(err, &memory.ShortageError{}):
+		// After a ShortageError the caller would run the read again, and repeat the bytes that were emitted.
+		return api.Refusedf(api.Code_CODE_OVERLOADED, "download at byte %d: node %s has %v", current.positionBytes, n.config.Address, err)
 	}
 	return err
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/memory"
 )
 
 // fileRemovalTimeout is the promised time from a truncation to the removal of its files.
@@ -22,11 +23,19 @@ func TestStalledDownloadsAreLimitedAndBlockNobody(t *testing.T) {
 		g.appendRecords(data)
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
+		const downloadCount, capacityBytes = 8, 8 * (readAheadBytes + 2<<20)
+		pool := memory.NewLedger(capacityBytes).NewPool(memory.PoolConfig{ReservedBytes: capacityBytes, MaxBulkBytes: capacityBytes})
+		readRecord := func(emit func(*api.ReadRecordResponse) error) error {
+			charge := pool.NewCharge()
+			defer charge.Release()
+			return leader.ReadRecordCharged(ctx, &api.ReadRecordRequest{GroupId: g.id}, &charge, emit)
+		}
+		leader.downloads.minCostBytes = 0
 		var downloads sync.WaitGroup
 		startStalledDownload := func() {
 			isStalled := make(chan struct{})
 			downloads.Go(func() {
-				err := leader.ReadRecord(ctx, &api.ReadRecordRequest{GroupId: g.id}, func(*api.ReadRecordResponse) error {
+				err := readRecord(func(*api.ReadRecordResponse) error {
 					close(isStalled)
 					<-ctx.Done()
 					return ctx.Err()
@@ -35,12 +44,12 @@ func TestStalledDownloadsAreLimitedAndBlockNobody(t *testing.T) {
 			})
 			<-isStalled
 		}
-		for range leader.downloads.maxCount - 1 {
+		for range downloadCount - 1 {
 			startStalledDownload()
 		}
 		g.requireRecords(leader, 0, data)
 		startStalledDownload()
-		_, err := g.readRecord(leader, 0, api.Consistency_CONSISTENCY_LEADER)
+		err := readRecord(func(*api.ReadRecordResponse) error { return nil })
 		requireCode(t, api.Code_CODE_OVERLOADED, err)
 
 		g.appendRecords(data)

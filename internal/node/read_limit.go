@@ -17,7 +17,7 @@ type readLimits struct {
 }
 
 func newReadLimits(budget memory.Budget) readLimits {
-	count := budget.GetShareBytes(memory.Responses) / api.MaxBatchBytes
+	count := budget.GetLimitBytes(0) / 16 / api.MaxBatchBytes
 	return readLimits{semaphore.NewWeighted(count), semaphore.NewWeighted(count / 2), semaphore.NewWeighted(count / 2)}
 }
 
@@ -27,5 +27,6 @@ func (n *Node) limitRead(ctx context.Context, limit *semaphore.Weighted, read fu
 		return api.Refusedf(api.Code_CODE_TIMEOUT, "wait for the main store of %s: %v", n.config.Address, err)
 	}
 	defer limit.Release(1)
+	memory.WaitForCollector()
 	return read()
 }

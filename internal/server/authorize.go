@@ -61,7 +61,7 @@ var rules = map[string]rule{
 
 func authorizeRPC(caller *session, method string, request any) error {
 	// Without TLS only the method tells a node from a client, and clients must not lock out placement.
-	if caller.refusal != nil && (!caller.isOverLimit || !strings.HasPrefix(method, peerMethodPrefix)) {
+	if caller.refusal != nil && (!caller.isOverLimit || !strings.HasPrefix(method, peerMethodPrefix) && !isControlMethod(method)) {
 		return caller.refusal
 	}
 	if check, ok := rules[method]; ok {

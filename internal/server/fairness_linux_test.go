@@ -4,15 +4,14 @@ import (
 	"bytes"
 	"context"
 	"testing"
-	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/memory"
+	"github.com/milvale/sidelog/internal/security"
 )
 
 // An UploadStream cannot read its source again, so a refusal after `ready` fails it.
@@ -39,25 +38,20 @@ func TestUploadsOfUnknownSizeWaitBeforeTheySend(t *testing.T) {
 
 func TestAdmittedUploadWaitsEvenIfThePoolsAreFull(t *testing.T) {
 	t.Parallel()
-	m := newCallMemory("node", memory.Budget{})
+	m := newClientMemory("node", memory.Budget{})
 	const overdrawnBytes = 1 << 30
 	m.uploads.admitted.Overdraw(overdrawnBytes)
-	m.uploads.waiting.Overdraw(overdrawnBytes)
-	call := &activeCall{memory: m, requests: m.uploads}
-	admitData := func() error {
-		return call.admitRequest(t.Context(), streamWindowBytes, streamWindowBytes, memory.PriorityBulk, time.Now)
+	m.uploads.buffered.Overdraw(overdrawnBytes)
+	call := &grpcCall{
+		activeCall: &activeCall{memory: m, requests: m.uploads, caller: &session{identity: security.NewUnrestrictedIdentity()}},
+		ctx:        t.Context(), method: api.Log_Upload_FullMethodName, hasManyRequests: true,
 	}
-	requireCode(t, api.Code_CODE_OVERLOADED, admitData())
-
-	call.isAdmittedUpload.Store(true)
 	var waiter errgroup.Group
-	waiter.Go(admitData)
-	waitUntil(t, func(check *assert.CollectT) {
-		require.Greater(check, m.uploads.waiting.GetUsedBytes(), int64(overdrawnBytes))
-	})
+	waiter.Go(func() error { return call.admitMessage(api.MaxChunkBytes) })
+	<-m.ledger.GetShortageSignal()
 	m.uploads.admitted.Release(overdrawnBytes)
 	require.NoError(t, waiter.Wait())
-	require.EqualValues(t, overdrawnBytes, m.uploads.waiting.GetUsedBytes())
+	require.EqualValues(t, overdrawnBytes, m.uploads.buffered.GetUsedBytes())
 }
 
 func TestIdleSubscriptionsLeaveRoomForOtherCalls(t *testing.T) {

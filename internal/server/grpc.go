@@ -20,9 +20,6 @@ import (
 )
 
 const (
-	// streamWindowBytes is what one stream can have buffered here. It is static
-	// because gRPC's estimator would grow every stream's window to 16 MiB (I8).
-	streamWindowBytes = 512 << 10
 	// connectionWindowBytes costs no memory: gRPC returns this credit on receipt.
 	connectionWindowBytes = 16 << 20
 	// A plaintext connection borrows these buffers only during a system call.
@@ -45,7 +42,8 @@ func (s *server) newGRPCServer(health grpc_health_v1.HealthServer) callRegistrar
 	grpcServer.Server = grpc.NewServer(append(codec.ServerOptions(),
 		grpc.Creds(sessionCredentials{insecure.NewCredentials()}),
 		grpc.StatsHandler(sessionTracker{s}),
-		grpc.StaticStreamWindowSize(streamWindowBytes),
+		// gRPC's estimator would grow every stream's window to 16 MiB (I8).
+		grpc.StaticStreamWindowSize(initialWindowBytes),
 		grpc.StaticConnWindowSize(connectionWindowBytes),
 		grpc.ReadBufferSize(readBytes),
 		grpc.WriteBufferSize(writeBytes),
@@ -112,6 +110,7 @@ func (sessionCredentials) ServerHandshake(conn net.Conn) (net.Conn, credentials.
 	if !ok {
 		return nil, nil, errors.New("connection has no session")
 	}
+	caller.isGRPC = true
 	return caller.Conn, caller, nil
 }
 

@@ -5,12 +5,10 @@ import (
 	"strings"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/memory"
 	"github.com/milvale/sidelog/internal/placement/metapb"
 )
 
@@ -41,8 +39,9 @@ type grpcCall struct {
 
 	// Only the receiving goroutine uses these.
 	header [messageHeaderBytes]byte
-	// prefetched is non-nil while a goroutine reads ahead.
-	prefetched chan receivedMessage
+	window receiveWindow
+	// isAdmittedUpload means that the node consumes the data as it arrives.
+	isAdmittedUpload bool
 }
 
 func getGRPCCall(ctx context.Context) *grpcCall { return ctx.Value(activeCallKey{}).(*grpcCall) }
@@ -87,33 +86,30 @@ func (r callRegistrar) RegisterService(service *grpc.ServiceDesc, implementation
 func (s *server) runCall(stream grpc.ServerStream, method string, description *grpc.StreamDesc, handle func(*grpcCall) error) error {
 	ctx := stream.Context()
 	call := &grpcCall{
-		activeCall: &activeCall{}, ServerStream: stream, transport: grpc.ServerTransportStreamFromContext(ctx).(transportStream), method: method,
+		activeCall: s.clientMemory.newCall(ctx), ServerStream: stream, transport: grpc.ServerTransportStreamFromContext(ctx).(transportStream), method: method,
 		isUnary: !description.ClientStreams && !description.ServerStreams, hasManyRequests: description.ClientStreams,
 		isPeer: strings.HasPrefix(method, peerMethodPrefix),
 	}
 	call.ctx = context.WithValue(ctx, activeCallKey{}, call)
-	call.caller, call.requests = getSession(ctx), s.callMemory.clients
 	call.abort = call.writeStatus
-	sizeBytes, priority := int64(callBytes), s.callMemory.chooseOrdinaryPriority()
 	switch {
 	case call.isPeer:
 		// Clients must not reach the peers' pools.
 		if err := authorizeRPC(call.caller, method, nil); err != nil {
 			return s.metrics.countError(err)
 		}
-		call.requests, priority = s.callMemory.peers, memory.PrioritySmall
-	case method == api.Log_Execute_FullMethodName, method == api.Cluster_ResolveGroups_FullMethodName,
-		method == grpc_health_v1.Health_Check_FullMethodName:
-		// Truncation, the lookup before it and health checks have a reserve that long reads and streams cannot fill.
-		priority = memory.PrioritySmall
+		call.useReserve(s.clientMemory.peers)
+	case isControlMethod(method):
+		call.useReserve(s.clientMemory.control)
 	case method == api.Log_Subscribe_FullMethodName:
-		sizeBytes, priority = streamCallBytes, memory.PriorityBulk
+		call.ownPool, call.ownBytes = s.clientMemory.subscriptions, streamCallBytes
 	case method == api.Log_Upload_FullMethodName:
-		call.requests, sizeBytes = s.callMemory.uploads, streamCallBytes
+		// An upload pays for its window in advance. Its client may be unable to send the data again after a refusal.
+		call.requests, call.ownBytes = s.clientMemory.uploads, streamCallBytes+initialWindowBytes
 	case !call.isUnary:
-		sizeBytes = streamCallBytes
+		call.ownBytes = streamCallBytes
 	}
-	if err := s.callMemory.beginCall(call.activeCall, sizeBytes, priority); err != nil {
+	if err := call.begin(); err != nil {
 		return s.metrics.countError(err)
 	}
 	defer call.finish()

@@ -1,16 +1,13 @@
 package server
 
 // A stream buffers nothing while it waits for a message's header. From then until
-// it waits for the next one, it is charged for the message and for its
-// flow-control window, which the client can fill meanwhile (I8).
+// it waits for the next one, it is charged for the message and for
+// initialWindowBytes, which the client can fill meanwhile (I8).
 
 import (
-	"context"
 	"encoding/binary"
 	"errors"
 	"io"
-	"sync"
-	"time"
 
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
@@ -26,50 +23,36 @@ const (
 	messageHeaderBytes = 5
 	// maxDecodedBytes limits the objects that one message decodes into, apart from its strings and bytes.
 	maxDecodedBytes = 32 << 20
-	// A stream reads ahead maxPrefetchedCount messages of maxPrefetchedBytes, without a charge.
-	maxPrefetchedCount = 3
-	maxPrefetchedBytes = 1 << 10
+	// maxImmediateBytes is the largest message of a stream that never queues behind other messages.
+	maxImmediateBytes = 16 << 10
 )
-
-// receivedMessage is a message whose header was read.
-type receivedMessage struct {
-	sizeBytes int64
-	// body is valid if isRead.
-	body   mem.BufferSlice
-	isRead bool
-	err    error
-	// releaseWindow is set if the message was prefetched and not read.
-	releaseWindow func()
-}
 
 // RecvMsg releases the previous request, and charges the next one before it is read.
 func (c *grpcCall) RecvMsg(message any) error {
-	c.releaseRequest()
-	next := c.takeNextHeader()
-	if errors.Is(next.err, io.EOF) && !c.hasManyRequests {
+	if c.hasManyRequests {
+		c.releaseRequest()
+	} else {
+		c.startReceiving(0)
+	}
+	sizeBytes, err := c.readHeader()
+	if errors.Is(err, io.EOF) && !c.hasManyRequests {
 		return api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "the call has no request message")
 	}
-	if next.err != nil {
-		return next.err
+	if err != nil {
+		return err
 	}
-	switch {
-	case next.isRead:
-	case c.method == api.Log_Upload_FullMethodName && next.sizeBytes <= maxPrefetchedBytes:
-		// A header, a finish and a commit are each followed by a long wait, in which most clients send nothing.
-		if next.body, next.err = c.readBytes(next.sizeBytes); next.err == nil {
-			c.prefetchMessages()
-		}
-	default:
-		next.body, next.err = c.readBody(next.sizeBytes, c.getMessageCost(next.sizeBytes))
+	if err := c.admitMessage(sizeBytes); err != nil {
+		return err
 	}
-	if next.err != nil {
-		return next.err
+	body, err := c.readBody(sizeBytes)
+	if err != nil {
+		return err
 	}
-	defer next.body.Free()
+	defer body.Free()
 	if _, isRaw := message.(*codec.Raw); isRaw {
-		return codec.Codec{}.Unmarshal(next.body, message)
+		return codec.Codec{}.Unmarshal(body, message)
 	}
-	encoded := next.body.MaterializeToBuffer(codec.Pool{})
+	encoded := body.MaterializeToBuffer(codec.Pool{})
 	defer encoded.Free()
 	return c.decodeMessage(encoded.ReadOnlyData(), message)
 }
@@ -93,70 +76,88 @@ func newDecodeError(sizeBytes int64, cause error) error {
 func (c *grpcCall) getMessageCost(sizeBytes int64) int64 {
 	switch {
 	case c.method == api.Log_Upload_FullMethodName:
-		return sizeBytes + streamWindowBytes
+		return sizeBytes
 	case c.hasManyRequests:
-		return 2*sizeBytes + streamWindowBytes
+		return 2 * sizeBytes
 	default:
 		// The frames, their contiguous copy, and the decoded strings and bytes.
 		return 3 * sizeBytes
 	}
 }
 
-func (c *grpcCall) readHeader() receivedMessage {
+// readHeader returns the size of the next message.
+func (c *grpcCall) readHeader() (sizeBytes int64, err error) {
 	if err := c.transport.ReadMessageHeader(c.header[:]); err != nil {
-		return receivedMessage{err: err}
+		return 0, err
 	}
-	next := receivedMessage{sizeBytes: int64(binary.BigEndian.Uint32(c.header[1:]))}
-	switch {
+	switch sizeBytes = int64(binary.BigEndian.Uint32(c.header[1:])); {
 	case c.header[0] != 0:
-		next.err = api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "compressed messages are not supported")
-	case next.sizeBytes > maxMessageBytes:
-		next.err = api.Refusedf(api.Code_CODE_TOO_LARGE, "message of %d bytes exceeds the limit of %d bytes", next.sizeBytes, maxMessageBytes)
+		return 0, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "compressed messages are not supported")
+	case sizeBytes > maxMessageBytes:
+		return 0, api.Refusedf(api.Code_CODE_TOO_LARGE, "message of %d bytes exceeds the limit of %d bytes", sizeBytes, maxMessageBytes)
+	default:
+		return sizeBytes, nil
 	}
-	return next
 }
 
-func (c *grpcCall) readBytes(sizeBytes int64) (mem.BufferSlice, error) {
+// admitMessage waits until a message of sizeBytes may be read.
+func (c *grpcCall) admitMessage(sizeBytes int64) error {
+	costBytes, isUpload := c.getMessageCost(sizeBytes), c.method == api.Log_Upload_FullMethodName
+	if costBytes <= maxUnchargedBytes && (isUpload || !c.hasManyRequests) {
+		return nil
+	}
+	if err := c.checkCallerMayHoldMemory(); err != nil {
+		return err
+	}
+	var windowBytes, waitingBytes int64
+	switch {
+	case c.isAdmittedUpload:
+		// Uploads that queue for admission hold a message each, and must not stop those that they wait for.
+		return c.admitRequest(c.ctx, costBytes, 0, memory.PrioritySmall)
+	case isUpload:
+		return c.admitRequest(c.ctx, costBytes, 0, memory.PriorityBulk)
+	case c.hasManyRequests && sizeBytes <= maxImmediateBytes:
+		return c.bufferRequest(initialWindowBytes + costBytes)
+	case c.hasManyRequests:
+		windowBytes = initialWindowBytes
+	case c.isPeer:
+		waitingBytes = min(initialWindowBytes, sizeBytes)
+	default:
+		waitingBytes = initialWindowBytes
+	}
+	if err := c.bufferRequest(windowBytes); err != nil {
+		return err
+	}
+	return c.admitRequest(c.ctx, costBytes, waitingBytes, memory.ChoosePriority(sizeBytes))
+}
+
+func (c *grpcCall) readBody(sizeBytes int64) (mem.BufferSlice, error) {
+	if c.hasManyRequests {
+		c.growWindowIfBusy(sizeBytes)
+	}
+	c.startReceiving(sizeBytes)
 	body, err := c.transport.Read(int(sizeBytes))
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "the stream ended within a message of %d bytes", sizeBytes)
 	}
-	return body, err
-}
-
-func (c *grpcCall) readBody(sizeBytes, costBytes int64) (mem.BufferSlice, error) {
-	if costBytes > maxUnchargedBytes {
-		if err := c.checkCallerMayHoldMemory(); err != nil {
-			return nil, err
-		}
-		waitingBytes := int64(streamWindowBytes)
-		if c.isPeer {
-			waitingBytes = min(waitingBytes, sizeBytes)
-		}
-		getDeadline := func() time.Time { return getStallDeadline(sizeBytes) }
-		if err := c.admitRequest(c.ctx, costBytes, waitingBytes, memory.ChoosePriority(sizeBytes), getDeadline); err != nil {
-			return nil, err
-		}
-	}
-	body, err := c.readBytes(sizeBytes)
 	// A stream that the client has closed can buffer nothing more, so it needs no charge for its window.
 	if err == nil && !c.hasManyRequests {
 		if err = c.readEnd(); err != nil {
 			body.Free()
 		}
 	}
-	holdTimeout := requestHoldTimeout
 	if c.method == api.Log_Upload_FullMethodName {
 		// An upload holds its data while it queues behind earlier ones, which is not its client's fault.
-		holdTimeout = commitIdleTimeout
+		c.startHandling(commitIdleTimeout)
+	} else {
+		c.startHandling(requestHoldTimeout)
 	}
-	c.holdRequest(0, time.Now().Add(holdTimeout))
 	return body, err
 }
 
 // readEnd waits for the client to close its side of the stream.
 func (c *grpcCall) readEnd() error {
-	switch err := c.readHeader().err; {
+	switch _, err := c.readHeader(); {
 	case err == nil:
 		return api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "the call has a second request message")
 	case errors.Is(err, io.EOF):
@@ -168,7 +169,7 @@ func (c *grpcCall) readEnd() error {
 
 // checkCallerMayHoldMemory keeps a caller that every method will refuse out of the pools.
 func (c *grpcCall) checkCallerMayHoldMemory() error {
-	if c.caller.refusal != nil && !c.isPeer {
+	if c.caller.refusal != nil && !c.isPeer && (!c.caller.isOverLimit || !isControlMethod(c.method)) {
 		return c.caller.refusal
 	}
 	if c.caller.identity.IsAnonymous() {
@@ -190,68 +191,14 @@ func (c *grpcCall) admitObjects(encoded []byte, message any) error {
 	case objectBytes <= maxUnchargedBytes:
 		return nil
 	}
-	getDeadline := func() time.Time { return time.Now().Add(requestHoldTimeout) }
 	priority := memory.ChoosePriority(max(sizeBytes, objectBytes/4))
-	if c.requests.admitted.TryAcquire(objectBytes, priority) {
-		c.holdRequest(objectBytes, getDeadline())
+	if c.tryAdmitRequest(objectBytes, priority) || objectBytes <= maxImmediateBytes && c.bufferRequest(objectBytes) == nil {
 		return nil
 	}
-	// Holders that waited for more of the same pool could deadlock, so the message moves to the waiting pool.
-	c.releaseRequest()
-	costBytes := c.getMessageCost(sizeBytes)
-	return c.admitRequest(c.ctx, costBytes+objectBytes, costBytes, priority, getDeadline)
-}
-
-// prefetchMessages releases the current request, for a handler that will not
-// receive for a long time. The stream is then charged for its window only if the
-// client sends more than a few small messages before the handler asks for them.
-func (c *grpcCall) prefetchMessages() {
-	c.releaseRequest()
-	if c.prefetched != nil {
-		return
-	}
-	prefetched := make(chan receivedMessage, maxPrefetchedCount+1)
-	c.prefetched = prefetched
-	go func() {
-		next := c.readHeader()
-		for count := 0; count < maxPrefetchedCount && next.err == nil && next.sizeBytes <= maxPrefetchedBytes; count++ {
-			if next.body, next.err = c.readBytes(next.sizeBytes); next.err == nil {
-				next.isRead = true
-				prefetched <- next
-				next = c.readHeader()
-			}
-		}
-		if !errors.Is(next.err, io.EOF) && c.ctx.Err() == nil {
-			c.chargeWindow(&next)
-		}
-		prefetched <- next
-	}()
-}
-
-// chargeWindow holds the window behind an unread message until that is taken or the call ends.
-func (c *grpcCall) chargeWindow(next *receivedMessage) {
-	if !c.acquireWaiting(streamWindowBytes, memory.PriorityBulk) {
-		cause := c.memory.newShortageError("requests")
-		// The handler may still act on the messages before this one.
-		cause.Outcome = api.Outcome_OUTCOME_UNKNOWN
-		c.writeStatus(cause)
-		next.err = cause
-		return
-	}
-	next.releaseWindow = sync.OnceFunc(func() { c.requests.waiting.Release(streamWindowBytes) })
-	context.AfterFunc(c.ctx, next.releaseWindow)
-}
-
-func (c *grpcCall) takeNextHeader() receivedMessage {
-	if c.prefetched == nil {
-		return c.readHeader()
-	}
-	next := <-c.prefetched
-	if !next.isRead {
-		c.prefetched = nil
-	}
-	if next.releaseWindow != nil {
-		next.releaseWindow()
-	}
-	return next
+	// Holders that waited for more of the same pool could deadlock, so the message moves to requests.buffered.
+	var heldBytes int64
+	c.update(func() { heldBytes, c.requestBytes = c.requestBytes, 0 })
+	c.requests.admitted.Release(heldBytes)
+	defer c.startHandling(requestHoldTimeout)
+	return c.admitRequest(c.ctx, heldBytes+objectBytes, heldBytes, memory.PrioritySmall)
 }

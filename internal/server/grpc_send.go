@@ -44,29 +44,36 @@ func (c *grpcCall) SendMsg(message any) error {
 	if c.method == api.Log_AppendStream_FullMethodName && c.getUnsentBytes() >= sendQuotaBytes {
 		defer c.watchBlockedAppends()()
 	}
+	if c.method == api.Log_ReadRecord_FullMethodName {
+		// The download keeps its charge, which covers the copies of its messages.
+		return c.sendCharged(message, nil)
+	}
 	return c.sendCharged(message, &c.response)
 }
 
 // sendCharged moves the memory of the encoded message out of charge, and acquires what that lacks.
 func (c *grpcCall) sendCharged(message any, charge *memory.Charge) error {
 	sizeBytes := getEncodedSize(message)
-	costBytes, pool := getResponseCost(sizeBytes), c.memory.responses
+	costBytes, pool := getResponseCost(sizeBytes), c.responses
 	switch takenBytes := charge.Take(costBytes); {
 	case takenBytes > 0, c.isPeer, c.method == api.Log_AppendStream_FullMethodName, c.isUnary && sizeBytes <= maxUnchargedBytes,
-		c.method == api.Log_Upload_FullMethodName:
+		c.method == api.Log_Upload_FullMethodName, c.method == api.Log_ReadRecord_FullMethodName:
 		// These have another bound, and the answers to writes must not wait for readers.
 		pool.Overdraw(costBytes - takenBytes)
 	case c.isUnary:
 		// The response exists already, so it cannot wait.
-		if !pool.TryAcquire(costBytes, memory.ChoosePriority(sizeBytes)) {
-			cause := c.memory.newShortageError("responses")
+		if err := pool.AcquireNow(costBytes); err != nil {
+			cause := api.AsError(c.memory.convertShortage(err))
 			cause.Outcome = api.Outcome_OUTCOME_UNKNOWN
 			return cause
 		}
 	default:
-		if pool.AcquireResponse(c.ctx, costBytes) != nil {
-			return c.memory.newShortageError("responses")
+		if err := pool.Acquire(c.ctx, costBytes, memory.ChoosePriority(sizeBytes)); err != nil {
+			return c.memory.convertShortage(err)
 		}
+	}
+	if sizeBytes > memory.MaxSmallBytes {
+		memory.WaitForCollector()
 	}
 	buffers, err := codec.Codec{}.Marshal(message)
 	if err != nil {
@@ -116,7 +123,7 @@ func (m *queuedMessage) Put(*[]byte) {
 func (c *grpcCall) watchBlockedAppends() (stop func()) {
 	isCharged := make(chan bool, 1)
 	timer := time.AfterFunc(blockedAppendTimeout, func() {
-		hasMemory := c.memory.responses.TryAcquire(blockedAppendBytes, memory.PriorityBulk)
+		hasMemory := c.responses.AcquireNow(blockedAppendBytes) == nil
 		if hasMemory {
 			c.holdResponse(blockedAppendBytes, getStallDeadline(0))
 		} else {

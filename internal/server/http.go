@@ -120,8 +120,8 @@ func (s *server) guardRequests(handler errorHandler) http.HandlerFunc {
 // admitRequest enforces the connection limit, and keeps web pages from using a
 // browser's client certificate or its access to loopback.
 func (s *server) admitRequest(r *http.Request) error {
-	if refusal := getSession(r.Context()).refusal; refusal != nil {
-		return refusal
+	if caller := getSession(r.Context()); caller.refusal != nil && (!caller.isOverLimit || !isControlRoute(r.Pattern)) {
+		return caller.refusal
 	}
 	if err := new(http.CrossOriginProtection).Check(r); err != nil {
 		return api.Refusedf(api.Code_CODE_PERMISSION_DENIED, "%v", err)
@@ -140,8 +140,7 @@ func restrictHandler(check rule, handler http.Handler) errorHandler {
 		if err := check(getSession(r.Context()), nil); err != nil {
 			return err
 		}
-		// Operators need these pages most while clients exhaust the memory.
-		if err := reserveResponse(r, pageBytes, memory.PrioritySmall); err != nil {
+		if err := reserveReport(r, pageBytes, memory.PrioritySmall); err != nil {
 			return err
 		}
 		handler.ServeHTTP(w, r)

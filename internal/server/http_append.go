@@ -60,6 +60,11 @@ func handleAppendRecord(c *call) error {
 	} else {
 		operation.forward = a.proxy
 	}
+	release, err := a.admitBody()
+	if err != nil {
+		return err
+	}
+	defer release()
 	if err := a.bufferPrefix(); err != nil {
 		return err
 	}
@@ -68,10 +73,8 @@ func handleAppendRecord(c *call) error {
 			return err
 		}
 		defer c.server.limits.uploads.release()
-		// The limit on uploads bounds the prefix, and the transfer may take any time.
-		getActiveCall(c.request.Context()).releaseRequest()
 	}
-	getActiveCall(c.request.Context()).holdRequest(0, time.Now().Add(requestHoldTimeout))
+	getActiveCall(c.request.Context()).startHandling(requestHoldTimeout)
 	return c.route(operation)
 }
 
@@ -81,13 +84,6 @@ func handleAppendRecord(c *call) error {
 func (a *httpAppend) bufferPrefix() (err error) {
 	if a.request.ContentLength >= api.SideloadThresholdBytes {
 		return nil
-	}
-	sizeBytes := a.request.ContentLength
-	if sizeBytes < 0 {
-		sizeBytes = api.SideloadThresholdBytes
-	}
-	if err := a.admitBody(sizeBytes); err != nil {
-		return err
 	}
 	a.prefix, err = io.ReadAll(io.LimitReader(a, api.SideloadThresholdBytes))
 	a.isBuffered, a.isConsumed = len(a.prefix) < api.SideloadThresholdBytes, false

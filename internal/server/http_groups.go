@@ -12,7 +12,7 @@ func handleListGroups(c *call) error {
 	if err := c.authorize(api.Cluster_ListGroups_FullMethodName, request); err != nil {
 		return err
 	}
-	if err := reserveResponse(c.request, groupListBytes, memory.PriorityBulk); err != nil {
+	if err := reserveReport(c.request, groupListBytes, memory.PriorityBulk); err != nil {
 		return err
 	}
 	ctx, cancel := c.newContext()

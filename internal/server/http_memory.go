@@ -20,10 +20,12 @@ const (
 
 // runHTTPCall runs handler as an activeCall. Its response has left the process when it returns.
 func (s *server) runHTTPCall(handler errorHandler, w http.ResponseWriter, r *http.Request) error {
-	call := &activeCall{caller: getSession(r.Context()), requests: s.callMemory.clients}
+	call := s.clientMemory.newCall(r.Context())
 	call.abort = func(*api.Error) { call.caller.socket.Close() }
-	// The connection limit bounds HTTP requests, so they may use the reserve.
-	if err := s.callMemory.beginCall(call, callBytes, memory.PrioritySmall); err != nil {
+	if isControlRoute(r.Pattern) {
+		call.useReserve(s.clientMemory.control)
+	}
+	if err := call.begin(); err != nil {
 		return err
 	}
 	defer func() {
@@ -34,22 +36,32 @@ func (s *server) runHTTPCall(handler errorHandler, w http.ResponseWriter, r *htt
 	return handler(w, r.WithContext(context.WithValue(r.Context(), activeCallKey{}, call)))
 }
 
-// reserveResponse waits for the memory of a large response that is built in one piece.
-func reserveResponse(r *http.Request, sizeBytes int64, priority memory.Priority) error {
+// reserveReport waits for the memory of a large response that is built in one piece.
+// Readers cannot fill its pool, because operators need these pages most while clients exhaust the memory.
+func reserveReport(r *http.Request, sizeBytes int64, priority memory.Priority) error {
 	call := getActiveCall(r.Context())
-	ctx, cancel := context.WithTimeout(r.Context(), requestTimeout)
+	ctx, cancel := context.WithTimeout(r.Context(), transferIdleTimeout)
 	defer cancel()
-	if call.memory.responses.Acquire(ctx, sizeBytes, priority) != nil {
-		return call.memory.newShortageError("responses")
+	if err := call.memory.reports.Acquire(ctx, sizeBytes, priority); err != nil {
+		return call.memory.convertShortage(err)
 	}
+	call.update(func() { call.responses = call.memory.reports })
 	call.holdResponse(sizeBytes, time.Now().Add(requestHoldTimeout))
 	return nil
 }
 
-// admitBody charges the buffer for up to sizeBytes of a request's body. The socket holds them meanwhile.
-func (c *call) admitBody(sizeBytes int64) error {
-	ctx, cancel := c.newContext()
+// admitBody charges the buffer for a body that may be an inline record. The socket holds the bytes meanwhile.
+func (a *httpAppend) admitBody() (release func(), err error) {
+	// net/http does not notice a closed connection before the body is read.
+	ctx, cancel := context.WithTimeout(a.request.Context(), transferIdleTimeout)
 	defer cancel()
-	getDeadline := func() time.Time { return getStallDeadline(sizeBytes) }
-	return getActiveCall(ctx).admitRequest(ctx, 2*sizeBytes, 0, memory.ChoosePriority(sizeBytes), getDeadline)
+	active, sizeBytes := getActiveCall(ctx), a.request.ContentLength
+	if sizeBytes < 0 || sizeBytes >= api.SideloadThresholdBytes {
+		return active.reserveUploadPrefix(ctx, a.header)
+	}
+	defer active.startReceiving(sizeBytes)
+	if 2*sizeBytes > maxUnchargedBytes {
+		err = active.admitRequest(ctx, 2*sizeBytes, 0, memory.ChoosePriority(sizeBytes))
+	}
+	return active.releaseRequest, err
 }

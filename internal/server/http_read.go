@@ -5,7 +5,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"io"
-	"math"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -71,14 +70,19 @@ func (r *httpRead) copyRecord(request *api.ReadRecordRequest, source recordSourc
 	defer cancel()
 	timer := time.AfterFunc(requestTimeout, cancel)
 	defer timer.Stop()
-	err := source(ctx, request, func(response *api.ReadRecordResponse) error {
+	pauseTimer := func() (resume func()) {
 		timer.Stop()
-		defer timer.Reset(transferIdleTimeout)
+		return func() { timer.Reset(transferIdleTimeout) }
+	}
+	// A wait for memory is backpressure, and has its own timeout and error.
+	getActiveCall(ctx).response.OnWait = pauseTimer
+	err := source(ctx, request, func(response *api.ReadRecordResponse) error {
+		defer pauseTimer()()
 		r.writeError = r.writeMessage(response)
 		return r.writeError
 	})
 	if err != nil && ctx.Err() != nil {
-		return api.Refusedf(api.Code_CODE_TIMEOUT, "read of offset %d in group %q with min_offset %d timed out", request.Offset, r.group, request.MinOffset)
+		return api.Refusedf(api.Code_CODE_TIMEOUT, "read of offset %d in group %q timed out: %s", request.Offset, r.group, api.AsError(err).Message)
 	}
 	return err
 }
@@ -101,15 +105,11 @@ func (r *httpRead) writeMessage(response *api.ReadRecordResponse) error {
 	if err := http.NewResponseController(r.writer).SetWriteDeadline(time.Now().Add(transferIdleTimeout)); err != nil {
 		return err
 	}
-	// The charge of an inline record counts as unsent until the handler returns.
+	// The call's response charge holds the data. The byte that is charged here makes a blocked write count as a stall.
 	active := getActiveCall(r.request.Context())
-	if sizeBytes := active.response.Take(math.MaxInt64); sizeBytes > 0 {
-		active.holdResponse(sizeBytes, getStallDeadline(sizeBytes))
-	}
-	// A blocked write must count as a stall even if a download's own buffer holds the data.
-	active.memory.responses.Overdraw(writeBufferBytes)
-	active.holdResponse(writeBufferBytes, getStallDeadline(int64(len(response.Data))))
-	defer active.releaseResponse(writeBufferBytes)
+	active.responses.Overdraw(1)
+	active.holdResponse(1, getStallDeadline(int64(len(response.Data))))
+	defer active.releaseResponse(1)
 	count, err := r.writer.Write(response.Data)
 	r.writtenBytes += uint64(count)
 	return err

@@ -15,8 +15,6 @@ const (
 	maxMessageBytes = 2*api.MaxBatchBytes + 1<<20
 	// maxStreams limits the AppendStream, Subscribe and ReadRecord calls of a node.
 	maxStreams = 4096
-	// connectionBytes covers the buffers and goroutines of one client connection.
-	connectionBytes = 80 << 10
 	// maxPeerConnections is several for each node of the largest cluster.
 	maxPeerConnections = 8192
 	// maxStreamAppendBytes limits the appends of one stream whose responses are not yet sent.
@@ -31,27 +29,27 @@ const (
 
 // limits holds the node-wide bounds on what clients can occupy.
 type limits struct {
-	connections, peerConnections, uploads, streams, subscriptions *slotLimit
+	connections, overflowConnections, peerConnections, uploads, streams, subscriptions *slotLimit
 	// appendBytes limits the appends that are accepted and not yet answered (I8). It applies backpressure; the other limits refuse.
 	appendBytes *semaphore.Weighted
 	// isMemoryFull refuses new cursors, which stay in memory until they are deleted.
 	isMemoryFull atomic.Bool
 }
 
-func newLimits(config Config, budget memory.Budget, descriptors memory.DescriptorBudget) *limits {
+func newLimits(config Config, budget memory.Budget, descriptors memory.DescriptorBudget, pools *clientMemory) *limits {
 	newLimit := func(resource string, capacity int) *slotLimit {
 		return &slotLimit{address: config.Advertise, resource: resource, capacity: int64(capacity)}
 	}
-	connectionCount := min(config.MaxConnections, descriptors.ClientCount, int(budget.GetShareBytes(memory.Connections)/connectionBytes))
-	// Streams and subscriptions share the calls' pool. Each alone cannot exceed this, and the metrics should show so.
-	callsBytes := int(budget.GetShareBytes(memory.Calls) / 4 * 3)
+	// The metrics show these capacities, so they include what the pools allow.
+	connectionCount := min(config.MaxConnections, descriptors.ClientCount, int(pools.connections.MaxBytes/plaintextGRPCConnectionBytes))
 	return &limits{
-		connections:     newLimit("connections", connectionCount),
-		peerConnections: newLimit("peer connections", min(maxPeerConnections, descriptors.PeerCount)),
-		uploads:         newLimit("uploads", min(config.MaxUploads, descriptors.UploadCount)),
-		streams:         newLimit("streams", min(maxStreams, callsBytes/streamCallBytes)),
-		subscriptions:   newLimit("subscriptions", min(config.MaxSubscriptions, callsBytes/subscriptionBytes)),
-		appendBytes:     semaphore.NewWeighted(budget.GetShareBytes(memory.Appends)),
+		connections:         newLimit("connections", connectionCount),
+		overflowConnections: newLimit("control connections", min(maxOverflowConnections, descriptors.PendingCount/8)),
+		peerConnections:     newLimit("peer connections", min(maxPeerConnections, descriptors.PeerCount)),
+		uploads:             newLimit("uploads", min(config.MaxUploads, descriptors.UploadCount)),
+		streams:             newLimit("streams", maxStreams),
+		subscriptions:       newLimit("subscriptions", min(config.MaxSubscriptions, int(pools.subscriptions.MaxBytes/subscriptionBytes))),
+		appendBytes:         semaphore.NewWeighted(budget.GetShareBytes(memory.Appends)),
 	}
 }
 

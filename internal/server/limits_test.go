@@ -36,10 +36,10 @@ func TestDefaultBudgetHoldsTheDefaultSubscriptionLimit(t *testing.T) {
 	if budget.GetLimitBytes(1_000_000) < 5<<29 {
 		t.Skip("the machine has less than 5 GiB of memory")
 	}
-	calls, request := newCallMemory("node", budget).calls, &api.ReadRequest{Group: strings.Repeat("g", 64)}
-	require.True(t, calls.TryAcquire(100*streamCallBytes, memory.PriorityBulk))
+	pool, request := newClientMemory("node", budget).subscriptions, &api.ReadRequest{Group: strings.Repeat("g", 64)}
+	require.NoError(t, pool.AcquireNow(maxStreams*streamCallBytes))
 	admittedCount := 0
-	for calls.TryAcquire(getSubscriptionCost(request), memory.PriorityBulk) {
+	for pool.AcquireNow(getSubscriptionCost(request)) == nil {
 		admittedCount++
 	}
 	require.GreaterOrEqual(t, admittedCount, DefaultMaxSubscriptions)

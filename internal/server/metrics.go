@@ -46,15 +46,15 @@ func newMetrics(s *server) *metrics {
 			Name: "sidelog_rejected_connections_total", Help: "Connections closed before their first request.",
 		}),
 	}
-	for name, pool := range s.callMemory.listPools() {
+	for _, pool := range s.clientMemory.ledger.ListPools() {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "sidelog_memory_used_bytes", Help: "Memory that calls hold, by pool.", ConstLabels: prometheus.Labels{"pool": name},
+			Name: "sidelog_memory_used_bytes", Help: "Memory that clients hold, by pool.", ConstLabels: prometheus.Labels{"pool": pool.Name},
 		}, func() float64 { return float64(pool.GetUsedBytes()) })
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "sidelog_memory_budget_bytes", Help: "The limit on resident memory."},
 		func() float64 { return float64(s.budget.GetLimitBytes(s.countReplicas())) })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "sidelog_evictions_total", Help: "Stalled calls and connections that were ended to free memory."},
-		func() float64 { return float64(s.callMemory.evictionCount.Load()) })
+		func() float64 { return float64(s.clientMemory.evictionCount.Load()) })
 	// A series that first appears with the value 1 is invisible to rate().
 	for code := range api.Code_name {
 		m.errors.WithLabelValues(api.Code(code).Label())

@@ -52,7 +52,7 @@ type server struct {
 	// faultControls is nil without Config.FaultLayer.
 	faultControls http.Handler
 	limits        *limits
-	callMemory    *callMemory
+	clientMemory  *clientMemory
 	pending       pendingConnections
 	metrics       *metrics
 
@@ -91,7 +91,7 @@ func Run(ctx context.Context, config Config) error {
 	tasks.Go(func() {
 		memory.TuneCollector(background, s.budget, s.countReplicas, &s.limits.isMemoryFull, config.Logger)
 	})
-	tasks.Go(func() { s.callMemory.evictStalledCalls(background) })
+	tasks.Go(func() { s.clientMemory.evictStalledCalls(background) })
 	tasks.Go(func() { s.metrics.rotateLatencyWindows(background) })
 	if s.credentials != nil {
 		tasks.Go(func() { s.tlsGuard.SweepConnections(background, s.credentials) })
@@ -125,9 +125,10 @@ func newServer(config Config) (*server, error) {
 	}
 	s := &server{
 		config: config, budget: budget, fs: vfs.Default, httpListener: newConnListener(),
-		limits: newLimits(config, budget, descriptors), callMemory: newCallMemory(config.Advertise, budget),
-		pending: pendingConnections{capacity: min(descriptors.PendingCount, maxPendingCount)},
+		clientMemory: newClientMemory(config.Advertise, budget),
+		pending:      pendingConnections{capacity: min(descriptors.PendingCount, maxPendingCount)},
 	}
+	s.limits = newLimits(config, budget, descriptors, s.clientMemory)
 	s.dialer.LookupHost = config.lookupHost
 	if config.CertDirectory != "" {
 		if s.credentials, err = security.LoadNodeCredentials(config.CertDirectory, config.Logger); err != nil {

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strconv"
@@ -17,6 +18,7 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/devcluster/devtest"
 	"github.com/milvale/sidelog/internal/faultfs"
 	"github.com/milvale/sidelog/internal/transport"
 )
@@ -155,31 +157,36 @@ func TestGracefulStopTransfersLeadershipAndAnswersAcceptedAppends(t *testing.T) 
 	require.NotZero(t, newLeader.TransferCount)
 }
 
-func TestConnectionLimitRefusesWithACause(t *testing.T) {
+func TestConnectionLimitRefusesOnlyRecordsWithACause(t *testing.T) {
 	t.Parallel()
-	const limit = 3
-	address, c := reserveAddress(t), testCaller{t: t}
-	node := startNode(t, Config{Directory: t.TempDir(), Listen: address, MaxConnections: limit})
-	defer func() { require.NoError(t, node.stop()) }()
-	c.waitUntilReady(address)
-
-	var closeLast func() error
-	for range limit {
-		waitUntil(t, func(check *assert.CollectT) {
-			conn := c.dial(address)
-			closeLast = conn.Close
-			_, err := api.NewClusterClient(conn).GetNodeStatus(t.Context(), &api.GetNodeStatusRequest{})
-			require.NoError(check, err)
-		})
-	}
-	_, err := api.NewClusterClient(c.dial(address)).GetNodeStatus(t.Context(), &api.GetNodeStatusRequest{})
-	requireCode(t, api.Code_CODE_OVERLOADED, err)
-	body := c.send("GET", address, "/metrics", nil).requireRefusal(http.StatusTooManyRequests, "overloaded")
-	require.Contains(t, body["message"], "limit of "+strconv.Itoa(limit)+" connections")
-	c.send("GET", address, "/healthz", nil).requireStatus(http.StatusOK)
-
-	require.NoError(t, closeLast())
+	const limit = 20
+	c := startCluster(t, Config{MaxConnections: limit})
+	leader, _ := c.createGroup(c.addresses[0], "g")
+	c.appendRecord(leader, "g", []byte("first"))
+	c.appendRecord(leader, "g", []byte("second"))
+	var closers []func() error
 	waitUntil(t, func(check *assert.CollectT) {
-		require.Equal(check, http.StatusOK, c.send("GET", address, "/metrics", nil).StatusCode)
+		conn := c.dial(leader)
+		closers = append(closers, conn.Close)
+		_, err := api.NewLogClient(conn).Read(t.Context(), &api.ReadRequest{Group: "g"})
+		requireCode(check, api.Code_CODE_OVERLOADED, err)
+	})
+	body := c.send("GET", leader, "/v1/groups/g/records/1", nil).requireRefusal(http.StatusTooManyRequests, "overloaded")
+	require.Contains(t, body["message"], "limit of "+strconv.Itoa(limit)+" connections")
+
+	for _, path := range []string{"/healthz", "/metrics", "/", "/v1/groups/g"} {
+		c.send("GET", leader, path, nil).requireStatus(http.StatusOK)
+	}
+	c.send("POST", leader, "/v1/groups/g/truncate?before=1", nil).requireStatus(http.StatusOK)
+	for _, arguments := range [][]string{{"status"}, {"truncate", "g", "--before", "1"}} {
+		output, err := exec.CommandContext(t.Context(), devtest.GetBinary(t), append(arguments, "--addr", leader)...).CombinedOutput()
+		require.NoError(t, err, "%s", output)
+	}
+
+	for _, closeConn := range closers {
+		require.NoError(t, closeConn())
+	}
+	waitUntil(t, func(check *assert.CollectT) {
+		require.Equal(check, "second", string(c.send("GET", leader, "/v1/groups/g/records/1", nil).body))
 	})
 }

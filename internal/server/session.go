@@ -4,16 +4,11 @@ import (
 	"context"
 	"net"
 	"sync"
-	"time"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/security"
 	"github.com/milvale/sidelog/internal/tcpwindow"
 )
-
-// unadmittedLifetime is how long a connection without a slot stays open: long
-// enough to receive its refusal or a health check's response.
-const unadmittedLifetime = 2 * time.Second
 
 // session is one gRPC or HTTP connection and its caller.
 type session struct {
@@ -23,12 +18,15 @@ type session struct {
 	// window is adjusted while an upload is read from the connection.
 	window   *tcpwindow.Limiter
 	identity *security.Identity
-	// refusal answers every request if the certificate is not admitted or the connection limit was reached.
+	isGRPC   bool
+	// refusal answers every request if the certificate is not admitted, and all but control requests if isOverLimit.
 	refusal     error
 	isOverLimit bool
-	// slot is the limit that counts the connection. Without one it stays in server.pending until removePending.
-	slot          *slotLimit
+	// overflow is nil if the connection is admitted. Otherwise that stays in server.pending until removePending.
+	overflow      *overflowConnection
 	removePending func()
+	// release returns what the connection holds of the limits.
+	release func()
 
 	mutex sync.Mutex
 	// calls is nil once the connection has ended.
@@ -40,34 +38,17 @@ type sessionKey struct{}
 // getSession returns the session of a gRPC or HTTP request.
 func getSession(ctx context.Context) *session { return ctx.Value(sessionKey{}).(*session) }
 
-// beginSession counts the connection against its limit and returns the context
-// for its requests. Anonymous callers take no slot, so they cannot lock out
-// clients, and nodes have their own, so clients cannot lock out placement.
+// beginSession returns the context for the requests of a new connection.
 func (s *server) beginSession(ctx context.Context, caller *session) context.Context {
-	limit := s.limits.connections
-	if s.credentials != nil && caller.identity.IsNode() {
-		limit = s.limits.peerConnections
-	}
-	if !caller.identity.IsAnonymous() {
-		caller.refusal = limit.acquire()
-		if caller.isOverLimit = caller.refusal != nil; !caller.isOverLimit {
-			caller.slot = limit
-			caller.removePending()
-		}
-	}
-	if caller.slot == nil {
-		time.AfterFunc(unadmittedLifetime, func() { caller.Close() })
-	}
-	s.callMemory.addSession(caller)
+	s.clientMemory.addSession(caller)
+	s.admitConnection(caller)
 	return context.WithValue(ctx, sessionKey{}, caller)
 }
 
 func (s *server) endSession(caller *session) {
-	s.callMemory.removeSession(caller)
+	s.clientMemory.removeSession(caller)
 	caller.removePending()
-	if caller.slot != nil {
-		caller.slot.release()
-	}
+	caller.release()
 }
 
 // authorizeGroup checks that name is a user group, which excludes the meta

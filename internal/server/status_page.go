@@ -55,7 +55,7 @@ func handleStatusPage(c *call) error {
 	if err := c.caller.identity.Authorize(security.RoleRead, ""); err != nil {
 		return err
 	}
-	if err := reserveResponse(c.request, pageBytes+listedReplicaBytes*int64(c.node.CountReplicas()), memory.PriorityBulk); err != nil {
+	if err := reserveReport(c.request, pageBytes+listedReplicaBytes*int64(c.node.CountReplicas()), memory.PriorityBulk); err != nil {
 		return err
 	}
 	page := &statusPage{Scheme: c.server.getScheme(), Local: c.node.GetStatus()}

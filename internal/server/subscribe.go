@@ -177,9 +177,9 @@ func (s *subscribeStream) add(request *api.ReadRequest) error {
 	if err := s.service.limits.subscriptions.acquire(); err != nil {
 		return err
 	}
-	if !s.call.memory.calls.TryAcquire(getSubscriptionCost(request), memory.PriorityBulk) {
+	if err := s.call.memory.subscriptions.AcquireNow(getSubscriptionCost(request)); err != nil {
 		s.service.limits.subscriptions.release()
-		return s.call.memory.newShortageError("subscriptions")
+		return s.call.memory.convertShortage(err)
 	}
 	added := &subscription{request: request}
 	s.subscriptions[request.GroupId] = added
@@ -204,7 +204,7 @@ func (s *subscribeStream) removeLocked(sub *subscription) {
 	sub.removed = true
 	delete(s.subscriptions, sub.request.GroupId)
 	s.service.limits.subscriptions.release()
-	s.call.memory.calls.Release(getSubscriptionCost(sub.request))
+	s.call.memory.subscriptions.Release(getSubscriptionCost(sub.request))
 	if sub.element != nil {
 		s.queue.Remove(sub.element)
 	}

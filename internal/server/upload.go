@@ -1,10 +1,8 @@
 package server
 
 import (
-	"context"
 	"errors"
 	"io"
-	"sync"
 	"time"
 
 	"google.golang.org/grpc/mem"
@@ -23,32 +21,8 @@ type uploadStream struct {
 	data mem.Reader
 	// finish is set once the finish message has arrived.
 	finish *api.UploadFinish
-	// readBytes counts the record's bytes that Read has returned.
-	readBytes int
-	// slot is nil if the header declares a size.
-	slot *unsizedUploadSlot
-}
-
-// unsizedUploadSlot is a unit of callMemory.unsizedUploads. The node admits an upload
-// of unknown size only after its first bytes, which may be an inline record. Without
-// the slot, a burst of them would fill the pools, and be refused in the middle of their data.
-type unsizedUploadSlot struct {
-	release func()
-	// stallTimer releases the slot of a client that is slow to send those bytes.
-	stallTimer *time.Timer
-}
-
-func (c *activeCall) acquireUnsizedUploadSlot(ctx context.Context) (*unsizedUploadSlot, error) {
-	m := c.memory
-	if m.unsizedUploads.Acquire(ctx, 1) != nil {
-		return nil, m.newShortageError("uploads")
-	}
-	release := sync.OnceFunc(func() { m.unsizedUploads.Release(1) })
-	c.isAdmittedUpload.Store(true)
-	return &unsizedUploadSlot{release: release, stallTimer: time.AfterFunc(stallTimeout, func() {
-		c.isAdmittedUpload.Store(false)
-		release()
-	})}, nil
+	// prefixBytes is what the node still reads before it queues the upload for admission.
+	prefixBytes int
 }
 
 func (l *logService) Upload(stream api.Log_UploadServer) error {
@@ -73,31 +47,31 @@ func (l *logService) runUpload(u *uploadStream) error {
 	}
 	defer upload.Close()
 	// The header is valid, so the limit on uploads bounds it during the wait for admission.
-	getGRPCCall(ctx).prefetchMessages()
+	getActiveCall(ctx).releaseRequest()
 	if duplicate := upload.Duplicate(); duplicate != nil {
 		return u.sendResult(duplicate)
 	}
 
 	startTime := time.Now()
-	if header.SizeBytes == nil && upload.NeedsData() {
-		if u.slot, err = getGRPCCall(ctx).acquireUnsizedUploadSlot(ctx); err != nil {
-			return err
-		}
+	releasePrefix, err := getActiveCall(ctx).reserveUploadPrefix(ctx, header)
+	if err != nil {
+		return err
+	}
+	defer releasePrefix()
+	if header.GetSizeBytes() < api.SideloadThresholdBytes {
+		u.prefixBytes = api.SideloadThresholdBytes
 	}
 	staged, err := upload.Stage(ctx, u, func() {
 		if upload.NeedsData() {
-			if header.GetSizeBytes() >= api.SideloadThresholdBytes {
-				getGRPCCall(ctx).isAdmittedUpload.Store(true)
-			}
 			// If the send fails, so does the next receive, which reports it.
 			_ = u.stream.Send(&api.UploadResponse{Step: &api.UploadResponse_Ready{Ready: &api.UploadReady{}}})
 		}
 	})
-	if u.slot != nil {
-		u.slot.release()
-	}
 	if err != nil {
 		return err
+	}
+	if staged.SizeBytes >= api.SideloadThresholdBytes {
+		releasePrefix()
 	}
 	l.metrics.uploadLatency.observeSince(startTime)
 	if err := u.stream.Send(&api.UploadResponse{Step: &api.UploadResponse_Staged{Staged: staged}}); err != nil {
@@ -164,11 +138,7 @@ func (u *uploadStream) receiveHeader() (*api.UploadHeader, error) {
 
 // Read returns the record's bytes, and io.EOF after the finish message.
 func (u *uploadStream) Read(buffer []byte) (int, error) {
-	if u.slot != nil && u.readBytes >= api.SideloadThresholdBytes {
-		// The node reads on once it has admitted the upload.
-		getGRPCCall(u.stream.Context()).isAdmittedUpload.Store(true)
-		u.slot.release()
-	}
+	getGRPCCall(u.stream.Context()).isAdmittedUpload = u.prefixBytes <= 0
 	for u.data.Remaining() == 0 && u.finish == nil {
 		request, err := u.receiveMessage(transferIdleTimeout)
 		if err != nil {
@@ -179,9 +149,7 @@ func (u *uploadStream) Read(buffer []byte) (int, error) {
 		}
 	}
 	count, err := u.data.Read(buffer)
-	if u.readBytes += count; u.slot != nil && u.readBytes >= api.SideloadThresholdBytes {
-		u.slot.stallTimer.Stop()
-	}
+	u.prefixBytes -= count
 	return count, err
 }
 

@@ -32,7 +32,10 @@ func (p *Payload) ReadChunks(ctx context.Context, pool *ChunkPool, firstIndex, e
 	}
 	s.mu.Lock()
 	if p.unpinned {
-		s.mu.Unlock()
+		defer s.mu.Unlock()
+		if p.isRevocable {
+			return ErrReleased
+		}
 		return errUnpinned
 	}
 	source := chunkSource{payload: s.pinLocked(p.state), pool: pool, class: priority.getClass(scheduler.ClassRead)}

@@ -1,0 +1,66 @@
+package server
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/memory"
+)
+
+// poolUnitCount is the number of units in the share memory.Clients. A unit is 1/128 of the budget.
+const poolUnitCount = 46
+
+// requestPools bounds the requests of one kind of traffic.
+type requestPools struct {
+	// admitted holds the requests that are being read or handled. Callers wait for it.
+	admitted *memory.Pool
+	// buffered holds the call, and what its client can send without the node's consent. Callers cannot wait for it.
+	buffered *memory.Pool
+}
+
+// clientMemory accounts for everything that gRPC and HTTP clients occupy (I8).
+type clientMemory struct {
+	address string
+	ledger  *memory.Ledger
+	// control is for the methods of isControlMethod and isControlRoute.
+	ordinary, uploads, control, peers requestPools
+	connections, subscriptions        *memory.Pool
+	// windows holds what streams may buffer beyond initialWindowBytes.
+	windows *memory.Pool
+	// uploadPrefixes holds the first bytes of the uploads that may be inline records.
+	uploadPrefixes *memory.Pool
+	// reports holds the metrics, profiles and the status page, and responses all other responses.
+	reports, responses *memory.Pool
+	evictionCount      atomic.Uint64
+
+	// sessions is a set of *session.
+	sessions sync.Map
+}
+
+func newClientMemory(address string, budget memory.Budget) *clientMemory {
+	shareBytes := budget.GetShareBytes(memory.Clients)
+	m, unitBytes := &clientMemory{address: address, ledger: memory.NewLedger(shareBytes)}, shareBytes/poolUnitCount
+	newPool := func(name string, reservedUnits, maxBulkUnits, maxUnits int64) *memory.Pool {
+		return m.ledger.NewPool(memory.PoolConfig{
+			Name: name, ReservedBytes: reservedUnits * unitBytes, MaxBulkBytes: maxBulkUnits * unitBytes, MaxBytes: maxUnits * unitBytes,
+		})
+	}
+	m.peers = requestPools{newPool("peer_requests", 2, 3, 4), newPool("peer_calls", 1, 0, 8)}
+	m.ordinary = requestPools{newPool("requests", 3, 4, 10), newPool("calls", 2, 0, poolUnitCount)}
+	m.uploads = requestPools{newPool("uploads", 3, 2, 6), m.ordinary.buffered}
+	m.control = requestPools{m.ordinary.admitted, newPool("control_calls", 1, 0, poolUnitCount)}
+	m.connections, m.subscriptions = newPool("connections", 1, 0, 20), newPool("subscriptions", 1, 0, 15)
+	m.windows, m.uploadPrefixes = newPool("windows", 1, 4, 8), newPool("upload_prefixes", 1, 12, 13)
+	m.reports, m.responses = newPool("reports", 1, 2, 4), newPool("responses", 4, poolUnitCount, poolUnitCount)
+	return m
+}
+
+// convertShortage turns a memory.ShortageError into a refusal, and returns any other value unchanged.
+func (m *clientMemory) convertShortage(err error) error {
+	if shortage, isShortage := errors.AsType[memory.ShortageError](err); isShortage {
+		return api.Refusedf(api.Code_CODE_OVERLOADED, "node %s has %v; retry later, or raise its --memory", m.address, shortage)
+	}
+	return err
+}

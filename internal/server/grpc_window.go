@@ -1,0 +1,72 @@
+package server
+
+// A client can fill a stream's flow-control window whenever it likes, so the window
+// is the cost of making that stream wait. Every stream therefore starts with the
+// smallest one, and a stream that moves much data gets a larger one while memory is free (I8).
+//
+// gRPC has only one window size for all streams of a server. receiveWindow raises
+// the size of one stream in gRPC's own state, and gRPC then sends the WINDOW_UPDATE.
+// TestStreamWindowGrowsOnlyWithItsCharge checks this against the library.
+
+import (
+	"context"
+	"reflect"
+	"sync"
+	"time"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/memory"
+)
+
+const (
+	initialWindowBytes = 64 << 10
+	// windowGrowthBytes is added once a stream announces busyStreamBytes within busyStreamInterval.
+	windowGrowthBytes  = 448 << 10
+	busyStreamBytes    = 128 << 10
+	busyStreamInterval = 500 * time.Millisecond
+)
+
+// receiveWindow decides when the window of a stream grows.
+type receiveWindow struct {
+	hasGrown bool
+	// recentBytes counts the messages since intervalStartTime.
+	recentBytes       int64
+	intervalStartTime time.Time
+}
+
+// growWindowIfBusy takes the size of the message that is read next.
+func (c *grpcCall) growWindowIfBusy(sizeBytes int64) {
+	w := &c.window
+	if w.hasGrown {
+		return
+	}
+	if now := time.Now(); now.Sub(w.intervalStartTime) > busyStreamInterval {
+		w.recentBytes, w.intervalStartTime = 0, now
+	}
+	// An AppendStream can keep its window for days, so part of the pool is left to uploads.
+	pool, priority := c.memory.windows, memory.PriorityBulk
+	if c.method == api.Log_Upload_FullMethodName {
+		priority = memory.PrioritySmall
+	}
+	if w.recentBytes += sizeBytes; w.recentBytes >= busyStreamBytes && pool.TryAcquire(windowGrowthBytes, priority) {
+		w.hasGrown = true
+		context.AfterFunc(c.ctx, func() { pool.Release(windowGrowthBytes) })
+		growWindow(c.transport, windowGrowthBytes)
+	}
+}
+
+// growWindow adds growthBytes to the limit of stream and to the credit that it owes the client, which its next read sends.
+func growWindow(stream transportStream, growthBytes uint32) {
+	flow := reflect.ValueOf(stream).Elem().FieldByName("fc")
+	mutex := getField[sync.Mutex](flow, "mu")
+	mutex.Lock()
+	defer mutex.Unlock()
+	*getField[uint32](flow, "limit") += growthBytes
+	*getField[uint32](flow, "pendingUpdate") += growthBytes
+}
+
+// getField returns the address of an unexported field. It panics unless that exists and has the type T.
+func getField[T any](structure reflect.Value, name string) *T {
+	field := structure.FieldByName(name)
+	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Interface().(*T)
+}
