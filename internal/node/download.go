@@ -19,8 +19,8 @@ const (
 	readAheadShareDivisor = 15
 	// downloadMessageBytes is what a download without read-ahead emits at a time.
 	downloadMessageBytes = 64 << 10
-	// downloadTimeSlice is how long a download keeps its buffers before it queues for them again.
-	downloadTimeSlice = 2 * time.Second
+	// A download queues for its buffers again after maxSliceDuration, or once it has waited maxSliceEmitDuration for its client.
+	maxSliceDuration, maxSliceEmitDuration = 30 * time.Second, 2 * time.Second
 )
 
 var errTimeSliceEnded = errors.New("the download's time slice has ended")
@@ -72,16 +72,18 @@ func (d *download) emitChunks(ctx context.Context, pool *sidestore.ChunkPool, co
 	if err := d.charge.Reserve(ctx, costBytes); err != nil {
 		return err
 	}
-	startTime := time.Now()
+	startTime, emitDuration := time.Now(), time.Duration(0)
 	first, end := int(d.positionBytes/sidestore.ChunkBytes), sidestore.CountChunks(int64(d.payload.Manifest().SizeBytes))
 	return d.payload.ReadChunks(ctx, pool, first, end, sidestore.PriorityImport, func(index int, chunk *sidestore.Chunk) error {
+		emitTime := time.Now()
 		for data := range slices.Chunk(chunk.Bytes()[d.positionBytes%sidestore.ChunkBytes:], messageBytes) {
 			if err := d.emit(data); err != nil {
 				return err
 			}
 			d.positionBytes += uint64(len(data))
 		}
-		if index+1 < end && time.Since(startTime) > downloadTimeSlice {
+		emitDuration += time.Since(emitTime)
+		if index+1 < end && (emitDuration > maxSliceEmitDuration || time.Since(startTime) > maxSliceDuration) {
 			return errTimeSliceEnded
 		}
 		return nil
