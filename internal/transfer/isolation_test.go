@@ -116,13 +116,13 @@ func TestUrgentFetchPassesTheUploadsThatWaitForTheDisk(t *testing.T) {
 		data := make([]byte, chunkCount*mib)
 		manifest := stageWithoutStore3(t, c, 1, data)
 		c.nodes[3].setFaults(t, onOperation(faultfs.OperationWrite, faultfs.Rule{Delay: writeDelay}))
-		defer c.runUploads(t, 2, 15, data[:2*mib], func(request *StageRequest) {
+		defer c.runUploads(t, 2, 24, data[:mib], func(request *StageRequest) {
 			request.Followers, request.Voters = []uint64{3}, []uint64{3}
 		})()
 		advanceTime(200 * time.Millisecond)
 		startBytes := c.nodes[3].writeRate.totalBytes.Load()
 		require.NoError(t, c.nodes[3].Fetch(t.Context(), testGroupID, manifest, []uint64{1}, true))
-		require.Less(t, c.nodes[3].writeRate.totalBytes.Load()-startBytes, int64(3*len(data)))
+		require.Less(t, c.nodes[3].writeRate.totalBytes.Load()-startBytes, int64(2*len(data)))
 	})
 }
 
