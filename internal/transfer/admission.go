@@ -12,7 +12,7 @@ const (
 	// windowChunks is how far an upload's source may run ahead of a disk or a follower.
 	windowChunks = 6
 	windowBytes  = windowChunks * sidestore.ChunkBytes
-	// The number of large payloads that move data at once, as uploads and for catch-up.
+	// The number of large payloads that move data at once, in each queue.
 	uploadWindowCount = 5
 	fetchWindowCount  = 8
 	// The minimum costs limit the number of tiny payloads, each of which also takes connections and a file.
@@ -34,8 +34,6 @@ type queues struct {
 	uploads, smallUploads         *scheduler.Queue
 	catchUpFetches, quorumFetches *scheduler.Queue
 	// receivedChunks orders the access to the receive pool. A permit lasts until its chunk is written.
-	// A fetch for a quorum holds one for its whole window instead, which leaves fewer streams to compete
-	// with it for the link and the disk. Such fetches leave a quarter, in case their sources stall.
 	receivedChunks                 *scheduler.Queue
 	snapshotFetches, snapshotSends *scheduler.Queue
 	entryFetches, entrySends       *scheduler.Queue
@@ -49,7 +47,7 @@ func newQueues(owner *scheduler.Scheduler, uploadBytes, receiveBytes int64) queu
 		uploads:         newQueue("uploads", uploadBytes),
 		smallUploads:    newQueue("small_uploads", uploadBytes),
 		catchUpFetches:  newQueue("catch_up_fetches", fetchWindowCount*windowBytes),
-		quorumFetches:   newQueue("quorum_fetches", receiveBytes*3/4),
+		quorumFetches:   newQueue("quorum_fetches", fetchWindowCount*windowBytes),
 		receivedChunks:  newQueue("received_chunks", receiveBytes),
 		snapshotFetches: newQueue("snapshot_fetches", maxStreamCount*streamCostBytes),
 		snapshotSends:   newQueue("snapshot_sends", maxSnapshotSendCount*streamCostBytes),
@@ -92,11 +90,8 @@ func (q *queues) admitFetch(ctx context.Context, request fetchRequest) (*schedul
 	if request.class == scheduler.ClassQuorum {
 		queue = q.quorumFetches
 	}
-	return queue.Acquire(ctx, request.buildQueueRequest())
-}
-
-func (r fetchRequest) buildQueueRequest() scheduler.Request {
-	return scheduler.Request{Class: r.class, GroupID: r.groupID, CostBytes: min(max(int64(r.manifest.SizeBytes), minFetchCostBytes), windowBytes)}
+	costBytes := min(max(int64(request.manifest.SizeBytes), minFetchCostBytes), windowBytes)
+	return queue.Acquire(ctx, scheduler.Request{Class: request.class, GroupID: request.groupID, CostBytes: costBytes})
 }
 
 // admission is an upload's permit, which it releases while its client is slow.

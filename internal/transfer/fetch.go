@@ -90,13 +90,6 @@ func (s *Service) tryFetch(ctx context.Context, key payloadKey, request fetchReq
 	if err != nil {
 		return nil, err
 	}
-	if file.hasReceivePermit = request.class == scheduler.ClassQuorum; file.hasReceivePermit {
-		permit, err := s.queues.receivedChunks.Acquire(owner.ctx, request.buildQueueRequest())
-		if err != nil {
-			return nil, err
-		}
-		defer permit.Release()
-	}
 	if err := s.downloadChunks(owner.ctx, request, file); err != nil {
 		return nil, err
 	}

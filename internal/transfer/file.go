@@ -19,8 +19,6 @@ type stagedFile struct {
 	chunkCount    atomic.Int64
 	// isReceiving is set from the announcement of a chunk until it is queued for the disk.
 	isReceiving atomic.Bool
-	// hasReceivePermit means that the owner holds a permit of receivedChunks for the whole window.
-	hasReceivePermit bool
 	// class is a scheduler.Class. It rises if a quorum begins to wait for the payload.
 	class atomic.Uint32
 }

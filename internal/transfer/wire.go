@@ -152,11 +152,9 @@ func (s *Service) storeChunk(ctx context.Context, conn net.Conn, header *pb.Bulk
 	defer cancel()
 	file.isReceiving.Store(true)
 	defer file.isReceiving.Store(false)
-	var permit *scheduler.Permit
-	if !file.hasReceivePermit {
-		if permit, err = s.queues.receivedChunks.Acquire(ctx, scheduler.Request{Class: file.getClass(), CostBytes: header.SizeBytes}); err != nil {
-			return localError{err}
-		}
+	permit, err := s.queues.receivedChunks.Acquire(ctx, scheduler.Request{Class: file.getClass(), CostBytes: header.SizeBytes})
+	if err != nil {
+		return localError{err}
 	}
 	defer func() {
 		if err != nil {
