@@ -37,7 +37,12 @@ func (p *writerPacing) addBulkWrites(batch []*Write, smallBytes int, bulk *bulkQ
 		p.isInUse = true
 		return bulk.take(batch, p.costBytes)
 	default:
-		return bulk.take(batch, 0)
+		if batch = bulk.take(batch, 0); len(bulk.order) == 0 {
+			// No batch would release the permit, and it could hold the whole bound.
+			p.permit.Release()
+			p.permit = nil
+		}
+		return batch
 	}
 }
 

@@ -1,0 +1,22 @@
+package logstore
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/internal/scheduler"
+)
+
+func TestBulkWriteThatPassesWithASmallOneLeavesNoPermit(t *testing.T) {
+	const limitBytes = 1 << 20
+	queue := scheduler.New(0).NewQueue(scheduler.Resource{MinBytes: limitBytes, InitialBytes: limitBytes, MaxBytes: limitBytes})
+	running := queue.Submit(scheduler.Request{CostBytes: limitBytes})
+	bulk := bulkQueue{groups: map[uint64]*bulkGroup{}}
+	bulk.insert(&bulkGroup{writes: []*Write{{sizeBytes: limitBytes}}, smallCount: 1})
+
+	pacing := writerPacing{queue: queue}
+	require.Len(t, pacing.addBulkWrites(nil, 0, &bulk), 1)
+	running.Release()
+	require.Zero(t, queue.GetStats().InFlightBytes)
+}
