@@ -1207,8 +1207,10 @@ type NodeStatus struct {
 	DegradedReason string `protobuf:"bytes,70,opt,name=degraded_reason,json=degradedReason,proto3" json:"degraded_reason,omitempty"`
 	// Times that the node has become degraded since the process started.
 	DegradationCount uint64 `protobuf:"varint,71,opt,name=degradation_count,json=degradationCount,proto3" json:"degradation_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Live memory exceeds three quarters of the budget, so new groups and cursors are refused.
+	MemoryFull    bool `protobuf:"varint,90,opt,name=memory_full,json=memoryFull,proto3" json:"memory_full,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1505,6 +1507,13 @@ func (x *NodeStatus) GetDegradationCount() uint64 {
 		return x.DegradationCount
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetMemoryFull() bool {
+	if x != nil {
+		return x.MemoryFull
+	}
+	return false
 }
 
 type SetNodeStateRequest struct {
@@ -2459,7 +2468,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"errorCount\x12,\n" +
 	"\x12failed_group_count\x18\x05 \x01(\x04R\x10failedGroupCount\x12\x16\n" +
 	"\x06errors\x18\x06 \x03(\tR\x06errors\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\xbe\v\n" +
+	"\x14GetNodeStatusRequest\"\xdf\v\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x19\n" +
@@ -2504,7 +2513,9 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x10liveness_unknown\x18  \x01(\bR\x0flivenessUnknown\x120\n" +
 	"\x14halted_replica_count\x18< \x01(\x04R\x12haltedReplicaCount\x12'\n" +
 	"\x0fdegraded_reason\x18F \x01(\tR\x0edegradedReason\x12+\n" +
-	"\x11degradation_count\x18G \x01(\x04R\x10degradationCount\"}\n" +
+	"\x11degradation_count\x18G \x01(\x04R\x10degradationCount\x12\x1f\n" +
+	"\vmemory_full\x18Z \x01(\bR\n" +
+	"memoryFull\"}\n" +
 	"\x13SetNodeStateRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.sidelog.v1.NodeStateR\x05state\x12\x1f\n" +

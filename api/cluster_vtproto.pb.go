@@ -425,6 +425,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.HaltedReplicaCount = m.HaltedReplicaCount
 	r.DegradedReason = m.DegradedReason
 	r.DegradationCount = m.DegradationCount
+	r.MemoryFull = m.MemoryFull
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1335,6 +1336,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 		return false
 	}
 	if this.DegradationCount != that.DegradationCount {
+		return false
+	}
+	if this.MemoryFull != that.MemoryFull {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2730,6 +2734,18 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MemoryFull {
+		i--
+		if m.MemoryFull {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.DegradationCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DegradationCount))
@@ -4234,6 +4250,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.DegradationCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DegradationCount))
+	}
+	if m.MemoryFull {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7610,6 +7629,26 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MemoryFull", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MemoryFull = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12573,6 +12612,26 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MemoryFull", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MemoryFull = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -11,6 +11,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"sync/atomic"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/dustin/go-humanize"
@@ -72,6 +73,8 @@ type Budget struct {
 	baseBytes int64
 	// maxBytes, if it exceeds baseBytes, is how far the subscriptions and replicas may raise the limit.
 	maxBytes int64
+	// isFull is set by TuneCollector, and shared by all copies of the Budget.
+	isFull *atomic.Bool
 }
 
 // NewBudget returns a budget of totalBytes. For 0 it returns the default: half of
@@ -84,13 +87,13 @@ func NewBudget(totalBytes int64) (Budget, error) {
 		return Budget{}, fmt.Errorf("--memory is %s, expected at least %s",
 			humanize.IBytes(uint64(max(totalBytes, 0))), humanize.IBytes(MinBudgetBytes))
 	default:
-		return Budget{baseBytes: totalBytes}, nil
+		return Budget{baseBytes: totalBytes, isFull: new(atomic.Bool)}, nil
 	}
 }
 
 func newDefaultBudget(machineBytes int64) Budget {
 	maxBytes := max(machineBytes/2, MinBudgetBytes)
-	return Budget{baseBytes: min(maxBytes, defaultBudgetBytes), maxBytes: maxBytes}
+	return Budget{baseBytes: min(maxBytes, defaultBudgetBytes), maxBytes: maxBytes, isFull: new(atomic.Bool)}
 }
 
 // getMachineBytes returns the smaller of the machine's memory and the cgroup's limit.
@@ -103,6 +106,9 @@ func getMachineBytes() int64 {
 	}
 	return int64(machineBytes)
 }
+
+// IsFull reports whether the live memory exceeds three quarters of the budget. State that stays in memory must then not grow.
+func (b Budget) IsFull() bool { return b.isFull != nil && b.isFull.Load() }
 
 // GetLimitBytes returns the resident memory that a node with replicaCount replicas may use.
 func (b Budget) GetLimitBytes(replicaCount int) int64 {

@@ -4,9 +4,9 @@ import (
 	"context"
 	"log/slog"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -48,9 +48,9 @@ type usage struct {
 
 // TuneCollector sets the runtime's soft memory limit until ctx ends, so that a
 // busy node uses its budget to collect rarely and an idle node stays small.
-// isFull is set while the live memory exceeds three quarters of the budget.
+// It also keeps budget.IsFull and WaitForCollector current.
 // GOGC or GOMEMLIMIT in the environment disables the tuning.
-func TuneCollector(ctx context.Context, budget Budget, countReplicas func() int, isFull *atomic.Bool, logger *slog.Logger) {
+func TuneCollector(ctx context.Context, budget Budget, countReplicas func() int, logger *slog.Logger) {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
@@ -58,7 +58,7 @@ func TuneCollector(ctx context.Context, budget Budget, countReplicas func() int,
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(idleRSSBytes - minExternalBytes))
 	defer heapCeiling.limitBytes.Store(0)
 	var sampler usageSampler
-	warnings := rate.Sometimes{Interval: warningInterval}
+	warnings, rechecks := rate.Sometimes{Interval: warningInterval}, rate.Sometimes{Interval: collectionInterval}
 	limitBytes := int64(0)
 	for interval := idleInterval; wakeup.Sleep(ctx, interval); {
 		replicaCount, current := countReplicas(), sampler.sampleUsage(interval)
@@ -66,7 +66,10 @@ func TuneCollector(ctx context.Context, budget Budget, countReplicas func() int,
 			interval = busyInterval
 		}
 		budgetBytes := budget.GetLimitBytes(replicaCount)
-		isFull.Store(current.liveBytes+current.externalBytes > budgetBytes/4*3)
+		if budget.isFull.Store(current.liveBytes+current.externalBytes > budgetBytes/4*3); budget.IsFull() {
+			// Only a collection shows that memory has become free, and an idle node runs none.
+			rechecks.Do(func() { go runtime.GC() })
+		}
 		heapCeiling.limitBytes.Store(getAllowedBytes(budgetBytes, current) + budgetBytes/32)
 		nextBytes := chooseRuntimeLimit(budgetBytes, current)
 		if nextBytes+current.externalBytes > budgetBytes {

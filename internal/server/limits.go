@@ -32,8 +32,7 @@ type limits struct {
 	connections, overflowConnections, peerConnections, uploads, streams, subscriptions *slotLimit
 	// appendBytes limits the appends that are accepted and not yet answered (I8). It applies backpressure; the other limits refuse.
 	appendBytes *semaphore.Weighted
-	// isMemoryFull refuses new cursors, which stay in memory until they are deleted.
-	isMemoryFull atomic.Bool
+	budget      memory.Budget
 }
 
 func newLimits(config Config, budget memory.Budget, descriptors memory.DescriptorBudget, pools *clientMemory) *limits {
@@ -43,6 +42,7 @@ func newLimits(config Config, budget memory.Budget, descriptors memory.Descripto
 	// The metrics show these capacities, so they include what the pools allow.
 	connectionCount := min(config.MaxConnections, descriptors.ClientCount, int(pools.connections.MaxBytes/plaintextGRPCConnectionBytes))
 	return &limits{
+		budget:              budget,
 		connections:         newLimit("connections", connectionCount),
 		overflowConnections: newLimit("control connections", min(maxOverflowConnections, descriptors.PendingCount/8)),
 		peerConnections:     newLimit("peer connections", min(maxPeerConnections, descriptors.PeerCount)),

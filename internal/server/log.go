@@ -178,7 +178,7 @@ func (l *logService) Execute(ctx context.Context, request *api.CommandRequest) (
 // checkCursorMemory refuses a new cursor while the memory is full (I8). An existing one can always move.
 func (l *logService) checkCursorMemory(ctx context.Context, request *api.CommandRequest) error {
 	name := request.GetSetCursor().GetName()
-	if name == "" || !l.limits.isMemoryFull.Load() {
+	if name == "" || !l.limits.budget.IsFull() {
 		return nil
 	}
 	status, err := l.node.GetGroup(ctx, &api.GetGroupRequest{Group: request.Group, GroupId: request.GroupId})

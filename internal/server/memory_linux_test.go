@@ -226,7 +226,7 @@ func TestUploadsThatSendNoDataHoldNoWindow(t *testing.T) {
 }
 
 // The nodes run in this process and count its heap, so the test is not parallel.
-func TestFullMemoryRefusesOnlyNewCursors(t *testing.T) {
+func TestFullMemoryRefusesOnlyNewCursorsAndGroups(t *testing.T) {
 	c := startCluster(t, Config{MemoryBytes: memory.MinBudgetBytes})
 	leader, _ := c.createGroup(c.addresses[0], "g")
 	setCursor := func(name string) httpResult {
@@ -241,8 +241,18 @@ func TestFullMemoryRefusesOnlyNewCursors(t *testing.T) {
 		require.Contains(check, string(setCursor("new"+strconv.Itoa(index)).body), "no free memory for a new cursor")
 	})
 	setCursor("existing").requireStatus(http.StatusOK)
+	createGroup := func() httpResult {
+		index++
+		return c.send("PUT", leader, "/v1/groups/new"+strconv.Itoa(index), nil)
+	}
+	waitUntil(t, func(check *assert.CollectT) {
+		require.Contains(check, string(createGroup().body), "no free memory for a new replica")
+	})
+	c.createGroup(leader, "g")
 	c.appendRecord(leader, "g", []byte("record"))
 	runtime.KeepAlive(ballast)
+	runtime.GC()
+	waitUntil(t, func(check *assert.CollectT) { require.Equal(check, http.StatusOK, createGroup().StatusCode) })
 }
 
 func TestCallEndsAfterOneRequest(t *testing.T) {

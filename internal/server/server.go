@@ -89,7 +89,7 @@ func Run(ctx context.Context, config Config) error {
 	// Serve fails only with ErrServerClosed, because the listener is in memory.
 	tasks.Go(func() { _ = s.httpServer.Serve(s.httpListener) })
 	tasks.Go(func() {
-		memory.TuneCollector(background, s.budget, s.countReplicas, &s.limits.isMemoryFull, config.Logger)
+		memory.TuneCollector(background, s.budget, s.countReplicas, config.Logger)
 	})
 	tasks.Go(func() { s.clientMemory.evictStalledCalls(background) })
 	tasks.Go(func() { s.metrics.rotateLatencyWindows(background) })

@@ -27,6 +27,12 @@ func (c *Controller) CreateGroup(name string, replicaCount int) (uint64, error) 
 		return 0, api.Refusedf(api.Code_CODE_UNAVAILABLE,
 			"cannot create group %q: only %d nodes are live for its %d replicas", name, liveCount, replicaCount)
 	}
+	for _, storeID := range target {
+		if s := c.stores[storeID]; s.live && s.status.GetMemoryFull() {
+			return 0, api.Refusedf(api.Code_CODE_OVERLOADED,
+				"cannot create group %q: node %s has no free memory for a new replica; delete groups, add nodes or raise its --memory", name, s.record.Address)
+		}
+	}
 	g := c.addGroup(catalog.NewDescriptor(c.nextGroupID, name, target), target)
 	c.nextGroupID++
 	g.campaignDeadline = c.now.Add(campaignDelay)
