@@ -68,10 +68,20 @@ func (s *store) hasRoomFor(sizeBytes uint64) bool {
 	return divideBytes(usedBytes+sizeBytes, s.getCapacityBytes()) <= 0.8
 }
 
+func (s *store) refusesImports() bool {
+	return !s.hasSpace() || s.status.GetSpace() == api.SpaceLargeImportsRefused
+}
+
+// blocksImports reports whether replicas must leave the store whatever its utilization, which refused
+// payloads do not raise. It is false while earlier moves may yet free enough space.
+func (s *store) blocksImports() bool {
+	return s.live && s.disk.isLow && s.refusesImports() && s.outgoingCount == 0 && len(s.removals) == 0
+}
+
 // isLowOnSpace reports whether the store may soon refuse imports that most stores would accept.
 func (s *store) isLowOnSpace(medianAvailableBytes uint64) bool {
 	limitBytes := min(max(lowSpaceBytes, s.getCapacityBytes()/10), medianAvailableBytes/4)
-	if !s.hasSpace() || s.status.GetSpace() == api.SpaceLargeImportsRefused {
+	if s.refusesImports() {
 		limitBytes = medianAvailableBytes / 4 * 3
 	} else if s.disk.isLow {
 		limitBytes += limitBytes / 2
@@ -145,7 +155,7 @@ func (b balancer) evacuateLeaders() {
 func (b balancer) balanceDisks() {
 	var donors, receivers []*store
 	for storeID, s := range b.stores {
-		if hasLasted(s.disk.fillingTime, fillingDuration, b.now) || (s.disk.isFilling() && s.needsSpaceUrgently()) {
+		if s.blocksImports() || hasLasted(s.disk.fillingTime, fillingDuration, b.now) || (s.disk.isFilling() && s.needsSpaceUrgently()) {
 			donors = append(donors, s)
 		}
 		if b.CanReceive(storeID) {
@@ -158,7 +168,7 @@ func (b balancer) balanceDisks() {
 	groupsByStore := map[*store][]*group{}
 	for _, g := range b.sweepOrder {
 		for _, s := range g.getTargetStores() {
-			if s.disk.isFilling() && g.sizeBytes > 0 && g.id != catalog.MetaGroupID {
+			if (s.blocksImports() || (s.disk.isFilling() && g.sizeBytes > 0)) && g.id != catalog.MetaGroupID {
 				groupsByStore[s] = append(groupsByStore[s], g)
 			}
 		}
@@ -173,8 +183,7 @@ func compareUtilization(x, y *store) int {
 	return cmp.Or(cmp.Compare(x.getUtilization(0), y.getUtilization(0)), cmp.Compare(x.record.Id, y.record.Id))
 }
 
-// shedBytes moves donor's replicas of groups, the largest first. A receiver ends fillingEndMargin
-// below the utilization that donor had, so the moves come to an end.
+// shedBytes moves donor's replicas of groups, the largest first.
 func (b balancer) shedBytes(donor *store, groups []*group, receivers []*store) {
 	slices.SortStableFunc(groups, func(x, y *group) int { return cmp.Compare(y.sizeBytes, x.sizeBytes) })
 	slices.SortFunc(receivers, compareUtilization)
@@ -182,7 +191,7 @@ func (b balancer) shedBytes(donor *store, groups []*group, receivers []*store) {
 	// After a failed search, a copyset is searched again only for a group of half the size.
 	failedSizes := map[[allocator.MaxReplicaCount]*store]uint64{}
 	for _, g := range groups {
-		if !donor.disk.isFilling() || moveCount == maxDiskMoveCount || searchCount == maxDiskSearchCount {
+		if (!donor.disk.isFilling() && !donor.blocksImports()) || moveCount == maxDiskMoveCount || searchCount == maxDiskSearchCount {
 			return
 		}
 		if failedBytes, hasFailed := failedSizes[g.targetStores]; (hasFailed && g.sizeBytes > failedBytes/2) || !b.canLeave(g, donor) {
@@ -190,7 +199,7 @@ func (b balancer) shedBytes(donor *store, groups []*group, receivers []*store) {
 		}
 		var receiverIDs []uint64
 		for _, s := range receivers {
-			if s.getUtilization(g.sizeBytes) <= donor.getUtilization(0)-fillingEndMargin && s.hasRoomFor(g.sizeBytes) && b.CanReceive(s.record.Id) {
+			if s.canRelieve(donor, g.sizeBytes) && b.CanReceive(s.record.Id) {
 				receiverIDs = append(receiverIDs, s.record.Id)
 			}
 		}
@@ -205,6 +214,13 @@ func (b balancer) shedBytes(donor *store, groups []*group, receivers []*store) {
 		donor.updateFilling(b.utilization, b.now)
 		slices.SortFunc(receivers, compareUtilization)
 	}
+}
+
+// canRelieve reports whether the store, with sizeBytes more, is still clearly emptier than donor. So the moves come to an end.
+func (s *store) canRelieve(donor *store, sizeBytes uint64) bool {
+	hasMoreSpace := !s.refusesImports() && s.status.DiskAvailableBytes > 4*donor.status.DiskAvailableBytes+s.incomingBytes+sizeBytes
+	return s.hasRoomFor(sizeBytes) &&
+		(s.getUtilization(sizeBytes) <= donor.getUtilization(0)-fillingEndMargin || (donor.blocksImports() && hasMoreSpace))
 }
 
 // canLeave is isMovable, except that donor's own replica may lag for lack of space, and that low space overrides a pin.

@@ -150,3 +150,16 @@ func TestDegradedStoreGainsNothingAndReturnsGradually(t *testing.T) {
 		require.InDelta(t, 100, s.countLeaders()[0], 15)
 	}
 }
+
+// A group whose majority refuses a payload never grows, so its size cannot be what moves it.
+func TestEmptyReplicasLeaveStoresThatRefusePayloads(t *testing.T) {
+	t.Parallel()
+	s := newDiskSimulation(t, slices.Repeat([]uint64{62}, 7)...)
+	s.createGroups(40)
+	for _, node := range s.nodes[5:] {
+		node.capacityBytes, node.status.Space = 200<<20, api.SpaceLargeImportsRefused
+	}
+	s.run(30 * time.Second)
+	s.requireConverged()
+	require.Empty(t, append(s.nodes[5].listUserGroups(), s.nodes[6].listUserGroups()...))
+}

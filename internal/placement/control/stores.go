@@ -44,6 +44,7 @@ type store struct {
 type tally struct {
 	memberCount             int // groups that have or should have a member here
 	incomingCount           int // groups that should have a voter here and have none yet
+	outgoingCount           int // groups that have a member here and should not
 	leaderCount             int
 	leaderLoad, replicaLoad uint64
 	writeLoad               uint64 // records per second, those of led groups times leaderWriteWeight
@@ -157,7 +158,9 @@ func (c *Controller) countGroup(g *group) {
 	if !g.isOnTarget {
 		for _, member := range g.config.Members {
 			if !slices.Contains(g.target, member.StoreId) {
-				c.getStore(member.StoreId).memberCount++
+				s := c.getStore(member.StoreId)
+				s.memberCount++
+				s.outgoingCount++
 			}
 		}
 	}
