@@ -278,7 +278,8 @@ func (p *Permit) finishLocked(now time.Time, class *classQueue) {
 	free := func() {
 		q.heldBytes, q.hasPartialPermit = q.heldBytes-p.heldBytes, q.hasPartialPermit && p.heldBytes == p.request.CostBytes
 	}
-	if idleSeconds > 0 && q.Scheduler.hasSmallWrites(now) {
+	// Small writes wait for the requests of ClassQuorum, so idling after those would not protect them.
+	if idleSeconds > 0 && p.request.Class != ClassQuorum && q.Scheduler.hasSmallWrites(now) {
 		q.dispatchAfter(time.Duration(idleSeconds*float64(time.Second)), free)
 	} else {
 		free()
