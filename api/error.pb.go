@@ -228,8 +228,10 @@ type Error struct {
 	Snapshot *Snapshot `protobuf:"bytes,7,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// With CODE_RETENTION_LIMIT, the most data and metadata bytes that an append could have had.
 	AvailableBytes *uint64 `protobuf:"varint,8,opt,name=available_bytes,json=availableBytes,proto3,oneof" json:"available_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With CODE_NOT_LEADER: the node is degraded, so it hands over its other leaderships too.
+	NodeDegraded  bool `protobuf:"varint,9,opt,name=node_degraded,json=nodeDegraded,proto3" json:"node_degraded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -318,6 +320,13 @@ func (x *Error) GetAvailableBytes() uint64 {
 	return 0
 }
 
+func (x *Error) GetNodeDegraded() bool {
+	if x != nil {
+		return x.NodeDegraded
+	}
+	return false
+}
+
 // Snapshot locates an application snapshot.
 type Snapshot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -378,7 +387,7 @@ var File_api_error_proto protoreflect.FileDescriptor
 const file_api_error_proto_rawDesc = "" +
 	"\n" +
 	"\x0fapi/error.proto\x12\n" +
-	"sidelog.v1\"\xd5\x02\n" +
+	"sidelog.v1\"\xfa\x02\n" +
 	"\x05Error\x12$\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x10.sidelog.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12-\n" +
@@ -388,7 +397,8 @@ const file_api_error_proto_rawDesc = "" +
 	"\vnext_offset\x18\x06 \x01(\x04R\n" +
 	"nextOffset\x120\n" +
 	"\bsnapshot\x18\a \x01(\v2\x14.sidelog.v1.SnapshotR\bsnapshot\x12,\n" +
-	"\x0favailable_bytes\x18\b \x01(\x04H\x00R\x0eavailableBytes\x88\x01\x01B\x12\n" +
+	"\x0favailable_bytes\x18\b \x01(\x04H\x00R\x0eavailableBytes\x88\x01\x01\x12#\n" +
+	"\rnode_degraded\x18\t \x01(\bR\fnodeDegradedB\x12\n" +
 	"\x10_available_bytes\"G\n" +
 	"\bSnapshot\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12#\n" +

@@ -32,6 +32,7 @@ func (m *Error) CloneVT() *Error {
 	r.FirstOffset = m.FirstOffset
 	r.NextOffset = m.NextOffset
 	r.Snapshot = m.Snapshot.CloneVT()
+	r.NodeDegraded = m.NodeDegraded
 	if rhs := m.AvailableBytes; rhs != nil {
 		tmpVal := *rhs
 		r.AvailableBytes = &tmpVal
@@ -95,6 +96,9 @@ func (this *Error) EqualVT(that *Error) bool {
 	if p, q := this.AvailableBytes, that.AvailableBytes; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if this.NodeDegraded != that.NodeDegraded {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -156,6 +160,16 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NodeDegraded {
+		i--
+		if m.NodeDegraded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.AvailableBytes != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.AvailableBytes))
@@ -284,6 +298,9 @@ func (m *Error) SizeVT() (n int) {
 	}
 	if m.AvailableBytes != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.AvailableBytes))
+	}
+	if m.NodeDegraded {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -530,6 +547,26 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AvailableBytes = &v
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodeDegraded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NodeDegraded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -874,6 +911,26 @@ func (m *Error) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AvailableBytes = &v
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodeDegraded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NodeDegraded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -66,6 +66,8 @@ type node struct {
 	pingTime     atomic.Int64
 	isPinging    atomic.Bool
 	isSuspected  atomic.Bool
+	// leadershipLossTime is readClock() at the last recordLeadershipLoss, or 0.
+	leadershipLossTime atomic.Int64
 	// isAdvertised is set once a route has named address. Until then it may be an alias of any node.
 	isAdvertised atomic.Bool
 	// foreignRefusal is set while a node of another cluster answers at address.
@@ -178,6 +180,7 @@ func (n *node) ping(startTime int64) {
 	case codes.Unavailable, codes.DeadlineExceeded, codes.Canceled:
 		if n.answerTime.Load() < startTime {
 			n.isSuspected.Store(true)
+			n.recordLeadershipLoss()
 			n.recheckConnections()
 		}
 		if !isFromForeignNode(err) {

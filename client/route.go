@@ -16,6 +16,8 @@ const (
 	minRefreshInterval = 500 * time.Millisecond
 	// refreshAfter is longer than an election, so a node failure alone causes no lookups.
 	refreshAfter = 5 * time.Second
+
+	minLeadershipLossInterval = time.Second
 )
 
 // route is an immutable view of where a group lives.
@@ -24,6 +26,22 @@ type route struct {
 	replicas []*node
 	// leader is nil if unknown.
 	leader *node
+	// leaderTime is leader.readClock() when the leader became known.
+	leaderTime int64
+}
+
+// isLeaderStale reports whether the leader has probably lost its leaderships since it became known.
+func (r *route) isLeaderStale() bool {
+	return r.leader != nil && r.leaderTime < r.leader.leadershipLossTime.Load()
+}
+
+// recordLeadershipLoss makes the routes to n stale, so that each of its groups does not wait
+// for a slow or silent node to learn that it has moved. The groups that n still leads are
+// redirected to it once, at most every minLeadershipLossInterval.
+func (n *node) recordLeadershipLoss() {
+	if now, last := n.readClock(), n.leadershipLossTime.Load(); last == 0 || now-last >= int64(minLeadershipLossInterval) {
+		n.leadershipLossTime.Store(now)
+	}
 }
 
 // probeResult is the leader that a replica named.
@@ -43,6 +61,7 @@ func (g *Group) setRoute(replicaAddresses []string, leaderAddress string) {
 	}
 	if leaderAddress != "" {
 		next.leader = g.client.getNode(leaderAddress)
+		next.leaderTime = next.leader.readClock()
 	}
 	g.route.Store(next)
 }
@@ -51,10 +70,10 @@ func (g *Group) setRoute(replicaAddresses []string, leaderAddress string) {
 // costs one more redirect.
 func (g *Group) setLeader(leader *node) {
 	current := g.route.Load()
-	if current.leader == leader {
+	if current.leader == leader && !current.isLeaderStale() {
 		return
 	}
-	next := &route{replicas: current.replicas, leader: leader}
+	next := &route{replicas: current.replicas, leader: leader, leaderTime: leader.readClock()}
 	if !slices.Contains(current.replicas, leader) {
 		next.replicas = append(slices.Clip(current.replicas), leader)
 		g.startRefresh()

@@ -30,7 +30,9 @@ func (g *Group) newLeaderRouter() *leaderRouter {
 
 func (r *leaderRouter) chooseNode() *node {
 	route := r.group.route.Load()
-	if route.leader != nil && route.leader.isUsable() {
+	if route.isLeaderStale() {
+		r.replicaIndex = slices.Index(route.replicas, route.leader) + 1
+	} else if route.leader != nil && route.leader.isUsable() {
 		return route.leader
 	}
 	// A replica that leads answers without a hint, so it is assumed to lead until it refuses.
@@ -60,6 +62,9 @@ func (r *leaderRouter) shouldAbandon(target *node, stall *stall) bool {
 func (r *leaderRouter) recordFailure(target *node, failure *api.Error, failingFor time.Duration) *api.Error {
 	if final := r.group.checkRoute(failure, failingFor); final != nil {
 		return final
+	}
+	if failure.NodeDegraded {
+		target.recordLeadershipLoss()
 	}
 	if failure.Code != api.Code_CODE_OVERLOADED {
 		r.replicaIndex = slices.Index(r.group.route.Load().replicas, target) + 1

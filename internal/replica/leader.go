@@ -145,6 +145,7 @@ func (r *replica) stopLeading(refusal *api.Error) {
 
 func (r *replica) newNotLeaderError() *api.Error {
 	err := api.Refusedf(api.Code_CODE_NOT_LEADER, "node %s does not lead group %s", r.set.getOwnAddress(), r.getTarget())
+	err.NodeDegraded = r.set.Host.GetStore(r.set.StoreID).Degraded
 	if r.raft.GetLeaderID() != 0 && r.raft.GetLeaderID() != r.id {
 		err.LeaderAddress = r.set.Host.GetAddress(r.leaderStore)
 	}
