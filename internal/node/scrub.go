@@ -106,7 +106,7 @@ func (n *Node) findDamage(groupID uint64, suspects []*pb.EntryRange) (damaged []
 	step := logstore.ScrubResult{NextIndex: 1}
 	for _, suspect := range suspects {
 		for err == nil && step.NextIndex != 0 && (step.NextIndex <= suspect.Last || len(step.Damaged) > 0) {
-			err = n.files.ScheduleRead(n.ctx, sidestore.PriorityUrgent, damageSearchBytes, func() (err error) {
+			err = n.files.ScheduleRead(n.ctx, sidestore.PriorityBackground, damageSearchBytes, func() (err error) {
 				step, err = n.store.ScrubEntries(groupID, max(step.NextIndex, suspect.First), damageSearchBytes)
 				return err
 			})

@@ -15,7 +15,8 @@ const (
 	// baselineFactor times the baseline's tail is the lowest target.
 	baselineFactor = 1.25
 	// A resource is not the cause of late writes while bulk traffic adds less than negligibleShare of the target to its mean delay.
-	negligibleShare = 0.125
+	// A sync passes a disk's queue more than once, so a disk gets diskNegligibleShare unless it stalls.
+	negligibleShare, diskNegligibleShare, saturationShare = 0.125, 0.18, 0.25
 	// The changes of a bound in one controlInterval.
 	slowGrowth, fastGrowth, maxDecrease = 0.02, 0.12, 0.3
 )
@@ -28,6 +29,9 @@ type Resource struct {
 	// keep the resource busy, and is lower than that only while there are small writes.
 	// If all three are equal, as for memory, the bound is exact and the resource is never left idle.
 	MinBytes, InitialBytes, MaxBytes int64
+	// IsDisk says that the resource is saturated as soon as a queue forms. A bound above half of
+	// InitialBytes then falls if it adds saturationShare of the target, which would buy no bandwidth.
+	IsDisk bool
 	// IsCommitPath says that the resource is held from proposal to commit. Its delay
 	// is then the writes' whole latency. A group without a quorum keeps its
 	// permits, so one group gets no further permit while it holds half of the bound.
@@ -168,6 +172,9 @@ func (c *Controller) computeChangeLocked(writes, delays *histogram) float64 {
 	scale := math.Sqrt(c.limitBytes / float64(c.resource.InitialBytes))
 	growth := min(slowGrowth/scale, fastGrowth)
 	negligibleDelay := negligibleShare * float64(target)
+	if c.resource.IsDisk && delays.getP99() < target {
+		negligibleDelay = diskNegligibleShare * float64(target)
+	}
 	if headroom := 1 - float64(c.getAddedDelayLocked())/negligibleDelay; headroom > 0 {
 		return max(fastGrowth*headroom, growth)
 	}
@@ -177,6 +184,8 @@ func (c *Controller) computeChangeLocked(writes, delays *histogram) float64 {
 	switch tail := max(writes.getP99(), delays.getP99()); {
 	case tail > target && float64(c.lastingDelay-c.baseline.mean) > negligibleDelay:
 		return -min(1-float64(target)/float64(tail)+scale*fastGrowth, maxDecrease)
+	case c.resource.IsDisk && 2*c.limitBytes > float64(c.resource.InitialBytes) && float64(c.getAddedDelayLocked()) > saturationShare*float64(target):
+		return -slowGrowth
 	case c.holdCount > 0:
 		return 0
 	default:

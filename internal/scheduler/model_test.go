@@ -16,7 +16,7 @@ const (
 	quotaPeriod = 100 * ms
 )
 
-var testDisk = Resource{Name: "disk", MinBytes: 8 << 10, InitialBytes: 2 * mebibyte, MaxBytes: 16 * mebibyte}
+var testDisk = Resource{Name: "disk", MinBytes: 8 << 10, InitialBytes: 2 * mebibyte, MaxBytes: 16 * mebibyte, IsDisk: true}
 
 // modelDevice serves one FIFO queue at a fixed bandwidth. If it has a quota, a
 // write that exceeds the budget of a quotaPeriod stops all writes until the next one.

@@ -49,8 +49,9 @@ type classQueue struct {
 	// virtualTime advances by the granted bytes divided by the class's weight.
 	virtualTime float64
 	// waiting is sorted by finishTag. grantedTag is the highest one that was granted.
-	waiting    []*Permit
-	grantedTag int64
+	waiting      []*Permit
+	grantedTag   int64
+	runningCount int
 	// groups holds the groups that have a permit or wait for one.
 	groups map[uint64]*groupShare
 	// meanDuration is a moving average over the operations, without their stalls.
@@ -149,6 +150,11 @@ func (q *Queue) GetStats() Stats {
 }
 
 func (q *Queue) dispatchLocked(now time.Time) {
+	// Small writes wait for these requests, so no pause protects them. One at a time passes the bound.
+	if quorum := &q.classes[ClassQuorum]; len(quorum.waiting) > 0 && quorum.runningCount == 0 && !q.resource.isFixed() && (q.isPaused || q.hasPartialPermit) {
+		permit := quorum.removeWaiting(0)
+		q.grantLocked(now, permit, permit.request.CostBytes)
+	}
 	for !q.isPaused {
 		class := q.selectClassLocked()
 		if class == nil {
@@ -219,6 +225,7 @@ func (q *Queue) grantLocked(now time.Time, p *Permit, heldBytes int64) {
 	q.virtualTime = class.virtualTime
 	class.virtualTime += float64(costBytes) / classes[p.request.Class].weight
 	class.grantedTag = max(class.grantedTag, p.finishTag)
+	class.runningCount++
 	class.stats.GrantedCount++
 	class.stats.GrantedBytes += costBytes
 	class.stats.WaitTime += now.Sub(p.startTime)
@@ -273,6 +280,7 @@ func (p *Permit) finishLocked(now time.Time, class *classQueue) {
 		// A stall of the resource is not the operation's cost.
 		duration = min(duration, 2*class.meanDuration)
 	}
+	class.runningCount--
 	class.meanDuration += (duration - class.meanDuration) / 4
 	idleSeconds := min(duration.Seconds()*(costBytes/float64(p.heldBytes)-1), costBytes/minBytesPerSecond)
 	free := func() {

@@ -83,6 +83,18 @@ func TestFewTinyRequestsPassARunningLargeOne(t *testing.T) {
 	})
 }
 
+func TestQuorumNeitherCausesNorAwaitsIdleTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue, startTime := New(0).NewQueue(Resource{MinBytes: 8 << 10, InitialBytes: 8 << 10, MaxBytes: mebibyte}), time.Now()
+		queue.Scheduler.RecordActivity(startTime)
+		for _, class := range []Class{ClassQuorum, ClassImport, ClassQuorum, ClassQuorum} {
+			require.NoError(t, queue.Run(t.Context(), Request{Class: class, CostBytes: mebibyte}, func() error { time.Sleep(ms); return nil }))
+		}
+		require.Equal(t, 4*ms, time.Since(startTime))
+		require.False(t, isGranted(queue.Submit(Request{Class: ClassImport, CostBytes: mebibyte})))
+	})
+}
+
 func TestCancelledAndFinishedRequestsLeaveNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		queue, random := New(0).NewQueue(testDisk), rand.New(rand.NewPCG(1, 1))

@@ -15,7 +15,7 @@ import (
 )
 
 // diskResource has a minimum at which 1 MiB writes of 0.5 ms stay below a quota of 16 MiB/s.
-var diskResource = scheduler.Resource{Name: "disk", MinBytes: 8 << 10, InitialBytes: 2 << 20, MaxBytes: 16 << 20}
+var diskResource = scheduler.Resource{Name: "disk", MinBytes: 8 << 10, InitialBytes: 2 << 20, MaxBytes: 16 << 20, IsDisk: true}
 
 // Config configures a Volume.
 type Config struct {
