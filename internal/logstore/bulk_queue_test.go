@@ -1,11 +1,14 @@
 package logstore
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -88,4 +91,16 @@ func TestBulkWritesWaitForTheDiskAndPayTheirSize(t *testing.T) {
 	permit.Release()
 	<-durable
 	require.EqualValues(t, bulk.sizeBytes, queue.GetStats().Classes[scheduler.ClassAppend].GrantedBytes)
+}
+
+func TestStalledCommitLeavesTheDiskToMaintenance(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := scheduler.New(0).NewQueue(scheduler.Resource{MinBytes: 1 << 10, InitialBytes: 1 << 20, MaxBytes: 1 << 20})
+		pacing, bulk := writerPacing{queue: queue}, bulkQueue{groups: map[uint64]*bulkGroup{}}
+		require.True(t, bulk.add(newSizedWrite(1, 4_000_000)))
+		require.Len(t, pacing.addBulkWrites(nil, 0, &bulk), 1)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		require.NoError(t, queue.Run(ctx, scheduler.Request{Class: scheduler.ClassMaintenance, CostBytes: 512 << 10}, func() error { return nil }))
+	})
 }

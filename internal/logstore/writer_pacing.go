@@ -10,6 +10,9 @@ import (
 // minBulkBatchBytes keeps a sync worthwhile when the disk's bound is lower.
 const minBulkBatchBytes = 256 << 10
 
+// permitTimeout keeps a commit that waits for space from stopping the flushes and rewrites that free it (I15).
+const permitTimeout = 250 * time.Millisecond
+
 // writerPacing connects a Writer to the disk's queue. The Writer cannot wait for a permit,
 // because small writes share its batches, so it commits those until the permit is granted.
 type writerPacing struct {
@@ -30,7 +33,7 @@ func (p *writerPacing) addBulkWrites(batch []*Write, smallBytes int, bulk *bulkQ
 		limitBytes, _ := p.queue.GetLimit(now)
 		p.costBytes = bulk.measureBatch(min(max(limitBytes, minBulkBatchBytes, int64(smallBytes)), maxBatchBytes/2))
 		p.queue.RecordUse(now, p.costBytes < bulk.sizeBytes)
-		p.permit = p.queue.Submit(scheduler.Request{Class: scheduler.ClassAppend, CostBytes: p.costBytes, OnGrant: p.onGrant})
+		p.permit = p.queue.Submit(scheduler.Request{Class: scheduler.ClassAppend, CostBytes: p.costBytes, MaxHoldTime: permitTimeout, OnGrant: p.onGrant})
 	}
 	select {
 	case <-p.permit.Granted():

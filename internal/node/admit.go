@@ -9,7 +9,7 @@ import (
 	"github.com/milvale/sidelog/internal/scheduler"
 )
 
-// An AppendPermit expires after permitTimeoutFactor times the latency target.
+// An AppendPermit expires after permitTimeoutFactor times the latency target, so that a group without a quorum stops no other.
 const permitTimeoutFactor = 5
 
 // newAppendQueue bounds the bulk inline bytes between proposal and commit. They share the workers'
@@ -19,20 +19,8 @@ func newAppendQueue(s *scheduler.Scheduler, budget memory.Budget) *scheduler.Que
 	return s.NewQueue(scheduler.Resource{Name: "appends", MinBytes: 256 << 10, InitialBytes: min(2<<20, maxBytes), MaxBytes: maxBytes, IsCommitPath: true})
 }
 
-// AppendPermit admits one bulk append. The zero value admits any other.
-type AppendPermit struct {
-	permit *scheduler.Permit
-	// expiration returns the bytes of a group that does not commit, which must not stop the others.
-	expiration *time.Timer
-}
-
-// Release ends the permit.
-func (p AppendPermit) Release() {
-	if p.permit != nil {
-		p.expiration.Stop()
-		p.permit.Release()
-	}
-}
+// AppendPermit admits one bulk append. It is nil for any other.
+type AppendPermit = *scheduler.Permit
 
 // GetScheduler returns the scheduler of the node's resources.
 func (n *Node) GetScheduler() *scheduler.Scheduler { return n.scheduler }
@@ -64,13 +52,16 @@ func (t writeTimer) recordCommit(s *scheduler.Scheduler) {
 func (n *Node) AdmitAppend(ctx context.Context, request *api.AppendRequest) (AppendPermit, error) {
 	sizeBytes := getInlineBytes(request)
 	if !api.IsBulk(sizeBytes, len(request.Records)) {
-		return AppendPermit{}, nil
+		return nil, nil
 	}
 	// Append refuses a request whose group is unknown.
 	target, _ := n.resolveTarget(request)
-	permit, err := n.appendQueue.Acquire(ctx, scheduler.Request{Class: scheduler.ClassAppend, GroupID: target.GroupID, CostBytes: int64(sizeBytes)})
+	permit, err := n.appendQueue.Acquire(ctx, scheduler.Request{
+		Class: scheduler.ClassAppend, GroupID: target.GroupID, CostBytes: int64(sizeBytes),
+		MaxHoldTime: permitTimeoutFactor * n.appendQueue.Controller.GetStats().Target,
+	})
 	if err != nil {
-		return AppendPermit{}, api.Refusedf(api.Code_CODE_OVERLOADED, "node %s did not admit an append of %d bytes in time: %v", n.config.Address, sizeBytes, err)
+		return nil, api.Refusedf(api.Code_CODE_OVERLOADED, "node %s did not admit an append of %d bytes in time: %v", n.config.Address, sizeBytes, err)
 	}
-	return AppendPermit{permit, time.AfterFunc(permitTimeoutFactor*n.appendQueue.Controller.GetStats().Target, permit.Release)}, nil
+	return permit, nil
 }

@@ -21,6 +21,8 @@ type Request struct {
 	// GroupID is 0 for work that belongs to no group.
 	GroupID   uint64
 	CostBytes int64
+	// MaxHoldTime, if set, releases the permit that long after its grant, for a holder that may stall.
+	MaxHoldTime time.Duration
 	// OnGrant, if set, is called on a new goroutine if the permit is granted after Submit has returned.
 	OnGrant func()
 }
@@ -73,7 +75,8 @@ type Permit struct {
 	finishTag int64
 	granted   chan struct{}
 	// startTime is the time of Submit, and then that of the grant.
-	startTime time.Time
+	startTime  time.Time
+	expiration *time.Timer
 	// heldBytes is 0 until the grant.
 	heldBytes             int64
 	isReleased, hadToWait bool
@@ -230,6 +233,9 @@ func (q *Queue) grantLocked(now time.Time, p *Permit, heldBytes int64) {
 	class.stats.GrantedBytes += costBytes
 	class.stats.WaitTime += now.Sub(p.startTime)
 	p.startTime = now
+	if p.request.MaxHoldTime > 0 {
+		p.expiration = time.AfterFunc(p.request.MaxHoldTime, p.Release)
+	}
 	close(p.granted)
 	if p.hadToWait && p.request.OnGrant != nil {
 		go p.request.OnGrant()
@@ -258,6 +264,9 @@ func (p *Permit) Release() {
 		return
 	}
 	p.isReleased = true
+	if p.expiration != nil {
+		p.expiration.Stop()
+	}
 	class, now := &q.classes[p.request.Class], time.Now()
 	p.group.heldBytes -= p.heldBytes
 	if p.group.permitCount--; p.group.permitCount == 0 {
