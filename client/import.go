@@ -82,7 +82,7 @@ type ImportOptions struct {
 	// Change the ID to import the same files again. Readers get it as Record.JobId.
 	JobID string
 	// MaxInFlight bounds the files that are being read, sent or committed. If it
-	// is 0, the bound is DefaultMaxImportsInFlight, and a small file counts as a fraction.
+	// is 0, the bound grows from DefaultMaxImportsInFlight with the groups' leaders, and a small file counts as a fraction.
 	MaxInFlight int
 	// MaxBytesPerSecond, unless it is 0, limits the rate at which files are sent.
 	MaxBytesPerSecond int64

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,7 +18,10 @@ const (
 	// maxGroupChecks bounds the groups that are checked or probed at once.
 	maxGroupChecks = 64
 	// unitsPerSlot is how many small files count as one large file, unless MaxInFlight is set.
-	unitsPerSlot = 8
+	unitsPerSlot = 4
+	// slotsPerLeader keeps a queue at each leader, although the files fall on them unevenly.
+	slotsPerLeader  = 16
+	maxDefaultSlots = 128
 	// minUploadBytesPerSecond bounds the slots of an import with a rate limit, because nodes admit few slow uploads.
 	minUploadBytesPerSecond = 8 << 20
 	// stalledFilesPerSlot bounds the memory of stalled files.
@@ -52,20 +56,14 @@ type importScheduler struct {
 func runImport(ctx context.Context, plan *ImportPlan, isDryRun bool) {
 	s := &importScheduler{
 		ImportPlan: plan, isDryRun: isDryRun, events: make(chan func(), maxGroupChecks), unfinishedCount: len(plan.groups),
-		freeUnits: plan.options.MaxInFlight, maxFileUnits: 1, isHeld: plan.options.FailedCheckScope == BlockImport && !isDryRun,
+		stalls: newStallTracker(), isHeld: plan.options.FailedCheckScope == BlockImport && !isDryRun,
 	}
-	if slotCount := int64(DefaultMaxImportsInFlight); s.freeUnits == 0 {
-		if limit := plan.options.MaxBytesPerSecond; limit > 0 {
-			slotCount = min(slotCount, 2+limit/minUploadBytesPerSecond)
-		}
-		s.freeUnits, s.maxFileUnits = int(slotCount)*unitsPerSlot, unitsPerSlot
-	}
-	s.maxStalledUnits, s.stalls = stalledFilesPerSlot*s.freeUnits, newStallTracker()
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	defer s.cancel(nil)
 	lookupContext, cancelLookup := context.WithTimeout(ctx, plan.options.Timeout)
 	plan.lookUpGroups(lookupContext)
 	cancelLookup()
+	s.initializeSlots()
 	plan.progress.record()
 	for _, group := range plan.groups {
 		g := &groupRun{groupPlan: group}
@@ -76,6 +74,24 @@ func runImport(ctx context.Context, plan *ImportPlan, isDryRun bool) {
 		}
 	}
 	s.run()
+}
+
+func (s *importScheduler) initializeSlots() {
+	if s.freeUnits, s.maxFileUnits = s.options.MaxInFlight, 1; s.freeUnits == 0 {
+		leaders := make(map[*node]bool)
+		for _, g := range s.groups {
+			if g.group != nil {
+				route := g.group.route.Load()
+				leaders[cmp.Or(route.leader, route.replicas[0])] = true
+			}
+		}
+		slotCount := int64(min(max(slotsPerLeader*len(leaders), DefaultMaxImportsInFlight), maxDefaultSlots))
+		if limit := s.options.MaxBytesPerSecond; limit > 0 {
+			slotCount = min(slotCount, 2+limit/minUploadBytesPerSecond)
+		}
+		s.freeUnits, s.maxFileUnits = int(slotCount)*unitsPerSlot, unitsPerSlot
+	}
+	s.maxStalledUnits = stalledFilesPerSlot * s.freeUnits
 }
 
 func (s *importScheduler) run() {
