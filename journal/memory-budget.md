@@ -23,7 +23,7 @@ collector's sawtooth; the peaks of the three nodes were 281-313 and 286-354 MiB.
 ## Shares
 
 Fixed shares, not one shared counter: a reserve then needs no policy, and a holder of one share never waits for the same one. The cost
-is that a load of one kind cannot use the others' memory. The collector gets it instead. The shares sum to 51/64.
+is that a load of one kind cannot use the others' memory. The collector gets it instead. The shares sum to 51/64. For clients this was wrong; see "Backpressure instead of refusals".
 
 ## Requests
 
@@ -66,12 +66,6 @@ computes the largest table size at which all its tables fit, from running sums, 
 repeated. A leader judges by its own node, so a follower with a smaller budget than its peers can exceed its share. A truncation still
 writes the whole table, but the tables' sum is bounded.
 
-## Not covered
-
-- The charges for connections, calls and subscriptions are estimates, not measurements of each object.
-- Frames below 256 KiB from peers are bounded per connection, and the peers' connections by count, not by a share.
-- The admin can create more groups than the budget holds. The node then warns.
-
 ## Independent review
 
 | Finding, on real processes | Result |
@@ -79,11 +73,85 @@ writes the whole table, but the tables' sum is bounded.
 | 200 concurrent `UploadStream` calls of 3 MiB: 104 failed with the default budget, 178 with 512 MiB, none with 99022a9. An upload of unknown size got `ready` before any admission, so all sent at once and the waiting pool refused them in the middle of their data. | Such uploads queue for a slot before `ready`. That alone left 8 failures with `-race`, where slow uploads give up their tickets and return together, so an admitted upload now overdraws the waiting pool. The transfer admission bounds that, and the upload limit bounds duplicates that are only hashed. `TestUploadsOfUnknownSizeWaitBeforeTheySend`, `TestAdmittedUploadWaitsEvenIfThePoolsAreFull` |
 | By reading: an upload that queued for 10 s behind earlier ones counted as stalled. | Its timeout is 10 minutes. No test. |
 | 2,000 idle `Tail` calls filled the calls' share of three 512 MiB nodes for good. `OpenGroup`, `GetStatus` and uploads timed out, so a new client could not truncate. | Other calls get an eighth more, and `ResolveGroups` the reserve. `TestIdleSubscriptionsLeaveRoomForOtherCalls` |
-| 400 `AppendStream` calls with one append of 48 KiB in flight each: 151 ended with `overloaded` on the default budget, none with 99022a9. Each waiting stream is charged its window, and up to 64 KiB it fills the small messages' reserve too. | Open. The changelog says to retry, which the Go client does. |
-| 100 HTTP downloads at 2 MiB/s: 36 got 503 on the default budget. | Open. The limit of 64 is documented; 99022a9 had 256. |
+| 400 `AppendStream` calls with one append of 48 KiB in flight each: 151 ended with `overloaded` on the default budget, none with 99022a9. Each waiting stream is charged its window, and up to 64 KiB it fills the small messages' reserve too. | Fixed below (M5). |
+| 100 HTTP downloads at 2 MiB/s: 36 got 503 on the default budget. | Fixed below (M7). |
 
 Found nothing: 60 clients with ordered asynchronous appends of mixed sizes and random timeouts, under pauses of the leader and of both
 followers, at 512 MiB and also with `-race` (order, exactly once, outcomes, and every pool empty afterwards); the largest batches beside
 small writes at 512 MiB; 20,000 groups, all subscribed, with 1,000 `Tail` calls on the default budget.
-- No speed was measured for this entry: neither the cost of the charges and of the scan of each append message, nor the gain of the
-  larger heap, nor the full load at `--memory 1GiB`.
+
+## Backpressure instead of refusals (794f207)
+
+The design above, released as e5d310c, refused ordinary clients while most of the budget was free. This section replaces its request
+pools, read-ahead goroutine, upload slots and 4 s limit on waits. Three real processes, default budget, one run each on a busy machine;
+the cells count failed clients.
+
+| Load on one node | 99022a9 | e5d310c | Now | Peak RSS now |
+|---|---|---|---|---|
+| M5: 400 streams, one append of 48 KiB in flight each | 0 | 161 | 0 | 406 MiB |
+| M5: 2,000 batches of 500 KB to one group | 1,709 (at 2,495 MiB) | 1,878 | 0 | 1,147 MiB |
+| M6: 3,000 connections | 0 | 956 | 0 | 133 MiB |
+| M6: `/metrics`, `status` and `truncate` after 5,000 connections | fail | fail | work | 190 MiB |
+| M7: 300 HTTP readers of 32 MiB at 5 MiB/s | 44 | 172 | 0 | 1,192 MiB |
+| M8: a pause of 3 s beside 20 replays | 0 | 1 | 0 | 400 MiB |
+| 4,000 streams of 256 B appends | 0 | 1,696 | 0 | 336 MiB |
+| 1,000 HTTP appends of 100 KiB | 765 | 0 | 0 | 572 MiB |
+| 400 Go clients; 400 uploads of unknown size; 1,000 reads of 1 MiB | 0 | 0 | 0 | 562, 557, 1,748 MiB |
+| 8,000 unary appends of 8 KiB to one group | 1,766 | 2,362 | 1,306 | 308 MiB |
+
+The last row is the group's limit on uncommitted bytes, not the budget. In the first, a 256 B probe's p50 went from 7 to 19 ms (99022a9:
+6 to 9 ms), with three other cases running on the same disk.
+
+**One ledger.** Five shares became one, whose pools have small reserves and borrow the rest. Bulk callers can wait, so they borrow only
+three quarters; the remainder is for what cannot wait. The scheduler's queue was not used: it has no growing charge, no borrowing
+between resources and no refusal, and it allocates a permit per request.
+
+**The window is the price of waiting.** 2,000 waiting batches fill 1 GiB of 512 KiB windows whatever is charged for them.
+
+| Option | Result |
+|---|---|
+| Charge the bytes that have arrived | The client decides how many those are. Not built. |
+| Stop reading the socket | gRPC interleaves all streams of a connection, so no message would complete. Not built. |
+| 64 KiB for every stream | One message per round trip for uploads and append streams. Not built. |
+| Insert `WINDOW_UPDATE` frames in a wrapper | Needs a second framer on the write path. Not built. |
+| **64 KiB, raised per stream in gRPC's `inFlow`** | Chosen. It writes two unexported fields through reflection, and has a contract test. |
+
+**Timeouts.** Any failed attempt used to count as a shortage, even a page that merely ended early, and every late holder was ended. Now
+a waiter must have waited 1 s, and holders are ended oldest first until it fits. Without the 4 s refusal, FIFO would again put a good
+reader behind hundreds of stalled ones, so a starving queue is served from both ends.
+
+**Connections.** An idle plaintext gRPC connection measures 20.6 KB, a quarter of its former charge.
+
+What failed:
+- Uploads of unknown size held their first message while they queued for admission, and admitted uploads waited for that memory until
+  they were ended as slow. Admitted uploads now go first.
+- A download's time slice first counted wall time. In one starved run, none of 400 unread downloads stalled within 30 s, presumably
+  because they shared a slow disk. The slice now counts the client's time.
+
+Speed, 2c17528 against 59d1938, three alternating runs on a quiet 32-core machine, windows of 4 to 6 s:
+
+| | Before | After |
+|---|---|---|
+| Peak small writes, 200 groups, 1000/s | 1,076, 1,205, 1,201 | 1,176, 1,210, 1,239 |
+| p99 at 150,000 writes/s, ms | 11.5, 8.8, 10.0 | 11.0, 8.9, 9.0 |
+| Import goodput with the defaults, MiB/s | 782, 791, 712 | 810, 691, 704 |
+
+The goodput ranges overlap, and the median is 10% lower; these runs cannot tell that from noise.
+
+## Garbage on a starved machine (M9)
+
+Busy loops on four cores did not reproduce it (24 runs, at most 400 MiB). Nodes at `nice 12` beside busy loops on ten cores did: 4 of 8
+runs exceeded 512 MiB, up to 598, and the new pools alone reached 725. `gctrace` showed mark phases of 400 to 600 ms with almost no
+assists, as when the runtime's CPU limiter is on, and the heap growing from 196 to 528 MB within one. Every charge was right; the excess
+was garbage. Large allocations now check the runtime's size, at most once per millisecond, and above a ceiling wait for a collection.
+The first 18 runs under the same starvation peaked at 386 to 411 MiB.
+
+`TestCatalogSurvivesCompaction/sideloaded` has another cause. It makes 2,000 catalog changes in sequence, each with two synced commits:
+10 ms per change on a busy machine and 85 ms on the starved one, against a timeout of 2 minutes. Growing the log by creating and deleting
+groups instead was no faster, and timed out too. This is open.
+
+## Not covered
+
+- The charges for calls, subscriptions, and TLS and HTTP connections are estimates.
+- Frames below 256 KiB are bounded per peer connection, not by a share. Charging them would queue heartbeats behind a stalled peer's large frames.
+- New groups are refused on a full node, but moved replicas are not, and a follower with a smaller budget than its leader can exceed its share for producers.

@@ -31,7 +31,7 @@ alternating runs. CPU is client plus server. Appends are 256 B, 100 per message;
 - An append costs 3.6 to 4.1 us of CPU for both ends in every variant.
 - Large socket buffers gain about 45% with many uploads.
 - A 2 MiB window speeds up a lone upload, but 200 uploads that wait for the disk could then buffer 400 MiB instead of
-  100 MiB. The smaller window stays. It caps one upload at 512 KiB per round trip, which matters on a long path.
+  100 MiB. The smaller window stays, and a stream now starts with 64 KiB (`memory-budget.md`). It caps one upload at 512 KiB per round trip, which matters on a long path.
 - Wrong guess: zeroing in gRPC's default pool would be visible. For received frames it is not. The own pool is kept
   for its size classes: the default has none between 32 KiB and 1 MiB, so a 256 KiB message occupies 1 MiB.
 

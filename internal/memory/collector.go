@@ -66,11 +66,12 @@ func TuneCollector(ctx context.Context, budget Budget, countReplicas func() int,
 			interval = busyInterval
 		}
 		budgetBytes := budget.GetLimitBytes(replicaCount)
-		if budget.isFull.Store(current.liveBytes+current.externalBytes > budgetBytes/4*3); budget.IsFull() {
+		// Beyond these bounds, externalBytes is payload chunks in transit or a sanitizer's shadow memory.
+		heapCeiling.limitBytes.Store(max(getAllowedBytes(budgetBytes, current)+budgetBytes/32, budgetBytes/2))
+		if budget.isFull.Store(current.liveBytes+min(current.externalBytes, budgetBytes/8) > budgetBytes/4*3); budget.IsFull() {
 			// Only a collection shows that memory has become free, and an idle node runs none.
 			rechecks.Do(func() { go runtime.GC() })
 		}
-		heapCeiling.limitBytes.Store(getAllowedBytes(budgetBytes, current) + budgetBytes/32)
 		nextBytes := chooseRuntimeLimit(budgetBytes, current)
 		if nextBytes+current.externalBytes > budgetBytes {
 			warnings.Do(func() {

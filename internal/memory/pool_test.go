@@ -26,7 +26,7 @@ func TestPoolsBorrowWhatIsNotReserved(t *testing.T) {
 	require.False(t, first.TryAcquire(1, PriorityBulk))
 	require.NoError(t, first.AcquireNow(200))
 	require.EqualError(t, first.AcquireNow(1), "no free memory for 1 more bytes of calls")
-	require.True(t, second.TryAcquire(50, PriorityBulk) && second.TryAcquire(50, PriorityBulk), "the reserve is not lent")
+	require.True(t, second.TryAcquire(40, PriorityBulk) && second.TryAcquire(60, PriorityBulk), "the reserve is not lent")
 	require.False(t, second.TryAcquire(1, PrioritySmall))
 	first.Release(900)
 	require.True(t, second.TryAcquire(800, PrioritySmall))
