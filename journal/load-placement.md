@@ -1,0 +1,71 @@
+# Placement by disk use and load
+
+Issue 12, faults O4 and O10. Commits abe8fb2 and a155062. The thresholds are in `docs/placement.md`.
+
+## Problem
+
+- O4: the allocator counted replicas and knew only "ok" or "full". A node with 200 MiB was "ok" while its headroom was
+  above 1 MiB, so it kept and gained leaderships although no payload fitted. An import survives a full follower, not a full leader.
+- O10: by reading, not by reproduction. After an outage the hot leaders sit on the survivors. Balancing by count skips
+  hot groups. Balancing by load needed 32 MiB/s (16,000 records/s) on one node for 3 minutes, and a new meta leader restarted
+  that timer. On 300 nodes, whose mean is 500 records/s, hardly any node but the hottest group's reaches it.
+- Sibling: a new replica's totals jump by the group's whole history, which the tracker took for load.
+
+## Disks
+
+| Option | Result |
+|---|---|
+| Weight replica counts by capacity | Not built. A disk of twice the size would get twice the ingress while all disks are empty, and ingress limits the imports. |
+| Balance the reported disk use | Not built. It includes reservations and garbage, and falls only after the removal, so one excess would be moved several times. |
+| Raise the space level after a refused payload | Not built. One oversized upload would stop all smaller ones. The refusal is only reported (`large-imports-refused`). |
+| Balance assigned bytes over capacity, within a band | Chosen. Counts decide inside the band. |
+
+Simulation, 12 nodes of 100, 200 and 400 GiB, 600 groups growing to 68% of the total: every node ends between 60% and 78%, after
+467 moves (2,040 replicas), and a new controller then moves nothing. Without `shareMargin`, which keeps balancing by
+count from refilling the small disks, that test fails.
+
+Six processes, one with `--max-disk 200MiB`, 40 concurrent imports of 24 MiB into 40 groups, one run each:
+
+| Build | Failed imports | The small node 10 s later | `verify` |
+|---|---|---|---|
+| e5d310c | 3 | 20 replicas, 7 leaders, full | 10 lagging replicas |
+| abe8fb2 | 0 | It never got a replica | None lagging |
+| abe8fb2, limit set after the groups were created | 0 | Only the meta replica, no leader | None lagging |
+
+Wrong guesses:
+
+- That assigned bytes suffice. If two of three voters refuse a payload, the group never grows and never moves. Since a155062
+  a node that refuses imports gives up replicas of any size to nodes with four times its free space.
+- That the per-sweep quota of leaderships makes a return gradual. A node without replicas got 99 of its 100 leaderships within
+  4 s in the simulation, through the handovers of replica moves. It now receives 4 replicas at a time for a minute.
+
+## Hot leaders
+
+The record rate is a second signal, with a time constant of 4 s. Payload bytes keep their minute, because one import says
+little about the next. Only a leader measures, since a follower cannot tell catch-up from load, and the controller keeps the
+former leader's rate meanwhile. A rate is reported when it changes by an eighth and by 16 records/s, so idle groups cost nothing. Nodes
+of e5d310c report no rate. The weight of 3 for a led record is an estimate from message counts, not a measurement.
+
+The hottest group is not moved: it overloads any node, and its transfer delays 15% of all writes. The other leaders leave its node.
+
+| Simulation: Zipf 1.1, 6,000 groups | Records/s led beside the hottest group | Transfers in 15 s | After 5 minutes of 10% noise |
+|---|---|---|---|
+| 30 nodes | 6,764, then 1,308 | 49 | 64 |
+| 300 nodes | 219, then 81 | 89 | 96 |
+
+12 processes, 2,000 groups, 20,000 writes/s, 28 s, one run each, on a machine with a load average above 100:
+
+| Build | Transfers | Busiest node, cores | p99, ms |
+|---|---|---|---|
+| Before | 0 | 0.63 | 50 |
+| After | 19, all in seconds 12 to 14 | 0.52 | 60 |
+
+The three seconds with transfers had a p99 of 51 to 60 ms, and the others 31 to 125 ms. No request failed. The noise exceeds any effect
+on latency, so **no latency gain is shown**. An idle second of the controller with 300 nodes and 20,000 groups took 6 and 9 ms before,
+and 5, 12 and 19 ms after, on the same loaded machine.
+
+## Not built: weights by machine speed
+
+On 30 machines, one to three with much CPU steal set the p99, and their ingress caps the goodput. Leaderships do not change a node's
+ingress. Only replica moves do, and their copies use the same links. No report carries a capacity: low throughput can also mean
+low demand. The next step would be to report steal or commit latency, and to scale `writeLoad` by it.
