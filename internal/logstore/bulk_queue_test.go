@@ -104,3 +104,12 @@ func TestStalledCommitLeavesTheDiskToMaintenance(t *testing.T) {
 		require.NoError(t, queue.Run(ctx, scheduler.Request{Class: scheduler.ClassMaintenance, CostBytes: 512 << 10}, func() error { return nil }))
 	})
 }
+
+func TestOnlyUncommittedEntriesAreTimed(t *testing.T) {
+	pacing := writerPacing{queue: scheduler.New(0).NewQueue(scheduler.Resource{})}
+	for commit, isTimed := range map[uint64]bool{4: true, 5: false} {
+		write := &Write{groupID: 1, operations: []operation{{entry: &Entry{Position: Position{Index: 5}, commit: commit}}}}
+		pacing.startWrite(write)
+		require.Equal(t, isTimed, !write.readyTime.IsZero(), "commit index %d", commit)
+	}
+}

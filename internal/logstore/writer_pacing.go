@@ -49,9 +49,10 @@ func (p *writerPacing) addBulkWrites(batch []*Write, smallBytes int, bulk *bulkQ
 	}
 }
 
-// startWrite times a sample of the writes that wait for no permit of their own.
+// startWrite times a sample of the writes that a commit may wait for, and that need no permit of their own.
+// No client waits for a new replica or for its catch-up.
 func (p *writerPacing) startWrite(write *Write) {
-	if p.queue.Scheduler.ShouldSampleWrite() && !write.isBulk() {
+	if p.queue.Scheduler.ShouldSampleWrite() && !write.isBulk() && slices.ContainsFunc(write.operations, isUncommittedEntry) {
 		write.readyTime = time.Now()
 	}
 }
@@ -72,6 +73,10 @@ func (p *writerPacing) finishBatch(writes []*Write) {
 		}
 		p.queue.RecordDelay(write.readyTime, now)
 	}
+}
+
+func isUncommittedEntry(op operation) bool {
+	return op.entry != nil && op.entry.commit < op.entry.Index
 }
 
 func (w *Write) hasInlineRecords() bool {
