@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"github.com/milvale/sidelog/internal/peer/pacing"
 	"net"
 	"slices"
 
@@ -18,6 +19,7 @@ func (n *node) dialSocket(ctx context.Context, index int) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	pacing.SetCongestion(conn)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.remotes[index] = conn.RemoteAddr()

@@ -11,6 +11,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"github.com/milvale/sidelog/internal/peer/pacing"
 	"io"
 	"net"
 	"slices"
@@ -59,6 +60,7 @@ func (s *server) acceptConnections(ctx context.Context, listener *net.TCPListene
 			wakeup.Sleep(ctx, acceptRetryDelay)
 			continue
 		}
+		pacing.SetCongestion(conn)
 		removePending := s.pending.add(conn)
 		go func() {
 			if err := s.dispatchConnection(ctx, conn, removePending); err != nil {
@@ -185,7 +187,9 @@ func (s *server) dialNode(ctx context.Context, address, protocol string) (net.Co
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	if s.credentials == nil {
-		return s.dialer.Dial(ctx, address, nil)
+		conn, err := s.dialer.Dial(ctx, address, nil)
+		pacing.SetCongestion(conn)
+		return conn, err
 	}
 	localExpiry := s.credentials.GetExpiry()
 	handshake := dial.NewTLSHandshake(address, s.credentials.NewDialConfig(protocol))

@@ -9,6 +9,7 @@ package tcpwindow
 
 import (
 	"crypto/tls"
+	"github.com/milvale/sidelog/internal/peer/pacing"
 	"net"
 	"net/netip"
 	"sync"
@@ -29,6 +30,7 @@ const (
 // Limiter limits the receive window of one connection. A nil Limiter does nothing.
 type Limiter struct {
 	socket syscall.RawConn
+	flow   *pacing.Flow
 
 	mutex sync.Mutex
 	// sampleTime and receivedBytes are from the last adjustment.
@@ -50,7 +52,7 @@ func NewLimiter(conn net.Conn) *Limiter {
 	if err != nil {
 		return nil
 	}
-	return &Limiter{socket: socket}
+	return &Limiter{socket: socket, flow: pacing.Wrap(conn)}
 }
 
 // IsWithinHost reports whether both ends of conn are on this host, so that it has no link to congest.
@@ -66,6 +68,10 @@ func (l *Limiter) Adjust() {
 		return
 	}
 	defer l.mutex.Unlock()
+	if pacing.IsEnabled {
+		l.flow.Adjust()
+		return
+	}
 	now := time.Now()
 	if now.Before(l.nextTime) {
 		return

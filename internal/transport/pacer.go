@@ -8,6 +8,7 @@ package transport
 
 import (
 	"context"
+	"github.com/milvale/sidelog/internal/peer/pacing"
 	"math"
 	"net"
 	"sync"
@@ -93,6 +94,9 @@ func (p *pathPacer) getQueueingDelay() time.Duration {
 
 // IsSaturated reports whether the network limits this node's bulk traffic, so that another transfer would add only delay.
 func (t *Transport) IsSaturated() bool {
+	if pacing.IsEnabled {
+		return pacing.GetSetting("LSAT", 1) == 1
+	}
 	for _, p := range *t.peers.Load() {
 		if p.path.controller.isCongested() {
 			return true
@@ -144,6 +148,9 @@ func (t *Transport) probePaths() bool {
 func (p *peer) paceConn(ctx context.Context, conn net.Conn) net.Conn {
 	if tcpwindow.IsWithinHost(conn) {
 		return conn
+	}
+	if pacing.IsEnabled {
+		return pacing.Wrap(conn)
 	}
 	return &pacedConn{Conn: tcpwindow.Limit(conn), ctx: ctx, path: p.path.controller, node: p.transport.pacer}
 }
