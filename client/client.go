@@ -23,6 +23,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/dial"
+	"github.com/milvale/sidelog/internal/peer/pacing"
 )
 
 // DefaultMaxBufferedBytes is the default of Config.MaxBufferedBytes.
@@ -58,6 +59,7 @@ type Client struct {
 	cancel   context.CancelFunc
 	seeds    []*node
 	dialer   dial.Dialer
+	link     *pacing.Link
 	budget   *budget
 	// bulkBudget limits the bulk appends in budget.
 	bulkBudget *budget
@@ -92,6 +94,7 @@ func New(config Config) (*Client, error) {
 	c := &Client{
 		config:     config,
 		budget:     newBudget(cmp.Or(config.MaxBufferedBytes, DefaultMaxBufferedBytes)),
+		link:       pacing.NewClientLink(),
 		probeSlots: make(chan struct{}, maxConcurrentProbes),
 		nodes:      make(map[string]*node),
 		groups:     make(map[string]*Group),

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"github.com/milvale/sidelog/internal/peer/pacing"
 	"net"
 	"slices"
 
@@ -10,7 +9,6 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/dial"
-	"github.com/milvale/sidelog/internal/tcpwindow"
 )
 
 // dialSocket opens the socket of the connection with that index.
@@ -19,13 +17,12 @@ func (n *node) dialSocket(ctx context.Context, index int) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	pacing.SetCongestion(conn)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.remotes[index] = conn.RemoteAddr()
 	if index >= firstBulkConnection {
 		// This limits the queue that downloads build in the network. Nodes do the same for uploads.
-		return tcpwindow.Limit(conn), nil
+		return n.client.link.PaceReads(conn), nil
 	}
 	return conn, nil
 }

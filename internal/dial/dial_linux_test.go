@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/dial"
-	"github.com/milvale/sidelog/internal/tcpwindow"
+	"github.com/milvale/sidelog/internal/peer/pacing"
 )
 
 // silentIP accepts connections and never answers. The others send one byte, and keep the connection open.
@@ -102,7 +102,7 @@ func TestRecheckClosesOnlyIfAnotherIPAddressExists(t *testing.T) {
 func TestNamedConnectionSupportsWindowLimits(t *testing.T) {
 	conn := requireDial(t, newDialer(firstIP), startServers(t), nil, firstIP)
 	require.Implements(t, (*syscall.Conn)(nil), conn)
-	require.True(t, tcpwindow.IsWithinHost(conn))
+	require.True(t, pacing.IsWithinHost(conn))
 }
 
 // A resolver may return another subset of a name's IP addresses each time.

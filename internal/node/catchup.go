@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 
 	"github.com/milvale/sidelog/internal/replica"
+	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/sidestore"
 )
 
@@ -40,9 +41,9 @@ func (n *Node) startPieceRead(read *pieceRead) {
 
 // readPieces stops after replica.PieceBytes, because the estimates may be far too low (I8).
 func (n *Node) readPieces(read *pieceRead) error {
-	first, priority := read.pieces[0], sidestore.PriorityBackground
+	first, priority, class := read.pieces[0], sidestore.PriorityBackground, scheduler.ClassCatchUp
 	if first.IsUrgent {
-		priority = sidestore.PriorityUrgent
+		priority, class = sidestore.PriorityUrgent, scheduler.ClassQuorum
 	}
 	var totalBytes int64
 	err := n.files.ScheduleRead(n.ctx, priority, read.diskBytes, func() error {
@@ -58,5 +59,5 @@ func (n *Node) readPieces(read *pieceRead) error {
 	if err != nil {
 		return err
 	}
-	return n.transport.WaitToSend(n.ctx, first.StoreID, int(totalBytes))
+	return n.transport.WaitToSend(n.ctx, first.StoreID, class, int(totalBytes))
 }

@@ -192,6 +192,7 @@ func (n *Node) start(contents *logstore.Contents) error {
 	n.transport = transport.New(transport.Config{
 		StoreID: n.storeID, Address: n.config.Address, Dial: n.config.Dial, Handler: peerHandler{n}, Logger: n.config.Logger,
 		GetMinWireVersion: n.GetRequiredVersion, Memory: n.config.Memory, Clock: n.config.Clock, Degradation: n.degradation.Detector,
+		Scheduler: n.scheduler,
 	})
 	n.observeOwnClock()
 	n.transfer = transfer.New(transfer.Config{

@@ -6,9 +6,13 @@ import (
 	"net"
 
 	"github.com/milvale/sidelog/internal/logstore"
+	"github.com/milvale/sidelog/internal/peer/pacing"
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/transport"
 )
+
+// GetLink returns the link that paces the bulk data of peers and clients.
+func (n *Node) GetLink() *pacing.Link { return n.transport.GetLink() }
 
 // ServePeer serves an accepted connection that starts with transport.Magic, until it ends.
 func (n *Node) ServePeer(conn net.Conn) { n.transport.ServeConn(conn) }

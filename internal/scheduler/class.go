@@ -37,5 +37,8 @@ var classes = [ClassCount]struct {
 	ClassScrub:       {"scrub", 1},
 }
 
+// GetWeight returns the class's weight, for a resource that divides its bound without a Queue.
+func (c Class) GetWeight() float64 { return classes[c].weight }
+
 // String returns the class's label in metrics.
 func (c Class) String() string { return classes[c].name }

@@ -11,7 +11,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"github.com/milvale/sidelog/internal/peer/pacing"
 	"io"
 	"net"
 	"slices"
@@ -24,7 +23,6 @@ import (
 	"github.com/milvale/sidelog/internal/dial"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/security"
-	"github.com/milvale/sidelog/internal/tcpwindow"
 	"github.com/milvale/sidelog/internal/transport"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
@@ -60,7 +58,6 @@ func (s *server) acceptConnections(ctx context.Context, listener *net.TCPListene
 			wakeup.Sleep(ctx, acceptRetryDelay)
 			continue
 		}
-		pacing.SetCongestion(conn)
 		removePending := s.pending.add(conn)
 		go func() {
 			if err := s.dispatchConnection(ctx, conn, removePending); err != nil {
@@ -79,11 +76,14 @@ func (s *server) dispatchConnection(ctx context.Context, conn *net.TCPConn, remo
 	if err != nil {
 		return err
 	}
-	caller.socket, caller.window, caller.removePending = conn, tcpwindow.NewLimiter(conn), removePending
+	caller.socket, caller.removePending = conn, removePending
+	current, err := s.getInstance()
+	if err == nil {
+		caller.flow = current.node.GetLink().NewFlow(conn)
+	}
 	if protocol != protocolGRPC && protocol != protocolPeer {
 		return s.httpListener.deliver(caller)
 	}
-	current, err := s.getInstance()
 	if err != nil {
 		return err
 	}
@@ -187,9 +187,7 @@ func (s *server) dialNode(ctx context.Context, address, protocol string) (net.Co
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	if s.credentials == nil {
-		conn, err := s.dialer.Dial(ctx, address, nil)
-		pacing.SetCongestion(conn)
-		return conn, err
+		return s.dialer.Dial(ctx, address, nil)
 	}
 	localExpiry := s.credentials.GetExpiry()
 	handshake := dial.NewTLSHandshake(address, s.credentials.NewDialConfig(protocol))

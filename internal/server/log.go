@@ -148,7 +148,14 @@ func (l *logService) Read(ctx context.Context, request *api.ReadRequest) (page *
 func (l *logService) readRecord(ctx context.Context, request *api.ReadRecordRequest, emit func(*api.ReadRecordResponse) error) error {
 	call := getActiveCall(ctx)
 	defer call.response.Release()
-	return call.buildResponse(ctx, func(charge *memory.Charge) error { return l.node.ReadRecordCharged(ctx, request, charge, emit) })
+	return call.buildResponse(ctx, func(charge *memory.Charge) error {
+		return l.node.ReadRecordCharged(ctx, request, charge, func(response *api.ReadRecordResponse) error {
+			if err := getSession(ctx).waitToSend(ctx, len(response.Data)); err != nil {
+				return err
+			}
+			return emit(response)
+		})
+	})
 }
 
 func (l *logService) ReadRecord(request *api.ReadRecordRequest, stream api.Log_ReadRecordServer) error {

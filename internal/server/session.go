@@ -6,8 +6,9 @@ import (
 	"sync"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/peer/pacing"
+	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/security"
-	"github.com/milvale/sidelog/internal/tcpwindow"
 )
 
 // session is one gRPC or HTTP connection and its caller.
@@ -15,8 +16,8 @@ type session struct {
 	net.Conn
 	// socket is the connection below TLS.
 	socket *net.TCPConn
-	// window is adjusted while an upload is read from the connection.
-	window   *tcpwindow.Limiter
+	// flow paces the uploads and downloads on the connection.
+	flow     *pacing.Flow
 	identity *security.Identity
 	isGRPC   bool
 	// refusal answers every request if the certificate is not admitted, and all but control requests if isOverLimit.
@@ -59,6 +60,14 @@ func (c *session) authorizeGroup(role security.Role, name string) error {
 		return err
 	}
 	return c.identity.Authorize(role, name)
+}
+
+// waitToSend paces bulk data. A smaller response does not wait, like a small write.
+func (c *session) waitToSend(ctx context.Context, sizeBytes int) error {
+	if sizeBytes < pacing.PacketBytes {
+		return nil
+	}
+	return c.flow.WaitToSend(ctx, scheduler.ClassRead, sizeBytes)
 }
 
 // AuthType makes a session a credentials.AuthInfo.

@@ -94,7 +94,7 @@ func (u *uploadStream) sendResult(result *api.AppendResponse) error {
 
 // receiveMessage returns the next message, or nil if it was data, which is then in u.data.
 func (u *uploadStream) receiveMessage(timeout time.Duration) (*api.UploadRequest, error) {
-	getSession(u.stream.Context()).window.Adjust()
+	getSession(u.stream.Context()).flow.MarkReceiving()
 	var raw codec.Raw
 	defer raw.Free()
 	err := u.guard.call(timeout, func() error { return u.stream.RecvMsg(&raw) })

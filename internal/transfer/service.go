@@ -22,7 +22,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"github.com/milvale/sidelog/internal/peer/pacing"
 	"log/slog"
 	"net"
 	"sync"
@@ -97,7 +96,7 @@ func New(config Config) *Service {
 		config.MaxRecordBytes = api.DefaultMaxRecordBytes
 	}
 	ingestBytes, peerBytes := config.Memory.GetShareBytes(memory.Uploads), config.Memory.GetShareBytes(memory.PeerPayloads)
-	windowCount := min(int64(pacing.GetSetting("LUP", 5)), ingestBytes*3/4/windowIngestBytes)
+	windowCount := min(uploadWindowCount, ingestBytes*3/4/windowIngestBytes)
 	s := &Service{
 		files:            config.Files,
 		transport:        config.Transport,

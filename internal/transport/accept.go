@@ -88,7 +88,7 @@ func (t *Transport) serveConn(conn net.Conn) error {
 		t.handler.PeerChanged(p.storeID, PeerConnected)
 		return p.receiveFrames(ctx, conn)
 	default:
-		t.handler.ServeBulk(p.storeID, p.paceConn(ctx, conn))
+		t.handler.ServeBulk(p.storeID, t.link.PaceConn(ctx, conn))
 		return nil
 	}
 }

@@ -79,7 +79,7 @@ func (t *Transport) OpenBulk(ctx context.Context, store uint64) (*BulkConn, erro
 		if err != nil {
 			return nil, err
 		}
-		bulk = &BulkConn{Conn: p.paceConn(s.ctx, conn), pool: &s.pool, closeConn: t.closeAsTask(s.ctx, conn)}
+		bulk = &BulkConn{Conn: t.link.PaceConn(s.ctx, conn), pool: &s.pool, closeConn: t.closeAsTask(s.ctx, conn)}
 	}
 	s.pool.activeCount.Add(1)
 	return bulk, nil

@@ -159,5 +159,5 @@ func TestConnectionWithinOneHostIsNotPaced(t *testing.T) {
 	conn, err := net.Dial("tcp", listener.Addr().String())
 	require.NoError(t, err)
 	defer conn.Close()
-	require.Same(t, conn, startStore(t, memnet.New(), 1).getOrCreatePeer(2).paceConn(t.Context(), conn))
+	require.Same(t, conn, startStore(t, memnet.New(), 1).link.PaceConn(t.Context(), conn))
 }

@@ -36,7 +36,7 @@ type peer struct {
 	storeID   uint64
 	boot      bootState
 	queue     sendQueue
-	path      pathPacer
+	path      pathDelay
 	inbound   inboundSessions
 
 	// session is the dialed session, or nil.
@@ -69,7 +69,6 @@ func newPeer(t *Transport, storeID uint64) *peer {
 		storeID:   storeID,
 		boot:      bootState{adoptSlot: make(chan struct{}, 1)},
 		queue:     sendQueue{nodeBytes: &t.queuedBytes, budgetBytes: t.config.Memory.GetShareBytes(memory.PeerSends), ready: make(chan struct{}, 1)},
-		path:      pathPacer{controller: newRateController(minPathBytesPerSecond)},
 		redial:    make(chan struct{}, 1),
 	}
 }

@@ -165,7 +165,7 @@ func (s *session) readPingReplies() error {
 		if err := cmp.Or(s.checkWireVersion(), p.recordStamp(reply.stamp)); err != nil {
 			return err
 		}
-		p.path.recordRoundTrip(time.Since(p.transport.startTime)-reply.timestamp, p.transport.pacer.isActive.Load())
+		p.recordPingDelay(p.transport.startTime.Add(reply.timestamp))
 		p.recordRoundTrip(reply.health)
 		p.transport.config.Degradation.RecordPingReply(time.Now(), degradation.PingReply{
 			StoreID: p.storeID, BootID: s.bootID, RoundTrip: time.Since(p.transport.startTime) - reply.timestamp,

@@ -4,7 +4,7 @@
 // for pings, a connection for Raft frames, and a pool of bulk connections.
 // Frames travel only from the dialer, so two stores that talk to each other
 // have two sessions. Separate connections keep pings and frames from queueing
-// behind payloads in a socket, and a pacer keeps them from queueing in the
+// behind payloads in a socket, and package pacing keeps them from queueing in the
 // network. Both ends close a whole session when its liveness connection ends,
 // so no connection waits out TCP's retransmission backoff after a partition.
 //
@@ -27,6 +27,8 @@ import (
 	"github.com/milvale/sidelog/internal/memory"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/peer/degradation"
+	"github.com/milvale/sidelog/internal/peer/pacing"
+	"github.com/milvale/sidelog/internal/scheduler"
 )
 
 // Stamp identifies a point in a store's durable history (I7).
@@ -126,6 +128,8 @@ type Config struct {
 	Clock *clock.Wall
 	// Degradation takes in round trips and outages, and supplies the reports in ping replies. It defaults to a new one.
 	Degradation *degradation.Detector
+	// Scheduler sets the link's bounds. It defaults to one that sees no small writes.
+	Scheduler *scheduler.Scheduler
 	// Memory sizes the send queues and the frames that are being received.
 	Memory memory.Budget
 	// Logger defaults to slog.Default().
@@ -160,7 +164,7 @@ type Transport struct {
 	queuedBytes atomic.Int64
 	// receiveBudget bounds the large frames that are being read or delivered (I8).
 	receiveBudget *semaphore.Weighted
-	pacer         *pacer
+	link          *pacing.Link
 	coalescer     coalescer
 }
 
@@ -178,6 +182,9 @@ func New(config Config) *Transport {
 	if config.Degradation == nil {
 		config.Degradation = degradation.NewDetector()
 	}
+	if config.Scheduler == nil {
+		config.Scheduler = scheduler.New(0)
+	}
 	if config.Dial == nil {
 		config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, "tcp", address)
@@ -189,12 +196,11 @@ func New(config Config) *Transport {
 		logger:        config.Logger,
 		startTime:     time.Now(),
 		receiveBudget: semaphore.NewWeighted(config.getReceiveBudgetBytes()),
-		pacer:         newPacer(),
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.peers.Store(&map[uint64]*peer{})
+	t.link = pacing.NewLink(config.Scheduler, t.requestPings)
 	t.startTask(t.runDetector)
-	t.startTask(t.runPacer)
 	return t
 }
 
