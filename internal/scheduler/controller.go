@@ -36,6 +36,8 @@ type Resource struct {
 	// is then the writes' whole latency. A group without a quorum keeps its
 	// permits, so one group gets no further permit while it holds half of the bound.
 	IsCommitPath bool
+	// CarriesHeartbeats says that the bound may fall below InitialBytes without small writes too.
+	CarriesHeartbeats bool
 }
 
 func (r Resource) isFixed() bool { return r.MinBytes == r.MaxBytes }
@@ -155,7 +157,7 @@ func (c *Controller) updateLocked(now time.Time) {
 		c.limitBytes, c.probeEndTime = c.limitBytes*(1+change), now.Add(probePeriod)
 	}
 	minBytes := c.resource.InitialBytes
-	if c.Scheduler.hasSmallWrites(now) {
+	if c.resource.CarriesHeartbeats || c.Scheduler.hasSmallWrites(now) {
 		minBytes = c.resource.MinBytes
 	}
 	c.limitBytes = min(max(c.limitBytes, float64(minBytes)), float64(c.resource.MaxBytes))

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/peer/pacing"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
@@ -86,7 +87,7 @@ func (t *Transport) serveConn(conn net.Conn) error {
 		return p.answerPings(conn, negotiateWireVersion(hello))
 	case pb.PeerHello_KIND_RAFT:
 		t.handler.PeerChanged(p.storeID, PeerConnected)
-		return p.receiveFrames(ctx, conn)
+		return p.receiveFrames(ctx, pacing.DelayAcks(conn))
 	default:
 		t.handler.ServeBulk(p.storeID, t.link.PaceConn(ctx, conn))
 		return nil

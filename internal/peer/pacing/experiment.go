@@ -1,8 +1,11 @@
 package pacing
 
 import (
+	"net"
 	"os"
 	"strconv"
+	"syscall"
+	"time"
 )
 
 func getSetting(name string, fallback int64) int64 {
@@ -17,5 +20,30 @@ var (
 	xInMin  = getSetting("LIN", 64) << 10
 	xCap    = getSetting("LCAP", 50)
 	xFactor = getSetting("LFACTOR", 2)
-	xSegs   = getSetting("LSEGS", 2)
+	xSegs   = getSetting("LSEGS", 1)
+	xMax    = float64(getSetting("LMAX", 1<<20) << 10)
+	xInMax  = getSetting("LINMAX", 1<<20) << 10
+	xGain   = getSetting("LGAIN", 25)
+	xInit   = getSetting("LINIT", 256) << 10
 )
+
+type delayedAcks struct {
+	net.Conn
+	socket syscall.RawConn
+	last   time.Time
+}
+
+func DelayAcks(conn net.Conn) net.Conn {
+	if getSetting("LACK", 0) == 0 {
+		return conn
+	}
+	return &delayedAcks{Conn: conn, socket: newWindow(conn).socket.(tcpSocket).RawConn}
+}
+
+func (c *delayedAcks) Read(buffer []byte) (int, error) {
+	if now := time.Now(); now.Sub(c.last) > 40*time.Millisecond {
+		c.last = now
+		_ = c.socket.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, syscall.TCP_QUICKACK, 0) })
+	}
+	return c.Conn.Read(buffer)
+}

@@ -7,8 +7,8 @@ package pacing
 
 import (
 	"context"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/milvale/sidelog/internal/scheduler"
@@ -19,6 +19,8 @@ const (
 	tickInterval = 10 * time.Millisecond
 	// idleTimeout is the time without data after which a connection gives up its share.
 	idleTimeout = 6 * tickInterval
+	// rateDecay averages the rates of both directions over 20 ticks.
+	rateDecay = 0.95
 	// sendPeriod is the time in which a link without a queue may send its bound.
 	sendPeriod = 2 * time.Millisecond
 	// PacketBytes holds one packet of any MTU.
@@ -32,10 +34,13 @@ type Link struct {
 	sends        *scheduler.Queue
 	receives     *scheduler.Controller
 	requestPings func()
-	// delay is the lower of the last two queueing delays, which ignores one late ping or one congested peer.
-	delay, lastDelay atomic.Int64
 
-	mutex                        sync.Mutex
+	mutex sync.Mutex
+	// delays holds the queueing delays of the last pings. Their minimum is the queue on this
+	// host's own link, which all pings cross. It ignores jitter and a congested peer.
+	delays [4]time.Duration
+	// sentBytes and receivedBytes decay by rateDecay in every tick, so they are proportional to the recent rates.
+	sentBytes, receivedBytes     float64
 	receivers                    map[*Flow]struct{}
 	isTicking                    bool
 	lastSendTime, saturationTime time.Time
@@ -45,8 +50,8 @@ type Link struct {
 // requestPings every tickInterval, whose results the caller passes to RecordDelay.
 func NewLink(s *scheduler.Scheduler, requestPings func()) *Link {
 	return &Link{
-		sends:        s.NewQueue(scheduler.Resource{Name: "link_out", MinBytes: xOutMin, InitialBytes: max(xOutMin, 192<<10), MaxBytes: 64 << 20}),
-		receives:     s.NewController(scheduler.Resource{Name: "link_in", MinBytes: xInMin, InitialBytes: max(xInMin, 512<<10), MaxBytes: 1 << 30}),
+		sends:        s.NewQueue(scheduler.Resource{Name: "link_out", MinBytes: xOutMin, InitialBytes: max(xOutMin, xInit), MaxBytes: 64 << 20, CarriesHeartbeats: true}),
+		receives:     s.NewController(scheduler.Resource{Name: "link_in", MinBytes: xInMin, InitialBytes: max(xInMin, 512<<10), MaxBytes: xInMax}),
 		requestPings: requestPings,
 		receivers:    map[*Flow]struct{}{},
 	}
@@ -60,11 +65,23 @@ func NewClientLink() *Link {
 
 // RecordDelay records by how much the round trip of a ping that was sent at sendTime exceeded its path's minimum.
 func (l *Link) RecordDelay(sendTime time.Time, delay time.Duration) {
-	l.delay.Store(min(int64(delay), l.lastDelay.Swap(int64(delay))))
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	copy(l.delays[1:], l.delays[:])
+	l.delays[0] = delay
 	// A small write takes two round trips over its leader's link: the client's and the quorum's.
-	endTime := sendTime.Add(time.Duration(xFactor) * delay)
-	l.sends.RecordDelay(sendTime, endTime)
-	l.receives.RecordDelay(sendTime, endTime)
+	delay = time.Duration(xFactor) * slices.Min(l.delays[:])
+	l.sends.RecordDelay(sendTime, sendTime.Add(attributeDelay(delay, l.sentBytes, l.receivedBytes)))
+	l.receives.RecordDelay(sendTime, sendTime.Add(attributeDelay(delay, l.receivedBytes, l.sentBytes)))
+}
+
+// attributeDelay returns 0 for a direction that carries much less than the other. Both
+// have the same capacity, so it has no queue, and a lower bound would only starve it.
+func attributeDelay(delay time.Duration, ownBytes, otherBytes float64) time.Duration {
+	if ownBytes < 0.8*otherBytes {
+		return 0
+	}
+	return delay
 }
 
 // IsSaturated reports whether the network limits bulk traffic, so that another transfer would add only delay.
@@ -85,9 +102,10 @@ func (l *Link) waitForPiece(ctx context.Context, class scheduler.Class, sizeByte
 	if err != nil {
 		return 0, err
 	}
-	time.AfterFunc(sendPeriod+min(time.Duration(l.delay.Load())/4, tickInterval), permit.Release)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	time.AfterFunc(sendPeriod+min(slices.Min(l.delays[:])*time.Duration(xGain)/100, tickInterval), permit.Release)
+	l.sentBytes += float64(pieceBytes)
 	l.lastSendTime = time.Now()
 	l.startTickingLocked()
 	return pieceBytes, nil
@@ -113,8 +131,9 @@ func (l *Link) handleTick() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := time.Now()
+	l.sentBytes, l.receivedBytes = l.sentBytes*rateDecay, l.receivedBytes*rateDecay
 	stats := l.receives.GetStats()
-	if isLimited := l.divideWindowsLocked(now, stats.Target*time.Duration(xCap)/100); isLimited || stats.AddedDelay > stats.Target/4 {
+	if isLimited := l.divideWindowsLocked(now, stats.Target*time.Duration(xCap)/100); isLimited || slices.Min(l.delays[:]) > stats.Target/8 {
 		l.saturationTime = now
 	}
 	l.isTicking = false
@@ -129,7 +148,8 @@ func (l *Link) handleTick() {
 func (l *Link) divideWindowsLocked(now time.Time, maxDelay time.Duration) (isLimited bool) {
 	totalWeight := 0.0
 	for flow := range l.receivers {
-		if flow.window.measureRate(now) {
+		if previousBytes := flow.window.counters.receivedBytes; flow.window.measureRate(now) {
+			l.receivedBytes += float64(flow.window.counters.receivedBytes - previousBytes)
 			totalWeight += flow.getClass().GetWeight()
 			continue
 		}
@@ -148,7 +168,7 @@ func (l *Link) divideWindowsLocked(now time.Time, maxDelay time.Duration) (isLim
 		shareBytes := float64(limitBytes) * flow.getClass().GetWeight() / totalWeight
 		usableBytes := flow.window.bytesPerSecond * maxDelay.Seconds()
 		isLimited = isLimited || shareBytes < usableBytes
-		flow.window.setQueuedBytes(min(shareBytes, max(usableBytes, PacketBytes)))
+		flow.window.setQueuedBytes(min(shareBytes, xMax, max(usableBytes, PacketBytes)))
 	}
 	l.receives.RecordUse(now, isLimited && pause == 0)
 	return isLimited
