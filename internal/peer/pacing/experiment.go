@@ -18,8 +18,12 @@ func getSetting(name string, fallback int64) int64 {
 var (
 	xOutMin = getSetting("LOUT", 32) << 10
 	xInMin  = getSetting("LIN", 64) << 10
-	xCap    = getSetting("LCAP", 50)
+	xCap    = getSetting("LCAP", 20)
 	xFactor = getSetting("LFACTOR", 2)
+	xDead   = getSetting("LDEAD", 10)
+	xJitter = float64(getSetting("LJIT", 100)) / 100
+	xFloor  = float64(getSetting("LFLOOR", 16) << 10)
+	xPeak   = float64(getSetting("LPEAK", 1))
 	xSegs   = getSetting("LSEGS", 1)
 	xMax    = float64(getSetting("LMAX", 1<<20) << 10)
 	xInMax  = getSetting("LINMAX", 1<<20) << 10

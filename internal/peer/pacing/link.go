@@ -39,6 +39,8 @@ type Link struct {
 	// delays holds the queueing delays of the last pings. Their minimum is the queue on this
 	// host's own link, which all pings cross. It ignores jitter and a congested peer.
 	delays [4]time.Duration
+	// jitter is the mean delay above that minimum. It comes from busy hosts, and a window must cover it like distance.
+	jitter time.Duration
 	// sentBytes and receivedBytes decay by rateDecay in every tick, so they are proportional to the recent rates.
 	sentBytes, receivedBytes     float64
 	receivers                    map[*Flow]struct{}
@@ -69,10 +71,14 @@ func (l *Link) RecordDelay(sendTime time.Time, delay time.Duration) {
 	defer l.mutex.Unlock()
 	copy(l.delays[1:], l.delays[:])
 	l.delays[0] = delay
+	l.jitter += (min(delay-slices.Min(l.delays[:]), 2*tickInterval) - l.jitter) / 64
 	// A small write takes two round trips over its leader's link: the client's and the quorum's.
 	delay = time.Duration(xFactor) * slices.Min(l.delays[:])
-	l.sends.RecordDelay(sendTime, sendTime.Add(attributeDelay(delay, l.sentBytes, l.receivedBytes)))
 	l.receives.RecordDelay(sendTime, sendTime.Add(attributeDelay(delay, l.receivedBytes, l.sentBytes)))
+	if delay < time.Duration(xDead)*time.Millisecond+2*l.jitter {
+		delay = 0
+	}
+	l.sends.RecordDelay(sendTime, sendTime.Add(attributeDelay(delay, l.sentBytes, l.receivedBytes)))
 }
 
 // attributeDelay returns 0 for a direction that carries much less than the other. Both
@@ -168,7 +174,7 @@ func (l *Link) divideWindowsLocked(now time.Time, maxDelay time.Duration) (isLim
 		shareBytes := float64(limitBytes) * flow.getClass().GetWeight() / totalWeight
 		usableBytes := flow.window.bytesPerSecond * maxDelay.Seconds()
 		isLimited = isLimited || shareBytes < usableBytes
-		flow.window.setQueuedBytes(min(shareBytes, xMax, max(usableBytes, PacketBytes)))
+		flow.window.setQueuedBytes(min(xMax, flow.window.bytesPerSecond*l.jitter.Seconds()*xJitter+min(shareBytes, max(usableBytes, xFloor))))
 	}
 	l.receives.RecordUse(now, isLimited && pause == 0)
 	return isLimited

@@ -58,7 +58,7 @@ func (w *window) measureRate(now time.Time) (isActive bool) {
 		w.lastDataTime = now
 	}
 	// The rate follows a rise at once, and outlasts the gap between two chunks.
-	w.bytesPerSecond = max(sample, w.bytesPerSecond+(sample-w.bytesPerSecond)/4)
+	w.bytesPerSecond = max(xPeak*sample, w.bytesPerSecond+(sample-w.bytesPerSecond)/4)
 	w.counters, w.sampleTime = counters, now
 	return now.Sub(w.lastDataTime) < idleTimeout+4*counters.minRoundTrip
 }
