@@ -50,7 +50,7 @@ func (s *session) sendFrames(conn net.Conn) error {
 	for {
 		wakeup.Sleep(ctx, time.Until(nextSendTime))
 		if batch = p.queue.takeBatch(batch); len(batch) > 0 {
-			nextSendTime = time.Now().Add(p.transport.coalescer.recordBatch(p.path.getMinRoundTrip()))
+			nextSendTime = time.Now().Add(p.transport.coalescer.recordBatch(p.path.GetMinRoundTrip()))
 			// I7: the stamp is read after the frames were queued, so it covers every sync behind them.
 			err := s.checkWireVersion()
 			if err == nil {

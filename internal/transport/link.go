@@ -5,7 +5,6 @@ package transport
 import (
 	"context"
 	"net"
-	"sync"
 	"time"
 
 	"github.com/milvale/sidelog/internal/peer/pacing"
@@ -13,42 +12,9 @@ import (
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
-// minRoundTripWindow is half of the period over which the minimum round trip is kept.
-// A short one adopts the standing queue of a saturated link, and the delay then creeps up.
-const minRoundTripWindow = 2 * time.Minute
-
-// pathDelay tracks the minimum round trip to one peer.
-type pathDelay struct {
-	mu sync.Mutex
-	// minRoundTrips holds the minimum of the current and of the previous minRoundTripWindow.
-	minRoundTrips [2]time.Duration
-	windowEnd     time.Time
-}
-
-// recordRoundTrip returns the part of roundTrip above the minimum.
-func (p *pathDelay) recordRoundTrip(roundTrip time.Duration) time.Duration {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if now := time.Now(); now.After(p.windowEnd) {
-		previous := p.minRoundTrips[0]
-		if now.Sub(p.windowEnd) > minRoundTripWindow {
-			previous = roundTrip
-		}
-		p.minRoundTrips, p.windowEnd = [2]time.Duration{roundTrip, previous}, now.Add(minRoundTripWindow)
-	}
-	p.minRoundTrips[0] = min(p.minRoundTrips[0], roundTrip)
-	return roundTrip - min(p.minRoundTrips[0], p.minRoundTrips[1])
-}
-
-func (p *pathDelay) getMinRoundTrip() time.Duration {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return min(p.minRoundTrips[0], p.minRoundTrips[1])
-}
-
 // recordPingDelay omits a degraded peer's pings, whose delay is not this node's link's.
 func (p *peer) recordPingDelay(sendTime time.Time) {
-	if delay := p.path.recordRoundTrip(time.Since(sendTime)); !decodeHealth(p.health.Load()).Degraded {
+	if delay := p.path.RecordRoundTrip(time.Since(sendTime)); !decodeHealth(p.health.Load()).Degraded {
 		p.transport.link.RecordDelay(sendTime, delay)
 	}
 }

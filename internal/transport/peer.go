@@ -14,6 +14,7 @@ import (
 
 	"github.com/milvale/sidelog/internal/clock"
 	"github.com/milvale/sidelog/internal/memory"
+	"github.com/milvale/sidelog/internal/peer/pacing"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
@@ -36,7 +37,7 @@ type peer struct {
 	storeID   uint64
 	boot      bootState
 	queue     sendQueue
-	path      pathDelay
+	path      pacing.Path
 	inbound   inboundSessions
 
 	// session is the dialed session, or nil.

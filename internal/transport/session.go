@@ -11,6 +11,7 @@ import (
 
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/peer/degradation"
+	"github.com/milvale/sidelog/internal/peer/pacing"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
@@ -179,6 +180,7 @@ func (s *session) runFrameSender() {
 	p := s.peer
 	for delay := minRedialDelay; s.ctx.Err() == nil; delay = min(2*delay, maxRedialDelay) {
 		if conn, _, err := p.dialConn(s.ctx, pb.PeerHello_KIND_RAFT, s.id); err == nil {
+			pacing.SetCongestion(conn)
 			startTime := time.Now()
 			p.transport.logClosedConn(conn, s.sendFrames(conn))
 			if time.Since(startTime) > maxRedialDelay {

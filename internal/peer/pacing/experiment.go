@@ -24,12 +24,23 @@ var (
 	xJitter = float64(getSetting("LJIT", 100)) / 100
 	xFloor  = float64(getSetting("LFLOOR", 16) << 10)
 	xPeak   = float64(getSetting("LPEAK", 1))
+	xSlow   = getSetting("LSLOW", 0)
+	Uploads = getSetting("LUP", 5)
 	xSegs   = getSetting("LSEGS", 1)
 	xMax    = float64(getSetting("LMAX", 1<<20) << 10)
 	xInMax  = getSetting("LINMAX", 1<<20) << 10
 	xGain   = getSetting("LGAIN", 25)
 	xInit   = getSetting("LINIT", 256) << 10
 )
+
+func SetCongestion(conn net.Conn) {
+	if raw, ok := conn.(syscall.Conn); ok && os.Getenv("LCC") != "" {
+		socket, _ := raw.SyscallConn()
+		_ = socket.Control(func(fd uintptr) {
+			_ = syscall.SetsockoptString(int(fd), syscall.IPPROTO_TCP, syscall.TCP_CONGESTION, os.Getenv("LCC"))
+		})
+	}
+}
 
 type delayedAcks struct {
 	net.Conn

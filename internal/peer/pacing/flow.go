@@ -5,8 +5,10 @@ import (
 	"net"
 	"net/netip"
 	"sync/atomic"
+	"time"
 
 	"github.com/milvale/sidelog/internal/scheduler"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 // maxControlBytes is the size below which a write is a control message, which does not wait behind other streams.
@@ -17,6 +19,8 @@ type Flow struct {
 	link        *Link
 	class       atomic.Uint32
 	isReceiving atomic.Bool
+	// maxBytesPerSecond limits reads while the share is below the smallest window. It is 0 otherwise.
+	maxBytesPerSecond atomic.Int64
 	// window is guarded by link.mutex, and nil if the connection has no TCP socket.
 	window *window
 }
@@ -27,6 +31,10 @@ func (l *Link) NewFlow(conn net.Conn) *Flow {
 		return nil
 	}
 	flow := &Flow{link: l, window: newWindow(conn)}
+	if flow.window != nil {
+		flow.window.path = l.getPath(conn.RemoteAddr())
+		flow.window.measureRate(time.Now())
+	}
 	flow.class.Store(uint32(scheduler.ClassImport))
 	return flow
 }
@@ -98,6 +106,18 @@ func (c *receivingConn) Read(buffer []byte) (int, error) {
 type pacedConn struct {
 	receivingConn
 	ctx context.Context
+}
+
+// Read slows down for a share below the smallest window. The socket's buffer then fills, which closes the window.
+func (c *pacedConn) Read(buffer []byte) (int, error) {
+	bytesPerSecond := c.flow.maxBytesPerSecond.Load()
+	if bytesPerSecond == 0 || len(buffer) < maxControlBytes {
+		return c.receivingConn.Read(buffer)
+	}
+	startTime := time.Now()
+	readBytes, err := c.receivingConn.Read(buffer[:min(len(buffer), PacketBytes)])
+	wakeup.Sleep(c.ctx, min(time.Duration(readBytes)*time.Second/time.Duration(bytesPerSecond), idleTimeout/2)-time.Since(startTime))
+	return readBytes, err
 }
 
 func (c *pacedConn) Write(data []byte) (writtenBytes int, err error) {

@@ -7,6 +7,7 @@ package pacing
 
 import (
 	"context"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -25,6 +26,8 @@ const (
 	sendPeriod = 2 * time.Millisecond
 	// PacketBytes holds one packet of any MTU.
 	PacketBytes = 64 << 10
+	// maxPathCount limits the hosts whose round trips are kept (I8).
+	maxPathCount = 4096
 	// saturationTimeout exceeds the time between two decreases of a bound on a saturated link.
 	saturationTimeout = 3 * time.Second
 )
@@ -43,6 +46,7 @@ type Link struct {
 	jitter time.Duration
 	// sentBytes and receivedBytes decay by rateDecay in every tick, so they are proportional to the recent rates.
 	sentBytes, receivedBytes     float64
+	paths                        map[string]*Path
 	receivers                    map[*Flow]struct{}
 	isTicking                    bool
 	lastSendTime, saturationTime time.Time
@@ -55,6 +59,7 @@ func NewLink(s *scheduler.Scheduler, requestPings func()) *Link {
 		sends:        s.NewQueue(scheduler.Resource{Name: "link_out", MinBytes: xOutMin, InitialBytes: max(xOutMin, xInit), MaxBytes: 64 << 20, CarriesHeartbeats: true}),
 		receives:     s.NewController(scheduler.Resource{Name: "link_in", MinBytes: xInMin, InitialBytes: max(xInMin, 512<<10), MaxBytes: xInMax}),
 		requestPings: requestPings,
+		paths:        map[string]*Path{},
 		receivers:    map[*Flow]struct{}{},
 	}
 }
@@ -117,6 +122,20 @@ func (l *Link) waitForPiece(ctx context.Context, class scheduler.Class, sizeByte
 	return pieceBytes, nil
 }
 
+// getPath returns the Path that the connections of a host share. One that was opened under load has itself seen no empty queue.
+func (l *Link) getPath(remote net.Addr) *Path {
+	host, _, _ := net.SplitHostPort(remote.String())
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.paths[host] == nil {
+		if len(l.paths) == maxPathCount {
+			clear(l.paths)
+		}
+		l.paths[host] = &Path{}
+	}
+	return l.paths[host]
+}
+
 func (l *Link) addReceiver(flow *Flow) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -174,7 +193,11 @@ func (l *Link) divideWindowsLocked(now time.Time, maxDelay time.Duration) (isLim
 		shareBytes := float64(limitBytes) * flow.getClass().GetWeight() / totalWeight
 		usableBytes := flow.window.bytesPerSecond * maxDelay.Seconds()
 		isLimited = isLimited || shareBytes < usableBytes
-		flow.window.setQueuedBytes(min(xMax, flow.window.bytesPerSecond*l.jitter.Seconds()*xJitter+min(shareBytes, max(usableBytes, xFloor))))
+		windowBytes := flow.window.setQueuedBytes(min(xMax, flow.window.bytesPerSecond*l.jitter.Seconds()*xJitter+min(shareBytes, max(usableBytes, xFloor))))
+		flow.maxBytesPerSecond.Store(0)
+		if xSlow == 1 && windowBytes < float64(flow.window.counters.segmentBytes) && shareBytes < float64(flow.window.counters.segmentBytes) {
+			flow.maxBytesPerSecond.Store(1 + int64(max(windowBytes, shareBytes)/(flow.window.counters.minRoundTrip+l.jitter+slices.Min(l.delays[:])).Seconds()))
+		}
 	}
 	l.receives.RecordUse(now, isLimited && pause == 0)
 	return isLimited

@@ -25,6 +25,7 @@ type tcpSocket struct{ syscall.RawConn }
 // window is a connection's receive window: the bytes that its path holds at its rate, plus those that it may queue.
 type window struct {
 	socket socket
+	path   *Path
 	// counters were read at sampleTime.
 	counters                 socketCounters
 	sampleTime, lastDataTime time.Time
@@ -53,21 +54,24 @@ func (w *window) measureRate(now time.Time) (isActive bool) {
 	if err != nil {
 		return false
 	}
+	w.path.RecordRoundTrip(counters.minRoundTrip)
+	counters.minRoundTrip = w.path.GetMinRoundTrip()
 	sample := float64(counters.receivedBytes-w.counters.receivedBytes) / elapsed.Seconds()
 	if sample > 0 {
 		w.lastDataTime = now
 	}
 	// The rate follows a rise at once, and outlasts the gap between two chunks.
-	w.bytesPerSecond = max(xPeak*sample, w.bytesPerSecond+(sample-w.bytesPerSecond)/4)
+	w.bytesPerSecond = max(xPeak*sample, w.bytesPerSecond+(sample-w.bytesPerSecond)*elapsed.Seconds()/(elapsed+idleTimeout/2).Seconds())
 	w.counters, w.sampleTime = counters, now
 	return now.Sub(w.lastDataTime) < idleTimeout+4*counters.minRoundTrip
 }
 
 // setQueuedBytes adds half of the path's bytes, so that the rate can grow quickly on a long path.
 // A window below two segments would wait for delayed acknowledgements.
-func (w *window) setQueuedBytes(queuedBytes float64) {
+func (w *window) setQueuedBytes(queuedBytes float64) float64 {
 	sizeBytes := queuedBytes + 1.5*w.bytesPerSecond*w.counters.minRoundTrip.Seconds()
 	w.socket.setWindow(max(int(xSegs)*w.counters.segmentBytes+4096, int(min(sizeBytes, 1<<30))))
+	return sizeBytes
 }
 
 // reset leaves a window with which the next transfer can start.

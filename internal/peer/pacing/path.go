@@ -1,0 +1,40 @@
+package pacing
+
+import (
+	"sync"
+	"time"
+)
+
+// minRoundTripWindow is half of the period over which the minimum round trip is kept.
+// A short one adopts the standing queue of a saturated link, and the delay then creeps up.
+const minRoundTripWindow = 2 * time.Minute
+
+// Path tracks the minimum round trip to one host.
+type Path struct {
+	mutex sync.Mutex
+	// minRoundTrips holds the minimum of the current and of the previous minRoundTripWindow.
+	minRoundTrips [2]time.Duration
+	windowEnd     time.Time
+}
+
+// RecordRoundTrip returns the part of roundTrip above the minimum.
+func (p *Path) RecordRoundTrip(roundTrip time.Duration) time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if now := time.Now(); now.After(p.windowEnd) {
+		previous := p.minRoundTrips[0]
+		if now.Sub(p.windowEnd) > minRoundTripWindow {
+			previous = roundTrip
+		}
+		p.minRoundTrips, p.windowEnd = [2]time.Duration{roundTrip, previous}, now.Add(minRoundTripWindow)
+	}
+	p.minRoundTrips[0] = min(p.minRoundTrips[0], roundTrip)
+	return roundTrip - min(p.minRoundTrips[0], p.minRoundTrips[1])
+}
+
+// GetMinRoundTrip returns 0 before the first RecordRoundTrip.
+func (p *Path) GetMinRoundTrip() time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return min(p.minRoundTrips[0], p.minRoundTrips[1])
+}
