@@ -81,7 +81,7 @@ func (s *Scheduler) NewController(resource Resource) *Controller {
 	if !resource.IsCommitPath {
 		c.delays = &signal{}
 	}
-	s.addResource(resource.Name, c.GetStats)
+	s.AddResource(resource.Name, c.GetStats)
 	return c
 }
 

@@ -88,7 +88,7 @@ func (s *Scheduler) NewQueue(resource Resource) *Queue {
 	for class := range q.classes {
 		q.classes[class].groups = map[uint64]*groupShare{}
 	}
-	s.addResource(resource.Name, q.GetStats)
+	s.AddResource(resource.Name, q.GetStats)
 	return q
 }
 

@@ -105,7 +105,8 @@ func (s *Scheduler) ListStats() (stats []Stats) {
 	return stats
 }
 
-func (s *Scheduler) addResource(name string, getStats func() Stats) {
+// AddResource sets the source of a resource's statistics.
+func (s *Scheduler) AddResource(name string, getStats func() Stats) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.resources[name] = getStats

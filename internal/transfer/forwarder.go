@@ -11,6 +11,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/transport"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
@@ -72,6 +73,7 @@ func (w *forwarder) run(ctx context.Context, payload *sidestore.Payload) (err er
 		return err
 	}
 	defer func() { conn.end(err == nil) }()
+	transport.SetClass(conn, getUploadClass(f.request.SizeBytes))
 	w.setState(stateAccepted, nil)
 	if reply.Kind == pb.BulkMessage_KIND_SYNCED {
 		w.discardChunks()

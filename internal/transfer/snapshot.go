@@ -7,6 +7,7 @@ import (
 
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/scheduler"
+	"github.com/milvale/sidelog/internal/transport"
 )
 
 // SnapshotSender passes send the pieces that answer request. The last one has a state.
@@ -35,6 +36,7 @@ func (s *Service) FetchSnapshot(ctx context.Context, store uint64, request *pb.S
 	if err != nil {
 		return err
 	}
+	conn.SetClass(getFetchClass(isUrgent))
 	for err == nil && message.SnapshotPiece.State == nil {
 		if err = receive(message.SnapshotPiece); err == nil {
 			message, err = readPiece(conn, timeout)
@@ -65,6 +67,7 @@ func (s *Service) serveSnapshot(ctx context.Context, conn net.Conn, request *pb.
 		return err
 	}
 	defer permit.Release()
+	transport.SetClass(conn, getFetchClass(request.Urgent))
 	return s.sendSnapshot(ctx, request.SnapshotRequest, func(piece *pb.SnapshotPiece) error {
 		return writeMessage(conn, &pb.BulkMessage{Kind: pb.BulkMessage_KIND_SNAPSHOT_PIECE, SnapshotPiece: piece})
 	})

@@ -129,6 +129,7 @@ func sendChunk(conn net.Conn, chunk *sidestore.Chunk) error {
 // sendPayload sends the chunks from firstIndex, each checked against the manifest before it leaves the node.
 // It takes a pin that serves nothing else, so that a slow peer cannot keep a truncated file.
 func (s *Service) sendPayload(ctx context.Context, store uint64, conn net.Conn, payload *sidestore.Payload, firstIndex int, class scheduler.Class) error {
+	transport.SetClass(conn, class)
 	pool := s.readPool
 	if class == scheduler.ClassQuorum {
 		pool = s.quorumReadPool
@@ -161,6 +162,7 @@ func (s *Service) storeChunk(ctx context.Context, conn net.Conn, header *pb.Bulk
 			permit.Release()
 		}
 	}()
+	transport.SetClass(conn, file.getClass())
 	chunk, err := s.receiveChunk(ctx, conn, header)
 	if err != nil {
 		return err

@@ -49,8 +49,10 @@ func (t *Transport) WaitToSend(ctx context.Context, store uint64, class schedule
 
 // SetClass sets the class of this end of a connection from OpenBulk or Handler.ServeBulk.
 func SetClass(conn net.Conn, class scheduler.Class) {
-	if bulk, isBulk := conn.(*BulkConn); isBulk {
-		conn = bulk.Conn
+	if paced, isPaced := conn.(interface{ SetClass(scheduler.Class) }); isPaced {
+		paced.SetClass(class)
 	}
-	pacing.SetClass(conn, class)
 }
+
+// SetClass sets the class of later reads and writes.
+func (c *BulkConn) SetClass(class scheduler.Class) { SetClass(c.Conn, class) }
