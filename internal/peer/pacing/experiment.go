@@ -4,8 +4,11 @@ import (
 	"net"
 	"os"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 func getSetting(name string, fallback int64) int64 {
@@ -42,6 +45,29 @@ func SetCongestion(conn net.Conn) {
 	}
 }
 
+var (
+	xInFixed, xRate, xAck, xPing, xClientMax int64 = 0, 0, 0, 1, 1 << 30
+	xLimiter                                       = rate.NewLimiter(1, 360000)
+	xPlan                                          = os.Getenv("LAB")
+)
+
+// applyPlan switches to the next of LAB's settings every 4 s of the wall clock, so that one run compares them.
+func applyPlan() {
+	if xPlan == "" {
+		return
+	}
+	steps := strings.Split(xPlan, "/")
+	var v [8]int64
+	for index, text := range strings.Split(steps[time.Now().Unix()/4%int64(len(steps))], ",") {
+		v[index], _ = strconv.ParseInt(text, 10, 64)
+	}
+	xInFixed, xMax, xFloor, xClientMax, xSlow, xRate, xAck, xPing, xJitter = v[0]<<10, float64(v[1]<<10), float64(v[1]<<10), v[2]<<10, v[3], v[4]<<20, v[5], v[6], float64(v[7])/100
+	if xJitter > 0 {
+		xFloor = 16 << 10
+	}
+	xLimiter.SetLimit(rate.Limit(max(xRate, 100<<20)))
+}
+
 type delayedAcks struct {
 	net.Conn
 	socket syscall.RawConn
@@ -58,7 +84,9 @@ func DelayAcks(conn net.Conn) net.Conn {
 func (c *delayedAcks) Read(buffer []byte) (int, error) {
 	if now := time.Now(); now.Sub(c.last) > 40*time.Millisecond {
 		c.last = now
-		_ = c.socket.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, syscall.TCP_QUICKACK, 0) })
+		_ = c.socket.Control(func(fd uintptr) {
+			_ = syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, syscall.TCP_QUICKACK, 1-int(xAck))
+		})
 	}
 	return c.Conn.Read(buffer)
 }

@@ -19,6 +19,7 @@ type Flow struct {
 	link        *Link
 	class       atomic.Uint32
 	isReceiving atomic.Bool
+	isPeer      bool
 	// maxBytesPerSecond limits reads while the share is below the smallest window. It is 0 otherwise.
 	maxBytesPerSecond atomic.Int64
 	// window is guarded by link.mutex, and nil if the connection has no TCP socket.
@@ -71,6 +72,7 @@ func (f *Flow) WaitToSend(ctx context.Context, class scheduler.Class, sizeBytes 
 // A write that waits fails when ctx ends.
 func (l *Link) PaceConn(ctx context.Context, conn net.Conn) net.Conn {
 	if flow := l.NewFlow(conn); flow != nil {
+		flow.isPeer = true
 		return &pacedConn{receivingConn{conn, flow}, ctx}
 	}
 	return conn

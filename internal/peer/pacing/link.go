@@ -99,7 +99,7 @@ func attributeDelay(delay time.Duration, ownBytes, otherBytes float64) time.Dura
 func (l *Link) IsSaturated() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return time.Since(l.saturationTime) < saturationTimeout
+	return xPlan != "" || time.Since(l.saturationTime) < saturationTimeout
 }
 
 // waitForPiece waits until a first piece of sizeBytes may be sent, and returns the piece's size.
@@ -107,6 +107,12 @@ func (l *Link) IsSaturated() bool {
 // A timer releases the permit, so a stalled receiver holds no part of the bound. The timer
 // grows with the queueing delay, which lowers the rate long before the controller reacts.
 func (l *Link) waitForPiece(ctx context.Context, class scheduler.Class, sizeBytes int) (int, error) {
+	if xPlan != "" {
+		if xRate == 0 {
+			return sizeBytes, nil
+		}
+		return min(sizeBytes, 119000), xLimiter.WaitN(ctx, min(sizeBytes, 119000))
+	}
 	limitBytes, _ := l.sends.GetLimit(time.Now())
 	pieceBytes := min(sizeBytes, max(PacketBytes, int(limitBytes/2)))
 	permit, err := l.sends.Acquire(ctx, scheduler.Request{Class: class, CostBytes: int64(pieceBytes)})
@@ -152,7 +158,10 @@ func (l *Link) startTickingLocked() {
 }
 
 func (l *Link) handleTick() {
-	l.requestPings()
+	applyPlan()
+	if xPing == 1 {
+		l.requestPings()
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := time.Now()
@@ -189,8 +198,14 @@ func (l *Link) divideWindowsLocked(now time.Time, maxDelay time.Duration) (isLim
 	if pause > 0 {
 		limitBytes = 0
 	}
+	if xPlan != "" {
+		limitBytes, maxDelay = xInFixed, 4*time.Millisecond
+	}
 	for flow := range l.receivers {
 		shareBytes := float64(limitBytes) * flow.getClass().GetWeight() / totalWeight
+		if !flow.isPeer {
+			shareBytes = min(shareBytes, float64(xClientMax))
+		}
 		usableBytes := flow.window.bytesPerSecond * maxDelay.Seconds()
 		isLimited = isLimited || shareBytes < usableBytes
 		windowBytes := flow.window.setQueuedBytes(min(xMax, flow.window.bytesPerSecond*l.jitter.Seconds()*xJitter+min(shareBytes, max(usableBytes, xFloor))))
