@@ -9,7 +9,6 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/dial"
-	"github.com/milvale/sidelog/internal/peer/pacing"
 )
 
 // dialSocket opens the socket of the connection with that index.
@@ -25,7 +24,6 @@ func (n *node) dialSocket(ctx context.Context, index int) (net.Conn, error) {
 		// This limits the queue that downloads build in the network. Nodes do the same for uploads.
 		return n.client.link.PaceReads(conn), nil
 	}
-	pacing.SetCongestion(conn)
 	return conn, nil
 }
 

@@ -2,7 +2,6 @@ package scheduler
 
 import (
 	"math"
-	"os"
 	"sync"
 	"time"
 )
@@ -74,9 +73,6 @@ type Controller struct {
 
 // NewController returns a Controller for a resource that enforces the bound itself. Others use NewQueue.
 func (s *Scheduler) NewController(resource Resource) *Controller {
-	if resource.Name == "disk" && os.Getenv("LDISK") != "" {
-		resource.MinBytes = resource.InitialBytes
-	}
 	c := &Controller{Scheduler: s, resource: resource, delays: &s.writes, limitBytes: float64(resource.InitialBytes)}
 	if !resource.IsCommitPath {
 		c.delays = &signal{}

@@ -22,7 +22,6 @@ import (
 
 	"github.com/milvale/sidelog/internal/dial"
 	"github.com/milvale/sidelog/internal/pb"
-	"github.com/milvale/sidelog/internal/peer/pacing"
 	"github.com/milvale/sidelog/internal/security"
 	"github.com/milvale/sidelog/internal/transport"
 	"github.com/milvale/sidelog/internal/wakeup"
@@ -59,7 +58,6 @@ func (s *server) acceptConnections(ctx context.Context, listener *net.TCPListene
 			wakeup.Sleep(ctx, acceptRetryDelay)
 			continue
 		}
-		pacing.SetCongestion(conn)
 		removePending := s.pending.add(conn)
 		go func() {
 			if err := s.dispatchConnection(ctx, conn, removePending); err != nil {

@@ -150,7 +150,7 @@ func (l *logService) readRecord(ctx context.Context, request *api.ReadRecordRequ
 	defer call.response.Release()
 	return call.buildResponse(ctx, func(charge *memory.Charge) error {
 		return l.node.ReadRecordCharged(ctx, request, charge, func(response *api.ReadRecordResponse) error {
-			if err := getSession(ctx).waitToSend(ctx, len(response.Data)); err != nil {
+			if err := getSession(ctx).flow.WaitToSend(ctx, len(response.Data)); err != nil {
 				return err
 			}
 			return emit(response)

@@ -63,12 +63,14 @@ func TestClientsShareTheLink(t *testing.T) {
 		otherLeader, _ = c.createGroup(leader, group)
 	}
 	conn, err := grpc.NewClient(otherLeader, grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) { return dialer.DialContext(ctx, "tcp", address) }))
+		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+			return dialer.DialContext(ctx, "tcp", address)
+		}))
 	require.NoError(t, err)
 	defer conn.Close()
 	stream, err := api.NewLogClient(conn).Upload(t.Context())
 	require.NoError(t, err)
-	require.NoError(t, stream.Send(&api.UploadRequest{Step: &api.UploadRequest_Header{Header: &api.UploadHeader{Group: group, UploadId: make([]byte, api.UploadIDBytes)}}}))
+	require.NoError(t, stream.Send(&api.UploadRequest{Step: &api.UploadRequest_Header{Header: &api.UploadHeader{Group: group}}}))
 	require.NoError(t, stream.Send(&api.UploadRequest{Step: &api.UploadRequest_Data{Data: data}}))
 	waitForClass(otherLeader, "link_in", "import")
 }

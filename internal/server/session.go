@@ -7,7 +7,6 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/peer/pacing"
-	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/security"
 )
 
@@ -60,14 +59,6 @@ func (c *session) authorizeGroup(role security.Role, name string) error {
 		return err
 	}
 	return c.identity.Authorize(role, name)
-}
-
-// waitToSend paces bulk data. A smaller response does not wait, like a small write.
-func (c *session) waitToSend(ctx context.Context, sizeBytes int) error {
-	if sizeBytes < pacing.PacketBytes {
-		return nil
-	}
-	return c.flow.WaitToSend(ctx, scheduler.ClassRead, sizeBytes)
 }
 
 // AuthType makes a session a credentials.AuthInfo.

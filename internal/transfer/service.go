@@ -29,7 +29,6 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/memory"
 	"github.com/milvale/sidelog/internal/pb"
-	"github.com/milvale/sidelog/internal/peer/pacing"
 	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/sidestore"
 	"github.com/milvale/sidelog/internal/transport"
@@ -97,7 +96,7 @@ func New(config Config) *Service {
 		config.MaxRecordBytes = api.DefaultMaxRecordBytes
 	}
 	ingestBytes, peerBytes := config.Memory.GetShareBytes(memory.Uploads), config.Memory.GetShareBytes(memory.PeerPayloads)
-	windowCount := min(pacing.Uploads, ingestBytes*3/4/windowIngestBytes)
+	windowCount := min(uploadWindowCount, ingestBytes*3/4/windowIngestBytes)
 	s := &Service{
 		files:            config.Files,
 		transport:        config.Transport,

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/internal/pb"
-	"github.com/milvale/sidelog/internal/peer/pacing"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
@@ -87,7 +86,7 @@ func (t *Transport) serveConn(conn net.Conn) error {
 		return p.answerPings(conn, negotiateWireVersion(hello))
 	case pb.PeerHello_KIND_RAFT:
 		t.handler.PeerChanged(p.storeID, PeerConnected)
-		return p.receiveFrames(ctx, pacing.DelayAcks(conn))
+		return p.receiveFrames(ctx, conn)
 	default:
 		t.handler.ServeBulk(p.storeID, t.link.PaceConn(ctx, conn))
 		return nil

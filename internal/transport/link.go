@@ -41,8 +41,8 @@ func (t *Transport) IsSaturated() bool { return t.link.IsSaturated() }
 // WaitToSend waits until sizeBytes of bulk data may go to store in frames. They share the
 // bound of the bulk connections, so they build no queue ahead of the frames of small writes.
 func (t *Transport) WaitToSend(ctx context.Context, store uint64, class scheduler.Class, sizeBytes int) error {
-	if s := t.getOrCreatePeer(store).session.Load(); s != nil {
-		return t.link.NewFlow(s.conn).WaitToSend(ctx, class, sizeBytes)
+	if s := t.getOrCreatePeer(store).session.Load(); s != nil && !pacing.IsWithinHost(s.conn) {
+		return t.link.WaitToSend(ctx, class, sizeBytes)
 	}
 	return nil
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/peer/degradation"
-	"github.com/milvale/sidelog/internal/peer/pacing"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
@@ -180,7 +179,6 @@ func (s *session) runFrameSender() {
 	p := s.peer
 	for delay := minRedialDelay; s.ctx.Err() == nil; delay = min(2*delay, maxRedialDelay) {
 		if conn, _, err := p.dialConn(s.ctx, pb.PeerHello_KIND_RAFT, s.id); err == nil {
-			pacing.SetCongestion(conn)
 			startTime := time.Now()
 			p.transport.logClosedConn(conn, s.sendFrames(conn))
 			if time.Since(startTime) > maxRedialDelay {

@@ -4,11 +4,11 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/milvale/sidelog/internal/scheduler"
-	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 // maxControlBytes is the size below which a write is a control message, which does not wait behind other streams.
@@ -19,9 +19,6 @@ type Flow struct {
 	link        *Link
 	class       atomic.Uint32
 	isReceiving atomic.Bool
-	isPeer      bool
-	// maxBytesPerSecond limits reads while the share is below the smallest window. It is 0 otherwise.
-	maxBytesPerSecond atomic.Int64
 	// window is guarded by link.mutex, and nil if the connection has no TCP socket.
 	window *window
 }
@@ -31,9 +28,9 @@ func (l *Link) NewFlow(conn net.Conn) *Flow {
 	if IsWithinHost(conn) {
 		return nil
 	}
-	flow := &Flow{link: l, window: newWindow(conn)}
-	if flow.window != nil {
-		flow.window.path = l.getPath(conn.RemoteAddr())
+	flow := &Flow{link: l}
+	if socket := getSocket(conn); socket != nil {
+		flow.window = &window{socket: socket, path: l.paths.get(conn.RemoteAddr())}
 		flow.window.measureRate(time.Now())
 	}
 	flow.class.Store(uint32(scheduler.ClassImport))
@@ -56,23 +53,18 @@ func (f *Flow) MarkReceiving() {
 	}
 }
 
-// WaitToSend waits until sizeBytes may be written to the connection.
-func (f *Flow) WaitToSend(ctx context.Context, class scheduler.Class, sizeBytes int) error {
-	for f != nil && sizeBytes > 0 {
-		pieceBytes, err := f.link.waitForPiece(ctx, class, sizeBytes)
-		if err != nil {
-			return err
-		}
-		sizeBytes -= pieceBytes
+// WaitToSend is Link.WaitToSend for a response to a client. One below PacketBytes does not wait, like a small write.
+func (f *Flow) WaitToSend(ctx context.Context, sizeBytes int) error {
+	if f == nil || sizeBytes < PacketBytes {
+		return nil
 	}
-	return nil
+	return f.link.WaitToSend(ctx, scheduler.ClassRead, sizeBytes)
 }
 
 // PaceConn returns conn with paced reads and writes, or conn itself if it is within this host.
 // A write that waits fails when ctx ends.
 func (l *Link) PaceConn(ctx context.Context, conn net.Conn) net.Conn {
 	if flow := l.NewFlow(conn); flow != nil {
-		flow.isPeer = true
 		return &pacedConn{receivingConn{conn, flow}, ctx}
 	}
 	return conn
@@ -84,13 +76,6 @@ func (l *Link) PaceReads(conn net.Conn) net.Conn {
 		return &receivingConn{conn, flow}
 	}
 	return conn
-}
-
-// SetClass sets the class of the later reads and writes of a connection from PaceConn.
-func SetClass(conn net.Conn, class scheduler.Class) {
-	if paced, isPaced := conn.(*pacedConn); isPaced {
-		paced.flow.class.Store(uint32(class))
-	}
 }
 
 type receivingConn struct {
@@ -110,28 +95,21 @@ type pacedConn struct {
 	ctx context.Context
 }
 
-// Read slows down for a share below the smallest window. The socket's buffer then fills, which closes the window.
-func (c *pacedConn) Read(buffer []byte) (int, error) {
-	bytesPerSecond := c.flow.maxBytesPerSecond.Load()
-	if bytesPerSecond == 0 || len(buffer) < maxControlBytes {
-		return c.receivingConn.Read(buffer)
-	}
-	startTime := time.Now()
-	readBytes, err := c.receivingConn.Read(buffer[:min(len(buffer), PacketBytes)])
-	wakeup.Sleep(c.ctx, min(time.Duration(readBytes)*time.Second/time.Duration(bytesPerSecond), idleTimeout/2)-time.Since(startTime))
-	return readBytes, err
-}
+// SetClass sets the class of later reads and writes.
+func (c *pacedConn) SetClass(class scheduler.Class) { c.flow.class.Store(uint32(class)) }
 
 func (c *pacedConn) Write(data []byte) (writtenBytes int, err error) {
 	if len(data) < maxControlBytes {
 		return c.Conn.Write(data)
 	}
-	for writtenBytes < len(data) && err == nil {
-		var pieceBytes int
-		if pieceBytes, err = c.flow.link.waitForPiece(c.ctx, c.flow.getClass(), len(data)-writtenBytes); err == nil {
-			pieceBytes, err = c.Conn.Write(data[writtenBytes : writtenBytes+pieceBytes])
-			writtenBytes += pieceBytes
+	for piece := range slices.Chunk(data, c.flow.link.getPieceBytes()) {
+		if err := c.flow.link.WaitToSend(c.ctx, c.flow.getClass(), len(piece)); err != nil {
+			return writtenBytes, err
+		}
+		pieceBytes, err := c.Conn.Write(piece)
+		if writtenBytes += pieceBytes; err != nil {
+			return writtenBytes, err
 		}
 	}
-	return writtenBytes, err
+	return writtenBytes, nil
 }

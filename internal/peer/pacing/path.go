@@ -1,6 +1,7 @@
 package pacing
 
 import (
+	"net"
 	"sync"
 	"time"
 )
@@ -37,4 +38,27 @@ func (p *Path) GetMinRoundTrip() time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return min(p.minRoundTrips[0], p.minRoundTrips[1])
+}
+
+// maxPathCount limits the hosts in a pathTable (I8).
+const maxPathCount = 4096
+
+// pathTable lets the connections of a host share a Path. One that was opened under load
+// has seen no empty queue, and its window would keep the queue that it takes for distance.
+type pathTable struct {
+	mutex sync.Mutex
+	paths map[string]*Path
+}
+
+func (t *pathTable) get(remote net.Addr) *Path {
+	host, _, _ := net.SplitHostPort(remote.String())
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.paths[host] == nil {
+		if t.paths == nil || len(t.paths) == maxPathCount {
+			t.paths = map[string]*Path{}
+		}
+		t.paths[host] = &Path{}
+	}
+	return t.paths[host]
 }

@@ -32,50 +32,43 @@ type window struct {
 	bytesPerSecond           float64
 }
 
-func newWindow(conn net.Conn) *window {
+// getSocket returns nil unless conn is a TCP or TLS connection.
+func getSocket(conn net.Conn) socket {
 	if secured, isTLS := conn.(*tls.Conn); isTLS {
 		conn = secured.NetConn()
 	}
 	if tcpConn, isTCP := conn.(syscall.Conn); isTCP {
 		if rawConn, err := tcpConn.SyscallConn(); err == nil {
-			return &window{socket: tcpSocket{rawConn}}
+			return tcpSocket{rawConn}
 		}
 	}
 	return nil
 }
 
-// measureRate returns false if the connection is idle or closed.
-func (w *window) measureRate(now time.Time) (isActive bool) {
+// measureRate returns the bytes since its last sample, and false if the connection is idle or closed.
+func (w *window) measureRate(now time.Time) (receivedBytes int64, isActive bool) {
 	elapsed := now.Sub(w.sampleTime)
 	if elapsed < 2*w.counters.minRoundTrip {
-		return true
+		return 0, true
 	}
 	counters, err := w.socket.readCounters()
 	if err != nil {
-		return false
+		return 0, false
 	}
 	w.path.RecordRoundTrip(counters.minRoundTrip)
-	counters.minRoundTrip = w.path.GetMinRoundTrip()
-	sample := float64(counters.receivedBytes-w.counters.receivedBytes) / elapsed.Seconds()
-	if sample > 0 {
+	if receivedBytes = int64(counters.receivedBytes - w.counters.receivedBytes); receivedBytes > 0 {
 		w.lastDataTime = now
 	}
-	// The rate follows a rise at once, and outlasts the gap between two chunks.
-	w.bytesPerSecond = max(xPeak*sample, w.bytesPerSecond+(sample-w.bytesPerSecond)*elapsed.Seconds()/(elapsed+idleTimeout/2).Seconds())
+	// The average outlasts the gap between two chunks.
+	w.bytesPerSecond += (float64(receivedBytes) - w.bytesPerSecond*elapsed.Seconds()) / (elapsed + idleTimeout/2).Seconds()
+	w.bytesPerSecond = max(w.bytesPerSecond, xPeak*float64(receivedBytes)/elapsed.Seconds())
 	w.counters, w.sampleTime = counters, now
-	return now.Sub(w.lastDataTime) < idleTimeout+4*counters.minRoundTrip
+	return receivedBytes, now.Sub(w.lastDataTime) < idleTimeout+4*counters.minRoundTrip
 }
 
-// setQueuedBytes adds half of the path's bytes, so that the rate can grow quickly on a long path.
-// A window below two segments would wait for delayed acknowledgements.
-func (w *window) setQueuedBytes(queuedBytes float64) float64 {
-	sizeBytes := queuedBytes + 1.5*w.bytesPerSecond*w.counters.minRoundTrip.Seconds()
-	w.socket.setWindow(max(int(xSegs)*w.counters.segmentBytes+4096, int(min(sizeBytes, 1<<30))))
-	return sizeBytes
-}
-
-// reset leaves a window with which the next transfer can start.
-func (w *window) reset() {
-	w.setQueuedBytes(PacketBytes)
-	w.bytesPerSecond = 0
+// setSize adds half of the path's bytes, so that the rate can grow quickly on a long path.
+// A sender waits for a timer if a window has no room for a whole segment.
+func (w *window) setSize(queuedBytes float64, jitter time.Duration) {
+	sizeBytes := queuedBytes + w.bytesPerSecond*(w.path.GetMinRoundTrip()*3/2+jitter).Seconds()
+	w.socket.setWindow(max(w.counters.segmentBytes+4<<10, int(min(sizeBytes, 1<<30))))
 }

@@ -1,0 +1,160 @@
+package pacing
+
+import (
+	"context"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/internal/scheduler"
+)
+
+// modelSocket is a connection whose sender always fills the window.
+type modelSocket struct {
+	counters    socketCounters
+	windowBytes int
+}
+
+func (s *modelSocket) readCounters() (socketCounters, error) { return s.counters, nil }
+func (s *modelSocket) setWindow(sizeBytes int)               { s.windowBytes = sizeBytes }
+
+// linkModel is one FIFO link, with one connection for each of classes.
+type linkModel struct {
+	bytesPerSecond float64
+	minRoundTrip   time.Duration
+	classes        []scheduler.Class
+	// isSendersLink means that pings do not cross the link.
+	isSendersLink bool
+}
+
+// run returns, for the last 2 of 6 s, the longest queueing delay, the utilization and the first connection's share.
+func (m linkModel) run(t *testing.T) (maxDelay time.Duration, utilization, firstShare float64) {
+	synctest.Test(t, func(*testing.T) {
+		link, sockets := NewClientLink(), make([]modelSocket, len(m.classes))
+		for index, class := range m.classes {
+			sockets[index] = modelSocket{socketCounters{minRoundTrip: m.minRoundTrip, segmentBytes: 1448}, PacketBytes}
+			flow := &Flow{link: link, window: &window{socket: &sockets[index], path: &Path{}}}
+			flow.class.Store(uint32(class))
+			flow.MarkReceiving()
+		}
+		for tick := range 600 {
+			link.mutex.Lock()
+			totalBytes := 0.0
+			for _, socket := range sockets {
+				totalBytes += float64(socket.windowBytes)
+			}
+			roundTrip := max(m.minRoundTrip, time.Duration(totalBytes/m.bytesPerSecond*1e9))
+			for index, socket := range sockets {
+				sockets[index].counters.receivedBytes += uint64(time.Duration(socket.windowBytes) * tickInterval / roundTrip)
+			}
+			if tick >= 400 {
+				maxDelay = max(maxDelay, roundTrip-m.minRoundTrip)
+				utilization += totalBytes / roundTrip.Seconds() / m.bytesPerSecond / 200
+				firstShare += float64(sockets[0].windowBytes) / totalBytes / 200
+			}
+			link.mutex.Unlock()
+			if !m.isSendersLink {
+				link.RecordDelay(time.Now(), roundTrip-m.minRoundTrip)
+			}
+			time.Sleep(tickInterval)
+			synctest.Wait()
+		}
+	})
+	return maxDelay, utilization, firstShare
+}
+
+func listImports(count int) []scheduler.Class {
+	return slices.Repeat([]scheduler.Class{scheduler.ClassImport}, count)
+}
+
+func TestWindowsFillALinkAndBoundItsQueue(t *testing.T) {
+	t.Parallel()
+	for _, minRoundTrip := range []time.Duration{100 * time.Microsecond, 2 * time.Millisecond, 50 * time.Millisecond} {
+		for _, bytesPerSecond := range []float64{300e6, 3e9} {
+			for _, connectionCount := range []int{1, 8, 200} {
+				for _, isSendersLink := range []bool{false, true} {
+					delay, utilization, _ := linkModel{bytesPerSecond, minRoundTrip, listImports(connectionCount), isSendersLink}.run(t)
+					name := []any{"%d connections, %g B/s, %v, sender's link: %t", connectionCount, bytesPerSecond, minRoundTrip, isSendersLink}
+					require.InDelta(t, 1, utilization, 0.01, name...)
+					require.Less(t, delay, minRoundTrip/2+6*time.Millisecond, name...)
+				}
+			}
+		}
+	}
+}
+
+func TestQuorumDisplacesImportsOnEitherLink(t *testing.T) {
+	t.Parallel()
+	for _, isSendersLink := range []bool{false, true} {
+		classes := append([]scheduler.Class{scheduler.ClassQuorum}, listImports(15)...)
+		delay, _, share := linkModel{125e6, 200 * time.Microsecond, classes, isSendersLink}.run(t)
+		require.Greater(t, share, 0.8)
+		require.Less(t, share, 0.99, "imports keep a floor")
+		require.Less(t, delay, 12*time.Millisecond)
+	}
+}
+
+func TestDelayLowersOnlyTheBoundOfItsCause(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		delaysMs       []time.Duration
+		receivedBytes  float64
+		expectDecrease bool
+	}{
+		"own queue":          {delaysMs: []time.Duration{30}, expectDecrease: true},
+		"one congested peer": {delaysMs: []time.Duration{0, 300}},
+		"inbound queue":      {delaysMs: []time.Duration{30}, receivedBytes: 1e12},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			link := NewClientLink()
+			link.receivedBytes = c.receivedBytes
+			initialBytes := link.sends.GetStats().LimitBytes
+			for index, endTime := 0, time.Now().Add(time.Second); time.Now().Before(endTime); index++ {
+				require.NoError(t, link.WaitToSend(t.Context(), scheduler.ClassImport, 4*PacketBytes))
+				link.RecordDelay(time.Now(), c.delaysMs[index%len(c.delaysMs)]*time.Millisecond)
+			}
+			require.Equal(t, c.expectDecrease, link.sends.GetStats().LimitBytes < initialBytes, name)
+		})
+	}
+}
+
+func TestStalledAndCancelledSendsHoldNoPartOfTheBound(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		link := NewClientLink()
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		var senders sync.WaitGroup
+		defer senders.Wait()
+		for range 20 {
+			conn, _ := net.Pipe()
+			defer conn.Close()
+			senders.Go(func() { _, _ = link.PaceConn(t.Context(), conn).Write(make([]byte, 4*PacketBytes)) })
+		}
+		senders.Go(func() { _ = link.WaitToSend(ctx, scheduler.ClassImport, 64<<20) })
+		time.Sleep(tickInterval)
+		startTime := time.Now()
+		require.NoError(t, link.WaitToSend(ctx, scheduler.ClassQuorum, 1<<20))
+		require.LessOrEqual(t, time.Since(startTime), 5*sendPeriod)
+		time.Sleep(time.Second)
+		stats := link.sends.GetStats()
+		require.Zero(t, stats.InFlightBytes+stats.Classes[scheduler.ClassImport].WaitingCount)
+	})
+}
+
+func TestConnectionOpenedUnderLoadUsesItsHostsRoundTrip(t *testing.T) {
+	t.Parallel()
+	var table pathTable
+	table.get(&net.TCPAddr{IP: net.IPv4(192, 0, 2, 1), Port: 1}).RecordRoundTrip(time.Millisecond)
+	socket := &modelSocket{counters: socketCounters{minRoundTrip: 10 * time.Millisecond}}
+	late := window{socket: socket, path: table.get(&net.TCPAddr{IP: net.IPv4(192, 0, 2, 1), Port: 2})}
+	late.measureRate(time.Now())
+	late.bytesPerSecond = 100e6
+	late.setSize(0, 0)
+	require.InDelta(t, 150e3, socket.windowBytes, 1)
+}
