@@ -21,6 +21,8 @@ const (
 	idleTimeout = 6 * tickInterval
 	// saturationTimeout exceeds the time between two decreases of a bound on a saturated link.
 	saturationTimeout = 3 * time.Second
+	// linkCrossings counts the links in a small write's two round trips: the client's, the leader's twice, and a follower's.
+	linkCrossings = 4
 	// PacketBytes holds one packet of any MTU.
 	PacketBytes = 64 << 10
 )
@@ -52,7 +54,7 @@ type Link struct {
 func NewLink(s *scheduler.Scheduler, requestPings func()) *Link {
 	l := &Link{
 		sends:        s.NewQueue(scheduler.Resource{Name: "link_out", MinBytes: 32 << 10, InitialBytes: 256 << 10, MaxBytes: 64 << 20, CarriesHeartbeats: true}),
-		receives:     s.NewController(scheduler.Resource{Name: "link_in", MinBytes: xInMin, InitialBytes: max(xInMin, 512<<10), MaxBytes: 1 << 30, CarriesHeartbeats: true}),
+		receives:     s.NewController(scheduler.Resource{Name: "link_in", MinBytes: 64 << 10, InitialBytes: 512 << 10, MaxBytes: 1 << 30, CarriesHeartbeats: true}),
 		requestPings: requestPings,
 		maxDelay:     s.GetTarget() / linkCrossings,
 		receivers:    map[*Flow]struct{}{},

@@ -45,14 +45,14 @@ func (l *Link) divideWindowsLocked(now time.Time) (isLimited bool) {
 		shareBytes := float64(limitBytes) * flow.getClass().GetWeight() / totalWeight
 		usableBytes := flow.window.bytesPerSecond * l.maxDelay.Seconds()
 		isLimited = isLimited || shareBytes < usableBytes
-		queuedBytes := min(shareBytes, max(usableBytes, minQueuedBytes, xSegs*float64(flow.window.counters.segmentBytes)))
+		queuedBytes := min(shareBytes, max(usableBytes, PacketBytes/2, 2*float64(flow.window.counters.segmentBytes)))
 		if pause > 0 {
 			queuedBytes = 0
 		} else if flow.getClass() == scheduler.ClassQuorum {
 			// Small writes wait for this data. The longer queue displaces other connections on the sender's link too.
 			queuedBytes += usableBytes
 		}
-		flow.window.setSize(queuedBytes, l.jitter*xJitter/100)
+		flow.window.setSize(queuedBytes, l.jitter)
 		l.receiveStats.InFlightBytes += int64(queuedBytes)
 	}
 	l.receives.RecordUse(now, isLimited)

@@ -61,7 +61,6 @@ func (w *window) measureRate(now time.Time) (receivedBytes int64, isActive bool)
 	}
 	// The average outlasts the gap between two chunks.
 	w.bytesPerSecond += (float64(receivedBytes) - w.bytesPerSecond*elapsed.Seconds()) / (elapsed + idleTimeout/2).Seconds()
-	w.bytesPerSecond = max(w.bytesPerSecond, xPeak*float64(receivedBytes)/elapsed.Seconds())
 	w.counters, w.sampleTime = counters, now
 	return receivedBytes, now.Sub(w.lastDataTime) < idleTimeout+4*counters.minRoundTrip
 }
