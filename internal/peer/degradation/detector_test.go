@@ -34,6 +34,8 @@ type model struct {
 	nodes  []*modelNode
 	now    time.Time
 	random *rand.Rand
+	// slowLinks holds the pairs of node indexes, lower first, between which delayFault applies.
+	slowLinks map[[2]int]bool
 }
 
 func newModel(nodeCount int) *model {
@@ -74,6 +76,9 @@ func (m *model) stepNode(index int) {
 		peer, storeID := m.nodes[peerIndex], uint64(peerIndex)
 		if !n.isUnreachable && !peer.isUnreachable {
 			roundTrip := m.drawDelay(n) + m.drawDelay(peer)
+			if m.slowLinks[[2]int{min(index, peerIndex), max(index, peerIndex)}] {
+				roundTrip += delayFault.delay
+			}
 			n.RecordPingReply(m.now.Add(roundTrip), PingReply{
 				StoreID: storeID, BootID: peer.bootID, RoundTrip: roundTrip,
 				IsDegraded: peer.GetStatus().IsDegraded(), Report: peer.BuildReport(uint64(index), n.bootID),
@@ -169,6 +174,16 @@ func TestSeveralFaultsInALargeCluster(t *testing.T) {
 	m.nodes[2].commitLatency, m.nodes[3].isUnreachable = time.Second, true
 	m.injectFault(delayFault, 3*time.Second, 0, 1, 100, 200)
 	require.Equal(t, []int{0, 1, 2, 100, 200}, m.listEverDegraded())
+}
+
+func TestMinorityOfPeersCannotDegradeANode(t *testing.T) {
+	for nodeCount, slowLinks := range map[int]map[[2]int]bool{3: {{0, 1}: true}, 6: {{0, 1}: true, {0, 2}: true}} {
+		m := newModel(nodeCount)
+		m.runFor(3 * time.Second)
+		m.slowLinks = slowLinks
+		m.runFor(time.Minute)
+		require.Empty(t, m.listEverDegraded(), "%d nodes", nodeCount)
+	}
 }
 
 func TestOverloadOfManyNodesDegradesNone(t *testing.T) {

@@ -1,0 +1,47 @@
+# Degraded nodes
+
+## Problem
+
+A node that was slow but alive kept its leaderships. On 30 machines, 100 ms of delay on one of them raised the cluster's p99 from 35 to
+215 ms for as long as it lasted (O1); a thin link, stalls, a read-only `side/` and flapping did the like (O2, O3, O5, O6).
+
+## Who decides
+
+| Option | Verdict |
+|---|---|
+| The meta leader, from reports | Not built. It may be the slow node or lack a quorum, and reports take 1 s each way out of a budget of 5 s. |
+| Each follower campaigns against a slow leader | Not built. One sick observer would depose healthy leaders, and an election stops writes for longer than a transfer. |
+| Each node about itself, from its peers' comparisons | Built. One owner of the state, no new message or connection, and the cost depends on the number of peers only. |
+
+An observer compares each peer with its other peers, so a sick observer finds no outlier. A node needs a majority of observers, so one bad
+link marks neither end. The price: the node must run and hear its peers for a moment. One that cannot is suspected, and elections replace it.
+
+- **Distance.** Delay counts above the pair's shortest round trip. Zone labels are optional, so they are not used. A link that was always slow is therefore not marked.
+- **Hot groups.** Handing over a group that saturates its leader would saturate the next. Exempting the busiest node would be wrong too: `bench` puts its faults on exactly
+  that node. The exemption holds only for a load that neither the node nor a peer has carried. A load that grows by less than a quarter in 5 s can still mark its leader once.
+- **Return.** A thin link has no symptom once it is unloaded. So the mark lasts 30 s, four times longer on each recurrence, and while payload fetches are overdue.
+
+## What failed
+
+- Comparing the same quantile on both sides marked the first node of an overloaded cluster, because its peers' reports were 200 ms older. The node's lower tertile is now compared with the others' median.
+- Idle peers reported a commit latency of 0, which made every busy disk of a slow kind an outlier. They now report nothing.
+- Tolerating slowness on a quarter of the peers marked a node in a model with 12 of 30 slow. It is an eighth.
+- I assumed 5 pings a second. The pacer sends more, so the window of 15 samples was under 1 s. A detection that came too early gave it away.
+- One exclusion from uploads by most leaders marked a healthy node in 3 of about 25 runs. It now takes three in a minute.
+- A process that runs 50 ms in 750 lost one period to each timer between a report and the transfers: the p99 recovered after 6 s. A report now wakes the check, and the mark starts the transfers: 3 to 4 s.
+
+## Measurements
+
+Six nodes, 600 groups, 5,000 small writes/s, fault on the hottest group's leader; six such clusters at once on 32 otherwise idle cores, three runs of each commit.
+The p99 before the fault was 27 to 42 ms. That is above the latency target, so imports were throttled to under 30 MiB/s, and goodput says nothing here.
+
+| Fault | p99 from 5 s on without detection (dd085f8), ms | With it (f1979a3) | Marked after, s | Most moves of a leadership, without and with |
+|---|---|---|---|---|
+| `delay` | 705, 745, 750 | no report (bench failed, cause not kept), 37, 189 | 2-3 | 0, 1 |
+| `slow-link` | 381, 257, 142 | 139, 610, 29 | 4-8 | 0, 1 |
+| `stall` | 1,335, 709, 700 | 35, 30, 31 | 2-4 | 0, 2 |
+| `slow-disk` | 799, 651, 848 | 32, 31, 34 | 1-3 | 0, 1 |
+| `full-disk` | timeout, 29, 29 | 31, 28, 29 | under 1 | 3, 1 |
+| `unwritable-side` | 30, 31, 30 | 30, 29, 31 | under 1 | 2, 2 |
+
+A thin link is the weakest case: pacing keeps its ping delay at 26 to 31 ms, just above the margin of 25 ms.
