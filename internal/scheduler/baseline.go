@@ -11,6 +11,8 @@ const (
 	probeDuration = 60 * time.Millisecond
 	// probeCount is the number of probes that a baseline covers.
 	probeCount = 16
+	// After steadyProbeCount probes within the target and within steadyFactor of each other, the earlier ones are obsolete.
+	steadyProbeCount, steadyFactor = 6, 3
 )
 
 func getProbePhase(moment time.Time) time.Duration {
@@ -36,7 +38,7 @@ type baseline struct {
 }
 
 // update adds the result of each probe, once its slow samples have ended too.
-func (b *baseline) update(now time.Time, writes, delays *signal) {
+func (b *baseline) update(now time.Time, target time.Duration, writes, delays *signal) {
 	if now.Before(b.nextUpdateTime) {
 		return
 	}
@@ -47,6 +49,9 @@ func (b *baseline) update(now time.Time, writes, delays *signal) {
 		first := max(len(b.tails)+1-probeCount, 0)
 		b.tails = append(b.tails[first:], max(writeSamples.getP99(), delaySamples.getP99()))
 		b.means = append(b.means[first:], delaySamples.getRootMeanSquare())
+	}
+	if first := len(b.tails) - steadyProbeCount; first > 0 && slices.Max(b.tails[first:]) < min(target, steadyFactor*slices.Min(b.tails[first:])) {
+		b.tails, b.means = b.tails[first:], b.means[first:]
 	}
 	b.tail, b.mean = getSecondHighest(b.tails), getSecondHighest(b.means)
 	b.hadTraffic, b.hadStall, b.nextUpdateTime = false, false, now.Add(probePeriod-getProbePhase(now.Add(-probePeriod/4)))

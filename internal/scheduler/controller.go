@@ -149,7 +149,7 @@ func (c *Controller) updateLocked(now time.Time) {
 	if elapsed < controlInterval {
 		return
 	}
-	c.baseline.update(now, &c.Scheduler.writes, c.delays)
+	c.baseline.update(now, c.Scheduler.target, &c.Scheduler.writes, c.delays)
 	writes, delays := c.Scheduler.writes.all.readSince(&c.writeCursor), c.delays.all.readSince(&c.delayCursor)
 	c.meanDelay = (c.meanDelay + delays.getRootMeanSquare()) / 2
 	c.lastingDelay += (c.meanDelay - c.lastingDelay) / 8

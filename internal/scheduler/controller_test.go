@@ -27,6 +27,13 @@ func getSlowDelay(elapsed time.Duration) time.Duration {
 	return 20*ms + elapsed*13%(40*ms)
 }
 
+func getInitialDelay(elapsed time.Duration) time.Duration {
+	if elapsed < 5*time.Second {
+		return 300 * ms
+	}
+	return ms / 2
+}
+
 func getTransientDelay(elapsed time.Duration) time.Duration {
 	if elapsed > 15900*ms && elapsed < 16600*ms {
 		return 100 * ms
@@ -54,28 +61,29 @@ func TestControllerUsesTheDeviceWithinTheTarget(t *testing.T) {
 		maxP99                        time.Duration
 		configure                     func(m *model)
 	}{
-		"one node":                  {1, 1000, 900, 10 * ms, func(m *model) { m.target = 10 * ms }},
-		"3 nodes":                   {3, 1000, 900, 10 * ms, func(m *model) { m.target = 10 * ms }},
-		"12 nodes":                  {12, 1000, 800, 12 * ms, func(m *model) { m.target = 12 * ms }},
-		"slow disk":                 {1, 250, 200, 12 * ms, func(m *model) { m.target = 12 * ms }},
-		"default target":            {3, 500, 450, 25 * ms, func(*model) {}},
-		"followers":                 {3, 500, 450, 25 * ms, func(m *model) { m.isFollower = true }},
-		"latency elsewhere":         {3, 500, 450, 25 * ms, func(m *model) { m.getOtherDelay = makeConstantDelay(12 * ms) }},
-		"stalls elsewhere":          {1, 500, 450, 65 * ms, func(m *model) { m.getOtherDelay = makeStalls(60*ms, 730*ms) }},
-		"inherently slow WAL":       {1, 1000, 800, 80 * ms, func(m *model) { m.getSyncDelay = getSlowDelay }},
-		"after slow syncs":          {3, 1000, 900, 12 * ms, func(m *model) { m.target, m.getSyncDelay = 12*ms, getTransientDelay }},
-		"unrelated stalls":          {1, 500, 350, 125 * ms, func(m *model) { m.getSyncDelay = makeStalls(100*ms, 1100*ms) }},
-		"overloaded host":           {1, 500, 350, 125 * ms, func(m *model) { m.getSyncDelay = getNoisyDelay }},
-		"rare stalls":               {1, 500, 350, 125 * ms, func(m *model) { m.getSyncDelay = makeStalls(100*ms, 4100*ms) }},
-		"no small writes":           {1, 500, 490, time.Second, func(m *model) { m.hasOnlyImports, m.getSyncDelay = true, makeStalls(100*ms, 170*ms) }},
-		"quota of 60":               {1, 500, 42, 25 * ms, func(m *model) { m.device.quotaMiBPerSecond = 60 }},
-		"quota of 125":              {1, 500, 88, 25 * ms, func(m *model) { m.device.quotaMiBPerSecond = 125 }},
-		"quota of 250":              {1, 500, 175, 25 * ms, func(m *model) { m.device.quotaMiBPerSecond = 250 }},
-		"shared quota":              {3, 1600, 175, 25 * ms, func(m *model) { m.device.quotaMiBPerSecond = 250 }},
-		"quota spent during probes": {3, 1600, 175, 25 * ms, func(m *model) { m.device.quotaMiBPerSecond, m.device.quotaPhase = 250, 70*ms }},
-		"slow commit path":          {1, 100, 90, 15 * ms, func(m *model) { useCommitPath(m); m.target = 15 * ms }},
-		"fast commit path":          {1, 500, 450, 15 * ms, func(m *model) { useCommitPath(m); m.target = 15 * ms }},
-		"distant zone":              {1, 200, 180, 45 * ms, func(m *model) { useCommitPath(m); m.getSyncDelay = makeConstantDelay(30 * ms) }},
+		"one node":                     {1, 1000, 900, 10 * ms, func(m *model) { m.target = 10 * ms }},
+		"3 nodes":                      {3, 1000, 900, 10 * ms, func(m *model) { m.target = 10 * ms }},
+		"12 nodes":                     {12, 1000, 800, 12 * ms, func(m *model) { m.target = 12 * ms }},
+		"slow disk":                    {1, 250, 200, 12 * ms, func(m *model) { m.target = 12 * ms }},
+		"default target":               {3, 500, 450, 25 * ms, func(*model) {}},
+		"followers":                    {3, 500, 450, 25 * ms, func(m *model) { m.isFollower = true }},
+		"latency elsewhere":            {3, 500, 450, 25 * ms, func(m *model) { m.getOtherDelay = makeConstantDelay(12 * ms) }},
+		"stalls elsewhere":             {1, 500, 450, 65 * ms, func(m *model) { m.getOtherDelay = makeStalls(60*ms, 730*ms) }},
+		"inherently slow WAL":          {1, 1000, 800, 80 * ms, func(m *model) { m.getSyncDelay = getSlowDelay }},
+		"after slow syncs":             {3, 1000, 900, 12 * ms, func(m *model) { m.target, m.getSyncDelay = 12*ms, getTransientDelay }},
+		"unrelated stalls":             {1, 500, 350, 125 * ms, func(m *model) { m.getSyncDelay = makeStalls(100*ms, 1100*ms) }},
+		"overloaded host":              {1, 500, 350, 125 * ms, func(m *model) { m.getSyncDelay = getNoisyDelay }},
+		"rare stalls":                  {1, 500, 350, 125 * ms, func(m *model) { m.getSyncDelay = makeStalls(100*ms, 4100*ms) }},
+		"no small writes":              {1, 500, 490, time.Second, func(m *model) { m.hasOnlyImports, m.getSyncDelay = true, makeStalls(100*ms, 170*ms) }},
+		"quota of 60":                  {1, 500, 42, 25 * ms, func(m *model) { m.device.quotaMiBPerSecond = 60 }},
+		"quota of 125":                 {1, 500, 88, 25 * ms, func(m *model) { m.device.quotaMiBPerSecond = 125 }},
+		"quota of 250":                 {1, 500, 175, 25 * ms, func(m *model) { m.device.quotaMiBPerSecond = 250 }},
+		"shared quota":                 {3, 1600, 175, 25 * ms, func(m *model) { m.device.quotaMiBPerSecond = 250 }},
+		"quota spent during probes":    {3, 1600, 175, 25 * ms, func(m *model) { m.device.quotaMiBPerSecond, m.device.quotaPhase = 250, 70*ms }},
+		"quota after a wrong baseline": {3, 1600, 175, 25 * ms, func(m *model) { m.device.quotaMiBPerSecond, m.getSyncDelay = 250, getInitialDelay }},
+		"slow commit path":             {1, 100, 90, 15 * ms, func(m *model) { useCommitPath(m); m.target = 15 * ms }},
+		"fast commit path":             {1, 500, 450, 15 * ms, func(m *model) { useCommitPath(m); m.target = 15 * ms }},
+		"distant zone":                 {1, 200, 180, 45 * ms, func(m *model) { useCommitPath(m); m.getSyncDelay = makeConstantDelay(30 * ms) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

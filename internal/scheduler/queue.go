@@ -283,7 +283,9 @@ func (p *Permit) Release() {
 func (p *Permit) finishLocked(now time.Time, class *classQueue) {
 	q, costBytes, duration := p.queue, float64(p.request.CostBytes), now.Sub(p.startTime)
 	if class.meanDuration > 0 {
-		if duration > 4*class.meanDuration && spansDrain(p.startTime, now) {
+		// Behind a long queue all operations are slow, so on a disk any that takes as long as a drain has stalled.
+		isStalled := duration > 4*class.meanDuration || q.resource.IsDisk && duration > probeDuration/4
+		if isStalled && spansDrain(p.startTime, now) {
 			q.recordStalledProbe()
 		}
 		// A stall of the resource is not the operation's cost.

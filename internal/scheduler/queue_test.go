@@ -110,7 +110,7 @@ func TestCancelledAndFinishedRequestsLeaveNothing(t *testing.T) {
 		}
 		requests.Wait()
 		time.Sleep(time.Second)
-		require.Zero(t, queue.heldBytes)
+		require.Zero(t, queue.GetStats().InFlightBytes)
 		require.False(t, queue.hasPartialPermit)
 		for _, class := range queue.classes {
 			require.Empty(t, class.waiting)
