@@ -107,6 +107,10 @@ func (c *Controller) GetLimit(now time.Time) (limitBytes int64, pause time.Durat
 	if !c.isProbingLocked(now) {
 		return int64(c.limitBytes), 0
 	}
+	// A raised target permits a longer queue or stall. It must end before the probe, or the disk's other nodes adopt it.
+	if remaining := probePeriod - getProbePhase(now); c.resource.IsDisk && remaining < min(c.getTargetLocked()-c.Scheduler.target, 2*controlInterval) {
+		return int64(c.limitBytes), remaining + probeDuration
+	}
 	// After a probe the bound returns by a quarter per round trip. On a long path, all of it at once would be a queue.
 	elapsed := getProbePhase(now) - probeDuration
 	quarterCount := min(1+max(elapsed, 0)/max(c.baseline.mean, 1), 4)
