@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/milvale/sidelog/api"
 )
@@ -125,6 +126,12 @@ func (g *groupRun) recordTurn(file *plannedFile, err error) error {
 	err = g.failures[0].err
 	g.pending, g.failures, g.queue, g.hasFailed, g.savedCount = append(files, g.pending...), nil, nil, true, 0
 	return err
+}
+
+// isRetryDue leaves it to the pings to notice that a majority is back. A rare probe still finds a changed route.
+func (g *groupRun) isRetryDue(now time.Time) bool {
+	overdue := now.Sub(g.outage.retryTime)
+	return overdue > 0 && (overdue > refreshAfter || g.group == nil || g.group.hasReachableMajority())
 }
 
 // shouldWait reports whether failure may pass.

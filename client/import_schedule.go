@@ -292,7 +292,7 @@ func (s *importScheduler) delayGroup(g *groupRun, failure error) {
 func (s *importScheduler) retryGroups(now time.Time) {
 	s.reportWait(now)
 	s.waiting = slices.DeleteFunc(s.waiting, func(g *groupRun) bool {
-		isDue := now.After(g.outage.retryTime) && (!s.isHeld || g.mayBeElecting())
+		isDue := g.isRetryDue(now) && (!s.isHeld || g.mayBeElecting())
 		if isDue {
 			s.toCheck = append(s.toCheck, g)
 		}
