@@ -19,6 +19,7 @@ const (
 	// Its format repeats the summary of each frame of the segment log in the next.
 	// A recovered group's state names its original group ID.
 	// The catalog records until when an operator's move pins a group.
+	// An imported file can have an ID, a SHA-256 and corrections.
 	ClusterVersion3 = 3
 	// MaxClusterVersion is the highest version that this binary supports.
 	MaxClusterVersion = ClusterVersion3
