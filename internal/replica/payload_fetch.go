@@ -24,7 +24,8 @@ const (
 type payloadFetch struct {
 	index    uint64
 	manifest *pb.Manifest
-	// cancel is set while the fetch runs.
+	ctx      context.Context
+	// cancel ends ctx. It is set while the fetch runs.
 	cancel   context.CancelFunc
 	isUrgent bool
 	// commitCheckTick is when to ask whether the entry has committed, or 0.
@@ -70,14 +71,16 @@ func (r *replica) fetchPayloads(leaderStore uint64, entries []*raftpb.Entry, com
 	}
 }
 
-// startFetch replaces the running request, if there is one.
+// startFetch leaves a running request alone. The new one joins it, so its progress is kept.
 func (r *replica) startFetch(fetch *payloadFetch, isUrgent bool) {
-	r.stopFetch(fetch)
 	// finishFetch tells the requests for one payload apart by their manifests' addresses.
 	fetch.manifest, fetch.isUrgent = fetch.manifest.CloneVT(), isUrgent
 	request := FetchRequest{GroupID: r.log.GroupID(), Manifest: fetch.manifest, Sources: r.listSources(fetch.leaderStore), Urgent: isUrgent}
-	request.Context, fetch.cancel = context.WithCancel(context.Background())
-	r.gate.runningFetchCount++
+	if fetch.cancel == nil {
+		fetch.ctx, fetch.cancel = context.WithCancel(context.Background())
+		r.gate.runningFetchCount++
+	}
+	request.Context = fetch.ctx
 	r.set.Host.Fetch(request)
 }
 
@@ -99,7 +102,7 @@ func (s *Set) mayQuorumNeedStore(group *pb.Descriptor) bool {
 	return isVoter && hasFailedVoter
 }
 
-// tickFetches restarts the running background fetches as urgent ones once another voter has failed.
+// tickFetches makes the running background fetches urgent once another voter has failed.
 func (r *replica) tickFetches() {
 	needsProbe := false
 	for _, fetch := range r.gate.fetches {

@@ -19,6 +19,8 @@ func TestFetchOfACommittedPayloadBecomesUrgentWhenAnotherVoterFails(t *testing.T
 				require.Zero(t, s.counts["urgent fetch"], "no quorum waits for the follower")
 				s.getNode(failedStore).kill()
 				s.waitFor(failoverTimeout, "an urgent fetch", func() bool { return s.counts["urgent fetch"] > 0 })
+				s.runFor(time.Second)
+				require.Zero(t, s.counts["fetch cancelled"], "the running request has progress to keep")
 			})
 		})
 	}

@@ -15,6 +15,9 @@ import (
 	"github.com/milvale/sidelog/internal/sidestore"
 )
 
+// errBecameUrgent ends a stream so that the next one can tell the source.
+var errBecameUrgent = errors.New("a quorum began to wait for the payload")
+
 // fetchRequest describes a payload that this node needs.
 type fetchRequest struct {
 	groupID  uint64
@@ -108,6 +111,9 @@ func (s *Service) downloadChunks(ctx context.Context, request fetchRequest, file
 	for index, lastIndex := 0, len(sources)-1; index < len(sources); index++ {
 		store, hasFallback := sources[index], index < lastIndex
 		err := s.downloadFrom(ctx, store, request, file, getSourceTimeout(hasFallback))
+		if errors.Is(err, errBecameUrgent) {
+			err = s.downloadFrom(ctx, store, request, file, getSourceTimeout(hasFallback))
+		}
 		s.sourceTimeouts.recordResult(store, err)
 		if err == nil {
 			return nil
@@ -133,19 +139,22 @@ func (s *Service) downloadFrom(ctx context.Context, store uint64, request fetchR
 	fetchCount := &s.followers.get(store).fetchCount
 	fetchCount.Add(1)
 	defer fetchCount.Add(-1)
-	firstIndex := int(file.chunkCount.Load())
+	firstIndex, class := int(file.chunkCount.Load()), file.getClass()
 	conn, _, err := s.openStream(ctx, store, timeout, &pb.BulkMessage{
 		Kind:       pb.BulkMessage_KIND_FETCH,
 		GroupId:    request.groupID,
 		Manifest:   request.manifest,
 		FirstChunk: uint64(firstIndex),
-		Urgent:     file.getClass() == scheduler.ClassQuorum,
+		Urgent:     class == scheduler.ClassQuorum,
 	}, pb.BulkMessage_KIND_ACCEPT)
 	if err != nil {
 		return err
 	}
 	defer func() { conn.end(err == nil) }()
 	for range request.manifest.ChunkChecksums[firstIndex:] {
+		if file.getClass() != class {
+			return errBecameUrgent
+		}
 		if err := s.downloadChunk(ctx, conn, request.manifest, file, timeout); err != nil {
 			return err
 		}

@@ -141,6 +141,23 @@ func TestUrgentFetchDoesNotWaitForTheSourcesReadBuffers(t *testing.T) {
 	})
 }
 
+func TestRunningFetchBecomesUrgentOnItsSourceAndKeepsItsProgress(t *testing.T) {
+	runOnMemnet(t, 3, nil, func(t *testing.T, c *testCluster) {
+		data := generateData(1, 16*mib)
+		manifest := stageWithoutStore3(t, c, 1, data)
+		c.network.SetBandwidth("host1", 10*mib)
+		var fetches errgroup.Group
+		for _, isUrgent := range []bool{false, true} {
+			fetches.Go(func() error { return c.nodes[3].Fetch(t.Context(), testGroupID, manifest, []uint64{1}, isUrgent) })
+			advanceTime(500 * time.Millisecond)
+		}
+		require.NoError(t, fetches.Wait())
+		require.EqualValues(t, len(data), c.nodes[3].writeRate.totalBytes.Load())
+		require.Positive(t, c.nodes[1].files.GetQueue().GetStats().Classes[scheduler.ClassQuorum].GrantedBytes)
+		c.nodes[3].requirePayload(t, manifest, data)
+	})
+}
+
 func TestSmallUploadsStopWaitingForAFollowerWithLateSyncs(t *testing.T) {
 	runOnMemnet(t, 3, nil, func(t *testing.T, c *testCluster) {
 		data := make([]byte, 300<<10)
