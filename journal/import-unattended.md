@@ -1,0 +1,72 @@
+# An import that can be left alone (issues 16 and 18)
+
+## Problem
+
+With 285 of 2,000 groups down, `import` stalled for 30 s and failed 1,747 files. Every call of the client retries within itself,
+so a file of an unavailable group kept its slot, and such files soon had all 32. A resume read every saved file first. A paused
+writer left half a file in the log (R2), and a retry counted as "already imported" (R8).
+
+## Slots
+
+| Option | Result |
+|---|---|
+| A goroutine per group, with the ordinary retry loop | Not built: up to 10 requests/s for each of 20,000 groups in an outage. |
+| A timeout of 250 ms per file | Not built: 2,857 groups × 6 files × 250 ms ÷ 32 slots is 134 s. |
+| Calls fail at once, and one scheduler retries the group without a slot | Chosen. The delay grows by 0.7 ms per waiting group, which bounds the probes at about 2,000/s. |
+
+A file keeps its upload ID across turns, so bytes that were staged behind a failed file are not sent again.
+
+Wrong guess: that an unavailable group either refuses or is on a node that misses pings. With the disks of two replicas stalled,
+the leader neither answers nor fails, and `TestImportOutlastsGroupsWithStalledDisks` timed out with healthy groups unfinished.
+Cancelling after a timeout would also cancel uploads that are merely queued. Files that are idle for 3 s now return their slots but
+keep running, and no group with the same leader and replicas starts one, unless those nodes serve another group.
+
+The deadline is `--timeout` without progress of the whole import, not per group: there is no reason to give up on a group while
+others run. Resent bytes are no progress. The default rose from 30 s to 1 h, since a lost majority of a minute must pass.
+
+The default of 32 slots became 16 per leader, up to 128, because each leader admits several uploads. Its own gain is not measured:
+32 against 100 on 3 nodes gave 694 and 842, 846 and 762, 1,048 and 977, 860 and 953 MiB/s, which is noise.
+
+## SHA-256
+
+One core hashes 1.3 GB/s (`openssl speed`). On the leader that is 0.8 cores at the brief's 1,060 MiB/s, in series with each upload.
+The importer instead computes it in the pass that yields the XXH3 digest, which nodes already check. For 20 GiB its user time rises
+from 10 to 27 s, and the nodes hash nothing more. A client of the API can store a false SHA-256, which misleads only reruns of its job.
+
+A query with a SHA-256 takes the digest of the record that has it, and then passes through the unchanged rules. That needs no new
+key record. Local files are still read twice, because a digest in the header keeps a file of the first release from being resent.
+Objects are read once. Nodes of e5d310c ignore the field, so such a cluster just reads the files again.
+
+## Identity
+
+- An ID is the name, with a flag. Its path only finds a record from before the ID, so two hosts may use one path.
+- "The former path is gone" took another host's equal file for a moved one. A host name fails in containers. Inode and modification
+  time failed two existing tests, which rewrite a moved file in place. Inode and birth time pass. A move across file systems is now ambiguous.
+- The remaining manifest first needed only the copy index. But alone, `sub/_SUCCESS` matches the saved `_SUCCESS` by its alias. A row
+  with `copy` therefore sends no aliases. If its group was never checked, the rules for a moved and edited list are not applied to it.
+- A correction names the offset that it supersedes, so a delayed or repeated one changes nothing.
+- For R8, "an earlier attempt was unknown" would hide a true duplicate whose first answer was lost. The leader now looks at the
+  producer before the key. Across the turns of an import, which have different producers, the weaker rule remains.
+- NFS and SMB refuse a read lease without a delegation with the same EAGAIN as for a writer, so they are not checked (not tested on either).
+
+`import-status` reads the groups' keys instead of calling `CheckImport`, which cannot tell files of one name apart without their
+paths or bytes. Its cost grows with all keys of 30 days; a filter on the nodes would be the next step.
+
+## Figures
+
+One machine with 32 cores, data on tmpfs, shared with other jobs at load averages of 35 to 250. The job has 115,000 files in
+20,000 groups, 277 of them with 10 GiB, on 7 nodes.
+
+| Run | Result |
+|---|---|
+| 3 shards, each killed once; a node killed; 2 nodes paused, or in a second run killed, for 60 s | 91 and 87 s. Reading back finds each file once, in order and with its SHA-256. |
+| One process | 13.6 to 105 s, by the load. At most 458 MiB. |
+| Resume after 100,000 files | First new file saved after 3.2, 4.1 and 7.6 s. 12 s after two nodes had restarted: 6.2, 6.5 and 24.5 s, before checks had a timeout. |
+| 2,857 groups down, against an undisturbed cluster at the same time | 92, 73 and 91% of the files per second. Only the last run left groups without a majority to the pings. Runs in sequence gave 63 to 232%. |
+| The command against `bench` on a twin cluster at the same time, 3 nodes | 39 to 127%, and one run in which both stalled. The load hides the answer; `BenchmarkImportCommand` is for a quiet machine. |
+| 277 large files from SeaweedFS, alternating with cached files, 3 nodes | 1,264, 889 and 784 MiB/s, against 1,266, 1,344 and 1,124. |
+
+The live heap is 250 MiB, so the default collector reached 572 to 594 MiB. A target of 40% gives 401 to 435 MiB for 6 s more CPU.
+
+`variants` found no silent misread in 71 variants of two manifests. Sizes with separators or exponents, title rows and paths in
+another Unicode normalization are refused with their line.
