@@ -64,6 +64,7 @@ One machine with 32 cores, data on tmpfs, shared with other jobs at load average
 | Resume after 100,000 files | First new file saved after 3.2, 4.1 and 7.6 s. 12 s after two nodes had restarted: 6.2, 6.5 and 24.5 s, before checks had a timeout. |
 | 2,857 groups down, against an undisturbed cluster at the same time | 92, 73 and 91% of the files per second. Only the last run left groups without a majority to the pings. Runs in sequence gave 63 to 232%. |
 | The command against `bench` on a twin cluster at the same time, 3 nodes | 39 to 127%, and one run in which both stalled. The load hides the answer; `BenchmarkImportCommand` is for a quiet machine. |
+| `BenchmarkImportCommand`, at a load near 100 | 668, 1,489 and 874 MiB/s, against 36, 1,042 and 1,085 of `bench`. The 36 is unexplained. |
 | 277 large files from SeaweedFS, alternating with cached files, 3 nodes | 1,264, 889 and 784 MiB/s, against 1,266, 1,344 and 1,124. |
 
 The live heap is 250 MiB, so the default collector reached 572 to 594 MiB. A target of 40% gives 401 to 435 MiB for 6 s more CPU.
