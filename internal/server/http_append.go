@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/peer/pacing"
 )
 
 // The headers of a record.
@@ -96,7 +97,9 @@ func (a *httpAppend) Read(buffer []byte) (int, error) {
 	controller := http.NewResponseController(a.writer)
 	// Setting a deadline fails only on a closed connection, which the read reports.
 	_ = controller.SetReadDeadline(time.Now().Add(transferIdleTimeout))
-	getSession(a.request.Context()).flow.MarkReceiving()
+	if sizeBytes := a.request.ContentLength; sizeBytes < 0 || sizeBytes >= pacing.PacketBytes {
+		getSession(a.request.Context()).flow.MarkReceiving()
+	}
 	count, err := a.request.Body.Read(buffer)
 	if err != nil && !errors.Is(err, io.EOF) {
 		// Callers of io.ReadFull would mistake io.ErrUnexpectedEOF for the end of the record.

@@ -45,16 +45,19 @@ func TestClientsShareTheLink(t *testing.T) {
 	leader, _ := c.createGroup(c.addresses[0], "g")
 	httpClient := &http.Client{Transport: &http.Transport{DialContext: dialer.DialContext}}
 	defer httpClient.CloseIdleConnections()
-	readBody := func(response *http.Response, err error) []byte {
+	sendRequest := func(method, path string, content []byte) []byte {
+		request, err := http.NewRequestWithContext(t.Context(), method, c.getURL(leader, path), bytes.NewReader(content))
+		require.NoError(t, err)
+		response, err := httpClient.Do(request)
 		require.NoError(t, err)
 		defer response.Body.Close()
 		body, err := io.ReadAll(response.Body)
 		require.NoError(t, err)
 		return body
 	}
-	readBody(httpClient.Post(c.getURL(leader, "/v1/groups/g/records"), "application/octet-stream", bytes.NewReader(data)))
+	sendRequest("POST", "/v1/groups/g/records", data)
 	waitForClass(leader, "link_in", "import")
-	require.True(t, bytes.Equal(data, readBody(httpClient.Get(c.getURL(leader, "/v1/groups/g/records/0")))))
+	require.True(t, bytes.Equal(data, sendRequest("GET", "/v1/groups/g/records/0", nil)))
 	waitForClass(leader, "link_out", "read")
 
 	group, otherLeader := "g", leader

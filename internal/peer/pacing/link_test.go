@@ -147,14 +147,16 @@ func TestStalledAndCancelledSendsHoldNoPartOfTheBound(t *testing.T) {
 	})
 }
 
-func TestConnectionOpenedUnderLoadUsesItsHostsRoundTrip(t *testing.T) {
+func TestConnectionUsesItsHostsRoundTripUnlessItIsDistant(t *testing.T) {
 	t.Parallel()
 	var table pathTable
 	table.get(&net.TCPAddr{IP: net.IPv4(192, 0, 2, 1), Port: 1}).RecordRoundTrip(time.Millisecond)
-	socket := &modelSocket{counters: socketCounters{minRoundTrip: 10 * time.Millisecond}}
-	late := window{socket: socket, path: table.get(&net.TCPAddr{IP: net.IPv4(192, 0, 2, 1), Port: 2})}
-	late.measureRate(time.Now())
-	late.bytesPerSecond = 100e6
-	late.setSize(0, 0)
-	require.InDelta(t, 150e3, socket.windowBytes, 1)
+	for minRoundTrip, expectedBytes := range map[time.Duration]int{3 * time.Millisecond: 150e3, 50 * time.Millisecond: 7500e3} {
+		socket := &modelSocket{counters: socketCounters{minRoundTrip: minRoundTrip}}
+		late := window{socket: socket, path: table.get(&net.TCPAddr{IP: net.IPv4(192, 0, 2, 1), Port: 2})}
+		late.measureRate(time.Now())
+		late.bytesPerSecond = 100e6
+		late.setSize(0, 0)
+		require.InDelta(t, expectedBytes, socket.windowBytes, 1)
+	}
 }

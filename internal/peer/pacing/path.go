@@ -43,6 +43,9 @@ func (p *Path) GetMinRoundTrip() time.Duration {
 // maxPathCount limits the hosts in a pathTable (I8).
 const maxPathCount = 4096
 
+// A connection whose minimum round trip exceeds its host's by maxHandshakeDelay keeps its own: it may lead to a distant client behind a NAT.
+const maxHandshakeDelay = 4 * time.Millisecond
+
 // pathTable lets the connections of a host share a Path. One that was opened under load
 // has seen no empty queue, and its window would keep the queue that it takes for distance.
 type pathTable struct {

@@ -55,7 +55,9 @@ func (w *window) measureRate(now time.Time) (receivedBytes int64, isActive bool)
 	if err != nil {
 		return 0, false
 	}
-	w.path.RecordRoundTrip(counters.minRoundTrip)
+	if delay := w.path.RecordRoundTrip(counters.minRoundTrip); delay < maxHandshakeDelay {
+		counters.minRoundTrip -= delay
+	}
 	if receivedBytes = int64(counters.receivedBytes - w.counters.receivedBytes); receivedBytes > 0 {
 		w.lastDataTime = now
 	}
@@ -68,6 +70,6 @@ func (w *window) measureRate(now time.Time) (receivedBytes int64, isActive bool)
 // setSize adds half of the path's bytes, so that the rate can grow quickly on a long path.
 // A sender waits for a timer if a window has no room for a whole segment.
 func (w *window) setSize(queuedBytes float64, jitter time.Duration) {
-	sizeBytes := queuedBytes + w.bytesPerSecond*(w.path.GetMinRoundTrip()*3/2+jitter).Seconds()
+	sizeBytes := queuedBytes + w.bytesPerSecond*(w.counters.minRoundTrip*3/2+jitter).Seconds()
 	w.socket.setWindow(max(w.counters.segmentBytes+4<<10, int(min(sizeBytes, 1<<30))))
 }
