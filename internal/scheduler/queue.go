@@ -167,6 +167,7 @@ func (q *Queue) dispatchLocked(now time.Time) {
 		if pause > 0 {
 			q.isPaused = true
 			q.dispatchAfter(pause, func() { q.isPaused = false })
+			q.dispatchLocked(now)
 			return
 		}
 		index := slices.IndexFunc(class.waiting, func(p *Permit) bool { return !q.resource.IsCommitPath || 2*p.group.heldBytes < limitBytes })
@@ -249,6 +250,23 @@ func (c *classQueue) removeWaiting(index int) *Permit {
 	return permit
 }
 
+// withdrawPermit removes a waiting permit and refunds its cost. Otherwise the tags of a
+// group whose clients time out and retry would outrun grantedTag, and the group would get nothing.
+func (c *classQueue) withdrawPermit(p *Permit) {
+	firstIndex := slices.Index(c.waiting, p)
+	c.removeWaiting(firstIndex)
+	p.group.lastFinishTag -= p.request.CostBytes
+	for offset, later := range c.waiting[firstIndex:] {
+		if later.group != p.group {
+			continue
+		}
+		later.finishTag -= p.request.CostBytes
+		for index := firstIndex + offset; index > 0 && c.waiting[index-1].finishTag > later.finishTag; index-- {
+			c.waiting[index-1], c.waiting[index] = later, c.waiting[index-1]
+		}
+	}
+}
+
 // Granted is closed once the operation may start.
 func (p *Permit) Granted() <-chan struct{} { return p.granted }
 
@@ -273,7 +291,7 @@ func (p *Permit) Release() {
 		delete(class.groups, p.request.GroupID)
 	}
 	if p.heldBytes == 0 {
-		class.removeWaiting(slices.Index(class.waiting, p))
+		class.withdrawPermit(p)
 	} else {
 		p.finishLocked(now, class)
 	}
