@@ -32,7 +32,8 @@ type activeCall struct {
 	ownPool     *memory.Pool
 	ownBytes    int64
 	hasReturned bool
-	// The current request holds requestBytes of requests.admitted and bufferedBytes of requests.buffered.
+	// The current request holds requestBytes of requestPool and bufferedBytes of requests.buffered.
+	requestPool                 *memory.Pool
 	requestBytes, bufferedBytes int64
 	// By requestDeadline, unless that is zero, the request must have arrived if isReceiving, or else be handled.
 	requestDeadline time.Time
@@ -116,10 +117,11 @@ func (c *activeCall) bufferRequest(sizeBytes int64) error {
 	return c.memory.convertShortage(err)
 }
 
-// admitRequest waits for sizeBytes of requests.admitted, of which the call must hold
+// admitRequest waits for sizeBytes of requests.small or requests.bulk, of which the call must hold
 // nothing. During a wait it is charged waitingBytes for what it buffers, or is refused.
 func (c *activeCall) admitRequest(ctx context.Context, sizeBytes, waitingBytes int64, priority memory.Priority) error {
-	if c.tryAdmitRequest(sizeBytes, priority) {
+	pool := c.selectRequestPool(priority)
+	if c.tryAdmitRequest(pool, sizeBytes, priority) {
 		return nil
 	}
 	if waitingBytes > 0 {
@@ -129,17 +131,31 @@ func (c *activeCall) admitRequest(ctx context.Context, sizeBytes, waitingBytes i
 		defer c.requests.buffered.Release(waitingBytes)
 	}
 	c.update(func() { c.requestDeadline = time.Time{} })
-	err := c.requests.admitted.Acquire(ctx, sizeBytes, priority)
+	err := pool.Acquire(ctx, sizeBytes, priority)
 	if err == nil {
-		c.update(func() { c.requestBytes += sizeBytes })
+		c.update(func() { c.requestPool, c.requestBytes = pool, c.requestBytes+sizeBytes })
 	}
 	return c.memory.convertShortage(err)
 }
 
-func (c *activeCall) tryAdmitRequest(sizeBytes int64, priority memory.Priority) bool {
-	isAdmitted := c.requests.admitted.TryAcquire(sizeBytes, priority)
+// selectRequestPool returns the pool that the current request holds, or else that of priority.
+func (c *activeCall) selectRequestPool(priority memory.Priority) *memory.Pool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch {
+	case c.requestBytes > 0:
+		return c.requestPool
+	case priority == memory.PriorityBulk:
+		return c.requests.bulk
+	default:
+		return c.requests.small
+	}
+}
+
+func (c *activeCall) tryAdmitRequest(pool *memory.Pool, sizeBytes int64, priority memory.Priority) bool {
+	isAdmitted := pool.TryAcquire(sizeBytes, priority)
 	if isAdmitted {
-		c.update(func() { c.requestBytes += sizeBytes })
+		c.update(func() { c.requestPool, c.requestBytes = pool, c.requestBytes+sizeBytes })
 	}
 	return isAdmitted
 }
@@ -157,7 +173,7 @@ func (c *activeCall) startHandling(timeout time.Duration) {
 func (c *activeCall) releaseRequest() { c.update(c.releaseRequestLocked) }
 
 func (c *activeCall) releaseRequestLocked() {
-	c.requests.admitted.Release(c.requestBytes)
+	c.requestPool.Release(c.requestBytes)
 	c.requests.buffered.Release(c.bufferedBytes)
 	c.requestBytes, c.bufferedBytes, c.requestDeadline = 0, 0, time.Time{}
 }

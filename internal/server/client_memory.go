@@ -14,8 +14,9 @@ const poolUnitCount = 46
 
 // requestPools bounds the requests of one kind of traffic.
 type requestPools struct {
-	// admitted holds the requests that are being read or handled. Callers wait for it.
-	admitted *memory.Pool
+	// small and bulk hold the requests that are being read or handled. Callers wait for them.
+	// They must differ if clients can keep small filled beyond its MaxBulkBytes, which would starve PriorityBulk.
+	small, bulk *memory.Pool
 	// buffered holds the call, and what its client can send without the node's consent. Callers cannot wait for it.
 	buffered *memory.Pool
 }
@@ -47,10 +48,11 @@ func newClientMemory(address string, budget memory.Budget) *clientMemory {
 			Name: name, ReservedBytes: reservedUnits * unitBytes, MaxBulkBytes: maxBulkUnits * unitBytes, MaxBytes: maxUnits * unitBytes,
 		})
 	}
-	m.peers = requestPools{newPool("peer_requests", 2, 3, 4), newPool("peer_calls", 1, 0, 8)}
-	m.ordinary = requestPools{newPool("requests", 3, 4, 10), newPool("calls", 2, 0, poolUnitCount)}
-	m.uploads = requestPools{newPool("uploads", 3, 2, 6), m.ordinary.buffered}
-	m.control = requestPools{m.ordinary.admitted, newPool("control_calls", 1, 0, poolUnitCount)}
+	peerRequests := newPool("peer_requests", 2, 3, 4)
+	m.peers = requestPools{peerRequests, peerRequests, newPool("peer_calls", 1, 0, 8)}
+	m.ordinary = requestPools{newPool("requests", 1, 4, 10), newPool("large_requests", 2, 4, 10), newPool("calls", 2, 0, poolUnitCount)}
+	m.uploads = requestPools{newPool("uploads", 2, 2, 6), newPool("new_uploads", 1, 2, 3), m.ordinary.buffered}
+	m.control = requestPools{m.ordinary.small, m.ordinary.bulk, newPool("control_calls", 1, 0, poolUnitCount)}
 	m.connections, m.subscriptions = newPool("connections", 1, 0, 20), newPool("subscriptions", 1, 0, 15)
 	m.windows, m.uploadPrefixes = newPool("windows", 1, 4, 8), newPool("upload_prefixes", 1, 12, 13)
 	m.reports, m.responses = newPool("reports", 1, 2, 4), newPool("responses", 4, poolUnitCount, poolUnitCount)

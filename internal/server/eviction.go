@@ -97,7 +97,7 @@ func (c *activeCall) findStall(now time.Time, shortages map[*memory.Pool]memory.
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	isRequestLate := c.abort != nil && !c.requestDeadline.IsZero() && now.After(c.requestDeadline)
-	request := stalledCall{caller: c.caller, deadline: c.requestDeadline, abort: c.abort, pool: c.requests.admitted, sizeBytes: c.requestBytes}
+	request := stalledCall{caller: c.caller, deadline: c.requestDeadline, abort: c.abort, pool: c.requestPool, sizeBytes: c.requestBytes}
 	switch {
 	case c.unsentBytes > 0 && now.After(c.sendDeadline):
 		// The handler usually holds the next message or a chunk too.

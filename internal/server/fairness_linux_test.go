@@ -38,20 +38,24 @@ func TestUploadsOfUnknownSizeWaitBeforeTheySend(t *testing.T) {
 
 func TestAdmittedUploadWaitsEvenIfThePoolsAreFull(t *testing.T) {
 	t.Parallel()
-	m := newClientMemory("node", memory.Budget{})
 	const overdrawnBytes = 1 << 30
-	m.uploads.admitted.Overdraw(overdrawnBytes)
-	m.uploads.buffered.Overdraw(overdrawnBytes)
-	call := &grpcCall{
-		activeCall: &activeCall{memory: m, requests: m.uploads, caller: &session{identity: security.NewUnrestrictedIdentity()}},
-		ctx:        t.Context(), method: api.Log_Upload_FullMethodName, hasManyRequests: true,
+	for _, isAdmitted := range []bool{false, true} {
+		m := newClientMemory("node", memory.Budget{})
+		m.uploads.small.Overdraw(overdrawnBytes)
+		m.uploads.bulk.Overdraw(overdrawnBytes)
+		m.uploads.buffered.Overdraw(overdrawnBytes)
+		call := &grpcCall{
+			activeCall: &activeCall{memory: m, requests: m.uploads, caller: &session{identity: security.NewUnrestrictedIdentity()}},
+			ctx:        t.Context(), method: api.Log_Upload_FullMethodName, hasManyRequests: true, isAdmittedUpload: isAdmitted,
+		}
+		var waiter errgroup.Group
+		waiter.Go(func() error { return call.admitMessage(api.MaxChunkBytes) })
+		<-m.ledger.GetShortageSignal()
+		m.uploads.small.Release(overdrawnBytes)
+		m.uploads.bulk.Release(overdrawnBytes)
+		require.NoError(t, waiter.Wait())
+		require.EqualValues(t, overdrawnBytes, m.uploads.buffered.GetUsedBytes())
 	}
-	var waiter errgroup.Group
-	waiter.Go(func() error { return call.admitMessage(api.MaxChunkBytes) })
-	<-m.ledger.GetShortageSignal()
-	m.uploads.admitted.Release(overdrawnBytes)
-	require.NoError(t, waiter.Wait())
-	require.EqualValues(t, overdrawnBytes, m.uploads.buffered.GetUsedBytes())
 }
 
 func TestIdleSubscriptionsLeaveRoomForOtherCalls(t *testing.T) {

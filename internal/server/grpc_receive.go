@@ -192,13 +192,14 @@ func (c *grpcCall) admitObjects(encoded []byte, message any) error {
 		return nil
 	}
 	priority := memory.ChoosePriority(max(sizeBytes, objectBytes/4))
-	if c.tryAdmitRequest(objectBytes, priority) || objectBytes <= maxImmediateBytes && c.bufferRequest(objectBytes) == nil {
+	pool := c.selectRequestPool(priority)
+	if c.tryAdmitRequest(pool, objectBytes, priority) || objectBytes <= maxImmediateBytes && c.bufferRequest(objectBytes) == nil {
 		return nil
 	}
 	// Holders that waited for more of the same pool could deadlock, so the message moves to requests.buffered.
 	var heldBytes int64
 	c.update(func() { heldBytes, c.requestBytes = c.requestBytes, 0 })
-	c.requests.admitted.Release(heldBytes)
+	pool.Release(heldBytes)
 	defer c.startHandling(requestHoldTimeout)
 	return c.admitRequest(c.ctx, heldBytes+objectBytes, heldBytes, memory.PrioritySmall)
 }

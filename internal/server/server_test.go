@@ -165,12 +165,18 @@ func TestConnectionLimitRefusesOnlyRecordsWithACause(t *testing.T) {
 	c.appendRecord(leader, "g", []byte("first"))
 	c.appendRecord(leader, "g", []byte("second"))
 	var closers []func() error
+	servedCount := 0
 	waitUntil(t, func(check *assert.CollectT) {
 		conn := c.dial(leader)
 		closers = append(closers, conn.Close)
 		_, err := api.NewLogClient(conn).Read(t.Context(), &api.ReadRequest{Group: "g"})
+		if err == nil {
+			servedCount++
+		}
 		requireCode(check, api.Code_CODE_OVERLOADED, err)
 	})
+	require.LessOrEqual(t, servedCount, limit)
+	require.GreaterOrEqual(t, servedCount, limit-2*len(c.addresses), "only the nodes and the test's HTTP client hold other connections")
 	body := c.send("GET", leader, "/v1/groups/g/records/1", nil).requireRefusal(http.StatusTooManyRequests, "overloaded")
 	require.Contains(t, body["message"], "limit of "+strconv.Itoa(limit)+" connections")
 
