@@ -4,8 +4,10 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/milvale/sidelog/internal/replica"
+	"github.com/milvale/sidelog/internal/transport"
 )
 
 // A frame holds one worker's envelopes for one peer, each preceded by its length
@@ -32,15 +34,44 @@ func (h workerHost) Send(storeID uint64, envelope *replica.Envelope) {
 	*frame = envelope.AppendTo(binary.LittleEndian.AppendUint32(*frame, 0))
 	binary.LittleEndian.PutUint32((*frame)[start:], uint32(len(*frame)-start-envelopeLengthBytes))
 	if start > 0 && len(*frame)-start > maxSharedEnvelopeBytes {
-		h.node.transport.Send(storeID, slices.Clone((*frame)[:start]))
+		h.node.outbox.addFrame(storeID, slices.Clone((*frame)[:start]))
 		*frame = (*frame)[start:]
 	}
 	if len(*frame) >= targetFrameBytes {
 		h.flushFrame(storeID, frame)
+		h.node.outbox.flush(h.node.transport)
 	}
 }
 
-// flushFrame sends a frame. If the transport drops it, a PeerConnected event wakes the groups later.
+// frameOutbox holds the frames of consecutive turns, so that those for one peer share a packet.
+type frameOutbox struct {
+	mutex  sync.Mutex
+	frames []outgoingFrame
+}
+
+type outgoingFrame struct {
+	storeID uint64
+	data    []byte
+}
+
+func (o *frameOutbox) addFrame(storeID uint64, data []byte) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.frames = append(o.frames, outgoingFrame{storeID, data})
+}
+
+// flush sends under the mutex, which keeps each worker's frames in order.
+func (o *frameOutbox) flush(peers *transport.Transport) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for _, frame := range o.frames {
+		peers.Send(frame.storeID, frame.data)
+	}
+	clear(o.frames)
+	o.frames = o.frames[:0]
+}
+
+// flushFrame moves a frame to the outbox. If the transport drops it, a PeerConnected event wakes the groups later.
 func (w *worker) flushFrame(storeID uint64, frame *[]byte) {
 	if len(*frame) == 0 {
 		return
@@ -48,11 +79,11 @@ func (w *worker) flushFrame(storeID uint64, frame *[]byte) {
 	// The buffers that a worker keeps total about maxReusedBytes, however many peers it has.
 	const maxReusedBytes = 2 << 20
 	if cap(*frame) > maxReusedBytes/len(w.frames) {
-		w.node.transport.Send(storeID, *frame)
+		w.node.outbox.addFrame(storeID, *frame)
 		*frame = nil
 		return
 	}
-	w.node.transport.Send(storeID, slices.Clone(*frame))
+	w.node.outbox.addFrame(storeID, slices.Clone(*frame))
 	*frame = (*frame)[:0]
 }
 
@@ -70,7 +101,7 @@ func splitEnvelope(frame []byte) (groupID uint64, envelope, rest []byte, err err
 // ReceiveFrame gives each run of envelopes for one worker to that worker.
 func (h peerHandler) ReceiveFrame(from uint64, frame []byte) error {
 	var owner *worker
-	run := frame
+	run, count := frame, int64(0)
 	for len(frame) > 0 {
 		groupID, _, rest, err := splitEnvelope(frame)
 		if err != nil {
@@ -78,14 +109,14 @@ func (h peerHandler) ReceiveFrame(from uint64, frame []byte) error {
 		}
 		if w := h.getWorker(groupID); w != owner {
 			if owner != nil {
-				owner.postEnvelopes(from, run[:len(run)-len(frame)])
+				owner.postEnvelopes(from, run[:len(run)-len(frame)], count)
 			}
-			owner, run = w, frame
+			owner, run, count = w, frame, 0
 		}
-		frame = rest
+		frame, count = rest, count+1
 	}
 	if owner != nil {
-		owner.postEnvelopes(from, run)
+		owner.postEnvelopes(from, run, count)
 	}
 	return nil
 }

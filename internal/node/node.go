@@ -90,6 +90,8 @@ type Node struct {
 	transport     *transport.Transport
 	transfer      *transfer.Service
 	workers       []*worker
+	pool          workerPool
+	outbox        frameOutbox
 	catchUp       *catchUpBudget
 	keyReads      *semaphore.Weighted
 	downloads     *downloads
@@ -208,10 +210,10 @@ func (n *Node) start(contents *logstore.Contents) error {
 		w := n.getWorker(replica.Log.GroupID())
 		stored[w] = append(stored[w], replica)
 	}
+	n.background.Go(n.runWorkers)
 	var loaded sync.WaitGroup
 	for _, w := range n.workers {
-		loaded.Add(1)
-		n.background.Go(func() { w.run(stored[w], loaded.Done) })
+		loaded.Go(func() { w.loadReplicas(stored[w]) })
 	}
 	loaded.Wait()
 	n.startDirectoryTasks()

@@ -4,13 +4,11 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
-	"time"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/memory"
 	"github.com/milvale/sidelog/internal/replica"
-	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 // maxTurnReplicas ends a turn early, while its replicas are still in the CPU's
@@ -23,19 +21,24 @@ func getMaxInboxBytes(budget memory.Budget) int {
 	return int(budget.GetShareBytes(memory.PeerReceives) / 2 / maxWorkerCount)
 }
 
-// worker is the goroutine that runs one replica.Set. Each turn takes the whole
-// inbox, so batches grow with the load and need no timer.
+// worker runs one replica.Set, on one goroutine of the workerPool at a time. Each turn
+// takes the whole inbox, so batches grow with the load and need no timer.
 type worker struct {
 	node *Node
 	set  *replica.Set
-	wake chan struct{}
 
 	mutex      sync.Mutex
 	inbox      []task
 	inboxBytes int
 	hasRoom    *sync.Cond
 	isStopped  bool
+	// inboxCost is the share of workerPool.pendingCost that the inbox and a due tick have.
+	inboxCost int64
+	isTickDue bool
+	// isScheduled means that the worker is loading, runnable or running.
+	isScheduled bool
 
+	tasks []task
 	// frames and writes collect one turn's output.
 	frames  map[uint64]*[]byte
 	writes  []*logstore.Write
@@ -49,10 +52,13 @@ type task struct {
 	write     *logstore.Write
 	append    *replica.Append
 	run       func(*replica.Set)
+	// isLong marks a task that may visit every replica, so that no other worker waits for it.
+	isLong bool
 }
 
 func newWorker(n *Node) *worker {
-	w := &worker{node: n, wake: make(chan struct{}, 1), frames: map[uint64]*[]byte{}}
+	w := &worker{node: n, isScheduled: true, frames: map[uint64]*[]byte{}}
+	n.pool.unstoppedWorkers.Add(1)
 	w.hasRoom = sync.NewCond(&w.mutex)
 	w.set = replica.NewSet(replica.Config{
 		StoreID: n.storeID, Store: n.store, Host: workerHost{w}, Logger: n.config.Logger,
@@ -74,14 +80,45 @@ func (w *worker) post(t task) bool {
 	if w.isStopped {
 		return false
 	}
-	if w.inbox = append(w.inbox, t); len(w.inbox) == 1 {
-		wakeup.Notify(w.wake)
+	w.inbox = append(w.inbox, t)
+	if t.isLong {
+		w.scheduleLocked(goroutineCost)
+	} else {
+		w.scheduleLocked(1)
 	}
 	return true
 }
 
+func (w *worker) postTick() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if !w.isStopped {
+		w.isTickDue = true
+		w.scheduleLocked(goroutineCost)
+	}
+}
+
+func (w *worker) scheduleLocked(cost int64) {
+	w.inboxCost += cost
+	if w.isScheduled {
+		w.node.pool.addCost(cost)
+	} else {
+		w.isScheduled = true
+		w.node.pool.addRunnable(w, cost)
+	}
+}
+
+// reschedule ends the calling goroutine's ownership of the Set.
+func (w *worker) reschedule() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.isScheduled = w.inboxCost > 0; w.isScheduled {
+		w.node.pool.addRunnable(w, 0)
+	}
+}
+
 // postEnvelopes queues part of a frame once the inbox has room.
-func (w *worker) postEnvelopes(fromStore uint64, envelopes []byte) {
+func (w *worker) postEnvelopes(fromStore uint64, envelopes []byte, envelopeCount int64) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for w.inboxBytes > getMaxInboxBytes(w.node.config.Memory) && !w.isStopped {
@@ -90,59 +127,50 @@ func (w *worker) postEnvelopes(fromStore uint64, envelopes []byte) {
 	if !w.isStopped {
 		w.inbox = append(w.inbox, task{envelopes: envelopes, fromStore: fromStore})
 		w.inboxBytes += len(envelopes)
-		wakeup.Notify(w.wake)
+		w.scheduleLocked(envelopeCount + int64(len(envelopes)/bytesPerCost))
 	}
 }
 
-// takeInbox swaps the inbox with spare.
-func (w *worker) takeInbox(spare []task, stop bool) []task {
+// takeInbox moves the inbox to w.tasks.
+func (w *worker) takeInbox(stop bool) (cost int64, isTickDue bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	tasks := w.inbox
-	w.inbox, w.inboxBytes, w.isStopped = spare, 0, stop
+	cost, isTickDue = w.inboxCost, w.isTickDue
+	w.tasks, w.inbox = w.inbox, w.tasks[:0]
+	w.inboxBytes, w.inboxCost, w.isTickDue, w.isStopped = 0, 0, false, stop
 	w.hasRoom.Broadcast()
-	return tasks
+	return cost, isTickDue
 }
 
-func (w *worker) run(stored []logstore.StoredReplica, onLoaded func()) {
-	onLoaded = sync.OnceFunc(onLoaded)
-	defer onLoaded()
-	defer w.stop()
+func (w *worker) loadReplicas(stored []logstore.StoredReplica) {
+	defer w.stopOnStorageError()
 	for _, replica := range stored {
 		w.set.LoadReplica(replica)
 	}
 	w.finishTurn()
-	onLoaded()
-	tickTimer := time.NewTimer(w.getTickDelay())
-	defer tickTimer.Stop()
-	var tasks []task
-	for {
-		isTick := false
-		select {
-		case <-w.wake:
-		case <-tickTimer.C:
-			isTick = true
-			tickTimer.Reset(w.getTickDelay())
-		case <-w.node.ctx.Done():
-			w.set.Close()
-			return
-		}
-		tasks = w.takeInbox(tasks[:0], false)
-		for i := range tasks {
-			w.runTask(&tasks[i])
-			w.limitTurn()
-		}
-		clear(tasks)
-		if isTick {
-			w.set.Process()
-			w.set.Tick()
-		}
-		w.finishTurn()
-	}
+	w.reschedule()
 }
 
-func (w *worker) getTickDelay() time.Duration {
-	return wakeup.GetDelay(w.node.storeID, replica.TickInterval)
+// runTurn returns the cost of the tasks that it took.
+func (w *worker) runTurn() (cost int64) {
+	defer w.stopOnStorageError()
+	if w.node.ctx.Err() != nil {
+		w.set.Close()
+		w.stop()
+		return 0
+	}
+	cost, isTickDue := w.takeInbox(false)
+	for i := range w.tasks {
+		w.runTask(&w.tasks[i])
+		w.limitTurn()
+	}
+	clear(w.tasks)
+	if isTickDue {
+		w.flushTurn()
+		w.set.Tick()
+	}
+	w.finishTurn()
+	return cost
 }
 
 func (w *worker) runTask(t *task) {
@@ -160,7 +188,7 @@ func (w *worker) runTask(t *task) {
 
 func (w *worker) limitTurn() {
 	if w.set.CountDirty() >= maxTurnReplicas {
-		w.finishTurn()
+		w.flushTurn()
 	}
 }
 
@@ -176,16 +204,29 @@ func (w *worker) finishTurn() {
 	}
 }
 
-// stop turns a storage failure into the node's, and refuses the appends that are still queued.
-func (w *worker) stop() {
+// flushTurn sends the output so far at once, because much more work follows.
+func (w *worker) flushTurn() {
+	w.finishTurn()
+	w.node.outbox.flush(w.node.transport)
+}
+
+// stopOnStorageError must be deferred. It turns a storage failure into the node's.
+func (w *worker) stopOnStorageError() {
 	if cause := recover(); cause != nil {
 		storageError, ok := cause.(replica.StorageError)
 		if !ok {
 			panic(cause)
 		}
 		w.node.fail(storageError.Err)
+		w.stop()
 	}
-	for _, t := range w.takeInbox(nil, true) {
+}
+
+// stop refuses the appends that are still queued.
+func (w *worker) stop() {
+	defer w.node.pool.unstoppedWorkers.Done()
+	w.takeInbox(true)
+	for _, t := range w.tasks {
 		if t.append != nil {
 			t.append.Done(t.append, w.node.newStoppedError(api.Refusedf))
 		}
@@ -194,9 +235,13 @@ func (w *worker) stop() {
 
 // call runs start on a worker and waits until it, or a later turn, calls done.
 func call[T any](ctx context.Context, w *worker, start func(set *replica.Set, done func(T, *api.Error))) (T, error) {
+	return callTask(ctx, w, false, start)
+}
+
+func callTask[T any](ctx context.Context, w *worker, isLong bool, start func(set *replica.Set, done func(T, *api.Error))) (T, error) {
 	var value, zero T
 	answer := make(chan *api.Error, 1)
-	isPosted := w.post(task{run: func(set *replica.Set) {
+	isPosted := w.post(task{isLong: isLong, run: func(set *replica.Set) {
 		// A replica that halts on a panic may repeat its last answers.
 		isAnswered := false
 		start(set, func(result T, err *api.Error) {
@@ -227,7 +272,7 @@ func collect[T any](ctx context.Context, n *Node, query func(*replica.Set) T) ([
 	results := make([]T, len(n.workers))
 	for i, w := range n.workers {
 		var err error
-		if results[i], err = call(ctx, w, func(set *replica.Set, done func(T, *api.Error)) { done(query(set), nil) }); err != nil {
+		if results[i], err = callTask(ctx, w, true, func(set *replica.Set, done func(T, *api.Error)) { done(query(set), nil) }); err != nil {
 			return nil, err
 		}
 	}
@@ -237,6 +282,6 @@ func collect[T any](ctx context.Context, n *Node, query func(*replica.Set) T) ([
 // broadcast runs a function on every worker, without waiting.
 func (n *Node) broadcast(run func(*replica.Set)) {
 	for _, w := range n.workers {
-		w.post(task{run: run})
+		w.post(task{run: run, isLong: true})
 	}
 }
