@@ -7,7 +7,7 @@ import "github.com/milvale/sidelog/internal/replica/raftgroup"
 // follower serves readers. If an announcement is lost, the reconnect or the sweep repeats it.
 
 const (
-	// promptCommitCount is how many announcements a Set sends at once in each tick.
+	// promptCommitCount is how many announcements a Set sends at once in a tick, unless the previous tick had more.
 	promptCommitCount = 32
 	// watchTicks is how long a follower counts as serving readers after a read.
 	watchTicks = 50
@@ -17,7 +17,7 @@ const (
 func (r *replica) announceCommit(isTick bool) {
 	for i := range r.leader.followers {
 		f := &r.leader.followers[i]
-		isDue := isTick || f.isWatched || r.set.commitCount < promptCommitCount
+		isDue := isTick || f.isWatched || max(r.set.commitCount, r.set.previousCommitCount) < promptCommitCount
 		if isDue && r.raft.AnnounceCommit(f.replicaID) {
 			r.set.commitCount++
 		}

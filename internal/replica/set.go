@@ -47,9 +47,9 @@ type Set struct {
 	totals         Totals
 	producerTotals producerTotals
 	// commitCount is the number of commit announcements since the last tick.
-	commitCount int
-	heartbeats  heartbeatLimiter
-	wakes       wakeQueue
+	commitCount, previousCommitCount int
+	heartbeats                       heartbeatLimiter
+	wakes                            wakeQueue
 	// nextSweepTick is the first tick whose share of the sweep has not run.
 	nextSweepTick uint64
 	shared        raftgroup.Shared
@@ -243,7 +243,7 @@ func (s *Set) Tick() {
 		return !r.isActive
 	})
 	s.handOverIfDegraded()
-	s.commitCount, s.heartbeats.admittedCount = 0, 0
+	s.previousCommitCount, s.commitCount, s.heartbeats.admittedCount = s.commitCount, 0, 0
 }
 
 // CountDirty returns the number of replicas that have work for Process.
