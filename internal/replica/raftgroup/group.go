@@ -84,6 +84,8 @@ type Group struct {
 	durable      durableState
 	// writes holds the submitted writes that are not durable yet, in order.
 	writes []pendingWrite
+	// acknowledgement is nil, or a response whose write is durable and that the next HandleReady sends.
+	acknowledgement *raftpb.Message
 	// followers is empty unless this member leads.
 	followers      []follower
 	hasEvictedRead bool

@@ -23,6 +23,7 @@ type pendingWrite struct {
 
 // HandleReady stores, sends and applies what the library has ready, and reports whether there was anything.
 func (g *Group) HandleReady() bool {
+	g.flushAcknowledgement()
 	if !g.node.HasReady() {
 		return false
 	}
@@ -123,7 +124,35 @@ func (g *Group) CompleteWrite(write *logstore.Write) {
 	g.writes = slices.Delete(g.writes, 0, 1)
 	g.log.Complete(write)
 	g.durable = completed.state
-	g.deliver(completed.messages)
+	for _, m := range completed.messages {
+		if m.GetTo() == g.id {
+			g.step(m)
+		} else {
+			g.queueResponse(m)
+		}
+	}
+}
+
+// queueResponse holds an acknowledgement until HandleReady, so that the writes of one sync share the last
+// one. That is the library's own message, and the earlier ones are lost, which Raft always tolerates.
+func (g *Group) queueResponse(m *raftpb.Message) {
+	if m.GetType() != raftpb.MsgAppResp || m.GetReject() {
+		g.flushAcknowledgement()
+		g.sendMessage(m)
+		return
+	}
+	if held := g.acknowledgement; held.GetTo() != m.GetTo() || held.GetTerm() != m.GetTerm() || held.GetIndex() > m.GetIndex() {
+		g.flushAcknowledgement()
+	}
+	g.acknowledgement = m
+	g.owner.MarkDirty()
+}
+
+func (g *Group) flushAcknowledgement() {
+	if m := g.acknowledgement; m != nil {
+		g.acknowledgement = nil
+		g.sendMessage(m)
+	}
 }
 
 func (g *Group) deliver(messages []*raftpb.Message) {

@@ -1,0 +1,44 @@
+package raftgroup
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestWritesOfOneSyncShareAnAcknowledgement(t *testing.T) {
+	type response struct {
+		to, term, index uint64
+		isRejection     bool
+	}
+	makeAppend := func(from, term, index uint64) Envelope {
+		return Envelope{Kind: KindAppend, From: from, Term: term, Index: index - 1, LogTerm: 2, Entries: makeEntries(index, term)}
+	}
+	for name, test := range map[string]struct {
+		appends      []Envelope
+		durableCount int
+		expected     []response
+	}{
+		"consecutive entries": {[]Envelope{makeAppend(2, 2, 4), makeAppend(2, 2, 5)}, 2, []response{{2, 2, 5, false}}},
+		"an unsynced entry":   {[]Envelope{makeAppend(2, 2, 4), makeAppend(2, 2, 5)}, 1, []response{{2, 2, 4, false}}},
+		"a rejected entry":    {[]Envelope{makeAppend(2, 2, 4), makeAppend(2, 2, 7)}, 1, []response{{2, 2, 4, false}, {2, 2, 6, true}}},
+		"an overwrite":        {[]Envelope{makeAppend(2, 2, 4), makeAppend(3, 3, 3)}, 2, []response{{3, 3, 3, false}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := startFollower(t)
+			for _, e := range test.appends {
+				m.receive(e)
+				m.HandleReady()
+			}
+			for _, write := range m.submitted[:test.durableCount] {
+				m.CompleteWrite(write)
+			}
+			m.HandleReady()
+			var responses []response
+			for _, e := range m.sent {
+				responses = append(responses, response{e.To, e.Term, e.Index, e.Reject})
+			}
+			require.Equal(t, test.expected, responses)
+		})
+	}
+}
