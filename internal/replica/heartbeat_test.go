@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica/raftgroup"
 )
@@ -97,4 +98,26 @@ func TestSweepOfABusySetIsSpreadOverAllTicks(t *testing.T) {
 		require.LessOrEqual(t, leader.sentCounts[raftgroup.KindKeepalive]-previousCount, 2*keepaliveCount/sweepTicks)
 	}
 	require.Equal(t, keepaliveCount, leader.sentCounts[raftgroup.KindKeepalive])
+}
+
+func TestRestartedReplicasCampaignOnlyWhenNoFurtherWakesArrive(t *testing.T) {
+	t.Parallel()
+	const wakeTickCount = 2 * restartDelayTicks
+	hosts := startBenchmarkHosts(t, benchmarkStoreCount*maxWakesPerTick*wakeTickCount)
+	first, second, restarted := &hosts[0], &hosts[1], &hosts[2]
+	runTicks(2, first, second, restarted)
+	former, config := restarted.set, restarted.set.Config
+	config.Host = restarted
+	restarted.set = NewSet(config)
+	for _, r := range former.ordered {
+		restarted.set.LoadReplica(logstore.StoredReplica{Log: r.log, Checkpoint: r.takeCheckpoint()})
+	}
+	clear(restarted.sentCounts[:])
+	first.set.HandleStoreEvent(config.StoreID, StoreReconnected)
+	second.set.HandleStoreEvent(config.StoreID, StoreReconnected)
+	runTicks(wakeTickCount, first, second, restarted)
+	require.Zero(t, restarted.sentCounts[raftgroup.KindPreVote])
+	// Nothing wakes the groups that it led.
+	runTicks(wakeGapTicks+restartDelayTicks, first, second, restarted)
+	require.Positive(t, restarted.sentCounts[raftgroup.KindPreVote])
 }
