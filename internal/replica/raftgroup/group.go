@@ -58,11 +58,12 @@ type Owner interface {
 type Shared struct {
 	Logger *slog.Logger
 
-	outgoing       Envelope
-	incoming       raftpb.Message
-	incomingType   raftpb.MessageType
-	incomingReject bool
-	proposal       []byte
+	outgoing        Envelope
+	incoming        raftpb.Message
+	incomingType    raftpb.MessageType
+	incomingReject  bool
+	proposal        []byte
+	proposalMessage raftpb.Message
 	// offeredEntries is set during SendEntries.
 	offeredEntries []*raftpb.Entry
 }
@@ -184,5 +185,12 @@ func (g *Group) Propose(entry *pb.Entry) error {
 	if sizeBytes <= maxMessageBytes {
 		g.shared.proposal = data[:0] // TestContractProposalIsCopied allows the reuse.
 	}
-	return g.node.Propose(data)
+	m := &g.shared.proposalMessage
+	if m.Type == nil {
+		m.Type, m.Entries = raftpb.MsgProp.Enum(), []*raftpb.Entry{{}}
+	}
+	m.From, m.Entries[0].Data = &g.id, data
+	err := g.node.Step(m)
+	m.From, m.Entries[0].Data = nil, nil
+	return err
 }
