@@ -66,8 +66,6 @@ type Entry struct {
 	// commit is a commit index that was known when the entry was stored. It
 	// saves rewriting the hard state on every append.
 	commit uint64
-	// firstBatch spares most entries the allocation of Body.Batches.
-	firstBatch [1]*pb.Batch
 }
 
 // CountRecords returns the number of records in the entry.
@@ -81,7 +79,6 @@ func (e *Entry) CountRecords() (count uint64) {
 // newEntry decodes the entry that follows previous and computes its totals.
 func newEntry(previous Position, raftEntry *raftpb.Entry) (*Entry, error) {
 	entry := &Entry{Position: previous, Raft: raftEntry}
-	entry.Body.Batches = entry.firstBatch[:0]
 	entry.Index, entry.Term = raftEntry.GetIndex(), raftEntry.GetTerm()
 	if err := entry.decodeBody(); err != nil {
 		return nil, err

@@ -348,8 +348,6 @@ func (l *Log) Complete(write *Write) {
 // Evict drops the entries through index from memory. They must be durable.
 func (l *Log) Evict(index uint64) {
 	switch {
-	case index >= l.last.Index && cap(l.cache) == 1:
-		l.cache = slices.Delete(l.cache, 0, len(l.cache))
 	case index >= l.last.Index:
 		l.cache = nil
 	case len(l.cache) > 0 && index >= l.cache[0].Index:

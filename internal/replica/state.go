@@ -27,8 +27,7 @@ func applyBatch(state *pb.GroupState, batch *pb.Batch, index, term uint64, now e
 		state.Snapshot = &api.Snapshot{Offset: offset, CoversBefore: *batch.SnapshotCoversBefore}
 	}
 	if batch.ProducerId != 0 {
-		result := recordProducer(state, batch)
-		result.Sequence, result.Offset, result.Index, result.Term = batch.Sequence, offset, index, term
+		recordProducer(state, batch, &pb.AppendResult{Sequence: batch.Sequence, Offset: offset, Index: index, Term: term})
 		expireProducers(state, state.TimeUnixMs-now.uncertaintyMs)
 	}
 	if len(batch.KeyHash) == 0 {
@@ -61,8 +60,7 @@ func findResult(producer *pb.ProducerState, sequence uint64) *pb.AppendResult {
 	return nil
 }
 
-// recordProducer returns the batch's result, for the caller to fill. It reuses the memory of one that it drops.
-func recordProducer(state *pb.GroupState, batch *pb.Batch) (result *pb.AppendResult) {
+func recordProducer(state *pb.GroupState, batch *pb.Batch, result *pb.AppendResult) {
 	var producer *pb.ProducerState
 	if position := findProducer(state, batch.ProducerId); position >= 0 {
 		producer = state.Producers[position]
@@ -73,17 +71,9 @@ func recordProducer(state *pb.GroupState, batch *pb.Batch) (result *pb.AppendRes
 	state.Producers = append(state.Producers, producer)
 	producer.MinSequence = max(producer.MinSequence, batch.MinSequence)
 	producer.EndOffset, producer.TimeUnixMs = state.NextOffset, state.TimeUnixMs
-	producer.Results = slices.DeleteFunc(producer.Results, func(former *pb.AppendResult) bool {
-		if former.Sequence < producer.MinSequence {
-			result = former
-		}
-		return result == former
-	})
-	if result == nil {
-		result = &pb.AppendResult{}
-	}
-	producer.Results = append(producer.Results, result)
-	return result
+	producer.Results = append(slices.DeleteFunc(producer.Results, func(result *pb.AppendResult) bool {
+		return result.Sequence < producer.MinSequence
+	}), result)
 }
 
 // expireProducers decides only when a producer is forgotten. Offsets decide whether a retry is safe (I9).

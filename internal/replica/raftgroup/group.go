@@ -58,12 +58,11 @@ type Owner interface {
 type Shared struct {
 	Logger *slog.Logger
 
-	outgoing        Envelope
-	incoming        raftpb.Message
-	incomingType    raftpb.MessageType
-	incomingReject  bool
-	proposal        []byte
-	proposalMessage raftpb.Message
+	outgoing       Envelope
+	incoming       raftpb.Message
+	incomingType   raftpb.MessageType
+	incomingReject bool
+	proposal       []byte
 	// offeredEntries is set during SendEntries.
 	offeredEntries []*raftpb.Entry
 }
@@ -185,12 +184,5 @@ func (g *Group) Propose(entry *pb.Entry) error {
 	if sizeBytes <= maxMessageBytes {
 		g.shared.proposal = data[:0] // TestContractProposalIsCopied allows the reuse.
 	}
-	m := &g.shared.proposalMessage
-	if m.Type == nil {
-		m.Type, m.Entries = raftpb.MsgProp.Enum(), []*raftpb.Entry{{}}
-	}
-	m.From, m.Entries[0].Data = &g.id, data
-	err := g.node.Step(m)
-	m.From, m.Entries[0].Data = nil, nil
-	return err
+	return g.node.Propose(data)
 }
