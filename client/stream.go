@@ -138,7 +138,6 @@ type appendSession struct {
 	pending map[uint64]*pipeline
 	// failure is set once the stream has ended.
 	failure *api.Error
-	pacing  sendPacing
 }
 
 func openAppendSession(target *node, connectionIndex int) (*appendSession, error) {
@@ -168,9 +167,7 @@ func (s *appendSession) getSendDelay() time.Duration {
 	if period := getSharedPeriod(client.budget.callCount.Load(), client.sessionCount.Load()); period > 0 {
 		return wakeup.GetDelay(0, period)
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.pacing.getDelay(time.Now())
+	return 0
 }
 
 // send transmits and resets message. It blocks while the node's flow control window is full.
@@ -181,7 +178,6 @@ func (s *appendSession) send(message *outgoingMessage) {
 	defer message.reset()
 	s.mutex.Lock()
 	failure := s.failure
-	s.pacing.recordSend(message.lastRequestID, time.Now())
 	firstRequestID := message.lastRequestID + 1 - uint64(len(message.senders))
 	for i, p := range message.senders {
 		s.pending[firstRequestID+uint64(i)] = p
@@ -214,9 +210,6 @@ func (s *appendSession) runReceiver() {
 		for _, response := range message.Responses {
 			senders = append(senders, s.pending[response.RequestId])
 			delete(s.pending, response.RequestId)
-			if response.RequestId == s.pacing.timedRequestID {
-				s.pacing.recordResponse(time.Now())
-			}
 		}
 		s.mutex.Unlock()
 		for i, p := range senders {
