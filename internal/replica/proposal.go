@@ -15,8 +15,6 @@ const (
 	proposalOverheadBytes = 256
 	// maxEntryBytes is the size at which an entry takes no further batches.
 	maxEntryBytes = 256 << 10
-	// maxUnappliedEntryCount is the number of entries in flight from which small proposals wait to share the next one.
-	maxUnappliedEntryCount = 4
 	// proposalGraceTicks is how long a former leader waits to learn the result of its entries.
 	proposalGraceTicks = 10
 )
@@ -91,9 +89,6 @@ type sequencer struct {
 func (r *replica) proposeQueued() {
 	leader := r.leader
 	if len(leader.queue) == 0 || leader.tail == nil || leader.transferee != 0 {
-		return
-	}
-	if leader.lastIndex >= r.applied.Index+maxUnappliedEntryCount && len(leader.queue) < 64 && leader.queue[len(leader.queue)-1].sizeBytes < 4096 {
 		return
 	}
 	if count := r.countReadyProposals(); count > 0 {
