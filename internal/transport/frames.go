@@ -8,8 +8,6 @@ import (
 	"io"
 	"net"
 	"time"
-
-	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 const (
@@ -46,11 +44,8 @@ func (s *session) sendFrames(conn net.Conn) error {
 
 	writer := frameWriter{conn: conn}
 	var batch [][]byte
-	var nextSendTime time.Time
 	for {
-		wakeup.Sleep(ctx, time.Until(nextSendTime))
 		if batch = p.queue.takeBatch(batch); len(batch) > 0 {
-			nextSendTime = time.Now().Add(p.transport.coalescer.recordBatch(p.path.GetMinRoundTrip()))
 			// I7: the stamp is read after the frames were queued, so it covers every sync behind them.
 			err := s.checkWireVersion()
 			if err == nil {

@@ -103,7 +103,6 @@ func (t *Transport) runDetector() {
 			return
 		case <-ticker.C:
 		}
-		t.coalescer.adjustInterval(pingInterval)
 		for _, p := range *t.peers.Load() {
 			if p.isMonitored.Load() {
 				p.handleTick()

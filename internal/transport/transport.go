@@ -165,7 +165,6 @@ type Transport struct {
 	// receiveBudget bounds the large frames that are being read or delivered (I8).
 	receiveBudget *semaphore.Weighted
 	link          *pacing.Link
-	coalescer     coalescer
 }
 
 // New returns a running Transport. It calls the handler only once a peer is used or ServeConn is called.
