@@ -34,7 +34,7 @@ const (
 	Full
 	// Suspected stores are unreachable, but not yet for long enough to count as dead.
 	Suspected
-	// Avoided stores are draining, degraded or low on space. They get a replica only if that
+	// Avoided stores are draining, degraded, or low on space or memory. They get a replica only if that
 	// improves a group's zone spread, or there is no other store.
 	Avoided
 	// Filling stores hold more than their share of the bytes. They are chosen only before Avoided ones.

@@ -48,10 +48,10 @@ func (f *fixture) addGroups(count int) {
 	}
 }
 
-func (f *fixture) CanReceive(uint64) bool { return true }
-func (f *fixture) CanMove(uint64) bool    { return true }
+func (f *fixture) CanReceive(uint64) bool    { return true }
+func (f *fixture) CanMove(uint64, bool) bool { return true }
 
-func (f *fixture) FitsShare(_, _ uint64) bool { return true }
+func (f *fixture) FitsDisk(uint64, uint64, bool) bool { return true }
 
 func (f *fixture) Move(groupID uint64, storeIDs []uint64) {
 	for _, storeID := range storeIDs {

@@ -9,10 +9,11 @@ import (
 type Mover interface {
 	// CanReceive reports whether the store may get another replica now.
 	CanReceive(storeID uint64) bool
-	// CanMove reports whether the group may move now.
-	CanMove(groupID uint64) bool
-	// FitsShare reports whether the store stays within its share of the cluster's bytes if it gets the group.
-	FitsShare(groupID, storeID uint64) bool
+	// CanMove reports whether the group may move now, to improve its zone spread or else the replica counts.
+	CanMove(groupID uint64, improvesSpread bool) bool
+	// FitsDisk reports whether the store has room for the group. Only a move that improves
+	// the zone spread may take it past its share of the cluster's bytes.
+	FitsDisk(groupID, storeID uint64, improvesSpread bool) bool
 	// Move must call Assign with its arguments.
 	Move(groupID uint64, storeIDs []uint64)
 }
@@ -130,8 +131,7 @@ func (s *store) listCopysets() []*copyset {
 	return sets
 }
 
-// moveGroup moves any one movable group from source to members. Only a move that
-// improves the zone spread may take a store past its share of the bytes.
+// moveGroup moves any one movable group from source to members.
 func moveGroup(mover Mover, source *copyset, members []*store) bool {
 	isBlocked := func(s *store) bool { return !mover.CanReceive(s.ID) }
 	receivers := subtract(members, source.members...)
@@ -140,8 +140,8 @@ func moveGroup(mover Mover, source *copyset, members []*store) bool {
 	}
 	improvesSpread := !keepsSpread(members, source.members)
 	for groupID := range source.groupIDs {
-		exceedsShare := func(s *store) bool { return !mover.FitsShare(groupID, s.ID) }
-		if (improvesSpread || !slices.ContainsFunc(receivers, exceedsShare)) && mover.CanMove(groupID) {
+		lacksRoom := func(s *store) bool { return !mover.FitsDisk(groupID, s.ID, improvesSpread) }
+		if !slices.ContainsFunc(receivers, lacksRoom) && mover.CanMove(groupID, improvesSpread) {
 			mover.Move(groupID, listIDs(members))
 			return true
 		}

@@ -34,10 +34,12 @@ const (
 // overload gives load balancing its hysteresis.
 type overload struct{ nextShed time.Time }
 
+func computeLoadLimit(meanLoad uint64) uint64 { return max(minOverload, meanLoad*3/2) }
+
 // shouldShed reports whether the store should give up one group now.
 func (o *overload) shouldShed(load, meanLoad uint64, duration time.Duration, now time.Time) bool {
 	switch {
-	case load <= max(minOverload, meanLoad*3/2):
+	case load <= computeLoadLimit(meanLoad):
 		o.nextShed = time.Time{}
 	case o.nextShed.IsZero():
 		o.nextShed = now.Add(duration)
@@ -112,12 +114,12 @@ func (b balancer) CanReceive(storeID uint64) bool {
 	if b.now.Sub(s.lastAvoidedTime) < returnDuration {
 		limit = maxReturningCount
 	}
-	return b.isSettled(s) && s.incomingCount < limit && s.hasRoomFor(0)
+	return b.isSettled(s) && s.incomingCount < limit && s.hasRoomFor(0) && !s.refusesImports() && !s.status.GetMemoryFull()
 }
 
-func (b balancer) CanMove(groupID uint64) bool {
+func (b balancer) CanMove(groupID uint64, improvesSpread bool) bool {
 	g := b.groups[groupID]
-	return b.isMovable(g) && !b.isHot(g) && !b.isWriteHot(g)
+	return b.isMovable(g) && (improvesSpread || !b.isHot(g))
 }
 
 func (b balancer) Move(groupID uint64, storeIDs []uint64) {
@@ -126,6 +128,9 @@ func (b balancer) Move(groupID uint64, storeIDs []uint64) {
 		s := b.stores[storeID]
 		s.replicaLoad -= g.load
 		s.assignedBytes -= g.sizeBytes
+		if !slices.Contains(storeIDs, storeID) {
+			s.outgoingCount++
+		}
 	}
 	for _, storeID := range storeIDs {
 		s := b.stores[storeID]
@@ -173,11 +178,16 @@ func (b balancer) balanceLeaderCounts() {
 		if receiver == nil || leader.leaderCount-receiver.leaderCount <= tolerance {
 			continue
 		}
-		if receivedCounts[receiver] < quota && b.isSettled(receiver) && b.CanMove(g.id) {
+		if receivedCounts[receiver] < quota && b.isSettled(receiver) && b.fitsWriteLoad(g, receiver) && b.fitsLeaderLoad(g, receiver) && b.CanMove(g.id, false) {
 			receivedCounts[receiver]++
 			b.transferLeader(g, receiver)
 		}
 	}
+}
+
+// fitsLeaderLoad reports whether shedLeader would leave the group's leadership on receiver.
+func (b balancer) fitsLeaderLoad(g *group, receiver *store) bool {
+	return g.load <= receiver.leaderLoad/100 || receiver.leaderLoad+g.load <= computeLoadLimit(b.mean.leaderLoad)
 }
 
 func (b balancer) canTakeColdLeader(s *store) bool {
@@ -202,12 +212,12 @@ func (b balancer) shedLeader(s *store) {
 	var bestReceiver *store
 	bestGain := int64(s.leaderLoad / 100)
 	for _, g := range b.groupsByName {
-		if g.leader != s.record.Id || b.isWriteHot(g) || !b.isMovable(g) {
+		if g.leader != s.record.Id || !b.isMovable(g) {
 			continue
 		}
 		for _, storeID := range g.target {
 			receiver := b.stores[storeID]
-			if gain := computeGain(g.load, s.leaderLoad, receiver.leaderLoad); gain > bestGain && b.isSettled(receiver) {
+			if gain := computeGain(g.load, s.leaderLoad, receiver.leaderLoad); gain > bestGain && b.isSettled(receiver) && b.fitsWriteLoad(g, receiver) {
 				bestGroup, bestReceiver, bestGain = g, receiver, gain
 			}
 		}
@@ -232,7 +242,7 @@ func (b balancer) shedReplica(s *store) {
 		if !slices.Contains(g.target, s.record.Id) || slices.Contains(g.target, coolest.record.Id) {
 			continue
 		}
-		if gain := computeGain(g.load, s.replicaLoad, coolest.replicaLoad); gain > bestGain && b.FitsShare(g.id, coolest.record.Id) && b.isMovable(g) {
+		if gain := computeGain(g.load, s.replicaLoad, coolest.replicaLoad); gain > bestGain && b.FitsDisk(g.id, coolest.record.Id, false) && b.isMovable(g) {
 			bestGroup, bestGain = g, gain
 		}
 	}

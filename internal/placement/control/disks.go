@@ -11,8 +11,10 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/allocator"
 	"github.com/milvale/sidelog/internal/placement/catalog"
+	"github.com/milvale/sidelog/internal/placement/health"
 )
 
 const (
@@ -72,10 +74,13 @@ func (s *store) refusesImports() bool {
 	return !s.hasSpace() || s.status.GetSpace() == api.SpaceLargeImportsRefused
 }
 
+// lacksPayloadSpace reports whether the store refuses payloads that most stores would accept.
+func (s *store) lacksPayloadSpace() bool { return s.live && s.disk.isLow && s.refusesImports() }
+
 // blocksImports reports whether replicas must leave the store whatever its utilization, which refused
-// payloads do not raise. It is false while earlier moves may yet free enough space.
+// payloads do not raise. It limits the unfinished moves, since those may yet free enough space.
 func (s *store) blocksImports() bool {
-	return s.live && s.disk.isLow && s.refusesImports() && s.outgoingCount == 0 && len(s.removals) == 0
+	return s.lacksPayloadSpace() && s.outgoingCount < maxDiskMoveCount && len(s.removals) == 0
 }
 
 // isLowOnSpace reports whether the store may soon refuse imports that most stores would accept.
@@ -126,8 +131,9 @@ func (s *store) needsSpaceUrgently() bool {
 	return s.disk.isLow || s.getUtilization(0) >= urgentUtilization
 }
 
-func (b balancer) FitsShare(groupID, storeID uint64) bool {
-	return b.stores[storeID].getUtilization(b.groups[groupID].sizeBytes) <= b.utilization+shareMargin
+func (b balancer) FitsDisk(groupID, storeID uint64, improvesSpread bool) bool {
+	s, sizeBytes := b.stores[storeID], b.groups[groupID].sizeBytes
+	return s.hasRoomFor(sizeBytes) && (improvesSpread || s.getUtilization(sizeBytes) <= b.utilization+shareMargin)
 }
 
 // evacuateLeaders takes the leaderships from the stores that are low on space. An import
@@ -223,8 +229,16 @@ func (s *store) canRelieve(donor *store, sizeBytes uint64) bool {
 		(s.getUtilization(sizeBytes) <= donor.getUtilization(0)-fillingEndMargin || (donor.blocksImports() && hasMoreSpace))
 }
 
-// canLeave is isMovable, except that donor's own replica may lag for lack of space, and that low space overrides a pin.
+// canLeave is isMovable, except that low space overrides a pin, and that donor's replica may lag. If it
+// does, so may those on other stores that lack space: the removal of an unhealthy voter does not wait for them (I12).
 func (b balancer) canLeave(g *group, donor *store) bool {
-	return !g.busy && g.isSettled() && b.isLive(g.leader) && (donor.disk.isLow || !b.isPinned(g)) &&
-		b.judgeGroup(g).CountHealthyWithout(donor.record.Id) == len(g.target)-1
+	if g.busy || !g.isSettled() || !b.isLive(g.leader) || (b.isPinned(g) && !donor.disk.isLow) {
+		return false
+	}
+	verdict := b.judgeGroup(g)
+	hasOtherCause := func(entry *pb.MemberProblem) bool {
+		return entry.StoreId != donor.record.Id && !b.stores[entry.StoreId].lacksPayloadSpace()
+	}
+	isDonorUnhealthy := health.FindProblem(verdict.Problems, donor.record.Id) != pb.Problem_PROBLEM_NONE
+	return verdict.IsHealthy() || (isDonorUnhealthy && !verdict.IsUnavailable() && !slices.ContainsFunc(verdict.Problems, hasOtherCause))
 }

@@ -163,3 +163,71 @@ func TestEmptyReplicasLeaveStoresThatRefusePayloads(t *testing.T) {
 	s.requireConverged()
 	require.Empty(t, append(s.nodes[5].listUserGroups(), s.nodes[6].listUserGroups()...))
 }
+
+// A payload commits on three of five voters, so the other two can both lag for lack of space.
+func TestGroupLeavesTwoStoresThatLagForLackOfSpace(t *testing.T) {
+	t.Parallel()
+	s := newDiskSimulation(t, slices.Repeat([]uint64{62}, 7)...)
+	groupID := s.createGroups(5)[4]
+	group := s.groups[groupID]
+	smallIDs := catalog.ListVoters(group.config)
+	smallIDs = slices.DeleteFunc(smallIDs, func(storeID uint64) bool { return storeID == group.leader })[:2]
+	for _, storeID := range smallIDs {
+		s.nodesByID[storeID].capacityBytes, s.nodesByID[storeID].status.Space = 200<<20, api.SpaceLargeImportsRefused
+		group.problems = append(group.problems, &pb.MemberProblem{StoreId: storeID, Problem: pb.Problem_PROBLEM_LAGGING})
+	}
+	s.growGroup(groupID, 1<<30)
+	s.run(time.Minute)
+	for _, storeID := range smallIDs {
+		require.NotContains(t, catalog.ListVoters(group.config), storeID)
+	}
+	s.requireConverged()
+}
+
+func TestRepairAbandonsALearnerWhoseStoreRefusesPayloads(t *testing.T) {
+	t.Parallel()
+	s := newDiskSimulation(t, slices.Repeat([]uint64{62}, 6)...)
+	group := s.groups[s.createGroups(1)[0]]
+	s.setUp(s.nodesByID[group.leader], false)
+	for len(group.config.Members) == 3 {
+		s.step()
+	}
+	learner := s.nodesByID[group.config.Members[3].StoreId]
+	learner.capacityBytes, learner.status.Space = 200<<20, api.SpaceLargeImportsRefused
+	s.run(time.Minute)
+	require.Len(t, s.listLiveVoters(group), 3)
+}
+
+func TestUnfinishedMoveDoesNotKeepOtherReplicasOnAStoreThatRefusesPayloads(t *testing.T) {
+	t.Parallel()
+	s := newDiskSimulation(t, slices.Repeat([]uint64{62}, 6)...)
+	s.createGroups(200)
+	small := s.nodes[5]
+	stuckID := small.listUserGroups()[0]
+	s.groups[stuckID].isCopyStuck = true
+	small.capacityBytes, small.status.Space = 200<<20, api.SpaceLargeImportsRefused
+	s.run(2 * time.Minute)
+	require.Equal(t, []uint64{stuckID}, small.listUserGroups())
+}
+
+func TestStoreWithFullMemoryGainsNoReplicaAndBlocksNoCreation(t *testing.T) {
+	t.Parallel()
+	s := newDiskSimulation(t, slices.Repeat([]uint64{62}, 6)...)
+	s.nodes[5].status.MemoryFull = true
+	s.run(2 * time.Second)
+	s.createGroups(60)
+	s.run(time.Minute)
+	require.Empty(t, s.nodes[5].listUserGroups())
+}
+
+func TestGroupDoesNotSpreadToAZoneWithoutRoomForIt(t *testing.T) {
+	t.Parallel()
+	s := newDiskSimulation(t, 200, 200, 200)
+	s.growGroup(s.createGroups(1)[0], 90<<30)
+	small := s.addNode()
+	small.status.Zone, small.capacityBytes = "b", 80<<30
+	for range 60 {
+		s.run(time.Second)
+		require.Empty(t, small.listUserGroups())
+	}
+}

@@ -45,7 +45,7 @@ func (c *Controller) needsReplacement(g *group, s *store) bool {
 	case !s.isInService():
 		return true
 	case s.live:
-		return !hasVoter && (!s.isAvailable() || (!s.isPreferred() && catalog.FindMember(g.config, s.record.Id) == nil))
+		return !hasVoter && (!s.isAvailable() || s.lacksPayloadSpace() || (!s.isPreferred() && catalog.FindMember(g.config, s.record.Id) == nil))
 	case hasVoter:
 		return c.isDead(s)
 	default:

@@ -25,6 +25,7 @@ type simulatedGroup struct {
 	load, sizeBytes uint64
 	recordRate      uint64
 	deleted         bool
+	isCopyStuck     bool // no learner catches up
 	problems        []*pb.MemberProblem
 }
 
@@ -250,7 +251,9 @@ func (s *simulation) changeMembership(group *simulatedGroup, change *pb.Membersh
 		config.Members = append(config.Members, &pb.Member{ReplicaId: config.NextReplicaId, StoreId: change.StoreId, Learner: true})
 		config.NextReplicaId++
 	case pb.MembershipChange_KIND_PROMOTE:
-		if !s.nodesByID[change.StoreId].isUp || s.random.IntN(2) == 0 {
+		learner := s.nodesByID[change.StoreId]
+		lacksSpace := learner.status.Space == api.SpaceLargeImportsRefused && config.GroupId != catalog.MetaGroupID
+		if !learner.isUp || lacksSpace || group.isCopyStuck || s.random.IntN(2) == 0 {
 			return api.Refusedf(api.Code_CODE_CONFLICT, "not caught up")
 		}
 		member.Learner = false

@@ -2,7 +2,7 @@ package control
 
 // Balancing by record rate. A transfer copies nothing, so it follows the load within seconds.
 // It cannot oscillate under a steady load: each transfer leaves its receiver clearly below
-// the load that its source had, and no other balancing transfers the groups that it does.
+// the load that its source had, and no other balancing overloads a store with a hot group.
 
 import (
 	"cmp"
@@ -46,6 +46,11 @@ func (g *group) getLeadershipLoad() uint64 { return (leaderWriteWeight - 1) * g.
 // isWriteHot reports whether the group's leadership is at least 0.5% of the mean write load.
 func (b balancer) isWriteHot(g *group) bool {
 	return g.recordRate >= minHotRecordRate && g.getLeadershipLoad() >= b.mean.writeLoad/200
+}
+
+// fitsWriteLoad reports whether other balancing may transfer the group to receiver, without balanceWrites undoing that.
+func (b balancer) fitsWriteLoad(g *group, receiver *store) bool {
+	return !b.isWriteHot(g) || receiver.writeLoad+g.getLeadershipLoad() <= max(minWriteOverload*9/10, b.mean.writeLoad)
 }
 
 func (b balancer) isWriteOverloaded(s *store) bool {

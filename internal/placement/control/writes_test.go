@@ -159,3 +159,61 @@ func TestUnsafeMovesAreRefused(t *testing.T) {
 	_, err = s.controller.MoveLeader(&api.MoveLeaderRequest{Group: name, GroupId: groupID + 1, ToAddress: "host0:1"})
 	require.Equal(t, api.Code_CODE_GROUP_NOT_FOUND, api.GetCode(err))
 }
+
+// createBusyGroups gives each of 30 groups the same record rate, which is too low to overload a store.
+func (s *simulation) createBusyGroups() []uint64 {
+	groupIDs := s.createGroups(30)
+	for _, groupID := range groupIDs {
+		s.setRecordRate(groupID, 30)
+	}
+	s.run(2 * time.Second)
+	return groupIDs
+}
+
+func TestNewStoreGainsReplicasAndLeadersOfBusyGroups(t *testing.T) {
+	t.Parallel()
+	s := newDiskSimulation(t, 100, 100, 100)
+	s.createBusyGroups()
+	s.addNode().status.Zone = ""
+	s.run(2 * time.Minute)
+	require.GreaterOrEqual(t, len(s.nodes[3].listUserGroups()), 20)
+	require.GreaterOrEqual(t, s.countLeaders()[3], 5)
+	s.requireNoActions(10 * time.Minute)
+}
+
+func TestRestartedStoreRegainsLeadersOfBusyGroups(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1, 3)
+	s.createBusyGroups()
+	s.setUp(s.nodes[2], false)
+	s.setUp(s.nodes[2], true)
+	s.run(2 * time.Minute)
+	require.GreaterOrEqual(t, s.countLeaders()[2], 7)
+	s.requireNoActions(10 * time.Minute)
+}
+
+func TestHotGroupsSpreadOverNewZones(t *testing.T) {
+	t.Parallel()
+	s := newDiskSimulation(t, 100, 100, 100)
+	s.setLoad(s.createBusyGroups()[0], 2*hotLoad)
+	s.addNode().status.Zone, s.addNode().status.Zone = "b", "c"
+	s.run(2 * time.Minute)
+	for groupID, group := range s.groups {
+		_, count := s.controller.allocator.FindCrowdedZone(catalog.ListVoters(group.config))
+		require.Zero(t, count, "voters of group %d in one zone", groupID)
+	}
+}
+
+func TestLeadersOfManyLargeRecordsSpreadByBytes(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1, 3)
+	isLedElsewhere := func(groupID uint64) bool { return s.groups[groupID].leader != s.nodes[0].status.StoreId }
+	hotIDs := slices.DeleteFunc(s.createGroups(18), isLedElsewhere)
+	for _, groupID := range hotIDs {
+		s.setRecordRate(groupID, 30)
+		s.setLoad(groupID, 30<<20)
+	}
+	s.run(overloadDuration + time.Minute)
+	require.Len(t, slices.DeleteFunc(hotIDs, isLedElsewhere), 3)
+	s.requireNoActions(10 * time.Minute)
+}

@@ -11,6 +11,8 @@ func (c *Controller) getCandidate(s *store) allocator.Candidate {
 	switch {
 	case !s.isInService():
 		candidate.State = allocator.Retired
+	case s.isPreferred() && s.status.GetMemoryFull():
+		candidate.State = allocator.Avoided
 	case s.isPreferred() && s.disk.isFilling():
 		candidate.State = allocator.Filling
 	case s.isPreferred():
