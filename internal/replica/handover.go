@@ -14,6 +14,10 @@ const (
 	// RecordCostBytes is the load of one record, as the payload bytes that cost about as much.
 	RecordCostBytes   = 2 << 10
 	loadHalfLifeTicks = 50
+	// After a transfer has timed out, a handover starts to another follower after
+	// handoverPauseTicks, and to the same one after handoverRetryTicks.
+	handoverPauseTicks = 2
+	handoverRetryTicks = 100
 )
 
 // leaderLoad measures the writes of one term of leadership.
@@ -70,6 +74,28 @@ func (r *replica) getHandoverPriority() uint64 {
 	return r.leader.load.recentCostBytes
 }
 
+// recordTransferFailure ends a transfer that has timed out. A follower that cannot
+// campaign fails every transfer, and proposals wait during each.
+func (r *replica) recordTransferFailure() {
+	leader := r.leader
+	for i := range leader.followers {
+		if f := &leader.followers[i]; f.replicaID == leader.transferee {
+			f.transferFailureTick = r.set.tickCount
+		}
+	}
+	leader.transferee, leader.nextHandoverTick = 0, r.set.tickCount+handoverPauseTicks
+	r.markDirty()
+}
+
+func (r *replica) isHandoverDelayed(f *follower) bool {
+	retryTicks := uint64(handoverRetryTicks)
+	if r.leader.isStalled {
+		// Its writes fail anyway, so the delay only gives the other followers their turn.
+		retryTicks = 2 * handoverPauseTicks
+	}
+	return r.set.tickCount < r.leader.nextHandoverTick || (f.transferFailureTick != 0 && r.set.tickCount < f.transferFailureTick+retryTicks)
+}
+
 // findSuccessor returns the fittest caught-up voter whose store is above threshold, or nil.
 // hasCandidate reports whether any voter's store is above threshold.
 func (r *replica) findSuccessor(threshold fitness) (successor *follower, hasCandidate bool) {
@@ -78,7 +104,7 @@ func (r *replica) findSuccessor(threshold fitness) (successor *follower, hasCand
 		f := &followers[(uint64(i)+r.log.GroupID())%uint64(len(followers))]
 		fitness := r.set.Host.GetStore(f.storeID).getFitness()
 		hasCandidate = hasCandidate || (!f.isLearner && fitness > threshold)
-		if !f.isLearner && fitness > bestFitness && r.isCaughtUp(f) {
+		if !f.isLearner && fitness > bestFitness && r.isCaughtUp(f) && !r.isHandoverDelayed(f) {
 			successor, bestFitness = f, fitness
 		}
 	}

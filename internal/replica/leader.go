@@ -38,6 +38,8 @@ type leaderState struct {
 	// transferee is the replica that is about to lead, or 0. Proposals wait meanwhile.
 	transferee   uint64
 	damagedTicks int
+	// nextHandoverTick lets the queued proposals pass between two transfers.
+	nextHandoverTick uint64
 	// isStalled is this store's StoreStatus.Stalled at the last tick.
 	isStalled bool
 	catchUps  []*catchUp
@@ -54,7 +56,9 @@ type follower struct {
 	// announcedFirstOffset is the last truncation point that caused a heartbeat while it was blocked.
 	announcedFirstOffset uint64
 	// missingPayloadIndex is the last entry whose payload it may have to fetch.
-	missingPayloadIndex  uint64
+	missingPayloadIndex uint64
+	// transferFailureTick is when a transfer to it last timed out, or 0.
+	transferFailureTick  uint64
 	isBlocked, isWatched bool
 	// needsHeartbeat means that the follower must get heartbeats until it answers.
 	needsHeartbeat bool
@@ -224,7 +228,7 @@ func (r *replica) tickLeader() bool {
 		r.raft.Tick()
 	}
 	if leader.transferee != 0 && !r.raft.IsTransferring() {
-		leader.transferee = 0
+		r.recordTransferFailure()
 	}
 	isUnfit := r.yieldIfUnfit(fitnessImportsRefused) || r.needsHandover()
 	return r.yieldIfDamaged() || isUnfit || isUnsettled || isStuck

@@ -55,7 +55,7 @@ func (n *node) getPeer(storeID uint64) *peerView {
 func (n *node) GetStore(storeID uint64) replica.StoreStatus {
 	if storeID == n.id {
 		isStalled := n.isCommitting && n.c.now-n.commitStart > stallThreshold
-		return replica.StoreStatus{Live: true, Stalled: isStalled, Draining: n.isDraining, Space: n.files.GetSpaceLevel()}
+		return replica.StoreStatus{Live: true, Stalled: isStalled, Draining: n.isDraining, Degraded: n.isDegraded, Space: n.files.GetSpaceLevel()}
 	}
 	status := n.getPeer(storeID).status
 	status.Unconfirmed = n.unconfirmedPeers[storeID]

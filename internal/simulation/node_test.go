@@ -59,9 +59,9 @@ type process struct {
 	// decoder reuses its memory, so a Set that retains a message fails.
 	decoder replica.Decoder
 
-	inbox                              []func()
-	isTurnScheduled, isTickDue         bool
-	isPaused, isDraining, isBacklogged bool
+	inbox                                          []func()
+	isTurnScheduled, isTickDue                     bool
+	isPaused, isDraining, isDegraded, isBacklogged bool
 	// afterTurn holds the callbacks' work, which runs once the checkers know the turn's entries.
 	afterTurn []func()
 
