@@ -57,6 +57,8 @@ func AsError(err error) *Error {
 	switch grpcStatus.Code() {
 	case codes.DeadlineExceeded, codes.Canceled:
 		return Unknownf(Code_CODE_TIMEOUT, "%s", grpcStatus.Message())
+	case codes.Unimplemented:
+		return Refusedf(Code_CODE_UPGRADE_REQUIRED, "a node does not support this request (%s): upgrade every node", grpcStatus.Message())
 	case codes.Unavailable:
 		return Unknownf(Code_CODE_UNAVAILABLE, "%s", grpcStatus.Message())
 	default:

@@ -50,8 +50,10 @@ func TestImportsSucceedBesideASmallDisk(t *testing.T) {
 		_, err := cluster.AddNode(t.Context())
 		require.NoError(t, err)
 	}
-	s.run("import", "g0", "--timeout", "30s", writeFile(t, t.TempDir(), "large.sst", generateData(2, 50<<20)))
+	// The record must not fit into the reserve for catch-up either, or the node would soon report imports-refused.
+	s.run("import", "g0", "--timeout", "30s", writeFile(t, t.TempDir(), "large.sst", generateData(2, 56<<20)))
 	waitUntil(t, "status shows the refusal", func() bool { return getSmallStatus().Space == api.SpaceLargeImportsRefused })
+	waitForMetric(t, cluster.Nodes[0], `space_level{level="large-imports-refused"} 1`)
 	s.run("import", "--timeout", "30s", "--manifest", writeFile(t, t.TempDir(), "manifest", manifest.String()))
 	waitUntil(t, "the replicas have left the small node", func() bool {
 		status := getSmallStatus()

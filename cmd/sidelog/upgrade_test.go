@@ -87,6 +87,7 @@ func TestSecondReleaseUpgradesOneNodeAtATimeUnderLoad(t *testing.T) {
 	}
 	runOld("group", "create", "files")
 	importFiles(runOld)
+	sh.requireFailure("upgrade every node", "group", "move-leader", "files", cluster.Nodes[0].Address)
 	backupDirectory := filepath.Join(t.TempDir(), "backup")
 	runOld("backup", backupDirectory)
 
@@ -124,10 +125,21 @@ func TestSecondReleaseUpgradesOneNodeAtATimeUnderLoad(t *testing.T) {
 	replaceBinary(0, oldBinary)
 	replaceBinary(2, newBinary)
 	require.EqualValues(t, pb.ClusterVersion2, runJSON[clusterSummary](sh, "status").ClusterVersion)
+	// File IDs need cluster version 3, whichever release leads the group.
+	manifestDirectory := t.TempDir()
+	writeFile(t, manifestDirectory, "part.sst", "identified")
+	manifest := writeFile(t, manifestDirectory, "manifest.csv", "group,path,id\nidentified,part.sst,first\n")
+	sh.run("group", "create", "identified")
+	sh.requireFailure("needs cluster version 3", "import", "--manifest", manifest)
+	require.Zero(t, sh.getGroupStatus("identified").NextOffset)
 	mixedData := strings.Join(importedData, "")
 	sh.run("backup", backupDirectory, "files")
 	replaceBinary(0, newBinary)
 	sh.waitForMaxClusterVersion()
+	waitUntil(t, "the group's leader accepts a file ID", func() bool {
+		_, _, err := sh.tryRun("import", "--manifest", manifest)
+		return err == nil
+	})
 	waitForWrites()
 	importFiles(runOld)
 	replaceBinary(1, newBinary)

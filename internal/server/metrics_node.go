@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/peer/degradation"
 	"github.com/milvale/sidelog/internal/sidestore"
@@ -85,8 +86,12 @@ func collectNodeStatus(w sampleWriter, current *instance) {
 	w.writeCounter("leader_transfers_total", "Elections won through a leadership transfer.", status.TransferCount)
 	w.writeCounter("payload_written_bytes_total", "Payload bytes synced to side files.", status.PayloadWrittenBytes)
 	w.writeCounter("disk_written_bytes_total", "Bytes sent to the block layer.", status.DiskWrittenBytes)
+	levels := []string{api.SpaceLargeImportsRefused}
 	for level := sidestore.SpaceOK; level <= sidestore.SpaceExhausted; level++ {
-		w.writeGauge("space_level", "1 for the current disk space level.", toSample(status.Space == level.String()), "level", level.String())
+		levels = append(levels, level.String())
+	}
+	for _, level := range levels {
+		w.writeGauge("space_level", "1 for the current disk space level.", toSample(status.Space == level), "level", level)
 	}
 }
 
