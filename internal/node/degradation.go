@@ -37,6 +37,7 @@ func (m *degradationMonitor) checkNode(n *Node) {
 	local := degradation.LocalState{
 		CommitCount: n.store.GetStamp().SyncCount, LastCommitLatency: n.writer.GetLastCommitLatency(),
 		RunningCommitLatency: n.writer.GetStallDuration(), IsCatchingUp: m.overdueFetchCount.Load() > 0,
+		BulkRate: n.transport.GetBulkRate(), IsLinkSaturated: n.transport.IsSaturated(),
 		SlowUploadStoreIDs: slices.DeleteFunc(n.listPeers(), func(storeID uint64) bool { return !n.transfer.IsFollowerSlow(storeID) }),
 	}
 	switch level := n.files.GetSpaceLevel(); {

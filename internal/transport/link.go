@@ -56,3 +56,6 @@ func SetClass(conn net.Conn, class scheduler.Class) {
 
 // SetClass sets the class of later reads and writes.
 func (c *BulkConn) SetClass(class scheduler.Class) { SetClass(c.Conn, class) }
+
+// GetBulkRate returns the recent bytes per second of bulk traffic in the busier direction.
+func (t *Transport) GetBulkRate() uint64 { return t.link.GetRate() }

@@ -12,6 +12,7 @@ type Cause string
 const (
 	CauseDelay    Cause = "delay"
 	CauseFlapping Cause = "flapping"
+	CauseLink     Cause = "slow-link"
 	CauseUploads  Cause = "slow-uploads"
 	CauseDisk     Cause = "slow-disk"
 	CauseFull     Cause = "full-disk"
@@ -20,7 +21,7 @@ const (
 
 // ListCauses returns every Cause.
 func ListCauses() []Cause {
-	return []Cause{CauseDelay, CauseFlapping, CauseUploads, CauseDisk, CauseFull, CauseWrites}
+	return []Cause{CauseDelay, CauseFlapping, CauseLink, CauseUploads, CauseDisk, CauseFull, CauseWrites}
 }
 
 // FormatReason returns a Status.Reason.

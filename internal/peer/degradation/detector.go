@@ -46,6 +46,9 @@ type LocalState struct {
 	LastCommitLatency time.Duration
 	// RunningCommitLatency is how long the running commit has taken so far, or 0.
 	RunningCommitLatency time.Duration
+	// BulkRate is the bytes per second in the link's busier direction.
+	BulkRate        uint64
+	IsLinkSaturated bool
 	// PayloadFailure is the Status.Reason for which the node cannot store payloads, or "".
 	PayloadFailure string
 	// IsCatchingUp keeps a degraded node degraded.
@@ -87,6 +90,7 @@ type Detector struct {
 	commitSampleCount           int
 	commitSummary               *pb.LatencySummary
 	load                        leaderLoad
+	link                        linkRate
 	hasPeerEvidence, hasSymptom bool
 	state                       state
 }
@@ -169,6 +173,7 @@ func (d *Detector) UpdateStatus(now time.Time, local LocalState) Status {
 	}
 	comparePeers(now, peers)
 	d.sampleCommits(now, local)
+	d.link.addSample(now, local.BulkRate, local.IsLinkSaturated)
 	d.updateState(now, peers, local)
 	d.status.Store(new(d.state.Status))
 	return d.state.Status
@@ -202,7 +207,7 @@ func comparePeers(now time.Time, peers []*peerState) {
 	for i, peer := range peers {
 		peer.comparison = &pb.PeerComparison{Receiver: observations[i]}
 		// An observation within the margins is no outlier for any reference.
-		if describeObservation(observations[i], nil) == "" {
+		if describeObservation(observations[i], nil) == "" && !hasQueue(observations[i], nil) {
 			continue
 		}
 		others := slices.Concat(observations[:i], observations[i+1:])
@@ -228,7 +233,7 @@ func (d *Detector) updateState(now time.Time, peers []*peerState, local LocalSta
 			degradedCount++
 		}
 	}
-	evidence := findPeerEvidence(reports)
+	evidence := cmp.Or(findPeerEvidence(reports, describeObservation), d.link.findEvidence(now, reports))
 	if d.hasPeerEvidence = evidence != ""; d.load.isUnprecedented(reports) {
 		evidence = ""
 	}

@@ -16,6 +16,7 @@ type conditions struct {
 	pause, pausePeriod time.Duration
 	isUnreachable      bool
 	isUploadSlow       bool
+	bulkRate           uint64
 	isIdle             bool
 	isCatchingUp       bool
 	payloadFailure     string
@@ -72,6 +73,7 @@ func (m *model) stepNode(index int) {
 		n.commitCount++
 	}
 	local := LocalState{CommitCount: n.commitCount, LastCommitLatency: n.commitLatency + time.Millisecond, PayloadFailure: n.payloadFailure, IsCatchingUp: n.isCatchingUp}
+	local.BulkRate, local.IsLinkSaturated = n.bulkRate, true
 	for _, peerIndex := range m.listPeers(index) {
 		peer, storeID := m.nodes[peerIndex], uint64(peerIndex)
 		if !n.isUnreachable && !peer.isUnreachable {
@@ -246,6 +248,17 @@ func TestOneSlowUploadFromEveryPeerIsNoFault(t *testing.T) {
 	m.runFor(3 * time.Second)
 	m.injectFault(conditions{isUploadSlow: true}, 5*time.Second, 0)
 	require.Empty(t, m.listEverDegraded())
+}
+
+func TestPacedLinkIsThinOnlyWithALowRateAndAQueue(t *testing.T) {
+	const fullRate, queueDelay = 200 << 20, 20 * time.Millisecond
+	m := newModel(6)
+	m.injectFault(conditions{bulkRate: fullRate}, 3*time.Second, 0)
+	m.injectFault(conditions{bulkRate: fullRate / 20}, 20*time.Second, 0)
+	m.injectFault(conditions{bulkRate: fullRate / 2, delay: queueDelay}, 20*time.Second, 0)
+	require.Empty(t, m.listEverDegraded())
+	m.injectFault(conditions{bulkRate: fullRate / 20, delay: queueDelay}, 3*time.Second, 0)
+	require.Contains(t, m.nodes[0].GetStatus().Reason, "slow-link: saturated at 10 MiB/s (earlier: 200 MiB/s)")
 }
 
 func TestFlappingIsAFaultButOneOutageOrARestartIsNot(t *testing.T) {

@@ -72,13 +72,13 @@ func describeObservation(observation, reference *pb.PeerObservation) string {
 }
 
 // findPeerEvidence returns "" unless most of the peers that observe this node find it an outlier.
-func findPeerEvidence(reports []*pb.PeerReport) string {
+func findPeerEvidence(reports []*pb.PeerReport, describe func(observation, reference *pb.PeerObservation) string) string {
 	var descriptions []string
 	observerCount := 0
 	for _, report := range reports {
 		if comparison := report.Comparison; comparison != nil {
 			observerCount++
-			if description := describeObservation(comparison.Receiver, comparison.Reference); description != "" {
+			if description := describe(comparison.Receiver, comparison.Reference); description != "" {
 				descriptions = append(descriptions, description)
 			}
 		}

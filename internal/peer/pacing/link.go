@@ -23,6 +23,8 @@ const (
 	saturationTimeout = 3 * time.Second
 	// linkCrossings counts the links in a small write's two round trips: the client's, the leader's twice, and a follower's.
 	linkCrossings = 4
+	// rateDecay is the part of the byte counts that remains after a tick.
+	rateDecay = 0.95
 	// PacketBytes holds one packet of any MTU.
 	PacketBytes = 64 << 10
 )
@@ -102,6 +104,16 @@ func (l *Link) IsSaturated() bool {
 	return time.Since(l.saturationTime) < saturationTimeout
 }
 
+// GetRate returns the recent bytes per second in the busier direction.
+func (l *Link) GetRate() uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !l.isTicking {
+		return 0
+	}
+	return uint64(max(l.sentBytes, l.receivedBytes) * (1 - rateDecay) / tickInterval.Seconds())
+}
+
 func (l *Link) startTickingLocked() {
 	if !l.isTicking {
 		l.isTicking = true
@@ -114,7 +126,7 @@ func (l *Link) handleTick() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := time.Now()
-	l.sentBytes, l.receivedBytes = 0.95*l.sentBytes, 0.95*l.receivedBytes
+	l.sentBytes, l.receivedBytes = rateDecay*l.sentBytes, rateDecay*l.receivedBytes
 	if isLimited := l.divideWindowsLocked(now); isLimited || l.getStandingDelayLocked() > l.maxDelay/2 {
 		l.saturationTime = now
 	}
