@@ -1,0 +1,36 @@
+# Catch-up of many groups
+
+A node that had missed one record in each of 100,000 groups needed minutes with e5d310c, and 10 s with 99022a9.
+
+The test: 3 local nodes, 100,000 groups. One node is killed, each group gets 256 B, and the node restarts under 500 small
+writes/s and 64 MiB/s of imports. The time runs from the restart, whose recovery takes about 3.5 s, until `status` shows at
+most 250 under-replicated groups. **One run each, at a load average of 70 to 130 on 32 cores.**
+
+| Build | Time | Small writes meanwhile: p50, p99 | p99 before |
+|---|---|---|---|
+| 99022a9 | Unknown: its status showed no lag at 5.4 s | 3.9, 1,468 ms | 46 ms |
+| Before dd085f8; the disk charge was already one block | 22.8 s | 22, 1,333 ms | 48 ms |
+| dd085f8: batched pieces, no ticks while waiting, limited heartbeats | 9.7 s | 6.5, 650 ms | 46 ms |
+| 11776b2: gradual wake-up, spread sweep | 12.1 s | 3.3, 49 ms | 30 ms |
+| 1432e08, paged listing, with the [worker pool](worker-pool.md) | 10.9 s; 10.1 s | 2.4, 98 ms; 3.8, 36 ms | 16 ms; 13 ms |
+
+## What each step found
+
+- **Reads.** The charges were not the only limit. A peer had four reads at a time, and each made a round trip through the
+  scheduler and a worker. A read now takes up to 64 small pieces. It stops after 256 KiB of real bytes and returns the rest to
+  the queue, because a piece's estimate is only the log's mean.
+- **Heartbeats.** A late follower got one in every tick, and each response triggers a probe. Beyond 32 per worker and tick,
+  a follower whose store answers in other groups now gets one a second. A silent store is not limited, since Raft's check of the
+  quorum counts ticks. Starved runs at 150,000 writes/s: e5d310c sent 0.13 per write at a p50 of 38 ms, and collapsed once with
+  3.4 per write. With the limit there were 0.06 to 0.10 at a p50 of 83 to 146 ms. The runs were not equally starved.
+- **The wake-up.** I had guessed that the tail came from the pieces. Most of it came from all groups resuming contact in one
+  tick. Leaders now wake 128 idle groups per worker and tick. The restarted node would campaign in the others, so it holds its
+  campaigns while wakes keep arriving.
+- **Status reports.** A log of slow tasks showed that listing all replicas stopped each worker for 24 to 100 ms, once a second
+  while health changed. It now takes 256 replicas per task.
+
+## What remains
+
+The p99 is still above 25 ms. In the last run, 61 of 102 slow writes started in the first 0.9 s after the node was ready, and 32 in
+one event 3 s later. Each store event still visits all of a worker's replicas in one task, which took up to 21 ms, and a
+restart causes several. That is the next candidate. No run was made on a quiet machine.
