@@ -18,6 +18,8 @@ const (
 	refreshAfter = 5 * time.Second
 
 	minLeadershipLossInterval = time.Second
+	// leadershipLossTimeout is how long a search for a leader skips a node after recordLeadershipLoss.
+	leadershipLossTimeout = 30 * time.Second
 )
 
 // route is an immutable view of where a group lives.
@@ -42,6 +44,11 @@ func (n *node) recordLeadershipLoss() {
 	if now, last := n.readClock(), n.leadershipLossTime.Load(); last == 0 || now-last >= int64(minLeadershipLossInterval) {
 		n.leadershipLossTime.Store(now)
 	}
+}
+
+func (n *node) hasRecentLeadershipLoss() bool {
+	lossTime := n.leadershipLossTime.Load()
+	return lossTime != 0 && n.readClock()-lossTime < int64(leadershipLossTimeout)
 }
 
 // probeResult is the leader that a replica named.

@@ -37,6 +37,9 @@ func (r *leaderRouter) chooseNode() *node {
 	}
 	// A replica that leads answers without a hint, so it is assumed to lead until it refuses.
 	candidate := chooseUsable(route.replicas, r.replicaIndex)
+	if candidate.hasRecentLeadershipLoss() {
+		candidate = chooseUsable(route.replicas, slices.Index(route.replicas, candidate)+1)
+	}
 	r.group.setLeader(candidate)
 	return candidate
 }

@@ -1,0 +1,28 @@
+package client
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/api"
+)
+
+func TestLeaderSearchSkipsADegradedNodeUnlessAHintNamesIt(t *testing.T) {
+	addresses := []string{"a.invalid:1", "b.invalid:1", "c.invalid:1"}
+	c, err := New(Config{Addresses: addresses}) // It dials only for a request.
+	require.NoError(t, err)
+	defer c.Close()
+	group := &Group{client: c}
+	group.setRoute(addresses, addresses[0])
+	router := group.newLeaderRouter()
+	degraded := router.chooseNode()
+	require.Nil(t, router.recordFailure(degraded, &api.Error{Code: api.Code_CODE_NOT_LEADER, NodeDegraded: true}, 0))
+	for range addresses {
+		target := router.chooseNode()
+		require.NotEqual(t, degraded.address, target.address)
+		require.Nil(t, router.recordFailure(target, &api.Error{Code: api.Code_CODE_NOT_LEADER}, 0))
+	}
+	require.Nil(t, router.recordFailure(router.chooseNode(), &api.Error{Code: api.Code_CODE_NOT_LEADER, LeaderAddress: degraded.address}, 0))
+	require.Equal(t, degraded.address, router.chooseNode().address)
+}
