@@ -39,6 +39,12 @@ func (n *Node) visitStoredRecords(ctx context.Context, groupID, first, last, off
 	}
 	readPiece := func() error { return n.limitRead(ctx, n.readLimits.records, visitPiece) }
 	err := readPiece()
+	if err == nil && !isDone {
+		// Close waits for this read, which must therefore leave the scheduler's queue when the node stops.
+		var cancel context.CancelFunc
+		ctx, cancel = n.bindContext(ctx)
+		defer cancel()
+	}
 	for err == nil && !isDone {
 		if err = n.files.ScheduleRead(ctx, sidestore.PriorityImport, coldPieceBytes, readPiece); err != nil && errors.Is(err, context.Cause(ctx)) {
 			return api.Refusedf(api.Code_CODE_TIMEOUT, "wait for the disk of %s: %v", n.config.Address, err)
