@@ -44,4 +44,27 @@ The p99 before the fault was 27 to 42 ms. That is above the latency target, so i
 | `full-disk` | timeout, 29, 29 | 31, 28, 29 | under 1 | 3, 1 |
 | `unwritable-side` | 30, 31, 30 | 30, 29, 31 | under 1 | 2, 2 |
 
-A thin link is the weakest case: pacing keeps its ping delay at 26 to 31 ms, just above the margin of 25 ms.
+Pacing kept a thin link's ping delay at 26 to 31 ms, just above the margin, and the pacing of 3105ec7 hid it completely. A link now also
+counts as thin if it has a queue at under a quarter of its peak rate. Four clusters at once, 3,000 small writes/s, no failed request and no false mark:
+
+| Fault | p99 before and from 5 s on, ms | Most moves |
+|---|---|---|
+| `slow-link` without the rate (52d258d), never marked | 27 to 58, 34 to 45, 28 to 73 | 0 |
+| `slow-link` | 28 to 38, 28 to 32, 28 to 25 | 2 |
+| `delay` | 26 to 43, 29 to 50, 26 to 30 | 2 |
+| `flap` | 29 to 36, 27 to 33, 25 to 28 | 1 |
+| `stall` | 25 to 52, 36 to 93, 27 to 29 | 2 |
+| `slow-disk` | 27 to 42, 36 to 32, 28 to 36 | 2 |
+| `full-disk` | 25 to 37, 35 to 31, 28 to 27 | 2, 3, 2 |
+| `unwritable-side` | 26 to 33, 28 to 30, 27 to 26 | 2 |
+
+Imports were throttled before the fault again. Single clusters on a busy machine kept their paced 100 MiB/s under `delay`, `slow-link` and `stall`, and under `flap` in one run of two (51 in the other, which had a false mark).
+
+The misses under `delay` and `stall` have one or two bad seconds about 7 s after the fault. The second move suggests that the balancer spreads the hot leaders then, and
+a refusal without a hint sent the client to the next replica, degraded or not. It now skips that node. The table is from before that change.
+
+**Rarely written groups.** Each made one more request to the slow node to learn that it had moved. `Error.node_degraded` now makes all routes to that node stale.
+With 12,000 groups under `stall`, the p99 from 5 s on fell from 211 to 36 ms (28 before the fault; one run each, at the same time).
+
+**30 machines, no injected fault.** Machines with 3 cores of steal set the cluster's p99 and were not marked. Later one with 3.2 cores was marked as `slow-disk`, and it did
+fall behind. No fault was injected on machines, and no run lasted 30 minutes.
