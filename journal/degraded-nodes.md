@@ -61,7 +61,7 @@ counts as thin if it has a queue at under a quarter of its peak rate. Four clust
 Imports were throttled before the fault again. Single clusters on a busy machine kept their paced 100 MiB/s under `delay`, `slow-link` and `stall`, and under `flap` in one run of two (51 in the other, which had a false mark).
 
 The misses under `delay` and `stall` have one or two bad seconds about 7 s after the fault. The second move suggests that the balancer spreads the hot leaders then, and
-a refusal without a hint sent the client to the next replica, degraded or not. It now skips that node. The table is from before that change.
+a refusal without a hint sent the client to the next replica, degraded or not. It now skips that node. The table is from before that change, whose gain is not measured: one run each on an overloaded machine gave 81 to 135 and 76 to 171 ms.
 
 **Rarely written groups.** Each made one more request to the slow node to learn that it had moved. `Error.node_degraded` now makes all routes to that node stale.
 With 12,000 groups under `stall`, the p99 from 5 s on fell from 211 to 36 ms (28 before the fault; one run each, at the same time).
