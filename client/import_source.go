@@ -65,7 +65,7 @@ func (s fileStore) Open(_ context.Context, path string) (io.ReadCloser, ObjectIn
 	}
 	// In this order, a writer cannot add bytes and close between the two checks.
 	if !s.allowsOpenFiles {
-		err = checkNoWriter(file)
+		err = CheckNoWriter(file)
 	}
 	info, statError := file.Stat()
 	if err != nil || statError != nil {
@@ -81,15 +81,16 @@ func describeFile(info fs.FileInfo) ObjectInfo {
 // writerCheckCount lets a descriptor close that a child process holds between its fork and its exec.
 const writerCheckCount = 8
 
-// checkNoWriter fails for a file that may be incomplete although it does not change.
-func checkNoWriter(file *os.File) error {
+// CheckNoWriter fails if Linux reports that a process has file open for writing, so that
+// it may be incomplete although it does not change. file must be open only for reading.
+func CheckNoWriter(file *os.File) error {
 	for checkIndex := range writerCheckCount {
 		if !hasWriter(file) {
 			return nil
 		}
 		time.Sleep(time.Millisecond << checkIndex)
 	}
-	return fmt.Errorf("file %q is open for writing; import it once its writer has closed it", file.Name())
+	return fmt.Errorf("file %q is open for writing; try again once its writer has closed it", file.Name())
 }
 
 // CheckUnchanged compares two states of a file, as Import does before it commits one.

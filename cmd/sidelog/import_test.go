@@ -90,6 +90,7 @@ func TestImportIdentity(t *testing.T) {
 		"EditedFile":        testImportEditedFile,
 		"EditedSameName":    testImportEditedFileOfSharedName,
 		"OpenFile":          testImportOpenFile,
+		"AppendOpenFile":    testAppendOpenFile,
 		"Correction":        testImportCorrection,
 		"CorrectedSameName": testImportCorrectionOfSharedName,
 		"OtherPath":         testImportOtherPath,
@@ -245,6 +246,32 @@ func testImportOpenFile(f importFixture) {
 	defer writer.Close()
 	f.requireRefusal("in", `in/half.* is open for writing`, "")
 	f.requireImport("in --allow-open", "AB")
+}
+
+func testAppendOpenFile(f importFixture) {
+	if runtime.GOOS != "linux" {
+		f.t.Skip("only Linux has leases")
+	}
+	path := writeFile(f.t, f.root, "half", "A\n"+strings.Repeat("B", f.sizeBytes))
+	writer, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+	require.NoError(f.t, err)
+	defer writer.Close()
+	const cause = `half.* is open for writing.*--allow-open`
+	f.requireFailure(cause, "append", f.group, path)
+	f.requireFailure(cause, "snapshot", "put", f.group, path, "--covers-before=0")
+	f.requireLog("")
+
+	// Only the last line of a growing file can be incomplete.
+	lineArgs := []string{"append", f.group, path, "--lines", "--key=k"}
+	f.requireFailure(cause, lineArgs...)
+	f.requireLog("A")
+	_, err = writer.WriteString("B\n")
+	require.NoError(f.t, err)
+	f.run(lineArgs...)
+	f.run("append", f.group, path, "--allow-open")
+	require.NoError(f.t, writer.Truncate(0))
+	f.requireFailure(cause, "append", f.group, path)
+	f.requireLog("ABA")
 }
 
 func testImportCorrection(f importFixture) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"os"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -15,14 +14,16 @@ import (
 
 // appendFlags holds the flags of `append` and `snapshot put`.
 type appendFlags struct {
-	key, metadata         string
-	expectedOffset, epoch uint64
+	key, metadata            string
+	expectedOffset, epoch    uint64
+	hasLines, allowsOpenFile bool
 }
 
 func (f *appendFlags) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&f.key, "key", "", "idempotency key: a rerun with the same key and bytes appends nothing")
 	flags.StringVar(&f.metadata, "metadata", "", "text stored beside the record")
 	addOffsetFlag(flags, &f.expectedOffset, "expected-offset", "fail unless the record gets this offset")
+	flags.BoolVar(&f.allowsOpenFile, "allow-open", false, "accept a FILE that a process has open for writing")
 	addEpochFlag(flags, &f.epoch)
 }
 
@@ -49,17 +50,14 @@ type appendOutput struct {
 }
 
 func newAppendCommand(options *globalOptions) *cobra.Command {
-	var (
-		flags appendFlags
-		lines bool
-	)
+	var flags appendFlags
 	command := &cobra.Command{
 		Use:   "append GROUP [FILE]",
 		Short: "Append a file or standard input, and print each record's offset once it is saved",
 		Args:  requireArgs(1, 2),
 		RunE: func(command *cobra.Command, args []string) error {
-			return runWithInput(command, options, args, func(ctx context.Context, input appendInput) error {
-				if lines {
+			return runWithInput(command, options, args, &flags, func(ctx context.Context, input appendInput) error {
+				if flags.hasLines {
 					return input.appendLines(ctx, &flags)
 				}
 				return input.appendRecord(ctx, flags.buildOptions(command.Flags(), flags.key, 0))
@@ -67,7 +65,7 @@ func newAppendCommand(options *globalOptions) *cobra.Command {
 		},
 	}
 	flags.addFlags(command.Flags())
-	command.Flags().BoolVar(&lines, "lines", false, "append one record per line, without its LF or CRLF")
+	command.Flags().BoolVar(&flags.hasLines, "lines", false, "append one record per line, without its LF or CRLF")
 	return command
 }
 
@@ -75,21 +73,22 @@ func newAppendCommand(options *globalOptions) *cobra.Command {
 type appendInput struct {
 	*session
 	group *client.Group
-	file  *os.File
+	input *inputFile
 }
 
 // runWithInput opens the arguments GROUP [FILE].
-func runWithInput(command *cobra.Command, options *globalOptions, args []string, body func(context.Context, appendInput) error) error {
-	file := os.Stdin
-	if len(args) == 2 && args[1] != "-" {
-		var err error
-		if file, err = os.Open(args[1]); err != nil {
-			return err
-		}
-		defer file.Close()
+func runWithInput(command *cobra.Command, options *globalOptions, args []string, flags *appendFlags, body func(context.Context, appendInput) error) error {
+	path := "-"
+	if len(args) == 2 {
+		path = args[1]
 	}
+	input, err := openInputFile(path, flags)
+	if err != nil {
+		return err
+	}
+	defer input.file.Close()
 	return options.runOnGroup(command, args[0], func(ctx context.Context, s *session, group *client.Group) error {
-		return body(ctx, appendInput{session: s, group: group, file: file})
+		return body(ctx, appendInput{session: s, group: group, input: input})
 	})
 }
 
@@ -99,24 +98,25 @@ func (in appendInput) openStream(ctx context.Context) io.Reader {
 	reader, writer := io.Pipe()
 	context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })
 	go func() {
-		_, err := io.Copy(writer, in.file)
+		_, err := io.Copy(writer, in.input)
 		writer.CloseWithError(err)
 	}()
 	return reader
 }
 
 func (in appendInput) appendRecord(ctx context.Context, options []client.AppendOption) error {
-	info, err := in.file.Stat()
+	file, info := in.input.file, in.input.info
+	err := in.input.checkNoWriter()
 	if err != nil {
 		return err
 	}
 	if info.IsDir() {
-		return fmt.Errorf("%s is a directory; 'sidelog import' appends a directory's files", in.file.Name())
+		return fmt.Errorf("%s is a directory; 'sidelog import' appends a directory's files", file.Name())
 	}
 	var result client.AppendResult
 	// Files of /proc report size 0, and a redirected input may be partly consumed.
-	if position, seekError := in.file.Seek(0, io.SeekCurrent); seekError == nil && position == 0 && info.Mode().IsRegular() && info.Size() > 0 {
-		result, err = in.group.Upload(ctx, watchedReaderAt{in.file, in.watchdog}, info.Size(), options...)
+	if position, seekError := file.Seek(0, io.SeekCurrent); seekError == nil && position == 0 && info.Mode().IsRegular() && info.Size() > 0 {
+		result, err = in.group.Upload(ctx, watchedReaderAt{in.input, in.watchdog}, info.Size(), options...)
 	} else {
 		result, err = in.group.UploadStream(ctx, watchedReader{in.openStream(ctx), in.watchdog}, options...)
 	}

@@ -34,7 +34,7 @@ func newSnapshotPutCommand(options *globalOptions) *cobra.Command {
 		Short: "Append a file or standard input as the group's latest snapshot",
 		Args:  requireArgs(1, 2),
 		RunE: func(command *cobra.Command, args []string) error {
-			return runWithInput(command, options, args, func(ctx context.Context, input appendInput) error {
+			return runWithInput(command, options, args, &flags, func(ctx context.Context, input appendInput) error {
 				return input.appendRecord(ctx, append(flags.buildOptions(command.Flags(), flags.key, 0), client.AsSnapshot(coversBefore)))
 			})
 		},

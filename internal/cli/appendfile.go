@@ -1,0 +1,80 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+
+	"github.com/milvale/sidelog/client"
+)
+
+// inputFile is the input of `append` or `snapshot put`. Its last read fails if a record may be incomplete.
+type inputFile struct {
+	file *os.File
+	// info is the file's state when it was opened.
+	info fs.FileInfo
+	// checksWriters is false for standard input, for a file that is not regular, and with --allow-open.
+	checksWriters bool
+	// With hasLines, a writer matters only while endsInsideLine is set.
+	hasLines, endsInsideLine bool
+}
+
+func openInputFile(path string, flags *appendFlags) (_ *inputFile, err error) {
+	input := &inputFile{file: os.Stdin, hasLines: flags.hasLines}
+	if path != "-" {
+		if input.file, err = os.Open(path); err != nil {
+			return nil, err
+		}
+	}
+	if input.info, err = input.file.Stat(); err != nil {
+		_ = input.file.Close() // Nothing was written.
+		return nil, err
+	}
+	input.checksWriters = path != "-" && input.info.Mode().IsRegular() && !flags.allowsOpenFile
+	return input, nil
+}
+
+func (f *inputFile) checkNoWriter() error {
+	if !f.checksWriters {
+		return nil
+	}
+	if err := client.CheckNoWriter(f.file); err != nil {
+		return fmt.Errorf("%w, or pass --allow-open", err)
+	}
+	return nil
+}
+
+// checkComplete fails if the file has a writer, or has grown beyond the readBytes that are sent.
+func (f *inputFile) checkComplete(readBytes int64) error {
+	if err := f.checkNoWriter(); err != nil || !f.checksWriters {
+		return err
+	}
+	info, err := f.file.Stat()
+	// Files of /sys report more bytes than they have.
+	if err == nil && info.Size() > max(readBytes, f.info.Size()) {
+		return fmt.Errorf("file %q grew from %d to %d bytes during the append; try again once it is complete, or pass --allow-open", f.file.Name(), readBytes, info.Size())
+	}
+	return err
+}
+
+func (f *inputFile) Read(buffer []byte) (int, error) {
+	count, err := f.file.Read(buffer)
+	if count > 0 {
+		f.endsInsideLine = buffer[count-1] != '\n'
+	}
+	if err == io.EOF && f.checksWriters && (f.endsInsideLine || !f.hasLines) { //nolint:errorlint // Only io.EOF itself is a regular end.
+		readBytes, seekError := f.file.Seek(0, io.SeekCurrent)
+		err = cmp.Or(seekError, f.checkComplete(readBytes), err)
+	}
+	return count, err
+}
+
+func (f *inputFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := f.file.ReadAt(buffer, offset)
+	if sizeBytes := f.info.Size(); offset+int64(count) == sizeBytes {
+		err = cmp.Or(f.checkComplete(sizeBytes), err)
+	}
+	return count, err
+}
