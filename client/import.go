@@ -122,7 +122,7 @@ type ImportResult struct {
 	IsAmbiguous bool
 	// IsBlocked is set if Err is the consequence of another file's failure.
 	IsBlocked bool
-	// Copy is set if the identity of a failed file depends on other files of the list.
+	// Copy is set if the identity of a failed file depends on files of the full list that have not failed.
 	Copy *uint32
 	// Err is CODE_KEY_CONFLICT for a file that is ambiguous or differs from the saved one, and
 	// CODE_CONFLICT for a file that was skipped because an earlier file of its group failed.

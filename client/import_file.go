@@ -223,7 +223,7 @@ func (f *plannedFile) reportDone() {
 		f.result.Err = withOutcome(err, f.isUnknown)
 	}
 	// Copy would hide a conflict that only the full list shows.
-	if f.result.Err != nil && f.dependsOnList && (f.result.IsBlocked || api.GetCode(f.result.Err) != api.Code_CODE_KEY_CONFLICT) {
+	if f.result.Err != nil && f.dependsOnList && (f.plan.hasSavedFiles || f.Copy != nil) && (f.result.IsBlocked || api.GetCode(f.result.Err) != api.Code_CODE_KEY_CONFLICT) {
 		f.result.Copy = new(f.identity.Copy)
 	}
 	if onDone := f.plan.options.OnDone; onDone != nil {

@@ -97,6 +97,22 @@ func assignCopies(files []*plannedFile) []*plannedFile {
 	})
 }
 
+// assignUnreadCopies gives the files that were never read the copy index that their SHA-256 implies, for ImportResult.Copy.
+func assignUnreadCopies(files []*plannedFile) {
+	type content struct{ name, sha256 string }
+	nextCopies := make(map[content]uint32)
+	for _, file := range files {
+		if !file.hasSHA256() || !file.identity.SharesName {
+			continue
+		}
+		key := content{string(file.identity.Name), string(file.SHA256)}
+		copyIndex := max(nextCopies[key], file.identity.Copy)
+		if nextCopies[key] = copyIndex + 1; file.result.Digest == nil || file.info == nil {
+			file.identity.Copy = copyIndex
+		}
+	}
+}
+
 // acceptMovedFiles treats a file as saved if the file that was saved from another
 // path is gone. Without a job ID the list must also look like a rerun: in a new directory that
 // merely repeats one file of a deleted one, a file before it is missing or a known name has new bytes.

@@ -54,6 +54,8 @@ type groupPlan struct {
 	distinct   []*plannedFile
 	checkCount int
 	isChecked  bool
+	// hasSavedFiles is set when the group finishes. Without it, the failed files are the group's full list.
+	hasSavedFiles bool
 }
 
 func (c *Client) newImportPlan(files []ImportFile, options ImportOptions) (*ImportPlan, error) {

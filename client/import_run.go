@@ -150,6 +150,10 @@ func (g *groupRun) shouldWait(failure error) bool {
 // a dry run they otherwise stay missing, and OnDone is not called.
 func (g *groupRun) finishFiles(groupError error, isDryRun bool) {
 	blockError := newBlockError(g.findBlocker())
+	g.hasSavedFiles = slices.ContainsFunc(g.distinct, func(f *plannedFile) bool { return f.result.Err == nil && (f.isDone || f.result.Duplicate) })
+	if !isDryRun {
+		assignUnreadCopies(g.distinct)
+	}
 	for _, file := range g.listed {
 		switch result := &file.result; {
 		case file.isDone:

@@ -25,6 +25,7 @@ func TestUnattendedImport(t *testing.T) {
 	f := startFixture(t, devcluster.Config{ExtraArgs: []string{"--max-disk", "128MiB"}})
 	f.run("ResumeReadsOnlyMissingFiles", testResumeReadsOnlyMissingFiles)
 	f.run("StoreOutage", testImportOutlastsStoreOutage)
+	f.run("UncheckedGroup", testRetryOfUncheckedGroupFindsConflict)
 	f.run("Rate", testImportRate)
 	f.run("MaxBytes", testImportWaitsForConsumer)
 	f.run("FullDisk", testImportWaitsForDiskSpace)
@@ -101,6 +102,23 @@ func testImportOutlastsStoreOutage(t *testing.T, f *fixture) {
 	requireRefused(t, err, api.Code_CODE_UNAVAILABLE)
 	require.ErrorContains(t, err, client.ErrStoreUnavailable.Error())
 	require.NoError(t, f.ctx.Err())
+}
+
+func testRetryOfUncheckedGroupFindsConflict(t *testing.T, f *fixture) {
+	group := f.createGroup()
+	_, err := f.client.Import(f.ctx, generateObjects(group, 2, 0), client.ImportOptions{JobID: "job"})
+	require.NoError(t, err)
+	files := generateObjects(group, 2, 1<<30)
+	for index := range files {
+		files[index].Path, files[index].SHA256 = fmt.Sprintf("test://moved/%d/part", index), nil
+	}
+	results, err := f.client.Import(f.ctx, files, client.ImportOptions{JobID: "job", Timeout: 300 * time.Millisecond})
+	require.Error(t, err)
+	for index, result := range results {
+		files[index].Copy, files[index].Store = result.Copy, &countingStore{data: fmt.Append(nil, "changed ", index)}
+	}
+	_, err = f.client.Import(f.ctx, files, client.ImportOptions{JobID: "job"})
+	requireRefused(t, err, api.Code_CODE_KEY_CONFLICT)
 }
 
 func testImportRate(t *testing.T, f *fixture) {

@@ -28,6 +28,8 @@ func TestImportJob(t *testing.T) {
 		"OtherHost":         testImportEqualFileOfOtherHost,
 		"KeepGoing":         testImportKeepGoing,
 		"RemainingIdentity": testImportRemainingKeepsIdentity,
+		"RemainingOfKill":   testImportRemainingAfterKill,
+		"RemainingCopy":     testImportRemainingWithAbsentCopy,
 		"Shards":            testImportShards,
 		"Status":            testImportStatus,
 	})
@@ -131,6 +133,9 @@ func testImportWrongDigest(f importFixture) {
 	f.requireManifestRefusal(`has the SHA-256`, "", "a", "a=X")
 	f.requireManifestRefusal(`listed again with another`, "", "a=A", "a=X")
 	f.requireManifestImport("AB", "a=A", "b=B")
+	// This file takes its digest from the record that has its name and its listed SHA-256.
+	f.writeFiles("other/a=X")
+	f.requireManifestRefusal(`other/a.*(digest|SHA-256)`, "AB", "a=A", "other/a=A")
 }
 
 func testImportIDs(f importFixture) {
@@ -208,6 +213,27 @@ func testImportRemainingKeepsIdentity(f importFixture) {
 	}
 	require.Regexp(f.t, `(?m)^5\t.*\tsub/_SUCCESS\tj$`, f.run("read", f.group, "--no-data"))
 	f.requireManifestImport("ACLABC", rows...)
+}
+
+func testImportRemainingAfterKill(f importFixture) {
+	f.writeFiles("earlier=A", "empty=", "slow=B")
+	remaining := filepath.Join(f.t.TempDir(), "remaining.csv")
+	f.requireImport("earlier --job-id=earlier --remaining="+remaining, "A")
+	importer, output := f.start(f.buildArgs("empty slow --job-id=j --rate=1B --remaining=" + remaining)...)
+	readLine(f.t, output)
+	require.NoError(f.t, importer.Signal(os.Kill))
+	require.Error(f.t, waitForExit(f.t, importer))
+	f.run("import", "--manifest", remaining)
+	f.requireLog("AB")
+}
+
+func testImportRemainingWithAbsentCopy(f importFixture) {
+	f.writeFiles("m0/_SUCCESS=A", "m2/_SUCCESS=A")
+	rows, remaining := []string{"m0/_SUCCESS=A", "m1/_SUCCESS=A", "m2/_SUCCESS=A"}, filepath.Join(f.t.TempDir(), "remaining.csv")
+	f.requireFailure(`2 of 3 files failed`, append([]string{"import", "--keep-going", "--remaining", remaining}, f.writeManifest("manifest.csv", rows...)...)...)
+	f.writeFiles("m1/_SUCCESS=A")
+	f.run("import", "--manifest", remaining)
+	f.requireManifestImport("AAA", rows...)
 }
 
 func testImportShards(f importFixture) {

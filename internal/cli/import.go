@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math"
 	"os"
-	"path/filepath"
 	"runtime/debug"
 	"slices"
 	"time"
@@ -16,7 +15,6 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
-	"github.com/milvale/sidelog/internal/localfile"
 	"github.com/milvale/sidelog/internal/s3source"
 )
 
@@ -58,7 +56,7 @@ func newImportCommand(options *globalOptions) *cobra.Command {
 	flags := c.command.Flags()
 	c.addFlags(flags)
 	flags.BoolVar(&c.keepsGoing, "keep-going", false, "despite a mistake in the input, import all files except the later ones of its group")
-	flags.StringVar(&c.remainingPath, "remaining", "", "at the end, write a manifest of the files that are not saved to `FILE`")
+	flags.StringVar(&c.remainingPath, "remaining", "", "write a manifest of the files that are not saved to `FILE`; until the import ends, it lists all")
 	flags.Var(&c.rateMiB, "rate", "limit on the bytes sent: MiB/s, or a size per second such as 500KiB (0: none)")
 	flags.StringArrayVar(&c.correctedPaths, "correct", nil, "save the listed file `PATH` as a new record if its job has saved other bytes for it; can be repeated")
 	flags.BoolVar(&c.options.AllowOpenFiles, "allow-open", false, "accept files that a process has open for writing")
@@ -78,6 +76,10 @@ func (c *importCommand) run(args []string) error {
 	}
 	debug.SetGCPercent(importGCPercent)
 	if err := c.listFiles(args); err != nil {
+		return err
+	}
+	// After a crash, the manifest of an earlier run would claim that these files are saved.
+	if err := c.writeRemaining(nil); err != nil {
 		return err
 	}
 	if !c.isDryRun && !c.keepsGoing && slices.ContainsFunc(c.files, func(file importFile) bool { return file.err != nil }) {
@@ -114,12 +116,18 @@ func (c *importCommand) validateFlags() error {
 	if info, err := os.Stat(c.remainingPath); err == nil && !info.Mode().IsRegular() {
 		return fmt.Errorf("--remaining %s is not a regular file", c.remainingPath)
 	}
-	// The file is written hours later, so a path that cannot work must fail now.
-	probe, err := os.CreateTemp(filepath.Dir(c.remainingPath), localfile.PartialPrefix)
-	if err != nil {
+	return nil
+}
+
+// writeRemaining lists every file if results is nil.
+func (c *importCommand) writeRemaining(results []client.ImportResult) error {
+	if c.remainingPath == "" {
+		return nil
+	}
+	if err := writeRemainingManifest(c.remainingPath, c.jobID, c.files, results); err != nil {
 		return fmt.Errorf("cannot write --remaining %s: %w", c.remainingPath, err)
 	}
-	return errors.Join(probe.Close(), os.Remove(probe.Name()))
+	return nil
 }
 
 // listFiles makes the checks that need no cluster.
@@ -181,8 +189,6 @@ func (c *importCommand) reportImport(importFiles func() ([]client.ImportResult, 
 	if results == nil {
 		return err
 	}
-	if c.remainingPath != "" {
-		outputError = errors.Join(outputError, writeRemainingManifest(c.remainingPath, c.jobID, c.files, results))
-	}
+	outputError = errors.Join(outputError, c.writeRemaining(results))
 	return errors.Join(cmp.Or(c.summarize(results, time.Since(startTime), progress.hasSent.Load()), err), outputError)
 }

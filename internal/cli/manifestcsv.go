@@ -142,7 +142,7 @@ func parseColumn[T int64 | uint64 | uint32](row map[string]string, column string
 	return nil
 }
 
-// writeRemainingManifest lists the files that failed, with everything that identifies them in the full list.
+// writeRemainingManifest lists the files that failed, or all if results is nil, with everything that identifies them in the full list.
 func writeRemainingManifest(path, jobID string, files []importFile, results []client.ImportResult) error {
 	workingDirectory, err := filepath.Abs(".")
 	if err != nil {
@@ -158,7 +158,11 @@ func writeRemainingManifest(path, jobID string, files []importFile, results []cl
 		writer := bufio.NewWriter(output)
 		fmt.Fprint(writer, remainingHeader)
 		for index, file := range files {
-			if result := &results[index]; result.Err != nil {
+			var result client.ImportResult
+			if results != nil {
+				result = results[index]
+			}
+			if results == nil || result.Err != nil {
 				fmt.Fprintf(writer, "%s,%s,%s,%x,%s,%s,%s,%s,%s\n", file.group, formatPath(file.path), formatOptional(file.sizeBytes), file.sha256,
 					quoteField(file.id), quoteField(jobID), formatOptional(file.epoch), formatPath(file.directory), formatOptional(cmp.Or(result.Copy, file.copyIndex)))
 			}
