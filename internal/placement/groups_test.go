@@ -173,8 +173,13 @@ func TestCatalogSurvivesCompaction(t *testing.T) {
 			identity, err := peer.Probe(h.ctx, &metapb.ProbeRequest{})
 			require.NoError(t, err)
 			list := &metapb.ListReplicasRequest{Recipient: &metapb.Recipient{ClusterId: identity.ClusterId, StoreId: identity.StoreId}, Prefix: catalog.MetaGroupName}
-			for firstIndex := uint64(0); firstIndex < 100; {
-				for range 200 {
+			// The number of changes bounds the wait for a compaction. Each step has its own timeout, so the disk's speed does not.
+			const changesPerStep = 200
+			maxChangeCount := 1024 + groupCount*400/1024 + changesPerStep // The threshold of compactLog, and one step.
+			for firstIndex, changeCount := uint64(0), 0; firstIndex < 100; changeCount += changesPerStep {
+				require.Less(t, changeCount, maxChangeCount, "the meta group's log was not compacted")
+				h.ctx = newContext(t)
+				for range changesPerStep {
 					_, err := via.SetDefaultRetention(h.ctx, &api.Retention{MaxBytes: 1})
 					require.NoError(t, err, "the default retention must not apply to the meta group")
 				}
@@ -183,6 +188,7 @@ func TestCatalogSurvivesCompaction(t *testing.T) {
 				firstIndex = meta.Replicas[0].FirstIndex
 			}
 
+			h.ctx = newContext(t)
 			for _, node := range h.Nodes {
 				require.NoError(t, node.Restart(h.ctx))
 			}

@@ -206,6 +206,15 @@ func (c *activeCall) holdResponse(sizeBytes int64, deadline time.Time) {
 	c.unsentBytes += sizeBytes
 }
 
+// recordSendProgress records that progressStepBytes have left the process.
+func (c *activeCall) recordSendProgress() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if deadline := getStallDeadline(progressStepBytes); deadline.After(c.sendDeadline) {
+		c.sendDeadline = deadline
+	}
+}
+
 func (c *activeCall) releaseResponse(sizeBytes int64) {
 	c.update(func() {
 		if c.isDisconnected {

@@ -19,6 +19,8 @@ const (
 	// A message stalls after stallTimeout, plus the time to move it at minBytesPerSecond.
 	stallTimeout      = 5 * time.Second
 	minBytesPerSecond = 1 << 20
+	// Each progressStepBytes of a response that is sent postpones its stall to stallTimeout from then.
+	progressStepBytes = 256 << 10
 	// requestHoldTimeout is how long a call may handle one request while its pool is blocked.
 	requestHoldTimeout = 10 * time.Second
 	evictionInterval   = 250 * time.Millisecond

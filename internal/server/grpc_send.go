@@ -106,9 +106,20 @@ func (c *activeCall) trackBuffers(buffers mem.BufferSlice, costBytes int64) mem.
 	}
 	// gRPC drops a message without freeing it if the stream is reset at that moment.
 	queued.cleanup = runtime.AddCleanup(queued, func(release func()) { release() }, queued.release)
-	*last = mem.NewBuffer(&queued.data, queued)
-	return buffers
+	buffers = buffers[:len(buffers)-1]
+	for ; len(queued.data) >= progressStepBytes+minTrackedBytes; queued.data = queued.data[progressStepBytes:] {
+		buffers = append(buffers, mem.NewBuffer(new(queued.data[:progressStepBytes]), progressRecorder{call: c}))
+	}
+	return append(buffers, mem.NewBuffer(&queued.data, queued))
 }
+
+// progressRecorder is the mem.BufferPool of the leading parts of a queuedMessage, which owns their memory.
+type progressRecorder struct {
+	mem.NopBufferPool
+	call *activeCall
+}
+
+func (r progressRecorder) Put(*[]byte) { r.call.recordSendProgress() }
 
 func (*queuedMessage) Get(sizeBytes int) *[]byte { return codec.Pool{}.Get(sizeBytes) }
 

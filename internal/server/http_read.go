@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"time"
 
@@ -110,9 +111,14 @@ func (r *httpRead) writeMessage(response *api.ReadRecordResponse) error {
 	active.responses.Overdraw(1)
 	active.holdResponse(1, getStallDeadline(int64(len(response.Data))))
 	defer active.releaseResponse(1)
-	count, err := r.writer.Write(response.Data)
-	r.writtenBytes += uint64(count)
-	return err
+	for data := range slices.Chunk(response.Data, progressStepBytes) {
+		count, err := r.writer.Write(data)
+		if r.writtenBytes += uint64(count); err != nil {
+			return err
+		}
+		active.recordSendProgress()
+	}
+	return nil
 }
 
 func (r *httpRead) writeHeaders() {

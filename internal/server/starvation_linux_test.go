@@ -3,11 +3,16 @@ package server
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/mem"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/api/codec"
 	"github.com/milvale/sidelog/internal/memory"
 )
 
@@ -40,4 +45,28 @@ func TestClosedConnectionsReturnTheirMemory(t *testing.T) {
 	waitUntil(t, func(check *assert.CollectT) {
 		require.Less(check, c.sumMetric(series), float64(connectionCount/4*plaintextGRPCConnectionBytes))
 	})
+}
+
+// This is also the contract with gRPC that it frees each buffer of a message as soon as that is sent.
+func TestPartlySentResponseCountsAsProgress(t *testing.T) {
+	t.Parallel()
+	const sizeBytes = 4 << 20
+	call := &activeCall{responses: newClientMemory("node", memory.Budget{}).responses}
+	call.holdResponse(sizeBytes, time.Time{})
+	listener := newCountingListener(t)
+	grpcServer := grpc.NewServer(append(codec.ServerOptions(), grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
+		return stream.SendMsg(codec.NewRaw(call.trackBuffers(mem.BufferSlice{make(mem.SliceBuffer, sizeBytes)}, sizeBytes)))
+	}))...)
+	go func() { _ = grpcServer.Serve(listener) }()
+	t.Cleanup(grpcServer.Stop)
+
+	conn, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(sizeBytes/8))
+	require.NoError(t, err)
+	defer conn.Close()
+	startTime := time.Now()
+	_, err = startCall(t.Context(), conn, "/test/Read", &api.ReadRequest{})
+	require.NoError(t, err)
+	shortages := map[*memory.Pool]memory.Shortage{call.responses: {SizeBytes: 1}}
+	waitUntil(t, func(check *assert.CollectT) { require.Zero(check, call.findStall(startTime, shortages).sizeBytes) })
+	require.Positive(t, call.findStall(time.Now().Add(time.Minute), shortages).sizeBytes, "the client reads no more than its window")
 }
