@@ -63,12 +63,30 @@ func (s *Service) newFanout(request StageRequest) *fanout {
 		}
 		f.forwarders = append(f.forwarders, next)
 	}
+	return f
+}
+
+// openFanout returns a fanout that a quorum has accepted; see start for payload.
+// It leaves out slow followers, unless too few of the others accept.
+func (s *Service) openFanout(ctx context.Context, request StageRequest, payload *sidestore.Payload) (*fanout, error) {
+	f := s.newFanout(request)
+	hasOmitted := f.omitSlowFollowers()
+	err := f.start(ctx, payload)
+	if err != nil && hasOmitted && ctx.Err() == nil {
+		f = s.newFanout(request)
+		err = f.start(ctx, payload)
+	}
+	return f, err
+}
+
+func (f *fanout) omitSlowFollowers() (hasOmitted bool) {
 	for _, w := range f.forwarders {
-		if err := s.checkSpeed(w.store); err != nil && f.hasQuorumWithout(w, func(*forwarder) bool { return true }) {
+		if err := f.service.checkSpeed(w.store); err != nil && w.getState() != stateFailed && f.hasQuorumWithout(w, func(*forwarder) bool { return true }) {
 			w.setState(stateFailed, err)
+			hasOmitted = true
 		}
 	}
-	return f
+	return hasOmitted
 }
 
 // checkFollower returns the reason not to offer store a payload, if any.
@@ -84,8 +102,8 @@ func (s *Service) checkFollower(store uint64, needsSpace bool) error {
 	return nil
 }
 
-// start runs the forwarders. They send payload, or the chunks of pushChunk if it is nil.
-func (f *fanout) start(payload *sidestore.Payload) {
+// start runs the forwarders, and waits until a quorum has accepted. They send payload, or the chunks of pushChunk if it is nil.
+func (f *fanout) start(ctx context.Context, payload *sidestore.Payload) error {
 	if payload != nil {
 		f.endChunks(payload.Manifest())
 	}
@@ -94,6 +112,13 @@ func (f *fanout) start(payload *sidestore.Payload) {
 			w.start(payload)
 		}
 	}
+	err := f.waitForQuorum(ctx, stateAccepted)
+	if err != nil && payload != nil {
+		f.decide(pb.BulkMessage_KIND_RELEASE)
+	} else if err != nil {
+		f.cancel()
+	}
+	return err
 }
 
 // pushChunk queues chunk for every follower, and fails once no quorum is left. The caller keeps its reference.

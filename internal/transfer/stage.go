@@ -88,8 +88,12 @@ func (s *Service) stageExisting(ctx context.Context, request StageRequest) (*Sta
 		return nil, api.Refusedf(api.Code_CODE_UNAVAILABLE, "upload %x is no longer staged on %s: send it again",
 			request.UploadID, s.getNodeName(s.transport.StoreID()))
 	}
-	staged := &Staged{payload: payload, fanout: s.newFanout(request)}
-	staged.fanout.start(payload)
+	fanout, err := s.openFanout(ctx, request, payload)
+	if err != nil {
+		payload.Unpin()
+		return nil, err
+	}
+	staged := &Staged{payload: payload, fanout: fanout}
 	if err := staged.fanout.waitForSyncs(ctx); err != nil {
 		staged.Release()
 		return nil, err
@@ -118,18 +122,15 @@ func (s *Service) stageSource(ctx context.Context, request StageRequest) (*Stage
 	if err != nil {
 		return nil, err
 	}
-	fanout := s.newFanout(request)
-	payload, err := s.writeUpload(owner, request, admission, fanout)
+	staged, err := s.writeUpload(owner, request, admission)
 	if err != nil && owner.ctx.Err() != nil {
 		err = context.Cause(owner.ctx)
 	}
 	owner.release()
 	if err != nil {
-		fanout.cancel()
 		return nil, err
 	}
-	staged := &Staged{payload: payload, fanout: fanout}
-	if err := fanout.waitForSyncs(ctx); err != nil {
+	if err := staged.fanout.waitForSyncs(ctx); err != nil {
 		staged.Abort()
 		return nil, err
 	}
@@ -137,16 +138,21 @@ func (s *Service) stageSource(ctx context.Context, request StageRequest) (*Stage
 }
 
 // writeUpload reserves space here and on a quorum, moves the data, and syncs the local copy.
-func (s *Service) writeUpload(owner *claim, request StageRequest, admission *admission, fanout *fanout) (*sidestore.Payload, error) {
+func (s *Service) writeUpload(owner *claim, request StageRequest, admission *admission) (_ *Staged, err error) {
 	ctx := owner.ctx
 	file, err := s.createFile(owner, request.SizeBytes, getUploadClass(request.SizeBytes))
 	if err != nil {
 		return nil, err
 	}
-	fanout.start(nil)
-	if err := fanout.waitForQuorum(ctx, stateAccepted); err != nil {
+	fanout, err := s.openFanout(ctx, request, nil)
+	if err != nil {
 		return nil, err
 	}
+	defer func() {
+		if err != nil {
+			fanout.cancel()
+		}
+	}()
 	if request.OnAdmitted != nil {
 		request.OnAdmitted()
 	}
@@ -159,7 +165,11 @@ func (s *Service) writeUpload(owner *claim, request StageRequest, admission *adm
 	manifest.UploadId = slices.Clone(request.UploadID)
 	fanout.endChunks(manifest)
 	admission.release() // The next upload moves data during this one's sync.
-	return file.finish(ctx, manifest)
+	payload, err := file.finish(ctx, manifest)
+	if err != nil {
+		return nil, err
+	}
+	return &Staged{payload: payload, fanout: fanout}, nil
 }
 
 // copyChunks hands each chunk to the disk and to the followers, which share its buffer and run in parallel.
