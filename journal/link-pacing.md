@@ -81,12 +81,15 @@ All on one 8-core VM, which 20,000 writes/s nearly saturate, several VMs at a ti
 | 1 Gbit/s, 20,000 writes/s (roofline 109) | 60-79 at 29-46 | 97-107 at 24-51 |
 | 1 Gbit/s, 2,000 writes/s | 76-97 at 15-23 | 110-112 at 13-33 |
 | The same with 2 consumers | 53-57 at 18-20 | 65-71 at 16-20 |
-| The same without them, with round trips of 20 ms | 30-76 at 65-96 | 38-56 at 102-119 |
+| The same without them, with round trips of 20 ms | 30-77 at 65-97 | 46-57 at 74-84 |
 | 100 Mbit/s, 2,000 writes/s | 11 at 83-181 | 11 at 44-60 |
 | 10 Gbit/s, 2,000 writes/s | 466-610 at 25-29 | 412-473 at 24-26; a trace showed the waits in the disk's queue |
 
 Only one of eight runs at 20,000 writes/s was inside the bound: the one whose small writes alone had 8 ms. Halving the windows' queue
-changed nothing there. Long paths got worse: a window allows 5 ms and jitter beside half a round trip, where it allowed 2 ms, and the bound controls only the 5 ms.
+changed nothing there.
+
+With round trips of 20 ms, 3105ec7 gave 36-71 at 91-123, because each window held half a round trip outside the bound. That part is now
+inside it, which changes nothing up to 2 ms. On two of three VMs, e5d310c is still better there: 66 and 77 at 68, against 57 and 48 at 74-77.
 
 Sockets that were opened under load reported minimum round trips of 1 to 3 ms on a path of 0.02 ms, and had 7 times the window of the
 others. The connections of a host now share their minimum. That change was not timed by itself.

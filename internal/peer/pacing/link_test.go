@@ -32,7 +32,7 @@ type linkModel struct {
 	isSendersLink bool
 }
 
-// run returns, for the last 2 of 6 s, the longest queueing delay, the utilization and the first connection's share.
+// run returns, for the last 2 of 7 s, the longest queueing delay, the utilization and the first connection's share.
 func (m linkModel) run(t *testing.T) (maxDelay time.Duration, utilization, firstShare float64) {
 	synctest.Test(t, func(*testing.T) {
 		link, sockets := NewClientLink(), make([]modelSocket, len(m.classes))
@@ -42,7 +42,7 @@ func (m linkModel) run(t *testing.T) (maxDelay time.Duration, utilization, first
 			flow.class.Store(uint32(class))
 			flow.MarkReceiving()
 		}
-		for tick := range 600 {
+		for tick := range 700 {
 			link.mutex.Lock()
 			totalBytes := 0.0
 			for _, socket := range sockets {
@@ -52,7 +52,7 @@ func (m linkModel) run(t *testing.T) (maxDelay time.Duration, utilization, first
 			for index, socket := range sockets {
 				sockets[index].counters.receivedBytes += uint64(time.Duration(socket.windowBytes) * tickInterval / roundTrip)
 			}
-			if tick >= 400 {
+			if tick >= 500 {
 				maxDelay = max(maxDelay, roundTrip-m.minRoundTrip)
 				utilization += totalBytes / roundTrip.Seconds() / m.bytesPerSecond / 200
 				firstShare += float64(sockets[0].windowBytes) / totalBytes / 200
@@ -82,6 +82,9 @@ func TestWindowsFillALinkAndBoundItsQueue(t *testing.T) {
 					name := []any{"%d connections, %g B/s, %v, sender's link: %t", connectionCount, bytesPerSecond, minRoundTrip, isSendersLink}
 					require.InDelta(t, 1, utilization, 0.01, name...)
 					require.Less(t, delay, minRoundTrip/2+6*time.Millisecond, name...)
+					if !isSendersLink && bytesPerSecond < 1e9 {
+						require.Less(t, delay, 8*time.Millisecond, name...)
+					}
 				}
 			}
 		}
@@ -151,7 +154,7 @@ func TestConnectionUsesItsHostsRoundTripUnlessItIsDistant(t *testing.T) {
 	t.Parallel()
 	var table pathTable
 	table.get(&net.TCPAddr{IP: net.IPv4(192, 0, 2, 1), Port: 1}).RecordRoundTrip(time.Millisecond)
-	for minRoundTrip, expectedBytes := range map[time.Duration]int{3 * time.Millisecond: 150e3, 50 * time.Millisecond: 7500e3} {
+	for minRoundTrip, expectedBytes := range map[time.Duration]int{3 * time.Millisecond: 150e3, 50 * time.Millisecond: 5100e3} {
 		socket := &modelSocket{counters: socketCounters{minRoundTrip: minRoundTrip}}
 		late := window{socket: socket, path: table.get(&net.TCPAddr{IP: net.IPv4(192, 0, 2, 1), Port: 2})}
 		late.measureRate(time.Now())

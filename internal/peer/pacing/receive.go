@@ -43,7 +43,8 @@ func (l *Link) divideWindowsLocked(now time.Time) (isLimited bool) {
 	limitBytes, pause := l.receives.GetLimit(now)
 	for flow := range l.receivers {
 		shareBytes := float64(limitBytes) * flow.getClass().GetWeight() / totalWeight
-		usableBytes := flow.window.bytesPerSecond * l.maxDelay.Seconds()
+		// Half a round trip lets the rate grow quickly on a long path.
+		usableBytes := flow.window.bytesPerSecond * max(l.maxDelay, flow.window.counters.minRoundTrip/2).Seconds()
 		isLimited = isLimited || shareBytes < usableBytes
 		queuedBytes := min(shareBytes, max(usableBytes, PacketBytes/2, 2*float64(flow.window.counters.segmentBytes)))
 		if pause > 0 {

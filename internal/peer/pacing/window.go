@@ -67,9 +67,10 @@ func (w *window) measureRate(now time.Time) (receivedBytes int64, isActive bool)
 	return receivedBytes, now.Sub(w.lastDataTime) < idleTimeout+4*counters.minRoundTrip
 }
 
-// setSize adds half of the path's bytes, so that the rate can grow quickly on a long path.
+// setSize adds half of a short path's round trip for the hosts' own delays. On a long path that would be a queue outside the bound.
 // A sender waits for a timer if a window has no room for a whole segment.
 func (w *window) setSize(queuedBytes float64, jitter time.Duration) {
-	sizeBytes := queuedBytes + w.bytesPerSecond*(w.counters.minRoundTrip*3/2+jitter).Seconds()
+	roundTrip := w.counters.minRoundTrip + min(w.counters.minRoundTrip/2, time.Millisecond) + jitter
+	sizeBytes := queuedBytes + w.bytesPerSecond*roundTrip.Seconds()
 	w.socket.setWindow(max(w.counters.segmentBytes+4<<10, int(min(sizeBytes, 1<<30))))
 }
