@@ -103,3 +103,10 @@ Two of 2,000 whole-node seeds hung at d9b696f. The revocation of a download wait
 disk held. `synctest` advances time only when every goroutine is durably blocked, which a mutex does not count as, so the stall never
 ended. A real node would have continued with the disk. 8691372 waits on a `WaitGroup` instead, and 3,500 seeds passed, those 2,000
 included.
+
+## A seed that did not replay
+
+`TestSeedReplaysExactly` failed on seed 3 in about half of its runs once checkpoints were padded. While a disk fault is armed, no
+checkpoint precedes a crash point, so Pebble's WAL may or may not have been written in the background. All dirty files drew from
+one generator, so that decided whether the segment's last frame survived. Each file now has its own generator, seeded by its name.
+The distribution of outcomes is unchanged, but every seed's crash images differ from before.

@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
 )
 
 // crashPlan is one possible state of the disk after power loss, as a difference
@@ -28,7 +29,9 @@ func (fs *FS) planCrash(seed uint64) crashPlan {
 	plan := crashPlan{assignments: fs.chooseEntries(random), outcomes: map[*inode]outcome{}}
 	plan.files = slices.SortedFunc(maps.Keys(fs.dirty), func(a, b *inode) int { return cmp.Compare(a.id, b.id) })
 	for _, node := range plan.files {
-		plan.outcomes[node] = node.content.chooseOutcome(random)
+		// Each file has its own generator, so a background write to one changes the outcome of no other.
+		name, _ := fs.findPath(node)
+		plan.outcomes[node] = node.content.chooseOutcome(rand.New(rand.NewPCG(fs.seed, xxh3.HashStringSeed(path.Base(name), seed))))
 	}
 	return plan
 }
