@@ -14,7 +14,7 @@ kept its limit while idle (N10).
 | Question | Options | Choice |
 |---|---|---|
 | Controlled variable | A rate, or bytes in flight | Bytes in flight, which follow a device whose speed changes. A partial permit makes them continuous down to a duty cycle of 1/128, so a quota needs no second limiter. |
-| Which resource made a write late | One signal for all, or a budget for each | The leader's whole latency decides. A resource is exempt while bulk traffic adds under 1/8 of the target to its own mean delay. Otherwise a slow link would close the disk too. |
+| Which resource made a write late | One signal for all, or a budget for each | The leader's whole latency decides. A resource is exempt while bulk traffic adds under 1/8 of the target (a disk: 18%) to its own mean delay. Otherwise a slow link would close the disk too. |
 | Followers | Leaders report latency in frames, or local samples | Local: a write is late if its wait for the WAL alone is. No wire change. |
 | The client's part | Clients report it, or a fixed share | 20% of the target. The client's p99 was 19 to 21 ms with 20 ms in the node, so that is ample on one machine. |
 | Log writer | An allowance beside the queue, or permits | Permits, without blocking. A 4 MB entry now pays its size, so the credit and the discount went. |
@@ -32,6 +32,67 @@ kept its limit while idle (N10).
 | Trust the first probe | Target of 106 ms beside a node that spent a quota | The second highest |
 | Lower quartile, then second highest, of 8 probes (f2ae0e9) | 2 to 8 MiB/s on an overloaded machine with the former; 103 of 500 in the model with the latter | A slow average must confirm the delay: 205. With 16 probes: 485. |
 | 16 probes alone | A quota's stall spans the probe and becomes the baseline: p99 96 ms | Such a probe removes the highest one instead: 20 ms |
+| Two slow probes at the start | The target stayed raised for 32 s: p99 96 ms under a quota | Six steady probes end it. Four also ended the noisy host's baseline (182 MiB/s). |
+| A pause of 60 ms whatever the target | In 4 of 60 runs, nodes on one quota passed a wrong baseline around: 70 ms | A raised target starts the pause earlier: 0 of 140 |
 | Steps that depend on the bound, for equal shares | With 12 nodes or a shared quota, the slowest node gets a quarter to a half of the median. The former controller gave it at least half of the mean. | Not solved. The test now requires an eighth. |
 
-With quotas of 60, 125 and 250 MiB/s the model carries 49, 115 and 233 MiB/s at a p99 of 20 ms.
+With quotas of 60, 125 and 250 MiB/s the model carries 49, 117 and 233 MiB/s at a p99 of 20 to 23 ms. No real quota was
+measured. On one, e5d310c had a lower p99 (13 to 19 ms) at 54 to 70% of the unlimited goodput.
+
+Giving the log writer a permit caused two bugs. It kept one that no batch needed, which stopped all bulk I/O (215dbf1). And a
+commit that waited for space held the bound that rewrites need (82a7747, found by reading). A node under rebuild also took its
+own catch-up for late small writes (b2ab48d).
+
+## On one quiet machine
+
+One run each, windows of 8 or 9 s, `--idle 0s`. MiB/s at a p99 in ms. The short probe gave 3,300 to 4,900 MiB/s.
+
+| Load | e5d310c | First version | a9f8199 | With a change |
+|---|---|---|---|---|
+| Defaults | 775 at 15 | 713 at 20 | 777 at 19 | No growth past 5 ms of added delay: 742 at 15 |
+| `--small-rate 100` | 880 at 11 | 896 at 19 | | The same: 800 at 14 (6 s) |
+| Full load | 606 at 26.6 | | 305 at 24.7 | |
+| 6 nodes, 256 KiB to 2 MiB, 2 consumers | 298 at 16 | 320 at 21 | 331 at 21 | Buffered: 381 at 21. That with a target of 1 s: 546 at 168 |
+| `--flood records` | 388 at 17 | 364 at 21 | | |
+| `--mixed --nodes 6`; slowest record under 1 MiB | 349 at 16; 0.65 s | 366 at 20; 0.72 s | | |
+
+**The main guess was wrong: on this disk the limiters did not hold imports back.** The device is 98 to 100% busy at the former
+bound. In the default load it wrote 2,303 MiB/s with 7 ms of added delay and 2,309 with 5 ms. A disk's bound therefore stops
+growing at a quarter of the target. Under the full load the tail has other causes, and the first version gave up half of the
+goodput for 2 ms, so a disk's exemption went from 2.5 to 3.6 ms.
+
+| Where the device's time goes | Written, MiB/s | Read | Writes/s | Flushes/s | Discards/s |
+|---|---|---|---|---|---|
+| Sustained probe | 4,113 | | | | |
+| `--small-rate 100` | 2,710 | 23 | | 500 | |
+| Defaults | 2,309 | 12 | 6,100 | 1,150 | 58 |
+| 6 nodes, small files | 1,206 | 713 | 13,600 | 1,190 | 600 |
+| That buffered, with a target of 1 s | 1,791 | 1 | 9,500 | 220 | 900 |
+
+At the probe's rate, bytes take 66%, 56% and 47% of the first three loads' time. The rest is inferred to be flushes and small
+requests; it was not isolated. The corrected sustained probe is as fast as the short one, so the explanation in
+[admission](admission.md) was wrong. Small files miss 2x even without a bound, so they need fewer requests per file, not a scheduler.
+
+"Buffered" wrote and read files of up to 4 MiB through the page cache, so that consumers cause no reads. It was not kept,
+because its cost without consumers was not measured.
+
+## Section N, on real processes
+
+| | e5d310c | Now |
+|---|---|---|
+| N6: 30 readers of 64 MiB under the main job; slowest download | 1.4 s, so not reproduced | 2.0 s (a9f8199) |
+| N7: 20,000 groups; 100,000 on a loaded machine. The fix is the batching of pieces, with 4 KiB as a read's lowest cost. | 1.5 s; not run | 2.0 s; 8.4 s |
+| N8: thousands of records/s for one reader, cached and cold, 5 s after the writes | Not run; 99022a9: 332, 434 | 216, 57 |
+| N8, after the sort, on a loaded machine | | 99, 119 |
+| N9: half of 2.7 GiB truncated; time until the garbage is a quarter of the live bytes | Not run | 23 s, of which 16 are the wait for further truncations |
+| N10: downloads before, and 5 s after, seven syncs of 100 ms, MiB/s | 1,607, 575 | 1,712, 1,661 |
+| N13: `--mixed`, files of 1 to 6 MiB and a kill, on a loaded machine; catch-up, failed requests | 8.5 s, after the load; 43 | 3.1 s, under load; 3 |
+
+**The sort** (`segmentlog/sort.go`) takes eight interleaved segments after a minute. One large output would break I15's room for
+one segment, and sorting each segment alone leaves a quiet group few entries per read. So it is a series of ordinary rewrites,
+each of which moves the next groups. It sorts at most 32 MiB/s. Records younger than that still replay slower than in 99022a9.
+
+## Size
+
+The replaced files had 917 lines and 37 constants. `internal/scheduler` and its four adapters had 1,110 and 27 at 82a7747. That
+includes statistics, and the links and transfers use the package too, but the disk's side alone did not get shorter.
