@@ -61,6 +61,21 @@ bound. In the default load it wrote 2,303 MiB/s with 7 ms of added delay and 2,3
 growing at a quarter of the target. Under the full load the tail has other causes, and the first version gave up half of the
 goodput for 2 ms, so a disk's exemption went from 2.5 to 3.6 ms.
 
+A last series, on 9d63ffc, which also has the small write's shorter path. **The full load and the floods are slower than e5d310c.**
+
+| Load | e5d310c | 9d63ffc |
+|---|---|---|
+| Defaults | 747 at 14.5 | 756 at 14.1 |
+| Full load, two runs | 648 at 35.8, 600 at 23.2 | 398 at 29.3, 430 at 22.5 |
+| `--flood records`; write amplification | 388 at 17 (above); 1.3 | 325 at 18; 1.6 |
+| `--flood batches`; write amplification | 362 at 23; 1.1 | 223 at 18; 2.2 |
+| N13's load with a kill | | Records under 1 MiB: p99 0.6 s, slowest 1.2 s. Catch-up 4.2 s, which outlasted the load. |
+
+Under the full load the bound falls to 0.2 to 0.6 MiB, and the device idles for 12 to 19% of the time. With batches the bound of
+`appends` is below one batch, so it becomes a duty cycle, which the former window never was. Two changes follow from that and
+are not measured: an exemption of a quarter of the target, and no idle time on the commit path. The device's own counters show
+a write amplification of about 1.1 for both floods, so the reported one is unexplained.
+
 | Where the device's time goes | Written, MiB/s | Read | Writes/s | Flushes/s | Discards/s |
 |---|---|---|---|---|---|
 | Sustained probe | 4,113 | | | | |
