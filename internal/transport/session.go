@@ -70,12 +70,19 @@ func (p *peer) dialSession(ctx context.Context) *session {
 		timer.Reset(maxRedialDelay)
 	}
 	startDial()
+	var nextPromptedDialTime time.Time
 	for delay := minRedialDelay; ; {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-p.redial:
-			startDial()
+			// This dial prompts one by a peer that has no session either, so only minRedialDelay bounds their rate.
+			if remaining := time.Until(nextPromptedDialTime); remaining > 0 {
+				timer.Reset(remaining)
+			} else {
+				nextPromptedDialTime = time.Now().Add(minRedialDelay)
+				startDial()
+			}
 		case <-timer.C:
 			startDial()
 		case result := <-results:
