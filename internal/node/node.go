@@ -210,7 +210,7 @@ func (n *Node) start(contents *logstore.Contents) error {
 		w := n.getWorker(replica.Log.GroupID())
 		stored[w] = append(stored[w], replica)
 	}
-	n.background.Go(n.runWorkers)
+	n.startWorkers()
 	var loaded sync.WaitGroup
 	for _, w := range n.workers {
 		loaded.Go(func() { w.loadReplicas(stored[w]) })

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/wakeup"
@@ -17,10 +18,13 @@ const (
 	bytesPerCost = 16 << 10
 )
 
+// maxPoolDelay is how long a runnable worker, or a frame in the outbox, waits for another worker's turn.
+const maxPoolDelay = 2 * time.Millisecond
+
 // workerPool runs the workers on as few goroutines as their pending work needs. One sync or one
 // packet usually brings a few tasks for each worker. A thread for each would cost more than those
-// tasks, and so would a packet for each worker's output. Every tick has a goroutine of its own, so a
-// blocked worker delays the others until goroutineCost is pending, or for one tick at most.
+// tasks, and so would a packet for each worker's output. A cost is only an estimate: one task may
+// read the disk or apply thousands of entries. delayTimer bounds what that adds to other workers.
 type workerPool struct {
 	// pendingCost is the work that is queued or running.
 	pendingCost      atomic.Int64
@@ -33,6 +37,16 @@ type workerPool struct {
 	// idle holds the signal of each waiting goroutine. The last one has the warmest stack.
 	idle     []chan struct{}
 	isClosed bool
+	// delayTimer expires within maxPoolDelay while anything waits for a turn. It is not stopped
+	// when the wait ends, because starting it again for each turn could wake a thread.
+	delayTimer     *time.Timer
+	isTimerRunning bool
+}
+
+// startWorkers must precede the first call of worker.reschedule.
+func (n *Node) startWorkers() {
+	n.pool.delayTimer = time.NewTimer(maxPoolDelay)
+	n.background.Go(n.runWorkers)
 }
 
 // runWorkers ticks the workers until the node stops, and returns when all have stopped.
@@ -41,6 +55,7 @@ func (n *Node) runWorkers() {
 	for range n.workers {
 		goroutines.Go(n.runTurns)
 	}
+	goroutines.Go(n.limitPoolDelay)
 	for isRunning := true; isRunning; {
 		isRunning = wakeup.Sleep(n.ctx, wakeup.GetDelay(n.storeID, replica.TickInterval))
 		for _, w := range n.workers {
@@ -52,6 +67,19 @@ func (n *Node) runWorkers() {
 	goroutines.Wait()
 }
 
+// limitPoolDelay handles each expiration of delayTimer until the node stops.
+func (n *Node) limitPoolDelay() {
+	for {
+		select {
+		case <-n.ctx.Done():
+			return
+		case <-n.pool.delayTimer.C:
+			n.pool.handleTimeout()
+			n.outbox.flush(n.transport)
+		}
+	}
+}
+
 // runTurns is one goroutine of the pool. It flushes the outbox before it waits, and
 // whenever the pending work could delay the frames by more than goroutineCost.
 func (n *Node) runTurns() {
@@ -59,7 +87,7 @@ func (n *Node) runTurns() {
 	n.pool.addGoroutine()
 	for n.pool.waitForRunnable(signal) {
 		var unflushedCost int64
-		for w := n.pool.takeRunnable(); w != nil; w = n.pool.takeRunnable() {
+		for w := n.pool.takeRunnable(false); w != nil; w = n.pool.takeRunnable(unflushedCost > 0) {
 			cost := w.runTurn()
 			pendingCost := n.pool.pendingCost.Add(-cost)
 			w.reschedule()
@@ -95,20 +123,53 @@ func (p *workerPool) addCost(cost int64) {
 	}
 }
 
+// wakeLocked adds a goroutine for the runnable workers: at once if their work pays for it, otherwise by delayTimer.
 func (p *workerPool) wakeLocked() {
-	if last := len(p.idle) - 1; last >= 0 && len(p.runnable) > 0 && p.pendingCost.Load() >= p.busyCount*goroutineCost {
+	switch {
+	case len(p.runnable) == 0:
+	case p.pendingCost.Load() >= p.busyCount*goroutineCost:
+		p.signalIdleLocked()
+	default:
+		p.startTimerLocked()
+	}
+}
+
+// signalIdleLocked may find no idle goroutine. There is one for each worker, so one is then about to call takeRunnable.
+func (p *workerPool) signalIdleLocked() {
+	if last := len(p.idle) - 1; last >= 0 {
 		p.idle[last] <- struct{}{}
 		p.idle = p.idle[:last]
 		p.busyCount++
 	}
 }
 
+func (p *workerPool) startTimerLocked() {
+	if !p.isTimerRunning {
+		p.isTimerRunning = true
+		p.delayTimer.Reset(maxPoolDelay)
+	}
+}
+
+// handleTimeout adds one goroutine, whose first worker may block too.
+func (p *workerPool) handleTimeout() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isTimerRunning = false
+	if len(p.runnable) > 0 {
+		p.signalIdleLocked()
+		p.startTimerLocked()
+	}
+}
+
 // takeRunnable returns the worker that has waited longest, or nil.
-func (p *workerPool) takeRunnable() *worker {
+func (p *workerPool) takeRunnable(hasUnflushedTurn bool) *worker {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if len(p.runnable) == 0 {
 		return nil
+	}
+	if hasUnflushedTurn {
+		p.startTimerLocked()
 	}
 	w := p.runnable[0]
 	p.runnable = slices.Delete(p.runnable, 0, 1)

@@ -9,15 +9,22 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/replica"
+	"github.com/milvale/sidelog/internal/replica/raftgroup"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
-func TestBlockedWorkerDelaysOnlyAFewTasksAndForOneTick(t *testing.T) {
+// sleepUntilAfterTick leaves most of a tick interval in which no tick wakes a goroutine of the pool.
+func (n *testNode) sleepUntilAfterTick() {
+	time.Sleep(wakeup.GetDelay(n.storeID, replica.TickInterval) + replica.TickInterval/10)
+}
+
+func TestBlockedWorkerDelaysOthersByAtMostMaxPoolDelay(t *testing.T) {
 	for name, test := range map[string]struct {
 		isLong    bool
 		taskCount int64
 		delay     time.Duration
 	}{
-		"few tasks":   {taskCount: 1, delay: replica.TickInterval},
+		"few tasks":   {taskCount: 1, delay: maxPoolDelay},
 		"many tasks":  {taskCount: goroutineCost},
 		"a long task": {isLong: true, taskCount: 1},
 	} {
@@ -25,6 +32,7 @@ func TestBlockedWorkerDelaysOnlyAFewTasksAndForOneTick(t *testing.T) {
 			runCluster(t, func(t *testing.T, c *testCluster) {
 				n, release := c.nodes[0], make(chan struct{})
 				defer close(release)
+				n.sleepUntilAfterTick()
 				n.workers[0].post(task{isLong: test.isLong, run: func(*replica.Set) { <-release }})
 				synctest.Wait()
 				var runCount atomic.Int64
@@ -37,4 +45,21 @@ func TestBlockedWorkerDelaysOnlyAFewTasksAndForOneTick(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestBlockedWorkerDoesNotHoldFramesOfAnEarlierTurn(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		n, release := c.nodes[0], make(chan struct{})
+		defer close(release)
+		n.sleepUntilAfterTick()
+		n.workers[0].post(task{run: func(set *replica.Set) {
+			set.Host.Send(c.nodes[1].storeID, &replica.Envelope{GroupID: c.nextGroupID, Kind: raftgroup.KindWatch, From: 1, To: 2, Term: 1})
+			n.workers[1].post(task{run: func(*replica.Set) { <-release }})
+		}})
+		time.Sleep(maxPoolDelay)
+		synctest.Wait()
+		n.outbox.mutex.Lock()
+		defer n.outbox.mutex.Unlock()
+		require.Empty(t, n.outbox.frames)
+	})
 }
