@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -139,6 +140,10 @@ func (n *testNode) forEachMainStoreFile(part string, damage func(path string)) {
 	}
 }
 
+func (n *testNode) corruptMainStoreFiles(part string) {
+	n.forEachMainStoreFile(part, func(path string) { n.writeFile(path, 20, bytes.Repeat([]byte{0xa5}, 16)) })
+}
+
 func TestDamagedMainStoreKeepsSideFiles(t *testing.T) {
 	t.Parallel()
 	removeFiles := func(part string) func(*testNode) {
@@ -147,9 +152,7 @@ func TestDamagedMainStoreKeepsSideFiles(t *testing.T) {
 		}
 	}
 	overwriteFiles := func(part string) func(*testNode) {
-		return func(n *testNode) {
-			n.forEachMainStoreFile(part, func(path string) { n.writeFile(path, 20, bytes.Repeat([]byte{0xa5}, 16)) })
-		}
+		return func(n *testNode) { n.corruptMainStoreFiles(part) }
 	}
 	for name, damage := range map[string]func(*testNode){
 		"empty directory":  removeFiles(""),
@@ -164,9 +167,13 @@ func TestDamagedMainStoreKeepsSideFiles(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runCluster(t, func(t *testing.T, c *testCluster) {
+			synctest.Test(t, func(t *testing.T) {
+				c := newCluster(t)
+				c.startNodes()
 				damaged, formerID := c.nodes[2], c.nodes[2].StoreID()
+				// The first commit after joinNodes starts the segment log. Only Pebble's WAL may hold that checkpoint.
 				require.NoError(t, damaged.store.Compact(t.Context()))
+				c.joinNodes()
 				g, data := createGroupWithPayload(c)
 				damaged.stop()
 				sideFiles := damaged.listSideFiles()

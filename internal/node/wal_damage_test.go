@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/faultfs"
+	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/sidestore"
 )
 
@@ -30,5 +31,22 @@ func TestAlteredWALWithoutAnyFrameLeavesNoShorterLog(t *testing.T) {
 		require.NoError(t, faultfs.FlipBitInMarker(n.baseFS, n.options.Directory+"/db", bootID))
 		n.start()
 		require.Equal(t, []uint64{formerID}, n.FormerStoreIDs())
+	})
+}
+
+// Once a table holds the segment log's checkpoint, the frames replace Pebble's WAL, and a summary replaces the first frame.
+func TestCorruptWALAfterAFlushedCheckpointLosesNothing(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		damaged := c.nodes[2]
+		require.NoError(t, damaged.writer.Commit(t.Context(), &logstore.Write{}))
+		require.NoError(t, damaged.store.Compact(t.Context()))
+		g, data := createGroupWithPayload(c)
+		damaged.stop()
+		damaged.corruptMainStoreFiles(".log")
+		damaged.start()
+		require.Empty(t, damaged.FormerStoreIDs())
+		g.moveLeader(damaged)
+		g.requireRecords(damaged, 0, data, []byte("after"))
 	})
 }
