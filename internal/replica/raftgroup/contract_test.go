@@ -376,6 +376,19 @@ func TestContractLostEmptyAppendsPauseNothing(t *testing.T) {
 	}
 }
 
+// queueResponse drops all acknowledgements of one sync but the last.
+func TestContractLastAcknowledgementCommitsAndFreesAllEarlierAppends(t *testing.T) {
+	n := startLibraryLeader(t)
+	for range maxInflightMessages {
+		require.NoError(t, n.Propose(nil))
+		n.drainReady()
+	}
+	require.True(t, n.Status().Progress[2].Inflights.Full())
+	n.exchange(Envelope{Kind: KindAppendResponse, From: 2, Term: 3, Index: n.getLastIndex()})
+	require.Equal(t, n.getLastIndex(), n.getCommit())
+	require.Zero(t, n.Status().Progress[2].Inflights.Count())
+}
+
 // observeFollower handles a KindResume this way.
 func TestContractUnreachableReportAndHeartbeatResponseResendFromTheMatchIndex(t *testing.T) {
 	n := startLibraryLeader(t)

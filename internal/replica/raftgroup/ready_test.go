@@ -42,3 +42,19 @@ func TestWritesOfOneSyncShareAnAcknowledgement(t *testing.T) {
 		})
 	}
 }
+
+func TestHeldAcknowledgementDoesNotCoverALaterOverwrite(t *testing.T) {
+	m := startFollower(t)
+	m.receive(Envelope{Kind: KindAppend, From: 2, Term: 2, Index: 3, LogTerm: 2, Entries: makeEntries(4, 2)})
+	m.HandleReady()
+	m.CompleteWrite(m.submitted[0])
+	// The same leader, in a later term, replaces index 4 while its acknowledgement is held.
+	m.receive(Envelope{Kind: KindAppend, From: 2, Term: 4, Index: 3, LogTerm: 2, Entries: makeEntries(4, 4)})
+	m.HandleReady()
+	require.Len(t, m.sent, 1)
+	require.Equal(t, []uint64{2, 4}, []uint64{m.sent[0].Term, m.sent[0].Index})
+	m.CompleteWrite(m.submitted[1])
+	m.HandleReady()
+	require.Len(t, m.sent, 2)
+	require.Equal(t, []uint64{4, 4}, []uint64{m.sent[1].Term, m.sent[1].Index})
+}
