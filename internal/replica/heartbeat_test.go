@@ -100,21 +100,38 @@ func TestSweepOfABusySetIsSpreadOverAllTicks(t *testing.T) {
 	require.Equal(t, keepaliveCount, leader.sentCounts[raftgroup.KindKeepalive])
 }
 
+func (h *benchmarkHost) restartSet() {
+	former, config := h.set, h.set.Config
+	config.Host = h
+	h.set = NewSet(config)
+	for _, r := range former.ordered {
+		h.set.LoadReplica(logstore.StoredReplica{Log: r.log, Checkpoint: r.takeCheckpoint()})
+	}
+	clear(h.sentCounts[:])
+}
+
+func TestWakesOfOtherGroupsDoNotDelayTheMetaGroupsCampaign(t *testing.T) {
+	t.Parallel()
+	restarted := &startBenchmarkHosts(t, 1)[0]
+	restarted.set.Create(&pb.Descriptor{GroupId: MetaGroupID, Index: 1, Members: restarted.set.ordered[0].getDescriptor().Members}, func() {})
+	runTicks(1, restarted)
+	restarted.restartSet()
+	for range restartDelayTicks + benchmarkStoreCount*rankDelayTicks {
+		restarted.set.wakes.recordReceived(restarted.set.tickCount)
+		runTicks(1, restarted)
+	}
+	require.Positive(t, restarted.sentCounts[raftgroup.KindPreVote])
+}
+
 func TestRestartedReplicasCampaignOnlyWhenNoFurtherWakesArrive(t *testing.T) {
 	t.Parallel()
 	const wakeTickCount = 2 * restartDelayTicks
 	hosts := startBenchmarkHosts(t, benchmarkStoreCount*maxWakesPerTick*wakeTickCount)
 	first, second, restarted := &hosts[0], &hosts[1], &hosts[2]
 	runTicks(2, first, second, restarted)
-	former, config := restarted.set, restarted.set.Config
-	config.Host = restarted
-	restarted.set = NewSet(config)
-	for _, r := range former.ordered {
-		restarted.set.LoadReplica(logstore.StoredReplica{Log: r.log, Checkpoint: r.takeCheckpoint()})
-	}
-	clear(restarted.sentCounts[:])
-	first.set.HandleStoreEvent(config.StoreID, StoreReconnected)
-	second.set.HandleStoreEvent(config.StoreID, StoreReconnected)
+	restarted.restartSet()
+	first.set.HandleStoreEvent(restarted.set.StoreID, StoreReconnected)
+	second.set.HandleStoreEvent(restarted.set.StoreID, StoreReconnected)
 	runTicks(wakeTickCount, first, second, restarted)
 	require.Zero(t, restarted.sentCounts[raftgroup.KindPreVote])
 	// Nothing wakes the groups that it led.

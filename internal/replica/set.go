@@ -92,7 +92,7 @@ func NewSet(config Config) *Set {
 func (s *Set) LoadReplica(stored logstore.StoredReplica) {
 	r := s.addReplica(stored.Log, stored.Checkpoint)
 	r.scheduleCampaign(restartDelayTicks)
-	r.election.expectsWake = len(r.members) > 1
+	r.election.expectsWake = len(r.members) > 1 && r.log.GroupID() != MetaGroupID // deferWake never queues its leader.
 }
 
 // LoadTombstone adds a tombstone that recovery found.
