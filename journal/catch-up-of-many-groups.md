@@ -34,3 +34,15 @@ most 250 under-replicated groups. **One run each, at a load average of 70 to 130
 The p99 is still above 25 ms. In the last run, 61 of 102 slow writes started in the first 0.9 s after the node was ready, and 32 in
 one event 3 s later. Each store event still visits all of a worker's replicas in one task, which took up to 21 ms, and a
 restart causes several. That is the next candidate. No run was made on a quiet machine.
+
+## Review
+
+- **`TestSnapshotTrafficFollowsTheMissingKeys`** found a fault of the transport that e5d310c has too. The guesses were pings,
+  degradation reports and repeated fetches. A trace of the bytes showed liveness handshakes with rising session IDs at one instant.
+  A store without a session dials when it accepts one, so two such stores prompted each other until a dialer's goroutine ran.
+  Prompted dials are now 20 ms apart. The largest count fell from 49,137 bytes (240 runs) to 6,075 (300 runs).
+- **The meta group's campaign** after a restart waited while other groups' wakes arrived, although its leader is never queued. It no
+  longer does. A data group whose voters have all restarted still waits until the other nodes' queues are empty.
+- The pieces of one read are read in sequence, so a read that stalls on a bad sector delays up to 63 other groups of that peer and
+  class. That was not tested or changed.
+- Reading found no lost wake-up in the unticked groups, the wake queue, the sweep or the listing.

@@ -25,7 +25,7 @@ Counts are sums over the cluster, per write.
 | 08873c9: four entries in flight | 376, 410 | 2.83, 3.26 | 1.69, 1.69 | 0.70, 0.70 | 4.6, 5.0 |
 
 - **The pool** saves a fifth of the CPU time here. It keeps eight Sets, but wakes another goroutine only for each 32 pending
-  tasks. Its price: a worker that blocks delays the others until that much is pending, or until the next tick.
+  tasks. A worker that blocked delayed the others until that much was pending, or until the next tick; see the review.
 - **No prompt announcements from a busy worker** removes 28% of the announcements, and **one acknowledgement per group and
   sync** 11 to 17% of the acknowledgements. Their CPU gain is within the noise. Both only omit messages, so they need no new frame.
 
@@ -50,3 +50,17 @@ The client's shared period stays. It had a gain of its own on 12 local nodes.
   them with the next sync would add a hand-off to every write.
 - **One acknowledgement frame for all groups of a sync.** The pool already merges their packets, and the library needs one
   message for each group anyway.
+
+## Review
+
+- **A blocked turn delayed the other workers by up to 100 ms**, and also held the frames of turns that had already finished.
+  Tests on virtual time show both. A worker does read the disk: the unapplied entries after a restart, for example. A cost in tasks
+  cannot predict that, so marking more tasks as long would miss cases. A timer now adds a goroutine and flushes the outbox after 2 ms.
+  It starts only when something waits and is never stopped, so it expires at most 500 times a second. Several workers that block
+  add 2 ms each. Its CPU cost was not measured, and the table above precedes it.
+- **Merged acknowledgements** are sound. The held message is the library's own and keeps its term, and it is sent before the next
+  Ready changes the log. The outbox adds only a delay, and the stamp is still read after it (I7). Two tests were missing: that the
+  last acknowledgement frees the library's whole window, and an overwrite that arrives while one is held.
+- **`TestDamagedMainStoreKeepsSideFiles/corrupt_WAL`** failed in 14 of 400 runs, and the test was wrong. Its flush raced with the
+  first commit to the segment log. If the checkpoint reached a table, frames and a summary replaced all that the test had damaged,
+  and the store rightly survived. Each order now has its own test.
