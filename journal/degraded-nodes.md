@@ -68,3 +68,13 @@ With 12,000 groups under `stall`, the p99 from 5 s on fell from 211 to 36 ms (28
 
 **30 machines, no injected fault.** Machines with 3 cores of steal set the cluster's p99 and were not marked. Later one with 3.2 cores was marked as `slow-disk`, and it did
 fall behind. No fault was injected on machines, and no run lasted 30 minutes.
+
+## Review
+
+- **A failed handover blocked its group indefinitely.** Proposals wait during a transfer, and the tick that ended one started the next, to the same follower. A follower with a damaged
+  entry ignores the request to campaign. Draining had the same fault, but a mark needs no operator. Since e03cd38 the proposals pass, another follower is tried after 200 ms, and the same one after 10 s.
+- **Beside e5d310c.** An old meta leader does not know the mark. With two old nodes of five, it gave a stalling node about one leadership a second, and the node handed each back: it led 0 or 1
+  groups instead of 40. Not changed: switching detection off until cluster version 3 would leave it all 40.
+- **Wrong guess:** that a mark sustains itself, because uploads leave the node out and its fetches become overdue. Under 200 imports, a stall of 7 s gave a mark of 32 s (one run).
+- **By reading:** with three or four nodes, one full disk is the one tolerated symptom, so a second, slow node is not marked.
+- `chaos` with the six faults of degraded nodes passed for 75 s with seeds 1 to 3, and after e03cd38, with `drain` and `kill` added, with seeds 4 (three nodes) and 5.

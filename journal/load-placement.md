@@ -69,3 +69,25 @@ and 5, 12 and 19 ms after, on the same loaded machine.
 On 30 machines, one to three with much CPU steal set the p99, and their ingress caps the goodput. Leaderships do not change a node's
 ingress. Only replica moves do, and their copies use the same links. No report carries a capacity: low throughput can also mean
 low demand. The next step would be to report steal or commit latency, and to scale `writeLoad` by it.
+
+## Review
+
+Each finding failed a test in the controller's simulation first. The fixes are in ac40480.
+
+| Finding | Fix |
+|---|---|
+| With 30 groups of 30 records/s, every group was "hot" and no node overloaded. A new node got no replica, a new zone no voter, a restarted node no leadership, and balancing by bytes stopped. | The record rate no longer restricts replica moves. It forbids a transfer only if the receiver would exceed the mean and approach the overload limit. No load delays a move for zone spread. |
+| Balancing by count returned the leaderships that balancing by bytes had moved: 120 transfers in 10 minutes, in 6 of 600 random clusters under constant load. | It no longer overloads the receiver: 0 of 600. CI runs 16, of which seed 11 fails without the fix. |
+| A move for zone spread ignored the group's size: 90 GiB went to a disk of 80. | Every balancing move needs room. |
+| A repair whose learner was on a node that refuses payloads never ended. | It chooses another node. |
+| A group of five with two full followers never moved, because each waited for the other to be healthy. | An unhealthy voter may leave beside others that lack space. |
+| One unfinished move kept all other empty replicas on a node that refuses payloads. | 16 moves may be unfinished. |
+| One node of six with full memory made group creation fail: the allocator starts from the node with the fewest replicas. | The allocator avoids it. |
+
+At `large-imports-refused`, no `space_level` series was 1. A missing gRPC method is now `upgrade_required` for every call (d16b88b).
+`chaos --serve-arg=--max-disk=256MiB` passed for 75 s with seeds 1 to 3 before these fixes, and 4 and 11 after.
+
+Left, by reading: a repair ignores the group's size until the receiver refuses a payload. If that node is the only one that keeps the zone spread, the learner stays there.
+
+`TestRecoverMetaOnReplacementNode` once hung in `recover group`. The cause is unknown. It passed 406 runs before 215dbf1, 196 of them with 14 clusters
+on two cores, and 60 runs after. The stall that 215dbf1 fixed needs a bulk write, and this test stores 4 bytes, so that is unlikely to be the cause.
