@@ -31,7 +31,8 @@ func (s *slowUploads) add(reader *sourceReader) bool {
 	defer s.mu.Unlock()
 	if _, exists := s.readers[reader]; !exists && len(s.readers) >= s.maxCount {
 		victim, stallTime := s.findLongestStallLocked()
-		if stallTime < stallTimeout {
+		// A gRPC source shows progress only once per message, which can be a whole chunk.
+		if stallTime < maxChunkTime {
 			return false
 		}
 		victim.cancel(api.Refusedf(api.Code_CODE_OVERLOADED, "the node is at its limit of %d slow uploads, and this one sent less than %d bytes in %v",
