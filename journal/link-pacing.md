@@ -99,3 +99,8 @@ others. The connections of a host now share their minimum. That change was not t
 - Pages of inline records and subscriptions do not pass `link_out`, and no ping crosses a client's link.
 - With more connections than the bound has segments, the queue grows with their number.
 - The package has about half the named constants of the old limiters, but 590 lines instead of 465.
+
+## Review
+
+Wrong guess: that the 64 KiB window of an idle upload would stay on its connection and slow later batches. The kernel's autotuning
+raised it to 3.3 MB within two batches of 2 MiB. That was one kernel, on a path without delay.

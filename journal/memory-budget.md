@@ -148,7 +148,21 @@ The first 18 runs under the same starvation peaked at 386 to 411 MiB.
 
 `TestCatalogSurvivesCompaction/sideloaded` has another cause. It makes 2,000 catalog changes in sequence, each with two synced commits:
 10 ms per change on a busy machine and 85 ms on the starved one, against a timeout of 2 minutes. Growing the log by creating and deleting
-groups instead was no faster, and timed out too. This is open.
+groups instead was no faster, and timed out too. The test now fails after a fixed number of changes without a compaction, and gives
+each step of 200 changes its own timeout.
+
+## Review of the ledger
+
+| Finding | Evidence | Fix |
+|---|---|---|
+| Small requests counted against the limit for large ones, and always went first. | `--memory 512MiB`, 400 streams of 48 KiB appends: a batch of 500 KB waited 14 s, until its deadline. e5d310c took 0.1 to 1.3 s, after ending 319 streams. | Own pools for large requests and new uploads: 0.1 to 0.3 s, and no stream ended. Promoting a starved waiter was not built, because stalled large requests would fill the room of small ones. |
+| Eviction saw progress only once per message, and reset consumers that were reading. | `TestPausedConsumerSurvivesSlowReplays`, 8 copies on 2 busy cores at `nice 10`: 4 of 32 failed. The victims had been receiving one record of 1 MiB for 4 to 9 s. | Each 256 KiB that is sent counts: 0 of 32. The machine's other load varied. |
+
+`growWindow` stays. gRPC 1.86 has no public window size per stream. The function takes gRPC's own mutex and raises `limit` and
+`pendingUpdate` equally, so `onData` and `maybeAdjust` see the same quota until the update is sent. A renamed field fails the contract test.
+An `AppendStream` keeps its larger window until it ends, so beyond about 150 such streams further ones stay at 64 KiB.
+
+Two changed tests had lost assertions, which are restored: that a closed connection returns its charge, and how many connections the limit admits.
 
 ## Not covered
 

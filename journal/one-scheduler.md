@@ -111,3 +111,9 @@ each of which moves the next groups. It sorts at most 32 MiB/s. Records younger 
 
 The replaced files had 917 lines and 37 constants. `internal/scheduler` and its four adapters had 1,110 and 27 at 82a7747. That
 includes statistics, and the links and transfers use the package too, but the disk's side alone did not get shorter.
+
+## Review
+
+- A withdrawn request left its cost in its group's finish tags. A group whose clients timed out and retried got 1 of 200 grants
+  beside one whose clients waited, which causes more timeouts. The cost is now refunded, and the groups share equally.
+- A quorum request whose own `Submit` started a probe's pause waited for that pause, up to 60 ms. It now passes.

@@ -109,3 +109,11 @@ Catch-up runs 8 fetches instead of 4, each from the replica that serves the fewe
 Traces of the queues showed two causes outside this package. The log writer kept a disk permit that no batch would use, which stopped all
 bulk I/O for 38 s (fixed in 215dbf1). Then the new node lowered its disk's bound to the minimum, probably because it counted its own
 catch-up as late small writes. It fetched most of the data in the 2 s after the bound recovered. Committed entries are no longer timed; the rebuild was not repeated with that.
+
+## Review
+
+- With one follower left out as slow and the other refusing the offer for lack of space, every upload failed although a quorum had room.
+  The offer is now repeated to all followers. One that fails after it has accepted still fails the upload.
+- gRPC delivers whole messages, so a client that takes 1 to 2 s for 1 MiB looked stalled, and such uploads ended one another at the
+  limit of slow uploads. `TestUploadsOfUnknownSizeWaitBeforeTheySend` showed it under the race detector. An upload is now ended after
+  2 s, the time from which e5d310c refused one too. Progress within a message, and a wait for the node's memory, are still not seen.
