@@ -15,8 +15,8 @@ const (
 	// baselineFactor times the baseline's tail is the lowest target.
 	baselineFactor = 1.25
 	// A resource is not the cause of late writes while bulk traffic adds less than negligibleShare of the target to its mean delay.
-	// A sync passes a disk's queue more than once, so a disk gets diskNegligibleShare unless it stalls.
-	negligibleShare, diskNegligibleShare, saturationShare = 0.125, 0.18, 0.25
+	// A sync passes a disk's queue more than once, so a disk gets saturationShare unless it stalls.
+	negligibleShare, saturationShare = 0.125, 0.25
 	// The changes of a bound in one controlInterval.
 	slowGrowth, fastGrowth, maxDecrease = 0.02, 0.12, 0.3
 )
@@ -179,7 +179,7 @@ func (c *Controller) computeChangeLocked(writes, delays *histogram) float64 {
 	growth := min(slowGrowth/scale, fastGrowth)
 	negligibleDelay := negligibleShare * float64(target)
 	if c.resource.IsDisk && delays.getP99() < target {
-		negligibleDelay = diskNegligibleShare * float64(target)
+		negligibleDelay = saturationShare * float64(target)
 	}
 	if headroom := 1 - float64(c.getAddedDelayLocked())/negligibleDelay; headroom > 0 {
 		return max(fastGrowth*headroom, growth)

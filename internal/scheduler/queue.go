@@ -316,7 +316,7 @@ func (p *Permit) finishLocked(now time.Time, class *classQueue) {
 		q.heldBytes, q.hasPartialPermit = q.heldBytes-p.heldBytes, q.hasPartialPermit && p.heldBytes == p.request.CostBytes
 	}
 	// Small writes wait for the requests of ClassQuorum, so idling after those would not protect them.
-	if idleSeconds > 0 && p.request.Class != ClassQuorum && q.Scheduler.hasSmallWrites(now) {
+	if idleSeconds > 0 && !q.resource.IsCommitPath && p.request.Class != ClassQuorum && q.Scheduler.hasSmallWrites(now) {
 		q.dispatchAfter(time.Duration(idleSeconds*float64(time.Second)), free)
 	} else {
 		free()
