@@ -16,7 +16,7 @@ var ErrNotSent = errors.New("another file failed its checks")
 
 const (
 	// maxGroupChecks bounds the groups that are checked or probed at once.
-	maxGroupChecks = 64
+	maxGroupChecks = 128
 	// unitsPerSlot is how many small files count as one large file, unless MaxInFlight is set.
 	unitsPerSlot = 4
 	// slotsPerLeader keeps a queue at each leader, although the files fall on them unevenly.
@@ -56,7 +56,7 @@ type importScheduler struct {
 func runImport(ctx context.Context, plan *ImportPlan, isDryRun bool) {
 	s := &importScheduler{
 		ImportPlan: plan, isDryRun: isDryRun, events: make(chan func(), maxGroupChecks), unfinishedCount: len(plan.groups),
-		stalls: newStallTracker(), isHeld: plan.options.FailedCheckScope == BlockImport && !isDryRun,
+		isHeld: plan.options.FailedCheckScope == BlockImport && !isDryRun,
 	}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	defer s.cancel(nil)
@@ -91,7 +91,7 @@ func (s *importScheduler) initializeSlots() {
 		}
 		s.freeUnits, s.maxFileUnits = int(slotCount)*unitsPerSlot, unitsPerSlot
 	}
-	s.maxStalledUnits = stalledFilesPerSlot * s.freeUnits
+	s.maxStalledUnits, s.stalls = stalledFilesPerSlot*s.freeUnits, newStallTracker(s.freeUnits)
 }
 
 func (s *importScheduler) run() {
@@ -128,7 +128,7 @@ func (s *importScheduler) startChecks() {
 			continue
 		}
 		s.checkingCount++
-		g.isChecking, g.queryRefusal = true, s.stalls.checkGroup(g.group)
+		g.isChecking, g.queryRefusal = true, s.stalls.checkGroup(g.group, true)
 		timeoutCount := g.queryTimeoutCount
 		go func() {
 			var err error
@@ -190,12 +190,15 @@ func (s *importScheduler) releaseHold() {
 	}
 }
 
-func (g *groupRun) mayBeElecting() bool { return g.outage.mayBeElection(g.group) }
+// mayBeElecting is false after a query has timed out, which takes as long as electionTime.
+func (g *groupRun) mayBeElecting() bool {
+	return g.queryTimeoutCount == 0 && g.outage.mayBeElection(g.group)
+}
 
 func (s *importScheduler) startFiles() {
 	for len(s.ready) > 0 && !s.isHeld && s.ctx.Err() == nil {
 		g := s.ready[0]
-		if err := s.stalls.checkGroup(g.group); err != nil && g.canStartFile() {
+		if err := s.stalls.checkGroup(g.group, false); (err != nil || g.isStalled) && g.canStartFile() {
 			if s.ready, g.isReady = s.ready[1:], false; g.runningCount == 0 {
 				s.delayGroup(g, err)
 			}

@@ -12,24 +12,30 @@ import (
 const (
 	// importStallTime is how long a group's files or check may make no progress and keep their slots.
 	importStallTime = 3 * time.Second
-	// stalledCheckPause is how long a check that timed out keeps other groups from the same replicas.
+	// stalledCheckPause is how long a check that timed out suspends the checks of other groups with the same replicas.
 	stalledCheckPause = 2 * importStallTime
+	// maxIsolatedTimeouts within stalledCheckPause leave most of maxGroupChecks free, and so suspend nothing.
+	maxIsolatedTimeouts = maxGroupChecks / 4
 )
 
 // stallTracker finds the groups whose requests neither succeed nor fail, as when the disks of a majority stall.
-// Their files keep running, because they may merely be queued at a busy leader, but return their slots. No group
-// with the same leader and replicas starts anything meanwhile, which bounds the stalled files.
+// Their files keep running, because they may merely be queued at a busy leader, but return their slots. Once they
+// exceed maxIsolatedUnits, no group with the same leader and replicas starts anything, which bounds the stalled files.
 type stallTracker struct {
 	// unitCounts holds the slot units of each group that has running files.
 	unitCounts map[*groupRun]int
 	// stalledUnitCount is the part of them that was stalled at the last update.
 	stalledUnitCount int
+	// maxIsolatedUnits is as much as one group can hold, whose stall may have a cause other than its nodes.
+	maxIsolatedUnits int
 	// An element of stalledUntil lasts until the first update after its time.
 	stalledUntil map[stallKey]time.Time
+	// checkTimeoutTimes covers the last stalledCheckPause.
+	checkTimeoutTimes []time.Time
 }
 
-func newStallTracker() stallTracker {
-	return stallTracker{unitCounts: make(map[*groupRun]int), stalledUntil: make(map[stallKey]time.Time)}
+func newStallTracker(maxIsolatedUnits int) stallTracker {
+	return stallTracker{maxIsolatedUnits: maxIsolatedUnits, unitCounts: make(map[*groupRun]int), stalledUntil: make(map[stallKey]time.Time)}
 }
 
 // stallKey names the nodes that a group's requests depend on. An empty leader stands for any.
@@ -70,26 +76,34 @@ func (t *stallTracker) update(now time.Time) {
 		delete(idleGroups, makeStallKey(activeGroups[index]))
 	}
 	t.stalledUnitCount = 0
-	for key, groups := range idleGroups {
-		t.stalledUntil[key] = now
+	for _, groups := range idleGroups {
 		for _, g := range groups {
 			g.isStalled = true
 			t.stalledUnitCount += t.unitCounts[g]
+		}
+	}
+	if t.stalledUnitCount > t.maxIsolatedUnits {
+		for key := range idleGroups {
+			t.stalledUntil[key] = now
 		}
 	}
 }
 
 // recordCheckTimeout cannot tell the leader, which the failed call has forgotten.
 func (t *stallTracker) recordCheckTimeout(group *Group) {
-	t.stalledUntil[stallKey{replicas: makeStallKey(group).replicas}] = time.Now().Add(stalledCheckPause)
+	now := time.Now()
+	t.checkTimeoutTimes = append(slices.DeleteFunc(t.checkTimeoutTimes, func(earlier time.Time) bool { return now.Sub(earlier) > stalledCheckPause }), now)
+	if len(t.checkTimeoutTimes) > maxIsolatedTimeouts {
+		t.stalledUntil[stallKey{replicas: makeStallKey(group).replicas}] = now.Add(stalledCheckPause)
+	}
 }
 
-// checkGroup returns an error if group, which may be nil, must start nothing.
-func (t *stallTracker) checkGroup(group *Group) error {
+// checkGroup returns an error if group, which may be nil, must start no file or, with isQuery, no query.
+func (t *stallTracker) checkGroup(group *Group, isQuery bool) error {
 	if len(t.stalledUntil) == 0 || group == nil {
 		return nil
 	}
-	if key := makeStallKey(group); !t.stalledUntil[key].IsZero() || !t.stalledUntil[stallKey{replicas: key.replicas}].IsZero() {
+	if key := makeStallKey(group); !t.stalledUntil[key].IsZero() || isQuery && !t.stalledUntil[stallKey{replicas: key.replicas}].IsZero() {
 		return api.Refusedf(api.Code_CODE_UNAVAILABLE, "requests to the nodes of group %q (%s) make no progress", group.name, key.replicas)
 	}
 	return nil

@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
@@ -26,6 +27,8 @@ func TestUnattendedImport(t *testing.T) {
 	f.run("ResumeReadsOnlyMissingFiles", testResumeReadsOnlyMissingFiles)
 	f.run("StoreOutage", testImportOutlastsStoreOutage)
 	f.run("UncheckedGroup", testRetryOfUncheckedGroupFindsConflict)
+	f.run("UnansweredCheck", testUnansweredCheckDelaysNoOtherGroup)
+	f.run("StalledSource", testStalledSourceDelaysNoOtherGroup)
 	f.run("Rate", testImportRate)
 	f.run("MaxBytes", testImportWaitsForConsumer)
 	f.run("FullDisk", testImportWaitsForDiskSpace)
@@ -119,6 +122,66 @@ func testRetryOfUncheckedGroupFindsConflict(t *testing.T, f *fixture) {
 	}
 	_, err = f.client.Import(f.ctx, files, client.ImportOptions{JobID: "job"})
 	requireRefused(t, err, api.Code_CODE_KEY_CONFLICT)
+}
+
+// Both groups have the same replicas. The import ends when it first reports a wait.
+func testUnansweredCheckDelaysNoOtherGroup(t *testing.T, f *fixture) {
+	groups := f.createGroups(2)
+	dropChecks := func(ctx context.Context, method string, request, reply any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+		if check, isCheck := request.(*api.CheckImportRequest); isCheck && check.Group == groups[0].Name() {
+			<-ctx.Done()
+		}
+		return invoke(ctx, method, request, reply, connection, options...)
+	}
+	files := generateFiles(groups, 2)
+	for index := range files {
+		files[index].Group, files[index].GroupName = nil, groups[index].Name()
+	}
+	ctx, cancel := context.WithCancel(f.ctx)
+	defer cancel()
+	var isStarted atomic.Bool
+	_, err := f.newClient(client.Config{DialOptions: []grpc.DialOption{grpc.WithUnaryInterceptor(dropChecks)}}).Import(ctx, files, client.ImportOptions{
+		FailedCheckScope: client.BlockImport,
+		OnStart:          func(int, int64) { isStarted.Store(true); cancel() },
+		OnWait:           func(int, error) { cancel() },
+	})
+	require.Error(t, err)
+	require.True(t, isStarted.Load())
+}
+
+// stalledStore opens nothing until resumed is closed.
+type stalledStore struct {
+	client.ObjectStore
+	resumed <-chan struct{}
+}
+
+func (s stalledStore) Open(ctx context.Context, url string) (io.ReadCloser, client.ObjectInfo, error) {
+	select {
+	case <-s.resumed:
+	case <-ctx.Done():
+	}
+	return s.ObjectStore.Open(ctx, url)
+}
+
+// Of the 12 groups, some have the leader and the replicas of the stalled one.
+func testStalledSourceDelaysNoOtherGroup(t *testing.T, f *fixture) {
+	groups, resumed := f.createGroups(12), make(chan struct{})
+	files := generateObjects(groups[0], 2, 0)
+	files[0].Store = stalledStore{files[0].Store, resumed}
+	var healthyCount atomic.Int64
+	for _, group := range groups[1:] {
+		files = append(files, generateFiles([]*client.Group{group}, 4)[:2]...)
+		healthyCount.Add(2)
+	}
+	_, err := f.client.Import(f.ctx, files, client.ImportOptions{
+		MaxInFlight: 1, FailedCheckScope: client.BlockImport, Timeout: 20 * time.Second,
+		OnDone: func(int, client.ImportResult) {
+			if healthyCount.Add(-1) == 0 {
+				close(resumed)
+			}
+		},
+	})
+	require.NoError(t, err)
 }
 
 func testImportRate(t *testing.T, f *fixture) {
