@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"slices"
 
 	"github.com/milvale/sidelog/api"
 )
@@ -13,7 +12,6 @@ const importIDVersion = 3
 
 // groupLimits is what a leader last said about the files that its group accepts.
 type groupLimits struct {
-	// maxRecordBytes is 0 if the leader runs a binary of cluster version 1.
 	maxRecordBytes, maxLogBytes, logBytes, epoch, nextOffset uint64
 	clusterVersion                                           uint32
 	isSealed                                                 bool
@@ -41,10 +39,6 @@ func (g *groupPlan) checkLimits(ctx context.Context, files []*plannedFile) error
 	missing := selectFiles(files, (*plannedFile).isMissing)
 	if len(missing) == 0 {
 		return nil
-	}
-	if g.limits.maxRecordBytes == 0 {
-		largest := slices.MaxFunc(missing, func(a, b *plannedFile) int { return cmp.Compare(a.result.SizeBytes, b.result.SizeBytes) })
-		largest.result.Err = g.group.probeRecordLimit(ctx, uint64(largest.result.SizeBytes))
 	}
 	refused := g.predictRefusals(missing)
 	// A missing file may have been saved before cluster version 2, which only its digest

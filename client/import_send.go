@@ -56,8 +56,8 @@ func (f *plannedFile) sendInline(ctx context.Context, turn *importTurn) (AppendR
 
 func (f *plannedFile) sendUpload(ctx context.Context, turn *importTurn) (AppendResult, error) {
 	// A digest in the header spares the upload if another run has saved the file. That does
-	// not pay for a second download of an object, but a node of cluster version 1 needs it.
-	if f.Store == nil || f.plan.limits.maxRecordBytes == 0 {
+	// not pay for a second download of an object.
+	if f.Store == nil {
 		if err := f.computeDigest(ctx); err != nil {
 			return AppendResult{}, err
 		}

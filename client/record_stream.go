@@ -18,7 +18,7 @@ func WithStream(key string, position *api.StreamPosition) AppendOption {
 // LookupStream returns the end of a stream, and a page of its runs. It fails with
 // CODE_UPGRADE_REQUIRED below cluster version 2.
 func (g *Group) LookupStream(ctx context.Context, key string, fromRunIndex uint64) (*api.LookupStreamResponse, error) {
-	return callAddedMethod(ctx, g.newLeaderRouter(), api.LogClient.LookupStream,
+	return callLog(ctx, g.client, g.newLeaderRouter(), controlConnection, api.LogClient.LookupStream,
 		&api.LookupStreamRequest{Group: g.name, GroupId: g.id, IdempotencyKey: key, FromRunIndex: fromRunIndex})
 }
 

@@ -1,5 +1,7 @@
 package pb
 
+import "github.com/milvale/sidelog/api"
+
 // The cluster version says what nodes may propose, send and store. It rises in
 // two steps, so that a binary never meets data that it would misread:
 //
@@ -24,3 +26,13 @@ const (
 	// MaxClusterVersion is the highest version that this binary supports.
 	MaxClusterVersion = ClusterVersion3
 )
+
+// CheckPeerRelease refuses the node at address if supportedVersion is that of the first release.
+// Cluster version 1 itself still works: a cluster of that release restarts at it.
+func CheckPeerRelease(address string, supportedVersion uint32) error {
+	if supportedVersion >= ClusterVersion2 {
+		return nil
+	}
+	return api.Refusedf(api.Code_CODE_UPGRADE_REQUIRED,
+		"node %.200q runs release 99022a9, which cannot run beside releases after e5d310c: upgrade every node to e5d310c first, or stop every node before you start the new release", address)
+}

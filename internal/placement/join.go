@@ -120,6 +120,9 @@ func sampleAddresses(addresses []string, limit int) []string {
 func findCluster(identities []*metapb.Identity) (*metapb.Identity, error) {
 	var member *metapb.Identity
 	for _, identity := range identities {
+		if err := pb.CheckPeerRelease(identity.Address, identity.SupportedVersion); err != nil {
+			return nil, err
+		}
 		switch {
 		case identity.ClusterId == 0:
 		case member != nil && member.ClusterId != identity.ClusterId:

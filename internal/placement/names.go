@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/control"
 	"github.com/milvale/sidelog/internal/placement/metapb"
@@ -66,7 +65,7 @@ func (s *Service) revokeNames(ctx context.Context, request *metapb.ReportRequest
 	if len(groupIDs) == 0 {
 		return nil
 	}
-	if err := s.node.RevokeNames(ctx, groupIDs); err != nil || s.node.GetClusterVersion() < pb.ClusterVersion2 {
+	if err := s.node.RevokeNames(ctx, groupIDs); err != nil {
 		return err
 	}
 	addresses := map[uint64]string{}

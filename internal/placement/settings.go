@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/control"
 	"github.com/milvale/sidelog/internal/placement/metapb"
 )
@@ -24,15 +23,14 @@ func (l *leader) recordSettings(request *metapb.ReportRequest) {
 	l.appliedSettings[request.Status.StoreId] = appliedSettings{int(request.RevokedCertificateCount), request.DefaultRetention}
 }
 
-// waitUntilSettingsApply returns once every live node applies the catalog's
-// settings. It cannot wait for a node of the first release, which reports none.
+// waitUntilSettingsApply returns once every live node applies the catalog's settings.
 func (l *leader) waitUntilSettingsApply(ctx context.Context) error {
 	return l.waitUntil(ctx, func(c *control.Controller) bool {
 		committed := l.service.catalog
 		return !slices.ContainsFunc(c.GetStatus().Nodes, func(node *api.NodeStatus) bool {
 			applied := l.appliedSettings[node.StoreId]
 			isCurrent := applied.revocationCount >= len(committed.RevokedCertificates) && applied.retention.EqualVT(committed.DefaultRetention)
-			return node.LivenessUnknown || (node.Live && node.SupportedVersion >= pb.ClusterVersion2 && !isCurrent)
+			return node.LivenessUnknown || (node.Live && !isCurrent)
 		})
 	})
 }

@@ -16,7 +16,6 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/dial"
-	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
@@ -171,10 +170,7 @@ func (s *server) handleLiveness(w http.ResponseWriter, r *http.Request) {
 func (c *call) getForwardURL(address string) *url.URL {
 	query := c.request.URL.Query()
 	query.Set(hopParameter, strconv.FormatUint(c.hopCount+1, 10))
-	// A node of version 1 rejects the parameter.
-	if query.Del(clusterIDParameter); c.node.GetClusterVersion() >= pb.ClusterVersion2 {
-		query.Set(clusterIDParameter, api.FormatID(c.node.ClusterID()))
-	}
+	query.Set(clusterIDParameter, api.FormatID(c.node.ClusterID()))
 	return &url.URL{Scheme: c.server.getScheme(), Host: address, Path: c.request.URL.Path, RawQuery: query.Encode()}
 }
 

@@ -45,7 +45,7 @@ func (n *node) checkReplica(g *group) {
 	})
 }
 
-// checkOneLeaderPerTerm also fails if one store wins the same term before and after a restart (R1).
+// checkOneLeaderPerTerm also fails if one store wins the same term before and after a restart.
 func (n *node) checkOneLeaderPerTerm(g *group, term uint64) {
 	if g.leaderBoots[term] == 0 {
 		g.leaderBoots[term] = n.bootID

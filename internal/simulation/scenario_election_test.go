@@ -12,7 +12,7 @@ import (
 	"github.com/milvale/sidelog/internal/replica/raftgroup"
 )
 
-// R1: a candidate that sent a vote request before its term was durable could win that term again after a restart.
+// A candidate that sent a vote request before its term was durable could win that term again after a restart.
 func TestVoteRequestWaitsForTheDisk(t *testing.T) {
 	runScenario(t, 3, 3, func(t *testing.T, s *scenario) {
 		term := s.g.getLast().Term
@@ -28,7 +28,7 @@ func TestVoteRequestWaitsForTheDisk(t *testing.T) {
 	})
 }
 
-// R12: the leader of a settled group does not tick, so only the pre-vote can wake it.
+// The leader of a settled group does not tick, so only the pre-vote can wake it.
 func TestPreVoteOfRestartedFollowerWakesTheLeader(t *testing.T) {
 	runScenario(t, 3, 3, func(t *testing.T, s *scenario) {
 		s.node1.freezeDetector()

@@ -18,7 +18,7 @@ const (
 	remove     = pb.MembershipChange_KIND_REMOVE
 )
 
-// R11: on top of the current configuration, the two learner additions would leave the follower as the only voter.
+// On top of the current configuration, the two learner additions would leave the follower as the only voter.
 func TestSnapshotCarriesTheConfigurationOfItsIndex(t *testing.T) {
 	runScenario(t, 5, 3, func(t *testing.T, s *scenario) {
 		follower, first, second := s.node3, s.nodes[3], s.nodes[4]

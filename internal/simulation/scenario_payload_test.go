@@ -25,7 +25,7 @@ func TestFollowerStoresEntryOnlyWithItsPayload(t *testing.T) {
 	})
 }
 
-// R12: the follower's fetch never ends, so it must not wait for it.
+// The follower's fetch never ends, so it must not wait for it.
 func TestFollowerBlockedOnTruncatedPayloadGetsSnapshot(t *testing.T) {
 	runScenario(t, 3, 3, func(t *testing.T, s *scenario) {
 		s.node3.areFetchesSuspended = true

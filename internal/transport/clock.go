@@ -7,13 +7,12 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/internal/clock"
-	"github.com/milvale/sidelog/internal/pb"
 )
 
-// clockBytes is the length of the wall clock value that follows a ping reply from wire version 2 on.
+// clockBytes is the length of the wall clock value that follows a ping reply.
 const clockBytes = 8 + crc32.Size
 
-// GetPeerClock returns nil for a peer that is suspected, has not answered a ping yet, or speaks wire version 1.
+// GetPeerClock returns nil for a peer that is suspected or has not answered a ping yet.
 func (t *Transport) GetPeerClock(store uint64) *clock.Observation {
 	if p := (*t.peers.Load())[store]; p != nil && !p.isSuspected.Load() {
 		return p.clock.Load()
@@ -36,10 +35,6 @@ func (t *Transport) appendClock(buffer []byte) []byte {
 // readClock reads the value that follows reply, and updates the observation of the peer's clock.
 func (s *session) readClock(reply ping) error {
 	p, t := s.peer, s.peer.transport
-	if s.wireVersion < pb.ClusterVersion2 {
-		p.clock.Store(nil)
-		return nil
-	}
 	var data [clockBytes]byte
 	if _, err := io.ReadFull(s.conn, data[:]); err != nil {
 		return err

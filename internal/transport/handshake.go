@@ -25,8 +25,8 @@ import (
 )
 
 const (
-	// Wire versions are numbered like cluster versions. A store speaks the
-	// earlier ones until its cluster requires a later one.
+	// Wire versions are numbered like cluster versions. A store speaks those
+	// from version 2 on, until its cluster requires a later one.
 	maxWireVersion = pb.MaxClusterVersion
 
 	maxHelloBytes    = 4 << 10
@@ -62,6 +62,10 @@ func (t *Transport) buildHello(store uint64, kind pb.PeerHello_Kind, sessionID u
 
 // checkHello checks the identities first: a witness meant for another store says nothing about this one.
 func (t *Transport) checkHello(hello *pb.PeerHello) error {
+	// A store of format 1 still offers version 1, so that the first release answers and is told the upgrade step.
+	if err := pb.CheckPeerRelease(hello.Address, hello.MaxVersion); err != nil {
+		return err
+	}
 	switch clusterID, minWireVersion := t.handler.GetClusterID(), t.config.GetMinWireVersion(); {
 	case hello.MinVersion > maxWireVersion || hello.MaxVersion < minWireVersion:
 		return fmt.Errorf("wire versions %d to %d do not overlap %d to %d", hello.MinVersion, hello.MaxVersion, minWireVersion, maxWireVersion)

@@ -42,7 +42,7 @@ func dialRaw(t *testing.T, network *memnet.Network, from *testStore, kind pb.Pee
 func TestHandshakeChecksHello(t *testing.T) {
 	for expected, edit := range map[string]func(*pb.PeerHello){
 		fmt.Sprintf("wire versions %d to 9 do not overlap", maxWireVersion+1): func(h *pb.PeerHello) { h.MinVersion, h.MaxVersion = maxWireVersion+1, 9 },
-		"wire versions 0 to 0 do not overlap":                                 func(h *pb.PeerHello) { h.MinVersion, h.MaxVersion = 0, 0 },
+		"upgrade every node to e5d310c first":                                 func(h *pb.PeerHello) { h.MinVersion, h.MaxVersion = 1, 1 },
 		"cluster ID is 0000000000000008":                                      func(h *pb.PeerHello) { h.ClusterId = 8 },
 		"not store 0000000000000009":                                          func(h *pb.PeerHello) { h.ToStoreId, h.Witness.SyncCount = 9, 99 },
 		"invalid peer store ID":                                               func(h *pb.PeerHello) { h.FromStoreId = 2 },
@@ -59,6 +59,18 @@ func TestHandshakeChecksHello(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestPeerBelowTheRequiredVersionIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := memnet.New()
+		a := startStore(t, network, 1)
+		startStore(t, network, 2, func(_ *testStore, config *Config) {
+			config.GetMinWireVersion = func() uint32 { return pb.ClusterVersion3 }
+		})
+		_, err := dialRaw(t, network, a, pb.PeerHello_KIND_LIVENESS, func(h *pb.PeerHello) { h.MaxVersion = pb.ClusterVersion2 })
+		require.ErrorContains(t, err, "wire versions 1 to 2 do not overlap")
+	})
 }
 
 func TestLaterReleaseWithSharedVersionIsAccepted(t *testing.T) {

@@ -1,6 +1,6 @@
 package transport
 
-// A ping reply is a ping, a clock from wire version 2 on, and a pb.PeerReport message from version 3 on.
+// A ping reply is a ping, a clock, and a pb.PeerReport message from wire version 3 on.
 
 import (
 	"bytes"
@@ -14,10 +14,7 @@ const maxPeerReportBytes = 1 << 10
 func (p *peer) writePingReply(writer io.Writer, request ping, wireVersion uint32) error {
 	t := p.transport
 	encoded := appendPing(make([]byte, 0, 4*pingBytes), t.buildPing(request.timestamp))
-	if wireVersion >= pb.ClusterVersion2 {
-		encoded = t.appendClock(encoded)
-	}
-	reply := bytes.NewBuffer(encoded)
+	reply := bytes.NewBuffer(t.appendClock(encoded))
 	if wireVersion >= pb.ClusterVersion3 {
 		if err := WriteMessage(reply, t.config.Degradation.BuildReport(p.storeID, request.stamp.BootID)); err != nil {
 			return err

@@ -4,7 +4,7 @@ package transport
 //
 //	message: length u32 | body checksum u32 | protobuf body
 //	ping:    stamp 16 B | timestamp u64 | health u32 | checksum u32
-//	clock:   Unix microseconds i64 | checksum u32; follows each ping reply from wire version 2 on
+//	clock:   Unix microseconds i64 | checksum u32; follows each ping reply
 //	frame:   stamp 16 B | length u32 | body checksum u32 | header checksum u32 | body
 
 import (

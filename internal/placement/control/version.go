@@ -9,16 +9,14 @@ import (
 
 // CheckVersion refuses the report of a binary that the cluster has left behind.
 func (c *Controller) CheckVersion(status *api.NodeStatus) error {
-	if supported := getSupportedVersion(status); supported < c.requiredVersion {
+	if err := pb.CheckPeerRelease(status.GetAddress(), status.GetSupportedVersion()); err != nil {
+		return err
+	}
+	if supported := status.GetSupportedVersion(); supported < c.requiredVersion {
 		return api.Refusedf(api.Code_CODE_UPGRADE_REQUIRED,
 			"the cluster requires version %d, and the binary of node %.200q supports up to version %d: upgrade it", c.requiredVersion, status.Address, supported)
 	}
 	return nil
-}
-
-// getSupportedVersion allows for the first release, which reports no version.
-func getSupportedVersion(status *api.NodeStatus) uint32 {
-	return max(status.GetSupportedVersion(), pb.ClusterVersion1)
 }
 
 // advanceVersion takes the two steps that package pb describes. A store that is
@@ -30,7 +28,7 @@ func (c *Controller) advanceVersion() {
 	for _, s := range c.stores {
 		required, active = max(required, s.status.GetRequiredVersion()), max(active, s.status.GetClusterVersion())
 		if state := s.record.State; state != api.NodeState_NODE_STATE_LOST && state != api.NodeState_NODE_STATE_DECOMMISSIONED {
-			minSupported, minRequired = min(minSupported, getSupportedVersion(s.status)), min(minRequired, s.status.GetRequiredVersion())
+			minSupported, minRequired = min(minSupported, s.status.GetSupportedVersion()), min(minRequired, s.status.GetRequiredVersion())
 		}
 	}
 	required = max(required, minSupported)

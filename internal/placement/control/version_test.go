@@ -22,7 +22,8 @@ func TestVersionBecomesActiveOnlyAfterEveryStoreRequiresIt(t *testing.T) {
 		n.status.SupportedVersion = pb.ClusterVersion2
 	}
 	requireVersions(1, 1)
-	require.NoError(t, s.controller.CheckVersion(last.status))
+	require.NoError(t, s.controller.CheckVersion(s.nodes[0].status))
+	require.ErrorContains(t, s.controller.CheckVersion(last.status), "upgrade every node to e5d310c first")
 
 	// The last store supports the version, and stops before it requires it. It could return with its former binary.
 	last.status.SupportedVersion = pb.ClusterVersion2
