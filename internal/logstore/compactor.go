@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 const (
@@ -63,7 +63,7 @@ func (c *Compactor) CompactIfDue(ctx context.Context, liveBytes int64) error {
 	}
 	isOverdue := now.Sub(c.lastToleratedTime) >= compactionDelay
 	isIdle := now.Sub(c.lastCommitTime) >= compactionDelay && garbageBytes > liveBytes
-	needsSpace := (space.Level != sidestore.SpaceOK || garbageBytes > space.AvailableBytes/8) && garbageBytes > liveBytes/16
+	needsSpace := (space.Level != disk.SpaceOK || garbageBytes > space.AvailableBytes/8) && garbageBytes > liveBytes/16
 	if isDue := isOverdue || isIdle || needsSpace; !isDue || garbageBytes < minGarbageBytes {
 		return nil
 	}

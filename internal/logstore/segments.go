@@ -11,7 +11,6 @@ import (
 
 	"github.com/milvale/sidelog/internal/memory"
 	"github.com/milvale/sidelog/internal/scheduler"
-	"github.com/milvale/sidelog/internal/sidestore"
 	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/storage/segmentlog"
 )
@@ -79,7 +78,7 @@ func (s *Store) getSpace() segmentlog.Space {
 		return segmentlog.Space{AvailableBytes: 1 << 60}
 	}
 	space := s.config.Files.GetSpace()
-	return segmentlog.Space{AvailableBytes: space.AvailableBytes, ReserveBytes: space.ReserveBytes, IsShort: space.Level != sidestore.SpaceOK, IsCritical: space.IsCritical}
+	return segmentlog.Space{AvailableBytes: space.AvailableBytes, ReserveBytes: space.ReserveBytes, IsShort: space.Level != disk.SpaceOK, IsCritical: space.IsCritical}
 }
 
 // scheduleRewriteRead gives a rewrite's reads the weight of its writes.

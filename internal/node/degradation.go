@@ -7,7 +7,7 @@ import (
 
 	"github.com/milvale/sidelog/internal/peer/degradation"
 	"github.com/milvale/sidelog/internal/replica"
-	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
@@ -41,7 +41,7 @@ func (m *degradationMonitor) checkNode(n *Node) {
 		SlowUploadStoreIDs: slices.DeleteFunc(n.listPeers(), func(storeID uint64) bool { return !n.transfer.IsFollowerSlow(storeID) }),
 	}
 	switch level := n.files.GetSpaceLevel(); {
-	case level >= sidestore.SpaceImportsRefused:
+	case level >= disk.SpaceImportsRefused:
 		local.PayloadFailure = degradation.CauseFull.FormatReason("no disk space for payloads (%s)", level)
 	case n.isStalled.Load():
 		local.PayloadFailure = degradation.CauseDisk.FormatReason("a commit has taken more than %v", stallThreshold)

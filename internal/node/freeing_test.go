@@ -14,7 +14,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/faultfs"
-	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 var freeingSeedCount = flag.Uint64("freeing-seeds", 3, "number of seeds of TestFreeingSpaceNeedsNoFreeSpace")
@@ -155,7 +155,7 @@ func lowerMaxDisk(n *testNode) {
 }
 
 func (r *freeingRun) isAnyNodeFull() bool {
-	return slices.ContainsFunc(r.nodes, func(n *testNode) bool { return n.files.GetSpaceLevel() >= sidestore.SpaceWritesRefused })
+	return slices.ContainsFunc(r.nodes, func(n *testNode) bool { return n.files.GetSpaceLevel() >= disk.SpaceWritesRefused })
 }
 
 func (r *freeingRun) appendUntilRefused() {

@@ -11,7 +11,6 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/faultfs"
-	"github.com/milvale/sidelog/internal/sidestore"
 	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
@@ -24,14 +23,14 @@ func TestExhaustedFollowerRecoversByATruncationBeyondItsLog(t *testing.T) {
 		follower.options.MaxDiskBytes = 16 << 20
 		follower.restart()
 		keyCount, data := 0, generateData(1, mediumRecordBytes)
-		for ; follower.files.GetSpaceLevel() != sidestore.SpaceExhausted; keyCount++ {
+		for ; follower.files.GetSpaceLevel() != disk.SpaceExhausted; keyCount++ {
 			g.appendWithOptions(data, &api.AppendOptions{IdempotencyKey: strconv.Itoa(keyCount)})
 			time.Sleep(10 * time.Millisecond)
 		}
 		g.appendKeys(keyCount, missedKeyCount)
 		g.truncateAll()
 		g.waitUntilCaughtUp(follower)
-		waitUntil(t, "the follower has space", func() bool { return follower.files.GetSpaceLevel() == sidestore.SpaceOK })
+		waitUntil(t, "the follower has space", func() bool { return follower.files.GetSpaceLevel() == disk.SpaceOK })
 		require.Equal(t, keyCount+missedKeyCount, g.countStoredKeys(follower))
 		c.requireCleanStop()
 	})

@@ -8,7 +8,7 @@ import (
 	"github.com/milvale/sidelog/internal/memory"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
-	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 // workerHost implements replica.Host. Its methods run on the worker's goroutine.
@@ -42,7 +42,7 @@ func (h workerHost) GetStore(storeID uint64) replica.StoreStatus {
 	peer := h.node.transport.GetPeer(storeID)
 	return replica.StoreStatus{
 		Live: peer.Live, Stalled: peer.Stalled || peer.PayloadsFail, Draining: peer.Draining, Degraded: peer.Degraded,
-		Space: sidestore.SpaceLevel(peer.Space), Unconfirmed: storeID != h.node.storeID && h.node.isUnconfirmedBy(storeID),
+		Space: disk.SpaceLevel(peer.Space), Unconfirmed: storeID != h.node.storeID && h.node.isUnconfirmedBy(storeID),
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
-	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
@@ -46,7 +46,7 @@ func (n *Node) visitDurableKeys(ctx context.Context, groupID, replicaID, afterSe
 // buildKeyIndex indexes the keys that an older binary wrote. It pauses while the disk is short of space.
 func (n *Node) buildKeyIndex() {
 	err := n.store.BuildKeyIndex(func(write *logstore.Write) error {
-		for n.files.GetSpaceLevel() >= sidestore.SpaceWritesRefused {
+		for n.files.GetSpaceLevel() >= disk.SpaceWritesRefused {
 			if !wakeup.Sleep(n.ctx, time.Second) {
 				return n.ctx.Err()
 			}

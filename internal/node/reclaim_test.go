@@ -11,7 +11,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/faultfs"
 	"github.com/milvale/sidelog/internal/pb"
-	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 const (
@@ -102,7 +102,7 @@ func TestTruncatedBytesDoNotFillTheDisk(t *testing.T) {
 			}
 			groups[0].appendRecords([]byte("small"))
 			time.Sleep(time.Second)
-			require.Equal(t, sidestore.SpaceOK, n.files.GetSpaceLevel())
+			require.Equal(t, disk.SpaceOK, n.files.GetSpaceLevel())
 			require.Less(t, n.measureMainStoreFiles("*"), int64(maxDiskBytes*3/4))
 		}
 		payload := generateData(2, payloadBytes)

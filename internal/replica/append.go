@@ -5,7 +5,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
-	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 // Append is a request to append one batch. The Set owns it until Done runs.
@@ -181,9 +181,9 @@ func (s *sequencer) newRangeError(code api.Code, format string, args ...any) *ap
 func (a *Append) checkResources(s *sequencer) *api.Error {
 	switch {
 	case a.Payload == nil:
-		return s.checkSpace(sidestore.SpaceWritesRefused, fitnessImportsRefused)
+		return s.checkSpace(disk.SpaceWritesRefused, fitnessImportsRefused)
 	case a.CheckOnly:
-		return s.checkSpace(sidestore.SpaceImportsRefused, fitnessHealthy)
+		return s.checkSpace(disk.SpaceImportsRefused, fitnessHealthy)
 	case !a.IgnoreLag && !s.hasQuorum(func(storeID uint64) bool { return a.isReadyOn(s, storeID) }):
 		return ErrReplicasLagging
 	case !s.log.HoldPayload(a.Payload):
@@ -203,9 +203,9 @@ func (a *Append) isReadyOn(s *sequencer, storeID uint64) bool {
 
 // checkSpace refuses a write unless the leader and a live quorum are below
 // level. If only the leader is full, it hands over to a store of the required fitness.
-func (s *sequencer) checkSpace(level sidestore.SpaceLevel, required fitness) *api.Error {
+func (s *sequencer) checkSpace(level disk.SpaceLevel, required fitness) *api.Error {
 	if s.log.GroupID() == MetaGroupID {
-		level = sidestore.SpaceExhausted
+		level = disk.SpaceExhausted
 	}
 	var fullStore uint64
 	hasQuorum := s.hasQuorum(func(storeID uint64) bool {

@@ -6,7 +6,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica/raftgroup"
-	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 // The gate keeps out of a follower's Raft log every entry that the node cannot
@@ -78,7 +78,7 @@ func (r *replica) countStorable(entries []*raftpb.Entry, usesReserve bool) int {
 	if len(entries) == 0 || r.set.Host.IsBacklogged() {
 		return 0
 	}
-	isFull := !usesReserve && r.set.Host.GetStore(r.set.StoreID).Space >= sidestore.SpaceExhausted
+	isFull := !usesReserve && r.set.Host.GetStore(r.set.StoreID).Space >= disk.SpaceExhausted
 	for count, entry := range entries {
 		if !isFull && !hasPayload(entry) {
 			continue

@@ -2,7 +2,7 @@ package replica
 
 import (
 	"github.com/milvale/sidelog/internal/pb"
-	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 // A leader measures how long each follower takes to store its entries (I12). A
@@ -60,7 +60,7 @@ func (r *replica) assessFollower(f *follower) followerHealth {
 	}
 	match, lastIndex := r.raft.GetMatch(f.replicaID), r.log.GetLast().Index
 	h.measure(match, lastIndex, r.set.tickCount)
-	isFull := store.Space >= sidestore.SpaceImportsRefused
+	isFull := store.Space >= disk.SpaceImportsRefused
 	if isFull && f.isBlocked && match < lastIndex {
 		h.state = lagBeyondLimit
 	}

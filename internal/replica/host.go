@@ -17,7 +17,7 @@ import (
 	"github.com/milvale/sidelog/internal/clock"
 	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/pb"
-	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 // TickInterval is the period at which Set.Tick must be called.
@@ -94,7 +94,7 @@ type StoreStatus struct {
 	Draining bool
 	// Degraded means that it should lead no group that a healthy store can lead.
 	Degraded bool
-	Space    sidestore.SpaceLevel
+	Space    disk.SpaceLevel
 	// Unconfirmed means that this node's data directory was copied, and that the
 	// peer has not yet confirmed that the copy is current (I7).
 	Unconfirmed bool
@@ -121,9 +121,9 @@ func (s StoreStatus) getFitness() fitness {
 		return fitnessStalled
 	case s.Draining:
 		return fitnessDraining
-	case s.Space >= sidestore.SpaceWritesRefused:
+	case s.Space >= disk.SpaceWritesRefused:
 		return fitnessWritesRefused
-	case s.Space == sidestore.SpaceImportsRefused:
+	case s.Space == disk.SpaceImportsRefused:
 		return fitnessImportsRefused
 	case s.Degraded:
 		return fitnessDegraded

@@ -7,7 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/milvale/sidelog/internal/pb"
-	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 // A fetch is urgent if a quorum may be waiting for it. That an entry is uncommitted when it
@@ -36,7 +36,7 @@ type payloadFetch struct {
 
 // fetchPayloads starts fetching the first missing payloads of entries.
 func (r *replica) fetchPayloads(leaderStore uint64, entries []*raftpb.Entry, commit uint64) {
-	if r.set.Host.GetStore(r.set.StoreID).Space >= sidestore.SpaceExhausted {
+	if r.set.Host.GetStore(r.set.StoreID).Space >= disk.SpaceExhausted {
 		return
 	}
 	payloadCount := 0

@@ -5,7 +5,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
-	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 // Between the first and the last step of an api.Restore, a group is incomplete:
@@ -36,7 +36,7 @@ func (c *Command) planRestore(s *sequencer, request *api.Restore) (*pb.Command, 
 		}
 	}
 	if keyCount > 0 {
-		if err := s.checkSpace(sidestore.SpaceWritesRefused, fitnessImportsRefused); err != nil {
+		if err := s.checkSpace(disk.SpaceWritesRefused, fitnessImportsRefused); err != nil {
 			return nil, err
 		}
 	}

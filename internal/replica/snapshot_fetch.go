@@ -10,7 +10,7 @@ import (
 
 	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/pb"
-	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 // A receiver that lacks part of a streamed snapshot holds the message back, and
@@ -87,7 +87,7 @@ func (s *Set) admitSnapshot(fromStore uint64, envelope *Envelope, snapshot *pb.S
 	if !snapshot.Streamed || (snapshot.State != nil && snapshot.State.KeyCount <= storedSequence) {
 		return true
 	}
-	if snapshot.State.GetKeyCount() > storedSequence+s.countKeysForFullStore(envelope.GroupID) && s.Host.GetStore(s.StoreID).Space >= sidestore.SpaceExhausted {
+	if snapshot.State.GetKeyCount() > storedSequence+s.countKeysForFullStore(envelope.GroupID) && s.Host.GetStore(s.StoreID).Space >= disk.SpaceExhausted {
 		s.endSnapshotFetch(envelope.GroupID)
 		return false
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/peer/degradation"
-	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 // collectTimeout bounds each query behind /metrics and the status page, which must work during an outage.
@@ -87,7 +87,7 @@ func collectNodeStatus(w sampleWriter, current *instance) {
 	w.writeCounter("payload_written_bytes_total", "Payload bytes synced to side files.", status.PayloadWrittenBytes)
 	w.writeCounter("disk_written_bytes_total", "Bytes sent to the block layer.", status.DiskWrittenBytes)
 	levels := []string{api.SpaceLargeImportsRefused}
-	for level := sidestore.SpaceOK; level <= sidestore.SpaceExhausted; level++ {
+	for level := disk.SpaceOK; level <= disk.SpaceExhausted; level++ {
 		levels = append(levels, level.String())
 	}
 	for _, level := range levels {

@@ -6,6 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 const mebibyte = 1 << 20
@@ -29,7 +31,7 @@ func TestLevelsFollowTheCap(t *testing.T) {
 			for priority, admits := range map[Priority]bool{PriorityImport: step.admitsImport, PriorityBackground: step.admitsFetch} {
 				writer, err := f.Stage(StageRequest{SizeBytes: mebibyte, Priority: priority})
 				if !admits {
-					require.ErrorIs(t, err, ErrNoSpace)
+					require.ErrorIs(t, err, disk.ErrNoSpace)
 					continue
 				}
 				require.NoError(t, err)
@@ -45,11 +47,11 @@ func TestReservationsPrecedeTheFirstByte(t *testing.T) {
 		f := newFixture(t, vfs.NewMem(), 64*mebibyte)
 		large := f.startUpload("large", 44*mebibyte)
 		_, err := f.Stage(StageRequest{SizeBytes: 5 * mebibyte})
-		require.ErrorIs(t, err, ErrNoSpace)
+		require.ErrorIs(t, err, disk.ErrNoSpace)
 
 		growing := f.startUpload("growing", UnknownSize)
 		require.NoError(t, writeData(growing, generateData(1, 4*mebibyte)))
-		require.ErrorIs(t, writeData(growing, generateData(2, 1)), ErrNoSpace)
+		require.ErrorIs(t, writeData(growing, generateData(2, 1)), disk.ErrNoSpace)
 		large.Abort()
 		f.requireEmpty()
 	})

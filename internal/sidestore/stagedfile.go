@@ -74,7 +74,7 @@ func (f *stagedFile) recordError(err error) {
 	}
 	if disk.IsFull(err) {
 		f.writer.store.space.RequestPoll()
-		err = fmt.Errorf("%w: %w", ErrNoSpace, err)
+		err = fmt.Errorf("%w: %w", disk.ErrNoSpace, err)
 	}
 	f.writer.cancel(err)
 }

@@ -63,7 +63,7 @@ func (s *Store) ProbeWrites(ctx context.Context) error {
 		return nil
 	}
 	err := s.stageProbe(ctx)
-	if errors.Is(err, ErrNoSpace) {
+	if errors.Is(err, disk.ErrNoSpace) {
 		err = nil
 	}
 	h.mu.Lock()

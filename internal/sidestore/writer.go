@@ -84,7 +84,7 @@ func (c chunkWrite) complete() {
 }
 
 // Stage reserves space and returns a Writer, which the caller must finish or
-// abort. It does no I/O, and fails with ErrNoSpace or ErrInProgress instead of waiting.
+// abort. It does no I/O, and fails with disk.ErrNoSpace or ErrInProgress instead of waiting.
 func (s *Store) Stage(request StageRequest) (*Writer, error) {
 	if request.SizeBytes < UnknownSize || request.SizeBytes > maxPayloadBytes {
 		return nil, fmt.Errorf("stage upload %x: invalid size %d", request.UploadID, request.SizeBytes)

@@ -130,7 +130,7 @@ func TestAbortFreesTheUploadIDAndCompletesEveryChunk(t *testing.T) {
 
 func TestFailedIODiscardsTheStagedFile(t *testing.T) {
 	for _, operation := range []faultfs.Operation{faultfs.OperationCreate, faultfs.OperationWrite, faultfs.OperationSync} {
-		for errno, expected := range map[faultfs.Errno]error{faultfs.EIO: syscall.EIO, faultfs.ENOSPC: ErrNoSpace} {
+		for errno, expected := range map[faultfs.Errno]error{faultfs.EIO: syscall.EIO, faultfs.ENOSPC: disk.ErrNoSpace} {
 			runWithFixture(t, func(t *testing.T, f *fixture) {
 				// A retry would succeed.
 				f.setRules(makeRule(operation, faultfs.Rule{Count: 1, Error: errno}))

@@ -9,7 +9,7 @@ import (
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/replica/raftgroup"
-	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 // racingHost is the Host that a Set sees. After any of its calls, it may change any input that
@@ -163,7 +163,7 @@ func (h racingHost) changeStore(storeID uint64) {
 func (c *cluster) drawHealth(status replica.StoreStatus) replica.StoreStatus {
 	status.Stalled, status.Draining = c.drawBool(0.2), c.drawBool(0.2)
 	if c.drawBool(0.3) {
-		status.Space = drawElement(c, sidestore.SpaceImportsRefused, sidestore.SpaceWritesRefused, sidestore.SpaceExhausted)
+		status.Space = drawElement(c, disk.SpaceImportsRefused, disk.SpaceWritesRefused, disk.SpaceExhausted)
 	}
 	return status
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 const (
@@ -96,8 +97,8 @@ func (s *Service) checkFollower(store uint64, needsSpace bool) error {
 		return api.Refusedf(api.Code_CODE_UNAVAILABLE, "%s is unreachable", s.getNodeName(store))
 	case status.Stalled:
 		return api.Refusedf(api.Code_CODE_UNAVAILABLE, "%s has a stalled disk", s.getNodeName(store))
-	case needsSpace && sidestore.SpaceLevel(status.Space) >= sidestore.SpaceImportsRefused:
-		return api.Refusedf(api.Code_CODE_DISK_FULL, "%s: %v", s.getNodeName(store), sidestore.ErrNoSpace)
+	case needsSpace && disk.SpaceLevel(status.Space) >= disk.SpaceImportsRefused:
+		return api.Refusedf(api.Code_CODE_DISK_FULL, "%s: %v", s.getNodeName(store), disk.ErrNoSpace)
 	}
 	return nil
 }

@@ -31,6 +31,7 @@ import (
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/transport"
 )
 
@@ -200,7 +201,7 @@ func (s *Service) toRefusal(ctx context.Context, err error) *api.Error {
 	}
 	code := api.Code_CODE_UNAVAILABLE
 	switch {
-	case errors.Is(err, sidestore.ErrNoSpace):
+	case errors.Is(err, disk.ErrNoSpace):
 		code = api.Code_CODE_DISK_FULL
 	case errors.Is(err, sidestore.ErrDamaged):
 		code = api.Code_CODE_DAMAGED

@@ -10,6 +10,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 // StageRequest describes an upload to a group's leader.
@@ -106,8 +107,8 @@ func (s *Service) stageSource(ctx context.Context, request StageRequest) (*Stage
 		return nil, api.Refusedf(api.Code_CODE_TOO_LARGE, "upload of %d bytes exceeds the record limit of %d bytes", request.SizeBytes, s.maxRecordBytes)
 	}
 	// An upload that cannot succeed is refused before it queues.
-	if s.files.GetSpaceLevel() >= sidestore.SpaceImportsRefused {
-		return nil, sidestore.ErrNoSpace
+	if s.files.GetSpaceLevel() >= disk.SpaceImportsRefused {
+		return nil, disk.ErrNoSpace
 	}
 	if _, err := s.newFanout(request).checkQuorum(stateAccepted); err != nil {
 		return nil, err

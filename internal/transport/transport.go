@@ -38,7 +38,7 @@ type Stamp struct {
 
 // Health is the state that a store reports in its pings.
 type Health struct {
-	// Space is a sidestore.SpaceLevel.
+	// Space is a disk.SpaceLevel.
 	Space             uint8
 	Stalled, Draining bool
 	// PayloadsFail means that side files stall or fail. Uploads are still offered, so that they report the cause.
