@@ -195,7 +195,7 @@ func (f *plannedFile) isMissing() bool { return f.result.Err == nil && !f.result
 func (f *plannedFile) isInline() bool  { return f.result.SizeBytes < api.SideloadThresholdBytes }
 func (f *plannedFile) hasSHA256() bool { return len(f.SHA256) > 0 }
 
-// buildSettings includes the key, unless digest is nil. The key is all that a server of cluster version 1 understands.
+// buildSettings includes the key, unless digest is nil. A node derives the same key from importFile.
 func (f *plannedFile) buildSettings(digest []byte) appendSettings {
 	settings := applyOptions(append([]AppendOption{WithMetadata(f.identity.Name)}, f.Options...))
 	settings.jobID, settings.importFile, settings.digest, settings.key = f.plan.options.JobID, f.identity, digest, ""

@@ -114,10 +114,3 @@ func (s *Scheduler) AddResource(name string, getStats func() Stats) {
 	defer s.mutex.Unlock()
 	s.resources[name] = getStats
 }
-
-// RemoveResource removes a resource from ListStats.
-func (s *Scheduler) RemoveResource(name string) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	delete(s.resources, name)
-}

@@ -33,13 +33,6 @@ func (p *Path) RecordRoundTrip(roundTrip time.Duration) time.Duration {
 	return roundTrip - min(p.minRoundTrips[0], p.minRoundTrips[1])
 }
 
-// GetMinRoundTrip returns 0 before the first RecordRoundTrip.
-func (p *Path) GetMinRoundTrip() time.Duration {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return min(p.minRoundTrips[0], p.minRoundTrips[1])
-}
-
 // maxPathCount limits the hosts in a pathTable (I8).
 const maxPathCount = 4096
 
