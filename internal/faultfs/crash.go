@@ -28,10 +28,15 @@ func (fs *FS) planCrash(seed uint64) crashPlan {
 	random := rand.New(rand.NewPCG(fs.seed, seed))
 	plan := crashPlan{assignments: fs.chooseEntries(random), outcomes: map[*inode]outcome{}}
 	plan.files = slices.SortedFunc(maps.Keys(fs.dirty), func(a, b *inode) int { return cmp.Compare(a.id, b.id) })
+	// Each base name has its own generator, so a background write to one file changes no other name's outcome.
+	// Files that share a name, as all unlinked ones do, draw from it in sequence, and so stay independent.
+	generators := map[string]*rand.Rand{}
 	for _, node := range plan.files {
-		// Each file has its own generator, so a background write to one changes the outcome of no other.
 		name, _ := fs.findPath(node)
-		plan.outcomes[node] = node.content.chooseOutcome(rand.New(rand.NewPCG(fs.seed, xxh3.HashStringSeed(path.Base(name), seed))))
+		if name = path.Base(name); generators[name] == nil {
+			generators[name] = rand.New(rand.NewPCG(fs.seed, xxh3.HashStringSeed(name, seed)))
+		}
+		plan.outcomes[node] = node.content.chooseOutcome(generators[name])
 	}
 	return plan
 }

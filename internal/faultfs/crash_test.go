@@ -48,6 +48,15 @@ var crashScenarios = []struct {
 		d.writeText(d.writeDurableFile("log", ""), "\x00")
 		require.NoError(d.t, d.Remove(d.getPath("side")))
 	}, []tree{{"log": ""}, {"log": "\x00"}, {"log": "", "side": "1"}, {"log": "\x00", "side": "1"}}},
+	{"contents of unlinked files are independent", func(d disk) {
+		d.writeText(d.writeDurableFile("a", ""), "\x00")
+		d.writeText(d.writeDurableFile("b", ""), "\x00")
+		require.NoError(d.t, d.Remove(d.getPath("a")))
+		require.NoError(d.t, d.Remove(d.getPath("b")))
+	}, []tree{
+		{}, {"a": ""}, {"a": "\x00"}, {"b": ""}, {"b": "\x00"},
+		{"a": "", "b": ""}, {"a": "", "b": "\x00"}, {"a": "\x00", "b": ""}, {"a": "\x00", "b": "\x00"},
+	}},
 	{"rename is atomic", func(d disk) {
 		d.writeDurableFile("a", "new")
 		d.writeDurableFile("b", "old")
