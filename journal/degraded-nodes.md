@@ -20,6 +20,7 @@ link marks neither end. The price: the node must run and hear its peers for a mo
 - **Hot groups.** Handing over a group that saturates its leader would saturate the next. Exempting the busiest node would be wrong too: `bench` puts its faults on exactly
   that node. The exemption holds only for a load that neither the node nor a peer has carried. A load that grows by less than a quarter in 5 s can still mark its leader once.
 - **Return.** A thin link has no symptom once it is unloaded. So the mark lasts 30 s, four times longer on each recurrence, and while payload fetches are overdue.
+  A mark that is retracted because many nodes share it does not count: after three disks had filled together, 0.6 s of a full disk cost a node 2 minutes.
 
 ## What failed
 

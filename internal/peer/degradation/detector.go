@@ -246,7 +246,7 @@ func (d *Detector) updateState(now time.Time, peers []*peerState, local LocalSta
 	case d.hasSymptom && symptomCount <= toleratedCount:
 		d.state.markDegraded(now, evidence)
 	case degradedCount > toleratedCount:
-		d.state.markHealthy(now)
+		d.state.retractDegradation()
 	case d.hasSymptom && d.state.IsDegraded():
 		// Symptoms on many nodes move nothing, so they do not bring this node's leaderships back either.
 		d.state.markDegraded(now, evidence)

@@ -309,6 +309,20 @@ func TestHoldTimeGrowsWithRecurrences(t *testing.T) {
 	requireHoldTime(30 * time.Second)
 }
 
+func TestSharedSymptomIsNoRecurrence(t *testing.T) {
+	m, fault := newModel(3), conditions{payloadFailure: "the disk is full"}
+	m.runFor(time.Minute)
+	// Each node decides before it has heard of the others' symptoms.
+	for _, n := range m.nodes {
+		require.True(t, n.UpdateStatus(m.now, LocalState{PayloadFailure: fault.payloadFailure}).IsDegraded())
+	}
+	m.injectFault(fault, 10*time.Second, 0, 1, 2)
+	require.False(t, m.nodes[0].GetStatus().IsDegraded())
+	m.injectFault(conditions{}, 2*minHoldTime, 1, 2)
+	require.True(t, m.nodes[0].GetStatus().IsDegraded())
+	require.InDelta(t, minHoldTime, m.timeReturn(), float64(time.Second))
+}
+
 func TestNodeStaysDegradedUntilItHasCaughtUp(t *testing.T) {
 	m := newModel(3)
 	m.injectFault(conditions{isCatchingUp: true}, time.Minute, 0)

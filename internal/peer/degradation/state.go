@@ -25,14 +25,17 @@ func (s Status) IsDegraded() bool { return s.Reason != "" }
 // state adds hysteresis to the evidence.
 type state struct {
 	Status
-	holdTime                time.Duration
-	symptomTime, returnTime time.Time
+	holdTime    time.Duration
+	symptomTime time.Time
+	// previousHoldTime and returnTime belong to the last degradation that was not retracted.
+	previousHoldTime time.Duration
+	returnTime       time.Time
 }
 
 func (s *state) markDegraded(now time.Time, reason string) {
 	if !s.IsDegraded() {
 		s.DegradationCount++
-		if s.holdTime = min(holdTimeFactor*s.holdTime, maxHoldTime); now.Sub(s.returnTime) > recurrenceWindow {
+		if s.holdTime = min(holdTimeFactor*s.previousHoldTime, maxHoldTime); now.Sub(s.returnTime) > recurrenceWindow {
 			s.holdTime = minHoldTime
 		}
 	}
@@ -41,8 +44,11 @@ func (s *state) markDegraded(now time.Time, reason string) {
 
 func (s *state) markHealthy(now time.Time) {
 	if s.IsDegraded() {
-		s.Reason, s.returnTime = "", now
+		s.Reason, s.returnTime, s.previousHoldTime = "", now, s.holdTime
 	}
 }
+
+// retractDegradation ends a degradation that too many nodes share. It does not count towards a recurrence.
+func (s *state) retractDegradation() { s.Reason = "" }
 
 func (s *state) hasHoldExpired(now time.Time) bool { return now.Sub(s.symptomTime) >= s.holdTime }
