@@ -35,3 +35,9 @@ is as dangerous. Plain appends check two lengths; commands and catalog mutations
 
 `TestSecondReleaseUpgradesOneNodeAtATimeUnderLoad` builds the previous release from the history (99022a9 for version 2,
 e5d310c for version 3), and takes one node back in the middle.
+
+## Peers of 99022a9 are refused
+
+Wire version 1 and the client's fallback for a leader without `CheckImport` are gone. Cluster version 1 is not: a stopped cluster of
+99022a9 restarts at it, and stays there while a member is down. Every gate on what is proposed or stored therefore remains. A store of
+format 1 still offers wire version 1 in its hello, because 99022a9 would otherwise refuse first, without the upgrade step.

@@ -54,8 +54,8 @@ What failed:
   1,481 MiB at a budget of 1 GiB while all counters looked right. The test now checks the heap after a collection.
 - **FIFO alone starves.** 400 stalled readers were evicted a few at a time, and the test with one good reader behind them took 44-49 s.
   A wait is now refused after 4 s: 14 s.
-- **Searching loads entries.** `FindOffset` loads whole entries of up to 4 MiB, before any charge: 959 MiB at 512 MiB, found in another
-  helper's test run. The requests inside the main store are now limited. 12 runs then peaked at 378-400 MiB.
+- **Searching loads entries.** `FindOffset` loads whole entries of up to 4 MiB, before any charge: 959 MiB at 512 MiB, found in an unrelated
+  test run. The requests inside the main store are now limited. 12 runs then peaked at 378-400 MiB.
 - Waiting for a unary call's half-close reported a cancellation as `invalid_argument`. `sidelog chaos` found it.
 
 ## Producers

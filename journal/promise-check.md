@@ -62,7 +62,7 @@ No violation and 0 bytes of drift, all with new seeds and on the first attempt.
 
 ## The areas of issue 10
 
-The list was made again from the brief, `interface.md`, the issue and `docs/`, by a helper who wrote no product code. The
+The list was made again from the brief, `interface.md`, the issue and `docs/`, by a model that wrote no product code. The
 implementation was read only to classify a violation. Each rule has a bad history in a `TestCheckerReportsEach*` test.
 
 | Test | Faults | Promises |
@@ -109,7 +109,7 @@ leader accepts a changed address only after the former one has been silent for t
 
 The package damaged no running node, sent no unknown field, and gave full disks their space back by itself, so it checked
 none of I13 to I15. The new tests find a record's copies by its bytes, so they share neither the segment parser nor `diskdamage`.
-`TestPromisesHoldWithDamagedRecords` was added beside them by another helper, and does use the injector of `chaos`.
+`TestPromisesHoldWithDamagedRecords` was added beside them separately, and does use the injector of `chaos`.
 
 | Test | Faults | Promises |
 |---|---|---|

@@ -89,7 +89,7 @@ Not fixable here: a follower of 99022a9 trusts a leader of 99022a9, and no recei
 
 ## Independent review
 
-By a helper who wrote none of this code, against the paper (figure 2, sections 5.4 and 6), the thesis (chapter 4, sections 6.4
+By a model that wrote none of this code, against the paper (figure 2, sections 5.4 and 6), the thesis (chapter 4, sections 6.4
 and 9.6), and `raft.go` and `read_only.go` of v3.7.0. It is a review by reading, except where a test is named. No shortcut
 breaks Raft's safety. The faults were in what surrounds them.
 
