@@ -117,3 +117,12 @@ includes statistics, and the links and transfers use the package too, but the di
 - A withdrawn request left its cost in its group's finish tags. A group whose clients timed out and retried got 1 of 200 grants
   beside one whose clients waited, which causes more timeouts. The cost is now refunded, and the groups share equally.
 - A quorum request whose own `Submit` started a probe's pause waited for that pause, up to 60 ms. It now passes.
+
+## Equal shares on one disk
+
+The model's fairness check had been lowered from half of an equal share to an eighth of the median. With 12 nodes the slowest got
+0.24 to 0.67 of an equal share. Scaling the decrease by the bound gave 0.44 to 0.66 and broke a shared quota's p99 (25.9 ms).
+Letting only low bounds grow on a saturated disk passes the former check in 80 of 80 runs, so the former scenarios have it again.
+With a quota, or with 12 ms of latency elsewhere (0.31 at worst), shares remain unequal.
+
+A shared quota's p99 reached 25.6 ms once in 16 runs. With a growth step of at most 8% instead of 12%, the highest of 64 was 24.4 ms.

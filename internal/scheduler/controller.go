@@ -176,7 +176,8 @@ func (c *Controller) computeChangeLocked(writes, delays *histogram) float64 {
 	target := c.getTargetLocked()
 	// A lower bound grows faster and falls less, so that nodes which share a resource converge to equal shares.
 	scale := math.Sqrt(c.limitBytes / float64(c.resource.InitialBytes))
-	growth := min(slowGrowth/scale, fastGrowth)
+	// Under a throughput quota, the stall that ends the growth is as long as the last step was large.
+	growth := min(slowGrowth/scale, fastGrowth*2/3)
 	negligibleDelay := negligibleShare * float64(target)
 	if c.resource.IsDisk && delays.getP99() < target {
 		negligibleDelay = saturationShare * float64(target)
@@ -187,13 +188,17 @@ func (c *Controller) computeChangeLocked(writes, delays *histogram) float64 {
 	// A follower does not see the whole latency, but a write is late if its delay here is.
 	lateShare := max(writes.getShareAbove(target), delays.getShareAbove(target))
 	c.holdCount = min(max(c.holdCount+lateShare/allowedLateShare-1, 0), maxHoldCount)
+	isSaturated := c.resource.IsDisk && float64(c.getAddedDelayLocked()) > saturationShare*float64(target)
 	switch tail := max(writes.getP99(), delays.getP99()); {
 	case tail > target && float64(c.lastingDelay-c.baseline.mean) > negligibleDelay:
 		return -min(1-float64(target)/float64(tail)+scale*fastGrowth, maxDecrease)
-	case c.resource.IsDisk && 2*c.limitBytes > float64(c.resource.InitialBytes) && float64(c.getAddedDelayLocked()) > saturationShare*float64(target):
+	case isSaturated && 2*c.limitBytes > float64(c.resource.InitialBytes):
 		return -slowGrowth
 	case c.holdCount > 0:
 		return 0
+	case isSaturated:
+		// Only a low bound grows, at the expense of the other nodes on the disk.
+		return max(growth-scale*fastGrowth, 0)
 	default:
 		return growth
 	}

@@ -94,7 +94,15 @@ func TestControllerUsesTheDeviceWithinTheTarget(t *testing.T) {
 			require.LessOrEqual(t, result.p99, test.maxP99)
 			shares := slices.Sorted(maps.Values(result.nodeMiB))
 			require.Len(t, shares, test.nodeCount)
-			require.Greater(t, shares[0], shares[len(shares)/2]/8, "one node starves")
+			totalMiB := 0.0
+			for _, share := range shares {
+				totalMiB += share
+			}
+			minFairness := 0.5
+			if m.device.quotaMiBPerSecond > 0 || m.getOtherDelay(0) > 0 {
+				minFairness = 0.125 // Late writes, which each node sees at other times, then set the bounds.
+			}
+			require.GreaterOrEqual(t, shares[0]*float64(test.nodeCount)/totalMiB, minFairness, "the slowest node's part of an equal share")
 		})
 	}
 }
