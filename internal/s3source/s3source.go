@@ -10,6 +10,8 @@ import (
 	"io/fs"
 	"net/http"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -37,6 +39,9 @@ type Store struct {
 	client *s3.Client
 	// idleTimeout ends a request that has received nothing for this long.
 	idleTimeout time.Duration
+	// isUnresponsive is set if the latest call ended by idleTimeout. A call then needs probeMutex.
+	isUnresponsive atomic.Bool
+	probeMutex     sync.Mutex
 }
 
 // IsURL reports whether path names an object or a prefix.
@@ -73,12 +78,29 @@ func New(ctx context.Context) (*Store, error) {
 // disableRetries leaves them to the import, which holds no slot meanwhile.
 func disableRetries(options *s3.Options) { options.Retryer = aws.NopRetryer{} }
 
+// callStore lets one call at a time wait for an unresponsive store. The others fail
+// at once, so that they do not take an import's slots from its local files.
+func callStore[Input, Output any](r *request, method func(context.Context, *Input, ...func(*s3.Options)) (*Output, error), input *Input) (*Output, error) {
+	if r.isUnresponsive.Load() {
+		if !r.probeMutex.TryLock() {
+			r.cancel(errIdle)
+			return nil, errIdle
+		}
+		defer r.probeMutex.Unlock()
+	}
+	output, err := method(r.ctx, input, disableRetries)
+	if cause := context.Cause(r.ctx); cause == nil || errors.Is(cause, errIdle) {
+		r.isUnresponsive.Store(cause != nil)
+	}
+	return output, err
+}
+
 // Stat implements client.ObjectStore.
 func (s *Store) Stat(ctx context.Context, url string) (client.ObjectInfo, error) {
 	r := s.startRequest(ctx, url)
 	defer r.Close()
 	bucket, key := splitURL(url)
-	output, err := s.client.HeadObject(r.ctx, &s3.HeadObjectInput{Bucket: &bucket, Key: &key}, disableRetries)
+	output, err := callStore(r, s.client.HeadObject, &s3.HeadObjectInput{Bucket: &bucket, Key: &key})
 	if err != nil {
 		return client.ObjectInfo{}, r.convertError(err)
 	}
@@ -89,7 +111,7 @@ func (s *Store) Stat(ctx context.Context, url string) (client.ObjectInfo, error)
 func (s *Store) Open(ctx context.Context, url string) (io.ReadCloser, client.ObjectInfo, error) {
 	r := s.startRequest(ctx, url)
 	bucket, key := splitURL(url)
-	output, err := s.client.GetObject(r.ctx, &s3.GetObjectInput{Bucket: &bucket, Key: &key}, disableRetries)
+	output, err := callStore(r, s.client.GetObject, &s3.GetObjectInput{Bucket: &bucket, Key: &key})
 	if r.idleTimer.Stop(); err != nil {
 		defer r.Close()
 		return nil, client.ObjectInfo{}, r.convertError(err)

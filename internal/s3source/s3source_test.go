@@ -1,6 +1,7 @@
 package s3source
 
 import (
+	"context"
 	"errors"
 	"io"
 	"io/fs"
@@ -17,8 +18,22 @@ import (
 	"github.com/milvale/sidelog/client"
 )
 
+func startStore(t *testing.T, handler http.HandlerFunc) *Store {
+	server := httptest.NewServer(handler)
+	t.Cleanup(server.Close)
+	for name, value := range map[string]string{
+		"AWS_ENDPOINT_URL_S3": server.URL, "AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test", "AWS_EC2_METADATA_DISABLED": "true",
+		"AWS_CONFIG_FILE": os.DevNull, "AWS_SHARED_CREDENTIALS_FILE": os.DevNull, "AWS_PROFILE": "", "AWS_IGNORE_CONFIGURED_ENDPOINT_URLS": "false",
+	} {
+		t.Setenv(name, value)
+	}
+	store, err := New(t.Context())
+	require.NoError(t, err)
+	return store
+}
+
 func TestOnlyErrorsThatMayPassAreUnavailable(t *testing.T) {
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	store := startStore(t, func(writer http.ResponseWriter, request *http.Request) {
 		key := path.Base(request.URL.Path)
 		if statusCode, err := strconv.Atoi(key); err == nil {
 			writer.WriteHeader(statusCode)
@@ -32,16 +47,7 @@ func TestOnlyErrorsThatMayPassAreUnavailable(t *testing.T) {
 		if key != "cut" {
 			<-request.Context().Done()
 		}
-	}))
-	defer server.Close()
-	for name, value := range map[string]string{
-		"AWS_ENDPOINT_URL_S3": server.URL, "AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test", "AWS_EC2_METADATA_DISABLED": "true",
-		"AWS_CONFIG_FILE": os.DevNull, "AWS_SHARED_CREDENTIALS_FILE": os.DevNull, "AWS_PROFILE": "", "AWS_IGNORE_CONFIGURED_ENDPOINT_URLS": "false",
-	} {
-		t.Setenv(name, value)
-	}
-	store, err := New(t.Context())
-	require.NoError(t, err)
+	})
 	readObject := func(key string) error {
 		reader, _, err := store.Open(t.Context(), "s3://bucket/"+key)
 		if err == nil {
@@ -59,4 +65,33 @@ func TestOnlyErrorsThatMayPassAreUnavailable(t *testing.T) {
 	for _, key := range []string{"silent", "stalled"} {
 		require.ErrorIs(t, readObject(key), client.ErrStoreUnavailable)
 	}
+}
+
+func TestUnresponsiveStoreBlocksOnlyOneRequest(t *testing.T) {
+	probeArrived, resumed := make(chan struct{}), make(chan struct{})
+	store := startStore(t, func(_ http.ResponseWriter, request *http.Request) {
+		if path.Base(request.URL.Path) == "probe" {
+			close(probeArrived)
+		}
+		select {
+		case <-resumed:
+		case <-request.Context().Done():
+		}
+	})
+	statObject := func(key string, timeout time.Duration) error {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		_, err := store.Stat(ctx, "s3://bucket/"+key)
+		return err
+	}
+	store.idleTimeout = 50 * time.Millisecond
+	require.ErrorIs(t, statObject("first", time.Minute), client.ErrStoreUnavailable)
+	store.idleTimeout = time.Hour
+	probeResult := make(chan error, 1)
+	go func() { probeResult <- statObject("probe", time.Minute) }()
+	<-probeArrived
+	require.ErrorIs(t, statObject("second", 5*time.Second), client.ErrStoreUnavailable)
+	close(resumed)
+	require.NoError(t, <-probeResult)
+	require.NoError(t, statObject("second", time.Minute))
 }
