@@ -71,3 +71,38 @@ The live heap is 250 MiB, so the default collector reached 572 to 594 MiB. A tar
 
 `variants` found no silent misread in 71 variants of two manifests. Sizes with separators or exponents, title rows and paths in
 another Unicode normalization are refused with their line.
+
+## Independent check
+
+A second model wrote its own generator, and a checker that reads every record over HTTP. The job has 115,000 files in 20,000 groups
+(2,846 in the busiest), 292 of them with 10 GiB, with repeated base names and IDs in a third of the groups. 7 nodes, tmpfs, load 70 to 220.
+
+| Run | Result |
+|---|---|
+| 3 shards killed 4 or 5 times in all; a node killed; 2 more killed for 60 s. Three runs. | Each file once, in order, with its name and SHA-256. At most 273 MiB per shard. |
+| Groups without a majority in those runs | 2, 6 and about 4,650 waiting. Placement uses few replica sets, so an arbitrary pair of nodes shares almost no group; the third run chose the pair from the routes. |
+| One process, one node down | 11.7 s, 469 MiB. |
+| A job begun with e5d310c, continued on its nodes, then after a rolling upgrade with digests, IDs and shards | Each of 27 files once, in order. |
+
+Seconds to the first saved file, with 115,000 saved and 15,000 missing. Both builds ran at the same time.
+
+| Resume | Before | After |
+|---|---|---|
+| Five in a row, from the restart of 2 nodes | 7.0, 5.8, 5.9, 5.7, 5.8 | 6.1, 4.7, 5.6, 5.3, 4.7 |
+| Three in a row, from the restart of all nodes | 7.3, 5.9, 6.2 | 6.1, 5.0, 5.2 |
+| 2 nodes paused during the checks | 9.9 | 8.4 |
+| After the restart of 2 nodes, at a load of 200 | 9.2, 10.3, 6.1, 6.3, 9.4 | Not run |
+
+The 24.5 s did not recur, so its cause is not proven. It predates the timeout of checks. 64 against 512 concurrent checks gave
+5.0, 4.0 and 3.6 s against 3.2, 3.4 and 3.4 s, for 40 MiB; 128 stays within the memory target.
+
+Defects, each with a test that failed first:
+
+- A killed importer left the previous run's empty `--remaining` manifest, whose import exited with 0. The full list is now written first.
+- The remaining rows of a group that was never checked had a `copy`, so moved and edited files were saved without a conflict.
+- A file that was absent got `copy` 0, and was then ambiguous. Its SHA-256 now gives the index; without one it stays ambiguous.
+- One unanswered check suspended all groups with the same replicas for 6 s, which on 3 nodes is every group. That now takes over 32 timeouts,
+  and suspends only checks. Cost: `TestImportOutlastsGroupsWithStalledDisks`, with 2 slots, takes 20 to 35 s instead of 13 to 30 s.
+- One stalled source suspended its leader's other groups until the timeout: none could start, so none could show that the nodes were healthy.
+- Every request to an unresponsive object store held a slot for 20 s. Now one at a time does. Not timed with a mixed manifest.
+- `append` and `snapshot put` saved half of an open file. `--lines` on a growing file is documented, so it refuses only an unterminated last line.
