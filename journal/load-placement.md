@@ -91,3 +91,19 @@ Left, by reading: a repair ignores the group's size until the receiver refuses a
 
 `TestRecoverMetaOnReplacementNode` once hung in `recover group`. The cause is unknown. It passed 406 runs before 215dbf1, 196 of them with 14 clusters
 on two cores, and 60 runs after. The stall that 215dbf1 fixed needs a bulk write, and this test stores 4 bytes, so that is unlikely to be the cause.
+
+## Zone spread before degradation
+
+`chaos --seed 21052 --nodes 5 --duration 100s` at 4467ed6 left one group in two zones for over a minute after `disk-full-all`.
+The group was created while zone2's only node was full. That node was marked degraded, retracted the mark with the others, and was
+marked again 0.3 s before its space returned, as one of the last two full nodes. The retraction counted as a recurrence, so the mark
+lasted 2 minutes. The allocator chose the node, but `CanReceive` applied the rules of balancing by count, and refused it.
+
+6c9371b alone shortens that wait to 40 s, which passes the check. A real recurrence would still hold the violation for up to 32 minutes,
+and a slow link or a small disk forever. Ending the mark sooner would return the leaderships too. So a move for zone spread now asks
+only whether the receiver can store data, as creation and repair already did. Two siblings: an operator's pin blocked the move for an hour,
+and the allocator offered one receiver, so a blocked node hid a usable one in its zone.
+
+In the simulation, 100 violations end within 5 s in each of five cases. Before, 36 remained with a node low on space, and all 100 in the others.
+The cost: a node that really is slow gets copies, within the usual copy budget. A restarted node still waits 10 s.
+Left, by reading: the receiver is chosen before the group, so a group that is too large for it is not offered to another node of the zone.

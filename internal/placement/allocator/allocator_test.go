@@ -48,8 +48,8 @@ func (f *fixture) addGroups(count int) {
 	}
 }
 
-func (f *fixture) CanReceive(uint64) bool    { return true }
-func (f *fixture) CanMove(uint64, bool) bool { return true }
+func (f *fixture) CanReceive(uint64, bool) bool { return true }
+func (f *fixture) CanMove(uint64, bool) bool    { return true }
 
 func (f *fixture) FitsDisk(uint64, uint64, bool) bool { return true }
 

@@ -102,16 +102,20 @@ func (a *Allocator) Resize(storeIDs []uint64, replicaCount int) []uint64 {
 // Diversify returns storeIDs with one store moved out of a zone that has too
 // many, or nil if no such move is needed or possible.
 func (a *Allocator) Diversify(storeIDs []uint64) []uint64 {
-	members := a.getStores(storeIDs)
+	return listIDs(a.diversifyMembers(a.getStores(storeIDs), nil))
+}
+
+// diversifyMembers is Diversify without the receivers for which isBlocked, which may be nil, is true.
+func (a *Allocator) diversifyMembers(members []*store, isBlocked func(*store) bool) []*store {
 	if !areUsable(members) || a.isWithinZoneLimit(members) {
 		return nil
 	}
 	removed := findMostRedundant(members)
-	moved := a.complete(search{kept: subtract(members, removed), excluded: removed, size: len(members), zoneLimit: a.zoneLimits[len(members)]})
+	moved := a.complete(search{kept: subtract(members, removed), excluded: removed, isBlocked: isBlocked, size: len(members), zoneLimit: a.zoneLimits[len(members)]})
 	if moved == nil || !areUsable(moved) || keepsSpread(moved, members) {
 		return nil
 	}
-	return listIDs(moved)
+	return moved
 }
 
 // findMostRedundant returns the member whose removal costs least: one that is
@@ -127,7 +131,12 @@ func findMostRedundant(members []*store) *store {
 type search struct {
 	kept            []*store
 	excluded        *store
+	isBlocked       func(*store) bool // excludes further stores, unless it is nil
 	size, zoneLimit int
+}
+
+func (q search) isExcluded(s *store) bool {
+	return s == q.excluded || (q.isBlocked != nil && !slices.Contains(q.kept, s) && q.isBlocked(s))
 }
 
 // cost is what the added stores lack, the most important first: they are not
@@ -175,7 +184,7 @@ func (q search) findCopyset(maxCost cost) []*store {
 	var best []*store
 	for _, set := range q.kept[0].copysets[q.size] {
 		lacksKept := slices.ContainsFunc(q.kept, func(s *store) bool { return !slices.Contains(set.members, s) })
-		if lacksKept || slices.Contains(set.members, q.excluded) {
+		if lacksKept || slices.ContainsFunc(set.members, q.isExcluded) {
 			continue
 		}
 		if setCost := q.getCost(set.members); setCost[0] > 0 || slices.Compare(setCost[:], maxCost[:]) > 0 {
@@ -197,7 +206,7 @@ func (a *Allocator) extend(query search) []*store {
 		// Ties break differently on each call, or the same sets would form again.
 		a.tieBreaker += 0x9e3779b97f4a7c15
 		for _, s := range a.candidates {
-			if s == query.excluded || slices.Contains(members, s) {
+			if query.isExcluded(s) || slices.Contains(members, s) {
 				continue
 			}
 			storeCost := query.getStoreCost(members, s)

@@ -7,8 +7,8 @@ import (
 
 // Mover paces rebalancing and carries out its decisions.
 type Mover interface {
-	// CanReceive reports whether the store may get another replica now.
-	CanReceive(storeID uint64) bool
+	// CanReceive reports whether the store may get another replica now, to improve a zone spread or else the replica counts.
+	CanReceive(storeID uint64, improvesSpread bool) bool
 	// CanMove reports whether the group may move now, to improve its zone spread or else the replica counts.
 	CanMove(groupID uint64, improvesSpread bool) bool
 	// FitsDisk reports whether the store has room for the group. Only a move that improves
@@ -21,9 +21,10 @@ type Mover interface {
 // Rebalance moves groups out of zones that hold too many of their replicas, and
 // from stores with many replicas to stores with few. It stops after maxMoves.
 func (a *Allocator) Rebalance(mover Mover, maxMoves int) {
+	isBlocked := func(s *store) bool { return !mover.CanReceive(s.ID, true) }
 	for _, set := range a.copysets {
 		for maxMoves > 0 && areUsable(set.members) && !a.isWithinZoneLimit(set.members) {
-			if !moveGroup(mover, set, a.getStores(a.Diversify(listIDs(set.members)))) {
+			if !moveGroup(mover, set, a.diversifyMembers(set.members, isBlocked)) {
 				break
 			}
 			maxMoves--
@@ -37,7 +38,7 @@ func (a *Allocator) Rebalance(mover Mover, maxMoves int) {
 		if receivers[len(receivers)-1].replicaCount-receiver.replicaCount <= tolerance {
 			continue
 		}
-		for maxMoves > 0 && mover.CanReceive(receiver.ID) && a.fillStore(mover, receiver, tolerance) {
+		for maxMoves > 0 && mover.CanReceive(receiver.ID, false) && a.fillStore(mover, receiver, tolerance) {
 			maxMoves--
 		}
 	}
@@ -133,12 +134,12 @@ func (s *store) listCopysets() []*copyset {
 
 // moveGroup moves any one movable group from source to members.
 func moveGroup(mover Mover, source *copyset, members []*store) bool {
-	isBlocked := func(s *store) bool { return !mover.CanReceive(s.ID) }
+	improvesSpread := !keepsSpread(members, source.members)
+	isBlocked := func(s *store) bool { return !mover.CanReceive(s.ID, improvesSpread) }
 	receivers := subtract(members, source.members...)
 	if len(members) == 0 || slices.ContainsFunc(receivers, isBlocked) {
 		return false
 	}
-	improvesSpread := !keepsSpread(members, source.members)
 	for groupID := range source.groupIDs {
 		lacksRoom := func(s *store) bool { return !mover.FitsDisk(groupID, s.ID, improvesSpread) }
 		if !slices.ContainsFunc(receivers, lacksRoom) && mover.CanMove(groupID, improvesSpread) {

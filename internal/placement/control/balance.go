@@ -11,7 +11,7 @@ import (
 
 const (
 	// settleTime is how long a store must have reported without interruption, neither degraded
-	// nor low on space, before balancing gives it anything.
+	// nor low on space, before balancing gives it anything. A move for zone spread needs only the reports.
 	settleTime = 10 * time.Second
 	// maxIncomingCount limits the unfinished balancing moves to one store.
 	maxIncomingCount = 64
@@ -80,7 +80,7 @@ func (c *Controller) balance() {
 	b.mean.leaderLoad /= uint64(storeCount)
 	b.mean.replicaLoad /= uint64(storeCount)
 
-	if meta := c.groups[catalog.MetaGroupID]; b.isMovable(meta) {
+	if meta := c.groups[catalog.MetaGroupID]; b.isStable(meta) {
 		if target := c.allocator.Diversify(meta.target); target != nil {
 			c.setTarget(meta, target)
 		}
@@ -99,27 +99,37 @@ func (c *Controller) balance() {
 	}
 }
 
+func (b balancer) hasStableSession(s *store) bool { return b.now.Sub(s.sessionTime) >= settleTime }
+
 func (b balancer) isSettled(s *store) bool {
-	return s.isPreferred() && b.now.Sub(s.sessionTime) >= settleTime && b.now.Sub(s.lastAvoidedTime) >= settleTime
+	return s.isPreferred() && b.hasStableSession(s) && b.now.Sub(s.lastAvoidedTime) >= settleTime
 }
 
-// isMovable reports whether the group is healthy, is not pinned and has no change under way.
-func (b balancer) isMovable(g *group) bool {
-	return !g.busy && g.isSettled() && !b.isPinned(g) && b.isLive(g.leader) && b.judgeGroup(g).IsHealthy()
+// isStable reports whether the group is healthy and has no change under way.
+func (b balancer) isStable(g *group) bool {
+	return !g.busy && g.isSettled() && b.isLive(g.leader) && b.judgeGroup(g).IsHealthy()
 }
 
-func (b balancer) CanReceive(storeID uint64) bool {
+func (b balancer) isMovable(g *group) bool { return !b.isPinned(g) && b.isStable(g) }
+
+// CanReceive asks only whether the store can hold a replica if improvesSpread is set. Zone spread is
+// durability, whereas degradation and the gradual return protect latency, and outlast their cause by minutes.
+func (b balancer) CanReceive(storeID uint64, improvesSpread bool) bool {
 	s := b.getStore(storeID)
-	limit := maxIncomingCount
-	if b.now.Sub(s.lastAvoidedTime) < returnDuration {
-		limit = maxReturningCount
+	canStore := s.isAvailable() && s.hasRoomFor(0) && !s.refusesImports() && !s.status.GetMemoryFull()
+	if !canStore || !b.hasStableSession(s) || s.incomingCount >= maxIncomingCount {
+		return false
 	}
-	return b.isSettled(s) && s.incomingCount < limit && s.hasRoomFor(0) && !s.refusesImports() && !s.status.GetMemoryFull()
+	isReturning := b.now.Sub(s.lastAvoidedTime) < returnDuration
+	return improvesSpread || (b.isSettled(s) && (!isReturning || s.incomingCount < maxReturningCount))
 }
 
 func (b balancer) CanMove(groupID uint64, improvesSpread bool) bool {
 	g := b.groups[groupID]
-	return b.isMovable(g) && (improvesSpread || !b.isHot(g))
+	if improvesSpread {
+		return b.isStable(g)
+	}
+	return b.isMovable(g) && !b.isHot(g)
 }
 
 func (b balancer) Move(groupID uint64, storeIDs []uint64) {
@@ -232,7 +242,7 @@ func (b balancer) shedLeader(s *store) {
 func (b balancer) shedReplica(s *store) {
 	coolest := s
 	for storeID, other := range b.stores {
-		if other.record.Zone == s.record.Zone && other.replicaLoad < coolest.replicaLoad && b.CanReceive(storeID) {
+		if other.record.Zone == s.record.Zone && other.replicaLoad < coolest.replicaLoad && b.CanReceive(storeID, false) {
 			coolest = other
 		}
 	}

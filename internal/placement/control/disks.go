@@ -164,7 +164,7 @@ func (b balancer) balanceDisks() {
 		if s.blocksImports() || hasLasted(s.disk.fillingTime, fillingDuration, b.now) || (s.disk.isFilling() && s.needsSpaceUrgently()) {
 			donors = append(donors, s)
 		}
-		if b.CanReceive(storeID) {
+		if b.CanReceive(storeID, false) {
 			receivers = append(receivers, s)
 		}
 	}
@@ -205,7 +205,7 @@ func (b balancer) shedBytes(donor *store, groups []*group, receivers []*store) {
 		}
 		var receiverIDs []uint64
 		for _, s := range receivers {
-			if s.canRelieve(donor, g.sizeBytes) && b.CanReceive(s.record.Id) {
+			if s.canRelieve(donor, g.sizeBytes) && b.CanReceive(s.record.Id, false) {
 				receiverIDs = append(receiverIDs, s.record.Id)
 			}
 		}

@@ -1,7 +1,7 @@
 package control
 
 // An operator's moves. Each pins its group, so that balancing does not undo it. Repair,
-// draining, degradation and lack of space still move a pinned group.
+// draining, degradation, lack of space and a zone violation still move a pinned group.
 
 import (
 	"slices"

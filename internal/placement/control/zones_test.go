@@ -205,3 +205,77 @@ func TestLastNodeOfZoneNeedsConfirmation(t *testing.T) {
 	s.run(2 * time.Second)
 	require.Equal(t, api.Code_CODE_CONFLICT, api.GetCode(s.controller.CheckZoneRemains(second.status.Address)))
 }
+
+// createGroupsOutsideZone creates groups of 3 replicas while every disk of zone is full, and then frees those disks.
+func (s *simulation) createGroupsOutsideZone(zone string, groupCount int) {
+	setSpace := func(space string) {
+		for _, node := range s.listZone(zone) {
+			node.status.Space = space
+		}
+	}
+	setSpace("exhausted")
+	s.run(2 * time.Second)
+	for index := range groupCount {
+		_, err := s.controller.CreateGroup(fmt.Sprint("g", index), 3)
+		require.NoError(s.t, err)
+	}
+	s.run(3 * time.Second)
+	require.EqualValues(s.t, groupCount, s.controller.GetStatus().ZoneViolationGroupCount)
+	setSpace("ok")
+}
+
+func TestZoneSpreadIsRestoredOnceANodeCanStoreData(t *testing.T) {
+	const reason = "full-disk: no disk space for payloads (exhausted)"
+	for name, inject := range map[string]func(*simulation, *simulatedNode){
+		"degraded": func(_ *simulation, node *simulatedNode) { node.status.DegradedReason = reason },
+		"recently degraded": func(s *simulation, node *simulatedNode) {
+			node.status.DegradedReason = reason
+			s.run(2 * time.Second)
+			node.status.DegradedReason = ""
+		},
+		"low on space": func(s *simulation, node *simulatedNode) {
+			for _, other := range s.nodes {
+				other.capacityBytes = 100 << 30
+			}
+			node.capacityBytes = 1 << 30
+		},
+		"degraded beside an emptier node with full memory": func(s *simulation, node *simulatedNode) {
+			node.status.DegradedReason = reason
+			other := s.addNode()
+			other.status.Zone, other.status.MemoryFull = node.status.Zone, true
+		},
+		"pinned groups": func(s *simulation, _ *simulatedNode) {
+			for _, g := range s.controller.groupsByName {
+				s.controller.pinGroup(g)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newZonedSimulation(t, 1, 0, 2, 2, 1)
+			s.createGroupsOutsideZone("2", 100)
+			inject(s, s.listZone("2")[0])
+			s.run(settleTime / 2)
+			require.Zero(t, s.controller.GetStatus().ZoneViolationGroupCount)
+			s.runSpread(2 * returnDuration)
+			s.requireConverged()
+			s.requireNoActions(time.Minute)
+		})
+	}
+}
+
+func TestZoneSpreadWaitsForANodeThatCannotTakeReplicas(t *testing.T) {
+	for name, inject := range map[string]func(*api.NodeStatus){
+		"imports refused": func(status *api.NodeStatus) { status.Space = api.SpaceLargeImportsRefused },
+		"full memory":     func(status *api.NodeStatus) { status.MemoryFull = true },
+		"draining":        func(status *api.NodeStatus) { status.State = api.NodeState_NODE_STATE_DRAINING },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newZonedSimulation(t, 1, 0, 2, 2, 1)
+			s.createGroupsOutsideZone("2", 8)
+			inject(s.listZone("2")[0].status)
+			s.requireNoActions(time.Minute)
+		})
+	}
+}
