@@ -198,3 +198,5 @@ No committed benchmark isolates the core, so I timed a temporary one: three Sets
 Twelve alternating runs on a busy machine had medians of 33.4 and 34.0 µs, within ranges of 25.7-40.5 and 24.5-41.4. Eight
 earlier pairs had the new code slower by 4 to 37%, so a few percent are possible. The check was 0.4% of a profile.
 A keepalive that changes nothing no longer allocates (`TestIdleGroupAllocatesNothing`).
+
+After the sweep's rewrite, all three tests still catch `sweep-race`. The run takes 73 s on a shared machine, which includes 600 seeds without the mutation.

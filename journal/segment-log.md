@@ -86,3 +86,6 @@ Also:
 | N3 | `node.TestTruncatedBytesDoNotFillTheDisk`, `segmentlog.TestFloodBesideKeptLogIsWrittenOnce` |
 | N4 | `node.TestTruncatedBytesAreFreedUnderLightTraffic`, `segmentlog.TestGarbageIsBoundedWithin30Seconds` |
 | Migration | `logstore.TestPowerLossAtEveryOperationOnSegments`, `TestFirstReleaseUpgradesOneNodeAtATimeUnderLoad` |
+
+The mutant `segment-directory-sync` seemed to survive on 4467ed6. The guesses were a ballast's directory sync and changed crash images; both were wrong.
+It did not compile, because it removed the file's last use of an import. It now keeps the import, and the unchanged test catches it. The runner names a build failure as such.

@@ -123,8 +123,8 @@ func TestMutantsAreCaught(t *testing.T) {
 					require.NoError(t, err, "%s fails without a mutation:\n%s", target.name, output)
 					hasPassed[target] = true
 				}
-				// A build failure prints no such line.
 				output, _ := target.run(t, "-overlay", overlayPath)
+				require.NotContains(t, output, "[build failed]", "the mutant does not compile")
 				require.True(t, strings.Contains(output, "--- FAIL: "+target.getFunctionName()), "%s did not catch the mutant:\n%.2000s", target.name, output)
 				t.Logf("caught by %s.%s: %.160s", target.packageName, target.name, strings.Join(strings.Fields(failurePattern.FindString(output)), " "))
 			}
