@@ -64,3 +64,4 @@ The client's shared period stays. It had a gain of its own on 12 local nodes.
 - **`TestDamagedMainStoreKeepsSideFiles/corrupt_WAL`** failed in 14 of 400 runs, and the test was wrong. Its flush raced with the
   first commit to the segment log. If the checkpoint reached a table, frames and a summary replaced all that the test had damaged,
   and the store rightly survived. Each order now has its own test.
+  A second reader found dceb762 as strict: the damage and the assertions are unchanged. Both tests passed 100 runs.
