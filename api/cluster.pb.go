@@ -1201,6 +1201,8 @@ type NodeStatus struct {
 	HealthChangeCount uint64 `protobuf:"varint,31,opt,name=health_change_count,json=healthChangeCount,proto3" json:"health_change_count,omitempty"`
 	// In a ClusterStatus: live is false only because the meta leader still awaits the node's report.
 	LivenessUnknown bool `protobuf:"varint,32,opt,name=liveness_unknown,json=livenessUnknown,proto3" json:"liveness_unknown,omitempty"`
+	// In a ClusterStatus: state is draining, but the node's latest report, and so leader_count, precedes the drain.
+	DrainPending bool `protobuf:"varint,33,opt,name=drain_pending,json=drainPending,proto3" json:"drain_pending,omitempty"`
 	// Replicas that have stopped applying entries. Verify and the node's log name the cause.
 	HaltedReplicaCount uint64 `protobuf:"varint,60,opt,name=halted_replica_count,json=haltedReplicaCount,proto3" json:"halted_replica_count,omitempty"`
 	// The evidence for which the node is degraded, or empty. A degraded node leads nothing that another can lead.
@@ -1484,6 +1486,13 @@ func (x *NodeStatus) GetHealthChangeCount() uint64 {
 func (x *NodeStatus) GetLivenessUnknown() bool {
 	if x != nil {
 		return x.LivenessUnknown
+	}
+	return false
+}
+
+func (x *NodeStatus) GetDrainPending() bool {
+	if x != nil {
+		return x.DrainPending
 	}
 	return false
 }
@@ -2468,7 +2477,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"errorCount\x12,\n" +
 	"\x12failed_group_count\x18\x05 \x01(\x04R\x10failedGroupCount\x12\x16\n" +
 	"\x06errors\x18\x06 \x03(\tR\x06errors\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\xdf\v\n" +
+	"\x14GetNodeStatusRequest\"\x84\f\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x19\n" +
@@ -2510,7 +2519,8 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x0fnot_live_reason\x18\x1d \x01(\tR\rnotLiveReason\x12\"\n" +
 	"\rclock_skew_ms\x18\x1e \x01(\x03R\vclockSkewMs\x12.\n" +
 	"\x13health_change_count\x18\x1f \x01(\x04R\x11healthChangeCount\x12)\n" +
-	"\x10liveness_unknown\x18  \x01(\bR\x0flivenessUnknown\x120\n" +
+	"\x10liveness_unknown\x18  \x01(\bR\x0flivenessUnknown\x12#\n" +
+	"\rdrain_pending\x18! \x01(\bR\fdrainPending\x120\n" +
 	"\x14halted_replica_count\x18< \x01(\x04R\x12haltedReplicaCount\x12'\n" +
 	"\x0fdegraded_reason\x18F \x01(\tR\x0edegradedReason\x12+\n" +
 	"\x11degradation_count\x18G \x01(\x04R\x10degradationCount\x12\x1f\n" +

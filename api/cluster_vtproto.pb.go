@@ -422,6 +422,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.ClockSkewMs = m.ClockSkewMs
 	r.HealthChangeCount = m.HealthChangeCount
 	r.LivenessUnknown = m.LivenessUnknown
+	r.DrainPending = m.DrainPending
 	r.HaltedReplicaCount = m.HaltedReplicaCount
 	r.DegradedReason = m.DegradedReason
 	r.DegradationCount = m.DegradationCount
@@ -1318,6 +1319,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 		return false
 	}
 	if this.LivenessUnknown != that.LivenessUnknown {
+		return false
+	}
+	if this.DrainPending != that.DrainPending {
 		return false
 	}
 	if this.DamagedEntryCount != that.DamagedEntryCount {
@@ -2791,6 +2795,18 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.DrainPending {
+		i--
+		if m.DrainPending {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.LivenessUnknown {
 		i--
 		if m.LivenessUnknown {
@@ -4230,6 +4246,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HealthChangeCount))
 	}
 	if m.LivenessUnknown {
+		n += 3
+	}
+	if m.DrainPending {
 		n += 3
 	}
 	if m.DamagedEntryCount != 0 {
@@ -7502,6 +7521,26 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LivenessUnknown = bool(v != 0)
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DrainPending", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DrainPending = bool(v != 0)
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DamagedEntryCount", wireType)
@@ -12481,6 +12520,26 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LivenessUnknown = bool(v != 0)
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DrainPending", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DrainPending = bool(v != 0)
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DamagedEntryCount", wireType)

@@ -127,3 +127,11 @@ none of I13 to I15. The new tests find a record's copies by its bytes, so they s
 
 Not recorded: a flip in the last frame, an unapplied entry without a copy, detection by the scrub alone, `recover` from lost
 stores, `prune`, logs that already hold an unknown field, and a follower that keys have filled.
+
+## A drain that returned early
+
+Seed 21011 of `TestPromisesHoldWhenAddressesAndDirectoriesChange` failed in its set-up on 4467ed6: a drained node led a group. The product was wrong.
+`node drain` accepted a `leader_count` of 0 from a report that preceded both the drain and the node's first leadership.
+`TestDrainWaitsForAnUnreportedLeadership` failed 5 of 5 runs. The meta leader now sets `drain_pending` until the node reports that it is
+draining, and the command waits for that: 0 of 5, and the unchanged promise test passes. Draining a node without leaderships now takes two reports, 1 to 2 s.
+Asking the node directly was not built: the command would need a route to that node.

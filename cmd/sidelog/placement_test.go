@@ -93,6 +93,18 @@ func TestMoveLeaderAndReplica(t *testing.T) {
 	require.Contains(t, logs, "operation=MoveReplica")
 }
 
+// The node's latest report usually precedes the move, and so counts no leadership.
+func TestDrainWaitsForAnUnreportedLeadership(t *testing.T) {
+	t.Parallel()
+	s, cluster := startCluster(t, devcluster.Config{NodeCount: 3})
+	status := runJSON[map[string]any](s, "status")
+	address := slices.DeleteFunc(cluster.Addresses(), func(address string) bool { return address == (*status)["meta_leader"] })[0]
+	s.run("group", "create", "g")
+	s.run("group", "move-leader", "g", address)
+	s.run("node", "drain", address)
+	require.NotEqual(t, address, s.getGroupStatus("g").Leader)
+}
+
 func TestHotLeadersSpread(t *testing.T) {
 	t.Parallel()
 	_, cluster := startCluster(t, devcluster.Config{NodeCount: 3})

@@ -95,7 +95,7 @@ func newNodeDrainCommand(options *globalOptions) *cobra.Command {
 				status, err := s.client.SetNodeState(ctx, args[0], api.NodeState_NODE_STATE_DRAINING)
 				if err == nil && !isDown(status) {
 					status, err = waitForNode(ctx, s, status, (*api.NodeStatus).GetLeaderCount, func(node *api.NodeStatus) bool {
-						return (node.GetLive() && node.GetLeaderCount() == 0) || isDown(node)
+						return (node.GetLive() && !node.GetDrainPending() && node.GetLeaderCount() == 0) || isDown(node)
 					})
 				}
 				if err != nil {

@@ -252,6 +252,28 @@ func TestSetNodeStateRefusesUnsafeRequests(t *testing.T) {
 	require.Equal(t, api.Code_CODE_CONFLICT, setState("host2:1", api.NodeState_NODE_STATE_DRAINING))
 }
 
+func TestDrainIsPendingUntilTheNodeReportsIt(t *testing.T) {
+	const active, draining = api.NodeState_NODE_STATE_ACTIVE, api.NodeState_NODE_STATE_DRAINING
+	s := newSimulation(t, 1, 3)
+	node := s.nodes[0]
+	for index, step := range []struct {
+		reported, requested api.NodeState
+		isPending           bool
+	}{
+		{active, draining, true},
+		{active, draining, true},
+		{draining, draining, false},
+		{draining, active, false},
+		{draining, draining, true}, // The response to this report ends the former drain.
+	} {
+		node.status.State = step.reported
+		s.report(node)
+		status, err := s.controller.SetNodeState(node.status.Address, step.requested)
+		require.NoError(t, err)
+		require.Equal(t, step.isPending, status.DrainPending, "step %d", index)
+	}
+}
+
 func TestConvergesAfterRandomFaults(t *testing.T) {
 	for seed := range uint64(30) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {

@@ -26,6 +26,7 @@ func (c *Controller) Report(request *metapb.ReportRequest, now time.Time) *metap
 	}
 	s.nextSequence++
 	s.status, s.lastReport = request.Status, now
+	s.isDrainConfirmed = s.record.State == api.NodeState_NODE_STATE_DRAINING && s.status.State == s.record.State
 	c.ExtendReportWait(s.record.Id)
 	for _, groupID := range request.DeletedGroupIds {
 		c.observeDeletion(groupID)

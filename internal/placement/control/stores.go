@@ -21,6 +21,8 @@ type store struct {
 	lastReport, sessionTime time.Time
 	wait                    reportWait
 	hasFormerStores         bool
+	// isDrainConfirmed means that the node was draining at its latest report, and was told to continue.
+	isDrainConfirmed bool
 
 	// removals maps group IDs to the highest replica ID that is to be destroyed.
 	removals    map[uint64]uint64
