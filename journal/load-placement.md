@@ -107,3 +107,7 @@ and the allocator offered one receiver, so a blocked node hid a usable one in it
 In the simulation, 100 violations end within 5 s in each of five cases. Before, 36 remained with a node low on space, and all 100 in the others.
 The cost: a node that really is slow gets copies, within the usual copy budget. A restarted node still waits 10 s.
 Left, by reading: the receiver is chosen before the group, so a group that is too large for it is not offered to another node of the zone.
+
+Review of d16b88b's record of 56 instead of 50 MiB in `TestImportsSucceedBesideASmallDisk`: as strict. A disk of 64 MiB has room for 48 MiB of imports and 54 of catch-up.
+At 50 MiB the node fetched the record and reported `imports-refused` a second later (3 of 3), so the awaited level was transient.
+The remaining assertions also passed in those 3 runs.
