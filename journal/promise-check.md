@@ -135,3 +135,9 @@ Seed 21011 of `TestPromisesHoldWhenAddressesAndDirectoriesChange` failed in its 
 `TestDrainWaitsForAnUnreportedLeadership` failed 5 of 5 runs. The meta leader now sets `drain_pending` until the node reports that it is
 draining, and the command waits for that: 0 of 5, and the unchanged promise test passes. Draining a node without leaderships now takes two reports, 1 to 2 s.
 Asking the node directly was not built: the command would need a route to that node.
+
+## The injector fell behind the load
+
+Under `-race` at a load average of 200, `TestRecordsWithAnIntactCopySurviveDamage` was still in its first fault after 7 minutes,
+polling with an expired context beside a healthy cluster. Each node had 297 MiB of side files, which the injector read and searched
+once for each target while the load added more. That is the inferred cause. It now reads only side files of a target's size.

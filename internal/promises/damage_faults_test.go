@@ -132,6 +132,7 @@ func (r *isolationRun) readTargets(a *actor, targets []*targetRecord) {
 		target := targets[index/2]
 		read := damagedRead{expected: target.record, intactCopyCount: target.intactCopyCount}
 		pollUntil(func() bool {
+			require.NoError(r.t, r.ctx.Err(), "the run timed out before offset %d was read; last error: %v", target.offset, read.err)
 			data, err := a.readTarget(target, index%2 == 0)
 			r.countResult("read of a target", err)
 			read.actual, read.err = identifyRecord(data), api.AsError(err)

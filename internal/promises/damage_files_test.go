@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/stretchr/testify/require"
 
@@ -21,19 +22,37 @@ type fileContent struct {
 	data []byte
 }
 
-// readFiles omits the unused zeros at the end of each file, and the files that are empty or removed meanwhile.
-func (r *run) readFiles(node *devcluster.Node, patterns ...string) (files []fileContent) {
+func (r *run) listPaths(node *devcluster.Node, patterns ...string) (paths []string) {
 	for _, pattern := range patterns {
-		paths, err := filepath.Glob(filepath.Join(node.Directory, pattern))
+		matches, err := filepath.Glob(filepath.Join(node.Directory, pattern))
 		require.NoError(r.t, err)
-		for _, path := range paths {
-			data, _ := os.ReadFile(path)
-			if data = bytes.TrimRight(data, "\x00"); len(data) > 0 {
-				files = append(files, fileContent{path, data})
-			}
+		paths = append(paths, matches...)
+	}
+	return paths
+}
+
+// readFiles omits the unused zeros at the end of each file, and the files that are empty or removed meanwhile.
+func readFiles(paths []string) (files []fileContent) {
+	for _, path := range paths {
+		data, _ := os.ReadFile(path)
+		if data = bytes.TrimRight(data, "\x00"); len(data) > 0 {
+			files = append(files, fileContent{path, data})
 		}
 	}
 	return files
+}
+
+// findRecord is bytes.Index. It searches for a prefix, because the race detector checks the whole record at each comparison.
+func findRecord(data, record []byte) int {
+	for offset := 0; ; offset++ {
+		index := bytes.Index(data[offset:], record[:min(len(record), 32)])
+		if index < 0 {
+			return -1
+		}
+		if offset += index; bytes.HasPrefix(data[offset:], record) {
+			return offset
+		}
+	}
 }
 
 func (a *actor) flipBit(content fileContent, offset int) {
@@ -54,12 +73,17 @@ func (r *run) addBadBlock(node *devcluster.Node, path string, offset int) {
 
 // damageCopies finds the node's copies of targets by their bytes, and damages no byte outside them.
 func (a *actor) damageCopies(node *devcluster.Node, targets []*targetRecord) {
-	files := a.readFiles(node, recordFilePatterns...)
+	// The load can add side files faster than they are read. Only those with a target's size can hold one.
+	files := readFiles(slices.DeleteFunc(a.listPaths(node, recordFilePatterns...), func(path string) bool {
+		info, err := os.Stat(path)
+		return err == nil && filepath.Ext(path) == ".payload" &&
+			!slices.ContainsFunc(targets, func(target *targetRecord) bool { return int64(target.record.getSizeBytes()) == info.Size() })
+	}))
 	for _, target := range targets {
 		target.intactCopyCount--
 		data := bytes.TrimRight(target.record.generateData(), "\x00")
 		for _, file := range files {
-			switch offset := bytes.Index(file.data, data); {
+			switch offset := findRecord(file.data, data); {
 			case offset < 0:
 			case target.record.getSizeBytes() >= blockRecordBytes && a.random.IntN(2) == 0:
 				a.addBadBlock(node, file.path, offset+len(data)/2)
@@ -73,7 +97,7 @@ func (a *actor) damageCopies(node *devcluster.Node, targets []*targetRecord) {
 // damageFiles damages a random offset of one file of each kind.
 func (a *actor) damageFiles(node *devcluster.Node) {
 	for _, pattern := range allFilePatterns {
-		files := a.readFiles(node, pattern)
+		files := readFiles(a.listPaths(node, pattern))
 		if len(files) == 0 {
 			continue
 		}
