@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/milvale/sidelog/internal/devcluster"
 	"github.com/milvale/sidelog/internal/security"
+	"github.com/milvale/sidelog/internal/testing/devcluster"
 )
 
 func TestFullRestoreBringsBackRevocationsAndDefaultRetention(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/backup"
-	"github.com/milvale/sidelog/internal/devcluster"
+	"github.com/milvale/sidelog/internal/testing/devcluster"
 )
 
 func createGroup(sh shell, name string) *client.Group {

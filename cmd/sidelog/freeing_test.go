@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/milvale/sidelog/client"
-	"github.com/milvale/sidelog/internal/devcluster"
+	"github.com/milvale/sidelog/internal/testing/devcluster"
 )
 
 // I15: two groups share every segment, and the cap is below what the nodes hold.

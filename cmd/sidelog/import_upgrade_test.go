@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/devcluster"
-	"github.com/milvale/sidelog/internal/devcluster/devtest"
+	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 )
 
 // releasedJobs is a cluster of a released binary, whose command has run two import jobs and appended keyed lines.

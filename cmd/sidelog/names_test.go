@@ -15,7 +15,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
-	"github.com/milvale/sidelog/internal/devcluster"
+	"github.com/milvale/sidelog/internal/testing/devcluster"
 )
 
 // via returns a shell that is configured with these nodes only.

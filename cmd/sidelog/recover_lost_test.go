@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/devcluster"
+	"github.com/milvale/sidelog/internal/testing/devcluster"
 )
 
 // damageText flips a bit in every occurrence of text in the node's files that match pattern.

@@ -15,7 +15,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
-	"github.com/milvale/sidelog/internal/devcluster"
+	"github.com/milvale/sidelog/internal/testing/devcluster"
 )
 
 // waitForReplicas waits until every replica of the group has applied all its records.

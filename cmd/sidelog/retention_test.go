@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/devcluster"
-	"github.com/milvale/sidelog/internal/faultfs"
+	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
 func fetchBody(t *testing.T, address, path string) string {

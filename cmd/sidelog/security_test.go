@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/devcluster"
 	"github.com/milvale/sidelog/internal/security"
+	"github.com/milvale/sidelog/internal/testing/devcluster"
 )
 
 // collectOutput redirects the command's standard error to a file, and returns a function that reads it.

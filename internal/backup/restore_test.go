@@ -14,9 +14,9 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
-	"github.com/milvale/sidelog/internal/devcluster"
-	"github.com/milvale/sidelog/internal/devcluster/devtest"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 )
 
 // createAgedGroup returns a group whose records have the given ages.

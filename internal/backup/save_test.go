@@ -15,8 +15,8 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
-	"github.com/milvale/sidelog/internal/faultfs"
 	"github.com/milvale/sidelog/internal/localfile"
+	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
 const payloadBytes = api.SideloadThresholdBytes

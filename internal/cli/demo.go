@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/milvale/sidelog/internal/demo"
+	"github.com/milvale/sidelog/internal/testing/demo"
 )
 
 func newDemoCommand(options *globalOptions) *cobra.Command {

@@ -12,8 +12,8 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
-	"github.com/milvale/sidelog/internal/sidestore"
-	"github.com/milvale/sidelog/internal/transport"
+	"github.com/milvale/sidelog/internal/peer/transport"
+	"github.com/milvale/sidelog/internal/storage/sidestore"
 )
 
 // Whatever a faulty peer sends on a bulk connection, the node keeps its payloads and takes new ones.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/scheduler"
-	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/storage/sidestore"
 )
 
 // This file reads the entries that lagging followers need, beside the workers.

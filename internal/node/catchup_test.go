@@ -14,9 +14,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/faultfs"
 	"github.com/milvale/sidelog/internal/memory"
 	"github.com/milvale/sidelog/internal/replica"
+	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
 // checkpointDelay lets a sweep checkpoint every replica, so that a restart reads no earlier entry into a cache.

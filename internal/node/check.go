@@ -16,10 +16,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/pb"
-	"github.com/milvale/sidelog/internal/sidestore"
 	"github.com/milvale/sidelog/internal/storage/identity"
+	"github.com/milvale/sidelog/internal/storage/logstore"
+	"github.com/milvale/sidelog/internal/storage/sidestore"
 )
 
 const maxReportedErrors = 100

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/milvale/sidelog/internal/faultfs"
+	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
 func TestSalvageWithoutSpaceFailsAndCanBeRepeated(t *testing.T) {

@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/storage/identity"
+	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
 // This file keeps a store that may have gone backwards from taking part (I7).

@@ -8,9 +8,9 @@ import (
 	"sync"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
+	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
 // This file replaces damaged entries with copies from other replicas (I13). One unreadable

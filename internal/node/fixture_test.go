@@ -18,7 +18,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/clock"
 	"github.com/milvale/sidelog/internal/placement"
-	"github.com/milvale/sidelog/internal/transport/memnet"
+	"github.com/milvale/sidelog/internal/testing/memnet"
 )
 
 // Each fixture holds the data directories of a cluster, which every later release must open. None is ever regenerated.

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/milvale/sidelog/internal/peer/transport"
 	"github.com/milvale/sidelog/internal/replica"
-	"github.com/milvale/sidelog/internal/transport"
 )
 
 // A frame holds one worker's envelopes for one peer, each preceded by its length

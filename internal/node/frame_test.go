@@ -11,9 +11,9 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/memory"
+	"github.com/milvale/sidelog/internal/peer/transport"
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/replica/raftgroup"
-	"github.com/milvale/sidelog/internal/transport"
 )
 
 // The workers split their runs again without a check, so every run must hold whole envelopes of that worker.

@@ -13,8 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/faultfs"
 	"github.com/milvale/sidelog/internal/storage/disk"
+	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
 var freeingSeedCount = flag.Uint64("freeing-seeds", 3, "number of seeds of TestFreeingSpaceNeedsNoFreeSpace")

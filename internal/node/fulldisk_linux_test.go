@@ -11,8 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/milvale/sidelog/internal/faultfs"
 	"github.com/milvale/sidelog/internal/storage/identity"
+	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
 func mountSmallFileSystem(t *testing.T, mountPoint string) {

@@ -9,12 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/faultfs"
-	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/replica/raftgroup"
-	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/storage/logstore"
+	"github.com/milvale/sidelog/internal/storage/sidestore"
+	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
 // The halted replica has yet to apply the addition of a learner, which is a voter in the snapshot.

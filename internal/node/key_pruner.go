@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
+	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
 // A key is kept for keyLifetime, unless its group has maxKeyCount newer ones.

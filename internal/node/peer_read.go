@@ -4,9 +4,9 @@ import (
 	"context"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
+	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
 // fetchAppliedEntries returns consecutive entries of the view from another replica, starting

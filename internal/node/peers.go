@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"net"
 
-	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/peer/pacing"
+	"github.com/milvale/sidelog/internal/peer/transport"
 	"github.com/milvale/sidelog/internal/replica"
-	"github.com/milvale/sidelog/internal/transport"
+	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
 // GetLink returns the link that paces the bulk data of peers and clients.

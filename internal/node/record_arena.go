@@ -4,7 +4,7 @@ import (
 	"strings"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/logstore"
+	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
 // Each slab of a recordArena is twice the size of the previous one, up to these limits.

@@ -11,8 +11,8 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/clock"
-	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/replica"
+	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
 const (

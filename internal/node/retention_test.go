@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/faultfs"
+	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
 // requireStableFirstOffset checks the first offset after several rounds of retention.

@@ -6,9 +6,9 @@ import (
 	"errors"
 	"time"
 
-	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/pb"
-	"github.com/milvale/sidelog/internal/sidestore"
+	"github.com/milvale/sidelog/internal/storage/logstore"
+	"github.com/milvale/sidelog/internal/storage/sidestore"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 

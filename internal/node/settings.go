@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/storage/identity"
+	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/milvale/sidelog/internal/faultfs"
+	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
 func TestRandomDegradation(t *testing.T) {

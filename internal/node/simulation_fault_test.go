@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/milvale/sidelog/internal/faultfs"
+	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
 // fault is injected on one host, and lasts until revert, which may be nil.

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/faultfs"
 	"github.com/milvale/sidelog/internal/replica"
+	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
 // startAppend appends one batch of inline records without waiting for its result.

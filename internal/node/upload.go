@@ -12,9 +12,9 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/peer/transfer"
 	"github.com/milvale/sidelog/internal/replica"
-	"github.com/milvale/sidelog/internal/sidestore"
-	"github.com/milvale/sidelog/internal/transfer"
+	"github.com/milvale/sidelog/internal/storage/sidestore"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 

@@ -6,9 +6,9 @@ import (
 	"sync"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/memory"
 	"github.com/milvale/sidelog/internal/replica"
+	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
 // maxTurnReplicas ends a turn early, while its replicas are still in the CPU's

@@ -7,7 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/milvale/sidelog/internal/logstore"
+	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
 // A leader keeps an entry in memory until it has applied it. A follower that needs earlier

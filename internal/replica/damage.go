@@ -3,8 +3,8 @@ package replica
 import (
 	"fmt"
 
-	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
 // A damaged entry keeps its index and term, so the replica votes and matches logs as

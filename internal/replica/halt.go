@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/replica/raftgroup"
+	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
 // A fault in one replica halts that replica, not its Set (I14). A halted replica applies

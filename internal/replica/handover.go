@@ -5,7 +5,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/milvale/sidelog/internal/logstore"
+	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"strings"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
 // A leader runs each query of the key table twice. The first run is beside the Set, and only

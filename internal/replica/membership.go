@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
 // minVoterCount keeps a group from shrinking to where one disk holds its only

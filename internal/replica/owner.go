@@ -1,6 +1,6 @@
 package replica
 
-import "github.com/milvale/sidelog/internal/logstore"
+import "github.com/milvale/sidelog/internal/storage/logstore"
 
 // raftOwner is a replica as its raftgroup.Group sees it.
 type raftOwner struct{ *replica }

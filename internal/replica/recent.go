@@ -3,7 +3,7 @@ package replica
 import (
 	"slices"
 
-	"github.com/milvale/sidelog/internal/logstore"
+	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
 // maxGenerationBytes ends a generation of recentEntries. A Set keeps two (I8).

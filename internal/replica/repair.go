@@ -2,8 +2,8 @@ package replica
 
 import (
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
 // Any replica is a source for the repair of another, with or without a leader (I13). Entries

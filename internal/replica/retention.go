@@ -2,7 +2,7 @@ package replica
 
 import (
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/logstore"
+	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
 // checkSnapshot refuses an application snapshot that would not become the group's latest.

@@ -3,8 +3,8 @@ package replica
 import (
 	"slices"
 
-	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
 // A snapshot brings a replica to the truncation point, and the retained

@@ -8,9 +8,9 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/storage/disk"
+	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
 // A receiver that lacks part of a streamed snapshot holds the message back, and

@@ -2,8 +2,8 @@ package replica
 
 import (
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
 // maxPieceBytes is the size at which a piece ends. It bounds a receiver's work in one turn and in one write.

@@ -22,8 +22,8 @@ import (
 
 	"github.com/milvale/sidelog/internal/dial"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/peer/transport"
 	"github.com/milvale/sidelog/internal/security"
-	"github.com/milvale/sidelog/internal/transport"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 

@@ -28,9 +28,9 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/api/codec"
 	"github.com/milvale/sidelog/client"
-	"github.com/milvale/sidelog/internal/devcluster"
-	"github.com/milvale/sidelog/internal/devcluster/devtest"
 	"github.com/milvale/sidelog/internal/memory"
+	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 )
 
 const (

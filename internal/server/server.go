@@ -22,10 +22,10 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/clock"
 	"github.com/milvale/sidelog/internal/dial"
-	"github.com/milvale/sidelog/internal/faultfs"
 	"github.com/milvale/sidelog/internal/memory"
 	"github.com/milvale/sidelog/internal/node"
 	"github.com/milvale/sidelog/internal/security"
+	"github.com/milvale/sidelog/internal/testing/faultfs"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 

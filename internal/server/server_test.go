@@ -18,9 +18,9 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/devcluster/devtest"
-	"github.com/milvale/sidelog/internal/faultfs"
-	"github.com/milvale/sidelog/internal/transport"
+	"github.com/milvale/sidelog/internal/peer/transport"
+	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
+	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
 func TestRunRejectsBadConfigurationAndCreatesNothing(t *testing.T) {

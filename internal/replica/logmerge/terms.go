@@ -4,8 +4,8 @@ import (
 	"context"
 	"slices"
 
-	"github.com/milvale/sidelog/internal/logstore"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
 // termTable tells the entries of one log from overwritten ones, for ascending indexes.

@@ -3,7 +3,7 @@ package raftgroup
 import (
 	"fmt"
 
-	"github.com/milvale/sidelog/internal/logstore"
+	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
 // This file holds the shortcuts that carry a commit index.

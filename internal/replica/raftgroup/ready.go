@@ -8,7 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/milvale/sidelog/internal/logstore"
+	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
 // durableState is the part of the log's state that votes and acknowledgements promise (I5).

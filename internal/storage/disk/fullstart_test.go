@@ -7,7 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/milvale/sidelog/internal/faultfs"
+	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
 // If the start went on, the WAL would keep a torn tail, for which the next start would take the store for lost.

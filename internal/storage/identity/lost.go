@@ -6,7 +6,7 @@ import (
 	"io/fs"
 	"slices"
 
-	"github.com/milvale/sidelog/internal/logstore"
+	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
 const lostNameFormat = "lost-%016x"

@@ -26,9 +26,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
-	"github.com/milvale/sidelog/internal/logstore"
-	"github.com/milvale/sidelog/internal/sidestore"
 	"github.com/milvale/sidelog/internal/storage/disk"
+	"github.com/milvale/sidelog/internal/storage/logstore"
+	"github.com/milvale/sidelog/internal/storage/sidestore"
 )
 
 const (

@@ -18,7 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/milvale/sidelog/internal/faultfs"
+	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
 func makeVoteKey(number int) []byte { return fmt.Append(nil, "vote", number) }

@@ -19,8 +19,8 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/api/codec"
-	"github.com/milvale/sidelog/internal/devcluster"
 	"github.com/milvale/sidelog/internal/server"
+	"github.com/milvale/sidelog/internal/testing/devcluster"
 )
 
 const (

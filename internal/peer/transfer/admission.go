@@ -1,0 +1,128 @@
+package transfer
+
+import (
+	"context"
+
+	"github.com/milvale/sidelog/internal/scheduler"
+	"github.com/milvale/sidelog/internal/storage/sidestore"
+)
+
+// The limits on payload bytes in memory (I8).
+const (
+	// windowChunks is how far an upload's source may run ahead of a disk or a follower.
+	windowChunks = 6
+	windowBytes  = windowChunks * sidestore.ChunkBytes
+	// The number of large payloads that move data at once, in each queue.
+	uploadWindowCount = 5
+	fetchWindowCount  = 8
+	// The minimum costs limit the number of tiny payloads, each of which also takes connections and a file.
+	minUploadCostBytes = 256 << 10
+	minFetchCostBytes  = 512 << 10
+	// streamCostBytes is the nominal cost of a snapshot or entry stream, which holds one message.
+	streamCostBytes      = 1 << 20
+	maxStreamCount       = 4
+	maxSnapshotSendCount = 16
+)
+
+// queues bound the memory of a node's transfers. A transfer costs the bytes that it
+// can have in flight. Running a few to completion has the throughput of running all
+// at once, with half their mean latency and a fraction of their memory.
+//
+// A running transfer is not preempted, so those that must never wait for a large
+// import or for catch-up have queues of their own: small uploads, and fetches for a quorum.
+type queues struct {
+	uploads, smallUploads         *scheduler.Queue
+	catchUpFetches, quorumFetches *scheduler.Queue
+	// receivedChunks orders the access to the receive pool. A permit lasts until its chunk is written.
+	receivedChunks                 *scheduler.Queue
+	snapshotFetches, snapshotSends *scheduler.Queue
+	entryFetches, entrySends       *scheduler.Queue
+}
+
+func newQueues(owner *scheduler.Scheduler, uploadBytes, receiveBytes int64) queues {
+	newQueue := func(name string, limitBytes int64) *scheduler.Queue {
+		return owner.NewQueue(scheduler.Resource{Name: name, MinBytes: limitBytes, InitialBytes: limitBytes, MaxBytes: limitBytes})
+	}
+	return queues{
+		uploads:         newQueue("uploads", uploadBytes),
+		smallUploads:    newQueue("small_uploads", uploadBytes),
+		catchUpFetches:  newQueue("catch_up_fetches", fetchWindowCount*windowBytes),
+		quorumFetches:   newQueue("quorum_fetches", fetchWindowCount*windowBytes),
+		receivedChunks:  newQueue("received_chunks", receiveBytes),
+		snapshotFetches: newQueue("snapshot_fetches", maxStreamCount*streamCostBytes),
+		snapshotSends:   newQueue("snapshot_sends", maxSnapshotSendCount*streamCostBytes),
+		entryFetches:    newQueue("entry_fetches", maxStreamCount*streamCostBytes),
+		entrySends:      newQueue("entry_sends", maxStreamCount*streamCostBytes),
+	}
+}
+
+// isSmallUpload reports whether a payload is smaller than a window. sizeBytes is -1 if it is unknown.
+func isSmallUpload(sizeBytes int64) bool { return sizeBytes >= 0 && sizeBytes < windowBytes }
+
+func getUploadClass(sizeBytes int64) scheduler.Class {
+	if sizeBytes >= 0 && sizeBytes <= sidestore.ChunkBytes {
+		return scheduler.ClassAppend
+	}
+	return scheduler.ClassImport
+}
+
+func getFetchClass(isUrgent bool) scheduler.Class {
+	if isUrgent {
+		return scheduler.ClassQuorum
+	}
+	return scheduler.ClassCatchUp
+}
+
+func getDiskPriority(class scheduler.Class) sidestore.Priority {
+	switch class {
+	case scheduler.ClassQuorum:
+		return sidestore.PriorityUrgent
+	case scheduler.ClassCatchUp:
+		return sidestore.PriorityBackground
+	default:
+		return sidestore.PriorityImport
+	}
+}
+
+// admitFetch waits for a fetch's turn. Groups share a queue equally.
+func (q *queues) admitFetch(ctx context.Context, request fetchRequest) (*scheduler.Permit, error) {
+	queue := q.catchUpFetches
+	if request.class == scheduler.ClassQuorum {
+		queue = q.quorumFetches
+	}
+	costBytes := min(max(int64(request.manifest.SizeBytes), minFetchCostBytes), windowBytes)
+	return queue.Acquire(ctx, scheduler.Request{Class: request.class, GroupID: request.groupID, CostBytes: costBytes})
+}
+
+// admission is an upload's permit, which it releases while its client is slow.
+type admission struct {
+	queue   *scheduler.Queue
+	request scheduler.Request
+	// permit is nil unless the admission is held.
+	permit *scheduler.Permit
+}
+
+// newAdmission returns an admission that is not held. Its request names no group, so the oldest upload goes
+// first. With equal shares, the uploads to a hot group would wait for those of all others until they time out.
+func (q *queues) newAdmission(sizeBytes int64) *admission {
+	if isSmallUpload(sizeBytes) {
+		return &admission{queue: q.smallUploads, request: scheduler.Request{Class: scheduler.ClassImport, CostBytes: max(sizeBytes, minUploadCostBytes)}}
+	}
+	return &admission{queue: q.uploads, request: scheduler.Request{Class: scheduler.ClassImport, CostBytes: windowBytes}}
+}
+
+// acquire waits until the admission is held.
+func (a *admission) acquire(ctx context.Context) (err error) {
+	if a.permit == nil {
+		a.permit, err = a.queue.Acquire(ctx, a.request)
+		// From now on the upload holds files and connections, so it passes those that have not started.
+		a.request.Class = scheduler.ClassAppend
+	}
+	return err
+}
+
+// release does nothing if the admission is not held.
+func (a *admission) release() {
+	a.permit.Release()
+	a.permit = nil
+}

@@ -1,0 +1,295 @@
+package transfer
+
+// An upload flows at the pace of its slowest healthy follower. A follower lags
+// while the upload waits for it alone, with a quorum of others idle. Its lag
+// shrinks as it takes chunks, and is reset when it reports that it is busy writing other
+// payloads: dropping a follower that is merely loaded would only add a fetch to
+// its load, and a later quorum might have to wait for that. At maxLag it is dropped,
+// and left out of new uploads for a while.
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/storage/disk"
+	"github.com/milvale/sidelog/internal/storage/sidestore"
+)
+
+const (
+	lagCheckInterval = 100 * time.Millisecond
+	maxLag           = 1500 * time.Millisecond
+	// maxProbationLag replaces maxLag for a follower whose exclusion has just ended.
+	maxProbationLag = 400 * time.Millisecond
+	// A follower is slow rather than busy if this node has recently written slowRateFactor times as fast.
+	slowRateFactor = 8
+	// lagCreditPerChunk sets the lowest healthy rate, 8 MiB/s.
+	lagCreditPerChunk = 125 * time.Millisecond
+	// Once a quorum has synced, Stage waits for another follower until it has
+	// shown no progress for stragglerIdleTime, and at most for maxStragglerWait.
+	stragglerIdleTime = 300 * time.Millisecond
+	maxStragglerWait  = peerTimeout
+)
+
+// fanout is the leader's side of one upload to all its followers.
+type fanout struct {
+	service    *Service
+	request    StageRequest
+	forwarders []*forwarder
+	// changed is signaled when the state of a forwarder changes.
+	changed chan struct{}
+
+	// manifest is set before the forwarders' chunk channels are closed. It stays nil if the upload fails.
+	manifest *pb.Manifest
+	endOnce  sync.Once
+	// decision, RELEASE or ABORT, is set before decided is closed.
+	decision   pb.BulkMessage_Kind
+	decided    chan struct{}
+	decideOnce sync.Once
+}
+
+// newFanout selects the followers. It starts nothing.
+func (s *Service) newFanout(request StageRequest) *fanout {
+	f := &fanout{service: s, request: request, changed: make(chan struct{}, 1), decided: make(chan struct{})}
+	for _, store := range request.Followers {
+		next := &forwarder{fanout: f, store: store, isVoter: slices.Contains(request.Voters, store)}
+		if err := s.checkFollower(store, request.Source != nil); err != nil {
+			next.setState(stateFailed, err)
+		}
+		f.forwarders = append(f.forwarders, next)
+	}
+	return f
+}
+
+// openFanout returns a fanout that a quorum has accepted; see start for payload.
+// It leaves out slow followers, unless too few of the others accept.
+func (s *Service) openFanout(ctx context.Context, request StageRequest, payload *sidestore.Payload) (*fanout, error) {
+	f := s.newFanout(request)
+	hasOmitted := f.omitSlowFollowers()
+	err := f.start(ctx, payload)
+	if err != nil && hasOmitted && ctx.Err() == nil {
+		f = s.newFanout(request)
+		err = f.start(ctx, payload)
+	}
+	return f, err
+}
+
+func (f *fanout) omitSlowFollowers() (hasOmitted bool) {
+	for _, w := range f.forwarders {
+		if err := f.service.checkSpeed(w.store); err != nil && w.getState() != stateFailed && f.hasQuorumWithout(w, func(*forwarder) bool { return true }) {
+			w.setState(stateFailed, err)
+			hasOmitted = true
+		}
+	}
+	return hasOmitted
+}
+
+// checkFollower returns the reason not to offer store a payload, if any.
+func (s *Service) checkFollower(store uint64, needsSpace bool) error {
+	switch status := s.transport.GetPeer(store); {
+	case !status.Live:
+		return api.Refusedf(api.Code_CODE_UNAVAILABLE, "%s is unreachable", s.getNodeName(store))
+	case status.Stalled:
+		return api.Refusedf(api.Code_CODE_UNAVAILABLE, "%s has a stalled disk", s.getNodeName(store))
+	case needsSpace && disk.SpaceLevel(status.Space) >= disk.SpaceImportsRefused:
+		return api.Refusedf(api.Code_CODE_DISK_FULL, "%s: %v", s.getNodeName(store), disk.ErrNoSpace)
+	}
+	return nil
+}
+
+// start runs the forwarders, and waits until a quorum has accepted. They send payload, or the chunks of pushChunk if it is nil.
+func (f *fanout) start(ctx context.Context, payload *sidestore.Payload) error {
+	if payload != nil {
+		f.endChunks(payload.Manifest())
+	}
+	for _, w := range f.forwarders {
+		if w.getState() != stateFailed {
+			w.start(payload)
+		}
+	}
+	err := f.waitForQuorum(ctx, stateAccepted)
+	if err != nil && payload != nil {
+		f.decide(pb.BulkMessage_KIND_RELEASE)
+	} else if err != nil {
+		f.cancel()
+	}
+	return err
+}
+
+// pushChunk queues chunk for every follower, and fails once no quorum is left. The caller keeps its reference.
+func (f *fanout) pushChunk(ctx context.Context, chunk *sidestore.Chunk) error {
+	for _, w := range f.forwarders {
+		if w.chunks == nil {
+			continue
+		}
+		chunk.Retain()
+		if err := f.pushToFollower(ctx, w, chunk); err != nil {
+			chunk.Release()
+			return err
+		}
+	}
+	_, err := f.checkQuorum(stateAccepted)
+	return err
+}
+
+// pushToFollower ends also if w fails, because a failed forwarder discards its chunks.
+func (f *fanout) pushToFollower(ctx context.Context, w *forwarder, chunk *sidestore.Chunk) error {
+	for {
+		select {
+		case w.chunks <- chunk:
+			w.addLag(-lagCreditPerChunk)
+			return nil
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-time.After(lagCheckInterval):
+			f.checkLag(w)
+		}
+	}
+}
+
+// checkLag accounts for one lagCheckInterval of waiting for w.
+func (f *fanout) checkLag(w *forwarder) {
+	if !f.hasQuorumWithout(w, func(other *forwarder) bool { return len(other.chunks) == 0 }) {
+		return
+	}
+	s, lagLimit := f.service, maxLag
+	if s.followers.get(w.store).isOnProbation() {
+		lagLimit = maxProbationLag
+	}
+	if err := cmp.Or(s.checkFollower(w.store, false), s.checkSpeed(w.store)); err != nil {
+		w.fail(err)
+	} else if w.addLag(lagCheckInterval) > lagLimit {
+		w.fail(fmt.Errorf("fell %v behind the other replicas", lagLimit))
+		s.excludeFollower(w.store)
+	}
+}
+
+// hasQuorumWithout reports whether the other voters that have not failed and satisfy condition are a quorum.
+func (f *fanout) hasQuorumWithout(excluded *forwarder, condition func(*forwarder) bool) bool {
+	voterCount := 0
+	for _, w := range f.forwarders {
+		if w != excluded && w.isVoter && w.getState() != stateFailed && condition(w) {
+			voterCount++
+		}
+	}
+	return voterCount >= f.request.FollowerQuorum
+}
+
+// checkQuorum reports whether a quorum has reached state, and fails if none can any more.
+func (f *fanout) checkQuorum(state forwarderState) (isReached bool, err error) {
+	if f.hasQuorumWithout(nil, func(w *forwarder) bool { return w.getState() >= state }) {
+		return true, nil
+	}
+	if f.hasQuorumWithout(nil, func(*forwarder) bool { return true }) {
+		return false, nil
+	}
+	code := api.Code_CODE_UNAVAILABLE
+	causes := []string{fmt.Sprintf("fewer than %d of %d up-to-date followers can store the payload", f.request.FollowerQuorum, len(f.request.Voters))}
+	for _, w := range f.forwarders {
+		if cause := w.getError(); w.isVoter && cause != nil {
+			causes = append(causes, cause.Message)
+			if cause.Code == api.Code_CODE_DISK_FULL {
+				code = cause.Code
+			}
+		}
+	}
+	return false, api.Refusedf(code, "%s", strings.Join(causes, "; "))
+}
+
+func (f *fanout) waitForQuorum(ctx context.Context, state forwarderState) error {
+	for {
+		if isReached, err := f.checkQuorum(state); isReached || err != nil {
+			return err
+		}
+		select {
+		case <-f.changed:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// waitForSyncs waits for a quorum and briefly for the rest. Without that, two
+// payloads could each lack a different follower and block the group's log.
+func (f *fanout) waitForSyncs(ctx context.Context) error {
+	if err := f.waitForQuorum(ctx, stateSynced); err != nil {
+		return err
+	}
+	for quorumTime := time.Now(); ; {
+		var deadline time.Time
+		for _, w := range f.forwarders {
+			if next := w.getStragglerDeadline(quorumTime); next.After(deadline) {
+				deadline = next
+			}
+		}
+		if !deadline.After(time.Now()) {
+			f.recordLateSyncs(quorumTime)
+			return nil
+		}
+		select {
+		case <-f.changed:
+		case <-time.After(time.Until(deadline)):
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// recordLateSyncs excludes the followers for which Stage keeps waiting in vain. Payloads that fit a window cause no lag.
+func (f *fanout) recordLateSyncs(quorumTime time.Time) {
+	for _, w := range f.forwarders {
+		if w.getState() >= stateSynced {
+			continue
+		}
+		if follower := f.service.followers.get(w.store); follower.recordLateSync(quorumTime) || follower.isOnProbation() {
+			f.service.excludeFollower(w.store)
+		}
+	}
+}
+
+// endChunks tells the forwarders that no chunk follows. manifest is nil if the upload failed.
+func (f *fanout) endChunks(manifest *pb.Manifest) {
+	f.endOnce.Do(func() {
+		f.manifest = manifest
+		for _, w := range f.forwarders {
+			if w.chunks != nil {
+				close(w.chunks)
+			}
+		}
+	})
+}
+
+// decide tells each follower, once it has synced, what to do with its pin.
+func (f *fanout) decide(decision pb.BulkMessage_Kind) {
+	f.decideOnce.Do(func() {
+		f.decision = decision
+		close(f.decided)
+	})
+}
+
+// cancel ends a failed upload. Followers discard an incomplete payload when their connection closes.
+func (f *fanout) cancel() {
+	f.endChunks(nil)
+	f.decide(pb.BulkMessage_KIND_ABORT)
+	if f.manifest == nil {
+		for _, w := range f.forwarders {
+			w.fail(context.Canceled)
+		}
+	}
+}
+
+func (f *fanout) listSyncedStores() []uint64 {
+	var stores []uint64
+	for _, w := range f.forwarders {
+		if w.getState() == stateSynced {
+			stores = append(stores, w.store)
+		}
+	}
+	return stores
+}

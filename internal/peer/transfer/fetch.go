@@ -1,0 +1,188 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/scheduler"
+	"github.com/milvale/sidelog/internal/storage/sidestore"
+)
+
+// errBecameUrgent ends a stream so that the next one can tell the source.
+var errBecameUrgent = errors.New("a quorum began to wait for the payload")
+
+// fetchRequest describes a payload that this node needs.
+type fetchRequest struct {
+	groupID  uint64
+	manifest *pb.Manifest
+	sources  []uint64
+	class    scheduler.Class
+}
+
+// Fetch stages a payload from any of sources, or joins a transfer of it that is
+// already running. The payload is not pinned: the caller must acquire it within
+// the store's grace period. An urgent fetch does not wait for background ones.
+// Errors are *api.Error, with CODE_NOT_FOUND if every source answered that it
+// has no undamaged copy.
+func (s *Service) Fetch(ctx context.Context, groupID uint64, manifest *pb.Manifest, sources []uint64, urgent bool) error {
+	if err := validateManifest(manifest); err != nil {
+		return api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "fetch for group %d: %v", groupID, err)
+	}
+	taskCtx, end, err := s.beginTask(ctx)
+	if err != nil {
+		return s.toRefusal(ctx, err)
+	}
+	defer end()
+	payload, err := s.obtainPayload(taskCtx, fetchRequest{groupID: groupID, manifest: manifest, sources: sources, class: getFetchClass(urgent)})
+	if err != nil {
+		return s.toRefusal(taskCtx, err)
+	}
+	payload.Unpin()
+	return nil
+}
+
+// Repair fetches the payload of a damaged reference. The store replaces the
+// damaged file when the copy is synced. Errors are as for Fetch.
+func (s *Service) Repair(ctx context.Context, reference sidestore.Reference, sources []uint64) error {
+	return s.Fetch(ctx, reference.Name.GroupID, reference.Manifest, sources, false)
+}
+
+// obtainPayload holds no admission while it waits for another transfer, and no claim while it waits for admission.
+func (s *Service) obtainPayload(ctx context.Context, request fetchRequest) (*sidestore.Payload, error) {
+	key := payloadKey{groupID: request.groupID, uploadID: string(request.manifest.UploadId)}
+	for {
+		if payload := s.files.Acquire(request.groupID, request.manifest); payload != nil {
+			return payload, nil
+		}
+		if err := s.claims.joinClaim(ctx, key, request.class); err != nil {
+			return nil, err
+		}
+		if payload := s.files.Acquire(request.groupID, request.manifest); payload != nil {
+			return payload, nil
+		}
+		permit, err := s.queues.admitFetch(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		payload, err := s.tryFetch(ctx, key, request)
+		permit.Release()
+		if !errors.Is(err, errSuperseded) {
+			return payload, err
+		}
+	}
+}
+
+// tryFetch returns errSuperseded if another transfer has the payload's claim, or takes it.
+func (s *Service) tryFetch(ctx context.Context, key payloadKey, request fetchRequest) (*sidestore.Payload, error) {
+	owner := s.claims.tryClaim(ctx, key)
+	if owner == nil {
+		return nil, errSuperseded
+	}
+	defer owner.release()
+	if payload := s.files.Acquire(request.groupID, request.manifest); payload != nil {
+		return payload, nil
+	}
+	file, err := s.createFile(owner, int64(request.manifest.SizeBytes), request.class)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.downloadChunks(owner.ctx, request, file); err != nil {
+		return nil, err
+	}
+	return file.finish(ctx, request.manifest)
+}
+
+// downloadChunks tries each source, healthy ones first, and then with peerTimeout those
+// that it left after sourceTimeout. Each continues where the last one failed.
+func (s *Service) downloadChunks(ctx context.Context, request fetchRequest, file *stagedFile) error {
+	code := api.Code_CODE_NOT_FOUND
+	causes := []string{fmt.Sprintf("no source has upload %x of group %d", request.manifest.UploadId, request.groupID)}
+	if request.class != scheduler.ClassQuorum {
+		request.sources = s.orderSourcesByLoad(request.sources)
+	}
+	sources := s.orderSources(request.sources)
+	for index, lastIndex := 0, len(sources)-1; index < len(sources); index++ {
+		store, hasFallback := sources[index], index < lastIndex
+		err := s.downloadFrom(ctx, store, request, file, getSourceTimeout(hasFallback))
+		if errors.Is(err, errBecameUrgent) {
+			err = s.downloadFrom(ctx, store, request, file, getSourceTimeout(hasFallback))
+		}
+		s.sourceTimeouts.recordResult(store, err)
+		if err == nil {
+			return nil
+		}
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		if local, ok := errors.AsType[localError](err); ok {
+			return local.error
+		}
+		if hasFallback && errors.Is(err, os.ErrDeadlineExceeded) {
+			sources = append(sources, store)
+		}
+		if answer := api.GetCode(err); answer != api.Code_CODE_NOT_FOUND && answer != api.Code_CODE_DAMAGED {
+			code = api.Code_CODE_UNAVAILABLE
+		}
+		causes = append(causes, fmt.Sprintf("from %s: %v", s.getNodeName(store), err))
+	}
+	return api.Refusedf(code, "%s", strings.Join(causes, "; "))
+}
+
+func (s *Service) downloadFrom(ctx context.Context, store uint64, request fetchRequest, file *stagedFile, timeout time.Duration) (err error) {
+	fetchCount := &s.followers.get(store).fetchCount
+	fetchCount.Add(1)
+	defer fetchCount.Add(-1)
+	firstIndex, class := int(file.chunkCount.Load()), file.getClass()
+	conn, _, err := s.openStream(ctx, store, timeout, &pb.BulkMessage{
+		Kind:       pb.BulkMessage_KIND_FETCH,
+		GroupId:    request.groupID,
+		Manifest:   request.manifest,
+		FirstChunk: uint64(firstIndex),
+		Urgent:     class == scheduler.ClassQuorum,
+	}, pb.BulkMessage_KIND_ACCEPT)
+	if err != nil {
+		return err
+	}
+	defer func() { conn.end(err == nil) }()
+	for range request.manifest.ChunkChecksums[firstIndex:] {
+		if file.getClass() != class {
+			return errBecameUrgent
+		}
+		if err := s.downloadChunk(ctx, conn, request.manifest, file, timeout); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// downloadChunk stores the next chunk of file only if it matches manifest.
+func (s *Service) downloadChunk(ctx context.Context, conn net.Conn, manifest *pb.Manifest, file *stagedFile, timeout time.Duration) error {
+	if err := conn.SetReadDeadline(time.Now().Add(timeout)); err != nil {
+		return err
+	}
+	header, err := readMessage(conn, pb.BulkMessage_KIND_CHUNK)
+	if err != nil {
+		return err
+	}
+	return s.storeChunk(ctx, conn, header, file, manifest)
+}
+
+// serveFetch is the source's side of a fetch.
+func (s *Service) serveFetch(ctx context.Context, from uint64, conn net.Conn, request *pb.BulkMessage) error {
+	payload := s.files.Acquire(request.GroupId, request.Manifest)
+	if payload == nil {
+		return api.Refusedf(api.Code_CODE_NOT_FOUND, "no undamaged copy of the payload")
+	}
+	defer payload.Unpin()
+	if err := writeMessage(conn, &pb.BulkMessage{Kind: pb.BulkMessage_KIND_ACCEPT}); err != nil {
+		return err
+	}
+	return s.sendPayload(ctx, from, conn, payload, int(request.FirstChunk), getFetchClass(request.Urgent))
+}

@@ -1,0 +1,151 @@
+package transfer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/testing/faultfs"
+)
+
+// largeBytes exceeds all windows and buffers between a leader and a follower's disk.
+const largeBytes = 24 * mib
+
+func TestFailingFollowerIsDroppedAndFetchesLater(t *testing.T) {
+	for name, rule := range map[string]faultfs.Rule{
+		"stalled write": onOperation(faultfs.OperationWrite, faultfs.Rule{Stall: true}),
+		"slow write":    onOperation(faultfs.OperationWrite, faultfs.Rule{Delay: 2 * time.Second}),
+		"failed write":  onOperation(faultfs.OperationWrite, faultfs.Rule{Error: faultfs.EIO}),
+		"stalled sync":  onOperation(faultfs.OperationSync, faultfs.Rule{Stall: true}),
+		"failed sync":   onOperation(faultfs.OperationSync, faultfs.Rule{Error: faultfs.EIO}),
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnMemnet(t, 3, nil, func(t *testing.T, c *testCluster) {
+				c.nodes[3].setFaults(t, rule)
+				data, startTime := generateData(1, largeBytes), time.Now()
+				staged := c.nodes[1].mustStage(t, c.buildRequest(1, 1, data))
+				require.Equal(t, []uint64{2}, staged.Stores())
+				require.Less(t, time.Since(startTime), 2*maxLag)
+
+				c.nodes[3].setFaults(t)
+				require.NoError(t, c.nodes[3].Fetch(t.Context(), testGroupID, staged.Manifest(), []uint64{1, 2, 3}, false))
+				c.nodes[3].requirePayload(t, staged.Manifest(), data)
+				staged.Release()
+				advanceTime(afterGracePeriod)
+				c.requireNothingLeft(t)
+			})
+		})
+	}
+}
+
+func TestDroppedFollowerDelaysNoLaterUploadAndIsTriedAgain(t *testing.T) {
+	runOnMemnet(t, 3, nil, func(t *testing.T, c *testCluster) {
+		c.nodes[3].setFaults(t, onOperation(faultfs.OperationWrite, faultfs.Rule{Stall: true}))
+		c.nodes[1].mustStage(t, c.buildRequest(1, 1, make([]byte, largeBytes)))
+		startTime := time.Now()
+		c.nodes[1].mustStage(t, c.buildRequest(1, 2, make([]byte, mib)))
+		require.Less(t, time.Since(startTime), stragglerIdleTime)
+
+		c.nodes[3].setFaults(t)
+		advanceTime(exclusionTime)
+		require.Equal(t, []uint64{2, 3}, c.nodes[1].mustStage(t, c.buildRequest(1, 3, make([]byte, mib))).Stores())
+	})
+}
+
+func TestSlowerHealthyFollowerSetsThePace(t *testing.T) {
+	runOnMemnet(t, 3, nil, func(t *testing.T, c *testCluster) {
+		c.nodes[3].setFaults(t, onOperation(faultfs.OperationWrite, faultfs.Rule{Delay: 70 * time.Millisecond}))
+		require.Equal(t, []uint64{2, 3}, c.nodes[1].mustStage(t, c.buildRequest(1, 1, make([]byte, largeBytes))).Stores())
+	})
+}
+
+func TestFollowerThatTheQuorumNeedsIsWaitedFor(t *testing.T) {
+	runOnMemnet(t, 3, nil, func(t *testing.T, c *testCluster) {
+		c.nodes[3].setFaults(t, onOperation(faultfs.OperationWrite, faultfs.Rule{Delay: 3 * maxLag, Count: 1}))
+		request := c.buildRequest(1, 1, make([]byte, largeBytes))
+		request.Voters = []uint64{3}
+		require.Equal(t, []uint64{2, 3}, c.nodes[1].mustStage(t, request).Stores())
+
+		c.nodes[3].setFaults(t, onOperation(faultfs.OperationWrite, faultfs.Rule{Stall: true}))
+		request = c.buildRequest(1, 2, make([]byte, largeBytes))
+		request.Voters = []uint64{3}
+		_, err := c.nodes[1].Stage(t.Context(), request)
+		requireRefusal(t, err, api.Code_CODE_UNAVAILABLE, "forward to node host3")
+	})
+}
+
+func TestPartitionDuringAnUpload(t *testing.T) {
+	runOnMemnet(t, 3, nil, func(t *testing.T, c *testCluster) {
+		data := generateData(1, 20*mib)
+		upload := c.nodes[1].startUpload(t.Context(), t, c.buildRequest(1, 1, data))
+		upload.send(t, data[:2*mib])
+		c.network.Partition("host1", "host3")
+		staged := upload.finish(t, data[2*mib:])
+		require.Equal(t, []uint64{2}, staged.Stores())
+		staged.Abort()
+
+		upload = c.nodes[1].startUpload(t.Context(), t, c.buildRequest(1, 2, data))
+		upload.send(t, data[:2*mib])
+		c.network.PartitionOneWay("host2", "host1")
+		go func() { _, _ = upload.client.Write(data[2*mib:]); _ = upload.client.Close() }()
+		requireRefusal(t, (<-upload.result).err, api.Code_CODE_UNAVAILABLE, "fewer than 1 of 2")
+		require.NoError(t, upload.client.Close())
+
+		_, err := c.nodes[1].Stage(t.Context(), c.buildRequest(1, 3, data))
+		requireRefusal(t, err, api.Code_CODE_UNAVAILABLE, "node host2 is unreachable; node host3 is unreachable")
+		advanceTime(afterGracePeriod)
+		c.requireNothingLeft(t)
+	})
+}
+
+func TestFullDisks(t *testing.T) {
+	const smallDiskBytes = 20 * mib
+	data := make([]byte, largeBytes)
+	t.Run("one follower", func(t *testing.T) {
+		runOnMemnet(t, 3, map[uint64]int64{3: smallDiskBytes}, func(t *testing.T, c *testCluster) {
+			require.Equal(t, []uint64{2}, c.nodes[1].mustStage(t, c.buildRequest(1, 1, data)).Stores())
+		})
+	})
+	for expected, limits := range map[string]map[uint64]int64{
+		"node host1": {1: smallDiskBytes},
+		"node host3": {2: smallDiskBytes, 3: smallDiskBytes},
+	} {
+		t.Run(expected, func(t *testing.T) {
+			runOnMemnet(t, 3, limits, func(t *testing.T, c *testCluster) {
+				request := c.buildRequest(1, 1, data)
+				request.OnAdmitted = func() { t.Error("the client was asked for data that has no space") }
+				_, err := c.nodes[1].Stage(t.Context(), request)
+				requireRefusal(t, err, api.Code_CODE_DISK_FULL, expected)
+				c.requireNothingLeft(t)
+
+				request = c.buildRequest(1, 2, data)
+				request.SizeBytes = -1
+				_, err = c.nodes[1].Stage(t.Context(), request)
+				requireRefusal(t, err, api.Code_CODE_DISK_FULL, expected)
+				c.requireNothingLeft(t)
+			})
+		})
+	}
+}
+
+func TestStalledFollowerKeepsNoAbandonedUpload(t *testing.T) {
+	for _, operation := range []faultfs.Operation{faultfs.OperationWrite, faultfs.OperationSync} {
+		t.Run(string(operation), func(t *testing.T) {
+			runOnMemnet(t, 3, nil, func(t *testing.T, c *testCluster) {
+				c.nodes[3].setFaults(t, onOperation(operation, faultfs.Rule{Stall: true}))
+				data := make([]byte, 8*mib)
+				for uploadNumber := range uint64(12) {
+					c.nodes[1].mustStage(t, c.buildRequest(1, uploadNumber, data)).Abort()
+					advanceTime(2 * exclusionTime)
+				}
+				advanceTime(2 * time.Minute)
+				require.Zero(t, len(c.nodes[3].claims.claims))
+				c.nodes[3].setFaults(t)
+				advanceTime(afterGracePeriod)
+				c.requireNothingLeft(t)
+			})
+		})
+	}
+}

@@ -1,0 +1,133 @@
+package logstore
+
+import (
+	"path"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/internal/storage/disk"
+	"github.com/milvale/sidelog/internal/testing/faultfs"
+)
+
+// smallSegmentsDiskBytes gives segments of four pages.
+const smallSegmentsDiskBytes = 64 * 16 << 10
+
+// interleavedLogs fills three segments, each with entries of both groups.
+const interleavedLogs = `
+	open
+	create g2
+	create g3
+	append g2 index=2 term=2 @a 3000
+	append g3 index=2 term=2 100
+	commit
+	append g2 index=4 term=2 9000
+	append g3 index=3 term=2 200 @b
+	commit
+	append g2 index=5 term=2 9000
+	append g3 index=5 term=2 300
+	commit`
+
+// Each scenario must contain the expected operation on a segment with that extension.
+var segmentScenarios = []struct {
+	name, setup, script string
+	expectedOperation   faultfs.Operation
+	expectedExtension   string
+}{
+	{"new segments", interleavedLogs, `
+		append g2 index=6 term=2 9000
+		commit
+		append g3 index=6 term=2 40000 @c
+		commit`, faultfs.OperationCreate, ".log"},
+	{"checkpoints of an overwrite and a snapshot", interleavedLogs, `
+		checkpoint
+		append g2 index=4 term=3 10 20 30
+		snapshot g3 index=3 term=3
+		append g3 index=4 term=3 50
+		commit
+		checkpoint
+		append g2 index=5 term=4 9000
+		commit
+		close
+		open
+		checkpoint`, faultfs.OperationCreate, ".log"},
+	{"rewrite and removal", interleavedLogs, `
+		truncate g2 before=4
+		commit
+		compact
+		truncate g3 before=2
+		commit
+		compact`, faultfs.OperationRemove, ".data"},
+	{"reuse of a segment with frames of the same size", interleavedLogs + `
+		truncate g2 before=4
+		truncate g3 before=4
+		commit
+		checkpoint`, `
+		append g2 index=6 term=2 9000
+		commit
+		vote g3 term=3
+		commit
+		append g2 index=7 term=2 9000
+		commit`, faultfs.OperationRename, ".log"},
+	{"restart with a torn frame before a new segment", interleavedLogs + `
+		kill`, `
+		open
+		append g2 index=6 term=2 9000
+		commit
+		kill
+		open`, faultfs.OperationCreate, ".log"},
+	{"switch from format 1", "format1\n" + interleavedLogs, `
+		format2
+		append g2 index=6 term=2 10 @c
+		append g3 index=4 term=3 20
+		commit
+		truncate g2 before=2
+		commit
+		checkpoint
+		append g2 index=5 term=3 -
+		truncate g3 before=3
+		commit
+		compact`, faultfs.OperationCreate, ".log"},
+	{"start on format 1", "format1\n" + interleavedLogs + "\nkill\nformat2", `
+		open
+		remove g3
+		append g2 index=6 term=2 10
+		commit`, faultfs.OperationCreate, ".log"},
+}
+
+func TestPowerLossAtEveryOperationOnSegments(t *testing.T) {
+	skipEnumerationInRaceBuild(t)
+	t.Parallel()
+	for _, scenario := range segmentScenarios {
+		t.Run(scenario.name, func(t *testing.T) {
+			t.Parallel()
+			n := newTestNode(t, vfs.NewMem(), 1)
+			n.maxMainBytes, n.crashImageCount = smallSegmentsDiskBytes, *imagesPerCrashPoint
+			n.runScript(scenario.setup)
+			n.fs.StartTrace()
+			n.enumerateCrashPoints("", scenario.script)
+			for _, event := range n.fs.TakeTrace() {
+				if event.Operation == scenario.expectedOperation && path.Ext(event.Path) == scenario.expectedExtension &&
+					strings.HasPrefix(path.Base(event.Path), disk.SegmentPrefix) {
+					return
+				}
+			}
+			require.Fail(t, "the scenario lacks its operation")
+		})
+	}
+}
+
+func TestPowerLossAtEveryOperationInFormat1(t *testing.T) {
+	skipEnumerationInRaceBuild(t)
+	t.Parallel()
+	for _, scenario := range crashScenarios {
+		t.Run(scenario.name, func(t *testing.T) {
+			t.Parallel()
+			n := newTestNode(t, vfs.NewMem(), 1)
+			n.crashImageCount = *imagesPerCrashPoint
+			n.enumerateCrashPoints("format1\n"+scenario.setup, scenario.script)
+		})
+	}
+}

@@ -1,0 +1,92 @@
+package logstore
+
+import (
+	"path"
+	"testing"
+	"testing/synctest"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/internal/testing/faultfs"
+)
+
+// In these scenarios the side store overwrites or shortens dropped files.
+var spareScenarios = []struct {
+	name, setup, script         string
+	reuseCount, truncationCount int
+}{
+	{"shorter and longer payloads of another group", logWithImports, `
+		upload g2
+		truncate g2 before=5
+		commit
+		append g3 index=4 term=2 @d:4500 @e:20000
+		commit
+		close`, 2, 1},
+	{"the name of an overwritten spare returns", logWithImports, `
+		upload g2
+		append g2 index=5 term=3 -
+		commit
+		append g2 index=5 term=2 @d:6000
+		commit
+		append g2 index=5 term=3 -
+		commit
+		append g2 index=5 term=2 @b @c
+		commit
+		close`, 2, 1},
+	{"a spare shares its inode with a referenced file", logWithImports, `
+		upload g2
+		append g2 index=7 term=2 @a
+		clone g3 @b:6000 from=2
+		append g2 index=8 term=2 @b:6000
+		append g3 index=4 term=2 @b:6000
+		commit
+		unpin
+		remove g2
+		commit
+		append g3 index=5 term=2 @d @e @f @h
+		commit
+		close`, 3, 0},
+	{"kill between the overwrite and the link", logWithImports + `
+		upload g2
+		truncate g2 before=1
+		commit
+		pin g3 @d:6000
+		kill`, `
+		open
+		append g3 index=4 term=2 @d:6000
+		commit`, 1, 0},
+	{"a large file is freed in steps", `
+		open
+		create g2
+		append g2 index=2 term=2 @a:4200000
+		commit`, `
+		truncate g2 before=1
+		commit`, 0, 1},
+}
+
+func TestPowerLossAtEveryOperationOnSpares(t *testing.T) {
+	skipEnumerationInRaceBuild(t)
+	t.Parallel()
+	for _, scenario := range spareScenarios {
+		t.Run(scenario.name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				n := newTestNode(t, vfs.NewMem(), 1)
+				n.maxSideBytes = 0
+				n.fs.StartTrace()
+				n.enumerateCrashPoints(scenario.setup, scenario.script)
+				var reuseCount, truncationCount int
+				for _, event := range n.fs.TakeTrace() {
+					if event.Operation == faultfs.OperationRename && path.Ext(event.NewPath) == ".staged" {
+						reuseCount++
+					} else if event.Operation == faultfs.OperationTruncate {
+						truncationCount++
+					}
+				}
+				require.Equal(t, scenario.reuseCount, reuseCount, "reused files")
+				require.Equal(t, scenario.truncationCount, truncationCount, "shortened files")
+			})
+		})
+	}
+}

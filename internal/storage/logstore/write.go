@@ -1,0 +1,276 @@
+package logstore
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/storage/sidestore"
+)
+
+// maxPointDeletes is the longest run of entries that is deleted key by key.
+// Every range deletion slows all reads of its memtable, so short runs avoid it.
+const maxPointDeletes = 256
+
+// Write is an ordered list of changes that become durable together (I3). A Log
+// produces the writes of a replica. The zero value is an empty write that
+// belongs to no group.
+type Write struct {
+	groupID    uint64
+	operations []operation
+	// firstOperation spares most writes a second allocation.
+	firstOperation [1]operation
+	// links holds a pin on each payload until the payload is linked.
+	links []sidestore.Link
+	// files corresponds to links. A batch references nothing else (I1).
+	files    []sidestore.DurableFile
+	released []sidestore.FileName
+	keys     []*pb.KeyRecord
+	// conditional holds the changes of a background scan, which may be outdated by the time they commit.
+	conditional []conditionalOperation
+	// sizeBytes estimates the memory that the write keeps alive.
+	sizeBytes int
+	// droppedBytes estimates the bytes in Pebble that the write deletes or overwrites.
+	droppedBytes int
+	// readyTime, if set, is when the write began to wait for its batch.
+	readyTime time.Time
+	// OnDurable, if set, is called by the committing goroutine. It must not block.
+	OnDurable func()
+}
+
+type operationKind uint8
+
+const (
+	operationSet operationKind = iota
+	operationDelete
+	operationDeleteRange // value is the end key
+	operationSetEntry
+	operationDeleteEntries
+	operationSetReference
+)
+
+type operation struct {
+	kind       operationKind
+	key, value []byte
+	entry      *Entry
+	// first and last bound operationDeleteEntries. For operationSetReference, first indexes Write.files.
+	first, last uint64
+	// droppedBytes estimates the size of the entries of operationDeleteEntries.
+	droppedBytes int
+}
+
+// conditionalOperation is an operationSet or operationDelete that takes effect
+// only if conditionKey still has expectedValue.
+type conditionalOperation struct {
+	operation
+	conditionKey, expectedValue []byte
+}
+
+// GroupID returns the group that the write changes, or 0.
+func (w *Write) GroupID() uint64 { return w.groupID }
+
+// SetValue saves a value of the node under name.
+func (w *Write) SetValue(name string, value []byte) {
+	w.add(operation{kind: operationSet, key: makeValueKey(name), value: value})
+}
+
+// NewBarrier returns an empty write that completes after the group's earlier writes.
+func NewBarrier(groupID uint64) *Write { return &Write{groupID: groupID} }
+
+// NewTombstone returns a write which records that the group's replicas up to
+// replicaID must never exist on this store again.
+func NewTombstone(groupID, replicaID uint64) *Write {
+	w := &Write{groupID: groupID}
+	w.setTombstone(replicaID)
+	return w
+}
+
+func (w *Write) setTombstone(replicaID uint64) {
+	w.add(operation{kind: operationSet, key: makeKey(prefixTombstone, w.groupID), value: appendUint64s(nil, replicaID)})
+}
+
+func (w *Write) add(op operation) {
+	const operationBytes = 256
+	w.operations = append(w.operations, op)
+	w.sizeBytes += operationBytes + len(op.value)
+}
+
+// setMessage returns the encoded message.
+func (w *Write) setMessage(key []byte, message interface{ MarshalVT() ([]byte, error) }) []byte {
+	value, err := message.MarshalVT()
+	if err != nil {
+		panic(fmt.Sprintf("encode value of key %x: %v", key, err))
+	}
+	w.add(operation{kind: operationSet, key: key, value: value})
+	return value
+}
+
+func (w *Write) deleteGroupRange(prefix byte) {
+	bounds := makeGroupBounds(prefix, w.groupID)
+	w.add(operation{kind: operationDeleteRange, key: bounds.LowerBound, value: bounds.UpperBound})
+}
+
+// Commit makes writes durable, in order and atomically, with one directory sync
+// and one WAL sync. After an error the store accepts no more writes.
+func (s *Store) Commit(writes ...*Write) error {
+	if err := s.linkFiles(writes); err != nil {
+		return err
+	}
+	return s.commitLinked(writes)
+}
+
+// linkFiles gives the writes' payloads their durable names (I1).
+func (s *Store) linkFiles(writes []*Write) error {
+	var links []sidestore.Link
+	for _, write := range writes {
+		links = append(links, write.links...)
+	}
+	if len(links) == 0 {
+		return nil
+	}
+	files, err := s.config.Files.Link(links)
+	if err != nil {
+		return s.fail(fmt.Errorf("link %d side files: %w", len(links), err))
+	}
+	for _, write := range writes {
+		write.files, files = files[:len(write.links)], files[len(write.links):]
+	}
+	for _, link := range links {
+		link.Payload.Unpin()
+	}
+	return nil
+}
+
+func (s *Store) commitLinked(writes []*Write) error {
+	changesLog := false
+	for _, write := range writes {
+		changesLog = changesLog || write.groupID != 0
+	}
+	if err := s.commitBatch(writes, changesLog); err != nil {
+		return err
+	}
+	for _, write := range writes {
+		if write.droppedBytes > 0 {
+			s.droppedBytes.Add(int64(write.droppedBytes))
+		}
+		// I2: a crash here leaves uncounted orphans, which recovery deletes.
+		if len(write.released) > 0 {
+			s.config.Files.Release(write.released)
+		}
+		if write.OnDurable != nil {
+			write.OnDurable()
+		}
+	}
+	return nil
+}
+
+// commitBatch commits one synced batch. A batch that only saves witnesses does
+// not advance the stamp, or idle peers would witness each other forever.
+func (s *Store) commitBatch(writes []*Write, advanceStamp bool) error {
+	if err := s.getFailure(); err != nil {
+		return err
+	}
+	if err := s.activateSegments(); err != nil {
+		return s.fail(fmt.Errorf("start the segment log: %w", err))
+	}
+	batch := s.batch
+	batch.Reset()
+	for _, write := range writes {
+		if err := s.encodeConditional(batch, write); err != nil {
+			return s.fail(err)
+		}
+	}
+	for _, write := range writes {
+		if err := s.encodeWrite(write); err != nil {
+			return s.fail(err)
+		}
+	}
+	s.history.saveWitnesses(batch)
+	syncCount := s.history.syncCount.Load()
+	if advanceStamp {
+		syncCount++
+		_ = batch.Set(makeKey(prefixBoot, s.config.BootID), appendUint64s(nil, syncCount), nil)
+	}
+	if batch.Empty() {
+		return nil
+	}
+	if err := errors.Join(s.syncBatch(), s.getFailure()); err != nil {
+		return s.fail(fmt.Errorf("sync main store: %w", err))
+	}
+	s.history.syncCount.Store(syncCount)
+	return nil
+}
+
+func (s *Store) syncBatch() error {
+	if s.segments.IsActive() {
+		return s.segments.Commit(&s.frame, s.batch)
+	}
+	if err := s.db.ApplyNoSyncWait(s.batch, pebble.Sync); err != nil {
+		return err
+	}
+	return s.batch.SyncWait()
+}
+
+// encodeConditional runs before the batch's other writes, which may change the same keys.
+func (s *Store) encodeConditional(batch *pebble.Batch, write *Write) error {
+	for _, op := range write.conditional {
+		value, err := getValue(s.db, op.conditionKey)
+		switch {
+		case err != nil:
+			return err
+		case !bytes.Equal(value, op.expectedValue):
+		case op.kind == operationDelete:
+			_ = batch.Delete(op.key, nil)
+			write.droppedBytes += len(op.key) + len(value)
+		default:
+			_ = batch.Set(op.key, op.value, nil)
+		}
+	}
+	return nil
+}
+
+// encodeWrite ignores the errors of Pebble's batch methods, which only an indexed batch returns.
+func (s *Store) encodeWrite(write *Write) error {
+	batch := s.batch
+	for i := range write.operations {
+		switch op := &write.operations[i]; op.kind {
+		case operationSet:
+			_ = batch.Set(op.key, op.value, nil)
+		case operationDelete:
+			_ = batch.Delete(op.key, nil)
+		case operationDeleteRange:
+			_ = batch.DeleteRange(op.key, op.value, nil)
+		case operationSetEntry:
+			s.addEntry(write.groupID, op.entry)
+		case operationDeleteEntries:
+			pebbleCount, err := s.dropEntries(write.groupID, op.first, op.last)
+			if err != nil {
+				return err
+			}
+			write.droppedBytes += int(float64(op.droppedBytes) * float64(pebbleCount) / float64(op.last-op.first+1))
+		case operationSetReference:
+			name := write.files[op.first].Name()
+			_ = batch.Set(makeKey(prefixReference, name.GroupID, name.Index), append(appendUint64s(nil, name.Term), op.value...), nil)
+		}
+	}
+	return nil
+}
+
+const entryKeyBytes = 1 + 8 + 8
+
+func encodeEntryDeletion(batch *pebble.Batch, groupID, first, last uint64) {
+	if last-first >= maxPointDeletes {
+		bounds := makeEntryBounds(groupID, first, last)
+		_ = batch.DeleteRange(bounds.LowerBound, bounds.UpperBound, nil)
+		return
+	}
+	for index := first; index <= last; index++ {
+		op := batch.DeleteDeferred(entryKeyBytes)
+		appendUint64s(append(op.Key[:0], prefixEntry), groupID, index)
+		_ = op.Finish()
+	}
+}

@@ -1,0 +1,173 @@
+package bench
+
+import (
+	"context"
+	"io"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/testing/bench/workload"
+	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
+)
+
+func TestMain(m *testing.M) { devtest.Main(m) }
+
+func newLightConfig(t *testing.T) Config {
+	config := NewConfig()
+	config.Binary, config.Directory = devtest.GetBinary(t), t.TempDir()
+	config.GroupCount, config.SmallRate, config.ImportsInFlight, config.ImportRateMiB = 12, 500, 4, 8
+	config.MinImportBytes, config.MaxImportBytes = 128<<10, workload.Mebibyte
+	config.WarmUp, config.SmallOnly, config.Ramp, config.Duration = 0, time.Second, 0, 3*time.Second
+	config.ReadBackShare, config.Retention, config.ProbeDuration = 0.5, 0, 0
+	return config
+}
+
+func requireEmptyDirectory(t *testing.T, directory string) {
+	entries, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	require.Empty(t, entries)
+}
+
+func TestRunSurvivesFaults(t *testing.T) {
+	for name, fault := range map[string]FaultConfig{
+		"kill of a leader":        {Kind: FaultKill},
+		"power loss of all nodes": {Kind: FaultPowerLoss, NodeIndexes: []int{0, 1, 2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			config := newLightConfig(t)
+			fault.At, fault.Duration = time.Second, time.Second
+			config.Fault, config.Duration = fault, 4*time.Second
+			report, err := Run(t.Context(), config)
+			require.NoError(t, err)
+			require.Empty(t, report.Checks.Errors)
+			require.Equal(t, 3, report.Checks.FsckNodeCount)
+			require.EqualValues(t, 3*config.GroupCount, report.Checks.ReplicaCount)
+			require.Positive(t, report.Checks.RecordCount)
+			require.Positive(t, report.Fault.LedGroupCount)
+			require.Len(t, report.Fault.Nodes, max(len(fault.NodeIndexes), 1))
+			requireEmptyDirectory(t, config.Directory)
+		})
+	}
+}
+
+func TestDestroyedNodeIsRebuilt(t *testing.T) {
+	t.Parallel()
+	report := runBenchCommand(t, "--fault destroy --fault-at 2s --fault-duration 0s --import-rate 8 --retention 1h")
+	require.Positive(t, report.Fault.RebuiltBytes)
+	require.Positive(t, report.Fault.MaxLeadershipMoves)
+	require.EqualValues(t, 3*report.Config.GroupCount, report.Checks.ReplicaCount)
+}
+
+func TestOngoingFaultsDelayWrites(t *testing.T) {
+	t.Parallel()
+	for kind, minWait := range map[string]workload.Milliseconds{"delay": 100, "stall": 500} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			report := runBenchCommand(t, "--nodes 3 --import-rate 8 --fault "+kind)
+			require.GreaterOrEqual(t, report.Fault.MaxUnwritable, minWait)
+			require.Equal(t, 3, report.Checks.FsckNodeCount)
+		})
+	}
+}
+
+func TestClientsShareAClusterAndDeleteOnlyTheirGroups(t *testing.T) {
+	cluster := devtest.StartCluster(t, devcluster.Config{NodeCount: 5})
+	c, err := client.New(client.Config{Addresses: cluster.Addresses()})
+	require.NoError(t, err)
+	defer c.Close()
+	_, err = c.CreateGroup(t.Context(), "bench-of-a-user", 3)
+	require.NoError(t, err)
+
+	config := newLightConfig(t)
+	config.Addresses, config.FiveReplicaShare = cluster.Addresses(), 0.25
+	config.ClientCount, config.StartAt = 2, time.Now().Add(5*time.Second)
+	parts := make([]Measurements, config.ClientCount)
+	var clients errgroup.Group
+	for index := range parts {
+		clientConfig := config
+		clientConfig.ClientIndex = index
+		clients.Go(func() error {
+			report, err := Run(t.Context(), clientConfig)
+			if err == nil {
+				parts[index] = roundTripThroughFile(t, report.Measurements)
+			}
+			return err
+		})
+	}
+	require.NoError(t, clients.Wait())
+	report, err := Merge(parts)
+	require.NoError(t, err)
+	require.Empty(t, report.Checks.Errors)
+	require.EqualValues(t, 9*3+3*5, report.Checks.ReplicaCount)
+	require.Positive(t, report.ImportMiBPerSecond)
+	require.Positive(t, report.Checks.TruncationCount)
+
+	routes, err := c.ListGroups(t.Context(), "bench")
+	require.NoError(t, err)
+	require.Len(t, routes, 1)
+	require.Equal(t, "bench-of-a-user", routes[0].Group)
+}
+
+// cancelingWriter calls cancel when the load is about to start.
+type cancelingWriter struct{ cancel func() }
+
+func (w cancelingWriter) Write(line []byte) (int, error) {
+	if strings.HasPrefix(string(line), "running the load") {
+		w.cancel()
+	}
+	return io.Discard.Write(line)
+}
+
+func TestCanceledRunDeletesItsData(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	config := newLightConfig(t)
+	config.Duration, config.Progress = time.Hour, cancelingWriter{cancel}
+	_, err := Run(ctx, config)
+	require.ErrorIs(t, err, context.Canceled)
+	requireEmptyDirectory(t, config.Directory)
+}
+
+func TestRunWithBatchesConsumersAndLeaderReads(t *testing.T) {
+	config := newLightConfig(t)
+	config.BatchRecordBytes, config.ConsumerCount, config.LeaderReadRate = 4000, 2, 100
+	config.Idle, config.SmallOnly, config.Duration = time.Second, 0, 2*time.Second
+	config.SmallBytes, config.MeanSmallBytes = 300, 1024
+	report, err := Run(t.Context(), config)
+	require.NoError(t, err)
+	require.Empty(t, report.Checks.Errors)
+	require.Equal(t, "idle", report.Timeline[0].Phase)
+	require.Positive(t, report.IdleP99)
+	require.Positive(t, report.ImportMiBPerSecond)
+	require.Positive(t, report.ConsumerMiBPerSecond)
+	require.Positive(t, report.LeaderReadsPerSecond)
+	require.Positive(t, report.Checks.TruncationCount)
+	require.Zero(t, report.Checks.ReadErrorCount)
+}
+
+func TestMixedLoadReportsEachSizeClass(t *testing.T) {
+	t.Parallel()
+	report := runBenchCommand(t, "--mixed --import-rate 8 --medium-rate 20 --burst-rate 1000 --leader-read-rate 50")
+	require.Positive(t, report.SmallPerSecond)
+	require.Positive(t, report.MediumMiBPerSecond)
+	require.Positive(t, report.ImportMiBPerSecond)
+	require.Positive(t, report.ConsumerMiBPerSecond)
+	require.Positive(t, report.SlowConsumerMiBPerSecond)
+}
+
+func TestRunWithTLS(t *testing.T) {
+	config := newLightConfig(t)
+	config.GenerateTLS = true
+	report, err := Run(t.Context(), config)
+	require.NoError(t, err)
+	require.Empty(t, report.Checks.Errors)
+	require.Positive(t, report.Checks.RecordCount)
+	requireEmptyDirectory(t, config.Directory)
+}

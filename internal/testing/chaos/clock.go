@@ -1,0 +1,38 @@
+package chaos
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/milvale/sidelog/internal/testing/faultfs"
+)
+
+const (
+	day = 24 * time.Hour
+	// maxRecordAge is the groups' max_age. No run reaches it, so any expiry is a violation.
+	maxRecordAge = 7 * day
+)
+
+// injectClockJump makes the target's clock the only wrong one (I9). It stays wrong
+// during the following episodes, until the next jump or the target's restart.
+func (e *episode) injectClockJump(ctx context.Context) error {
+	offset := chooseOne(e.random, maxRecordAge+day, 100*365*day, -maxRecordAge-day, -40*365*day)
+	e.logEvent("  the clock is off by %v", offset)
+	for _, m := range e.others {
+		if err := m.setClockOffset(ctx, 0); err != nil {
+			return err
+		}
+	}
+	if err := e.target.setClockOffset(ctx, offset); err != nil {
+		return err
+	}
+	return e.holdFault(ctx, maxFaultDuration)
+}
+
+func (m *member) setClockOffset(ctx context.Context, offset time.Duration) error {
+	if err := faultfs.NewControl(m.Address).SetClockOffset(ctx, offset); err != nil {
+		return fmt.Errorf("set the clock offset of node %d to %v: %w", m.Index, offset, err)
+	}
+	return nil
+}

@@ -1,0 +1,213 @@
+package chaos
+
+// These faults flip bits and make blocks unreadable on all nodes at once (I13).
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/testing/diskdamage"
+	"github.com/milvale/sidelog/internal/testing/faultfs"
+	"github.com/milvale/sidelog/internal/testing/history"
+	"github.com/milvale/sidelog/internal/wakeup"
+)
+
+// finalFaultName is the fault that the cluster need not survive. It follows the final checks.
+const finalFaultName = "file-damage-all"
+
+// damageDisks makes damageCount attempts on each of members, and pauses the running ones meanwhile.
+// Only the voters of routes count as holders of an intact copy.
+func (r *runner) damageDisks(ctx context.Context, injector *diskdamage.Injector, random *rand.Rand, members []*member, damageCount int, routes []*api.Route) (err error) {
+	disks := make([]diskdamage.Disk, len(members))
+	for index, m := range members {
+		disks[index] = diskdamage.Disk{
+			Name: fmt.Sprintf("store %016x", m.storeID), FS: vfs.Default, Directory: m.Directory, IsRunning: m.IsRunning(), DamageCount: damageCount,
+			HasReplica: func(groupID uint64) bool {
+				return len(r.members) == 3 || slices.ContainsFunc(routes, func(route *api.Route) bool {
+					return route.GroupId == groupID && slices.Contains(route.Replicas, m.Advertise)
+				})
+			},
+		}
+		if disks[index].IsRunning {
+			err = errors.Join(err, m.Pause())
+		}
+	}
+	damages, injectError := injector.Inject(random, disks)
+	for index, m := range members {
+		if disks[index].IsRunning {
+			err = errors.Join(err, m.Resume())
+		}
+	}
+	for index, own := range damages {
+		err = errors.Join(err, r.applyDamage(ctx, members[index], disks[index].IsRunning, own))
+	}
+	return errors.Join(err, injectError)
+}
+
+// applyDamage counts damages, and passes the bad blocks to the node or keeps them for its start.
+func (r *runner) applyDamage(ctx context.Context, m *member, isRunning bool, damages []diskdamage.Damage) error {
+	// A running node may have written to an unused tail by now.
+	damages = slices.DeleteFunc(damages, func(d diskdamage.Damage) bool {
+		return isRunning && d.IsUnreadable && d.Kind == diskdamage.KindUnusedTail
+	})
+	for _, damage := range damages {
+		r.logEvent("  %v", damage)
+		r.report.update(func() { r.report.DamageCounts[damage.GetLabel()]++ })
+	}
+	if isRunning {
+		return faultfs.NewControl(m.Address).AddBadBlocks(ctx, diskdamage.ListBadBlocks(damages))
+	}
+	m.BadBlocks = diskdamage.ListBadBlocks(damages)
+	return nil
+}
+
+func (e *episode) injectRecordDamage(ctx context.Context) error {
+	return e.damageRecords(ctx, false)
+}
+
+func (e *episode) injectRecordDamageDuringRebuild(ctx context.Context) error {
+	return e.damageRecords(ctx, true)
+}
+
+// damageRecords sets isDamaged on no node that keeps its disk, so each of them must keep its store and its process.
+func (e *episode) damageRecords(ctx context.Context, wipesTarget bool) error {
+	routes, err := e.listSettledRoutes(ctx)
+	if err != nil {
+		return err
+	}
+	members := append([]*member{e.target}, e.others...)
+	stoppedCount, damaged := chooseOne(e.random, 0, 1, 2, len(members)), members
+	if wipesTarget {
+		stoppedCount, damaged = max(stoppedCount, 1), e.others
+	}
+	return runSteps(
+		func() error {
+			return e.runOnEach(members[:stoppedCount], func(own *episode) error { return runSteps(own.target.kill, own.target.checkCrashImage) })
+		},
+		func() error {
+			if !wipesTarget {
+				return nil
+			}
+			e.target.isDamaged = true
+			return os.RemoveAll(e.target.Directory)
+		},
+		func() error {
+			return e.damageDisks(ctx, e.recordInjector, forkRandom(e.random), damaged, chooseOne(e.random, 16, 80), routes)
+		},
+		func() error {
+			return e.runOnEach(members[:stoppedCount], func(own *episode) error { return own.target.start(ctx) })
+		},
+		func() error {
+			return errors.Join(e.checkRecordsAreReadable(ctx), e.checkAllRunning(), e.checkStoreIDs(ctx))
+		},
+	)
+}
+
+// listSettledRoutes omits the groups that may be about to remove a voter, which could hold the last intact copy.
+func (r *runner) listSettledRoutes(ctx context.Context) ([]*api.Route, error) {
+	ctx, cancel := context.WithTimeout(ctx, livenessTimeout)
+	defer cancel()
+	routes, err := r.workload.client.ListGroups(ctx, "")
+	wasResized := r.report.FaultCounts["resize"]+r.report.FaultCounts["drain"] > 0
+	return slices.DeleteFunc(routes, func(route *api.Route) bool {
+		return len(route.Replicas) != 3 && (len(route.Replicas) != 5 || wasResized)
+	}), err
+}
+
+// checkRecordsAreReadable precedes any verification, so the reads themselves must find the intact copies.
+func (r *runner) checkRecordsAreReadable(ctx context.Context) error {
+	return r.workload.visitGroups(ctx, func(ctx context.Context, _ int, g *group) error {
+		if err := retryUntilSuccess(ctx, func() error { return r.workload.readRetainedRecords(ctx, g, client.ReadOptions{}) }); err != nil {
+			return fmt.Errorf("I13: a record with an intact copy is unreadable for %v: %w", livenessTimeout, err)
+		}
+		return nil
+	})
+}
+
+// readRetainedRecords adds every byte that the group now retains to the history, unless it is truncated meanwhile.
+func (w *workload) readRetainedRecords(ctx context.Context, g *group, options client.ReadOptions) error {
+	status, err := g.GetStatus(ctx, options)
+	for offset := status.GetFirstOffset(); err == nil && offset < status.NextOffset; {
+		var records []history.Record
+		records, err = w.readPageWithPayloads(ctx, g, offset, options)
+		if offset += uint64(len(records)); api.GetCode(err) == api.Code_CODE_TRUNCATED {
+			offset, err = max(offset+1, api.AsError(err).FirstOffset), nil
+		}
+	}
+	return err
+}
+
+// injectLastFrameDamage flips a bit that the start takes for a torn write. The peers that saw the frame's sync expose the loss (I7).
+func (e *episode) injectLastFrameDamage(ctx context.Context) error {
+	return e.damageWhileDown(ctx, func(string) error {
+		return e.damageDisks(ctx, diskdamage.NewInjector(diskdamage.ScopeLastFrame), forkRandom(e.random), []*member{e.target}, 4, nil)
+	})
+}
+
+// runFinalFault starts the stopped nodes, and damages files of every kind under the load of
+// new groups. Nodes may exit and stores may be lost. No answer may contradict another.
+func (r *runner) runFinalFault(ctx context.Context) error {
+	e := &episode{runner: r, random: rand.New(rand.NewPCG(r.config.Seed, 3))}
+	if err := e.runOnEach(r.members, func(own *episode) error { return own.target.start(ctx) }); err != nil {
+		return err
+	}
+	w, err := newWorkload(ctx, r.workload.client, min(r.config.GroupCount, hotGroupCount))
+	if err != nil {
+		return fmt.Errorf("create the groups of %s: %w", finalFaultName, err)
+	}
+	r.logEvent(finalFaultName)
+	r.report.FaultCounts[finalFaultName]++
+	stopClients, injector := w.startClients(ctx, r.config.Seed), diskdamage.NewInjector(diskdamage.ScopeAllFiles)
+	wakeup.Sleep(ctx, time.Second)
+	for _, damageCount := range []int{1, 2, 8} {
+		for _, m := range r.members {
+			if e.random.IntN(2) == 0 {
+				err = errors.Join(err, m.Kill())
+			}
+		}
+		// A node may exit at any step of this.
+		if err := r.damageDisks(ctx, injector, forkRandom(e.random), r.members, damageCount, nil); err != nil {
+			r.logEvent("  %v", err)
+		}
+		for _, m := range r.members {
+			if !m.IsRunning() {
+				err = errors.Join(err, m.StartProcess())
+			}
+		}
+		r.readFromAllNodes(ctx, w)
+	}
+	stopClients()
+	for _, g := range w.groups {
+		r.report.addViolations(g.history.CheckWithoutFinalLog()...)
+	}
+	r.finalGroups = w.groups
+	return err
+}
+
+// readFromAllNodes verifies the cluster and reads all records from every node, for a fixed time. It ignores errors.
+func (r *runner) readFromAllNodes(ctx context.Context, current *workload) {
+	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	var reads sync.WaitGroup
+	reads.Go(func() { _ = retryUntilSuccess(ctx, func() error { _, err := r.verify(ctx); return err }) })
+	for _, w := range []*workload{r.workload, current} {
+		for _, g := range w.getHotGroups() {
+			for _, m := range r.members {
+				options := client.ReadOptions{Follower: true, Address: m.Advertise}
+				reads.Go(func() { _ = retryUntilSuccess(ctx, func() error { return w.readRetainedRecords(ctx, g, options) }) })
+			}
+		}
+	}
+	<-ctx.Done()
+	reads.Wait()
+}

@@ -1,0 +1,94 @@
+package chaos
+
+// Faults that leave the target alive but degraded. faults.go has its slow and full disks.
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/testing/devcluster"
+)
+
+// holdRunningFault runs inject, which keeps a fault until its context ends, for as long as holdFault.
+func (e *episode) holdRunningFault(ctx context.Context, inject func(context.Context) error) error {
+	hold, cancel := context.WithCancel(ctx)
+	result := make(chan error)
+	go func() { result <- inject(hold) }()
+	err := e.holdFault(ctx, maxDegradedDuration)
+	cancel()
+	return errors.Join(err, <-result)
+}
+
+// maxDegradedDuration outlasts the detection of a degraded node and the transfer of its leaderships.
+const maxDegradedDuration = 2 * maxFaultDuration
+
+func (e *episode) injectStalls(ctx context.Context) error {
+	return e.holdRunningFault(ctx, e.target.StallRepeatedly)
+}
+
+func (e *episode) injectFlappingLinks(ctx context.Context) error {
+	links := e.chooseLinks()
+	links = append(links, reverseLinks(links)...)
+	interval := chooseDuration(e.random, 100*time.Millisecond, maxFaultDuration/2)
+	return e.holdRunningFault(ctx, func(hold context.Context) error {
+		var unblock func()
+		return devcluster.RepeatFault(hold, interval, interval,
+			func() error { unblock = e.network.blockLinks(links); return nil },
+			func() error { unblock(); return nil })
+	})
+}
+
+func (e *episode) injectDelay(ctx context.Context) error {
+	return e.holdSlowLink(ctx, &slowLink{delay: chooseDuration(e.random, 20*time.Millisecond, 200*time.Millisecond), lossPeriod: 50})
+}
+
+func (e *episode) injectSlowLink(ctx context.Context) error {
+	return e.holdSlowLink(ctx, &slowLink{timePerByte: time.Second / chooseOne[time.Duration](e.random, 1<<20, 12<<20)})
+}
+
+func (e *episode) holdSlowLink(ctx context.Context, slow *slowLink) error {
+	e.network.slowLinks.Store(e.target.Index, slow)
+	defer e.network.slowLinks.Delete(e.target.Index)
+	return e.holdFault(ctx, maxDegradedDuration)
+}
+
+func (e *episode) injectUnwritableSide(ctx context.Context) error {
+	return e.holdDiskFaults(ctx, devcluster.NewUnwritableSideFaults())
+}
+
+func (e *episode) injectTricklingUploads(ctx context.Context) error {
+	groups := e.workload.getHotGroups()
+	return e.holdRunningFault(ctx, func(hold context.Context) error {
+		_, err := e.target.TrickleUploads(hold, func(index int) *api.Route { return groups[index%len(groups)].GetRoute() })
+		return err
+	})
+}
+
+// retransmissionDelay is what a lost packet costs a TCP stream.
+const retransmissionDelay = 200 * time.Millisecond
+
+// slowLink is the link of one node, which both directions of all its proxied connections share.
+type slowLink struct {
+	delay, timePerByte time.Duration
+	// lossPeriod, if positive, adds retransmissionDelay to one chunk in so many.
+	lossPeriod int
+
+	mutex      sync.Mutex
+	chunkCount int
+	busyUntil  time.Time
+}
+
+// scheduleChunk returns how long a chunk that is sent now takes to arrive.
+func (s *slowLink) scheduleChunk(sizeBytes int) time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	wait := max(time.Until(s.busyUntil), 0) + time.Duration(sizeBytes)*s.timePerByte
+	s.busyUntil = time.Now().Add(wait)
+	if s.chunkCount++; s.lossPeriod > 0 && s.chunkCount%s.lossPeriod == 0 {
+		wait += retransmissionDelay
+	}
+	return wait + s.delay
+}

@@ -1,0 +1,214 @@
+package chaos
+
+// Every node advertises the address of a proxy, so all traffic between nodes
+// passes through one. A blocked direction holds its bytes and its end of stream,
+// as TCP does across a partition, and delivers them late when it is unblocked.
+//
+// The peer protocol names the dialer in its first message. Placement's gRPC
+// connections do not, so they are blocked only while all of the accepting
+// node's links are blocked in that direction.
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/peer/transport"
+	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/wakeup"
+)
+
+const (
+	unknownNode      = -1
+	maxHelloBytes    = 4 << 10
+	proxyBufferBytes = 64 << 10
+	// maxChunksInFlight lets a delayed direction carry several chunks per delay, as a TCP window does.
+	maxChunksInFlight = 32
+)
+
+// link is one direction between two nodes, by index.
+type link struct{ from, to int }
+
+type network struct {
+	ctx    context.Context
+	cancel context.CancelFunc
+	tasks  sync.WaitGroup
+
+	mutex sync.Mutex
+	// changed is signaled when a link is unblocked or ctx ends.
+	changed *sync.Cond
+	// proxyAddresses and listenAddresses are indexed by node.
+	proxyAddresses, listenAddresses []string
+	// blockCounts lets concurrent faults block the same link.
+	blockCounts map[link]int
+	// slowLinks maps a node's index to its *slowLink.
+	slowLinks sync.Map
+}
+
+func newNetwork() *network {
+	n := &network{blockCounts: map[link]int{}}
+	n.ctx, n.cancel = context.WithCancel(context.Background())
+	n.changed = sync.NewCond(&n.mutex)
+	return n
+}
+
+func (n *network) close() {
+	n.mutex.Lock()
+	n.cancel()
+	n.changed.Broadcast()
+	n.mutex.Unlock()
+	n.tasks.Wait()
+}
+
+// addProxy implements devcluster.Config.ConfigureNode.
+func (n *network) addProxy(index int, listenAddress string) (devcluster.NodeOptions, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return devcluster.NodeOptions{}, err
+	}
+	context.AfterFunc(n.ctx, func() { _ = listener.Close() })
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.proxyAddresses = append(n.proxyAddresses, listener.Addr().String())
+	n.listenAddresses = append(n.listenAddresses, listenAddress)
+	n.tasks.Go(func() {
+		for {
+			conn, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			n.tasks.Go(func() { n.serveConn(conn, index, listenAddress) })
+		}
+	})
+	return devcluster.NodeOptions{Advertise: listener.Addr().String()}, nil
+}
+
+// dialDirectly bypasses the proxies, so that clients reach both sides of a partition.
+func (n *network) dialDirectly(ctx context.Context, address string) (net.Conn, error) {
+	n.mutex.Lock()
+	if index := slices.Index(n.proxyAddresses, address); index >= 0 {
+		address = n.listenAddresses[index]
+	}
+	n.mutex.Unlock()
+	return new(net.Dialer).DialContext(ctx, "tcp", address)
+}
+
+// blockLinks blocks links until unblock is called.
+func (n *network) blockLinks(links []link) (unblock func()) {
+	addCount := func(delta int) {
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		for _, l := range links {
+			n.blockCounts[l] += delta
+		}
+		n.changed.Broadcast()
+	}
+	addCount(1)
+	return func() { addCount(-1) }
+}
+
+// isBlocked requires n.mutex.
+func (n *network) isBlocked(l link) bool {
+	if l.from != unknownNode && l.to != unknownNode {
+		return n.blockCounts[l] > 0
+	}
+	blockedCount := 0
+	for other, count := range n.blockCounts {
+		if count > 0 && (other.from == l.from || other.to == l.to) {
+			blockedCount++
+		}
+	}
+	return blockedCount == len(n.proxyAddresses)-1
+}
+
+func (n *network) waitUntilUnblocked(l link) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for n.isBlocked(l) && n.ctx.Err() == nil {
+		n.changed.Wait()
+	}
+}
+
+// identifyDialer returns the index of the node that opened a connection, or unknownNode.
+func (n *network) identifyDialer(reader io.Reader) (int, error) {
+	var magic [len(transport.Magic)]byte
+	if _, err := io.ReadFull(reader, magic[:]); err != nil || string(magic[:]) != transport.Magic {
+		return unknownNode, err
+	}
+	hello := &pb.PeerHello{}
+	err := transport.ReadMessage(reader, hello, maxHelloBytes)
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return slices.Index(n.proxyAddresses, hello.Address), err
+}
+
+func (n *network) serveConn(dialer net.Conn, acceptorIndex int, acceptorAddress string) {
+	defer dialer.Close()
+	defer context.AfterFunc(n.ctx, func() { _ = dialer.Close() })()
+	var consumed bytes.Buffer
+	dialerIndex, err := n.identifyDialer(io.TeeReader(dialer, &consumed))
+	if err != nil {
+		return
+	}
+	outbound := link{dialerIndex, acceptorIndex}
+	n.waitUntilUnblocked(outbound)
+	acceptor, err := new(net.Dialer).DialContext(n.ctx, "tcp", acceptorAddress)
+	if err != nil {
+		return
+	}
+	defer acceptor.Close()
+	defer context.AfterFunc(n.ctx, func() { _ = acceptor.Close() })()
+	var directions sync.WaitGroup
+	directions.Go(func() { n.forwardStream(acceptor, io.MultiReader(&consumed, dialer), outbound) })
+	n.forwardStream(dialer, acceptor, link{acceptorIndex, dialerIndex})
+	directions.Wait()
+}
+
+// forwardStream closes destination when source ends, which also ends the opposite direction.
+func (n *network) forwardStream(destination net.Conn, source io.Reader, l link) {
+	defer destination.Close()
+	ctx, cancel := context.WithCancel(n.ctx)
+	defer cancel()
+	chunks := make(chan chunk, maxChunksInFlight)
+	n.tasks.Go(func() { n.readChunks(ctx, source, l, chunks) })
+	for c := range chunks {
+		if wait := time.Until(c.arrivalTime); wait > 0 {
+			wakeup.Sleep(ctx, wait)
+		}
+		n.waitUntilUnblocked(l)
+		if _, err := destination.Write(c.data); err != nil {
+			return
+		}
+	}
+}
+
+// chunk is the result of one read. The last one of a stream may be empty.
+type chunk struct {
+	data        []byte
+	arrivalTime time.Time
+}
+
+func (n *network) readChunks(ctx context.Context, source io.Reader, l link, chunks chan<- chunk) {
+	defer close(chunks)
+	buffer := make([]byte, proxyBufferBytes)
+	for isOpen := true; isOpen; {
+		byteCount, err := source.Read(buffer)
+		c := chunk{bytes.Clone(buffer[:byteCount]), time.Now()}
+		for _, index := range []int{l.from, l.to} {
+			if slow, ok := n.slowLinks.Load(index); ok {
+				c.arrivalTime = c.arrivalTime.Add(slow.(*slowLink).scheduleChunk(byteCount))
+			}
+		}
+		select {
+		case chunks <- c:
+			isOpen = err == nil
+		case <-ctx.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,34 @@
+package devcluster_test
+
+import (
+	"net"
+	"os/exec"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/internal/testing/devcluster"
+)
+
+// A child process holds its parent's sockets from its fork until its exec.
+func TestReservedPortIsFreeWhileProcessesStart(t *testing.T) {
+	var starters sync.WaitGroup
+	t.Cleanup(starters.Wait)
+	for range 4 {
+		starters.Go(func() {
+			for t.Context().Err() == nil {
+				assert.NoError(t, exec.Command("true").Run())
+			}
+		})
+	}
+	for range 2000 {
+		reservation, err := devcluster.ReservePort(0)
+		require.NoError(t, err)
+		listener, err := net.Listen("tcp", reservation.Address)
+		require.NoError(t, err)
+		require.NoError(t, listener.Close())
+		reservation.Release()
+	}
+}

@@ -1,0 +1,109 @@
+package mutation
+
+var (
+	segmentCrashEnumeration = test{"storage/logstore", "TestPowerLossAtEveryOperationOnSegments"}
+	segmentModel            = test{"storage/segmentlog", "TestRandomHistoriesMatchModel"}
+)
+
+var segmentMutations = []mutation{
+	{
+		"frame-sync", "storage/segmentlog/segment.go",
+		[]edit{{"w.file.SyncData()", "nil"}},
+		[]test{segmentCrashEnumeration, randomFaults},
+	},
+	{
+		"segment-directory-sync", "storage/segmentlog/segment.go",
+		[]edit{{"sidestore.SyncDirectory(l.config.FS, l.config.Directory)", "func(any) error { return nil }(sidestore.SyncDirectory)"}},
+		[]test{segmentCrashEnumeration},
+	},
+	{
+		"segment-seed", "storage/segmentlog/frame.go",
+		[]edit{{"PutUint64(buffer[:], number)", "PutUint64(buffer[:], 0)"}},
+		[]test{segmentCrashEnumeration, {"storage/segmentlog", "TestStaleFramesOfReusedSegmentAreIgnored"}},
+	},
+	{
+		"entry-checksum", "storage/segmentlog/frame.go",
+		[]edit{{"index == expectedIndex &&", "index == expectedIndex ||"}},
+		[]test{{"storage/segmentlog", "TestAlteredEntryIsNeitherReadNorCopied"}},
+	},
+	{
+		"checkpoint-sync", "storage/segmentlog/checkpoint.go",
+		[]edit{{"l.config.DB.ApplyNoSyncWait(batch, pebble.Sync)", "l.config.DB.Apply(batch, pebble.NoSync)"}},
+		[]test{segmentCrashEnumeration, segmentModel},
+	},
+	{
+		"checkpoint-failure", "storage/segmentlog/checkpoint.go",
+		[]edit{{"cmp.Or(l.config.GetFailure(), err)", "cmp.Or(err)"}},
+		[]test{{"storage/segmentlog", "TestCheckpointFreesNothingAfterFailure"}},
+	},
+	{
+		"replayed-segment", "storage/segmentlog/checkpoint.go",
+		[]edit{{"!s.mayHoldLiveEntries() && l.isIndexed(s)", "!s.mayHoldLiveEntries()"}},
+		[]test{segmentModel},
+	},
+	{
+		"view-pin", "storage/segmentlog/view.go",
+		[]edit{{"return s.number < scope.nextNumber &&", "return false &&"}},
+		[]test{{"storage/segmentlog", "TestOpenViewKeepsItsSegments"}},
+	},
+	{
+		"survivor-sync", "storage/segmentlog/rewrite_copy.go",
+		[]edit{{"r.writer.file.Sync()", "nil"}},
+		[]test{segmentCrashEnumeration},
+	},
+	{
+		"interrupted-checkpoint", "storage/segmentlog/replay.go",
+		[]edit{{"changes.hide(l.validator[groupID])", ""}},
+		[]test{{"storage/segmentlog", "TestPowerLossInsideCheckpointAndRewrite"}},
+	},
+	{
+		"replayed-frame-sync", "storage/segmentlog/replay.go",
+		[]edit{{"err := r.writeLastFrameAgain();", "err := error(nil);"}},
+		[]test{{"storage/segmentlog", "TestReplayedFrameIsDurable"}},
+	},
+	{
+		"frame-after-damage", "storage/segmentlog/replay.go",
+		[]edit{{"offset+int64(start)); isValid {", "offset+int64(start)); isValid && false {"}},
+		[]test{{"storage/segmentlog", "TestInvalidFrameBeforeValidOneIsDamage"}},
+	},
+	{
+		"applied-sequence", "storage/segmentlog/replay.go",
+		[]edit{{"l.tail.sequence < r.appliedSequence", "false"}},
+		[]test{{"storage/segmentlog", "TestLostLastFrameIsDamageIfPebbleHasIt"}},
+	},
+	{
+		"frame-summary", "storage/segmentlog/commit.go",
+		[]edit{{"frame.addSummary(l.lastSummary)", ""}},
+		[]test{{"storage/segmentlog", "TestReplayWithEveryByteAltered"}},
+	},
+	{
+		"commit-validation", "storage/segmentlog/commit.go",
+		[]edit{{"l.validator.validateCommit(frame.operations, batch)", "error(nil)"}},
+		[]test{{"storage/segmentlog", "TestInvalidCommitIsNotWritten"}},
+	},
+	{
+		"unreadable-tail", "storage/segmentlog/replay.go",
+		[]edit{{"r.tailErr = err", ""}},
+		[]test{{"storage/segmentlog", "TestUnreadablePageCostsOnlyItsEntries"}},
+	},
+	{
+		"checkpoint-padding", "storage/segmentlog/checkpoint.go",
+		[]edit{{"padding := make([]byte, pageBytes)", "padding := []byte{}"}},
+		[]test{{"storage/segmentlog", "TestCheckpointSurvivesGarbledLastPageOfWAL"}},
+	},
+	{
+		"repair-sync", "storage/segmentlog/repair.go",
+		[]edit{{"r.writer.file.SyncData()", "nil"}},
+		[]test{{"storage/segmentlog", "TestRepairBesideCommitsAndPowerLoss"}},
+	},
+	{
+		"repair-term", "storage/logstore/damage.go",
+		[]edit{{"term == entry.Term", "term > 0"}},
+		[]test{{"storage/logstore", "TestRepairIgnoresCopyOfAnotherTerm"}},
+	},
+	{
+		"drop-in-pebble", "storage/logstore/segments.go",
+		[]edit{{"last = min(last, lastPebbleIndex)", "last = min(last, 0*lastPebbleIndex)"}},
+		[]test{segmentCrashEnumeration},
+	},
+}

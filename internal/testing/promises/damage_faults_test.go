@@ -1,0 +1,209 @@
+package promises
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"regexp"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/testing/faultfs"
+)
+
+// blockRecordBytes is so large that the disk block in the middle of such a record holds nothing else.
+const blockRecordBytes = 3 * faultfs.BlockBytes
+
+// targetRecord is an acknowledged record whose copies a fault may damage.
+type targetRecord struct {
+	sighting
+	group           *client.Group
+	intactCopyCount int
+}
+
+func TestRecordsWithAnIntactCopySurviveDamage(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		r := newIsolationRun(startRun(t, seed, 3))
+		r.checkFaults([]fault{
+			{"damage on all nodes", func(a *actor, nodes []*devcluster.Node) { r.readTargets(a, r.damageAllButOneCopy(a, nodes)) }},
+			{"damage before a power loss", r.damageBeforePowerLoss},
+			{"damage during a rebuild", r.damageDuringRebuild},
+			{"damage to every copy", r.damageEveryCopy},
+		}, (*actor).appendRecord)
+		r.requireSuccesses("read of a target", "bit flip", "bad block")
+	})
+}
+
+// appendTargets appends small, multi-block and sideloaded records to each group.
+func (a *actor) appendTargets(groups ...*client.Group) (targets []*targetRecord) {
+	for _, sizeBytes := range []int{100, blockRecordBytes, api.SideloadThresholdBytes, blockRecordBytes, 100, 100} {
+		for _, group := range groups {
+			id := a.allocateRecord(sizeBytes)
+			a.waitUntil("a record is acknowledged", func() error {
+				call := appendCall{interval: a.startInterval(), records: []recordID{id}}
+				result, err := group.Append(a.ctx, id.generateData(), client.WithKey(id.String()))
+				if a.recordAppend("keyed append", group.ID(), call, result.Offset, err); err == nil {
+					targets = append(targets, &targetRecord{sighting{result.Offset, id}, group, len(a.addresses)})
+				}
+				return err
+			})
+		}
+	}
+	for _, target := range targets {
+		for _, address := range a.addresses {
+			a.waitUntil("every replica has the record", func() error {
+				return getError(target.group.ReadRecord(a.ctx, target.offset, &bytes.Buffer{}, client.ReadOptions{Follower: true, Address: address}))
+			})
+		}
+	}
+	// Damage to the last frame counts as a torn write. An acknowledged frame is the last for 200 ms and one sync.
+	a.runLoad(time.Second)
+	return targets
+}
+
+// damageAllButOneCopy leaves each new record intact on a random one of nodes.
+func (r *isolationRun) damageAllButOneCopy(a *actor, nodes []*devcluster.Node) []*targetRecord {
+	targets := a.appendTargets(r.loadedGroups...)
+	targetsByNode := map[*devcluster.Node][]*targetRecord{}
+	for _, target := range targets {
+		for _, index := range a.random.Perm(len(nodes))[1:] {
+			targetsByNode[nodes[index]] = append(targetsByNode[nodes[index]], target)
+		}
+	}
+	for _, node := range nodes {
+		a.damageCopies(node, targetsByNode[node])
+	}
+	return targets
+}
+
+func (r *isolationRun) damageBeforePowerLoss(a *actor, nodes []*devcluster.Node) {
+	targets := r.damageAllButOneCopy(a, nodes)
+	a.cutPower(nodes)
+	r.readTargets(a, targets)
+}
+
+func (r *isolationRun) damageDuringRebuild(a *actor, nodes []*devcluster.Node) {
+	targets, wiped := r.damageAllButOneCopy(a, nodes[1:]), nodes[0]
+	r.killNodes(wiped)
+	require.NoError(r.t, os.RemoveAll(wiped.Directory))
+	r.startNodes(wiped)
+	// In half of the runs the rebuild, and not a client, is the first to read the damage.
+	if a.random.IntN(2) == 0 {
+		r.readTargets(a, targets)
+	}
+	r.waitForReplacement(wiped, r.storeIDs[wiped.Index])
+	r.storeIDs[wiped.Index] = r.getStoreID(wiped)
+	r.readTargets(a, targets)
+}
+
+// damageEveryCopy destroys applied records, reads their successors, and truncates the destroyed ones.
+func (r *isolationRun) damageEveryCopy(a *actor, nodes []*devcluster.Node) {
+	const destroyedCount = 3
+	group := r.createGroup(fmt.Sprint("destroyed", a.advanceClock()), 3, &api.Retention{})
+	targets := a.appendTargets(group)
+	for _, node := range nodes {
+		a.damageCopies(node, targets[:destroyedCount])
+	}
+	r.readTargets(a, targets)
+	require.Error(r.t, r.verifyCluster(), "verify passed although records have no intact copy")
+	targets = append(targets, a.appendTargets(group)...)
+	require.NoError(r.t, getError(group.SetCursor(r.ctx, cursorName, destroyedCount)))
+	a.sendTruncation(r.ctx, group, destroyedCount)
+	if a.random.IntN(2) == 0 {
+		a.cutPower(nodes)
+	}
+	r.readTargets(a, targets[destroyedCount:])
+	r.waitUntil("verify ignores truncated damage", r.verifyCluster)
+	require.NoError(r.t, group.Delete(r.ctx, true))
+}
+
+// readTargets reads each record with the Go client and by HTTP. It retries every error but `damaged`.
+func (r *isolationRun) readTargets(a *actor, targets []*targetRecord) {
+	for _, index := range a.random.Perm(2 * len(targets)) {
+		target := targets[index/2]
+		read := damagedRead{expected: target.record, intactCopyCount: target.intactCopyCount}
+		pollUntil(func() bool {
+			require.NoError(r.t, r.ctx.Err(), "the run timed out before offset %d was read; last error: %v", target.offset, read.err)
+			data, err := a.readTarget(target, index%2 == 0)
+			r.countResult("read of a target", err)
+			read.actual, read.err = identifyRecord(data), api.AsError(err)
+			return err == nil || read.err.Code == api.Code_CODE_DAMAGED
+		})
+		r.reads = append(r.reads, read)
+	}
+}
+
+func (a *actor) readTarget(target *targetRecord, usesHTTP bool) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(a.ctx, convergenceTimeout)
+	defer cancel()
+	if usesHTTP {
+		return a.sendHTTP(ctx, http.MethodGet, fmt.Sprintf("%s/records/%d", target.group.Name(), target.offset), "", nil)
+	}
+	var data bytes.Buffer
+	_, err := target.group.ReadRecord(ctx, target.offset, &data, client.ReadOptions{})
+	return data.Bytes(), err
+}
+
+// TestDamageToAnyFileGivesNoWrongAnswer allows nodes to exit and stores to be lost, so it requires no availability.
+func TestDamageToAnyFileGivesNoWrongAnswer(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		r := newIsolationRun(startRun(t, seed, 3))
+		defer r.checkHistory()
+		defer r.startLoad((*actor).appendRecord, (*actor).appendAtOffset, (*actor).postRecord).stop()
+		a, nodes := r.newActor(), r.cluster.Nodes
+		// The repair creates .data segments, and the restart creates Pebble tables.
+		targets := r.damageAllButOneCopy(a, nodes)
+		r.waitUntil("verify finds no error", r.verifyCluster)
+		a.cutPower(nodes)
+		targets = slices.Concat(targets, a.appendTargets(r.loadedGroups...))
+		if seed%2 == 0 {
+			r.killNodes(nodes[0])
+			require.NoError(t, os.RemoveAll(nodes[0].Directory))
+			r.startNodes(nodes[0])
+		}
+		for _, node := range nodes {
+			a.damageFiles(node)
+		}
+		r.sampleReplicas(targets)
+		for _, node := range nodes {
+			require.NoError(t, node.Kill())
+		}
+		for _, node := range nodes {
+			require.NoError(t, node.StartProcess())
+		}
+		a.runLoad(8 * time.Second)
+		r.sampleReplicas(targets)
+		for _, node := range nodes {
+			log, err := os.ReadFile(node.LogPath)
+			require.NoError(t, err)
+			t.Logf("node %d, running: %t, store failures: %q", node.Index, node.IsRunning(), regexp.MustCompile(`(?m)(msg="[^"]*store|^sidelog:).*`).FindAll(log, 6))
+		}
+		r.requireSuccesses("batch", "bit flip", "bad block")
+	})
+}
+
+// sampleReplicas records what each node returns for each target, and makes the nodes read their other records.
+func (r *run) sampleReplicas(targets []*targetRecord) {
+	for _, address := range r.addresses {
+		ctx, cancel := context.WithTimeout(r.ctx, 2*time.Second)
+		for _, target := range targets {
+			var data bytes.Buffer
+			_, err := target.group.ReadRecord(ctx, target.offset, &data, client.ReadOptions{Follower: true, Address: address})
+			if r.countResult("read of a target", err); err == nil {
+				r.recordSighting(target.group.ID(), target.offset, data.Bytes())
+			}
+		}
+		cancel()
+	}
+	r.runCommand(r.ctx, "verify", "--timeout=2s")
+}

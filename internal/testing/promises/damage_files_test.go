@@ -1,0 +1,114 @@
+package promises
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/testing/faultfs"
+)
+
+var (
+	recordFilePatterns = []string{"db/segment-*.log", "db/segment-*.data", "side/*.payload"}
+	allFilePatterns    = append([]string{"db/*.sst", "db/[0-9]*.log", "db/MANIFEST-*", "db/OPTIONS-*", "store.json"}, recordFilePatterns...)
+)
+
+type fileContent struct {
+	path string
+	data []byte
+}
+
+func (r *run) listPaths(node *devcluster.Node, patterns ...string) (paths []string) {
+	for _, pattern := range patterns {
+		matches, err := filepath.Glob(filepath.Join(node.Directory, pattern))
+		require.NoError(r.t, err)
+		paths = append(paths, matches...)
+	}
+	return paths
+}
+
+// readFiles omits the unused zeros at the end of each file, and the files that are empty or removed meanwhile.
+func readFiles(paths []string) (files []fileContent) {
+	for _, path := range paths {
+		data, _ := os.ReadFile(path)
+		if data = bytes.TrimRight(data, "\x00"); len(data) > 0 {
+			files = append(files, fileContent{path, data})
+		}
+	}
+	return files
+}
+
+// findRecord is bytes.Index. It searches for a prefix, because the race detector checks the whole record at each comparison.
+func findRecord(data, record []byte) int {
+	for offset := 0; ; offset++ {
+		index := bytes.Index(data[offset:], record[:min(len(record), 32)])
+		if index < 0 {
+			return -1
+		}
+		if offset += index; bytes.HasPrefix(data[offset:], record) {
+			return offset
+		}
+	}
+}
+
+func (a *actor) flipBit(content fileContent, offset int) {
+	file, err := os.OpenFile(content.path, os.O_WRONLY, 0)
+	if os.IsNotExist(err) {
+		return
+	}
+	require.NoError(a.t, err)
+	defer file.Close()
+	require.NoError(a.t, getError(file.WriteAt([]byte{content.data[offset] ^ 1<<a.random.IntN(8)}, int64(offset))))
+	a.countResult("bit flip", nil)
+}
+
+// addBadBlock only counts an error, because earlier damage may have stopped the node.
+func (r *run) addBadBlock(node *devcluster.Node, path string, offset int) {
+	r.countResult("bad block", faultfs.NewControl(node.Address).AddBadBlocks(r.ctx, []faultfs.BadBlock{{Path: path, Offset: int64(offset)}}))
+}
+
+// damageCopies finds the node's copies of targets by their bytes, and damages no byte outside them.
+func (a *actor) damageCopies(node *devcluster.Node, targets []*targetRecord) {
+	// The load can add side files faster than they are read. Only those with a target's size can hold one.
+	files := readFiles(slices.DeleteFunc(a.listPaths(node, recordFilePatterns...), func(path string) bool {
+		info, err := os.Stat(path)
+		return err == nil && filepath.Ext(path) == ".payload" &&
+			!slices.ContainsFunc(targets, func(target *targetRecord) bool { return int64(target.record.getSizeBytes()) == info.Size() })
+	}))
+	for _, target := range targets {
+		target.intactCopyCount--
+		data := bytes.TrimRight(target.record.generateData(), "\x00")
+		for _, file := range files {
+			switch offset := findRecord(file.data, data); {
+			case offset < 0:
+			case target.record.getSizeBytes() >= blockRecordBytes && a.random.IntN(2) == 0:
+				a.addBadBlock(node, file.path, offset+len(data)/2)
+			default:
+				a.flipBit(file, offset+a.random.IntN(len(data)))
+			}
+		}
+	}
+}
+
+// damageFiles damages a random offset of one file of each kind.
+func (a *actor) damageFiles(node *devcluster.Node) {
+	for _, pattern := range allFilePatterns {
+		files := readFiles(a.listPaths(node, pattern))
+		if len(files) == 0 {
+			continue
+		}
+		file := files[a.random.IntN(len(files))]
+		// Only flips outlast the process. With more of them, hardly any node would start again.
+		offset, isFlip := a.random.IntN(len(file.data)), a.random.IntN(4) == 0
+		a.t.Logf("damage at offset %d of %s, bit flip: %t", offset, file.path, isFlip)
+		if isFlip {
+			a.flipBit(file, offset)
+		} else {
+			a.addBadBlock(node, file.path, offset)
+		}
+	}
+}

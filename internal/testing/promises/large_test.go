@@ -1,0 +1,131 @@
+package promises
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/testing/devcluster"
+)
+
+const fileRemovalTimeout = 10 * time.Second
+
+// TestLargeRecordsAndSkipsSurviveCrashes keeps uploads running during truncation,
+// so that new payloads overwrite dropped files and others are freed in steps.
+func TestLargeRecordsAndSkipsSurviveCrashes(t *testing.T) {
+	runSeeds(t, runLargeSeed)
+}
+
+func runLargeSeed(t *testing.T, seed uint64) {
+	r := startRun(t, seed, 3)
+	defer r.checkHistory()
+	groups := []*client.Group{r.createGroup("skipped", 3, &api.Retention{})}
+	load := r.newLoad()
+	defer load.stop()
+	for index := range 2 {
+		group := r.createGroup(fmt.Sprint("large", index), 3, &api.Retention{})
+		groups = append(groups, group)
+		load.startActors(1, []*client.Group{group}, (*actor).replaceLargeRecord)
+		load.startActors(1, groups[:1], (*actor).appendRecord, (*actor).dropRecords, (*actor).skipOffsets, (*actor).readPage)
+	}
+
+	operator := r.newActor()
+	operator.injectFaults(crashFaults, *faultDuration)
+	load.stop()
+	r.sealGroups(operator, groups)
+	r.waitUntil("replicas and side files equal the logs", func() error { return r.checkReplicas(groups) })
+	r.waitUntil("verify finds no error", r.verifyCluster)
+	operator.checkFileRemoval(groups)
+	r.requireSuccesses("large append", "large read", "append", "truncate", "skip")
+}
+
+// replaceLargeRecord appends 8 to 64 MiB, mostly under 16 MiB. It then drops all
+// but the last two records, after it has read the oldest one from a random node.
+func (a *actor) replaceLargeRecord(ctx context.Context, group *client.Group) {
+	maxExtraBytes := []int{8 << 20, 8 << 20, 8 << 20, 56 << 20}[a.random.IntN(4)]
+	_ = a.sendRecord(ctx, "large append", group, appendCall{records: []recordID{a.allocateRecord(8<<20 + a.random.IntN(maxExtraBytes))}})
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 4*time.Second)
+	defer cancel()
+	status := a.getStatus(ctx, group)
+	if status.GetNextOffset() <= status.GetFirstOffset()+2 {
+		return
+	}
+	var data bytes.Buffer
+	_, err := group.ReadRecord(ctx, status.FirstOffset, &data, client.ReadOptions{Follower: true, Address: a.chooseAddress()})
+	if a.countResult("large read", err); err == nil {
+		a.recordSighting(group.ID(), status.FirstOffset, data.Bytes())
+	}
+	a.truncateWithCursor(ctx, group, status.NextOffset-2)
+}
+
+func (a *actor) dropRecords(ctx context.Context, group *client.Group) {
+	if status := a.getStatus(ctx, group); status != nil {
+		a.truncateWithCursor(ctx, group, status.NextOffset)
+	}
+}
+
+func (a *actor) truncateWithCursor(ctx context.Context, group *client.Group, beforeOffset uint64) {
+	if _, err := group.SetCursor(ctx, cursorName, beforeOffset); err == nil {
+		a.sendTruncation(ctx, group, beforeOffset)
+	}
+}
+
+// skipOffsets races with appends, after which it must be refused.
+func (a *actor) skipOffsets(ctx context.Context, group *client.Group) {
+	toOffset := a.getStatus(ctx, group).GetNextOffset() + a.random.Uint64N(100)
+	start := a.advanceClock()
+	_, err := group.Skip(ctx, toOffset)
+	call := truncation{interval: a.endInterval(start), beforeOffset: toOffset, isSkip: true, err: api.AsError(err)}
+	a.updateGroup(group.ID(), func(g *groupHistory) { g.truncations = append(g.truncations, call) })
+	a.countResult("skip", err)
+}
+
+// checkFileRemoval truncates everything while an upload is stalled, which makes the nodes keep dropped files longest.
+func (a *actor) checkFileRemoval(groups []*client.Group) {
+	group := a.createGroup("stalled", 3, &api.Retention{})
+	reader, writer := io.Pipe()
+	var upload sync.WaitGroup
+	defer upload.Wait()
+	defer writer.CloseWithError(io.ErrClosedPipe)
+	upload.Go(func() {
+		_, err := group.UploadStream(a.ctx, reader)
+		_ = reader.CloseWithError(err)
+	})
+	_, err := writer.Write(make([]byte, 8<<20))
+	require.NoError(a.t, err)
+
+	var paths []string
+	for _, node := range a.cluster.Nodes {
+		paths = append(paths, a.listPayloadPaths(node)...)
+	}
+	require.NotEmpty(a.t, paths)
+	for _, group := range groups {
+		a.dropRecords(a.ctx, group)
+	}
+	startTime := time.Now()
+	for ; len(paths) > 0; time.Sleep(pollInterval) {
+		require.Less(a.t, time.Since(startTime), fileRemovalTimeout, "truncated files are left: %q", paths)
+		paths = slices.DeleteFunc(paths, func(path string) bool {
+			_, err := os.Stat(path)
+			return os.IsNotExist(err)
+		})
+	}
+	a.t.Logf("truncated files were gone after %v", time.Since(startTime))
+}
+
+func (r *run) listPayloadPaths(node *devcluster.Node) []string {
+	paths, err := filepath.Glob(filepath.Join(node.Directory, "side", "g*.payload"))
+	require.NoError(r.t, err)
+	return paths
+}

@@ -1,0 +1,220 @@
+package promises
+
+import (
+	"context"
+	"crypto/tls"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
+)
+
+var (
+	firstSeed     = flag.Uint64("first-seed", 1, "seed of the first run; an odd seed has 3 nodes and an even seed 5")
+	seedCount     = flag.Uint64("seed-count", 1, "number of runs")
+	faultDuration = flag.Duration("fault-duration", time.Second, "minimum time under faults; a run always completes a round of every fault")
+)
+
+const (
+	// convergenceTimeout bounds a repair, and the removal of unreferenced files.
+	convergenceTimeout = time.Minute
+	pollInterval       = 100 * time.Millisecond
+)
+
+func TestMain(m *testing.M) { devtest.Main(m) }
+
+// run is one cluster and what its clients saw.
+type run struct {
+	*history
+	t         *testing.T
+	ctx       context.Context
+	seed      uint64
+	cluster   *devcluster.Cluster
+	addresses []string
+	client    *client.Client
+	// clusterID, if set, is sent with every HTTP request.
+	clusterID string
+	// commandEnvironment is added to the environment of every command.
+	commandEnvironment []string
+
+	actorCount uint64
+}
+
+func startRun(t *testing.T, seed uint64, nodeCount int) *run {
+	return startConfiguredRun(t, seed, devcluster.Config{NodeCount: nodeCount})
+}
+
+func startConfiguredRun(t *testing.T, seed uint64, config devcluster.Config) *run {
+	config.FaultLayer, config.FaultSeed, config.Env = true, 100*seed, []string{"GOMAXPROCS=2"}
+	ctx, cancel := context.WithTimeout(t.Context(), *faultDuration+5*time.Minute)
+	t.Cleanup(cancel)
+	r := &run{history: newHistory(), t: t, ctx: ctx, seed: seed}
+	r.cluster = devtest.StartCluster(t, config)
+	r.addresses = r.cluster.Addresses()
+	r.connectClient(config.TLS)
+	return r
+}
+
+func (r *run) connectClient(tlsConfig *tls.Config) {
+	connected, err := client.New(client.Config{Addresses: r.addresses, TLS: tlsConfig})
+	require.NoError(r.t, err)
+	r.t.Cleanup(func() { _ = connected.Close() })
+	r.client = connected
+}
+
+func (r *run) newActor() *actor {
+	r.actorCount++
+	return &actor{run: r, random: rand.New(rand.NewPCG(r.seed, r.actorCount))}
+}
+
+func (r *run) createGroup(name string, replicaCount int, retention *api.Retention) *client.Group {
+	group, err := r.client.CreateGroup(r.ctx, name, replicaCount)
+	require.NoError(r.t, err)
+	_, err = group.SetCursor(r.ctx, cursorName, 0)
+	require.NoError(r.t, err)
+	_, err = group.SetRetention(r.ctx, retention)
+	require.NoError(r.t, err)
+	r.updateGroup(group.ID(), func(g *groupHistory) { g.retention = retention })
+	return group
+}
+
+func (r *run) waitUntil(description string, check func() error) {
+	r.t.Helper()
+	deadline := time.Now().Add(convergenceTimeout)
+	for err := check(); err != nil; err = check() {
+		require.True(r.t, time.Now().Before(deadline), "timeout while waiting until %s: %v", description, err)
+		time.Sleep(pollInterval)
+	}
+}
+
+func (r *run) sealGroups(operator *actor, groups []*client.Group) {
+	for _, group := range groups {
+		r.waitUntil("the group is sealed", func() error {
+			if operator.sealGroup(r.ctx, group) == nil {
+				return fmt.Errorf("cannot seal group %d", group.ID())
+			}
+			return nil
+		})
+	}
+}
+
+func (r *run) reportViolations(subject string, found violations) {
+	r.t.Helper()
+	if len(found) > 0 {
+		r.t.Errorf("%s has %d violations, among them %q", subject, len(found), found[:min(len(found), 5)])
+	}
+}
+
+func (r *run) checkHistory() {
+	for groupID, g := range r.groups {
+		r.reportViolations(fmt.Sprint("group ", groupID), checkGroup(g, r.outages))
+	}
+	for _, result := range slices.Sorted(maps.Keys(r.resultCounts)) {
+		r.t.Logf("%7d %s", r.resultCounts[result], result)
+	}
+}
+
+// requireSuccesses keeps a run from passing because nothing was recorded.
+func (r *run) requireSuccesses(kinds ...string) {
+	for _, kind := range kinds {
+		require.Positive(r.t, r.resultCounts[kind+": ok"], "no %s succeeded", kind)
+	}
+}
+
+// load is a set of concurrent clients.
+type load struct {
+	run     *run
+	ctx     context.Context
+	cancel  context.CancelFunc
+	clients sync.WaitGroup
+}
+
+func (r *run) newLoad() *load {
+	ctx, cancel := context.WithCancel(r.ctx)
+	return &load{run: r, ctx: ctx, cancel: cancel}
+}
+
+func (l *load) startActors(count int, groups []*client.Group, operations ...operation) {
+	for range count {
+		a := l.run.newActor()
+		l.clients.Go(func() { a.repeatOperations(l.ctx, groups, operations...) })
+	}
+}
+
+func (l *load) stop() {
+	l.cancel()
+	l.clients.Wait()
+}
+
+func runSeeds(t *testing.T, runSeed func(*testing.T, uint64)) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprintf("seed %d", seed), func(t *testing.T) { runSeed(t, seed) })
+	}
+}
+
+func chooseNodeCount(seed uint64) int { return 5 - 2*int(seed%2) }
+
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, func(t *testing.T, seed uint64) { startRun(t, seed, chooseNodeCount(seed)).checkAppendPath(allFaults) })
+}
+
+// checkAppendPath runs every kind of append, read and command under faults.
+func (r *run) checkAppendPath(faults []fault) {
+	truncated := []*client.Group{
+		r.createGroup("plain", 3, &api.Retention{}),
+		r.createGroup("wide", len(r.addresses), &api.Retention{}),
+		r.createGroup("limited", 3, &api.Retention{MaxBytes: 12 << 20}),
+		r.createGroup("fenced", 3, &api.Retention{}),
+	}
+	unfenced := append(slices.Clone(truncated[:3]),
+		r.createGroup("consumed", 3, &api.Retention{TruncateConsumed: true}),
+		r.createGroup("ring", 3, &api.Retention{MaxBytes: 4 << 20, DropOldest: true}))
+	fenced := truncated[3:]
+	groups := slices.Concat(unfenced, fenced)
+
+	var archivers sync.WaitGroup
+	ctx, cancel := context.WithCancel(r.ctx)
+	load := r.newLoad()
+	defer func() {
+		cancel()
+		load.stop()
+		archivers.Wait()
+		r.checkHistory()
+	}()
+	load.startActors(6, unfenced, (*actor).appendRecord, (*actor).appendBatch, (*actor).appendWithKey, (*actor).appendAtOffset, (*actor).postRecord)
+	load.startActors(2, unfenced, (*actor).appendPipeline, (*actor).importFiles)
+	load.startActors(2, fenced, (*actor).fenceAndAppend)
+	load.startActors(6, groups, (*actor).readPage, (*actor).readByHTTP)
+	load.startActors(1, truncated, (*actor).truncateLog)
+	recreator := r.newActor()
+	load.clients.Go(func() { recreator.recreateGroups(ctx, load.ctx) })
+	for _, group := range groups {
+		if a := r.newActor(); group.Name() != "ring" {
+			archivers.Go(func() { a.archiveLog(ctx, group) })
+		}
+	}
+
+	operator := r.newActor()
+	operator.injectFaults(faults, *faultDuration)
+	load.stop()
+	r.sealGroups(operator, groups)
+	archivers.Wait()
+	r.waitUntil("replicas and side files equal the logs", func() error { return r.checkReplicas(groups) })
+	r.waitUntil("verify finds no error", r.verifyCluster)
+	r.requireSuccesses(
+		"append", "batch", "keyed append", "conditional append", "pipelined append", "import", "append with epoch", "HTTP append",
+		"fence", "cursor", "truncate", "create", "delete", "leader read", "follower read", "HTTP read",
+	)
+}
