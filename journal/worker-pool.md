@@ -65,3 +65,8 @@ The client's shared period stays. It had a gain of its own on 12 local nodes.
   first commit to the segment log. If the checkpoint reached a table, frames and a summary replaced all that the test had damaged,
   and the store rightly survived. Each order now has its own test.
   A second reader found dceb762 as strict: the damage and the assertions are unchanged. Both tests passed 100 runs.
+
+## A node that never closed
+
+One test run hung in `Node.Close`, with one worker idle and not stopped. A turn checked the node's context, the node then stopped
+and posted its last tick, and the turn took that tick as an ordinary one. A turn now checks the context again at its end.

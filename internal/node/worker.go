@@ -154,11 +154,18 @@ func (w *worker) loadReplicas(stored []logstore.StoredReplica) {
 // runTurn returns the cost of the tasks that it took.
 func (w *worker) runTurn() (cost int64) {
 	defer w.stopOnStorageError()
+	if w.node.ctx.Err() == nil {
+		cost = w.runInbox()
+	}
+	// runInbox may have taken the last tick, which runWorkers posts after the node has stopped.
 	if w.node.ctx.Err() != nil {
 		w.set.Close()
 		w.stop()
-		return 0
 	}
+	return cost
+}
+
+func (w *worker) runInbox() (cost int64) {
 	cost, isTickDue := w.takeInbox(false)
 	for i := range w.tasks {
 		w.runTask(&w.tasks[i])
