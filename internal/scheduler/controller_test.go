@@ -41,6 +41,13 @@ func getTransientDelay(elapsed time.Duration) time.Duration {
 	return ms / 2
 }
 
+func getDisturbedDelay(elapsed time.Duration) time.Duration {
+	if elapsed > 4*time.Second && elapsed < 6*time.Second {
+		return 30 * ms
+	}
+	return ms / 2
+}
+
 // getNoisyDelay changes every 50 ms, and has a long tail of up to 60 ms.
 func getNoisyDelay(elapsed time.Duration) time.Duration {
 	return ms/2 + time.Duration(math.Pow(rand.New(rand.NewPCG(1, uint64(elapsed/(50*ms)))).Float64(), 4)*float64(60*ms))
@@ -71,6 +78,7 @@ func TestControllerUsesTheDeviceWithinTheTarget(t *testing.T) {
 		"stalls elsewhere":             {1, 500, 450, 65 * ms, func(m *model) { m.getOtherDelay = makeStalls(60*ms, 730*ms) }},
 		"inherently slow WAL":          {1, 1000, 800, 80 * ms, func(m *model) { m.getSyncDelay = getSlowDelay }},
 		"after slow syncs":             {3, 1000, 900, 12 * ms, func(m *model) { m.target, m.getSyncDelay = 12*ms, getTransientDelay }},
+		"after a disturbance":          {3, 1000, 900, 12 * ms, func(m *model) { m.target, m.getSyncDelay = 12*ms, getDisturbedDelay }},
 		"unrelated stalls":             {1, 500, 350, 125 * ms, func(m *model) { m.getSyncDelay = makeStalls(100*ms, 1100*ms) }},
 		"overloaded host":              {1, 500, 350, 125 * ms, func(m *model) { m.getSyncDelay = getNoisyDelay }},
 		"rare stalls":                  {1, 500, 350, 125 * ms, func(m *model) { m.getSyncDelay = makeStalls(100*ms, 4100*ms) }},

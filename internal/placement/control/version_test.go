@@ -38,4 +38,10 @@ func TestVersionBecomesActiveOnlyAfterEveryStoreRequiresIt(t *testing.T) {
 	_, err := s.controller.SetNodeState(last.status.Address, api.NodeState_NODE_STATE_LOST)
 	require.NoError(t, err)
 	requireVersions(2, 2)
+
+	for _, n := range s.nodes[:3] {
+		n.status.SupportedVersion = pb.ClusterVersion3
+	}
+	requireVersions(3, 2)
+	require.ErrorContains(t, s.controller.CheckVersion(last.status), "the cluster requires version 3")
 }

@@ -131,7 +131,7 @@ func Open(config Config) (*Store, error) {
 // directory has no WAL, so its lock is always released before the error is returned.
 func (s *Store) openPebble(path string) (*pebble.DB, error) {
 	var abandoned <-chan struct{}
-	if names, _ := s.config.FS.List(path); len(names) > 0 {
+	if names, err := s.config.FS.List(path); len(names) > 0 || err != nil && !errors.Is(err, fs.ErrNotExist) {
 		abandoned = s.pebbleContext.Done()
 	}
 	var db *pebble.DB
