@@ -79,3 +79,16 @@ fall behind. No fault was injected on machines, and no run lasted 30 minutes.
 - **Wrong guess:** that a mark sustains itself, because uploads leave the node out and its fetches become overdue. Under 200 imports, a stall of 7 s gave a mark of 32 s (one run).
 - **By reading:** with three or four nodes, one full disk is the one tolerated symptom, so a second, slow node is not marked.
 - `chaos` with the six faults of degraded nodes passed for 75 s with seeds 1 to 3, and after e03cd38, with `drain` and `kill` added, with seeds 4 (three nodes) and 5.
+
+## On 30 machines
+
+Commit 684be75, the full small-write load, imports paced to 700 MiB/s, one run each. The fault began 11 s into a window of 30 s.
+
+| Fault on one node | Marked after | p99 of each second before, ms | For 3 s | After | Failed requests |
+|---|---|---|---|---|---|
+| 100 ms of delay, 2% loss | 2 s | 30 to 41 | 218 to 242 | 36 to 49 | 0 |
+| 100 Mbit/s | 2 s | 37 to 54 | 184 to 249 | 48 to 60 | 0 |
+
+The sent rate stayed near 700 MiB/s. There were 1,068 and 1,020 leadership transfers for about 670 groups per node; the most of one
+group was not counted. Imports of up to 18 and 10 s were unfinished at the end, and their cause was not traced. No other node was
+marked in these runs, or in four without a fault.
