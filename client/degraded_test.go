@@ -38,7 +38,13 @@ func TestDegradedNodeRedirectsOnlyOneOfItsGroups(t *testing.T) {
 	}
 
 	require.NoError(t, faultfs.NewControl(degraded.Address).SetFaults(f.ctx, faultfs.Faults{FreeBytes: new(int64(64 << 20))}))
-	for slices.ContainsFunc(groups, isLedByDegradedNode) {
+	// A full node can lose its leaderships before it is marked, and only a marked node says so in its redirects.
+	isMarked := func() bool {
+		status, err := writer.GetNodeStatus(f.ctx, degraded.Address)
+		require.NoError(t, err)
+		return status.DegradedReason != ""
+	}
+	for !isMarked() || slices.ContainsFunc(groups, isLedByDegradedNode) {
 		time.Sleep(50 * time.Millisecond)
 	}
 	for _, handle := range handles {
