@@ -28,6 +28,8 @@ has bad blocks, which follow the inode and end with a write.
   be unsynced or torn. `last-frame-damage` covers the case on one node, whose peers are reachable.
 - The strict oracle also excludes EIO in the last frame or the block after it, and a damaged frame whose successor's summary is
   damaged. The weak oracle includes those.
+- A running node's later frames can end at a bad block of the unused tail (seed 31184, rarely). After a failed store, the simulation accepts
+  the refusal to start only if it gets EIO itself right after the last frame, and then requires a start with the same store without bad blocks.
 - A bad block ends at a power loss, and in `chaos` with the process. New ones are injected before starts.
 
 ## Findings
