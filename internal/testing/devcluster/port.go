@@ -11,10 +11,10 @@ import (
 
 const (
 	maxPort = 65535
-	// Free ports are chosen below the ephemeral range (from 32768 on Linux), so
+	// Free ports are chosen below the ephemeral range (from 32768, or 16384 on some hosts), so
 	// that no outgoing connection takes the port of a node that is restarting.
 	firstFreePort   = 10000
-	freePortCount   = 22000
+	freePortCount   = 6000
 	maxPortAttempts = 1000
 )
 
