@@ -67,6 +67,11 @@ One machine with 32 cores, data on tmpfs, shared with other jobs at load average
 | `BenchmarkImportCommand`, at a load near 100 | 668, 1,489 and 874 MiB/s, against 36, 1,042 and 1,085 of `bench`. The 36 is unexplained. |
 | 277 large files from SeaweedFS, alternating with cached files, 3 nodes | 1,264, 889 and 784 MiB/s, against 1,266, 1,344 and 1,124. |
 
+On an otherwise idle machine with one disk (9ab0d8f), `BenchmarkImportCommand` gave 853 and 837 MiB/s against 902 and 807: 94.6 and 104%.
+With 2 of 7 nodes killed and 2,857 of 20,000 groups down, the other groups' 85,954 files (9.6 GiB) took 15.6 s in one run. That is 118% of
+the undisturbed rate (18.5 s), but the dead nodes no longer use the shared disk. The fairer control has the same nodes down and lists only
+the healthy groups: 13.9 s, so 89%.
+
 The live heap is 250 MiB, so the default collector reached 572 to 594 MiB. A target of 40% gives 401 to 435 MiB for 6 s more CPU.
 
 `variants` found no silent misread in 71 variants of two manifests. Sizes with separators or exponents, title rows and paths in
