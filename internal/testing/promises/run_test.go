@@ -127,6 +127,8 @@ func (r *run) checkHistory() {
 
 // requireSuccesses keeps a run from passing because nothing was recorded.
 func (r *run) requireSuccesses(kinds ...string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	for _, kind := range kinds {
 		require.Positive(r.t, r.resultCounts[kind+": ok"], "no %s succeeded", kind)
 	}
