@@ -126,3 +126,16 @@ Letting only low bounds grow on a saturated disk passes the former check in 80 o
 With a quota, or with 12 ms of latency elsewhere (0.31 at worst), shares remain unequal.
 
 A shared quota's p99 reached 25.6 ms once in 16 runs. With a growth step of at most 8% instead of 12%, the highest of 64 was 24.4 ms.
+
+## The collapse in long windows
+
+The full load with 30 s windows, three alternating runs, on a host that withheld 31 to 92 CPU-seconds in each:
+
+| Controller | MiB/s at a p99 in ms |
+|---|---|
+| 5feea72 | 476 at 32, 480 at 27, 474 at 29 |
+| The same without bc22d51 | 341 at 47, 340 at 45, 482 at 30 |
+
+So bc22d51 does not explain the slow 60 s runs. In both slow runs here, imports fell from about 500 to under 15 MiB/s after 25 s
+and stayed there to the end, while the p99 stayed at 17 to 110 ms. Throttling did not help those writes. Untested explanation:
+segment rewrites start then, lengthen syncs in a way that the bound does not control, and take most of the lowered bound with their weight of 64.
