@@ -784,6 +784,95 @@ func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
 	return file_api_cluster_proto_rawDescGZIP(), []int{12}
 }
 
+type GetOverviewRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Accepts an overview that was computed this long ago. With 0, only the traffic and the lists of the overview may be 2 s old.
+	MaxAgeMs      uint32 `protobuf:"varint,1,opt,name=max_age_ms,json=maxAgeMs,proto3" json:"max_age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetOverviewRequest) Reset() {
+	*x = GetOverviewRequest{}
+	mi := &file_api_cluster_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetOverviewRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetOverviewRequest) ProtoMessage() {}
+
+func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cluster_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetOverviewRequest.ProtoReflect.Descriptor instead.
+func (*GetOverviewRequest) Descriptor() ([]byte, []int) {
+	return file_api_cluster_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *GetOverviewRequest) GetMaxAgeMs() uint32 {
+	if x != nil {
+		return x.MaxAgeMs
+	}
+	return 0
+}
+
+type GetGroupOverviewRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetGroupOverviewRequest) Reset() {
+	*x = GetGroupOverviewRequest{}
+	mi := &file_api_cluster_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetGroupOverviewRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetGroupOverviewRequest) ProtoMessage() {}
+
+func (x *GetGroupOverviewRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cluster_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetGroupOverviewRequest.ProtoReflect.Descriptor instead.
+func (*GetGroupOverviewRequest) Descriptor() ([]byte, []int) {
+	return file_api_cluster_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *GetGroupOverviewRequest) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
 type ClusterStatus struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId  uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -806,13 +895,15 @@ type ClusterStatus struct {
 	Verification *VerificationStatus `protobuf:"bytes,12,opt,name=verification,proto3" json:"verification,omitempty"`
 	// Groups whose availability a new meta leader does not know yet. They are not counted as unavailable.
 	UnknownGroupCount uint64 `protobuf:"varint,13,opt,name=unknown_group_count,json=unknownGroupCount,proto3" json:"unknown_group_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set only by GetOverview.
+	Overview      *Overview `protobuf:"bytes,20,opt,name=overview,proto3" json:"overview,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_api_cluster_proto_msgTypes[13]
+	mi := &file_api_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +915,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[13]
+	mi := &file_api_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +928,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{13}
+	return file_api_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ClusterStatus) GetClusterId() uint64 {
@@ -931,6 +1022,13 @@ func (x *ClusterStatus) GetUnknownGroupCount() uint64 {
 	return 0
 }
 
+func (x *ClusterStatus) GetOverview() *Overview {
+	if x != nil {
+		return x.Overview
+	}
+	return nil
+}
+
 type GroupHealth struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Group           string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -948,7 +1046,7 @@ type GroupHealth struct {
 
 func (x *GroupHealth) Reset() {
 	*x = GroupHealth{}
-	mi := &file_api_cluster_proto_msgTypes[14]
+	mi := &file_api_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +1058,7 @@ func (x *GroupHealth) String() string {
 func (*GroupHealth) ProtoMessage() {}
 
 func (x *GroupHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[14]
+	mi := &file_api_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +1071,7 @@ func (x *GroupHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupHealth.ProtoReflect.Descriptor instead.
 func (*GroupHealth) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{14}
+	return file_api_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GroupHealth) GetGroup() string {
@@ -1043,7 +1141,7 @@ type VerificationStatus struct {
 
 func (x *VerificationStatus) Reset() {
 	*x = VerificationStatus{}
-	mi := &file_api_cluster_proto_msgTypes[15]
+	mi := &file_api_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +1153,7 @@ func (x *VerificationStatus) String() string {
 func (*VerificationStatus) ProtoMessage() {}
 
 func (x *VerificationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[15]
+	mi := &file_api_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,7 +1166,7 @@ func (x *VerificationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerificationStatus.ProtoReflect.Descriptor instead.
 func (*VerificationStatus) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{15}
+	return file_api_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *VerificationStatus) GetLastTimeUnixMs() int64 {
@@ -1121,7 +1219,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_api_cluster_proto_msgTypes[16]
+	mi := &file_api_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1231,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[16]
+	mi := &file_api_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,9 +1244,10 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{16}
+	return file_api_cluster_proto_rawDescGZIP(), []int{18}
 }
 
+// NodeStatus describes a node. In a ClusterStatus, one that is not live has no sizes, space, uploads or damage.
 type NodeStatus struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	Address            string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -1210,14 +1309,18 @@ type NodeStatus struct {
 	// Times that the node has become degraded since the process started.
 	DegradationCount uint64 `protobuf:"varint,71,opt,name=degradation_count,json=degradationCount,proto3" json:"degradation_count,omitempty"`
 	// Live memory exceeds three quarters of the budget, so new groups and cursors are refused.
-	MemoryFull    bool `protobuf:"varint,90,opt,name=memory_full,json=memoryFull,proto3" json:"memory_full,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MemoryFull bool `protobuf:"varint,90,opt,name=memory_full,json=memoryFull,proto3" json:"memory_full,omitempty"`
+	// Only in an overview: the disk space of idempotency keys, without the latest ones.
+	KeyBytes *uint64 `protobuf:"varint,100,opt,name=key_bytes,json=keyBytes,proto3,oneof" json:"key_bytes,omitempty"`
+	// Times that retention has dropped records which a cursor had not read, since the process started.
+	CursorPassCount uint64 `protobuf:"varint,101,opt,name=cursor_pass_count,json=cursorPassCount,proto3" json:"cursor_pass_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_cluster_proto_msgTypes[17]
+	mi := &file_api_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1229,7 +1332,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[17]
+	mi := &file_api_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1242,7 +1345,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{17}
+	return file_api_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NodeStatus) GetAddress() string {
@@ -1525,6 +1628,20 @@ func (x *NodeStatus) GetMemoryFull() bool {
 	return false
 }
 
+func (x *NodeStatus) GetKeyBytes() uint64 {
+	if x != nil && x.KeyBytes != nil {
+		return *x.KeyBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetCursorPassCount() uint64 {
+	if x != nil {
+		return x.CursorPassCount
+	}
+	return 0
+}
+
 type SetNodeStateRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -1537,7 +1654,7 @@ type SetNodeStateRequest struct {
 
 func (x *SetNodeStateRequest) Reset() {
 	*x = SetNodeStateRequest{}
-	mi := &file_api_cluster_proto_msgTypes[18]
+	mi := &file_api_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1666,7 @@ func (x *SetNodeStateRequest) String() string {
 func (*SetNodeStateRequest) ProtoMessage() {}
 
 func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[18]
+	mi := &file_api_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1679,7 @@ func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeStateRequest.ProtoReflect.Descriptor instead.
 func (*SetNodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{18}
+	return file_api_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetNodeStateRequest) GetAddress() string {
@@ -1595,7 +1712,7 @@ type CheckSafeToStopRequest struct {
 
 func (x *CheckSafeToStopRequest) Reset() {
 	*x = CheckSafeToStopRequest{}
-	mi := &file_api_cluster_proto_msgTypes[19]
+	mi := &file_api_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1607,7 +1724,7 @@ func (x *CheckSafeToStopRequest) String() string {
 func (*CheckSafeToStopRequest) ProtoMessage() {}
 
 func (x *CheckSafeToStopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[19]
+	mi := &file_api_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1620,7 +1737,7 @@ func (x *CheckSafeToStopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckSafeToStopRequest.ProtoReflect.Descriptor instead.
 func (*CheckSafeToStopRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{19}
+	return file_api_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CheckSafeToStopRequest) GetAddress() string {
@@ -1640,7 +1757,7 @@ type CheckSafeToStopResponse struct {
 
 func (x *CheckSafeToStopResponse) Reset() {
 	*x = CheckSafeToStopResponse{}
-	mi := &file_api_cluster_proto_msgTypes[20]
+	mi := &file_api_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +1769,7 @@ func (x *CheckSafeToStopResponse) String() string {
 func (*CheckSafeToStopResponse) ProtoMessage() {}
 
 func (x *CheckSafeToStopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[20]
+	mi := &file_api_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,7 +1782,7 @@ func (x *CheckSafeToStopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckSafeToStopResponse.ProtoReflect.Descriptor instead.
 func (*CheckSafeToStopResponse) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{20}
+	return file_api_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CheckSafeToStopResponse) GetSafe() bool {
@@ -1692,7 +1809,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_api_cluster_proto_msgTypes[21]
+	mi := &file_api_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1704,7 +1821,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[21]
+	mi := &file_api_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1717,7 +1834,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{21}
+	return file_api_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *VerifyRequest) GetPrefix() string {
@@ -1753,7 +1870,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_api_cluster_proto_msgTypes[22]
+	mi := &file_api_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1765,7 +1882,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[22]
+	mi := &file_api_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1778,7 +1895,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{22}
+	return file_api_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *VerifyResponse) GetGroupCount() uint64 {
@@ -1889,7 +2006,7 @@ type RecoverGroupRequest struct {
 
 func (x *RecoverGroupRequest) Reset() {
 	*x = RecoverGroupRequest{}
-	mi := &file_api_cluster_proto_msgTypes[23]
+	mi := &file_api_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1901,7 +2018,7 @@ func (x *RecoverGroupRequest) String() string {
 func (*RecoverGroupRequest) ProtoMessage() {}
 
 func (x *RecoverGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[23]
+	mi := &file_api_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1914,7 +2031,7 @@ func (x *RecoverGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroupRequest.ProtoReflect.Descriptor instead.
 func (*RecoverGroupRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{23}
+	return file_api_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RecoverGroupRequest) GetGroup() string {
@@ -1979,7 +2096,7 @@ type RecoverGroupResponse struct {
 
 func (x *RecoverGroupResponse) Reset() {
 	*x = RecoverGroupResponse{}
-	mi := &file_api_cluster_proto_msgTypes[24]
+	mi := &file_api_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1991,7 +2108,7 @@ func (x *RecoverGroupResponse) String() string {
 func (*RecoverGroupResponse) ProtoMessage() {}
 
 func (x *RecoverGroupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[24]
+	mi := &file_api_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2004,7 +2121,7 @@ func (x *RecoverGroupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroupResponse.ProtoReflect.Descriptor instead.
 func (*RecoverGroupResponse) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{24}
+	return file_api_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RecoverGroupResponse) GetGroup() string {
@@ -2088,7 +2205,7 @@ type OffsetRange struct {
 
 func (x *OffsetRange) Reset() {
 	*x = OffsetRange{}
-	mi := &file_api_cluster_proto_msgTypes[25]
+	mi := &file_api_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2100,7 +2217,7 @@ func (x *OffsetRange) String() string {
 func (*OffsetRange) ProtoMessage() {}
 
 func (x *OffsetRange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[25]
+	mi := &file_api_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2113,7 +2230,7 @@ func (x *OffsetRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OffsetRange.ProtoReflect.Descriptor instead.
 func (*OffsetRange) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{25}
+	return file_api_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *OffsetRange) GetFirstOffset() uint64 {
@@ -2140,7 +2257,7 @@ type RecoverMetaRequest struct {
 
 func (x *RecoverMetaRequest) Reset() {
 	*x = RecoverMetaRequest{}
-	mi := &file_api_cluster_proto_msgTypes[26]
+	mi := &file_api_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2152,7 +2269,7 @@ func (x *RecoverMetaRequest) String() string {
 func (*RecoverMetaRequest) ProtoMessage() {}
 
 func (x *RecoverMetaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[26]
+	mi := &file_api_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2165,7 +2282,7 @@ func (x *RecoverMetaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverMetaRequest.ProtoReflect.Descriptor instead.
 func (*RecoverMetaRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{26}
+	return file_api_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RecoverMetaRequest) GetAcceptDataLoss() bool {
@@ -2188,7 +2305,7 @@ type RecoverMetaResponse struct {
 
 func (x *RecoverMetaResponse) Reset() {
 	*x = RecoverMetaResponse{}
-	mi := &file_api_cluster_proto_msgTypes[27]
+	mi := &file_api_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2200,7 +2317,7 @@ func (x *RecoverMetaResponse) String() string {
 func (*RecoverMetaResponse) ProtoMessage() {}
 
 func (x *RecoverMetaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[27]
+	mi := &file_api_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2213,7 +2330,7 @@ func (x *RecoverMetaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverMetaResponse.ProtoReflect.Descriptor instead.
 func (*RecoverMetaResponse) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{27}
+	return file_api_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RecoverMetaResponse) GetGeneration() uint64 {
@@ -2251,7 +2368,7 @@ type RevokedCertificate struct {
 
 func (x *RevokedCertificate) Reset() {
 	*x = RevokedCertificate{}
-	mi := &file_api_cluster_proto_msgTypes[28]
+	mi := &file_api_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2263,7 +2380,7 @@ func (x *RevokedCertificate) String() string {
 func (*RevokedCertificate) ProtoMessage() {}
 
 func (x *RevokedCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[28]
+	mi := &file_api_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2276,7 +2393,7 @@ func (x *RevokedCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedCertificate.ProtoReflect.Descriptor instead.
 func (*RevokedCertificate) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{28}
+	return file_api_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RevokedCertificate) GetSerial() string {
@@ -2310,7 +2427,7 @@ type RevokedCertificates struct {
 
 func (x *RevokedCertificates) Reset() {
 	*x = RevokedCertificates{}
-	mi := &file_api_cluster_proto_msgTypes[29]
+	mi := &file_api_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2322,7 +2439,7 @@ func (x *RevokedCertificates) String() string {
 func (*RevokedCertificates) ProtoMessage() {}
 
 func (x *RevokedCertificates) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[29]
+	mi := &file_api_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2335,7 +2452,7 @@ func (x *RevokedCertificates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedCertificates.ProtoReflect.Descriptor instead.
 func (*RevokedCertificates) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{29}
+	return file_api_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RevokedCertificates) GetCertificates() []*RevokedCertificate {
@@ -2355,7 +2472,7 @@ type ListRevokedCertificatesRequest struct {
 
 func (x *ListRevokedCertificatesRequest) Reset() {
 	*x = ListRevokedCertificatesRequest{}
-	mi := &file_api_cluster_proto_msgTypes[30]
+	mi := &file_api_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2367,7 +2484,7 @@ func (x *ListRevokedCertificatesRequest) String() string {
 func (*ListRevokedCertificatesRequest) ProtoMessage() {}
 
 func (x *ListRevokedCertificatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[30]
+	mi := &file_api_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2380,7 +2497,7 @@ func (x *ListRevokedCertificatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevokedCertificatesRequest.ProtoReflect.Descriptor instead.
 func (*ListRevokedCertificatesRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{30}
+	return file_api_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListRevokedCertificatesRequest) GetOmitNames() bool {
@@ -2395,7 +2512,7 @@ var File_api_cluster_proto protoreflect.FileDescriptor
 const file_api_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/cluster.proto\x12\n" +
-	"sidelog.v1\x1a\x0fapi/error.proto\x1a\rapi/log.proto\"\r\n" +
+	"sidelog.v1\x1a\x0fapi/error.proto\x1a\rapi/log.proto\x1a\x12api/overview.proto\"\r\n" +
 	"\vInitRequest\"G\n" +
 	"\fInitResponse\x12\x1d\n" +
 	"\n" +
@@ -2439,7 +2556,12 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\ffrom_address\x18\x03 \x01(\tR\vfromAddress\x12\x1d\n" +
 	"\n" +
 	"to_address\x18\x04 \x01(\tR\ttoAddress\"\x19\n" +
-	"\x17GetClusterStatusRequest\"\xb1\x05\n" +
+	"\x17GetClusterStatusRequest\"2\n" +
+	"\x12GetOverviewRequest\x12\x1c\n" +
+	"\n" +
+	"max_age_ms\x18\x01 \x01(\rR\bmaxAgeMs\"/\n" +
+	"\x17GetGroupOverviewRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\tR\x05group\"\xe3\x05\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
@@ -2458,7 +2580,8 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\n" +
 	"meta_group\x18\v \x01(\v2\x17.sidelog.v1.GroupHealthR\tmetaGroup\x12B\n" +
 	"\fverification\x18\f \x01(\v2\x1e.sidelog.v1.VerificationStatusR\fverification\x12.\n" +
-	"\x13unknown_group_count\x18\r \x01(\x04R\x11unknownGroupCount\"\xe4\x01\n" +
+	"\x13unknown_group_count\x18\r \x01(\x04R\x11unknownGroupCount\x120\n" +
+	"\boverview\x18\x14 \x01(\v2\x14.sidelog.v1.OverviewR\boverview\"\xe4\x01\n" +
 	"\vGroupHealth\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12 \n" +
@@ -2477,7 +2600,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"errorCount\x12,\n" +
 	"\x12failed_group_count\x18\x05 \x01(\x04R\x10failedGroupCount\x12\x16\n" +
 	"\x06errors\x18\x06 \x03(\tR\x06errors\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\x84\f\n" +
+	"\x14GetNodeStatusRequest\"\xe0\f\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x19\n" +
@@ -2525,7 +2648,11 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x0fdegraded_reason\x18F \x01(\tR\x0edegradedReason\x12+\n" +
 	"\x11degradation_count\x18G \x01(\x04R\x10degradationCount\x12\x1f\n" +
 	"\vmemory_full\x18Z \x01(\bR\n" +
-	"memoryFull\"}\n" +
+	"memoryFull\x12 \n" +
+	"\tkey_bytes\x18d \x01(\x04H\x00R\bkeyBytes\x88\x01\x01\x12*\n" +
+	"\x11cursor_pass_count\x18e \x01(\x04R\x0fcursorPassCountB\f\n" +
+	"\n" +
+	"_key_bytes\"}\n" +
 	"\x13SetNodeStateRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.sidelog.v1.NodeStateR\x05state\x12\x1f\n" +
@@ -2602,8 +2729,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x13NODE_STATE_DRAINING\x10\x01\x12\x1e\n" +
 	"\x1aNODE_STATE_DECOMMISSIONING\x10\x02\x12\x1d\n" +
 	"\x19NODE_STATE_DECOMMISSIONED\x10\x03\x12\x13\n" +
-	"\x0fNODE_STATE_LOST\x10\x042\xd8\n" +
-	"\n" +
+	"\x0fNODE_STATE_LOST\x10\x042\xf6\v\n" +
 	"\aCluster\x129\n" +
 	"\x04Init\x12\x17.sidelog.v1.InitRequest\x1a\x18.sidelog.v1.InitResponse\x12C\n" +
 	"\fCreateGroups\x12\x1f.sidelog.v1.CreateGroupsRequest\x1a\x12.sidelog.v1.Routes\x12N\n" +
@@ -2616,7 +2742,9 @@ const file_api_cluster_proto_rawDesc = "" +
 	"MoveLeader\x12\x1d.sidelog.v1.MoveLeaderRequest\x1a\x11.sidelog.v1.Route\x12@\n" +
 	"\vMoveReplica\x12\x1e.sidelog.v1.MoveReplicaRequest\x1a\x11.sidelog.v1.Route\x12C\n" +
 	"\x13SetDefaultRetention\x12\x15.sidelog.v1.Retention\x1a\x15.sidelog.v1.Retention\x12R\n" +
-	"\x10GetClusterStatus\x12#.sidelog.v1.GetClusterStatusRequest\x1a\x19.sidelog.v1.ClusterStatus\x12I\n" +
+	"\x10GetClusterStatus\x12#.sidelog.v1.GetClusterStatusRequest\x1a\x19.sidelog.v1.ClusterStatus\x12H\n" +
+	"\vGetOverview\x12\x1e.sidelog.v1.GetOverviewRequest\x1a\x19.sidelog.v1.ClusterStatus\x12R\n" +
+	"\x10GetGroupOverview\x12#.sidelog.v1.GetGroupOverviewRequest\x1a\x19.sidelog.v1.GroupOverview\x12I\n" +
 	"\rGetNodeStatus\x12 .sidelog.v1.GetNodeStatusRequest\x1a\x16.sidelog.v1.NodeStatus\x12G\n" +
 	"\fSetNodeState\x12\x1f.sidelog.v1.SetNodeStateRequest\x1a\x16.sidelog.v1.NodeStatus\x12Z\n" +
 	"\x0fCheckSafeToStop\x12\".sidelog.v1.CheckSafeToStopRequest\x1a#.sidelog.v1.CheckSafeToStopResponse\x12?\n" +
@@ -2639,7 +2767,7 @@ func file_api_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_api_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_api_cluster_proto_goTypes = []any{
 	(NodeState)(0),                         // 0: sidelog.v1.NodeState
 	(*InitRequest)(nil),                    // 1: sidelog.v1.InitRequest
@@ -2655,82 +2783,91 @@ var file_api_cluster_proto_goTypes = []any{
 	(*MoveLeaderRequest)(nil),              // 11: sidelog.v1.MoveLeaderRequest
 	(*MoveReplicaRequest)(nil),             // 12: sidelog.v1.MoveReplicaRequest
 	(*GetClusterStatusRequest)(nil),        // 13: sidelog.v1.GetClusterStatusRequest
-	(*ClusterStatus)(nil),                  // 14: sidelog.v1.ClusterStatus
-	(*GroupHealth)(nil),                    // 15: sidelog.v1.GroupHealth
-	(*VerificationStatus)(nil),             // 16: sidelog.v1.VerificationStatus
-	(*GetNodeStatusRequest)(nil),           // 17: sidelog.v1.GetNodeStatusRequest
-	(*NodeStatus)(nil),                     // 18: sidelog.v1.NodeStatus
-	(*SetNodeStateRequest)(nil),            // 19: sidelog.v1.SetNodeStateRequest
-	(*CheckSafeToStopRequest)(nil),         // 20: sidelog.v1.CheckSafeToStopRequest
-	(*CheckSafeToStopResponse)(nil),        // 21: sidelog.v1.CheckSafeToStopResponse
-	(*VerifyRequest)(nil),                  // 22: sidelog.v1.VerifyRequest
-	(*VerifyResponse)(nil),                 // 23: sidelog.v1.VerifyResponse
-	(*RecoverGroupRequest)(nil),            // 24: sidelog.v1.RecoverGroupRequest
-	(*RecoverGroupResponse)(nil),           // 25: sidelog.v1.RecoverGroupResponse
-	(*OffsetRange)(nil),                    // 26: sidelog.v1.OffsetRange
-	(*RecoverMetaRequest)(nil),             // 27: sidelog.v1.RecoverMetaRequest
-	(*RecoverMetaResponse)(nil),            // 28: sidelog.v1.RecoverMetaResponse
-	(*RevokedCertificate)(nil),             // 29: sidelog.v1.RevokedCertificate
-	(*RevokedCertificates)(nil),            // 30: sidelog.v1.RevokedCertificates
-	(*ListRevokedCertificatesRequest)(nil), // 31: sidelog.v1.ListRevokedCertificatesRequest
-	(*Error)(nil),                          // 32: sidelog.v1.Error
-	(*Retention)(nil),                      // 33: sidelog.v1.Retention
+	(*GetOverviewRequest)(nil),             // 14: sidelog.v1.GetOverviewRequest
+	(*GetGroupOverviewRequest)(nil),        // 15: sidelog.v1.GetGroupOverviewRequest
+	(*ClusterStatus)(nil),                  // 16: sidelog.v1.ClusterStatus
+	(*GroupHealth)(nil),                    // 17: sidelog.v1.GroupHealth
+	(*VerificationStatus)(nil),             // 18: sidelog.v1.VerificationStatus
+	(*GetNodeStatusRequest)(nil),           // 19: sidelog.v1.GetNodeStatusRequest
+	(*NodeStatus)(nil),                     // 20: sidelog.v1.NodeStatus
+	(*SetNodeStateRequest)(nil),            // 21: sidelog.v1.SetNodeStateRequest
+	(*CheckSafeToStopRequest)(nil),         // 22: sidelog.v1.CheckSafeToStopRequest
+	(*CheckSafeToStopResponse)(nil),        // 23: sidelog.v1.CheckSafeToStopResponse
+	(*VerifyRequest)(nil),                  // 24: sidelog.v1.VerifyRequest
+	(*VerifyResponse)(nil),                 // 25: sidelog.v1.VerifyResponse
+	(*RecoverGroupRequest)(nil),            // 26: sidelog.v1.RecoverGroupRequest
+	(*RecoverGroupResponse)(nil),           // 27: sidelog.v1.RecoverGroupResponse
+	(*OffsetRange)(nil),                    // 28: sidelog.v1.OffsetRange
+	(*RecoverMetaRequest)(nil),             // 29: sidelog.v1.RecoverMetaRequest
+	(*RecoverMetaResponse)(nil),            // 30: sidelog.v1.RecoverMetaResponse
+	(*RevokedCertificate)(nil),             // 31: sidelog.v1.RevokedCertificate
+	(*RevokedCertificates)(nil),            // 32: sidelog.v1.RevokedCertificates
+	(*ListRevokedCertificatesRequest)(nil), // 33: sidelog.v1.ListRevokedCertificatesRequest
+	(*Error)(nil),                          // 34: sidelog.v1.Error
+	(*Retention)(nil),                      // 35: sidelog.v1.Retention
+	(*Overview)(nil),                       // 36: sidelog.v1.Overview
+	(*GroupOverview)(nil),                  // 37: sidelog.v1.GroupOverview
 }
 var file_api_cluster_proto_depIdxs = []int32{
-	32, // 0: sidelog.v1.Route.error:type_name -> sidelog.v1.Error
+	34, // 0: sidelog.v1.Route.error:type_name -> sidelog.v1.Error
 	3,  // 1: sidelog.v1.Routes.routes:type_name -> sidelog.v1.Route
-	18, // 2: sidelog.v1.ClusterStatus.nodes:type_name -> sidelog.v1.NodeStatus
-	33, // 3: sidelog.v1.ClusterStatus.default_retention:type_name -> sidelog.v1.Retention
-	15, // 4: sidelog.v1.ClusterStatus.unhealthy_groups:type_name -> sidelog.v1.GroupHealth
-	15, // 5: sidelog.v1.ClusterStatus.meta_group:type_name -> sidelog.v1.GroupHealth
-	16, // 6: sidelog.v1.ClusterStatus.verification:type_name -> sidelog.v1.VerificationStatus
-	23, // 7: sidelog.v1.VerificationStatus.last_result:type_name -> sidelog.v1.VerifyResponse
-	0,  // 8: sidelog.v1.NodeStatus.state:type_name -> sidelog.v1.NodeState
-	0,  // 9: sidelog.v1.SetNodeStateRequest.state:type_name -> sidelog.v1.NodeState
-	26, // 10: sidelog.v1.RecoverGroupResponse.lost_offsets:type_name -> sidelog.v1.OffsetRange
-	26, // 11: sidelog.v1.RecoverGroupResponse.unverified_offsets:type_name -> sidelog.v1.OffsetRange
-	29, // 12: sidelog.v1.RevokedCertificates.certificates:type_name -> sidelog.v1.RevokedCertificate
-	1,  // 13: sidelog.v1.Cluster.Init:input_type -> sidelog.v1.InitRequest
-	5,  // 14: sidelog.v1.Cluster.CreateGroups:input_type -> sidelog.v1.CreateGroupsRequest
-	6,  // 15: sidelog.v1.Cluster.DeleteGroup:input_type -> sidelog.v1.DeleteGroupRequest
-	8,  // 16: sidelog.v1.Cluster.ResolveGroups:input_type -> sidelog.v1.ResolveGroupsRequest
-	9,  // 17: sidelog.v1.Cluster.ListGroups:input_type -> sidelog.v1.ListGroupsRequest
-	10, // 18: sidelog.v1.Cluster.SetReplicaCount:input_type -> sidelog.v1.SetReplicaCountRequest
-	11, // 19: sidelog.v1.Cluster.MoveLeader:input_type -> sidelog.v1.MoveLeaderRequest
-	12, // 20: sidelog.v1.Cluster.MoveReplica:input_type -> sidelog.v1.MoveReplicaRequest
-	33, // 21: sidelog.v1.Cluster.SetDefaultRetention:input_type -> sidelog.v1.Retention
-	13, // 22: sidelog.v1.Cluster.GetClusterStatus:input_type -> sidelog.v1.GetClusterStatusRequest
-	17, // 23: sidelog.v1.Cluster.GetNodeStatus:input_type -> sidelog.v1.GetNodeStatusRequest
-	19, // 24: sidelog.v1.Cluster.SetNodeState:input_type -> sidelog.v1.SetNodeStateRequest
-	20, // 25: sidelog.v1.Cluster.CheckSafeToStop:input_type -> sidelog.v1.CheckSafeToStopRequest
-	22, // 26: sidelog.v1.Cluster.Verify:input_type -> sidelog.v1.VerifyRequest
-	24, // 27: sidelog.v1.Cluster.RecoverGroup:input_type -> sidelog.v1.RecoverGroupRequest
-	27, // 28: sidelog.v1.Cluster.RecoverMeta:input_type -> sidelog.v1.RecoverMetaRequest
-	29, // 29: sidelog.v1.Cluster.RevokeCertificate:input_type -> sidelog.v1.RevokedCertificate
-	31, // 30: sidelog.v1.Cluster.ListRevokedCertificates:input_type -> sidelog.v1.ListRevokedCertificatesRequest
-	2,  // 31: sidelog.v1.Cluster.Init:output_type -> sidelog.v1.InitResponse
-	4,  // 32: sidelog.v1.Cluster.CreateGroups:output_type -> sidelog.v1.Routes
-	7,  // 33: sidelog.v1.Cluster.DeleteGroup:output_type -> sidelog.v1.DeleteGroupResponse
-	4,  // 34: sidelog.v1.Cluster.ResolveGroups:output_type -> sidelog.v1.Routes
-	4,  // 35: sidelog.v1.Cluster.ListGroups:output_type -> sidelog.v1.Routes
-	3,  // 36: sidelog.v1.Cluster.SetReplicaCount:output_type -> sidelog.v1.Route
-	3,  // 37: sidelog.v1.Cluster.MoveLeader:output_type -> sidelog.v1.Route
-	3,  // 38: sidelog.v1.Cluster.MoveReplica:output_type -> sidelog.v1.Route
-	33, // 39: sidelog.v1.Cluster.SetDefaultRetention:output_type -> sidelog.v1.Retention
-	14, // 40: sidelog.v1.Cluster.GetClusterStatus:output_type -> sidelog.v1.ClusterStatus
-	18, // 41: sidelog.v1.Cluster.GetNodeStatus:output_type -> sidelog.v1.NodeStatus
-	18, // 42: sidelog.v1.Cluster.SetNodeState:output_type -> sidelog.v1.NodeStatus
-	21, // 43: sidelog.v1.Cluster.CheckSafeToStop:output_type -> sidelog.v1.CheckSafeToStopResponse
-	23, // 44: sidelog.v1.Cluster.Verify:output_type -> sidelog.v1.VerifyResponse
-	25, // 45: sidelog.v1.Cluster.RecoverGroup:output_type -> sidelog.v1.RecoverGroupResponse
-	28, // 46: sidelog.v1.Cluster.RecoverMeta:output_type -> sidelog.v1.RecoverMetaResponse
-	30, // 47: sidelog.v1.Cluster.RevokeCertificate:output_type -> sidelog.v1.RevokedCertificates
-	30, // 48: sidelog.v1.Cluster.ListRevokedCertificates:output_type -> sidelog.v1.RevokedCertificates
-	31, // [31:49] is the sub-list for method output_type
-	13, // [13:31] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	20, // 2: sidelog.v1.ClusterStatus.nodes:type_name -> sidelog.v1.NodeStatus
+	35, // 3: sidelog.v1.ClusterStatus.default_retention:type_name -> sidelog.v1.Retention
+	17, // 4: sidelog.v1.ClusterStatus.unhealthy_groups:type_name -> sidelog.v1.GroupHealth
+	17, // 5: sidelog.v1.ClusterStatus.meta_group:type_name -> sidelog.v1.GroupHealth
+	18, // 6: sidelog.v1.ClusterStatus.verification:type_name -> sidelog.v1.VerificationStatus
+	36, // 7: sidelog.v1.ClusterStatus.overview:type_name -> sidelog.v1.Overview
+	25, // 8: sidelog.v1.VerificationStatus.last_result:type_name -> sidelog.v1.VerifyResponse
+	0,  // 9: sidelog.v1.NodeStatus.state:type_name -> sidelog.v1.NodeState
+	0,  // 10: sidelog.v1.SetNodeStateRequest.state:type_name -> sidelog.v1.NodeState
+	28, // 11: sidelog.v1.RecoverGroupResponse.lost_offsets:type_name -> sidelog.v1.OffsetRange
+	28, // 12: sidelog.v1.RecoverGroupResponse.unverified_offsets:type_name -> sidelog.v1.OffsetRange
+	31, // 13: sidelog.v1.RevokedCertificates.certificates:type_name -> sidelog.v1.RevokedCertificate
+	1,  // 14: sidelog.v1.Cluster.Init:input_type -> sidelog.v1.InitRequest
+	5,  // 15: sidelog.v1.Cluster.CreateGroups:input_type -> sidelog.v1.CreateGroupsRequest
+	6,  // 16: sidelog.v1.Cluster.DeleteGroup:input_type -> sidelog.v1.DeleteGroupRequest
+	8,  // 17: sidelog.v1.Cluster.ResolveGroups:input_type -> sidelog.v1.ResolveGroupsRequest
+	9,  // 18: sidelog.v1.Cluster.ListGroups:input_type -> sidelog.v1.ListGroupsRequest
+	10, // 19: sidelog.v1.Cluster.SetReplicaCount:input_type -> sidelog.v1.SetReplicaCountRequest
+	11, // 20: sidelog.v1.Cluster.MoveLeader:input_type -> sidelog.v1.MoveLeaderRequest
+	12, // 21: sidelog.v1.Cluster.MoveReplica:input_type -> sidelog.v1.MoveReplicaRequest
+	35, // 22: sidelog.v1.Cluster.SetDefaultRetention:input_type -> sidelog.v1.Retention
+	13, // 23: sidelog.v1.Cluster.GetClusterStatus:input_type -> sidelog.v1.GetClusterStatusRequest
+	14, // 24: sidelog.v1.Cluster.GetOverview:input_type -> sidelog.v1.GetOverviewRequest
+	15, // 25: sidelog.v1.Cluster.GetGroupOverview:input_type -> sidelog.v1.GetGroupOverviewRequest
+	19, // 26: sidelog.v1.Cluster.GetNodeStatus:input_type -> sidelog.v1.GetNodeStatusRequest
+	21, // 27: sidelog.v1.Cluster.SetNodeState:input_type -> sidelog.v1.SetNodeStateRequest
+	22, // 28: sidelog.v1.Cluster.CheckSafeToStop:input_type -> sidelog.v1.CheckSafeToStopRequest
+	24, // 29: sidelog.v1.Cluster.Verify:input_type -> sidelog.v1.VerifyRequest
+	26, // 30: sidelog.v1.Cluster.RecoverGroup:input_type -> sidelog.v1.RecoverGroupRequest
+	29, // 31: sidelog.v1.Cluster.RecoverMeta:input_type -> sidelog.v1.RecoverMetaRequest
+	31, // 32: sidelog.v1.Cluster.RevokeCertificate:input_type -> sidelog.v1.RevokedCertificate
+	33, // 33: sidelog.v1.Cluster.ListRevokedCertificates:input_type -> sidelog.v1.ListRevokedCertificatesRequest
+	2,  // 34: sidelog.v1.Cluster.Init:output_type -> sidelog.v1.InitResponse
+	4,  // 35: sidelog.v1.Cluster.CreateGroups:output_type -> sidelog.v1.Routes
+	7,  // 36: sidelog.v1.Cluster.DeleteGroup:output_type -> sidelog.v1.DeleteGroupResponse
+	4,  // 37: sidelog.v1.Cluster.ResolveGroups:output_type -> sidelog.v1.Routes
+	4,  // 38: sidelog.v1.Cluster.ListGroups:output_type -> sidelog.v1.Routes
+	3,  // 39: sidelog.v1.Cluster.SetReplicaCount:output_type -> sidelog.v1.Route
+	3,  // 40: sidelog.v1.Cluster.MoveLeader:output_type -> sidelog.v1.Route
+	3,  // 41: sidelog.v1.Cluster.MoveReplica:output_type -> sidelog.v1.Route
+	35, // 42: sidelog.v1.Cluster.SetDefaultRetention:output_type -> sidelog.v1.Retention
+	16, // 43: sidelog.v1.Cluster.GetClusterStatus:output_type -> sidelog.v1.ClusterStatus
+	16, // 44: sidelog.v1.Cluster.GetOverview:output_type -> sidelog.v1.ClusterStatus
+	37, // 45: sidelog.v1.Cluster.GetGroupOverview:output_type -> sidelog.v1.GroupOverview
+	20, // 46: sidelog.v1.Cluster.GetNodeStatus:output_type -> sidelog.v1.NodeStatus
+	20, // 47: sidelog.v1.Cluster.SetNodeState:output_type -> sidelog.v1.NodeStatus
+	23, // 48: sidelog.v1.Cluster.CheckSafeToStop:output_type -> sidelog.v1.CheckSafeToStopResponse
+	25, // 49: sidelog.v1.Cluster.Verify:output_type -> sidelog.v1.VerifyResponse
+	27, // 50: sidelog.v1.Cluster.RecoverGroup:output_type -> sidelog.v1.RecoverGroupResponse
+	30, // 51: sidelog.v1.Cluster.RecoverMeta:output_type -> sidelog.v1.RecoverMetaResponse
+	32, // 52: sidelog.v1.Cluster.RevokeCertificate:output_type -> sidelog.v1.RevokedCertificates
+	32, // 53: sidelog.v1.Cluster.ListRevokedCertificates:output_type -> sidelog.v1.RevokedCertificates
+	34, // [34:54] is the sub-list for method output_type
+	14, // [14:34] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_api_cluster_proto_init() }
@@ -2740,14 +2877,16 @@ func file_api_cluster_proto_init() {
 	}
 	file_api_error_proto_init()
 	file_api_log_proto_init()
-	file_api_cluster_proto_msgTypes[23].OneofWrappers = []any{}
+	file_api_overview_proto_init()
+	file_api_cluster_proto_msgTypes[19].OneofWrappers = []any{}
+	file_api_cluster_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cluster_proto_rawDesc), len(file_api_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   31,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

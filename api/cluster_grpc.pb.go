@@ -29,6 +29,8 @@ const (
 	Cluster_MoveReplica_FullMethodName             = "/sidelog.v1.Cluster/MoveReplica"
 	Cluster_SetDefaultRetention_FullMethodName     = "/sidelog.v1.Cluster/SetDefaultRetention"
 	Cluster_GetClusterStatus_FullMethodName        = "/sidelog.v1.Cluster/GetClusterStatus"
+	Cluster_GetOverview_FullMethodName             = "/sidelog.v1.Cluster/GetOverview"
+	Cluster_GetGroupOverview_FullMethodName        = "/sidelog.v1.Cluster/GetGroupOverview"
 	Cluster_GetNodeStatus_FullMethodName           = "/sidelog.v1.Cluster/GetNodeStatus"
 	Cluster_SetNodeState_FullMethodName            = "/sidelog.v1.Cluster/SetNodeState"
 	Cluster_CheckSafeToStop_FullMethodName         = "/sidelog.v1.Cluster/CheckSafeToStop"
@@ -62,6 +64,11 @@ type ClusterClient interface {
 	MoveReplica(ctx context.Context, in *MoveReplicaRequest, opts ...grpc.CallOption) (*Route, error)
 	SetDefaultRetention(ctx context.Context, in *Retention, opts ...grpc.CallOption) (*Retention, error)
 	GetClusterStatus(ctx context.Context, in *GetClusterStatusRequest, opts ...grpc.CallOption) (*ClusterStatus, error)
+	// GetOverview is GetClusterStatus with ClusterStatus.overview. It needs no quorum:
+	// without a meta leader, meta_leader is empty and the status is from the reachable nodes.
+	GetOverview(ctx context.Context, in *GetOverviewRequest, opts ...grpc.CallOption) (*ClusterStatus, error)
+	// GetGroupOverview asks the replicas of one group. It needs no quorum.
+	GetGroupOverview(ctx context.Context, in *GetGroupOverviewRequest, opts ...grpc.CallOption) (*GroupOverview, error)
 	// GetNodeStatus describes the addressed node. It needs no quorum.
 	GetNodeStatus(ctx context.Context, in *GetNodeStatusRequest, opts ...grpc.CallOption) (*NodeStatus, error)
 	SetNodeState(ctx context.Context, in *SetNodeStateRequest, opts ...grpc.CallOption) (*NodeStatus, error)
@@ -190,6 +197,26 @@ func (c *clusterClient) GetClusterStatus(ctx context.Context, in *GetClusterStat
 	return out, nil
 }
 
+func (c *clusterClient) GetOverview(ctx context.Context, in *GetOverviewRequest, opts ...grpc.CallOption) (*ClusterStatus, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ClusterStatus)
+	err := c.cc.Invoke(ctx, Cluster_GetOverview_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterClient) GetGroupOverview(ctx context.Context, in *GetGroupOverviewRequest, opts ...grpc.CallOption) (*GroupOverview, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GroupOverview)
+	err := c.cc.Invoke(ctx, Cluster_GetGroupOverview_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *clusterClient) GetNodeStatus(ctx context.Context, in *GetNodeStatusRequest, opts ...grpc.CallOption) (*NodeStatus, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(NodeStatus)
@@ -293,6 +320,11 @@ type ClusterServer interface {
 	MoveReplica(context.Context, *MoveReplicaRequest) (*Route, error)
 	SetDefaultRetention(context.Context, *Retention) (*Retention, error)
 	GetClusterStatus(context.Context, *GetClusterStatusRequest) (*ClusterStatus, error)
+	// GetOverview is GetClusterStatus with ClusterStatus.overview. It needs no quorum:
+	// without a meta leader, meta_leader is empty and the status is from the reachable nodes.
+	GetOverview(context.Context, *GetOverviewRequest) (*ClusterStatus, error)
+	// GetGroupOverview asks the replicas of one group. It needs no quorum.
+	GetGroupOverview(context.Context, *GetGroupOverviewRequest) (*GroupOverview, error)
 	// GetNodeStatus describes the addressed node. It needs no quorum.
 	GetNodeStatus(context.Context, *GetNodeStatusRequest) (*NodeStatus, error)
 	SetNodeState(context.Context, *SetNodeStateRequest) (*NodeStatus, error)
@@ -350,6 +382,12 @@ func (UnimplementedClusterServer) SetDefaultRetention(context.Context, *Retentio
 }
 func (UnimplementedClusterServer) GetClusterStatus(context.Context, *GetClusterStatusRequest) (*ClusterStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetClusterStatus not implemented")
+}
+func (UnimplementedClusterServer) GetOverview(context.Context, *GetOverviewRequest) (*ClusterStatus, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetOverview not implemented")
+}
+func (UnimplementedClusterServer) GetGroupOverview(context.Context, *GetGroupOverviewRequest) (*GroupOverview, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetGroupOverview not implemented")
 }
 func (UnimplementedClusterServer) GetNodeStatus(context.Context, *GetNodeStatusRequest) (*NodeStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetNodeStatus not implemented")
@@ -576,6 +614,42 @@ func _Cluster_GetClusterStatus_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Cluster_GetOverview_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetOverviewRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).GetOverview(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_GetOverview_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).GetOverview(ctx, req.(*GetOverviewRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Cluster_GetGroupOverview_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetGroupOverviewRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).GetGroupOverview(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_GetGroupOverview_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).GetGroupOverview(ctx, req.(*GetGroupOverviewRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Cluster_GetNodeStatus_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetNodeStatusRequest)
 	if err := dec(in); err != nil {
@@ -766,6 +840,14 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetClusterStatus",
 			Handler:    _Cluster_GetClusterStatus_Handler,
+		},
+		{
+			MethodName: "GetOverview",
+			Handler:    _Cluster_GetOverview_Handler,
+		},
+		{
+			MethodName: "GetGroupOverview",
+			Handler:    _Cluster_GetGroupOverview_Handler,
 		},
 		{
 			MethodName: "GetNodeStatus",

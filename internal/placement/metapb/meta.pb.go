@@ -1544,7 +1544,9 @@ type ListReplicasRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Recipient *Recipient             `protobuf:"bytes,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
 	// Lists only groups whose name has this prefix.
-	Prefix        string `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Prefix string `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// Permits omitting the undamaged replicas that follow a leader.
+	OmitFollowers bool `protobuf:"varint,3,opt,name=omit_followers,json=omitFollowers,proto3" json:"omit_followers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1593,6 +1595,179 @@ func (x *ListReplicasRequest) GetPrefix() string {
 	return ""
 }
 
+func (x *ListReplicasRequest) GetOmitFollowers() bool {
+	if x != nil {
+		return x.OmitFollowers
+	}
+	return false
+}
+
+type SurveyRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Recipient *Recipient             `protobuf:"bytes,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
+	// If nonzero, asks for SurveyResponse.group alone.
+	GroupId       uint64 `protobuf:"varint,2,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SurveyRequest) Reset() {
+	*x = SurveyRequest{}
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SurveyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SurveyRequest) ProtoMessage() {}
+
+func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SurveyRequest.ProtoReflect.Descriptor instead.
+func (*SurveyRequest) Descriptor() ([]byte, []int) {
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *SurveyRequest) GetRecipient() *Recipient {
+	if x != nil {
+		return x.Recipient
+	}
+	return nil
+}
+
+func (x *SurveyRequest) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+type SurveyResponse struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Status   *api.NodeStatus        `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
+	Overview *api.Overview          `protobuf:"bytes,2,opt,name=overview,proto3" json:"overview,omitempty"`
+	// Its replicas are the lagging ones.
+	Group         *api.GroupOverview `protobuf:"bytes,3,opt,name=group,proto3" json:"group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SurveyResponse) Reset() {
+	*x = SurveyResponse{}
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SurveyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SurveyResponse) ProtoMessage() {}
+
+func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SurveyResponse.ProtoReflect.Descriptor instead.
+func (*SurveyResponse) Descriptor() ([]byte, []int) {
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *SurveyResponse) GetStatus() *api.NodeStatus {
+	if x != nil {
+		return x.Status
+	}
+	return nil
+}
+
+func (x *SurveyResponse) GetOverview() *api.Overview {
+	if x != nil {
+		return x.Overview
+	}
+	return nil
+}
+
+func (x *SurveyResponse) GetGroup() *api.GroupOverview {
+	if x != nil {
+		return x.Group
+	}
+	return nil
+}
+
+type CollectOverviewRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Recipient     *Recipient             `protobuf:"bytes,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
+	MaxAgeMs      uint32                 `protobuf:"varint,2,opt,name=max_age_ms,json=maxAgeMs,proto3" json:"max_age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CollectOverviewRequest) Reset() {
+	*x = CollectOverviewRequest{}
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CollectOverviewRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CollectOverviewRequest) ProtoMessage() {}
+
+func (x *CollectOverviewRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CollectOverviewRequest.ProtoReflect.Descriptor instead.
+func (*CollectOverviewRequest) Descriptor() ([]byte, []int) {
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *CollectOverviewRequest) GetRecipient() *Recipient {
+	if x != nil {
+		return x.Recipient
+	}
+	return nil
+}
+
+func (x *CollectOverviewRequest) GetMaxAgeMs() uint32 {
+	if x != nil {
+		return x.MaxAgeMs
+	}
+	return 0
+}
+
 type ListReplicasResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Replicas      []*pb.ReplicaSummary   `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
@@ -1602,7 +1777,7 @@ type ListReplicasResponse struct {
 
 func (x *ListReplicasResponse) Reset() {
 	*x = ListReplicasResponse{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[18]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1789,7 @@ func (x *ListReplicasResponse) String() string {
 func (*ListReplicasResponse) ProtoMessage() {}
 
 func (x *ListReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[18]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +1802,7 @@ func (x *ListReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReplicasResponse.ProtoReflect.Descriptor instead.
 func (*ListReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{18}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListReplicasResponse) GetReplicas() []*pb.ReplicaSummary {
@@ -1648,7 +1823,7 @@ type IndexRange struct {
 
 func (x *IndexRange) Reset() {
 	*x = IndexRange{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[19]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1660,7 +1835,7 @@ func (x *IndexRange) String() string {
 func (*IndexRange) ProtoMessage() {}
 
 func (x *IndexRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[19]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1673,7 +1848,7 @@ func (x *IndexRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRange.ProtoReflect.Descriptor instead.
 func (*IndexRange) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{19}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *IndexRange) GetGroupId() uint64 {
@@ -1707,7 +1882,7 @@ type CheckReplicasRequest struct {
 
 func (x *CheckReplicasRequest) Reset() {
 	*x = CheckReplicasRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[20]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1719,7 +1894,7 @@ func (x *CheckReplicasRequest) String() string {
 func (*CheckReplicasRequest) ProtoMessage() {}
 
 func (x *CheckReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[20]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1732,7 +1907,7 @@ func (x *CheckReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReplicasRequest.ProtoReflect.Descriptor instead.
 func (*CheckReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{20}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CheckReplicasRequest) GetRecipient() *Recipient {
@@ -1759,7 +1934,7 @@ type CheckResult struct {
 
 func (x *CheckResult) Reset() {
 	*x = CheckResult{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[21]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1771,7 +1946,7 @@ func (x *CheckResult) String() string {
 func (*CheckResult) ProtoMessage() {}
 
 func (x *CheckResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[21]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1784,7 +1959,7 @@ func (x *CheckResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckResult.ProtoReflect.Descriptor instead.
 func (*CheckResult) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{21}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CheckResult) GetError() *api.Error {
@@ -1811,7 +1986,7 @@ type CheckReplicasResponse struct {
 
 func (x *CheckReplicasResponse) Reset() {
 	*x = CheckReplicasResponse{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[22]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1823,7 +1998,7 @@ func (x *CheckReplicasResponse) String() string {
 func (*CheckReplicasResponse) ProtoMessage() {}
 
 func (x *CheckReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[22]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1836,7 +2011,7 @@ func (x *CheckReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReplicasResponse.ProtoReflect.Descriptor instead.
 func (*CheckReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{22}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CheckReplicasResponse) GetResults() []*CheckResult {
@@ -1855,7 +2030,7 @@ type FindOrphansResponse struct {
 
 func (x *FindOrphansResponse) Reset() {
 	*x = FindOrphansResponse{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[23]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1867,7 +2042,7 @@ func (x *FindOrphansResponse) String() string {
 func (*FindOrphansResponse) ProtoMessage() {}
 
 func (x *FindOrphansResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[23]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1880,7 +2055,7 @@ func (x *FindOrphansResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindOrphansResponse.ProtoReflect.Descriptor instead.
 func (*FindOrphansResponse) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{23}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *FindOrphansResponse) GetFileNames() []string {
@@ -1900,7 +2075,7 @@ type RevokeNamesRequest struct {
 
 func (x *RevokeNamesRequest) Reset() {
 	*x = RevokeNamesRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[24]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1912,7 +2087,7 @@ func (x *RevokeNamesRequest) String() string {
 func (*RevokeNamesRequest) ProtoMessage() {}
 
 func (x *RevokeNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[24]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1925,7 +2100,7 @@ func (x *RevokeNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeNamesRequest.ProtoReflect.Descriptor instead.
 func (*RevokeNamesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{24}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RevokeNamesRequest) GetRecipient() *Recipient {
@@ -1950,7 +2125,7 @@ type RevokeNamesResponse struct {
 
 func (x *RevokeNamesResponse) Reset() {
 	*x = RevokeNamesResponse{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[25]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1962,7 +2137,7 @@ func (x *RevokeNamesResponse) String() string {
 func (*RevokeNamesResponse) ProtoMessage() {}
 
 func (x *RevokeNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[25]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1975,7 +2150,7 @@ func (x *RevokeNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeNamesResponse.ProtoReflect.Descriptor instead.
 func (*RevokeNamesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{25}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{28}
 }
 
 type ReadCopyRequest struct {
@@ -1988,7 +2163,7 @@ type ReadCopyRequest struct {
 
 func (x *ReadCopyRequest) Reset() {
 	*x = ReadCopyRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[26]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2000,7 +2175,7 @@ func (x *ReadCopyRequest) String() string {
 func (*ReadCopyRequest) ProtoMessage() {}
 
 func (x *ReadCopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[26]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2013,7 +2188,7 @@ func (x *ReadCopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCopyRequest.ProtoReflect.Descriptor instead.
 func (*ReadCopyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{26}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReadCopyRequest) GetRecipient() *Recipient {
@@ -2043,7 +2218,7 @@ type FormerGroups struct {
 
 func (x *FormerGroups) Reset() {
 	*x = FormerGroups{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[27]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2055,7 +2230,7 @@ func (x *FormerGroups) String() string {
 func (*FormerGroups) ProtoMessage() {}
 
 func (x *FormerGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[27]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2068,7 +2243,7 @@ func (x *FormerGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerGroups.ProtoReflect.Descriptor instead.
 func (*FormerGroups) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{27}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *FormerGroups) GetGroups() []*pb.Descriptor {
@@ -2100,7 +2275,7 @@ type AdoptGroupsResponse struct {
 
 func (x *AdoptGroupsResponse) Reset() {
 	*x = AdoptGroupsResponse{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[28]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2112,7 +2287,7 @@ func (x *AdoptGroupsResponse) String() string {
 func (*AdoptGroupsResponse) ProtoMessage() {}
 
 func (x *AdoptGroupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[28]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2125,7 +2300,7 @@ func (x *AdoptGroupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptGroupsResponse.ProtoReflect.Descriptor instead.
 func (*AdoptGroupsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{28}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{31}
 }
 
 type RecoverReplicaRequest struct {
@@ -2140,7 +2315,7 @@ type RecoverReplicaRequest struct {
 
 func (x *RecoverReplicaRequest) Reset() {
 	*x = RecoverReplicaRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[29]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2152,7 +2327,7 @@ func (x *RecoverReplicaRequest) String() string {
 func (*RecoverReplicaRequest) ProtoMessage() {}
 
 func (x *RecoverReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[29]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2165,7 +2340,7 @@ func (x *RecoverReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverReplicaRequest.ProtoReflect.Descriptor instead.
 func (*RecoverReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{29}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RecoverReplicaRequest) GetRecipient() *Recipient {
@@ -2193,7 +2368,7 @@ var File_internal_placement_metapb_meta_proto protoreflect.FileDescriptor
 
 const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\n" +
-	"$internal/placement/metapb/meta.proto\x12\x10sidelog.internal\x1a\x11api/cluster.proto\x1a\x0fapi/error.proto\x1a\rapi/log.proto\x1a\x1ainternal/pb/recovery.proto\x1a\x19internal/pb/storage.proto\"\xaf\x01\n" +
+	"$internal/placement/metapb/meta.proto\x12\x10sidelog.internal\x1a\x11api/cluster.proto\x1a\x0fapi/error.proto\x1a\rapi/log.proto\x1a\x12api/overview.proto\x1a\x1ainternal/pb/recovery.proto\x1a\x19internal/pb/storage.proto\"\xaf\x01\n" +
 	"\x05Store\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -2347,10 +2522,22 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x15ResolveLocallyRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x16\n" +
-	"\x06groups\x18\x02 \x03(\tR\x06groups\"h\n" +
+	"\x06groups\x18\x02 \x03(\tR\x06groups\"\x8f\x01\n" +
 	"\x13ListReplicasRequest\x129\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1b.sidelog.internal.RecipientR\trecipient\x12\x16\n" +
-	"\x06prefix\x18\x02 \x01(\tR\x06prefix\"T\n" +
+	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12%\n" +
+	"\x0eomit_followers\x18\x03 \x01(\bR\romitFollowers\"e\n" +
+	"\rSurveyRequest\x129\n" +
+	"\trecipient\x18\x01 \x01(\v2\x1b.sidelog.internal.RecipientR\trecipient\x12\x19\n" +
+	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\"\xa3\x01\n" +
+	"\x0eSurveyResponse\x12.\n" +
+	"\x06status\x18\x01 \x01(\v2\x16.sidelog.v1.NodeStatusR\x06status\x120\n" +
+	"\boverview\x18\x02 \x01(\v2\x14.sidelog.v1.OverviewR\boverview\x12/\n" +
+	"\x05group\x18\x03 \x01(\v2\x19.sidelog.v1.GroupOverviewR\x05group\"q\n" +
+	"\x16CollectOverviewRequest\x129\n" +
+	"\trecipient\x18\x01 \x01(\v2\x1b.sidelog.internal.RecipientR\trecipient\x12\x1c\n" +
+	"\n" +
+	"max_age_ms\x18\x02 \x01(\rR\bmaxAgeMs\"T\n" +
 	"\x14ListReplicasResponse\x12<\n" +
 	"\breplicas\x18\x01 \x03(\v2 .sidelog.internal.ReplicaSummaryR\breplicas\"k\n" +
 	"\n" +
@@ -2389,7 +2576,7 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x10source_addresses\x18\x03 \x03(\v2<.sidelog.internal.RecoverReplicaRequest.SourceAddressesEntryR\x0fsourceAddresses\x1aB\n" +
 	"\x14SourceAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x012\xc4\b\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x012\xe9\t\n" +
 	"\x04Peer\x12C\n" +
 	"\x05Probe\x12\x1e.sidelog.internal.ProbeRequest\x1a\x1a.sidelog.internal.Identity\x12?\n" +
 	"\x05Adopt\x12\x1a.sidelog.internal.Identity\x1a\x1a.sidelog.internal.Identity\x12K\n" +
@@ -2397,7 +2584,9 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\n" +
 	"RunActions\x12#.sidelog.internal.RunActionsRequest\x1a$.sidelog.internal.RunActionsResponse\x12M\n" +
 	"\x0eResolveLocally\x12'.sidelog.internal.ResolveLocallyRequest\x1a\x12.sidelog.v1.Routes\x12]\n" +
-	"\fListReplicas\x12%.sidelog.internal.ListReplicasRequest\x1a&.sidelog.internal.ListReplicasResponse\x12`\n" +
+	"\fListReplicas\x12%.sidelog.internal.ListReplicasRequest\x1a&.sidelog.internal.ListReplicasResponse\x12K\n" +
+	"\x06Survey\x12\x1f.sidelog.internal.SurveyRequest\x1a .sidelog.internal.SurveyResponse\x12V\n" +
+	"\x0fCollectOverview\x12(.sidelog.internal.CollectOverviewRequest\x1a\x19.sidelog.v1.ClusterStatus\x12`\n" +
 	"\rCheckReplicas\x12&.sidelog.internal.CheckReplicasRequest\x1a'.sidelog.internal.CheckReplicasResponse\x12Q\n" +
 	"\vFindOrphans\x12\x1b.sidelog.internal.Recipient\x1a%.sidelog.internal.FindOrphansResponse\x12[\n" +
 	"\x0eRecoverReplica\x12'.sidelog.internal.RecoverReplicaRequest\x1a .sidelog.v1.RecoverGroupResponse\x12M\n" +
@@ -2419,7 +2608,7 @@ func file_internal_placement_metapb_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_placement_metapb_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_placement_metapb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_internal_placement_metapb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_internal_placement_metapb_meta_proto_goTypes = []any{
 	(Action_Kind)(0),                 // 0: sidelog.internal.Action.Kind
 	(*Store)(nil),                    // 1: sidelog.internal.Store
@@ -2440,121 +2629,135 @@ var file_internal_placement_metapb_meta_proto_goTypes = []any{
 	(*RunActionsResponse)(nil),       // 16: sidelog.internal.RunActionsResponse
 	(*ResolveLocallyRequest)(nil),    // 17: sidelog.internal.ResolveLocallyRequest
 	(*ListReplicasRequest)(nil),      // 18: sidelog.internal.ListReplicasRequest
-	(*ListReplicasResponse)(nil),     // 19: sidelog.internal.ListReplicasResponse
-	(*IndexRange)(nil),               // 20: sidelog.internal.IndexRange
-	(*CheckReplicasRequest)(nil),     // 21: sidelog.internal.CheckReplicasRequest
-	(*CheckResult)(nil),              // 22: sidelog.internal.CheckResult
-	(*CheckReplicasResponse)(nil),    // 23: sidelog.internal.CheckReplicasResponse
-	(*FindOrphansResponse)(nil),      // 24: sidelog.internal.FindOrphansResponse
-	(*RevokeNamesRequest)(nil),       // 25: sidelog.internal.RevokeNamesRequest
-	(*RevokeNamesResponse)(nil),      // 26: sidelog.internal.RevokeNamesResponse
-	(*ReadCopyRequest)(nil),          // 27: sidelog.internal.ReadCopyRequest
-	(*FormerGroups)(nil),             // 28: sidelog.internal.FormerGroups
-	(*AdoptGroupsResponse)(nil),      // 29: sidelog.internal.AdoptGroupsResponse
-	(*RecoverReplicaRequest)(nil),    // 30: sidelog.internal.RecoverReplicaRequest
-	nil,                              // 31: sidelog.internal.Identity.FounderAddressesEntry
-	nil,                              // 32: sidelog.internal.Identity.KnownAddressesEntry
-	nil,                              // 33: sidelog.internal.ReportResponse.AddressesEntry
-	nil,                              // 34: sidelog.internal.RunActionsRequest.AddressesEntry
-	nil,                              // 35: sidelog.internal.RecoverReplicaRequest.SourceAddressesEntry
-	(api.NodeState)(0),               // 36: sidelog.v1.NodeState
-	(*pb.Descriptor)(nil),            // 37: sidelog.internal.Descriptor
-	(*api.Retention)(nil),            // 38: sidelog.v1.Retention
-	(*api.RevokedCertificate)(nil),   // 39: sidelog.v1.RevokedCertificate
-	(*api.VerifyResponse)(nil),       // 40: sidelog.v1.VerifyResponse
-	(*pb.ReplicaSummary)(nil),        // 41: sidelog.internal.ReplicaSummary
-	(*api.NodeStatus)(nil),           // 42: sidelog.v1.NodeStatus
-	(*api.ClusterStatus)(nil),        // 43: sidelog.v1.ClusterStatus
-	(*pb.MembershipChange)(nil),      // 44: sidelog.internal.MembershipChange
-	(*api.Error)(nil),                // 45: sidelog.v1.Error
-	(*pb.ReplicaCheck)(nil),          // 46: sidelog.internal.ReplicaCheck
-	(*pb.CopyRequest)(nil),           // 47: sidelog.internal.CopyRequest
-	(*pb.CloneRequest)(nil),          // 48: sidelog.internal.CloneRequest
-	(*api.Routes)(nil),               // 49: sidelog.v1.Routes
-	(*api.RecoverGroupResponse)(nil), // 50: sidelog.v1.RecoverGroupResponse
-	(*pb.CopyResponse)(nil),          // 51: sidelog.internal.CopyResponse
+	(*SurveyRequest)(nil),            // 19: sidelog.internal.SurveyRequest
+	(*SurveyResponse)(nil),           // 20: sidelog.internal.SurveyResponse
+	(*CollectOverviewRequest)(nil),   // 21: sidelog.internal.CollectOverviewRequest
+	(*ListReplicasResponse)(nil),     // 22: sidelog.internal.ListReplicasResponse
+	(*IndexRange)(nil),               // 23: sidelog.internal.IndexRange
+	(*CheckReplicasRequest)(nil),     // 24: sidelog.internal.CheckReplicasRequest
+	(*CheckResult)(nil),              // 25: sidelog.internal.CheckResult
+	(*CheckReplicasResponse)(nil),    // 26: sidelog.internal.CheckReplicasResponse
+	(*FindOrphansResponse)(nil),      // 27: sidelog.internal.FindOrphansResponse
+	(*RevokeNamesRequest)(nil),       // 28: sidelog.internal.RevokeNamesRequest
+	(*RevokeNamesResponse)(nil),      // 29: sidelog.internal.RevokeNamesResponse
+	(*ReadCopyRequest)(nil),          // 30: sidelog.internal.ReadCopyRequest
+	(*FormerGroups)(nil),             // 31: sidelog.internal.FormerGroups
+	(*AdoptGroupsResponse)(nil),      // 32: sidelog.internal.AdoptGroupsResponse
+	(*RecoverReplicaRequest)(nil),    // 33: sidelog.internal.RecoverReplicaRequest
+	nil,                              // 34: sidelog.internal.Identity.FounderAddressesEntry
+	nil,                              // 35: sidelog.internal.Identity.KnownAddressesEntry
+	nil,                              // 36: sidelog.internal.ReportResponse.AddressesEntry
+	nil,                              // 37: sidelog.internal.RunActionsRequest.AddressesEntry
+	nil,                              // 38: sidelog.internal.RecoverReplicaRequest.SourceAddressesEntry
+	(api.NodeState)(0),               // 39: sidelog.v1.NodeState
+	(*pb.Descriptor)(nil),            // 40: sidelog.internal.Descriptor
+	(*api.Retention)(nil),            // 41: sidelog.v1.Retention
+	(*api.RevokedCertificate)(nil),   // 42: sidelog.v1.RevokedCertificate
+	(*api.VerifyResponse)(nil),       // 43: sidelog.v1.VerifyResponse
+	(*pb.ReplicaSummary)(nil),        // 44: sidelog.internal.ReplicaSummary
+	(*api.NodeStatus)(nil),           // 45: sidelog.v1.NodeStatus
+	(*api.ClusterStatus)(nil),        // 46: sidelog.v1.ClusterStatus
+	(*pb.MembershipChange)(nil),      // 47: sidelog.internal.MembershipChange
+	(*api.Error)(nil),                // 48: sidelog.v1.Error
+	(*api.Overview)(nil),             // 49: sidelog.v1.Overview
+	(*api.GroupOverview)(nil),        // 50: sidelog.v1.GroupOverview
+	(*pb.ReplicaCheck)(nil),          // 51: sidelog.internal.ReplicaCheck
+	(*pb.CopyRequest)(nil),           // 52: sidelog.internal.CopyRequest
+	(*pb.CloneRequest)(nil),          // 53: sidelog.internal.CloneRequest
+	(*api.Routes)(nil),               // 54: sidelog.v1.Routes
+	(*api.RecoverGroupResponse)(nil), // 55: sidelog.v1.RecoverGroupResponse
+	(*pb.CopyResponse)(nil),          // 56: sidelog.internal.CopyResponse
 }
 var file_internal_placement_metapb_meta_proto_depIdxs = []int32{
-	36, // 0: sidelog.internal.Store.state:type_name -> sidelog.v1.NodeState
-	37, // 1: sidelog.internal.Group.config:type_name -> sidelog.internal.Descriptor
-	37, // 2: sidelog.internal.Group.initial_config:type_name -> sidelog.internal.Descriptor
+	39, // 0: sidelog.internal.Store.state:type_name -> sidelog.v1.NodeState
+	40, // 1: sidelog.internal.Group.config:type_name -> sidelog.internal.Descriptor
+	40, // 2: sidelog.internal.Group.initial_config:type_name -> sidelog.internal.Descriptor
 	1,  // 3: sidelog.internal.Mutation.stores:type_name -> sidelog.internal.Store
 	2,  // 4: sidelog.internal.Mutation.groups:type_name -> sidelog.internal.Group
-	38, // 5: sidelog.internal.Mutation.default_retention:type_name -> sidelog.v1.Retention
-	39, // 6: sidelog.internal.Mutation.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	41, // 5: sidelog.internal.Mutation.default_retention:type_name -> sidelog.v1.Retention
+	42, // 6: sidelog.internal.Mutation.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
 	4,  // 7: sidelog.internal.Mutation.verification:type_name -> sidelog.internal.Verification
-	40, // 8: sidelog.internal.Verification.last_result:type_name -> sidelog.v1.VerifyResponse
+	43, // 8: sidelog.internal.Verification.last_result:type_name -> sidelog.v1.VerifyResponse
 	5,  // 9: sidelog.internal.Verification.failures:type_name -> sidelog.internal.VerificationFailure
-	37, // 10: sidelog.internal.Identity.founding_config:type_name -> sidelog.internal.Descriptor
-	31, // 11: sidelog.internal.Identity.founder_addresses:type_name -> sidelog.internal.Identity.FounderAddressesEntry
-	41, // 12: sidelog.internal.Identity.meta_replica:type_name -> sidelog.internal.ReplicaSummary
-	32, // 13: sidelog.internal.Identity.known_addresses:type_name -> sidelog.internal.Identity.KnownAddressesEntry
-	39, // 14: sidelog.internal.Identity.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
-	41, // 15: sidelog.internal.ReplicaReport.replica:type_name -> sidelog.internal.ReplicaSummary
-	42, // 16: sidelog.internal.ReportRequest.status:type_name -> sidelog.v1.NodeStatus
+	40, // 10: sidelog.internal.Identity.founding_config:type_name -> sidelog.internal.Descriptor
+	34, // 11: sidelog.internal.Identity.founder_addresses:type_name -> sidelog.internal.Identity.FounderAddressesEntry
+	44, // 12: sidelog.internal.Identity.meta_replica:type_name -> sidelog.internal.ReplicaSummary
+	35, // 13: sidelog.internal.Identity.known_addresses:type_name -> sidelog.internal.Identity.KnownAddressesEntry
+	42, // 14: sidelog.internal.Identity.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	44, // 15: sidelog.internal.ReplicaReport.replica:type_name -> sidelog.internal.ReplicaSummary
+	45, // 16: sidelog.internal.ReportRequest.status:type_name -> sidelog.v1.NodeStatus
 	9,  // 17: sidelog.internal.ReportRequest.replicas:type_name -> sidelog.internal.ReplicaReport
-	39, // 18: sidelog.internal.ReportRequest.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
-	38, // 19: sidelog.internal.ReportRequest.default_retention:type_name -> sidelog.v1.Retention
-	36, // 20: sidelog.internal.ReportResponse.state:type_name -> sidelog.v1.NodeState
-	33, // 21: sidelog.internal.ReportResponse.addresses:type_name -> sidelog.internal.ReportResponse.AddressesEntry
-	38, // 22: sidelog.internal.ReportResponse.default_retention:type_name -> sidelog.v1.Retention
+	42, // 18: sidelog.internal.ReportRequest.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	41, // 19: sidelog.internal.ReportRequest.default_retention:type_name -> sidelog.v1.Retention
+	39, // 20: sidelog.internal.ReportResponse.state:type_name -> sidelog.v1.NodeState
+	36, // 21: sidelog.internal.ReportResponse.addresses:type_name -> sidelog.internal.ReportResponse.AddressesEntry
+	41, // 22: sidelog.internal.ReportResponse.default_retention:type_name -> sidelog.v1.Retention
 	11, // 23: sidelog.internal.ReportResponse.discards:type_name -> sidelog.internal.Discard
-	39, // 24: sidelog.internal.ReportResponse.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
-	43, // 25: sidelog.internal.ReportResponse.health:type_name -> sidelog.v1.ClusterStatus
+	42, // 24: sidelog.internal.ReportResponse.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	46, // 25: sidelog.internal.ReportResponse.health:type_name -> sidelog.v1.ClusterStatus
 	0,  // 26: sidelog.internal.Action.kind:type_name -> sidelog.internal.Action.Kind
-	37, // 27: sidelog.internal.Action.config:type_name -> sidelog.internal.Descriptor
-	44, // 28: sidelog.internal.Action.change:type_name -> sidelog.internal.MembershipChange
-	45, // 29: sidelog.internal.ActionResult.error:type_name -> sidelog.v1.Error
-	41, // 30: sidelog.internal.ActionResult.replica:type_name -> sidelog.internal.ReplicaSummary
+	40, // 27: sidelog.internal.Action.config:type_name -> sidelog.internal.Descriptor
+	47, // 28: sidelog.internal.Action.change:type_name -> sidelog.internal.MembershipChange
+	48, // 29: sidelog.internal.ActionResult.error:type_name -> sidelog.v1.Error
+	44, // 30: sidelog.internal.ActionResult.replica:type_name -> sidelog.internal.ReplicaSummary
 	6,  // 31: sidelog.internal.RunActionsRequest.recipient:type_name -> sidelog.internal.Recipient
 	13, // 32: sidelog.internal.RunActionsRequest.actions:type_name -> sidelog.internal.Action
-	34, // 33: sidelog.internal.RunActionsRequest.addresses:type_name -> sidelog.internal.RunActionsRequest.AddressesEntry
+	37, // 33: sidelog.internal.RunActionsRequest.addresses:type_name -> sidelog.internal.RunActionsRequest.AddressesEntry
 	14, // 34: sidelog.internal.RunActionsResponse.results:type_name -> sidelog.internal.ActionResult
 	6,  // 35: sidelog.internal.ListReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
-	41, // 36: sidelog.internal.ListReplicasResponse.replicas:type_name -> sidelog.internal.ReplicaSummary
-	6,  // 37: sidelog.internal.CheckReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
-	20, // 38: sidelog.internal.CheckReplicasRequest.ranges:type_name -> sidelog.internal.IndexRange
-	45, // 39: sidelog.internal.CheckResult.error:type_name -> sidelog.v1.Error
-	46, // 40: sidelog.internal.CheckResult.check:type_name -> sidelog.internal.ReplicaCheck
-	22, // 41: sidelog.internal.CheckReplicasResponse.results:type_name -> sidelog.internal.CheckResult
-	6,  // 42: sidelog.internal.RevokeNamesRequest.recipient:type_name -> sidelog.internal.Recipient
-	6,  // 43: sidelog.internal.ReadCopyRequest.recipient:type_name -> sidelog.internal.Recipient
-	47, // 44: sidelog.internal.ReadCopyRequest.copy:type_name -> sidelog.internal.CopyRequest
-	37, // 45: sidelog.internal.FormerGroups.groups:type_name -> sidelog.internal.Descriptor
-	6,  // 46: sidelog.internal.RecoverReplicaRequest.recipient:type_name -> sidelog.internal.Recipient
-	48, // 47: sidelog.internal.RecoverReplicaRequest.clone:type_name -> sidelog.internal.CloneRequest
-	35, // 48: sidelog.internal.RecoverReplicaRequest.source_addresses:type_name -> sidelog.internal.RecoverReplicaRequest.SourceAddressesEntry
-	7,  // 49: sidelog.internal.Peer.Probe:input_type -> sidelog.internal.ProbeRequest
-	8,  // 50: sidelog.internal.Peer.Adopt:input_type -> sidelog.internal.Identity
-	10, // 51: sidelog.internal.Peer.Report:input_type -> sidelog.internal.ReportRequest
-	15, // 52: sidelog.internal.Peer.RunActions:input_type -> sidelog.internal.RunActionsRequest
-	17, // 53: sidelog.internal.Peer.ResolveLocally:input_type -> sidelog.internal.ResolveLocallyRequest
-	18, // 54: sidelog.internal.Peer.ListReplicas:input_type -> sidelog.internal.ListReplicasRequest
-	21, // 55: sidelog.internal.Peer.CheckReplicas:input_type -> sidelog.internal.CheckReplicasRequest
-	6,  // 56: sidelog.internal.Peer.FindOrphans:input_type -> sidelog.internal.Recipient
-	30, // 57: sidelog.internal.Peer.RecoverReplica:input_type -> sidelog.internal.RecoverReplicaRequest
-	27, // 58: sidelog.internal.Peer.ReadCopy:input_type -> sidelog.internal.ReadCopyRequest
-	6,  // 59: sidelog.internal.Peer.ListFormerGroups:input_type -> sidelog.internal.Recipient
-	28, // 60: sidelog.internal.Peer.AdoptGroups:input_type -> sidelog.internal.FormerGroups
-	25, // 61: sidelog.internal.Peer.RevokeNames:input_type -> sidelog.internal.RevokeNamesRequest
-	8,  // 62: sidelog.internal.Peer.Probe:output_type -> sidelog.internal.Identity
-	8,  // 63: sidelog.internal.Peer.Adopt:output_type -> sidelog.internal.Identity
-	12, // 64: sidelog.internal.Peer.Report:output_type -> sidelog.internal.ReportResponse
-	16, // 65: sidelog.internal.Peer.RunActions:output_type -> sidelog.internal.RunActionsResponse
-	49, // 66: sidelog.internal.Peer.ResolveLocally:output_type -> sidelog.v1.Routes
-	19, // 67: sidelog.internal.Peer.ListReplicas:output_type -> sidelog.internal.ListReplicasResponse
-	23, // 68: sidelog.internal.Peer.CheckReplicas:output_type -> sidelog.internal.CheckReplicasResponse
-	24, // 69: sidelog.internal.Peer.FindOrphans:output_type -> sidelog.internal.FindOrphansResponse
-	50, // 70: sidelog.internal.Peer.RecoverReplica:output_type -> sidelog.v1.RecoverGroupResponse
-	51, // 71: sidelog.internal.Peer.ReadCopy:output_type -> sidelog.internal.CopyResponse
-	28, // 72: sidelog.internal.Peer.ListFormerGroups:output_type -> sidelog.internal.FormerGroups
-	29, // 73: sidelog.internal.Peer.AdoptGroups:output_type -> sidelog.internal.AdoptGroupsResponse
-	26, // 74: sidelog.internal.Peer.RevokeNames:output_type -> sidelog.internal.RevokeNamesResponse
-	62, // [62:75] is the sub-list for method output_type
-	49, // [49:62] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	6,  // 36: sidelog.internal.SurveyRequest.recipient:type_name -> sidelog.internal.Recipient
+	45, // 37: sidelog.internal.SurveyResponse.status:type_name -> sidelog.v1.NodeStatus
+	49, // 38: sidelog.internal.SurveyResponse.overview:type_name -> sidelog.v1.Overview
+	50, // 39: sidelog.internal.SurveyResponse.group:type_name -> sidelog.v1.GroupOverview
+	6,  // 40: sidelog.internal.CollectOverviewRequest.recipient:type_name -> sidelog.internal.Recipient
+	44, // 41: sidelog.internal.ListReplicasResponse.replicas:type_name -> sidelog.internal.ReplicaSummary
+	6,  // 42: sidelog.internal.CheckReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
+	23, // 43: sidelog.internal.CheckReplicasRequest.ranges:type_name -> sidelog.internal.IndexRange
+	48, // 44: sidelog.internal.CheckResult.error:type_name -> sidelog.v1.Error
+	51, // 45: sidelog.internal.CheckResult.check:type_name -> sidelog.internal.ReplicaCheck
+	25, // 46: sidelog.internal.CheckReplicasResponse.results:type_name -> sidelog.internal.CheckResult
+	6,  // 47: sidelog.internal.RevokeNamesRequest.recipient:type_name -> sidelog.internal.Recipient
+	6,  // 48: sidelog.internal.ReadCopyRequest.recipient:type_name -> sidelog.internal.Recipient
+	52, // 49: sidelog.internal.ReadCopyRequest.copy:type_name -> sidelog.internal.CopyRequest
+	40, // 50: sidelog.internal.FormerGroups.groups:type_name -> sidelog.internal.Descriptor
+	6,  // 51: sidelog.internal.RecoverReplicaRequest.recipient:type_name -> sidelog.internal.Recipient
+	53, // 52: sidelog.internal.RecoverReplicaRequest.clone:type_name -> sidelog.internal.CloneRequest
+	38, // 53: sidelog.internal.RecoverReplicaRequest.source_addresses:type_name -> sidelog.internal.RecoverReplicaRequest.SourceAddressesEntry
+	7,  // 54: sidelog.internal.Peer.Probe:input_type -> sidelog.internal.ProbeRequest
+	8,  // 55: sidelog.internal.Peer.Adopt:input_type -> sidelog.internal.Identity
+	10, // 56: sidelog.internal.Peer.Report:input_type -> sidelog.internal.ReportRequest
+	15, // 57: sidelog.internal.Peer.RunActions:input_type -> sidelog.internal.RunActionsRequest
+	17, // 58: sidelog.internal.Peer.ResolveLocally:input_type -> sidelog.internal.ResolveLocallyRequest
+	18, // 59: sidelog.internal.Peer.ListReplicas:input_type -> sidelog.internal.ListReplicasRequest
+	19, // 60: sidelog.internal.Peer.Survey:input_type -> sidelog.internal.SurveyRequest
+	21, // 61: sidelog.internal.Peer.CollectOverview:input_type -> sidelog.internal.CollectOverviewRequest
+	24, // 62: sidelog.internal.Peer.CheckReplicas:input_type -> sidelog.internal.CheckReplicasRequest
+	6,  // 63: sidelog.internal.Peer.FindOrphans:input_type -> sidelog.internal.Recipient
+	33, // 64: sidelog.internal.Peer.RecoverReplica:input_type -> sidelog.internal.RecoverReplicaRequest
+	30, // 65: sidelog.internal.Peer.ReadCopy:input_type -> sidelog.internal.ReadCopyRequest
+	6,  // 66: sidelog.internal.Peer.ListFormerGroups:input_type -> sidelog.internal.Recipient
+	31, // 67: sidelog.internal.Peer.AdoptGroups:input_type -> sidelog.internal.FormerGroups
+	28, // 68: sidelog.internal.Peer.RevokeNames:input_type -> sidelog.internal.RevokeNamesRequest
+	8,  // 69: sidelog.internal.Peer.Probe:output_type -> sidelog.internal.Identity
+	8,  // 70: sidelog.internal.Peer.Adopt:output_type -> sidelog.internal.Identity
+	12, // 71: sidelog.internal.Peer.Report:output_type -> sidelog.internal.ReportResponse
+	16, // 72: sidelog.internal.Peer.RunActions:output_type -> sidelog.internal.RunActionsResponse
+	54, // 73: sidelog.internal.Peer.ResolveLocally:output_type -> sidelog.v1.Routes
+	22, // 74: sidelog.internal.Peer.ListReplicas:output_type -> sidelog.internal.ListReplicasResponse
+	20, // 75: sidelog.internal.Peer.Survey:output_type -> sidelog.internal.SurveyResponse
+	46, // 76: sidelog.internal.Peer.CollectOverview:output_type -> sidelog.v1.ClusterStatus
+	26, // 77: sidelog.internal.Peer.CheckReplicas:output_type -> sidelog.internal.CheckReplicasResponse
+	27, // 78: sidelog.internal.Peer.FindOrphans:output_type -> sidelog.internal.FindOrphansResponse
+	55, // 79: sidelog.internal.Peer.RecoverReplica:output_type -> sidelog.v1.RecoverGroupResponse
+	56, // 80: sidelog.internal.Peer.ReadCopy:output_type -> sidelog.internal.CopyResponse
+	31, // 81: sidelog.internal.Peer.ListFormerGroups:output_type -> sidelog.internal.FormerGroups
+	32, // 82: sidelog.internal.Peer.AdoptGroups:output_type -> sidelog.internal.AdoptGroupsResponse
+	29, // 83: sidelog.internal.Peer.RevokeNames:output_type -> sidelog.internal.RevokeNamesResponse
+	69, // [69:84] is the sub-list for method output_type
+	54, // [54:69] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_internal_placement_metapb_meta_proto_init() }
@@ -2569,7 +2772,7 @@ func file_internal_placement_metapb_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_placement_metapb_meta_proto_rawDesc), len(file_internal_placement_metapb_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   35,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -27,6 +27,8 @@ const (
 	Peer_RunActions_FullMethodName       = "/sidelog.internal.Peer/RunActions"
 	Peer_ResolveLocally_FullMethodName   = "/sidelog.internal.Peer/ResolveLocally"
 	Peer_ListReplicas_FullMethodName     = "/sidelog.internal.Peer/ListReplicas"
+	Peer_Survey_FullMethodName           = "/sidelog.internal.Peer/Survey"
+	Peer_CollectOverview_FullMethodName  = "/sidelog.internal.Peer/CollectOverview"
 	Peer_CheckReplicas_FullMethodName    = "/sidelog.internal.Peer/CheckReplicas"
 	Peer_FindOrphans_FullMethodName      = "/sidelog.internal.Peer/FindOrphans"
 	Peer_RecoverReplica_FullMethodName   = "/sidelog.internal.Peer/RecoverReplica"
@@ -53,6 +55,10 @@ type PeerClient interface {
 	// ResolveLocally answers from the addressed node's state, which may be stale.
 	ResolveLocally(ctx context.Context, in *ResolveLocallyRequest, opts ...grpc.CallOption) (*api.Routes, error)
 	ListReplicas(ctx context.Context, in *ListReplicasRequest, opts ...grpc.CallOption) (*ListReplicasResponse, error)
+	// Survey returns the addressed node's part of an overview.
+	Survey(ctx context.Context, in *SurveyRequest, opts ...grpc.CallOption) (*SurveyResponse, error)
+	// CollectOverview makes the addressed node compute an overview, or return the one that it has.
+	CollectOverview(ctx context.Context, in *CollectOverviewRequest, opts ...grpc.CallOption) (*api.ClusterStatus, error)
 	CheckReplicas(ctx context.Context, in *CheckReplicasRequest, opts ...grpc.CallOption) (*CheckReplicasResponse, error)
 	FindOrphans(ctx context.Context, in *Recipient, opts ...grpc.CallOption) (*FindOrphansResponse, error)
 	// RecoverReplica is sent by the meta leader. Its recipient calls ReadCopy on the sources.
@@ -128,6 +134,26 @@ func (c *peerClient) ListReplicas(ctx context.Context, in *ListReplicasRequest, 
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListReplicasResponse)
 	err := c.cc.Invoke(ctx, Peer_ListReplicas_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *peerClient) Survey(ctx context.Context, in *SurveyRequest, opts ...grpc.CallOption) (*SurveyResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SurveyResponse)
+	err := c.cc.Invoke(ctx, Peer_Survey_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *peerClient) CollectOverview(ctx context.Context, in *CollectOverviewRequest, opts ...grpc.CallOption) (*api.ClusterStatus, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(api.ClusterStatus)
+	err := c.cc.Invoke(ctx, Peer_CollectOverview_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -221,6 +247,10 @@ type PeerServer interface {
 	// ResolveLocally answers from the addressed node's state, which may be stale.
 	ResolveLocally(context.Context, *ResolveLocallyRequest) (*api.Routes, error)
 	ListReplicas(context.Context, *ListReplicasRequest) (*ListReplicasResponse, error)
+	// Survey returns the addressed node's part of an overview.
+	Survey(context.Context, *SurveyRequest) (*SurveyResponse, error)
+	// CollectOverview makes the addressed node compute an overview, or return the one that it has.
+	CollectOverview(context.Context, *CollectOverviewRequest) (*api.ClusterStatus, error)
 	CheckReplicas(context.Context, *CheckReplicasRequest) (*CheckReplicasResponse, error)
 	FindOrphans(context.Context, *Recipient) (*FindOrphansResponse, error)
 	// RecoverReplica is sent by the meta leader. Its recipient calls ReadCopy on the sources.
@@ -259,6 +289,12 @@ func (UnimplementedPeerServer) ResolveLocally(context.Context, *ResolveLocallyRe
 }
 func (UnimplementedPeerServer) ListReplicas(context.Context, *ListReplicasRequest) (*ListReplicasResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListReplicas not implemented")
+}
+func (UnimplementedPeerServer) Survey(context.Context, *SurveyRequest) (*SurveyResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Survey not implemented")
+}
+func (UnimplementedPeerServer) CollectOverview(context.Context, *CollectOverviewRequest) (*api.ClusterStatus, error) {
+	return nil, status.Error(codes.Unimplemented, "method CollectOverview not implemented")
 }
 func (UnimplementedPeerServer) CheckReplicas(context.Context, *CheckReplicasRequest) (*CheckReplicasResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CheckReplicas not implemented")
@@ -406,6 +442,42 @@ func _Peer_ListReplicas_Handler(srv interface{}, ctx context.Context, dec func(i
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(PeerServer).ListReplicas(ctx, req.(*ListReplicasRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Peer_Survey_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SurveyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).Survey(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_Survey_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).Survey(ctx, req.(*SurveyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Peer_CollectOverview_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CollectOverviewRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).CollectOverview(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_CollectOverview_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).CollectOverview(ctx, req.(*CollectOverviewRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -566,6 +638,14 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListReplicas",
 			Handler:    _Peer_ListReplicas_Handler,
+		},
+		{
+			MethodName: "Survey",
+			Handler:    _Peer_Survey_Handler,
+		},
+		{
+			MethodName: "CollectOverview",
+			Handler:    _Peer_CollectOverview_Handler,
 		},
 		{
 			MethodName: "CheckReplicas",
