@@ -1,7 +1,6 @@
 package node
 
 import (
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -11,8 +10,12 @@ import (
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
-// overdueFetchDuration is the age of a payload fetch from which the node counts as catching up.
-const overdueFetchDuration = 10 * time.Second
+const (
+	// overdueFetchDuration is the age of a payload fetch from which the node counts as catching up.
+	overdueFetchDuration = 10 * time.Second
+	// The disk's bound can fall once bulk traffic adds the latency target divided by minDiskDelayDivisor.
+	minDiskDelayDivisor = 8
+)
 
 // degradationMonitor feeds the node's own state to the detector, and acts on the result.
 type degradationMonitor struct {
@@ -34,11 +37,16 @@ func (m *degradationMonitor) startTasks(n *Node) {
 }
 
 func (m *degradationMonitor) checkNode(n *Node) {
+	diskStats := n.files.GetQueue().GetStats()
 	local := degradation.LocalState{
 		CommitCount: n.store.GetStamp().SyncCount, LastCommitLatency: n.writer.GetLastCommitLatency(),
 		RunningCommitLatency: n.writer.GetStallDuration(), IsCatchingUp: m.overdueFetchCount.Load() > 0,
 		BulkRate: n.transport.GetBulkRate(), IsLinkSaturated: n.transport.IsSaturated(),
-		SlowUploadStoreIDs: slices.DeleteFunc(n.listPeers(), func(storeID uint64) bool { return !n.transfer.IsFollowerSlow(storeID) }),
+		DiskLimitedTime: diskStats.LimitedTime, IsDiskDelayed: diskStats.AddedDelay >= diskStats.Target/minDiskDelayDivisor,
+		Uploads: map[uint64]degradation.FollowerUploads{},
+	}
+	for _, storeID := range n.listPeers() {
+		local.Uploads[storeID] = degradation.FollowerUploads{IsSlow: n.transfer.IsFollowerSlow(storeID), TimelyTime: n.transfer.GetTimelySyncTime(storeID)}
 	}
 	switch level := n.files.GetSpaceLevel(); {
 	case level >= disk.SpaceImportsRefused:

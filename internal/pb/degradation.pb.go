@@ -31,9 +31,15 @@ type PeerReport struct {
 	// The cost of the writes that the sender leads, in bytes per second.
 	LeaderLoad uint64 `protobuf:"varint,3,opt,name=leader_load,json=leaderLoad,proto3" json:"leader_load,omitempty"`
 	// The sender has evidence against itself, whether or not it is degraded.
-	HasSymptom    bool `protobuf:"varint,4,opt,name=has_symptom,json=hasSymptom,proto3" json:"has_symptom,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasSymptom bool `protobuf:"varint,4,opt,name=has_symptom,json=hasSymptom,proto3" json:"has_symptom,omitempty"`
+	// The sender's disk scheduler throttles bulk traffic to protect small writes.
+	IsDiskSaturated bool `protobuf:"varint,5,opt,name=is_disk_saturated,json=isDiskSaturated,proto3" json:"is_disk_saturated,omitempty"`
+	// The sender's peers besides the receiver, those of them with a symptom, and the degraded ones.
+	OtherPeerCount     uint32 `protobuf:"varint,6,opt,name=other_peer_count,json=otherPeerCount,proto3" json:"other_peer_count,omitempty"`
+	OtherSymptomCount  uint32 `protobuf:"varint,7,opt,name=other_symptom_count,json=otherSymptomCount,proto3" json:"other_symptom_count,omitempty"`
+	OtherDegradedCount uint32 `protobuf:"varint,8,opt,name=other_degraded_count,json=otherDegradedCount,proto3" json:"other_degraded_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *PeerReport) Reset() {
@@ -94,13 +100,43 @@ func (x *PeerReport) GetHasSymptom() bool {
 	return false
 }
 
+func (x *PeerReport) GetIsDiskSaturated() bool {
+	if x != nil {
+		return x.IsDiskSaturated
+	}
+	return false
+}
+
+func (x *PeerReport) GetOtherPeerCount() uint32 {
+	if x != nil {
+		return x.OtherPeerCount
+	}
+	return 0
+}
+
+func (x *PeerReport) GetOtherSymptomCount() uint32 {
+	if x != nil {
+		return x.OtherSymptomCount
+	}
+	return 0
+}
+
+func (x *PeerReport) GetOtherDegradedCount() uint32 {
+	if x != nil {
+		return x.OtherDegradedCount
+	}
+	return 0
+}
+
 // PeerComparison is what the sender observes of the receiver, and of its other peers.
 type PeerComparison struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Receiver      *PeerObservation       `protobuf:"bytes,1,opt,name=receiver,proto3" json:"receiver,omitempty"`
-	Reference     *PeerObservation       `protobuf:"bytes,2,opt,name=reference,proto3" json:"reference,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Receiver  *PeerObservation       `protobuf:"bytes,1,opt,name=receiver,proto3" json:"receiver,omitempty"`
+	Reference *PeerObservation       `protobuf:"bytes,2,opt,name=reference,proto3" json:"reference,omitempty"`
+	// Another peer that is not degraded fell behind an upload in the last minute.
+	HasOtherSlowUpload bool `protobuf:"varint,3,opt,name=has_other_slow_upload,json=hasOtherSlowUpload,proto3" json:"has_other_slow_upload,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *PeerComparison) Reset() {
@@ -147,6 +183,13 @@ func (x *PeerComparison) GetReference() *PeerObservation {
 	return nil
 }
 
+func (x *PeerComparison) GetHasOtherSlowUpload() bool {
+	if x != nil {
+		return x.HasOtherSlowUpload
+	}
+	return false
+}
+
 type PeerObservation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Pings, less the shortest round trip to that peer.
@@ -155,8 +198,10 @@ type PeerObservation struct {
 	OutageCount uint32 `protobuf:"varint,2,opt,name=outage_count,json=outageCount,proto3" json:"outage_count,omitempty"`
 	// Times that it fell behind the other replicas of uploads in the last minute.
 	SlowUploadCount uint32 `protobuf:"varint,3,opt,name=slow_upload_count,json=slowUploadCount,proto3" json:"slow_upload_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Grows when it has synced an upload in time.
+	TimelyUploadCount uint32 `protobuf:"varint,4,opt,name=timely_upload_count,json=timelyUploadCount,proto3" json:"timely_upload_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PeerObservation) Reset() {
@@ -206,6 +251,13 @@ func (x *PeerObservation) GetOutageCount() uint32 {
 func (x *PeerObservation) GetSlowUploadCount() uint32 {
 	if x != nil {
 		return x.SlowUploadCount
+	}
+	return 0
+}
+
+func (x *PeerObservation) GetTimelyUploadCount() uint32 {
+	if x != nil {
+		return x.TimelyUploadCount
 	}
 	return 0
 }
@@ -276,7 +328,7 @@ var File_internal_pb_degradation_proto protoreflect.FileDescriptor
 
 const file_internal_pb_degradation_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/pb/degradation.proto\x12\x10sidelog.internal\"\xcc\x01\n" +
+	"\x1dinternal/pb/degradation.proto\x12\x10sidelog.internal\"\x84\x03\n" +
 	"\n" +
 	"PeerReport\x12@\n" +
 	"\n" +
@@ -286,15 +338,21 @@ const file_internal_pb_degradation_proto_rawDesc = "" +
 	"\vleader_load\x18\x03 \x01(\x04R\n" +
 	"leaderLoad\x12\x1f\n" +
 	"\vhas_symptom\x18\x04 \x01(\bR\n" +
-	"hasSymptom\"\x90\x01\n" +
+	"hasSymptom\x12*\n" +
+	"\x11is_disk_saturated\x18\x05 \x01(\bR\x0fisDiskSaturated\x12(\n" +
+	"\x10other_peer_count\x18\x06 \x01(\rR\x0eotherPeerCount\x12.\n" +
+	"\x13other_symptom_count\x18\a \x01(\rR\x11otherSymptomCount\x120\n" +
+	"\x14other_degraded_count\x18\b \x01(\rR\x12otherDegradedCount\"\xc3\x01\n" +
 	"\x0ePeerComparison\x12=\n" +
 	"\breceiver\x18\x01 \x01(\v2!.sidelog.internal.PeerObservationR\breceiver\x12?\n" +
-	"\treference\x18\x02 \x01(\v2!.sidelog.internal.PeerObservationR\treference\"\xa3\x01\n" +
+	"\treference\x18\x02 \x01(\v2!.sidelog.internal.PeerObservationR\treference\x121\n" +
+	"\x15has_other_slow_upload\x18\x03 \x01(\bR\x12hasOtherSlowUpload\"\xd3\x01\n" +
 	"\x0fPeerObservation\x12A\n" +
 	"\vround_trips\x18\x01 \x01(\v2 .sidelog.internal.LatencySummaryR\n" +
 	"roundTrips\x12!\n" +
 	"\foutage_count\x18\x02 \x01(\rR\voutageCount\x12*\n" +
-	"\x11slow_upload_count\x18\x03 \x01(\rR\x0fslowUploadCount\"\x81\x01\n" +
+	"\x11slow_upload_count\x18\x03 \x01(\rR\x0fslowUploadCount\x12.\n" +
+	"\x13timely_upload_count\x18\x04 \x01(\rR\x11timelyUploadCount\"\x81\x01\n" +
 	"\x0eLatencySummary\x12)\n" +
 	"\x10sustained_micros\x18\x01 \x01(\rR\x0fsustainedMicros\x12\x1f\n" +
 	"\vspike_count\x18\x02 \x01(\rR\n" +

@@ -28,6 +28,10 @@ func (m *PeerReport) CloneVT() *PeerReport {
 	r.Commits = m.Commits.CloneVT()
 	r.LeaderLoad = m.LeaderLoad
 	r.HasSymptom = m.HasSymptom
+	r.IsDiskSaturated = m.IsDiskSaturated
+	r.OtherPeerCount = m.OtherPeerCount
+	r.OtherSymptomCount = m.OtherSymptomCount
+	r.OtherDegradedCount = m.OtherDegradedCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -46,6 +50,7 @@ func (m *PeerComparison) CloneVT() *PeerComparison {
 	r := new(PeerComparison)
 	r.Receiver = m.Receiver.CloneVT()
 	r.Reference = m.Reference.CloneVT()
+	r.HasOtherSlowUpload = m.HasOtherSlowUpload
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -65,6 +70,7 @@ func (m *PeerObservation) CloneVT() *PeerObservation {
 	r.RoundTrips = m.RoundTrips.CloneVT()
 	r.OutageCount = m.OutageCount
 	r.SlowUploadCount = m.SlowUploadCount
+	r.TimelyUploadCount = m.TimelyUploadCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -113,6 +119,18 @@ func (this *PeerReport) EqualVT(that *PeerReport) bool {
 	if this.HasSymptom != that.HasSymptom {
 		return false
 	}
+	if this.IsDiskSaturated != that.IsDiskSaturated {
+		return false
+	}
+	if this.OtherPeerCount != that.OtherPeerCount {
+		return false
+	}
+	if this.OtherSymptomCount != that.OtherSymptomCount {
+		return false
+	}
+	if this.OtherDegradedCount != that.OtherDegradedCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -133,6 +151,9 @@ func (this *PeerComparison) EqualVT(that *PeerComparison) bool {
 		return false
 	}
 	if !this.Reference.EqualVT(that.Reference) {
+		return false
+	}
+	if this.HasOtherSlowUpload != that.HasOtherSlowUpload {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -158,6 +179,9 @@ func (this *PeerObservation) EqualVT(that *PeerObservation) bool {
 		return false
 	}
 	if this.SlowUploadCount != that.SlowUploadCount {
+		return false
+	}
+	if this.TimelyUploadCount != that.TimelyUploadCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -224,6 +248,31 @@ func (m *PeerReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OtherDegradedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OtherDegradedCount))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.OtherSymptomCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OtherSymptomCount))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.OtherPeerCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OtherPeerCount))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.IsDiskSaturated {
+		i--
+		if m.IsDiskSaturated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.HasSymptom {
 		i--
@@ -293,6 +342,16 @@ func (m *PeerComparison) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasOtherSlowUpload {
+		i--
+		if m.HasOtherSlowUpload {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Reference != nil {
 		size, err := m.Reference.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -345,6 +404,11 @@ func (m *PeerObservation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TimelyUploadCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimelyUploadCount))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.SlowUploadCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SlowUploadCount))
@@ -437,6 +501,18 @@ func (m *PeerReport) SizeVT() (n int) {
 	if m.HasSymptom {
 		n += 2
 	}
+	if m.IsDiskSaturated {
+		n += 2
+	}
+	if m.OtherPeerCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OtherPeerCount))
+	}
+	if m.OtherSymptomCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OtherSymptomCount))
+	}
+	if m.OtherDegradedCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OtherDegradedCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -454,6 +530,9 @@ func (m *PeerComparison) SizeVT() (n int) {
 	if m.Reference != nil {
 		l = m.Reference.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasOtherSlowUpload {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -474,6 +553,9 @@ func (m *PeerObservation) SizeVT() (n int) {
 	}
 	if m.SlowUploadCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SlowUploadCount))
+	}
+	if m.TimelyUploadCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimelyUploadCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -638,6 +720,83 @@ func (m *PeerReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasSymptom = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskSaturated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskSaturated = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherPeerCount", wireType)
+			}
+			m.OtherPeerCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OtherPeerCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherSymptomCount", wireType)
+			}
+			m.OtherSymptomCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OtherSymptomCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherDegradedCount", wireType)
+			}
+			m.OtherDegradedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OtherDegradedCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -761,6 +920,26 @@ func (m *PeerComparison) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasOtherSlowUpload", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasOtherSlowUpload = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -882,6 +1061,25 @@ func (m *PeerObservation) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SlowUploadCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimelyUploadCount", wireType)
+			}
+			m.TimelyUploadCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimelyUploadCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1156,6 +1354,83 @@ func (m *PeerReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasSymptom = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskSaturated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskSaturated = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherPeerCount", wireType)
+			}
+			m.OtherPeerCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OtherPeerCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherSymptomCount", wireType)
+			}
+			m.OtherSymptomCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OtherSymptomCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherDegradedCount", wireType)
+			}
+			m.OtherDegradedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OtherDegradedCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1279,6 +1554,26 @@ func (m *PeerComparison) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasOtherSlowUpload", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasOtherSlowUpload = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1400,6 +1695,25 @@ func (m *PeerObservation) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SlowUploadCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimelyUploadCount", wireType)
+			}
+			m.TimelyUploadCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimelyUploadCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

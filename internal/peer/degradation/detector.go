@@ -53,28 +53,25 @@ type LocalState struct {
 	PayloadFailure string
 	// IsCatchingUp keeps a degraded node degraded.
 	IsCatchingUp bool
-	// SlowUploadStoreIDs lists the peers that uploads leave out for a while, because they fell behind one.
-	SlowUploadStoreIDs []uint64
+	// DiskLimitedTime is the total time in which the disk scheduler has held bulk traffic back.
+	// IsDiskDelayed says that bulk traffic on this disk delays small writes.
+	DiskLimitedTime time.Duration
+	IsDiskDelayed   bool
+	// Uploads is indexed by store ID.
+	Uploads map[uint64]FollowerUploads
 }
 
 type peerState struct {
-	lastReply            PingReply
-	replyTime            time.Time
-	baseline             baseline
-	roundTrips           latencySeries
-	outages, slowUploads eventTimes
-	isUploadSlow         bool
+	lastReply  PingReply
+	replyTime  time.Time
+	baseline   baseline
+	roundTrips latencySeries
+	outages    eventTimes
+	uploads    uploadHistory
+	// census is the peer's part of Detector.census.
+	census peerCensus
 	// comparison is the result of the last comparePeers, and is never modified.
 	comparison *pb.PeerComparison
-}
-
-func (p *peerState) updateEvents(now time.Time, isUploadSlow bool) {
-	if isUploadSlow && !p.isUploadSlow {
-		p.slowUploads = append(p.slowUploads, now)
-	}
-	p.isUploadSlow = isUploadSlow
-	p.slowUploads.dropBefore(now.Add(-eventWindow))
-	p.outages.dropBefore(now.Add(-eventWindow))
 }
 
 // Detector is one node's part of the detection. It is safe for concurrent use.
@@ -87,12 +84,15 @@ type Detector struct {
 	commits     latencySeries
 	commitCount uint64
 	// commitSampleCount is the number of samples since commitCount changed.
-	commitSampleCount           int
-	commitSummary               *pb.LatencySummary
-	load                        leaderLoad
-	link                        linkRate
-	hasPeerEvidence, hasSymptom bool
-	state                       state
+	commitSampleCount                            int
+	commitSummary                                *pb.LatencySummary
+	load                                         leaderLoad
+	link                                         linkRate
+	disk                                         diskSaturation
+	census                                       peerCensus
+	uploadStreak                                 slowUploadStreak
+	hasPeerEvidence, hasSymptom, isDiskSaturated bool
+	state                                        state
 }
 
 // NewDetector returns the detector of a healthy node.
@@ -120,8 +120,9 @@ func (d *Detector) RecordPingReply(now time.Time, reply PingReply) {
 	}
 	peer := d.peers[reply.StoreID]
 	if peer.lastReply.BootID != reply.BootID {
-		*peer = peerState{baseline: peer.baseline}
+		*peer = peerState{baseline: peer.baseline, census: peer.census}
 	}
+	d.uploadStreak.recordReply(now, peer.lastReply.Report, reply)
 	peer.lastReply, peer.replyTime = reply, now
 	if delay := peer.baseline.addSample(now, reply.RoundTrip); peer.roundTrips.admitSample(now.Add(-reply.RoundTrip)) {
 		peer.roundTrips.addSample(now, delay)
@@ -151,9 +152,10 @@ func (d *Detector) RecordLeaderCost(now time.Time, totalCostBytes uint64) {
 func (d *Detector) BuildReport(storeID, bootID uint64) *pb.PeerReport {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	report := &pb.PeerReport{Commits: d.commitSummary, LeaderLoad: d.load.getMeanRate(), HasSymptom: d.hasSymptom}
+	report := &pb.PeerReport{Commits: d.commitSummary, LeaderLoad: d.load.getMeanRate(), HasSymptom: d.hasSymptom, IsDiskSaturated: d.isDiskSaturated}
 	if peer := d.peers[storeID]; peer != nil && peer.lastReply.BootID == bootID {
 		report.Comparison = peer.comparison
+		d.census.addToReport(report, peer.census)
 	}
 	return report
 }
@@ -163,17 +165,19 @@ func (d *Detector) UpdateStatus(now time.Time, local LocalState) Status {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	maps.DeleteFunc(d.peers, func(_ uint64, peer *peerState) bool { return now.Sub(peer.replyTime) > baselinePeriod })
+	d.disk.addSample(now, local.DiskLimitedTime, local.IsDiskDelayed)
+	d.isDiskSaturated = d.disk.isSaturated(now)
 	var peers []*peerState
-	for _, peer := range d.peers {
-		peer.comparison = nil
-		peer.updateEvents(now, slices.Contains(local.SlowUploadStoreIDs, peer.lastReply.StoreID))
+	for storeID, peer := range d.peers {
+		peer.comparison, peer.census = nil, peerCensus{}
+		peer.outages.dropBefore(now.Add(-eventWindow))
+		peer.uploads.update(now, local.Uploads[storeID], d.isDiskSaturated && peer.lastReply.Report.GetIsDiskSaturated())
 		if now.Sub(peer.replyTime) <= replyTimeout {
 			peers = append(peers, peer)
 		}
 	}
 	comparePeers(now, peers)
 	d.sampleCommits(now, local)
-	d.link.addSample(now, local.BulkRate, local.IsLinkSaturated)
 	d.updateState(now, peers, local)
 	d.status.Store(new(d.state.Status))
 	return d.state.Status
@@ -201,13 +205,16 @@ func comparePeers(now time.Time, peers []*peerState) {
 	for i, peer := range peers {
 		observations[i] = &pb.PeerObservation{
 			RoundTrips: peer.roundTrips.buildSummary(now), OutageCount: uint32(len(peer.outages)),
-			SlowUploadCount: uint32(len(peer.slowUploads)),
+			SlowUploadCount: uint32(len(peer.uploads.slowTimes)), TimelyUploadCount: peer.uploads.timelyCount,
 		}
 	}
 	for i, peer := range peers {
 		peer.comparison = &pb.PeerComparison{Receiver: observations[i]}
+		peer.comparison.HasOtherSlowUpload = len(peer.uploads.slowTimes) > 0 && slices.ContainsFunc(peers, func(other *peerState) bool {
+			return other != peer && len(other.uploads.slowTimes) > 0 && !other.lastReply.IsDegraded
+		})
 		// An observation within the margins is no outlier for any reference.
-		if describeObservation(observations[i], nil) == "" && !hasQueue(observations[i], nil) {
+		if describeObservation(observations[i], nil) == "" && !hasQueue(observations[i], 0) {
 			continue
 		}
 		others := slices.Concat(observations[:i], observations[i+1:])
@@ -221,19 +228,13 @@ func comparePeers(now time.Time, peers []*peerState) {
 
 func (d *Detector) updateState(now time.Time, peers []*peerState, local LocalState) {
 	var reports []*pb.PeerReport
-	symptomCount, degradedCount := 0, 0
 	for _, peer := range peers {
 		if peer.lastReply.Report != nil {
 			reports = append(reports, peer.lastReply.Report)
 		}
-		if peer.lastReply.Report.GetHasSymptom() {
-			symptomCount++
-		}
-		if peer.lastReply.IsDegraded {
-			degradedCount++
-		}
 	}
-	evidence := cmp.Or(findPeerEvidence(reports, describeObservation), d.link.findEvidence(now, reports))
+	d.link.addSample(now, local.BulkRate, local.IsLinkSaturated, reports)
+	evidence := cmp.Or(findPeerEvidence(reports, describeObservation), d.link.findEvidence(now, reports), d.uploadStreak.findEvidence())
 	if d.hasPeerEvidence = evidence != ""; d.load.isUnprecedented(reports) {
 		evidence = ""
 	}
@@ -241,11 +242,12 @@ func (d *Detector) updateState(now time.Time, peers []*peerState, local LocalSta
 		evidence = cmp.Or(local.PayloadFailure, evidence, findDiskEvidence(d.commitSummary, reports))
 	}
 	d.hasSymptom = evidence != ""
-	toleratedCount := getToleratedCount(len(reports))
+	prevalence := measurePrevalence(peers)
+	d.census = prevalence.direct
 	switch {
-	case d.hasSymptom && symptomCount <= toleratedCount:
+	case d.hasSymptom && !prevalence.areSymptomsWidespread():
 		d.state.markDegraded(now, evidence)
-	case degradedCount > toleratedCount:
+	case prevalence.isDegradationWidespread():
 		d.state.retractDegradation()
 	case d.hasSymptom && d.state.IsDegraded():
 		// Symptoms on many nodes move nothing, so they do not bring this node's leaderships back either.

@@ -1,142 +1,11 @@
 package degradation
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 )
-
-// conditions are what one node of the model suffers from. The zero value is a healthy node.
-type conditions struct {
-	delay, commitLatency time.Duration
-	lossShare            float64
-	// The node is stopped for pause at the start of each pausePeriod.
-	pause, pausePeriod time.Duration
-	isUnreachable      bool
-	isUploadSlow       bool
-	bulkRate           uint64
-	isIdle             bool
-	isCatchingUp       bool
-	payloadFailure     string
-	leaderLoad         uint64
-}
-
-type modelNode struct {
-	*Detector
-	conditions
-	bootID, commitCount, leaderCostBytes uint64
-	wasUnreachable                       bool
-}
-
-// model is a ring of detectors, each with up to 16 peers.
-type model struct {
-	nodes  []*modelNode
-	now    time.Time
-	random *rand.Rand
-	// slowLinks holds the pairs of node indexes, lower first, between which delayFault applies.
-	slowLinks map[[2]int]bool
-}
-
-func newModel(nodeCount int) *model {
-	m := &model{now: time.Unix(1e9, 0), random: rand.New(rand.NewPCG(1, 2))}
-	for range nodeCount {
-		m.nodes = append(m.nodes, &modelNode{Detector: NewDetector(), bootID: 1})
-	}
-	return m
-}
-
-func (m *model) listPeers(index int) (peerIndexes []int) {
-	for distance := 1; distance < len(m.nodes); distance++ {
-		if min(distance, len(m.nodes)-distance) <= 8 {
-			peerIndexes = append(peerIndexes, (index+distance)%len(m.nodes))
-		}
-	}
-	return peerIndexes
-}
-
-func (m *model) drawDelay(n *modelNode) time.Duration {
-	delay := n.delay + time.Duration(m.random.ExpFloat64()*float64(2*time.Millisecond))
-	if m.random.Float64() < n.lossShare {
-		delay += 200 * time.Millisecond
-	}
-	if n.pause > 0 {
-		delay += max(0, n.pause-time.Duration(m.now.UnixNano())%n.pausePeriod)
-	}
-	return delay
-}
-
-func (m *model) stepNode(index int) {
-	n := m.nodes[index]
-	if !n.isIdle {
-		n.commitCount++
-	}
-	local := LocalState{CommitCount: n.commitCount, LastCommitLatency: n.commitLatency + time.Millisecond, PayloadFailure: n.payloadFailure, IsCatchingUp: n.isCatchingUp}
-	local.BulkRate, local.IsLinkSaturated = n.bulkRate, true
-	for _, peerIndex := range m.listPeers(index) {
-		peer, storeID := m.nodes[peerIndex], uint64(peerIndex)
-		if !n.isUnreachable && !peer.isUnreachable {
-			roundTrip := m.drawDelay(n) + m.drawDelay(peer)
-			if m.slowLinks[[2]int{min(index, peerIndex), max(index, peerIndex)}] {
-				roundTrip += delayFault.delay
-			}
-			n.RecordPingReply(m.now.Add(roundTrip), PingReply{
-				StoreID: storeID, BootID: peer.bootID, RoundTrip: roundTrip,
-				IsDegraded: peer.GetStatus().IsDegraded(), Report: peer.BuildReport(uint64(index), n.bootID),
-			})
-		} else if !n.wasUnreachable && !peer.wasUnreachable {
-			n.RecordOutage(m.now, storeID)
-		}
-		// Uploads try a slow peer again after 5 s.
-		if (n.isUploadSlow || peer.isUploadSlow) && m.now.Unix()%6 != 0 {
-			local.SlowUploadStoreIDs = append(local.SlowUploadStoreIDs, storeID)
-		}
-	}
-	if m.now.Nanosecond() == 0 {
-		n.leaderCostBytes += n.leaderLoad
-		n.RecordLeaderCost(m.now, n.leaderCostBytes)
-	}
-	n.UpdateStatus(m.now, local)
-}
-
-func (m *model) runFor(duration time.Duration) {
-	for range duration / Interval {
-		m.now = m.now.Add(Interval)
-		for index := range m.nodes {
-			m.stepNode(index)
-		}
-		for _, n := range m.nodes {
-			n.wasUnreachable = n.isUnreachable
-		}
-	}
-}
-
-// injectFault runs the model for duration with the fault on some nodes, and leaves the fault on.
-func (m *model) injectFault(fault conditions, duration time.Duration, indexes ...int) {
-	for _, index := range indexes {
-		m.nodes[index].conditions = fault
-	}
-	m.runFor(duration)
-}
-
-func (m *model) listEverDegraded() (indexes []int) {
-	for index, n := range m.nodes {
-		if n.GetStatus().DegradationCount > 0 {
-			indexes = append(indexes, index)
-		}
-	}
-	return indexes
-}
-
-// timeReturn ends the fault on node 0, and returns the time until it is healthy.
-func (m *model) timeReturn() time.Duration {
-	start := m.now
-	for m.nodes[0].GetStatus().IsDegraded() && m.now.Sub(start) < time.Hour {
-		m.injectFault(conditions{}, time.Second, 0)
-	}
-	return m.now.Sub(start)
-}
 
 var delayFault = conditions{delay: 100 * time.Millisecond}
 
@@ -358,4 +227,24 @@ func TestFrequentPingsDoNotShortenTheWindow(t *testing.T) {
 	measureDelay(0, 3*time.Second)
 	require.Zero(t, measureDelay(50*time.Millisecond, 1400*time.Millisecond))
 	require.EqualValues(t, 50_000, measureDelay(50*time.Millisecond, time.Second))
+}
+
+func TestThrottlingOfUploadsIsAFaultOnlyWhileOtherDisksAreNotSaturated(t *testing.T) {
+	t.Parallel()
+	m := newModel(3)
+	m.injectFault(conditions{isThrottling: true}, 3*time.Second, 0, 1, 2)
+	m.injectFault(conditions{isThrottling: true, isUploadSlow: true}, 30*time.Minute, 0)
+	require.Empty(t, m.listEverDegraded())
+
+	m.injectFault(conditions{}, 30*time.Second, 1, 2)
+	require.Equal(t, []int{0}, m.listEverDegraded())
+}
+
+func TestBusyNodeThatThrottlesItsLinkHasNoThinLink(t *testing.T) {
+	const fullRate, busyDelay = 200 << 20, 15 * time.Millisecond
+	m := newModel(6)
+	m.injectFault(conditions{bulkRate: fullRate}, 3*time.Second, 0)
+	m.injectFault(conditions{delay: busyDelay}, 15*time.Second, 0)
+	m.injectFault(conditions{delay: busyDelay, bulkRate: fullRate / 20}, time.Minute, 0)
+	require.Empty(t, m.listEverDegraded())
 }

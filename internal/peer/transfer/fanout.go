@@ -244,10 +244,9 @@ func (f *fanout) waitForSyncs(ctx context.Context) error {
 // recordLateSyncs excludes the followers for which Stage keeps waiting in vain. Payloads that fit a window cause no lag.
 func (f *fanout) recordLateSyncs(quorumTime time.Time) {
 	for _, w := range f.forwarders {
-		if w.getState() >= stateSynced {
-			continue
-		}
-		if follower := f.service.followers.get(w.store); follower.recordLateSync(quorumTime) || follower.isOnProbation() {
+		if follower, state := f.service.followers.get(w.store), w.getState(); state == stateSynced {
+			follower.timelySyncTime.Store(new(time.Now()))
+		} else if state != stateFailed && (follower.recordLateSync(quorumTime) || follower.isOnProbation()) {
 			f.service.excludeFollower(w.store)
 		}
 	}

@@ -22,6 +22,8 @@ type follower struct {
 	resends chan struct{}
 	// fetchCount is the number of payloads that this node is fetching from the store.
 	fetchCount atomic.Int64
+	// timelySyncTime is when the store last synced an upload before Stage returned, or nil.
+	timelySyncTime atomic.Pointer[time.Time]
 
 	mu               sync.Mutex
 	exclusionEndTime time.Time
@@ -32,6 +34,14 @@ type follower struct {
 
 // IsFollowerSlow reports whether uploads currently leave out store because it fell behind the other replicas.
 func (s *Service) IsFollowerSlow(store uint64) bool { return s.followers.get(store).isExcluded() }
+
+// GetTimelySyncTime returns when store last synced an upload of this node in time, or the zero time.
+func (s *Service) GetTimelySyncTime(store uint64) time.Time {
+	if syncTime := s.followers.get(store).timelySyncTime.Load(); syncTime != nil {
+		return *syncTime
+	}
+	return time.Time{}
+}
 
 // checkSpeed returns the reason not to wait for store while other replicas suffice, if there is one.
 func (s *Service) checkSpeed(store uint64) error {

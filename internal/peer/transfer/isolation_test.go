@@ -168,6 +168,8 @@ func TestSmallUploadsStopWaitingForAFollowerWithLateSyncs(t *testing.T) {
 			c.nodes[1].mustStage(t, c.buildRequest(1, uploadNumber, data))
 		}
 		require.Less(t, time.Since(startTime), 3*stragglerIdleTime)
+		require.Equal(t, time.Now(), c.nodes[1].GetTimelySyncTime(2))
+		require.Zero(t, c.nodes[1].GetTimelySyncTime(3))
 
 		c.nodes[2].stop()
 		advanceTime(3 * time.Second)
