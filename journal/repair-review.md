@@ -65,7 +65,6 @@ requires that no flip loses the store, and compares every vote, term and other e
 
 By reading, without tests. None affects Raft's safety.
 
-- No tool reads the survivors of finding 5 in a live store. If the disk is short, `Open` frees unindexed survivors before the stamp marker is checked, so `recover` would lack them.
+- No tool reads the survivors of finding 5 in a live store.
 - One goroutine repairs all groups, and an overdue halted group asks every known store. Thousands of groups without any intact copy, in a large cluster with stalled stores, delay other repairs. Reads do not wait for them.
-- A halted replica keeps storing entries and truncates only what it has applied, until it is repaired or replaced.
 - A damaged frame whose successor was torn inside its summary loses the store, even if the next boot wrote a valid summary.

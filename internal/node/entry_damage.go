@@ -17,7 +17,7 @@ import (
 const (
 	minRepairDelay = 250 * time.Millisecond
 	maxRepairDelay = 8 * time.Second
-	// From overdueRepairDelay on, a halted replica asks every known store.
+	// From overdueRepairDelay on, a halted or leaderless replica asks every known store.
 	overdueRepairDelay = 2 * time.Second
 )
 
@@ -40,8 +40,10 @@ type entryDamage struct {
 type groupDamage struct {
 	// known includes reported, which holds the reports since the last attempt started.
 	known, reported []*pb.EntryRange
-	dueTime         time.Time
-	retryDelay      time.Duration
+	// haltedIndex is 0, or the entry before which the replica has halted, whether or not it is damaged.
+	haltedIndex uint64
+	dueTime     time.Time
+	retryDelay  time.Duration
 }
 
 func newEntryDamage() *entryDamage {
@@ -84,6 +86,15 @@ func (d *entryDamage) addRanges(groupID uint64, ranges []*pb.EntryRange) (isFirs
 	return len(group.known) == 0
 }
 
+// addHaltedEntry makes the group's next attempt ask for a snapshot that covers index.
+func (d *entryDamage) addHaltedEntry(groupID, index uint64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.groups[groupID] = cmp.Or(d.groups[groupID], &groupDamage{})
+	d.groups[groupID].haltedIndex = index
+	wakeup.Notify(d.signal)
+}
+
 // startAttempts returns the repairs that are due, in the order of their groups. finishAttempt must follow for each.
 func (d *entryDamage) startAttempts() (due []*groupRepair) {
 	d.mutex.Lock()
@@ -91,8 +102,8 @@ func (d *entryDamage) startAttempts() (due []*groupRepair) {
 	now := time.Now()
 	for groupID, group := range d.groups {
 		if !group.dueTime.After(now) {
-			due = append(due, &groupRepair{groupID: groupID, damaged: group.known, isOverdue: group.retryDelay >= overdueRepairDelay})
-			group.reported = nil
+			due = append(due, &groupRepair{groupID: groupID, damaged: group.known, haltedIndex: group.haltedIndex, isOverdue: group.retryDelay >= overdueRepairDelay})
+			group.reported, group.haltedIndex = nil, 0
 		}
 	}
 	slices.SortFunc(due, func(a, b *groupRepair) int { return cmp.Compare(a.groupID, b.groupID) })
@@ -111,6 +122,12 @@ func (d *entryDamage) finishAttempt(groupID uint64, remaining []*pb.EntryRange) 
 		group.dueTime = time.Now().Add(group.retryDelay)
 	}
 	return group.known
+}
+
+func (d *entryDamage) isEmpty() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return len(d.groups) == 0
 }
 
 // countByGroup returns the number of damaged entries by group ID, and their sum.
@@ -137,4 +154,8 @@ func (n *Node) reportDamagedEntries(groupID uint64, ranges []*pb.EntryRange, log
 
 func (h workerHost) ReportDamagedEntry(damage *logstore.DamagedEntryError) {
 	h.node.reportDamagedEntry(damage)
+}
+
+func (h workerHost) ReportHaltedEntry(groupID, index uint64) {
+	h.node.damagedEntries.addHaltedEntry(groupID, index)
 }

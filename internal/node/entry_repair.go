@@ -25,10 +25,11 @@ const (
 
 // groupRepair is one attempt to repair one group.
 type groupRepair struct {
-	groupID   uint64
-	sources   []uint64
-	damaged   []*pb.EntryRange
-	isOverdue bool
+	groupID     uint64
+	sources     []uint64
+	damaged     []*pb.EntryRange
+	haltedIndex uint64
+	isOverdue   bool
 }
 
 // repairEntries makes one attempt for each group that is due. It reports whether any damage remains.
@@ -44,8 +45,7 @@ func (n *Node) repairEntries() (hasDamage bool) {
 			n.config.Logger.Warn("damaged entries remain after a repair attempt", "entries", remainingCount, "error", err)
 		}
 	}
-	_, totalCount := n.damagedEntries.countByGroup()
-	return totalCount > 0
+	return !n.damagedEntries.isEmpty()
 }
 
 // repairGroups leaves in each repair the entries that are still damaged.
@@ -108,6 +108,10 @@ func buildQueries(repairs []*groupRepair, storeID uint64) (queries []*pb.EntryQu
 	for _, repair := range repairs {
 		if !repair.hasSource(storeID) {
 			continue
+		}
+		if repair.haltedIndex > 0 {
+			// The range is empty, so the answer holds at most a snapshot.
+			queries = append(queries, &pb.EntryQuery{GroupId: repair.groupID, FirstIndex: repair.haltedIndex, LastIndex: repair.haltedIndex - 1})
 		}
 		for _, entries := range repair.damaged {
 			queries = append(queries, &pb.EntryQuery{GroupId: repair.groupID, FirstIndex: entries.First, LastIndex: entries.Last})

@@ -11,9 +11,9 @@ import (
 	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
-// A fault in one replica halts that replica, not its Set (I14). A halted replica applies
-// nothing, skips nothing, and neither leads nor campaigns. It still votes, because its
-// log may hold a majority's copy of a committed entry.
+// A fault in one replica halts that replica, not its Set (I14). A halted replica applies nothing,
+// skips only what its group has truncated, and neither leads nor campaigns.
+// It still votes, because its log may hold a majority's copy of a committed entry.
 //
 // If the next entry cannot be applied, nothing has changed yet, so Raft keeps running
 // and storing entries: see haltApply. After a panic nothing in memory can be trusted. The
@@ -103,7 +103,14 @@ func (r *replica) resumeApply() {
 
 // retryHalted runs in each sweep.
 func (r *replica) retryHalted() {
-	if r.halt == nil || r.halt.retryTick == 0 || r.set.tickCount < r.halt.retryTick {
+	if r.halt == nil {
+		return
+	}
+	// The replica stores the leader's entries and cannot truncate them. Its log matches, so the leader sends no snapshot.
+	if r.leaderStore != 0 && !r.halt.isVoteOnly {
+		r.set.Host.ReportHaltedEntry(r.log.GroupID(), r.applied.Index+1)
+	}
+	if r.halt.retryTick == 0 || r.set.tickCount < r.halt.retryTick {
 		return
 	}
 	r.halt.retryTick = r.set.tickCount + haltRetryTicks

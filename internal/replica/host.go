@@ -67,6 +67,8 @@ type Effects interface {
 	ReadKeys(read *KeyRead)
 	// ReportDamagedEntry asks for a repair. Set.UpdateDamage follows each attempt.
 	ReportDamagedEntry(damage *logstore.DamagedEntryError)
+	// ReportHaltedEntry asks for the snapshot of a peer that has truncated the entry at index. Set.AdmitCopies receives it.
+	ReportHaltedEntry(groupID, index uint64)
 	// ReplicaChanged reports a new configuration. previous is nil for a new
 	// replica, and current is nil for a removed or deleted one.
 	ReplicaChanged(previous, current *pb.Descriptor)

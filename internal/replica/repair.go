@@ -49,9 +49,10 @@ func (r *replica) enterTerm(term uint64) bool {
 	return r.raft.GetTerm() >= term
 }
 
-// canReplacePrefix reports whether damage blocks the replica, and a snapshot at base covers entries that it has yet to apply.
+// canReplacePrefix reports whether damage or a halt blocks the replica, and a snapshot at base covers entries that it has yet to apply.
 func (r *replica) canReplacePrefix(base *pb.Position) bool {
-	isUseful := (r.hasDamagedUnappliedEntry() && base.Index > r.applied.Index) || (r.damage.lacksAppliedTotals && base.Index >= r.applied.Index)
+	isBlocked := r.hasDamagedUnappliedEntry() || (r.halt != nil && !r.halt.isVoteOnly)
+	isUseful := (isBlocked && base.Index > r.applied.Index) || (r.damage.lacksAppliedTotals && base.Index >= r.applied.Index)
 	return isUseful && r.leader == nil && r.getEntryID(base.Index).term == base.Term
 }
 
@@ -86,5 +87,5 @@ func (r *replica) replacePrefix(snapshot *pb.Snapshot) {
 	r.finishRestore(checkpoint)
 	r.raft.Restart(r.getDescriptor(), base.Index)
 	r.scheduleCampaign(1)
-	r.set.Logger.Info("replaced damaged entries with a snapshot", "group", r.name, "group_id", r.log.GroupID(), "through_index", base.Index)
+	r.set.Logger.Info("replaced unapplied entries with a snapshot", "group", r.name, "group_id", r.log.GroupID(), "through_index", base.Index)
 }

@@ -24,6 +24,9 @@ func ListFrames(content []byte) (frames []FrameLayout) {
 	for offset := int64(0); offset < int64(len(content)); offset = frames[len(frames)-1].End {
 		stored := storedFrame{data: content[offset:]}
 		stored.frameHeader, _ = decodeHeader(stored.data, 0, offset)
+		if stored.sequence&survivorFlag != 0 {
+			stored.sequence = 0
+		}
 		usedBytes := headerBytes + stored.operationBytes + stored.metadataBytes
 		isConsecutive := len(frames) == 0 || frames[0].Sequence == 0 || stored.sequence == frames[len(frames)-1].Sequence+1
 		if !isConsecutive || usedBytes == headerBytes || usedBytes > stored.frameBytes {

@@ -247,7 +247,7 @@ func (r *rewrite) writeFrame(alignment int64) error {
 		return nil
 	}
 	defer r.frame.reset()
-	return r.writer.appendFrame(&r.frame, 0, alignment)
+	return r.writer.appendFrame(&r.frame, survivorFlag|r.log.maintenance.checkpoint.sequence, alignment)
 }
 
 // saveRows reads each former row again, to subtract its live bytes in the batch that replaces it.

@@ -1,9 +1,50 @@
 package segmentlog
 
-import "slices"
+import (
+	"fmt"
+	"slices"
+)
 
 // Pebble takes most altered records of its WAL for a torn end, and then opens with earlier rows.
 // The replay restores the commits, but not the rewrites: the rows locate entries in victims that are gone.
+
+// survivorFlag marks the sequence in the header of a frame of survivors, which is that of the checkpoint before it.
+const survivorFlag = 1 << 63
+
+// checkUnindexedSurvivors fails if the replay has ended before a checkpoint that preceded a rewrite.
+// The victims held the missing frames, so the survivors must stay for a recovery (I13).
+func (l *Log) checkUnindexedSurvivors() error {
+	for _, s := range l.segments {
+		if !s.hasSurvivors || s.liveBytes > 0 || s.hasDamage.Load() { // A missing segment has no file.
+			continue
+		}
+		sequence, err := l.readCheckpointSequence(s)
+		if err != nil {
+			return err
+		} else if sequence > l.tail.sequence {
+			return fmt.Errorf("%w: the segments end at frame %d, and %s was written after frame %d", ErrDamaged, l.tail.sequence, s.path, sequence)
+		}
+	}
+	return nil
+}
+
+// readCheckpointSequence returns the highest sequence in the intact headers of a segment of survivors.
+func (l *Log) readCheckpointSequence(s *segment) (sequence uint64, err error) {
+	file, err := openSegment(l.config.FS, s)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	seed := computeSeed(l.salt, s.number)
+	for offset := int64(0); offset < s.sizeBytes; {
+		if header, isValid := decodeHeader(readIntactPages(file, nil, offset, headerBytes), seed, offset); isValid {
+			sequence, offset = max(sequence, header.sequence&^survivorFlag), offset+header.frameBytes
+		} else {
+			offset = findNextHeader(file, seed, offset, s.sizeBytes)
+		}
+	}
+	return sequence, nil
+}
 
 // keepUnindexedSurvivors keeps each segment of survivors that no row locates while a
 // missing segment has live bytes, because it may hold their only intact copies (I13).

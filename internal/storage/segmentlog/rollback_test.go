@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/internal/storage/sidestore"
 )
 
 // findWAL returns the path and the size of Pebble's first WAL.
@@ -34,4 +36,20 @@ func TestUnindexedSurvivorsStayUntilTheirEntriesAreRepaired(t *testing.T) {
 	image.repairGroup(1)
 	image.requireConsistent()
 	image.requireNoLeak()
+}
+
+// The WAL loses every checkpoint after the first, and the frames are gone. The survivors are the only local copies.
+func TestSurvivorsOfLostFramesAreNotFreed(t *testing.T) {
+	l := startTestLog(t)
+	path, activatedBytes := l.findWAL()
+	l.commitFrames(3)
+	l.compact()
+	survivors := l.listSegmentPaths()
+	require.NoError(t, sidestore.SyncDirectory(l.fs, testDirectory))
+	image := l.loadCrashImage(1)
+	image.flipBit(path, activatedBytes+16)
+	image.space.Store(&Space{IsShort: true})
+	err := image.open()
+	require.Equal(t, survivors, image.listSegmentPaths())
+	require.ErrorIs(t, err, ErrDamaged)
 }
