@@ -15,7 +15,7 @@ import (
 type workerHost struct{ *worker }
 
 func (h workerHost) Submit(write *logstore.Write) {
-	write.OnDurable = func() { h.post(task{write: write}) }
+	write.Listener = h.worker
 	h.writes = append(h.writes, write)
 }
 

@@ -30,8 +30,10 @@ type worker struct {
 	mutex      sync.Mutex
 	inbox      []task
 	inboxBytes int
-	hasRoom    *sync.Cond
-	isStopped  bool
+	// maxInboxBytes is constant.
+	maxInboxBytes int
+	hasRoom       *sync.Cond
+	isStopped     bool
 	// inboxCost is the share of workerPool.pendingCost that the inbox and a due tick have.
 	inboxCost int64
 	isTickDue bool
@@ -57,7 +59,7 @@ type task struct {
 }
 
 func newWorker(n *Node) *worker {
-	w := &worker{node: n, isScheduled: true, frames: map[uint64]*[]byte{}}
+	w := &worker{node: n, maxInboxBytes: getMaxInboxBytes(n.config.Memory), isScheduled: true, frames: map[uint64]*[]byte{}}
 	n.pool.unstoppedWorkers.Add(1)
 	w.hasRoom = sync.NewCond(&w.mutex)
 	w.set = replica.NewSet(replica.Config{
@@ -87,6 +89,20 @@ func (w *worker) post(t task) bool {
 		w.scheduleLocked(1)
 	}
 	return true
+}
+
+// HandleDurableWrites queues all of a sync's writes at once, so that one turn
+// completes them and their acknowledgements to one peer share a frame.
+func (w *worker) HandleDurableWrites(writes []*logstore.Write) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.isStopped {
+		return
+	}
+	for _, write := range writes {
+		w.inbox = append(w.inbox, task{write: write})
+	}
+	w.scheduleLocked(int64(len(writes)))
 }
 
 func (w *worker) postTick() {
@@ -121,7 +137,7 @@ func (w *worker) reschedule() {
 func (w *worker) postEnvelopes(fromStore uint64, envelopes []byte, envelopeCount int64) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for w.inboxBytes > getMaxInboxBytes(w.node.config.Memory) && !w.isStopped {
+	for w.inboxBytes > w.maxInboxBytes && !w.isStopped {
 		w.hasRoom.Wait()
 	}
 	if !w.isStopped {

@@ -41,11 +41,9 @@ type Set struct {
 	// snapshotFetches and stagedLogs are keyed by group ID.
 	snapshotFetches map[uint64]*SnapshotFetch
 	stagedLogs      map[uint64]*stagedLog
-	// writeOwners maps each submitted write to what runs when it is durable.
-	writeOwners    map[*logstore.Write]writeOwner
-	tickCount      uint64
-	totals         Totals
-	producerTotals producerTotals
+	tickCount       uint64
+	totals          Totals
+	producerTotals  producerTotals
 	// commitCount is the number of commit announcements since the last tick.
 	commitCount, previousCommitCount int
 	heartbeats                       heartbeatLimiter
@@ -62,6 +60,7 @@ type Set struct {
 	retainedBytes int
 }
 
+// writeOwner is what runs when a submitted write is durable.
 type writeOwner interface {
 	completeWrite(*logstore.Write)
 }
@@ -84,7 +83,6 @@ func NewSet(config Config) *Set {
 		tombstones:      map[uint64]uint64{},
 		snapshotFetches: map[uint64]*SnapshotFetch{},
 		stagedLogs:      map[uint64]*stagedLog{},
-		writeOwners:     map[*logstore.Write]writeOwner{},
 	}
 }
 
@@ -169,14 +167,13 @@ func (r *replica) start(checkpoint *pb.Checkpoint) {
 }
 
 func (s *Set) submit(write *logstore.Write, owner writeOwner) {
-	s.writeOwners[write] = owner
+	write.Owner = owner
 	s.Host.Submit(write)
 }
 
 // CompleteWrite reports that a submitted write is durable.
 func (s *Set) CompleteWrite(write *logstore.Write) {
-	owner := s.writeOwners[write]
-	delete(s.writeOwners, write)
+	owner := write.Owner.(writeOwner)
 	if r, isReplica := owner.(*replica); isReplica {
 		defer r.haltOnPanic()
 	}

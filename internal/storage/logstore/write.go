@@ -40,6 +40,10 @@ type Write struct {
 	readyTime time.Time
 	// OnDurable, if set, is called by the committing goroutine. It must not block.
 	OnDurable func()
+	// Listener, if set, gets the write from the Writer, which does not use it afterwards.
+	Listener Listener
+	// Owner is for the submitter's use.
+	Owner any
 }
 
 type operationKind uint8

@@ -195,6 +195,7 @@ func (w *Writer) releaseWaiting(linked []*Write) {
 
 func (w *Writer) runCommits() {
 	defer func() { w.pacing.permit.Release() }()
+	var listeners listenerQueues
 	for writes := w.takeBatch(); writes != nil; writes = w.takeBatch() {
 		sizeBytes := 0
 		for _, write := range writes {
@@ -207,5 +208,6 @@ func (w *Writer) runCommits() {
 		w.lastCommitLatency.Store(int64(time.Since(*w.commitStart.Swap(nil))))
 		w.pacing.finishBatch(writes)
 		w.queuedBytes.Add(-int64(sizeBytes))
+		listeners.notifyDurable(writes)
 	}
 }
