@@ -202,6 +202,7 @@ func (w *worker) runTask(t *task) {
 		w.receiveEnvelopes(t.fromStore, t.envelopes)
 	case t.write != nil:
 		w.set.CompleteWrite(t.write)
+		t.write.Recycle()
 	case t.append != nil:
 		w.set.Append(t.append)
 	default:

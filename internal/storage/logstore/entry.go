@@ -66,6 +66,8 @@ type Entry struct {
 	// commit is a commit index that was known when the entry was stored. It
 	// saves rewriting the hard state on every append.
 	commit uint64
+	// firstBatch is the array of Body.Batches in most entries.
+	firstBatch [1]*pb.Batch
 }
 
 // CountRecords returns the number of records in the entry.
@@ -115,6 +117,7 @@ func (e *Entry) decodeBody() error {
 	if e.Raft.GetType() != raftpb.EntryNormal {
 		return nil
 	}
+	e.Body.Batches = e.firstBatch[:0]
 	if err := e.Body.UnmarshalVTUnsafe(e.Raft.Data); err != nil {
 		return fmt.Errorf("decode entry %d: %w", e.Index, err)
 	}

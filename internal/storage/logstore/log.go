@@ -315,8 +315,8 @@ func (l *Log) SaveCheckpoint(checkpoint *pb.Checkpoint) {
 
 func (l *Log) getWrite() *Write {
 	if l.write == nil {
-		l.write = &Write{groupID: l.groupID}
-		l.write.operations = l.write.firstOperation[:0]
+		l.write = writePool.Get().(*Write)
+		l.write.groupID, l.write.operations = l.groupID, l.write.firstOperation[:0]
 	}
 	return l.write
 }

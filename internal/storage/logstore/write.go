@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -72,6 +73,14 @@ type operation struct {
 type conditionalOperation struct {
 	operation
 	conditionKey, expectedValue []byte
+}
+
+var writePool = sync.Pool{New: func() any { return new(Write) }}
+
+// Recycle lets a later write reuse the memory of a completed one, which its caller must not use again.
+func (w *Write) Recycle() {
+	*w = Write{}
+	writePool.Put(w)
 }
 
 // GroupID returns the group that the write changes, or 0.
