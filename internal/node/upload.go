@@ -15,14 +15,10 @@ import (
 	"github.com/milvale/sidelog/internal/peer/transfer"
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/storage/sidestore"
-	"github.com/milvale/sidelog/internal/wakeup"
 )
 
-const (
-	// lagTimeout is how long a staged payload waits for its followers to fetch earlier payloads.
-	lagTimeout      = 5 * time.Second
-	lagPollInterval = 20 * time.Millisecond
-)
+// lagTimeout is how long a staged payload waits for its followers to fetch earlier payloads.
+const lagTimeout = 5 * time.Second
 
 // Upload appends one record of any size: stage, then propose. The record takes
 // a log index only in Commit, so other writes never wait behind its transfer.
@@ -278,7 +274,7 @@ func (u *Upload) proposePayload(ctx context.Context) (*replica.Append, error) {
 		proposal := u.makeAppend(u.digest)
 		proposal.Payload, proposal.StagedStores, proposal.IgnoreLag = u.staged.Manifest(), u.staged.Stores(), time.Now().After(deadline)
 		result, err := u.node.submitAppend(ctx, proposal)
-		if !errors.Is(err, replica.ErrReplicasLagging) || !wakeup.Sleep(ctx, lagPollInterval) {
+		if !errors.Is(err, replica.ErrReplicasLagging) || ctx.Err() != nil {
 			return result, err
 		}
 	}

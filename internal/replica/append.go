@@ -38,9 +38,6 @@ type Append struct {
 	proposal proposal
 }
 
-// ErrReplicasLagging refuses a payload until a quorum of the replicas that hold it has every earlier payload.
-var ErrReplicasLagging = api.Refusedf(api.Code_CODE_OVERLOADED, "the replicas that hold the payload are still fetching earlier payloads")
-
 // Append queues a request.
 func (s *Set) Append(request *Append) {
 	request.proposal = proposal{request: request, sizeBytes: len(request.Batch.Frames) + len(request.Batch.JobId) + request.Options.GetImportFile().SizeVT()}
@@ -61,7 +58,9 @@ func (a *Append) sequence(s *sequencer, p *proposal) {
 		s.finish(p, err)
 	} else if err := a.checkConditions(s); err != nil {
 		s.answerWhenCommitted(p, err)
-	} else if err := a.checkResources(s); err != nil || a.CheckOnly {
+	} else if err := a.checkResources(s); err == ErrReplicasLagging {
+		s.leader.laggingAppends = append(s.leader.laggingAppends, a)
+	} else if err != nil || a.CheckOnly {
 		a.Descriptor = s.getDescriptor()
 		s.finish(p, err)
 	} else if s.admitPart(p, &pb.Entry{Payload: a.Payload, Batches: []*pb.Batch{a.Batch}}) {
@@ -184,21 +183,12 @@ func (a *Append) checkResources(s *sequencer) *api.Error {
 		return s.checkSpace(disk.SpaceWritesRefused, fitnessImportsRefused)
 	case a.CheckOnly:
 		return s.checkSpace(disk.SpaceImportsRefused, fitnessHealthy)
-	case !a.IgnoreLag && !s.hasQuorum(func(storeID uint64) bool { return a.isReadyOn(s, storeID) }):
+	case !a.IgnoreLag && !s.hasReadyQuorum(a):
 		return ErrReplicasLagging
 	case !s.log.HoldPayload(a.Payload):
 		return api.Refusedf(api.Code_CODE_UNAVAILABLE, "the staged payload is no longer intact on %s", s.set.getOwnAddress())
 	}
 	return nil
-}
-
-// isReadyOn reports whether the store can append the payload's entry without a
-// fetch. Without this check, two imports could each block a different follower.
-func (a *Append) isReadyOn(s *sequencer, storeID uint64) bool {
-	return storeID == s.set.StoreID || (slices.Contains(a.StagedStores, storeID) &&
-		slices.ContainsFunc(s.leader.followers, func(f follower) bool {
-			return f.storeID == storeID && s.raft.GetMatch(f.replicaID) >= f.missingPayloadIndex
-		}))
 }
 
 // checkSpace refuses a write unless the leader and a live quorum are below

@@ -29,6 +29,8 @@ type leaderState struct {
 	// queue holds the proposals that are not sequenced yet.
 	queue     []*proposal
 	queueKeys queueKeys
+	// laggingAppends holds the payloads that will be refused with ErrReplicasLagging.
+	laggingAppends []*Append
 	// keyReads holds the reads whose results are still to be used.
 	keyReads  []*KeyRead
 	barriers  []barrier
@@ -132,6 +134,9 @@ func (r *replica) stopLeading(refusal *api.Error) {
 	for _, p := range leader.queue {
 		r.finish(p, refusal)
 	}
+	for _, a := range leader.laggingAppends {
+		r.finish(&a.proposal, refusal)
+	}
 	for _, b := range leader.barriers {
 		b.done(refusal)
 	}
@@ -207,6 +212,7 @@ func (r *replica) tickLeader() bool {
 	isUnsettled := r.tickHealth() || len(leader.barriers) > 0 || leader.hasCatchUpTimer()
 	isStuck := leader.transferee != 0 || r.hasStuckRead() || !r.hasLiveQuorum()
 	r.announceCommit(true)
+	r.releaseLaggingAppends(true)
 	lastIndex := r.log.GetLast().Index
 	for i := range leader.followers {
 		f := &leader.followers[i]

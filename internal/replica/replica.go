@@ -170,6 +170,7 @@ func (r *replica) process() {
 	}
 	if r.leader != nil {
 		r.announceCommit(false)
+		r.releaseLaggingAppends(false)
 		r.updateCatchUps()
 	}
 	r.dropFetches(r.applied.Index)
