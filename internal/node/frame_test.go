@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/memory"
 	"github.com/milvale/sidelog/internal/peer/transport"
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/replica/raftgroup"
@@ -22,11 +21,10 @@ func FuzzReceiveFrame(f *testing.F) {
 	f.Add([]byte{1, 0, 0, 0, 2, 0xff, 0xff, 0xff, 0xff, 1})
 	f.Add([]byte{1, 0, 0})
 	f.Fuzz(func(t *testing.T, frame []byte) {
-		if len(frame) > getMaxInboxBytes(memory.Budget{}) {
-			t.Skip("the inbox would block")
-		}
 		n := &Node{}
-		n.workers = []*worker{{node: n}, {node: n}, {node: n}}
+		for range 3 {
+			n.workers = append(n.workers, &worker{node: n, maxInboxBytes: len(frame)})
+		}
 		err := peerHandler{n}.ReceiveFrame(7, frame)
 
 		expected, rest := map[*worker][]byte{}, frame
