@@ -2,6 +2,7 @@ package disk
 
 import (
 	"errors"
+	"io"
 	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -51,4 +52,15 @@ func WriteBack(file vfs.File, offset, lengthBytes int64) error {
 		return nil
 	}
 	return err
+}
+
+// ReadCached fills buffer from the page cache, or fails without waiting for the device.
+func ReadCached(file vfs.File, buffer []byte, offset int64) error {
+	return runSystemCall("preadv2", file, func(descriptor int) error {
+		readCount, err := unix.Preadv2(descriptor, [][]byte{buffer}, offset, unix.RWF_NOWAIT)
+		if err == nil && readCount < len(buffer) {
+			return io.ErrUnexpectedEOF
+		}
+		return err
+	})
 }

@@ -2,6 +2,7 @@ package logstore
 
 import (
 	"path"
+	"slices"
 	"testing"
 	"testing/synctest"
 
@@ -89,4 +90,25 @@ func TestPowerLossAtEveryOperationOnSpares(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestPowerLossAtEveryOperationOnCachedFiles(t *testing.T) {
+	skipEnumerationInRaceBuild(t)
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		n := newTestNode(t, vfs.NewMem(), 1)
+		n.maxSideBytes, n.maxCachedBytes = 0, 10_000
+		n.fs.StartTrace()
+		// Of the two spares, d shortens one, and e, which is not cached, extends the other. f is a new file.
+		n.enumerateCrashPoints(logWithImports, `
+			upload g2
+			truncate g2 before=5
+			commit
+			append g3 index=4 term=2 @d:4500 @e:20000 @f:9000
+			commit
+			close`)
+		require.Len(t, slices.DeleteFunc(n.fs.TakeTrace(), func(event faultfs.Event) bool {
+			return event.Operation != faultfs.OperationRename || path.Ext(event.NewPath) != ".staged"
+		}), 2, "reused files")
+	})
 }

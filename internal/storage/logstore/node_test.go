@@ -47,6 +47,8 @@ type testNode struct {
 	upload *sidestore.Writer
 	// maxSideBytes must be 0 for spares, which need ample space.
 	maxSideBytes int64
+	// maxCachedBytes is 1 unless a test changes it, so that side files take the steps of large ones.
+	maxCachedBytes int64
 	// maxMainBytes scales the segments.
 	maxMainBytes int64
 	// crashImageCount, if set, replaces the default number of images at each crash point.
@@ -69,7 +71,7 @@ type pendingWrite struct {
 func newTestNode(t *testing.T, base vfs.FS, seed uint64) *testNode {
 	return &testNode{
 		t: t, fs: faultfs.New(base, seed), pool: sidestore.NewChunkPool(sidestore.ChunkBytes), maxSideBytes: testDiskBytes, maxMainBytes: testDiskBytes,
-		models: map[uint64]*modelLog{}, candidates: map[uint64][]modelLog{},
+		maxCachedBytes: 1, models: map[uint64]*modelLog{}, candidates: map[uint64][]modelLog{},
 	}
 }
 
@@ -81,7 +83,7 @@ func startTestNode(t *testing.T) *testNode {
 }
 
 func (n *testNode) openSideStore() *sidestore.Store {
-	files, err := sidestore.Open(sidestore.Config{FS: n.fs, Directory: dataDirectory, MaxDiskBytes: n.maxSideBytes})
+	files, err := sidestore.Open(sidestore.Config{FS: n.fs, Directory: dataDirectory, MaxDiskBytes: n.maxSideBytes, MaxCachedBytes: n.maxCachedBytes})
 	require.NoError(n.t, err)
 	return files
 }

@@ -6,23 +6,30 @@ import (
 	"io"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
-// dataFile does chunk I/O with O_DIRECT where the file system allows it: the
-// page cache would cost a copy and turn each sync into an unscheduled burst.
-// Any other vfs.File gets plain WriteAt and ReadAt calls.
+const (
+	defaultMaxCachedBytes = 4 << 20
+	// cachedPeriod is how long after its sync a payload of up to Config.MaxCachedBytes is read through the page cache.
+	cachedPeriod = 30 * time.Second
+)
+
+// dataFile does chunk I/O with O_DIRECT, which saves a copy, or through the page
+// cache. In both modes a write reaches the device under its scheduler permit.
 type dataFile struct {
 	vfs.File
 	isDirect atomic.Bool
 }
 
-func newDataFile(file vfs.File) *dataFile {
+// newDataFile uses the page cache if isCached is set or the file system has no O_DIRECT.
+func newDataFile(file vfs.File, isCached bool) *dataFile {
 	f := &dataFile{File: file}
-	f.isDirect.Store(disk.SetDirectIO(file, true) == nil)
+	f.isDirect.Store(!isCached && disk.SetDirectIO(file, true) == nil)
 	return f
 }
 

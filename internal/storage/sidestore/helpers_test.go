@@ -167,7 +167,7 @@ func (f *fixture) setRules(rules ...faultfs.Rule) {
 // writeFile changes a side file in place, bypassing the store.
 func (f *fixture) writeFile(name string, offset int64, data []byte) {
 	f.t.Helper()
-	file, err := f.faults.OpenReadWrite(f.getPath(name), writeCategory)
+	file, err := f.fs.OpenReadWrite(f.getPath(name), writeCategory)
 	require.NoError(f.t, err)
 	_, err = file.WriteAt(data, offset)
 	require.NoError(f.t, err)

@@ -39,6 +39,8 @@ type payloadState struct {
 	// releaseTime is when the last reference was dropped. It is zero for a payload that has one or never had one.
 	releaseTime time.Time
 	reads       []*chunkSource
+	// cacheExpiryTime is when reads stop using the page cache. It is zero for a file that was written with O_DIRECT.
+	cacheExpiryTime time.Time
 }
 
 // link is one (index, term) name of a payload.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/storage/disk"
@@ -65,6 +66,8 @@ type chunkSource struct {
 	isClosing  bool
 	file       *dataFile
 	generation uint64
+	// isCached says that the page cache probably holds the file.
+	isCached bool
 }
 
 // pendingRead is a read that runs ahead of its consumer.
@@ -134,13 +137,15 @@ func (c *chunkSource) openFile() error {
 		c.name = names[0]
 	}
 	c.generation = state.generation
+	// Verify must read what the device holds.
+	c.isCached = c.class != scheduler.ClassScrub && time.Now().Before(state.cacheExpiryTime)
 	return s.runIOLocked(&state.busy, func() error {
 		if err := s.checkFileSize(c.name, state.manifest); err != nil {
 			return err
 		}
 		file, err := s.fs.Open(s.getPath(c.name))
 		if err == nil {
-			c.file = newDataFile(file)
+			c.file = newDataFile(file, c.isCached)
 		}
 		return err
 	})
@@ -159,7 +164,8 @@ func (c *chunkSource) closeFile() {
 	}
 }
 
-func (c *chunkSource) readFile(chunk *Chunk, offset int64) error {
+// useFile runs read unless the file is being closed.
+func (c *chunkSource) useFile(read func() error) error {
 	c.fileMutex.Lock()
 	if c.isClosing {
 		c.fileMutex.Unlock()
@@ -168,13 +174,23 @@ func (c *chunkSource) readFile(chunk *Chunk, offset int64) error {
 	c.fileReads.Add(1)
 	c.fileMutex.Unlock()
 	defer c.fileReads.Done()
-	return c.file.readChunk(chunk, offset)
+	return read()
+}
+
+// readFile takes a scheduler permit only if the chunk must come from the device.
+func (c *chunkSource) readFile(ctx context.Context, chunk *Chunk, offset int64) error {
+	if c.isCached && c.useFile(func() error { return disk.ReadCached(c.file.File, chunk.Bytes(), offset) }) == nil {
+		return nil
+	}
+	request := scheduler.Request{Class: c.class, GroupID: c.payload.state.key.groupID, CostBytes: disk.RoundUpToBlock(int64(len(chunk.Bytes())))}
+	return c.payload.store.GetQueue().Run(ctx, request, func() error {
+		return c.useFile(func() error { return c.file.readChunk(chunk, offset) })
+	})
 }
 
 func (c *chunkSource) fillChunk(ctx context.Context, index int, chunk *Chunk) error {
 	s, lengthBytes := c.payload.store, len(chunk.Bytes())
-	request := scheduler.Request{Class: c.class, GroupID: c.payload.state.key.groupID, CostBytes: disk.RoundUpToBlock(int64(lengthBytes))}
-	if err := s.GetQueue().Run(ctx, request, func() error { return c.readFile(chunk, int64(index)*ChunkBytes) }); err != nil {
+	if err := c.readFile(ctx, chunk, int64(index)*ChunkBytes); err != nil {
 		return err
 	}
 	s.readBytes.Add(int64(lengthBytes))

@@ -14,6 +14,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
@@ -105,7 +107,7 @@ func (s *Store) dropAllSparesLocked() {
 
 // reuseSpare renames a spare to stagedName and opens it, with at most sizeBytes
 // of obsolete content. It returns nil if no spare is suitable.
-func (s *Store) reuseSpare(stagedName string, sizeBytes int64) (file *dataFile) {
+func (s *Store) reuseSpare(stagedName string, sizeBytes int64) (file vfs.File) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	spare := s.spares.takeNearest(disk.RoundUpToBlock(sizeBytes))
@@ -125,7 +127,7 @@ func (s *Store) reuseSpare(stagedName string, sizeBytes int64) (file *dataFile) 
 }
 
 // openSpare may leave a file at stagedName if it fails. Create replaces it.
-func (s *Store) openSpare(spareName, stagedName string, sizeBytes int64) (*dataFile, error) {
+func (s *Store) openSpare(spareName, stagedName string, sizeBytes int64) (vfs.File, error) {
 	spareBytes, err := disk.GetUnsharedSize(s.fs, s.getPath(spareName))
 	if err != nil {
 		return nil, err
@@ -140,5 +142,5 @@ func (s *Store) openSpare(spareName, stagedName string, sizeBytes int64) (*dataF
 			return nil, errors.Join(err, file.Close())
 		}
 	}
-	return newDataFile(file), nil
+	return file, nil
 }

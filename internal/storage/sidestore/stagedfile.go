@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/scheduler"
@@ -161,16 +162,21 @@ func (f *stagedFile) createFile() error {
 	}
 	defer s.createPermit.Release(1)
 	f.mayExist = true
-	if f.file = s.reuseSpare(f.name, min(f.writer.request.SizeBytes, reservationFactor*ChunkBytes)); f.file != nil {
-		return nil
-	}
-	return s.writeHealth.observe(func() error {
-		file, err := s.fs.Create(s.getPath(f.name), writeCategory)
-		if err == nil {
-			f.file = newDataFile(file)
+	file := s.reuseSpare(f.name, min(f.writer.request.SizeBytes, reservationFactor*ChunkBytes))
+	if file == nil {
+		if err := s.writeHealth.observe(func() (err error) {
+			file, err = s.fs.Create(s.getPath(f.name), writeCategory)
+			return err
+		}); err != nil {
+			return err
 		}
-		return err
-	})
+	}
+	f.file = newDataFile(file, f.isCached())
+	return nil
+}
+
+func (f *stagedFile) isCached() bool {
+	return f.writer.request.SizeBytes != UnknownSize && f.writer.request.SizeBytes <= f.writer.store.config.MaxCachedBytes
 }
 
 // allocateSpace allocates the reserved blocks unless those through endOffset already are.
@@ -235,6 +241,9 @@ func (f *stagedFile) publishLocked(manifest *pb.Manifest) error {
 	if state == nil {
 		state = s.addPayloadLocked(w.key.groupID, manifest)
 		state.stagedName = f.name
+		if f.isCached() {
+			state.cacheExpiryTime = time.Now().Add(cachedPeriod)
+		}
 		w.payload = s.pinLocked(state)
 		return errFinished
 	}

@@ -14,6 +14,7 @@
 package sidestore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,6 +51,9 @@ type Config struct {
 	Directory string
 	// MaxDiskBytes caps side files plus the main store; 0 means no cap.
 	MaxDiskBytes int64
+	// MaxCachedBytes is the largest payload that is written through the page cache; 0 selects 4 MiB.
+	// Its partial last block then needs no device request of its own, and its consumers need none at all.
+	MaxCachedBytes int64
 	// Scheduler defaults to one of the store's own.
 	Scheduler *scheduler.Scheduler
 	Logger    *slog.Logger
@@ -106,6 +110,7 @@ type Store struct {
 // Open creates the side directory durably and starts the background work. It
 // removes no side file; call Recover before any other operation on payloads.
 func Open(config Config) (*Store, error) {
+	config.MaxCachedBytes = cmp.Or(config.MaxCachedBytes, defaultMaxCachedBytes)
 	s := &Store{
 		config:        config,
 		fs:            config.FS,

@@ -1,6 +1,7 @@
 package sidestore
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
@@ -34,7 +36,7 @@ func TestFileContainsExactlyThePayload(t *testing.T) {
 		store := openStore(t, Config{FS: fs, Directory: fs.PathJoin(t.TempDir(), "a", "b")})
 		var index uint64
 		var usedBytes int64
-		for _, sizeBytes := range []int{0, 1, disk.BlockBytes, 256<<10 + 1, ChunkBytes, ChunkBytes + 5, 3*ChunkBytes - 1} {
+		for _, sizeBytes := range []int{0, 1, disk.BlockBytes, 256<<10 + 1, ChunkBytes, ChunkBytes + 5, 3*ChunkBytes - 1, defaultMaxCachedBytes + 5} {
 			for _, declaredBytes := range []int64{int64(sizeBytes), UnknownSize} {
 				index++
 				t.Run(fmt.Sprintf("%s/size=%d/declared=%d", fsName, sizeBytes, declaredBytes), func(t *testing.T) {
@@ -198,5 +200,34 @@ func TestAbortInterruptsFinishOnAStalledDisk(t *testing.T) {
 		require.ErrorIs(t, err, ErrAborted)
 		f.setRules()
 		f.requireEmpty()
+	})
+}
+
+func TestRecentSmallFileIsReadWithoutASchedulerPermit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fixture{t: t, Store: openStore(t, Config{FS: vfs.Default, Directory: t.TempDir()})}
+		countPermits := func(class scheduler.Class) int64 { return f.GetQueue().GetStats().Classes[class].GrantedCount }
+		name, data := makeName(1, 1), generateData(1, ChunkBytes+5)
+		payload := f.Acquire(testGroupID, f.importPayload(name, data))
+		file, err := f.fs.Open(f.getPath(name.String()))
+		require.NoError(t, err)
+		defer file.Close()
+		if err := disk.ReadCached(file, make([]byte, 1), 0); errors.Is(err, errors.ErrUnsupported) {
+			t.Skipf("the temporary directory has no reads without waiting: %v", err)
+		}
+		requirePayloadData(t, data, payload)
+		require.Zero(t, countPermits(scheduler.ClassRead))
+
+		require.NoError(t, f.Verify(t.Context(), Reference{name, payload.Manifest()}))
+		require.EqualValues(t, 2, countPermits(scheduler.ClassScrub), "Verify must read from the device")
+
+		advanceTime(cachedPeriod)
+		requirePayloadData(t, data, payload)
+		require.EqualValues(t, 2, countPermits(scheduler.ClassRead))
+
+		corrupted := f.Acquire(testGroupID, f.importPayload(makeName(2, 1), data))
+		f.writeFile(makeName(2, 1).String(), ChunkBytes, []byte{^data[ChunkBytes]})
+		_, err = readPayload(corrupted)
+		require.ErrorIs(t, err, ErrDamaged)
 	})
 }
