@@ -53,16 +53,19 @@ func (l *spareList) removeFile(index int) *orphan {
 
 // takeNearest returns the spare whose size is nearest to sizeBytes, or nil. It
 // leaves one of more than twice that size, most of which would be freed.
-func (l *spareList) takeNearest(sizeBytes int64) *orphan {
+//
+// A small file never grows. Each growth adds an extent, which is one more device
+// request for every later write of the file and for its removal.
+func (l *spareList) takeNearest(sizeBytes int64, isSmall bool) *orphan {
 	index := l.findPosition(sizeBytes)
-	maxExcessBytes := sizeBytes
-	if index > 0 {
+	maxExcessBytes, mayGrow := sizeBytes, index > 0 && !isSmall
+	if mayGrow {
 		maxExcessBytes = sizeBytes - l.files[index-1].chargedBytes
 	}
 	switch {
 	case index < len(l.files) && l.files[index].chargedBytes-sizeBytes < maxExcessBytes:
 		return l.removeFile(index)
-	case index > 0:
+	case mayGrow:
 		return l.removeFile(index - 1)
 	default:
 		return nil
@@ -110,7 +113,7 @@ func (s *Store) dropAllSparesLocked() {
 func (s *Store) reuseSpare(stagedName string, sizeBytes int64) (file vfs.File) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	spare := s.spares.takeNearest(disk.RoundUpToBlock(sizeBytes))
+	spare := s.spares.takeNearest(disk.RoundUpToBlock(sizeBytes), sizeBytes <= s.config.MaxCachedBytes)
 	if spare == nil {
 		return nil
 	}
@@ -137,8 +140,11 @@ func (s *Store) openSpare(spareName, stagedName string, sizeBytes int64) (vfs.Fi
 		return nil, err
 	}
 	if spareBytes > sizeBytes {
-		// A size within a block would make the file system read and zero that block.
-		if err := disk.TruncateFile(file, sizeBytes&^(disk.BlockBytes-1)); err != nil {
+		// A size within a block makes the file system read and zero that block, which a small file has in the page cache.
+		if sizeBytes > s.config.MaxCachedBytes {
+			sizeBytes &^= disk.BlockBytes - 1
+		}
+		if err := disk.TruncateFile(file, sizeBytes); err != nil {
 			return nil, errors.Join(err, file.Close())
 		}
 	}

@@ -29,7 +29,9 @@ func newSpareFixture(t *testing.T, fs vfs.FS, directory string) (*fixture, *Writ
 func TestSpareIsOverwrittenByAnUploadOfAnotherSize(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, running := newSpareFixture(t, vfs.Default, t.TempDir())
-		for index, sizeBytes := range []int{2*ChunkBytes + 77, 3*ChunkBytes + 5, 2 * ChunkBytes, 2*ChunkBytes - 1, 2*ChunkBytes + 1} {
+		for index, sizeBytes := range []int{
+			2*ChunkBytes + 77, 6*ChunkBytes + 5, 5 * ChunkBytes, 5*ChunkBytes - 1, 5*ChunkBytes + 1, 3*ChunkBytes + 5, 2 * ChunkBytes, 2*ChunkBytes - 9, 2*ChunkBytes - 1,
+		} {
 			name, data := makeName(uint64(index+1), 1), generateData(byte(index), sizeBytes)
 			f.importPayload(name, data)
 			require.Equal(t, []string{name.String()}, f.listFiles(), "the previous file is still there")
@@ -41,6 +43,18 @@ func TestSpareIsOverwrittenByAnUploadOfAnotherSize(t *testing.T) {
 		running.Abort()
 		advanceTime(spareTimeout)
 		f.requireEmpty()
+	})
+}
+
+func TestSmallUploadDoesNotExtendASpare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, _ := newSpareFixture(t, vfs.Default, t.TempDir())
+		f.importPayload(makeName(1, 1), generateData(1, ChunkBytes-disk.BlockBytes))
+		f.importPayload(makeName(2, 1), generateData(2, ChunkBytes+50*disk.BlockBytes))
+		f.Release([]FileName{makeName(1, 1), makeName(2, 1)})
+		f.importPayload(makeName(3, 1), generateData(3, ChunkBytes))
+		f.importPayload(makeName(4, 1), generateData(4, ChunkBytes))
+		require.Equal(t, []string{makeName(1, 1).String(), makeName(3, 1).String(), makeName(4, 1).String()}, f.listFiles())
 	})
 }
 
@@ -89,8 +103,8 @@ func TestPowerLossAfterReuseKeepsReferencedFiles(t *testing.T) {
 		faults := faultfs.New(vfs.Default, seed)
 		f, _ := newSpareFixture(t, faults, directory)
 		data := generateData(3, ChunkBytes+100)
-		f.importPayload(makeName(1, 1), generateData(1, ChunkBytes))
-		f.importPayload(makeName(2, 1), generateData(2, ChunkBytes))
+		f.importPayload(makeName(1, 1), generateData(1, ChunkBytes+1))
+		f.importPayload(makeName(2, 1), generateData(2, ChunkBytes+1))
 		f.Release([]FileName{makeName(1, 1), makeName(2, 1)})
 		reference := Reference{makeName(3, 1), f.importPayload(makeName(3, 1), data)}
 		f.stagePayload("not linked", generateData(4, ChunkBytes))
