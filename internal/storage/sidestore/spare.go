@@ -10,7 +10,7 @@ package sidestore
 
 import (
 	"cmp"
-	"errors"
+	"context"
 	"slices"
 	"time"
 
@@ -108,45 +108,46 @@ func (s *Store) dropAllSparesLocked() {
 	}
 }
 
-// reuseSpare renames a spare to stagedName and opens it, with at most sizeBytes
-// of obsolete content. It returns nil if no spare is suitable.
-func (s *Store) reuseSpare(stagedName string, sizeBytes int64) (file vfs.File) {
+// reuseSpare renames a spare to stagedName and opens it, with at most sizeBytes of obsolete
+// content. It returns nil if no spare is suitable, and may then leave a file at stagedName.
+func (s *Store) reuseSpare(ctx context.Context, stagedName string, sizeBytes int64) vfs.File {
+	if s.createPermit.Acquire(ctx, 1) != nil {
+		return nil
+	}
+	file, spareBytes := s.takeSpare(stagedName, sizeBytes)
+	// The truncation may wait for a discard, which must not delay other uploads.
+	s.createPermit.Release(1)
+	if file == nil || spareBytes <= sizeBytes {
+		return file
+	}
+	// A size within a block makes the file system read and zero that block, which a small file has in the page cache.
+	if sizeBytes > s.config.MaxCachedBytes {
+		sizeBytes &^= disk.BlockBytes - 1
+	}
+	if disk.TruncateFile(file, sizeBytes) != nil {
+		_ = file.Close() // Nothing was written.
+		return nil
+	}
+	return file
+}
+
+func (s *Store) takeSpare(stagedName string, sizeBytes int64) (file vfs.File, spareBytes int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	spare := s.spares.takeNearest(disk.RoundUpToBlock(sizeBytes), sizeBytes <= s.config.MaxCachedBytes)
 	if spare == nil {
-		return nil
+		return nil, 0
 	}
 	if spare.busy || s.orphans[spare.name] != spare || s.runIOLocked(&spare.busy, func() (err error) {
-		file, err = s.openSpare(spare.name, stagedName, sizeBytes)
+		if spareBytes, err = disk.GetUnsharedSize(s.fs, s.getPath(spare.name)); err == nil {
+			file, err = s.fs.ReuseForWrite(s.getPath(spare.name), s.getPath(stagedName), writeCategory)
+		}
 		return err
 	}) != nil {
 		s.dropSpareLocked(spare)
-		return nil
+		return nil, 0
 	}
 	delete(s.orphans, spare.name)
 	s.space.AddSideBytes(-spare.chargedBytes)
-	return file
-}
-
-// openSpare may leave a file at stagedName if it fails. Create replaces it.
-func (s *Store) openSpare(spareName, stagedName string, sizeBytes int64) (vfs.File, error) {
-	spareBytes, err := disk.GetUnsharedSize(s.fs, s.getPath(spareName))
-	if err != nil {
-		return nil, err
-	}
-	file, err := s.fs.ReuseForWrite(s.getPath(spareName), s.getPath(stagedName), writeCategory)
-	if err != nil {
-		return nil, err
-	}
-	if spareBytes > sizeBytes {
-		// A size within a block makes the file system read and zero that block, which a small file has in the page cache.
-		if sizeBytes > s.config.MaxCachedBytes {
-			sizeBytes &^= disk.BlockBytes - 1
-		}
-		if err := disk.TruncateFile(file, sizeBytes); err != nil {
-			return nil, errors.Join(err, file.Close())
-		}
-	}
-	return file, nil
+	return file, spareBytes
 }

@@ -157,13 +157,13 @@ func (f *stagedFile) createFile() error {
 		return nil
 	}
 	s := f.writer.store
-	if err := s.createPermit.Acquire(f.writer.ctx, 1); err != nil {
-		return err
-	}
-	defer s.createPermit.Release(1)
 	f.mayExist = true
-	file := s.reuseSpare(f.name, min(f.writer.request.SizeBytes, reservationFactor*ChunkBytes))
+	file := s.reuseSpare(f.writer.ctx, f.name, min(f.writer.request.SizeBytes, reservationFactor*ChunkBytes))
 	if file == nil {
+		if err := s.createPermit.Acquire(f.writer.ctx, 1); err != nil {
+			return err
+		}
+		defer s.createPermit.Release(1)
 		if err := s.writeHealth.observe(func() (err error) {
 			file, err = s.fs.Create(s.getPath(f.name), writeCategory)
 			return err
