@@ -58,6 +58,9 @@ func (l *leader) createChunk(ctx context.Context, routes []*api.Route, replicaCo
 		for _, route := range routes {
 			if route.Error == nil {
 				groupID, err := c.CreateGroup(route.Group, replicaCount)
+				if control.NeedsLiveness(err) {
+					return err
+				}
 				route.GroupId, route.Error = groupID, api.AsError(err)
 			}
 		}

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -193,7 +194,8 @@ func (l *leader) prepare(ctx context.Context) error {
 	return l.confirm(ctx)
 }
 
-// update calls change and returns once its effects are committed.
+// update calls change and returns once its effects are committed. While change fails with
+// control.NeedsLiveness, a state that the controller bounds, it is called again after each round.
 func (l *leader) update(ctx context.Context, change func(*control.Controller) error) error {
 	// A change that is refused or redundant commits nothing, so it needs the confirmation.
 	err := l.prepare(ctx)
@@ -201,8 +203,11 @@ func (l *leader) update(ctx context.Context, change func(*control.Controller) er
 		return err
 	}
 	var round uint64
-	l.inspect(func(c *control.Controller) { round, err = l.plannedRound+1, change(c) })
-	if err != nil {
+	waitError := l.waitUntil(ctx, func(c *control.Controller) bool {
+		round, err = l.plannedRound+1, change(c)
+		return !control.NeedsLiveness(err)
+	})
+	if err := cmp.Or(waitError, err); err != nil {
 		return err
 	}
 	return l.waitForRound(ctx, round)

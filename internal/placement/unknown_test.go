@@ -2,7 +2,9 @@ package placement
 
 import (
 	"context"
+	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -42,4 +44,28 @@ func TestSettingsWaitForAnUnknownNode(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	require.ErrorIs(t, newLeaderWithoutReports(t).waitUntilSettingsApply(ctx), context.Canceled)
+}
+
+func TestCreationWaitsForUnknownNodes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, startTime := &Service{node: leadingNode{}, catalog: catalog.New()}, time.Now()
+		controller := control.New(s.catalog, catalog.NewDescriptor(catalog.MetaGroupID, catalog.MetaGroupName, []uint64{1, 2, 3}), time.Minute, startTime)
+		for storeID := range uint64(3) {
+			controller.AddFounderAddress(storeID+1, fmt.Sprint("node", storeID))
+		}
+		controller.Plan(startTime.Add(3 * time.Second))
+		l := &leader{service: s, ctx: t.Context(), controller: controller, roundDone: make(chan struct{})}
+		route, result := &api.Route{Group: "g"}, make(chan error, 1)
+		go func() { result <- l.createChunk(t.Context(), []*api.Route{route}, 3) }()
+		synctest.Wait()
+		require.Nil(t, route.Error)
+
+		l.inspect(func(c *control.Controller) {
+			c.Plan(startTime.Add(10 * time.Second))
+			l.committedRound = 1
+			close(l.roundDone)
+		})
+		require.NoError(t, <-result)
+		require.ErrorContains(t, route.Error, "only 0 nodes are live")
+	})
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"math/bits"
 	"time"
 
@@ -24,8 +25,8 @@ func (c *Controller) CreateGroup(name string, replicaCount int) (uint64, error) 
 		return 0, c.refuseReplicaCount(name, replicaCount)
 	}
 	if liveCount := c.countLive(target); liveCount <= replicaCount/2 {
-		return 0, api.Refusedf(api.Code_CODE_UNAVAILABLE,
-			"cannot create group %q: only %d nodes are live for its %d replicas", name, liveCount, replicaCount)
+		return 0, cmp.Or[error](c.checkAllLivenessKnown(), api.Refusedf(api.Code_CODE_UNAVAILABLE,
+			"cannot create group %q: only %d nodes are live for its %d replicas", name, liveCount, replicaCount))
 	}
 	for _, storeID := range target {
 		if s := c.stores[storeID]; s.live && s.status.GetMemoryFull() {

@@ -2,9 +2,10 @@ package control
 
 // A new controller has heard from no store, and silence proves nothing until the
 // stores have found it. So a store is live, down, or of unknown liveness (I12).
-// Decisions treat an unknown store as not live; the status does not call it down.
+// Decisions treat an unknown store as not live; the status and refusals do not call it down.
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -37,6 +38,35 @@ func (c *Controller) IsLivenessUnknown(storeID uint64) bool {
 	s := c.stores[storeID]
 	return s != nil && !s.live && c.now.Before(s.wait.deadline) &&
 		s.record.State != api.NodeState_NODE_STATE_LOST && s.record.State != api.NodeState_NODE_STATE_DECOMMISSIONED
+}
+
+// livenessUnknownError wraps the refusal of a request that an awaited report may allow.
+type livenessUnknownError struct{ error }
+
+func (e livenessUnknownError) Unwrap() error { return e.error }
+
+// NeedsLiveness reports whether the request that failed with err has another answer once the liveness of a store is known.
+func NeedsLiveness(err error) bool {
+	_, isFound := errors.AsType[livenessUnknownError](err)
+	return isFound
+}
+
+// checkLivenessKnown returns an error for NeedsLiveness if the liveness of s is unknown.
+func (c *Controller) checkLivenessKnown(s *store) error {
+	if !c.IsLivenessUnknown(s.record.Id) {
+		return nil
+	}
+	return livenessUnknownError{api.Refusedf(api.Code_CODE_UNAVAILABLE, "the liveness of node %s is not known yet", s.record.Address)}
+}
+
+// checkAllLivenessKnown is checkLivenessKnown for every store in service.
+func (c *Controller) checkAllLivenessKnown() error {
+	for _, s := range c.stores {
+		if err := c.checkLivenessKnown(s); err != nil && s.isInService() {
+			return err
+		}
+	}
+	return nil
 }
 
 // ListUnknownStores returns the addresses of the stores whose liveness is unknown.

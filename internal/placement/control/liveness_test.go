@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/placement/catalog"
 )
 
 func countDownNodes(status *api.ClusterStatus) (count int) {
@@ -92,5 +93,43 @@ func TestGroupInCreationIsNotUnavailable(t *testing.T) {
 	for range 2 * handoverTimeout / RetryInterval {
 		s.step()
 		require.Zero(t, s.controller.GetStatus().UnavailableGroupCount)
+	}
+}
+
+func TestRefusalsDoNotCallUnknownNodesDown(t *testing.T) {
+	s := newSimulation(t, 1, 3)
+	s.createGroups(1)
+	s.setUp(s.nodes[1], false)
+	s.setUp(s.nodes[2], false)
+	s.restartController()
+	s.runWithAnsweredProbes()
+	c := s.controller
+	g := c.groups[catalog.MetaGroupID+1]
+	var liveID, unknownID uint64
+	for _, storeID := range g.target {
+		if c.isLive(storeID) {
+			liveID = storeID
+		} else {
+			unknownID = storeID
+		}
+	}
+	requests := map[string]func() error{
+		"only 1 nodes are live": func() error { _, err := c.CreateGroup("new", 3); return err },
+		"is not live": func() error {
+			_, err := c.MoveLeader(&api.MoveLeaderRequest{Group: g.config.Name, ToAddress: c.GetAddress(unknownID)})
+			return err
+		},
+		"needs 3 live nodes": func() error { _, err := c.BeginRecovery(g.id, liveID); return err },
+	}
+	for finalCause, sendRequest := range requests {
+		err := sendRequest()
+		require.True(t, NeedsLiveness(err), finalCause)
+		require.Equal(t, api.Code_CODE_UNAVAILABLE, api.GetCode(err), finalCause)
+	}
+	s.run(2 * livenessTimeout)
+	for finalCause, sendRequest := range requests {
+		err := sendRequest()
+		require.ErrorContains(t, err, finalCause)
+		require.False(t, NeedsLiveness(err), finalCause)
 	}
 }

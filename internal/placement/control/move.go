@@ -38,7 +38,7 @@ func (c *Controller) MoveLeader(request *api.MoveLeaderRequest) (uint64, error) 
 		if !slices.Contains(g.target, storeID) {
 			return 0, newNoReplicaError(g, request.ToAddress)
 		}
-		if err := receiver.checkPreferred(); err != nil {
+		if err := c.checkPreferred(receiver); err != nil {
 			return 0, err
 		}
 		if !c.canTransfer(g, receiver) {
@@ -69,7 +69,7 @@ func (c *Controller) MoveReplica(request *api.MoveReplicaRequest) (uint64, error
 	case !hasSource:
 		return 0, newNoReplicaError(g, request.FromAddress)
 	}
-	if err := receiver.checkPreferred(); err != nil {
+	if err := c.checkPreferred(receiver); err != nil {
 		return 0, err
 	}
 	if !receiver.hasRoomFor(g.sizeBytes) {
@@ -101,11 +101,13 @@ func newNoReplicaError(g *group, address string) error {
 }
 
 // checkPreferred returns the reason for which isPreferred is false, or nil.
-func (s *store) checkPreferred() error {
+func (c *Controller) checkPreferred(s *store) error {
 	reason := "low on disk space"
 	switch {
 	case s.isPreferred():
 		return nil
+	case c.IsLivenessUnknown(s.record.Id):
+		return c.checkLivenessKnown(s)
 	case !s.live:
 		reason = "not live"
 	case !s.canLead():

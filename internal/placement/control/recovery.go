@@ -56,6 +56,9 @@ func (c *Controller) chooseRecoveryTarget(formerID, storeID uint64) ([]uint64, e
 		if target := c.allocator.Resize([]uint64{storeID}, replicaCount); c.countLive(target) == replicaCount {
 			return target, nil
 		}
+		if err := c.checkAllLivenessKnown(); err != nil {
+			return nil, err
+		}
 	}
 	return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "recovering group %q needs %d live nodes: add nodes first", former.config.Name, minReplicaCount)
 }

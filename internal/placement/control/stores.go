@@ -249,9 +249,7 @@ func (c *Controller) checkNodeState(s *store, state api.NodeState) error {
 		if s.live {
 			return api.Refusedf(api.Code_CODE_CONFLICT, "cannot mark node %s as lost: it is live; decommission it instead", address)
 		}
-		if c.IsLivenessUnknown(s.record.Id) {
-			return api.Refusedf(api.Code_CODE_UNAVAILABLE, "cannot mark node %s as lost: its liveness is not known yet", address)
-		}
+		return c.checkLivenessKnown(s)
 	default:
 		return api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "invalid state %s: expected active, draining, decommissioning or lost", state)
 	}
