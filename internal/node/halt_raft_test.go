@@ -72,7 +72,8 @@ func TestResumingReplicaAppliesNoMembershipChangeAfterASnapshot(t *testing.T) {
 func TestUnreadableUnappliedEntriesAreNotReadOneByOne(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(t *testing.T, c *testCluster) {
-		const entryCount, readDelay = 300, 100 * time.Millisecond
+		// A replica saves a checkpoint after 256 entries, and a start does not apply the entries that it covers.
+		const entryCount, readDelay = 250, 100 * time.Millisecond
 		g, n := c.createGroup(), c.nodes[2]
 		g.requireRecordsOnAll(0, g.appendEntries(0, entryCount)...)
 		n.compactMainStore()
@@ -81,7 +82,9 @@ func TestUnreadableUnappliedEntriesAreNotReadOneByOne(t *testing.T) {
 		n.setFaults(faultfs.Faults{Rules: []faultfs.Rule{{Operations: []faultfs.Operation{faultfs.OperationRead}, PathPattern: "*.data", Delay: readDelay, Error: faultfs.EIO}}})
 		startTime := time.Now()
 		n.open()
-		require.NotEmpty(t, g.getSummary(n).HaltCause)
+		summary := g.getSummary(n)
+		require.NotEmpty(t, summary.HaltCause)
+		require.Equal(t, []uint64{0, entryCount + 1}, []uint64{summary.NextOffset, summary.LastNextOffset}, "every record must be unapplied")
 		require.Less(t, time.Since(startTime), 20*readDelay, "the simulated clock counts the failed reads")
 		n.setFaults(faultfs.Faults{})
 	})
