@@ -47,6 +47,7 @@ func newRootCommand() *cobra.Command {
 		return fmt.Errorf("%w; see '%s --help'", err, command.CommandPath())
 	})
 	root.PersistentFlags().BoolVar(&options.json, "json", false, "print results as JSON")
+	addVersionFlag(root)
 	root.AddCommand(
 		newDemoCommand(options),
 		newBenchCommand(options),

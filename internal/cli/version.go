@@ -1,11 +1,39 @@
 package cli
 
 import (
+	"fmt"
 	"runtime"
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
 )
+
+// buildVersion describes this binary.
+type buildVersion struct {
+	GoVersion string `json:"go_version"`
+	Platform  string `json:"platform"`
+	// Version is the module's, which go build derives from Git and go install from its argument.
+	Version string `json:"version"`
+}
+
+func readBuildVersion() buildVersion {
+	build := buildVersion{Version: "(unknown)", GoVersion: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH}
+	if info, ok := debug.ReadBuildInfo(); ok {
+		build.Version = info.Main.Version
+	}
+	return build
+}
+
+func (v buildVersion) String() string {
+	return fmt.Sprintf("sidelog %s %s %s", v.Version, v.GoVersion, v.Platform)
+}
+
+// addVersionFlag adds --version to root. Cobra handles it before the environment is applied, so SIDELOG_VERSION has no effect.
+func addVersionFlag(root *cobra.Command) {
+	root.Version = readBuildVersion().String()
+	root.SetVersionTemplate("{{.Version}}\n")
+	root.Flags().Bool("version", false, "print the version")
+}
 
 func newVersionCommand(options *globalOptions) *cobra.Command {
 	return &cobra.Command{
@@ -13,13 +41,8 @@ func newVersionCommand(options *globalOptions) *cobra.Command {
 		Short: "Print the version",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			version := "(unknown)"
-			if info, ok := debug.ReadBuildInfo(); ok {
-				version = info.Main.Version
-			}
-			platform := runtime.GOOS + "/" + runtime.GOARCH
-			result := map[string]string{"version": version, "go_version": runtime.Version(), "platform": platform}
-			return options.printResult(command, result, "sidelog %s %s %s", version, runtime.Version(), platform)
+			build := readBuildVersion()
+			return options.printResult(command, build, "%s", build)
 		},
 	}
 }
