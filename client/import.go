@@ -90,8 +90,10 @@ type ImportOptions struct {
 	Timeout time.Duration
 	// FailedCheckScope says what a file blocks that fails its checks.
 	FailedCheckScope BlockScope
-	// CreateGroups creates each group of a GroupName that does not exist, with 3 replicas.
+	// CreateGroups creates each group of a GroupName that does not exist.
 	CreateGroups bool
+	// ReplicaCount is that of the created groups: 3 or 5; 0 means 3.
+	ReplicaCount int
 	// SkipAmbiguous reports an ambiguous file as a duplicate instead of failing. It implies HashAll.
 	SkipAmbiguous bool
 	// HashAll reads the missing files too before the first is sent, so that a plan also

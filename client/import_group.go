@@ -28,7 +28,7 @@ func (p *ImportPlan) lookUpGroups(ctx context.Context) {
 	}
 	groups, names = listGroupPlans(groups, func(g *groupPlan) bool { return g.shouldCreate(lookup.routes[g.name]) })
 	// After an error, resolveGroup tries each group alone.
-	created, _ := p.client.CreateGroups(ctx, names, 0)
+	created, _ := p.client.CreateGroups(ctx, names, p.options.ReplicaCount)
 	for index, group := range created {
 		groups[index].group = group
 	}
@@ -54,7 +54,7 @@ func (g *groupPlan) resolveGroup(ctx context.Context) (err error) {
 		case !isDefinite(route):
 			g.lookup, g.lookupFailure = g.client.resolver.enqueue([]string{g.name}), route.GetError().GetMessage()
 		case g.shouldCreate(route):
-			g.group, err = g.client.CreateGroup(ctx, g.name, 0)
+			g.group, err = g.client.CreateGroup(ctx, g.name, g.options.ReplicaCount)
 		case route.Error != nil:
 			err = route.Error
 		default:

@@ -30,6 +30,7 @@ func TestImportJob(t *testing.T) {
 		"RemainingIdentity": testImportRemainingKeepsIdentity,
 		"RemainingOfKill":   testImportRemainingAfterKill,
 		"RemainingCopy":     testImportRemainingWithAbsentCopy,
+		"RemainingFlags":    testImportRemainingKeepsFlags,
 		"Shards":            testImportShards,
 		"Status":            testImportStatus,
 	})
@@ -234,6 +235,25 @@ func testImportRemainingWithAbsentCopy(f importFixture) {
 	f.writeFiles("m1/_SUCCESS=A")
 	f.run("import", "--manifest", remaining)
 	f.requireManifestImport("AAA", rows...)
+}
+
+func testImportRemainingKeepsFlags(f importFixture) {
+	f.writeFiles("changed=A")
+	f.requireManifestImport("A", "changed")
+	f.run("group", "fence", f.group, "--epoch=7")
+	f.writeFiles("changed=B")
+	remaining := filepath.Join(f.t.TempDir(), "remaining.csv")
+	args := []string{"import", "--remaining", remaining, "--epoch=7", "--correct", filepath.Join(f.root, "changed")}
+	f.requireFailure(`nothing was sent`, append(args, f.writeManifest("manifest.csv", "changed", "late", "latest")...)...)
+	f.writeFiles("late=C")
+	f.requireFailure(`1 of 3 files failed`, "import", "--manifest", remaining, "--remaining", remaining, "--keep-going")
+	f.requireLog("ABC")
+
+	f.run("group", "fence", f.group, "--epoch=8")
+	f.writeFiles("latest=D")
+	f.requireFailure(`epoch`, "import", "--manifest", remaining)
+	f.run("import", "--manifest", remaining, "--epoch=8")
+	f.requireLog("ABCD")
 }
 
 func testImportShards(f importFixture) {

@@ -65,13 +65,14 @@ func newImportCommand(options *globalOptions) *cobra.Command {
 	flags.BoolVar(&c.includesHidden, "include-hidden", false, "also import the names below a directory that start with a dot")
 	flags.DurationVar(&c.settleTime, "settle-time", defaultSettleTime, "how long a file must be unchanged to count as complete")
 	flags.IntVar(&c.options.MaxInFlight, "in-flight", 0, "limit on files sent at once (0: the client's default)")
-	flags.BoolVar(&c.createsGroups, "create", false, "create missing groups, with 3 replicas")
+	flags.BoolVar(&c.createsGroups, "create", false, "create missing groups")
+	flags.IntVar(&c.options.ReplicaCount, "replicas", 3, "3 or 5, for the groups that --create creates")
 	addEpochFlag(flags, &c.epoch)
 	return c.command
 }
 
 func (c *importCommand) run(args []string) error {
-	if err := c.validateFlags(); err != nil {
+	if err := cmp.Or(c.validateFlags(), validateReplicaCount(c.options.ReplicaCount)); err != nil {
 		return err
 	}
 	debug.SetGCPercent(importGCPercent)
@@ -137,6 +138,11 @@ func (c *importCommand) listFiles(args []string) error {
 	if err != nil {
 		return err
 	}
+	if c.command.Flags().Changed("epoch") {
+		for index := range entries {
+			entries[index].defaultEpoch = &c.epoch
+		}
+	}
 	if err := c.addEntries(c.command.Context(), entries); err != nil {
 		return err
 	}
@@ -150,15 +156,15 @@ func (c *importCommand) listFiles(args []string) error {
 }
 
 func (c *importCommand) buildRequests() []client.ImportFile {
-	requests, defaultOptions := make([]client.ImportFile, len(c.files)), []client.AppendOption{client.WithEpoch(c.epoch)}
+	requests, optionsByEpoch := make([]client.ImportFile, len(c.files)), map[uint64][]client.AppendOption{}
 	for index, file := range c.files {
-		request := &requests[index]
+		request, epoch := &requests[index], *cmp.Or(file.epoch, file.defaultEpoch, &c.epoch)
+		if optionsByEpoch[epoch] == nil {
+			optionsByEpoch[epoch] = []client.AppendOption{client.WithEpoch(epoch)}
+		}
 		*request = client.ImportFile{
 			GroupName: file.group, Path: file.path, Directory: file.directory, ID: file.id, Copy: file.copyIndex,
-			ExpectedSizeBytes: file.sizeBytes, SHA256: file.sha256, IsCorrection: file.isCorrection, Err: file.err, Options: defaultOptions,
-		}
-		if file.epoch != nil {
-			request.Options = []client.AppendOption{client.WithEpoch(*file.epoch)}
+			ExpectedSizeBytes: file.sizeBytes, SHA256: file.sha256, IsCorrection: file.isCorrection, Err: file.err, Options: optionsByEpoch[epoch],
 		}
 		if s3source.IsURL(file.path) {
 			request.Store = c.objects

@@ -25,8 +25,7 @@ type importFile struct {
 	// listedBytes is the size from info.
 	listedBytes int64
 	// err is why the file cannot be imported, if that is known without the cluster.
-	err          error
-	isCorrection bool
+	err error
 }
 
 // getSizeBytes returns 0 if neither the manifest nor the listing has the size.

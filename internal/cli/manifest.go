@@ -35,13 +35,14 @@ type importEntry struct {
 	origin string
 	// relativePath is path as the manifest has it, if that is not absolute.
 	relativePath string
-	// epoch, if set, replaces --epoch.
-	epoch *uint64
+	// epoch replaces --epoch, which replaces defaultEpoch: the --epoch of the run that wrote the manifest.
+	epoch, defaultEpoch *uint64
 	// The remaining fields are optional columns of a CSV manifest. client.ImportFile describes them.
 	id, directory string
 	sizeBytes     *int64
 	sha256        []byte
 	copyIndex     *uint32
+	isCorrection  bool
 }
 
 // loadManifest reads the manifest at path, or standard input if path is "-".

@@ -88,6 +88,7 @@ func TestRemainingManifestKeepsEveryField(t *testing.T) {
 	const text = " a,\"b\"\n\xff#; "
 	failed := importEntry{
 		group: "g", path: "/in/" + text, directory: "/in", id: text, sizeBytes: new(int64(0)), sha256: bytes.Repeat([]byte{1}, 32), epoch: new(uint64(7)),
+		defaultEpoch: new(uint64(6)), isCorrection: true,
 	}
 	path := filepath.Join(t.TempDir(), "remaining.csv")
 	files := []importFile{{importEntry: importEntry{group: "g", path: "/saved"}}, {importEntry: failed}}

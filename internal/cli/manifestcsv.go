@@ -20,7 +20,7 @@ import (
 )
 
 // remainingHeader has every column. Alone, it is the one manifest that may list no file.
-const remainingHeader = "group,path,size,sha256,id,job_id,epoch,directory,copy\n"
+const remainingHeader = "group,path,size,sha256,id,job_id,epoch,directory,copy,default_epoch,correction\n"
 
 var (
 	manifestColumns = strings.Split(strings.TrimSpace(remainingHeader), ",")
@@ -125,7 +125,13 @@ func (m *manifest) parseRow(entry *importEntry, row map[string]string) error {
 			return fmt.Errorf("invalid sha256 %.140q: expected %d hexadecimal digits", text, 2*sha256.Size)
 		}
 	}
-	return cmp.Or(entry.setGroup(row["group"]), api.ValidateJobID(m.jobID),
+	if text := row["correction"]; text != "" {
+		var err error
+		if entry.isCorrection, err = strconv.ParseBool(text); err != nil {
+			return fmt.Errorf("invalid correction %.140q: expected true or false", text)
+		}
+	}
+	return cmp.Or(entry.setGroup(row["group"]), api.ValidateJobID(m.jobID), parseColumn(row, "default_epoch", &entry.defaultEpoch),
 		parseColumn(row, "size", &entry.sizeBytes), parseColumn(row, "epoch", &entry.epoch), parseColumn(row, "copy", &entry.copyIndex))
 }
 
@@ -163,8 +169,9 @@ func writeRemainingManifest(path, jobID string, files []importFile, results []cl
 				result = results[index]
 			}
 			if results == nil || result.Err != nil {
-				fmt.Fprintf(writer, "%s,%s,%s,%x,%s,%s,%s,%s,%s\n", file.group, formatPath(file.path), formatOptional(file.sizeBytes), file.sha256,
-					quoteField(file.id), quoteField(jobID), formatOptional(file.epoch), formatPath(file.directory), formatOptional(cmp.Or(result.Copy, file.copyIndex)))
+				fmt.Fprintf(writer, "%s,%s,%s,%x,%s,%s,%s,%s,%s,%s,%t\n", file.group, formatPath(file.path), formatOptional(file.sizeBytes), file.sha256,
+					quoteField(file.id), quoteField(jobID), formatOptional(file.epoch), formatPath(file.directory), formatOptional(cmp.Or(result.Copy, file.copyIndex)),
+					formatOptional(file.defaultEpoch), file.isCorrection)
 			}
 		}
 		return writer.Flush()
