@@ -20,6 +20,8 @@ func TestVersionAndCompletion(t *testing.T) {
 	t.Parallel()
 	sh := newOfflineShell(t)
 	require.Regexp(t, `^sidelog \S+ go1`, sh.run("version"))
+	sh.environment = []string{"SIDELOG_VERSION=v1.2.3"}
+	require.Equal(t, sh.run("version"), sh.run("--version"))
 	require.NotEmpty(t, runJSON[struct{ Version string }](sh, "version").Version)
 	require.Contains(t, sh.run("completion", "bash"), "__start_sidelog")
 	require.Contains(t, sh.run("__complete", "node", "sa"), "safe-to-stop")
@@ -37,6 +39,10 @@ func TestBadCommandLines(t *testing.T) {
 		`invalid group name "a/b"`:           {"group", "create", "a/b"},
 		`invalid group name "\\x1b`:          {"read", "\x1b[2J"},
 		"--replicas is 4, expected 3 or 5":   {"group", "create", "g", "--replicas", "4"},
+		"--replicas is 1, expected 3 or 5":   {"import", "g", missing, "--create", "--replicas", "1"},
+		"--prefix is empty":                  {"group", "delete", "--prefix", "", "--count", "1"},
+		"either NAME... or --prefix.*delete": {"group", "delete"},
+		"either NAME... or --prefix.*set":    {"group", "set", "g", "--prefix", "g", "--keep-all"},
 		"nothing to set":                     {"group", "set", "g"},
 		"--drop-oldest needs --max-bytes":    {"group", "set", "g", "--drop-oldest"},
 		"expected a size":                    {"serve", "--dir", missing, "--listen", sh.addresses[0], "--max-disk", "lots"},

@@ -14,19 +14,28 @@ import (
 	"github.com/milvale/sidelog/internal/localfile"
 )
 
+// commandLineOnly is the annotation of a flag that applyEnvironment skips.
+const commandLineOnly = "command-line-only"
+
 // applyEnvironment sets each flag that the command line omitted from its
 // SIDELOG_* variable, and marks it as changed. An empty variable is ignored.
 func applyEnvironment(flags *pflag.FlagSet) error {
 	var errs []error
 	flags.VisitAll(func(flag *pflag.Flag) {
 		variable := "SIDELOG_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
-		if value := os.Getenv(variable); value != "" && !flag.Changed {
+		if value := os.Getenv(variable); value != "" && !flag.Changed && flag.Annotations[commandLineOnly] == nil {
 			if err := flags.Set(flag.Name, value); err != nil {
 				errs = append(errs, fmt.Errorf("environment variable %s: %w", variable, err))
 			}
 		}
 	})
 	return errors.Join(errs...)
+}
+
+// ignoreEnvironment protects a flag from a variable that is set for another command's flag of that name.
+func ignoreEnvironment(flags *pflag.FlagSet, name string) {
+	flag := flags.Lookup(name)
+	flag.Annotations, flag.Usage = map[string][]string{commandLineOnly: {"true"}}, flag.Usage+" (not read from the environment)"
 }
 
 // validateDirectoryFlags refuses a URL in --dir and --*-dir, which would create a local directory such as "s3:".

@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"strings"
@@ -163,66 +162,6 @@ func newGroupStatusCommand(options *globalOptions) *cobra.Command {
 		},
 	}
 	addConsistencyFlag(command.Flags(), &readOptions.Follower)
-	return command
-}
-
-func newGroupSetCommand(options *globalOptions) *cobra.Command {
-	var (
-		replicaCount int
-		retention    retentionFlags
-	)
-	command := &cobra.Command{
-		Use:   "set NAME",
-		Short: "Change a group's replica count or retention",
-		Long:  "Change a group's replica count or retention. The retention flags replace the whole policy.",
-		Args:  requireArgs(1, 1),
-		RunE: func(command *cobra.Command, args []string) error {
-			policy, err := retention.buildPolicy()
-			setsReplicas := command.Flags().Changed("replicas")
-			if err == nil && setsReplicas {
-				err = validateReplicaCount(replicaCount)
-			} else if err == nil && policy == nil {
-				err = errors.New("nothing to set, expected --replicas, --keep-all, --cluster-default or a retention limit")
-			}
-			if err != nil {
-				return err
-			}
-			return options.runGroupCall(command, args[0], buildGroupRows, func(ctx context.Context, group *client.Group) (*api.GroupStatus, error) {
-				if setsReplicas {
-					if _, err := group.SetReplicaCount(ctx, replicaCount); err != nil {
-						return nil, err
-					}
-				}
-				if policy != nil {
-					return group.SetRetention(ctx, policy)
-				}
-				return group.GetStatus(ctx, client.ReadOptions{})
-			})
-		},
-	}
-	command.Flags().IntVar(&replicaCount, "replicas", 0, "3 or 5; replicas are added or removed in the background")
-	retention.addFlags(command.Flags())
-	command.Flags().BoolVar(&retention.useClusterDefault, "cluster-default", false, "follow the cluster's default retention")
-	return command
-}
-
-func newGroupDeleteCommand(options *globalOptions) *cobra.Command {
-	var force bool
-	command := &cobra.Command{
-		Use:   "delete NAME",
-		Short: "Delete a group and all its records",
-		Args:  requireArgs(1, 1),
-		RunE: func(command *cobra.Command, args []string) error {
-			return options.runOnGroup(command, args[0], func(ctx context.Context, s *session, group *client.Group) error {
-				if err := group.Delete(ctx, force); err != nil {
-					return err
-				}
-				result := map[string]any{"group": group.Name(), "group_id": group.ID(), "deleted": true}
-				return s.print(result, "deleted group %s (ID %d)", group.Name(), group.ID())
-			})
-		},
-	}
-	command.Flags().BoolVar(&force, "force", false, "delete it even if a cursor has unread records")
 	return command
 }
 
