@@ -195,8 +195,8 @@ func TestTLSMismatchFailsBeforeTimeout(t *testing.T) {
 	}
 	sh.run("cert", "create-node", "127.0.0.1", "--cert-dir", certDirectory)
 	secured, plaintext := sh.addresses[0], sh.addresses[1]
-	sh.startProcess(sh.newCommand("serve", "--dir", t.TempDir(), "--listen", secured, "--cert-dir", certDirectory))
-	sh.startProcess(sh.newCommand("serve", "--dir", t.TempDir(), "--listen", plaintext))
+	sh.start("serve", "--dir", t.TempDir(), "--listen", secured, "--cert-dir", certDirectory)
+	sh.start("serve", "--dir", t.TempDir(), "--listen", plaintext)
 
 	sh.run("node", "status", secured, "--cert-dir", certDirectory, "--timeout", "1h")
 	sh.requireFailure("unknown authority.*--cert-dir", "node", "status", secured, "--cert-dir", otherDirectory, "--timeout", "1h")

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
+	"runtime"
 	"strconv"
 	"syscall"
 )
@@ -28,6 +30,9 @@ type PortReservation struct {
 	Address string
 
 	lock net.PacketConn
+	// socket is bound to Address. Linux then gives the port to no outgoing connection
+	// and no listener on port 0, whatever its ephemeral range is.
+	socket *os.File
 }
 
 // ReservePort reserves port, or any free port if port is 0.
@@ -53,25 +58,33 @@ func reserveExactPort(port int) (*PortReservation, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("reserve port %d: %w", port, err)
 	}
-	if err := checkTCPPort(port); err != nil {
+	socket, err := bindTCPPort(port)
+	if err != nil {
 		_ = lock.Close()
 		return nil, fmt.Errorf("reserve port %d: %w", port, err)
 	}
-	return &PortReservation{Address: address, lock: lock}, nil
+	if runtime.GOOS != "linux" {
+		_ = socket.Close() // Only Linux lets a listener share the address with it.
+	}
+	return &PortReservation{Address: address, lock: lock, socket: socket}, nil
 }
 
-// checkTCPPort binds port without listening on it. A child that is forked meanwhile holds
+// bindTCPPort binds port without listening on it. A child that is forked meanwhile holds
 // the socket until its exec, and a listening one would keep the port's owner from binding.
-func checkTCPPort(port int) error {
+func bindTCPPort(port int) (*os.File, error) {
 	syscall.ForkLock.RLock()
 	defer syscall.ForkLock.RUnlock()
-	socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
+	descriptor, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return errors.Join(syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1),
-		syscall.Bind(socket, &syscall.SockaddrInet4{Port: port, Addr: [4]byte{127, 0, 0, 1}}), syscall.Close(socket))
+	syscall.CloseOnExec(descriptor)
+	if err := errors.Join(syscall.SetsockoptInt(descriptor, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1),
+		syscall.Bind(descriptor, &syscall.SockaddrInet4{Port: port, Addr: [4]byte{127, 0, 0, 1}})); err != nil {
+		return nil, errors.Join(err, syscall.Close(descriptor))
+	}
+	return os.NewFile(uintptr(descriptor), "reserved port"), nil
 }
 
 // Release ends the reservation. It may be called more than once.
-func (r *PortReservation) Release() { _ = r.lock.Close() }
+func (r *PortReservation) Release() { _, _ = r.socket.Close(), r.lock.Close() }

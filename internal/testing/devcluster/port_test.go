@@ -3,7 +3,9 @@ package devcluster_test
 import (
 	"net"
 	"os/exec"
+	"runtime"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -31,4 +33,20 @@ func TestReservedPortIsFreeWhileProcessesStart(t *testing.T) {
 		require.NoError(t, listener.Close())
 		reservation.Release()
 	}
+}
+
+func TestOutgoingConnectionCannotTakeReservedPort(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux keeps the port bound")
+	}
+	reservation, err := devcluster.ReservePort(0)
+	require.NoError(t, err)
+	defer reservation.Release()
+	server, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer server.Close()
+	source, err := net.ResolveTCPAddr("tcp", reservation.Address)
+	require.NoError(t, err)
+	_, err = (&net.Dialer{LocalAddr: source}).Dial("tcp", server.Addr().String())
+	require.ErrorIs(t, err, syscall.EADDRINUSE)
 }
