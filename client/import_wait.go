@@ -78,19 +78,20 @@ func (g *Group) hasReachableMajority() bool {
 	return 2*len(g.listSilentReplicas()) < len(g.route.Load().replicas)
 }
 
-// CheckAvailable returns nil once the group's leader has confirmed its majority. Unlike other calls, it waits
-// only for an election: it fails with CODE_UNAVAILABLE as soon as a majority of the replicas does not answer.
-func (g *Group) CheckAvailable(ctx context.Context) error {
+// TryListKeys is ListKeys that waits only for an election: it fails with
+// CODE_UNAVAILABLE as soon as a majority of the replicas does not answer.
+func (g *Group) TryListKeys(ctx context.Context, afterSequence uint64) (*api.ListKeysResponse, error) {
 	router := g.newFailFastRouter()
 	for state := (outage{}); ; g.client.sleep(ctx, time.Until(state.retryTime)) {
 		callContext, cancel := g.watchLeader(ctx)
-		_, err := callLog(callContext, g.client, router, controlConnection, api.LogClient.GetGroup, &api.GetGroupRequest{Group: g.name, GroupId: g.id})
+		page, err := callLog(callContext, g.client, router, readConnection, api.LogClient.ListKeys,
+			&api.ListKeysRequest{Group: g.name, GroupId: g.id, AfterSequence: afterSequence})
 		if cancel(); !isOutage(err) || ctx.Err() != nil {
-			return err
+			return page, err
 		}
 		g.pingReplicas()
 		if state.record(err, 0); !state.mayBeElection(g) {
-			return state.describe(g)
+			return nil, state.describe(g)
 		}
 	}
 }

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	maxGroupScans = 64
+	maxGroupScans = 256
 	// scanStepTimeout bounds each request of a scan, so that one group cannot hold up the report.
 	scanStepTimeout = 10 * time.Second
 	// --wait pauses for minScanInterval, and for scanIntervalPerGroup for each incomplete group.
@@ -181,13 +181,10 @@ type jobGroup struct {
 
 // scanKeys reads the keys that the group has stored since the last call.
 func (g *jobGroup) scanKeys(ctx context.Context, logClient *client.Client, jobID string) (err error) {
-	for isFirst, isLast := true, false; !isLast && err == nil; isFirst = false {
+	for isLast := false; !isLast && err == nil; {
 		stepContext, cancel := context.WithTimeout(ctx, scanStepTimeout)
 		if g.group == nil {
 			g.group, err = logClient.OpenGroup(stepContext, g.name)
-		}
-		if err == nil && isFirst {
-			err = g.group.CheckAvailable(stepContext)
 		}
 		if err == nil {
 			isLast, err = g.readKeyPage(stepContext, jobID)
@@ -203,7 +200,7 @@ func (g *jobGroup) scanKeys(ctx context.Context, logClient *client.Client, jobID
 }
 
 func (g *jobGroup) readKeyPage(ctx context.Context, jobID string) (isLast bool, err error) {
-	page, err := g.group.ListKeys(ctx, g.lastSequence)
+	page, err := g.group.TryListKeys(ctx, g.lastSequence)
 	for _, key := range page.GetKeys() {
 		record := &pb.KeyRecord{}
 		if err := record.UnmarshalVT(key.Record); err != nil {
