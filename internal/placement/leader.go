@@ -14,8 +14,12 @@ import (
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
-// batchTimeout bounds one RunActions call.
-const batchTimeout = 10 * time.Second
+const (
+	// batchTimeout bounds one RunActions call.
+	batchTimeout = 10 * time.Second
+	// livenessWaitTimeout is below the command line's default timeout, so that the caller learns which node is awaited.
+	livenessWaitTimeout = 20 * time.Second
+)
 
 // leader runs a controller for one term of the meta group. It works in rounds:
 // plan, commit the plan's mutations, send its actions. All requests that arrive
@@ -195,7 +199,7 @@ func (l *leader) prepare(ctx context.Context) error {
 }
 
 // update calls change and returns once its effects are committed. While change fails with
-// control.NeedsLiveness, a state that the controller bounds, it is called again after each round.
+// control.NeedsLiveness, it is called again after each round, for up to livenessWaitTimeout.
 func (l *leader) update(ctx context.Context, change func(*control.Controller) error) error {
 	// A change that is refused or redundant commits nothing, so it needs the confirmation.
 	err := l.prepare(ctx)
@@ -203,9 +207,10 @@ func (l *leader) update(ctx context.Context, change func(*control.Controller) er
 		return err
 	}
 	var round uint64
+	deadline := time.Now().Add(livenessWaitTimeout)
 	waitError := l.waitUntil(ctx, func(c *control.Controller) bool {
 		round, err = l.plannedRound+1, change(c)
-		return !control.NeedsLiveness(err)
+		return !control.NeedsLiveness(err) || time.Now().After(deadline)
 	})
 	if err := cmp.Or(waitError, err); err != nil {
 		return err

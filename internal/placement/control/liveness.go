@@ -51,9 +51,10 @@ func NeedsLiveness(err error) bool {
 	return isFound
 }
 
-// checkLivenessKnown returns an error for NeedsLiveness if the liveness of s is unknown.
+// checkLivenessKnown returns an error for NeedsLiveness if the liveness of s is unknown, or s was down and is sending its first report.
 func (c *Controller) checkLivenessKnown(s *store) error {
-	if !c.IsLivenessUnknown(s.record.Id) {
+	isReturning := !s.live && s.isInService() && s.status != nil && s.lastReport.After(s.suspectTime) && c.now.Sub(s.lastReport) < livenessTimeout
+	if !isReturning && !c.IsLivenessUnknown(s.record.Id) {
 		return nil
 	}
 	return livenessUnknownError{api.Refusedf(api.Code_CODE_UNAVAILABLE, "the liveness of node %s is not known yet", s.record.Address)}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/placement/catalog"
+	"github.com/milvale/sidelog/internal/placement/metapb"
 )
 
 func countDownNodes(status *api.ClusterStatus) (count int) {
@@ -132,4 +133,22 @@ func TestRefusalsDoNotCallUnknownNodesDown(t *testing.T) {
 		require.ErrorContains(t, err, finalCause)
 		require.False(t, NeedsLiveness(err), finalCause)
 	}
+}
+
+func TestRefusalWaitsForTheReportOfAReturningNode(t *testing.T) {
+	s := newSimulation(t, 1, 3)
+	s.createGroups(1)
+	s.setUp(s.nodes[1], false)
+	s.setUp(s.nodes[2], false)
+	s.run(2 * livenessTimeout)
+	for _, returning := range s.controller.stores {
+		if !returning.live {
+			s.controller.Report(&metapb.ReportRequest{Status: returning.status, SessionId: 1, HasMore: true}, s.now)
+		}
+	}
+	_, err := s.controller.CreateGroup("new", 3)
+	require.True(t, NeedsLiveness(err), err)
+	s.run(2 * livenessTimeout)
+	_, err = s.controller.CreateGroup("new", 3)
+	require.ErrorContains(t, err, "only 1 nodes are live")
 }

@@ -106,9 +106,10 @@ func (c *Controller) checkPreferred(s *store) error {
 	switch {
 	case s.isPreferred():
 		return nil
-	case c.IsLivenessUnknown(s.record.Id):
-		return c.checkLivenessKnown(s)
 	case !s.live:
+		if err := c.checkLivenessKnown(s); err != nil {
+			return err
+		}
 		reason = "not live"
 	case !s.canLead():
 		reason = "draining or decommissioned"

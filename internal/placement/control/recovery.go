@@ -17,7 +17,8 @@ const minReplicaCount = 3
 // report, so that a recovery does not choose them before their timeout.
 func (c *Controller) SuspectStores(storeIDs []uint64) {
 	for _, storeID := range storeIDs {
-		c.getStore(storeID).live = false
+		s := c.getStore(storeID)
+		s.live, s.suspectTime = false, c.now
 		c.EndReportWait(storeID)
 	}
 	c.refreshCandidates()

@@ -21,6 +21,8 @@ type store struct {
 	lastReport, sessionTime time.Time
 	wait                    reportWait
 	hasFormerStores         bool
+	// suspectTime is that of the latest SuspectStores, or zero.
+	suspectTime time.Time
 	// isDrainConfirmed means that the node was draining at its latest report, and was told to continue.
 	isDrainConfirmed bool
 
