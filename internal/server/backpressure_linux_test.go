@@ -144,6 +144,29 @@ func TestPausedConsumerSurvivesSlowReplays(t *testing.T) {
 	c.requireBudgetHeld()
 }
 
+func TestFastUploadHoldsALargeWindowUntilItEnds(t *testing.T) {
+	t.Parallel()
+	c := startBudgetCluster(t, "")
+	requireChargedBytes := func(expectedBytes float64) {
+		waitUntil(t, func(check *assert.CollectT) {
+			require.InDelta(check, expectedBytes, c.sumMetric(`sidelog_memory_used_bytes{pool="large_windows"`), 0)
+		})
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	stream, err := api.NewLogClient(c.dialWith()).Upload(ctx)
+	require.NoError(t, err)
+	require.NoError(t, stream.Send(&api.UploadRequest{Step: &api.UploadRequest_Header{Header: &api.UploadHeader{Group: "g", SizeBytes: new(uint64(16 << 20))}}}))
+	_, err = stream.Recv()
+	require.NoError(t, err)
+	for range 8 {
+		require.NoError(t, stream.Send(&api.UploadRequest{Step: &api.UploadRequest_Data{Data: make([]byte, fastUploadBytes)}}))
+	}
+	requireChargedBytes(largeWindowGrowthBytes)
+	cancel()
+	requireChargedBytes(0)
+}
+
 // This is the contract of growWindow with gRPC: a client can send what the stream is charged for, and no more.
 func TestStreamWindowGrowsOnlyWithItsCharge(t *testing.T) {
 	t.Parallel()

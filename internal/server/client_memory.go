@@ -28,8 +28,8 @@ type clientMemory struct {
 	// control is for the methods of isControlMethod and isControlRoute.
 	ordinary, uploads, control, peers requestPools
 	connections, subscriptions        *memory.Pool
-	// windows holds what streams may buffer beyond initialWindowBytes.
-	windows *memory.Pool
+	// windows holds what streams may buffer beyond initialWindowBytes, and largeWindows what fast uploads may buffer beyond that.
+	windows, largeWindows *memory.Pool
 	// uploadPrefixes holds the first bytes of the uploads that may be inline records.
 	uploadPrefixes *memory.Pool
 	// reports holds the metrics, profiles and the status page, and responses all other responses.
@@ -55,6 +55,7 @@ func newClientMemory(address string, budget memory.Budget) *clientMemory {
 	m.control = requestPools{m.ordinary.small, m.ordinary.bulk, newPool("control_calls", 1, 0, poolUnitCount)}
 	m.connections, m.subscriptions = newPool("connections", 1, 0, 20), newPool("subscriptions", 1, 0, 15)
 	m.windows, m.uploadPrefixes = newPool("windows", 1, 4, 8), newPool("upload_prefixes", 1, 12, 13)
+	m.largeWindows = newPool("large_windows", 0, 2, 2)
 	m.reports, m.responses = newPool("reports", 1, 2, 4), newPool("responses", 4, poolUnitCount, poolUnitCount)
 	return m
 }

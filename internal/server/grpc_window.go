@@ -24,11 +24,15 @@ const (
 	windowGrowthBytes  = 448 << 10
 	busyStreamBytes    = 128 << 10
 	busyStreamInterval = 500 * time.Millisecond
+	// largeWindowGrowthBytes is added too once an upload announces fastUploadBytes in that time.
+	// A window of 512 KiB carries only 75 MiB/s when the round trip is 5 ms.
+	largeWindowGrowthBytes = 1536 << 10
+	fastUploadBytes        = 1 << 20
 )
 
 // receiveWindow decides when the window of a stream grows.
 type receiveWindow struct {
-	hasGrown bool
+	hasGrown, isLarge bool
 	// recentBytes counts the messages since intervalStartTime.
 	recentBytes       int64
 	intervalStartTime time.Time
@@ -36,23 +40,34 @@ type receiveWindow struct {
 
 // growWindowIfBusy takes the size of the message that is read next.
 func (c *grpcCall) growWindowIfBusy(sizeBytes int64) {
-	w := &c.window
-	if w.hasGrown {
+	w, isUpload := &c.window, c.method == api.Log_Upload_FullMethodName
+	if w.isLarge || w.hasGrown && !isUpload {
 		return
 	}
 	if now := time.Now(); now.Sub(w.intervalStartTime) > busyStreamInterval {
 		w.recentBytes, w.intervalStartTime = 0, now
 	}
 	// An AppendStream can keep its window for days, so part of the pool is left to uploads.
-	pool, priority := c.memory.windows, memory.PriorityBulk
-	if c.method == api.Log_Upload_FullMethodName {
+	priority := memory.PriorityBulk
+	if isUpload {
 		priority = memory.PrioritySmall
 	}
-	if w.recentBytes += sizeBytes; w.recentBytes >= busyStreamBytes && pool.TryAcquire(windowGrowthBytes, priority) {
-		w.hasGrown = true
-		context.AfterFunc(c.ctx, func() { pool.Release(windowGrowthBytes) })
-		growWindow(c.transport, windowGrowthBytes)
+	switch w.recentBytes += sizeBytes; {
+	case !w.hasGrown && w.recentBytes >= busyStreamBytes:
+		w.hasGrown = c.tryGrowWindow(c.memory.windows, windowGrowthBytes, priority)
+	case w.hasGrown && w.recentBytes > fastUploadBytes:
+		w.isLarge = c.tryGrowWindow(c.memory.largeWindows, largeWindowGrowthBytes, memory.PriorityBulk)
 	}
+}
+
+// tryGrowWindow charges growthBytes to pool until the call ends, and reports whether pool had room.
+func (c *grpcCall) tryGrowWindow(pool *memory.Pool, growthBytes uint32, priority memory.Priority) bool {
+	if !pool.TryAcquire(int64(growthBytes), priority) {
+		return false
+	}
+	context.AfterFunc(c.ctx, func() { pool.Release(int64(growthBytes)) })
+	growWindow(c.transport, growthBytes)
+	return true
 }
 
 // growWindow adds growthBytes to the limit of stream and to the credit that it owes the client, which its next read sends.
