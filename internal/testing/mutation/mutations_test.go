@@ -52,7 +52,7 @@ var mutations = []mutation{
 	},
 	{
 		"spare-truncation", "storage/sidestore/spare.go",
-		[]edit{{"spareBytes > sizeBytes", "spareBytes < 0"}},
+		[]edit{{"spareBytes <= sizeBytes", "spareBytes >= 0"}},
 		[]test{spareCrashEnumeration},
 	},
 	{
