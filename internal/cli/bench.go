@@ -183,6 +183,7 @@ func addBenchClusterFlags(flags *pflag.FlagSet, c *bench.Config) {
 		return nil
 	})
 	addMemoryFlag(flags, &c.ServeArgs)
+	addSizeFlag(flags, &c.PreloadBytes, "preload", 0, "mixed records to store before the load in the coldest tenth of the groups, which are never truncated")
 	addSizeFlag(flags, &c.DiskBudgetBytes, "disk-budget", 0, "limit on stored imports per host (default: half of its free space)")
 	flags.DurationVar(&c.ProbeDuration, "disk-probe", c.ProbeDuration, "time to measure the local disk with each of 5 methods; 0 to skip")
 	flags.BoolVar(&c.SustainedProbe, "sustained-probe", false, "also overwrite as many bytes as the imports occupied, for as long as the window")

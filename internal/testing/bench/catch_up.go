@@ -47,6 +47,7 @@ func (d *driver) waitForCatchUp(ctx context.Context, baselines []*groupBaseline,
 		timeout = rebuildTimeout
 	}
 	var mutex sync.Mutex
+	peers := map[string]bool{}
 	return visitAllWithin(ctx, timeout, baselines, func(ctx context.Context, b *groupBaseline) error {
 		status, err := b.checkReplicas(ctx, nextOffsets[b.group])
 		for ; err != nil; status, err = b.checkReplicas(ctx, nextOffsets[b.group]) {
@@ -61,6 +62,12 @@ func (d *driver) waitForCatchUp(ctx context.Context, baselines []*groupBaseline,
 			if report.Kind == FaultDestroy && slices.Contains(b.status.Replicas, address) {
 				// What was truncated in the meantime may not have been copied.
 				report.RebuiltBytes += min(b.status.LogSizeBytes, status.LogSizeBytes)
+				for _, peer := range b.status.Replicas {
+					if !slices.Contains(report.Nodes, peer) {
+						peers[peer] = true
+					}
+				}
+				report.RebuildPeerCount = len(peers)
 			}
 		}
 		return nil

@@ -34,6 +34,8 @@ type Config struct {
 	BatchRecordBytes int64 `json:"batch_record_bytes"`
 	// Retention is the time between an import's replication and its truncation.
 	Retention time.Duration `json:"retention_ns"`
+	// PreloadBytes is the size of the mixed records that are stored before the load and never truncated.
+	PreloadBytes int64 `json:"preload_bytes,omitempty"`
 	// DiskBudgetBytes limits the imports stored on one host, whose nodes are
 	// assumed to share a disk. 0 means half of that host's free space.
 	DiskBudgetBytes int64 `json:"disk_budget_bytes"`

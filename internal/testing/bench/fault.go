@@ -55,6 +55,9 @@ type FaultReport struct {
 	// RebuiltBytes is the records of the destroyed replicas, and RebuildMiBPerSecond their rate over CatchUpSeconds.
 	RebuiltBytes        uint64  `json:"rebuilt_bytes,omitempty"`
 	RebuildMiBPerSecond float64 `json:"rebuild_mib_per_s,omitempty"`
+	// RebuildPeerCount is the number of nodes that held the other copies.
+	RebuildPeerCount int            `json:"rebuild_peer_count,omitempty"`
+	Rebuild          *RebuildReport `json:"rebuild,omitempty"`
 }
 
 // summarize fills in the fields that derive from the timeline.

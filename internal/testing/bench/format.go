@@ -70,8 +70,13 @@ func (r *Report) FormatRows() [][]any {
 			add("  from 5 s after", phaseFormat, fault.After.SmallP99, fault.After.ImportMiBPerSecond, fault.After.SentMiBPerSecond, fault.After.CountFailures())
 		}
 		add("  worst group", "unwritable for %v, %d leadership moves; %d leaderships stayed", fault.MaxUnwritable, fault.MaxLeadershipMoves, fault.FinalLedGroupCount)
-		if fault.Kind == FaultDestroy {
-			add("Rebuild", "%s at %.0f MiB/s", humanize.IBytes(fault.RebuiltBytes), fault.RebuildMiBPerSecond)
+		if rebuild := fault.Rebuild; rebuild != nil {
+			add("Rebuild", "%s of %d peers at %.0f MiB/s", humanize.IBytes(fault.RebuiltBytes), fault.RebuildPeerCount, fault.RebuildMiBPerSecond)
+			if rebuild.SpareMiBPerSecond > 0 {
+				add("  efficiency", "%.2f of %.0f MiB/s of spare bandwidth", rebuild.Efficiency, rebuild.SpareMiBPerSecond)
+			}
+			add("  meanwhile", phaseFormat+"; within the latency bound: %t",
+				rebuild.SmallP99, rebuild.ImportMiBPerSecond, rebuild.SentMiBPerSecond, rebuild.CountFailures(), rebuild.WithinLatencyBound)
 		}
 		add("Recovery", "ready in %.1f s, caught up in %.1f s (under load: %t); fsck passed on %d nodes",
 			fault.ReadySeconds, fault.CatchUpSeconds, fault.CaughtUpUnderLoad, r.Checks.FsckNodeCount)

@@ -36,14 +36,17 @@ func (s heldSource) recordProgress(_ int, sentBytes int64) {
 	}
 }
 
-// importFile sends the payload as `sidelog import` sends a file. Its name is random, so no run repeats another's.
-func (d *driver) importFile(ctx context.Context, g *group, source heldSource) (client.AppendResult, error) {
-	file := client.ImportFile{Group: g.Group, Name: rand.Text(), Source: source.Record, SizeBytes: source.SizeBytes}
-	results, err := d.client.Import(ctx, []client.ImportFile{file}, client.ImportOptions{JobID: "bench", OnProgress: source.recordProgress})
-	if len(results) == 0 {
-		return client.AppendResult{}, err
+// importRecord sends record as `sidelog import` sends a file. Its name is random, so no run repeats another's.
+func (d *driver) importRecord(ctx context.Context, g *group, record workload.Record, onProgress func(int, int64)) (offsetRange, error) {
+	g.possibleCount.Add(1)
+	file := client.ImportFile{Group: g.Group, Name: rand.Text(), Source: record, SizeBytes: record.SizeBytes}
+	results, err := d.client.Import(ctx, []client.ImportFile{file}, client.ImportOptions{JobID: "bench", OnProgress: onProgress})
+	var offset uint64
+	if len(results) > 0 {
+		offset, err = results[0].Offset, results[0].Err
 	}
-	return results[0].AppendResult, results[0].Err
+	d.checks.recordError(g, g.recordAppend(offset, record.ID, err))
+	return offsetRange{offset, offset + 1}, err
 }
 
 // Import implements workload.Target.
@@ -84,14 +87,18 @@ type offsetRange struct{ from, to uint64 }
 // sendImport appends the payload as one record or one batch, and updates the ledger.
 func (d *driver) sendImport(ctx context.Context, g *group, source heldSource) (offsetRange, error) {
 	if d.config.BatchRecordBytes == 0 {
-		g.possibleCount.Add(1)
-		result, err := d.importFile(ctx, g, source)
-		d.checks.recordError(g, g.recordAppend(result.Offset, source.ID, err))
-		return offsetRange{result.Offset, result.Offset + 1}, err
+		return d.importRecord(ctx, g, source.Record, source.recordProgress)
 	}
 	source.getHold()
-	records := source.Split(d.config.BatchRecordBytes)
-	buffer := codec.Pool{}.Get(int(source.SizeBytes))
+	return d.appendBatch(ctx, g, source.Split(d.config.BatchRecordBytes))
+}
+
+func (d *driver) appendBatch(ctx context.Context, g *group, records []workload.Record) (offsetRange, error) {
+	var sizeBytes int64
+	for _, record := range records {
+		sizeBytes += record.SizeBytes
+	}
+	buffer := codec.Pool{}.Get(int(sizeBytes))
 	defer codec.Pool{}.Put(buffer)
 	batch, data := make([]*api.NewRecord, len(records)), *buffer
 	for index, record := range records {

@@ -19,6 +19,9 @@ const pollTimeout = 2 * time.Second
 // pollSpacing spreads the polls of a large cluster, whose burst would delay the measured writes.
 const pollSpacing = 3 * time.Millisecond
 
+// maxStatusRate limits the cluster status calls per second of all clients. Each makes the meta leader visit every group.
+const maxStatusRate = 5
+
 // ClusterSecond is the growth of the nodes' counters in one second.
 type ClusterSecond struct {
 	// ElectionCount excludes leadership transfers.
@@ -67,9 +70,9 @@ type monitor struct {
 	degraded []string
 }
 
-func newMonitor(c *client.Client, window workload.Span, nodes []*api.NodeStatus) *monitor {
+func newMonitor(c *client.Client, window workload.Span, nodes []*api.NodeStatus, clientCount int) *monitor {
 	m := &monitor{
-		client: c, window: window, livenessLimit: rate.NewLimiter(1, 1), seconds: make([]ClusterSecond, window.To),
+		client: c, window: window, livenessLimit: rate.NewLimiter(min(1, maxStatusRate/rate.Limit(clientCount)), 1), seconds: make([]ClusterSecond, window.To),
 		unreachable: map[string]bool{}, dead: map[string]bool{},
 	}
 	for _, node := range nodes {

@@ -112,6 +112,7 @@ func NewReport(m Measurements) *Report {
 	}
 	r.computeDiskFigures(window, cluster.DiskBytes)
 	r.computeLinkFigures(window)
+	r.computeRebuildFigures(window)
 	return r
 }
 

@@ -85,7 +85,7 @@ func TestLatencyBoundFollowsTheLowerIdleP99(t *testing.T) {
 }
 
 func TestMonitorCountsAcrossARestart(t *testing.T) {
-	m := newMonitor(nil, workload.Span{To: 3}, []*api.NodeStatus{{Address: "a:1"}})
+	m := newMonitor(nil, workload.Span{To: 3}, []*api.NodeStatus{{Address: "a:1"}}, 1)
 	before := &api.NodeStatus{CpuSeconds: 9, ElectionCount: 10, TransferCount: 4, MaxRssBytes: 900 << 20}
 	after := &api.NodeStatus{CpuSeconds: 12, ElectionCount: 13, TransferCount: 5, MaxRssBytes: 900 << 20, RssBytes: 50 << 20}
 	m.recordPoll(&m.nodes[0], 0, before, after)

@@ -156,7 +156,7 @@ func measureCluster(ctx context.Context, config Config, cluster *devcluster.Clus
 		return nil, fmt.Errorf("get the cluster's status: %w", err)
 	}
 	d, nodes := newDriver(config, c), listCurrentNodes(status)
-	d.budget, d.monitor = newDiskBudget(config, nodes, cluster != nil), newMonitor(c, config.GetWindow(), nodes)
+	d.budget, d.monitor = newDiskBudget(config, nodes, cluster != nil), newMonitor(c, config.GetWindow(), nodes, config.ClientCount)
 	d.monitor.setDegradedNodes(config.DegradedAddresses)
 	if cluster == nil {
 		defer func() {
@@ -171,6 +171,12 @@ func measureCluster(ctx context.Context, config Config, cluster *devcluster.Clus
 		return nil, err
 	}
 	measurements = &Measurements{Config: config, CreateSeconds: time.Since(createTime).Seconds()}
+	if config.PreloadBytes > 0 {
+		config.logProgress("preloading %d MiB", config.PreloadBytes/workload.Mebibyte)
+		if err := d.preloadGroups(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if err := d.runLoad(ctx, cluster, measurements); err != nil {
 		return nil, err
 	}

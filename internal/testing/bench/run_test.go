@@ -59,8 +59,11 @@ func TestRunSurvivesFaults(t *testing.T) {
 
 func TestDestroyedNodeIsRebuilt(t *testing.T) {
 	t.Parallel()
-	report := runBenchCommand(t, "--fault destroy --fault-at 2s --fault-duration 0s --import-rate 8 --retention 1h")
-	require.Positive(t, report.Fault.RebuiltBytes)
+	report := runBenchCommand(t, "--fault destroy --fault-at 2s --fault-duration 0s --import-rate 8 --preload 16MiB --disk-bandwidth 1000")
+	require.GreaterOrEqual(t, report.Fault.RebuiltBytes, uint64(16<<20))
+	require.Equal(t, 2, report.Fault.RebuildPeerCount)
+	require.InDelta(t, 480, report.Fault.Rebuild.SpareMiBPerSecond, 20)
+	require.InEpsilon(t, report.Fault.RebuildMiBPerSecond/report.Fault.Rebuild.SpareMiBPerSecond, report.Fault.Rebuild.Efficiency, 0.001)
 	require.Positive(t, report.Fault.MaxLeadershipMoves)
 	require.EqualValues(t, 3*report.Config.GroupCount, report.Checks.ReplicaCount)
 }
