@@ -45,6 +45,9 @@ func (a *Allocator) Replace(storeIDs []uint64, removedID, preferredID uint64) []
 	if s := a.stores[preferredID]; s != nil && s.isAvailable() && keepsSpreadWith(s) {
 		return listIDs(append(kept, s))
 	}
+	if added := a.planJointReplacement(former, kept); slices.ContainsFunc(added, keepsSpreadWith) {
+		return listIDs(append(kept, added[slices.IndexFunc(added, keepsSpreadWith)]))
+	}
 	zoneLimit := min(a.zoneLimits[len(former)], countInZone(former, removed.Zone))
 	members := a.complete(search{kept: kept, excluded: removed, size: len(former), zoneLimit: zoneLimit})
 	if members == nil || !areUsable(subtract(members, kept...)) {
@@ -59,6 +62,17 @@ func (a *Allocator) Replace(storeIDs []uint64, removedID, preferredID uint64) []
 		return nil
 	}
 	return listIDs(members)
+}
+
+// planJointReplacement returns available stores that replace all dead and retired members of former, or nil if kept has
+// none. Replacing them independently passes through a set that no group keeps, so each group would form its own copyset.
+func (a *Allocator) planJointReplacement(former, kept []*store) []*store {
+	survivors := slices.DeleteFunc(slices.Clone(kept), func(s *store) bool { return s.State <= Dead })
+	if len(survivors) == 0 || len(survivors) == len(kept) {
+		return nil
+	}
+	isBlocked := func(s *store) bool { return !s.isAvailable() || slices.Contains(former, s) }
+	return subtract(a.complete(search{kept: survivors, isBlocked: isBlocked, size: len(former), zoneLimit: a.zoneLimits[len(former)]}), survivors...)
 }
 
 // Substitute returns storeIDs with one of receiverIDs instead of removedID, or nil if each is a
