@@ -231,3 +231,23 @@ func TestGroupDoesNotSpreadToAZoneWithoutRoomForIt(t *testing.T) {
 		require.Empty(t, small.listUserGroups())
 	}
 }
+
+func TestDownVoterIsReplacedEarlyOnlyWhereAFullOneLeavesNoMajorityForPayloads(t *testing.T) {
+	t.Parallel()
+	s := newDiskSimulation(t, slices.Repeat([]uint64{62}, 7)...)
+	groupIDs := s.createGroups(60)
+	down, full := s.nodes[5], s.nodes[6]
+	s.setUp(down, false)
+	full.capacityBytes, full.status.Space = 200<<20, api.SpaceLargeImportsRefused
+	s.run(simulatedDeadAfter / 2)
+	downCount := 0
+	for _, groupID := range groupIDs {
+		group := s.groups[groupID]
+		storingIDs := slices.DeleteFunc(s.listLiveVoters(group), func(storeID uint64) bool { return storeID == full.status.StoreId })
+		require.Greater(t, len(storingIDs), len(catalog.ListVoters(group.config))/2, "voters of group %d that can store a payload", groupID)
+		if catalog.IsVoter(group.config, down.status.StoreId) {
+			downCount++
+		}
+	}
+	require.Positive(t, downCount, "the other replicas wait for deadAfter")
+}

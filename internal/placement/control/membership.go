@@ -18,6 +18,8 @@ const (
 	maxCopyBytes = 512 << 20
 	// copyTargetTimeout is how long a move waits for a silent store that has no voter yet.
 	copyTargetTimeout = 30 * time.Second
+	// blockingVoterTimeout replaces deadAfter for a voter without which no majority can store a payload.
+	blockingVoterTimeout = 10 * time.Second
 )
 
 // repairTarget replaces the target's stores that cannot hold their replica.
@@ -47,10 +49,25 @@ func (c *Controller) needsReplacement(g *group, s *store) bool {
 	case s.live:
 		return !hasVoter && (!s.isAvailable() || s.lacksPayloadSpace() || (!s.isPreferred() && catalog.FindMember(g.config, s.record.Id) == nil))
 	case hasVoter:
-		return c.isDead(s)
+		return c.isDead(s) || (c.now.Sub(s.lastReport) >= blockingVoterTimeout && !c.IsLivenessUnknown(s.record.Id) && g.lacksPayloadQuorum())
 	default:
 		return c.now.Sub(s.lastReport) >= min(c.deadAfter, copyTargetTimeout)
 	}
+}
+
+// lacksPayloadQuorum reports whether a majority of the target is live, but not with space for payloads. A full
+// store's replica cannot leave while another voter is down, so the group would refuse imports until deadAfter.
+func (g *group) lacksPayloadQuorum() bool {
+	liveCount, storingCount := 0, 0
+	for _, s := range g.getTargetStores() {
+		if s.live {
+			liveCount++
+		}
+		if s.live && !s.lacksPayloadSpace() {
+			storingCount++
+		}
+	}
+	return g.id != catalog.MetaGroupID && storingCount <= len(g.target)/2 && liveCount > len(g.target)/2
 }
 
 // resizeMetaGroup gives the meta group 5 voters if there are 5 stores, else 3.
