@@ -1308,6 +1308,9 @@ type NodeStatus struct {
 	DegradedReason string `protobuf:"bytes,70,opt,name=degraded_reason,json=degradedReason,proto3" json:"degraded_reason,omitempty"`
 	// Times that the node has become degraded since the process started.
 	DegradationCount uint64 `protobuf:"varint,71,opt,name=degradation_count,json=degradationCount,proto3" json:"degradation_count,omitempty"`
+	// In a ClusterStatus: the measured speed of the node's cores times their number, without steal time.
+	// Only its ratio to other nodes has a meaning. It is 0 until the node has been busy for a few seconds.
+	CpuCapacity uint64 `protobuf:"varint,72,opt,name=cpu_capacity,json=cpuCapacity,proto3" json:"cpu_capacity,omitempty"`
 	// Live memory exceeds three quarters of the budget, so new groups and cursors are refused.
 	MemoryFull bool `protobuf:"varint,90,opt,name=memory_full,json=memoryFull,proto3" json:"memory_full,omitempty"`
 	// Only in an overview: the disk space of idempotency keys, without the latest ones.
@@ -1617,6 +1620,13 @@ func (x *NodeStatus) GetDegradedReason() string {
 func (x *NodeStatus) GetDegradationCount() uint64 {
 	if x != nil {
 		return x.DegradationCount
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetCpuCapacity() uint64 {
+	if x != nil {
+		return x.CpuCapacity
 	}
 	return 0
 }
@@ -2600,7 +2610,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"errorCount\x12,\n" +
 	"\x12failed_group_count\x18\x05 \x01(\x04R\x10failedGroupCount\x12\x16\n" +
 	"\x06errors\x18\x06 \x03(\tR\x06errors\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\xe0\f\n" +
+	"\x14GetNodeStatusRequest\"\x83\r\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x19\n" +
@@ -2646,7 +2656,8 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\rdrain_pending\x18! \x01(\bR\fdrainPending\x120\n" +
 	"\x14halted_replica_count\x18< \x01(\x04R\x12haltedReplicaCount\x12'\n" +
 	"\x0fdegraded_reason\x18F \x01(\tR\x0edegradedReason\x12+\n" +
-	"\x11degradation_count\x18G \x01(\x04R\x10degradationCount\x12\x1f\n" +
+	"\x11degradation_count\x18G \x01(\x04R\x10degradationCount\x12!\n" +
+	"\fcpu_capacity\x18H \x01(\x04R\vcpuCapacity\x12\x1f\n" +
 	"\vmemory_full\x18Z \x01(\bR\n" +
 	"memoryFull\x12 \n" +
 	"\tkey_bytes\x18d \x01(\x04H\x00R\bkeyBytes\x88\x01\x01\x12*\n" +

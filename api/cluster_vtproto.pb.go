@@ -461,6 +461,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.HaltedReplicaCount = m.HaltedReplicaCount
 	r.DegradedReason = m.DegradedReason
 	r.DegradationCount = m.DegradationCount
+	r.CpuCapacity = m.CpuCapacity
 	r.MemoryFull = m.MemoryFull
 	r.CursorPassCount = m.CursorPassCount
 	if rhs := m.KeyBytes; rhs != nil {
@@ -1421,6 +1422,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 		return false
 	}
 	if this.DegradationCount != that.DegradationCount {
+		return false
+	}
+	if this.CpuCapacity != that.CpuCapacity {
 		return false
 	}
 	if this.MemoryFull != that.MemoryFull {
@@ -2941,6 +2945,13 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0xd0
+	}
+	if m.CpuCapacity != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CpuCapacity))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.DegradationCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DegradationCount))
@@ -4491,6 +4502,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.DegradationCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DegradationCount))
+	}
+	if m.CpuCapacity != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CpuCapacity))
 	}
 	if m.MemoryFull {
 		n += 3
@@ -8081,6 +8095,25 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DegradationCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CpuCapacity", wireType)
+			}
+			m.CpuCapacity = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CpuCapacity |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -13316,6 +13349,25 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DegradationCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CpuCapacity", wireType)
+			}
+			m.CpuCapacity = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CpuCapacity |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

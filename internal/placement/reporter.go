@@ -32,7 +32,8 @@ var errSessionExpired = errors.New("the meta leader does not know this node's se
 // meta leader's once per control.ReportInterval.
 type reporter struct {
 	*Service
-	tracker replicaTracker
+	tracker  replicaTracker
+	capacity capacityMeter
 
 	hasReported         bool
 	sessionID, sequence uint64
@@ -92,6 +93,7 @@ func (r *reporter) runRound(ctx context.Context) error {
 
 func (r *reporter) report(ctx context.Context) error {
 	status := r.getNodeStatus()
+	status.CpuCapacity = r.capacity.measureCapacity(time.Now(), status.CpuSeconds)
 	var deletedIDs []uint64
 	if r.sequence == 0 {
 		r.sessionID = rand.Uint64()

@@ -53,7 +53,7 @@ func (o *overload) shouldShed(load, meanLoad uint64, duration time.Duration, now
 // balancer evens out the stores during one sweep. It implements allocator.Mover.
 type balancer struct {
 	*Controller
-	mean tally // over the preferred stores
+	mean tally // over the preferred stores; leaderCount and writeLoad are weighted by their slowdowns
 	// utilization is the assigned share of the capacity of all stores that can lead.
 	utilization float64
 }
@@ -61,11 +61,14 @@ type balancer struct {
 func (c *Controller) balance() {
 	b := balancer{Controller: c, utilization: c.computeUtilization()}
 	b.evacuateLeaders()
+	c.updateSlowdowns()
 	storeCount := 0
+	var capacity float64
 	for _, s := range c.stores {
 		s.updateFilling(b.utilization, c.now)
 		if s.isPreferred() {
 			storeCount++
+			capacity += 1 / s.getWeight()
 			b.mean.writeLoad += s.writeLoad
 			b.mean.leaderCount += s.leaderCount
 			b.mean.leaderLoad += s.leaderLoad
@@ -75,8 +78,8 @@ func (c *Controller) balance() {
 	if storeCount == 0 || c.now.Sub(c.startTime) < settleTime {
 		return
 	}
-	b.mean.leaderCount /= storeCount
-	b.mean.writeLoad /= uint64(storeCount)
+	b.mean.leaderCount = int(float64(b.mean.leaderCount) / capacity)
+	b.mean.writeLoad = uint64(float64(b.mean.writeLoad) / capacity)
 	b.mean.leaderLoad /= uint64(storeCount)
 	b.mean.replicaLoad /= uint64(storeCount)
 
@@ -110,7 +113,9 @@ func (b balancer) isStable(g *group) bool {
 	return !g.busy && g.isSettled() && b.isLive(g.leader) && b.judgeGroup(g).IsHealthy()
 }
 
-func (b balancer) isMovable(g *group) bool { return !b.isPinned(g) && b.isStable(g) }
+func (b balancer) isMovable(g *group) bool {
+	return !b.isPinned(g) && !b.now.Before(g.nextTransferTime) && b.isStable(g)
+}
 
 // CanReceive asks only whether the store can hold a replica if improvesSpread is set. Zone spread is
 // durability, whereas degradation and the gradual return protect latency, and outlast their cause by minutes.
@@ -167,10 +172,10 @@ func (b balancer) balanceLeaderCounts() {
 	minCount, maxCount := math.MaxInt, 0
 	for _, s := range b.stores {
 		if s.canLead() {
-			maxCount = max(maxCount, s.leaderCount)
+			maxCount = max(maxCount, s.weighLeaderCount(0))
 		}
 		if b.canTakeColdLeader(s) {
-			minCount = min(minCount, s.leaderCount)
+			minCount = min(minCount, s.weighLeaderCount(1))
 		}
 	}
 	if maxCount-minCount <= tolerance {
@@ -180,19 +185,28 @@ func (b balancer) balanceLeaderCounts() {
 	for _, g := range b.groupsByName {
 		leader := b.stores[g.leader]
 		// A store that lacks leaders itself gives up none.
-		if leader == nil || leader.leaderCount < b.mean.leaderCount-tolerance {
+		if leader == nil || leader.weighLeaderCount(0) < b.mean.leaderCount-tolerance {
 			continue
 		}
-		members := g.targetStores // a copy, since DeleteFunc changes it
-		receiver := chooseLeader(slices.DeleteFunc(members[:len(g.target)], func(s *store) bool { return !s.writeOverloadTime.IsZero() }))
-		if receiver == nil || leader.leaderCount-receiver.leaderCount <= tolerance {
+		receiver := b.findColdReceiver(g)
+		if receiver == nil || leader.weighLeaderCount(0)-receiver.weighLeaderCount(1) <= tolerance {
 			continue
 		}
-		if receivedCounts[receiver] < quota && b.isSettled(receiver) && b.fitsWriteLoad(g, receiver) && b.fitsLeaderLoad(g, receiver) && b.CanMove(g.id, false) {
+		if receivedCounts[receiver] < quota && b.fitsWriteLoad(g, receiver) && b.fitsLeaderLoad(g, receiver) && b.CanMove(g.id, false) {
 			receivedCounts[receiver]++
 			b.transferLeader(g, receiver)
 		}
 	}
+}
+
+// findColdReceiver returns the member with the fewest leaderships among those that may gain one, or nil.
+func (b balancer) findColdReceiver(g *group) (receiver *store) {
+	for _, s := range g.getTargetStores() {
+		if (receiver == nil || s.weighLeaderCount(1) < receiver.weighLeaderCount(1)) && b.canTakeColdLeader(s) {
+			receiver = s
+		}
+	}
+	return receiver
 }
 
 // fitsLeaderLoad reports whether shedLeader would leave the group's leadership on receiver.
@@ -207,6 +221,7 @@ func (b balancer) canTakeColdLeader(s *store) bool {
 func (b balancer) transferLeader(g *group, receiver *store) {
 	b.stores[g.leader].removeLeader(g)
 	receiver.addLeader(g)
+	g.nextTransferTime = b.now.Add(transferCooldown)
 	b.sendToLeader(g, &metapb.Action{Kind: metapb.Action_KIND_TRANSFER_LEADER, StoreId: receiver.record.Id})
 }
 

@@ -28,6 +28,8 @@ type observation struct {
 	// leader is the store that reported itself as the leader of term, or 0.
 	leader, term     uint64
 	handoverDeadline time.Time
+	// electionTime is when term last rose, or zero.
+	electionTime time.Time
 	// problems is the latest leader's view of the voters. It is complete if isKnown.
 	problems      []*pb.MemberProblem
 	isKnown       bool
@@ -42,6 +44,9 @@ func (c *Controller) observeHealth(g *group, storeID uint64, replica *pb.Replica
 	o.haltedStores = setMembership(o.haltedStores, storeID, replica.HaltCause != "")
 	switch {
 	case replica.LeaderStoreId == storeID && replica.Term >= o.term:
+		if replica.Term > o.term && o.term > 0 {
+			g.observeElection(c.now)
+		}
 		o.problems = o.mergeProblems(replica)
 		o.leader, o.term, o.handoverDeadline, o.isKnown = storeID, replica.Term, time.Time{}, true
 	case o.leader == storeID:

@@ -38,6 +38,7 @@ type store struct {
 	tally
 	leaderOverload, replicaOverload overload
 	disk                            diskState
+	slowdown                        slowdown
 	// writeOverloadTime is when writeLoad became too high, or zero.
 	writeOverloadTime time.Time
 	// lastAvoidedTime is the last time at which the store was degraded or low on space.

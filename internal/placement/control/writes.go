@@ -40,6 +40,14 @@ func (g *group) observeLoad(report *metapb.ReplicaReport) {
 	}
 }
 
+// observeElection keeps balancing from moving a leadership for the third time within transferCooldown.
+func (g *group) observeElection(now time.Time) {
+	if deadline := g.observed.electionTime.Add(transferCooldown); deadline.After(g.nextTransferTime) {
+		g.nextTransferTime = deadline
+	}
+	g.observed.electionTime = now
+}
+
 // getLeadershipLoad returns the write load that moves with the group's leadership.
 func (g *group) getLeadershipLoad() uint64 { return (leaderWriteWeight - 1) * g.recordRate }
 
@@ -50,7 +58,7 @@ func (b balancer) isWriteHot(g *group) bool {
 
 // fitsWriteLoad reports whether other balancing may transfer the group to receiver, without balanceWrites undoing that.
 func (b balancer) fitsWriteLoad(g *group, receiver *store) bool {
-	return !b.isWriteHot(g) || receiver.writeLoad+g.getLeadershipLoad() <= max(minWriteOverload*9/10, b.mean.writeLoad)
+	return !b.isWriteHot(g) || receiver.weighWriteLoad(g.getLeadershipLoad()) <= max(minWriteOverload*9/10, b.mean.writeLoad)
 }
 
 func (b balancer) isWriteOverloaded(s *store) bool {
@@ -58,7 +66,7 @@ func (b balancer) isWriteOverloaded(s *store) bool {
 	if !s.writeOverloadTime.IsZero() {
 		percent = 110
 	}
-	return s.writeLoad > max(minWriteOverload, b.mean.writeLoad*percent/100)
+	return s.weighWriteLoad(0) > max(minWriteOverload, b.mean.writeLoad*percent/100)
 }
 
 // balanceWrites transfers leaderships away from the overloaded stores, the busiest groups first.
@@ -84,7 +92,6 @@ func (b balancer) balanceWrites() {
 		}
 		transferCounts[source]++
 		transferCounts[receiver]++
-		g.nextTransferTime = b.now.Add(transferCooldown)
 		b.transferLeader(g, receiver)
 		if transferredRate += g.recordRate; transferredRate >= totalRate*maxTransferredPercent/100 {
 			return
@@ -93,17 +100,20 @@ func (b balancer) balanceWrites() {
 }
 
 // findWriteReceiver returns the least loaded voter that, as the leader, would stay a tenth below
-// the present leader's load, or nil. A group that causes most of its leader's load stays:
-// it would overload any store, and moving the others delays fewer writes.
+// the present leader's load, or nil. A group that causes most of its leader's load needs a quarter:
+// it would overload any similar store, and moving the others delays fewer writes.
 func (b balancer) findWriteReceiver(g *group) (receiver *store) {
 	source := b.stores[g.leader]
-	if !b.isWriteOverloaded(source) || leaderWriteWeight*g.recordRate > source.writeLoad/2 || b.isPinned(g) || !g.isSettled() {
+	if !b.isWriteOverloaded(source) || b.isPinned(g) || !g.isSettled() {
 		return nil
 	}
+	maxLoad := source.weighWriteLoad(0) * 9 / 10
+	if leaderWriteWeight*g.recordRate > source.writeLoad/2 {
+		maxLoad = source.weighWriteLoad(0) * 3 / 4
+	}
 	for _, s := range g.getTargetStores() {
-		isBetter := s.writeLoad+g.getLeadershipLoad() <= source.writeLoad*9/10 && (receiver == nil || s.writeLoad < receiver.writeLoad)
-		if isBetter && b.isSettled(s) && b.canTransfer(g, s) {
-			receiver = s
+		if load := s.weighWriteLoad(g.getLeadershipLoad()); load <= maxLoad && b.isSettled(s) && b.canTransfer(g, s) {
+			receiver, maxLoad = s, load-1
 		}
 	}
 	return receiver

@@ -217,3 +217,19 @@ func TestLeadersOfManyLargeRecordsSpreadByBytes(t *testing.T) {
 	require.Len(t, slices.DeleteFunc(hotIDs, isLedElsewhere), 3)
 	s.requireNoActions(10 * time.Minute)
 }
+
+func TestBalancingPausesAfterTwoElectionsInAMinute(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1, 3)
+	groupIDs := s.createGroups(30)
+	s.run(time.Second)
+	for _, node := range s.nodes[:2] {
+		for _, groupID := range groupIDs {
+			s.elect(s.groups[groupID], node.status.StoreId)
+		}
+		s.run(2 * time.Second)
+	}
+	s.requireNoActions(transferCooldown - 5*time.Second)
+	s.run(15 * time.Second)
+	require.LessOrEqual(t, s.countLeaders()[1], 12)
+}
