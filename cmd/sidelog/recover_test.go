@@ -257,8 +257,8 @@ func checkReturnOfFormerMetaMajority(t *testing.T, stopNode, startNode func(*dev
 	sh.waitForVerify()
 }
 
-func TestRecoverMetaOnReplacementNode(t *testing.T) {
-	t.Parallel()
+// recoverMetaOnReplacementNode returns a cluster with a new meta group, in which only node 0 has group g and its record "kept".
+func recoverMetaOnReplacementNode(t *testing.T) (shell, *devcluster.Cluster) {
 	sh, cluster := startCluster(t, devcluster.Config{})
 	sh.run("group", "create", "g")
 	sh.withInput("kept").run("append", "g")
@@ -276,6 +276,12 @@ func TestRecoverMetaOnReplacementNode(t *testing.T) {
 		})
 	}
 	sh.run("recover", "meta", "--accept-data-loss", "--addr", replaced[0].Address)
+	return sh, cluster
+}
+
+func TestRecoverMetaOnReplacementNode(t *testing.T) {
+	t.Parallel()
+	sh, _ := recoverMetaOnReplacementNode(t)
 	sh.run("recover", "group", "g", "--accept-data-loss")
 	require.Equal(t, "kept\n", sh.run("read", "g"))
 	sh.waitForVerify()

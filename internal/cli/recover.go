@@ -91,8 +91,14 @@ func recoverGroups(ctx context.Context, s *session, template *api.RecoverGroupRe
 			request := template.CloneVT()
 			request.Group, request.GroupId = name, groupIDs[name]
 			response, err := s.client.RecoverGroup(ctx, request)
+			replacementID := findReplacement(ctx, s, request, err)
 			mutex.Lock()
 			defer mutex.Unlock()
+			if replacementID != 0 {
+				results = append(results, &api.RecoverGroupResponse{GroupId: replacementID})
+				return s.print(map[string]any{"group": name, "former_group_id": request.GroupId, "group_id": replacementID},
+					"group %s (ID %d) now has ID %d; the response was lost, so see the meta leader's log for the kept offsets", name, request.GroupId, replacementID)
+			}
 			if err == nil {
 				results = append(results, response)
 				return s.print(response, "%s", describeRecovery(response))
@@ -113,6 +119,19 @@ func recoverGroups(ctx context.Context, s *session, template *api.RecoverGroupRe
 		return errPreview
 	}
 	return waitUntilWritable(ctx, s, results)
+}
+
+// findReplacement returns the group's new ID if request failed with err only because an attempt whose response was lost succeeded, or else 0.
+func findReplacement(ctx context.Context, s *session, request *api.RecoverGroupRequest, err error) uint64 {
+	failure := api.AsError(err)
+	if !request.AcceptDataLoss || failure.GetCode() != api.Code_CODE_CONFLICT || failure.Outcome != api.Outcome_OUTCOME_UNKNOWN {
+		return 0
+	}
+	routes, _ := s.client.ListGroups(ctx, request.Group) // If this fails, the caller reports err.
+	if len(routes) == 0 || routes[0].Group != request.Group || routes[0].GroupId == request.GroupId {
+		return 0
+	}
+	return routes[0].GroupId
 }
 
 func describeRecovery(result *api.RecoverGroupResponse) string {

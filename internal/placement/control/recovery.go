@@ -51,7 +51,7 @@ func (c *Controller) HasRecoveryTarget(formerID, storeID uint64) bool {
 func (c *Controller) chooseRecoveryTarget(formerID, storeID uint64) ([]uint64, error) {
 	former := c.groups[formerID]
 	if former == nil {
-		return nil, api.Refusedf(api.Code_CODE_GROUP_NOT_FOUND, "group %d was deleted or recovered in the meantime", formerID)
+		return nil, NewGroupChangingError(formerID)
 	}
 	for _, replicaCount := range []int{len(former.target), minReplicaCount} {
 		if target := c.allocator.Resize([]uint64{storeID}, replicaCount); c.countLive(target) == replicaCount {
@@ -62,6 +62,11 @@ func (c *Controller) chooseRecoveryTarget(formerID, storeID uint64) ([]uint64, e
 		}
 	}
 	return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "recovering group %q needs %d live nodes: add nodes first", former.config.Name, minReplicaCount)
+}
+
+// NewGroupChangingError returns the error for a group that only the controller has dropped. A retry learns what was committed.
+func NewGroupChangingError(groupID uint64) *api.Error {
+	return api.Refusedf(api.Code_CODE_UNAVAILABLE, "group %d is being deleted or replaced", groupID)
 }
 
 // FinishRecovery gives the name to the copy and deletes the former group, in one mutation.
