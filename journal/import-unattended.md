@@ -52,6 +52,21 @@ Objects are read once. Nodes of e5d310c ignore the field, so such a cluster just
 `import-status` reads the groups' keys instead of calling `CheckImport`, which cannot tell files of one name apart without their
 paths or bytes. Its cost grows with all keys of 30 days; a filter on the nodes would be the next step.
 
+Its time went into two confirmed reads per group, the first only to fail fast, with 64 groups at a time. 115,000 files in 20,000 groups,
+7 nodes, load 100 to 128, three alternating runs:
+
+| Requests per group, groups at once | Seconds | CPU seconds of the nodes |
+|---|---|---|
+| 2, 64 (before) | 10.8, 6.0, 4.8 | 36, 35, 33 |
+| 1, 64 | 5.0, 4.9, 4.8 | 29, 25, 26 |
+| 1, 256 (chosen) | 3.5, 2.7, 2.7 | 15, 15, 14 |
+| 1, 1,024 | 3.4, 2.4, 1.8 | 10, 12, 13 |
+
+1,024 could have 1 GiB of pages in flight. The command's own CPU time fell from 13 to 9 s, and has no single large part.
+
+The remaining manifest holds `--epoch` as `default_epoch`, not as `epoch`. That column replaces the flag, so the
+obvious repair of a wrong epoch, the remaining manifest with another `--epoch`, would have had no effect.
+
 ## Figures
 
 One machine with 32 cores, data on tmpfs, shared with other jobs at load averages of 35 to 250. The job has 115,000 files in
