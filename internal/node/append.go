@@ -15,11 +15,12 @@ import (
 func (n *Node) Append(request *api.AppendRequest, done func(*api.AppendResponse)) {
 	requestID, timer := request.RequestId, startWriteTimer(n.scheduler, request)
 	finish := func(result *replica.Append, err *api.Error) {
-		response := &api.AppendResponse{Error: err}
-		if err == nil {
-			response = makeAppendResponse(result)
-			timer.recordCommit(n.scheduler)
+		if err != nil {
+			done(&api.AppendResponse{RequestId: requestID, Error: err})
+			return
 		}
+		timer.recordCommit(n.scheduler)
+		response := makeAppendResponse(result)
 		response.RequestId = requestID
 		done(response)
 	}
