@@ -21,6 +21,26 @@ type handleCache struct {
 	maxCount int
 	mutex    sync.Mutex
 	handles  map[uint64]*handle
+	// helperCount counts the goroutines that read ahead. Each holds one handle.
+	helperCount int
+}
+
+// reserveHelpers returns how many of count goroutines may start.
+func (c *handleCache) reserveHelpers(count int) int {
+	if count <= 0 {
+		return 0
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	count = min(count, maxReadHelperCount-c.helperCount)
+	c.helperCount += count
+	return count
+}
+
+func (c *handleCache) releaseHelpers(count int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.helperCount -= count
 }
 
 func openSegment(fileSystem vfs.FS, s *segment, options ...vfs.OpenOption) (vfs.File, error) {

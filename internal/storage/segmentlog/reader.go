@@ -39,49 +39,69 @@ func (e *DamagedEntryError) Error() string {
 	return fmt.Sprintf("entry %d of group %d, at offset %d of segment %d, is damaged: %v", e.Index, e.GroupID, e.location.offset, e.location.segment, e.Cause)
 }
 
-var readBuffers = sync.Pool{New: func() any { return new([]byte) }}
+// readMemory is the memory that entryReaders reuse.
+type readMemory struct {
+	buffer []byte
+	ahead  readAhead
+}
 
-// entryReader reads entries from segments that the caller keeps from being freed.
-type entryReader struct {
-	log    *Log
-	buffer *[]byte
+var readMemories = sync.Pool{New: func() any { return new(readMemory) }}
+
+// segmentCursor keeps one segment open at a time.
+type segmentCursor struct {
+	log *Log
 	// file is nil, or open on segment.
 	file    *handle
 	segment *segment
 	seed    uint64
+}
+
+// entryReader reads entries from segments that the caller keeps from being freed.
+type entryReader struct {
+	segmentCursor
+	*readMemory
 	// onDamage is as View.OnDamage.
 	onDamage func(*DamagedEntryError) (proceed bool)
 }
 
 func (l *Log) newEntryReader(onDamage func(*DamagedEntryError) bool) entryReader {
-	return entryReader{log: l, buffer: readBuffers.Get().(*[]byte), onDamage: onDamage}
+	memory := readMemories.Get().(*readMemory)
+	memory.ahead.usedCount = 0
+	return entryReader{segmentCursor{log: l}, memory, onDamage}
 }
 
 func (r *entryReader) close() {
 	r.releaseFile()
-	if cap(*r.buffer) <= 2*maxReadBytes {
-		readBuffers.Put(r.buffer)
+	if cap(r.buffer) <= 2*maxReadBytes {
+		readMemories.Put(r.readMemory)
 	}
 }
 
-func (r *entryReader) releaseFile() {
-	if r.file != nil {
-		r.log.handles.release(r.file)
-		r.file = nil
+func (c *segmentCursor) releaseFile() {
+	if c.file != nil {
+		c.log.handles.release(c.file)
+		c.file = nil
 	}
 }
 
-func (r *entryReader) selectSegment(number uint64) (err error) {
-	if r.file != nil && r.segment.number == number {
+func (c *segmentCursor) selectSegment(number uint64) (err error) {
+	if c.file != nil && c.segment.number == number {
 		return nil
 	}
-	r.releaseFile()
-	if r.segment, err = r.log.getSegment(number); err != nil {
+	c.releaseFile()
+	if c.segment, err = c.log.getSegment(number); err != nil {
 		return err
 	}
-	r.seed = computeSeed(r.log.salt, number)
-	r.file, err = r.log.handles.acquire(r.segment)
+	c.seed = computeSeed(c.log.salt, number)
+	c.file, err = c.log.handles.acquire(c.segment)
 	return err
+}
+
+// prefetchRange ignores errors, which the reads report.
+func (c *segmentCursor) prefetchRange(number uint64, offset, sizeBytes int64) {
+	if c.selectSegment(number) == nil {
+		_ = c.file.Prefetch(offset, sizeBytes)
+	}
 }
 
 // findSpan returns how many of the first locations one read covers, and its range.
@@ -100,17 +120,23 @@ func findSpan(locations []location) (count int, offset, sizeBytes int64) {
 
 func (r *entryReader) readRun(groupID uint64, entries run, visit func(index uint64, value []byte) (bool, error)) (proceed bool, err error) {
 	index, prefetchedCount, refillCount := entries.first, 0, 0
+	r.ahead.nextIndex = len(r.ahead.spans)
 	for locations := entries.locations; len(locations) > 0; {
 		count, offset, sizeBytes := findSpan(locations)
-		readTime, readErr := r.readRange(locations[0].segment, offset, sizeBytes)
-		isCold, isSpanRead := refillCount > 0 || readTime > cachedReadTime, readErr == nil
+		data, isCold, readErr := r.ahead.takeSpan(r.log, locations), false, error(nil)
+		if data == nil || r.selectSegment(locations[0].segment) != nil {
+			var readTime time.Duration
+			readTime, readErr = r.readRange(locations[0].segment, offset, sizeBytes)
+			data, isCold = r.buffer, refillCount > 0 || readTime > cachedReadTime
+		}
+		isSpanRead := readErr == nil
 		for _, l := range locations[:count] {
 			// A bad block must cost only the entries in it.
 			if !isSpanRead {
 				offset = int64(l.offset)
 				_, readErr = r.readRange(l.segment, offset, int64(l.sizeBytes))
+				data = r.buffer
 			}
-			data := *r.buffer
 			start := min(int(int64(l.offset)-offset), len(data))
 			if value, isValid := checkEntry(data[start:min(start+int(l.sizeBytes), len(data))], r.seed, groupID, index); isValid && readErr == nil {
 				proceed, err = visit(index, value)
@@ -137,7 +163,7 @@ func (r *entryReader) readRange(number uint64, offset, sizeBytes int64) (_ time.
 		return 0, err
 	}
 	startTime := time.Now()
-	*r.buffer, err = readAtMost(r.file, *r.buffer, offset, sizeBytes)
+	r.buffer, err = readAtMost(r.file, r.buffer, offset, sizeBytes)
 	return time.Since(startTime), err
 }
 
@@ -151,13 +177,11 @@ func (r *entryReader) reportDamage(damage *DamagedEntryError) (proceed bool, err
 	return r.onDamage(damage), nil
 }
 
-// prefetch returns how many locations it covered. It ignores errors, which the reads report.
+// prefetch returns how many locations it covered.
 func (r *entryReader) prefetch(locations []location) (prefetchedCount int) {
 	for totalBytes := int64(0); prefetchedCount < len(locations) && totalBytes < maxPrefetchBytes; {
 		count, offset, sizeBytes := findSpan(locations[prefetchedCount:])
-		if r.selectSegment(locations[prefetchedCount].segment) == nil {
-			_ = r.file.Prefetch(offset, sizeBytes)
-		}
+		r.prefetchRange(locations[prefetchedCount].segment, offset, sizeBytes)
 		prefetchedCount, totalBytes = prefetchedCount+count, totalBytes+sizeBytes
 	}
 	return prefetchedCount
