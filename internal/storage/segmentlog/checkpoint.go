@@ -9,6 +9,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 // The functions of this file require maintenanceToken.
@@ -117,7 +119,11 @@ func (l *Log) isIndexed(s *segment) bool {
 // freeSegments makes spares of the obsolete segments that no view can reach, and removes all
 // but maxSpareCount. Removals are slow, so it leaves the rest when a checkpoint is due.
 func (l *Log) freeSegments(maxSpareCount int) (err error) {
-	for i, s := range l.takeRemovable(maxSpareCount) {
+	removable, newSpares := l.takeRemovable(maxSpareCount)
+	for _, s := range newSpares {
+		disk.DropPageCache(l.config.FS, s.path)
+	}
+	for i, s := range removable {
 		l.mutex.Lock()
 		isDeferred := i > 0 && l.isCheckpointDueLocked()
 		l.mutex.Unlock()
@@ -130,9 +136,10 @@ func (l *Log) freeSegments(maxSpareCount int) (err error) {
 	return err
 }
 
-func (l *Log) takeRemovable(maxSpareCount int) (removable []*segment) {
+func (l *Log) takeRemovable(maxSpareCount int) (removable, newSpares []*segment) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	formerSpareCount := min(len(l.spares), maxSpareCount)
 	obsolete, scopes := l.maintenance.obsolete, slices.Collect(maps.Keys(l.viewCounts))
 	slices.SortFunc(obsolete, func(a, b *segment) int { return cmp.Compare(a.number, b.number) })
 	l.maintenance.obsolete = nil
@@ -151,7 +158,7 @@ func (l *Log) takeRemovable(maxSpareCount int) (removable []*segment) {
 	if len(l.spares) > maxSpareCount {
 		removable, l.spares = append(removable, l.spares[maxSpareCount:]...), l.spares[:maxSpareCount]
 	}
-	return removable
+	return removable, slices.Clone(l.spares[formerSpareCount:])
 }
 
 // removeSegment needs no sync: a segment that returns after a crash is still obsolete.
