@@ -8,6 +8,8 @@ import (
 	"io"
 	"net"
 	"time"
+
+	"github.com/milvale/sidelog/internal/memory"
 )
 
 const (
@@ -16,11 +18,25 @@ const (
 	maxCopiedFrameBytes = 2 << 10
 	// frameBufferBytes is the buffer that each end of a Raft connection keeps.
 	frameBufferBytes = 32 << 10
-	// Frames from largeFrameBytes are charged to Transport.receiveBudget (I8).
+	// largeFrameBytes is the smallest frame that is charged to framePools.large.
 	largeFrameBytes = 256 << 10
 )
 
 var errFrameRejected = errors.New("frame rejected")
+
+// framePools bounds the frames above frameBufferBytes that are being read or delivered (I8).
+// Smaller ones are bounded per connection, so that no stalled peer delays another's heartbeats.
+type framePools struct{ medium, large *memory.Pool }
+
+// newFramePools leaves half of the share to the handler's queues.
+func newFramePools(budget memory.Budget) framePools {
+	capacityBytes := budget.GetShareBytes(memory.PeerReceives) / 2
+	ledger := memory.NewLedger(capacityBytes)
+	return framePools{
+		medium: ledger.NewPool(memory.PoolConfig{Name: "peer_frames", ReservedBytes: capacityBytes / 8, MaxBytes: capacityBytes}),
+		large:  ledger.NewPool(memory.PoolConfig{Name: "large_peer_frames", MaxBytes: capacityBytes}),
+	}
+}
 
 // getFrameDeadline allows 10 s, and 1 s for each MiB, to move sizeBytes over a connection.
 func getFrameDeadline(sizeBytes int) time.Time {
@@ -110,10 +126,13 @@ func (p *peer) receiveFrames(ctx context.Context, conn net.Conn) error {
 		if err != nil {
 			return err
 		}
-		if header.sizeBytes < largeFrameBytes {
+		switch pools := p.transport.framePools; {
+		case header.sizeBytes <= frameBufferBytes:
 			err = p.deliverFrame(reader, header)
-		} else {
-			err = p.deliverLargeFrame(ctx, conn, reader, header)
+		case header.sizeBytes < largeFrameBytes:
+			err = p.deliverChargedFrame(ctx, conn, reader, header, pools.medium)
+		default:
+			err = p.deliverChargedFrame(ctx, conn, reader, header, pools.large)
 		}
 		if err != nil {
 			return err
@@ -121,14 +140,12 @@ func (p *peer) receiveFrames(ctx context.Context, conn net.Conn) error {
 	}
 }
 
-// deliverLargeFrame holds part of the node's budget, so it limits the time that the sender may take.
-func (p *peer) deliverLargeFrame(ctx context.Context, conn net.Conn, reader io.Reader, header frameHeader) error {
-	// A frame above a small budget takes all of it.
-	budget, costBytes := p.transport.receiveBudget, min(int64(header.sizeBytes), p.transport.config.getReceiveBudgetBytes())
-	if err := budget.Acquire(ctx, costBytes); err != nil {
+// deliverChargedFrame holds part of the node's budget, so it limits the time that the sender may take.
+func (p *peer) deliverChargedFrame(ctx context.Context, conn net.Conn, reader io.Reader, header frameHeader, pool *memory.Pool) error {
+	if err := pool.Acquire(ctx, int64(header.sizeBytes), memory.PrioritySmall); err != nil {
 		return err
 	}
-	defer budget.Release(costBytes)
+	defer pool.Release(int64(header.sizeBytes))
 	if err := conn.SetReadDeadline(getFrameDeadline(header.sizeBytes)); err != nil {
 		return err
 	}

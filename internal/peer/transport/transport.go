@@ -21,8 +21,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/milvale/sidelog/internal/clock"
 	"github.com/milvale/sidelog/internal/memory"
 	"github.com/milvale/sidelog/internal/pb"
@@ -136,11 +134,6 @@ type Config struct {
 	Logger *slog.Logger
 }
 
-// getReceiveBudgetBytes leaves the other half of the share to the handler's queues.
-func (c *Config) getReceiveBudgetBytes() int64 {
-	return c.Memory.GetShareBytes(memory.PeerReceives) / 2
-}
-
 // Transport is one store's end of all peer connections.
 type Transport struct {
 	config  Config
@@ -162,9 +155,8 @@ type Transport struct {
 	lastSessionID atomic.Uint64
 	// queuedBytes is the sum over all send queues (I8).
 	queuedBytes atomic.Int64
-	// receiveBudget bounds the large frames that are being read or delivered (I8).
-	receiveBudget *semaphore.Weighted
-	link          *pacing.Link
+	framePools  framePools
+	link        *pacing.Link
 }
 
 // New returns a running Transport. It calls the handler only once a peer is used or ServeConn is called.
@@ -190,11 +182,11 @@ func New(config Config) *Transport {
 		}
 	}
 	t := &Transport{
-		config:        config,
-		handler:       config.Handler,
-		logger:        config.Logger,
-		startTime:     time.Now(),
-		receiveBudget: semaphore.NewWeighted(config.getReceiveBudgetBytes()),
+		config:     config,
+		handler:    config.Handler,
+		logger:     config.Logger,
+		startTime:  time.Now(),
+		framePools: newFramePools(config.Memory),
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.peers.Store(&map[uint64]*peer{})

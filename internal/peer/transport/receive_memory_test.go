@@ -1,0 +1,59 @@
+package transport
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/internal/memory"
+	"github.com/milvale/sidelog/internal/testing/memnet"
+)
+
+// gatedHandler blocks the frames of at least minBytes until gate is closed.
+type gatedHandler struct {
+	*testStore
+	gate      chan struct{}
+	minBytes  int
+	heldBytes int64
+}
+
+func (h *gatedHandler) ReceiveFrame(from uint64, frame []byte) error {
+	if len(frame) >= h.minBytes {
+		h.update(func() { h.heldBytes += int64(len(frame)) })
+		<-h.gate
+	}
+	return h.testStore.ReceiveFrame(from, frame)
+}
+
+func TestFramesOfManyPeersShareOneBudget(t *testing.T) {
+	for name, test := range map[string]struct{ blockedBytes, passingBytes int }{
+		"medium frames block no small frame": {largeFrameBytes - 1, frameBufferBytes},
+		"large frames block no medium frame": {largeFrameBytes, largeFrameBytes - 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				const peerCount = 100
+				budget, err := memory.NewBudget(memory.MinBudgetBytes)
+				require.NoError(t, err)
+				network, handler := memnet.New(), &gatedHandler{gate: make(chan struct{}), minBytes: test.blockedBytes}
+				receiver := startStore(t, network, 1, func(s *testStore, config *Config) {
+					handler.testStore, config.Handler, config.Memory = s, handler, budget
+				})
+				for storeID := range uint64(peerCount) {
+					startStore(t, network, storeID+3).Send(1, make([]byte, test.blockedBytes))
+				}
+				advanceTime(time.Second)
+				startStore(t, network, 2).Send(1, make([]byte, test.passingBytes))
+				advanceTime(time.Second)
+				heldBytes, passedCount := getLocked(receiver, &handler.heldBytes), len(receiver.takeFrames())
+				close(handler.gate)
+				require.LessOrEqual(t, heldBytes, budget.GetShareBytes(memory.PeerReceives)/2)
+				require.Equal(t, 1, passedCount)
+				advanceTime(time.Second)
+				require.Len(t, receiver.takeFrames(), peerCount)
+			})
+		})
+	}
+}
