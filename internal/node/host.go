@@ -42,7 +42,8 @@ func (h workerHost) GetStore(storeID uint64) replica.StoreStatus {
 	peer := h.node.transport.GetPeer(storeID)
 	return replica.StoreStatus{
 		Live: peer.Live, Stalled: peer.Stalled || peer.PayloadsFail, Draining: peer.Draining, Degraded: peer.Degraded,
-		Space: disk.SpaceLevel(peer.Space), Unconfirmed: storeID != h.node.storeID && h.node.isUnconfirmedBy(storeID),
+		ProducerLimitSteps: peer.ProducerLimitSteps,
+		Space:              disk.SpaceLevel(peer.Space), Unconfirmed: storeID != h.node.storeID && h.node.isUnconfirmedBy(storeID),
 	}
 }
 

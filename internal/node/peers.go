@@ -38,8 +38,13 @@ func (n *Node) reportStoreEvent(storeID uint64, event replica.StoreEvent) {
 func (h peerHandler) GetStamp() transport.Stamp { return transport.Stamp(h.store.GetStamp()) }
 
 func (h peerHandler) GetHealth() transport.Health {
+	var producerLimitSteps uint8
+	for _, w := range h.workers {
+		producerLimitSteps = max(producerLimitSteps, w.set.GetProducerLimitSteps())
+	}
 	return transport.Health{
-		Space: uint8(h.files.GetSpaceLevel()), Stalled: h.isStalled.Load(), Draining: h.isDraining.Load(),
+		ProducerLimitSteps: producerLimitSteps,
+		Space:              uint8(h.files.GetSpaceLevel()), Stalled: h.isStalled.Load(), Draining: h.isDraining.Load(),
 		PayloadsFail: h.payloadsFail.Load(), Degraded: h.degradation.GetStatus().IsDegraded(),
 	}
 }

@@ -62,8 +62,15 @@ func (h *benchmarkHost) Submit(write *logstore.Write) {
 	h.postTask(benchmarkTask{write: write})
 }
 
+func (h *benchmarkHost) GetStore(storeID uint64) StoreStatus {
+	status := StoreStatus{Live: true}
+	if storeID > 0 {
+		status.ProducerLimitSteps = h.hosts[storeID-1].set.GetProducerLimitSteps()
+	}
+	return status
+}
+
 func (h *benchmarkHost) IsBacklogged() bool                  { return false }
-func (h *benchmarkHost) GetStore(uint64) StoreStatus         { return StoreStatus{Live: true} }
 func (h *benchmarkHost) GetAddress(uint64) string            { return "" }
 func (h *benchmarkHost) GetClusterVersion() uint32           { return pb.MaxClusterVersion }
 func (h *benchmarkHost) GetClock(uint64) *clock.Observation  { return &h.clock }

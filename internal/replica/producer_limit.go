@@ -3,11 +3,12 @@ package replica
 // The producer tables of a Set share one budget (I8). While they fit, each keeps
 // maxProducerCount producers. Otherwise all are limited to the same size, the
 // largest at which they fit, so only the largest tables lose producers. That size
-// depends on this node's other replicas, so a leader applies it through a
-// command. Forgetting a producer can refuse a retry, but never repeats an append.
+// depends on a node's budget and its other replicas, so each node reports it in its pings,
+// and a leader applies the members' lowest through a command. Forgetting a producer can refuse a retry, but never repeats an append.
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
@@ -25,25 +26,39 @@ const (
 	minKeptProducerCount = 4
 )
 
-// producerTotals holds, for each level, what the tables of a Set would exceed minTableBytes by under that limit.
-type producerTotals [tableLevelCount]int64
-
-func (t *producerTotals) addTable(sizeBytes, multiple int64) {
-	if sizeBytes <= minTableBytes {
-		return
-	}
-	for level := range t {
-		t[level] += multiple * (min(sizeBytes, minTableBytes<<level) - minTableBytes)
-	}
+// producerTotals sums the tables of a Set.
+type producerTotals struct {
+	// excessBytes holds, for each level, what the tables would exceed minTableBytes by under that limit.
+	excessBytes [tableLevelCount]int64
+	// limitSteps is the number of levels at which they exceed the budget.
+	limitSteps atomic.Uint32
 }
 
-// getLimitBytes returns the largest size of a table at which all fit budgetBytes.
-func (t *producerTotals) getLimitBytes(budgetBytes int64) int64 {
-	level := tableLevelCount - 1
-	for level > 0 && t[level] > budgetBytes {
-		level--
+// replaceTable accounts for a table whose size has changed. A budgetBytes of 0 means none.
+func (t *producerTotals) replaceTable(previousBytes, sizeBytes, budgetBytes int64) {
+	var limitSteps uint32
+	for level := range t.excessBytes {
+		limitBytes := int64(minTableBytes) << level
+		t.excessBytes[level] += min(max(sizeBytes, minTableBytes), limitBytes) - min(max(previousBytes, minTableBytes), limitBytes)
+		if budgetBytes > 0 && t.excessBytes[level] > budgetBytes {
+			limitSteps++
+		}
 	}
-	return minTableBytes << level
+	t.limitSteps.Store(limitSteps)
+}
+
+// GetProducerLimitSteps returns the Set's StoreStatus.ProducerLimitSteps. Any goroutine may call it.
+func (s *Set) GetProducerLimitSteps() uint8 { return uint8(s.producerTotals.limitSteps.Load()) }
+
+// getTableLimitBytes returns the largest size of a table that fits every live member's budget.
+func (r *replica) getTableLimitBytes() int64 {
+	limitSteps := r.set.GetProducerLimitSteps()
+	for i := range r.leader.followers {
+		if store := r.set.Host.GetStore(r.leader.followers[i].storeID); store.Live {
+			limitSteps = max(limitSteps, store.ProducerLimitSteps)
+		}
+	}
+	return minTableBytes << max(tableLevelCount-1-int(limitSteps), 0)
 }
 
 // producerUsage is one replica's share of its Set's producerTotals.
@@ -68,8 +83,7 @@ func (r *replica) updateProducerTotals() {
 		tableBytes = 0
 	}
 	if tableBytes != r.producers.tableBytes {
-		r.set.producerTotals.addTable(int64(r.producers.tableBytes), -1)
-		r.set.producerTotals.addTable(int64(tableBytes), 1)
+		r.set.producerTotals.replaceTable(int64(r.producers.tableBytes), int64(tableBytes), r.set.MaxProducerBytes)
 		r.producers.tableBytes = tableBytes
 	}
 }
@@ -78,10 +92,10 @@ func (r *replica) updateProducerTotals() {
 // three quarters of that, so that not every new producer costs an entry.
 func (r *replica) limitProducers() {
 	tableBytes, set := int64(r.producers.tableBytes), r.set
-	if tableBytes <= minTableBytes || r.leader == nil || r.producers.isTrimming || set.MaxProducerBytes == 0 {
+	if tableBytes <= minTableBytes || r.leader == nil || r.producers.isTrimming {
 		return
 	}
-	limitBytes, count := set.producerTotals.getLimitBytes(set.MaxProducerBytes), int64(len(r.state.Producers))
+	limitBytes, count := r.getTableLimitBytes(), int64(len(r.state.Producers))
 	keepCount := max(count*limitBytes/tableBytes*3/4, minKeptProducerCount)
 	if tableBytes > limitBytes && keepCount < count && set.Host.GetClusterVersion() >= pb.ClusterVersion2 {
 		r.producers.isTrimming = true

@@ -184,7 +184,8 @@ func (p *peer) recordRoundTrip(health uint32) {
 	p.silentTime, p.hasConnected, p.lastError = 0, true, nil
 	wasSuspected := p.isSuspected.Swap(false)
 	p.mu.Unlock()
-	if p.health.Swap(health) != health {
+	// Leaders read ProducerLimitSteps with each write and sweep, so its change needs no event.
+	if (p.health.Swap(health)^health)&(1<<healthProducerShift-1) != 0 {
 		p.transport.handler.PeerChanged(p.storeID, PeerHealthChanged)
 	}
 	if wasSuspected {

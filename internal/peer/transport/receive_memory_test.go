@@ -57,3 +57,14 @@ func TestFramesOfManyPeersShareOneBudget(t *testing.T) {
 		})
 	}
 }
+
+func TestPingsCarryTheProducerLimitWithoutAnEvent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, a, b := startPair(t)
+		health := Health{ProducerLimitSteps: 11}
+		b.update(func() { b.health = health })
+		advanceTime(time.Second)
+		require.Equal(t, PeerStatus{Live: true, Health: health}, a.GetPeer(2))
+		require.Empty(t, a.takeEvents(2))
+	})
+}

@@ -44,6 +44,8 @@ type Health struct {
 	// Degraded means that the store is much slower than its peers, or cannot store payloads while
 	// they can. Nothing should wait for it while the other voters form a majority.
 	Degraded bool
+	// ProducerLimitSteps is as in replica.StoreStatus.
+	ProducerLimitSteps uint8
 }
 
 // PeerStatus is the failure detector's view of a peer. No safety property may depend on it (I9).

@@ -30,6 +30,8 @@ const (
 	healthDrainingBit     = 1 << 9
 	healthPayloadsFailBit = 1 << 10
 	healthDegradedBit     = 1 << 11
+	// Health.ProducerLimitSteps has the highest byte.
+	healthProducerShift = 24
 )
 
 // ErrMalformed is wrapped by the errors for input that violates the protocol.
@@ -108,7 +110,7 @@ func decodeStamp(data []byte) Stamp {
 }
 
 func encodeHealth(health Health) uint32 {
-	bits := uint32(health.Space)
+	bits := uint32(health.Space) | uint32(health.ProducerLimitSteps)<<healthProducerShift
 	if health.Stalled {
 		bits |= healthStalledBit
 	}
@@ -126,7 +128,8 @@ func encodeHealth(health Health) uint32 {
 
 func decodeHealth(bits uint32) Health {
 	return Health{
-		Space: uint8(bits), Stalled: bits&healthStalledBit != 0, Draining: bits&healthDrainingBit != 0,
+		Space: uint8(bits), ProducerLimitSteps: uint8(bits >> healthProducerShift),
+		Stalled: bits&healthStalledBit != 0, Draining: bits&healthDrainingBit != 0,
 		PayloadsFail: bits&healthPayloadsFailBit != 0, Degraded: bits&healthDegradedBit != 0,
 	}
 }
