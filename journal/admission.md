@@ -70,8 +70,10 @@ disk's short probes gave 3,659 and 4,865 MiB/s.
 - The disk was only 60 to 80% busy. One goroutine copies a batch into the page cache and then syncs it, about 2 MiB in 5 ms,
   and a small write waits for two such batches. Direct writes from a second buffer are the next thing to try.
 - Segments are removed and created rather than reused: up to 350 MiB/s of discards, which syncs wait behind.
-- The report's write amplification exceeds the device's (a 2 s sample). Probably the kernel charges a whole large folio to the process
-  each time a frame dirties it. That was not confirmed.
+- The report's write amplification exceeds the device's (a 2 s sample). The kernel charges a whole large folio to the process
+  each time a frame dirties it, and a reused segment keeps the folios of its former frames. On ext4, an 8 KiB write over a cached
+  file of 4 MiB writes was charged 2 MiB and cost 195 µs of CPU. After `FADV_DONTNEED` it was 8 KiB and 137 µs. A segment's pages
+  are now dropped when it becomes a spare.
 
 After these runs the writer's allowance was capped at 1 MiB, to trade goodput for latency. **That cap was not measured.**
 

@@ -164,8 +164,19 @@ An `AppendStream` keeps its larger window until it ends, so beyond about 150 suc
 
 Two changed tests had lost assertions, which are restored: that a closed connection returns its charge, and how many connections the limit admits.
 
+## Peers
+
+| Gap | Evidence | Fix |
+|---|---|---|
+| Each connection held one frame of up to 256 KiB outside the budget. | `TestFramesOfManyPeersShareOneBudget`: 100 peers held 25 MiB, where the share is 8 MiB. 1,000 would hold half of the minimum budget. | A ledger replaces the semaphore, and frames above 32 KiB are charged. Those under 256 KiB have a reserve, so stalled large frames do not block them. |
+| A leader trimmed producer tables by its own budget alone. | `TestLeaderTrimsProducersForAFollowerWithASmallerBudget`: 6.8 times the follower's share. The bound was the sum of its peers' shares, 32 MiB each. | Pings carry the size at which a node's tables fit, and a leader takes the lowest of its members. Older nodes send 0, which means no limit. |
+
+A flag for "memory is full" was rejected: it would empty the tables of a node that is full for any other reason. The price of the
+reserve is that a node with the minimum budget receives one frame of 4 MB at a time instead of two.
+
 ## Not covered
 
 - The charges for calls, subscriptions, and TLS and HTTP connections are estimates.
-- Frames below 256 KiB are bounded per peer connection, not by a share. Charging them would queue heartbeats behind a stalled peer's large frames.
-- New groups are refused on a full node, but moved replicas are not, and a follower with a smaller budget than its leader can exceed its share for producers.
+- Frames of up to 32 KiB are bounded per peer connection. Charging them would queue heartbeats behind a stalled peer.
+- A follower's entries keep their whole frame in memory until they are applied.
+- New groups are refused on a full node, but moved replicas and replicated cursors are not.
