@@ -28,6 +28,14 @@ func (n *Node) GetTombstone(ctx context.Context, groupID uint64) (uint64, error)
 	return call(ctx, n.getWorker(groupID), func(set *replica.Set, done func(uint64, *api.Error)) { done(set.GetTombstone(groupID), nil) })
 }
 
+// RetireReplica stops the replica of a replaced group for good, and keeps its log for CloneReplica until RemoveReplica.
+func (n *Node) RetireReplica(ctx context.Context, groupID uint64) error {
+	_, err := call(ctx, n.getWorker(groupID), func(set *replica.Set, done func(struct{}, *api.Error)) {
+		set.Retire(groupID, func() { done(struct{}{}, nil) })
+	})
+	return err
+}
+
 // CloneReplica creates the only replica of a new group from what this node and peers hold of
 // another group, uncommitted entries included, and changes none of that. A group ID may be
 // requested once. Without request.Group it only reads, and reports what a clone would keep.

@@ -1628,7 +1628,9 @@ type Checkpoint struct {
 	// Snapshot.latest_group, until the replica has applied that configuration.
 	LatestGroup *Descriptor `protobuf:"bytes,4,opt,name=latest_group,json=latestGroup,proto3" json:"latest_group,omitempty"`
 	// The position of applied_index, for a start at which that entry is damaged (I13). Set from cluster version 3 on.
-	Applied       *Position `protobuf:"bytes,5,opt,name=applied,proto3" json:"applied,omitempty"`
+	Applied *Position `protobuf:"bytes,5,opt,name=applied,proto3" json:"applied,omitempty"`
+	// A recovery has replaced the group. The replica only keeps its log for another recovery (I13).
+	IsRetired     bool `protobuf:"varint,6,opt,name=is_retired,json=isRetired,proto3" json:"is_retired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1696,6 +1698,13 @@ func (x *Checkpoint) GetApplied() *Position {
 		return x.Applied
 	}
 	return nil
+}
+
+func (x *Checkpoint) GetIsRetired() bool {
+	if x != nil {
+		return x.IsRetired
+	}
+	return false
 }
 
 // KeyRecord remembers one keyed append. result.sequence is its GroupState.key_count.
@@ -2632,14 +2641,16 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\n" +
 	"DailyCount\x12\x10\n" +
 	"\x03day\x18\x01 \x01(\x03R\x03day\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\x9c\x02\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xbb\x02\n" +
 	"\n" +
 	"Checkpoint\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x122\n" +
 	"\x05state\x18\x02 \x01(\v2\x1c.sidelog.internal.GroupStateR\x05state\x12>\n" +
 	"\vdescriptors\x18\x03 \x03(\v2\x1c.sidelog.internal.DescriptorR\vdescriptors\x12?\n" +
 	"\flatest_group\x18\x04 \x01(\v2\x1c.sidelog.internal.DescriptorR\vlatestGroup\x124\n" +
-	"\aapplied\x18\x05 \x01(\v2\x1a.sidelog.internal.PositionR\aapplied\"\xc4\x02\n" +
+	"\aapplied\x18\x05 \x01(\v2\x1a.sidelog.internal.PositionR\aapplied\x12\x1d\n" +
+	"\n" +
+	"is_retired\x18\x06 \x01(\bR\tisRetired\"\xc4\x02\n" +
 	"\tKeyRecord\x12\x19\n" +
 	"\bkey_hash\x18\x01 \x01(\fR\akeyHash\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x126\n" +

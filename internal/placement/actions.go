@@ -97,6 +97,9 @@ func (s *Service) runAction(ctx context.Context, action *metapb.Action) *metapb.
 	var err error
 	switch action.Kind {
 	case metapb.Action_KIND_REMOVE:
+		if action.KeepsLog {
+			return &metapb.ActionResult{Error: api.AsError(s.node.RetireReplica(actionCtx, action.GroupId))}
+		}
 		return &metapb.ActionResult{Error: api.AsError(s.node.RemoveReplica(actionCtx, action.GroupId, action.ReplicaId))}
 	case metapb.Action_KIND_CHANGE_MEMBERSHIP:
 		config, err = s.node.ChangeMembership(actionCtx, action.GroupId, action.Change)

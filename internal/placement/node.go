@@ -40,6 +40,7 @@ type Node interface {
 	ChangeMembership(ctx context.Context, groupID uint64, change *pb.MembershipChange) (*pb.Descriptor, error)
 	MarkDeleted(ctx context.Context, groupID uint64, force bool) error
 	RemoveReplica(ctx context.Context, groupID, replicaID uint64) error
+	RetireReplica(ctx context.Context, groupID uint64) error
 	RevokeNames(ctx context.Context, groupIDs []uint64) error
 	ListDeletedGroupIDs(ctx context.Context) ([]uint64, error)
 	GetTombstone(ctx context.Context, groupID uint64) (uint64, error)

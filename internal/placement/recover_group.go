@@ -33,11 +33,14 @@ func (l *leader) recoverGroup(ctx context.Context, request *api.RecoverGroupRequ
 		return nil, err
 	}
 	var former *pb.Descriptor
+	var sourceIDs []uint64
 	addresses := map[uint64]string{}
 	l.inspect(func(c *control.Controller) {
 		record := l.service.catalog.FindGroup(request.Group)
 		former = c.GetConfig(record.GetConfig().GetGroupId())
-		for _, storeID := range slices.Concat(catalog.ListVoters(former), record.GetTargetStoreIds(), c.ListSalvageStores()) {
+		predecessorIDs, retiredStoreIDs := c.ListPredecessors(former.GetGroupId())
+		sourceIDs = append([]uint64{former.GetGroupId()}, predecessorIDs...)
+		for _, storeID := range slices.Concat(catalog.ListVoters(former), record.GetTargetStoreIds(), c.ListSalvageStores(), retiredStoreIDs) {
 			addresses[storeID] = c.GetAddress(storeID)
 		}
 	})
@@ -53,15 +56,15 @@ func (l *leader) recoverGroup(ctx context.Context, request *api.RecoverGroupRequ
 		return nil, err
 	}
 	maps.DeleteFunc(addresses, func(storeID uint64, _ string) bool { return inventory.failures[storeID] != nil })
-	recovery, err := l.service.chooseSources(ctx, former, addresses)
+	recovery, err := l.service.chooseSources(ctx, former.Name, sourceIDs, addresses)
 	if err != nil {
 		return nil, err
 	}
-	recovery.Clone = &pb.CloneRequest{SourceGroupId: former.GroupId, BeforeOffset: request.BeforeOffset, FillLost: request.FillLost}
+	recovery.Clone.BeforeOffset, recovery.Clone.FillLost = request.BeforeOffset, request.FillLost
 	var response *api.RecoverGroupResponse
 	if request.AcceptDataLoss {
 		l.inspect(func(c *control.Controller) { c.SuspectStores(slices.Collect(maps.Keys(inventory.failures))) })
-		response, err = l.replaceGroup(ctx, recovery)
+		response, err = l.replaceGroup(ctx, sourceIDs, recovery)
 	} else {
 		response, err = l.service.sendRecovery(ctx, recovery)
 	}
@@ -94,26 +97,30 @@ func checkMajorityLost(name string, replicas map[uint64]*pb.ReplicaSummary) erro
 	return nil
 }
 
-// chooseSources finds the stores of addresses that hold a part of the group. The
-// recipient is the one with the newest log, which probably fetches the least.
-func (s *Service) chooseSources(ctx context.Context, former *pb.Descriptor, addresses map[uint64]string) (*metapb.RecoverReplicaRequest, error) {
-	recovery := &metapb.RecoverReplicaRequest{SourceAddresses: map[uint64]string{}}
+// chooseSources finds the newest log of groupIDs, and the stores of addresses that hold a part of that group. A predecessor's
+// log is the newest if only partial copies of its successor are left. The recipient has that log, so it probably fetches the least.
+func (s *Service) chooseSources(ctx context.Context, name string, groupIDs []uint64, addresses map[uint64]string) (*metapb.RecoverReplicaRequest, error) {
+	var recovery *metapb.RecoverReplicaRequest
 	var newest *pb.LogCopy
-	for _, storeID := range slices.Sorted(maps.Keys(addresses)) {
-		response, err := s.newCopySource(storeID, addresses[storeID])(ctx, &pb.CopyRequest{GroupId: former.GroupId})
-		if err != nil {
-			return nil, err
-		} else if response.Copy == nil {
-			continue
-		}
-		recovery.SourceAddresses[storeID] = addresses[storeID]
-		if newest == nil || response.Copy.CompareLast(newest) > 0 {
-			newest, recovery.Recipient = response.Copy, s.buildRecipient(storeID)
+	for _, groupID := range groupIDs {
+		sourceAddresses := map[uint64]string{}
+		for _, storeID := range slices.Sorted(maps.Keys(addresses)) {
+			response, err := s.newCopySource(storeID, addresses[storeID])(ctx, &pb.CopyRequest{GroupId: groupID})
+			if err != nil {
+				return nil, err
+			} else if response.Copy == nil {
+				continue
+			}
+			sourceAddresses[storeID] = addresses[storeID]
+			if newest == nil || response.Copy.CompareLast(newest) > 0 {
+				newest = response.Copy
+				recovery = &metapb.RecoverReplicaRequest{Recipient: s.buildRecipient(storeID), SourceAddresses: sourceAddresses, Clone: &pb.CloneRequest{SourceGroupId: groupID}}
+			}
 		}
 	}
 	if newest == nil {
 		return nil, api.Refusedf(api.Code_CODE_NOT_FOUND,
-			"group %q has no reachable replica: start one of its nodes, or mark them as lost, delete the group with force and restore a backup", former.Name)
+			"group %q has no reachable replica: start one of its nodes, or mark them as lost, delete the group with force and restore a backup", name)
 	}
 	return recovery, nil
 }
@@ -153,14 +160,15 @@ func (s *Service) sendRecovery(ctx context.Context, recovery *metapb.RecoverRepl
 	return response, err
 }
 
-func (l *leader) replaceGroup(ctx context.Context, recovery *metapb.RecoverReplicaRequest) (*api.RecoverGroupResponse, error) {
-	clone, storeID := recovery.Clone, recovery.Recipient.StoreId
+// replaceGroup replaces the first of formerIDs. The others are its predecessors.
+func (l *leader) replaceGroup(ctx context.Context, formerIDs []uint64, recovery *metapb.RecoverReplicaRequest) (*api.RecoverGroupResponse, error) {
+	clone, storeID, formerID := recovery.Clone, recovery.Recipient.StoreId, formerIDs[0]
 	// Replacement nodes may still be starting. If they stay absent, BeginRecovery says so.
 	waitCtx, cancel := context.WithTimeout(ctx, actionTimeout)
 	defer cancel()
-	_ = l.waitUntil(waitCtx, func(c *control.Controller) bool { return c.HasRecoveryTarget(clone.SourceGroupId, storeID) })
+	_ = l.waitUntil(waitCtx, func(c *control.Controller) bool { return c.HasRecoveryTarget(formerID, storeID) })
 	err := l.update(ctx, func(c *control.Controller) (err error) {
-		clone.Group, err = c.BeginRecovery(clone.SourceGroupId, storeID)
+		clone.Group, err = c.BeginRecovery(formerID, storeID)
 		return err
 	})
 	if clone.Group != nil {
@@ -173,10 +181,17 @@ func (l *leader) replaceGroup(ctx context.Context, recovery *metapb.RecoverRepli
 	if err != nil {
 		return nil, err
 	}
-	if err := l.update(ctx, func(c *control.Controller) error { return c.FinishRecovery(clone.SourceGroupId, clone.Group) }); err != nil {
+	err = l.update(ctx, func(c *control.Controller) error {
+		if err := c.FinishRecovery(formerID, clone.Group); err != nil {
+			return err
+		}
+		c.KeepPredecessors(clone.Group.GroupId, formerIDs)
+		return nil
+	})
+	if err != nil {
 		return nil, err
 	}
-	l.service.logger.Warn("recovered a group; acknowledged records may be lost", "group", clone.Group.Name, "former_group_id", clone.SourceGroupId,
+	l.service.logger.Warn("recovered a group; acknowledged records may be lost", "group", clone.Group.Name, "former_group_id", formerID,
 		"group_id", clone.Group.GroupId, "source", response.Source, "first_offset", response.FirstOffset, "next_offset", response.NextOffset,
 		"lost_offsets", api.FormatOffsetRanges(response.LostOffsets), "lost_entry_count", response.LostEntryCount, "unverified_offsets", response.UnverifiedOffsets)
 	return response, nil

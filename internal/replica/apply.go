@@ -25,6 +25,9 @@ func (r *replica) loadCheckpoint(checkpoint *pb.Checkpoint) {
 	r.publishDescriptor()
 	r.hasCheckpointedTotals = checkpoint.Applied != nil || checkpoint.AppliedIndex == r.log.GetBase().Index
 	r.loadAppliedPosition(checkpoint.AppliedIndex)
+	if checkpoint.IsRetired {
+		r.closeAsRetired()
+	}
 }
 
 // takeCheckpoint returns a checkpoint that the caller must save at once.

@@ -38,6 +38,8 @@ type haltState struct {
 	retryTick uint64
 	// isVoteOnly is set after a panic, which any other message might repeat.
 	isVoteOnly bool
+	// isRetired makes the halt permanent. The replica is closed: see Set.Retire.
+	isRetired bool
 }
 
 // HaltReplica halts the group's replica, until the node restarts, for a reader that cannot apply one of its records.
@@ -128,6 +130,9 @@ func (r *replica) isRefusedByHalt(envelope *Envelope) bool {
 
 // newHaltedError names the leader if there is one, so that the client goes there.
 func (r *replica) newHaltedError() *api.Error {
+	if r.halt.isRetired {
+		return newDeletedError(r.getTarget())
+	}
 	err := api.Refusedf(api.Code_CODE_UNAVAILABLE, "the replica of group %s on %s is halted: %v", r.getTarget(), r.set.getOwnAddress(), r.halt.cause)
 	if r.leaderStore != 0 && r.leaderStore != r.set.StoreID {
 		err.Code, err.LeaderAddress = api.Code_CODE_NOT_LEADER, r.set.Host.GetAddress(r.leaderStore)

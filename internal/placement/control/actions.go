@@ -44,7 +44,7 @@ func (c *Controller) sendRemovals() {
 		count := 0
 		for groupID, replicaID := range s.removals {
 			s.removing = true
-			c.send(storeID, &metapb.Action{Kind: metapb.Action_KIND_REMOVE, GroupId: groupID, ReplicaId: replicaID})
+			c.send(storeID, &metapb.Action{Kind: metapb.Action_KIND_REMOVE, GroupId: groupID, ReplicaId: replicaID, KeepsLog: c.predecessors[groupID].isNeededOn(s)})
 			if count++; count == maxBatchActions {
 				break
 			}
@@ -94,6 +94,8 @@ func (c *Controller) completeRemoval(s *store, action *metapb.Action, failure *a
 	s.removing = false
 	if failure != nil {
 		s.nextRemoval = c.now.Add(sweepInterval)
+	} else if action.KeepsLog {
+		c.completeRetirement(s, action.GroupId)
 	} else if s.removals[action.GroupId] == action.ReplicaId {
 		delete(s.removals, action.GroupId)
 	}

@@ -63,6 +63,8 @@ type group struct {
 	// Bits by member index, meaningful while config is the initial one.
 	holders, creating uint8
 	late              *lateFounders // usually nil
+	// predecessorIDs holds the groups that a recovery replaced with this one, the latest first.
+	predecessorIDs []uint64
 	// campaignDeadline is nonzero from creation until the first campaign ends.
 	campaignDeadline time.Time
 
@@ -93,7 +95,8 @@ type Controller struct {
 	// reservedIDs holds the IDs of the groups that a running recovery is building.
 	reservedIDs         map[uint64]bool
 	deletedInheritedIDs map[uint64]bool
-	refusals            map[uint64]refusal // by store
+	predecessors        map[uint64]*predecessor // by group
+	refusals            map[uint64]refusal      // by store
 
 	now, startTime, lastSweep, nextSweep, nextRetry time.Time
 	warm                                            bool
@@ -128,6 +131,7 @@ func New(committed *catalog.Catalog, metaConfig *pb.Descriptor, deadAfter time.D
 		activeVersion:       committed.ClusterVersion,
 		refusals:            map[uint64]refusal{},
 		reservedIDs:         map[uint64]bool{},
+		predecessors:        map[uint64]*predecessor{},
 		deletedInheritedIDs: maps.Clone(committed.DeletedInheritedIDs),
 		now:                 now,
 		verification:        newVerificationState(committed.Verification),
@@ -142,6 +146,7 @@ func New(committed *catalog.Catalog, metaConfig *pb.Descriptor, deadAfter time.D
 	for _, record := range committed.Groups {
 		g := c.addGroup(record.Config, record.TargetStoreIds)
 		g.trackFounders(record.InitialConfig)
+		c.KeepPredecessors(g.id, record.PredecessorIds)
 		g.restorePin(record.PinDeadlineUnixMs, now)
 	}
 	if c.groups[catalog.MetaGroupID] == nil {
@@ -215,6 +220,7 @@ func (c *Controller) sweep() {
 	}
 	c.advanceVersion()
 	c.resizeMetaGroup()
+	c.releasePredecessors()
 	c.sweepOrder = slices.DeleteFunc(c.sweepOrder, func(g *group) bool { return g.isDeleted })
 	for _, g := range c.sweepOrder {
 		c.completeTarget(g)

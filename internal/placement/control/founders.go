@@ -76,5 +76,8 @@ func (c *Controller) buildGroupRecord(g *group) *metapb.Group {
 	if c.isPinned(g) && c.activeVersion >= pb.ClusterVersion3 {
 		record.PinDeadlineUnixMs = g.pinDeadline.UnixMilli()
 	}
+	if g.isRecovering() && c.activeVersion >= pb.ClusterVersion3 {
+		record.PredecessorIds = g.predecessorIDs
+	}
 	return record
 }

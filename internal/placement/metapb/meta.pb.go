@@ -34,7 +34,7 @@ const (
 	Action_KIND_CHANGE_MEMBERSHIP Action_Kind = 3
 	// Uses store_id.
 	Action_KIND_TRANSFER_LEADER Action_Kind = 4
-	// Uses replica_id.
+	// Uses replica_id and keeps_log.
 	Action_KIND_REMOVE Action_Kind = 5
 	// Uses force.
 	Action_KIND_MARK_DELETED Action_Kind = 6
@@ -187,8 +187,10 @@ type Group struct {
 	InitialConfig *pb.Descriptor `protobuf:"bytes,3,opt,name=initial_config,json=initialConfig,proto3" json:"initial_config,omitempty"`
 	// Balancing leaves the group alone until then. Needs cluster version 3.
 	PinDeadlineUnixMs int64 `protobuf:"varint,4,opt,name=pin_deadline_unix_ms,json=pinDeadlineUnixMs,proto3" json:"pin_deadline_unix_ms,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The groups that a recovery replaced with this one, until it has three voters. Needs cluster version 3.
+	PredecessorIds []uint64 `protobuf:"varint,5,rep,packed,name=predecessor_ids,json=predecessorIds,proto3" json:"predecessor_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Group) Reset() {
@@ -247,6 +249,13 @@ func (x *Group) GetPinDeadlineUnixMs() int64 {
 		return x.PinDeadlineUnixMs
 	}
 	return 0
+}
+
+func (x *Group) GetPredecessorIds() []uint64 {
+	if x != nil {
+		return x.PredecessorIds
+	}
+	return nil
 }
 
 // Mutation is one record of the meta group. A snapshot is the Mutation that
@@ -1237,14 +1246,16 @@ func (x *ReportResponse) GetHealth() *api.ClusterStatus {
 
 // Action is one idempotent operation on one replica.
 type Action struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Kind          Action_Kind            `protobuf:"varint,1,opt,name=kind,proto3,enum=sidelog.internal.Action_Kind" json:"kind,omitempty"`
-	GroupId       uint64                 `protobuf:"varint,2,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	Config        *pb.Descriptor         `protobuf:"bytes,3,opt,name=config,proto3" json:"config,omitempty"`
-	Change        *pb.MembershipChange   `protobuf:"bytes,4,opt,name=change,proto3" json:"change,omitempty"`
-	StoreId       uint64                 `protobuf:"fixed64,5,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	ReplicaId     uint64                 `protobuf:"varint,6,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	Force         bool                   `protobuf:"varint,7,opt,name=force,proto3" json:"force,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Kind      Action_Kind            `protobuf:"varint,1,opt,name=kind,proto3,enum=sidelog.internal.Action_Kind" json:"kind,omitempty"`
+	GroupId   uint64                 `protobuf:"varint,2,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	Config    *pb.Descriptor         `protobuf:"bytes,3,opt,name=config,proto3" json:"config,omitempty"`
+	Change    *pb.MembershipChange   `protobuf:"bytes,4,opt,name=change,proto3" json:"change,omitempty"`
+	StoreId   uint64                 `protobuf:"fixed64,5,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	ReplicaId uint64                 `protobuf:"varint,6,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	Force     bool                   `protobuf:"varint,7,opt,name=force,proto3" json:"force,omitempty"`
+	// Retires the replica instead of destroying it. An earlier release ignores this.
+	KeepsLog      bool `protobuf:"varint,8,opt,name=keeps_log,json=keepsLog,proto3" json:"keeps_log,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1324,6 +1335,13 @@ func (x *Action) GetReplicaId() uint64 {
 func (x *Action) GetForce() bool {
 	if x != nil {
 		return x.Force
+	}
+	return false
+}
+
+func (x *Action) GetKeepsLog() bool {
+	if x != nil {
+		return x.KeepsLog
 	}
 	return false
 }
@@ -2375,12 +2393,13 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12+\n" +
 	"\x05state\x18\x04 \x01(\x0e2\x15.sidelog.v1.NodeStateR\x05state\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12!\n" +
-	"\fsuccessor_id\x18\x06 \x01(\x06R\vsuccessorId\"\xdd\x01\n" +
+	"\fsuccessor_id\x18\x06 \x01(\x06R\vsuccessorId\"\x86\x02\n" +
 	"\x05Group\x124\n" +
 	"\x06config\x18\x01 \x01(\v2\x1c.sidelog.internal.DescriptorR\x06config\x12(\n" +
 	"\x10target_store_ids\x18\x02 \x03(\x06R\x0etargetStoreIds\x12C\n" +
 	"\x0einitial_config\x18\x03 \x01(\v2\x1c.sidelog.internal.DescriptorR\rinitialConfig\x12/\n" +
-	"\x14pin_deadline_unix_ms\x18\x04 \x01(\x03R\x11pinDeadlineUnixMs\"\xeb\x03\n" +
+	"\x14pin_deadline_unix_ms\x18\x04 \x01(\x03R\x11pinDeadlineUnixMs\x12'\n" +
+	"\x0fpredecessor_ids\x18\x05 \x03(\x04R\x0epredecessorIds\"\xeb\x03\n" +
 	"\bMutation\x12/\n" +
 	"\x06stores\x18\x01 \x03(\v2\x17.sidelog.internal.StoreR\x06stores\x12*\n" +
 	"\x11deleted_group_ids\x18\x02 \x03(\x04R\x0fdeletedGroupIds\x12/\n" +
@@ -2489,7 +2508,7 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x06health\x18\r \x01(\v2\x19.sidelog.v1.ClusterStatusR\x06health\x1a<\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb9\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd6\x03\n" +
 	"\x06Action\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.sidelog.internal.Action.KindR\x04kind\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x124\n" +
@@ -2498,7 +2517,8 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\bstore_id\x18\x05 \x01(\x06R\astoreId\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x06 \x01(\x04R\treplicaId\x12\x14\n" +
-	"\x05force\x18\a \x01(\bR\x05force\"\x9e\x01\n" +
+	"\x05force\x18\a \x01(\bR\x05force\x12\x1b\n" +
+	"\tkeeps_log\x18\b \x01(\bR\bkeepsLog\"\x9e\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vKIND_CREATE\x10\x01\x12\x11\n" +

@@ -1,0 +1,65 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/testing/faultfs"
+)
+
+// No learner can store the payload, so the recovered group has one copy when that copy's node is lost (I13).
+func TestFormerReplicasOutliveTheOnlyCopyOfARecoveredGroup(t *testing.T) {
+	t.Parallel()
+	sh, cluster := startCluster(t, devcluster.Config{NodeCount: 4, FaultLayer: true})
+	sh.run("group", "create", "g")
+	payload := generateData(1, sideloadedBytes)
+	sh.withInput(payload).run("append", "g")
+	waitForReplicas(t, sh, "g")
+	sh.withInput("damaged-record").run("append", "g")
+	sh.withInput("last").run("append", "g")
+	waitForReplicas(t, sh, "g")
+	formerID, nodes := sh.getGroupStatus("g").GroupId, findReplicaNodes(sh, cluster, "g")
+	countFormerFiles := func() int {
+		return len(listFiles(t, filepath.Dir(nodes[0].Directory), "node*", "side", fmt.Sprintf("g%d-*", formerID)))
+	}
+	killNodes(t, nodes...)
+	for _, node := range nodes {
+		damageText(t, node, "db/segment-*", "damaged-record")
+	}
+	restartNodes(t, nodes...)
+	var preview string
+	waitUntil(t, "the group has stopped", func() bool {
+		preview, _, _ = sh.tryRun("recover", "group", "g")
+		return strings.Contains(preview, "would keep")
+	})
+	isRecipient := func(node *devcluster.Node) bool { return strings.Contains(preview, " from "+node.Address+";") }
+	recipient, others := nodes[slices.IndexFunc(nodes, isRecipient)], slices.DeleteFunc(slices.Clone(cluster.Nodes), isRecipient)
+	failWrites := faultfs.Rule{Operations: []faultfs.Operation{faultfs.OperationCreate}, PathPattern: "side/*", Error: faultfs.EIO}
+	for _, node := range others {
+		require.NoError(t, faultfs.NewControl(node.Address).SetFaults(t.Context(), faultfs.Faults{Rules: []faultfs.Rule{failWrites}}))
+	}
+	command := sh.newCommand("recover", "group", "g", "--accept-data-loss", "--fill-lost")
+	require.NoError(t, command.Start())
+	defer func() { _, _ = command.Process.Kill(), command.Wait() }() // It waits for three copies.
+	waitUntil(t, "the recipient has destroyed its former replica", func() bool { return countFormerFiles() < 3 })
+	_, _, err := sh.withInput("lost").tryRun("append", "g", "--timeout", "2s")
+	require.Error(t, err)
+
+	killNodes(t, cluster.Nodes...)
+	restartNodes(t, others...)
+	waitUntil(t, "the former replicas are found", func() bool {
+		preview, _, _ = sh.tryRun("recover", "group", "g")
+		return strings.Contains(preview, "would keep offsets [0, 3)")
+	})
+	require.Equal(t, 2, countFormerFiles(), "%s is down", recipient.Address)
+	require.Len(t, runJSONLines[api.RecoverGroupResponse](sh, "recover", "group", "g", "--accept-data-loss", "--fill-lost"), 1)
+	requireSameBytes(t, payload+"last", sh.run("read", "g", "--raw"))
+	waitUntil(t, "the former replicas are destroyed", func() bool { return countFormerFiles() == 0 })
+}

@@ -1,0 +1,51 @@
+package replica
+
+import (
+	"errors"
+	"math"
+
+	"github.com/milvale/sidelog/internal/storage/logstore"
+)
+
+// A recovery deletes a group while its successor has one copy. The other replicas are retired until
+// the successor has enough (I13): they keep their logs for DescribeCopy, and answer no peer and no
+// client, so that they cannot form a majority with a returning node (I11).
+
+var errRetired = errors.New("a recovery has replaced the group")
+
+// Retire retires the replica of a deleted group, or removes it if its state is unreadable. done runs once that is durable.
+func (s *Set) Retire(groupID uint64, done func()) {
+	r := s.replicas[groupID]
+	if r == nil {
+		s.Remove(groupID, math.MaxUint64, done)
+		return
+	}
+	r.runIsolated(r.process)
+	r.closeAsRetired()
+	// After a panic only the durable state is valid (I14).
+	s.submit(logstore.NewBarrier(groupID), writeCallback(func() {
+		if s.replicas[groupID] != r {
+			s.Retire(groupID, done)
+			return
+		}
+		stored, err := r.log.Reload()
+		if err != nil {
+			s.Logger.Error("cannot keep the log of a replaced group", "group_id", groupID, "error", err)
+			s.Remove(groupID, math.MaxUint64, done)
+			return
+		}
+		r.log, stored.Checkpoint.IsRetired = stored.Log, true
+		r.log.SaveCheckpoint(stored.Checkpoint)
+		s.submit(r.log.TakeWrite(), writeCallback(done))
+	}))
+}
+
+// closeAsRetired marks the state as deleted only in memory, because a recovery copies the stored one.
+func (r *replica) closeAsRetired() {
+	r.halt, r.leaderStore = &haltState{cause: errRetired, isVoteOnly: true, isRetired: true}, 0
+	r.close(r.newHaltedError())
+	r.set.endSnapshotFetch(r.log.GroupID())
+	r.state = r.state.CloneVT()
+	r.state.Deleted = true
+	r.publishDescriptor()
+}
