@@ -39,3 +39,32 @@ Its log matches the leader's, so it got no snapshot, and it could not truncate w
 | The repair's snapshot, which keeps the suffix | Chosen. Each sweep asks the peers with an empty range, whose answer is a snapshot only if they have truncated the entry. |
 
 The log now exceeds its group's by at most one sweep of writes. Test: `TestHaltedReplicaFollowsTheTruncationOfItsGroup`.
+
+## `recover` destroyed the former replicas beside one new copy
+
+A group that had halted on three live nodes had one copy until its learners caught up. The removal was what kept the former replicas out of a
+majority with a returning node.
+
+| Option | Result |
+|---|---|
+| Move the name only at three voters | Not built. The group is unreadable meanwhile, and the former one can regain a majority during the whole copy. |
+| Delay the removal, and revoke the name | Not built. A request with only the former ID would still be served, and the replicas would still acknowledge a returning leader. |
+| Keep any deleted group of the same name | Not built. It needs no catalog field, but an unrelated, earlier group could become the source of the next recovery. |
+| Retire the replicas durably, and name their group in the successor's record | Chosen. |
+
+A retired replica is a closed, halted one whose checkpoint says so. It goes once its store votes in the successor, is short of space (I15), or the successor has three voters.
+A further recovery takes the newest log of the group and its predecessors. The successor has acknowledged nothing, so a predecessor wins only against partial learners.
+
+Limits: before cluster version 3 the catalog cannot hold the predecessors, so a change of the meta leader destroys the retired replicas. So does `recover meta`.
+Tests: `TestFormerReplicasOutliveTheOnlyCopyOfARecoveredGroup`, `TestRetiredReplicaKeepsItsLogAndJoinsNoMajority`.
+
+## Not fixed: a rebuild past an applied entry without an intact copy
+
+A snapshot cannot cover the entry, because that would drop the intact records before it. So the learner would have to store a hole, which needs:
+
+- an entry type with the lost entry's index, term and totals, in appends and in the segments;
+- a state and a configuration from beyond the hole, because the entry may hold keys, a cursor, a fence or a membership change;
+- a rule that no replica with a damaged copy is removed while a new one has the hole. Promotion leads to that removal, which would turn a
+  temporary EIO, or a copy on a node that returns, into a permanent loss (I13).
+
+The first two change log matching and state machine safety, and need their own review and simulation. Until then the stop loses nothing: the old replicas stay.

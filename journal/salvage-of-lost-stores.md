@@ -52,7 +52,7 @@ A placeholder changes the running totals, so later truncation entries lose the t
 | A discard followed from a mutation that was not committed | The report's response waits for the round. |
 | `store.json` lost the list of former stores, and recovery took their side files for orphans | The names of the `lost-*` directories count too. |
 
-The former group's live replicas are still removed once the new group's first copy is durable and checked.
+The former group's live replicas were still removed after the new group's first copy; see [the later fix](remaining-damage-faults.md).
 
 ## Checks
 
