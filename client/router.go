@@ -13,6 +13,8 @@ const (
 	firstProbeDelay  = time.Second
 	minProbeInterval = 150 * time.Millisecond
 	maxProbeInterval = 2 * time.Second
+	// transferElectionTimeout is how long the target of a leadership transfer may take to win its election.
+	transferElectionTimeout = 100 * time.Millisecond
 )
 
 // leaderRouter sends attempts to a group's leader. While the leader is unknown
@@ -20,6 +22,9 @@ const (
 type leaderRouter struct {
 	group        *Group
 	replicaIndex int
+	// hintedLeader is the node that the refusal at hintTime named, or nil.
+	hintedLeader *node
+	hintTime     time.Time
 	// failsFast ends a call instead of waiting for a leader.
 	failsFast bool
 }
@@ -69,10 +74,11 @@ func (r *leaderRouter) recordFailure(target *node, failure *api.Error, failingFo
 	if failure.NodeDegraded {
 		target.recordLeadershipLoss()
 	}
-	if failure.Code != api.Code_CODE_OVERLOADED {
+	if failure.Code != api.Code_CODE_OVERLOADED && !r.mayBeCampaigning(target, failure) {
 		r.replicaIndex = slices.Index(r.group.route.Load().replicas, target) + 1
 		if failure.LeaderAddress != "" {
-			r.group.setLeader(r.group.client.getNode(failure.LeaderAddress))
+			r.hintedLeader, r.hintTime = r.group.client.getNode(failure.LeaderAddress), time.Now()
+			r.group.setLeader(r.hintedLeader)
 		} else {
 			r.group.clearLeader(target)
 		}
@@ -81,6 +87,13 @@ func (r *leaderRouter) recordFailure(target *node, failure *api.Error, failingFo
 		return failure
 	}
 	return nil
+}
+
+// mayBeCampaigning reports whether to ask target again. A former leader names its successor before that
+// has won, and the other replicas know no more until then. One of them may be slow to answer.
+func (r *leaderRouter) mayBeCampaigning(target *node, failure *api.Error) bool {
+	return failure.Code == api.Code_CODE_NOT_LEADER && failure.LeaderAddress == "" && !failure.NodeDegraded &&
+		target == r.hintedLeader && time.Since(r.hintTime) < transferElectionTimeout
 }
 
 // replicaRouter sends attempts to any replica of a group.

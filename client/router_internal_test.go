@@ -2,6 +2,8 @@ package client
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -25,4 +27,24 @@ func TestLeaderSearchSkipsADegradedNodeUnlessAHintNamesIt(t *testing.T) {
 	}
 	require.Nil(t, router.recordFailure(router.chooseNode(), &api.Error{Code: api.Code_CODE_NOT_LEADER, LeaderAddress: degraded.address}, 0))
 	require.Equal(t, degraded.address, router.chooseNode().address)
+}
+
+func TestLeaderSearchWaitsForTheTargetOfATransfer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		addresses := []string{"a.invalid:1", "b.invalid:1", "c.invalid:1"}
+		c, err := New(Config{Addresses: addresses}) // It dials only for a request.
+		require.NoError(t, err)
+		defer c.Close()
+		group := &Group{client: c}
+		group.setRoute(addresses, addresses[0])
+		router := group.newLeaderRouter()
+		refuseAttempt := func(leaderAddress string) string {
+			require.Nil(t, router.recordFailure(router.chooseNode(), &api.Error{Code: api.Code_CODE_NOT_LEADER, LeaderAddress: leaderAddress}, 0))
+			return router.chooseNode().address
+		}
+		require.Equal(t, addresses[1], refuseAttempt(addresses[1]))
+		require.Equal(t, addresses[1], refuseAttempt(""))
+		time.Sleep(transferElectionTimeout)
+		require.Equal(t, addresses[2], refuseAttempt(""))
+	})
 }
