@@ -174,7 +174,7 @@ func (c *cloner) linkPayload(entry *logstore.Entry) (*sidestore.Payload, error) 
 func (c *cloner) fetchPayload(ctx context.Context, entry *logstore.Entry) (*sidestore.Payload, error) {
 	manifest, pool := entry.Body.Payload, sidestore.NewChunkPool(cloneChunkCount*sidestore.ChunkBytes)
 	writer, err := c.files.Stage(sidestore.StageRequest{
-		GroupID: c.log.GroupID(), UploadID: manifest.UploadId, SizeBytes: int64(manifest.SizeBytes), Priority: sidestore.PriorityUrgent, IsCopy: true,
+		GroupID: c.log.GroupID(), UploadID: manifest.UploadId, SizeBytes: int64(manifest.SizeBytes), Priority: sidestore.PriorityUrgent,
 	})
 	if err != nil {
 		return nil, err
@@ -192,7 +192,7 @@ func (c *cloner) fetchPayload(ctx context.Context, entry *logstore.Entry) (*side
 	if !isIntact {
 		return nil, err
 	}
-	return writer.FinishCopy(manifest)
+	return writer.Finish(manifest)
 }
 
 func (c *cloner) AppendEntry(entry *raftpb.Entry) error {

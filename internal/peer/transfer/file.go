@@ -26,12 +26,10 @@ type stagedFile struct {
 // createFile reserves space for the payload of owner, whose release discards the file if it is unfinished.
 func (s *Service) createFile(owner *claim, sizeBytes int64, class scheduler.Class) (*stagedFile, error) {
 	writer, err := s.files.Stage(sidestore.StageRequest{
-		GroupID:   owner.key.groupID,
-		UploadID:  []byte(owner.key.uploadID),
-		SizeBytes: sizeBytes,
-		Priority:  getDiskPriority(class),
-		// The leader builds the manifest too, so that followers can sync while it does.
-		IsCopy:          true,
+		GroupID:         owner.key.groupID,
+		UploadID:        []byte(owner.key.uploadID),
+		SizeBytes:       sizeBytes,
+		Priority:        getDiskPriority(class),
 		IsPacedByClient: owner.isUpload,
 	})
 	if err != nil {
@@ -74,7 +72,7 @@ func (f *stagedFile) writeChunk(ctx context.Context, chunk *sidestore.Chunk, per
 // finish checks the chunks against manifest, syncs the file and returns it pinned.
 func (f *stagedFile) finish(ctx context.Context, manifest *pb.Manifest) (*sidestore.Payload, error) {
 	defer context.AfterFunc(ctx, f.writer.Abort)()
-	payload, err := f.writer.FinishCopy(manifest)
+	payload, err := f.writer.Finish(manifest)
 	if err != nil {
 		return nil, fmt.Errorf("sync payload of %d bytes: %w", manifest.SizeBytes, err)
 	}

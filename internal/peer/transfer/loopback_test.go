@@ -86,7 +86,7 @@ func writeThreeCopies(ctx context.Context, c *testCluster, request StageRequest,
 					chunk.Release()
 				}
 			}
-			payload, err := writer.Finish()
+			payload, err := writer.Finish(sidestore.ComputeManifest(request.UploadID, data))
 			if err == nil {
 				payload.Discard()
 			}

@@ -150,7 +150,7 @@ func (n *testNode) stagePayload(groupID uint64, label string) (*sidestore.Payloa
 		require.NoError(n.t, writer.WriteChunk(chunk, nil))
 		chunk.Release()
 	}
-	return writer.Finish()
+	return writer.Finish(sidestore.ComputeManifest(makeUploadID(label), data))
 }
 
 // queueWrite records that write takes its group to the model's current state.

@@ -27,7 +27,7 @@ func (p *payloadState) listReferences() []Reference {
 }
 
 // ListDamaged returns the references that need repair, sorted by name. To repair
-// one, stage a copy of its payload: FinishCopy replaces the damaged files.
+// one, stage a copy of its payload: Finish replaces the damaged files.
 func (s *Store) ListDamaged() []Reference {
 	s.mu.Lock()
 	defer s.mu.Unlock()

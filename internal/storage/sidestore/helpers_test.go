@@ -88,7 +88,7 @@ func stageData(store *Store, uploadID string, data []byte) (*Payload, error) {
 	if err := writeData(writer, data); err != nil {
 		return nil, err
 	}
-	return writer.Finish()
+	return writer.Finish(ComputeManifest([]byte(uploadID), data))
 }
 
 func readPayload(payload *Payload) ([]byte, error) {
@@ -177,7 +177,7 @@ func (f *fixture) writeFile(name string, offset int64, data []byte) {
 
 func (f *fixture) stageCopy(manifest *pb.Manifest, data []byte) (*Payload, error) {
 	writer, err := f.Stage(StageRequest{
-		GroupID: testGroupID, UploadID: manifest.UploadId, SizeBytes: int64(len(data)), Priority: PriorityBackground, IsCopy: true,
+		GroupID: testGroupID, UploadID: manifest.UploadId, SizeBytes: int64(len(data)), Priority: PriorityBackground,
 	})
 	if err != nil {
 		return nil, err
@@ -185,5 +185,5 @@ func (f *fixture) stageCopy(manifest *pb.Manifest, data []byte) (*Payload, error
 	if err := writeData(writer, data); err != nil {
 		return nil, err
 	}
-	return writer.FinishCopy(manifest)
+	return writer.Finish(manifest)
 }

@@ -84,7 +84,8 @@ func (s *Store) stageProbe(ctx context.Context) error {
 	clear(chunk.Bytes())
 	chunk.Seal(disk.BlockBytes)
 	// No group has ID 0.
-	writer, err := s.Stage(StageRequest{UploadID: []byte("probe"), SizeBytes: disk.BlockBytes, Priority: PriorityUrgent})
+	manifest := ComputeManifest([]byte("probe"), chunk.Bytes())
+	writer, err := s.Stage(StageRequest{UploadID: manifest.UploadId, SizeBytes: disk.BlockBytes, Priority: PriorityUrgent})
 	if err != nil {
 		return err
 	}
@@ -92,7 +93,7 @@ func (s *Store) stageProbe(ctx context.Context) error {
 	if err := writer.WriteChunk(chunk, nil); err != nil {
 		return err
 	}
-	payload, err := writer.Finish()
+	payload, err := writer.Finish(manifest)
 	if err == nil {
 		payload.Discard()
 	}

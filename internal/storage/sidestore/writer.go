@@ -32,15 +32,12 @@ type StageRequest struct {
 	// SizeBytes is the exact size, or UnknownSize.
 	SizeBytes int64
 	Priority  Priority
-	// IsCopy says that another node computed the digest. The upload then ends
-	// with FinishCopy instead of Finish.
-	IsCopy bool
 	// IsPacedByClient says that the chunks may arrive at any rate, so space is reserved as they do.
 	IsPacedByClient bool
 }
 
 // Writer stages one payload. One goroutine at a time calls WriteChunk and then
-// Finish or FinishCopy; any goroutine may call Abort and SetPriority.
+// Finish; any goroutine may call Abort and SetPriority.
 type Writer struct {
 	store     *Store
 	key       uploadKey
@@ -56,7 +53,6 @@ type Writer struct {
 	payload *Payload
 
 	// Used only by the caller of WriteChunk and Finish.
-	hasher    *xxh3.Hasher
 	checksums []uint64
 	sizeBytes int64
 
@@ -98,9 +94,6 @@ func (s *Store) Stage(request StageRequest) (*Writer, error) {
 		reservedBytes: s.computeInitialReservation(request),
 	}
 	w.SetPriority(request.Priority)
-	if !request.IsCopy {
-		w.hasher = xxh3.New()
-	}
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -137,9 +130,6 @@ func (w *Writer) WriteChunk(chunk *Chunk, onWritten func()) error {
 	}
 	w.sizeBytes += int64(len(chunk.Bytes()))
 	w.checksums = append(w.checksums, chunk.Checksum())
-	if w.hasher != nil {
-		_, _ = w.hasher.Write(chunk.Bytes()) // A hasher never fails.
-	}
 	return nil
 }
 
@@ -167,34 +157,31 @@ func (w *Writer) queueChunk(chunk *Chunk, onWritten func()) error {
 	return nil
 }
 
-// Finish waits for the writes, syncs the file and returns the pinned payload.
-// On an error the file is discarded; a failed sync is never retried.
-func (w *Writer) Finish() (*Payload, error) {
-	if w.hasher == nil {
-		return nil, w.abortWithError(errors.New("an upload with IsCopy must end with FinishCopy"))
+// ComputeManifest returns the manifest of a payload that is in memory.
+func ComputeManifest(uploadID, data []byte) *pb.Manifest {
+	manifest := &pb.Manifest{UploadId: uploadID, SizeBytes: uint64(len(data)), Digest: api.ComputeDigest(data)}
+	for chunk := range slices.Chunk(data, ChunkBytes) {
+		manifest.ChunkChecksums = append(manifest.ChunkChecksums, xxh3.Hash(chunk))
 	}
-	return w.finishWithDigest(api.SumDigest(w.hasher))
+	return manifest
 }
 
-// FinishCopy is Finish with the digest of manifest, whose upload ID, size and
-// chunk checksums must equal what was written (ErrMismatch). If this node has a
-// damaged copy of the payload, its files are durably replaced.
-func (w *Writer) FinishCopy(manifest *pb.Manifest) (*Payload, error) {
+// Finish waits for the writes, syncs the file and returns the pinned payload. The
+// upload ID, size and chunk checksums of manifest must equal what was written
+// (ErrMismatch). If this node has a damaged copy of the payload, its files are durably
+// replaced. On an error the file is discarded; a failed sync is never retried.
+func (w *Writer) Finish(manifest *pb.Manifest) (*Payload, error) {
 	if string(manifest.GetUploadId()) != w.key.uploadID || manifest.GetSizeBytes() != uint64(w.sizeBytes) ||
 		!slices.Equal(manifest.GetChunkChecksums(), w.checksums) {
 		return nil, w.abortWithError(fmt.Errorf("%w: the %d bytes written do not match manifest %x of %d bytes",
 			ErrMismatch, w.sizeBytes, manifest.GetUploadId(), manifest.GetSizeBytes()))
 	}
-	return w.finishWithDigest(slices.Clone(manifest.GetDigest()))
-}
-
-func (w *Writer) finishWithDigest(digest []byte) (*Payload, error) {
 	if w.request.SizeBytes != UnknownSize && w.sizeBytes != w.request.SizeBytes {
 		return nil, w.abortWithError(fmt.Errorf("%w: received %d bytes, expected %d", ErrMismatch, w.sizeBytes, w.request.SizeBytes))
 	}
 	w.mu.Lock()
 	w.manifest = &pb.Manifest{
-		UploadId: []byte(w.key.uploadID), SizeBytes: uint64(w.sizeBytes), ChunkChecksums: w.checksums, Digest: digest,
+		UploadId: []byte(w.key.uploadID), SizeBytes: uint64(w.sizeBytes), ChunkChecksums: w.checksums, Digest: slices.Clone(manifest.GetDigest()),
 	}
 	w.mu.Unlock()
 	wakeup.Notify(w.signal)

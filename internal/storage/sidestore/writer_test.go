@@ -44,7 +44,7 @@ func TestFileContainsExactlyThePayload(t *testing.T) {
 					writer, err := store.Stage(StageRequest{GroupID: testGroupID, UploadID: []byte(name.String()), SizeBytes: declaredBytes})
 					require.NoError(t, err)
 					require.NoError(t, writeData(writer, data))
-					payload, err := writer.Finish()
+					payload, err := writer.Finish(ComputeManifest([]byte(name.String()), data))
 					require.NoError(t, err)
 					defer payload.Unpin()
 					require.Equal(t, api.ComputeDigest(data), payload.Manifest().Digest)
@@ -68,7 +68,7 @@ func TestWriterRejectsWrongLengths(t *testing.T) {
 
 		short := f.startUpload("short", 10)
 		require.NoError(t, writeData(short, generateData(1, 9)))
-		_, err := short.Finish()
+		_, err := short.Finish(ComputeManifest([]byte("short"), generateData(1, 9)))
 		require.ErrorIs(t, err, ErrMismatch)
 
 		partial := f.startUpload("partial", UnknownSize)
@@ -81,7 +81,7 @@ func TestWriterRejectsWrongLengths(t *testing.T) {
 	})
 }
 
-func TestFinishCopyChecksTheManifest(t *testing.T) {
+func TestFinishChecksTheManifest(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, follower *fixture) {
 		data := generateData(1, ChunkBytes+100)
 		manifest := newFixture(t, vfs.NewMem(), 0).stagePayload("upload", data).Manifest()
@@ -168,7 +168,7 @@ func TestCloseLeavesOnlyReferencedFiles(t *testing.T) {
 
 		require.NoError(t, f.Close())
 		require.Equal(t, []string{makeName(1, 1).String()}, f.listFiles())
-		_, err := writer.Finish()
+		_, err := writer.Finish(ComputeManifest([]byte("unfinished"), generateData(4, ChunkBytes)))
 		require.ErrorIs(t, err, ErrClosed)
 		_, err = readPayload(pinned)
 		require.ErrorIs(t, err, ErrClosed)
@@ -196,7 +196,7 @@ func TestAbortInterruptsFinishOnAStalledDisk(t *testing.T) {
 		writer := f.startUpload("upload", 10)
 		require.NoError(t, writeData(writer, generateData(1, 10)))
 		time.AfterFunc(time.Second, writer.Abort)
-		_, err := writer.Finish()
+		_, err := writer.Finish(ComputeManifest([]byte("upload"), generateData(1, 10)))
 		require.ErrorIs(t, err, ErrAborted)
 		f.setRules()
 		f.requireEmpty()

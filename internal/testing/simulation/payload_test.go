@@ -32,7 +32,7 @@ func makePayload(uploadID []byte) []byte {
 
 // stagePayload writes and syncs data. manifest is nil on the node that first receives the upload.
 func (n *node) stagePayload(groupID uint64, uploadID, data []byte, manifest *pb.Manifest, priority sidestore.Priority) (*sidestore.Payload, error) {
-	writer, err := n.files.Stage(sidestore.StageRequest{GroupID: groupID, UploadID: uploadID, SizeBytes: int64(len(data)), Priority: priority, IsCopy: manifest != nil})
+	writer, err := n.files.Stage(sidestore.StageRequest{GroupID: groupID, UploadID: uploadID, SizeBytes: int64(len(data)), Priority: priority})
 	if err != nil {
 		return nil, err
 	}
@@ -44,12 +44,10 @@ func (n *node) stagePayload(groupID uint64, uploadID, data []byte, manifest *pb.
 	if err := writer.WriteChunk(chunk, nil); err != nil {
 		return nil, err
 	}
-	var payload *sidestore.Payload
 	if manifest == nil {
-		payload, err = writer.Finish()
-	} else {
-		payload, err = writer.FinishCopy(manifest)
+		manifest = sidestore.ComputeManifest(uploadID, data)
 	}
+	payload, err := writer.Finish(manifest)
 	if err == nil {
 		n.race.stagedGroupID, n.race.stagedManifest = groupID, payload.Manifest()
 	}
