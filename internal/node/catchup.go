@@ -5,7 +5,6 @@ import (
 
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/scheduler"
-	"github.com/milvale/sidelog/internal/storage/sidestore"
 )
 
 // This file reads the entries that lagging followers need, beside the workers.
@@ -41,12 +40,12 @@ func (n *Node) startPieceRead(read *pieceRead) {
 
 // readPieces stops after replica.PieceBytes, because the estimates may be far too low (I8).
 func (n *Node) readPieces(read *pieceRead) error {
-	first, priority, class := read.pieces[0], sidestore.PriorityBackground, scheduler.ClassCatchUp
+	first, class := read.pieces[0], scheduler.ClassCatchUp
 	if first.IsUrgent {
-		priority, class = sidestore.PriorityUrgent, scheduler.ClassQuorum
+		class = scheduler.ClassQuorum
 	}
 	var totalBytes int64
-	err := n.files.ScheduleRead(n.ctx, priority, read.diskBytes, func() error {
+	err := n.files.ScheduleRead(n.ctx, class, read.diskBytes, func() error {
 		for _, piece := range read.pieces {
 			sizeBytes := piece.Read(n.store)
 			read.sizesBytes = append(read.sizesBytes, sizeBytes)

@@ -11,6 +11,7 @@ import (
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/replica/logmerge"
+	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/storage/logstore"
 	"github.com/milvale/sidelog/internal/storage/sidestore"
 )
@@ -174,7 +175,7 @@ func (c *cloner) linkPayload(entry *logstore.Entry) (*sidestore.Payload, error) 
 func (c *cloner) fetchPayload(ctx context.Context, entry *logstore.Entry) (*sidestore.Payload, error) {
 	manifest, pool := entry.Body.Payload, sidestore.NewChunkPool(cloneChunkCount*sidestore.ChunkBytes)
 	writer, err := c.files.Stage(sidestore.StageRequest{
-		GroupID: c.log.GroupID(), UploadID: manifest.UploadId, SizeBytes: int64(manifest.SizeBytes), Priority: sidestore.PriorityUrgent,
+		GroupID: c.log.GroupID(), UploadID: manifest.UploadId, SizeBytes: int64(manifest.SizeBytes), Class: scheduler.ClassQuorum,
 	})
 	if err != nil {
 		return nil, err

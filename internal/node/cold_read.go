@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/storage/logstore"
-	"github.com/milvale/sidelog/internal/storage/sidestore"
 )
 
 const (
@@ -46,7 +46,7 @@ func (n *Node) visitStoredRecords(ctx context.Context, groupID, first, last, off
 		defer cancel()
 	}
 	for err == nil && !isDone {
-		if err = n.files.ScheduleRead(ctx, sidestore.PriorityImport, coldPieceBytes, readPiece); err != nil && errors.Is(err, context.Cause(ctx)) {
+		if err = n.files.ScheduleRead(ctx, scheduler.ClassRead, coldPieceBytes, readPiece); err != nil && errors.Is(err, context.Cause(ctx)) {
 			return api.Refusedf(api.Code_CODE_TIMEOUT, "wait for the disk of %s: %v", n.config.Address, err)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
+	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/storage/logstore"
 	"github.com/milvale/sidelog/internal/storage/sidestore"
 )
@@ -116,7 +117,7 @@ func (n *Node) readCopy(ctx context.Context, request *pb.CopyRequest) (response 
 		err = errors.Join(n.store.ReadKeyPage(groupID, part.KeysAfterSequence, response),
 			n.useSalvage(ctx, func(s *logstore.Salvage) error { return s.ReadKeyPage(groupID, part.KeysAfterSequence, response) }))
 	case *pb.CopyRequest_Chunk_:
-		err = n.files.ScheduleRead(ctx, sidestore.PriorityBackground, sidestore.ChunkBytes, func() (err error) {
+		err = n.files.ScheduleRead(ctx, scheduler.ClassCatchUp, sidestore.ChunkBytes, func() (err error) {
 			name := sidestore.FileName{GroupID: groupID, Index: part.Chunk.GetIndex(), Term: part.Chunk.GetTerm()}
 			response.Chunk, err = n.readUncheckedChunk(name, int64(part.Chunk.GetChunkIndex()))
 			return err

@@ -10,6 +10,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/memory"
+	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/storage/sidestore"
 )
 
@@ -74,7 +75,7 @@ func (d *download) emitChunks(ctx context.Context, pool *sidestore.ChunkPool, co
 	}
 	startTime, emitDuration := time.Now(), time.Duration(0)
 	first, end := int(d.positionBytes/sidestore.ChunkBytes), sidestore.CountChunks(int64(d.payload.Manifest().SizeBytes))
-	return d.payload.ReadChunks(ctx, pool, first, end, sidestore.PriorityImport, func(index int, chunk *sidestore.Chunk) error {
+	return d.payload.ReadChunks(ctx, pool, first, end, scheduler.ClassRead, func(index int, chunk *sidestore.Chunk) error {
 		emitTime := time.Now()
 		for data := range slices.Chunk(chunk.Bytes()[d.positionBytes%sidestore.ChunkBytes:], messageBytes) {
 			if err := d.emit(data); err != nil {

@@ -8,8 +8,8 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
+	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/storage/logstore"
-	"github.com/milvale/sidelog/internal/storage/sidestore"
 )
 
 // This file supplies intact entries to a peer whose own are damaged (I13).
@@ -56,7 +56,7 @@ func (s *entrySource) answerQuery(ctx context.Context, query *pb.EntryQuery) (co
 	}
 	copies = &pb.EntryCopies{GroupId: query.GroupId}
 	for first <= last && s.costBytes < entryResponseBytes {
-		err := s.files.ScheduleRead(ctx, sidestore.PriorityUrgent, int64(min((last-first+1)*minEntryCostBytes, entryResponseBytes)), func() error {
+		err := s.files.ScheduleRead(ctx, scheduler.ClassQuorum, int64(min((last-first+1)*minEntryCostBytes, entryResponseBytes)), func() error {
 			return s.readStore(func() error {
 				return s.store.VisitEntries(query.GroupId, first, last, func(entry *logstore.Entry) bool {
 					copies.Entries = append(copies.Entries, &pb.EntryCopy{Index: entry.Index, Encoded: entry.Encode()})

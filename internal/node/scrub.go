@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/storage/logstore"
 	"github.com/milvale/sidelog/internal/storage/sidestore"
 	"github.com/milvale/sidelog/internal/wakeup"
@@ -106,7 +107,7 @@ func (n *Node) findDamage(groupID uint64, suspects []*pb.EntryRange) (damaged []
 	step := logstore.ScrubResult{NextIndex: 1}
 	for _, suspect := range suspects {
 		for err == nil && step.NextIndex != 0 && (step.NextIndex <= suspect.Last || len(step.Damaged) > 0) {
-			err = n.files.ScheduleRead(n.ctx, sidestore.PriorityBackground, damageSearchBytes, func() (err error) {
+			err = n.files.ScheduleRead(n.ctx, scheduler.ClassCatchUp, damageSearchBytes, func() (err error) {
 				step, err = n.store.ScrubEntries(groupID, max(step.NextIndex, suspect.First), damageSearchBytes)
 				return err
 			})

@@ -73,17 +73,6 @@ func getFetchClass(isUrgent bool) scheduler.Class {
 	return scheduler.ClassCatchUp
 }
 
-func getDiskPriority(class scheduler.Class) sidestore.Priority {
-	switch class {
-	case scheduler.ClassQuorum:
-		return sidestore.PriorityUrgent
-	case scheduler.ClassCatchUp:
-		return sidestore.PriorityBackground
-	default:
-		return sidestore.PriorityImport
-	}
-}
-
 // admitFetch waits for a fetch's turn. Groups share a queue equally.
 func (q *queues) admitFetch(ctx context.Context, request fetchRequest) (*scheduler.Permit, error) {
 	queue := q.catchUpFetches

@@ -107,7 +107,7 @@ func (t *claimTable) joinClaim(ctx context.Context, key payloadKey, class schedu
 		if file := current.file.Load(); file != nil {
 			chunkCount, isBusy = file.chunkCount.Load(), len(file.pendingWrites) > 0 || file.isReceiving.Load()
 			if class == scheduler.ClassQuorum {
-				file.setClass(class)
+				file.writer.SetClass(class)
 			}
 		}
 		if current.isUpload && chunkCount == lastChunkCount && !isBusy {

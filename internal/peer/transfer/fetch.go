@@ -139,7 +139,7 @@ func (s *Service) downloadFrom(ctx context.Context, store uint64, request fetchR
 	fetchCount := &s.followers.get(store).fetchCount
 	fetchCount.Add(1)
 	defer fetchCount.Add(-1)
-	firstIndex, class := int(file.chunkCount.Load()), file.getClass()
+	firstIndex, class := int(file.chunkCount.Load()), file.writer.GetClass()
 	conn, _, err := s.openStream(ctx, store, timeout, &pb.BulkMessage{
 		Kind:       pb.BulkMessage_KIND_FETCH,
 		GroupId:    request.groupID,
@@ -152,7 +152,7 @@ func (s *Service) downloadFrom(ctx context.Context, store uint64, request fetchR
 	}
 	defer func() { conn.end(err == nil) }()
 	for range request.manifest.ChunkChecksums[firstIndex:] {
-		if file.getClass() != class {
+		if file.writer.GetClass() != class {
 			return errBecameUrgent
 		}
 		if err := s.downloadChunk(ctx, conn, request.manifest, file, timeout); err != nil {

@@ -71,7 +71,7 @@ func TestDownloadRejectsAChunkThatDiffersFromTheManifest(t *testing.T) {
 		conn, _, err := c.nodes[3].openStream(t.Context(), 1, peerTimeout, request, pb.BulkMessage_KIND_ACCEPT)
 		require.NoError(t, err)
 		defer conn.end(false)
-		err = c.nodes[3].downloadChunk(t.Context(), conn, manifest, &stagedFile{}, peerTimeout)
+		err = c.nodes[3].downloadChunk(t.Context(), conn, manifest, &stagedFile{writer: &sidestore.Writer{}}, peerTimeout)
 		require.ErrorIs(t, err, sidestore.ErrMismatch)
 	})
 }

@@ -19,8 +19,6 @@ type stagedFile struct {
 	chunkCount    atomic.Int64
 	// isReceiving is set from the announcement of a chunk until it is queued for the disk.
 	isReceiving atomic.Bool
-	// class is a scheduler.Class. It rises if a quorum begins to wait for the payload.
-	class atomic.Uint32
 }
 
 // createFile reserves space for the payload of owner, whose release discards the file if it is unfinished.
@@ -29,23 +27,15 @@ func (s *Service) createFile(owner *claim, sizeBytes int64, class scheduler.Clas
 		GroupID:         owner.key.groupID,
 		UploadID:        []byte(owner.key.uploadID),
 		SizeBytes:       sizeBytes,
-		Priority:        getDiskPriority(class),
+		Class:           class,
 		IsPacedByClient: owner.isUpload,
 	})
 	if err != nil {
 		return nil, err
 	}
 	file := &stagedFile{service: s, writer: writer, pendingWrites: make(chan struct{}, windowChunks)}
-	file.setClass(class)
 	owner.file.Store(file)
 	return file, nil
-}
-
-func (f *stagedFile) getClass() scheduler.Class { return scheduler.Class(f.class.Load()) }
-
-func (f *stagedFile) setClass(class scheduler.Class) {
-	f.class.Store(uint32(class))
-	f.writer.SetPriority(getDiskPriority(class))
 }
 
 // writeChunk queues the next chunk once the window has room. The caller keeps its reference.

@@ -235,7 +235,7 @@ func (n *testNode) requirePayload(t *testing.T, manifest *pb.Manifest, expected 
 	require.NotNil(t, payload)
 	defer payload.Unpin()
 	var actual []byte
-	require.NoError(t, payload.ReadChunks(t.Context(), n.readPool, 0, len(manifest.ChunkChecksums), sidestore.PriorityImport,
+	require.NoError(t, payload.ReadChunks(t.Context(), n.readPool, 0, len(manifest.ChunkChecksums), scheduler.ClassRead,
 		func(_ int, chunk *sidestore.Chunk) error {
 			actual = append(actual, chunk.Bytes()...)
 			return nil

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/storage/sidestore"
 )
 
@@ -72,7 +73,7 @@ func writeThreeCopies(ctx context.Context, c *testCluster, request StageRequest,
 	var copies errgroup.Group
 	for _, n := range c.nodes[1:] {
 		copies.Go(func() error {
-			writer, err := n.files.Stage(sidestore.StageRequest{GroupID: request.GroupID, UploadID: request.UploadID, SizeBytes: request.SizeBytes})
+			writer, err := n.files.Stage(sidestore.StageRequest{GroupID: request.GroupID, UploadID: request.UploadID, SizeBytes: request.SizeBytes, Class: scheduler.ClassImport})
 			if err != nil {
 				return err
 			}

@@ -136,8 +136,11 @@ func (s *Service) sendPayload(ctx context.Context, store uint64, conn net.Conn, 
 	} else if s.checkSpeed(store) != nil {
 		pool = s.slowPeerReadPool
 	}
+	if class == scheduler.ClassImport || class == scheduler.ClassAppend {
+		class = scheduler.ClassRead // A resend must outrun the imports on the disk.
+	}
 	payload.MarkRevocable()
-	return payload.ReadChunks(ctx, pool, firstIndex, len(payload.Manifest().ChunkChecksums), getDiskPriority(class),
+	return payload.ReadChunks(ctx, pool, firstIndex, len(payload.Manifest().ChunkChecksums), class,
 		func(_ int, chunk *sidestore.Chunk) error { return sendChunk(conn, chunk) })
 }
 
@@ -153,7 +156,7 @@ func (s *Service) storeChunk(ctx context.Context, conn net.Conn, header *pb.Bulk
 	defer cancel()
 	file.isReceiving.Store(true)
 	defer file.isReceiving.Store(false)
-	permit, err := s.queues.receivedChunks.Acquire(ctx, scheduler.Request{Class: file.getClass(), CostBytes: header.SizeBytes})
+	permit, err := s.queues.receivedChunks.Acquire(ctx, scheduler.Request{Class: file.writer.GetClass(), CostBytes: header.SizeBytes})
 	if err != nil {
 		return localError{err}
 	}
@@ -162,7 +165,7 @@ func (s *Service) storeChunk(ctx context.Context, conn net.Conn, header *pb.Bulk
 			permit.Release()
 		}
 	}()
-	transport.SetClass(conn, file.getClass())
+	transport.SetClass(conn, file.writer.GetClass())
 	chunk, err := s.receiveChunk(ctx, conn, header)
 	if err != nil {
 		return err

@@ -64,3 +64,9 @@ func (v *Volume) GetQueue() *scheduler.Queue { return v.queue }
 
 // GetAccount returns the space accounting.
 func (v *Volume) GetAccount() *Account { return v.space }
+
+// ScheduleRead runs read, which reads about sizeBytes of the main store, under a permit
+// of the queue. read must not wait for the network or for other scheduled I/O.
+func (v *Volume) ScheduleRead(ctx context.Context, class scheduler.Class, sizeBytes int64, read func() error) error {
+	return v.queue.Run(ctx, scheduler.Request{Class: class, CostBytes: RoundUpToBlock(sizeBytes)}, read)
+}

@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/storage/sidestore"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
@@ -141,7 +142,7 @@ func (n *testNode) stagePayload(groupID uint64, label string) (*sidestore.Payloa
 		return payload, nil
 	}
 	data := makePayload(label)
-	writer, err := n.files.Stage(sidestore.StageRequest{GroupID: groupID, UploadID: makeUploadID(label), SizeBytes: int64(len(data))})
+	writer, err := n.files.Stage(sidestore.StageRequest{GroupID: groupID, UploadID: makeUploadID(label), SizeBytes: int64(len(data)), Class: scheduler.ClassImport})
 	require.NoError(n.t, err)
 	for part := range slices.Chunk(data, sidestore.ChunkBytes) {
 		chunk, err := n.pool.Get(n.t.Context(), len(part))

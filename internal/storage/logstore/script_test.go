@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/storage/sidestore"
 )
 
@@ -95,7 +96,7 @@ func (n *testNode) runCommand(line string) {
 		n.pins = append(n.pins, clone)
 	case "upload":
 		var err error
-		n.upload, err = n.files.Stage(sidestore.StageRequest{GroupID: c.groupID, UploadID: makeUploadID("running"), SizeBytes: 1})
+		n.upload, err = n.files.Stage(sidestore.StageRequest{GroupID: c.groupID, UploadID: makeUploadID("running"), SizeBytes: 1, Class: scheduler.ClassImport})
 		require.NoError(n.t, err)
 	case "unpin":
 		for _, pin := range n.pins {

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
@@ -81,7 +82,7 @@ func writeData(writer *Writer, data []byte) error {
 }
 
 func stageData(store *Store, uploadID string, data []byte) (*Payload, error) {
-	writer, err := store.Stage(StageRequest{GroupID: testGroupID, UploadID: []byte(uploadID), SizeBytes: int64(len(data))})
+	writer, err := store.Stage(StageRequest{GroupID: testGroupID, UploadID: []byte(uploadID), SizeBytes: int64(len(data)), Class: scheduler.ClassImport})
 	if err != nil {
 		return nil, err
 	}
@@ -94,7 +95,7 @@ func stageData(store *Store, uploadID string, data []byte) (*Payload, error) {
 func readPayload(payload *Payload) ([]byte, error) {
 	data := []byte{}
 	chunkCount := len(payload.Manifest().ChunkChecksums)
-	err := payload.ReadChunks(context.Background(), NewChunkPool(2*ChunkBytes), 0, chunkCount, PriorityImport, func(_ int, chunk *Chunk) error {
+	err := payload.ReadChunks(context.Background(), NewChunkPool(2*ChunkBytes), 0, chunkCount, scheduler.ClassRead, func(_ int, chunk *Chunk) error {
 		data = append(data, chunk.Bytes()...)
 		return nil
 	})
@@ -177,7 +178,7 @@ func (f *fixture) writeFile(name string, offset int64, data []byte) {
 
 func (f *fixture) stageCopy(manifest *pb.Manifest, data []byte) (*Payload, error) {
 	writer, err := f.Stage(StageRequest{
-		GroupID: testGroupID, UploadID: manifest.UploadId, SizeBytes: int64(len(data)), Priority: PriorityBackground,
+		GroupID: testGroupID, UploadID: manifest.UploadId, SizeBytes: int64(len(data)), Class: scheduler.ClassCatchUp,
 	})
 	if err != nil {
 		return nil, err

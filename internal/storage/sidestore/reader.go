@@ -24,7 +24,7 @@ var errUnpinned = errors.New("the payload is not pinned")
 // sealed and checked against the manifest. A missing, short or corrupt file is marked
 // damaged, and the error is ErrDamaged. A chunk is valid during emit, unless emit
 // retains it. No scheduler permit waits for emit. It is safe for concurrent use.
-func (p *Payload) ReadChunks(ctx context.Context, pool *ChunkPool, firstIndex, endIndex int, priority Priority,
+func (p *Payload) ReadChunks(ctx context.Context, pool *ChunkPool, firstIndex, endIndex int, class scheduler.Class,
 	emit func(index int, chunk *Chunk) error,
 ) error {
 	s := p.store
@@ -39,7 +39,7 @@ func (p *Payload) ReadChunks(ctx context.Context, pool *ChunkPool, firstIndex, e
 		}
 		return errUnpinned
 	}
-	source := chunkSource{payload: s.pinLocked(p.state), pool: pool, class: priority.getClass(scheduler.ClassRead)}
+	source := chunkSource{payload: s.pinLocked(p.state), pool: pool, class: class}
 	if p.isRevocable {
 		source.revocablePin = p
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
@@ -110,7 +111,7 @@ func TestCorruptPayloadIsRepairedUnderItsReaders(t *testing.T) {
 
 		// This read opens the corrupt file before the repair and fails after it.
 		var repaired *Payload
-		err = reader.ReadChunks(t.Context(), NewChunkPool(ChunkBytes), 0, 2, PriorityImport, func(int, *Chunk) (err error) {
+		err = reader.ReadChunks(t.Context(), NewChunkPool(ChunkBytes), 0, 2, scheduler.ClassRead, func(int, *Chunk) (err error) {
 			repaired, err = f.stageCopy(reader.Manifest(), data)
 			return err
 		})

@@ -40,7 +40,7 @@ func (w *Writer) growReservationLocked(requiredBytes int64) (err error) {
 		targets = []int64{min(disk.RoundUpToBlock(w.request.SizeBytes), w.pauseOffset+reservationFactor*(requiredBytes-w.pauseOffset))}
 	}
 	for _, targetBytes := range targets {
-		if err = w.store.space.Reserve(targetBytes-w.reservedBytes, w.getPriority() != PriorityImport); err == nil {
+		if err = w.store.space.Reserve(targetBytes-w.reservedBytes, w.mayUseReserve()); err == nil {
 			w.reservedBytes = targetBytes
 			return nil
 		}

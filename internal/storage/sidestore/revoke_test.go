@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/internal/scheduler"
 )
 
 // startStalledRead starts a read whose consumer blocks until finish is called.
@@ -12,7 +14,7 @@ func (f *fixture) startStalledRead(payload *Payload) (finish func() error) {
 	resumed, result := make(chan struct{}), make(chan error, 1)
 	payload.MarkRevocable()
 	go func() {
-		result <- payload.ReadChunks(f.t.Context(), NewChunkPool(ChunkBytes), 0, len(payload.Manifest().ChunkChecksums), PriorityImport, func(int, *Chunk) error {
+		result <- payload.ReadChunks(f.t.Context(), NewChunkPool(ChunkBytes), 0, len(payload.Manifest().ChunkChecksums), scheduler.ClassRead, func(int, *Chunk) error {
 			select {
 			case <-resumed:
 			case <-f.t.Context().Done():

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
@@ -28,8 +29,8 @@ func TestLevelsFollowTheCap(t *testing.T) {
 		} {
 			f.SetMainStoreBytes(step.mainStoreMiB * mebibyte)
 			require.Equal(t, step.level, f.GetSpaceLevel().String())
-			for priority, admits := range map[Priority]bool{PriorityImport: step.admitsImport, PriorityBackground: step.admitsFetch} {
-				writer, err := f.Stage(StageRequest{SizeBytes: mebibyte, Priority: priority})
+			for class, admits := range map[scheduler.Class]bool{scheduler.ClassImport: step.admitsImport, scheduler.ClassCatchUp: step.admitsFetch} {
+				writer, err := f.Stage(StageRequest{SizeBytes: mebibyte, Class: class})
 				if !admits {
 					require.ErrorIs(t, err, disk.ErrNoSpace)
 					continue
@@ -46,7 +47,7 @@ func TestReservationsPrecedeTheFirstByte(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, vfs.NewMem(), 64*mebibyte)
 		large := f.startUpload("large", 44*mebibyte)
-		_, err := f.Stage(StageRequest{SizeBytes: 5 * mebibyte})
+		_, err := f.Stage(StageRequest{SizeBytes: 5 * mebibyte, Class: scheduler.ClassImport})
 		require.ErrorIs(t, err, disk.ErrNoSpace)
 
 		growing := f.startUpload("growing", UnknownSize)

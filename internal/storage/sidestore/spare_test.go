@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
@@ -21,7 +22,7 @@ func newSpareFixture(t *testing.T, fs vfs.FS, directory string) (*fixture, *Writ
 	if f.space.GetImportHeadroomBytes() < 2*minSpareHeadroomBytes {
 		t.Skip("the temporary directory has too little free space for spares")
 	}
-	running, err := f.Stage(StageRequest{GroupID: testGroupID, UploadID: []byte("running"), SizeBytes: 1})
+	running, err := f.Stage(StageRequest{GroupID: testGroupID, UploadID: []byte("running"), SizeBytes: 1, Class: scheduler.ClassImport})
 	require.NoError(t, err)
 	return f, running
 }
@@ -123,7 +124,7 @@ func TestPowerLossAfterReuseKeepsReferencedFiles(t *testing.T) {
 
 func TestFailedReuseLeavesNoStagedFile(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		running, err := f.Stage(StageRequest{GroupID: testGroupID, UploadID: []byte("running"), SizeBytes: 1})
+		running, err := f.Stage(StageRequest{GroupID: testGroupID, UploadID: []byte("running"), SizeBytes: 1, Class: scheduler.ClassImport})
 		require.NoError(t, err)
 		f.importPayload(makeName(1, 1), generateData(1, 100*disk.BlockBytes))
 		f.Release([]FileName{makeName(1, 1)})
@@ -144,7 +145,7 @@ func TestReleasedFileIsGoneWithinTenSecondsOnABusyDisk(t *testing.T) {
 		// This upload keeps running, and holds every slot of the scheduler.
 		f.setRules(faultfs.Rule{Operations: []faultfs.Operation{faultfs.OperationWrite}, Stall: true})
 		defer f.setRules()
-		running, err := f.Stage(StageRequest{GroupID: testGroupID, UploadID: []byte("running"), SizeBytes: UnknownSize})
+		running, err := f.Stage(StageRequest{GroupID: testGroupID, UploadID: []byte("running"), SizeBytes: UnknownSize, Class: scheduler.ClassImport})
 		require.NoError(t, err)
 		go func() { _ = writeData(running, make([]byte, 4*ChunkBytes)) }()
 		synctest.Wait()

@@ -142,11 +142,8 @@ func (f *stagedFile) startWrite(write chunkWrite, reservedBytes int64) error {
 }
 
 func (f *stagedFile) acquirePermit(sizeBytes int64) (*scheduler.Permit, error) {
-	w, class := f.writer, scheduler.ClassImport
-	if w.request.SizeBytes != UnknownSize && w.request.SizeBytes <= ChunkBytes {
-		class = scheduler.ClassAppend
-	}
-	return w.store.GetQueue().Acquire(w.ctx, scheduler.Request{Class: w.getPriority().getClass(class), GroupID: w.key.groupID, CostBytes: disk.RoundUpToBlock(sizeBytes)})
+	w := f.writer
+	return w.store.GetQueue().Acquire(w.ctx, scheduler.Request{Class: w.GetClass(), GroupID: w.key.groupID, CostBytes: disk.RoundUpToBlock(sizeBytes)})
 }
 
 // createFile does nothing if the file exists. The kernel serializes creates and

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
@@ -85,7 +86,7 @@ func (s *Store) stageProbe(ctx context.Context) error {
 	chunk.Seal(disk.BlockBytes)
 	// No group has ID 0.
 	manifest := ComputeManifest([]byte("probe"), chunk.Bytes())
-	writer, err := s.Stage(StageRequest{UploadID: manifest.UploadId, SizeBytes: disk.BlockBytes, Priority: PriorityUrgent})
+	writer, err := s.Stage(StageRequest{UploadID: manifest.UploadId, SizeBytes: disk.BlockBytes, Class: scheduler.ClassQuorum})
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
@@ -31,19 +32,20 @@ type StageRequest struct {
 	UploadID []byte
 	// SizeBytes is the exact size, or UnknownSize.
 	SizeBytes int64
-	Priority  Priority
+	// Class schedules the writes. ClassQuorum and ClassCatchUp may use the catch-up space reserve.
+	Class scheduler.Class
 	// IsPacedByClient says that the chunks may arrive at any rate, so space is reserved as they do.
 	IsPacedByClient bool
 }
 
 // Writer stages one payload. One goroutine at a time calls WriteChunk and then
-// Finish; any goroutine may call Abort and SetPriority.
+// Finish; any goroutine may call Abort and SetClass.
 type Writer struct {
 	store     *Store
 	key       uploadKey
 	request   StageRequest
 	startTime time.Time
-	priority  atomic.Uint32
+	class     atomic.Uint32
 
 	// ctx ends with the upload; its cause is the first error.
 	ctx    context.Context
@@ -93,7 +95,7 @@ func (s *Store) Stage(request StageRequest) (*Writer, error) {
 		signal:        make(chan struct{}, 1),
 		reservedBytes: s.computeInitialReservation(request),
 	}
-	w.SetPriority(request.Priority)
+	w.SetClass(request.Class)
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -103,7 +105,7 @@ func (s *Store) Stage(request StageRequest) (*Writer, error) {
 	if s.writers[w.key] != nil {
 		return nil, fmt.Errorf("stage upload %x of group %d: %w", request.UploadID, request.GroupID, ErrInProgress)
 	}
-	if err := s.space.Reserve(w.reservedBytes, request.Priority != PriorityImport); err != nil {
+	if err := s.space.Reserve(w.reservedBytes, w.mayUseReserve()); err != nil {
 		s.dropAllSparesLocked()
 		return nil, err
 	}
@@ -114,10 +116,16 @@ func (s *Store) Stage(request StageRequest) (*Writer, error) {
 	return w, nil
 }
 
-// SetPriority changes the priority of the I/O that is not queued in the scheduler yet.
-func (w *Writer) SetPriority(priority Priority) { w.priority.Store(uint32(priority)) }
+// SetClass changes the class of the I/O that is not queued in the scheduler yet.
+func (w *Writer) SetClass(class scheduler.Class) { w.class.Store(uint32(class)) }
 
-func (w *Writer) getPriority() Priority { return Priority(w.priority.Load()) }
+// GetClass returns the current class.
+func (w *Writer) GetClass() scheduler.Class { return scheduler.Class(w.class.Load()) }
+
+func (w *Writer) mayUseReserve() bool {
+	class := w.GetClass()
+	return class == scheduler.ClassQuorum || class == scheduler.ClassCatchUp
+}
 
 // WriteChunk queues the next chunk, which must be sealed, and takes its own
 // reference to it. It never waits: the chunk's pool bounds the queue (I8).

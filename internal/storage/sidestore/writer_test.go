@@ -26,7 +26,7 @@ func makeRule(operation faultfs.Operation, rule faultfs.Rule) faultfs.Rule {
 
 func (f *fixture) startUpload(uploadID string, sizeBytes int64) *Writer {
 	f.t.Helper()
-	writer, err := f.Stage(StageRequest{GroupID: testGroupID, UploadID: []byte(uploadID), SizeBytes: sizeBytes})
+	writer, err := f.Stage(StageRequest{GroupID: testGroupID, UploadID: []byte(uploadID), SizeBytes: sizeBytes, Class: scheduler.ClassImport})
 	require.NoError(f.t, err)
 	return writer
 }
@@ -41,7 +41,7 @@ func TestFileContainsExactlyThePayload(t *testing.T) {
 				index++
 				t.Run(fmt.Sprintf("%s/size=%d/declared=%d", fsName, sizeBytes, declaredBytes), func(t *testing.T) {
 					name, data := makeName(index, 1), generateData(byte(index), sizeBytes)
-					writer, err := store.Stage(StageRequest{GroupID: testGroupID, UploadID: []byte(name.String()), SizeBytes: declaredBytes})
+					writer, err := store.Stage(StageRequest{GroupID: testGroupID, UploadID: []byte(name.String()), SizeBytes: declaredBytes, Class: scheduler.ClassImport})
 					require.NoError(t, err)
 					require.NoError(t, writeData(writer, data))
 					payload, err := writer.Finish(ComputeManifest([]byte(name.String()), data))
@@ -75,7 +75,7 @@ func TestWriterRejectsWrongLengths(t *testing.T) {
 		require.NoError(t, writeData(partial, generateData(1, 9)))
 		require.ErrorIs(t, writeData(partial, generateData(1, 9)), ErrMismatch)
 
-		_, err = f.Stage(StageRequest{SizeBytes: -2})
+		_, err = f.Stage(StageRequest{SizeBytes: -2, Class: scheduler.ClassImport})
 		require.ErrorContains(t, err, "invalid size -2")
 		f.requireEmpty()
 	})

@@ -8,8 +8,8 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
+	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/storage/logstore"
-	"github.com/milvale/sidelog/internal/storage/sidestore"
 )
 
 const (
@@ -217,7 +217,7 @@ func (a *attempt) send(n *node, done func(*api.Error)) {
 // The followers hold no pin, so their copies expire after the grace period.
 func (a *attempt) upload(n *node, descriptor *pb.Descriptor, finish func(*replica.Append, *api.Error)) {
 	c, uploadID := n.c, makeUploadID(a.operation.id)
-	payload, err := n.stagePayload(a.g.id, uploadID, makePayload(uploadID), nil, sidestore.PriorityImport)
+	payload, err := n.stagePayload(a.g.id, uploadID, makePayload(uploadID), nil, scheduler.ClassImport)
 	if err != nil {
 		finish(nil, api.Refusedf(api.Code_CODE_UNAVAILABLE, "stage on store %d: %v", n.id, err))
 		return

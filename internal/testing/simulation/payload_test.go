@@ -11,6 +11,7 @@ import (
 
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
+	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/storage/sidestore"
 )
 
@@ -31,8 +32,8 @@ func makePayload(uploadID []byte) []byte {
 }
 
 // stagePayload writes and syncs data. manifest is nil on the node that first receives the upload.
-func (n *node) stagePayload(groupID uint64, uploadID, data []byte, manifest *pb.Manifest, priority sidestore.Priority) (*sidestore.Payload, error) {
-	writer, err := n.files.Stage(sidestore.StageRequest{GroupID: groupID, UploadID: uploadID, SizeBytes: int64(len(data)), Priority: priority})
+func (n *node) stagePayload(groupID uint64, uploadID, data []byte, manifest *pb.Manifest, class scheduler.Class) (*sidestore.Payload, error) {
+	writer, err := n.files.Stage(sidestore.StageRequest{GroupID: groupID, UploadID: uploadID, SizeBytes: int64(len(data)), Class: class})
 	if err != nil {
 		return nil, err
 	}
@@ -62,7 +63,7 @@ func (n *node) readPayload(groupID uint64, manifest *pb.Manifest) []byte {
 	}
 	defer payload.Unpin()
 	var data []byte
-	err := payload.ReadChunks(context.Background(), n.c.chunks, 0, 1, sidestore.PriorityBackground, func(_ int, chunk *sidestore.Chunk) error {
+	err := payload.ReadChunks(context.Background(), n.c.chunks, 0, 1, scheduler.ClassCatchUp, func(_ int, chunk *sidestore.Chunk) error {
 		data = bytes.Clone(chunk.Bytes())
 		return nil
 	})
@@ -79,7 +80,7 @@ func (n *node) copyPayload(groupID uint64, manifest *pb.Manifest, sources []uint
 	for _, storeID := range sources {
 		if source := n.c.getNode(storeID); source != n && n.c.areConnected(n, source) {
 			if data := source.readPayload(groupID, manifest); data != nil {
-				payload, err := n.stagePayload(groupID, manifest.UploadId, data, manifest, sidestore.PriorityBackground)
+				payload, err := n.stagePayload(groupID, manifest.UploadId, data, manifest, scheduler.ClassCatchUp)
 				if err == nil {
 					payload.Unpin()
 				}
