@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/milvale/sidelog/internal/localfile"
 	"github.com/milvale/sidelog/internal/storage/logstore"
-	"github.com/milvale/sidelog/internal/storage/sidestore"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
@@ -26,7 +26,7 @@ func TestAlteredWALWithoutAnyFrameLeavesNoShorterLog(t *testing.T) {
 		}
 		time.Sleep(sweepTime)
 		require.NoError(t, n.store.CompactSegments(t.Context()))
-		require.NoError(t, sidestore.SyncDirectory(n.faults, n.options.Directory+"/db"))
+		require.NoError(t, localfile.SyncDirectoryFS(n.faults, n.options.Directory+"/db"))
 		n.crashNode()
 		require.NoError(t, faultfs.FlipBitInMarker(n.baseFS, n.options.Directory+"/db", bootID))
 		n.start()

@@ -22,6 +22,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/milvale/sidelog/internal/localfile"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/storage/logstore"
 	"github.com/milvale/sidelog/internal/storage/sidestore"
@@ -208,7 +209,7 @@ func (d *Directory) prepareStore() error {
 		formerIDs = slices.Compact(formerIDs)
 	}
 	// What remains of the main store is an interrupted creation, which acknowledged nothing.
-	if err := errors.Join(d.fs.RemoveAll(d.Join(logstore.DirectoryName)), d.removeMarkers(""), sidestore.SyncDirectory(d.fs, d.path)); err != nil {
+	if err := errors.Join(d.fs.RemoveAll(d.Join(logstore.DirectoryName)), d.removeMarkers(""), localfile.SyncDirectoryFS(d.fs, d.path)); err != nil {
 		return err
 	}
 	return d.UpdateRecord(func(r *Record) {
@@ -241,7 +242,7 @@ func (d *Directory) BindMainStore(store *logstore.Store) (isNewCopy bool, err er
 	} else {
 		write := &logstore.Write{}
 		write.SetValue(storeIDValueName, storeID)
-		if err := errors.Join(store.Commit(write), sidestore.SyncDirectory(d.fs, d.path)); err != nil {
+		if err := errors.Join(store.Commit(write), localfile.SyncDirectoryFS(d.fs, d.path)); err != nil {
 			return false, err
 		}
 	}

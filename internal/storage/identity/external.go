@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/milvale/sidelog/internal/localfile"
 	"github.com/milvale/sidelog/internal/storage/logstore"
 	"github.com/milvale/sidelog/internal/storage/sidestore"
 )
@@ -77,7 +78,7 @@ func (e *externalStamp) saveName(name markerName) error {
 		for _, formerName := range formerNames {
 			err = errors.Join(err, os.Remove(filepath.Join(e.directory, formerName)))
 		}
-		err = errors.Join(err, os.WriteFile(path, nil, 0o600), sidestore.SyncDirectory(vfs.Default, e.directory))
+		err = errors.Join(err, os.WriteFile(path, nil, 0o600), localfile.SyncDirectoryFS(vfs.Default, e.directory))
 	}
 	if err != nil {
 		return fmt.Errorf("save stamp in %s: %w", e.directory, err)

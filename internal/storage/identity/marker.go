@@ -26,9 +26,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
+	"github.com/milvale/sidelog/internal/localfile"
 	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/storage/logstore"
-	"github.com/milvale/sidelog/internal/storage/sidestore"
 )
 
 const (
@@ -169,10 +169,10 @@ func (d *Directory) createMarker(store *logstore.Store) error {
 		return d.fs.Rename(d.Join(temporaryName), d.Join(name.String()))
 	})
 	if err == nil {
-		err = sidestore.SyncDirectory(d.fs, d.path)
+		err = localfile.SyncDirectoryFS(d.fs, d.path)
 	}
 	if err == nil {
-		err = errors.Join(d.removeMarkers(name.String()), sidestore.SyncDirectory(d.fs, d.path))
+		err = errors.Join(d.removeMarkers(name.String()), localfile.SyncDirectoryFS(d.fs, d.path))
 	}
 	if err != nil {
 		return fmt.Errorf("create marker file: %w", err)
@@ -212,8 +212,8 @@ func (d *Directory) SaveStamp(stamp logstore.Stamp) (err error) {
 func (d *Directory) renameIdleMarker() {
 	if d.marker.isIdle.Load() && d.marker.isIdle.Swap(false) {
 		defer d.marker.lock()()
-		_ = d.renameMarkerLocked(d.marker.name)   // SaveStamp reports a lasting failure, and Check a missing marker.
-		_ = sidestore.SyncDirectory(d.fs, d.path) // After a failure the marker is still authentic.
+		_ = d.renameMarkerLocked(d.marker.name)     // SaveStamp reports a lasting failure, and Check a missing marker.
+		_ = localfile.SyncDirectoryFS(d.fs, d.path) // After a failure the marker is still authentic.
 	}
 }
 

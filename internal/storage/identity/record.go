@@ -6,8 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/milvale/sidelog/internal/localfile"
 	"github.com/milvale/sidelog/internal/storage/disk"
-	"github.com/milvale/sidelog/internal/storage/sidestore"
 )
 
 // RecordFileName is the file that holds the Record.
@@ -91,5 +91,5 @@ func (d *Directory) writeRecordFile(data []byte) error {
 	if err := d.fs.Rename(temporaryPath, d.Join(RecordFileName)); err != nil {
 		return err
 	}
-	return sidestore.SyncDirectory(d.fs, d.path)
+	return localfile.SyncDirectoryFS(d.fs, d.path)
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/milvale/sidelog/internal/localfile"
 	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/storage/sidestore"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
@@ -95,7 +96,7 @@ func (l *testLog) open() (err error) {
 		FS: l.fs, ReadOnly: l.config.ReadOnly, MemTableSize: 1 << 20, Logger: silentLogger{pebble.DefaultLogger},
 	})
 	require.NoError(l.t, err)
-	require.NoError(l.t, sidestore.SyncDirectory(l.fs, testDirectory))
+	require.NoError(l.t, localfile.SyncDirectoryFS(l.fs, testDirectory))
 	if l.Log, err = Open(l.config); err != nil {
 		require.NoError(l.t, l.config.DB.Close())
 		return err

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/milvale/sidelog/internal/storage/sidestore"
+	"github.com/milvale/sidelog/internal/localfile"
 )
 
 // findWAL returns the path and the size of Pebble's first WAL.
@@ -45,7 +45,7 @@ func TestSurvivorsOfLostFramesAreNotFreed(t *testing.T) {
 	l.commitFrames(3)
 	l.compact()
 	survivors := l.listSegmentPaths()
-	require.NoError(t, sidestore.SyncDirectory(l.fs, testDirectory))
+	require.NoError(t, localfile.SyncDirectoryFS(l.fs, testDirectory))
 	image := l.loadCrashImage(1)
 	image.flipBit(path, activatedBytes+16)
 	image.space.Store(&Space{IsShort: true})

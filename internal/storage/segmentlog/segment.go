@@ -10,8 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/milvale/sidelog/internal/localfile"
 	"github.com/milvale/sidelog/internal/storage/disk"
-	"github.com/milvale/sidelog/internal/storage/sidestore"
 )
 
 const (
@@ -106,7 +106,7 @@ func (l *Log) createSegment(hasSurvivors bool) (_ *segmentWriter, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("create segment: %w", err)
 	}
-	if err := sidestore.SyncDirectory(l.config.FS, l.config.Directory); err != nil {
+	if err := localfile.SyncDirectoryFS(l.config.FS, l.config.Directory); err != nil {
 		// A failed sync is never retried, and Pebble depends on this directory too.
 		err = fmt.Errorf("sync the name of %s: %w", s.path, errors.Join(err, w.file.Close()))
 		l.config.Fail(err)

@@ -22,20 +22,15 @@ func CreateDirectory(fileSystem vfs.FS, path string, permissions fs.FileMode) er
 	if err := fileSystem.MkdirAll(path, permissions); err != nil {
 		return err
 	}
-	return SyncDirectory(fileSystem, parent)
+	return localfile.SyncDirectoryFS(fileSystem, parent)
 }
 
 // openDirectory creates and opens path. It always syncs the parent, which an earlier process may have left unsynced.
 func openDirectory(fileSystem vfs.FS, path string) (vfs.File, error) {
-	if err := errors.Join(CreateDirectory(fileSystem, path, 0o700), SyncDirectory(fileSystem, fileSystem.PathDir(path))); err != nil {
+	if err := errors.Join(CreateDirectory(fileSystem, path, 0o700), localfile.SyncDirectoryFS(fileSystem, fileSystem.PathDir(path))); err != nil {
 		return nil, err
 	}
 	return fileSystem.OpenDir(path)
-}
-
-// SyncDirectory makes the entries of the directory at path durable.
-func SyncDirectory(fileSystem vfs.FS, path string) error {
-	return localfile.SyncDirectoryFS(fileSystem, path)
 }
 
 // directorySyncState lets concurrent callers share a sync. Syncs never overlap,

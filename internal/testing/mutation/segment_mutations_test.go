@@ -13,7 +13,7 @@ var segmentMutations = []mutation{
 	},
 	{
 		"segment-directory-sync", "storage/segmentlog/segment.go",
-		[]edit{{"sidestore.SyncDirectory(l.config.FS, l.config.Directory)", "func(any) error { return nil }(sidestore.SyncDirectory)"}},
+		[]edit{{"localfile.SyncDirectoryFS(l.config.FS, l.config.Directory)", "func(any) error { return nil }(localfile.SyncDirectoryFS)"}},
 		[]test{segmentCrashEnumeration},
 	},
 	{
