@@ -30,7 +30,8 @@ const (
 	minScrubDelay = 100 * time.Millisecond
 )
 
-// scrubPacer limits one pass to scrubBytesPerSecond.
+// scrubPacer limits one pass to scrubBytesPerSecond. ClassScrub only sets the share of a busy disk:
+// without this limit, an idle node would read its whole store at full speed in every pass.
 type scrubPacer struct {
 	ctx   context.Context
 	delay time.Duration
