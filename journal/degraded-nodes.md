@@ -92,3 +92,30 @@ Commit 684be75, the full small-write load, imports paced to 700 MiB/s, one run e
 The sent rate stayed near 700 MiB/s. There were 1,068 and 1,020 leadership transfers for about 670 groups per node; the most of one
 group was not counted. Imports of up to 18 and 10 s were unfinished at the end, and their cause was not traced. No other node was
 marked in these runs, or in four without a fault.
+
+## At 300 nodes, and false marks
+
+Commit 04b1cdb. The model now has random copysets (about 18 peers) and one upload a minute between two peers, which is what
+1,060 MiB/s means on 300 nodes. All figures are from that model.
+
+| Problem | Change | Result |
+|---|---|---|
+| A node with three faulty peers took the cluster for overloaded. With 10 slow and 5 full nodes, 4 of 450 stayed unmarked, in 30 clusters. | Reports carry the counts of the sender's other peers. They decide while under a third of the own peers are affected. | 0 of 450. A slow third of the cluster still marks none. |
+| `slow-uploads` needed 3 lags a minute at most peers, so it could not occur. That fits the node of the earlier run that was slow for payloads and kept its leaderships. | The node counts the peers whose uploads it fell behind in a row. | Marked after 8 to 40 s, median 17, in 30 clusters. |
+| On a shared disk, the node with the lowest bound was marked as `slow-uploads`. | A lag does not count while the disks of both nodes are at their bound and delay small writes. | No mark in 30 minutes. Beside idle disks, as under a quota, it is still marked. |
+| Sibling, by reading: a busy leader throttles its link and answers pings late, which is the evidence for `slow-link`. | Its ping delay while the link is idle joins the reference. | No mark. |
+
+- **Failed first:** a vote between the peers with a lag in the last minute and those with a timely upload in the last 10 s. The unequal windows marked
+  7 of 45 nodes in 2 minutes when a tenth of all uploads lagged. A streak counts only lags at peers that saw none elsewhere. In 10 minutes on 300 nodes
+  it marked none at lag shares of 2, 5 and 10%, and one node at 30%.
+- **Not changed:** uploads still leave a throttled follower out for 5 to 20 s. Waiting for it instead would let one node with a quota set the pace of a
+  saturated cluster. The price of the new rule is that such a node keeps its leaderships there.
+- The cause of the other false mark, under `flap`, was not recorded.
+
+## The third move, and the late bad seconds
+
+- **Three moves.** Only balancing by record rate had a cooldown, so balancing by count could move the same group again. The controller's simulation
+  reproduces it (seed 5 of 12). Since 580883b every balancing transfer starts the cooldown, and so do two elections in a minute.
+- **Bad seconds after a second move,** by reading. The former leader names its successor before that has won. The successor refused without a hint, and the client
+  went on to the next replica. It skipped a degraded one only for 30 s after a refusal from it, which a client with few groups may never get.
+  Since 4616e4b it stays with a named node for 100 ms.

@@ -111,3 +111,38 @@ Left, by reading: the receiver is chosen before the group, so a group that is to
 Review of d16b88b's record of 56 instead of 50 MiB in `TestImportsSucceedBesideASmallDisk`: as strict. A disk of 64 MiB has room for 48 MiB of imports and 54 of catch-up.
 At 50 MiB the node fetched the record and reported `imports-refused` a second later (3 of 3), so the awaited level was transient.
 The remaining assertions also passed in those 3 runs.
+
+## Weights by CPU capacity
+
+Commit 580883b. This replaces "Not built" above.
+
+| Signal | Verdict |
+|---|---|
+| CPU seconds per record | Not built. Hot groups batch, so their leaders look fast. |
+| Ping delay or write latency | Not built. It follows the load, so the hottest group would move for ever. |
+| The time of a fixed sort, and the steal time | Chosen. Three sorts of 1,024 integers every 2 s, on busy nodes only. 12 meters on one overloaded machine stayed within 18% of their median. |
+
+Simulation: 30 nodes, 140,000 records/s by Zipf 1.1, three nodes at half the capacity, one of which leads the hottest group.
+
+| Weight of a slow node's load | Records/s that the three lead after 20 s |
+|---|---|
+| None | 34,082 |
+| The slowdown | 7,623 |
+| Its square, as in the wait of a queue | 1,471 |
+
+Equal utilization left them 5% of the writes, which is enough to set the p99. Nodes report no change in the rates of cold groups, so the leader
+count has the same weight. Noise of 15% and a dip of 3 s move nothing. **No latency gain is measured**, and no machine with real steal time has run this.
+Slow links are not weighted: a leadership does not change a node's ingress.
+
+## 300 nodes with dead, slow and full ones
+
+The controller's simulation, with 20,000 groups.
+
+| Finding | Result |
+|---|---|
+| After 10 nodes died, some survivors had 93 to 107 peers. Two dead members of a copyset were replaced one by one, through a set that no group kept, so each group formed its own. | At most 31 since 40c26b9. |
+| A full node kept 33 to 79 of its 227 replicas until `--dead-after`, because another voter was down. Groups of three then have no majority for a payload. | That voter is replaced after 10 s (3e868cf). This needs the full node to hold the whole log. |
+| O10: the 10 hottest leaders die and return, and the controller changes. | Not reproduced: 149 records/s beside any of the five hottest groups, from 102. |
+| A sweep takes 5 ms of CPU, or 15 with faults, and a status 12 to 18 ms, under the controller's lock. While a node was dead, each of 30 `bench` clients asked every second. | All clients together now ask 5 times a second. |
+| The repair of 2,128 groups is followed by about 1,900 moves for the replica counts, because a whole copyset goes to one node. | Left. Smaller parts would need more peers. |
+| 10 dead nodes in different zones took the majority from 44 groups. | Inherent in three replicas. |
