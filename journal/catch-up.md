@@ -92,3 +92,19 @@ entries is read whole by recovery. A fourth, which withholds unapplied entries, 
 
 The truncation test then failed now and then, rightly: a heartbeat reached a follower that held the entry but had not
 acknowledged it, or got it in the same turn, and that follower read the store. It now waits for the entry in both cases.
+
+## Rebuild of a destroyed node
+
+`bench --fault destroy --retention 1h --import-rate 200` had a p99 of 106 ms before the fault. Retention in the nodes is not the cause: that
+flag only delays the client's truncations. The probable one is the virtual disk, which writes 395 MiB/s once 13 GiB of new blocks are used
+([round-figures](round-figures.md)). That load writes 600 MiB/s and passes 13 GiB just before the fault. With 100 MiB/s, 600 groups and
+under 4 GiB, the same command had a p99 of 13 ms before the fault.
+
+So `--preload` (fd231f7) stores the data first, the load keeps reusing its blocks, and emulated links define the spare bandwidth.
+One run on six nodes with 1,000 Mbit/s, at a load average above 100:
+
+| Rebuilt | Rate | Spare bandwidth | Imports before and meanwhile | p99 before and meanwhile |
+|---|---|---|---|---|
+| 753 MiB that 5 peers held | 93 MiB/s | 91 MiB/s | 35, 39 MiB/s | 30, 33 ms |
+
+Nothing held that rebuild back, so the product was not changed. The run shows neither 3 GiB nor the latency bound.

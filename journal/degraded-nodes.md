@@ -119,3 +119,15 @@ Commit 04b1cdb. The model now has random copysets (about 18 peers) and one uploa
 - **Bad seconds after a second move,** by reading. The former leader names its successor before that has won. The successor refused without a hint, and the client
   went on to the next replica. It skipped a degraded one only for 30 s after a refusal from it, which a client with few groups may never get.
   Since 4616e4b it stays with a named node for 100 ms.
+
+With both changes: six nodes, 600 groups, 6,000 small writes/s, four clusters at once at a load average above 100, one run each. No request failed,
+and no other node was marked. The noise hides a p99 ratio of 1.5, so the slowest write is the better evidence: one that reaches the faulty node takes 100 ms or more.
+
+| Fault | Marked after, s | p99 before and from 5 s on, ms | Slowest write from 5 s on, ms | Most moves |
+|---|---|---|---|---|
+| `delay` | 2 | 61, 41 | 83 | 2 |
+| `stall` | 3 | 67, 42 | 84 | 2 |
+| `slow-disk` | 2 | 57, 40 | 82 | 2 |
+| `full-disk` | 0 | 67, 41 | 87 | 2 |
+
+Single runs of `delay` and `stall` before the changes passed too, so the client's gain is not measured.

@@ -64,7 +64,7 @@ The three seconds with transfers had a p99 of 51 to 60 ms, and the others 31 to 
 on latency, so **no latency gain is shown**. An idle second of the controller with 300 nodes and 20,000 groups took 6 and 9 ms before,
 and 5, 12 and 19 ms after, on the same loaded machine.
 
-## Not built: weights by machine speed
+## Machine speed, at first not weighted
 
 On 30 machines, one to three with much CPU steal set the p99, and their ingress caps the goodput. Leaderships do not change a node's
 ingress. Only replica moves do, and their copies use the same links. No report carries a capacity: low throughput can also mean
@@ -114,7 +114,7 @@ The remaining assertions also passed in those 3 runs.
 
 ## Weights by CPU capacity
 
-Commit 580883b. This replaces "Not built" above.
+Commit 580883b.
 
 | Signal | Verdict |
 |---|---|
