@@ -25,6 +25,8 @@ const (
 	linkCrossings = 4
 	// rateDecay is the part of the byte counts that remains after a tick.
 	rateDecay = 0.95
+	// peakDecay is the part of the peak rate that remains after a tick. It does not decay while the link is idle.
+	peakDecay = 0.998
 	// PacketBytes holds one packet of any MTU.
 	PacketBytes = 64 << 10
 )
@@ -44,7 +46,9 @@ type Link struct {
 	// jitter is the mean delay above the standing one. Busy hosts cause it, and a window must cover it like distance.
 	jitter time.Duration
 	// sentBytes and receivedBytes decay in every tick, so they are proportional to the recent rates.
-	sentBytes, receivedBytes     float64
+	sentBytes, receivedBytes float64
+	// peakReceivedBytes is the recent maximum of receivedBytes.
+	peakReceivedBytes            float64
 	receivers                    map[*Flow]struct{}
 	receiveStats                 scheduler.Stats
 	isTicking                    bool
@@ -87,14 +91,28 @@ func (l *Link) RecordDelay(sendTime time.Time, delay time.Duration) {
 	l.delays[0] = delay
 	l.jitter += (min(delay-l.getStandingDelayLocked(), 2*tickInterval) - l.jitter) / 64
 	record := func(direction *scheduler.Controller, delay time.Duration, ownBytes, otherBytes float64) {
-		// Both directions have the same capacity, so one that carries much less has no queue. A lower bound would only starve it.
-		if ownBytes < 0.8*otherBytes {
+		if l.isTicking && !l.mayCauseDelayLocked(direction, delay, ownBytes, otherBytes) {
 			delay = 0
 		}
 		direction.RecordDelay(sendTime, sendTime.Add(linkCrossings*delay))
 	}
 	record(l.receives, l.getStandingDelayLocked(), l.receivedBytes, l.sentBytes)
 	record(l.sends.Controller, l.getExcessDelayLocked(), l.sentBytes, l.receivedBytes)
+}
+
+// mayCauseDelayLocked reports whether the bulk traffic of direction, ownBytes, can explain delay. If not, a lower bound would only starve it.
+func (l *Link) mayCauseDelayLocked(direction *scheduler.Controller, delay time.Duration, ownBytes, otherBytes float64) bool {
+	// Both directions have the same capacity, so one that carries much less has no queue.
+	if ownBytes < 0.8*otherBytes {
+		return false
+	}
+	// Below half of the peak rate, busy hosts cause the delay. One above the whole target may mean that the capacity has fallen.
+	if 2*ownBytes >= l.peakReceivedBytes || delay > linkCrossings*l.maxDelay {
+		return true
+	}
+	// A probe needs the hosts' delay for its baseline.
+	_, pause := direction.GetLimit(time.Now())
+	return pause > 0
 }
 
 // IsSaturated reports whether the network limits bulk traffic, so that another transfer would add only delay.
@@ -111,7 +129,12 @@ func (l *Link) GetRate() uint64 {
 	if !l.isTicking {
 		return 0
 	}
-	return uint64(max(l.sentBytes, l.receivedBytes) * (1 - rateDecay) / tickInterval.Seconds())
+	return uint64(convertToRate(max(l.sentBytes, l.receivedBytes)))
+}
+
+// convertToRate returns the bytes per second for a count that decays by rateDecay.
+func convertToRate(decayingBytes float64) float64 {
+	return decayingBytes * (1 - rateDecay) / tickInterval.Seconds()
 }
 
 func (l *Link) startTickingLocked() {
@@ -126,6 +149,7 @@ func (l *Link) handleTick() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := time.Now()
+	l.peakReceivedBytes = max(peakDecay*l.peakReceivedBytes, l.receivedBytes)
 	l.sentBytes, l.receivedBytes = rateDecay*l.sentBytes, rateDecay*l.receivedBytes
 	if isLimited := l.divideWindowsLocked(now); isLimited || l.getStandingDelayLocked() > l.maxDelay/2 {
 		l.saturationTime = now

@@ -6,25 +6,40 @@ import (
 	"github.com/milvale/sidelog/internal/scheduler"
 )
 
+// addReceiver starts flow at the part of the link's peak rate that the other connections leave unused.
+// From a rate of 0, its window would take over 100 ms to fill an idle link.
 func (l *Link) addReceiver(flow *Flow) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	flow.window.lastDataTime = time.Now()
+	now, unusedRate, totalWeight := time.Now(), convertToRate(l.peakReceivedBytes), flow.getClass().GetWeight()
+	for other := range l.receivers {
+		unusedRate -= other.window.bytesPerSecond
+		totalWeight += other.getClass().GetWeight()
+	}
+	l.measureReceiverLocked(flow, now)
+	flow.window.bytesPerSecond, flow.window.lastDataTime = max(unusedRate, 0), now
+	limitBytes, pause := l.receives.GetLimit(now)
+	l.setWindowLocked(flow, float64(limitBytes)/totalWeight, pause > 0)
 	l.receivers[flow] = struct{}{}
 	l.startTickingLocked()
+}
+
+func (l *Link) measureReceiverLocked(flow *Flow, now time.Time) (isActive bool) {
+	receivedBytes, isActive := flow.window.measureRate(now)
+	l.receivedBytes += float64(receivedBytes)
+	l.receiveStats.Classes[flow.getClass()].GrantedBytes += receivedBytes
+	return isActive
 }
 
 // measureReceiversLocked removes the idle receivers, and returns the sum of the others' weights.
 func (l *Link) measureReceiversLocked(now time.Time) (totalWeight float64) {
 	for flow := range l.receivers {
-		receivedBytes, isActive := flow.window.measureRate(now)
-		l.receivedBytes += float64(receivedBytes)
-		l.receiveStats.Classes[flow.getClass()].GrantedBytes += receivedBytes
-		if isActive {
+		if l.measureReceiverLocked(flow, now) {
 			totalWeight += flow.getClass().GetWeight()
 			continue
 		}
-		flow.window.setSize(PacketBytes, 0) // The next transfer starts with this.
+		flow.window.bytesPerSecond = 0
+		flow.window.setSize(PacketBytes, 0) // This applies until the next MarkReceiving.
 		delete(l.receivers, flow)
 		flow.isReceiving.Store(false)
 	}
@@ -32,8 +47,7 @@ func (l *Link) measureReceiversLocked(now time.Time) (totalWeight float64) {
 }
 
 // divideWindowsLocked divides the inbound bound among the active connections by their classes' weights, and
-// reports whether that limits any. A connection also queues for at most maxDelay at its own rate,
-// because its bottleneck can be the sender's link.
+// reports whether that limits any.
 func (l *Link) divideWindowsLocked(now time.Time) (isLimited bool) {
 	l.receiveStats.InFlightBytes = 0
 	totalWeight := l.measureReceiversLocked(now)
@@ -42,22 +56,29 @@ func (l *Link) divideWindowsLocked(now time.Time) (isLimited bool) {
 	}
 	limitBytes, pause := l.receives.GetLimit(now)
 	for flow := range l.receivers {
-		shareBytes := float64(limitBytes) * flow.getClass().GetWeight() / totalWeight
-		// Half a round trip lets the rate grow quickly on a long path.
-		usableBytes := flow.window.bytesPerSecond * max(l.maxDelay, flow.window.counters.minRoundTrip/2).Seconds()
-		isLimited = isLimited || shareBytes < usableBytes
-		queuedBytes := min(shareBytes, max(usableBytes, PacketBytes/2, 2*float64(flow.window.counters.segmentBytes)))
-		if pause > 0 {
-			queuedBytes = 0
-		} else if flow.getClass() == scheduler.ClassQuorum {
-			// Small writes wait for this data. The longer queue displaces other connections on the sender's link too.
-			queuedBytes += usableBytes
-		}
-		flow.window.setSize(queuedBytes, l.jitter)
+		queuedBytes, isFlowLimited := l.setWindowLocked(flow, float64(limitBytes)/totalWeight, pause > 0)
+		isLimited = isLimited || isFlowLimited
 		l.receiveStats.InFlightBytes += int64(queuedBytes)
 	}
 	l.receives.RecordUse(now, isLimited)
 	return isLimited
+}
+
+// setWindowLocked lets flow queue its share of the bound, but for at most maxDelay at its own rate,
+// because its bottleneck can be the sender's link. isLimited says that the share is the lower of the two.
+func (l *Link) setWindowLocked(flow *Flow, bytesPerWeight float64, isPaused bool) (queuedBytes float64, isLimited bool) {
+	shareBytes := bytesPerWeight * flow.getClass().GetWeight()
+	// Half a round trip lets the rate grow quickly on a long path.
+	usableBytes := flow.window.bytesPerSecond * max(l.maxDelay, flow.window.counters.minRoundTrip/2).Seconds()
+	queuedBytes = min(shareBytes, max(usableBytes, PacketBytes/2, 2*float64(flow.window.counters.segmentBytes)))
+	if isPaused {
+		queuedBytes = 0
+	} else if flow.getClass() == scheduler.ClassQuorum {
+		// Small writes wait for this data. The longer queue displaces other connections on the sender's link too.
+		queuedBytes += usableBytes
+	}
+	flow.window.setSize(queuedBytes, l.jitter)
+	return queuedBytes, shareBytes < usableBytes
 }
 
 func (l *Link) getReceiveStats() scheduler.Stats {
