@@ -45,10 +45,13 @@ func (b *baseline) update(now time.Time, target time.Duration, writes, delays *s
 	writeSamples, delaySamples := writes.probed.readSince(&b.writeCursor), delays.probed.readSince(&b.delayCursor)
 	if b.hadStall {
 		b.tails, b.means = removeHighest(b.tails), removeHighest(b.means)
-	} else if !b.hadTraffic && delaySamples.totalCount > 0 {
-		first := max(len(b.tails)+1-probeCount, 0)
+	} else if !b.hadTraffic && writeSamples.totalCount+delaySamples.totalCount > 0 {
+		first, mean := max(len(b.tails)+1-probeCount, 0), delaySamples.getRootMeanSquare()
+		if delaySamples.totalCount == 0 {
+			mean = b.mean // The pings of an idle link can miss every probe.
+		}
 		b.tails = append(b.tails[first:], max(writeSamples.getP99(), delaySamples.getP99()))
-		b.means = append(b.means[first:], delaySamples.getRootMeanSquare())
+		b.means = append(b.means[first:], mean)
 	}
 	if first := len(b.tails) - steadyProbeCount; first > 0 && slices.Max(b.tails[first:]) < min(target, steadyFactor*slices.Min(b.tails[first:])) {
 		b.tails, b.means = b.tails[first:], b.means[first:]
