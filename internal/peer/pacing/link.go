@@ -7,6 +7,7 @@
 package pacing
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -52,6 +53,7 @@ type Link struct {
 	receivers                    map[*Flow]struct{}
 	receiveStats                 scheduler.Stats
 	isTicking                    bool
+	tickStartTime                time.Time
 	lastSendTime, saturationTime time.Time
 }
 
@@ -139,7 +141,7 @@ func convertToRate(decayingBytes float64) float64 {
 
 func (l *Link) startTickingLocked() {
 	if !l.isTicking {
-		l.isTicking = true
+		l.isTicking, l.tickStartTime = true, time.Now()
 		time.AfterFunc(tickInterval, l.handleTick)
 	}
 }
@@ -149,8 +151,11 @@ func (l *Link) handleTick() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := time.Now()
-	l.peakReceivedBytes = max(peakDecay*l.peakReceivedBytes, l.receivedBytes)
-	l.sentBytes, l.receivedBytes = rateDecay*l.sentBytes, rateDecay*l.receivedBytes
+	// On a busy host a tick is late, and counts more bytes.
+	tickCount := float64(now.Sub(l.tickStartTime)) / float64(tickInterval)
+	decay := math.Pow(rateDecay, tickCount)
+	l.sentBytes, l.receivedBytes = decay*l.sentBytes, decay*l.receivedBytes
+	l.peakReceivedBytes = max(math.Pow(peakDecay, tickCount)*l.peakReceivedBytes, l.receivedBytes)
 	if isLimited := l.divideWindowsLocked(now); isLimited || l.getStandingDelayLocked() > l.maxDelay/2 {
 		l.saturationTime = now
 	}

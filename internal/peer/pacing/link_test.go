@@ -102,20 +102,60 @@ func TestQuorumDisplacesImportsOnEitherLink(t *testing.T) {
 	}
 }
 
+func TestTransferOnAnIdleLinkStartsAtItsPeakRate(t *testing.T) {
+	t.Parallel()
+	const bytesPerSecond, roundTrip = 300e6, 4 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		link := NewClientLink()
+		startTransfer := func() *modelSocket {
+			socket := &modelSocket{socketCounters{minRoundTrip: roundTrip, segmentBytes: 1448}, PacketBytes}
+			flow := &Flow{link: link, window: &window{socket: socket, path: &Path{}}}
+			flow.class.Store(uint32(scheduler.ClassImport))
+			flow.MarkReceiving()
+			return socket
+		}
+		getWindowBytes := func(socket *modelSocket) int {
+			link.mutex.Lock()
+			defer link.mutex.Unlock()
+			return socket.windowBytes
+		}
+		first := startTransfer()
+		for range 100 {
+			link.mutex.Lock()
+			first.counters.receivedBytes += uint64(min(float64(first.windowBytes)/roundTrip.Seconds(), bytesPerSecond) * tickInterval.Seconds())
+			link.mutex.Unlock()
+			time.Sleep(tickInterval)
+			synctest.Wait()
+		}
+		require.Less(t, getWindowBytes(startTransfer()), 2*PacketBytes, "the first transfer fills the link")
+
+		time.Sleep(time.Minute)
+		next := startTransfer()
+		time.Sleep(3 * tickInterval) // Its first chunk arrives only now.
+		synctest.Wait()
+		require.Greater(t, float64(getWindowBytes(next)), bytesPerSecond*roundTrip.Seconds())
+		time.Sleep(time.Second)
+	})
+}
+
 func TestDelayLowersOnlyTheBoundOfItsCause(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
 		delaysMs       []time.Duration
 		receivedBytes  float64
+		peakBytes      float64
 		expectDecrease bool
 	}{
 		"own queue":          {delaysMs: []time.Duration{30}, expectDecrease: true},
 		"one congested peer": {delaysMs: []time.Duration{0, 300}},
 		"inbound queue":      {delaysMs: []time.Duration{30}, receivedBytes: 1e12},
+		"busy hosts":         {delaysMs: []time.Duration{15}, peakBytes: 1e12},
+		"full link":          {delaysMs: []time.Duration{15}, peakBytes: 1e6, expectDecrease: true},
+		"fallen capacity":    {delaysMs: []time.Duration{30}, peakBytes: 1e12, expectDecrease: true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			link := NewClientLink()
-			link.receivedBytes = c.receivedBytes
+			link.receivedBytes, link.peakReceivedBytes = c.receivedBytes, c.peakBytes
 			initialBytes := link.sends.GetStats().LimitBytes
 			for index, endTime := 0, time.Now().Add(time.Second); time.Now().Before(endTime); index++ {
 				require.NoError(t, link.WaitToSend(t.Context(), scheduler.ClassImport, 4*PacketBytes))
@@ -162,4 +202,22 @@ func TestConnectionUsesItsHostsRoundTripUnlessItIsDistant(t *testing.T) {
 		late.setSize(0, 0)
 		require.InDelta(t, expectedBytes, socket.windowBytes, 1)
 	}
+}
+
+func TestIdleLinkLearnsTheLatencyOfDistantWrites(t *testing.T) {
+	t.Parallel()
+	const writeLatency, pingInterval = 45 * time.Millisecond, 200 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		owner := scheduler.New(0)
+		link := NewLink(owner, func() {})
+		for elapsed := time.Duration(0); elapsed < 6*time.Second; elapsed += tickInterval {
+			owner.RecordWrite(time.Now().Add(-writeLatency), time.Now())
+			if elapsed%pingInterval == pingInterval/2 { // No ping falls into a probe.
+				link.RecordDelay(time.Now(), 0)
+			}
+			time.Sleep(tickInterval)
+		}
+		require.Greater(t, link.receives.GetStats().Target, writeLatency)
+		require.Greater(t, link.sends.GetStats().Target, writeLatency)
+	})
 }

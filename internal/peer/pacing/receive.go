@@ -6,26 +6,30 @@ import (
 	"github.com/milvale/sidelog/internal/scheduler"
 )
 
-// addReceiver starts flow at the part of the link's peak rate that the other connections leave unused.
-// From a rate of 0, its window would take over 100 ms to fill an idle link.
+// addReceiver starts the first connection of an idle link at the link's peak rate. From a rate of 0,
+// its window would take over 100 ms to fill the link. Later ones do start there, because the link is in use.
 func (l *Link) addReceiver(flow *Flow) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	now, unusedRate, totalWeight := time.Now(), convertToRate(l.peakReceivedBytes), flow.getClass().GetWeight()
-	for other := range l.receivers {
-		unusedRate -= other.window.bytesPerSecond
-		totalWeight += other.getClass().GetWeight()
-	}
-	l.measureReceiverLocked(flow, now)
-	flow.window.bytesPerSecond, flow.window.lastDataTime = max(unusedRate, 0), now
-	limitBytes, pause := l.receives.GetLimit(now)
-	l.setWindowLocked(flow, float64(limitBytes)/totalWeight, pause > 0)
+	now := time.Now()
 	l.receivers[flow] = struct{}{}
+	if len(l.receivers) == 1 {
+		l.measureReceiverLocked(flow, now)
+		flow.window.bytesPerSecond = convertToRate(l.peakReceivedBytes)
+		limitBytes, pause := l.receives.GetLimit(now)
+		l.setWindowLocked(flow, float64(limitBytes), pause > 0)
+	}
+	flow.window.lastDataTime = now
 	l.startTickingLocked()
 }
 
 func (l *Link) measureReceiverLocked(flow *Flow, now time.Time) (isActive bool) {
+	previousRate := flow.window.bytesPerSecond
 	receivedBytes, isActive := flow.window.measureRate(now)
+	if receivedBytes == 0 && len(l.receivers) == 1 {
+		// No other connection can take the link during this one's pause, such as before its first chunk.
+		flow.window.bytesPerSecond = previousRate
+	}
 	l.receivedBytes += float64(receivedBytes)
 	l.receiveStats.Classes[flow.getClass()].GrantedBytes += receivedBytes
 	return isActive
@@ -38,7 +42,6 @@ func (l *Link) measureReceiversLocked(now time.Time) (totalWeight float64) {
 			totalWeight += flow.getClass().GetWeight()
 			continue
 		}
-		flow.window.bytesPerSecond = 0
 		flow.window.setSize(PacketBytes, 0) // This applies until the next MarkReceiving.
 		delete(l.receivers, flow)
 		flow.isReceiving.Store(false)
@@ -56,7 +59,7 @@ func (l *Link) divideWindowsLocked(now time.Time) (isLimited bool) {
 	}
 	limitBytes, pause := l.receives.GetLimit(now)
 	for flow := range l.receivers {
-		queuedBytes, isFlowLimited := l.setWindowLocked(flow, float64(limitBytes)/totalWeight, pause > 0)
+		queuedBytes, isFlowLimited := l.setWindowLocked(flow, float64(limitBytes)*flow.getClass().GetWeight()/totalWeight, pause > 0)
 		isLimited = isLimited || isFlowLimited
 		l.receiveStats.InFlightBytes += int64(queuedBytes)
 	}
@@ -64,10 +67,9 @@ func (l *Link) divideWindowsLocked(now time.Time) (isLimited bool) {
 	return isLimited
 }
 
-// setWindowLocked lets flow queue its share of the bound, but for at most maxDelay at its own rate,
-// because its bottleneck can be the sender's link. isLimited says that the share is the lower of the two.
-func (l *Link) setWindowLocked(flow *Flow, bytesPerWeight float64, isPaused bool) (queuedBytes float64, isLimited bool) {
-	shareBytes := bytesPerWeight * flow.getClass().GetWeight()
+// setWindowLocked lets flow queue shareBytes, but for at most maxDelay at its own rate,
+// because its bottleneck can be the sender's link. isLimited says that shareBytes is the lower of the two.
+func (l *Link) setWindowLocked(flow *Flow, shareBytes float64, isPaused bool) (queuedBytes float64, isLimited bool) {
 	// Half a round trip lets the rate grow quickly on a long path.
 	usableBytes := flow.window.bytesPerSecond * max(l.maxDelay, flow.window.counters.minRoundTrip/2).Seconds()
 	queuedBytes = min(shareBytes, max(usableBytes, PacketBytes/2, 2*float64(flow.window.counters.segmentBytes)))

@@ -59,10 +59,10 @@ func (w *window) measureRate(now time.Time) (receivedBytes int64, isActive bool)
 		counters.minRoundTrip -= delay
 	}
 	if receivedBytes = int64(counters.receivedBytes - w.counters.receivedBytes); receivedBytes > 0 {
-		// A sample without data, such as between two chunks, says nothing about the path.
-		w.bytesPerSecond += (float64(receivedBytes) - w.bytesPerSecond*elapsed.Seconds()) / (elapsed + idleTimeout/2).Seconds()
 		w.lastDataTime = now
 	}
+	// The average outlasts the gap between two chunks.
+	w.bytesPerSecond += (float64(receivedBytes) - w.bytesPerSecond*elapsed.Seconds()) / (elapsed + idleTimeout/2).Seconds()
 	w.counters, w.sampleTime = counters, now
 	return receivedBytes, now.Sub(w.lastDataTime) < idleTimeout+4*counters.minRoundTrip
 }
