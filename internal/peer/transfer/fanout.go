@@ -217,10 +217,11 @@ func (f *fanout) waitForQuorum(ctx context.Context, state forwarderState) error 
 
 // waitForSyncs waits for a quorum and briefly for the rest. Without that, two
 // payloads could each lack a different follower and block the group's log.
-func (f *fanout) waitForSyncs(ctx context.Context) error {
+func (f *fanout) waitForSyncs(ctx context.Context, payload *sidestore.Payload) error {
 	if err := f.waitForQuorum(ctx, stateSynced); err != nil {
 		return err
 	}
+	f.resendToReturnedVoters(payload)
 	for quorumTime := time.Now(); ; {
 		var deadline time.Time
 		for _, w := range f.forwarders {
@@ -241,12 +242,25 @@ func (f *fanout) waitForSyncs(ctx context.Context) error {
 	}
 }
 
+// resendToReturnedVoters replaces the failed forwarders of voters that can take payload now. An upload can outlast
+// a restart by many seconds. If it committed without the voter, the next failure would stop the group until a fetch ends.
+func (f *fanout) resendToReturnedVoters(payload *sidestore.Payload) {
+	s := f.service
+	for index, w := range f.forwarders {
+		if w.isVoter && w.getState() == stateFailed && !s.followers.get(w.store).isOnProbation() &&
+			cmp.Or(s.checkFollower(w.store, true), s.checkSpeed(w.store)) == nil {
+			f.forwarders[index] = &forwarder{fanout: f, store: w.store, isVoter: true, hasRejoined: true}
+			f.forwarders[index].start(payload)
+		}
+	}
+}
+
 // recordLateSyncs excludes the followers for which Stage keeps waiting in vain. Payloads that fit a window cause no lag.
 func (f *fanout) recordLateSyncs(quorumTime time.Time) {
 	for _, w := range f.forwarders {
 		if follower, state := f.service.followers.get(w.store), w.getState(); state == stateSynced {
 			follower.timelySyncTime.Store(new(time.Now()))
-		} else if state != stateFailed && (follower.recordLateSync(quorumTime) || follower.isOnProbation()) {
+		} else if state != stateFailed && !w.hasRejoined && (follower.recordLateSync(quorumTime) || follower.isOnProbation()) {
 			f.service.excludeFollower(w.store)
 		}
 	}

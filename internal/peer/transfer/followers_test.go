@@ -149,3 +149,33 @@ func TestStalledFollowerKeepsNoAbandonedUpload(t *testing.T) {
 		})
 	}
 }
+
+func TestVoterThatReturnsDuringAnUploadSyncsItBeforeStageEnds(t *testing.T) {
+	for name, failsBeforeStart := range map[string]bool{"before the start": true, "after the start": false} {
+		t.Run(name, func(t *testing.T) {
+			runOnMemnet(t, 3, nil, func(t *testing.T, c *testCluster) {
+				data := generateData(1, largeBytes)
+				disconnectVoter := func() {
+					c.network.Partition("host1", "host3")
+					advanceTime(3 * time.Second)
+					require.False(t, c.nodes[1].transport.GetPeer(3).Live)
+				}
+				if failsBeforeStart {
+					disconnectVoter()
+				}
+				upload := c.nodes[1].startUpload(t.Context(), t, c.buildRequest(1, 1, data))
+				upload.send(t, data[:2*mib])
+				if !failsBeforeStart {
+					disconnectVoter()
+				}
+				c.network.Heal()
+				advanceTime(3 * time.Second)
+				staged := upload.finish(t, data[2*mib:])
+				require.Equal(t, []uint64{2, 3}, staged.Stores())
+				c.nodes[3].requirePayload(t, staged.Manifest(), data)
+				staged.Abort()
+				c.requireNothingLeft(t)
+			})
+		})
+	}
+}

@@ -31,6 +31,8 @@ type forwarder struct {
 	fanout  *fanout
 	store   uint64
 	isVoter bool
+	// hasRejoined is set if the forwarder started after a quorum had synced.
+	hasRejoined bool
 	// chunks is nil unless the forwarder was started for a client's stream.
 	chunks chan *sidestore.Chunk
 	// cancel is nil unless the forwarder was started.
@@ -74,6 +76,7 @@ func (w *forwarder) run(ctx context.Context, payload *sidestore.Payload) (err er
 	}
 	defer func() { conn.end(err == nil) }()
 	transport.SetClass(conn, getUploadClass(f.request.SizeBytes))
+	w.addLag(-maxLag) // The follower's first PROGRESS follows a progressInterval after ACCEPT.
 	w.setState(stateAccepted, nil)
 	if reply.Kind == pb.BulkMessage_KIND_SYNCED {
 		w.discardChunks()

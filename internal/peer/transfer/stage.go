@@ -95,7 +95,7 @@ func (s *Service) stageExisting(ctx context.Context, request StageRequest) (*Sta
 		return nil, err
 	}
 	staged := &Staged{payload: payload, fanout: fanout}
-	if err := staged.fanout.waitForSyncs(ctx); err != nil {
+	if err := staged.fanout.waitForSyncs(ctx, staged.payload); err != nil {
 		staged.Release()
 		return nil, err
 	}
@@ -131,7 +131,7 @@ func (s *Service) stageSource(ctx context.Context, request StageRequest) (*Stage
 	if err != nil {
 		return nil, err
 	}
-	if err := staged.fanout.waitForSyncs(ctx); err != nil {
+	if err := staged.fanout.waitForSyncs(ctx, staged.payload); err != nil {
 		staged.Abort()
 		return nil, err
 	}
