@@ -19,3 +19,6 @@ failed 4 of 308 runs. Each time the client had repeated a request whose first at
   since the group may have accepted appends by then.
 - Once it got "does not exist", because the controller had dropped the former group and the catalog did not have the new one yet.
   That state is now `unavailable`.
+
+With both changes 1 of 444 runs failed: the repetition overlapped the first attempt, and found the former replicas removed. The command
+now looks for a new ID after any failure with an unknown outcome. The runs were not repeated after that.

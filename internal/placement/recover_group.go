@@ -33,19 +33,23 @@ func (l *leader) recoverGroup(ctx context.Context, request *api.RecoverGroupRequ
 		return nil, err
 	}
 	var former *pb.Descriptor
+	var committedID uint64
 	var sourceIDs []uint64
 	addresses := map[uint64]string{}
 	l.inspect(func(c *control.Controller) {
 		record := l.service.catalog.FindGroup(request.Group)
-		former = c.GetConfig(record.GetConfig().GetGroupId())
+		committedID = record.GetConfig().GetGroupId()
+		former = c.GetConfig(committedID)
 		predecessorIDs, retiredStoreIDs := c.ListPredecessors(former.GetGroupId())
 		sourceIDs = append([]uint64{former.GetGroupId()}, predecessorIDs...)
 		for _, storeID := range slices.Concat(catalog.ListVoters(former), record.GetTargetStoreIds(), c.ListSalvageStores(), retiredStoreIDs) {
 			addresses[storeID] = c.GetAddress(storeID)
 		}
 	})
-	if former == nil {
+	if committedID == 0 {
 		return nil, control.NewGroupNotFoundError(request.Group)
+	} else if former == nil {
+		return nil, control.NewGroupChangingError(committedID)
 	}
 	if request.GroupId != 0 && request.GroupId != former.GroupId {
 		return nil, api.Refusedf(api.Code_CODE_CONFLICT, "group %q has been replaced: it has ID %d, not %d", former.Name, former.GroupId, request.GroupId)

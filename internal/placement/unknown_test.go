@@ -12,6 +12,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/control"
+	"github.com/milvale/sidelog/internal/placement/metapb"
 )
 
 // leadingNode confirms the leadership of term 0.
@@ -68,4 +69,13 @@ func TestCreationWaitsForUnknownNodes(t *testing.T) {
 		require.NoError(t, <-result)
 		require.ErrorContains(t, route.Error, "only 0 nodes are live")
 	})
+}
+
+func TestRecoveryDoesNotCallAGroupMissingBeforeTheCommit(t *testing.T) {
+	l := newLeaderWithoutReports(t)
+	l.service.catalog.Apply(&metapb.Mutation{Groups: []*metapb.Group{{Config: catalog.NewDescriptor(2, "g", []uint64{2})}}})
+	_, err := l.recoverGroup(t.Context(), &api.RecoverGroupRequest{Group: "g", GroupId: 2})
+	require.Equal(t, api.Code_CODE_UNAVAILABLE, api.GetCode(err), "the controller has dropped a group of the catalog")
+	_, err = l.recoverGroup(t.Context(), &api.RecoverGroupRequest{Group: "other"})
+	require.Equal(t, api.Code_CODE_GROUP_NOT_FOUND, api.GetCode(err))
 }
