@@ -103,7 +103,7 @@ func (c *pacedConn) Write(data []byte) (writtenBytes int, err error) {
 		return c.Conn.Write(data)
 	}
 	for piece := range slices.Chunk(data, c.flow.link.getPieceBytes()) {
-		if err := c.flow.link.WaitToSend(c.ctx, c.flow.getClass(), len(piece)); err != nil {
+		if err := c.flow.link.waitToSend(c.ctx, c.flow.getClass(), len(piece), c.flow.window != nil); err != nil {
 			return writtenBytes, err
 		}
 		pieceBytes, err := c.Conn.Write(piece)

@@ -10,6 +10,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/milvale/sidelog/internal/scheduler"
@@ -40,6 +41,8 @@ type Link struct {
 	// maxDelay is one link's part of the latency target.
 	maxDelay time.Duration
 	paths    pathTable
+	// hadExcessDelay ends the use of startupSendPeriod.
+	hadExcessDelay atomic.Bool
 
 	mutex sync.Mutex
 	// delays holds the queueing delays of the last pings.
@@ -97,6 +100,9 @@ func (l *Link) RecordDelay(sendTime time.Time, delay time.Duration) {
 			delay = 0
 		}
 		direction.RecordDelay(sendTime, sendTime.Add(linkCrossings*delay))
+	}
+	if l.isTicking && l.getExcessDelayLocked() > 0 {
+		l.hadExcessDelay.Store(true)
 	}
 	record(l.receives, l.getStandingDelayLocked(), l.receivedBytes, l.sentBytes)
 	record(l.sends.Controller, l.getExcessDelayLocked(), l.sentBytes, l.receivedBytes)

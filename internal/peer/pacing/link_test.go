@@ -221,3 +221,26 @@ func TestIdleLinkLearnsTheLatencyOfDistantWrites(t *testing.T) {
 		require.Greater(t, link.sends.GetStats().Target, writeLatency)
 	})
 }
+
+func TestWindowedStreamExceedsTheInitialRateUntilAnExcessDelay(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		link := NewClientLink()
+		measureSendTime := func(hasWindow bool) time.Duration {
+			defer time.Sleep(tickInterval)
+			startTime := time.Now()
+			require.NoError(t, link.waitToSend(t.Context(), scheduler.ClassImport, 2<<20, hasWindow))
+			return time.Since(startTime)
+		}
+		recordDelays := func(delay time.Duration) {
+			for range link.delays {
+				link.RecordDelay(time.Now(), delay)
+			}
+		}
+		boundedTime := measureSendTime(false)
+		require.Less(t, measureSendTime(true), boundedTime/4)
+		recordDelays(30 * time.Millisecond)
+		recordDelays(0)
+		require.GreaterOrEqual(t, measureSendTime(true), boundedTime)
+	})
+}
