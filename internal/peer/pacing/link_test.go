@@ -244,3 +244,12 @@ func TestWindowedStreamExceedsTheInitialRateUntilAnExcessDelay(t *testing.T) {
 		require.GreaterOrEqual(t, measureSendTime(true), boundedTime)
 	})
 }
+
+func TestSmallestWindowGrowsWithTheRoundTrip(t *testing.T) {
+	t.Parallel()
+	for minRoundTrip, expectedBytes := range map[time.Duration]int{time.Millisecond: 1448 + 4<<10, 20 * time.Millisecond: PacketBytes, time.Second: PacketBytes} {
+		socket := &modelSocket{counters: socketCounters{minRoundTrip: minRoundTrip, segmentBytes: 1448}}
+		(&window{socket: socket, counters: socket.counters}).setSize(0, 0)
+		require.Equal(t, expectedBytes, socket.windowBytes, "round trip of %v", minRoundTrip)
+	}
+}

@@ -7,6 +7,10 @@ import (
 	"time"
 )
 
+// floorBytesPerSecond sets the smallest window of a long path, up to PacketBytes. Without it, a few
+// milliseconds of delay in busy hosts shrink the windows to one segment, which leaves a long link almost idle.
+const floorBytesPerSecond = 4 << 20
+
 // socket is the kernel's side of a TCP connection.
 type socket interface {
 	readCounters() (socketCounters, error)
@@ -72,5 +76,6 @@ func (w *window) measureRate(now time.Time) (receivedBytes int64, isActive bool)
 func (w *window) setSize(queuedBytes float64, jitter time.Duration) {
 	roundTrip := w.counters.minRoundTrip + min(w.counters.minRoundTrip/2, time.Millisecond) + jitter
 	sizeBytes := queuedBytes + w.bytesPerSecond*roundTrip.Seconds()
-	w.socket.setWindow(max(w.counters.segmentBytes+4<<10, int(min(sizeBytes, 1<<30))))
+	floorBytes := min(PacketBytes, int(floorBytesPerSecond*w.counters.minRoundTrip.Seconds()))
+	w.socket.setWindow(max(w.counters.segmentBytes+4<<10, floorBytes, int(min(sizeBytes, 1<<30))))
 }
