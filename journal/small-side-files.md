@@ -27,6 +27,17 @@ Without readers, the store's CPU time per file was 2.0 ms before, 2.3 with the c
 
 **The truncation of a spare** waits for a discard, and did so under the permit that admits one create at a time (213bf38).
 
+## On six nodes
+
+Single runs on a machine with other load, with windows of 6 to 8 s, so they show a direction only. One binary carried
+256 MiB/s at a p99 of 17 ms with the three changes switched off, and 298 at 22 ms with them. Device reads fell from 519 MiB/s to 0.
+A later run with them carried 422 MiB/s at 19 ms. In the pair, the disk's bound held traffic back all the time on every node,
+`received_chunks` for under half of it, and the admission of uploads did not show.
+
+In the later run one node made 571 file syncs, 457 directory syncs and 912 syncs of the main store in 3 s. The first two wrote
+4.8 metadata blocks per file, against 1.7 data writes of over 64 KiB. **So metadata is what remains**, and a directory sync serves hardly more
+than one file. A minimum interval between directory syncs is untried; it would delay the small writes of importing groups.
+
 ## Not taken
 
 | Idea | Reason |
