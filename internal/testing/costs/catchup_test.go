@@ -43,6 +43,25 @@ func BenchmarkCatchUp(b *testing.B) {
 	}
 }
 
+// BenchmarkManyGroupsCatchUp measures small writes to other groups while a restarted node fetches one record of each group.
+func BenchmarkManyGroupsCatchUp(b *testing.B) {
+	f := startFixture(b)
+	all, node := f.createGroups(generateGroupNames(probeGroupCount+int(100_000**scale))), f.cluster.Nodes[2]
+	probed, groups := all[:probeGroupCount], all[probeGroupCount:]
+	f.appendToEach(all)
+	require.NoError(f, node.Kill())
+	f.appendToEach(groups)
+	f.appendToEach(probed)
+	f.probeDuring("idle", probed, func() { time.Sleep(3 * time.Second) })
+	f.probeDuring("catch-up", probed, func() {
+		require.NoError(f, node.Restart(f.Context()))
+		for index := 0; index < len(groups); index += 100 {
+			f.waitForOffset(groups[index], node, 2)
+		}
+	})
+	f.ReportMetric(0, "ns/op")
+}
+
 func (f fixture) measureCatchUp(missed backlog) {
 	names, node := generateGroupNames(probeGroupCount+missed.groupCount), f.cluster.Nodes[2]
 	all := f.createGroups(names)

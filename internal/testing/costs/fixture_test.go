@@ -24,7 +24,10 @@ import (
 	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 )
 
-var scale = flag.Float64("scale", 1, "multiplies the record, group and file counts")
+var (
+	scale        = flag.Float64("scale", 1, "multiplies the record, group and file counts")
+	serverBinary = flag.String("server-binary", "", "sidelog executable of the nodes (default: this commit's)")
+)
 
 func TestMain(m *testing.M) {
 	// measure chooses its own repeat counts, because many operations consume their fixture.
@@ -42,7 +45,7 @@ type fixture struct {
 }
 
 func startFixture(b *testing.B) fixture {
-	f := fixture{B: b, cluster: devtest.StartCluster(b, devcluster.Config{})}
+	f := fixture{B: b, cluster: devtest.StartCluster(b, devcluster.Config{Binary: *serverBinary})}
 	f.client = f.newClient()
 	return f
 }
