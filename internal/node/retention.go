@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -39,11 +38,10 @@ func newRetentionEnforcer(n *Node) *retentionEnforcer {
 
 func (n *retentionEnforcer) enforceRetention() error {
 	isDefaultCurrent := n.settings.isRetentionCurrent()
-	parts, err := collect(n.ctx, n.Node, (*replica.Set).ListRetentionViews)
+	views, err := listPages(n.ctx, n.Node, (*replica.Set).AddRetentionPage)
 	if err != nil {
 		return err
 	}
-	views := slices.Concat(parts...)
 	if len(n.searches) > 2*len(views) {
 		clear(n.searches)
 	}
