@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -112,8 +113,8 @@ func (n *Node) newConfirmationSaver() func() error {
 		if isServing {
 			return nil
 		}
-		unconfirmedIDs, err := listPages(n.ctx, n, (*replica.Set).AddUnconfirmedPage)
-		if isServing = err == nil && len(unconfirmedIDs) == 0; isServing {
+		confirmed, err := collect(n.ctx, n, (*replica.Set).IsConfirmed)
+		if isServing = err == nil && !slices.Contains(confirmed, false); isServing {
 			n.config.Logger.Info("the peers of every group have confirmed the copied data directory")
 		}
 		return err

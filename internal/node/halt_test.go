@@ -201,9 +201,7 @@ func TestReplicaThatCannotStartStopsNoOtherGroup(t *testing.T) {
 		envelope := &replica.Envelope{GroupID: g.id, Kind: raftgroup.KindSnapshot, From: 1, To: 3, Term: 1, Snapshot: data}
 		victim.getWorker(g.id).post(task{run: func(set *replica.Set) {
 			set.Receive(c.nodes[0].StoreID(), envelope)
-			var keyed replica.Listing[*replica.View]
-			assert.True(t, set.AddKeyedPage(&keyed))
-			assert.Empty(t, keyed.Items)
+			assert.Empty(t, set.ListKeyedViews())
 		}})
 		time.Sleep(90 * time.Second)
 		require.Contains(t, g.describeReplica(victim).HaltCause, "panic")

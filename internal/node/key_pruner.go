@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/milvale/sidelog/internal/pb"
@@ -21,11 +22,11 @@ func (n *Node) newKeyPruner() func() error {
 	const stepsPerFullScan = 60
 	prunedCounts, stepCount := map[uint64]uint64{}, 0
 	return func() error {
-		views, err := listPages(n.ctx, n, (*replica.Set).AddKeyedPage)
+		views, err := collect(n.ctx, n, (*replica.Set).ListKeyedViews)
 		if stepCount++; stepCount%stepsPerFullScan == 0 {
 			clear(prunedCounts)
 		}
-		for _, view := range views {
+		for _, view := range slices.Concat(views...) {
 			groupID := view.Descriptor.GroupId
 			if pruned, ok := prunedCounts[groupID]; err != nil || (ok && view.KeyCount < pruned+maxKeyCount/4) {
 				continue

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/milvale/sidelog/api"
@@ -85,9 +86,23 @@ func (n *Node) MarkDeleted(ctx context.Context, groupID uint64, force bool) erro
 	return err
 }
 
+func (n *Node) listSummaries(ctx context.Context) (summaries []*pb.ReplicaSummary, err error) {
+	for _, w := range n.workers {
+		var listing replica.SummaryListing
+		addPage := func(set *replica.Set, done func(bool, *api.Error)) { done(set.AddSummaryPage(&listing), nil) }
+		for isComplete := false; !isComplete; {
+			if isComplete, err = call(ctx, w, addPage); err != nil {
+				return nil, err
+			}
+		}
+		summaries = append(summaries, listing.Summaries...)
+	}
+	return summaries, nil
+}
+
 // ListReplicas describes every local replica. The descriptors must not be modified.
 func (n *Node) ListReplicas(ctx context.Context) ([]*pb.ReplicaSummary, error) {
-	summaries, err := listPages(ctx, n, (*replica.Set).AddSummaryPage)
+	summaries, err := n.listSummaries(ctx)
 	damagedCounts, _ := n.damagedEntries.countByGroup()
 	for _, reference := range n.files.ListDamaged() {
 		damagedCounts[reference.Name.GroupID]++
@@ -118,8 +133,8 @@ func (n *Node) Drain(ctx context.Context) error {
 	n.isStopping.Store(true)
 	n.SetDraining(true)
 	for {
-		groupIDs, err := listPages(ctx, n, (*replica.Set).AddYieldablePage)
-		if err != nil || len(groupIDs) == 0 {
+		counts, err := collect(ctx, n, (*replica.Set).CountYieldable)
+		if err != nil || slices.Max(counts) == 0 {
 			return err
 		}
 		wakeup.Sleep(ctx, drainPollInterval)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -38,10 +39,11 @@ func newRetentionEnforcer(n *Node) *retentionEnforcer {
 
 func (n *retentionEnforcer) enforceRetention() error {
 	isDefaultCurrent := n.settings.isRetentionCurrent()
-	views, err := listPages(n.ctx, n.Node, (*replica.Set).AddRetentionPage)
+	parts, err := collect(n.ctx, n.Node, (*replica.Set).ListRetentionViews)
 	if err != nil {
 		return err
 	}
+	views := slices.Concat(parts...)
 	if len(n.searches) > 2*len(views) {
 		clear(n.searches)
 	}

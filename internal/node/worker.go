@@ -54,7 +54,7 @@ type task struct {
 	write     *logstore.Write
 	append    *replica.Append
 	run       func(*replica.Set)
-	// isLong marks a task that may visit a page of replicas, so that no other worker waits for it.
+	// isLong marks a task that may visit every replica, so that no other worker waits for it.
 	isLong bool
 }
 
@@ -193,9 +193,6 @@ func (w *worker) runInbox() (cost int64) {
 		w.set.Tick()
 	}
 	w.finishTurn()
-	if w.set.HasPendingScan() {
-		w.post(task{run: func(*replica.Set) {}, isLong: true})
-	}
 	return cost
 }
 
@@ -262,9 +259,13 @@ func (w *worker) stop() {
 
 // call runs start on a worker and waits until it, or a later turn, calls done.
 func call[T any](ctx context.Context, w *worker, start func(set *replica.Set, done func(T, *api.Error))) (T, error) {
+	return callTask(ctx, w, false, start)
+}
+
+func callTask[T any](ctx context.Context, w *worker, isLong bool, start func(set *replica.Set, done func(T, *api.Error))) (T, error) {
 	var value, zero T
 	answer := make(chan *api.Error, 1)
-	isPosted := w.post(task{run: func(set *replica.Set) {
+	isPosted := w.post(task{isLong: isLong, run: func(set *replica.Set) {
 		// A replica that halts on a panic may repeat its last answers.
 		isAnswered := false
 		start(set, func(result T, err *api.Error) {
@@ -290,30 +291,16 @@ func call[T any](ctx context.Context, w *worker, start func(set *replica.Set, do
 	}
 }
 
-// collect runs query, which must take constant time, on every worker in turn.
+// collect runs query on every worker in turn.
 func collect[T any](ctx context.Context, n *Node, query func(*replica.Set) T) ([]T, error) {
 	results := make([]T, len(n.workers))
 	for i, w := range n.workers {
 		var err error
-		if results[i], err = call(ctx, w, func(set *replica.Set, done func(T, *api.Error)) { done(query(set), nil) }); err != nil {
+		if results[i], err = callTask(ctx, w, true, func(set *replica.Set, done func(T, *api.Error)) { done(query(set), nil) }); err != nil {
 			return nil, err
 		}
 	}
 	return results, nil
-}
-
-// listPages completes a listing on every worker in turn. Each page is one task.
-func listPages[T any](ctx context.Context, n *Node, addPage func(*replica.Set, *replica.Listing[T]) (isComplete bool)) (items []T, err error) {
-	for _, w := range n.workers {
-		var listing replica.Listing[T]
-		for isComplete := false; !isComplete; {
-			if isComplete, err = call(ctx, w, func(set *replica.Set, done func(bool, *api.Error)) { done(addPage(set, &listing), nil) }); err != nil {
-				return nil, err
-			}
-		}
-		items = append(items, listing.Items...)
-	}
-	return items, nil
 }
 
 // broadcast runs a function on every worker, without waiting.

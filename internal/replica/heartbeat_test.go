@@ -24,9 +24,7 @@ func runTicks(tickCount int, hosts ...*benchmarkHost) {
 		}
 		for _, h := range hosts {
 			h.set.Tick()
-			for h.set.Process(); h.set.HasPendingScan(); {
-				h.set.Process()
-			}
+			h.set.Process()
 		}
 	}
 }

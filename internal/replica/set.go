@@ -36,13 +36,8 @@ type Set struct {
 	// ordered holds the same replicas, for deterministic iteration.
 	ordered    []*replica
 	tombstones map[uint64]uint64
-	// deletedGroupIDs lists the tombstones that mark a group as deleted. It only grows.
-	deletedGroupIDs []uint64
-	dirty           []*replica
-	// active lacks the replicas that a pending tick has still to visit.
-	active        []*replica
-	scans         scanQueue
-	isTickPending bool
+	dirty      []*replica
+	active     []*replica
 	// snapshotFetches and stagedLogs are keyed by group ID.
 	snapshotFetches map[uint64]*SnapshotFetch
 	stagedLogs      map[uint64]*stagedLog
@@ -100,7 +95,7 @@ func (s *Set) LoadReplica(stored logstore.StoredReplica) {
 }
 
 // LoadTombstone adds a tombstone that recovery found.
-func (s *Set) LoadTombstone(groupID, replicaID uint64) { s.setTombstone(groupID, replicaID) }
+func (s *Set) LoadTombstone(groupID, replicaID uint64) { s.tombstones[groupID] = replicaID }
 
 // Create creates this store's replica of a new group, unless it exists or was
 // removed. done runs once the replica is durable.
@@ -126,7 +121,7 @@ func (s *Set) Create(descriptor *pb.Descriptor, done func()) {
 // refuses those IDs from then on. done runs once that is durable.
 func (s *Set) Remove(groupID, replicaID uint64, done func()) {
 	replicaID = max(replicaID, s.tombstones[groupID])
-	s.setTombstone(groupID, replicaID)
+	s.tombstones[groupID] = replicaID
 	s.dropIncomingSnapshot(groupID, replicaID)
 	r := s.replicas[groupID]
 	if r == nil || r.id > replicaID {
@@ -229,44 +224,25 @@ func (s *Set) isStoreConfirmed(descriptor *pb.Descriptor) bool {
 	return unconfirmedCount < max(descriptor.GetQuorum(), 2)
 }
 
-// AddUnconfirmedPage lists the groups whose replica has not passed the check for a copied directory.
-func (s *Set) AddUnconfirmedPage(listing *Listing[uint64]) (isComplete bool) {
-	return listing.addPage(s, func(r *replica) (uint64, bool) { return r.log.GroupID(), !r.checkConfirmed() })
+// IsConfirmed reports whether every replica has passed the check for a copied directory.
+func (s *Set) IsConfirmed() bool {
+	return !slices.ContainsFunc(s.ordered, func(r *replica) bool { return !r.checkConfirmed() })
 }
 
-// Tick advances the active replicas and the sweep by one TickInterval. It is skipped while the previous tick is unfinished.
+// Tick advances the active replicas and the sweep by one TickInterval.
 func (s *Set) Tick() {
-	if !s.isTickPending {
-		s.isTickPending = true
-		s.scans.add(scan{list: s.startTick, visit: visitInSweep}, scan{list: s.takeActive, visit: visitInTick, finish: s.finishTick})
-	}
-}
-
-// startTick returns the replicas that the sweep visits.
-func (s *Set) startTick() []*replica {
 	s.tickCount++
 	s.batcher.advanceTick()
 	s.recent.endGeneration()
-	return s.advanceSweep()
-}
-
-func (s *Set) takeActive() (active []*replica) {
+	s.advanceSweep()
 	s.wakes.activateNext()
-	active, s.active = s.active, make([]*replica, 0, len(s.active))
-	return active
-}
-
-func visitInTick(r *replica) {
-	r.runIsolated(func() { r.isActive = r.tick() })
-	if r.isActive = r.isActive && !r.isClosed; r.isActive {
-		r.set.active = append(r.set.active, r)
-	}
-}
-
-func (s *Set) finishTick() {
-	s.isTickPending = false
-	s.previousCommitCount, s.commitCount, s.heartbeats.admittedCount = s.commitCount, 0, 0
+	s.active = slices.DeleteFunc(s.active, func(r *replica) bool {
+		r.runIsolated(func() { r.isActive = r.tick() })
+		r.isActive = r.isActive && !r.isClosed
+		return !r.isActive
+	})
 	s.handOverIfDegraded()
+	s.previousCommitCount, s.commitCount, s.heartbeats.admittedCount = s.commitCount, 0, 0
 }
 
 // CountDirty returns the number of replicas that have work for Process.
@@ -275,7 +251,6 @@ func (s *Set) CountDirty() int { return len(s.dirty) }
 // Process performs the work that earlier calls recorded, and ends the turn.
 func (s *Set) Process() {
 	s.batcher.startTurn()
-	s.scans.resume()
 	// A callback may mark further replicas.
 	for i := 0; i < len(s.dirty); i++ {
 		r := s.dirty[i]
@@ -283,7 +258,7 @@ func (s *Set) Process() {
 		r.isDirty = false
 	}
 	clear(s.dirty)
-	s.dirty, s.scans.visitCount = s.dirty[:0], 0
+	s.dirty = s.dirty[:0]
 	s.turn.endTurn()
 }
 
@@ -301,15 +276,12 @@ const (
 
 // HandleStoreEvent wakes the replicas that have a member on the store.
 func (s *Set) HandleStoreEvent(storeID uint64, event StoreEvent) {
-	s.scans.add(scan{list: s.listReplicas, finish: s.handOverIfDegraded, visit: func(r *replica) {
-		if r = r.findCurrent(); r != nil && (r.leaderStore == storeID || r.hasMemberOn(storeID)) {
+	for _, r := range s.ordered {
+		if r.leaderStore == storeID || r.getDescriptor().FindStore(storeID) != nil {
 			r.runIsolated(func() { r.handleStoreEvent(storeID, event) })
 		}
-	}})
-}
-
-func (r *replica) hasMemberOn(storeID uint64) bool {
-	return slices.ContainsFunc(r.members, func(m member) bool { return m.storeID == storeID })
+	}
+	s.handOverIfDegraded()
 }
 
 // FinishFetch reports the end of a Host.Fetch.

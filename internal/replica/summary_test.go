@@ -4,14 +4,12 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/milvale/sidelog/internal/pb"
 )
 
 func TestListingHasEachRemainingReplicaOnceDespiteRemovals(t *testing.T) {
 	t.Parallel()
-	set := startBenchmarkHosts(t, 3*scanPageCount)[0].set
-	var listing Listing[*pb.ReplicaSummary]
+	set := startBenchmarkHosts(t, 3*summaryPageCount)[0].set
+	var listing SummaryListing
 	pageCount := 1
 	for ; !set.AddSummaryPage(&listing); pageCount++ {
 		for position := range 10 {
@@ -21,10 +19,10 @@ func TestListingHasEachRemainingReplicaOnceDespiteRemovals(t *testing.T) {
 	}
 	require.Equal(t, 3, pageCount)
 	counts := map[uint64]int{}
-	for _, summary := range listing.Items {
+	for _, summary := range listing.Summaries {
 		counts[summary.Group.GroupId]++
 	}
-	require.Equal(t, len(counts), len(listing.Items))
+	require.Equal(t, len(counts), len(listing.Summaries))
 	for groupID := range set.replicas {
 		require.Equal(t, 1, counts[groupID], "group %d", groupID)
 	}

@@ -128,27 +128,30 @@ func (s *Set) GetView(target Target, consistency api.Consistency, done func(*Vie
 	})
 }
 
-// AddRetentionPage lists the views of the groups that this set leads and whose retention may drop a record.
-func (s *Set) AddRetentionPage(listing *Listing[*View]) (isComplete bool) {
+// ListRetentionViews returns the views of the groups that this set leads and whose retention may drop a record.
+func (s *Set) ListRetentionViews() (views []*View) {
 	if s.totals.retentionCount == 0 && !s.Host.GetDefaultRetention().IsTruncating() {
-		return true
+		return nil
 	}
-	return listing.addPage(s, func(r *replica) (*View, bool) {
-		if r.leader == nil || r.state.FirstOffset == r.state.NextOffset || !r.getRetention(r.state).IsTruncating() {
-			return nil, false
+	for _, r := range s.ordered {
+		if r.leader == nil || r.state.FirstOffset == r.state.NextOffset {
+			continue
 		}
-		return r.makeView(), true
-	})
+		if r.getRetention(r.state).IsTruncating() {
+			views = append(views, r.makeView())
+		}
+	}
+	return views
 }
 
-// AddKeyedPage lists the views of the groups that have used idempotency keys.
-func (s *Set) AddKeyedPage(listing *Listing[*View]) (isComplete bool) {
-	return listing.addPage(s, func(r *replica) (*View, bool) {
-		if r.state.KeyCount == 0 || r.halt != nil {
-			return nil, false
+// ListKeyedViews returns the views of the groups that have used idempotency keys.
+func (s *Set) ListKeyedViews() (views []*View) {
+	for _, r := range s.ordered {
+		if r.state.KeyCount > 0 && r.halt == nil {
+			views = append(views, r.makeView())
 		}
-		return r.makeView(), true
-	})
+	}
+	return views
 }
 
 // Watcher waits for a record. Notify runs once and must not block: with nil when

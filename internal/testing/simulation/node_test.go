@@ -207,14 +207,6 @@ func (n *node) tick() {
 	n.schedule(replica.TickInterval, n.tick)
 }
 
-func (n *node) listUnconfirmedGroupIDs() []uint64 {
-	var listing replica.Listing[uint64]
-	for isComplete := false; !isComplete; {
-		isComplete = n.set.AddUnconfirmedPage(&listing)
-	}
-	return listing.Items
-}
-
 // runTurn drives the Set in the same order as a worker of the node package.
 func (n *node) runTurn() {
 	if n.isTurnScheduled = false; n.isPaused {
@@ -235,9 +227,7 @@ func (n *node) runTurn() {
 		n.set.Process()
 		n.set.Tick()
 	}
-	for n.set.Process(); n.set.HasPendingScan(); {
-		n.set.Process()
-	}
+	n.set.Process()
 	for _, g := range n.c.groups {
 		n.checkReplica(g)
 	}
