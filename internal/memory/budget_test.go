@@ -41,15 +41,6 @@ func TestSmallBudgetIsRefused(t *testing.T) {
 	require.EqualError(t, err, "--memory is 100 MiB, expected at least 512 MiB")
 }
 
-func TestOnlySoftLimitStartsCollectionsOfLargeHeap(t *testing.T) {
-	getGoalBytes := func(current usage) int64 { return current.liveBytes * int64(100+chooseGCPercent(current)) / 100 }
-	large := usage{liveBytes: 160 << 20, recentBytes: 8 << 30, externalBytes: minExternalBytes}
-	require.Greater(t, getGoalBytes(large), chooseRuntimeLimit(2<<30, large))
-
-	small := usage{liveBytes: 20 << 20, recentBytes: 8 << 30, externalBytes: minExternalBytes}
-	require.Less(t, getGoalBytes(small), int64(idleRSSBytes))
-}
-
 func TestRuntimeLimitUsesBudgetOnlyUnderLoad(t *testing.T) {
 	idle := usage{liveBytes: 100 << 20, scannedBytes: 80 << 20, externalBytes: 128 << 20}
 	require.EqualValues(t, idleRSSBytes, chooseRuntimeLimit(2<<30, idle)+idle.externalBytes)

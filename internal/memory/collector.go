@@ -18,9 +18,6 @@ import (
 const (
 	// gcPercent collects a small heap a quarter as often as Go's default does.
 	gcPercent = 400
-	// A live heap above largeHeapBytes takes long to mark. largeHeapGCPercent leaves its collections to the soft limit.
-	largeHeapBytes     = 96 << 20
-	largeHeapGCPercent = 2000
 	// idleRSSBytes is the size up to which a node grows however little it allocates.
 	idleRSSBytes = 448 << 20
 	// collectionInterval is the time between collections that a busy node aims for.
@@ -62,7 +59,7 @@ func TuneCollector(ctx context.Context, budget Budget, countReplicas func() int,
 	defer heapCeiling.limitBytes.Store(0)
 	var sampler usageSampler
 	warnings, rechecks := rate.Sometimes{Interval: warningInterval}, rate.Sometimes{Interval: collectionInterval}
-	limitBytes, percent := int64(0), gcPercent
+	limitBytes := int64(0)
 	for interval := idleInterval; wakeup.Sleep(ctx, interval); {
 		replicaCount, current := countReplicas(), sampler.sampleUsage(interval)
 		if interval = idleInterval; current.recentBytes > busyBytes {
@@ -87,18 +84,7 @@ func TuneCollector(ctx context.Context, budget Budget, countReplicas func() int,
 			limitBytes = nextBytes
 			debug.SetMemoryLimit(limitBytes)
 		}
-		if nextPercent := chooseGCPercent(current); nextPercent != percent {
-			percent = nextPercent
-			debug.SetGCPercent(percent)
-		}
 	}
-}
-
-func chooseGCPercent(current usage) int {
-	if current.liveBytes > largeHeapBytes {
-		return largeHeapGCPercent
-	}
-	return gcPercent
 }
 
 // chooseRuntimeLimit returns the soft limit for the Go runtime. It exceeds the
