@@ -2,7 +2,6 @@ package replica
 
 import (
 	"slices"
-	"time"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
@@ -28,11 +27,8 @@ type leaderState struct {
 	// tickedIndex is the log's last index at the last tick.
 	tickedIndex uint64
 	// queue holds the proposals that are not sequenced yet.
-	queue         []*proposal
-	queueKeys     queueKeys
-	lastEntryTime time.Time
-	// isDelayed means that the replica is in entryBatcher.delayed.
-	isDelayed bool
+	queue     []*proposal
+	queueKeys queueKeys
 	// laggingAppends holds the payloads that will be refused with ErrReplicasLagging.
 	laggingAppends []*Append
 	// keyReads holds the reads whose results are still to be used.

@@ -88,7 +88,7 @@ type sequencer struct {
 
 func (r *replica) proposeQueued() {
 	leader := r.leader
-	if len(leader.queue) == 0 || leader.tail == nil || leader.transferee != 0 || r.delayQueue() {
+	if len(leader.queue) == 0 || leader.tail == nil || leader.transferee != 0 {
 		return
 	}
 	if count := r.countReadyProposals(); count > 0 {
@@ -146,7 +146,6 @@ func (s *sequencer) proposeEntry() {
 func (s *sequencer) recordProposed(err error) {
 	if err == nil {
 		s.leader.lastIndex++
-		s.leader.lastEntryTime = s.set.Host.Now()
 	}
 	for _, p := range s.members {
 		if err != nil {

@@ -53,7 +53,6 @@ type Set struct {
 	shared        raftgroup.Shared
 	// sequencer is reused for every replica.
 	sequencer sequencer
-	batcher   entryBatcher
 	// pendingBytes is the size of the proposals that await an answer.
 	pendingBytes int
 	recent       recentEntries
@@ -232,7 +231,6 @@ func (s *Set) IsConfirmed() bool {
 // Tick advances the active replicas and the sweep by one TickInterval.
 func (s *Set) Tick() {
 	s.tickCount++
-	s.batcher.advanceTick()
 	s.recent.endGeneration()
 	s.advanceSweep()
 	s.wakes.activateNext()
@@ -250,7 +248,6 @@ func (s *Set) CountDirty() int { return len(s.dirty) }
 
 // Process performs the work that earlier calls recorded, and ends the turn.
 func (s *Set) Process() {
-	s.batcher.startTurn()
 	// A callback may mark further replicas.
 	for i := 0; i < len(s.dirty); i++ {
 		r := s.dirty[i]
