@@ -17,6 +17,17 @@ func (c *Client) GetClusterStatus(ctx context.Context) (*api.ClusterStatus, erro
 	return callCluster(ctx, c, c.newAnyNodeRouter(), api.ClusterClient.GetClusterStatus, &api.GetClusterStatusRequest{})
 }
 
+// GetOverview is GetClusterStatus with the operator's overview. It needs no quorum: MetaLeader is then empty.
+// A node of an earlier release fails with CODE_UPGRADE_REQUIRED.
+func (c *Client) GetOverview(ctx context.Context) (*api.ClusterStatus, error) {
+	return callCluster(ctx, c, c.newAnyNodeRouter(), api.ClusterClient.GetOverview, &api.GetOverviewRequest{})
+}
+
+// GetGroupOverview describes the health, load, replicas and cursors of one group. It needs no quorum.
+func (c *Client) GetGroupOverview(ctx context.Context, name string) (*api.GroupOverview, error) {
+	return callCluster(ctx, c, c.newAnyNodeRouter(), api.ClusterClient.GetGroupOverview, &api.GetGroupOverviewRequest{Group: name})
+}
+
 // GetNodeStatus asks the node at address about itself. It needs no quorum.
 func (c *Client) GetNodeStatus(ctx context.Context, address string) (*api.NodeStatus, error) {
 	router, err := c.newFixedRouter(address)

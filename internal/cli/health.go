@@ -15,14 +15,14 @@ func buildHealthRows(status *api.ClusterStatus) [][]any {
 		counts += fmt.Sprintf(", %d not known yet", status.GetUnknownGroupCount())
 	}
 	rows := [][]any{{"groups", fmt.Sprintf("%d (%s)", status.GetGroupCount(), counts)}}
-	// A meta leader of the first release reports nothing else.
-	if status.GetMetaGroup() == nil {
-		return rows
+	rows = append(rows, []any{"meta group", cmp.Or(status.GetMetaGroup().GetReason(), "healthy")})
+	// Only a meta leader knows the zone violations, and whether a verification has ever run.
+	if status.GetMetaLeader() != "" {
+		rows = append(rows, []any{"zone violations", status.GetZoneViolationGroupCount()})
 	}
-	rows = append(rows,
-		[]any{"meta group", cmp.Or(status.GetMetaGroup().GetReason(), "healthy")},
-		[]any{"zone violations", status.GetZoneViolationGroupCount()},
-		[]any{"verification", formatVerification(status.GetVerification())})
+	if status.GetMetaLeader() != "" || status.GetVerification() != nil {
+		rows = append(rows, []any{"verification", formatVerification(status.GetVerification())})
+	}
 	for _, message := range status.GetVerification().GetErrors() {
 		rows = append(rows, []any{"", message})
 	}
@@ -41,16 +41,4 @@ func formatVerification(verification *api.VerificationStatus) string {
 		return fmt.Sprintf("passed (%s)", lastRun)
 	}
 	return fmt.Sprintf("failed: %d errors, %d groups affected (%s)", verification.GetErrorCount(), verification.GetFailedGroupCount(), lastRun)
-}
-
-// buildUnhealthyGroupRows returns a table that follows an empty line, or nothing.
-func buildUnhealthyGroupRows(groups []*api.GroupHealth) [][]any {
-	if len(groups) == 0 {
-		return nil
-	}
-	rows := [][]any{{}, {"GROUP", "HEALTH", "REASON"}}
-	for _, group := range groups {
-		rows = append(rows, []any{group.GetGroup(), group.Label(), group.GetReason()})
-	}
-	return rows
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/placement/overview"
 )
 
 func newNodeCommand(options *globalOptions) *cobra.Command {
@@ -37,11 +38,26 @@ func isDown(node *api.NodeStatus) bool { return !node.GetLive() && !node.GetLive
 func buildNodeRows(nodes ...*api.NodeStatus) [][]any {
 	rows := [][]any{{"ADDRESS", "STORE", "ZONE", "STATE", "LIVE", "REPLICAS", "LEADERS", "INLINE", "SIDE", "FILES", "AVAILABLE", "SPACE"}}
 	for _, node := range nodes {
-		rows = append(rows, []any{
-			node.GetAddress(), api.FormatID(node.GetStoreId()), cmp.Or(node.GetZone(), "-"), formatEnumName(node.GetState().String()),
-			formatLiveness(node), node.GetReplicaCount(), node.GetLeaderCount(), formatSize(node.GetInlineBytes()),
-			formatSize(node.GetSideBytes()), node.GetSideFileCount(), formatSize(node.GetDiskAvailableBytes()), cmp.Or(node.GetSpace(), "-"),
-		})
+		figures := []any{"-", "-", "-", "-", "-", "-", "-"}
+		// Without a meta leader, nothing says how many replicas a silent node has.
+		if node.GetReplicaCount() > 0 || node.GetState() != api.NodeState_NODE_STATE_ACTIVE {
+			figures[0] = node.GetReplicaCount()
+		}
+		if node.HasMeasurements() {
+			figures = []any{
+				node.GetReplicaCount(), node.GetLeaderCount(), formatSize(node.GetInlineBytes()), formatSize(node.GetSideBytes()),
+				node.GetSideFileCount(), formatSize(node.GetDiskAvailableBytes()), node.GetSpace(),
+			}
+		}
+		rows = append(rows, append([]any{
+			node.GetAddress(), api.FormatID(node.GetStoreId()), cmp.Or(node.GetZone(), "-"), formatEnumName(node.GetState().String()), formatLiveness(node),
+		}, figures...))
+	}
+	if slices.ContainsFunc(nodes, func(node *api.NodeStatus) bool { return node.KeyBytes != nil }) {
+		rows[0] = append(rows[0], "KEYS")
+		for index, node := range nodes {
+			rows[index+1] = append(rows[index+1], overview.FormatKeyBytes(node))
+		}
 	}
 	if slices.ContainsFunc(nodes, func(node *api.NodeStatus) bool { return node.GetNotLiveReason() != "" }) {
 		rows[0] = append(rows[0], "NOT LIVE BECAUSE")

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/placement/overview"
 )
 
 func newInitCommand(options *globalOptions) *cobra.Command {
@@ -34,23 +35,38 @@ func newInitCommand(options *globalOptions) *cobra.Command {
 
 func newStatusCommand(options *globalOptions) *cobra.Command {
 	return &cobra.Command{
-		Use:   "status",
-		Short: "Show the cluster, its nodes and its unhealthy groups",
-		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			return options.runOnClusterStatus(command, func(s *session, status *api.ClusterStatus) error {
-				rows := [][]any{
-					{"cluster", api.FormatID(status.GetClusterId())},
-					{"cluster version", formatClusterVersion(status)},
-					{"meta leader", cmp.Or(status.GetMetaLeader(), "-")},
-					{"clocks", formatClocks(status.GetNodes())},
+		Use:   "status [GROUP]",
+		Short: "Show the cluster's health, load and nodes, or one group's; needs no quorum",
+		Long:  "Show the cluster's health, load and nodes, or one group's. Without a meta leader, it shows what the reachable nodes know and then fails.",
+		Args:  requireArgs(0, 1),
+		RunE: func(command *cobra.Command, args []string) error {
+			return options.runClient(command, func(ctx context.Context, s *session) error {
+				if len(args) == 1 {
+					return printGroupOverview(ctx, s, args[0])
 				}
-				return s.printTable(status, slices.Concat(rows, buildHealthRows(status), buildDamageRows(status.GetNodes()), buildDegradedRows(status.GetNodes()),
-					[][]any{{"default retention", formatRetention(status.GetDefaultRetention())}, {}},
-					buildNodeRows(status.GetNodes()...), buildUnhealthyGroupRows(status.GetUnhealthyGroups())))
+				status, err := fetchOverview(ctx, s)
+				if err != nil {
+					return err
+				}
+				if err := s.printTable(status, buildStatusRows(status)); err != nil || status.MetaLeader != "" {
+					return err
+				}
+				return fmt.Errorf("the meta group is unavailable: %s", status.GetMetaGroup().GetReason())
 			})
 		},
 	}
+}
+
+func buildStatusRows(status *api.ClusterStatus) [][]any {
+	rows := [][]any{
+		{"cluster", api.FormatID(status.GetClusterId())},
+		{"cluster version", formatClusterVersion(status)},
+		{"meta leader", cmp.Or(status.GetMetaLeader(), "-")},
+		{"clocks", formatClocks(status.GetNodes())},
+	}
+	return slices.Concat(buildVerdictRows(status.Overview), rows, buildHealthRows(status), buildDamageRows(status.GetNodes()), buildDegradedRows(status.GetNodes()),
+		[][]any{{"default retention", formatRetention(status.GetDefaultRetention())}}, buildTrafficRows(status), [][]any{{}},
+		buildNodeRows(status.GetNodes()...), buildTableRows(overview.ListProblemTables(status)), buildTableRows(overview.ListLoadTables(status.Overview)))
 }
 
 func buildDegradedRows(nodes []*api.NodeStatus) (rows [][]any) {

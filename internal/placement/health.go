@@ -18,8 +18,6 @@ import (
 const (
 	minHealthRetryDelay = 50 * time.Millisecond
 	maxHealthRetryDelay = time.Second
-	// healthCountsLifetime is how long a node exports the group counts without hearing from a meta leader.
-	healthCountsLifetime = 15 * time.Second
 )
 
 // receivedHealth is the latest ReportResponse.health.
@@ -28,14 +26,12 @@ type receivedHealth struct {
 	time   time.Time
 }
 
-// GetHealthCounts returns the counts of the cluster status that came with the latest
-// report's response, or nil. isCurrent is false once they are too old to describe the groups.
-func (s *Service) GetHealthCounts() (counts *api.ClusterStatus, isCurrent bool) {
-	received := s.health.Load()
-	if received == nil {
-		return nil, false
+// getLastVerification returns the counts of the verifications that a meta leader has last sent, or nil.
+func (s *Service) getLastVerification() *api.VerificationStatus {
+	if received := s.health.Load(); received != nil {
+		return received.counts.Verification.CloneVT()
 	}
-	return received.counts, time.Since(received.time) < healthCountsLifetime
+	return nil
 }
 
 // healthQuery asks the stores themselves for the health of groups, because

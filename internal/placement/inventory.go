@@ -26,13 +26,17 @@ type inventory struct {
 
 // takeInventory lists the replicas of the groups with that name prefix on the stores of addresses.
 func (s *Service) takeInventory(ctx context.Context, addresses map[uint64]string, prefix string) inventory {
+	return s.listStoreReplicas(ctx, addresses, prefix, false)
+}
+
+func (s *Service) listStoreReplicas(ctx context.Context, addresses map[uint64]string, prefix string, omitFollowers bool) inventory {
 	var mu sync.Mutex
 	replicas := map[uint64]map[uint64]*pb.ReplicaSummary{}
 	failures := s.callStores(addresses, func(storeID uint64, peer metapb.PeerClient) error {
 		ctx, cancel := context.WithTimeout(ctx, inventoryTimeout)
 		defer cancel()
 		s.connections.reconnect(ctx, addresses[storeID])
-		response, err := peer.ListReplicas(ctx, &metapb.ListReplicasRequest{Recipient: s.buildRecipient(storeID), Prefix: prefix})
+		response, err := peer.ListReplicas(ctx, &metapb.ListReplicasRequest{Recipient: s.buildRecipient(storeID), Prefix: prefix, OmitFollowers: omitFollowers})
 		mu.Lock()
 		defer mu.Unlock()
 		for _, replica := range response.GetReplicas() {

@@ -104,6 +104,16 @@ func (l *locator) explainOutage(ownAddress string) string {
 	return fmt.Sprintf("node %s finds no meta leader, and cannot reach %s", ownAddress, strings.Join(l.unreachable, ", "))
 }
 
+// listUnreachable returns the addresses that did not answer the last failed search of the current outage.
+func (l *locator) listUnreachable() []string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.missingSince.IsZero() {
+		return nil
+	}
+	return l.unreachable
+}
+
 // getOutage returns for how long searches have found no leader.
 func (l *locator) getOutage() time.Duration {
 	l.mu.Lock()

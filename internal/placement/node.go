@@ -6,12 +6,16 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/placement/overview"
 	"github.com/milvale/sidelog/internal/replica/logmerge"
 	"github.com/milvale/sidelog/internal/security"
 )
 
 // Node is the part of *node.Node that placement uses.
 type Node interface {
+	overview.Source
+	EstimateKeyBytes() (uint64, error)
+
 	StoreID() uint64
 	ClusterID() uint64
 	SetClusterID(clusterID uint64) error
@@ -24,7 +28,6 @@ type Node interface {
 	GetListedGeneration() uint64
 	SetListedGeneration(generation uint64) error
 	SetAddresses(addresses map[uint64]string) error
-	GetAddress(storeID uint64) string
 	ListAddresses() map[uint64]string
 	SetDefaultRetention(retention *api.Retention) error
 	ListRevokedCertificates() security.RevocationList

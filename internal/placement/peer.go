@@ -112,7 +112,7 @@ func (p *peerServer) ListReplicas(ctx context.Context, request *metapb.ListRepli
 		return nil, api.AsError(err)
 	}
 	replicas = slices.DeleteFunc(replicas, func(replica *pb.ReplicaSummary) bool {
-		return !strings.HasPrefix(replica.Group.GetName(), request.Prefix)
+		return !strings.HasPrefix(replica.Group.GetName(), request.Prefix) || (request.OmitFollowers && isSoundFollower(replica, request.Recipient.StoreId))
 	})
 	return &metapb.ListReplicasResponse{Replicas: replicas}, nil
 }

@@ -28,6 +28,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/metapb"
+	"github.com/milvale/sidelog/internal/placement/overview"
 )
 
 // DefaultDeadAfter is the default of Config.DeadAfter.
@@ -52,7 +53,9 @@ type Config struct {
 	// DeadAfter is how long a node may be silent before its replicas are
 	// rebuilt elsewhere. The value on the meta leader applies.
 	DeadAfter time.Duration
-	Logger    *slog.Logger
+	// CountRequests, if set, returns the imports, failed writes and latencies since the process started.
+	CountRequests func() *api.Traffic
+	Logger        *slog.Logger
 }
 
 // Service is one node's part of placement.
@@ -71,6 +74,7 @@ type Service struct {
 	// namesChecked is closed by runNameCheck.
 	namesChecked chan struct{}
 	health       atomic.Pointer[receivedHealth]
+	overview     overviewState
 
 	ctx        context.Context
 	cancel     context.CancelCauseFunc
@@ -96,6 +100,9 @@ func Start(config Config) (*Service, error) {
 	if config.DeadAfter < 0 {
 		return nil, fmt.Errorf("invalid DeadAfter %v: expected a positive duration", config.DeadAfter)
 	}
+	if config.CountRequests == nil {
+		config.CountRequests = func() *api.Traffic { return &api.Traffic{} }
+	}
 	s := &Service{
 		config:       config,
 		node:         config.Node,
@@ -107,6 +114,7 @@ func Start(config Config) (*Service, error) {
 		wakeMetaLog:  make(chan struct{}, 1),
 		catalog:      catalog.New(),
 	}
+	s.overview.surveyor = overview.NewSurveyor(config.Node, config.Address, config.CountRequests)
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	if err := errors.Join(s.resumeAdoption(s.ctx), s.loadGeneration(s.ctx)); err != nil {
 		s.Close()
@@ -115,6 +123,7 @@ func Start(config Config) (*Service, error) {
 	s.background.Go(s.runReporter)
 	s.background.Go(s.runMetaLog)
 	s.background.Go(s.runNameCheck)
+	s.background.Go(s.runSampler)
 	s.background.Go(func() { s.runFormerGroupListing(s.ctx) })
 	return s, nil
 }

@@ -157,7 +157,7 @@ func (s *appendStream) submitRequest(request *api.AppendRequest, costBytes int64
 	}
 	s.service.startAppend(ctx, request, func(response *api.AppendResponse) {
 		s.service.releaseAppend(permit, costBytes)
-		if sampleTime != nil {
+		if sampleTime != nil && response.Error == nil {
 			s.service.metrics.appendLatency.observeSince(*sampleTime)
 		}
 		response.RequestId = requestID

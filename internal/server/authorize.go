@@ -35,6 +35,8 @@ var rules = map[string]rule{
 	api.Cluster_ResolveGroups_FullMethodName:       requireOnGroups(security.RoleRead),
 	api.Cluster_ListGroups_FullMethodName:          requireOnPrefix(security.RoleRead),
 	api.Cluster_GetClusterStatus_FullMethodName:    requireAnywhere(security.RoleRead),
+	api.Cluster_GetOverview_FullMethodName:         requireAnywhere(security.RoleRead),
+	api.Cluster_GetGroupOverview_FullMethodName:    requireOnGroup(security.RoleRead),
 	api.Cluster_GetNodeStatus_FullMethodName:       requireAnywhere(security.RoleRead),
 	api.Cluster_CreateGroups_FullMethodName:        requireOnGroups(security.RoleAdmin),
 	api.Cluster_DeleteGroup_FullMethodName:         requireOnGroup(security.RoleAdmin),

@@ -61,10 +61,10 @@ func (s *server) newRouter() http.Handler {
 		"POST /v1/groups/{name}/fence":              handleFence,
 		"POST /v1/groups/{name}/seal":               handleSeal,
 		"PUT /v1/groups/{name}/retention":           handleSetRetention,
-		"GET /{$}":                                  handleStatusPage,
 	} {
 		handle(pattern, s.bindInstance(handler))
 	}
+	mux.Handle("GET /{$}", s.newStatusPageHandler())
 	// Health checks bypass the limits and need no credentials.
 	mux.HandleFunc("GET /healthz", s.handleLiveness)
 	mux.HandleFunc("GET /readyz", s.handleReadiness)

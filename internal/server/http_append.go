@@ -32,6 +32,7 @@ type httpAppend struct {
 	isBuffered bool
 	// isConsumed means that bytes after prefix were read, so the body cannot be read again.
 	isConsumed bool
+	readBytes  uint64
 	// failure is the error of the last attempt.
 	failure error
 }
@@ -63,6 +64,7 @@ func handleAppendRecord(c *call) error {
 	}
 	release, err := a.admitBody()
 	if err != nil {
+		c.server.metrics.countWriteFailure(err)
 		return err
 	}
 	defer release()
@@ -71,6 +73,7 @@ func handleAppendRecord(c *call) error {
 	}
 	if !a.isBuffered {
 		if err := c.server.limits.uploads.acquire(); err != nil {
+			c.server.metrics.countWriteFailure(err)
 			return err
 		}
 		defer c.server.limits.uploads.release()
@@ -101,6 +104,7 @@ func (a *httpAppend) Read(buffer []byte) (int, error) {
 		getSession(a.request.Context()).flow.MarkReceiving()
 	}
 	count, err := a.request.Body.Read(buffer)
+	a.readBytes += uint64(count)
 	if err != nil && !errors.Is(err, io.EOF) {
 		// Callers of io.ReadFull would mistake io.ErrUnexpectedEOF for the end of the record.
 		return count, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "request body was cut off: %v", err)
@@ -132,11 +136,14 @@ func (a *httpAppend) attempt(groupID uint64) error {
 func (a *httpAppend) appendRecord() (*api.AppendResponse, error) {
 	header := a.header
 	if !a.isBuffered {
-		defer a.server.metrics.uploadLatency.observeSince(time.Now())
+		startTime := time.Now()
 		response, err := a.node.AppendFrom(a.request.Context(), header, a.openBody())
 		// net/http cancels the context on the connection's EOF, before Read can report it.
 		if err != nil && a.request.Context().Err() != nil && api.AsError(err).Outcome == api.Outcome_OUTCOME_REFUSED {
 			err = api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "request body was cut off: the client closed the connection")
+		}
+		if a.server.metrics.countWriteFailure(err); err == nil {
+			a.server.metrics.observeUpload(response, a.readBytes, time.Since(startTime))
 		}
 		return response, err
 	}

@@ -12,8 +12,6 @@ import (
 const (
 	// pageBytes covers the metrics or the status page, with their compression.
 	pageBytes = 1 << 20
-	// listedReplicaBytes covers the summary of one replica, which the status page sorts.
-	listedReplicaBytes = 512
 	// groupListBytes covers a page of groups as routes, as objects and as JSON.
 	groupListBytes = 6 << 20
 )

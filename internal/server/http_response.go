@@ -53,8 +53,12 @@ func writeJSON(w http.ResponseWriter, status int, body object) {
 	_, _ = w.Write(encoded)
 }
 
+func getHTTPStatus(failure *api.Error) int {
+	return cmp.Or(httpStatuses[failure.Code], http.StatusConflict)
+}
+
 func writeError(w http.ResponseWriter, failure *api.Error) {
-	status := cmp.Or(httpStatuses[failure.Code], http.StatusConflict)
+	status := getHTTPStatus(failure)
 	if status == http.StatusServiceUnavailable || status == http.StatusTooManyRequests {
 		w.Header().Set("Retry-After", "1")
 	}

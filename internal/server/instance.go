@@ -51,13 +51,14 @@ func (s *server) openInstance() (*instance, error) {
 		return nil, fmt.Errorf("open data directory %s: %w", config.Directory, err)
 	}
 	service, err := placement.Start(placement.Config{
-		Node:        opened,
-		Address:     config.Advertise,
-		Zone:        config.Zone,
-		Join:        config.Join,
-		DialOptions: s.getGRPCDialOptions(),
-		DeadAfter:   config.DeadAfter,
-		Logger:      config.Logger,
+		Node:          opened,
+		Address:       config.Advertise,
+		Zone:          config.Zone,
+		Join:          config.Join,
+		DialOptions:   s.getGRPCDialOptions(),
+		DeadAfter:     config.DeadAfter,
+		CountRequests: s.metrics.countRequests,
+		Logger:        config.Logger,
 	})
 	if err != nil {
 		// A peer may have proved the store lost since Open. Run must then see ErrStoreLost.

@@ -32,8 +32,9 @@ type logService struct {
 	stopping <-chan struct{}
 }
 
-func (l *logService) Append(ctx context.Context, request *api.AppendRequest) (*api.AppendResponse, error) {
-	defer l.metrics.appendLatency.observeSince(time.Now())
+func (l *logService) Append(ctx context.Context, request *api.AppendRequest) (_ *api.AppendResponse, err error) {
+	defer l.metrics.appendLatency.observeSuccess(time.Now(), &err)
+	defer func() { l.metrics.countWriteFailure(err) }()
 	costBytes, err := measureAppend(request)
 	if err != nil {
 		return nil, err
@@ -136,7 +137,7 @@ func (l *logService) ListKeys(ctx context.Context, request *api.ListKeysRequest)
 }
 
 func (l *logService) Read(ctx context.Context, request *api.ReadRequest) (page *api.ReadResponse, err error) {
-	defer l.metrics.readLatency.observeSince(time.Now())
+	defer l.metrics.readLatency.observeSuccess(time.Now(), &err)
 	err = getActiveCall(ctx).buildResponse(ctx, func(charge *memory.Charge) (err error) {
 		page, err = l.node.ReadCharged(ctx, request, charge)
 		return err
@@ -174,8 +175,8 @@ func (l *logService) ReadRecord(request *api.ReadRecordRequest, stream api.Log_R
 	})
 }
 
-func (l *logService) Execute(ctx context.Context, request *api.CommandRequest) (*api.GroupStatus, error) {
-	defer l.metrics.commandLatency.observeSince(time.Now())
+func (l *logService) Execute(ctx context.Context, request *api.CommandRequest) (_ *api.GroupStatus, err error) {
+	defer l.metrics.commandLatency.observeSuccess(time.Now(), &err)
 	if err := l.checkCursorMemory(ctx, request); err != nil {
 		return nil, err
 	}

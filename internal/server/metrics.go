@@ -16,7 +16,7 @@ import (
 type metrics struct {
 	registry *prometheus.Registry
 
-	appendLatency, uploadLatency, readLatency, commandLatency *latency
+	requestMetrics
 
 	errors              *prometheus.CounterVec
 	streamAppends       prometheus.Counter
@@ -27,15 +27,9 @@ func newMetrics(s *server) *metrics {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), nodeCollector{s})
 	factory := promauto.With(registry)
-	durations := factory.NewHistogramVec(prometheus.HistogramOpts{
-		Name: "sidelog_request_duration_seconds", Help: "Time from receiving a request to its result.", Buckets: latencyBuckets,
-	}, []string{"operation"})
 	m := &metrics{
 		registry:       registry,
-		appendLatency:  newLatency(durations, "append"),
-		uploadLatency:  newLatency(durations, "upload"),
-		readLatency:    newLatency(durations, "read"),
-		commandLatency: newLatency(durations, "command"),
+		requestMetrics: newRequestMetrics(factory),
 		errors: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "sidelog_request_errors_total", Help: "Failed requests by error code.",
 		}, []string{"code"}),
@@ -79,6 +73,7 @@ func (m *metrics) countAppendResponses(responses []*api.AppendResponse) {
 	for _, response := range responses {
 		if response.Error != nil {
 			m.errors.WithLabelValues(response.Error.Code.Label()).Inc()
+			m.countWriteFailure(response.Error)
 		}
 	}
 }

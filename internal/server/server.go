@@ -92,7 +92,6 @@ func Run(ctx context.Context, config Config) error {
 		memory.TuneCollector(background, s.budget, s.countReplicas, config.Logger)
 	})
 	tasks.Go(func() { s.clientMemory.evictStalledCalls(background) })
-	tasks.Go(func() { s.metrics.rotateLatencyWindows(background) })
 	if s.credentials != nil {
 		tasks.Go(func() { s.tlsGuard.SweepConnections(background, s.credentials) })
 	}

@@ -3,11 +3,10 @@ package server
 import (
 	"bytes"
 	"cmp"
-	"context"
 	_ "embed"
 	"fmt"
 	"html/template"
-	"math"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -16,120 +15,116 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/memory"
-	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/placement/overview"
 	"github.com/milvale/sidelog/internal/security"
 )
 
-// statusGroupCount is the length of each group table, so the page's size does not grow with the group count.
-const statusGroupCount = 10
+const pageRefreshSeconds = "10"
 
 //go:embed status_page.html
 var statusPageSource string
 
 var statusTemplate = template.Must(template.New("status").Funcs(template.FuncMap{
-	"formatBytes":   humanize.IBytes,
-	"formatCount":   func(count uint64) string { return humanize.Comma(int64(count)) },
-	"formatAge":     func(unixMs int64) string { return humanize.Time(time.UnixMilli(unixMs)) },
-	"formatLatency": formatLatency,
+	"formatBytes": overview.FormatBytes, "formatCount": overview.FormatCount, "formatRate": overview.FormatRate, "formatByteRate": overview.FormatByteRate,
+	"formatTime": overview.FormatTime, "formatFailures": overview.FormatFailures, "formatConsumers": overview.FormatConsumers, "formatKeyBytes": overview.FormatKeyBytes,
+	"listProblemTables": overview.ListProblemTables, "listLoadTables": overview.ListLoadTables, "listGroupTables": overview.ListGroupTables,
+	"countUploads": overview.CountUploads, "isDown": overview.IsDown,
+	"formatAge": func(unixMs int64) string { return humanize.Time(time.UnixMilli(unixMs)) },
 	"formatState": func(state api.NodeState) string {
 		return strings.ToLower(strings.TrimPrefix(state.String(), "NODE_STATE_"))
 	},
-	"add": func(a, b uint64) uint64 { return a + b },
+	"isGroupName": func(name string) bool { return api.ValidateName("group", name) == nil },
+	"split":       strings.Split,
+	"isOdd":       func(index int) bool { return index%2 == 1 },
+	"add":         func(a, b uint64) uint64 { return a + b },
 }).Parse(statusPageSource))
 
+// statusPage shows one of Cluster, Group and Error.
 type statusPage struct {
-	Scheme string
-	Local  *api.NodeStatus
-	// Cluster is nil, and Nodes holds only Local, if the meta group did not answer.
-	Cluster *api.ClusterStatus
-	Nodes   []*api.NodeStatus
-	// These counts exclude decommissioned nodes.
+	Scheme, Address, GroupName string
+	Cluster                    *api.ClusterStatus
+	Group                      *api.GroupOverview
+	Error                      string
+	// These counts exclude decommissioned and lost nodes.
 	NodeCount, LiveNodeCount, UnknownNodeCount uint64
-	UploadCount, StoredBytes                   uint64
-	Latencies                                  []latencySummary
-	LargestGroups, LaggingGroups               []*pb.ReplicaSummary
-	Errors                                     []string
+	StoredBytes, FailedWriteCount              uint64
 }
 
-func handleStatusPage(c *call) error {
-	if err := c.caller.identity.Authorize(security.RoleRead, ""); err != nil {
-		return err
-	}
-	if err := reserveReport(c.request, pageBytes+listedReplicaBytes*int64(c.node.CountReplicas()), memory.PriorityBulk); err != nil {
-		return err
-	}
-	page := &statusPage{Scheme: c.server.getScheme(), Local: c.node.GetStatus()}
-	ctx, cancel := context.WithTimeout(c.request.Context(), collectTimeout)
-	defer cancel()
-	page.setCluster(c.placement.GetClusterStatus(ctx, &api.GetClusterStatusRequest{}))
-	page.setGroups(c.listReplicas(c.request.Context()))
-	for _, operation := range c.server.metrics.listLatencies() {
-		page.Latencies = append(page.Latencies, operation.summarize())
-	}
+// redactClusterStatus removes the names of the groups that identity may not read.
+func redactClusterStatus(status *api.ClusterStatus, identity *security.Identity) {
+	overview.Redact(status, func(group string) bool { return identity.Authorize(security.RoleRead, group) == nil })
+}
 
+// newStatusPageHandler makes every response reload itself, so that a tab outlasts a recovery or a refusal.
+func (s *server) newStatusPageHandler() http.HandlerFunc {
+	handler := s.guardRequests(s.handleStatusPage)
+	return func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Refresh", pageRefreshSeconds)
+		w.Header().Set("Cache-Control", "no-store")
+		handler(w, r)
+	}
+}
+
+func (s *server) handleStatusPage(w http.ResponseWriter, r *http.Request) error {
+	page := &statusPage{Scheme: s.getScheme(), Address: s.config.Advertise, GroupName: strings.TrimSpace(r.URL.Query().Get("group"))}
+	if err := getSession(r.Context()).identity.Authorize(security.RoleRead, page.GroupName); err != nil {
+		return err
+	}
+	if err := reserveReport(r, pageBytes, memory.PrioritySmall); err != nil {
+		return err
+	}
+	statusCode := http.StatusOK
+	if err := s.loadStatusPage(r, page); err != nil {
+		failure := api.AsError(err)
+		page.Error, statusCode = failure.Message, getHTTPStatus(failure)
+	}
 	var body bytes.Buffer
 	if err := statusTemplate.Execute(&body, page); err != nil {
 		return fmt.Errorf("render status page: %w", err)
 	}
-	header := c.writer.Header()
-	header.Set("Content-Type", "text/html; charset=utf-8")
-	header.Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; img-src data:; frame-ancestors 'none'")
-	header.Set("Cache-Control", "no-store")
+	w.Header().Set("Content-Type", "text/html; charset=utf-8")
+	w.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; img-src data:; form-action 'self'; frame-ancestors 'none'")
+	w.WriteHeader(statusCode)
 	// A write fails only if the client is gone.
-	_, _ = body.WriteTo(c.writer)
+	_, _ = body.WriteTo(w)
 	return nil
 }
 
-func (p *statusPage) setCluster(cluster *api.ClusterStatus, err error) {
-	p.Cluster, p.Nodes = cluster, cluster.GetNodes()
+func (s *server) loadStatusPage(r *http.Request, page *statusPage) error {
+	current, err := s.getInstance()
 	if err != nil {
-		p.Cluster, p.Nodes = nil, []*api.NodeStatus{p.Local}
-		p.Local.Live = true
-		p.Errors = append(p.Errors, "Cluster status is unavailable, so only this node is shown: "+err.Error())
+		return err
 	}
-	for _, status := range p.Nodes {
-		if status.State != api.NodeState_NODE_STATE_DECOMMISSIONED {
+	if page.GroupName != "" {
+		page.Group, err = current.placement.GetGroupOverview(r.Context(), &api.GetGroupOverviewRequest{Group: page.GroupName})
+		return err
+	}
+	status, err := current.placement.GetOverview(r.Context(), &api.GetOverviewRequest{})
+	if err == nil {
+		page.setCluster(status)
+	}
+	return err
+}
+
+func (p *statusPage) setCluster(status *api.ClusterStatus) {
+	p.Cluster = status
+	for _, node := range status.Nodes {
+		if overview.IsMember(node) {
 			p.NodeCount++
-			p.LiveNodeCount += toSample(status.Live)
-			p.UnknownNodeCount += toSample(status.LivenessUnknown)
+			p.LiveNodeCount += toSample(node.Live)
+			p.UnknownNodeCount += toSample(node.LivenessUnknown)
 		}
-		p.UploadCount += status.UploadsInFlight
-		p.StoredBytes += status.InlineBytes + status.SideBytes
+		p.StoredBytes += node.InlineBytes + node.SideBytes
 	}
-}
-
-func (p *statusPage) setGroups(replicas []*pb.ReplicaSummary, err error) {
-	if err != nil {
-		p.Errors = append(p.Errors, "This node's replicas could not be listed: "+err.Error())
+	for _, failure := range status.Overview.Traffic.FailedWrites {
+		p.FailedWriteCount += failure.Count
 	}
-	replicas = slices.DeleteFunc(replicas, func(replica *pb.ReplicaSummary) bool {
-		return replica.Deleted || api.ValidateName("group", replica.Group.GetName()) != nil
-	})
-	p.LargestGroups = selectTopGroups(replicas, func(replica *pb.ReplicaSummary) uint64 { return replica.InlineBytes + replica.SideBytes })
-	p.LaggingGroups = selectTopGroups(replicas, func(replica *pb.ReplicaSummary) uint64 {
-		if len(replica.LaggingStoreIds) == 0 {
-			return 0
-		}
-		return 1 + replica.MaxLagEntries
+	slices.SortStableFunc(status.Nodes, func(a, b *api.NodeStatus) int {
+		return cmp.Compare(toSample(needsAttention(b)), toSample(needsAttention(a)))
 	})
 }
 
-// selectTopGroups returns the statusGroupCount replicas with the highest nonzero score.
-func selectTopGroups(replicas []*pb.ReplicaSummary, getScore func(*pb.ReplicaSummary) uint64) []*pb.ReplicaSummary {
-	selected := slices.DeleteFunc(slices.Clone(replicas), func(replica *pb.ReplicaSummary) bool { return getScore(replica) == 0 })
-	slices.SortFunc(selected, func(a, b *pb.ReplicaSummary) int {
-		return cmp.Or(cmp.Compare(getScore(b), getScore(a)), cmp.Compare(a.Group.GetName(), b.Group.GetName()))
-	})
-	return selected[:min(len(selected), statusGroupCount)]
-}
-
-func formatLatency(seconds float64) string {
-	switch {
-	case math.IsInf(seconds, 1):
-		return fmt.Sprintf("> %g s", latencyBuckets[len(latencyBuckets)-1])
-	case seconds >= 1:
-		return fmt.Sprintf("≤ %g s", seconds)
-	default:
-		return fmt.Sprintf("≤ %.3g ms", seconds*1000)
-	}
+func needsAttention(node *api.NodeStatus) bool {
+	return overview.IsMember(node) &&
+		(node.Space != "ok" || node.HasWrongClock() || node.DegradedReason != "" || node.MemoryFull || node.HaltedReplicaCount+node.CountDamaged() > 0)
 }

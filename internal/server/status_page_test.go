@@ -3,16 +3,14 @@ package server
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"net/http"
 	"os/exec"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/placement/overview"
 )
 
 func TestStatusPageInChromium(t *testing.T) {
@@ -39,28 +37,30 @@ func TestStatusPageInChromium(t *testing.T) {
 
 	document := string(output)
 	for _, expected := range append([]string{
-		`<dd id="group-count">30</dd>`, ">group-7</a></td><td>3.0 MiB", ">passed<", "&lt;b id=injected&gt;zone",
+		`<span id="group-count">30</span>`, `>group-7</a></td><td data-label="Log size">3.0 MiB`, ">passed<", "&lt;b id=injected&gt;zone",
 	}, c.addresses...) {
 		require.Contains(t, document, expected)
 	}
 	require.NotContains(t, document, `id="injected"`)
 }
 
-func TestStatusPageListsOnlyTheTopGroups(t *testing.T) {
-	var replicas []*pb.ReplicaSummary
-	for index := range uint64(20000) {
-		replicas = append(replicas, &pb.ReplicaSummary{
-			Group: &pb.Descriptor{Name: fmt.Sprintf("g%d", index)}, SideBytes: index, MaxLagEntries: 20000 - index, LaggingStoreIds: []uint64{1},
-		})
+func TestStatusPageKeepsUsersTextAsText(t *testing.T) {
+	const markup = `"><b id=injected>`
+	status := &api.ClusterStatus{
+		Nodes:                 []*api.NodeStatus{{Address: markup, Zone: markup, NotLiveReason: markup}},
+		UnavailableGroupCount: 1,
+		UnhealthyGroups:       []*api.GroupHealth{{Group: markup, Reason: markup, Unavailable: true}},
+		Verification:          &api.VerificationStatus{ErrorCount: 1, LastPrefix: markup, Errors: []string{markup}},
+		Overview: overview.Merge([]*api.Overview{{
+			LargestGroups: []*api.GroupLoad{{Group: markup}}, DamagedReplicas: []*api.ReplicaOverview{{Group: markup, Problem: markup}},
+			Consumers: &api.ConsumerLag{Cursors: []*api.CursorLag{{Group: markup, Cursor: markup}}},
+		}}),
 	}
-	page := &statusPage{Local: &api.NodeStatus{}}
-	page.setCluster(nil, api.Refusedf(api.Code_CODE_UNAVAILABLE, "<no meta leader>"))
-	page.setGroups(replicas, nil)
-	require.Equal(t, "g19999", page.LargestGroups[0].Group.Name)
-	require.Equal(t, "g0", page.LaggingGroups[0].Group.Name)
-
-	var body bytes.Buffer
-	require.NoError(t, statusTemplate.Execute(&body, page))
-	require.Equal(t, 2*statusGroupCount, strings.Count(body.String(), `href="/v1/groups/g`))
-	require.Contains(t, body.String(), "&lt;no meta leader&gt;")
+	overview.Judge(status)
+	for _, page := range []*statusPage{{Cluster: status}, {GroupName: markup, Error: markup}, {GroupName: markup, Group: &api.GroupOverview{Health: markup, NextStep: "`" + markup}}} {
+		var body bytes.Buffer
+		require.NoError(t, statusTemplate.Execute(&body, page))
+		require.Contains(t, body.String(), "&lt;b id=injected&gt;")
+		require.NotContains(t, body.String(), "<b id=injected")
+	}
 }

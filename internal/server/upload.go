@@ -25,7 +25,13 @@ type uploadStream struct {
 	prefixBytes int
 }
 
-func (l *logService) Upload(stream api.Log_UploadServer) error {
+func (l *logService) Upload(stream api.Log_UploadServer) (err error) {
+	defer func() {
+		// Cancellation is how a client abandons an upload.
+		if stream.Context().Err() == nil {
+			l.metrics.countWriteFailure(err)
+		}
+	}()
 	if err := l.limits.uploads.acquire(); err != nil {
 		return err
 	}
@@ -73,7 +79,7 @@ func (l *logService) runUpload(u *uploadStream) error {
 	if staged.SizeBytes >= api.SideloadThresholdBytes {
 		releasePrefix()
 	}
-	l.metrics.uploadLatency.observeSince(startTime)
+	stageDuration := time.Since(startTime)
 	if err := u.stream.Send(&api.UploadResponse{Step: &api.UploadResponse_Staged{Staged: staged}}); err != nil {
 		return err
 	}
@@ -85,6 +91,7 @@ func (l *logService) runUpload(u *uploadStream) error {
 	if err != nil {
 		return err
 	}
+	l.metrics.observeUpload(result, staged.SizeBytes, stageDuration)
 	return u.sendResult(result)
 }
 

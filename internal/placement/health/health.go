@@ -119,6 +119,9 @@ var problemTexts = map[pb.Problem]string{
 	pb.Problem_PROBLEM_HALTED:         "has halted its replica",
 }
 
+// DescribeProblem returns a predicate for a node's address, or "" for PROBLEM_NONE.
+func DescribeProblem(problem pb.Problem) string { return problemTexts[problem] }
+
 // Describe names the nodes and causes, or returns "" for a healthy group.
 func (v Verdict) Describe(getAddress func(storeID uint64) string) string {
 	if v.IsHealthy() {

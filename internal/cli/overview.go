@@ -1,0 +1,89 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/placement/overview"
+)
+
+// maxElectionPolls bounds how often `status` asks again while a reachable majority elects a meta leader.
+const maxElectionPolls = 3
+
+// fetchOverview returns a status without an overview from a node of an earlier release.
+func fetchOverview(ctx context.Context, s *session) (status *api.ClusterStatus, err error) {
+	pollCount := 0
+	err = pollUntil(ctx, func() (bool, error) {
+		status, err = s.client.GetOverview(ctx)
+		if api.GetCode(err) == api.Code_CODE_UPGRADE_REQUIRED {
+			status, err = s.client.GetClusterStatus(ctx)
+		}
+		pollCount++
+		return status.GetMetaLeader() != "" || status.GetMetaGroup().GetUnavailable() || pollCount > maxElectionPolls, err
+	})
+	return status, err
+}
+
+func buildVerdictRows(o *api.Overview) [][]any {
+	if o == nil {
+		return nil
+	}
+	rows := [][]any{{"verdict", fmt.Sprintf("%s at %s, collected by %s", strings.ToUpper(o.Verdict), overview.FormatTime(o.TimeUnixMs), o.Collector)}}
+	for _, finding := range o.Findings {
+		rows = append(rows, []any{finding.Severity, finding.Message})
+		if len(finding.Groups) > 0 {
+			rows = append(rows, []any{"", "Such as: " + strings.Join(finding.Groups, ", ")})
+		}
+		rows = append(rows, []any{"", "Next: " + finding.NextStep})
+	}
+	return append(rows, []any{})
+}
+
+func buildTrafficRows(status *api.ClusterStatus) [][]any {
+	if status.Overview == nil {
+		return nil
+	}
+	traffic := status.Overview.GetTraffic()
+	return [][]any{
+		{"writes", fmt.Sprintf("%s records/s, %s", overview.FormatRate(traffic.GetRecordsPerSecond()), overview.FormatByteRate(traffic.GetBytesPerSecond()))},
+		{"imports", fmt.Sprintf("%s, %d in flight; %s in %d records since the nodes started", overview.FormatByteRate(traffic.GetImportBytesPerSecond()),
+			overview.CountUploads(status), formatSize(traffic.GetImportedBytes()), traffic.GetImportedRecordCount())},
+		{"failed writes", overview.FormatFailures(traffic.GetFailedWrites()) + " in the last minute"},
+		{"consumers", overview.FormatConsumers(status.Overview.Consumers)},
+	}
+}
+
+// buildTableRows puts an empty line and a title before each table.
+func buildTableRows(tables []overview.Table) (rows [][]any) {
+	for _, table := range tables {
+		header := strings.Split(strings.ToUpper(strings.Join(table.Columns, "\t")), "\t")
+		rows = append(rows, []any{}, []any{table.Title + ":"})
+		for _, cells := range slices.Concat([][]string{header}, table.Rows) {
+			row := make([]any, len(cells))
+			for index, cell := range cells {
+				row[index] = cell
+			}
+			rows = append(rows, row)
+		}
+	}
+	return rows
+}
+
+func printGroupOverview(ctx context.Context, s *session, name string) error {
+	if err := api.ValidateName("group", name); err != nil {
+		return err
+	}
+	group, err := s.client.GetGroupOverview(ctx, name)
+	if err != nil {
+		return err
+	}
+	rows := [][]any{{"health", fmt.Sprintf("%s at %s", strings.ToUpper(group.Health), overview.FormatTime(group.TimeUnixMs))}}
+	if group.Reason != "" {
+		rows = append(rows, []any{"reason", group.Reason}, []any{"next", cmp.Or(group.NextStep, "-")})
+	}
+	return s.printTable(group, append(rows, buildTableRows(overview.ListGroupTables(group))...))
+}

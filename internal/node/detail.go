@@ -1,0 +1,71 @@
+package node
+
+import (
+	"context"
+	"math"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/replica"
+)
+
+// This file holds the queries behind the operator's overview.
+
+// VisitDetails describes every local replica, a page per worker task. visit runs
+// outside the workers, must not keep its argument, and may see a replica twice.
+func (n *Node) VisitDetails(ctx context.Context, visit func(*replica.Detail)) error {
+	damagedCounts := n.countDamageByGroup()
+	var page []replica.Detail
+	for _, w := range n.workers {
+		for endPosition := math.MaxInt; endPosition > 0; {
+			_, err := call(ctx, w, func(set *replica.Set, done func(struct{}, *api.Error)) {
+				page, endPosition = set.AppendDetailPage(page[:0], endPosition)
+				done(struct{}{}, nil)
+			})
+			if err != nil {
+				return err
+			}
+			for i := range page {
+				page[i].DamagedCount = damagedCounts[page[i].Descriptor.GroupId]
+				visit(&page[i])
+			}
+		}
+	}
+	return nil
+}
+
+// GetDetail describes one local replica, except for its damage.
+func (n *Node) GetDetail(ctx context.Context, groupID uint64) (replica.Detail, error) {
+	return call(ctx, n.getWorker(groupID), func(set *replica.Set, done func(replica.Detail, *api.Error)) { done(set.GetDetail(groupID)) })
+}
+
+// countDamageByGroup counts the entries and side files that await repair.
+func (n *Node) countDamageByGroup() map[uint64]uint64 {
+	counts, _ := n.damagedEntries.countByGroup()
+	for _, reference := range n.files.ListDamaged() {
+		counts[reference.Name.GroupID]++
+	}
+	return counts
+}
+
+// GetTotals sums the local replicas without visiting them.
+func (n *Node) GetTotals() replica.Totals { return n.sumReplicas() }
+
+// LocateRecord is logstore.Store.LocateRecord for the replica that detail describes.
+func (n *Node) LocateRecord(ctx context.Context, detail *replica.Detail, offset uint64) (precedingBytes uint64, timeUnixMs int64, err error) {
+	err = n.limitRead(ctx, n.readLimits.records, func() error {
+		return n.readStore(func() (err error) {
+			precedingBytes, timeUnixMs, err = n.store.LocateRecord(detail.Descriptor.GroupId, detail.Base, detail.Applied, offset)
+			return err
+		})
+	})
+	return precedingBytes, timeUnixMs, err
+}
+
+// EstimateKeyBytes returns the disk space of the idempotency keys.
+func (n *Node) EstimateKeyBytes() (sizeBytes uint64, err error) {
+	err = n.readStore(func() (err error) {
+		sizeBytes, err = n.store.EstimateKeyBytes()
+		return err
+	})
+	return sizeBytes, err
+}

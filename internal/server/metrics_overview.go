@@ -1,0 +1,73 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/placement/overview"
+)
+
+const (
+	// maxScrapedAge lets the scrapes of all nodes share one overview.
+	maxScrapedAge = 6 * time.Second
+	// A scrape that has waited overviewTimeout exports the previous overview, up to an age of maxExportedAge.
+	overviewTimeout = 3 * time.Second
+	maxExportedAge  = 90 * time.Second
+)
+
+func (i *instance) getScrapedOverview() *api.ClusterStatus {
+	ctx, cancel := context.WithTimeout(context.Background(), overviewTimeout)
+	defer cancel()
+	if status, err := i.placement.GetOverview(ctx, &api.GetOverviewRequest{MaxAgeMs: uint32(maxScrapedAge.Milliseconds())}); err == nil {
+		return status
+	}
+	if status, age := i.placement.GetLastOverview(); age < maxExportedAge {
+		return status
+	}
+	return nil
+}
+
+// collectOverview exports the cluster's figures, so that any one node is enough for the alerts.
+func collectOverview(w sampleWriter, current *instance) {
+	status := current.getScrapedOverview()
+	if status == nil {
+		return
+	}
+	o := status.Overview
+	for _, verdict := range overview.Verdicts {
+		w.writeGauge("verdict", "1 for the cluster's overall verdict.", toSample(o.Verdict == verdict), "verdict", verdict)
+	}
+	w.writeGauge("overview_timestamp_seconds", "Time of the data behind the cluster's figures.", uint64(o.TimeUnixMs/1000))
+	var downCount, catchUpBytes uint64
+	for _, node := range status.Nodes {
+		downCount += toSample(overview.IsDown(node))
+		if node.StoreId == current.node.StoreID() && node.KeyBytes != nil {
+			w.writeGauge("key_bytes", "Disk space of the idempotency keys.", *node.KeyBytes)
+		}
+	}
+	for _, catchUp := range o.CatchUps {
+		catchUpBytes += catchUp.LagBytes
+	}
+	w.writeGauge("down_nodes", "Nodes of the cluster that are not live.", downCount)
+	w.writeGauge("meta_group_healthy", "1 if the meta group has a leader and enough healthy voters.", toSample(status.MetaLeader != "" && !status.MetaGroup.GetUnderReplicated()))
+	w.writeGauge("meta_group_available", "0 if the meta group has no majority.", toSample(status.MetaLeader != "" || !status.MetaGroup.GetUnavailable()))
+	w.writeGauge("under_replicated_groups", "Groups of the cluster with fewer healthy voters than their replica count.", status.UnderReplicatedGroupCount)
+	w.writeGauge("unavailable_groups", "Groups of the cluster without a leader or a majority that stores entries.", status.UnavailableGroupCount)
+	w.writeGauge("unknown_groups", "Groups of the cluster whose availability is not known yet.", status.UnknownGroupCount)
+	if status.MetaLeader != "" {
+		w.writeGauge("zone_violation_groups", "Groups of the cluster with too many voters in one zone, the meta group included.",
+			status.ZoneViolationGroupCount+toSample(status.MetaGroup.GetZoneViolation()))
+	}
+	if verification := status.Verification; verification != nil {
+		w.writeGauge("verification_timestamp_seconds", "Time of the cluster's last verification.", uint64(verification.LastTimeUnixMs/1000))
+		w.writeGauge("verification_errors", "Errors that verifications found and no later one has cleared.", verification.ErrorCount)
+	}
+	w.writeGauge("catch_up_bytes", "Estimated bytes that the cluster's reachable replicas lack.", catchUpBytes)
+	w.writeGauge("cursor_max_lag_records", "The most retained records that a cursor of the cluster has not read.", o.Consumers.MaxLagRecords)
+	w.writeGauge("cursor_max_lag_bytes", "The most retained bytes that a cursor of the cluster has not read.", o.Consumers.MaxLagBytes)
+	w.write(prometheus.GaugeValue, "cursor_max_lag_seconds", "The age of the oldest record that a cursor of the cluster has not read.", float64(o.Consumers.MaxLagAgeMs)/1000)
+	w.writeGauge("passed_cursors", "Cursors of the cluster below their group's first offset.", o.Consumers.PassedCursorCount)
+}

@@ -1,0 +1,30 @@
+package logstore
+
+// EstimateKeyBytes returns the space of the key records in the database's tables. It may read their index blocks.
+func (s *Store) EstimateKeyBytes() (totalBytes uint64, err error) {
+	for _, prefix := range []byte{prefixKey, prefixKeyIndex} {
+		sizeBytes, err := s.db.EstimateDiskUsage([]byte{prefix}, []byte{prefix + 1})
+		if err != nil {
+			return 0, err
+		}
+		totalBytes += sizeBytes
+	}
+	return totalBytes, nil
+}
+
+// LocateRecord returns the log's total bytes before the record at offset, and that
+// record's time. offset must be at least base.NextOffset, and below applied.NextOffset.
+func (s *Store) LocateRecord(groupID uint64, base, applied Position, offset uint64) (precedingBytes uint64, timeUnixMs int64, err error) {
+	previous, err := s.FindOffset(groupID, base, applied, offset)
+	if err != nil {
+		return 0, 0, err
+	}
+	precedingBytes = previous.InlineBytes + previous.SideBytes
+	err = s.VisitRecords(groupID, previous.Index+1, previous.Index+1, 0, func(entry *Entry, record Record) bool {
+		if timeUnixMs = entry.Body.TimeUnixMs; record.Offset < offset {
+			precedingBytes += uint64(len(record.Metadata) + len(record.Data))
+		}
+		return record.Offset < offset
+	})
+	return precedingBytes, timeUnixMs, err
+}
