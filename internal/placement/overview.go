@@ -41,7 +41,6 @@ type overviewState struct {
 type surveyRound struct {
 	startTime time.Time
 	responses map[uint64]*metapb.SurveyResponse // by store; without an overview from an earlier release
-	failures  map[uint64]error
 	merged    *api.Overview
 }
 
@@ -180,7 +179,7 @@ func (s *Service) surveyStores(ctx context.Context, addresses map[uint64]string)
 	var mu sync.Mutex
 	var parts []*api.Overview
 	result := &surveyRound{startTime: time.Now(), responses: map[uint64]*metapb.SurveyResponse{}}
-	result.failures = s.callStores(addresses, func(storeID uint64, peer metapb.PeerClient) error {
+	s.callStores(addresses, func(storeID uint64, peer metapb.PeerClient) error {
 		s.connections.reconnect(ctx, addresses[storeID])
 		response, err := peer.Survey(ctx, &metapb.SurveyRequest{Recipient: s.buildRecipient(storeID)})
 		if api.GetCode(err) == api.Code_CODE_UPGRADE_REQUIRED {

@@ -77,7 +77,7 @@ func listSurveyedNodes(addresses map[uint64]string, records map[uint64]*metapb.S
 			node = &api.NodeStatus{StoreId: storeID, Address: address, Zone: record.GetZone(), Live: isReachable(storeID)}
 		}
 		if !node.Live {
-			node.NotLiveReason = "it does not answer: " + api.AsError(survey.failures[storeID]).Code.Label()
+			node.NotLiveReason = "it does not answer the collector"
 		}
 		if record != nil {
 			node.State = record.State

@@ -14,7 +14,9 @@ type Detail struct {
 	Base, Applied          logstore.Position
 	FirstOffset, SizeBytes uint64
 	Cursors                []*api.Cursor
-	// NowUnixMs is a time that a majority of the voters has reached. It is 0 without cursors or such a majority.
+	// ReportsCursors is set on one replica of a group: its leader, or else its first live member.
+	ReportsCursors bool
+	// NowUnixMs is a time that a majority of the voters has reached. It is 0 without ReportsCursors or such a majority.
 	NowUnixMs int64
 	HaltCause string
 	// Lags lists, on a leader, the reachable members that are catching up.
@@ -62,11 +64,20 @@ func (r *replica) buildDetail() Detail {
 	}
 	if r.leader != nil {
 		detail.Lags = r.listLags()
-		if len(detail.Cursors) > 0 {
-			detail.NowUnixMs = r.computeTimeBounds().EarliestUnixMs
-		}
+	}
+	if len(detail.Cursors) > 0 && (r.leader != nil || (r.leaderStore == 0 && r.isFirstLiveMember())) {
+		detail.ReportsCursors, detail.NowUnixMs = true, r.computeTimeBounds().EarliestUnixMs
 	}
 	return detail
+}
+
+func (r *replica) isFirstLiveMember() bool {
+	for _, member := range r.getDescriptor().Members {
+		if isOwn := member.StoreId == r.set.StoreID; isOwn || r.set.Host.GetStore(member.StoreId).Live {
+			return isOwn
+		}
+	}
+	return false
 }
 
 func (r *replica) listLags() (lags []MemberLag) {

@@ -86,7 +86,7 @@ func (c *laggingCursor) describe() *api.CursorLag {
 	return lag
 }
 
-// summarize measures the cursors of the led groups, those with the oldest measurement first.
+// summarize measures the cursors of groups, those with the oldest measurement first.
 func (m *cursorMeter) summarize(ctx context.Context, groups map[uint64]replica.Detail, now time.Time) (*api.ConsumerLag, error) {
 	if err := m.lock.Acquire(ctx, 1); err != nil {
 		return nil, err

@@ -28,6 +28,9 @@ const (
 	maxNamedCount = 5
 	// notableLagAge is also the threshold of the alert SidelogConsumerLagging.
 	notableLagAge = 15 * time.Minute
+	// The retries of a minute are normal up to this count plus this share of the committed records.
+	maxNormalRetryCount = 10
+	maxNormalRetryShare = 0.01
 )
 
 // serviceFailures maps the codes of failed writes that are not the client's mistake to the next step.
@@ -192,14 +195,27 @@ func (j judge) checkGroups() {
 	}
 }
 
+// checkWrites leaves the verdict alone for the few retries that every change of a leader causes.
 func (j judge) checkWrites() {
-	var nextStep string
-	failures := slices.DeleteFunc(slices.Clone(j.overview.Traffic.GetFailedWrites()), func(failure *api.FailureCount) bool {
-		nextStep = cmp.Or(nextStep, serviceFailures[failure.Code])
-		return serviceFailures[failure.Code] == ""
-	})
+	var failures []*api.FailureCount
+	var retryCount uint64
+	severity := Info
+	for _, failure := range j.overview.Traffic.GetFailedWrites() {
+		switch serviceFailures[failure.Code] {
+		case "":
+			continue
+		case retryStep:
+			retryCount += failure.Count
+		default:
+			severity = Warning
+		}
+		failures = append(failures, failure)
+	}
+	if retryCount > maxNormalRetryCount+uint64(maxNormalRetryShare*60*j.overview.Traffic.GetRecordsPerSecond()) {
+		severity = Warning
+	}
 	if len(failures) > 0 {
-		j.add(Warning, "writes-failed", "Write attempts failed in the last minute: "+FormatFailures(failures)+".", nextStep)
+		j.add(severity, "writes-failed", "Write attempts failed in the last minute: "+FormatFailures(failures)+".", serviceFailures[failures[0].Code])
 	}
 }
 

@@ -176,7 +176,7 @@ func (s *Surveyor) Survey(ctx context.Context, now time.Time) (*api.Overview, er
 		if detail.Descriptor.GroupId == replica.MetaGroupID {
 			return
 		}
-		if detail.IsLeader && len(detail.Cursors) > 0 {
+		if detail.ReportsCursors {
 			consumed[detail.Descriptor.GroupId] = *detail
 		}
 		window.measureGroup(detail, load)
