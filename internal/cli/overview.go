@@ -87,3 +87,17 @@ func printGroupOverview(ctx context.Context, s *session, name string) error {
 	}
 	return s.printTable(group, append(rows, buildTableRows(overview.ListGroupTables(group))...))
 }
+
+func newMetaOutageError(status *api.ClusterStatus) error {
+	var down []string
+	for _, node := range status.Nodes {
+		if overview.IsDown(node) {
+			down = append(down, node.Address)
+		}
+	}
+	cause := fmt.Sprintf("node %s finds no meta leader", status.Overview.GetCollector())
+	if len(down) > 0 {
+		cause += ", and cannot reach " + strings.Join(down, ", ")
+	}
+	return fmt.Errorf("the meta group is unavailable: %s", cause)
+}

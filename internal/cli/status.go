@@ -51,7 +51,7 @@ func newStatusCommand(options *globalOptions) *cobra.Command {
 				if err := s.printTable(status, buildStatusRows(status)); err != nil || status.MetaLeader != "" {
 					return err
 				}
-				return fmt.Errorf("the meta group is unavailable: %s", status.GetMetaGroup().GetReason())
+				return newMetaOutageError(status)
 			})
 		},
 	}

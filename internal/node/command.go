@@ -29,9 +29,10 @@ func (n *Node) executeCommand(ctx context.Context, request *api.CommandRequest, 
 		return nil, err
 	}
 	command := &replica.Command{Target: target, Request: request, Policy: policy}
+	var formerFirstOffset uint64
 	switch kind := request.Command.(type) {
 	case *api.CommandRequest_Truncate:
-		command.Truncation, err = n.planTruncation(ctx, target, kind.Truncate.GetBeforeOffset())
+		command.Truncation, formerFirstOffset, err = n.planTruncation(ctx, target, kind.Truncate.GetBeforeOffset())
 	case *api.CommandRequest_Restore:
 		command.RestoredKeys, err = n.decodeRestoredKeys(kind.Restore)
 	case *api.CommandRequest_SetCursor:
@@ -42,7 +43,22 @@ func (n *Node) executeCommand(ctx context.Context, request *api.CommandRequest, 
 	if err != nil {
 		return nil, markRefused(err)
 	}
-	return n.makeGroupStatus(n.submitCommand(ctx, command))
+	view, err := n.submitCommand(ctx, command)
+	if err == nil && command.Truncation != nil {
+		n.reportPassedCursors(view, formerFirstOffset, policy != nil)
+	}
+	return n.makeGroupStatus(view, err)
+}
+
+// reportPassedCursors reports a cursor once, however many later truncations drop more of its records.
+func (n *Node) reportPassedCursors(view *replica.View, formerFirstOffset uint64, isRetention bool) {
+	for _, cursor := range view.Cursors {
+		if formerFirstOffset <= cursor.Offset && cursor.Offset < view.FirstOffset {
+			n.cursorPassCount.Add(1)
+			n.config.Logger.Warn("a truncation dropped records that a cursor had not read", "group", view.Descriptor.Name,
+				"cursor", cursor.Name, "cursor_offset", cursor.Offset, "first_offset", view.FirstOffset, "by_retention", isRetention)
+		}
+	}
 }
 
 func (n *Node) submitCommand(ctx context.Context, command *replica.Command) (*replica.View, error) {
@@ -53,8 +69,9 @@ func (n *Node) submitCommand(ctx context.Context, command *replica.Command) (*re
 }
 
 // planTruncation searches the log on the request's goroutine, so that no replica's worker has to.
-func (n *Node) planTruncation(ctx context.Context, target replica.Target, beforeOffset uint64) (truncation *pb.Truncation, err error) {
+func (n *Node) planTruncation(ctx context.Context, target replica.Target, beforeOffset uint64) (truncation *pb.Truncation, firstOffset uint64, err error) {
 	err = n.readView(ctx, &api.ReadRequest{Group: target.Name, GroupId: target.GroupID}, func(view *replica.View) error {
+		firstOffset = view.FirstOffset
 		if beforeOffset > view.Applied.NextOffset {
 			err := api.Refusedf(api.Code_CODE_NOT_WRITTEN, "cannot truncate group %q before offset %d: the next offset is %d", view.Descriptor.Name, beforeOffset, view.Applied.NextOffset)
 			err.FirstOffset, err.NextOffset = view.FirstOffset, view.Applied.NextOffset
@@ -65,7 +82,7 @@ func (n *Node) planTruncation(ctx context.Context, target replica.Target, before
 			return err
 		})
 	})
-	return truncation, err
+	return truncation, firstOffset, err
 }
 
 func (n *Node) makeGroupStatus(view *replica.View, err error) (*api.GroupStatus, error) {

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
 )
 
@@ -15,6 +16,7 @@ import (
 func (n *Node) VisitDetails(ctx context.Context, visit func(*replica.Detail)) error {
 	damagedCounts := n.countDamageByGroup()
 	var page []replica.Detail
+	named := &pb.ReplicaSummary{}
 	for _, w := range n.workers {
 		for endPosition := math.MaxInt; endPosition > 0; {
 			_, err := call(ctx, w, func(set *replica.Set, done func(struct{}, *api.Error)) {
@@ -26,6 +28,9 @@ func (n *Node) VisitDetails(ctx context.Context, visit func(*replica.Detail)) er
 			}
 			for i := range page {
 				page[i].DamagedCount = damagedCounts[page[i].Descriptor.GroupId]
+				named.Group = page[i].Descriptor
+				n.settings.displaced.rename(named)
+				page[i].Descriptor = named.Group
 				visit(&page[i])
 			}
 		}

@@ -113,6 +113,7 @@ type Node struct {
 	damagedEntries  *entryDamage
 
 	uploadCount                           atomic.Int64
+	cursorPassCount                       atomic.Uint64
 	electionCount, transferCount          atomic.Uint64
 	repairedEntryCount, damagedTableCount atomic.Uint64
 }

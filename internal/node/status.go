@@ -24,6 +24,7 @@ func (n *Node) GetStatus() *api.NodeStatus {
 	}
 	_, status.DamagedEntryCount = n.damagedEntries.countByGroup()
 	status.RepairedEntryCount, status.DamagedTableCount = n.repairedEntryCount.Load(), n.damagedTableCount.Load()
+	status.CursorPassCount = n.cursorPassCount.Load()
 	degradation := n.degradation.GetStatus()
 	status.DegradedReason, status.DegradationCount = degradation.Reason, degradation.DegradationCount
 	if space.Level == disk.SpaceOK && space.HasRefusedPayload {

@@ -78,7 +78,7 @@ func collectNodeStatus(w sampleWriter, current *instance) {
 	w.writeGauge("uploads_in_flight", "Payloads being staged.", status.UploadsInFlight)
 	w.writeGauge("peers", "Nodes that this node exchanges messages with.", status.PeerCount)
 	w.write(prometheus.GaugeValue, "clock_skew_seconds", "How far this node's clock is ahead of its peers' median.", status.GetClockSkew().Seconds())
-	w.writeCounter("cursor_passes_total", "Times that retention has dropped records which a cursor had not read.", status.CursorPassCount)
+	w.writeCounter("cursor_passes_total", "Times that retention or a forced truncation has dropped records which a cursor had not read.", status.CursorPassCount)
 	w.writeCounter("degradations_total", "Times that this node has become degraded.", status.DegradationCount)
 	for _, cause := range degradation.ListCauses() {
 		w.writeGauge("degraded", "1 for the cause for which this node is degraded.", toSample(degradation.GetCause(status.DegradedReason) == cause), "cause", string(cause))

@@ -122,6 +122,9 @@ func TestNodeIsHealthyButNotReadyDuringRecovery(t *testing.T) {
 	c.send("GET", config.Advertise, "/readyz", nil).requireRefusal(http.StatusServiceUnavailable, "unavailable")
 	c.send("GET", config.Advertise, "/v1/groups/g", nil).requireRefusal(http.StatusServiceUnavailable, "unavailable")
 	require.Contains(t, string(c.send("GET", config.Advertise, "/metrics", nil).body), "sidelog_ready 0")
+	page := c.send("GET", config.Advertise, "/", nil).requireStatus(http.StatusServiceUnavailable)
+	require.Regexp(t, `(?s)^<!doctype html>.*is recovering`, string(page.body))
+	require.Equal(t, pageRefreshSeconds, page.Header.Get("Refresh"))
 }
 
 func TestGracefulStopTransfersLeadershipAndAnswersAcceptedAppends(t *testing.T) {
