@@ -25,6 +25,34 @@ groups:
         annotations:
           summary: "{{ $value }} groups have no leader, or no majority that stores entries."
 
+      - alert: SidelogMetaGroupUnavailable
+        expr: max by (job) (sidelog_meta_group_available) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The meta group has no majority, so no group can be created or repaired."
+
+      - alert: SidelogWritesFailing
+        expr: sum by (job, code) (rate(sidelog_failed_writes_total{code=~"disk_full|retention_limit|overloaded|unavailable|not_leader|timeout"}[1m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanize }} write attempts per second fail with {{ $labels.code }}."
+
+      - alert: SidelogConsumerLagging
+        expr: max by (job) (sidelog_cursor_max_lag_seconds) > 900
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The oldest record that a cursor has not read is {{ $value | humanizeDuration }} old."
+
+      # The counter catches a consumer that has moved its cursor before the next scrape.
+      - alert: SidelogCursorPassed
+        expr: max by (job) (sidelog_passed_cursors) > 0 or sum by (job) (increase(sidelog_cursor_passes_total[15m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Retention or a forced truncation has dropped records that a consumer had not read."
+
       - alert: SidelogGroupsUnderReplicated
         expr: max by (job) (sidelog_under_replicated_groups) > 0
         for: 15m
