@@ -73,7 +73,8 @@ disk's short probes gave 3,659 and 4,865 MiB/s.
 - The report's write amplification exceeds the device's (a 2 s sample). The kernel charges a whole large folio to the process
   each time a frame dirties it, and a reused segment keeps the folios of its former frames. On ext4, an 8 KiB write over a cached
   file of 4 MiB writes was charged 2 MiB and cost 195 µs of CPU. After `FADV_DONTNEED` it was 8 KiB and 137 µs. A segment's pages
-  are now dropped when it becomes a spare.
+  are now dropped when it becomes a spare (54bc9d5). A flood of batches then reported 0.95, at most 1.09, instead of 1.88.
+  That is one run each, at 64 and 250 MiB/s on a shared machine.
 
 After these runs the writer's allowance was capped at 1 MiB, to trade goodput for latency. **That cap was not measured.**
 

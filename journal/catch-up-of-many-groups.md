@@ -35,6 +35,20 @@ The p99 is still above 25 ms. In the last run, 61 of 102 slow writes started in 
 one event 3 s later. Each store event still visits all of a worker's replicas in one task, which took up to 21 ms, and a
 restart causes several. That is the next candidate. No run was made on a quiet machine.
 
+## Paged visits (4fd2dbb, removed in f699dba)
+
+Store events, ticks, the sweep, handovers and all listings visited 256 replicas per turn. `BenchmarkManyGroupsCatchUp` has 2,000 small
+writes/s and no imports. Each cell is one run's p99 in ms during the catch-up, with the p99 before it.
+
+| | Shared machine, different loads | Consecutive runs with a raised priority |
+|---|---|---|
+| Without paging | 41 (36) | 20 (11) |
+| With paging | 103 (58), 69 (20) | 140 (9) |
+
+Paging was worse in every run, for an unknown reason. These are few runs, and the paged builds had other changes too. With paging, the
+turns that took most CPU time, 16 to 51 ms, mostly held hundreds to thousands of envelopes in the first second after the restart.
+That burst is the next candidate.
+
 ## Review
 
 - **`TestSnapshotTrafficFollowsTheMissingKeys`** found a fault of the transport that e5d310c has too. The guesses were pings,

@@ -174,6 +174,9 @@ Two changed tests had lost assertions, which are restored: that a closed connect
 A flag for "memory is full" was rejected: it would empty the tables of a node that is full for any other reason. The price of the
 reserve is that a node with the minimum budget receives one frame of 4 MB at a time instead of two.
 
+Before these fixes, neither gap took a small cluster past its budget. A stalled node with 512 MiB among five with 8 GiB peaked at
+384 MiB under a flood of batches. Five nodes with 512 MiB, of which three were killed under a flood of records, peaked at 379 MiB.
+
 ## Not covered
 
 - The charges for calls, subscriptions, and TLS and HTTP connections are estimates.
