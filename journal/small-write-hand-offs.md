@@ -64,3 +64,20 @@ time with turns of 0.4 ms, it gave 0.65 instead of 0.71. The turns batch most of
 - **Fewer commit announcements.** Appends already carry the commit index. What remains goes at a tick, in shared frames, to groups
   that had no later append, and at once to followers with readers. Stepping them is 0.9% of a node's CPU, and sending them 0.5%.
 - **Fewer allocations in the Go client.** Its profile is system calls (30%) and the scheduler (19%); allocation is 7%.
+
+## Leads
+
+One run each, beside other work. Allocations per write show how much a run batched, so only rows with about 133 compare with
+the 102 to 104 µs of user time in the runs above.
+
+| Prototype | User, system time (µs) | Allocations | p50, p99 (ms) |
+|---|---|---|---|
+| The heap in huge pages: `MADV_HUGEPAGE` and `MADV_COLLAPSE` on its mappings every second | 88, 21 | 133 | 4.4, 84 |
+| That, with a `GOGC` that leaves collections to the soft limit | 84, 35 | 132 | 4.5, 44 |
+| Profile-guided optimization of the code before these changes | 93, 18 | 134 | 5.9, 29 |
+| Four workers, each on its own locked thread that sleeps on a futex | 77, 17 | 104 | 14.5, 93 |
+
+**Huge pages save about 15% of the user time**, which fits workers that wait for memory. `MADV_HUGEPAGE` alone, every 100 ms,
+put only 50 to 66 MiB of the heap in huge pages, which may explain why earlier attempts showed nothing. It is not in the product:
+the tail was worse, for an unknown reason, and its effect on an idle node's RSS and on the memory budget was not measured.
+The last row, four workers in the pool and `GOMAXPROCS=12` were too disturbed to show anything.
