@@ -131,3 +131,19 @@ and no other node was marked. The noise hides a p99 ratio of 1.5, so the slowest
 | `full-disk` | 0 | 67, 41 | 87 | 2 |
 
 Single runs of `delay` and `stall` before the changes passed too, so the client's gain is not measured.
+
+## A handover behind a backlog
+
+One cluster at a time, with 2,000 groups, 20,000 small writes/s and 150 MiB/s, at a load average of 30. One run each, none with a false mark or a third move:
+
+| Fault | p99 before and from 5 s on, ms | Failed requests |
+|---|---|---|
+| `flap` | 29, 41 | 0 |
+| `slow-link` | 24, 23 | 0 |
+| `stall` | 25, 22 | 0 |
+| `delay` | 18, timeout | **19,824** |
+
+Under `delay` the node was marked after 1 s, but its 323 handovers ended 3 to 14 s after the fault, in bursts. The cause is inferred from that timeline:
+TCP with 100 ms and 2% loss carries less than the hot groups write, so the transfers wait behind a backlog. Each that timed out after 2 s admitted
+more writes, and two timeouts excluded both followers for 10 s. A degraded leader now restarts such a transfer twice while the follower still lacks entries.
+The request to campaign still shares the queue of all groups' entries.
