@@ -123,7 +123,7 @@ func recoverGroups(ctx context.Context, s *session, template *api.RecoverGroupRe
 
 // findReplacement returns the group's new ID if request failed with err only because an attempt whose response was lost succeeded, or else 0.
 func findReplacement(ctx context.Context, s *session, request *api.RecoverGroupRequest, err error) uint64 {
-	if !request.AcceptDataLoss || api.AsError(err).GetOutcome() != api.Outcome_OUTCOME_UNKNOWN {
+	if err == nil || !request.AcceptDataLoss || api.AsError(err).GetOutcome() != api.Outcome_OUTCOME_UNKNOWN {
 		return 0
 	}
 	routes, _ := s.client.ListGroups(ctx, request.Group) // If this fails, the caller reports err.
