@@ -1315,7 +1315,7 @@ type NodeStatus struct {
 	MemoryFull bool `protobuf:"varint,90,opt,name=memory_full,json=memoryFull,proto3" json:"memory_full,omitempty"`
 	// Only in an overview: the disk space of idempotency keys, without the latest ones.
 	KeyBytes *uint64 `protobuf:"varint,100,opt,name=key_bytes,json=keyBytes,proto3,oneof" json:"key_bytes,omitempty"`
-	// Times that retention has dropped records which a cursor had not read, since the process started.
+	// Times that retention or a forced truncation has dropped records which a cursor had not read, since the process started.
 	CursorPassCount uint64 `protobuf:"varint,101,opt,name=cursor_pass_count,json=cursorPassCount,proto3" json:"cursor_pass_count,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache

@@ -594,7 +594,7 @@ type CatchUp struct {
 	Address    string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	GroupCount uint64                 `protobuf:"varint,2,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
 	LagEntries uint64                 `protobuf:"varint,3,opt,name=lag_entries,json=lagEntries,proto3" json:"lag_entries,omitempty"`
-	// Estimated from each log's mean entry size.
+	// Estimated from each log's mean sizes of an entry and of a side file.
 	LagBytes uint64 `protobuf:"varint,4,opt,name=lag_bytes,json=lagBytes,proto3" json:"lag_bytes,omitempty"`
 	// The rate at which lag_bytes falls. It is negative while the node falls further behind.
 	ProgressBytesPerSecond float64 `protobuf:"fixed64,5,opt,name=progress_bytes_per_second,json=progressBytesPerSecond,proto3" json:"progress_bytes_per_second,omitempty"`
@@ -754,7 +754,7 @@ func (x *ReplicaOverview) GetLagBytes() uint64 {
 	return 0
 }
 
-// ConsumerLag covers the cursors of all groups that have a leader.
+// ConsumerLag covers the cursors of all groups that have a reachable replica.
 type ConsumerLag struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	CursorCount uint64                 `protobuf:"varint,1,opt,name=cursor_count,json=cursorCount,proto3" json:"cursor_count,omitempty"`

@@ -57,6 +57,10 @@ func TestReplicaThatLacksAcknowledgedFilesIsUnhealthy(t *testing.T) {
 	s.requireFailure(`group "g" would have 1 of 3 voters healthy: `+small.Address, "node", "safe-to-stop", other.Address)
 	s.run("node", "safe-to-stop", small.Address)
 	s.waitForStatusText("2 (1 under-replicated, 0 unavailable)", "g under-replicated "+small.Address)
+	waitForOverview(t, other, "the catch-up is reported", func(o *overviewOutput) bool {
+		lagging := o.Overview.LaggingReplicas
+		return len(lagging) == 1 && lagging[0].Group == "g" && lagging[0].Address == small.Address && lagging[0].LagBytes>>20 == 48
+	})
 	for _, node := range cluster.Nodes {
 		waitForMetric(t, node, "under_replicated_groups 1")
 		require.Regexp(t, `>g</a>.*under-replicated.*`+small.Address, fetchText(t, node, "/"))

@@ -103,10 +103,7 @@ func (n *Node) listSummaries(ctx context.Context) (summaries []*pb.ReplicaSummar
 // ListReplicas describes every local replica. The descriptors must not be modified.
 func (n *Node) ListReplicas(ctx context.Context) ([]*pb.ReplicaSummary, error) {
 	summaries, err := n.listSummaries(ctx)
-	damagedCounts, _ := n.damagedEntries.countByGroup()
-	for _, reference := range n.files.ListDamaged() {
-		damagedCounts[reference.Name.GroupID]++
-	}
+	damagedCounts := n.countDamageByGroup()
 	for _, summary := range summaries {
 		summary.DamagedFileCount = damagedCounts[summary.Group.GroupId]
 		n.settings.displaced.rename(summary)

@@ -20,20 +20,6 @@ const (
 	maxHealthRetryDelay = time.Second
 )
 
-// receivedHealth is the latest ReportResponse.health.
-type receivedHealth struct {
-	counts *api.ClusterStatus
-	time   time.Time
-}
-
-// getLastVerification returns the counts of the verifications that a meta leader has last sent, or nil.
-func (s *Service) getLastVerification() *api.VerificationStatus {
-	if received := s.health.Load(); received != nil {
-		return received.counts.Verification.CloneVT()
-	}
-	return nil
-}
-
 // healthQuery asks the stores themselves for the health of groups, because
 // reports may be older than the operator's previous step.
 type healthQuery struct {

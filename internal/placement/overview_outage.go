@@ -64,7 +64,7 @@ func (s *Service) buildStatusFromNodes(ctx context.Context) (*api.ClusterStatus,
 	status.ClusterId, status.ClusterVersion, status.DefaultRetention = s.node.ClusterID(), s.node.GetClusterVersion(), retention
 	status.Nodes = listSurveyedNodes(addresses, stores, survey, inventory.IsReachable)
 	// A failed verification stays true while the meta group is unavailable.
-	status.Verification = s.getLastVerification()
+	status.Verification = s.lastVerification.Load().CloneVT()
 	return status, survey
 }
 

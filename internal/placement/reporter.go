@@ -167,7 +167,7 @@ func (r *reporter) applyResponse(response *metapb.ReportResponse) error {
 	}
 	r.retention = response.DefaultRetention
 	if response.Health != nil {
-		r.health.Store(&receivedHealth{counts: response.Health, time: time.Now()})
+		r.lastVerification.Store(response.Health.Verification)
 	}
 	r.locator.setMetaAddresses(response.MetaAddresses)
 	// Only a change is passed on, so that a graceful stop's drain is not undone.

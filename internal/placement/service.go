@@ -73,8 +73,9 @@ type Service struct {
 	reportedOffset atomic.Pointer[uint64]
 	// namesChecked is closed by runNameCheck.
 	namesChecked chan struct{}
-	health       atomic.Pointer[receivedHealth]
-	overview     overviewState
+	// lastVerification holds the counts of the verifications that a meta leader has last sent.
+	lastVerification atomic.Pointer[api.VerificationStatus]
+	overview         overviewState
 
 	ctx        context.Context
 	cancel     context.CancelCauseFunc

@@ -91,7 +91,7 @@ func (r *replica) listLags() (lags []MemberLag) {
 		lag := MemberLag{StoreID: f.storeID}
 		if match := r.raft.GetMatch(f.replicaID); (match > 0 || isLearner) && max(match, baseIndex) < lastIndex {
 			lag.EntryCount = lastIndex - max(match, baseIndex)
-			lag.EstimatedBytes = r.log.GetSize().TotalBytes() / (lastIndex - baseIndex) * lag.EntryCount
+			lag.EstimatedBytes = r.log.EstimateBytesAfter(match)
 		}
 		lags = append(lags, lag)
 	}

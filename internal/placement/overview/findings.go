@@ -107,8 +107,13 @@ func (j judge) checkNodes() {
 	j.addNodes(Warning, "disk-low", j.listNodes(func(node *api.NodeStatus) bool { return node.Space != "" && node.Space != "ok" && !refusesWrites(node) }),
 		"without space for imports", spaceStep)
 	j.addNodes(Warning, "memory-full", j.listNodes((*api.NodeStatus).GetMemoryFull), "without memory for new groups and cursors", "Raise --memory, or add nodes.")
-	j.addNodes(Warning, "nodes-degraded", j.listNodes(func(node *api.NodeStatus) bool { return node.DegradedReason != "" }), "degraded",
-		"Repair the link, disk or host that the node's evidence names, or decommission the node.")
+	var degraded []string
+	for _, node := range j.status.Nodes {
+		if node.DegradedReason != "" {
+			degraded = append(degraded, node.Address+" ("+node.DegradedReason+")")
+		}
+	}
+	j.addNodes(Warning, "nodes-degraded", degraded, "degraded", "Repair the link, disk or host, or decommission the node.")
 	j.addNodes(Warning, "clock-skew", j.listNodes((*api.NodeStatus).HasWrongClock), fmt.Sprintf("with a clock more than %v off", api.MaxClockSkew),
 		"Correct the time service there.")
 	j.addNodes(Warning, "index-damaged", j.listNodes(func(node *api.NodeStatus) bool { return node.DamagedTableCount > 0 }), "with damaged index tables",
