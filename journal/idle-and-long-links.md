@@ -58,3 +58,15 @@ stream midway would need a second way to send, and would save only the last seco
 | After | 0.48 s; 0.51 s | 3; 0 | 177; 192 |
 
 At a load average of 190, with a median write of 60 ms, both waited 4.5 to 4.8 s. The wait for a returned voter still ends after 10 s, which one upload reached.
+
+## 20,000 writes/s on 1 Gbit/s
+
+Each of about 15 connections may queue for 5 ms at its rate. Scaling that time and its 32 KiB minimum by 0.4 gave no consistent gain, so they are unchanged.
+One run each, in turn; the p99 before the imports is in brackets.
+
+| Sent MiB/s at a p99 in ms | Unchanged | Scaled by 0.4 |
+|---|---|---|
+| tmpfs | 102 at 22 (3) | 107 at 16 (5) |
+| Shared disk | 106 at 34 (13), 107 at 18 (4) | 103 at 29 (15), 107 at 22 (8) |
+
+The imports add 10 to 21 ms. Both runs outside 25 ms had a p99 of 13 ms or more without them.
