@@ -40,12 +40,13 @@ restart causes several. That is the next candidate. No run was made on a quiet m
 Store events, ticks, the sweep, handovers and all listings visited 256 replicas per turn. `BenchmarkManyGroupsCatchUp` has 2,000 small
 writes/s and no imports. Each cell is one run's p99 in ms during the catch-up, with the p99 before it.
 
-| | Shared machine, different loads | Consecutive runs with a raised priority |
-|---|---|---|
-| Without paging | 41 (36) | 20 (11) |
-| With paging | 103 (58), 69 (20) | 140 (9) |
+| | Shared machine, different loads | Raised priority | That, alternating 4fd2dbb and f699dba |
+|---|---|---|---|
+| Without paging | 41 (36) | 20 (11) | 133 (7), 78 (68) |
+| With paging | 103 (58), 69 (20) | 140 (9) | 22 (103), 61 (160) |
 
-Paging was worse in every run, for an unknown reason. These are few runs, and the paged builds had other changes too. With paging, the
+It was removed on the first two columns, whose paged builds had other changes too. The third came later, and shows that the runs
+vary too much to rank the designs. A quiet machine must decide. With paging, the
 turns that took most CPU time, 16 to 51 ms, mostly held hundreds to thousands of envelopes in the first second after the restart.
 That burst is the next candidate.
 
