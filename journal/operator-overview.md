@@ -40,7 +40,7 @@ parts into less than 4 KiB.
 | The same with 3 nodes dead and 16,000 groups unavailable | 683, 670, 696 | 650 | 14 KB |
 
 With 41 groups, `status` took 3.5 s directly after the meta leader was paused, and named only that node. Directly after
-three nodes were killed it took 5.6 s, and 0.6 s later on.
+three nodes were killed it took 5.6 s, and 0.6 s later on; with three paused, 11 s and 0.9 s.
 
 ## Wrong guesses
 

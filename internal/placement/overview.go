@@ -22,7 +22,7 @@ const (
 	maxSurveyAge  = 2 * time.Second
 	// metaWaitTimeout covers a change of the meta leader, and collectionTimeout the whole work of a collector.
 	metaWaitTimeout   = 6 * time.Second
-	collectionTimeout = 15 * time.Second
+	collectionTimeout = 20 * time.Second
 	// fallbackCollectorCount is the number of nodes that are tried after the meta replicas.
 	fallbackCollectorCount = 3
 )
@@ -239,7 +239,7 @@ func (s *Service) GetGroupOverview(ctx context.Context, request *api.GetGroupOve
 	}
 	addresses := s.listKnownAddresses()
 	maps.DeleteFunc(addresses, func(_ uint64, address string) bool { return !slices.Contains(route.Replicas, address) })
-	inventory := s.takeOverviewInventory(ctx, addresses, request.Group, false)
+	inventory := s.takeOverviewInventory(ctx, overviewInventoryTimeout, addresses, request.Group, false)
 	if len(inventory.Replicas[route.GroupId]) == 0 {
 		return overview.DescribeUnreachableGroup(route, startTime), nil
 	}

@@ -37,8 +37,18 @@ func (s *Service) buildStatusFromNodes(ctx context.Context) (*api.ClusterStatus,
 	var survey *surveyRound
 	var calls sync.WaitGroup
 	calls.Go(func() { survey = s.surveyStores(ctx, addresses) })
-	inventory := s.takeOverviewInventory(ctx, addresses, "", true)
+	inventory := s.takeOverviewInventory(ctx, overviewInventoryTimeout, addresses, "", true)
 	calls.Wait()
+	// A node that has answered the survey is slow and not down, so its groups must not count as unavailable.
+	answering, hasSlowStore := map[uint64]string{}, false
+	for storeID, address := range addresses {
+		if isListed := inventory.IsReachable(storeID); isListed || survey.responses[storeID] != nil {
+			answering[storeID], hasSlowStore = address, hasSlowStore || !isListed
+		}
+	}
+	if hasSlowStore {
+		inventory = s.takeOverviewInventory(ctx, inventoryTimeout, answering, "", true)
+	}
 
 	s.mu.Lock()
 	inventory.Groups = make(map[uint64]overview.GroupRecord, len(s.catalog.Groups))
@@ -90,8 +100,8 @@ func listSurveyedNodes(addresses map[uint64]string, records map[uint64]*metapb.S
 	return slices.SortedFunc(maps.Values(byAddress), compareNodes)
 }
 
-func (s *Service) takeOverviewInventory(ctx context.Context, addresses map[uint64]string, prefix string, omitFollowers bool) overview.Inventory {
-	ctx, cancel := context.WithTimeout(ctx, overviewInventoryTimeout)
+func (s *Service) takeOverviewInventory(ctx context.Context, timeout time.Duration, addresses map[uint64]string, prefix string, omitFollowers bool) overview.Inventory {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	inventory := s.listStoreReplicas(ctx, addresses, prefix, omitFollowers)
 	return overview.Inventory{
