@@ -147,3 +147,6 @@ Under `delay` the node was marked after 1 s, but its 323 handovers ended 3 to 14
 TCP with 100 ms and 2% loss carries less than the hot groups write, so the transfers wait behind a backlog. Each that timed out after 2 s admitted
 more writes, and two timeouts excluded both followers for 10 s. A degraded leader now restarts such a transfer twice while the follower still lacks entries.
 The request to campaign still shares the queue of all groups' entries.
+
+With that (762cdaa), one run passed (23, 30 ms), and in another 7,397 requests failed: the last transfer came 6 s after the mark, as if it had stayed with
+one stalled connection. A restart now takes the follower with the most entries.

@@ -85,6 +85,14 @@ func (r *replica) extendTransfer() (isExtended bool) {
 		r.set.Host.GetStore(r.set.StoreID).getFitness() != fitnessDegraded || r.set.Host.GetStore(f.storeID).getFitness() != fitnessHealthy {
 		return false
 	}
+	// One connection may stall alone, so the transfer continues with the follower that has the most entries.
+	for i := range leader.followers {
+		other := &leader.followers[i]
+		if !other.isLearner && r.raft.GetMatch(other.replicaID) > r.raft.GetMatch(f.replicaID) && r.isCaughtUp(other) &&
+			r.set.Host.GetStore(other.storeID).getFitness() == fitnessHealthy && !r.isHandoverDelayed(other) {
+			f = other
+		}
+	}
 	leader.transferExtensionCount++
 	r.transferLeader(f)
 	return true

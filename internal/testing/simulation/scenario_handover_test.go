@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -66,4 +67,22 @@ func TestHandoverOutlastsABacklogOnTheDegradedLeadersLink(t *testing.T) {
 		s.waitForLeader(failoverTimeout, s.node2, s.node3)
 		s.node1.isDegraded = false
 	})
+}
+
+func TestHandoverLeavesAFollowerWhoseConnectionStalls(t *testing.T) {
+	for _, stalledID := range []uint64{2, 3} {
+		t.Run(fmt.Sprint(stalledID), func(t *testing.T) {
+			runScenario(t, 3, 3, func(_ *testing.T, s *scenario) {
+				s.network.shouldDrop = func(from, to *node, e *replica.Envelope) bool {
+					return from == s.node1 && to.id == stalledID && len(e.Entries) > 0
+				}
+				s.startAttempt(s.node1, s.g.newOperation())
+				s.runFor(100 * time.Millisecond)
+				s.node1.isDegraded = true
+				s.node1.post(func() { s.node1.set.HandleStoreEvent(s.node1.id, replica.StoreChanged) })
+				s.waitForLeader(failoverTimeout, s.node2, s.node3)
+				s.node1.isDegraded, s.network.shouldDrop = false, nil
+			})
+		})
+	}
 }
