@@ -145,8 +145,13 @@ One cluster at a time, with 2,000 groups, 20,000 small writes/s and 150 MiB/s, a
 
 Under `delay` the node was marked after 1 s, but its 323 handovers ended 3 to 14 s after the fault, in bursts. The cause is inferred from that timeline:
 TCP with 100 ms and 2% loss carries less than the hot groups write, so the transfers wait behind a backlog. Each that timed out after 2 s admitted
-more writes, and two timeouts excluded both followers for 10 s. A degraded leader now restarts such a transfer twice while the follower still lacks entries.
-The request to campaign still shares the queue of all groups' entries.
+more writes, and two timeouts excluded both followers for 10 s.
 
-With that (762cdaa), one run passed (23, 30 ms), and in another 7,397 requests failed: the last transfer came 6 s after the mark, as if it had stayed with
-one stalled connection. A restart now takes the follower with the most entries.
+| Attempt | Failed requests in two runs |
+|---|---|
+| Restart such a transfer twice, without admitting writes (762cdaa) | 0 and 7,397 |
+| Also continue with the follower that has the most entries (dd33371) | 25,960 and 11,168, with 230 and 66 elections, and once a third move |
+
+Both showed no gain and were removed. **The fault is open.** In the last runs no transfer at all ended for 2 to 7 s after the mark, so the retry policy is not
+the limit: the Raft connections are. Pings have their own connection and still pass. Next: send the request to campaign there, or let a degraded leader
+step down when its queue to every follower is seconds long. At 6,000 writes/s, and on 30 machines, this did not occur.

@@ -18,8 +18,6 @@ const (
 	// handoverPauseTicks, and to the same one after handoverRetryTicks.
 	handoverPauseTicks = 2
 	handoverRetryTicks = 100
-	// maxTransferExtensionCount limits the timeouts that one transfer of a degraded store outlasts.
-	maxTransferExtensionCount = 2
 )
 
 // leaderLoad measures the writes of one term of leadership.
@@ -76,28 +74,6 @@ func (r *replica) getHandoverPriority() uint64 {
 	return r.leader.load.recentCostBytes
 }
 
-// extendTransfer restarts a degraded store's transfer that has timed out while the follower still lacks entries.
-// They wait in the slow link's queue, and admitting proposals now would put the follower further behind.
-func (r *replica) extendTransfer() (isExtended bool) {
-	leader := r.leader
-	f := r.findFollower(leader.transferee)
-	if f == nil || f.isBlocked || r.raft.GetMatch(f.replicaID) >= r.log.GetLast().Index || leader.transferExtensionCount == maxTransferExtensionCount ||
-		r.set.Host.GetStore(r.set.StoreID).getFitness() != fitnessDegraded || r.set.Host.GetStore(f.storeID).getFitness() != fitnessHealthy {
-		return false
-	}
-	// One connection may stall alone, so the transfer continues with the follower that has the most entries.
-	for i := range leader.followers {
-		other := &leader.followers[i]
-		if !other.isLearner && r.raft.GetMatch(other.replicaID) > r.raft.GetMatch(f.replicaID) && r.isCaughtUp(other) &&
-			r.set.Host.GetStore(other.storeID).getFitness() == fitnessHealthy && !r.isHandoverDelayed(other) {
-			f = other
-		}
-	}
-	leader.transferExtensionCount++
-	r.transferLeader(f)
-	return true
-}
-
 // recordTransferFailure ends a transfer that has timed out. A follower that cannot
 // campaign fails every transfer, and proposals wait during each.
 func (r *replica) recordTransferFailure() {
@@ -108,7 +84,6 @@ func (r *replica) recordTransferFailure() {
 		}
 	}
 	leader.transferee, leader.nextHandoverTick = 0, r.set.tickCount+handoverPauseTicks
-	leader.transferExtensionCount = 0
 	r.markDirty()
 }
 

@@ -42,8 +42,6 @@ type leaderState struct {
 	damagedTicks int
 	// nextHandoverTick lets the queued proposals pass between two transfers.
 	nextHandoverTick uint64
-	// transferExtensionCount counts the restarts of the running transfer.
-	transferExtensionCount int
 	// isStalled is this store's StoreStatus.Stalled at the last tick.
 	isStalled bool
 	catchUps  []*catchUp
@@ -235,7 +233,7 @@ func (r *replica) tickLeader() bool {
 	if isStuck {
 		r.raft.Tick()
 	}
-	if leader.transferee != 0 && !r.raft.IsTransferring() && !r.extendTransfer() {
+	if leader.transferee != 0 && !r.raft.IsTransferring() {
 		r.recordTransferFailure()
 	}
 	isUnfit := r.yieldIfUnfit(fitnessImportsRefused) || r.needsHandover()

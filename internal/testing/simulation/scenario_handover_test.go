@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -52,37 +51,4 @@ func TestLeaderTakesWritesBetweenFailedHandovers(t *testing.T) {
 		s.network.shouldDrop = nil
 		s.waitForLeader(15*time.Second, s.node2, s.node3)
 	})
-}
-
-// Two timeouts would otherwise exclude both followers for 10 s.
-func TestHandoverOutlastsABacklogOnTheDegradedLeadersLink(t *testing.T) {
-	runScenario(t, 3, 3, func(_ *testing.T, s *scenario) {
-		s.network.shouldDrop = func(from, _ *node, e *replica.Envelope) bool { return from == s.node1 && len(e.Entries) > 0 }
-		s.startAttempt(s.node1, s.g.newOperation())
-		s.runFor(100 * time.Millisecond)
-		s.node1.isDegraded = true
-		s.node1.post(func() { s.node1.set.HandleStoreEvent(s.node1.id, replica.StoreChanged) })
-		s.runFor(5 * time.Second)
-		s.network.shouldDrop = nil
-		s.waitForLeader(failoverTimeout, s.node2, s.node3)
-		s.node1.isDegraded = false
-	})
-}
-
-func TestHandoverLeavesAFollowerWhoseConnectionStalls(t *testing.T) {
-	for _, stalledID := range []uint64{2, 3} {
-		t.Run(fmt.Sprint(stalledID), func(t *testing.T) {
-			runScenario(t, 3, 3, func(_ *testing.T, s *scenario) {
-				s.network.shouldDrop = func(from, to *node, e *replica.Envelope) bool {
-					return from == s.node1 && to.id == stalledID && len(e.Entries) > 0
-				}
-				s.startAttempt(s.node1, s.g.newOperation())
-				s.runFor(100 * time.Millisecond)
-				s.node1.isDegraded = true
-				s.node1.post(func() { s.node1.set.HandleStoreEvent(s.node1.id, replica.StoreChanged) })
-				s.waitForLeader(failoverTimeout, s.node2, s.node3)
-				s.node1.isDegraded, s.network.shouldDrop = false, nil
-			})
-		})
-	}
 }
