@@ -139,3 +139,26 @@ The full load with 30 s windows, three alternating runs, on a host that withheld
 So bc22d51 does not explain the slow 60 s runs. In both slow runs here, imports fell from about 500 to under 15 MiB/s after 25 s
 and stayed there to the end, while the p99 stayed at 17 to 110 ms. Throttling did not help those writes. Untested explanation:
 segment rewrites start then, lengthen syncs in a way that the bound does not control, and take most of the lowered bound with their weight of 64.
+
+Timelines of the disk, the bounds and the host's steal time refuted that explanation. One run of 60 s each at the full load, on 8be7f7e:
+
+| Controller | Host withheld, vCPU-s | MiB/s | Median of each second's p99, ms | Note |
+|---|---|---|---|---|
+| Unchanged | 1,080 | 286 | over 300, with elections | The baseline raised the target to 150 to 1,100 ms |
+| e5d310c | 1,076 | 7 | 60 to 1,500 | |
+| A fixed bound of 2 MiB | 440 | 483 | 59 to 301 | The device itself fell from 1,750 to 1,000 MiB/s for 10 s, at 99% busy |
+| Unchanged | 162 | 280 | 23 to 35, and 50 to 125 for 15 s | In those 15 s the device wrote 280 to 790 MiB/s at 81 to 93% busy, and added 12 to 32 ms under a bound of 8 KiB |
+| A fixed bound of 1 MiB, 45 s | 37 | 573 | 25 to 42 | |
+| No imports, 40 s | 1 | | 10 to 12 | Rewrites and discards of up to 90 MiB/s do not show in the p99 |
+
+Maintenance took 20 to 90 MiB/s of the grants, so it did not crowd imports out. The virtual disk has slow phases of its own. The controller
+answered each with a fall of 30% per interval to the minimum, and needed 4 s or more to grow back at 8 to 12% per interval.
+
+The bound now doubles until it reaches half of the value at which the decreases began. The model has a disturbance of 1.2 s in every 6 s on a device of 1,000 MiB/s:
+
+| Bound that returns at once | MiB/s | p99 under a shared quota; after a wrong baseline, ms (limit: 25) |
+|---|---|---|
+| None | 337 to 354 | 22 to 23; 22 |
+| 0.7 of the higher of the bound and the last such value | 794 to 798 | 25 to 26; 29 to 37 |
+| 0.5 of that | 796 to 802 | 23 to 24; 25 to 28 |
+| 0.5 of the bound: chosen | 791 to 801 | 22 to 24; 22 to 24 |

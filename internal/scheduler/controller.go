@@ -19,6 +19,8 @@ const (
 	negligibleShare, saturationShare = 0.125, 0.25
 	// The changes of a bound in one controlInterval.
 	slowGrowth, fastGrowth, maxDecrease = 0.02, 0.12, 0.3
+	// resumeShare of the bound returns at once after a series of decreases.
+	resumeShare = 0.5
 )
 
 // Resource describes a disk, a link or another FIFO queue that small writes share with bulk traffic.
@@ -64,6 +66,9 @@ type Controller struct {
 	limitedTime             time.Duration
 	// holdCount is the number of intervals without late writes that restore allowedLateShare.
 	holdCount float64
+	// resumeBytes is resumeShare of the bound at which the last series of decreases began.
+	resumeBytes float64
+	isFalling   bool
 	// probeEndTime is when probes stop, unless the bound changes again.
 	probeEndTime time.Time
 
@@ -158,7 +163,8 @@ func (c *Controller) updateLocked(now time.Time) {
 	c.meanDelay = (c.meanDelay + delays.getRootMeanSquare()) / 2
 	c.lastingDelay += (c.meanDelay - c.lastingDelay) / 8
 	if change := c.computeChangeLocked(&writes, &delays); !c.resource.isFixed() && (c.wasLimited || c.wasUsed && change < 0) {
-		c.limitBytes, c.probeEndTime = c.limitBytes*(1+change), now.Add(probePeriod)
+		c.applyChangeLocked(change)
+		c.probeEndTime = now.Add(probePeriod)
 	}
 	minBytes := c.resource.InitialBytes
 	if c.resource.CarriesHeartbeats || c.Scheduler.hasSmallWrites(now) {
@@ -169,6 +175,17 @@ func (c *Controller) updateLocked(now time.Time) {
 		c.limitedTime += min(elapsed, 2*controlInterval)
 	}
 	c.intervalStartTime, c.wasUsed, c.wasLimited = now, false, false
+}
+
+// applyChangeLocked changes the bound. A disturbance that no bound removes, such as another program's I/O,
+// lowers the bound for as long as it lasts. The bound therefore doubles until it reaches resumeBytes again.
+func (c *Controller) applyChangeLocked(change float64) {
+	if change > 0 {
+		change, c.isFalling = max(change, min(c.resumeBytes/c.limitBytes-1, 1)), false
+	} else if change < -slowGrowth && !c.isFalling {
+		c.resumeBytes, c.isFalling = resumeShare*c.limitBytes, true
+	}
+	c.limitBytes *= 1 + change
 }
 
 // computeChangeLocked returns the relative change of the bound after an interval with these samples.

@@ -53,6 +53,14 @@ func getNoisyDelay(elapsed time.Duration) time.Duration {
 	return ms/2 + time.Duration(math.Pow(rand.New(rand.NewPCG(1, uint64(elapsed/(50*ms)))).Float64(), 4)*float64(60*ms))
 }
 
+// getDisturbanceDelay is slow for 1.2 s of every 6 s, between two probes.
+func getDisturbanceDelay(elapsed time.Duration) time.Duration {
+	if phase := elapsed % (6 * time.Second); phase > 400*ms && phase < 1600*ms {
+		return 50 * ms
+	}
+	return ms / 2
+}
+
 func useCommitPath(m *model) {
 	m.resource = Resource{MinBytes: 256 << 10, InitialBytes: 2 * mebibyte, MaxBytes: 16 * mebibyte, IsCommitPath: true}
 	m.writers = nil
@@ -82,6 +90,7 @@ func TestControllerUsesTheDeviceWithinTheTarget(t *testing.T) {
 		"unrelated stalls":             {1, 500, 350, 125 * ms, func(m *model) { m.getSyncDelay = makeStalls(100*ms, 1100*ms) }},
 		"overloaded host":              {1, 500, 350, 125 * ms, func(m *model) { m.getSyncDelay = getNoisyDelay }},
 		"rare stalls":                  {1, 500, 350, 125 * ms, func(m *model) { m.getSyncDelay = makeStalls(100*ms, 4100*ms) }},
+		"recurring disturbance":        {3, 1000, 700, 70 * ms, func(m *model) { m.getSyncDelay = getDisturbanceDelay }},
 		"no small writes":              {1, 500, 490, time.Second, func(m *model) { m.hasOnlyImports, m.getSyncDelay = true, makeStalls(100*ms, 170*ms) }},
 		"quota of 60":                  {1, 500, 42, 25 * ms, func(m *model) { m.device.quotaMiBPerSecond = 60 }},
 		"quota of 125":                 {1, 500, 88, 25 * ms, func(m *model) { m.device.quotaMiBPerSecond = 125 }},
