@@ -3,7 +3,7 @@
 ## Problem
 
 With 20,000 replicas an idle node used 6.6 to 8.1% of a core on a busy VM, against a target of 5%. Current figures are
-in [density.md](../docs/density.md).
+in [performance.md](../docs/performance.md#many-groups).
 
 ## Steps
 

@@ -126,3 +126,21 @@ Defects, each with a test that failed first:
 - One stalled source suspended its leader's other groups until the timeout: none could start, so none could show that the nodes were healthy.
 - Every request to an unresponsive object store held a slot for 20 s. Now one at a time does. Not timed with a mixed manifest.
 - `append` and `snapshot put` saved half of an open file. `--lines` on a growing file is documented, so it refuses only an unterminated last line.
+
+## Cost of the command
+
+Measured with `sidelog import --manifest` on one busy machine with 32 cores, with the nodes' data on tmpfs.
+`go test ./cmd/sidelog -run '^$' -bench ImportCommand` compares the command with `sidelog bench`.
+
+| Job, with `sha256` | Result |
+|---|---|
+| 115,000 files in 20,000 groups, 7 nodes | At most 469 MiB of memory, or 273 MiB for each of three shards |
+| Its resume with 15,000 more files | The first missing file is saved after 5 to 6 s, also right after nodes restart |
+| 10 GiB of 8-64 MiB files, 3 nodes | 780 to 1,260 MiB/s from a local SeaweedFS; 1,120 to 1,340 MiB/s from cached files |
+
+On an otherwise idle machine with one disk (commit 9ab0d8f):
+
+| Job, with `sha256` | Result |
+|---|---|
+| 22 GiB of cached files, 3 nodes, two runs | 853 and 837 MiB/s: 95 and 104% of `sidelog bench` |
+| 100,277 files, 7 nodes of which 2 are down, with 2,857 of 20,000 groups; one run | The other groups finish in 15.6 s. Listed alone they take 13.9 s, or 18.5 s with all nodes writing to the disk. |

@@ -3,7 +3,7 @@
 ## After the single scheduler
 
 Three series on otherwise idle 32-core VMs, each of three rounds that alternate with e5d310c. Cells are MiB/s at a p99 in ms.
-[performance.md](../docs/performance.md#main-job) has the whole last series.
+[full-figures.md](full-figures.md#main-job) has the whole last series.
 
 | Load | Window, s | Commit | Its runs | e5d310c |
 |---|---|---|---|---|

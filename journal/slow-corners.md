@@ -3,7 +3,7 @@
 ## Problem
 
 The main job is measured all the time, and nothing else was. `internal/costs` now times every operation at two scales,
-ten times apart. Current figures are in [operation-costs.md](../docs/operation-costs.md).
+ten times apart. The figures are in [operation-costs.md](operation-costs.md).
 
 The expectation was to find quadratic costs. The first run found none. What it found were constants: loops that paid one
 round trip or one sync per item.

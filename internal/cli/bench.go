@@ -24,11 +24,7 @@ func newBenchCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "bench",
 		Short: "Measure import goodput and small-write latency, and check every result",
-		Long: "Runs bulk imports beside small writes, tailing readers and truncation, on a temporary\n" +
-			"local cluster or, with --addr, on temporary groups of an existing one. It then reads\n" +
-			"back what is left, verifies the cluster and deletes its data.\n\n" +
-			"Rates and limits are totals over all clients. A failed request has infinite latency,\n" +
-			"which JSON shows as 1000000000 ms. The exit code is 1 if any check fails.",
+		Long:  benchHelp,
 		Example: "  sidelog bench --duration 60s\n" +
 			"  sidelog bench --imports-in-flight 0 --small-in-flight 16384\n" +
 			"  sidelog bench --duration 30s --fault power-loss --fault-at 10s --fault-duration 5s",

@@ -1,7 +1,7 @@
 # Operation costs
 
 The time of each operation on an otherwise idle cluster, at two scales ten times apart. All figures are milliseconds, from 3
-nodes on one 32-core AMD EPYC VM with one ext4 disk, on commit 99022a9, before the [segment log](storage.md#main-store):
+nodes on one 32-core AMD EPYC VM with one ext4 disk, on commit 99022a9, before the [segment log](../docs/storage.md#main-store):
 
     go test ./internal/testing/costs -bench 'Record|Log|Batches|Keys|Files|Groups' -timeout 1h
 
@@ -111,7 +111,7 @@ The column for 50,000 files comes from `-bench 'SideFiles/50000/(upload|verify|r
 | Status page | 4.2 | 26 |
 | `/metrics` | 3.3 | 11 |
 
-[Density](density.md) has the idle cost, restart and failover of such nodes.
+[full-figures.md](full-figures.md#replicas-per-node) has the idle cost, restart and failover of such nodes.
 
 ## Limits per group
 
