@@ -11,9 +11,9 @@ the rewrite's `.data` segment looks like garbage. On a short disk `Open` deleted
 |---|---|
 | Check the marker before `Open` frees anything | Not built. A power loss can leave an old marker. Then only a peer finds the loss, maybe hours after the maintenance has freed the segment, with any amount of space. |
 | Never free an unindexed `.data` segment | Not built. Each crash during a rewrite would leak one, and it is often the space that a full disk needs (I15). |
-| A frame of survivors names the checkpoint before it | Chosen. The replay ends before that sequence only if frames are lost. The header's field was 0 and unread, so the format stays. |
+| A frame of survivors names the checkpoint before it | Chosen. The replay ends before that sequence only if frames are lost. Format 2 keeps the field at 0. |
 
-Segments that e5d310c rewrote lack the sequence, so its last WAL, altered before the first start of this release, is not covered.
+Segments that were rewritten before format 3 lack the sequence, so they are not covered.
 Test: `TestSurvivorsOfLostFramesAreNotFreed`.
 
 ## A bad block at the end of the log
@@ -55,7 +55,7 @@ majority with a returning node.
 A retired replica is a closed, halted one whose checkpoint says so. It goes once its store votes in the successor, is short of space (I15), or the successor has three voters.
 A further recovery takes the newest log of the group and its predecessors. The successor has acknowledged nothing, so a predecessor wins only against partial learners.
 
-Limits: before cluster version 3 the catalog cannot hold the predecessors, so a change of the meta leader destroys the retired replicas. So does `recover meta`.
+Limits: nothing is retired before cluster version 3, because e5d310c would run a retired replica after a downgrade. `recover meta` destroys the retired replicas.
 Tests: `TestFormerReplicasOutliveTheOnlyCopyOfARecoveredGroup`, `TestRetiredReplicaKeepsItsLogAndJoinsNoMajority`.
 
 ## Not fixed: a rebuild past an applied entry without an intact copy

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 
+	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/peer/pacing"
 	"github.com/milvale/sidelog/internal/peer/transport"
 	"github.com/milvale/sidelog/internal/replica"
@@ -39,8 +40,10 @@ func (h peerHandler) GetStamp() transport.Stamp { return transport.Stamp(h.store
 
 func (h peerHandler) GetHealth() transport.Health {
 	var producerLimitSteps uint8
-	for _, w := range h.workers {
-		producerLimitSteps = max(producerLimitSteps, w.set.GetProducerLimitSteps())
+	if h.GetClusterVersion() >= pb.ClusterVersion3 {
+		for _, w := range h.workers {
+			producerLimitSteps = max(producerLimitSteps, w.set.GetProducerLimitSteps())
+		}
 	}
 	return transport.Health{
 		ProducerLimitSteps: producerLimitSteps,

@@ -25,6 +25,8 @@ func TestRetiredReplicaKeepsItsLogAndJoinsNoMajority(t *testing.T) {
 			requireCode(t, api.Code_CODE_GROUP_NOT_FOUND, err)
 			require.Zero(t, g.getSummary(returning).LeaderStoreId)
 			require.True(t, g.getSummary(retired).Deleted)
+			require.Zero(t, retired.GetStatus().HaltedReplicaCount, "a retired replica raises no alert")
+			require.EqualValues(t, 1, retired.GetStatus().ReplicaCount)
 			report, err := retired.CloneReplica(t.Context(), &pb.CloneRequest{SourceGroupId: g.id})
 			require.NoError(t, err)
 			require.EqualValues(t, 2, report.NextOffset)

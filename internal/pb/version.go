@@ -22,6 +22,8 @@ const (
 	// A recovered group's state names its original group ID.
 	// The catalog records until when an operator's move pins a group.
 	// An imported file can have an ID, a SHA-256 and corrections.
+	// A rewritten segment names the checkpoint before it, a recovery retires the former replicas,
+	// and pings carry the limit of producer tables.
 	ClusterVersion3 = 3
 	// MaxClusterVersion is the highest version that this binary supports.
 	MaxClusterVersion = ClusterVersion3

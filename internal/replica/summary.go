@@ -48,7 +48,7 @@ func (r *replica) updateTotals() {
 		return
 	}
 	r.counted.Size, r.counted.ReplicaCount = r.log.GetSize(), 1
-	if r.halt != nil {
+	if r.halt != nil && !r.halt.isRetired {
 		r.counted.HaltedCount = 1
 	}
 	if r.leader != nil {

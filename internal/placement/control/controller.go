@@ -146,7 +146,7 @@ func New(committed *catalog.Catalog, metaConfig *pb.Descriptor, deadAfter time.D
 	for _, record := range committed.Groups {
 		g := c.addGroup(record.Config, record.TargetStoreIds)
 		g.trackFounders(record.InitialConfig)
-		c.KeepPredecessors(g.id, record.PredecessorIds)
+		c.setPredecessors(g, record.PredecessorIds)
 		g.restorePin(record.PinDeadlineUnixMs, now)
 	}
 	if c.groups[catalog.MetaGroupID] == nil {

@@ -1,6 +1,9 @@
 package control
 
-import "github.com/milvale/sidelog/internal/placement/catalog"
+import (
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/placement/catalog"
+)
 
 // predecessor is a deleted group whose successor, made by a recovery, has too few
 // copies yet. Its replicas are retired instead of destroyed until then (I13).
@@ -19,8 +22,14 @@ func (p *predecessor) isNeededOn(s *store) bool {
 
 // KeepPredecessors keeps the replicas of the deleted groups formerIDs until groupID has enough copies.
 // It must precede the Plan that follows FinishRecovery.
+// It needs cluster version 3, because an earlier release would run a retired replica as an ordinary one (I11).
 func (c *Controller) KeepPredecessors(groupID uint64, formerIDs []uint64) {
-	g := c.groups[groupID]
+	if c.activeVersion >= pb.ClusterVersion3 {
+		c.setPredecessors(c.groups[groupID], formerIDs)
+	}
+}
+
+func (c *Controller) setPredecessors(g *group, formerIDs []uint64) {
 	g.predecessorIDs = formerIDs
 	for _, formerID := range formerIDs {
 		if c.predecessors[formerID] == nil {

@@ -58,3 +58,15 @@ func TestFormerReplicasAreKeptUntilTheirSuccessorHasThreeVoters(t *testing.T) {
 	require.Equal(t, map[uint64]bool{3: false}, f.completeRemovals(formerID))
 	require.Empty(t, f.predecessors)
 }
+
+func TestNoReplicaIsRetiredBeforeClusterVersion3(t *testing.T) {
+	f := newRecoveryFixture(catalog.NewDescriptor(catalog.MetaGroupID, catalog.MetaGroupName, []uint64{1, 2, 3}))
+	f.activeVersion = pb.ClusterVersion2
+	formerID, err := f.CreateGroup("g", 3)
+	require.NoError(t, err)
+	config, err := f.BeginRecovery(formerID, 1)
+	require.NoError(t, err)
+	require.NoError(t, f.FinishRecovery(formerID, config))
+	f.KeepPredecessors(config.GroupId, []uint64{formerID})
+	require.Equal(t, map[uint64]bool{1: false, 2: false, 3: false}, f.completeRemovals(formerID))
+}

@@ -15,7 +15,7 @@ import (
 //
 //	8  XXH3 of the rest of the header, seeded with the salt, the segment's number and the frame's offset
 //	8  XXH3 of the operations and the batch
-//	8  the frame's sequence; in a segment of survivors, survivorFlag and the checkpoint's sequence, or 0
+//	8  the frame's sequence; in a segment of survivors, survivorFlag and the checkpoint's sequence, or 0 in format 2
 //	4  the length of the operations
 //	4  the length of the batch
 //	4  the length of the frame

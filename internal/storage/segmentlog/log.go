@@ -64,7 +64,7 @@ type Config struct {
 	// DisableMaintenance leaves all checkpoints and rewrites to calls of Checkpoint and Compact, and adds no empty frames (seal.go).
 	DisableMaintenance bool
 	Logger             *slog.Logger
-	// CanWriteSummaries reports whether the store has format 3 (summary.go). It must not block.
+	// CanWriteSummaries reports whether the store has format 3 (summary.go, rollback.go). It must not block.
 	CanWriteSummaries func() bool
 	// GetSpace must not block.
 	GetSpace func() Space

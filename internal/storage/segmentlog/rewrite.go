@@ -247,7 +247,11 @@ func (r *rewrite) writeFrame(alignment int64) error {
 		return nil
 	}
 	defer r.frame.reset()
-	return r.writer.appendFrame(&r.frame, survivorFlag|r.log.maintenance.checkpoint.sequence, alignment)
+	var sequence uint64
+	if r.log.config.CanWriteSummaries() {
+		sequence = survivorFlag | r.log.maintenance.checkpoint.sequence
+	}
+	return r.writer.appendFrame(&r.frame, sequence, alignment)
 }
 
 // saveRows reads each former row again, to subtract its live bytes in the batch that replaces it.

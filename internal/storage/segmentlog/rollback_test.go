@@ -53,3 +53,22 @@ func TestSurvivorsOfLostFramesAreNotFreed(t *testing.T) {
 	require.Equal(t, survivors, image.listSegmentPaths())
 	require.ErrorIs(t, err, ErrDamaged)
 }
+
+func TestSurvivorsNameTheirCheckpointOnlyInFormat3(t *testing.T) {
+	for _, isFormat3 := range []bool{false, true} {
+		l := startTestLog(t)
+		l.Log.config.CanWriteSummaries = func() bool { return isFormat3 }
+		l.commitFrames(3)
+		l.compact()
+		var sequences []uint64
+		for _, s := range l.segments {
+			if s.hasSurvivors {
+				sequence, err := l.readCheckpointSequence(s)
+				require.NoError(t, err)
+				sequences = append(sequences, sequence)
+			}
+		}
+		require.Len(t, sequences, 1)
+		require.Equal(t, isFormat3, sequences[0] != 0)
+	}
+}

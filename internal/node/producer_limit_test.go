@@ -1,0 +1,38 @@
+package node
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/replica"
+)
+
+func TestPingsCarryTheProducerLimitFromClusterVersion3(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		c.startNodes()
+		c.joinNodesAtVersion(pb.ClusterVersion2)
+		g, leader, follower := c.createGroup(), c.nodes[0], c.nodes[1]
+		g.moveLeader(leader)
+		_, err := call(t.Context(), follower.getWorker(g.id), func(set *replica.Set, done func(struct{}, *api.Error)) {
+			set.MaxProducerBytes = 1
+			done(struct{}{}, nil)
+		})
+		require.NoError(t, err)
+		for producerID := range uint64(64) {
+			_, err := g.tryAppend([]byte("a"), &api.AppendOptions{Producer: &api.Producer{Id: producerID + 1, Sequence: 1, MinOffset: producerID}})
+			require.NoError(t, err)
+		}
+		time.Sleep(time.Second)
+		require.Zero(t, leader.transport.GetPeer(follower.StoreID()).ProducerLimitSteps)
+		c.joinNodesAtVersion(pb.ClusterVersion3)
+		time.Sleep(time.Second)
+		require.NotZero(t, leader.transport.GetPeer(follower.StoreID()).ProducerLimitSteps)
+	})
+}
