@@ -111,7 +111,6 @@ func (h *simulatedHost) startProcess() {
 
 // observeOperation runs before each change to the disk.
 func (h *simulatedHost) observeOperation(p *process, event faultfs.Event) {
-	h.simulation.extendTrace(p.config.Address, event, event.Offset, event.SizeBytes)
 	if event.Operation == faultfs.OperationRename && strings.HasSuffix(event.NewPath, sidestore.StagedSuffix) {
 		h.simulation.recordEvent("reused file", "node", p.config.Address, "path", event.Path)
 	}

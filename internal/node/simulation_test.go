@@ -10,12 +10,10 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/cryptotest"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"github.com/zeebo/xxh3"
 
 	"github.com/milvale/sidelog/internal/replica/raftgroup"
 	"github.com/milvale/sidelog/internal/testing/diskdamage"
@@ -49,8 +47,6 @@ type simulation struct {
 
 	mutex       sync.Mutex
 	eventCounts map[string]int
-	// trace hashes every event and every change to a disk, with its time.
-	trace *xxh3.Hasher
 }
 
 func drawElement[T any](random *rand.Rand, elements ...T) T {
@@ -63,16 +59,9 @@ func drawDuration(random *rand.Rand, maxDuration time.Duration) time.Duration {
 
 func (s *simulation) recordEvent(kind string, attributes ...any) {
 	s.logger.Info(kind, attributes...)
-	s.extendTrace(kind, attributes)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.eventCounts[kind]++
-}
-
-func (s *simulation) extendTrace(values ...any) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	_, _ = fmt.Fprintln(s.trace, time.Now().UnixNano(), values)
 }
 
 // runSeed returns how often each kind of event happened.
@@ -85,7 +74,7 @@ func runSeed(t *testing.T, seed uint64, damageScope diskdamage.Scope, extraSched
 	}()
 	s := &simulation{
 		random: rand.New(rand.NewPCG(seed, 0)), logger: slog.New(slog.NewTextHandler(&log, nil)),
-		schedule: map[int][]func(){}, eventCounts: map[string]int{}, trace: xxh3.New(), damageScope: damageScope,
+		schedule: map[int][]func(){}, eventCounts: map[string]int{}, damageScope: damageScope,
 	}
 	synctest.Test(t, func(t *testing.T) {
 		s.testCluster = newCluster(t)
@@ -116,7 +105,6 @@ func runSeed(t *testing.T, seed uint64, damageScope diskdamage.Scope, extraSched
 		} else {
 			s.checkFinalState()
 		}
-		s.logger.Info("passed", "trace_hash", s.trace.Sum64())
 	})
 	require.False(t, strings.Contains(log.String(), raftgroup.ViolationMessage), raftgroup.ViolationMessage)
 	require.False(t, strings.Contains(log.String(), "panic: "), "a replica halted on a panic (I14)")
@@ -140,11 +128,7 @@ func runSeeds(t *testing.T, damageScope diskdamage.Scope, expectedEvents []strin
 	}
 	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			if *seedCount == 1 {
-				cryptotest.SetGlobalRandom(t, seed) // For the command replay. It excludes t.Parallel.
-			} else {
-				t.Parallel()
-			}
+			t.Parallel()
 			counts := runSeed(t, seed, damageScope, extraSchedules...)
 			mutex.Lock()
 			defer mutex.Unlock()
