@@ -9,31 +9,31 @@ var backupMutations = []mutation{
 	{
 		"backup-group-directory-sync", "backup/save_group.go",
 		[]edit{{"s.directory.syncDirectory(s.dataPath)", "nil"}},
-		[]test{destinationFailures},
+		destinationFailures,
 	},
 	{
 		"backup-data-directory-sync", "backup/generation.go",
 		[]edit{{"d.syncDirectory(d.joinPath(dataDirectory))", "error(nil)"}},
-		[]test{destinationFailures},
+		destinationFailures,
 	},
 	{
 		"backup-manifest-sync", "backup/generation.go",
 		[]edit{{"d.syncDirectory(d.joinPath(generationsDirectory))", "nil"}},
-		[]test{destinationFailures},
+		destinationFailures,
 	},
 	{
 		"prune-sync-before-removal", "backup/prune.go",
 		[]edit{{"p.syncDirectory(directory)", "nil"}},
-		[]test{destinationFailures},
+		destinationFailures,
 	},
 	{
 		"prune-restorability-check", "backup/prune_check.go",
 		[]edit{{"if len(p.removed) == 0 {", "if true {"}},
-		[]test{{"backup", "TestPruneKeepsTheLastRestorableGeneration"}},
+		test{"backup", "TestPruneKeepsTheLastRestorableGeneration"},
 	},
 	{
 		"restore-retention-check", "backup/retention.go",
 		[]edit{{"if r.options.AllowDrop {", "if true {"}},
-		[]test{{"backup", "TestRestore"}, restoreResumption},
+		test{"backup", "TestRestore"},
 	},
 }

@@ -5,46 +5,46 @@ var damageMutations = []mutation{
 	{
 		"read-from-peer", "node/peer_read.go",
 		[]edit{{"n.GetClusterVersion() >= pb.ClusterVersion3", "false"}},
-		[]test{{"node", "TestReadDoesNotDependOnTheRepairWrite"}},
+		test{"node", "TestReadDoesNotDependOnTheRepairWrite"},
 	},
 	{
 		"repair-source-term", "replica/repair.go",
 		[]edit{{"r.enterTerm(copies.Term)", "r.enterTerm(0)"}},
-		[]test{{"node", "TestReplicaEntersTheTermOfItsSourceBeforeItStoresACopy"}},
+		test{"node", "TestReplicaEntersTheTermOfItsSourceBeforeItStoresACopy"},
 	},
 	{
 		"repair-by-snapshot", "replica/repair.go",
 		[]edit{{"copies.Snapshot != nil", "false"}},
-		[]test{{"node", "TestSnapshotReplacesADamagedEntryThatPeersTruncated"}},
+		test{"node", "TestSnapshotReplacesADamagedEntryThatPeersTruncated"},
 	},
 	{
 		"repair-from-unknown-member", "node/entry_repair.go",
 		[]edit{{"repair.isOverdue &&", "false &&"}},
-		[]test{{"node", "TestHaltedReplicasFindAMemberThatTheyDoNotKnowYet"}},
+		test{"node", "TestHaltedReplicasFindAMemberThatTheyDoNotKnowYet"},
 	},
 	{
 		"damaged-candidate", "replica/election.go",
 		[]edit{{"!r.hasDamagedUnappliedEntry()", "true"}},
-		[]test{{"node", "TestDamagedLastEntryStillDeniesItsVoteToAShorterLog"}},
+		test{"node", "TestDamagedLastEntryStillDeniesItsVoteToAShorterLog"},
 	},
 	{
 		"checkpointed-position", "replica/apply.go",
 		[]edit{{"checkpoint.Applied = r.applied.ToProto()", ""}},
-		[]test{{"node", "TestAppliedEntryWithoutAnIntactCopyFailsOnlyItsOwnReads"}},
+		test{"node", "TestAppliedEntryWithoutAnIntactCopyFailsOnlyItsOwnReads"},
 	},
 	{
 		"append-after-damage", "replica/gate.go",
 		[]edit{{"m.Entries[:r.countAppendable(m)]", "m.Entries"}},
-		[]test{{"node", "TestDamageStaysLocalBeforeClusterVersion3"}},
+		test{"node", "TestDamageStaysLocalBeforeClusterVersion3"},
 	},
 	{
 		"damaged-leader-transfer", "replica/catchup.go",
 		[]edit{{"r.transferLeader(f)", ""}},
-		[]test{{"node", "TestDamageStaysLocalBeforeClusterVersion3"}},
+		test{"node", "TestDamageStaysLocalBeforeClusterVersion3"},
 	},
 	{
 		"stored-commit", "replica/damage.go",
 		[]edit{{"r.raft.RaiseCommit(entry.GetCommit())", "_ = entry"}},
-		[]test{{"node", "TestRepairedLastEntryRestoresTheCommitIndex"}},
+		test{"node", "TestRepairedLastEntryRestoresTheCommitIndex"},
 	},
 }

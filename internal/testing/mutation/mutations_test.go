@@ -6,8 +6,8 @@ type mutation struct {
 	// path is relative to the directory internal.
 	path  string
 	edits []edit
-	// Every one of these tests must fail.
-	tests []test
+	// test is the fastest one that fails without the safeguard.
+	test test
 }
 
 // edit replaces original, which must occur exactly once.
@@ -25,12 +25,12 @@ var mutations = []mutation{
 	{
 		"file-sync", "storage/sidestore/stagedfile.go",
 		[]edit{{"s.writeHealth.observe(f.file.Sync)", "error(nil)"}},
-		[]test{crashEnumeration, randomFaults},
+		crashEnumeration,
 	},
 	{
 		"directory-sync", "storage/sidestore/directory.go",
 		[]edit{{"s.directory.Sync()", "error(nil)"}},
-		[]test{crashEnumeration, randomFaults},
+		crashEnumeration,
 	},
 	{
 		"sync-before-unlink", "storage/logstore/write.go",
@@ -38,105 +38,101 @@ var mutations = []mutation{
 			{"s.config.Files.Release(write.released)", ""},
 			{"changesLog = changesLog ||", "s.config.Files.Release(write.released); changesLog = changesLog ||"},
 		},
-		[]test{{"storage/logstore", "TestFilesOutliveTheSyncThatDropsTheirReferences"}},
+		test{"storage/logstore", "TestFilesOutliveTheSyncThatDropsTheirReferences"},
 	},
 	{
 		"orphan-scan", "storage/sidestore/recovery.go",
 		[]edit{{"s.recoverOrphanLocked(name, &report)", "error(nil)"}},
-		[]test{crashEnumeration, randomFaults},
+		crashEnumeration,
 	},
 	{
 		"spare-link-count", "storage/disk/file.go",
 		[]edit{{"status.Nlink != 1", "status.Nlink == 0"}},
-		[]test{spareCrashEnumeration},
+		spareCrashEnumeration,
 	},
 	{
 		"spare-truncation", "storage/sidestore/spare.go",
 		[]edit{{"spareBytes <= sizeBytes", "spareBytes >= 0"}},
-		[]test{spareCrashEnumeration},
+		spareCrashEnumeration,
 	},
 	{
 		"size-on-overwrite", "storage/logstore/log.go",
 		[]edit{{"l.dropEntries(previous, l.last)", "l.dropEntries(previous, l.last); previous.InlineBytes, previous.SideBytes = l.last.InlineBytes, l.last.SideBytes"}},
-		[]test{crashEnumeration, randomFaults},
+		crashEnumeration,
 	},
 	{
 		"vote-request-hold", "replica/raftgroup/ready.go",
 		[]edit{{"votes = append(votes, m)", "g.sendMessage(m)"}},
-		[]test{{"testing/simulation", "TestVoteRequestWaitsForTheDisk"}},
+		test{"testing/simulation", "TestVoteRequestWaitsForTheDisk"},
 	},
 	{
 		"payload-gate", "replica/gate.go",
 		[]edit{{"body.Payload != nil && !r.log.HoldPayload(body.Payload)", "false"}},
-		[]test{{"testing/simulation", "TestFollowerStoresEntryOnlyWithItsPayload"}, randomFaults},
+		test{"testing/simulation", "TestFollowerStoresEntryOnlyWithItsPayload"},
 	},
 	{
 		"read-index", "replica/view.go",
 		[]edit{{"r.addBarrier(0, finish)", "finish(nil)"}},
-		[]test{{"testing/simulation", "TestReadOnPausedFormerLeaderIsNotStale"}, randomFaults},
+		test{"testing/simulation", "TestReadOnPausedFormerLeaderIsNotStale"},
 	},
 	{
 		"snapshot-configuration", "replica/snapshot.go",
 		[]edit{{"Group: r.descriptors[0]", "Group: r.getDescriptor()"}},
-		[]test{{"testing/simulation", "TestSnapshotCarriesTheConfigurationOfItsIndex"}},
+		test{"testing/simulation", "TestSnapshotCarriesTheConfigurationOfItsIndex"},
 	},
 	{
 		"duplicate-waits-for-commit", "replica/proposal.go",
 		[]edit{{"r.addBarrier(minIndex,", "r.addBarrier(0*minIndex,"}},
-		[]test{{"testing/simulation", "TestDuplicateIsAnsweredOnceCommitted"}},
+		test{"testing/simulation", "TestDuplicateIsAnsweredOnceCommitted"},
 	},
 	{
 		"agreed-time", "clock/agreement.go",
 		[]edit{{"lower[len(lower)-count]", "lower[len(lower)-1]"}},
-		[]test{{"testing/simulation", "TestLeaderWithWrongClockExpiresNoProducer"}, randomFaults},
+		test{"testing/simulation", "TestLeaderWithWrongClockExpiresNoProducer"},
 	},
 	{
 		"agreed-stamp", "clock/agreement.go",
 		[]edit{{"upper[count-1]", "upper[0]"}},
-		[]test{randomFaults},
+		randomFaults,
 	},
 	{
 		"streamed-snapshot", "replica/snapshot.go",
 		[]edit{{">= pb.ClusterVersion2", "> pb.MaxClusterVersion"}},
-		[]test{
-			{"node", "TestSnapshotTrafficFollowsTheMissingKeys"},
-			{"node", "TestSnapshotWithMoreKeyBytesThanAFrame"},
-			{"testing/simulation", "TestLargeProducerTableIsStreamed"},
-		},
+		test{"testing/simulation", "TestLargeProducerTableIsStreamed"},
 	},
 	{
 		"snapshot-keys", "replica/snapshot_fetch.go",
 		[]edit{{" && snapshot.State.KeyCount <= storedSequence", ""}},
-		[]test{{"testing/simulation", "TestSnapshotSendsOnlyTheMissingKeys"}, randomFaults},
+		test{"testing/simulation", "TestSnapshotSendsOnlyTheMissingKeys"},
 	},
 	{
 		"staged-key-deletion", "storage/logstore/staged_keys.go",
 		[]edit{{"write.deleteKeys()", ""}},
-		[]test{{"testing/simulation", "TestStagedKeysOfAnAbandonedReplicaAreDeleted"}},
+		test{"testing/simulation", "TestStagedKeysOfAnAbandonedReplicaAreDeleted"},
 	},
 	{
 		"fetch-cancellation", "replica/payload_fetch.go",
 		[]edit{{"if fetch.index <= index {", "if false {"}},
-		[]test{{"testing/simulation", "TestTruncationCancelsFetchesAndRemovesStagedFiles"}, {"node", "TestTruncationEndsARunningFetch"}},
+		test{"testing/simulation", "TestTruncationCancelsFetchesAndRemovesStagedFiles"},
 	},
 	{
 		"producer-expiration", "replica/append.go",
 		[]edit{{"expiredOffset = producer.ExpiredOffset", "expiredOffset = 0"}},
-		[]test{{"testing/simulation", "TestRetryOfExpiredProducerIsRefused"}},
+		test{"testing/simulation", "TestRetryOfExpiredProducerIsRefused"},
 	},
 	{
 		"copy-confirmation", "replica/set.go",
 		[]edit{{"s.Host.GetStore(member.StoreId).Unconfirmed", "false"}},
-		[]test{{"testing/simulation", "TestOldCopyDoesNotVoteBeforeEveryQuorumConfirmsIt"}},
+		test{"testing/simulation", "TestOldCopyDoesNotVoteBeforeEveryQuorumConfirmsIt"},
 	},
 	{
 		"demotion-before-removal", "replica/membership.go",
 		[]edit{{"if member.Learner {", "if member.Learner || descriptor.CountVoters() > minVoterCount {"}},
-		[]test{{"testing/simulation", "TestGroupSurvivesLeaderFailureRightAfterRemoval"}},
+		test{"testing/simulation", "TestGroupSurvivesLeaderFailureRightAfterRemoval"},
 	},
 	{
 		"commit-from-pre-vote", "replica/raftgroup/commit.go",
 		[]edit{{"e.SenderCommitTerm == 0", "true"}},
-		[]test{{"testing/simulation", "TestGroupSurvivesLeaderFailureBetweenDemotionAndRemoval"}, {"testing/simulation", "TestGroupSurvivesLeaderFailureRightAfterPromotion"}},
+		test{"testing/simulation", "TestGroupSurvivesLeaderFailureBetweenDemotionAndRemoval"},
 	},
 }

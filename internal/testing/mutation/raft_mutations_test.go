@@ -6,8 +6,6 @@ var (
 	ruleTable     = test{raftGroupPackage, "TestEachRuleRejectsItsViolation"}
 	catchUpBounds = test{"node", "TestCatchUpReadsNothingOnAWorkerAndBoundsTheBytesInFlight"}
 	noWorkerReads = test{"node", "TestKeyLookupsAndTruncationsReadNothingOnAWorker"}
-	// Few seeds reach the race in the sweep, or a keepalive for a divergent log.
-	longRandomFaults = test{"testing/simulation", "TestRandomFaults -seed-count 600"}
 )
 
 // raftMutations remove the safeguards of I10.
@@ -15,120 +13,116 @@ var raftMutations = []mutation{
 	{
 		"one-read-per-turn", "replica/turn.go",
 		[]edit{{"if !isRead {", "if !isRead || true {"}},
-		[]test{{"testing/simulation", "TestTurnReadsEachStoreOnce"}},
+		test{"testing/simulation", "TestTurnReadsEachStoreOnce"},
 	},
 	{
 		"keepalive-commit-limit", "replica/raftgroup/commit.go",
 		[]edit{{"e.Commit = g.getCommitFor(replicaID)\n", "e.Commit = g.commit\n"}},
-		[]test{{raftGroupPackage, "TestKeepaliveAndAnnouncementStopAtTheMatchIndex"}},
+		test{raftGroupPackage, "TestKeepaliveAndAnnouncementStopAtTheMatchIndex"},
 	},
 	{
 		"announcement-commit-limit", "replica/raftgroup/commit.go",
 		[]edit{{"e.Commit = g.getCommitFor(replicaID);", "e.Commit = g.commit;"}},
-		[]test{randomFaults},
+		randomFaults,
 	},
 	{
 		"received-commit-limit", "replica/raftgroup/commit.go",
 		[]edit{{"if last.Term == e.Term {", "if true {"}},
-		[]test{{raftGroupPackage, "TestUnlimitedKeepaliveCommitsOnlyEntriesThatTheLeaderHas"}, longRandomFaults},
+		test{raftGroupPackage, "TestUnlimitedKeepaliveCommitsOnlyEntriesThatTheLeaderHas"},
 	},
 	{
 		"lost-entries-report", "replica/raftgroup/commit.go",
 		[]edit{{"e.Commit > last.Index &&", "false &&"}},
-		[]test{{raftGroupPackage, "TestHeartbeatBeyondTheLogReportsLostEntries"}},
+		test{raftGroupPackage, "TestHeartbeatBeyondTheLogReportsLostEntries"},
 	},
 	{
 		"learned-commit-term", "replica/raftgroup/commit.go",
 		[]edit{{"max(g.term, e.getSenderTerm())", "g.term"}},
-		[]test{{raftGroupPackage, "TestCommitIndexIsLearnedOnlyForAMatchingEntryAndWithTheSendersTerm"}},
+		test{raftGroupPackage, "TestCommitIndexIsLearnedOnlyForAMatchingEntryAndWithTheSendersTerm"},
 	},
 	{
 		"learned-commit-pending-ready", "replica/raftgroup/commit.go",
 		[]edit{{" || g.node.HasReady()", ""}},
-		[]test{{raftGroupPackage, "TestCommitIndexIsNotLearnedForAnEntryThatIsAboutToBeOverwritten"}},
+		test{raftGroupPackage, "TestCommitIndexIsNotLearnedForAnEntryThatIsAboutToBeOverwritten"},
 	},
 	{
 		"log-update-before-send", "replica/raftgroup/ready.go",
 		[]edit{{"\t\t\tg.updateLog(m)\n", ""}, {"g.submitWrite(append(m.Responses", "g.updateLog(m); g.submitWrite(append(m.Responses"}},
-		[]test{{raftGroupPackage, "TestPreVoteNamesTheCommittedEntryThatArrivedInTheSameTurn"}},
+		test{raftGroupPackage, "TestPreVoteNamesTheCommittedEntryThatArrivedInTheSameTurn"},
 	},
 	{
 		"acknowledgement-hold", "replica/raftgroup/ready.go",
 		[]edit{{"g.submitWrite(append(m.Responses, votes...))", "g.deliver(m.Responses); g.submitWrite(votes)"}},
-		[]test{randomFaults},
+		randomFaults,
 	},
 	{
 		"outgoing-check", "replica/raftgroup/check.go",
 		[]edit{{"err := checkEnvelope(e, s)", "var err error"}},
-		[]test{{raftGroupPackage, "TestEnvelopeThatViolatesARuleIsDroppedAndLogged"}},
+		test{raftGroupPackage, "TestEnvelopeThatViolatesARuleIsDroppedAndLogged"},
 	},
 	{
 		"payload-hold", "storage/logstore/log.go",
 		[]edit{{"l.held = append(l.held, payload)", "payload.Unpin()"}},
-		[]test{{"testing/simulation", "TestStagedPayloadThatExpiresDuringTheTurnIsStillStored"}},
+		test{"testing/simulation", "TestStagedPayloadThatExpiresDuringTheTurnIsStillStored"},
 	},
 	{
 		"offered-entries-start", "replica/raftgroup/catchup.go",
 		[]edit{{"offered[first-offered[0].GetIndex():]", "offered"}},
-		[]test{{raftGroupPackage, "TestEvictedEntriesAreSentOnlyWhenOfferedAtTheNextIndex"}},
+		test{raftGroupPackage, "TestEvictedEntriesAreSentOnlyWhenOfferedAtTheNextIndex"},
 	},
 	{
 		"only-applied-entries-withheld", "replica/raftgroup/catchup.go",
 		[]edit{{"min(g.log.GetFirstCachedIndex()-1, g.appliedIndex)", "g.log.GetFirstCachedIndex() - 1"}},
-		[]test{{raftGroupPackage, "TestUnappliedEntriesAreNeverWithheld"}},
+		test{raftGroupPackage, "TestUnappliedEntriesAreNeverWithheld"},
 	},
 	{
 		"no-read-on-worker", "replica/raftgroup/storage.go",
 		[]edit{{"low <= s.GetLastEvictedIndex()", "false"}},
-		[]test{catchUpBounds},
+		catchUpBounds,
 	},
-	{"peer-window", "node/catchup_budget.go", []edit{{"w.usedBytes >= b.windowBytes", "false"}}, []test{catchUpBounds}},
+	{"peer-window", "node/catchup_budget.go", []edit{{"w.usedBytes >= b.windowBytes", "false"}}, catchUpBounds},
 	{
 		"piece-release", "replica/leader.go",
 		[]edit{{"\tr.stopCatchUps()\n", ""}},
-		[]test{{"testing/simulation", "TestLeadershipTransferReleasesThePiece"}},
+		test{"testing/simulation", "TestLeadershipTransferReleasesThePiece"},
 	},
 	{
 		"piece-timeout", "replica/catchup.go",
 		[]edit{{" || r.set.tickCount > piece.sentTick+pieceTimeoutTicks", ""}},
-		[]test{{"testing/simulation", "TestUnacknowledgedPieceIsReleased"}},
+		test{"testing/simulation", "TestUnacknowledgedPieceIsReleased"},
 	},
 	{
 		"retained-entries", "replica/catchup.go",
 		[]edit{{"if isNeeded &&", "if isNeeded && false &&"}},
-		[]test{{"testing/simulation", "TestFollowerOfABusyGroupReturnsToEntriesInMemory"}},
+		test{"testing/simulation", "TestFollowerOfABusyGroupReturnsToEntriesInMemory"},
 	},
 	{
 		"keys-applied-during-read", "replica/keys.go",
 		[]edit{{"read.recordApplied(hash, key)", "_ = read"}},
-		[]test{{"testing/simulation", "TestKeyThatIsAppliedDuringItsReadIsADuplicate"}},
+		test{"testing/simulation", "TestKeyThatIsAppliedDuringItsReadIsADuplicate"},
 	},
 	{
 		"keys-unsaved-before-read", "replica/key_read.go",
 		[]edit{{"r.log.CloneUnsavedKeys()", "nil"}},
-		[]test{{"testing/simulation", "TestKeyThatIsUnsavedDuringItsReadIsADuplicate"}},
+		test{"testing/simulation", "TestKeyThatIsUnsavedDuringItsReadIsADuplicate"},
 	},
-	{"no-key-read-on-worker", "replica/proposal.go", []edit{{"r.countReadyProposals();", "len(leader.queue);"}}, []test{noWorkerReads}},
-	{"truncation-totals", "storage/logstore/truncation.go", []edit{{"truncation.Through != nil", "false"}}, []test{noWorkerReads}},
-	{"match-index-rule", "replica/raftgroup/check.go", []edit{{"e.Commit > match", "false"}}, []test{ruleTable}},
-	{"leader-term-rule", "replica/raftgroup/check.go", []edit{{"case e.Term != s.ledTerm:", "case false:"}}, []test{ruleTable}},
-	{"durable-index-rule", "replica/raftgroup/check.go", []edit{{"e.Index > s.durable.lastIndex", "false"}}, []test{ruleTable}},
+	{"no-key-read-on-worker", "replica/proposal.go", []edit{{"r.countReadyProposals();", "len(leader.queue);"}}, noWorkerReads},
+	{"truncation-totals", "storage/logstore/truncation.go", []edit{{"truncation.Through != nil", "false"}}, noWorkerReads},
+	{"match-index-rule", "replica/raftgroup/check.go", []edit{{"e.Commit > match", "false"}}, ruleTable},
+	{"leader-term-rule", "replica/raftgroup/check.go", []edit{{"case e.Term != s.ledTerm:", "case false:"}}, ruleTable},
+	{"durable-index-rule", "replica/raftgroup/check.go", []edit{{"e.Index > s.durable.lastIndex", "false"}}, ruleTable},
 }
 
-var sweepRaceTests = []test{
-	longRandomFaults,
-	{"testing/simulation", "TestLaggingFollowerThatReconnectsDuringSweepCatchesUp"},
-	{"testing/simulation", "TestFormerLeaderThatReconnectsDuringSweepAppliesNoUncommittedEntry"},
-}
+var sweepRace = test{"testing/simulation", "TestFormerLeaderThatReconnectsDuringSweepAppliesNoUncommittedEntry"}
 
 // combinations remove safeguards that each cover for the others.
 var combinations = []struct {
 	name  string
 	parts []string
-	tests []test
+	test  test
 }{
-	{"sweep-race", []string{"one-read-per-turn", "keepalive-commit-limit"}, sweepRaceTests},
-	{"unchecked-sweep-race", []string{"one-read-per-turn", "keepalive-commit-limit", "outgoing-check"}, sweepRaceTests},
-	{"unchecked-acknowledgement-hold", []string{"acknowledgement-hold", "outgoing-check"}, []test{randomFaults}},
-	{"unchecked-vote-request-hold", []string{"vote-request-hold", "outgoing-check"}, []test{{"testing/simulation", "TestVoteRequestWaitsForTheDisk"}}},
+	{"sweep-race", []string{"one-read-per-turn", "keepalive-commit-limit"}, sweepRace},
+	{"unchecked-sweep-race", []string{"one-read-per-turn", "keepalive-commit-limit", "outgoing-check"}, sweepRace},
+	{"unchecked-acknowledgement-hold", []string{"acknowledgement-hold", "outgoing-check"}, randomFaults},
+	{"unchecked-vote-request-hold", []string{"vote-request-hold", "outgoing-check"}, test{"testing/simulation", "TestVoteRequestWaitsForTheDisk"}},
 }

@@ -1,6 +1,7 @@
 package mutation
 
 import (
+	"context"
 	"encoding/json"
 	"flag"
 	"os"
@@ -9,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -23,17 +25,17 @@ var failurePattern = regexp.MustCompile(`violated ".*|panic at .*|Error:\s+.*(\n
 type mutant struct {
 	name  string
 	parts []mutation
-	tests []test
+	test  test
 }
 
 func listMutants(t *testing.T) (mutants []mutant) {
 	byName := map[string]mutation{}
 	for _, m := range slices.Concat(mutations, segmentMutations, raftMutations, damageMutations, backupMutations) {
 		byName[m.name] = m
-		mutants = append(mutants, mutant{m.name, []mutation{m}, m.tests})
+		mutants = append(mutants, mutant{m.name, []mutation{m}, m.test})
 	}
 	for _, combination := range combinations {
-		combined := mutant{name: combination.name, tests: combination.tests}
+		combined := mutant{name: combination.name, test: combination.test}
 		for _, name := range combination.parts {
 			require.Contains(t, byName, name)
 			combined.parts = append(combined.parts, byName[name])
@@ -76,13 +78,12 @@ func (m mutant) writeOverlay(t *testing.T) string {
 	return overlayPath
 }
 
-// getFunctionName removes the flags that may follow the name.
-func (target test) getFunctionName() string { return strings.Fields(target.name)[0] }
-
-func (target test) run(t *testing.T, flags ...string) (output string, err error) {
-	arguments := slices.Concat([]string{"test", "../../" + target.packageName, "-v", "-vet=off", "-failfast", "-run", "^" + target.getFunctionName() + "$"},
-		flags, strings.Fields(target.name)[1:])
-	combined, err := exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput()
+func (target test) run(ctx context.Context, flags ...string) (output string, err error) {
+	arguments := append([]string{"test", "../../" + target.packageName, "-v", "-vet=off", "-failfast", "-run", "^" + target.name + "$"}, flags...)
+	command := exec.CommandContext(ctx, "go", arguments...)
+	// The mutants run in parallel, so each gets few threads.
+	command.Env = append(os.Environ(), "GOMAXPROCS=4")
+	combined, err := command.CombinedOutput()
 	return string(combined), err
 }
 
@@ -92,42 +93,35 @@ func (target test) isDeclared(t *testing.T) bool {
 	for _, path := range paths {
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
-		if strings.Contains(string(content), "func "+target.getFunctionName()+"(") {
+		if strings.Contains(string(content), "func "+target.name+"(") {
 			return true
 		}
 	}
 	return false
 }
 
-func TestMutationsMatchTheSource(t *testing.T) {
-	for _, m := range listMutants(t) {
-		m.mutateSources(t)
-		for _, target := range m.tests {
-			require.True(t, target.isDeclared(t), "mutation %s: package %s has no %s", m.name, target.packageName, target.name)
-		}
-	}
-}
-
-func TestMutantsAreCaught(t *testing.T) {
-	if !*runsMutants {
-		t.Skip("requires the flag -mutate")
-	}
+// TestMutants builds and runs the mutants only with the flag -mutate.
+func TestMutants(t *testing.T) {
 	// A test that fails anyway would catch every mutant.
-	hasPassed := map[test]bool{}
-	for _, m := range listMutants(t) {
+	runUnmutated := map[test]func() (string, error){}
+	mutants := listMutants(t)
+	for _, m := range mutants {
+		runUnmutated[m.test] = sync.OnceValues(func() (string, error) { return m.test.run(t.Context()) })
+	}
+	for _, m := range mutants {
 		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
 			overlayPath := m.writeOverlay(t)
-			for _, target := range m.tests {
-				if !hasPassed[target] {
-					output, err := target.run(t)
-					require.NoError(t, err, "%s fails without a mutation:\n%s", target.name, output)
-					hasPassed[target] = true
-				}
-				output, _ := target.run(t, "-overlay", overlayPath)
-				require.NotContains(t, output, "[build failed]", "the mutant does not compile")
-				require.True(t, strings.Contains(output, "--- FAIL: "+target.getFunctionName()), "%s did not catch the mutant:\n%.2000s", target.name, output)
-				t.Logf("caught by %s.%s: %.160s", target.packageName, target.name, strings.Join(strings.Fields(failurePattern.FindString(output)), " "))
+			require.True(t, m.test.isDeclared(t), "package %s has no %s", m.test.packageName, m.test.name)
+			if !*runsMutants {
+				return
 			}
+			output, _ := m.test.run(t.Context(), "-overlay", overlayPath)
+			require.NotContains(t, output, "[build failed]", "the mutant does not compile")
+			require.True(t, strings.Contains(output, "--- FAIL: "+m.test.name), "%s did not catch the mutant:\n%.2000s", m.test.name, output)
+			t.Logf("caught by %s.%s: %.160s", m.test.packageName, m.test.name, strings.Join(strings.Fields(failurePattern.FindString(output)), " "))
+			output, err := runUnmutated[m.test]()
+			require.NoError(t, err, "%s fails without a mutation:\n%s", m.test.name, output)
 		})
 	}
 }
