@@ -1,5 +1,5 @@
 # Prometheus alert rules for sidelog. They expect the scrape job to be named "sidelog".
-# docs/monitoring.md says what to do about each alert.
+# The description of each alert says what to do.
 groups:
   - name: sidelog
     rules:
@@ -9,6 +9,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is unreachable or has not finished recovery."
+          description: "Restart the node. After '--dead-after', its replicas are rebuilt on other nodes."
 
       - alert: SidelogGroupsWithoutLeader
         expr: sidelog_leaderless_replicas > 0
@@ -16,6 +17,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} replicas on {{ $labels.instance }} know no leader."
+          description: "'sidelog status' names the groups, the nodes and the next step."
 
       # Every node exports the cluster's counts, so max() gives one alert for the cluster.
       - alert: SidelogGroupsUnavailable
@@ -24,6 +26,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} groups have no leader, or no majority that stores entries."
+          description: "'sidelog status' names the groups, the nodes and the next step."
 
       - alert: SidelogMetaGroupUnavailable
         expr: max by (job) (sidelog_meta_group_available) == 0
@@ -31,6 +34,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The meta group has no majority, so no group can be created or repaired."
+          description: "'sidelog status' names the groups, the nodes and the next step."
 
       - alert: SidelogWritesFailing
         expr: sum by (job, code) (rate(sidelog_failed_writes_total{code=~"disk_full|retention_limit|overloaded|unavailable|not_leader|timeout"}[1m])) > 0
@@ -38,6 +42,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value | humanize }} write attempts per second fail with {{ $labels.code }}."
+          description: "'sidelog status' names the groups, the nodes and the next step."
 
       - alert: SidelogConsumerLagging
         expr: max by (job) (sidelog_cursor_max_lag_seconds) > 900
@@ -45,6 +50,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The oldest record that a cursor has not read is {{ $value | humanizeDuration }} old."
+          description: "'sidelog status' names the cursor. Check its consumer, or delete a retired one's cursor."
 
       # The counter catches a consumer that has moved its cursor before the next scrape.
       - alert: SidelogCursorPassed
@@ -52,6 +58,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Retention or a forced truncation has dropped records that a consumer had not read."
+          description: "Restart the consumer from a snapshot or the first offset, and consider a longer retention."
 
       - alert: SidelogGroupsUnderReplicated
         expr: max by (job) (sidelog_under_replicated_groups) > 0
@@ -59,6 +66,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} groups have fewer healthy voters than their replica count."
+          description: "'sidelog status' names the groups, the nodes and the next step."
 
       - alert: SidelogMetaGroupUnhealthy
         expr: max by (job) (sidelog_meta_group_healthy) == 0
@@ -66,6 +74,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The meta group has no leader, or too few healthy voters."
+          description: "'sidelog status' names the groups, the nodes and the next step."
 
       - alert: SidelogZoneViolation
         expr: max by (job) (sidelog_zone_violation_groups) > 0
@@ -73,6 +82,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} groups have too many voters in one zone."
+          description: "Restart the zone's nodes, or add some. Replicas move back by themselves."
 
       - alert: SidelogGroupsLagging
         expr: sidelog_lagging_groups > 0
@@ -80,6 +90,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} groups led by {{ $labels.instance }} have a member that is unreachable or behind."
+          description: "'sidelog status' names the groups, the nodes and the next step."
 
       - alert: SidelogFrequentElections
         expr: rate(sidelog_elections_total[5m]) - rate(sidelog_leader_transfers_total[5m]) > 0.1
@@ -87,6 +98,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} keeps winning elections that were not leadership transfers."
+          description: "Check disk sync latency, CPU saturation and packet loss."
 
       - alert: SidelogSlowAppends
         expr: histogram_quantile(0.99, rate(sidelog_request_duration_seconds_bucket{operation="append"}[5m])) > 0.025
@@ -94,6 +106,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Append p99 on {{ $labels.instance }} is {{ $value | humanizeDuration }}."
+          description: "Check disk sync latency, CPU saturation and packet loss."
 
       - alert: SidelogDiskFilling
         expr: sidelog_disk_available_bytes / (sidelog_disk_available_bytes + sidelog_disk_used_bytes) < 0.15
@@ -101,6 +114,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left."
+          description: "Truncate, set a retention policy or add space. Writes resume by themselves."
 
       - alert: SidelogDiskFull
         expr: sidelog_space_level{level!="ok"} == 1
@@ -108,12 +122,14 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} is at space level {{ $labels.level }}."
+          description: "Truncate, set a retention policy or add space. Writes resume by themselves."
 
       - alert: SidelogHaltedReplicas
         expr: sidelog_halted_replicas > 0
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has {{ $value }} replicas that have stopped applying entries."
+          description: "'sidelog verify' and the node's log name the cause. See docs/monitoring.md#halted-replicas."
 
       - alert: SidelogDamagedEntries
         expr: sidelog_damaged_entries + sidelog_damaged_index_tables > 0
@@ -121,12 +137,14 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has {{ $value }} damaged entries or index tables that no peer has replaced."
+          description: "Check the disk. Replace a node with a damaged index table. See docs/recovery.md#damage."
 
       - alert: SidelogEntriesRepaired
         expr: increase(sidelog_repaired_entries_total[1h]) > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has repaired damaged entries, so its disk may be failing."
+          description: "Check the disk. Replace a node with a damaged index table. See docs/recovery.md#damage."
 
       - alert: SidelogDamagedFiles
         expr: sidelog_damaged_side_files > 0
@@ -134,12 +152,14 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has {{ $value }} damaged side files that no peer has replaced."
+          description: "Run 'sidelog verify' for the details, and check the disk."
 
       - alert: SidelogVerificationFailed
         expr: max by (job) (sidelog_verification_errors) > 0
         labels: {severity: critical}
         annotations:
           summary: "Verification found {{ $value }} errors that no later run has cleared."
+          description: "Run 'sidelog verify' for the details, and check the disk. A run that passes clears this alert."
 
       - alert: SidelogNodeDegraded
         expr: max_over_time(sidelog_degraded[1m]) > 0
@@ -147,6 +167,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is degraded ({{ $labels.cause }}), and has handed over its leaderships."
+          description: "'sidelog status' shows the evidence. Repair the link, disk or host, or decommission the node."
 
       - alert: SidelogClockSkew
         expr: abs(sidelog_clock_skew_seconds) > 5
@@ -154,12 +175,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The clock of {{ $labels.instance }} differs from its peers' by {{ $value | humanizeDuration }}."
+          description: "Correct the node's time service. No data expires early while a majority of each group's clocks is right."
 
       - alert: SidelogInternalErrors
         expr: increase(sidelog_request_errors_total{code="internal"}[10m]) > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} answered requests with internal errors."
+          description: "Read the node's log."
 
       - alert: SidelogNearLimit
         expr: sidelog_limit_used / sidelog_limit_capacity > 0.9
@@ -167,9 +190,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its {{ $labels.resource }}."
+          description: "Look for a client that leaks connections or streams, or raise the limit. See docs/api.md#limits."
 
       - alert: SidelogCertificateExpiring
         expr: sidelog_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+          description: "Renew the certificate. See docs/security.md#renew-and-revoke."

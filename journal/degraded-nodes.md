@@ -155,3 +155,23 @@ more writes, and two timeouts excluded both followers for 10 s.
 Both showed no gain and were removed. **The fault is open.** In the last runs no transfer at all ended for 2 to 7 s after the mark, so the retry policy is not
 the limit: the Raft connections are. Pings have their own connection and still pass. Next: send the request to campaign there, or let a degraded leader
 step down when its queue to every follower is seconds long. At 6,000 writes/s, and on 30 machines, this did not occur.
+
+## The resulting thresholds
+
+| Cause | Evidence | Look for |
+|---|---|---|
+| `delay` | Pings take 25 ms longer than their shortest round trip for 2 s, or 150 ms longer 5 times in 30 s | Congestion, packet loss, CPU throttling, swapping |
+| `flapping` | 2 outages in a minute, without a restart | A faulty link, long pauses |
+| `slow-link` | The link has a queue for 2 s, at under a quarter of its earlier rate. Its ping delay while idle does not count. | A renegotiated or shared link |
+| `slow-uploads` | It falls behind the other replicas of uploads 3 times in a minute, or those of 4 peers in a row. Lags do not count while both disks throttle uploads to protect small writes. | A thin link, a disk's throughput quota |
+| `slow-disk` | Commits take 25 ms for 2 s, 150 ms 5 times in 30 s, or 2 s once | A failing or shared disk |
+| `full-disk` | `SPACE` is not `ok` | Full disks |
+| `failed-writes` | Writes of side files fail, or take 2 s | The node's log, a read-only file system |
+
+The latencies and counts apply on top of three times the other nodes' value. The first four causes need a majority of
+the node's peers, and at least two. If more than an eighth of the nodes are slow too, judged by its peers and theirs, the cluster is overloaded, and the node
+is not marked. Neither is a node whose groups bring it more load than it or its peers have carried.
+A delay that has been there since the peers started, or for a day, counts as distance; use `node drain` for such a node.
+
+The mark ends 30 s after the last evidence, once the node has caught up, and leaderships then return gradually. A
+recurrence within 10 minutes makes that wait four times longer, up to 32 minutes. A restart clears the mark.

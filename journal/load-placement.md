@@ -1,6 +1,6 @@
 # Placement by disk use and load
 
-Issue 12, faults O4 and O10. Commits abe8fb2 and a155062. The thresholds are in `docs/placement.md`.
+Issue 12, faults O4 and O10. Commits abe8fb2 and a155062. The thresholds are in the last section.
 
 ## Problem
 
@@ -146,3 +146,28 @@ The controller's simulation, with 20,000 groups.
 | A sweep takes 5 ms of CPU, or 15 with faults, and a status 12 to 18 ms, under the controller's lock. While a node was dead, each of 30 `bench` clients asked every second. | All clients together now ask 5 times a second. |
 | The repair of 2,128 groups is followed by about 1,900 moves for the replica counts, because a whole copyset goes to one node. | Left. Smaller parts would need more peers. |
 | 10 dead nodes in different zones took the majority from 44 groups. | Inherent in three replicas. |
+
+## The resulting thresholds
+
+| A node | From | Until | Effect |
+|---|---|---|---|
+| Is low on space | Less free than 2 GiB or a tenth of its capacity, and than a quarter of the median node. After a refused import, less than three quarters of the median. | 1.5 times the first limit | Its leaderships leave at once, and its replicas while it refuses imports. It gains nothing that another node can take. |
+| Is filling | Its groups take a share of its capacity that is 10 points above the cluster's | 5 points | Its largest replicas move to the emptiest nodes: after 30 s, or at once if it is 60% full or low on space. |
+| Is [degraded](../docs/operations.md) | | | It gains nothing that another node can take. |
+| Has no free [memory](../docs/operations.md#memory) | | | It gains no replica that another node can take. |
+| Has hot groups | 120% of the mean records/s for 3 s, and at least 3,000. A led record counts three times. | 110% | Its busiest leaderships move. A group that causes most of the node's load moves only to a node that then has a quarter less. |
+| Has slow processors | The median node has 1.35 times its `cpu_capacity` for 5 s, at a mean load of 1,000 records/s or more | 1.2 times, for 3 minutes | Its records and leaderships count the square of that factor, at most 9 times. |
+| Writes many bytes | 150% of the mean bytes/s, and at least 32 MiB/s | | One leadership moves every 10 s after 3 minutes, and one replica after 6. |
+| Has few replicas or leaders | A tenth fewer than another node | | It gains groups that do not overload it, and replicas only up to its share of the bytes. |
+
+Balancing leaves a group alone for a minute after it has moved its leader, or after two elections in a minute.
+`cpu_capacity`, in `status --json`, is the speed of a fixed computation times the number of cores, without steal time.
+
+If a group has a majority for payloads only with a voter that is down, because another is full, that voter is replaced
+after 10 s instead of `--dead-after`.
+
+A node's disk capacity is its own data plus the space that it can still use. Balancing fills no node beyond 80% of that. A node
+that has restarted, been degraded or been low on space gains nothing for 10 s, and then regains its leaderships over about 30 s.
+
+Restoring a group's zone spread takes precedence. An active node receives such replicas even while it is degraded or low on
+space, provided that it has reported for 10 s, accepts imports, and has the disk space and memory.

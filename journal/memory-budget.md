@@ -183,3 +183,77 @@ Before these fixes, neither gap took a small cluster past its budget. A stalled 
 - Frames of up to 32 KiB are bounded per peer connection. Charging them would queue heartbeats behind a stalled peer.
 - A follower's entries keep their whole frame in memory until they are applied.
 - New groups are refused on a full node, but moved replicas and replicated cursors are not.
+
+## The resulting shares and timeouts
+
+### Shares
+
+Each kind of buffer has a fixed share, so no client can take the memory of replication, elections or recovery.
+
+| Share | Of the budget | Holds | When it is full |
+|---|---|---|---|
+| Clients | 23/64 | Connections, calls, requests, responses and downloads | Backpressure |
+| Appends | 2/64 | Accepted appends without an answer | Backpressure |
+| Uploads | 7/64 | Chunks of sideloaded records | Backpressure |
+| Peers | 8/64 | Frames and chunks to and from other nodes | Backpressure; Raft resends what is dropped. |
+| Backlog, catch-up, main store | 2/64, 2/64, 6/64 | Unsynced entries, entries for lagging followers, caches and indexes | Backpressure |
+| Producers | 1/64 | The groups' producer tables, beyond 16 producers each | The largest tables forget their oldest producers, on all replicas of their groups. |
+
+The clients' share grows with any budget, and the others up to a budget of 2 GiB. The remaining fifth, and whatever the shares do not
+use, is for the replicas, the runtime, garbage, and 64 KiB for each peer.
+
+While a node's live memory exceeds three quarters of its budget, new groups on it and new cursors in the groups that it leads are
+refused with `overloaded`. It still accepts replicas that move to it, and the cursors that its leaders replicate, so give all nodes the same
+budget. A node that cannot hold its replicas logs `the node needs more than its memory budget`.
+
+### Clients
+
+gRPC and HTTP use the same pools, which `sidelog_memory_used_bytes{pool}` shows. Each has a small reserve, and borrows from the rest of the share.
+
+| Pool | Holds | When it is full |
+|---|---|---|
+| `connections` | 80 KiB per connection; 32 KiB for gRPC without TLS | See below. |
+| `calls` | 16 KiB per call and 32 KiB per stream. 64 KiB more for an upload, and while a gRPC message waits or a stream's is handled. | `overloaded` |
+| `control_calls`, `peer_calls` | The same for control calls and for other nodes | `overloaded` |
+| `subscriptions` | 32 KiB per stream, 400 bytes per followed group | `overloaded` |
+| `requests`, `uploads`, `peer_requests` | Messages, from before they are read | Backpressure |
+| `large_requests`, `new_uploads` | The same for messages above 64 KiB, and for uploads that are not admitted yet | Backpressure |
+| `upload_prefixes` | The start of an upload that is small or of unknown size | The upload waits before `ready`. |
+| `windows` | 448 KiB per stream that has sent 128 KiB within 0.5 s | The stream keeps a flow-control window of 64 KiB instead of 512 KiB. |
+| `large_windows` | 1.5 MiB more per upload that has sent 1 MiB within 0.5 s | The upload keeps 512 KiB instead of 2 MiB. |
+| `responses` | Responses until they have left the process, and 1.1 to 5 MiB per download | Pages get shorter, downloads run in time slices, and reads wait up to 2 minutes. |
+| `reports` | `/metrics`, profiles, the status page and HTTP lists of groups | Backpressure |
+
+Waiting costs memory too. With the default budget about 5,000 gRPC requests can wait at a node, and with the minimum about 1,000.
+
+### Stalled clients
+
+A client may pause for as long as nobody needs its memory. Once another call has waited 1 s for a pool, or was refused by it, the
+holders that are furthest beyond these timeouts are ended until that call fits:
+
+| Holder | Timeout | Result |
+|---|---|---|
+| A request that is partly sent | 5 s, plus 1 s per MiB | The call ends with `overloaded`. |
+| A request that is being handled, while its pool serves no waiter | 10 s; 10 minutes in an upload | The call ends with `overloaded`, and an unknown outcome. |
+| A response that is not read | 5 s, plus 1 s per MiB that is queued, and at least 5 s since the last 256 KiB was sent | The connection is reset, with all its calls. |
+
+The Go client retries and resumes in each case. `sidelog_evictions_total` counts them.
+
+### Connections
+
+Beyond `--max-connections`, the descriptors or the pool, a connection answers requests for records with `overloaded`. It still serves
+control calls: `/metrics`, health checks, status, the `Cluster` service, and commands such as truncation. It is closed within 4 s of
+its last control call, and after 30 s at most.
+
+### Garbage collection
+
+A node runs with `GOGC=400` under a soft limit. A busy node raises that limit towards its budget, so that it collects rarely. An idle
+node lowers it to 448 MiB of RSS, or to between 1.5 and 3 times its live heap. If the collector falls behind, as on a machine that is
+short of CPU time, reads and large requests wait for it. `GOGC` or `GOMEMLIMIT` in the environment replaces this policy: the shares
+still apply, but garbage can then exceed the budget.
+
+### File descriptors
+
+The limit on open files (`ulimit -n`, at least 256) is divided too: a quarter for client connections, a sixth for connections from
+other nodes, a sixteenth for downloads, and an eighth for connections that are not admitted yet. The rest is for files and for connections to other nodes. When
+too many connections are silent, in their handshake or refused, the oldest is closed once it is 300 ms old.

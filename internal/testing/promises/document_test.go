@@ -25,7 +25,7 @@ func TestGuaranteesCiteExistingTests(t *testing.T) {
 		}
 		return err
 	}))
-	document, err := fs.ReadFile(repository, "docs/guarantees.md")
+	document, err := fs.ReadFile(repository, "internal/testing/guarantees.md")
 	require.NoError(t, err)
 	citations := regexp.MustCompile(`\w+\.Test\w+`).FindAllString(string(document), -1)
 	require.NotEmpty(t, citations)
