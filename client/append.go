@@ -263,7 +263,7 @@ func (w *waiter) wait() (AppendResult, error) {
 // newAppendResult learns from a successful response. A duplicate is not reported if it
 // is the call's own earlier attempt, as every duplicate without a key is.
 func (g *Group) newAppendResult(response *api.AppendResponse, hasKey bool) AppendResult {
-	raise(&g.term, response.Term)
-	raise(&g.nextOffset, response.Offset+1)
+	storeMax(&g.term, response.Term)
+	storeMax(&g.nextOffset, response.Offset+1)
 	return AppendResult{Offset: response.Offset, Index: response.Index, Term: response.Term, Duplicate: response.Duplicate && hasKey && !response.OwnAttempt}
 }

@@ -78,9 +78,9 @@ func (g *Group) observeStatus(status *api.GroupStatus, err error) (*api.GroupSta
 	if err != nil {
 		return nil, err
 	}
-	raise(&g.nextOffset, status.NextOffset)
+	storeMax(&g.nextOffset, status.NextOffset)
 	if status.Leader != "" && status.Term >= g.term.Load() {
-		raise(&g.term, status.Term)
+		storeMax(&g.term, status.Term)
 		g.setRoute(status.Replicas, status.Leader)
 	}
 	return status, nil

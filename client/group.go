@@ -225,8 +225,8 @@ func getFirst(groups []*Group, err error) (*Group, error) {
 	return groups[0], nil
 }
 
-// raise sets maximum to value unless it is already higher.
-func raise(maximum *atomic.Uint64, value uint64) {
+// storeMax sets maximum to value unless it is already higher.
+func storeMax(maximum *atomic.Uint64, value uint64) {
 	for current := maximum.Load(); value > current && !maximum.CompareAndSwap(current, value); {
 		current = maximum.Load()
 	}

@@ -292,7 +292,7 @@ func (p *pipeline) recordFailure(b *batch, failure *api.Error) *api.Error {
 			p.splitSequence = b.sequence
 		}
 	case failure.Code == api.Code_CODE_PRODUCER_EXPIRED:
-		raise(&p.group.nextOffset, failure.NextOffset)
+		storeMax(&p.group.nextOffset, failure.NextOffset)
 		if b.isUnknown && b.settings.key == "" || failure.NextOffset <= b.minOffset {
 			return failure
 		}

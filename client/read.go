@@ -83,7 +83,7 @@ func (g *Group) Read(ctx context.Context, fromOffset uint64, options ReadOptions
 	if api.GetCode(err) == api.Code_CODE_DAMAGED && options.Address == "" && !options.Follower {
 		page, err = g.readFromFollowers(ctx, request, api.AsError(err))
 	}
-	raise(&g.nextOffset, page.GetNextOffset())
+	storeMax(&g.nextOffset, page.GetNextOffset())
 	return page, err
 }
 

@@ -171,7 +171,7 @@ func (g *Group) probe(silent *node) {
 	case err != nil:
 		replica.checkLiveness()
 	case status.Leader != "" && status.Term >= g.term.Load():
-		raise(&g.term, status.Term)
+		storeMax(&g.term, status.Term)
 		g.setRoute(status.Replicas, status.Leader)
 		g.lastProbe.Store(&probeResult{leader: g.client.getNode(status.Leader), startTime: startTime})
 	}

@@ -113,7 +113,7 @@ func (u *upload) canRenewProducer() bool { return !u.isUnknown || u.isKeyed() }
 // recordFailure implements router.
 func (u *upload) recordFailure(target *node, failure *api.Error, failingFor time.Duration) *api.Error {
 	if failure.Code == api.Code_CODE_PRODUCER_EXPIRED && u.canRenewProducer() && failure.NextOffset > u.header.Options.Producer.GetMinOffset() {
-		raise(&u.group.nextOffset, failure.NextOffset)
+		storeMax(&u.group.nextOffset, failure.NextOffset)
 		return nil
 	}
 	return u.leaderRouter.recordFailure(target, failure, failingFor)

@@ -41,7 +41,7 @@ func (n *Node) submitAppend(ctx context.Context, proposal *replica.Append) (*rep
 	if _, err := n.settings.displaced.checkTarget(proposal.Target); err != nil {
 		return nil, err
 	}
-	return call(ctx, n.getWorker(proposal.Target.GroupID), func(set *replica.Set, done func(*replica.Append, *api.Error)) {
+	return callWorker(ctx, n.getWorker(proposal.Target.GroupID), func(set *replica.Set, done func(*replica.Append, *api.Error)) {
 		proposal.Done = done
 		set.Append(proposal)
 	})

@@ -62,7 +62,7 @@ func (n *Node) reportPassedCursors(view *replica.View, formerFirstOffset uint64,
 }
 
 func (n *Node) submitCommand(ctx context.Context, command *replica.Command) (*replica.View, error) {
-	return call(ctx, n.getWorker(command.Target.GroupID), func(set *replica.Set, done func(*replica.View, *api.Error)) {
+	return callWorker(ctx, n.getWorker(command.Target.GroupID), func(set *replica.Set, done func(*replica.View, *api.Error)) {
 		command.Done = done
 		set.Execute(command)
 	})

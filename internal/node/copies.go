@@ -130,7 +130,7 @@ func (n *Node) readCopy(ctx context.Context, request *pb.CopyRequest) (response 
 
 // describeCopy returns nil if the node holds nothing of the group.
 func (n *Node) describeCopy(ctx context.Context, groupID uint64) (*pb.LogCopy, error) {
-	described, err := call(ctx, n.getWorker(groupID), func(set *replica.Set, done func(*pb.LogCopy, *api.Error)) {
+	described, err := callWorker(ctx, n.getWorker(groupID), func(set *replica.Set, done func(*pb.LogCopy, *api.Error)) {
 		set.DescribeCopy(groupID, done)
 	})
 	if err != nil {

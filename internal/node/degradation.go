@@ -39,7 +39,7 @@ func (m *degradationMonitor) startTasks(n *Node) {
 func (m *degradationMonitor) checkNode(n *Node) {
 	diskStats := n.files.GetQueue().GetStats()
 	local := degradation.LocalState{
-		CommitCount: n.store.GetStamp().SyncCount, LastCommitLatency: n.writer.GetLastCommitLatency(),
+		CommitCount: n.store.GetSyncPosition().SyncCount, LastCommitLatency: n.writer.GetLastCommitLatency(),
 		RunningCommitLatency: n.writer.GetStallDuration(), IsCatchingUp: m.overdueFetchCount.Load() > 0,
 		BulkRate: n.transport.GetBulkRate(), IsLinkSaturated: n.transport.IsSaturated(),
 		DiskLimitedTime: diskStats.LimitedTime, IsDiskDelayed: diskStats.AddedDelay >= diskStats.Target/minDiskDelayDivisor,

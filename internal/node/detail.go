@@ -19,7 +19,7 @@ func (n *Node) VisitDetails(ctx context.Context, visit func(*replica.Detail)) er
 	named := &pb.ReplicaSummary{}
 	for _, w := range n.workers {
 		for endPosition := math.MaxInt; endPosition > 0; {
-			_, err := call(ctx, w, func(set *replica.Set, done func(struct{}, *api.Error)) {
+			_, err := callWorker(ctx, w, func(set *replica.Set, done func(struct{}, *api.Error)) {
 				page, endPosition = set.AppendDetailPage(page[:0], endPosition)
 				done(struct{}{}, nil)
 			})
@@ -40,7 +40,7 @@ func (n *Node) VisitDetails(ctx context.Context, visit func(*replica.Detail)) er
 
 // GetDetail describes one local replica, except for its damage.
 func (n *Node) GetDetail(ctx context.Context, groupID uint64) (replica.Detail, error) {
-	return call(ctx, n.getWorker(groupID), func(set *replica.Set, done func(replica.Detail, *api.Error)) { done(set.GetDetail(groupID)) })
+	return callWorker(ctx, n.getWorker(groupID), func(set *replica.Set, done func(replica.Detail, *api.Error)) { done(set.GetDetail(groupID)) })
 }
 
 // countDamageByGroup counts the entries and side files that await repair.

@@ -17,8 +17,8 @@ import (
 const (
 	// directoryCheckInterval bounds how long an idle node outlives its directory.
 	directoryCheckInterval = time.Second
-	// witnessCheckTimeout is how long a starting node waits for peers that do not answer.
-	witnessCheckTimeout = time.Second
+	// positionCheckTimeout is how long a starting node waits for peers that do not answer.
+	positionCheckTimeout = time.Second
 )
 
 // bindMainStore checks the main store against the directory, before recovery deletes any file.
@@ -47,11 +47,11 @@ func (n *Node) bindMainStore() error {
 	return nil
 }
 
-// checkWitnesses asks every known store, because a disk image that was rolled back looks like a restart.
-func (n *Node) checkWitnesses() {
-	ctx, cancel := context.WithTimeout(n.ctx, witnessCheckTimeout)
+// checkLastSeenPositions asks every known store, because a disk image that was rolled back looks like a restart.
+func (n *Node) checkLastSeenPositions() {
+	ctx, cancel := context.WithTimeout(n.ctx, positionCheckTimeout)
 	defer cancel()
-	n.transport.CheckWitnesses(ctx, n.ListAddresses())
+	n.transport.CheckLastSeenPositions(ctx, n.ListAddresses())
 }
 
 // isUnconfirmedBy reports whether the directory is a copy that the peer has not checked.
@@ -65,7 +65,7 @@ func (n *Node) isUnconfirmedBy(storeID uint64) bool {
 
 func (n *Node) startDirectoryTasks() {
 	n.startCopyService()
-	n.runPeriodically(2*replica.TickInterval, n.newStampSaver())
+	n.runPeriodically(2*replica.TickInterval, n.newPositionSaver())
 	n.runPeriodically(directoryCheckInterval, func() error {
 		if err := n.directory.Check(); err != nil {
 			n.fail(err)
@@ -77,22 +77,22 @@ func (n *Node) startDirectoryTasks() {
 	}
 }
 
-// newStampSaver returns a step that persists the evidence of I7, and reports the main store's size.
-func (n *Node) newStampSaver() func() error {
-	var saved logstore.Stamp
+// newPositionSaver returns a step that persists the evidence of I7, and reports the main store's size.
+func (n *Node) newPositionSaver() func() error {
+	var saved logstore.SyncPosition
 	stepCount := 0
 	return func() error {
-		if n.store.HasUnsavedWitnesses() {
+		if n.store.HasUnsavedPeerPositions() {
 			if err := n.writer.Commit(n.ctx, &logstore.Write{}); err != nil {
 				return err
 			}
 		}
-		stamp := n.store.GetStamp()
-		if stepCount++; stamp != saved || stepCount%8 == 0 {
+		position := n.store.GetSyncPosition()
+		if stepCount++; position != saved || stepCount%8 == 0 {
 			n.files.SetMainStoreBytes(n.store.GetDiskUsageBytes())
 		}
-		saved = stamp
-		return n.directory.SaveStamp(stamp)
+		saved = position
+		return n.directory.SaveSyncPosition(position)
 	}
 }
 
@@ -107,15 +107,15 @@ func (n *Node) newConfirmationSaver() func() error {
 		}
 		if len(storeIDs) > len(n.directory.GetRecord().ConfirmedBy) {
 			if err := n.directory.UpdateRecord(func(r *identity.Record) { r.ConfirmedBy = storeIDs }); err != nil {
-				return fmt.Errorf("save the confirmations of the copied directory: %w", err)
+				return fmt.Errorf("save the peers' confirmations of the store: %w", err)
 			}
 		}
 		if isServing {
 			return nil
 		}
-		confirmed, err := collect(n.ctx, n, (*replica.Set).IsConfirmed)
+		confirmed, err := queryAllWorkers(n.ctx, n, (*replica.Set).IsConfirmed)
 		if isServing = err == nil && !slices.Contains(confirmed, false); isServing {
-			n.config.Logger.Info("the peers of every group have confirmed the copied data directory")
+			n.config.Logger.Info("the peers of every group have confirmed that the store lacks no write")
 		}
 		return err
 	}

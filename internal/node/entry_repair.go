@@ -135,8 +135,8 @@ func (n *Node) storeCopies(fromStore uint64, groups []*pb.EntryCopies) error {
 	isAdmitted := make([]bool, len(groups))
 	for i, copies := range groups {
 		admissions.Go(func() {
-			// call fails only if the node has stopped.
-			isAdmitted[i], _ = call(n.ctx, n.getWorker(copies.GroupId), func(set *replica.Set, done func(bool, *api.Error)) {
+			// callWorker fails only if the node has stopped.
+			isAdmitted[i], _ = callWorker(n.ctx, n.getWorker(copies.GroupId), func(set *replica.Set, done func(bool, *api.Error)) {
 				set.AdmitCopies(fromStore, copies, func(isAdmitted bool) { done(isAdmitted, nil) })
 			})
 		})

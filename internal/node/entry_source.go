@@ -77,7 +77,7 @@ func (s *entrySource) answerQuery(ctx context.Context, query *pb.EntryQuery) (co
 	if query.FromOffset != nil {
 		return copies, 0, nil
 	}
-	_, err = call(ctx, s.getWorker(query.GroupId), func(set *replica.Set, done func(struct{}, *api.Error)) {
+	_, err = callWorker(ctx, s.getWorker(query.GroupId), func(set *replica.Set, done func(struct{}, *api.Error)) {
 		done(struct{}{}, set.DescribeCopies(copies, query.FirstIndex))
 	})
 	if err != nil {

@@ -18,7 +18,7 @@ import (
 // views. visit must not block, so a caller that sends the records reads a page at a time.
 func (n *Node) VisitKeys(ctx context.Context, groupID, afterSequence, throughSequence uint64, visit func(*pb.KeyRecord) bool) error {
 	w := n.getWorker(groupID)
-	summary, err := call(ctx, w, func(set *replica.Set, done func(*pb.ReplicaSummary, *api.Error)) {
+	summary, err := callWorker(ctx, w, func(set *replica.Set, done func(*pb.ReplicaSummary, *api.Error)) {
 		w.finishTurn() // Submits the writes of the applied keys, ahead of the barrier.
 		done(set.GetSummary(groupID))
 	})

@@ -39,7 +39,7 @@ func (n *Node) runPeriodically(interval time.Duration, step func() error) {
 	})
 }
 
-// newHealthCheck returns a step that wakes the leaders when this store's fitness changes.
+// newHealthCheck returns a step that wakes the leaders when this store's leader priority changes.
 // Raft's heartbeats never touch the disk, so a stalled leader would otherwise stay leader.
 func (n *Node) newHealthCheck() func() error {
 	previousLevel := n.files.GetSpaceLevel()

@@ -122,6 +122,6 @@ func (n *Node) RevokeNames(ctx context.Context, groupIDs []uint64) error {
 
 // ListDeletedGroupIDs returns, in ascending order, the groups that this store knows to be deleted.
 func (n *Node) ListDeletedGroupIDs(ctx context.Context) ([]uint64, error) {
-	groupIDs, err := collect(ctx, n, (*replica.Set).ListDeletedGroupIDs)
+	groupIDs, err := queryAllWorkers(ctx, n, (*replica.Set).ListDeletedGroupIDs)
 	return slices.Sorted(slices.Values(slices.Concat(groupIDs...))), err
 }

@@ -203,7 +203,7 @@ func (n *Node) start(contents *logstore.Contents) error {
 		Files: n.files, Transport: n.transport, Logger: n.config.Logger, MaxRecordBytes: n.config.MaxRecordBytes, SendSnapshot: n.sendSnapshot,
 		ReadEntries: n.readEntryCopies, Memory: n.config.Memory, Scheduler: n.scheduler,
 	})
-	n.checkWitnesses()
+	n.checkLastSeenPositions()
 	for groupID, replicaID := range contents.Tombstones {
 		n.getWorker(groupID).set.LoadTombstone(groupID, replicaID)
 	}
@@ -262,7 +262,7 @@ func (n *Node) Close() (err error) {
 			n.background.Wait()
 			n.writer.Close()
 			if n.directory.Check() == nil {
-				err = n.directory.SaveStamp(n.store.GetStamp())
+				err = n.directory.SaveSyncPosition(n.store.GetSyncPosition())
 			}
 		}
 		n.storeMutex.Lock()

@@ -36,7 +36,9 @@ func (n *Node) reportStoreEvent(storeID uint64, event replica.StoreEvent) {
 	n.broadcast(func(set *replica.Set) { set.HandleStoreEvent(storeID, event) })
 }
 
-func (h peerHandler) GetStamp() transport.Stamp { return transport.Stamp(h.store.GetStamp()) }
+func (h peerHandler) GetSyncPosition() transport.SyncPosition {
+	return transport.SyncPosition(h.store.GetSyncPosition())
+}
 
 func (h peerHandler) GetHealth() transport.Health {
 	var producerLimitSteps uint8
@@ -59,14 +61,14 @@ func (h peerHandler) LearnAddress(storeID uint64, address string) {
 	_ = h.SetAddresses(map[uint64]string{storeID: address})
 }
 
-func (h peerHandler) GetWitness(storeID uint64) transport.Stamp {
-	return transport.Stamp(h.store.GetWitness(storeID))
+func (h peerHandler) GetLastSeenPeerPosition(storeID uint64) transport.SyncPosition {
+	return transport.SyncPosition(h.store.GetLastSeenPeerPosition(storeID))
 }
 
-func (h peerHandler) CheckOwnStamp(peer uint64, witnessed transport.Stamp) error {
-	if !h.store.HasReached(logstore.Stamp(witnessed)) {
+func (h peerHandler) CheckOwnPosition(peer uint64, lastSeen transport.SyncPosition) error {
+	if !h.store.HasReached(logstore.SyncPosition(lastSeen)) {
 		h.fail(fmt.Errorf("%w: peer %s has seen sync %d of boot %x, which this store lacks",
-			ErrStoreLost, h.GetAddress(peer), witnessed.SyncCount, witnessed.BootID))
+			ErrStoreLost, h.GetAddress(peer), lastSeen.SyncCount, lastSeen.BootID))
 	}
 	if h.ctx.Err() != nil {
 		return fmt.Errorf("the store has stopped: %w", context.Cause(h.ctx))
@@ -77,12 +79,12 @@ func (h peerHandler) CheckOwnStamp(peer uint64, witnessed transport.Stamp) error
 	return nil
 }
 
-func (h peerHandler) RecordWitness(storeID uint64, stamp transport.Stamp) {
-	h.store.RecordWitness(storeID, logstore.Stamp(stamp))
+func (h peerHandler) RecordPeerPosition(storeID uint64, position transport.SyncPosition) {
+	h.store.RecordPeerPosition(storeID, logstore.SyncPosition(position))
 }
 
-func (h peerHandler) SyncWitness(storeID uint64, stamp transport.Stamp) error {
-	h.RecordWitness(storeID, stamp)
+func (h peerHandler) SyncPeerPosition(storeID uint64, position transport.SyncPosition) error {
+	h.RecordPeerPosition(storeID, position)
 	return h.writer.Commit(h.ctx, &logstore.Write{})
 }
 

@@ -37,7 +37,7 @@ type readRequest interface {
 }
 
 func (n *Node) getView(ctx context.Context, target replica.Target, consistency api.Consistency) (*replica.View, error) {
-	return call(ctx, n.getWorker(target.GroupID), func(set *replica.Set, done func(*replica.View, *api.Error)) { set.GetView(target, consistency, done) })
+	return callWorker(ctx, n.getWorker(target.GroupID), func(set *replica.Set, done func(*replica.View, *api.Error)) { set.GetView(target, consistency, done) })
 }
 
 // readView runs read, on the caller's goroutine, against a view of the group.

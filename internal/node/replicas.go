@@ -43,7 +43,7 @@ func (n *Node) CreateReplicas(ctx context.Context, descriptors []*pb.Descriptor)
 // RemoveReplica destroys the group's local replica if its ID is at most
 // replicaID, and leaves a tombstone. math.MaxUint64 marks the group as deleted.
 func (n *Node) RemoveReplica(ctx context.Context, groupID, replicaID uint64) error {
-	_, err := call(ctx, n.getWorker(groupID), func(set *replica.Set, done func(struct{}, *api.Error)) {
+	_, err := callWorker(ctx, n.getWorker(groupID), func(set *replica.Set, done func(struct{}, *api.Error)) {
 		set.Remove(groupID, replicaID, func() { done(struct{}{}, nil) })
 	})
 	return err
@@ -63,7 +63,7 @@ func (n *Node) HaltReplica(groupID uint64, cause error) {
 
 // TransferLeader starts handing a group's leadership to the voter on storeID.
 func (n *Node) TransferLeader(ctx context.Context, groupID, storeID uint64) error {
-	_, err := call(ctx, n.getWorker(groupID), func(set *replica.Set, done func(struct{}, *api.Error)) {
+	_, err := callWorker(ctx, n.getWorker(groupID), func(set *replica.Set, done func(struct{}, *api.Error)) {
 		done(struct{}{}, set.TransferLeader(groupID, storeID))
 	})
 	return err
@@ -71,7 +71,7 @@ func (n *Node) TransferLeader(ctx context.Context, groupID, storeID uint64) erro
 
 // ChangeMembership commits one change in a group that this node leads.
 func (n *Node) ChangeMembership(ctx context.Context, groupID uint64, change *pb.MembershipChange) (*pb.Descriptor, error) {
-	descriptor, err := call(ctx, n.getWorker(groupID), func(set *replica.Set, done func(*pb.Descriptor, *api.Error)) {
+	descriptor, err := callWorker(ctx, n.getWorker(groupID), func(set *replica.Set, done func(*pb.Descriptor, *api.Error)) {
 		set.ChangeMembership(groupID, change, done)
 	})
 	return descriptor.CloneVT(), err
@@ -91,7 +91,7 @@ func (n *Node) listSummaries(ctx context.Context) (summaries []*pb.ReplicaSummar
 		var listing replica.SummaryListing
 		addPage := func(set *replica.Set, done func(bool, *api.Error)) { done(set.AddSummaryPage(&listing), nil) }
 		for isComplete := false; !isComplete; {
-			if isComplete, err = call(ctx, w, addPage); err != nil {
+			if isComplete, err = callWorker(ctx, w, addPage); err != nil {
 				return nil, err
 			}
 		}
@@ -113,7 +113,7 @@ func (n *Node) ListReplicas(ctx context.Context) ([]*pb.ReplicaSummary, error) {
 
 // GetReplica describes one local replica, except for its damaged files.
 func (n *Node) GetReplica(ctx context.Context, groupID uint64) (*pb.ReplicaSummary, error) {
-	summary, err := call(ctx, n.getWorker(groupID), func(set *replica.Set, done func(*pb.ReplicaSummary, *api.Error)) { done(set.GetSummary(groupID)) })
+	summary, err := callWorker(ctx, n.getWorker(groupID), func(set *replica.Set, done func(*pb.ReplicaSummary, *api.Error)) { done(set.GetSummary(groupID)) })
 	n.settings.displaced.rename(summary)
 	return summary, err
 }
@@ -130,7 +130,7 @@ func (n *Node) Drain(ctx context.Context) error {
 	n.isStopping.Store(true)
 	n.SetDraining(true)
 	for {
-		counts, err := collect(ctx, n, (*replica.Set).CountYieldable)
+		counts, err := queryAllWorkers(ctx, n, (*replica.Set).TransferLeaderships)
 		if err != nil || slices.Max(counts) == 0 {
 			return err
 		}

@@ -39,7 +39,7 @@ func newRetentionEnforcer(n *Node) *retentionEnforcer {
 
 func (n *retentionEnforcer) enforceRetention() error {
 	isDefaultCurrent := n.settings.isRetentionCurrent()
-	parts, err := collect(n.ctx, n.Node, (*replica.Set).ListRetentionViews)
+	parts, err := queryAllWorkers(n.ctx, n.Node, (*replica.Set).ListRetentionViews)
 	if err != nil {
 		return err
 	}

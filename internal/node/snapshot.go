@@ -18,7 +18,7 @@ func (h workerHost) FetchSnapshot(fetch *replica.SnapshotFetch) {
 		defer cancel()
 		err := n.transfer.FetchSnapshot(ctx, fetch.StoreID, fetch.Request, fetch.IsUrgent, fetch.HasFallback(), func(piece *pb.SnapshotPiece) error {
 			// The last piece ends ctx, but the fetch must keep its turn until that piece is durable (I8).
-			_, err := call(n.ctx, h.worker, func(set *replica.Set, done func(struct{}, *api.Error)) {
+			_, err := callWorker(n.ctx, h.worker, func(set *replica.Set, done func(struct{}, *api.Error)) {
 				set.StoreSnapshotPiece(fetch, piece, func(err error) { done(struct{}{}, api.AsError(err)) })
 			})
 			return err
@@ -33,7 +33,7 @@ func (h workerHost) FetchSnapshot(fetch *replica.SnapshotFetch) {
 // sendSnapshot implements transfer.SnapshotSender.
 func (n *Node) sendSnapshot(ctx context.Context, request *pb.SnapshotRequest, send func(*pb.SnapshotPiece) error) error {
 	w := n.getWorker(request.GroupId)
-	source, err := call(ctx, w, func(set *replica.Set, done func(*replica.SnapshotSource, *api.Error)) {
+	source, err := callWorker(ctx, w, func(set *replica.Set, done func(*replica.SnapshotSource, *api.Error)) {
 		set.OpenSnapshot(request, done)
 	})
 	for piece := new(pb.SnapshotPiece); err == nil && piece.State == nil; {
@@ -42,7 +42,7 @@ func (n *Node) sendSnapshot(ctx context.Context, request *pb.SnapshotRequest, se
 			return err
 		})
 		if err == nil {
-			_, err = call(ctx, w, func(set *replica.Set, done func(struct{}, *api.Error)) {
+			_, err = callWorker(ctx, w, func(set *replica.Set, done func(struct{}, *api.Error)) {
 				done(struct{}{}, set.CheckSnapshotSender(request))
 			})
 		}

@@ -38,8 +38,8 @@ func (n *Node) GetStatus() *api.NodeStatus {
 }
 
 func (n *Node) sumReplicas() (totals replica.Totals) {
-	// collect fails only if the node has stopped.
-	parts, _ := collect(n.ctx, n, (*replica.Set).GetTotals)
+	// queryAllWorkers fails only if the node has stopped.
+	parts, _ := queryAllWorkers(n.ctx, n, (*replica.Set).GetTotals)
 	for _, part := range parts {
 		totals.Add(part)
 	}

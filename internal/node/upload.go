@@ -40,8 +40,8 @@ type Upload struct {
 	digest     []byte
 	inlineData []byte
 	staged     *transfer.Staged
-	// isUseless means that no retry can need the staged bytes.
-	isUseless bool
+	// discardOnClose means that no retry can need the staged bytes.
+	discardOnClose bool
 }
 
 // AppendFrom appends the record that source holds.
@@ -58,7 +58,7 @@ func (n *Node) AppendFrom(ctx context.Context, header *api.UploadHeader, source 
 		return nil, err
 	}
 	response, err := upload.Commit(ctx, nil)
-	upload.isUseless = upload.isUseless || (len(header.UploadId) == 0 && api.AsError(err).GetOutcome() == api.Outcome_OUTCOME_REFUSED)
+	upload.discardOnClose = upload.discardOnClose || (len(header.UploadId) == 0 && api.AsError(err).GetOutcome() == api.Outcome_OUTCOME_REFUSED)
 	return response, err
 }
 
@@ -139,7 +139,7 @@ func (u *Upload) Stage(ctx context.Context, source io.Reader, onReady func()) (*
 		err = checkDigest(u.digest, u.header.Digest)
 	}
 	if err != nil {
-		u.isUseless = true
+		u.discardOnClose = true
 		return nil, markRefused(err)
 	}
 	return &api.UploadStaged{SizeBytes: sizeBytes, Digest: u.digest}, nil
@@ -223,12 +223,12 @@ func (u *Upload) Commit(ctx context.Context, expectedDigest []byte) (*api.Append
 	result, err := u.commit(ctx, expectedDigest)
 	switch api.GetCode(err) {
 	case api.Code_CODE_UNSPECIFIED:
-		u.isUseless = result.Duplicate
+		u.discardOnClose = result.Duplicate
 		return makeAppendResponse(result), nil
 	case api.Code_CODE_NOT_LEADER, api.Code_CODE_UNAVAILABLE, api.Code_CODE_OVERLOADED, api.Code_CODE_TIMEOUT,
 		api.Code_CODE_PRODUCER_EXPIRED, api.Code_CODE_OUT_OF_ORDER:
 	default:
-		u.isUseless = true
+		u.discardOnClose = true
 	}
 	return nil, err
 }
@@ -289,7 +289,7 @@ func (u *Upload) Close() {
 	if u.reused != nil {
 		u.reused.Unpin()
 	}
-	if u.staged != nil && u.isUseless {
+	if u.staged != nil && u.discardOnClose {
 		u.staged.Abort()
 	} else if u.staged != nil {
 		u.staged.Release()

@@ -20,7 +20,7 @@ func TestAlteredWALWithoutAnyFrameLeavesNoShorterLog(t *testing.T) {
 		formerID := n.StoreID()
 		n.restart()
 		c.createAppliedGroup(3)
-		bootID := binary.BigEndian.AppendUint64(nil, n.store.GetStamp().BootID) // The WAL's first record holds it.
+		bootID := binary.BigEndian.AppendUint64(nil, n.store.GetSyncPosition().BootID) // The WAL's first record holds it.
 		for _, peer := range c.listOthers(n) {
 			peer.stop()
 		}

@@ -257,12 +257,12 @@ func (w *worker) stop() {
 	}
 }
 
-// call runs start on a worker and waits until it, or a later turn, calls done.
-func call[T any](ctx context.Context, w *worker, start func(set *replica.Set, done func(T, *api.Error))) (T, error) {
-	return callTask(ctx, w, false, start)
+// callWorker runs start on a worker and waits until it, or a later turn, calls done.
+func callWorker[T any](ctx context.Context, w *worker, start func(set *replica.Set, done func(T, *api.Error))) (T, error) {
+	return callWorkerTask(ctx, w, false, start)
 }
 
-func callTask[T any](ctx context.Context, w *worker, isLong bool, start func(set *replica.Set, done func(T, *api.Error))) (T, error) {
+func callWorkerTask[T any](ctx context.Context, w *worker, isLong bool, start func(set *replica.Set, done func(T, *api.Error))) (T, error) {
 	var value, zero T
 	answer := make(chan *api.Error, 1)
 	isPosted := w.post(task{isLong: isLong, run: func(set *replica.Set) {
@@ -291,12 +291,12 @@ func callTask[T any](ctx context.Context, w *worker, isLong bool, start func(set
 	}
 }
 
-// collect runs query on every worker in turn.
-func collect[T any](ctx context.Context, n *Node, query func(*replica.Set) T) ([]T, error) {
+// queryAllWorkers runs query on every worker in turn.
+func queryAllWorkers[T any](ctx context.Context, n *Node, query func(*replica.Set) T) ([]T, error) {
 	results := make([]T, len(n.workers))
 	for i, w := range n.workers {
 		var err error
-		if results[i], err = callTask(ctx, w, true, func(set *replica.Set, done func(T, *api.Error)) { done(query(set), nil) }); err != nil {
+		if results[i], err = callWorkerTask(ctx, w, true, func(set *replica.Set, done func(T, *api.Error)) { done(query(set), nil) }); err != nil {
 			return nil, err
 		}
 	}

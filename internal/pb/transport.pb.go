@@ -170,8 +170,8 @@ func (BulkMessage_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_internal_pb_transport_proto_rawDescGZIP(), []int{2, 0}
 }
 
-// PeerStamp identifies a point in a store's durable history (I7).
-type PeerStamp struct {
+// PeerSyncPosition identifies a point in a store's durable history (I7).
+type PeerSyncPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	BootId        uint64                 `protobuf:"fixed64,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	SyncCount     uint64                 `protobuf:"varint,2,opt,name=sync_count,json=syncCount,proto3" json:"sync_count,omitempty"`
@@ -179,20 +179,20 @@ type PeerStamp struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *PeerStamp) Reset() {
-	*x = PeerStamp{}
+func (x *PeerSyncPosition) Reset() {
+	*x = PeerSyncPosition{}
 	mi := &file_internal_pb_transport_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *PeerStamp) String() string {
+func (x *PeerSyncPosition) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*PeerStamp) ProtoMessage() {}
+func (*PeerSyncPosition) ProtoMessage() {}
 
-func (x *PeerStamp) ProtoReflect() protoreflect.Message {
+func (x *PeerSyncPosition) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_pb_transport_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -204,19 +204,19 @@ func (x *PeerStamp) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use PeerStamp.ProtoReflect.Descriptor instead.
-func (*PeerStamp) Descriptor() ([]byte, []int) {
+// Deprecated: Use PeerSyncPosition.ProtoReflect.Descriptor instead.
+func (*PeerSyncPosition) Descriptor() ([]byte, []int) {
 	return file_internal_pb_transport_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *PeerStamp) GetBootId() uint64 {
+func (x *PeerSyncPosition) GetBootId() uint64 {
 	if x != nil {
 		return x.BootId
 	}
 	return 0
 }
 
-func (x *PeerStamp) GetSyncCount() uint64 {
+func (x *PeerSyncPosition) GetSyncCount() uint64 {
 	if x != nil {
 		return x.SyncCount
 	}
@@ -240,10 +240,10 @@ type PeerHello struct {
 	ToStoreId   uint64 `protobuf:"fixed64,8,opt,name=to_store_id,json=toStoreId,proto3" json:"to_store_id,omitempty"`
 	// The sender's advertised address.
 	Address string `protobuf:"bytes,9,opt,name=address,proto3" json:"address,omitempty"`
-	// The sender's current stamp.
-	Stamp *PeerStamp `protobuf:"bytes,10,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	// The last stamp that the sender saw from the receiver.
-	Witness *PeerStamp `protobuf:"bytes,11,opt,name=witness,proto3" json:"witness,omitempty"`
+	// The sender's current position.
+	SyncPosition *PeerSyncPosition `protobuf:"bytes,10,opt,name=sync_position,json=syncPosition,proto3" json:"sync_position,omitempty"`
+	// The last position that the sender saw from the receiver.
+	LastSeenPeerPosition *PeerSyncPosition `protobuf:"bytes,11,opt,name=last_seen_peer_position,json=lastSeenPeerPosition,proto3" json:"last_seen_peer_position,omitempty"`
 	// The sender's health, encoded as in a ping.
 	Health        uint32 `protobuf:"varint,12,opt,name=health,proto3" json:"health,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -343,16 +343,16 @@ func (x *PeerHello) GetAddress() string {
 	return ""
 }
 
-func (x *PeerHello) GetStamp() *PeerStamp {
+func (x *PeerHello) GetSyncPosition() *PeerSyncPosition {
 	if x != nil {
-		return x.Stamp
+		return x.SyncPosition
 	}
 	return nil
 }
 
-func (x *PeerHello) GetWitness() *PeerStamp {
+func (x *PeerHello) GetLastSeenPeerPosition() *PeerSyncPosition {
 	if x != nil {
-		return x.Witness
+		return x.LastSeenPeerPosition
 	}
 	return nil
 }
@@ -494,11 +494,11 @@ var File_internal_pb_transport_proto protoreflect.FileDescriptor
 
 const file_internal_pb_transport_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/pb/transport.proto\x12\x10sidelog.internal\x1a\x0fapi/error.proto\x1a\x18internal/pb/repair.proto\x1a\x19internal/pb/storage.proto\"C\n" +
-	"\tPeerStamp\x12\x17\n" +
+	"\x1binternal/pb/transport.proto\x12\x10sidelog.internal\x1a\x0fapi/error.proto\x1a\x18internal/pb/repair.proto\x1a\x19internal/pb/storage.proto\"J\n" +
+	"\x10PeerSyncPosition\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x1d\n" +
 	"\n" +
-	"sync_count\x18\x02 \x01(\x04R\tsyncCount\"\x8a\x04\n" +
+	"sync_count\x18\x02 \x01(\x04R\tsyncCount\"\xc4\x04\n" +
 	"\tPeerHello\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12\x1f\n" +
 	"\vmin_version\x18\x02 \x01(\rR\n" +
@@ -512,10 +512,10 @@ const file_internal_pb_transport_proto_rawDesc = "" +
 	"cluster_id\x18\x06 \x01(\x06R\tclusterId\x12\"\n" +
 	"\rfrom_store_id\x18\a \x01(\x06R\vfromStoreId\x12\x1e\n" +
 	"\vto_store_id\x18\b \x01(\x06R\ttoStoreId\x12\x18\n" +
-	"\aaddress\x18\t \x01(\tR\aaddress\x121\n" +
-	"\x05stamp\x18\n" +
-	" \x01(\v2\x1b.sidelog.internal.PeerStampR\x05stamp\x125\n" +
-	"\awitness\x18\v \x01(\v2\x1b.sidelog.internal.PeerStampR\awitness\x12\x16\n" +
+	"\aaddress\x18\t \x01(\tR\aaddress\x12G\n" +
+	"\rsync_position\x18\n" +
+	" \x01(\v2\".sidelog.internal.PeerSyncPositionR\fsyncPosition\x12Y\n" +
+	"\x17last_seen_peer_position\x18\v \x01(\v2\".sidelog.internal.PeerSyncPositionR\x14lastSeenPeerPosition\x12\x16\n" +
 	"\x06health\x18\f \x01(\rR\x06health\"M\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
@@ -574,21 +574,21 @@ func file_internal_pb_transport_proto_rawDescGZIP() []byte {
 var file_internal_pb_transport_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_internal_pb_transport_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_pb_transport_proto_goTypes = []any{
-	(PeerHello_Kind)(0),     // 0: sidelog.internal.PeerHello.Kind
-	(BulkMessage_Kind)(0),   // 1: sidelog.internal.BulkMessage.Kind
-	(*PeerStamp)(nil),       // 2: sidelog.internal.PeerStamp
-	(*PeerHello)(nil),       // 3: sidelog.internal.PeerHello
-	(*BulkMessage)(nil),     // 4: sidelog.internal.BulkMessage
-	(*Manifest)(nil),        // 5: sidelog.internal.Manifest
-	(*api.Error)(nil),       // 6: sidelog.v1.Error
-	(*SnapshotRequest)(nil), // 7: sidelog.internal.SnapshotRequest
-	(*SnapshotPiece)(nil),   // 8: sidelog.internal.SnapshotPiece
-	(*EntryRequest)(nil),    // 9: sidelog.internal.EntryRequest
+	(PeerHello_Kind)(0),      // 0: sidelog.internal.PeerHello.Kind
+	(BulkMessage_Kind)(0),    // 1: sidelog.internal.BulkMessage.Kind
+	(*PeerSyncPosition)(nil), // 2: sidelog.internal.PeerSyncPosition
+	(*PeerHello)(nil),        // 3: sidelog.internal.PeerHello
+	(*BulkMessage)(nil),      // 4: sidelog.internal.BulkMessage
+	(*Manifest)(nil),         // 5: sidelog.internal.Manifest
+	(*api.Error)(nil),        // 6: sidelog.v1.Error
+	(*SnapshotRequest)(nil),  // 7: sidelog.internal.SnapshotRequest
+	(*SnapshotPiece)(nil),    // 8: sidelog.internal.SnapshotPiece
+	(*EntryRequest)(nil),     // 9: sidelog.internal.EntryRequest
 }
 var file_internal_pb_transport_proto_depIdxs = []int32{
 	0, // 0: sidelog.internal.PeerHello.kind:type_name -> sidelog.internal.PeerHello.Kind
-	2, // 1: sidelog.internal.PeerHello.stamp:type_name -> sidelog.internal.PeerStamp
-	2, // 2: sidelog.internal.PeerHello.witness:type_name -> sidelog.internal.PeerStamp
+	2, // 1: sidelog.internal.PeerHello.sync_position:type_name -> sidelog.internal.PeerSyncPosition
+	2, // 2: sidelog.internal.PeerHello.last_seen_peer_position:type_name -> sidelog.internal.PeerSyncPosition
 	1, // 3: sidelog.internal.BulkMessage.kind:type_name -> sidelog.internal.BulkMessage.Kind
 	5, // 4: sidelog.internal.BulkMessage.manifest:type_name -> sidelog.internal.Manifest
 	6, // 5: sidelog.internal.BulkMessage.error:type_name -> sidelog.v1.Error

@@ -22,11 +22,11 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-func (m *PeerStamp) CloneVT() *PeerStamp {
+func (m *PeerSyncPosition) CloneVT() *PeerSyncPosition {
 	if m == nil {
-		return (*PeerStamp)(nil)
+		return (*PeerSyncPosition)(nil)
 	}
-	r := new(PeerStamp)
+	r := new(PeerSyncPosition)
 	r.BootId = m.BootId
 	r.SyncCount = m.SyncCount
 	if len(m.unknownFields) > 0 {
@@ -36,7 +36,7 @@ func (m *PeerStamp) CloneVT() *PeerStamp {
 	return r
 }
 
-func (m *PeerStamp) CloneMessageVT() proto.Message {
+func (m *PeerSyncPosition) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -54,8 +54,8 @@ func (m *PeerHello) CloneVT() *PeerHello {
 	r.FromStoreId = m.FromStoreId
 	r.ToStoreId = m.ToStoreId
 	r.Address = m.Address
-	r.Stamp = m.Stamp.CloneVT()
-	r.Witness = m.Witness.CloneVT()
+	r.SyncPosition = m.SyncPosition.CloneVT()
+	r.LastSeenPeerPosition = m.LastSeenPeerPosition.CloneVT()
 	r.Health = m.Health
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -105,7 +105,7 @@ func (m *BulkMessage) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (this *PeerStamp) EqualVT(that *PeerStamp) bool {
+func (this *PeerSyncPosition) EqualVT(that *PeerSyncPosition) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -120,8 +120,8 @@ func (this *PeerStamp) EqualVT(that *PeerStamp) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *PeerStamp) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*PeerStamp)
+func (this *PeerSyncPosition) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*PeerSyncPosition)
 	if !ok {
 		return false
 	}
@@ -160,10 +160,10 @@ func (this *PeerHello) EqualVT(that *PeerHello) bool {
 	if this.Address != that.Address {
 		return false
 	}
-	if !this.Stamp.EqualVT(that.Stamp) {
+	if !this.SyncPosition.EqualVT(that.SyncPosition) {
 		return false
 	}
-	if !this.Witness.EqualVT(that.Witness) {
+	if !this.LastSeenPeerPosition.EqualVT(that.LastSeenPeerPosition) {
 		return false
 	}
 	if this.Health != that.Health {
@@ -232,7 +232,7 @@ func (this *BulkMessage) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (m *PeerStamp) MarshalVT() (dAtA []byte, err error) {
+func (m *PeerSyncPosition) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -245,12 +245,12 @@ func (m *PeerStamp) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *PeerStamp) MarshalToVT(dAtA []byte) (int, error) {
+func (m *PeerSyncPosition) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *PeerStamp) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *PeerSyncPosition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -311,8 +311,8 @@ func (m *PeerHello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x60
 	}
-	if m.Witness != nil {
-		size, err := m.Witness.MarshalToSizedBufferVT(dAtA[:i])
+	if m.LastSeenPeerPosition != nil {
+		size, err := m.LastSeenPeerPosition.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -321,8 +321,8 @@ func (m *PeerHello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x5a
 	}
-	if m.Stamp != nil {
-		size, err := m.Stamp.MarshalToSizedBufferVT(dAtA[:i])
+	if m.SyncPosition != nil {
+		size, err := m.SyncPosition.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -518,7 +518,7 @@ func (m *BulkMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *PeerStamp) SizeVT() (n int) {
+func (m *PeerSyncPosition) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -569,12 +569,12 @@ func (m *PeerHello) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Stamp != nil {
-		l = m.Stamp.SizeVT()
+	if m.SyncPosition != nil {
+		l = m.SyncPosition.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Witness != nil {
-		l = m.Witness.SizeVT()
+	if m.LastSeenPeerPosition != nil {
+		l = m.LastSeenPeerPosition.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Health != 0 {
@@ -639,7 +639,7 @@ func (m *BulkMessage) SizeVT() (n int) {
 	return n
 }
 
-func (m *PeerStamp) UnmarshalVT(dAtA []byte) error {
+func (m *PeerSyncPosition) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -662,10 +662,10 @@ func (m *PeerStamp) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: PeerStamp: wiretype end group for non-group")
+			return fmt.Errorf("proto: PeerSyncPosition: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: PeerStamp: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: PeerSyncPosition: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -920,7 +920,7 @@ func (m *PeerHello) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 10:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Stamp", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SyncPosition", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -947,16 +947,16 @@ func (m *PeerHello) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Stamp == nil {
-				m.Stamp = &PeerStamp{}
+			if m.SyncPosition == nil {
+				m.SyncPosition = &PeerSyncPosition{}
 			}
-			if err := m.Stamp.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.SyncPosition.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
 		case 11:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Witness", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LastSeenPeerPosition", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -983,10 +983,10 @@ func (m *PeerHello) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Witness == nil {
-				m.Witness = &PeerStamp{}
+			if m.LastSeenPeerPosition == nil {
+				m.LastSeenPeerPosition = &PeerSyncPosition{}
 			}
-			if err := m.Witness.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.LastSeenPeerPosition.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -1402,7 +1402,7 @@ func (m *BulkMessage) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *PeerStamp) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *PeerSyncPosition) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -1425,10 +1425,10 @@ func (m *PeerStamp) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: PeerStamp: wiretype end group for non-group")
+			return fmt.Errorf("proto: PeerSyncPosition: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: PeerStamp: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: PeerSyncPosition: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -1691,7 +1691,7 @@ func (m *PeerHello) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 10:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Stamp", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SyncPosition", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -1718,16 +1718,16 @@ func (m *PeerHello) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Stamp == nil {
-				m.Stamp = &PeerStamp{}
+			if m.SyncPosition == nil {
+				m.SyncPosition = &PeerSyncPosition{}
 			}
-			if err := m.Stamp.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.SyncPosition.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
 		case 11:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Witness", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LastSeenPeerPosition", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -1754,10 +1754,10 @@ func (m *PeerHello) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Witness == nil {
-				m.Witness = &PeerStamp{}
+			if m.LastSeenPeerPosition == nil {
+				m.LastSeenPeerPosition = &PeerSyncPosition{}
 			}
-			if err := m.Witness.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.LastSeenPeerPosition.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -180,9 +180,9 @@ func (s *sequencer) newRangeError(code api.Code, format string, args ...any) *ap
 func (a *Append) checkResources(s *sequencer) *api.Error {
 	switch {
 	case a.Payload == nil:
-		return s.checkSpace(disk.SpaceWritesRefused, fitnessImportsRefused)
+		return s.checkSpace(disk.SpaceWritesRefused, priorityImportsRefused)
 	case a.CheckOnly:
-		return s.checkSpace(disk.SpaceImportsRefused, fitnessHealthy)
+		return s.checkSpace(disk.SpaceImportsRefused, priorityHealthy)
 	case !a.IgnoreLag && !s.hasReadyQuorum(a):
 		return ErrReplicasLagging
 	case !s.log.HoldPayload(a.Payload):
@@ -192,8 +192,8 @@ func (a *Append) checkResources(s *sequencer) *api.Error {
 }
 
 // checkSpace refuses a write unless the leader and a live quorum are below
-// level. If only the leader is full, it hands over to a store of the required fitness.
-func (s *sequencer) checkSpace(level disk.SpaceLevel, required fitness) *api.Error {
+// level. If only the leader is full, it hands over to a store of the required priority.
+func (s *sequencer) checkSpace(level disk.SpaceLevel, required leaderPriority) *api.Error {
 	if s.log.GroupID() == MetaGroupID {
 		level = disk.SpaceExhausted
 	}
@@ -211,7 +211,7 @@ func (s *sequencer) checkSpace(level disk.SpaceLevel, required fitness) *api.Err
 	case !hasQuorum && fullStore != 0:
 		return api.Refusedf(api.Code_CODE_DISK_FULL, "the disk of node %s is full, and group %s has no majority without it", s.set.Host.GetAddress(fullStore), s.getTarget())
 	case s.set.Host.GetStore(s.set.StoreID).Space >= level:
-		s.yieldTo = required
+		s.requiredPriority = required
 		return api.Refusedf(api.Code_CODE_UNAVAILABLE, "the disk of node %s is full; it is handing over group %s", s.set.getOwnAddress(), s.getTarget())
 	}
 	return nil

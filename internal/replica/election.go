@@ -70,13 +70,13 @@ func (r *replica) updateRole(termChanged bool) {
 // scheduleCampaign sets the next campaign to delayTicks from now, plus the delay of this replica's rank.
 func (r *replica) scheduleCampaign(delayTicks int) {
 	members := r.getDescriptor().Members
-	ownFitness, rank, isBeforeSelf := r.getCandidateFitness(r.set.StoreID), 0, true
+	ownPriority, rank, isBeforeSelf := r.getCandidatePriority(r.set.StoreID), 0, true
 	for i := range members {
 		// The rotation spreads the leaderships of a failed node over the survivors.
 		member := members[(uint64(i)+(r.log.GroupID()*0x9e3779b97f4a7c15)>>40)%uint64(len(members))]
 		if member.StoreId == r.set.StoreID {
 			isBeforeSelf = false
-		} else if fitness := r.getCandidateFitness(member.StoreId); !member.Learner && (fitness > ownFitness || (fitness == ownFitness && isBeforeSelf)) {
+		} else if priority := r.getCandidatePriority(member.StoreId); !member.Learner && (priority > ownPriority || (priority == ownPriority && isBeforeSelf)) {
 			rank++
 		}
 	}
@@ -84,11 +84,11 @@ func (r *replica) scheduleCampaign(delayTicks int) {
 	r.activate()
 }
 
-func (r *replica) getCandidateFitness(storeID uint64) fitness {
+func (r *replica) getCandidatePriority(storeID uint64) leaderPriority {
 	if storeID == r.election.failedStore {
-		return fitnessDead
+		return priorityDead
 	}
-	return r.set.Host.GetStore(storeID).getFitness()
+	return r.set.Host.GetStore(storeID).getLeaderPriority()
 }
 
 func (r *replica) forgetLeader() {

@@ -13,7 +13,7 @@ import (
 // store: one whose payload is not synced here (I4), or one that a full or
 // backlogged store has no room for (I8). It steps an append only up to such an
 // entry and holds no message, because the payload may have been truncated or
-// its only source may be dead. When the obstacle is gone, or after a delay, it
+// its only source may be dead. Once it can store the entry, or after a delay, it
 // asks the leader to probe again.
 
 const (

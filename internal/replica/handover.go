@@ -43,7 +43,7 @@ func (r *replica) needsHandover() bool {
 	if !r.set.Host.GetStore(r.set.StoreID).Degraded {
 		return false
 	}
-	_, hasCandidate := r.findSuccessor(fitnessDegraded)
+	_, hasCandidate := r.findSuccessor(priorityDegraded)
 	return hasCandidate
 }
 
@@ -59,7 +59,7 @@ func (s *Set) handOverIfDegraded() {
 	for i := 0; i < len(leaders) && startedCount < maxHandoversPerTick; i++ {
 		r := leaders[i]
 		r.runIsolated(func() {
-			if successor, _ := r.findSuccessor(fitnessDegraded); successor != nil {
+			if successor, _ := r.findSuccessor(priorityDegraded); successor != nil {
 				r.transferLeader(successor)
 				startedCount++
 			}
@@ -98,14 +98,14 @@ func (r *replica) isHandoverDelayed(f *follower) bool {
 
 // findSuccessor returns the fittest caught-up voter whose store is above threshold, or nil.
 // hasCandidate reports whether any voter's store is above threshold.
-func (r *replica) findSuccessor(threshold fitness) (successor *follower, hasCandidate bool) {
-	followers, bestFitness := r.leader.followers, threshold
+func (r *replica) findSuccessor(threshold leaderPriority) (successor *follower, hasCandidate bool) {
+	followers, bestPriority := r.leader.followers, threshold
 	for i := range followers {
 		f := &followers[(uint64(i)+r.log.GroupID())%uint64(len(followers))]
-		fitness := r.set.Host.GetStore(f.storeID).getFitness()
-		hasCandidate = hasCandidate || (!f.isLearner && fitness > threshold)
-		if !f.isLearner && fitness > bestFitness && r.isCaughtUp(f) && !r.isHandoverDelayed(f) {
-			successor, bestFitness = f, fitness
+		priority := r.set.Host.GetStore(f.storeID).getLeaderPriority()
+		hasCandidate = hasCandidate || (!f.isLearner && priority > threshold)
+		if !f.isLearner && priority > bestPriority && r.isCaughtUp(f) && !r.isHandoverDelayed(f) {
+			successor, bestPriority = f, priority
 		}
 	}
 	return successor, hasCandidate

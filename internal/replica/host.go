@@ -99,40 +99,40 @@ type StoreStatus struct {
 	Space    disk.SpaceLevel
 	// ProducerLimitSteps is how often the largest size of a producer table must be halved to fit its budget (I8).
 	ProducerLimitSteps uint8
-	// Unconfirmed means that this node's data directory was copied, and that the
-	// peer has not yet confirmed that the copy is current (I7).
+	// Unconfirmed means that this node's store may lack writes (a copied directory, or an unreadable end of the log),
+	// and that the peer has not yet confirmed that it is current (I7).
 	Unconfirmed bool
 }
 
-// fitness orders stores by how well they can lead.
-type fitness int
+// leaderPriority orders stores by how well they can lead.
+type leaderPriority int
 
 const (
-	fitnessDead fitness = iota
-	fitnessStalled
-	fitnessDraining
-	fitnessWritesRefused
-	fitnessImportsRefused
-	fitnessDegraded
-	fitnessHealthy
+	priorityDead leaderPriority = iota
+	priorityStalled
+	priorityDraining
+	priorityWritesRefused
+	priorityImportsRefused
+	priorityDegraded
+	priorityHealthy
 )
 
-func (s StoreStatus) getFitness() fitness {
+func (s StoreStatus) getLeaderPriority() leaderPriority {
 	switch {
 	case !s.Live:
-		return fitnessDead
+		return priorityDead
 	case s.Stalled:
-		return fitnessStalled
+		return priorityStalled
 	case s.Draining:
-		return fitnessDraining
+		return priorityDraining
 	case s.Space >= disk.SpaceWritesRefused:
-		return fitnessWritesRefused
+		return priorityWritesRefused
 	case s.Space == disk.SpaceImportsRefused:
-		return fitnessImportsRefused
+		return priorityImportsRefused
 	case s.Degraded:
-		return fitnessDegraded
+		return priorityDegraded
 	default:
-		return fitnessHealthy
+		return priorityHealthy
 	}
 }
 

@@ -236,22 +236,22 @@ func (r *replica) tickLeader() bool {
 	if leader.transferee != 0 && !r.raft.IsTransferring() {
 		r.recordTransferFailure()
 	}
-	isUnfit := r.yieldIfUnfit(fitnessImportsRefused) || r.needsHandover()
-	return r.yieldIfDamaged() || isUnfit || isUnsettled || isStuck
+	isTransferDue := r.transferLeadershipIfDegraded(priorityImportsRefused) || r.needsHandover()
+	return r.transferLeadershipIfDamaged() || isTransferDue || isUnsettled || isStuck
 }
 
-// yieldIfUnfit hands the leadership to a fitter store if this one is below
-// required. It reports whether such a store exists.
-func (r *replica) yieldIfUnfit(required fitness) bool {
-	own := r.set.Host.GetStore(r.set.StoreID).getFitness()
+// transferLeadershipIfDegraded hands the leadership to a store of higher priority if
+// this one is below required. It reports whether such a store exists.
+func (r *replica) transferLeadershipIfDegraded(required leaderPriority) bool {
+	own := r.set.Host.GetStore(r.set.StoreID).getLeaderPriority()
 	if own >= required {
 		return false
 	}
-	best, hasFitterStore := r.findSuccessor(own)
+	best, hasCandidate := r.findSuccessor(own)
 	if best != nil && r.leader.transferee == 0 {
 		r.transferLeader(best)
 	}
-	return hasFitterStore
+	return hasCandidate
 }
 
 func (r *replica) transferLeader(f *follower) {
@@ -266,21 +266,21 @@ func (s *Set) TransferLeader(groupID, storeID uint64) *api.Error {
 	if err != nil || storeID == s.StoreID {
 		return err
 	}
-	if s.Host.GetStore(storeID).Degraded && s.Host.GetStore(s.StoreID).getFitness() == fitnessHealthy {
+	if s.Host.GetStore(storeID).Degraded && s.Host.GetStore(s.StoreID).getLeaderPriority() == priorityHealthy {
 		return api.Refusedf(api.Code_CODE_CONFLICT, "node %s is degraded, and would hand the leadership of group %s back", s.Host.GetAddress(storeID), r.getTarget())
 	}
 	position := slices.IndexFunc(r.leader.followers, func(f follower) bool { return f.storeID == storeID })
 	if position < 0 || r.leader.followers[position].isLearner || !r.isCaughtUp(&r.leader.followers[position]) ||
-		s.Host.GetStore(storeID).getFitness() < min(s.Host.GetStore(s.StoreID).getFitness(), fitnessImportsRefused) {
+		s.Host.GetStore(storeID).getLeaderPriority() < min(s.Host.GetStore(s.StoreID).getLeaderPriority(), priorityImportsRefused) {
 		return api.Refusedf(api.Code_CODE_CONFLICT, "store %x is not a healthy, caught-up voter of group %s", storeID, r.getTarget())
 	}
 	r.transferLeader(&r.leader.followers[position])
 	return nil
 }
 
-// yieldIfDamaged ends a leadership that is stuck on a damaged entry, or on a payload that no
+// transferLeadershipIfDamaged ends a leadership that is stuck on a damaged entry, or on a payload that no
 // follower can fetch, so that another leader can overwrite that entry.
-func (r *replica) yieldIfDamaged() bool {
+func (r *replica) transferLeadershipIfDamaged() bool {
 	if !r.hasDamagedUnappliedEntry() && !r.hasDamagedUncommittedPayload() {
 		r.leader.damagedTicks = 0
 		return false

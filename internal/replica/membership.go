@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/milvale/sidelog/api"
@@ -43,9 +45,9 @@ func (m *membershipRequest) complete(r *replica, err *api.Error) {
 
 func (m *membershipRequest) sequence(s *sequencer, p *proposal) {
 	descriptor := s.getDescriptor().CloneVT()
-	replicaID, obstacle := m.plan(s, descriptor)
-	if obstacle != "" {
-		s.finish(p, api.Refusedf(api.Code_CODE_CONFLICT, "cannot apply %s to store %x in group %s: %s", m.change.Kind, m.change.StoreId, s.getTarget(), obstacle))
+	replicaID, err := m.applyChange(s, descriptor)
+	if err != nil {
+		s.finish(p, api.Refusedf(api.Code_CODE_CONFLICT, "cannot apply %s to store %x in group %s: %v", m.change.Kind, m.change.StoreId, s.getTarget(), err))
 		return
 	}
 	s.proposeEntry()
@@ -55,44 +57,44 @@ func (m *membershipRequest) sequence(s *sequencer, p *proposal) {
 	s.recordProposed(s.raft.ProposeMembership(descriptor, replicaID))
 }
 
-// plan changes descriptor and returns the changed member, or names what prevents the change.
-func (m *membershipRequest) plan(s *sequencer, descriptor *pb.Descriptor) (replicaID uint64, obstacle string) {
+// applyChange changes descriptor and returns the ID of the changed member.
+func (m *membershipRequest) applyChange(s *sequencer, descriptor *pb.Descriptor) (replicaID uint64, err error) {
 	member := descriptor.FindStore(m.change.StoreId)
 	switch {
 	case s.leader.membershipIndex > s.applied.Index:
-		return 0, "another change is in progress"
+		return 0, errors.New("another change is in progress")
 	case m.change.DescriptorIndex != descriptor.Index:
-		return 0, "the configuration has changed"
+		return 0, fmt.Errorf("the configuration has index %d, expected %d", descriptor.Index, m.change.DescriptorIndex)
 	case m.change.Kind == pb.MembershipChange_KIND_ADD_LEARNER:
 		if member != nil || m.change.StoreId == 0 {
-			return 0, "it is a member already"
+			return 0, errors.New("it is a member already")
 		}
 		member = &pb.Member{ReplicaId: descriptor.NextReplicaId, StoreId: m.change.StoreId, Learner: true}
 		descriptor.Members = append(descriptor.Members, member)
 		descriptor.NextReplicaId++
-		return member.ReplicaId, ""
+		return member.ReplicaId, nil
 	case member == nil:
-		return 0, "it is not a member"
+		return 0, errors.New("it is not a member")
 	case member.ReplicaId == s.id:
-		return 0, "it is the leader"
+		return 0, errors.New("it is the leader")
 	case m.change.Kind == pb.MembershipChange_KIND_PROMOTE:
 		if !member.Learner || !s.isCaughtUp(s.findFollower(member.ReplicaId)) {
-			return 0, "it is not a caught-up learner"
+			return 0, errors.New("it is not a caught-up learner")
 		}
 		member.Learner = false
-		return member.ReplicaId, ""
+		return member.ReplicaId, nil
 	}
 	if member.Learner {
 		descriptor.Members = slices.DeleteFunc(descriptor.Members, func(other *pb.Member) bool { return other == member })
-		return member.ReplicaId, ""
+		return member.ReplicaId, nil
 	}
 	// A voter becomes a learner first. Placement destroys a removed replica, and the others
 	// need its vote until they know that it has none. Storing the second entry tells them.
 	member.Learner, m.isDemotion = true, true
 	if descriptor.CountVoters() < minVoterCount || s.countCurrentVoters(descriptor) < descriptor.GetQuorum() {
-		return 0, "too few healthy voters would remain"
+		return 0, errors.New("too few healthy voters would remain")
 	}
-	return member.ReplicaId, ""
+	return member.ReplicaId, nil
 }
 
 func (r *replica) countCurrentVoters(descriptor *pb.Descriptor) (count int) {

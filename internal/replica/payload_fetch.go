@@ -95,8 +95,8 @@ func (s *Set) mayQuorumNeedStore(group *pb.Descriptor) bool {
 		case member.StoreId == s.StoreID:
 			isVoter = true
 		default:
-			fitness := s.Host.GetStore(member.StoreId).getFitness()
-			hasFailedVoter = hasFailedVoter || (fitness != fitnessHealthy && fitness != fitnessDraining)
+			priority := s.Host.GetStore(member.StoreId).getLeaderPriority()
+			hasFailedVoter = hasFailedVoter || (priority != priorityHealthy && priority != priorityDraining)
 		}
 	}
 	return isVoter && hasFailedVoter

@@ -82,8 +82,8 @@ type sequencer struct {
 	members    []*proposal
 	// sequencedBytes is the log size of what this sequencer added, which the log does not hold yet.
 	sequencedBytes uint64
-	// yieldTo, if set, is the fitness that a refused request needs of a leader.
-	yieldTo fitness
+	// requiredPriority, if set, is the priority that a refused request needs of a leader.
+	requiredPriority leaderPriority
 }
 
 func (r *replica) proposeQueued() {
@@ -101,7 +101,7 @@ func (r *replica) proposeQueued() {
 func (r *replica) sequenceProposals(count int) {
 	leader, s := r.leader, &r.set.sequencer
 	now, hasTime := r.chooseEntryTime()
-	s.replica, s.tail, s.now, s.sequencedBytes, s.yieldTo = r, leader.tail, now, 0, fitnessDead
+	s.replica, s.tail, s.now, s.sequencedBytes, s.requiredPriority = r, leader.tail, now, 0, priorityDead
 	hasQuorum := hasTime && r.hasLiveQuorum()
 	for _, p := range leader.queue[:count] {
 		if hasQuorum {
@@ -112,8 +112,8 @@ func (r *replica) sequenceProposals(count int) {
 	}
 	s.proposeEntry()
 	leader.queue = slices.Delete(leader.queue, 0, count)
-	if s.yieldTo != fitnessDead {
-		r.yieldIfUnfit(s.yieldTo)
+	if s.requiredPriority != priorityDead {
+		r.transferLeadershipIfDegraded(s.requiredPriority)
 	}
 	r.activate()
 }

@@ -36,7 +36,7 @@ func (c *Command) planRestore(s *sequencer, request *api.Restore) (*pb.Command, 
 		}
 	}
 	if keyCount > 0 {
-		if err := s.checkSpace(disk.SpaceWritesRefused, fitnessImportsRefused); err != nil {
+		if err := s.checkSpace(disk.SpaceWritesRefused, priorityImportsRefused); err != nil {
 			return nil, err
 		}
 	}

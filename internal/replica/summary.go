@@ -60,15 +60,15 @@ func (r *replica) updateTotals() {
 	r.set.totals.Add(r.counted)
 }
 
-// CountYieldable returns the number of leaderships that a healthy store could take over,
-// and of former ones whose entries are undecided.
-func (s *Set) CountYieldable() (count int) {
+// TransferLeaderships starts to transfer each leadership that a healthy store can take over. It
+// returns their number, plus that of the former leaders whose entries are undecided.
+func (s *Set) TransferLeaderships() (remainingCount int) {
 	for _, r := range s.ordered {
-		if (r.leader != nil && r.yieldIfUnfit(fitnessWritesRefused)) || (r.leader == nil && len(r.proposed) > 0) {
-			count++
+		if (r.leader != nil && r.transferLeadershipIfDegraded(priorityWritesRefused)) || (r.leader == nil && len(r.proposed) > 0) {
+			remainingCount++
 		}
 	}
-	return count
+	return remainingCount
 }
 
 // summaryPageCount keeps a listing from delaying the Set's writes by more than about a millisecond.

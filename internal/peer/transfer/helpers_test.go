@@ -52,16 +52,18 @@ type testNode struct {
 	listener  net.Listener
 }
 
-func (*testNode) ReceiveFrame(uint64, []byte) error           { return nil }
-func (*testNode) PeerChanged(uint64, transport.PeerEvent)     {}
-func (*testNode) GetStamp() transport.Stamp                   { return transport.Stamp{BootID: 1} }
-func (*testNode) GetClusterID() uint64                        { return 1 }
-func (n *testNode) GetAddress(store uint64) string            { return n.cluster.addresses[store] }
-func (*testNode) LearnAddress(uint64, string)                 {}
-func (*testNode) GetWitness(uint64) transport.Stamp           { return transport.Stamp{} }
-func (*testNode) CheckOwnStamp(uint64, transport.Stamp) error { return nil }
-func (*testNode) RecordWitness(uint64, transport.Stamp)       {}
-func (*testNode) SyncWitness(uint64, transport.Stamp) error   { return nil }
+func (*testNode) ReceiveFrame(uint64, []byte) error       { return nil }
+func (*testNode) PeerChanged(uint64, transport.PeerEvent) {}
+func (*testNode) GetSyncPosition() transport.SyncPosition { return transport.SyncPosition{BootID: 1} }
+func (*testNode) GetClusterID() uint64                    { return 1 }
+func (n *testNode) GetAddress(store uint64) string        { return n.cluster.addresses[store] }
+func (*testNode) LearnAddress(uint64, string)             {}
+func (*testNode) GetLastSeenPeerPosition(uint64) transport.SyncPosition {
+	return transport.SyncPosition{}
+}
+func (*testNode) CheckOwnPosition(uint64, transport.SyncPosition) error { return nil }
+func (*testNode) RecordPeerPosition(uint64, transport.SyncPosition)     {}
+func (*testNode) SyncPeerPosition(uint64, transport.SyncPosition) error { return nil }
 func (n *testNode) GetHealth() transport.Health {
 	return transport.Health{Space: uint8(n.files.GetSpaceLevel())}
 }

@@ -29,7 +29,7 @@ type inboundSessions struct {
 // join returns the context of hello's session. A liveness connection starts the
 // session, and its call to leave ends it.
 func (s *inboundSessions) join(parent context.Context, hello *pb.PeerHello) (ctx context.Context, leave func(), err error) {
-	key := sessionKey{bootID: hello.GetStamp().GetBootId(), sessionID: hello.SessionId}
+	key := sessionKey{bootID: hello.GetSyncPosition().GetBootId(), sessionID: hello.SessionId}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if hello.Kind != pb.PeerHello_KIND_LIVENESS {
@@ -102,7 +102,7 @@ func (p *peer) answerPings(conn net.Conn, wireVersion uint32) error {
 		if err != nil {
 			return fmt.Errorf("read ping: %w", err)
 		}
-		if err := p.recordStamp(request.stamp); err != nil {
+		if err := p.recordPeerPosition(request.position); err != nil {
 			return err
 		}
 		if err := p.writePingReply(conn, request, wireVersion); err != nil {

@@ -118,15 +118,15 @@ func TestNewPeerIsLiveUntilItsFirstTimeout(t *testing.T) {
 	})
 }
 
-func TestPingsCarryHealthAndStamp(t *testing.T) {
+func TestPingsCarryHealthAndSyncPosition(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, a, b := startPair(t)
 		health := Health{Space: 2, Stalled: true, Draining: true}
-		b.update(func() { b.health, b.stamp.SyncCount = health, 9 })
+		b.update(func() { b.health, b.position.SyncCount = health, 9 })
 		advanceTime(time.Second)
 		require.Equal(t, PeerStatus{Live: true, Health: health}, a.GetPeer(2))
 		require.Equal(t, []PeerEvent{PeerHealthChanged}, a.takeEvents(2))
-		require.Equal(t, Stamp{BootID: 102, SyncCount: 9}, a.GetWitness(2))
+		require.Equal(t, SyncPosition{BootID: 102, SyncCount: 9}, a.GetLastSeenPeerPosition(2))
 	})
 }
 

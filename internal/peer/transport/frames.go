@@ -62,10 +62,10 @@ func (s *session) sendFrames(conn net.Conn) error {
 	var batch [][]byte
 	for {
 		if batch = p.queue.takeBatch(batch); len(batch) > 0 {
-			// I7: the stamp is read after the frames were queued, so it covers every sync behind them.
+			// I7: the position is read after the frames were queued, so it covers every sync behind them.
 			err := s.checkWireVersion()
 			if err == nil {
-				err = writer.writeBatch(handler.GetStamp(), batch)
+				err = writer.writeBatch(handler.GetSyncPosition(), batch)
 			}
 			p.queue.finishBatch(batch, err == nil)
 			if err != nil {
@@ -87,12 +87,12 @@ type frameWriter struct {
 	vector  net.Buffers
 }
 
-func (w *frameWriter) writeBatch(stamp Stamp, batch [][]byte) error {
+func (w *frameWriter) writeBatch(position SyncPosition, batch [][]byte) error {
 	scratch, vector := w.scratch[:0], w.vector[:0]
 	start, sizeBytes := 0, 0
 	for _, frame := range batch {
 		sizeBytes += len(frame)
-		scratch = appendFrameHeader(scratch, stamp, frame)
+		scratch = appendFrameHeader(scratch, position, frame)
 		if len(frame) <= maxCopiedFrameBytes {
 			scratch = append(scratch, frame...)
 			continue
@@ -163,7 +163,7 @@ func (p *peer) deliverFrame(reader io.Reader, header frameHeader) error {
 	if err := verifyChecksum("frame", frame, header.checksum); err != nil {
 		return err
 	}
-	if err := p.recordStamp(header.stamp); err != nil {
+	if err := p.recordPeerPosition(header.position); err != nil {
 		return err
 	}
 	if err := p.transport.handler.ReceiveFrame(p.storeID, frame); err != nil {

@@ -97,7 +97,7 @@ func TestRejectedFrameClosesOnlyItsConnection(t *testing.T) {
 }
 
 func TestMalformedFrameIsLoggedAndNotDelivered(t *testing.T) {
-	valid := append(appendFrameHeader(nil, Stamp{BootID: 101, SyncCount: 1}, []byte("body")), "body"...)
+	valid := append(appendFrameHeader(nil, SyncPosition{BootID: 101, SyncCount: 1}, []byte("body")), "body"...)
 	flipByte := func(index int) []byte {
 		data := bytes.Clone(valid)
 		data[index] ^= 0x40
@@ -130,11 +130,11 @@ func TestMalformedFrameIsLoggedAndNotDelivered(t *testing.T) {
 // FuzzDecoders checks that a decoder accepts only what the matching encoder writes.
 func FuzzDecoders(f *testing.F) {
 	var hello, request bytes.Buffer
-	require.NoError(f, WriteMessage(&hello, &pb.PeerHello{Address: "host", Stamp: &pb.PeerStamp{BootId: 1}}))
-	require.NoError(f, writePing(&request, ping{stamp: Stamp{BootID: 1, SyncCount: 2}, timestamp: 3, health: 4}))
+	require.NoError(f, WriteMessage(&hello, &pb.PeerHello{Address: "host", SyncPosition: &pb.PeerSyncPosition{BootId: 1}}))
+	require.NoError(f, writePing(&request, ping{position: SyncPosition{BootID: 1, SyncCount: 2}, timestamp: 3, health: 4}))
 	f.Add(hello.Bytes())
 	f.Add(request.Bytes())
-	f.Add(appendFrameHeader(nil, Stamp{BootID: 1}, []byte("body")))
+	f.Add(appendFrameHeader(nil, SyncPosition{BootID: 1}, []byte("body")))
 	f.Add(bytes.Repeat([]byte{0xff}, 40))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		reader := bytes.NewReader(data)

@@ -3,12 +3,12 @@ package transport
 // The handshake keeps a store that has gone backwards from being heard (I7):
 //
 //	dialer                                   acceptor
-//	Magic, hello(stamp, witness)        ->   CheckOwnStamp
-//	CheckOwnStamp                       <-   hello(stamp, witness)
-//	SyncWitness, confirmation           ->   SyncWitness
+//	Magic, hello(position, last seen)   ->   CheckOwnPosition
+//	CheckOwnPosition                    <-   hello(position, last seen)
+//	SyncPeerPosition, confirmation      ->   SyncPeerPosition
 //	                                    <-   confirmation
 //
-// A side replaces its witness only after the peer has accepted the old one, so
+// A side replaces its last seen position only after the peer has accepted the old one, so
 // a failed handshake never erases the evidence. Either side can send a refusal
 // in place of its next message.
 
@@ -36,31 +36,31 @@ const (
 // errRefused is wrapped by the error for a handshake that either side refused.
 var errRefused = errors.New("handshake refused")
 
-func stampToProto(stamp Stamp) *pb.PeerStamp {
-	return &pb.PeerStamp{BootId: stamp.BootID, SyncCount: stamp.SyncCount}
+func positionToProto(position SyncPosition) *pb.PeerSyncPosition {
+	return &pb.PeerSyncPosition{BootId: position.BootID, SyncCount: position.SyncCount}
 }
 
-func stampFromProto(stamp *pb.PeerStamp) Stamp {
-	return Stamp{BootID: stamp.GetBootId(), SyncCount: stamp.GetSyncCount()}
+func positionFromProto(position *pb.PeerSyncPosition) SyncPosition {
+	return SyncPosition{BootID: position.GetBootId(), SyncCount: position.GetSyncCount()}
 }
 
 func (t *Transport) buildHello(store uint64, kind pb.PeerHello_Kind, sessionID uint64) *pb.PeerHello {
 	return &pb.PeerHello{
-		MinVersion:  t.config.GetMinWireVersion(),
-		MaxVersion:  maxWireVersion,
-		Kind:        kind,
-		SessionId:   sessionID,
-		ClusterId:   t.handler.GetClusterID(),
-		FromStoreId: t.config.StoreID,
-		ToStoreId:   store,
-		Address:     t.config.Address,
-		Stamp:       stampToProto(t.handler.GetStamp()),
-		Witness:     stampToProto(t.handler.GetWitness(store)),
-		Health:      encodeHealth(t.handler.GetHealth()),
+		MinVersion:           t.config.GetMinWireVersion(),
+		MaxVersion:           maxWireVersion,
+		Kind:                 kind,
+		SessionId:            sessionID,
+		ClusterId:            t.handler.GetClusterID(),
+		FromStoreId:          t.config.StoreID,
+		ToStoreId:            store,
+		Address:              t.config.Address,
+		SyncPosition:         positionToProto(t.handler.GetSyncPosition()),
+		LastSeenPeerPosition: positionToProto(t.handler.GetLastSeenPeerPosition(store)),
+		Health:               encodeHealth(t.handler.GetHealth()),
 	}
 }
 
-// checkHello checks the identities first: a witness meant for another store says nothing about this one.
+// checkHello checks the identities first: a last seen position meant for another store says nothing about this one.
 func (t *Transport) checkHello(hello *pb.PeerHello) error {
 	// A store of format 1 still offers version 1, so that the first release answers and is told the upgrade step.
 	if err := pb.CheckPeerRelease(hello.Address, hello.MaxVersion); err != nil {
@@ -80,7 +80,7 @@ func (t *Transport) checkHello(hello *pb.PeerHello) error {
 	case hello.Kind < pb.PeerHello_KIND_LIVENESS || hello.Kind > pb.PeerHello_KIND_BULK:
 		return fmt.Errorf("invalid connection kind %d", hello.Kind)
 	}
-	return t.handler.CheckOwnStamp(hello.FromStoreId, stampFromProto(hello.Witness))
+	return t.handler.CheckOwnPosition(hello.FromStoreId, positionFromProto(hello.LastSeenPeerPosition))
 }
 
 // negotiateWireVersion returns the version that both sides use after the peer's hello.
@@ -151,7 +151,7 @@ func (p *peer) startHandshake(ctx context.Context, conn net.Conn, kind pb.PeerHe
 	if err := p.transport.checkHello(reply); err != nil {
 		return nil, refuseHandshake(conn, err)
 	}
-	if err := p.adoptBoot(ctx, stampFromProto(hello.Witness), stampFromProto(reply.Stamp)); err != nil {
+	if err := p.adoptBoot(ctx, positionFromProto(hello.LastSeenPeerPosition), positionFromProto(reply.SyncPosition)); err != nil {
 		return nil, refuseHandshake(conn, err)
 	}
 	_, err = exchangeHello(conn, &pb.PeerHello{})
@@ -185,10 +185,10 @@ func (t *Transport) acceptHandshake(conn net.Conn) (*peer, *pb.PeerHello, error)
 	p := t.getOrCreatePeer(hello.FromStoreId)
 	// A copy of a running store's directory must not displace it (I11). The
 	// session with a boot that has ended closes at once, or is soon suspected.
-	if s := p.session.Load(); s != nil && s.bootID != hello.GetStamp().GetBootId() && s.ctx.Err() == nil && !p.isSuspected.Load() {
+	if s := p.session.Load(); s != nil && s.bootID != hello.GetSyncPosition().GetBootId() && s.ctx.Err() == nil && !p.isSuspected.Load() {
 		return nil, nil, refuseHandshake(conn, fmt.Errorf("store %016x still answers at %s", p.storeID, t.handler.GetAddress(p.storeID)))
 	}
-	if err := p.adoptBoot(ctx, stampFromProto(reply.Witness), stampFromProto(hello.Stamp)); err != nil {
+	if err := p.adoptBoot(ctx, positionFromProto(reply.LastSeenPeerPosition), positionFromProto(hello.SyncPosition)); err != nil {
 		return nil, nil, refuseHandshake(conn, err)
 	}
 	return p, hello, nil

@@ -18,7 +18,7 @@ import (
 // withBoot starts a store as boot 500, whose disk holds its previous boot up to lastSyncCount.
 func withBoot(previousBootID, lastSyncCount uint64) func(*testStore, *Config) {
 	return func(s *testStore, _ *Config) {
-		s.stamp, s.history = Stamp{BootID: 500, SyncCount: 1}, map[uint64]uint64{previousBootID: lastSyncCount}
+		s.position, s.history = SyncPosition{BootID: 500, SyncCount: 1}, map[uint64]uint64{previousBootID: lastSyncCount}
 	}
 }
 
@@ -44,11 +44,11 @@ func TestHandshakeChecksHello(t *testing.T) {
 		fmt.Sprintf("wire versions %d to 9 do not overlap", maxWireVersion+1): func(h *pb.PeerHello) { h.MinVersion, h.MaxVersion = maxWireVersion+1, 9 },
 		"upgrade every node to e5d310c first":                                 func(h *pb.PeerHello) { h.MinVersion, h.MaxVersion = 1, 1 },
 		"cluster ID is 0000000000000008":                                      func(h *pb.PeerHello) { h.ClusterId = 8 },
-		"not store 0000000000000009":                                          func(h *pb.PeerHello) { h.ToStoreId, h.Witness.SyncCount = 9, 99 },
+		"not store 0000000000000009":                                          func(h *pb.PeerHello) { h.ToStoreId, h.LastSeenPeerPosition.SyncCount = 9, 99 },
 		"invalid peer store ID":                                               func(h *pb.PeerHello) { h.FromStoreId = 2 },
 		"invalid connection kind 9":                                           func(h *pb.PeerHello) { h.Kind = 9 },
 		"session 999 has ended":                                               func(h *pb.PeerHello) { h.Kind = pb.PeerHello_KIND_BULK },
-		"gone backwards":                                                      func(h *pb.PeerHello) { h.Witness.SyncCount = 99 },
+		"gone backwards":                                                      func(h *pb.PeerHello) { h.LastSeenPeerPosition.SyncCount = 99 },
 	} {
 		t.Run(expected, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -120,7 +120,7 @@ func TestRestartedStoreIsReportedAndFoundAtItsNewAddress(t *testing.T) {
 		advanceTime(30 * time.Millisecond) // The incoming handshake ends the redial delay.
 		require.True(t, a.GetPeer(2).Live)
 		require.Equal(t, PeerRestarted, a.takeEvents(2)[0])
-		require.Equal(t, Stamp{BootID: 500, SyncCount: 1}, a.GetWitness(2))
+		require.Equal(t, SyncPosition{BootID: 500, SyncCount: 1}, a.GetLastSeenPeerPosition(2))
 	})
 }
 
@@ -139,10 +139,10 @@ func TestCopyOfRunningStoreIsHeardOnlyOnceTheOriginalStops(t *testing.T) {
 	})
 }
 
-func TestRolledBackStoreIsNotHeardAndKeepsItsWitness(t *testing.T) {
+func TestRolledBackStoreIsRejectedAndItsLastSeenPositionStays(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network, a, b := startPair(t)
-		b.update(func() { b.stamp.SyncCount = 50 })
+		b.update(func() { b.position.SyncCount = 50 })
 		require.True(t, b.Send(1, []byte("acknowledgement")))
 		advanceTime(5 * time.Millisecond)
 		require.Len(t, a.takeFrames(), 1)
@@ -154,14 +154,14 @@ func TestRolledBackStoreIsNotHeardAndKeepsItsWitness(t *testing.T) {
 		advanceTime(5 * time.Second)
 		require.Empty(t, a.takeFrames())
 		require.Empty(t, b.takeFrames())
-		require.Equal(t, Stamp{BootID: 102, SyncCount: 50}, a.GetWitness(2))
+		require.Equal(t, SyncPosition{BootID: 102, SyncCount: 50}, a.GetLastSeenPeerPosition(2))
 		require.Contains(t, b.getLog(), "gone backwards from sync 50 to 49")
 		_, err := b.OpenBulk(t.Context(), 1)
 		require.ErrorContains(t, err, "unreachable")
 	})
 }
 
-func TestNoFrameFlowsBeforeBothWitnessesAreDurable(t *testing.T) {
+func TestNoFrameFlowsBeforeBothPeerPositionsAreDurable(t *testing.T) {
 	for _, slowIndex := range []int{0, 1} {
 		synctest.Test(t, func(t *testing.T) {
 			network := memnet.New()
@@ -184,14 +184,14 @@ func TestNoFrameFlowsBeforeBothWitnessesAreDurable(t *testing.T) {
 	}
 }
 
-func TestFailedWitnessSyncIsRepeated(t *testing.T) {
+func TestFailedPeerPositionSyncIsRepeated(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := memnet.New()
 		a := startStore(t, network, 1)
 		b := startStore(t, network, 2, func(s *testStore, _ *Config) { s.syncError = errors.New("sync failed") })
 		a.Send(2, []byte("request"))
 		advanceTime(500 * time.Millisecond)
-		require.Empty(t, b.takeFrames(), "the witness is in memory, but not durable")
+		require.Empty(t, b.takeFrames(), "the last seen position is in memory, but not durable")
 
 		b.update(func() { b.syncError = nil })
 		advanceTime(500 * time.Millisecond)
@@ -202,10 +202,10 @@ func TestFailedWitnessSyncIsRepeated(t *testing.T) {
 func TestDelayedFrameOfPreviousBootRestartsTheHandshake(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, a, _ := startPair(t)
-		p, presented := a.getOrCreatePeer(2), a.GetWitness(2)
-		require.NoError(t, p.recordStamp(Stamp{BootID: 102, SyncCount: 60}))
-		require.ErrorContains(t, p.adoptBoot(t.Context(), presented, Stamp{BootID: 500}), "advanced")
-		require.ErrorContains(t, p.recordStamp(Stamp{BootID: 102, SyncCount: 61}), "superseded")
-		require.Equal(t, Stamp{BootID: 102, SyncCount: 60}, a.GetWitness(2))
+		p, presented := a.getOrCreatePeer(2), a.GetLastSeenPeerPosition(2)
+		require.NoError(t, p.recordPeerPosition(SyncPosition{BootID: 102, SyncCount: 60}))
+		require.ErrorContains(t, p.adoptBoot(t.Context(), presented, SyncPosition{BootID: 500}), "advanced")
+		require.ErrorContains(t, p.recordPeerPosition(SyncPosition{BootID: 102, SyncCount: 61}), "superseded")
+		require.Equal(t, SyncPosition{BootID: 102, SyncCount: 60}, a.GetLastSeenPeerPosition(2))
 	})
 }

@@ -28,14 +28,14 @@ type testStore struct {
 
 	mu        sync.Mutex
 	clusterID uint64
-	stamp     Stamp
+	position  SyncPosition
 	// history holds the last sync count of each earlier boot.
-	history   map[uint64]uint64
-	health    Health
-	addresses map[uint64]string
-	witnesses map[uint64]Stamp
-	syncCount int
-	// syncGate and receiveGate, if set, block SyncWitness and ReceiveFrame until they are closed.
+	history       map[uint64]uint64
+	health        Health
+	addresses     map[uint64]string
+	peerPositions map[uint64]SyncPosition
+	syncCount     int
+	// syncGate and receiveGate, if set, block SyncPeerPosition and ReceiveFrame until they are closed.
 	syncGate, receiveGate chan struct{}
 	syncError             error
 	frames                [][]byte
@@ -48,11 +48,11 @@ type testStore struct {
 // startStore starts store storeID at getTestAddress(storeID), after options have adjusted it.
 func startStore(t *testing.T, network *memnet.Network, storeID uint64, options ...func(*testStore, *Config)) *testStore {
 	s := &testStore{
-		clusterID: testClusterID,
-		stamp:     Stamp{BootID: 100 + storeID, SyncCount: 1},
-		addresses: map[uint64]string{},
-		witnesses: map[uint64]Stamp{},
-		events:    map[uint64][]PeerEvent{},
+		clusterID:     testClusterID,
+		position:      SyncPosition{BootID: 100 + storeID, SyncCount: 1},
+		addresses:     map[uint64]string{},
+		peerPositions: map[uint64]SyncPosition{},
+		events:        map[uint64][]PeerEvent{},
 	}
 	config := Config{StoreID: storeID, Address: getTestAddress(storeID), Handler: s, Logger: slog.New(slog.NewTextHandler(s, nil))}
 	for _, option := range options {
@@ -145,9 +145,9 @@ func (s *testStore) PeerChanged(store uint64, event PeerEvent) {
 	s.update(func() { s.events[store] = append(s.events[store], event) })
 }
 
-func (s *testStore) GetStamp() Stamp      { return getLocked(s, &s.stamp) }
-func (s *testStore) GetHealth() Health    { return getLocked(s, &s.health) }
-func (s *testStore) GetClusterID() uint64 { return getLocked(s, &s.clusterID) }
+func (s *testStore) GetSyncPosition() SyncPosition { return getLocked(s, &s.position) }
+func (s *testStore) GetHealth() Health             { return getLocked(s, &s.health) }
+func (s *testStore) GetClusterID() uint64          { return getLocked(s, &s.clusterID) }
 
 func (s *testStore) GetAddress(store uint64) (address string) {
 	if s.update(func() { address = s.addresses[store] }); address != "" {
@@ -160,30 +160,30 @@ func (s *testStore) LearnAddress(store uint64, address string) {
 	s.update(func() { s.addresses[store] = address })
 }
 
-func (s *testStore) GetWitness(store uint64) (stamp Stamp) {
-	s.update(func() { stamp = s.witnesses[store] })
-	return stamp
+func (s *testStore) GetLastSeenPeerPosition(store uint64) (position SyncPosition) {
+	s.update(func() { position = s.peerPositions[store] })
+	return position
 }
 
-func (s *testStore) CheckOwnStamp(_ uint64, witnessed Stamp) error {
-	syncCount := s.history[witnessed.BootID]
-	if stamp := s.GetStamp(); stamp.BootID == witnessed.BootID {
-		syncCount = stamp.SyncCount
+func (s *testStore) CheckOwnPosition(_ uint64, lastSeen SyncPosition) error {
+	syncCount := s.history[lastSeen.BootID]
+	if position := s.GetSyncPosition(); position.BootID == lastSeen.BootID {
+		syncCount = position.SyncCount
 	}
-	if syncCount < witnessed.SyncCount {
-		return fmt.Errorf("store has gone backwards from sync %d to %d", witnessed.SyncCount, syncCount)
+	if syncCount < lastSeen.SyncCount {
+		return fmt.Errorf("store has gone backwards from sync %d to %d", lastSeen.SyncCount, syncCount)
 	}
 	return nil
 }
 
-func (s *testStore) RecordWitness(store uint64, stamp Stamp) {
+func (s *testStore) RecordPeerPosition(store uint64, position SyncPosition) {
 	s.update(func() {
-		s.witnesses[store] = Stamp{BootID: stamp.BootID, SyncCount: max(stamp.SyncCount, s.witnesses[store].SyncCount)}
+		s.peerPositions[store] = SyncPosition{BootID: position.BootID, SyncCount: max(position.SyncCount, s.peerPositions[store].SyncCount)}
 	})
 }
 
-func (s *testStore) SyncWitness(store uint64, stamp Stamp) error {
-	s.update(func() { s.witnesses[store], s.syncCount = stamp, s.syncCount+1 })
+func (s *testStore) SyncPeerPosition(store uint64, position SyncPosition) error {
+	s.update(func() { s.peerPositions[store], s.syncCount = position, s.syncCount+1 })
 	if gate := getLocked(s, &s.syncGate); gate != nil {
 		<-gate
 	}

@@ -16,7 +16,7 @@ func (p *peer) writePingReply(writer io.Writer, request ping, wireVersion uint32
 	encoded := appendPing(make([]byte, 0, 4*pingBytes), t.buildPing(request.timestamp))
 	reply := bytes.NewBuffer(t.appendClock(encoded))
 	if wireVersion >= pb.ClusterVersion3 {
-		if err := WriteMessage(reply, t.config.Degradation.BuildReport(p.storeID, request.stamp.BootID)); err != nil {
+		if err := WriteMessage(reply, t.config.Degradation.BuildReport(p.storeID, request.position.BootID)); err != nil {
 			return err
 		}
 	}

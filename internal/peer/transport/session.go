@@ -114,7 +114,7 @@ func (p *peer) openSession(ctx context.Context, result dialResult) *session {
 	s := &session{
 		peer:        p,
 		id:          result.sessionID,
-		bootID:      result.hello.GetStamp().GetBootId(),
+		bootID:      result.hello.GetSyncPosition().GetBootId(),
 		wireVersion: negotiateWireVersion(result.hello),
 		conn:        result.conn,
 		pingDue:     make(chan struct{}, 1),
@@ -145,7 +145,7 @@ func (s *session) run() {
 }
 
 func (t *Transport) buildPing(timestamp time.Duration) ping {
-	return ping{stamp: t.handler.GetStamp(), timestamp: timestamp, health: encodeHealth(t.handler.GetHealth())}
+	return ping{position: t.handler.GetSyncPosition(), timestamp: timestamp, health: encodeHealth(t.handler.GetHealth())}
 }
 
 func (s *session) writePings() error {
@@ -169,7 +169,7 @@ func (s *session) readPingReplies() error {
 		if err != nil {
 			return fmt.Errorf("read ping reply: %w", err)
 		}
-		if err := cmp.Or(s.checkWireVersion(), p.recordStamp(reply.stamp)); err != nil {
+		if err := cmp.Or(s.checkWireVersion(), p.recordPeerPosition(reply.position)); err != nil {
 			return err
 		}
 		p.recordPingDelay(p.transport.startTime.Add(reply.timestamp))

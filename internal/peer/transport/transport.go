@@ -29,8 +29,8 @@ import (
 	"github.com/milvale/sidelog/internal/scheduler"
 )
 
-// Stamp identifies a point in a store's durable history (I7).
-type Stamp struct {
+// SyncPosition identifies a point in a store's durable history (I7).
+type SyncPosition struct {
 	BootID, SyncCount uint64
 }
 
@@ -86,14 +86,14 @@ func (e PeerEvent) String() string {
 }
 
 // Handler is the store behind a Transport. Its methods are called concurrently.
-// Only ReceiveFrame, LearnAddress, SyncWitness and ServeBulk may block, and they
+// Only ReceiveFrame, LearnAddress, SyncPeerPosition and ServeBulk may block, and they
 // must return once the store is stopping, because Close waits for them.
 type Handler interface {
 	// ReceiveFrame takes ownership of frame. An error closes the connection.
 	ReceiveFrame(from uint64, frame []byte) error
 	// PeerChanged reports an event after GetPeer reflects it.
 	PeerChanged(store uint64, event PeerEvent)
-	GetStamp() Stamp
+	GetSyncPosition() SyncPosition
 	GetHealth() Health
 	// GetClusterID returns 0 to refuse all peers.
 	GetClusterID() uint64
@@ -101,15 +101,15 @@ type Handler interface {
 	GetAddress(store uint64) string
 	// LearnAddress is called when a peer advertises an address other than GetAddress's.
 	LearnAddress(store uint64, address string)
-	// GetWitness returns the last stamp seen from store, or the zero Stamp.
-	GetWitness(store uint64) Stamp
-	// CheckOwnStamp fails the handshake if this store's history lacks the stamp that peer witnessed (I7).
-	CheckOwnStamp(peer uint64, witnessed Stamp) error
-	// RecordWitness is called for every ping and before every frame, with the boot ID
+	// GetLastSeenPeerPosition returns the last position seen from store, or the zero SyncPosition.
+	GetLastSeenPeerPosition(store uint64) SyncPosition
+	// CheckOwnPosition fails the handshake if this store's history lacks the position that peer last saw (I7).
+	CheckOwnPosition(peer uint64, lastSeen SyncPosition) error
+	// RecordPeerPosition is called for every ping and before every frame, with the boot ID
 	// of the last handshake. Sync counts from different connections arrive in any order.
-	RecordWitness(store uint64, stamp Stamp)
-	// SyncWitness makes the first stamp of a new boot of store durable.
-	SyncWitness(store uint64, stamp Stamp) error
+	RecordPeerPosition(store uint64, position SyncPosition)
+	// SyncPeerPosition makes the first position of a new boot of store durable.
+	SyncPeerPosition(store uint64, position SyncPosition) error
 	// ServeBulk serves the streams of one bulk connection, which is closed when it returns.
 	ServeBulk(from uint64, conn net.Conn)
 }

@@ -3,9 +3,9 @@ package transport
 // Wire formats. Integers are little-endian and checksums are CRC-32C.
 //
 //	message: length u32 | body checksum u32 | protobuf body
-//	ping:    stamp 16 B | timestamp u64 | health u32 | checksum u32
+//	ping:    position 16 B | timestamp u64 | health u32 | checksum u32
 //	clock:   Unix microseconds i64 | checksum u32; follows each ping reply
-//	frame:   stamp 16 B | length u32 | body checksum u32 | header checksum u32 | body
+//	frame:   position 16 B | length u32 | body checksum u32 | header checksum u32 | body
 
 import (
 	"encoding/binary"
@@ -100,13 +100,13 @@ func ReadMessage(reader io.Reader, message Message, maxBytes int) error {
 	return nil
 }
 
-func appendStamp(buffer []byte, stamp Stamp) []byte {
-	buffer = binary.LittleEndian.AppendUint64(buffer, stamp.BootID)
-	return binary.LittleEndian.AppendUint64(buffer, stamp.SyncCount)
+func appendSyncPosition(buffer []byte, position SyncPosition) []byte {
+	buffer = binary.LittleEndian.AppendUint64(buffer, position.BootID)
+	return binary.LittleEndian.AppendUint64(buffer, position.SyncCount)
 }
 
-func decodeStamp(data []byte) Stamp {
-	return Stamp{BootID: binary.LittleEndian.Uint64(data), SyncCount: binary.LittleEndian.Uint64(data[8:])}
+func decodeSyncPosition(data []byte) SyncPosition {
+	return SyncPosition{BootID: binary.LittleEndian.Uint64(data), SyncCount: binary.LittleEndian.Uint64(data[8:])}
 }
 
 func encodeHealth(health Health) uint32 {
@@ -136,7 +136,7 @@ func decodeHealth(bits uint32) Health {
 
 // ping is both the request and the reply on a liveness connection.
 type ping struct {
-	stamp Stamp
+	position SyncPosition
 	// timestamp is on the dialer's clock. The reply repeats it.
 	timestamp time.Duration
 	health    uint32
@@ -144,7 +144,7 @@ type ping struct {
 
 func appendPing(buffer []byte, message ping) []byte {
 	start := len(buffer)
-	buffer = appendStamp(buffer, message.stamp)
+	buffer = appendSyncPosition(buffer, message.position)
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(message.timestamp))
 	buffer = binary.LittleEndian.AppendUint32(buffer, message.health)
 	return appendTrailer(buffer, start)
@@ -161,7 +161,7 @@ func readPing(reader io.Reader) (ping, error) {
 		return ping{}, err
 	}
 	return ping{
-		stamp:     decodeStamp(data[:]),
+		position:  decodeSyncPosition(data[:]),
 		timestamp: time.Duration(binary.LittleEndian.Uint64(data[16:])),
 		health:    binary.LittleEndian.Uint32(data[24:]),
 	}, verifyTrailer("ping", data[:])
@@ -169,14 +169,14 @@ func readPing(reader io.Reader) (ping, error) {
 
 // frameHeader has its own checksum, so a damaged length allocates nothing.
 type frameHeader struct {
-	stamp     Stamp
+	position  SyncPosition
 	sizeBytes int
 	checksum  uint32
 }
 
-func appendFrameHeader(buffer []byte, stamp Stamp, frame []byte) []byte {
+func appendFrameHeader(buffer []byte, position SyncPosition, frame []byte) []byte {
 	start := len(buffer)
-	buffer = appendStamp(buffer, stamp)
+	buffer = appendSyncPosition(buffer, position)
 	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(frame)))
 	buffer = binary.LittleEndian.AppendUint32(buffer, computeChecksum(frame))
 	return appendTrailer(buffer, start)
@@ -191,7 +191,7 @@ func decodeFrameHeader(data *[frameHeaderBytes]byte) (frameHeader, error) {
 		return frameHeader{}, fmt.Errorf("%w: frame of %d bytes exceeds the limit of %d", ErrMalformed, sizeBytes, MaxFrameBytes)
 	}
 	return frameHeader{
-		stamp:     decodeStamp(data[:]),
+		position:  decodeSyncPosition(data[:]),
 		sizeBytes: int(sizeBytes),
 		checksum:  binary.LittleEndian.Uint32(data[20:]),
 	}, nil

@@ -45,7 +45,7 @@ type Directory struct {
 	lock   io.Closer
 	marker marker
 	// external is used by one goroutine at a time, and never by a commit.
-	external externalStamp
+	external externalMarker
 
 	// updateMutex orders the updates of record. Readers do not wait for it.
 	updateMutex sync.Mutex

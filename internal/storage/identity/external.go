@@ -15,21 +15,21 @@ import (
 	"github.com/milvale/sidelog/internal/storage/sidestore"
 )
 
-// externalStamp repeats the marker's name in a directory on another volume. It is the only
+// externalMarker repeats the marker's name in a directory on another volume. It is the only
 // local evidence that the data volume was rolled back to an image, which restores inodes too.
 // It may be behind or missing, so several stores can share the directory and a cleanup is harmless.
-type externalStamp struct {
+type externalMarker struct {
 	// directory is "" if there is none.
 	directory string
 	name      markerName
 }
 
-// isAheadOf reports whether the store once reached a stamp that it now lacks. That makes it a
+// isAheadOf reports whether the store once reached a position that it now lacks. That makes it a
 // copy and not a lost store, so that a cluster can still go back to images of all its nodes.
-func (e *externalStamp) isAheadOf(store *logstore.Store, storeID uint64) (bool, error) {
+func (e *externalMarker) isAheadOf(store *logstore.Store, storeID uint64) (bool, error) {
 	names, err := e.listNames(storeID)
 	for _, name := range names {
-		if !store.HasReached(parseMarkerName(name).stamp) {
+		if !store.HasReached(parseMarkerName(name).position) {
 			return true, nil
 		}
 	}
@@ -37,7 +37,7 @@ func (e *externalStamp) isAheadOf(store *logstore.Store, storeID uint64) (bool, 
 }
 
 // isWithin compares inodes, so that links and relative paths make no difference.
-func (e *externalStamp) isWithin(dataDirectory string) bool {
+func (e *externalMarker) isWithin(dataDirectory string) bool {
 	dataID, err := readFileID(dataDirectory)
 	for path := e.directory; err == nil && e.directory != ""; path = filepath.Dir(path) {
 		if id, _ := readFileID(path); id == dataID {
@@ -49,7 +49,7 @@ func (e *externalStamp) isWithin(dataDirectory string) bool {
 	return false
 }
 
-func (e *externalStamp) listNames(storeID uint64) (names []string, err error) {
+func (e *externalMarker) listNames(storeID uint64) (names []string, err error) {
 	if e.directory == "" {
 		return nil, nil
 	}
@@ -66,7 +66,7 @@ func (e *externalStamp) listNames(storeID uint64) (names []string, err error) {
 }
 
 // saveName renames the store's file without a sync, or durably replaces it if it is not the expected one.
-func (e *externalStamp) saveName(name markerName) error {
+func (e *externalMarker) saveName(name markerName) error {
 	if e.directory == "" || name == e.name {
 		return nil
 	}

@@ -1,12 +1,12 @@
 package identity
 
 // The marker is an empty file whose name holds its own inode and birth time and a
-// recent stamp of the main store. It is renamed as the store advances, so an
+// recent position of the main store. It is renamed as the store advances, so an
 // older copy of the directory has it under a name that no longer exists.
 //
 //   - A restore that includes the marker must create that name, even if it writes
 //     other files in place. The new file has another birth time, which no tool can set.
-//   - A restore that leaves the current marker puts the main store behind its stamp.
+//   - A restore that leaves the current marker puts the main store behind its position.
 //     That also exposes a WAL that lost synced writes, which Pebble takes for a torn tail.
 //
 // The periodic renames are not synced. They are atomic and keep the inode, so after a power
@@ -44,18 +44,18 @@ const (
 // markerName is the content of a marker's name.
 type markerName struct {
 	storeID, originHash, revision uint64
-	stamp                         logstore.Stamp
-	// renameCount tells apart the names of one stamp.
+	position                      logstore.SyncPosition
+	// renameCount tells apart the names of one position.
 	renameCount uint64
 }
 
 func (m markerName) String() string {
-	return fmt.Sprintf(markerFormat, m.storeID, m.originHash, m.revision, m.stamp.BootID, m.stamp.SyncCount, m.renameCount)
+	return fmt.Sprintf(markerFormat, m.storeID, m.originHash, m.revision, m.position.BootID, m.position.SyncCount, m.renameCount)
 }
 
 // parseMarkerName returns the zero value, which is never authentic, for a malformed name.
 func parseMarkerName(name string) (m markerName) {
-	_, err := fmt.Sscanf(name, markerFormat, &m.storeID, &m.originHash, &m.revision, &m.stamp.BootID, &m.stamp.SyncCount, &m.renameCount)
+	_, err := fmt.Sscanf(name, markerFormat, &m.storeID, &m.originHash, &m.revision, &m.position.BootID, &m.position.SyncCount, &m.renameCount)
 	if err != nil {
 		return markerName{}
 	}
@@ -67,7 +67,7 @@ type marker struct {
 	token chan struct{}
 	// name is zero until createMarker has finished.
 	name markerName
-	// isIdle means that the last SaveStamp found no change. The next commit then renames the
+	// isIdle means that the last SaveSyncPosition found no change. The next commit then renames the
 	// marker itself, or a crash right after it would leave the name that an idle copy has.
 	isIdle atomic.Bool
 }
@@ -121,35 +121,35 @@ func (d *Directory) CheckMarkers(store *logstore.Store) (isCopy bool, err error)
 	if err != nil {
 		return false, err
 	}
-	stamp, isStampFileRestored := d.readStampFile()
+	position, isStampFileRestored := d.readStampFile()
 	isCopy = isStampFileRestored || (hadMarker != nil && len(names) == 0)
-	record, stamps := d.GetRecord(), []logstore.Stamp{stamp}
+	record, positions := d.GetRecord(), []logstore.SyncPosition{position}
 	for _, name := range names {
 		m := parseMarkerName(name)
 		isCopy = isCopy || m.storeID != record.StoreID || m.originHash != d.hashOrigin(name) || m.revision > record.Revision ||
 			d.countLinks(name) > len(names)
 		if m.storeID == record.StoreID {
-			stamps = append(stamps, m.stamp)
+			positions = append(positions, m.position)
 		}
 	}
-	for _, stamp := range stamps {
-		if !store.HasReached(stamp) {
-			return false, fmt.Errorf("%w: it lacks sync %d of boot %x", logstore.ErrDamaged, stamp.SyncCount, stamp.BootID)
+	for _, position := range positions {
+		if !store.HasReached(position) {
+			return false, fmt.Errorf("%w: it lacks sync %d of boot %x", logstore.ErrDamaged, position.SyncCount, position.BootID)
 		}
 	}
 	return isCopy, nil
 }
 
-// readStampFile returns the zero stamp if the file is missing or torn. A node only ever
+// readStampFile returns the zero position if the file is missing or torn. A node only ever
 // wrote to the file, so a change time that is not its modification time is that of a restore.
-func (d *Directory) readStampFile() (stamp logstore.Stamp, isRestored bool) {
+func (d *Directory) readStampFile() (position logstore.SyncPosition, isRestored bool) {
 	data, err := d.ReadFile(stampFileName)
 	isRestored = err == nil && !isInMemory(d.fs) && hasChangedSinceWrite(d.Join(stampFileName))
-	if count, err := binary.Decode(data, binary.BigEndian, &stamp); err != nil ||
+	if count, err := binary.Decode(data, binary.BigEndian, &position); err != nil ||
 		!slices.Equal(data[count:], binary.BigEndian.AppendUint64(nil, xxh3.Hash(data[:count]))) {
-		stamp = logstore.Stamp{}
+		position = logstore.SyncPosition{}
 	}
-	return stamp, isRestored
+	return position, isRestored
 }
 
 // createMarker replaces all markers with a new one. The directory has one at every moment.
@@ -165,7 +165,7 @@ func (d *Directory) createMarker(store *logstore.Store) error {
 		if err := errors.Join(file.Sync(), file.Close()); err != nil {
 			return err
 		}
-		name = markerName{storeID: record.StoreID, originHash: d.hashOrigin(temporaryName), revision: record.Revision, stamp: store.GetStamp()}
+		name = markerName{storeID: record.StoreID, originHash: d.hashOrigin(temporaryName), revision: record.Revision, position: store.GetSyncPosition()}
 		return d.fs.Rename(d.Join(temporaryName), d.Join(name.String()))
 	})
 	if err == nil {
@@ -192,12 +192,12 @@ func (d *Directory) createMarker(store *logstore.Store) error {
 	return d.external.saveName(name)
 }
 
-// SaveStamp renames the marker if stamp, which must be durable, or the record has changed.
+// SaveSyncPosition renames the marker if position, which must be durable, or the record has changed.
 // Calls must not overlap.
-func (d *Directory) SaveStamp(stamp logstore.Stamp) (err error) {
+func (d *Directory) SaveSyncPosition(position logstore.SyncPosition) (err error) {
 	unlock := d.marker.lock()
 	name := d.marker.name
-	name.stamp, name.revision = stamp, d.GetRecord().Revision
+	name.position, name.revision = position, d.GetRecord().Revision
 	isIdle := name == d.marker.name
 	if d.marker.isIdle.Store(isIdle); !isIdle {
 		err = d.renameMarkerLocked(name)
@@ -212,7 +212,7 @@ func (d *Directory) SaveStamp(stamp logstore.Stamp) (err error) {
 func (d *Directory) renameIdleMarker() {
 	if d.marker.isIdle.Load() && d.marker.isIdle.Swap(false) {
 		defer d.marker.lock()()
-		_ = d.renameMarkerLocked(d.marker.name)     // SaveStamp reports a lasting failure, and Check a missing marker.
+		_ = d.renameMarkerLocked(d.marker.name)     // SaveSyncPosition reports a lasting failure, and Check a missing marker.
 		_ = localfile.SyncDirectoryFS(d.fs, d.path) // After a failure the marker is still authentic.
 	}
 }

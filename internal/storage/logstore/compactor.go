@@ -24,8 +24,8 @@ const (
 // sizes of its levels, which a deletion hardly changes, so the Compactor goes by
 // the dropped bytes instead.
 type Compactor struct {
-	store         *Store
-	previousStamp Stamp
+	store            *Store
+	previousPosition SyncPosition
 	// lastCommitTime is when a commit was last seen, and lastToleratedTime when the garbage was last tolerable.
 	lastCommitTime, lastToleratedTime time.Time
 }
@@ -51,8 +51,8 @@ func (s *Store) getGarbageBytes() int64 {
 // beside the free space. One goroutine calls it.
 func (c *Compactor) CompactIfDue(ctx context.Context, liveBytes int64) error {
 	now, garbageBytes, space := time.Now(), c.store.getGarbageBytes(), c.store.config.Files.GetSpace()
-	if stamp := c.store.GetStamp(); stamp != c.previousStamp {
-		c.previousStamp, c.lastCommitTime = stamp, now
+	if position := c.store.GetSyncPosition(); position != c.previousPosition {
+		c.previousPosition, c.lastCommitTime = position, now
 	}
 	if garbageBytes >= minGarbageBytes {
 		// A compaction costs no more than the tables, however much the logs hold.

@@ -223,13 +223,13 @@ func TestMissingMainStoreIsDamage(t *testing.T) {
 	require.ErrorIs(t, err, ErrDamaged)
 }
 
-func TestOldDiskHasNotReachedLaterStamps(t *testing.T) {
+func TestOldDiskHasNotReachedLaterSyncPositions(t *testing.T) {
 	n := startNodeWithImports(t)
-	earlier := n.store.GetStamp()
+	earlier := n.store.GetSyncPosition()
 	image, err := n.fs.CrashImage(1)
 	require.NoError(t, err)
 	n.runScript("vote g2 term=3\ncommit")
-	later := n.store.GetStamp()
+	later := n.store.GetSyncPosition()
 	n.runScript("close\nopen")
 	require.True(t, n.store.HasReached(later))
 
@@ -238,5 +238,5 @@ func TestOldDiskHasNotReachedLaterStamps(t *testing.T) {
 	defer restored.close()
 	require.True(t, restored.store.HasReached(earlier))
 	require.False(t, restored.store.HasReached(later))
-	require.False(t, restored.store.HasReached(n.store.GetStamp()))
+	require.False(t, restored.store.HasReached(n.store.GetSyncPosition()))
 }

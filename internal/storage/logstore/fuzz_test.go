@@ -45,7 +45,7 @@ func FuzzStoredRecord(f *testing.F) {
 	require.NoError(f, err)
 	for _, key := range [][]byte{
 		makeKey(prefixBoot, 1), makeKey(prefixCheckpoint, 2), makeKey(prefixEntry, 2, 6), makeKeyRecordKey(2, make([]byte, 16)),
-		makeKey(prefixReference, 2, 3), makeKey(prefixState, 2), makeKey(prefixTombstone, 2), makeKey(prefixWitness, 1),
+		makeKey(prefixReference, 2, 3), makeKey(prefixState, 2), makeKey(prefixTombstone, 2), makeKey(prefixPeerPosition, 1),
 	} {
 		f.Add(key, []byte{})
 		f.Add(key, state)

@@ -10,32 +10,32 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// Stamp names a durable state of a store. SyncCount increases across boots.
-type Stamp struct {
+// SyncPosition names a durable state of a store. SyncCount increases across boots.
+type SyncPosition struct {
 	BootID, SyncCount uint64
 }
 
 // history holds what detects a store that has gone backwards (I7): the last
-// sync count of each of this store's boots, and the last stamp seen from each peer.
+// sync count of each of this store's boots, and the last position seen from each peer.
 type history struct {
 	// earlierBoots is immutable after Open.
 	earlierBoots map[uint64]uint64
 	syncCount    atomic.Uint64
 
-	mutex          sync.Mutex
-	witnesses      map[uint64]Stamp
-	dirtyWitnesses map[uint64]struct{}
+	mutex                 sync.Mutex
+	lastSeenPeerPositions map[uint64]SyncPosition
+	dirtyPeerIDs          map[uint64]struct{}
 }
 
 func (s *Store) loadHistory() error {
 	h := &s.history
-	h.earlierBoots, h.witnesses, h.dirtyWitnesses = map[uint64]uint64{}, map[uint64]Stamp{}, map[uint64]struct{}{}
+	h.earlierBoots, h.lastSeenPeerPositions, h.dirtyPeerIDs = map[uint64]uint64{}, map[uint64]SyncPosition{}, map[uint64]struct{}{}
 	err := scanUint64s(s.reader, prefixBoot, 1, func(bootID uint64, values []uint64) {
 		h.earlierBoots[bootID] = values[0]
 		h.syncCount.Store(max(h.syncCount.Load(), values[0]))
 	})
-	return errors.Join(err, scanUint64s(s.reader, prefixWitness, 2, func(storeID uint64, values []uint64) {
-		h.witnesses[storeID] = Stamp{BootID: values[0], SyncCount: values[1]}
+	return errors.Join(err, scanUint64s(s.reader, prefixPeerPosition, 2, func(storeID uint64, values []uint64) {
+		h.lastSeenPeerPositions[storeID] = SyncPosition{BootID: values[0], SyncCount: values[1]}
 	}))
 }
 
@@ -63,51 +63,51 @@ func (s *Store) recordBoot() error {
 	return s.commitBatch([]*Write{write}, true)
 }
 
-// GetStamp returns a stamp that covers every completed commit.
-func (s *Store) GetStamp() Stamp {
-	return Stamp{BootID: s.config.BootID, SyncCount: s.history.syncCount.Load()}
+// GetSyncPosition returns a position that covers every completed commit.
+func (s *Store) GetSyncPosition() SyncPosition {
+	return SyncPosition{BootID: s.config.BootID, SyncCount: s.history.syncCount.Load()}
 }
 
-// HasReached reports whether the state named by stamp is in this store's past.
-// If a peer has witnessed a stamp that is not, the store has lost writes.
-func (s *Store) HasReached(stamp Stamp) bool {
-	if stamp.BootID == s.config.BootID {
-		return stamp.SyncCount <= s.history.syncCount.Load()
+// HasReached reports whether the state named by position is in this store's past.
+// If a peer has seen a position that is not, the store has lost writes.
+func (s *Store) HasReached(position SyncPosition) bool {
+	if position.BootID == s.config.BootID {
+		return position.SyncCount <= s.history.syncCount.Load()
 	}
-	return stamp.SyncCount <= s.history.earlierBoots[stamp.BootID]
+	return position.SyncCount <= s.history.earlierBoots[position.BootID]
 }
 
-// GetWitness returns the latest stamp seen from a peer, or the zero Stamp.
-func (s *Store) GetWitness(storeID uint64) Stamp {
+// GetLastSeenPeerPosition returns the latest position seen from a peer, or the zero SyncPosition.
+func (s *Store) GetLastSeenPeerPosition(storeID uint64) SyncPosition {
 	s.history.mutex.Lock()
 	defer s.history.mutex.Unlock()
-	return s.history.witnesses[storeID]
+	return s.history.lastSeenPeerPositions[storeID]
 }
 
-// RecordWitness notes a peer's stamp. The next commit makes it durable.
-func (s *Store) RecordWitness(storeID uint64, stamp Stamp) {
+// RecordPeerPosition notes a peer's position. The next commit makes it durable.
+func (s *Store) RecordPeerPosition(storeID uint64, position SyncPosition) {
 	h := &s.history
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if stamp.SyncCount > h.witnesses[storeID].SyncCount {
-		h.witnesses[storeID] = stamp
-		h.dirtyWitnesses[storeID] = struct{}{}
+	if position.SyncCount > h.lastSeenPeerPositions[storeID].SyncCount {
+		h.lastSeenPeerPositions[storeID] = position
+		h.dirtyPeerIDs[storeID] = struct{}{}
 	}
 }
 
-// HasUnsavedWitnesses reports whether an empty commit would save anything.
-func (s *Store) HasUnsavedWitnesses() bool {
+// HasUnsavedPeerPositions reports whether an empty commit would save anything.
+func (s *Store) HasUnsavedPeerPositions() bool {
 	s.history.mutex.Lock()
 	defer s.history.mutex.Unlock()
-	return len(s.history.dirtyWitnesses) > 0
+	return len(s.history.dirtyPeerIDs) > 0
 }
 
-func (h *history) saveWitnesses(batch *pebble.Batch) {
+func (h *history) savePeerPositions(batch *pebble.Batch) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	for storeID := range h.dirtyWitnesses {
-		stamp := h.witnesses[storeID]
-		_ = batch.Set(makeKey(prefixWitness, storeID), appendUint64s(nil, stamp.BootID, stamp.SyncCount), nil)
+	for storeID := range h.dirtyPeerIDs {
+		position := h.lastSeenPeerPositions[storeID]
+		_ = batch.Set(makeKey(prefixPeerPosition, storeID), appendUint64s(nil, position.BootID, position.SyncCount), nil)
 	}
-	clear(h.dirtyWitnesses)
+	clear(h.dirtyPeerIDs)
 }

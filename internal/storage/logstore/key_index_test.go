@@ -80,7 +80,7 @@ func TestKeyIndexIsRebuiltAfterABootOfAnOlderBinary(t *testing.T) {
 	const olderBootID = 7
 	value, err := makeKeyRecord(4, 4).MarshalVT()
 	require.NoError(t, err)
-	require.NoError(t, n.store.db.Set(makeKey(prefixBoot, olderBootID), appendUint64s(nil, n.store.GetStamp().SyncCount+1), pebble.Sync))
+	require.NoError(t, n.store.db.Set(makeKey(prefixBoot, olderBootID), appendUint64s(nil, n.store.GetSyncPosition().SyncCount+1), pebble.Sync))
 	require.NoError(t, n.store.db.Delete(makeKeyRecordKey(2, makeKeyRecord(1, 1).KeyHash), pebble.Sync))
 	require.NoError(t, n.store.db.Set(makeKeyRecordKey(2, makeKeyRecord(4, 4).KeyHash), value, pebble.Sync))
 	for range 2 {

@@ -9,17 +9,17 @@ import (
 
 // Every Pebble key is one of these prefixes followed by big-endian integers. The segment log owns 'g', 'h' and 'i'.
 const (
-	prefixBoot       = 'b' // boot ID -> the boot's last sync count
-	prefixCheckpoint = 'c' // group ID -> pb.Checkpoint
-	prefixEntry      = 'e' // group ID, index -> an entry from before the segment log; see appendEntryHeader
-	prefixKey        = 'k' // group ID, 16-byte key hash -> pb.KeyRecord
-	prefixStagedKeys = 'p' // group ID -> the sequence through which a snapshot's keys are stored
-	prefixKeyIndex   = 'q' // group ID, sequence -> pb.KeyRecord
-	prefixReference  = 'r' // group ID, index -> term, pb.Manifest
-	prefixState      = 's' // group ID -> pb.LogState
-	prefixTombstone  = 't' // group ID -> the highest removed replica ID
-	prefixValue      = 'v' // name -> a value of the node
-	prefixWitness    = 'w' // store ID -> boot ID, sync count
+	prefixBoot         = 'b' // boot ID -> the boot's last sync count
+	prefixCheckpoint   = 'c' // group ID -> pb.Checkpoint
+	prefixEntry        = 'e' // group ID, index -> an entry from before the segment log; see appendEntryHeader
+	prefixKey          = 'k' // group ID, 16-byte key hash -> pb.KeyRecord
+	prefixStagedKeys   = 'p' // group ID -> the sequence through which a snapshot's keys are stored
+	prefixKeyIndex     = 'q' // group ID, sequence -> pb.KeyRecord
+	prefixReference    = 'r' // group ID, index -> term, pb.Manifest
+	prefixState        = 's' // group ID -> pb.LogState
+	prefixTombstone    = 't' // group ID -> the highest removed replica ID
+	prefixValue        = 'v' // name -> a value of the node
+	prefixPeerPosition = 'w' // store ID -> boot ID, sync count
 )
 
 // KeyHash identifies an idempotency key.

@@ -16,7 +16,7 @@ func TestDamagedOptionsFileHasNoEffect(t *testing.T) {
 	config := Config{FS: fileSystem, Directory: dataDirectory, BootID: 1, Logger: slog.New(slog.DiscardHandler)}
 	store, err := Open(config)
 	require.NoError(t, err)
-	stamp := store.GetStamp()
+	stamp := store.GetSyncPosition()
 	require.NoError(t, store.Close())
 
 	for _, damagedText := range []string{"=", "leveldb.BytewiseComparator", "pebble.concatenate", "[Options]"} {

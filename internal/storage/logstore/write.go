@@ -181,9 +181,9 @@ func (s *Store) commitLinked(writes []*Write) error {
 	return nil
 }
 
-// commitBatch commits one synced batch. A batch that only saves witnesses does
-// not advance the stamp, or idle peers would witness each other forever.
-func (s *Store) commitBatch(writes []*Write, advanceStamp bool) error {
+// commitBatch commits one synced batch. A batch that only saves peer positions does
+// not advance the position, or idle peers would save each other's positions forever.
+func (s *Store) commitBatch(writes []*Write, advancePosition bool) error {
 	if err := s.getFailure(); err != nil {
 		return err
 	}
@@ -202,9 +202,9 @@ func (s *Store) commitBatch(writes []*Write, advanceStamp bool) error {
 			return s.fail(err)
 		}
 	}
-	s.history.saveWitnesses(batch)
+	s.history.savePeerPositions(batch)
 	syncCount := s.history.syncCount.Load()
-	if advanceStamp {
+	if advancePosition {
 		syncCount++
 		_ = batch.Set(makeKey(prefixBoot, s.config.BootID), appendUint64s(nil, syncCount), nil)
 	}

@@ -130,12 +130,12 @@ func (c *cluster) advanceClock(target time.Duration) {
 	c.now = target
 }
 
-// runUntil fails the test unless findObstacle returns "" within timeout.
-func (c *cluster) runUntil(timeout time.Duration, findObstacle func() string) {
+// runUntil fails the test unless findUnmetCondition returns "" within timeout.
+func (c *cluster) runUntil(timeout time.Duration, findUnmetCondition func() string) {
 	c.t.Helper()
 	deadline := c.now + timeout
-	for obstacle := findObstacle(); obstacle != ""; obstacle = findObstacle() {
-		c.check(c.now < deadline, "liveness", "after %v: %s", timeout, obstacle)
+	for unmetCondition := findUnmetCondition(); unmetCondition != ""; unmetCondition = findUnmetCondition() {
+		c.check(c.now < deadline, "liveness", "after %v: %s", timeout, unmetCondition)
 		c.runFor(replica.TickInterval / 2)
 	}
 }

@@ -166,7 +166,7 @@ func (g *group) planMembershipChange() (kind pb.MembershipChange_Kind, storeID u
 	}
 	switch {
 	case len(voters) < g.voterCount:
-		return pb.MembershipChange_KIND_ADD_LEARNER, g.chooseSpareStore()
+		return pb.MembershipChange_KIND_ADD_LEARNER, g.chooseNonMemberStore()
 	case len(lost) > 0:
 		return pb.MembershipChange_KIND_REMOVE, lost[0]
 	case len(voters) > g.voterCount:
@@ -176,13 +176,13 @@ func (g *group) planMembershipChange() (kind pb.MembershipChange_Kind, storeID u
 	}
 }
 
-// chooseSpareStore returns a store that is not a member, or 0.
-func (g *group) chooseSpareStore() uint64 {
-	spares := slices.DeleteFunc(slices.Clone(g.c.nodes), func(n *node) bool { return n.isLost || g.descriptor.FindStore(n.id) != nil })
-	if len(spares) == 0 {
+// chooseNonMemberStore returns a store that is not a member, or 0.
+func (g *group) chooseNonMemberStore() uint64 {
+	nonMembers := slices.DeleteFunc(slices.Clone(g.c.nodes), func(n *node) bool { return n.isLost || g.descriptor.FindStore(n.id) != nil })
+	if len(nonMembers) == 0 {
 		return 0
 	}
-	return drawElement(g.c, spares...).id
+	return drawElement(g.c, nonMembers...).id
 }
 
 // runController stands in for placement: it advances membership changes,

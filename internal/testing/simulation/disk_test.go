@@ -89,7 +89,7 @@ func (n *node) commitWrites() {
 // A checkpoint precedes a crash point, because it syncs Pebble's WAL, which is otherwise written at varying times.
 func (n *node) maintainSegments() {
 	maintain := n.store.WriteCheckpoint
-	switch syncCount := n.store.GetStamp().SyncCount; {
+	switch syncCount := n.store.GetSyncPosition().SyncCount; {
 	case len(n.diskFaults.Rules) > 0 || n.hasFailed.Load():
 		return
 	case syncCount%61 == 0:

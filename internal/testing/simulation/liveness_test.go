@@ -79,8 +79,8 @@ func (c *cluster) checkRecovery() {
 // findDivergence describes why the cluster has not converged, or returns "".
 func (c *cluster) findDivergence() string {
 	for _, g := range c.groups {
-		if obstacle := g.findDivergence(); obstacle != "" {
-			return fmt.Sprintf("group %d: %s", g.id, obstacle)
+		if unmetCondition := g.findDivergence(); unmetCondition != "" {
+			return fmt.Sprintf("group %d: %s", g.id, unmetCondition)
 		}
 	}
 	for _, n := range c.nodes {

@@ -96,7 +96,7 @@ func (c *cluster) addNode() *node {
 		damagedUploads: map[string]bool{}, votes: map[replicaKey][]vote{},
 	}
 	c.nodes = append(c.nodes, n)
-	// An existing ballast file spares every start and crash image a large one.
+	// An existing ballast file keeps every start and crash image from creating a large one.
 	c.checkNoError(n.disk.MkdirAll(dataDirectory, 0o755), "create data directory")
 	ballast, err := n.disk.Create(dataDirectory+"/ballast", vfs.WriteCategoryUnspecified)
 	c.checkNoError(err, "create ballast")

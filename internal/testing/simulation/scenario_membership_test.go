@@ -127,7 +127,7 @@ func TestOldCopyDoesNotVoteBeforeEveryQuorumConfirmsIt(t *testing.T) {
 		require.Empty(t, s.g.listLeaders())
 		require.Equal(t, api.Code_CODE_UNAVAILABLE, s.readFollower(s.node3).GetCode())
 		require.False(t, s.node3.set.IsConfirmed())
-		s.node3.loseStore() // The node does this when the former leader presents its witness.
+		s.node3.loseStore() // The node does this when the former leader presents its last seen position.
 	})
 }
 

@@ -260,7 +260,7 @@ func (c *cluster) drawReplicaFault() func(*group) {
 		}
 	}
 	moveReplica := func(g *group) {
-		if storeID := g.chooseSpareStore(); storeID != 0 {
+		if storeID := g.chooseNonMemberStore(); storeID != 0 {
 			g.changeMembership(g.chooseNode(), pb.MembershipChange_KIND_ADD_LEARNER, storeID, ignoreAnswer)
 		}
 	}
