@@ -108,3 +108,24 @@ One run on six nodes with 1,000 Mbit/s, at a load average above 100:
 | 753 MiB that 5 peers held | 93 MiB/s | 91 MiB/s | 35, 39 MiB/s | 30, 33 ms |
 
 Nothing held that rebuild back, so the product was not changed. The run shows neither 3 GiB nor the latency bound.
+
+## The resulting limits
+
+When a node returns, each worker wakes 128 of its idle leaders per tick, and a write wakes its group at once. If many
+followers are late although their node answers, they get one heartbeat a second.
+
+A Raft snapshot brings a replica to the truncation point, and retained entries follow as ordinary appends, so a slow
+follower never blocks truncation. The snapshot carries the configuration as of its own index, and the sender's current
+idempotency and cursor state. Keys are numbered, so the receiver fetches only those after its own last one: in 128 KiB
+pieces on a bulk connection, for 4 groups at a time, beside the workers. It stores them as they come, and keeps them if
+a newer snapshot replaces this one. They take effect with the one write that installs the snapshot.
+
+A fetch of a snapshot or a payload leaves a source that is silent for 2 s for another replica, and later fetches avoid it for 30 s.
+
+A worker does not wait for the disk. A leader keeps an entry in memory until it has applied it. A follower that needs
+earlier ones gets them in pieces of 256 KiB, which other goroutines read under the disk scheduler and pace like bulk traffic.
+A node sends each peer at most 4 MiB that it has not acknowledged, less with a small `--memory` or many peers. Groups take
+turns, up to 64 small pieces share one read, and a piece that a quorum waits for has a budget of its own.
+
+Idempotency keys are looked up beside the workers too, and a truncation's entry carries the totals that replicas would
+otherwise read. A client's read of entries older than 5 s shares the scheduler after its first 64 KiB, and so does `verify`.

@@ -78,3 +78,17 @@ the 10 s timeout, so a slow sole source still serves. In virtual time:
 
 By reading, and not measured: a fetch supersedes an upload that completes no whole chunk in 2 s. Among 200 uploads on a link below 0.8 Gbit/s that is a healthy one, whose
 bytes are then sent again. A fetch's own 2 s cover only its setup and each chunk's header. The two changed tests are stricter than before: 4 s instead of 10 s, and no pause while a failed table holds its blocks.
+
+## The resulting limits
+
+Freeing a shared segment starts with a copy of its live entries (I15). That copy may exceed `--max-disk`. At zero free bytes it
+takes its room from `ballast.rewrite`, 1.25 segments, which then grows back. Pebble's compactions have no ballast: at zero free bytes,
+the keys of a deleted group and entries of format 1 may stay until a segment or a side file has been freed.
+
+| Free space | Dropped bytes that may stay, as a share of the live ones |
+|---|---|
+| `imports-refused` | 1/16. While truncations continue, the part below 1/5 is freed slowly if it is spread thin. |
+| From halfway to `writes-refused` | 1/64, and up to 1/32 of each segment |
+
+A start must flush Pebble's WALs. If the disk may lack room for that, the node keeps new tables in memory, and the WALs and former
+tables on disk, until truncation has made room. That takes at most 128 MiB of memory more than the WALs' size.

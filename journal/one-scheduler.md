@@ -162,3 +162,41 @@ The bound now doubles until it reaches half of the value at which the decreases 
 | 0.7 of the higher of the bound and the last such value | 794 to 798 | 25 to 26; 29 to 37 |
 | 0.5 of that | 796 to 802 | 23 to 24; 25 to 28 |
 | 0.5 of the bound: chosen | 791 to 801 | 22 to 24; 22 to 24 |
+
+## The resulting rules
+
+| Part | Rule |
+|---|---|
+| Order | Classes share bytes by weight: what a quorum waits for 1,024; maintenance, appends of up to 1 MiB and clients' reads 64 each; catch-up 16; imports 8; verification 1. The groups of a class share equally. |
+| Target | 80% of `--latency-target` between a small write's arrival and its result, or 1.25 times the latency without bulk traffic if that is higher. To measure that, nodes at their bound pause bulk traffic in the first 60 ms of every 2 s. |
+| Bound | It falls when the p99 exceeds the target, unless bulk traffic adds under an eighth of the target to this resource's mean delay, or a quarter on a disk that does not stall. Otherwise it grows, and returns quickly to half of its value before a series of decreases. On a disk with more delay than that, it settles between 340 KiB and 1 MiB. Below one request it is a duty cycle, which also keeps a volume below its throughput quota. |
+| Floor | Pauses never hold bulk traffic below 8 MiB/s, and there are none without small writes, in `appends`, or for what a quorum waits for. |
+
+A link's delay is the lowest of the last four pings, so one congested peer lowers no bound. Nor does a delay below the target while the link carries under half of its peak rate. Connections within one host are not paced.
+
+| Resource | Covers | Mechanism |
+|---|---|---|
+| `link_in` | Uploads of any client, and payloads and snapshots from peers | On Linux, the bound is divided by class into TCP receive windows, on top of each path's round trip and jitter. An idle link starts at its peak rate. One connection queues for at most a fifth of `--latency-target` or half a round trip, which also protects its sender's link. The Go client limits downloads alike. |
+| `link_out` | Payloads, snapshots and catch-up to peers, and downloads of single records | Bytes per 2 ms. The bound falls only if the receivers' windows leave a longer queue. |
+
+### Uploads and fetches
+
+| Party | Rule |
+|---|---|
+| Uploads | A leader runs five large ones at a time, oldest first. Those under 6 MiB have their own queue. |
+| Slow client | It continues outside the queue. Space is reserved for at most 64 times what it has sent, and a pause of 2 s returns the unwritten part. |
+| Busy follower | The upload waits for it, so that no later quorum has to. It also waits for a voter that has returned since the upload began, and sends it the synced payload. |
+| Slow follower | While the other voters are a majority, uploads leave out a degraded node, and for 5 to 20 s one that delays them while it writes under 10 MiB/s or an eighth of the leader's recent rate. |
+| Fetch | Catch-up uses the replica that serves the fewest of the node's fetches. A fetch becomes urgent when another voter fails or its entry does not commit. It then has its own queue and buffers, on both ends. |
+
+### A large inline append
+
+An append of 32 KiB or more is **bulk**, unless it is at most 160 KiB of records that average under 2 KiB. Small writes pass it in every queue:
+
+| Queue | Rule |
+|---|---|
+| Client | Bulk appends have their own connection and half of the budget. |
+| Leader's workers, Raft connections | The scheduler's resource `appends` bounds the uncommitted bulk bytes. The rest waits at the leader's entrance and in the client. |
+| Log writer, on every replica | A batch takes all small writes, and as many bulk writes as it has a permit for, from the groups in turn. A bulk write goes first if a small write of its group waits for it. |
+
+One entry is never split, so a small write can wait for one batch of up to 4 MiB on each link and disk.

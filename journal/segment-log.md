@@ -89,3 +89,15 @@ Also:
 
 The mutant `segment-directory-sync` seemed to survive on 4467ed6. The guesses were a ballast's directory sync and changed crash images; both were wrong.
 It did not compile, because it removed the file's last use of an import. It now keeps the import, and the unchanged test catches it. The runner names a build failure as such.
+
+## The resulting rules
+
+| Part | Rule |
+|---|---|
+| Segment | 32 MiB, or 1/64 of a smaller disk or `--max-disk`. Up to four free ones are kept for reuse while the node writes. |
+| Frame | Checksummed with a secret seed for its segment and offset, so no stale or user data passes for one. Padded to 4 KiB unless the disk is full. From format 3 on, it repeats all of the previous frame but the contents of its entries. |
+| Entry | Has its own checksum, which every read checks. |
+| Checkpoint | After four segments, within 8 s of a truncation, and at a clean stop, the locations of new entries move from memory to Pebble, and Pebble's WAL is synced. |
+| Removal | A segment goes once a checkpoint has no entry in it, and no running read can reach it. |
+| Rewrite | The live entries of the sparsest segments are copied and synced, and then their index. The disk scheduler paces it. |
+| Sort | Segments that interleave small entries are rewritten once, after a minute, eight at a time and by group, so that a replay reads little else. |
