@@ -30,7 +30,7 @@ func (n *Node) Append(request *api.AppendRequest, done func(*api.AppendResponse)
 		return
 	}
 	proposal.Done = finish
-	if !n.getWorker(proposal.Target.GroupID).post(task{append: proposal}) {
+	if !n.workers.getWorker(proposal.Target.GroupID).post(task{append: proposal}) {
 		finish(nil, n.newStoppedError(api.Refusedf))
 	}
 }
@@ -41,7 +41,7 @@ func (n *Node) submitAppend(ctx context.Context, proposal *replica.Append) (*rep
 	if _, err := n.settings.displaced.checkTarget(proposal.Target); err != nil {
 		return nil, err
 	}
-	return callWorker(ctx, n.getWorker(proposal.Target.GroupID), func(set *replica.Set, done func(*replica.Append, *api.Error)) {
+	return callWorker(ctx, n.workers.getWorker(proposal.Target.GroupID), func(set *replica.Set, done func(*replica.Append, *api.Error)) {
 		proposal.Done = done
 		set.Append(proposal)
 	})

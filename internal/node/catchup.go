@@ -28,7 +28,7 @@ func (n *Node) startPieceRead(read *pieceRead) {
 		var unsentCount atomic.Int64
 		unsentCount.Store(int64(len(read.sizesBytes)))
 		for _, piece := range read.pieces[:len(read.sizesBytes)] {
-			n.getWorker(piece.GroupID).post(task{run: func(set *replica.Set) {
+			n.workers.getWorker(piece.GroupID).post(task{run: func(set *replica.Set) {
 				set.SendPiece(piece)
 				if unsentCount.Add(-1) == 0 {
 					n.catchUp.finishRead(read)

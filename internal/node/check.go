@@ -33,7 +33,7 @@ func (n *Node) CheckReplica(ctx context.Context, groupID, fromIndex, throughInde
 	if err != nil {
 		return nil, err
 	}
-	err = n.readStore(func() (err error) {
+	err = n.reader.readStore(func() (err error) {
 		check, err = n.store.Recount(groupID, fromIndex, throughIndex, func(reference sidestore.Reference) (uint64, error) {
 			info, err := n.config.FS.Stat(getSidePath(n.directory, reference.Name))
 			if err = errors.Join(err, n.files.Verify(ctx, reference)); err != nil {
@@ -49,7 +49,7 @@ func (n *Node) CheckReplica(ctx context.Context, groupID, fromIndex, throughInde
 	if check == nil {
 		return nil, api.Refusedf(api.Code_CODE_REPLICA_NOT_FOUND, "node %s has no stored replica of group %d", n.config.Address, groupID)
 	}
-	n.reportDamagedEntries(groupID, check.DamagedEntries)
+	n.damagedEntries.reportRanges(groupID, check.DamagedEntries)
 	if summary.HaltCause != "" {
 		check.Errors = append(check.Errors, fmt.Sprintf("group %d: the replica is halted: %s", groupID, summary.HaltCause))
 	}

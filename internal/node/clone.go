@@ -26,12 +26,12 @@ const (
 
 // GetTombstone returns the highest removed replica ID of the group, or 0.
 func (n *Node) GetTombstone(ctx context.Context, groupID uint64) (uint64, error) {
-	return callWorker(ctx, n.getWorker(groupID), func(set *replica.Set, done func(uint64, *api.Error)) { done(set.GetTombstone(groupID), nil) })
+	return callWorker(ctx, n.workers.getWorker(groupID), func(set *replica.Set, done func(uint64, *api.Error)) { done(set.GetTombstone(groupID), nil) })
 }
 
 // RetireReplica stops the replica of a replaced group for good, and keeps its log for CloneReplica until RemoveReplica.
 func (n *Node) RetireReplica(ctx context.Context, groupID uint64) error {
-	_, err := callWorker(ctx, n.getWorker(groupID), func(set *replica.Set, done func(struct{}, *api.Error)) {
+	_, err := callWorker(ctx, n.workers.getWorker(groupID), func(set *replica.Set, done func(struct{}, *api.Error)) {
 		set.Retire(groupID, func() { done(struct{}{}, nil) })
 	})
 	return err
@@ -48,7 +48,7 @@ func (n *Node) CloneReplica(ctx context.Context, request *pb.CloneRequest, peers
 	}
 	defer n.copies.cloneSlots.Release(1)
 	sources := logmerge.Sources{GroupID: request.SourceGroupId, Nodes: append([]logmerge.Source{n.readCopy}, peers...)}
-	err = n.readStore(func() error {
+	err = n.reader.readStore(func() error {
 		source, err := sources.DescribeLog(ctx)
 		if err != nil {
 			return err
@@ -124,7 +124,7 @@ func (c *cloner) startReplica(result logmerge.Result) error {
 		return err
 	}
 	// Only the node's end may interrupt this call, since the worker takes over the log.
-	_, err := callWorker(c.ctx, c.getWorker(c.log.GroupID()), func(set *replica.Set, done func(*pb.ReplicaSummary, *api.Error)) {
+	_, err := callWorker(c.ctx, c.workers.getWorker(c.log.GroupID()), func(set *replica.Set, done func(*pb.ReplicaSummary, *api.Error)) {
 		if set.AddCopy(logstore.StoredReplica{Log: c.log, Checkpoint: checkpoint}) {
 			done(set.GetSummary(c.request.Group.GroupId))
 		} else {

@@ -21,12 +21,12 @@ const (
 
 // visitStoredRecords is logstore.Store.VisitRecords with long runs of cold entries under the disk
 // scheduler. It waits between two calls of the store, so it holds no iterator meanwhile.
-func (n *Node) visitStoredRecords(ctx context.Context, groupID, first, last, offset uint64, visit func(*logstore.Entry, logstore.Record) bool) error {
-	coldUnixMs := n.config.Clock.ReadAt(time.Now()).Add(-coldAge).UnixMilli()
+func (r *storeReader) visitStoredRecords(ctx context.Context, groupID, first, last, offset uint64, visit func(*logstore.Entry, logstore.Record) bool) error {
+	coldUnixMs := r.clock.ReadAt(time.Now()).Add(-coldAge).UnixMilli()
 	remainingBytes, isDone := unscheduledReadBytes, false
 	visitPiece := func() error {
 		isDone = true
-		return n.store.VisitRecords(groupID, first, last, offset, func(entry *logstore.Entry, record logstore.Record) bool {
+		return r.store.VisitRecords(groupID, first, last, offset, func(entry *logstore.Entry, record logstore.Record) bool {
 			if !visit(entry, record) {
 				return false
 			}
@@ -37,17 +37,17 @@ func (n *Node) visitStoredRecords(ctx context.Context, groupID, first, last, off
 			return isDone
 		})
 	}
-	readPiece := func() error { return n.limitRead(ctx, n.readLimits.records, visitPiece) }
+	readPiece := func() error { return r.limitRead(ctx, r.limits.records, visitPiece) }
 	err := readPiece()
 	if err == nil && !isDone {
 		// Close waits for this read, which must therefore leave the scheduler's queue when the node stops.
 		var cancel context.CancelFunc
-		ctx, cancel = n.bindContext(ctx)
+		ctx, cancel = r.bindContext(ctx)
 		defer cancel()
 	}
 	for err == nil && !isDone {
-		if err = n.files.ScheduleRead(ctx, scheduler.ClassRead, coldPieceBytes, readPiece); err != nil && errors.Is(err, context.Cause(ctx)) {
-			return api.Refusedf(api.Code_CODE_TIMEOUT, "wait for the disk of %s: %v", n.config.Address, err)
+		if err = r.files.ScheduleRead(ctx, scheduler.ClassRead, coldPieceBytes, readPiece); err != nil && errors.Is(err, context.Cause(ctx)) {
+			return api.Refusedf(api.Code_CODE_TIMEOUT, "wait for the disk of %s: %v", r.address, err)
 		}
 	}
 	return err

@@ -14,7 +14,7 @@ func (n *Node) GetGroup(ctx context.Context, request *api.GetGroupRequest) (*api
 	if err != nil {
 		return nil, err
 	}
-	return n.makeGroupStatus(n.getView(ctx, target, request.Consistency))
+	return n.makeGroupStatus(n.workers.getView(ctx, target, request.Consistency))
 }
 
 // Execute commits a command and returns the group's status after it.
@@ -62,7 +62,7 @@ func (n *Node) reportPassedCursors(view *replica.View, formerFirstOffset uint64,
 }
 
 func (n *Node) submitCommand(ctx context.Context, command *replica.Command) (*replica.View, error) {
-	return callWorker(ctx, n.getWorker(command.Target.GroupID), func(set *replica.Set, done func(*replica.View, *api.Error)) {
+	return callWorker(ctx, n.workers.getWorker(command.Target.GroupID), func(set *replica.Set, done func(*replica.View, *api.Error)) {
 		command.Done = done
 		set.Execute(command)
 	})
@@ -77,7 +77,7 @@ func (n *Node) planTruncation(ctx context.Context, target replica.Target, before
 			err.FirstOffset, err.NextOffset = view.FirstOffset, view.Applied.NextOffset
 			return err
 		}
-		return n.limitRead(ctx, n.readLimits.truncations, func() (err error) {
+		return n.reader.limitRead(ctx, n.reader.limits.truncations, func() (err error) {
 			truncation, err = n.store.PlanTruncation(target.GroupID, view.Base, view.Applied, max(beforeOffset, view.FirstOffset))
 			return err
 		})

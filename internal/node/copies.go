@@ -100,7 +100,7 @@ func (n *Node) SalvageFormerStores(ctx context.Context) (groups []*pb.Descriptor
 func (n *Node) ReadCopy(ctx context.Context, request *pb.CopyRequest) (response *pb.CopyResponse, err error) {
 	ctx, cancel := n.bindContext(ctx)
 	defer cancel()
-	err = n.readStore(func() (err error) {
+	err = n.reader.readStore(func() (err error) {
 		response, err = n.readCopy(ctx, request)
 		return err
 	})
@@ -130,7 +130,7 @@ func (n *Node) readCopy(ctx context.Context, request *pb.CopyRequest) (response 
 
 // describeCopy returns nil if the node holds nothing of the group.
 func (n *Node) describeCopy(ctx context.Context, groupID uint64) (*pb.LogCopy, error) {
-	described, err := callWorker(ctx, n.getWorker(groupID), func(set *replica.Set, done func(*pb.LogCopy, *api.Error)) {
+	described, err := callWorker(ctx, n.workers.getWorker(groupID), func(set *replica.Set, done func(*pb.LogCopy, *api.Error)) {
 		set.DescribeCopy(groupID, done)
 	})
 	if err != nil {

@@ -29,8 +29,8 @@ func (m *degradationMonitor) startTasks(n *Node) {
 			m.checkNode(n)
 		}
 	})
-	n.runPeriodically(degradation.LoadInterval, func() error {
-		costBytes := n.sumReplicas().LeaderCostBytes
+	n.runPeriodically("measurement of the leader load", degradation.LoadInterval, func() error {
+		costBytes := n.workers.sumReplicas(n.ctx).LeaderCostBytes
 		m.RecordLeaderCost(time.Now(), costBytes)
 		return nil
 	})
@@ -65,7 +65,7 @@ func (m *degradationMonitor) checkNode(n *Node) {
 	default:
 		n.config.Logger.Warn("node is degraded", "reason", status.Reason)
 	}
-	n.reportStoreEvent(n.storeID, replica.StoreChanged)
+	n.workers.reportStoreEvent(n.storeID, replica.StoreChanged)
 }
 
 // trackFetch counts a payload fetch as overdue from overdueFetchDuration on, until finish is called.

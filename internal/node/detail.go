@@ -40,7 +40,7 @@ func (n *Node) VisitDetails(ctx context.Context, visit func(*replica.Detail)) er
 
 // GetDetail describes one local replica, except for its damage.
 func (n *Node) GetDetail(ctx context.Context, groupID uint64) (replica.Detail, error) {
-	return callWorker(ctx, n.getWorker(groupID), func(set *replica.Set, done func(replica.Detail, *api.Error)) { done(set.GetDetail(groupID)) })
+	return callWorker(ctx, n.workers.getWorker(groupID), func(set *replica.Set, done func(replica.Detail, *api.Error)) { done(set.GetDetail(groupID)) })
 }
 
 // countDamageByGroup counts the entries and side files that await repair.
@@ -53,12 +53,12 @@ func (n *Node) countDamageByGroup() map[uint64]uint64 {
 }
 
 // GetTotals sums the local replicas without visiting them.
-func (n *Node) GetTotals() replica.Totals { return n.sumReplicas() }
+func (n *Node) GetTotals() replica.Totals { return n.workers.sumReplicas(n.ctx) }
 
 // LocateRecord is logstore.Store.LocateRecord for the replica that detail describes.
 func (n *Node) LocateRecord(ctx context.Context, detail *replica.Detail, offset uint64) (precedingBytes uint64, timeUnixMs int64, err error) {
-	err = n.limitRead(ctx, n.readLimits.records, func() error {
-		return n.readStore(func() (err error) {
+	err = n.reader.limitRead(ctx, n.reader.limits.records, func() error {
+		return n.reader.readStore(func() (err error) {
 			precedingBytes, timeUnixMs, err = n.store.LocateRecord(detail.Descriptor.GroupId, detail.Base, detail.Applied, offset)
 			return err
 		})
@@ -68,7 +68,7 @@ func (n *Node) LocateRecord(ctx context.Context, detail *replica.Detail, offset 
 
 // EstimateKeyBytes returns the disk space of the idempotency keys.
 func (n *Node) EstimateKeyBytes() (sizeBytes uint64, err error) {
-	err = n.readStore(func() (err error) {
+	err = n.reader.readStore(func() (err error) {
 		sizeBytes, err = n.store.EstimateKeyBytes()
 		return err
 	})

@@ -65,15 +65,15 @@ func (n *Node) isUnconfirmedBy(storeID uint64) bool {
 
 func (n *Node) startDirectoryTasks() {
 	n.startCopyService()
-	n.runPeriodically(2*replica.TickInterval, n.newPositionSaver())
-	n.runPeriodically(directoryCheckInterval, func() error {
+	n.runPeriodically("save of the sync position", 2*replica.TickInterval, n.newPositionSaver())
+	n.runPeriodically("check of the data directory", directoryCheckInterval, func() error {
 		if err := n.directory.Check(); err != nil {
 			n.fail(err)
 		}
 		return nil
 	})
 	if n.confirmingPeers != nil {
-		n.runPeriodically(time.Second, n.newConfirmationSaver())
+		n.runPeriodically("save of the peers' confirmations", time.Second, n.newConfirmationSaver())
 	}
 }
 
@@ -113,7 +113,7 @@ func (n *Node) newConfirmationSaver() func() error {
 		if isServing {
 			return nil
 		}
-		confirmed, err := queryAllWorkers(n.ctx, n, (*replica.Set).IsConfirmed)
+		confirmed, err := queryAllWorkers(n.ctx, n.workers, (*replica.Set).IsConfirmed)
 		if isServing = err == nil && !slices.Contains(confirmed, false); isServing {
 			n.config.Logger.Info("the peers of every group have confirmed that the store lacks no write")
 		}

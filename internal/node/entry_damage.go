@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -29,6 +30,7 @@ const damageLogBurstCount = 100
 type entryDamage struct {
 	// signal is notified when a repair becomes due.
 	signal chan struct{}
+	logger *slog.Logger
 	// logLimit keeps a segment with entries of every group from logging a line for each.
 	logLimit *rate.Limiter
 
@@ -46,8 +48,8 @@ type groupDamage struct {
 	retryDelay  time.Duration
 }
 
-func newEntryDamage() *entryDamage {
-	return &entryDamage{signal: make(chan struct{}, 1), logLimit: rate.NewLimiter(1, damageLogBurstCount), groups: map[uint64]*groupDamage{}}
+func newEntryDamage(logger *slog.Logger) *entryDamage {
+	return &entryDamage{logger: logger, signal: make(chan struct{}, 1), logLimit: rate.NewLimiter(1, damageLogBurstCount), groups: map[uint64]*groupDamage{}}
 }
 
 // mergeRanges returns the union as ascending ranges that are not adjacent.
@@ -142,18 +144,18 @@ func (d *entryDamage) countByGroup() (counts map[uint64]uint64, totalCount uint6
 	return counts, totalCount
 }
 
-func (n *Node) reportDamagedEntry(damage *logstore.DamagedEntryError) {
-	n.reportDamagedEntries(damage.GroupID, []*pb.EntryRange{{First: damage.Index, Last: damage.Index}}, "error", damage)
+func (d *entryDamage) reportEntry(damage *logstore.DamagedEntryError) {
+	d.reportRanges(damage.GroupID, []*pb.EntryRange{{First: damage.Index, Last: damage.Index}}, "error", damage)
 }
 
-func (n *Node) reportDamagedEntries(groupID uint64, ranges []*pb.EntryRange, logAttributes ...any) {
-	if n.damagedEntries.addRanges(groupID, ranges) && n.damagedEntries.logLimit.Allow() {
-		n.config.Logger.Error("found damaged entries", append([]any{"group_id", groupID, "first_index", ranges[0].First, "entries", countEntries(ranges)}, logAttributes...)...)
+func (d *entryDamage) reportRanges(groupID uint64, ranges []*pb.EntryRange, logAttributes ...any) {
+	if d.addRanges(groupID, ranges) && d.logLimit.Allow() {
+		d.logger.Error("found damaged entries", append([]any{"group_id", groupID, "first_index", ranges[0].First, "entries", countEntries(ranges)}, logAttributes...)...)
 	}
 }
 
 func (h workerHost) ReportDamagedEntry(damage *logstore.DamagedEntryError) {
-	h.node.reportDamagedEntry(damage)
+	h.node.damagedEntries.reportEntry(damage)
 }
 
 func (h workerHost) ReportHaltedEntry(groupID, index uint64) {

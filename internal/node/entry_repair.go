@@ -39,7 +39,7 @@ func (n *Node) repairEntries() (hasDamage bool) {
 		for _, repair := range repairs {
 			remainingCount += countEntries(repair.damaged)
 			damaged := n.damagedEntries.finishAttempt(repair.groupID, repair.damaged)
-			n.getWorker(repair.groupID).post(task{run: func(set *replica.Set) { set.UpdateDamage(repair.groupID, damaged) }})
+			n.workers.getWorker(repair.groupID).post(task{run: func(set *replica.Set) { set.UpdateDamage(repair.groupID, damaged) }})
 		}
 		if remainingCount > 0 && n.ctx.Err() == nil {
 			n.config.Logger.Warn("damaged entries remain after a repair attempt", "entries", remainingCount, "error", err)
@@ -136,7 +136,7 @@ func (n *Node) storeCopies(fromStore uint64, groups []*pb.EntryCopies) error {
 	for i, copies := range groups {
 		admissions.Go(func() {
 			// callWorker fails only if the node has stopped.
-			isAdmitted[i], _ = callWorker(n.ctx, n.getWorker(copies.GroupId), func(set *replica.Set, done func(bool, *api.Error)) {
+			isAdmitted[i], _ = callWorker(n.ctx, n.workers.getWorker(copies.GroupId), func(set *replica.Set, done func(bool, *api.Error)) {
 				set.AdmitCopies(fromStore, copies, func(isAdmitted bool) { done(isAdmitted, nil) })
 			})
 		})

@@ -57,7 +57,7 @@ func (s *entrySource) answerQuery(ctx context.Context, query *pb.EntryQuery) (co
 	copies = &pb.EntryCopies{GroupId: query.GroupId}
 	for first <= last && s.costBytes < entryResponseBytes {
 		err := s.files.ScheduleRead(ctx, scheduler.ClassQuorum, int64(min((last-first+1)*minEntryCostBytes, entryResponseBytes)), func() error {
-			return s.readStore(func() error {
+			return s.reader.readStore(func() error {
 				return s.store.VisitEntries(query.GroupId, first, last, func(entry *logstore.Entry) bool {
 					copies.Entries = append(copies.Entries, &pb.EntryCopy{Index: entry.Index, Encoded: entry.Encode()})
 					first, s.costBytes = entry.Index+1, s.costBytes+max(len(entry.Raft.Data), minEntryCostBytes)
@@ -77,7 +77,7 @@ func (s *entrySource) answerQuery(ctx context.Context, query *pb.EntryQuery) (co
 	if query.FromOffset != nil {
 		return copies, 0, nil
 	}
-	_, err = callWorker(ctx, s.getWorker(query.GroupId), func(set *replica.Set, done func(struct{}, *api.Error)) {
+	_, err = callWorker(ctx, s.workers.getWorker(query.GroupId), func(set *replica.Set, done func(struct{}, *api.Error)) {
 		done(struct{}{}, set.DescribeCopies(copies, query.FirstIndex))
 	})
 	if err != nil {
@@ -95,15 +95,15 @@ func (s *entrySource) resolveQuery(ctx context.Context, query *pb.EntryQuery) (f
 		summary, err := s.GetReplica(ctx, query.GroupId)
 		return max(query.FirstIndex, summary.GetFirstIndex()), min(query.LastIndex, summary.GetLastIndex()), err
 	}
-	view, err := s.getView(ctx, replica.Target{GroupID: query.GroupId}, api.Consistency_CONSISTENCY_FOLLOWER)
+	view, err := s.workers.getView(ctx, replica.Target{GroupID: query.GroupId}, api.Consistency_CONSISTENCY_FOLLOWER)
 	if err != nil {
 		return 0, 0, err
 	}
 	if *query.FromOffset < view.FirstOffset {
 		return 0, 0, newTruncatedError(view, *query.FromOffset)
 	}
-	err = s.readStore(func() (err error) {
-		first, err = s.findIndex(ctx, view, *query.FromOffset)
+	err = s.reader.readStore(func() (err error) {
+		first, err = s.reader.findIndex(ctx, view, *query.FromOffset)
 		return err
 	})
 	return first, min(query.LastIndex, view.Applied.Index), err

@@ -61,7 +61,7 @@ func FuzzEnvelopesStopNoOtherGroup(f *testing.F) {
 					break
 				}
 				senderID, receiver := c.nodes[(envelope.From-1)%3].StoreID(), c.nodes[(envelope.To-1)%3]
-				receiver.getWorker(envelope.GroupID).post(task{run: func(set *replica.Set) { set.Receive(senderID, envelope) }})
+				receiver.workers.getWorker(envelope.GroupID).post(task{run: func(set *replica.Set) { set.Receive(senderID, envelope) }})
 				time.Sleep(time.Duration(envelope.RejectHint%3) * pollInterval)
 			}
 			time.Sleep(time.Second)

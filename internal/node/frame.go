@@ -107,7 +107,7 @@ func (h peerHandler) ReceiveFrame(from uint64, frame []byte) error {
 		if err != nil {
 			return err
 		}
-		if w := h.getWorker(groupID); w != owner {
+		if w := h.workers.getWorker(groupID); w != owner {
 			if owner != nil {
 				owner.postEnvelopes(from, run[:len(run)-len(frame)], count)
 			}

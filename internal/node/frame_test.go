@@ -34,7 +34,7 @@ func FuzzReceiveFrame(f *testing.F) {
 				break
 			}
 			groupID, _ := binary.Uvarint(rest[envelopeLengthBytes:end])
-			owner := n.getWorker(groupID)
+			owner := n.workers.getWorker(groupID)
 			expected[owner], rest = append(expected[owner], rest[:end]...), rest[end:]
 		}
 		require.Equal(t, len(rest) > 0, err != nil, "error: %v", err)
@@ -64,7 +64,7 @@ func TestOversizedEnvelopeLosesNoMessageOfAnotherGroup(t *testing.T) {
 		isSaved := false
 		proposal.Done = func(_ *replica.Append, err *api.Error) { isSaved = err == nil }
 		oversized := &replica.Envelope{GroupID: g.id + 1, Kind: raftgroup.KindSnapshot, Snapshot: make([]byte, transport.MaxFrameBytes)}
-		w := leader.getWorker(g.id)
+		w := leader.workers.getWorker(g.id)
 		w.post(task{run: func(set *replica.Set) {
 			set.Append(proposal)
 			set.Process()

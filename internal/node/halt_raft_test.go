@@ -46,7 +46,7 @@ func TestResumingReplicaAppliesNoMembershipChangeAfterASnapshot(t *testing.T) {
 			set.Receive(sender.StoreId, &replica.Envelope{GroupID: g.id, Kind: kind, From: sender.ReplicaId, To: own.ReplicaId, Term: base.Term, Snapshot: snapshot})
 		}
 		// The snapshot and the retry of the halt share one turn of the worker.
-		halted.getWorker(g.id).post(task{run: func(set *replica.Set) {
+		halted.workers.getWorker(g.id).post(task{run: func(set *replica.Set) {
 			repairedCount, err := halted.store.RepairEntries(t.Context(), map[uint64][]*logstore.Entry{g.id: copies})
 			assert.NoError(t, err)
 			assert.Equal(t, 1, repairedCount)
@@ -57,7 +57,7 @@ func TestResumingReplicaAppliesNoMembershipChangeAfterASnapshot(t *testing.T) {
 		}})
 		waitUntil(t, "the snapshot is restored", func() bool { return g.getSummary(halted).AppliedIndex >= base.Index })
 		time.Sleep(time.Second)
-		halted.getWorker(g.id).post(task{run: func(set *replica.Set) {
+		halted.workers.getWorker(g.id).post(task{run: func(set *replica.Set) {
 			receive(set, raftgroup.KindHeartbeat)
 			receive(set, raftgroup.KindTimeoutNow)
 		}})
@@ -103,7 +103,7 @@ func TestDamagedUncommittedEntryOfADamagedSideFileHaltsNothing(t *testing.T) {
 		name := sidestore.FileName{GroupID: g.id, Index: g.getSummary(n).LastIndex - 1}
 		n.stopWithUnappliedDamage(g.makeRecord(1))
 		n.start()
-		n.getWorker(g.id).post(task{run: func(set *replica.Set) {
+		n.workers.getWorker(g.id).post(task{run: func(set *replica.Set) {
 			set.ReportDamage(name)
 			set.Campaign(g.id)
 		}})

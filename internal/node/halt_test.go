@@ -51,7 +51,7 @@ func (g testGroup) injectEntry(data []byte, receivers ...*testNode) {
 			Term: term, Index: last.LastIndex, LogTerm: last.LastTerm, Commit: index,
 			Entries: []*raftpb.Entry{{Index: &index, Term: &term, Type: raftpb.EntryNormal.Enum(), Data: data}},
 		}
-		n.getWorker(g.id).post(task{run: func(set *replica.Set) { set.Receive(sender.StoreID(), envelope) }})
+		n.workers.getWorker(g.id).post(task{run: func(set *replica.Set) { set.Receive(sender.StoreID(), envelope) }})
 	}
 	synctest.Wait()
 	g.network.Heal()
@@ -199,7 +199,7 @@ func TestReplicaThatCannotStartStopsNoOtherGroup(t *testing.T) {
 		data, err := (&pb.Snapshot{Base: &pb.Position{Index: 1, Term: 1}, Group: descriptor, State: &pb.GroupState{Index: 1, KeyCount: 1}}).MarshalVT()
 		require.NoError(t, err)
 		envelope := &replica.Envelope{GroupID: g.id, Kind: raftgroup.KindSnapshot, From: 1, To: 3, Term: 1, Snapshot: data}
-		victim.getWorker(g.id).post(task{run: func(set *replica.Set) {
+		victim.workers.getWorker(g.id).post(task{run: func(set *replica.Set) {
 			set.Receive(c.nodes[0].StoreID(), envelope)
 			assert.Empty(t, set.ListKeyedViews())
 		}})

@@ -105,7 +105,7 @@ func (n *Node) LookupKey(ctx context.Context, request *api.LookupKeyRequest) (*a
 		return nil, err
 	}
 	hash := logstore.KeyHash(replica.HashKey(request.IdempotencyKey))
-	key, err := callWorker(ctx, n.getWorker(target.GroupID), func(set *replica.Set, done func(*pb.KeyRecord, *api.Error)) { set.LookupKey(target, hash, done) })
+	key, err := callWorker(ctx, n.workers.getWorker(target.GroupID), func(set *replica.Set, done func(*pb.KeyRecord, *api.Error)) { set.LookupKey(target, hash, done) })
 	if err != nil {
 		return nil, err
 	}
@@ -122,7 +122,7 @@ func (n *Node) LookupStream(ctx context.Context, request *api.LookupStreamReques
 		return nil, err
 	}
 	hash := replica.HashStreamKey(request.IdempotencyKey)
-	response, err := callWorker(ctx, n.getWorker(target.GroupID), func(set *replica.Set, done func(*api.LookupStreamResponse, *api.Error)) {
+	response, err := callWorker(ctx, n.workers.getWorker(target.GroupID), func(set *replica.Set, done func(*api.LookupStreamResponse, *api.Error)) {
 		set.LookupStream(target, hash, request.FromRunIndex, done)
 	})
 	// A leader can hold a stream before it hears of the activation, and must not deny that stream.
@@ -146,7 +146,7 @@ func (n *Node) CheckImport(ctx context.Context, request *api.CheckImportRequest)
 		return nil, err
 	}
 	var checks []*api.ImportCheck
-	status, err := n.makeGroupStatus(callWorker(ctx, n.getWorker(target.GroupID), func(set *replica.Set, done func(*replica.View, *api.Error)) {
+	status, err := n.makeGroupStatus(callWorker(ctx, n.workers.getWorker(target.GroupID), func(set *replica.Set, done func(*replica.View, *api.Error)) {
 		set.CheckImport(target, queries, func(found []*api.ImportCheck, view *replica.View, err *api.Error) {
 			checks = found
 			done(view, err)

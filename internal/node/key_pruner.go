@@ -22,7 +22,7 @@ func (n *Node) newKeyPruner() func() error {
 	const stepsPerFullScan = 60
 	prunedCounts, stepCount := map[uint64]uint64{}, 0
 	return func() error {
-		views, err := queryAllWorkers(n.ctx, n, (*replica.Set).ListKeyedViews)
+		views, err := queryAllWorkers(n.ctx, n.workers, (*replica.Set).ListKeyedViews)
 		if stepCount++; stepCount%stepsPerFullScan == 0 {
 			clear(prunedCounts)
 		}

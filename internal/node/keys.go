@@ -17,7 +17,7 @@ import (
 // replica must have applied throughSequence: pass the KeyCount of one of its
 // views. visit must not block, so a caller that sends the records reads a page at a time.
 func (n *Node) VisitKeys(ctx context.Context, groupID, afterSequence, throughSequence uint64, visit func(*pb.KeyRecord) bool) error {
-	w := n.getWorker(groupID)
+	w := n.workers.getWorker(groupID)
 	summary, err := callWorker(ctx, w, func(set *replica.Set, done func(*pb.ReplicaSummary, *api.Error)) {
 		w.finishTurn() // Submits the writes of the applied keys, ahead of the barrier.
 		done(set.GetSummary(groupID))
@@ -33,7 +33,7 @@ func (n *Node) VisitKeys(ctx context.Context, groupID, afterSequence, throughSeq
 
 // visitDurableKeys fails if the replica was removed meanwhile, since its deleted keys would look like pruned ones.
 func (n *Node) visitDurableKeys(ctx context.Context, groupID, replicaID, afterSequence, throughSequence uint64, visit func(*pb.KeyRecord) bool) error {
-	if err := n.readStore(func() error { return n.store.VisitKeys(groupID, afterSequence, throughSequence, visit) }); err != nil {
+	if err := n.reader.readStore(func() error { return n.store.VisitKeys(groupID, afterSequence, throughSequence, visit) }); err != nil {
 		return err
 	}
 	summary, err := n.GetReplica(ctx, groupID)

@@ -111,7 +111,7 @@ func (n *Node) RevokeNames(ctx context.Context, groupIDs []uint64) error {
 	}
 	displaced.names.Store(&names)
 	for _, groupID := range newIDs {
-		n.getWorker(groupID).post(task{run: func(set *replica.Set) { set.EndWatches(groupID, newLostNameError(groupID)) }})
+		n.workers.getWorker(groupID).post(task{run: func(set *replica.Set) { set.EndWatches(groupID, newLostNameError(groupID)) }})
 	}
 	data, err := json.Marshal(names)
 	if err != nil {
@@ -122,6 +122,6 @@ func (n *Node) RevokeNames(ctx context.Context, groupIDs []uint64) error {
 
 // ListDeletedGroupIDs returns, in ascending order, the groups that this store knows to be deleted.
 func (n *Node) ListDeletedGroupIDs(ctx context.Context) ([]uint64, error) {
-	groupIDs, err := queryAllWorkers(ctx, n, (*replica.Set).ListDeletedGroupIDs)
+	groupIDs, err := queryAllWorkers(ctx, n.workers, (*replica.Set).ListDeletedGroupIDs)
 	return slices.Sorted(slices.Values(slices.Concat(groupIDs...))), err
 }

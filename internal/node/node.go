@@ -72,30 +72,24 @@ type Config struct {
 
 // Node is a running store.
 type Node struct {
-	config Config
-	// ctx ends when the node fails or closes.
-	ctx  context.Context
-	stop context.CancelCauseFunc
-	// storeMutex is held for reading by requests that read the main store, so that Close can wait for them.
-	storeMutex sync.RWMutex
-	background sync.WaitGroup
-	closeOnce  sync.Once
+	*lifecycle
+	config    Config
+	closeOnce sync.Once
 
 	directory     *identity.Directory
-	storeID       uint64
 	scheduler     *scheduler.Scheduler
 	files         *sidestore.Store
 	store         *logstore.Store
 	writer        *logstore.Writer
 	transport     *transport.Transport
 	transfer      *transfer.Service
-	workers       []*worker
+	workers       workerList
+	reader        *storeReader
 	pool          workerPool
 	outbox        frameOutbox
 	catchUp       *catchUpBudget
 	keyReads      *semaphore.Weighted
 	downloads     *downloads
-	readLimits    readLimits
 	appendQueue   *scheduler.Queue
 	registry      registry
 	settings      settings
@@ -134,12 +128,11 @@ func Open(config Config) (*Node, error) {
 }
 
 func open(config Config) (*Node, error) {
-	n := &Node{config: config, downloads: newDownloads(config.Memory), damageSignal: make(chan struct{}, 1)}
-	n.readLimits, n.damagedEntries = newReadLimits(config.Memory), newEntryDamage()
+	n := &Node{lifecycle: newLifecycle(config.Address, config.Logger), config: config, downloads: newDownloads(config.Memory), damageSignal: make(chan struct{}, 1)}
+	n.damagedEntries = newEntryDamage(config.Logger)
 	n.scheduler = scheduler.New(config.LatencyTarget)
 	n.appendQueue = newAppendQueue(n.scheduler, config.Memory)
 	n.degradation.Detector = degradation.NewDetector()
-	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	contents, err := n.openStores()
 	if err == nil {
 		err = n.start(contents)
@@ -156,6 +149,7 @@ func (n *Node) openStores() (contents *logstore.Contents, err error) {
 	if n.directory, err = identity.Open(n.config.FS, n.config.Directory, n.config.StampDirectory); err != nil {
 		return nil, err
 	}
+	n.checkFiles = n.directory.CheckFiles
 	n.files, err = sidestore.Open(sidestore.Config{
 		FS: n.directory.FS(), Directory: n.config.Directory, MaxDiskBytes: n.config.MaxDiskBytes, Logger: n.config.Logger,
 		OnDamage: func(sidestore.Reference) { wakeup.Notify(n.damageSignal) }, OnFatal: n.fail, Scheduler: n.scheduler,
@@ -188,6 +182,9 @@ func (n *Node) openStores() (contents *logstore.Contents, err error) {
 
 func (n *Node) start(contents *logstore.Contents) error {
 	n.writer = logstore.NewWriter(n.store)
+	n.reader = &storeReader{
+		lifecycle: n.lifecycle, store: n.store, files: n.files, clock: n.config.Clock, damagedEntries: n.damagedEntries, limits: newReadLimits(n.config.Memory),
+	}
 	n.keyReads = semaphore.NewWeighted(maxKeyReadCount)
 	n.catchUp = newCatchUpBudget(n.config.Memory.GetShareBytes(memory.CatchUp), n.startPieceRead)
 	for range n.config.WorkerCount {
@@ -205,14 +202,14 @@ func (n *Node) start(contents *logstore.Contents) error {
 	})
 	n.checkLastSeenPositions()
 	for groupID, replicaID := range contents.Tombstones {
-		n.getWorker(groupID).set.LoadTombstone(groupID, replicaID)
+		n.workers.getWorker(groupID).set.LoadTombstone(groupID, replicaID)
 	}
 	stored := make(map[*worker][]logstore.StoredReplica)
 	for _, replica := range contents.Replicas {
-		w := n.getWorker(replica.Log.GroupID())
+		w := n.workers.getWorker(replica.Log.GroupID())
 		stored[w] = append(stored[w], replica)
 	}
-	n.startWorkers()
+	n.pool.start(n.lifecycle, n.workers, func() { n.outbox.flush(n.transport) })
 	var loaded sync.WaitGroup
 	for _, w := range n.workers {
 		loaded.Go(func() { w.loadReplicas(stored[w]) })
@@ -224,29 +221,6 @@ func (n *Node) start(contents *logstore.Contents) error {
 		"side_files", contents.Files.FileCount, "unreferenced_files", contents.Files.OrphanCount,
 		"removed_staged", contents.Files.StagedCount, "damaged_files", contents.Files.DamagedCount)
 	return n.Err()
-}
-
-// fail stops the node. Only the first cause counts.
-func (n *Node) fail(cause error) {
-	// A replaced directory explains any other cause, and no new store may start in it.
-	if n.directory != nil {
-		cause = cmp.Or(n.directory.CheckFiles(), cause)
-	}
-	if errors.Is(cause, logstore.ErrDamaged) {
-		cause = fmt.Errorf("%w: %w", ErrStoreLost, cause)
-	}
-	n.stop(cause)
-}
-
-// Done is closed when the node has failed or has been closed.
-func (n *Node) Done() <-chan struct{} { return n.ctx.Done() }
-
-// Err returns the error that stopped the node, or nil.
-func (n *Node) Err() error {
-	if err := context.Cause(n.ctx); !errors.Is(err, errClosed) {
-		return err
-	}
-	return nil
 }
 
 // Close stops the node without handing over its leaderships; see Drain.
@@ -265,8 +239,9 @@ func (n *Node) Close() (err error) {
 				err = n.directory.SaveSyncPosition(n.store.GetSyncPosition())
 			}
 		}
-		n.storeMutex.Lock()
-		defer n.storeMutex.Unlock()
+		if n.reader != nil {
+			n.reader.waitForReads()
+		}
 		if n.store != nil {
 			err = errors.Join(err, n.store.Close())
 		}
@@ -281,37 +256,4 @@ func (n *Node) Close() (err error) {
 		}
 	})
 	return err
-}
-
-// readStore runs read unless the node has stopped. A damaged entry that read finds
-// is queued for repair (I13). Only the loss of the whole store stops the node.
-func (n *Node) readStore(read func() error) error {
-	n.storeMutex.RLock()
-	defer n.storeMutex.RUnlock()
-	if n.ctx.Err() != nil {
-		return n.newStoppedError(api.Refusedf)
-	}
-	err := read()
-	if damage := logstore.AsDamagedEntry(err); damage != nil {
-		n.reportDamagedEntry(damage)
-	}
-	if errors.Is(err, logstore.ErrDamaged) {
-		n.fail(err)
-		return n.newStoppedError(api.Refusedf)
-	}
-	return err
-}
-
-// bindContext returns a context that also ends when the node stops.
-func (n *Node) bindContext(ctx context.Context) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancel(ctx)
-	unbind := context.AfterFunc(n.ctx, cancel)
-	return ctx, func() {
-		unbind()
-		cancel()
-	}
-}
-
-func (n *Node) newStoppedError(newError func(api.Code, string, ...any) *api.Error) *api.Error {
-	return newError(api.Code_CODE_UNAVAILABLE, "node %s has stopped: %v", n.config.Address, context.Cause(n.ctx))
 }

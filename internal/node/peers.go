@@ -24,16 +24,12 @@ type peerHandler struct{ *Node }
 func (h peerHandler) PeerChanged(storeID uint64, event transport.PeerEvent) {
 	switch event {
 	case transport.PeerConnected:
-		h.reportStoreEvent(storeID, replica.StoreReconnected)
+		h.workers.reportStoreEvent(storeID, replica.StoreReconnected)
 	case transport.PeerRestarted:
-		h.reportStoreEvent(storeID, replica.StoreRestarted)
+		h.workers.reportStoreEvent(storeID, replica.StoreRestarted)
 	default:
-		h.reportStoreEvent(storeID, replica.StoreChanged)
+		h.workers.reportStoreEvent(storeID, replica.StoreChanged)
 	}
-}
-
-func (n *Node) reportStoreEvent(storeID uint64, event replica.StoreEvent) {
-	n.broadcast(func(set *replica.Set) { set.HandleStoreEvent(storeID, event) })
 }
 
 func (h peerHandler) GetSyncPosition() transport.SyncPosition {

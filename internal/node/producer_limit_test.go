@@ -20,7 +20,7 @@ func TestPingsCarryTheProducerLimitFromClusterVersion3(t *testing.T) {
 		c.joinNodesAtVersion(pb.ClusterVersion2)
 		g, leader, follower := c.createGroup(), c.nodes[0], c.nodes[1]
 		g.moveLeader(leader)
-		_, err := callWorker(t.Context(), follower.getWorker(g.id), func(set *replica.Set, done func(struct{}, *api.Error)) {
+		_, err := callWorker(t.Context(), follower.workers.getWorker(g.id), func(set *replica.Set, done func(struct{}, *api.Error)) {
 			set.MaxProducerBytes = 1
 			done(struct{}{}, nil)
 		})

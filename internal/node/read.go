@@ -36,10 +36,6 @@ type readRequest interface {
 	GetMinOffset() uint64
 }
 
-func (n *Node) getView(ctx context.Context, target replica.Target, consistency api.Consistency) (*replica.View, error) {
-	return callWorker(ctx, n.getWorker(target.GroupID), func(set *replica.Set, done func(*replica.View, *api.Error)) { set.GetView(target, consistency, done) })
-}
-
 // readView runs read, on the caller's goroutine, against a view of the group.
 // If an entry is damaged, or truncation removes it, read runs again with a new view.
 func (n *Node) readView(ctx context.Context, request readRequest, read func(*replica.View) error) error {
@@ -54,10 +50,10 @@ func (n *Node) readView(ctx context.Context, request readRequest, read func(*rep
 	}
 	for range maxReadAttempts {
 		var view *replica.View
-		if view, err = n.getView(ctx, target, request.GetConsistency()); err != nil {
+		if view, err = n.workers.getView(ctx, target, request.GetConsistency()); err != nil {
 			return err
 		}
-		err = n.readStore(func() error { return read(view) })
+		err = n.reader.readStore(func() error { return read(view) })
 		if logstore.AsDamagedEntry(err) != nil {
 			wakeup.Sleep(ctx, damagedReadDelay)
 		} else if !errors.Is(err, logstore.ErrEntryMissing) {
@@ -74,7 +70,7 @@ func (n *Node) readView(ctx context.Context, request readRequest, read func(*rep
 // readable or the group is sealed, or with an error when the local replica
 // cannot follow the group. notify must not block.
 func (n *Node) Watch(target replica.Target, offset uint64, notify func(error)) (cancel func()) {
-	w, watcher := n.getWorker(target.GroupID), &replica.Watcher{Target: target, Offset: offset, Notify: notify}
+	w, watcher := n.workers.getWorker(target.GroupID), &replica.Watcher{Target: target, Offset: offset, Notify: notify}
 	if !w.post(task{run: func(set *replica.Set) { n.settings.displaced.watch(set, watcher) }}) {
 		notify(n.newStoppedError(api.Refusedf))
 	}
@@ -117,9 +113,9 @@ func (n *Node) visitRecords(ctx context.Context, view *replica.View, offset uint
 		return visitLoadedRecords(recent, offset, visit)
 	}
 	hasVisited := false
-	first, err := n.findIndex(ctx, view, offset)
+	first, err := n.reader.findIndex(ctx, view, offset)
 	if err == nil {
-		err = n.visitStoredRecords(ctx, view.Descriptor.GroupId, first, view.Applied.Index, offset, func(entry *logstore.Entry, record logstore.Record) bool {
+		err = n.reader.visitStoredRecords(ctx, view.Descriptor.GroupId, first, view.Applied.Index, offset, func(entry *logstore.Entry, record logstore.Record) bool {
 			hasVisited = true
 			return visit(entry, record)
 		})
@@ -128,7 +124,7 @@ func (n *Node) visitRecords(ctx context.Context, view *replica.View, offset uint
 	if damage == nil {
 		return err
 	}
-	if n.reportDamagedEntry(damage); hasVisited {
+	if n.damagedEntries.reportEntry(damage); hasVisited {
 		return nil
 	}
 	entries, err := n.fetchAppliedEntries(ctx, view, offset)
@@ -136,16 +132,6 @@ func (n *Node) visitRecords(ctx context.Context, view *replica.View, offset uint
 		return err
 	}
 	return visitLoadedRecords(entries, offset, visit)
-}
-
-// findIndex returns the index of the entry that holds offset, or the one after the view's last.
-func (n *Node) findIndex(ctx context.Context, view *replica.View, offset uint64) (uint64, error) {
-	var previous logstore.Position
-	err := n.limitRead(ctx, n.readLimits.records, func() (err error) {
-		previous, err = n.store.FindOffset(view.Descriptor.GroupId, view.Base, view.Applied, offset)
-		return err
-	})
-	return previous.Index + 1, err
 }
 
 // visitLoadedRecords is visitRecords for consecutive entries in memory.

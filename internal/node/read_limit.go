@@ -22,9 +22,9 @@ func newReadLimits(budget memory.Budget) readLimits {
 }
 
 // limitRead runs read with one slot of limit.
-func (n *Node) limitRead(ctx context.Context, limit *semaphore.Weighted, read func() error) error {
+func (r *storeReader) limitRead(ctx context.Context, limit *semaphore.Weighted, read func() error) error {
 	if err := limit.Acquire(ctx, 1); err != nil {
-		return api.Refusedf(api.Code_CODE_TIMEOUT, "wait for the main store of %s: %v", n.config.Address, err)
+		return api.Refusedf(api.Code_CODE_TIMEOUT, "wait for the main store of %s: %v", r.address, err)
 	}
 	defer limit.Release(1)
 	memory.WaitForCollector()

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,8 +20,8 @@ const (
 
 // runRepairs calls repair after each notification of signal, and again after
 // retryInterval while damage remains. The log is never cut at a damaged entry or file (I13).
-func (n *Node) runRepairs(signal <-chan struct{}, retryInterval time.Duration, repair func() (hasDamage bool)) {
-	for isRunning := true; isRunning; isRunning = wakeup.Sleep(n.ctx, minRepairInterval) {
+func runRepairs(ctx context.Context, signal <-chan struct{}, retryInterval time.Duration, repair func() (hasDamage bool)) {
+	for isRunning := true; isRunning; isRunning = wakeup.Sleep(ctx, minRepairInterval) {
 		var retry <-chan time.Time
 		if repair() {
 			retry = time.After(retryInterval)
@@ -28,7 +29,7 @@ func (n *Node) runRepairs(signal <-chan struct{}, retryInterval time.Duration, r
 		select {
 		case <-retry:
 		case <-signal:
-		case <-n.ctx.Done():
+		case <-ctx.Done():
 		}
 	}
 }
@@ -39,7 +40,7 @@ func (n *Node) repairFiles() (hasDamage bool) {
 	var repairs errgroup.Group
 	repairs.SetLimit(repairConcurrency)
 	for _, reference := range damaged {
-		n.getWorker(reference.Name.GroupID).post(task{run: func(set *replica.Set) { set.ReportDamage(reference.Name) }})
+		n.workers.getWorker(reference.Name.GroupID).post(task{run: func(set *replica.Set) { set.ReportDamage(reference.Name) }})
 	}
 	for _, reference := range damaged {
 		repairs.Go(func() error { return n.repairFile(reference) })

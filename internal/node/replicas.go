@@ -26,7 +26,7 @@ func (n *Node) CreateReplicas(ctx context.Context, descriptors []*pb.Descriptor)
 	created := make(chan struct{}, len(descriptors))
 	for _, descriptor := range descriptors {
 		descriptor = descriptor.CloneVT()
-		n.getWorker(descriptor.GroupId).post(task{run: func(set *replica.Set) { set.Create(descriptor, func() { created <- struct{}{} }) }})
+		n.workers.getWorker(descriptor.GroupId).post(task{run: func(set *replica.Set) { set.Create(descriptor, func() { created <- struct{}{} }) }})
 	}
 	for range descriptors {
 		select {
@@ -43,7 +43,7 @@ func (n *Node) CreateReplicas(ctx context.Context, descriptors []*pb.Descriptor)
 // RemoveReplica destroys the group's local replica if its ID is at most
 // replicaID, and leaves a tombstone. math.MaxUint64 marks the group as deleted.
 func (n *Node) RemoveReplica(ctx context.Context, groupID, replicaID uint64) error {
-	_, err := callWorker(ctx, n.getWorker(groupID), func(set *replica.Set, done func(struct{}, *api.Error)) {
+	_, err := callWorker(ctx, n.workers.getWorker(groupID), func(set *replica.Set, done func(struct{}, *api.Error)) {
 		set.Remove(groupID, replicaID, func() { done(struct{}{}, nil) })
 	})
 	return err
@@ -52,18 +52,18 @@ func (n *Node) RemoveReplica(ctx context.Context, groupID, replicaID uint64) err
 // Campaign starts the first election of new groups.
 func (n *Node) Campaign(groupIDs []uint64) {
 	for _, groupID := range groupIDs {
-		n.getWorker(groupID).post(task{run: func(set *replica.Set) { set.Campaign(groupID) }})
+		n.workers.getWorker(groupID).post(task{run: func(set *replica.Set) { set.Campaign(groupID) }})
 	}
 }
 
 // HaltReplica halts the group's local replica, for a reader that cannot apply one of its records (I14).
 func (n *Node) HaltReplica(groupID uint64, cause error) {
-	n.getWorker(groupID).post(task{run: func(set *replica.Set) { set.HaltReplica(groupID, cause) }})
+	n.workers.getWorker(groupID).post(task{run: func(set *replica.Set) { set.HaltReplica(groupID, cause) }})
 }
 
 // TransferLeader starts handing a group's leadership to the voter on storeID.
 func (n *Node) TransferLeader(ctx context.Context, groupID, storeID uint64) error {
-	_, err := callWorker(ctx, n.getWorker(groupID), func(set *replica.Set, done func(struct{}, *api.Error)) {
+	_, err := callWorker(ctx, n.workers.getWorker(groupID), func(set *replica.Set, done func(struct{}, *api.Error)) {
 		done(struct{}{}, set.TransferLeader(groupID, storeID))
 	})
 	return err
@@ -71,7 +71,7 @@ func (n *Node) TransferLeader(ctx context.Context, groupID, storeID uint64) erro
 
 // ChangeMembership commits one change in a group that this node leads.
 func (n *Node) ChangeMembership(ctx context.Context, groupID uint64, change *pb.MembershipChange) (*pb.Descriptor, error) {
-	descriptor, err := callWorker(ctx, n.getWorker(groupID), func(set *replica.Set, done func(*pb.Descriptor, *api.Error)) {
+	descriptor, err := callWorker(ctx, n.workers.getWorker(groupID), func(set *replica.Set, done func(*pb.Descriptor, *api.Error)) {
 		set.ChangeMembership(groupID, change, done)
 	})
 	return descriptor.CloneVT(), err
@@ -86,23 +86,9 @@ func (n *Node) MarkDeleted(ctx context.Context, groupID uint64, force bool) erro
 	return err
 }
 
-func (n *Node) listSummaries(ctx context.Context) (summaries []*pb.ReplicaSummary, err error) {
-	for _, w := range n.workers {
-		var listing replica.SummaryListing
-		addPage := func(set *replica.Set, done func(bool, *api.Error)) { done(set.AddSummaryPage(&listing), nil) }
-		for isComplete := false; !isComplete; {
-			if isComplete, err = callWorker(ctx, w, addPage); err != nil {
-				return nil, err
-			}
-		}
-		summaries = append(summaries, listing.Summaries...)
-	}
-	return summaries, nil
-}
-
 // ListReplicas describes every local replica. The descriptors must not be modified.
 func (n *Node) ListReplicas(ctx context.Context) ([]*pb.ReplicaSummary, error) {
-	summaries, err := n.listSummaries(ctx)
+	summaries, err := n.workers.listSummaries(ctx)
 	damagedCounts := n.countDamageByGroup()
 	for _, summary := range summaries {
 		summary.DamagedFileCount = damagedCounts[summary.Group.GroupId]
@@ -113,7 +99,7 @@ func (n *Node) ListReplicas(ctx context.Context) ([]*pb.ReplicaSummary, error) {
 
 // GetReplica describes one local replica, except for its damaged files.
 func (n *Node) GetReplica(ctx context.Context, groupID uint64) (*pb.ReplicaSummary, error) {
-	summary, err := callWorker(ctx, n.getWorker(groupID), func(set *replica.Set, done func(*pb.ReplicaSummary, *api.Error)) { done(set.GetSummary(groupID)) })
+	summary, err := n.workers.getSummary(ctx, groupID)
 	n.settings.displaced.rename(summary)
 	return summary, err
 }
@@ -121,7 +107,7 @@ func (n *Node) GetReplica(ctx context.Context, groupID uint64) (*pb.ReplicaSumma
 // SetDraining makes the node hand over its leaderships, and take one only if no other store can.
 func (n *Node) SetDraining(isDraining bool) {
 	if n.isDraining.Swap(isDraining || n.isStopping.Load()) != isDraining {
-		n.reportStoreEvent(n.storeID, replica.StoreChanged)
+		n.workers.reportStoreEvent(n.storeID, replica.StoreChanged)
 	}
 }
 
@@ -130,7 +116,7 @@ func (n *Node) Drain(ctx context.Context) error {
 	n.isStopping.Store(true)
 	n.SetDraining(true)
 	for {
-		counts, err := queryAllWorkers(ctx, n, (*replica.Set).TransferLeaderships)
+		counts, err := queryAllWorkers(ctx, n.workers, (*replica.Set).TransferLeaderships)
 		if err != nil || slices.Max(counts) == 0 {
 			return err
 		}

@@ -19,7 +19,7 @@ func (n *Node) ListKeys(ctx context.Context, request *api.ListKeysRequest) (*api
 	if err != nil {
 		return nil, err
 	}
-	view, err := n.getView(ctx, target, api.Consistency_CONSISTENCY_LEADER)
+	view, err := n.workers.getView(ctx, target, api.Consistency_CONSISTENCY_LEADER)
 	if err != nil {
 		return nil, err
 	}
@@ -31,7 +31,7 @@ func (n *Node) ListKeys(ctx context.Context, request *api.ListKeysRequest) (*api
 			sizeBytes += len(encoded)
 			return sizeBytes < keyPageBytes
 		}
-		err = n.limitRead(ctx, n.readLimits.keys, func() error {
+		err = n.reader.limitRead(ctx, n.reader.limits.keys, func() error {
 			return n.VisitKeys(ctx, target.GroupID, request.AfterSequence, view.KeyCount, addKey)
 		})
 	}

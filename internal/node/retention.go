@@ -39,7 +39,7 @@ func newRetentionEnforcer(n *Node) *retentionEnforcer {
 
 func (n *retentionEnforcer) enforceRetention() error {
 	isDefaultCurrent := n.settings.isRetentionCurrent()
-	parts, err := queryAllWorkers(n.ctx, n.Node, (*replica.Set).ListRetentionViews)
+	parts, err := queryAllWorkers(n.ctx, n.workers, (*replica.Set).ListRetentionViews)
 	if err != nil {
 		return err
 	}
@@ -80,7 +80,7 @@ func (n *retentionEnforcer) enforceRetention() error {
 // planRetention returns the truncation that the view's retention asks for.
 func (n *retentionEnforcer) planRetention(view *replica.View) (*api.Truncate, error) {
 	var oversizedOffset, expiredOffset uint64
-	err := n.readStore(func() (err error) {
+	err := n.reader.readStore(func() (err error) {
 		if oversizedOffset, err = n.findOversizedOffset(view); err == nil {
 			expiredOffset, err = n.findExpiredOffset(view)
 		}
@@ -121,7 +121,7 @@ func (n *retentionEnforcer) findExpiredOffset(view *replica.View) (uint64, error
 		return 0, err
 	}
 	if expiry.NeedsTimeMark {
-		n.getWorker(groupID).post(task{run: func(set *replica.Set) { set.MarkTime(replica.Target{GroupID: groupID}) }})
+		n.workers.getWorker(groupID).post(task{run: func(set *replica.Set) { set.MarkTime(replica.Target{GroupID: groupID}) }})
 	}
 	n.searches[groupID] = expirySearch{expiry, minTime}
 	return expiry.NextOffset, nil

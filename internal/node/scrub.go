@@ -96,7 +96,7 @@ func (n *Node) scrubDamagedSegments() error {
 func (n *Node) checkSuspects(suspects map[uint64][]*pb.EntryRange) (firstErr error) {
 	for groupID, ranges := range suspects {
 		damaged, err := n.findDamage(groupID, mergeRanges(ranges))
-		n.reportDamagedEntries(groupID, damaged)
+		n.damagedEntries.reportRanges(groupID, damaged)
 		firstErr = cmp.Or(firstErr, err)
 	}
 	return firstErr

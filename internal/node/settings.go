@@ -113,9 +113,6 @@ func (n *Node) SetDefaultRetention(retention *api.Retention) error {
 	return n.saveValue(retentionValueName, data)
 }
 
-// StoreID returns the ID of this store.
-func (n *Node) StoreID() uint64 { return n.storeID }
-
 // ClusterID returns the ID of the store's cluster, or 0 before it has joined one.
 func (n *Node) ClusterID() uint64 { return n.directory.GetRecord().ClusterID }
 

@@ -66,7 +66,7 @@ func TestDropOldestIgnoresUncommittedBytes(t *testing.T) {
 		g.appendRecords(generateData(1, 100))
 		delaySyncs(3*retentionInterval/2, c.nodes[1:]...)
 		responses := g.startAppend(c.nodes[0], generateData(1, 500))
-		view, err := c.nodes[0].getView(t.Context(), replica.Target{GroupID: g.id}, api.Consistency_CONSISTENCY_FOLLOWER)
+		view, err := c.nodes[0].workers.getView(t.Context(), replica.Target{GroupID: g.id}, api.Consistency_CONSISTENCY_FOLLOWER)
 		require.NoError(t, err)
 		truncate, err := newRetentionEnforcer(c.nodes[0].Node).planRetention(view)
 		require.NoError(t, err)

@@ -32,12 +32,12 @@ func (h workerHost) FetchSnapshot(fetch *replica.SnapshotFetch) {
 
 // sendSnapshot implements transfer.SnapshotSender.
 func (n *Node) sendSnapshot(ctx context.Context, request *pb.SnapshotRequest, send func(*pb.SnapshotPiece) error) error {
-	w := n.getWorker(request.GroupId)
+	w := n.workers.getWorker(request.GroupId)
 	source, err := callWorker(ctx, w, func(set *replica.Set, done func(*replica.SnapshotSource, *api.Error)) {
 		set.OpenSnapshot(request, done)
 	})
 	for piece := new(pb.SnapshotPiece); err == nil && piece.State == nil; {
-		err = n.readStore(func() (err error) {
+		err = n.reader.readStore(func() (err error) {
 			piece, err = source.ReadPiece()
 			return err
 		})

@@ -5,13 +5,12 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
-	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 // GetStatus describes the node. Its replica totals are zero once it has stopped.
 func (n *Node) GetStatus() *api.NodeStatus {
-	totals, space, stats := n.sumReplicas(), n.files.GetSpace(), n.files.GetStats()
+	totals, space, stats := n.workers.sumReplicas(n.ctx), n.files.GetSpace(), n.files.GetStats()
 	status := &api.NodeStatus{
 		Address: n.config.Address, StoreId: n.storeID, ClusterId: n.ClusterID(), Zone: n.config.Zone, Live: true,
 		ClusterVersion: n.GetClusterVersion(), RequiredVersion: n.GetRequiredVersion(), SupportedVersion: pb.MaxClusterVersion,
@@ -35,15 +34,6 @@ func (n *Node) GetStatus() *api.NodeStatus {
 	}
 	addProcessUsage(status)
 	return status
-}
-
-func (n *Node) sumReplicas() (totals replica.Totals) {
-	// queryAllWorkers fails only if the node has stopped.
-	parts, _ := queryAllWorkers(n.ctx, n, (*replica.Set).GetTotals)
-	for _, part := range parts {
-		totals.Add(part)
-	}
-	return totals
 }
 
 // addProcessUsage leaves the fields at zero on a system without /proc.

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"context"
 	"math/rand/v2"
 	"sync"
 
@@ -68,11 +67,6 @@ func newWorker(n *Node) *worker {
 		Random:           rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	})
 	return w
-}
-
-func (n *Node) getWorker(groupID uint64) *worker {
-	// Placement assigns groups to nodes in regular patterns, so the ID is mixed first.
-	return n.workers[(groupID*0x9e3779b97f4a7c15>>32)%uint64(len(n.workers))]
 }
 
 // post queues a task. It returns false if the worker has stopped.
@@ -254,58 +248,5 @@ func (w *worker) stop() {
 		if t.append != nil {
 			t.append.Done(t.append, w.node.newStoppedError(api.Refusedf))
 		}
-	}
-}
-
-// callWorker runs start on a worker and waits until it, or a later turn, calls done.
-func callWorker[T any](ctx context.Context, w *worker, start func(set *replica.Set, done func(T, *api.Error))) (T, error) {
-	return callWorkerTask(ctx, w, false, start)
-}
-
-func callWorkerTask[T any](ctx context.Context, w *worker, isLong bool, start func(set *replica.Set, done func(T, *api.Error))) (T, error) {
-	var value, zero T
-	answer := make(chan *api.Error, 1)
-	isPosted := w.post(task{isLong: isLong, run: func(set *replica.Set) {
-		// A replica that halts on a panic may repeat its last answers.
-		isAnswered := false
-		start(set, func(result T, err *api.Error) {
-			if !isAnswered {
-				value, isAnswered = result, true
-				answer <- err
-			}
-		})
-	}})
-	if !isPosted {
-		return zero, w.node.newStoppedError(api.Refusedf)
-	}
-	select {
-	case err := <-answer:
-		if err != nil {
-			return zero, err
-		}
-		return value, nil
-	case <-ctx.Done():
-		return zero, api.Unknownf(api.Code_CODE_TIMEOUT, "no answer from the group on node %s: %v", w.node.config.Address, ctx.Err())
-	case <-w.node.ctx.Done():
-		return zero, w.node.newStoppedError(api.Unknownf)
-	}
-}
-
-// queryAllWorkers runs query on every worker in turn.
-func queryAllWorkers[T any](ctx context.Context, n *Node, query func(*replica.Set) T) ([]T, error) {
-	results := make([]T, len(n.workers))
-	for i, w := range n.workers {
-		var err error
-		if results[i], err = callWorkerTask(ctx, w, true, func(set *replica.Set, done func(T, *api.Error)) { done(query(set), nil) }); err != nil {
-			return nil, err
-		}
-	}
-	return results, nil
-}
-
-// broadcast runs a function on every worker, without waiting.
-func (n *Node) broadcast(run func(*replica.Set)) {
-	for _, w := range n.workers {
-		w.post(task{run: run, isLong: true})
 	}
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -29,6 +30,8 @@ type workerPool struct {
 	// pendingCost is the work that is queued or running.
 	pendingCost      atomic.Int64
 	unstoppedWorkers sync.WaitGroup
+	// flushOutbox sends the frames of the finished turns.
+	flushOutbox func()
 
 	mutex    sync.Mutex
 	runnable []*worker
@@ -43,60 +46,60 @@ type workerPool struct {
 	isTimerRunning bool
 }
 
-// startWorkers must precede the first call of worker.reschedule.
-func (n *Node) startWorkers() {
-	n.pool.delayTimer = time.NewTimer(maxPoolDelay)
-	n.background.Go(n.runWorkers)
+// start must precede the first call of worker.reschedule.
+func (p *workerPool) start(node *lifecycle, workers workerList, flushOutbox func()) {
+	p.delayTimer, p.flushOutbox = time.NewTimer(maxPoolDelay), flushOutbox
+	node.background.Go(func() { p.runWorkers(node.ctx, node.storeID, workers) })
 }
 
 // runWorkers ticks the workers until the node stops, and returns when all have stopped.
-func (n *Node) runWorkers() {
+func (p *workerPool) runWorkers(ctx context.Context, storeID uint64, workers workerList) {
 	var goroutines sync.WaitGroup
-	for range n.workers {
-		goroutines.Go(n.runTurns)
+	for range workers {
+		goroutines.Go(p.runTurns)
 	}
-	goroutines.Go(n.limitPoolDelay)
+	goroutines.Go(func() { p.limitPoolDelay(ctx) })
 	for isRunning := true; isRunning; {
-		isRunning = wakeup.Sleep(n.ctx, wakeup.GetDelay(n.storeID, replica.TickInterval))
-		for _, w := range n.workers {
+		isRunning = wakeup.Sleep(ctx, wakeup.GetDelay(storeID, replica.TickInterval))
+		for _, w := range workers {
 			w.postTick() // After the node has stopped, any turn stops the worker.
 		}
 	}
-	n.pool.unstoppedWorkers.Wait()
-	n.pool.close()
+	p.unstoppedWorkers.Wait()
+	p.close()
 	goroutines.Wait()
 }
 
 // limitPoolDelay handles each expiration of delayTimer until the node stops.
-func (n *Node) limitPoolDelay() {
+func (p *workerPool) limitPoolDelay(ctx context.Context) {
 	for {
 		select {
-		case <-n.ctx.Done():
+		case <-ctx.Done():
 			return
-		case <-n.pool.delayTimer.C:
-			n.pool.handleTimeout()
-			n.outbox.flush(n.transport)
+		case <-p.delayTimer.C:
+			p.handleTimeout()
+			p.flushOutbox()
 		}
 	}
 }
 
 // runTurns is one goroutine of the pool. It flushes the outbox before it waits, and
 // whenever the pending work could delay the frames by more than goroutineCost.
-func (n *Node) runTurns() {
+func (p *workerPool) runTurns() {
 	signal := make(chan struct{}, 1)
-	n.pool.addGoroutine()
-	for n.pool.waitForRunnable(signal) {
+	p.addGoroutine()
+	for p.waitForRunnable(signal) {
 		var unflushedCost int64
-		for w := n.pool.takeRunnable(false); w != nil; w = n.pool.takeRunnable(unflushedCost > 0) {
+		for w := p.takeRunnable(false); w != nil; w = p.takeRunnable(unflushedCost > 0) {
 			cost := w.runTurn()
-			pendingCost := n.pool.pendingCost.Add(-cost)
+			pendingCost := p.pendingCost.Add(-cost)
 			w.reschedule()
 			if unflushedCost += cost; unflushedCost+pendingCost >= goroutineCost {
-				n.outbox.flush(n.transport)
+				p.flushOutbox()
 				unflushedCost = 0
 			}
 		}
-		n.outbox.flush(n.transport)
+		p.flushOutbox()
 	}
 }
 

@@ -1,0 +1,60 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/clock"
+	"github.com/milvale/sidelog/internal/replica"
+	"github.com/milvale/sidelog/internal/storage/logstore"
+	"github.com/milvale/sidelog/internal/storage/sidestore"
+)
+
+// storeReader runs the reads of the main store that happen beside the workers.
+type storeReader struct {
+	*lifecycle
+	store          *logstore.Store
+	files          *sidestore.Store
+	clock          *clock.Wall
+	damagedEntries *entryDamage
+	limits         readLimits
+	// mutex is held for reading during each readStore.
+	mutex sync.RWMutex
+}
+
+// waitForReads returns when no read uses the store. The node must have stopped, so that no other read starts.
+func (r *storeReader) waitForReads() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+}
+
+// readStore runs read unless the node has stopped. A damaged entry that read finds
+// is queued for repair (I13). Only the loss of the whole store stops the node.
+func (r *storeReader) readStore(read func() error) error {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	if r.ctx.Err() != nil {
+		return r.newStoppedError(api.Refusedf)
+	}
+	err := read()
+	if damage := logstore.AsDamagedEntry(err); damage != nil {
+		r.damagedEntries.reportEntry(damage)
+	}
+	if errors.Is(err, logstore.ErrDamaged) {
+		r.fail(err)
+		return r.newStoppedError(api.Refusedf)
+	}
+	return err
+}
+
+// findIndex returns the index of the entry that holds offset, or the one after the view's last.
+func (r *storeReader) findIndex(ctx context.Context, view *replica.View, offset uint64) (uint64, error) {
+	var previous logstore.Position
+	err := r.limitRead(ctx, r.limits.records, func() (err error) {
+		previous, err = r.store.FindOffset(view.Descriptor.GroupId, view.Base, view.Applied, offset)
+		return err
+	})
+	return previous.Index + 1, err
+}
