@@ -125,7 +125,7 @@ func validateRecord(metadata, digest []byte) error {
 	return nil
 }
 
-// Append adds one record of any size and returns once a majority has saved it.
+// Append adds one record, up to the cluster's --max-record, and returns once a majority has saved it.
 //
 // Appends without a key, expected offset, digest or snapshot mark that wait at
 // the same time may be stored as one batch. Each keeps its own offset.

@@ -3,9 +3,9 @@
 // deterministic state machine that one goroutine drives, and that reaches the
 // outside only through its Host and its log store.
 //
-// Groups send no periodic heartbeats. A replica is ticked only while it is
-// active: it has no leader, the node-level failure detector suspects its leader
-// or its quorum, or it leads and a live follower has not confirmed the commit
+// An idle group sends only one keepalive per sweep (sweep.go). A replica is ticked
+// only while it is active: it has no leader, the node-level failure detector suspects
+// its leader or its quorum, or it leads and a live follower has not confirmed the commit
 // index. No safety property depends on that detector or on ticks (I9).
 package replica
 
