@@ -105,3 +105,27 @@ size. A node with a damaged table took up to 14.6 s to rejoin, against 0.1 s oth
 
 The same seeds then passed. In one `disk-stall` of seed 7004 a group took 10.1 s to accept a write, where 2.2 s is usual. That is
 not explained.
+
+## Recovery times and runs at commits 99022a9 and ddd315f
+
+At commit ddd315f, 12 runs of `--duration 100s --dir /dev/shm` with all faults enabled, on 3 and 5 nodes, two per 8-core VM, had 334
+crashes and 1.7 million operations, with no violation and 0 bytes of size drift.
+
+The table and the run on separate VMs are from commit 99022a9 or earlier. The table covers 36 runs of about a minute on 3, 5 and 7
+nodes, eight at a time on a busy 32-core machine, with `--dir /dev/shm` and `GOMAXPROCS=2`.
+
+| Time until | Typical (median of the runs' medians) | Maximum | Samples |
+|---|---|---|---|
+| A write succeeds after its leader is killed | 0.38 s | 0.82 s | 94 |
+| ... loses power | 0.33 s | 0.57 s | 162 |
+| ... is paused | 1.4 s | 1.7 s | 29 |
+| ... is partitioned, one way or both | 1.6 s | 2.4 s | 83 |
+| ... has a stalled disk | 2.2 s | 2.2 s | 24 |
+| A node with 5,000 replicas is ready (`--nodes 3 --groups 5000`) | 0.46 s | 1.0 s | 44 |
+| A lost or damaged disk with up to 9 small replicas is rebuilt | 1.2 s | 2.7 s | 47 |
+
+tmpfs makes syncs free, so a real disk adds to all these times.
+
+One further run used `--addr` on 5 separate VMs for 290 s, with real power loss: the VM's unsynced writes were dropped 42 times,
+8 times on three nodes at once, beside 10 partitions and 7 pauses. Its 273,000 operations had no violation and no drift, recovery
+removed 191 staged or unreferenced files, and a final `fsck` of each node was clean.

@@ -110,3 +110,11 @@ included.
 checkpoint precedes a crash point, so Pebble's WAL may or may not have been written in the background. All dirty files drew from
 one generator, so that decided whether the segment's last frame survived. Each file now has its own generator, seeded by its name.
 The distribution of outcomes is unchanged, but every seed's crash images differ from before.
+
+## The replay command is gone
+
+`simulation/replay` patched Go's runtime, so it had to follow every Go release. In 6,000 seeds it found nothing, and it
+missed the one bug that `go test` found. Commit 32404be removed it, with the trace hash that only it compared.
+
+At commit ddd315f, 4,000 seeds of the replica simulation passed (0.2 s of CPU each), and 500 of the whole-node
+simulation (1.5 s each).
