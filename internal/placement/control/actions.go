@@ -25,26 +25,29 @@ type batchKey struct {
 	kind    metapb.Action_Kind
 }
 
-func (c *Controller) send(storeID uint64, action *metapb.Action) {
+// actionQueue holds the actions of the next Plan.
+type actionQueue map[batchKey][]*metapb.Action
+
+func (q actionQueue) send(storeID uint64, action *metapb.Action) {
 	key := batchKey{storeID, action.Kind}
-	c.actions[key] = append(c.actions[key], action)
+	q[key] = append(q[key], action)
 }
 
 // sendToLeader sends the group's one action in flight.
-func (c *Controller) sendToLeader(g *group, action *metapb.Action) {
+func (q actionQueue) sendToLeader(g *group, action *metapb.Action) {
 	g.busy, action.GroupId = true, g.id
-	c.send(g.leader, action)
+	q.send(g.leader, action)
 }
 
-func (c *Controller) sendRemovals() {
-	for storeID, s := range c.stores {
-		if !s.live || s.removing || c.now.Before(s.nextRemoval) {
+func (q actionQueue) sendRemovals(table *storeTable, predecessors predecessorTable) {
+	for storeID, s := range table.stores {
+		if !s.live || s.removing || table.now.Before(s.nextRemoval) {
 			continue
 		}
 		count := 0
 		for groupID, replicaID := range s.removals {
 			s.removing = true
-			c.send(storeID, &metapb.Action{Kind: metapb.Action_KIND_REMOVE, GroupId: groupID, ReplicaId: replicaID, KeepsLog: c.predecessors[groupID].isNeededOn(s)})
+			q.send(storeID, &metapb.Action{Kind: metapb.Action_KIND_REMOVE, GroupId: groupID, ReplicaId: replicaID, KeepsLog: predecessors[groupID].isNeededOn(s)})
 			if count++; count == maxBatchActions {
 				break
 			}
@@ -52,29 +55,29 @@ func (c *Controller) sendRemovals() {
 	}
 }
 
-func (c *Controller) takeBatches() (batches []*Batch) {
-	for key, all := range c.actions {
+func (q actionQueue) takeBatches(table *storeTable) (batches []*Batch) {
+	for key, all := range q {
 		for actions := range slices.Chunk(all, maxBatchActions) {
-			batch := &Batch{StoreID: key.storeID, Address: c.GetAddress(key.storeID), Actions: actions, Addresses: map[uint64]string{}}
+			batch := &Batch{StoreID: key.storeID, Address: table.GetAddress(key.storeID), Actions: actions, Addresses: map[uint64]string{}}
 			for _, action := range actions {
 				for _, member := range action.Config.GetMembers() {
-					batch.Addresses[member.StoreId] = c.GetAddress(member.StoreId)
+					batch.Addresses[member.StoreId] = table.GetAddress(member.StoreId)
 				}
 				if change := action.Change; change != nil {
-					batch.Addresses[change.StoreId] = c.GetAddress(change.StoreId)
+					batch.Addresses[change.StoreId] = table.GetAddress(change.StoreId)
 				}
 			}
 			batches = append(batches, batch)
 		}
 	}
-	clear(c.actions)
+	clear(q)
 	return batches
 }
 
 // Complete takes in one result for each action of batch.
 func (c *Controller) Complete(batch *Batch, results []*metapb.ActionResult, now time.Time) {
 	c.now = now
-	s := c.getStore(batch.StoreID)
+	s := c.getOrAddStore(batch.StoreID)
 	for i, action := range batch.Actions {
 		result := results[i]
 		if action.Kind == metapb.Action_KIND_REMOVE {
@@ -95,7 +98,7 @@ func (c *Controller) completeRemoval(s *store, action *metapb.Action, failure *a
 	if failure != nil {
 		s.nextRemoval = c.now.Add(sweepInterval)
 	} else if action.KeepsLog {
-		c.completeRetirement(s, action.GroupId)
+		c.predecessors.completeRetirement(s, action.GroupId)
 	} else if s.removals[action.GroupId] == action.ReplicaId {
 		delete(s.removals, action.GroupId)
 	}
@@ -113,7 +116,7 @@ func (c *Controller) completeGroupAction(s *store, g *group, action *metapb.Acti
 	case metapb.Action_KIND_CAMPAIGN:
 		// After a failed campaign the group elects a leader by timeout.
 		g.busy, g.campaignDeadline = false, time.Time{}
-		c.awaitFirstLeader(g)
+		c.health.awaitFirstLeader(g)
 	case metapb.Action_KIND_TRANSFER_LEADER:
 		if g.busy = false; failure != nil {
 			g.nextTransferTime = c.now.Add(transferRetryDelay)
@@ -122,7 +125,7 @@ func (c *Controller) completeGroupAction(s *store, g *group, action *metapb.Acti
 		g.busy = false
 	}
 	if failure == nil {
-		c.enqueue(g)
+		c.queue.enqueue(g)
 		return
 	}
 	// CONFLICT means that the learner is still catching up. After any other
@@ -130,5 +133,5 @@ func (c *Controller) completeGroupAction(s *store, g *group, action *metapb.Acti
 	if failure.Code != api.Code_CODE_CONFLICT {
 		g.releaseCopy()
 	}
-	c.delay(g)
+	c.queue.delay(g)
 }

@@ -67,11 +67,11 @@ func (c *Controller) checkTakeover(request *metapb.ReportRequest) error {
 }
 
 // ExplainLiveness says why the nodes of status are not live, and appends the refused nodes that it lacks.
-func (c *Controller) ExplainLiveness(status *api.ClusterStatus) {
-	refusals := maps.Clone(c.refusals)
+func (t *storeTable) ExplainLiveness(status *api.ClusterStatus) {
+	refusals := maps.Clone(t.refusals)
 	for _, node := range status.Nodes {
-		if s := c.stores[node.StoreId]; !node.Live {
-			node.NotLiveReason = cmp.Or(refusals[node.StoreId].reason, c.explainSilence(s))
+		if s := t.stores[node.StoreId]; !node.Live {
+			node.NotLiveReason = cmp.Or(refusals[node.StoreId].reason, t.explainSilence(s))
 			delete(refusals, node.StoreId)
 		}
 	}
@@ -82,11 +82,11 @@ func (c *Controller) ExplainLiveness(status *api.ClusterStatus) {
 	}
 }
 
-func (c *Controller) explainSilence(s *store) string {
-	switch silence := c.now.Sub(s.lastReport); {
+func (t *storeTable) explainSilence(s *store) string {
+	switch silence := t.now.Sub(s.lastReport); {
 	case s.record.SuccessorId != 0:
 		return fmt.Sprintf("store %016x has replaced it", s.record.SuccessorId)
-	case c.IsLivenessUnknown(s.record.Id):
+	case t.IsLivenessUnknown(s.record.Id):
 		return "not known yet: the meta leader awaits its report"
 	case s.status == nil:
 		return "it has not reported to this meta leader"

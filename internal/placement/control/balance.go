@@ -36,8 +36,8 @@ type overload struct{ nextShed time.Time }
 
 func computeLoadLimit(meanLoad uint64) uint64 { return max(minOverload, meanLoad*3/2) }
 
-// shouldShed reports whether the store should give up one group now.
-func (o *overload) shouldShed(load, meanLoad uint64, duration time.Duration, now time.Time) bool {
+// updateOverload takes in the load of one sweep, and reports whether the store should give up one group now.
+func (o *overload) updateOverload(load, meanLoad uint64, duration time.Duration, now time.Time) (shouldShed bool) {
 	switch {
 	case load <= computeLoadLimit(meanLoad):
 		o.nextShed = time.Time{}
@@ -93,10 +93,10 @@ func (c *Controller) balance() {
 	c.allocator.Rebalance(b, maxMovesPerSweep)
 	b.balanceLeaderCounts()
 	for _, s := range c.stores {
-		if s.leaderOverload.shouldShed(s.leaderLoad, b.mean.leaderLoad, overloadDuration, c.now) {
+		if s.leaderOverload.updateOverload(s.leaderLoad, b.mean.leaderLoad, overloadDuration, c.now) {
 			b.shedLeader(s)
 		}
-		if s.replicaOverload.shouldShed(s.replicaLoad, b.mean.replicaLoad, 2*overloadDuration, c.now) {
+		if s.replicaOverload.updateOverload(s.replicaLoad, b.mean.replicaLoad, 2*overloadDuration, c.now) {
 			b.shedReplica(s)
 		}
 	}
@@ -110,7 +110,7 @@ func (b balancer) isSettled(s *store) bool {
 
 // isStable reports whether the group is healthy and has no change under way.
 func (b balancer) isStable(g *group) bool {
-	return !g.busy && g.isSettled() && b.isLive(g.leader) && b.judgeGroup(g).IsHealthy()
+	return !g.busy && g.isSettled() && b.isLive(g.leader) && b.health.judgeGroup(g).IsHealthy()
 }
 
 func (b balancer) isMovable(g *group) bool {
@@ -120,7 +120,7 @@ func (b balancer) isMovable(g *group) bool {
 // CanReceive asks only whether the store can hold a replica if improvesSpread is set. Zone spread is
 // durability, whereas degradation and the gradual return protect latency, and outlast their cause by minutes.
 func (b balancer) CanReceive(storeID uint64, improvesSpread bool) bool {
-	s := b.getStore(storeID)
+	s := b.getOrAddStore(storeID)
 	canStore := s.isAvailable() && s.hasRoomFor(0) && !s.refusesImports() && !s.status.GetMemoryFull()
 	if !canStore || !b.hasStableSession(s) || s.incomingCount >= maxIncomingCount {
 		return false
@@ -222,7 +222,7 @@ func (b balancer) transferLeader(g *group, receiver *store) {
 	b.stores[g.leader].removeLeader(g)
 	receiver.addLeader(g)
 	g.nextTransferTime = b.now.Add(transferCooldown)
-	b.sendToLeader(g, &metapb.Action{Kind: metapb.Action_KIND_TRANSFER_LEADER, StoreId: receiver.record.Id})
+	b.actions.sendToLeader(g, &metapb.Action{Kind: metapb.Action_KIND_TRANSFER_LEADER, StoreId: receiver.record.Id})
 }
 
 // computeGain returns by how much moving load from one store to another lowers

@@ -69,49 +69,40 @@ type group struct {
 	campaignDeadline time.Time
 
 	busy    bool // an action other than a creation or removal is in flight
-	queued  bool // in Controller.ready
-	delayed bool // in Controller.delayed
+	queued  bool // in reconcileQueue.ready
+	delayed bool // in reconcileQueue.delayed
 	// copyTarget is the store whose copy budget the group holds copyBytes of.
 	copyTarget *store
 	copyBytes  uint64
 }
 
+// timeline is the time as the controller and its parts know it.
+type timeline struct {
+	// now is the time of the latest input.
+	now, startTime time.Time
+	warm           bool
+}
+
 // Controller is not safe for concurrent use.
 type Controller struct {
-	deadAfter time.Duration
-	allocator *allocator.Allocator
+	// The exported methods of the embedded parts are the controller's.
+	storeTable
+	groupTable
+	clusterVersions
+	verificationState
 
-	// sweepOrder lists the groups in allocation order, which a sweep reads several times
-	// faster than a map's order. The next sweep drops the deleted ones.
-	sweepOrder []*group
+	allocator    *allocator.Allocator
+	health       healthTracker
+	predecessors predecessorTable
+	queue        reconcileQueue
 
-	stores           map[uint64]*store
-	groups           map[uint64]*group
-	groupsByName     map[string]*group // user groups only
-	nextGroupID      uint64
-	directoryVersion uint64
-	// requiredVersion and activeVersion are the cluster versions that package pb describes.
-	requiredVersion, activeVersion uint32
-	// reservedIDs holds the IDs of the groups that a running recovery is building.
-	reservedIDs         map[uint64]bool
-	deletedInheritedIDs map[uint64]bool
-	predecessors        map[uint64]*predecessor // by group
-	refusals            map[uint64]refusal      // by store
-
-	now, startTime, lastSweep, nextSweep, nextRetry time.Time
-	warm                                            bool
-
-	// healthCounts is the result of the last countUnhealthyGroups.
-	healthCounts    *api.ClusterStatus
-	nextHealthCount time.Time
-	verification    verificationState
-
-	ready, delayed []*group // groups to reconcile now, and after RetryInterval
+	directoryVersion     uint64
+	lastSweep, nextSweep time.Time
 
 	// The output of the next Plan.
 	mutation    *metapb.Mutation
 	dirtyGroups map[uint64]*group
-	actions     map[batchKey][]*metapb.Action
+	actions     actionQueue
 }
 
 // New returns a controller that starts from the committed catalog. metaConfig
@@ -120,40 +111,39 @@ type Controller struct {
 func New(committed *catalog.Catalog, metaConfig *pb.Descriptor, deadAfter time.Duration, now time.Time) *Controller {
 	generationStart := catalog.GetGeneration(metaConfig.NextReplicaId) * catalog.GenerationStride
 	c := &Controller{
-		deadAfter:           max(deadAfter, livenessTimeout),
-		allocator:           allocator.New(),
-		stores:              map[uint64]*store{},
-		groups:              make(map[uint64]*group, len(committed.Groups)),
-		groupsByName:        make(map[string]*group, len(committed.Groups)),
-		nextGroupID:         max(committed.NextGroupID, generationStart),
-		directoryVersion:    max(committed.DirectoryVersion, generationStart),
-		requiredVersion:     committed.RequiredVersion,
-		activeVersion:       committed.ClusterVersion,
-		refusals:            map[uint64]refusal{},
-		reservedIDs:         map[uint64]bool{},
-		predecessors:        map[uint64]*predecessor{},
-		deletedInheritedIDs: maps.Clone(committed.DeletedInheritedIDs),
-		now:                 now,
-		verification:        newVerificationState(committed.Verification),
-		startTime:           now,
-		mutation:            &metapb.Mutation{},
-		dirtyGroups:         map[uint64]*group{},
-		actions:             map[batchKey][]*metapb.Action{},
+		storeTable: storeTable{
+			timeline: &timeline{now: now, startTime: now}, deadAfter: max(deadAfter, livenessTimeout),
+			stores: map[uint64]*store{}, refusals: map[uint64]refusal{},
+		},
+		groupTable: groupTable{
+			groups: make(map[uint64]*group, len(committed.Groups)), groupsByName: make(map[string]*group, len(committed.Groups)),
+			nextGroupID: max(committed.NextGroupID, generationStart),
+			reservedIDs: map[uint64]bool{}, deletedInheritedIDs: maps.Clone(committed.DeletedInheritedIDs),
+		},
+		clusterVersions:   clusterVersions{requiredVersion: committed.RequiredVersion, activeVersion: committed.ClusterVersion},
+		verificationState: newVerificationState(committed.Verification),
+		allocator:         allocator.New(),
+		predecessors:      predecessorTable{},
+		directoryVersion:  max(committed.DirectoryVersion, generationStart),
+		mutation:          &metapb.Mutation{},
+		dirtyGroups:       map[uint64]*group{},
+		actions:           actionQueue{},
 	}
+	c.health = healthTracker{storeTable: &c.storeTable, groupTable: &c.groupTable, allocator: c.allocator, verification: &c.verificationState}
 	for _, record := range committed.Stores {
-		c.getStore(record.Id).record = record
+		c.getOrAddStore(record.Id).record = record
 	}
 	for _, record := range committed.Groups {
 		g := c.addGroup(record.Config, record.TargetStoreIds)
 		g.trackFounders(record.InitialConfig)
-		c.setPredecessors(g, record.PredecessorIds)
+		c.predecessors.setPredecessors(g, record.PredecessorIds)
 		g.restorePin(record.PinDeadlineUnixMs, now)
 	}
 	if c.groups[catalog.MetaGroupID] == nil {
 		founders := slices.Sorted(slices.Values(catalog.ListVoters(metaConfig)))
 		c.dirtyGroups[catalog.MetaGroupID] = c.addGroup(metaConfig, founders)
 		for _, storeID := range founders {
-			c.editStore(c.getStore(storeID), func(*metapb.Store) {})
+			c.editStore(c.getOrAddStore(storeID), func(*metapb.Store) {})
 		}
 	}
 	c.observeConfig(c.groups[catalog.MetaGroupID], metaConfig)
@@ -186,30 +176,20 @@ func (c *Controller) Plan(now time.Time) Plan {
 		c.sweep()
 		c.nextSweep = now.Add(sweepInterval)
 	}
-	if !now.Before(c.nextRetry) {
-		c.nextRetry = now.Add(RetryInterval)
-		for _, g := range c.delayed {
-			g.delayed = false
-			c.enqueue(g)
-		}
-		c.delayed = nil
-	}
-	ready := c.ready
-	c.ready = nil
-	for _, g := range ready {
+	for _, g := range c.queue.takeReady(now) {
 		g.queued = false
 		if !g.isDeleted {
 			c.reconcile(g)
 		}
 	}
-	c.sendRemovals()
-	c.saveVerification()
-	return Plan{Mutations: c.takeMutations(), Batches: c.takeBatches()}
+	c.actions.sendRemovals(&c.storeTable, c.predecessors)
+	c.saveVerification(c.mutation, c.activeVersion)
+	return Plan{Mutations: c.takeMutations(), Batches: c.actions.takeBatches(&c.storeTable)}
 }
 
 // IsWarm reports whether every store has had the time to report. Until then the
 // controller cannot tell live stores from dead ones.
-func (c *Controller) IsWarm() bool { return c.warm }
+func (t *timeline) IsWarm() bool { return t.warm }
 
 // sweep visits every group. It finds the work that no event announces, such as
 // that caused by a store's silence.
@@ -218,16 +198,16 @@ func (c *Controller) sweep() {
 	if !c.warm {
 		return
 	}
-	c.advanceVersion()
+	c.advanceVersion(c.stores, c.mutation)
 	c.resizeMetaGroup()
-	c.releasePredecessors()
+	c.predecessors.releasePredecessors(&c.storeTable)
 	c.sweepOrder = slices.DeleteFunc(c.sweepOrder, func(g *group) bool { return g.isDeleted })
 	for _, g := range c.sweepOrder {
 		c.completeTarget(g)
 		c.repairTarget(g)
 		c.countGroup(g)
 		if !g.delayed && !g.isSettled() {
-			c.enqueue(g)
+			c.queue.enqueue(g)
 		}
 	}
 	c.finishDecommissioning()
@@ -252,13 +232,13 @@ func (c *Controller) setTarget(g *group, target []uint64) {
 		c.allocator.Assign(g.id, target)
 	}
 	c.dirtyGroups[g.id] = g
-	c.enqueue(g)
+	c.queue.enqueue(g)
 }
 
 func (c *Controller) refreshGroup(g *group) {
 	g.isOnTarget = len(g.config.Members) == len(g.target)
 	for i, storeID := range g.target {
-		g.targetStores[i] = c.getStore(storeID)
+		g.targetStores[i] = c.getOrAddStore(storeID)
 		g.isOnTarget = g.isOnTarget && catalog.IsVoter(g.config, storeID)
 	}
 	g.allHolders = 0
@@ -272,20 +252,6 @@ func (g *group) getTargetStores() []*store { return g.targetStores[:len(g.target
 // isSettled reports whether reconcile has nothing to do.
 func (g *group) isSettled() bool {
 	return g.isOnTarget && g.isRecorded && g.holders&g.allHolders == g.allHolders && g.late == nil && g.campaignDeadline.IsZero()
-}
-
-func (c *Controller) enqueue(g *group) {
-	if !g.queued {
-		g.queued = true
-		c.ready = append(c.ready, g)
-	}
-}
-
-func (c *Controller) delay(g *group) {
-	if !g.delayed {
-		g.delayed = true
-		c.delayed = append(c.delayed, g)
-	}
 }
 
 func (c *Controller) takeMutations() []*metapb.Mutation {

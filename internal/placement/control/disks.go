@@ -94,9 +94,9 @@ func (s *store) isLowOnSpace(medianAvailableBytes uint64) bool {
 	return s.getCapacityBytes() > 0 && s.status.DiskAvailableBytes < limitBytes
 }
 
-func (c *Controller) computeMedianAvailableBytes() uint64 {
+func (t *storeTable) computeMedianAvailableBytes() uint64 {
 	var sizes []uint64
-	for _, s := range c.stores {
+	for _, s := range t.stores {
 		if s.canLead() {
 			sizes = append(sizes, s.status.DiskAvailableBytes)
 		}
@@ -108,9 +108,9 @@ func (c *Controller) computeMedianAvailableBytes() uint64 {
 	return sizes[len(sizes)/2]
 }
 
-func (c *Controller) computeUtilization() float64 {
+func (t *storeTable) computeUtilization() float64 {
 	var assignedBytes, capacityBytes uint64
-	for _, s := range c.stores {
+	for _, s := range t.stores {
 		if s.canLead() {
 			assignedBytes += s.assignedBytes
 			capacityBytes += s.getCapacityBytes()
@@ -235,7 +235,7 @@ func (b balancer) canLeave(g *group, donor *store) bool {
 	if g.busy || !g.isSettled() || !b.isLive(g.leader) || (b.isPinned(g) && !donor.disk.isLow) {
 		return false
 	}
-	verdict := b.judgeGroup(g)
+	verdict := b.health.judgeGroup(g)
 	hasOtherCause := func(entry *pb.MemberProblem) bool {
 		return entry.StoreId != donor.record.Id && !b.stores[entry.StoreId].lacksPayloadSpace()
 	}

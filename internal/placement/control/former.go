@@ -6,7 +6,6 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
-	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/metapb"
 )
 
@@ -41,7 +40,7 @@ func (c *Controller) retireFormerStore(formerID uint64, s *store) *metapb.Discar
 	// By then the leaders' reports describe their followers after the former store's last write.
 	mayDiscardEarly := s.lacksRoomForRebuild() && c.now.Sub(s.sessionTime) >= livenessTimeout
 	for _, g := range c.groups {
-		if slices.ContainsFunc(g.config.Members, isNeeded) && (!mayDiscardEarly || !c.isSafeWithout(g, formerID)) {
+		if slices.ContainsFunc(g.config.Members, isNeeded) && (!mayDiscardEarly || !c.health.isSafeWithout(g, formerID)) {
 			discard.KeepGroupIds = append(discard.KeepGroupIds, g.id)
 		}
 	}
@@ -51,32 +50,6 @@ func (c *Controller) retireFormerStore(formerID uint64, s *store) *metapb.Discar
 // lacksRoomForRebuild reports whether a second copy of the store's files, and the reserve, may not fit.
 func (s *store) lacksRoomForRebuild() bool {
 	return !s.hasSpace() || s.status.GetDiskAvailableBytes() < 2*s.status.GetDiskUsedBytes()
-}
-
-// isSafeWithout reports whether the group has a leader and a quorum of healthy voters
-// on other stores, each of which holds every acknowledged record undamaged (I12).
-func (c *Controller) isSafeWithout(g *group, storeID uint64) bool {
-	return c.isLive(g.observed.leader) && c.judgeGroup(g).CountHealthyWithout(storeID) >= max(g.config.GetQuorum(), 2)
-}
-
-// hasUnfinishedRecovery reports whether a user group has fewer voters than any but a recovered one has.
-func (c *Controller) hasUnfinishedRecovery() bool {
-	for _, g := range c.groups {
-		if g.id != catalog.MetaGroupID && g.config.CountVoters() < minReplicaCount {
-			return true
-		}
-	}
-	return false
-}
-
-// ListSalvageStores returns the live stores whose directories keep a lost store.
-func (c *Controller) ListSalvageStores() (storeIDs []uint64) {
-	for storeID, s := range c.stores {
-		if s.live && s.hasFormerStores {
-			storeIDs = append(storeIDs, storeID)
-		}
-	}
-	return storeIDs
 }
 
 // AdoptFormerGroups adds the groups of earlier generations that only lost stores hold. They are unavailable until their recovery.

@@ -62,7 +62,7 @@ func (c *Controller) createLateFounders(g *group) {
 	for _, member := range late.members {
 		if !late.isCreating && c.isLive(member.StoreId) {
 			late.isCreating = true
-			c.send(member.StoreId, &metapb.Action{Kind: metapb.Action_KIND_CREATE, GroupId: g.id, Config: late.config})
+			c.actions.send(member.StoreId, &metapb.Action{Kind: metapb.Action_KIND_CREATE, GroupId: g.id, Config: late.config})
 		}
 	}
 }

@@ -37,28 +37,19 @@ func (c *Controller) CreateGroup(name string, replicaCount int) (uint64, error) 
 	g := c.addGroup(catalog.NewDescriptor(c.nextGroupID, name, target), target)
 	c.nextGroupID++
 	g.campaignDeadline = c.now.Add(campaignDelay)
-	c.awaitFirstLeader(g)
+	c.health.awaitFirstLeader(g)
 	if leader := chooseLeader(g.getTargetStores()); leader != nil {
 		g.leader = leader.record.Id
 		leader.leaderCount++
 	}
 	c.dirtyGroups[g.id] = g
-	c.enqueue(g)
+	c.queue.enqueue(g)
 	return g.id, nil
 }
 
 func (c *Controller) refuseReplicaCount(name string, replicaCount int) error {
 	return api.Refusedf(api.Code_CODE_CONFLICT,
 		"group %q cannot have %d replicas: the cluster has %d nodes in service", name, replicaCount, c.countInService())
-}
-
-func (c *Controller) countLive(storeIDs []uint64) (count int) {
-	for _, storeID := range storeIDs {
-		if c.isLive(storeID) {
-			count++
-		}
-	}
-	return count
 }
 
 // chooseLeader returns the store with the fewest leaders among those that can lead, or nil.
@@ -89,14 +80,14 @@ func (c *Controller) createReplicas(g *group) {
 		isWaiting = true
 		if g.creating&bit == 0 {
 			g.creating |= bit
-			c.send(member.StoreId, &metapb.Action{Kind: metapb.Action_KIND_CREATE, GroupId: g.id, Config: g.config})
+			c.actions.send(member.StoreId, &metapb.Action{Kind: metapb.Action_KIND_CREATE, GroupId: g.id, Config: g.config})
 		}
 	}
 	if g.campaignDeadline.IsZero() || g.busy {
 		return
 	}
 	if !g.hasMajorityOfHolders() || (isWaiting && c.now.Before(g.campaignDeadline)) {
-		c.delay(g)
+		c.queue.delay(g)
 		return
 	}
 	for i, member := range g.config.Members {
@@ -104,7 +95,7 @@ func (c *Controller) createReplicas(g *group) {
 			g.leader = member.StoreId
 		}
 	}
-	c.sendToLeader(g, &metapb.Action{Kind: metapb.Action_KIND_CAMPAIGN})
+	c.actions.sendToLeader(g, &metapb.Action{Kind: metapb.Action_KIND_CAMPAIGN})
 }
 
 // getMemberBit returns the bit of storeID in holders and creating, or 0.
@@ -119,13 +110,6 @@ func (g *group) getMemberBit(storeID uint64) uint8 {
 
 func (g *group) hasMajorityOfHolders() bool {
 	return g.config.Index > catalog.InitialIndex || bits.OnesCount8(g.holders) > len(g.config.Members)/2
-}
-
-// IsCreated reports whether a majority has created the group's replica and the
-// first campaign is over, or the group was deleted since.
-func (c *Controller) IsCreated(groupID uint64) bool {
-	g := c.groups[groupID]
-	return g == nil || (g.hasMajorityOfHolders() && g.campaignDeadline.IsZero())
 }
 
 // DeleteGroup frees the group's name and schedules the removal of its replicas.
@@ -150,31 +134,13 @@ func (c *Controller) DeleteGroup(groupID uint64) {
 	}
 }
 
-// IsDeleted reports whether the group existed and was deleted.
-func (c *Controller) IsDeleted(groupID uint64) bool {
-	if catalog.IsInherited(groupID, c.nextGroupID) {
-		return c.deletedInheritedIDs[groupID]
-	}
-	return groupID > catalog.MetaGroupID && groupID < c.nextGroupID && c.groups[groupID] == nil && !c.reservedIDs[groupID]
-}
-
-// IsRemovalPending reports whether a live store has yet to destroy a replica of the group.
-func (c *Controller) IsRemovalPending(groupID uint64) bool {
-	for _, s := range c.stores {
-		if _, isPending := s.removals[groupID]; isPending && s.live {
-			return true
-		}
-	}
-	return false
-}
-
 // IsBeyondRepair reports whether so many of the group's voters are lost that
 // the rest cannot commit anything, not even the seal of a deletion.
 func (c *Controller) IsBeyondRepair(groupID uint64) bool {
 	voters := catalog.ListVoters(c.GetConfig(groupID))
 	remainingCount := 0
 	for _, storeID := range voters {
-		if c.getStore(storeID).record.State != api.NodeState_NODE_STATE_LOST {
+		if c.getOrAddStore(storeID).record.State != api.NodeState_NODE_STATE_LOST {
 			remainingCount++
 		}
 	}
@@ -196,15 +162,6 @@ func (c *Controller) SetReplicaCount(name string, pinnedID uint64, replicaCount 
 		c.setTarget(g, target)
 	}
 	return g.id, nil
-}
-
-// findGroup returns the named user group, whose ID must equal expectedID unless that is 0.
-func (c *Controller) findGroup(name string, expectedID uint64) (*group, error) {
-	g := c.groupsByName[name]
-	if g == nil || (expectedID != 0 && expectedID != g.id) {
-		return nil, NewGroupNotFoundError(name)
-	}
-	return g, nil
 }
 
 // NewGroupNotFoundError returns the error for a name that certainly does not exist.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/placement/allocator"
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/health"
 )
@@ -37,20 +38,32 @@ type observation struct {
 	haltedStores  []uint64
 }
 
+// healthTracker judges the groups by the reports, and caches the cluster's counts (I12).
+type healthTracker struct {
+	*storeTable
+	groupTable   *groupTable
+	allocator    *allocator.Allocator
+	verification *verificationState
+
+	// healthCounts is the result of the last refreshCounts.
+	healthCounts    *api.ClusterStatus
+	nextHealthCount time.Time
+}
+
 // observeHealth takes in one replica of a report from storeID.
-func (c *Controller) observeHealth(g *group, storeID uint64, replica *pb.ReplicaSummary) {
+func (h *healthTracker) observeHealth(g *group, storeID uint64, replica *pb.ReplicaSummary) {
 	o := &g.observed
 	o.damagedStores = setMembership(o.damagedStores, storeID, replica.DamagedFileCount > 0)
 	o.haltedStores = setMembership(o.haltedStores, storeID, replica.HaltCause != "")
 	switch {
 	case replica.LeaderStoreId == storeID && replica.Term >= o.term:
 		if replica.Term > o.term && o.term > 0 {
-			g.observeElection(c.now)
+			g.observeElection(h.now)
 		}
 		o.problems = o.mergeProblems(replica)
 		o.leader, o.term, o.handoverDeadline, o.isKnown = storeID, replica.Term, time.Time{}, true
 	case o.leader == storeID:
-		o.leader, o.handoverDeadline = 0, c.now.Add(handoverTimeout)
+		o.leader, o.handoverDeadline = 0, h.now.Add(handoverTimeout)
 	}
 }
 
@@ -80,19 +93,19 @@ func (o *observation) mergeProblems(leader *pb.ReplicaSummary) (merged []*pb.Mem
 }
 
 // awaitFirstLeader marks a new group, whose replicas have no entry to lack, as led until its leader can report.
-func (c *Controller) awaitFirstLeader(g *group) {
+func (h *healthTracker) awaitFirstLeader(g *group) {
 	if g.observed.leader == 0 {
-		g.observed.isKnown, g.observed.handoverDeadline = true, c.now.Add(handoverTimeout)
+		g.observed.isKnown, g.observed.handoverDeadline = true, h.now.Add(handoverTimeout)
 	}
 }
 
 // judgeGroup returns the group's health according to the reports.
-func (c *Controller) judgeGroup(g *group) health.Verdict {
+func (h *healthTracker) judgeGroup(g *group) health.Verdict {
 	o := &g.observed
-	hasLeader := c.isLive(o.leader) || c.now.Before(o.handoverDeadline)
+	hasLeader := h.isLive(o.leader) || h.now.Before(o.handoverDeadline)
 	return health.Judge(g.config, len(g.target), hasLeader, func(storeID uint64) health.Replica {
 		return health.Replica{
-			IsReachable: c.isLive(storeID), Exists: g.allHolders == 0 || g.holders&g.getMemberBit(storeID) != 0,
+			IsReachable: h.isLive(storeID), Exists: g.allHolders == 0 || g.holders&g.getMemberBit(storeID) != 0,
 			IsHalted:  slices.Contains(o.haltedStores, storeID),
 			IsDamaged: slices.Contains(o.damagedStores, storeID), Observed: health.FindProblem(o.problems, storeID),
 		}
@@ -102,17 +115,17 @@ func (c *Controller) judgeGroup(g *group) health.Verdict {
 // judgeKnownProblems is judgeGroup for the status. It leaves out the problems that only reflect a creation
 // in progress or a report that is still awaited. In the latter case isUnknown is true, unless
 // the group's leader has vouched for it or it is unavailable in any case.
-func (c *Controller) judgeKnownProblems(g *group) (verdict health.Verdict, isUnknown bool) {
-	verdict = c.judgeGroup(g)
+func (h *healthTracker) judgeKnownProblems(g *group) (verdict health.Verdict, isUnknown bool) {
+	verdict = h.judgeGroup(g)
 	o, isCreating := &g.observed, !g.campaignDeadline.IsZero()
-	if verdict.IsHealthy() || (!isCreating && !c.awaitsVoterReports(g)) {
+	if verdict.IsHealthy() || (!isCreating && !h.awaitsVoterReports(g)) {
 		return verdict, false
 	}
-	if !verdict.HasLeader && (isCreating || !o.isKnown || c.IsLivenessUnknown(o.leader)) {
+	if !verdict.HasLeader && (isCreating || !o.isKnown || h.IsLivenessUnknown(o.leader)) {
 		verdict.HasLeader, isUnknown = true, !isCreating
 	}
 	verdict.Problems = slices.DeleteFunc(verdict.Problems, func(entry *pb.MemberProblem) bool {
-		if c.IsLivenessUnknown(entry.StoreId) {
+		if h.IsLivenessUnknown(entry.StoreId) {
 			entry.Problem = health.FindProblem(o.problems, entry.StoreId)
 		}
 		isUnconfirmed := entry.Problem == pb.Problem_PROBLEM_UNCONFIRMED
@@ -122,16 +135,16 @@ func (c *Controller) judgeKnownProblems(g *group) (verdict health.Verdict, isUnk
 	return verdict, isUnknown && !verdict.IsUnavailable()
 }
 
-// IsHealthKnown reports whether the reports describe every group whose voters are live,
+// isKnown reports whether the reports describe every group whose voters are live,
 // or have had the time to. A new controller cannot bridge a change of leader.
-func (c *Controller) IsHealthKnown() bool {
-	if c.now.Sub(c.startTime) >= livenessTimeout/2 {
+func (h *healthTracker) isKnown() bool {
+	if h.now.Sub(h.startTime) >= livenessTimeout/2 {
 		return true
 	}
 	isUnconfirmed := func(entry *pb.MemberProblem) bool { return entry.Problem == pb.Problem_PROBLEM_UNCONFIRMED }
-	return !slices.ContainsFunc(c.sweepOrder, func(g *group) bool {
+	return !slices.ContainsFunc(h.groupTable.sweepOrder, func(g *group) bool {
 		isAwaited := !g.observed.isKnown || slices.ContainsFunc(g.observed.problems, isUnconfirmed)
-		return isAwaited && !g.isDeleted && c.countLive(g.target) == len(g.target)
+		return isAwaited && !g.isDeleted && h.countLive(g.target) == len(g.target)
 	})
 }
 
@@ -143,15 +156,15 @@ type finding struct {
 	crowdedCount int // 0 without a zone violation
 }
 
-func (c *Controller) inspectGroup(g *group) finding {
+func (h *healthTracker) inspectGroup(g *group) finding {
 	f, voters := finding{}, g.target
-	f.Verdict, f.isUnknown = c.judgeKnownProblems(g)
+	f.Verdict, f.isUnknown = h.judgeKnownProblems(g)
 	if !g.isOnTarget {
 		voters = catalog.ListVoters(g.config)
 	}
 	// The middle of a move has an extra voter, usually in the zone of the one that leaves.
 	if len(voters) == len(g.target) {
-		f.crowdedZone, f.crowdedCount = c.allocator.FindCrowdedZone(voters)
+		f.crowdedZone, f.crowdedCount = h.allocator.FindCrowdedZone(voters)
 	}
 	return f
 }
@@ -172,12 +185,12 @@ func (f finding) getSeverity() int {
 	}
 }
 
-func (c *Controller) describeFinding(f finding) *api.GroupHealth {
+func (h *healthTracker) describeFinding(f finding) *api.GroupHealth {
 	var reasons []string
 	if f.isUnknown {
 		reasons = append(reasons, "not known yet: the meta leader awaits its voters' reports")
 	}
-	if causes := f.Describe(c.GetAddress); causes != "" {
+	if causes := f.Describe(h.GetAddress); causes != "" {
 		reasons = append(reasons, causes)
 	}
 	if f.crowdedCount > 0 {
@@ -189,19 +202,19 @@ func (c *Controller) describeFinding(f finding) *api.GroupHealth {
 	}
 }
 
-// countUnhealthyGroups refreshes c.healthCounts, and returns the worst user groups in order.
-func (c *Controller) countUnhealthyGroups() (worst []finding) {
-	counts := &api.ClusterStatus{GroupCount: uint64(len(c.groupsByName))}
+// refreshCounts updates healthCounts, and returns the worst user groups in order.
+func (h *healthTracker) refreshCounts() (worst []finding) {
+	counts := &api.ClusterStatus{GroupCount: uint64(len(h.groupTable.groupsByName))}
 	compare := func(a, b finding) int {
 		return cmp.Or(cmp.Compare(b.getSeverity(), a.getSeverity()), cmp.Compare(a.Config.Name, b.Config.Name))
 	}
-	for _, g := range c.sweepOrder {
+	for _, g := range h.groupTable.sweepOrder {
 		if g.isDeleted {
 			continue
 		}
-		f := c.inspectGroup(g)
+		f := h.inspectGroup(g)
 		if g.id == catalog.MetaGroupID {
-			counts.MetaGroup = c.describeFinding(f)
+			counts.MetaGroup = h.describeFinding(f)
 			continue
 		}
 		if f.getSeverity() == 0 {
@@ -223,44 +236,42 @@ func (c *Controller) countUnhealthyGroups() (worst []finding) {
 			worst = slices.Insert(worst[:min(len(worst), maxListedGroups-1)], index, f)
 		}
 	}
-	c.healthCounts, c.nextHealthCount = counts, c.now.Add(healthCountInterval)
+	h.healthCounts, h.nextHealthCount = counts, h.now.Add(healthCountInterval)
 	if counts.UnknownGroupCount > 0 || counts.MetaGroup.GetUnknown() {
-		c.nextHealthCount = c.now.Add(ReportInterval)
+		h.nextHealthCount = h.now.Add(ReportInterval)
 	}
 	return worst
 }
 
 // buildHealthStatus returns a cluster status that has only the fields about groups and verification.
-func (c *Controller) buildHealthStatus() *api.ClusterStatus {
-	worst := c.countUnhealthyGroups()
-	status := c.healthCounts.CloneVT()
+func (h *healthTracker) buildHealthStatus() *api.ClusterStatus {
+	worst := h.refreshCounts()
+	status := h.healthCounts.CloneVT()
 	for _, f := range worst {
-		status.UnhealthyGroups = append(status.UnhealthyGroups, c.describeFinding(f))
+		status.UnhealthyGroups = append(status.UnhealthyGroups, h.describeFinding(f))
 	}
-	status.Verification = c.verification.status.CloneVT()
+	status.Verification = h.verification.status.CloneVT()
 	return status
 }
 
-// getHealthCounts returns the part of the cluster status that every node exports as
+// refreshCountsIfDue returns the part of the cluster status that every node exports as
 // metrics, or nil while the controller cannot tell.
-func (c *Controller) getHealthCounts() *api.ClusterStatus {
-	if !c.warm {
+func (h *healthTracker) refreshCountsIfDue() *api.ClusterStatus {
+	if !h.warm {
 		return nil
 	}
-	if !c.now.Before(c.nextHealthCount) {
-		c.countUnhealthyGroups()
+	if !h.now.Before(h.nextHealthCount) {
+		h.refreshCounts()
 	}
-	counts := c.healthCounts.CloneVT()
-	if status := c.verification.status; status != nil {
+	counts := h.healthCounts.CloneVT()
+	if status := h.verification.status; status != nil {
 		counts.Verification = &api.VerificationStatus{LastTimeUnixMs: status.LastTimeUnixMs, ErrorCount: status.ErrorCount, FailedGroupCount: status.FailedGroupCount}
 	}
 	return counts
 }
 
-// GetReplicaCount returns the number of voters that a group should have, or 0 if it does not exist.
-func (c *Controller) GetReplicaCount(groupID uint64) int {
-	if g := c.groups[groupID]; g != nil {
-		return len(g.target)
-	}
-	return 0
+// isSafeWithout reports whether the group has a leader and a quorum of healthy voters
+// on other stores, each of which holds every acknowledged record undamaged (I12).
+func (h *healthTracker) isSafeWithout(g *group, storeID uint64) bool {
+	return h.isLive(g.observed.leader) && h.judgeGroup(g).CountHealthyWithout(storeID) >= max(g.config.GetQuorum(), 2)
 }

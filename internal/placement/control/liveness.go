@@ -34,9 +34,9 @@ func (w *reportWait) moveDeadline(now time.Time, timeout time.Duration) {
 }
 
 // IsLivenessUnknown reports whether the store is not live only because its report is still awaited.
-func (c *Controller) IsLivenessUnknown(storeID uint64) bool {
-	s := c.stores[storeID]
-	return s != nil && !s.live && c.now.Before(s.wait.deadline) &&
+func (t *storeTable) IsLivenessUnknown(storeID uint64) bool {
+	s := t.stores[storeID]
+	return s != nil && !s.live && t.now.Before(s.wait.deadline) &&
 		s.record.State != api.NodeState_NODE_STATE_LOST && s.record.State != api.NodeState_NODE_STATE_DECOMMISSIONED
 }
 
@@ -52,18 +52,18 @@ func NeedsLiveness(err error) bool {
 }
 
 // checkLivenessKnown returns an error for NeedsLiveness if the liveness of s is unknown, or s was down and is sending its first report.
-func (c *Controller) checkLivenessKnown(s *store) error {
-	isReturning := !s.live && s.isInService() && s.status != nil && s.lastReport.After(s.suspectTime) && c.now.Sub(s.lastReport) < livenessTimeout
-	if !isReturning && !c.IsLivenessUnknown(s.record.Id) {
+func (t *storeTable) checkLivenessKnown(s *store) error {
+	isReturning := !s.live && s.isInService() && s.status != nil && s.lastReport.After(s.suspectTime) && t.now.Sub(s.lastReport) < livenessTimeout
+	if !isReturning && !t.IsLivenessUnknown(s.record.Id) {
 		return nil
 	}
 	return livenessUnknownError{api.Refusedf(api.Code_CODE_UNAVAILABLE, "the liveness of node %s is not known yet", s.record.Address)}
 }
 
 // checkAllLivenessKnown is checkLivenessKnown for every store in service.
-func (c *Controller) checkAllLivenessKnown() error {
-	for _, s := range c.stores {
-		if err := c.checkLivenessKnown(s); err != nil && s.isInService() {
+func (t *storeTable) checkAllLivenessKnown() error {
+	for _, s := range t.stores {
+		if err := t.checkLivenessKnown(s); err != nil && s.isInService() {
 			return err
 		}
 	}
@@ -71,10 +71,10 @@ func (c *Controller) checkAllLivenessKnown() error {
 }
 
 // ListUnknownStores returns the addresses of the stores whose liveness is unknown.
-func (c *Controller) ListUnknownStores() map[uint64]string {
+func (t *storeTable) ListUnknownStores() map[uint64]string {
 	addresses := map[uint64]string{}
-	for storeID, s := range c.stores {
-		if c.IsLivenessUnknown(storeID) && s.record.Address != "" {
+	for storeID, s := range t.stores {
+		if t.IsLivenessUnknown(storeID) && s.record.Address != "" {
 			addresses[storeID] = s.record.Address
 		}
 	}
@@ -82,19 +82,21 @@ func (c *Controller) ListUnknownStores() map[uint64]string {
 }
 
 // ExtendReportWait gives a store that has answered a probe or begun its report more time, unless its reports are refused.
-func (c *Controller) ExtendReportWait(storeID uint64) {
-	if _, isRefused := c.refusals[storeID]; !isRefused {
-		c.getStore(storeID).wait.moveDeadline(c.now, livenessTimeout)
+func (t *storeTable) ExtendReportWait(storeID uint64) {
+	if _, isRefused := t.refusals[storeID]; !isRefused {
+		t.getOrAddStore(storeID).wait.moveDeadline(t.now, livenessTimeout)
 	}
 }
 
 // EndReportWait records that the store's liveness is known.
-func (c *Controller) EndReportWait(storeID uint64) { c.getStore(storeID).wait.moveDeadline(c.now, 0) }
+func (t *storeTable) EndReportWait(storeID uint64) {
+	t.getOrAddStore(storeID).wait.moveDeadline(t.now, 0)
+}
 
 // awaitsVoterReports reports whether a voter of g has not had the time to report the outcome of an election.
-func (c *Controller) awaitsVoterReports(g *group) bool {
+func (t *storeTable) awaitsVoterReports(g *group) bool {
 	return slices.ContainsFunc(g.config.Members, func(member *pb.Member) bool {
-		s := c.stores[member.StoreId]
-		return !member.Learner && (c.IsLivenessUnknown(member.StoreId) || (c.isLive(member.StoreId) && c.now.Sub(s.wait.deadline) < handoverTimeout))
+		s := t.stores[member.StoreId]
+		return !member.Learner && (t.IsLivenessUnknown(member.StoreId) || (t.isLive(member.StoreId) && t.now.Sub(s.wait.deadline) < handoverTimeout))
 	})
 }

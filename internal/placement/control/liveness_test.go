@@ -43,7 +43,7 @@ func TestLateFirstReportsShowNoOutage(t *testing.T) {
 		}
 		status := s.runWithAnsweredProbes()
 		require.Zero(t, countDownNodes(status))
-		require.Zero(t, status.UnavailableGroupCount+status.UnderReplicatedGroupCount+s.controller.getHealthCounts().GetUnavailableGroupCount())
+		require.Zero(t, status.UnavailableGroupCount+status.UnderReplicatedGroupCount+s.controller.health.refreshCountsIfDue().GetUnavailableGroupCount())
 		require.Equal(t, second < 9, status.UnknownGroupCount > 0)
 	}
 }

@@ -112,7 +112,7 @@ func (c *Controller) reconcile(g *group) {
 		return
 	}
 	if action := c.planStep(g); action != nil {
-		c.sendToLeader(g, action)
+		c.actions.sendToLeader(g, action)
 	}
 }
 
@@ -139,7 +139,7 @@ func (c *Controller) planStep(g *group) *metapb.Action {
 			if g.reserveCopy(c.stores[storeID]) {
 				return buildChange(pb.MembershipChange_KIND_ADD_LEARNER, storeID)
 			}
-			c.delay(g)
+			c.queue.delay(g)
 		}
 	}
 	return nil
@@ -170,7 +170,7 @@ func (c *Controller) findSurplusMember(g *group) (surplusID uint64) {
 		return 0
 	}
 	// A healthy voter stays while the group needs it to make up its replica count (I12).
-	verdict := c.judgeGroup(g)
+	verdict := c.health.judgeGroup(g)
 	if !verdict.HasLeader || verdict.CountHealthyWithout(surplusID) < min(verdict.CountHealthy(), len(g.target)) {
 		return 0
 	}

@@ -45,7 +45,7 @@ func (c *Controller) MoveLeader(request *api.MoveLeaderRequest) (uint64, error) 
 			return 0, api.Refusedf(api.Code_CODE_UNAVAILABLE,
 				"node %s cannot lead group %q yet: its replica is not caught up, or the group has no leader or another change in progress", request.ToAddress, request.Group)
 		}
-		c.sendToLeader(g, &metapb.Action{Kind: metapb.Action_KIND_TRANSFER_LEADER, StoreId: storeID})
+		c.actions.sendToLeader(g, &metapb.Action{Kind: metapb.Action_KIND_TRANSFER_LEADER, StoreId: storeID})
 	}
 	c.pinGroup(g)
 	return g.id, nil
@@ -101,13 +101,13 @@ func newNoReplicaError(g *group, address string) error {
 }
 
 // checkPreferred returns the reason for which isPreferred is false, or nil.
-func (c *Controller) checkPreferred(s *store) error {
+func (t *storeTable) checkPreferred(s *store) error {
 	reason := "low on disk space"
 	switch {
 	case s.isPreferred():
 		return nil
 	case !s.live:
-		if err := c.checkLivenessKnown(s); err != nil {
+		if err := t.checkLivenessKnown(s); err != nil {
 			return err
 		}
 		reason = "not live"
@@ -122,5 +122,5 @@ func (c *Controller) checkPreferred(s *store) error {
 // canTransfer reports whether the group has a leader and no action in flight, and receiver has a healthy voter.
 func (c *Controller) canTransfer(g *group, receiver *store) bool {
 	return !g.busy && g.campaignDeadline.IsZero() && c.isLive(g.leader) && catalog.IsVoter(g.config, receiver.record.Id) &&
-		health.FindProblem(c.judgeGroup(g).Problems, receiver.record.Id) == pb.Problem_PROBLEM_NONE
+		health.FindProblem(c.health.judgeGroup(g).Problems, receiver.record.Id) == pb.Problem_PROBLEM_NONE
 }

@@ -13,6 +13,9 @@ type predecessor struct {
 	retiredStores map[*store]bool
 }
 
+// predecessorTable holds the predecessors by group ID.
+type predecessorTable map[uint64]*predecessor
+
 func (g *group) isRecovering() bool { return !g.isDeleted && g.config.CountVoters() < minReplicaCount }
 
 // isNeededOn is false for a store that has a complete copy of the successor, or may lack room for one (I15). p may be nil.
@@ -25,17 +28,17 @@ func (p *predecessor) isNeededOn(s *store) bool {
 // It needs cluster version 3, because an earlier release would run a retired replica as an ordinary one (I11).
 func (c *Controller) KeepPredecessors(groupID uint64, formerIDs []uint64) {
 	if c.activeVersion >= pb.ClusterVersion3 {
-		c.setPredecessors(c.groups[groupID], formerIDs)
+		c.predecessors.setPredecessors(c.groups[groupID], formerIDs)
 	}
 }
 
-func (c *Controller) setPredecessors(g *group, formerIDs []uint64) {
+func (t predecessorTable) setPredecessors(g *group, formerIDs []uint64) {
 	g.predecessorIDs = formerIDs
 	for _, formerID := range formerIDs {
-		if c.predecessors[formerID] == nil {
-			c.predecessors[formerID] = &predecessor{retiredStores: map[*store]bool{}}
+		if t[formerID] == nil {
+			t[formerID] = &predecessor{retiredStores: map[*store]bool{}}
 		}
-		c.predecessors[formerID].successor = g
+		t[formerID].successor = g
 	}
 }
 
@@ -56,24 +59,24 @@ func (c *Controller) ListPredecessors(groupID uint64) (formerIDs, storeIDs []uin
 }
 
 // completeRetirement leaves the removal pending if the successor was completed in the meantime.
-func (c *Controller) completeRetirement(s *store, groupID uint64) {
-	if p := c.predecessors[groupID]; p != nil {
+func (t predecessorTable) completeRetirement(s *store, groupID uint64) {
+	if p := t[groupID]; p != nil {
 		p.retiredStores[s] = true
 		delete(s.removals, groupID)
 	}
 }
 
 // releasePredecessors schedules the removal of the retired replicas that are no longer needed.
-func (c *Controller) releasePredecessors() {
-	for groupID, p := range c.predecessors {
+func (t predecessorTable) releasePredecessors(stores *storeTable) {
+	for groupID, p := range t {
 		for s := range p.retiredStores {
 			if !p.isNeededOn(s) {
 				delete(p.retiredStores, s)
-				c.scheduleRemoval(s.record.Id, groupID, allReplicaIDs)
+				stores.scheduleRemoval(s.record.Id, groupID, allReplicaIDs)
 			}
 		}
 		if !p.successor.isRecovering() {
-			delete(c.predecessors, groupID)
+			delete(t, groupID)
 		}
 	}
 }

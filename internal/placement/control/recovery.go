@@ -17,7 +17,7 @@ const minReplicaCount = 3
 // report, so that a recovery does not choose them before their timeout.
 func (c *Controller) SuspectStores(storeIDs []uint64) {
 	for _, storeID := range storeIDs {
-		s := c.getStore(storeID)
+		s := c.getOrAddStore(storeID)
 		s.live, s.suspectTime = false, c.now
 		c.EndReportWait(storeID)
 	}
@@ -98,7 +98,7 @@ func (c *Controller) Rebuild(replicas map[uint64]map[uint64]*pb.ReplicaSummary, 
 	for _, groupID := range slices.Backward(slices.Sorted(maps.Keys(replicas))) {
 		c.adoptGroup(FindNewestReplica(replicas[groupID]), c.activeVersion)
 		for storeID, replica := range replicas[groupID] {
-			c.observeReplica(c.getStore(storeID), replica)
+			c.observeReplica(c.getOrAddStore(storeID), replica)
 		}
 	}
 	// A store that registers here skips the check of registerStore for a predecessor at its address.

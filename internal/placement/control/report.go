@@ -40,7 +40,7 @@ func (c *Controller) Report(request *metapb.ReportRequest, now time.Time) *metap
 		if g == nil {
 			continue
 		}
-		c.observeHealth(g, s.record.Id, report.Replica)
+		c.health.observeHealth(g, s.record.Id, report.Replica)
 		if g.leader == s.record.Id {
 			g.observeLoad(report)
 		}
@@ -50,7 +50,7 @@ func (c *Controller) Report(request *metapb.ReportRequest, now time.Time) *metap
 		c.EndReportWait(s.record.Id)
 		c.refreshCandidates()
 	}
-	response := &metapb.ReportResponse{Health: c.getHealthCounts(), State: s.record.State, RevokedGroupIds: revokedIDs}
+	response := &metapb.ReportResponse{Health: c.health.refreshCountsIfDue(), State: s.record.State, RevokedGroupIds: revokedIDs}
 	s.hasFormerStores = len(request.FormerStoreIds) > 0
 	for _, formerID := range request.FormerStoreIds {
 		if discard := c.retireFormerStore(formerID, s); discard != nil {
@@ -63,7 +63,7 @@ func (c *Controller) Report(request *metapb.ReportRequest, now time.Time) *metap
 // registerStore records a new store, a changed address or zone, or the return
 // of a store that was taken for lost.
 func (c *Controller) registerStore(status *api.NodeStatus) *store {
-	s := c.getStore(status.StoreId)
+	s := c.getOrAddStore(status.StoreId)
 	isNew := s.record.Version == 0
 	// An empty directory may have stood in for a disk that was not mounted, or that was being moved.
 	isReplaced := c.isLive(s.record.SuccessorId) && c.GetAddress(s.record.SuccessorId) == status.Address
@@ -124,7 +124,7 @@ func (c *Controller) observeReplica(s *store, replica *pb.ReplicaSummary) *group
 		g.leader, g.term = replica.LeaderStoreId, replica.Term
 	}
 	if !g.isSettled() {
-		c.delay(g)
+		c.queue.delay(g)
 	}
 	return g
 }
@@ -146,11 +146,4 @@ func (c *Controller) observeConfig(g *group, config *pb.Descriptor) {
 	// A replica that has not learned of its displaced name still reports the former one.
 	g.config, g.isRecorded = config.WithName(g.config.Name), false
 	c.refreshGroup(g)
-}
-
-// scheduleRemoval skips a lost store. If that returns, it reports the replica again.
-func (c *Controller) scheduleRemoval(storeID, groupID, replicaID uint64) {
-	if s := c.getStore(storeID); s.record.State != api.NodeState_NODE_STATE_LOST {
-		s.removals[groupID] = max(s.removals[groupID], replicaID)
-	}
 }

@@ -39,22 +39,22 @@ func (s *slowdown) update(measured float64, now time.Time) {
 }
 
 // updateSlowdowns takes a store that reports no capacity for a median one.
-func (c *Controller) updateSlowdowns() {
+func (t *storeTable) updateSlowdowns() {
 	var capacities []uint64
 	var writeLoad uint64
-	for _, s := range c.stores {
+	for _, s := range t.stores {
 		if s.canLead() && s.status.CpuCapacity > 0 {
 			capacities, writeLoad = append(capacities, s.status.CpuCapacity), writeLoad+s.writeLoad
 		}
 	}
 	slices.Sort(capacities)
 	isBusy := len(capacities) > 0 && writeLoad/uint64(len(capacities)) >= minWeightedLoad
-	for _, s := range c.stores {
+	for _, s := range t.stores {
 		measured := 1.0
 		if capacity := s.status.GetCpuCapacity(); isBusy && capacity > 0 {
 			measured = float64(capacities[len(capacities)/2]) / float64(capacity)
 		}
-		s.slowdown.update(measured, c.now)
+		s.slowdown.update(measured, t.now)
 	}
 }
 

@@ -57,20 +57,6 @@ type tally struct {
 	assignedBytes, incomingBytes uint64
 }
 
-func (c *Controller) getStore(storeID uint64) *store {
-	s := c.stores[storeID]
-	if s == nil {
-		s = &store{record: &metapb.Store{Id: storeID}, lastReport: c.now, removals: map[uint64]uint64{}}
-		c.stores[storeID] = s
-	}
-	return s
-}
-
-func (c *Controller) isLive(storeID uint64) bool {
-	s := c.stores[storeID]
-	return s != nil && s.live
-}
-
 // editStore replaces the record of s with an edited copy.
 func (c *Controller) editStore(s *store, edit func(*metapb.Store)) {
 	s.record = s.record.CloneVT()
@@ -104,15 +90,6 @@ func (s *store) isPreferred() bool { return s.isAvailable() && !s.isDegraded() &
 func (s *store) hasSpace() bool {
 	space := s.status.GetSpace()
 	return space == "" || space == "ok" || space == api.SpaceLargeImportsRefused
-}
-
-func (c *Controller) countInService() (count int) {
-	for _, s := range c.stores {
-		if s.isInService() {
-			count++
-		}
-	}
-	return count
 }
 
 // refreshStores updates liveness, and resets the tallies for countGroup.
@@ -163,7 +140,7 @@ func (c *Controller) countGroup(g *group) {
 	if !g.isOnTarget {
 		for _, member := range g.config.Members {
 			if !slices.Contains(g.target, member.StoreId) {
-				s := c.getStore(member.StoreId)
+				s := c.getOrAddStore(member.StoreId)
 				s.memberCount++
 				s.outgoingCount++
 			}
@@ -193,24 +170,6 @@ func (c *Controller) finishDecommissioning() {
 			c.editStore(s, func(record *metapb.Store) { record.State = api.NodeState_NODE_STATE_DECOMMISSIONED })
 		}
 	}
-}
-
-// FindStore returns the ID of the store at address. Among several it prefers a
-// live one, and then the one that changed last.
-func (c *Controller) FindStore(address string) (uint64, error) {
-	var found *store
-	for _, s := range c.stores {
-		if s.record.Address != address || s.record.SuccessorId != 0 {
-			continue
-		}
-		if found == nil || (s.live && !found.live) || (s.live == found.live && s.record.Version > found.record.Version) {
-			found = s
-		}
-	}
-	if found == nil {
-		return 0, api.Refusedf(api.Code_CODE_NOT_FOUND, "no node has the address %.200q", address)
-	}
-	return found.record.Id, nil
 }
 
 // SetNodeState applies an operator's request to the node at address.
@@ -264,7 +223,7 @@ func (c *Controller) checkDrain(drained *store) error {
 	for _, g := range c.groups {
 		hasCandidate := false
 		for _, storeID := range catalog.ListVoters(g.config) {
-			s := c.getStore(storeID)
+			s := c.getOrAddStore(storeID)
 			hasCandidate = hasCandidate || (s != drained && s.record.State == api.NodeState_NODE_STATE_ACTIVE)
 		}
 		if !hasCandidate && catalog.IsVoter(g.config, drained.record.Id) {

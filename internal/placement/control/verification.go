@@ -1,6 +1,8 @@
 package control
 
 import (
+	"time"
+
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/metapb"
@@ -47,14 +49,17 @@ type VerificationRun struct {
 }
 
 // GetVerificationRunCount returns the number of recorded Verify calls.
-func (c *Controller) GetVerificationRunCount() uint64 { return c.verification.record.GetRunCount() }
+func (v *verificationState) GetVerificationRunCount() uint64 { return v.record.GetRunCount() }
 
-// RecordVerification adds a call's failures. An earlier failure stays unless the call
+// RecordVerification takes in the outcome of one Verify call.
+func (c *Controller) RecordVerification(run VerificationRun) { c.addRun(run, c.now) }
+
+// addRun adds a call's failures. An earlier failure stays unless the call
 // began after it and checked its group again. Every call checks the nodes, and
 // only a call without a prefix can tell that nothing is left of a deleted group.
-func (c *Controller) RecordVerification(run VerificationRun) {
+func (v *verificationState) addRun(run VerificationRun, now time.Time) {
 	record := &metapb.Verification{
-		RunCount: c.GetVerificationRunCount() + 1, LastTimeUnixMs: c.now.UnixMilli(), LastPrefix: run.Prefix, LastResult: run.Result.CloneVT(),
+		RunCount: v.GetVerificationRunCount() + 1, LastTimeUnixMs: now.UnixMilli(), LastPrefix: run.Prefix, LastResult: run.Result.CloneVT(),
 	}
 	record.LastResult.Errors = nil
 	hasFailed := map[uint64]bool{}
@@ -62,7 +67,7 @@ func (c *Controller) RecordVerification(run VerificationRun) {
 		failure.RunNumber, hasFailed[failure.GroupId] = record.RunCount, true
 		record.Failures = append(record.Failures, failure)
 	}
-	for _, failure := range c.verification.record.GetFailures() {
+	for _, failure := range v.record.GetFailures() {
 		isCovered := failure.GroupId == 0 || run.Prefix == "" || run.CheckedIDs[failure.GroupId]
 		if !hasFailed[failure.GroupId] && (!isCovered || failure.RunNumber > run.PriorRunCount) {
 			record.Failures = append(record.Failures, failure.CloneVT())
@@ -76,14 +81,14 @@ func (c *Controller) RecordVerification(run VerificationRun) {
 			}
 		}
 	}
-	c.verification = newVerificationState(record)
-	c.verification.isUnsaved = true
+	*v = newVerificationState(record)
+	v.isUnsaved = true
 }
 
 // saveVerification waits for cluster version 2, because an older binary would drop
 // the record from its snapshot of the catalog. Until then only this controller has it.
-func (c *Controller) saveVerification() {
-	if c.verification.isUnsaved && c.activeVersion >= pb.ClusterVersion2 {
-		c.mutation.Verification, c.verification.isUnsaved = c.verification.record, false
+func (v *verificationState) saveVerification(mutation *metapb.Mutation, activeVersion uint32) {
+	if v.isUnsaved && activeVersion >= pb.ClusterVersion2 {
+		mutation.Verification, v.isUnsaved = v.record, false
 	}
 }

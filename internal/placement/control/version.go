@@ -5,16 +5,22 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/placement/metapb"
 )
 
+// clusterVersions holds the two cluster versions that package pb describes.
+type clusterVersions struct {
+	requiredVersion, activeVersion uint32
+}
+
 // CheckVersion refuses the report of a binary that the cluster has left behind.
-func (c *Controller) CheckVersion(status *api.NodeStatus) error {
+func (v *clusterVersions) CheckVersion(status *api.NodeStatus) error {
 	if err := pb.CheckPeerRelease(status.GetAddress(), status.GetSupportedVersion()); err != nil {
 		return err
 	}
-	if supported := status.GetSupportedVersion(); supported < c.requiredVersion {
+	if supported := status.GetSupportedVersion(); supported < v.requiredVersion {
 		return api.Refusedf(api.Code_CODE_UPGRADE_REQUIRED,
-			"the cluster requires version %d, and the binary of node %.200q supports up to version %d: upgrade it", c.requiredVersion, status.Address, supported)
+			"the cluster requires version %d, and the binary of node %.200q supports up to version %d: upgrade it", v.requiredVersion, status.Address, supported)
 	}
 	return nil
 }
@@ -22,10 +28,10 @@ func (c *Controller) CheckVersion(status *api.NodeStatus) error {
 // advanceVersion takes the two steps that package pb describes. A store that is
 // down delays both until it returns, or is lost or decommissioned. The versions
 // that a store reports were once committed, so they survive a recovery of the meta group.
-func (c *Controller) advanceVersion() {
-	required, active := c.requiredVersion, c.activeVersion
+func (v *clusterVersions) advanceVersion(stores map[uint64]*store, mutation *metapb.Mutation) {
+	required, active := v.requiredVersion, v.activeVersion
 	var minSupported, minRequired uint32 = pb.MaxClusterVersion, math.MaxUint32
-	for _, s := range c.stores {
+	for _, s := range stores {
 		required, active = max(required, s.status.GetRequiredVersion()), max(active, s.status.GetClusterVersion())
 		if state := s.record.State; state != api.NodeState_NODE_STATE_LOST && state != api.NodeState_NODE_STATE_DECOMMISSIONED {
 			minSupported, minRequired = min(minSupported, s.status.GetSupportedVersion()), min(minRequired, s.status.GetRequiredVersion())
@@ -33,8 +39,8 @@ func (c *Controller) advanceVersion() {
 	}
 	required = max(required, minSupported)
 	active = max(active, min(minRequired, required))
-	if required > c.requiredVersion || active > c.activeVersion {
-		c.requiredVersion, c.activeVersion = required, active
-		c.mutation.RequiredVersion, c.mutation.ClusterVersion = required, active
+	if required > v.requiredVersion || active > v.activeVersion {
+		v.requiredVersion, v.activeVersion = required, active
+		mutation.RequiredVersion, mutation.ClusterVersion = required, active
 	}
 }

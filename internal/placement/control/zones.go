@@ -6,7 +6,7 @@ import (
 )
 
 // getCandidate describes a store to the allocator.
-func (c *Controller) getCandidate(s *store) allocator.Candidate {
+func (t *storeTable) getCandidate(s *store) allocator.Candidate {
 	candidate := allocator.Candidate{ID: s.record.Id, Zone: s.record.Zone}
 	switch {
 	case !s.isInService():
@@ -17,7 +17,7 @@ func (c *Controller) getCandidate(s *store) allocator.Candidate {
 		candidate.State = allocator.Filling
 	case s.isPreferred():
 		candidate.State = allocator.Available
-	case c.isDead(s):
+	case t.isDead(s):
 		candidate.State = allocator.Dead
 	case !s.live:
 		candidate.State = allocator.Suspected
@@ -29,26 +29,23 @@ func (c *Controller) getCandidate(s *store) allocator.Candidate {
 	return candidate
 }
 
-// isDead reports whether the store has been silent for long enough to lose its replicas.
-func (c *Controller) isDead(s *store) bool { return !s.live && c.now.Sub(s.lastReport) >= c.deadAfter }
-
 // CheckZoneRemains refuses the decommissioning of the node at address if no other
 // node of its zone could take its replicas.
-func (c *Controller) CheckZoneRemains(address string) error {
-	storeID, err := c.FindStore(address)
+func (t *storeTable) CheckZoneRemains(address string) error {
+	storeID, err := t.FindStore(address)
 	if err != nil {
 		return err
 	}
-	leaving := c.stores[storeID]
+	leaving := t.stores[storeID]
 	if leaving.record.Zone == "" || !leaving.isInService() {
 		return nil
 	}
 	hasOtherZone := false
-	for _, s := range c.stores {
+	for _, s := range t.stores {
 		if s == leaving || !s.isInService() {
 			continue
 		}
-		if s.record.Zone == leaving.record.Zone && (!c.isDead(s) || c.isDead(leaving)) {
+		if s.record.Zone == leaving.record.Zone && (!t.isDead(s) || t.isDead(leaving)) {
 			return nil
 		}
 		hasOtherZone = hasOtherZone || s.record.Zone != leaving.record.Zone
@@ -62,9 +59,9 @@ func (c *Controller) CheckZoneRemains(address string) error {
 }
 
 // countVotersInZone returns how many of voters are in the zone of storeID.
-func (c *Controller) countVotersInZone(voters []uint64, storeID uint64) (count int) {
+func (t *storeTable) countVotersInZone(voters []uint64, storeID uint64) (count int) {
 	for _, voterID := range voters {
-		if c.getStore(voterID).record.Zone == c.getStore(storeID).record.Zone {
+		if t.getOrAddStore(voterID).record.Zone == t.getOrAddStore(storeID).record.Zone {
 			count++
 		}
 	}

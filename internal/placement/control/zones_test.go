@@ -128,7 +128,7 @@ func TestZoneSpreadSurvivesRandomOperations(t *testing.T) {
 func (s *simulation) runZoneOperation() {
 	index := s.random.IntN(len(s.nodes))
 	node := s.nodes[index]
-	isInService := func(other *simulatedNode) bool { return s.controller.getStore(other.status.StoreId).isInService() }
+	isInService := func(other *simulatedNode) bool { return s.controller.getOrAddStore(other.status.StoreId).isInService() }
 	// A group of 5 needs two nodes of a zone.
 	hasSpareNode := len(slices.DeleteFunc(s.listZone(node.status.Zone), func(other *simulatedNode) bool { return !isInService(other) })) > 2
 	switch operation := s.random.IntN(8); {

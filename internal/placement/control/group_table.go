@@ -1,0 +1,89 @@
+package control
+
+import (
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/placement/catalog"
+)
+
+// groupTable holds the groups that exist, and knows which IDs belong to deleted ones.
+type groupTable struct {
+	groups       map[uint64]*group
+	groupsByName map[string]*group // user groups only
+	// sweepOrder lists the groups in allocation order, which a sweep reads several times
+	// faster than a map's order. The next sweep drops the deleted ones.
+	sweepOrder []*group
+
+	nextGroupID uint64
+	// reservedIDs holds the IDs of the groups that a running recovery is building.
+	reservedIDs         map[uint64]bool
+	deletedInheritedIDs map[uint64]bool
+}
+
+// findGroup returns the named user group, whose ID must equal expectedID unless that is 0.
+func (t *groupTable) findGroup(name string, expectedID uint64) (*group, error) {
+	g := t.groupsByName[name]
+	if g == nil || (expectedID != 0 && expectedID != g.id) {
+		return nil, NewGroupNotFoundError(name)
+	}
+	return g, nil
+}
+
+// GetConfig returns the newest known configuration of a group, or nil.
+func (t *groupTable) GetConfig(groupID uint64) *pb.Descriptor {
+	if g := t.groups[groupID]; g != nil {
+		return g.config
+	}
+	return nil
+}
+
+// ListConfigs returns the newest known configuration of every group, the meta group included.
+func (t *groupTable) ListConfigs() map[uint64]*pb.Descriptor {
+	configs := make(map[uint64]*pb.Descriptor, len(t.groups))
+	for groupID, g := range t.groups {
+		configs[groupID] = g.config
+	}
+	return configs
+}
+
+// GetReplicaCount returns the number of voters that a group should have, or 0 if it does not exist.
+func (t *groupTable) GetReplicaCount(groupID uint64) int {
+	if g := t.groups[groupID]; g != nil {
+		return len(g.target)
+	}
+	return 0
+}
+
+// IsCreated reports whether a majority has created the group's replica and the
+// first campaign is over, or the group was deleted since.
+func (t *groupTable) IsCreated(groupID uint64) bool {
+	g := t.groups[groupID]
+	return g == nil || (g.hasMajorityOfHolders() && g.campaignDeadline.IsZero())
+}
+
+// IsDeleted reports whether the group existed and was deleted.
+func (t *groupTable) IsDeleted(groupID uint64) bool {
+	if catalog.IsInherited(groupID, t.nextGroupID) {
+		return t.deletedInheritedIDs[groupID]
+	}
+	return groupID > catalog.MetaGroupID && groupID < t.nextGroupID && t.groups[groupID] == nil && !t.reservedIDs[groupID]
+}
+
+// hasUnfinishedRecovery reports whether a user group has fewer voters than any but a recovered one has.
+func (t *groupTable) hasUnfinishedRecovery() bool {
+	for _, g := range t.groups {
+		if g.id != catalog.MetaGroupID && g.config.CountVoters() < minReplicaCount {
+			return true
+		}
+	}
+	return false
+}
+
+// hasLostName reports whether the replica answers to a name that the catalog
+// does not give to its group (I11). A replica that has applied its deletion answers to none.
+func (t *groupTable) hasLostName(replica *pb.ReplicaSummary) bool {
+	config := replica.GetGroup()
+	if g := t.groups[config.GetGroupId()]; g != nil {
+		return g.config.Name != config.Name && g.config.Name == config.GetDisplacedName()
+	}
+	return t.IsDeleted(config.GetGroupId()) && !replica.Deleted && config.Name != config.GetDisplacedName()
+}

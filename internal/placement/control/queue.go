@@ -1,0 +1,37 @@
+package control
+
+import "time"
+
+// reconcileQueue holds the groups to reconcile: ready ones in the next Plan, and delayed ones after RetryInterval.
+type reconcileQueue struct {
+	ready, delayed []*group
+	nextRetry      time.Time
+}
+
+func (q *reconcileQueue) enqueue(g *group) {
+	if !g.queued {
+		g.queued = true
+		q.ready = append(q.ready, g)
+	}
+}
+
+func (q *reconcileQueue) delay(g *group) {
+	if !g.delayed {
+		g.delayed = true
+		q.delayed = append(q.delayed, g)
+	}
+}
+
+// takeReady empties the ready list, to which it first adds the delayed groups if they are due. The caller clears group.queued.
+func (q *reconcileQueue) takeReady(now time.Time) (ready []*group) {
+	if !now.Before(q.nextRetry) {
+		q.nextRetry = now.Add(RetryInterval)
+		for _, g := range q.delayed {
+			g.delayed = false
+			q.enqueue(g)
+		}
+		q.delayed = nil
+	}
+	ready, q.ready = q.ready, nil
+	return ready
+}

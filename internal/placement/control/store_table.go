@@ -1,0 +1,105 @@
+package control
+
+import (
+	"time"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/placement/metapb"
+)
+
+// storeTable holds the stores, and knows which of them are live.
+type storeTable struct {
+	*timeline
+	// deadAfter is the silence after which a store loses its replicas.
+	deadAfter time.Duration
+	stores    map[uint64]*store
+	refusals  map[uint64]refusal // by store
+}
+
+func (t *storeTable) getOrAddStore(storeID uint64) *store {
+	s := t.stores[storeID]
+	if s == nil {
+		s = &store{record: &metapb.Store{Id: storeID}, lastReport: t.now, removals: map[uint64]uint64{}}
+		t.stores[storeID] = s
+	}
+	return s
+}
+
+func (t *storeTable) isLive(storeID uint64) bool {
+	s := t.stores[storeID]
+	return s != nil && s.live
+}
+
+func (t *storeTable) countLive(storeIDs []uint64) (count int) {
+	for _, storeID := range storeIDs {
+		if t.isLive(storeID) {
+			count++
+		}
+	}
+	return count
+}
+
+func (t *storeTable) countInService() (count int) {
+	for _, s := range t.stores {
+		if s.isInService() {
+			count++
+		}
+	}
+	return count
+}
+
+// FindStore returns the ID of the store at address. Among several it prefers a
+// live one, and then the one that changed last.
+func (t *storeTable) FindStore(address string) (uint64, error) {
+	var found *store
+	for _, s := range t.stores {
+		if s.record.Address != address || s.record.SuccessorId != 0 {
+			continue
+		}
+		if found == nil || (s.live && !found.live) || (s.live == found.live && s.record.Version > found.record.Version) {
+			found = s
+		}
+	}
+	if found == nil {
+		return 0, api.Refusedf(api.Code_CODE_NOT_FOUND, "no node has the address %.200q", address)
+	}
+	return found.record.Id, nil
+}
+
+// GetAddress returns the address of a store, or "".
+func (t *storeTable) GetAddress(storeID uint64) string {
+	if s := t.stores[storeID]; s != nil {
+		return s.record.Address
+	}
+	return ""
+}
+
+// isDead reports whether the store has been silent for long enough to lose its replicas.
+func (t *storeTable) isDead(s *store) bool { return !s.live && t.now.Sub(s.lastReport) >= t.deadAfter }
+
+// ListSalvageStores returns the live stores whose directories keep a lost store.
+func (t *storeTable) ListSalvageStores() (storeIDs []uint64) {
+	for storeID, s := range t.stores {
+		if s.live && s.hasFormerStores {
+			storeIDs = append(storeIDs, storeID)
+		}
+	}
+	return storeIDs
+}
+
+// IsRemovalPending reports whether a live store has yet to destroy a replica of the group.
+func (t *storeTable) IsRemovalPending(groupID uint64) bool {
+	for _, s := range t.stores {
+		if _, isPending := s.removals[groupID]; isPending && s.live {
+			return true
+		}
+	}
+	return false
+}
+
+// scheduleRemoval skips a lost store. If that returns, it reports the replica again.
+func (t *storeTable) scheduleRemoval(storeID, groupID, replicaID uint64) {
+	if s := t.getOrAddStore(storeID); s.record.State != api.NodeState_NODE_STATE_LOST {
+		s.removals[groupID] = max(s.removals[groupID], replicaID)
+	}
+}
