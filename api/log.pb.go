@@ -2461,6 +2461,152 @@ func (x *ReadResponse) GetSealed() bool {
 	return false
 }
 
+type FindOffsetRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	GroupId       uint64                 `protobuf:"varint,2,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	TimeUnixMs    int64                  `protobuf:"varint,3,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
+	Consistency   Consistency            `protobuf:"varint,4,opt,name=consistency,proto3,enum=sidelog.v1.Consistency" json:"consistency,omitempty"`
+	MinOffset     uint64                 `protobuf:"varint,5,opt,name=min_offset,json=minOffset,proto3" json:"min_offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindOffsetRequest) Reset() {
+	*x = FindOffsetRequest{}
+	mi := &file_api_log_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindOffsetRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindOffsetRequest) ProtoMessage() {}
+
+func (x *FindOffsetRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_log_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindOffsetRequest.ProtoReflect.Descriptor instead.
+func (*FindOffsetRequest) Descriptor() ([]byte, []int) {
+	return file_api_log_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *FindOffsetRequest) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *FindOffsetRequest) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *FindOffsetRequest) GetTimeUnixMs() int64 {
+	if x != nil {
+		return x.TimeUnixMs
+	}
+	return 0
+}
+
+func (x *FindOffsetRequest) GetConsistency() Consistency {
+	if x != nil {
+		return x.Consistency
+	}
+	return Consistency_CONSISTENCY_LEADER
+}
+
+func (x *FindOffsetRequest) GetMinOffset() uint64 {
+	if x != nil {
+		return x.MinOffset
+	}
+	return 0
+}
+
+type FindOffsetResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	GroupId uint64                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	// The first retained record whose time is at least time_unix_ms, or next_offset.
+	// If it equals a nonzero first_offset, such records may have been truncated.
+	Offset        uint64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	FirstOffset   uint64 `protobuf:"varint,3,opt,name=first_offset,json=firstOffset,proto3" json:"first_offset,omitempty"`
+	NextOffset    uint64 `protobuf:"varint,4,opt,name=next_offset,json=nextOffset,proto3" json:"next_offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindOffsetResponse) Reset() {
+	*x = FindOffsetResponse{}
+	mi := &file_api_log_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindOffsetResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindOffsetResponse) ProtoMessage() {}
+
+func (x *FindOffsetResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_log_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindOffsetResponse.ProtoReflect.Descriptor instead.
+func (*FindOffsetResponse) Descriptor() ([]byte, []int) {
+	return file_api_log_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *FindOffsetResponse) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *FindOffsetResponse) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *FindOffsetResponse) GetFirstOffset() uint64 {
+	if x != nil {
+		return x.FirstOffset
+	}
+	return 0
+}
+
+func (x *FindOffsetResponse) GetNextOffset() uint64 {
+	if x != nil {
+		return x.NextOffset
+	}
+	return 0
+}
+
 type ReadRecordRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Group       string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -2476,7 +2622,7 @@ type ReadRecordRequest struct {
 
 func (x *ReadRecordRequest) Reset() {
 	*x = ReadRecordRequest{}
-	mi := &file_api_log_proto_msgTypes[31]
+	mi := &file_api_log_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2488,7 +2634,7 @@ func (x *ReadRecordRequest) String() string {
 func (*ReadRecordRequest) ProtoMessage() {}
 
 func (x *ReadRecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[31]
+	mi := &file_api_log_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2501,7 +2647,7 @@ func (x *ReadRecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRecordRequest.ProtoReflect.Descriptor instead.
 func (*ReadRecordRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{31}
+	return file_api_log_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ReadRecordRequest) GetGroup() string {
@@ -2557,7 +2703,7 @@ type ReadRecordResponse struct {
 
 func (x *ReadRecordResponse) Reset() {
 	*x = ReadRecordResponse{}
-	mi := &file_api_log_proto_msgTypes[32]
+	mi := &file_api_log_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2569,7 +2715,7 @@ func (x *ReadRecordResponse) String() string {
 func (*ReadRecordResponse) ProtoMessage() {}
 
 func (x *ReadRecordResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[32]
+	mi := &file_api_log_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2582,7 +2728,7 @@ func (x *ReadRecordResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRecordResponse.ProtoReflect.Descriptor instead.
 func (*ReadRecordResponse) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{32}
+	return file_api_log_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ReadRecordResponse) GetRecord() *Record {
@@ -2610,7 +2756,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_api_log_proto_msgTypes[33]
+	mi := &file_api_log_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2622,7 +2768,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[33]
+	mi := &file_api_log_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2635,7 +2781,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{33}
+	return file_api_log_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SubscribeRequest) GetAdd() []*ReadRequest {
@@ -2653,15 +2799,16 @@ func (x *SubscribeRequest) GetRemoveGroupIds() []uint64 {
 }
 
 type SubscribeResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Events        []*SubscribeEvent      `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty in a heartbeat. A working node sends a message at least every 2 s.
+	Events        []*SubscribeEvent `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubscribeResponse) Reset() {
 	*x = SubscribeResponse{}
-	mi := &file_api_log_proto_msgTypes[34]
+	mi := &file_api_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2673,7 +2820,7 @@ func (x *SubscribeResponse) String() string {
 func (*SubscribeResponse) ProtoMessage() {}
 
 func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[34]
+	mi := &file_api_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2686,7 +2833,7 @@ func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeResponse) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{34}
+	return file_api_log_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SubscribeResponse) GetEvents() []*SubscribeEvent {
@@ -2710,7 +2857,7 @@ type SubscribeEvent struct {
 
 func (x *SubscribeEvent) Reset() {
 	*x = SubscribeEvent{}
-	mi := &file_api_log_proto_msgTypes[35]
+	mi := &file_api_log_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2722,7 +2869,7 @@ func (x *SubscribeEvent) String() string {
 func (*SubscribeEvent) ProtoMessage() {}
 
 func (x *SubscribeEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[35]
+	mi := &file_api_log_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2735,7 +2882,7 @@ func (x *SubscribeEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeEvent.ProtoReflect.Descriptor instead.
 func (*SubscribeEvent) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{35}
+	return file_api_log_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SubscribeEvent) GetGroup() string {
@@ -2787,7 +2934,7 @@ type CommandRequest struct {
 
 func (x *CommandRequest) Reset() {
 	*x = CommandRequest{}
-	mi := &file_api_log_proto_msgTypes[36]
+	mi := &file_api_log_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2799,7 +2946,7 @@ func (x *CommandRequest) String() string {
 func (*CommandRequest) ProtoMessage() {}
 
 func (x *CommandRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[36]
+	mi := &file_api_log_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2812,7 +2959,7 @@ func (x *CommandRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandRequest.ProtoReflect.Descriptor instead.
 func (*CommandRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{36}
+	return file_api_log_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CommandRequest) GetGroup() string {
@@ -2979,7 +3126,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_api_log_proto_msgTypes[37]
+	mi := &file_api_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2991,7 +3138,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[37]
+	mi := &file_api_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3004,7 +3151,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{37}
+	return file_api_log_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Restore) GetId() []byte {
@@ -3045,7 +3192,7 @@ type RestoreStatus struct {
 
 func (x *RestoreStatus) Reset() {
 	*x = RestoreStatus{}
-	mi := &file_api_log_proto_msgTypes[38]
+	mi := &file_api_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3057,7 +3204,7 @@ func (x *RestoreStatus) String() string {
 func (*RestoreStatus) ProtoMessage() {}
 
 func (x *RestoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[38]
+	mi := &file_api_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3070,7 +3217,7 @@ func (x *RestoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreStatus.ProtoReflect.Descriptor instead.
 func (*RestoreStatus) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{38}
+	return file_api_log_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RestoreStatus) GetId() []byte {
@@ -3098,7 +3245,7 @@ type Skip struct {
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_api_log_proto_msgTypes[39]
+	mi := &file_api_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3110,7 +3257,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[39]
+	mi := &file_api_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3123,7 +3270,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{39}
+	return file_api_log_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Skip) GetToOffset() uint64 {
@@ -3144,7 +3291,7 @@ type Truncate struct {
 
 func (x *Truncate) Reset() {
 	*x = Truncate{}
-	mi := &file_api_log_proto_msgTypes[40]
+	mi := &file_api_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3156,7 +3303,7 @@ func (x *Truncate) String() string {
 func (*Truncate) ProtoMessage() {}
 
 func (x *Truncate) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[40]
+	mi := &file_api_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3169,7 +3316,7 @@ func (x *Truncate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Truncate.ProtoReflect.Descriptor instead.
 func (*Truncate) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{40}
+	return file_api_log_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Truncate) GetBeforeOffset() uint64 {
@@ -3203,7 +3350,7 @@ type SetCursor struct {
 
 func (x *SetCursor) Reset() {
 	*x = SetCursor{}
-	mi := &file_api_log_proto_msgTypes[41]
+	mi := &file_api_log_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3215,7 +3362,7 @@ func (x *SetCursor) String() string {
 func (*SetCursor) ProtoMessage() {}
 
 func (x *SetCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[41]
+	mi := &file_api_log_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3228,7 +3375,7 @@ func (x *SetCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCursor.ProtoReflect.Descriptor instead.
 func (*SetCursor) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{41}
+	return file_api_log_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SetCursor) GetName() string {
@@ -3268,7 +3415,7 @@ type DeleteCursor struct {
 
 func (x *DeleteCursor) Reset() {
 	*x = DeleteCursor{}
-	mi := &file_api_log_proto_msgTypes[42]
+	mi := &file_api_log_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3280,7 +3427,7 @@ func (x *DeleteCursor) String() string {
 func (*DeleteCursor) ProtoMessage() {}
 
 func (x *DeleteCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[42]
+	mi := &file_api_log_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3293,7 +3440,7 @@ func (x *DeleteCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCursor.ProtoReflect.Descriptor instead.
 func (*DeleteCursor) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{42}
+	return file_api_log_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *DeleteCursor) GetName() string {
@@ -3317,7 +3464,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_api_log_proto_msgTypes[43]
+	mi := &file_api_log_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3329,7 +3476,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[43]
+	mi := &file_api_log_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3342,7 +3489,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{43}
+	return file_api_log_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Fence) GetEpoch() uint64 {
@@ -3370,7 +3517,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_api_log_proto_msgTypes[44]
+	mi := &file_api_log_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3382,7 +3529,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[44]
+	mi := &file_api_log_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3395,7 +3542,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{44}
+	return file_api_log_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Seal) GetEpoch() uint64 {
@@ -3428,7 +3575,7 @@ type Retention struct {
 
 func (x *Retention) Reset() {
 	*x = Retention{}
-	mi := &file_api_log_proto_msgTypes[45]
+	mi := &file_api_log_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3440,7 +3587,7 @@ func (x *Retention) String() string {
 func (*Retention) ProtoMessage() {}
 
 func (x *Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[45]
+	mi := &file_api_log_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3453,7 +3600,7 @@ func (x *Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retention.ProtoReflect.Descriptor instead.
 func (*Retention) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{45}
+	return file_api_log_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Retention) GetUseClusterDefault() bool {
@@ -3502,7 +3649,7 @@ type GetGroupRequest struct {
 
 func (x *GetGroupRequest) Reset() {
 	*x = GetGroupRequest{}
-	mi := &file_api_log_proto_msgTypes[46]
+	mi := &file_api_log_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3514,7 +3661,7 @@ func (x *GetGroupRequest) String() string {
 func (*GetGroupRequest) ProtoMessage() {}
 
 func (x *GetGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[46]
+	mi := &file_api_log_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3527,7 +3674,7 @@ func (x *GetGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGroupRequest.ProtoReflect.Descriptor instead.
 func (*GetGroupRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{46}
+	return file_api_log_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GetGroupRequest) GetGroup() string {
@@ -3561,7 +3708,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_api_log_proto_msgTypes[47]
+	mi := &file_api_log_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3573,7 +3720,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[47]
+	mi := &file_api_log_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3586,7 +3733,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{47}
+	return file_api_log_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Cursor) GetName() string {
@@ -3639,7 +3786,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_api_log_proto_msgTypes[48]
+	mi := &file_api_log_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3651,7 +3798,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[48]
+	mi := &file_api_log_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3664,7 +3811,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{48}
+	return file_api_log_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *GroupStatus) GetGroup() string {
@@ -4026,7 +4173,21 @@ const file_api_log_proto_rawDesc = "" +
 	"\ffirst_offset\x18\x03 \x01(\x04R\vfirstOffset\x12\x1f\n" +
 	"\vnext_offset\x18\x04 \x01(\x04R\n" +
 	"nextOffset\x12\x16\n" +
-	"\x06sealed\x18\x05 \x01(\bR\x06sealed\"\xd5\x01\n" +
+	"\x06sealed\x18\x05 \x01(\bR\x06sealed\"\xc0\x01\n" +
+	"\x11FindOffsetRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
+	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12 \n" +
+	"\ftime_unix_ms\x18\x03 \x01(\x03R\n" +
+	"timeUnixMs\x129\n" +
+	"\vconsistency\x18\x04 \x01(\x0e2\x17.sidelog.v1.ConsistencyR\vconsistency\x12\x1d\n" +
+	"\n" +
+	"min_offset\x18\x05 \x01(\x04R\tminOffset\"\x8b\x01\n" +
+	"\x12FindOffsetResponse\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12!\n" +
+	"\ffirst_offset\x18\x03 \x01(\x04R\vfirstOffset\x12\x1f\n" +
+	"\vnext_offset\x18\x04 \x01(\x04R\n" +
+	"nextOffset\"\xd5\x01\n" +
 	"\x11ReadRecordRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12\x16\n" +
@@ -4132,7 +4293,7 @@ const file_api_log_proto_rawDesc = "" +
 	"\arestore\x18\x16 \x01(\v2\x19.sidelog.v1.RestoreStatusR\arestore*?\n" +
 	"\vConsistency\x12\x16\n" +
 	"\x12CONSISTENCY_LEADER\x10\x00\x12\x18\n" +
-	"\x14CONSISTENCY_FOLLOWER\x10\x012\xe6\x06\n" +
+	"\x14CONSISTENCY_FOLLOWER\x10\x012\xb3\a\n" +
 	"\x03Log\x12?\n" +
 	"\x06Append\x12\x19.sidelog.v1.AppendRequest\x1a\x1a.sidelog.v1.AppendResponse\x12K\n" +
 	"\fAppendStream\x12\x1a.sidelog.v1.AppendRequests\x1a\x1b.sidelog.v1.AppendResponses(\x010\x01\x12C\n" +
@@ -4141,7 +4302,9 @@ const file_api_log_proto_rawDesc = "" +
 	"\vCheckImport\x12\x1e.sidelog.v1.CheckImportRequest\x1a\x1f.sidelog.v1.CheckImportResponse\x12Q\n" +
 	"\fLookupStream\x12\x1f.sidelog.v1.LookupStreamRequest\x1a .sidelog.v1.LookupStreamResponse\x12E\n" +
 	"\bListKeys\x12\x1b.sidelog.v1.ListKeysRequest\x1a\x1c.sidelog.v1.ListKeysResponse\x129\n" +
-	"\x04Read\x12\x17.sidelog.v1.ReadRequest\x1a\x18.sidelog.v1.ReadResponse\x12M\n" +
+	"\x04Read\x12\x17.sidelog.v1.ReadRequest\x1a\x18.sidelog.v1.ReadResponse\x12K\n" +
+	"\n" +
+	"FindOffset\x12\x1d.sidelog.v1.FindOffsetRequest\x1a\x1e.sidelog.v1.FindOffsetResponse\x12M\n" +
 	"\n" +
 	"ReadRecord\x12\x1d.sidelog.v1.ReadRecordRequest\x1a\x1e.sidelog.v1.ReadRecordResponse0\x01\x12L\n" +
 	"\tSubscribe\x12\x1c.sidelog.v1.SubscribeRequest\x1a\x1d.sidelog.v1.SubscribeResponse(\x010\x01\x12>\n" +
@@ -4161,7 +4324,7 @@ func file_api_log_proto_rawDescGZIP() []byte {
 }
 
 var file_api_log_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_log_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_api_log_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_api_log_proto_goTypes = []any{
 	(Consistency)(0),             // 0: sidelog.v1.Consistency
 	(ImportCheck_State)(0),       // 1: sidelog.v1.ImportCheck.State
@@ -4196,26 +4359,28 @@ var file_api_log_proto_goTypes = []any{
 	(*Record)(nil),               // 30: sidelog.v1.Record
 	(*ReadRequest)(nil),          // 31: sidelog.v1.ReadRequest
 	(*ReadResponse)(nil),         // 32: sidelog.v1.ReadResponse
-	(*ReadRecordRequest)(nil),    // 33: sidelog.v1.ReadRecordRequest
-	(*ReadRecordResponse)(nil),   // 34: sidelog.v1.ReadRecordResponse
-	(*SubscribeRequest)(nil),     // 35: sidelog.v1.SubscribeRequest
-	(*SubscribeResponse)(nil),    // 36: sidelog.v1.SubscribeResponse
-	(*SubscribeEvent)(nil),       // 37: sidelog.v1.SubscribeEvent
-	(*CommandRequest)(nil),       // 38: sidelog.v1.CommandRequest
-	(*Restore)(nil),              // 39: sidelog.v1.Restore
-	(*RestoreStatus)(nil),        // 40: sidelog.v1.RestoreStatus
-	(*Skip)(nil),                 // 41: sidelog.v1.Skip
-	(*Truncate)(nil),             // 42: sidelog.v1.Truncate
-	(*SetCursor)(nil),            // 43: sidelog.v1.SetCursor
-	(*DeleteCursor)(nil),         // 44: sidelog.v1.DeleteCursor
-	(*Fence)(nil),                // 45: sidelog.v1.Fence
-	(*Seal)(nil),                 // 46: sidelog.v1.Seal
-	(*Retention)(nil),            // 47: sidelog.v1.Retention
-	(*GetGroupRequest)(nil),      // 48: sidelog.v1.GetGroupRequest
-	(*Cursor)(nil),               // 49: sidelog.v1.Cursor
-	(*GroupStatus)(nil),          // 50: sidelog.v1.GroupStatus
-	(*Error)(nil),                // 51: sidelog.v1.Error
-	(*Snapshot)(nil),             // 52: sidelog.v1.Snapshot
+	(*FindOffsetRequest)(nil),    // 33: sidelog.v1.FindOffsetRequest
+	(*FindOffsetResponse)(nil),   // 34: sidelog.v1.FindOffsetResponse
+	(*ReadRecordRequest)(nil),    // 35: sidelog.v1.ReadRecordRequest
+	(*ReadRecordResponse)(nil),   // 36: sidelog.v1.ReadRecordResponse
+	(*SubscribeRequest)(nil),     // 37: sidelog.v1.SubscribeRequest
+	(*SubscribeResponse)(nil),    // 38: sidelog.v1.SubscribeResponse
+	(*SubscribeEvent)(nil),       // 39: sidelog.v1.SubscribeEvent
+	(*CommandRequest)(nil),       // 40: sidelog.v1.CommandRequest
+	(*Restore)(nil),              // 41: sidelog.v1.Restore
+	(*RestoreStatus)(nil),        // 42: sidelog.v1.RestoreStatus
+	(*Skip)(nil),                 // 43: sidelog.v1.Skip
+	(*Truncate)(nil),             // 44: sidelog.v1.Truncate
+	(*SetCursor)(nil),            // 45: sidelog.v1.SetCursor
+	(*DeleteCursor)(nil),         // 46: sidelog.v1.DeleteCursor
+	(*Fence)(nil),                // 47: sidelog.v1.Fence
+	(*Seal)(nil),                 // 48: sidelog.v1.Seal
+	(*Retention)(nil),            // 49: sidelog.v1.Retention
+	(*GetGroupRequest)(nil),      // 50: sidelog.v1.GetGroupRequest
+	(*Cursor)(nil),               // 51: sidelog.v1.Cursor
+	(*GroupStatus)(nil),          // 52: sidelog.v1.GroupStatus
+	(*Error)(nil),                // 53: sidelog.v1.Error
+	(*Snapshot)(nil),             // 54: sidelog.v1.Snapshot
 }
 var file_api_log_proto_depIdxs = []int32{
 	3,  // 0: sidelog.v1.AppendOptions.producer:type_name -> sidelog.v1.Producer
@@ -4223,7 +4388,7 @@ var file_api_log_proto_depIdxs = []int32{
 	6,  // 2: sidelog.v1.AppendOptions.stream:type_name -> sidelog.v1.StreamPosition
 	2,  // 3: sidelog.v1.AppendRequest.records:type_name -> sidelog.v1.NewRecord
 	4,  // 4: sidelog.v1.AppendRequest.options:type_name -> sidelog.v1.AppendOptions
-	51, // 5: sidelog.v1.AppendResponse.error:type_name -> sidelog.v1.Error
+	53, // 5: sidelog.v1.AppendResponse.error:type_name -> sidelog.v1.Error
 	8,  // 6: sidelog.v1.AppendRequests.requests:type_name -> sidelog.v1.AppendRequest
 	9,  // 7: sidelog.v1.AppendResponses.responses:type_name -> sidelog.v1.AppendResponse
 	13, // 8: sidelog.v1.UploadRequest.header:type_name -> sidelog.v1.UploadHeader
@@ -4237,64 +4402,67 @@ var file_api_log_proto_depIdxs = []int32{
 	22, // 16: sidelog.v1.CheckImportRequest.files:type_name -> sidelog.v1.ImportQuery
 	5,  // 17: sidelog.v1.ImportQuery.file:type_name -> sidelog.v1.ImportFile
 	24, // 18: sidelog.v1.CheckImportResponse.files:type_name -> sidelog.v1.ImportCheck
-	50, // 19: sidelog.v1.CheckImportResponse.status:type_name -> sidelog.v1.GroupStatus
+	52, // 19: sidelog.v1.CheckImportResponse.status:type_name -> sidelog.v1.GroupStatus
 	1,  // 20: sidelog.v1.ImportCheck.state:type_name -> sidelog.v1.ImportCheck.State
 	9,  // 21: sidelog.v1.ImportCheck.result:type_name -> sidelog.v1.AppendResponse
 	5,  // 22: sidelog.v1.ImportCheck.saved_as:type_name -> sidelog.v1.ImportFile
 	7,  // 23: sidelog.v1.LookupStreamResponse.last_run:type_name -> sidelog.v1.StreamRun
 	7,  // 24: sidelog.v1.LookupStreamResponse.runs:type_name -> sidelog.v1.StreamRun
 	29, // 25: sidelog.v1.ListKeysResponse.keys:type_name -> sidelog.v1.SavedKey
-	50, // 26: sidelog.v1.ListKeysResponse.status:type_name -> sidelog.v1.GroupStatus
+	52, // 26: sidelog.v1.ListKeysResponse.status:type_name -> sidelog.v1.GroupStatus
 	0,  // 27: sidelog.v1.ReadRequest.consistency:type_name -> sidelog.v1.Consistency
 	30, // 28: sidelog.v1.ReadResponse.records:type_name -> sidelog.v1.Record
-	0,  // 29: sidelog.v1.ReadRecordRequest.consistency:type_name -> sidelog.v1.Consistency
-	30, // 30: sidelog.v1.ReadRecordResponse.record:type_name -> sidelog.v1.Record
-	31, // 31: sidelog.v1.SubscribeRequest.add:type_name -> sidelog.v1.ReadRequest
-	37, // 32: sidelog.v1.SubscribeResponse.events:type_name -> sidelog.v1.SubscribeEvent
-	32, // 33: sidelog.v1.SubscribeEvent.page:type_name -> sidelog.v1.ReadResponse
-	51, // 34: sidelog.v1.SubscribeEvent.error:type_name -> sidelog.v1.Error
-	42, // 35: sidelog.v1.CommandRequest.truncate:type_name -> sidelog.v1.Truncate
-	43, // 36: sidelog.v1.CommandRequest.set_cursor:type_name -> sidelog.v1.SetCursor
-	44, // 37: sidelog.v1.CommandRequest.delete_cursor:type_name -> sidelog.v1.DeleteCursor
-	45, // 38: sidelog.v1.CommandRequest.fence:type_name -> sidelog.v1.Fence
-	46, // 39: sidelog.v1.CommandRequest.seal:type_name -> sidelog.v1.Seal
-	47, // 40: sidelog.v1.CommandRequest.set_retention:type_name -> sidelog.v1.Retention
-	41, // 41: sidelog.v1.CommandRequest.skip:type_name -> sidelog.v1.Skip
-	39, // 42: sidelog.v1.CommandRequest.restore:type_name -> sidelog.v1.Restore
-	0,  // 43: sidelog.v1.GetGroupRequest.consistency:type_name -> sidelog.v1.Consistency
-	49, // 44: sidelog.v1.GroupStatus.cursors:type_name -> sidelog.v1.Cursor
-	52, // 45: sidelog.v1.GroupStatus.snapshot:type_name -> sidelog.v1.Snapshot
-	47, // 46: sidelog.v1.GroupStatus.retention:type_name -> sidelog.v1.Retention
-	40, // 47: sidelog.v1.GroupStatus.restore:type_name -> sidelog.v1.RestoreStatus
-	8,  // 48: sidelog.v1.Log.Append:input_type -> sidelog.v1.AppendRequest
-	10, // 49: sidelog.v1.Log.AppendStream:input_type -> sidelog.v1.AppendRequests
-	12, // 50: sidelog.v1.Log.Upload:input_type -> sidelog.v1.UploadRequest
-	19, // 51: sidelog.v1.Log.LookupKey:input_type -> sidelog.v1.LookupKeyRequest
-	21, // 52: sidelog.v1.Log.CheckImport:input_type -> sidelog.v1.CheckImportRequest
-	25, // 53: sidelog.v1.Log.LookupStream:input_type -> sidelog.v1.LookupStreamRequest
-	27, // 54: sidelog.v1.Log.ListKeys:input_type -> sidelog.v1.ListKeysRequest
-	31, // 55: sidelog.v1.Log.Read:input_type -> sidelog.v1.ReadRequest
-	33, // 56: sidelog.v1.Log.ReadRecord:input_type -> sidelog.v1.ReadRecordRequest
-	35, // 57: sidelog.v1.Log.Subscribe:input_type -> sidelog.v1.SubscribeRequest
-	38, // 58: sidelog.v1.Log.Execute:input_type -> sidelog.v1.CommandRequest
-	48, // 59: sidelog.v1.Log.GetGroup:input_type -> sidelog.v1.GetGroupRequest
-	9,  // 60: sidelog.v1.Log.Append:output_type -> sidelog.v1.AppendResponse
-	11, // 61: sidelog.v1.Log.AppendStream:output_type -> sidelog.v1.AppendResponses
-	16, // 62: sidelog.v1.Log.Upload:output_type -> sidelog.v1.UploadResponse
-	20, // 63: sidelog.v1.Log.LookupKey:output_type -> sidelog.v1.LookupKeyResponse
-	23, // 64: sidelog.v1.Log.CheckImport:output_type -> sidelog.v1.CheckImportResponse
-	26, // 65: sidelog.v1.Log.LookupStream:output_type -> sidelog.v1.LookupStreamResponse
-	28, // 66: sidelog.v1.Log.ListKeys:output_type -> sidelog.v1.ListKeysResponse
-	32, // 67: sidelog.v1.Log.Read:output_type -> sidelog.v1.ReadResponse
-	34, // 68: sidelog.v1.Log.ReadRecord:output_type -> sidelog.v1.ReadRecordResponse
-	36, // 69: sidelog.v1.Log.Subscribe:output_type -> sidelog.v1.SubscribeResponse
-	50, // 70: sidelog.v1.Log.Execute:output_type -> sidelog.v1.GroupStatus
-	50, // 71: sidelog.v1.Log.GetGroup:output_type -> sidelog.v1.GroupStatus
-	60, // [60:72] is the sub-list for method output_type
-	48, // [48:60] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	0,  // 29: sidelog.v1.FindOffsetRequest.consistency:type_name -> sidelog.v1.Consistency
+	0,  // 30: sidelog.v1.ReadRecordRequest.consistency:type_name -> sidelog.v1.Consistency
+	30, // 31: sidelog.v1.ReadRecordResponse.record:type_name -> sidelog.v1.Record
+	31, // 32: sidelog.v1.SubscribeRequest.add:type_name -> sidelog.v1.ReadRequest
+	39, // 33: sidelog.v1.SubscribeResponse.events:type_name -> sidelog.v1.SubscribeEvent
+	32, // 34: sidelog.v1.SubscribeEvent.page:type_name -> sidelog.v1.ReadResponse
+	53, // 35: sidelog.v1.SubscribeEvent.error:type_name -> sidelog.v1.Error
+	44, // 36: sidelog.v1.CommandRequest.truncate:type_name -> sidelog.v1.Truncate
+	45, // 37: sidelog.v1.CommandRequest.set_cursor:type_name -> sidelog.v1.SetCursor
+	46, // 38: sidelog.v1.CommandRequest.delete_cursor:type_name -> sidelog.v1.DeleteCursor
+	47, // 39: sidelog.v1.CommandRequest.fence:type_name -> sidelog.v1.Fence
+	48, // 40: sidelog.v1.CommandRequest.seal:type_name -> sidelog.v1.Seal
+	49, // 41: sidelog.v1.CommandRequest.set_retention:type_name -> sidelog.v1.Retention
+	43, // 42: sidelog.v1.CommandRequest.skip:type_name -> sidelog.v1.Skip
+	41, // 43: sidelog.v1.CommandRequest.restore:type_name -> sidelog.v1.Restore
+	0,  // 44: sidelog.v1.GetGroupRequest.consistency:type_name -> sidelog.v1.Consistency
+	51, // 45: sidelog.v1.GroupStatus.cursors:type_name -> sidelog.v1.Cursor
+	54, // 46: sidelog.v1.GroupStatus.snapshot:type_name -> sidelog.v1.Snapshot
+	49, // 47: sidelog.v1.GroupStatus.retention:type_name -> sidelog.v1.Retention
+	42, // 48: sidelog.v1.GroupStatus.restore:type_name -> sidelog.v1.RestoreStatus
+	8,  // 49: sidelog.v1.Log.Append:input_type -> sidelog.v1.AppendRequest
+	10, // 50: sidelog.v1.Log.AppendStream:input_type -> sidelog.v1.AppendRequests
+	12, // 51: sidelog.v1.Log.Upload:input_type -> sidelog.v1.UploadRequest
+	19, // 52: sidelog.v1.Log.LookupKey:input_type -> sidelog.v1.LookupKeyRequest
+	21, // 53: sidelog.v1.Log.CheckImport:input_type -> sidelog.v1.CheckImportRequest
+	25, // 54: sidelog.v1.Log.LookupStream:input_type -> sidelog.v1.LookupStreamRequest
+	27, // 55: sidelog.v1.Log.ListKeys:input_type -> sidelog.v1.ListKeysRequest
+	31, // 56: sidelog.v1.Log.Read:input_type -> sidelog.v1.ReadRequest
+	33, // 57: sidelog.v1.Log.FindOffset:input_type -> sidelog.v1.FindOffsetRequest
+	35, // 58: sidelog.v1.Log.ReadRecord:input_type -> sidelog.v1.ReadRecordRequest
+	37, // 59: sidelog.v1.Log.Subscribe:input_type -> sidelog.v1.SubscribeRequest
+	40, // 60: sidelog.v1.Log.Execute:input_type -> sidelog.v1.CommandRequest
+	50, // 61: sidelog.v1.Log.GetGroup:input_type -> sidelog.v1.GetGroupRequest
+	9,  // 62: sidelog.v1.Log.Append:output_type -> sidelog.v1.AppendResponse
+	11, // 63: sidelog.v1.Log.AppendStream:output_type -> sidelog.v1.AppendResponses
+	16, // 64: sidelog.v1.Log.Upload:output_type -> sidelog.v1.UploadResponse
+	20, // 65: sidelog.v1.Log.LookupKey:output_type -> sidelog.v1.LookupKeyResponse
+	23, // 66: sidelog.v1.Log.CheckImport:output_type -> sidelog.v1.CheckImportResponse
+	26, // 67: sidelog.v1.Log.LookupStream:output_type -> sidelog.v1.LookupStreamResponse
+	28, // 68: sidelog.v1.Log.ListKeys:output_type -> sidelog.v1.ListKeysResponse
+	32, // 69: sidelog.v1.Log.Read:output_type -> sidelog.v1.ReadResponse
+	34, // 70: sidelog.v1.Log.FindOffset:output_type -> sidelog.v1.FindOffsetResponse
+	36, // 71: sidelog.v1.Log.ReadRecord:output_type -> sidelog.v1.ReadRecordResponse
+	38, // 72: sidelog.v1.Log.Subscribe:output_type -> sidelog.v1.SubscribeResponse
+	52, // 73: sidelog.v1.Log.Execute:output_type -> sidelog.v1.GroupStatus
+	52, // 74: sidelog.v1.Log.GetGroup:output_type -> sidelog.v1.GroupStatus
+	62, // [62:75] is the sub-list for method output_type
+	49, // [49:62] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_api_log_proto_init() }
@@ -4320,7 +4488,7 @@ func file_api_log_proto_init() {
 	file_api_log_proto_msgTypes[20].OneofWrappers = []any{}
 	file_api_log_proto_msgTypes[22].OneofWrappers = []any{}
 	file_api_log_proto_msgTypes[28].OneofWrappers = []any{}
-	file_api_log_proto_msgTypes[36].OneofWrappers = []any{
+	file_api_log_proto_msgTypes[38].OneofWrappers = []any{
 		(*CommandRequest_Truncate)(nil),
 		(*CommandRequest_SetCursor)(nil),
 		(*CommandRequest_DeleteCursor)(nil),
@@ -4336,7 +4504,7 @@ func file_api_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_log_proto_rawDesc), len(file_api_log_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   49,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -27,6 +27,7 @@ const (
 	Log_LookupStream_FullMethodName = "/sidelog.v1.Log/LookupStream"
 	Log_ListKeys_FullMethodName     = "/sidelog.v1.Log/ListKeys"
 	Log_Read_FullMethodName         = "/sidelog.v1.Log/Read"
+	Log_FindOffset_FullMethodName   = "/sidelog.v1.Log/FindOffset"
 	Log_ReadRecord_FullMethodName   = "/sidelog.v1.Log/ReadRecord"
 	Log_Subscribe_FullMethodName    = "/sidelog.v1.Log/Subscribe"
 	Log_Execute_FullMethodName      = "/sidelog.v1.Log/Execute"
@@ -60,6 +61,8 @@ type LogClient interface {
 	ListKeys(ctx context.Context, in *ListKeysRequest, opts ...grpc.CallOption) (*ListKeysResponse, error)
 	// Read returns consecutive records. Sideloaded records have no data.
 	Read(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (*ReadResponse, error)
+	// FindOffset returns the offset at which a read that starts at a time begins.
+	FindOffset(ctx context.Context, in *FindOffsetRequest, opts ...grpc.CallOption) (*FindOffsetResponse, error)
 	// ReadRecord streams the bytes of one record of any size.
 	ReadRecord(ctx context.Context, in *ReadRecordRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadRecordResponse], error)
 	// Subscribe follows any number of groups on one stream.
@@ -163,6 +166,16 @@ func (c *logClient) Read(ctx context.Context, in *ReadRequest, opts ...grpc.Call
 	return out, nil
 }
 
+func (c *logClient) FindOffset(ctx context.Context, in *FindOffsetRequest, opts ...grpc.CallOption) (*FindOffsetResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FindOffsetResponse)
+	err := c.cc.Invoke(ctx, Log_FindOffset_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *logClient) ReadRecord(ctx context.Context, in *ReadRecordRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadRecordResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Log_ServiceDesc.Streams[2], Log_ReadRecord_FullMethodName, cOpts...)
@@ -242,6 +255,8 @@ type LogServer interface {
 	ListKeys(context.Context, *ListKeysRequest) (*ListKeysResponse, error)
 	// Read returns consecutive records. Sideloaded records have no data.
 	Read(context.Context, *ReadRequest) (*ReadResponse, error)
+	// FindOffset returns the offset at which a read that starts at a time begins.
+	FindOffset(context.Context, *FindOffsetRequest) (*FindOffsetResponse, error)
 	// ReadRecord streams the bytes of one record of any size.
 	ReadRecord(*ReadRecordRequest, grpc.ServerStreamingServer[ReadRecordResponse]) error
 	// Subscribe follows any number of groups on one stream.
@@ -282,6 +297,9 @@ func (UnimplementedLogServer) ListKeys(context.Context, *ListKeysRequest) (*List
 }
 func (UnimplementedLogServer) Read(context.Context, *ReadRequest) (*ReadResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Read not implemented")
+}
+func (UnimplementedLogServer) FindOffset(context.Context, *FindOffsetRequest) (*FindOffsetResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FindOffset not implemented")
 }
 func (UnimplementedLogServer) ReadRecord(*ReadRecordRequest, grpc.ServerStreamingServer[ReadRecordResponse]) error {
 	return status.Error(codes.Unimplemented, "method ReadRecord not implemented")
@@ -438,6 +456,24 @@ func _Log_Read_Handler(srv interface{}, ctx context.Context, dec func(interface{
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Log_FindOffset_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FindOffsetRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LogServer).FindOffset(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Log_FindOffset_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LogServer).FindOffset(ctx, req.(*FindOffsetRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Log_ReadRecord_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(ReadRecordRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -522,6 +558,10 @@ var Log_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Read",
 			Handler:    _Log_Read_Handler,
+		},
+		{
+			MethodName: "FindOffset",
+			Handler:    _Log_FindOffset_Handler,
 		},
 		{
 			MethodName: "Execute",

@@ -87,6 +87,19 @@ func (g *Group) Read(ctx context.Context, fromOffset uint64, options ReadOptions
 	return page, err
 }
 
+// FindOffset finds the first retained record whose time is at least start, rounded down to a
+// millisecond. Pass the response's Offset to Read, Tail or Subscription.Add. It fails
+// with CODE_UPGRADE_REQUIRED on a node of an earlier release.
+func (g *Group) FindOffset(ctx context.Context, start time.Time, options ReadOptions) (*api.FindOffsetResponse, error) {
+	router, err := g.newReadRouter(options)
+	if err != nil {
+		return nil, err
+	}
+	return callLog(ctx, g.client, router, readConnection, api.LogClient.FindOffset, &api.FindOffsetRequest{
+		Group: g.name, GroupId: g.id, TimeUnixMs: start.UnixMilli(), Consistency: options.getConsistency(), MinOffset: options.MinOffset,
+	})
+}
+
 // ReadRecord writes the bytes of one record of any size to destination, and
 // returns the record without its Data. If a replica fails or its copy is
 // damaged, the read continues on another. The digest is checked at the end, so

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"math"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -15,15 +17,17 @@ import (
 
 type readFlags struct {
 	fromOffset, maxCount uint64
-	follow, raw, noData  bool
-	outputDirectory      string
-	options              client.ReadOptions
+	// fromTime is nil without --from-time.
+	fromTime            *time.Time
+	follow, raw, noData bool
+	outputDirectory     string
+	options             client.ReadOptions
 }
 
 func newReadCommand(options *globalOptions) *cobra.Command {
 	var flags readFlags
 	command := &cobra.Command{
-		Use:   "read GROUP [--from N]",
+		Use:   "read GROUP [--from N | --from-time TIME]",
 		Short: "Read or follow a group's records",
 		Long: "Print each record's bytes and a line feed, up to the end that the log had at the start.\n" +
 			"On a terminal, control characters are escaped and side files are only described.",
@@ -41,6 +45,11 @@ func newReadCommand(options *globalOptions) *cobra.Command {
 		},
 	}
 	addOffsetFlag(command.Flags(), &flags.fromOffset, "from", "the first offset to read (default: the oldest retained)")
+	command.Flags().Func("from-time", "start at this `time`: RFC 3339, Unix milliseconds, or a duration before now such as 15m", func(text string) (err error) {
+		flags.fromTime, err = parseStartTime(text)
+		return err
+	})
+	command.MarkFlagsMutuallyExclusive("from", "from-time")
 	command.Flags().Uint64Var(&flags.maxCount, "count", 0, "stop after this many records")
 	command.Flags().BoolVarP(&flags.follow, "follow", "f", false, "wait for new records until the group is sealed")
 	addConsistencyFlag(command.Flags(), &flags.options.Follower)
@@ -51,13 +60,36 @@ func newReadCommand(options *globalOptions) *cobra.Command {
 	return command
 }
 
-func runRead(ctx context.Context, s *session, group *client.Group, flags readFlags) error {
-	if !s.command.Flags().Changed("from") {
+func parseStartTime(text string) (*time.Time, error) {
+	start, err := api.ParseTime(text)
+	if err == nil {
+		return &start, nil
+	}
+	if age, durationError := time.ParseDuration(text); durationError == nil && age >= 0 {
+		return new(time.Now().Add(-age)), nil
+	}
+	return nil, fmt.Errorf("%w, or a duration before now such as 15m", err)
+}
+
+// findStartOffset returns the first offset to read.
+func findStartOffset(ctx context.Context, s *session, group *client.Group, flags readFlags) (uint64, error) {
+	if s.command.Flags().Changed("from") {
+		return flags.fromOffset, nil
+	}
+	if flags.fromTime == nil {
 		status, err := group.GetStatus(ctx, flags.options)
-		if err != nil {
-			return err
-		}
-		flags.fromOffset = status.GetFirstOffset()
+		return status.GetFirstOffset(), err
+	}
+	start, err := group.FindOffset(ctx, *flags.fromTime, flags.options)
+	if start.GetFirstOffset() > 0 && start.Offset == start.FirstOffset {
+		s.command.PrintErrf("warning: the offsets below %d were truncated, and may have included records since --from-time\n", start.FirstOffset)
+	}
+	return start.GetOffset(), err
+}
+
+func runRead(ctx context.Context, s *session, group *client.Group, flags readFlags) (err error) {
+	if flags.fromOffset, err = findStartOffset(ctx, s, group, flags); err != nil {
+		return err
 	}
 	printer, err := newRecordPrinter(s, group, flags)
 	if err != nil || flags.maxCount == 0 {

@@ -56,8 +56,8 @@ type download struct {
 	payload *sidestore.Payload
 	charge  *memory.Charge
 	emit    func([]byte) error
-	// positionBytes is the next byte to emit.
-	positionBytes uint64
+	// The bytes [positionBytes, endBytes) remain to be emitted.
+	positionBytes, endBytes uint64
 }
 
 // runTimeSlice returns errTimeSliceEnded if bytes remain, and a memory.ShortageError if ctx ends before it starts.
@@ -74,10 +74,10 @@ func (d *download) emitChunks(ctx context.Context, pool *sidestore.ChunkPool, co
 		return err
 	}
 	startTime, emitDuration := time.Now(), time.Duration(0)
-	first, end := int(d.positionBytes/sidestore.ChunkBytes), sidestore.CountChunks(int64(d.payload.Manifest().SizeBytes))
+	first, end := int(d.positionBytes/sidestore.ChunkBytes), sidestore.CountChunks(int64(d.endBytes))
 	return d.payload.ReadChunks(ctx, pool, first, end, scheduler.ClassRead, func(index int, chunk *sidestore.Chunk) error {
-		emitTime := time.Now()
-		for data := range slices.Chunk(chunk.Bytes()[d.positionBytes%sidestore.ChunkBytes:], messageBytes) {
+		emitTime, remaining := time.Now(), chunk.Bytes()[d.positionBytes%sidestore.ChunkBytes:]
+		for data := range slices.Chunk(remaining[:min(uint64(len(remaining)), d.endBytes-d.positionBytes)], messageBytes) {
 			if err := d.emit(data); err != nil {
 				return err
 			}
@@ -91,11 +91,11 @@ func (d *download) emitChunks(ctx context.Context, pool *sidestore.ChunkPool, co
 	})
 }
 
-func (n *Node) streamPayload(ctx context.Context, payload *sidestore.Payload, request *api.ReadRecordRequest, charge *memory.Charge, emit func([]byte) error) error {
+func (n *Node) streamPayload(ctx context.Context, request *api.ReadRecordRequest, current *download) error {
 	ctx, cancel := n.bindContext(ctx)
 	defer cancel()
-	payload.MarkRevocable()
-	current, err := &download{payload: payload, charge: charge, emit: emit, positionBytes: request.SkipBytes}, errTimeSliceEnded
+	current.payload.MarkRevocable()
+	err := errTimeSliceEnded
 	for errors.Is(err, errTimeSliceEnded) {
 		err = n.downloads.runTimeSlice(ctx, current)
 	}

@@ -194,6 +194,17 @@ func (n *Node) ReadRecord(ctx context.Context, request *api.ReadRecordRequest, e
 
 // ReadRecordCharged is ReadRecord, but returns a memory.ShortageError if charge cannot grow by an inline record (I8).
 func (n *Node) ReadRecordCharged(ctx context.Context, request *api.ReadRecordRequest, charge *memory.Charge, emit func(*api.ReadRecordResponse) error) error {
+	return n.ReadRecordRange(ctx, request, nil, charge, emit)
+}
+
+// RangeSelector returns the bytes [startBytes, endBytes) to read of record, which they must lie within.
+type RangeSelector func(record *api.Record) (startBytes, endBytes uint64, err error)
+
+// ReadRecordRange is ReadRecordCharged for the bytes that selectRange returns, or those after
+// request.SkipBytes if it is nil. Of a side file it reads only the chunks that hold them.
+func (n *Node) ReadRecordRange(ctx context.Context, request *api.ReadRecordRequest, selectRange RangeSelector, charge *memory.Charge,
+	emit func(*api.ReadRecordResponse) error,
+) error {
 	record, payload, err := n.findChargedRecord(ctx, request, charge)
 	if err != nil {
 		return err
@@ -204,6 +215,12 @@ func (n *Node) ReadRecordCharged(ctx context.Context, request *api.ReadRecordReq
 	if request.SkipBytes > record.SizeBytes {
 		return api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "skip_bytes %d exceeds the record's %d bytes", request.SkipBytes, record.SizeBytes)
 	}
+	data, startBytes, endBytes := record.Data, request.SkipBytes, record.SizeBytes
+	if record.Data = nil; selectRange != nil {
+		if startBytes, endBytes, err = selectRange(record); err != nil {
+			return err
+		}
+	}
 	response := &api.ReadRecordResponse{Record: record}
 	emitData := func(data []byte) error {
 		response.Data = data
@@ -211,11 +228,13 @@ func (n *Node) ReadRecordCharged(ctx context.Context, request *api.ReadRecordReq
 		response = &api.ReadRecordResponse{}
 		return err
 	}
-	if payload != nil && request.SkipBytes < record.SizeBytes {
-		return n.streamPayload(ctx, payload, request, charge, emitData)
+	if startBytes == endBytes {
+		return emitData(nil)
 	}
-	data := record.Data[min(request.SkipBytes, uint64(len(record.Data))):]
-	for record.Data = nil; len(data) > api.MaxChunkBytes; data = data[api.MaxChunkBytes:] {
+	if payload != nil {
+		return n.streamPayload(ctx, request, &download{payload: payload, charge: charge, emit: emitData, positionBytes: startBytes, endBytes: endBytes})
+	}
+	for data = data[startBytes:endBytes]; len(data) > api.MaxChunkBytes; data = data[api.MaxChunkBytes:] {
 		if err := emitData(data[:api.MaxChunkBytes]); err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package node
 import (
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/memory"
@@ -36,6 +37,8 @@ type worker struct {
 	// inboxCost is the share of workerPool.pendingCost that the inbox and a due tick have.
 	inboxCost int64
 	isTickDue bool
+	// missedTickCount is the number of ticks since the due one. It is read without the mutex.
+	missedTickCount atomic.Int64
 	// isScheduled means that the worker is loading, runnable or running.
 	isScheduled bool
 
@@ -103,6 +106,9 @@ func (w *worker) postTick() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if !w.isStopped {
+		if w.isTickDue {
+			w.missedTickCount.Add(1)
+		}
 		w.isTickDue = true
 		w.scheduleLocked(goroutineCost)
 	}
@@ -145,7 +151,9 @@ func (w *worker) postEnvelopes(fromStore uint64, envelopes []byte, envelopeCount
 func (w *worker) takeInbox(stop bool) (cost int64, isTickDue bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	cost, isTickDue = w.inboxCost, w.isTickDue
+	if cost, isTickDue = w.inboxCost, w.isTickDue; isTickDue {
+		w.missedTickCount.Store(0)
+	}
 	w.tasks, w.inbox = w.inbox, w.tasks[:0]
 	w.inboxBytes, w.inboxCost, w.isTickDue, w.isStopped = 0, 0, false, stop
 	w.hasRoom.Broadcast()

@@ -56,9 +56,9 @@ func (c *grpcCall) sendCharged(message any, charge *memory.Charge) error {
 	sizeBytes := getEncodedSize(message)
 	costBytes, pool := getResponseCost(sizeBytes), c.responses
 	switch takenBytes := charge.Take(costBytes); {
-	case takenBytes > 0, c.isPeer, c.method == api.Log_AppendStream_FullMethodName, c.isUnary && sizeBytes <= maxUnchargedBytes,
+	case takenBytes > 0, sizeBytes == 0, c.isPeer, c.method == api.Log_AppendStream_FullMethodName, c.isUnary && sizeBytes <= maxUnchargedBytes,
 		c.method == api.Log_Upload_FullMethodName, c.method == api.Log_ReadRecord_FullMethodName:
-		// These have another bound, and the answers to writes must not wait for readers.
+		// These have another bound, and heartbeats and the answers to writes must not wait for readers.
 		pool.Overdraw(costBytes - takenBytes)
 	case c.isUnary:
 		// The response exists already, so it cannot wait.

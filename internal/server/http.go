@@ -54,6 +54,7 @@ func (s *server) newRouter() http.Handler {
 		"GET /v1/groups/{name}":                     handleGetGroup,
 		"DELETE /v1/groups/{name}":                  handleDeleteGroup,
 		"POST /v1/groups/{name}/records":            handleAppendRecord,
+		"GET /v1/groups/{name}/records":             handleReadPage,
 		"GET /v1/groups/{name}/records/{offset}":    handleGetRecord,
 		"POST /v1/groups/{name}/truncate":           handleTruncate,
 		"PUT /v1/groups/{name}/cursors/{cursor}":    handleSetCursor,

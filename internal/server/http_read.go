@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
@@ -16,18 +17,24 @@ import (
 	"github.com/milvale/sidelog/api"
 )
 
-// errHeadersWritten ends the read of a HEAD request.
-var errHeadersWritten = errors.New("headers written")
+var (
+	// errResponseComplete ends the read of a HEAD request, or of a source that continues beyond the selected bytes.
+	errResponseComplete = errors.New("the response is complete")
+	// errSkipRequired ends a source that started before the selected bytes were known.
+	errSkipRequired = errors.New("the source starts before the selected bytes")
+)
 
 // httpRead is one GET of a record.
 type httpRead struct {
 	*call
 	read *api.ReadRecordRequest
-	// record is set once its description has arrived, and hasStarted once the status line is written.
-	record       *api.Record
-	hasStarted   bool
-	writtenBytes uint64
-	writeError   error
+	// record and remaining are set once the record's description has arrived, and hasStarted once the status line is written.
+	record     *api.Record
+	remaining  byteRange
+	isPartial  bool
+	hasStarted bool
+	// writeError is the result of the last writeMessage.
+	writeError error
 }
 
 func handleGetRecord(c *call) error {
@@ -47,12 +54,21 @@ func (r *httpRead) attempt(groupID uint64) error {
 		// The pin keeps a fallback to another replica within the same incarnation of the name.
 		r.read.GroupId = route.GroupId
 	}
-	err := r.copyRecord(r.read, r.log.readRecord)
+	r.record, r.remaining = nil, byteRange{}
+	err := r.copyRecord(r.read, func(ctx context.Context, request *api.ReadRecordRequest, emit func(*api.ReadRecordResponse) error) error {
+		return r.log.readRecord(ctx, request, r.selectRange, emit)
+	})
 	if api.GetCode(err) == api.Code_CODE_DAMAGED {
 		err = r.copyFromOtherReplicas(err)
 	}
-	if err != nil && r.hasStarted && !errors.Is(r.writeError, errHeadersWritten) {
-		// The status line promised the whole record, so only a broken connection can report this.
+	if errors.Is(err, errRangeNotSatisfiable) {
+		r.writer.Header().Set("Content-Range", fmt.Sprintf("bytes */%d", r.record.SizeBytes))
+		writeJSON(r.writer, http.StatusRequestedRangeNotSatisfiable, encodeError(api.Refusedf(api.Code_CODE_INVALID_ARGUMENT,
+			"Range %.100q selects none of the record's %d bytes", r.request.Header.Get("Range"), r.record.SizeBytes)))
+		return nil
+	}
+	if err != nil && r.hasStarted && !errors.Is(r.writeError, errResponseComplete) {
+		// The status line promised Content-Length bytes, so only a broken connection can report this.
 		r.server.config.Logger.Warn("HTTP read aborted", "group", r.group, "offset", r.read.Offset, "error", r.server.metrics.countError(err))
 		panic(http.ErrAbortHandler)
 	}
@@ -62,6 +78,15 @@ func (r *httpRead) attempt(groupID uint64) error {
 	return err
 }
 
+// selectRange implements node.RangeSelector.
+func (r *httpRead) selectRange(record *api.Record) (startBytes, endBytes uint64, err error) {
+	r.record = record.CloneVT()
+	r.remaining, r.isPartial, err = parseRange(r.request, record.SizeBytes, r.getEntityTag())
+	return r.remaining.startBytes, r.remaining.endBytes, err
+}
+
+func (r *httpRead) getEntityTag() string { return fmt.Sprintf(`"%x"`, r.record.GetDigest()) }
+
 type recordSource func(context.Context, *api.ReadRecordRequest, func(*api.ReadRecordResponse) error) error
 
 // copyRecord writes the record from source to the response. Each message of
@@ -69,16 +94,10 @@ type recordSource func(context.Context, *api.ReadRecordRequest, func(*api.ReadRe
 func (r *httpRead) copyRecord(request *api.ReadRecordRequest, source recordSource) error {
 	ctx, cancel := context.WithCancel(r.request.Context())
 	defer cancel()
-	timer := time.AfterFunc(requestTimeout, cancel)
+	timer := startStepTimer(ctx, cancel)
 	defer timer.Stop()
-	pauseTimer := func() (resume func()) {
-		timer.Stop()
-		return func() { timer.Reset(transferIdleTimeout) }
-	}
-	// A wait for memory is backpressure, and has its own timeout and error.
-	getActiveCall(ctx).response.OnWait = pauseTimer
 	err := source(ctx, request, func(response *api.ReadRecordResponse) error {
-		defer pauseTimer()()
+		defer timer.pause()()
 		r.writeError = r.writeMessage(response)
 		return r.writeError
 	})
@@ -88,32 +107,59 @@ func (r *httpRead) copyRecord(request *api.ReadRecordRequest, source recordSourc
 	return err
 }
 
+// stepTimer cancels a read that takes requestTimeout, or transferIdleTimeout after a pause.
+type stepTimer struct{ *time.Timer }
+
+func startStepTimer(ctx context.Context, cancel context.CancelFunc) stepTimer {
+	timer := stepTimer{time.AfterFunc(requestTimeout, cancel)}
+	// A wait for memory is backpressure, and has its own timeout and error.
+	getActiveCall(ctx).response.OnWait = timer.pause
+	return timer
+}
+
+func (t stepTimer) pause() (resume func()) {
+	t.Stop()
+	return func() { t.Reset(transferIdleTimeout) }
+}
+
 // writeMessage delays the status line until the first bytes have passed their
 // checksum, so that damage at the start of a record is still a proper error.
 func (r *httpRead) writeMessage(response *api.ReadRecordResponse) error {
 	if r.record == nil {
-		r.record = response.Record.CloneVT()
+		if startBytes, _, err := r.selectRange(response.Record); err != nil {
+			return err
+		} else if startBytes > 0 {
+			return errSkipRequired
+		}
 	}
 	if !r.hasStarted && (len(response.Data) > 0 || r.record.GetSizeBytes() == 0) {
 		r.writeHeaders()
 		if r.request.Method == http.MethodHead {
-			return errHeadersWritten
+			return errResponseComplete
 		}
 	}
-	if len(response.Data) == 0 {
-		return nil
-	}
-	if err := http.NewResponseController(r.writer).SetWriteDeadline(time.Now().Add(transferIdleTimeout)); err != nil {
+	data := response.Data[:min(uint64(len(response.Data)), r.remaining.endBytes-r.remaining.startBytes)]
+	if err := r.writeBody(data); err != nil {
 		return err
 	}
-	// The call's response charge holds the data. The byte that is charged here makes a blocked write count as a stall.
-	active := getActiveCall(r.request.Context())
+	if r.remaining.startBytes += uint64(len(data)); r.hasStarted && r.remaining.startBytes == r.remaining.endBytes {
+		return errResponseComplete
+	}
+	return nil
+}
+
+// writeBody writes body, which the call's response charge or a reader's must hold.
+func (c *call) writeBody(body []byte) error {
+	if err := http.NewResponseController(c.writer).SetWriteDeadline(time.Now().Add(transferIdleTimeout)); err != nil {
+		return err
+	}
+	// The byte that is charged here makes a blocked write count as a stall.
+	active := getActiveCall(c.request.Context())
 	active.responses.Overdraw(1)
-	active.holdResponse(1, getStallDeadline(int64(len(response.Data))))
+	active.holdResponse(1, getStallDeadline(int64(len(body))))
 	defer active.releaseResponse(1)
-	for data := range slices.Chunk(response.Data, progressStepBytes) {
-		count, err := r.writer.Write(data)
-		if r.writtenBytes += uint64(count); err != nil {
+	for data := range slices.Chunk(body, progressStepBytes) {
+		if _, err := c.writer.Write(data); err != nil {
 			return err
 		}
 		active.recordSendProgress()
@@ -125,7 +171,9 @@ func (r *httpRead) writeHeaders() {
 	r.hasStarted = true
 	header := r.writer.Header()
 	header.Set("Content-Type", "application/octet-stream")
-	header.Set("Content-Length", strconv.FormatUint(r.record.GetSizeBytes(), 10))
+	header.Set("Content-Length", strconv.FormatUint(r.remaining.endBytes-r.remaining.startBytes, 10))
+	header.Set("Accept-Ranges", "bytes")
+	header.Set("ETag", r.getEntityTag())
 	header.Set(digestHeader, hex.EncodeToString(r.record.GetDigest()))
 	header.Set(timeHeader, strconv.FormatInt(r.record.GetTimeUnixMs(), 10))
 	if metadata := r.record.GetMetadata(); len(metadata) > 0 {
@@ -137,7 +185,12 @@ func (r *httpRead) writeHeaders() {
 	if r.record.SnapshotCoversBefore != nil {
 		header.Set(snapshotHeader, strconv.FormatUint(r.record.GetSnapshotCoversBefore(), 10))
 	}
-	r.writer.WriteHeader(http.StatusOK)
+	status := http.StatusOK
+	if r.isPartial {
+		status = http.StatusPartialContent
+		header.Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", r.remaining.startBytes, r.remaining.endBytes-1, r.record.GetSizeBytes()))
+	}
+	r.writer.WriteHeader(status)
 }
 
 // copyFromOtherReplicas continues a read whose local side file is damaged. The
@@ -148,10 +201,14 @@ func (r *httpRead) copyFromOtherReplicas(err error) error {
 		if address == r.server.config.Advertise {
 			continue
 		}
-		remoteErr := r.copyRecord(&api.ReadRecordRequest{
-			Group: r.group, GroupId: r.read.GroupId, Offset: r.read.Offset, SkipBytes: r.writtenBytes,
-			Consistency: api.Consistency_CONSISTENCY_FOLLOWER, MinOffset: r.read.Offset + 1,
-		}, r.server.newRemoteSource(address))
+		remoteErr := errSkipRequired
+		for errors.Is(remoteErr, errSkipRequired) {
+			r.writeError = nil
+			remoteErr = r.copyRecord(&api.ReadRecordRequest{
+				Group: r.group, GroupId: r.read.GroupId, Offset: r.read.Offset, SkipBytes: r.remaining.startBytes,
+				Consistency: api.Consistency_CONSISTENCY_FOLLOWER, MinOffset: r.read.Offset + 1,
+			}, r.server.newRemoteSource(address))
+		}
 		if remoteErr == nil || r.writeError != nil {
 			return remoteErr
 		}

@@ -145,12 +145,16 @@ func (l *logService) Read(ctx context.Context, request *api.ReadRequest) (page *
 	return page, err
 }
 
-// readRecord charges an inline record to the call of ctx.
-func (l *logService) readRecord(ctx context.Context, request *api.ReadRecordRequest, emit func(*api.ReadRecordResponse) error) error {
+func (l *logService) FindOffset(ctx context.Context, request *api.FindOffsetRequest) (*api.FindOffsetResponse, error) {
+	return l.node.FindOffset(ctx, request)
+}
+
+// readRecord charges an inline record to the call of ctx. selectRange may be nil.
+func (l *logService) readRecord(ctx context.Context, request *api.ReadRecordRequest, selectRange node.RangeSelector, emit func(*api.ReadRecordResponse) error) error {
 	call := getActiveCall(ctx)
 	defer call.response.Release()
 	return call.buildResponse(ctx, func(charge *memory.Charge) error {
-		return l.node.ReadRecordCharged(ctx, request, charge, func(response *api.ReadRecordResponse) error {
+		return l.node.ReadRecordRange(ctx, request, selectRange, charge, func(response *api.ReadRecordResponse) error {
 			if err := getSession(ctx).flow.WaitToSend(ctx, len(response.Data)); err != nil {
 				return err
 			}
@@ -169,7 +173,7 @@ func (l *logService) ReadRecord(request *api.ReadRecordRequest, stream api.Log_R
 	defer l.limits.streams.release()
 	// A stalled reader pins the side file and a read buffer, hence the idle timeout.
 	return runWithIdleGuard(func(guard idleGuard) error {
-		return l.readRecord(stream.Context(), request, func(response *api.ReadRecordResponse) error {
+		return l.readRecord(stream.Context(), request, nil, func(response *api.ReadRecordResponse) error {
 			return guard.call(transferIdleTimeout, func() error { return stream.Send(response) })
 		})
 	})

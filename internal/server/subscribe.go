@@ -7,6 +7,8 @@ package server
 // and only then queues or watches them again. That keeps a group's pages in
 // order and gives every group a turn. No record is buffered ahead of the
 // consumer: a slow one blocks the readers, and the log itself is the backlog (I8).
+//
+// An idle stream carries heartbeats, so a client can tell it from a node that hangs.
 
 import (
 	"cmp"
@@ -16,6 +18,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -39,6 +42,8 @@ const (
 	subscriptionBytes = 400
 	// eventBytes covers an event without records, built and encoded.
 	eventBytes = 1536
+	// heartbeatCheckInterval is half of the longest silence of a working stream.
+	heartbeatCheckInterval = time.Second
 )
 
 type subscription struct {
@@ -63,14 +68,22 @@ type turn struct {
 	caughtUp, last bool
 }
 
+// sendFunc sends message, whose memory is in charge. charge is nil for a heartbeat.
+type sendFunc func(message *api.SubscribeResponse, charge *memory.Charge) error
+
+// subscribeStream is one Subscribe call or one HTTP tail.
 type subscribeStream struct {
+	ctx     context.Context
 	service *logService
-	stream  api.Log_SubscribeServer
 	caller  *session
-	call    *grpcCall
+	call    *activeCall
 	// ready wakes one reader.
-	ready     chan struct{}
+	ready chan struct{}
+
+	// sendMutex guards send, which is not called once ctx has ended, and hasSent, which each heartbeat check clears.
 	sendMutex sync.Mutex
+	send      sendFunc
+	hasSent   bool
 
 	mutex sync.Mutex
 	// subscriptions is keyed by group ID, and nil once the stream has ended.
@@ -83,29 +96,65 @@ func (l *logService) Subscribe(stream api.Log_SubscribeServer) error {
 		return err
 	}
 	defer l.limits.streams.release()
-	s := &subscribeStream{
-		service: l, stream: stream, caller: getSession(stream.Context()), call: getGRPCCall(stream.Context()),
-		ready: make(chan struct{}, 1), subscriptions: map[uint64]*subscription{},
-	}
+	call := getGRPCCall(stream.Context())
+	s := l.newSubscribeStream(stream.Context(), func(message *api.SubscribeResponse, charge *memory.Charge) error {
+		return call.sendCharged(message, charge)
+	})
 	defer s.removeAll()
-	tasks, ctx := errgroup.WithContext(stream.Context())
-	tasks.Go(s.receiveRequests)
-	for range subscribeReaderCount {
-		tasks.Go(func() error { return s.runReader(ctx) })
-	}
-	// There is no tasks.Wait: only a return from the handler unblocks Recv and Send.
-	select {
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-l.stopping:
-		return l.newStoppingError()
+	return s.run(subscribeReaderCount, func() error { return s.receiveRequests(stream) })
+}
+
+func (l *logService) newSubscribeStream(ctx context.Context, send sendFunc) *subscribeStream {
+	return &subscribeStream{
+		ctx: ctx, service: l, caller: getSession(ctx), call: getActiveCall(ctx), send: send,
+		ready: make(chan struct{}, 1), subscriptions: map[uint64]*subscription{},
 	}
 }
 
-// receiveRequests returns nil when the client half-closes, and the stream continues.
-func (s *subscribeStream) receiveRequests() error {
+// run serves the subscriptions beside otherTasks, and returns the error that ends the stream.
+func (s *subscribeStream) run(readerCount int, otherTasks ...func() error) error {
+	tasks, ctx := errgroup.WithContext(s.ctx)
+	for _, task := range otherTasks {
+		tasks.Go(task)
+	}
+	for range readerCount {
+		tasks.Go(func() error { return s.runReader(ctx) })
+	}
+	ticker := time.NewTicker(heartbeatCheckInterval)
+	defer ticker.Stop()
+	// There is no tasks.Wait: only a return from the handler unblocks Recv and Send.
 	for {
-		message, err := s.stream.Recv()
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-s.service.stopping:
+			return s.service.newStoppingError()
+		case <-ticker.C:
+			if err := s.service.node.CheckProgress(); err != nil {
+				return err
+			}
+			tasks.Go(func() error { return s.sendHeartbeatIfIdle(ctx) })
+		}
+	}
+}
+
+// sendHeartbeatIfIdle queues nothing behind an unsent message, so a client that does not read holds at most one heartbeat (I8).
+func (s *subscribeStream) sendHeartbeatIfIdle(ctx context.Context) error {
+	if !s.sendMutex.TryLock() {
+		return nil
+	}
+	defer s.sendMutex.Unlock()
+	isIdle := !s.hasSent && s.call.getUnsentBytes() == 0
+	if s.hasSent = isIdle; !isIdle || ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return s.send(&api.SubscribeResponse{}, nil)
+}
+
+// receiveRequests returns nil when the client half-closes, and the stream continues.
+func (s *subscribeStream) receiveRequests(stream api.Log_SubscribeServer) error {
+	for {
+		message, err := stream.Recv()
 		if errors.Is(err, io.EOF) {
 			return nil
 		}
@@ -140,7 +189,7 @@ func (s *subscribeStream) addAll(requests []*api.ReadRequest) error {
 	}
 	charge := s.call.memory.responses.NewCharge()
 	defer charge.Release()
-	if err := charge.Build(s.call.ctx, func() error { return charge.Use(getResponseCost(sizeBytes)) }); err != nil {
+	if err := charge.Build(s.ctx, func() error { return charge.Use(getResponseCost(sizeBytes)) }); err != nil {
 		return s.call.memory.convertShortage(err)
 	}
 	return s.sendEvents(refusals, &charge)
@@ -334,10 +383,11 @@ func (s *subscribeStream) sendEvents(turns []turn, charge *memory.Charge) error 
 		}
 	}
 	s.mutex.Unlock()
-	if len(events) == 0 {
-		return nil
+	if len(events) == 0 || s.ctx.Err() != nil {
+		return s.ctx.Err()
 	}
-	return s.call.sendCharged(&api.SubscribeResponse{Events: events}, charge)
+	s.hasSent = true
+	return s.send(&api.SubscribeResponse{Events: events}, charge)
 }
 
 func (s *subscribeStream) scheduleNextTurn(finished turn) {

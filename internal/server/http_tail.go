@@ -1,0 +1,83 @@
+package server
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/memory"
+)
+
+// heartbeatLine is an empty page without offsets, so that a client needs no special case for it.
+const heartbeatLine = `{"records":[]}` + "\n"
+
+// errGroupSealed ends a tail after the last record.
+var errGroupSealed = errors.New("the group is sealed")
+
+// followGroup writes firstPage, and then the messages of a subscription as lines of JSON.
+// It returns an error only before the status line. A later one becomes the last line.
+func (r *httpPageRead) followGroup(firstPage *api.ReadResponse) error {
+	if err := r.server.limits.streams.acquire(); err != nil {
+		return err
+	}
+	defer r.server.limits.streams.release()
+	ctx, cancel := context.WithCancel(r.request.Context())
+	defer cancel()
+	active, fromOffset := getActiveCall(ctx), r.read.FromOffset
+	if err := active.memory.subscriptions.AcquireNow(streamCallBytes); err != nil {
+		return active.memory.convertShortage(err)
+	}
+	defer active.memory.subscriptions.Release(streamCallBytes)
+	stream := r.log.newSubscribeStream(ctx, r.writeEvents)
+	defer stream.removeAll()
+	r.read.GroupId, r.read.FromOffset = firstPage.GroupId, fromOffset+uint64(len(firstPage.Records))
+	if err := stream.add(r.read); err != nil {
+		return err
+	}
+
+	r.writer.Header().Set("Content-Type", "application/x-ndjson")
+	if r.writePage(firstPage, fromOffset) != nil || http.NewResponseController(r.writer).Flush() != nil {
+		return nil //nolint:nilerr // The client is gone.
+	}
+	active.response.Release()
+	if firstPage.Sealed && r.read.FromOffset >= firstPage.NextOffset {
+		return nil
+	}
+	err := stream.run(1)
+	// The ResponseWriter is invalid once the handler has returned.
+	cancel()
+	stream.sendMutex.Lock()
+	defer stream.sendMutex.Unlock()
+	if !errors.Is(err, errGroupSealed) && r.request.Context().Err() == nil {
+		failure := api.AsError(r.server.metrics.countError(err)).CloneVT()
+		failure.Outcome = api.Outcome_OUTCOME_REFUSED
+		line, _ := json.Marshal(object{"error": encodeError(failure)})
+		_ = r.writeBody(append(line, '\n')) // It fails only if the client is gone.
+	}
+	return nil
+}
+
+// writeEvents is the send function of a tail's subscribeStream. The caller's charge covers message until it returns.
+func (r *httpPageRead) writeEvents(message *api.SubscribeResponse, _ *memory.Charge) (err error) {
+	if len(message.Events) == 0 {
+		err = r.writeBody([]byte(heartbeatLine))
+	}
+	for _, event := range message.Events {
+		if event.Error != nil {
+			return event.Error
+		}
+		page, fromOffset := event.Page, r.read.FromOffset
+		r.read.FromOffset += uint64(len(page.Records))
+		if isLast := page.Sealed && r.read.FromOffset >= page.NextOffset; isLast || len(page.Records) > 0 {
+			if err = r.writePage(page, fromOffset); err == nil && isLast {
+				return errGroupSealed
+			}
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return http.NewResponseController(r.writer).Flush()
+}
