@@ -1,0 +1,146 @@
+// Package python_test runs the Python example against a cluster of real processes.
+package python_test
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
+)
+
+func TestMain(m *testing.M) { devtest.Main(m) }
+
+// script is a running Python program. Each line of its output starts with an offset.
+type script struct {
+	*devcluster.Process
+	t     *testing.T
+	lines *bufio.Scanner
+}
+
+// startScript starts a program that is killed when ctx ends.
+func startScript(ctx context.Context, t *testing.T, name string, addresses []string, args ...string) *script {
+	reader, writer, err := os.Pipe()
+	require.NoError(t, err)
+	defer writer.Close()
+	command := exec.Command("python3", append([]string{"-B", name, "--addr", strings.Join(addresses, ",")}, args...)...)
+	command.Stdout, command.Stderr = writer, t.Output()
+	process, err := devcluster.StartProcess(command)
+	require.NoError(t, err)
+	context.AfterFunc(ctx, func() { _ = process.Kill() })
+	t.Cleanup(func() {
+		_ = process.Kill()
+		_ = reader.Close()
+	})
+	return &script{Process: process, t: t, lines: bufio.NewScanner(reader)}
+}
+
+func (s *script) readLine() string {
+	require.True(s.t, s.lines.Scan(), "the program has ended")
+	return s.lines.Text()
+}
+
+func (s *script) waitForOffset(minOffset int) {
+	for offset := -1; offset < minOffset; {
+		var err error
+		offset, err = strconv.Atoi(strings.Fields(s.readLine())[0])
+		require.NoError(s.t, err)
+	}
+}
+
+func TestEveryRecordArrivesOnceThroughNodeFailures(t *testing.T) {
+	if _, err := exec.LookPath("python3"); err != nil && os.Getenv("SIDELOG_TEST_REQUIRE_PYTHON") == "" {
+		t.Skip("python3 is not installed")
+	}
+	cluster := devtest.StartCluster(t, devcluster.Config{})
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	c, err := client.New(client.Config{Addresses: cluster.Addresses()})
+	require.NoError(t, err)
+	defer c.Close()
+
+	const fileCount = 90
+	inputDirectory, outputDirectory, random := t.TempDir(), t.TempDir(), rand.NewChaCha8([32]byte{1})
+	paths, contents := make([]string, fileCount), make([][]byte, fileCount)
+	for i := range paths {
+		paths[i], contents[i] = filepath.Join(inputDirectory, fmt.Sprintf("é %d", i)), make([]byte, []int{0, 100, 200 << 10, 300 << 10, 3 << 20}[i%5])
+		_, _ = random.Read(contents[i])
+		require.NoError(t, os.WriteFile(paths[i], contents[i], 0o644))
+	}
+	startImporter := func(paths []string) *script {
+		return startScript(ctx, t, "import_files.py", cluster.Addresses(), append([]string{"--job-id", "night", "files"}, paths...)...)
+	}
+	startConsumer := func(addresses []string) *script {
+		return startScript(ctx, t, "consume.py", addresses, "--cursor", "copier", "files", outputDirectory)
+	}
+	require.NoError(t, startImporter(paths[:1]).Wait())
+	group, err := c.OpenGroup(ctx, "files")
+	require.NoError(t, err)
+	findLeader := func() *devcluster.Node {
+		status, err := group.GetStatus(ctx, client.ReadOptions{})
+		require.NoError(t, err)
+		return cluster.FindNode(status.Leader)
+	}
+
+	t.Log("killing the leader under both programs")
+	leader, consumer := findLeader(), startConsumer(cluster.Addresses())
+	consumer.waitForOffset(1)
+	importer := startImporter(paths[:40])
+	importer.waitForOffset(8)
+	require.NoError(t, leader.Kill())
+	require.NoError(t, importer.Wait())
+	consumer.waitForOffset(40)
+	require.NoError(t, leader.Restart(ctx))
+
+	t.Log("killing both programs")
+	importer = startImporter(paths[:70])
+	consumer.waitForOffset(45)
+	require.NoError(t, importer.Kill())
+	require.NoError(t, consumer.Kill())
+	leader = findLeader()
+	consumer = startConsumer(append([]string{leader.Address}, cluster.Addresses()...))
+	resumeOffset, err := strconv.Atoi(consumer.readLine())
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, resumeOffset, 45)
+
+	t.Log("pausing the leader under the consumer")
+	importer = startImporter(paths)
+	for i := range paths {
+		line := importer.readLine()
+		require.Regexp(t, fmt.Sprintf("^%d (saved|duplicate) %%C3%%A9%%20%d$", i, i), line)
+		require.True(t, i >= 45 || strings.Contains(line, "duplicate"), line)
+		if i == 75 {
+			require.NoError(t, leader.Pause())
+		}
+	}
+	require.NoError(t, importer.Wait())
+	status, err := group.Seal(ctx, 0)
+	require.NoError(t, err)
+	require.EqualValues(t, fileCount, status.NextOffset)
+	consumer.waitForOffset(fileCount)
+	require.NoError(t, consumer.Wait())
+
+	outputs, err := os.ReadDir(outputDirectory)
+	require.NoError(t, err)
+	require.Len(t, outputs, fileCount)
+	for offset, expected := range contents {
+		actual, err := os.ReadFile(filepath.Join(outputDirectory, fmt.Sprintf("%020d", offset)))
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(expected, actual), "record %d differs", offset)
+	}
+	require.NoError(t, os.WriteFile(paths[1], []byte("changed"), 0o644))
+	require.EqualError(t, startImporter(paths[1:2]).Wait(), "exit status 1")
+}

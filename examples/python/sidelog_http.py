@@ -1,0 +1,91 @@
+"""Requests to a sidelog cluster over HTTP, with failover between its nodes."""
+
+import errno
+import json
+import socket
+import time
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import closing, contextmanager
+from http.client import HTTPConnection, HTTPException, HTTPResponse, IncompleteRead
+from typing import Any, BinaryIO, TypeVar
+from urllib.parse import quote, urlencode, urlsplit
+
+# A tail sends a line every 2 s, so a socket that is silent for this long has a hung node.
+SOCKET_TIMEOUT_S = 10.0
+RETRY_TIMEOUT_S = 120.0
+RETRY_DELAY_S = 0.2
+RETRYABLE_CODES = {"unavailable", "timeout", "overloaded", "not_leader", "replica_not_found", "damaged"}
+
+Result = TypeVar("Result")
+
+
+class SidelogError(Exception):
+    """An error response, or the error line that ends a tail."""
+
+    def __init__(self, error: Mapping[str, Any]) -> None:
+        super().__init__(f"{error['code']}: {error['message']}")
+        self.code: str = error["code"]
+
+
+def is_retryable(error: Exception) -> bool:
+    """Tells the failure of a node or a connection from that of the request or a local file."""
+    if isinstance(error, SidelogError):
+        return error.code in RETRYABLE_CODES
+    if isinstance(error, OSError) and error.errno in (errno.EHOSTUNREACH, errno.ENETUNREACH):
+        return True
+    return isinstance(error, (ConnectionError, TimeoutError, socket.gaierror, IncompleteRead))
+
+
+class Group:
+    """One group, reached through any of addresses."""
+
+    def __init__(self, addresses: list[str], name: str) -> None:
+        self.addresses = list(addresses)
+        self.path = "/v1/groups/" + quote(name, safe="")
+        self.last_response_time = time.monotonic()
+
+    def run_with_retries(self, operation: Callable[[], Result]) -> Result:
+        """Repeats the idempotent operation until no request has succeeded for RETRY_TIMEOUT_S."""
+        self.last_response_time = time.monotonic()
+        while True:
+            try:
+                return operation()
+            except (SidelogError, OSError, HTTPException) as error:
+                if not is_retryable(error) or time.monotonic() - self.last_response_time > RETRY_TIMEOUT_S:
+                    raise
+                self.addresses.append(self.addresses.pop(0))
+                time.sleep(RETRY_DELAY_S)
+
+    @contextmanager
+    def open_response(
+        self, method: str, suffix: str, headers: Mapping[str, str] | None = None, body: BinaryIO | None = None, **parameters: int
+    ) -> Iterator[HTTPResponse]:
+        """Makes one attempt and follows its redirects, whose number the nodes limit."""
+        url = urlsplit(f"http://{self.addresses[0]}{self.path}{suffix}?{urlencode(parameters)}")
+        while True:
+            with closing(HTTPConnection(url.netloc, timeout=SOCKET_TIMEOUT_S, blocksize=1 << 20)) as connection:
+                if body is not None:
+                    body.seek(0)
+                connection.request(method, f"{url.path}?{url.query}", body, headers or {})
+                response = connection.getresponse()
+                if response.status == 307:
+                    url = urlsplit(response.headers["Location"])
+                    continue
+                if response.status >= 400:
+                    raise SidelogError(json.load(response))
+                try:
+                    yield response
+                finally:
+                    self.last_response_time = time.monotonic()
+                return
+
+    def request_json(
+        self, method: str, suffix: str = "", headers: Mapping[str, str] | None = None, body: BinaryIO | None = None, **parameters: int
+    ) -> dict[str, Any]:
+        """Returns the response to an idempotent request."""
+
+        def send_request() -> dict[str, Any]:
+            with self.open_response(method, suffix, headers, body, **parameters) as response:
+                return dict(json.load(response))
+
+        return self.run_with_retries(send_request)
