@@ -18,8 +18,8 @@ import (
 	"github.com/milvale/sidelog/client"
 )
 
-const usage = `usage: tsdb [--addr HOST:PORT,...] [--database NAME] COMMAND
-  replica --name NAME --dir DIR [--listen ADDR] [--checkpoint-interval N]
+const usage = `usage: tsdb [--addr HOST:PORT,...] [--database NAME] [--cert-dir DIR [--cert-name NAME]] COMMAND
+  replica --name NAME --dir DIR [--listen ADDR] [--checkpoint-interval N] [--snapshot-bytes N]
   write            add the CSV rows series,time,value from standard input
   import --job-id ID FILE...
                    add CSV files as SSTables; a rerun with the same ID adds nothing twice
@@ -39,16 +39,25 @@ func run(ctx context.Context, args []string) error {
 	flags.Usage = func() { fmt.Fprintln(os.Stderr, usage) }
 	addresses := flags.String("addr", "127.0.0.1:7400", "sidelog nodes")
 	database := flags.String("database", "tsdb", "name of the root range's group")
+	certDirectory := flags.String("cert-dir", "", "enables TLS with the certificates in this directory")
+	certName := flags.String("cert-name", "admin", "name of the client certificate")
 	_ = flags.Parse(args) // It exits on an error.
 	command := map[string]func(context.Context, *keyRange, []string) error{
 		"replica": runReplica, "write": runWrite, "import": runImport, "split": runSplit,
 	}[flags.Arg(0)]
-	isGlobalFlag := func(arg string) bool { return strings.HasPrefix(arg, "--addr") || strings.HasPrefix(arg, "--database") }
+	isGlobalFlag := func(arg string) bool {
+		name, _, _ := strings.Cut(arg, "=")
+		return strings.HasPrefix(name, "--") && flags.Lookup(name[2:]) != nil
+	}
 	if command == nil || slices.ContainsFunc(flags.Args(), isGlobalFlag) {
 		return errors.New(usage)
 	}
 
-	c, err := client.New(client.Config{Addresses: strings.Split(*addresses, ",")})
+	tlsConfig, err := loadTLSConfig(*certDirectory, *certName)
+	if err != nil {
+		return fmt.Errorf("load --cert-dir: %w", err)
+	}
+	c, err := client.New(client.Config{Addresses: strings.Split(*addresses, ","), TLS: tlsConfig})
 	if err != nil {
 		return err
 	}
@@ -68,7 +77,8 @@ func runReplica(ctx context.Context, root *keyRange, args []string) error {
 	name := flags.String("name", "", "cursor name, unique to this replica")
 	directory := flags.String("dir", "", "data directory")
 	address := flags.String("listen", "127.0.0.1:0", "HTTP address")
-	interval := flags.Uint64("checkpoint-interval", 1000, "records between the snapshots of a range")
+	interval := flags.Uint64("checkpoint-interval", 1000, "records between the moves of a range's cursor")
+	snapshotBytes := flags.Uint64("snapshot-bytes", 16<<20, "least bytes of records between the snapshots of a range")
 	_ = flags.Parse(args) // It exits on an error.
 	if *name == "" || *directory == "" || *interval < 10 {
 		return errors.New("replica needs --name, --dir and a --checkpoint-interval of at least 10")
@@ -83,7 +93,7 @@ func runReplica(ctx context.Context, root *keyRange, args []string) error {
 	}
 	fmt.Printf("http://%s/query\n", listener.Addr())
 
-	p := &replica{name: *name, store: store, checkpointInterval: *interval}
+	p := &replica{name: *name, store: store, checkpointInterval: *interval, minSnapshotIntervalBytes: *snapshotBytes}
 	routes := http.NewServeMux()
 	routes.Handle("GET /query", p.handleQuery(root))
 	failures := make(chan error, 2)

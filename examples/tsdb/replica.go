@@ -20,8 +20,10 @@ type replica struct {
 	// name is the replica's cursor in every range.
 	name  string
 	store *store
-	// checkpointInterval is the number of records between two checkpoints of a range.
+	// checkpointInterval is the number of records between two moves of a range's cursor.
 	checkpointInterval uint64
+	// minSnapshotIntervalBytes is the least size of the records between two snapshots of a range.
+	minSnapshotIntervalBytes uint64
 }
 
 // follow applies a range to its end and then its children. It returns only an error.
@@ -55,6 +57,9 @@ func (p *replica) applyLog(ctx context.Context, r *keyRange) error {
 	if err := p.saveCursor(ctx, r, nextOffset); err != nil {
 		return err
 	}
+	// A snapshot is due once the records after the last one exceed its size, so snapshots
+	// cost about as many bytes as the records. A restart begins the count again.
+	var snapshotBytes, bytesSinceSnapshot uint64
 	for record, err := range r.group.Tail(ctx, nextOffset) {
 		if err != nil {
 			return err
@@ -62,10 +67,19 @@ func (p *replica) applyLog(ctx context.Context, r *keyRange) error {
 		if err := p.applyRecord(ctx, r, record); err != nil {
 			return fmt.Errorf("apply record %d: %w", record.Offset, err)
 		}
-		if nextOffset = record.Offset + 1; nextOffset%p.checkpointInterval == 0 {
-			if err := p.checkpoint(ctx, r, nextOffset); err != nil {
-				return fmt.Errorf("checkpoint at offset %d: %w", nextOffset, err)
-			}
+		nextOffset, bytesSinceSnapshot = record.Offset+1, bytesSinceSnapshot+record.SizeBytes
+		switch {
+		case record.SnapshotCoversBefore != nil:
+			snapshotBytes, bytesSinceSnapshot = record.SizeBytes, 0
+			err = p.saveCursor(ctx, r, nextOffset)
+		case bytesSinceSnapshot > max(p.minSnapshotIntervalBytes, snapshotBytes):
+			bytesSinceSnapshot = 0
+			err = p.checkpoint(ctx, r, nextOffset)
+		case nextOffset%p.checkpointInterval == 0:
+			err = p.saveCursor(ctx, r, nextOffset)
+		}
+		if err != nil {
+			return fmt.Errorf("checkpoint at offset %d: %w", nextOffset, err)
 		}
 	}
 	return p.saveCursor(ctx, r, nextOffset)
@@ -101,7 +115,7 @@ func (p *replica) saveCursor(ctx context.Context, r *keyRange, nextOffset uint64
 	return err
 }
 
-// checkpoint saves the cursor, and appends a snapshot unless another replica has.
+// checkpoint saves the cursor, and appends a snapshot unless the log has one that is still to be applied.
 func (p *replica) checkpoint(ctx context.Context, r *keyRange, nextOffset uint64) error {
 	if err := p.saveCursor(ctx, r, nextOffset); err != nil {
 		return err
@@ -110,7 +124,7 @@ func (p *replica) checkpoint(ctx context.Context, r *keyRange, nextOffset uint64
 	if err != nil || status.Epoch >= splitEpoch {
 		return err
 	}
-	if status.Snapshot.GetCoversBefore() < nextOffset {
+	if status.Snapshot.GetOffset() < nextOffset {
 		if err := p.appendSnapshot(ctx, r, nextOffset); err != nil {
 			// A split or a newer snapshot may have come first. The next checkpoint tries again.
 			slog.Warn("snapshot not appended", "range", r.group.Name(), "error", err)

@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -21,6 +22,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/security"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
 	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 )
@@ -42,6 +44,8 @@ type harness struct {
 	ctx       context.Context
 	cluster   *devcluster.Cluster
 	directory string
+	// globalArgs precede every command.
+	globalArgs []string
 
 	mutex  sync.Mutex
 	random *rand.Rand
@@ -61,7 +65,7 @@ func (h *harness) start(args ...string) *process {
 	reader, writer, err := os.Pipe()
 	require.NoError(h.t, err)
 	defer writer.Close()
-	command := exec.Command(os.Args[0], append([]string{"--addr", strings.Join(h.cluster.Addresses(), ",")}, args...)...)
+	command := exec.Command(os.Args[0], slices.Concat([]string{"--addr", strings.Join(h.cluster.Addresses(), ",")}, h.globalArgs, args)...)
 	command.Env = append(os.Environ(), runMainVariable+"=1", "TMPDIR="+h.directory)
 	command.Stdout, command.Stderr = writer, h.t.Output()
 	started, err := devcluster.StartProcess(command)
@@ -90,7 +94,7 @@ func (h *harness) run(args ...string) string {
 }
 
 func (h *harness) startReplica(name string) *process {
-	p := h.start("replica", "--name", name, "--dir", filepath.Join(h.directory, name), "--checkpoint-interval", "100")
+	p := h.start("replica", "--name", name, "--dir", filepath.Join(h.directory, name), "--checkpoint-interval", "100", "--snapshot-bytes", "8192")
 	p.queryURL = h.readLine(p)
 	return p
 }
@@ -165,16 +169,16 @@ func (h *harness) checkQuery(replica *process) []point {
 	return points
 }
 
-func newHarness(t *testing.T) *harness {
+func newHarness(t *testing.T, config devcluster.Config) *harness {
 	t.Parallel()
-	cluster := devtest.StartCluster(t, devcluster.Config{})
+	cluster := devtest.StartCluster(t, config)
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	t.Cleanup(cancel)
 	return &harness{t: t, ctx: ctx, cluster: cluster, directory: t.TempDir(), random: rand.New(rand.NewPCG(1, 2)), expected: map[point]int64{}}
 }
 
 func TestReplicasAgreeAfterCrashesAndSplit(t *testing.T) {
-	h := newHarness(t)
+	h := newHarness(t, devcluster.Config{})
 	ctx, cluster := h.ctx, h.cluster
 	c, err := client.New(client.Config{Addresses: cluster.Addresses()})
 	require.NoError(t, err)
@@ -234,7 +238,7 @@ func TestReplicasAgreeAfterCrashesAndSplit(t *testing.T) {
 }
 
 func TestFilesOfOneNameAndARestoredLogGiveRightSumsOrAnError(t *testing.T) {
-	h := newHarness(t)
+	h := newHarness(t, devcluster.Config{})
 	writeHostFile := func(rows string) string {
 		path := filepath.Join(t.TempDir(), "points.csv")
 		require.NoError(t, os.WriteFile(path, []byte(rows), 0o644))
@@ -264,6 +268,43 @@ func TestFilesOfOneNameAndARestoredLogGiveRightSumsOrAnError(t *testing.T) {
 	require.EqualError(t, replica.Wait(), "exit status 1")
 	h.run("import", "--job-id", "host3", third)
 	h.checkQuery(h.startReplica("b"))
+}
+
+func TestSecuredReplicaAppendsSnapshotsBySize(t *testing.T) {
+	directory := t.TempDir()
+	options := security.IssueOptions{AuthorityDirectory: directory, OutputDirectory: directory, Lifetime: time.Hour}
+	_, err := security.CreateAuthority(directory, time.Hour)
+	require.NoError(t, err)
+	_, err = security.IssueNode(options, []string{"127.0.0.1"})
+	require.NoError(t, err)
+	for name, prefix := range map[string]string{"admin": "", "store": "tsdb"} {
+		_, err = security.IssueClient(options, name, []security.Grant{{Role: security.RoleAdmin, Prefix: prefix}})
+		require.NoError(t, err)
+	}
+	tlsConfig, err := loadTLSConfig(directory, "admin")
+	require.NoError(t, err)
+	h := newHarness(t, devcluster.Config{ExtraArgs: []string{"--cert-dir", directory}, TLS: tlsConfig})
+	h.globalArgs = []string{"--cert-dir", directory, "--cert-name", "store"}
+	c, err := client.New(client.Config{Addresses: h.cluster.Addresses(), TLS: tlsConfig})
+	require.NoError(t, err)
+	defer c.Close()
+	root, err := openRange(h.ctx, c, "tsdb", "", "")
+	require.NoError(t, err)
+
+	replica := h.startReplica("a")
+	h.run(append([]string{"import", "--job-id", "night"}, h.generateFiles("large", 1)...)...)
+	require.Eventually(t, func() bool {
+		status, err := root.group.GetStatus(h.ctx, client.ReadOptions{})
+		return err == nil && status.FirstOffset == 1
+	}, time.Minute, pollInterval, "one large record must cause a snapshot and a truncation")
+	for range 250 {
+		require.NoError(t, root.write(h.ctx, h.generatePoints(3)))
+	}
+	h.checkQuery(replica)
+	h.checkQuery(h.startReplica("b"))
+	status, err := root.group.GetStatus(h.ctx, client.ReadOptions{})
+	require.NoError(t, err)
+	require.EqualValues(t, 1, status.Snapshot.Offset, "records that are smaller than the snapshot must cause no other")
 }
 
 func TestReadPointsNamesTheInvalidRow(t *testing.T) {
