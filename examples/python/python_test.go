@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -111,7 +112,7 @@ func TestEveryRecordArrivesOnceThroughNodeFailures(t *testing.T) {
 	require.NoError(t, importer.Kill())
 	require.NoError(t, consumer.Kill())
 	leader = findLeader()
-	consumer = startConsumer(append([]string{leader.Address}, cluster.Addresses()...))
+	consumer = startConsumer(slices.Concat(cluster.Addresses()[leader.Index:], cluster.Addresses()[:leader.Index]))
 	resumeOffset, err := strconv.Atoi(consumer.readLine())
 	require.NoError(t, err)
 	require.GreaterOrEqual(t, resumeOffset, 45)

@@ -10,9 +10,9 @@ from http.client import HTTPConnection, HTTPException, HTTPResponse, IncompleteR
 from typing import Any, BinaryIO, TypeVar
 from urllib.parse import quote, urlencode, urlsplit
 
-# A tail sends a line every 2 s, so a socket that is silent for this long has a hung node.
-SOCKET_TIMEOUT_S = 10.0
-RETRY_TIMEOUT_S = 120.0
+# A tail sends a line every 2 s. The timeout doubles with each expiry, because an upload can wait in a queue.
+MIN_SOCKET_TIMEOUT_S = 5.0
+RETRY_TIMEOUT_S = 300.0
 RETRY_DELAY_S = 0.2
 RETRYABLE_CODES = {"unavailable", "timeout", "overloaded", "not_leader", "replica_not_found", "damaged"}
 
@@ -42,18 +42,23 @@ class Group:
     def __init__(self, addresses: list[str], name: str) -> None:
         self.addresses = list(addresses)
         self.path = "/v1/groups/" + quote(name, safe="")
+        self.socket_timeout_s = MIN_SOCKET_TIMEOUT_S
         self.last_response_time = time.monotonic()
 
     def run_with_retries(self, operation: Callable[[], Result]) -> Result:
         """Repeats the idempotent operation until no request has succeeded for RETRY_TIMEOUT_S."""
         self.last_response_time = time.monotonic()
         while True:
+            address = self.addresses[0]
             try:
                 return operation()
             except (SidelogError, OSError, HTTPException) as error:
                 if not is_retryable(error) or time.monotonic() - self.last_response_time > RETRY_TIMEOUT_S:
                     raise
-                self.addresses.append(self.addresses.pop(0))
+                if isinstance(error, TimeoutError):
+                    self.socket_timeout_s *= 2
+                if self.addresses[0] == address:  # A nested call may have left it already.
+                    self.addresses.append(self.addresses.pop(0))
                 time.sleep(RETRY_DELAY_S)
 
     @contextmanager
@@ -63,7 +68,7 @@ class Group:
         """Makes one attempt and follows its redirects, whose number the nodes limit."""
         url = urlsplit(f"http://{self.addresses[0]}{self.path}{suffix}?{urlencode(parameters)}")
         while True:
-            with closing(HTTPConnection(url.netloc, timeout=SOCKET_TIMEOUT_S, blocksize=1 << 20)) as connection:
+            with closing(HTTPConnection(url.netloc, timeout=self.socket_timeout_s, blocksize=1 << 20)) as connection:
                 if body is not None:
                     body.seek(0)
                 connection.request(method, f"{url.path}?{url.query}", body, headers or {})
@@ -73,6 +78,7 @@ class Group:
                     continue
                 if response.status >= 400:
                     raise SidelogError(json.load(response))
+                self.socket_timeout_s = MIN_SOCKET_TIMEOUT_S
                 try:
                     yield response
                 finally:

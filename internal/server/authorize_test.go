@@ -73,10 +73,14 @@ func TestSecuredCluster(t *testing.T) {
 		writer.send("POST", follower, "/v1/groups/team.a/records", newChunkedBody(data)).requireStatus(http.StatusOK)
 		require.True(t, bytes.Equal(data, reader.send("GET", follower, "/v1/groups/team.a/records/1", nil).body))
 		reader.send("GET", leader, "/v1/groups?prefix=team.", nil).requireStatus(http.StatusOK)
+		reader.send("GET", follower, "/v1/groups/team.a/records", nil).requireStatus(http.StatusOK)
 		reader.send("GET", leader, "/metrics", nil).requireStatus(http.StatusOK)
 		c.send("GET", leader, "/debug/pprof/heap", nil).requireStatus(http.StatusOK)
 		for caller, requests := range map[*testCaller][]string{
-			&reader: {"POST /v1/groups/team.a/records", "POST /v1/groups/team.a/truncate?before=1", "GET /v1/groups/other/records/0", "GET /v1/groups", "GET /"},
+			&reader: {
+				"POST /v1/groups/team.a/records", "POST /v1/groups/team.a/truncate?before=1", "GET /v1/groups/other/records/0", "GET /v1/groups", "GET /",
+				"GET /v1/groups/other/records?from_time=0", "GET /v1/groups/other/records?follow",
+			},
 			&writer: {
 				"POST /v1/groups/other/records", "PUT /v1/groups/team.b", "DELETE /v1/groups/team.a", "GET /debug/pprof/heap",
 				"POST /v1/groups/team.a/truncate?before=1&force", "PUT /v1/groups/team.a/retention",

@@ -121,7 +121,9 @@ func TestUnreadResponsesStayWithinTheBudgetAndBlockNoReader(t *testing.T) {
 		api.Log_Subscribe_FullMethodName:  &api.SubscribeRequest{Add: []*api.ReadRequest{{Group: "g"}}},
 		api.Log_Read_FullMethodName:       &api.ReadRequest{Group: "g", MaxBytes: 3 << 20},
 		api.Log_ReadRecord_FullMethodName: &api.ReadRecordRequest{Group: "g", Offset: 8},
-		"/HTTP":                           nil,
+		"/HTTP":                           "/v1/groups/g/records/8",
+		"/HTTPPage":                       "/v1/groups/g/records?max_bytes=3145728",
+		"/HTTPTail":                       "/v1/groups/g/records?follow",
 	} {
 		t.Run(filepath.Base(method), func(t *testing.T) {
 			t.Parallel()
@@ -136,9 +138,10 @@ func TestUnreadResponsesStayWithinTheBudgetAndBlockNoReader(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
 			var conn *grpc.ClientConn
 			for index := range unreadCallCount {
-				if request == nil {
+				if path, isHTTP := request.(string); isHTTP {
 					socket := c.dialSocket(ctx)
-					_, _ = fmt.Fprint(socket, "GET /v1/groups/g/records/8 HTTP/1.1\r\nHost: localhost\r\n\r\n")
+					// One page fits into the socket's buffers, so the requests are pipelined.
+					_, _ = fmt.Fprint(socket, strings.Repeat("GET "+path+" HTTP/1.1\r\nHost: localhost\r\n\r\n", 4))
 					continue
 				}
 				if index%10 == 0 {

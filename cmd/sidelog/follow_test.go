@@ -1,0 +1,134 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
+	"github.com/milvale/sidelog/internal/testing/faultfs"
+)
+
+// rawFollowers follows group "g" on one node with a generated stub and with an HTTP tail.
+type rawFollowers struct {
+	t      *testing.T
+	stream api.Log_SubscribeClient
+	lines  *bufio.Reader
+}
+
+// startRawFollowers returns once both have received a heartbeat.
+func startRawFollowers(ctx context.Context, t *testing.T, address string) rawFollowers {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+"/v1/groups/g/records?follow&consistency=follower&min_offset=1", nil)
+	require.NoError(t, err)
+	response, err := http.DefaultClient.Do(request) //nolint:bodyclose // The cleanup closes it.
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = response.Body.Close() })
+	conn, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = conn.Close() })
+	f := rawFollowers{t: t, lines: bufio.NewReader(response.Body)}
+	f.stream, err = api.NewLogClient(conn).Subscribe(ctx)
+	require.NoError(t, err)
+	require.NoError(t, f.stream.Send(&api.SubscribeRequest{Add: []*api.ReadRequest{{Group: "g"}}}))
+	for _, expectedEventCount := range []int{1, 0} {
+		message, err := f.stream.Recv()
+		require.NoError(t, err)
+		require.Len(t, message.Events, expectedEventCount)
+	}
+	require.Contains(t, readLine(t, f.lines), `"next_from":1`)
+	require.Equal(t, `{"records":[]}`, readLine(t, f.lines))
+	return f
+}
+
+func (f rawFollowers) requireFailure(cause string) {
+	var failure *api.Error
+	for failure == nil {
+		message, err := f.stream.Recv()
+		failure = api.AsError(err)
+		for _, event := range message.GetEvents() {
+			failure = event.Error
+		}
+	}
+	require.Equal(f.t, api.Code_CODE_UNAVAILABLE, failure.Code, failure.Message)
+	require.Contains(f.t, failure.Message, cause)
+	line := ""
+	for !strings.HasPrefix(line, `{"error":`) {
+		line = readLine(f.t, f.lines)
+	}
+	require.Regexp(f.t, `"code":"unavailable".*`+cause, line)
+}
+
+func TestSubscriptionsFailOnANodeThatCannotFollow(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []string{"stalled disk", "isolated leader", "isolated follower"} {
+		t.Run(fault, func(t *testing.T) {
+			t.Parallel()
+			s, cluster := startCluster(t, devcluster.Config{FaultLayer: true})
+			ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+			defer cancel()
+			s.run("group", "create", "g")
+			s.withInput("first").run("append", "g")
+			target := cluster.FindNode(s.getGroupStatus("g").Leader)
+			if fault == "isolated follower" {
+				target = cluster.Nodes[(target.Index+1)%len(cluster.Nodes)]
+			}
+			_, output := s.start("read", "g", "--follow")
+			require.Equal(t, "first", readLine(t, output))
+			followers := startRawFollowers(ctx, t, target.Address)
+			if fault != "stalled disk" {
+				for _, node := range slices.Delete(slices.Clone(cluster.Nodes), target.Index, target.Index+1) {
+					require.NoError(t, node.Pause())
+				}
+				followers.requireFailure("has no leader")
+				return
+			}
+			stall := faultfs.Rule{Operations: []faultfs.Operation{faultfs.OperationSync}, Stall: true}
+			require.NoError(t, faultfs.NewControl(target.Address).SetFaults(ctx, faultfs.Faults{Rules: []faultfs.Rule{stall}}))
+			s.withInput("second").run("append", "g")
+			followers.requireFailure("stalled")
+			s.withInput("third").run("append", "g")
+			require.Equal(t, []string{"second", "third"}, []string{readLine(t, output), readLine(t, output)})
+		})
+	}
+}
+
+func TestReadStartsAtATime(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t, devcluster.Config{})
+	s.run("group", "create", "g")
+	for _, data := range []string{"a", "b", "c"} {
+		s.withInput(data).run("append", "g")
+	}
+	start := time.UnixMilli(runJSONLines[api.Record](s, "read", "g", "--no-data", "--from", "1")[0].TimeUnixMs)
+	for text, expected := range map[string]string{
+		start.Format(time.RFC3339Nano): "b\nc\n", fmt.Sprint(start.UnixMilli() + 1): "c\n", "1h": "a\nb\nc\n", "2999-01-01T00:00:00Z": "",
+	} {
+		require.Equal(t, expected, s.run("read", "g", "--from-time", text), text)
+	}
+	s.requireFailure("RFC 3339", "read", "g", "--from-time", "-1h")
+	s.requireFailure("from-time", "read", "g", "--from-time", "1h", "--from", "0")
+	s.run("truncate", "g", "--before", "2")
+	stdout, stderr, err := s.tryRun("read", "g", "--from-time", "1h")
+	require.NoError(t, err)
+	require.Equal(t, "c\n", stdout)
+	require.Contains(t, stderr, "offsets below 2 were truncated")
+}
+
+func TestReadFromATimeFailsOnTheSecondRelease(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t, devcluster.Config{Binary: devtest.BuildRelease(t, devtest.SecondRelease)})
+	s.run("group", "create", "g")
+	s.withInput("a").run("append", "g")
+	s.requireFailure("upgrade every node", "read", "g", "--from-time", "0s")
+}
