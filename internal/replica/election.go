@@ -35,6 +35,8 @@ type electionState struct {
 	leaderlessTicks int
 	// silentTicks and silentSweeps count from the leader's last message.
 	silentTicks, silentSweeps int
+	// degradedTicks counts the consecutive ticks in which canReplaceLeader was true.
+	degradedTicks int
 	// failedStore is the store of the last forgotten leader.
 	failedStore uint64
 	// isTransfer means that the running campaign was requested by the leader.
@@ -117,6 +119,8 @@ func (r *replica) observeElection(e *Envelope) {
 		r.election.expectsWake = false
 		if r.raft.GetLeaderID() != 0 && e.Term > r.raft.GetTerm() && (isFromLeader || !r.set.Host.GetStore(r.leaderStore).Live) {
 			r.forgetLeader()
+		} else if r.raft.GetLeaderID() != 0 && e.Term > r.raft.GetTerm() && e.Kind == raftgroup.KindPreVote && r.canReplaceLeader(r.leaderStore) {
+			r.startTakeover()
 		}
 		if e.Kind == raftgroup.KindPreVote && !r.canCampaign() {
 			r.learnCommit(e)
@@ -145,7 +149,7 @@ func (r *replica) tickFollower() bool {
 	election := &r.election
 	if r.raft.GetLeaderID() != 0 {
 		if r.set.Host.GetStore(r.leaderStore).Live {
-			return false
+			return r.tickTakeover()
 		}
 		if election.silentTicks++; election.silentTicks >= suspicionTicks {
 			r.forgetLeader()

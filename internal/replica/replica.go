@@ -48,6 +48,7 @@ type replica struct {
 	pendingBytes int
 	watchers     []*Watcher
 	election     electionState
+	takeover     takeoverState
 	gate         gateState
 	damage       damageState
 	// damagedIndexes lists entries whose side files were found damaged before they committed.
@@ -124,6 +125,9 @@ func (r *replica) receive(fromStore uint64, envelope *Envelope) {
 	}
 	if envelope.IsRepair {
 		r.receiveRepairSnapshot(fromStore, envelope)
+		return
+	}
+	if r.isDiscardedByTakeover(fromStore, envelope) {
 		return
 	}
 	if r.findStore(envelope.From) != fromStore {

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -41,7 +42,9 @@ func TestHandoverSkipsAFollowerThatDoesNotCampaign(t *testing.T) {
 
 func TestLeaderTakesWritesBetweenFailedHandovers(t *testing.T) {
 	runHandoverScenario(t, func(t *testing.T, s *scenario) {
-		s.network.shouldDrop = func(_, _ *node, e *replica.Envelope) bool { return e.Kind == raftgroup.KindTimeoutNow }
+		s.network.shouldDrop = func(_, _ *node, e *replica.Envelope) bool {
+			return e.Kind == raftgroup.KindTimeoutNow || e.Kind == raftgroup.KindPreVote
+		}
 		for range 30 {
 			s.runFor(500 * time.Millisecond)
 			a := s.startAttempt(s.node1, s.g.newOperation())
@@ -50,5 +53,57 @@ func TestLeaderTakesWritesBetweenFailedHandovers(t *testing.T) {
 		}
 		s.network.shouldDrop = nil
 		s.waitForLeader(15*time.Second, s.node2, s.node3)
+	})
+}
+
+func (s *scenario) markDegraded(n *node) {
+	n.isDegraded = true
+	n.post(func() { n.set.HandleStoreEvent(n.id, replica.StoreChanged) })
+}
+
+// O1: the leader's appends still arrive, but the acknowledgements that its transfer needs wait behind a backlog.
+func TestFollowersReplaceADegradedLeaderWhoseTransferIsDelayed(t *testing.T) {
+	t.Parallel()
+	for _, voterCount := range []int{3, 5} {
+		t.Run(fmt.Sprint("voters=", voterCount), func(t *testing.T) {
+			runScenario(t, voterCount, voterCount, func(t *testing.T, s *scenario) {
+				term := s.node1.getSummary(s.g).Term
+				s.network.shouldDrop = func(_, to *node, _ *replica.Envelope) bool { return to == s.node1 }
+				s.startAttempt(s.node1, s.g.newOperation())
+				s.runFor(replica.TickInterval)
+				// The followers' logs differ, so only some of them can win.
+				s.network.shouldDrop = func(_, to *node, e *replica.Envelope) bool {
+					return to == s.node1 || (to == s.node2 && len(e.Entries) > 0 && e.Term == term)
+				}
+				s.startAttempt(s.node1, s.g.newOperation())
+				s.runFor(replica.TickInterval)
+				s.markDegraded(s.node1)
+
+				leader := s.waitForLeader(1500*time.Millisecond, s.nodes[1:]...)
+				s.commitAppend(leader)
+				s.runFor(5 * time.Second)
+				require.Equal(t, term+1, leader.getSummary(s.g).Term)
+				s.network.shouldDrop, s.node1.isDegraded = nil, false
+			})
+		})
+	}
+}
+
+func TestFollowerKeepsADegradedLeaderWithoutAHealthyMajority(t *testing.T) {
+	runScenario(t, 3, 3, func(t *testing.T, s *scenario) {
+		preVoteCount := 0
+		s.network.shouldDrop = func(_, _ *node, e *replica.Envelope) bool {
+			if e.Kind == raftgroup.KindPreVote {
+				preVoteCount++
+			}
+			return e.Kind == raftgroup.KindTimeoutNow
+		}
+		s.markDegraded(s.node3)
+		s.runFor(2 * detectorInterval)
+		s.markDegraded(s.node1)
+		s.runFor(5 * time.Second)
+		require.Zero(t, preVoteCount)
+		s.commitAppend(s.node1)
+		s.network.shouldDrop, s.node1.isDegraded, s.node3.isDegraded = nil, false, false
 	})
 }

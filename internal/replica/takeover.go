@@ -1,0 +1,53 @@
+package replica
+
+// A transfer needs a round trip on the leader's Raft connections, where it can wait for
+// seconds behind appends in both directions. Pings have their own connection, so followers
+// learn of a degraded leader regardless. If it still leads after takeoverDelayTicks, they
+// discard its envelopes and elect one of themselves, as after its failure. To Raft that is
+// only message loss, and an attempt that fails its pre-vote changes no term.
+
+const (
+	takeoverDelayTicks = 5
+	// takeoverTimeoutTicks bounds the time for which one attempt keeps the leader from committing.
+	takeoverTimeoutTicks = 15
+)
+
+// takeoverState describes a follower's last attempt to replace a degraded leader.
+type takeoverState struct {
+	// term is that of the leader, or 0 if there was no attempt.
+	term, startTick uint64
+}
+
+// canReplaceLeader reports whether the leader's store is degraded, and this one belongs to a healthy majority.
+// A winner that is not healthy could transfer the leadership back.
+func (r *replica) canReplaceLeader(leaderStore uint64) bool {
+	isHealthy := func(storeID uint64) bool { return r.set.Host.GetStore(storeID).getLeaderPriority() == priorityHealthy }
+	return r.set.Host.GetStore(leaderStore).Degraded && isHealthy(r.set.StoreID) && r.hasQuorum(isHealthy)
+}
+
+// tickTakeover requires a live leader. It reports whether the replica must stay active.
+func (r *replica) tickTakeover() bool {
+	if !r.canReplaceLeader(r.leaderStore) || !r.canCampaign() {
+		r.election.degradedTicks = 0
+		return false
+	}
+	if r.election.degradedTicks++; r.election.degradedTicks >= takeoverDelayTicks {
+		r.startTakeover()
+	}
+	return true
+}
+
+// startTakeover does nothing within handoverRetryTicks of the last attempt.
+func (r *replica) startTakeover() {
+	if r.takeover.term == 0 || r.set.tickCount >= r.takeover.startTick+handoverRetryTicks {
+		r.takeover = takeoverState{term: r.raft.GetTerm(), startTick: r.set.tickCount}
+		r.forgetLeader()
+	}
+}
+
+// isDiscardedByTakeover reports whether the envelope is from the leader that a running attempt replaces.
+// Raft would follow that leader again, and refuse to vote.
+func (r *replica) isDiscardedByTakeover(fromStore uint64, e *Envelope) bool {
+	return e.Term == r.takeover.term && e.Term == r.raft.GetTerm() && fromStore == r.election.failedStore &&
+		r.set.tickCount < r.takeover.startTick+takeoverTimeoutTicks && r.canReplaceLeader(fromStore)
+}
