@@ -53,11 +53,13 @@ func (r *leaderRouter) chooseNode() *node {
 // leader. A leader that is merely slow therefore receives no request twice.
 func (r *leaderRouter) shouldAbandon(target *node, stall *stall) bool {
 	if probe := r.group.lastProbe.Load(); probe != nil && probe.leader != target && probe.startTime.After(stall.startTime) {
+		// target has not noticed its replacement, so it would not redirect its other groups either.
+		target.recordLeadershipLoss()
 		return true
 	}
 	waited := time.Since(stall.startTime)
 	isDue, interval := waited >= firstProbeDelay, waited/3
-	if !target.checkLiveness() {
+	if !target.checkLiveness() || target.hasRecentLeadershipLoss() {
 		isDue, interval = true, waited/10
 	}
 	if isDue && time.Since(stall.probeTime) >= min(max(interval, minProbeInterval), maxProbeInterval) {

@@ -48,3 +48,20 @@ func TestLeaderSearchWaitsForTheTargetOfATransfer(t *testing.T) {
 		require.Equal(t, addresses[2], refuseAttempt(""))
 	})
 }
+
+// A replaced leader that has not noticed sends no redirect for any of its groups.
+func TestAbandonedAttemptMakesTheOtherRoutesToItsNodeStale(t *testing.T) {
+	addresses := []string{"a.invalid:1", "b.invalid:1", "c.invalid:1"}
+	c, err := New(Config{Addresses: addresses}) // It dials only for a request.
+	require.NoError(t, err)
+	defer c.Close()
+	probedGroup, otherGroup := &Group{client: c}, &Group{client: c}
+	probedGroup.setRoute(addresses, addresses[0])
+	otherGroup.setRoute(addresses, addresses[0])
+	formerLeader := c.getNode(addresses[0])
+	require.Equal(t, formerLeader, otherGroup.newLeaderRouter().chooseNode())
+
+	probedGroup.lastProbe.Store(&probeResult{leader: c.getNode(addresses[1]), startTime: time.Now()})
+	require.True(t, probedGroup.newLeaderRouter().shouldAbandon(formerLeader, &stall{startTime: time.Now().Add(-stallThreshold)}))
+	require.Equal(t, addresses[1], otherGroup.newLeaderRouter().chooseNode().address)
+}
