@@ -244,10 +244,11 @@ func (f *fanout) waitForSyncs(ctx context.Context, payload *sidestore.Payload) e
 
 // resendToReturnedVoters replaces the failed forwarders of voters that can take payload now. An upload can outlast
 // a restart by many seconds. If it committed without the voter, the next failure would stop the group until a fetch ends.
+// A voter that failed with the whole payload was not absent, and would probably fail again at the cost of a second transfer.
 func (f *fanout) resendToReturnedVoters(payload *sidestore.Payload) {
 	s := f.service
 	for index, w := range f.forwarders {
-		if w.isVoter && w.getState() == stateFailed && !s.followers.get(w.store).isOnProbation() &&
+		if w.isVoter && w.getState() == stateFailed && !w.hasSentAll.Load() && !s.followers.get(w.store).isOnProbation() &&
 			cmp.Or(s.checkFollower(w.store, true), s.checkSpeed(w.store)) == nil {
 			f.forwarders[index] = &forwarder{fanout: f, store: w.store, isVoter: true, hasRejoined: true}
 			f.forwarders[index].start(payload)

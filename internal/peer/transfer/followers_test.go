@@ -179,3 +179,36 @@ func TestVoterThatReturnsDuringAnUploadSyncsItBeforeStageEnds(t *testing.T) {
 		})
 	}
 }
+
+func TestVoterWhoseSyncFailsIsNotSentThePayloadAgain(t *testing.T) {
+	runOnMemnet(t, 3, nil, func(t *testing.T, c *testCluster) {
+		c.nodes[2].setFaults(t, onOperation(faultfs.OperationSync, faultfs.Rule{Delay: 50 * time.Millisecond}))
+		c.nodes[3].setFaults(t, onOperation(faultfs.OperationSync, faultfs.Rule{Error: faultfs.EIO}))
+		staged := c.nodes[1].mustStage(t, c.buildRequest(1, 1, make([]byte, largeBytes)))
+		require.Equal(t, []uint64{2}, staged.Stores())
+		advanceTime(time.Second)
+		require.Zero(t, c.nodes[1].files.GetStats().ReadBytes)
+	})
+}
+
+func TestReturnedVoterThatStallsDelaysAnUploadBriefly(t *testing.T) {
+	runOnMemnet(t, 3, nil, func(t *testing.T, c *testCluster) {
+		data := generateData(1, largeBytes)
+		c.network.Partition("host1", "host3")
+		advanceTime(3 * time.Second)
+		upload := c.nodes[1].startUpload(t.Context(), t, c.buildRequest(1, 1, data))
+		upload.send(t, data[:2*mib])
+		c.nodes[3].setFaults(t, onOperation(faultfs.OperationWrite, faultfs.Rule{Stall: true}))
+		c.network.Heal()
+		advanceTime(3 * time.Second)
+		startTime := time.Now()
+		staged := upload.finish(t, data[2*mib:])
+		require.Equal(t, []uint64{2}, staged.Stores())
+		require.Less(t, time.Since(startTime), maxLag)
+		staged.Abort()
+		advanceTime(2 * peerTimeout)
+		c.nodes[3].setFaults(t)
+		advanceTime(afterGracePeriod)
+		c.requireNothingLeft(t)
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/milvale/sidelog/api"
@@ -33,6 +34,8 @@ type forwarder struct {
 	isVoter bool
 	// hasRejoined is set if the forwarder started after a quorum had synced.
 	hasRejoined bool
+	// hasSentAll is set once the last chunk is sent.
+	hasSentAll atomic.Bool
 	// chunks is nil unless the forwarder was started for a client's stream.
 	chunks chan *sidestore.Chunk
 	// cancel is nil unless the forwarder was started.
@@ -142,6 +145,7 @@ func (w *forwarder) sendChunks(ctx context.Context, conn net.Conn, payload *side
 	if err != nil {
 		return err
 	}
+	w.hasSentAll.Store(true)
 	if err := writeMessage(conn, &pb.BulkMessage{Kind: pb.BulkMessage_KIND_END, Manifest: w.fanout.manifest}); err != nil {
 		return err
 	}
