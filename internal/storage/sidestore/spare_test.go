@@ -99,13 +99,17 @@ func TestLargeFileIsFreedInSteps(t *testing.T) {
 }
 
 func TestPowerLossAfterReuseKeepsReferencedFiles(t *testing.T) {
-	for seed := range uint64(8) {
+	for seed := range uint64(16) {
 		directory := t.TempDir()
 		faults := faultfs.New(vfs.Default, seed)
 		f, _ := newSpareFixture(t, faults, directory)
+		spareBytes := ChunkBytes + 1
+		if seed < 8 { // Only a file above MaxCachedBytes grows by whole blocks.
+			spareBytes, f.config.MaxCachedBytes = ChunkBytes, 1
+		}
 		data := generateData(3, ChunkBytes+100)
-		f.importPayload(makeName(1, 1), generateData(1, ChunkBytes+1))
-		f.importPayload(makeName(2, 1), generateData(2, ChunkBytes+1))
+		f.importPayload(makeName(1, 1), generateData(1, spareBytes))
+		f.importPayload(makeName(2, 1), generateData(2, spareBytes))
 		f.Release([]FileName{makeName(1, 1), makeName(2, 1)})
 		reference := Reference{makeName(3, 1), f.importPayload(makeName(3, 1), data)}
 		f.stagePayload("not linked", generateData(4, ChunkBytes))
