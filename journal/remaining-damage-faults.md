@@ -16,17 +16,24 @@ the rewrite's `.data` segment looks like garbage. On a short disk `Open` deleted
 Segments that were rewritten before format 3 lack the sequence, so they are not covered.
 Test: `TestSurvivorsOfLostFramesAreNotFreed`.
 
-## A bad block at the end of the log
+## Not fixed: a bad block at the end of the log
 
-The block may hide an acknowledged frame, which is exactly the doubt about a copied directory. The start now sets `is_copy`, then writes a checkpoint
-past that segment. Without the checkpoint a block that becomes readable again would give two frames of one sequence. If the marker, Pebble
-or a peer has seen a later frame, the store is lost, and `lost-*` keeps its files for `recover`.
+The block may hide an acknowledged frame, so the node refuses to start. That looked like the doubt about a copied directory, and 948dd87 started the
+store as a copy that waits for its peers. It was removed, because it lost data in two ways:
 
-Keeping the store in that case too would need a replica that catches up without voting, and its forgotten vote is unknown. The earlier
-worry, a temporary EIO that loses all nodes at once, still holds for a segment without any readable block, so that start still fails.
-A side file that only the hidden frame references is removed, as after a torn frame.
+- A peer saves the positions that it has seen with its next commit, up to 200 ms later. A copy is usually older than that, but the hidden frame
+  is the last one. After a power loss of leader and follower, the leader confirmed the follower, which then elected the lagging third voter.
+  An acknowledged record was lost in 6 of 30 runs; in the others the store was found lost.
+- The start removed a side file that only the hidden frame references, before any peer had answered.
 
-The damage simulation had an exception for this failed start, which is gone.
+| Option | Result |
+|---|---|
+| Accept only the confirmation of a peer that has not restarted since the frame | Not built. It needs a stored boot ID per peer, and decides nothing after a power loss of the cluster, the likely case. |
+| Declare the store lost | Not built. An error that is temporary, or on two nodes, would need a `recover`. |
+| Catch up without voting | Not built. The forgotten vote is unknown. |
+| Refuse to start | Chosen. The other voters keep the record, and the operator replaces the node if the error lasts. |
+
+Test: `TestUnreadableLastFrameLosesNoAcknowledgedRecord`.
 
 ## The log of a halted replica
 

@@ -7,11 +7,9 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/storage/segmentlog"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
@@ -36,52 +34,29 @@ func (n *testNode) listLastBlocks(record []byte) (blocks []faultfs.BadBlock) {
 	return blocks
 }
 
-func (n *testNode) startWithBadBlocks(blocks []faultfs.BadBlock) {
-	n.faults = faultfs.New(n.baseFS, 1)
-	require.NoError(n.cluster.t, n.faults.AddBadBlocks(blocks))
-	n.open()
-}
-
-func TestUnreadableBlockAfterTheLastFrameWaitsForConfirmation(t *testing.T) {
+// The leader may crash before it has saved the follower's position, so it could not object to the follower's shorter log (I7).
+func TestUnreadableLastFrameLosesNoAcknowledgedRecord(t *testing.T) {
 	runDamageTest(t, func(t *testing.T, c *testCluster) {
-		g, records := c.createAppliedGroup(3)
-		n := c.nodes[2]
+		g, records := c.createAppliedGroup(1)
+		leader, lagging, n := c.nodes[0], c.nodes[1], c.nodes[2]
+		lagging.stop()
+		records = append(records, g.appendEntries(1, 3)...)
 		n.crashNode()
-		c.nodes[1].stop()
+		leader.crashNode()
+		leader.start()
 		blocks := n.listLastBlocks(records[2])
-		n.startWithBadBlocks(blocks[len(blocks)-1:])
-		for range 2 {
-			time.Sleep(5 * time.Second)
-			_, err := g.getStatus(n, api.Consistency_CONSISTENCY_FOLLOWER)
-			require.ErrorContains(t, err, "have not confirmed")
-			_, err = g.getStatus(c.nodes[0], api.Consistency_CONSISTENCY_LEADER)
-			require.Error(t, err, "the unconfirmed store is part of no quorum")
-			n.crashNode()
-			n.start()
-		}
-		c.nodes[1].start()
-		g.moveLeader(n)
-		g.requireRecordsOnAll(0, append(records, g.appendEntries(3, 4)...)...)
+		n.faults = faultfs.New(n.baseFS, 1)
+		require.NoError(t, n.faults.AddBadBlocks(blocks))
+		require.ErrorContains(t, n.tryOpen(), "the end of the log is unknown")
+
+		leader.stop()
+		lagging.start()
+		n.start()
+		g.requireRecords(lagging, 0, records...)
 	})
 }
 
-func TestUnreadableAcknowledgedFramesLoseTheStoreAndKeepItsFiles(t *testing.T) {
-	t.Parallel()
-	runCluster(t, func(t *testing.T, c *testCluster) {
-		g, records := c.createAppliedGroup(3)
-		n, formerID := c.nodes[2], c.nodes[2].StoreID()
-		n.crashNode()
-		n.startWithBadBlocks(n.listLastBlocks(records[2]))
-		require.Equal(t, []uint64{formerID}, n.FormerStoreIDs())
-		salvaged, err := n.describeCopy(t.Context(), g.id)
-		require.NoError(t, err)
-		require.GreaterOrEqual(t, salvaged.LastIndex, g.getSummary(g.getLeader()).AppliedIndex-2)
-		g.replaceMember(formerID, n)
-		g.requireRecordsOnAll(0, records...)
-	})
-}
-
-// The error is no bad block, so it may end, and it may affect every node.
+// The error may end, and it may affect every node.
 func TestUnreadableLastSegmentFailsTheStartAndKeepsTheStore(t *testing.T) {
 	runDamageTest(t, func(t *testing.T, c *testCluster) {
 		g, records := c.createAppliedGroup(3)

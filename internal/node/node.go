@@ -161,9 +161,8 @@ func (n *Node) openStores() (contents *logstore.Contents, err error) {
 		n.store, err = logstore.Open(logstore.Config{
 			FS: n.files.MainStoreFS(), Directory: n.config.Directory, Files: n.files, BootID: identity.NewRandomID(),
 			MaxDiskBytes: n.files.GetCapacityBytes(), MustExist: n.directory.GetRecord().HasMainStore, Memory: n.config.Memory, Logger: n.config.Logger, OnFatal: n.fail,
-			CanUseSegments:  func() bool { return n.GetRequiredVersion() >= pb.ClusterVersion2 },
-			CanUseFormat3:   func() bool { return n.GetRequiredVersion() >= pb.ClusterVersion3 },
-			OnUnreadableEnd: n.directory.MarkUnconfirmed,
+			CanUseSegments: func() bool { return n.GetRequiredVersion() >= pb.ClusterVersion2 },
+			CanUseFormat3:  func() bool { return n.GetRequiredVersion() >= pb.ClusterVersion3 },
 		})
 		return err
 	})

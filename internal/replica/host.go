@@ -99,8 +99,8 @@ type StoreStatus struct {
 	Space    disk.SpaceLevel
 	// ProducerLimitSteps is how often the largest size of a producer table must be halved to fit its budget (I8).
 	ProducerLimitSteps uint8
-	// Unconfirmed means that this node's store may lack writes (a copied directory, or an unreadable end of the log),
-	// and that the peer has not yet confirmed that it is current (I7).
+	// Unconfirmed means that this node's data directory was copied, and that the
+	// peer has not yet confirmed that the copy is current (I7).
 	Unconfirmed bool
 }
 

@@ -14,11 +14,6 @@ const lostNameFormat = "lost-%016x"
 // MarkLost makes the next Open replace the store with an empty one.
 func (d *Directory) MarkLost() error { return d.UpdateRecord(func(r *Record) { r.IsLost = true }) }
 
-// MarkUnconfirmed makes the store count as a new copy, which waits until its peers confirm that it has lost no write (I7).
-func (d *Directory) MarkUnconfirmed() error {
-	return d.UpdateRecord(func(r *Record) { r.IsCopy, r.ConfirmedBy = true, nil })
-}
-
 // setMainStoreAside overwrites nothing: a restore can bring back a store that was set aside before.
 func (d *Directory) setMainStoreAside(storeID uint64) error {
 	target := d.getLostPath(storeID)

@@ -27,7 +27,7 @@ type Record struct {
 	HasMainStore bool `json:"has_main_store"`
 	// Origin is the inode and birth time of the main store's directory. A copy has another.
 	Origin string `json:"origin"`
-	// IsCopy means that the files were copied or restored, or a bad block may hide their last commit,
+	// IsCopy means that the files were copied or restored,
 	// so that the store may have forgotten what it told any peer that is not in ConfirmedBy. It is never cleared,
 	// because an old copy does not know all the peers that it has had.
 	IsCopy      bool     `json:"is_copy,omitempty"`

@@ -47,7 +47,7 @@ func (s *Store) openSegments(directory string) (err error) {
 		CheckpointEntryCount: int(s.config.Memory.GetShareBytes(memory.MainStore) / layerEntryBytes),
 		ReadOnly:             s.config.ReadOnly, DisableMaintenance: s.config.DisableMaintenance,
 		GetFailure: s.getFailure, Fail: func(err error) { _ = s.fail(markDamage(err)) },
-		GetSpace: s.getSpace, ScheduleRead: s.scheduleRewriteRead, OnUnreadableEnd: s.config.OnUnreadableEnd,
+		GetSpace: s.getSpace, ScheduleRead: s.scheduleRewriteRead,
 		CanWriteSummaries: func() bool { return s.config.CanUseFormat3 != nil && s.config.CanUseFormat3() },
 		OnRowsDropped:     func(sizeBytes int64) { s.droppedBytes.Add(sizeBytes) },
 	})

@@ -63,8 +63,6 @@ type Config struct {
 	MustExist bool
 	ReadOnly  bool
 	Logger    *slog.Logger
-	// OnUnreadableEnd is as in segmentlog.Config.
-	OnUnreadableEnd func() error
 	// OnFatal, if set, is called once when the store stops accepting writes.
 	OnFatal func(error)
 }

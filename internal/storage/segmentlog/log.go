@@ -72,9 +72,6 @@ type Config struct {
 	ScheduleRead func(ctx context.Context, sizeBytes int64, read func() error) error
 	// OnRowsDropped receives the size of the deleted rows, which stay in the DB until a compaction.
 	OnRowsDropped func(sizeBytes int64)
-	// OnUnreadableEnd, if set, lets Open continue although a bad block may hide the last frames.
-	// It must record durably that the store may have lost acknowledged writes (I7). A read-only log has none.
-	OnUnreadableEnd func() error
 	// GetFailure returns the error that stopped the store. After one, DB may report a skipped sync as a success.
 	GetFailure func() error
 	// Fail stops the store.

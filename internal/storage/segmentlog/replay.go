@@ -23,8 +23,6 @@ type replay struct {
 	previous, current *storedFrame
 	// readErr is a read error since the last indexed frame. tailErr is one at a position where the next may be.
 	readErr, tailErr error
-	// hasUnreadableFile means that no page of readErr's segment can be read, which is more than a bad block.
-	hasUnreadableFile bool
 }
 
 func (r *replay) replayFrames() error {
@@ -33,9 +31,9 @@ func (r *replay) replayFrames() error {
 	if err == nil {
 		err = l.checkUnindexedSurvivors()
 	}
-	// The error of a whole file may be temporary and affect every node, so it never proves that the store is lost.
-	acceptsBadBlocks := l.config.OnUnreadableEnd != nil && !r.hasUnreadableFile
-	if !acceptsBadBlocks && (r.tailErr != nil || (err != nil && r.readErr != nil)) {
+	// A read error may be temporary, so it never proves that the store is lost. Nor can the peers confirm
+	// that it hides no acknowledged frame: a crash makes them forget the last positions that they saw (I7).
+	if r.tailErr != nil || (err != nil && r.readErr != nil) {
 		return fmt.Errorf("the end of the log is unknown, because the bytes after frame %d are unreadable: %w", l.tail.sequence, cmp.Or(r.tailErr, r.readErr))
 	} else if err != nil {
 		return err
@@ -52,22 +50,7 @@ func (r *replay) replayFrames() error {
 			return fmt.Errorf("sync frame %d: %w", r.previous.sequence, err)
 		}
 	}
-	if err := r.applyPrevious(); err != nil || r.tailErr == nil {
-		return err
-	}
-	return r.skipUnreadableEnd()
-}
-
-// skipUnreadableEnd ends the log at the last readable frame. The checkpoint keeps every later replay
-// out of the bad block, whose frame would have the same sequence as the next commit.
-func (r *replay) skipUnreadableEnd() error {
-	l := r.log
-	l.config.Logger.Error("the block after the last frame is unreadable, so the store may lack acknowledged writes", "sequence", l.tail.sequence, "error", r.tailErr)
-	if err := l.config.OnUnreadableEnd(); err != nil {
-		return err
-	}
-	l.tail.segment, l.tail.offset = l.nextNumber, 0
-	return l.writeCheckpoint()
+	return r.applyPrevious()
 }
 
 func (r *replay) replaySegments() error {
@@ -103,10 +86,9 @@ func (r *replay) replaySegment(s *segment, offset int64) error {
 			r.tailErr = err
 		}
 	}}
-	for offset < s.sizeBytes && err == nil {
-		var isValid bool
+	for offset < s.sizeBytes {
 		frame := r.current
-		isValid, err = frame.readFrom(file, seed, offset)
+		isValid, err := frame.readFrom(file, seed, offset)
 		switch {
 		case err != nil:
 		case frame.sequence > r.log.tail.sequence+1:
@@ -119,20 +101,11 @@ func (r *replay) replaySegment(s *segment, offset int64) error {
 			followsTail = false
 			offset = findHeader(file, seed, offset+frameAlignment, s.sizeBytes)
 		}
-	}
-	if r.readErr != nil && s.sizeBytes > pageBytes && !hasReadablePage(opened, s.sizeBytes) {
-		r.hasUnreadableFile = true
-	}
-	return err
-}
-
-func hasReadablePage(file io.ReaderAt, sizeBytes int64) bool {
-	for offset := int64(0); offset < sizeBytes; offset += pageBytes {
-		if _, err := file.ReadAt(make([]byte, 1), offset); err == nil || errors.Is(err, io.EOF) {
-			return true
+		if err != nil {
+			return err
 		}
 	}
-	return false
+	return nil
 }
 
 func (r *replay) acceptCurrent(s *segment) error {
@@ -164,7 +137,7 @@ func (r *replay) indexFrame(summary frameSummary) error {
 	if err := r.applyPrevious(); err != nil {
 		return err
 	}
-	r.readErr, r.tailErr, r.hasUnreadableFile = nil, nil, false
+	r.readErr, r.tailErr = nil, nil
 	r.log.setLastSummary(summary)
 	if err := r.log.advanceTailLocked(summary); err != nil {
 		return fmt.Errorf("%w: %w", ErrDamaged, err)

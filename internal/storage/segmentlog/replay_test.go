@@ -177,28 +177,6 @@ func TestUnreadablePageCostsOnlyItsEntries(t *testing.T) {
 	}
 }
 
-// The hidden frame and the next commit have the same sequence.
-func TestFrameOfABadBlockStaysOutOfTheLogOnceItIsReadable(t *testing.T) {
-	l := startTestLog(t)
-	l.commitFrames(2)
-	readable := maps.Clone(l.groups)
-	l.commitFrames(1)
-	l = l.loadCrashImage(1)
-	l.groups = readable
-	l.addBadPage(2)
-	errRefused := errors.New("cannot record the unreadable end")
-	l.config.OnUnreadableEnd = func() error { return errRefused }
-	require.ErrorIs(t, l.open(), errRefused)
-	callCount := 0
-	l.config.OnUnreadableEnd = func() error { callCount++; return nil }
-	require.NoError(t, l.open())
-	require.Equal(t, 1, callCount)
-	l.commitFrames(1)
-	l = l.loadCrashImage(1)
-	require.NoError(t, l.open())
-	l.requireConsistent()
-}
-
 func TestAlteredFrameBeforeUnreadablePageDoesNotPassForTorn(t *testing.T) {
 	l := startTestLog(t)
 	l.commitFrames(3)

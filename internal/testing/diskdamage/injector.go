@@ -88,6 +88,18 @@ func (i *Injector) FindLastSequence(disk Disk) (uint64, error) {
 	return scanned.lastSequence, err
 }
 
+// FindLogEnd returns the segment and the offset at which the last frame on disk ends. The path is empty without a frame.
+// A flipped frame header may hide the later frames of its segment.
+func FindLogEnd(disk Disk) (segmentPath string, offset int64, err error) {
+	scanned, err := disk.scan(nil)
+	for _, r := range scanned.regions {
+		if r.frame != nil && r.frame.Sequence == scanned.lastSequence {
+			segmentPath, offset = r.path, r.frame.End
+		}
+	}
+	return segmentPath, offset, err
+}
+
 // Inject returns the damage of each disk. It draws a kind first, so that small files are hit as often as large ones.
 func (i *Injector) Inject(random *rand.Rand, disks []Disk) (damages [][]Damage, err error) {
 	scanned := make([]*scannedDisk, len(disks))
