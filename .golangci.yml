@@ -6,12 +6,21 @@ linters:
   enable:
     - bodyclose
     - copyloopvar
+    - depguard
     - errorlint
     - misspell
     - nilnesserr
     - unconvert
     - usestdlibvars
     - wastedassign
+  settings:
+    depguard:
+      rules:
+        raft:
+          files: ["$all", "!$test", "!**/internal/replica/raftgroup/*", "!**/internal/storage/logstore/*"]
+          deny:
+            - pkg: go.etcd.io/raft
+              desc: use package raftgroup, or logstore.RaftEntry
   exclusions:
     generated: strict
     presets:

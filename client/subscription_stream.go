@@ -36,19 +36,19 @@ func (s *subscribeStream) shouldAbandon(target *node, _ *stall) bool { return !t
 func (s *subscribeStream) add(read *api.ReadRequest) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	request := s.getOpenRequest(true)
+	request := s.prepareRequest(true)
 	request.Add = append(request.Add, read)
 }
 
 func (s *subscribeStream) remove(groupID uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	request := s.getOpenRequest(false)
+	request := s.prepareRequest(false)
 	request.RemoveGroupIds = append(request.RemoveGroupIds, groupID)
 }
 
-// getOpenRequest returns the request to which the next change is added, and wakes the sender.
-func (s *subscribeStream) getOpenRequest(isAdd bool) *api.SubscribeRequest {
+// prepareRequest returns the request to which the next change is added, and wakes the sender.
+func (s *subscribeStream) prepareRequest(isAdd bool) *api.SubscribeRequest {
 	wakeup.Notify(s.wake)
 	if len(s.unsent) > 0 {
 		last := s.unsent[len(s.unsent)-1]

@@ -5,8 +5,6 @@ import (
 	"context"
 	"math"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
@@ -67,9 +65,9 @@ func (n *Node) CloneReplica(ctx context.Context, request *pb.CloneRequest, peers
 // previewSink checks the payloads, and stores nothing.
 type previewSink struct{ sources logmerge.Sources }
 
-func (previewSink) SetBase(logstore.Position)       {}
-func (previewSink) AppendEntry(*raftpb.Entry) error { return nil }
-func (previewSink) PutKey(*pb.KeyRecord) error      { return nil }
+func (previewSink) SetBase(logstore.Position)             {}
+func (previewSink) AppendEntry(*logstore.RaftEntry) error { return nil }
+func (previewSink) PutKey(*pb.KeyRecord) error            { return nil }
 
 func (p previewSink) StagePayload(ctx context.Context, entry *logstore.Entry) (bool, error) {
 	return p.sources.HasPayload(ctx, entry)
@@ -196,8 +194,8 @@ func (c *cloner) fetchPayload(ctx context.Context, entry *logstore.Entry) (*side
 	return writer.Finish(manifest)
 }
 
-func (c *cloner) AppendEntry(entry *raftpb.Entry) error {
-	err := c.log.Append([]*raftpb.Entry{entry})
+func (c *cloner) AppendEntry(entry *logstore.RaftEntry) error {
+	err := c.log.Append([]*logstore.RaftEntry{entry})
 	if c.payload != nil {
 		c.payload.Discard()
 		c.payload = nil

@@ -82,7 +82,7 @@ func (n *retentionEnforcer) planRetention(view *replica.View) (*api.Truncate, er
 	var oversizedOffset, expiredOffset uint64
 	err := n.reader.readStore(func() (err error) {
 		if oversizedOffset, err = n.findOversizedOffset(view); err == nil {
-			expiredOffset, err = n.findExpiredOffset(view)
+			expiredOffset, err = n.advanceExpirySearch(view)
 		}
 		return err
 	})
@@ -101,9 +101,9 @@ func (n *retentionEnforcer) findOversizedOffset(view *replica.View) (uint64, err
 	return n.store.FindOversized(view.Descriptor.GroupId, view.Base, view.Applied, maxBytes)
 }
 
-// findExpiredOffset returns the offset below which every record is older than max_age
+// advanceExpirySearch returns the offset below which every record is older than max_age
 // by the clocks of a majority of the voters. Without such a majority, it is 0 (I9).
-func (n *retentionEnforcer) findExpiredOffset(view *replica.View) (uint64, error) {
+func (n *retentionEnforcer) advanceExpirySearch(view *replica.View) (uint64, error) {
 	if view.Retention.MaxAgeMs == 0 || view.Now.EarliestUnixMs == 0 {
 		return 0, nil
 	}

@@ -52,7 +52,7 @@ func (a *Append) setResult(offset, index, term uint64) {
 
 func (a *Append) sequence(s *sequencer, p *proposal) {
 	// A duplicate is answered whatever has changed since its first attempt.
-	if err := a.findDuplicate(s); err != nil || a.Duplicate {
+	if err := a.resolveDuplicate(s); err != nil || a.Duplicate {
 		s.answerWhenCommitted(p, err)
 	} else if err := a.checkOrder(s); err != nil {
 		s.finish(p, err)
@@ -75,7 +75,7 @@ func (s *sequencer) findProducer(id uint64) *pb.ProducerState {
 	return nil
 }
 
-func (a *Append) findDuplicate(s *sequencer) *api.Error {
+func (a *Append) resolveDuplicate(s *sequencer) *api.Error {
 	if s.tail.Deleted {
 		return newDeletedError(s.getTarget())
 	}
@@ -83,7 +83,7 @@ func (a *Append) findDuplicate(s *sequencer) *api.Error {
 	result := findResult(producer, a.Batch.Sequence)
 	if a.IsOwnAttempt = result != nil; result == nil {
 		var err *api.Error
-		if result, err = a.findKeyDuplicate(s); err != nil {
+		if result, err = a.resolveKeyDuplicate(s); err != nil {
 			return err
 		}
 	}

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/storage/logstore"
 )
@@ -110,7 +108,7 @@ func (r *replica) applyThrough(last uint64) bool {
 
 func (r *replica) applyEntry(entry *logstore.Entry) {
 	r.applied = entry.Position
-	if entry.Raft.GetType() == raftpb.EntryConfChange {
+	if entry.IsMembershipChange() {
 		r.applyMembershipChange(entry)
 	}
 	if entry.Index > r.state.Index {

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
@@ -41,7 +39,7 @@ type Piece struct {
 	EstimatedBytes int64
 
 	firstIndex, lastIndex uint64
-	entries               []*raftpb.Entry
+	entries               []*logstore.RaftEntry
 	err                   error
 	// sentIndex is the last entry that was sent, at sentTick.
 	sentIndex, sentTick uint64

@@ -1,12 +1,11 @@
 package replica
 
 import (
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica/raftgroup"
 	"github.com/milvale/sidelog/internal/storage/disk"
+	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
 // The gate keeps out of a follower's Raft log every entry that the node cannot
@@ -74,7 +73,7 @@ func (r *replica) isQuorumWaiting(m *Envelope) bool {
 }
 
 // countStorable returns the length of the prefix of entries that can be stored, and holds its payloads.
-func (r *replica) countStorable(entries []*raftpb.Entry, usesReserve bool) int {
+func (r *replica) countStorable(entries []*logstore.RaftEntry, usesReserve bool) int {
 	if len(entries) == 0 || r.set.Host.IsBacklogged() {
 		return 0
 	}
@@ -91,14 +90,14 @@ func (r *replica) countStorable(entries []*raftpb.Entry, usesReserve bool) int {
 	return len(entries)
 }
 
-func hasPayload(entry *raftpb.Entry) bool {
-	return entry.GetType() == raftpb.EntryNormal && pb.HasPayload(entry.Data)
+func hasPayload(entry *logstore.RaftEntry) bool {
+	return logstore.HasBody(entry) && pb.HasPayload(entry.Data)
 }
 
 // decodeBody leaves reporting a malformed entry to the log.
-func decodeBody(entry *raftpb.Entry) *pb.Entry {
+func decodeBody(entry *logstore.RaftEntry) *pb.Entry {
 	body := &pb.Entry{}
-	if entry.GetType() == raftpb.EntryNormal {
+	if logstore.HasBody(entry) {
 		_ = body.UnmarshalVTUnsafe(entry.Data)
 	}
 	return body

@@ -164,7 +164,7 @@ func (r *replica) readQueueKeys() {
 	r.startKeyRead(read)
 }
 
-// makeKeyQuery returns the lookups of findKeyDuplicate. It copies their inputs, because the Append may be answered first.
+// makeKeyQuery returns the lookups of resolveKeyDuplicate. It copies their inputs, because the Append may be answered first.
 func (a *Append) makeKeyQuery() func(keyFinder) {
 	if file := a.Options.GetImportFile(); file != nil {
 		query := ImportQuery{JobID: strings.Clone(a.Batch.JobId), File: file.CloneVT(), Digest: slices.Clone(a.Batch.Digest)}

@@ -156,8 +156,8 @@ func (r *replica) storeKeys(keys []*pb.KeyRecord) {
 	}
 }
 
-// findKeyDuplicate returns the result of the batch that already used the key, or nil.
-func (a *Append) findKeyDuplicate(s *sequencer) (*pb.AppendResult, *api.Error) {
+// resolveKeyDuplicate returns the result of the batch that already used the key, or nil.
+func (a *Append) resolveKeyDuplicate(s *sequencer) (*pb.AppendResult, *api.Error) {
 	var key *pb.KeyRecord
 	switch {
 	case len(a.Batch.KeyHash) == 0:

@@ -4,10 +4,9 @@ import (
 	"context"
 	"slices"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/storage/disk"
+	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
 // A fetch is urgent if a quorum may be waiting for it. That an entry is uncommitted when it
@@ -35,7 +34,7 @@ type payloadFetch struct {
 }
 
 // fetchPayloads starts fetching the first missing payloads of entries.
-func (r *replica) fetchPayloads(leaderStore uint64, entries []*raftpb.Entry, commit uint64) {
+func (r *replica) fetchPayloads(leaderStore uint64, entries []*logstore.RaftEntry, commit uint64) {
 	if r.set.Host.GetStore(r.set.StoreID).Space >= disk.SpaceExhausted {
 		return
 	}

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/storage/logstore"
@@ -37,11 +35,11 @@ func (s *Set) DescribeCopy(groupID uint64, done func(*pb.LogCopy, *api.Error)) {
 
 // CopyEntry returns the entry that takes the index of entry in the copy. The
 // former group's membership changes and its deletion become empty entries.
-func CopyEntry(entry *logstore.Entry) *raftpb.Entry {
-	if entry.Raft.GetType() == raftpb.EntryNormal && !entry.Body.Command.GetDelete() {
+func CopyEntry(entry *logstore.Entry) *logstore.RaftEntry {
+	if logstore.HasBody(entry.Raft) && !entry.Body.Command.GetDelete() {
 		return entry.Raft
 	}
-	return &raftpb.Entry{Index: new(entry.Index), Term: new(entry.Term), Type: raftpb.EntryNormal.Enum()}
+	return logstore.NewRaftEntry(entry.Index, entry.Term, nil)
 }
 
 // AddCopy starts a replica whose log is durable, and reports whether it did.

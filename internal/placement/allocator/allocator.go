@@ -94,7 +94,7 @@ func (a *Allocator) SetCandidates(candidates []Candidate) {
 	}
 	a.candidates = a.candidates[:0]
 	for _, candidate := range candidates {
-		s := a.getStore(candidate.ID)
+		s := a.getOrAddStore(candidate.ID)
 		s.Candidate = candidate
 		if s.State != Retired {
 			a.candidates = append(a.candidates, s)
@@ -147,7 +147,7 @@ func (a *Allocator) unassign(groupID uint64) {
 	}
 }
 
-func (a *Allocator) getStore(storeID uint64) *store {
+func (a *Allocator) getOrAddStore(storeID uint64) *store {
 	if a.stores[storeID] == nil {
 		a.stores[storeID] = &store{Candidate: Candidate{ID: storeID}}
 	}
@@ -157,7 +157,7 @@ func (a *Allocator) getStore(storeID uint64) *store {
 func (a *Allocator) getStores(storeIDs []uint64) []*store {
 	members := make([]*store, len(storeIDs))
 	for i, storeID := range storeIDs {
-		members[i] = a.getStore(storeID)
+		members[i] = a.getOrAddStore(storeID)
 	}
 	return members
 }

@@ -37,7 +37,7 @@ func (a *Allocator) chooseCopyset(anchor *store, size int) []*store {
 // if there is none. It prefers preferredID, which may be 0. It returns nil rather
 // than lower the zone spread while a store that would keep it may yet return.
 func (a *Allocator) Replace(storeIDs []uint64, removedID, preferredID uint64) []uint64 {
-	former, removed := a.getStores(storeIDs), a.getStore(removedID)
+	former, removed := a.getStores(storeIDs), a.getOrAddStore(removedID)
 	kept := subtract(former, removed)
 	keepsSpreadWith := func(s *store) bool {
 		return !slices.Contains(kept, s) && countInZone(kept, s.Zone) <= countInZone(kept, removed.Zone)
@@ -80,7 +80,7 @@ func (a *Allocator) planJointReplacement(former, kept []*store) []*store {
 // first within the copyset limits, else, if mayExceedLimits is set, the first.
 func (a *Allocator) Substitute(storeIDs []uint64, removedID uint64, receiverIDs []uint64, mayExceedLimits bool) []uint64 {
 	former := a.getStores(storeIDs)
-	members := append(subtract(former, a.getStore(removedID)), nil)
+	members := append(subtract(former, a.getOrAddStore(removedID)), nil)
 	var withinLimits, beyondLimits []uint64
 	for _, receiver := range a.getStores(receiverIDs) {
 		members[len(members)-1] = receiver

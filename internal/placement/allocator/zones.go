@@ -85,7 +85,7 @@ func (a *Allocator) FindCrowdedZone(storeIDs []uint64) (zone string, count int) 
 	var buffer [MaxReplicaCount]*store
 	members := buffer[:0]
 	for _, storeID := range storeIDs {
-		members = append(members, a.getStore(storeID))
+		members = append(members, a.getOrAddStore(storeID))
 	}
 	for _, s := range members {
 		if count := countInZone(members, s.Zone); count > a.expectedZoneLimits[len(members)] {

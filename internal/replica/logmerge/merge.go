@@ -7,8 +7,6 @@ import (
 	"errors"
 	"slices"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
@@ -20,7 +18,7 @@ type Sink interface {
 	SetBase(base logstore.Position)
 	// StagePayload precedes the AppendEntry of an entry with a payload, which does not follow if that is not intact.
 	StagePayload(ctx context.Context, entry *logstore.Entry) (isIntact bool, err error)
-	AppendEntry(entry *raftpb.Entry) error
+	AppendEntry(entry *logstore.RaftEntry) error
 	PutKey(record *pb.KeyRecord) error
 }
 
@@ -174,10 +172,10 @@ func (m *merger) appendBody(position logstore.Position, body *pb.Entry) error {
 	if err != nil {
 		return err
 	}
-	return m.appendEntry(position, &raftpb.Entry{Index: new(position.Index), Term: new(position.Term), Type: raftpb.EntryNormal.Enum(), Data: data})
+	return m.appendEntry(position, logstore.NewRaftEntry(position.Index, position.Term, data))
 }
 
-func (m *merger) appendEntry(position logstore.Position, entry *raftpb.Entry) error {
+func (m *merger) appendEntry(position logstore.Position, entry *logstore.RaftEntry) error {
 	if m.last = position; position.Index <= m.log.CommitIndex {
 		m.Report.CommittedOffset = position.NextOffset
 	}

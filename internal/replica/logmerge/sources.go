@@ -98,7 +98,7 @@ func (s Sources) visitEntries(ctx context.Context, log *pb.LogCopy, visit func(e
 			if i+1 < len(page.Entries) && page.Entries[i+1].Index == stored.Index {
 				continue
 			}
-			if entry := terms.chooseEntry(stored.Index, candidates); entry != nil {
+			if entry := terms.takeEntry(stored.Index, candidates); entry != nil {
 				if err := visit(entry, entry.Term == terms.maxTerm); err != nil {
 					return err
 				}

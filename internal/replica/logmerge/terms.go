@@ -29,9 +29,9 @@ func newTermTable(log *pb.LogCopy) *termTable {
 	return t
 }
 
-// chooseEntry returns the candidate that the log has at index, or nil. Where the term
+// takeEntry returns the candidate that the log has at index, or nil. Where the term
 // is not known, it takes one of maxTerm, or the only term that the candidates have.
-func (t *termTable) chooseEntry(index uint64, candidates []*logstore.Entry) *logstore.Entry {
+func (t *termTable) takeEntry(index uint64, candidates []*logstore.Entry) *logstore.Entry {
 	for last := len(t.starts) - 1; last >= 0 && t.starts[last].Index <= index; last-- {
 		t.minTerm, t.maxTerm, t.starts = t.starts[last].Term, t.starts[last].Term, t.starts[:last]
 	}

@@ -23,7 +23,7 @@ func (g *Group) getCommitFor(replicaID uint64) uint64 { return min(g.commit, g.G
 // AnnounceCommit tells a follower about the committed entries that it
 // holds, unless it knows of them. It reports whether it sent anything.
 func (g *Group) AnnounceCommit(replicaID uint64) bool {
-	f := g.getFollower(replicaID)
+	f := g.getOrAddFollower(replicaID)
 	if f.commit >= g.commit {
 		return false
 	}

@@ -15,8 +15,8 @@ type follower struct {
 	needsProbe bool
 }
 
-// getFollower adds the follower if the leader has not dealt with it yet.
-func (g *Group) getFollower(replicaID uint64) *follower {
+// getOrAddFollower adds the follower if the leader has not dealt with it yet.
+func (g *Group) getOrAddFollower(replicaID uint64) *follower {
 	for i := range g.followers {
 		if g.followers[i].id == replicaID {
 			return &g.followers[i]
@@ -42,11 +42,13 @@ func (g *Group) GetMatch(replicaID uint64) uint64 {
 }
 
 // GetFollowerCommit returns the commit index that a follower last reported, or was last told.
-func (g *Group) GetFollowerCommit(replicaID uint64) uint64 { return g.getFollower(replicaID).commit }
+func (g *Group) GetFollowerCommit(replicaID uint64) uint64 {
+	return g.getOrAddFollower(replicaID).commit
+}
 
 // consumeProbe reports whether the next append to the follower probes its log, and records that it was sent.
 func (g *Group) consumeProbe(replicaID uint64) bool {
-	f := g.getFollower(replicaID)
+	f := g.getOrAddFollower(replicaID)
 	isProbe := f.needsProbe
 	f.needsProbe = false
 	return isProbe
@@ -56,13 +58,13 @@ func (g *Group) consumeProbe(replicaID uint64) bool {
 func (g *Group) observeFollower(e *Envelope) {
 	switch {
 	case e.Kind == KindAppendResponse && !e.Reject:
-		f := g.getFollower(e.From)
+		f := g.getOrAddFollower(e.From)
 		f.commit = max(f.commit, e.SenderCommit)
 	case e.Kind == KindAppendResponse || e.Kind == KindHeartbeatResponse:
-		f := g.getFollower(e.From)
+		f := g.getOrAddFollower(e.From)
 		f.commit, f.needsProbe = e.SenderCommit, true
 	case e.Kind == KindResume:
-		g.getFollower(e.From).needsProbe = true
+		g.getOrAddFollower(e.From).needsProbe = true
 		// Together these make the library resend the entries after the match index. Neither changes
 		// that index, and a heartbeat response without a context confirms no read.
 		g.node.ReportUnreachable(e.From)

@@ -82,8 +82,8 @@ func (l *Log) LoadLastTotals() error {
 	return err
 }
 
-// estimateLast ends the log at the damaged entry lastIndex, with the totals of a preceding intact one.
-func (l *Log) estimateLast(view *segmentlog.View, lastIndex uint64) error {
+// setEstimatedLast ends the log at the damaged entry lastIndex, with the totals of a preceding intact one.
+func (l *Log) setEstimatedLast(view *segmentlog.View, lastIndex uint64) error {
 	l.last.Index, l.lacksLastTotals = lastIndex, true
 	l.last.Term, _ = l.GetTerm(lastIndex)
 	l.last.NextOffset, l.last.InlineBytes = l.state.FirstOffset, l.base.InlineBytes+l.state.SkippedBytes

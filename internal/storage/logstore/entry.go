@@ -78,6 +78,20 @@ func (e *Entry) CountRecords() (count uint64) {
 	return count
 }
 
+// RaftEntry is the one type of the Raft library that packages other than raftgroup handle.
+type RaftEntry = raftpb.Entry
+
+// NewRaftEntry returns an entry that is no membership change. data is an encoded pb.Entry, or nil.
+func NewRaftEntry(index, term uint64, data []byte) *RaftEntry {
+	return &RaftEntry{Index: new(index), Term: new(term), Type: raftpb.EntryNormal.Enum(), Data: data}
+}
+
+// HasBody reports whether the data of entry is an encoded pb.Entry, and not a membership change.
+func HasBody(entry *RaftEntry) bool { return entry.GetType() == raftpb.EntryNormal }
+
+// IsMembershipChange reports whether the entry changes the group's configuration.
+func (e *Entry) IsMembershipChange() bool { return e.Raft.GetType() == raftpb.EntryConfChange }
+
 // newEntry decodes the entry that follows previous and computes its totals.
 func newEntry(previous Position, raftEntry *raftpb.Entry) (*Entry, error) {
 	entry := &Entry{Position: previous, Raft: raftEntry}

@@ -149,7 +149,7 @@ func (s *Store) loadLast(log *Log, view *segmentlog.View) error {
 		return false, err
 	})
 	if AsDamagedEntry(err) != nil {
-		return log.estimateLast(view, lastIndex)
+		return log.setEstimatedLast(view, lastIndex)
 	}
 	return err
 }
