@@ -198,7 +198,7 @@ func (s *sequencer) checkSpace(level disk.SpaceLevel, required leaderPriority) *
 		level = disk.SpaceExhausted
 	}
 	var fullStore uint64
-	hasQuorum := s.hasQuorum(func(storeID uint64) bool {
+	hasQuorum := s.replica.members.hasQuorum(func(storeID uint64) bool {
 		status := s.set.Host.GetStore(storeID)
 		if status.Space >= level {
 			fullStore = storeID

@@ -18,7 +18,7 @@ const (
 
 func (r *replica) loadCheckpoint(checkpoint *pb.Checkpoint) {
 	r.state, r.latestDescriptor = checkpoint.State, checkpoint.LatestGroup
-	r.countProducerResults()
+	r.producers.updateResultCount(r.state)
 	r.setDescriptors(checkpoint.Descriptors)
 	r.publishDescriptor()
 	r.hasCheckpointedTotals = checkpoint.Applied != nil || checkpoint.AppliedIndex == r.log.GetBase().Index
@@ -31,7 +31,7 @@ func (r *replica) loadCheckpoint(checkpoint *pb.Checkpoint) {
 // takeCheckpoint returns a checkpoint that the caller must save at once.
 func (r *replica) takeCheckpoint() *pb.Checkpoint {
 	r.checkpointed = r.applied
-	r.countProducerResults()
+	r.producers.updateResultCount(r.state)
 	checkpoint := &pb.Checkpoint{AppliedIndex: r.applied.Index, State: r.state, Descriptors: r.descriptors, LatestGroup: r.latestDescriptor}
 	if r.hasCheckpointedTotals = r.canCheckpointTotals(); r.hasCheckpointedTotals {
 		checkpoint.Applied = r.applied.ToProto()

@@ -20,6 +20,9 @@ type barrier struct {
 	done func(*api.Error)
 }
 
+// barrierQueue holds a leader's barriers in the order of their arrival.
+type barrierQueue []barrier
+
 func (r *replica) addBarrier(minIndex uint64, done func(*api.Error)) {
 	r.leader.barriers = append(r.leader.barriers, barrier{minIndex: minIndex, startTick: r.set.tickCount, done: done})
 	r.markDirty()
@@ -40,28 +43,24 @@ func (r *replica) requestReadIndex() {
 }
 
 // confirmRead records Raft's answer to a ReadIndex request.
-func (r *replica) confirmRead(readID, index uint64) {
-	if r.leader == nil {
-		return
-	}
-	for i := range r.leader.barriers {
-		if b := &r.leader.barriers[i]; b.readID == readID {
+func (q *barrierQueue) confirmRead(readID, index uint64) {
+	for i := range *q {
+		if b := &(*q)[i]; b.readID == readID {
 			b.isConfirmed, b.minIndex = true, max(b.minIndex, index)
 		}
 	}
 }
 
 // releaseBarriers answers the barriers that are satisfied.
-func (r *replica) releaseBarriers() {
-	leader := r.leader
+func (q *barrierQueue) releaseBarriers(appliedIndex uint64) {
 	count := 0
-	for ; count < len(leader.barriers) && leader.barriers[count].isConfirmed && leader.barriers[count].minIndex <= r.applied.Index; count++ {
-		leader.barriers[count].done(nil)
+	for ; count < len(*q) && (*q)[count].isConfirmed && (*q)[count].minIndex <= appliedIndex; count++ {
+		(*q)[count].done(nil)
 	}
-	leader.barriers = slices.Delete(leader.barriers, 0, count)
+	*q = slices.Delete(*q, 0, count)
 }
 
 // hasStuckRead reports whether the heartbeats of a ReadIndex request may have been lost.
-func (r *replica) hasStuckRead() bool {
-	return slices.ContainsFunc(r.leader.barriers, func(b barrier) bool { return !b.isConfirmed && b.startTick+1 < r.set.tickCount })
+func (q *barrierQueue) hasStuckRead(tick uint64) bool {
+	return slices.ContainsFunc(*q, func(b barrier) bool { return !b.isConfirmed && b.startTick+1 < tick })
 }

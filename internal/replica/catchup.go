@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/milvale/sidelog/internal/replica/raftgroup"
 	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
@@ -71,14 +72,21 @@ type catchUp struct {
 	retryTick        uint64
 }
 
-// hasCatchUpTimer reports whether a piece can time out or a read is to be retried.
-// An unread piece needs no tick, because Set.SendPiece follows its read.
-func (l *leaderState) hasCatchUpTimer() bool {
-	return slices.ContainsFunc(l.catchUps, func(c *catchUp) bool { return len(c.sent) > 0 || c.damagedReadCount > 0 })
+// catchUpList holds the catch-ups of one term of leadership.
+type catchUpList struct {
+	list []*catchUp
+	// retainedBytes is the size of the applied entries that are kept in memory for them.
+	retainedBytes int
 }
 
-func (r *replica) findCatchUp(replicaID uint64) *catchUp {
-	for _, c := range r.leader.catchUps {
+// hasTimer reports whether a piece can time out or a read is to be retried.
+// An unread piece needs no tick, because Set.SendPiece follows its read.
+func (l *catchUpList) hasTimer() bool {
+	return slices.ContainsFunc(l.list, func(c *catchUp) bool { return len(c.sent) > 0 || c.damagedReadCount > 0 })
+}
+
+func (l *catchUpList) findCatchUp(replicaID uint64) *catchUp {
+	for _, c := range l.list {
 		if c.replicaID == replicaID {
 			return c
 		}
@@ -87,43 +95,42 @@ func (r *replica) findCatchUp(replicaID uint64) *catchUp {
 }
 
 // updateCatchUps releases the pieces that are finished, and requests those that followers can take.
-func (r *replica) updateCatchUps() {
-	leader := r.leader
-	if !r.raft.ConsumeEvictedRead() && len(leader.catchUps) == 0 {
+func (l *catchUpList) updateCatchUps(r *replica) {
+	if !r.raft.ConsumeEvictedRead() && len(l.list) == 0 {
 		return
 	}
-	for i := range leader.followers {
-		r.updateCatchUp(&leader.followers[i])
+	for i := range r.leader.followers {
+		l.updateCatchUp(r, &r.leader.followers[i])
 	}
-	leader.catchUps = slices.DeleteFunc(leader.catchUps, func(c *catchUp) bool {
-		if r.findFollower(c.replicaID) == nil {
-			r.releasePieces(c)
+	l.list = slices.DeleteFunc(l.list, func(c *catchUp) bool {
+		if r.leader.findFollower(c.replicaID) == nil {
+			c.releasePieces(r)
 		}
 		return c.unread == nil && len(c.sent) == 0 && c.damagedReadCount == 0
 	})
-	if leader.hasCatchUpTimer() {
+	if l.hasTimer() {
 		r.activate()
 	}
-	if leader.retainedBytes > 0 {
+	if l.retainedBytes > 0 {
 		r.evictApplied(0)
 	}
 }
 
-func (r *replica) updateCatchUp(f *follower) {
-	c, progress := r.findCatchUp(f.replicaID), r.raft.GetProgress(f.replicaID)
+func (l *catchUpList) updateCatchUp(r *replica, f *follower) {
+	c, progress := l.findCatchUp(f.replicaID), r.raft.GetProgress(f.replicaID)
 	isEvicted := r.log.GetBase().Index < progress.Next && progress.Next <= r.raft.GetLastEvictedIndex()
 	if c == nil && !isEvicted {
 		return
 	}
 	if !progress.IsReplicating || f.isBlocked || !r.set.Host.GetStore(f.storeID).Live {
 		if c != nil {
-			r.releasePieces(c)
+			c.releasePieces(r)
 		}
 		return
 	}
 	if c == nil {
 		c = &catchUp{replicaID: f.replicaID}
-		r.leader.catchUps = append(r.leader.catchUps, c)
+		l.list = append(l.list, c)
 	}
 	c.sent = slices.DeleteFunc(c.sent, func(piece *Piece) bool {
 		isFinished := piece.sentIndex <= progress.Match || r.set.tickCount > piece.sentTick+pieceTimeoutTicks
@@ -134,7 +141,7 @@ func (r *replica) updateCatchUp(f *follower) {
 	})
 	isUrgent := isEvicted && r.isWaitingFor(f)
 	if c.unread != nil && (!isEvicted || c.unread.firstIndex != progress.Next || (isUrgent && !c.unread.IsUrgent)) {
-		r.releaseUnreadPiece(c)
+		c.releaseUnreadPiece(r)
 	}
 	if !isEvicted {
 		c.damagedReadCount = 0
@@ -170,9 +177,9 @@ func (r *replica) isWaitingFor(f *follower) bool {
 }
 
 // isWaitingForPiece reports whether the follower has nothing to answer until the host has read its piece.
-func (r *replica) isWaitingForPiece(f *follower) bool {
-	c := r.findCatchUp(f.replicaID)
-	return c != nil && c.unread != nil && r.raft.GetMatch(f.replicaID)+1 == c.unread.firstIndex
+func (l *catchUpList) isWaitingForPiece(raft *raftgroup.Group, f *follower) bool {
+	c := l.findCatchUp(f.replicaID)
+	return c != nil && c.unread != nil && raft.GetMatch(f.replicaID)+1 == c.unread.firstIndex
 }
 
 // SendPiece reports that the host has read a piece. It ignores one that was released.
@@ -184,7 +191,7 @@ func (s *Set) SendPiece(piece *Piece) {
 		return
 	}
 	defer r.haltOnPanic()
-	position := slices.IndexFunc(r.leader.catchUps, func(c *catchUp) bool { return c.unread == piece })
+	position := slices.IndexFunc(r.leader.catchUps.list, func(c *catchUp) bool { return c.unread == piece })
 	if position < 0 {
 		return
 	}
@@ -194,9 +201,9 @@ func (s *Set) SendPiece(piece *Piece) {
 	} else if piece.firstIndex > r.log.GetBase().Index {
 		checkStorage(fmt.Errorf("%w: %w", logstore.ErrDamaged, piece.err))
 	}
-	c := r.leader.catchUps[position]
+	c := r.leader.catchUps.list[position]
 	if len(entries) == 0 && logstore.AsDamagedEntry(piece.err) != nil {
-		r.postponeDamagedPiece(c)
+		c.postponeDamagedPiece(r)
 		return
 	}
 	c.damagedReadCount = 0
@@ -209,9 +216,9 @@ func (s *Set) SendPiece(piece *Piece) {
 
 // postponeDamagedPiece waits for the repair of the piece's first entry (I13). If that takes long, another voter
 // gets the leadership. That happens once for each entry, because its copy may be damaged too.
-func (r *replica) postponeDamagedPiece(c *catchUp) {
+func (c *catchUp) postponeDamagedPiece(r *replica) {
 	index := c.unread.firstIndex
-	r.releaseUnreadPiece(c)
+	c.releaseUnreadPiece(r)
 	c.damagedReadCount++
 	c.retryTick = r.set.tickCount + damagedPieceRetryTicks
 	if c.damagedReadCount < maxDamagedReadCount || r.damage.transferredIndex == index || r.leader.transferee != 0 {
@@ -226,7 +233,7 @@ func (r *replica) postponeDamagedPiece(c *catchUp) {
 	}
 }
 
-func (r *replica) releaseUnreadPiece(c *catchUp) {
+func (c *catchUp) releaseUnreadPiece(r *replica) {
 	if c.unread != nil {
 		r.set.Host.ReleasePiece(c.unread)
 		c.unread = nil
@@ -234,8 +241,8 @@ func (r *replica) releaseUnreadPiece(c *catchUp) {
 	}
 }
 
-func (r *replica) releasePieces(c *catchUp) {
-	r.releaseUnreadPiece(c)
+func (c *catchUp) releasePieces(r *replica) {
+	c.releaseUnreadPiece(r)
 	for _, piece := range c.sent {
 		r.set.Host.ReleasePiece(piece)
 	}
@@ -243,12 +250,12 @@ func (r *replica) releasePieces(c *catchUp) {
 }
 
 // stopCatchUps runs when the leadership ends.
-func (r *replica) stopCatchUps() {
-	for _, c := range r.leader.catchUps {
-		r.releasePieces(c)
+func (l *catchUpList) stopCatchUps(r *replica) {
+	for _, c := range l.list {
+		c.releasePieces(r)
 	}
-	r.leader.catchUps = nil
-	if r.leader.retainedBytes > 0 {
+	l.list = nil
+	if l.retainedBytes > 0 {
 		r.evictApplied(0)
 	}
 }
@@ -257,14 +264,14 @@ func (r *replica) stopCatchUps() {
 // while it reads a follower's last piece. A busy group would otherwise evict more during every read.
 func (r *replica) evictApplied(addedBytes int) {
 	if leader := r.leader; leader != nil {
-		isNeeded := slices.ContainsFunc(leader.catchUps, func(c *catchUp) bool { return c.isNearEnd && c.unread != nil })
+		isNeeded := slices.ContainsFunc(leader.catchUps.list, func(c *catchUp) bool { return c.isNearEnd && c.unread != nil })
 		if isNeeded && r.set.retainedBytes+addedBytes <= maxRetainedBytes {
-			leader.retainedBytes += addedBytes
+			leader.catchUps.retainedBytes += addedBytes
 			r.set.retainedBytes += addedBytes
 			return
 		}
-		r.set.retainedBytes -= leader.retainedBytes
-		leader.retainedBytes = 0
+		r.set.retainedBytes -= leader.catchUps.retainedBytes
+		leader.catchUps.retainedBytes = 0
 	}
 	r.log.Evict(r.applied.Index)
 }

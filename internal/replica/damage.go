@@ -84,9 +84,9 @@ func (r *replica) canCheckpointTotals() bool {
 	return r.set.Host.GetClusterVersion() >= pb.ClusterVersion3 && !r.damage.lacksAppliedTotals
 }
 
-// countAppendable returns how many entries of m the log can take. An entry's totals
+// prepareAppend returns how many entries of m the log can take. An entry's totals
 // continue those of its predecessor, so the first new entry needs that one's position.
-func (r *replica) countAppendable(m *Envelope) int {
+func (r *replica) prepareAppend(m *Envelope) (appendableCount int) {
 	if m.Index >= r.log.GetFirstCachedIndex() || (m.Index == r.log.GetLast().Index && r.log.HasLastTotals()) {
 		return len(m.Entries)
 	}

@@ -66,7 +66,7 @@ func (r *replica) buildDetail() Detail {
 		detail.Lags = r.listLags()
 	}
 	if len(detail.Cursors) > 0 && (r.leader != nil || (r.leaderStore == 0 && r.isFirstLiveMember())) {
-		detail.ReportsCursors, detail.NowUnixMs = true, r.computeTimeBounds().EarliestUnixMs
+		detail.ReportsCursors, detail.NowUnixMs = true, r.members.computeTimeBounds(r.set.Host).EarliestUnixMs
 	}
 	return detail
 }

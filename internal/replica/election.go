@@ -72,13 +72,13 @@ func (r *replica) updateRole(termChanged bool) {
 // scheduleCampaign sets the next campaign to delayTicks from now, plus the delay of this replica's rank.
 func (r *replica) scheduleCampaign(delayTicks int) {
 	members := r.getDescriptor().Members
-	ownPriority, rank, isBeforeSelf := r.getCandidatePriority(r.set.StoreID), 0, true
+	ownPriority, rank, isBeforeSelf := r.election.getCandidatePriority(r.set.Host, r.set.StoreID), 0, true
 	for i := range members {
 		// The rotation spreads the leaderships of a failed node over the survivors.
 		member := members[(uint64(i)+(r.log.GroupID()*0x9e3779b97f4a7c15)>>40)%uint64(len(members))]
 		if member.StoreId == r.set.StoreID {
 			isBeforeSelf = false
-		} else if priority := r.getCandidatePriority(member.StoreId); !member.Learner && (priority > ownPriority || (priority == ownPriority && isBeforeSelf)) {
+		} else if priority := r.election.getCandidatePriority(r.set.Host, member.StoreId); !member.Learner && (priority > ownPriority || (priority == ownPriority && isBeforeSelf)) {
 			rank++
 		}
 	}
@@ -86,11 +86,11 @@ func (r *replica) scheduleCampaign(delayTicks int) {
 	r.activate()
 }
 
-func (r *replica) getCandidatePriority(storeID uint64) leaderPriority {
-	if storeID == r.election.failedStore {
+func (e *electionState) getCandidatePriority(host Host, storeID uint64) leaderPriority {
+	if storeID == e.failedStore {
 		return priorityDead
 	}
-	return r.set.Host.GetStore(storeID).getLeaderPriority()
+	return host.GetStore(storeID).getLeaderPriority()
 }
 
 func (r *replica) forgetLeader() {
@@ -164,7 +164,7 @@ func (r *replica) tickFollower() bool {
 		election.campaignTicks--
 	}
 	if election.campaignTicks <= 0 {
-		if r.hasLiveQuorum() && r.canCampaign() {
+		if r.members.hasLiveQuorum(r.set.Host) && r.canCampaign() {
 			election.isTransfer = false
 			r.campaign()
 		} else {
@@ -184,10 +184,11 @@ func (r *replica) campaign() {
 // canCampaign excludes a replica that, as leader, could not supply one of its unapplied entries or uncommitted payloads.
 func (r *replica) canCampaign() bool {
 	member := r.getDescriptor().FindReplica(r.id)
-	return r.halt == nil && member != nil && !member.Learner && r.checkConfirmed() && !r.hasDamagedUnappliedEntry() && !r.hasDamagedUncommittedPayload()
+	return r.halt == nil && member != nil && !member.Learner && r.checkConfirmed() && !r.hasDamagedUnappliedEntry() && !r.recheckDamagedPayloads()
 }
 
-func (r *replica) hasDamagedUncommittedPayload() bool {
+// recheckDamagedPayloads removes from damagedIndexes the entries that have committed, are gone or have an intact payload.
+func (r *replica) recheckDamagedPayloads() (hasDamage bool) {
 	r.damagedIndexes = slices.DeleteFunc(r.damagedIndexes, func(index uint64) bool {
 		if index <= r.raft.GetCommit() || index > r.log.GetLast().Index {
 			return true
@@ -200,25 +201,6 @@ func (r *replica) hasDamagedUncommittedPayload() bool {
 		return entry.Body.Payload == nil || r.log.HoldPayload(entry.Body.Payload)
 	})
 	return len(r.damagedIndexes) > 0
-}
-
-func (r *replica) hasLiveQuorum() bool {
-	return r.hasQuorum(func(storeID uint64) bool { return r.set.Host.GetStore(storeID).Live })
-}
-
-// hasQuorum reports whether a majority of the voters' stores satisfies counts.
-func (r *replica) hasQuorum(counts func(storeID uint64) bool) bool {
-	margin := 0
-	for _, member := range r.members {
-		switch {
-		case member.isLearner:
-		case counts(member.storeID):
-			margin++
-		default:
-			margin--
-		}
-	}
-	return margin > 0
 }
 
 func (r *replica) sweepFollower() {

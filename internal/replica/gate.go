@@ -27,9 +27,7 @@ type gateState struct {
 	// blockedIndex is the entry that was refused, or 0.
 	blockedIndex uint64
 	blockedTerm  uint64
-	// fetches holds the payloads that refused entries wait for, until those entries are applied or truncated.
-	fetches           []*payloadFetch
-	runningFetchCount int
+	fetches      payloadFetches
 	// retryTicks counts down to the next probe while nothing is being fetched.
 	retryTicks int
 	// retryCount is the number of probes since lastBlockedIndex changed.
@@ -38,29 +36,30 @@ type gateState struct {
 }
 
 // admitAppend cuts m before the first entry that cannot be stored. It reports whether to step m at all.
-func (r *replica) admitAppend(fromStore uint64, m *Envelope) bool {
+func (gate *gateState) admitAppend(r *replica, fromStore uint64, m *Envelope) bool {
 	if m.Term < r.raft.GetTerm() || m.Index < r.raft.GetCommit() {
 		return true // Raft appends none of its entries.
 	}
-	if r.gate.blockedIndex != 0 {
-		if m.Term != r.gate.blockedTerm {
-			r.gate.blockedIndex = 0
-		} else if m.Index >= r.gate.blockedIndex {
+	if gate.blockedIndex != 0 {
+		if m.Term != gate.blockedTerm {
+			gate.blockedIndex = 0
+		} else if m.Index >= gate.blockedIndex {
 			return false // A rejection would only make the leader send it all again.
 		}
 	}
-	count := r.countStorable(m.Entries[:r.countAppendable(m)], r.isQuorumWaiting(m))
+	count := r.countStorable(m.Entries[:r.prepareAppend(m)], gate.isQuorumWaiting(m))
 	if count == len(m.Entries) {
-		if m.Index+uint64(count) >= r.gate.blockedIndex {
-			r.gate.blockedIndex = 0
+		if m.Index+uint64(count) >= gate.blockedIndex {
+			gate.blockedIndex = 0
 		}
 		return true
 	}
 	refused := m.CutEntries(count)
 	r.drainReady()
 	if term, ok := r.log.GetTerm(m.Index); ok && term == m.LogTerm {
-		r.block(refused[0].GetIndex(), m.Term)
-		r.fetchPayloads(fromStore, refused, m.Commit)
+		gate.block(refused[0].GetIndex(), m.Term)
+		r.activate()
+		gate.fetches.fetchPayloads(r, fromStore, refused, m.Commit)
 	}
 	return true
 }
@@ -68,8 +67,8 @@ func (r *replica) admitAppend(fromStore uint64, m *Envelope) bool {
 // isQuorumWaiting reports whether m repeats a refused entry that has not committed
 // without this replica. A full store takes it into its reserve, because the
 // truncation that frees space must commit after it. The leader refuses further writes.
-func (r *replica) isQuorumWaiting(m *Envelope) bool {
-	return r.gate.retryCount >= reserveRetryCount && r.gate.lastBlockedIndex > max(m.Index, m.Commit)
+func (gate *gateState) isQuorumWaiting(m *Envelope) bool {
+	return gate.retryCount >= reserveRetryCount && gate.lastBlockedIndex > max(m.Index, m.Commit)
 }
 
 // countStorable returns the length of the prefix of entries that can be stored, and holds its payloads.
@@ -103,8 +102,7 @@ func decodeBody(entry *logstore.RaftEntry) *pb.Entry {
 	return body
 }
 
-func (r *replica) block(index, term uint64) {
-	gate := &r.gate
+func (gate *gateState) block(index, term uint64) {
 	if index != gate.lastBlockedIndex {
 		gate.lastBlockedIndex, gate.retryCount = index, 0
 	}
@@ -112,7 +110,6 @@ func (r *replica) block(index, term uint64) {
 		gate.retryTicks = min(minRetryTicks<<min(gate.retryCount, 8), maxRetryTicks)
 	}
 	gate.blockedIndex, gate.blockedTerm = index, term
-	r.activate()
 }
 
 func (r *replica) resume() {
@@ -135,21 +132,22 @@ func (r *replica) receiveTruncationPoint(envelope *Envelope) {
 	if beforeOffset := min(envelope.FirstOffset, r.applied.NextOffset); beforeOffset > r.log.GetFirstOffset() && !hasEntry {
 		r.truncate(&pb.Truncation{BeforeOffset: beforeOffset, ThroughIndex: min(envelope.TruncatedIndex, r.applied.Index)})
 	}
-	r.dropFetches(envelope.TruncatedIndex)
+	r.gate.fetches.dropFetches(r.log, envelope.TruncatedIndex)
 	// The refused entry is gone, so the replica needs a snapshot.
 	if r.gate.blockedIndex != 0 && r.gate.blockedIndex <= envelope.TruncatedIndex {
 		r.resume()
 	}
 }
 
-// tickGate reports whether the replica is still blocked.
-func (r *replica) tickGate() bool {
-	gate := &r.gate
+// tick reports whether the replica is still blocked.
+func (gate *gateState) tick(r *replica) bool {
 	if gate.blockedIndex == 0 {
 		return false
 	}
-	if gate.runningFetchCount > 0 {
-		r.tickFetches()
+	if gate.fetches.runningCount > 0 {
+		if gate.fetches.tickFetches(r.set, r.getDescriptor()) {
+			r.resume() // The leader repeats the entry with its current commit index.
+		}
 		return true
 	}
 	if gate.retryTicks--; gate.retryTicks > 0 {

@@ -30,12 +30,11 @@ func getTotalCostBytes(position logstore.Position) uint64 {
 	return position.NextOffset*RecordCostBytes + position.InlineBytes + position.SideBytes
 }
 
-func (r *replica) updateLoad() {
-	load, tick := &r.leader.load, r.set.tickCount
-	addedBytes := max(getTotalCostBytes(r.applied), load.totalCostBytes) - load.totalCostBytes
+func (load *leaderLoad) addApplied(applied logstore.Position, tick uint64) (addedBytes uint64) {
+	addedBytes = max(getTotalCostBytes(applied), load.totalCostBytes) - load.totalCostBytes
 	load.recentCostBytes = load.recentCostBytes>>(tick/loadHalfLifeTicks-load.tick/loadHalfLifeTicks) + addedBytes
 	load.totalCostBytes, load.tick = load.totalCostBytes+addedBytes, tick
-	r.set.totals.LeaderCostBytes += addedBytes
+	return addedBytes
 }
 
 // needsHandover reports whether this store is degraded and another voter's is healthy.
@@ -76,24 +75,22 @@ func (r *replica) getHandoverPriority() uint64 {
 
 // recordTransferFailure ends a transfer that has timed out. A follower that cannot
 // campaign fails every transfer, and proposals wait during each.
-func (r *replica) recordTransferFailure() {
-	leader := r.leader
-	for i := range leader.followers {
-		if f := &leader.followers[i]; f.replicaID == leader.transferee {
-			f.transferFailureTick = r.set.tickCount
+func (l *leaderState) recordTransferFailure(tick uint64) {
+	for i := range l.followers {
+		if f := &l.followers[i]; f.replicaID == l.transferee {
+			f.transferFailureTick = tick
 		}
 	}
-	leader.transferee, leader.nextHandoverTick = 0, r.set.tickCount+handoverPauseTicks
-	r.markDirty()
+	l.transferee, l.nextHandoverTick = 0, tick+handoverPauseTicks
 }
 
-func (r *replica) isHandoverDelayed(f *follower) bool {
+func (l *leaderState) isHandoverDelayed(tick uint64, f *follower) bool {
 	retryTicks := uint64(handoverRetryTicks)
-	if r.leader.isStalled {
+	if l.isStalled {
 		// Its writes fail anyway, so the delay only gives the other followers their turn.
 		retryTicks = 2 * handoverPauseTicks
 	}
-	return r.set.tickCount < r.leader.nextHandoverTick || (f.transferFailureTick != 0 && r.set.tickCount < f.transferFailureTick+retryTicks)
+	return tick < l.nextHandoverTick || (f.transferFailureTick != 0 && tick < f.transferFailureTick+retryTicks)
 }
 
 // findSuccessor returns the fittest caught-up voter whose store is above threshold, or nil.
@@ -104,7 +101,7 @@ func (r *replica) findSuccessor(threshold leaderPriority) (successor *follower, 
 		f := &followers[(uint64(i)+r.log.GroupID())%uint64(len(followers))]
 		priority := r.set.Host.GetStore(f.storeID).getLeaderPriority()
 		hasCandidate = hasCandidate || (!f.isLearner && priority > threshold)
-		if !f.isLearner && priority > bestPriority && r.isCaughtUp(f) && !r.isHandoverDelayed(f) {
+		if !f.isLearner && priority > bestPriority && r.isCaughtUp(f) && !r.leader.isHandoverDelayed(r.set.tickCount, f) {
 			successor, bestPriority = f, priority
 		}
 	}

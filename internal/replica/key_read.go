@@ -43,25 +43,32 @@ func (k *KeyRead) Read(store *logstore.Store) {
 	}
 }
 
-// startKeyRead requires that the leader has applied an entry of its term, and so holds no staged key.
-func (r *replica) startKeyRead(read *KeyRead) {
-	read.GroupID, read.applied = r.log.GroupID(), r.log.CloneUnsavedKeys()
-	r.leader.keyReads = append(r.leader.keyReads, read)
-	r.set.Host.ReadKeys(read)
+// keyReader holds the key reads of one term of leadership.
+type keyReader struct {
+	// reads holds the reads whose results are still to be used.
+	reads []*KeyRead
+	queue queueKeys
+}
+
+// startRead requires that the leader has applied an entry of its term, and so holds no staged key.
+func (k *keyReader) startRead(host Host, log *logstore.Log, read *KeyRead) {
+	read.GroupID, read.applied = log.GroupID(), log.CloneUnsavedKeys()
+	k.reads = append(k.reads, read)
+	host.ReadKeys(read)
 }
 
 // FinishKeyRead reports that the host has called KeyRead.Read.
 func (s *Set) FinishKeyRead(read *KeyRead) {
-	if r := s.replicas[read.GroupID]; r != nil && r.leader != nil && slices.Contains(r.leader.keyReads, read) {
+	if r := s.replicas[read.GroupID]; r != nil && r.leader != nil && slices.Contains(r.leader.keys.reads, read) {
 		defer r.haltOnPanic()
 		checkStorage(read.err)
 		read.done(nil)
 	}
 }
 
-// dropKeyRead ends the updates of read.applied, and with them the validity of read.
-func (r *replica) dropKeyRead(read *KeyRead) {
-	r.leader.keyReads = slices.DeleteFunc(r.leader.keyReads, func(other *KeyRead) bool { return other == read })
+// dropRead ends the updates of read.applied, and with them the validity of read.
+func (k *keyReader) dropRead(read *KeyRead) {
+	k.reads = slices.DeleteFunc(k.reads, func(other *KeyRead) bool { return other == read })
 }
 
 func (k *KeyRead) recordApplied(hash logstore.KeyHash, record *pb.KeyRecord) {
@@ -72,7 +79,7 @@ func (k *KeyRead) recordApplied(hash logstore.KeyHash, record *pb.KeyRecord) {
 }
 
 // getAppliedKey returns the record of an applied batch, or nil. read is nil or finished.
-func (r *replica) getAppliedKey(read *KeyRead, hash []byte) *pb.KeyRecord {
+func getAppliedKey(log *logstore.Log, read *KeyRead, hash []byte) *pb.KeyRecord {
 	if read != nil {
 		if record := read.applied[logstore.KeyHash(hash)]; record != nil {
 			return record
@@ -81,7 +88,7 @@ func (r *replica) getAppliedKey(read *KeyRead, hash []byte) *pb.KeyRecord {
 			return record
 		}
 	}
-	record, err := r.log.GetKey(logstore.KeyHash(hash))
+	record, err := log.GetKey(logstore.KeyHash(hash))
 	checkStorage(err)
 	return record
 }
@@ -100,11 +107,11 @@ func queryKeys[T any](s *Set, target Target, query func(keyFinder) T, done func(
 				done(nil, zero, refusal)
 				return
 			}
-			result := query(func(hash []byte) *pb.KeyRecord { return r.getAppliedKey(read, hash) })
-			r.dropKeyRead(read)
+			result := query(func(hash []byte) *pb.KeyRecord { return getAppliedKey(r.log, read, hash) })
+			r.leader.keys.dropRead(read)
 			done(r, result, nil)
 		}
-		r.startKeyRead(read)
+		r.leader.keys.startRead(r.set.Host, r.log, read)
 	})
 }
 
@@ -129,8 +136,8 @@ func getKeyedAppend(p *proposal) *Append {
 }
 
 // countReadyProposals returns the length of the queue's prefix that can be sequenced without a read of the store.
-func (r *replica) countReadyProposals() int {
-	queue, keys := r.leader.queue, &r.leader.queueKeys
+func (k *keyReader) countReadyProposals(queue []*proposal) int {
+	keys := &k.queue
 	if keys.read != nil && !keys.isFinished {
 		return 0
 	}
@@ -142,26 +149,26 @@ func (r *replica) countReadyProposals() int {
 }
 
 // readQueueKeys ends the finished read, and starts one for the proposals that are still queued.
-func (r *replica) readQueueKeys() {
-	leader := r.leader
-	if keys := &leader.queueKeys; keys.isFinished {
-		r.dropKeyRead(keys.read)
+func (k *keyReader) readQueueKeys(r *replica) {
+	proposals := r.leader.queue
+	if keys := &k.queue; keys.isFinished {
+		k.dropRead(keys.read)
 		*keys = queueKeys{}
 	}
-	if len(leader.queue) == 0 || leader.queueKeys.read != nil {
+	if len(proposals) == 0 || k.queue.read != nil {
 		return
 	}
 	read := &KeyRead{done: func(*api.Error) {
-		leader.queueKeys.isFinished = true
+		k.queue.isFinished = true
 		r.markDirty()
 	}}
-	for _, p := range leader.queue {
+	for _, p := range proposals {
 		if a := getKeyedAppend(p); a != nil {
 			read.queries = append(read.queries, a.makeKeyQuery())
 		}
 	}
-	leader.queueKeys = queueKeys{read: read, proposalCount: len(leader.queue)}
-	r.startKeyRead(read)
+	k.queue = queueKeys{read: read, proposalCount: len(proposals)}
+	k.startRead(r.set.Host, r.log, read)
 }
 
 // makeKeyQuery returns the lookups of resolveKeyDuplicate. It copies their inputs, because the Append may be answered first.

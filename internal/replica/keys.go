@@ -127,7 +127,7 @@ func (s *sequencer) findKey(hash []byte) *pb.KeyRecord {
 	if key := s.leader.tailKeys[logstore.KeyHash(hash)]; key != nil {
 		return key
 	}
-	return s.getAppliedKey(s.leader.queueKeys.read, hash)
+	return getAppliedKey(s.log, s.leader.keys.queue.read, hash)
 }
 
 func (s *sequencer) addTailKeys(keys []*pb.KeyRecord) {
@@ -150,7 +150,7 @@ func (r *replica) storeKeys(keys []*pb.KeyRecord) {
 		if r.leader.tailKeys[hash].GetResult().GetSequence() <= key.Result.Sequence {
 			delete(r.leader.tailKeys, hash)
 		}
-		for _, read := range r.leader.keyReads {
+		for _, read := range r.leader.keys.reads {
 			read.recordApplied(hash, key)
 		}
 	}

@@ -27,14 +27,12 @@ type leaderState struct {
 	// tickedIndex is the log's last index at the last tick.
 	tickedIndex uint64
 	// queue holds the proposals that are not sequenced yet.
-	queue     []*proposal
-	queueKeys queueKeys
+	queue []*proposal
 	// laggingAppends holds the payloads that will be refused with ErrReplicasLagging.
 	laggingAppends []*Append
-	// keyReads holds the reads whose results are still to be used.
-	keyReads  []*KeyRead
-	barriers  []barrier
-	followers []follower
+	keys           keyReader
+	barriers       barrierQueue
+	followers      []follower
 	// membershipIndex is the index of the last proposed membership change.
 	membershipIndex uint64
 	// transferee is the replica that is about to lead, or 0. Proposals wait meanwhile.
@@ -44,10 +42,8 @@ type leaderState struct {
 	nextHandoverTick uint64
 	// isStalled is this store's StoreStatus.Stalled at the last tick.
 	isStalled bool
-	catchUps  []*catchUp
-	// retainedBytes is the size of the applied entries that are kept in memory for them.
-	retainedBytes int
-	load          leaderLoad
+	catchUps  catchUpList
+	load      leaderLoad
 	// isWakeQueued means that the replica is in wakeQueue.leaders.
 	isWakeQueued bool
 }
@@ -89,7 +85,7 @@ func (r *replica) updateFollowers() {
 			continue
 		}
 		current := follower{health: newFollowerHealth(), missingPayloadIndex: r.log.GetLastPayloadIndex()}
-		if known := r.findFollower(member.replicaID); known != nil {
+		if known := r.leader.findFollower(member.replicaID); known != nil {
 			current = *known
 		}
 		current.member = member
@@ -99,10 +95,10 @@ func (r *replica) updateFollowers() {
 	r.activate()
 }
 
-func (r *replica) findFollower(replicaID uint64) *follower {
-	for i := range r.leader.followers {
-		if r.leader.followers[i].replicaID == replicaID {
-			return &r.leader.followers[i]
+func (l *leaderState) findFollower(replicaID uint64) *follower {
+	for i := range l.followers {
+		if l.followers[i].replicaID == replicaID {
+			return &l.followers[i]
 		}
 	}
 	return nil
@@ -129,7 +125,7 @@ func (r *replica) stopLeading(refusal *api.Error) {
 	if leader == nil {
 		return
 	}
-	r.stopCatchUps()
+	r.leader.catchUps.stopCatchUps(r)
 	r.leader = nil
 	for _, p := range leader.queue {
 		r.finish(p, refusal)
@@ -140,7 +136,7 @@ func (r *replica) stopLeading(refusal *api.Error) {
 	for _, b := range leader.barriers {
 		b.done(refusal)
 	}
-	for _, read := range leader.keyReads {
+	for _, read := range leader.keys.reads {
 		read.done(refusal)
 	}
 	expirationTick := r.set.tickCount + proposalGraceTicks
@@ -163,7 +159,7 @@ func (r *replica) newNotLeaderError() *api.Error {
 
 // observeFollower updates what the leader knows about the envelope's sender.
 func (r *replica) observeFollower(envelope *Envelope) {
-	f := r.findFollower(envelope.From)
+	f := r.leader.findFollower(envelope.From)
 	if f == nil {
 		return
 	}
@@ -207,16 +203,16 @@ func (r *replica) requestHeartbeatTo(storeID uint64) {
 // group sends no heartbeats either. It reports whether to stay active.
 func (r *replica) tickLeader() bool {
 	leader := r.leader
-	r.updateCatchUps()
-	r.updateLoad()
-	isUnsettled := r.tickHealth() || len(leader.barriers) > 0 || leader.hasCatchUpTimer()
-	isStuck := leader.transferee != 0 || r.hasStuckRead() || !r.hasLiveQuorum()
+	r.leader.catchUps.updateCatchUps(r)
+	r.set.totals.LeaderCostBytes += r.leader.load.addApplied(r.applied, r.set.tickCount)
+	isUnsettled := r.tickHealth() || len(leader.barriers) > 0 || leader.catchUps.hasTimer()
+	isStuck := leader.transferee != 0 || r.leader.barriers.hasStuckRead(r.set.tickCount) || !r.members.hasLiveQuorum(r.set.Host)
 	r.announceCommit(true)
 	r.releaseLaggingAppends(true)
 	lastIndex := r.log.GetLast().Index
 	for i := range leader.followers {
 		f := &leader.followers[i]
-		isBehind := r.raft.GetFollowerCommit(f.replicaID) < lastIndex && !f.isBlocked && !r.isWaitingForPiece(f)
+		isBehind := r.raft.GetFollowerCommit(f.replicaID) < lastIndex && !f.isBlocked && !r.leader.catchUps.isWaitingForPiece(r.raft, f)
 		isAwaited := (f.needsHeartbeat || isBehind) && r.set.Host.GetStore(f.storeID).Live
 		isUnsettled = isUnsettled || isAwaited
 		if isAwaited && (f.needsHeartbeat || (!f.hasResponded && r.raft.GetMatch(f.replicaID) < leader.tickedIndex)) {
@@ -234,7 +230,8 @@ func (r *replica) tickLeader() bool {
 		r.raft.Tick()
 	}
 	if leader.transferee != 0 && !r.raft.IsTransferring() {
-		r.recordTransferFailure()
+		r.leader.recordTransferFailure(r.set.tickCount)
+		r.markDirty()
 	}
 	isTransferDue := r.transferLeadershipIfDegraded(priorityImportsRefused) || r.needsHandover()
 	return r.transferLeadershipIfDamaged() || isTransferDue || isUnsettled || isStuck
@@ -281,7 +278,7 @@ func (s *Set) TransferLeader(groupID, storeID uint64) *api.Error {
 // transferLeadershipIfDamaged ends a leadership that is stuck on a damaged entry, or on a payload that no
 // follower can fetch, so that another leader can overwrite that entry.
 func (r *replica) transferLeadershipIfDamaged() bool {
-	if !r.hasDamagedUnappliedEntry() && !r.hasDamagedUncommittedPayload() {
+	if !r.hasDamagedUnappliedEntry() && !r.recheckDamagedPayloads() {
 		r.leader.damagedTicks = 0
 		return false
 	}

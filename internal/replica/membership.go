@@ -78,7 +78,7 @@ func (m *membershipRequest) applyChange(s *sequencer, descriptor *pb.Descriptor)
 	case member.ReplicaId == s.id:
 		return 0, errors.New("it is the leader")
 	case m.change.Kind == pb.MembershipChange_KIND_PROMOTE:
-		if !member.Learner || !s.isCaughtUp(s.findFollower(member.ReplicaId)) {
+		if !member.Learner || !s.isCaughtUp(s.leader.findFollower(member.ReplicaId)) {
 			return 0, errors.New("it is not a caught-up learner")
 		}
 		member.Learner = false
@@ -99,7 +99,7 @@ func (m *membershipRequest) applyChange(s *sequencer, descriptor *pb.Descriptor)
 
 func (r *replica) countCurrentVoters(descriptor *pb.Descriptor) (count int) {
 	for _, member := range descriptor.Members {
-		if !member.Learner && (member.ReplicaId == r.id || r.isCaughtUp(r.findFollower(member.ReplicaId))) {
+		if !member.Learner && (member.ReplicaId == r.id || r.isCaughtUp(r.leader.findFollower(member.ReplicaId))) {
 			count++
 		}
 	}

@@ -16,9 +16,13 @@ func (r raftOwner) Submit(write *logstore.Write)     { r.set.submit(write, r.rep
 func (r raftOwner) MarkDirty()                       { r.markDirty() }
 func (r raftOwner) UpdateRole(hasTermChanged bool)   { r.updateRole(hasTermChanged) }
 func (r raftOwner) ApplyEntries(_, lastIndex uint64) { r.applyEntries(lastIndex) }
-func (r raftOwner) ConfirmRead(readID, index uint64) { r.confirmRead(readID, index) }
-func (r raftOwner) MakeSnapshot() []byte             { return r.makeSnapshot() }
-func (r raftOwner) RestoreSnapshot(data []byte)      { r.restoreSnapshot(data) }
-func (r raftOwner) CanCampaign() bool                { return r.canCampaign() }
-func (r raftOwner) CheckStorage(err error)           { checkStorage(err) }
-func (r raftOwner) CheckRead(err error) bool         { return r.checkRead(err) }
+func (r raftOwner) ConfirmRead(readID, index uint64) {
+	if r.leader != nil {
+		r.leader.barriers.confirmRead(readID, index)
+	}
+}
+func (r raftOwner) MakeSnapshot() []byte        { return r.makeSnapshot() }
+func (r raftOwner) RestoreSnapshot(data []byte) { r.restoreSnapshot(data) }
+func (r raftOwner) CanCampaign() bool           { return r.canCampaign() }
+func (r raftOwner) CheckStorage(err error)      { checkStorage(err) }
+func (r raftOwner) CheckRead(err error) bool    { return r.checkRead(err) }

@@ -33,8 +33,14 @@ type payloadFetch struct {
 	leaderStore uint64
 }
 
+// payloadFetches holds the payloads that refused entries wait for, until those entries are applied or truncated.
+type payloadFetches struct {
+	list         []*payloadFetch
+	runningCount int
+}
+
 // fetchPayloads starts fetching the first missing payloads of entries.
-func (r *replica) fetchPayloads(leaderStore uint64, entries []*logstore.RaftEntry, commit uint64) {
+func (f *payloadFetches) fetchPayloads(r *replica, leaderStore uint64, entries []*logstore.RaftEntry, commit uint64) {
 	if r.set.Host.GetStore(r.set.StoreID).Space >= disk.SpaceExhausted {
 		return
 	}
@@ -43,18 +49,18 @@ func (r *replica) fetchPayloads(leaderStore uint64, entries []*logstore.RaftEntr
 		if !hasPayload(entry) {
 			continue
 		}
-		if payloadCount++; payloadCount > maxFetchCount || r.gate.runningFetchCount >= maxFetchCount {
+		if payloadCount++; payloadCount > maxFetchCount || f.runningCount >= maxFetchCount {
 			return
 		}
 		manifest := decodeBody(entry).Payload.CloneVT()
 		if manifest == nil {
 			continue
 		}
-		fetch := r.findFetch(manifest)
+		fetch := f.findFetch(manifest)
 		isRepeated := fetch != nil
 		if !isRepeated {
 			fetch = &payloadFetch{manifest: manifest}
-			r.gate.fetches = append(r.gate.fetches, fetch)
+			f.list = append(f.list, fetch)
 		}
 		// A retry at a new leader may have moved the payload to another index.
 		fetch.index, fetch.leaderStore, fetch.commitCheckTick = entry.GetIndex(), leaderStore, 0
@@ -62,7 +68,7 @@ func (r *replica) fetchPayloads(leaderStore uint64, entries []*logstore.RaftEntr
 		isStuck := isUncommitted && (isRepeated || entry.GetTerm() < r.gate.blockedTerm)
 		isUrgent := isStuck || r.set.mayQuorumNeedStore(r.getDescriptor())
 		if (isRunning && isUrgent && !fetch.isUrgent) || (!isRunning && !r.log.HoldPayload(manifest)) {
-			r.startFetch(fetch, isUrgent)
+			f.startFetch(r.set, r.getDescriptor(), fetch, isUrgent)
 		}
 		if isUncommitted && !isUrgent {
 			fetch.commitCheckTick = r.set.tickCount + commitCheckTicks
@@ -71,16 +77,16 @@ func (r *replica) fetchPayloads(leaderStore uint64, entries []*logstore.RaftEntr
 }
 
 // startFetch leaves a running request alone. The new one joins it, so its progress is kept.
-func (r *replica) startFetch(fetch *payloadFetch, isUrgent bool) {
+func (f *payloadFetches) startFetch(s *Set, group *pb.Descriptor, fetch *payloadFetch, isUrgent bool) {
 	// finishFetch tells the requests for one payload apart by their manifests' addresses.
 	fetch.manifest, fetch.isUrgent = fetch.manifest.CloneVT(), isUrgent
-	request := FetchRequest{GroupID: r.log.GroupID(), Manifest: fetch.manifest, Sources: r.listSources(fetch.leaderStore), Urgent: isUrgent}
+	request := FetchRequest{GroupID: group.GroupId, Manifest: fetch.manifest, Sources: listSources(group, s.StoreID, fetch.leaderStore), Urgent: isUrgent}
 	if fetch.cancel == nil {
 		fetch.ctx, fetch.cancel = context.WithCancel(context.Background())
-		r.gate.runningFetchCount++
+		f.runningCount++
 	}
 	request.Context = fetch.ctx
-	r.set.Host.Fetch(request)
+	s.Host.Fetch(request)
 }
 
 // mayQuorumNeedStore reports whether this store votes in group while another voter cannot take entries.
@@ -102,24 +108,22 @@ func (s *Set) mayQuorumNeedStore(group *pb.Descriptor) bool {
 }
 
 // tickFetches makes the running background fetches urgent once another voter has failed.
-func (r *replica) tickFetches() {
-	needsProbe := false
-	for _, fetch := range r.gate.fetches {
+// needsProbe means that a fetch is due to learn whether its entry has committed.
+func (f *payloadFetches) tickFetches(s *Set, group *pb.Descriptor) (needsProbe bool) {
+	for _, fetch := range f.list {
 		switch {
 		case fetch.cancel == nil || fetch.isUrgent:
-		case r.set.mayQuorumNeedStore(r.getDescriptor()):
-			r.startFetch(fetch, true)
-		case fetch.commitCheckTick != 0 && r.set.tickCount >= fetch.commitCheckTick:
+		case s.mayQuorumNeedStore(group):
+			f.startFetch(s, group, fetch, true)
+		case fetch.commitCheckTick != 0 && s.tickCount >= fetch.commitCheckTick:
 			fetch.commitCheckTick, needsProbe = 0, true
 		}
 	}
-	if needsProbe {
-		r.resume() // The leader repeats the entry with its current commit index.
-	}
+	return needsProbe
 }
 
-func (r *replica) findFetch(manifest *pb.Manifest) *payloadFetch {
-	for _, fetch := range r.gate.fetches {
+func (f *payloadFetches) findFetch(manifest *pb.Manifest) *payloadFetch {
+	for _, fetch := range f.list {
 		if fetch.manifest.EqualVT(manifest) {
 			return fetch
 		}
@@ -128,45 +132,44 @@ func (r *replica) findFetch(manifest *pb.Manifest) *payloadFetch {
 }
 
 // listSources returns the leader, which is certain to reference the payload, and then the other members.
-func (r *replica) listSources(leaderStore uint64) []uint64 {
+func listSources(group *pb.Descriptor, ownStore, leaderStore uint64) []uint64 {
 	sources := []uint64{leaderStore}
-	for _, member := range r.getDescriptor().Members {
-		if member.StoreId != leaderStore && member.StoreId != r.set.StoreID {
+	for _, member := range group.Members {
+		if member.StoreId != leaderStore && member.StoreId != ownStore {
 			sources = append(sources, member.StoreId)
 		}
 	}
 	return sources
 }
 
-func (r *replica) finishFetch(request FetchRequest, err error) {
-	fetch := r.findFetch(request.Manifest)
+// finishFetch reports whether an entry still waits for the payload of request.
+func (f *payloadFetches) finishFetch(log *logstore.Log, request FetchRequest) (isAwaited bool) {
+	fetch := f.findFetch(request.Manifest)
 	if fetch == nil {
-		r.log.DiscardPayload(request.Manifest) // It may have finished just before it was cancelled.
-		return
+		log.DiscardPayload(request.Manifest) // It may have finished just before it was cancelled.
+		return false
 	}
 	if fetch.manifest == request.Manifest {
-		r.stopFetch(fetch)
+		f.stopFetch(fetch)
 	}
-	if err == nil && r.gate.blockedIndex != 0 {
-		r.resume()
-	}
+	return true
 }
 
-func (r *replica) stopFetch(fetch *payloadFetch) {
+func (f *payloadFetches) stopFetch(fetch *payloadFetch) {
 	if fetch.cancel != nil {
 		fetch.cancel()
 		fetch.cancel = nil
-		r.gate.runningFetchCount--
+		f.runningCount--
 	}
 }
 
 // dropFetches cancels the fetches for the entries through index, which are applied or
 // truncated, and removes their staged files. A payload that an entry references is not staged.
-func (r *replica) dropFetches(index uint64) {
-	r.gate.fetches = slices.DeleteFunc(r.gate.fetches, func(fetch *payloadFetch) bool {
+func (f *payloadFetches) dropFetches(log *logstore.Log, index uint64) {
+	f.list = slices.DeleteFunc(f.list, func(fetch *payloadFetch) bool {
 		if fetch.index <= index {
-			r.stopFetch(fetch)
-			r.log.DiscardPayload(fetch.manifest)
+			f.stopFetch(fetch)
+			log.DiscardPayload(fetch.manifest)
 		}
 		return fetch.index <= index
 	})

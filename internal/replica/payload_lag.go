@@ -13,7 +13,7 @@ var ErrReplicasLagging = api.Refusedf(api.Code_CODE_OVERLOADED, "the replicas th
 // hasReadyQuorum reports whether a quorum can append the payload's entry without a
 // fetch. Without this check, two imports could each block a different follower.
 func (r *replica) hasReadyQuorum(a *Append) bool {
-	return r.hasQuorum(func(storeID uint64) bool {
+	return r.members.hasQuorum(func(storeID uint64) bool {
 		return storeID == r.set.StoreID || (slices.Contains(a.StagedStores, storeID) &&
 			slices.ContainsFunc(r.leader.followers, func(f follower) bool {
 				return f.storeID == storeID && r.raft.GetMatch(f.replicaID) >= f.missingPayloadIndex

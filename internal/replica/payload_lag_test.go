@@ -31,7 +31,7 @@ func TestLaggingRefusalWaitsUntilARetryIsUseful(t *testing.T) {
 				Target: r.getTarget(), Batch: &pb.Batch{RecordCount: 1, Frames: pb.AppendRecordFrame(nil, nil, nil)}, Done: func(*Append, *api.Error) {},
 			})
 			leader.runTurn()
-			r.findFollower(follower.set.StoreID).missingPayloadIndex = r.log.GetLast().Index
+			r.leader.findFollower(follower.set.StoreID).missingPayloadIndex = r.log.GetLast().Index
 
 			var answers []*api.Error
 			leader.set.Append(&Append{

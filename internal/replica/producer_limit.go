@@ -51,10 +51,10 @@ func (t *producerTotals) replaceTable(previousBytes, sizeBytes, budgetBytes int6
 func (s *Set) GetProducerLimitSteps() uint8 { return uint8(s.producerTotals.limitSteps.Load()) }
 
 // getTableLimitBytes returns the largest size of a table that fits every live member's budget.
-func (r *replica) getTableLimitBytes() int64 {
-	limitSteps := r.set.GetProducerLimitSteps()
-	for i := range r.leader.followers {
-		if store := r.set.Host.GetStore(r.leader.followers[i].storeID); store.Live {
+func (l *leaderState) getTableLimitBytes(s *Set) int64 {
+	limitSteps := s.GetProducerLimitSteps()
+	for i := range l.followers {
+		if store := s.Host.GetStore(l.followers[i].storeID); store.Live {
 			limitSteps = max(limitSteps, store.ProducerLimitSteps)
 		}
 	}
@@ -69,11 +69,11 @@ type producerUsage struct {
 	isTrimming       bool
 }
 
-// countProducerResults runs with each checkpoint, which visits the whole table anyway.
-func (r *replica) countProducerResults() {
-	r.producers.extraResultCount = 0
-	for _, producer := range r.state.Producers {
-		r.producers.extraResultCount += int32(max(len(producer.Results)-1, 0))
+// updateResultCount runs with each checkpoint, which visits the whole table anyway.
+func (u *producerUsage) updateResultCount(state *pb.GroupState) {
+	u.extraResultCount = 0
+	for _, producer := range state.Producers {
+		u.extraResultCount += int32(max(len(producer.Results)-1, 0))
 	}
 }
 
@@ -95,7 +95,7 @@ func (r *replica) limitProducers() {
 	if tableBytes <= minTableBytes || r.leader == nil || r.producers.isTrimming {
 		return
 	}
-	limitBytes, count := r.getTableLimitBytes(), int64(len(r.state.Producers))
+	limitBytes, count := r.leader.getTableLimitBytes(r.set), int64(len(r.state.Producers))
 	keepCount := max(count*limitBytes/tableBytes*3/4, minKeptProducerCount)
 	if tableBytes > limitBytes && keepCount < count && set.Host.GetClusterVersion() >= pb.ClusterVersion2 {
 		r.producers.isTrimming = true
@@ -119,7 +119,7 @@ func (t *producerTrim) sequence(s *sequencer, p *proposal) {
 
 func (t *producerTrim) complete(*replica, *api.Error) {
 	t.replica.producers.isTrimming = false
-	t.replica.countProducerResults()
+	t.replica.producers.updateResultCount(t.replica.state)
 }
 
 // trimProducers forgets the least recent producers beyond keepCount.

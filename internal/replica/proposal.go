@@ -91,10 +91,10 @@ func (r *replica) proposeQueued() {
 	if len(leader.queue) == 0 || leader.tail == nil || leader.transferee != 0 {
 		return
 	}
-	if count := r.countReadyProposals(); count > 0 {
+	if count := r.leader.keys.countReadyProposals(r.leader.queue); count > 0 {
 		r.sequenceProposals(count)
 	}
-	r.readQueueKeys()
+	r.leader.keys.readQueueKeys(r)
 }
 
 // sequenceProposals takes the first count proposals from the queue.
@@ -102,7 +102,7 @@ func (r *replica) sequenceProposals(count int) {
 	leader, s := r.leader, &r.set.sequencer
 	now, hasTime := r.chooseEntryTime()
 	s.replica, s.tail, s.now, s.sequencedBytes, s.requiredPriority = r, leader.tail, now, 0, priorityDead
-	hasQuorum := hasTime && r.hasLiveQuorum()
+	hasQuorum := hasTime && r.members.hasLiveQuorum(r.set.Host)
 	for _, p := range leader.queue[:count] {
 		if hasQuorum {
 			p.request.sequence(s, p)

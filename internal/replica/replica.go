@@ -31,7 +31,7 @@ type replica struct {
 	// latestDescriptor is a later configuration that came with a snapshot, or nil once it is applied.
 	latestDescriptor *pb.Descriptor
 	// members repeats the last descriptor's, without the pointers that every message would follow.
-	members []member
+	members memberList
 	name    string
 	// published is the descriptor that the host knows.
 	published *pb.Descriptor
@@ -67,11 +67,6 @@ type replica struct {
 	hasCheckpointedTotals bool
 }
 
-type member struct {
-	replicaID, storeID uint64
-	isLearner          bool
-}
-
 func (r *replica) getDescriptor() *pb.Descriptor { return r.descriptors[len(r.descriptors)-1] }
 
 func (r *replica) setDescriptors(descriptors []*pb.Descriptor) {
@@ -80,7 +75,7 @@ func (r *replica) setDescriptors(descriptors []*pb.Descriptor) {
 	if r.latestDescriptor.GetIndex() <= current.Index {
 		r.latestDescriptor = nil
 	}
-	r.name, r.members = current.Name, make([]member, len(current.Members))
+	r.name, r.members = current.Name, make(memberList, len(current.Members))
 	for i, m := range current.Members {
 		r.members[i] = member{m.ReplicaId, m.StoreId, m.Learner}
 	}
@@ -143,7 +138,7 @@ func (r *replica) receive(fromStore uint64, envelope *Envelope) {
 	}
 	switch envelope.Kind {
 	case raftgroup.KindAppend:
-		if !r.admitAppend(fromStore, envelope) {
+		if !r.gate.admitAppend(r, fromStore, envelope) {
 			return
 		}
 	case raftgroup.KindSnapshot:
@@ -175,9 +170,9 @@ func (r *replica) process() {
 	if r.leader != nil {
 		r.announceCommit(false)
 		r.releaseLaggingAppends(false)
-		r.updateCatchUps()
+		r.leader.catchUps.updateCatchUps(r)
 	}
-	r.dropFetches(r.applied.Index)
+	r.gate.fetches.dropFetches(r.log, r.applied.Index)
 	r.raft.SubmitWrite()
 	r.log.ReleasePayloads()
 	r.updateTotals()
@@ -187,7 +182,7 @@ func (r *replica) process() {
 func (r *replica) handleReady() bool {
 	hadReady := r.raft.HandleReady()
 	if hadReady && r.leader != nil {
-		r.releaseBarriers()
+		r.leader.barriers.releaseBarriers(r.applied.Index)
 	}
 	return hadReady
 }
@@ -200,7 +195,7 @@ func (r *replica) completeWrite(write *logstore.Write) {
 
 // tick reports whether the replica must stay active.
 func (r *replica) tick() bool {
-	isBlocked := r.tickGate()
+	isBlocked := r.gate.tick(r)
 	if r.leader != nil {
 		return r.tickLeader()
 	}
@@ -225,7 +220,7 @@ func (r *replica) sweep() {
 // close fails all waiting requests with refusal, or as unknown if they were proposed.
 func (r *replica) close(refusal *api.Error) {
 	r.isClosed = true
-	r.dropFetches(math.MaxUint64)
+	r.gate.fetches.dropFetches(r.log, math.MaxUint64)
 	r.stopLeading(refusal)
 	r.failProposed(refusal.Message)
 	r.notifyWatchers(refusal)

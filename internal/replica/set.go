@@ -283,7 +283,11 @@ func (s *Set) HandleStoreEvent(storeID uint64, event StoreEvent) {
 
 // FinishFetch reports the end of a Host.Fetch.
 func (s *Set) FinishFetch(request FetchRequest, err error) {
-	s.runOnReplica(request.GroupID, func(r *replica) { r.finishFetch(request, err) })
+	s.runOnReplica(request.GroupID, func(r *replica) {
+		if r.gate.fetches.finishFetch(r.log, request) && err == nil && r.gate.blockedIndex != 0 {
+			r.resume()
+		}
+	})
 }
 
 // ReportDamage reports that a referenced side file cannot be read.

@@ -82,7 +82,7 @@ func (r *replica) receiveSnapshot(fromStore uint64, envelope *Envelope) {
 	if snapshot == nil {
 		return
 	}
-	r.dropFetches(snapshot.Base.Index)
+	r.gate.fetches.dropFetches(r.log, snapshot.Base.Index)
 	// Raft only answers an obsolete snapshot, so that one need not be complete.
 	isObsolete := envelope.Term < r.raft.GetTerm() || snapshot.Base.Index <= r.raft.GetCommit()
 	if isObsolete || r.set.admitSnapshot(fromStore, envelope, snapshot) {

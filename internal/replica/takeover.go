@@ -22,7 +22,7 @@ type takeoverState struct {
 // A winner that is not healthy could transfer the leadership back.
 func (r *replica) canReplaceLeader(leaderStore uint64) bool {
 	isHealthy := func(storeID uint64) bool { return r.set.Host.GetStore(storeID).getLeaderPriority() == priorityHealthy }
-	return r.set.Host.GetStore(leaderStore).Degraded && isHealthy(r.set.StoreID) && r.hasQuorum(isHealthy)
+	return r.set.Host.GetStore(leaderStore).Degraded && isHealthy(r.set.StoreID) && r.members.hasQuorum(isHealthy)
 }
 
 // tickTakeover requires a live leader. It reports whether the replica must stay active.

@@ -31,20 +31,9 @@ func advanceTime(state *pb.GroupState, now entryTime) {
 	state.TimeUnixMs = now.unixMs
 }
 
-// computeTimeBounds returns the bounds on which the group's voters agree.
-func (r *replica) computeTimeBounds() clock.Bounds {
-	voters := make([]*clock.Observation, 0, clock.MaxUsualVoterCount)
-	for _, member := range r.members {
-		if !member.isLearner {
-			voters = append(voters, r.set.Host.GetClock(member.storeID))
-		}
-	}
-	return clock.Agree(r.set.Host.Now(), voters)
-}
-
 // chooseEntryTime returns false if too few clocks are known to stamp an entry.
 func (r *replica) chooseEntryTime() (entryTime, bool) {
-	bounds := r.computeTimeBounds()
+	bounds := r.members.computeTimeBounds(r.set.Host)
 	// Record times stay in order although each reading of a peer's clock differs a little.
 	unixMs := bounds.LatestUnixMs
 	if previous := r.leader.tail.TimeUnixMs; previous > unixMs && previous-unixMs <= clock.Tolerance.Milliseconds() {

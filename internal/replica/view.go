@@ -51,7 +51,7 @@ func (r *replica) makeView() *View {
 		Size: size, UncommittedSize: uncommittedSize,
 		Epoch: state.Epoch, Sealed: r.isSealed(), Cursors: state.Cursors, Snapshot: state.Snapshot, Restore: state.Restore,
 		Retention: r.getRetention(state), UsesDefaultRetention: state.Retention == nil, OriginalGroupID: state.OriginalGroupId,
-		KeyCount: state.KeyCount, TimeUnixMs: state.TimeUnixMs, Now: r.computeTimeBounds(), Recent: r.set.recent.findEntries(r),
+		KeyCount: state.KeyCount, TimeUnixMs: state.TimeUnixMs, Now: r.members.computeTimeBounds(r.set.Host), Recent: r.set.recent.findEntries(r),
 	}
 }
 

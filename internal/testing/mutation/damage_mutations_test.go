@@ -34,7 +34,7 @@ var damageMutations = []mutation{
 	},
 	{
 		"append-after-damage", "replica/gate.go",
-		[]edit{{"m.Entries[:r.countAppendable(m)]", "m.Entries"}},
+		[]edit{{"m.Entries[:r.prepareAppend(m)]", "m.Entries"}},
 		test{"node", "TestDamageStaysLocalBeforeClusterVersion3"},
 	},
 	{

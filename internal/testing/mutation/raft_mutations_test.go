@@ -83,7 +83,7 @@ var raftMutations = []mutation{
 	{"peer-window", "node/catchup_budget.go", []edit{{"w.usedBytes >= b.windowBytes", "false"}}, catchUpBounds},
 	{
 		"piece-release", "replica/leader.go",
-		[]edit{{"\tr.stopCatchUps()\n", ""}},
+		[]edit{{"\tr.leader.catchUps.stopCatchUps(r)\n", ""}},
 		test{"testing/simulation", "TestLeadershipTransferReleasesThePiece"},
 	},
 	{
@@ -103,10 +103,10 @@ var raftMutations = []mutation{
 	},
 	{
 		"keys-unsaved-before-read", "replica/key_read.go",
-		[]edit{{"r.log.CloneUnsavedKeys()", "nil"}},
+		[]edit{{"log.CloneUnsavedKeys()", "nil"}},
 		test{"testing/simulation", "TestKeyThatIsUnsavedDuringItsReadIsADuplicate"},
 	},
-	{"no-key-read-on-worker", "replica/proposal.go", []edit{{"r.countReadyProposals();", "len(leader.queue);"}}, noWorkerReads},
+	{"no-key-read-on-worker", "replica/proposal.go", []edit{{"r.leader.keys.countReadyProposals(r.leader.queue);", "len(leader.queue);"}}, noWorkerReads},
 	{"truncation-totals", "storage/logstore/truncation.go", []edit{{"truncation.Through != nil", "false"}}, noWorkerReads},
 	{"match-index-rule", "replica/raftgroup/check.go", []edit{{"e.Commit > match", "false"}}, ruleTable},
 	{"leader-term-rule", "replica/raftgroup/check.go", []edit{{"case e.Term != s.ledTerm:", "case false:"}}, ruleTable},
