@@ -22,7 +22,8 @@ The rejected options were not built. A leaderless replica already failed its wat
 a generated stub and a tail.
 
 Bisection assumes that times do not fall. Leaders keep them in order unless the agreed time goes back by more than
-`clock.Tolerance`. Then the result is one of the offsets at which the times cross the requested one.
+`clock.Tolerance`. Then the result is one of the offsets at which the times cross the requested one. It still skips no
+record that was really appended later: it passes only records whose time is earlier, and a record's time is an upper bound.
 
 ## Measurements
 
