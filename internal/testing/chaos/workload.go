@@ -151,9 +151,9 @@ func (w *workload) beginOperation(kind history.Kind, offset uint64) history.Oper
 
 // endOperation adds the operation to the history, with the outcome that err gives.
 func (w *workload) endOperation(g *group, operation history.Operation, err error) {
-	operation.ReturnTime, operation.Outcome = time.Since(w.startTime), history.OutcomeOK
+	operation.ReturnTime = time.Since(w.startTime)
+	operation.SetOutcome(err)
 	if failure := api.AsError(err); failure != nil {
-		operation.Outcome, operation.Code, operation.Message = history.Outcome(failure.Outcome.Label()), failure.Code, err.Error()
 		operation.FirstOffset, operation.NextOffset = failure.FirstOffset, failure.NextOffset
 	}
 	if operation.NextOffset > g.nextOffset.Load() {

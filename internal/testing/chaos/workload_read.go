@@ -23,7 +23,7 @@ const (
 // convertRecord hashes inline data itself. A sideloaded record has the server's digest; see readPayload.
 func convertRecord(record *api.Record) history.Record {
 	converted := history.Record{Offset: record.Offset, BatchEnd: record.BatchEnd, Sideloaded: record.Sideloaded}
-	if len(record.Metadata) == history.MetadataBytes {
+	if len(record.Metadata) == metadataBytes {
 		converted.AppendID, converted.BatchIndex = binary.BigEndian.Uint64(record.Metadata), binary.BigEndian.Uint32(record.Metadata[8:])
 	}
 	converted.SizeBytes, converted.Digest = record.SizeBytes, shortenDigest(record.Digest)
@@ -34,7 +34,7 @@ func convertRecord(record *api.Record) history.Record {
 }
 
 func setPage(operation *history.Operation, page *api.ReadResponse) {
-	operation.FirstOffset, operation.NextOffset = page.GetFirstOffset(), page.GetNextOffset()
+	operation.FirstOffset, operation.NextOffset, operation.IsSealed = page.GetFirstOffset(), page.GetNextOffset(), page.GetSealed()
 	for _, record := range page.GetRecords() {
 		operation.Records = append(operation.Records, convertRecord(record))
 	}
@@ -108,10 +108,7 @@ func (w *workload) getStatus(ctx context.Context, g *group) (*api.GroupStatus, e
 func (w *workload) readStatus(ctx context.Context, g *group, kind history.Kind, options client.ReadOptions) (*api.GroupStatus, error) {
 	operation := w.beginOperation(kind, 0)
 	status, err := g.GetStatus(ctx, options)
-	operation.FirstOffset, operation.NextOffset, operation.Size = status.GetFirstOffset(), status.GetNextOffset(), history.NewSize(status)
-	for _, cursor := range status.GetCursors() {
-		operation.CursorOffset = cursor.Offset
-	}
+	operation.SetStatus(status)
 	w.endOperation(g, operation, err)
 	return status, err
 }

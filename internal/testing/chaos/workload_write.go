@@ -18,6 +18,8 @@ const (
 	// maxImportBytes spans several chunks of a side file.
 	maxImportBytes = 3 << 20
 	maxBatchLength = 8
+	// metadataBytes is the length of every record's metadata, which holds its AppendID and BatchIndex.
+	metadataBytes = 12
 )
 
 // batch is the argument of one append, which a client may send repeatedly under a key.
@@ -27,7 +29,7 @@ type batch struct {
 	contents       []history.Content
 	isKeyed        bool
 	expectedOffset *uint64
-	previousID     uint64
+	previous       history.Content
 }
 
 func (w *workload) newBatch(random *rand.Rand, recordCount, minBytes, maxBytes int) *batch {
@@ -67,7 +69,8 @@ func (w *workload) startAppend(ctx context.Context, g *group, b *batch, done cli
 		options = append(options, client.WithExpectedOffset(*b.expectedOffset))
 	}
 	operation := w.beginOperation(history.KindAppend, 0)
-	operation.AppendID, operation.Sent, operation.ExpectedOffset, operation.PreviousID = b.id, b.contents, b.expectedOffset, b.previousID
+	operation.AppendID, operation.Sent, operation.ExpectedOffset, operation.Previous = b.id, b.contents, b.expectedOffset, b.previous
+	operation.MetadataBytes = metadataBytes
 	g.AppendBatchAsync(ctx, b.records, func(result client.AppendResult, err error) {
 		if err == nil {
 			operation.Offset, operation.IsDuplicate, operation.NextOffset = result.Offset, result.Duplicate, result.Offset+uint64(len(b.records))
@@ -116,10 +119,10 @@ func (w *workload) appendConditional(ctx context.Context, random *rand.Rand, g *
 
 func (w *workload) appendPipelined(ctx context.Context, random *rand.Rand, g *group) {
 	var pending sync.WaitGroup
-	var previousID uint64
+	var previous history.Content
 	for range 2 + random.IntN(maxBatchLength) {
 		b := w.newSmallBatch(random)
-		b.previousID, previousID = previousID, b.id
+		b.previous, previous = previous, b.contents[0]
 		pending.Add(1)
 		w.startAppend(ctx, g, b, func(client.AppendResult, error) { pending.Done() })
 	}

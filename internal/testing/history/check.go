@@ -1,206 +1,171 @@
 package history
 
+// The rules in this file need no search, because every value that they check only
+// grows: a linearizable call must reflect all that any response had shown before it.
+
 import (
-	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/milvale/sidelog/api"
 )
 
-// checker returns the first violation of its property in a group.
-type checker struct {
-	property string
-	check    func(*Group) error
+// rule reports violations through checker.require.
+type rule func(*checker)
+
+// CheckAnswers returns one error for each violated property. It accepts any history, with or without a final log.
+func (g *Group) CheckAnswers() []error { return g.runRules(g.Log != nil) }
+
+// CheckWithoutFinalLog adds that no error is implausible. It is for a group that damage may have made unreadable (I13).
+func (g *Group) CheckWithoutFinalLog() []error { return g.runRules(false, (*checker).checkErrorCodes) }
+
+// Check adds the rules that need Log, Replicas, and every call that changed the group.
+func (g *Group) Check() []error {
+	return g.runRules(true, (*checker).checkErrorCodes, (*checker).checkReplicas, (*checker).checkLinearizability)
 }
 
-var checkers = []checker{
-	{"acknowledged records are unaltered", checkAcknowledged},
-	{"the log holds only sent records", checkSent},
-	{"refused appends are absent", checkRefused},
-	{"batches are atomic", checkBatches},
-	{"no duplicates", checkDuplicates},
-	{"pipelined appends keep their order", checkOrder},
-	{"reads match the final log", checkReads},
-	{"replicas are equal", checkReplicas},
-	{"size equals recount", checkSizes},
-	{"errors are plausible", checkErrorCodes},
-	{"linearizability", checkLinearizability},
-}
-
-// Check returns one error for each property that the group's history violates.
-func (g *Group) Check() []error { return g.runCheckers(checkers) }
-
-func (g *Group) runCheckers(checkers []checker) (violations []error) {
-	for _, checker := range checkers {
-		if err := checker.check(g); err != nil {
-			violations = append(violations, fmt.Errorf("group %s violates %q: %w", g.Name, checker.property, err))
-		}
+func (g *Group) runRules(hasFinalLog bool, extraRules ...rule) (violations []error) {
+	c := newChecker(g, hasFinalLog)
+	rules := []rule{(*checker).checkOrigins, (*checker).checkAppends, (*checker).checkResponses, (*checker).checkFences, (*checker).checkSkips, (*checker).checkRetention}
+	for _, check := range append(rules, extraRules...) {
+		check(c)
+	}
+	for _, property := range slices.Sorted(maps.Keys(c.violations)) {
+		violations = append(violations, c.violations[property])
 	}
 	return violations
 }
 
-// hasContents reports whether the final log holds contents from offset on.
-func (g *Group) hasContents(offset uint64, contents []Content) bool {
-	end := offset + uint64(len(contents))
-	return end <= uint64(len(g.Log)) &&
-		slices.EqualFunc(g.Log[offset:end], contents, func(record Record, content Content) bool { return record.Content == content })
-}
-
-func checkAcknowledged(g *Group) error {
-	for _, operation := range g.Operations {
-		if operation.Kind == KindAppend && operation.Outcome == OutcomeOK && !g.hasContents(operation.Offset, operation.Sent) {
-			return fmt.Errorf("append %d was acknowledged at offset %d after %v, and the final log of %d records lacks it there",
-				operation.AppendID, operation.Offset, operation.ReturnTime, len(g.Log))
-		}
-	}
-	return nil
-}
-
-func checkSent(g *Group) error {
-	sent := g.indexSent()
-	for offset, record := range g.Log {
-		if record.Offset != uint64(offset) || !slices.Contains(sent[record.AppendID], record.Content) {
-			return fmt.Errorf("offset %d holds %+v, which no client sent", offset, record)
-		}
-	}
-	return nil
-}
-
-func checkRefused(g *Group) error {
-	mayBeApplied := make(map[uint64]bool)
-	for _, operation := range g.Operations {
-		if operation.Kind == KindAppend && operation.Outcome != OutcomeRefused {
-			mayBeApplied[operation.AppendID] = true
-		}
-	}
-	offsets := g.indexAppends()
-	for _, operation := range g.Operations {
-		if offset, isPresent := offsets[operation.AppendID]; operation.Kind == KindAppend && isPresent && !mayBeApplied[operation.AppendID] {
-			return fmt.Errorf("append %d is at offset %d, but was refused after %v: %s", operation.AppendID, offset, operation.ReturnTime, operation.Message)
-		}
-	}
-	return nil
-}
-
-func checkBatches(g *Group) error {
-	sent, offsets := g.indexSent(), g.indexAppends()
-	for _, record := range g.Log {
-		contents, offset := sent[record.AppendID], offsets[record.AppendID]
-		if record.Offset == offset && !g.hasContents(offset, contents) {
-			return fmt.Errorf("the %d records of append %d are not consecutive from offset %d", len(contents), record.AppendID, offset)
-		}
-		if record.BatchEnd && int(record.BatchIndex) < len(contents)-1 {
-			return fmt.Errorf("offset %d ends a batch, but is record %d of %d", record.Offset, record.BatchIndex, len(contents))
-		}
-	}
-	return nil
-}
-
-func checkDuplicates(g *Group) error {
-	offsets := make(map[Content]uint64, len(g.Log))
-	for _, record := range g.Log {
-		if offset, isPresent := offsets[record.Content]; isPresent {
-			return fmt.Errorf("append %d is at offsets %d and %d", record.AppendID, offset, record.Offset)
-		}
-		offsets[record.Content] = record.Offset
-	}
-	return nil
-}
-
-func checkOrder(g *Group) error {
-	offsets := g.indexAppends()
-	for _, operation := range g.Operations {
-		offset, isPresent := offsets[operation.AppendID]
-		if previous := offsets[operation.PreviousID]; operation.Kind == KindAppend && isPresent && previous > offset {
-			return fmt.Errorf("append %d is at offset %d, before its predecessor %d at offset %d", operation.AppendID, offset, operation.PreviousID, previous)
-		}
-	}
-	return nil
-}
-
-// checkReads covers leader reads, follower reads, payload reads and tails: none
-// skips an offset or returns a record that is uncommitted or later overwritten.
-func checkReads(g *Group) error {
-	for _, operation := range g.Operations {
-		if operation.Outcome != OutcomeOK {
+func (c *checker) checkOrigins() {
+	for content, offset := range c.offsetOf {
+		origin := c.origins[content]
+		if origin == nil {
+			c.require(false, "only sent records", "%+v at offset %d was refused, altered or never sent", content, offset)
 			continue
 		}
-		if operation.NextOffset < operation.MinOffset || operation.NextOffset > uint64(len(g.Log)) {
-			return fmt.Errorf("%s after %v has next offset %d, expected %d to %d", operation.Kind, operation.ReturnTime, operation.NextOffset, operation.MinOffset, len(g.Log))
-		}
-		isPage := operation.Kind == KindLeaderRead || operation.Kind == KindFollowerRead
-		if isPage && len(operation.Records) == 0 && operation.Offset < operation.NextOffset {
-			return fmt.Errorf("%s after %v returned no records from offset %d, below next offset %d", operation.Kind, operation.ReturnTime, operation.Offset, operation.NextOffset)
-		}
-		for index, record := range operation.Records {
-			if offset := operation.Offset + uint64(index); offset >= uint64(len(g.Log)) || record != g.Log[offset] {
-				return fmt.Errorf("%s after %v returned %+v, which is not at offset %d of the final log", operation.Kind, operation.ReturnTime, record, offset)
-			}
-		}
+		before := c.findStateBefore(origin)
+		c.require(offset >= before.nextOffset, "real-time order", "%v is at offset %d, and was sent after next offset %d was shown", origin, offset, before.nextOffset)
+		c.require(origin.Epoch >= before.epoch, "fence", "%v was sent after epoch %d was shown", origin, before.epoch)
+		c.require(!before.isSealed, "seal", "%v was sent after the seal", origin)
+		endsBatch := offset < uint64(len(c.Log)) && c.Log[offset].BatchEnd
+		c.require(!endsBatch || content == origin.Sent[len(origin.Sent)-1], "atomic batch", "offset %d ends a batch inside %v", offset, origin)
 	}
-	return nil
 }
 
-func checkReplicas(g *Group) error {
-	if len(g.Replicas) < 3 || g.FirstOffset > uint64(len(g.Log)) {
-		return fmt.Errorf("%d replicas were read, with first offset %d and next offset %d", len(g.Replicas), g.FirstOffset, len(g.Log))
-	}
-	for _, replica := range g.Replicas {
-		if replica.FirstOffset != g.FirstOffset || !slices.Equal(replica.Records, g.Log[g.FirstOffset:]) {
-			return fmt.Errorf("the %d records from offset %d on %s differ from the final log's %d from offset %d",
-				len(replica.Records), replica.FirstOffset, replica.Address, len(g.Log[g.FirstOffset:]), g.FirstOffset)
+func (c *checker) checkAppends() {
+	for _, o := range c.appends {
+		offset, isInLog := c.offsetOf[o.Sent[0]]
+		for index, content := range o.Sent {
+			actual, hasRecord := c.offsetOf[content]
+			isConsistent := hasRecord == isInLog && (!isInLog || actual == offset+uint64(index))
+			c.require(isConsistent || !c.hasFinalLog, "atomic batch", "%v is split at record %d", o, index)
 		}
-	}
-	return nil
-}
-
-// sumSizes uses the records that clients read, so it shares no code with the server's recount.
-func sumSizes(records []Record) (size Size) {
-	for _, record := range records {
-		if size.InlineBytes += MetadataBytes; record.Sideloaded {
-			size.SideBytes += record.SizeBytes
-			size.SideFileCount++
-		} else {
-			size.InlineBytes += record.SizeBytes
-		}
-	}
-	size.LogSizeBytes = size.InlineBytes + size.SideBytes
-	return size
-}
-
-// checkSizes requires that every status, also under load, has the sizes of exactly its offsets.
-func checkSizes(g *Group) error {
-	for _, replica := range g.Replicas {
-		if expected := sumSizes(replica.Records); replica.Size != expected {
-			return fmt.Errorf("%s reports %+v, expected %+v", replica.Address, replica.Size, expected)
-		}
-	}
-	for _, operation := range g.Operations {
-		isStatus := operation.Kind == KindGetStatus || operation.Kind == KindFollowerStatus
-		// checkReads reports a status beyond the final log.
-		if !isStatus || operation.Outcome != OutcomeOK || operation.NextOffset > uint64(len(g.Log)) {
+		if !isInLog {
 			continue
 		}
-		if expected := sumSizes(g.Log[min(operation.FirstOffset, operation.NextOffset):operation.NextOffset]); operation.Size != expected {
-			return fmt.Errorf("%s after %v reports %+v for offsets [%d, %d), expected %+v",
-				operation.Kind, operation.ReturnTime, operation.Size, operation.FirstOffset, operation.NextOffset, expected)
-		}
+		c.require(o.ExpectedOffset == nil || *o.ExpectedOffset == offset, "expected offset", "%v is at offset %d", o, offset)
+		previousOffset, hasPrevious := c.offsetOf[o.Previous]
+		isOrdered := hasPrevious && previousOffset < offset || !hasPrevious && !o.NeedsPrevious
+		// An asynchronous append with an unknown outcome may enter behind a later one, if either is sideloaded.
+		previous := c.origins[o.Previous]
+		mayOvertake := !o.NeedsPrevious && (o.Sent[0].isSideloaded() || o.Previous.isSideloaded()) && previous != nil && previous.Outcome != OutcomeOK
+		c.require(isOrdered || mayOvertake, "call order", "%v at offset %d does not follow %v at offset %d", o, offset, previous, previousOffset)
 	}
-	return nil
 }
 
-// implausibleCodes are the errors that neither the workload nor a fault justifies.
+func (c *checker) checkResponses() {
+	for index := range c.Operations {
+		o := &c.Operations[index]
+		if o.Outcome == OutcomeOK {
+			c.checkOffsets(o)
+			c.checkFirstOffset(o)
+		}
+		if o.Outcome == OutcomeOK && (o.Kind == KindAppend || o.isLinearizableRead()) {
+			c.checkMajority(o)
+		}
+		if (o.Outcome == OutcomeOK || o.Code == api.Code_CODE_NOT_WRITTEN) && (o.isLinearizableRead() || o.Kind == KindAppend && !o.IsDuplicate) {
+			c.checkRecency(o)
+		}
+	}
+}
+
+// checkOffsets takes any successful call.
+func (c *checker) checkOffsets(o *Operation) {
+	if finalOffset := uint64(len(c.Log)); c.hasFinalLog {
+		c.require(o.NextOffset <= finalOffset, "durable", "%v is beyond the final log of %d records", o, finalOffset)
+		c.require(!o.IsSealed || o.NextOffset == finalOffset, "seal", "%v differs from the final log of %d records", o, finalOffset)
+	}
+	c.require(o.NextOffset >= o.MinOffset, "min offset", "%v ends below its min_offset", o)
+	isPage := o.Kind == KindLeaderRead || o.Kind == KindFollowerRead
+	c.require(!isPage || len(o.Records) > 0 || o.Offset >= o.NextOffset, "consecutive offsets", "%v has no records", o)
+	if o.isLeaderStatus() || o.Kind == KindFollowerStatus {
+		expected, isKnown := c.sumSizes(o.FirstOffset, o.NextOffset)
+		c.require(!isKnown || o.Size == expected, "exact size", "%v has records of size %+v", o, expected)
+	}
+}
+
+// checkMajority takes a successful call that needs a majority.
+func (c *checker) checkMajority(o *Operation) {
+	c.require(c.DeletionTime == 0 || o.CallTime < c.DeletionTime, "deletion", "%v succeeded after the deletion at %v", o, c.DeletionTime)
+	for _, outage := range c.Outages {
+		c.require(o.CallTime < outage.Start || o.ReturnTime > outage.End, "majority", "%v succeeded inside outage %v", o, outage)
+	}
+}
+
+// checkRecency takes a leader's response, and compares only the values that it has.
+func (c *checker) checkRecency(o *Operation) {
+	before := c.findStateBefore(o)
+	if o.Outcome != OutcomeOK || o.Kind == KindAppend {
+		before = state{nextOffset: before.nextOffset}
+	} else if !o.isLeaderStatus() {
+		before.epoch, before.cursorOffset = 0, 0
+	}
+	c.require(mergeStates(before, o.getState()) == o.getState(), "no stale response", "%v was called after %+v was shown", o, before)
+}
+
+func (c *checker) checkFences() {
+	endOffsets := map[uint64]uint64{} // The offset after the last record of each epoch.
+	for _, o := range c.appends {
+		if offset, isInLog := c.offsetOf[o.Sent[0]]; isInLog {
+			endOffsets[o.Epoch] = max(endOffsets[o.Epoch], offset+uint64(len(o.Sent)))
+		}
+	}
+	isGranted := map[uint64]bool{}
+	for _, fence := range c.Operations {
+		if fence.Kind != KindFence || fence.Outcome != OutcomeOK {
+			continue
+		}
+		c.require(!isGranted[fence.Epoch], "fence", "epoch %d was granted twice", fence.Epoch)
+		isGranted[fence.Epoch] = true
+		for epoch, endOffset := range endOffsets {
+			c.require(epoch >= fence.Epoch || endOffset <= fence.NextOffset, "fence", "epoch %d ends at offset %d, after %v", epoch, endOffset, fence)
+		}
+	}
+}
+
+func (c *checker) checkReplicas() {
+	firstOffset, finalOffset := c.FirstOffset, uint64(len(c.Log))
+	c.require(len(c.Replicas) >= 3 && firstOffset <= finalOffset, "equal replicas", "%d replicas were read, with offsets [%d, %d)", len(c.Replicas), firstOffset, finalOffset)
+	expected, _ := c.sumSizes(firstOffset, finalOffset)
+	for _, replica := range c.Replicas {
+		c.require(replica.FirstOffset == firstOffset && slices.Equal(replica.Records, c.Log[min(firstOffset, finalOffset):]), "equal replicas",
+			"the %d records from offset %d on %s differ from the final log's offsets [%d, %d)", len(replica.Records), replica.FirstOffset, replica.Address, firstOffset, finalOffset)
+		c.require(replica.Size == expected, "exact size", "%s reports %+v, expected %+v", replica.Address, replica.Size, expected)
+	}
+	for _, record := range c.Log {
+		c.require(record.Sideloaded == record.isSideloaded(), "exact size", "%+v is on the wrong side of the sideload threshold", record)
+	}
+}
+
+// implausibleCodes are the errors that neither the workload of package chaos nor a fault justifies.
 // CODE_DIGEST_MISMATCH on a read means that damaged bytes left a node.
 var implausibleCodes = []api.Code{
 	api.Code_CODE_INVALID_ARGUMENT, api.Code_CODE_GROUP_NOT_FOUND, api.Code_CODE_TOO_LARGE, api.Code_CODE_KEY_CONFLICT,
 	api.Code_CODE_DIGEST_MISMATCH, api.Code_CODE_FENCED, api.Code_CODE_SEALED, api.Code_CODE_RETENTION_LIMIT, api.Code_CODE_CONFLICT,
 }
 
-func checkErrorCodes(g *Group) error {
-	for _, operation := range g.Operations {
-		if slices.Contains(implausibleCodes, operation.Code) {
-			return fmt.Errorf("%s after %v failed with %s: %s", operation.Kind, operation.ReturnTime, operation.Code.Label(), operation.Message)
-		}
+func (c *checker) checkErrorCodes() {
+	for index, o := range c.Operations {
+		c.require(!slices.Contains(implausibleCodes, o.Code), "plausible errors", "%v failed with %s", &c.Operations[index], o.Code.Label())
 	}
-	return nil
 }

@@ -3,6 +3,7 @@
 package history
 
 import (
+	"encoding/json"
 	"sync"
 	"time"
 
@@ -18,14 +19,21 @@ const (
 	KindLookupKey    Kind = "lookup-key"
 	KindLeaderRead   Kind = "leader-read"
 	KindFollowerRead Kind = "follower-read"
+	// KindLeaderOffsets and KindFollowerOffsets are reads of which only the offsets and the seal are recorded.
+	KindLeaderOffsets   Kind = "leader-offsets"
+	KindFollowerOffsets Kind = "follower-offsets"
 	// KindPayloadRead streams the bytes of one record, from any replica.
 	KindPayloadRead Kind = "payload-read"
 	// KindTail is one page of a subscription.
-	KindTail           Kind = "tail"
+	KindTail Kind = "tail"
+	// KindGetStatus is any call that returns the leader's status.
 	KindGetStatus      Kind = "get-status"
 	KindFollowerStatus Kind = "follower-status"
+	KindFence          Kind = "fence"
 	KindSetCursor      Kind = "set-cursor"
 	KindTruncate       Kind = "truncate"
+	// KindSkip may pass cursors, and must drop no record.
+	KindSkip Kind = "skip"
 )
 
 // Outcome says whether an operation took effect.
@@ -37,9 +45,6 @@ const (
 	OutcomeRefused Outcome = "refused"
 	OutcomeUnknown Outcome = "unknown"
 )
-
-// MetadataBytes is the length of every record's metadata, which holds its AppendID and BatchIndex.
-const MetadataBytes = 12
 
 // Content identifies a record and its bytes.
 type Content struct {
@@ -59,7 +64,10 @@ type Record struct {
 	Sideloaded bool   `json:"sideloaded,omitempty"`
 }
 
-// Operation is one client call with its result.
+// Interval is relative to the start of the run.
+type Interval struct{ Start, End time.Duration }
+
+// Operation is one client call with its result. A value that the response lacks is 0.
 type Operation struct {
 	Kind Kind `json:"kind"`
 	// CallTime and ReturnTime are relative to the start of the run.
@@ -74,10 +82,14 @@ type Operation struct {
 	// FirstOffset and NextOffset come from the response or the error.
 	FirstOffset uint64 `json:"first_offset,omitempty"`
 	NextOffset  uint64 `json:"next_offset,omitempty"`
-	// CursorOffset is the result of KindGetStatus.
-	CursorOffset uint64 `json:"cursor_offset,omitempty"`
-	// Size is a result of KindGetStatus and KindFollowerStatus.
-	Size Size `json:"size,omitzero"`
+	IsSealed    bool   `json:"is_sealed,omitempty"`
+	// Epoch is the argument of an append, and a result of a status.
+	Epoch uint64 `json:"epoch,omitempty"`
+	// These four are results of a status. StoredBytes includes uncommitted entries.
+	CursorOffset uint64        `json:"cursor_offset,omitempty"`
+	Size         Size          `json:"size,omitzero"`
+	StoredBytes  uint64        `json:"stored_bytes,omitempty"`
+	Snapshot     *api.Snapshot `json:"snapshot,omitempty"`
 	// MinOffset is the argument of KindFollowerRead.
 	MinOffset uint64   `json:"min_offset,omitempty"`
 	Records   []Record `json:"records,omitempty"`
@@ -85,10 +97,44 @@ type Operation struct {
 	AppendID       uint64    `json:"append_id,omitempty"`
 	Sent           []Content `json:"sent,omitempty"`
 	ExpectedOffset *uint64   `json:"expected_offset,omitempty"`
-	// PreviousID is the append that precedes this one in a pipeline.
-	PreviousID uint64 `json:"previous_id,omitempty"`
+	// MetadataBytes is the length of the metadata of each record in Sent.
+	MetadataBytes uint64 `json:"metadata_bytes,omitempty"`
+	IsSnapshot    bool   `json:"is_snapshot,omitempty"`
+	// Previous, if it is in the log, must precede Sent. With NeedsPrevious it must be in the log.
+	Previous      Content `json:"previous,omitzero"`
+	NeedsPrevious bool    `json:"needs_previous,omitempty"`
 	// IsDuplicate is set if an append or a lookup found its key in the log.
 	IsDuplicate bool `json:"is_duplicate,omitempty"`
+}
+
+// SetOutcome records the outcome of a call that returned err, which may be nil.
+func (o *Operation) SetOutcome(err error) {
+	o.Outcome = OutcomeOK
+	if failure := api.AsError(err); failure != nil {
+		o.Outcome, o.Code, o.Message = Outcome(failure.Outcome.Label()), failure.Code, err.Error()
+	}
+}
+
+// SetStatus records the results in status, which may be nil. The group has at most one cursor.
+func (o *Operation) SetStatus(status *api.GroupStatus) {
+	o.FirstOffset, o.NextOffset, o.IsSealed, o.Epoch = status.GetFirstOffset(), status.GetNextOffset(), status.GetSealed(), status.GetEpoch()
+	o.Size, o.StoredBytes, o.Snapshot = NewSize(status), status.GetLogSizeBytes()+status.GetUncommittedLogSizeBytes(), status.GetSnapshot()
+	for _, cursor := range status.GetCursors() {
+		o.CursorOffset = cursor.Offset
+	}
+}
+
+// String omits the records.
+func (o Operation) String() string {
+	o.Records, o.Sent = nil, nil
+	text, _ := json.Marshal(o) // Operation holds only numbers and strings.
+	return string(text)
+}
+
+func (o *Operation) isLeaderStatus() bool { return o.Kind == KindGetStatus || o.Kind == KindFence }
+
+func (o *Operation) isLinearizableRead() bool {
+	return o.isLeaderStatus() || o.Kind == KindLeaderRead || o.Kind == KindLeaderOffsets
 }
 
 // Replica is what one replica returned after its group was sealed.
@@ -116,11 +162,21 @@ func NewSize(status *api.GroupStatus) Size {
 type Group struct {
 	Name       string      `json:"name"`
 	Operations []Operation `json:"operations"`
-	// Log is the final log from offset 0: leader reads copy every record before it is truncated.
+	// Log is the final log from offset 0, or nil if no client copied every record before its truncation.
 	Log []Record `json:"log"`
 	// FirstOffset is the leader's, after the group was sealed.
 	FirstOffset uint64    `json:"first_offset"`
 	Replicas    []Replica `json:"replicas"`
+
+	// Retention is nil if only requests truncate the group during the run.
+	Retention *api.Retention `json:"retention,omitempty"`
+	// RecordTimes holds, by offset, the times that reads returned.
+	RecordTimes map[uint64]time.Duration `json:"record_times,omitempty"`
+	// In SteadyIntervals every voter ran, and at most one had a wrong clock. In Outages no majority ran.
+	SteadyIntervals []Interval `json:"steady_intervals,omitempty"`
+	Outages         []Interval `json:"outages,omitempty"`
+	// DeletionTime is when a deletion was acknowledged, or 0.
+	DeletionTime time.Duration `json:"deletion_ns,omitempty"`
 
 	mutex sync.Mutex
 }
@@ -130,26 +186,4 @@ func (g *Group) AddOperation(operation Operation) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.Operations = append(g.Operations, operation)
-}
-
-// indexAppends returns the offset in the final log of each append's first record.
-func (g *Group) indexAppends() map[uint64]uint64 {
-	offsets := make(map[uint64]uint64)
-	for _, record := range g.Log {
-		if _, isKnown := offsets[record.AppendID]; !isKnown {
-			offsets[record.AppendID] = record.Offset
-		}
-	}
-	return offsets
-}
-
-// indexSent returns the records of each append.
-func (g *Group) indexSent() map[uint64][]Content {
-	sent := make(map[uint64][]Content)
-	for _, operation := range g.Operations {
-		if operation.Kind == KindAppend {
-			sent[operation.AppendID] = operation.Sent
-		}
-	}
-	return sent
 }

@@ -6,8 +6,6 @@ package history
 // keeps the search close to linear.
 
 import (
-	"encoding/json"
-	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -104,11 +102,14 @@ func (s step) applyAppend(state *groupState) bool {
 	return isLegal
 }
 
-func checkLinearizability(g *Group) error {
-	offsets := g.indexAppends()
+func (c *checker) checkLinearizability() {
+	offsets := make(map[uint64]uint64) // The offset of each append's first record.
+	for _, record := range slices.Backward(c.Log) {
+		offsets[record.AppendID] = record.Offset
+	}
 	var operations []porcupine.Operation
-	for index := range g.Operations {
-		input := step{Operation: &g.Operations[index]}
+	for index := range c.Operations {
+		input := step{Operation: &c.Operations[index]}
 		if input.logOffset, input.isInLog = offsets[input.AppendID]; !input.isInformative() {
 			continue
 		}
@@ -118,18 +119,15 @@ func checkLinearizability(g *Group) error {
 		}
 		operations = append(operations, operation)
 	}
-	switch porcupine.CheckOperationsTimeout(groupModel, operations, linearizabilityTimeout) {
-	case porcupine.Ok:
-		return nil
-	case porcupine.Illegal:
-		return fmt.Errorf("no legal order includes %s", describeFirstIllegal(operations))
-	default:
-		return fmt.Errorf("no legal order of %d operations was found within %v", len(operations), linearizabilityTimeout)
+	result := porcupine.CheckOperationsTimeout(groupModel, operations, linearizabilityTimeout)
+	c.require(result != porcupine.Unknown, "linearizability", "no legal order of %d operations was found within %v", len(operations), linearizabilityTimeout)
+	if result == porcupine.Illegal {
+		c.require(false, "linearizability", "no legal order includes %v", findFirstIllegal(operations))
 	}
 }
 
-// describeFirstIllegal returns the earliest operation to return that the longest legal order lacks.
-func describeFirstIllegal(operations []porcupine.Operation) string {
+// findFirstIllegal returns the earliest operation to return that the longest legal order lacks.
+func findFirstIllegal(operations []porcupine.Operation) *Operation {
 	_, info := porcupine.CheckOperationsVerbose(groupModel, operations, linearizabilityTimeout)
 	var longest []int
 	for _, order := range info.PartialLinearizations()[0] {
@@ -147,8 +145,5 @@ func describeFirstIllegal(operations []porcupine.Operation) string {
 			first = index
 		}
 	}
-	operation := *operations[first].Input.(step).Operation
-	operation.Records, operation.Sent = nil, nil
-	text, _ := json.Marshal(operation) // Operation holds only numbers and strings.
-	return string(text)
+	return operations[first].Input.(step).Operation
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/testing/history"
 )
 
 const cursorName = "archive"
@@ -43,8 +44,6 @@ func (a *actor) chooseDuration(limit time.Duration) time.Duration {
 
 func (a *actor) chooseAddress() string { return a.addresses[a.random.IntN(len(a.addresses))] }
 
-func (a *actor) startInterval() interval { return interval{start: a.advanceClock()} }
-
 func (a *actor) allocateSmallRecord() recordID {
 	return a.allocateRecord(recordHeaderBytes + a.random.IntN(600))
 }
@@ -59,45 +58,46 @@ func (a *actor) allocateAnyRecord() recordID {
 }
 
 func (a *actor) sendRecord(ctx context.Context, kind string, group *client.Group, call appendCall, options ...client.AppendOption) error {
-	call.interval, call.epoch = a.startInterval(), a.epoch
+	call.CallTime, call.Epoch = a.advanceClock(), a.epoch
 	result, err := group.Append(ctx, call.records[0].generateData(), append(options, client.WithEpoch(a.epoch))...)
-	a.recordAppend(kind, group.ID(), call, result.Offset, err)
+	a.recordAppend(kind, group.ID(), call, result, err)
 	return err
 }
 
 func (a *actor) appendRecord(ctx context.Context, group *client.Group) {
-	_ = a.sendRecord(ctx, "append", group, appendCall{records: []recordID{a.allocateAnyRecord()}})
+	_ = a.sendRecord(ctx, "append", group, a.beginAppend(a.allocateAnyRecord()))
 }
 
 // appendWithKey repeats a key, and then tries it with other bytes.
 func (a *actor) appendWithKey(ctx context.Context, group *client.Group) {
-	call := appendCall{records: []recordID{a.allocateAnyRecord()}}
+	call := a.beginAppend(a.allocateAnyRecord())
 	key := client.WithKey(call.records[0].String())
 	_ = a.sendRecord(ctx, "keyed append", group, call, key)
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 4*time.Second)
 	defer cancel()
 	if a.sendRecord(ctx, "keyed append", group, call, key) == nil &&
-		a.sendRecord(ctx, "conflicting key", group, appendCall{records: []recordID{a.allocateAnyRecord()}}, key) == nil {
+		a.sendRecord(ctx, "conflicting key", group, a.beginAppend(a.allocateAnyRecord()), key) == nil {
 		a.t.Errorf("group %d accepted the key of record %v with other bytes", group.ID(), call.records[0])
 	}
 }
 
 func (a *actor) appendAtOffset(ctx context.Context, group *client.Group) {
 	if status := a.getStatus(ctx, group); status != nil {
-		call := appendCall{records: []recordID{a.allocateAnyRecord()}, expectedOffset: &status.NextOffset}
+		call := a.beginAppend(a.allocateAnyRecord())
+		call.ExpectedOffset = &status.NextOffset
 		_ = a.sendRecord(ctx, "conditional append", group, call, client.WithExpectedOffset(status.NextOffset))
 	}
 }
 
 func (a *actor) appendBatch(ctx context.Context, group *client.Group) {
-	call := appendCall{interval: a.startInterval()}
+	call := a.beginAppend()
 	var records []*api.NewRecord
 	for range 2 + a.random.IntN(6) {
 		id := a.allocateSmallRecord()
 		call.records, records = append(call.records, id), append(records, &api.NewRecord{Data: id.generateData()})
 	}
 	result, err := group.AppendBatch(ctx, records)
-	a.recordAppend("batch", group.ID(), call, result.Offset, err)
+	a.recordAppend("batch", group.ID(), call, result, err)
 }
 
 func (a *actor) appendPipeline(ctx context.Context, group *client.Group) {
@@ -105,10 +105,11 @@ func (a *actor) appendPipeline(ctx context.Context, group *client.Group) {
 	var previous recordID
 	for range 6 {
 		id := a.allocateAnyRecord()
-		call := appendCall{interval: a.startInterval(), records: []recordID{id}, predecessor: previous}
+		call := a.beginAppend(id)
+		call.Previous = previous.getContent()
 		pending.Add(1)
 		group.AppendAsync(ctx, id.generateData(), func(result client.AppendResult, err error) {
-			a.recordAppend("pipelined append", group.ID(), call, result.Offset, err)
+			a.recordAppend("pipelined append", group.ID(), call, result, err)
 			pending.Done()
 		})
 		previous = id
@@ -123,18 +124,20 @@ func (a *actor) importFiles(ctx context.Context, group *client.Group) {
 	var previous recordID
 	for range 4 {
 		id := a.allocateRecord(recordHeaderBytes + a.random.IntN(3*api.SideloadThresholdBytes))
-		calls = append(calls, appendCall{records: []recordID{id}, metadataBytes: uint64(len(id.String())), predecessor: previous, needsPredecessor: previous != 0})
+		call := a.beginAppend(id)
+		call.MetadataBytes, call.Previous, call.NeedsPrevious = uint64(len(id.String())), previous.getContent(), previous != 0
+		calls = append(calls, call)
 		files = append(files, client.ImportFile{Group: group, Name: id.String(), Source: bytes.NewReader(id.generateData()), SizeBytes: int64(id.getSizeBytes())})
 		previous = id
 	}
 	rerunContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), 8*time.Second)
 	defer cancel()
 	for _, ctx := range []context.Context{ctx, rerunContext} {
-		started := a.startInterval()
+		callTime := a.advanceClock()
 		results, _ := a.client.Import(ctx, files, client.ImportOptions{})
 		for index, result := range results {
-			calls[index].interval = started
-			a.recordAppend("import", group.ID(), calls[index], result.Offset, result.Err)
+			calls[index].CallTime = callTime
+			a.recordAppend("import", group.ID(), calls[index], result.AppendResult, result.Err)
 		}
 	}
 }
@@ -142,16 +145,16 @@ func (a *actor) importFiles(ctx context.Context, group *client.Group) {
 // fenceAndAppend competes with other actors for the group.
 func (a *actor) fenceAndAppend(ctx context.Context, group *client.Group) {
 	if a.random.IntN(3) == 0 {
-		seen := view{interval: a.startInterval(), isLinearizable: true, isFence: true}
+		seen := a.beginOperation(history.KindFence)
 		status, err := group.Fence(ctx, 0)
 		a.recordStatus("fence", seen, status, err)
 		a.epoch = max(a.epoch, status.GetEpoch())
 	}
-	_ = a.sendRecord(ctx, "append with epoch", group, appendCall{records: []recordID{a.allocateAnyRecord()}})
+	_ = a.sendRecord(ctx, "append with epoch", group, a.beginAppend(a.allocateAnyRecord()))
 }
 
 func (a *actor) getStatus(ctx context.Context, group *client.Group) *api.GroupStatus {
-	seen := view{interval: a.startInterval(), isLinearizable: true}
+	seen := a.beginOperation(history.KindGetStatus)
 	status, err := group.GetStatus(ctx, client.ReadOptions{})
 	a.recordStatus("status", seen, status, err)
 	return status
@@ -162,30 +165,31 @@ func (a *actor) readPage(ctx context.Context, group *client.Group) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	options := client.ReadOptions{Follower: true, Address: a.chooseAddress()}
-	seen := view{interval: a.startInterval()}
+	seen := a.beginOperation(history.KindFollowerStatus)
 	status, err := group.GetStatus(ctx, options)
 	if a.recordStatus("follower status", seen, status, err); err != nil {
 		return
 	}
-	kind := "follower read"
+	kind, seen := "follower read", a.beginOperation(history.KindFollowerOffsets)
 	if options.Address == status.Leader {
-		kind, options.Follower = "leader read", false
+		kind, seen.Kind, options.Follower = "leader read", history.KindLeaderOffsets, false
 	}
-	seen = view{interval: a.startInterval(), isLinearizable: !options.Follower}
 	page, err := group.Read(ctx, max(status.FirstOffset+8, status.NextOffset)-8, options)
 	if a.countResult(kind, err); err != nil {
 		return
 	}
-	seen.state = state{firstOffset: page.FirstOffset, nextOffset: page.NextOffset, sealCount: countSeals(page.Sealed)}
-	a.recordView(group.ID(), seen)
+	seen.FirstOffset, seen.NextOffset, seen.IsSealed = page.FirstOffset, page.NextOffset, page.Sealed
+	a.endOperation(group.ID(), seen, nil)
 	for _, record := range page.Records {
 		data := bytes.NewBuffer(record.Data)
 		if record.Sideloaded {
 			_, err = group.ReadRecord(ctx, record.Offset, data, options)
 		}
 		if err == nil {
-			a.recordSighting(group.ID(), record.Offset, data.Bytes())
-			a.updateGroup(group.ID(), func(g *groupHistory) { g.recordTimes[record.Offset] = record.TimeUnixMs * 1e6 })
+			a.recordRead(group.ID(), record.Offset, data.Bytes())
+			a.updateGroup(group.ID(), func(g *groupHistory) {
+				g.RecordTimes[record.Offset] = time.UnixMilli(record.TimeUnixMs).Sub(a.startTime)
+			})
 		}
 	}
 }
@@ -200,9 +204,8 @@ func (a *actor) truncateLog(ctx context.Context, group *client.Group) {
 }
 
 func (a *actor) sendTruncation(ctx context.Context, group *client.Group, beforeOffset uint64) {
-	start := a.advanceClock()
+	call := history.Operation{Kind: history.KindTruncate, CallTime: a.advanceClock(), Offset: beforeOffset}
 	_, err := group.Truncate(ctx, beforeOffset, false)
-	call := truncation{interval: a.endInterval(start), beforeOffset: beforeOffset, err: api.AsError(err)}
-	a.updateGroup(group.ID(), func(g *groupHistory) { g.truncations = append(g.truncations, call) })
+	a.endOperation(group.ID(), call, err)
 	a.countResult("truncate", err)
 }

@@ -14,13 +14,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
+	"github.com/milvale/sidelog/internal/testing/history"
 )
 
 // killedExitCode marks a command that was killed because its context ended.
 const killedExitCode = -1
 
 type commandResult struct {
-	interval
+	history.Interval
 	exitCode       int
 	stdout, stderr string
 }

@@ -24,7 +24,8 @@ const blockRecordBytes = 3 * faultfs.BlockBytes
 
 // targetRecord is an acknowledged record whose copies a fault may damage.
 type targetRecord struct {
-	sighting
+	offset          uint64
+	record          recordID
 	group           *client.Group
 	intactCopyCount int
 }
@@ -49,10 +50,10 @@ func (a *actor) appendTargets(groups ...*client.Group) (targets []*targetRecord)
 		for _, group := range groups {
 			id := a.allocateRecord(sizeBytes)
 			a.waitUntil("a record is acknowledged", func() error {
-				call := appendCall{interval: a.startInterval(), records: []recordID{id}}
+				call := a.beginAppend(id)
 				result, err := group.Append(a.ctx, id.generateData(), client.WithKey(id.String()))
-				if a.recordAppend("keyed append", group.ID(), call, result.Offset, err); err == nil {
-					targets = append(targets, &targetRecord{sighting{result.Offset, id}, group, len(a.addresses)})
+				if a.recordAppend("keyed append", group.ID(), call, result, err); err == nil {
+					targets = append(targets, &targetRecord{result.Offset, id, group, len(a.addresses)})
 				}
 				return err
 			})
@@ -108,7 +109,7 @@ func (r *isolationRun) damageDuringRebuild(a *actor, nodes []*devcluster.Node) {
 // damageEveryCopy destroys applied records, reads their successors, and truncates the destroyed ones.
 func (r *isolationRun) damageEveryCopy(a *actor, nodes []*devcluster.Node) {
 	const destroyedCount = 3
-	group := r.createGroup(fmt.Sprint("destroyed", a.advanceClock()), 3, &api.Retention{})
+	group := r.createGroup(fmt.Sprint("destroyed", a.advanceClock().Nanoseconds()), 3, &api.Retention{})
 	targets := a.appendTargets(group)
 	for _, node := range nodes {
 		a.damageCopies(node, targets[:destroyedCount])
@@ -200,7 +201,7 @@ func (r *run) sampleReplicas(targets []*targetRecord) {
 			var data bytes.Buffer
 			_, err := target.group.ReadRecord(ctx, target.offset, &data, client.ReadOptions{Follower: true, Address: address})
 			if r.countResult("read of a target", err); err == nil {
-				r.recordSighting(target.group.ID(), target.offset, data.Bytes())
+				r.recordRead(target.group.ID(), target.offset, data.Bytes())
 			}
 		}
 		cancel()

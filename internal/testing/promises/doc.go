@@ -1,5 +1,4 @@
 // Package promises checks docs/guarantees.md from the outside. Its tests record
 // what HTTP clients, Go clients and commands send and receive while real nodes
-// fail, and compare that history, and the files on disk, with each promise. They
-// share no checker with package chaos, so that one mistake cannot hide a bug from both.
+// fail, and compare that history, and the files on disk, with each promise.
 package promises

@@ -38,7 +38,7 @@ func (a *actor) injectFaults(faults []fault, duration time.Duration) {
 		for _, index := range a.random.Perm(len(faults)) {
 			nodes := slices.Clone(a.cluster.Nodes)
 			a.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-			a.t.Logf("%5.1f s, Unix time %d ns: %s, starting with node %d", time.Since(startTime).Seconds(), a.advanceClock(), faults[index].name, nodes[0].Index)
+			a.t.Logf("%d ns, at %s: %s, starting with node %d", a.advanceClock(), time.Now().Format(time.StampMicro), faults[index].name, nodes[0].Index)
 			faults[index].inject(a, nodes)
 			a.countEvent("fault: " + faults[index].name)
 			a.runLoad(2 * time.Second)

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/testing/history"
 )
 
 // A record's bytes start with its ID, from which the rest follows. The ID's low half is the size.
@@ -42,118 +44,77 @@ func identifyRecord(data []byte) recordID {
 	return id
 }
 
-// interval holds the Unix times of a call in nanoseconds. No two events have the same time.
-type interval struct{ start, end int64 }
+func (id recordID) getContent() history.Content {
+	return history.Content{AppendID: uint64(id >> 32), SizeBytes: id.getSizeBytes()}
+}
 
 // appendCall is one call. The calls that repeat an idempotency key have the same records.
 type appendCall struct {
-	interval
-	records        []recordID
-	epoch          uint64
-	expectedOffset *uint64
-	hasKey         bool
-	isSnapshot     bool
-	// metadataBytes is set for a call with one record.
-	metadataBytes uint64
-	// predecessor, if it is in the log, must come first. With needsPredecessor it must be there.
-	predecessor      recordID
-	needsPredecessor bool
-	offset           uint64
-	err              *api.Error
-}
-
-// state holds the values of a group that never decrease. 0 also stands for a value that a response lacks.
-type state struct{ firstOffset, nextOffset, epoch, cursor, sealCount uint64 }
-
-// view is the state that one response reported.
-type view struct {
-	interval
-	state
-	isLinearizable bool
-	// hasCommandState is set if the response has epoch and cursor.
-	hasCommandState bool
-	isFence         bool
-	// size and storedBytes are set with hasCommandState. storedBytes includes uncommitted entries.
-	size        size
-	storedBytes uint64
-	snapshot    *api.Snapshot
-}
-
-type size struct{ inlineBytes, sideBytes, sideFileCount, totalBytes uint64 }
-
-type truncation struct {
-	interval
-	beforeOffset uint64
-	// isSkip marks a Skip, which may pass cursors and must drop no record.
-	isSkip bool
-	err    *api.Error
-}
-
-// sighting is a record that a read returned.
-type sighting struct {
-	offset uint64
-	record recordID
+	history.Operation
+	records []recordID
+	hasKey  bool
 }
 
 // groupHistory is everything that clients saw of one group ID.
 type groupHistory struct {
-	retention   *api.Retention
-	appends     []appendCall
-	views       []view
-	truncations []truncation
-	sightings   []sighting
-	// recordTimes holds, by offset, the Unix times in nanoseconds that reads returned.
-	recordTimes map[uint64]int64
-	// steadyIntervals are those in which every voter ran, and at most one had a wrong clock.
-	steadyIntervals []interval
-	// finalLog is the whole log as one tail delivered it, or nil if the group had no tail.
-	finalLog []recordID
-	// deletionTime is when a deletion was acknowledged, or 0.
-	deletionTime int64
+	history.Group
+	// keys holds, for each append call, the record whose ID was its key, or 0.
+	keys []recordID
 }
 
-type history struct {
+type recorder struct {
 	startTime   time.Time
 	recordCount atomic.Int64
 
 	clockMutex sync.Mutex
-	clock      int64
+	clock      time.Duration
 
 	mutex  sync.Mutex
 	groups map[uint64]*groupHistory
 	// outages are the intervals in which at most one node ran.
-	outages []interval
+	outages []history.Interval
 	// resultCounts is indexed by the kind of call and its result.
 	resultCounts map[string]int
 }
 
-func newHistory() *history {
-	return &history{startTime: time.Now(), groups: map[uint64]*groupHistory{}, resultCounts: map[string]int{}}
+func newRecorder() *recorder {
+	return &recorder{startTime: time.Now(), groups: map[uint64]*groupHistory{}, resultCounts: map[string]int{}}
 }
 
-func (h *history) advanceClock() int64 {
+// advanceClock returns the time since the start. No two calls return the same time.
+func (h *recorder) advanceClock() time.Duration {
 	h.clockMutex.Lock()
 	defer h.clockMutex.Unlock()
-	h.clock = max(h.clock+1, h.startTime.UnixNano()+int64(time.Since(h.startTime)))
+	h.clock = max(h.clock+1, time.Since(h.startTime))
 	return h.clock
 }
 
-func (h *history) endInterval(start int64) interval { return interval{start, h.advanceClock()} }
+func (h *recorder) endInterval(start time.Duration) history.Interval {
+	return history.Interval{Start: start, End: h.advanceClock()}
+}
 
-func (h *history) allocateRecord(sizeBytes int) recordID {
+func (h *recorder) beginOperation(kind history.Kind) history.Operation {
+	return history.Operation{Kind: kind, CallTime: h.advanceClock()}
+}
+
+func (h *recorder) beginAppend(records ...recordID) appendCall {
+	return appendCall{Operation: h.beginOperation(history.KindAppend), records: records}
+}
+
+func (h *recorder) allocateRecord(sizeBytes int) recordID {
 	return recordID(h.recordCount.Add(1)<<32 | int64(sizeBytes))
 }
 
-func (h *history) updateGroup(groupID uint64, update func(*groupHistory)) {
+func (h *recorder) updateGroup(groupID uint64, update func(*groupHistory)) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.groups[groupID] == nil {
-		h.groups[groupID] = &groupHistory{recordTimes: map[uint64]int64{}}
+		h.groups[groupID] = &groupHistory{Group: history.Group{Name: fmt.Sprint(groupID), RecordTimes: map[uint64]time.Duration{}}}
 	}
 	update(h.groups[groupID])
 }
 
-func (h *history) countResult(kind string, err error) {
+func (h *recorder) countResult(kind string, err error) {
 	result := "ok"
 	if failure := api.AsError(err); failure != nil {
 		result = failure.Outcome.Label() + " " + failure.Code.Label()
@@ -161,47 +122,44 @@ func (h *history) countResult(kind string, err error) {
 	h.countEvent(kind + ": " + result)
 }
 
-func (h *history) countEvent(description string) {
+func (h *recorder) countEvent(description string) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.resultCounts[description]++
 }
 
-// recordAppend completes call, whose start is set.
-func (h *history) recordAppend(kind string, groupID uint64, call appendCall, offset uint64, err error) {
-	call.interval, call.offset, call.err = h.endInterval(call.start), offset, api.AsError(err)
-	h.updateGroup(groupID, func(g *groupHistory) { g.appends = append(g.appends, call) })
+func (h *recorder) endOperation(groupID uint64, operation history.Operation, err error) {
+	operation.ReturnTime = h.advanceClock()
+	operation.SetOutcome(err)
+	h.updateGroup(groupID, func(g *groupHistory) { g.AddOperation(operation) })
+}
+
+func (h *recorder) recordAppend(kind string, groupID uint64, call appendCall, result client.AppendResult, err error) {
+	var key recordID
+	for _, id := range call.records {
+		if call.Sent = append(call.Sent, id.getContent()); call.hasKey {
+			key = id
+		}
+	}
+	if err == nil {
+		call.Offset, call.NextOffset, call.IsDuplicate = result.Offset, result.Offset+uint64(len(call.Sent)), result.Duplicate
+	}
+	h.endOperation(groupID, call.Operation, err)
+	h.updateGroup(groupID, func(g *groupHistory) { g.keys = append(g.keys, key) })
 	h.countResult(kind, err)
 }
 
-func (h *history) recordView(groupID uint64, seen view) {
-	seen.interval = h.endInterval(seen.start)
-	h.updateGroup(groupID, func(g *groupHistory) { g.views = append(g.views, seen) })
+func (h *recorder) recordStatus(kind string, operation history.Operation, status *api.GroupStatus, err error) {
+	if h.countResult(kind, err); err == nil {
+		operation.SetStatus(status)
+		h.endOperation(status.GroupId, operation, nil)
+	}
 }
 
-func (h *history) recordStatus(kind string, seen view, status *api.GroupStatus, err error) {
-	if h.countResult(kind, err); err != nil {
-		return
-	}
-	seen.state = state{firstOffset: status.FirstOffset, nextOffset: status.NextOffset, epoch: status.Epoch, sealCount: countSeals(status.Sealed)}
-	seen.hasCommandState, seen.storedBytes = true, status.LogSizeBytes+status.UncommittedLogSizeBytes
-	seen.snapshot = status.Snapshot
-	seen.size = size{status.InlineBytes, status.SideBytes, status.SideFileCount, status.LogSizeBytes}
-	for _, cursor := range status.Cursors {
-		seen.cursor = cursor.Offset
-	}
-	h.recordView(status.GroupId, seen)
-}
-
-func (h *history) recordSighting(groupID, offset uint64, data []byte) recordID {
-	id := identifyRecord(data)
-	h.updateGroup(groupID, func(g *groupHistory) { g.sightings = append(g.sightings, sighting{offset, id}) })
+// recordRead returns the ID of data, which a read of offset returned.
+func (h *recorder) recordRead(groupID, offset uint64, data []byte) recordID {
+	id, operation := identifyRecord(data), h.beginOperation(history.KindPayloadRead)
+	operation.Offset, operation.Records = offset, []history.Record{{Content: id.getContent(), Offset: offset}}
+	h.endOperation(groupID, operation, nil)
 	return id
-}
-
-func countSeals(isSealed bool) uint64 {
-	if isSealed {
-		return 1
-	}
-	return 0
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/testing/history"
 )
 
 // httpClient keeps no connection, because net/http repeats a keyed request by itself if a kept one breaks.
@@ -62,19 +63,19 @@ func (a *actor) postRecord(ctx context.Context, group *client.Group) {
 		if a.random.IntN(3) == 0 {
 			body = io.MultiReader(body) // An unknown length makes the request chunked.
 		}
-		call := appendCall{interval: a.startInterval(), records: []recordID{id}}
-		var result struct{ Offset uint64 }
+		call := a.beginAppend(id)
+		var result client.AppendResult
 		data, err := a.sendHTTP(ctx, http.MethodPost, group.Name()+"/records", key, body)
 		if err == nil {
 			err = json.Unmarshal(data, &result)
 		}
-		a.recordAppend("HTTP append", group.ID(), call, result.Offset, err)
+		a.recordAppend("HTTP append", group.ID(), call, result, err)
 	}
 }
 
 // getLastRecord reads the status of whichever group has the name, and then its last record.
 func (a *actor) getLastRecord(ctx context.Context, name string) error {
-	seen := view{interval: a.startInterval(), isLinearizable: true}
+	seen := a.beginOperation(history.KindLeaderOffsets)
 	var status struct {
 		GroupID     uint64 `json:"group_id"`
 		FirstOffset uint64 `json:"first_offset"`
@@ -88,8 +89,8 @@ func (a *actor) getLastRecord(ctx context.Context, name string) error {
 	if a.countResult("HTTP status", err); err != nil {
 		return err
 	}
-	seen.state = state{firstOffset: status.FirstOffset, nextOffset: status.NextOffset, sealCount: countSeals(status.Sealed)}
-	a.recordView(status.GroupID, seen)
+	seen.FirstOffset, seen.NextOffset, seen.IsSealed = status.FirstOffset, status.NextOffset, status.Sealed
+	a.endOperation(status.GroupID, seen, nil)
 	if status.NextOffset == 0 {
 		return nil
 	}
@@ -99,7 +100,7 @@ func (a *actor) getLastRecord(ctx context.Context, name string) error {
 	}
 	data, err = a.sendHTTP(ctx, http.MethodGet, path, "", nil)
 	if a.countResult("HTTP read", err); err == nil {
-		a.recordSighting(status.GroupID, status.NextOffset-1, data)
+		a.recordRead(status.GroupID, status.NextOffset-1, data)
 	} else if api.GetCode(err) == api.Code_CODE_NOT_WRITTEN {
 		a.t.Errorf("GET %s after next_offset %d: %v", path, status.NextOffset, err)
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"github.com/milvale/sidelog/internal/testing/history"
 	"slices"
 	"testing"
 )
@@ -70,7 +71,7 @@ func checkImports(h *importHistory) (found violations) {
 				found.require(index < len(saved) && saved[index] == line.Offset, "printed offset", "job %s printed %+v for entry %d, and has offsets %v", name, line, index, saved)
 				wasSaved := line.Offset < h.inheritedCount || slices.ContainsFunc(runs, func(earlier jobRun) bool {
 					_, isPrinted := earlier.output[index]
-					return isPrinted && earlier.end < run.start
+					return isPrinted && earlier.End < run.Start
 				})
 				found.require(line.Duplicate || !wasSaved, "duplicate", "job %s printed %+v for entry %d, which was saved before", name, line, index)
 			}
@@ -114,8 +115,8 @@ func TestCheckerReportsEachImportViolation(t *testing.T) {
 			log:     []storedEntry{{entry: a}, {entry: b}, {entry: a}},
 			entries: map[string][]entry{"job": {a, b, a}},
 			runs: map[string][]jobRun{"job": {
-				{commandResult: commandResult{interval: interval{1, 2}, exitCode: killedExitCode}, entryCount: 3, output: map[int]outputLine{0: {}}},
-				{commandResult: commandResult{interval: interval{3, 4}}, entryCount: 3, output: map[int]outputLine{0: {Duplicate: true}, 1: {Offset: 1}, 2: {Offset: 2}}},
+				{commandResult: commandResult{Interval: history.Interval{Start: 1, End: 2}, exitCode: killedExitCode}, entryCount: 3, output: map[int]outputLine{0: {}}},
+				{commandResult: commandResult{Interval: history.Interval{Start: 3, End: 4}}, entryCount: 3, output: map[int]outputLine{0: {Duplicate: true}, 1: {Offset: 1}, 2: {Offset: 2}}},
 			}},
 		}
 	}

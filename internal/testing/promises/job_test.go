@@ -86,7 +86,7 @@ func (target *importTarget) sendJob(ctx context.Context, j *job, entryCount int,
 			args = append(args, filepath.Join(j.directory, subdirectory))
 		}
 	} else {
-		path, text := filepath.Join(j.directory, fmt.Sprint(r.advanceClock())), strings.Join(j.lines[:entryCount], "")
+		path, text := filepath.Join(j.directory, fmt.Sprint(r.advanceClock().Nanoseconds())), strings.Join(j.lines[:entryCount], "")
 		if hasChangedInput {
 			text = strings.Replace(text, "\n", "changed\n", 1)
 		}

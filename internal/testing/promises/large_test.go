@@ -17,6 +17,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/testing/history"
 )
 
 const fileRemovalTimeout = 10 * time.Second
@@ -54,7 +55,7 @@ func runLargeSeed(t *testing.T, seed uint64) {
 // but the last two records, after it has read the oldest one from a random node.
 func (a *actor) replaceLargeRecord(ctx context.Context, group *client.Group) {
 	maxExtraBytes := []int{8 << 20, 8 << 20, 8 << 20, 56 << 20}[a.random.IntN(4)]
-	_ = a.sendRecord(ctx, "large append", group, appendCall{records: []recordID{a.allocateRecord(8<<20 + a.random.IntN(maxExtraBytes))}})
+	_ = a.sendRecord(ctx, "large append", group, a.beginAppend(a.allocateRecord(8<<20+a.random.IntN(maxExtraBytes))))
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 4*time.Second)
 	defer cancel()
 	status := a.getStatus(ctx, group)
@@ -64,7 +65,7 @@ func (a *actor) replaceLargeRecord(ctx context.Context, group *client.Group) {
 	var data bytes.Buffer
 	_, err := group.ReadRecord(ctx, status.FirstOffset, &data, client.ReadOptions{Follower: true, Address: a.chooseAddress()})
 	if a.countResult("large read", err); err == nil {
-		a.recordSighting(group.ID(), status.FirstOffset, data.Bytes())
+		a.recordRead(group.ID(), status.FirstOffset, data.Bytes())
 	}
 	a.truncateWithCursor(ctx, group, status.NextOffset-2)
 }
@@ -84,10 +85,9 @@ func (a *actor) truncateWithCursor(ctx context.Context, group *client.Group, bef
 // skipOffsets races with appends, after which it must be refused.
 func (a *actor) skipOffsets(ctx context.Context, group *client.Group) {
 	toOffset := a.getStatus(ctx, group).GetNextOffset() + a.random.Uint64N(100)
-	start := a.advanceClock()
+	call := history.Operation{Kind: history.KindSkip, CallTime: a.advanceClock(), Offset: toOffset}
 	_, err := group.Skip(ctx, toOffset)
-	call := truncation{interval: a.endInterval(start), beforeOffset: toOffset, isSkip: true, err: api.AsError(err)}
-	a.updateGroup(group.ID(), func(g *groupHistory) { g.truncations = append(g.truncations, call) })
+	a.endOperation(group.ID(), call, err)
 	a.countResult("skip", err)
 }
 

@@ -7,13 +7,14 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/testing/history"
 )
 
 // archiveLog tails a group to its seal, which yields the final log. Its cursor keeps truncation behind it.
 func (a *actor) archiveLog(ctx context.Context, group *client.Group) {
 	// The cursor lags, so that some side files are left for the final check.
 	const cursorInterval, cursorLag = 16, 40
-	log := []recordID{}
+	log := []history.Record{}
 	for record, err := range group.Tail(ctx, 0) {
 		var data bytes.Buffer
 		if err == nil {
@@ -23,14 +24,14 @@ func (a *actor) archiveLog(ctx context.Context, group *client.Group) {
 			a.t.Errorf("tail of group %d at offset %d returned offset %d and error %v", group.ID(), len(log), record.GetOffset(), err)
 			return
 		}
-		log = append(log, identifyRecord(data.Bytes()))
+		log = append(log, history.Record{Content: identifyRecord(data.Bytes()).getContent(), Offset: record.Offset})
 		if record.Offset%cursorInterval == 0 && record.Offset > cursorLag {
-			seen := view{interval: a.startInterval(), isLinearizable: true}
+			seen := a.beginOperation(history.KindGetStatus)
 			status, err := group.SetCursor(ctx, cursorName, record.Offset-cursorLag)
 			a.recordStatus("cursor", seen, status, err)
 		}
 	}
-	a.updateGroup(group.ID(), func(g *groupHistory) { g.finalLog = log })
+	a.updateGroup(group.ID(), func(g *groupHistory) { g.Log = log })
 }
 
 // recreateGroups creates, fills and deletes one name until loadContext ends, and keeps using the deleted group's handle.
@@ -53,7 +54,7 @@ func (a *actor) recreateGroups(ctx, loadContext context.Context) {
 			time.Sleep(pollInterval)
 		}
 		a.countResult("delete", err)
-		a.updateGroup(group.ID(), func(g *groupHistory) { g.deletionTime = a.advanceClock() })
+		a.updateGroup(group.ID(), func(g *groupHistory) { g.DeletionTime = a.advanceClock() })
 		deleted = group
 	}
 }
@@ -64,12 +65,12 @@ func (a *actor) useGroupOnce(ctx context.Context, group, deleted *client.Group) 
 	a.readByHTTP(ctx, group)
 	a.postRecord(ctx, group)
 	if deleted != nil {
-		_ = a.sendRecord(ctx, "append after deletion", deleted, appendCall{records: []recordID{a.allocateAnyRecord()}})
+		_ = a.sendRecord(ctx, "append after deletion", deleted, a.beginAppend(a.allocateAnyRecord()))
 	}
 	a.appendPipeline(ctx, group)
 	if a.random.IntN(2) == 0 {
 		a.sealGroup(ctx, group)
-		_ = a.sendRecord(ctx, "append after seal", group, appendCall{records: []recordID{a.allocateAnyRecord()}})
+		_ = a.sendRecord(ctx, "append after seal", group, a.beginAppend(a.allocateAnyRecord()))
 	}
 	a.readPage(ctx, group)
 	if status, err := group.SetCursor(ctx, cursorName, 0); err == nil && status.NextOffset > 0 && group.Delete(ctx, false) == nil {
@@ -80,7 +81,7 @@ func (a *actor) useGroupOnce(ctx context.Context, group, deleted *client.Group) 
 // sealGroup returns nil if the group may not be sealed.
 func (a *actor) sealGroup(ctx context.Context, group *client.Group) *api.GroupStatus {
 	epoch := a.getStatus(ctx, group).GetEpoch()
-	seen := view{interval: a.startInterval(), isLinearizable: true}
+	seen := a.beginOperation(history.KindGetStatus)
 	status, err := group.Seal(ctx, epoch)
 	a.recordStatus("seal", seen, status, err)
 	return status

@@ -19,7 +19,7 @@ func TestGroupsRestartAndServeWithoutMetaQuorum(t *testing.T) {
 	a, survivors := r.newActor(), r.cluster.Nodes[3:]
 	appendRecords := func(group *client.Group) {
 		for _, id := range []recordID{a.allocateSmallRecord(), a.allocateRecord(api.SideloadThresholdBytes)} {
-			require.NoError(t, a.sendRecord(r.ctx, "append", group, appendCall{records: []recordID{id}}))
+			require.NoError(t, a.sendRecord(r.ctx, "append", group, a.beginAppend(id)))
 		}
 	}
 	var names []string

@@ -64,7 +64,7 @@ func (r *run) checkReplica(group *client.Group, address string, leaderStatus *ap
 		if err != nil {
 			return err
 		}
-		id := r.recordSighting(group.ID(), offset, data.Bytes())
+		id := r.recordRead(group.ID(), offset, data.Bytes())
 		inlineBytes += uint64(len(record.Metadata))
 		if data.Len() < api.SideloadThresholdBytes {
 			inlineBytes += uint64(data.Len())

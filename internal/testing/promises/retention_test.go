@@ -3,7 +3,6 @@ package promises
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"testing"
@@ -15,6 +14,7 @@ import (
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
+	"github.com/milvale/sidelog/internal/testing/history"
 )
 
 const (
@@ -87,7 +87,7 @@ func (a *actor) moveClock(nodes []*devcluster.Node, sign time.Duration) {
 	a.waitUntil("status shows the skew of that node only", func() error {
 		status, err := a.client.GetClusterStatus(a.ctx)
 		for _, node := range status.GetNodes() {
-			if skew := time.Duration(node.ClockSkewMs) * time.Millisecond; (skew.Abs() > skewLimit) != (node.Address == nodes[0].Address) {
+			if skew := time.Duration(node.ClockSkewMs) * time.Millisecond; (skew.Abs() > history.SkewLimit) != (node.Address == nodes[0].Address) {
 				return fmt.Errorf("%s has skew %v after the clock of %s moved by %v", node.Address, skew, nodes[0].Address, offset)
 			}
 		}
@@ -99,7 +99,7 @@ func (a *actor) moveClock(nodes []*devcluster.Node, sign time.Duration) {
 	steady := a.endInterval(start)
 	a.mutex.Lock()
 	for _, g := range a.groups {
-		g.steadyIntervals = append(g.steadyIntervals, steady)
+		g.SteadyIntervals = append(g.SteadyIntervals, steady)
 	}
 	a.mutex.Unlock()
 	crashFaults[a.random.IntN(2)].inject(a, nodes[1:])
@@ -147,11 +147,12 @@ func (a *actor) sendKeyedRecords(ctx context.Context, kind string, group *client
 	var pending sync.WaitGroup
 	failures := make(chan error, len(records))
 	for _, id := range records {
-		call := appendCall{interval: a.startInterval(), records: []recordID{id}, hasKey: true}
+		call := a.beginAppend(id)
+		call.hasKey = true
 		pending.Add(1)
 		group.AppendAsync(ctx, id.generateData(), func(result client.AppendResult, err error) {
 			defer pending.Done()
-			if a.recordAppend(kind, group.ID(), call, result.Offset, err); err != nil {
+			if a.recordAppend(kind, group.ID(), call, result, err); err != nil {
 				failures <- err
 			}
 		}, client.WithKey(id.String()))
@@ -170,27 +171,20 @@ func (a *actor) appendNewKeys(ctx context.Context, group *client.Group) {
 }
 
 func (a *actor) repeatRandomKey(ctx context.Context, group *client.Group) {
-	var call appendCall
+	var key recordID
 	a.updateGroup(group.ID(), func(g *groupHistory) {
-		if len(g.appends) > 0 {
-			call = g.appends[a.random.IntN(len(g.appends))]
+		if len(g.keys) > 0 {
+			key = g.keys[a.random.IntN(len(g.keys))]
 		}
 	})
-	if call.hasKey {
-		_ = a.sendKeyedRecords(ctx, "repeated key", group, call.records)
+	if key != 0 {
+		_ = a.sendKeyedRecords(ctx, "repeated key", group, []recordID{key})
 	}
 }
 
-func (r *run) listKeyedRecords(group *client.Group) []recordID {
-	records := map[recordID]bool{}
-	r.updateGroup(group.ID(), func(g *groupHistory) {
-		for _, call := range g.appends {
-			if call.hasKey {
-				records[call.records[0]] = true
-			}
-		}
-	})
-	return slices.Sorted(maps.Keys(records))
+func (r *run) listKeyedRecords(group *client.Group) (records []recordID) {
+	r.updateGroup(group.ID(), func(g *groupHistory) { records = slices.Compact(slices.Sorted(slices.Values(g.keys))) })
+	return slices.DeleteFunc(records, func(key recordID) bool { return key == 0 })
 }
 
 // appendSnapshot sends snapshots that may exceed the group's limit, and then gives the policy time to drop them.
@@ -200,7 +194,8 @@ func (a *actor) appendSnapshot(ctx context.Context, group *client.Group) {
 		return
 	}
 	coversBefore := status.NextOffset - a.random.Uint64N(status.NextOffset-status.FirstOffset+1)
-	call := appendCall{records: []recordID{a.allocateAnyRecord()}, isSnapshot: true}
+	call := a.beginAppend(a.allocateAnyRecord())
+	call.IsSnapshot = true
 	if a.sendRecord(ctx, "snapshot", group, call, client.AsSnapshot(coversBefore)) == nil {
 		a.runLoad(2 * time.Second)
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
 	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
+	"github.com/milvale/sidelog/internal/testing/history"
 )
 
 // roleRequest is one request in both protocols. In cursor, NAME is the caller and ID a unique number.
@@ -76,7 +77,7 @@ type roleRun struct {
 func TestRolesAndRevocationsHoldUnderFaults(t *testing.T) {
 	t.Parallel()
 	runSeeds(t, func(t *testing.T, seed uint64) {
-		r := &roleRun{certDirectory: t.TempDir(), roleHistory: roleHistory{revocations: map[string]interval{}}}
+		r := &roleRun{certDirectory: t.TempDir(), roleHistory: roleHistory{revocations: map[string]history.Interval{}}}
 		r.createCertificate(t, "create-ca")
 		r.createCertificate(t, "create-node", "127.0.0.1")
 		r.createCertificate(t, "create-client", "admin", "--role", "admin")
@@ -150,7 +151,7 @@ func (r *roleRun) loadTLS(t *testing.T, name string) *tls.Config {
 }
 
 func (r *roleRun) revokeCaller(name string) {
-	r.revocations[name] = r.requireCommand("cert", "revoke", r.getCertificatePath(name, ".crt")).interval
+	r.revocations[name] = r.requireCommand("cert", "revoke", r.getCertificatePath(name, ".crt")).Interval
 }
 
 // startCaller issues a certificate, and sends random requests with it on connections that stay open.
@@ -186,7 +187,7 @@ func (r *roleRun) startCaller(name, role string, groups []*client.Group) {
 		default:
 			call.request, err = "OpenGroup", getError(goClient.OpenGroup(ctx, group.Name()))
 		}
-		call.interval, call.succeeded, call.isDenied = a.endInterval(start), err == nil, api.GetCode(err) == api.Code_CODE_PERMISSION_DENIED
+		call.Interval, call.succeeded, call.isDenied = a.endInterval(start), err == nil, api.GetCode(err) == api.Code_CODE_PERMISSION_DENIED
 		a.countResult(role, err)
 		r.callMutex.Lock()
 		defer r.callMutex.Unlock()

@@ -3,6 +3,7 @@ package promises
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -12,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
@@ -36,7 +38,7 @@ func TestMain(m *testing.M) { devtest.Main(m) }
 
 // run is one cluster and what its clients saw.
 type run struct {
-	*history
+	*recorder
 	t         *testing.T
 	ctx       context.Context
 	seed      uint64
@@ -59,7 +61,7 @@ func startConfiguredRun(t *testing.T, seed uint64, config devcluster.Config) *ru
 	config.FaultLayer, config.FaultSeed, config.Env = true, 100*seed, []string{"GOMAXPROCS=2"}
 	ctx, cancel := context.WithTimeout(t.Context(), *faultDuration+5*time.Minute)
 	t.Cleanup(cancel)
-	r := &run{history: newHistory(), t: t, ctx: ctx, seed: seed}
+	r := &run{recorder: newRecorder(), t: t, ctx: ctx, seed: seed}
 	r.cluster = devtest.StartCluster(t, config)
 	r.addresses = r.cluster.Addresses()
 	r.connectClient(config.TLS)
@@ -85,7 +87,7 @@ func (r *run) createGroup(name string, replicaCount int, retention *api.Retentio
 	require.NoError(r.t, err)
 	_, err = group.SetRetention(r.ctx, retention)
 	require.NoError(r.t, err)
-	r.updateGroup(group.ID(), func(g *groupHistory) { g.retention = retention })
+	r.updateGroup(group.ID(), func(g *groupHistory) { g.Retention = retention })
 	return group
 }
 
@@ -117,8 +119,9 @@ func (r *run) reportViolations(subject string, found violations) {
 }
 
 func (r *run) checkHistory() {
-	for groupID, g := range r.groups {
-		r.reportViolations(fmt.Sprint("group ", groupID), checkGroup(g, r.outages))
+	for _, g := range r.groups {
+		g.Outages = r.outages
+		assert.NoError(r.t, errors.Join(g.CheckAnswers()...))
 	}
 	for _, result := range slices.Sorted(maps.Keys(r.resultCounts)) {
 		r.t.Logf("%7d %s", r.resultCounts[result], result)

@@ -61,8 +61,8 @@ func measureDirectory(directory string) (sizeBytes int64) {
 // checkReclamation interleaves two groups, exhausts the space, and truncates or deletes the larger group.
 func (r spaceRun) checkReclamation(a *actor, exhaustSpace, restoreSpace func()) {
 	const recordCount, droppedRecordBytes, keptRecordBytes = 256, 192 << 10, 64 << 10
-	dropped := r.createGroup(fmt.Sprint("dropped", a.advanceClock()), 3, &api.Retention{})
-	kept := r.createGroup(fmt.Sprint("kept", a.advanceClock()), 3, &api.Retention{})
+	dropped := r.createGroup(fmt.Sprint("dropped", a.advanceClock().Nanoseconds()), 3, &api.Retention{})
+	kept := r.createGroup(fmt.Sprint("kept", a.advanceClock().Nanoseconds()), 3, &api.Retention{})
 	for range recordCount {
 		a.requireAppend(dropped, droppedRecordBytes)
 		a.requireAppend(kept, keptRecordBytes)

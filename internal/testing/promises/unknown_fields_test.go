@@ -59,10 +59,10 @@ func (a *actor) sendUnknownFields(ctx context.Context, group *client.Group) {
 		a.addUnknownField(request)
 		return connection.Invoke(ctx, method, request, response)
 	}
-	call, response := appendCall{interval: a.startInterval(), records: []recordID{a.allocateSmallRecord()}}, &api.AppendResponse{}
+	call, response := a.beginAppend(a.allocateSmallRecord()), &api.AppendResponse{}
 	records := []*api.NewRecord{{Data: call.records[0].generateData()}}
 	err = invokeMethod(api.Log_Append_FullMethodName, &api.AppendRequest{GroupId: group.ID(), Records: records, Options: &api.AppendOptions{}}, response)
-	a.recordAppend(api.Log_Append_FullMethodName, group.ID(), call, response.Offset, err)
+	a.recordAppend(api.Log_Append_FullMethodName, group.ID(), call, client.AppendResult{Offset: response.Offset}, err)
 	for _, request := range []*api.CommandRequest{
 		{Command: &api.CommandRequest_SetRetention{SetRetention: &api.Retention{}}},
 		{Command: &api.CommandRequest_Truncate{Truncate: &api.Truncate{}}},
