@@ -17,6 +17,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/api/codec"
 	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 )
 
 // sinkServer acknowledges everything at once and stores nothing, so that the
@@ -93,9 +94,7 @@ func openSinkGroups(b *testing.B, nodeCount, groupCount int) (*sinkServer, []*cl
 	for _, listener := range listeners {
 		go func() { _ = server.Serve(listener) }()
 	}
-	c, err := client.New(client.Config{Addresses: sink.addresses})
-	require.NoError(b, err)
-	b.Cleanup(func() { require.NoError(b, c.Close()) })
+	c := devtest.NewClient(b, client.Config{Addresses: sink.addresses})
 	names := make([]string, groupCount)
 	for i := range names {
 		names[i] = strconv.Itoa(i)

@@ -37,7 +37,7 @@ func TestDegradedNodeRedirectsOnlyOneOfItsGroups(t *testing.T) {
 		handles = append(handles, handle)
 	}
 
-	require.NoError(t, faultfs.NewControl(degraded.Address).SetFaults(f.ctx, faultfs.Faults{FreeBytes: new(int64(64 << 20))}))
+	require.NoError(t, degraded.SetDiskFaults(f.ctx, faultfs.Faults{FreeBytes: new(int64(64 << 20))}))
 	// A full node can lose its leaderships before it is marked, and only a marked node says so in its redirects.
 	isMarked := func() bool {
 		status, err := writer.GetNodeStatus(f.ctx, degraded.Address)

@@ -51,10 +51,7 @@ func (f *fixture) newClient(config client.Config) *client.Client {
 	if config.Addresses == nil {
 		config.Addresses = f.cluster.Addresses()
 	}
-	c, err := client.New(config)
-	require.NoError(f.t, err)
-	f.t.Cleanup(func() { require.NoError(f.t, c.Close()) })
-	return c
+	return devtest.NewClient(f.t, config)
 }
 
 // createGroup returns a group named after the test.

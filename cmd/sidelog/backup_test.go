@@ -15,12 +15,11 @@ import (
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/backup"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 )
 
 func createGroup(sh shell, name string) *client.Group {
-	logClient, err := client.New(client.Config{Addresses: sh.addresses})
-	require.NoError(sh.t, err)
-	sh.t.Cleanup(func() { _ = logClient.Close() })
+	logClient := devtest.NewClient(sh.t, client.Config{Addresses: sh.addresses})
 	group, err := logClient.CreateGroup(sh.t.Context(), name, 3)
 	require.NoError(sh.t, err)
 	return group
@@ -234,9 +233,7 @@ func TestBackupGenerations(t *testing.T) {
 
 // waitForMetaVoters waits until the meta group has a voter on each of five nodes.
 func waitForMetaVoters(sh shell, groupCount uint64) {
-	logClient, err := client.New(client.Config{Addresses: sh.addresses})
-	require.NoError(sh.t, err)
-	defer logClient.Close()
+	logClient := devtest.NewClient(sh.t, client.Config{Addresses: sh.addresses})
 	waitUntil(sh.t, "the meta group has 5 healthy voters", func() bool {
 		status, err := logClient.GetClusterStatus(sh.t.Context())
 		require.NoError(sh.t, err)
@@ -256,9 +253,7 @@ func TestBackupSavesEveryAvailableGroup(t *testing.T) {
 		create = append(create, fmt.Sprint("g", index))
 	}
 	sh.run(create...)
-	logClient, err := client.New(client.Config{Addresses: sh.addresses})
-	require.NoError(t, err)
-	defer logClient.Close()
+	logClient := devtest.NewClient(t, client.Config{Addresses: sh.addresses})
 	routes, err := logClient.ListGroups(t.Context(), "")
 	require.NoError(t, err)
 	waitForMetaVoters(sh, uint64(len(routes)))

@@ -174,7 +174,7 @@ func TestNodeMaintenance(t *testing.T) {
 func TestStatusWithoutMajorityNamesUnreachableNodes(t *testing.T) {
 	t.Parallel()
 	sh, cluster := startCluster(t, devcluster.Config{})
-	killNodes(t, cluster.Nodes[1:]...)
+	devtest.KillNodes(t, cluster.Nodes[1:]...)
 	command := sh.newCommand("status", "--addr", cluster.Nodes[0].Address, "--timeout", "1h")
 	logFile, err := os.Create(filepath.Join(t.TempDir(), "stderr"))
 	require.NoError(t, err)

@@ -21,7 +21,7 @@ func TestPersistentDiskErrorEndsUploadsWithItsCause(t *testing.T) {
 	path := writeFile(t, t.TempDir(), "part.sst", generateData(1, sideloadedBytes))
 	setFaults := func(nodes []*devcluster.Node, rules ...faultfs.Rule) {
 		for _, node := range nodes {
-			require.NoError(t, faultfs.NewControl(node.Address).SetFaults(t.Context(), faultfs.Faults{Rules: rules}))
+			require.NoError(t, node.SetDiskFaults(t.Context(), faultfs.Faults{Rules: rules}))
 		}
 	}
 	var followers []*devcluster.Node
@@ -100,7 +100,7 @@ func TestAdministrationWorksWithZeroFreeBytes(t *testing.T) {
 	s.run("group", "create", "g")
 	s.run("append", "g", writeFile(t, t.TempDir(), "part.sst", generateData(1, sideloadedBytes)))
 	for _, node := range cluster.Nodes {
-		require.NoError(t, faultfs.NewControl(node.Address).SetFaults(t.Context(), faultfs.Faults{FreeBytes: new(int64(0))}))
+		require.NoError(t, node.SetDiskFaults(t.Context(), faultfs.Faults{FreeBytes: new(int64(0))}))
 	}
 	waitUntil(t, "every disk is exhausted", func() bool { return strings.Count(s.run("node", "list"), "exhausted") == 3 })
 	s.run("verify", "--timeout", "10s")

@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -85,8 +84,7 @@ func TestFlippedBitsDuringTheRebuildOfAnotherNode(t *testing.T) {
 	f := newDamageFixture(t, devcluster.Config{})
 	f.restartWithFlippedBits(f.cluster.Nodes[0], makeMarker(f.groups[0]), makeMarker(f.groups[1]))
 	replaced := f.cluster.Nodes[2]
-	require.NoError(t, replaced.Kill())
-	require.NoError(t, os.RemoveAll(replaced.Directory))
+	require.NoError(t, replaced.Wipe())
 	f.flipBit(f.cluster.Nodes[1], "before")
 	require.NoError(t, replaced.Restart(t.Context()))
 	f.waitForReplication(3)
@@ -106,10 +104,9 @@ func TestUnreadableSegmentIsReadFromPeersAndFreed(t *testing.T) {
 	f.withInput("last").run("append", "filler")
 	f.waitForVerify()
 	rule := faultfs.Rule{Operations: []faultfs.Operation{faultfs.OperationRead}, PathPattern: filepath.Base(segment), Error: faultfs.EIO}
-	require.NoError(t, faultfs.NewControl(node.Address).SetFaults(t.Context(), faultfs.Faults{Rules: []faultfs.Rule{rule}}))
+	require.NoError(t, node.SetDiskFaults(t.Context(), faultfs.Faults{Rules: []faultfs.Rule{rule}}))
 	require.Equal(t, makeMarker(f.groups[0]), fetchText(t, node, "/v1/groups/"+f.groups[0]+"/records/1?consistency=follower"))
-	require.NoError(t, f.cluster.Nodes[2].Kill())
-	require.NoError(t, os.RemoveAll(f.cluster.Nodes[2].Directory))
+	require.NoError(t, f.cluster.Nodes[2].Wipe())
 	require.NoError(t, f.cluster.Nodes[2].Restart(t.Context()))
 	for _, group := range f.groups {
 		f.requireRecords(group)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 )
 
 // I15: two groups share every segment, and the cap is below what the nodes hold.
@@ -49,9 +50,7 @@ func TestExhaustedFollowerRecoversAfterTruncation(t *testing.T) {
 	follower := cluster.Nodes[2]
 	follower.Command = append(follower.Command, "--max-disk", "16MiB")
 	require.NoError(t, follower.Restart(t.Context()))
-	logClient, err := client.New(client.Config{Addresses: s.addresses})
-	require.NoError(t, err)
-	defer logClient.Close()
+	logClient := devtest.NewClient(t, client.Config{Addresses: s.addresses})
 	group, err := logClient.CreateGroup(t.Context(), "g", 3)
 	require.NoError(t, err)
 	recordCount := 0

@@ -314,7 +314,7 @@ func TestImportOutlastsGroupsWithStalledDisks(t *testing.T) {
 	testImportOutlastsOutage(t, `^(unavailable|timeout) `, func(first, second *devcluster.Node) func() error {
 		setRules := func(rules ...faultfs.Rule) error {
 			faults := faultfs.Faults{Rules: rules}
-			return errors.Join(faultfs.NewControl(first.Address).SetFaults(t.Context(), faults), faultfs.NewControl(second.Address).SetFaults(t.Context(), faults))
+			return errors.Join(first.SetDiskFaults(t.Context(), faults), second.SetDiskFaults(t.Context(), faults))
 		}
 		require.NoError(t, setRules(faultfs.Rule{Operations: []faultfs.Operation{faultfs.OperationSync}, Stall: true}))
 		return func() error { return setRules() }

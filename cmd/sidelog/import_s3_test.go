@@ -27,11 +27,10 @@ type objectServer struct {
 	environment []string
 }
 
-// startObjectServer skips the test if SeaweedFS is not installed, except under .ci/run.
 func startObjectServer(t *testing.T) objectServer {
 	binary, err := exec.LookPath("weed")
-	if err != nil && os.Getenv("SIDELOG_TEST_REQUIRE_S3") == "" {
-		t.Skip("SeaweedFS (weed) is not on PATH")
+	if err != nil {
+		devtest.SkipUnlessCI(t, "SeaweedFS (weed) is not on PATH")
 	}
 	require.NoError(t, err)
 	directory, portFlags := t.TempDir(), []string{"s3.port", "s3.port.grpc", "master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc"}

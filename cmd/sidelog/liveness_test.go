@@ -68,7 +68,7 @@ func TestNodeThatOthersCannotReachIsNotLive(t *testing.T) {
 	}
 	sh.run(append([]string{"group", "create"}, names...)...)
 	require.Equal(t, liveStores, sh.listLiveStores())
-	killNodes(t, cluster.Nodes[0])
+	devtest.KillNodes(t, cluster.Nodes[0])
 	for _, name := range names {
 		sh.withInput(name).run("append", name)
 		require.ElementsMatch(t, cluster.Addresses(), sh.getGroupStatus(name).Replicas)
@@ -124,14 +124,14 @@ func TestMovedNodeReturnsAfterAnEmptyNodeTookItsAddress(t *testing.T) {
 	sh, cluster := startCluster(t, devcluster.Config{})
 	moved := sh.findMetaFollower(cluster)
 	formerAddress := moved.Address
-	killNodes(t, moved)
+	devtest.KillNodes(t, moved)
 	sh.startProcess(sh.newCommand("serve", "--dir", t.TempDir(), "--listen", formerAddress, "--join", strings.Join(sh.addresses, ",")))
 	storeID := runJSON[livenessOutput](sh, "node", "status", formerAddress).StoreID
 	waitUntil(t, "the empty node is live", func() bool {
 		return slices.ContainsFunc(sh.listLiveStores(), func(store livenessOutput) bool { return store.StoreID == storeID })
 	})
 	moved.SetAddress(devtest.ReserveAddresses(t, 1)[0])
-	restartNodes(t, moved)
+	devtest.StartNodes(t, moved)
 	waitUntil(t, "both nodes are live", func() bool { return len(sh.listLiveStores()) == 4 })
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 )
 
 // via returns a shell that is configured with these nodes only.
@@ -69,16 +70,14 @@ func TestGroupWhoseNameWasTakenReturnsUnderAnotherName(t *testing.T) {
 	sh.run("group", "create", "g")
 	sh.withInput("former").run("append", "g")
 	waitForReplicas(t, sh, "g")
-	logClient, err := client.New(client.Config{Addresses: sh.addresses})
-	require.NoError(t, err)
-	defer logClient.Close()
+	logClient := devtest.NewClient(t, client.Config{Addresses: sh.addresses})
 	ctx, cancel := context.WithTimeout(t.Context(), 2*waitTimeout)
 	defer cancel()
 	pinned, err := logClient.OpenGroup(ctx, "g")
 	require.NoError(t, err)
 
 	returning := findReplicaNodes(sh, cluster, "g")
-	killNodes(t, returning...)
+	devtest.KillNodes(t, returning...)
 	sh.run("recover", "meta", "--accept-data-loss")
 	added := sh.addNode(cluster)
 	waitUntil(t, "three nodes are live", func() bool { return sh.via(added).countLiveNodes() == 3 })
@@ -98,8 +97,8 @@ func TestGroupWhoseNameWasTakenReturnsUnderAnotherName(t *testing.T) {
 	sh.waitForVerify()
 
 	// The nodes remember the loss of the name without the meta group.
-	killNodes(t, cluster.Nodes...)
-	restartNodes(t, returning[0])
+	devtest.KillNodes(t, cluster.Nodes...)
+	devtest.StartNodes(t, returning[0])
 	require.Equal(t, pinned.ID(), getReplicaStatus(t, returning[0].Address, displacedName).GetGroupId())
 	require.NotEqual(t, pinned.ID(), getReplicaStatus(t, returning[0].Address, "g").GetGroupId())
 }
@@ -111,7 +110,7 @@ func TestReturningMajorityOfReplacedGroupTakesNoWrites(t *testing.T) {
 	sh.withInput("kept").run("append", "g")
 	waitForReplicas(t, sh, "g")
 	returning := findReplicaNodes(sh, cluster, "g")[:2]
-	killNodes(t, returning...)
+	devtest.KillNodes(t, returning...)
 	sh.run("recover", "group", "g", "--accept-data-loss")
 	// A silent join address delays the first report beyond the former group's election.
 	silent := listenSilently(t)
@@ -127,16 +126,16 @@ func TestDeletedGroupStaysDeletedAfterMetaRecovery(t *testing.T) {
 	sh.run("group", "create", "deleted", "kept")
 	waitForReplicas(t, sh, "deleted")
 	survivor, missing := cluster.Nodes[0], cluster.Nodes[2]
-	killNodes(t, missing)
+	devtest.KillNodes(t, missing)
 	sh.run("group", "delete", "deleted")
 	waitUntil(t, "the survivor has removed its replica", func() bool {
 		return runJSON[struct {
 			ReplicaCount int `json:"replica_count"`
 		}](sh, "node", "status", survivor.Address).ReplicaCount == 2
 	})
-	killNodes(t, cluster.Nodes[1])
+	devtest.KillNodes(t, cluster.Nodes[1])
 	sh.run("recover", "meta", "--accept-data-loss")
-	restartNodes(t, missing)
+	devtest.StartNodes(t, missing)
 	waitUntil(t, "the node has returned", func() bool { return sh.countLiveNodes() == 2 })
 	require.NotContains(t, sh.listGroupIDs(), "deleted")
 	require.Contains(t, sh.listGroupIDs(), "kept")

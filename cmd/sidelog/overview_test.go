@@ -82,7 +82,7 @@ func TestOverviewNamesUnavailableGroupsWithoutAMetaQuorum(t *testing.T) {
 		}
 	}
 	require.NotEmpty(t, expected)
-	killNodes(t, dead...)
+	devtest.KillNodes(t, dead...)
 	for _, node := range survivors {
 		output := waitForOverview(t, node, fmt.Sprintf("exactly %q are unavailable", expected), func(o *overviewOutput) bool {
 			var actual []string
@@ -142,7 +142,7 @@ func TestOverviewShowsTrafficConsumersAndDeadNodes(t *testing.T) {
 	waitForMetric(t, leader, "cursor_passes_total 1")
 
 	dead := cluster.Nodes[2]
-	killNodes(t, dead)
+	devtest.KillNodes(t, dead)
 	output = waitForOverview(t, node, "the node is down", func(o *overviewOutput) bool { return o.findFinding("nodes-down") != nil && o.MetaLeader != "" })
 	for _, status := range output.Nodes {
 		require.Equal(t, status.Address != dead.Address, status.Space != "" || status.SideBytes > 0, "only live nodes have figures: %v", status)
@@ -158,7 +158,7 @@ func TestOverviewBesideTheSecondRelease(t *testing.T) {
 	upgraded := s.findMetaFollower(cluster)
 	require.NoError(t, upgraded.Stop())
 	upgraded.Command[0] = devtest.GetBinary(t)
-	restartNodes(t, upgraded)
+	devtest.StartNodes(t, upgraded)
 	output := waitForOverview(t, upgraded, "the cluster is healthy", func(o *overviewOutput) bool { return o.Overview.Verdict == "healthy" })
 	require.Len(t, output.Overview.OutdatedNodes, 2)
 	via := shell{t: t, addresses: []string{upgraded.Address}}

@@ -15,6 +15,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
@@ -37,9 +38,7 @@ func TestImportsSucceedBesideASmallDisk(t *testing.T) {
 	}
 	// The small node holds every group, because the other three join later.
 	s.run(append([]string{"group", "create"}, names...)...)
-	c, err := client.New(client.Config{Addresses: cluster.Addresses()})
-	require.NoError(t, err)
-	defer c.Close()
+	c := devtest.NewClient(t, client.Config{Addresses: cluster.Addresses()})
 	getSmallStatus := func() *api.NodeStatus {
 		status, err := c.GetNodeStatus(t.Context(), cluster.Nodes[0].Address)
 		require.NoError(t, err)
@@ -108,9 +107,7 @@ func TestDrainWaitsForAnUnreportedLeadership(t *testing.T) {
 func TestHotLeadersSpread(t *testing.T) {
 	t.Parallel()
 	_, cluster := startCluster(t, devcluster.Config{NodeCount: 3})
-	c, err := client.New(client.Config{Addresses: cluster.Addresses()})
-	require.NoError(t, err)
-	defer c.Close()
+	c := devtest.NewClient(t, client.Config{Addresses: cluster.Addresses()})
 	groups, err := c.CreateGroups(t.Context(), strings.Fields("a b c d e f g h i"), 3)
 	require.NoError(t, err)
 	groups = slices.DeleteFunc(groups, func(g *client.Group) bool { return g.GetRoute().Leader != cluster.Nodes[0].Address })

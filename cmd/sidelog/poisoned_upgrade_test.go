@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/milvale/sidelog/api"
@@ -25,9 +23,7 @@ func TestClusterWithUnknownRetentionFieldsServesAfterTheUpgrade(t *testing.T) {
 	retention := &api.Retention{MaxBytes: 1 << 30}
 	retention.ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, 999, protowire.VarintType), 1))
 	setRetentions := func() (defaultErr, groupErr error) {
-		conn, err := grpc.NewClient(sh.getGroupStatus("events").Leader, grpc.WithTransportCredentials(insecure.NewCredentials()))
-		require.NoError(t, err)
-		defer conn.Close()
+		conn := devtest.Dial(t, sh.getGroupStatus("events").Leader)
 		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 		defer cancel()
 		_, defaultErr = api.NewClusterClient(conn).SetDefaultRetention(ctx, retention)

@@ -169,7 +169,7 @@ func checkNodeChanges(t *testing.T, isViaNewNode bool) {
 	require.NotContains(t, connect().run("status"), founders[1].Address)
 	connect().waitForReplication(3)
 
-	killNodes(t, founders[2])
+	devtest.KillNodes(t, founders[2])
 	replacement := all.addNode(cluster)
 	waitUntil(t, "status lists the new node", func() bool { return strings.Contains(connect().run("status"), replacement.Address) })
 	connect().runOnNode(page.listRowCommands("Replace a dead node with a new address", 1)[0], founders[2])
@@ -179,7 +179,7 @@ func checkNodeChanges(t *testing.T, isViaNewNode bool) {
 	require.NoError(t, replacement.Stop())
 	replacement.SetAddress(devtest.ReserveAddresses(t, 1)[0])
 	replacement.Command = append(replacement.Command, "--zone", "another-zone")
-	restartNodes(t, replacement)
+	devtest.StartNodes(t, replacement)
 	waitUntil(t, "the node has its new address", func() bool {
 		return slices.Contains(connect().getGroupStatus("files").Replicas, replacement.Address)
 	})
@@ -187,9 +187,9 @@ func checkNodeChanges(t *testing.T, isViaNewNode bool) {
 	connect().waitForReplication(3)
 
 	page.listRowCommands("Replace a disk", 0)
-	killNodes(t, replacement)
-	require.NoError(t, os.RemoveAll(replacement.Directory))
-	restartNodes(t, replacement)
+	devtest.KillNodes(t, replacement)
+	require.NoError(t, replacement.Wipe())
+	devtest.StartNodes(t, replacement)
 	connect().waitForReplication(3)
 	checkGroups(connect())
 	page.requireTableTested("Task")
@@ -198,7 +198,7 @@ func checkNodeChanges(t *testing.T, isViaNewNode bool) {
 func restartNode(t *testing.T, node *devcluster.Node) {
 	t.Helper()
 	require.NoError(t, node.Stop())
-	restartNodes(t, node)
+	devtest.StartNodes(t, node)
 }
 
 func TestManualRestartsNodesInTurn(t *testing.T) {
@@ -262,7 +262,7 @@ func TestManualRecoversFromTheLossOfTwoOfThreeNodes(t *testing.T) {
 			t.Parallel()
 			sh, cluster := startCluster(t, devcluster.Config{})
 			checkGroups := sh.seedGroups()
-			killNodes(t, cluster.Nodes[1:]...)
+			devtest.KillNodes(t, cluster.Nodes[1:]...)
 			sh.addNode(cluster)
 			sh.addNode(cluster)
 			sh = sh.via(cluster.Nodes[viaIndex])
@@ -271,7 +271,7 @@ func TestManualRecoversFromTheLossOfTwoOfThreeNodes(t *testing.T) {
 			require.Contains(t, sh.runScript(script, "# shows", "|| true # shows"), "would keep offsets [0, 1)")
 			checkGroups(sh)
 			sh.waitForReplication(3)
-			killNodes(t, cluster.Nodes[0])
+			devtest.KillNodes(t, cluster.Nodes[0])
 			checkAppend(sh.via(listRunningNodes(cluster)...))
 		})
 	}
@@ -286,11 +286,11 @@ func TestManualRecoversGroups(t *testing.T) {
 
 	page.listRowCommands("A majority is down, and its disks are intact", 0)
 	nodes := findReplicaNodes(all, cluster, "metrics")
-	killNodes(t, nodes[:2]...)
-	restartNodes(t, nodes[:2]...)
+	devtest.KillNodes(t, nodes[:2]...)
+	devtest.StartNodes(t, nodes[:2]...)
 	checkGroups(connect())
 
-	killNodes(t, nodes[0])
+	devtest.KillNodes(t, nodes[0])
 	connect().runOnNode(page.listRowCommands("A minority of a group's disks is lost", 1)[0], nodes[0])
 	all.via(all.addNode(cluster)).waitForReplication(5)
 	// It must have replaced the lost voter before it can lose two more.
@@ -298,7 +298,7 @@ func TestManualRecoversGroups(t *testing.T) {
 
 	require.Equal(t, []string{"sidelog recover group"}, page.listRowCommands("A majority of a group is lost", 1))
 	nodes = findReplicaNodes(connect(), cluster, "metrics")
-	killNodes(t, nodes[:2]...)
+	devtest.KillNodes(t, nodes[:2]...)
 	require.Contains(t, connect().runScript(page.findMatch(`(?m)^\$ (sidelog recover group .*)$`)), "kept offsets [0, 2)")
 	require.Equal(t, "smallnext", connect().run("read", "metrics", "--raw"))
 
@@ -321,7 +321,7 @@ func TestManualRestoresAGroupWithoutReplicas(t *testing.T) {
 	// The meta group keeps its majority, because the nodes are lost in turn and the group gets no new replica.
 	lost := findReplicaNodes(sh, cluster, "g")
 	commands := readManualPage(t, "recovery.md").listRowCommands("Every replica of a group is lost", 3)
-	killNodes(t, lost[:2]...)
+	devtest.KillNodes(t, lost[:2]...)
 	via := sh.via(sh.addNode(cluster))
 	sh.addNode(cluster)
 	for _, node := range lost[:2] {
@@ -331,7 +331,7 @@ func TestManualRestoresAGroupWithoutReplicas(t *testing.T) {
 		_, stderr, _ := via.tryRun("recover", "meta")
 		return strings.Contains(stderr, "5 of its 5 voters")
 	})
-	killNodes(t, lost[2])
+	devtest.KillNodes(t, lost[2])
 	via.runOnNode(commands[0], lost[2])
 	via.runScript(commands[1] + " g")
 	via.runScript(commands[2] + " " + backupDirectory)

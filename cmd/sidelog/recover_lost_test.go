@@ -12,6 +12,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 )
 
 // damageText flips a bit in every occurrence of text in the node's files that match pattern.
@@ -64,9 +65,9 @@ func TestRecoverMergesTheLostStoresOfAllNodes(t *testing.T) {
 	waitForReplicas(t, sh, "whole")
 	waitForReplicas(t, sh, "holed")
 	before := sh.getGroupStatus("whole")
-	killNodes(t, nodes...)
-	restartNodes(t, nodes...) // Pebble writes a table.
-	killNodes(t, nodes...)
+	devtest.KillNodes(t, nodes...)
+	devtest.StartNodes(t, nodes...) // Pebble writes a table.
+	devtest.KillNodes(t, nodes...)
 
 	// No node has all records of "whole", or both chunks of its payload.
 	for index, node := range nodes {
@@ -77,11 +78,11 @@ func TestRecoverMergesTheLostStoresOfAllNodes(t *testing.T) {
 	zeroFiles(t, nodes[0], "db/MANIFEST-*")
 	zeroFiles(t, nodes[1], "db/*.sst")
 	zeroFiles(t, nodes[2], "db/MANIFEST-*", "db/*.sst", "db/0*.log")
-	restartNodes(t, nodes...)
+	devtest.StartNodes(t, nodes...)
 	// One node loses its store a second time.
-	killNodes(t, nodes[0])
+	devtest.KillNodes(t, nodes[0])
 	zeroFiles(t, nodes[0], "db/MANIFEST-*")
-	restartNodes(t, nodes[0])
+	devtest.StartNodes(t, nodes[0])
 	require.Equal(t, 4, countLostStores(t, nodes...))
 
 	sh.run("recover", "meta", "--accept-data-loss")
@@ -120,7 +121,7 @@ func TestLostStoreThatReturnsAfterMetaRecoveryIsListed(t *testing.T) {
 	payload := generateData(1, sideloadedBytes)
 	sh.withInput(payload).run("append", "g")
 	waitForReplicas(t, sh, "g")
-	killNodes(t, cluster.Nodes...)
+	devtest.KillNodes(t, cluster.Nodes...)
 	returning, replaced := cluster.Nodes[0], cluster.Nodes[1:]
 	zeroFiles(t, returning, "db/MANIFEST-*", "db/0*.log")
 	damageText(t, returning, "db/segment-*", "damaged-name")
@@ -129,11 +130,11 @@ func TestLostStoreThatReturnsAfterMetaRecoveryIsListed(t *testing.T) {
 			require.NoError(t, os.RemoveAll(path))
 		}
 	}
-	restartNodes(t, replaced...)
+	devtest.StartNodes(t, replaced...)
 	sh.run("recover", "meta", "--accept-data-loss")
 	require.Empty(t, sh.listGroupIDs())
 	time.Sleep(5 * time.Second) // From now on the meta leader answers a first report with discards.
-	restartNodes(t, returning)
+	devtest.StartNodes(t, returning)
 	waitUntil(t, "the groups are listed", func() bool { return len(sh.listGroupIDs()) == 2 })
 	sh.run("recover", "group", "--all", "--accept-data-loss")
 	require.Equal(t, "kept\n", sh.run("read", "unnamed-3"))
@@ -150,7 +151,7 @@ func TestRecoverGroupThatStoppedAtEntryWithoutIntactCopy(t *testing.T) {
 		}
 		waitForReplicas(t, sh, name)
 	}
-	killNodes(t, cluster.Nodes...)
+	devtest.KillNodes(t, cluster.Nodes...)
 	for _, node := range cluster.Nodes {
 		damageText(t, node, "db/segment-*", "middle-record-1")
 		damageText(t, node, "db/segment-*", "last-record-2")
@@ -158,7 +159,7 @@ func TestRecoverGroupThatStoppedAtEntryWithoutIntactCopy(t *testing.T) {
 	stdout, stderr, err := sh.tryRun("fsck", "--dir", cluster.Nodes[0].Directory)
 	require.Error(t, err)
 	require.Regexp(t, `damaged in group 2 +entries \d+ to \d+\ndamaged in group 3 +entries`, stdout, stderr)
-	restartNodes(t, cluster.Nodes...)
+	devtest.StartNodes(t, cluster.Nodes...)
 	waitUntil(t, "both groups have stopped", func() bool {
 		preview, _, _ := sh.tryRun("recover", "group", "--all")
 		return strings.Count(preview, "would keep") == 2
@@ -184,11 +185,11 @@ func TestBackupContinuesRecoveredGroupsWithoutCommonRecord(t *testing.T) {
 	fillGroup("truncated", "0\n1\n", "1")
 	sh.run("backup", directory)
 	fillGroup("truncated", "2\n3\n", "3")
-	killNodes(t, cluster.Nodes[1:]...)
+	devtest.KillNodes(t, cluster.Nodes[1:]...)
 	for _, node := range cluster.Nodes[1:] {
-		require.NoError(t, os.RemoveAll(node.Directory))
+		require.NoError(t, node.Wipe())
 	}
-	restartNodes(t, cluster.Nodes[1:]...)
+	devtest.StartNodes(t, cluster.Nodes[1:]...)
 	sh.run("recover", "meta", "--accept-data-loss")
 	sh.run("recover", "group", "--all", "--accept-data-loss")
 	sh.run("backup", directory)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
@@ -29,11 +30,11 @@ func TestFormerReplicasOutliveTheOnlyCopyOfARecoveredGroup(t *testing.T) {
 	countFormerFiles := func() int {
 		return len(listFiles(t, filepath.Dir(nodes[0].Directory), "node*", "side", fmt.Sprintf("g%d-*", formerID)))
 	}
-	killNodes(t, nodes...)
+	devtest.KillNodes(t, nodes...)
 	for _, node := range nodes {
 		damageText(t, node, "db/segment-*", "damaged-record")
 	}
-	restartNodes(t, nodes...)
+	devtest.StartNodes(t, nodes...)
 	var preview string
 	waitUntil(t, "the group has stopped", func() bool {
 		preview, _, _ = sh.tryRun("recover", "group", "g")
@@ -43,7 +44,7 @@ func TestFormerReplicasOutliveTheOnlyCopyOfARecoveredGroup(t *testing.T) {
 	recipient, others := nodes[slices.IndexFunc(nodes, isRecipient)], slices.DeleteFunc(slices.Clone(cluster.Nodes), isRecipient)
 	failWrites := faultfs.Rule{Operations: []faultfs.Operation{faultfs.OperationCreate}, PathPattern: "side/*", Error: faultfs.EIO}
 	for _, node := range others {
-		require.NoError(t, faultfs.NewControl(node.Address).SetFaults(t.Context(), faultfs.Faults{Rules: []faultfs.Rule{failWrites}}))
+		require.NoError(t, node.SetDiskFaults(t.Context(), faultfs.Faults{Rules: []faultfs.Rule{failWrites}}))
 	}
 	command := sh.newCommand("recover", "group", "g", "--accept-data-loss", "--fill-lost")
 	require.NoError(t, command.Start())
@@ -52,8 +53,8 @@ func TestFormerReplicasOutliveTheOnlyCopyOfARecoveredGroup(t *testing.T) {
 	_, _, err := sh.withInput("lost").tryRun("append", "g", "--timeout", "2s")
 	require.Error(t, err)
 
-	killNodes(t, cluster.Nodes...)
-	restartNodes(t, others...)
+	devtest.KillNodes(t, cluster.Nodes...)
+	devtest.StartNodes(t, others...)
 	waitUntil(t, "the former replicas are found", func() bool {
 		preview, _, _ = sh.tryRun("recover", "group", "g")
 		return strings.Contains(preview, "would keep offsets [0, 3)")

@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 )
 
 // lossyRecoveryProxy forwards the calls of `recover group`, and loses the response of a successful recovery.
@@ -37,9 +37,7 @@ func (p lossyRecoveryProxy) RecoverGroup(ctx context.Context, request *api.Recov
 func TestRecoverGroupSucceedsDespiteALostResponse(t *testing.T) {
 	t.Parallel()
 	sh, cluster := recoverMetaOnReplacementNode(t)
-	connection, err := grpc.NewClient("passthrough:///"+cluster.Nodes[0].Address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())
-	require.NoError(t, err)
-	defer connection.Close()
+	connection := devtest.Dial(t, cluster.Nodes[0].Address)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	server := grpc.NewServer()

@@ -16,6 +16,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 )
 
 // waitForReplicas waits until every replica of the group has applied all its records.
@@ -60,23 +61,6 @@ func (s shell) countLiveNodes() int {
 	return len(slices.DeleteFunc(runJSON[nodeList](s, "node", "list").Nodes, func(node nodeOutput) bool { return !node.Live }))
 }
 
-func killNodes(t *testing.T, nodes ...*devcluster.Node) {
-	t.Helper()
-	for _, node := range nodes {
-		require.NoError(t, node.Kill())
-	}
-}
-
-func restartNodes(t *testing.T, nodes ...*devcluster.Node) {
-	t.Helper()
-	for _, node := range nodes {
-		require.NoError(t, node.StartProcess())
-	}
-	for _, node := range nodes {
-		require.NoError(t, node.WaitUntilReady(t.Context()))
-	}
-}
-
 // findReplicaNodes returns the nodes of the group's replicas.
 func findReplicaNodes(sh shell, cluster *devcluster.Cluster, name string) (nodes []*devcluster.Node) {
 	for _, address := range sh.getGroupStatus(name).Replicas {
@@ -108,17 +92,15 @@ func TestRecoverGroupKeepsStateAndExcludesFormerGroup(t *testing.T) {
 	sh.run("cursor", "set", "g", "reader", "3")
 	waitForReplicas(t, sh, "g")
 	before, nodes := sh.getGroupStatus("g"), findReplicaNodes(sh, cluster, "g")
-	logClient, err := client.New(client.Config{Addresses: sh.addresses})
-	require.NoError(t, err)
-	defer logClient.Close()
+	logClient := devtest.NewClient(t, client.Config{Addresses: sh.addresses})
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
 	pinned, err := logClient.OpenGroup(ctx, "g")
 	require.NoError(t, err)
 
-	killNodes(t, nodes[0])
+	devtest.KillNodes(t, nodes[0])
 	sh.requireFailure("needs no recovery: 2 of its 3 voters", "recover", "group", "g", "--accept-data-loss")
-	killNodes(t, nodes[1])
+	devtest.KillNodes(t, nodes[1])
 	stdout, stderr, err := sh.tryRun("recover", "group", "g")
 	require.Error(t, err)
 	require.Contains(t, stdout, "would keep offsets [2, 5) from "+nodes[2].Address, stderr)
@@ -135,14 +117,14 @@ func TestRecoverGroupKeepsStateAndExcludesFormerGroup(t *testing.T) {
 	require.True(t, runJSON[api.AppendResponse](sh.withInput(payload), "append", "g", "--key", "large", "--epoch", "7").Duplicate)
 	sh.withInput("new").run("append", "g", "--epoch", "7", "--expected-offset", "5")
 
-	restartNodes(t, nodes[:2]...)
+	devtest.StartNodes(t, nodes[:2]...)
 	waitUntil(t, "the former group's side files are removed", func() bool {
 		return len(listFiles(t, filepath.Dir(nodes[0].Directory), "node*", "side", fmt.Sprintf("g%d-*", before.GroupId))) == 0
 	})
 	_, err = pinned.GetStatus(ctx, client.ReadOptions{})
 	require.Equal(t, api.Code_CODE_GROUP_NOT_FOUND, api.GetCode(err))
 	sh.waitForVerify()
-	killNodes(t, nodes[2])
+	devtest.KillNodes(t, nodes[2])
 	requireSameBytes(t, "2"+payload+"statenew", sh.run("read", "g", "--raw"))
 }
 
@@ -156,7 +138,7 @@ func TestRecoverGroupStopsAtDamagedRecord(t *testing.T) {
 	sh.run("cursor", "set", "g", "reader", "3")
 	waitForReplicas(t, sh, "g")
 	nodes := findReplicaNodes(sh, cluster, "g")
-	killNodes(t, nodes[:2]...)
+	devtest.KillNodes(t, nodes[:2]...)
 	path := listFiles(t, nodes[2].Directory, "side", "*.payload")[0]
 	require.NoError(t, os.WriteFile(path, []byte(generateData(2, sideloadedBytes)), 0o644))
 
@@ -185,7 +167,7 @@ func TestRecoverFromOneOfThreeNodes(t *testing.T) {
 	sh.requireFailure("needs no recovery: 3 of its 3 voters", "recover", "meta", "--accept-data-loss")
 
 	replaced := cluster.Nodes[1:]
-	killNodes(t, replaced...)
+	devtest.KillNodes(t, replaced...)
 	sh.requireFailure("nothing was changed", "recover", "meta")
 	require.Equal(t, uint64(1), runJSON[api.RecoverMetaResponse](sh, "recover", "meta", "--accept-data-loss").Generation)
 	sh.requireFailure("needs no recovery", "recover", "meta", "--accept-data-loss")
@@ -194,9 +176,9 @@ func TestRecoverFromOneOfThreeNodes(t *testing.T) {
 	require.Equal(t, map[string]uint64{"a": before["a"], "b": before["b"]}, sh.listGroupIDs())
 
 	for _, node := range replaced {
-		require.NoError(t, os.RemoveAll(node.Directory))
+		require.NoError(t, node.Wipe())
 	}
-	restartNodes(t, replaced...)
+	devtest.StartNodes(t, replaced...)
 	waitUntil(t, "the new nodes are live", func() bool { return sh.countLiveNodes() == 3 })
 	require.Len(t, runJSONLines[api.RecoverGroupResponse](sh, "recover", "group", "--all", "--accept-data-loss"), 2)
 	require.Empty(t, sh.run("recover", "group", "--all", "--accept-data-loss"))
@@ -206,7 +188,7 @@ func TestRecoverFromOneOfThreeNodes(t *testing.T) {
 		_, stderr, _ := sh.tryRun("recover", "meta")
 		return strings.Contains(stderr, "3 of its 3 voters")
 	})
-	killNodes(t, cluster.Nodes[0])
+	devtest.KillNodes(t, cluster.Nodes[0])
 	requireSameBytes(t, payload, sh.run("read", "a", "--raw"))
 	sh.withInput("next").run("append", "b", "--expected-offset", "1")
 	sh.run("group", "create", "c")
@@ -264,11 +246,11 @@ func recoverMetaOnReplacementNode(t *testing.T) (shell, *devcluster.Cluster) {
 	sh.withInput("kept").run("append", "g")
 	waitForReplicas(t, sh, "g")
 	replaced := cluster.Nodes[1:]
-	killNodes(t, replaced...)
+	devtest.KillNodes(t, replaced...)
 	for _, node := range replaced {
-		require.NoError(t, os.RemoveAll(node.Directory))
+		require.NoError(t, node.Wipe())
 	}
-	restartNodes(t, replaced...)
+	devtest.StartNodes(t, replaced...)
 	for _, node := range replaced {
 		waitUntil(t, "the node has joined", func() bool {
 			_, stderr, _ := sh.tryRun("recover", "meta", "--addr", node.Address)

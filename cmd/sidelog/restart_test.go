@@ -12,14 +12,13 @@ import (
 
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 )
 
 func TestRollingRestartUnderLoadFailsNoRequest(t *testing.T) {
 	t.Parallel()
 	sh, cluster := startCluster(t, devcluster.Config{NodeCount: 3})
-	c, err := client.New(client.Config{Addresses: cluster.Addresses()})
-	require.NoError(t, err)
-	defer func() { require.NoError(t, c.Close()) }()
+	c := devtest.NewClient(t, client.Config{Addresses: cluster.Addresses()})
 
 	var writers errgroup.Group
 	var isStopping atomic.Bool

@@ -16,6 +16,7 @@ import (
 
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 )
 
 var (
@@ -55,9 +56,7 @@ func writeKeys(ctx context.Context, group *client.Group) error {
 func TestKeyedGroupsCatchUpUnderRetention(t *testing.T) {
 	t.Parallel()
 	sh, cluster := startCluster(t, devcluster.Config{NodeCount: 3})
-	c, err := client.New(client.Config{Addresses: cluster.Addresses()})
-	require.NoError(t, err)
-	defer func() { require.NoError(t, c.Close()) }()
+	c := devtest.NewClient(t, client.Config{Addresses: cluster.Addresses()})
 	ctx, stopWriters := context.WithCancel(t.Context())
 	var writers errgroup.Group
 	defer func() {
@@ -66,6 +65,7 @@ func TestKeyedGroupsCatchUpUnderRetention(t *testing.T) {
 	}()
 	groups := make([]*client.Group, *keyedGroupCount)
 	for index := range groups {
+		var err error
 		groups[index], err = c.CreateGroup(ctx, fmt.Sprint("group", index), 3)
 		require.NoError(t, err)
 		sh.run("group", "set", groups[index].Name(), "--max-age", keyedMaxAge.String())

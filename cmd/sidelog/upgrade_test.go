@@ -91,9 +91,7 @@ func TestSecondReleaseUpgradesOneNodeAtATimeUnderLoad(t *testing.T) {
 	backupDirectory := filepath.Join(t.TempDir(), "backup")
 	runOld("backup", backupDirectory)
 
-	c, err := client.New(client.Config{Addresses: cluster.Addresses()})
-	require.NoError(t, err)
-	defer func() { require.NoError(t, c.Close()) }()
+	c := devtest.NewClient(t, client.Config{Addresses: cluster.Addresses()})
 	var load errgroup.Group
 	var isStopping atomic.Bool
 	var writers []*keyedWriter

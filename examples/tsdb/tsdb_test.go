@@ -180,9 +180,7 @@ func newHarness(t *testing.T, config devcluster.Config) *harness {
 func TestReplicasAgreeAfterCrashesAndSplit(t *testing.T) {
 	h := newHarness(t, devcluster.Config{})
 	ctx, cluster := h.ctx, h.cluster
-	c, err := client.New(client.Config{Addresses: cluster.Addresses()})
-	require.NoError(t, err)
-	defer c.Close()
+	c := devtest.NewClient(t, client.Config{Addresses: cluster.Addresses()})
 	root, err := openRange(ctx, c, "tsdb", "", "")
 	require.NoError(t, err)
 	earlyFiles := h.generateFiles("early", 4)

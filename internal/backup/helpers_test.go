@@ -34,10 +34,7 @@ func startClient(t *testing.T, config client.Config) *client.Client {
 	if config.Addresses == nil {
 		config.Addresses = devtest.StartCluster(t, devcluster.Config{}).Addresses()
 	}
-	logClient, err := client.New(config)
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = logClient.Close() })
-	return logClient
+	return devtest.NewClient(t, config)
 }
 
 func newFixture(t *testing.T, logClient *client.Client) fixture {

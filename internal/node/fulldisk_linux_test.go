@@ -12,13 +12,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/storage/identity"
+	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
 func mountSmallFileSystem(t *testing.T, mountPoint string) {
 	err := syscall.Mount("tmpfs", mountPoint, "tmpfs", 0, "size=128m")
 	if errors.Is(err, os.ErrPermission) {
-		t.Skipf("mounting a tmpfs is not permitted: %v", err)
+		devtest.SkipUnlessCI(t, "mounting a tmpfs is not permitted: %v", err)
 	}
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = syscall.Unmount(mountPoint, syscall.MNT_DETACH) }) // The test may have unmounted it.

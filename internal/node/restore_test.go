@@ -15,6 +15,7 @@ import (
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/storage/identity"
+	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 )
 
 // runScript runs a shell script with the node's directory in $DIR and a path for a copy in $COPY.
@@ -22,7 +23,7 @@ func (n *testNode) runScript(script string) {
 	t := n.cluster.t
 	t.Helper()
 	if _, err := exec.LookPath("rsync"); err != nil && strings.Contains(script, "rsync") {
-		t.Skip("rsync is not installed")
+		devtest.SkipUnlessCI(t, "rsync is not installed")
 	}
 	command := exec.Command("sh", "-ec", script)
 	command.Env = append(os.Environ(), "DIR="+n.options.Directory, "COPY="+n.options.Directory+".copy")

@@ -3,14 +3,12 @@ package placement_test
 import (
 	"context"
 	"fmt"
-	"os"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
@@ -44,11 +42,7 @@ func newContext(t *testing.T) context.Context {
 }
 
 func dial(t *testing.T, address string) *grpc.ClientConn {
-	channel, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithDefaultCallOptions(grpc.WaitForReady(true), grpc.MaxCallRecvMsgSize(64<<20)))
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = channel.Close() })
-	return channel
+	return devtest.Dial(t, address, grpc.WithDefaultCallOptions(grpc.WaitForReady(true), grpc.MaxCallRecvMsgSize(64<<20)))
 }
 
 func (h *harness) connect(node *devcluster.Node) api.ClusterClient {
@@ -82,9 +76,7 @@ func (h *harness) resolve(via api.ClusterClient, name string) *api.Route {
 
 func (h *harness) openGroup(name string) *client.Group {
 	h.t.Helper()
-	c, err := client.New(client.Config{Addresses: h.Addresses()})
-	require.NoError(h.t, err)
-	h.t.Cleanup(func() { _ = c.Close() })
+	c := devtest.NewClient(h.t, client.Config{Addresses: h.Addresses()})
 	group, err := c.OpenGroup(h.ctx, name)
 	require.NoError(h.t, err)
 	return group
@@ -130,8 +122,7 @@ func (h *harness) waitUntilVerified(via api.ClusterClient, replicaCount int) (re
 }
 
 func (h *harness) wipe(node *devcluster.Node) {
-	require.NoError(h.t, node.Kill())
-	require.NoError(h.t, os.RemoveAll(node.Directory))
+	require.NoError(h.t, node.Wipe())
 	require.NoError(h.t, node.Restart(h.ctx))
 }
 

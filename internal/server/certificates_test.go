@@ -26,6 +26,7 @@ import (
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/security"
+	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 )
 
 // signCertificate writes NAME.crt and NAME.key to directory, as an external CA would. Without an authorityDirectory it is self-signed.
@@ -83,9 +84,7 @@ func issueChains(t *testing.T, options security.IssueOptions) {
 func newGoClient(t *testing.T, config client.Config) (context.Context, *client.Client) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*waitTimeout)
 	t.Cleanup(cancel)
-	goClient, err := client.New(config)
-	require.NoError(t, err)
-	t.Cleanup(func() { assert.NoError(t, goClient.Close()) })
+	goClient := devtest.NewClient(t, config)
 	return ctx, goClient
 }
 

@@ -12,15 +12,14 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 )
 
 func TestHTTPImportAgreesWithGoClient(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, Config{})
 	_, follower := c.createGroup(c.addresses[0], "g")
-	goClient, err := client.New(client.Config{Addresses: c.addresses})
-	require.NoError(t, err)
-	defer goClient.Close()
+	goClient := devtest.NewClient(t, client.Config{Addresses: c.addresses})
 	group, err := goClient.OpenGroup(t.Context(), "g")
 	require.NoError(t, err)
 	post := func(body io.Reader, headers ...string) httpResult {

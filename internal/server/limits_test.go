@@ -10,6 +10,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/memory"
+	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 )
 
 func TestIdleGuardFailsTheRPCAndTheLateCall(t *testing.T) {
@@ -34,7 +35,7 @@ func TestDefaultBudgetHoldsTheDefaultSubscriptionLimit(t *testing.T) {
 	budget, err := memory.NewBudget(0)
 	require.NoError(t, err)
 	if budget.GetLimitBytes(1_000_000) < 5<<29 {
-		t.Skip("the machine has less than 5 GiB of memory")
+		devtest.SkipUnlessCI(t, "the machine has less than 5 GiB of memory")
 	}
 	pool, request := newClientMemory("node", budget).subscriptions, &api.ReadRequest{Group: strings.Repeat("g", 64)}
 	require.NoError(t, pool.AcquireNow(maxStreams*streamCallBytes))

@@ -52,11 +52,9 @@ func startBudgetCluster(t *testing.T, binary string) *budgetCluster {
 	c := &budgetCluster{testCaller: testCaller{t: t}}
 	c.Cluster = devtest.StartCluster(t, devcluster.Config{Binary: binary, ExtraArgs: []string{"--memory", strconv.Itoa(memory.MinBudgetBytes)}})
 	c.leader, _ = c.createGroup(c.Addresses()[0], "g")
-	goClient, err := client.New(client.Config{Addresses: c.Addresses()})
-	require.NoError(t, err)
-	t.Cleanup(func() { goClient.Close() })
-	c.goClient = goClient
-	c.group, err = goClient.OpenGroup(t.Context(), "g")
+	c.goClient = devtest.NewClient(t, client.Config{Addresses: c.Addresses()})
+	var err error
+	c.group, err = c.goClient.OpenGroup(t.Context(), "g")
 	require.NoError(t, err)
 	return c
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/peer/pacing"
+	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 )
 
 // newRemoteDialer dials loopback addresses from another address of this host, so that a node paces the connection.
@@ -26,7 +27,7 @@ func newRemoteDialer(t *testing.T) *net.Dialer {
 			return &net.Dialer{LocalAddr: &net.TCPAddr{IP: ip}}
 		}
 	}
-	t.Skip("the host has only loopback addresses")
+	devtest.SkipUnlessCI(t, "the host has only loopback addresses")
 	return nil
 }
 

@@ -11,12 +11,13 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/placement/overview"
+	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 )
 
 func TestStatusPageInChromium(t *testing.T) {
 	chromium, err := exec.LookPath("chromium")
 	if err != nil {
-		t.Skip("chromium is not on PATH")
+		devtest.SkipUnlessCI(t, "chromium is not on PATH")
 	}
 	t.Parallel()
 	c := startCluster(t, Config{Zone: `<b id=injected>zone</b>`})

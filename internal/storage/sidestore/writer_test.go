@@ -16,6 +16,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/storage/disk"
+	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
@@ -213,7 +214,7 @@ func TestRecentSmallFileIsReadWithoutASchedulerPermit(t *testing.T) {
 		require.NoError(t, err)
 		defer file.Close()
 		if err := disk.ReadCached(file, make([]byte, 1), 0); errors.Is(err, errors.ErrUnsupported) {
-			t.Skipf("the temporary directory has no reads without waiting: %v", err)
+			devtest.SkipUnlessCI(t, "the temporary directory has no reads without waiting: %v", err)
 		}
 		requirePayloadData(t, data, payload)
 		require.Zero(t, countPermits(scheduler.ClassRead))

@@ -3,9 +3,7 @@ package bench
 import (
 	"cmp"
 	"context"
-	"errors"
 	"maps"
-	"os"
 	"slices"
 	"time"
 
@@ -72,9 +70,7 @@ func (i injection) killNode(context.Context) error { return i.node.Kill() }
 
 func (i injection) cutPower(hold context.Context) error { return runDetached(hold, i.node.PowerLoss) }
 
-func (i injection) destroyNode(context.Context) error {
-	return errors.Join(i.node.Kill(), os.RemoveAll(i.node.Directory))
-}
+func (i injection) destroyNode(context.Context) error { return i.node.Wipe() }
 
 // killLeaders kills the node, and then the hottest group's current leader once per leaderKillPeriod.
 func (i injection) killLeaders(hold context.Context) error {
@@ -128,7 +124,7 @@ func (i injection) alternateLink(hold context.Context, link devcluster.Link, int
 
 func (i injection) slowDisk(hold context.Context) error {
 	return i.holdDiskFaults(hold, faultfs.Faults{Rules: []faultfs.Rule{
-		{Operations: []faultfs.Operation{faultfs.OperationSync, faultfs.OperationSyncDirectory}, Delay: 200 * time.Millisecond},
+		{Operations: devcluster.SyncOperations, Delay: 200 * time.Millisecond},
 		{Operations: []faultfs.Operation{faultfs.OperationWrite}, Delay: 20 * time.Millisecond},
 	}})
 }
@@ -147,12 +143,11 @@ func (i injection) failSideWrites(hold context.Context) error {
 }
 
 func (i injection) holdDiskFaults(hold context.Context, faults faultfs.Faults) error {
-	control := faultfs.NewControl(i.node.Address)
-	if err := runDetached(hold, func(ctx context.Context) error { return control.SetFaults(ctx, faults) }); err != nil {
+	if err := runDetached(hold, func(ctx context.Context) error { return i.node.SetDiskFaults(ctx, faults) }); err != nil {
 		return err
 	}
 	<-hold.Done()
-	return runDetached(hold, func(ctx context.Context) error { return control.SetFaults(ctx, faultfs.Faults{}) })
+	return runDetached(hold, func(ctx context.Context) error { return i.node.SetDiskFaults(ctx, faultfs.Faults{}) })
 }
 
 // runDetached gives request requestTimeout, whether or not ctx has ended.

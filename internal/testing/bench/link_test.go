@@ -28,7 +28,7 @@ func runBenchCommand(t *testing.T, flags string) *Report {
 	command.Stderr = &stderr
 	output, err := command.Output()
 	if strings.Contains(stderr.String(), devcluster.ErrNoNamespaces.Error()) {
-		t.Skip(stderr.String())
+		devtest.SkipUnlessCI(t, "%s", &stderr)
 	}
 	require.NoError(t, err, stderr.String())
 	requireEmptyDirectory(t, directory)

@@ -82,10 +82,8 @@ func TestOngoingFaultsDelayWrites(t *testing.T) {
 
 func TestClientsShareAClusterAndDeleteOnlyTheirGroups(t *testing.T) {
 	cluster := devtest.StartCluster(t, devcluster.Config{NodeCount: 5})
-	c, err := client.New(client.Config{Addresses: cluster.Addresses()})
-	require.NoError(t, err)
-	defer c.Close()
-	_, err = c.CreateGroup(t.Context(), "bench-of-a-user", 3)
+	c := devtest.NewClient(t, client.Config{Addresses: cluster.Addresses()})
+	_, err := c.CreateGroup(t.Context(), "bench-of-a-user", 3)
 	require.NoError(t, err)
 
 	config := newLightConfig(t)

@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 	"time"
-
-	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
 const (
@@ -31,7 +29,7 @@ func (e *episode) injectClockJump(ctx context.Context) error {
 }
 
 func (m *member) setClockOffset(ctx context.Context, offset time.Duration) error {
-	if err := faultfs.NewControl(m.Address).SetClockOffset(ctx, offset); err != nil {
+	if err := m.GetFaultControl().SetClockOffset(ctx, offset); err != nil {
 		return fmt.Errorf("set the clock offset of node %d to %v: %w", m.Index, offset, err)
 	}
 	return nil

@@ -17,7 +17,6 @@ import (
 
 	"github.com/milvale/sidelog/internal/node"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
-	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
 // member is one local node. At any time, at most one fault acts on it.
@@ -30,22 +29,8 @@ type member struct {
 	isDamaged bool
 }
 
-func (m *member) checkRunning() error {
-	if !m.IsRunning() {
-		return fmt.Errorf("node %d exited unexpectedly; its log ends with:\n%s", m.Index, m.ReadLogTail())
-	}
-	return nil
-}
-
-func (m *member) setDiskFaults(ctx context.Context, faults faultfs.Faults) error {
-	if err := faultfs.NewControl(m.Address).SetFaults(ctx, faults); err != nil {
-		return errors.Join(fmt.Errorf("set the disk faults of node %d: %w", m.Index, err), m.checkRunning())
-	}
-	return nil
-}
-
 func (m *member) kill() error {
-	if err := m.checkRunning(); err != nil {
+	if err := m.CheckRunning(); err != nil {
 		return err
 	}
 	m.report.update(func() { m.report.CrashCount++ })
@@ -54,7 +39,7 @@ func (m *member) kill() error {
 
 func (m *member) cutPower(ctx context.Context) error {
 	if err := m.PowerLoss(ctx); err != nil {
-		return errors.Join(err, m.checkRunning())
+		return err
 	}
 	m.report.update(func() { m.report.CrashCount++ })
 	return nil
@@ -136,9 +121,6 @@ func (m *member) checkLog() error {
 // dumpGoroutines ends the node with its stacks in its log.
 func (m *member) dumpGoroutines() {
 	if m.IsRunning() && m.Resume() == nil && syscall.Kill(m.PID(), syscall.SIGQUIT) == nil {
-		select {
-		case <-m.Exited():
-		case <-time.After(time.Second):
-		}
+		_ = m.WaitForExit(context.Background(), time.Second)
 	}
 }

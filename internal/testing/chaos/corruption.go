@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -17,7 +16,6 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/testing/diskdamage"
-	"github.com/milvale/sidelog/internal/testing/faultfs"
 	"github.com/milvale/sidelog/internal/testing/history"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
@@ -65,7 +63,7 @@ func (r *runner) applyDamage(ctx context.Context, m *member, isRunning bool, dam
 		r.report.update(func() { r.report.DamageCounts[damage.GetLabel()]++ })
 	}
 	if isRunning {
-		return faultfs.NewControl(m.Address).AddBadBlocks(ctx, diskdamage.ListBadBlocks(damages))
+		return m.GetFaultControl().AddBadBlocks(ctx, diskdamage.ListBadBlocks(damages))
 	}
 	m.BadBlocks = diskdamage.ListBadBlocks(damages)
 	return nil
@@ -99,7 +97,7 @@ func (e *episode) damageRecords(ctx context.Context, wipesTarget bool) error {
 				return nil
 			}
 			e.target.isDamaged = true
-			return os.RemoveAll(e.target.Directory)
+			return e.target.Wipe()
 		},
 		func() error {
 			return e.damageDisks(ctx, e.recordInjector, forkRandom(e.random), damaged, chooseOne(e.random, 16, 80), routes)

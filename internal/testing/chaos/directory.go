@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -15,34 +14,32 @@ import (
 	"github.com/milvale/sidelog/internal/storage/identity"
 	"github.com/milvale/sidelog/internal/storage/logstore"
 	"github.com/milvale/sidelog/internal/storage/sidestore"
+	"github.com/milvale/sidelog/internal/testing/devcluster"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
-// restoreFunc puts backup, an old copy of directory, in its place and leaves no backup.
-type restoreFunc func(backup, directory string) error
-
 // restoreOldCopy copies the target's directory, lets it acknowledge more writes, and then calls restore.
 // The steps of afterCopy run while the target is still down.
-func (e *episode) restoreOldCopy(ctx context.Context, restore restoreFunc, afterCopy ...func() error) error {
-	backup := e.target.Directory + ".backup"
+func (e *episode) restoreOldCopy(ctx context.Context, restore func() error, afterCopy ...func() error) error {
 	return runSteps(
 		e.target.kill,
-		func() error { return os.CopyFS(backup, os.DirFS(e.target.Directory)) },
+		e.target.SaveCopy,
 		func() error { return runSteps(afterCopy...) },
 		func() error { return e.target.restart(ctx) },
 		func() error {
 			wakeup.Sleep(ctx, chooseDuration(e.random, 500*time.Millisecond, 2*time.Second))
-			return e.damageWhileDown(ctx, func(directory string) error { return restore(backup, directory) })
+			return e.damageWhileDown(ctx, func(string) error { return restore() })
 		},
 	)
 }
 
 func (e *episode) injectRestore(ctx context.Context) error {
-	return e.restoreOldCopy(ctx, replaceDirectory)
+	return e.restoreOldCopy(ctx, func() error { return e.target.RestoreCopy(devcluster.RestoreByRename) })
 }
 
 func (e *episode) injectRestoreInPlace(ctx context.Context) error {
-	return e.restoreOldCopy(ctx, chooseOne[restoreFunc](e.random, overwriteFiles, mirrorFiles))
+	method := chooseOne(e.random, devcluster.RestoreByOverwrite, devcluster.RestoreByMirrorInPlace)
+	return e.restoreOldCopy(ctx, func() error { return e.target.RestoreCopy(method) })
 }
 
 // injectRollback keeps the inodes of the main store's directory and of the marker, as a
@@ -57,9 +54,9 @@ func (e *episode) injectRollback(ctx context.Context) error {
 		}
 		return os.Link(markers[0], linkPath)
 	}
-	return e.restoreOldCopy(ctx, func(backup, directory string) error {
-		err := mirrorFiles(backup, directory)
-		markers, listError := listFiles(directory, identity.MarkerPrefix+"*")
+	return e.restoreOldCopy(ctx, func() error {
+		err := e.target.RestoreCopy(devcluster.RestoreByMirrorInPlace)
+		markers, listError := listFiles(e.target.Directory, identity.MarkerPrefix+"*")
 		for _, path := range markers {
 			err = errors.Join(err, os.Remove(path), os.Link(linkPath, path))
 		}
@@ -77,41 +74,14 @@ func (e *episode) injectRestoreBesideLaggingNodes(ctx context.Context) error {
 	if err := e.runOnEach(lagging, kill); err != nil {
 		return err
 	}
-	err := e.restoreOldCopy(ctx, func(backup, directory string) error {
-		return errors.Join(e.runOnEach(holders, kill), mirrorFiles(backup, directory), e.runOnEach(lagging, restart))
+	err := e.restoreOldCopy(ctx, func() error {
+		return errors.Join(e.runOnEach(holders, kill), e.target.RestoreCopy(devcluster.RestoreByMirrorInPlace), e.runOnEach(lagging, restart))
 	})
 	if err != nil {
 		return err
 	}
 	wakeup.Sleep(ctx, maxFaultDuration)
 	return e.runOnEach(holders, restart)
-}
-
-func replaceDirectory(source, destination string) error {
-	return errors.Join(os.RemoveAll(destination), os.Rename(source, destination))
-}
-
-// overwriteFiles writes into the existing files and directories, as cp -r does.
-func overwriteFiles(backup, directory string) error {
-	err := fs.WalkDir(os.DirFS(backup), ".", func(name string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
-			return errors.Join(err, os.MkdirAll(filepath.Join(directory, name), 0o750))
-		}
-		data, err := os.ReadFile(filepath.Join(backup, name))
-		return errors.Join(err, os.WriteFile(filepath.Join(directory, name), data, 0o600))
-	})
-	return errors.Join(err, os.RemoveAll(backup))
-}
-
-// mirrorFiles also deletes the files that the backup lacks, as rsync --inplace --delete does.
-func mirrorFiles(backup, directory string) error {
-	err := fs.WalkDir(os.DirFS(directory), ".", func(name string, entry fs.DirEntry, err error) error {
-		if _, statError := os.Stat(filepath.Join(backup, name)); err == nil && statError != nil && !entry.IsDir() {
-			return os.Remove(filepath.Join(directory, name))
-		}
-		return err
-	})
-	return errors.Join(err, overwriteFiles(backup, directory))
 }
 
 // injectDirectoryRemoval takes the directory, or a part of it, from a running node, which must exit.
@@ -121,15 +91,11 @@ func (e *episode) injectDirectoryRemoval(ctx context.Context) error {
 	path := filepath.Join(target.Directory, chooseOne(e.random, "", logstore.DirectoryName, sidestore.DirectoryName))
 	movedPath := target.Directory + ".moved"
 	target.isDamaged = true
-	if err := runSteps(target.checkRunning, func() error { return os.Rename(path, movedPath) }); err != nil {
+	if err := runSteps(target.CheckRunning, func() error { return os.Rename(path, movedPath) }); err != nil {
 		return err
 	}
-	select {
-	case <-target.Exited():
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(livenessTimeout):
-		return fmt.Errorf("node %d still runs %v after %s was removed", target.Index, livenessTimeout, path)
+	if err := target.WaitForExit(ctx, livenessTimeout); err != nil {
+		return fmt.Errorf("after the removal of %s: %w", path, err)
 	}
 	if logTail := target.ReadLogTail(); !strings.Contains(logTail, identity.ErrReplaced.Error()) {
 		return fmt.Errorf("node %d exited without naming the removal of %s; its log ends with:\n%s", target.Index, path, logTail)
@@ -138,7 +104,7 @@ func (e *episode) injectDirectoryRemoval(ctx context.Context) error {
 	if e.random.IntN(2) == 0 {
 		err = os.Rename(movedPath, path)
 	} else {
-		err = errors.Join(os.RemoveAll(movedPath), os.RemoveAll(target.Directory))
+		err = errors.Join(os.RemoveAll(movedPath), target.Wipe())
 	}
 	return errors.Join(err, e.holdAndRestart(ctx))
 }

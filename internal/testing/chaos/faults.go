@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/milvale/sidelog/internal/testing/devcluster"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
@@ -18,8 +19,6 @@ const (
 	// maxFaultDuration outlasts the failure detector and an election.
 	maxFaultDuration = 4 * time.Second
 )
-
-var syncOperations = []faultfs.Operation{faultfs.OperationSync, faultfs.OperationSyncDirectory}
 
 // runSteps stops at the first error.
 func runSteps(steps ...func() error) error {
@@ -64,7 +63,7 @@ func (e *episode) injectKill(ctx context.Context) error {
 }
 
 func (e *episode) injectStop(ctx context.Context) error {
-	return runSteps(e.target.checkRunning, e.target.Stop, func() error { return e.holdAndRestart(ctx) })
+	return runSteps(e.target.CheckRunning, e.target.Stop, func() error { return e.holdAndRestart(ctx) })
 }
 
 func (e *episode) injectPause(ctx context.Context) error {
@@ -90,11 +89,11 @@ func (e *episode) cutPowerOf(ctx context.Context, otherCount int) error {
 	members := append([]*member{e.target}, e.others[:otherCount]...)
 	for _, m := range members {
 		var rules []faultfs.Rule
-		for _, operation := range append([]faultfs.Operation{faultfs.OperationRemove}, syncOperations...) {
+		for _, operation := range append([]faultfs.Operation{faultfs.OperationRemove}, devcluster.SyncOperations...) {
 			delay := chooseDuration(e.random, time.Microsecond, chooseOne(e.random, time.Millisecond, 60*time.Millisecond))
 			rules = append(rules, faultfs.Rule{Operations: []faultfs.Operation{operation}, Delay: delay})
 		}
-		if err := m.setDiskFaults(ctx, faultfs.Faults{Rules: rules}); err != nil {
+		if err := m.SetDiskFaults(ctx, faultfs.Faults{Rules: rules}); err != nil {
 			return err
 		}
 	}
@@ -178,9 +177,9 @@ func (e *episode) injectOneWayPartition(ctx context.Context) error {
 // holdDiskFaults injects faults that the node must outlive.
 func (e *episode) holdDiskFaults(ctx context.Context, faults faultfs.Faults) error {
 	return runSteps(
-		func() error { return e.target.setDiskFaults(ctx, faults) },
+		func() error { return e.target.SetDiskFaults(ctx, faults) },
 		func() error { return e.holdFault(ctx, maxFaultDuration) },
-		func() error { return e.target.setDiskFaults(ctx, faultfs.Faults{}) },
+		func() error { return e.target.SetDiskFaults(ctx, faultfs.Faults{}) },
 	)
 }
 
@@ -194,33 +193,31 @@ func (e *episode) injectAllFullDisks(ctx context.Context) error {
 
 func (e *episode) injectSlowDisk(ctx context.Context) error {
 	return e.holdDiskFaults(ctx, faultfs.Faults{Rules: []faultfs.Rule{
-		{Operations: syncOperations, Delay: chooseDuration(e.random, 10*time.Millisecond, 300*time.Millisecond)},
+		{Operations: devcluster.SyncOperations, Delay: chooseDuration(e.random, 10*time.Millisecond, 300*time.Millisecond)},
 		{Operations: []faultfs.Operation{faultfs.OperationWrite, faultfs.OperationRead}, Delay: 5 * time.Millisecond},
 	}})
 }
 
 func (e *episode) injectStalledDisk(ctx context.Context) error {
-	rule := faultfs.Rule{Operations: syncOperations, PathPattern: chooseOne(e.random, "", "*.log", "*.staged", "side"), Stall: true}
+	rule := faultfs.Rule{Operations: devcluster.SyncOperations, PathPattern: chooseOne(e.random, "", "*.log", "*.staged", "side"), Stall: true}
 	return e.holdDiskFaults(ctx, faultfs.Faults{Rules: []faultfs.Rule{rule}})
 }
 
 // injectSyncError lets the node exit, as it must after a failed sync of the WAL
 // or a directory. If it continues, a power loss drops the bytes that failed.
 func (e *episode) injectSyncError(ctx context.Context) error {
-	rule := faultfs.Rule{Operations: syncOperations, PathPattern: chooseOne(e.random, "*.log", "*.sst", "MANIFEST-*", "*.staged", "side"), Error: faultfs.EIO, Count: 1 + e.random.IntN(3)}
+	rule := faultfs.Rule{Operations: devcluster.SyncOperations, PathPattern: chooseOne(e.random, "*.log", "*.sst", "MANIFEST-*", "*.staged", "side"), Error: faultfs.EIO, Count: 1 + e.random.IntN(3)}
 	e.ledGroups = nil // The moment of the failure is unknown.
-	if err := e.target.setDiskFaults(ctx, faultfs.Faults{Rules: []faultfs.Rule{rule}}); err != nil {
+	if err := e.target.SetDiskFaults(ctx, faultfs.Faults{Rules: []faultfs.Rule{rule}}); err != nil {
 		return err
 	}
 	wakeup.Sleep(ctx, time.Second)
 	if err := e.target.cutPower(ctx); err != nil {
-		select {
-		case <-e.target.Exited():
-			if rule.PathPattern == "*.staged" { // Costs only that upload.
-				return e.target.checkRunning()
-			}
-		case <-time.After(livenessTimeout):
+		if e.target.WaitForExit(ctx, livenessTimeout) != nil {
 			return err
+		}
+		if rule.PathPattern == "*.staged" { // Costs only that upload.
+			return e.target.CheckRunning()
 		}
 	}
 	return e.holdAndRestart(ctx)

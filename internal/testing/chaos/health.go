@@ -79,7 +79,7 @@ func (e *episode) injectLag(ctx context.Context) error {
 		return nil
 	}
 	g := e.workload.groups[index]
-	if err := e.target.setDiskFaults(ctx, faultfs.Faults{FreeBytes: new(int64(0))}); err != nil {
+	if err := e.target.SetDiskFaults(ctx, faultfs.Faults{FreeBytes: new(int64(0))}); err != nil {
 		return err
 	}
 	var violation error
@@ -87,7 +87,7 @@ func (e *episode) injectLag(ctx context.Context) error {
 		violation, err = e.checkLagIsReported(ctx, g)
 		return err
 	})
-	return errors.Join(violation, err, e.target.setDiskFaults(ctx, faultfs.Faults{}))
+	return errors.Join(violation, err, e.target.SetDiskFaults(ctx, faultfs.Faults{}))
 }
 
 // checkLagIsReported returns an error until the target lacks a record of g and the status has said so.

@@ -22,9 +22,7 @@ func TestKeyedGroupsCatchUpBySnapshot(t *testing.T) {
 
 func TestKeyCheckRejectsAForgottenOrMovedKey(t *testing.T) {
 	t.Parallel()
-	connection, err := client.New(client.Config{Addresses: devtest.StartCluster(t, devcluster.Config{}).Addresses()})
-	require.NoError(t, err)
-	defer connection.Close()
+	connection := devtest.NewClient(t, client.Config{Addresses: devtest.StartCluster(t, devcluster.Config{}).Addresses()})
 	groups, err := newKeyedGroups(t.Context(), connection, newReport(0))
 	require.NoError(t, err)
 	g, random := groups[0], rand.New(rand.NewPCG(1, 1))

@@ -175,7 +175,7 @@ func (r *runner) stopAndCheckDisks() error {
 	errs := make(chan error)
 	for _, m := range r.members {
 		go func() {
-			errs <- runSteps(m.checkRunning, m.Stop, func() error {
+			errs <- runSteps(m.CheckRunning, m.Stop, func() error {
 				_, err := m.checkDirectory(false)
 				return err
 			})

@@ -78,9 +78,7 @@ func TestRunOnExistingCluster(t *testing.T) {
 	config.Addresses, config.Duration = devtest.StartCluster(t, devcluster.Config{}).Addresses(), 2*time.Second
 	require.Empty(t, requireCleanRun(t, config).FaultCounts)
 
-	connection, err := client.New(client.Config{Addresses: config.Addresses})
-	require.NoError(t, err)
-	defer connection.Close()
+	connection := devtest.NewClient(t, client.Config{Addresses: config.Addresses})
 	routes, err := connection.ListGroups(t.Context(), "")
 	require.NoError(t, err)
 	require.Empty(t, routes)
@@ -111,17 +109,15 @@ func TestVerificationRejectsInconsistencies(t *testing.T) {
 
 func TestNodeChecksRejectBadNodes(t *testing.T) {
 	cluster := devtest.StartCluster(t, devcluster.Config{})
-	connection, err := client.New(client.Config{Addresses: cluster.Addresses()})
-	require.NoError(t, err)
-	defer connection.Close()
+	connection := devtest.NewClient(t, client.Config{Addresses: cluster.Addresses()})
 	group, err := connection.CreateGroup(t.Context(), "files", 3)
 	require.NoError(t, err)
 	_, err = group.Append(t.Context(), make([]byte, api.SideloadThresholdBytes))
 	require.NoError(t, err)
 	m := &member{Node: cluster.FindNode(group.GetRoute().Leader), report: newReport(0)}
-	require.NoError(t, m.checkRunning())
+	require.NoError(t, m.CheckRunning())
 	require.NoError(t, m.Stop())
-	require.ErrorContains(t, m.checkRunning(), "exited unexpectedly")
+	require.ErrorContains(t, m.CheckRunning(), "exited unexpectedly")
 	_, err = m.checkDirectory(false)
 	require.NoError(t, err)
 

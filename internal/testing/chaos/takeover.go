@@ -97,7 +97,9 @@ func (e *episode) injectEmptyTakeover(ctx context.Context) error {
 		},
 		func() error { return e.holdTakeover(ctx) },
 		func() error {
-			return e.damageWhileDown(ctx, func(directory string) error { return replaceDirectory(original, directory) })
+			return e.damageWhileDown(ctx, func(directory string) error {
+				return errors.Join(os.RemoveAll(directory), os.Rename(original, directory))
+			})
 		},
 	)
 }

@@ -91,7 +91,7 @@ func (r *runner) checkMembership(ctx context.Context) error {
 
 func (r *runner) checkAllRunning() (err error) {
 	for _, m := range r.members {
-		err = errors.Join(err, m.checkRunning())
+		err = errors.Join(err, m.CheckRunning())
 	}
 	return err
 }
@@ -103,7 +103,7 @@ func (r *runner) checkStoreIDs(ctx context.Context) error {
 	for _, m := range r.members {
 		status, err := r.workload.client.GetNodeStatus(ctx, m.Advertise)
 		if err != nil {
-			return errors.Join(fmt.Errorf("get the status of node %d: %w", m.Index, err), m.checkRunning())
+			return errors.Join(fmt.Errorf("get the status of node %d: %w", m.Index, err), m.CheckRunning())
 		}
 		if m.storeID != 0 && m.storeID != status.StoreId && !m.isDamaged {
 			return fmt.Errorf("node %d replaced its undamaged store %016x with store %016x", m.Index, m.storeID, status.StoreId)

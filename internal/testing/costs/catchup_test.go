@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"sync"
 	"testing"
@@ -75,8 +74,7 @@ func (f fixture) measureCatchUp(missed backlog) {
 	}
 	nextOffset := 1 + f.appendBacklog(groups, missed)
 	if missed.isWiped {
-		require.NoError(f, node.Kill())
-		require.NoError(f, os.RemoveAll(node.Directory))
+		require.NoError(f, node.Wipe())
 	}
 	f.appendToEach(probed)
 	f.probeDuring("idle", probed, func() { time.Sleep(3 * time.Second) })

@@ -15,7 +15,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -59,10 +58,7 @@ func runScales(b *testing.B, count int, body func(f fixture, count int)) {
 }
 
 func (f fixture) newClient() *client.Client {
-	c, err := client.New(client.Config{Addresses: f.cluster.Addresses()})
-	require.NoError(f, err)
-	f.Cleanup(func() { assert.NoError(f, c.Close()) })
-	return c
+	return devtest.NewClient(f, client.Config{Addresses: f.cluster.Addresses()})
 }
 
 func (f fixture) createGroup(name string) *client.Group {

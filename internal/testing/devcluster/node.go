@@ -158,18 +158,24 @@ func (n *Node) Restart(ctx context.Context) error {
 	return n.WaitUntilReady(ctx)
 }
 
-// PowerLoss discards a seeded part of the node's unsynced writes and waits for
-// its process to exit. It needs Config.FaultLayer.
-func (n *Node) PowerLoss(ctx context.Context) error {
-	if err := faultfs.NewControl(n.Address).PowerLoss(ctx); err != nil {
-		return fmt.Errorf("cut the power of node %d: %w", n.Index, err)
-	}
+// WaitForExit waits until the node's latest process has exited by itself.
+func (n *Node) WaitForExit(ctx context.Context, timeout time.Duration) error {
 	select {
 	case <-n.Exited():
 		return nil
 	case <-ctx.Done():
-		return fmt.Errorf("wait for node %d to exit after power loss: %w", n.Index, ctx.Err())
+		return fmt.Errorf("wait for node %d to exit: %w", n.Index, ctx.Err())
+	case <-time.After(timeout):
+		return fmt.Errorf("node %d did not exit within %v", n.Index, timeout)
 	}
+}
+
+// CheckRunning returns an error with the end of the log if the node has exited.
+func (n *Node) CheckRunning() error {
+	if !n.IsRunning() {
+		return fmt.Errorf("node %d exited unexpectedly; its log ends with:\n%s", n.Index, n.ReadLogTail())
+	}
+	return nil
 }
 
 // ReadLogTail returns the last few KiB of the node's log, for error reports.

@@ -16,6 +16,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
@@ -94,9 +95,9 @@ func (r *isolationRun) damageBeforePowerLoss(a *actor, nodes []*devcluster.Node)
 
 func (r *isolationRun) damageDuringRebuild(a *actor, nodes []*devcluster.Node) {
 	targets, wiped := r.damageAllButOneCopy(a, nodes[1:]), nodes[0]
-	r.killNodes(wiped)
-	require.NoError(r.t, os.RemoveAll(wiped.Directory))
-	r.startNodes(wiped)
+	devtest.KillNodes(r.t, wiped)
+	require.NoError(r.t, wiped.Wipe())
+	devtest.StartNodes(r.t, wiped)
 	// In half of the runs the rebuild, and not a client, is the first to read the damage.
 	if a.random.IntN(2) == 0 {
 		r.readTargets(a, targets)
@@ -168,9 +169,9 @@ func TestDamageToAnyFileGivesNoWrongAnswer(t *testing.T) {
 		a.cutPower(nodes)
 		targets = slices.Concat(targets, a.appendTargets(r.loadedGroups...))
 		if seed%2 == 0 {
-			r.killNodes(nodes[0])
-			require.NoError(t, os.RemoveAll(nodes[0].Directory))
-			r.startNodes(nodes[0])
+			devtest.KillNodes(r.t, nodes[0])
+			require.NoError(t, nodes[0].Wipe())
+			devtest.StartNodes(r.t, nodes[0])
 		}
 		for _, node := range nodes {
 			a.damageFiles(node)

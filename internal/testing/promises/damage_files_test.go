@@ -68,7 +68,7 @@ func (a *actor) flipBit(content fileContent, offset int) {
 
 // addBadBlock only counts an error, because earlier damage may have stopped the node.
 func (r *run) addBadBlock(node *devcluster.Node, path string, offset int) {
-	r.countResult("bad block", faultfs.NewControl(node.Address).AddBadBlocks(r.ctx, []faultfs.BadBlock{{Path: path, Offset: int64(offset)}}))
+	r.countResult("bad block", node.GetFaultControl().AddBadBlocks(r.ctx, []faultfs.BadBlock{{Path: path, Offset: int64(offset)}}))
 }
 
 // damageCopies finds the node's copies of targets by their bytes, and damages no byte outside them.

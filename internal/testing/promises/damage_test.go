@@ -2,7 +2,6 @@ package promises
 
 import (
 	"fmt"
-	"os"
 	"testing"
 	"time"
 
@@ -10,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 	"github.com/milvale/sidelog/internal/testing/diskdamage"
 )
 
@@ -24,10 +24,10 @@ func TestPromisesHoldWithDamagedRecords(t *testing.T) {
 			{"damage during a rebuild", func(a *actor, nodes []*devcluster.Node) {
 				a.waitUntil("earlier damage is repaired", a.verifyCluster)
 				storeID := a.getStoreID(nodes[0])
-				a.killNodes(nodes[0])
-				require.NoError(t, os.RemoveAll(nodes[0].Directory))
+				devtest.KillNodes(a.t, nodes[0])
+				require.NoError(t, nodes[0].Wipe())
 				a.damageRecords(injector, nodes[1:])
-				a.startNodes(nodes[0])
+				devtest.StartNodes(a.t, nodes[0])
 				a.waitForReplacement(nodes[0], storeID)
 			}},
 		})
@@ -41,7 +41,7 @@ func (a *actor) damageRecords(injector *diskdamage.Injector, nodes []*devcluster
 	for _, node := range nodes {
 		disks = append(disks, diskdamage.Disk{Name: fmt.Sprint(a.getStoreID(node)), FS: vfs.Default, Directory: node.Directory, DamageCount: 60})
 	}
-	a.killNodes(nodes...)
+	devtest.KillNodes(a.t, nodes...)
 	damages, err := injector.Inject(a.random, disks)
 	require.NoError(a.t, err)
 	for index, node := range nodes {
@@ -50,7 +50,7 @@ func (a *actor) damageRecords(injector *diskdamage.Injector, nodes []*devcluster
 			a.countEvent(damage.GetLabel())
 		}
 	}
-	a.startNodes(nodes...)
+	devtest.StartNodes(a.t, nodes...)
 	for index, node := range nodes {
 		require.Equal(a.t, disks[index].Name, fmt.Sprint(a.getStoreID(node)), "I13: node %d replaced its store", node.Index)
 	}

@@ -2,13 +2,13 @@ package promises
 
 import (
 	"fmt"
-	"os"
 	"slices"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
@@ -25,7 +25,7 @@ var allFaults = []fault{
 	{"power loss of all but one", func(a *actor, nodes []*devcluster.Node) { a.cutPower(nodes[1:]) }},
 	{"power loss of all", (*actor).cutPower},
 	{"wipe", (*actor).wipeNode},
-	{"restore", (*actor).restoreNode},
+	{"restore", func(a *actor, nodes []*devcluster.Node) { a.restoreCopy(nodes, devcluster.RestoreByRename) }},
 	{"full disks", (*actor).fillDisks},
 }
 
@@ -49,32 +49,16 @@ func (a *actor) injectFaults(faults []fault, duration time.Duration) {
 // runLoad lets the clients work for between half of limit and limit.
 func (a *actor) runLoad(limit time.Duration) { time.Sleep(limit/2 + a.chooseDuration(limit/2)) }
 
-func (r *run) startNodes(nodes ...*devcluster.Node) {
-	for _, node := range nodes {
-		require.NoError(r.t, node.StartProcess())
-	}
-	for _, node := range nodes {
-		require.NoError(r.t, node.WaitUntilReady(r.ctx))
-	}
-}
-
-func (r *run) killNodes(nodes ...*devcluster.Node) {
-	for _, node := range nodes {
-		require.True(r.t, node.IsRunning(), "node %d exited by itself", node.Index)
-		require.NoError(r.t, node.Kill())
-	}
-}
-
 func (r *run) setFaults(nodes []*devcluster.Node, faults faultfs.Faults) {
 	for _, node := range nodes {
-		require.NoError(r.t, faultfs.NewControl(node.Address).SetFaults(r.ctx, faults))
+		require.NoError(r.t, node.SetDiskFaults(r.ctx, faults))
 	}
 }
 
 func (a *actor) killNode(nodes []*devcluster.Node) {
-	a.killNodes(nodes[0])
+	devtest.KillNodes(a.t, nodes[0])
 	a.runLoad(2 * time.Second)
-	a.startNodes(nodes[0])
+	devtest.StartNodes(a.t, nodes[0])
 }
 
 func (a *actor) pauseNode(nodes []*devcluster.Node) {
@@ -85,8 +69,7 @@ func (a *actor) pauseNode(nodes []*devcluster.Node) {
 
 // cutPower slows the syncs first, so that many writes are unsynced.
 func (a *actor) cutPower(nodes []*devcluster.Node) {
-	syncs := []faultfs.Operation{faultfs.OperationSync, faultfs.OperationSyncDirectory}
-	a.setFaults(nodes, faultfs.Faults{Rules: []faultfs.Rule{{Operations: syncs, Delay: a.chooseDuration(50 * time.Millisecond)}}})
+	a.setFaults(nodes, faultfs.Faults{Rules: []faultfs.Rule{{Operations: devcluster.SyncOperations, Delay: a.chooseDuration(50 * time.Millisecond)}}})
 	a.runLoad(400 * time.Millisecond)
 	results := make(chan error)
 	for _, node := range nodes {
@@ -100,39 +83,32 @@ func (a *actor) cutPower(nodes []*devcluster.Node) {
 	if len(nodes) >= len(a.cluster.Nodes)-1 {
 		a.outages = append(a.outages, a.endInterval(start))
 	}
-	a.startNodes(nodes...)
+	devtest.StartNodes(a.t, nodes...)
 }
 
 func (a *actor) wipeNode(nodes []*devcluster.Node) {
 	storeID := a.getStoreID(nodes[0])
-	a.killNodes(nodes[0])
-	require.NoError(a.t, os.RemoveAll(nodes[0].Directory))
-	a.startNodes(nodes[0])
+	devtest.KillNodes(a.t, nodes[0])
+	require.NoError(a.t, nodes[0].Wipe())
+	devtest.StartNodes(a.t, nodes[0])
 	a.waitForReplacement(nodes[0], storeID)
 }
 
-// restoreNode starts an old copy of one node beside a node that missed the later
+// restoreCopy starts an old copy of one node beside a node that missed the later
 // writes. With three nodes, they are a majority that lacks acknowledged records.
-func (a *actor) restoreNode(nodes []*devcluster.Node) {
-	a.restoreCopy(nodes, func(source, destination string) {
-		require.NoError(a.t, os.RemoveAll(destination))
-		require.NoError(a.t, os.Rename(source, destination))
-	})
-}
-
-func (a *actor) restoreCopy(nodes []*devcluster.Node, restore func(source, destination string)) {
+func (a *actor) restoreCopy(nodes []*devcluster.Node, method devcluster.RestoreMethod) {
 	restored, lagging := nodes[0], nodes[1]
-	storeID, copyDirectory := a.getStoreID(restored), restored.Directory+".copy"
-	a.killNodes(restored, lagging)
-	require.NoError(a.t, os.CopyFS(copyDirectory, os.DirFS(restored.Directory)))
-	a.startNodes(restored)
+	storeID := a.getStoreID(restored)
+	devtest.KillNodes(a.t, restored, lagging)
+	require.NoError(a.t, restored.SaveCopy())
+	devtest.StartNodes(a.t, restored)
 	a.runLoad(3 * time.Second)
-	a.killNodes(restored)
-	a.killNodes(nodes[2:]...)
-	restore(copyDirectory, restored.Directory)
-	a.startNodes(restored, lagging)
+	devtest.KillNodes(a.t, restored)
+	devtest.KillNodes(a.t, nodes[2:]...)
+	require.NoError(a.t, restored.RestoreCopy(method))
+	devtest.StartNodes(a.t, restored, lagging)
 	a.runLoad(3 * time.Second)
-	a.startNodes(nodes[2:]...)
+	devtest.StartNodes(a.t, nodes[2:]...)
 	a.waitForReplacement(restored, storeID)
 }
 

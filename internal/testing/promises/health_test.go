@@ -15,6 +15,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
@@ -76,8 +77,8 @@ func (r *healthRun) appendToAll(a *actor) {
 func (r *healthRun) stopNode(a *actor, nodes []*devcluster.Node) {
 	r.waitUntil("every replica is healthy", r.verifyCluster)
 	if a.random.IntN(2) == 0 {
-		r.killNodes(nodes[0])
-		defer r.startNodes(nodes[0])
+		devtest.KillNodes(r.t, nodes[0])
+		defer devtest.StartNodes(r.t, nodes[0])
 	} else {
 		require.NoError(r.t, nodes[0].Pause())
 		defer func() { require.NoError(r.t, nodes[0].Resume()) }()

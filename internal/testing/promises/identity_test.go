@@ -1,12 +1,9 @@
 package promises
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -15,6 +12,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 )
 
 // TestPromisesHoldWhenAddressesAndDirectoriesChange runs beside a second cluster
@@ -32,8 +30,10 @@ func TestPromisesHoldWhenAddressesAndDirectoriesChange(t *testing.T) {
 		}
 		r.checkAppendPath([]fault{
 			{"address takeover", func(a *actor, nodes []*devcluster.Node) { a.takeOverAddress(nodes[0], foreign, foreignGroups) }},
-			{"restore with new files", func(a *actor, nodes []*devcluster.Node) { a.restoreOverDirectory(nodes, false) }},
-			{"restore into the existing files", func(a *actor, nodes []*devcluster.Node) { a.restoreOverDirectory(nodes, true) }},
+			{"restore with new files", func(a *actor, nodes []*devcluster.Node) { a.restoreOverDirectory(nodes, devcluster.RestoreByMirror) }},
+			{"restore into the existing files", func(a *actor, nodes []*devcluster.Node) {
+				a.restoreOverDirectory(nodes, devcluster.RestoreByMirrorInPlace)
+			}},
 			{"removal of a running node's directory", (*actor).removeDirectory},
 		})
 		operator := foreign.newActor()
@@ -53,14 +53,14 @@ func (a *actor) takeOverAddress(victim *devcluster.Node, foreign *run, foreignGr
 	intruder := foreign.cluster.Nodes[0]
 	ownAddress := intruder.Address
 	foreign.moveLeaderships(intruder, foreignGroups)
-	foreign.killNodes(intruder)
-	a.killNodes(victim)
+	devtest.KillNodes(foreign.t, intruder)
+	devtest.KillNodes(a.t, victim)
 	intruder.SetAddress(victim.Address)
-	foreign.startNodes(intruder)
+	devtest.StartNodes(foreign.t, intruder)
 	a.runLoad(6 * time.Second)
-	foreign.killNodes(intruder)
+	devtest.KillNodes(foreign.t, intruder)
 	intruder.SetAddress(ownAddress)
-	foreign.startNodes(intruder)
+	devtest.StartNodes(foreign.t, intruder)
 	// The meta leader accepts a store's new address only once the former one has been silent for the liveness timeout.
 	foreign.waitUntil("the intruder is live at its own address", func() error {
 		status, err := foreign.client.GetClusterStatus(foreign.ctx)
@@ -71,34 +71,12 @@ func (a *actor) takeOverAddress(victim *devcluster.Node, foreign *run, foreignGr
 		}
 		return errors.Join(err, fmt.Errorf("no live node has the address %s", ownAddress))
 	})
-	a.startNodes(victim)
+	devtest.StartNodes(a.t, victim)
 }
 
-// restoreOverDirectory acts as rsync --archive --delete, and with keepsInodes as its --inplace.
-func (a *actor) restoreOverDirectory(nodes []*devcluster.Node, keepsInodes bool) {
+func (a *actor) restoreOverDirectory(nodes []*devcluster.Node, method devcluster.RestoreMethod) {
 	a.waitUntil("every replica is healthy", a.verifyCluster)
-	a.restoreCopy(nodes, func(source, destination string) {
-		require.NoError(a.t, fs.WalkDir(os.DirFS(destination), ".", func(name string, file fs.DirEntry, err error) error {
-			if _, statErr := os.Stat(filepath.Join(source, name)); os.IsNotExist(err) || statErr == nil && (keepsInodes || file.IsDir()) {
-				return nil
-			}
-			return os.RemoveAll(filepath.Join(destination, name))
-		}))
-		require.NoError(a.t, fs.WalkDir(os.DirFS(source), ".", func(name string, file fs.DirEntry, err error) error {
-			if err != nil {
-				return err
-			}
-			if file.IsDir() {
-				return os.MkdirAll(filepath.Join(destination, name), 0o700)
-			}
-			data, err := os.ReadFile(filepath.Join(source, name))
-			if err != nil {
-				return err
-			}
-			return os.WriteFile(filepath.Join(destination, name), data, 0o600)
-		}))
-		require.NoError(a.t, os.RemoveAll(source))
-	})
+	a.restoreCopy(nodes, method)
 }
 
 // removeDirectory requires that the node stops by itself.
@@ -107,14 +85,8 @@ func (a *actor) removeDirectory(nodes []*devcluster.Node) {
 	a.waitUntil("every replica is healthy", a.verifyCluster)
 	storeID := a.getStoreID(node)
 	a.waitUntil("the directory is removed", func() error { return os.RemoveAll(node.Directory) })
-	ctx, cancel := context.WithTimeout(a.ctx, convergenceTimeout)
-	defer cancel()
-	select {
-	case <-node.Exited():
-	case <-ctx.Done():
-		require.Failf(a.t, "directory removal", "node %d still runs without its directory", node.Index)
-	}
-	require.NoError(a.t, os.RemoveAll(node.Directory))
-	a.startNodes(node)
+	require.NoError(a.t, node.WaitForExit(a.ctx, convergenceTimeout), "after the removal of its directory")
+	require.NoError(a.t, node.Wipe())
+	devtest.StartNodes(a.t, node)
 	a.waitForReplacement(node, storeID)
 }

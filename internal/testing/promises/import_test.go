@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 )
 
 // importRun sends jobs to one group with the CLI, while it truncates, backs up and restores that group.
@@ -180,11 +181,11 @@ func (r *importRun) recoverFromTwoLostNodes(a *actor) {
 		}
 	})
 	a.runLoad(200 * time.Millisecond)
-	r.killNodes(survivor)
+	devtest.KillNodes(r.t, survivor)
 	writer.Wait()
 	require.NoError(r.t, r.target.extendLog(r.ctx))
-	r.killNodes(lost...)
-	r.startNodes(survivor)
+	devtest.KillNodes(r.t, lost...)
+	devtest.StartNodes(r.t, survivor)
 	r.addresses = []string{survivor.Address}
 	for range lost {
 		node, err := r.cluster.StartNode()
@@ -209,7 +210,7 @@ func (r *importRun) recoverFromTwoLostNodes(a *actor) {
 	load := r.newLoad()
 	defer load.stop()
 	load.startActors(4, []*client.Group{posts}, (*actor).postRecord)
-	r.startNodes(lost...)
+	devtest.StartNodes(r.t, lost...)
 	a.runLoad(4 * time.Second)
 	load.stop()
 	r.sealGroups(a, []*client.Group{posts})

@@ -11,6 +11,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 )
 
 func TestGroupsRestartAndServeWithoutMetaQuorum(t *testing.T) {
@@ -32,16 +33,14 @@ func TestGroupsRestartAndServeWithoutMetaQuorum(t *testing.T) {
 	}
 	require.NotEmpty(t, names)
 	r.waitUntil("every replica exists", r.verifyCluster)
-	r.killNodes(r.cluster.Nodes[:3]...)
+	devtest.KillNodes(r.t, r.cluster.Nodes[:3]...)
 	a.cutPower(survivors)
 
 	r.addresses = r.addresses[3:]
-	restarted, err := client.New(client.Config{Addresses: r.addresses})
-	require.NoError(t, err)
-	defer restarted.Close()
+	restarted := devtest.NewClient(t, client.Config{Addresses: r.addresses})
 	ctx, cancel := context.WithTimeout(r.ctx, time.Second)
 	defer cancel()
-	_, err = restarted.CreateGroup(ctx, "needs-meta", 3)
+	_, err := restarted.CreateGroup(ctx, "needs-meta", 3)
 	require.Error(t, err)
 	groups, err := restarted.OpenGroups(r.ctx, names)
 	require.NoError(t, err)

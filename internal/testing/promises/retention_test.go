@@ -13,7 +13,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
-	"github.com/milvale/sidelog/internal/testing/faultfs"
+	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 	"github.com/milvale/sidelog/internal/testing/history"
 )
 
@@ -27,9 +27,9 @@ var retentionFaults = []fault{
 	{"clock ahead", func(a *actor, nodes []*devcluster.Node) { a.moveClock(nodes, 1) }},
 	{"clock behind", func(a *actor, nodes []*devcluster.Node) { a.moveClock(nodes, -1) }},
 	{"outage beyond the retention", func(a *actor, nodes []*devcluster.Node) {
-		a.killNodes(nodes[0])
+		devtest.KillNodes(a.t, nodes[0])
 		a.runLoad(8 * time.Second)
-		a.startNodes(nodes[0])
+		devtest.StartNodes(a.t, nodes[0])
 	}},
 	{"power loss of all", (*actor).cutPower},
 	{"default retention lifted during a pause", (*actor).liftDefaultRetention},
@@ -82,7 +82,7 @@ func (a *actor) moveClock(nodes []*devcluster.Node, sign time.Duration) {
 	offset := sign * []time.Duration{time.Minute, week + time.Hour, 1000 * week}[a.random.IntN(3)]
 	a.waitUntil("every replica is healthy", a.verifyCluster)
 	settledTime := time.Now().Add(clockSettleTime)
-	control := faultfs.NewControl(nodes[0].Address)
+	control := nodes[0].GetFaultControl()
 	require.NoError(a.t, control.SetClockOffset(a.ctx, offset))
 	a.waitUntil("status shows the skew of that node only", func() error {
 		status, err := a.client.GetClusterStatus(a.ctx)

@@ -106,14 +106,14 @@ func TestRolesAndRevocationsHoldUnderFaults(t *testing.T) {
 			{"revocation and restart of all", func(a *actor, nodes []*devcluster.Node) {
 				r.revokeCaller(startRevocableCaller(a))
 				a.runLoad(time.Second)
-				a.killNodes(nodes...)
-				a.startNodes(nodes...)
+				devtest.KillNodes(a.t, nodes...)
+				devtest.StartNodes(a.t, nodes...)
 			}},
 			{"revocation while a node is down", func(a *actor, nodes []*devcluster.Node) {
 				name := startRevocableCaller(a)
-				a.killNodes(nodes[0])
+				devtest.KillNodes(a.t, nodes[0])
 				r.revokeCaller(name)
-				a.startNodes(nodes[0])
+				devtest.StartNodes(a.t, nodes[0])
 			}},
 		}, *faultDuration)
 		r.load.stop()
@@ -159,9 +159,7 @@ func (r *roleRun) startCaller(name, role string, groups []*client.Group) {
 	r.createCertificate(r.t, "create-client", name, "--role", role+":"+grantedPrefix)
 	webClient := &http.Client{Transport: &http.Transport{TLSClientConfig: r.loadTLS(r.t, name)}}
 	r.t.Cleanup(webClient.CloseIdleConnections)
-	goClient, err := client.New(client.Config{Addresses: r.addresses, TLS: r.loadTLS(r.t, name)})
-	require.NoError(r.t, err)
-	r.t.Cleanup(func() { _ = goClient.Close() })
+	goClient := devtest.NewClient(r.t, client.Config{Addresses: r.addresses, TLS: r.loadTLS(r.t, name)})
 	grantedGroup, err := goClient.OpenGroup(r.ctx, groups[0].Name())
 	require.NoError(r.t, err)
 

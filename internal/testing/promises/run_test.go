@@ -2,7 +2,6 @@ package promises
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"flag"
 	"fmt"
@@ -64,15 +63,8 @@ func startConfiguredRun(t *testing.T, seed uint64, config devcluster.Config) *ru
 	r := &run{recorder: newRecorder(), t: t, ctx: ctx, seed: seed}
 	r.cluster = devtest.StartCluster(t, config)
 	r.addresses = r.cluster.Addresses()
-	r.connectClient(config.TLS)
+	r.client = devtest.NewClient(t, client.Config{Addresses: r.addresses, TLS: config.TLS})
 	return r
-}
-
-func (r *run) connectClient(tlsConfig *tls.Config) {
-	connected, err := client.New(client.Config{Addresses: r.addresses, TLS: tlsConfig})
-	require.NoError(r.t, err)
-	r.t.Cleanup(func() { _ = connected.Close() })
-	r.client = connected
 }
 
 func (r *run) newActor() *actor {

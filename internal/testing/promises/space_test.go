@@ -13,6 +13,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
@@ -41,11 +42,11 @@ func (r spaceRun) removeFreeSpace() {
 }
 
 func (r spaceRun) restartWithLimit(limit string) {
-	r.killNodes(r.cluster.Nodes...)
+	devtest.KillNodes(r.t, r.cluster.Nodes...)
 	for _, node := range r.cluster.Nodes {
 		node.Command = append(node.Command, "--max-disk="+limit)
 	}
-	r.startNodes(r.cluster.Nodes...)
+	devtest.StartNodes(r.t, r.cluster.Nodes...)
 }
 
 func measureDirectory(directory string) (sizeBytes int64) {

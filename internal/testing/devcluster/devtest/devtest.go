@@ -83,6 +83,15 @@ func StartCluster(t testing.TB, config devcluster.Config) *devcluster.Cluster {
 	return cluster
 }
 
+// SkipUnlessCI ends a test whose prerequisite is missing. If the variable CI is set, the test fails.
+func SkipUnlessCI(t testing.TB, format string, args ...any) {
+	t.Helper()
+	if os.Getenv("CI") != "" {
+		t.Fatalf(format, args...)
+	}
+	t.Skipf(format, args...)
+}
+
 // ReserveAddresses returns count addresses without a listener, which stay reserved until the test ends.
 func ReserveAddresses(t testing.TB, count int) (addresses []string) {
 	for range count {

@@ -1,7 +1,6 @@
 package devtest
 
 import (
-	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
@@ -16,11 +15,10 @@ const (
 )
 
 // BuildRelease builds the sidelog binary of a commit from the repository's history.
-// Outside CI, a checkout without that commit skips the test.
 func BuildRelease(t testing.TB, commit string) string {
 	t.Helper()
-	if err := exec.Command("git", "cat-file", "-e", commit).Run(); err != nil && os.Getenv("CI") == "" {
-		t.Skipf("the checkout lacks commit %s: %v", commit, err)
+	if err := exec.Command("git", "cat-file", "-e", commit).Run(); err != nil {
+		SkipUnlessCI(t, "the checkout lacks commit %s: %v", commit, err)
 	}
 	directory := t.TempDir()
 	binary := filepath.Join(directory, "sidelog")

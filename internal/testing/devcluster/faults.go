@@ -1,10 +1,12 @@
 package devcluster
 
-// Faults that leave a node alive but degraded.
+// The faults that tests, `sidelog bench` and `sidelog chaos` share. node.go has the signals, restore.go the old copies.
 
 import (
 	"context"
 	"errors"
+	"fmt"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,6 +28,31 @@ const (
 	minTrickleBytes   = 512 << 10
 	trickleInterval   = 10 * time.Second
 )
+
+// SyncOperations are the syncs of files and of directories.
+var SyncOperations = []faultfs.Operation{faultfs.OperationSync, faultfs.OperationSyncDirectory}
+
+// GetFaultControl returns the client of the node's fault layer, which needs Config.FaultLayer.
+func (n *Node) GetFaultControl() *faultfs.Control { return faultfs.NewControl(n.Address) }
+
+// SetDiskFaults replaces the node's disk faults.
+func (n *Node) SetDiskFaults(ctx context.Context, faults faultfs.Faults) error {
+	if err := n.GetFaultControl().SetFaults(ctx, faults); err != nil {
+		return errors.Join(fmt.Errorf("set the disk faults of node %d: %w", n.Index, err), n.CheckRunning())
+	}
+	return nil
+}
+
+// PowerLoss discards a seeded part of the node's unsynced writes and waits for its process to exit.
+func (n *Node) PowerLoss(ctx context.Context) error {
+	if err := n.GetFaultControl().PowerLoss(ctx); err != nil {
+		return errors.Join(fmt.Errorf("cut the power of node %d: %w", n.Index, err), n.CheckRunning())
+	}
+	return n.WaitForExit(ctx, startTimeout)
+}
+
+// Wipe kills the node if it is running, and removes its directory.
+func (n *Node) Wipe() error { return errors.Join(n.Kill(), os.RemoveAll(n.Directory)) }
 
 // RepeatFault calls inject, and undo after faultDuration, and again after
 // healthyDuration, until ctx ends. It returns with the fault undone.
