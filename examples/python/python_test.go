@@ -63,15 +63,13 @@ func (s *script) waitForOffset(minOffset int) {
 }
 
 func TestEveryRecordArrivesOnceThroughNodeFailures(t *testing.T) {
-	if _, err := exec.LookPath("python3"); err != nil && os.Getenv("SIDELOG_TEST_REQUIRE_PYTHON") == "" {
-		t.Skip("python3 is not installed")
+	if _, err := exec.LookPath("python3"); err != nil {
+		devtest.SkipUnlessCI(t, "python3 is not installed")
 	}
 	cluster := devtest.StartCluster(t, devcluster.Config{})
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
-	c, err := client.New(client.Config{Addresses: cluster.Addresses()})
-	require.NoError(t, err)
-	defer c.Close()
+	c := devtest.NewClient(t, client.Config{Addresses: cluster.Addresses()})
 
 	const fileCount = 90
 	inputDirectory, outputDirectory, random := t.TempDir(), t.TempDir(), rand.NewChaCha8([32]byte{1})

@@ -1,9 +1,6 @@
 package mutation
 
-var (
-	destinationFailures = test{"backup", "TestDestinationFailures"}
-	restoreResumption   = test{"backup", "TestRestoreResumesAfterEveryCommand"}
-)
+var destinationFailures = test{"backup", "TestDestinationFailures"}
 
 var backupMutations = []mutation{
 	{
