@@ -3,35 +3,44 @@ package node
 import (
 	"sync/atomic"
 
+	"github.com/milvale/sidelog/internal/peer/transport"
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/scheduler"
+	"github.com/milvale/sidelog/internal/storage/logstore"
+	"github.com/milvale/sidelog/internal/storage/sidestore"
 )
 
 // This file reads the entries that lagging followers need, beside the workers.
 
 func (h workerHost) ReadPiece(piece *replica.Piece) {
-	registry := &h.node.registry
-	registry.mutex.RLock()
-	storeCount := len(registry.memberCounts)
-	registry.mutex.RUnlock()
-	h.node.catchUp.addPiece(piece, storeCount)
+	h.node.catchUp.addPiece(piece, h.node.countStores())
 }
 
 func (h workerHost) ReleasePiece(piece *replica.Piece) { h.node.catchUp.releasePiece(piece) }
 
-// startPieceRead runs on a worker, which keeps n.background from having ended.
-func (n *Node) startPieceRead(read *pieceRead) {
-	n.background.Go(func() {
-		if n.readPieces(read) != nil {
+// pieceReader reads the pieces that budget admits, and hands them to their workers.
+type pieceReader struct {
+	*lifecycle
+	store     *logstore.Store
+	files     *sidestore.Store
+	transport *transport.Transport
+	workers   workerList
+	budget    *catchUpBudget
+}
+
+// startPieceRead runs on a worker, which keeps r.background from having ended.
+func (r *pieceReader) startPieceRead(read *pieceRead) {
+	r.background.Go(func() {
+		if r.readPieces(read) != nil {
 			return // The node has stopped.
 		}
 		var unsentCount atomic.Int64
 		unsentCount.Store(int64(len(read.sizesBytes)))
 		for _, piece := range read.pieces[:len(read.sizesBytes)] {
-			n.workers.getWorker(piece.GroupID).post(task{run: func(set *replica.Set) {
+			r.workers.getWorker(piece.GroupID).post(task{run: func(set *replica.Set) {
 				set.SendPiece(piece)
 				if unsentCount.Add(-1) == 0 {
-					n.catchUp.finishRead(read)
+					r.budget.finishRead(read)
 				}
 			}})
 		}
@@ -39,15 +48,15 @@ func (n *Node) startPieceRead(read *pieceRead) {
 }
 
 // readPieces stops after replica.PieceBytes, because the estimates may be far too low (I8).
-func (n *Node) readPieces(read *pieceRead) error {
+func (r *pieceReader) readPieces(read *pieceRead) error {
 	first, class := read.pieces[0], scheduler.ClassCatchUp
 	if first.IsUrgent {
 		class = scheduler.ClassQuorum
 	}
 	var totalBytes int64
-	err := n.files.ScheduleRead(n.ctx, class, read.diskBytes, func() error {
+	err := r.files.ScheduleRead(r.ctx, class, read.diskBytes, func() error {
 		for _, piece := range read.pieces {
-			sizeBytes := piece.Read(n.store)
+			sizeBytes := piece.Read(r.store)
 			read.sizesBytes = append(read.sizesBytes, sizeBytes)
 			if totalBytes += sizeBytes; totalBytes >= replica.PieceBytes {
 				break
@@ -58,5 +67,5 @@ func (n *Node) readPieces(read *pieceRead) error {
 	if err != nil {
 		return err
 	}
-	return n.transport.WaitToSend(n.ctx, first.StoreID, class, int(totalBytes))
+	return r.transport.WaitToSend(r.ctx, first.StoreID, class, int(totalBytes))
 }

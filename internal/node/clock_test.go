@@ -80,7 +80,7 @@ func TestWrongClockExpiresNoKey(t *testing.T) {
 				g.appendRecords([]byte("advances the group's time"))
 			}
 			for _, n := range c.nodes[:2] {
-				require.NoError(t, n.newKeyPruner()())
+				require.NoError(t, n.newKeyPruner().pruneDueGroups())
 			}
 			for _, g := range []testGroup{earlier, later} {
 				for _, n := range []*testNode{c.nodes[1], c.nodes[0]} {
@@ -169,7 +169,7 @@ func TestStampFromTheFutureDoesNotDisableExpiry(t *testing.T) {
 		require.NoError(t, err)
 		_, err = g.tryAppendAsProducer(1)
 		requireCode(t, api.Code_CODE_PRODUCER_EXPIRED, err)
-		require.NoError(t, g.getLeader().newKeyPruner()())
+		require.NoError(t, g.getLeader().newKeyPruner().pruneDueGroups())
 		require.False(t, g.hasKey("key"))
 	}, withAdjustableClock)
 }

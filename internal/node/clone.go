@@ -41,10 +41,10 @@ func (n *Node) RetireReplica(ctx context.Context, groupID uint64) error {
 func (n *Node) CloneReplica(ctx context.Context, request *pb.CloneRequest, peers ...logmerge.Source) (report *api.RecoverGroupResponse, err error) {
 	ctx, cancel := n.bindContext(ctx)
 	defer cancel()
-	if err := n.copies.cloneSlots.Acquire(ctx, 1); err != nil {
+	if err := n.cloneSlots.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	defer n.copies.cloneSlots.Release(1)
+	defer n.cloneSlots.Release(1)
 	sources := logmerge.Sources{GroupID: request.SourceGroupId, Nodes: append([]logmerge.Source{n.readCopy}, peers...)}
 	err = n.reader.readStore(func() error {
 		source, err := sources.DescribeLog(ctx)

@@ -7,8 +7,6 @@ import (
 	"io/fs"
 	"syscall"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
@@ -18,60 +16,6 @@ import (
 )
 
 // This file offers what the node holds of a group, in its replica and its lost stores, to a recovery (I13).
-
-// salvageDirectoryName holds the temporary index of the lost stores.
-const salvageDirectoryName = "salvage"
-
-type copyState struct {
-	cloneSlots *semaphore.Weighted
-	// salvageLock guards salvage, which is nil until a recovery needs it, and the lost stores' directories.
-	salvageLock *semaphore.Weighted
-	salvage     *logstore.Salvage
-}
-
-func (n *Node) startCopyService() {
-	n.copies = copyState{cloneSlots: semaphore.NewWeighted(maxCloneCount), salvageLock: semaphore.NewWeighted(1)}
-	if len(n.FormerStoreIDs()) == 0 {
-		return
-	}
-	n.background.Go(func() {
-		<-n.ctx.Done()
-		_ = n.copies.salvageLock.Acquire(context.Background(), 1) // Only its context can fail it.
-		if err := n.closeSalvageLocked(); err != nil {
-			n.config.Logger.Warn("cannot remove the index of the lost stores", "error", err)
-		}
-	})
-}
-
-func (n *Node) closeSalvageLocked() (err error) {
-	if n.copies.salvage != nil {
-		err, n.copies.salvage = n.copies.salvage.Close(), nil
-	}
-	return errors.Join(err, n.config.FS.RemoveAll(n.directory.Join(salvageDirectoryName)))
-}
-
-// useSalvage does nothing without a lost store. Its first call reads all their files, and finishes that even after ctx ends.
-func (n *Node) useSalvage(ctx context.Context, use func(*logstore.Salvage) error) error {
-	if err := n.copies.salvageLock.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer n.copies.salvageLock.Release(1)
-	if n.copies.salvage == nil {
-		directories := n.directory.ListLostMainStores()
-		if len(directories) == 0 {
-			return nil
-		}
-		err := n.closeSalvageLocked() // A crash may have left an index.
-		if err == nil {
-			config := logstore.Config{FS: n.config.FS, Directory: n.directory.Join(salvageDirectoryName), Memory: n.config.Memory, Logger: n.config.Logger}
-			n.copies.salvage, err = logstore.OpenSalvage(n.ctx, config, directories)
-		}
-		if err != nil {
-			return errors.Join(err, n.closeSalvageLocked())
-		}
-	}
-	return use(n.copies.salvage)
-}
 
 // SalvageFormerStores returns the user groups that the lost stores hold, and descriptors without members
 // for those that they knew to be deleted. It makes this node refuse the certificates that those stores knew to be revoked.

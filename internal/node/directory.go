@@ -2,9 +2,7 @@ package node
 
 import (
 	"context"
-	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/milvale/sidelog/internal/replica"
@@ -34,13 +32,7 @@ func (n *Node) bindMainStore() error {
 		n.config.Logger.Warn("the data directory was copied or restored; each group waits for its peers to confirm that it is current")
 	}
 	record := n.directory.GetRecord()
-	n.storeID = record.StoreID
-	if record.IsCopy {
-		n.confirmingPeers = &sync.Map{}
-		for _, storeID := range record.ConfirmedBy {
-			n.confirmingPeers.Store(storeID, true)
-		}
-	}
+	n.storeID, n.confirmations = record.StoreID, n.directory.LoadConfirmations()
 	if len(record.FormerStoreIDs) > 0 {
 		n.files.RetainOrphans()
 	}
@@ -54,17 +46,10 @@ func (n *Node) checkLastSeenPositions() {
 	n.transport.CheckLastSeenPositions(ctx, n.ListAddresses())
 }
 
-// isUnconfirmedBy reports whether the directory is a copy that the peer has not checked.
-func (n *Node) isUnconfirmedBy(storeID uint64) bool {
-	if n.confirmingPeers == nil {
-		return false
-	}
-	_, hasConfirmed := n.confirmingPeers.Load(storeID)
-	return !hasConfirmed
-}
-
 func (n *Node) startDirectoryTasks() {
-	n.startCopyService()
+	if len(n.FormerStoreIDs()) > 0 {
+		n.background.Go(n.closeSalvageOnStop)
+	}
 	n.runPeriodically("save of the sync position", 2*replica.TickInterval, n.newPositionSaver())
 	n.runPeriodically("check of the data directory", directoryCheckInterval, func() error {
 		if err := n.directory.Check(); err != nil {
@@ -72,7 +57,7 @@ func (n *Node) startDirectoryTasks() {
 		}
 		return nil
 	})
-	if n.confirmingPeers != nil {
+	if n.confirmations != nil {
 		n.runPeriodically("save of the peers' confirmations", time.Second, n.newConfirmationSaver())
 	}
 }
@@ -96,22 +81,12 @@ func (n *Node) newPositionSaver() func() error {
 	}
 }
 
-// newConfirmationSaver returns a step that persists which peers have confirmed a copied
-// directory, so that a later restart does not need them again.
+// newConfirmationSaver returns a step that saves the confirmations, and logs when every group has enough of them.
 func (n *Node) newConfirmationSaver() func() error {
 	isServing := false
 	return func() error {
-		var storeIDs []uint64
-		for storeID := range n.confirmingPeers.Range {
-			storeIDs = append(storeIDs, storeID.(uint64))
-		}
-		if len(storeIDs) > len(n.directory.GetRecord().ConfirmedBy) {
-			if err := n.directory.UpdateRecord(func(r *identity.Record) { r.ConfirmedBy = storeIDs }); err != nil {
-				return fmt.Errorf("save the peers' confirmations of the store: %w", err)
-			}
-		}
-		if isServing {
-			return nil
+		if err := n.confirmations.Save(); err != nil || isServing {
+			return err
 		}
 		confirmed, err := queryAllWorkers(n.ctx, n.workers, (*replica.Set).IsConfirmed)
 		if isServing = err == nil && !slices.Contains(confirmed, false); isServing {

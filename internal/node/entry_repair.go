@@ -6,9 +6,11 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/peer/transfer"
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/storage/logstore"
 )
@@ -32,33 +34,47 @@ type groupRepair struct {
 	isOverdue   bool
 }
 
+// entryRepairer fetches the entries that damagedEntries lists.
+type entryRepairer struct {
+	*lifecycle
+	damagedEntries *entryDamage
+	scrubber       *scrubber
+	store          *logstore.Store
+	transfer       *transfer.Service
+	workers        workerList
+	cluster        *clusterRecord
+	settings       *settings
+
+	repairedCount atomic.Uint64
+}
+
 // repairEntries makes one attempt for each group that is due. It reports whether any damage remains.
-func (n *Node) repairEntries() (hasDamage bool) {
-	for repairs := range slices.Chunk(n.damagedEntries.startAttempts(), repairBatchGroupCount) {
-		err, remainingCount := n.repairGroups(repairs), uint64(0)
+func (r *entryRepairer) repairEntries() (hasDamage bool) {
+	for repairs := range slices.Chunk(r.damagedEntries.startAttempts(), repairBatchGroupCount) {
+		err, remainingCount := r.repairGroups(repairs), uint64(0)
 		for _, repair := range repairs {
 			remainingCount += countEntries(repair.damaged)
-			damaged := n.damagedEntries.finishAttempt(repair.groupID, repair.damaged)
-			n.workers.getWorker(repair.groupID).post(task{run: func(set *replica.Set) { set.UpdateDamage(repair.groupID, damaged) }})
+			damaged := r.damagedEntries.finishAttempt(repair.groupID, repair.damaged)
+			r.workers.getWorker(repair.groupID).post(task{run: func(set *replica.Set) { set.UpdateDamage(repair.groupID, damaged) }})
 		}
-		if remainingCount > 0 && n.ctx.Err() == nil {
-			n.config.Logger.Warn("damaged entries remain after a repair attempt", "entries", remainingCount, "error", err)
+		if remainingCount > 0 && r.ctx.Err() == nil {
+			r.logger.Warn("damaged entries remain after a repair attempt", "entries", remainingCount, "error", err)
 		}
 	}
-	return !n.damagedEntries.isEmpty()
+	return !r.damagedEntries.isEmpty()
 }
 
 // repairGroups leaves in each repair the entries that are still damaged.
-func (n *Node) repairGroups(repairs []*groupRepair) error {
+func (r *entryRepairer) repairGroups(repairs []*groupRepair) error {
 	sources := map[uint64]bool{}
 	for _, repair := range repairs {
-		repair.sources = n.listRepairSources(repair)
+		repair.sources = r.listRepairSources(repair)
 		for _, storeID := range repair.sources {
 			sources[storeID] = true
 		}
-		n.recheckDamage(repair)
+		r.recheckDamage(repair)
 	}
-	if err := n.RequireClusterVersion(pb.ClusterVersion3, "the repair of entries"); err != nil {
+	if err := r.cluster.RequireClusterVersion(pb.ClusterVersion3, "the repair of entries"); err != nil {
 		return err
 	}
 	var queries []*pb.EntryQuery
@@ -70,15 +86,15 @@ func (n *Node) repairGroups(repairs []*groupRepair) error {
 		queries = queries[len(request.Queries):]
 		return request
 	}
-	return n.transfer.FetchEntries(n.ctx, slices.Sorted(maps.Keys(sources)), func(storeID uint64) *pb.EntryRequest {
+	return r.transfer.FetchEntries(r.ctx, slices.Sorted(maps.Keys(sources)), func(storeID uint64) *pb.EntryRequest {
 		queries = buildQueries(repairs, storeID)
 		return takeRequest()
 	}, func(storeID uint64, response *pb.EntryResponse) (*pb.EntryRequest, error) {
-		err := n.storeCopies(storeID, response.Groups)
+		err := r.storeCopies(storeID, response.Groups)
 		if queries = append(response.Remaining, queries...); len(queries) == 0 {
 			for _, repair := range repairs {
 				if repair.hasSource(storeID) {
-					n.recheckDamage(repair)
+					r.recheckDamage(repair)
 				}
 			}
 		}
@@ -88,13 +104,13 @@ func (n *Node) repairGroups(repairs []*groupRepair) error {
 
 // listRepairSources returns the group's members and leader. A halted or leaderless replica may lack the
 // membership changes that added the only intact copy, so it finally asks every known store.
-func (n *Node) listRepairSources(repair *groupRepair) []uint64 {
-	summary, err := n.GetReplica(n.ctx, repair.groupID)
+func (r *entryRepairer) listRepairSources(repair *groupRepair) []uint64 {
+	summary, err := r.workers.getSummary(r.ctx, repair.groupID)
 	switch {
 	case err != nil:
 		return nil // The replica was removed, or the node has stopped.
 	case repair.isOverdue && (summary.HaltCause != "" || summary.LeaderStoreId == 0):
-		return slices.AppendSeq(summary.Group.ListStores(), maps.Keys(n.ListAddresses()))
+		return slices.AppendSeq(summary.Group.ListStores(), maps.Keys(r.settings.ListAddresses()))
 	case summary.LeaderStoreId != 0:
 		return append(summary.Group.ListStores(), summary.LeaderStoreId)
 	default:
@@ -121,8 +137,8 @@ func buildQueries(repairs []*groupRepair, storeID uint64) (queries []*pb.EntryQu
 }
 
 // recheckDamage updates repair.damaged from the store.
-func (n *Node) recheckDamage(repair *groupRepair) {
-	if damaged, err := n.findDamage(repair.groupID, repair.damaged); err == nil {
+func (r *entryRepairer) recheckDamage(repair *groupRepair) {
+	if damaged, err := r.scrubber.findDamage(repair.groupID, repair.damaged); err == nil {
 		repair.damaged = damaged
 	} else {
 		repair.sources = nil // No copy can replace an entry whose index is unreadable.
@@ -130,13 +146,13 @@ func (n *Node) recheckDamage(repair *groupRepair) {
 }
 
 // storeCopies repairs with the copies that the replicas admit. The store compares their indexes and terms.
-func (n *Node) storeCopies(fromStore uint64, groups []*pb.EntryCopies) error {
+func (r *entryRepairer) storeCopies(fromStore uint64, groups []*pb.EntryCopies) error {
 	var admissions sync.WaitGroup
 	isAdmitted := make([]bool, len(groups))
 	for i, copies := range groups {
 		admissions.Go(func() {
 			// callWorker fails only if the node has stopped.
-			isAdmitted[i], _ = callWorker(n.ctx, n.workers.getWorker(copies.GroupId), func(set *replica.Set, done func(bool, *api.Error)) {
+			isAdmitted[i], _ = callWorker(r.ctx, r.workers.getWorker(copies.GroupId), func(set *replica.Set, done func(bool, *api.Error)) {
 				set.AdmitCopies(fromStore, copies, func(isAdmitted bool) { done(isAdmitted, nil) })
 			})
 		})
@@ -153,10 +169,10 @@ func (n *Node) storeCopies(fromStore uint64, groups []*pb.EntryCopies) error {
 	if len(entriesByGroup) == 0 {
 		return decodeErr
 	}
-	repairedCount, err := n.store.RepairEntries(n.ctx, entriesByGroup)
+	repairedCount, err := r.store.RepairEntries(r.ctx, entriesByGroup)
 	if repairedCount > 0 {
-		n.repairedEntryCount.Add(uint64(repairedCount))
-		n.config.Logger.Info("repaired entries", "entries", repairedCount, "groups", len(entriesByGroup), "source", n.GetAddress(fromStore))
+		r.repairedCount.Add(uint64(repairedCount))
+		r.logger.Info("repaired entries", "entries", repairedCount, "groups", len(entriesByGroup), "source", r.settings.GetAddress(fromStore))
 	}
 	return errors.Join(decodeErr, err)
 }

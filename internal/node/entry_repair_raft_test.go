@@ -170,7 +170,7 @@ func (g testGroup) copyEntries(source, receiver *testNode) {
 	query := &pb.EntryQuery{GroupId: g.id, FirstIndex: 2, LastIndex: g.getSummary(receiver).LastIndex}
 	response, err := source.readEntryCopies(g.t.Context(), &pb.EntryRequest{Queries: []*pb.EntryQuery{query}})
 	require.NoError(g.t, err)
-	require.NoError(g.t, receiver.storeCopies(source.StoreID(), response.Groups))
+	require.NoError(g.t, receiver.entryRepairer.storeCopies(source.StoreID(), response.Groups))
 }
 
 // The voters cannot campaign, and they are not halted, because they do not know that the damaged entry is committed.

@@ -135,7 +135,7 @@ func TestRepairWithAnUnstreamedSnapshotKeepsItsKeys(t *testing.T) {
 		require.NoError(t, err)
 		response.Groups[0].Snapshot, err = snapshot.MarshalVT()
 		require.NoError(t, err)
-		require.NoError(t, damaged.storeCopies(source.StoreID(), response.Groups))
+		require.NoError(t, damaged.entryRepairer.storeCopies(source.StoreID(), response.Groups))
 		g.requireRecords(damaged, 2, g.makeRecord(2))
 		g.moveLeader(damaged)
 		require.True(t, g.appendWithOptions(g.makeRecord(2), options).Duplicate)

@@ -43,20 +43,20 @@ func (h workerHost) GetStore(storeID uint64) replica.StoreStatus {
 	return replica.StoreStatus{
 		Live: peer.Live, Stalled: peer.Stalled || peer.PayloadsFail, Draining: peer.Draining, Degraded: peer.Degraded,
 		ProducerLimitSteps: peer.ProducerLimitSteps,
-		Space:              disk.SpaceLevel(peer.Space), Unconfirmed: storeID != h.node.storeID && h.node.isUnconfirmedBy(storeID),
+		Space:              disk.SpaceLevel(peer.Space), Unconfirmed: storeID != h.node.storeID && h.node.confirmations.IsAwaited(storeID),
 	}
 }
 
 func (h workerHost) GetAddress(storeID uint64) string { return h.node.GetAddress(storeID) }
 
-func (h workerHost) GetDefaultRetention() *api.Retention { return h.node.settings.retention.Load() }
+func (h workerHost) GetDefaultRetention() *api.Retention { return h.node.retention.Load() }
 
 func (h workerHost) GetClusterVersion() uint32 { return h.node.GetClusterVersion() }
 
 func (h workerHost) Now() time.Time { return time.Now() }
 
 func (h workerHost) ReplicaChanged(previous, current *pb.Descriptor) {
-	for _, storeID := range h.node.registry.update(previous, current) {
+	for _, storeID := range h.node.update(previous, current) {
 		if storeID != h.node.storeID {
 			h.node.transport.AddPeer(storeID)
 		}

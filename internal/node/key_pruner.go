@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"time"
 
@@ -16,29 +17,43 @@ const (
 	maxKeyCount = 250_000
 )
 
-// newKeyPruner returns a step that deletes expired idempotency keys. It scans a
+// keyPruner deletes idempotency keys. Replicas need not prune alike: each keeps at least the keys that the API promises.
+type keyPruner struct {
+	ctx     context.Context
+	store   *logstore.Store
+	writer  *logstore.Writer
+	workers workerList
+	cluster *clusterRecord
+
+	// prunedCounts holds, by group ID, the KeyCount at the last scan.
+	prunedCounts map[uint64]uint64
+	stepCount    int
+}
+
+func (n *Node) newKeyPruner() *keyPruner {
+	return &keyPruner{ctx: n.ctx, store: n.store, writer: n.writer, workers: n.workers, cluster: n.clusterRecord, prunedCounts: map[uint64]uint64{}}
+}
+
+// pruneDueGroups deletes expired idempotency keys. It scans a
 // group when it may be well over maxKeyCount, and otherwise once an hour.
-func (n *Node) newKeyPruner() func() error {
+func (p *keyPruner) pruneDueGroups() error {
 	const stepsPerFullScan = 60
-	prunedCounts, stepCount := map[uint64]uint64{}, 0
-	return func() error {
-		views, err := queryAllWorkers(n.ctx, n.workers, (*replica.Set).ListKeyedViews)
-		if stepCount++; stepCount%stepsPerFullScan == 0 {
-			clear(prunedCounts)
-		}
-		for _, view := range slices.Concat(views...) {
-			groupID := view.Descriptor.GroupId
-			if pruned, ok := prunedCounts[groupID]; err != nil || (ok && view.KeyCount < pruned+maxKeyCount/4) {
-				continue
-			}
-			// Without an agreed time nothing expires, so the next step scans again.
-			if view.Now.EarliestUnixMs > 0 {
-				prunedCounts[groupID] = view.KeyCount
-			}
-			err = n.pruneKeys(view)
-		}
-		return err
+	views, err := queryAllWorkers(p.ctx, p.workers, (*replica.Set).ListKeyedViews)
+	if p.stepCount++; p.stepCount%stepsPerFullScan == 0 {
+		clear(p.prunedCounts)
 	}
+	for _, view := range slices.Concat(views...) {
+		groupID := view.Descriptor.GroupId
+		if pruned, ok := p.prunedCounts[groupID]; err != nil || (ok && view.KeyCount < pruned+maxKeyCount/4) {
+			continue
+		}
+		// Without an agreed time nothing expires, so the next step scans again.
+		if view.Now.EarliestUnixMs > 0 {
+			p.prunedCounts[groupID] = view.KeyCount
+		}
+		err = p.pruneKeys(view)
+	}
+	return err
 }
 
 // keyClass says what can remove a key record.
@@ -54,8 +69,8 @@ const (
 	keyClassReplaced
 )
 
-// keyPruner prunes one group. Replicas need not prune alike: each keeps at least the keys that the API promises.
-type keyPruner struct {
+// keyClassifier classifies the key records of one group.
+type keyClassifier struct {
 	store   *logstore.Store
 	groupID uint64
 	// pinsUnmarked pins the records from before cluster version 2, since any of them
@@ -64,45 +79,45 @@ type keyPruner struct {
 	err          error
 }
 
-func (p *keyPruner) classify(record *pb.KeyRecord) keyClass {
+func (c *keyClassifier) classify(record *pb.KeyRecord) keyClass {
 	if record.StreamRun != nil {
-		isReplaced, err := p.store.IsKeyReplaced(p.groupID, record)
-		if p.err = cmp.Or(p.err, err); isReplaced {
+		isReplaced, err := c.store.IsKeyReplaced(c.groupID, record)
+		if c.err = cmp.Or(c.err, err); isReplaced {
 			return keyClassReplaced
 		}
 	}
-	if record.Pinned || (record.MetadataHash == 0 && p.pinsUnmarked) {
+	if record.Pinned || (record.MetadataHash == 0 && c.pinsUnmarked) {
 		return keyClassPinned
 	}
 	return keyClassOrdinary
 }
 
 // findMinSequence returns the sequence of the oldest of the newest maxKeyCount ordinary records, or 0.
-func (p *keyPruner) findMinSequence(keyCount uint64) (uint64, error) {
+func (c *keyClassifier) findMinSequence(keyCount uint64) (uint64, error) {
 	if keyCount <= maxKeyCount {
 		return 0, nil
 	}
 	newest, ordinaryCount := make([]uint64, maxKeyCount), 0
-	err := p.store.VisitKeys(p.groupID, 0, keyCount, func(record *pb.KeyRecord) bool {
-		if p.classify(record) == keyClassOrdinary {
+	err := c.store.VisitKeys(c.groupID, 0, keyCount, func(record *pb.KeyRecord) bool {
+		if c.classify(record) == keyClassOrdinary {
 			newest[ordinaryCount%maxKeyCount] = record.Result.GetSequence()
 			ordinaryCount++
 		}
 		return true
 	})
-	return newest[ordinaryCount%maxKeyCount], cmp.Or(err, p.err)
+	return newest[ordinaryCount%maxKeyCount], cmp.Or(err, c.err)
 }
 
-func (n *Node) pruneKeys(view *replica.View) error {
-	p := &keyPruner{store: n.store, groupID: view.Descriptor.GroupId, pinsUnmarked: n.GetClusterVersion() >= pb.ClusterVersion2}
-	minSequence, err := p.findMinSequence(view.KeyCount)
+func (p *keyPruner) pruneKeys(view *replica.View) error {
+	c := &keyClassifier{store: p.store, groupID: view.Descriptor.GroupId, pinsUnmarked: p.cluster.GetClusterVersion() >= pb.ClusterVersion2}
+	minSequence, err := c.findMinSequence(view.KeyCount)
 	if err != nil {
 		return err
 	}
-	nowUnixMs := n.getKeyExpiryTime(view)
-	err = n.store.DeleteKeys(p.groupID, func(record *pb.KeyRecord) bool {
+	nowUnixMs := getKeyExpiryTime(view)
+	err = p.store.DeleteKeys(c.groupID, func(record *pb.KeyRecord) bool {
 		ageMs, sequence := nowUnixMs-record.TimeUnixMs, record.Result.GetSequence()
-		switch p.classify(record) {
+		switch c.classify(record) {
 		case keyClassPinned:
 			return ageMs > replica.PinnedKeyLifetime.Milliseconds()
 		case keyClassReplaced:
@@ -110,6 +125,12 @@ func (n *Node) pruneKeys(view *replica.View) error {
 		default:
 			return ageMs > keyLifetime.Milliseconds() || sequence < minSequence
 		}
-	}, func(write *logstore.Write) error { return n.writer.Commit(n.ctx, write) })
-	return cmp.Or(err, p.err)
+	}, func(write *logstore.Write) error { return p.writer.Commit(p.ctx, write) })
+	return cmp.Or(err, c.err)
+}
+
+// getKeyExpiryTime returns the Unix time in milliseconds against which the ages of the
+// group's keys are measured. It is 0 while no majority of the voters' clocks is known (I9).
+func getKeyExpiryTime(view *replica.View) int64 {
+	return min(view.Now.EarliestUnixMs, view.TimeUnixMs)
 }

@@ -117,7 +117,7 @@ func (n *Node) RevokeNames(ctx context.Context, groupIDs []uint64) error {
 	if err != nil {
 		return err
 	}
-	return n.saveValue(displacedNamesValueName, data)
+	return n.settings.values.saveValue(displacedNamesValueName, data)
 }
 
 // ListDeletedGroupIDs returns, in ascending order, the groups that this store knows to be deleted.

@@ -70,46 +70,51 @@ type Config struct {
 	Logger       *slog.Logger
 }
 
-// Node is a running store.
+// Node is a running store. It connects its parts, and serves the requests that need several of them.
 type Node struct {
+	// The exported methods of the embedded parts are the node's.
 	*lifecycle
+	*clusterRecord
+	*settings
+	*revocations
+	*registry
+	*formerStores
+	*healthMonitor
+
 	config    Config
 	closeOnce sync.Once
 
-	directory     *identity.Directory
+	directory *identity.Directory
+	// confirmations is nil unless the store may lack writes (I7).
+	confirmations *identity.Confirmations
 	scheduler     *scheduler.Scheduler
 	files         *sidestore.Store
 	store         *logstore.Store
 	writer        *logstore.Writer
+	reader        *storeReader
 	transport     *transport.Transport
 	transfer      *transfer.Service
-	workers       workerList
-	reader        *storeReader
-	pool          workerPool
-	outbox        frameOutbox
-	catchUp       *catchUpBudget
-	keyReads      *semaphore.Weighted
-	downloads     *downloads
-	appendQueue   *scheduler.Queue
-	registry      registry
-	settings      settings
-	retainedFiles retainedFiles
-	copies        copyState
 
-	revocations revocations
+	workers workerList
+	pool    workerPool
+	outbox  frameOutbox
+
+	appendQueue          *scheduler.Queue
+	catchUp              *catchUpBudget
+	downloads            *downloads
+	keyReads, cloneSlots *semaphore.Weighted
+
+	clocks      *clockMonitor
 	degradation degradationMonitor
 
-	isDraining, isStopping, isStalled, payloadsFail atomic.Bool
-	// confirmingPeers holds the IDs of the stores that have checked a copied directory (I7). It is nil for an original.
-	confirmingPeers *sync.Map
-	ownClock        atomic.Pointer[clock.Observation]
-	damageSignal    chan struct{}
-	damagedEntries  *entryDamage
+	// damageSignal is notified when a side file is found damaged.
+	damageSignal   chan struct{}
+	damagedEntries *entryDamage
+	scrubber       *scrubber
+	entryRepairer  *entryRepairer
 
-	uploadCount                           atomic.Int64
-	cursorPassCount                       atomic.Uint64
-	electionCount, transferCount          atomic.Uint64
-	repairedEntryCount, damagedTableCount atomic.Uint64
+	uploadCount                                   atomic.Int64
+	cursorPassCount, electionCount, transferCount atomic.Uint64
 }
 
 // Open returns a node whose recovery has finished (I6).
@@ -132,6 +137,11 @@ func open(config Config) (*Node, error) {
 	n.damagedEntries = newEntryDamage(config.Logger)
 	n.scheduler = scheduler.New(config.LatencyTarget)
 	n.appendQueue = newAppendQueue(n.scheduler, config.Memory)
+	values := &valueWriter{ctx: n.ctx}
+	n.settings = &settings{lifecycle: n.lifecycle, values: values}
+	n.revocations = &revocations{values: values, onChange: config.OnRevocation}
+	n.registry = &registry{lifecycle: n.lifecycle, displaced: &n.settings.displaced}
+	n.keyReads, n.cloneSlots = semaphore.NewWeighted(maxKeyReadCount), semaphore.NewWeighted(maxCloneCount)
 	n.degradation.Detector = degradation.NewDetector()
 	contents, err := n.openStores()
 	if err == nil {
@@ -150,6 +160,7 @@ func (n *Node) openStores() (contents *logstore.Contents, err error) {
 		return nil, err
 	}
 	n.checkFiles = n.directory.CheckFiles
+	n.clusterRecord = &clusterRecord{lifecycle: n.lifecycle, directory: n.directory, path: n.config.Directory}
 	n.files, err = sidestore.Open(sidestore.Config{
 		FS: n.directory.FS(), Directory: n.config.Directory, MaxDiskBytes: n.config.MaxDiskBytes, Logger: n.config.Logger,
 		OnDamage: func(sidestore.Reference) { wakeup.Notify(n.damageSignal) }, OnFatal: n.fail, Scheduler: n.scheduler,
@@ -172,33 +183,48 @@ func (n *Node) openStores() (contents *logstore.Contents, err error) {
 	if err := n.bindMainStore(); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(n.settings.load(n.store), n.loadRevokedCertificates()); err != nil {
+	if err := errors.Join(n.settings.load(n.store), n.revocations.load(n.store)); err != nil {
 		return nil, err
 	}
 	n.files.SetMainStoreBytes(n.store.GetDiskUsageBytes())
 	return n.store.Recover()
 }
 
-func (n *Node) start(contents *logstore.Contents) error {
+// createParts creates the parts that need the recovered stores. No peer connects and no worker runs yet.
+func (n *Node) createParts() {
 	n.writer = logstore.NewWriter(n.store)
+	n.settings.values.writer = n.writer
+	n.formerStores = newFormerStores(n.lifecycle, n.config, n.directory, n.files)
 	n.reader = &storeReader{
 		lifecycle: n.lifecycle, store: n.store, files: n.files, clock: n.config.Clock, damagedEntries: n.damagedEntries, limits: newReadLimits(n.config.Memory),
 	}
-	n.keyReads = semaphore.NewWeighted(maxKeyReadCount)
-	n.catchUp = newCatchUpBudget(n.config.Memory.GetShareBytes(memory.CatchUp), n.startPieceRead)
 	for range n.config.WorkerCount {
 		n.workers = append(n.workers, newWorker(n))
 	}
+	n.healthMonitor = &healthMonitor{lifecycle: n.lifecycle, files: n.files, writer: n.writer, workers: n.workers}
 	n.transport = transport.New(transport.Config{
 		StoreID: n.storeID, Address: n.config.Address, Dial: n.config.Dial, Handler: peerHandler{n}, Logger: n.config.Logger,
 		GetMinWireVersion: n.GetRequiredVersion, Memory: n.config.Memory, Clock: n.config.Clock, Degradation: n.degradation.Detector,
 		Scheduler: n.scheduler,
 	})
-	n.observeOwnClock()
+	n.clocks = &clockMonitor{lifecycle: n.lifecycle, wall: n.config.Clock, transport: n.transport}
+	n.clocks.observeOwnClock()
 	n.transfer = transfer.New(transfer.Config{
 		Files: n.files, Transport: n.transport, Logger: n.config.Logger, MaxRecordBytes: n.config.MaxRecordBytes, SendSnapshot: n.sendSnapshot,
 		ReadEntries: n.readEntryCopies, Memory: n.config.Memory, Scheduler: n.scheduler,
 	})
+	pieces := &pieceReader{lifecycle: n.lifecycle, store: n.store, files: n.files, transport: n.transport, workers: n.workers}
+	n.catchUp = newCatchUpBudget(n.config.Memory.GetShareBytes(memory.CatchUp), pieces.startPieceRead)
+	pieces.budget = n.catchUp
+	n.scrubber = &scrubber{lifecycle: n.lifecycle, store: n.store, files: n.files, damagedEntries: n.damagedEntries}
+	n.entryRepairer = &entryRepairer{
+		lifecycle: n.lifecycle, damagedEntries: n.damagedEntries, scrubber: n.scrubber, store: n.store, transfer: n.transfer,
+		workers: n.workers, cluster: n.clusterRecord, settings: n.settings,
+	}
+}
+
+func (n *Node) start(contents *logstore.Contents) error {
+	n.createParts()
 	n.checkLastSeenPositions()
 	for groupID, replicaID := range contents.Tombstones {
 		n.workers.getWorker(groupID).set.LoadTombstone(groupID, replicaID)

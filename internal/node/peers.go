@@ -69,9 +69,7 @@ func (h peerHandler) CheckOwnPosition(peer uint64, lastSeen transport.SyncPositi
 	if h.ctx.Err() != nil {
 		return fmt.Errorf("the store has stopped: %w", context.Cause(h.ctx))
 	}
-	if h.confirmingPeers != nil {
-		h.confirmingPeers.Store(peer, true)
-	}
+	h.confirmations.AddPeer(peer)
 	return nil
 }
 

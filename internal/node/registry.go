@@ -12,6 +12,9 @@ import (
 
 // registry indexes the local replicas' descriptors, for goroutines other than the workers.
 type registry struct {
+	*lifecycle
+	displaced *displacedNames
+
 	mutex    sync.RWMutex
 	groupIDs map[string]uint64
 	// memberCounts counts the local replicas that have a member on each store.
@@ -45,17 +48,17 @@ func (r *registry) update(previous, current *pb.Descriptor) (newStores []uint64)
 }
 
 // listPeers returns the other stores that share a group with this one.
-func (n *Node) listPeers() []uint64 {
-	n.registry.mutex.RLock()
-	defer n.registry.mutex.RUnlock()
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(n.registry.memberCounts)), func(storeID uint64) bool { return storeID == n.storeID })
+func (r *registry) listPeers() []uint64 {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(r.memberCounts)), func(storeID uint64) bool { return storeID == r.storeID })
 }
 
 // CountReplicas returns the number of groups that have a replica on this store.
-func (n *Node) CountReplicas() int {
-	n.registry.mutex.RLock()
-	defer n.registry.mutex.RUnlock()
-	return len(n.registry.groupIDs)
+func (r *registry) CountReplicas() int {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return len(r.groupIDs)
 }
 
 // groupRequest is any request that names a group.
@@ -65,19 +68,19 @@ type groupRequest interface {
 }
 
 // resolveTarget finds the group ID of a request that has only a name. It refuses a name that the group has lost.
-func (n *Node) resolveTarget(request groupRequest) (replica.Target, error) {
+func (r *registry) resolveTarget(request groupRequest) (replica.Target, error) {
 	target := replica.Target{GroupID: request.GetGroupId(), Name: request.GetGroup()}
 	if target.GroupID != 0 {
-		return n.settings.displaced.checkTarget(target)
+		return r.displaced.checkTarget(target)
 	}
-	if groupID := n.settings.displaced.findGroupID(target.Name); groupID != 0 {
+	if groupID := r.displaced.findGroupID(target.Name); groupID != 0 {
 		return replica.Target{GroupID: groupID}, nil
 	}
-	n.registry.mutex.RLock()
-	target.GroupID = n.registry.groupIDs[target.Name]
-	n.registry.mutex.RUnlock()
-	if target.GroupID == 0 || n.settings.displaced.getName(target.GroupID) != "" {
-		return target, api.Refusedf(api.Code_CODE_REPLICA_NOT_FOUND, "node %s has no replica of group %.140q", n.config.Address, target.Name)
+	r.mutex.RLock()
+	target.GroupID = r.groupIDs[target.Name]
+	r.mutex.RUnlock()
+	if target.GroupID == 0 || r.displaced.getName(target.GroupID) != "" {
+		return target, api.Refusedf(api.Code_CODE_REPLICA_NOT_FOUND, "node %s has no replica of group %.140q", r.address, target.Name)
 	}
 	return target, nil
 }
@@ -89,4 +92,11 @@ func (n *Node) FindRoute(name string) *api.Route {
 		return nil
 	}
 	return &api.Route{Group: name, GroupId: status.GroupId, Replicas: status.Replicas, Leader: status.Leader}
+}
+
+// countStores returns the number of stores that hold a member of a local replica's group.
+func (r *registry) countStores() int {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return len(r.memberCounts)
 }

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/milvale/sidelog/internal/peer/transfer"
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/storage/sidestore"
 	"github.com/milvale/sidelog/internal/wakeup"
@@ -34,36 +35,44 @@ func runRepairs(ctx context.Context, signal <-chan struct{}, retryInterval time.
 	}
 }
 
+// fileRepairer replaces the side files that files lists as damaged.
+type fileRepairer struct {
+	*lifecycle
+	files    *sidestore.Store
+	transfer *transfer.Service
+	workers  workerList
+}
+
 // repairFiles fetches an intact copy of each damaged side file. It reports whether any fetch failed.
-func (n *Node) repairFiles() (hasDamage bool) {
-	damaged := n.files.ListDamaged()
+func (r *fileRepairer) repairFiles() (hasDamage bool) {
+	damaged := r.files.ListDamaged()
 	var repairs errgroup.Group
 	repairs.SetLimit(repairConcurrency)
 	for _, reference := range damaged {
-		n.workers.getWorker(reference.Name.GroupID).post(task{run: func(set *replica.Set) { set.ReportDamage(reference.Name) }})
+		r.workers.getWorker(reference.Name.GroupID).post(task{run: func(set *replica.Set) { set.ReportDamage(reference.Name) }})
 	}
 	for _, reference := range damaged {
-		repairs.Go(func() error { return n.repairFile(reference) })
+		repairs.Go(func() error { return r.repairFile(reference) })
 	}
 	err := repairs.Wait()
-	if err != nil && n.ctx.Err() == nil {
-		n.config.Logger.Warn("side file repair failed", "damaged_files", len(damaged), "error", err)
+	if err != nil && r.ctx.Err() == nil {
+		r.logger.Warn("side file repair failed", "damaged_files", len(damaged), "error", err)
 	}
 	return err != nil
 }
 
-func (n *Node) repairFile(reference sidestore.Reference) error {
+func (r *fileRepairer) repairFile(reference sidestore.Reference) error {
 	// The read error may have been transient.
-	if n.files.Verify(n.ctx, reference) == nil {
+	if r.files.Verify(r.ctx, reference) == nil {
 		return nil
 	}
-	summary, err := n.GetReplica(n.ctx, reference.Name.GroupID)
+	summary, err := r.workers.getSummary(r.ctx, reference.Name.GroupID)
 	if err != nil {
 		return err
 	}
-	if err := n.transfer.Repair(n.ctx, reference, summary.Group.ListStores()); err != nil {
+	if err := r.transfer.Repair(r.ctx, reference, summary.Group.ListStores()); err != nil {
 		return err
 	}
-	n.config.Logger.Info("repaired side file", "file", reference.Name.String())
+	r.logger.Info("repaired side file", "file", reference.Name.String())
 	return nil
 }

@@ -2,18 +2,13 @@ package node
 
 import (
 	"context"
-	"slices"
-	"time"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
-	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 // This file holds the operations through which placement manages replicas.
-
-const drainPollInterval = 20 * time.Millisecond
 
 // CreateReplicas durably creates this store's replicas of new groups. It skips
 // those that exist or were removed.
@@ -102,24 +97,4 @@ func (n *Node) GetReplica(ctx context.Context, groupID uint64) (*pb.ReplicaSumma
 	summary, err := n.workers.getSummary(ctx, groupID)
 	n.settings.displaced.rename(summary)
 	return summary, err
-}
-
-// SetDraining makes the node hand over its leaderships, and take one only if no other store can.
-func (n *Node) SetDraining(isDraining bool) {
-	if n.isDraining.Swap(isDraining || n.isStopping.Load()) != isDraining {
-		n.workers.reportStoreEvent(n.storeID, replica.StoreChanged)
-	}
-}
-
-// Drain prepares a graceful stop. It returns when the node leads no group that another store could take.
-func (n *Node) Drain(ctx context.Context) error {
-	n.isStopping.Store(true)
-	n.SetDraining(true)
-	for {
-		counts, err := queryAllWorkers(ctx, n.workers, (*replica.Set).TransferLeaderships)
-		if err != nil || slices.Max(counts) == 0 {
-			return err
-		}
-		wakeup.Sleep(ctx, drainPollInterval)
-	}
 }

@@ -38,7 +38,7 @@ func newRetentionEnforcer(n *Node) *retentionEnforcer {
 }
 
 func (n *retentionEnforcer) enforceRetention() error {
-	isDefaultCurrent := n.settings.isRetentionCurrent()
+	isDefaultCurrent := n.isRetentionCurrent()
 	parts, err := queryAllWorkers(n.ctx, n.workers, (*replica.Set).ListRetentionViews)
 	if err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/milvale/sidelog/internal/pb"
@@ -45,58 +46,73 @@ func (p *scrubPacer) waitForBytes(sizeBytes int) error {
 	return p.ctx.Err()
 }
 
-// newScrubber returns a step that reads every side file once.
+// scrubber reads the stored data, and reports what is damaged.
+type scrubber struct {
+	*lifecycle
+	store          *logstore.Store
+	files          *sidestore.Store
+	damagedEntries *entryDamage
+
+	// previousFiles holds the side files that the last pass found.
+	previousFiles     map[sidestore.FileName]bool
+	damagedTableCount atomic.Uint64
+}
+
+func (s *scrubber) startTasks() {
+	s.runPeriodically("scrub of the side files", scrubInterval, s.scrubSideFiles)
+	s.runPeriodically("scrub of the main store", mainStoreScrubInterval, s.scrubMainStore)
+	s.runPeriodically("scrub of the damaged segments", time.Second, s.scrubDamagedSegments)
+}
+
+// scrubSideFiles reads every side file once.
 // It skips files that are truncated soon after they were written.
-func (n *Node) newScrubber() func() error {
-	var previous map[sidestore.FileName]bool
-	return func() error {
-		references, err := n.store.ListReferences()
-		current, pacer := make(map[sidestore.FileName]bool, len(references)), scrubPacer{ctx: n.ctx}
-		for _, reference := range references {
-			current[reference.Name] = true
-			if !previous[reference.Name] {
-				continue
-			}
-			payload := n.files.Acquire(reference.Name.GroupID, reference.Manifest)
-			if payload == nil {
-				continue // It was truncated since the listing, or awaits repair.
-			}
-			// A failure marks the file as damaged, which starts its repair.
-			_ = n.files.Verify(n.ctx, reference)
-			payload.Unpin()
-			if pacer.waitForBytes(int(reference.Manifest.SizeBytes)) != nil {
-				break
-			}
+func (s *scrubber) scrubSideFiles() error {
+	references, err := s.store.ListReferences()
+	current, pacer := make(map[sidestore.FileName]bool, len(references)), scrubPacer{ctx: s.ctx}
+	for _, reference := range references {
+		current[reference.Name] = true
+		if !s.previousFiles[reference.Name] {
+			continue
 		}
-		previous = current
-		return err
+		payload := s.files.Acquire(reference.Name.GroupID, reference.Manifest)
+		if payload == nil {
+			continue // It was truncated since the listing, or awaits repair.
+		}
+		// A failure marks the file as damaged, which starts its repair.
+		_ = s.files.Verify(s.ctx, reference)
+		payload.Unpin()
+		if pacer.waitForBytes(int(reference.Manifest.SizeBytes)) != nil {
+			break
+		}
 	}
+	s.previousFiles = current
+	return err
 }
 
 // scrubMainStore reads the index and every segment once.
-func (n *Node) scrubMainStore() error {
-	pacer := &scrubPacer{ctx: n.ctx}
-	damagedTables, indexErr := n.store.ScrubIndex(n.ctx, pacer.waitForBytes)
-	n.damagedTableCount.Store(uint64(len(damagedTables)))
+func (s *scrubber) scrubMainStore() error {
+	pacer := &scrubPacer{ctx: s.ctx}
+	damagedTables, indexErr := s.store.ScrubIndex(s.ctx, pacer.waitForBytes)
+	s.damagedTableCount.Store(uint64(len(damagedTables)))
 	for _, table := range damagedTables {
-		n.config.Logger.Error("found a damaged index table", "table", table)
+		s.logger.Error("found a damaged index table", "table", table)
 	}
-	suspects, err := n.store.ScrubSegments(pacer.waitForBytes)
-	return errors.Join(indexErr, err, n.checkSuspects(suspects))
+	suspects, err := s.store.ScrubSegments(pacer.waitForBytes)
+	return errors.Join(indexErr, err, s.checkSuspects(suspects))
 }
 
 // scrubDamagedSegments finds the other damaged entries of each segment in which a read has failed.
-func (n *Node) scrubDamagedSegments() error {
-	pacer := &scrubPacer{ctx: n.ctx}
-	suspects, err := n.store.ListSuspectEntries(func(sizeBytes int) error { return pacer.waitForBytes(sizeBytes / damagedSegmentSpeedup) })
-	return errors.Join(err, n.checkSuspects(suspects))
+func (s *scrubber) scrubDamagedSegments() error {
+	pacer := &scrubPacer{ctx: s.ctx}
+	suspects, err := s.store.ListSuspectEntries(func(sizeBytes int) error { return pacer.waitForBytes(sizeBytes / damagedSegmentSpeedup) })
+	return errors.Join(err, s.checkSuspects(suspects))
 }
 
 // checkSuspects reports the suspects that are damaged. It returns the first error.
-func (n *Node) checkSuspects(suspects map[uint64][]*pb.EntryRange) (firstErr error) {
+func (s *scrubber) checkSuspects(suspects map[uint64][]*pb.EntryRange) (firstErr error) {
 	for groupID, ranges := range suspects {
-		damaged, err := n.findDamage(groupID, mergeRanges(ranges))
-		n.damagedEntries.reportRanges(groupID, damaged)
+		damaged, err := s.findDamage(groupID, mergeRanges(ranges))
+		s.damagedEntries.reportRanges(groupID, damaged)
 		firstErr = cmp.Or(firstErr, err)
 	}
 	return firstErr
@@ -104,12 +120,12 @@ func (n *Node) checkSuspects(suspects map[uint64][]*pb.EntryRange) (firstErr err
 
 // findDamage reads the suspects, which are ascending, and the entries after each until a step
 // finds no damage. It returns those that are stored and damaged, or fails if the index is unreadable.
-func (n *Node) findDamage(groupID uint64, suspects []*pb.EntryRange) (damaged []*pb.EntryRange, err error) {
+func (s *scrubber) findDamage(groupID uint64, suspects []*pb.EntryRange) (damaged []*pb.EntryRange, err error) {
 	step := logstore.ScrubResult{NextIndex: 1}
 	for _, suspect := range suspects {
 		for err == nil && step.NextIndex != 0 && (step.NextIndex <= suspect.Last || len(step.Damaged) > 0) {
-			err = n.files.ScheduleRead(n.ctx, scheduler.ClassCatchUp, damageSearchBytes, func() (err error) {
-				step, err = n.store.ScrubEntries(groupID, max(step.NextIndex, suspect.First), damageSearchBytes)
+			err = s.files.ScheduleRead(s.ctx, scheduler.ClassCatchUp, damageSearchBytes, func() (err error) {
+				step, err = s.store.ScrubEntries(groupID, max(step.NextIndex, suspect.First), damageSearchBytes)
 				return err
 			})
 			damaged = append(damaged, step.Damaged...)

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/storage/identity"
 	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
@@ -23,6 +22,9 @@ const (
 // settings holds what a node learns from the meta group. It is persisted, so
 // that groups restart and serve while the meta group is down.
 type settings struct {
+	*lifecycle
+	values *valueWriter
+
 	// mutex orders updates.
 	mutex     sync.Mutex
 	addresses atomic.Pointer[map[uint64]string]
@@ -62,69 +64,60 @@ func (s *settings) load(store *logstore.Store) error {
 	return s.displaced.load(store)
 }
 
+// valueWriter saves the node's named values in the main store.
+type valueWriter struct {
+	ctx context.Context
+	// writer is set before the first saveValue.
+	writer *logstore.Writer
+}
+
 // saveValue queues a value without waiting for it, so that a stalled disk cannot hold up its caller.
-func (n *Node) saveValue(name string, value []byte) error {
+func (w *valueWriter) saveValue(name string, value []byte) error {
 	write := &logstore.Write{}
 	write.SetValue(name, value)
-	n.writer.Submit(write)
-	return context.Cause(n.ctx)
+	w.writer.Submit(write)
+	return context.Cause(w.ctx)
 }
 
 // GetAddress returns the address of a store, or "" if it is unknown.
-func (n *Node) GetAddress(storeID uint64) string {
-	if storeID == n.storeID {
-		return n.config.Address
+func (s *settings) GetAddress(storeID uint64) string {
+	if storeID == s.storeID {
+		return s.address
 	}
-	return (*n.settings.addresses.Load())[storeID]
+	return (*s.addresses.Load())[storeID]
 }
 
 // ListAddresses returns the address of every known store.
-func (n *Node) ListAddresses() map[uint64]string { return maps.Clone(*n.settings.addresses.Load()) }
+func (s *settings) ListAddresses() map[uint64]string { return maps.Clone(*s.addresses.Load()) }
 
 // SetAddresses adds or replaces addresses. They are durable before any replica that is created later.
-func (n *Node) SetAddresses(changes map[uint64]string) error {
-	n.settings.mutex.Lock()
-	defer n.settings.mutex.Unlock()
-	addresses := n.ListAddresses()
-	if maps.Copy(addresses, changes); maps.Equal(addresses, *n.settings.addresses.Load()) {
+func (s *settings) SetAddresses(changes map[uint64]string) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	addresses := s.ListAddresses()
+	if maps.Copy(addresses, changes); maps.Equal(addresses, *s.addresses.Load()) {
 		return nil
 	}
-	n.settings.addresses.Store(&addresses)
+	s.addresses.Store(&addresses)
 	data, err := json.Marshal(addresses)
 	if err != nil {
 		return err
 	}
-	return n.saveValue(addressesValueName, data)
+	return s.values.saveValue(addressesValueName, data)
 }
 
 // SetDefaultRetention sets or confirms the retention of the groups that have none of their own.
-func (n *Node) SetDefaultRetention(retention *api.Retention) error {
-	n.settings.mutex.Lock()
-	defer n.settings.mutex.Unlock()
-	defer n.settings.retentionTime.Store(new(time.Now()))
-	if retention = cmp.Or(retention.CloneVT(), &api.Retention{}); retention.EqualVT(n.settings.retention.Load()) {
+func (s *settings) SetDefaultRetention(retention *api.Retention) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	defer s.retentionTime.Store(new(time.Now()))
+	if retention = cmp.Or(retention.CloneVT(), &api.Retention{}); retention.EqualVT(s.retention.Load()) {
 		return nil
 	}
-	n.settings.retention.Store(retention)
+	s.retention.Store(retention)
 	data, err := retention.MarshalVT()
 	if err != nil {
 		return err
 	}
-	return n.saveValue(retentionValueName, data)
-}
-
-// ClusterID returns the ID of the store's cluster, or 0 before it has joined one.
-func (n *Node) ClusterID() uint64 { return n.directory.GetRecord().ClusterID }
-
-// SetClusterID binds the data directory to a cluster for good.
-func (n *Node) SetClusterID(clusterID uint64) error {
-	if n.ClusterID() == 0 {
-		if err := n.directory.UpdateRecord(func(i *identity.Record) { i.ClusterID = cmp.Or(i.ClusterID, clusterID) }); err != nil {
-			return err
-		}
-	}
-	if current := n.ClusterID(); current != clusterID {
-		return api.Refusedf(api.Code_CODE_CONFLICT, "data directory %s belongs to cluster %016x, not %016x", n.config.Directory, current, clusterID)
-	}
-	return nil
+	return s.values.saveValue(retentionValueName, data)
 }

@@ -19,10 +19,10 @@ func (n *Node) GetStatus() *api.NodeStatus {
 		DiskUsedBytes: uint64(space.UsedBytes), DiskAvailableBytes: uint64(max(space.AvailableBytes, 0)), Space: space.Level.String(),
 		UploadsInFlight: uint64(n.uploadCount.Load()), ElectionCount: n.electionCount.Load(), TransferCount: n.transferCount.Load(),
 		PayloadWrittenBytes: uint64(stats.SyncedBytes), DamagedFileCount: uint64(stats.DamagedCount), PeerCount: uint64(len(n.listPeers())),
-		ClockSkewMs: n.computeClockSkew().Milliseconds(), HaltedReplicaCount: totals.HaltedCount, MemoryFull: n.config.Memory.IsFull(),
+		ClockSkewMs: n.clocks.computeSkew().Milliseconds(), HaltedReplicaCount: totals.HaltedCount, MemoryFull: n.config.Memory.IsFull(),
 	}
 	_, status.DamagedEntryCount = n.damagedEntries.countByGroup()
-	status.RepairedEntryCount, status.DamagedTableCount = n.repairedEntryCount.Load(), n.damagedTableCount.Load()
+	status.RepairedEntryCount, status.DamagedTableCount = n.entryRepairer.repairedCount.Load(), n.scrubber.damagedTableCount.Load()
 	status.CursorPassCount = n.cursorPassCount.Load()
 	degradation := n.degradation.GetStatus()
 	status.DegradedReason, status.DegradationCount = degradation.Reason, degradation.DegradationCount

@@ -1,43 +1,77 @@
 package node
 
 import (
+	"cmp"
+
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/storage/identity"
 )
 
+// clusterRecord is the part of the data directory's record that describes the store's cluster.
+type clusterRecord struct {
+	*lifecycle
+	directory *identity.Directory
+	// path is Config.Directory.
+	path string
+}
+
 // GetClusterVersion returns the active cluster version, as far as this node knows it. It never falls.
-func (n *Node) GetClusterVersion() uint32 {
-	return max(n.directory.GetRecord().ClusterVersion, pb.ClusterVersion1)
+func (c *clusterRecord) GetClusterVersion() uint32 {
+	return max(c.directory.GetRecord().ClusterVersion, pb.ClusterVersion1)
 }
 
 // GetRequiredVersion returns the cluster version that a binary needs to open this store or to be its peer.
-func (n *Node) GetRequiredVersion() uint32 { return n.directory.GetRecord().FormatVersion }
+func (c *clusterRecord) GetRequiredVersion() uint32 { return c.directory.GetRecord().FormatVersion }
 
 // RequireClusterVersion refuses a request for feature until version is active.
-func (n *Node) RequireClusterVersion(version uint32, feature string) error {
-	if active := n.GetClusterVersion(); active < version {
+func (c *clusterRecord) RequireClusterVersion(version uint32, feature string) error {
+	if active := c.GetClusterVersion(); active < version {
 		return api.Refusedf(api.Code_CODE_UPGRADE_REQUIRED,
-			"%s needs cluster version %d, and node %s is at version %d: upgrade every node, or mark the dead ones as lost", feature, version, n.config.Address, active)
+			"%s needs cluster version %d, and node %s is at version %d: upgrade every node, or mark the dead ones as lost", feature, version, c.address, active)
 	}
 	return nil
 }
 
 // RaiseClusterVersion durably raises the required and the active version. It ignores lower values.
-func (n *Node) RaiseClusterVersion(required, active uint32) error {
+func (c *clusterRecord) RaiseClusterVersion(required, active uint32) error {
 	required = max(required, active)
 	if required > pb.MaxClusterVersion {
 		return api.Refusedf(api.Code_CODE_UPGRADE_REQUIRED,
-			"the cluster requires version %d, and the binary of node %s supports up to version %d", required, n.config.Address, pb.MaxClusterVersion)
+			"the cluster requires version %d, and the binary of node %s supports up to version %d", required, c.address, pb.MaxClusterVersion)
 	}
-	if required <= n.GetRequiredVersion() && active <= n.GetClusterVersion() {
+	if required <= c.GetRequiredVersion() && active <= c.GetClusterVersion() {
 		return nil
 	}
-	err := n.directory.UpdateRecord(func(i *identity.Record) {
+	err := c.directory.UpdateRecord(func(i *identity.Record) {
 		i.FormatVersion, i.ClusterVersion = max(i.FormatVersion, required), max(i.ClusterVersion, active)
 	})
 	if err == nil {
-		n.config.Logger.Info("cluster version raised", "required", n.GetRequiredVersion(), "active", n.GetClusterVersion())
+		c.logger.Info("cluster version raised", "required", c.GetRequiredVersion(), "active", c.GetClusterVersion())
 	}
 	return err
+}
+
+// ClusterID returns the ID of the store's cluster, or 0 before it has joined one.
+func (c *clusterRecord) ClusterID() uint64 { return c.directory.GetRecord().ClusterID }
+
+// SetClusterID binds the data directory to a cluster for good.
+func (c *clusterRecord) SetClusterID(clusterID uint64) error {
+	if c.ClusterID() == 0 {
+		if err := c.directory.UpdateRecord(func(i *identity.Record) { i.ClusterID = cmp.Or(i.ClusterID, clusterID) }); err != nil {
+			return err
+		}
+	}
+	if current := c.ClusterID(); current != clusterID {
+		return api.Refusedf(api.Code_CODE_CONFLICT, "data directory %s belongs to cluster %016x, not %016x", c.path, current, clusterID)
+	}
+	return nil
+}
+
+// GetListedGeneration returns identity.Record.ListedGeneration.
+func (c *clusterRecord) GetListedGeneration() uint64 { return c.directory.GetRecord().ListedGeneration }
+
+// SetListedGeneration durably sets identity.Record.ListedGeneration.
+func (c *clusterRecord) SetListedGeneration(generation uint64) error {
+	return c.directory.UpdateRecord(func(r *identity.Record) { r.ListedGeneration = generation })
 }
