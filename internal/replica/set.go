@@ -326,7 +326,7 @@ func (s *Set) findReplica(target Target) (*replica, *api.Error) {
 		// Without a leader, its applied records may be the most that anyone can read.
 		return nil, r.newHaltedError()
 	case !r.checkConfirmed():
-		return nil, api.Refusedf(api.Code_CODE_UNAVAILABLE, "the store of %s may lack writes, because its data directory was copied or the end of its log was unreadable, and the peers of group %s have not confirmed it yet", s.getOwnAddress(), target)
+		return nil, api.Refusedf(api.Code_CODE_UNAVAILABLE, "the data directory of %s was copied, and the peers of group %s have not confirmed it yet", s.getOwnAddress(), target)
 	}
 	return r, nil
 }
