@@ -12,6 +12,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/milvale/sidelog/api"
 )
@@ -111,14 +112,14 @@ func (n *node) queryClusterID(ctx context.Context) discoveryAnswer {
 	return answer
 }
 
-// nameCluster returns the context of a call to method.
+// nameCluster returns the context of a call to method, which also asks for leader hints instead of forwarding.
 func (c *Client) nameCluster(ctx context.Context, method string) (context.Context, error) {
 	if !clusterlessMethods[method] {
 		if err := c.waitForDiscovery(ctx); err != nil {
 			return nil, err
 		}
 	}
-	return api.WithClusterID(ctx, c.ClusterID()), nil
+	return metadata.AppendToOutgoingContext(api.WithClusterID(ctx, c.ClusterID()), api.RoutingKey, api.RoutingDirect), nil
 }
 
 // interceptCall is a grpc.UnaryClientInterceptor.

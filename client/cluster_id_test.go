@@ -101,6 +101,7 @@ func requireHTTPStatus(t *testing.T, expectedStatus int, target, clusterIDHeader
 	t.Helper()
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+target, strings.NewReader("record"))
 	require.NoError(t, err)
+	request.Header.Set(api.RoutingKey, api.RoutingDirect)
 	if clusterIDHeader != "" {
 		request.Header.Set(api.ClusterIDKey, clusterIDHeader)
 	}

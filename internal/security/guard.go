@@ -46,12 +46,8 @@ func (g *ConnectionGuard) AdmitConnection(conn *tls.Conn, localExpiry time.Time)
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if g.revoked.Covers(identity.Serial, identity.Issuer) {
-		code := api.Code_CODE_PERMISSION_DENIED
-		if identity.IsNode() {
-			code = api.Code_CODE_UNAVAILABLE // A client whose request was being forwarded can try another node.
-		}
-		return api.Refusedf(code, "certificate %q with serial %s is revoked", identity.Name, identity.Serial)
+	if err := g.checkRevocationLocked(identity); err != nil {
+		return err
 	}
 	if g.connections == nil {
 		g.connections = map[weak.Pointer[tls.Conn]]guardedConnection{}
@@ -63,6 +59,24 @@ func (g *ConnectionGuard) AdmitConnection(conn *tls.Conn, localExpiry time.Time)
 	g.connections[weak.Make(conn)] = guarded
 	runtime.AddCleanup(conn, g.forgetConnection, weak.Make(conn))
 	return nil
+}
+
+// CheckRevocation fails if the certificate of identity is revoked.
+func (g *ConnectionGuard) CheckRevocation(identity *Identity) error {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.checkRevocationLocked(identity)
+}
+
+func (g *ConnectionGuard) checkRevocationLocked(identity *Identity) error {
+	if !g.revoked.Covers(identity.Serial, identity.Issuer) {
+		return nil
+	}
+	code := api.Code_CODE_PERMISSION_DENIED
+	if identity.IsNode() {
+		code = api.Code_CODE_UNAVAILABLE // A client whose request was being forwarded can try another node.
+	}
+	return api.Refusedf(code, "certificate %q with serial %s is revoked", identity.Name, identity.Serial)
 }
 
 func (g *ConnectionGuard) forgetConnection(pointer weak.Pointer[tls.Conn]) {

@@ -28,6 +28,8 @@ type activeCall struct {
 	mutex sync.Mutex
 	// abort ends the call, so that it releases its request. It is nil once the handler has returned.
 	abort func(*api.Error)
+	// origin is nil unless another node has forwarded the call.
+	origin *origin
 	// ownBytes is the charge on ownPool, held until the handler has returned and unsentBytes is 0.
 	ownPool     *memory.Pool
 	ownBytes    int64

@@ -33,6 +33,8 @@ type appendStream struct {
 	stream  api.Log_AppendStreamServer
 	caller  *session
 	budget  *semaphore.Weighted
+	// router is nil if the client routes by itself.
+	router *appendRouter
 	// ready wakes the sender.
 	ready chan struct{}
 
@@ -56,6 +58,9 @@ func (l *logService) AppendStream(stream api.Log_AppendStreamServer) error {
 	s := &appendStream{
 		service: l, stream: stream, caller: getSession(stream.Context()),
 		budget: semaphore.NewWeighted(maxStreamAppendBytes), ready: make(chan struct{}, 1),
+	}
+	if call := getGRPCCall(stream.Context()); call.router != nil {
+		s.router = newAppendRouter(s, call)
 	}
 	go func() {
 		if err := s.receiveRequests(); !errors.Is(err, io.EOF) {
@@ -151,6 +156,18 @@ func (s *appendStream) submitRequest(request *api.AppendRequest, costBytes int64
 	if err := s.budget.Acquire(ctx, costBytes); err != nil {
 		return err
 	}
+	if s.router != nil {
+		return s.router.submit(request, costBytes, sampleTime)
+	}
+	return s.startLocally(request, costBytes, sampleTime, func(response *api.AppendResponse) {
+		response.RequestId = requestID
+		s.queueResponse(response, costBytes)
+	})
+}
+
+// startLocally waits for the node's admission. It calls done exactly once, unless it fails.
+func (s *appendStream) startLocally(request *api.AppendRequest, costBytes int64, sampleTime *time.Time, done func(*api.AppendResponse)) error {
+	ctx := s.stream.Context()
 	permit, err := s.service.admitAppend(ctx, request, costBytes)
 	if err != nil {
 		return err
@@ -160,8 +177,7 @@ func (s *appendStream) submitRequest(request *api.AppendRequest, costBytes int64
 		if sampleTime != nil && response.Error == nil {
 			s.service.metrics.appendLatency.observeSince(*sampleTime)
 		}
-		response.RequestId = requestID
-		s.queueResponse(response, costBytes)
+		done(response)
 	})
 	return nil
 }
@@ -208,7 +224,9 @@ func (s *appendStream) sendResponses() error {
 		s.mutex.Unlock()
 
 		for responses := range slices.Chunk(batch, maxResponsesPerMessage) {
-			s.service.metrics.countAppendResponses(responses)
+			if s.caller.origin == nil { // The entry node counts forwarded appends.
+				s.service.metrics.countAppendResponses(responses)
+			}
 			if err := s.stream.Send(&api.AppendResponses{Responses: responses}); err != nil {
 				return err
 			}

@@ -45,9 +45,13 @@ func (s *server) auditRequest(ctx context.Context, method string, request any, e
 	if failure != nil {
 		result = failure.Code.Label() + " (" + failure.Outcome.Label() + ")"
 	}
+	var forwarder slog.Attr // The zero value is not logged.
+	if caller.origin != nil {
+		forwarder = slog.String("forwarded_by", caller.RemoteAddr().String())
+	}
 	s.config.Logger.LogAttrs(ctx, slog.LevelInfo, "audit", slog.String("operation", path.Base(method)),
-		slog.String("caller", caller.identity.Name), slog.String("serial", caller.identity.Serial), slog.String("remote_address", caller.RemoteAddr().String()),
-		slog.String("issuer", caller.identity.Issuer), slog.Any("request", describeMessage(request.(proto.Message).ProtoReflect())), slog.String("result", result))
+		slog.String("caller", caller.identity.Name), slog.String("serial", caller.identity.Serial), slog.String("remote_address", caller.getCallerAddress()),
+		slog.String("issuer", caller.identity.Issuer), slog.Any("request", describeMessage(request.(proto.Message).ProtoReflect())), slog.String("result", result), forwarder)
 }
 
 // describeMessage returns the fields that are set, each cut to a bounded length.

@@ -27,7 +27,11 @@ type clientMemory struct {
 	ledger  *memory.Ledger
 	// control is for the methods of isControlMethod and isControlRoute.
 	ordinary, uploads, control, peers requestPools
-	connections, subscriptions        *memory.Pool
+	// forwarded replaces the small and bulk pools of ordinary for the requests that other nodes forward.
+	forwarded requestPools
+	// routedAppends holds the appends of streams that this node may have to forward, until they are answered.
+	routedAppends              *memory.Pool
+	connections, subscriptions *memory.Pool
 	// windows holds what streams may buffer beyond initialWindowBytes, and largeWindows what fast uploads may buffer beyond that.
 	windows, largeWindows *memory.Pool
 	// uploadPrefixes holds the first bytes of the uploads that may be inline records.
@@ -53,6 +57,8 @@ func newClientMemory(address string, budget memory.Budget) *clientMemory {
 	m.ordinary = requestPools{newPool("requests", 1, 4, 10), newPool("large_requests", 2, 4, 10), newPool("calls", 2, 0, poolUnitCount)}
 	m.uploads = requestPools{newPool("uploads", 2, 2, 6), newPool("new_uploads", 1, 2, 3), m.ordinary.buffered}
 	m.control = requestPools{m.ordinary.small, m.ordinary.bulk, newPool("control_calls", 1, 0, poolUnitCount)}
+	m.forwarded = requestPools{newPool("forwarded_requests", 1, 4, 10), newPool("large_forwarded_requests", 1, 4, 10), m.ordinary.buffered}
+	m.routedAppends = newPool("routed_appends", 1, 6, 8)
 	m.connections, m.subscriptions = newPool("connections", 1, 0, 20), newPool("subscriptions", 1, 0, 15)
 	m.windows, m.uploadPrefixes = newPool("windows", 1, 4, 8), newPool("upload_prefixes", 1, 12, 13)
 	m.largeWindows = newPool("large_windows", 0, 2, 2)

@@ -75,7 +75,9 @@ func (s *server) interceptUnary(ctx context.Context, request any, info *grpc.Una
 	}
 	var response any
 	err := authorizeRPC(getSession(ctx), info.FullMethod, request)
-	if err == nil {
+	if call := getGRPCCall(ctx); err == nil && call.router != nil {
+		response, err = call.routeUnary(request.(groupRequest), handler)
+	} else if err == nil {
 		response, err = handler(ctx, request)
 	}
 	s.auditRequest(ctx, info.FullMethod, request, err)
@@ -89,7 +91,7 @@ func (s *server) runStream(stream *grpcCall, service any, handler grpc.StreamHan
 	if err := s.checkRPCCluster(stream.ctx, stream.method); err != nil {
 		return err
 	}
-	if err := authorizeRPC(stream.caller, stream.method, nil); err != nil {
+	if err := authorizeRPC(getSession(stream.ctx), stream.method, nil); err != nil {
 		return s.metrics.countError(err)
 	}
 	err := handler(service, stream)

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/milvale/sidelog/api"
@@ -36,6 +37,8 @@ type grpcCall struct {
 	// hasManyRequests is set if the client streams.
 	hasManyRequests bool
 	isPeer          bool
+	// router is nil unless the call is forwarded if this node cannot serve it.
+	router *router
 
 	// Only the receiving goroutine uses these.
 	header [messageHeaderBytes]byte
@@ -56,6 +59,7 @@ func (c *grpcCall) writeStatus(cause *api.Error) { _ = c.transport.WriteStatus(c
 type callRegistrar struct {
 	*grpc.Server
 	server *server
+	router *router
 }
 
 func (r callRegistrar) RegisterService(service *grpc.ServiceDesc, implementation any) {
@@ -63,7 +67,7 @@ func (r callRegistrar) RegisterService(service *grpc.ServiceDesc, implementation
 	converted.Methods, converted.Streams = nil, nil
 	add := func(stream grpc.StreamDesc, handle func(*grpcCall) error) {
 		method := "/" + service.ServiceName + "/" + stream.StreamName
-		stream.Handler = func(_ any, raw grpc.ServerStream) error { return s.runCall(raw, method, &stream, handle) }
+		stream.Handler = func(_ any, raw grpc.ServerStream) error { return s.runCall(raw, method, &stream, r.router, handle) }
 		converted.Streams = append(converted.Streams, stream)
 	}
 	for _, method := range service.Methods {
@@ -83,7 +87,7 @@ func (r callRegistrar) RegisterService(service *grpc.ServiceDesc, implementation
 	r.Server.RegisterService(&converted, implementation)
 }
 
-func (s *server) runCall(stream grpc.ServerStream, method string, description *grpc.StreamDesc, handle func(*grpcCall) error) error {
+func (s *server) runCall(stream grpc.ServerStream, method string, description *grpc.StreamDesc, router *router, handle func(*grpcCall) error) error {
 	ctx := stream.Context()
 	call := &grpcCall{
 		activeCall: s.clientMemory.newCall(ctx), ServerStream: stream, transport: grpc.ServerTransportStreamFromContext(ctx).(transportStream), method: method,
@@ -113,6 +117,17 @@ func (s *server) runCall(stream grpc.ServerStream, method string, description *g
 		return s.metrics.countError(err)
 	}
 	defer call.finish()
+	ctx, err := s.adoptOrigin(call.ctx, call.activeCall, metadata.ValueFromIncomingContext(ctx, originKey))
+	isForwardable := false
+	if err == nil && strings.HasPrefix(method, logMethodPrefix) {
+		isForwardable, err = mayForward(ctx)
+	}
+	if err != nil {
+		return s.metrics.countError(err)
+	}
+	if call.ctx = ctx; isForwardable {
+		call.router = router
+	}
 	return handle(call)
 }
 

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -162,6 +163,9 @@ func (s *server) bindInstance(handler apiHandler) errorHandler {
 		// The target of a redirect logs the request.
 		if err = handler(c); w.Header().Get("Location") == "" {
 			s.auditRequest(r.Context(), c.method, c.message, err)
+		}
+		if _, isWritten := errors.AsType[relayedError](err); isWritten {
+			return nil
 		}
 		return err
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"net/http/httputil"
 	"time"
 
 	"github.com/milvale/sidelog/api"
@@ -33,8 +32,6 @@ type httpAppend struct {
 	// isConsumed means that bytes after prefix were read, so the body cannot be read again.
 	isConsumed bool
 	readBytes  uint64
-	// failure is the error of the last attempt.
-	failure error
 }
 
 func handleAppendRecord(c *call) error {
@@ -56,11 +53,8 @@ func handleAppendRecord(c *call) error {
 	if limitBytes := c.server.config.MaxRecordBytes; sizeBytes > limitBytes {
 		return api.Refusedf(api.Code_CODE_TOO_LARGE, "record of %d bytes exceeds the limit of %d bytes", sizeBytes, limitBytes)
 	}
-	operation := routedOperation{attempt: a.attempt}
 	if sizeBytes >= 0 {
 		a.header.SizeBytes = new(uint64(sizeBytes))
-	} else {
-		operation.forward = a.proxy
 	}
 	release, err := a.admitBody()
 	if err != nil {
@@ -71,7 +65,9 @@ func handleAppendRecord(c *call) error {
 	if err := a.bufferPrefix(); err != nil {
 		return err
 	}
+	operation := routedOperation{attempt: a.attempt, bufferedBody: a.prefix}
 	if !a.isBuffered {
+		operation.bufferedBody, operation.streamedBody = nil, a.openBody()
 		if err := c.server.limits.uploads.acquire(); err != nil {
 			c.server.metrics.countWriteFailure(err)
 			return err
@@ -84,9 +80,9 @@ func handleAppendRecord(c *call) error {
 
 // bufferPrefix reads the body up to the sideload threshold. It leaves a body that
 // is known to be large untouched, so that a client which waits for 100 Continue
-// sends it only to the leader.
+// sends it only to the leader. A node forwards a chunked body only if it is large.
 func (a *httpAppend) bufferPrefix() (err error) {
-	if a.request.ContentLength >= api.SideloadThresholdBytes {
+	if sizeBytes := a.request.ContentLength; sizeBytes >= api.SideloadThresholdBytes || sizeBytes < 0 && a.caller.origin != nil {
 		return nil
 	}
 	a.prefix, err = io.ReadAll(io.LimitReader(a, api.SideloadThresholdBytes))
@@ -122,12 +118,13 @@ func (a *httpAppend) openBody() io.Reader {
 }
 
 func (a *httpAppend) attempt(groupID uint64) error {
-	if err := a.checkUnconsumed(); err != nil {
-		return err
-	}
 	a.header.GroupId = groupID
 	response, err := a.appendRecord()
-	if a.failure = err; err == nil {
+	if a.isConsumed && isReroutable(err) {
+		// The remainder of a partly read body must not become a record.
+		return finalError{api.Refusedf(api.Code_CODE_UNAVAILABLE, "the upload to group %q failed: %v; send the record again", a.group, err)}
+	}
+	if err == nil {
 		writeJSON(a.writer, http.StatusOK, object{"offset": response.Offset, "index": response.Index, "term": response.Term, "duplicate": response.Duplicate})
 	}
 	return err
@@ -153,40 +150,4 @@ func (a *httpAppend) appendRecord() (*api.AppendResponse, error) {
 		Group: header.Group, GroupId: header.GroupId, Options: header.Options,
 		Records: []*api.NewRecord{{Data: a.prefix, Metadata: header.Metadata, Digest: header.Digest}},
 	})
-}
-
-// checkUnconsumed keeps the remainder of a partly read body from becoming a record.
-func (a *httpAppend) checkUnconsumed() error {
-	if a.isConsumed {
-		return finalError{api.Refusedf(api.Code_CODE_UNAVAILABLE, "the upload to group %q failed: %s; send the record again", a.group, api.AsError(a.failure).GetMessage())}
-	}
-	return nil
-}
-
-// proxy relays a chunked request instead of redirecting it. Its source is
-// usually a pipe, which the client cannot rewind to follow a redirect.
-func (a *httpAppend) proxy(address string) (err error) {
-	if err := a.checkUnconsumed(); err != nil {
-		return err
-	}
-	proxy := httputil.ReverseProxy{
-		Transport: a.server.peerHTTP,
-		ErrorLog:  a.server.httpServer.ErrorLog,
-		Rewrite: func(request *httputil.ProxyRequest) {
-			request.Out.URL, request.Out.Host = a.getForwardURL(address), address
-			request.Out.Body = io.NopCloser(a.openBody())
-			request.Out.Header.Set(api.ClusterIDKey, api.FormatID(a.node.ClusterID()))
-			request.Out.Header.Del("Expect")
-			request.Out.Header.Del("Origin")
-		},
-		ModifyResponse: func(response *http.Response) error {
-			response.Header.Del(api.ClusterIDKey) // This node has set it already.
-			return nil
-		},
-		ErrorHandler: func(_ http.ResponseWriter, _ *http.Request, cause error) {
-			err = api.Unknownf(api.Code_CODE_UNAVAILABLE, "forward the record to node %s: %v", address, cause)
-		},
-	}
-	proxy.ServeHTTP(a.writer, a.request)
-	return err
 }

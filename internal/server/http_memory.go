@@ -31,7 +31,11 @@ func (s *server) runHTTPCall(handler errorHandler, w http.ResponseWriter, r *htt
 		call.releaseResponse(call.getUnsentBytes())
 		call.finish()
 	}()
-	return handler(w, r.WithContext(context.WithValue(r.Context(), activeCallKey{}, call)))
+	ctx, err := s.adoptOrigin(r.Context(), call, r.Header.Values(originKey))
+	if err != nil {
+		return err
+	}
+	return handler(w, r.WithContext(context.WithValue(ctx, activeCallKey{}, call)))
 }
 
 // reserveReport waits for the memory of a large response that is built in one piece.

@@ -62,6 +62,9 @@ func writeError(w http.ResponseWriter, failure *api.Error) {
 	if status == http.StatusServiceUnavailable || status == http.StatusTooManyRequests {
 		w.Header().Set("Retry-After", "1")
 	}
+	if failure.LeaderAddress != "" {
+		w.Header().Set(leaderHeader, failure.LeaderAddress)
+	}
 	writeJSON(w, status, encodeError(failure))
 }
 

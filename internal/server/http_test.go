@@ -118,7 +118,7 @@ func TestHTTPContract(t *testing.T) {
 	send("POST", "/g/records?expected_offset=1", "b", metadataHeader, "line%0D%0Abreak").requireStatus(http.StatusOK)
 	local := send("GET", "/g/records/1?consistency=follower&min_offset=2", "").requireStatus(http.StatusOK)
 	require.Equal(t, []string{follower, "b", "line%0D%0Abreak"}, []string{local.Request.URL.Host, string(local.body), local.Header.Get(metadataHeader)})
-	require.Equal(t, leader, send("GET", "/g/records/1", "").Request.URL.Host)
+	require.Equal(t, leader, send("GET", "/g/records/1", "", api.RoutingKey, api.RoutingDirect).Request.URL.Host)
 	send("GET", "/g/records/2", "").requireRefusal(http.StatusNotFound, "not_written")
 
 	// Bad input.

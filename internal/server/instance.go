@@ -7,6 +7,7 @@ import (
 	"net"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/health"
 
 	"github.com/milvale/sidelog/api"
@@ -20,6 +21,7 @@ type instance struct {
 	node      *node.Node
 	placement *placement.Service
 	log       *logService
+	router    *router
 
 	grpcServer   callRegistrar
 	grpcListener *connListener
@@ -40,7 +42,7 @@ func (s *server) openInstance() (*instance, error) {
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			return s.dialNode(ctx, address, protocolPeer)
 		},
-		OnRevocation:   s.tlsGuard.Revoke,
+		OnRevocation:   s.revokeCertificates,
 		StampDirectory: config.StampDirectory,
 		MaxDiskBytes:   config.MaxDiskBytes,
 		MaxRecordBytes: config.MaxRecordBytes,
@@ -55,7 +57,7 @@ func (s *server) openInstance() (*instance, error) {
 		Address:       config.Advertise,
 		Zone:          config.Zone,
 		Join:          config.Join,
-		DialOptions:   s.getGRPCDialOptions(),
+		DialOptions:   append(s.getGRPCDialOptions(), grpc.WithChainUnaryInterceptor(attachAdminOrigin)),
 		DeadAfter:     config.DeadAfter,
 		CountRequests: s.metrics.countRequests,
 		Logger:        config.Logger,
@@ -69,7 +71,9 @@ func (s *server) openInstance() (*instance, error) {
 		grpcListener: newConnListener(), health: health.NewServer(), stopping: make(chan struct{}),
 	}
 	i.log = &logService{node: opened, address: config.Advertise, limits: s.limits, metrics: s.metrics, stopping: i.stopping}
+	i.router = newRouter(i)
 	i.grpcServer = s.newGRPCServer(i.health)
+	i.grpcServer.router = i.router
 	api.RegisterLogServer(i.grpcServer, i.log)
 	service.Register(i.grpcServer)
 	// Serve fails only once the server is stopped, because the listener is in memory.
@@ -103,6 +107,7 @@ func (i *instance) stopGracefully() {
 func (i *instance) close() error {
 	i.grpcServer.Stop()
 	i.grpcListener.Close()
+	i.router.links.closeAll()
 	i.placement.Close()
 	if err := i.node.Close(); err != nil {
 		return fmt.Errorf("close store: %w", err)

@@ -173,9 +173,16 @@ func (l *logService) ReadRecord(request *api.ReadRecordRequest, stream api.Log_R
 	defer l.limits.streams.release()
 	// A stalled reader pins the side file and a read buffer, hence the idle timeout.
 	return runWithIdleGuard(func(guard idleGuard) error {
-		return l.readRecord(stream.Context(), request, nil, func(response *api.ReadRecordResponse) error {
-			return guard.call(transferIdleTimeout, func() error { return stream.Send(response) })
-		})
+		send := func(message any) error {
+			return guard.call(transferIdleTimeout, func() error { return stream.SendMsg(message) })
+		}
+		readLocally := func(ctx context.Context, request *api.ReadRecordRequest, emit func(*api.ReadRecordResponse) error) error {
+			return l.readRecord(ctx, request, nil, emit)
+		}
+		if call := getGRPCCall(stream.Context()); call.router != nil {
+			return call.routeReadRecord(request, readLocally, send)
+		}
+		return readLocally(stream.Context(), request, func(response *api.ReadRecordResponse) error { return send(response) })
 	})
 }
 

@@ -19,6 +19,10 @@ type session struct {
 	flow     *pacing.Flow
 	identity *security.Identity
 	isGRPC   bool
+	// origin is set in the session of one forwarded request, which has the original caller's identity and no calls.
+	origin        *origin
+	encodeOnce    sync.Once
+	encodedOrigin string
 	// refusal answers every request if the certificate is not admitted, and all but control requests if isOverLimit.
 	refusal     error
 	isOverLimit bool

@@ -176,7 +176,10 @@ func TestUploadProtocol(t *testing.T) {
 	data := generateBytes(1, 2<<20+17)
 	digest := api.ComputeDigest(data)
 
-	upload := beginUpload(t, api.NewLogClient(c.dial(follower)), &api.UploadHeader{Group: "g"})
+	direct, err := api.NewLogClient(c.dial(follower)).Upload(withDirectRouting(t.Context()))
+	require.NoError(t, err)
+	upload := testUpload{t: t, stream: direct}
+	upload.send(&api.UploadRequest{Step: &api.UploadRequest_Header{Header: &api.UploadHeader{Group: "g"}}})
 	require.Equal(t, leader, api.AsError(upload.receiveError()).LeaderAddress)
 
 	for _, test := range []struct {

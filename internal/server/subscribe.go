@@ -50,6 +50,8 @@ type subscription struct {
 	// request belongs to the reader that has dequeued the subscription.
 	request *api.ReadRequest
 	started bool
+	// outage is nil until a replica has reported that it cannot follow the group.
+	outage *sourceOutage
 
 	// The stream's mutex guards these.
 	element     *list.Element
@@ -66,6 +68,8 @@ type turn struct {
 	// event is nil if there is nothing to report.
 	event          *api.SubscribeEvent
 	caughtUp, last bool
+	// needsRoute means that the subscription's source cannot serve it.
+	needsRoute bool
 }
 
 // sendFunc sends message, whose memory is in charge. charge is nil for a heartbeat.
@@ -77,6 +81,8 @@ type subscribeStream struct {
 	service *logService
 	caller  *session
 	call    *activeCall
+	// router is nil unless the stream also serves groups without a local replica.
+	router *subscriptionRouter
 	// ready wakes one reader.
 	ready chan struct{}
 
@@ -100,6 +106,9 @@ func (l *logService) Subscribe(stream api.Log_SubscribeServer) error {
 	s := l.newSubscribeStream(stream.Context(), func(message *api.SubscribeResponse, charge *memory.Charge) error {
 		return call.sendCharged(message, charge)
 	})
+	if call.router != nil {
+		s.router = &subscriptionRouter{stream: s, call: call, upstreams: map[*peerLink]*subscribeUpstream{}}
+	}
 	defer s.removeAll()
 	return s.run(subscribeReaderCount, func() error { return s.receiveRequests(stream) })
 }
@@ -178,10 +187,23 @@ func (s *subscribeStream) receiveRequests(stream api.Log_SubscribeServer) error 
 func (s *subscribeStream) addAll(requests []*api.ReadRequest) error {
 	var refusals []turn
 	sizeBytes := int64(0)
-	for _, request := range requests {
-		if err := s.add(request); err != nil {
+	recordResult := func(request *api.ReadRequest, err error) {
+		if err != nil {
 			event := &api.SubscribeEvent{Group: request.Group, GroupId: request.GroupId, Error: api.AsError(err)}
 			refusals, sizeBytes = append(refusals, turn{subscription: &subscription{}, event: event}), sizeBytes+int64(event.SizeVT())
+		}
+	}
+	var unresolved []*api.ReadRequest
+	for _, request := range requests {
+		if err := s.add(request); s.router != nil && api.GetCode(err) == api.Code_CODE_REPLICA_NOT_FOUND {
+			unresolved = append(unresolved, request)
+		} else {
+			recordResult(request, err)
+		}
+	}
+	if len(unresolved) > 0 {
+		for index, err := range s.router.addUnresolved(unresolved) {
+			recordResult(unresolved[index], err)
 		}
 	}
 	if len(refusals) == 0 {
@@ -355,11 +377,19 @@ func (s *subscribeStream) readPage(ctx context.Context, sub *subscription, err e
 	if _, isShortage := errors.AsType[memory.ShortageError](err); isShortage {
 		return turn{}, err
 	}
+	if s.router != nil && sub.shouldReroute(s.service.address, err) {
+		return turn{subscription: sub, needsRoute: true}, nil
+	}
 	if err != nil {
 		event.Page, event.Error = nil, api.AsError(err)
 		return turn{subscription: sub, event: event, last: true}, nil
 	}
-	page := event.Page
+	return sub.advance(event), nil
+}
+
+// advance moves sub past the page of event.
+func (sub *subscription) advance(event *api.SubscribeEvent) turn {
+	request, page := sub.request, event.Page
 	request.FromOffset += uint64(len(page.Records))
 	caughtUp := request.FromOffset >= page.NextOffset
 	result := turn{subscription: sub, caughtUp: caughtUp, last: caughtUp && page.Sealed}
@@ -367,7 +397,7 @@ func (s *subscribeStream) readPage(ctx context.Context, sub *subscription, err e
 		result.event = event
 	}
 	sub.started = true
-	return result, nil
+	return result
 }
 
 // sendEvents omits removed subscriptions, so that no event of a replaced
@@ -397,9 +427,12 @@ func (s *subscribeStream) scheduleNextTurn(finished turn) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if finished.last {
+	switch {
+	case finished.last:
 		s.removeLocked(finished.subscription)
-	} else {
+	case finished.needsRoute:
+		s.router.enqueueLocked(finished.subscription)
+	default:
 		s.enqueueLocked(finished.subscription)
 	}
 }

@@ -68,7 +68,7 @@ func TestSubscribeFollowsManyGroups(t *testing.T) {
 	groups := c.createGroups(address, 300)
 	s := subscribe(t.Context(), t, api.NewLogClient(c.dial(address)), append(groups, "missing", "_meta")...)
 	s.receiveUntil(func() bool { return len(s.lastEvents) == len(groups)+2 })
-	require.Equal(t, api.Code_CODE_REPLICA_NOT_FOUND, s.lastEvents["missing"].Error.GetCode())
+	require.Equal(t, api.Code_CODE_GROUP_NOT_FOUND, s.lastEvents["missing"].Error.GetCode())
 	require.Equal(t, api.Code_CODE_INVALID_ARGUMENT, s.lastEvents["_meta"].Error.GetCode())
 
 	for round := range uint64(3) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/api/codec"
+	"github.com/milvale/sidelog/internal/node"
 )
 
 // uploadStream runs the protocol described at api.UploadRequest. It is also the
@@ -27,8 +28,8 @@ type uploadStream struct {
 
 func (l *logService) Upload(stream api.Log_UploadServer) (err error) {
 	defer func() {
-		// Cancellation is how a client abandons an upload.
-		if stream.Context().Err() == nil {
+		// Cancellation is how a client abandons an upload. The entry node counts a forwarded one.
+		if stream.Context().Err() == nil && getSession(stream.Context()).origin == nil {
 			l.metrics.countWriteFailure(err)
 		}
 	}()
@@ -47,11 +48,22 @@ func (l *logService) runUpload(u *uploadStream) error {
 	if err != nil {
 		return err
 	}
-	upload, err := l.node.BeginUpload(ctx, header)
-	if err != nil {
-		return err
+	runLocally := func() error {
+		upload, err := l.node.BeginUpload(ctx, header)
+		if err != nil {
+			return err
+		}
+		defer upload.Close()
+		return wrapFinal(l.receiveUpload(u, upload, header))
 	}
-	defer upload.Close()
+	if call := getGRPCCall(ctx); call.router != nil {
+		return call.routeUpload(u, header, runLocally)
+	}
+	return runLocally()
+}
+
+func (l *logService) receiveUpload(u *uploadStream, upload *node.Upload, header *api.UploadHeader) error {
+	ctx := u.stream.Context()
 	// The header is valid, so the limit on uploads bounds it during the wait for admission.
 	getActiveCall(ctx).releaseRequest()
 	if duplicate := upload.Duplicate(); duplicate != nil {
@@ -99,19 +111,26 @@ func (u *uploadStream) sendResult(result *api.AppendResponse) error {
 	return u.stream.Send(&api.UploadResponse{Step: &api.UploadResponse_Result{Result: result}})
 }
 
-// receiveMessage returns the next message, or nil if it was data, which is then in u.data.
-func (u *uploadStream) receiveMessage(timeout time.Duration) (*api.UploadRequest, error) {
+func (u *uploadStream) receiveEncoded(timeout time.Duration, raw *codec.Raw) error {
 	getSession(u.stream.Context()).flow.MarkReceiving()
-	var raw codec.Raw
-	defer raw.Free()
-	err := u.guard.call(timeout, func() error { return u.stream.RecvMsg(&raw) })
+	err := u.guard.call(timeout, func() error { return u.stream.RecvMsg(raw) })
 	if errors.Is(err, io.EOF) {
 		// This must not be io.EOF, which would end the record early and validly.
-		return nil, newProtocolError("the stream ended before commit")
+		return newProtocolError("the stream ended before commit")
 	}
 	if err != nil {
 		cause := api.AsError(err)
-		return nil, api.Refusedf(cause.Code, "upload was cut off: %s", cause.Message)
+		return api.Refusedf(cause.Code, "upload was cut off: %s", cause.Message)
+	}
+	return nil
+}
+
+// receiveMessage returns the next message, or nil if it was data, which is then in u.data.
+func (u *uploadStream) receiveMessage(timeout time.Duration) (*api.UploadRequest, error) {
+	var raw codec.Raw
+	defer raw.Free()
+	if err := u.receiveEncoded(timeout, &raw); err != nil {
+		return nil, err
 	}
 	if !raw.OpenData(&u.data) {
 		request := &api.UploadRequest{}

@@ -1,0 +1,134 @@
+package server
+
+import (
+	"bytes"
+	"errors"
+	"io"
+
+	"google.golang.org/grpc/mem"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/api/codec"
+)
+
+// forwardedDownloadBytes covers the message that is being received and the one that is being sent.
+const forwardedDownloadBytes = 2 * api.MaxChunkBytes
+
+// routedDownload is a ReadRecord call that continues on another replica if its source fails or is damaged.
+type routedDownload struct {
+	call *grpcCall
+	// request describes what the client still lacks.
+	request *api.ReadRecordRequest
+	send    func(message any) error
+	// record is set once the client has its description.
+	record *api.Record
+	damage error
+}
+
+// routeReadRecord sends the record of request from readLocally, or from another node.
+func (c *grpcCall) routeReadRecord(request *api.ReadRecordRequest, readLocally recordSource, send func(message any) error) error {
+	d, initialBytes := &routedDownload{call: c, request: request, send: send}, request.SkipBytes
+	call := &routedCall{
+		group: request.Group, groupID: request.GroupId, isRead: true,
+		runLocally: func(groupID uint64) error {
+			request.GroupId = groupID
+			return d.convertDamage(readLocally(c.ctx, request.CloneVT(), d.sendResponse))
+		},
+		forward: func(next hop, groupID uint64) error {
+			request.GroupId = groupID
+			return d.convertDamage(d.forward(next))
+		},
+	}
+	err := c.router.route(c.ctx, call)
+	// A transfer can outlast electionTimeout, so one that has made progress is routed again.
+	for routedBytes := initialBytes; call.isRetriable(err) && request.SkipBytes > routedBytes; {
+		routedBytes = request.SkipBytes
+		err = c.router.route(c.ctx, call)
+	}
+	if d.damage != nil && api.GetCode(err) == api.Code_CODE_UNAVAILABLE {
+		return d.damage
+	}
+	return err
+}
+
+// convertDamage makes a damaged copy a reason to try another replica.
+func (d *routedDownload) convertDamage(err error) error {
+	if api.GetCode(err) != api.Code_CODE_DAMAGED {
+		return err
+	}
+	d.damage = err
+	d.allowFollowers()
+	return api.Refusedf(api.Code_CODE_UNAVAILABLE, "%v", err)
+}
+
+// allowFollowers requires that the record is committed, so that every replica's copy is the same.
+func (d *routedDownload) allowFollowers() {
+	d.request.Consistency, d.request.MinOffset = api.Consistency_CONSISTENCY_FOLLOWER, d.request.Offset+1
+}
+
+// sendResponse omits the description from a second source.
+func (d *routedDownload) sendResponse(response *api.ReadRecordResponse) error {
+	switch {
+	case response.Record == nil:
+	case d.record == nil:
+		d.record = response.Record.CloneVT()
+		d.allowFollowers()
+	case bytes.Equal(response.Record.Digest, d.record.Digest):
+		response = &api.ReadRecordResponse{Data: response.Data}
+	default:
+		return finalError{api.Refusedf(api.Code_CODE_GROUP_NOT_FOUND, "group %q was deleted and created again during the read", d.request.Group)}
+	}
+	return d.sendData(response, len(response.Data))
+}
+
+func (d *routedDownload) sendData(message any, dataBytes int) error {
+	d.request.SkipBytes += uint64(dataBytes)
+	if err := d.send(message); err != nil {
+		return finalError{err}
+	}
+	return nil
+}
+
+func (d *routedDownload) forward(next hop) error {
+	c := d.call
+	u, err := c.startUpstream(next, trafficDownloads, d.request)
+	if err != nil {
+		return err
+	}
+	defer u.close()
+	defer c.response.Release()
+	if header, _ := u.Header(); header != nil {
+		if err := c.response.Reserve(c.ctx, forwardedDownloadBytes); err != nil {
+			return c.memory.convertShortage(err)
+		}
+	}
+	var message codec.Raw
+	defer message.Free()
+	for err == nil {
+		if err = u.receive(&message); err == nil {
+			err = d.sendEncoded(&message)
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
+// sendEncoded passes a message of only data on without a copy.
+func (d *routedDownload) sendEncoded(message *codec.Raw) error {
+	if err := d.call.caller.flow.WaitToSend(d.call.ctx, message.Len()); err != nil {
+		return err
+	}
+	var data mem.Reader
+	if message.OpenData(&data) {
+		dataBytes := data.Remaining()
+		data.Close()
+		return d.sendData(message, dataBytes)
+	}
+	var response api.ReadRecordResponse
+	if err := message.Decode(&response); err != nil {
+		return err
+	}
+	return d.sendResponse(&response)
+}

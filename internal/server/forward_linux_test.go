@@ -1,0 +1,178 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/wakeup"
+)
+
+// proxiedNetwork carries all connections between nodes, of every protocol.
+type proxiedNetwork struct {
+	t *testing.T
+	// cutNodes holds the two nodes between which no byte passes.
+	cutNodes atomic.Pointer[[2]*devcluster.Node]
+	// connectDelay is the time.Duration that a new connection takes.
+	connectDelay atomic.Int64
+}
+
+// addProxy implements devcluster.Config.ConfigureNode.
+func (n *proxiedNetwork) addProxy(index int, listenAddress string) (devcluster.NodeOptions, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return devcluster.NodeOptions{}, err
+	}
+	n.t.Cleanup(func() { listener.Close() })
+	go func() {
+		for dialer, err := listener.Accept(); err == nil; dialer, err = listener.Accept() {
+			go n.relayConnection(dialer, index, listenAddress)
+		}
+	}()
+	return devcluster.NodeOptions{Advertise: listener.Addr().String()}, nil
+}
+
+func (n *proxiedNetwork) relayConnection(dialer net.Conn, acceptorIndex int, acceptorAddress string) {
+	defer dialer.Close()
+	wakeup.Sleep(n.t.Context(), time.Duration(n.connectDelay.Load()))
+	acceptor, err := net.Dial("tcp", acceptorAddress)
+	if err != nil {
+		return
+	}
+	defer acceptor.Close()
+	isCut := sync.OnceValue(func() bool {
+		nodes := n.cutNodes.Load()
+		side := slices.IndexFunc(nodes[:], func(node *devcluster.Node) bool { return node.Index == acceptorIndex })
+		return side >= 0 && hasDialed(nodes[1-side], dialer)
+	})
+	copyStream := func(destination, source net.Conn) {
+		defer destination.Close()
+		_, _ = io.Copy(writerFunc(func(data []byte) (int, error) {
+			if n.cutNodes.Load() != nil && isCut() {
+				<-n.t.Context().Done()
+			}
+			return destination.Write(data)
+		}), source)
+	}
+	go copyStream(acceptor, dialer)
+	copyStream(dialer, acceptor)
+}
+
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(data []byte) (int, error) { return f(data) }
+
+// hasDialed reports whether the process of node holds the remote end of accepted.
+func hasDialed(node *devcluster.Node, accepted net.Conn) bool {
+	system, _ := procfs.NewDefaultFS()
+	process, _ := system.Proc(node.PID())
+	sockets, _ := system.NetTCP() //nolint:staticcheck // The replacement needs another module.
+	descriptors, _ := process.FileDescriptorTargets()
+	for _, socket := range sockets {
+		if int(socket.LocalPort) == accepted.RemoteAddr().(*net.TCPAddr).Port && int(socket.RemPort) == accepted.LocalAddr().(*net.TCPAddr).Port {
+			return slices.Contains(descriptors, fmt.Sprintf("socket:[%d]", socket.Inode))
+		}
+	}
+	return false
+}
+
+func TestEveryNodeServesEveryGroupWithOneLinkCut(t *testing.T) {
+	t.Parallel()
+	network := &proxiedNetwork{t: t}
+	c := startForwardingCluster(testCaller{t: t}, devcluster.Config{ConfigureNode: network.addProxy})
+	groups := []string{"g"}
+	for index := range 24 {
+		groups = append(groups, fmt.Sprint("group-", index))
+		c.createGroup(c.Nodes[0].Address, groups[index+1])
+	}
+	status, err := api.NewClusterClient(c.dial(c.Nodes[0].Address)).GetClusterStatus(t.Context(), &api.GetClusterStatusRequest{})
+	require.NoError(t, err)
+	metaIndex := slices.IndexFunc(c.Nodes, func(node *devcluster.Node) bool { return node.Advertise == status.MetaLeader })
+	// The meta leader, or else a follower, has a replica of "g" that loses its leader.
+	cluster, cutNodes := api.NewClusterClient(c.dial(c.leader.Address)), [2]*devcluster.Node{c.Nodes[metaIndex], c.leader}
+	switch cutNodes[0] {
+	case c.leader:
+		cutNodes[1] = c.follower
+	case c.outsider:
+		_, err := cluster.MoveReplica(t.Context(), &api.MoveReplicaRequest{Group: "g", FromAddress: c.follower.Advertise, ToAddress: c.outsider.Advertise})
+		require.NoError(t, err)
+	}
+	network.cutNodes.Store(&cutNodes)
+	// Requests in this time can be sent into the cut link, which makes their outcome unknown.
+	time.Sleep(probeValidity)
+
+	for _, node := range c.Nodes {
+		log := c.dialLog(node)
+		for _, group := range groups {
+			c.appendRecord(node.Address, group, []byte("http"))
+			_, err := log.Append(t.Context(), &api.AppendRequest{Group: group, Records: []*api.NewRecord{{}}})
+			require.NoError(t, err)
+		}
+	}
+	for _, node := range cutNodes {
+		c.requireEveryCallServed(node)
+	}
+}
+
+func TestForwardingToleratesSlowConnections(t *testing.T) {
+	t.Parallel()
+	network := &proxiedNetwork{t: t}
+	c := startForwardingCluster(testCaller{t: t}, devcluster.Config{ConfigureNode: network.addProxy})
+	// Only the node that created the group has connections to its leader.
+	entry := c.Nodes[1+slices.IndexFunc(c.Nodes[1:], func(node *devcluster.Node) bool { return node != c.leader && node != c.outsider })]
+	network.connectDelay.Store(int64(700 * time.Millisecond))
+	c.appendRecord(entry.Address, "g", []byte("http"))
+	_, err := c.dialLog(entry).Append(t.Context(), newRecordAppend(nil))
+	require.NoError(t, err)
+}
+
+func TestForwardedBytesStayWithinTheBudget(t *testing.T) {
+	t.Parallel()
+	c := startBudgetCluster(t, "")
+	// The helpers address c.leader, which now is the entry node.
+	_, c.leader = c.createGroup(c.leader, "g")
+	ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(t.Context(), api.RoutingKey, api.RoutingForward))
+	defer cancel()
+	data := generateBytes(1, 24<<20)
+	c.send("POST", c.leader, "/v1/groups/g/records", newChunkedBody(data)).requireStatus(http.StatusOK)
+	log := api.NewLogClient(c.dial(c.leader))
+	var calls sync.WaitGroup
+	for range 16 {
+		calls.Go(func() {
+			_, err := log.Append(ctx, &api.AppendRequest{Group: "g", Records: []*api.NewRecord{{Data: data[:1<<20]}, {Data: data[:2<<20]}}})
+			assert.NoError(t, err)
+		})
+	}
+	calls.Wait()
+	// These unread responses add up to several times the budget.
+	conn := c.dialWith()
+	for range 200 {
+		_, _ = startCall(ctx, conn, api.Log_ReadRecord_FullMethodName, &api.ReadRecordRequest{Group: "g"})
+		_, _ = startCall(ctx, conn, api.Log_Read_FullMethodName, &api.ReadRequest{Group: "g", FromOffset: 2})
+		_, err := fmt.Fprint(c.dialSocket(ctx), "GET /v1/groups/g/records/0 HTTP/1.1\r\nHost: localhost\r\n\r\n")
+		require.NoError(t, err)
+	}
+	waitUntil(t, func(check *assert.CollectT) {
+		downloaded, err := downloadRecord(ctx, log, 0, func() {})
+		require.NoError(check, err)
+		require.True(check, bytes.Equal(data, downloaded))
+	})
+	cancel()
+	conn.Close()
+	c.requireBudgetHeld()
+}

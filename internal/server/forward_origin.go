@@ -1,0 +1,143 @@
+package server
+
+// A forwarded request names its original caller. The receiver accepts that from a
+// node certificate only, and then applies that caller's roles and revocation instead
+// of the node's. A node of cluster version 2 ignores it, so the entry node authorizes
+// every request, and every message of a stream, before it forwards them.
+
+import (
+	"context"
+	"encoding/base64"
+	"encoding/json"
+	"maps"
+	"slices"
+	"strings"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/security"
+)
+
+const (
+	// originKey is the gRPC metadata key and the HTTP header of an origin. It is a hop-by-hop header,
+	// because a node of cluster version 2 relays a client's other headers under its own certificate.
+	originKey = "proxy-authorization"
+	// The schemes precede the encoded origin. relayScheme sets origin.mayRelay.
+	forwardScheme = "Sidelog-Forward"
+	relayScheme   = "Sidelog-Relay"
+	// maxOriginBytes keeps the headers of a forwarded call below maxGRPCHeaderBytes.
+	maxOriginBytes = maxGRPCHeaderBytes - 1<<10
+)
+
+// origin is the original caller of a forwarded request.
+type origin struct {
+	Identity security.Identity
+	Address  string
+	mayRelay bool
+}
+
+// encodeOrigin returns the value of originKey for a request of this session.
+func (c *session) encodeOrigin(mayRelay bool) string {
+	c.encodeOnce.Do(func() {
+		caller := origin{Identity: *c.identity, Address: c.getCallerAddress()}
+		encode := func() string {
+			encoded, _ := json.Marshal(caller) // It holds only strings, numbers and a time.
+			return base64.StdEncoding.EncodeToString(encoded)
+		}
+		if c.encodedOrigin = encode(); len(c.encodedOrigin) > maxOriginBytes {
+			// Only this node checks the roles of a certificate with about 150 or more.
+			caller.Identity.Grants = []security.Grant{{Role: security.RoleAdmin}}
+			c.encodedOrigin = encode()
+		}
+	})
+	if mayRelay {
+		return relayScheme + " " + c.encodedOrigin
+	}
+	return forwardScheme + " " + c.encodedOrigin
+}
+
+// getCallerAddress returns the address of the original caller.
+func (c *session) getCallerAddress() string {
+	if c.origin != nil {
+		return c.origin.Address
+	}
+	return c.RemoteAddr().String()
+}
+
+// adoptOrigin takes the values of originKey of the registered call. If they name an
+// origin, it returns a context whose session has that caller's identity.
+func (s *server) adoptOrigin(ctx context.Context, call *activeCall, values []string) (context.Context, error) {
+	if len(values) == 0 {
+		return ctx, nil
+	}
+	scheme, text, _ := strings.Cut(values[0], " ")
+	if scheme != forwardScheme && scheme != relayScheme {
+		return ctx, nil // These are a client's credentials for some proxy.
+	}
+	sender := call.caller
+	if err := sender.identity.Authorize(security.RoleNode, ""); err != nil {
+		if sender.refusal != nil {
+			return nil, sender.refusal
+		}
+		return nil, api.Refusedf(api.GetCode(err), "only a node may name another caller: %v", err)
+	}
+	caller := &origin{mayRelay: scheme == relayScheme}
+	encoded, err := base64.StdEncoding.DecodeString(text)
+	if err == nil {
+		err = json.Unmarshal(encoded, caller)
+	}
+	if err != nil {
+		return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "invalid %s: %v", originKey, err)
+	}
+	caller.Identity.Grants = slices.DeleteFunc(caller.Identity.Grants, func(grant security.Grant) bool {
+		return grant.Role < security.RoleRead || grant.Role > security.RoleNode
+	})
+	call.update(func() {
+		call.origin = caller
+		// Entry nodes hold ordinary memory while they wait for this call, so two of them would otherwise wait for each other.
+		if call.requests.small == call.memory.ordinary.small {
+			call.requests.small, call.requests.bulk = call.memory.forwarded.small, call.memory.forwarded.bulk
+		}
+	})
+	if err := s.tlsGuard.CheckRevocation(&caller.Identity); err != nil {
+		return nil, err
+	}
+	return context.WithValue(ctx, sessionKey{}, &session{
+		Conn: sender.Conn, socket: sender.socket, flow: sender.flow, refusal: sender.refusal, isOverLimit: sender.isOverLimit,
+		identity: &caller.Identity, origin: caller,
+	}), nil
+}
+
+// revokeCertificates also ends the forwarded calls of certificates, whose entry node may not know of the revocation.
+func (s *server) revokeCertificates(certificates []*api.RevokedCertificate) {
+	s.tlsGuard.Revoke(certificates)
+	for key := range s.clientMemory.sessions.Range {
+		sender := key.(*session)
+		sender.mutex.Lock()
+		calls := slices.Collect(maps.Keys(sender.calls))
+		sender.mutex.Unlock()
+		for _, call := range calls {
+			call.mutex.Lock()
+			caller, abort := call.origin, call.abort
+			call.mutex.Unlock()
+			if caller == nil || abort == nil {
+				continue
+			}
+			if err := s.tlsGuard.CheckRevocation(&caller.Identity); err != nil {
+				abort(api.Unknownf(api.GetCode(err), "%v", err))
+			}
+		}
+	}
+}
+
+// attachAdminOrigin is a grpc.UnaryClientInterceptor. It names the caller of an audited request that placement forwards to the meta leader.
+func attachAdminOrigin(ctx context.Context, method string, request, response any, channel *grpc.ClientConn,
+	invoke grpc.UnaryInvoker, options ...grpc.CallOption,
+) error {
+	if caller, ok := ctx.Value(sessionKey{}).(*session); ok && strings.HasPrefix(method, clusterMethodPrefix) && isDestructive(request) {
+		ctx = metadata.AppendToOutgoingContext(ctx, originKey, caller.encodeOrigin(false))
+	}
+	return invoke(ctx, method, request, response, channel, options...)
+}
