@@ -49,19 +49,19 @@ func (t writeTimer) recordCommit(s *scheduler.Scheduler) {
 }
 
 // AdmitAppend waits until request may be passed to Append. The caller releases the permit with the response.
-func (n *Node) AdmitAppend(ctx context.Context, request *api.AppendRequest) (AppendPermit, error) {
+func (a *appender) AdmitAppend(ctx context.Context, request *api.AppendRequest) (AppendPermit, error) {
 	sizeBytes := getInlineBytes(request)
 	if !api.IsBulk(sizeBytes, len(request.Records)) {
 		return nil, nil
 	}
 	// Append refuses a request whose group is unknown.
-	target, _ := n.resolveTarget(request)
-	permit, err := n.appendQueue.Acquire(ctx, scheduler.Request{
+	target, _ := a.registry.resolveTarget(request)
+	permit, err := a.appendQueue.Acquire(ctx, scheduler.Request{
 		Class: scheduler.ClassAppend, GroupID: target.GroupID, CostBytes: int64(sizeBytes),
-		MaxHoldTime: permitTimeoutFactor * n.appendQueue.Controller.GetStats().Target,
+		MaxHoldTime: permitTimeoutFactor * a.appendQueue.Controller.GetStats().Target,
 	})
 	if err != nil {
-		return nil, api.Refusedf(api.Code_CODE_OVERLOADED, "node %s did not admit an append of %d bytes in time: %v", n.config.Address, sizeBytes, err)
+		return nil, api.Refusedf(api.Code_CODE_OVERLOADED, "node %s did not admit an append of %d bytes in time: %v", a.address, sizeBytes, err)
 	}
 	return permit, nil
 }

@@ -3,45 +3,64 @@ package node
 import (
 	"bytes"
 	"context"
+	"sync/atomic"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/peer/transfer"
 	"github.com/milvale/sidelog/internal/replica"
+	"github.com/milvale/sidelog/internal/scheduler"
+	"github.com/milvale/sidelog/internal/storage/sidestore"
 )
+
+// appender validates, admits and proposes appends and uploads.
+type appender struct {
+	*lifecycle
+	maxRecordBytes int64
+	cluster        *clusterRecord
+	registry       *registry
+	workers        workerList
+	scheduler      *scheduler.Scheduler
+	files          *sidestore.Store
+	transfer       *transfer.Service
+
+	appendQueue *scheduler.Queue
+	uploadCount atomic.Int64
+}
 
 // Append appends one atomic batch of inline records. done runs once, possibly on
 // a Raft worker, and must not block. Appends to a group keep the order of the calls.
 // It does not retain request.Records.
-func (n *Node) Append(request *api.AppendRequest, done func(*api.AppendResponse)) {
-	requestID, timer := request.RequestId, startWriteTimer(n.scheduler, request)
+func (a *appender) Append(request *api.AppendRequest, done func(*api.AppendResponse)) {
+	requestID, timer := request.RequestId, startWriteTimer(a.scheduler, request)
 	finish := func(result *replica.Append, err *api.Error) {
 		if err != nil {
 			done(&api.AppendResponse{RequestId: requestID, Error: err})
 			return
 		}
-		timer.recordCommit(n.scheduler)
+		timer.recordCommit(a.scheduler)
 		response := makeAppendResponse(result)
 		response.RequestId = requestID
 		done(response)
 	}
-	proposal, err := n.prepareAppend(request)
+	proposal, err := a.prepareAppend(request)
 	if err != nil {
 		finish(nil, api.AsError(err))
 		return
 	}
 	proposal.Done = finish
-	if !n.workers.getWorker(proposal.Target.GroupID).post(task{append: proposal}) {
-		finish(nil, n.newStoppedError(api.Refusedf))
+	if !a.workers.getWorker(proposal.Target.GroupID).post(task{append: proposal}) {
+		finish(nil, a.newStoppedError(api.Refusedf))
 	}
 }
 
 // submitAppend is the blocking form of an append.
-func (n *Node) submitAppend(ctx context.Context, proposal *replica.Append) (*replica.Append, error) {
+func (a *appender) submitAppend(ctx context.Context, proposal *replica.Append) (*replica.Append, error) {
 	// The group may have lost its name during an upload.
-	if _, err := n.settings.displaced.checkTarget(proposal.Target); err != nil {
+	if _, err := a.registry.displaced.checkTarget(proposal.Target); err != nil {
 		return nil, err
 	}
-	return callWorker(ctx, n.workers.getWorker(proposal.Target.GroupID), func(set *replica.Set, done func(*replica.Append, *api.Error)) {
+	return callWorker(ctx, a.workers.getWorker(proposal.Target.GroupID), func(set *replica.Set, done func(*replica.Append, *api.Error)) {
 		proposal.Done = done
 		set.Append(proposal)
 	})
@@ -52,8 +71,8 @@ func makeAppendResponse(result *replica.Append) *api.AppendResponse {
 }
 
 // prepareAppend does the copying and hashing of an append, so that the worker need not.
-func (n *Node) prepareAppend(request *api.AppendRequest) (*replica.Append, error) {
-	batch, err := n.encodeBatch(request.Records, request.Options)
+func (a *appender) prepareAppend(request *api.AppendRequest) (*replica.Append, error) {
+	batch, err := a.encodeBatch(request.Records, request.Options)
 	if err != nil {
 		return nil, err
 	}
@@ -62,17 +81,17 @@ func (n *Node) prepareAppend(request *api.AppendRequest) (*replica.Append, error
 	} else if isKeyed(batch) {
 		setDigest(batch, request.Options, api.ComputeDigest(batch.Frames))
 	}
-	target, err := n.resolveTarget(request)
+	target, err := a.registry.resolveTarget(request)
 	return &replica.Append{Target: target, Batch: batch, Options: request.Options}, err
 }
 
-func (n *Node) encodeBatch(records []*api.NewRecord, options *api.AppendOptions) (*pb.Batch, error) {
+func (a *appender) encodeBatch(records []*api.NewRecord, options *api.AppendOptions) (*pb.Batch, error) {
 	if err := validateOptions(options, len(records)); err != nil {
 		return nil, err
 	}
 	inlineBytes := 0
 	for index, record := range records {
-		if err := n.validateRecord(index, record); err != nil {
+		if err := a.validateRecord(index, record); err != nil {
 			return nil, err
 		}
 		inlineBytes += len(record.GetMetadata()) + len(record.GetData())
@@ -92,7 +111,7 @@ func (n *Node) encodeBatch(records []*api.NewRecord, options *api.AppendOptions)
 	if options != nil {
 		batch.SnapshotCoversBefore = options.SnapshotCoversBefore
 	}
-	return batch, n.encodeKey(batch, records, options)
+	return batch, a.encodeKey(batch, records, options)
 }
 
 func validateOptions(options *api.AppendOptions, recordCount int) error {
@@ -113,19 +132,19 @@ func validateOptions(options *api.AppendOptions, recordCount int) error {
 	return nil
 }
 
-func (n *Node) validateRecord(index int, record *api.NewRecord) error {
+func (a *appender) validateRecord(index int, record *api.NewRecord) error {
 	if len(record.GetMetadata()) > api.MaxMetadataBytes {
 		return api.Refusedf(api.Code_CODE_TOO_LARGE, "record %d has %d bytes of metadata, over the limit of %d", index, len(record.Metadata), api.MaxMetadataBytes)
 	}
-	if err := n.checkRecordSize(uint64(len(record.GetData()))); err != nil || len(record.GetDigest()) == 0 {
+	if err := a.checkRecordSize(uint64(len(record.GetData()))); err != nil || len(record.GetDigest()) == 0 {
 		return err
 	}
 	return checkDigest(api.ComputeDigest(record.Data), record.Digest)
 }
 
-func (n *Node) checkRecordSize(sizeBytes uint64) error {
-	if sizeBytes > uint64(n.config.MaxRecordBytes) {
-		return api.Refusedf(api.Code_CODE_TOO_LARGE, "the record has %d bytes, over the limit of %d", sizeBytes, n.config.MaxRecordBytes)
+func (a *appender) checkRecordSize(sizeBytes uint64) error {
+	if sizeBytes > uint64(a.maxRecordBytes) {
+		return api.Refusedf(api.Code_CODE_TOO_LARGE, "the record has %d bytes, over the limit of %d", sizeBytes, a.maxRecordBytes)
 	}
 	return nil
 }

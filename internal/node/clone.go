@@ -38,21 +38,21 @@ func (n *Node) RetireReplica(ctx context.Context, groupID uint64) error {
 // CloneReplica creates the only replica of a new group from what this node and peers hold of
 // another group, uncommitted entries included, and changes none of that. A group ID may be
 // requested once. Without request.Group it only reads, and reports what a clone would keep.
-func (n *Node) CloneReplica(ctx context.Context, request *pb.CloneRequest, peers ...logmerge.Source) (report *api.RecoverGroupResponse, err error) {
-	ctx, cancel := n.bindContext(ctx)
+func (s *copyService) CloneReplica(ctx context.Context, request *pb.CloneRequest, peers ...logmerge.Source) (report *api.RecoverGroupResponse, err error) {
+	ctx, cancel := s.bindContext(ctx)
 	defer cancel()
-	if err := n.cloneSlots.Acquire(ctx, 1); err != nil {
+	if err := s.cloneSlots.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	defer n.cloneSlots.Release(1)
-	sources := logmerge.Sources{GroupID: request.SourceGroupId, Nodes: append([]logmerge.Source{n.readCopy}, peers...)}
-	err = n.reader.readStore(func() error {
+	defer s.cloneSlots.Release(1)
+	sources := logmerge.Sources{GroupID: request.SourceGroupId, Nodes: append([]logmerge.Source{s.readCopy}, peers...)}
+	err = s.reader.readStore(func() error {
 		source, err := sources.DescribeLog(ctx)
 		if err != nil {
 			return err
 		}
 		if request.Group != nil {
-			report, err = (&cloner{Node: n, request: request, sources: sources, source: source}).createReplica(ctx)
+			report, err = (&cloner{copyService: s, request: request, sources: sources, source: source}).createReplica(ctx)
 			return err
 		}
 		result, err := sources.Merge(ctx, source, request, previewSink{sources})
@@ -77,7 +77,7 @@ func (p previewSink) StagePayload(ctx context.Context, entry *logstore.Entry) (b
 // write, the copy's checkpoint marks it as deleted, so a copy that a crash
 // interrupted is never served and placement removes it.
 type cloner struct {
-	*Node
+	*copyService
 	request *pb.CloneRequest
 	sources logmerge.Sources
 	source  *pb.LogCopy
@@ -89,8 +89,8 @@ type cloner struct {
 
 func (c *cloner) createReplica(ctx context.Context) (*api.RecoverGroupResponse, error) {
 	groupID, member := c.request.Group.GroupId, c.request.Group.FindStore(c.storeID)
-	if _, err := c.GetReplica(ctx, groupID); member == nil || api.GetCode(err) != api.Code_CODE_REPLICA_NOT_FOUND {
-		return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "group %d is not a new group with a member on %s", groupID, c.config.Address)
+	if _, err := c.workers.getSummary(ctx, groupID); member == nil || api.GetCode(err) != api.Code_CODE_REPLICA_NOT_FOUND {
+		return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "group %d is not a new group with a member on %s", groupID, c.address)
 	}
 	c.log = c.store.NewLog(groupID, member.ReplicaId)
 	result, err := c.sources.Merge(ctx, c.source, c.request, c)
@@ -111,7 +111,7 @@ func (c *cloner) startReplica(result logmerge.Result) error {
 			"fill_lost puts empty records at those offsets, and before_offset %[1]d keeps only the earlier records", report.FindFirstPlaceholder(), api.FormatOffsetRanges(report.LostOffsets))
 	}
 	checkpoint := &pb.Checkpoint{AppliedIndex: result.State.Index, State: result.State, Descriptors: []*pb.Descriptor{c.request.Group}}
-	if c.GetClusterVersion() >= pb.ClusterVersion3 {
+	if c.cluster.GetClusterVersion() >= pb.ClusterVersion3 {
 		checkpoint.State.OriginalGroupId = cmp.Or(result.State.OriginalGroupId, c.request.SourceGroupId)
 	}
 	c.log.SetHardState(c.source.LastTerm, 0, c.log.GetLast().Index)

@@ -7,25 +7,46 @@ import (
 	"io/fs"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
+
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/scheduler"
+	"github.com/milvale/sidelog/internal/storage/identity"
 	"github.com/milvale/sidelog/internal/storage/logstore"
 	"github.com/milvale/sidelog/internal/storage/sidestore"
 )
 
 // This file offers what the node holds of a group, in its replica and its lost stores, to a recovery (I13).
 
+// copyService reads copies of a group for a recovery, and clones them into a new replica.
+type copyService struct {
+	*lifecycle
+	fs           vfs.FS
+	directory    *identity.Directory
+	cluster      *clusterRecord
+	formerStores *formerStores
+	revocations  *revocations
+	workers      workerList
+	store        *logstore.Store
+	reader       *storeReader
+	writer       *logstore.Writer
+	files        *sidestore.Store
+
+	cloneSlots *semaphore.Weighted
+}
+
 // SalvageFormerStores returns the user groups that the lost stores hold, and descriptors without members
 // for those that they knew to be deleted. It makes this node refuse the certificates that those stores knew to be revoked.
-func (n *Node) SalvageFormerStores(ctx context.Context) (groups []*pb.Descriptor, err error) {
-	ctx, cancel := n.bindContext(ctx)
+func (s *copyService) SalvageFormerStores(ctx context.Context) (groups []*pb.Descriptor, err error) {
+	ctx, cancel := s.bindContext(ctx)
 	defer cancel()
-	err = n.useSalvage(ctx, func(salvage *logstore.Salvage) error {
+	err = s.formerStores.useSalvage(ctx, func(salvage *logstore.Salvage) error {
 		for groupID, salvaged := range salvage.GetCopies() {
 			if groupID != replica.MetaGroupID {
-				groups = append(groups, cmp.Or(salvaged.Group.CloneVT(), pb.NewUnnamedDescriptor(groupID, n.FormerStoreIDs()[0])))
+				groups = append(groups, cmp.Or(salvaged.Group.CloneVT(), pb.NewUnnamedDescriptor(groupID, s.formerStores.FormerStoreIDs()[0])))
 			}
 		}
 		for _, groupID := range salvage.ListDeletedGroups() {
@@ -35,52 +56,56 @@ func (n *Node) SalvageFormerStores(ctx context.Context) (groups []*pb.Descriptor
 		if err := revoked.UnmarshalVT(salvage.GetLongestValue(revocationsValueName)); err != nil {
 			return err
 		}
-		return n.AddRevokedCertificates(revoked.Certificates)
+		return s.revocations.AddRevokedCertificates(revoked.Certificates)
 	})
 	return groups, err
 }
 
 // ReadCopy answers the clone of a peer.
-func (n *Node) ReadCopy(ctx context.Context, request *pb.CopyRequest) (response *pb.CopyResponse, err error) {
-	ctx, cancel := n.bindContext(ctx)
+func (s *copyService) ReadCopy(ctx context.Context, request *pb.CopyRequest) (response *pb.CopyResponse, err error) {
+	ctx, cancel := s.bindContext(ctx)
 	defer cancel()
-	err = n.reader.readStore(func() (err error) {
-		response, err = n.readCopy(ctx, request)
+	err = s.reader.readStore(func() (err error) {
+		response, err = s.readCopy(ctx, request)
 		return err
 	})
 	return response, err
 }
 
-func (n *Node) readCopy(ctx context.Context, request *pb.CopyRequest) (response *pb.CopyResponse, err error) {
+func (s *copyService) readCopy(ctx context.Context, request *pb.CopyRequest) (response *pb.CopyResponse, err error) {
 	groupID, response := request.GetGroupId(), pb.NewCopyResponse()
 	switch part := request.GetPart().(type) {
 	case *pb.CopyRequest_EntriesAfterIndex:
-		err = errors.Join(n.store.ReadEntryPage(groupID, part.EntriesAfterIndex, response),
-			n.useSalvage(ctx, func(s *logstore.Salvage) error { return s.ReadEntryPage(groupID, part.EntriesAfterIndex, response) }))
+		err = errors.Join(s.store.ReadEntryPage(groupID, part.EntriesAfterIndex, response),
+			s.formerStores.useSalvage(ctx, func(salvage *logstore.Salvage) error {
+				return salvage.ReadEntryPage(groupID, part.EntriesAfterIndex, response)
+			}))
 	case *pb.CopyRequest_KeysAfterSequence:
-		err = errors.Join(n.store.ReadKeyPage(groupID, part.KeysAfterSequence, response),
-			n.useSalvage(ctx, func(s *logstore.Salvage) error { return s.ReadKeyPage(groupID, part.KeysAfterSequence, response) }))
+		err = errors.Join(s.store.ReadKeyPage(groupID, part.KeysAfterSequence, response),
+			s.formerStores.useSalvage(ctx, func(salvage *logstore.Salvage) error {
+				return salvage.ReadKeyPage(groupID, part.KeysAfterSequence, response)
+			}))
 	case *pb.CopyRequest_Chunk_:
-		err = n.files.ScheduleRead(ctx, scheduler.ClassCatchUp, sidestore.ChunkBytes, func() (err error) {
+		err = s.files.ScheduleRead(ctx, scheduler.ClassCatchUp, sidestore.ChunkBytes, func() (err error) {
 			name := sidestore.FileName{GroupID: groupID, Index: part.Chunk.GetIndex(), Term: part.Chunk.GetTerm()}
-			response.Chunk, err = n.readUncheckedChunk(name, int64(part.Chunk.GetChunkIndex()))
+			response.Chunk, err = s.readUncheckedChunk(name, int64(part.Chunk.GetChunkIndex()))
 			return err
 		})
 	default:
-		response.Copy, err = n.describeCopy(ctx, groupID)
+		response.Copy, err = s.describeCopy(ctx, groupID)
 	}
 	return response, err
 }
 
 // describeCopy returns nil if the node holds nothing of the group.
-func (n *Node) describeCopy(ctx context.Context, groupID uint64) (*pb.LogCopy, error) {
-	described, err := callWorker(ctx, n.workers.getWorker(groupID), func(set *replica.Set, done func(*pb.LogCopy, *api.Error)) {
+func (s *copyService) describeCopy(ctx context.Context, groupID uint64) (*pb.LogCopy, error) {
+	described, err := callWorker(ctx, s.workers.getWorker(groupID), func(set *replica.Set, done func(*pb.LogCopy, *api.Error)) {
 		set.DescribeCopy(groupID, done)
 	})
 	if err != nil {
 		return nil, err
 	}
-	err = n.useSalvage(ctx, func(salvage *logstore.Salvage) error {
+	err = s.formerStores.useSalvage(ctx, func(salvage *logstore.Salvage) error {
 		if salvaged := salvage.GetCopies()[groupID]; salvaged != nil {
 			described = cmp.Or(described, &pb.LogCopy{})
 			described.Merge(salvaged)
@@ -91,8 +116,8 @@ func (n *Node) describeCopy(ctx context.Context, groupID uint64) (*pb.LogCopy, e
 }
 
 // readUncheckedChunk reads a side file by name, because that of a lost store has no reference. It returns fewer bytes for a damaged file.
-func (n *Node) readUncheckedChunk(name sidestore.FileName, chunkIndex int64) ([]byte, error) {
-	file, err := n.config.FS.Open(getSidePath(n.directory, name))
+func (s *copyService) readUncheckedChunk(name sidestore.FileName, chunkIndex int64) ([]byte, error) {
+	file, err := s.fs.Open(getSidePath(s.directory, name))
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
 		return nil, nil
 	} else if err != nil {

@@ -91,37 +91,37 @@ func (d *download) emitChunks(ctx context.Context, pool *sidestore.ChunkPool, co
 	})
 }
 
-func (n *Node) streamPayload(ctx context.Context, request *api.ReadRecordRequest, current *download) error {
-	ctx, cancel := n.bindContext(ctx)
+func (r *recordReader) streamPayload(ctx context.Context, request *api.ReadRecordRequest, current *download) error {
+	ctx, cancel := r.bindContext(ctx)
 	defer cancel()
 	current.payload.MarkRevocable()
 	err := errTimeSliceEnded
 	for errors.Is(err, errTimeSliceEnded) {
-		err = n.downloads.runTimeSlice(ctx, current)
+		err = r.downloads.runTimeSlice(ctx, current)
 	}
 	switch {
 	case errors.Is(err, sidestore.ErrDamaged):
-		return n.newDamagedError(request)
+		return r.newDamagedError(request)
 	case errors.Is(err, sidestore.ErrReleased):
-		return n.explainRelease(ctx, request)
-	case err != nil && n.ctx.Err() != nil:
-		return n.newStoppedError(api.Refusedf)
+		return r.explainRelease(ctx, request)
+	case err != nil && r.ctx.Err() != nil:
+		return r.newStoppedError(api.Refusedf)
 	case errors.As(err, &memory.ShortageError{}):
 		// After a ShortageError the caller would run the read again, and repeat the bytes that were emitted.
-		return api.Refusedf(api.Code_CODE_OVERLOADED, "download at byte %d: node %s has %v", current.positionBytes, n.config.Address, err)
+		return api.Refusedf(api.Code_CODE_OVERLOADED, "download at byte %d: node %s has %v", current.positionBytes, r.address, err)
 	}
 	return err
 }
 
 // explainRelease returns the error of a download whose side file was released,
 // which is the one that a new request gets: the record was truncated, or the replica removed.
-func (n *Node) explainRelease(ctx context.Context, request *api.ReadRecordRequest) error {
-	_, payload, err := n.findRecord(ctx, request)
+func (r *recordReader) explainRelease(ctx context.Context, request *api.ReadRecordRequest) error {
+	_, payload, err := r.findRecord(ctx, request)
 	if err != nil {
 		return err
 	}
 	if payload != nil {
 		payload.Unpin()
 	}
-	return api.Refusedf(api.Code_CODE_UNAVAILABLE, "the side file of offset %d of group %.140q on %s was replaced during the download", request.Offset, request.Group, n.config.Address)
+	return api.Refusedf(api.Code_CODE_UNAVAILABLE, "the side file of offset %d of group %.140q on %s was replaced during the download", request.Offset, request.Group, r.address)
 }

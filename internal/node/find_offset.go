@@ -9,10 +9,10 @@ import (
 )
 
 // FindOffset returns the first retained offset whose record is not older than request.TimeUnixMs.
-func (n *Node) FindOffset(ctx context.Context, request *api.FindOffsetRequest) (response *api.FindOffsetResponse, err error) {
-	err = n.readView(ctx, request, func(view *replica.View) (err error) {
+func (r *recordReader) FindOffset(ctx context.Context, request *api.FindOffsetRequest) (response *api.FindOffsetResponse, err error) {
+	err = r.readView(ctx, request, func(view *replica.View) (err error) {
 		response = &api.FindOffsetResponse{GroupId: view.Descriptor.GroupId, FirstOffset: view.FirstOffset, NextOffset: getNextOffset(view)}
-		response.Offset, err = n.searchTime(ctx, view, request.TimeUnixMs)
+		response.Offset, err = r.searchTime(ctx, view, request.TimeUnixMs)
 		return err
 	})
 	if err != nil {
@@ -22,10 +22,10 @@ func (n *Node) FindOffset(ctx context.Context, request *api.FindOffsetRequest) (
 }
 
 // searchTime bisects the view's offsets. Its first probe is the first record, so a time before the log costs one read.
-func (n *Node) searchTime(ctx context.Context, view *replica.View, timeUnixMs int64) (uint64, error) {
+func (r *recordReader) searchTime(ctx context.Context, view *replica.View, timeUnixMs int64) (uint64, error) {
 	low, high := view.FirstOffset, getNextOffset(view)
 	for offset := low; low < high; offset = low + (high-low)/2 {
-		err := n.visitRecords(ctx, view, offset, func(entry *logstore.Entry, _ logstore.Record) bool {
+		err := r.visitRecords(ctx, view, offset, func(entry *logstore.Entry, _ logstore.Record) bool {
 			// The records of one entry share its time.
 			if getRecordTime(entry) < timeUnixMs {
 				low = entry.NextOffset

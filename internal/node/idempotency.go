@@ -16,17 +16,17 @@ import (
 )
 
 // encodeKey sets the fields that identify a batch, except those that depend on its digest.
-func (n *Node) encodeKey(batch *pb.Batch, records []*api.NewRecord, options *api.AppendOptions) error {
+func (a *appender) encodeKey(batch *pb.Batch, records []*api.NewRecord, options *api.AppendOptions) error {
 	key, file, stream := options.GetIdempotencyKey(), options.GetImportFile(), options.GetStream()
 	if batch.JobId = options.GetJobId(); key == "" && file == nil && stream == nil && batch.JobId == "" {
 		return nil
 	}
-	if err := n.validateKey(options, len(records)); err != nil {
+	if err := a.validateKey(options, len(records)); err != nil {
 		return err
 	}
 	switch {
 	case file != nil:
-		batch.ImportFile = n.encodeImportFile(file)
+		batch.ImportFile = a.encodeImportFile(file)
 	case stream != nil:
 		batch.KeyHash = replica.HashStreamKey(key)
 	case key != "":
@@ -42,16 +42,16 @@ func (n *Node) encodeKey(batch *pb.Batch, records []*api.NewRecord, options *api
 }
 
 // encodeImportFile returns the fields that a group stores. An import works without the optional ones of cluster version 3.
-func (n *Node) encodeImportFile(file *api.ImportFile) *api.ImportFile {
+func (a *appender) encodeImportFile(file *api.ImportFile) *api.ImportFile {
 	stored := &api.ImportFile{Name: file.Name, Copy: file.Copy, Source: file.Source}
-	if n.GetClusterVersion() >= pb.ClusterVersion3 {
+	if a.cluster.GetClusterVersion() >= pb.ClusterVersion3 {
 		stored.CorrectsOffset, stored.NameIsId = file.CorrectsOffset, file.NameIsId
 		stored.Sha256, stored.SizeBytes, stored.Fingerprint, stored.ListedPath = file.Sha256, file.SizeBytes, file.Fingerprint, file.ListedPath
 	}
 	return stored
 }
 
-func (n *Node) validateKey(options *api.AppendOptions, recordCount int) error {
+func (a *appender) validateKey(options *api.AppendOptions, recordCount int) error {
 	if err := api.ValidateJobID(options.JobId); err != nil {
 		return err
 	}
@@ -59,16 +59,16 @@ func (n *Node) validateKey(options *api.AppendOptions, recordCount int) error {
 	case file != nil && (recordCount != 1 || stream != nil):
 		return api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "import_file needs one record and no stream; the batch has %d records", recordCount)
 	case file.IsCorrection() || file.GetNameIsId():
-		return cmp.Or(file.Validate(), n.RequireClusterVersion(pb.ClusterVersion3, "a correction or ID of an imported file"))
+		return cmp.Or(file.Validate(), a.cluster.RequireClusterVersion(pb.ClusterVersion3, "a correction or ID of an imported file"))
 	case file != nil:
 		// An import works during an upgrade, with fewer checks and without its job ID.
 		return file.Validate()
 	case stream != nil && (options.IdempotencyKey == "" || len(stream.Digest) != api.DigestBytes || stream.Position > api.MaxSkipOffset):
 		return api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "a stream needs an idempotency_key, a digest of %d bytes and a position of at most %d", api.DigestBytes, api.MaxSkipOffset)
 	case stream != nil:
-		return n.RequireClusterVersion(pb.ClusterVersion2, "a stream")
+		return a.cluster.RequireClusterVersion(pb.ClusterVersion2, "a stream")
 	case options.JobId != "":
-		return n.RequireClusterVersion(pb.ClusterVersion2, "a job ID")
+		return a.cluster.RequireClusterVersion(pb.ClusterVersion2, "a job ID")
 	}
 	return nil
 }

@@ -80,6 +80,9 @@ type Node struct {
 	*registry
 	*formerStores
 	*healthMonitor
+	*appender
+	*recordReader
+	*copyService
 
 	config    Config
 	closeOnce sync.Once
@@ -99,10 +102,8 @@ type Node struct {
 	pool    workerPool
 	outbox  frameOutbox
 
-	appendQueue          *scheduler.Queue
-	catchUp              *catchUpBudget
-	downloads            *downloads
-	keyReads, cloneSlots *semaphore.Weighted
+	catchUp  *catchUpBudget
+	keyReads *semaphore.Weighted
 
 	clocks      *clockMonitor
 	degradation degradationMonitor
@@ -113,7 +114,6 @@ type Node struct {
 	scrubber       *scrubber
 	entryRepairer  *entryRepairer
 
-	uploadCount                                   atomic.Int64
 	cursorPassCount, electionCount, transferCount atomic.Uint64
 }
 
@@ -133,15 +133,14 @@ func Open(config Config) (*Node, error) {
 }
 
 func open(config Config) (*Node, error) {
-	n := &Node{lifecycle: newLifecycle(config.Address, config.Logger), config: config, downloads: newDownloads(config.Memory), damageSignal: make(chan struct{}, 1)}
+	n := &Node{lifecycle: newLifecycle(config.Address, config.Logger), config: config, damageSignal: make(chan struct{}, 1)}
 	n.damagedEntries = newEntryDamage(config.Logger)
 	n.scheduler = scheduler.New(config.LatencyTarget)
-	n.appendQueue = newAppendQueue(n.scheduler, config.Memory)
 	values := &valueWriter{ctx: n.ctx}
 	n.settings = &settings{lifecycle: n.lifecycle, values: values}
 	n.revocations = &revocations{values: values, onChange: config.OnRevocation}
 	n.registry = &registry{lifecycle: n.lifecycle, displaced: &n.settings.displaced}
-	n.keyReads, n.cloneSlots = semaphore.NewWeighted(maxKeyReadCount), semaphore.NewWeighted(maxCloneCount)
+	n.keyReads = semaphore.NewWeighted(maxKeyReadCount)
 	n.degradation.Detector = degradation.NewDetector()
 	contents, err := n.openStores()
 	if err == nil {
@@ -188,39 +187,6 @@ func (n *Node) openStores() (contents *logstore.Contents, err error) {
 	}
 	n.files.SetMainStoreBytes(n.store.GetDiskUsageBytes())
 	return n.store.Recover()
-}
-
-// createParts creates the parts that need the recovered stores. No peer connects and no worker runs yet.
-func (n *Node) createParts() {
-	n.writer = logstore.NewWriter(n.store)
-	n.settings.values.writer = n.writer
-	n.formerStores = newFormerStores(n.lifecycle, n.config, n.directory, n.files)
-	n.reader = &storeReader{
-		lifecycle: n.lifecycle, store: n.store, files: n.files, clock: n.config.Clock, damagedEntries: n.damagedEntries, limits: newReadLimits(n.config.Memory),
-	}
-	for range n.config.WorkerCount {
-		n.workers = append(n.workers, newWorker(n))
-	}
-	n.healthMonitor = &healthMonitor{lifecycle: n.lifecycle, files: n.files, writer: n.writer, workers: n.workers}
-	n.transport = transport.New(transport.Config{
-		StoreID: n.storeID, Address: n.config.Address, Dial: n.config.Dial, Handler: peerHandler{n}, Logger: n.config.Logger,
-		GetMinWireVersion: n.GetRequiredVersion, Memory: n.config.Memory, Clock: n.config.Clock, Degradation: n.degradation.Detector,
-		Scheduler: n.scheduler,
-	})
-	n.clocks = &clockMonitor{lifecycle: n.lifecycle, wall: n.config.Clock, transport: n.transport}
-	n.clocks.observeOwnClock()
-	n.transfer = transfer.New(transfer.Config{
-		Files: n.files, Transport: n.transport, Logger: n.config.Logger, MaxRecordBytes: n.config.MaxRecordBytes, SendSnapshot: n.sendSnapshot,
-		ReadEntries: n.readEntryCopies, Memory: n.config.Memory, Scheduler: n.scheduler,
-	})
-	pieces := &pieceReader{lifecycle: n.lifecycle, store: n.store, files: n.files, transport: n.transport, workers: n.workers}
-	n.catchUp = newCatchUpBudget(n.config.Memory.GetShareBytes(memory.CatchUp), pieces.startPieceRead)
-	pieces.budget = n.catchUp
-	n.scrubber = &scrubber{lifecycle: n.lifecycle, store: n.store, files: n.files, damagedEntries: n.damagedEntries}
-	n.entryRepairer = &entryRepairer{
-		lifecycle: n.lifecycle, damagedEntries: n.damagedEntries, scrubber: n.scrubber, store: n.store, transfer: n.transfer,
-		workers: n.workers, cluster: n.clusterRecord, settings: n.settings,
-	}
 }
 
 func (n *Node) start(contents *logstore.Contents) error {

@@ -12,10 +12,10 @@ import (
 // fetchAppliedEntries returns consecutive entries of the view from another replica, starting
 // with the one that holds offset (I13). Applied entries are identical on all replicas, so the read
 // keeps the view's consistency. It does not wait for the repair, which needs a working disk with free space.
-func (n *Node) fetchAppliedEntries(ctx context.Context, view *replica.View, offset uint64) (entries []*logstore.Entry, err error) {
-	if n.GetClusterVersion() >= pb.ClusterVersion3 {
+func (r *recordReader) fetchAppliedEntries(ctx context.Context, view *replica.View, offset uint64) (entries []*logstore.Entry, err error) {
+	if r.cluster.GetClusterVersion() >= pb.ClusterVersion3 {
 		query := &pb.EntryQuery{GroupId: view.Descriptor.GroupId, LastIndex: view.Applied.Index, FromOffset: &offset}
-		err = n.transfer.FetchEntries(ctx, view.Descriptor.ListStores(), func(uint64) *pb.EntryRequest {
+		err = r.transfer.FetchEntries(ctx, view.Descriptor.ListStores(), func(uint64) *pb.EntryRequest {
 			if len(entries) > 0 {
 				return nil
 			}
@@ -30,7 +30,7 @@ func (n *Node) fetchAppliedEntries(ctx context.Context, view *replica.View, offs
 	if len(entries) > 0 {
 		return entries, nil
 	}
-	failure := api.Refusedf(api.Code_CODE_DAMAGED, "the copy of offset %d of group %q on %s is damaged, and no other replica supplied it", offset, view.Descriptor.Name, n.config.Address)
+	failure := api.Refusedf(api.Code_CODE_DAMAGED, "the copy of offset %d of group %q on %s is damaged, and no other replica supplied it", offset, view.Descriptor.Name, r.address)
 	if err != nil {
 		failure.Message += ": " + err.Error()
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/memory"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/peer/transfer"
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/storage/logstore"
 	"github.com/milvale/sidelog/internal/storage/sidestore"
@@ -36,24 +37,36 @@ type readRequest interface {
 	GetMinOffset() uint64
 }
 
+// recordReader serves reads of records, from memory, the main store, the side files or another replica.
+type recordReader struct {
+	*lifecycle
+	cluster   *clusterRecord
+	registry  *registry
+	workers   workerList
+	reader    *storeReader
+	files     *sidestore.Store
+	transfer  *transfer.Service
+	downloads *downloads
+}
+
 // readView runs read, on the caller's goroutine, against a view of the group.
 // If an entry is damaged, or truncation removes it, read runs again with a new view.
-func (n *Node) readView(ctx context.Context, request readRequest, read func(*replica.View) error) error {
-	target, err := n.resolveTarget(request)
+func (r *recordReader) readView(ctx context.Context, request readRequest, read func(*replica.View) error) error {
+	target, err := r.registry.resolveTarget(request)
 	if err != nil {
 		return err
 	}
 	if minOffset := request.GetMinOffset(); minOffset > 0 && request.GetConsistency() == api.Consistency_CONSISTENCY_FOLLOWER {
-		if err := n.waitForOffset(ctx, target, minOffset-1); err != nil {
+		if err := r.waitForOffset(ctx, target, minOffset-1); err != nil {
 			return err
 		}
 	}
 	for range maxReadAttempts {
 		var view *replica.View
-		if view, err = n.workers.getView(ctx, target, request.GetConsistency()); err != nil {
+		if view, err = r.workers.getView(ctx, target, request.GetConsistency()); err != nil {
 			return err
 		}
-		err = n.reader.readStore(func() error { return read(view) })
+		err = r.reader.readStore(func() error { return read(view) })
 		if logstore.AsDamagedEntry(err) != nil {
 			wakeup.Sleep(ctx, damagedReadDelay)
 		} else if !errors.Is(err, logstore.ErrEntryMissing) {
@@ -61,7 +74,7 @@ func (n *Node) readView(ctx context.Context, request readRequest, read func(*rep
 		}
 	}
 	if logstore.AsDamagedEntry(err) != nil {
-		return api.Refusedf(api.Code_CODE_DAMAGED, "read group %s on %s: %v", target, n.config.Address, err)
+		return api.Refusedf(api.Code_CODE_DAMAGED, "read group %s on %s: %v", target, r.address, err)
 	}
 	return api.Refusedf(api.Code_CODE_UNAVAILABLE, "read group %s: %v", target, err)
 }
@@ -69,24 +82,24 @@ func (n *Node) readView(ctx context.Context, request readRequest, read func(*rep
 // Watch calls notify once, possibly on a Raft worker: with nil when offset is
 // readable or the group is sealed, or with an error when the local replica
 // cannot follow the group. notify must not block.
-func (n *Node) Watch(target replica.Target, offset uint64, notify func(error)) (cancel func()) {
-	w, watcher := n.workers.getWorker(target.GroupID), &replica.Watcher{Target: target, Offset: offset, Notify: notify}
-	if !w.post(task{run: func(set *replica.Set) { n.settings.displaced.watch(set, watcher) }}) {
-		notify(n.newStoppedError(api.Refusedf))
+func (r *recordReader) Watch(target replica.Target, offset uint64, notify func(error)) (cancel func()) {
+	w, watcher := r.workers.getWorker(target.GroupID), &replica.Watcher{Target: target, Offset: offset, Notify: notify}
+	if !w.post(task{run: func(set *replica.Set) { r.registry.displaced.watch(set, watcher) }}) {
+		notify(r.newStoppedError(api.Refusedf))
 	}
 	return func() { w.post(task{run: func(set *replica.Set) { set.Unwatch(watcher) }}) }
 }
 
-func (n *Node) waitForOffset(ctx context.Context, target replica.Target, offset uint64) error {
+func (r *recordReader) waitForOffset(ctx context.Context, target replica.Target, offset uint64) error {
 	result := make(chan error, 1)
-	defer n.Watch(target, offset, func(err error) { result <- err })()
+	defer r.Watch(target, offset, func(err error) { result <- err })()
 	select {
 	case err := <-result:
 		return err
-	case <-n.ctx.Done():
-		return n.newStoppedError(api.Refusedf)
+	case <-r.ctx.Done():
+		return r.newStoppedError(api.Refusedf)
 	case <-ctx.Done():
-		return api.Refusedf(api.Code_CODE_TIMEOUT, "the replica on %s has not reached min_offset %d: %v", n.config.Address, offset+1, ctx.Err())
+		return api.Refusedf(api.Code_CODE_TIMEOUT, "the replica on %s has not reached min_offset %d: %v", r.address, offset+1, ctx.Err())
 	}
 }
 
@@ -105,7 +118,7 @@ func newNotWrittenError(view *replica.View, offset uint64) error {
 // visitRecords visits the view's records from offset on, until visit returns
 // false. The arguments of visit are valid only during the call. It may end early
 // at a damaged entry, but never before the first record.
-func (n *Node) visitRecords(ctx context.Context, view *replica.View, offset uint64, visit func(*logstore.Entry, logstore.Record) bool) error {
+func (r *recordReader) visitRecords(ctx context.Context, view *replica.View, offset uint64, visit func(*logstore.Entry, logstore.Record) bool) error {
 	if offset < view.FirstOffset {
 		return newTruncatedError(view, offset)
 	}
@@ -113,9 +126,9 @@ func (n *Node) visitRecords(ctx context.Context, view *replica.View, offset uint
 		return visitLoadedRecords(recent, offset, visit)
 	}
 	hasVisited := false
-	first, err := n.reader.findIndex(ctx, view, offset)
+	first, err := r.reader.findIndex(ctx, view, offset)
 	if err == nil {
-		err = n.reader.visitStoredRecords(ctx, view.Descriptor.GroupId, first, view.Applied.Index, offset, func(entry *logstore.Entry, record logstore.Record) bool {
+		err = r.reader.visitStoredRecords(ctx, view.Descriptor.GroupId, first, view.Applied.Index, offset, func(entry *logstore.Entry, record logstore.Record) bool {
 			hasVisited = true
 			return visit(entry, record)
 		})
@@ -124,10 +137,10 @@ func (n *Node) visitRecords(ctx context.Context, view *replica.View, offset uint
 	if damage == nil {
 		return err
 	}
-	if n.damagedEntries.reportEntry(damage); hasVisited {
+	if r.reader.damagedEntries.reportEntry(damage); hasVisited {
 		return nil
 	}
-	entries, err := n.fetchAppliedEntries(ctx, view, offset)
+	entries, err := r.fetchAppliedEntries(ctx, view, offset)
 	if err != nil {
 		return err
 	}
@@ -150,23 +163,23 @@ func getRecordCost(record logstore.Record) int64 {
 }
 
 // Read returns one page of records, for the node's own use.
-func (n *Node) Read(ctx context.Context, request *api.ReadRequest) (*api.ReadResponse, error) {
-	return n.ReadCharged(ctx, request, nil)
+func (r *recordReader) Read(ctx context.Context, request *api.ReadRequest) (*api.ReadResponse, error) {
+	return r.ReadCharged(ctx, request, nil)
 }
 
 // ReadCharged returns a page that ends where charge cannot grow, or a
 // memory.ShortageError if that is before its first record (I8).
-func (n *Node) ReadCharged(ctx context.Context, request *api.ReadRequest, charge *memory.Charge) (page *api.ReadResponse, err error) {
+func (r *recordReader) ReadCharged(ctx context.Context, request *api.ReadRequest, charge *memory.Charge) (page *api.ReadResponse, err error) {
 	maxBytes := int(min(cmp.Or(request.MaxBytes, defaultPageBytes), maxPageBytes))
 	var shortage error
-	err = n.readView(ctx, request, func(view *replica.View) error {
+	err = r.readView(ctx, request, func(view *replica.View) error {
 		page = &api.ReadResponse{GroupId: view.Descriptor.GroupId, FirstOffset: view.FirstOffset, NextOffset: getNextOffset(view), Sealed: view.Sealed}
 		if request.FromOffset > page.NextOffset && request.Consistency != api.Consistency_CONSISTENCY_FOLLOWER {
 			return newNotWrittenError(view, request.FromOffset)
 		}
 		var arena recordArena
 		sizeBytes := 0
-		return n.visitRecords(ctx, view, request.FromOffset, func(entry *logstore.Entry, record logstore.Record) bool {
+		return r.visitRecords(ctx, view, request.FromOffset, func(entry *logstore.Entry, record logstore.Record) bool {
 			if sizeBytes += len(record.Data) + len(record.Metadata) + len(record.Batch.JobId) + recordOverheadBytes; sizeBytes > maxBytes && len(page.Records) > 0 {
 				return false
 			}
@@ -188,13 +201,13 @@ func (n *Node) ReadCharged(ctx context.Context, request *api.ReadRequest, charge
 
 // ReadRecord streams one record. The first response describes it; the data of
 // each is valid only during emit. Every chunk is checked before it is emitted.
-func (n *Node) ReadRecord(ctx context.Context, request *api.ReadRecordRequest, emit func(*api.ReadRecordResponse) error) error {
-	return n.ReadRecordCharged(ctx, request, nil, emit)
+func (r *recordReader) ReadRecord(ctx context.Context, request *api.ReadRecordRequest, emit func(*api.ReadRecordResponse) error) error {
+	return r.ReadRecordCharged(ctx, request, nil, emit)
 }
 
 // ReadRecordCharged is ReadRecord, but returns a memory.ShortageError if charge cannot grow by an inline record (I8).
-func (n *Node) ReadRecordCharged(ctx context.Context, request *api.ReadRecordRequest, charge *memory.Charge, emit func(*api.ReadRecordResponse) error) error {
-	return n.ReadRecordRange(ctx, request, nil, charge, emit)
+func (r *recordReader) ReadRecordCharged(ctx context.Context, request *api.ReadRecordRequest, charge *memory.Charge, emit func(*api.ReadRecordResponse) error) error {
+	return r.ReadRecordRange(ctx, request, nil, charge, emit)
 }
 
 // RangeSelector returns the bytes [startBytes, endBytes) to read of record, which they must lie within.
@@ -202,10 +215,10 @@ type RangeSelector func(record *api.Record) (startBytes, endBytes uint64, err er
 
 // ReadRecordRange is ReadRecordCharged for the bytes that selectRange returns, or those after
 // request.SkipBytes if it is nil. Of a side file it reads only the chunks that hold them.
-func (n *Node) ReadRecordRange(ctx context.Context, request *api.ReadRecordRequest, selectRange RangeSelector, charge *memory.Charge,
+func (r *recordReader) ReadRecordRange(ctx context.Context, request *api.ReadRecordRequest, selectRange RangeSelector, charge *memory.Charge,
 	emit func(*api.ReadRecordResponse) error,
 ) error {
-	record, payload, err := n.findChargedRecord(ctx, request, charge)
+	record, payload, err := r.findChargedRecord(ctx, request, charge)
 	if err != nil {
 		return err
 	}
@@ -232,7 +245,7 @@ func (n *Node) ReadRecordRange(ctx context.Context, request *api.ReadRecordReque
 		return emitData(nil)
 	}
 	if payload != nil {
-		return n.streamPayload(ctx, request, &download{payload: payload, charge: charge, emit: emitData, positionBytes: startBytes, endBytes: endBytes})
+		return r.streamPayload(ctx, request, &download{payload: payload, charge: charge, emit: emitData, positionBytes: startBytes, endBytes: endBytes})
 	}
 	for data = data[startBytes:endBytes]; len(data) > api.MaxChunkBytes; data = data[api.MaxChunkBytes:] {
 		if err := emitData(data[:api.MaxChunkBytes]); err != nil {
@@ -243,27 +256,27 @@ func (n *Node) ReadRecordRange(ctx context.Context, request *api.ReadRecordReque
 }
 
 // findRecord returns a record and, if it is sideloaded, its pinned payload.
-func (n *Node) findRecord(ctx context.Context, request *api.ReadRecordRequest) (*api.Record, *sidestore.Payload, error) {
-	return n.findChargedRecord(ctx, request, nil)
+func (r *recordReader) findRecord(ctx context.Context, request *api.ReadRecordRequest) (*api.Record, *sidestore.Payload, error) {
+	return r.findChargedRecord(ctx, request, nil)
 }
 
-func (n *Node) findChargedRecord(ctx context.Context, request *api.ReadRecordRequest, charge *memory.Charge) (record *api.Record, payload *sidestore.Payload, err error) {
+func (r *recordReader) findChargedRecord(ctx context.Context, request *api.ReadRecordRequest, charge *memory.Charge) (record *api.Record, payload *sidestore.Payload, err error) {
 	// A payload that cannot be pinned is damaged, unless a second view shows that it was truncated.
 	for range 2 {
 		var manifest *pb.Manifest
 		var shortage error
-		err = n.readView(ctx, request, func(view *replica.View) error {
+		err = r.readView(ctx, request, func(view *replica.View) error {
 			if request.Offset >= getNextOffset(view) {
 				return newNotWrittenError(view, request.Offset)
 			}
-			return n.visitRecords(ctx, view, request.Offset, func(entry *logstore.Entry, stored logstore.Record) bool {
+			return r.visitRecords(ctx, view, request.Offset, func(entry *logstore.Entry, stored logstore.Record) bool {
 				if entry.Body.Payload == nil {
 					if shortage = charge.Use(getRecordCost(stored)); shortage != nil {
 						return false
 					}
 				}
 				if record, manifest = new(recordArena).copyRecord(entry, stored), entry.Body.Payload.CloneVT(); manifest != nil {
-					payload = n.files.Acquire(view.Descriptor.GroupId, manifest)
+					payload = r.files.Acquire(view.Descriptor.GroupId, manifest)
 				}
 				return false
 			})
@@ -272,9 +285,9 @@ func (n *Node) findChargedRecord(ctx context.Context, request *api.ReadRecordReq
 			return record, payload, err
 		}
 	}
-	return nil, nil, n.newDamagedError(request)
+	return nil, nil, r.newDamagedError(request)
 }
 
-func (n *Node) newDamagedError(request *api.ReadRecordRequest) error {
-	return api.Refusedf(api.Code_CODE_DAMAGED, "the copy of offset %d of group %.140q on %s is damaged and awaits repair", request.Offset, request.Group, n.config.Address)
+func (r *recordReader) newDamagedError(request *api.ReadRecordRequest) error {
+	return api.Refusedf(api.Code_CODE_DAMAGED, "the copy of offset %d of group %.140q on %s is damaged and awaits repair", request.Offset, request.Group, r.address)
 }

@@ -24,9 +24,9 @@ const lagTimeout = 5 * time.Second
 // a log index only in Commit, so other writes never wait behind its transfer.
 // One goroutine calls Stage and Commit, in that order, and then Close.
 type Upload struct {
-	node   *Node
-	header *api.UploadHeader
-	target replica.Target
+	appender *appender
+	header   *api.UploadHeader
+	target   replica.Target
 	// batch holds the record without its data.
 	batch *pb.Batch
 	// check is the leader's answer before staging, and checkError its refusal. A
@@ -45,8 +45,8 @@ type Upload struct {
 }
 
 // AppendFrom appends the record that source holds.
-func (n *Node) AppendFrom(ctx context.Context, header *api.UploadHeader, source io.Reader) (*api.AppendResponse, error) {
-	upload, err := n.BeginUpload(ctx, header)
+func (a *appender) AppendFrom(ctx context.Context, header *api.UploadHeader, source io.Reader) (*api.AppendResponse, error) {
+	upload, err := a.BeginUpload(ctx, header)
 	if err != nil {
 		return nil, err
 	}
@@ -63,19 +63,19 @@ func (n *Node) AppendFrom(ctx context.Context, header *api.UploadHeader, source 
 }
 
 // BeginUpload refuses an upload that cannot succeed before any of its bytes are sent.
-func (n *Node) BeginUpload(ctx context.Context, header *api.UploadHeader) (*Upload, error) {
+func (a *appender) BeginUpload(ctx context.Context, header *api.UploadHeader) (*Upload, error) {
 	if length := len(header.UploadId); length != 0 && length != api.UploadIDBytes {
 		return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "upload_id has %d bytes, expected %d", length, api.UploadIDBytes)
 	}
-	if err := n.checkRecordSize(header.GetSizeBytes()); err != nil {
+	if err := a.checkRecordSize(header.GetSizeBytes()); err != nil {
 		return nil, err
 	}
-	u := &Upload{node: n, header: header}
+	u := &Upload{appender: a, header: header}
 	var err error
-	if u.batch, err = n.encodeBatch([]*api.NewRecord{{Metadata: header.Metadata}}, header.Options); err != nil {
+	if u.batch, err = a.encodeBatch([]*api.NewRecord{{Metadata: header.Metadata}}, header.Options); err != nil {
 		return nil, err
 	}
-	if u.target, err = n.resolveTarget(header); err != nil {
+	if u.target, err = a.registry.resolveTarget(header); err != nil {
 		return nil, err
 	}
 	check := u.makeAppend(header.Digest)
@@ -83,14 +83,14 @@ func (n *Node) BeginUpload(ctx context.Context, header *api.UploadHeader) (*Uplo
 	if header.SizeBytes == nil || *header.SizeBytes >= api.SideloadThresholdBytes {
 		check.Payload = &pb.Manifest{SizeBytes: header.GetSizeBytes()}
 	}
-	u.check, u.checkError = n.submitAppend(ctx, check)
+	u.check, u.checkError = a.submitAppend(ctx, check)
 	if u.checkError != nil && (header.SizeBytes != nil || api.GetCode(u.checkError) != api.Code_CODE_DISK_FULL) {
 		return nil, markRefused(u.checkError)
 	}
 	if u.checkError == nil && !u.check.Duplicate && len(header.UploadId) > 0 {
-		u.reused = n.files.AcquireUpload(u.target.GroupID, header.UploadId)
+		u.reused = a.files.AcquireUpload(u.target.GroupID, header.UploadId)
 	}
-	n.uploadCount.Add(1)
+	a.uploadCount.Add(1)
 	return u, nil
 }
 
@@ -126,7 +126,7 @@ func (u *Upload) NeedsData() bool { return u.reused == nil }
 // Stage makes the record durable on a majority, without appending it. It calls
 // onReady, if set, before it first reads source.
 func (u *Upload) Stage(ctx context.Context, source io.Reader, onReady func()) (*api.UploadStaged, error) {
-	ctx, cancel := u.node.bindContext(ctx)
+	ctx, cancel := u.appender.bindContext(ctx)
 	defer cancel()
 	if onReady == nil {
 		onReady = func() {}
@@ -178,12 +178,12 @@ func wrapSourceError(err error, readBytes int) error {
 // hashSource stores nothing, since the bytes only need comparing with those of their key.
 func (u *Upload) hashSource(source io.Reader) (uint64, error) {
 	hasher := xxh3.New()
-	sizeBytes, err := io.Copy(hasher, io.LimitReader(source, u.node.config.MaxRecordBytes+1))
+	sizeBytes, err := io.Copy(hasher, io.LimitReader(source, u.appender.maxRecordBytes+1))
 	if err != nil {
 		return 0, wrapSourceError(err, int(sizeBytes))
 	}
 	u.digest = api.SumDigest(hasher)
-	return uint64(sizeBytes), u.node.checkRecordSize(uint64(sizeBytes))
+	return uint64(sizeBytes), u.appender.checkRecordSize(uint64(sizeBytes))
 }
 
 func (u *Upload) stagePayload(ctx context.Context, source io.Reader, onReady func()) (sizeBytes uint64, err error) {
@@ -203,7 +203,7 @@ func (u *Upload) stagePayload(ctx context.Context, source io.Reader, onReady fun
 		request.SizeBytes = int64(*u.header.SizeBytes)
 	}
 	for _, member := range descriptor.Members {
-		if member.StoreId == u.node.storeID {
+		if member.StoreId == u.appender.storeID {
 			continue
 		}
 		request.Followers = append(request.Followers, member.StoreId)
@@ -211,7 +211,7 @@ func (u *Upload) stagePayload(ctx context.Context, source io.Reader, onReady fun
 			request.Voters = append(request.Voters, member.StoreId)
 		}
 	}
-	if u.staged, err = u.node.transfer.Stage(ctx, request); err != nil {
+	if u.staged, err = u.appender.transfer.Stage(ctx, request); err != nil {
 		return 0, err
 	}
 	u.digest = u.staged.Manifest().Digest
@@ -253,18 +253,18 @@ func (u *Upload) commit(ctx context.Context, expectedDigest []byte) (*replica.Ap
 		Group: u.target.Name, GroupId: u.target.GroupID, Options: u.header.Options,
 		Records: []*api.NewRecord{{Data: u.inlineData, Metadata: u.header.Metadata}},
 	}
-	proposal, err := u.node.prepareAppend(request)
+	proposal, err := u.appender.prepareAppend(request)
 	if err != nil {
 		return nil, err
 	}
-	permit, err := u.node.AdmitAppend(ctx, request)
+	permit, err := u.appender.AdmitAppend(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	timer := startWriteTimer(u.node.scheduler, request)
-	result, err := u.node.submitAppend(ctx, proposal)
+	timer := startWriteTimer(u.appender.scheduler, request)
+	result, err := u.appender.submitAppend(ctx, proposal)
 	if permit.Release(); err == nil {
-		timer.recordCommit(u.node.scheduler)
+		timer.recordCommit(u.appender.scheduler)
 	}
 	return result, err
 }
@@ -273,7 +273,7 @@ func (u *Upload) proposePayload(ctx context.Context) (*replica.Append, error) {
 	for deadline := time.Now().Add(lagTimeout); ; {
 		proposal := u.makeAppend(u.digest)
 		proposal.Payload, proposal.StagedStores, proposal.IgnoreLag = u.staged.Manifest(), u.staged.Stores(), time.Now().After(deadline)
-		result, err := u.node.submitAppend(ctx, proposal)
+		result, err := u.appender.submitAppend(ctx, proposal)
 		if !errors.Is(err, replica.ErrReplicasLagging) || ctx.Err() != nil {
 			return result, err
 		}
@@ -283,7 +283,7 @@ func (u *Upload) proposePayload(ctx context.Context) (*replica.Append, error) {
 // Close releases the staged bytes. They stay for a grace period if a retry can
 // use them, so an import survives a leader change without being sent again.
 func (u *Upload) Close() {
-	if u.node == nil {
+	if u.appender == nil {
 		return
 	}
 	if u.reused != nil {
@@ -294,6 +294,6 @@ func (u *Upload) Close() {
 	} else if u.staged != nil {
 		u.staged.Release()
 	}
-	u.node.uploadCount.Add(-1)
-	u.node = nil
+	u.appender.uploadCount.Add(-1)
+	u.appender = nil
 }

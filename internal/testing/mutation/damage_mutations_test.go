@@ -4,7 +4,7 @@ package mutation
 var damageMutations = []mutation{
 	{
 		"read-from-peer", "node/peer_read.go",
-		[]edit{{"n.GetClusterVersion() >= pb.ClusterVersion3", "false"}},
+		[]edit{{"r.cluster.GetClusterVersion() >= pb.ClusterVersion3", "false"}},
 		test{"node", "TestReadDoesNotDependOnTheRepairWrite"},
 	},
 	{
