@@ -38,8 +38,8 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Log reads and writes groups. Requests go to the group's leader, except
-// follower reads, which go to any replica.
+// Log reads and writes groups. The group's leader serves a request, and any
+// replica a follower read. Another node forwards it; see docs/api.md.
 //
 // Every request names its group with `group`. A nonzero `group_id` pins one
 // incarnation of that name.
@@ -232,8 +232,8 @@ func (c *logClient) GetGroup(ctx context.Context, in *GetGroupRequest, opts ...g
 // All implementations must embed UnimplementedLogServer
 // for forward compatibility.
 //
-// Log reads and writes groups. Requests go to the group's leader, except
-// follower reads, which go to any replica.
+// Log reads and writes groups. The group's leader serves a request, and any
+// replica a follower read. Another node forwards it; see docs/api.md.
 //
 // Every request names its group with `group`. A nonzero `group_id` pins one
 // incarnation of that name.

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
@@ -38,7 +39,8 @@ func getReplicaStatus(t *testing.T, address, name string) *api.GroupStatus {
 	connection, err := grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())
 	require.NoError(t, err)
 	defer connection.Close()
-	status, _ := api.NewLogClient(connection).GetGroup(t.Context(), &api.GetGroupRequest{Group: name, Consistency: api.Consistency_CONSISTENCY_FOLLOWER})
+	ctx := metadata.AppendToOutgoingContext(t.Context(), api.RoutingKey, api.RoutingDirect)
+	status, _ := api.NewLogClient(connection).GetGroup(ctx, &api.GetGroupRequest{Group: name, Consistency: api.Consistency_CONSISTENCY_FOLLOWER})
 	return status
 }
 

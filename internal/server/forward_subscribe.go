@@ -55,6 +55,7 @@ type sourceOutage struct {
 	startTime    time.Time
 	failureCount int
 	lastAddress  string
+	lastError    error
 }
 
 // shouldReroute records that the replica at address has ended sub with err, and reports whether another one should continue it.
@@ -66,14 +67,15 @@ func (sub *subscription) shouldReroute(address string, err error) bool {
 	if sub.outage == nil || time.Since(sub.outage.startTime) > sourceOutageInterval {
 		sub.outage = &sourceOutage{startTime: time.Now()}
 	}
-	sub.outage.failureCount, sub.outage.lastAddress = sub.outage.failureCount+1, address
+	sub.outage.failureCount++
+	sub.outage.lastAddress, sub.outage.lastError = address, err
 	return sub.outage.failureCount <= maxSourceFailureCount
 }
 
 // checkSource refuses the replica that has just reported an outage. It would confirm sub, and then end it again.
 func (sub *subscription) checkSource(address string) error {
 	if outage := sub.outage; outage != nil && outage.lastAddress == address && time.Since(outage.startTime) <= sourceOutageInterval {
-		return api.Refusedf(api.Code_CODE_UNAVAILABLE, "the replica of group %q on %s does not follow its leader", sub.request.Group, address)
+		return outage.lastError
 	}
 	return nil
 }
