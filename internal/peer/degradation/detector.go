@@ -179,8 +179,9 @@ func (d *Detector) UpdateStatus(now time.Time, local LocalState) Status {
 	comparePeers(now, peers)
 	d.sampleCommits(now, local)
 	d.updateState(now, peers, local)
-	d.status.Store(new(d.state.Status))
-	return d.state.Status
+	status := d.state.buildStatus(now)
+	d.status.Store(&status)
+	return status
 }
 
 func (d *Detector) sampleCommits(now time.Time, local LocalState) {

@@ -201,6 +201,19 @@ func TestNodeStaysDegradedUntilItHasCaughtUp(t *testing.T) {
 	require.Equal(t, time.Second, m.timeReturn())
 }
 
+func TestReasonSaysWhenTheNodeReturns(t *testing.T) {
+	const evidence = "full-disk: no space"
+	m := newModel(3)
+	m.runFor(3 * time.Second)
+	m.injectFault(conditions{payloadFailure: evidence}, 10*time.Second, 0)
+	require.Equal(t, evidence, m.nodes[0].GetStatus().Reason)
+	m.injectFault(conditions{}, 10*time.Second, 0)
+	require.Equal(t, evidence+"; last observed 10s ago, and the node returns in 20s", m.nodes[0].GetStatus().Reason)
+	m.injectFault(conditions{isCatchingUp: true}, 30*time.Second, 0)
+	require.Equal(t, evidence+"; last observed 40s ago, and the node returns after its overdue payload fetches", m.nodes[0].GetStatus().Reason)
+	require.Equal(t, CauseFull, GetCause(m.nodes[0].GetStatus().Reason))
+}
+
 func TestOneStalledCommitIsNoSustainedLatency(t *testing.T) {
 	d := NewDetector()
 	now := time.Unix(1e9, 0)

@@ -1,6 +1,9 @@
 package degradation
 
-import "time"
+import (
+	"fmt"
+	"time"
+)
 
 // A node stays degraded for a hold time after its last symptom. Less load may be all that
 // ended the symptom, so each recurrence within recurrenceWindow multiplies the hold time.
@@ -9,11 +12,13 @@ const (
 	maxHoldTime      = 32 * time.Minute
 	holdTimeFactor   = 4
 	recurrenceWindow = 10 * time.Minute
+	// minReportedSymptomAge keeps a short gap in the evidence from being reported as its end.
+	minReportedSymptomAge = time.Second
 )
 
 // Status is the result of the detection.
 type Status struct {
-	// Reason is the latest evidence, or "" if the node is not degraded.
+	// Reason is the latest evidence, or "" if the node is not degraded. Once the symptom has ended, it also says when the node returns.
 	Reason string
 	// DegradationCount is the number of times that the node has become degraded.
 	DegradationCount uint64
@@ -52,3 +57,17 @@ func (s *state) markHealthy(now time.Time) {
 func (s *state) retractDegradation() { s.Reason = "" }
 
 func (s *state) hasHoldExpired(now time.Time) bool { return now.Sub(s.symptomTime) >= s.holdTime }
+
+// buildStatus distinguishes a node that only awaits its return from one that still has the symptom.
+func (s *state) buildStatus(now time.Time) Status {
+	status, symptomAge := s.Status, now.Sub(s.symptomTime)
+	if !s.IsDegraded() || symptomAge < minReportedSymptomAge {
+		return status
+	}
+	condition := "after its overdue payload fetches"
+	if !s.hasHoldExpired(now) {
+		condition = fmt.Sprint("in ", (s.holdTime - symptomAge).Round(time.Second))
+	}
+	status.Reason += fmt.Sprintf("; last observed %v ago, and the node returns %s", symptomAge.Round(time.Second), condition)
+	return status
+}
