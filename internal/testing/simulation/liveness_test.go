@@ -30,7 +30,7 @@ func (c *cluster) endFaults(excluded *node) {
 			n.cutPower()
 		}
 		if n.start(); n.isUp() {
-			n.isDiskStalled, n.isDraining, n.isBacklogged, n.areFetchesSuspended = false, false, false, false
+			n.isDiskStalled, n.isDraining, n.isDegraded, n.isBacklogged, n.areFetchesSuspended = false, false, false, false, false
 			n.crashPoint, n.failsWALSync = "", false
 			n.setPaused(false)
 			for _, view := range n.peers {

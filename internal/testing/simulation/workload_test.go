@@ -191,6 +191,7 @@ func (c *cluster) listFaults() []action {
 		{2, c.makeProcessFault("pause", (*node).setPaused)},
 		{3, c.makeProcessFault("stalled disk", (*node).setDiskStalled)},
 		{1, c.makeProcessFault("drain", func(n *node, isActive bool) { n.isDraining = isActive })},
+		{3, c.makeProcessFault("degradation", func(n *node, isActive bool) { n.isDegraded = isActive })},
 		{1, c.makeProcessFault("backlog", func(n *node, isActive bool) { n.isBacklogged = isActive })},
 		{2, c.makeProcessFault("slow fetches", func(n *node, isActive bool) { n.areFetchesSuspended = isActive })},
 		{2, c.makeProcessFault("frozen detector", func(n *node, isActive bool) {
