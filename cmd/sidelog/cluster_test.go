@@ -148,7 +148,9 @@ func TestNodeMaintenance(t *testing.T) {
 	sh, cluster := startCluster(t, devcluster.Config{NodeCount: 4})
 	sh.run("group", "create", "a", "b", "c", "d")
 	sh.withInput("kept").run("append", "a")
-	require.Len(t, runJSON[nodeList](sh, "node", "list").Nodes, 4)
+	type versionOutput struct{ Version string }
+	binary := *runJSON[versionOutput](sh, "version")
+	require.Equal(t, []versionOutput{binary, binary, binary, binary}, runJSON[struct{ Nodes []versionOutput }](sh, "node", "list").Nodes)
 
 	address := sh.getGroupStatus("a").Leader
 	require.Equal(t, &nodeOutput{Address: address, State: "draining", Live: true}, runJSON[nodeOutput](sh, "node", "drain", address))

@@ -3,25 +3,21 @@ package cli
 import (
 	"fmt"
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
+
+	"github.com/milvale/sidelog/internal/node"
 )
 
 // buildVersion describes this binary.
 type buildVersion struct {
 	GoVersion string `json:"go_version"`
 	Platform  string `json:"platform"`
-	// Version is the module's, which go build derives from Git and go install from its argument.
-	Version string `json:"version"`
+	Version   string `json:"version"`
 }
 
 func readBuildVersion() buildVersion {
-	build := buildVersion{Version: "(unknown)", GoVersion: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH}
-	if info, ok := debug.ReadBuildInfo(); ok {
-		build.Version = info.Main.Version
-	}
-	return build
+	return buildVersion{Version: node.GetBinaryVersion(), GoVersion: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH}
 }
 
 func (v buildVersion) String() string {

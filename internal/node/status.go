@@ -12,7 +12,7 @@ import (
 func (n *Node) GetStatus() *api.NodeStatus {
 	totals, space, stats := n.workers.sumReplicas(n.ctx), n.files.GetSpace(), n.files.GetStats()
 	status := &api.NodeStatus{
-		Address: n.config.Address, StoreId: n.storeID, ClusterId: n.ClusterID(), Zone: n.config.Zone, Live: true,
+		Address: n.config.Address, StoreId: n.storeID, ClusterId: n.ClusterID(), Zone: n.config.Zone, Live: true, Version: GetBinaryVersion(),
 		ClusterVersion: n.GetClusterVersion(), RequiredVersion: n.GetRequiredVersion(), SupportedVersion: pb.MaxClusterVersion,
 		ReplicaCount: totals.ReplicaCount, LeaderCount: totals.LeaderCount, HealthChangeCount: totals.HealthChangeCount,
 		InlineBytes: totals.InlineBytes, SideBytes: totals.SideBytes, SideFileCount: totals.SideFileCount,

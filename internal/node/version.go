@@ -1,6 +1,9 @@
 package node
 
 import (
+	"runtime/debug"
+	"sync"
+
 	"cmp"
 
 	"github.com/milvale/sidelog/api"
@@ -15,6 +18,16 @@ type clusterRecord struct {
 	// path is Config.Directory.
 	path string
 }
+
+// GetBinaryVersion returns the module's version, which go build derives from Git and go install from its argument.
+func GetBinaryVersion() string { return readBinaryVersion() }
+
+var readBinaryVersion = sync.OnceValue(func() string {
+	if info, ok := debug.ReadBuildInfo(); ok {
+		return info.Main.Version
+	}
+	return "(unknown)"
+})
 
 // GetClusterVersion returns the active cluster version, as far as this node knows it. It never falls.
 func (c *clusterRecord) GetClusterVersion() uint32 {
