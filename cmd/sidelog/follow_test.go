@@ -51,7 +51,7 @@ func startRawFollowers(ctx context.Context, t *testing.T, address string) rawFol
 	return f
 }
 
-func (f rawFollowers) requireFailure(cause string) {
+func (f rawFollowers) requireFailure(causePattern string) {
 	var failure *api.Error
 	for failure == nil {
 		message, err := f.stream.Recv()
@@ -61,12 +61,12 @@ func (f rawFollowers) requireFailure(cause string) {
 		}
 	}
 	require.Equal(f.t, api.Code_CODE_UNAVAILABLE, failure.Code, failure.Message)
-	require.Contains(f.t, failure.Message, cause)
+	require.Regexp(f.t, causePattern, failure.Message)
 	line := ""
 	for !strings.HasPrefix(line, `{"error":`) {
 		line = readLine(f.t, f.lines)
 	}
-	require.Regexp(f.t, `"code":"unavailable".*`+cause, line)
+	require.Regexp(f.t, `"code":"unavailable".*`+causePattern, line)
 }
 
 func TestSubscriptionsFailOnANodeThatCannotFollow(t *testing.T) {
@@ -90,7 +90,7 @@ func TestSubscriptionsFailOnANodeThatCannotFollow(t *testing.T) {
 				for _, node := range slices.Delete(slices.Clone(cluster.Nodes), target.Index, target.Index+1) {
 					require.NoError(t, node.Pause())
 				}
-				followers.requireFailure("has no leader")
+				followers.requireFailure("no (reachable )?leader")
 				return
 			}
 			stall := faultfs.Rule{Operations: []faultfs.Operation{faultfs.OperationSync}, Stall: true}

@@ -136,7 +136,10 @@ func TestPausedConsumerSurvivesSlowReplays(t *testing.T) {
 		firstConsumer.Do(func() { pause = 3 * time.Second })
 		for count := 0; count < recordCount && err == nil; count, pause = count+1, time.Second {
 			time.Sleep(pause)
-			err = stream.RecvMsg(&api.SubscribeResponse{})
+			// A heartbeat has no events.
+			for message := new(api.SubscribeResponse); err == nil && len(message.Events) == 0; {
+				err = stream.RecvMsg(message)
+			}
 		}
 		return err
 	})

@@ -90,6 +90,9 @@ func TestHTTPPagesHoldEveryRecord(t *testing.T) {
 	for _, text := range []string{fmt.Sprint(start.UnixMilli()), start.Format(time.RFC3339Nano)} {
 		require.EqualValues(t, 2, c.readPage(follower, "from_time="+url.QueryEscape(text)).Records[0].Offset)
 	}
+	found, err := api.NewLogClient(c.dial(follower)).FindOffset(t.Context(), &api.FindOffsetRequest{Group: "g", TimeUnixMs: start.UnixMilli()})
+	require.NoError(t, err)
+	require.EqualValues(t, 2, found.Offset)
 	require.EqualValues(t, 6, c.readPage(follower, "from_time=2999-01-01T00:00:00Z").NextFrom)
 	c.send("POST", leader, "/v1/groups/g/truncate?before=3", nil).requireStatus(http.StatusOK)
 	for _, query := range []string{"", "from_time=0"} {
