@@ -40,7 +40,7 @@ func (r *leaderRouter) shouldFailFast(failure *api.Error, failingFor time.Durati
 	case failure.Code == api.Code_CODE_OVERLOADED:
 		return failingFor > maxOverloadTime
 	}
-	return failure.LeaderAddress == "" || failingFor > maxRedirectTime || !r.group.client.getNode(failure.LeaderAddress).isUsable()
+	return failure.LeaderAddress == "" || failingFor > maxRedirectTime || !r.group.client.getNode(failure.LeaderAddress).checkUsable()
 }
 
 // watchLeader returns a context that ends if the node that the group's calls go to is silent.
@@ -57,7 +57,7 @@ func (g *Group) watchLeader(ctx context.Context) (context.Context, context.Cance
 		}
 	}
 	// A call goes to a suspected node only if the group has no other.
-	if first := chooseUsable(g.route.Load().replicas, 0); first.isUsable() {
+	if first := chooseUsable(g.route.Load().replicas, 0); first.checkUsable() {
 		checkNode(nil)
 	} else {
 		checkNode(first)
@@ -67,7 +67,7 @@ func (g *Group) watchLeader(ctx context.Context) (context.Context, context.Cance
 
 func (g *Group) listSilentReplicas() (addresses []string) {
 	for _, replica := range g.route.Load().replicas {
-		if !replica.isUsable() {
+		if !replica.checkUsable() {
 			addresses = append(addresses, replica.address)
 		}
 	}

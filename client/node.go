@@ -151,9 +151,9 @@ func (n *node) recordAnswer() {
 	}
 }
 
-// isUsable reports whether a new attempt may go to the node. It pings a
+// checkUsable reports whether a new attempt may go to the node. It pings a
 // suspected node, so that the suspicion ends once the node is back.
-func (n *node) isUsable() bool { return !n.isSuspected.Load() || n.checkLiveness() }
+func (n *node) checkUsable() bool { return !n.isSuspected.Load() || n.checkLiveness() }
 
 // checkLiveness starts a ping if the node has been silent, and reports whether
 // the node is unsuspected so far. It does not block.
@@ -195,7 +195,7 @@ func (n *node) ping(startTime int64) {
 // around, or the node at startIndex if none is usable.
 func chooseUsable(nodes []*node, startIndex int) *node {
 	for i := range nodes {
-		if candidate := nodes[(startIndex+i)%len(nodes)]; candidate.isUsable() {
+		if candidate := nodes[(startIndex+i)%len(nodes)]; candidate.checkUsable() {
 			return candidate
 		}
 	}

@@ -175,8 +175,8 @@ func (r *recordRead) getRouter() router {
 
 func (r *recordRead) chooseNode() *node { return r.getRouter().chooseNode() }
 
-func (r *recordRead) shouldAbandon(target *node, stall *stall) bool {
-	return r.getRouter().shouldAbandon(target, stall)
+func (r *recordRead) pollStalledAttempt(target *node, stall *stall) bool {
+	return r.getRouter().pollStalledAttempt(target, stall)
 }
 
 func (r *recordRead) recordFailure(target *node, failure *api.Error, failingFor time.Duration) *api.Error {

@@ -76,7 +76,7 @@ func (r *resolver) resolve(current *lookup) {
 	usable := []*node{first}
 	var suspected []*node
 	for _, index := range rand.Perm(len(seeds)) {
-		if seed := seeds[index]; seed != first && seed.isUsable() {
+		if seed := seeds[index]; seed != first && seed.checkUsable() {
 			usable = append(usable, seed)
 		} else if seed != first {
 			suspected = append(suspected, seed)

@@ -28,8 +28,9 @@ const (
 // router decides where the attempts of one call go.
 type router interface {
 	chooseNode() *node
-	// shouldAbandon is polled while an attempt on target has no answer. It must not block.
-	shouldAbandon(target *node, stall *stall) bool
+	// pollStalledAttempt is called while an attempt on target has no answer. It may start pings and
+	// probes, must not block, and reports whether to abandon the attempt.
+	pollStalledAttempt(target *node, stall *stall) bool
 	// recordFailure learns from a failed attempt. It returns the error that ends
 	// the call, or nil if another attempt may succeed.
 	recordFailure(target *node, failure *api.Error, failingFor time.Duration) *api.Error
@@ -77,7 +78,7 @@ func (r *retrier) recordFailure(router router, target *node, failure *api.Error)
 		return 0, final
 	}
 	// A redirect is followed at once, unless redirects are going in a circle.
-	isRedirect := failure.LeaderAddress != "" && !r.wasImmediate && target.client.getNode(failure.LeaderAddress).isUsable()
+	isRedirect := failure.LeaderAddress != "" && !r.wasImmediate && target.client.getNode(failure.LeaderAddress).checkUsable()
 	r.wasImmediate = isRedirect && r.failureCount > 1
 	if isRedirect || r.failureCount == 1 && failure.Code != api.Code_CODE_OVERLOADED {
 		return 0, nil
@@ -150,7 +151,7 @@ func runAttempt(ctx context.Context, router router, target *node, attempt attemp
 	var isAbandoned atomic.Bool
 	watchdog := time.AfterFunc(stallThreshold, func() {
 		for attemptContext.Err() == nil {
-			if router.shouldAbandon(target, &waiting) {
+			if router.pollStalledAttempt(target, &waiting) {
 				isAbandoned.Store(true)
 				cancel()
 			}

@@ -153,7 +153,7 @@ func (g *Group) startProbe(silent *node) {
 
 func (g *Group) probe(silent *node) {
 	others := slices.DeleteFunc(slices.Clone(g.route.Load().replicas), func(replica *node) bool {
-		return replica == silent || !replica.isUsable()
+		return replica == silent || !replica.checkUsable()
 	})
 	if len(others) == 0 {
 		g.startRefresh()

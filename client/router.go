@@ -37,7 +37,7 @@ func (r *leaderRouter) chooseNode() *node {
 	route := r.group.route.Load()
 	if route.isLeaderStale() {
 		r.replicaIndex = slices.Index(route.replicas, route.leader) + 1
-	} else if route.leader != nil && route.leader.isUsable() {
+	} else if route.leader != nil && route.leader.checkUsable() {
 		return route.leader
 	}
 	// A replica that leads answers without a hint, so it is assumed to lead until it refuses.
@@ -49,9 +49,9 @@ func (r *leaderRouter) chooseNode() *node {
 	return candidate
 }
 
-// shouldAbandon gives up on target only once another replica names a different
+// pollStalledAttempt gives up on target only once another replica names a different
 // leader. A leader that is merely slow therefore receives no request twice.
-func (r *leaderRouter) shouldAbandon(target *node, stall *stall) bool {
+func (r *leaderRouter) pollStalledAttempt(target *node, stall *stall) bool {
 	if probe := r.group.lastProbe.Load(); probe != nil && probe.leader != target && probe.startTime.After(stall.startTime) {
 		// target has not noticed its replacement, so it would not redirect its other groups either.
 		target.recordLeadershipLoss()
@@ -115,13 +115,15 @@ func (g *Group) newReplicaRouter(prefersLeader bool) *replicaRouter {
 
 func (r *replicaRouter) chooseNode() *node {
 	route := r.group.route.Load()
-	if r.prefersLeader && route.leader != nil && route.leader.isUsable() {
+	if r.prefersLeader && route.leader != nil && route.leader.checkUsable() {
 		return route.leader
 	}
 	return chooseUsable(route.replicas, r.replicaIndex)
 }
 
-func (r *replicaRouter) shouldAbandon(target *node, _ *stall) bool { return !target.checkLiveness() }
+func (r *replicaRouter) pollStalledAttempt(target *node, _ *stall) bool {
+	return !target.checkLiveness()
+}
 
 func (r *replicaRouter) recordFailure(target *node, failure *api.Error, failingFor time.Duration) *api.Error {
 	replicas := r.group.route.Load().replicas
@@ -149,14 +151,14 @@ func (c *Client) newAnyNodeRouter() *anyNodeRouter {
 }
 
 func (r *anyNodeRouter) chooseNode() *node {
-	if seed := chooseUsable(r.client.seeds, r.nodeIndex); seed.isUsable() {
+	if seed := chooseUsable(r.client.seeds, r.nodeIndex); seed.checkUsable() {
 		return seed
 	}
 	return chooseUsable(r.client.listNodes(), r.nodeIndex)
 }
 
-func (r *anyNodeRouter) shouldAbandon(target *node, _ *stall) bool {
-	return !target.checkLiveness() && slices.ContainsFunc(r.client.listNodes(), (*node).isUsable)
+func (r *anyNodeRouter) pollStalledAttempt(target *node, _ *stall) bool {
+	return !target.checkLiveness() && slices.ContainsFunc(r.client.listNodes(), (*node).checkUsable)
 }
 
 func (r *anyNodeRouter) recordFailure(_ *node, failure *api.Error, _ time.Duration) *api.Error {
@@ -177,8 +179,8 @@ func (c *Client) newFixedRouter(address string) (router, error) {
 	return fixedRouter{c.getNode(address)}, nil
 }
 
-func (r fixedRouter) chooseNode() *node              { return r.target }
-func (fixedRouter) shouldAbandon(*node, *stall) bool { return false }
+func (r fixedRouter) chooseNode() *node                   { return r.target }
+func (fixedRouter) pollStalledAttempt(*node, *stall) bool { return false }
 
 func (fixedRouter) recordFailure(_ *node, failure *api.Error, _ time.Duration) *api.Error {
 	if isTransient(failure.Code) {

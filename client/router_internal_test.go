@@ -62,6 +62,6 @@ func TestAbandonedAttemptMakesTheOtherRoutesToItsNodeStale(t *testing.T) {
 	require.Equal(t, formerLeader, otherGroup.newLeaderRouter().chooseNode())
 
 	probedGroup.lastProbe.Store(&probeResult{leader: c.getNode(addresses[1]), startTime: time.Now()})
-	require.True(t, probedGroup.newLeaderRouter().shouldAbandon(formerLeader, &stall{startTime: time.Now().Add(-stallThreshold)}))
+	require.True(t, probedGroup.newLeaderRouter().pollStalledAttempt(formerLeader, &stall{startTime: time.Now().Add(-stallThreshold)}))
 	require.Equal(t, addresses[1], otherGroup.newLeaderRouter().chooseNode().address)
 }

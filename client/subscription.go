@@ -201,7 +201,7 @@ func (s *Subscription) chooseNode(w *watch) *node {
 	target := w.router.chooseNode()
 	if w.router.prefersLeader && s.streams[target] == nil && len(s.streams) >= maxLeaderStreamCount {
 		for _, replica := range w.group.route.Load().replicas {
-			if s.streams[replica] != nil && replica.isUsable() {
+			if s.streams[replica] != nil && replica.checkUsable() {
 				return replica
 			}
 		}

@@ -30,8 +30,10 @@ func startSubscribeStream(subscription *Subscription, target *node) *subscribeSt
 	return s
 }
 
-// shouldAbandon implements router.
-func (s *subscribeStream) shouldAbandon(target *node, _ *stall) bool { return !target.checkLiveness() }
+// pollStalledAttempt implements router.
+func (s *subscribeStream) pollStalledAttempt(target *node, _ *stall) bool {
+	return !target.checkLiveness()
+}
 
 func (s *subscribeStream) add(read *api.ReadRequest) {
 	s.mutex.Lock()

@@ -59,7 +59,7 @@ func (p *pipeline) sweep(now time.Time, due *completions) bool {
 		p.hasProgress, p.stall = false, stall{startTime: now}
 	}
 	isWaiting := p.inFlightCount > 0 || p.isScheduled
-	if isWaiting && now.Sub(p.stall.startTime) >= stallThreshold && p.router.shouldAbandon(p.target, &p.stall) {
+	if isWaiting && now.Sub(p.stall.startTime) >= stallThreshold && p.router.pollStalledAttempt(p.target, &p.stall) {
 		p.abandonAttempts()
 	}
 	if now.After(p.retryTime) {

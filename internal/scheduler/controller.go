@@ -162,7 +162,7 @@ func (c *Controller) updateLocked(now time.Time) {
 	writes, delays := c.Scheduler.writes.all.readSince(&c.writeCursor), c.delays.all.readSince(&c.delayCursor)
 	c.meanDelay = (c.meanDelay + delays.getRootMeanSquare()) / 2
 	c.lastingDelay += (c.meanDelay - c.lastingDelay) / 8
-	if change := c.computeChangeLocked(&writes, &delays); !c.resource.isFixed() && (c.wasLimited || c.wasUsed && change < 0) {
+	if change := c.evaluateIntervalLocked(&writes, &delays); !c.resource.isFixed() && (c.wasLimited || c.wasUsed && change < 0) {
 		c.applyChangeLocked(change)
 		c.probeEndTime = now.Add(probePeriod)
 	}
@@ -188,8 +188,8 @@ func (c *Controller) applyChangeLocked(change float64) {
 	c.limitBytes *= 1 + change
 }
 
-// computeChangeLocked returns the relative change of the bound after an interval with these samples.
-func (c *Controller) computeChangeLocked(writes, delays *histogram) float64 {
+// evaluateIntervalLocked updates holdCount, and returns the relative change of the bound after an interval with these samples.
+func (c *Controller) evaluateIntervalLocked(writes, delays *histogram) float64 {
 	target := c.getTargetLocked()
 	// A lower bound grows faster and falls less, so that nodes which share a resource converge to equal shares.
 	scale := math.Sqrt(c.limitBytes / float64(c.resource.InitialBytes))
