@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -23,8 +24,9 @@ const (
 	// leaderTimeout is how long a request waits for a meta leader.
 	leaderTimeout    = 5 * time.Second
 	leaderRetryDelay = 50 * time.Millisecond
-	// forwardedKey marks a forwarded request, which is not forwarded again.
+	// forwardedKey marks a forwarded request, which is not forwarded again unless the value is relayValue.
 	forwardedKey = "sidelog-forwarded"
+	relayValue   = "relay"
 )
 
 // leaderRoute is the way to the meta leader.
@@ -232,18 +234,24 @@ func runOnLeader[Request, Response any](
 	for {
 		var response *Response
 		var err error
+		forward := func(value string) func(context.Context, *grpc.ClientConn) error {
+			return func(ctx context.Context, channel *grpc.ClientConn) (err error) {
+				ctx = metadata.AppendToOutgoingContext(api.WithClusterID(ctx, s.node.ClusterID()), forwardedKey, value)
+				response, err = remote(api.NewClusterClient(channel), ctx, request)
+				return err
+			}
+		}
 		l := s.getLeader()
 		switch {
 		case l != nil:
 			response, err = local(l, ctx, request)
-		case isForwarded(ctx):
+		case isForwarded(ctx) && (!isRelayed(ctx) || s.locator.getRoute() == nil):
 			err = s.refuseAsFollower()
 		default:
-			err = s.callLeader(ctx, func(ctx context.Context, channel *grpc.ClientConn) (err error) {
-				ctx = metadata.AppendToOutgoingContext(api.WithClusterID(ctx, s.node.ClusterID()), forwardedKey, "1")
-				response, err = remote(api.NewClusterClient(channel), ctx, request)
-				return err
-			})
+			err = s.callLeader(ctx, forward("1"))
+			if !isForwarded(ctx) && api.GetCode(err) == api.Code_CODE_NOT_LEADER && api.AsError(err).Outcome == api.Outcome_OUTCOME_REFUSED {
+				err = s.relayToLeader(ctx, err, forward(relayValue))
+			}
 		}
 		if err == nil {
 			return response, nil
@@ -265,6 +273,40 @@ func runOnLeader[Request, Response any](
 
 func isForwarded(ctx context.Context) bool {
 	return len(metadata.ValueFromIncomingContext(ctx, forwardedKey)) > 0
+}
+
+func isRelayed(ctx context.Context) bool {
+	return slices.Contains(metadata.ValueFromIncomingContext(ctx, forwardedKey), relayValue)
+}
+
+// relayToLeader makes call through a meta replica that answered the last search, because the link to the
+// leader alone may be cut. If that replica reaches no leader either, the error has the message of refusal.
+func (s *Service) relayToLeader(ctx context.Context, refusal error, call func(context.Context, *grpc.ClientConn) error) error {
+	unreachable := s.locator.listUnreachable()
+	if len(unreachable) == 0 || ctx.Err() != nil {
+		return refusal
+	}
+	relays := slices.DeleteFunc(s.listMetaAddresses(ctx), func(address string) bool {
+		return address == s.config.Address || slices.Contains(unreachable, address)
+	})
+	if len(relays) == 0 {
+		return refusal
+	}
+	channel, err := s.connections.getChannel(relays[rand.IntN(len(relays))])
+	if err != nil {
+		return refusal
+	}
+	if err = call(ctx, channel); err != nil && isLeaderLost(api.AsError(err)) {
+		return &api.Error{Code: api.Code_CODE_NOT_LEADER, Outcome: api.AsError(err).Outcome, Message: refusal.Error()}
+	}
+	return err
+}
+
+// isLeaderLost reports whether failure means that the called node is unreachable, or does not lead the meta group.
+func isLeaderLost(failure *api.Error) bool {
+	isUnreachable := failure.Outcome == api.Outcome_OUTCOME_UNKNOWN &&
+		(failure.Code == api.Code_CODE_UNAVAILABLE || failure.Code == api.Code_CODE_TIMEOUT)
+	return isUnreachable || failure.Code == api.Code_CODE_NOT_LEADER || failure.Code == api.Code_CODE_WRONG_CLUSTER
 }
 
 func (s *Service) refuseAsFollower() error {
@@ -290,9 +332,7 @@ func (s *Service) callLeader(ctx context.Context, call func(context.Context, *gr
 	if failure == nil {
 		return nil
 	}
-	isUnreachable := failure.Outcome == api.Outcome_OUTCOME_UNKNOWN &&
-		(failure.Code == api.Code_CODE_UNAVAILABLE || failure.Code == api.Code_CODE_TIMEOUT)
-	if isUnreachable || failure.Code == api.Code_CODE_NOT_LEADER || failure.Code == api.Code_CODE_WRONG_CLUSTER {
+	if isLeaderLost(failure) {
 		s.locator.suspect(route)
 		return &api.Error{Code: api.Code_CODE_NOT_LEADER, Outcome: failure.Outcome, Message: route.address + ": " + failure.Message}
 	}

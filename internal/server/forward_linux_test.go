@@ -126,6 +126,7 @@ func TestEveryNodeServesEveryGroupWithOneLinkCut(t *testing.T) {
 	}
 	for _, node := range cutNodes {
 		c.requireEveryCallServed(node)
+		c.createGroup(node.Address, fmt.Sprint("created-through-", node.Index))
 	}
 }
 
