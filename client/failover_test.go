@@ -146,6 +146,9 @@ func TestOutcomeWithoutMajority(t *testing.T) {
 		require.NoError(t, node.Pause())
 	}
 	err := appendBriefly("unknown")
+	for api.AsError(err).GetOutcome() == api.Outcome_OUTCOME_REFUSED && f.ctx.Err() == nil { // The timeout preceded the send.
+		err = appendBriefly("unknown")
+	}
 	requireError(t, err, api.Code_CODE_TIMEOUT, api.Outcome_OUTCOME_UNKNOWN)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 

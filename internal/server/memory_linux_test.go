@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -209,9 +210,10 @@ func TestUploadsThatSendNoDataHoldNoWindow(t *testing.T) {
 	t.Parallel()
 	c := startBudgetCluster(t, "")
 	log := api.NewLogClient(c.dialWith())
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
 	var uploads sync.WaitGroup
+	var isAdmitted atomic.Bool
 	for range 200 {
 		uploads.Go(func() {
 			stream, err := log.Upload(ctx)
@@ -220,10 +222,14 @@ func TestUploadsThatSendNoDataHoldNoWindow(t *testing.T) {
 				_ = stream.Send(&api.UploadRequest{Step: &api.UploadRequest_Header{Header: &api.UploadHeader{Group: "g", SizeBytes: new(uint64(1 << 20))}}})
 				_, err = stream.Recv()
 			}
+			if err == nil && !isAdmitted.Swap(true) {
+				time.AfterFunc(time.Second, cancel) // Ends the uploads that wait for admission.
+			}
 			assert.NotEqual(t, api.Code_CODE_OVERLOADED, api.GetCode(err), "%v", err)
 		})
 	}
 	uploads.Wait()
+	require.True(t, isAdmitted.Load())
 }
 
 // The nodes run in this process and count its heap, so the test is not parallel.
@@ -262,7 +268,7 @@ func TestCallEndsAfterOneRequest(t *testing.T) {
 	node := startNode(t, Config{Directory: t.TempDir(), Listen: address})
 	defer func() { require.NoError(t, node.stop()) }()
 	c.waitUntilReady(address)
-	sendRequests := func(ctx context.Context, count int) grpc.ClientStream {
+	sendRequests := func(ctx context.Context, t require.TestingT, count int) grpc.ClientStream {
 		stream, err := c.dial(address).NewStream(ctx, &grpc.StreamDesc{ClientStreams: true}, api.Cluster_GetNodeStatus_FullMethodName)
 		require.NoError(t, err)
 		for range count {
@@ -270,11 +276,13 @@ func TestCallEndsAfterOneRequest(t *testing.T) {
 		}
 		return stream
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
-	defer cancel()
-	require.Error(t, sendRequests(ctx, 1).RecvMsg(&api.NodeStatus{}))
+	waitUntil(t, func(check *assert.CollectT) { // The deadline may pass before the request is sent.
+		ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+		defer cancel()
+		assert.Error(t, sendRequests(ctx, check, 1).RecvMsg(&api.NodeStatus{}))
+	})
 	require.Contains(t, string(c.send("GET", address, "/metrics", nil).body), `errors_total{code="invalid_argument"} 0`, "a deadline is no protocol error")
-	requireCode(t, api.Code_CODE_INVALID_ARGUMENT, sendRequests(t.Context(), 2).RecvMsg(&api.NodeStatus{}))
+	requireCode(t, api.Code_CODE_INVALID_ARGUMENT, sendRequests(t.Context(), t, 2).RecvMsg(&api.NodeStatus{}))
 }
 
 // stallingConn blocks its writes after remainingBytes, until stopped is closed.

@@ -88,21 +88,28 @@ func TestClientsShareAClusterAndDeleteOnlyTheirGroups(t *testing.T) {
 
 	config := newLightConfig(t)
 	config.Addresses, config.FiveReplicaShare = cluster.Addresses(), 0.25
-	config.ClientCount, config.StartAt = 2, time.Now().Add(5*time.Second)
+	config.ClientCount = 2
 	parts := make([]Measurements, config.ClientCount)
-	var clients errgroup.Group
-	for index := range parts {
-		clientConfig := config
-		clientConfig.ClientIndex = index
-		clients.Go(func() error {
-			report, err := Run(t.Context(), clientConfig)
-			if err == nil {
-				parts[index] = roundTripThroughFile(t, report.Measurements)
-			}
-			return err
-		})
+	runClients := func(setUpTime time.Duration) error {
+		config.StartAt = time.Now().Add(setUpTime)
+		var clients errgroup.Group
+		for index := range parts {
+			clientConfig := config
+			clientConfig.ClientIndex = index
+			clients.Go(func() error {
+				report, err := Run(t.Context(), clientConfig)
+				if err == nil {
+					parts[index] = roundTripThroughFile(t, report.Measurements)
+				}
+				return err
+			})
+		}
+		return clients.Wait()
 	}
-	require.NoError(t, clients.Wait())
+	if err = runClients(5 * time.Second); err != nil && strings.Contains(err.Error(), "after the start time") {
+		err = runClients(time.Minute)
+	}
+	require.NoError(t, err)
 	report, err := Merge(parts)
 	require.NoError(t, err)
 	require.Empty(t, report.Checks.Errors)

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -121,7 +122,10 @@ func TestClosedLoopStopsAtItsLimit(t *testing.T) {
 }
 
 func TestOnlyReplicatedImportsAreGoodput(t *testing.T) {
-	t.Parallel()
+	synctest.Test(t, testOnlyReplicatedImportsAreGoodput)
+}
+
+func testOnlyReplicatedImportsAreGoodput(t *testing.T) {
 	config := newTestConfig()
 	config.SmallRate, config.Duration, config.ImportsInFlight = 0, 2*time.Second, 1
 	config.MinImportBytes, config.MaxImportBytes = 1000, 1000
