@@ -13,19 +13,19 @@ const (
 )
 
 // injectClockJump makes the target's clock the only wrong one (I9). It stays wrong
-// during the following episodes, until the next jump or the target's restart.
-func (e *episode) injectClockJump(ctx context.Context) error {
-	offset := chooseOne(e.random, maxRecordAge+day, 100*365*day, -maxRecordAge-day, -40*365*day)
-	e.logEvent("  the clock is off by %v", offset)
-	for _, m := range e.others {
+// during the following injections, until the next jump or the target's restart.
+func (i *faultInjection) injectClockJump(ctx context.Context) error {
+	offset := chooseOne(i.random, maxRecordAge+day, 100*365*day, -maxRecordAge-day, -40*365*day)
+	i.logEvent("  the clock is off by %v", offset)
+	for _, m := range i.others {
 		if err := m.setClockOffset(ctx, 0); err != nil {
 			return err
 		}
 	}
-	if err := e.target.setClockOffset(ctx, offset); err != nil {
+	if err := i.target.setClockOffset(ctx, offset); err != nil {
 		return err
 	}
-	return e.holdFault(ctx, maxFaultDuration)
+	return i.holdFault(ctx, maxFaultDuration)
 }
 
 func (m *member) setClockOffset(ctx context.Context, offset time.Duration) error {

@@ -69,44 +69,44 @@ func (r *runner) applyDamage(ctx context.Context, m *member, isRunning bool, dam
 	return nil
 }
 
-func (e *episode) injectRecordDamage(ctx context.Context) error {
-	return e.damageRecords(ctx, false)
+func (i *faultInjection) injectRecordDamage(ctx context.Context) error {
+	return i.damageRecords(ctx, false)
 }
 
-func (e *episode) injectRecordDamageDuringRebuild(ctx context.Context) error {
-	return e.damageRecords(ctx, true)
+func (i *faultInjection) injectRecordDamageDuringRebuild(ctx context.Context) error {
+	return i.damageRecords(ctx, true)
 }
 
 // damageRecords sets isDamaged on no node that keeps its disk, so each of them must keep its store and its process.
-func (e *episode) damageRecords(ctx context.Context, wipesTarget bool) error {
-	routes, err := e.listSettledRoutes(ctx)
+func (i *faultInjection) damageRecords(ctx context.Context, wipesTarget bool) error {
+	routes, err := i.listSettledRoutes(ctx)
 	if err != nil {
 		return err
 	}
-	members := append([]*member{e.target}, e.others...)
-	stoppedCount, damaged := chooseOne(e.random, 0, 1, 2, len(members)), members
+	members := append([]*member{i.target}, i.others...)
+	stoppedCount, damaged := chooseOne(i.random, 0, 1, 2, len(members)), members
 	if wipesTarget {
-		stoppedCount, damaged = max(stoppedCount, 1), e.others
+		stoppedCount, damaged = max(stoppedCount, 1), i.others
 	}
 	return runSteps(
 		func() error {
-			return e.runOnEach(members[:stoppedCount], func(own *episode) error { return runSteps(own.target.kill, own.target.checkCrashImage) })
+			return i.runOnEach(members[:stoppedCount], func(own *faultInjection) error { return runSteps(own.target.kill, own.target.checkCrashImage) })
 		},
 		func() error {
 			if !wipesTarget {
 				return nil
 			}
-			e.target.isDamaged = true
-			return e.target.Wipe()
+			i.target.isDamaged = true
+			return i.target.Wipe()
 		},
 		func() error {
-			return e.damageDisks(ctx, e.recordInjector, forkRandom(e.random), damaged, chooseOne(e.random, 16, 80), routes)
+			return i.damageDisks(ctx, i.recordInjector, forkRandom(i.random), damaged, chooseOne(i.random, 16, 80), routes)
 		},
 		func() error {
-			return e.runOnEach(members[:stoppedCount], func(own *episode) error { return own.target.start(ctx) })
+			return i.runOnEach(members[:stoppedCount], func(own *faultInjection) error { return own.target.start(ctx) })
 		},
 		func() error {
-			return errors.Join(e.checkRecordsAreReadable(ctx), e.checkAllRunning(), e.checkStoreIDs(ctx))
+			return errors.Join(i.checkRecordsAreReadable(ctx), i.checkAllRunning(), i.checkStoreIDs(ctx))
 		},
 	)
 }
@@ -146,17 +146,17 @@ func (w *workload) readRetainedRecords(ctx context.Context, g *group, options cl
 }
 
 // injectLastFrameDamage flips a bit that the start takes for a torn write. The peers that saw the frame's sync expose the loss (I7).
-func (e *episode) injectLastFrameDamage(ctx context.Context) error {
-	return e.damageWhileDown(ctx, func(string) error {
-		return e.damageDisks(ctx, diskdamage.NewInjector(diskdamage.ScopeLastFrame), forkRandom(e.random), []*member{e.target}, 4, nil)
+func (i *faultInjection) injectLastFrameDamage(ctx context.Context) error {
+	return i.damageWhileDown(ctx, func(string) error {
+		return i.damageDisks(ctx, diskdamage.NewInjector(diskdamage.ScopeLastFrame), forkRandom(i.random), []*member{i.target}, 4, nil)
 	})
 }
 
 // runFinalFault starts the stopped nodes, and damages files of every kind under the load of
 // new groups. Nodes may exit and stores may be lost. No answer may contradict another.
 func (r *runner) runFinalFault(ctx context.Context) error {
-	e := &episode{runner: r, random: rand.New(rand.NewPCG(r.config.Seed, 3))}
-	if err := e.runOnEach(r.members, func(own *episode) error { return own.target.start(ctx) }); err != nil {
+	i := &faultInjection{runner: r, random: rand.New(rand.NewPCG(r.config.Seed, 3))}
+	if err := i.runOnEach(r.members, func(own *faultInjection) error { return own.target.start(ctx) }); err != nil {
 		return err
 	}
 	w, err := newWorkload(ctx, r.workload.client, min(r.config.GroupCount, hotGroupCount))
@@ -169,12 +169,12 @@ func (r *runner) runFinalFault(ctx context.Context) error {
 	wakeup.Sleep(ctx, time.Second)
 	for _, damageCount := range []int{1, 2, 8} {
 		for _, m := range r.members {
-			if e.random.IntN(2) == 0 {
+			if i.random.IntN(2) == 0 {
 				err = errors.Join(err, m.Kill())
 			}
 		}
 		// A node may exit at any step of this.
-		if err := r.damageDisks(ctx, injector, forkRandom(e.random), r.members, damageCount, nil); err != nil {
+		if err := r.damageDisks(ctx, injector, forkRandom(i.random), r.members, damageCount, nil); err != nil {
 			r.logEvent("  %v", err)
 		}
 		for _, m := range r.members {

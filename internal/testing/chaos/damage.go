@@ -16,21 +16,23 @@ import (
 )
 
 // damageWhileDown kills the target, runs damage on its directory and restarts it.
-func (e *episode) damageWhileDown(ctx context.Context, damage func(directory string) error) error {
-	return runSteps(e.target.kill, e.target.checkCrashImage, func() error {
-		e.target.isDamaged = true
-		if err := damage(e.target.Directory); err != nil {
-			return fmt.Errorf("damage the disk of node %d: %w", e.target.Index, err)
+func (i *faultInjection) damageWhileDown(ctx context.Context, damage func(directory string) error) error {
+	return runSteps(i.target.kill, i.target.checkCrashImage, func() error {
+		i.target.isDamaged = true
+		if err := damage(i.target.Directory); err != nil {
+			return fmt.Errorf("damage the disk of node %d: %w", i.target.Index, err)
 		}
-		return e.holdAndRestart(ctx)
+		return i.holdAndRestart(ctx)
 	})
 }
 
-func (e *episode) injectWipe(ctx context.Context) error { return e.damageWhileDown(ctx, os.RemoveAll) }
+func (i *faultInjection) injectWipe(ctx context.Context) error {
+	return i.damageWhileDown(ctx, os.RemoveAll)
+}
 
 // injectSideFileDamage damages a third of the side files, of a running or a stopped node.
-func (e *episode) injectSideFileDamage(ctx context.Context) error {
-	random := forkRandom(e.random)
+func (i *faultInjection) injectSideFileDamage(ctx context.Context) error {
+	random := forkRandom(i.random)
 	damage := func(directory string) error {
 		paths, err := listFiles(filepath.Join(directory, sidestore.DirectoryName), "*.payload")
 		for _, path := range paths {
@@ -40,35 +42,35 @@ func (e *episode) injectSideFileDamage(ctx context.Context) error {
 		}
 		return err
 	}
-	if e.random.IntN(2) == 0 {
-		return e.damageWhileDown(ctx, damage)
+	if i.random.IntN(2) == 0 {
+		return i.damageWhileDown(ctx, damage)
 	}
-	e.target.isDamaged = true
+	i.target.isDamaged = true
 	// The clients get time to read the damage before a verification finds it.
-	return runSteps(func() error { return damage(e.target.Directory) }, func() error { return e.holdFault(ctx, maxFaultDuration) })
+	return runSteps(func() error { return damage(i.target.Directory) }, func() error { return i.holdFault(ctx, maxFaultDuration) })
 }
 
 // injectMainStoreDamage damages one file of the main store. Damage that the node
-// has not read yet could surface during the loss of another disk, so the episode
+// has not read yet could surface during the loss of another disk, so the injection
 // ends with a wipe unless the node has replaced its store.
-func (e *episode) injectMainStoreDamage(ctx context.Context) error {
-	random, storeID := forkRandom(e.random), e.target.storeID
-	err := e.damageWhileDown(ctx, func(directory string) error {
+func (i *faultInjection) injectMainStoreDamage(ctx context.Context) error {
+	random, storeID := forkRandom(i.random), i.target.storeID
+	err := i.damageWhileDown(ctx, func(directory string) error {
 		paths, err := listFiles(filepath.Join(directory, logstore.DirectoryName), "*.sst", "*.log", "MANIFEST-*", "marker.*")
 		if err != nil || len(paths) == 0 {
 			return errors.Join(err, errors.New("the main store has no files"))
 		}
 		path := chooseOne(random, paths...)
-		e.logEvent("  damaging %s", filepath.Base(path))
+		i.logEvent("  damaging %s", filepath.Base(path))
 		return damageFile(random, path)
 	})
 	if err == nil {
-		err = errors.Join(e.waitUntilVerified(ctx, true), e.checkStoreIDs(ctx))
+		err = errors.Join(i.waitUntilVerified(ctx, true), i.checkStoreIDs(ctx))
 	}
-	if err != nil || e.target.storeID != storeID {
+	if err != nil || i.target.storeID != storeID {
 		return err
 	}
-	return e.injectWipe(ctx)
+	return i.injectWipe(ctx)
 }
 
 // listFiles returns the paths in directory whose names match any of patterns.

@@ -13,11 +13,11 @@ import (
 )
 
 // holdRunningFault runs inject, which keeps a fault until its context ends, for as long as holdFault.
-func (e *episode) holdRunningFault(ctx context.Context, inject func(context.Context) error) error {
+func (i *faultInjection) holdRunningFault(ctx context.Context, inject func(context.Context) error) error {
 	hold, cancel := context.WithCancel(ctx)
 	result := make(chan error)
 	go func() { result <- inject(hold) }()
-	err := e.holdFault(ctx, maxDegradedDuration)
+	err := i.holdFault(ctx, maxDegradedDuration)
 	cancel()
 	return errors.Join(err, <-result)
 }
@@ -25,44 +25,44 @@ func (e *episode) holdRunningFault(ctx context.Context, inject func(context.Cont
 // maxDegradedDuration outlasts the detection of a degraded node and the transfer of its leaderships.
 const maxDegradedDuration = 2 * maxFaultDuration
 
-func (e *episode) injectStalls(ctx context.Context) error {
-	return e.holdRunningFault(ctx, e.target.StallRepeatedly)
+func (i *faultInjection) injectStalls(ctx context.Context) error {
+	return i.holdRunningFault(ctx, i.target.StallRepeatedly)
 }
 
-func (e *episode) injectFlappingLinks(ctx context.Context) error {
-	links := e.chooseLinks()
+func (i *faultInjection) injectFlappingLinks(ctx context.Context) error {
+	links := i.chooseLinks()
 	links = append(links, reverseLinks(links)...)
-	interval := chooseDuration(e.random, 100*time.Millisecond, maxFaultDuration/2)
-	return e.holdRunningFault(ctx, func(hold context.Context) error {
+	interval := chooseDuration(i.random, 100*time.Millisecond, maxFaultDuration/2)
+	return i.holdRunningFault(ctx, func(hold context.Context) error {
 		var unblock func()
 		return devcluster.RepeatFault(hold, interval, interval,
-			func() error { unblock = e.network.blockLinks(links); return nil },
+			func() error { unblock = i.network.blockLinks(links); return nil },
 			func() error { unblock(); return nil })
 	})
 }
 
-func (e *episode) injectDelay(ctx context.Context) error {
-	return e.holdSlowLink(ctx, &slowLink{delay: chooseDuration(e.random, 20*time.Millisecond, 200*time.Millisecond), lossPeriod: 50})
+func (i *faultInjection) injectDelay(ctx context.Context) error {
+	return i.holdSlowLink(ctx, &slowLink{delay: chooseDuration(i.random, 20*time.Millisecond, 200*time.Millisecond), lossPeriod: 50})
 }
 
-func (e *episode) injectSlowLink(ctx context.Context) error {
-	return e.holdSlowLink(ctx, &slowLink{timePerByte: time.Second / chooseOne[time.Duration](e.random, 1<<20, 12<<20)})
+func (i *faultInjection) injectSlowLink(ctx context.Context) error {
+	return i.holdSlowLink(ctx, &slowLink{timePerByte: time.Second / chooseOne[time.Duration](i.random, 1<<20, 12<<20)})
 }
 
-func (e *episode) holdSlowLink(ctx context.Context, slow *slowLink) error {
-	e.network.slowLinks.Store(e.target.Index, slow)
-	defer e.network.slowLinks.Delete(e.target.Index)
-	return e.holdFault(ctx, maxDegradedDuration)
+func (i *faultInjection) holdSlowLink(ctx context.Context, slow *slowLink) error {
+	i.network.slowLinks.Store(i.target.Index, slow)
+	defer i.network.slowLinks.Delete(i.target.Index)
+	return i.holdFault(ctx, maxDegradedDuration)
 }
 
-func (e *episode) injectUnwritableSide(ctx context.Context) error {
-	return e.holdDiskFaults(ctx, devcluster.NewUnwritableSideFaults())
+func (i *faultInjection) injectUnwritableSide(ctx context.Context) error {
+	return i.holdDiskFaults(ctx, devcluster.NewUnwritableSideFaults())
 }
 
-func (e *episode) injectTricklingUploads(ctx context.Context) error {
-	groups := e.workload.getHotGroups()
-	return e.holdRunningFault(ctx, func(hold context.Context) error {
-		_, err := e.target.TrickleUploads(hold, func(index int) *api.Route { return groups[index%len(groups)].GetRoute() })
+func (i *faultInjection) injectTricklingUploads(ctx context.Context) error {
+	groups := i.workload.getHotGroups()
+	return i.holdRunningFault(ctx, func(hold context.Context) error {
+		_, err := i.target.TrickleUploads(hold, func(index int) *api.Route { return groups[index%len(groups)].GetRoute() })
 		return err
 	})
 }

@@ -60,65 +60,65 @@ func (r *runner) waitUntilHealthy(ctx context.Context) error {
 
 // injectLag fills the target's disk until a replica there lacks an acknowledged
 // record. The status and safe-to-stop must then say so, although the node is live.
-func (e *episode) injectLag(ctx context.Context) error {
-	if err := e.waitUntilVerified(ctx, false); err != nil {
+func (i *faultInjection) injectLag(ctx context.Context) error {
+	if err := i.waitUntilVerified(ctx, false); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, livenessTimeout)
 	defer cancel()
-	routes, err := e.workload.client.ListGroups(ctx, "")
+	routes, err := i.workload.client.ListGroups(ctx, "")
 	if err != nil {
 		return err
 	}
-	index := slices.IndexFunc(e.workload.groups, func(g *group) bool {
+	index := slices.IndexFunc(i.workload.groups, func(g *group) bool {
 		return slices.ContainsFunc(routes, func(route *api.Route) bool {
-			return route.GroupId == g.ID() && slices.Contains(route.Replicas, e.target.Advertise)
+			return route.GroupId == g.ID() && slices.Contains(route.Replicas, i.target.Advertise)
 		})
 	})
 	if index < 0 {
 		return nil
 	}
-	g := e.workload.groups[index]
-	if err := e.target.SetDiskFaults(ctx, faultfs.Faults{FreeBytes: new(int64(0))}); err != nil {
+	g := i.workload.groups[index]
+	if err := i.target.SetDiskFaults(ctx, faultfs.Faults{FreeBytes: new(int64(0))}); err != nil {
 		return err
 	}
 	var violation error
 	err = retryUntilSuccess(ctx, func() (err error) {
-		violation, err = e.checkLagIsReported(ctx, g)
+		violation, err = i.checkLagIsReported(ctx, g)
 		return err
 	})
-	return errors.Join(violation, err, e.target.SetDiskFaults(ctx, faultfs.Faults{}))
+	return errors.Join(violation, err, i.target.SetDiskFaults(ctx, faultfs.Faults{}))
 }
 
 // checkLagIsReported returns an error until the target lacks a record of g and the status has said so.
-func (e *episode) checkLagIsReported(ctx context.Context, g *group) (violation, err error) {
-	if _, err := e.workload.appendBatch(ctx, g, e.workload.newSmallBatch(e.random)); err != nil {
+func (i *faultInjection) checkLagIsReported(ctx context.Context, g *group) (violation, err error) {
+	if _, err := i.workload.appendBatch(ctx, g, i.workload.newSmallBatch(i.random)); err != nil {
 		return nil, err
 	}
-	earlier, err := e.workload.getStatus(ctx, g)
-	if err != nil || !slices.Contains(earlier.Replicas, e.target.Advertise) {
+	earlier, err := i.workload.getStatus(ctx, g)
+	if err != nil || !slices.Contains(earlier.Replicas, i.target.Advertise) {
 		return nil, err // The replica may have moved away.
 	}
-	peer := earlier.Replicas[(slices.Index(earlier.Replicas, e.target.Advertise)+1)%len(earlier.Replicas)]
-	verdict, err := e.workload.client.CheckSafeToStop(ctx, peer)
+	peer := earlier.Replicas[(slices.Index(earlier.Replicas, i.target.Advertise)+1)%len(earlier.Replicas)]
+	verdict, err := i.workload.client.CheckSafeToStop(ctx, peer)
 	if err != nil {
 		return nil, err
 	}
 	behind, err := listVotersBehind(ctx, g.Group, earlier)
-	if err != nil || !slices.Contains(behind, e.target.Advertise) {
-		return nil, errors.Join(err, fmt.Errorf("node %d still stores the records of group %s on a full disk", e.target.Index, g.Name()))
+	if err != nil || !slices.Contains(behind, i.target.Advertise) {
+		return nil, errors.Join(err, fmt.Errorf("node %d still stores the records of group %s on a full disk", i.target.Index, g.Name()))
 	}
-	later, err := e.workload.getStatus(ctx, g)
+	later, err := i.workload.getStatus(ctx, g)
 	if err != nil {
 		return nil, err
 	}
 	if verdict.Safe && len(earlier.Replicas) == 3 && len(later.Replicas) == 3 {
-		return fmt.Errorf("%s is safe to stop, but group %s lacks offsets below %d on node %d", peer, g.Name(), earlier.NextOffset, e.target.Index), nil
+		return fmt.Errorf("%s is safe to stop, but group %s lacks offsets below %d on node %d", peer, g.Name(), earlier.NextOffset, i.target.Index), nil
 	}
-	status, err := e.workload.client.GetClusterStatus(ctx)
-	namesTarget := func(group *api.GroupHealth) bool { return strings.Contains(group.Reason, e.target.Advertise+" ") }
+	status, err := i.workload.client.GetClusterStatus(ctx)
+	namesTarget := func(group *api.GroupHealth) bool { return strings.Contains(group.Reason, i.target.Advertise+" ") }
 	if err == nil && !slices.ContainsFunc(status.UnhealthyGroups, namesTarget) {
-		err = fmt.Errorf("group %s lacks records on node %d, but the status names that node for no group", g.Name(), e.target.Index)
+		err = fmt.Errorf("group %s lacks records on node %d, but the status names that node for no group", g.Name(), i.target.Index)
 	}
 	return nil, err
 }

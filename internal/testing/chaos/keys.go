@@ -203,15 +203,15 @@ func (g *keyedGroup) waitForStatus(ctx context.Context, check func(*api.GroupSta
 // injectSnapshot keeps a voter of a keyed group down until retention has passed
 // its log. It must then catch up while appends and truncation continue. A kill
 // of the leader gives it a chance to answer the repeated keys.
-func (e *episode) injectSnapshot(ctx context.Context) error {
+func (i *faultInjection) injectSnapshot(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*livenessTimeout)
 	defer cancel()
-	g := chooseOne(e.random, e.keyedGroups...)
+	g := chooseOne(i.random, i.keyedGroups...)
 	status, err := g.waitForStatus(ctx, func(*api.GroupStatus) error { return nil })
 	if err != nil {
 		return err
 	}
-	members := append([]*member{e.target}, e.others...)
+	members := append([]*member{i.target}, i.others...)
 	findMember := func(addresses ...string) *member {
 		return members[max(0, slices.IndexFunc(members, func(m *member) bool { return slices.Contains(addresses, m.Advertise) }))]
 	}
@@ -234,9 +234,9 @@ func (e *episode) injectSnapshot(ctx context.Context) error {
 	if status, err = g.waitForStatus(ctx, func(status *api.GroupStatus) error { return g.checkCaughtUp(ctx, status, lagging.Advertise) }); err != nil {
 		return err
 	}
-	e.report.update(func() { e.report.Keys.CatchUp.addSample(time.Since(restartTime)) })
+	i.report.update(func() { i.report.Keys.CatchUp.addSample(time.Since(restartTime)) })
 	leader := findMember(status.Leader)
-	return runSteps(leader.kill, func() error { return errors.Join(g.checkKeys(ctx, e.random), leader.restart(ctx)) })
+	return runSteps(leader.kill, func() error { return errors.Join(g.checkKeys(ctx, i.random), leader.restart(ctx)) })
 }
 
 // waitUntilTruncated waits until retention has dropped a record that is not appended yet.

@@ -22,9 +22,9 @@ const minTakeoverDuration = 2 * time.Second
 
 // injectForeignTakeover gives the target's address to a node of a second
 // cluster, whose groups have the same names and IDs and must stay empty.
-func (e *episode) injectForeignTakeover(ctx context.Context) error {
-	directory := filepath.Join(e.directory, "foreign")
-	foreign, err := devcluster.Start(ctx, devcluster.Config{Binary: e.config.Binary, Directory: directory, NodeCount: 3})
+func (i *faultInjection) injectForeignTakeover(ctx context.Context) error {
+	directory := filepath.Join(i.directory, "foreign")
+	foreign, err := devcluster.Start(ctx, devcluster.Config{Binary: i.config.Binary, Directory: directory, NodeCount: 3})
 	if err != nil {
 		return fmt.Errorf("start the foreign cluster: %w", err)
 	}
@@ -34,35 +34,35 @@ func (e *episode) injectForeignTakeover(ctx context.Context) error {
 		return err
 	}
 	defer connection.Close()
-	groups, err := e.createForeignGroups(ctx, connection)
+	groups, err := i.createForeignGroups(ctx, connection)
 	if err != nil {
 		return err
 	}
 	intruder := foreign.Nodes[0]
-	intruder.SetAddress(e.target.Address)
+	intruder.SetAddress(i.target.Address)
 	return runSteps(
-		e.target.kill,
+		i.target.kill,
 		func() error { return intruder.Restart(ctx) },
-		func() error { return e.holdTakeover(ctx) },
+		func() error { return i.holdTakeover(ctx) },
 		func() error { return checkForeignGroupsEmpty(ctx, groups) },
 		func() error {
 			foreign.Kill()
-			return errors.Join(os.RemoveAll(directory), e.target.restart(ctx))
+			return errors.Join(os.RemoveAll(directory), i.target.restart(ctx))
 		},
 	)
 }
 
-func (e *episode) holdTakeover(ctx context.Context) error {
+func (i *faultInjection) holdTakeover(ctx context.Context) error {
 	wakeup.Sleep(ctx, minTakeoverDuration)
-	return e.holdFault(ctx, maxFaultDuration)
+	return i.holdFault(ctx, maxFaultDuration)
 }
 
 // createForeignGroups creates the workload's groups in the order of their IDs, which a new cluster then repeats.
-func (e *episode) createForeignGroups(ctx context.Context, connection *client.Client) ([]*client.Group, error) {
+func (i *faultInjection) createForeignGroups(ctx context.Context, connection *client.Client) ([]*client.Group, error) {
 	ctx, cancel := context.WithTimeout(ctx, livenessTimeout)
 	defer cancel()
 	var names []string
-	for _, g := range slices.SortedFunc(slices.Values(e.workload.groups), func(a, b *group) int { return cmp.Compare(a.ID(), b.ID()) }) {
+	for _, g := range slices.SortedFunc(slices.Values(i.workload.groups), func(a, b *group) int { return cmp.Compare(a.ID(), b.ID()) }) {
 		names = append(names, g.Name())
 	}
 	groups, err := connection.CreateGroups(ctx, names, 3)
@@ -89,15 +89,15 @@ func checkForeignGroupsEmpty(ctx context.Context, groups []*client.Group) error 
 
 // injectEmptyTakeover starts the target on an empty directory, as when its disk
 // is not mounted. That store joins and gets replicas, and is lost when the disk returns.
-func (e *episode) injectEmptyTakeover(ctx context.Context) error {
-	original := e.target.Directory + ".unmounted"
+func (i *faultInjection) injectEmptyTakeover(ctx context.Context) error {
+	original := i.target.Directory + ".unmounted"
 	return runSteps(
 		func() error {
-			return e.damageWhileDown(ctx, func(directory string) error { return os.Rename(directory, original) })
+			return i.damageWhileDown(ctx, func(directory string) error { return os.Rename(directory, original) })
 		},
-		func() error { return e.holdTakeover(ctx) },
+		func() error { return i.holdTakeover(ctx) },
 		func() error {
-			return e.damageWhileDown(ctx, func(directory string) error {
+			return i.damageWhileDown(ctx, func(directory string) error {
 				return errors.Join(os.RemoveAll(directory), os.Rename(original, directory))
 			})
 		},

@@ -69,38 +69,38 @@ func (r *runner) waitUntilSpread(ctx context.Context) error {
 
 // injectDrain drains the target's zone, and sometimes a node of another zone, and
 // resizes groups meanwhile. No group may lose its spread at any moment.
-func (e *episode) injectDrain(ctx context.Context) error {
-	if err := runSteps(func() error { return e.waitUntilVerified(ctx, false) }, func() error { return e.waitUntilSpread(ctx) }); err != nil {
+func (i *faultInjection) injectDrain(ctx context.Context) error {
+	if err := runSteps(func() error { return i.waitUntilVerified(ctx, false) }, func() error { return i.waitUntilSpread(ctx) }); err != nil {
 		return err
 	}
-	drained := slices.DeleteFunc(slices.Clone(e.members), func(m *member) bool {
-		return getZone(m.Index) != getZone(e.target.Index) && (m != e.others[0] || e.random.IntN(2) == 0)
+	drained := slices.DeleteFunc(slices.Clone(i.members), func(m *member) bool {
+		return getZone(m.Index) != getZone(i.target.Index) && (m != i.others[0] || i.random.IntN(2) == 0)
 	})
 	return runSteps(
-		func() error { return e.setNodeStates(ctx, drained, api.NodeState_NODE_STATE_DRAINING) },
-		func() error { return e.injectResize(ctx) },
-		func() error { return e.watchZoneSpread(ctx, chooseDuration(e.random, 2*time.Second, maxFaultDuration)) },
-		func() error { return e.setNodeStates(ctx, drained, api.NodeState_NODE_STATE_ACTIVE) },
+		func() error { return i.setNodeStates(ctx, drained, api.NodeState_NODE_STATE_DRAINING) },
+		func() error { return i.injectResize(ctx) },
+		func() error { return i.watchZoneSpread(ctx, chooseDuration(i.random, 2*time.Second, maxFaultDuration)) },
+		func() error { return i.setNodeStates(ctx, drained, api.NodeState_NODE_STATE_ACTIVE) },
 	)
 }
 
-func (e *episode) setNodeStates(ctx context.Context, members []*member, state api.NodeState) error {
+func (i *faultInjection) setNodeStates(ctx context.Context, members []*member, state api.NodeState) error {
 	ctx, cancel := context.WithTimeout(ctx, livenessTimeout)
 	defer cancel()
 	for _, m := range members {
-		if _, err := e.workload.client.SetNodeState(ctx, m.Advertise, state); err != nil {
+		if _, err := i.workload.client.SetNodeState(ctx, m.Advertise, state); err != nil {
 			return fmt.Errorf("set node %d to %s: %w", m.Index, state, err)
 		}
 	}
 	return nil
 }
 
-func (e *episode) watchZoneSpread(ctx context.Context, duration time.Duration) error {
+func (i *faultInjection) watchZoneSpread(ctx context.Context, duration time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, livenessTimeout)
 	defer cancel()
 	for deadline := time.Now().Add(duration); time.Now().Before(deadline) && wakeup.Sleep(ctx, 100*time.Millisecond); {
-		routes, err := e.workload.client.ListGroups(ctx, "")
-		if err := errors.Join(err, checkZoneSpread(routes, e.listZones())); err != nil {
+		routes, err := i.workload.client.ListGroups(ctx, "")
+		if err := errors.Join(err, checkZoneSpread(routes, i.listZones())); err != nil {
 			return fmt.Errorf("during a drain: %w", err)
 		}
 	}

@@ -56,9 +56,9 @@ func (r *run) requireCommand(args ...string) commandResult {
 }
 
 // chooseKillTime returns a context that ends while a short command runs, in half of the calls.
-func (a *actor) chooseKillTime(ctx context.Context) (context.Context, context.CancelFunc) {
-	if a.random.IntN(2) == 0 {
-		return context.WithTimeout(ctx, a.chooseDuration(200*time.Millisecond))
+func (c *testClient) chooseKillTime(ctx context.Context) (context.Context, context.CancelFunc) {
+	if c.random.IntN(2) == 0 {
+		return context.WithTimeout(ctx, c.chooseDuration(200*time.Millisecond))
 	}
 	return context.WithCancel(ctx)
 }

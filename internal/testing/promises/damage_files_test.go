@@ -55,15 +55,15 @@ func findRecord(data, record []byte) int {
 	}
 }
 
-func (a *actor) flipBit(content fileContent, offset int) {
+func (c *testClient) flipBit(content fileContent, offset int) {
 	file, err := os.OpenFile(content.path, os.O_WRONLY, 0)
 	if os.IsNotExist(err) {
 		return
 	}
-	require.NoError(a.t, err)
+	require.NoError(c.t, err)
 	defer file.Close()
-	require.NoError(a.t, getError(file.WriteAt([]byte{content.data[offset] ^ 1<<a.random.IntN(8)}, int64(offset))))
-	a.countResult("bit flip", nil)
+	require.NoError(c.t, getError(file.WriteAt([]byte{content.data[offset] ^ 1<<c.random.IntN(8)}, int64(offset))))
+	c.countResult("bit flip", nil)
 }
 
 // addBadBlock only counts an error, because earlier damage may have stopped the node.
@@ -72,9 +72,9 @@ func (r *run) addBadBlock(node *devcluster.Node, path string, offset int) {
 }
 
 // damageCopies finds the node's copies of targets by their bytes, and damages no byte outside them.
-func (a *actor) damageCopies(node *devcluster.Node, targets []*targetRecord) {
+func (c *testClient) damageCopies(node *devcluster.Node, targets []*targetRecord) {
 	// The load can add side files faster than they are read. Only those with a target's size can hold one.
-	files := readFiles(slices.DeleteFunc(a.listPaths(node, recordFilePatterns...), func(path string) bool {
+	files := readFiles(slices.DeleteFunc(c.listPaths(node, recordFilePatterns...), func(path string) bool {
 		info, err := os.Stat(path)
 		return err == nil && filepath.Ext(path) == ".payload" &&
 			!slices.ContainsFunc(targets, func(target *targetRecord) bool { return int64(target.record.getSizeBytes()) == info.Size() })
@@ -85,30 +85,30 @@ func (a *actor) damageCopies(node *devcluster.Node, targets []*targetRecord) {
 		for _, file := range files {
 			switch offset := findRecord(file.data, data); {
 			case offset < 0:
-			case target.record.getSizeBytes() >= blockRecordBytes && a.random.IntN(2) == 0:
-				a.addBadBlock(node, file.path, offset+len(data)/2)
+			case target.record.getSizeBytes() >= blockRecordBytes && c.random.IntN(2) == 0:
+				c.addBadBlock(node, file.path, offset+len(data)/2)
 			default:
-				a.flipBit(file, offset+a.random.IntN(len(data)))
+				c.flipBit(file, offset+c.random.IntN(len(data)))
 			}
 		}
 	}
 }
 
 // damageFiles damages a random offset of one file of each kind.
-func (a *actor) damageFiles(node *devcluster.Node) {
+func (c *testClient) damageFiles(node *devcluster.Node) {
 	for _, pattern := range allFilePatterns {
-		files := readFiles(a.listPaths(node, pattern))
+		files := readFiles(c.listPaths(node, pattern))
 		if len(files) == 0 {
 			continue
 		}
-		file := files[a.random.IntN(len(files))]
+		file := files[c.random.IntN(len(files))]
 		// Only flips outlast the process. With more of them, hardly any node would start again.
-		offset, isFlip := a.random.IntN(len(file.data)), a.random.IntN(4) == 0
-		a.t.Logf("damage at offset %d of %s, bit flip: %t", offset, file.path, isFlip)
+		offset, isFlip := c.random.IntN(len(file.data)), c.random.IntN(4) == 0
+		c.t.Logf("damage at offset %d of %s, bit flip: %t", offset, file.path, isFlip)
 		if isFlip {
-			a.flipBit(file, offset)
+			c.flipBit(file, offset)
 		} else {
-			a.addBadBlock(node, file.path, offset)
+			c.addBadBlock(node, file.path, offset)
 		}
 	}
 }

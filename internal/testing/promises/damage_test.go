@@ -19,39 +19,39 @@ func TestPromisesHoldWithDamagedRecords(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		injector := diskdamage.NewInjector(diskdamage.ScopeRecords)
 		startRun(t, seed, 3).checkAppendPath([]fault{
-			{"power loss of all", (*actor).cutPower},
-			{"damage on all nodes", func(a *actor, nodes []*devcluster.Node) { a.damageRecords(injector, nodes) }},
-			{"damage during a rebuild", func(a *actor, nodes []*devcluster.Node) {
-				a.waitUntil("earlier damage is repaired", a.verifyCluster)
-				storeID := a.getStoreID(nodes[0])
-				devtest.KillNodes(a.t, nodes[0])
+			{"power loss of all", (*testClient).cutPower},
+			{"damage on all nodes", func(c *testClient, nodes []*devcluster.Node) { c.damageRecords(injector, nodes) }},
+			{"damage during a rebuild", func(c *testClient, nodes []*devcluster.Node) {
+				c.waitUntil("earlier damage is repaired", c.verifyCluster)
+				storeID := c.getStoreID(nodes[0])
+				devtest.KillNodes(c.t, nodes[0])
 				require.NoError(t, nodes[0].Wipe())
-				a.damageRecords(injector, nodes[1:])
-				devtest.StartNodes(a.t, nodes[0])
-				a.waitForReplacement(nodes[0], storeID)
+				c.damageRecords(injector, nodes[1:])
+				devtest.StartNodes(c.t, nodes[0])
+				c.waitForReplacement(nodes[0], storeID)
 			}},
 		})
 	})
 }
 
 // damageRecords restarts nodes with flipped bits and unreadable blocks.
-func (a *actor) damageRecords(injector *diskdamage.Injector, nodes []*devcluster.Node) {
-	a.runLoad(time.Second)
+func (c *testClient) damageRecords(injector *diskdamage.Injector, nodes []*devcluster.Node) {
+	c.runLoad(time.Second)
 	var disks []diskdamage.Disk
 	for _, node := range nodes {
-		disks = append(disks, diskdamage.Disk{Name: fmt.Sprint(a.getStoreID(node)), FS: vfs.Default, Directory: node.Directory, DamageCount: 60})
+		disks = append(disks, diskdamage.Disk{Name: fmt.Sprint(c.getStoreID(node)), FS: vfs.Default, Directory: node.Directory, DamageCount: 60})
 	}
-	devtest.KillNodes(a.t, nodes...)
-	damages, err := injector.Inject(a.random, disks)
-	require.NoError(a.t, err)
+	devtest.KillNodes(c.t, nodes...)
+	damages, err := injector.Inject(c.random, disks)
+	require.NoError(c.t, err)
 	for index, node := range nodes {
 		node.BadBlocks = diskdamage.ListBadBlocks(damages[index])
 		for _, damage := range damages[index] {
-			a.countEvent(damage.GetLabel())
+			c.countEvent(damage.GetLabel())
 		}
 	}
-	devtest.StartNodes(a.t, nodes...)
+	devtest.StartNodes(c.t, nodes...)
 	for index, node := range nodes {
-		require.Equal(a.t, disks[index].Name, fmt.Sprint(a.getStoreID(node)), "I13: node %d replaced its store", node.Index)
+		require.Equal(c.t, disks[index].Name, fmt.Sprint(c.getStoreID(node)), "I13: node %d replaced its store", node.Index)
 	}
 }

@@ -15,39 +15,39 @@ import (
 // A fault takes the nodes in a random order, and returns with all of them running.
 type fault struct {
 	name   string
-	inject func(*actor, []*devcluster.Node)
+	inject func(*testClient, []*devcluster.Node)
 }
 
 var allFaults = []fault{
-	{"kill", (*actor).killNode},
-	{"pause", (*actor).pauseNode},
-	{"power loss of a minority", func(a *actor, nodes []*devcluster.Node) { a.cutPower(nodes[:len(nodes)/2]) }},
-	{"power loss of all but one", func(a *actor, nodes []*devcluster.Node) { a.cutPower(nodes[1:]) }},
-	{"power loss of all", (*actor).cutPower},
-	{"wipe", (*actor).wipeNode},
-	{"restore", func(a *actor, nodes []*devcluster.Node) { a.restoreCopy(nodes, devcluster.RestoreByRename) }},
-	{"full disks", (*actor).fillDisks},
+	{"kill", (*testClient).killNode},
+	{"pause", (*testClient).pauseNode},
+	{"power loss of a minority", func(c *testClient, nodes []*devcluster.Node) { c.cutPower(nodes[:len(nodes)/2]) }},
+	{"power loss of all but one", func(c *testClient, nodes []*devcluster.Node) { c.cutPower(nodes[1:]) }},
+	{"power loss of all", (*testClient).cutPower},
+	{"wipe", (*testClient).wipeNode},
+	{"restore", func(c *testClient, nodes []*devcluster.Node) { c.restoreCopy(nodes, devcluster.RestoreByRename) }},
+	{"full disks", (*testClient).fillDisks},
 }
 
 // crashFaults are the kill, the pause and the power losses.
 var crashFaults = allFaults[:5]
 
 // injectFaults runs every fault once in each round, until duration has passed.
-func (a *actor) injectFaults(faults []fault, duration time.Duration) {
+func (c *testClient) injectFaults(faults []fault, duration time.Duration) {
 	for startTime := time.Now(); time.Since(startTime) < duration; {
-		for _, index := range a.random.Perm(len(faults)) {
-			nodes := slices.Clone(a.cluster.Nodes)
-			a.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-			a.t.Logf("%d ns, at %s: %s, starting with node %d", a.advanceClock(), time.Now().Format(time.StampMicro), faults[index].name, nodes[0].Index)
-			faults[index].inject(a, nodes)
-			a.countEvent("fault: " + faults[index].name)
-			a.runLoad(2 * time.Second)
+		for _, index := range c.random.Perm(len(faults)) {
+			nodes := slices.Clone(c.cluster.Nodes)
+			c.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+			c.t.Logf("%d ns, at %s: %s, starting with node %d", c.advanceClock(), time.Now().Format(time.StampMicro), faults[index].name, nodes[0].Index)
+			faults[index].inject(c, nodes)
+			c.countEvent("fault: " + faults[index].name)
+			c.runLoad(2 * time.Second)
 		}
 	}
 }
 
 // runLoad lets the clients work for between half of limit and limit.
-func (a *actor) runLoad(limit time.Duration) { time.Sleep(limit/2 + a.chooseDuration(limit/2)) }
+func (c *testClient) runLoad(limit time.Duration) { time.Sleep(limit/2 + c.chooseDuration(limit/2)) }
 
 func (r *run) setFaults(nodes []*devcluster.Node, faults faultfs.Faults) {
 	for _, node := range nodes {
@@ -55,67 +55,67 @@ func (r *run) setFaults(nodes []*devcluster.Node, faults faultfs.Faults) {
 	}
 }
 
-func (a *actor) killNode(nodes []*devcluster.Node) {
-	devtest.KillNodes(a.t, nodes[0])
-	a.runLoad(2 * time.Second)
-	devtest.StartNodes(a.t, nodes[0])
+func (c *testClient) killNode(nodes []*devcluster.Node) {
+	devtest.KillNodes(c.t, nodes[0])
+	c.runLoad(2 * time.Second)
+	devtest.StartNodes(c.t, nodes[0])
 }
 
-func (a *actor) pauseNode(nodes []*devcluster.Node) {
-	require.NoError(a.t, nodes[0].Pause())
-	a.runLoad(4 * time.Second)
-	require.NoError(a.t, nodes[0].Resume())
+func (c *testClient) pauseNode(nodes []*devcluster.Node) {
+	require.NoError(c.t, nodes[0].Pause())
+	c.runLoad(4 * time.Second)
+	require.NoError(c.t, nodes[0].Resume())
 }
 
 // cutPower slows the syncs first, so that many writes are unsynced.
-func (a *actor) cutPower(nodes []*devcluster.Node) {
-	a.setFaults(nodes, faultfs.Faults{Rules: []faultfs.Rule{{Operations: devcluster.SyncOperations, Delay: a.chooseDuration(50 * time.Millisecond)}}})
-	a.runLoad(400 * time.Millisecond)
+func (c *testClient) cutPower(nodes []*devcluster.Node) {
+	c.setFaults(nodes, faultfs.Faults{Rules: []faultfs.Rule{{Operations: devcluster.SyncOperations, Delay: c.chooseDuration(50 * time.Millisecond)}}})
+	c.runLoad(400 * time.Millisecond)
 	results := make(chan error)
 	for _, node := range nodes {
-		go func() { results <- node.PowerLoss(a.ctx) }()
+		go func() { results <- node.PowerLoss(c.ctx) }()
 	}
 	for range nodes {
-		require.NoError(a.t, <-results)
+		require.NoError(c.t, <-results)
 	}
-	start := a.advanceClock()
-	a.runLoad(time.Second)
-	if len(nodes) >= len(a.cluster.Nodes)-1 {
-		a.outages = append(a.outages, a.endInterval(start))
+	start := c.advanceClock()
+	c.runLoad(time.Second)
+	if len(nodes) >= len(c.cluster.Nodes)-1 {
+		c.outages = append(c.outages, c.endInterval(start))
 	}
-	devtest.StartNodes(a.t, nodes...)
+	devtest.StartNodes(c.t, nodes...)
 }
 
-func (a *actor) wipeNode(nodes []*devcluster.Node) {
-	storeID := a.getStoreID(nodes[0])
-	devtest.KillNodes(a.t, nodes[0])
-	require.NoError(a.t, nodes[0].Wipe())
-	devtest.StartNodes(a.t, nodes[0])
-	a.waitForReplacement(nodes[0], storeID)
+func (c *testClient) wipeNode(nodes []*devcluster.Node) {
+	storeID := c.getStoreID(nodes[0])
+	devtest.KillNodes(c.t, nodes[0])
+	require.NoError(c.t, nodes[0].Wipe())
+	devtest.StartNodes(c.t, nodes[0])
+	c.waitForReplacement(nodes[0], storeID)
 }
 
 // restoreCopy starts an old copy of one node beside a node that missed the later
 // writes. With three nodes, they are a majority that lacks acknowledged records.
-func (a *actor) restoreCopy(nodes []*devcluster.Node, method devcluster.RestoreMethod) {
+func (c *testClient) restoreCopy(nodes []*devcluster.Node, method devcluster.RestoreMethod) {
 	restored, lagging := nodes[0], nodes[1]
-	storeID := a.getStoreID(restored)
-	devtest.KillNodes(a.t, restored, lagging)
-	require.NoError(a.t, restored.SaveCopy())
-	devtest.StartNodes(a.t, restored)
-	a.runLoad(3 * time.Second)
-	devtest.KillNodes(a.t, restored)
-	devtest.KillNodes(a.t, nodes[2:]...)
-	require.NoError(a.t, restored.RestoreCopy(method))
-	devtest.StartNodes(a.t, restored, lagging)
-	a.runLoad(3 * time.Second)
-	devtest.StartNodes(a.t, nodes[2:]...)
-	a.waitForReplacement(restored, storeID)
+	storeID := c.getStoreID(restored)
+	devtest.KillNodes(c.t, restored, lagging)
+	require.NoError(c.t, restored.SaveCopy())
+	devtest.StartNodes(c.t, restored)
+	c.runLoad(3 * time.Second)
+	devtest.KillNodes(c.t, restored)
+	devtest.KillNodes(c.t, nodes[2:]...)
+	require.NoError(c.t, restored.RestoreCopy(method))
+	devtest.StartNodes(c.t, restored, lagging)
+	c.runLoad(3 * time.Second)
+	devtest.StartNodes(c.t, nodes[2:]...)
+	c.waitForReplacement(restored, storeID)
 }
 
-func (a *actor) fillDisks(nodes []*devcluster.Node) {
-	a.setFaults(nodes, faultfs.Faults{FreeBytes: new(a.random.Int64N(4 << 20))})
-	a.runLoad(3 * time.Second)
-	a.setFaults(nodes, faultfs.Faults{})
+func (c *testClient) fillDisks(nodes []*devcluster.Node) {
+	c.setFaults(nodes, faultfs.Faults{FreeBytes: new(c.random.Int64N(4 << 20))})
+	c.runLoad(3 * time.Second)
+	c.setFaults(nodes, faultfs.Faults{})
 }
 
 func (r *run) getStoreID(node *devcluster.Node) uint64 {

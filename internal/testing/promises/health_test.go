@@ -43,13 +43,13 @@ func TestReportedHealthIsTrue(t *testing.T) {
 		load := r.newLoad()
 		defer load.stop()
 		// Half of the groups are idle, apart from the records that make an impaired node lag.
-		load.startActors(2, r.groups[:4], (*actor).appendBatch, (*actor).readPage)
-		load.startActors(1, r.groups, func(_ *actor, ctx context.Context, _ *client.Group) {
+		load.startClients(2, r.groups[:4], (*testClient).appendBatch, (*testClient).readPage)
+		load.startClients(1, r.groups, func(_ *testClient, ctx context.Context, _ *client.Group) {
 			voters, err := r.listVoters(ctx)
 			r.countResult("list", err)
 			zones.voters = append(zones.voters, voters...)
 		})
-		r.newActor().injectFaults([]fault{
+		r.newTestClient().injectFaults([]fault{
 			{"kill or pause", r.stopNode}, {"full or stalled disk", r.impairDisk}, {"drain", r.drainNode}, {"rolling restart", r.restartNodes},
 		}, *faultDuration)
 		load.stop()
@@ -68,40 +68,40 @@ func (r *run) listVoters(ctx context.Context) (voters [][]string, err error) {
 }
 
 // appendToAll appends one sideloaded record to each group.
-func (r *healthRun) appendToAll(a *actor) {
+func (r *healthRun) appendToAll(c *testClient) {
 	for _, group := range r.groups {
-		a.requireAppend(group, api.SideloadThresholdBytes)
+		c.requireAppend(group, api.SideloadThresholdBytes)
 	}
 }
 
-func (r *healthRun) stopNode(a *actor, nodes []*devcluster.Node) {
+func (r *healthRun) stopNode(c *testClient, nodes []*devcluster.Node) {
 	r.waitUntil("every replica is healthy", r.verifyCluster)
-	if a.random.IntN(2) == 0 {
+	if c.random.IntN(2) == 0 {
 		devtest.KillNodes(r.t, nodes[0])
 		defer devtest.StartNodes(r.t, nodes[0])
 	} else {
 		require.NoError(r.t, nodes[0].Pause())
 		defer func() { require.NoError(r.t, nodes[0].Resume()) }()
 	}
-	r.sampleHealth(a, nodes)
+	r.sampleHealth(c, nodes)
 }
 
 // impairDisk leaves the node reachable.
-func (r *healthRun) impairDisk(a *actor, nodes []*devcluster.Node) {
+func (r *healthRun) impairDisk(c *testClient, nodes []*devcluster.Node) {
 	r.waitUntil("every replica is healthy", r.verifyCluster)
 	syncs := []faultfs.Operation{faultfs.OperationSync}
 	r.setFaults(nodes[:1], []faultfs.Faults{
 		{FreeBytes: new(int64(128 << 10))},
 		{Rules: []faultfs.Rule{{Operations: syncs, Stall: true}}},
 		{Rules: []faultfs.Rule{{Operations: syncs, PathPattern: "side/*", Stall: true}}},
-	}[a.random.IntN(3)])
-	r.sampleHealth(a, nodes)
+	}[c.random.IntN(3)])
+	r.sampleHealth(c, nodes)
 	r.setFaults(nodes[:1], faultfs.Faults{})
 }
 
 // sampleHealth asks the other nodes about a cluster in which nodes[0] cannot store a record.
-func (r *healthRun) sampleHealth(a *actor, nodes []*devcluster.Node) {
-	r.appendToAll(a)
+func (r *healthRun) sampleHealth(c *testClient, nodes []*devcluster.Node) {
+	r.appendToAll(c)
 	deadline := time.Now().Add(statusTimeout)
 	sample := &healthSample{impaired: nodes[0].Address}
 	var commands sync.WaitGroup
@@ -109,7 +109,7 @@ func (r *healthRun) sampleHealth(a *actor, nodes []*devcluster.Node) {
 		sample.verifyPassed = r.runCommand(r.ctx, "verify", "--timeout=3s", "--addr", nodes[1].Address).exitCode == 0
 	})
 	for _, node := range nodes[1:] {
-		if r.runCommand(r.ctx, "node", "safe-to-stop", node.Address, "--addr", nodes[1+a.random.IntN(4)].Address).exitCode == 0 {
+		if r.runCommand(r.ctx, "node", "safe-to-stop", node.Address, "--addr", nodes[1+c.random.IntN(4)].Address).exitCode == 0 {
 			sample.safeToStop = append(sample.safeToStop, node.Address)
 		}
 	}
@@ -142,22 +142,22 @@ func (r *run) readUnderReplicatedMetric(node *devcluster.Node) (groupCount int) 
 }
 
 // drainNode drains the only node of a zone, or a random one.
-func (r *healthRun) drainNode(a *actor, nodes []*devcluster.Node) {
-	node := []*devcluster.Node{nodes[0], r.cluster.Nodes[4]}[a.random.IntN(2)]
+func (r *healthRun) drainNode(c *testClient, nodes []*devcluster.Node) {
+	node := []*devcluster.Node{nodes[0], r.cluster.Nodes[4]}[c.random.IntN(2)]
 	r.requireCommand("node", "drain", node.Address)
-	a.runLoad(4 * time.Second)
+	c.runLoad(4 * time.Second)
 	for _, group := range r.groups {
-		assert.NotEqual(r.t, node.Address, a.getStatus(r.ctx, group).GetLeader(), "the drained node leads group %s", group.Name())
+		assert.NotEqual(r.t, node.Address, c.getStatus(r.ctx, group).GetLeader(), "the drained node leads group %s", group.Name())
 	}
 	r.requireCommand("node", "undrain", node.Address)
 }
 
 // restartNodes runs the loop of docs/operations.md. Once a node is safe to stop, every group must take a record without it.
-func (r *healthRun) restartNodes(a *actor, nodes []*devcluster.Node) {
+func (r *healthRun) restartNodes(c *testClient, nodes []*devcluster.Node) {
 	for _, node := range nodes[:3] {
 		r.requireCommand("node", "safe-to-stop", node.Address, "--wait", "--timeout", convergenceTimeout.String())
 		require.NoError(r.t, node.Stop())
-		r.appendToAll(a)
+		r.appendToAll(c)
 		require.NoError(r.t, node.StartProcess())
 	}
 	require.NoError(r.t, nodes[2].WaitUntilReady(r.ctx))

@@ -18,16 +18,16 @@ import (
 var httpClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
 
 // sendHTTP returns the body of a successful response from a random node.
-func (a *actor) sendHTTP(ctx context.Context, method, path, key string, body io.Reader) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, method, "http://"+a.chooseAddress()+"/v1/groups/"+path, body)
+func (c *testClient) sendHTTP(ctx context.Context, method, path, key string, body io.Reader) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, method, "http://"+c.chooseAddress()+"/v1/groups/"+path, body)
 	if err != nil {
 		return nil, err
 	}
 	if key != "" {
 		request.Header.Set("Idempotency-Key", key)
 	}
-	if a.clusterID != "" {
-		request.Header.Set("Sidelog-Cluster-Id", a.clusterID)
+	if c.clusterID != "" {
+		request.Header.Set("Sidelog-Cluster-Id", c.clusterID)
 	}
 	return sendRequest(httpClient, request)
 }
@@ -53,62 +53,62 @@ func sendRequest(sender *http.Client, request *http.Request) ([]byte, error) {
 }
 
 // postRecord sends a record by HTTP. With a key it repeats the request, whatever the first result.
-func (a *actor) postRecord(ctx context.Context, group *client.Group) {
-	id, key, attemptCount := a.allocateAnyRecord(), "", 1
-	if a.random.IntN(2) == 0 {
+func (c *testClient) postRecord(ctx context.Context, group *client.Group) {
+	id, key, attemptCount := c.allocateAnyRecord(), "", 1
+	if c.random.IntN(2) == 0 {
 		key, attemptCount = id.String(), 2
 	}
 	for range attemptCount {
 		var body io.Reader = bytes.NewReader(id.generateData())
-		if a.random.IntN(3) == 0 {
+		if c.random.IntN(3) == 0 {
 			body = io.MultiReader(body) // An unknown length makes the request chunked.
 		}
-		call := a.beginAppend(id)
+		call := c.beginAppend(id)
 		var result client.AppendResult
-		data, err := a.sendHTTP(ctx, http.MethodPost, group.Name()+"/records", key, body)
+		data, err := c.sendHTTP(ctx, http.MethodPost, group.Name()+"/records", key, body)
 		if err == nil {
 			err = json.Unmarshal(data, &result)
 		}
-		a.recordAppend("HTTP append", group.ID(), call, result, err)
+		c.recordAppend("HTTP append", group.ID(), call, result, err)
 	}
 }
 
 // getLastRecord reads the status of whichever group has the name, and then its last record.
-func (a *actor) getLastRecord(ctx context.Context, name string) error {
-	seen := a.beginOperation(history.KindLeaderOffsets)
+func (c *testClient) getLastRecord(ctx context.Context, name string) error {
+	seen := c.beginOperation(history.KindLeaderOffsets)
 	var status struct {
 		GroupID     uint64 `json:"group_id"`
 		FirstOffset uint64 `json:"first_offset"`
 		NextOffset  uint64 `json:"next_offset"`
 		Sealed      bool
 	}
-	data, err := a.sendHTTP(ctx, http.MethodGet, name, "", nil)
+	data, err := c.sendHTTP(ctx, http.MethodGet, name, "", nil)
 	if err == nil {
 		err = json.Unmarshal(data, &status)
 	}
-	if a.countResult("HTTP status", err); err != nil {
+	if c.countResult("HTTP status", err); err != nil {
 		return err
 	}
 	seen.FirstOffset, seen.NextOffset, seen.IsSealed = status.FirstOffset, status.NextOffset, status.Sealed
-	a.endOperation(status.GroupID, seen, nil)
+	c.endOperation(status.GroupID, seen, nil)
 	if status.NextOffset == 0 {
 		return nil
 	}
 	path := fmt.Sprintf("%s/records/%d?group_id=%d", name, status.NextOffset-1, status.GroupID)
-	if a.random.IntN(2) == 0 {
+	if c.random.IntN(2) == 0 {
 		path += fmt.Sprintf("&consistency=follower&min_offset=%d", status.NextOffset)
 	}
-	data, err = a.sendHTTP(ctx, http.MethodGet, path, "", nil)
-	if a.countResult("HTTP read", err); err == nil {
-		a.recordRead(status.GroupID, status.NextOffset-1, data)
+	data, err = c.sendHTTP(ctx, http.MethodGet, path, "", nil)
+	if c.countResult("HTTP read", err); err == nil {
+		c.recordRead(status.GroupID, status.NextOffset-1, data)
 	} else if api.GetCode(err) == api.Code_CODE_NOT_WRITTEN {
-		a.t.Errorf("GET %s after next_offset %d: %v", path, status.NextOffset, err)
+		c.t.Errorf("GET %s after next_offset %d: %v", path, status.NextOffset, err)
 	}
 	return err
 }
 
-func (a *actor) readByHTTP(ctx context.Context, group *client.Group) {
-	if err := a.getLastRecord(ctx, group.Name()); api.GetCode(err) == api.Code_CODE_GROUP_NOT_FOUND {
-		a.t.Errorf("existing group %s: %v", group.Name(), err)
+func (c *testClient) readByHTTP(ctx context.Context, group *client.Group) {
+	if err := c.getLastRecord(ctx, group.Name()); api.GetCode(err) == api.Code_CODE_GROUP_NOT_FOUND {
+		c.t.Errorf("existing group %s: %v", group.Name(), err)
 	}
 }

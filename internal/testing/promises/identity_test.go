@@ -29,14 +29,16 @@ func TestPromisesHoldWhenAddressesAndDirectoriesChange(t *testing.T) {
 			foreignGroups = append(foreignGroups, foreign.createGroup(name, 3, &api.Retention{}))
 		}
 		r.checkAppendPath([]fault{
-			{"address takeover", func(a *actor, nodes []*devcluster.Node) { a.takeOverAddress(nodes[0], foreign, foreignGroups) }},
-			{"restore with new files", func(a *actor, nodes []*devcluster.Node) { a.restoreOverDirectory(nodes, devcluster.RestoreByMirror) }},
-			{"restore into the existing files", func(a *actor, nodes []*devcluster.Node) {
-				a.restoreOverDirectory(nodes, devcluster.RestoreByMirrorInPlace)
+			{"address takeover", func(c *testClient, nodes []*devcluster.Node) { c.takeOverAddress(nodes[0], foreign, foreignGroups) }},
+			{"restore with new files", func(c *testClient, nodes []*devcluster.Node) {
+				c.restoreOverDirectory(nodes, devcluster.RestoreByMirror)
 			}},
-			{"removal of a running node's directory", (*actor).removeDirectory},
+			{"restore into the existing files", func(c *testClient, nodes []*devcluster.Node) {
+				c.restoreOverDirectory(nodes, devcluster.RestoreByMirrorInPlace)
+			}},
+			{"removal of a running node's directory", (*testClient).removeDirectory},
 		})
-		operator := foreign.newActor()
+		operator := foreign.newTestClient()
 		foreign.sealGroups(operator, foreignGroups)
 		for _, group := range foreignGroups {
 			operator.archiveLog(foreign.ctx, group)
@@ -49,15 +51,15 @@ func TestPromisesHoldWhenAddressesAndDirectoriesChange(t *testing.T) {
 }
 
 // takeOverAddress runs the leader of all foreign groups at the address of a killed node.
-func (a *actor) takeOverAddress(victim *devcluster.Node, foreign *run, foreignGroups []*client.Group) {
+func (c *testClient) takeOverAddress(victim *devcluster.Node, foreign *run, foreignGroups []*client.Group) {
 	intruder := foreign.cluster.Nodes[0]
 	ownAddress := intruder.Address
 	foreign.moveLeaderships(intruder, foreignGroups)
 	devtest.KillNodes(foreign.t, intruder)
-	devtest.KillNodes(a.t, victim)
+	devtest.KillNodes(c.t, victim)
 	intruder.SetAddress(victim.Address)
 	devtest.StartNodes(foreign.t, intruder)
-	a.runLoad(6 * time.Second)
+	c.runLoad(6 * time.Second)
 	devtest.KillNodes(foreign.t, intruder)
 	intruder.SetAddress(ownAddress)
 	devtest.StartNodes(foreign.t, intruder)
@@ -71,22 +73,22 @@ func (a *actor) takeOverAddress(victim *devcluster.Node, foreign *run, foreignGr
 		}
 		return errors.Join(err, fmt.Errorf("no live node has the address %s", ownAddress))
 	})
-	devtest.StartNodes(a.t, victim)
+	devtest.StartNodes(c.t, victim)
 }
 
-func (a *actor) restoreOverDirectory(nodes []*devcluster.Node, method devcluster.RestoreMethod) {
-	a.waitUntil("every replica is healthy", a.verifyCluster)
-	a.restoreCopy(nodes, method)
+func (c *testClient) restoreOverDirectory(nodes []*devcluster.Node, method devcluster.RestoreMethod) {
+	c.waitUntil("every replica is healthy", c.verifyCluster)
+	c.restoreCopy(nodes, method)
 }
 
 // removeDirectory requires that the node stops by itself.
-func (a *actor) removeDirectory(nodes []*devcluster.Node) {
+func (c *testClient) removeDirectory(nodes []*devcluster.Node) {
 	node := nodes[0]
-	a.waitUntil("every replica is healthy", a.verifyCluster)
-	storeID := a.getStoreID(node)
-	a.waitUntil("the directory is removed", func() error { return os.RemoveAll(node.Directory) })
-	require.NoError(a.t, node.WaitForExit(a.ctx, convergenceTimeout), "after the removal of its directory")
-	require.NoError(a.t, node.Wipe())
-	devtest.StartNodes(a.t, node)
-	a.waitForReplacement(node, storeID)
+	c.waitUntil("every replica is healthy", c.verifyCluster)
+	storeID := c.getStoreID(node)
+	c.waitUntil("the directory is removed", func() error { return os.RemoveAll(node.Directory) })
+	require.NoError(c.t, node.WaitForExit(c.ctx, convergenceTimeout), "after the removal of its directory")
+	require.NoError(c.t, node.Wipe())
+	devtest.StartNodes(c.t, node)
+	c.waitForReplacement(node, storeID)
 }

@@ -50,16 +50,16 @@ func TestImportsSurviveKillsRestoresAndRecovery(t *testing.T) {
 		r.target = r.newImportTarget("imports", nil)
 		load := r.newLoad()
 		defer load.stop()
-		for _, step := range []func(*actor, context.Context){r.runNewJob, r.runNewJob, r.archiveAndTruncate, r.backUpAndRestore} {
-			a := r.newActor()
+		for _, step := range []func(*testClient, context.Context){r.runNewJob, r.runNewJob, r.archiveAndTruncate, r.backUpAndRestore} {
+			c := r.newTestClient()
 			load.clients.Go(func() {
 				for load.ctx.Err() == nil {
-					step(a, load.ctx)
-					a.runLoad(500 * time.Millisecond)
+					step(c, load.ctx)
+					c.runLoad(500 * time.Millisecond)
 				}
 			})
 		}
-		operator := r.newActor()
+		operator := r.newTestClient()
 		operator.injectFaults(crashFaults, *faultDuration)
 		load.stop()
 		r.target.rerunJobs(r.jobs)
@@ -69,17 +69,17 @@ func TestImportsSurviveKillsRestoresAndRecovery(t *testing.T) {
 	})
 }
 
-func (r *importRun) runNewJob(a *actor, ctx context.Context) {
-	j := a.createJob(r.jobDirectory)
+func (r *importRun) runNewJob(c *testClient, ctx context.Context) {
+	j := c.createJob(r.jobDirectory)
 	r.jobMutex.Lock()
 	r.jobs = append(r.jobs, j)
 	r.jobMutex.Unlock()
-	if a.finishJob(ctx, r.target, j); a.random.IntN(2) == 0 {
+	if c.finishJob(ctx, r.target, j); c.random.IntN(2) == 0 {
 		r.target.sendChangedJob(ctx, j)
 	}
 }
 
-func (r *importRun) archiveAndTruncate(_ *actor, ctx context.Context) {
+func (r *importRun) archiveAndTruncate(_ *testClient, ctx context.Context) {
 	const retainedCount = 300
 	if r.target.extendLog(ctx) == nil {
 		_, err := r.target.group.Truncate(ctx, uint64(max(r.target.getLogLength()-retainedCount, 0)), false)
@@ -88,15 +88,15 @@ func (r *importRun) archiveAndTruncate(_ *actor, ctx context.Context) {
 }
 
 // backUpAndRestore kills half of its commands. It restores a random generation after every fourth backup.
-func (r *importRun) backUpAndRestore(a *actor, ctx context.Context) {
-	killContext, cancel := a.chooseKillTime(ctx)
+func (r *importRun) backUpAndRestore(c *testClient, ctx context.Context) {
+	killContext, cancel := c.chooseKillTime(ctx)
 	defer cancel()
 	if r.backUpGroup(killContext) != nil || len(r.generations)%4 != 1 {
 		return
 	}
-	args := r.addRestore(r.generations[a.random.IntN(len(r.generations))])
+	args := r.addRestore(r.generations[c.random.IntN(len(r.generations))])
 	for isFinished := false; !isFinished && ctx.Err() == nil; {
-		killContext, cancel := a.chooseKillTime(ctx)
+		killContext, cancel := c.chooseKillTime(ctx)
 		isFinished = r.runCommand(killContext, args...).exitCode == 0
 		cancel()
 	}
@@ -166,21 +166,21 @@ func (r *importRun) openCopy(name string, source generation) *importTarget {
 }
 
 // recoverFromTwoLostNodes follows docs/recovery.md with a survivor that missed the last jobs. The lost nodes then return.
-func (r *importRun) recoverFromTwoLostNodes(a *actor) {
+func (r *importRun) recoverFromTwoLostNodes(c *testClient) {
 	r.waitUntil("every replica is healthy", r.verifyCluster)
-	survivor := r.cluster.Nodes[a.random.IntN(3)]
+	survivor := r.cluster.Nodes[c.random.IntN(3)]
 	lost := slices.Delete(slices.Clone(r.cluster.Nodes), survivor.Index, survivor.Index+1)
 	kept := generation{minNextOffset: len(r.target.log)}
 	_, err := r.target.group.Read(r.ctx, uint64(kept.minNextOffset), client.ReadOptions{Follower: true, Address: survivor.Address, MinOffset: uint64(kept.minNextOffset)})
 	require.NoError(r.t, err)
 	var writer sync.WaitGroup
-	writerActor := r.newActor()
+	writerActor := r.newTestClient()
 	writer.Go(func() {
 		for range 4 {
 			r.runNewJob(writerActor, r.ctx)
 		}
 	})
-	a.runLoad(200 * time.Millisecond)
+	c.runLoad(200 * time.Millisecond)
 	devtest.KillNodes(r.t, survivor)
 	writer.Wait()
 	require.NoError(r.t, r.target.extendLog(r.ctx))
@@ -194,8 +194,8 @@ func (r *importRun) recoverFromTwoLostNodes(a *actor) {
 		r.addresses = append(r.addresses, node.Address)
 	}
 
-	r.requireCommand("recover", "meta", "--accept-data-loss", "--addr", a.chooseAddress())
-	output := r.requireCommand("recover", "group", "--all", "--accept-data-loss", "--addr", a.chooseAddress()).stdout
+	r.requireCommand("recover", "meta", "--accept-data-loss", "--addr", c.chooseAddress())
+	output := r.requireCommand("recover", "group", "--all", "--accept-data-loss", "--addr", c.chooseAddress()).stdout
 	for line := range strings.Lines(output) {
 		if strings.Contains(line, `"group":"imports"`) {
 			kept.offsetRange = decodeLines[offsetRange](line)[0]
@@ -209,10 +209,10 @@ func (r *importRun) recoverFromTwoLostNodes(a *actor) {
 	r.addresses = []string{lost[0].Address, lost[1].Address}
 	load := r.newLoad()
 	defer load.stop()
-	load.startActors(4, []*client.Group{posts}, (*actor).postRecord)
+	load.startClients(4, []*client.Group{posts}, (*testClient).postRecord)
 	devtest.StartNodes(r.t, lost...)
-	a.runLoad(4 * time.Second)
+	c.runLoad(4 * time.Second)
 	load.stop()
-	r.sealGroups(a, []*client.Group{posts})
-	a.archiveLog(r.ctx, posts)
+	r.sealGroups(c, []*client.Group{posts})
+	c.archiveLog(r.ctx, posts)
 }

@@ -41,13 +41,13 @@ func (r *isolationRun) checkFaults(faults []fault, writes ...operation) {
 	}()
 	var sampledFaults []fault
 	for _, injected := range faults {
-		sampledFaults = append(sampledFaults, fault{injected.name, func(a *actor, nodes []*devcluster.Node) {
-			injected.inject(a, nodes)
+		sampledFaults = append(sampledFaults, fault{injected.name, func(c *testClient, nodes []*devcluster.Node) {
+			injected.inject(c, nodes)
 			defer r.sampleNodes()
 			r.waitUntil("verify finds no error", r.verifyCluster)
 		}})
 	}
-	operator := r.newActor()
+	operator := r.newTestClient()
 	operator.injectFaults(sampledFaults, *faultDuration)
 	load.stop()
 	r.sealGroups(operator, r.loadedGroups)
@@ -60,8 +60,8 @@ func (r *isolationRun) checkFaults(faults []fault, writes ...operation) {
 
 func (r *isolationRun) startLoad(writes ...operation) *load {
 	load := r.newLoad()
-	load.startActors(1, r.loadedGroups, append(writes, (*actor).appendBatch)...)
-	load.startActors(2, r.loadedGroups, (*actor).readPage, (*actor).readByHTTP)
+	load.startClients(1, r.loadedGroups, append(writes, (*testClient).appendBatch)...)
+	load.startClients(2, r.loadedGroups, (*testClient).readPage, (*testClient).readByHTTP)
 	return load
 }
 

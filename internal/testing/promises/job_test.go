@@ -35,26 +35,26 @@ func (r *run) writeFile(path string, data []byte) {
 var jobSubdirectories = []string{"mon", "tue", "wed"}
 
 // createJob draws names and contents from small sets, so that files share one or both.
-func (a *actor) createJob(parentDirectory string) *job {
-	j := &job{name: fmt.Sprint("job", a.recordCount.Add(1))}
+func (c *testClient) createJob(parentDirectory string) *job {
+	j := &job{name: fmt.Sprint("job", c.recordCount.Add(1))}
 	j.directory = filepath.Join(parentDirectory, j.name)
-	if a.random.IntN(3) == 0 {
-		for range 1 + a.random.IntN(400) {
-			line := fmt.Sprintf("%s %d%s", j.name, a.random.IntN(50), strings.Repeat(".", a.random.IntN(2)*1000))
+	if c.random.IntN(3) == 0 {
+		for range 1 + c.random.IntN(400) {
+			line := fmt.Sprintf("%s %d%s", j.name, c.random.IntN(50), strings.Repeat(".", c.random.IntN(2)*1000))
 			j.lines, j.entries = append(j.lines, line+"\n"), append(j.entries, newEntry([]byte(line), "", ""))
 		}
 		return j
 	}
-	if a.random.IntN(2) == 0 {
+	if c.random.IntN(2) == 0 {
 		j.jobID = j.name
 	}
-	contents := []recordID{a.allocateSmallRecord(), a.allocateAnyRecord(), a.allocateRecord(api.SideloadThresholdBytes)}
+	contents := []recordID{c.allocateSmallRecord(), c.allocateAnyRecord(), c.allocateRecord(api.SideloadThresholdBytes)}
 	for _, subdirectory := range jobSubdirectories {
-		a.writeFile(filepath.Join(j.directory, subdirectory, ".part.sst.tmp"), []byte(j.name+" hidden"))
-		for _, name := range []string{"part.sst", "sub/part.sst"}[:1+a.random.IntN(2)] {
-			data := append([]byte(j.name+" "), contents[a.random.IntN(len(contents))].generateData()...)
+		c.writeFile(filepath.Join(j.directory, subdirectory, ".part.sst.tmp"), []byte(j.name+" hidden"))
+		for _, name := range []string{"part.sst", "sub/part.sst"}[:1+c.random.IntN(2)] {
+			data := append([]byte(j.name+" "), contents[c.random.IntN(len(contents))].generateData()...)
 			path := filepath.Join(j.directory, subdirectory, name)
-			a.writeFile(path, data)
+			c.writeFile(path, data)
 			j.paths, j.entries = append(j.paths, path), append(j.entries, newEntry(data, name, j.jobID))
 		}
 	}
@@ -110,20 +110,20 @@ func (target *importTarget) sendJob(ctx context.Context, j *job, entryCount int,
 }
 
 // finishJob reruns a job until it succeeds. Some runs are killed, have fewer lines, or run beside another.
-func (a *actor) finishJob(ctx context.Context, target *importTarget, j *job) {
+func (c *testClient) finishJob(ctx context.Context, target *importTarget, j *job) {
 	for isFinished := false; !isFinished && ctx.Err() == nil; {
 		var concurrent sync.WaitGroup
-		if entryCount := 1 + a.random.IntN(len(j.entries)); a.random.IntN(2) == 0 {
-			killContext, cancel := a.chooseKillTime(ctx)
+		if entryCount := 1 + c.random.IntN(len(j.entries)); c.random.IntN(2) == 0 {
+			killContext, cancel := c.chooseKillTime(ctx)
 			concurrent.Go(func() {
 				defer cancel()
 				_ = target.sendJob(killContext, j, entryCount, false)
 			})
 		}
-		if a.random.IntN(2) == 0 {
+		if c.random.IntN(2) == 0 {
 			concurrent.Wait()
 		}
-		killContext, cancel := a.chooseKillTime(ctx)
+		killContext, cancel := c.chooseKillTime(ctx)
 		isFinished = target.sendJob(killContext, j, len(j.entries), false) == nil
 		cancel()
 		concurrent.Wait()

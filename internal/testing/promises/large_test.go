@@ -37,11 +37,11 @@ func runLargeSeed(t *testing.T, seed uint64) {
 	for index := range 2 {
 		group := r.createGroup(fmt.Sprint("large", index), 3, &api.Retention{})
 		groups = append(groups, group)
-		load.startActors(1, []*client.Group{group}, (*actor).replaceLargeRecord)
-		load.startActors(1, groups[:1], (*actor).appendRecord, (*actor).dropRecords, (*actor).skipOffsets, (*actor).readPage)
+		load.startClients(1, []*client.Group{group}, (*testClient).replaceLargeRecord)
+		load.startClients(1, groups[:1], (*testClient).appendRecord, (*testClient).dropRecords, (*testClient).skipOffsets, (*testClient).readPage)
 	}
 
-	operator := r.newActor()
+	operator := r.newTestClient()
 	operator.injectFaults(crashFaults, *faultDuration)
 	load.stop()
 	r.sealGroups(operator, groups)
@@ -53,75 +53,75 @@ func runLargeSeed(t *testing.T, seed uint64) {
 
 // replaceLargeRecord appends 8 to 64 MiB, mostly under 16 MiB. It then drops all
 // but the last two records, after it has read the oldest one from a random node.
-func (a *actor) replaceLargeRecord(ctx context.Context, group *client.Group) {
-	maxExtraBytes := []int{8 << 20, 8 << 20, 8 << 20, 56 << 20}[a.random.IntN(4)]
-	_ = a.sendRecord(ctx, "large append", group, a.beginAppend(a.allocateRecord(8<<20+a.random.IntN(maxExtraBytes))))
+func (c *testClient) replaceLargeRecord(ctx context.Context, group *client.Group) {
+	maxExtraBytes := []int{8 << 20, 8 << 20, 8 << 20, 56 << 20}[c.random.IntN(4)]
+	_ = c.sendRecord(ctx, "large append", group, c.beginAppend(c.allocateRecord(8<<20+c.random.IntN(maxExtraBytes))))
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 4*time.Second)
 	defer cancel()
-	status := a.getStatus(ctx, group)
+	status := c.getStatus(ctx, group)
 	if status.GetNextOffset() <= status.GetFirstOffset()+2 {
 		return
 	}
 	var data bytes.Buffer
-	_, err := group.ReadRecord(ctx, status.FirstOffset, &data, client.ReadOptions{Follower: true, Address: a.chooseAddress()})
-	if a.countResult("large read", err); err == nil {
-		a.recordRead(group.ID(), status.FirstOffset, data.Bytes())
+	_, err := group.ReadRecord(ctx, status.FirstOffset, &data, client.ReadOptions{Follower: true, Address: c.chooseAddress()})
+	if c.countResult("large read", err); err == nil {
+		c.recordRead(group.ID(), status.FirstOffset, data.Bytes())
 	}
-	a.truncateWithCursor(ctx, group, status.NextOffset-2)
+	c.truncateWithCursor(ctx, group, status.NextOffset-2)
 }
 
-func (a *actor) dropRecords(ctx context.Context, group *client.Group) {
-	if status := a.getStatus(ctx, group); status != nil {
-		a.truncateWithCursor(ctx, group, status.NextOffset)
+func (c *testClient) dropRecords(ctx context.Context, group *client.Group) {
+	if status := c.getStatus(ctx, group); status != nil {
+		c.truncateWithCursor(ctx, group, status.NextOffset)
 	}
 }
 
-func (a *actor) truncateWithCursor(ctx context.Context, group *client.Group, beforeOffset uint64) {
+func (c *testClient) truncateWithCursor(ctx context.Context, group *client.Group, beforeOffset uint64) {
 	if _, err := group.SetCursor(ctx, cursorName, beforeOffset); err == nil {
-		a.sendTruncation(ctx, group, beforeOffset)
+		c.sendTruncation(ctx, group, beforeOffset)
 	}
 }
 
 // skipOffsets races with appends, after which it must be refused.
-func (a *actor) skipOffsets(ctx context.Context, group *client.Group) {
-	toOffset := a.getStatus(ctx, group).GetNextOffset() + a.random.Uint64N(100)
-	call := history.Operation{Kind: history.KindSkip, CallTime: a.advanceClock(), Offset: toOffset}
+func (c *testClient) skipOffsets(ctx context.Context, group *client.Group) {
+	toOffset := c.getStatus(ctx, group).GetNextOffset() + c.random.Uint64N(100)
+	call := history.Operation{Kind: history.KindSkip, CallTime: c.advanceClock(), Offset: toOffset}
 	_, err := group.Skip(ctx, toOffset)
-	a.endOperation(group.ID(), call, err)
-	a.countResult("skip", err)
+	c.endOperation(group.ID(), call, err)
+	c.countResult("skip", err)
 }
 
 // checkFileRemoval truncates everything while an upload is stalled, which makes the nodes keep dropped files longest.
-func (a *actor) checkFileRemoval(groups []*client.Group) {
-	group := a.createGroup("stalled", 3, &api.Retention{})
+func (c *testClient) checkFileRemoval(groups []*client.Group) {
+	group := c.createGroup("stalled", 3, &api.Retention{})
 	reader, writer := io.Pipe()
 	var upload sync.WaitGroup
 	defer upload.Wait()
 	defer writer.CloseWithError(io.ErrClosedPipe)
 	upload.Go(func() {
-		_, err := group.UploadStream(a.ctx, reader)
+		_, err := group.UploadStream(c.ctx, reader)
 		_ = reader.CloseWithError(err)
 	})
 	_, err := writer.Write(make([]byte, 8<<20))
-	require.NoError(a.t, err)
+	require.NoError(c.t, err)
 
 	var paths []string
-	for _, node := range a.cluster.Nodes {
-		paths = append(paths, a.listPayloadPaths(node)...)
+	for _, node := range c.cluster.Nodes {
+		paths = append(paths, c.listPayloadPaths(node)...)
 	}
-	require.NotEmpty(a.t, paths)
+	require.NotEmpty(c.t, paths)
 	for _, group := range groups {
-		a.dropRecords(a.ctx, group)
+		c.dropRecords(c.ctx, group)
 	}
 	startTime := time.Now()
 	for ; len(paths) > 0; time.Sleep(pollInterval) {
-		require.Less(a.t, time.Since(startTime), fileRemovalTimeout, "truncated files are left: %q", paths)
+		require.Less(c.t, time.Since(startTime), fileRemovalTimeout, "truncated files are left: %q", paths)
 		paths = slices.DeleteFunc(paths, func(path string) bool {
 			_, err := os.Stat(path)
 			return os.IsNotExist(err)
 		})
 	}
-	a.t.Logf("truncated files were gone after %v", time.Since(startTime))
+	c.t.Logf("truncated files were gone after %v", time.Since(startTime))
 }
 
 func (r *run) listPayloadPaths(node *devcluster.Node) []string {

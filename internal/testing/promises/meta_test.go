@@ -17,10 +17,10 @@ import (
 func TestGroupsRestartAndServeWithoutMetaQuorum(t *testing.T) {
 	t.Parallel()
 	r := startRun(t, 1, 5)
-	a, survivors := r.newActor(), r.cluster.Nodes[3:]
+	c, survivors := r.newTestClient(), r.cluster.Nodes[3:]
 	appendRecords := func(group *client.Group) {
-		for _, id := range []recordID{a.allocateSmallRecord(), a.allocateRecord(api.SideloadThresholdBytes)} {
-			require.NoError(t, a.sendRecord(r.ctx, "append", group, a.beginAppend(id)))
+		for _, id := range []recordID{c.allocateSmallRecord(), c.allocateRecord(api.SideloadThresholdBytes)} {
+			require.NoError(t, c.sendRecord(r.ctx, "append", group, c.beginAppend(id)))
 		}
 	}
 	var names []string
@@ -34,7 +34,7 @@ func TestGroupsRestartAndServeWithoutMetaQuorum(t *testing.T) {
 	require.NotEmpty(t, names)
 	r.waitUntil("every replica exists", r.verifyCluster)
 	devtest.KillNodes(r.t, r.cluster.Nodes[:3]...)
-	a.cutPower(survivors)
+	c.cutPower(survivors)
 
 	r.addresses = r.addresses[3:]
 	restarted := devtest.NewClient(t, client.Config{Addresses: r.addresses})
@@ -46,9 +46,9 @@ func TestGroupsRestartAndServeWithoutMetaQuorum(t *testing.T) {
 	require.NoError(t, err)
 	for _, group := range groups {
 		appendRecords(group)
-		require.NoError(t, a.getLastRecord(r.ctx, group.Name()))
-		require.NotNil(t, a.sealGroup(r.ctx, group))
-		a.archiveLog(r.ctx, group)
+		require.NoError(t, c.getLastRecord(r.ctx, group.Name()))
+		require.NotNil(t, c.sealGroup(r.ctx, group))
+		c.archiveLog(r.ctx, group)
 		status, err := group.Truncate(r.ctx, 2, true)
 		require.NoError(t, err)
 		require.EqualValues(t, 1, status.SideFileCount)

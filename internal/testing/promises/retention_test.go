@@ -24,15 +24,15 @@ const (
 )
 
 var retentionFaults = []fault{
-	{"clock ahead", func(a *actor, nodes []*devcluster.Node) { a.moveClock(nodes, 1) }},
-	{"clock behind", func(a *actor, nodes []*devcluster.Node) { a.moveClock(nodes, -1) }},
-	{"outage beyond the retention", func(a *actor, nodes []*devcluster.Node) {
-		devtest.KillNodes(a.t, nodes[0])
-		a.runLoad(8 * time.Second)
-		devtest.StartNodes(a.t, nodes[0])
+	{"clock ahead", func(c *testClient, nodes []*devcluster.Node) { c.moveClock(nodes, 1) }},
+	{"clock behind", func(c *testClient, nodes []*devcluster.Node) { c.moveClock(nodes, -1) }},
+	{"outage beyond the retention", func(c *testClient, nodes []*devcluster.Node) {
+		devtest.KillNodes(c.t, nodes[0])
+		c.runLoad(8 * time.Second)
+		devtest.StartNodes(c.t, nodes[0])
 	}},
-	{"power loss of all", (*actor).cutPower},
-	{"default retention lifted during a pause", (*actor).liftDefaultRetention},
+	{"power loss of all", (*testClient).cutPower},
+	{"default retention lifted during a pause", (*testClient).liftDefaultRetention},
 }
 
 // TestRetentionAndKeysSurviveWrongClocks truncates so quickly that a returning node needs Raft snapshots.
@@ -51,11 +51,11 @@ func TestRetentionAndKeysSurviveWrongClocks(t *testing.T) {
 		}
 		load := r.newLoad()
 		defer load.stop()
-		load.startActors(3, groups, (*actor).appendNewKeys, (*actor).repeatRandomKey)
-		load.startActors(1, groups[3:], (*actor).appendSnapshot)
-		load.startActors(3, groups, (*actor).readPage, func(a *actor, ctx context.Context, group *client.Group) { a.getStatus(ctx, group) })
+		load.startClients(3, groups, (*testClient).appendNewKeys, (*testClient).repeatRandomKey)
+		load.startClients(1, groups[3:], (*testClient).appendSnapshot)
+		load.startClients(3, groups, (*testClient).readPage, func(c *testClient, ctx context.Context, group *client.Group) { c.getStatus(ctx, group) })
 
-		operator := r.newActor()
+		operator := r.newTestClient()
 		operator.injectFaults(retentionFaults, *faultDuration)
 		load.stop()
 		for _, node := range r.cluster.Nodes {
@@ -78,14 +78,14 @@ func TestRetentionAndKeysSurviveWrongClocks(t *testing.T) {
 }
 
 // moveClock makes one node's clock wrong, first beside running nodes and then while another one fails.
-func (a *actor) moveClock(nodes []*devcluster.Node, sign time.Duration) {
-	offset := sign * []time.Duration{time.Minute, week + time.Hour, 1000 * week}[a.random.IntN(3)]
-	a.waitUntil("every replica is healthy", a.verifyCluster)
+func (c *testClient) moveClock(nodes []*devcluster.Node, sign time.Duration) {
+	offset := sign * []time.Duration{time.Minute, week + time.Hour, 1000 * week}[c.random.IntN(3)]
+	c.waitUntil("every replica is healthy", c.verifyCluster)
 	settledTime := time.Now().Add(clockSettleTime)
 	control := nodes[0].GetFaultControl()
-	require.NoError(a.t, control.SetClockOffset(a.ctx, offset))
-	a.waitUntil("status shows the skew of that node only", func() error {
-		status, err := a.client.GetClusterStatus(a.ctx)
+	require.NoError(c.t, control.SetClockOffset(c.ctx, offset))
+	c.waitUntil("status shows the skew of that node only", func() error {
+		status, err := c.client.GetClusterStatus(c.ctx)
 		for _, node := range status.GetNodes() {
 			if skew := time.Duration(node.ClockSkewMs) * time.Millisecond; (skew.Abs() > history.SkewLimit) != (node.Address == nodes[0].Address) {
 				return fmt.Errorf("%s has skew %v after the clock of %s moved by %v", node.Address, skew, nodes[0].Address, offset)
@@ -94,36 +94,36 @@ func (a *actor) moveClock(nodes []*devcluster.Node, sign time.Duration) {
 		return err
 	})
 	time.Sleep(time.Until(settledTime))
-	start := a.advanceClock()
-	a.runLoad(2 * time.Second)
-	steady := a.endInterval(start)
-	a.mutex.Lock()
-	for _, g := range a.groups {
+	start := c.advanceClock()
+	c.runLoad(2 * time.Second)
+	steady := c.endInterval(start)
+	c.mutex.Lock()
+	for _, g := range c.groups {
 		g.SteadyIntervals = append(g.SteadyIntervals, steady)
 	}
-	a.mutex.Unlock()
-	crashFaults[a.random.IntN(2)].inject(a, nodes[1:])
-	require.NoError(a.t, control.SetClockOffset(a.ctx, 0))
+	c.mutex.Unlock()
+	crashFaults[c.random.IntN(2)].inject(c, nodes[1:])
+	require.NoError(c.t, control.SetClockOffset(c.ctx, 0))
 }
 
 // liftDefaultRetention records appends that follow `retention set --keep-all`, so that the checker allows them no truncation.
-func (a *actor) liftDefaultRetention(nodes []*devcluster.Node) {
+func (c *testClient) liftDefaultRetention(nodes []*devcluster.Node) {
 	var names []string
 	for range 2 * len(nodes) {
-		names = append(names, fmt.Sprint("default", a.recordCount.Add(1)))
+		names = append(names, fmt.Sprint("default", c.recordCount.Add(1)))
 	}
-	groups, err := a.client.CreateGroups(a.ctx, names, len(nodes))
-	require.NoError(a.t, err)
-	a.requireCommand("retention", "set", "--max-age=1ms")
-	require.NoError(a.t, nodes[0].Pause())
-	a.requireCommand("retention", "set", "--keep-all")
-	require.NoError(a.t, nodes[0].Resume())
+	groups, err := c.client.CreateGroups(c.ctx, names, len(nodes))
+	require.NoError(c.t, err)
+	c.requireCommand("retention", "set", "--max-age=1ms")
+	require.NoError(c.t, nodes[0].Pause())
+	c.requireCommand("retention", "set", "--keep-all")
+	require.NoError(c.t, nodes[0].Resume())
 	for _, group := range groups {
-		a.appendNewKeys(a.ctx, group)
+		c.appendNewKeys(c.ctx, group)
 	}
-	a.runLoad(3 * time.Second)
+	c.runLoad(3 * time.Second)
 	for _, group := range groups {
-		require.NotNil(a.t, a.getStatus(a.ctx, group))
+		require.NotNil(c.t, c.getStatus(c.ctx, group))
 	}
 }
 
@@ -143,16 +143,16 @@ func (r *run) moveLeaderships(leader *devcluster.Node, groups []*client.Group) {
 }
 
 // sendKeyedRecords sends all records at once, each with its ID as the key, and returns one of the errors.
-func (a *actor) sendKeyedRecords(ctx context.Context, kind string, group *client.Group, records []recordID) error {
+func (c *testClient) sendKeyedRecords(ctx context.Context, kind string, group *client.Group, records []recordID) error {
 	var pending sync.WaitGroup
 	failures := make(chan error, len(records))
 	for _, id := range records {
-		call := a.beginAppend(id)
+		call := c.beginAppend(id)
 		call.hasKey = true
 		pending.Add(1)
 		group.AppendAsync(ctx, id.generateData(), func(result client.AppendResult, err error) {
 			defer pending.Done()
-			if a.recordAppend(kind, group.ID(), call, result, err); err != nil {
+			if c.recordAppend(kind, group.ID(), call, result, err); err != nil {
 				failures <- err
 			}
 		}, client.WithKey(id.String()))
@@ -162,23 +162,23 @@ func (a *actor) sendKeyedRecords(ctx context.Context, kind string, group *client
 	return <-failures
 }
 
-func (a *actor) appendNewKeys(ctx context.Context, group *client.Group) {
-	records := make([]recordID, 1+a.random.IntN(12))
+func (c *testClient) appendNewKeys(ctx context.Context, group *client.Group) {
+	records := make([]recordID, 1+c.random.IntN(12))
 	for index := range records {
-		records[index] = a.allocateSmallRecord()
+		records[index] = c.allocateSmallRecord()
 	}
-	_ = a.sendKeyedRecords(ctx, "keyed append", group, records)
+	_ = c.sendKeyedRecords(ctx, "keyed append", group, records)
 }
 
-func (a *actor) repeatRandomKey(ctx context.Context, group *client.Group) {
+func (c *testClient) repeatRandomKey(ctx context.Context, group *client.Group) {
 	var key recordID
-	a.updateGroup(group.ID(), func(g *groupHistory) {
+	c.updateGroup(group.ID(), func(g *groupHistory) {
 		if len(g.keys) > 0 {
-			key = g.keys[a.random.IntN(len(g.keys))]
+			key = g.keys[c.random.IntN(len(g.keys))]
 		}
 	})
 	if key != 0 {
-		_ = a.sendKeyedRecords(ctx, "repeated key", group, []recordID{key})
+		_ = c.sendKeyedRecords(ctx, "repeated key", group, []recordID{key})
 	}
 }
 
@@ -188,15 +188,15 @@ func (r *run) listKeyedRecords(group *client.Group) (records []recordID) {
 }
 
 // appendSnapshot sends snapshots that may exceed the group's limit, and then gives the policy time to drop them.
-func (a *actor) appendSnapshot(ctx context.Context, group *client.Group) {
-	status := a.getStatus(ctx, group)
+func (c *testClient) appendSnapshot(ctx context.Context, group *client.Group) {
+	status := c.getStatus(ctx, group)
 	if status == nil {
 		return
 	}
-	coversBefore := status.NextOffset - a.random.Uint64N(status.NextOffset-status.FirstOffset+1)
-	call := a.beginAppend(a.allocateAnyRecord())
+	coversBefore := status.NextOffset - c.random.Uint64N(status.NextOffset-status.FirstOffset+1)
+	call := c.beginAppend(c.allocateAnyRecord())
 	call.IsSnapshot = true
-	if a.sendRecord(ctx, "snapshot", group, call, client.AsSnapshot(coversBefore)) == nil {
-		a.runLoad(2 * time.Second)
+	if c.sendRecord(ctx, "snapshot", group, call, client.AsSnapshot(coversBefore)) == nil {
+		c.runLoad(2 * time.Second)
 	}
 }

@@ -95,25 +95,25 @@ func TestRolesAndRevocationsHoldUnderFaults(t *testing.T) {
 		for _, role := range roleNames {
 			r.startCaller(role+"-user", role, groups)
 		}
-		startRevocableCaller := func(a *actor) string {
+		startRevocableCaller := func(c *testClient) string {
 			name := fmt.Sprint("revoked", len(r.revocations))
 			r.startCaller(name, "write", groups)
-			a.runLoad(time.Second)
+			c.runLoad(time.Second)
 			return name
 		}
-		r.newActor().injectFaults([]fault{
+		r.newTestClient().injectFaults([]fault{
 			crashFaults[0], crashFaults[1],
-			{"revocation and restart of all", func(a *actor, nodes []*devcluster.Node) {
-				r.revokeCaller(startRevocableCaller(a))
-				a.runLoad(time.Second)
-				devtest.KillNodes(a.t, nodes...)
-				devtest.StartNodes(a.t, nodes...)
+			{"revocation and restart of all", func(c *testClient, nodes []*devcluster.Node) {
+				r.revokeCaller(startRevocableCaller(c))
+				c.runLoad(time.Second)
+				devtest.KillNodes(c.t, nodes...)
+				devtest.StartNodes(c.t, nodes...)
 			}},
-			{"revocation while a node is down", func(a *actor, nodes []*devcluster.Node) {
-				name := startRevocableCaller(a)
-				devtest.KillNodes(a.t, nodes[0])
+			{"revocation while a node is down", func(c *testClient, nodes []*devcluster.Node) {
+				name := startRevocableCaller(c)
+				devtest.KillNodes(c.t, nodes[0])
 				r.revokeCaller(name)
-				devtest.StartNodes(a.t, nodes[0])
+				devtest.StartNodes(c.t, nodes[0])
 			}},
 		}, *faultDuration)
 		r.load.stop()
@@ -163,9 +163,9 @@ func (r *roleRun) startCaller(name, role string, groups []*client.Group) {
 	grantedGroup, err := goClient.OpenGroup(r.ctx, groups[0].Name())
 	require.NoError(r.t, err)
 
-	r.load.startActors(2, groups, func(a *actor, ctx context.Context, group *client.Group) {
-		request := roleRequests[a.random.IntN(len(roleRequests))]
-		cursor := strings.NewReplacer("NAME", name, "ID", fmt.Sprint(a.recordCount.Add(1))).Replace(request.cursor)
+	r.load.startClients(2, groups, func(c *testClient, ctx context.Context, group *client.Group) {
+		request := roleRequests[c.random.IntN(len(roleRequests))]
+		cursor := strings.NewReplacer("NAME", name, "ID", fmt.Sprint(c.recordCount.Add(1))).Replace(request.cursor)
 		call := roleCall{caller: name, role: role, requiredRole: request.requiredRole, group: group.Name()}
 		path := group.Name() + strings.ReplaceAll(request.path, "CURSOR", cursor)
 		if request.method == http.MethodDelete && group == groups[0] {
@@ -173,20 +173,20 @@ func (r *roleRun) startCaller(name, role string, groups []*client.Group) {
 			_ = setCursor(r.ctx, group, cursor)
 			defer deleteCursor(r.ctx, group, cursor) //nolint:errcheck // It only keeps the group below its limit of cursors.
 		}
-		start := a.advanceClock()
+		start := c.advanceClock()
 		var err error
 		switch {
-		case a.random.IntN(2) == 0:
+		case c.random.IntN(2) == 0:
 			call.request = request.method + " " + path
-			httpRequest, _ := http.NewRequestWithContext(ctx, request.method, "https://"+a.chooseAddress()+"/v1/groups/"+path, nil)
+			httpRequest, _ := http.NewRequestWithContext(ctx, request.method, "https://"+c.chooseAddress()+"/v1/groups/"+path, nil)
 			_, err = sendRequest(webClient, httpRequest)
 		case group == groups[0]:
 			call.request, err = "gRPC for "+request.method+" "+path, request.call(ctx, grantedGroup, cursor)
 		default:
 			call.request, err = "OpenGroup", getError(goClient.OpenGroup(ctx, group.Name()))
 		}
-		call.Interval, call.succeeded, call.isDenied = a.endInterval(start), err == nil, api.GetCode(err) == api.Code_CODE_PERMISSION_DENIED
-		a.countResult(role, err)
+		call.Interval, call.succeeded, call.isDenied = c.endInterval(start), err == nil, api.GetCode(err) == api.Code_CODE_PERMISSION_DENIED
+		c.countResult(role, err)
 		r.callMutex.Lock()
 		defer r.callMutex.Unlock()
 		r.calls = append(r.calls, call)

@@ -49,7 +49,7 @@ type run struct {
 	// commandEnvironment is added to the environment of every command.
 	commandEnvironment []string
 
-	actorCount uint64
+	clientCount uint64
 }
 
 func startRun(t *testing.T, seed uint64, nodeCount int) *run {
@@ -67,9 +67,9 @@ func startConfiguredRun(t *testing.T, seed uint64, config devcluster.Config) *ru
 	return r
 }
 
-func (r *run) newActor() *actor {
-	r.actorCount++
-	return &actor{run: r, random: rand.New(rand.NewPCG(r.seed, r.actorCount))}
+func (r *run) newTestClient() *testClient {
+	r.clientCount++
+	return &testClient{run: r, random: rand.New(rand.NewPCG(r.seed, r.clientCount))}
 }
 
 func (r *run) createGroup(name string, replicaCount int, retention *api.Retention) *client.Group {
@@ -92,7 +92,7 @@ func (r *run) waitUntil(description string, check func() error) {
 	}
 }
 
-func (r *run) sealGroups(operator *actor, groups []*client.Group) {
+func (r *run) sealGroups(operator *testClient, groups []*client.Group) {
 	for _, group := range groups {
 		r.waitUntil("the group is sealed", func() error {
 			if operator.sealGroup(r.ctx, group) == nil {
@@ -142,10 +142,10 @@ func (r *run) newLoad() *load {
 	return &load{run: r, ctx: ctx, cancel: cancel}
 }
 
-func (l *load) startActors(count int, groups []*client.Group, operations ...operation) {
+func (l *load) startClients(count int, groups []*client.Group, operations ...operation) {
 	for range count {
-		a := l.run.newActor()
-		l.clients.Go(func() { a.repeatOperations(l.ctx, groups, operations...) })
+		c := l.run.newTestClient()
+		l.clients.Go(func() { c.repeatOperations(l.ctx, groups, operations...) })
 	}
 }
 
@@ -190,20 +190,20 @@ func (r *run) checkAppendPath(faults []fault) {
 		archivers.Wait()
 		r.checkHistory()
 	}()
-	load.startActors(6, unfenced, (*actor).appendRecord, (*actor).appendBatch, (*actor).appendWithKey, (*actor).appendAtOffset, (*actor).postRecord)
-	load.startActors(2, unfenced, (*actor).appendPipeline, (*actor).importFiles)
-	load.startActors(2, fenced, (*actor).fenceAndAppend)
-	load.startActors(6, groups, (*actor).readPage, (*actor).readByHTTP)
-	load.startActors(1, truncated, (*actor).truncateLog)
-	recreator := r.newActor()
+	load.startClients(6, unfenced, (*testClient).appendRecord, (*testClient).appendBatch, (*testClient).appendWithKey, (*testClient).appendAtOffset, (*testClient).postRecord)
+	load.startClients(2, unfenced, (*testClient).appendPipeline, (*testClient).importFiles)
+	load.startClients(2, fenced, (*testClient).fenceAndAppend)
+	load.startClients(6, groups, (*testClient).readPage, (*testClient).readByHTTP)
+	load.startClients(1, truncated, (*testClient).truncateLog)
+	recreator := r.newTestClient()
 	load.clients.Go(func() { recreator.recreateGroups(ctx, load.ctx) })
 	for _, group := range groups {
-		if a := r.newActor(); group.Name() != "ring" {
-			archivers.Go(func() { a.archiveLog(ctx, group) })
+		if c := r.newTestClient(); group.Name() != "ring" {
+			archivers.Go(func() { c.archiveLog(ctx, group) })
 		}
 	}
 
-	operator := r.newActor()
+	operator := r.newTestClient()
 	operator.injectFaults(faults, *faultDuration)
 	load.stop()
 	r.sealGroups(operator, groups)

@@ -25,11 +25,11 @@ func TestFullDisksFreeSpace(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		r := spaceRun{newIsolationRun(startConfiguredRun(t, seed, devcluster.Config{NodeCount: 3, ExtraArgs: []string{"--max-disk=128MiB"}}))}
 		r.checkFaults([]fault{
-			{"zero free bytes", func(a *actor, nodes []*devcluster.Node) {
-				r.checkReclamation(a, r.removeFreeSpace, func() { r.setFaults(nodes, faultfs.Faults{}) })
+			{"zero free bytes", func(c *testClient, nodes []*devcluster.Node) {
+				r.checkReclamation(c, r.removeFreeSpace, func() { r.setFaults(nodes, faultfs.Faults{}) })
 			}},
-			{"usage above --max-disk", func(a *actor, _ []*devcluster.Node) {
-				r.checkReclamation(a, func() { r.restartWithLimit("56MiB") }, func() { r.restartWithLimit("128MiB") })
+			{"usage above --max-disk", func(c *testClient, _ []*devcluster.Node) {
+				r.checkReclamation(c, func() { r.restartWithLimit("56MiB") }, func() { r.restartWithLimit("128MiB") })
 			}},
 		})
 	})
@@ -60,28 +60,28 @@ func measureDirectory(directory string) (sizeBytes int64) {
 }
 
 // checkReclamation interleaves two groups, exhausts the space, and truncates or deletes the larger group.
-func (r spaceRun) checkReclamation(a *actor, exhaustSpace, restoreSpace func()) {
+func (r spaceRun) checkReclamation(c *testClient, exhaustSpace, restoreSpace func()) {
 	const recordCount, droppedRecordBytes, keptRecordBytes = 256, 192 << 10, 64 << 10
-	dropped := r.createGroup(fmt.Sprint("dropped", a.advanceClock().Nanoseconds()), 3, &api.Retention{})
-	kept := r.createGroup(fmt.Sprint("kept", a.advanceClock().Nanoseconds()), 3, &api.Retention{})
+	dropped := r.createGroup(fmt.Sprint("dropped", c.advanceClock().Nanoseconds()), 3, &api.Retention{})
+	kept := r.createGroup(fmt.Sprint("kept", c.advanceClock().Nanoseconds()), 3, &api.Retention{})
 	for range recordCount {
-		a.requireAppend(dropped, droppedRecordBytes)
-		a.requireAppend(kept, keptRecordBytes)
+		c.requireAppend(dropped, droppedRecordBytes)
+		c.requireAppend(kept, keptRecordBytes)
 	}
 	r.waitUntil("verify finds no error", r.verifyCluster)
 	exhaustSpace()
-	a.runLoad(3 * time.Second)
+	c.runLoad(3 * time.Second)
 	var initialBytes []int64
 	for _, node := range r.cluster.Nodes {
 		initialBytes = append(initialBytes, measureDirectory(filepath.Join(node.Directory, "db")))
 	}
-	isDeletion := a.random.IntN(2) == 0
+	isDeletion := c.random.IntN(2) == 0
 	r.t.Logf("deletion: %t, bytes in db/: %d", isDeletion, initialBytes)
 	if isDeletion {
 		require.NoError(r.t, dropped.Delete(r.ctx, true))
 	} else {
 		require.NoError(r.t, getError(dropped.SetCursor(r.ctx, cursorName, recordCount)))
-		a.sendTruncation(r.ctx, dropped, recordCount)
+		c.sendTruncation(r.ctx, dropped, recordCount)
 	}
 	results := make([]reclamation, len(initialBytes))
 	pollUntil(func() bool {
@@ -91,18 +91,18 @@ func (r spaceRun) checkReclamation(a *actor, exhaustSpace, restoreSpace func()) 
 		return len(checkIsolation(&isolationHistory{reclamations: results})) == 0
 	})
 	r.reclamations = append(r.reclamations, results...)
-	a.requireAppend(kept, keptRecordBytes)
+	c.requireAppend(kept, keptRecordBytes)
 	restoreSpace()
 	r.waitUntil("replicas equal the logs", func() error { return r.checkReplicas([]*client.Group{kept}) })
 	require.NoError(r.t, kept.Delete(r.ctx, true))
 }
 
 // requireAppend repeats one keyed append until it is acknowledged.
-func (a *actor) requireAppend(group *client.Group, sizeBytes int) {
-	id := a.allocateRecord(sizeBytes)
-	a.waitUntil("a majority accepts a record", func() error {
-		ctx, cancel := context.WithTimeout(a.ctx, 10*time.Second)
+func (c *testClient) requireAppend(group *client.Group, sizeBytes int) {
+	id := c.allocateRecord(sizeBytes)
+	c.waitUntil("a majority accepts a record", func() error {
+		ctx, cancel := context.WithTimeout(c.ctx, 10*time.Second)
 		defer cancel()
-		return a.sendKeyedRecords(ctx, "keyed append", group, []recordID{id})
+		return c.sendKeyedRecords(ctx, "keyed append", group, []recordID{id})
 	})
 }

@@ -22,7 +22,7 @@ func TestUnknownFieldsStopNoReplica(t *testing.T) {
 	t.Parallel()
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		r := newIsolationRun(startRun(t, seed, 3))
-		r.checkFaults([]fault{{"kill", (*actor).killNode}, {"power loss of all", (*actor).cutPower}}, (*actor).sendUnknownFields)
+		r.checkFaults([]fault{{"kill", (*testClient).killNode}, {"power loss of all", (*testClient).cutPower}}, (*testClient).sendUnknownFields)
 		for _, method := range []string{api.Log_Append_FullMethodName, api.Log_Execute_FullMethodName, api.Cluster_SetDefaultRetention_FullMethodName} {
 			refusalCount := r.resultCounts[method+": refused invalid_argument"] + r.resultCounts[method+": refused upgrade_required"]
 			require.Positive(t, refusalCount+r.resultCounts[method+": ok"], "no node decided on a call of %s", method)
@@ -31,7 +31,7 @@ func TestUnknownFieldsStopNoReplica(t *testing.T) {
 }
 
 // addUnknownField adds a field to request or to one of its nested messages, as a client of a later release would.
-func (a *actor) addUnknownField(request proto.Message) {
+func (c *testClient) addUnknownField(request proto.Message) {
 	var messages []protoreflect.Message
 	_ = protorange.Range(request.ProtoReflect(), func(path protopath.Values) error {
 		if message, isMessage := path.Index(-1).Value.Interface().(protoreflect.Message); isMessage {
@@ -39,30 +39,30 @@ func (a *actor) addUnknownField(request proto.Message) {
 		}
 		return nil
 	})
-	field := protowire.AppendTag(nil, protowire.Number(1000+a.random.IntN(1000)), protowire.VarintType)
-	messages[a.random.IntN(len(messages))].SetUnknown(protowire.AppendVarint(field, a.random.Uint64()))
+	field := protowire.AppendTag(nil, protowire.Number(1000+c.random.IntN(1000)), protowire.VarintType)
+	messages[c.random.IntN(len(messages))].SetUnknown(protowire.AppendVarint(field, c.random.Uint64()))
 }
 
 // sendUnknownFields sends an append, and commands that change nothing if they are accepted, to the group's leader.
-func (a *actor) sendUnknownFields(ctx context.Context, group *client.Group) {
-	leader := a.getStatus(ctx, group).GetLeader()
+func (c *testClient) sendUnknownFields(ctx context.Context, group *client.Group) {
+	leader := c.getStatus(ctx, group).GetLeader()
 	if leader == "" {
 		return
 	}
 	connection, err := grpc.NewClient("passthrough:///"+leader, grpc.WithTransportCredentials(insecure.NewCredentials()))
 	if err != nil {
-		a.t.Errorf("connect to %s: %v", leader, err)
+		c.t.Errorf("connect to %s: %v", leader, err)
 		return
 	}
 	defer connection.Close()
 	invokeMethod := func(method string, request, response proto.Message) error {
-		a.addUnknownField(request)
+		c.addUnknownField(request)
 		return connection.Invoke(ctx, method, request, response)
 	}
-	call, response := a.beginAppend(a.allocateSmallRecord()), &api.AppendResponse{}
+	call, response := c.beginAppend(c.allocateSmallRecord()), &api.AppendResponse{}
 	records := []*api.NewRecord{{Data: call.records[0].generateData()}}
 	err = invokeMethod(api.Log_Append_FullMethodName, &api.AppendRequest{GroupId: group.ID(), Records: records, Options: &api.AppendOptions{}}, response)
-	a.recordAppend(api.Log_Append_FullMethodName, group.ID(), call, client.AppendResult{Offset: response.Offset}, err)
+	c.recordAppend(api.Log_Append_FullMethodName, group.ID(), call, client.AppendResult{Offset: response.Offset}, err)
 	for _, request := range []*api.CommandRequest{
 		{Command: &api.CommandRequest_SetRetention{SetRetention: &api.Retention{}}},
 		{Command: &api.CommandRequest_Truncate{Truncate: &api.Truncate{}}},
@@ -71,13 +71,13 @@ func (a *actor) sendUnknownFields(ctx context.Context, group *client.Group) {
 		{Command: &api.CommandRequest_Skip{Skip: &api.Skip{}}},
 	} {
 		request.GroupId = group.ID()
-		a.countResult(api.Log_Execute_FullMethodName, invokeMethod(api.Log_Execute_FullMethodName, request, &api.GroupStatus{}))
+		c.countResult(api.Log_Execute_FullMethodName, invokeMethod(api.Log_Execute_FullMethodName, request, &api.GroupStatus{}))
 	}
 	for method, messages := range map[string][2]proto.Message{
 		api.Cluster_SetDefaultRetention_FullMethodName: {&api.Retention{}, &api.Retention{}},
 		api.Cluster_RevokeCertificate_FullMethodName:   {&api.RevokedCertificate{Serial: "1f"}, &api.RevokedCertificates{}},
 		api.Cluster_CreateGroups_FullMethodName:        {&api.CreateGroupsRequest{Groups: []string{"created"}}, &api.Routes{}},
 	} {
-		a.countResult(method, invokeMethod(method, messages[0], messages[1]))
+		c.countResult(method, invokeMethod(method, messages[0], messages[1]))
 	}
 }
