@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc/metadata"
+
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
 	"github.com/milvale/sidelog/internal/wakeup"
@@ -112,7 +114,7 @@ func (n *Node) TrickleUploads(ctx context.Context, chooseGroup func(uploadIndex 
 func trickleUpload(ctx context.Context, log api.LogClient, header *api.UploadHeader) (isAdmitted bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := log.Upload(ctx)
+	stream, err := log.Upload(metadata.AppendToOutgoingContext(ctx, api.RoutingKey, api.RoutingDirect)) // The fault stays on its node.
 	if err != nil || stream.Send(&api.UploadRequest{Step: &api.UploadRequest_Header{Header: header}}) != nil {
 		return false
 	}
