@@ -154,7 +154,10 @@ func TestReplicaEntersTheTermOfItsSourceBeforeItStoresACopy(t *testing.T) {
 func TestRepairedLastEntryRestoresTheCommitIndex(t *testing.T) {
 	runDamageTest(t, func(t *testing.T, c *testCluster) {
 		g, damaged := c.createGroup(), c.nodes[2]
+		// As part of each majority, the node stores each entry before its commit. Only the second then holds the first's.
+		c.isolateNode(c.nodes[1])
 		records := g.appendEntries(0, 2)
+		c.network.Heal()
 		g.requireRecordsOnAll(0, records...)
 		damaged.stopWithUnappliedDamage(records[1])
 		c.isolateNode(damaged)
