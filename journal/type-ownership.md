@@ -36,5 +36,5 @@ recoveries, which edit both tables and the next mutation. A worker still holds t
   lies below `raftgroup`. The others use the alias `logstore.RaftEntry`, and the linter rejects a new import.
 - `storage/identity` decides whether a directory is a copy and which peers have confirmed it. The history of sync
   positions stays in `logstore`, because each commit writes it, and the handshake that exchanges them in `transport`.
-- A scan of the syntax tree for methods named like queries that assign to their receiver found 65. Most fill a cache or an
+- A scan of the syntax tree for methods named like queries that assign to their receiver found 62. Most fill a cache or an
   accumulator. Those that start transfers or pings, add a store or change a decision's input now have a verb.

@@ -174,10 +174,10 @@ func (r *importRun) recoverFromTwoLostNodes(c *testClient) {
 	_, err := r.target.group.Read(r.ctx, uint64(kept.minNextOffset), client.ReadOptions{Follower: true, Address: survivor.Address, MinOffset: uint64(kept.minNextOffset)})
 	require.NoError(r.t, err)
 	var writer sync.WaitGroup
-	writerActor := r.newTestClient()
+	writerClient := r.newTestClient()
 	writer.Go(func() {
 		for range 4 {
-			r.runNewJob(writerActor, r.ctx)
+			r.runNewJob(writerClient, r.ctx)
 		}
 	})
 	c.runLoad(200 * time.Millisecond)
