@@ -195,8 +195,9 @@ func TestLargeRequestsAreChargedBeforeTheyAreDecoded(t *testing.T) {
 		for range 8 {
 			calls.Go(func() {
 				stream, err := startCall(t.Context(), conn, method, codec.NewRaw(mem.BufferSlice{mem.SliceBuffer(encoded)}))
-				if err == nil {
-					err = stream.RecvMsg(&codec.Raw{})
+				// An empty message is a subscription's heartbeat.
+				for message := new(codec.Raw); err == nil && message.Len() == 0; {
+					err = stream.RecvMsg(message)
 				}
 				assert.Equal(t, api.Code_CODE_TOO_LARGE, api.GetCode(err), "%s: %v", method, err)
 			})
