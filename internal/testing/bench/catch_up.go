@@ -31,6 +31,10 @@ func (d *driver) readBaselines(ctx context.Context) ([]*groupBaseline, error) {
 	}
 	return baselines, visitAll(ctx, baselines, func(ctx context.Context, b *groupBaseline) (err error) {
 		b.status, err = b.GetStatus(ctx, client.ReadOptions{Follower: true, Address: b.GetRoute().GetLeader()})
+		if api.GetCode(err) == api.Code_CODE_REPLICA_NOT_FOUND {
+			// The replica has moved since the last write to this group.
+			b.status, err = b.GetStatus(ctx, client.ReadOptions{})
+		}
 		return err
 	})
 }
