@@ -29,6 +29,8 @@ type clientMemory struct {
 	ordinary, uploads, control, peers requestPools
 	// forwarded replaces the small and bulk pools of ordinary for the requests that other nodes forward.
 	forwarded requestPools
+	// newForwardedUploads does the same for the bulk pool of uploads.
+	newForwardedUploads *memory.Pool
 	// routedAppends holds the appends of streams that this node may have to forward, until they are answered.
 	routedAppends              *memory.Pool
 	connections, subscriptions *memory.Pool
@@ -58,7 +60,7 @@ func newClientMemory(address string, budget memory.Budget) *clientMemory {
 	m.uploads = requestPools{newPool("uploads", 2, 2, 6), newPool("new_uploads", 1, 2, 3), m.ordinary.buffered}
 	m.control = requestPools{m.ordinary.small, m.ordinary.bulk, newPool("control_calls", 1, 0, poolUnitCount)}
 	m.forwarded = requestPools{newPool("forwarded_requests", 1, 4, 10), newPool("large_forwarded_requests", 1, 4, 10), m.ordinary.buffered}
-	m.routedAppends = newPool("routed_appends", 1, 6, 8)
+	m.routedAppends, m.newForwardedUploads = newPool("routed_appends", 1, 6, 8), newPool("new_forwarded_uploads", 1, 2, 3)
 	m.connections, m.subscriptions = newPool("connections", 1, 0, 20), newPool("subscriptions", 1, 0, 15)
 	m.windows, m.uploadPrefixes = newPool("windows", 1, 4, 8), newPool("upload_prefixes", 1, 12, 13)
 	m.largeWindows = newPool("large_windows", 0, 2, 2)

@@ -177,3 +177,29 @@ func TestForwardedBytesStayWithinTheBudget(t *testing.T) {
 	conn.Close()
 	c.requireBudgetHeld()
 }
+
+func TestQueuedForwardedUploadsDoNotStarveAdmittedOnes(t *testing.T) {
+	t.Parallel()
+	c := startBudgetCluster(t, "")
+	_, c.leader = c.createGroup(c.leader, "g")
+	log, data := api.NewLogClient(c.dial(c.leader)), generateBytes(1, api.MaxChunkBytes)
+	var uploads sync.WaitGroup
+	for range 120 {
+		// Without a size, the leader answers ready before it admits the upload.
+		upload := beginUpload(t, log, &api.UploadHeader{Group: "g"})
+		uploads.Go(func() {
+			defer upload.cancel()
+			_, err := upload.stream.Recv()
+			for range 4 {
+				upload.send(&api.UploadRequest{Step: &api.UploadRequest_Data{Data: data}})
+			}
+			upload.finish(nil)
+			if assert.NoError(t, err) {
+				response, err := upload.stream.Recv()
+				assert.EqualValues(t, 4*len(data), response.GetStaged().GetSizeBytes(), "error: %v", err)
+			}
+		})
+	}
+	uploads.Wait()
+	c.requireBudgetHeld()
+}

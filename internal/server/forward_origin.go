@@ -97,8 +97,11 @@ func (s *server) adoptOrigin(ctx context.Context, call *activeCall, values []str
 	call.update(func() {
 		call.origin = caller
 		// Entry nodes hold ordinary memory while they wait for this call, so two of them would otherwise wait for each other.
-		if call.requests.small == call.memory.ordinary.small {
-			call.requests.small, call.requests.bulk = call.memory.forwarded.small, call.memory.forwarded.bulk
+		switch pools := call.memory; call.requests.small {
+		case pools.ordinary.small:
+			call.requests.small, call.requests.bulk = pools.forwarded.small, pools.forwarded.bulk
+		case pools.uploads.small:
+			call.requests.bulk = pools.newForwardedUploads
 		}
 	})
 	if err := s.tlsGuard.CheckRevocation(&caller.Identity); err != nil {

@@ -9,6 +9,8 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/api/codec"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 // routeUpload routes header, which a leader answers before the client sends data, and then relays the stream to that leader.
@@ -26,7 +28,11 @@ func (c *grpcCall) routeUpload(client *uploadStream, header *api.UploadHeader, r
 				return err
 			}
 			defer u.close()
-			return (&uploadRelay{client: client, leader: u}).run()
+			relay := &uploadRelay{client: client, leader: u, admitted: make(chan struct{}, 1)}
+			if header.GetSizeBytes() < api.SideloadThresholdBytes && c.router.instance.node.GetClusterVersion() >= pb.ClusterVersion3 {
+				relay.prefixBytes = api.SideloadThresholdBytes
+			}
+			return relay.run(header)
 		},
 	})
 }
@@ -35,11 +41,15 @@ func (c *grpcCall) routeUpload(client *uploadStream, header *api.UploadHeader, r
 type uploadRelay struct {
 	client *uploadStream
 	leader *upstream
+	// prefixBytes is what the leader still reads before it queues the upload. It then sends a second ready, which
+	// notifies admitted. Data that was relayed earlier would hold the memory that admitted uploads need.
+	prefixBytes int
+	admitted    chan struct{}
 	// hasSentCommit is set before the commit message is sent. Until then the upload has appended nothing.
 	hasSentCommit atomic.Bool
 }
 
-func (r *uploadRelay) run() error {
+func (r *uploadRelay) run(header *api.UploadHeader) error {
 	response := &api.UploadResponse{}
 	if err := r.leader.receive(response); err != nil {
 		return r.convertError(err)
@@ -47,15 +57,21 @@ func (r *uploadRelay) run() error {
 	clientErrors := make(chan error, 1)
 	if response.GetResult() == nil {
 		go func() {
-			if err := r.copyRequests(); err != nil {
+			if err := r.copyRequests(header); err != nil {
 				clientErrors <- err
 				r.leader.close()
 			}
 		}()
 	}
-	for {
-		if err := r.client.stream.Send(response); err != nil || response.GetResult() != nil {
-			return wrapFinal(err)
+	for isFirst, isEntry := true, getSession(r.leader.call.ctx).origin == nil; ; isFirst = false {
+		isAdmission := !isFirst && response.GetReady() != nil
+		if isAdmission {
+			wakeup.Notify(r.admitted)
+		}
+		if !isAdmission || !isEntry {
+			if err := r.client.stream.Send(response); err != nil || response.GetResult() != nil {
+				return wrapFinal(err)
+			}
 		}
 		response = &api.UploadResponse{}
 		if err := r.leader.receive(response); err != nil {
@@ -79,33 +95,66 @@ func (r *uploadRelay) convertError(err error) error {
 }
 
 // copyRequests returns nil after the commit message, or once the leader has ended the stream.
-func (r *uploadRelay) copyRequests() error {
+func (r *uploadRelay) copyRequests(header *api.UploadHeader) error {
 	call := r.leader.call
-	// A message moves to the pool of responses before it waits for the leader.
-	call.isAdmittedUpload = true
-	for !r.hasSentCommit.Load() {
-		// The leader applies the shorter timeouts of the steps before commit.
-		var message codec.Raw
-		if err := r.client.receiveEncoded(commitIdleTimeout, &message); err != nil {
-			return err
-		}
-		if data := (mem.Reader{}); message.OpenData(&data) {
-			data.Close()
-		} else {
-			request := &api.UploadRequest{}
-			if err := message.Borrow(func(encoded []byte) error { return call.decodeMessage(encoded, request) }); err != nil {
-				return err
-			}
-			if request.GetHeader() != nil {
-				return newProtocolError("received a second header")
-			}
-			r.hasSentCommit.Store(request.GetCommit() != nil)
-		}
-		if err := r.leader.sendCharged(&message); errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return err
-		}
+	call.releaseRequest()
+	releasePrefix, err := call.reserveUploadPrefix(call.ctx, header)
+	if err != nil {
+		return err
 	}
-	return nil
+	defer releasePrefix()
+	for !r.hasSentCommit.Load() && err == nil {
+		if call.isAdmittedUpload = r.prefixBytes <= 0; call.isAdmittedUpload {
+			releasePrefix()
+		}
+		err = r.copyRequest()
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
+func (r *uploadRelay) copyRequest() error {
+	// The leader applies the shorter timeouts of the steps before commit.
+	var message codec.Raw
+	defer message.Free()
+	if err := r.client.receiveEncoded(commitIdleTimeout, &message); err != nil {
+		return err
+	}
+	dataBytes, err := r.inspectRequest(&message)
+	if err != nil {
+		return err
+	}
+	if r.prefixBytes <= 0 {
+		return r.leader.sendCharged(&message)
+	}
+	// The charge of the received message lasts until the next one is read.
+	err = r.leader.SendMsg(&message)
+	if r.prefixBytes -= dataBytes; r.prefixBytes > 0 || err != nil {
+		return err
+	}
+	select {
+	case <-r.admitted:
+		return nil
+	case <-r.leader.Context().Done():
+		return io.EOF
+	}
+}
+
+// inspectRequest returns the size of the data in message, and records a commit.
+func (r *uploadRelay) inspectRequest(message *codec.Raw) (dataBytes int, err error) {
+	if data := (mem.Reader{}); message.OpenData(&data) {
+		defer data.Close()
+		return data.Remaining(), nil
+	}
+	request := &api.UploadRequest{}
+	if err := message.Borrow(func(encoded []byte) error { return r.leader.call.decodeMessage(encoded, request) }); err != nil {
+		return 0, err
+	}
+	if request.GetHeader() != nil {
+		return 0, newProtocolError("received a second header")
+	}
+	r.hasSentCommit.Store(request.GetCommit() != nil)
+	return len(request.GetData()), nil
 }

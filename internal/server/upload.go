@@ -24,6 +24,7 @@ type uploadStream struct {
 	finish *api.UploadFinish
 	// prefixBytes is what the node still reads before it queues the upload for admission.
 	prefixBytes int
+	hasPrefix   bool
 }
 
 func (l *logService) Upload(stream api.Log_UploadServer) (err error) {
@@ -76,13 +77,12 @@ func (l *logService) receiveUpload(u *uploadStream, upload *node.Upload, header 
 		return err
 	}
 	defer releasePrefix()
-	if header.GetSizeBytes() < api.SideloadThresholdBytes {
+	if u.hasPrefix = header.GetSizeBytes() < api.SideloadThresholdBytes; u.hasPrefix {
 		u.prefixBytes = api.SideloadThresholdBytes
 	}
 	staged, err := upload.Stage(ctx, u, func() {
 		if upload.NeedsData() {
-			// If the send fails, so does the next receive, which reports it.
-			_ = u.stream.Send(&api.UploadResponse{Step: &api.UploadResponse_Ready{Ready: &api.UploadReady{}}})
+			u.sendReady()
 		}
 	})
 	if err != nil {
@@ -105,6 +105,11 @@ func (l *logService) receiveUpload(u *uploadStream, upload *node.Upload, header 
 	}
 	l.metrics.observeUpload(result, staged.SizeBytes, stageDuration)
 	return u.sendResult(result)
+}
+
+func (u *uploadStream) sendReady() {
+	// If the send fails, so does the next receive, which reports it.
+	_ = u.stream.Send(&api.UploadResponse{Step: &api.UploadResponse_Ready{Ready: &api.UploadReady{}}})
 }
 
 func (u *uploadStream) sendResult(result *api.AppendResponse) error {
@@ -164,7 +169,13 @@ func (u *uploadStream) receiveHeader() (*api.UploadHeader, error) {
 
 // Read returns the record's bytes, and io.EOF after the finish message.
 func (u *uploadStream) Read(buffer []byte) (int, error) {
-	getGRPCCall(u.stream.Context()).isAdmittedUpload = u.prefixBytes <= 0
+	if call := getGRPCCall(u.stream.Context()); u.prefixBytes <= 0 && !call.isAdmittedUpload {
+		call.isAdmittedUpload = true
+		// The node that forwards an upload waits for a second ready after the prefix.
+		if u.hasPrefix && getSession(call.ctx).origin != nil {
+			u.sendReady()
+		}
+	}
 	for u.data.Remaining() == 0 && u.finish == nil {
 		request, err := u.receiveMessage(transferIdleTimeout)
 		if err != nil {
