@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
@@ -89,10 +90,12 @@ func TestRequestsStayInTheirClusterAfterAddressTakeover(t *testing.T) {
 	})
 
 	own.cluster.Kill()
-	ctx, cancel := context.WithTimeout(own.ctx, time.Second)
-	defer cancel()
-	_, err = group.Append(ctx, []byte("third"))
-	require.ErrorContains(t, err, "node "+victim.Address+" belongs to cluster "+api.FormatID(foreign.client.ClusterID()))
+	require.EventuallyWithT(t, func(check *assert.CollectT) { // The timeout may precede the foreign node's answer.
+		ctx, cancel := context.WithTimeout(own.ctx, time.Second)
+		defer cancel()
+		_, err := group.Append(ctx, []byte("third"))
+		require.ErrorContains(check, err, "node "+victim.Address+" belongs to cluster "+api.FormatID(foreign.client.ClusterID()))
+	}, testTimeout/2, time.Millisecond)
 	require.Equal(t, []string{"foreign"}, foreign.readAll(foreignGroup))
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/storage/disk"
+	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
@@ -20,7 +21,7 @@ import (
 func newSpareFixture(t *testing.T, fs vfs.FS, directory string) (*fixture, *Writer) {
 	f := &fixture{t: t, Store: openStore(t, Config{FS: fs, Directory: directory})}
 	if f.space.GetImportHeadroomBytes() < 2*minSpareHeadroomBytes {
-		t.Skip("the temporary directory has too little free space for spares")
+		devtest.SkipUnlessCI(t, "the temporary directory has too little free space for spares")
 	}
 	running, err := f.Stage(StageRequest{GroupID: testGroupID, UploadID: []byte("running"), SizeBytes: 1, Class: scheduler.ClassImport})
 	require.NoError(t, err)
