@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"testing"
@@ -211,6 +213,22 @@ func TestAnyNodeServesAnyRequest(t *testing.T) {
 		subscriber.receiveUntil(func() bool { return subscriber.nextOffsets["g"] == 31 })
 		c.send("POST", entry, "/v1/groups/g/seal", nil).requireStatus(http.StatusOK)
 		subscriber.receiveUntil(func() bool { return subscriber.lastEvents["g"].Page.Sealed })
+	})
+	t.Run("a download leaves a damaged copy", func(t *testing.T) {
+		paths, err := filepath.Glob(filepath.Join(c.leader.Directory, "side", "g2-*.payload"))
+		require.NoError(t, err)
+		require.NotEmpty(t, paths)
+		for _, path := range paths {
+			file, err := os.OpenFile(path, os.O_WRONLY, 0)
+			require.NoError(t, err)
+			_, err = file.WriteAt([]byte("damage"), 3<<19)
+			require.NoError(t, errors.Join(err, file.Close()))
+		}
+		for index, node := range []*devcluster.Node{c.leader, c.outsider} {
+			data, err := downloadRecord(t.Context(), c.dialLog(node), uint64(10+index), func() {})
+			require.NoError(t, err)
+			require.True(t, bytes.Equal(generateBytes(10, 2<<20+1), data))
+		}
 	})
 	t.Run("a name in use again", func(t *testing.T) {
 		c.send("DELETE", entry, "/v1/groups/g?force", nil).requireStatus(http.StatusOK)
