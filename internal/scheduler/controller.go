@@ -184,6 +184,8 @@ func (c *Controller) applyChangeLocked(change float64) {
 		change, c.isFalling = max(change, min(c.resumeBytes/c.limitBytes-1, 1)), false
 	} else if change < -slowGrowth && !c.isFalling {
 		c.resumeBytes, c.isFalling = resumeShare*c.limitBytes, true
+	} else if change < 0 && !c.isFalling {
+		c.resumeBytes = 0 // A slow decrease answers a saturation that this bound causes.
 	}
 	c.limitBytes *= 1 + change
 }

@@ -123,3 +123,15 @@ func TestControllerUsesTheDeviceWithinTheTarget(t *testing.T) {
 		})
 	}
 }
+
+// Another node on the disk lowers the bound slowly to an equal share, which an earlier disturbance must not undo.
+func TestBoundDoesNotResumeAfterASlowDecrease(t *testing.T) {
+	c := &Controller{limitBytes: 64 * mebibyte}
+	c.applyChangeLocked(-maxDecrease)
+	c.applyChangeLocked(slowGrowth)
+	for c.limitBytes > 4*mebibyte {
+		c.applyChangeLocked(-slowGrowth)
+	}
+	c.applyChangeLocked(slowGrowth)
+	require.InEpsilon(t, 4*mebibyte, c.limitBytes, 2*slowGrowth)
+}
