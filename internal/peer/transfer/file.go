@@ -19,6 +19,7 @@ type stagedFile struct {
 	chunkCount    atomic.Int64
 	// isReceiving is set from the announcement of a chunk until it is queued for the disk.
 	isReceiving atomic.Bool
+	reservation chunkReservation
 }
 
 // createFile reserves space for the payload of owner, whose release discards the file if it is unfinished.

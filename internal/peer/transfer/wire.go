@@ -156,7 +156,7 @@ func (s *Service) storeChunk(ctx context.Context, conn net.Conn, header *pb.Bulk
 	defer cancel()
 	file.isReceiving.Store(true)
 	defer file.isReceiving.Store(false)
-	permit, err := s.queues.receivedChunks.Acquire(ctx, scheduler.Request{Class: file.writer.GetClass(), CostBytes: header.SizeBytes})
+	permit, err := s.acquireChunkPermit(ctx, file, header.SizeBytes, manifest)
 	if err != nil {
 		return localError{err}
 	}
@@ -175,6 +175,8 @@ func (s *Service) storeChunk(ctx context.Context, conn net.Conn, header *pb.Bulk
 		(chunk.Checksum() != manifest.ChunkChecksums[index] || len(chunk.Bytes()) != sidestore.GetChunkLength(int64(manifest.SizeBytes), index)) {
 		return fmt.Errorf("chunk %d: %w", index, sidestore.ErrMismatch)
 	}
+	file.reservation.stopExpiration()
+	defer file.reservation.startExpiration()
 	if err := file.writeChunk(ctx, chunk, permit); err != nil {
 		return localError{err}
 	}
