@@ -118,6 +118,13 @@ func (p *Pool) GetUsedBytes() int64 {
 	return p.usedBytes
 }
 
+// HasWaiters reports whether a caller of Acquire waits for this pool.
+func (p *Pool) HasWaiters() bool {
+	p.ledger.mutex.Lock()
+	defer p.ledger.mutex.Unlock()
+	return p.waiters[PrioritySmall].Len()+p.waiters[PriorityBulk].Len() > 0
+}
+
 // getLoanLocked returns how the pool's borrowed bytes change if its use changes by deltaBytes.
 func (p *Pool) getLoanLocked(deltaBytes int64) int64 {
 	return max(p.usedBytes+deltaBytes, p.ReservedBytes) - max(p.usedBytes, p.ReservedBytes)

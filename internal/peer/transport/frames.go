@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"time"
 
 	"github.com/milvale/sidelog/internal/memory"
@@ -20,6 +21,8 @@ const (
 	frameBufferBytes = 32 << 10
 	// largeFrameBytes is the smallest frame that is charged to framePools.large.
 	largeFrameBytes = 256 << 10
+	// frameStallTimeout is how long the sender of a charged frame may be silent while other frames wait for its pool.
+	frameStallTimeout = 500 * time.Millisecond
 )
 
 var errFrameRejected = errors.New("frame rejected")
@@ -146,13 +149,34 @@ func (p *peer) deliverChargedFrame(ctx context.Context, conn net.Conn, reader io
 		return err
 	}
 	defer pool.Release(int64(header.sizeBytes))
-	if err := conn.SetReadDeadline(getFrameDeadline(header.sizeBytes)); err != nil {
-		return err
-	}
-	if err := p.deliverFrame(reader, header); err != nil {
+	if err := p.deliverFrame(chargedFrameReader{conn, reader, pool, getFrameDeadline(header.sizeBytes)}, header); err != nil {
 		return err
 	}
 	return conn.SetReadDeadline(time.Time{})
+}
+
+// chargedFrameReader fails at deadline, or after frameStallTimeout without a byte if pool has waiters.
+// A waiting frame delays all later frames of its peer, heartbeats included.
+type chargedFrameReader struct {
+	conn     net.Conn
+	reader   io.Reader
+	pool     *memory.Pool
+	deadline time.Time
+}
+
+func (r chargedFrameReader) Read(buffer []byte) (int, error) {
+	for timeout := frameStallTimeout; ; timeout = frameStallTimeout / 5 {
+		if err := r.conn.SetReadDeadline(time.Now().Add(min(timeout, time.Until(r.deadline)))); err != nil {
+			return 0, err
+		}
+		count, err := r.reader.Read(buffer)
+		if count > 0 || !errors.Is(err, os.ErrDeadlineExceeded) || !time.Now().Before(r.deadline) {
+			return count, err
+		}
+		if r.pool.HasWaiters() {
+			return 0, fmt.Errorf("received no byte for %v while other frames wait for pool %s: %w", frameStallTimeout, r.pool.Name, err)
+		}
+	}
 }
 
 func (p *peer) deliverFrame(reader io.Reader, header frameHeader) error {

@@ -68,3 +68,53 @@ func TestPingsCarryTheProducerLimitWithoutAnEvent(t *testing.T) {
 		require.Empty(t, a.takeEvents(2))
 	})
 }
+
+func TestPeersThatAreCutInsideAFrameBlockNoOtherPeer(t *testing.T) {
+	for name, test := range map[string]struct{ cutCount, frameBytes int }{
+		"medium frames": {32, largeFrameBytes - 1},
+		"large frames":  {8, 1 << 20},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				budget, err := memory.NewBudget(memory.MinBudgetBytes)
+				require.NoError(t, err)
+				network := memnet.New()
+				receiver := startStore(t, network, 1, func(_ *testStore, config *Config) { config.Memory = budget })
+				for index := range uint64(test.cutCount) {
+					storeID := index + 3
+					sender := startStore(t, network, storeID)
+					sender.Send(1, []byte("connect"))
+					advanceTime(time.Millisecond)
+					network.SetBandwidth(getTestAddress(storeID), int64(5*test.frameBytes))
+					sender.Send(1, make([]byte, test.frameBytes))
+				}
+				advanceTime(100 * time.Millisecond)
+				for index := range uint64(test.cutCount) {
+					network.Partition(getTestAddress(1), getTestAddress(index+3))
+				}
+				require.Len(t, receiver.takeFrames(), test.cutCount)
+
+				healthy := startStore(t, network, 2)
+				healthy.Send(1, make([]byte, test.frameBytes))
+				healthy.Send(1, []byte("heartbeat"))
+				advanceTime(2*frameStallTimeout + 100*time.Millisecond)
+				require.Len(t, receiver.takeFrames(), 2)
+			})
+		})
+	}
+}
+
+func TestStalledFrameIsKeptWhileNoOtherWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, sender, receiver := startPair(t)
+		network.SetBandwidth(getTestAddress(1), 5<<20)
+		sender.Send(2, make([]byte, 1<<20))
+		advanceTime(100 * time.Millisecond)
+		network.Partition(getTestAddress(1), getTestAddress(2))
+		advanceTime(2 * frameStallTimeout)
+		require.Empty(t, receiver.takeFrames())
+		network.Heal()
+		advanceTime(time.Second)
+		require.Len(t, receiver.takeFrames(), 1)
+	})
+}
