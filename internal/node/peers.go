@@ -38,7 +38,11 @@ func (h peerHandler) GetSyncPosition() transport.SyncPosition {
 
 func (h peerHandler) GetHealth() transport.Health {
 	var producerLimitSteps uint8
+	// Degraded is gated for this node's own replicas too. Two degraded nodes that
+	// each saw only their own state would transfer their leaderships back and forth.
+	isDegraded := false
 	if h.GetClusterVersion() >= pb.ClusterVersion3 {
+		isDegraded = h.degradation.GetStatus().IsDegraded()
 		for _, w := range h.workers {
 			producerLimitSteps = max(producerLimitSteps, w.set.GetProducerLimitSteps())
 		}
@@ -46,7 +50,7 @@ func (h peerHandler) GetHealth() transport.Health {
 	return transport.Health{
 		ProducerLimitSteps: producerLimitSteps,
 		Space:              uint8(h.files.GetSpaceLevel()), Stalled: h.isStalled.Load(), Draining: h.isDraining.Load(),
-		PayloadsFail: h.payloadsFail.Load(), Degraded: h.degradation.GetStatus().IsDegraded(),
+		PayloadsFail: h.payloadsFail.Load(), Degraded: isDegraded,
 	}
 }
 
