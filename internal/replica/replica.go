@@ -49,8 +49,10 @@ type replica struct {
 	watchers     []*Watcher
 	election     electionState
 	takeover     takeoverState
-	gate         gateState
-	damage       damageState
+	// electionGuard is set while the log may lack acknowledged entries (I13).
+	electionGuard *electionGuard
+	gate          gateState
+	damage        damageState
 	// damagedIndexes lists entries whose side files were found damaged before they committed.
 	damagedIndexes []uint64
 	lastReadID     uint64
@@ -136,6 +138,9 @@ func (r *replica) receive(fromStore uint64, envelope *Envelope) {
 	} else {
 		r.observeElection(envelope)
 	}
+	if r.isDiscardedByElectionGuard(envelope) {
+		return
+	}
 	switch envelope.Kind {
 	case raftgroup.KindAppend:
 		if !r.gate.admitAppend(r, fromStore, envelope) {
@@ -151,6 +156,7 @@ func (r *replica) receive(fromStore uint64, envelope *Envelope) {
 			return
 		}
 		r.election.isTransfer = true
+		r.set.handoverDueTicks[fromStore] = r.set.tickCount + takeoverDelayTicks
 	}
 	r.raft.Receive(envelope)
 }
@@ -176,6 +182,7 @@ func (r *replica) process() {
 	r.raft.SubmitWrite()
 	r.log.ReleasePayloads()
 	r.updateTotals()
+	r.updateElectionGuard()
 }
 
 // handleReady reports whether Raft had anything ready.

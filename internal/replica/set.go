@@ -48,6 +48,8 @@ type Set struct {
 	commitCount, previousCommitCount int
 	heartbeats                       heartbeatLimiter
 	wakes                            wakeQueue
+	// handoverDueTicks holds, by store ID, the tick until which further leadership transfers are expected.
+	handoverDueTicks map[uint64]uint64
 	// nextSweepTick is the first tick whose share of the sweep has not run.
 	nextSweepTick uint64
 	shared        raftgroup.Shared
@@ -74,21 +76,25 @@ func NewSet(config Config) *Set {
 	turn := newTurnHost(config.Host)
 	config.Host = turn
 	return &Set{
-		Config:          config,
-		turn:            turn,
-		shared:          raftgroup.Shared{Logger: config.Logger},
-		heartbeats:      heartbeatLimiter{responseTicks: map[uint64]uint64{}},
-		nextSweepTick:   sweepStepTicks,
-		replicas:        map[uint64]*replica{},
-		tombstones:      map[uint64]uint64{},
-		snapshotFetches: map[uint64]*SnapshotFetch{},
-		stagedLogs:      map[uint64]*stagedLog{},
+		Config:           config,
+		turn:             turn,
+		shared:           raftgroup.Shared{Logger: config.Logger},
+		heartbeats:       heartbeatLimiter{responseTicks: map[uint64]uint64{}},
+		nextSweepTick:    sweepStepTicks,
+		replicas:         map[uint64]*replica{},
+		handoverDueTicks: map[uint64]uint64{},
+		tombstones:       map[uint64]uint64{},
+		snapshotFetches:  map[uint64]*SnapshotFetch{},
+		stagedLogs:       map[uint64]*stagedLog{},
 	}
 }
 
 // LoadReplica adds a replica that recovery found.
 func (s *Set) LoadReplica(stored logstore.StoredReplica) {
 	r := s.addReplica(stored.Log, stored.Checkpoint)
+	if s.Store.HasUncertainEnd() {
+		r.electionGuard = &electionGuard{}
+	}
 	r.scheduleCampaign(restartDelayTicks)
 	r.election.expectsWake = len(r.members) > 1 && r.log.GroupID() != MetaGroupID // deferWake never queues its leader.
 }

@@ -16,6 +16,8 @@ const (
 type takeoverState struct {
 	// term is that of the leader, or 0 if there was no attempt.
 	term, startTick uint64
+	// initialIndex is the log's last index at the first of electionState.degradedTicks.
+	initialIndex uint64
 }
 
 // canReplaceLeader reports whether the leader's store is degraded, and this one belongs to a healthy majority.
@@ -31,10 +33,20 @@ func (r *replica) tickTakeover() bool {
 		r.election.degradedTicks = 0
 		return false
 	}
-	if r.election.degradedTicks++; r.election.degradedTicks >= takeoverDelayTicks {
+	if r.election.degradedTicks++; r.election.degradedTicks == 1 {
+		r.takeover.initialIndex = r.log.GetLast().Index
+	}
+	if r.election.degradedTicks >= takeoverDelayTicks && !r.isHandoverDue() {
 		r.startTakeover()
 	}
 	return true
+}
+
+// isHandoverDue reports whether the group is idle while transfers from its leader's store still arrive.
+// It then probably waits behind maxHandoversPerTick, which the takeovers of all such groups would bypass.
+func (r *replica) isHandoverDue() bool {
+	return r.set.tickCount < r.set.handoverDueTicks[r.leaderStore] && r.log.GetLast().Index == r.takeover.initialIndex &&
+		r.election.degradedTicks < handoverRetryTicks
 }
 
 // startTakeover does nothing within handoverRetryTicks of the last attempt.

@@ -97,6 +97,8 @@ type Log struct {
 	commitErr   error
 	// commitSignal holds a value if a commit has ended since the sealer last looked.
 	commitSignal chan struct{}
+	// hasDiscardedFrame means that the replay found invalid bytes at the position of a frame. It is immutable after Open.
+	hasDiscardedFrame bool
 	// isMaintained means that Open has started the background goroutines.
 	isMaintained bool
 	// repairWriter is nil, or the segment that receives repaired entries. maintenanceToken guards it.
@@ -197,6 +199,10 @@ func (l *Log) Close() (err error) {
 
 // GetReader returns the DB as of the last frame.
 func (l *Log) GetReader() pebble.Reader { return l.reader }
+
+// HasDiscardedFrame reports whether Open skipped bytes that may be a torn frame, or a synced one that was altered.
+// The stale bytes of a recycled segment look the same.
+func (l *Log) HasDiscardedFrame() bool { return l.hasDiscardedFrame }
 
 // IsActive reports whether Activate has ever run on this DB. Only the committer may call it.
 func (l *Log) IsActive() bool { return l.salt != 0 }
