@@ -94,8 +94,8 @@ By reading, Pebble still reports corruption if that page is garbled and a later 
 | Dropped entries, padding, unused space, or the rest of a frame before the checkpoint | No effect |
 | An entry, or a missing or short segment before the checkpoint | Only those entries are damaged. A rewrite leaves them, so their segment stays until they are repaired or truncated. |
 | A frame after the checkpoint | A start replays it from the next frame's copy. If that copy is altered too, the store is lost. Format 2 has no copy, and survives only one altered byte in the contents of each entry. |
-| The last frame | It counts as a torn write, unless only one byte in the contents of each entry is altered. The marker or a peer then finds the store lost, if either has seen that sync. |
-| After a crash, an unreadable block that may hold the last frame or the one after it | The node does not start. Starting as a copy was withdrawn in 7f54c18, because peers could confirm a lost write. |
+| The last frame | It counts as a torn write, unless only one byte in the contents of each entry is altered. The marker or a peer then finds the store lost, if either has seen that sync. Otherwise an [election guard](altered-last-frame.md) applies. |
+| After a crash, an unreadable block that may hold the last frame or the one after it | The node does not start, because the error may be temporary. |
 | Pebble's WAL | A start replays the commits from the last checkpoint before the altered record. If their segments are gone, the store is lost. Entries that a rewrite has moved since count as damaged, and their `.data` segment stays until they are repaired. |
 | A block of a Pebble table | Reads of the entries behind it fail on this node, format 1 entries included, and `verify` and the scrub report it. It is not repaired: replace the node. The store is lost once a start, a write or a compaction needs an altered block. |
 

@@ -156,6 +156,13 @@ Both showed no gain and were removed. **The fault is open.** In the last runs no
 the limit: the Raft connections are. Pings have their own connection and still pass. Next: send the request to campaign there, or let a degraded leader
 step down when its queue to every follower is seconds long. At 6,000 writes/s, and on 30 machines, this did not occur.
 
+## Review: takeovers bypassed the pace of handovers
+
+With 24,000 leaderships on 8 workers, the paced transfers need 1.2 s. After 0.5 s the followers took over the remaining 10,700 groups within 200 ms.
+A group without new entries now waits while transfers from its leader's store still arrive, for at most 10 s. Busy groups keep the 0.5 s.
+
+Before cluster version 3 no node acts on the mark. Gating only the ping's bit would let two degraded nodes return leaderships to each other.
+
 ## The resulting thresholds
 
 | Cause | Evidence | Look for |

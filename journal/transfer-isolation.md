@@ -117,3 +117,12 @@ catch-up as late small writes. It fetched most of the data in the 2 s after the 
 - gRPC delivers whole messages, so a client that takes 1 to 2 s for 1 MiB looked stalled, and such uploads ended one another at the
   limit of slow uploads. `TestUploadsOfUnknownSizeWaitBeforeTheySend` showed it under the race detector. An upload is now ended after
   2 s, the time from which e5d310c refused one too. Progress within a message, and a wait for the node's memory, are still not seen.
+
+## Review: receive buffers of an urgent fetch, and stalled frames
+
+The disk frees receive permits in bursts, and a fetch had one waiting request, so its class's weight gave it one permit of each burst. Up to 44 MiB of
+uploads passed a fetch of 16 MiB (3 of 10 runs with `-race` on one core). It now requests a window ahead, and returns those permits
+once its source takes 20 ms for a chunk: 0 of 60 runs. A fixed reserve was not built, because it would idle without urgent fetches.
+
+Peers that were cut inside a Raft frame held the frame pool until their sessions ended, and a waiting frame delays its peer's heartbeats.
+A sender that is silent for 500 ms now loses its connection, but only while other frames wait for that pool.
