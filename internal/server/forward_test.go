@@ -87,7 +87,7 @@ func downloadRecord(ctx context.Context, log api.LogClient, offset uint64, onMes
 // requireEveryCallServed sends each kind of request for "g" to entry alone.
 func (c testCaller) requireEveryCallServed(entry *devcluster.Node) {
 	t, log := c.t, c.dialLog(entry)
-	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), 10*waitTimeout) // Covers about 50 calls.
 	defer cancel()
 	status, err := log.GetGroup(ctx, &api.GetGroupRequest{Group: "g"})
 	require.NoError(t, err)
