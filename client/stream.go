@@ -44,13 +44,13 @@ func (s *appendStream) enqueue(p *pipeline) {
 	}
 }
 
-// takeReady exchanges the ready list for spare's storage.
-func (s *appendStream) takeReady(spare []*pipeline) []*pipeline {
-	clear(spare)
+// takeReady exchanges the ready list for the array of recycled.
+func (s *appendStream) takeReady(recycled []*pipeline) []*pipeline {
+	clear(recycled)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	ready := s.ready
-	s.ready = spare[:0]
+	s.ready = recycled[:0]
 	return ready
 }
 

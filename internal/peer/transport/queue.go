@@ -52,12 +52,12 @@ func (q *sendQueue) push(frame []byte) bool {
 	return true
 }
 
-// takeBatch removes all frames, which stay charged until finishBatch. It reuses the array of spare.
-func (q *sendQueue) takeBatch(spare [][]byte) [][]byte {
+// takeBatch removes all frames, which stay charged until finishBatch. It reuses the array of recycled.
+func (q *sendQueue) takeBatch(recycled [][]byte) [][]byte {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	batch := q.frames
-	q.frames = spare[:0]
+	q.frames = recycled[:0]
 	return batch
 }
 

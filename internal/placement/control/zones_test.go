@@ -130,18 +130,18 @@ func (s *simulation) runZoneOperation() {
 	node := s.nodes[index]
 	isInService := func(other *simulatedNode) bool { return s.controller.getOrAddStore(other.status.StoreId).isInService() }
 	// A group of 5 needs two nodes of a zone.
-	hasSpareNode := len(slices.DeleteFunc(s.listZone(node.status.Zone), func(other *simulatedNode) bool { return !isInService(other) })) > 2
+	hasSurplusNode := len(slices.DeleteFunc(s.listZone(node.status.Zone), func(other *simulatedNode) bool { return !isInService(other) })) > 2
 	switch operation := s.random.IntN(8); {
 	case !isInService(node):
 	case operation == 0:
 		_ = s.setState(node, api.NodeState_NODE_STATE_DRAINING) // refused for a group's last active voter
 	case operation == 1:
 		require.NoError(s.t, s.setState(node, api.NodeState_NODE_STATE_ACTIVE))
-	case operation == 2 && hasSpareNode:
+	case operation == 2 && hasSurplusNode:
 		require.NoError(s.t, s.setState(node, api.NodeState_NODE_STATE_DECOMMISSIONING))
 	case operation <= 3:
 		downtime := simulatedDeadAfter / 2
-		if hasSpareNode {
+		if hasSurplusNode {
 			downtime = 3 * simulatedDeadAfter / 2
 		}
 		s.setUp(node, false)

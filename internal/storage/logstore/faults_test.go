@@ -170,7 +170,7 @@ func TestRetryDoesNotTrustAFileLeftByAKilledProcess(t *testing.T) {
 	n.requireCrashSafe()
 }
 
-func TestQueuedUnlinkSparesANameThatReturns(t *testing.T) {
+func TestPendingUnlinkSkipsRelinkedName(t *testing.T) {
 	n := startNodeWithImports(t)
 	stalled, resume := n.stallOperation(faultfs.OperationRemove, "g2-i5-t2.payload")
 	n.runCommand("append g2 index=5 term=3 -")

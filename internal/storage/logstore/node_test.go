@@ -44,9 +44,9 @@ type testNode struct {
 	pending []pendingWrite
 	durable sync.WaitGroup
 	pins    []*sidestore.Payload
-	// upload, if set, never finishes. While it runs, dropped files become spares.
+	// upload, if set, never finishes. While it runs, dropped files become recycled files.
 	upload *sidestore.Writer
-	// maxSideBytes must be 0 for spares, which need ample space.
+	// maxSideBytes must be 0 for recycled files, which need ample space.
 	maxSideBytes int64
 	// maxCachedBytes is 1 unless a test changes it, so that side files take the steps of large ones.
 	maxCachedBytes int64
@@ -201,7 +201,7 @@ func (n *testNode) commit() error {
 
 func (n *testNode) waitForUnlinks() {
 	if n.upload != nil {
-		synctest.Wait() // Spares stay.
+		synctest.Wait() // Recycled files stay.
 		return
 	}
 	require.Eventually(n.t, func() bool { return n.files.GetStats().PendingUnlinkCount == 0 }, testTimeout, 100*time.Microsecond)

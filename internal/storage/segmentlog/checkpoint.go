@@ -18,8 +18,8 @@ import (
 // checkpointSegmentCount is the number of segments after which a checkpoint is due. It bounds the replay.
 const checkpointSegmentCount = 4
 
-// maxSpareExcessBytes keeps a segment that one large frame has extended from being reused.
-const maxSpareExcessBytes = 1 << 20
+// maxRecycledExcessBytes keeps a segment that one large frame has extended from being reused.
+const maxRecycledExcessBytes = 1 << 20
 
 func (l *Log) isCheckpointDueLocked() bool {
 	return l.active.frameBytes >= checkpointSegmentCount*l.config.SegmentBytes || l.active.entryCount >= l.config.CheckpointEntryCount
@@ -116,11 +116,11 @@ func (l *Log) isIndexed(s *segment) bool {
 	return s.hasSurvivors || s.number < l.maintenance.checkpoint.segment
 }
 
-// freeSegments makes spares of the obsolete segments that no view can reach, and removes all
-// but maxSpareCount. Removals are slow, so it leaves the rest when a checkpoint is due.
-func (l *Log) freeSegments(maxSpareCount int) (err error) {
-	removable, newSpares := l.takeRemovable(maxSpareCount)
-	for _, s := range newSpares {
+// freeSegments recycles the obsolete segments that no view can reach, and removes all
+// but maxRecycledCount. Removals are slow, so it leaves the rest when a checkpoint is due.
+func (l *Log) freeSegments(maxRecycledCount int) (err error) {
+	removable, newlyRecycled := l.takeRemovable(maxRecycledCount)
+	for _, s := range newlyRecycled {
 		disk.DropPageCache(l.config.FS, s.path)
 	}
 	for i, s := range removable {
@@ -136,10 +136,10 @@ func (l *Log) freeSegments(maxSpareCount int) (err error) {
 	return err
 }
 
-func (l *Log) takeRemovable(maxSpareCount int) (removable, newSpares []*segment) {
+func (l *Log) takeRemovable(maxRecycledCount int) (removable, newlyRecycled []*segment) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	formerSpareCount := min(len(l.spares), maxSpareCount)
+	formerRecycledCount := min(len(l.recycledSegments), maxRecycledCount)
 	obsolete, scopes := l.maintenance.obsolete, slices.Collect(maps.Keys(l.viewCounts))
 	slices.SortFunc(obsolete, func(a, b *segment) int { return cmp.Compare(a.number, b.number) })
 	l.maintenance.obsolete = nil
@@ -149,16 +149,16 @@ func (l *Log) takeRemovable(maxSpareCount int) (removable, newSpares []*segment)
 			continue
 		}
 		l.handles.evict(s.number)
-		if s.hasSurvivors || s.hasDamage.Load() || s.sizeBytes < l.config.SegmentBytes/2 || s.sizeBytes > l.config.SegmentBytes+maxSpareExcessBytes {
+		if s.hasSurvivors || s.hasDamage.Load() || s.sizeBytes < l.config.SegmentBytes/2 || s.sizeBytes > l.config.SegmentBytes+maxRecycledExcessBytes {
 			removable = append(removable, s)
 		} else {
-			l.spares = append(l.spares, s)
+			l.recycledSegments = append(l.recycledSegments, s)
 		}
 	}
-	if len(l.spares) > maxSpareCount {
-		removable, l.spares = append(removable, l.spares[maxSpareCount:]...), l.spares[:maxSpareCount]
+	if len(l.recycledSegments) > maxRecycledCount {
+		removable, l.recycledSegments = append(removable, l.recycledSegments[maxRecycledCount:]...), l.recycledSegments[:maxRecycledCount]
 	}
-	return removable, slices.Clone(l.spares[formerSpareCount:])
+	return removable, slices.Clone(l.recycledSegments[formerRecycledCount:])
 }
 
 // removeSegment needs no sync: a segment that returns after a crash is still obsolete.

@@ -115,8 +115,8 @@ type Log struct {
 	tail       position
 	segments   map[uint64]*segment
 	nextNumber uint64
-	// spares are obsolete segments that wait for reuse.
-	spares []*segment
+	// recycledSegments are obsolete segments that wait for reuse.
+	recycledSegments []*segment
 	// startedCount counts the segments that Commit has started.
 	startedCount int
 	// generation advances with each synced change of the rows.

@@ -12,8 +12,8 @@ const (
 	maintenanceInterval = time.Second
 	// Garbage must last from one round to the next before it causes a rewrite,
 	// since the other entries of its segment are often dropped soon afterwards.
-	roundInterval = 8 * time.Second
-	maxSpareCount = 4
+	roundInterval    = 8 * time.Second
+	maxRecycledCount = 4
 	// The delay after a failed rewrite of a segment doubles up to maxFailureDelay.
 	maxFailureDelay = 16 * time.Second
 )
@@ -28,8 +28,8 @@ type maintenanceState struct {
 	roundTime         time.Time
 	roundSequence     uint64
 	roundStartedCount int
-	// spareCount is the number of segments that the last round needed. It is 0 if that was idle.
-	spareCount int
+	// recycledCount is the number of segments that the last round needed. It is 0 if that was idle.
+	recycledCount int
 	// dropTime is when the maintenance last saw that entries were dropped.
 	dropTime time.Time
 	// wasIdle means that the last round had no commit.
@@ -62,7 +62,7 @@ func (l *Log) Checkpoint(ctx context.Context) error {
 		if err := l.writeCheckpoint(); err != nil {
 			return err
 		}
-		return l.freeSegments(maxSpareCount)
+		return l.freeSegments(maxRecycledCount)
 	})
 }
 
@@ -100,7 +100,7 @@ func (l *Log) runMaintenanceStep(ctx context.Context, isForced bool) (hasRewritt
 		return false, err
 	}
 	// A segment that cannot be removed must not stop the rewrites.
-	freeErr := l.freeSegments(policy.spareCount)
+	freeErr := l.freeSegments(policy.recycledCount)
 	if len(l.maintenance.sort.groups) > 0 && !policy.IsShort {
 		return true, l.continueSort(ctx)
 	}
@@ -124,7 +124,7 @@ type policy struct {
 	// defersCostlyRewrites is set while entries keep being dropped, which makes those rewrites
 	// cheaper. One step in each round has it clear, so that the space returns in the end.
 	defersCostlyRewrites bool
-	spareCount           int
+	recycledCount        int
 }
 
 func (l *Log) checkpointIfDue(ctx context.Context, isForced bool) (policy, error) {
@@ -141,7 +141,7 @@ func (l *Log) checkpointIfDue(ctx context.Context, isForced bool) (policy, error
 	p.defersCostlyRewrites = !isRound && time.Since(m.dropTime) < roundInterval
 	p.isIdle = isRound && sequence == m.roundSequence
 	if !isForced && !p.IsShort && !p.isIdle {
-		p.spareCount = min(maxSpareCount, max(m.spareCount, startedCount-m.roundStartedCount))
+		p.recycledCount = min(maxRecycledCount, max(m.recycledCount, startedCount-m.roundStartedCount))
 	}
 	// On a full disk, a checkpoint or a commit may wait for the space that is already obsolete.
 	if p.IsShort {
@@ -159,7 +159,7 @@ func (l *Log) checkpointIfDue(ctx context.Context, isForced bool) (policy, error
 		}
 	}
 	if isRound {
-		m.spareCount = max(startedCount-m.roundStartedCount, int(min(sequence-m.roundSequence, 1)))
+		m.recycledCount = max(startedCount-m.roundStartedCount, int(min(sequence-m.roundSequence, 1)))
 		m.wasIdle = p.isIdle
 		m.roundTime, m.roundSequence, m.roundStartedCount = time.Now(), sequence, startedCount
 		l.mutex.Lock()

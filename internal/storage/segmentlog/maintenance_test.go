@@ -81,7 +81,7 @@ func TestFloodBesideKeptLogIsWrittenOnce(t *testing.T) {
 	})
 }
 
-func TestIdleLogFreesItsSparesAndItsLastSegment(t *testing.T) {
+func TestIdleLogFreesItsRecycledAndLastSegments(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		l, _ := startMaintainedLog(t)

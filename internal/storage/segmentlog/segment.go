@@ -79,17 +79,17 @@ type segmentWriter struct {
 }
 
 // createSegment returns once the segment's name is durable. A segment of commits
-// reuses a spare if there is one, because the sync of an overwrite changes no metadata.
+// reuses a recycled segment if there is one, because the sync of an overwrite changes no metadata.
 func (l *Log) createSegment(hasSurvivors bool) (_ *segmentWriter, err error) {
 	l.mutex.Lock()
-	s, spare := l.newSegment(l.nextNumber, hasSurvivors), (*segment)(nil)
+	s, recycledSegment := l.newSegment(l.nextNumber, hasSurvivors), (*segment)(nil)
 	l.nextNumber++
 	if !hasSurvivors {
 		l.startedCount++
-		if len(l.spares) > 0 {
-			spare, l.spares = l.spares[0], l.spares[1:]
-			s.sizeBytes = spare.sizeBytes
-			delete(l.segments, spare.number)
+		if len(l.recycledSegments) > 0 {
+			recycledSegment, l.recycledSegments = l.recycledSegments[0], l.recycledSegments[1:]
+			s.sizeBytes = recycledSegment.sizeBytes
+			delete(l.segments, recycledSegment.number)
 		}
 	}
 	l.segments[s.number] = s
@@ -98,8 +98,8 @@ func (l *Log) createSegment(hasSurvivors bool) (_ *segmentWriter, err error) {
 	switch {
 	case hasSurvivors:
 		w.file, err = l.config.FS.Create(s.path, disk.SurvivorCategory)
-	case spare != nil:
-		w.file, err = l.config.FS.ReuseForWrite(spare.path, s.path, disk.SegmentCategory)
+	case recycledSegment != nil:
+		w.file, err = l.config.FS.ReuseForWrite(recycledSegment.path, s.path, disk.SegmentCategory)
 	default:
 		w.file, err = l.config.FS.Create(s.path, disk.SegmentCategory)
 	}

@@ -243,7 +243,7 @@ func (s *Store) dropLinkLocked(link *link) {
 	file := &orphan{name: link.name.String()}
 	if len(link.state.links) == 0 {
 		file.chargedBytes = link.state.getChargedBytes()
-		if !s.isDamagedLocked(link.state) && s.addSpareLocked(file, link.state.releaseTime) {
+		if !s.isDamagedLocked(link.state) && s.recycleFileLocked(file, link.state.releaseTime) {
 			return
 		}
 	}

@@ -11,8 +11,8 @@ import (
 // reference for readGracePeriod. Unlinking the file under the read would not do:
 // an open descriptor keeps the blocks allocated.
 
-// readGracePeriod includes the time as a spare, so with maxUnlinkDelay a truncated file is gone within 9 s.
-const readGracePeriod = spareTimeout
+// readGracePeriod includes the time as a recycled file, so with maxUnlinkDelay a truncated file is gone within 9 s.
+const readGracePeriod = recycleTimeout
 
 // ErrReleased means that a read was revoked, because its payload has lost its last reference.
 var ErrReleased = errors.New("the side file was released during the read")

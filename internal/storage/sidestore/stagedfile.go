@@ -155,7 +155,7 @@ func (f *stagedFile) createFile() error {
 	}
 	s := f.writer.store
 	f.mayExist = true
-	file := s.reuseSpare(f.writer.ctx, f.name, min(f.writer.request.SizeBytes, reservationFactor*ChunkBytes))
+	file := s.reuseRecycledFile(f.writer.ctx, f.name, min(f.writer.request.SizeBytes, reservationFactor*ChunkBytes))
 	if file == nil {
 		if err := s.createPermit.Acquire(f.writer.ctx, 1); err != nil {
 			return err

@@ -102,7 +102,7 @@ type Store struct {
 	stagedSequence uint64
 	orphans        map[string]*orphan
 	unlinkQueue    []*orphan
-	spares         spareList
+	recycledFiles  recycledFileList
 	retainOrphans  bool
 	directorySync  directorySyncState
 }
@@ -168,7 +168,7 @@ func (s *Store) shutDown() error {
 		state.stopGraceTimer()
 		s.dropUnreferencedNamesLocked(state)
 	}
-	s.dropAllSparesLocked()
+	s.dropAllRecycledFilesLocked()
 	// Recover removes whatever is left, so a failure here loses nothing.
 	for !failed && len(s.unlinkQueue) > 0 {
 		failed = s.unlinkBatchLocked() != nil
@@ -187,7 +187,7 @@ type Stats struct {
 	// DamagedCount is the number of payloads that wait for repair.
 	DamagedCount int
 	// PendingUnlinkCount is the number of files without a reference or pin that
-	// are still on disk, spare and retained ones included.
+	// are still on disk, recycled and retained ones included.
 	PendingUnlinkCount int
 	// SyncedBytes and ReadBytes count payload bytes since Open.
 	SyncedBytes, ReadBytes int64

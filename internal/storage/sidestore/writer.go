@@ -106,7 +106,7 @@ func (s *Store) Stage(request StageRequest) (*Writer, error) {
 		return nil, fmt.Errorf("stage upload %x of group %d: %w", request.UploadID, request.GroupID, ErrInProgress)
 	}
 	if err := s.space.Reserve(w.reservedBytes, w.mayUseReserve()); err != nil {
-		s.dropAllSparesLocked()
+		s.dropAllRecycledFilesLocked()
 		return nil, err
 	}
 	s.writers[w.key] = w

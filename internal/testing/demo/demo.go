@@ -113,11 +113,11 @@ func (d *demo) prepareFiles(ctx context.Context, directory string) (err error) {
 		if d.files, err = listFiles(d.Paths); err != nil {
 			return err
 		}
-		err = checkFreeSpace(directory, copyCount*sumSizes(d.files)+spareDiskBytes)
+		err = checkFreeSpace(directory, copyCount*sumSizes(d.files)+mainStoreDiskBytes)
 	case d.GeneratedBytes > 0:
 		d.beginStep("Writing SSTables of time-series keys")
 		// The limit keeps the product from overflowing; no disk is that large.
-		if err = checkFreeSpace(directory, (copyCount+1)*min(d.GeneratedBytes, 1<<60)+spareDiskBytes); err == nil {
+		if err = checkFreeSpace(directory, (copyCount+1)*min(d.GeneratedBytes, 1<<60)+mainStoreDiskBytes); err == nil {
 			d.files = planTables(directory, d.GeneratedBytes)
 			err = writeTables(ctx, d.files)
 		}

@@ -24,8 +24,8 @@ const (
 	valueBytes     = 1024
 	hoursPerSeries = 24 * 7
 	firstUnixTime  = 1767225600
-	// spareDiskBytes covers the main stores.
-	spareDiskBytes = 512 * workload.Mebibyte
+	// mainStoreDiskBytes covers the main stores.
+	mainStoreDiskBytes = 512 * workload.Mebibyte
 )
 
 // inputFile is one file to import.

@@ -16,9 +16,9 @@ type edit struct{ original, replacement string }
 type test struct{ packageName, name string }
 
 var (
-	crashEnumeration      = test{"storage/logstore", "TestPowerLossAtEveryOperation"}
-	randomFaults          = test{"testing/simulation", "TestRandomFaults"}
-	spareCrashEnumeration = test{"storage/logstore", "TestPowerLossAtEveryOperationOnSpares"}
+	crashEnumeration          = test{"storage/logstore", "TestPowerLossAtEveryOperation"}
+	randomFaults              = test{"testing/simulation", "TestRandomFaults"}
+	recyclingCrashEnumeration = test{"storage/logstore", "TestPowerLossAtEveryOperationOnRecycledFiles"}
 )
 
 var mutations = []mutation{
@@ -46,14 +46,14 @@ var mutations = []mutation{
 		crashEnumeration,
 	},
 	{
-		"spare-link-count", "storage/disk/file.go",
+		"recycled-link-count", "storage/disk/file.go",
 		[]edit{{"status.Nlink != 1", "status.Nlink == 0"}},
-		spareCrashEnumeration,
+		recyclingCrashEnumeration,
 	},
 	{
-		"spare-truncation", "storage/sidestore/spare.go",
-		[]edit{{"spareBytes <= sizeBytes", "spareBytes >= 0"}},
-		spareCrashEnumeration,
+		"recycled-truncation", "storage/sidestore/recycle.go",
+		[]edit{{"recycledBytes <= sizeBytes", "recycledBytes >= 0"}},
+		recyclingCrashEnumeration,
 	},
 	{
 		"size-on-overwrite", "storage/logstore/log.go",

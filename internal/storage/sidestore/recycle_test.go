@@ -16,21 +16,21 @@ import (
 	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
-// newSpareFixture returns a store on real files, which have link counts, and a
-// running upload, during which released files become spares.
-func newSpareFixture(t *testing.T, fs vfs.FS, directory string) (*fixture, *Writer) {
+// newRecyclingFixture returns a store on real files, which have link counts, and a
+// running upload, during which released files become recycled files.
+func newRecyclingFixture(t *testing.T, fs vfs.FS, directory string) (*fixture, *Writer) {
 	f := &fixture{t: t, Store: openStore(t, Config{FS: fs, Directory: directory})}
-	if f.space.GetImportHeadroomBytes() < 2*minSpareHeadroomBytes {
-		devtest.SkipUnlessCI(t, "the temporary directory has too little free space for spares")
+	if f.space.GetImportHeadroomBytes() < 2*minRecycleHeadroomBytes {
+		devtest.SkipUnlessCI(t, "the temporary directory has too little free space for recycled files")
 	}
 	running, err := f.Stage(StageRequest{GroupID: testGroupID, UploadID: []byte("running"), SizeBytes: 1, Class: scheduler.ClassImport})
 	require.NoError(t, err)
 	return f, running
 }
 
-func TestSpareIsOverwrittenByAnUploadOfAnotherSize(t *testing.T) {
+func TestRecycledFileIsOverwrittenByUploadOfAnotherSize(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f, running := newSpareFixture(t, vfs.Default, t.TempDir())
+		f, running := newRecyclingFixture(t, vfs.Default, t.TempDir())
 		for index, sizeBytes := range []int{
 			2*ChunkBytes + 77, 6*ChunkBytes + 5, 5 * ChunkBytes, 5*ChunkBytes - 1, 5*ChunkBytes + 1, 3*ChunkBytes + 5, 2 * ChunkBytes, 2*ChunkBytes - 9, 2*ChunkBytes - 1,
 		} {
@@ -40,17 +40,17 @@ func TestSpareIsOverwrittenByAnUploadOfAnotherSize(t *testing.T) {
 			requireFileData(t, f.fs, f.getPath(name.String()), data)
 			require.Equal(t, disk.RoundUpToBlock(int64(sizeBytes))+disk.BlockBytes, f.GetSpace().UsedBytes)
 			f.Release([]FileName{name})
-			require.Len(t, f.listFiles(), 1, "the released file is not a spare")
+			require.Len(t, f.listFiles(), 1, "the released file is not a recycled file")
 		}
 		running.Abort()
-		advanceTime(spareTimeout)
+		advanceTime(recycleTimeout)
 		f.requireEmpty()
 	})
 }
 
-func TestSmallUploadDoesNotExtendASpare(t *testing.T) {
+func TestSmallUploadDoesNotExtendRecycledFile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f, _ := newSpareFixture(t, vfs.Default, t.TempDir())
+		f, _ := newRecyclingFixture(t, vfs.Default, t.TempDir())
 		f.importPayload(makeName(1, 1), generateData(1, ChunkBytes-disk.BlockBytes))
 		f.importPayload(makeName(2, 1), generateData(2, ChunkBytes+50*disk.BlockBytes))
 		f.Release([]FileName{makeName(1, 1), makeName(2, 1)})
@@ -63,21 +63,21 @@ func TestSmallUploadDoesNotExtendASpare(t *testing.T) {
 func TestFileWithAnotherHardLinkIsNeverChanged(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		directory := t.TempDir()
-		f, _ := newSpareFixture(t, vfs.Default, directory)
+		f, _ := newRecyclingFixture(t, vfs.Default, directory)
 		data := generateData(1, 2*unlinkBatchBytes)
 		f.importPayload(makeName(1, 1), data)
 		require.NoError(t, os.Link(f.getPath(makeName(1, 1).String()), directory+"/backup"))
 		f.Release([]FileName{makeName(1, 1)})
 		f.importPayload(makeName(2, 1), generateData(2, len(data)))
-		advanceTime(spareTimeout)
+		advanceTime(recycleTimeout)
 		require.Equal(t, []string{makeName(2, 1).String()}, f.listFiles())
 		requireFileData(t, f.fs, directory+"/backup", data)
 	})
 }
 
-func TestNameOfASpareCanBeLinkedAgain(t *testing.T) {
+func TestNameOfRecycledFileCanBeLinkedAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f, _ := newSpareFixture(t, vfs.Default, t.TempDir())
+		f, _ := newRecyclingFixture(t, vfs.Default, t.TempDir())
 		name, data := makeName(1, 1), generateData(2, ChunkBytes)
 		f.importPayload(name, generateData(1, ChunkBytes))
 		payload := f.stagePayload("second", data)
@@ -85,7 +85,7 @@ func TestNameOfASpareCanBeLinkedAgain(t *testing.T) {
 		f.linkPayload(payload, name)
 		payload.Unpin()
 		f.importPayload(makeName(2, 1), generateData(3, ChunkBytes))
-		advanceTime(spareTimeout)
+		advanceTime(recycleTimeout)
 		requireFileData(t, f.fs, f.getPath(name.String()), data)
 	})
 }
@@ -103,18 +103,18 @@ func TestPowerLossAfterReuseKeepsReferencedFiles(t *testing.T) {
 	for seed := range uint64(16) {
 		directory := t.TempDir()
 		faults := faultfs.New(vfs.Default, seed)
-		f, _ := newSpareFixture(t, faults, directory)
-		spareBytes := ChunkBytes + 1
+		f, _ := newRecyclingFixture(t, faults, directory)
+		recycledBytes := ChunkBytes + 1
 		if seed < 8 { // Only a file above MaxCachedBytes grows by whole blocks.
-			spareBytes, f.config.MaxCachedBytes = ChunkBytes, 1
+			recycledBytes, f.config.MaxCachedBytes = ChunkBytes, 1
 		}
 		data := generateData(3, ChunkBytes+100)
-		f.importPayload(makeName(1, 1), generateData(1, spareBytes))
-		f.importPayload(makeName(2, 1), generateData(2, spareBytes))
+		f.importPayload(makeName(1, 1), generateData(1, recycledBytes))
+		f.importPayload(makeName(2, 1), generateData(2, recycledBytes))
 		f.Release([]FileName{makeName(1, 1), makeName(2, 1)})
 		reference := Reference{makeName(3, 1), f.importPayload(makeName(3, 1), data)}
 		f.stagePayload("not linked", generateData(4, ChunkBytes))
-		require.Zero(t, f.GetStats().PendingUnlinkCount, "a spare was not reused")
+		require.Zero(t, f.GetStats().PendingUnlinkCount, "a recycled file was not reused")
 		require.NoError(t, faults.PowerLoss())
 
 		recovered := openStore(t, Config{FS: vfs.Default, Directory: directory})
@@ -139,7 +139,7 @@ func TestFailedReuseLeavesNoStagedFile(t *testing.T) {
 		require.ErrorIs(t, err, syscall.EIO)
 		f.setRules()
 		running.Abort()
-		advanceTime(spareTimeout)
+		advanceTime(recycleTimeout)
 		f.requireEmpty()
 	})
 }
@@ -155,9 +155,9 @@ func TestReleasedFileIsGoneWithinTenSecondsOnABusyDisk(t *testing.T) {
 		go func() { _ = writeData(running, make([]byte, 4*ChunkBytes)) }()
 		synctest.Wait()
 		f.Release([]FileName{makeName(1, 1)})
-		advanceTime(spareTimeout + time.Second)
-		require.Contains(t, f.listFiles(), makeName(1, 1).String(), "the file waited neither as a spare nor for the scheduler")
-		advanceTime(9*time.Second - spareTimeout - time.Second)
+		advanceTime(recycleTimeout + time.Second)
+		require.Contains(t, f.listFiles(), makeName(1, 1).String(), "the file waited neither as a recycled file nor for the scheduler")
+		advanceTime(9*time.Second - recycleTimeout - time.Second)
 		require.NotContains(t, f.listFiles(), makeName(1, 1).String())
 	})
 }

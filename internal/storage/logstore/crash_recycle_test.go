@@ -13,7 +13,7 @@ import (
 )
 
 // In these scenarios the side store overwrites or shortens dropped files.
-var spareScenarios = []struct {
+var recyclingScenarios = []struct {
 	name, setup, script         string
 	reuseCount, truncationCount int
 }{
@@ -24,7 +24,7 @@ var spareScenarios = []struct {
 		append g3 index=4 term=2 @d:4500 @e:20000
 		commit
 		close`, 2, 1},
-	{"the name of an overwritten spare returns", logWithImports, `
+	{"the name of an overwritten recycled file returns", logWithImports, `
 		upload g2
 		append g2 index=5 term=3 -
 		commit
@@ -35,7 +35,7 @@ var spareScenarios = []struct {
 		append g2 index=5 term=2 @b @c
 		commit
 		close`, 2, 1},
-	{"a spare shares its inode with a referenced file", logWithImports, `
+	{"a recycled file shares its inode with a referenced file", logWithImports, `
 		upload g2
 		append g2 index=7 term=2 @a
 		clone g3 @b:6000 from=2
@@ -66,10 +66,10 @@ var spareScenarios = []struct {
 		commit`, 0, 1},
 }
 
-func TestPowerLossAtEveryOperationOnSpares(t *testing.T) {
+func TestPowerLossAtEveryOperationOnRecycledFiles(t *testing.T) {
 	skipEnumerationInRaceBuild(t)
 	t.Parallel()
-	for _, scenario := range spareScenarios {
+	for _, scenario := range recyclingScenarios {
 		t.Run(scenario.name, func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
@@ -99,7 +99,7 @@ func TestPowerLossAtEveryOperationOnCachedFiles(t *testing.T) {
 		n := newTestNode(t, vfs.NewMem(), 1)
 		n.maxSideBytes, n.maxCachedBytes = 0, 10_000
 		n.fs.StartTrace()
-		// Of the two spares, d shortens one, and e, which is not cached, extends the other. f is a new file.
+		// Of the two recycled files, d shortens one, and e, which is not cached, extends the other. f is a new file.
 		n.enumerateCrashPoints(logWithImports, `
 			upload g2
 			truncate g2 before=5
