@@ -9,6 +9,9 @@ import (
 
 // The transfers of one worker take 10 ticks here, twice the delay of a takeover.
 func TestTakeoversDoNotBypassThePacedHandoverOfIdleGroups(t *testing.T) {
+	if isRaceBuild {
+		t.Skip("2,560 groups take about 50 s with the race detector")
+	}
 	t.Parallel()
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		const groupCount = 2560
