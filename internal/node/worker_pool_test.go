@@ -24,8 +24,9 @@ func TestBlockedWorkerDelaysOthersByAtMostMaxPoolDelay(t *testing.T) {
 		taskCount int64
 		delay     time.Duration
 	}{
-		"few tasks":   {taskCount: 1, delay: maxPoolDelay},
-		"many tasks":  {taskCount: goroutineCost},
+		"few tasks": {taskCount: 1, delay: maxPoolDelay},
+		// With the blocked task, the last one reaches goroutineCost. A later one could miss the turn that this starts.
+		"many tasks":  {taskCount: goroutineCost - 1},
 		"a long task": {isLong: true, taskCount: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
