@@ -152,16 +152,64 @@ more writes, and two timeouts excluded both followers for 10 s.
 | Restart such a transfer twice, without admitting writes (762cdaa) | 0 and 7,397 |
 | Also continue with the follower that has the most entries (dd33371) | 25,960 and 11,168, with 230 and 66 elections, and once a third move |
 
-Both showed no gain and were removed. **The fault is open.** In the last runs no transfer at all ended for 2 to 7 s after the mark, so the retry policy is not
-the limit: the Raft connections are. Pings have their own connection and still pass. Next: send the request to campaign there, or let a degraded leader
-step down when its queue to every follower is seconds long. At 6,000 writes/s, and on 30 machines, this did not occur.
+Both showed no gain and were removed. At 6,000 writes/s, and on 30 machines, the fault did not occur.
 
-## Review: takeovers bypassed the pace of handovers
+### Trace
 
-With 24,000 leaderships on 8 workers, the paced transfers need 1.2 s. After 0.5 s the followers took over the remaining 10,700 groups within 200 ms.
-A group without new entries now waits while transfers from its leader's store still arrive, for at most 10 s. Busy groups keep the 0.5 s.
+Each transfer's steps, and the node's sockets, in one run with 20,568 failed requests:
 
-Before cluster version 3 no node acts on the mark. Gating only the ping's bit would let two degraded nodes return leaderships to each other.
+| Seconds after the fault | Event |
+|---|---|
+| 2.3 | The mark; 326 transfers start. |
+| 2.5 to 3 | 220 successors are elected. Their former leader still leads, by its own state. |
+| 4.2 and 6.4 | The hottest group's transfers time out, without a request to campaign: its last entries stay unacknowledged. |
+| 6 to 10 | The former leader learns of those elections. 77 groups stay with it. |
+
+The guess above had the wrong direction. The node's own connections carried about 300 KB/s and queued at most 360 KB, or about a second. Messages *to* it took
+3 s and more. It also follows other hot groups, so the likely queue is their appends, which share a connection with the acknowledgements and votes that a transfer needs.
+The peers' sockets were not sampled. Each handover of a hot group adds to that traffic.
+
+### Options
+
+| Option | Verdict |
+|---|---|
+| Request the campaign without waiting for the acknowledgement | Not built. It still waits for the outgoing queue, which grows with the number of clients. |
+| Votes and acknowledgements on another connection | Not built. The last entries still wait, and it adds packets or a dial over the faulty link. |
+| The leader steps down | Not built. If no follower can win, it is elected again and repeats that. |
+| The followers elect a successor 0.5 s after they see the mark (1711cfd) | Built. It needs one ping reply from the faulty node, and no new message. |
+
+The objection under "Who decides" does not apply, because the leader marks itself. The followers discard its envelopes for at most 1.5 s, once in 10 s, and use
+the ordinary pre-vote, so the longest log wins in the next term. Only a healthy majority does so: a draining winner would hand the group back. These count as
+elections, not as transfers. 1,500 seeds of the random simulation with degraded nodes had 292 such attempts and no violation.
+
+The replaced leader holds its requests for seconds and redirects none, so each group waited 1 s for a probe of its own. Since ffa8221 one such probe makes
+all routes to the node stale, and the other groups probe after 200 ms. HTTP clients and stubs still wait until the leader steps down, which took up to 7 s after the mark.
+
+| Change, two runs each | All groups have a new leader, s after the fault | Last abandoned attempt, s | Failed requests |
+|---|---|---|---|
+| The followers' election alone | 3, 3 | 6.5, 4.5 | 0, 0 |
+| With the client's change | 3, 3 | 4, 3.5 | 0, 0 |
+
+### Result
+
+`bench --fault delay --import-rate 150 --disk-probe 0` on a memory file system, one cluster at a time. No request failed, and no leadership moved more than twice.
+
+| Load average at the end | p99 before and from 5 s on, ms | Slowest write from 5 s on, ms | Longest wait, s | Elections |
+|---|---|---|---|---|
+| 46 | 7, 7 | 17 | 2.6 | 324 |
+| 59 | 21, 18 | 78 | 2.4 | not kept |
+| 72 | 15, 14 | 61 | 2.7 | 324 |
+| 84 | 15, 65 | 169 | 2.4 | 184 |
+| 117 | 46, 78 | 196 | 0.7 | 0 |
+| 168 | 69, 153 | 387 | 1.1 | 0 |
+| 240 | 183, 238 | 494 | 1.0 | 0 |
+| 289 | 74, 205 | 393 | 1.5 | 292 |
+
+Four runs miss the ratio of 1.5. Other programs competed for the cores: in the run at 84, the p99 was back at 15 to 23 ms, and then rose while the nodes' CPU time halved.
+The ratio still needs a quiet machine. No request failed either with CUBIC instead of BBR, with 8,000 groups at 40,000 writes/s, in 92 s of the fault with `--memory 512MiB`,
+or under `stall`, `slow-disk` and `slow-link`.
+
+**`full-disk` beside free space** was the hold time: the reason kept its last evidence. Since 6714c1b it also says how old that is, and when the node returns.
 
 ## The resulting thresholds
 
