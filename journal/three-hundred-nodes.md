@@ -1,8 +1,8 @@
 # The scheduler and degraded nodes on 300 machines
 
 Commit 7f54c18 on 300 VMs with 4 cores in 3 zones, and 30 client VMs with 4 cores. Every run had a fresh cluster with default settings,
-20,000 groups (a fifth with 5 replicas) and 150,000 small writes/s. One `bench` drove both versions. The hosts withheld a median of 3% of a
-VM's CPU time, and 24% at worst.
+20,000 groups (a fifth with 5 replicas) and 150,000 small writes/s. One `bench` drove both versions. The hosts withheld a median of 2% of a
+VM's CPU time, and 20% at worst.
 
 ## Unpaced imports, 60 s
 
@@ -22,7 +22,7 @@ Imports were paced to 1,060 MiB/s. After 50 s, all at once: 3 nodes were killed 
 | Figure | Result |
 |---|---|
 | Goodput | 1,059 MiB/s; no 10 s below 1,017 |
-| Imports | 18,263 acknowledged, none failed or timed out. Median 0.91 s (target: 0.7), slowest 38 s. Two were not on every replica when the run ended. |
+| Imports | 18,263 acknowledged, none failed or timed out. Median 0.91 s (target: 0.7), slowest 38 s. For two, `bench` could not confirm every replica within its timeout. |
 | Small writes | None failed; the longest took 3.0 s. p50 7.6 ms, p99 81 ms. Each second's p99 was about 23 ms before the faults. |
 | p99 of each client | 16 to 31 ms for 27 of 30. The others had 119, 130 and 958 ms. |
 | Detection | Delay in 2 to 3 s, full disks in 1 s, the slow disk in 5 s. The thin link took 38 s, because it must first saturate. |
@@ -34,7 +34,7 @@ What went wrong:
 - **The cluster's p99 did not return to 1.5 times its former value.** Two clients stayed at 85 to 120 ms, which is the delay of a faulty node.
   A group's own latency was not recorded. The likely cause is a hot group without a majority of healthy voters.
 - The nodes with the thin link and the slow disk were each readmitted twice while still faulty, since both look healthy without leaderships.
-- Two nodes without an injected fault were marked `slow-link` for about 30 s. The host withheld 22% of the first one's CPU time. That is the likely
+- Two nodes without an injected fault were marked `slow-link` for about 30 s. The hosts withheld 16% and 11% of their CPU time. That is the likely
   kind of the unexplained slow node in [the earlier run](separate-machines.md#300-nodes).
 - Leaderships moved about 7 times a second throughout.
 - The kernel's count of written bytes grew from 6 to 22 GB/s under a constant load, so the reported write amplification was 3.7.
