@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 	"google.golang.org/grpc/metadata"
 
 	"github.com/milvale/sidelog/api"
@@ -28,6 +29,8 @@ type proxiedNetwork struct {
 	t *testing.T
 	// cutNodes holds the two nodes between which no byte passes.
 	cutNodes atomic.Pointer[[2]*devcluster.Node]
+	// hasBlocked is set once the cut has held bytes.
+	hasBlocked atomic.Bool
 	// connectDelay is the time.Duration that a new connection takes.
 	connectDelay atomic.Int64
 }
@@ -64,6 +67,7 @@ func (n *proxiedNetwork) relayConnection(dialer net.Conn, acceptorIndex int, acc
 		defer destination.Close()
 		_, _ = io.Copy(writerFunc(func(data []byte) (int, error) {
 			if n.cutNodes.Load() != nil && isCut() {
+				n.hasBlocked.Store(true)
 				<-n.t.Context().Done()
 			}
 			return destination.Write(data)
@@ -77,18 +81,30 @@ type writerFunc func([]byte) (int, error)
 
 func (f writerFunc) Write(data []byte) (int, error) { return f(data) }
 
-// hasDialed reports whether the process of node holds the remote end of accepted.
+// hasDialed reports whether the process of node holds the remote end of accepted. It does not read
+// /proc/net/tcp, which on a busy machine blocks the connection for longer than the failure detector waits.
 func hasDialed(node *devcluster.Node, accepted net.Conn) bool {
-	system, _ := procfs.NewDefaultFS()
-	process, _ := system.Proc(node.PID())
-	sockets, _ := system.NetTCP() //nolint:staticcheck // The replacement needs another module.
-	descriptors, _ := process.FileDescriptorTargets()
-	for _, socket := range sockets {
-		if int(socket.LocalPort) == accepted.RemoteAddr().(*net.TCPAddr).Port && int(socket.RemPort) == accepted.LocalAddr().(*net.TCPAddr).Port {
-			return slices.Contains(descriptors, fmt.Sprintf("socket:[%d]", socket.Inode))
-		}
+	pidfd, err := unix.PidfdOpen(node.PID(), 0)
+	if err != nil {
+		return false // The test has ended.
 	}
-	return false
+	defer unix.Close(pidfd)
+	process, _ := procfs.NewProc(node.PID())
+	descriptors, _ := process.FileDescriptors()
+	hasPort := func(address unix.Sockaddr, expected net.Addr) bool {
+		actual, isIPv4 := address.(*unix.SockaddrInet4)
+		return isIPv4 && actual.Port == expected.(*net.TCPAddr).Port
+	}
+	return slices.ContainsFunc(descriptors, func(descriptor uintptr) bool {
+		socket, err := unix.PidfdGetfd(pidfd, int(descriptor), 0)
+		if err != nil {
+			return false
+		}
+		defer unix.Close(socket)
+		local, _ := unix.Getsockname(socket)
+		remote, _ := unix.Getpeername(socket)
+		return hasPort(local, accepted.RemoteAddr()) && hasPort(remote, accepted.LocalAddr())
+	})
 }
 
 func TestEveryNodeServesEveryGroupWithOneLinkCut(t *testing.T) {
@@ -128,6 +144,7 @@ func TestEveryNodeServesEveryGroupWithOneLinkCut(t *testing.T) {
 		c.requireEveryCallServed(node)
 		c.createGroup(node.Address, fmt.Sprint("created-through-", node.Index))
 	}
+	require.True(t, network.hasBlocked.Load(), "the cut blocked no connection")
 }
 
 func TestForwardingToleratesSlowConnections(t *testing.T) {
