@@ -272,7 +272,7 @@ func (u *Upload) commit(ctx context.Context, expectedDigest []byte) (*replica.Ap
 func (u *Upload) proposePayload(ctx context.Context) (*replica.Append, error) {
 	for deadline := time.Now().Add(lagTimeout); ; {
 		proposal := u.makeAppend(u.digest)
-		proposal.Payload, proposal.StagedStores, proposal.IgnoreLag = u.staged.Manifest(), u.staged.Stores(), time.Now().After(deadline)
+		proposal.Payload, proposal.StagedStores, proposal.IgnoreLag = u.staged.Manifest(), u.staged.ListSyncedStores(), time.Now().After(deadline)
 		result, err := u.appender.submitAppend(ctx, proposal)
 		if !errors.Is(err, replica.ErrReplicasLagging) || ctx.Err() != nil {
 			return result, err

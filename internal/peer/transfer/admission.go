@@ -12,7 +12,7 @@ const (
 	// windowChunks is how far an upload's source may run ahead of a disk or a follower.
 	windowChunks = 6
 	windowBytes  = windowChunks * sidestore.ChunkBytes
-	// The number of large payloads that move data at once, in each queue.
+	// The number of large payloads that transfer chunks concurrently, in each queue.
 	uploadWindowCount = 5
 	fetchWindowCount  = 8
 	// The minimum costs limit the number of tiny payloads, each of which also takes connections and a file.
@@ -73,7 +73,7 @@ func getFetchClass(isUrgent bool) scheduler.Class {
 	return scheduler.ClassCatchUp
 }
 
-// admitFetch waits for a fetch's turn. Groups share a queue equally.
+// admitFetch waits for a permit of the fetch's queue. Groups share a queue equally.
 func (q *queues) admitFetch(ctx context.Context, request fetchRequest) (*scheduler.Permit, error) {
 	queue := q.catchUpFetches
 	if request.class == scheduler.ClassQuorum {
@@ -104,7 +104,7 @@ func (q *queues) newAdmission(sizeBytes int64) *admission {
 func (a *admission) acquire(ctx context.Context) (err error) {
 	if a.permit == nil {
 		a.permit, err = a.queue.Acquire(ctx, a.request)
-		// From now on the upload holds files and connections, so it passes those that have not started.
+		// From now on the upload holds files and connections, so it has priority over those that have not started.
 		a.request.Class = scheduler.ClassAppend
 	}
 	return err

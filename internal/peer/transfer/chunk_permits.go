@@ -23,9 +23,9 @@ type chunkReservation struct {
 }
 
 // acquireChunkPermit returns the permit of the file's next chunk. manifest is nil for an upload.
-func (s *Service) acquireChunkPermit(ctx context.Context, f *stagedFile, sizeBytes int64, manifest *pb.Manifest) (*scheduler.Permit, error) {
-	queue, class, r := s.queues.receivedChunks, f.writer.GetClass(), &f.reservation
-	index := int(f.chunkCount.Load())
+func (s *Service) acquireChunkPermit(ctx context.Context, owner *claim, sizeBytes int64, manifest *pb.Manifest) (*scheduler.Permit, error) {
+	queue, class, r := s.queues.receivedChunks, owner.getClass(), &owner.reservation
+	index := int(owner.chunkCount.Load())
 	if class != scheduler.ClassQuorum || index >= len(manifest.GetChunkChecksums()) {
 		return queue.Acquire(ctx, scheduler.Request{Class: class, CostBytes: sizeBytes})
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/internal/scheduler"
+	"github.com/milvale/sidelog/internal/storage/sidestore"
 )
 
 var errSuperseded = errors.New("a later attempt of the same upload took over")
@@ -17,7 +18,7 @@ type payloadKey struct {
 	uploadID string
 }
 
-// claim is the exclusive right to stage one payload on this node.
+// claim is the exclusive right to stage one payload on this node, and the owner of its unfinished file.
 type claim struct {
 	table *claimTable
 	key   payloadKey
@@ -27,23 +28,29 @@ type claim struct {
 	ctx      context.Context
 	cancel   context.CancelCauseFunc
 	released chan struct{}
-	// file is set once the owner writes.
-	file atomic.Pointer[stagedFile]
 	// successor, guarded by table.mu, is the upload that waits for this claim. It becomes the
 	// owner at the release, or a superseded fetch could claim the key again before it.
 	successor *claim
+
+	// writer is set by createFile. joinClaim reads it and the next three fields from another goroutine.
+	writer atomic.Pointer[sidestore.Writer]
+	// pendingWrites holds an element for each chunk that is queued for the disk.
+	pendingWrites chan struct{}
+	chunkCount    atomic.Int64
+	// isReceiving is set from a CHUNK message until its data is queued for the disk.
+	isReceiving atomic.Bool
+	reservation chunkReservation
 }
 
-// claimTable decides between the transfers of one payload. An upload supersedes
-// whatever runs, because the client or leader behind that has moved on and its
-// connection may take long to fail. A fetch joins whatever runs.
+// claimTable allows one running transfer per payloadKey. A new upload cancels the running transfer,
+// whose sender has given up and whose connection may take long to fail. A new fetch waits for it.
 type claimTable struct {
 	mu     sync.Mutex
 	claims map[payloadKey]*claim
 }
 
 func (t *claimTable) newClaim(ctx context.Context, key payloadKey, isUpload bool) *claim {
-	c := &claim{table: t, key: key, isUpload: isUpload, released: make(chan struct{})}
+	c := &claim{table: t, key: key, isUpload: isUpload, released: make(chan struct{}), pendingWrites: make(chan struct{}, windowChunks)}
 	c.ctx, c.cancel = context.WithCancelCause(ctx)
 	return c
 }
@@ -103,12 +110,9 @@ func (t *claimTable) joinClaim(ctx context.Context, key payloadKey, class schedu
 		return nil
 	}
 	for lastChunkCount := int64(-1); ; {
-		chunkCount, isBusy := int64(0), false
-		if file := current.file.Load(); file != nil {
-			chunkCount, isBusy = file.chunkCount.Load(), len(file.pendingWrites) > 0 || file.isReceiving.Load()
-			if class == scheduler.ClassQuorum {
-				file.writer.SetClass(class)
-			}
+		chunkCount, isBusy := current.chunkCount.Load(), len(current.pendingWrites) > 0 || current.isReceiving.Load()
+		if writer := current.writer.Load(); writer != nil && class == scheduler.ClassQuorum {
+			writer.SetClass(class)
 		}
 		if current.isUpload && chunkCount == lastChunkCount && !isBusy {
 			current.cancel(errSuperseded)
@@ -126,8 +130,8 @@ func (t *claimTable) joinClaim(ctx context.Context, key payloadKey, class schedu
 
 // release discards the claim's file unless it was finished.
 func (c *claim) release() {
-	if file := c.file.Load(); file != nil {
-		file.writer.Abort()
+	if writer := c.writer.Load(); writer != nil {
+		writer.Abort()
 	}
 	c.cancel(nil)
 	c.table.mu.Lock()

@@ -12,12 +12,12 @@ func TestSlowFollowerReplacesOneThatRefuses(t *testing.T) {
 		leader, request := c.nodes[1], c.buildRequest(1, 1, make([]byte, largeBytes))
 		leader.excludeFollower(3)
 		first := leader.mustStage(t, request)
-		require.Equal(t, []uint64{3}, first.Stores())
+		require.Equal(t, []uint64{3}, first.ListSyncedStores())
 
 		request.Source = nil
 		require.True(t, leader.IsFollowerSlow(3))
 		second := leader.mustStage(t, request)
-		require.Equal(t, []uint64{3}, second.Stores())
+		require.Equal(t, []uint64{3}, second.ListSyncedStores())
 		first.Abort()
 		second.Abort()
 		c.requireNothingLeft(t)

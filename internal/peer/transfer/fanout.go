@@ -1,11 +1,10 @@
 package transfer
 
-// An upload flows at the pace of its slowest healthy follower. A follower lags
-// while the upload waits for it alone, with a quorum of others idle. Its lag
-// shrinks as it takes chunks, and is reset when it reports that it is busy writing other
-// payloads: dropping a follower that is merely loaded would only add a fetch to
-// its load, and a later quorum might have to wait for that. At maxLag it is dropped,
-// and left out of new uploads for a while.
+// An upload runs at the rate of its slowest healthy follower. forwarder.lag grows while
+// that follower's chunk queue is full and those of a quorum of others are empty. Each queued
+// chunk subtracts lagCreditPerChunk. A PROGRESS message with a high enough write rate resets it:
+// dropping a follower that is only busy would add a fetch to its load, and a later quorum might
+// have to wait for that. Above maxLag the forwarder fails, and new uploads omit the follower for exclusionTime.
 
 import (
 	"cmp"
@@ -25,8 +24,8 @@ import (
 const (
 	lagCheckInterval = 100 * time.Millisecond
 	maxLag           = 1500 * time.Millisecond
-	// maxProbationLag replaces maxLag for a follower whose exclusion has just ended.
-	maxProbationLag = 400 * time.Millisecond
+	// maxLagAfterExclusion replaces maxLag for a follower whose exclusion has just ended.
+	maxLagAfterExclusion = 400 * time.Millisecond
 	// A follower is slow rather than busy if this node has recently written slowRateFactor times as fast.
 	slowRateFactor = 8
 	// lagCreditPerChunk sets the lowest healthy rate, 8 MiB/s.
@@ -49,9 +48,9 @@ type fanout struct {
 	manifest *pb.Manifest
 	endOnce  sync.Once
 	// decision, RELEASE or ABORT, is set before decided is closed.
-	decision   pb.BulkMessage_Kind
-	decided    chan struct{}
-	decideOnce sync.Once
+	decision     pb.BulkMessage_Kind
+	decided      chan struct{}
+	decisionOnce sync.Once
 }
 
 // newFanout selects the followers. It starts nothing.
@@ -67,8 +66,8 @@ func (s *Service) newFanout(request StageRequest) *fanout {
 	return f
 }
 
-// openFanout returns a fanout that a quorum has accepted; see start for payload.
-// It leaves out slow followers, unless too few of the others accept.
+// openFanout returns a fanout that a quorum has accepted. payload is nil if pushChunk supplies the data.
+// It omits slow followers, unless too few of the others accept.
 func (s *Service) openFanout(ctx context.Context, request StageRequest, payload *sidestore.Payload) (*fanout, error) {
 	f := s.newFanout(request)
 	hasOmitted := f.omitSlowFollowers()
@@ -82,7 +81,7 @@ func (s *Service) openFanout(ctx context.Context, request StageRequest, payload 
 
 func (f *fanout) omitSlowFollowers() (hasOmitted bool) {
 	for _, w := range f.forwarders {
-		if err := f.service.checkSpeed(w.store); err != nil && w.getState() != stateFailed && f.hasQuorumWithout(w, func(*forwarder) bool { return true }) {
+		if err := f.service.checkFollowerSpeed(w.store); err != nil && w.getState() != stateFailed && f.hasQuorumWithout(w, func(*forwarder) bool { return true }) {
 			w.setState(stateFailed, err)
 			hasOmitted = true
 		}
@@ -115,7 +114,7 @@ func (f *fanout) start(ctx context.Context, payload *sidestore.Payload) error {
 	}
 	err := f.waitForQuorum(ctx, stateAccepted)
 	if err != nil && payload != nil {
-		f.decide(pb.BulkMessage_KIND_RELEASE)
+		f.sendDecision(pb.BulkMessage_KIND_RELEASE)
 	} else if err != nil {
 		f.cancel()
 	}
@@ -159,10 +158,10 @@ func (f *fanout) checkLag(w *forwarder) {
 		return
 	}
 	s, lagLimit := f.service, maxLag
-	if s.followers.get(w.store).isOnProbation() {
-		lagLimit = maxProbationLag
+	if s.followers.get(w.store).wasRecentlyExcluded() {
+		lagLimit = maxLagAfterExclusion
 	}
-	if err := cmp.Or(s.checkFollower(w.store, false), s.checkSpeed(w.store)); err != nil {
+	if err := cmp.Or(s.checkFollower(w.store, false), s.checkFollowerSpeed(w.store)); err != nil {
 		w.fail(err)
 	} else if w.addLag(lagCheckInterval) > lagLimit {
 		w.fail(fmt.Errorf("fell %v behind the other replicas", lagLimit))
@@ -215,13 +214,13 @@ func (f *fanout) waitForQuorum(ctx context.Context, state forwarderState) error 
 	}
 }
 
-// waitForSyncs waits for a quorum and briefly for the rest. Without that, two
-// payloads could each lack a different follower and block the group's log.
+// waitForSyncs waits for a quorum, and then for each other follower until its straggler deadline. Otherwise
+// each follower could lack one of two payloads, and the group would commit nothing until a fetch ends.
 func (f *fanout) waitForSyncs(ctx context.Context, payload *sidestore.Payload) error {
 	if err := f.waitForQuorum(ctx, stateSynced); err != nil {
 		return err
 	}
-	f.resendToReturnedVoters(payload)
+	f.resendToRecoveredVoters(payload)
 	for quorumTime := time.Now(); ; {
 		var deadline time.Time
 		for _, w := range f.forwarders {
@@ -242,26 +241,27 @@ func (f *fanout) waitForSyncs(ctx context.Context, payload *sidestore.Payload) e
 	}
 }
 
-// resendToReturnedVoters replaces the failed forwarders of voters that can take payload now. An upload can outlast
+// resendToRecoveredVoters replaces the failed forwarders of voters that can take payload now. An upload can outlast
 // a restart by many seconds. If it committed without the voter, the next failure would stop the group until a fetch ends.
-// A voter that failed with the whole payload was not absent, and would probably fail again at the cost of a second transfer.
-func (f *fanout) resendToReturnedVoters(payload *sidestore.Payload) {
+// A voter with hasSentAllChunks was reachable throughout, so a second transfer would probably fail too.
+func (f *fanout) resendToRecoveredVoters(payload *sidestore.Payload) {
 	s := f.service
 	for index, w := range f.forwarders {
-		if w.isVoter && w.getState() == stateFailed && !w.hasSentAll.Load() && !s.followers.get(w.store).isOnProbation() &&
-			cmp.Or(s.checkFollower(w.store, true), s.checkSpeed(w.store)) == nil {
+		if w.isVoter && w.getState() == stateFailed && !w.hasSentAllChunks.Load() && !s.followers.get(w.store).wasRecentlyExcluded() &&
+			cmp.Or(s.checkFollower(w.store, true), s.checkFollowerSpeed(w.store)) == nil {
 			f.forwarders[index] = &forwarder{fanout: f, store: w.store, isVoter: true, hasRejoined: true}
 			f.forwarders[index].start(payload)
 		}
 	}
 }
 
-// recordLateSyncs excludes the followers for which Stage keeps waiting in vain. Payloads that fit a window cause no lag.
+// recordLateSyncs excludes the followers that repeatedly miss the straggler deadline.
+// checkLag cannot detect them if the payloads have at most windowChunks chunks.
 func (f *fanout) recordLateSyncs(quorumTime time.Time) {
 	for _, w := range f.forwarders {
 		if follower, state := f.service.followers.get(w.store), w.getState(); state == stateSynced {
 			follower.timelySyncTime.Store(new(time.Now()))
-		} else if state != stateFailed && !w.hasRejoined && (follower.recordLateSync(quorumTime) || follower.isOnProbation()) {
+		} else if state != stateFailed && !w.hasRejoined && (follower.recordLateSync(quorumTime) || follower.wasRecentlyExcluded()) {
 			f.service.excludeFollower(w.store)
 		}
 	}
@@ -279,9 +279,9 @@ func (f *fanout) endChunks(manifest *pb.Manifest) {
 	})
 }
 
-// decide tells each follower, once it has synced, what to do with its pin.
-func (f *fanout) decide(decision pb.BulkMessage_Kind) {
-	f.decideOnce.Do(func() {
+// sendDecision makes each forwarder send decision, RELEASE or ABORT, once its follower has synced.
+func (f *fanout) sendDecision(decision pb.BulkMessage_Kind) {
+	f.decisionOnce.Do(func() {
 		f.decision = decision
 		close(f.decided)
 	})
@@ -290,7 +290,7 @@ func (f *fanout) decide(decision pb.BulkMessage_Kind) {
 // cancel ends a failed upload. Followers discard an incomplete payload when their connection closes.
 func (f *fanout) cancel() {
 	f.endChunks(nil)
-	f.decide(pb.BulkMessage_KIND_ABORT)
+	f.sendDecision(pb.BulkMessage_KIND_ABORT)
 	if f.manifest == nil {
 		for _, w := range f.forwarders {
 			w.fail(context.Canceled)

@@ -89,19 +89,18 @@ func (s *Service) tryFetch(ctx context.Context, key payloadKey, request fetchReq
 	if payload := s.files.Acquire(request.groupID, request.manifest); payload != nil {
 		return payload, nil
 	}
-	file, err := s.createFile(owner, int64(request.manifest.SizeBytes), request.class)
-	if err != nil {
+	if err := s.createFile(owner, int64(request.manifest.SizeBytes), request.class); err != nil {
 		return nil, err
 	}
-	if err := s.downloadChunks(owner.ctx, request, file); err != nil {
+	if err := s.downloadChunks(owner.ctx, request, owner); err != nil {
 		return nil, err
 	}
-	return file.finish(ctx, request.manifest)
+	return owner.finishFile(ctx, request.manifest)
 }
 
 // downloadChunks tries each source, healthy ones first, and then with peerTimeout those
 // that it left after sourceTimeout. Each continues where the last one failed.
-func (s *Service) downloadChunks(ctx context.Context, request fetchRequest, file *stagedFile) error {
+func (s *Service) downloadChunks(ctx context.Context, request fetchRequest, owner *claim) error {
 	code := api.Code_CODE_NOT_FOUND
 	causes := []string{fmt.Sprintf("no source has upload %x of group %d", request.manifest.UploadId, request.groupID)}
 	if request.class != scheduler.ClassQuorum {
@@ -110,9 +109,9 @@ func (s *Service) downloadChunks(ctx context.Context, request fetchRequest, file
 	sources := s.orderSources(request.sources)
 	for index, lastIndex := 0, len(sources)-1; index < len(sources); index++ {
 		store, hasFallback := sources[index], index < lastIndex
-		err := s.downloadFrom(ctx, store, request, file, getSourceTimeout(hasFallback))
+		err := s.downloadFrom(ctx, store, request, owner, getSourceTimeout(hasFallback))
 		if errors.Is(err, errBecameUrgent) {
-			err = s.downloadFrom(ctx, store, request, file, getSourceTimeout(hasFallback))
+			err = s.downloadFrom(ctx, store, request, owner, getSourceTimeout(hasFallback))
 		}
 		s.sourceTimeouts.recordResult(store, err)
 		if err == nil {
@@ -135,11 +134,11 @@ func (s *Service) downloadChunks(ctx context.Context, request fetchRequest, file
 	return api.Refusedf(code, "%s", strings.Join(causes, "; "))
 }
 
-func (s *Service) downloadFrom(ctx context.Context, store uint64, request fetchRequest, file *stagedFile, timeout time.Duration) (err error) {
+func (s *Service) downloadFrom(ctx context.Context, store uint64, request fetchRequest, owner *claim, timeout time.Duration) (err error) {
 	fetchCount := &s.followers.get(store).fetchCount
 	fetchCount.Add(1)
 	defer fetchCount.Add(-1)
-	firstIndex, class := int(file.chunkCount.Load()), file.writer.GetClass()
+	firstIndex, class := int(owner.chunkCount.Load()), owner.getClass()
 	conn, _, err := s.openStream(ctx, store, timeout, &pb.BulkMessage{
 		Kind:       pb.BulkMessage_KIND_FETCH,
 		GroupId:    request.groupID,
@@ -152,10 +151,10 @@ func (s *Service) downloadFrom(ctx context.Context, store uint64, request fetchR
 	}
 	defer func() { conn.end(err == nil) }()
 	for range request.manifest.ChunkChecksums[firstIndex:] {
-		if file.writer.GetClass() != class {
+		if owner.getClass() != class {
 			return errBecameUrgent
 		}
-		if err := s.downloadChunk(ctx, conn, request.manifest, file, timeout); err != nil {
+		if err := s.downloadChunk(ctx, conn, request.manifest, owner, timeout); err != nil {
 			return err
 		}
 	}
@@ -163,7 +162,7 @@ func (s *Service) downloadFrom(ctx context.Context, store uint64, request fetchR
 }
 
 // downloadChunk stores the next chunk of file only if it matches manifest.
-func (s *Service) downloadChunk(ctx context.Context, conn net.Conn, manifest *pb.Manifest, file *stagedFile, timeout time.Duration) error {
+func (s *Service) downloadChunk(ctx context.Context, conn net.Conn, manifest *pb.Manifest, owner *claim, timeout time.Duration) error {
 	if err := conn.SetReadDeadline(time.Now().Add(timeout)); err != nil {
 		return err
 	}
@@ -171,7 +170,7 @@ func (s *Service) downloadChunk(ctx context.Context, conn net.Conn, manifest *pb
 	if err != nil {
 		return err
 	}
-	return s.storeChunk(ctx, conn, header, file, manifest)
+	return s.storeChunk(ctx, conn, header, owner, manifest)
 }
 
 // serveFetch is the source's side of a fetch.

@@ -72,7 +72,7 @@ func (s *Service) orderSources(sources []uint64) []uint64 {
 	for _, store := range ordered {
 		if penalties[store] = s.sourceTimeouts.getAvoidanceTime(store); s.checkFollower(store, false) != nil {
 			penalties[store] = 2 * sourceAvoidanceTime
-		} else if s.checkSpeed(store) != nil {
+		} else if s.checkFollowerSpeed(store) != nil {
 			penalties[store]++
 		}
 	}

@@ -71,7 +71,9 @@ func TestDownloadRejectsAChunkThatDiffersFromTheManifest(t *testing.T) {
 		conn, _, err := c.nodes[3].openStream(t.Context(), 1, peerTimeout, request, pb.BulkMessage_KIND_ACCEPT)
 		require.NoError(t, err)
 		defer conn.end(false)
-		err = c.nodes[3].downloadChunk(t.Context(), conn, manifest, &stagedFile{writer: &sidestore.Writer{}}, peerTimeout)
+		owner := &claim{}
+		owner.writer.Store(&sidestore.Writer{})
+		err = c.nodes[3].downloadChunk(t.Context(), conn, manifest, owner, peerTimeout)
 		require.ErrorIs(t, err, sidestore.ErrMismatch)
 	})
 }
@@ -139,10 +141,10 @@ func TestFetchJoinsARunningUpload(t *testing.T) {
 	runOnMemnet(t, 3, nil, func(t *testing.T, c *testCluster) {
 		c.nodes[3].setFaults(t, onOperation(faultfs.OperationSync, faultfs.Rule{Delay: 3 * time.Second}))
 		staged := c.nodes[1].mustStage(t, c.buildRequest(1, 1, generateData(1, 3*mib)))
-		require.Equal(t, []uint64{2}, staged.Stores())
+		require.Equal(t, []uint64{2}, staged.ListSyncedStores())
 		require.NoError(t, c.nodes[3].Fetch(t.Context(), testGroupID, staged.Manifest(), nil, true))
 		advanceTime(time.Second)
-		require.Equal(t, []uint64{2, 3}, staged.Stores())
+		require.Equal(t, []uint64{2, 3}, staged.ListSyncedStores())
 	})
 }
 

@@ -1,29 +1,19 @@
 package transfer
 
+// Uploads on the leader, uploads on a follower and fetches all write their payload through
+// a claim: createFile, writeChunk for each chunk, and finishFile. claim.release ends all three.
+
 import (
 	"context"
 	"fmt"
-	"sync/atomic"
 
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/storage/sidestore"
 )
 
-// stagedFile is a payload that is being written, with at most windowChunks waiting for the disk.
-type stagedFile struct {
-	service *Service
-	writer  *sidestore.Writer
-	// pendingWrites holds an element for each chunk that waits for the disk.
-	pendingWrites chan struct{}
-	chunkCount    atomic.Int64
-	// isReceiving is set from the announcement of a chunk until it is queued for the disk.
-	isReceiving atomic.Bool
-	reservation chunkReservation
-}
-
-// createFile reserves space for the payload of owner, whose release discards the file if it is unfinished.
-func (s *Service) createFile(owner *claim, sizeBytes int64, class scheduler.Class) (*stagedFile, error) {
+// createFile reserves space for the payload of owner. owner.release discards the file unless finishFile has succeeded.
+func (s *Service) createFile(owner *claim, sizeBytes int64, class scheduler.Class) error {
 	writer, err := s.files.Stage(sidestore.StageRequest{
 		GroupID:         owner.key.groupID,
 		UploadID:        []byte(owner.key.uploadID),
@@ -31,41 +21,43 @@ func (s *Service) createFile(owner *claim, sizeBytes int64, class scheduler.Clas
 		Class:           class,
 		IsPacedByClient: owner.isUpload,
 	})
-	if err != nil {
-		return nil, err
+	if err == nil {
+		owner.writer.Store(writer)
 	}
-	file := &stagedFile{service: s, writer: writer, pendingWrites: make(chan struct{}, windowChunks)}
-	owner.file.Store(file)
-	return file, nil
+	return err
 }
 
-// writeChunk queues the next chunk once the window has room. The caller keeps its reference.
+// getClass returns the scheduler class of the file's writes. It requires createFile.
+func (c *claim) getClass() scheduler.Class { return c.writer.Load().GetClass() }
+
+// writeChunk queues the next chunk once fewer than windowChunks are unwritten. The caller keeps its reference.
 // Unless it fails, it releases permit, which may be nil, after the write.
-func (f *stagedFile) writeChunk(ctx context.Context, chunk *sidestore.Chunk, permit *scheduler.Permit) error {
+func (s *Service) writeChunk(ctx context.Context, owner *claim, chunk *sidestore.Chunk, permit *scheduler.Permit) error {
 	select {
-	case f.pendingWrites <- struct{}{}:
+	case owner.pendingWrites <- struct{}{}:
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
 	sizeBytes := int64(len(chunk.Bytes()))
-	err := f.writer.WriteChunk(chunk, func() {
-		f.service.writeRate.recordWrite(sizeBytes)
+	err := owner.writer.Load().WriteChunk(chunk, func() {
+		s.writeRate.recordWrite(sizeBytes)
 		permit.Release()
-		<-f.pendingWrites
+		<-owner.pendingWrites
 	})
 	if err != nil {
-		return fmt.Errorf("write chunk %d: %w", f.chunkCount.Load(), err)
+		return fmt.Errorf("write chunk %d: %w", owner.chunkCount.Load(), err)
 	}
-	f.chunkCount.Add(1)
+	owner.chunkCount.Add(1)
 	return nil
 }
 
-// finish checks the chunks against manifest, syncs the file and returns it pinned.
-func (f *stagedFile) finish(ctx context.Context, manifest *pb.Manifest) (*sidestore.Payload, error) {
-	defer context.AfterFunc(ctx, f.writer.Abort)()
-	payload, err := f.writer.Finish(manifest)
+// finishFile checks the chunks against manifest, syncs the file and returns it pinned.
+func (c *claim) finishFile(ctx context.Context, manifest *pb.Manifest) (*sidestore.Payload, error) {
+	writer := c.writer.Load()
+	defer context.AfterFunc(ctx, writer.Abort)()
+	payload, err := writer.Finish(manifest)
 	if err != nil {
-		return nil, fmt.Errorf("sync payload of %d bytes: %w", manifest.SizeBytes, err)
+		return nil, fmt.Errorf("sync payload of %d bytes: %w", manifest.GetSizeBytes(), err)
 	}
 	return payload, nil
 }

@@ -8,15 +8,15 @@ import (
 )
 
 const (
-	// exclusionTime is how long new uploads leave out a follower that fell behind, if they can.
-	// For as long afterwards it is on probation. Falling behind then doubles the time, up to maxExclusionTime.
+	// exclusionTime is how long new uploads omit a lagging follower, if the other voters are a quorum.
+	// Another exclusion within exclusionTime of its end doubles the duration, up to maxExclusionTime.
 	exclusionTime    = 5 * time.Second
 	maxExclusionTime = 20 * time.Second
 	// maxResendsPerFollower keeps one stalled follower from holding all of the read pool.
 	maxResendsPerFollower = 3
 )
 
-// follower is what all transfers know about one other store.
+// follower is the state of one peer store that all transfers share.
 type follower struct {
 	// resends holds an element for each staged payload that is being read and sent to the store.
 	resends chan struct{}
@@ -32,7 +32,7 @@ type follower struct {
 	lateSyncTime time.Time
 }
 
-// IsFollowerSlow reports whether uploads currently leave out store because it fell behind the other replicas.
+// IsFollowerSlow reports whether uploads currently omit store because it fell behind the other replicas.
 func (s *Service) IsFollowerSlow(store uint64) bool { return s.followers.get(store).isExcluded() }
 
 // GetTimelySyncTime returns when store last synced an upload of this node in time, or the zero time.
@@ -43,8 +43,8 @@ func (s *Service) GetTimelySyncTime(store uint64) time.Time {
 	return time.Time{}
 }
 
-// checkSpeed returns the reason not to wait for store while other replicas suffice, if there is one.
-func (s *Service) checkSpeed(store uint64) error {
+// checkFollowerSpeed returns the reason not to wait for store while other replicas suffice, if there is one.
+func (s *Service) checkFollowerSpeed(store uint64) error {
 	if s.transport.GetPeer(store).Degraded {
 		return errors.New("is degraded")
 	}
@@ -76,7 +76,8 @@ func (f *follower) exclude() time.Duration {
 	return f.lastExclusion
 }
 
-func (f *follower) isOnProbation() bool {
+// wasRecentlyExcluded reports whether an exclusion is in effect or ended less than exclusionTime ago.
+func (f *follower) wasRecentlyExcluded() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return time.Since(f.exclusionEndTime) < exclusionTime

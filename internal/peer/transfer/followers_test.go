@@ -26,7 +26,7 @@ func TestFailingFollowerIsDroppedAndFetchesLater(t *testing.T) {
 				c.nodes[3].setFaults(t, rule)
 				data, startTime := generateData(1, largeBytes), time.Now()
 				staged := c.nodes[1].mustStage(t, c.buildRequest(1, 1, data))
-				require.Equal(t, []uint64{2}, staged.Stores())
+				require.Equal(t, []uint64{2}, staged.ListSyncedStores())
 				require.Less(t, time.Since(startTime), 2*maxLag)
 
 				c.nodes[3].setFaults(t)
@@ -50,14 +50,14 @@ func TestDroppedFollowerDelaysNoLaterUploadAndIsTriedAgain(t *testing.T) {
 
 		c.nodes[3].setFaults(t)
 		advanceTime(exclusionTime)
-		require.Equal(t, []uint64{2, 3}, c.nodes[1].mustStage(t, c.buildRequest(1, 3, make([]byte, mib))).Stores())
+		require.Equal(t, []uint64{2, 3}, c.nodes[1].mustStage(t, c.buildRequest(1, 3, make([]byte, mib))).ListSyncedStores())
 	})
 }
 
 func TestSlowerHealthyFollowerSetsThePace(t *testing.T) {
 	runOnMemnet(t, 3, nil, func(t *testing.T, c *testCluster) {
 		c.nodes[3].setFaults(t, onOperation(faultfs.OperationWrite, faultfs.Rule{Delay: 70 * time.Millisecond}))
-		require.Equal(t, []uint64{2, 3}, c.nodes[1].mustStage(t, c.buildRequest(1, 1, make([]byte, largeBytes))).Stores())
+		require.Equal(t, []uint64{2, 3}, c.nodes[1].mustStage(t, c.buildRequest(1, 1, make([]byte, largeBytes))).ListSyncedStores())
 	})
 }
 
@@ -66,7 +66,7 @@ func TestFollowerThatTheQuorumNeedsIsWaitedFor(t *testing.T) {
 		c.nodes[3].setFaults(t, onOperation(faultfs.OperationWrite, faultfs.Rule{Delay: 3 * maxLag, Count: 1}))
 		request := c.buildRequest(1, 1, make([]byte, largeBytes))
 		request.Voters = []uint64{3}
-		require.Equal(t, []uint64{2, 3}, c.nodes[1].mustStage(t, request).Stores())
+		require.Equal(t, []uint64{2, 3}, c.nodes[1].mustStage(t, request).ListSyncedStores())
 
 		c.nodes[3].setFaults(t, onOperation(faultfs.OperationWrite, faultfs.Rule{Stall: true}))
 		request = c.buildRequest(1, 2, make([]byte, largeBytes))
@@ -83,7 +83,7 @@ func TestPartitionDuringAnUpload(t *testing.T) {
 		upload.send(t, data[:2*mib])
 		c.network.Partition("host1", "host3")
 		staged := upload.finish(t, data[2*mib:])
-		require.Equal(t, []uint64{2}, staged.Stores())
+		require.Equal(t, []uint64{2}, staged.ListSyncedStores())
 		staged.Abort()
 
 		upload = c.nodes[1].startUpload(t.Context(), t, c.buildRequest(1, 2, data))
@@ -105,7 +105,7 @@ func TestFullDisks(t *testing.T) {
 	data := make([]byte, largeBytes)
 	t.Run("one follower", func(t *testing.T) {
 		runOnMemnet(t, 3, map[uint64]int64{3: smallDiskBytes}, func(t *testing.T, c *testCluster) {
-			require.Equal(t, []uint64{2}, c.nodes[1].mustStage(t, c.buildRequest(1, 1, data)).Stores())
+			require.Equal(t, []uint64{2}, c.nodes[1].mustStage(t, c.buildRequest(1, 1, data)).ListSyncedStores())
 		})
 	})
 	for expected, limits := range map[string]map[uint64]int64{
@@ -171,7 +171,7 @@ func TestVoterThatReturnsDuringAnUploadSyncsItBeforeStageEnds(t *testing.T) {
 				c.network.Heal()
 				advanceTime(3 * time.Second)
 				staged := upload.finish(t, data[2*mib:])
-				require.Equal(t, []uint64{2, 3}, staged.Stores())
+				require.Equal(t, []uint64{2, 3}, staged.ListSyncedStores())
 				c.nodes[3].requirePayload(t, staged.Manifest(), data)
 				staged.Abort()
 				c.requireNothingLeft(t)
@@ -185,7 +185,7 @@ func TestVoterWhoseSyncFailsIsNotSentThePayloadAgain(t *testing.T) {
 		c.nodes[2].setFaults(t, onOperation(faultfs.OperationSync, faultfs.Rule{Delay: 50 * time.Millisecond}))
 		c.nodes[3].setFaults(t, onOperation(faultfs.OperationSync, faultfs.Rule{Error: faultfs.EIO}))
 		staged := c.nodes[1].mustStage(t, c.buildRequest(1, 1, make([]byte, largeBytes)))
-		require.Equal(t, []uint64{2}, staged.Stores())
+		require.Equal(t, []uint64{2}, staged.ListSyncedStores())
 		advanceTime(time.Second)
 		require.Zero(t, c.nodes[1].files.GetStats().ReadBytes)
 	})
@@ -203,7 +203,7 @@ func TestReturnedVoterThatStallsDelaysAnUploadBriefly(t *testing.T) {
 		advanceTime(3 * time.Second)
 		startTime := time.Now()
 		staged := upload.finish(t, data[2*mib:])
-		require.Equal(t, []uint64{2}, staged.Stores())
+		require.Equal(t, []uint64{2}, staged.ListSyncedStores())
 		require.Less(t, time.Since(startTime), maxLag)
 		staged.Abort()
 		advanceTime(2 * peerTimeout)

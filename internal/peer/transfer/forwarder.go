@@ -18,7 +18,7 @@ import (
 
 type forwarderState uint8
 
-// A forwarder's state only rises. stateSynced and stateFailed are final.
+// A forwarder's state only increases. stateSynced and stateFailed are final.
 const (
 	stateOffering forwarderState = iota
 	stateAccepted
@@ -34,8 +34,8 @@ type forwarder struct {
 	isVoter bool
 	// hasRejoined is set if the forwarder started after a quorum had synced.
 	hasRejoined bool
-	// hasSentAll is set once the last chunk is sent.
-	hasSentAll atomic.Bool
+	// hasSentAllChunks is set once the last chunk is sent.
+	hasSentAllChunks atomic.Bool
 	// chunks is nil unless the forwarder was started for a client's stream.
 	chunks chan *sidestore.Chunk
 	// cancel is nil unless the forwarder was started.
@@ -145,7 +145,7 @@ func (w *forwarder) sendChunks(ctx context.Context, conn net.Conn, payload *side
 	if err != nil {
 		return err
 	}
-	w.hasSentAll.Store(true)
+	w.hasSentAllChunks.Store(true)
 	if err := writeMessage(conn, &pb.BulkMessage{Kind: pb.BulkMessage_KIND_END, Manifest: w.fanout.manifest}); err != nil {
 		return err
 	}
@@ -211,8 +211,8 @@ func (w *forwarder) setState(state forwarderState, cause error) {
 	}
 	w.state = state
 	if cause != nil {
-		var namesNode bool
-		if w.err, namesNode = errors.AsType[*api.Error](cause); !namesNode {
+		var isAPIError bool // An api.Error already names the node.
+		if w.err, isAPIError = errors.AsType[*api.Error](cause); !isAPIError {
 			w.err = api.Refusedf(api.Code_CODE_UNAVAILABLE, "forward to %s: %v", w.fanout.service.getNodeName(w.store), cause)
 		}
 	}
@@ -245,7 +245,7 @@ func (w *forwarder) addLag(change time.Duration) time.Duration {
 
 // getStragglerDeadline returns how long Stage waits for this follower, given when a quorum had synced.
 func (w *forwarder) getStragglerDeadline(quorumTime time.Time) time.Time {
-	isSlow := w.fanout.service.checkSpeed(w.store) != nil
+	isSlow := w.fanout.service.checkFollowerSpeed(w.store) != nil
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.state >= stateSynced || isSlow {

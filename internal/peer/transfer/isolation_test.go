@@ -174,7 +174,7 @@ func TestSmallUploadsStopWaitingForAFollowerWithLateSyncs(t *testing.T) {
 		c.nodes[2].stop()
 		advanceTime(3 * time.Second)
 		require.True(t, c.nodes[1].IsFollowerSlow(3))
-		require.Equal(t, []uint64{3}, c.nodes[1].mustStage(t, c.buildRequest(1, 20, data)).Stores(), "the quorum needs it")
+		require.Equal(t, []uint64{3}, c.nodes[1].mustStage(t, c.buildRequest(1, 20, data)).ListSyncedStores(), "the quorum needs it")
 	})
 }
 
@@ -190,7 +190,7 @@ func TestFollowerFarSlowerThanTheLeaderIsLeftOut(t *testing.T) {
 		for uploadNumber := range uint64(uploadWindowCount) {
 			uploads.Go(func() {
 				if staged, err := c.nodes[1].Stage(t.Context(), c.buildRequest(1, 10+uploadNumber, data)); assert.NoError(t, err) {
-					assert.Equal(t, []uint64{2}, staged.Stores())
+					assert.Equal(t, []uint64{2}, staged.ListSyncedStores())
 					staged.Abort()
 				}
 			})
@@ -213,7 +213,7 @@ func TestUploadWaitsForTheSyncOfABusyFollower(t *testing.T) {
 		result := <-upload.result
 		require.NoError(t, result.err)
 		defer result.staged.Release()
-		require.Equal(t, []uint64{2, 3}, result.staged.Stores())
+		require.Equal(t, []uint64{2, 3}, result.staged.ListSyncedStores())
 	})
 }
 

@@ -73,21 +73,21 @@ func writeThreeCopies(ctx context.Context, c *testCluster, request StageRequest,
 	var copies errgroup.Group
 	for _, n := range c.nodes[1:] {
 		copies.Go(func() error {
-			writer, err := n.files.Stage(sidestore.StageRequest{GroupID: request.GroupID, UploadID: request.UploadID, SizeBytes: request.SizeBytes, Class: scheduler.ClassImport})
+			owner := n.claims.tryClaim(ctx, payloadKey{groupID: request.GroupID, uploadID: string(request.UploadID)})
+			defer owner.release()
+			err := n.createFile(owner, request.SizeBytes, scheduler.ClassImport)
 			if err != nil {
 				return err
 			}
-			defer writer.Abort()
-			file := &stagedFile{service: n.Service, writer: writer, pendingWrites: make(chan struct{}, windowChunks)}
 			for offset := 0; offset < len(data) && err == nil; offset += mib {
 				var chunk *sidestore.Chunk
 				if chunk, err = n.ingestPool.Get(ctx, mib); err == nil {
 					chunk.Seal(copy(chunk.Bytes(), data[offset:]))
-					err = file.writeChunk(ctx, chunk, nil)
+					err = n.writeChunk(ctx, owner, chunk, nil)
 					chunk.Release()
 				}
 			}
-			payload, err := writer.Finish(sidestore.ComputeManifest(request.UploadID, data))
+			payload, err := owner.finishFile(ctx, sidestore.ComputeManifest(request.UploadID, data))
 			if err == nil {
 				payload.Discard()
 			}

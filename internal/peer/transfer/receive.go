@@ -17,11 +17,11 @@ const (
 )
 
 // diskTimeout bounds a follower's wait for its disk. It does not read the connection meanwhile, so it
-// cannot see that the leader has given up, and a stalled disk would collect a connection for each upload (I8).
+// cannot see that the leader has closed it, and a stalled disk would leak one connection per upload (I8).
 const diskTimeout = time.Minute
 
 // serveOffer is the follower's side of an upload. It pins the payload until the
-// leader decides, or until the connection drops. The store's grace period then
+// leader sends RELEASE or ABORT, or the connection closes. The store's grace period then
 // keeps it for the next leader.
 func (s *Service) serveOffer(ctx context.Context, conn net.Conn, offer *pb.BulkMessage) error {
 	payload, err := s.receiveOffer(ctx, conn, offer)
@@ -52,22 +52,21 @@ func (s *Service) receiveOffer(ctx context.Context, conn net.Conn, offer *pb.Bul
 	if payload := s.acquireOffered(offer); payload != nil {
 		return payload, nil
 	}
-	file, err := s.createFile(owner, offer.SizeBytes, getUploadClass(offer.SizeBytes))
-	if err != nil {
+	if err := s.createFile(owner, offer.SizeBytes, getUploadClass(offer.SizeBytes)); err != nil {
 		return nil, err
 	}
 	if err := writeMessage(conn, &pb.BulkMessage{Kind: pb.BulkMessage_KIND_ACCEPT}); err != nil {
 		return nil, err
 	}
 	defer s.startProgressReports(conn)()
-	manifest, err := s.receiveChunks(owner.ctx, conn, file)
+	manifest, err := s.receiveChunks(owner.ctx, conn, owner)
 	if err != nil {
 		return nil, err
 	}
 	// The payload is complete, so a transfer that supersedes this one waits for the sync and then finds it.
 	ctx, cancel := context.WithTimeout(ctx, diskTimeout)
 	defer cancel()
-	return file.finish(ctx, manifest)
+	return owner.finishFile(ctx, manifest)
 }
 
 // acquireOffered returns the local copy that may be the offered payload, or nil. The leader compares the manifests.
@@ -78,17 +77,17 @@ func (s *Service) acquireOffered(offer *pb.BulkMessage) *sidestore.Payload {
 	return s.files.AcquireUpload(offer.GroupId, offer.UploadId)
 }
 
-// receiveChunks writes chunks to file until END, and returns its manifest. There
+// receiveChunks writes chunks to owner's file until END, and returns its manifest. There
 // is no timeout between chunks: the client sets their pace, and the transport
 // closes the connection of a leader that fails.
-func (s *Service) receiveChunks(ctx context.Context, conn net.Conn, file *stagedFile) (*pb.Manifest, error) {
+func (s *Service) receiveChunks(ctx context.Context, conn net.Conn, owner *claim) (*pb.Manifest, error) {
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	for {
 		message, err := readMessage(conn, pb.BulkMessage_KIND_CHUNK, pb.BulkMessage_KIND_END)
 		if err != nil || message.Kind == pb.BulkMessage_KIND_END {
 			return message.GetManifest(), err
 		}
-		if err := s.storeChunk(ctx, conn, message, file, nil); err != nil {
+		if err := s.storeChunk(ctx, conn, message, owner, nil); err != nil {
 			return nil, err
 		}
 	}

@@ -35,7 +35,7 @@ import (
 	"github.com/milvale/sidelog/internal/storage/sidestore"
 )
 
-// windowIngestBytes is what one window of each upload queue can take of the ingest pool.
+// windowIngestBytes is the part of ingestPool that one large and one small upload can hold together.
 const windowIngestBytes = 2 * (windowChunks + 2) * sidestore.ChunkBytes
 
 var errClosed = errors.New("the node is stopping")

@@ -18,7 +18,7 @@ const (
 	// fastChunkTime, so a few moderately slow clients cannot keep all admissions either.
 	maxClientWait = time.Second
 	fastChunkTime = 5 * time.Millisecond
-	// After maxChunkTime an upload gives up its admission on a saturated network too,
+	// After maxChunkTime an upload releases its admission on a saturated network too,
 	// or is refused if too many others are slow.
 	maxChunkTime = 2 * time.Second
 	// sourceIdleTimeout fails an upload whose client sends nothing.
@@ -46,7 +46,7 @@ type sourceReader struct {
 
 // readChunk returns the next sealed chunk, or nil at the end of the source.
 //
-// Only an upload that waits for the cluster needs admission. One whose client
+// The admission bounds the uploads that wait for a disk or a follower. An upload whose client
 // is slow releases it, and queues again when a chunk next arrives quickly. On a
 // saturated network every client looks slow, so all uploads then need admission.
 func (r *sourceReader) readChunk(ctx context.Context) (*sidestore.Chunk, error) {
@@ -121,7 +121,8 @@ func (r *sourceReader) waitForChunk(ctx context.Context, chunk *sidestore.Chunk)
 	}
 }
 
-// releaseAdmissionIfSlow decides about an upload that has waited waitTime for the current chunk.
+// releaseAdmissionIfSlow moves the upload to slowUploads, unless the network is the cause of waitTime or that set is full.
+// waitTime is the wait for the current chunk so far.
 func (r *sourceReader) releaseAdmissionIfSlow(waitTime time.Duration) (isSlow bool, err error) {
 	slow := &r.service.slowUploads
 	isOverdue, isStalled := waitTime >= maxChunkTime, r.getStallTime() >= stallTimeout

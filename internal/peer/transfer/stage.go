@@ -42,25 +42,25 @@ type Staged struct {
 // Manifest returns the payload's manifest, which must not be modified.
 func (s *Staged) Manifest() *pb.Manifest { return s.payload.Manifest() }
 
-// Stores returns the followers that have synced the payload by now.
-func (s *Staged) Stores() []uint64 { return s.fanout.listSyncedStores() }
+// ListSyncedStores returns the followers that have synced the payload so far.
+func (s *Staged) ListSyncedStores() []uint64 { return s.fanout.listSyncedStores() }
 
 // Release unpins the payload here and on the followers, without blocking.
 // A copy that is not linked is removed after its store's grace period.
 func (s *Staged) Release() {
-	s.fanout.decide(pb.BulkMessage_KIND_RELEASE)
+	s.fanout.sendDecision(pb.BulkMessage_KIND_RELEASE)
 	s.payload.Unpin()
 }
 
 // Abort is Release without the grace period.
 func (s *Staged) Abort() {
-	s.fanout.decide(pb.BulkMessage_KIND_ABORT)
+	s.fanout.sendDecision(pb.BulkMessage_KIND_ABORT)
 	s.payload.Discard()
 }
 
 // Stage writes a payload on this node and forwards it to the followers. It
 // returns once this node and request.FollowerQuorum voters have synced it, and
-// the other healthy followers have had a short time to. ctx applies only to this
+// each other follower has synced it or passed its straggler deadline. ctx applies only to this
 // call. Every error is an *api.Error with outcome refused.
 func (s *Service) Stage(ctx context.Context, request StageRequest) (*Staged, error) {
 	taskCtx, end, err := s.beginTask(ctx)
@@ -106,7 +106,7 @@ func (s *Service) stageSource(ctx context.Context, request StageRequest) (*Stage
 	if request.SizeBytes > s.maxRecordBytes {
 		return nil, api.Refusedf(api.Code_CODE_TOO_LARGE, "upload of %d bytes exceeds the record limit of %d bytes", request.SizeBytes, s.maxRecordBytes)
 	}
-	// An upload that cannot succeed is refused before it queues.
+	// Without space here or a quorum of followers, refuse before the wait for admission.
 	if s.files.GetSpaceLevel() >= disk.SpaceImportsRefused {
 		return nil, disk.ErrNoSpace
 	}
@@ -138,11 +138,10 @@ func (s *Service) stageSource(ctx context.Context, request StageRequest) (*Stage
 	return staged, nil
 }
 
-// writeUpload reserves space here and on a quorum, moves the data, and syncs the local copy.
+// writeUpload reserves space here and on a quorum, copies the chunks, and syncs the local copy.
 func (s *Service) writeUpload(owner *claim, request StageRequest, admission *admission) (_ *Staged, err error) {
 	ctx := owner.ctx
-	file, err := s.createFile(owner, request.SizeBytes, getUploadClass(request.SizeBytes))
-	if err != nil {
+	if err := s.createFile(owner, request.SizeBytes, getUploadClass(request.SizeBytes)); err != nil {
 		return nil, err
 	}
 	fanout, err := s.openFanout(ctx, request, nil)
@@ -158,15 +157,15 @@ func (s *Service) writeUpload(owner *claim, request StageRequest, admission *adm
 		request.OnAdmitted()
 	}
 	source := &sourceReader{service: s, source: request.Source, sizeBytes: request.SizeBytes, admission: admission, cancel: owner.cancel}
-	manifest, err := copyChunks(ctx, source, file, fanout)
+	manifest, err := s.copyChunks(ctx, source, owner, fanout)
 	s.slowUploads.remove(source)
 	if err != nil {
 		return nil, err
 	}
 	manifest.UploadId = slices.Clone(request.UploadID)
 	fanout.endChunks(manifest)
-	admission.release() // The next upload moves data during this one's sync.
-	payload, err := file.finish(ctx, manifest)
+	admission.release() // The next upload transfers its chunks during this one's sync.
+	payload, err := owner.finishFile(ctx, manifest)
 	if err != nil {
 		return nil, err
 	}
@@ -174,7 +173,7 @@ func (s *Service) writeUpload(owner *claim, request StageRequest, admission *adm
 }
 
 // copyChunks hands each chunk to the disk and to the followers, which share its buffer and run in parallel.
-func copyChunks(ctx context.Context, source *sourceReader, file *stagedFile, fanout *fanout) (*pb.Manifest, error) {
+func (s *Service) copyChunks(ctx context.Context, source *sourceReader, owner *claim, fanout *fanout) (*pb.Manifest, error) {
 	manifest, hasher := &pb.Manifest{}, xxh3.New()
 	for {
 		chunk, err := source.readChunk(ctx)
@@ -185,7 +184,7 @@ func copyChunks(ctx context.Context, source *sourceReader, file *stagedFile, fan
 			manifest.Digest = api.SumDigest(hasher)
 			return manifest, nil
 		}
-		if err = file.writeChunk(ctx, chunk, nil); err == nil {
+		if err = s.writeChunk(ctx, owner, chunk, nil); err == nil {
 			err = fanout.pushChunk(ctx, chunk)
 		}
 		_, _ = hasher.Write(chunk.Bytes()) // It never fails.

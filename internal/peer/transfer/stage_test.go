@@ -23,7 +23,7 @@ func TestStageCopiesEverySizeToAllReplicas(t *testing.T) {
 				request := c.buildRequest(1, uint64(2*index+variant), data)
 				request.SizeBytes, request.Source = declaredBytes, iotest.HalfReader(request.Source)
 				staged := c.nodes[1].mustStage(t, request)
-				require.Equal(t, []uint64{2, 3, 4, 5}, staged.Stores())
+				require.Equal(t, []uint64{2, 3, 4, 5}, staged.ListSyncedStores())
 				for _, n := range c.nodes[1:] {
 					n.requirePayload(t, staged.Manifest(), data)
 				}
@@ -97,7 +97,7 @@ func TestRetryOfAnAbortedOrHangingAttemptSucceeds(t *testing.T) {
 				staged := c.nodes[1].mustStage(t, c.buildRequest(1, 1, data))
 				require.Error(t, (<-first.result).err)
 				require.NoError(t, first.client.Close())
-				require.Equal(t, []uint64{2, 3}, staged.Stores())
+				require.Equal(t, []uint64{2, 3}, staged.ListSyncedStores())
 				c.nodes[2].requirePayload(t, staged.Manifest(), data)
 				staged.Abort()
 				c.requireNothingLeft(t)
@@ -118,7 +118,7 @@ func TestStagedPayloadSurvivesALeaderChange(t *testing.T) {
 		request = c.buildRequest(2, 1, data)
 		request.Source = nil
 		staged := c.nodes[2].mustStage(t, request)
-		require.Equal(t, []uint64{3, 4, 5}, staged.Stores())
+		require.Equal(t, []uint64{3, 4, 5}, staged.ListSyncedStores())
 		require.EqualValues(t, len(data), c.nodes[3].writeRate.totalBytes.Load(), "a follower that has the payload receives nothing")
 		advanceTime(afterGracePeriod)
 		for _, n := range c.nodes[2:] {
@@ -155,7 +155,7 @@ func TestPooledConnectionsThatBrokeAreReplaced(t *testing.T) {
 		_, err = conn.Write(bytes.Repeat([]byte{0xff}, 8)) // Store 2 closes the connection.
 		require.NoError(t, err)
 		conn.Release()
-		require.Equal(t, []uint64{2, 3}, c.nodes[1].mustStage(t, c.buildRequest(1, 2, data)).Stores())
+		require.Equal(t, []uint64{2, 3}, c.nodes[1].mustStage(t, c.buildRequest(1, 2, data)).ListSyncedStores())
 	})
 }
 

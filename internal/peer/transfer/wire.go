@@ -127,17 +127,17 @@ func sendChunk(conn net.Conn, chunk *sidestore.Chunk) error {
 }
 
 // sendPayload sends the chunks from firstIndex, each checked against the manifest before it leaves the node.
-// It takes a pin that serves nothing else, so that a slow peer cannot keep a truncated file.
+// It makes the pin of payload revocable, so that a slow peer cannot keep a truncated file. The caller must not share that pin.
 func (s *Service) sendPayload(ctx context.Context, store uint64, conn net.Conn, payload *sidestore.Payload, firstIndex int, class scheduler.Class) error {
 	transport.SetClass(conn, class)
 	pool := s.readPool
 	if class == scheduler.ClassQuorum {
 		pool = s.quorumReadPool
-	} else if s.checkSpeed(store) != nil {
+	} else if s.checkFollowerSpeed(store) != nil {
 		pool = s.slowPeerReadPool
 	}
 	if class == scheduler.ClassImport || class == scheduler.ClassAppend {
-		class = scheduler.ClassRead // A resend must outrun the imports on the disk.
+		class = scheduler.ClassRead // A resend must have priority over the imports on the disk.
 	}
 	payload.MarkRevocable()
 	return payload.ReadChunks(ctx, pool, firstIndex, len(payload.Manifest().ChunkChecksums), class,
@@ -151,12 +151,12 @@ func (e localError) Unwrap() error { return e.error }
 
 // storeChunk receives the chunk that header announces, and queues it for the disk.
 // If manifest is not nil, the chunk must match it.
-func (s *Service) storeChunk(ctx context.Context, conn net.Conn, header *pb.BulkMessage, file *stagedFile, manifest *pb.Manifest) (err error) {
+func (s *Service) storeChunk(ctx context.Context, conn net.Conn, header *pb.BulkMessage, owner *claim, manifest *pb.Manifest) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, diskTimeout)
 	defer cancel()
-	file.isReceiving.Store(true)
-	defer file.isReceiving.Store(false)
-	permit, err := s.acquireChunkPermit(ctx, file, header.SizeBytes, manifest)
+	owner.isReceiving.Store(true)
+	defer owner.isReceiving.Store(false)
+	permit, err := s.acquireChunkPermit(ctx, owner, header.SizeBytes, manifest)
 	if err != nil {
 		return localError{err}
 	}
@@ -165,19 +165,19 @@ func (s *Service) storeChunk(ctx context.Context, conn net.Conn, header *pb.Bulk
 			permit.Release()
 		}
 	}()
-	transport.SetClass(conn, file.writer.GetClass())
+	transport.SetClass(conn, owner.getClass())
 	chunk, err := s.receiveChunk(ctx, conn, header)
 	if err != nil {
 		return err
 	}
 	defer chunk.Release()
-	if index := int(file.chunkCount.Load()); manifest != nil &&
+	if index := int(owner.chunkCount.Load()); manifest != nil &&
 		(chunk.Checksum() != manifest.ChunkChecksums[index] || len(chunk.Bytes()) != sidestore.GetChunkLength(int64(manifest.SizeBytes), index)) {
 		return fmt.Errorf("chunk %d: %w", index, sidestore.ErrMismatch)
 	}
-	file.reservation.stopExpiration()
-	defer file.reservation.startExpiration()
-	if err := file.writeChunk(ctx, chunk, permit); err != nil {
+	owner.reservation.stopExpiration()
+	defer owner.reservation.startExpiration()
+	if err := s.writeChunk(ctx, owner, chunk, permit); err != nil {
 		return localError{err}
 	}
 	return nil
