@@ -50,7 +50,7 @@ func newImportCommand(options *globalOptions) *cobra.Command {
 			"command fails and says why: a rerun within 30 days neither duplicates nor resends one.\n\n" +
 			"A mistake in the input stops the import before its first byte, unless --keep-going is set. Any other\n" +
 			"failure stays within its group. A group that is unavailable or out of space is retried until the\n" +
-			"whole import has made no progress for --timeout, whose default is 1h for this command.",
+			"whole import has made no progress for --timeout.",
 		RunE: func(_ *cobra.Command, args []string) error { return c.run(args) },
 	}
 	flags := c.command.Flags()
@@ -68,6 +68,10 @@ func newImportCommand(options *globalOptions) *cobra.Command {
 	flags.BoolVar(&c.createsGroups, "create", false, "create missing groups")
 	flags.IntVar(&c.options.ReplicaCount, "replicas", 3, "3 or 5, for the groups that --create creates")
 	addEpochFlag(flags, &c.epoch)
+	// All commands share options.timeout, so run sets the value of this default.
+	timeoutFlag := options.addClientFlags(c.command).PersistentFlags().Lookup("timeout")
+	timeoutFlag.DefValue = client.DefaultImportTimeout.String()
+	timeoutFlag.Usage = fmt.Sprintf("fail when the whole import makes no progress for this long; %v with --dry-run", defaultTimeout)
 	return c.command
 }
 

@@ -50,6 +50,7 @@ func newRootCommand() *cobra.Command {
 	addVersionFlag(root)
 	root.AddCommand(
 		newDemoCommand(options),
+		newImportCommand(options),
 		newBenchCommand(options),
 		newChaosCommand(options),
 		newDevCommand(options),
@@ -62,7 +63,7 @@ func newRootCommand() *cobra.Command {
 	for _, newCommand := range []func(*globalOptions) *cobra.Command{
 		newInitCommand, newStatusCommand, newNodeCommand, newVerifyCommand,
 		newGroupCommand, newRetentionCommand, newCursorCommand, newSnapshotCommand,
-		newAppendCommand, newImportCommand, newImportStatusCommand, newReadCommand, newTruncateCommand,
+		newAppendCommand, newImportStatusCommand, newReadCommand, newTruncateCommand,
 		newBackupCommand, newRestoreCommand, newRecoverCommand,
 	} {
 		root.AddCommand(options.addClientFlags(newCommand(options)))
