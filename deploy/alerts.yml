@@ -82,7 +82,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} groups have too many voters in one zone."
-          description: "Restart the zone's nodes, or add some. Replicas move back by themselves."
+          description: "Restart the zone's nodes, or add some. Replicas move back automatically."
 
       - alert: SidelogGroupsLagging
         expr: sidelog_lagging_groups > 0
@@ -114,7 +114,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left."
-          description: "Truncate, set a retention policy or add space. Writes resume by themselves."
+          description: "Truncate, set a retention policy or add space. Writes resume automatically."
 
       - alert: SidelogDiskFull
         expr: sidelog_space_level{level!="ok"} == 1
@@ -122,7 +122,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} is at space level {{ $labels.level }}."
-          description: "Truncate, set a retention policy or add space. Writes resume by themselves."
+          description: "Truncate, set a retention policy or add space. Writes resume automatically."
 
       - alert: SidelogHaltedReplicas
         expr: sidelog_halted_replicas > 0

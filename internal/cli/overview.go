@@ -36,7 +36,7 @@ func buildVerdictRows(o *api.Overview) [][]any {
 	for _, finding := range o.Findings {
 		rows = append(rows, []any{finding.Severity, finding.Message})
 		if len(finding.Groups) > 0 {
-			rows = append(rows, []any{"", "Such as: " + strings.Join(finding.Groups, ", ")})
+			rows = append(rows, []any{"", "Affected groups include: " + strings.Join(finding.Groups, ", ")})
 		}
 		rows = append(rows, []any{"", "Next: " + finding.NextStep})
 	}

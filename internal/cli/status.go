@@ -66,7 +66,8 @@ func buildStatusRows(status *api.ClusterStatus) [][]any {
 	}
 	return slices.Concat(buildVerdictRows(status.Overview), rows, buildHealthRows(status), buildDamageRows(status.GetNodes()), buildDegradedRows(status.GetNodes()),
 		[][]any{{"default retention", formatRetention(status.GetDefaultRetention())}}, buildTrafficRows(status), [][]any{{}},
-		buildNodeRows(status.GetNodes()...), buildTableRows(overview.ListProblemTables(status)), buildTableRows(overview.ListLoadTables(status.Overview)))
+		buildNodeRows(overview.ListUnhealthyFirst(status.GetNodes())...),
+		buildTableRows(overview.ListProblemTables(status)), buildTableRows(overview.ListLoadTables(status.Overview)))
 }
 
 func buildDegradedRows(nodes []*api.NodeStatus) (rows [][]any) {
@@ -95,5 +96,5 @@ func formatClusterVersion(status *api.ClusterStatus) string {
 	if next <= active || len(pending) == 0 {
 		return fmt.Sprint(active)
 	}
-	return fmt.Sprintf("%d (version %d waits for %d nodes, such as %s)", active, next, len(pending), pending[0])
+	return fmt.Sprintf("%d (version %d waits for %d nodes, including %s)", active, next, len(pending), pending[0])
 }

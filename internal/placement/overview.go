@@ -4,7 +4,6 @@ package placement
 // a collector, normally the meta leader, so that all nodes share one survey of the cluster.
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -253,8 +252,4 @@ func (s *Service) GetGroupOverview(ctx context.Context, request *api.GetGroupOve
 	group := inventory.BuildGroup(route.GroupId, surveyed.GetGroup())
 	group.TimeUnixMs = startTime.UnixMilli()
 	return group, nil
-}
-
-func compareNodes(a, b *api.NodeStatus) int {
-	return cmp.Or(cmp.Compare(a.Address, b.Address), cmp.Compare(a.State, b.State))
 }

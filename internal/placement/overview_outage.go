@@ -97,7 +97,7 @@ func listSurveyedNodes(addresses map[uint64]string, records map[uint64]*metapb.S
 			byAddress[address] = node
 		}
 	}
-	return slices.SortedFunc(maps.Values(byAddress), compareNodes)
+	return slices.SortedFunc(maps.Values(byAddress), overview.CompareNodes)
 }
 
 func (s *Service) takeOverviewInventory(ctx context.Context, timeout time.Duration, addresses map[uint64]string, prefix string, omitFollowers bool) overview.Inventory {

@@ -2,12 +2,10 @@ package server
 
 import (
 	"bytes"
-	"cmp"
 	_ "embed"
 	"fmt"
 	"html/template"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
@@ -119,12 +117,5 @@ func (p *statusPage) setCluster(status *api.ClusterStatus) {
 	for _, failure := range status.Overview.Traffic.FailedWrites {
 		p.FailedWriteCount += failure.Count
 	}
-	slices.SortStableFunc(status.Nodes, func(a, b *api.NodeStatus) int {
-		return cmp.Compare(toSample(needsAttention(b)), toSample(needsAttention(a)))
-	})
-}
-
-func needsAttention(node *api.NodeStatus) bool {
-	return overview.IsMember(node) &&
-		(node.Space != "ok" || node.HasWrongClock() || node.DegradedReason != "" || node.MemoryFull || node.HaltedReplicaCount+node.CountDamaged() > 0)
+	status.Nodes = overview.ListUnhealthyFirst(status.Nodes)
 }

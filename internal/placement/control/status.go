@@ -1,10 +1,10 @@
 package control
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/placement/overview"
 )
 
 // GetLeader returns the live store that last led the group, or 0.
@@ -24,9 +24,7 @@ func (c *Controller) GetStatus() *api.ClusterStatus {
 			status.Nodes = append(status.Nodes, c.buildStoreStatus(s))
 		}
 	}
-	slices.SortFunc(status.Nodes, func(a, b *api.NodeStatus) int {
-		return cmp.Or(cmp.Compare(a.Address, b.Address), cmp.Compare(a.State, b.State))
-	})
+	slices.SortFunc(status.Nodes, overview.CompareNodes)
 	return status
 }
 

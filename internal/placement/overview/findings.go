@@ -46,14 +46,6 @@ var serviceFailures = map[string]string{
 
 const retryStep = "Clients retry these. If they continue, look for unavailable groups, stalled disks and packet loss."
 
-// IsMember reports whether the cluster still counts on the node.
-func IsMember(node *api.NodeStatus) bool {
-	return node.State != api.NodeState_NODE_STATE_DECOMMISSIONED && node.State != api.NodeState_NODE_STATE_LOST
-}
-
-// IsDown reports whether the node is a member that is known not to be live.
-func IsDown(node *api.NodeStatus) bool { return IsMember(node) && !node.Live && !node.LivenessUnknown }
-
 // Judge sets the findings and the verdict of status.Overview.
 func Judge(status *api.ClusterStatus) {
 	j := judge{status, status.Overview}
@@ -100,7 +92,7 @@ func (j judge) addNodes(severity, kind string, addresses []string, condition, ne
 
 func (j judge) checkNodes() {
 	refusesWrites := func(node *api.NodeStatus) bool { return node.Space == "writes-refused" || node.Space == "exhausted" }
-	const spaceStep = "Truncate or delete the largest groups, set a retention policy, or add space. Writes resume by themselves."
+	const spaceStep = "Truncate or delete the largest groups, set a retention policy, or add space. Writes resume automatically."
 	j.addNodes(Warning, "nodes-down", j.listNodes(IsDown), "down",
 		"Restart or reconnect each, or `sidelog node decommission` one that will not return.")
 	j.addNodes(Critical, "disk-full", j.listNodes(refusesWrites), "without space for writes", spaceStep)
@@ -118,8 +110,8 @@ func (j judge) checkNodes() {
 		"Correct the time service there.")
 	j.addNodes(Warning, "index-damaged", j.listNodes(func(node *api.NodeStatus) bool { return node.DamagedTableCount > 0 }), "with damaged index tables",
 		"Check the disk, and replace the node.")
-	j.addNodes(Unknown, "nodes-unknown", j.listNodes((*api.NodeStatus).GetLivenessUnknown), "not known yet to the new meta leader", "Look again in a few seconds.")
-	j.addNodes(Unknown, "nodes-silent", j.overview.SilentNodes, "did not answer in time, and the figures lack their groups", "Look again in a few seconds.")
+	j.addNodes(Unknown, "nodes-unknown", j.listNodes((*api.NodeStatus).GetLivenessUnknown), "not known yet to the new meta leader", "Check again in a few seconds.")
+	j.addNodes(Unknown, "nodes-silent", j.overview.SilentNodes, "did not answer in time, so the totals omit their groups", "Check again in a few seconds.")
 	j.addNodes(Info, "nodes-outdated", j.overview.OutdatedNodes, "on an earlier release, whose traffic, cursors and lists are missing", "Finish the upgrade.")
 	j.addNodes(Info, "nodes-draining", j.listNodes(func(node *api.NodeStatus) bool { return node.State == api.NodeState_NODE_STATE_DRAINING }), "drained",
 		"`sidelog node undrain` each after its maintenance.")
@@ -141,7 +133,7 @@ func (j judge) checkMetaGroup() {
 			fmt.Sprintf("The meta group has no majority, as seen from %s. Groups with a majority still work, but none can be created or repaired.", j.overview.Collector),
 			j.buildOutageStep("sidelog recover meta"))
 	case j.status.MetaLeader == "" || meta.GetUnknown():
-		j.add(Unknown, "meta-election", "The meta group is changing its leader. Other groups do not depend on that.", "Look again in a few seconds.")
+		j.add(Unknown, "meta-election", "The meta group is changing its leader. Other groups do not depend on that.", "Check again in a few seconds.")
 	case meta.GetUnderReplicated():
 		j.add(Warning, "meta-under-replicated", "The meta group is under-replicated: "+meta.Reason+".", "Restart the nodes that are down, or wait for the catch-up.")
 	}
@@ -174,15 +166,15 @@ func (j judge) checkGroups() {
 	addGroups(Warning, "groups-under-replicated", status.UnderReplicatedGroupCount-min(status.UnavailableGroupCount, status.UnderReplicatedGroupCount),
 		"available but under-replicated", replicationStep, func(group *api.GroupHealth) bool { return group.UnderReplicated && !group.Unavailable })
 	addGroups(Warning, "zone-violation", status.ZoneViolationGroupCount, "with too many voters in one zone",
-		"Restart the other zones' nodes, or add some. Replicas move back by themselves.", (*api.GroupHealth).GetZoneViolation)
-	addGroups(Unknown, "groups-unknown", status.UnknownGroupCount, "not known yet", "Look again in a few seconds.", (*api.GroupHealth).GetUnknown)
+		"Restart the other zones' nodes, or add some. Replicas move back automatically.", (*api.GroupHealth).GetZoneViolation)
+	addGroups(Unknown, "groups-unknown", status.UnknownGroupCount, "not known yet", "Check again in a few seconds.", (*api.GroupHealth).GetUnknown)
 
 	damagedNodes := j.listNodes(func(node *api.NodeStatus) bool {
 		return node.HaltedReplicaCount+node.DamagedFileCount+node.DamagedEntryCount > 0
 	})
 	if len(damagedNodes) > 0 {
 		j.add(Critical, "replicas-damaged", "Replicas are damaged or halted on "+joinNames(damagedNodes)+".",
-			"Nodes repair damage from their peers. If it stays, run `sidelog verify` for the details, and check the disk.", listGroups(j.overview.DamagedReplicas, nil)...)
+			"Nodes repair damage from their peers. If it persists, run `sidelog verify` for the details, and check the disk.", listGroups(j.overview.DamagedReplicas, nil)...)
 	}
 	if verification := status.Verification; verification.GetErrorCount() > 0 {
 		j.add(Critical, "verification-failed", fmt.Sprintf("Verification has found %s in %s.",
