@@ -49,7 +49,7 @@ type LogClient interface {
 	// AppendStream carries many appends, for any groups, in each message.
 	// Responses are matched by request_id and may be reordered.
 	AppendStream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[AppendRequests, AppendResponses], error)
-	// Upload appends one record of any size. See UploadRequest for the protocol.
+	// Upload appends one record of up to the node's --max-record. See UploadRequest for the protocol.
 	Upload(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[UploadRequest, UploadResponse], error)
 	// LookupKey finds the append that used an idempotency key.
 	LookupKey(ctx context.Context, in *LookupKeyRequest, opts ...grpc.CallOption) (*LookupKeyResponse, error)
@@ -63,7 +63,7 @@ type LogClient interface {
 	Read(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (*ReadResponse, error)
 	// FindOffset returns the offset at which a read that starts at a time begins.
 	FindOffset(ctx context.Context, in *FindOffsetRequest, opts ...grpc.CallOption) (*FindOffsetResponse, error)
-	// ReadRecord streams the bytes of one record of any size.
+	// ReadRecord streams the bytes of one record, inline or sideloaded.
 	ReadRecord(ctx context.Context, in *ReadRecordRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadRecordResponse], error)
 	// Subscribe follows any number of groups on one stream.
 	Subscribe(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SubscribeRequest, SubscribeResponse], error)
@@ -243,7 +243,7 @@ type LogServer interface {
 	// AppendStream carries many appends, for any groups, in each message.
 	// Responses are matched by request_id and may be reordered.
 	AppendStream(grpc.BidiStreamingServer[AppendRequests, AppendResponses]) error
-	// Upload appends one record of any size. See UploadRequest for the protocol.
+	// Upload appends one record of up to the node's --max-record. See UploadRequest for the protocol.
 	Upload(grpc.BidiStreamingServer[UploadRequest, UploadResponse]) error
 	// LookupKey finds the append that used an idempotency key.
 	LookupKey(context.Context, *LookupKeyRequest) (*LookupKeyResponse, error)
@@ -257,7 +257,7 @@ type LogServer interface {
 	Read(context.Context, *ReadRequest) (*ReadResponse, error)
 	// FindOffset returns the offset at which a read that starts at a time begins.
 	FindOffset(context.Context, *FindOffsetRequest) (*FindOffsetResponse, error)
-	// ReadRecord streams the bytes of one record of any size.
+	// ReadRecord streams the bytes of one record, inline or sideloaded.
 	ReadRecord(*ReadRecordRequest, grpc.ServerStreamingServer[ReadRecordResponse]) error
 	// Subscribe follows any number of groups on one stream.
 	Subscribe(grpc.BidiStreamingServer[SubscribeRequest, SubscribeResponse]) error

@@ -100,7 +100,7 @@ func (g *Group) FindOffset(ctx context.Context, start time.Time, options ReadOpt
 	})
 }
 
-// ReadRecord writes the bytes of one record of any size to destination, and
+// ReadRecord writes the bytes of one record, however large, to destination, and
 // returns the record without its Data. If a replica fails or its copy is
 // damaged, the read continues on another. The digest is checked at the end, so
 // after an error destination's contents must be discarded.

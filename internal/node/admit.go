@@ -9,7 +9,7 @@ import (
 	"github.com/milvale/sidelog/internal/scheduler"
 )
 
-// An AppendPermit expires after permitTimeoutFactor times the latency target, so that a group without a quorum stops no other.
+// An AppendPermit expires after permitTimeoutFactor times the latency target, so that a group without a quorum cannot block the bulk appends of other groups.
 const permitTimeoutFactor = 5
 
 // newAppendQueue bounds the bulk inline bytes between proposal and commit. They share the workers'

@@ -56,7 +56,7 @@ func (a *appender) Append(request *api.AppendRequest, done func(*api.AppendRespo
 
 // submitAppend is the blocking form of an append.
 func (a *appender) submitAppend(ctx context.Context, proposal *replica.Append) (*replica.Append, error) {
-	// The group may have lost its name during an upload.
+	// During an upload, another group may have taken over the name in proposal.Target.
 	if _, err := a.registry.displaced.checkTarget(proposal.Target); err != nil {
 		return nil, err
 	}
@@ -70,7 +70,7 @@ func makeAppendResponse(result *replica.Append) *api.AppendResponse {
 	return &api.AppendResponse{Offset: result.Result.Offset, Index: result.Result.Index, Term: result.Result.Term, Duplicate: result.Duplicate, OwnAttempt: result.IsOwnAttempt}
 }
 
-// prepareAppend does the copying and hashing of an append, so that the worker need not.
+// prepareAppend validates, copies and hashes the records on the caller's goroutine, which saves the worker that time.
 func (a *appender) prepareAppend(request *api.AppendRequest) (*replica.Append, error) {
 	batch, err := a.encodeBatch(request.Records, request.Options)
 	if err != nil {

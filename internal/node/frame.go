@@ -10,7 +10,7 @@ import (
 	"github.com/milvale/sidelog/internal/replica"
 )
 
-// A frame holds one worker's envelopes for one peer, each preceded by its length
+// An envelope is one Raft message of one group. A frame holds one worker's envelopes for one peer, each preceded by its length
 // as 4 bytes. An envelope starts with its group ID, so the receiving connection
 // only splits the frame among its workers, which decode into reused memory.
 // Between nodes with equally many workers, a frame goes to one worker whole.
@@ -98,7 +98,7 @@ func splitEnvelope(frame []byte) (groupID uint64, envelope, rest []byte, err err
 	return groupID, envelope, rest, nil
 }
 
-// ReceiveFrame gives each run of envelopes for one worker to that worker.
+// ReceiveFrame splits frame into runs of consecutive envelopes with the same worker, and posts each run to it.
 func (h peerHandler) ReceiveFrame(from uint64, frame []byte) error {
 	var owner *worker
 	run, count := frame, int64(0)
@@ -129,7 +129,7 @@ func (w *worker) receiveEnvelopes(from uint64, run []byte) {
 			w.node.config.Logger.Error("dropped a message", "peer", w.node.GetAddress(from), "error", err)
 		} else {
 			w.set.Receive(from, envelope)
-			w.limitTurn()
+			w.flushTurnIfFull()
 		}
 		run = rest
 	}

@@ -20,7 +20,7 @@ import (
 // lagTimeout is how long a staged payload waits for its followers to fetch earlier payloads.
 const lagTimeout = 5 * time.Second
 
-// Upload appends one record of any size: stage, then propose. The record takes
+// Upload appends one record of up to maxRecordBytes: stage, then propose. The record takes
 // a log index only in Commit, so other writes never wait behind its transfer.
 // One goroutine calls Stage and Commit, in that order, and then Close.
 type Upload struct {
@@ -29,11 +29,11 @@ type Upload struct {
 	target   replica.Target
 	// batch holds the record without its data.
 	batch *pb.Batch
-	// check is the leader's answer before staging, and checkError its refusal. A
-	// refusal for lack of space is kept until the record proves to be large.
+	// check is the result of BeginUpload's CheckOnly append, and checkError its refusal. That can only
+	// be CODE_DISK_FULL for a record of unknown size, and applies only if the record is then sideloaded.
 	check      *replica.Append
 	checkError error
-	// reused pins the bytes of an earlier attempt.
+	// reused is the pinned payload of an earlier attempt with the same upload ID, or nil.
 	reused *sidestore.Payload
 
 	// Stage sets digest, and staged or inlineData.
@@ -51,7 +51,7 @@ func (a *appender) AppendFrom(ctx context.Context, header *api.UploadHeader, sou
 		return nil, err
 	}
 	defer upload.Close()
-	if duplicate := upload.Duplicate(); duplicate != nil {
+	if duplicate := upload.GetDuplicate(); duplicate != nil {
 		return duplicate, nil
 	}
 	if _, err := upload.Stage(ctx, source, nil); err != nil {
@@ -94,7 +94,7 @@ func (a *appender) BeginUpload(ctx context.Context, header *api.UploadHeader) (*
 	return u, nil
 }
 
-// markRefused labels a failure that happened before anything was proposed.
+// markRefused returns err with OUTCOME_REFUSED, for a failure before anything was proposed.
 func markRefused(err error) error {
 	refusal := api.AsError(err).CloneVT()
 	refusal.Outcome = api.Outcome_OUTCOME_REFUSED
@@ -111,9 +111,9 @@ func (u *Upload) makeAppend(digest []byte) *replica.Append {
 
 func (u *Upload) isDuplicate() bool { return u.check != nil && u.check.Duplicate }
 
-// Duplicate returns the earlier result if the record is known to be in the log, or nil.
-// A key without a digest proves nothing until Stage has hashed the bytes.
-func (u *Upload) Duplicate() *api.AppendResponse {
+// GetDuplicate returns the earlier result if the record is known to be in the log, or nil.
+// If only the key matched and header.Digest is empty, Stage must first hash the bytes.
+func (u *Upload) GetDuplicate() *api.AppendResponse {
 	if u.isDuplicate() && (u.check.KeyDigest == nil || len(u.header.Digest) > 0) {
 		return makeAppendResponse(u.check)
 	}
@@ -175,7 +175,7 @@ func wrapSourceError(err error, readBytes int) error {
 	return api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "the upload was cut off after %d bytes: %v", readBytes, err)
 }
 
-// hashSource stores nothing, since the bytes only need comparing with those of their key.
+// hashSource sets u.digest without storing the bytes, because commit only compares it with check.KeyDigest.
 func (u *Upload) hashSource(source io.Reader) (uint64, error) {
 	hasher := xxh3.New()
 	sizeBytes, err := io.Copy(hasher, io.LimitReader(source, u.appender.maxRecordBytes+1))
@@ -227,6 +227,7 @@ func (u *Upload) Commit(ctx context.Context, expectedDigest []byte) (*api.Append
 		return makeAppendResponse(result), nil
 	case api.Code_CODE_NOT_LEADER, api.Code_CODE_UNAVAILABLE, api.Code_CODE_OVERLOADED, api.Code_CODE_TIMEOUT,
 		api.Code_CODE_PRODUCER_EXPIRED, api.Code_CODE_OUT_OF_ORDER:
+		// A retry can succeed with the staged bytes.
 	default:
 		u.discardOnClose = true
 	}
@@ -269,6 +270,7 @@ func (u *Upload) commit(ctx context.Context, expectedDigest []byte) (*replica.Ap
 	return result, err
 }
 
+// proposePayload needs no delay between attempts, because the leader delays ErrReplicasLagging by up to a tick.
 func (u *Upload) proposePayload(ctx context.Context) (*replica.Append, error) {
 	for deadline := time.Now().Add(lagTimeout); ; {
 		proposal := u.makeAppend(u.digest)

@@ -11,18 +11,19 @@ import (
 	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
-// maxTurnReplicas ends a turn early, while its replicas are still in the CPU's
+// maxTurnReplicas is the number of dirty replicas that ends a turn early, while they are still in the CPU's
 // cache, so that the writer and the peers work at the same time as the worker.
 const maxTurnReplicas = 128
 
-// getMaxInboxBytes returns the size of queued envelopes at which a worker stops its peer
-// connections (I8). The transport has the other half of the share.
+// getMaxInboxBytes returns the size of queued envelopes above which postEnvelopes blocks the
+// peer connections (I8). The transport has the other half of memory.PeerReceives.
 func getMaxInboxBytes(budget memory.Budget) int {
 	return int(budget.GetShareBytes(memory.PeerReceives) / 2 / maxWorkerCount)
 }
 
 // worker runs one replica.Set, on one goroutine of the workerPool at a time. Each turn
-// takes the whole inbox, so batches grow with the load and need no timer.
+// takes the whole inbox, so batches grow with the load and need no timer. A turn is
+// takeInbox, runTask for each task, and finishTurn, which passes the output to the writer and the outbox.
 type worker struct {
 	node *Node
 	set  *replica.Set
@@ -32,7 +33,7 @@ type worker struct {
 	inboxBytes int
 	// maxInboxBytes is constant.
 	maxInboxBytes int
-	hasRoom       *sync.Cond
+	inboxDrained  *sync.Cond
 	isStopped     bool
 	// inboxCost is the share of workerPool.pendingCost that the inbox and a due tick have.
 	inboxCost int64
@@ -49,21 +50,21 @@ type worker struct {
 	decoder replica.Decoder
 }
 
-// task is one item of an inbox. The frequent kinds have fields, to spare a closure.
+// task is one item of an inbox. It has one of envelopes, write, append and run. The first three avoid allocating a closure.
 type task struct {
 	envelopes []byte
 	fromStore uint64
 	write     *logstore.Write
 	append    *replica.Append
 	run       func(*replica.Set)
-	// isLong marks a task that may visit every replica, so that no other worker waits for it.
+	// isLong marks a task that may visit every replica, so that the pool runs the other workers on another goroutine.
 	isLong bool
 }
 
 func newWorker(n *Node) *worker {
 	w := &worker{node: n, maxInboxBytes: getMaxInboxBytes(n.config.Memory), isScheduled: true, frames: map[uint64]*[]byte{}}
 	n.pool.unstoppedWorkers.Add(1)
-	w.hasRoom = sync.NewCond(&w.mutex)
+	w.inboxDrained = sync.NewCond(&w.mutex)
 	w.set = replica.NewSet(replica.Config{
 		StoreID: n.storeID, Store: n.store, Host: workerHost{w}, Logger: n.config.Logger,
 		MaxProducerBytes: n.config.Memory.GetShareBytes(memory.Producers) / int64(n.config.WorkerCount),
@@ -124,7 +125,7 @@ func (w *worker) scheduleLocked(cost int64) {
 	}
 }
 
-// reschedule ends the calling goroutine's ownership of the Set.
+// reschedule ends the calling goroutine's ownership of w.set, and queues the worker again if it has tasks or a due tick.
 func (w *worker) reschedule() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -138,7 +139,7 @@ func (w *worker) postEnvelopes(fromStore uint64, envelopes []byte, envelopeCount
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for w.inboxBytes > w.maxInboxBytes && !w.isStopped {
-		w.hasRoom.Wait()
+		w.inboxDrained.Wait()
 	}
 	if !w.isStopped {
 		w.inbox = append(w.inbox, task{envelopes: envelopes, fromStore: fromStore})
@@ -156,7 +157,7 @@ func (w *worker) takeInbox(stop bool) (cost int64, isTickDue bool) {
 	}
 	w.tasks, w.inbox = w.inbox, w.tasks[:0]
 	w.inboxBytes, w.inboxCost, w.isTickDue, w.isStopped = 0, 0, false, stop
-	w.hasRoom.Broadcast()
+	w.inboxDrained.Broadcast()
 	return cost, isTickDue
 }
 
@@ -187,7 +188,7 @@ func (w *worker) runInbox() (cost int64) {
 	cost, isTickDue := w.takeInbox(false)
 	for i := range w.tasks {
 		w.runTask(&w.tasks[i])
-		w.limitTurn()
+		w.flushTurnIfFull()
 	}
 	clear(w.tasks)
 	if isTickDue {
@@ -212,12 +213,13 @@ func (w *worker) runTask(t *task) {
 	}
 }
 
-func (w *worker) limitTurn() {
+func (w *worker) flushTurnIfFull() {
 	if w.set.CountDirty() >= maxTurnReplicas {
 		w.flushTurn()
 	}
 }
 
+// finishTurn lets the dirty replicas propose and run Raft, submits their writes, and moves their frames to the outbox.
 func (w *worker) finishTurn() {
 	w.set.Process()
 	if len(w.writes) > 0 {
@@ -230,13 +232,13 @@ func (w *worker) finishTurn() {
 	}
 }
 
-// flushTurn sends the output so far at once, because much more work follows.
+// flushTurn is finishTurn for a worker with more tasks to run. It also flushes the outbox, which the pool would do only after them.
 func (w *worker) flushTurn() {
 	w.finishTurn()
 	w.node.outbox.flush(w.node.transport)
 }
 
-// stopOnStorageError must be deferred. It turns a storage failure into the node's.
+// stopOnStorageError must be deferred. It recovers a replica.StorageError panic and fails the node with it.
 func (w *worker) stopOnStorageError() {
 	if cause := recover(); cause != nil {
 		storageError, ok := cause.(replica.StorageError)

@@ -13,7 +13,7 @@ import (
 
 // Work is counted in units of one task or envelope, which take about 5 microseconds each.
 const (
-	// goroutineCost is the work that pays for waking another thread.
+	// goroutineCost is the pending cost from which waking another thread is cheaper than waiting.
 	goroutineCost = 32
 	// bytesPerCost is the size of envelopes that adds one unit.
 	bytesPerCost = 16 << 10
@@ -37,7 +37,7 @@ type workerPool struct {
 	runnable []*worker
 	// busyCount counts the goroutines that are not in idle.
 	busyCount int64
-	// idle holds the signal of each waiting goroutine. The last one has the warmest stack.
+	// idle holds the signal of each waiting goroutine. The last one ran most recently, so it is woken first.
 	idle     []chan struct{}
 	isClosed bool
 	// delayTimer expires within maxPoolDelay while anything waits for a turn. It is not stopped
@@ -126,7 +126,8 @@ func (p *workerPool) addCost(cost int64) {
 	}
 }
 
-// wakeLocked adds a goroutine for the runnable workers: at once if their work pays for it, otherwise by delayTimer.
+// wakeLocked adds a goroutine for the runnable workers: at once if pendingCost is at least goroutineCost per busy goroutine,
+// otherwise by delayTimer.
 func (p *workerPool) wakeLocked() {
 	switch {
 	case len(p.runnable) == 0:
@@ -153,7 +154,7 @@ func (p *workerPool) startTimerLocked() {
 	}
 }
 
-// handleTimeout adds one goroutine, whose first worker may block too.
+// handleTimeout wakes one goroutine, and restarts delayTimer because that goroutine may block too.
 func (p *workerPool) handleTimeout() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

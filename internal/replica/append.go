@@ -18,7 +18,7 @@ type Append struct {
 	Payload *pb.Manifest
 	// StagedStores lists the followers that have synced the payload.
 	StagedStores []uint64
-	// IgnoreLag proposes the payload even if those followers must first fetch earlier payloads.
+	// IgnoreLag proposes the payload even if StagedStores must first fetch earlier payloads.
 	IgnoreLag bool
 	// CheckOnly asks, before a payload of Payload.SizeBytes is staged, whether the
 	// append is a duplicate or is certain to fail. Batch.Digest may be empty.
@@ -41,7 +41,7 @@ type Append struct {
 // Append queues a request.
 func (s *Set) Append(request *Append) {
 	request.proposal = proposal{request: request, sizeBytes: len(request.Batch.Frames) + len(request.Batch.JobId) + request.Options.GetImportFile().SizeVT()}
-	s.enqueue(request.Target, &request.proposal)
+	s.enqueueProposal(request.Target, &request.proposal)
 }
 
 func (a *Append) complete(_ *replica, err *api.Error) { a.Done(a, err) }
@@ -51,7 +51,7 @@ func (a *Append) setResult(offset, index, term uint64) {
 }
 
 func (a *Append) sequence(s *sequencer, p *proposal) {
-	// A duplicate is answered whatever has changed since its first attempt.
+	// Duplicates are resolved first, so that a retry succeeds even if its conditions no longer hold.
 	if err := a.resolveDuplicate(s); err != nil || a.Duplicate {
 		s.answerWhenCommitted(p, err)
 	} else if err := a.checkOrder(s); err != nil {
@@ -63,7 +63,7 @@ func (a *Append) sequence(s *sequencer, p *proposal) {
 	} else if err != nil || a.CheckOnly {
 		a.Descriptor = s.getDescriptor()
 		s.finish(p, err)
-	} else if s.admitPart(p, &pb.Entry{Payload: a.Payload, Batches: []*pb.Batch{a.Batch}}) {
+	} else if s.admitEntryPart(p, &pb.Entry{Payload: a.Payload, Batches: []*pb.Batch{a.Batch}}) {
 		a.addToEntry(s, p)
 	}
 }
@@ -102,7 +102,7 @@ func NewKeyConflictError(key string, offset uint64) *api.Error {
 	return api.Refusedf(api.Code_CODE_KEY_CONFLICT, "idempotency key %.140q was used for different bytes, at offset %d", key, offset)
 }
 
-// checkExpiration refuses a sequence that may have been appended and forgotten since.
+// checkExpiration refuses a sequence whose earlier append, if any, is no longer in the producer table.
 func (a *Append) checkExpiration(s *sequencer, producer *pb.ProducerState) *api.Error {
 	expiredOffset := s.tail.ExpiredOffset
 	if producer != nil {
@@ -192,13 +192,13 @@ func (a *Append) checkResources(s *sequencer) *api.Error {
 }
 
 // checkSpace refuses a write unless the leader and a live quorum are below
-// level. If only the leader is full, it hands over to a store of the required priority.
+// level. If only the leader is full, it requests a leadership transfer to a store of the required priority.
 func (s *sequencer) checkSpace(level disk.SpaceLevel, required leaderPriority) *api.Error {
 	if s.log.GroupID() == MetaGroupID {
 		level = disk.SpaceExhausted
 	}
 	var fullStore uint64
-	hasQuorum := s.replica.members.hasQuorum(func(storeID uint64) bool {
+	hasQuorum := s.members.hasQuorum(func(storeID uint64) bool {
 		status := s.set.Host.GetStore(storeID)
 		if status.Space >= level {
 			fullStore = storeID
@@ -226,7 +226,7 @@ func (a *Append) addToEntry(s *sequencer, p *proposal) {
 	a.setResult(s.tail.NextOffset, index, s.raft.GetTerm())
 	s.downgradeKey(a.Batch)
 	s.addTailKeys(applyBatch(s.tail, a.Batch, index, s.raft.GetTerm(), s.now))
-	s.entry.Batches, s.members = append(s.entry.Batches, a.Batch), append(s.members, p)
+	s.entry.Batches, s.entryProposals = append(s.entry.Batches, a.Batch), append(s.entryProposals, p)
 	s.entryBytes += p.sizeBytes
 	s.sequencedBytes += a.getLogBytes()
 	if a.Payload == nil {

@@ -9,7 +9,7 @@ import (
 	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
-// Applying an entry writes nothing as a rule. A checkpoint is saved after this
+// Applying an entry writes only its idempotency keys, if any. A checkpoint is saved after this
 // many entries or bytes, and a restart applies the later entries again.
 const (
 	checkpointEntryCount = 256
@@ -86,7 +86,7 @@ func (r *replica) applyThrough(last uint64) bool {
 		r.checkRead(readErr)
 	}
 	if r.state.FirstOffset > r.log.GetFirstOffset() || r.state.TruncatedIndex > r.log.GetBase().Index {
-		// Only the entry's own truncation has the totals that spare a read of the store.
+		// Only the truncation command of an entry carries the totals, which avoid a read of the store.
 		if truncation == nil || truncation.BeforeOffset != r.state.FirstOffset || truncation.ThroughIndex != r.state.TruncatedIndex {
 			truncation = &pb.Truncation{BeforeOffset: r.state.FirstOffset, ThroughIndex: r.state.TruncatedIndex}
 		}
@@ -97,7 +97,7 @@ func (r *replica) applyThrough(last uint64) bool {
 	}
 	r.evictApplied(sizeBytes)
 	r.publishDescriptor()
-	r.answerProposed()
+	r.finishDecidedProposals()
 	r.notifyWatchers(nil)
 	err := cmp.Or(entryErr, readErr)
 	if err != nil {
@@ -123,7 +123,7 @@ func (r *replica) applyEntry(entry *logstore.Entry) {
 			applyCommand(r.state, entry.Body.Command.CloneVT(), entry.Index)
 		}
 	}
-	r.markProposed(entry)
+	r.decideProposals(entry)
 	if r.leader != nil && r.leader.tail == nil && entry.Term == r.raft.GetTerm() {
 		r.startSequencing()
 	}

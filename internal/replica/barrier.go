@@ -8,7 +8,7 @@ import (
 
 // barrier delays an answer until a quorum has confirmed that this replica still
 // led after the request arrived, and until the replica has applied minIndex.
-// Linearizable reads use it, and so does every answer that rests on entries
+// Linearizable reads use it, and so does every answer that depends on entries
 // which may not be committed yet, such as a duplicate or a failed condition.
 type barrier struct {
 	minIndex uint64

@@ -26,7 +26,7 @@ type Command struct {
 
 // Execute queues a command.
 func (s *Set) Execute(command *Command) {
-	s.enqueue(command.Target, &proposal{request: command, sizeBytes: command.Request.GetRestore().SizeVT()})
+	s.enqueueProposal(command.Target, &proposal{request: command, sizeBytes: command.Request.GetRestore().SizeVT()})
 }
 
 func (c *Command) complete(r *replica, err *api.Error) {
@@ -52,7 +52,7 @@ func (c *Command) sequence(s *sequencer, p *proposal) {
 
 // proposeCommand proposes command as an entry of its own.
 func (s *sequencer) proposeCommand(p *proposal, command *pb.Command) {
-	if !s.admitPart(p, &pb.Entry{Command: command}) {
+	if !s.admitEntryPart(p, &pb.Entry{Command: command}) {
 		return
 	}
 	s.proposeEntry()
@@ -61,7 +61,7 @@ func (s *sequencer) proposeCommand(p *proposal, command *pb.Command) {
 	} else {
 		applyCommand(s.tail, command, s.leader.lastIndex+1)
 	}
-	s.entry.Command, s.members = command, append(s.members, p)
+	s.entry.Command, s.entryProposals = command, append(s.entryProposals, p)
 	s.proposeEntry()
 }
 

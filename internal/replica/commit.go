@@ -2,9 +2,9 @@ package replica
 
 import "github.com/milvale/sidelog/internal/replica/raftgroup"
 
-// This file decides when a leader announces its commit index. Under load that waits
-// for the next tick, by when the next append has often carried the index, unless the
-// follower serves readers. If an announcement is lost, the reconnect or the sweep repeats it.
+// A follower applies an entry once it learns the commit index, from the next append or from a
+// KindCommit announcement. Under load an announcement waits for the next tick, which often makes it unnecessary,
+// unless the follower serves readers. If it is lost, the reconnect or the sweep repeats it.
 
 const (
 	// promptCommitCount is how many announcements a Set sends at once in a tick, unless the previous tick had more.
@@ -47,11 +47,11 @@ func (r *replica) sweepLeader() {
 	}
 }
 
-func (r *replica) isWatched() bool { return len(r.watchers) > 0 || r.set.tickCount < r.watchEndTick }
+func (r *replica) hasReaders() bool { return len(r.watchers) > 0 || r.set.tickCount < r.watchEndTick }
 
 // recordFollowerRead asks the leader for prompt commit indexes.
 func (r *replica) recordFollowerRead() {
-	if r.leader == nil && !r.isWatched() {
+	if r.leader == nil && !r.hasReaders() {
 		r.raft.SendSignal(raftgroup.KindWatch, r.raft.GetLeaderID())
 	}
 	r.watchEndTick = r.set.tickCount + watchTicks

@@ -8,16 +8,16 @@ import (
 	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
-// The gate keeps out of a follower's Raft log every entry that the node cannot
-// store: one whose payload is not synced here (I4), or one that a full or
-// backlogged store has no room for (I8). It steps an append only up to such an
-// entry and holds no message, because the payload may have been truncated or
-// its only source may be dead. Once it can store the entry, or after a delay, it
-// asks the leader to probe again.
+// The gate filters a follower's incoming KindAppend messages. An entry cannot be stored
+// if its payload is not synced here (I4), or if the store is full or backlogged (I8).
+// admitAppend passes Raft only the entries before the first such entry. It buffers none of
+// the others, because the payload may have been truncated or its only source may be down.
+// After the fetch, or after retryTicks, requestProbe makes the leader send them again.
 
 const (
-	minRetryTicks   = 2
-	maxRetryTicks   = 30
+	minRetryTicks = 2
+	maxRetryTicks = 30
+	// stuckRetryCount is the number of probes after which the replica fails its watchers.
 	stuckRetryCount = 4
 	// reserveRetryCount is the number of probes after which a full store accepts an entry that is still uncommitted.
 	reserveRetryCount = 2
@@ -35,7 +35,7 @@ type gateState struct {
 	lastBlockedIndex uint64
 }
 
-// admitAppend cuts m before the first entry that cannot be stored. It reports whether to step m at all.
+// admitAppend cuts m before the first entry that cannot be stored. It reports whether to pass m to Raft.
 func (gate *gateState) admitAppend(r *replica, fromStore uint64, m *Envelope) bool {
 	if m.Term < r.raft.GetTerm() || m.Index < r.raft.GetCommit() {
 		return true // Raft appends none of its entries.
@@ -44,7 +44,7 @@ func (gate *gateState) admitAppend(r *replica, fromStore uint64, m *Envelope) bo
 		if m.Term != gate.blockedTerm {
 			gate.blockedIndex = 0
 		} else if m.Index >= gate.blockedIndex {
-			return false // A rejection would only make the leader send it all again.
+			return false // A rejection would make the leader resend the blocked entries.
 		}
 	}
 	count := r.countStorable(m.Entries[:r.prepareAppend(m)], gate.isQuorumWaiting(m))
@@ -65,7 +65,7 @@ func (gate *gateState) admitAppend(r *replica, fromStore uint64, m *Envelope) bo
 }
 
 // isQuorumWaiting reports whether m repeats a refused entry that has not committed
-// without this replica. A full store takes it into its reserve, because the
+// without this replica. A full store then uses its reserved space for it, because the
 // truncation that frees space must commit after it. The leader refuses further writes.
 func (gate *gateState) isQuorumWaiting(m *Envelope) bool {
 	return gate.retryCount >= reserveRetryCount && gate.lastBlockedIndex > max(m.Index, m.Commit)
@@ -112,8 +112,9 @@ func (gate *gateState) block(index, term uint64) {
 	gate.blockedIndex, gate.blockedTerm = index, term
 }
 
-func (r *replica) resume() {
-	r.drainReady() // The refused append may have changed the term and the leader in this very turn.
+// requestProbe unblocks the gate and sends KindResume, after which the leader resends the entries after this replica's match index.
+func (r *replica) requestProbe() {
+	r.drainReady() // The refused append may have changed the term and the leader in the current turn.
 	r.gate.blockedIndex = 0
 	if r.leader == nil {
 		r.raft.SendSignal(raftgroup.KindResume, r.raft.GetLeaderID())
@@ -124,7 +125,7 @@ func (r *replica) resume() {
 // replica has applied (I15). The point is committed, so it holds whatever the term of the sender.
 func (r *replica) receiveTruncationPoint(envelope *Envelope) {
 	if min(envelope.FirstOffset, r.applied.NextOffset) > r.log.GetFirstOffset() {
-		r.drainReady() // The leader's truncation entry may have arrived in this very turn.
+		r.drainReady() // The leader's truncation entry may have arrived in the current turn.
 	}
 	// A replica that holds that entry waits until it applies it, which needs no read of the store.
 	last := r.log.GetLast()
@@ -135,7 +136,7 @@ func (r *replica) receiveTruncationPoint(envelope *Envelope) {
 	r.gate.fetches.dropFetches(r.log, envelope.TruncatedIndex)
 	// The refused entry is gone, so the replica needs a snapshot.
 	if r.gate.blockedIndex != 0 && r.gate.blockedIndex <= envelope.TruncatedIndex {
-		r.resume()
+		r.requestProbe()
 	}
 }
 
@@ -146,7 +147,7 @@ func (gate *gateState) tick(r *replica) bool {
 	}
 	if gate.fetches.runningCount > 0 {
 		if gate.fetches.tickFetches(r.set, r.getDescriptor()) {
-			r.resume() // The leader repeats the entry with its current commit index.
+			r.requestProbe() // The leader repeats the entry with its current commit index.
 		}
 		return true
 	}
@@ -156,7 +157,7 @@ func (gate *gateState) tick(r *replica) bool {
 	if gate.retryCount++; gate.retryCount >= stuckRetryCount {
 		r.notifyWatchers(api.Refusedf(api.Code_CODE_UNAVAILABLE, "the replica of group %s on %s cannot store entry %d", r.getTarget(), r.set.getOwnAddress(), gate.blockedIndex))
 	}
-	r.resume()
+	r.requestProbe()
 	return false
 }
 

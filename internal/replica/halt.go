@@ -53,7 +53,7 @@ func (s *Set) HaltReplica(groupID uint64, cause error) {
 // haltApply stops applying before the entry at r.applied.Index+1.
 func (r *replica) haltApply(cause error) {
 	r.recordHalt(cause)
-	r.answerProposed()
+	r.finishDecidedProposals()
 	r.failProposed("the replica halted")
 	r.notifyWatchers(r.newHaltedError())
 	if r.leader != nil {

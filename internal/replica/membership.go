@@ -28,7 +28,7 @@ func (s *Set) ChangeMembership(groupID uint64, change *pb.MembershipChange, done
 		done(nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "the membership change of group %d is missing or has the unknown kind %d", groupID, change.GetKind()))
 		return
 	}
-	s.enqueue(Target{GroupID: groupID}, &proposal{request: &membershipRequest{change: change, done: done}})
+	s.enqueueProposal(Target{GroupID: groupID}, &proposal{request: &membershipRequest{change: change, done: done}})
 }
 
 func (m *membershipRequest) complete(r *replica, err *api.Error) {
@@ -53,7 +53,7 @@ func (m *membershipRequest) sequence(s *sequencer, p *proposal) {
 	s.proposeEntry()
 	descriptor.Index = s.leader.lastIndex + 1
 	s.leader.membershipIndex = descriptor.Index
-	s.members = append(s.members, p)
+	s.entryProposals = append(s.entryProposals, p)
 	s.recordProposed(s.raft.ProposeMembership(descriptor, replicaID))
 }
 

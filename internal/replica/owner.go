@@ -6,7 +6,7 @@ import "github.com/milvale/sidelog/internal/storage/logstore"
 type raftOwner struct{ *replica }
 
 func (r raftOwner) Send(envelope *Envelope) {
-	envelope.Blocked, envelope.Watched = r.gate.blockedIndex != 0, r.isWatched()
+	envelope.Blocked, envelope.Watched = r.gate.blockedIndex != 0, r.hasReaders()
 	if storeID := r.findStore(envelope.To); storeID != 0 && storeID != r.set.StoreID {
 		r.set.Host.Send(storeID, envelope)
 	}

@@ -9,8 +9,8 @@ import (
 	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
-// A fetch is urgent if a quorum may be waiting for it. That an entry is uncommitted when it
-// first arrives is no evidence: a follower that uploads leave out gets every entry that way.
+// A fetch is urgent if a quorum may be waiting for it. An entry that is uncommitted when it
+// first arrives does not imply that: a follower that uploads omit receives every entry uncommitted.
 
 const (
 	// maxFetchCount bounds the payloads that one replica fetches at a time.
@@ -76,9 +76,9 @@ func (f *payloadFetches) fetchPayloads(r *replica, leaderStore uint64, entries [
 	}
 }
 
-// startFetch leaves a running request alone. The new one joins it, so its progress is kept.
+// startFetch does not cancel a running request for the payload. The new request joins it, so its chunks are kept.
 func (f *payloadFetches) startFetch(s *Set, group *pb.Descriptor, fetch *payloadFetch, isUrgent bool) {
-	// finishFetch tells the requests for one payload apart by their manifests' addresses.
+	// finishFetch distinguishes the requests for one payload by their manifest pointers.
 	fetch.manifest, fetch.isUrgent = fetch.manifest.CloneVT(), isUrgent
 	request := FetchRequest{GroupID: group.GroupId, Manifest: fetch.manifest, Sources: listSources(group, s.StoreID, fetch.leaderStore), Urgent: isUrgent}
 	if fetch.cancel == nil {

@@ -21,7 +21,7 @@ func (r *replica) hasReadyQuorum(a *Append) bool {
 	})
 }
 
-// releaseLaggingAppends sends the refusals that have waited.
+// releaseLaggingAppends refuses the laggingAppends that now have a ready quorum, or all of them at a tick.
 func (r *replica) releaseLaggingAppends(isTick bool) {
 	r.leader.laggingAppends = slices.DeleteFunc(r.leader.laggingAppends, func(a *Append) bool {
 		isDue := isTick || r.hasReadyQuorum(a)

@@ -99,7 +99,7 @@ func (r *replica) limitProducers() {
 	keepCount := max(count*limitBytes/tableBytes*3/4, minKeptProducerCount)
 	if tableBytes > limitBytes && keepCount < count && set.Host.GetClusterVersion() >= pb.ClusterVersion2 {
 		r.producers.isTrimming = true
-		set.enqueue(r.getTarget(), &proposal{request: &producerTrim{r, uint32(keepCount)}})
+		set.enqueueProposal(r.getTarget(), &proposal{request: &producerTrim{r, uint32(keepCount)}})
 	}
 }
 

@@ -19,7 +19,7 @@ const (
 	proposalGraceTicks = 10
 )
 
-// request is a kind of write.
+// request is a write that the leader sequences, such as an Append.
 type request interface {
 	// sequence checks the request against the leader's tail state. It either adds
 	// p to an entry or answers it.
@@ -28,18 +28,18 @@ type request interface {
 	complete(r *replica, err *api.Error)
 }
 
-// proposal follows a request from the leader's queue to its answer.
+// proposal is the state of a request. It is in leaderState.queue until it is sequenced, and then in replica.proposed until it is applied.
 type proposal struct {
 	request   request
 	sizeBytes int
 	// index and term locate the entry, once it is proposed.
 	index, term           uint64
 	isApplied, isFinished bool
-	// expirationTick is set when the leadership ends.
+	// expirationTick is when the proposal fails with an unknown outcome. It is set when the leadership ends.
 	expirationTick uint64
 }
 
-func (s *Set) enqueue(target Target, p *proposal) {
+func (s *Set) enqueueProposal(target Target, p *proposal) {
 	r, err := s.findLeader(target)
 	p.sizeBytes += proposalOverheadBytes
 	if err == nil && (r.pendingBytes+p.sizeBytes > maxGroupPendingBytes || s.pendingBytes+p.sizeBytes > maxSetPendingBytes) {
@@ -58,7 +58,7 @@ func (s *Set) enqueue(target Target, p *proposal) {
 	r.markDirty()
 }
 
-// finish answers p once. After a panic, an answered proposal may still be listed.
+// finish completes p unless p.isFinished, because after a panic a finished proposal may still be in a queue.
 func (r *replica) finish(p *proposal, err *api.Error) {
 	if p.isFinished {
 		return
@@ -76,13 +76,13 @@ type sequencer struct {
 	*replica
 	tail *pb.GroupState
 	now  entryTime
-	// entry is being filled, for the proposals in members.
-	entry      pb.Entry
-	entryBytes int
-	members    []*proposal
+	// entry is being filled with the proposals in entryProposals.
+	entry          pb.Entry
+	entryBytes     int
+	entryProposals []*proposal
 	// sequencedBytes is the log size of what this sequencer added, which the log does not hold yet.
 	sequencedBytes uint64
-	// requiredPriority, if set, is the priority that a refused request needs of a leader.
+	// requiredPriority is priorityDead, or else the priority that a leader needs to accept a request which this one refused.
 	requiredPriority leaderPriority
 }
 
@@ -118,9 +118,9 @@ func (r *replica) sequenceProposals(count int) {
 	r.activate()
 }
 
-// admitPart reports whether every replica can apply what p adds to an entry, and refuses p
+// admitEntryPart reports whether every replica can apply part, which p adds to an entry, and refuses p
 // otherwise (I14). It must precede the change of the tail state.
-func (s *sequencer) admitPart(p *proposal, part *pb.Entry) bool {
+func (s *sequencer) admitEntryPart(p *proposal, part *pb.Entry) bool {
 	err := part.CheckApplicable()
 	if err != nil {
 		s.finish(p, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "group %s could not apply the write: %v", s.getTarget(), err))
@@ -130,7 +130,7 @@ func (s *sequencer) admitPart(p *proposal, part *pb.Entry) bool {
 
 // proposeEntry proposes the entry that is being filled, if any.
 func (s *sequencer) proposeEntry() {
-	if len(s.members) == 0 {
+	if len(s.entryProposals) == 0 {
 		return
 	}
 	s.entry.TimeUnixMs, s.entry.TimeUncertaintyMs = s.now.unixMs, s.now.uncertaintyMs
@@ -140,14 +140,14 @@ func (s *sequencer) proposeEntry() {
 	s.entry.RestoredTimeUnixMs = nil
 }
 
-// recordProposed handles Raft's answer to the proposal of s.members. Raft
+// recordProposed handles Raft's answer to the proposal of s.entryProposals. Raft
 // refuses only if it has stepped down since the last Ready, which then discards
 // the tail state and fails every barrier.
 func (s *sequencer) recordProposed(err error) {
 	if err == nil {
 		s.leader.lastIndex++
 	}
-	for _, p := range s.members {
+	for _, p := range s.entryProposals {
 		if err != nil {
 			s.finish(p, s.newNotLeaderError())
 			continue
@@ -155,14 +155,15 @@ func (s *sequencer) recordProposed(err error) {
 		p.index, p.term = s.leader.lastIndex, s.raft.GetTerm()
 		s.proposed = append(s.proposed, p)
 	}
-	clear(s.members)
-	s.members = s.members[:0]
+	clear(s.entryProposals)
+	s.entryProposals = s.entryProposals[:0]
 }
 
-// answerWhenCommitted answers p without an entry, once the tail state that the answer rests on is committed.
+// answerWhenCommitted answers p without an entry, once every entry in s.tail, on which answer depends, is applied
+// and a quorum has confirmed the leadership.
 func (s *sequencer) answerWhenCommitted(p *proposal, answer *api.Error) {
 	minIndex := s.leader.lastIndex
-	if len(s.members) > 0 {
+	if len(s.entryProposals) > 0 {
 		minIndex++
 	}
 	r := s.replica
@@ -174,8 +175,9 @@ func (s *sequencer) answerWhenCommitted(p *proposal, answer *api.Error) {
 	})
 }
 
-// markProposed decides the proposals at the entry's index, and those of earlier terms.
-func (r *replica) markProposed(entry *logstore.Entry) {
+// decideProposals advances decidedCount over the proposals at or below entry.Index, and those of
+// earlier terms than entry.Term. Only those with the entry's index and term were applied.
+func (r *replica) decideProposals(entry *logstore.Entry) {
 	for ; r.decidedCount < len(r.proposed); r.decidedCount++ {
 		p := r.proposed[r.decidedCount]
 		if p.index > entry.Index && p.term >= entry.Term {
@@ -185,8 +187,9 @@ func (r *replica) markProposed(entry *logstore.Entry) {
 	}
 }
 
-// answerProposed answers the marked proposals, now that their truncations have taken effect.
-func (r *replica) answerProposed() {
+// finishDecidedProposals answers the first decidedCount proposals. It must follow the truncation
+// in applyThrough, so that a truncation has taken effect here when it is acknowledged.
+func (r *replica) finishDecidedProposals() {
 	for _, p := range r.proposed[:r.decidedCount] {
 		if p.isApplied {
 			r.finish(p, nil)

@@ -30,14 +30,14 @@ type Config struct {
 // entries, messages and writes. Callbacks run on the calling goroutine.
 type Set struct {
 	Config
-	// turn replaces Config.Host.
+	// turn wraps the caller's Host, and is also the value of Config.Host.
 	turn     *turnHost
 	replicas map[uint64]*replica
 	// ordered holds the same replicas, for deterministic iteration.
 	ordered    []*replica
 	tombstones map[uint64]uint64
-	dirty      []*replica
-	active     []*replica
+	// dirty holds the replicas that have work for Process, and active those that Tick visits.
+	dirty, active []*replica
 	// snapshotFetches and stagedLogs are keyed by group ID.
 	snapshotFetches map[uint64]*SnapshotFetch
 	stagedLogs      map[uint64]*stagedLog
@@ -62,7 +62,7 @@ type Set struct {
 	retainedBytes int
 }
 
-// writeOwner is what runs when a submitted write is durable.
+// writeOwner is the type of logstore.Write.Owner. CompleteWrite calls it when the write is durable.
 type writeOwner interface {
 	completeWrite(*logstore.Write)
 }
@@ -217,7 +217,7 @@ func (s *Set) receiveForMissingReplica(fromStore uint64, envelope *Envelope) {
 }
 
 // isStoreConfirmed reports whether enough voters to cover every quorum have
-// confirmed that this store has not gone backwards (I7).
+// confirmed that this store has lost no acknowledged write (I7).
 func (s *Set) isStoreConfirmed(descriptor *pb.Descriptor) bool {
 	unconfirmedCount := 0
 	for _, member := range descriptor.Members {
@@ -273,7 +273,7 @@ const (
 	StoreChanged StoreEvent = iota
 	// StoreReconnected means that envelopes to or from it may have been lost.
 	StoreReconnected
-	// StoreRestarted means that it has restarted, and so leads nothing.
+	// StoreRestarted means that it has restarted, and so leads no group.
 	StoreRestarted
 )
 
@@ -291,7 +291,7 @@ func (s *Set) HandleStoreEvent(storeID uint64, event StoreEvent) {
 func (s *Set) FinishFetch(request FetchRequest, err error) {
 	s.runOnReplica(request.GroupID, func(r *replica) {
 		if r.gate.fetches.finishFetch(r.log, request) && err == nil && r.gate.blockedIndex != 0 {
-			r.resume()
+			r.requestProbe()
 		}
 	})
 }

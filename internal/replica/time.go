@@ -46,10 +46,10 @@ func (r *replica) chooseEntryTime() (entryTime, bool) {
 }
 
 // MarkTime proposes an entry that holds only the time, which bounds the age of the records before it.
-func (s *Set) MarkTime(target Target) { s.enqueue(target, &proposal{request: timeMark{}}) }
+func (s *Set) MarkTime(target Target) { s.enqueueProposal(target, &proposal{request: timeMark{}}) }
 
 type timeMark struct{}
 
-func (timeMark) sequence(s *sequencer, p *proposal) { s.members = append(s.members, p) }
+func (timeMark) sequence(s *sequencer, p *proposal) { s.entryProposals = append(s.entryProposals, p) }
 
 func (timeMark) complete(*replica, *api.Error) {}

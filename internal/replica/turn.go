@@ -8,7 +8,7 @@ import (
 )
 
 // turnHost gives each input of the Environment one value in a turn, which ends with Set.Process.
-// So no decision can rest on two reads that disagree (I9). An input is read when the turn first needs it.
+// So no decision depends on two reads that disagree (I9). An input is read when the turn first needs it.
 type turnHost struct {
 	Effects
 	// environment is not embedded, so that a new input does not compile until it has a method here.

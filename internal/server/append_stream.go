@@ -5,10 +5,10 @@ package server
 // responses. The sender sends everything that is queued as one message, so
 // batches grow with load and an idle stream adds no delay.
 //
-// Two byte budgets stop the receiver, and through flow control the client (I8).
-// The node's is returned when an append is answered, the stream's only when the
-// response is sent, so a client that does not read blocks only itself. A bulk
-// append also stops the receiver until the node admits it, which keeps the order.
+// Two semaphores of bytes block the receiver, and through flow control the client (I8).
+// limits.appendBytes, the node's, is released when a response is queued. appendStream.budget is
+// released only when it is sent, so a client that does not read blocks only itself. A bulk
+// append also blocks the receiver until Node.AdmitAppend returns, which keeps the requests in order.
 
 import (
 	"errors"
@@ -33,7 +33,7 @@ type appendStream struct {
 	stream  api.Log_AppendStreamServer
 	caller  *session
 	budget  *semaphore.Weighted
-	// router is nil if the client routes by itself.
+	// router forwards the requests for groups that another node leads. It is nil if the client routes by itself.
 	router *appendRouter
 	// ready wakes the sender.
 	ready chan struct{}
@@ -101,7 +101,7 @@ func (s *appendStream) startRequests(encoded []byte) error {
 	}
 	receiveTime := time.Now()
 	for index, request := range message.Requests {
-		// One latency sample per message keeps the clock off the per-request path.
+		// Only the last request of a message is timed, which saves a clock read per request.
 		var sampleTime *time.Time
 		if index == len(message.Requests)-1 {
 			sampleTime = &receiveTime
@@ -114,7 +114,7 @@ func (s *appendStream) startRequests(encoded []byte) error {
 	return nil
 }
 
-// detachRequest copies the parts of request that are read after startAppend has returned.
+// detachRequest copies the fields that are read after startAppend has returned, because request aliases the receive buffer.
 func detachRequest(request *api.AppendRequest) {
 	request.Group = strings.Clone(request.Group)
 	if options := request.Options; options != nil {

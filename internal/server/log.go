@@ -60,8 +60,8 @@ func (l *logService) Append(ctx context.Context, request *api.AppendRequest) (_ 
 	}
 }
 
-// admitAppend waits until request may start. A bulk append waits for its turn
-// before it takes any of the bytes that small appends need too.
+// admitAppend acquires costBytes of limits.appendBytes. A bulk append first waits for its
+// scheduler permit, so that it holds none of those bytes, which small appends need too, while it waits.
 func (l *logService) admitAppend(ctx context.Context, request *api.AppendRequest, costBytes int64) (permit node.AppendPermit, err error) {
 	if !isSideloaded(request) {
 		if permit, err = l.node.AdmitAppend(ctx, request); err != nil {
@@ -75,7 +75,7 @@ func (l *logService) admitAppend(ctx context.Context, request *api.AppendRequest
 	return permit, nil
 }
 
-// releaseAppend returns what admitAppend took.
+// releaseAppend releases what admitAppend acquired.
 func (l *logService) releaseAppend(permit node.AppendPermit, costBytes int64) {
 	l.limits.appendBytes.Release(costBytes)
 	permit.Release()

@@ -22,9 +22,11 @@ type uploadStream struct {
 	data mem.Reader
 	// finish is set once the finish message has arrived.
 	finish *api.UploadFinish
-	// prefixBytes is what the node still reads before it queues the upload for admission.
+	// hasPrefix means that the record may be inline, because header.size_bytes is unset or below
+	// SideloadThresholdBytes. The node then buffers up to that many bytes before it waits for admission.
+	hasPrefix bool
+	// prefixBytes is the unread part of that prefix.
 	prefixBytes int
-	hasPrefix   bool
 }
 
 func (l *logService) Upload(stream api.Log_UploadServer) (err error) {
@@ -65,9 +67,9 @@ func (l *logService) runUpload(u *uploadStream) error {
 
 func (l *logService) receiveUpload(u *uploadStream, upload *node.Upload, header *api.UploadHeader) error {
 	ctx := u.stream.Context()
-	// The header is valid, so the limit on uploads bounds it during the wait for admission.
+	// The validated header is small, and limits.uploads bounds their number, so it needs no memory charge from here on.
 	getActiveCall(ctx).releaseRequest()
-	if duplicate := upload.Duplicate(); duplicate != nil {
+	if duplicate := upload.GetDuplicate(); duplicate != nil {
 		return u.sendResult(duplicate)
 	}
 

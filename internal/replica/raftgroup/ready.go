@@ -47,7 +47,7 @@ func (g *Group) HandleReady() bool {
 			g.deliver(m.Responses)
 			g.appliedIndex = lastIndex
 		case raftpb.MsgVote:
-			// I5: a candidate that could forget its term could win that term twice.
+			// I5: a candidate whose term is not durable could win that term again after a restart.
 			votes = append(votes, m)
 		default:
 			g.sendMessage(m)
@@ -133,8 +133,8 @@ func (g *Group) CompleteWrite(write *logstore.Write) {
 	}
 }
 
-// queueResponse holds an acknowledgement until HandleReady, so that the writes of one sync share the last
-// one. That is the library's own message, and the earlier ones are lost, which Raft always tolerates.
+// queueResponse keeps a successful MsgAppResp in g.acknowledgement until HandleReady, so that the writes of one
+// sync send only the last one. That message is unmodified, and Raft tolerates the loss of the earlier ones.
 func (g *Group) queueResponse(m *raftpb.Message) {
 	if m.GetType() != raftpb.MsgAppResp || m.GetReject() {
 		g.flushAcknowledgement()

@@ -23,7 +23,7 @@ const maxPointDeletes = 256
 type Write struct {
 	groupID    uint64
 	operations []operation
-	// firstOperation spares most writes a second allocation.
+	// firstOperation is the initial backing array of operations, which saves most writes an allocation.
 	firstOperation [1]operation
 	// links holds a pin on each payload until the payload is linked.
 	links []sidestore.Link
@@ -128,7 +128,7 @@ func (w *Write) deleteGroupRange(prefix byte) {
 }
 
 // Commit makes writes durable, in order and atomically, with one directory sync
-// and one WAL sync. After an error the store accepts no more writes.
+// and one sync of the log. After an error the store accepts no more writes.
 func (s *Store) Commit(writes ...*Write) error {
 	if err := s.linkFiles(writes); err != nil {
 		return err
@@ -182,7 +182,7 @@ func (s *Store) commitLinked(writes []*Write) error {
 }
 
 // commitBatch commits one synced batch. A batch that only saves peer positions does
-// not advance the position, or idle peers would save each other's positions forever.
+// not advance this store's syncCount (I7), or idle peers would save each other's positions forever.
 func (s *Store) commitBatch(writes []*Write, advancePosition bool) error {
 	if err := s.getFailure(); err != nil {
 		return err
@@ -218,6 +218,7 @@ func (s *Store) commitBatch(writes []*Write, advancePosition bool) error {
 	return nil
 }
 
+// syncBatch commits to the segment log, or to Pebble's WAL until the cluster version allows segments (segments.go).
 func (s *Store) syncBatch() error {
 	if s.segments.IsActive() {
 		return s.segments.Commit(&s.frame, s.batch)

@@ -7,32 +7,32 @@ import (
 	"time"
 )
 
-// maxBatchBytes bounds one Pebble batch, so that it fits a memtable.
+// maxBatchBytes bounds one commit: a frame of the segment log, or a Pebble batch, which must fit a memtable.
 const maxBatchBytes = 8 << 20
 
-// Writer commits the writes of all groups in the background. Each batch takes
-// every small write that is ready, so one WAL sync serves many groups, and as many
-// bulk writes as the disk scheduler allows. A group whose write waits for its turn
-// or for a directory sync skips batches instead of delaying them; the writes of one
-// group always commit in the order of submission.
+// Writer commits the writes of all groups on two goroutines. runLinks names the side
+// files of the writes that have any, and syncs their directory (I1). runCommits commits batches.
+// Each batch takes every small write that is ready, so one sync serves many groups, and as many
+// bulk writes as the disk scheduler allows. A write that waits for a permit or for runLinks
+// delays only its own group, whose writes always commit in the order of submission.
 type Writer struct {
 	store *Store
 
 	mutex sync.Mutex
 	// ready holds writes for the next batch.
 	ready []*Write
-	// bulk holds the writes that follow those of their groups in ready.
+	// bulk holds bulk writes and their groups' later writes. They commit after the same groups' writes in ready.
 	bulk   bulkQueue
 	pacing writerPacing
-	// unlinked holds writes for the next directory sync.
-	unlinked []*Write
-	// waiting holds, for each group with an unlinked write, that write and all later ones.
+	// linkQueue holds the writes whose payloads runLinks has yet to link.
+	linkQueue []*Write
+	// waiting holds, for each group with a write that is not linked yet, that write and all later ones.
 	waiting map[uint64][]*Write
 	closed  bool
 
-	readySignal, unlinkedSignal *sync.Cond
-	stopped                     sync.WaitGroup
-	queuedBytes                 atomic.Int64
+	readySignal, linkSignal *sync.Cond
+	stopped                 sync.WaitGroup
+	queuedBytes             atomic.Int64
 	// linkStart and commitStart are the start times of the running steps, or nil.
 	linkStart, commitStart atomic.Pointer[time.Time]
 	lastCommitLatency      atomic.Int64
@@ -41,7 +41,7 @@ type Writer struct {
 // NewWriter starts a writer. It must be the store's only committer until Close.
 func NewWriter(store *Store) *Writer {
 	w := &Writer{store: store, waiting: map[uint64][]*Write{}, bulk: bulkQueue{groups: map[uint64]*bulkGroup{}}}
-	w.readySignal, w.unlinkedSignal = sync.NewCond(&w.mutex), sync.NewCond(&w.mutex)
+	w.readySignal, w.linkSignal = sync.NewCond(&w.mutex), sync.NewCond(&w.mutex)
 	w.pacing = writerPacing{queue: store.config.Files.GetQueue(), onGrant: func() { w.Submit() }}
 	w.stopped.Go(w.runLinks)
 	w.stopped.Go(w.runCommits)
@@ -55,8 +55,8 @@ func (w *Writer) Submit(writes ...*Write) {
 	for _, write := range writes {
 		w.queuedBytes.Add(int64(write.sizeBytes))
 		if len(write.links) > 0 {
-			w.unlinked = append(w.unlinked, write)
-			w.unlinkedSignal.Signal()
+			w.linkQueue = append(w.linkQueue, write)
+			w.linkSignal.Signal()
 		} else if _, isWaiting := w.waiting[write.groupID]; !isWaiting {
 			w.addReady(write)
 			continue
@@ -109,22 +109,22 @@ func (w *Writer) Close() {
 	w.mutex.Lock()
 	w.closed = true
 	w.readySignal.Signal()
-	w.unlinkedSignal.Signal()
+	w.linkSignal.Signal()
 	w.mutex.Unlock()
 	w.stopped.Wait()
 }
 
-// takeUnlinked waits for writes that need a directory sync. It returns nil after Close.
-func (w *Writer) takeUnlinked() []*Write {
+// takeLinkQueue waits for writes that need a directory sync. It returns nil after Close.
+func (w *Writer) takeLinkQueue() []*Write {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for len(w.unlinked) == 0 && !w.closed {
-		w.unlinkedSignal.Wait()
+	for len(w.linkQueue) == 0 && !w.closed {
+		w.linkSignal.Wait()
 	}
 	if w.closed {
 		return nil
 	}
-	writes, _ := takePrefix(&w.unlinked)
+	writes, _ := takePrefix(&w.linkQueue)
 	return writes
 }
 
@@ -161,7 +161,7 @@ func takePrefix(queue *[]*Write) (_ []*Write, sizeBytes int) {
 }
 
 func (w *Writer) runLinks() {
-	for writes := w.takeUnlinked(); writes != nil; writes = w.takeUnlinked() {
+	for writes := w.takeLinkQueue(); writes != nil; writes = w.takeLinkQueue() {
 		w.linkStart.Store(new(time.Now()))
 		if w.store.linkFiles(writes) != nil {
 			return

@@ -7,14 +7,14 @@ import (
 	"github.com/milvale/sidelog/internal/scheduler"
 )
 
-// minBulkBatchBytes keeps a sync worthwhile when the disk's bound is lower.
+// minBulkBatchBytes amortizes the cost of a sync when the disk queue's limit is lower.
 const minBulkBatchBytes = 256 << 10
 
 // permitTimeout keeps a commit that waits for space from stopping the flushes and rewrites that free it (I15).
 const permitTimeout = 250 * time.Millisecond
 
 // writerPacing connects a Writer to the disk's queue. The Writer cannot wait for a permit,
-// because small writes share its batches, so it commits those until the permit is granted.
+// because small writes share its batches, so it commits only small writes until the permit is granted.
 type writerPacing struct {
 	queue *scheduler.Queue
 	// onGrant is called, on another goroutine, for a permit that had to wait.

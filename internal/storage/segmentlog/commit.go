@@ -111,7 +111,7 @@ func validateBatch(batch *pebble.Batch) error {
 	for reader, count := batch.Reader(), uint32(0); ; count++ {
 		switch kind, _, _, exists, err := reader.Next(); {
 		case err != nil:
-			// Pebble's error would pass for damage to the store.
+			// Pebble's error is not wrapped, because callers would classify it as damage to the store.
 			return fmt.Errorf("record %d of the batch is malformed: %s", count, err.Error())
 		case !exists && count != batch.Count():
 			return fmt.Errorf("the batch has %d records, expected %d", count, batch.Count())

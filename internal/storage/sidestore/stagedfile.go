@@ -229,9 +229,8 @@ func (f *stagedFile) syncFile(sizeBytes int64) error {
 	return nil
 }
 
-// publishLocked makes the synced file available to Acquire and returns the
-// upload's final status. If the payload already exists, the file repairs it or
-// is redundant.
+// publishLocked makes the synced file available to Acquire and returns errFinished
+// on success. If the payload already exists, the file replaces a damaged copy or is discarded.
 func (f *stagedFile) publishLocked(manifest *pb.Manifest) error {
 	w, s := f.writer, f.writer.store
 	state := s.findPayloadLocked(w.key.groupID, manifest)

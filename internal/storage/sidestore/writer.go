@@ -24,6 +24,7 @@ const UnknownSize = -1
 // maxPayloadBytes keeps size arithmetic far from overflow.
 const maxPayloadBytes = 1 << 50
 
+// errFinished is the cause of Writer.ctx after a successful upload.
 var errFinished = errors.New("the upload is already finished")
 
 // StageRequest describes a payload to write.
@@ -38,7 +39,7 @@ type StageRequest struct {
 	IsPacedByClient bool
 }
 
-// Writer stages one payload. One goroutine at a time calls WriteChunk and then
+// Writer stages one payload: it writes it to a temporary file, which Link later renames. One goroutine at a time calls WriteChunk and then
 // Finish; any goroutine may call Abort and SetClass.
 type Writer struct {
 	store     *Store
