@@ -43,7 +43,7 @@ var clusterMethodPrefix = "/" + api.Cluster_ServiceDesc.ServiceName + "/"
 func isControlRoute(pattern string) bool { return !strings.Contains(pattern, "/records") }
 
 // admitConnection counts caller against its limits, and sets its release or else its overflow. Anonymous
-// callers take no slot, so they cannot lock out clients, and nodes have their own, so clients cannot lock out placement.
+// callers take no slot, so they cannot lock out clients, and nodes' gRPC connections have their own, so clients cannot lock out placement.
 func (s *server) admitConnection(caller *session) {
 	if !caller.identity.IsAnonymous() {
 		var err error
@@ -63,7 +63,8 @@ func (s *server) acquireConnection(caller *session) (release func(), err error) 
 	if s.credentials == nil && caller.isGRPC {
 		sizeBytes = plaintextGRPCConnectionBytes
 	}
-	if s.credentials != nil && caller.identity.IsNode() {
+	// A node opens an HTTP connection for each request that it forwards, so clients decide how many of those there are.
+	if s.credentials != nil && caller.identity.IsNode() && caller.isGRPC {
 		return s.limits.peerConnections.release, s.limits.peerConnections.acquire()
 	}
 	if err := limit.acquire(); err != nil {

@@ -33,6 +33,9 @@ const (
 // connectionHeaders concern the client's connection, or were checked by admitRequest.
 var connectionHeaders = []string{"Connection", "Keep-Alive", "Te", "Trailer", "Upgrade", "Expect", "Origin", api.RoutingKey}
 
+// replayHeaders make net/http treat a request as idempotent. A command and an append with an empty key are not.
+var replayHeaders = []string{idempotencyKeyHeader, "X-Idempotency-Key"}
+
 // relayedError is a failure whose response from another node has been written.
 type relayedError struct{ error }
 
@@ -86,9 +89,18 @@ func (c *call) proxy(routed *routedCall, next hop, operation routedOperation) er
 	defer active.requests.buffered.Release(proxyBytes)
 	ctx, endCall := next.link.beginCall(c.request.Context())
 	defer endCall()
-	var sendCount atomic.Int32
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { sendCount.Add(1) }})
-	request := c.buildForwardedRequest(next, routed.groupID).WithContext(ctx)
+	if operation.isTail {
+		go func() {
+			select {
+			case <-c.stopping:
+				endCall()
+			case <-ctx.Done():
+			}
+		}()
+	}
+	var hasConnection atomic.Bool
+	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { hasConnection.Store(true) }}
+	request := c.buildForwardedRequest(next, routed.groupID).WithContext(httptrace.WithClientTrace(ctx, trace))
 	body := &streamedBody{source: operation.streamedBody}
 	defer body.Close()
 	if operation.streamedBody != nil {
@@ -104,7 +116,7 @@ func (c *call) proxy(routed *routedCall, next hop, operation routedOperation) er
 		if failure := body.failure.Load(); failure != nil {
 			return finalError{failure}
 		}
-		return next.link.newConnectionError(sendCount.Load() > 0 && (operation.streamedBody == nil || body.hasStarted.Load()), err)
+		return next.link.newConnectionError(hasConnection.Load() && (operation.streamedBody == nil || body.hasStarted.Load()), err)
 	}
 	defer response.Body.Close()
 	if response.StatusCode < http.StatusMultipleChoices {
@@ -116,11 +128,6 @@ func (c *call) proxy(routed *routedCall, next hop, operation routedOperation) er
 	if failure.Code == api.Code_CODE_WRONG_CLUSTER {
 		next.link.close()
 		failure = next.link.newConnectionError(false, failure)
-	}
-	if sendCount.Load() > 1 {
-		// net/http repeats a request without a body after a lost connection, if it has an Idempotency-Key.
-		failure.Outcome = api.Outcome_OUTCOME_UNKNOWN
-		return failure
 	}
 	if !body.hasStarted.Load() && routed.isRetriable(failure) {
 		if body.Close(); !body.hasStarted.Load() {
@@ -141,6 +148,13 @@ func (c *call) buildForwardedRequest(next hop, groupID uint64) *http.Request {
 	header := c.request.Header.Clone()
 	for _, name := range connectionHeaders {
 		header.Del(name)
+	}
+	// net/http repeats a write without a body after a lost response if it finds one of replayHeaders, which it looks up in canonical case only.
+	for _, name := range replayHeaders {
+		if values, isPresent := header[name]; isPresent {
+			delete(header, name)
+			header[strings.ToLower(name)] = values
+		}
 	}
 	header.Set(originKey, c.caller.encodeOrigin(next.mayRelay))
 	// net/http waits for 100 Continue only if the request names HTTP/1.1.

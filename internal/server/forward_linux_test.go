@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"regexp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -33,6 +34,8 @@ type proxiedNetwork struct {
 	hasBlocked atomic.Bool
 	// connectDelay is the time.Duration that a new connection takes.
 	connectDelay atomic.Int64
+	// lostResponse matches the next response that is dropped with its connection.
+	lostResponse atomic.Pointer[regexp.Regexp]
 }
 
 // addProxy implements devcluster.Config.ConfigureNode.
@@ -69,6 +72,9 @@ func (n *proxiedNetwork) relayConnection(dialer net.Conn, acceptorIndex int, acc
 			if n.cutNodes.Load() != nil && isCut() {
 				n.hasBlocked.Store(true)
 				<-n.t.Context().Done()
+			}
+			if pattern := n.lostResponse.Load(); pattern != nil && pattern.Match(data) && n.lostResponse.CompareAndSwap(pattern, nil) {
+				return 0, net.ErrClosed
 			}
 			return destination.Write(data)
 		}), source)
@@ -157,6 +163,26 @@ func TestForwardingToleratesSlowConnections(t *testing.T) {
 	c.appendRecord(entry.Address, "g", []byte("http"))
 	_, err := c.dialLog(entry).Append(t.Context(), newRecordAppend(nil))
 	require.NoError(t, err)
+}
+
+func TestLostResponseRepeatsOnlyForwardedReads(t *testing.T) {
+	t.Parallel()
+	network := &proxiedNetwork{t: t}
+	c := startForwardingCluster(testCaller{t: t}, devcluster.Config{ConfigureNode: network.addProxy})
+	send := func(method, path string, headers ...string) httpResult {
+		network.lostResponse.Store(regexp.MustCompile(`(?s)^HTTP/1.1 .*application/json`))
+		defer func() { require.Nil(t, network.lostResponse.Load()) }()
+		return c.send(method, c.outsider.Address, "/v1/groups/g"+path, nil, headers...)
+	}
+	// net/http repeats a request without a body if it has one of these headers.
+	for _, response := range []httpResult{
+		send("POST", "/records", "X-Idempotency-Key", "k"), send("POST", "/records", idempotencyKeyHeader, ""), send("POST", "/fence", idempotencyKeyHeader, "k"),
+	} {
+		assert.Contains(t, string(response.body), `"outcome":"unknown"`)
+	}
+	status := c.send("GET", c.outsider.Address, "/v1/groups/g", nil).requireJSON(http.StatusOK)
+	assert.Equal(t, []any{2.0, 1.0}, []any{status["next_offset"], status["epoch"]})
+	require.Equal(t, status["next_offset"], send("GET", "/records/9").requireRefusal(http.StatusNotFound, "not_written")["next_offset"])
 }
 
 func TestForwardedBytesStayWithinTheBudget(t *testing.T) {

@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -17,11 +18,18 @@ import (
 	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 )
 
-// startSecuredForwardingCluster adds the certificates "g-writer" and "g-reader" to those of createCertificates.
+// startSecuredForwardingCluster adds certificates for the group "g" to those of createCertificates.
 func startSecuredForwardingCluster(t *testing.T, binary string) (_ *forwardingCluster, certDirectory string) {
 	certificates := createCertificates(t)
-	for name, role := range map[string]security.Role{"g-writer": security.RoleWrite, "g-reader": security.RoleRead} {
-		_, err := security.IssueClient(certificates, name, []security.Grant{{Role: role, Prefix: "g"}})
+	writeGrant, otherGrants := security.Grant{Role: security.RoleWrite, Prefix: "g"}, []security.Grant{}
+	for index := range 300 {
+		otherGrants = append(otherGrants, security.Grant{Role: security.RoleAdmin, Prefix: fmt.Sprint("other-", index)})
+	}
+	for name, grants := range map[string][]security.Grant{
+		"g-writer": {writeGrant}, "g-reader": {{Role: security.RoleRead, Prefix: "g"}},
+		"many-without-g": otherGrants, "many-with-g": append(otherGrants, writeGrant),
+	} {
+		_, err := security.IssueClient(certificates, name, grants)
 		require.NoError(t, err)
 	}
 	certDirectory = certificates.OutputDirectory
@@ -39,9 +47,8 @@ func countAuditLines(t *testing.T, node *devcluster.Node, pattern string) int {
 	return len(regexp.MustCompile("msg=audit "+pattern).FindAll(content, -1))
 }
 
-// requireRolesApply checks that entry denies what "writer", whose roles are on other groups, and "g-writer" may not do.
-func requireRolesApply(t *testing.T, certDirectory string, entry *devcluster.Node) {
-	stranger, writer := newTLSCaller(t, certDirectory, "writer"), newTLSCaller(t, certDirectory, "g-writer")
+// requireRolesApply checks that entry denies what stranger, whose roles are on other groups, and a writer of "g" may not do.
+func requireRolesApply(t *testing.T, stranger, writer testCaller, entry *devcluster.Node) {
 	log := stranger.dialLog(entry)
 	_, err := log.Append(t.Context(), newRecordAppend(nil))
 	requireCode(t, api.Code_CODE_PERMISSION_DENIED, err)
@@ -56,6 +63,10 @@ func requireRolesApply(t *testing.T, certDirectory string, entry *devcluster.Nod
 	requireCode(t, api.Code_CODE_PERMISSION_DENIED, subscriber.lastEvents["g"].Error)
 	stranger.send("POST", entry.Address, "/v1/groups/g/records", newChunkedBody([]byte("x"))).requireRefusal(http.StatusForbidden, "permission_denied")
 	writer.send("POST", entry.Address, "/v1/groups/g/truncate?before=1&force", nil).requireRefusal(http.StatusForbidden, "permission_denied")
+	request := newRecordAppend(nil)
+	request.Options = &api.AppendOptions{RestoredTimeUnixMs: new(int64(1))}
+	_, err = writer.dialLog(entry).Append(t.Context(), request)
+	requireCode(t, api.Code_CODE_PERMISSION_DENIED, err)
 }
 
 func TestForwardingKeepsTheCaller(t *testing.T) {
@@ -63,8 +74,12 @@ func TestForwardingKeepsTheCaller(t *testing.T) {
 	c, certDirectory := startSecuredForwardingCluster(t, "")
 	writer := newTLSCaller(t, certDirectory, "g-writer")
 	writer.requireEveryCallServed(c.outsider)
-	requireRolesApply(t, certDirectory, c.outsider)
+	requireRolesApply(t, newTLSCaller(t, certDirectory, "writer"), writer, c.outsider)
 
+	t.Run("roles that do not fit into a header", func(t *testing.T) {
+		newTLSCaller(t, certDirectory, "many-with-g").requireEveryCallServed(c.outsider)
+		requireRolesApply(t, newTLSCaller(t, certDirectory, "many-without-g"), newTLSCaller(t, certDirectory, "many-with-g"), c.outsider)
+	})
 	t.Run("the audit log names the caller", func(t *testing.T) {
 		truncate := &api.CommandRequest_Truncate{Truncate: &api.Truncate{BeforeOffset: 1}}
 		_, err := writer.dialLog(c.outsider).Execute(t.Context(), &api.CommandRequest{Group: "g", Command: truncate})
@@ -126,7 +141,7 @@ func TestForwardingBetweenReleasesWidensNoRole(t *testing.T) {
 	}
 	upgradeNode(c.outsider)
 	writer.requireEveryCallServed(c.outsider)
-	requireRolesApply(t, certDirectory, c.outsider)
+	requireRolesApply(t, newTLSCaller(t, certDirectory, "writer"), writer, c.outsider)
 	require.Equal(t, 1, countAuditLines(t, c.outsider, `operation=Execute caller=g-writer .*delete_cursor.* result=ok`))
 
 	// An old node relays a chunked append under its own certificate, and must not pass on a caller that the client names.

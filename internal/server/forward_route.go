@@ -39,9 +39,13 @@ type routedCall struct {
 	// groupID is 0 until the caller or the router pins the group.
 	groupID uint64
 	// isRead allows another attempt after one with an unknown outcome.
-	isRead     bool
-	runLocally func(groupID uint64) error
-	forward    func(next hop, groupID uint64) error
+	isRead bool
+	// isRedirected means that forward does not learn the other node's answer, so it can neither use nor correct router.leaders.
+	isRedirected bool
+	// queueDuration is the part of electionTimeout that has passed before the call is routed.
+	queueDuration time.Duration
+	runLocally    func(groupID uint64) error
+	forward       func(next hop, groupID uint64) error
 }
 
 // finalError marks a failure that the router must not retry, whatever its code.
@@ -115,7 +119,7 @@ func (r *router) route(ctx context.Context, call *routedCall) error {
 	if !call.isRetriable(err) {
 		return err
 	}
-	startTime := time.Now()
+	startTime := time.Now().Add(-call.queueDuration)
 	if origin := getSession(ctx).origin; origin != nil {
 		if origin.mayRelay {
 			if link := r.links.waitForLink(ctx, api.AsError(err).LeaderAddress); link != nil {
@@ -154,7 +158,11 @@ type routeSearch struct {
 func (s *routeSearch) tryOtherNodes(ctx context.Context, localError error) error {
 	s.hasNewOptions, s.triedNodes = false, map[string]bool{"": true, s.instance.server.config.Advertise: true}
 	localFailure := api.AsError(localError)
-	err := s.tryNodes(ctx, localError, localFailure.LeaderAddress, s.getCachedLeader(s.call.group))
+	presumedLeaders := []string{localFailure.LeaderAddress}
+	if !s.call.isRedirected {
+		presumedLeaders = append(presumedLeaders, s.getCachedLeader(s.call.group))
+	}
+	err := s.tryNodes(ctx, localError, presumedLeaders...)
 	if !s.call.isRetriable(err) {
 		return err
 	}
@@ -187,7 +195,7 @@ func (s *routeSearch) tryNodes(ctx context.Context, err error, addresses ...stri
 		}
 		if err = s.call.forward(hop{link, s.mayRelay}, s.call.groupID); s.call.isRetriable(err) {
 			addresses = append([]string{api.AsError(err).LeaderAddress}, addresses...)
-		} else {
+		} else if !s.call.isRedirected {
 			s.cacheLeader(s.call.group, address)
 		}
 	}

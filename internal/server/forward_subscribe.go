@@ -29,9 +29,15 @@ const (
 type subscriptionRouter struct {
 	stream      *subscribeStream
 	call        *grpcCall
-	queue       []*subscription
+	queue       []queuedSubscription
 	workerCount int
 	upstreams   map[*peerLink]*subscribeUpstream
+}
+
+// queuedSubscription waits for a routing worker. That wait counts towards electionTimeout, which many groups would otherwise spend in turn.
+type queuedSubscription struct {
+	*subscription
+	enqueueTime time.Time
 }
 
 // subscribeUpstream is a Subscribe stream to another node.
@@ -104,7 +110,7 @@ func (r *subscriptionRouter) addUnresolved(requests []*api.ReadRequest) []error 
 // enqueueLocked takes over sub, which has no source.
 func (r *subscriptionRouter) enqueueLocked(sub *subscription) {
 	sub.cancelWatch, sub.watchError = nil, nil
-	r.queue = append(r.queue, sub)
+	r.queue = append(r.queue, queuedSubscription{sub, time.Now()})
 	if r.workerCount < maxRoutingWorkerCount {
 		r.workerCount++
 		go r.runWorker()
@@ -116,20 +122,20 @@ func (r *subscriptionRouter) runWorker() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for len(r.queue) > 0 {
-		sub := r.queue[0]
-		if r.queue[0], r.queue = nil, r.queue[1:]; !sub.removed {
+		next := r.queue[0]
+		if r.queue[0], r.queue = (queuedSubscription{}), r.queue[1:]; !next.removed {
 			s.mutex.Unlock()
-			r.routeSubscription(sub)
+			r.routeSubscription(next.subscription, time.Since(next.enqueueTime))
 			s.mutex.Lock()
 		}
 	}
 	r.workerCount--
 }
 
-func (r *subscriptionRouter) routeSubscription(sub *subscription) {
+func (r *subscriptionRouter) routeSubscription(sub *subscription, queueDuration time.Duration) {
 	s, group, groupID := r.stream, sub.request.Group, sub.request.GroupId
 	err := r.call.router.route(s.ctx, &routedCall{
-		group: group, groupID: groupID, isRead: true,
+		group: group, groupID: groupID, isRead: true, queueDuration: queueDuration,
 		runLocally: func(uint64) error {
 			if s.service.node.FindRoute(group).GetGroupId() != groupID {
 				return api.Refusedf(api.Code_CODE_REPLICA_NOT_FOUND, "node %s has no replica of group %q", s.service.address, group)

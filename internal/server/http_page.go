@@ -44,7 +44,7 @@ func handleReadPage(c *call) error {
 	if err := c.authorize(api.Log_Read_FullMethodName, r.read); err != nil {
 		return err
 	}
-	return c.route(routedOperation{attempt: r.attempt})
+	return c.route(routedOperation{attempt: r.attempt, isTail: r.follows})
 }
 
 // parseTime returns nil if the parameter is absent.

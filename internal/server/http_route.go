@@ -34,6 +34,8 @@ type routedOperation struct {
 	// At most one of these is set. They are the body that is forwarded.
 	bufferedBody []byte
 	streamedBody io.Reader
+	// isTail means that the response never finishes by itself, so a node that stops does not wait for it.
+	isTail bool
 }
 
 // route runs operation here, or passes it to the node that can.
@@ -46,13 +48,14 @@ func (c *call) route(operation routedOperation) error {
 	routed := &routedCall{
 		group: c.group, groupID: c.groupID, runLocally: operation.attempt,
 		isRead: c.request.Method == http.MethodGet || c.request.Method == http.MethodHead,
+		// The source of a chunked body is usually a pipe, which the client cannot rewind to follow a redirect.
+		isRedirected: !mayProxy && c.request.ContentLength >= 0,
 	}
 	routed.forward = func(next hop, _ uint64) error {
 		switch {
 		case c.hopCount >= maxHopCount:
 			return api.Refusedf(api.Code_CODE_UNAVAILABLE, "the request has passed %d nodes", c.hopCount)
-		// The source of a chunked body is usually a pipe, which the client cannot rewind to follow a redirect.
-		case mayProxy || c.request.ContentLength < 0:
+		case !routed.isRedirected:
 			return c.proxy(routed, next, operation)
 		default:
 			wakeup.Sleep(c.request.Context(), time.Duration(max(c.hopCount, 1)-1)*hopDelay)

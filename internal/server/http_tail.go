@@ -19,7 +19,7 @@ var errGroupSealed = errors.New("the group is sealed")
 // followGroup writes firstPage, and then the messages of a subscription as lines of JSON.
 // It returns an error only before the status line. A later one becomes the last line.
 func (r *httpPageRead) followGroup(firstPage *api.ReadResponse) error {
-	if err := r.server.limits.streams.acquire(); err != nil {
+	if err := r.log.admitSubscribeStream(); err != nil {
 		return err
 	}
 	defer r.server.limits.streams.release()

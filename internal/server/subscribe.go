@@ -98,7 +98,7 @@ type subscribeStream struct {
 }
 
 func (l *logService) Subscribe(stream api.Log_SubscribeServer) error {
-	if err := l.limits.streams.acquire(); err != nil {
+	if err := l.admitSubscribeStream(); err != nil {
 		return err
 	}
 	defer l.limits.streams.release()
@@ -111,6 +111,15 @@ func (l *logService) Subscribe(stream api.Log_SubscribeServer) error {
 	}
 	defer s.removeAll()
 	return s.run(subscribeReaderCount, func() error { return s.receiveRequests(stream) })
+}
+
+// admitSubscribeStream takes a slot of limits.streams. A stalled node refuses before it serves
+// a first page, after which an entry node would choose it again for each new attempt.
+func (l *logService) admitSubscribeStream() error {
+	if err := l.node.CheckProgress(); err != nil {
+		return err
+	}
+	return l.limits.streams.acquire()
 }
 
 func (l *logService) newSubscribeStream(ctx context.Context, send sendFunc) *subscribeStream {
