@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"encoding/hex"
 	"fmt"
 	"io"
 
@@ -14,21 +13,16 @@ import (
 
 // fileStateOutput is the JSON form of a file that a command has not saved: one of --dry-run or import-status, or a failed one.
 type fileStateOutput struct {
-	Offset    *uint64 `json:"offset"`
-	State     string  `json:"state"`
-	Group     string  `json:"group"`
-	Path      string  `json:"path"`
-	ID        string  `json:"id,omitempty"`
-	SizeBytes int64   `json:"size_bytes"`
-	Digest    string  `json:"digest"`
-	Error     string  `json:"error,omitempty"`
-	Code      string  `json:"code,omitempty"`
-	Outcome   string  `json:"outcome,omitempty"`
-	IsBlocked bool    `json:"blocked,omitempty"`
+	Offset *uint64 `json:"offset"`
+	fileOutput
+	Error     string `json:"error,omitempty"`
+	Code      string `json:"code,omitempty"`
+	Outcome   string `json:"outcome,omitempty"`
+	IsBlocked bool   `json:"blocked,omitempty"`
 }
 
 func newFileStateOutput(file importFile, state string, result client.ImportResult) fileStateOutput {
-	output := fileStateOutput{State: state, Group: file.group, Path: file.path, ID: file.id, SizeBytes: result.SizeBytes, Digest: hex.EncodeToString(result.Digest)}
+	output := fileStateOutput{fileOutput: newFileOutput(file, state, result)}
 	if failure := api.AsError(result.Err); failure != nil {
 		output.Error, output.Code, output.Outcome, output.IsBlocked = result.Err.Error(), failure.Code.Label(), failure.Outcome.Label(), result.IsBlocked
 	} else if result.Duplicate {

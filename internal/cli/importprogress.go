@@ -20,15 +20,24 @@ import (
 // maxFileBars keeps the bars on one screen when hundreds of files are in flight.
 const maxFileBars = 10
 
-// importOutput is the JSON form of an imported file.
-type importOutput struct {
-	appendOutput
+// fileOutput holds the JSON fields of every file of an import.
+type fileOutput struct {
 	State     string `json:"state"`
 	Group     string `json:"group"`
 	Path      string `json:"path"`
 	ID        string `json:"id,omitempty"`
 	SizeBytes int64  `json:"size_bytes"`
 	Digest    string `json:"digest"`
+}
+
+func newFileOutput(file importFile, state string, result client.ImportResult) fileOutput {
+	return fileOutput{State: state, Group: file.group, Path: file.path, ID: file.id, SizeBytes: result.SizeBytes, Digest: hex.EncodeToString(result.Digest)}
+}
+
+// importOutput is the JSON form of an imported file.
+type importOutput struct {
+	appendOutput
+	fileOutput
 }
 
 // importProgress prints each file, and draws progress bars if standard
@@ -156,9 +165,7 @@ func (p *importProgress) printFile(file importFile, result client.ImportResult) 
 		state = "duplicate"
 	}
 	if p.json {
-		return printJSON(p.output, importOutput{
-			appendOutput(result.AppendResult), state, file.group, file.path, file.id, result.SizeBytes, hex.EncodeToString(result.Digest),
-		})
+		return printJSON(p.output, importOutput{appendOutput(result.AppendResult), newFileOutput(file, state, result)})
 	}
 	_, err := fmt.Fprintf(p.output, "%d\t%s\t%s\t%s\n", result.Offset, file.group, state, escapeText(file.path))
 	return err

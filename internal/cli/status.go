@@ -88,8 +88,7 @@ func formatClusterVersion(status *api.ClusterStatus) string {
 		next = max(next, node.GetSupportedVersion())
 	}
 	for _, node := range status.GetNodes() {
-		isMember := node.GetState() != api.NodeState_NODE_STATE_LOST && node.GetState() != api.NodeState_NODE_STATE_DECOMMISSIONED
-		if isMember && (node.GetSupportedVersion() < next || !node.GetLive()) {
+		if overview.IsMember(node) && (node.GetSupportedVersion() < next || !node.GetLive()) {
 			pending = append(pending, node.GetAddress())
 		}
 	}

@@ -25,8 +25,9 @@ type AppendPermit = *scheduler.Permit
 // GetScheduler returns the scheduler of the node's resources.
 func (n *Node) GetScheduler() *scheduler.Scheduler { return n.scheduler }
 
-func getInlineBytes(request *api.AppendRequest) (sizeBytes int) {
-	for _, record := range request.Records {
+// GetInlineBytes returns the total size of the records' data and metadata.
+func GetInlineBytes(records []*api.NewRecord) (sizeBytes int) {
+	for _, record := range records {
 		sizeBytes += len(record.GetData()) + len(record.GetMetadata())
 	}
 	return sizeBytes
@@ -36,7 +37,7 @@ func getInlineBytes(request *api.AppendRequest) (sizeBytes int) {
 type writeTimer struct{ startTime time.Time }
 
 func startWriteTimer(s *scheduler.Scheduler, request *api.AppendRequest) writeTimer {
-	if api.IsBulk(getInlineBytes(request), len(request.Records)) || !s.ShouldSampleWrite() {
+	if api.IsBulk(GetInlineBytes(request.Records), len(request.Records)) || !s.ShouldSampleWrite() {
 		return writeTimer{}
 	}
 	return writeTimer{time.Now()}
@@ -50,7 +51,7 @@ func (t writeTimer) recordCommit(s *scheduler.Scheduler) {
 
 // AdmitAppend waits until request may be passed to Append. The caller releases the permit with the response.
 func (a *appender) AdmitAppend(ctx context.Context, request *api.AppendRequest) (AppendPermit, error) {
-	sizeBytes := getInlineBytes(request)
+	sizeBytes := GetInlineBytes(request.Records)
 	if !api.IsBulk(sizeBytes, len(request.Records)) {
 		return nil, nil
 	}

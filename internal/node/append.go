@@ -89,13 +89,12 @@ func (a *appender) encodeBatch(records []*api.NewRecord, options *api.AppendOpti
 	if err := validateOptions(options, len(records)); err != nil {
 		return nil, err
 	}
-	inlineBytes := 0
 	for index, record := range records {
 		if err := a.validateRecord(index, record); err != nil {
 			return nil, err
 		}
-		inlineBytes += len(record.GetMetadata()) + len(record.GetData())
 	}
+	inlineBytes := GetInlineBytes(records)
 	if inlineBytes > api.MaxBatchBytes {
 		return nil, api.Refusedf(api.Code_CODE_TOO_LARGE, "the batch has %d bytes, over the limit of %d; upload large records one by one", inlineBytes, api.MaxBatchBytes)
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/milvale/sidelog/internal/placement/control"
 	"github.com/milvale/sidelog/internal/placement/health"
 	"github.com/milvale/sidelog/internal/placement/metapb"
+	"github.com/milvale/sidelog/internal/placement/overview"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
@@ -90,8 +91,7 @@ func (l *leader) verify(ctx context.Context, request *api.VerifyRequest) (*api.V
 		hasGroup = hasGroup || len(groups) > 0
 		for _, node := range c.GetStatus().Nodes {
 			v.addresses[node.StoreId] = node.Address
-			isRetired := node.State == api.NodeState_NODE_STATE_LOST || node.State == api.NodeState_NODE_STATE_DECOMMISSIONED
-			if node.Live || !isRetired {
+			if node.Live || overview.IsMember(node) {
 				v.reachable[node.StoreId] = node.Address
 			}
 		}

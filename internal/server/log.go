@@ -84,10 +84,7 @@ func (l *logService) releaseAppend(permit node.AppendPermit, costBytes int64) {
 // measureAppend checks the batch limits and returns the memory that request
 // occupies while in flight, which is below maxStreamAppendBytes.
 func measureAppend(request *api.AppendRequest) (costBytes int64, err error) {
-	sizeBytes := 0
-	for _, record := range request.Records {
-		sizeBytes += len(record.Data) + len(record.Metadata)
-	}
+	sizeBytes := node.GetInlineBytes(request.Records)
 	if sizeBytes > api.MaxBatchBytes || len(request.Records) > api.MaxBatchRecords {
 		return 0, api.Refusedf(api.Code_CODE_TOO_LARGE, "batch of %d records and %d bytes exceeds the limit of %d records and %d bytes; send a larger record with Upload",
 			len(request.Records), sizeBytes, api.MaxBatchRecords, api.MaxBatchBytes)
