@@ -27,7 +27,7 @@ func (n *Node) GetTombstone(ctx context.Context, groupID uint64) (uint64, error)
 	return callWorker(ctx, n.workers.getWorker(groupID), func(set *replica.Set, done func(uint64, *api.Error)) { done(set.GetTombstone(groupID), nil) })
 }
 
-// RetireReplica stops the replica of a replaced group for good, and keeps its log for CloneReplica until RemoveReplica.
+// RetireReplica permanently stops the replica of a replaced group, and keeps its log for CloneReplica until RemoveReplica.
 func (n *Node) RetireReplica(ctx context.Context, groupID uint64) error {
 	_, err := callWorker(ctx, n.workers.getWorker(groupID), func(set *replica.Set, done func(struct{}, *api.Error)) {
 		set.Retire(groupID, func() { done(struct{}{}, nil) })

@@ -10,7 +10,7 @@ import (
 	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
-// This file keeps a store that may have gone backwards from taking part (I7).
+// This file keeps a store that may have lost acknowledged writes out of its groups (I7).
 
 const (
 	// directoryCheckInterval bounds how long an idle node outlives its directory.

@@ -13,7 +13,7 @@ import (
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
-// stallThreshold is how long a sync may take before the node gives up its leaderships.
+// stallThreshold is how long a sync may take before the node transfers its leaderships.
 const stallThreshold = 2 * time.Second
 
 // healthMonitor holds the node's own conditions that lower its leader priority.

@@ -125,7 +125,7 @@ func (n *Node) LookupStream(ctx context.Context, request *api.LookupStreamReques
 	response, err := callWorker(ctx, n.workers.getWorker(target.GroupID), func(set *replica.Set, done func(*api.LookupStreamResponse, *api.Error)) {
 		set.LookupStream(target, hash, request.FromRunIndex, done)
 	})
-	// A leader can hold a stream before it hears of the activation, and must not deny that stream.
+	// A leader can hold a stream before it learns of the activation, and must not deny that stream.
 	if err == nil && response.LastRun == nil {
 		err = n.RequireClusterVersion(pb.ClusterVersion2, "a stream")
 	}

@@ -3,7 +3,7 @@ package node
 // A group loses its name when it is deleted or replaced without its majority,
 // or when another group took the name after a recovery of the meta group. Its
 // replicas may still form a majority, so each node that learns of the loss
-// refuses that name for good (I11). The group stays reachable under
+// refuses that name permanently (I11). The group stays reachable under
 // pb.Descriptor.GetDisplacedName for as long as it has replicas.
 
 import (

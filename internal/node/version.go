@@ -68,7 +68,7 @@ func (c *clusterRecord) RaiseClusterVersion(required, active uint32) error {
 // ClusterID returns the ID of the store's cluster, or 0 before it has joined one.
 func (c *clusterRecord) ClusterID() uint64 { return c.directory.GetRecord().ClusterID }
 
-// SetClusterID binds the data directory to a cluster for good.
+// SetClusterID permanently binds the data directory to a cluster.
 func (c *clusterRecord) SetClusterID(clusterID uint64) error {
 	if c.ClusterID() == 0 {
 		if err := c.directory.UpdateRecord(func(i *identity.Record) { i.ClusterID = cmp.Or(i.ClusterID, clusterID) }); err != nil {

@@ -212,7 +212,7 @@ func (s *sequencer) checkSpace(level disk.SpaceLevel, required leaderPriority) *
 		return api.Refusedf(api.Code_CODE_DISK_FULL, "the disk of node %s is full, and group %s has no majority without it", s.set.Host.GetAddress(fullStore), s.getTarget())
 	case s.set.Host.GetStore(s.set.StoreID).Space >= level:
 		s.requiredPriority = required
-		return api.Refusedf(api.Code_CODE_UNAVAILABLE, "the disk of node %s is full; it is handing over group %s", s.set.getOwnAddress(), s.getTarget())
+		return api.Refusedf(api.Code_CODE_UNAVAILABLE, "the disk of node %s is full; it is transferring the leadership of group %s", s.set.getOwnAddress(), s.getTarget())
 	}
 	return nil
 }

@@ -7,7 +7,7 @@ import (
 
 // A leader measures how long each follower takes to store its entries (I12). A
 // count of missing entries would say nothing: a healthy follower of a busy group
-// lacks hundreds, and a stuck follower of an idle group may lack one for good.
+// lacks hundreds, and a stuck follower of an idle group may lack one indefinitely.
 // The measurement runs in ticks, so it adds no work to an append.
 
 const maxLagTicks = uint64(pb.MaxReplicaLag / TickInterval)

@@ -264,7 +264,7 @@ func (s *Set) TransferLeader(groupID, storeID uint64) *api.Error {
 		return err
 	}
 	if s.Host.GetStore(storeID).Degraded && s.Host.GetStore(s.StoreID).getLeaderPriority() == priorityHealthy {
-		return api.Refusedf(api.Code_CODE_CONFLICT, "node %s is degraded, and would hand the leadership of group %s back", s.Host.GetAddress(storeID), r.getTarget())
+		return api.Refusedf(api.Code_CODE_CONFLICT, "node %s is degraded, and would transfer the leadership of group %s back", s.Host.GetAddress(storeID), r.getTarget())
 	}
 	position := slices.IndexFunc(r.leader.followers, func(f follower) bool { return f.storeID == storeID })
 	if position < 0 || r.leader.followers[position].isLearner || !r.isCaughtUp(&r.leader.followers[position]) ||

@@ -67,19 +67,19 @@ func (m *membershipRequest) applyChange(s *sequencer, descriptor *pb.Descriptor)
 		return 0, fmt.Errorf("the configuration has index %d, expected %d", descriptor.Index, m.change.DescriptorIndex)
 	case m.change.Kind == pb.MembershipChange_KIND_ADD_LEARNER:
 		if member != nil || m.change.StoreId == 0 {
-			return 0, errors.New("it is a member already")
+			return 0, errors.New("the store is already a member")
 		}
 		member = &pb.Member{ReplicaId: descriptor.NextReplicaId, StoreId: m.change.StoreId, Learner: true}
 		descriptor.Members = append(descriptor.Members, member)
 		descriptor.NextReplicaId++
 		return member.ReplicaId, nil
 	case member == nil:
-		return 0, errors.New("it is not a member")
+		return 0, errors.New("the store is not a member")
 	case member.ReplicaId == s.id:
 		return 0, errors.New("it is the leader")
 	case m.change.Kind == pb.MembershipChange_KIND_PROMOTE:
 		if !member.Learner || !s.isCaughtUp(s.leader.findFollower(member.ReplicaId)) {
-			return 0, errors.New("it is not a caught-up learner")
+			return 0, errors.New("the store is not a caught-up learner")
 		}
 		member.Learner = false
 		return member.ReplicaId, nil

@@ -194,7 +194,7 @@ func (r *replica) finishDecidedProposals() {
 		if p.isApplied {
 			r.finish(p, nil)
 		} else {
-			r.finish(p, r.newUnknownError("another leader took over"))
+			r.finish(p, r.newUnknownError("another node became the leader"))
 		}
 	}
 	r.proposed, r.decidedCount = slices.Delete(r.proposed, 0, r.decidedCount), 0

@@ -114,7 +114,7 @@ func (h *heldSnapshot) compareEpoch(other *heldSnapshot) int {
 }
 
 // countKeysForFullStore returns how many keys a full store fetches. Heartbeats truncate
-// its applied entries, but only the snapshot frees the others, which pay for further keys (I15).
+// its applied entries, but only the snapshot frees the others, whose space then holds further keys (I15).
 func (s *Set) countKeysForFullStore(groupID uint64) uint64 {
 	r := s.replicas[groupID]
 	if r == nil {
@@ -125,7 +125,7 @@ func (s *Set) countKeysForFullStore(groupID uint64) uint64 {
 }
 
 // listSnapshotSources returns the sender, the other live members, and the sender
-// again, because the host gives up early on every source but the last.
+// again, because the host uses a short timeout for every source but the last.
 func (s *Set) listSnapshotSources(held *heldSnapshot) []member {
 	sources := []member{{replicaID: held.envelope.From, storeID: held.fromStore}}
 	for _, other := range cmp.Or(held.latestGroup, held.group).Members {
@@ -263,7 +263,7 @@ func (s *Set) dropIncomingSnapshot(groupID, replicaID uint64) {
 	}
 }
 
-// expireStagedLogs deletes the keys of replicas that their leaders have given up.
+// expireStagedLogs deletes the keys of replicas that their leaders have abandoned.
 // Placement removes only the replicas that exist.
 func (s *Set) expireStagedLogs() {
 	if len(s.stagedLogs) == 0 {

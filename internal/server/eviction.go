@@ -41,7 +41,7 @@ type stalledCall struct {
 	sizeBytes int64
 }
 
-// evictStalledCalls runs until ctx ends. It sleeps while nobody waits or is refused.
+// evictStalledCalls runs until ctx ends. It sleeps while no call waits or is refused.
 func (m *clientMemory) evictStalledCalls(ctx context.Context) {
 	for {
 		select {

@@ -108,7 +108,7 @@ func (s *server) runCall(stream grpc.ServerStream, method string, description *g
 	case method == api.Log_Subscribe_FullMethodName:
 		call.ownPool, call.ownBytes = s.clientMemory.subscriptions, streamCallBytes
 	case method == api.Log_Upload_FullMethodName:
-		// An upload pays for its window in advance. Its client may be unable to send the data again after a refusal.
+		// An upload is charged for its flow-control window in advance. Its client may be unable to send the data again after a refusal.
 		call.requests, call.ownBytes = s.clientMemory.uploads, streamCallBytes+initialWindowBytes
 	case !call.isUnary:
 		call.ownBytes = streamCallBytes

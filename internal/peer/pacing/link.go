@@ -19,7 +19,7 @@ import (
 const (
 	// tickInterval is the period of pings and window changes while bulk data flows.
 	tickInterval = 10 * time.Millisecond
-	// idleTimeout is the time without data after which a connection gives up its share.
+	// idleTimeout is the time without data after which a connection releases its share.
 	idleTimeout = 6 * tickInterval
 	// saturationTimeout exceeds the time between two decreases of a bound on a saturated link.
 	saturationTimeout = 3 * time.Second

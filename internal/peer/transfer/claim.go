@@ -11,7 +11,7 @@ import (
 	"github.com/milvale/sidelog/internal/storage/sidestore"
 )
 
-var errSuperseded = errors.New("a later attempt of the same upload took over")
+var errSuperseded = errors.New("the transfer was superseded by a later one with the same upload ID")
 
 type payloadKey struct {
 	groupID  uint64
@@ -43,7 +43,7 @@ type claim struct {
 }
 
 // claimTable allows one running transfer per payloadKey. A new upload cancels the running transfer,
-// whose sender has given up and whose connection may take long to fail. A new fetch waits for it.
+// whose sender has abandoned it and whose connection may take long to fail. A new fetch waits for it.
 type claimTable struct {
 	mu     sync.Mutex
 	claims map[payloadKey]*claim

@@ -16,7 +16,7 @@ import (
 )
 
 // errBecameUrgent ends a stream so that the next one can tell the source.
-var errBecameUrgent = errors.New("a quorum began to wait for the payload")
+var errBecameUrgent = errors.New("the fetch became urgent, because a quorum may wait for its payload")
 
 // fetchRequest describes a payload that this node needs.
 type fetchRequest struct {

@@ -59,7 +59,7 @@ func readPiece(conn net.Conn, timeout time.Duration) (*pb.BulkMessage, error) {
 
 // serveSnapshot is the sender's side of a snapshot stream.
 func (s *Service) serveSnapshot(ctx context.Context, conn net.Conn, request *pb.BulkMessage) error {
-	// The receiver gives up after peerTimeout.
+	// The receiver times out after peerTimeout.
 	waitContext, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
 	permit, err := s.queues.snapshotSends.Acquire(waitContext, scheduler.Request{Class: getFetchClass(request.Urgent), CostBytes: streamCostBytes})

@@ -6,7 +6,7 @@ import (
 	"sync"
 )
 
-// bootState tracks which boot of a peer may be heard (I7).
+// bootState tracks the boot ID of a peer whose messages are accepted (I7).
 type bootState struct {
 	// adoptSlot serializes adoptBoot. Unlike a mutex, it lets handshakes time out behind a stalled sync.
 	adoptSlot chan struct{}

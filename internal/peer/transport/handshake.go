@@ -1,6 +1,6 @@
 package transport
 
-// The handshake keeps a store that has gone backwards from being heard (I7):
+// The handshake rejects a store that has lost acknowledged writes (I7):
 //
 //	dialer                                   acceptor
 //	Magic, hello(position, last seen)   ->   CheckOwnPosition

@@ -6,7 +6,7 @@ import (
 )
 
 // follower is what a leader's shortcuts track about another member. It decides only
-// whether an envelope is worth sending. The match index is the library's alone.
+// whether an envelope needs to be sent. The match index is the library's alone.
 type follower struct {
 	id uint64
 	// commit is the commit index that the follower last reported, or was last told.

@@ -106,7 +106,7 @@ func writeFileAgain(fs vfs.FS, path string) error {
 }
 
 // findEndOfRecords returns sizeBytes for a corrupt WAL, so that Pebble reports it.
-// It fails after a read error, which Pebble may not meet again.
+// It fails after a read error, which Pebble may not get on its own read.
 func findEndOfRecords(log wal.LogicalLog, sizeBytes int64) (int64, error) {
 	reader := log.OpenForRead()
 	defer reader.Close()

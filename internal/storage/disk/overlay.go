@@ -32,7 +32,7 @@ const (
 // from before the start and every WAL since, from which a restart recovers the same state.
 type overlayFS struct {
 	vfs.FS
-	// isActive is set before Pebble opens, and cleared for good by persistFiles.
+	// isActive is set before Pebble opens, and permanently cleared by persistFiles.
 	isActive  atomic.Bool
 	directory string
 

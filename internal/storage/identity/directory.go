@@ -221,7 +221,7 @@ func (d *Directory) prepareStore() error {
 }
 
 // BindMainStore binds a new main store to the directory, or checks that an existing one is
-// the same and has not gone backwards (I7). It reports whether it found a new copy.
+// the same and has lost no synced write (I7). It reports whether it found a new copy.
 func (d *Directory) BindMainStore(store *logstore.Store) (isNewCopy bool, err error) {
 	record, origin := d.GetRecord(), d.readOrigin(logstore.DirectoryName)
 	storeID := binary.BigEndian.AppendUint64(nil, record.StoreID)

@@ -41,7 +41,7 @@ func (e *Entry) Encode() []byte { return append(appendEntryHeader(nil, e), e.Raf
 func DecodeEntry(index uint64, encoded []byte) (*Entry, error) {
 	entry, err := decodeEntry(index, encoded)
 	if err != nil || entry.VisitRecords(func(Record) bool { return true }) != nil {
-		// ErrDamaged would blame this store.
+		// ErrDamaged would report this store as damaged.
 		return nil, fmt.Errorf("the %d bytes of the copy of entry %d are malformed", len(encoded), index)
 	}
 	return entry, nil

@@ -19,7 +19,7 @@ type SyncPosition struct {
 	BootID, SyncCount uint64
 }
 
-// history holds what detects a store that has gone backwards (I7): the last
+// history holds what detects a store that has lost synced writes (I7): the last
 // sync count of each of this store's boots, and the last position seen from each peer.
 type history struct {
 	// hasUncertainEnd and earlierBoots are immutable after Open.

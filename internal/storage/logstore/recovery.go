@@ -31,7 +31,7 @@ type Contents struct {
 
 // Recover loads every replica, then joins their references with the side
 // directory (I6). It reads one entry per replica, not whole logs. The caller
-// must first rule out that the store has gone backwards, because Recover
+// must first rule out that the store has lost synced writes, because Recover
 // deletes every file that the store does not reference.
 func (s *Store) Recover() (*Contents, error) {
 	contents := &Contents{Tombstones: map[uint64]uint64{}}
@@ -140,7 +140,7 @@ func (s *Store) loadLast(log *Log, view *segmentlog.View) error {
 	err = s.visitConsecutive(view, lastIndex, lastIndex, func(index uint64, value []byte) (bool, error) {
 		header, _, err := decodeEntryHeader(index, value)
 		log.last, log.state.Commit = header.Position, max(log.state.Commit, header.commit)
-		// The worker applies the last entry once it hears that it is committed, and should not read the disk then.
+		// The worker applies the last entry once it learns that it is committed, and should not read the disk then.
 		if err == nil && len(value) <= maxCachedLastBytes {
 			var entry *Entry
 			entry, err = decodeEntry(index, value)

@@ -17,7 +17,7 @@ import (
 
 // A store commits through Pebble's WAL, entries included, for as long as a binary
 // of cluster version 1 may open it. After that it commits through the segment log
-// for good. The switch copies nothing, so it needs no space and no crash can
+// permanently. The switch copies nothing, so it needs no space and no crash can
 // interrupt it: the entries in Pebble stay there until they are dropped. They
 // always precede those of their group that are in segments.
 

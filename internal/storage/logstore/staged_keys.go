@@ -61,8 +61,8 @@ func (s *Store) recoverStagedKeys(replicas []StoredReplica) error {
 	return nil
 }
 
-// recoverKeySequences spares the entries that a start applies again a second write
-// of their keys, which would spend the ballasts of a full disk (I15).
+// recoverKeySequences prevents a second write of the keys of entries that are applied
+// again after a start, which would use up the ballasts of a full disk (I15).
 func (s *Store) recoverKeySequences(replicas []StoredReplica) error {
 	if !s.hasKeyIndex.Load() {
 		return nil

@@ -3,7 +3,7 @@ package logstore
 import "github.com/milvale/sidelog/internal/pb"
 
 // PlanTruncation returns the truncation of the applied records below beforeOffset, with the totals that
-// spare every replica a read when it applies it. beforeOffset must lie between the offsets of base and applied.
+// let every replica apply it without a read. beforeOffset must lie between the offsets of base and applied.
 func (s *Store) PlanTruncation(groupID uint64, base, applied Position, beforeOffset uint64) (*pb.Truncation, error) {
 	through, err := s.FindOffset(groupID, base, applied, beforeOffset)
 	if err != nil {

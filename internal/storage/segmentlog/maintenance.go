@@ -173,7 +173,7 @@ func (l *Log) checkpointIfDue(ctx context.Context, isForced bool) (policy, error
 	return p, nil
 }
 
-// getMinGarbageBytes returns the garbage that is never worth a rewrite.
+// getMinGarbageBytes returns the amount of garbage below which no rewrite starts.
 func (l *Log) getMinGarbageBytes() int64 { return max(l.config.SegmentBytes/32, pageBytes) }
 
 // closeSparseSegment ends the tail's segment if it is mostly garbage, which could otherwise stay until it is full.

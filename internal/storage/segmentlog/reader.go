@@ -23,11 +23,11 @@ var errWrongChecksum = errors.New("wrong checksum")
 
 // DamagedEntryError means that one entry is altered or unreadable. The log still has
 // its index, and all other entries are unaffected (I13). It wraps no error, so that
-// it never passes for ErrDamaged or for a missing file.
+// errors.Is never matches ErrDamaged or a missing file.
 type DamagedEntryError struct {
 	GroupID, Index uint64
 	Cause          error
-	// IsInIndex means that a block of Pebble is at fault. It may hide any number of the following entries, and Repair cannot replace it.
+	// IsInIndex means that a block of Pebble is damaged. It may hide any number of the following entries, and Repair cannot replace it.
 	IsInIndex bool
 	location  location
 }

@@ -19,7 +19,7 @@ const (
 	// survivorFrameBytes is the size from which a frame of survivors is written.
 	survivorFrameBytes = 256 << 10
 	// A victim is scanned in steps. After one that took longer than cachedScanTime, the next is scheduled.
-	// Most victims are in the page cache, and a flood would outrun their scans if those waited too.
+	// Most victims are in the page cache, and under a heavy write load garbage would grow faster than scheduled scans free it.
 	scanStepBytes  = 512 << 10
 	cachedScanTime = time.Millisecond
 	// minRetryDelay doubles with each rewrite that leaves damaged entries in a victim.
@@ -73,7 +73,7 @@ func (l *Log) rewriteSegments(ctx context.Context, victims []*segment) error {
 	for _, s := range victims {
 		if s.liveBytes > 0 {
 			s.deferRewrite(max(minRetryDelay, 2*s.retryDelay))
-			l.config.Logger.Warn("a segment stays until its damaged entries are repaired or truncated", "path", s.path, "damaged_bytes", s.liveBytes)
+			l.config.Logger.Warn("cannot free a segment until its damaged entries are repaired or truncated", "path", s.path, "damaged_bytes", s.liveBytes)
 		}
 	}
 	return nil

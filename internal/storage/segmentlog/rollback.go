@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// Pebble takes most altered records of its WAL for a torn end, and then opens with earlier rows.
+// Pebble treats most altered records of its WAL as a torn tail, and then opens with earlier rows.
 // The replay restores the commits, but not the rewrites: the rows locate entries in victims that are gone.
 
 // survivorFlag marks the sequence in the header of a frame of survivors, which is that of the checkpoint before it.

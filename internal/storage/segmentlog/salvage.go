@@ -17,7 +17,7 @@ import (
 // It ignores drops, so it also finds entries that were truncated or overwritten.
 type Salvager struct {
 	FS vfs.FS
-	// IsPlausibleEntry spares the search in damaged bytes most checksums, and their rare false matches.
+	// IsPlausibleEntry lets the search in damaged bytes skip most checksums, and so their rare false matches.
 	IsPlausibleEntry func(index uint64, value []byte) bool
 	// VisitEntry receives an entry's value and that value's offset in the file at path.
 	VisitEntry func(groupID, index uint64, value []byte, path string, offset int64) error
@@ -36,7 +36,7 @@ func (s *Salvager) ObserveKey(key, value []byte) {
 // ScanFile visits the content of a segment, and ignores any other file. It returns only the visitors' errors.
 //
 // With the salt it searches for the next frame after an invalid header. Without it, a record's
-// bytes could pass for a frame, so it follows only consecutive frames from offset 0, and then searches
+// bytes could parse as a frame, so it follows only consecutive frames from offset 0, and then searches
 // for entries alone, with the seed that an intact one implies.
 func (s *Salvager) ScanFile(file io.ReaderAt, path string, sizeBytes int64) error {
 	names := Log{config: Config{FS: s.FS}}

@@ -76,7 +76,7 @@ func (l *Log) selectVictims(p policy) (victims []*segment) {
 	slices.SortFunc(candidates, func(a, b candidate) int {
 		return cmp.Or(a.retryTime.Compare(b.retryTime), cmp.Compare(a.liveShare, b.liveShare), cmp.Compare(a.number, b.number))
 	})
-	// I15: the reserve has room for one victim. Without it, a small copy is still worth a try.
+	// I15: the reserve has room for one victim. Without it, a small copy may still succeed.
 	roomBytes := max(p.AvailableBytes+p.ReserveBytes, l.config.SegmentBytes/8)
 	for _, s := range candidates {
 		if len(victims) > 0 && s.retryDelay > 0 {

@@ -25,7 +25,7 @@ func (scope viewScope) canReach(s *segment) bool {
 // View is one group's entries at one moment. No later drop, checkpoint or rewrite
 // affects it, and no segment that it can reach is freed. One goroutine may use it.
 type View struct {
-	// OnDamage, if set, receives each damaged entry that Visit meets. Otherwise the first is Visit's error.
+	// OnDamage, if set, receives each damaged entry that Visit finds. Otherwise the first is Visit's error.
 	OnDamage func(*DamagedEntryError) (proceed bool)
 
 	log            *Log
