@@ -9,7 +9,7 @@ import "github.com/milvale/sidelog/internal/replica/raftgroup"
 // discards the envelopes that would yield its vote. To Raft that is only message loss.
 
 // electionGuardTimeoutTicks bounds the wait for voters that are down or cannot campaign.
-// Only the ticks in which the group has a live quorum and no leader count.
+// Only the ticks count in which the group has no leader, and a live quorum or a live candidate.
 const electionGuardTimeoutTicks = 50
 
 // logEnd is the last entry of a log.
@@ -25,6 +25,10 @@ type electionGuard struct {
 	reportedIDs map[uint64]bool
 	newestEnd   logEnd
 	waitedTicks int
+	// candidateStore is the store of the last candidate. It may know a later configuration, with a live quorum.
+	candidateStore uint64
+	// leaderTerm is the term of the last leader since the start, or 0.
+	leaderTerm uint64
 }
 
 func (r *replica) getLogEnd() logEnd {
@@ -45,15 +49,26 @@ func (s *Set) HasElectionGuards() bool {
 // updateElectionGuard ends the guard once the log has an entry of the current leader, and so every
 // entry of earlier terms that is committed. That leader has checked the sync positions of its own term (I7).
 func (r *replica) updateElectionGuard() {
-	if r.electionGuard != nil && r.raft.GetLeaderID() != 0 && r.log.GetLast().Term == r.raft.GetTerm() {
-		r.electionGuard = nil
+	if guard := r.electionGuard; guard != nil && r.raft.GetLeaderID() != 0 {
+		if guard.leaderTerm = r.raft.GetTerm(); r.log.GetLast().Term == guard.leaderTerm {
+			r.electionGuard = nil
+		}
 	}
 }
 
 func (r *replica) tickElectionGuard() {
 	guard := r.electionGuard
-	if guard != nil && r.members.hasLiveQuorum(r.set.Host) {
-		guard.waitedTicks++
+	if guard == nil {
+		return
+	}
+	hasLiveCandidate := guard.candidateStore != 0 && r.set.Host.GetStore(guard.candidateStore).Live
+	if !hasLiveCandidate && !r.members.hasLiveQuorum(r.set.Host) {
+		return
+	}
+	if guard.waitedTicks++; guard.waitedTicks == electionGuardTimeoutTicks {
+		// The discarded envelopes have raised the backoff to seconds.
+		r.election.attemptCount = 0
+		r.scheduleCampaign(1)
 	}
 }
 
@@ -68,7 +83,7 @@ func (r *replica) isDiscardedByElectionGuard(e *Envelope) bool {
 	candidateEnd, isRefusedByRaft := ownEnd, false
 	switch {
 	case e.Kind == raftgroup.KindPreVote || e.Kind == raftgroup.KindVote:
-		candidateEnd = logEnd{e.LogTerm, e.Index}
+		candidateEnd, guard.candidateStore = logEnd{e.LogTerm, e.Index}, r.findStore(e.From)
 		isRefusedByRaft = candidateEnd.isBehind(ownEnd) || e.Term < r.raft.GetTerm()
 	case e.Kind == raftgroup.KindPreVoteResponse && !e.Reject:
 		// The sender's log is not ahead of this one.
@@ -82,7 +97,9 @@ func (r *replica) isDiscardedByElectionGuard(e *Envelope) bool {
 	if guard.newestEnd.isBehind(candidateEnd) {
 		guard.newestEnd = candidateEnd
 	}
-	if isRefusedByRaft || guard.waitedTicks >= electionGuardTimeoutTicks {
+	// For the reason of updateElectionGuard, such a log has every committed entry that this replica may have lost.
+	hasLeaderEntry := guard.leaderTerm != 0 && candidateEnd.term >= guard.leaderTerm
+	if isRefusedByRaft || hasLeaderEntry || guard.waitedTicks >= electionGuardTimeoutTicks {
 		return false
 	}
 	unreportedCount := 0

@@ -10,12 +10,16 @@ const (
 	takeoverDelayTicks = 5
 	// takeoverTimeoutTicks bounds the time for which one attempt keeps the leader from committing.
 	takeoverTimeoutTicks = 15
+	// maxTakeoverRetryTicks bounds takeoverState.retryTicks.
+	maxTakeoverRetryTicks = 8 * handoverRetryTicks
 )
 
 // takeoverState describes a follower's last attempt to replace a degraded leader.
 type takeoverState struct {
 	// term is that of the leader, or 0 if there was no attempt.
 	term, startTick uint64
+	// retryTicks is the interval until this follower begins another attempt in term. Each attempt doubles it.
+	retryTicks uint64
 	// initialIndex is the log's last index at the first of electionState.degradedTicks.
 	initialIndex uint64
 }
@@ -36,7 +40,8 @@ func (r *replica) tickTakeover() bool {
 	if r.election.degradedTicks++; r.election.degradedTicks == 1 {
 		r.takeover.initialIndex = r.log.GetLast().Index
 	}
-	if r.election.degradedTicks >= takeoverDelayTicks && !r.isHandoverDue() {
+	isRetryDelayed := r.takeover.term == r.raft.GetTerm() && r.set.tickCount < r.takeover.startTick+r.takeover.retryTicks
+	if r.election.degradedTicks >= takeoverDelayTicks && !isRetryDelayed && !r.isHandoverDue() {
 		r.startTakeover()
 	}
 	return true
@@ -52,7 +57,11 @@ func (r *replica) isHandoverDue() bool {
 // startTakeover does nothing within handoverRetryTicks of the last attempt.
 func (r *replica) startTakeover() {
 	if r.takeover.term == 0 || r.set.tickCount >= r.takeover.startTick+handoverRetryTicks {
-		r.takeover = takeoverState{term: r.raft.GetTerm(), startTick: r.set.tickCount}
+		retryTicks := uint64(handoverRetryTicks)
+		if r.takeover.term == r.raft.GetTerm() {
+			retryTicks = min(2*r.takeover.retryTicks, maxTakeoverRetryTicks)
+		}
+		r.takeover = takeoverState{term: r.raft.GetTerm(), startTick: r.set.tickCount, retryTicks: retryTicks}
 		r.forgetLeader()
 	}
 }

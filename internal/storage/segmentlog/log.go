@@ -97,7 +97,7 @@ type Log struct {
 	commitErr   error
 	// commitSignal holds a value if a commit has ended since the sealer last looked.
 	commitSignal chan struct{}
-	// hasDiscardedFrame means that the replay found invalid bytes at the position of a frame. It is immutable after Open.
+	// hasDiscardedFrame means that the replay found invalid bytes after the last frame. It is immutable after Open.
 	hasDiscardedFrame bool
 	// isMaintained means that Open has started the background goroutines.
 	isMaintained bool

@@ -138,7 +138,8 @@ func (r *replay) indexFrame(summary frameSummary) error {
 	if err := r.applyPrevious(); err != nil {
 		return err
 	}
-	r.readErr, r.tailErr = nil, nil
+	// Invalid bytes before this frame were stale, or an earlier start has reported them.
+	r.readErr, r.tailErr, r.log.hasDiscardedFrame = nil, nil, false
 	r.log.setLastSummary(summary)
 	if err := r.log.advanceTailLocked(summary); err != nil {
 		return fmt.Errorf("%w: %w", ErrDamaged, err)

@@ -48,7 +48,10 @@ func (l *Log) sealIfIdle() {
 func (l *Log) writeFinalCheckpoint() {
 	if space := l.config.GetSpace(); l.canSeal() && space.AvailableBytes+space.ReserveBytes >= l.config.SegmentBytes {
 		l.mutex.Lock()
-		l.tail.segment, l.tail.offset = l.nextNumber, 0
+		// Until a commit has recorded HasDiscardedFrame, the next Open must find those bytes again.
+		if !l.hasDiscardedFrame || l.startedCount > 0 {
+			l.tail.segment, l.tail.offset = l.nextNumber, 0
+		}
 		l.mutex.Unlock()
 		_ = l.writeCheckpoint() // Config.Fail receives the error.
 	}

@@ -107,3 +107,24 @@ func TestFollowerKeepsADegradedLeaderWithoutAHealthyMajority(t *testing.T) {
 		s.network.shouldDrop, s.node1.isDegraded, s.node3.isDegraded = nil, false, false
 	})
 }
+
+// Each attempt keeps the leader from committing for 1.5 s.
+func TestFailedTakeoversBackOff(t *testing.T) {
+	runScenario(t, 3, 3, func(t *testing.T, s *scenario) {
+		hasPreVote := false
+		s.network.shouldDrop = func(_, _ *node, e *replica.Envelope) bool {
+			hasPreVote = hasPreVote || e.Kind == raftgroup.KindPreVote
+			return e.Kind == raftgroup.KindTimeoutNow || e.Kind == raftgroup.KindPreVote
+		}
+		s.markDegraded(s.node1)
+		attemptCount := 0
+		for range 12 {
+			hasPreVote = false
+			if s.runFor(10 * time.Second); hasPreVote {
+				attemptCount++
+			}
+		}
+		require.Equal(t, 4, attemptCount, "expected attempts after 0, 10, 30 and 70 s")
+		s.network.shouldDrop, s.node1.isDegraded = nil, false
+	})
+}
