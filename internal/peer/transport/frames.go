@@ -23,9 +23,15 @@ const (
 	largeFrameBytes = 256 << 10
 	// frameStallTimeout is how long the sender of a charged frame may be silent while other frames wait for its pool.
 	frameStallTimeout = 500 * time.Millisecond
+	// Each disconnection doubles frameStallTimeout for that sender, up to maxFrameStallShift times, until it delivers
+	// a charged frame within frameStallTimeout. Senders that pause in every frame would otherwise disconnect one another forever.
+	maxFrameStallShift = 4
 )
 
-var errFrameRejected = errors.New("frame rejected")
+var (
+	errFrameRejected = errors.New("frame rejected")
+	errFrameStalled  = errors.New("frame stalled")
+)
 
 // framePools bounds the frames above frameBufferBytes that are being read or delivered (I8).
 // Smaller ones are bounded per connection, so that no stalled peer delays another's heartbeats.
@@ -149,23 +155,31 @@ func (p *peer) deliverChargedFrame(ctx context.Context, conn net.Conn, reader io
 		return err
 	}
 	defer pool.Release(int64(header.sizeBytes))
-	if err := p.deliverFrame(chargedFrameReader{conn, reader, pool, getFrameDeadline(header.sizeBytes)}, header); err != nil {
+	startTime, stallTimeout := time.Now(), frameStallTimeout<<min(p.frameStallCount.Load(), maxFrameStallShift)
+	if err := p.deliverFrame(chargedFrameReader{conn, reader, pool, getFrameDeadline(header.sizeBytes), stallTimeout}, header); err != nil {
+		if errors.Is(err, errFrameStalled) {
+			p.frameStallCount.Add(1)
+		}
 		return err
+	}
+	if time.Since(startTime) < frameStallTimeout {
+		p.frameStallCount.Store(0)
 	}
 	return conn.SetReadDeadline(time.Time{})
 }
 
-// chargedFrameReader fails at deadline, or after frameStallTimeout without a byte if pool has waiters.
+// chargedFrameReader fails at deadline, or after stallTimeout without a byte if pool has waiters.
 // A waiting frame delays all later frames of its peer, heartbeats included.
 type chargedFrameReader struct {
-	conn     net.Conn
-	reader   io.Reader
-	pool     *memory.Pool
-	deadline time.Time
+	conn         net.Conn
+	reader       io.Reader
+	pool         *memory.Pool
+	deadline     time.Time
+	stallTimeout time.Duration
 }
 
 func (r chargedFrameReader) Read(buffer []byte) (int, error) {
-	for timeout := frameStallTimeout; ; timeout = frameStallTimeout / 5 {
+	for timeout := r.stallTimeout; ; timeout = frameStallTimeout / 5 {
 		if err := r.conn.SetReadDeadline(time.Now().Add(min(timeout, time.Until(r.deadline)))); err != nil {
 			return 0, err
 		}
@@ -174,7 +188,7 @@ func (r chargedFrameReader) Read(buffer []byte) (int, error) {
 			return count, err
 		}
 		if r.pool.HasWaiters() {
-			return 0, fmt.Errorf("received no byte for %v while other frames wait for pool %s: %w", frameStallTimeout, r.pool.Name, err)
+			return 0, fmt.Errorf("%w: received no byte for %v while other frames wait for pool %s: %w", errFrameStalled, r.stallTimeout, r.pool.Name, err)
 		}
 	}
 }

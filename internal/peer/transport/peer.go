@@ -52,6 +52,8 @@ type peer struct {
 	isSuspected atomic.Bool
 	health      atomic.Uint32
 	clock       atomic.Pointer[clock.Observation]
+	// frameStallCount counts the charged frames that ended with errFrameStalled since the last fast one.
+	frameStallCount atomic.Int32
 
 	// mu guards the fields below and the changes of isMonitored and isSuspected.
 	mu             sync.Mutex

@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"context"
+	"net"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -117,4 +119,49 @@ func TestStalledFrameIsKeptWhileNoOtherWaits(t *testing.T) {
 		advanceTime(time.Second)
 		require.Len(t, receiver.takeFrames(), 1)
 	})
+}
+
+// The frames exceed the pool and the buffer of a connection, so each pause begins while the others wait.
+func TestPeersThatPauseInsideEveryFrameStillDeliverIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const senderCount, frameBytes = 3, 5 << 20
+		budget, err := memory.NewBudget(memory.MinBudgetBytes)
+		require.NoError(t, err)
+		network, senders := memnet.New(), []*testStore(nil)
+		receiver := startStore(t, network, 1, func(_ *testStore, config *Config) { config.Memory = budget })
+		for index := range uint64(senderCount) {
+			dial := network.NewDialer(getTestAddress(index + 2))
+			senders = append(senders, startStore(t, network, index+2, func(_ *testStore, config *Config) {
+				config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+					conn, err := dial(ctx, address)
+					return pausingConn{conn}, err
+				}
+			}))
+		}
+		deliveredCount := 0
+		for range 60 {
+			for _, sender := range senders {
+				sender.Send(1, make([]byte, frameBytes))
+			}
+			advanceTime(500 * time.Millisecond)
+			deliveredCount += len(receiver.takeFrames())
+		}
+		require.Greater(t, deliveredCount, 2*senderCount)
+	})
+}
+
+// pausingConn stops inside each large write, like a connection after two retransmission timeouts.
+type pausingConn struct{ net.Conn }
+
+func (c pausingConn) Write(data []byte) (int, error) {
+	if len(data) < largeFrameBytes {
+		return c.Conn.Write(data)
+	}
+	count, err := c.Conn.Write(data[:len(data)-1])
+	if err != nil {
+		return count, err
+	}
+	time.Sleep(1500 * time.Millisecond)
+	restCount, err := c.Conn.Write(data[count:])
+	return count + restCount, err
 }
