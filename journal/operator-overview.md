@@ -24,6 +24,8 @@ That listing is the only part that grows with the groups; it runs at most once a
 
 A cursor's lag in records is free. Bytes and age need a search in the log, whose result holds until the cursor moves. The
 cursors that matter are stuck, and cost one search. Moving ones share 100 ms per survey, the least recently measured first.
+That budget once cancelled a lookup that waited for a busy store, so the age stayed 0. A started lookup now has 500 ms, and while lookups fail,
+the age is at least the time since a survey first saw the unread record.
 One that waits keeps its last measured age: its last measured time would age it and raise a false alert, and 0 would make
 a slow consumer's alert flap.
 

@@ -12,8 +12,12 @@ import (
 	"github.com/milvale/sidelog/internal/replica"
 )
 
-// lookupBudget is how long one survey reads the log for the cursors that have moved.
-const lookupBudget = 100 * time.Millisecond
+const (
+	// lookupBudget is how long one survey starts lookups for the cursors that have moved.
+	lookupBudget = 100 * time.Millisecond
+	// lookupTimeout is how long a lookup may wait for the store.
+	lookupTimeout = 500 * time.Millisecond
+)
 
 type cursorKey struct {
 	groupID uint64
@@ -29,6 +33,19 @@ type measurement struct {
 	surveyNumber uint64
 }
 
+// logEnd is a group's next offset at an earlier survey. Every record before it is at least that old.
+type logEnd struct {
+	nextOffset uint64
+	timeUnixMs int64
+}
+
+// cursorState is what a cursorMeter keeps of one cursor between surveys.
+type cursorState struct {
+	last measurement
+	// unreadEnd bounds the age from below while lookups fail. It is renewed when the cursor reaches it.
+	unreadEnd logEnd
+}
+
 // cursorMeter measures consumer lag. The lag in records needs no I/O. Bytes and age need
 // one search in the log per position, so a stuck cursor costs one, and moving ones take turns.
 type cursorMeter struct {
@@ -36,7 +53,7 @@ type cursorMeter struct {
 	budget time.Duration
 	// lock guards the fields below. It is held during reads, which a caller must be able to stop waiting for.
 	lock         *semaphore.Weighted
-	measurements map[cursorKey]measurement
+	states       map[cursorKey]cursorState
 	surveyNumber uint64
 }
 
@@ -49,7 +66,7 @@ type laggingCursor struct {
 	detail    *replica.Detail
 	cursor    *api.Cursor
 	nowUnixMs int64
-	last      measurement
+	cursorState
 }
 
 func newLaggingCursor(detail *replica.Detail, cursor *api.Cursor, now time.Time) laggingCursor {
@@ -64,6 +81,8 @@ func (c *laggingCursor) needsLookup() bool {
 
 // lookUp keeps the previous measurement if the record was truncated meanwhile or is damaged.
 func (m *cursorMeter) lookUp(ctx context.Context, c *laggingCursor) {
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
 	if precedingBytes, timeUnixMs, err := m.source.LocateRecord(ctx, c.detail, c.getUnreadOffset()); err == nil {
 		c.last = measurement{offset: c.getUnreadOffset(), precedingBytes: precedingBytes, recordTimeUnixMs: timeUnixMs, timeUnixMs: c.nowUnixMs}
 	}
@@ -79,6 +98,9 @@ func (c *laggingCursor) describe() *api.CursorLag {
 	if lag.Estimated {
 		lag.LagBytes = detail.SizeBytes / (detail.Applied.NextOffset - detail.FirstOffset) * lag.LagRecords
 		lag.LagAgeMs = uint64(max(c.last.timeUnixMs-c.last.recordTimeUnixMs, 0))
+		if offset < c.unreadEnd.nextOffset {
+			lag.LagAgeMs = max(lag.LagAgeMs, uint64(max(c.nowUnixMs-c.unreadEnd.timeUnixMs, 0)))
+		}
 	} else {
 		lag.LagBytes = getGroupTotals(detail).sizeBytes - c.last.precedingBytes
 		lag.LagAgeMs = uint64(max(c.nowUnixMs-c.last.recordTimeUnixMs, 0))
@@ -99,22 +121,25 @@ func (m *cursorMeter) summarize(ctx context.Context, groups map[uint64]replica.D
 		for _, cursor := range detail.Cursors {
 			if cursor.Offset < detail.Applied.NextOffset {
 				c := newLaggingCursor(&detail, cursor, now)
-				c.last = m.measurements[cursorKey{groupID, cursor.Name}]
+				c.cursorState = m.states[cursorKey{groupID, cursor.Name}]
+				if c.getUnreadOffset() >= c.unreadEnd.nextOffset {
+					c.unreadEnd = logEnd{detail.Applied.NextOffset, c.nowUnixMs}
+				}
 				cursors = append(cursors, c)
 			}
 		}
 	}
 	slices.SortFunc(cursors, func(a, b laggingCursor) int { return cmp.Compare(a.last.surveyNumber, b.last.surveyNumber) })
-	ctx, cancel := context.WithTimeout(ctx, m.budget)
+	budgetCtx, cancel := context.WithTimeout(ctx, m.budget)
 	defer cancel()
-	m.measurements, m.surveyNumber = make(map[cursorKey]measurement, len(cursors)), m.surveyNumber+1
+	m.states, m.surveyNumber = make(map[cursorKey]cursorState, len(cursors)), m.surveyNumber+1
 	for i := range cursors {
 		c := &cursors[i]
-		if c.needsLookup() && ctx.Err() == nil {
+		if c.needsLookup() && budgetCtx.Err() == nil {
 			m.lookUp(ctx, c)
 			c.last.surveyNumber = m.surveyNumber
 		}
-		m.measurements[cursorKey{c.detail.Descriptor.GroupId, c.cursor.Name}] = c.last
+		m.states[cursorKey{c.detail.Descriptor.GroupId, c.cursor.Name}] = c.cursorState
 		lag := c.describe()
 		addConsumers(summary, &api.ConsumerLag{
 			PassedCursorCount: min(lag.LostRecordCount, 1), MaxLagRecords: lag.LagRecords, MaxLagBytes: lag.LagBytes, MaxLagAgeMs: lag.LagAgeMs,

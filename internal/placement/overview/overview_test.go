@@ -24,6 +24,7 @@ type fakeSource struct {
 	totals                  replica.Totals
 	visitCount, lookupCount int
 	onLookup                func(context.Context)
+	lookupErr               error
 	requests                *api.Traffic
 }
 
@@ -49,7 +50,7 @@ func (s *fakeSource) LocateRecord(ctx context.Context, _ *replica.Detail, offset
 	if s.lookupCount++; s.onLookup != nil {
 		s.onLookup(ctx)
 	}
-	return offset * recordBytes, startTime.UnixMilli() + 1000*int64(offset), nil
+	return offset * recordBytes, startTime.UnixMilli() + 1000*int64(offset), s.lookupErr
 }
 
 func (s *fakeSource) appendRecords(index int, count uint64) {
@@ -170,6 +171,30 @@ func TestStuckCursorCostsOneLookup(t *testing.T) {
 			{Group: "g2", Cursor: "stuck", Offset: 30, LagRecords: 70, LagBytes: 70 * recordBytes, LagAgeMs: 170_000},
 		},
 	}, consumers)
+}
+
+func TestLookupHasItsOwnTimeout(t *testing.T) {
+	source, surveyor := newSurveyedNode(2, 1)
+	source.appendRecords(0, 100)
+	source.details[0].Cursors, source.details[0].ReportsCursors = []*api.Cursor{{Name: "c", Offset: 30}}, true
+	var deadline time.Time
+	surveyor.cursors.budget, source.onLookup = time.Hour, func(ctx context.Context) { deadline, _ = ctx.Deadline() }
+	surveyTime := time.Now()
+	runSurvey(t, surveyor, 100)
+	require.WithinRange(t, deadline, surveyTime.Add(lookupTimeout), time.Now().Add(lookupTimeout))
+}
+
+func TestAgeGrowsWhileEveryLookupFails(t *testing.T) {
+	source, surveyor := newSurveyedNode(2, 1)
+	surveyor.cursors.budget, source.lookupErr = time.Hour, context.DeadlineExceeded
+	source.details[0].ReportsCursors = true
+	for index, step := range []struct{ offset, expectedAgeMs uint64 }{{30, 0}, {30, 100_000}, {99, 200_000}, {100, 0}, {100, 100_000}} {
+		source.appendRecords(0, 100)
+		source.details[0].Cursors = []*api.Cursor{{Name: "c", Offset: step.offset}}
+		consumers := runSurvey(t, surveyor, 100*(index+1)).Consumers
+		require.Equal(t, step.expectedAgeMs, consumers.MaxLagAgeMs, "survey %d", index)
+		require.True(t, consumers.Cursors[0].Estimated)
+	}
 }
 
 func TestMovingCursorsTakeTurnsAndKeepTheirAge(t *testing.T) {
