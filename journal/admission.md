@@ -75,6 +75,9 @@ disk's short probes gave 3,659 and 4,865 MiB/s.
   file of 4 MiB writes was charged 2 MiB and cost 195 µs of CPU. After `FADV_DONTNEED` it was 8 KiB and 137 µs. A segment's pages
   are now dropped when it becomes a spare (54bc9d5). A flood of batches then reported 0.95, at most 1.09, instead of 1.88.
   That is one run each, at 64 and 250 MiB/s on a shared machine.
+- On 300 machines the charge still grew from 6 to 22 GB/s. The scrub read reused segments, and the kernel's read-ahead (8 MiB) created large folios
+  beyond their last frame. In a script on ext4, a write of 4 KiB was then charged 2 MiB. With `FADV_RANDOM` it was 4 KiB, but cold reads of 8 MiB took
+  209 ms instead of 7; with an explicit `readahead` too, 27 ms. The scrub now does both. In its test a frame was charged 256 KiB before.
 
 After these runs the writer's allowance was capped at 1 MiB, to trade goodput for latency. **That cap was not measured.**
 

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // Scrub reads segments sequentially, and then scans the index once. It passes visit each entry that
@@ -60,14 +62,20 @@ func (c *scrub) scanSegment(s *segment) error {
 	addInvalidRange := func(end int64) { c.invalid[s.number] = append(c.invalid[s.number], byteRange{validEnd, end}) }
 	// Only the index tells a damaged last frame from unused space.
 	defer addInvalidRange(end)
-	opened, err := openSegment(l.config.FS, s)
+	// The kernel's read-ahead would create large folios where frames are yet to be written, in the active
+	// segment or one that is recycled meanwhile. Each frame would dirty a whole one. Prefetch creates single pages.
+	opened, err := openSegment(l.config.FS, s, vfs.RandomReadsOption)
 	if err != nil {
 		return c.pace(pageBytes)
 	}
 	defer opened.Close()
 	file, frame := pageReader{opened, func(error) {}}, storedFrame{}
-	for offset := int64(0); offset < sizeBytes; {
+	for offset, prefetchedEnd := int64(0), int64(0); offset < sizeBytes; {
 		start := offset
+		if offset >= prefetchedEnd {
+			prefetchedEnd = min(offset+scanStepBytes, sizeBytes)
+			_ = opened.Prefetch(offset, prefetchedEnd-offset) // The reads report any error.
+		}
 		if isValid, _ := frame.readFrom(file, seed, offset); !isValid {
 			offset = findHeader(file, seed, offset+frameAlignment, min(offset+scanStepBytes, sizeBytes))
 		} else {

@@ -1,0 +1,40 @@
+package segmentlog
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/internal/storage/disk"
+)
+
+func readChargedWriteBytes(t *testing.T) uint64 {
+	process, err := procfs.Self()
+	require.NoError(t, err)
+	counters, err := process.IO()
+	require.NoError(t, err)
+	return counters.WriteBytes
+}
+
+// Only a file system with large folios can fail this test.
+func TestFramesDirtySinglePagesAfterAScrubOfTheirSegment(t *testing.T) {
+	const frameCount = 32
+	directory := t.TempDir()
+	l := newTestLog(t, vfs.Default)
+	l.config.Directory, l.config.SegmentBytes = directory, 8<<20
+	require.NoError(t, l.open())
+	l.addEntries(1, 1, 1<<20)
+	l.commit()
+	// A recycled segment has blocks beyond its last frame, and no cached page.
+	path := l.writer.segment.path
+	l.writeAt(path, make([]byte, 4<<20), l.writer.offset)
+	l.commitFrames(1)
+	disk.DropPageCache(l.fs, path)
+	require.Empty(t, l.listSuspects(false))
+
+	initialBytes := readChargedWriteBytes(t)
+	l.commitFrames(frameCount)
+	require.Less(t, (readChargedWriteBytes(t)-initialBytes)/frameCount, uint64(8*pageBytes), "bytes per frame")
+}
