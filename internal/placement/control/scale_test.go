@@ -178,3 +178,17 @@ func TestCPUCapacityMovesNothingInAQuietCluster(t *testing.T) {
 	}
 	s.requireNoActions(5 * time.Minute)
 }
+
+func TestModerateSlowdownMovesLeadershipsOnlyIfItLasts(t *testing.T) {
+	t.Parallel()
+	s, _ := newZipfSimulation(t, 1, 30, 3000)
+	s.run(2 * transferCooldown)
+	for _, node := range s.nodes[:4] {
+		node.status.CpuCapacity = 650
+		s.requireNoActions(time.Minute)
+		node.status.CpuCapacity = 1000
+	}
+	s.nodes[4].status.CpuCapacity = 650
+	s.run(slowdownRiseDuration + 30*time.Second)
+	require.Less(t, s.countLeaders()[4], 3000/30*2/3)
+}

@@ -14,15 +14,18 @@ const (
 	// A slowdown follows a measurement that is slowdownRiseFactor times as high for slowdownRiseDuration, or
 	// slowdownFallFactor times for slowdownFallDuration. That is long, because less load can raise the measured capacity.
 	slowdownRiseFactor, slowdownFallFactor     = 1.35, 0.8
-	slowdownRiseDuration, slowdownFallDuration = 5 * time.Second, 3 * time.Minute
+	slowdownRiseDuration, slowdownFallDuration = 2 * time.Minute, 3 * time.Minute
+	// Steal time on ordinary virtual machines passes slowdownRiseFactor in bursts, and each rise moves half
+	// of a store's leaderships away and back. So only a rise by severeRiseFactor is followed quickly.
+	severeRiseFactor, severeRiseDuration = 1.7, 5 * time.Second
 	// minWeightedLoad is the mean write load from which CPU capacity matters.
 	minWeightedLoad = minWriteOverload / 3
 )
 
 // slowdown is the median CPU capacity over that of one store, with hysteresis. The zero value is a factor of 1.
 type slowdown struct {
-	excess             float64
-	riseTime, fallTime time.Time
+	excess                             float64
+	riseTime, severeRiseTime, fallTime time.Time
 }
 
 func (s *slowdown) getFactor() float64 { return 1 + s.excess }
@@ -32,8 +35,10 @@ func (s *slowdown) update(measured float64, now time.Time) {
 		measured = 1
 	}
 	updateStartTime(&s.riseTime, measured >= slowdownRiseFactor*s.getFactor(), now)
+	updateStartTime(&s.severeRiseTime, measured >= severeRiseFactor*s.getFactor(), now)
 	updateStartTime(&s.fallTime, measured <= slowdownFallFactor*s.getFactor(), now)
-	if hasLasted(s.riseTime, slowdownRiseDuration, now) || hasLasted(s.fallTime, slowdownFallDuration, now) {
+	hasRisen := hasLasted(s.riseTime, slowdownRiseDuration, now) || hasLasted(s.severeRiseTime, severeRiseDuration, now)
+	if hasRisen || hasLasted(s.fallTime, slowdownFallDuration, now) {
 		*s = slowdown{excess: measured - 1}
 	}
 }
