@@ -147,6 +147,25 @@ The controller's simulation, with 20,000 groups.
 | The repair of 2,128 groups is followed by about 1,900 moves for the replica counts, because a whole copyset goes to one node. | Left. Smaller parts would need more peers. |
 | 10 dead nodes in different zones took the majority from 44 groups. | Inherent in three replicas. |
 
+## Findings of ten minutes on 300 machines
+
+Commit 7f54c18, with three dead, three full and four degraded nodes.
+
+**Leaderships kept moving,** about 7 a second. At the end 52 healthy nodes led 21 to 50 groups, and most others 66 to 82. That ratio is the
+weight of a slowdown of 1.35, which bursts of steal time reach: averaged since boot, steal time slowed the median node by 1.09, and many of the 52 by no more than 1.2.
+Each such burst moved about 35 leaderships away, and back after 3 minutes. Imports are not the cause, by reading: balancing by bytes waits 3 minutes.
+A rise below 1.7 times must now last 2 minutes. In the simulation, a minute at 65% of the capacity moved 58 of a node's 100 leaderships, and now none.
+**Not measured on machines.**
+
+**Wrong guess:** that two of 30 clients kept a p99 of 85 to 120 ms because a hot group had no majority without a degraded voter. All their requests were slow:
+the first percentile of their writes rose from 3.5 to 9-11 ms, their median import took 4 to 5 s instead of 0.9, and one slowed 20 s before the faults.
+That points to their own machines.
+
+The guessed fault did exist: nothing repaired a group with two degraded voters, or with one beside a down one before `--dead-after`. In the simulation of
+300 nodes and 6,000 groups, six faulty nodes left 37 such groups. The three hot ones are now repaired within 18 s, and all within 28 s.
+Nine processes, 2,000 writes/s, two slow disks, one run each: the p99 of most seconds stayed at 230 to 330 ms for 40 s before the change. After it,
+it fell from 380 ms to at most 41, 15 s after the fault. No request failed.
+
 ## The resulting thresholds
 
 | A node | From | Until | Effect |
@@ -156,7 +175,7 @@ The controller's simulation, with 20,000 groups.
 | Is [degraded](../docs/operations.md) | | | It gains nothing that another node can take. |
 | Has no free [memory](../docs/operations.md#memory) | | | It gains no replica that another node can take. |
 | Has hot groups | 120% of the mean records/s for 3 s, and at least 3,000. A led record counts three times. | 110% | Its busiest leaderships move. A group that causes most of the node's load moves only to a node that then has a quarter less. |
-| Has slow processors | The median node has 1.35 times its `cpu_capacity` for 5 s, at a mean load of 1,000 records/s or more | 1.2 times, for 3 minutes | Its records and leaderships count the square of that factor, at most 9 times. |
+| Has slow processors | The median node has 1.35 times its `cpu_capacity` for 2 minutes, or 1.7 times for 5 s, at a mean load of 1,000 records/s or more | 1.2 times, for 3 minutes | Its records and leaderships count the square of that factor, at most 9 times. |
 | Writes many bytes | 150% of the mean bytes/s, and at least 32 MiB/s | | One leadership moves every 10 s after 3 minutes, and one replica after 6. |
 | Has few replicas or leaders | A tenth fewer than another node | | It gains groups that do not overload it, and replicas only up to its share of the bytes. |
 
@@ -164,7 +183,8 @@ Balancing leaves a group alone for a minute after it has moved its leader, or af
 `cpu_capacity`, in `status --json`, is the speed of a fixed computation times the number of cores, without steal time.
 
 If a group has a majority for payloads only with a voter that is down, because another is full, that voter is replaced
-after 10 s instead of `--dead-after`.
+after 10 s instead of `--dead-after`. If every majority of a group with writes needs a voter that has been down, full or degraded for 10 s,
+one of them is replaced: 16 groups a second, the busiest first, unless more than two nodes and 12% of all are in that state.
 
 A node's disk capacity is its own data plus the space that it can still use. Balancing fills no node beyond 80% of that. A node
 that has restarted, been degraded or been low on space gains nothing for 10 s, and then regains its leaderships over about 30 s.

@@ -88,6 +88,7 @@ func (c *Controller) balance() {
 			c.setTarget(meta, target)
 		}
 	}
+	b.replaceImpairedVoters()
 	b.balanceWrites()
 	b.balanceDisks()
 	c.allocator.Rebalance(b, maxMovesPerSweep)

@@ -12,7 +12,6 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
-	"github.com/milvale/sidelog/internal/placement/allocator"
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/health"
 )
@@ -194,13 +193,12 @@ func (b balancer) shedBytes(donor *store, groups []*group, receivers []*store) {
 	slices.SortStableFunc(groups, func(x, y *group) int { return cmp.Compare(y.sizeBytes, x.sizeBytes) })
 	slices.SortFunc(receivers, compareUtilization)
 	moveCount, searchCount := 0, 0
-	// After a failed search, a copyset is searched again only for a group of half the size.
-	failedSizes := map[[allocator.MaxReplicaCount]*store]uint64{}
+	failures := failedSearches{}
 	for _, g := range groups {
 		if (!donor.disk.isFilling() && !donor.blocksImports()) || moveCount == maxDiskMoveCount || searchCount == maxDiskSearchCount {
 			return
 		}
-		if failedBytes, hasFailed := failedSizes[g.targetStores]; (hasFailed && g.sizeBytes > failedBytes/2) || !b.canLeave(g, donor) {
+		if failures.includesGroup(g) || !b.canLeave(g, donor) {
 			continue
 		}
 		var receiverIDs []uint64
@@ -212,7 +210,7 @@ func (b balancer) shedBytes(donor *store, groups []*group, receivers []*store) {
 		searchCount++
 		target := b.allocator.Substitute(g.target, donor.record.Id, receiverIDs, donor.needsSpaceUrgently())
 		if target == nil {
-			failedSizes[g.targetStores] = g.sizeBytes
+			failures.addGroup(g)
 			continue
 		}
 		moveCount++

@@ -43,6 +43,8 @@ type store struct {
 	writeOverloadTime time.Time
 	// lastAvoidedTime is the last time at which the store was degraded or low on space.
 	lastAvoidedTime time.Time
+	// impairedTime is since when the store has been down, degraded or without space for payloads, or zero.
+	impairedTime time.Time
 }
 
 // tally is recomputed by every sweep and adjusted by the decisions in between.
