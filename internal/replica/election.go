@@ -56,6 +56,9 @@ func (r *replica) updateRole(termChanged bool) {
 	switch {
 	case isLeader && r.leader == nil:
 		r.set.Host.Elected(r.election.isTransfer)
+		if r.election.expectsWake {
+			r.set.wakes.campaignCount -= campaignsPerWin
+		}
 		r.election = electionState{}
 		r.startLeading()
 	case r.raft.GetLeaderID() != 0:
@@ -165,11 +168,11 @@ func (r *replica) tickFollower() bool {
 		r.tickElectionGuard()
 	}
 	if election.campaignTicks <= 0 {
-		if r.members.hasLiveQuorum(r.set.Host) && r.canCampaign() {
+		if !r.members.hasLiveQuorum(r.set.Host) || !r.canCampaign() {
+			r.scheduleCampaign(rankDelayTicks)
+		} else if r.admitCampaign() {
 			election.isTransfer = false
 			r.campaign()
-		} else {
-			r.scheduleCampaign(rankDelayTicks)
 		}
 	}
 	return true

@@ -5,6 +5,8 @@ const (
 	maxWakesPerTick = 128
 	// wakeGapTicks is how long a restarted Set expects further wakes after it has received one.
 	wakeGapTicks = 3
+	// campaignsPerWin is how many further restarted replicas may campaign for each that has become leader.
+	campaignsPerWin = 4
 )
 
 // wakeQueue spreads the work that a returning store causes over time. Each group that it
@@ -17,6 +19,8 @@ type wakeQueue struct {
 	activatedCount int
 	// expectedUntilTick is the tick at which the queues of the other stores count as empty.
 	expectedUntilTick uint64
+	// campaignCount counts the first campaigns after the restart in this tick, less campaignsPerWin for each election that one of them won.
+	campaignCount int
 }
 
 // deferWake queues an idle leader instead of activating it, and reports whether it did. A write
@@ -44,6 +48,7 @@ func (r *replica) deferWake(storeID uint64, event StoreEvent) bool {
 
 // activateNext runs once in each tick.
 func (q *wakeQueue) activateNext() {
+	q.campaignCount = min(q.campaignCount, 0)
 	q.activatedCount = min(len(q.leaders), maxWakesPerTick)
 	for _, r := range q.leaders[:q.activatedCount] {
 		if r.leader != nil {
@@ -62,4 +67,17 @@ func (q *wakeQueue) recordReceived(tick uint64) { q.expectedUntilTick = tick + w
 // isWakeDue reports whether a restarted replica's leader is probably in a wakeQueue, so that a campaign would be wasted.
 func (r *replica) isWakeDue() bool {
 	return r.election.expectsWake && r.set.tickCount < r.set.wakes.expectedUntilTick
+}
+
+// admitCampaign limits the first campaigns after a restart to maxWakesPerTick, unless they succeed. The first
+// wake may be late, and pre-votes for all groups at once would stop the workers of their leaders.
+func (r *replica) admitCampaign() bool {
+	if !r.election.expectsWake || r.election.attemptCount > 0 {
+		return true
+	}
+	if r.isWakeDue() || r.set.wakes.campaignCount >= maxWakesPerTick {
+		return false
+	}
+	r.set.wakes.campaignCount++
+	return true
 }
