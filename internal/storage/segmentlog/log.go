@@ -22,6 +22,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -117,8 +118,9 @@ type Log struct {
 	nextNumber uint64
 	// recycledSegments are obsolete segments that wait for reuse.
 	recycledSegments []*segment
-	// startedCount counts the segments that Commit has started.
-	startedCount int
+	// startedCount counts the segments that Commit has started, the last one at segmentStartTime.
+	startedCount     int
+	segmentStartTime time.Time
 	// generation advances with each synced change of the rows.
 	generation uint64
 	viewCounts map[viewScope]int

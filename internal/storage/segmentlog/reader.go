@@ -130,6 +130,9 @@ func (r *entryReader) readRun(groupID uint64, entries run, visit func(index uint
 			data, isCold = r.buffer, refillCount > 0 || readTime > cachedReadTime
 		}
 		isSpanRead := readErr == nil
+		if isSpanRead && sizeBytes < pageBytes {
+			r.segment.shortReadCount.Add(1)
+		}
 		for _, l := range locations[:count] {
 			// A bad block must cost only the entries in it.
 			if !isSpanRead {

@@ -30,6 +30,8 @@ type segment struct {
 	path         string
 	// hasDamage means that a read has failed. The file is then never reused.
 	hasDamage atomic.Bool
+	// shortReadCount counts the reads of less than a page.
+	shortReadCount atomic.Int64
 	// isScrubbed means that Scrub has taken the segment because of hasDamage.
 	isScrubbed bool
 	sizeBytes  int64
@@ -85,7 +87,7 @@ func (l *Log) createSegment(hasSurvivors bool) (_ *segmentWriter, err error) {
 	s, recycledSegment := l.newSegment(l.nextNumber, hasSurvivors), (*segment)(nil)
 	l.nextNumber++
 	if !hasSurvivors {
-		l.startedCount++
+		l.startedCount, l.segmentStartTime = l.startedCount+1, time.Now()
 		if len(l.recycledSegments) > 0 {
 			recycledSegment, l.recycledSegments = l.recycledSegments[0], l.recycledSegments[1:]
 			s.sizeBytes = recycledSegment.sizeBytes

@@ -15,8 +15,12 @@ import (
 const (
 	// sortAge lets short-lived entries be dropped before they are copied.
 	sortAge = time.Minute
-	// One sort takes sortSegmentCount segments. At most one starts in each roundInterval.
+	// One sort takes sortSegmentCount segments. At most one starts in each roundInterval, unless a replay waits.
 	sortSegmentCount = 8
+	// A segment is being replayed once it has had a short read for each replayedBytesPerRead of its size.
+	replayedBytesPerRead = 4 * pageBytes
+	// A log that has started no segment for quietDuration can afford to copy entries that may be dropped soon.
+	quietDuration = 4 * time.Second
 )
 
 // segmentSort is a series of rewrites, each of which fills one segment with the next groups.
@@ -27,14 +31,19 @@ type segmentSort struct {
 	startTime time.Time
 }
 
-// startSortIfDue needs room for a second copy of the victims. An idle log sorts fewer of them, since no more follow.
+// startSortIfDue needs room for a second copy of the victims. An idle log sorts fewer of them, since
+// no more follow. A quiet one that is being replayed does too, and does not wait for sortAge.
 func (l *Log) startSortIfDue(ctx context.Context, p policy) {
-	if time.Since(l.maintenance.sort.startTime) < roundInterval || p.isForced || p.IsShort || p.AvailableBytes/4 < sortSegmentCount*l.config.SegmentBytes {
+	if p.isForced || p.IsShort || p.AvailableBytes/4 < sortSegmentCount*l.config.SegmentBytes {
+		return
+	}
+	isReplayed := l.isQuietAndReplayed()
+	if !isReplayed && time.Since(l.maintenance.sort.startTime) < roundInterval {
 		return
 	}
 	sort := &l.maintenance.sort
-	*sort = segmentSort{victims: l.selectUnsorted(), groups: map[uint64]indexRange{}, startTime: time.Now()}
-	if len(sort.victims) < sortSegmentCount && !l.maintenance.wasIdle {
+	*sort = segmentSort{victims: l.selectUnsorted(isReplayed), groups: map[uint64]indexRange{}, startTime: time.Now()}
+	if len(sort.victims) < sortSegmentCount && !l.maintenance.wasIdle && !isReplayed {
 		return
 	}
 	for _, s := range sort.victims {
@@ -43,13 +52,30 @@ func (l *Log) startSortIfDue(ctx context.Context, p policy) {
 	}
 }
 
-// selectUnsorted returns the oldest segments that need a sort.
-func (l *Log) selectUnsorted() (victims []*segment) {
-	candidates, _ := l.listCandidates()
-	candidates = slices.DeleteFunc(candidates, func(s candidate) bool {
-		s.indexTime = cmp.Or(s.indexTime, time.Now())
-		return s.hasSurvivors || s.skipsSort || s.hasDamage.Load() || time.Since(s.indexTime) < sortAge
+func (l *Log) isQuietAndReplayed() bool {
+	l.mutex.Lock()
+	isQuiet := time.Since(l.segmentStartTime) >= quietDuration
+	l.mutex.Unlock()
+	return isQuiet && slices.ContainsFunc(l.listSortCandidates(), func(s candidate) bool {
+		return s.shortReadCount.Load()*replayedBytesPerRead > s.sizeBytes
 	})
+}
+
+// listSortCandidates also sets the indexTime of new ones. Their earlier reads were those of tailing readers, which do not return.
+func (l *Log) listSortCandidates() []candidate {
+	candidates, _ := l.listCandidates()
+	return slices.DeleteFunc(candidates, func(s candidate) bool {
+		if s.indexTime.IsZero() {
+			s.indexTime = time.Now()
+			s.shortReadCount.Store(0)
+		}
+		return s.hasSurvivors || s.skipsSort || s.hasDamage.Load()
+	})
+}
+
+// selectUnsorted returns the oldest segments that need a sort.
+func (l *Log) selectUnsorted(includesYoung bool) (victims []*segment) {
+	candidates := slices.DeleteFunc(l.listSortCandidates(), func(s candidate) bool { return !includesYoung && time.Since(s.indexTime) < sortAge })
 	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.number, b.number) })
 	for _, s := range candidates[:min(len(candidates), 4*sortSegmentCount)] {
 		if len(victims) == sortSegmentCount {
