@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
 	"runtime"
 
 	"github.com/spf13/cobra"
@@ -33,9 +34,8 @@ func newServeCommand() *cobra.Command {
 			if config.Logger, err = newLogger(command.ErrOrStderr(), logFormat, logLevel); err != nil {
 				return err
 			}
-			if maxProcs > 0 {
-				runtime.GOMAXPROCS(maxProcs)
-			}
+			// GOMAXPROCS(0) changes nothing, so a smaller machine keeps following its cgroup's limit.
+			runtime.GOMAXPROCS(chooseMaxProcs(maxProcs, os.Getenv("GOMAXPROCS"), runtime.GOMAXPROCS(0)))
 			return server.Run(command.Context(), config)
 		},
 	}
@@ -62,7 +62,7 @@ func newServeCommand() *cobra.Command {
 		func(value string) error { return json.Unmarshal([]byte(value), &config.FaultBadBlocks) })
 	flags.StringVar(&logFormat, "log-format", "text", "text or json")
 	flags.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
-	flags.IntVar(&maxProcs, "max-procs", 0, "limit on the cores used at once, like GOMAXPROCS (0: all)")
+	flags.IntVar(&maxProcs, "max-procs", 0, "limit on the cores used at once, like GOMAXPROCS (default: all, at most 12)")
 	cobra.CheckErr(command.MarkFlagRequired("dir"))
 	return command
 }
@@ -89,4 +89,16 @@ func newLogger(output io.Writer, format, levelName string) (*slog.Logger, error)
 	default:
 		return nil, fmt.Errorf("--log-format is %q, expected text or json", format)
 	}
+}
+
+// defaultMaxProcs covers the 8 Raft workers, the committer and the connections. The collector marks on a quarter of
+// GOMAXPROCS and on all idle threads, which delays small writes when other processes use the cores (journal/small-write-hand-offs.md).
+const defaultMaxProcs = 12
+
+// chooseMaxProcs returns the node's GOMAXPROCS, or 0 to keep runtimeValue.
+func chooseMaxProcs(flagValue int, environmentValue string, runtimeValue int) int {
+	if flagValue <= 0 && environmentValue == "" && runtimeValue > defaultMaxProcs {
+		return defaultMaxProcs
+	}
+	return max(flagValue, 0)
 }
