@@ -110,8 +110,8 @@ func (n *Node) newConfirmationSaver() func() error {
 		if err := n.confirmations.Save(); err != nil || isServing {
 			return err
 		}
-		confirmed, err := queryAllWorkers(n.ctx, n.workers, (*replica.Set).IsConfirmed)
-		if isServing = err == nil && !slices.Contains(confirmed, false); isServing {
+		unconfirmedIDs, err := listPages(n.ctx, n.workers, (*replica.Set).AddUnconfirmedPage)
+		if isServing = err == nil && len(unconfirmedIDs) == 0; isServing {
 			n.config.Logger.Info("the peers of every group have confirmed that the store lacks no write")
 		}
 		return err

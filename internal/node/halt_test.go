@@ -201,7 +201,9 @@ func TestReplicaThatCannotStartStopsNoOtherGroup(t *testing.T) {
 		envelope := &replica.Envelope{GroupID: g.id, Kind: raftgroup.KindSnapshot, From: 1, To: 3, Term: 1, Snapshot: data}
 		victim.workers.getWorker(g.id).post(task{run: func(set *replica.Set) {
 			set.Receive(c.nodes[0].StoreID(), envelope)
-			assert.Empty(t, set.ListKeyedViews())
+			var keyed replica.Listing[*replica.View]
+			assert.True(t, set.AddKeyedPage(&keyed))
+			assert.Empty(t, keyed.Items)
 		}})
 		time.Sleep(90 * time.Second)
 		require.Contains(t, g.describeReplica(victim).HaltCause, "panic")

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -56,8 +55,8 @@ func (m *healthMonitor) Drain(ctx context.Context) error {
 	m.isStopping.Store(true)
 	m.SetDraining(true)
 	for {
-		counts, err := queryAllWorkers(ctx, m.workers, (*replica.Set).TransferLeaderships)
-		if err != nil || slices.Max(counts) == 0 {
+		groupIDs, err := listPages(ctx, m.workers, (*replica.Set).TransferLeadershipPage)
+		if err != nil || len(groupIDs) == 0 {
 			return err
 		}
 		wakeup.Sleep(ctx, drainPollInterval)

@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"slices"
 	"time"
 
 	"github.com/milvale/sidelog/internal/pb"
@@ -38,11 +37,11 @@ func (n *Node) newKeyPruner() *keyPruner {
 // group when it may be well over maxKeyCount, and otherwise once an hour.
 func (p *keyPruner) pruneDueGroups() error {
 	const stepsPerFullScan = 60
-	views, err := queryAllWorkers(p.ctx, p.workers, (*replica.Set).ListKeyedViews)
+	views, err := listPages(p.ctx, p.workers, (*replica.Set).AddKeyedPage)
 	if p.stepCount++; p.stepCount%stepsPerFullScan == 0 {
 		clear(p.prunedCounts)
 	}
-	for _, view := range slices.Concat(views...) {
+	for _, view := range views {
 		groupID := view.Descriptor.GroupId
 		if pruned, ok := p.prunedCounts[groupID]; err != nil || (ok && view.KeyCount < pruned+maxKeyCount/4) {
 			continue

@@ -83,7 +83,7 @@ func (n *Node) MarkDeleted(ctx context.Context, groupID uint64, force bool) erro
 
 // ListReplicas describes every local replica. The descriptors must not be modified.
 func (n *Node) ListReplicas(ctx context.Context) ([]*pb.ReplicaSummary, error) {
-	summaries, err := n.workers.listSummaries(ctx)
+	summaries, err := listPages(ctx, n.workers, (*replica.Set).AddSummaryPage)
 	damagedCounts := n.countDamageByGroup()
 	for _, summary := range summaries {
 		summary.DamagedFileCount = damagedCounts[summary.Group.GroupId]

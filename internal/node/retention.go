@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -39,11 +38,10 @@ func newRetentionEnforcer(n *Node) *retentionEnforcer {
 
 func (n *retentionEnforcer) enforceRetention() error {
 	isDefaultCurrent := n.isRetentionCurrent()
-	parts, err := queryAllWorkers(n.ctx, n.workers, (*replica.Set).ListRetentionViews)
+	views, err := listPages(n.ctx, n.workers, (*replica.Set).AddRetentionPage)
 	if err != nil {
 		return err
 	}
-	views := slices.Concat(parts...)
 	if len(n.searches) > 2*len(views) {
 		clear(n.searches)
 	}

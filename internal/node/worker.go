@@ -57,7 +57,7 @@ type task struct {
 	write     *logstore.Write
 	append    *replica.Append
 	run       func(*replica.Set)
-	// isLong marks a task that may visit every replica, so that the pool runs the other workers on another goroutine.
+	// isLong marks a task that may visit a page of replicas, so that the pool runs the other workers on another goroutine.
 	isLong bool
 }
 
@@ -196,6 +196,9 @@ func (w *worker) runInbox() (cost int64) {
 		w.set.Tick()
 	}
 	w.finishTurn()
+	if w.set.HasPendingScan() {
+		w.post(task{run: func(*replica.Set) {}, isLong: true})
+	}
 	return cost
 }
 

@@ -40,20 +40,6 @@ func (l workerList) getView(ctx context.Context, target replica.Target, consiste
 	return callWorker(ctx, l.getWorker(target.GroupID), func(set *replica.Set, done func(*replica.View, *api.Error)) { set.GetView(target, consistency, done) })
 }
 
-func (l workerList) listSummaries(ctx context.Context) (summaries []*pb.ReplicaSummary, err error) {
-	for _, w := range l {
-		var listing replica.SummaryListing
-		addPage := func(set *replica.Set, done func(bool, *api.Error)) { done(set.AddSummaryPage(&listing), nil) }
-		for isComplete := false; !isComplete; {
-			if isComplete, err = callWorker(ctx, w, addPage); err != nil {
-				return nil, err
-			}
-		}
-		summaries = append(summaries, listing.Summaries...)
-	}
-	return summaries, nil
-}
-
 // getSummary describes one local replica, under the name that its log holds.
 func (l workerList) getSummary(ctx context.Context, groupID uint64) (*pb.ReplicaSummary, error) {
 	return callWorker(ctx, l.getWorker(groupID), func(set *replica.Set, done func(*pb.ReplicaSummary, *api.Error)) { done(set.GetSummary(groupID)) })
@@ -61,13 +47,9 @@ func (l workerList) getSummary(ctx context.Context, groupID uint64) (*pb.Replica
 
 // callWorker runs start on a worker and waits until it, or a later turn, calls done.
 func callWorker[T any](ctx context.Context, w *worker, start func(set *replica.Set, done func(T, *api.Error))) (T, error) {
-	return callWorkerTask(ctx, w, false, start)
-}
-
-func callWorkerTask[T any](ctx context.Context, w *worker, isLong bool, start func(set *replica.Set, done func(T, *api.Error))) (T, error) {
 	var value, zero T
 	answer := make(chan *api.Error, 1)
-	isPosted := w.post(task{isLong: isLong, run: func(set *replica.Set) {
+	isPosted := w.post(task{run: func(set *replica.Set) {
 		// A replica that halts on a panic may repeat its last answers.
 		isAnswered := false
 		start(set, func(result T, err *api.Error) {
@@ -93,14 +75,28 @@ func callWorkerTask[T any](ctx context.Context, w *worker, isLong bool, start fu
 	}
 }
 
-// queryAllWorkers runs query on every worker in turn.
+// queryAllWorkers runs query on every worker in turn. A query with work for each replica belongs in listPages.
 func queryAllWorkers[T any](ctx context.Context, workers workerList, query func(*replica.Set) T) ([]T, error) {
 	results := make([]T, len(workers))
 	for i, w := range workers {
 		var err error
-		if results[i], err = callWorkerTask(ctx, w, true, func(set *replica.Set, done func(T, *api.Error)) { done(query(set), nil) }); err != nil {
+		if results[i], err = callWorker(ctx, w, func(set *replica.Set, done func(T, *api.Error)) { done(query(set), nil) }); err != nil {
 			return nil, err
 		}
 	}
 	return results, nil
+}
+
+// listPages completes a listing on every worker in turn. Each page is one task.
+func listPages[T any](ctx context.Context, workers workerList, addPage func(*replica.Set, *replica.Listing[T]) (isComplete bool)) (items []T, err error) {
+	for _, w := range workers {
+		var listing replica.Listing[T]
+		for isComplete := false; !isComplete; {
+			if isComplete, err = callWorker(ctx, w, func(set *replica.Set, done func(bool, *api.Error)) { done(addPage(set, &listing), nil) }); err != nil {
+				return nil, err
+			}
+		}
+		items = append(items, listing.Items...)
+	}
+	return items, nil
 }

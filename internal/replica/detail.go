@@ -34,7 +34,7 @@ type MemberLag struct {
 // page, and returns the next endPosition, or 0. A replica's removal can make a later page repeat another one.
 func (s *Set) AppendDetailPage(details []Detail, endPosition int) ([]Detail, int) {
 	end := min(endPosition, len(s.ordered))
-	start := max(end-summaryPageCount, 0)
+	start := max(end-scanPageCount, 0)
 	for _, r := range s.ordered[start:end] {
 		if !r.state.Deleted {
 			details = append(details, r.buildDetail())

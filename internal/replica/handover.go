@@ -52,18 +52,43 @@ func (s *Set) handOverIfDegraded() {
 	if len(s.active) == 0 || !s.Host.GetStore(s.StoreID).Degraded {
 		return
 	}
-	leaders := slices.DeleteFunc(slices.Clone(s.active), func(r *replica) bool { return r.leader == nil || r.leader.transferee != 0 })
-	slices.SortStableFunc(leaders, func(a, b *replica) int { return cmp.Compare(b.getHandoverPriority(), a.getHandoverPriority()) })
-	startedCount := 0
-	for i := 0; i < len(leaders) && startedCount < maxHandoversPerTick; i++ {
-		r := leaders[i]
-		r.runIsolated(func() {
-			if successor, _ := r.findSuccessor(priorityDegraded); successor != nil {
-				r.transferLeader(successor)
-				startedCount++
-			}
-		})
+	var candidates []handoverCandidate
+	keepBusiest := func() {
+		slices.SortStableFunc(candidates, func(a, b handoverCandidate) int { return cmp.Compare(b.priority, a.priority) })
+		candidates = candidates[:min(len(candidates), maxHandoversPerTick)]
 	}
+	s.scans.add(scan{
+		list: func() []*replica { return s.active },
+		visit: func(r *replica) {
+			if r.findHandoverSuccessor() == nil {
+				return
+			}
+			if candidates = append(candidates, handoverCandidate{r, r.getHandoverPriority()}); len(candidates) == 2*maxHandoversPerTick {
+				keepBusiest()
+			}
+		},
+		finish: func() {
+			keepBusiest()
+			for _, candidate := range candidates {
+				if successor := candidate.findHandoverSuccessor(); successor != nil {
+					candidate.runIsolated(func() { candidate.transferLeader(successor) })
+				}
+			}
+		},
+	})
+}
+
+type handoverCandidate struct {
+	*replica
+	priority uint64
+}
+
+// findHandoverSuccessor returns nil unless the replica leads, its store is degraded, and a transfer can start.
+func (r *replica) findHandoverSuccessor() (successor *follower) {
+	if r.leader != nil && r.leader.transferee == 0 && r.set.Host.GetStore(r.set.StoreID).Degraded {
+		r.runIsolated(func() { successor, _ = r.findSuccessor(priorityDegraded) })
+	}
+	return successor
 }
 
 func (r *replica) getHandoverPriority() uint64 {

@@ -24,7 +24,9 @@ func runTicks(tickCount int, hosts ...*benchmarkHost) {
 		}
 		for _, h := range hosts {
 			h.set.Tick()
-			h.set.Process()
+			for h.set.Process(); h.set.HasPendingScan(); {
+				h.set.Process()
+			}
 		}
 	}
 }

@@ -12,12 +12,13 @@ func (s *Set) EndWatches(groupID uint64, err *api.Error) {
 	}
 }
 
-// ListDeletedGroupIDs returns the groups whose tombstone marks them as deleted, in any order.
-func (s *Set) ListDeletedGroupIDs() (groupIDs []uint64) {
-	for groupID, replicaID := range s.tombstones {
-		if replicaID > raftgroup.MaxReplicaID {
-			groupIDs = append(groupIDs, groupID)
-		}
+// setTombstone must not lower the group's tombstone.
+func (s *Set) setTombstone(groupID, replicaID uint64) {
+	if replicaID > raftgroup.MaxReplicaID && s.tombstones[groupID] <= raftgroup.MaxReplicaID {
+		s.deletedGroupIDs = append(s.deletedGroupIDs, groupID)
 	}
-	return groupIDs
+	s.tombstones[groupID] = replicaID
 }
+
+// ListDeletedGroupIDs returns the groups whose tombstone marks them as deleted, in any order. The result must not be modified.
+func (s *Set) ListDeletedGroupIDs() []uint64 { return s.deletedGroupIDs }

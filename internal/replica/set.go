@@ -36,8 +36,14 @@ type Set struct {
 	// ordered holds the same replicas, for deterministic iteration.
 	ordered    []*replica
 	tombstones map[uint64]uint64
-	// dirty holds the replicas that have work for Process, and active those that Tick visits.
-	dirty, active []*replica
+	// deletedGroupIDs lists the tombstones that mark a group as deleted. It only grows.
+	deletedGroupIDs []uint64
+	// dirty holds the replicas that have work for Process.
+	dirty []*replica
+	// active holds the replicas that Tick visits, without those that a pending tick has still to visit.
+	active        []*replica
+	scans         scanQueue
+	isTickPending bool
 	// snapshotFetches and stagedLogs are keyed by group ID.
 	snapshotFetches map[uint64]*SnapshotFetch
 	stagedLogs      map[uint64]*stagedLog
@@ -100,7 +106,7 @@ func (s *Set) LoadReplica(stored logstore.StoredReplica) {
 }
 
 // LoadTombstone adds a tombstone that recovery found.
-func (s *Set) LoadTombstone(groupID, replicaID uint64) { s.tombstones[groupID] = replicaID }
+func (s *Set) LoadTombstone(groupID, replicaID uint64) { s.setTombstone(groupID, replicaID) }
 
 // Create creates this store's replica of a new group, unless it exists or was
 // removed. done runs once the replica is durable.
@@ -126,7 +132,7 @@ func (s *Set) Create(descriptor *pb.Descriptor, done func()) {
 // refuses those IDs from then on. done runs once that is durable.
 func (s *Set) Remove(groupID, replicaID uint64, done func()) {
 	replicaID = max(replicaID, s.tombstones[groupID])
-	s.tombstones[groupID] = replicaID
+	s.setTombstone(groupID, replicaID)
 	s.dropIncomingSnapshot(groupID, replicaID)
 	r := s.replicas[groupID]
 	if r == nil || r.id > replicaID {
@@ -229,24 +235,43 @@ func (s *Set) isStoreConfirmed(descriptor *pb.Descriptor) bool {
 	return unconfirmedCount < max(descriptor.GetQuorum(), 2)
 }
 
-// IsConfirmed reports whether every replica has passed the check for a copied directory.
-func (s *Set) IsConfirmed() bool {
-	return !slices.ContainsFunc(s.ordered, func(r *replica) bool { return !r.checkConfirmed() })
+// AddUnconfirmedPage lists the groups whose replica has not passed the check for a copied directory.
+func (s *Set) AddUnconfirmedPage(listing *Listing[uint64]) (isComplete bool) {
+	return listing.addPage(s, func(r *replica) (uint64, bool) { return r.log.GroupID(), !r.checkConfirmed() })
 }
 
-// Tick advances the active replicas and the sweep by one TickInterval.
+// Tick advances the active replicas and the sweep by one TickInterval. It is skipped while the previous tick is unfinished.
 func (s *Set) Tick() {
+	if !s.isTickPending {
+		s.isTickPending = true
+		s.scans.add(scan{list: s.startTick, visit: visitInSweep}, scan{list: s.takeActive, visit: visitInTick, finish: s.finishTick})
+	}
+}
+
+// startTick returns the replicas that the sweep visits.
+func (s *Set) startTick() []*replica {
 	s.tickCount++
 	s.recent.endGeneration()
-	s.advanceSweep()
+	return s.advanceSweep()
+}
+
+func (s *Set) takeActive() (active []*replica) {
 	s.wakes.activateNext()
-	s.active = slices.DeleteFunc(s.active, func(r *replica) bool {
-		r.runIsolated(func() { r.isActive = r.tick() })
-		r.isActive = r.isActive && !r.isClosed
-		return !r.isActive
-	})
-	s.handOverIfDegraded()
+	active, s.active = s.active, make([]*replica, 0, len(s.active))
+	return active
+}
+
+func visitInTick(r *replica) {
+	r.runIsolated(func() { r.isActive = r.tick() })
+	if r.isActive = r.isActive && !r.isClosed; r.isActive {
+		r.set.active = append(r.set.active, r)
+	}
+}
+
+func (s *Set) finishTick() {
+	s.isTickPending = false
 	s.previousCommitCount, s.commitCount, s.heartbeats.admittedCount = s.commitCount, 0, 0
+	s.handOverIfDegraded()
 }
 
 // CountDirty returns the number of replicas that have work for Process.
@@ -254,6 +279,7 @@ func (s *Set) CountDirty() int { return len(s.dirty) }
 
 // Process performs the work that earlier calls recorded, and ends the turn.
 func (s *Set) Process() {
+	s.scans.resume()
 	// A callback may mark further replicas.
 	for i := 0; i < len(s.dirty); i++ {
 		r := s.dirty[i]
@@ -261,7 +287,7 @@ func (s *Set) Process() {
 		r.isDirty = false
 	}
 	clear(s.dirty)
-	s.dirty = s.dirty[:0]
+	s.dirty, s.scans.visitCount = s.dirty[:0], 0
 	s.turn.endTurn()
 }
 
@@ -279,12 +305,15 @@ const (
 
 // HandleStoreEvent wakes the replicas that have a member on the store.
 func (s *Set) HandleStoreEvent(storeID uint64, event StoreEvent) {
-	for _, r := range s.ordered {
-		if r.leaderStore == storeID || r.getDescriptor().FindStore(storeID) != nil {
+	s.scans.add(scan{list: s.listReplicas, finish: s.handOverIfDegraded, visit: func(r *replica) {
+		if r = r.findCurrent(); r != nil && (r.leaderStore == storeID || r.hasMemberOn(storeID)) {
 			r.runIsolated(func() { r.handleStoreEvent(storeID, event) })
 		}
-	}
-	s.handOverIfDegraded()
+	}})
+}
+
+func (r *replica) hasMemberOn(storeID uint64) bool {
+	return slices.ContainsFunc(r.members, func(m member) bool { return m.storeID == storeID })
 }
 
 // FinishFetch reports the end of a Host.Fetch.

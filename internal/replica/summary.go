@@ -60,45 +60,21 @@ func (r *replica) updateTotals() {
 	r.set.totals.Add(r.counted)
 }
 
-// TransferLeaderships starts to transfer each leadership that a healthy store can take over. It
-// returns their number, plus that of the former leaders whose entries are undecided.
-func (s *Set) TransferLeaderships() (remainingCount int) {
-	for _, r := range s.ordered {
-		if (r.leader != nil && r.transferLeadershipIfDegraded(priorityWritesRefused)) || (r.leader == nil && len(r.proposed) > 0) {
-			remainingCount++
-		}
-	}
-	return remainingCount
+// TransferLeadershipPage starts the transfers of the leaderships that a healthy store could take over.
+// It lists those groups, and the formerly led ones whose entries are undecided.
+func (s *Set) TransferLeadershipPage(listing *Listing[uint64]) (isComplete bool) {
+	return listing.addPage(s, func(r *replica) (uint64, bool) {
+		return r.log.GroupID(), (r.leader != nil && r.transferLeadershipIfDegraded(priorityWritesRefused)) || (r.leader == nil && len(r.proposed) > 0)
+	})
 }
 
-// summaryPageCount keeps a listing from delaying the Set's writes by more than about a millisecond.
-const summaryPageCount = 256
-
-// SummaryListing collects the summaries of one Set in pages. It lists each group once,
-// and every replica that exists from its first page to its last. The zero value is ready.
-type SummaryListing struct {
-	// Summaries shares its descriptors with the replicas, so they must not be modified.
-	Summaries []*pb.ReplicaSummary
-	// endPosition bounds the part of Set.ordered that is still to be visited. The listing
-	// descends, because Set.Remove moves a replica only to a lower position.
-	endPosition int
-	isListed    map[uint64]bool
-}
-
-// AddSummaryPage continues listing, and reports whether it is complete.
-func (s *Set) AddSummaryPage(listing *SummaryListing) (isComplete bool) {
-	if listing.isListed == nil {
-		listing.endPosition, listing.isListed = len(s.ordered), make(map[uint64]bool, len(s.ordered))
-	}
-	end := min(listing.endPosition, len(s.ordered))
-	listing.endPosition = max(end-summaryPageCount, 0)
-	values := make([]pb.ReplicaSummary, end-listing.endPosition)
-	for i, r := range s.ordered[listing.endPosition:end] {
-		if groupID := r.log.GroupID(); !listing.isListed[groupID] {
-			listing.Summaries, listing.isListed[groupID] = append(listing.Summaries, r.summarize(&values[i])), true
-		}
-	}
-	return listing.endPosition == 0
+// AddSummaryPage lists every replica. The summaries share their descriptors with the replicas, so they must not be modified.
+func (s *Set) AddSummaryPage(listing *Listing[*pb.ReplicaSummary]) (isComplete bool) {
+	values, count := make([]pb.ReplicaSummary, min(len(s.ordered), scanPageCount)), 0
+	return listing.addPage(s, func(r *replica) (*pb.ReplicaSummary, bool) {
+		count++
+		return r.summarize(&values[count-1]), true
+	})
 }
 
 // GetSummary describes one replica, even of a deleted group.

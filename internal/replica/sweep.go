@@ -7,9 +7,9 @@ const (
 	sweepStepTicks = 10
 )
 
-// advanceSweep visits one tick's share of the replicas, so that their checkpoints
-// delay few writes. A Set without an active replica visits the rest of a step at once.
-func (s *Set) advanceSweep() {
+// advanceSweep returns one tick's share of the replicas, so that their checkpoints
+// delay few writes. A Set without an active replica takes the rest of a step at once.
+func (s *Set) advanceSweep() (due []*replica) {
 	if s.tickCount%sweepStepTicks == 0 {
 		s.expireStagedLogs()
 	}
@@ -22,9 +22,15 @@ func (s *Set) advanceSweep() {
 		const stepCount = sweepTicks / sweepStepTicks
 		firstPosition := s.nextSweepTick/sweepStepTicks%stepCount + s.nextSweepTick%sweepStepTicks*stepCount
 		for position := int(firstPosition); position < len(s.ordered); position += sweepTicks {
-			r := s.ordered[position]
-			r.retryHalted()
-			r.runIsolated(r.sweep)
+			due = append(due, s.ordered[position])
 		}
+	}
+	return due
+}
+
+func visitInSweep(r *replica) {
+	if r = r.findCurrent(); r != nil {
+		r.retryHalted()
+		r.runIsolated(r.sweep)
 	}
 }

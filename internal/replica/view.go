@@ -128,30 +128,27 @@ func (s *Set) GetView(target Target, consistency api.Consistency, done func(*Vie
 	})
 }
 
-// ListRetentionViews returns the views of the groups that this set leads and whose retention may drop a record.
-func (s *Set) ListRetentionViews() (views []*View) {
+// AddRetentionPage lists the views of the groups that this set leads and whose retention may drop a record.
+func (s *Set) AddRetentionPage(listing *Listing[*View]) (isComplete bool) {
 	if s.totals.retentionCount == 0 && !s.Host.GetDefaultRetention().IsTruncating() {
-		return nil
+		return true
 	}
-	for _, r := range s.ordered {
-		if r.leader == nil || r.state.FirstOffset == r.state.NextOffset {
-			continue
+	return listing.addPage(s, func(r *replica) (*View, bool) {
+		if r.leader == nil || r.state.FirstOffset == r.state.NextOffset || !r.getRetention(r.state).IsTruncating() {
+			return nil, false
 		}
-		if r.getRetention(r.state).IsTruncating() {
-			views = append(views, r.makeView())
-		}
-	}
-	return views
+		return r.makeView(), true
+	})
 }
 
-// ListKeyedViews returns the views of the groups that have used idempotency keys.
-func (s *Set) ListKeyedViews() (views []*View) {
-	for _, r := range s.ordered {
-		if r.state.KeyCount > 0 && r.halt == nil {
-			views = append(views, r.makeView())
+// AddKeyedPage lists the views of the groups that have used idempotency keys.
+func (s *Set) AddKeyedPage(listing *Listing[*View]) (isComplete bool) {
+	return listing.addPage(s, func(r *replica) (*View, bool) {
+		if r.state.KeyCount == 0 || r.halt != nil {
+			return nil, false
 		}
-	}
-	return views
+		return r.makeView(), true
+	})
 }
 
 // Watcher waits for a record. Notify runs once and must not block: with nil when

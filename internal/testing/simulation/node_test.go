@@ -207,6 +207,14 @@ func (n *node) tick() {
 	n.schedule(replica.TickInterval, n.tick)
 }
 
+func (n *node) listUnconfirmedGroupIDs() []uint64 {
+	var listing replica.Listing[uint64]
+	for isComplete := false; !isComplete; {
+		isComplete = n.set.AddUnconfirmedPage(&listing)
+	}
+	return listing.Items
+}
+
 // runTurn drives the Set in the same order as a worker of the node package.
 func (n *node) runTurn() {
 	if n.isTurnScheduled = false; n.isPaused {
@@ -227,7 +235,9 @@ func (n *node) runTurn() {
 		n.set.Process()
 		n.set.Tick()
 	}
-	n.set.Process()
+	for n.set.Process(); n.set.HasPendingScan(); {
+		n.set.Process()
+	}
 	for _, g := range n.c.groups {
 		n.checkReplica(g)
 	}

@@ -126,7 +126,7 @@ func TestOldCopyDoesNotVoteBeforeEveryQuorumConfirmsIt(t *testing.T) {
 		s.runFor(2 * failoverTimeout)
 		require.Empty(t, s.g.listLeaders())
 		require.Equal(t, api.Code_CODE_UNAVAILABLE, s.readFollower(s.node3).GetCode())
-		require.False(t, s.node3.set.IsConfirmed())
+		require.NotEmpty(t, s.node3.listUnconfirmedGroupIDs())
 		s.node3.loseStore() // The node does this when the former leader presents its last seen position.
 	})
 }
@@ -135,7 +135,7 @@ func TestCurrentCopyWorksOnceConfirmed(t *testing.T) {
 	runScenario(t, 3, 3, func(t *testing.T, s *scenario) {
 		s.commitOperation(s.node1, s.newImport())
 		s.startFromCopy(s.node3, s.copyDisk(s.node3))
-		require.False(t, s.node3.set.IsConfirmed())
+		require.NotEmpty(t, s.node3.listUnconfirmedGroupIDs())
 		s.runFor(time.Second)
 		require.Nil(t, s.readFollower(s.node3))
 		s.node1.cutPower()
