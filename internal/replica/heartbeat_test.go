@@ -140,3 +140,25 @@ func TestRestartedReplicasCampaignOnlyWhenNoFurtherWakesArrive(t *testing.T) {
 	runTicks(wakeGapTicks+restartDelayTicks, first, second, restarted)
 	require.Positive(t, restarted.sentCounts[raftgroup.KindPreVote])
 }
+
+func TestRestartedReplicasCampaignFasterOnlyIfTheyWin(t *testing.T) {
+	t.Parallel()
+	const groupCount, tickCount = 40 * maxWakesPerTick, restartDelayTicks + 2
+	hosts := startBenchmarkHosts(t, groupCount)
+	first, second, restarted := &hosts[0], &hosts[1], &hosts[2]
+	runTicks(2, first, second, restarted)
+	restarted.restartSet()
+	runTicks(tickCount, restarted)
+	campaignCount := restarted.sentCounts[raftgroup.KindPreVote] / (benchmarkStoreCount - 1)
+	require.Positive(t, campaignCount)
+	require.LessOrEqual(t, campaignCount, (tickCount-restartDelayTicks+1)*maxWakesPerTick)
+
+	for _, h := range []*benchmarkHost{first, second, restarted} {
+		h.restartSet()
+	}
+	// At maxWakesPerTick on each host, the elections would take 13 ticks.
+	runTicks(restartDelayTicks+8, first, second, restarted)
+	for _, r := range restarted.set.ordered {
+		require.NotZero(t, r.raft.GetLeaderID(), "group %d", r.log.GroupID())
+	}
+}

@@ -21,6 +21,24 @@ func (l *testLog) commitSmallEntries() {
 	}
 }
 
+// countSpans returns the number of reads that one group of commitSmallEntries needs.
+func (l *testLog) countSpans() (readCount int) {
+	iterator, err := l.newRowIterator()
+	require.NoError(l.t, err)
+	var locations []location
+	require.NoError(l.t, visitRows(iterator, 77, indexRange{0, 1000}, func(row run) (bool, error) {
+		locations = append(locations, row.locations...)
+		return true, nil
+	}))
+	require.NoError(l.t, iterator.Close())
+	require.Len(l.t, locations, sortedEntryCount)
+	for ; len(locations) > 0; readCount++ {
+		count, _, _ := findSpan(locations)
+		locations = locations[count:]
+	}
+	return readCount
+}
+
 func TestKeptSmallEntriesAreSortedByGroupOnce(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
@@ -30,21 +48,24 @@ func TestKeptSmallEntriesAreSortedByGroupOnce(t *testing.T) {
 		time.Sleep(5 * sortAge)
 		require.Less(t, writtenBytes.Load(), committedBytes*21/10)
 
-		iterator, err := l.newRowIterator()
-		require.NoError(t, err)
-		var locations []location
-		require.NoError(t, visitRows(iterator, 77, indexRange{0, 1000}, func(row run) (bool, error) {
-			locations = append(locations, row.locations...)
-			return true, nil
-		}))
-		require.NoError(t, iterator.Close())
-		require.Len(t, locations, sortedEntryCount)
-		readCount := 0
-		for ; len(locations) > 0; readCount++ {
-			count, _, _ := findSpan(locations)
-			locations = locations[count:]
+		require.Less(t, l.countSpans(), sortedEntryCount/5)
+		l.requireConsistent()
+		l.requireNoLeak()
+	})
+}
+
+func TestYoungEntriesAreSortedOnlyOnceReplayed(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		l, _ := startMaintainedLog(t)
+		l.commitSmallEntries()
+		time.Sleep(3 * roundInterval)
+		require.Equal(t, sortedEntryCount, l.countSpans())
+		for groupID := range uint64(10) {
+			require.NoError(t, l.compareGroup(1+groupID, 0))
 		}
-		require.Less(t, readCount, sortedEntryCount/5)
+		time.Sleep(quietDuration)
+		require.Less(t, l.countSpans(), sortedEntryCount/5)
 		l.requireConsistent()
 		l.requireNoLeak()
 	})

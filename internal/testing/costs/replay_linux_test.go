@@ -13,7 +13,7 @@ import (
 	"github.com/milvale/sidelog/client"
 )
 
-// BenchmarkReplay times one reader of logs whose small entries are interleaved, before a sort has separated them.
+// BenchmarkReplay times one reader of logs whose small entries are interleaved, before and after the sort that it causes.
 func BenchmarkReplay(b *testing.B) {
 	const groupCount, readGroupCount, repeatCount = 200, 40, 3
 	f, recordCount := startFixture(b), int(5000**scale)
@@ -34,6 +34,8 @@ func BenchmarkReplay(b *testing.B) {
 		}
 		return float64(repeatCount*len(groups)*recordCount) / elapsed.Seconds()
 	}
+	f.ReportMetric(replay(groups[:1], f.dropPageCache), "first-cold-one-group-records/s")
+	f.ReportMetric(replay(groups, func() {}), "first-all-groups-records/s")
 	f.ReportMetric(replay(groups[:readGroupCount], func() {}), "cached-records/s")
 	f.ReportMetric(replay(groups[:1], f.dropPageCache), "cold-one-group-records/s")
 	f.ReportMetric(replay(groups[:readGroupCount], f.dropPageCache), "cold-40-groups-records/s")
