@@ -35,7 +35,7 @@ The p99 is still above 25 ms. In the last run, 61 of 102 slow writes started in 
 one event 3 s later. Each store event still visits all of a worker's replicas in one task, which took up to 21 ms, and a
 restart causes several. That is the next candidate. No run was made on a quiet machine.
 
-## Paged visits (4fd2dbb, removed in f699dba)
+## Paged visits (4fd2dbb, removed in f699dba, and restored)
 
 Store events, ticks, the sweep, handovers and all listings visited 256 replicas per turn. `BenchmarkManyGroupsCatchUp` has 2,000 small
 writes/s and no imports. Each cell is one run's p99 in ms during the catch-up, with the p99 before it.
@@ -49,6 +49,24 @@ It was removed on the first two columns, whose paged builds had other changes to
 vary too much to rank the designs. A quiet machine must decide. With paging, the
 turns that took most CPU time, 16 to 51 ms, mostly held hundreds to thousands of envelopes in the first second after the restart.
 That burst is the next candidate.
+
+## The burst was pre-votes
+
+The restarted node's campaigns are due 0.6 s after it loads its replicas, and its peers reached it only about then. If no wake had
+arrived yet, it campaigned in all groups at once. A Set now starts 128 first campaigns per tick, and 4 more for each that wins, so a
+restart of the whole cluster stays fast.
+
+The p99 in ms during the catch-up, on a separate machine with 12 threads per node:
+
+| | Without paging | With paging |
+|---|---|---|
+| Unlimited campaigns | 33, 41 | 28 |
+| Limited campaigns | 29, 22, 41 | **13, 20** |
+
+Both are kept. Five more runs lost 3 to 13 cores to the host, had p99s of up to 17 s, and rank nothing. The benchmark has no imports.
+
+The remaining slow writes come mostly in the first 1.5 s of the other node's recovery, before it sends anything. Several workers of one process
+then stop together for 30 to 70 ms, in allocations. I suspect page faults of the shared virtual machine, but did not show it.
 
 ## Review
 

@@ -200,3 +200,14 @@ An append of 32 KiB or more is **bulk**, unless it is at most 160 KiB of records
 | Log writer, on every replica | A batch takes all small writes, and as many bulk writes as it has a permit for, from the groups in turn. A bulk write goes first if a small write of its group waits for it. |
 
 One entry is never split, so a small write can wait for one batch of up to 4 MiB on each link and disk.
+
+## Batch floods stay slower than e5d310c
+
+MiB/s at the p99 in ms, on a quiet machine, in windows of 7 to 16 s:
+
+| e5d310c | This design | No idle time after the writer's permit (not merged) | `--latency-target 23ms` | `1s` |
+|---|---|---|---|---|
+| 354 at 22, 357 at 23 | 235 at 23, 288 at 22 | 263 at 25, 299 at 24 | 270 at 20 | 406 at 98 |
+
+I had guessed that a 4 MB batch under a lower bound idles the writer needlessly. Removing that time gains 4 to 12% and costs 1 to 3 ms, which is
+a trade: the bound was 1.6 to 4 MiB, and the tail already at the target. Why e5d310c carries more at the same p99 was not found.

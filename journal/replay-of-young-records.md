@@ -18,3 +18,21 @@ not found. At a load average of 130 and normal priority, the read-ahead lost: 12
 
 The cold rate of one group never exceeded 63,000, which is probably the device's request rate. Only fewer requests would help.
 Reading across the gaps was not built: they are about 60 KB here, so it would read 200 times the records' size. Sorting earlier was not tried.
+
+## A replay starts the sort
+
+A segment counts its reads of less than a page. Once it has had one for every four pages, and the log has started no segment for 4 s,
+the sort waits neither for its minute nor for eight segments. Reads from before the checkpoint do not count, so tailing readers cause no copy.
+
+Quiet machine, 5,000 records per group, thousands of records/s. The first row is one run with 2,500.
+
+| | Cached | Cold, one group | Cold, 40 groups |
+|---|---|---|---|
+| Without it | 210 | 82 | 106 |
+| During the first pass over the groups | 214 to 300 | 57 to 82 | 85 to 176 |
+| After it, four runs | 486, 323, 376, 290 | 256, 205, 159, 220 | 294, 268, 246, 190 |
+
+**The first pass is still as slow as before, and cold replays remain below 99022a9's 371 to 411.** The sort takes several seconds, and the open
+segment, a fifth of this log, is never sorted. A log that starts a segment every 4 s still waits a minute.
+
+Sorting any idle log at once (not committed) had not started 20 s after the last write, and was dropped.

@@ -43,6 +43,7 @@ than one file. A minimum interval between directory syncs is untried; it would d
 | Idea | Reason |
 |---|---|
 | One sync for many staged files | `syncfs` also waits for every other program's dirty pages, and reports their errors. The kernel already merges concurrent flushes: 1,190 per second served about 1,070 files, the directories and six logs. |
+| Large files through the page cache while the node has consumers (not merged) | `--mixed --nodes 6` gave 378, 232 and 353 MiB/s with it, and 316, 308 and 458 without. |
 | One directory sync per batch, off the committer | Already so. |
 | No `fallocate` for small files | A reused file has its blocks, and a new one needs the same allocation later. |
 | A padded direct write, then a truncation | The truncation reads and rewrites the last block. |

@@ -81,3 +81,35 @@ the 102 to 104 µs of user time in the runs above.
 put only 50 to 66 MiB of the heap in huge pages, which may explain why earlier attempts showed nothing. It is not in the product:
 the tail was worse, for an unknown reason, and its effect on an idle node's RSS and on the memory budget was not measured.
 The last row, four workers in the pool and `GOMAXPROCS=12` were too disturbed to show anything.
+
+## On a quiet machine
+
+Three rounds of 6 s. The columns are the p99 in ms and the cores per node.
+
+| Variant | p99 | Cores |
+|---|---|---|
+| Before the three kept changes | 10.9, 10.5, 12.1 | 5.9, 5.7, 5.8 |
+| With them; the following rows add one change each | 14.5, 12.0, 10.8 | 5.8, 5.8, 5.7 |
+| Collections only at the soft limit (twice the RSS) | 14.5, 10.6, 10.8 | 5.9, 5.7, 5.7 |
+| Huge pages | 10.0, 10.5, 10.6 | 5.4, 5.3, 5.4 |
+| Four workers in the pool | 17.5, 16.1, 13.7 | 5.6, 5.5, 5.5 |
+| Four workers on locked threads | 13.4, 13.1, 12.9 | 5.9, 5.7, 5.9 |
+| Profile-guided optimization | 12.3, 9.9, 10.4 | 5.9, 5.6, 5.7 |
+| **`GOMAXPROCS=12`** instead of 32 | **7.3, 7.5, 7.6** | 6.0, 5.9, 6.0 |
+
+**A node now runs on at most 12 threads by default.** Two further pairs gave 8.5 against 19.1 ms, and 7.2 against 13.1. One run
+with 16 gave 9.3, and one with 8 gave 12.0.
+
+The likely cause is the collector. With 32, a cycle marks for 13 to 24 ms on 8 dedicated threads and about 6 idle ones, on a machine
+with 8 to 12 idle cores. With 12, it marks for 29 to 65 ms on 3 and about 2. Idle workers alone do not explain it: a runtime
+patched to start none gave 10.5 and 12.0 ms. A run without any collection was useless (311 ms), because it touched new memory all the time.
+
+| One run each | 32 | 12 |
+|---|---|---|
+| Peak small writes, 200 groups | 1,287,000/s | 1,280,000/s |
+| Imports with TLS and read-back, unpaced | 662 MiB/s | 699 MiB/s |
+| The full load's first 20 s | 544 to 616 MiB/s, p99 22 to 30 ms | 583 to 635 MiB/s, p99 20 to 21 ms |
+
+No measured load uses more than 6.5 cores per node. A node that needs more than 12 needs `--max-procs`.
+
+Huge pages stay out: with 12 threads, the prototype's p99 was 23 and 129 ms. So does profile-guided optimization, whose 2% does not pay for a stored profile.
