@@ -77,7 +77,8 @@ disk's short probes gave 3,659 and 4,865 MiB/s.
   That is one run each, at 64 and 250 MiB/s on a shared machine.
 - On 300 machines the charge still grew from 6 to 22 GB/s. The scrub read reused segments, and the kernel's read-ahead (8 MiB) created large folios
   beyond their last frame. In a script on ext4, a write of 4 KiB was then charged 2 MiB. With `FADV_RANDOM` it was 4 KiB, but cold reads of 8 MiB took
-  209 ms instead of 7; with an explicit `readahead` too, 27 ms. The scrub now does both. In its test a frame was charged 256 KiB before.
+  209 ms instead of 7; with an explicit `readahead` too, 27 ms. The scrub now does both. Three processes with 1,500 writes/s for 175 s, one run each,
+  were charged 69 KB per write before, with 10 s at 1,176 MB/s, and 9.4 KB after, with at most 22 MB/s.
 
 After these runs the writer's allowance was capped at 1 MiB, to trade goodput for latency. **That cap was not measured.**
 
