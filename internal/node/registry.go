@@ -21,8 +21,8 @@ type registry struct {
 	memberCounts map[uint64]int
 }
 
-// update follows replica.Host.ReplicaChanged, and returns the stores that are new peers.
-func (r *registry) update(previous, current *pb.Descriptor) (newStores []uint64) {
+// updateReplica records a replica.Host.ReplicaChanged, and returns the stores that are new peers.
+func (r *registry) updateReplica(previous, current *pb.Descriptor) (newStores []uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.groupIDs == nil {

@@ -55,14 +55,14 @@ func (a *Append) sequence(s *sequencer, p *proposal) {
 	if err := a.resolveDuplicate(s); err != nil || a.Duplicate {
 		s.answerWhenCommitted(p, err)
 	} else if err := a.checkOrder(s); err != nil {
-		s.finish(p, err)
+		s.finishProposal(p, err)
 	} else if err := a.checkConditions(s); err != nil {
 		s.answerWhenCommitted(p, err)
 	} else if err := a.checkResources(s); err == ErrReplicasLagging {
 		s.leader.laggingAppends = append(s.leader.laggingAppends, a)
 	} else if err != nil || a.CheckOnly {
 		a.Descriptor = s.getDescriptor()
-		s.finish(p, err)
+		s.finishProposal(p, err)
 	} else if s.admitEntryPart(p, &pb.Entry{Payload: a.Payload, Batches: []*pb.Batch{a.Batch}}) {
 		a.addToEntry(s, p)
 	}

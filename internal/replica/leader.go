@@ -128,10 +128,10 @@ func (r *replica) stopLeading(refusal *api.Error) {
 	r.leader.catchUps.stopCatchUps(r)
 	r.leader = nil
 	for _, p := range leader.queue {
-		r.finish(p, refusal)
+		r.finishProposal(p, refusal)
 	}
 	for _, a := range leader.laggingAppends {
-		r.finish(&a.proposal, refusal)
+		r.finishProposal(&a.proposal, refusal)
 	}
 	for _, b := range leader.barriers {
 		b.done(refusal)

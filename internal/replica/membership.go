@@ -47,7 +47,7 @@ func (m *membershipRequest) sequence(s *sequencer, p *proposal) {
 	descriptor := s.getDescriptor().CloneVT()
 	replicaID, err := m.applyChange(s, descriptor)
 	if err != nil {
-		s.finish(p, api.Refusedf(api.Code_CODE_CONFLICT, "cannot apply %s to store %x in group %s: %v", m.change.Kind, m.change.StoreId, s.getTarget(), err))
+		s.finishProposal(p, api.Refusedf(api.Code_CODE_CONFLICT, "cannot apply %s to store %x in group %s: %v", m.change.Kind, m.change.StoreId, s.getTarget(), err))
 		return
 	}
 	s.proposeEntry()

@@ -26,7 +26,7 @@ func (r *replica) releaseLaggingAppends(isTick bool) {
 	r.leader.laggingAppends = slices.DeleteFunc(r.leader.laggingAppends, func(a *Append) bool {
 		isDue := isTick || r.hasReadyQuorum(a)
 		if isDue {
-			r.finish(&a.proposal, ErrReplicasLagging)
+			r.finishProposal(&a.proposal, ErrReplicasLagging)
 		}
 		return isDue
 	})

@@ -111,7 +111,7 @@ type producerTrim struct {
 
 func (t *producerTrim) sequence(s *sequencer, p *proposal) {
 	if s.tail.Deleted {
-		s.finish(p, newDeletedError(s.getTarget()))
+		s.finishProposal(p, newDeletedError(s.getTarget()))
 		return
 	}
 	s.proposeCommand(p, &pb.Command{Kind: &pb.Command_KeepProducerCount{KeepProducerCount: t.keepCount}})

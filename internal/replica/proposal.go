@@ -58,8 +58,8 @@ func (s *Set) enqueueProposal(target Target, p *proposal) {
 	r.markDirty()
 }
 
-// finish completes p unless p.isFinished, because after a panic a finished proposal may still be in a queue.
-func (r *replica) finish(p *proposal, err *api.Error) {
+// finishProposal completes p unless p.isFinished, because after a panic a finished proposal may still be in a queue.
+func (r *replica) finishProposal(p *proposal, err *api.Error) {
 	if p.isFinished {
 		return
 	}
@@ -107,7 +107,7 @@ func (r *replica) sequenceProposals(count int) {
 		if hasQuorum {
 			p.request.sequence(s, p)
 		} else {
-			r.finish(p, api.Refusedf(api.Code_CODE_UNAVAILABLE, "group %s has no reachable majority", r.getTarget()))
+			r.finishProposal(p, api.Refusedf(api.Code_CODE_UNAVAILABLE, "group %s has no reachable majority", r.getTarget()))
 		}
 	}
 	s.proposeEntry()
@@ -123,7 +123,7 @@ func (r *replica) sequenceProposals(count int) {
 func (s *sequencer) admitEntryPart(p *proposal, part *pb.Entry) bool {
 	err := part.CheckApplicable()
 	if err != nil {
-		s.finish(p, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "group %s could not apply the write: %v", s.getTarget(), err))
+		s.finishProposal(p, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "group %s could not apply the write: %v", s.getTarget(), err))
 	}
 	return err == nil
 }
@@ -149,7 +149,7 @@ func (s *sequencer) recordProposed(err error) {
 	}
 	for _, p := range s.entryProposals {
 		if err != nil {
-			s.finish(p, s.newNotLeaderError())
+			s.finishProposal(p, s.newNotLeaderError())
 			continue
 		}
 		p.index, p.term = s.leader.lastIndex, s.raft.GetTerm()
@@ -171,7 +171,7 @@ func (s *sequencer) answerWhenCommitted(p *proposal, answer *api.Error) {
 		if refusal != nil {
 			answer = refusal
 		}
-		r.finish(p, answer)
+		r.finishProposal(p, answer)
 	})
 }
 
@@ -192,9 +192,9 @@ func (r *replica) decideProposals(entry *logstore.Entry) {
 func (r *replica) finishDecidedProposals() {
 	for _, p := range r.proposed[:r.decidedCount] {
 		if p.isApplied {
-			r.finish(p, nil)
+			r.finishProposal(p, nil)
 		} else {
-			r.finish(p, r.newUnknownError("another node became the leader"))
+			r.finishProposal(p, r.newUnknownError("another node became the leader"))
 		}
 	}
 	r.proposed, r.decidedCount = slices.Delete(r.proposed, 0, r.decidedCount), 0
@@ -208,7 +208,7 @@ func (r *replica) expireProposals() {
 
 func (r *replica) failProposed(cause string) {
 	for _, p := range r.proposed {
-		r.finish(p, r.newUnknownError(cause))
+		r.finishProposal(p, r.newUnknownError(cause))
 	}
 	r.proposed = nil
 }

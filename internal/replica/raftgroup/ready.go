@@ -44,7 +44,7 @@ func (g *Group) HandleReady() bool {
 		case raftpb.MsgStorageApply:
 			lastIndex := m.Entries[len(m.Entries)-1].GetIndex()
 			g.owner.ApplyEntries(m.Entries[0].GetIndex(), lastIndex)
-			g.deliver(m.Responses)
+			g.deliverMessages(m.Responses)
 			g.appliedIndex = lastIndex
 		case raftpb.MsgVote:
 			// I5: a candidate whose term is not durable could win that term again after a restart.
@@ -103,7 +103,7 @@ func (g *Group) submitWrite(messages []*raftpb.Message) {
 		g.writes[count-1].messages = append(g.writes[count-1].messages, messages...)
 	} else if len(messages) > 0 {
 		g.durable = g.getLogState()
-		g.deliver(messages)
+		g.deliverMessages(messages)
 	}
 }
 
@@ -155,7 +155,8 @@ func (g *Group) flushAcknowledgement() {
 	}
 }
 
-func (g *Group) deliver(messages []*raftpb.Message) {
+// deliverMessages steps the messages to this member, such as a leader's acknowledgement of its own entries, and sends the others.
+func (g *Group) deliverMessages(messages []*raftpb.Message) {
 	for _, m := range messages {
 		if m.GetTo() == g.id {
 			g.step(m)

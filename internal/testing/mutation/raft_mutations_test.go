@@ -52,7 +52,7 @@ var raftMutations = []mutation{
 	},
 	{
 		"acknowledgement-hold", "replica/raftgroup/ready.go",
-		[]edit{{"g.submitWrite(append(m.Responses, votes...))", "g.deliver(m.Responses); g.submitWrite(votes)"}},
+		[]edit{{"g.submitWrite(append(m.Responses, votes...))", "g.deliverMessages(m.Responses); g.submitWrite(votes)"}},
 		randomFaults,
 	},
 	{
