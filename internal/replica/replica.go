@@ -30,10 +30,10 @@ type replica struct {
 	descriptors []*pb.Descriptor
 	// latestDescriptor is a later configuration that came with a snapshot, or nil once it is applied.
 	latestDescriptor *pb.Descriptor
-	// members repeats the last descriptor's, without the pointers that every message would follow.
+	// members copies the last descriptor's members into one slice without pointers, because every message reads it.
 	members memberList
 	name    string
-	// published is the descriptor that the host knows.
+	// published is the last descriptor that was passed to Host.ReplicaChanged.
 	published *pb.Descriptor
 	// checkpointed is the applied position of the last checkpoint.
 	checkpointed logstore.Position
@@ -42,7 +42,7 @@ type replica struct {
 
 	// proposed holds the proposals that await the application of their entries, in index order.
 	proposed []*proposal
-	// decidedCount is the number of them that the running application has decided.
+	// decidedCount is the number of them whose result applyThrough has determined, but not sent yet.
 	decidedCount int
 	// pendingBytes is the size of the proposals that await an answer.
 	pendingBytes int
@@ -95,8 +95,8 @@ func (r *replica) findStore(replicaID uint64) uint64 {
 	return r.senders[replicaID]
 }
 
-// checkConfirmed judges by the latest known configuration. The voters of an earlier one
-// may be gone for good, and have not seen what this store acknowledged since they left (I7).
+// checkConfirmed applies isStoreConfirmed to the latest known configuration. The voters of an earlier one
+// may be permanently lost, and have not seen what this store acknowledged since they left (I7).
 func (r *replica) checkConfirmed() bool {
 	r.isConfirmed = r.isConfirmed || r.set.isStoreConfirmed(cmp.Or(r.latestDescriptor, r.getDescriptor()))
 	return r.isConfirmed
@@ -210,7 +210,8 @@ func (r *replica) tick() bool {
 	return r.tickFollower() || isBlocked || len(r.proposed) > 0
 }
 
-// sweep catches whatever a lost wake-up left undone, and bounds the work of a restart.
+// sweep runs periodically on every replica, active or not. It repeats what a lost message or event
+// should have started, and saves a checkpoint, which bounds the entries that a restart applies again.
 func (r *replica) sweep() {
 	if r.applied.Index > r.checkpointed.Index || (!r.hasCheckpointedTotals && r.canCheckpointTotals()) {
 		r.log.SaveCheckpoint(r.takeCheckpoint())
