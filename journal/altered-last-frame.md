@@ -41,7 +41,9 @@ Stale bytes after the last frame still count. The options were not built:
 - Requiring a trace of the current seed would miss a frame whose only page is garbled.
 - Finding an entry of an earlier seed in that page fails for large entries, and is unsound for the unpadded frames of a full disk.
 
-The wait now needs a second voter to be down before the restarted one has heard from a leader, so failures that do not overlap never cause it.
+The wait now needs a second voter to be down before the restarted one has heard from a leader, so failures that do not overlap do not cause it.
+After torn frames on all 3 nodes, 20,000 groups had leaders in 1 s, or in 5.1 s with one node down. Two later failovers took 250 ms each.
+On real processes, the worst group of `bench --fault leader-kills --small-rate 5000` was unwritable for 0.64 s (one run, on a busy host).
 
 ## Limits
 

@@ -211,6 +211,16 @@ or under `stall`, `slow-disk` and `slow-link`.
 
 **`full-disk` beside free space** was the hold time: the reason kept its last evidence. Since 6714c1b it also says how old that is, and when the node returns.
 
+## Review of the takeovers
+
+With 24,000 leaderships on 8 workers, the paced transfers need 1.2 s. After 0.5 s the followers took over the remaining 10,700 groups within 200 ms.
+A group without new entries now waits while transfers from its leader's store still arrive, for at most 10 s. Busy groups keep the 0.5 s.
+
+If the transfer and the takeover both failed, each attempt stopped the commits for 1.5 s, every 10 s. The interval now doubles within a term, up to 80 s:
+4 attempts in 120 s instead of 12. A follower still joins another's attempt after 10 s, so that their intervals need not agree.
+
+Before cluster version 3 no node acts on the mark. Gating only the ping's bit would let two degraded nodes return leaderships to each other.
+
 ## The resulting thresholds
 
 | Cause | Evidence | Look for |

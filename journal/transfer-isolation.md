@@ -126,3 +126,5 @@ once its source takes 20 ms for a chunk: 0 of 60 runs. A fixed reserve was not b
 
 Peers that were cut inside a Raft frame held the frame pool until their sessions ended, and a waiting frame delays its peer's heartbeats.
 A sender that is silent for 500 ms now loses its connection, but only while other frames wait for that pool.
+Three senders that paused for 1.5 s in every frame of 5 MiB then disconnected one another forever, and delivered no frame in 30 s.
+Each disconnection now doubles that sender's timeout, up to 8 s: 16 frames, of at most 20.
