@@ -62,8 +62,29 @@ Three alternating runs on 32 cores with a load average of 90 to 390, so the CPU 
 One stub on one of four nodes, one run: it subscribed to 4,000 groups in 0.24 s and appended to each in 0.13 s. Just
 after another node was killed, the same appends took 0.4 s, with none failed and no subscription ended.
 
+## Independent review
+
+Each fault was reproduced on real processes before its fix, except the last one (`forward_failure_test.go`, `forward_linux_test.go`).
+
+| Fault | Cause | Fix |
+|---|---|---|
+| An empty append and a fence were applied twice, and answered 200. | After a lost response `net/http` repeats a request without a body that has `Idempotency-Key`, even an empty one, or `X-Idempotency-Key`. | These names are sent in lower case, which its check misses. The test is the contract with the library. |
+| A repeated read reported `next_offset` 0. | The error of any repeated request was rebuilt without its details. | It is relayed like any other. |
+| With TLS, 170 tails used up a leader's 170 peer connections (1,024 open files), which Raft needs too. | A node's HTTP connection counted as a peer's. | It counts as a client's, as without TLS. |
+| A forwarded subscription carried only heartbeats for 60 s while its group took writes. | A source with a stalled disk served the first page, failed after 1 s, and was chosen again. | A stalled node refuses a new stream or tail. |
+| 800 subscriptions had not reported a lost majority after 60 s. | 16 workers spent 4 s on each in turn. | The time in the queue counts. |
+| Direct requests were redirected 8 times between two former leaders. | A redirect used the leader cache, and never learns that an entry is wrong. | Redirects bypass the cache. |
+| A forwarded tail delayed its entry node's stop by 5 s. | Only local tails ended at the stop. | Both do. |
+| The goroutine of a group that waits for a route was not charged. | 48,000 such appends raised the RSS from 105 to 364 MiB of 512. | It is charged like a call: 346 MiB, and the excess gets `overloaded`. |
+| A `HEAD` could not leave the replica of a deleted group (by reading). | Its 404 has no body with the code. | The code is also in a header. |
+
+No fault was found in identities (300 roles included), linearizable reads through a deposed leader, odd `Range` headers or the
+commands of 99022a9 and e5d310c. One stub appended to 20,000 groups in 0.6 s with 49 descriptors. With one of four nodes paused,
+a quarter of the appends were `unknown` after 3.4 s, and none in the next round.
+
 ## Left open
 
+- The connections that an entry node dials for HTTP requests have no share of the descriptors. They are at most one per client connection.
 - A node that answers no probe for 3 s loses all calls that are forwarded to it, also transfers that still move.
 - Under a memory shortage, the eviction of a stalled forwarded reader closes a connection that other forwarded reads share.
   They continue on a new one. Writes have their own connections.

@@ -141,12 +141,25 @@ func (r *appendRouter) advanceLocked(group *groupAppends) {
 	case len(group.backlog) == 0:
 		delete(r.groups, group.key)
 	default:
-		group.isDraining = true
-		go r.drainBacklog(group)
+		r.startDrainLocked(group)
 	}
 }
 
+// startDrainLocked charges the goroutine of drainBacklog like a call (I8). Without that memory it refuses the backlog.
+func (r *appendRouter) startDrainLocked(group *groupAppends) {
+	if err := r.call.memory.ordinary.buffered.AcquireNow(callBytes); err != nil {
+		for _, pending := range group.backlog {
+			r.answerLocked(group, pending, &api.AppendResponse{Error: api.AsError(r.call.memory.convertShortage(err))})
+		}
+		delete(r.groups, group.key)
+		return
+	}
+	group.isDraining = true
+	go r.drainBacklog(group)
+}
+
 func (r *appendRouter) drainBacklog(group *groupAppends) {
+	defer r.call.memory.ordinary.buffered.Release(callBytes)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for len(group.backlog) > 0 && (!group.needsRoute || group.inFlightCount == 0) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -33,6 +34,20 @@ func (c testCaller) openTail(entry *devcluster.Node) io.Reader {
 	require.NoError(c.t, err)
 	require.Equal(c.t, http.StatusOK, response.StatusCode, line)
 	return body
+}
+
+func TestRefusalOfHEADKeepsItsCode(t *testing.T) {
+	t.Parallel()
+	for code, isRetriable := range map[api.Code]bool{api.Code_CODE_GROUP_NOT_FOUND: true, api.Code_CODE_NOT_WRITTEN: false, api.Code_CODE_NOT_LEADER: true} {
+		recorder := httptest.NewRecorder()
+		writeError(recorder, api.Refusedf(code, "refused"))
+		response := recorder.Result()
+		response.Request = &http.Request{Method: http.MethodHead}
+		failure := decodeError(response, nil)
+		require.NoError(t, response.Body.Close())
+		requireCode(t, code, failure)
+		require.Equal(t, isRetriable, (&routedCall{isRead: true}).isRetriable(failure))
+	}
 }
 
 func TestRedirectsIgnoreCachedLeaders(t *testing.T) {

@@ -21,8 +21,9 @@ import (
 )
 
 const (
-	// leaderHeader carries api.Error.leader_address.
+	// leaderHeader carries api.Error.leader_address, and codeHeader its code for a response to HEAD.
 	leaderHeader = "Sidelog-Leader"
+	codeHeader   = "Sidelog-Error-Code"
 	// copyBufferBytes is the buffer of a relayed body, and proxyBytes adds the connection to the other node.
 	copyBufferBytes = 32 << 10
 	proxyBytes      = copyBufferBytes + connectionBytes/2
@@ -164,7 +165,9 @@ func (c *call) buildForwardedRequest(next hop, groupID uint64) *http.Request {
 // decodeError also takes a response to HEAD, which has no body, and the redirect of a node of cluster version 2.
 func decodeError(response *http.Response, content []byte) *api.Error {
 	var body struct{ Code, Message, Outcome string }
-	_ = json.Unmarshal(content, &body) // The fields stay empty.
+	if json.Unmarshal(content, &body) != nil && response.Request.Method == http.MethodHead {
+		body.Code, body.Outcome = response.Header.Get(codeHeader), api.Outcome_OUTCOME_REFUSED.Label()
+	}
 	failure := &api.Error{
 		Code:    api.Code(api.Code_value["CODE_"+strings.ToUpper(body.Code)]),
 		Outcome: api.Outcome(api.Outcome_value["OUTCOME_"+strings.ToUpper(body.Outcome)]),

@@ -221,6 +221,35 @@ func TestForwardedBytesStayWithinTheBudget(t *testing.T) {
 	c.requireBudgetHeld()
 }
 
+func TestAppendsThatWaitForARouteAreCharged(t *testing.T) {
+	t.Parallel()
+	c := startBudgetCluster(t, "")
+	others := slices.DeleteFunc(slices.Clone(c.Nodes), func(node *devcluster.Node) bool { return node.Advertise == c.leader })
+	for _, node := range others {
+		require.NoError(t, node.Pause())
+	}
+	const groupCount = 200
+	stream, err := api.NewLogClient(c.dial(c.leader)).AppendStream(t.Context())
+	require.NoError(t, err)
+	var message api.AppendRequests
+	for index := range groupCount {
+		message.Requests = append(message.Requests, &api.AppendRequest{Group: fmt.Sprint("unresolved-", index), Records: []*api.NewRecord{{}}})
+	}
+	waitUntil(t, func(check *assert.CollectT) {
+		require.NoError(check, stream.Send(&message))
+		require.GreaterOrEqual(check, c.sumMetric(`sidelog_memory_used_bytes{pool="calls"`), float64(groupCount*callBytes))
+	})
+	for _, node := range others {
+		require.NoError(t, node.Resume())
+	}
+	require.NoError(t, stream.CloseSend())
+	for err == nil {
+		_, err = stream.Recv()
+	}
+	require.ErrorIs(t, err, io.EOF)
+	c.requireBudgetHeld()
+}
+
 func TestQueuedForwardedUploadsDoNotStarveAdmittedOnes(t *testing.T) {
 	t.Parallel()
 	c := startBudgetCluster(t, "")

@@ -62,6 +62,7 @@ func writeError(w http.ResponseWriter, failure *api.Error) {
 	if status == http.StatusServiceUnavailable || status == http.StatusTooManyRequests {
 		w.Header().Set("Retry-After", "1")
 	}
+	w.Header().Set(codeHeader, failure.Code.Label())
 	if failure.LeaderAddress != "" {
 		w.Header().Set(leaderHeader, failure.LeaderAddress)
 	}
