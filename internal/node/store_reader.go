@@ -20,24 +20,36 @@ type storeReader struct {
 	clock          *clock.Wall
 	damagedEntries *entryDamage
 	limits         readLimits
-	// mutex is held for reading during each readStore.
-	mutex sync.RWMutex
+	// mutex orders the additions to reads before waitForReads. It is not held during I/O.
+	mutex sync.Mutex
+	reads sync.WaitGroup
 }
 
 // waitForReads returns when no read uses the store. The node must have stopped, so that no other read starts.
 func (r *storeReader) waitForReads() {
 	r.mutex.Lock()
+	r.mutex.Unlock() //nolint:staticcheck // The empty critical section waits for a concurrent beginRead.
+	r.reads.Wait()
+}
+
+// beginRead adds one to reads, unless the node has stopped.
+func (r *storeReader) beginRead() bool {
+	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if r.ctx.Err() != nil {
+		return false
+	}
+	r.reads.Add(1)
+	return true
 }
 
 // readStore runs read unless the node has stopped. A damaged entry that read finds
 // is queued for repair (I13). Only the loss of the whole store stops the node.
 func (r *storeReader) readStore(read func() error) error {
-	r.mutex.RLock()
-	defer r.mutex.RUnlock()
-	if r.ctx.Err() != nil {
+	if !r.beginRead() {
 		return r.newStoppedError(api.Refusedf)
 	}
+	defer r.reads.Done()
 	err := read()
 	if damage := logstore.AsDamagedEntry(err); damage != nil {
 		r.damagedEntries.reportEntry(damage)
