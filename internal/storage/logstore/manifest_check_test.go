@@ -127,3 +127,16 @@ func TestTornManifestEditLosesNoStore(t *testing.T) {
 		}
 	})
 }
+
+// A valid edit may have a later sequence number than the lost flush, so the next WAL need not show the gap.
+func TestInvalidManifestEditWithoutItsWALIsDamage(t *testing.T) {
+	f := &manifestFixture{t: t, fs: vfs.NewMem()}
+	f.restartStore()
+	defer f.store.Close()
+	f.flushKey()
+	fs, path, content := f.copyFiles()
+	state, err := readManifestState(fs, path)
+	require.NoError(t, err)
+	require.NoError(t, fs.Remove(fs.PathJoin(fs.PathDir(path), fmt.Sprintf("%06d.log", state.minLogNumber))))
+	require.ErrorIs(t, f.openWithManifest(fs, path, append(content, 0xff), "a missing WAL"), ErrDamaged)
+}
