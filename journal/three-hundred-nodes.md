@@ -31,13 +31,15 @@ Imports were paced to 1,060 MiB/s. After 50 s, all at once: 3 nodes were killed 
 
 What went wrong:
 
-- **The cluster's p99 did not return to 1.5 times its former value.** Two clients stayed at 85 to 120 ms, which is the delay of a faulty node.
-  A group's own latency was not recorded. The likely cause is a hot group without a majority of healthy voters.
+- **The cluster's p99 did not return to 1.5 times its former value.** Two clients stayed at 85 to 120 ms, and the one with the hottest group at 25 to 112.
+  Wrong guess: a hot group without a majority of healthy voters. All requests of those two clients were slow, also their first percentile and their
+  imports, and one slowed 20 s before the faults. That points to their own machines. The guessed gap did exist, and ddb9fe8 closes it.
 - The nodes with the thin link and the slow disk were each readmitted twice while still faulty, since both look healthy without leaderships.
 - Two nodes without an injected fault were marked `slow-link` for about 30 s. The hosts withheld 16% and 11% of their CPU time. That is the likely
   kind of the unexplained slow node in [the earlier run](separate-machines.md#300-nodes).
-- Leaderships moved about 7 times a second throughout.
+- Leaderships moved about 7 times a second throughout, probably after bursts of steal time. c84f69f waits for a lasting slowdown; it was not run at this size.
 - The kernel's count of written bytes grew from 6 to 22 GB/s under a constant load, so the reported write amplification was 3.7.
+  The scrub's read-ahead had left large folios in recycled segments (b7ffa77).
 
 ## 30 machines
 
