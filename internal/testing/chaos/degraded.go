@@ -5,11 +5,11 @@ package chaos
 import (
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/testing/faultnet"
 )
 
 // holdRunningFault runs inject, which keeps a fault until its context ends, for as long as holdFault.
@@ -36,22 +36,21 @@ func (i *faultInjection) injectFlappingLinks(ctx context.Context) error {
 	return i.holdRunningFault(ctx, func(hold context.Context) error {
 		var unblock func()
 		return devcluster.RepeatFault(hold, interval, interval,
-			func() error { unblock = i.network.blockLinks(links); return nil },
+			func() error { unblock = i.network.BlockLinks(links); return nil },
 			func() error { unblock(); return nil })
 	})
 }
 
 func (i *faultInjection) injectDelay(ctx context.Context) error {
-	return i.holdSlowLink(ctx, &slowLink{delay: chooseDuration(i.random, 20*time.Millisecond, 200*time.Millisecond), lossPeriod: 50})
+	return i.holdSlowLink(ctx, &faultnet.SlowLink{Delay: chooseDuration(i.random, 20*time.Millisecond, 200*time.Millisecond), LossPeriod: 50})
 }
 
 func (i *faultInjection) injectSlowLink(ctx context.Context) error {
-	return i.holdSlowLink(ctx, &slowLink{timePerByte: time.Second / chooseOne[time.Duration](i.random, 1<<20, 12<<20)})
+	return i.holdSlowLink(ctx, &faultnet.SlowLink{TimePerByte: time.Second / chooseOne[time.Duration](i.random, 1<<20, 12<<20)})
 }
 
-func (i *faultInjection) holdSlowLink(ctx context.Context, slow *slowLink) error {
-	i.network.slowLinks.Store(i.target.Index, slow)
-	defer i.network.slowLinks.Delete(i.target.Index)
+func (i *faultInjection) holdSlowLink(ctx context.Context, slow *faultnet.SlowLink) error {
+	defer i.network.SetSlowLink(i.target.Index, slow)()
 	return i.holdFault(ctx, maxDegradedDuration)
 }
 
@@ -65,30 +64,4 @@ func (i *faultInjection) injectTricklingUploads(ctx context.Context) error {
 		_, err := i.target.TrickleUploads(hold, func(index int) *api.Route { return groups[index%len(groups)].GetRoute() })
 		return err
 	})
-}
-
-// retransmissionDelay is what a lost packet costs a TCP stream.
-const retransmissionDelay = 200 * time.Millisecond
-
-// slowLink is the link of one node, which both directions of all its proxied connections share.
-type slowLink struct {
-	delay, timePerByte time.Duration
-	// lossPeriod, if positive, adds retransmissionDelay to one chunk in so many.
-	lossPeriod int
-
-	mutex      sync.Mutex
-	chunkCount int
-	busyUntil  time.Time
-}
-
-// scheduleChunk returns how long a chunk that is sent now takes to arrive.
-func (s *slowLink) scheduleChunk(sizeBytes int) time.Duration {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	wait := max(time.Until(s.busyUntil), 0) + time.Duration(sizeBytes)*s.timePerByte
-	s.busyUntil = time.Now().Add(wait)
-	if s.chunkCount++; s.lossPeriod > 0 && s.chunkCount%s.lossPeriod == 0 {
-		wait += retransmissionDelay
-	}
-	return wait + s.delay
 }

@@ -1,9 +1,6 @@
 package chaos
 
 import (
-	"bytes"
-	"io"
-	"net"
 	"testing"
 	"time"
 
@@ -19,18 +16,4 @@ func TestDegradedNode(t *testing.T) {
 			require.Positive(t, requireCleanRun(t, config).FaultCounts[name])
 		})
 	}
-}
-
-func TestSlowLinkDelaysAndKeepsEveryByte(t *testing.T) {
-	n := newNetwork()
-	defer n.close()
-	n.slowLinks.Store(1, &slowLink{delay: 50 * time.Millisecond, timePerByte: 100})
-	sent := bytes.Repeat([]byte("0123456789"), 50000)
-	destination, receiver := net.Pipe()
-	startTime := time.Now()
-	n.tasks.Go(func() { n.forwardStream(destination, bytes.NewReader(sent), link{0, 1}) })
-	received, err := io.ReadAll(receiver)
-	require.NoError(t, err)
-	require.Equal(t, sent, received)
-	require.GreaterOrEqual(t, time.Since(startTime), 100*time.Millisecond)
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/milvale/sidelog/internal/testing/devcluster"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
+	"github.com/milvale/sidelog/internal/testing/faultnet"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
@@ -139,7 +140,7 @@ func (i *faultInjection) injectResize(ctx context.Context) error {
 // chooseLinks returns the links from one side of a partition to the other: the
 // target against all, a minority against the rest, or the target against some.
 // Only the first kind leaves every group a majority for measuring the write gap.
-func (i *faultInjection) chooseLinks() (links []link) {
+func (i *faultInjection) chooseLinks() (links []faultnet.Link) {
 	inside, outside := []*member{i.target}, i.others
 	kind, split := i.random.IntN(3), (len(i.others)-1)/2
 	if kind == 1 && len(i.ledGroups) == 0 {
@@ -149,28 +150,28 @@ func (i *faultInjection) chooseLinks() (links []link) {
 	}
 	for _, from := range inside {
 		for _, to := range outside {
-			links = append(links, link{from.Index, to.Index})
+			links = append(links, faultnet.Link{From: from.Index, To: to.Index})
 		}
 	}
 	return links
 }
 
-func reverseLinks(links []link) (reversed []link) {
+func reverseLinks(links []faultnet.Link) (reversed []faultnet.Link) {
 	for _, l := range links {
-		reversed = append(reversed, link{l.to, l.from})
+		reversed = append(reversed, faultnet.Link{From: l.To, To: l.From})
 	}
 	return reversed
 }
 
 func (i *faultInjection) injectPartition(ctx context.Context) error {
 	links := i.chooseLinks()
-	defer i.network.blockLinks(append(links, reverseLinks(links)...))()
+	defer i.network.BlockLinks(append(links, reverseLinks(links)...))()
 	return i.holdFault(ctx, maxFaultDuration)
 }
 
 func (i *faultInjection) injectOneWayPartition(ctx context.Context) error {
 	links := i.chooseLinks()
-	defer i.network.blockLinks(chooseOne(i.random, links, reverseLinks(links)))()
+	defer i.network.BlockLinks(chooseOne(i.random, links, reverseLinks(links)))()
 	return i.holdFault(ctx, maxFaultDuration)
 }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/milvale/sidelog/internal/localfile"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
 	"github.com/milvale/sidelog/internal/testing/diskdamage"
+	"github.com/milvale/sidelog/internal/testing/faultnet"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
@@ -39,7 +40,7 @@ type runner struct {
 	finalGroups    []*group
 	recordInjector *diskdamage.Injector
 	// network and members are unset for an existing cluster.
-	network *network
+	network *faultnet.Network
 	members []*member
 }
 
@@ -74,8 +75,8 @@ func (r *runner) runOnCluster(ctx context.Context) error {
 
 	clientConfig := client.Config{Addresses: r.config.Addresses, ClusterID: r.config.ClusterID, TLS: r.config.TLS}
 	if !r.config.isExternal() {
-		r.network = newNetwork()
-		defer r.network.close()
+		r.network = faultnet.New()
+		defer r.network.Close()
 		cluster, err := devcluster.Start(ctx, devcluster.Config{
 			Binary: r.config.Binary, Directory: r.directory, NodeCount: r.config.NodeCount,
 			FaultLayer: true, FaultSeed: r.config.Seed, ConfigureNode: r.configureNode, ExtraArgs: r.config.ServeArgs,
@@ -88,7 +89,7 @@ func (r *runner) runOnCluster(ctx context.Context) error {
 			r.members = append(r.members, &member{Node: node, report: r.report})
 			r.events.Printf("node %d listens on %s and advertises %s", node.Index, node.Address, node.Advertise)
 		}
-		clientConfig = client.Config{Addresses: r.network.proxyAddresses, DialOptions: []grpc.DialOption{grpc.WithContextDialer(r.network.dialDirectly)}}
+		clientConfig = client.Config{Addresses: r.network.GetAddresses(), DialOptions: []grpc.DialOption{grpc.WithContextDialer(r.network.DialDirectly)}}
 	}
 	connection, err := client.New(clientConfig)
 	if err != nil {

@@ -20,7 +20,7 @@ func getZone(nodeIndex int) string { return fmt.Sprint("zone", nodeIndex%zoneCou
 
 // configureNode gives a local node its proxy and its zone.
 func (r *runner) configureNode(index int, listenAddress string) (devcluster.NodeOptions, error) {
-	options, err := r.network.addProxy(index, listenAddress)
+	options, err := r.network.AddProxy(index, listenAddress)
 	options.ExtraArgs = append(options.ExtraArgs, "--zone", getZone(index))
 	return options, err
 }

@@ -79,6 +79,7 @@ func (c *checker) checkResponses() {
 		if o.Outcome == OutcomeOK {
 			c.checkOffsets(o)
 			c.checkFirstOffset(o)
+			c.checkSearch(o)
 		}
 		if o.Outcome == OutcomeOK && (o.Kind == KindAppend || o.isLinearizableRead()) {
 			c.checkMajority(o)

@@ -227,3 +227,18 @@ func TestCheckAnswersRejectsInvalidRetention(t *testing.T) {
 		"exactly once/forgotten key": func(g *Group) { g.AddOperation(newAppend(10*second, 3, 4)) },
 	})
 }
+
+func TestCheckAnswersRejectsInvalidSearches(t *testing.T) {
+	build := func() *Group {
+		return &Group{RecordTimes: map[uint64]time.Duration{0: 1, 1: 5, 2: 5}, Operations: []Operation{
+			{Kind: KindFollowerSearch, CallTime: 6, ReturnTime: 7, Outcome: OutcomeOK, SearchTime: 6, Offset: 3, NextOffset: 3},
+			{Kind: KindLeaderSearch, CallTime: 8, ReturnTime: 9, Outcome: OutcomeOK, SearchTime: 5, Offset: 1, NextOffset: 3},
+		}}
+	}
+	requireViolations(t, build, (*Group).CheckAnswers, map[string]func(*Group){
+		"start time/early":          func(g *Group) { g.Operations[1].Offset = 0 },
+		"start time/skipped record": func(g *Group) { g.Operations[1].Offset = 2 },
+		"start time/beyond the end": func(g *Group) { g.Operations[0].Offset = 4 },
+		"no stale response":         func(g *Group) { g.Operations[1].NextOffset = 2 },
+	})
+}

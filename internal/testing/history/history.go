@@ -22,6 +22,9 @@ const (
 	// KindLeaderOffsets and KindFollowerOffsets are reads of which only the offsets and the seal are recorded.
 	KindLeaderOffsets   Kind = "leader-offsets"
 	KindFollowerOffsets Kind = "follower-offsets"
+	// KindLeaderSearch and KindFollowerSearch find the offset of a time.
+	KindLeaderSearch   Kind = "leader-search"
+	KindFollowerSearch Kind = "follower-search"
 	// KindPayloadRead streams the bytes of one record, from any replica.
 	KindPayloadRead Kind = "payload-read"
 	// KindTail is one page of a subscription.
@@ -77,7 +80,7 @@ type Operation struct {
 	Code       api.Code      `json:"code,omitempty"`
 	Message    string        `json:"message,omitempty"`
 
-	// Offset is the result of an append or key lookup, and the argument of every other kind.
+	// Offset is the result of an append, key lookup or search, and the argument of every other kind.
 	Offset uint64 `json:"offset"`
 	// FirstOffset and NextOffset come from the response or the error.
 	FirstOffset uint64 `json:"first_offset,omitempty"`
@@ -90,6 +93,8 @@ type Operation struct {
 	Size         Size          `json:"size,omitzero"`
 	StoredBytes  uint64        `json:"stored_bytes,omitempty"`
 	Snapshot     *api.Snapshot `json:"snapshot,omitempty"`
+	// SearchTime is the argument of a search.
+	SearchTime time.Duration `json:"search_ns,omitempty"`
 	// MinOffset is the argument of KindFollowerRead.
 	MinOffset uint64   `json:"min_offset,omitempty"`
 	Records   []Record `json:"records,omitempty"`
@@ -134,7 +139,7 @@ func (o Operation) String() string {
 func (o *Operation) isLeaderStatus() bool { return o.Kind == KindGetStatus || o.Kind == KindFence }
 
 func (o *Operation) isLinearizableRead() bool {
-	return o.isLeaderStatus() || o.Kind == KindLeaderRead || o.Kind == KindLeaderOffsets
+	return o.isLeaderStatus() || o.Kind == KindLeaderRead || o.Kind == KindLeaderOffsets || o.Kind == KindLeaderSearch
 }
 
 // Replica is what one replica returned after its group was sealed.

@@ -33,6 +33,18 @@ func (c *checker) checkFirstOffset(o *Operation) {
 	c.require(o.Snapshot == nil || o.FirstOffset <= o.Snapshot.CoversBefore, "snapshot", "%v lacks records that its snapshot does not cover", o)
 }
 
+// checkSearch takes any successful call. A search must return the first retained record whose time is at least SearchTime.
+func (c *checker) checkSearch(o *Operation) {
+	if o.Kind != KindLeaderSearch && o.Kind != KindFollowerSearch {
+		return
+	}
+	c.require(o.FirstOffset <= o.Offset && o.Offset <= o.NextOffset, "start time", "%v is outside its offsets", o)
+	for offset := o.FirstOffset; offset <= o.Offset && offset < o.NextOffset; offset++ {
+		recordTime, isKnown := c.RecordTimes[offset]
+		c.require(!isKnown || (recordTime >= o.SearchTime) == (offset == o.Offset), "start time", "offset %d has time %d ns, unlike the result of %v", offset, recordTime, o)
+	}
+}
+
 // checkSkips requires that a truncation had dropped every record below an acknowledged skip.
 func (c *checker) checkSkips() {
 	for _, skip := range c.truncations {

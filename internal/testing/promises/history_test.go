@@ -66,6 +66,9 @@ type recorder struct {
 	startTime   time.Time
 	recordCount atomic.Int64
 
+	// sideloadedRecords, if set, maps the digest of each sideloaded record to its recordID.
+	sideloadedRecords *sync.Map
+
 	clockMutex sync.Mutex
 	clock      time.Duration
 
@@ -102,7 +105,11 @@ func (h *recorder) beginAppend(records ...recordID) appendCall {
 }
 
 func (h *recorder) allocateRecord(sizeBytes int) recordID {
-	return recordID(h.recordCount.Add(1)<<32 | int64(sizeBytes))
+	id := recordID(h.recordCount.Add(1)<<32 | int64(sizeBytes))
+	if h.sideloadedRecords != nil && sizeBytes >= api.SideloadThresholdBytes {
+		h.sideloadedRecords.Store(string(api.ComputeDigest(id.generateData())), id)
+	}
+	return id
 }
 
 func (h *recorder) updateGroup(groupID uint64, update func(*groupHistory)) {

@@ -42,13 +42,22 @@ func sendRequest(sender *http.Client, request *http.Request) ([]byte, error) {
 	if err != nil || response.StatusCode < http.StatusMultipleChoices {
 		return data, err
 	}
-	var failure struct{ Code, Message, Outcome string }
+	var failure httpFailure
 	if err := json.Unmarshal(data, &failure); err != nil {
 		return nil, fmt.Errorf("decode response %s: %w", response.Status, err)
 	}
-	return nil, &api.Error{
-		Code: api.Code(api.Code_value["CODE_"+strings.ToUpper(failure.Code)]), Message: failure.Message,
-		Outcome: api.Outcome(api.Outcome_value["OUTCOME_"+strings.ToUpper(failure.Outcome)]),
+	return nil, failure.toError()
+}
+
+type httpFailure struct {
+	Code, Message, Outcome string
+	FirstOffset            uint64 `json:"first_offset"`
+}
+
+func (f *httpFailure) toError() *api.Error {
+	return &api.Error{
+		Code: api.Code(api.Code_value["CODE_"+strings.ToUpper(f.Code)]), Message: f.Message, FirstOffset: f.FirstOffset,
+		Outcome: api.Outcome(api.Outcome_value["OUTCOME_"+strings.ToUpper(f.Outcome)]),
 	}
 }
 

@@ -22,8 +22,8 @@ type sideFile struct {
 // sizes with its own sums, and each node's side directory with the large records that it served.
 func (r *run) checkReplicas(groups []*client.Group) error {
 	expectedFiles := map[string]map[sideFile]int{}
-	for _, address := range r.addresses {
-		expectedFiles[address] = map[sideFile]int{}
+	for _, node := range r.cluster.Nodes {
+		expectedFiles[node.Advertise] = map[sideFile]int{}
 	}
 	for _, group := range groups {
 		status, err := group.GetStatus(r.ctx, client.ReadOptions{})
@@ -44,7 +44,7 @@ func (r *run) checkReplicas(groups []*client.Group) error {
 	}
 	for _, node := range r.cluster.Nodes {
 		actual, err := readSideFiles(node)
-		if expected := expectedFiles[node.Address]; err != nil || !maps.Equal(expected, actual) {
+		if expected := expectedFiles[node.Advertise]; err != nil || !maps.Equal(expected, actual) {
 			return fmt.Errorf("node %d has side files %v, expected %v, error: %w", node.Index, actual, expected, err)
 		}
 	}

@@ -44,6 +44,8 @@ type run struct {
 	cluster   *devcluster.Cluster
 	addresses []string
 	client    *client.Client
+	// stubs, if set, has a generated client for each address.
+	stubs []api.LogClient
 	// clusterID, if set, is sent with every HTTP request.
 	clusterID string
 	// commandEnvironment is added to the environment of every command.

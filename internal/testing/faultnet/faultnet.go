@@ -1,12 +1,13 @@
-package chaos
+// Package faultnet cuts and delays the links between the nodes of a local cluster.
+package faultnet
 
 // Every node advertises the address of a proxy, so all traffic between nodes
 // passes through one. A blocked direction holds its bytes and its end of stream,
 // as TCP does across a partition, and delivers them late when it is unblocked.
 //
-// The peer protocol names the dialer in its first message. Placement's gRPC
-// connections do not, so they are blocked only while all of the accepting
-// node's links are blocked in that direction.
+// The peer protocol names the dialer in its first message. Placement's connections
+// and forwarded requests do not, so they are blocked only while all of the
+// accepting node's links are blocked in that direction.
 
 import (
 	"bytes"
@@ -27,14 +28,15 @@ const (
 	unknownNode      = -1
 	maxHelloBytes    = 4 << 10
 	proxyBufferBytes = 64 << 10
-	// maxChunksInFlight lets a delayed direction carry several chunks per delay, as a TCP window does.
+	// maxChunksInFlight lets a delayed direction carry several chunks per Delay, as a TCP window does.
 	maxChunksInFlight = 32
 )
 
-// link is one direction between two nodes, by index.
-type link struct{ from, to int }
+// Link is one direction between two nodes, by index.
+type Link struct{ From, To int }
 
-type network struct {
+// Network holds the proxies of one cluster.
+type Network struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
@@ -45,19 +47,23 @@ type network struct {
 	// proxyAddresses and listenAddresses are indexed by node.
 	proxyAddresses, listenAddresses []string
 	// blockCounts lets concurrent faults block the same link.
-	blockCounts map[link]int
-	// slowLinks maps a node's index to its *slowLink.
+	blockCounts map[Link]int
+	// holdEnds holds, by node, the time before which a connection must have been opened for HoldConnections to affect it.
+	holdEnds map[int]time.Time
+	// slowLinks maps a node's index to its *SlowLink.
 	slowLinks sync.Map
 }
 
-func newNetwork() *network {
-	n := &network{blockCounts: map[link]int{}}
+// New returns a Network without proxies.
+func New() *Network {
+	n := &Network{blockCounts: map[Link]int{}, holdEnds: map[int]time.Time{}}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.changed = sync.NewCond(&n.mutex)
 	return n
 }
 
-func (n *network) close() {
+// Close ends all proxies and their connections.
+func (n *Network) Close() {
 	n.mutex.Lock()
 	n.cancel()
 	n.changed.Broadcast()
@@ -65,8 +71,8 @@ func (n *network) close() {
 	n.tasks.Wait()
 }
 
-// addProxy implements devcluster.Config.ConfigureNode.
-func (n *network) addProxy(index int, listenAddress string) (devcluster.NodeOptions, error) {
+// AddProxy implements devcluster.Config.ConfigureNode.
+func (n *Network) AddProxy(index int, listenAddress string) (devcluster.NodeOptions, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return devcluster.NodeOptions{}, err
@@ -88,8 +94,15 @@ func (n *network) addProxy(index int, listenAddress string) (devcluster.NodeOpti
 	return devcluster.NodeOptions{Advertise: listener.Addr().String()}, nil
 }
 
-// dialDirectly bypasses the proxies, so that clients reach both sides of a partition.
-func (n *network) dialDirectly(ctx context.Context, address string) (net.Conn, error) {
+// GetAddresses returns the proxy address of each node.
+func (n *Network) GetAddresses() []string {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return slices.Clone(n.proxyAddresses)
+}
+
+// DialDirectly bypasses the proxies, so that clients reach both sides of a partition.
+func (n *Network) DialDirectly(ctx context.Context, address string) (net.Conn, error) {
 	n.mutex.Lock()
 	if index := slices.Index(n.proxyAddresses, address); index >= 0 {
 		address = n.listenAddresses[index]
@@ -98,8 +111,8 @@ func (n *network) dialDirectly(ctx context.Context, address string) (net.Conn, e
 	return new(net.Dialer).DialContext(ctx, "tcp", address)
 }
 
-// blockLinks blocks links until unblock is called.
-func (n *network) blockLinks(links []link) (unblock func()) {
+// BlockLinks blocks links until unblock is called.
+func (n *Network) BlockLinks(links []Link) (unblock func()) {
 	addCount := func(delta int) {
 		n.mutex.Lock()
 		defer n.mutex.Unlock()
@@ -113,20 +126,20 @@ func (n *network) blockLinks(links []link) (unblock func()) {
 }
 
 // isBlocked requires n.mutex.
-func (n *network) isBlocked(l link) bool {
-	if l.from != unknownNode && l.to != unknownNode {
+func (n *Network) isBlocked(l Link) bool {
+	if l.From != unknownNode && l.To != unknownNode {
 		return n.blockCounts[l] > 0
 	}
 	blockedCount := 0
 	for other, count := range n.blockCounts {
-		if count > 0 && (other.from == l.from || other.to == l.to) {
+		if count > 0 && (other.From == l.From || other.To == l.To) {
 			blockedCount++
 		}
 	}
 	return blockedCount == len(n.proxyAddresses)-1
 }
 
-func (n *network) waitUntilUnblocked(l link) {
+func (n *Network) waitUntilUnblocked(l Link) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for n.isBlocked(l) && n.ctx.Err() == nil {
@@ -135,7 +148,7 @@ func (n *network) waitUntilUnblocked(l link) {
 }
 
 // identifyDialer returns the index of the node that opened a connection, or unknownNode.
-func (n *network) identifyDialer(reader io.Reader) (int, error) {
+func (n *Network) identifyDialer(reader io.Reader) (int, error) {
 	var magic [len(transport.Magic)]byte
 	if _, err := io.ReadFull(reader, magic[:]); err != nil || string(magic[:]) != transport.Magic {
 		return unknownNode, err
@@ -147,7 +160,7 @@ func (n *network) identifyDialer(reader io.Reader) (int, error) {
 	return slices.Index(n.proxyAddresses, hello.Address), err
 }
 
-func (n *network) serveConn(dialer net.Conn, acceptorIndex int, acceptorAddress string) {
+func (n *Network) serveConn(dialer net.Conn, acceptorIndex int, acceptorAddress string) {
 	defer dialer.Close()
 	defer context.AfterFunc(n.ctx, func() { _ = dialer.Close() })()
 	var consumed bytes.Buffer
@@ -155,7 +168,7 @@ func (n *network) serveConn(dialer net.Conn, acceptorIndex int, acceptorAddress 
 	if err != nil {
 		return
 	}
-	outbound := link{dialerIndex, acceptorIndex}
+	outbound := Link{dialerIndex, acceptorIndex}
 	n.waitUntilUnblocked(outbound)
 	acceptor, err := new(net.Dialer).DialContext(n.ctx, "tcp", acceptorAddress)
 	if err != nil {
@@ -163,14 +176,18 @@ func (n *network) serveConn(dialer net.Conn, acceptorIndex int, acceptorAddress 
 	}
 	defer acceptor.Close()
 	defer context.AfterFunc(n.ctx, func() { _ = acceptor.Close() })()
+	source := io.MultiReader(&consumed, dialer)
+	if dialerIndex == unknownNode {
+		source = &holdableReader{source, n, acceptorIndex, time.Now()}
+	}
 	var directions sync.WaitGroup
-	directions.Go(func() { n.forwardStream(acceptor, io.MultiReader(&consumed, dialer), outbound) })
-	n.forwardStream(dialer, acceptor, link{acceptorIndex, dialerIndex})
+	directions.Go(func() { n.forwardStream(acceptor, source, outbound) })
+	n.forwardStream(dialer, acceptor, Link{acceptorIndex, dialerIndex})
 	directions.Wait()
 }
 
 // forwardStream closes destination when source ends, which also ends the opposite direction.
-func (n *network) forwardStream(destination net.Conn, source io.Reader, l link) {
+func (n *Network) forwardStream(destination net.Conn, source io.Reader, l Link) {
 	defer destination.Close()
 	ctx, cancel := context.WithCancel(n.ctx)
 	defer cancel()
@@ -193,15 +210,15 @@ type chunk struct {
 	arrivalTime time.Time
 }
 
-func (n *network) readChunks(ctx context.Context, source io.Reader, l link, chunks chan<- chunk) {
+func (n *Network) readChunks(ctx context.Context, source io.Reader, l Link, chunks chan<- chunk) {
 	defer close(chunks)
 	buffer := make([]byte, proxyBufferBytes)
 	for isOpen := true; isOpen; {
 		byteCount, err := source.Read(buffer)
 		c := chunk{bytes.Clone(buffer[:byteCount]), time.Now()}
-		for _, index := range []int{l.from, l.to} {
+		for _, index := range []int{l.From, l.To} {
 			if slow, ok := n.slowLinks.Load(index); ok {
-				c.arrivalTime = c.arrivalTime.Add(slow.(*slowLink).scheduleChunk(byteCount))
+				c.arrivalTime = c.arrivalTime.Add(slow.(*SlowLink).scheduleChunk(byteCount))
 			}
 		}
 		select {

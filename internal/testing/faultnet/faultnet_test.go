@@ -1,4 +1,4 @@
-package chaos
+package faultnet
 
 import (
 	"bytes"
@@ -18,15 +18,15 @@ func TestProxyBlocksOneDirection(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
-	n := newNetwork()
-	defer n.close()
+	n := New()
+	defer n.Close()
 	for index := range 3 {
-		_, err := n.addProxy(index, listener.Addr().String())
+		_, err := n.AddProxy(index, listener.Addr().String())
 		require.NoError(t, err)
 	}
 
 	// Node 0 dials node 1, whose answers are held.
-	unblock := n.blockLinks([]link{{1, 0}})
+	unblock := n.BlockLinks([]Link{{1, 0}})
 	hello := bytes.NewBufferString(transport.Magic)
 	require.NoError(t, transport.WriteMessage(hello, &pb.PeerHello{Address: n.proxyAddresses[0]}))
 	dialerIndex, err := n.identifyDialer(bytes.NewReader(hello.Bytes()))
@@ -55,4 +55,18 @@ func TestProxyBlocksOneDirection(t *testing.T) {
 	answer, err := io.ReadAll(dialer)
 	require.NoError(t, err)
 	require.Equal(t, "answer", string(answer))
+}
+
+func TestSlowLinkDelaysAndKeepsEveryByte(t *testing.T) {
+	n := New()
+	defer n.Close()
+	n.slowLinks.Store(1, &SlowLink{Delay: 50 * time.Millisecond, TimePerByte: 100})
+	sent := bytes.Repeat([]byte("0123456789"), 50000)
+	destination, receiver := net.Pipe()
+	startTime := time.Now()
+	n.tasks.Go(func() { n.forwardStream(destination, bytes.NewReader(sent), Link{0, 1}) })
+	received, err := io.ReadAll(receiver)
+	require.NoError(t, err)
+	require.Equal(t, sent, received)
+	require.GreaterOrEqual(t, time.Since(startTime), 100*time.Millisecond)
 }
