@@ -5,11 +5,16 @@ package server
 // the group waits for its appends in flight, routes the first refused one, and
 // pipelines the rest to the node that took it. A refused append is not repeated
 // if a later one may have been applied; the client then gets the refusal.
+//
+// An append that was lost on its way may still reach the leader, behind any later
+// one. The stream therefore ends, as it would on a direct connection, unless the
+// append went to a process that has exited and could not pass it on.
 
 import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/milvale/sidelog/api"
@@ -53,6 +58,8 @@ type groupAppends struct {
 type appendRouter struct {
 	stream *appendStream
 	call   *grpcCall
+	// refusal is set once a lost append has ended the stream. No append is sent after that.
+	refusal atomic.Pointer[api.Error]
 
 	mutex        sync.Mutex
 	lastSequence uint64
@@ -115,14 +122,30 @@ func (r *appendRouter) pipelineAndUnlock(group *groupAppends, pending *routedApp
 // send calls done exactly once, possibly on a Raft worker.
 func (r *appendRouter) send(leader hop, pending *routedAppend, done func(*api.AppendResponse)) {
 	var err error
-	if leader.link == nil {
+	switch refusal := r.refusal.Load(); {
+	case refusal != nil:
+		err = refusal
+	case leader.link == nil:
 		err = r.stream.startLocally(pending.request, pending.costBytes, pending.sampleTime, done)
-	} else {
-		err = r.getUpstream(leader, pending.request).enqueue(pending.request, done)
+	default:
+		err = r.getUpstream(leader, pending.request).enqueue(pending.request, func(response *api.AppendResponse) {
+			// A relay may have lost the append on the second hop.
+			if leader.mayRelay && response.Error != nil && response.Error.Outcome != api.Outcome_OUTCOME_REFUSED {
+				r.endStream(response.Error)
+			}
+			done(response)
+		})
 	}
 	if err != nil {
 		done(&api.AppendResponse{Error: api.AsError(err)})
 	}
+}
+
+// endStream refuses the appends that are not sent yet. The stream ends once the others are answered.
+func (r *appendRouter) endStream(cause *api.Error) {
+	message := "the stream has ended, because an earlier append may still arrive; open a new one: " + cause.Message
+	r.refusal.Store(api.Refusedf(api.Code_CODE_UNAVAILABLE, "%s", message))
+	r.stream.close(api.Unknownf(api.Code_CODE_UNAVAILABLE, "%s", message))
 }
 
 func (r *appendRouter) answerLocked(group *groupAppends, pending *routedAppend, response *api.AppendResponse) {
@@ -186,6 +209,9 @@ func (r *appendRouter) routeLocked(group *groupAppends, pending *routedAppend) {
 	var leader hop
 	var response *api.AppendResponse
 	attempt := func(next hop, groupID uint64) error {
+		if refusal := r.refusal.Load(); refusal != nil {
+			return finalError{refusal}
+		}
 		responses := make(chan *api.AppendResponse, 1)
 		leader, pending.request.GroupId = next, groupID
 		r.send(next, pending, func(response *api.AppendResponse) { responses <- response })
@@ -227,6 +253,9 @@ func (r *appendRouter) getUpstream(leader hop, request *api.AppendRequest) *appe
 		class := classifyAppend(request)
 		go func() {
 			err := u.run(r.call, leader, class)
+			if u.hasSentRequests() && !leader.link.waitForExit(r.call.ctx) {
+				r.endStream(api.AsError(err))
+			}
 			r.mutex.Lock()
 			delete(r.upstreams, leader)
 			r.mutex.Unlock()

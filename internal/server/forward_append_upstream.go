@@ -96,6 +96,13 @@ func (a *appendUpstream) takeRequests() (requests []*api.AppendRequest) {
 	return requests
 }
 
+// hasSentRequests reports whether a request was sent and has no response.
+func (a *appendUpstream) hasSentRequests() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return len(a.callbacks) > len(a.queue)
+}
+
 // failAll refuses the requests that were not sent. The outcome of the others is unknown.
 func (a *appendUpstream) failAll(cause *api.Error) {
 	a.mutex.Lock()
