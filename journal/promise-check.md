@@ -141,3 +141,23 @@ Asking the node directly was not built: the command would need a route to that n
 Under `-race` at a load average of 200, `TestRecordsWithAnIntactCopySurviveDamage` was still in its first fault after 7 minutes,
 polling with an expired context beside a healthy cluster. Each node had 297 MiB of side files, which the injector read and searched
 once for each target while the load added more. That is the inferred cause. It now reads only side files of a target's size.
+
+## Clients without routing
+
+The list was made again from the brief, `guarantees.md`, `api.md` and `consumers.md`. No recorded client was a generated stub, used
+`AppendStream`, read an HTTP page, tail or range, or started at a time. No link was cut, and no side file was between 1 and 8 MiB, where
+writes leave the page cache. `TestPromisesHoldWithoutClientRouting` adds these, on the proxies of `chaos`, which became `faultnet`.
+It runs beside the other tests. Its first version gave every call 4 s, as long as a node waits for a leader, so nearly every
+failure was the client's own timeout and tested no `refused`. Some calls now get 10 s.
+
+| Finding | Verdict |
+|---|---|
+| An entry node gives up a stalled connection, answers `unknown`, and routes the stream's later appends anew. The held append then arrives, and the log is 0, 2, 1. | Product; fixed. Found by reading: 4 random runs with that fault missed it, because the cancellation arrives right behind the append. `TestLateForwardedAppendDoesNotFollowALaterOne` separates the two, and failed 3 of 3 runs. |
+
+The stream now ends, as a direct one does when its connection breaks. It continues only if the node's address refuses connections
+and the node was no relay. Rejected by reasoning: a producer ID for each stream would evict the Go clients' from the table of 1,024;
+refusing only that group would make a client that retries on the stream loop forever; and a generation number at the receiver misses a
+leadership that moves away and back. Left open: a firewall that rejects new connections and delivers the old one's bytes looks like an exit.
+
+The merge of the two checkers (a5f885c) was compared rule by rule with both originals, and dropped none. `chaos` inherits the exemption
+for a sideloaded append with an unknown outcome, but pipelines only inline records.
