@@ -13,8 +13,10 @@ import (
 )
 
 const (
-	actionTimeout      = 3 * time.Second
-	maxLeaderPollDelay = 32 * time.Millisecond
+	actionTimeout = 3 * time.Second
+	// transferRetryDuration covers the ticks in which a new leader of a busy group first measures its followers.
+	transferRetryDuration = 500 * time.Millisecond
+	maxLeaderPollDelay    = 32 * time.Millisecond
 	// actionConcurrency is high so that many groups share each WAL sync.
 	actionConcurrency = 512
 )
@@ -90,6 +92,16 @@ func (s *Service) waitForLeader(ctx context.Context, groupID, formerID uint64) (
 	}
 }
 
+// startTransfer retries while the receiver does not count as caught up.
+func (s *Service) startTransfer(ctx context.Context, action *metapb.Action) error {
+	for deadline := time.Now().Add(transferRetryDuration); ; {
+		err := s.node.TransferLeader(ctx, action.GroupId, action.StoreId)
+		if api.GetCode(err) != api.Code_CODE_CONFLICT || time.Now().After(deadline) || !wakeup.Sleep(ctx, transferRetryDuration/5) {
+			return err
+		}
+	}
+}
+
 func (s *Service) runAction(ctx context.Context, action *metapb.Action) *metapb.ActionResult {
 	actionCtx, cancel := context.WithTimeout(ctx, actionTimeout)
 	defer cancel()
@@ -104,7 +116,7 @@ func (s *Service) runAction(ctx context.Context, action *metapb.Action) *metapb.
 	case metapb.Action_KIND_CHANGE_MEMBERSHIP:
 		config, err = s.node.ChangeMembership(actionCtx, action.GroupId, action.Change)
 	case metapb.Action_KIND_TRANSFER_LEADER:
-		if err = s.node.TransferLeader(actionCtx, action.GroupId, action.StoreId); err == nil {
+		if err = s.startTransfer(actionCtx, action); err == nil {
 			_, err = s.waitForLeader(actionCtx, action.GroupId, s.node.StoreID())
 		}
 	case metapb.Action_KIND_MARK_DELETED:
