@@ -53,6 +53,9 @@ func (r *httpPageRead) followGroup(firstPage *api.ReadResponse) error {
 	if !errors.Is(err, errGroupSealed) && r.request.Context().Err() == nil {
 		failure := api.AsError(r.server.metrics.countError(err)).CloneVT()
 		failure.Outcome = api.Outcome_OUTCOME_REFUSED
+		if failure.Code == api.Code_CODE_REPLICA_NOT_FOUND { // The replica has moved, and any node serves the next request.
+			failure.Code = api.Code_CODE_UNAVAILABLE
+		}
 		line, _ := json.Marshal(object{"error": encodeError(failure)})
 		_ = r.writeBody(append(line, '\n')) // It fails only if the client is gone.
 	}
