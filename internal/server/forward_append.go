@@ -253,7 +253,7 @@ func (r *appendRouter) getUpstream(leader hop, request *api.AppendRequest) *appe
 		class := classifyAppend(request)
 		go func() {
 			err := u.run(r.call, leader, class)
-			if u.hasSentRequests() && !leader.link.waitForExit(r.call.ctx) {
+			if u.hasLostRequests() && (leader.mayRelay || !leader.link.waitForExit(r.call.ctx)) {
 				r.endStream(api.AsError(err))
 			}
 			r.mutex.Lock()

@@ -16,6 +16,8 @@ const targetForwardedBytes = 256 << 10
 type appendUpstream struct {
 	// ready wakes the sender.
 	ready chan struct{}
+	// hasStatus is set by run if the other node has ended the stream. It then accepts no further request.
+	hasStatus bool
 
 	mutex sync.Mutex
 	// queue holds the requests that are not sent yet.
@@ -57,6 +59,7 @@ func (a *appendUpstream) run(call *grpcCall, next hop, class trafficClass) error
 		if err := u.receive(&message); errors.Is(err, io.EOF) {
 			return next.link.newConnectionError(true, err)
 		} else if err != nil {
+			a.hasStatus = u.hasStatus
 			return err
 		}
 		for _, response := range message.Responses {
@@ -96,11 +99,11 @@ func (a *appendUpstream) takeRequests() (requests []*api.AppendRequest) {
 	return requests
 }
 
-// hasSentRequests reports whether a request was sent and has no response.
-func (a *appendUpstream) hasSentRequests() bool {
+// hasLostRequests reports, after run, whether the other node may still receive a request that has no response.
+func (a *appendUpstream) hasLostRequests() bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return len(a.callbacks) > len(a.queue)
+	return !a.hasStatus && len(a.callbacks) > len(a.queue)
 }
 
 // failAll refuses the requests that were not sent. The outcome of the others is unknown.

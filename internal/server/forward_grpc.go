@@ -49,6 +49,8 @@ type upstream struct {
 	grpc.ClientStream
 	call *grpcCall
 	link *peerLink
+	// hasStatus is set once receive has returned an error that the other node's handler sent.
+	hasStatus bool
 	// close cancels the call, and must be called.
 	close func()
 }
@@ -98,11 +100,12 @@ func (u *upstream) receive(message any) error {
 	if err == nil || errors.Is(err, io.EOF) {
 		return err
 	}
+	u.hasStatus = len(status.Convert(err).Details()) > 0
 	switch failure := api.AsError(err); {
 	case failure.Code == api.Code_CODE_WRONG_CLUSTER:
 		u.link.close()
 		return u.link.newConnectionError(false, failure)
-	case len(status.Convert(err).Details()) > 0, failure.Code == api.Code_CODE_UPGRADE_REQUIRED, u.call.ctx.Err() != nil:
+	case u.hasStatus, failure.Code == api.Code_CODE_UPGRADE_REQUIRED, u.call.ctx.Err() != nil:
 		return failure
 	default:
 		return u.link.newConnectionError(true, failure)
