@@ -153,9 +153,11 @@ failure was the client's own timeout and tested no `refused`. Some calls now get
 | Finding | Verdict |
 |---|---|
 | An entry node gives up a stalled connection, answers `unknown`, and routes the stream's later appends anew. The held append then arrives, and the log is 0, 2, 1. | Product; fixed. Found by reading: 4 random runs with that fault missed it, because the cancellation arrives right behind the append. `TestLateForwardedAppendDoesNotFollowALaterOne` separates the two, and failed 3 of 3 runs. |
+| An HTTP tail whose replica was moved ended with `replica_not_found`, which the docs reserve for direct routing (seed 12). | Product; it now ends with `unavailable`. |
+| `MoveLeader` right after another move failed after 3 s in 3 of 16 runs of `TestForwardedStreamsContinueThroughLeaderChanges`. The new leader had not measured its followers yet, and refused the only attempt. | Product; the node retries for 0.5 s. |
 
-The stream now ends, as a direct one does when its connection breaks. It continues only if the node's address refuses connections
-and the node was no relay. Rejected by reasoning: a producer ID for each stream would evict the Go clients' from the table of 1,024;
+The stream now ends, as a direct one does when its connection breaks. It continues only if the other node ended the stream itself, or
+was no relay and its address refuses connections. Rejected by reasoning: a producer ID for each stream would evict the Go clients' from the table of 1,024;
 refusing only that group would make a client that retries on the stream loop forever; and a generation number at the receiver misses a
 leadership that moves away and back. Left open: a firewall that rejects new connections and delivers the old one's bytes looks like an exit.
 

@@ -113,18 +113,29 @@ func newLinkFaults(network *faultnet.Network, group *client.Group) []fault {
 		}}
 	}
 	cutLinks := func(index int, others []*devcluster.Node) (undo func()) {
-		var links []faultnet.Link
-		for _, other := range others {
-			links = append(links, faultnet.Link{From: index, To: other.Index}, faultnet.Link{From: other.Index, To: index})
-		}
-		return network.BlockLinks(links)
+		return network.BlockLinks(listLinks(index, others))
 	}
 	return []fault{
 		newFault("isolated leader", 8*time.Second, cutLinks),
 		newFault("two cut links", 4*time.Second, func(index int, others []*devcluster.Node) func() { return cutLinks(index, others[:2]) }),
+		newFault("all links cut", 10*time.Second, func(index int, others []*devcluster.Node) func() {
+			links := listLinks(index, others)
+			for position, node := range others {
+				links = append(links, listLinks(node.Index, others[:position])...)
+			}
+			return network.BlockLinks(links)
+		}),
 		newFault("late requests", 8*time.Second, func(index int, _ []*devcluster.Node) func() { return network.HoldConnections(index) }),
 		newFault("degraded leader", 10*time.Second, func(index int, _ []*devcluster.Node) func() {
 			return network.SetSlowLink(index, &faultnet.SlowLink{Delay: 150 * time.Millisecond, TimePerByte: time.Second / (12 << 20), LossPeriod: 50})
 		}),
 	}
+}
+
+// listLinks returns both directions between the node with that index and each of others.
+func listLinks(index int, others []*devcluster.Node) (links []faultnet.Link) {
+	for _, other := range others {
+		links = append(links, faultnet.Link{From: index, To: other.Index}, faultnet.Link{From: other.Index, To: index})
+	}
+	return links
 }
