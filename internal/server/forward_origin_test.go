@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/metadata"
 
@@ -85,8 +86,11 @@ func TestForwardingKeepsTheCaller(t *testing.T) {
 		_, err := writer.dialLog(c.outsider).Execute(t.Context(), &api.CommandRequest{Group: "g", Command: truncate})
 		require.NoError(t, err)
 		writer.send("POST", c.outsider.Address, "/v1/groups/g/truncate?before=2", nil).requireStatus(http.StatusOK)
-		require.Equal(t, 2, countAuditLines(t, c.outsider, `operation=Execute caller=g-writer .*truncate.* result=ok\n`))
-		require.Equal(t, 2, countAuditLines(t, c.leader, `operation=Execute caller=g-writer .*truncate.* result=ok forwarded_by=`))
+		// A node writes the audit line of an HTTP request after the response.
+		waitUntil(t, func(check *assert.CollectT) {
+			require.Equal(check, 2, countAuditLines(t, c.outsider, `operation=Execute caller=g-writer .*truncate.* result=ok\n`))
+			require.Equal(check, 2, countAuditLines(t, c.leader, `operation=Execute caller=g-writer .*truncate.* result=ok forwarded_by=`))
+		})
 		forwardedCount := 0
 		for _, node := range c.Nodes {
 			_, err := api.NewClusterClient(c.dial(node.Address)).SetDefaultRetention(t.Context(), &api.Retention{})
