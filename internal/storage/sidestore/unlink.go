@@ -16,7 +16,8 @@ const (
 	// One scheduler permit covers this many unlinks or this many freed bytes.
 	unlinkBatchFileCount = 64
 	unlinkBatchBytes     = 4 << 20
-	// maxUnlinkDelay is the queue time after which unlinks bypass the scheduler.
+	// maxUnlinkDelay is the queue time by which a file is removed. If the scheduler grants too few permits, the
+	// steps are spread evenly until then: whole files at the deadline would delay small writes, and keep the bound low.
 	maxUnlinkDelay      = 5 * time.Second
 	unlinkRetryInterval = time.Second
 )
@@ -64,13 +65,15 @@ func (s *Store) drainUnlinkQueue() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for len(s.unlinkQueue) > 0 && s.ctx.Err() == nil {
-		ctx, cancel := context.WithDeadline(s.ctx, s.unlinkQueue[0].queueTime.Add(maxUnlinkDelay))
+		remaining := time.Until(s.unlinkQueue[0].queueTime.Add(maxUnlinkDelay))
+		ctx, cancel := context.WithTimeout(s.ctx, remaining/time.Duration(s.countUnlinkStepsLocked()))
 		s.mu.Unlock()
-		permit, timeoutErr := s.GetQueue().Acquire(ctx, scheduler.Request{Class: scheduler.ClassMaintenance, CostBytes: ChunkBytes})
+		// After the timeout the step runs without a permit.
+		permit, _ := s.GetQueue().Acquire(ctx, scheduler.Request{Class: scheduler.ClassMaintenance, CostBytes: ChunkBytes})
 		cancel()
 		s.mu.Lock()
 		var err error
-		if s.ctx.Err() == nil && (timeoutErr != nil || !s.shrinkLocked(s.unlinkQueue[0])) {
+		if s.ctx.Err() == nil && (remaining <= 0 || !s.shrinkLocked(s.unlinkQueue[0])) {
 			err = s.unlinkBatchLocked()
 		}
 		permit.Release()
@@ -79,6 +82,15 @@ func (s *Store) drainUnlinkQueue() error {
 		}
 	}
 	return nil
+}
+
+// countUnlinkStepsLocked estimates the permits that the queue needs. It adds the sizes of only its first files.
+func (s *Store) countUnlinkStepsLocked() int64 {
+	var sizeBytes int64
+	for _, file := range s.unlinkQueue[:min(len(s.unlinkQueue), 16*unlinkBatchFileCount)] {
+		sizeBytes += file.chargedBytes
+	}
+	return 1 + sizeBytes/unlinkBatchBytes + int64(len(s.unlinkQueue)/unlinkBatchFileCount)
 }
 
 // shrinkLocked frees the last unlinkBatchBytes of a larger file, and reports
