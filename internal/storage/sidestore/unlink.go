@@ -16,9 +16,10 @@ const (
 	// One scheduler permit covers this many unlinks or this many freed bytes.
 	unlinkBatchFileCount = 64
 	unlinkBatchBytes     = 4 << 20
-	// maxUnlinkDelay is the queue time by which a file is removed. If the scheduler grants too few permits, the
-	// steps are spread evenly until then: whole files at the deadline would delay small writes, and keep the bound low.
+	// maxUnlinkDelay is the queue time by which a file is removed. Steps that get no permit are spread over its last
+	// unlinkPacingPeriod: whole files at the deadline would delay small writes, and so keep the disk's bound low.
 	maxUnlinkDelay      = 5 * time.Second
+	unlinkPacingPeriod  = 2 * time.Second
 	unlinkRetryInterval = time.Second
 )
 
@@ -66,7 +67,8 @@ func (s *Store) drainUnlinkQueue() error {
 	defer s.mu.Unlock()
 	for len(s.unlinkQueue) > 0 && s.ctx.Err() == nil {
 		remaining := time.Until(s.unlinkQueue[0].queueTime.Add(maxUnlinkDelay))
-		ctx, cancel := context.WithTimeout(s.ctx, remaining/time.Duration(s.countUnlinkStepsLocked()))
+		stepDelay := min(remaining, unlinkPacingPeriod) / time.Duration(s.countUnlinkStepsLocked())
+		ctx, cancel := context.WithTimeout(s.ctx, max(remaining-unlinkPacingPeriod, 0)+stepDelay)
 		s.mu.Unlock()
 		// After the timeout the step runs without a permit.
 		permit, _ := s.GetQueue().Acquire(ctx, scheduler.Request{Class: scheduler.ClassMaintenance, CostBytes: ChunkBytes})
