@@ -16,10 +16,8 @@ const (
 	// One scheduler permit covers this many unlinks or this many freed bytes.
 	unlinkBatchFileCount = 64
 	unlinkBatchBytes     = 4 << 20
-	// maxUnlinkDelay is the queue time by which a file is removed. Steps that get no permit are spread over its last
-	// unlinkPacingPeriod: whole files at the deadline would delay small writes, and so keep the disk's bound low.
+	// maxUnlinkDelay is the queue time after which unlinks bypass the scheduler.
 	maxUnlinkDelay      = 5 * time.Second
-	unlinkPacingPeriod  = 2 * time.Second
 	unlinkRetryInterval = time.Second
 )
 
@@ -66,16 +64,13 @@ func (s *Store) drainUnlinkQueue() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for len(s.unlinkQueue) > 0 && s.ctx.Err() == nil {
-		remaining := time.Until(s.unlinkQueue[0].queueTime.Add(maxUnlinkDelay))
-		stepDelay := min(remaining, unlinkPacingPeriod) / time.Duration(s.countUnlinkStepsLocked())
-		ctx, cancel := context.WithTimeout(s.ctx, max(remaining-unlinkPacingPeriod, 0)+stepDelay)
+		ctx, cancel := context.WithDeadline(s.ctx, s.unlinkQueue[0].queueTime.Add(maxUnlinkDelay))
 		s.mu.Unlock()
-		// After the timeout the step runs without a permit.
-		permit, _ := s.GetQueue().Acquire(ctx, scheduler.Request{Class: scheduler.ClassMaintenance, CostBytes: ChunkBytes})
+		permit, timeoutErr := s.GetQueue().Acquire(ctx, scheduler.Request{Class: scheduler.ClassMaintenance, CostBytes: ChunkBytes})
 		cancel()
 		s.mu.Lock()
 		var err error
-		if s.ctx.Err() == nil && (remaining <= 0 || !s.shrinkLocked(s.unlinkQueue[0])) {
+		if s.ctx.Err() == nil && (timeoutErr != nil || !s.shrinkLocked(s.unlinkQueue[0])) {
 			err = s.unlinkBatchLocked()
 		}
 		permit.Release()
@@ -84,15 +79,6 @@ func (s *Store) drainUnlinkQueue() error {
 		}
 	}
 	return nil
-}
-
-// countUnlinkStepsLocked estimates the permits that the queue needs. It adds the sizes of only its first files.
-func (s *Store) countUnlinkStepsLocked() int64 {
-	var sizeBytes int64
-	for _, file := range s.unlinkQueue[:min(len(s.unlinkQueue), 16*unlinkBatchFileCount)] {
-		sizeBytes += file.chargedBytes
-	}
-	return 1 + sizeBytes/unlinkBatchBytes + int64(len(s.unlinkQueue)/unlinkBatchFileCount)
 }
 
 // shrinkLocked frees the last unlinkBatchBytes of a larger file, and reports
