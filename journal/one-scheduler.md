@@ -211,3 +211,25 @@ MiB/s at the p99 in ms, on a quiet machine, in windows of 7 to 16 s:
 
 I had guessed that a 4 MB batch under a lower bound idles the writer needlessly. Removing that time gains 4 to 12% and costs 1 to 3 ms, which is
 a trade: the bound was 1.6 to 4 MiB, and the tail already at the target. Why e5d310c carries more at the same p99 was not found.
+
+## The dip under the full load is open
+
+Windows of 60 s on a quiet machine gave 387 MiB/s at a p99 of 43 ms against e5d310c's 556 at 29, and later 542 at 27 against 440 at 36.
+In the first, imports fell to 0 for about 15 s, while the p99 stayed at 35 to 53 ms and the disk discarded 200 to 330 MB/s.
+
+The hypothesis: under a low bound recycled files expire, and overdue ones are unlinked whole, which keeps the p99 high and the bound low.
+To provoke it, two direct writers with 32 MiB requests ran for 3 s in the middle of a window of 32 to 34 s.
+
+| Variant | MiB/s over the window | p99, ms |
+|---|---|---|
+| Unchanged | 156, 278; in a second series 375, 438 | 438, 114; 121, 108 |
+| Unlink steps without a permit, spread over all 5 s (a8ab38c) | 318, 384 | 1,614, 1,655 |
+| A minimum bound of 256 KiB | 261 | 158 |
+| Both | 417 | 1,049 |
+| Steps spread over the last 2 s (b637175), second series | 404, 284, 343 | 163, 105, 94 |
+
+Spreading over 5 s recovered sooner in 3 of 3 runs, but small writes took up to 2.3 s during the disturbance, probably because each
+truncation forces a journal commit. Spreading over 2 s changed nothing. Both were removed in 39e5fb2.
+
+A second fault showed in 3 of these 11 runs: a probe during or after the disturbance raised the target from 20 ms to between 39 and 63 ms,
+and the p99 then stayed near 100 ms or above for several seconds.
