@@ -44,6 +44,8 @@ Stale bytes after the last frame still count. The options were not built:
 The wait now needs a second voter to be down before the restarted one has heard from a leader, so failures that do not overlap do not cause it.
 After torn frames on all 3 nodes, 20,000 groups had leaders in 1 s, or in 5.1 s with one node down. Two later failovers took 250 ms each.
 On real processes, the worst group of `bench --fault leader-kills --small-rate 5000` was unwritable for 0.64 s (one run, on a busy host).
+At 20,000 writes/s it was 4.3 s at a load average of 200, cause unknown, and 0.47 s at a load average of about 50. That run was traced:
+2 starts had guards, which discarded no envelope.
 
 ## Limits
 
