@@ -148,7 +148,9 @@ The list was made again from the brief, `guarantees.md`, `api.md` and `consumers
 `AppendStream`, read an HTTP page, tail or range, or started at a time. No link was cut, and no side file was between 1 and 8 MiB, where
 writes leave the page cache. `TestPromisesHoldWithoutClientRouting` adds these, on the proxies of `chaos`, which became `faultnet`.
 It runs beside the other tests. Its first version gave every call 4 s, as long as a node waits for a leader, so nearly every
-failure was the client's own timeout and tested no `refused`. Some calls now get 10 s.
+failure was the client's own timeout and tested no `refused`. Some calls now get 10 s. With 150 ms of delay the degraded leader
+handed over by itself (no takeover attempt in one instrumented run); with 400 ms, two faults gave 4 attempts. The test reports a
+mutant that calls a lost append `refused`, and one whose search skips records of exactly the requested time.
 
 | Finding | Verdict |
 |---|---|

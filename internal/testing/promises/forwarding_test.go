@@ -127,7 +127,8 @@ func newLinkFaults(network *faultnet.Network, group *client.Group) []fault {
 		}),
 		newFault("late requests", 8*time.Second, func(index int, _ []*devcluster.Node) func() { return network.HoldConnections(index) }),
 		newFault("degraded leader", 10*time.Second, func(index int, _ []*devcluster.Node) func() {
-			return network.SetSlowLink(index, &faultnet.SlowLink{Delay: 150 * time.Millisecond, TimePerByte: time.Second / (12 << 20), LossPeriod: 50})
+			// The round trip of a transfer takes so long that the followers take over.
+			return network.SetSlowLink(index, &faultnet.SlowLink{Delay: 400 * time.Millisecond, LossPeriod: 10})
 		}),
 	}
 }
