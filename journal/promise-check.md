@@ -157,6 +157,7 @@ mutant that calls a lost append `refused`, and one whose search skips records of
 | An entry node gives up a stalled connection, answers `unknown`, and routes the stream's later appends anew. The held append then arrives, and the log is 0, 2, 1. | Product; fixed. Found by reading: 4 random runs with that fault missed it, because the cancellation arrives right behind the append. `TestLateForwardedAppendDoesNotFollowALaterOne` separates the two, and failed 3 of 3 runs. |
 | An HTTP tail whose replica was moved ended with `replica_not_found`, which the docs reserve for direct routing (seed 12). | Product; it now ends with `unavailable`. |
 | `MoveLeader` right after another move failed after 3 s in 3 of 16 runs of `TestForwardedStreamsContinueThroughLeaderChanges`. The new leader had not measured its followers yet, and refused the only attempt. | Product; the node retries for 0.5 s. |
+| An HTTP page from a time began with a record that was 259 ms older (seed 41). The search had ended at the end of the log, and the read that followed saw later appends. | Product; such a page is now empty, as the log was at the search. A tail still delivers every later append. |
 
 The stream now ends, as a direct one does when its connection breaks. It continues only if the other node ended the stream itself, or
 was no relay and its address refuses connections. Rejected by reasoning: a producer ID for each stream would evict the Go clients' from the table of 1,024;

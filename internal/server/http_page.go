@@ -82,8 +82,10 @@ func (r *httpPageRead) readFirstPage(groupID uint64) (*api.ReadResponse, error) 
 	defer timer.Stop()
 	r.read.GroupId = groupID
 	for attemptCount := 1; ; attemptCount++ {
+		var start *api.FindOffsetResponse
 		if r.fromTimeUnixMs != nil {
-			start, err := r.log.FindOffset(ctx, &api.FindOffsetRequest{
+			var err error
+			start, err = r.log.FindOffset(ctx, &api.FindOffsetRequest{
 				Group: r.group, GroupId: r.read.GroupId, TimeUnixMs: *r.fromTimeUnixMs, Consistency: r.read.Consistency, MinOffset: r.read.MinOffset,
 			})
 			if err != nil {
@@ -92,6 +94,10 @@ func (r *httpPageRead) readFirstPage(groupID uint64) (*api.ReadResponse, error) 
 			r.read.GroupId, r.read.FromOffset = start.GroupId, start.Offset
 		}
 		page, err := r.log.Read(ctx, r.read)
+		if records := page.GetRecords(); start != nil && len(records) > 0 && records[0].TimeUnixMs < *r.fromTimeUnixMs {
+			// The search ended at the end of the log, which has grown since. The page shows the state of the search.
+			return &api.ReadResponse{GroupId: start.GroupId, FirstOffset: start.FirstOffset, NextOffset: start.NextOffset}, nil
+		}
 		if api.GetCode(err) != api.Code_CODE_TRUNCATED || r.fromTimeUnixMs == nil || attemptCount == maxStartAttempts {
 			return page, err
 		}

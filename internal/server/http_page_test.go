@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"context"
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -142,4 +144,28 @@ func TestHTTPTailEndsWithTheSealOrAnError(t *testing.T) {
 	waitUntil(t, func(check *assert.CollectT) {
 		require.Contains(check, string(c.send("GET", leader, "/metrics", nil).body), `sidelog_limit_used{resource="subscriptions"} 0`)
 	})
+}
+
+func TestPageFromATimeHoldsNoEarlierRecord(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, Config{})
+	leader, _ := c.createGroup(c.addresses[0], "g")
+	log := api.NewLogClient(c.dial(leader))
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	for range 4 {
+		writers.Go(func() {
+			for ctx.Err() == nil {
+				_, _ = log.Append(ctx, newRecordAppend(nil))
+			}
+		})
+	}
+	var page jsonPage
+	for count := 0; count < 100 || page.NextOffset == 0; count++ {
+		page = c.readPage(leader, "from_time=2999-01-01T00:00:00Z")
+		require.Empty(t, page.Records)
+		require.Equal(t, page.NextOffset, page.NextFrom)
+	}
 }
