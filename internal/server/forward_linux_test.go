@@ -170,7 +170,9 @@ func TestLostResponseRepeatsOnlyForwardedReads(t *testing.T) {
 	network := &proxiedNetwork{t: t}
 	c := startForwardingCluster(testCaller{t: t}, devcluster.Config{ConfigureNode: network.addProxy})
 	send := func(method, path string, headers ...string) httpResult {
-		network.lostResponse.Store(regexp.MustCompile(`(?s)^HTTP/1.1 .*application/json`))
+		// Only the leader's result is dropped. After the lost refusal of a follower, the write would not have run.
+		statusPattern := map[string]string{"POST": `2\d\d`, "GET": "404"}[method]
+		network.lostResponse.Store(regexp.MustCompile(`(?s)^HTTP/1.1 ` + statusPattern + ` .*application/json`))
 		defer func() { require.Nil(t, network.lostResponse.Load()) }()
 		return c.send(method, c.outsider.Address, "/v1/groups/g"+path, nil, headers...)
 	}

@@ -156,7 +156,9 @@ func TestRoutingProbeLeavesTheWrongNode(t *testing.T) {
 	s := &server{}
 	s.dialer.LookupHost, s.peerHTTP = c.lookupHost, s.newPeerHTTPTransport()
 	address := net.JoinHostPort(formatHost(1), c.port)
-	c.setRecord(formatHost(1), 0, 1)
+	// With both IP addresses in the record, the second wins whenever the first is slow to connect.
+	c.setRecord(formatHost(1), 0)
 	require.False(t, s.probeNode(t.Context(), address, 1))
+	c.setRecord(formatHost(1), 0, 1)
 	waitUntil(t, func(check *assert.CollectT) { require.True(check, s.probeNode(t.Context(), address, 1)) })
 }
