@@ -65,8 +65,13 @@ func (s *Service) runMetaLog() {
 // here (I13). Its repair needs cluster version 3, which only the controller can activate.
 func (s *Service) transferMetaLeadership(config *pb.Descriptor) {
 	voters := catalog.ListVoters(config)
-	// A follower, or a voter that is not caught up, makes this fail. The next round draws again.
-	_ = s.node.TransferLeader(s.ctx, catalog.MetaGroupID, voters[rand.N(len(voters))])
+	// The order is random, because the record may be damaged on another voter too.
+	for _, index := range rand.Perm(len(voters)) {
+		// The transfer fails on a follower, and to a voter that is down or not caught up.
+		if voters[index] != s.node.StoreID() && s.node.TransferLeader(s.ctx, catalog.MetaGroupID, voters[index]) == nil {
+			return
+		}
+	}
 }
 
 func (s *Service) resetCatalog(nextOffset uint64) {
