@@ -11,21 +11,24 @@ import (
 	"github.com/milvale/sidelog/internal/placement/overview"
 )
 
-// maxElectionPolls bounds how often `status` asks again while a reachable majority elects a meta leader.
-const maxElectionPolls = 3
-
-// fetchOverview returns a status without an overview from a node of an earlier release.
-func fetchOverview(ctx context.Context, s *session) (status *api.ClusterStatus, err error) {
-	pollCount := 0
+// fetchOverview polls until a meta leader answers, a meta majority is unreachable or ctx ends, and returns
+// the last status. The status from a node of an earlier release has no overview.
+func fetchOverview(ctx context.Context, s *session) (lastStatus *api.ClusterStatus, err error) {
 	err = pollUntil(ctx, func() (bool, error) {
-		status, err = s.client.GetOverview(ctx)
+		status, err := s.client.GetOverview(ctx)
 		if api.GetCode(err) == api.Code_CODE_UPGRADE_REQUIRED {
 			status, err = s.client.GetClusterStatus(ctx)
 		}
-		pollCount++
-		return status.GetMetaLeader() != "" || status.GetMetaGroup().GetUnavailable() || pollCount > maxElectionPolls, err
+		if err != nil {
+			return false, err
+		}
+		lastStatus = status
+		return status.GetMetaLeader() != "" || status.GetMetaGroup().GetUnavailable(), nil
 	})
-	return status, err
+	if ctx.Err() != nil && lastStatus != nil {
+		return lastStatus, nil
+	}
+	return lastStatus, err
 }
 
 func buildVerdictRows(o *api.Overview) [][]any {

@@ -51,7 +51,7 @@ func (i Inventory) judgeGroup(groupID uint64) groupVerdict {
 			leader, v.leaderID = summary, storeID
 		}
 	}
-	var usableCount, leaderlessCount int
+	var usableCount, storingCount, leaderlessCount int
 	v.Verdict = health.Judge(record.Config, record.ReplicaCount, leader != nil, func(storeID uint64) health.Replica {
 		summary := replicas[storeID]
 		state := health.Replica{
@@ -63,6 +63,9 @@ func (i Inventory) judgeGroup(groupID uint64) groupVerdict {
 		}
 		if state.IsReachable && !state.IsHalted {
 			usableCount++
+			if slices.Contains([]pb.Problem{pb.Problem_PROBLEM_NONE, pb.Problem_PROBLEM_DAMAGED, pb.Problem_PROBLEM_LAGGING, pb.Problem_PROBLEM_NEEDS_SNAPSHOT}, state.Observed) {
+				storingCount++
+			}
 		}
 		if summary != nil && summary.LeaderStoreId == 0 {
 			leaderlessCount++
@@ -70,7 +73,12 @@ func (i Inventory) judgeGroup(groupID uint64) groupVerdict {
 		return state
 	})
 	v.ReplicaCount = cmp.Or(v.ReplicaCount, v.VoterCount)
-	v.isUnknown = leader == nil && usableCount > v.VoterCount/2 && (leaderlessCount <= v.VoterCount/2 || groupID == replica.MetaGroupID)
+	if groupID == replica.MetaGroupID {
+		// A majority that is electing or catching up needs no operator, so `status` waits for it.
+		v.isUnknown = v.IsUnavailable() && storingCount > v.VoterCount/2
+	} else {
+		v.isUnknown = leader == nil && usableCount > v.VoterCount/2 && leaderlessCount <= v.VoterCount/2
+	}
 	return v
 }
 

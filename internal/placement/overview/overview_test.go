@@ -254,6 +254,11 @@ func TestInventoryCountsGroupsWithoutAMetaLeader(t *testing.T) {
 
 	inventory.IsReachable = func(storeID uint64) bool { return storeID >= 3 }
 	require.Equal(t, "unknown", inventory.BuildStatus().MetaGroup.Label(), "a majority is electing")
+	addGroup(newDescriptor(replica.MetaGroupID, 1, 4, 5), map[uint64]uint64{4: 4})
+	for problem, expected := range map[pb.Problem]string{pb.Problem_PROBLEM_LAGGING: "unknown", pb.Problem_PROBLEM_DISK_STALLED: "unavailable"} {
+		inventory.Replicas[replica.MetaGroupID][4].Problems = []*pb.MemberProblem{{StoreId: 5, Problem: problem}}
+		require.Equal(t, expected, inventory.BuildStatus().MetaGroup.Label(), problem)
+	}
 }
 
 func TestVerdictIsTheHighestSeverity(t *testing.T) {
