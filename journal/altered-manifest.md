@@ -22,12 +22,20 @@ The first guesses, the election guard and the damaged last frame, were wrong.
 After an invalid end, the store is lost if only the snapshot is valid, if the named WAL is missing, or if the first WAL to replay starts
 after the last valid edit's sequence number. Pebble has then deleted nothing. The seed passes 40 of 40 runs.
 
-## Not detected (by reading)
+## Review
 
-- A MANIFEST that is cut exactly between two edits.
-- The loss of the first flush after a start, if a compaction's edit was written while that flush ran.
+Two losses were not detected at first. Each test failed before its fix.
 
-The synced length would cover both.
+| Loss | Fix |
+|---|---|
+| The MANIFEST was cut exactly between two edits. | The three conditions hold for no intact store, so they apply after a valid end too. |
+| The first flush after a start was lost, and an earlier compaction's edit already had its last sequence number. | The WAL is compared with the edit that named it, not with the last one. |
+
+No intact store was refused. The test checks a crash image before each disk operation of six starts, with `ENOSPC` at a MANIFEST or a WAL.
+Another tears an edit that spans three blocks.
+
+By reading, a loss remains possible in a MANIFEST that a compaction has started, or that Pebble has rotated at 128 MiB. Its snapshot names a WAL
+without a sequence number, so the edit after it may hide the loss of the next flush. The synced length would cover that.
 
 ## A deadlock in the same batch of seeds
 

@@ -2,6 +2,7 @@ package logstore
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -41,13 +42,13 @@ const (
 type manifestState struct {
 	// minLogNumber is the lower bound of the WALs that Pebble replays.
 	minLogNumber uint64
-	// lastSequence is 0 in the snapshot with which a MANIFEST starts.
-	lastSequence  uint64
-	hasInvalidEnd bool
+	// lastSequence is that of the first edit since minLogNumber was set, or 0 if only the snapshot is valid.
+	// That of a later compaction's edit may include the batches of a lost flush.
+	lastSequence uint64
 }
 
-// checkManifestEnd returns ErrDamaged if the current MANIFEST ends in an invalid record that cannot
-// be a torn write. Pebble deletes a WAL only after the sync of the edit that makes it obsolete.
+// checkManifestEnd returns ErrDamaged if the current MANIFEST lacks an edit that has been synced.
+// Pebble deletes a WAL only after the sync of the edit that makes it obsolete.
 func checkManifestEnd(fs vfs.FS, directory string) error {
 	description, err := pebble.Peek(directory, fs)
 	if err != nil || !description.Exists {
@@ -55,7 +56,7 @@ func checkManifestEnd(fs vfs.FS, directory string) error {
 	}
 	path := description.ManifestFilename
 	state, err := readManifestState(fs, path)
-	if err != nil || !state.hasInvalidEnd {
+	if err != nil {
 		return err
 	}
 	manifestNumber, err := strconv.ParseUint(strings.TrimPrefix(fs.PathBase(path), "MANIFEST-"), 10, 64)
@@ -71,7 +72,7 @@ func checkManifestEnd(fs vfs.FS, directory string) error {
 	}
 	// The flush in pebble.Open records a number that no WAL has, and only then creates its MANIFEST.
 	if _, exists := logs.Get(wal.NumWAL(state.minLogNumber)); !exists && state.minLogNumber > manifestNumber {
-		return fmt.Errorf("%w: %s has an invalid edit, and WAL %d is missing", ErrDamaged, path, state.minLogNumber)
+		return fmt.Errorf("%w: %s lacks an edit, since WAL %d is missing", ErrDamaged, path, state.minLogNumber)
 	}
 	for _, log := range logs {
 		if uint64(log.Num) < state.minLogNumber {
@@ -79,7 +80,7 @@ func checkManifestEnd(fs vfs.FS, directory string) error {
 		}
 		sequence, err := readFirstSequence(log)
 		if maxSequence := max(state.lastSequence+1, firstPebbleSequence); sequence > maxSequence {
-			return fmt.Errorf("%w: %s has an invalid edit, and WAL %d starts at sequence number %d, expected at most %d", ErrDamaged, path, log.Num, sequence, maxSequence)
+			return fmt.Errorf("%w: %s lacks an edit, since WAL %d starts at sequence number %d, expected at most %d", ErrDamaged, path, log.Num, sequence, maxSequence)
 		} else if sequence > 0 || err != nil {
 			return err
 		}
@@ -95,7 +96,7 @@ func readManifestState(fs vfs.FS, path string) (state manifestState, err error) 
 	defer file.Close()
 	for records := record.NewReader(file, 0); ; {
 		edit, err := readRecord(records.Next())
-		if state.hasInvalidEnd = isInvalidRecord(err); state.hasInvalidEnd || errors.Is(err, io.EOF) {
+		if isInvalidRecord(err) || errors.Is(err, io.EOF) {
 			return state, nil
 		} else if err != nil {
 			return state, fmt.Errorf("read %s: %w", path, err)
@@ -113,9 +114,9 @@ func (s *manifestState) applyEdit(edit *bytes.Buffer) {
 		case tagComparer:
 			edit.Next(int(min(value, uint64(edit.Len()))))
 		case tagMinLogNumber:
-			s.minLogNumber = value
+			s.minLogNumber, s.lastSequence = value, 0
 		case tagLastSequence:
-			s.lastSequence = max(s.lastSequence, value)
+			s.lastSequence = cmp.Or(s.lastSequence, value)
 		case tagCreatedBacking:
 			_, _ = binary.ReadUvarint(edit)
 		case tagNextFileNumber, tagRemovedBacking:

@@ -1,15 +1,20 @@
 package logstore
 
 import (
+	"bytes"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
 // manifestFixture is a store in which each synced key has a WAL and a table of its own.
@@ -105,7 +110,7 @@ func TestAlteredManifestLosesNoCommitSilently(t *testing.T) {
 			inverted := slices.Clone(content)
 			inverted[offset] ^= 0xff
 			zeroed := append(slices.Clone(content[:offset]), make([]byte, len(content)-offset)...)
-			for name, altered := range map[string][]byte{"an inverted byte": inverted, "zeros": zeroed} {
+			for name, altered := range map[string][]byte{"an inverted byte": inverted, "zeros": zeroed, "its end": content[:offset]} {
 				if err := f.openWithManifest(fs, path, altered, fmt.Sprintf("%s at offset %d", name, offset)); err != nil {
 					require.ErrorIs(f.t, err, ErrDamaged)
 				}
@@ -139,4 +144,105 @@ func TestInvalidManifestEditWithoutItsWALIsDamage(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, fs.Remove(fs.PathJoin(fs.PathDir(path), fmt.Sprintf("%06d.log", state.minLogNumber))))
 	require.ErrorIs(t, f.openWithManifest(fs, path, append(content, 0xff), "a missing WAL"), ErrDamaged)
+}
+
+func TestCompactionEditDoesNotHideLostFlush(t *testing.T) {
+	f := &manifestFixture{t: t, fs: vfs.NewMem()}
+	f.restartStore()
+	f.restartStore()
+	defer f.store.Close()
+	_, _, initial := f.copyFiles()
+	key := makeValueKey("key0")
+	require.NoError(t, f.store.db.Compact(t.Context(), key, append(slices.Clone(key), 0), false))
+	_, _, compacted := f.copyFiles()
+	require.Greater(t, len(compacted), len(initial))
+	f.flushKey()
+	f.flushKey() // It recycles the WAL of the first flush.
+	fs, path, _ := f.copyFiles()
+	require.ErrorIs(t, f.openWithManifest(fs, path, append(compacted, 0xff), "a lost flush"), ErrDamaged)
+}
+
+// The table's bounds make the edit span three 32 KiB blocks.
+func TestTornManifestEditOfSeveralBlocksLosesNoStore(t *testing.T) {
+	skipEnumerationInRaceBuild(t)
+	f := &manifestFixture{t: t, fs: vfs.NewMem()}
+	f.restartStore()
+	defer f.store.Close()
+	f.flushKey()
+	for _, prefix := range []string{"a", "z"} {
+		require.NoError(t, f.store.db.Set(makeValueKey(strings.Repeat(prefix, 40<<10)), nil, pebble.Sync))
+	}
+	fs, path, content := f.copyFiles()
+	require.NoError(t, f.store.db.Flush())
+	_, _, extended := f.copyFiles()
+	require.Greater(t, len(extended), 2*walBlockBytes)
+	for end := faultfs.BlockBytes; end < len(extended); end += faultfs.BlockBytes {
+		require.NoError(t, f.openWithManifest(fs, path, extended[:end], fmt.Sprintf("%d bytes", end)))
+	}
+	// Pebble searches a block with a wrong checksum for a flipped bit, which is slow.
+	for start, filler := range map[int]byte{len(content): 0, walBlockBytes: 0xa5, 2*walBlockBytes + faultfs.BlockBytes: 0} {
+		torn := slices.Clone(extended)
+		copy(torn[start:], bytes.Repeat([]byte{filler}, faultfs.BlockBytes-start%faultfs.BlockBytes))
+		require.NoError(t, f.openWithManifest(fs, path, torn, fmt.Sprintf("a page of %#x at offset %d", filler, start)))
+	}
+}
+
+// Each start follows a power loss or keeps the page cache, and may end with an I/O error.
+func TestManifestCheckAcceptsEveryCrashImage(t *testing.T) {
+	t.Parallel()
+	skipEnumerationInRaceBuild(t)
+	for seed := range uint64(3 * *imagesPerCrashPoint) {
+		random, fs := rand.New(rand.NewPCG(seed, 0)), faultfs.New(vfs.NewMem(), seed)
+		for range 6 {
+			runFaultyStart(t, fs, random)
+			if !t.Failed() && random.IntN(2) == 0 {
+				image, err := fs.CrashImage(seed)
+				require.NoError(t, err)
+				fs = faultfs.New(image, seed)
+			}
+			require.False(t, t.Failed(), "seed %d", seed)
+		}
+	}
+}
+
+// runFaultyStart runs checkManifestEnd on a crash image before each mutation of fs.
+func runFaultyStart(t *testing.T, fs *faultfs.FS, random *rand.Rand) {
+	directory := fs.PathJoin(dataDirectory, DirectoryName)
+	fs.SetObserver(func(event faultfs.Event) {
+		image, err := fs.CrashImage(uint64(fs.GetOperationCount()))
+		if !assert.NoError(t, err) {
+			return
+		}
+		if names, _ := image.List(directory); len(names) > 0 {
+			assert.NoError(t, checkManifestEnd(image, directory), "before %v", event)
+		}
+	})
+	defer fs.SetObserver(nil)
+	require.NoError(t, fs.SetFaults(faultfs.Faults{}))
+	store, err := openManifestStore(fs, false)
+	require.NoError(t, err)
+	defer store.Close()
+	require.NoError(t, fs.SetFaults(faultfs.Faults{Rules: []faultfs.Rule{{
+		Operations:  []faultfs.Operation{faultfs.OperationCreate, faultfs.OperationWrite, faultfs.OperationSync, faultfs.OperationRename},
+		PathPattern: []string{"MANIFEST-*", "*.log"}[random.IntN(2)], SkipCount: random.IntN(12), Count: 1, Error: faultfs.ENOSPC,
+	}}}))
+	for range random.IntN(16) {
+		key, action := makeValueKey(fmt.Sprint("key", random.IntN(8))), random.IntN(5)
+		if store.getFailure() != nil {
+			return
+		}
+		switch action {
+		case 0:
+			flushed, err := store.db.AsyncFlush()
+			require.NoError(t, err)
+			select {
+			case <-flushed:
+			case <-store.pebbleContext.Done():
+			}
+		case 1:
+			_ = store.db.Compact(store.pebbleContext, key, append(slices.Clone(key), 0), false) // It fails after the injected error.
+		default:
+			require.NoError(t, store.db.Set(key, []byte{1}, &pebble.WriteOptions{Sync: action == 2}))
+		}
+	}
 }
