@@ -55,3 +55,22 @@ Commit 3e2df29, nodes with 8 cores, 15 clients, one run each.
 `link_in` was the active limit on most nodes, for 11 to 53 of 55 s. The nodes disagreed about the target: those on quiet hosts kept 20 ms and
 lowered their bound to 64 to 540 KiB, while those on noisy hosts raised theirs to 45 to 75 ms and kept 5 to 10 MiB. So the noisy nodes set the
 p99, and the quiet ones the goodput, since an import needs 3 to 5 nodes. One target for the whole cluster, carried by pings, is untried.
+
+A later series alternated e4a9b5c with e5d310c on other VMs, in windows of 60 s:
+
+| Commit | MiB/s | p99, ms | p99 without imports, ms | Leadership transfers | Cores of the busiest node |
+|---|---|---|---|---|---|
+| e4a9b5c | 1,295, 1,287, 1,449 | 40, 36, 37 | 23, 31, 20 | 18, 49, 3 | 2.0 |
+| e5d310c | 863, 1,005, 885 | 33, 31, 42 | 20, 19, 25 | 0 | 2.1 to 2.2 |
+
+The medians are 1.46 times the goodput, at 37 against 33 ms. No node was marked, and no request failed.
+
+## Faults of the earlier run on 300 machines
+
+Commit 99022a9 carried 1,057 MiB/s at a p99 of 20 ms without faults. These were not repeated:
+
+| Fault | Goodput, MiB/s | Longest wait of a write |
+|---|---|---|
+| 2 nodes are destroyed | 1,138 | 1.7 s |
+| 10 nodes lose power, pause or are partitioned | 1,021-1,040 | 1.9 s |
+| A zone of 100 nodes is cut off for 22 s | 1,053 | 3.1 s |
