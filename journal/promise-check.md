@@ -166,3 +166,6 @@ leadership that moves away and back. Left open: a firewall that rejects new conn
 
 The merge of the two checkers (a5f885c) was compared rule by rule with both originals, and dropped none. `chaos` inherits the exemption
 for a sideloaded append with an unknown outcome, but pipelines only inline records.
+
+At ca43623, new seeds 73100 and 73101 with 40 s of faults passed on the first attempt: 774,094 calls, of which 642,872 succeeded, and
+42,302 pages of tails, under 249 faults. So did the 8 tests that run e5d310c or 99022a9.
