@@ -1,8 +1,69 @@
-# Full figures of 684be75 and 99022a9
+# Full figures of 43764c7, 684be75 and 99022a9
 
-[performance.md](../docs/performance.md) has one current figure per load. This entry keeps the other runs, the comparisons with
-e5d310c, and the notes on the machines. Figures are from 684be75 unless they name another commit. Its runs alternate with e5d310c,
-and one `bench` drives both with `--server-binary`.
+[performance.md](../docs/performance.md) has one current figure per load. This entry keeps every run, the comparisons with
+e5d310c, and the notes on the machines. Runs alternate with e5d310c, and one `bench` drives both with `--server-binary`.
+
+## Commit 43764c7
+
+| Goal | Target | Measured | Met |
+|---|---|---|---|
+| p99 under the main job | 25 ms | 21.4, 39.9, 25.0 ms | In 2 of 3 runs |
+| The same at the full load | 25 ms | 33 to 96 ms | No |
+| Share of the disk's roofline: main job, full load | 70% | 39 to 56%, 18 to 39% | No |
+| The same with 100 small writes/s; with the mixed load | 90%; 50% | 64%; 36% | No |
+| Links of 1 Gbit/s: share of their roofline, p99 | 85%, 25 ms | 91%, 17 ms | Yes |
+| Goodput of small files with consumers, against e5d310c | 2 times | 0.97 times | No |
+| Write amplification: main job and full load; floods | 1.05; 1.3 | At most 1.01; 1.00 | Yes |
+| Small writes alone: disk bytes per write, cores per node | 1,200, 2.5 | 1,077, 6.0 | The bytes only |
+
+Three rounds of 60 s, with the commands of [Main job](#main-job). "Steal" is the vCPU-seconds that the host withheld during the run.
+"Before" is the p99 of the phase without imports. No run had an election or a failed check, and only 99022a9 had failed requests.
+
+| Load, commit | Goodput, MiB/s | Of roofline, % | p99, ms | p99.9, ms | Before, ms | Cores | RSS, MiB | Steal |
+|---|---|---|---|---|---|---|---|---|
+| Main job, 43764c7 | 661, 468, 512 | 56, 39, 44 | 21, 40, 25 | 55, 94, 61 | 6, 6, 4 | 2.5 | 610 | 0, 0, 1 |
+| Main job, e5d310c | 609, 576, 661 | 53, 51, 58 | 20, 18, 20 | 33, 29, 32 | 4, 4, 4 | 3.0 | 570 | 1, 1, 0 |
+| Full load, 43764c7 | 452, 229, 448 | 28, 18, 39 | 38, 96, 33 | 72, 185, 71 | 39, 64, 8 | 6.1 | 1,520 | 20, 21, 3 |
+| Full load, e5d310c | 477, 464, 471 | 33, 44, 41 | 32, 27, 29 | 47, 37, 47 | 17, 19, 15 | 6.4 | 1,319 | 16, 24, 3 |
+| Full load, 99022a9 | No import ran | | 23, 26, 21 | 78, 37, 70 | 27, 45, 37 | 6.8 | 602 | 2, 2, 2 |
+
+The current client's imports refuse the servers of 99022a9, as the changelog says, so that row measures small writes only. Steal does
+not explain the worse runs of 43764c7: e5d310c had as much, and the main job had none. Their cause is not known.
+
+Single runs of 12 to 15 s follow; the floods have 8 s, the run without imports 10 s and the peaks 4 s. "Full" is
+`--groups 20000 --small-rate 150000`. None had an election, a failed request or a failed check. Steal of e5d310c is in parentheses.
+
+| Load | Goodput, MiB/s | p99, ms | p99.9, ms | Cores | RSS, MiB | Steal | e5d310c: MiB/s, p99 |
+|---|---|---|---|---|---|---|---|
+| `--small-rate 100` | 849 (64% of the roofline) | 19 | 24 | 1.4 | 322 | 0 (0) | 816 (71%), 12 |
+| `--link-rate 1000` | 99 (91%) | 17 | 42 | 2.7 | 277 | 1 (0) | 41 (56 sent), 17 |
+| `--nodes 6 --import-min-size 256KiB --import-max-size 2MiB --consumers 2` | 294 | 23 | 35 | 2.3 | 690 | 2 (2) | 302, 15 |
+| `--mixed --nodes 6` | 421 (36%) | 20 | 24 | 2.3 | 692 | 0 (23) | 292 (24%), 24 |
+| Full, `--imports-in-flight 0` | 1,077 disk bytes per write | 11 | 16 | 6.0 | 1,053 | 8 | |
+| Full, `--tls --read-back-share 1` | 295 | 34 | 51 | 6.2 | 1,396 | 20 | |
+| Full, `--nodes 12 --five-replica-share 0.2` | 142 (268 sent) | 33 | 46 | 2.1 | 625 | 20 | |
+| Full, `--memory 1GiB` | 358 | 28 | 37 | 6.1 | 847 | 17 | |
+| `--small-rate 50000 --small-size 300 --small-size-mean 1KiB --leader-read-rate 1000` | 514 | 21 (reads: 5) | 35 | 3.4 | 519 | 1 | |
+| `--flood records` | 316 | 17 | 21 | 3.9 | 684 | 2 | |
+| `--flood batches` | 230 | 21 | 30 | 3.0 | 736 | 0 | |
+| [Peak](#small-writes), 200 groups | 1,324,000 writes/s | 45 | 55 | 2.4 | 343 | 0 | |
+| Peak, 20,000 groups | 959,000 writes/s | 270 | 444 | 6.8 | 1,756 | 1 | |
+
+Both peaks are below the lowest of the three runs of 5fa82b3, which ran on another VM.
+
+| Fault; no failed request or check | Longest wait | p99 before, after, whole window, ms | Goodput before, after, MiB/s | Steal |
+|---|---|---|---|---|
+| `--fault delay --import-rate 150 --duration 15s` | 2.2 s | 13, 12, 1,475 | 156, 147 | 10 |
+| `--fault leader-kills --link-rate 1000 --duration 35s` | 0.5 s | 19, 83, 61 | 213, 161 | 5 |
+| The [rebuild](../docs/performance.md#node-failure) | 0.4 s | 24, 40, 40 | 96, 102 | 2 |
+
+The delayed node was marked as degraded after about 1 s, and its 323 groups each held an election. The rebuild copied 3.2 GiB from 4
+peers in 19.6 s, at a p99 of 39 ms, which is outside the latency bound. Its 166 MiB/s are 46% of the link's nominal rate; the report's own
+`efficiency` was not recorded.
+
+## Commit 684be75
+
+From here on, figures are from 684be75 unless they name another commit.
 
 | Goal | Target | Measured | Met |
 |---|---|---|---|
