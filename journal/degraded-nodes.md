@@ -240,3 +240,9 @@ A delay that has been there since the peers started, or for a day, counts as dis
 
 The mark ends 30 s after the last evidence, once the node has caught up, and leaderships then return gradually. A
 recurrence within 10 minutes makes that wait four times longer, up to 32 minutes. A restart clears the mark.
+
+## Thirty minutes at the full load
+
+`sidelog bench --groups 20000 --small-rate 150000 --duration 30m` on ca43623, one run, with a test suite on the same disk for the first 9 minutes.
+No node was marked, no leadership moved, no request failed, and `verify` found no error. Goodput was 394 MiB/s (212 to 499 per 2 minutes) at a p99
+of 33 ms, and the largest RSS 2,090 MiB. Leaders omitted a slow follower from uploads at least 10 times.
