@@ -895,6 +895,8 @@ type ClusterStatus struct {
 	Verification *VerificationStatus `protobuf:"bytes,12,opt,name=verification,proto3" json:"verification,omitempty"`
 	// Groups whose availability a new meta leader does not know yet. They are not counted as unavailable.
 	UnknownGroupCount uint64 `protobuf:"varint,13,opt,name=unknown_group_count,json=unknownGroupCount,proto3" json:"unknown_group_count,omitempty"`
+	// Counts the recoveries of the meta group.
+	MetaGeneration uint64 `protobuf:"varint,14,opt,name=meta_generation,json=metaGeneration,proto3" json:"meta_generation,omitempty"`
 	// Set only by GetOverview.
 	Overview      *Overview `protobuf:"bytes,20,opt,name=overview,proto3" json:"overview,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1018,6 +1020,13 @@ func (x *ClusterStatus) GetVerification() *VerificationStatus {
 func (x *ClusterStatus) GetUnknownGroupCount() uint64 {
 	if x != nil {
 		return x.UnknownGroupCount
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetMetaGeneration() uint64 {
+	if x != nil {
+		return x.MetaGeneration
 	}
 	return 0
 }
@@ -2006,7 +2015,7 @@ type RecoverGroupRequest struct {
 	GroupId uint64 `protobuf:"varint,2,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	// Without it, nothing is changed and the response is a preview.
 	AcceptDataLoss bool `protobuf:"varint,3,opt,name=accept_data_loss,json=acceptDataLoss,proto3" json:"accept_data_loss,omitempty"`
-	// Drops the log from the entry that holds this offset on.
+	// Drops the records from this offset on, and the commands that follow them.
 	BeforeOffset *uint64 `protobuf:"varint,4,opt,name=before_offset,json=beforeOffset,proto3,oneof" json:"before_offset,omitempty"`
 	// Accepts placeholders for lost records between the kept ones.
 	FillLost      bool `protobuf:"varint,5,opt,name=fill_lost,json=fillLost,proto3" json:"fill_lost,omitempty"`
@@ -2571,7 +2580,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\n" +
 	"max_age_ms\x18\x01 \x01(\rR\bmaxAgeMs\"/\n" +
 	"\x17GetGroupOverviewRequest\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\tR\x05group\"\xe3\x05\n" +
+	"\x05group\x18\x01 \x01(\tR\x05group\"\x8c\x06\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
@@ -2590,7 +2599,8 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\n" +
 	"meta_group\x18\v \x01(\v2\x17.sidelog.v1.GroupHealthR\tmetaGroup\x12B\n" +
 	"\fverification\x18\f \x01(\v2\x1e.sidelog.v1.VerificationStatusR\fverification\x12.\n" +
-	"\x13unknown_group_count\x18\r \x01(\x04R\x11unknownGroupCount\x120\n" +
+	"\x13unknown_group_count\x18\r \x01(\x04R\x11unknownGroupCount\x12'\n" +
+	"\x0fmeta_generation\x18\x0e \x01(\x04R\x0emetaGeneration\x120\n" +
 	"\boverview\x18\x14 \x01(\v2\x14.sidelog.v1.OverviewR\boverview\"\xe4\x01\n" +
 	"\vGroupHealth\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +

@@ -326,6 +326,7 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 	r.MetaGroup = m.MetaGroup.CloneVT()
 	r.Verification = m.Verification.CloneVT()
 	r.UnknownGroupCount = m.UnknownGroupCount
+	r.MetaGeneration = m.MetaGeneration
 	r.Overview = m.Overview.CloneVT()
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*NodeStatus, len(rhs))
@@ -1193,6 +1194,9 @@ func (this *ClusterStatus) EqualVT(that *ClusterStatus) bool {
 		return false
 	}
 	if this.UnknownGroupCount != that.UnknownGroupCount {
+		return false
+	}
+	if this.MetaGeneration != that.MetaGeneration {
 		return false
 	}
 	if !this.Overview.EqualVT(that.Overview) {
@@ -2590,6 +2594,11 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.MetaGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MetaGeneration))
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.UnknownGroupCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnknownGroupCount))
@@ -4289,6 +4298,9 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	}
 	if m.UnknownGroupCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnknownGroupCount))
+	}
+	if m.MetaGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MetaGeneration))
 	}
 	if m.Overview != nil {
 		l = m.Overview.SizeVT()
@@ -6739,6 +6751,25 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnknownGroupCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MetaGeneration", wireType)
+			}
+			m.MetaGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MetaGeneration |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11953,6 +11984,25 @@ func (m *ClusterStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnknownGroupCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MetaGeneration", wireType)
+			}
+			m.MetaGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MetaGeneration |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

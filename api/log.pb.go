@@ -2927,7 +2927,9 @@ type CommandRequest struct {
 	//	*CommandRequest_SetRetention
 	//	*CommandRequest_Skip
 	//	*CommandRequest_Restore
-	Command       isCommandRequest_Command `protobuf_oneof:"command"`
+	Command isCommandRequest_Command `protobuf_oneof:"command"`
+	// The Restore.id of the restore that sends the command. A group that is being restored refuses the commands of other callers.
+	RestoreId     []byte `protobuf:"bytes,20,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3051,6 +3053,13 @@ func (x *CommandRequest) GetRestore() *Restore {
 		if x, ok := x.Command.(*CommandRequest_Restore); ok {
 			return x.Restore
 		}
+	}
+	return nil
+}
+
+func (x *CommandRequest) GetRestoreId() []byte {
+	if x != nil {
+		return x.RestoreId
 	}
 	return nil
 }
@@ -4209,7 +4218,7 @@ const file_api_log_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12,\n" +
 	"\x04page\x18\x03 \x01(\v2\x18.sidelog.v1.ReadResponseR\x04page\x12'\n" +
-	"\x05error\x18\x04 \x01(\v2\x11.sidelog.v1.ErrorR\x05error\"\xe3\x03\n" +
+	"\x05error\x18\x04 \x01(\v2\x11.sidelog.v1.ErrorR\x05error\"\x82\x04\n" +
 	"\x0eCommandRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x122\n" +
@@ -4222,7 +4231,9 @@ const file_api_log_proto_rawDesc = "" +
 	"\rset_retention\x18\b \x01(\v2\x15.sidelog.v1.RetentionH\x00R\fsetRetention\x12&\n" +
 	"\x04skip\x18\t \x01(\v2\x10.sidelog.v1.SkipH\x00R\x04skip\x12/\n" +
 	"\arestore\x18\n" +
-	" \x01(\v2\x13.sidelog.v1.RestoreH\x00R\arestoreB\t\n" +
+	" \x01(\v2\x13.sidelog.v1.RestoreH\x00R\arestore\x12\x1d\n" +
+	"\n" +
+	"restore_id\x18\x14 \x01(\fR\trestoreIdB\t\n" +
 	"\acommand\"m\n" +
 	"\aRestore\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +

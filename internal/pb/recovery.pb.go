@@ -374,7 +374,7 @@ type CloneRequest struct {
 	SourceGroupId uint64                 `protobuf:"varint,1,opt,name=source_group_id,json=sourceGroupId,proto3" json:"source_group_id,omitempty"`
 	// Its only member is on that store. Absent in a preview.
 	Group *Descriptor `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
-	// Omits the entry that holds this offset, and all later ones.
+	// As in sidelog.v1.RecoverGroupRequest.
 	BeforeOffset *uint64 `protobuf:"varint,3,opt,name=before_offset,json=beforeOffset,proto3,oneof" json:"before_offset,omitempty"`
 	// As in sidelog.v1.RecoverGroupRequest.
 	FillLost      bool `protobuf:"varint,4,opt,name=fill_lost,json=fillLost,proto3" json:"fill_lost,omitempty"`

@@ -2078,8 +2078,10 @@ type ReplicaSummary struct {
 	HaltCause string `protobuf:"bytes,30,opt,name=halt_cause,json=haltCause,proto3" json:"halt_cause,omitempty"`
 	// Without a leader: an unapplied entry or payload is damaged, so the replica does not campaign (I13).
 	HasDamagedTail bool `protobuf:"varint,40,opt,name=has_damaged_tail,json=hasDamagedTail,proto3" json:"has_damaged_tail,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The replica neither votes nor campaigns until other voters have answered, because its store may have lost writes (I7).
+	WithholdsVote bool `protobuf:"varint,41,opt,name=withholds_vote,json=withholdsVote,proto3" json:"withholds_vote,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaSummary) Reset() {
@@ -2269,6 +2271,13 @@ func (x *ReplicaSummary) GetHaltCause() string {
 func (x *ReplicaSummary) GetHasDamagedTail() bool {
 	if x != nil {
 		return x.HasDamagedTail
+	}
+	return false
+}
+
+func (x *ReplicaSummary) GetWithholdsVote() bool {
+	if x != nil {
+		return x.WithholdsVote
 	}
 	return false
 }
@@ -2681,7 +2690,7 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\x12)\n" +
 	"\x10through_sequence\x18\x03 \x01(\x04R\x0fthroughSequence\x12=\n" +
 	"\tproducers\x18\x04 \x03(\v2\x1f.sidelog.internal.ProducerStateR\tproducers\x122\n" +
-	"\x05state\x18\x05 \x01(\v2\x1c.sidelog.internal.GroupStateR\x05state\"\xef\x06\n" +
+	"\x05state\x18\x05 \x01(\v2\x1c.sidelog.internal.GroupStateR\x05state\"\x96\a\n" +
 	"\x0eReplicaSummary\x122\n" +
 	"\x05group\x18\x01 \x01(\v2\x1c.sidelog.internal.DescriptorR\x05group\x12\x1d\n" +
 	"\n" +
@@ -2712,7 +2721,8 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\x12damaged_file_count\x18\x15 \x01(\x04R\x10damagedFileCount\x12\x1d\n" +
 	"\n" +
 	"halt_cause\x18\x1e \x01(\tR\thaltCause\x12(\n" +
-	"\x10has_damaged_tail\x18( \x01(\bR\x0ehasDamagedTail\"_\n" +
+	"\x10has_damaged_tail\x18( \x01(\bR\x0ehasDamagedTail\x12%\n" +
+	"\x0ewithholds_vote\x18) \x01(\bR\rwithholdsVote\"_\n" +
 	"\rMemberProblem\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x123\n" +
 	"\aproblem\x18\x02 \x01(\x0e2\x19.sidelog.internal.ProblemR\aproblem\"\x91\x03\n" +

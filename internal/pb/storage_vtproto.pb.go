@@ -762,6 +762,7 @@ func (m *ReplicaSummary) CloneVT() *ReplicaSummary {
 	r.DamagedFileCount = m.DamagedFileCount
 	r.HaltCause = m.HaltCause
 	r.HasDamagedTail = m.HasDamagedTail
+	r.WithholdsVote = m.WithholdsVote
 	if rhs := m.LaggingStoreIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2053,6 +2054,9 @@ func (this *ReplicaSummary) EqualVT(that *ReplicaSummary) bool {
 		return false
 	}
 	if this.HasDamagedTail != that.HasDamagedTail {
+		return false
+	}
+	if this.WithholdsVote != that.WithholdsVote {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4058,6 +4062,18 @@ func (m *ReplicaSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WithholdsVote {
+		i--
+		if m.WithholdsVote {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.HasDamagedTail {
 		i--
 		if m.HasDamagedTail {
@@ -5291,6 +5307,9 @@ func (m *ReplicaSummary) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.HasDamagedTail {
+		n += 3
+	}
+	if m.WithholdsVote {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -10215,6 +10234,26 @@ func (m *ReplicaSummary) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasDamagedTail = bool(v != 0)
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithholdsVote", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WithholdsVote = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15502,6 +15541,26 @@ func (m *ReplicaSummary) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasDamagedTail = bool(v != 0)
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithholdsVote", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WithholdsVote = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1565,6 +1565,8 @@ type ListReplicasRequest struct {
 	Prefix string `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// Permits omitting the undamaged replicas that follow a leader.
 	OmitFollowers bool `protobuf:"varint,3,opt,name=omit_followers,json=omitFollowers,proto3" json:"omit_followers,omitempty"`
+	// If nonzero, permits omitting all other groups.
+	GroupId       uint64 `protobuf:"varint,4,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1618,6 +1620,13 @@ func (x *ListReplicasRequest) GetOmitFollowers() bool {
 		return x.OmitFollowers
 	}
 	return false
+}
+
+func (x *ListReplicasRequest) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
 }
 
 type SurveyRequest struct {
@@ -2382,6 +2391,228 @@ func (x *RecoverReplicaRequest) GetSourceAddresses() map[uint64]string {
 	return nil
 }
 
+// Recovery identifies one attempt to replace a group.
+type Recovery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	FormerGroupId uint64                 `protobuf:"varint,2,opt,name=former_group_id,json=formerGroupId,proto3" json:"former_group_id,omitempty"`
+	// The ID that the attempt has reserved.
+	GroupId       uint64 `protobuf:"varint,3,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recovery) Reset() {
+	*x = Recovery{}
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recovery) ProtoMessage() {}
+
+func (x *Recovery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
+func (*Recovery) Descriptor() ([]byte, []int) {
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *Recovery) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *Recovery) GetFormerGroupId() uint64 {
+	if x != nil {
+		return x.FormerGroupId
+	}
+	return 0
+}
+
+func (x *Recovery) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+type RecoveryState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The attempt may still replace the former group.
+	IsRunning bool `protobuf:"varint,1,opt,name=is_running,json=isRunning,proto3" json:"is_running,omitempty"`
+	// The former group no longer exists.
+	IsFormerGroupDeleted bool `protobuf:"varint,2,opt,name=is_former_group_deleted,json=isFormerGroupDeleted,proto3" json:"is_former_group_deleted,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *RecoveryState) Reset() {
+	*x = RecoveryState{}
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryState) ProtoMessage() {}
+
+func (x *RecoveryState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryState.ProtoReflect.Descriptor instead.
+func (*RecoveryState) Descriptor() ([]byte, []int) {
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *RecoveryState) GetIsRunning() bool {
+	if x != nil {
+		return x.IsRunning
+	}
+	return false
+}
+
+func (x *RecoveryState) GetIsFormerGroupDeleted() bool {
+	if x != nil {
+		return x.IsFormerGroupDeleted
+	}
+	return false
+}
+
+type FenceReplicaRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Recipient     *Recipient             `protobuf:"bytes,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
+	Recovery      *Recovery              `protobuf:"bytes,2,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FenceReplicaRequest) Reset() {
+	*x = FenceReplicaRequest{}
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FenceReplicaRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FenceReplicaRequest) ProtoMessage() {}
+
+func (x *FenceReplicaRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FenceReplicaRequest.ProtoReflect.Descriptor instead.
+func (*FenceReplicaRequest) Descriptor() ([]byte, []int) {
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *FenceReplicaRequest) GetRecipient() *Recipient {
+	if x != nil {
+		return x.Recipient
+	}
+	return nil
+}
+
+func (x *FenceReplicaRequest) GetRecovery() *Recovery {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
+type FenceReplicaResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The replica after the fence. Absent if the store has none.
+	Replica *pb.ReplicaSummary `protobuf:"bytes,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	// The fence has been in effect since an earlier request of this attempt.
+	WasFenced     bool `protobuf:"varint,2,opt,name=was_fenced,json=wasFenced,proto3" json:"was_fenced,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FenceReplicaResponse) Reset() {
+	*x = FenceReplicaResponse{}
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FenceReplicaResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FenceReplicaResponse) ProtoMessage() {}
+
+func (x *FenceReplicaResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FenceReplicaResponse.ProtoReflect.Descriptor instead.
+func (*FenceReplicaResponse) Descriptor() ([]byte, []int) {
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *FenceReplicaResponse) GetReplica() *pb.ReplicaSummary {
+	if x != nil {
+		return x.Replica
+	}
+	return nil
+}
+
+func (x *FenceReplicaResponse) GetWasFenced() bool {
+	if x != nil {
+		return x.WasFenced
+	}
+	return false
+}
+
 var File_internal_placement_metapb_meta_proto protoreflect.FileDescriptor
 
 const file_internal_placement_metapb_meta_proto_rawDesc = "" +
@@ -2542,11 +2773,12 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x15ResolveLocallyRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x16\n" +
-	"\x06groups\x18\x02 \x03(\tR\x06groups\"\x8f\x01\n" +
+	"\x06groups\x18\x02 \x03(\tR\x06groups\"\xaa\x01\n" +
 	"\x13ListReplicasRequest\x129\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1b.sidelog.internal.RecipientR\trecipient\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12%\n" +
-	"\x0eomit_followers\x18\x03 \x01(\bR\romitFollowers\"e\n" +
+	"\x0eomit_followers\x18\x03 \x01(\bR\romitFollowers\x12\x19\n" +
+	"\bgroup_id\x18\x04 \x01(\x04R\agroupId\"e\n" +
 	"\rSurveyRequest\x129\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1b.sidelog.internal.RecipientR\trecipient\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\"\xa3\x01\n" +
@@ -2596,7 +2828,23 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x10source_addresses\x18\x03 \x03(\v2<.sidelog.internal.RecoverReplicaRequest.SourceAddressesEntryR\x0fsourceAddresses\x1aB\n" +
 	"\x14SourceAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x012\xe9\t\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"l\n" +
+	"\bRecovery\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12&\n" +
+	"\x0fformer_group_id\x18\x02 \x01(\x04R\rformerGroupId\x12\x19\n" +
+	"\bgroup_id\x18\x03 \x01(\x04R\agroupId\"e\n" +
+	"\rRecoveryState\x12\x1d\n" +
+	"\n" +
+	"is_running\x18\x01 \x01(\bR\tisRunning\x125\n" +
+	"\x17is_former_group_deleted\x18\x02 \x01(\bR\x14isFormerGroupDeleted\"\x88\x01\n" +
+	"\x13FenceReplicaRequest\x129\n" +
+	"\trecipient\x18\x01 \x01(\v2\x1b.sidelog.internal.RecipientR\trecipient\x126\n" +
+	"\brecovery\x18\x02 \x01(\v2\x1a.sidelog.internal.RecoveryR\brecovery\"q\n" +
+	"\x14FenceReplicaResponse\x12:\n" +
+	"\areplica\x18\x01 \x01(\v2 .sidelog.internal.ReplicaSummaryR\areplica\x12\x1d\n" +
+	"\n" +
+	"was_fenced\x18\x02 \x01(\bR\twasFenced2\x99\v\n" +
 	"\x04Peer\x12C\n" +
 	"\x05Probe\x12\x1e.sidelog.internal.ProbeRequest\x1a\x1a.sidelog.internal.Identity\x12?\n" +
 	"\x05Adopt\x12\x1a.sidelog.internal.Identity\x1a\x1a.sidelog.internal.Identity\x12K\n" +
@@ -2609,7 +2857,9 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x0fCollectOverview\x12(.sidelog.internal.CollectOverviewRequest\x1a\x19.sidelog.v1.ClusterStatus\x12`\n" +
 	"\rCheckReplicas\x12&.sidelog.internal.CheckReplicasRequest\x1a'.sidelog.internal.CheckReplicasResponse\x12Q\n" +
 	"\vFindOrphans\x12\x1b.sidelog.internal.Recipient\x1a%.sidelog.internal.FindOrphansResponse\x12[\n" +
-	"\x0eRecoverReplica\x12'.sidelog.internal.RecoverReplicaRequest\x1a .sidelog.v1.RecoverGroupResponse\x12M\n" +
+	"\x0eRecoverReplica\x12'.sidelog.internal.RecoverReplicaRequest\x1a .sidelog.v1.RecoverGroupResponse\x12]\n" +
+	"\fFenceReplica\x12%.sidelog.internal.FenceReplicaRequest\x1a&.sidelog.internal.FenceReplicaResponse\x12O\n" +
+	"\x10GetRecoveryState\x12\x1a.sidelog.internal.Recovery\x1a\x1f.sidelog.internal.RecoveryState\x12M\n" +
 	"\bReadCopy\x12!.sidelog.internal.ReadCopyRequest\x1a\x1e.sidelog.internal.CopyResponse\x12O\n" +
 	"\x10ListFormerGroups\x12\x1b.sidelog.internal.Recipient\x1a\x1e.sidelog.internal.FormerGroups\x12T\n" +
 	"\vAdoptGroups\x12\x1e.sidelog.internal.FormerGroups\x1a%.sidelog.internal.AdoptGroupsResponse\x12Z\n" +
@@ -2628,7 +2878,7 @@ func file_internal_placement_metapb_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_placement_metapb_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_placement_metapb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_internal_placement_metapb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_internal_placement_metapb_meta_proto_goTypes = []any{
 	(Action_Kind)(0),                 // 0: sidelog.internal.Action.Kind
 	(*Store)(nil),                    // 1: sidelog.internal.Store
@@ -2664,120 +2914,131 @@ var file_internal_placement_metapb_meta_proto_goTypes = []any{
 	(*FormerGroups)(nil),             // 31: sidelog.internal.FormerGroups
 	(*AdoptGroupsResponse)(nil),      // 32: sidelog.internal.AdoptGroupsResponse
 	(*RecoverReplicaRequest)(nil),    // 33: sidelog.internal.RecoverReplicaRequest
-	nil,                              // 34: sidelog.internal.Identity.FounderAddressesEntry
-	nil,                              // 35: sidelog.internal.Identity.KnownAddressesEntry
-	nil,                              // 36: sidelog.internal.ReportResponse.AddressesEntry
-	nil,                              // 37: sidelog.internal.RunActionsRequest.AddressesEntry
-	nil,                              // 38: sidelog.internal.RecoverReplicaRequest.SourceAddressesEntry
-	(api.NodeState)(0),               // 39: sidelog.v1.NodeState
-	(*pb.Descriptor)(nil),            // 40: sidelog.internal.Descriptor
-	(*api.Retention)(nil),            // 41: sidelog.v1.Retention
-	(*api.RevokedCertificate)(nil),   // 42: sidelog.v1.RevokedCertificate
-	(*api.VerifyResponse)(nil),       // 43: sidelog.v1.VerifyResponse
-	(*pb.ReplicaSummary)(nil),        // 44: sidelog.internal.ReplicaSummary
-	(*api.NodeStatus)(nil),           // 45: sidelog.v1.NodeStatus
-	(*api.ClusterStatus)(nil),        // 46: sidelog.v1.ClusterStatus
-	(*pb.MembershipChange)(nil),      // 47: sidelog.internal.MembershipChange
-	(*api.Error)(nil),                // 48: sidelog.v1.Error
-	(*api.Overview)(nil),             // 49: sidelog.v1.Overview
-	(*api.GroupOverview)(nil),        // 50: sidelog.v1.GroupOverview
-	(*pb.ReplicaCheck)(nil),          // 51: sidelog.internal.ReplicaCheck
-	(*pb.CopyRequest)(nil),           // 52: sidelog.internal.CopyRequest
-	(*pb.CloneRequest)(nil),          // 53: sidelog.internal.CloneRequest
-	(*api.Routes)(nil),               // 54: sidelog.v1.Routes
-	(*api.RecoverGroupResponse)(nil), // 55: sidelog.v1.RecoverGroupResponse
-	(*pb.CopyResponse)(nil),          // 56: sidelog.internal.CopyResponse
+	(*Recovery)(nil),                 // 34: sidelog.internal.Recovery
+	(*RecoveryState)(nil),            // 35: sidelog.internal.RecoveryState
+	(*FenceReplicaRequest)(nil),      // 36: sidelog.internal.FenceReplicaRequest
+	(*FenceReplicaResponse)(nil),     // 37: sidelog.internal.FenceReplicaResponse
+	nil,                              // 38: sidelog.internal.Identity.FounderAddressesEntry
+	nil,                              // 39: sidelog.internal.Identity.KnownAddressesEntry
+	nil,                              // 40: sidelog.internal.ReportResponse.AddressesEntry
+	nil,                              // 41: sidelog.internal.RunActionsRequest.AddressesEntry
+	nil,                              // 42: sidelog.internal.RecoverReplicaRequest.SourceAddressesEntry
+	(api.NodeState)(0),               // 43: sidelog.v1.NodeState
+	(*pb.Descriptor)(nil),            // 44: sidelog.internal.Descriptor
+	(*api.Retention)(nil),            // 45: sidelog.v1.Retention
+	(*api.RevokedCertificate)(nil),   // 46: sidelog.v1.RevokedCertificate
+	(*api.VerifyResponse)(nil),       // 47: sidelog.v1.VerifyResponse
+	(*pb.ReplicaSummary)(nil),        // 48: sidelog.internal.ReplicaSummary
+	(*api.NodeStatus)(nil),           // 49: sidelog.v1.NodeStatus
+	(*api.ClusterStatus)(nil),        // 50: sidelog.v1.ClusterStatus
+	(*pb.MembershipChange)(nil),      // 51: sidelog.internal.MembershipChange
+	(*api.Error)(nil),                // 52: sidelog.v1.Error
+	(*api.Overview)(nil),             // 53: sidelog.v1.Overview
+	(*api.GroupOverview)(nil),        // 54: sidelog.v1.GroupOverview
+	(*pb.ReplicaCheck)(nil),          // 55: sidelog.internal.ReplicaCheck
+	(*pb.CopyRequest)(nil),           // 56: sidelog.internal.CopyRequest
+	(*pb.CloneRequest)(nil),          // 57: sidelog.internal.CloneRequest
+	(*api.Routes)(nil),               // 58: sidelog.v1.Routes
+	(*api.RecoverGroupResponse)(nil), // 59: sidelog.v1.RecoverGroupResponse
+	(*pb.CopyResponse)(nil),          // 60: sidelog.internal.CopyResponse
 }
 var file_internal_placement_metapb_meta_proto_depIdxs = []int32{
-	39, // 0: sidelog.internal.Store.state:type_name -> sidelog.v1.NodeState
-	40, // 1: sidelog.internal.Group.config:type_name -> sidelog.internal.Descriptor
-	40, // 2: sidelog.internal.Group.initial_config:type_name -> sidelog.internal.Descriptor
+	43, // 0: sidelog.internal.Store.state:type_name -> sidelog.v1.NodeState
+	44, // 1: sidelog.internal.Group.config:type_name -> sidelog.internal.Descriptor
+	44, // 2: sidelog.internal.Group.initial_config:type_name -> sidelog.internal.Descriptor
 	1,  // 3: sidelog.internal.Mutation.stores:type_name -> sidelog.internal.Store
 	2,  // 4: sidelog.internal.Mutation.groups:type_name -> sidelog.internal.Group
-	41, // 5: sidelog.internal.Mutation.default_retention:type_name -> sidelog.v1.Retention
-	42, // 6: sidelog.internal.Mutation.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	45, // 5: sidelog.internal.Mutation.default_retention:type_name -> sidelog.v1.Retention
+	46, // 6: sidelog.internal.Mutation.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
 	4,  // 7: sidelog.internal.Mutation.verification:type_name -> sidelog.internal.Verification
-	43, // 8: sidelog.internal.Verification.last_result:type_name -> sidelog.v1.VerifyResponse
+	47, // 8: sidelog.internal.Verification.last_result:type_name -> sidelog.v1.VerifyResponse
 	5,  // 9: sidelog.internal.Verification.failures:type_name -> sidelog.internal.VerificationFailure
-	40, // 10: sidelog.internal.Identity.founding_config:type_name -> sidelog.internal.Descriptor
-	34, // 11: sidelog.internal.Identity.founder_addresses:type_name -> sidelog.internal.Identity.FounderAddressesEntry
-	44, // 12: sidelog.internal.Identity.meta_replica:type_name -> sidelog.internal.ReplicaSummary
-	35, // 13: sidelog.internal.Identity.known_addresses:type_name -> sidelog.internal.Identity.KnownAddressesEntry
-	42, // 14: sidelog.internal.Identity.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
-	44, // 15: sidelog.internal.ReplicaReport.replica:type_name -> sidelog.internal.ReplicaSummary
-	45, // 16: sidelog.internal.ReportRequest.status:type_name -> sidelog.v1.NodeStatus
+	44, // 10: sidelog.internal.Identity.founding_config:type_name -> sidelog.internal.Descriptor
+	38, // 11: sidelog.internal.Identity.founder_addresses:type_name -> sidelog.internal.Identity.FounderAddressesEntry
+	48, // 12: sidelog.internal.Identity.meta_replica:type_name -> sidelog.internal.ReplicaSummary
+	39, // 13: sidelog.internal.Identity.known_addresses:type_name -> sidelog.internal.Identity.KnownAddressesEntry
+	46, // 14: sidelog.internal.Identity.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	48, // 15: sidelog.internal.ReplicaReport.replica:type_name -> sidelog.internal.ReplicaSummary
+	49, // 16: sidelog.internal.ReportRequest.status:type_name -> sidelog.v1.NodeStatus
 	9,  // 17: sidelog.internal.ReportRequest.replicas:type_name -> sidelog.internal.ReplicaReport
-	42, // 18: sidelog.internal.ReportRequest.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
-	41, // 19: sidelog.internal.ReportRequest.default_retention:type_name -> sidelog.v1.Retention
-	39, // 20: sidelog.internal.ReportResponse.state:type_name -> sidelog.v1.NodeState
-	36, // 21: sidelog.internal.ReportResponse.addresses:type_name -> sidelog.internal.ReportResponse.AddressesEntry
-	41, // 22: sidelog.internal.ReportResponse.default_retention:type_name -> sidelog.v1.Retention
+	46, // 18: sidelog.internal.ReportRequest.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	45, // 19: sidelog.internal.ReportRequest.default_retention:type_name -> sidelog.v1.Retention
+	43, // 20: sidelog.internal.ReportResponse.state:type_name -> sidelog.v1.NodeState
+	40, // 21: sidelog.internal.ReportResponse.addresses:type_name -> sidelog.internal.ReportResponse.AddressesEntry
+	45, // 22: sidelog.internal.ReportResponse.default_retention:type_name -> sidelog.v1.Retention
 	11, // 23: sidelog.internal.ReportResponse.discards:type_name -> sidelog.internal.Discard
-	42, // 24: sidelog.internal.ReportResponse.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
-	46, // 25: sidelog.internal.ReportResponse.health:type_name -> sidelog.v1.ClusterStatus
+	46, // 24: sidelog.internal.ReportResponse.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	50, // 25: sidelog.internal.ReportResponse.health:type_name -> sidelog.v1.ClusterStatus
 	0,  // 26: sidelog.internal.Action.kind:type_name -> sidelog.internal.Action.Kind
-	40, // 27: sidelog.internal.Action.config:type_name -> sidelog.internal.Descriptor
-	47, // 28: sidelog.internal.Action.change:type_name -> sidelog.internal.MembershipChange
-	48, // 29: sidelog.internal.ActionResult.error:type_name -> sidelog.v1.Error
-	44, // 30: sidelog.internal.ActionResult.replica:type_name -> sidelog.internal.ReplicaSummary
+	44, // 27: sidelog.internal.Action.config:type_name -> sidelog.internal.Descriptor
+	51, // 28: sidelog.internal.Action.change:type_name -> sidelog.internal.MembershipChange
+	52, // 29: sidelog.internal.ActionResult.error:type_name -> sidelog.v1.Error
+	48, // 30: sidelog.internal.ActionResult.replica:type_name -> sidelog.internal.ReplicaSummary
 	6,  // 31: sidelog.internal.RunActionsRequest.recipient:type_name -> sidelog.internal.Recipient
 	13, // 32: sidelog.internal.RunActionsRequest.actions:type_name -> sidelog.internal.Action
-	37, // 33: sidelog.internal.RunActionsRequest.addresses:type_name -> sidelog.internal.RunActionsRequest.AddressesEntry
+	41, // 33: sidelog.internal.RunActionsRequest.addresses:type_name -> sidelog.internal.RunActionsRequest.AddressesEntry
 	14, // 34: sidelog.internal.RunActionsResponse.results:type_name -> sidelog.internal.ActionResult
 	6,  // 35: sidelog.internal.ListReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
 	6,  // 36: sidelog.internal.SurveyRequest.recipient:type_name -> sidelog.internal.Recipient
-	45, // 37: sidelog.internal.SurveyResponse.status:type_name -> sidelog.v1.NodeStatus
-	49, // 38: sidelog.internal.SurveyResponse.overview:type_name -> sidelog.v1.Overview
-	50, // 39: sidelog.internal.SurveyResponse.group:type_name -> sidelog.v1.GroupOverview
+	49, // 37: sidelog.internal.SurveyResponse.status:type_name -> sidelog.v1.NodeStatus
+	53, // 38: sidelog.internal.SurveyResponse.overview:type_name -> sidelog.v1.Overview
+	54, // 39: sidelog.internal.SurveyResponse.group:type_name -> sidelog.v1.GroupOverview
 	6,  // 40: sidelog.internal.CollectOverviewRequest.recipient:type_name -> sidelog.internal.Recipient
-	44, // 41: sidelog.internal.ListReplicasResponse.replicas:type_name -> sidelog.internal.ReplicaSummary
+	48, // 41: sidelog.internal.ListReplicasResponse.replicas:type_name -> sidelog.internal.ReplicaSummary
 	6,  // 42: sidelog.internal.CheckReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
 	23, // 43: sidelog.internal.CheckReplicasRequest.ranges:type_name -> sidelog.internal.IndexRange
-	48, // 44: sidelog.internal.CheckResult.error:type_name -> sidelog.v1.Error
-	51, // 45: sidelog.internal.CheckResult.check:type_name -> sidelog.internal.ReplicaCheck
+	52, // 44: sidelog.internal.CheckResult.error:type_name -> sidelog.v1.Error
+	55, // 45: sidelog.internal.CheckResult.check:type_name -> sidelog.internal.ReplicaCheck
 	25, // 46: sidelog.internal.CheckReplicasResponse.results:type_name -> sidelog.internal.CheckResult
 	6,  // 47: sidelog.internal.RevokeNamesRequest.recipient:type_name -> sidelog.internal.Recipient
 	6,  // 48: sidelog.internal.ReadCopyRequest.recipient:type_name -> sidelog.internal.Recipient
-	52, // 49: sidelog.internal.ReadCopyRequest.copy:type_name -> sidelog.internal.CopyRequest
-	40, // 50: sidelog.internal.FormerGroups.groups:type_name -> sidelog.internal.Descriptor
+	56, // 49: sidelog.internal.ReadCopyRequest.copy:type_name -> sidelog.internal.CopyRequest
+	44, // 50: sidelog.internal.FormerGroups.groups:type_name -> sidelog.internal.Descriptor
 	6,  // 51: sidelog.internal.RecoverReplicaRequest.recipient:type_name -> sidelog.internal.Recipient
-	53, // 52: sidelog.internal.RecoverReplicaRequest.clone:type_name -> sidelog.internal.CloneRequest
-	38, // 53: sidelog.internal.RecoverReplicaRequest.source_addresses:type_name -> sidelog.internal.RecoverReplicaRequest.SourceAddressesEntry
-	7,  // 54: sidelog.internal.Peer.Probe:input_type -> sidelog.internal.ProbeRequest
-	8,  // 55: sidelog.internal.Peer.Adopt:input_type -> sidelog.internal.Identity
-	10, // 56: sidelog.internal.Peer.Report:input_type -> sidelog.internal.ReportRequest
-	15, // 57: sidelog.internal.Peer.RunActions:input_type -> sidelog.internal.RunActionsRequest
-	17, // 58: sidelog.internal.Peer.ResolveLocally:input_type -> sidelog.internal.ResolveLocallyRequest
-	18, // 59: sidelog.internal.Peer.ListReplicas:input_type -> sidelog.internal.ListReplicasRequest
-	19, // 60: sidelog.internal.Peer.Survey:input_type -> sidelog.internal.SurveyRequest
-	21, // 61: sidelog.internal.Peer.CollectOverview:input_type -> sidelog.internal.CollectOverviewRequest
-	24, // 62: sidelog.internal.Peer.CheckReplicas:input_type -> sidelog.internal.CheckReplicasRequest
-	6,  // 63: sidelog.internal.Peer.FindOrphans:input_type -> sidelog.internal.Recipient
-	33, // 64: sidelog.internal.Peer.RecoverReplica:input_type -> sidelog.internal.RecoverReplicaRequest
-	30, // 65: sidelog.internal.Peer.ReadCopy:input_type -> sidelog.internal.ReadCopyRequest
-	6,  // 66: sidelog.internal.Peer.ListFormerGroups:input_type -> sidelog.internal.Recipient
-	31, // 67: sidelog.internal.Peer.AdoptGroups:input_type -> sidelog.internal.FormerGroups
-	28, // 68: sidelog.internal.Peer.RevokeNames:input_type -> sidelog.internal.RevokeNamesRequest
-	8,  // 69: sidelog.internal.Peer.Probe:output_type -> sidelog.internal.Identity
-	8,  // 70: sidelog.internal.Peer.Adopt:output_type -> sidelog.internal.Identity
-	12, // 71: sidelog.internal.Peer.Report:output_type -> sidelog.internal.ReportResponse
-	16, // 72: sidelog.internal.Peer.RunActions:output_type -> sidelog.internal.RunActionsResponse
-	54, // 73: sidelog.internal.Peer.ResolveLocally:output_type -> sidelog.v1.Routes
-	22, // 74: sidelog.internal.Peer.ListReplicas:output_type -> sidelog.internal.ListReplicasResponse
-	20, // 75: sidelog.internal.Peer.Survey:output_type -> sidelog.internal.SurveyResponse
-	46, // 76: sidelog.internal.Peer.CollectOverview:output_type -> sidelog.v1.ClusterStatus
-	26, // 77: sidelog.internal.Peer.CheckReplicas:output_type -> sidelog.internal.CheckReplicasResponse
-	27, // 78: sidelog.internal.Peer.FindOrphans:output_type -> sidelog.internal.FindOrphansResponse
-	55, // 79: sidelog.internal.Peer.RecoverReplica:output_type -> sidelog.v1.RecoverGroupResponse
-	56, // 80: sidelog.internal.Peer.ReadCopy:output_type -> sidelog.internal.CopyResponse
-	31, // 81: sidelog.internal.Peer.ListFormerGroups:output_type -> sidelog.internal.FormerGroups
-	32, // 82: sidelog.internal.Peer.AdoptGroups:output_type -> sidelog.internal.AdoptGroupsResponse
-	29, // 83: sidelog.internal.Peer.RevokeNames:output_type -> sidelog.internal.RevokeNamesResponse
-	69, // [69:84] is the sub-list for method output_type
-	54, // [54:69] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	57, // 52: sidelog.internal.RecoverReplicaRequest.clone:type_name -> sidelog.internal.CloneRequest
+	42, // 53: sidelog.internal.RecoverReplicaRequest.source_addresses:type_name -> sidelog.internal.RecoverReplicaRequest.SourceAddressesEntry
+	6,  // 54: sidelog.internal.FenceReplicaRequest.recipient:type_name -> sidelog.internal.Recipient
+	34, // 55: sidelog.internal.FenceReplicaRequest.recovery:type_name -> sidelog.internal.Recovery
+	48, // 56: sidelog.internal.FenceReplicaResponse.replica:type_name -> sidelog.internal.ReplicaSummary
+	7,  // 57: sidelog.internal.Peer.Probe:input_type -> sidelog.internal.ProbeRequest
+	8,  // 58: sidelog.internal.Peer.Adopt:input_type -> sidelog.internal.Identity
+	10, // 59: sidelog.internal.Peer.Report:input_type -> sidelog.internal.ReportRequest
+	15, // 60: sidelog.internal.Peer.RunActions:input_type -> sidelog.internal.RunActionsRequest
+	17, // 61: sidelog.internal.Peer.ResolveLocally:input_type -> sidelog.internal.ResolveLocallyRequest
+	18, // 62: sidelog.internal.Peer.ListReplicas:input_type -> sidelog.internal.ListReplicasRequest
+	19, // 63: sidelog.internal.Peer.Survey:input_type -> sidelog.internal.SurveyRequest
+	21, // 64: sidelog.internal.Peer.CollectOverview:input_type -> sidelog.internal.CollectOverviewRequest
+	24, // 65: sidelog.internal.Peer.CheckReplicas:input_type -> sidelog.internal.CheckReplicasRequest
+	6,  // 66: sidelog.internal.Peer.FindOrphans:input_type -> sidelog.internal.Recipient
+	33, // 67: sidelog.internal.Peer.RecoverReplica:input_type -> sidelog.internal.RecoverReplicaRequest
+	36, // 68: sidelog.internal.Peer.FenceReplica:input_type -> sidelog.internal.FenceReplicaRequest
+	34, // 69: sidelog.internal.Peer.GetRecoveryState:input_type -> sidelog.internal.Recovery
+	30, // 70: sidelog.internal.Peer.ReadCopy:input_type -> sidelog.internal.ReadCopyRequest
+	6,  // 71: sidelog.internal.Peer.ListFormerGroups:input_type -> sidelog.internal.Recipient
+	31, // 72: sidelog.internal.Peer.AdoptGroups:input_type -> sidelog.internal.FormerGroups
+	28, // 73: sidelog.internal.Peer.RevokeNames:input_type -> sidelog.internal.RevokeNamesRequest
+	8,  // 74: sidelog.internal.Peer.Probe:output_type -> sidelog.internal.Identity
+	8,  // 75: sidelog.internal.Peer.Adopt:output_type -> sidelog.internal.Identity
+	12, // 76: sidelog.internal.Peer.Report:output_type -> sidelog.internal.ReportResponse
+	16, // 77: sidelog.internal.Peer.RunActions:output_type -> sidelog.internal.RunActionsResponse
+	58, // 78: sidelog.internal.Peer.ResolveLocally:output_type -> sidelog.v1.Routes
+	22, // 79: sidelog.internal.Peer.ListReplicas:output_type -> sidelog.internal.ListReplicasResponse
+	20, // 80: sidelog.internal.Peer.Survey:output_type -> sidelog.internal.SurveyResponse
+	50, // 81: sidelog.internal.Peer.CollectOverview:output_type -> sidelog.v1.ClusterStatus
+	26, // 82: sidelog.internal.Peer.CheckReplicas:output_type -> sidelog.internal.CheckReplicasResponse
+	27, // 83: sidelog.internal.Peer.FindOrphans:output_type -> sidelog.internal.FindOrphansResponse
+	59, // 84: sidelog.internal.Peer.RecoverReplica:output_type -> sidelog.v1.RecoverGroupResponse
+	37, // 85: sidelog.internal.Peer.FenceReplica:output_type -> sidelog.internal.FenceReplicaResponse
+	35, // 86: sidelog.internal.Peer.GetRecoveryState:output_type -> sidelog.internal.RecoveryState
+	60, // 87: sidelog.internal.Peer.ReadCopy:output_type -> sidelog.internal.CopyResponse
+	31, // 88: sidelog.internal.Peer.ListFormerGroups:output_type -> sidelog.internal.FormerGroups
+	32, // 89: sidelog.internal.Peer.AdoptGroups:output_type -> sidelog.internal.AdoptGroupsResponse
+	29, // 90: sidelog.internal.Peer.RevokeNames:output_type -> sidelog.internal.RevokeNamesResponse
+	74, // [74:91] is the sub-list for method output_type
+	57, // [57:74] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_internal_placement_metapb_meta_proto_init() }
@@ -2792,7 +3053,7 @@ func file_internal_placement_metapb_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_placement_metapb_meta_proto_rawDesc), len(file_internal_placement_metapb_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   38,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

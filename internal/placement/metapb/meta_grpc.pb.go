@@ -32,6 +32,8 @@ const (
 	Peer_CheckReplicas_FullMethodName    = "/sidelog.internal.Peer/CheckReplicas"
 	Peer_FindOrphans_FullMethodName      = "/sidelog.internal.Peer/FindOrphans"
 	Peer_RecoverReplica_FullMethodName   = "/sidelog.internal.Peer/RecoverReplica"
+	Peer_FenceReplica_FullMethodName     = "/sidelog.internal.Peer/FenceReplica"
+	Peer_GetRecoveryState_FullMethodName = "/sidelog.internal.Peer/GetRecoveryState"
 	Peer_ReadCopy_FullMethodName         = "/sidelog.internal.Peer/ReadCopy"
 	Peer_ListFormerGroups_FullMethodName = "/sidelog.internal.Peer/ListFormerGroups"
 	Peer_AdoptGroups_FullMethodName      = "/sidelog.internal.Peer/AdoptGroups"
@@ -63,6 +65,9 @@ type PeerClient interface {
 	FindOrphans(ctx context.Context, in *Recipient, opts ...grpc.CallOption) (*FindOrphansResponse, error)
 	// RecoverReplica is sent by the meta leader. Its recipient calls ReadCopy on the sources.
 	RecoverReplica(ctx context.Context, in *RecoverReplicaRequest, opts ...grpc.CallOption) (*api.RecoverGroupResponse, error)
+	// FenceReplica is sent by the meta leader before RecoverReplica. Its recipient calls GetRecoveryState until the recovery has ended.
+	FenceReplica(ctx context.Context, in *FenceReplicaRequest, opts ...grpc.CallOption) (*FenceReplicaResponse, error)
+	GetRecoveryState(ctx context.Context, in *Recovery, opts ...grpc.CallOption) (*RecoveryState, error)
 	ReadCopy(ctx context.Context, in *ReadCopyRequest, opts ...grpc.CallOption) (*pb.CopyResponse, error)
 	// ListFormerGroups returns the groups in the addressed node's lost stores.
 	ListFormerGroups(ctx context.Context, in *Recipient, opts ...grpc.CallOption) (*FormerGroups, error)
@@ -190,6 +195,26 @@ func (c *peerClient) RecoverReplica(ctx context.Context, in *RecoverReplicaReque
 	return out, nil
 }
 
+func (c *peerClient) FenceReplica(ctx context.Context, in *FenceReplicaRequest, opts ...grpc.CallOption) (*FenceReplicaResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FenceReplicaResponse)
+	err := c.cc.Invoke(ctx, Peer_FenceReplica_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *peerClient) GetRecoveryState(ctx context.Context, in *Recovery, opts ...grpc.CallOption) (*RecoveryState, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RecoveryState)
+	err := c.cc.Invoke(ctx, Peer_GetRecoveryState_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *peerClient) ReadCopy(ctx context.Context, in *ReadCopyRequest, opts ...grpc.CallOption) (*pb.CopyResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(pb.CopyResponse)
@@ -255,6 +280,9 @@ type PeerServer interface {
 	FindOrphans(context.Context, *Recipient) (*FindOrphansResponse, error)
 	// RecoverReplica is sent by the meta leader. Its recipient calls ReadCopy on the sources.
 	RecoverReplica(context.Context, *RecoverReplicaRequest) (*api.RecoverGroupResponse, error)
+	// FenceReplica is sent by the meta leader before RecoverReplica. Its recipient calls GetRecoveryState until the recovery has ended.
+	FenceReplica(context.Context, *FenceReplicaRequest) (*FenceReplicaResponse, error)
+	GetRecoveryState(context.Context, *Recovery) (*RecoveryState, error)
 	ReadCopy(context.Context, *ReadCopyRequest) (*pb.CopyResponse, error)
 	// ListFormerGroups returns the groups in the addressed node's lost stores.
 	ListFormerGroups(context.Context, *Recipient) (*FormerGroups, error)
@@ -304,6 +332,12 @@ func (UnimplementedPeerServer) FindOrphans(context.Context, *Recipient) (*FindOr
 }
 func (UnimplementedPeerServer) RecoverReplica(context.Context, *RecoverReplicaRequest) (*api.RecoverGroupResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RecoverReplica not implemented")
+}
+func (UnimplementedPeerServer) FenceReplica(context.Context, *FenceReplicaRequest) (*FenceReplicaResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FenceReplica not implemented")
+}
+func (UnimplementedPeerServer) GetRecoveryState(context.Context, *Recovery) (*RecoveryState, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetRecoveryState not implemented")
 }
 func (UnimplementedPeerServer) ReadCopy(context.Context, *ReadCopyRequest) (*pb.CopyResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadCopy not implemented")
@@ -536,6 +570,42 @@ func _Peer_RecoverReplica_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Peer_FenceReplica_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FenceReplicaRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).FenceReplica(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_FenceReplica_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).FenceReplica(ctx, req.(*FenceReplicaRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Peer_GetRecoveryState_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Recovery)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).GetRecoveryState(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_GetRecoveryState_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).GetRecoveryState(ctx, req.(*Recovery))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Peer_ReadCopy_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ReadCopyRequest)
 	if err := dec(in); err != nil {
@@ -658,6 +728,14 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RecoverReplica",
 			Handler:    _Peer_RecoverReplica_Handler,
+		},
+		{
+			MethodName: "FenceReplica",
+			Handler:    _Peer_FenceReplica_Handler,
+		},
+		{
+			MethodName: "GetRecoveryState",
+			Handler:    _Peer_GetRecoveryState_Handler,
 		},
 		{
 			MethodName: "ReadCopy",
