@@ -177,7 +177,9 @@ type Route struct {
 	// The last known leader's address, or empty.
 	Leader string `protobuf:"bytes,4,opt,name=leader,proto3" json:"leader,omitempty"`
 	// Set instead of the fields above if this name failed.
-	Error         *Error `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
+	Error *Error `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
+	// No meta leader confirmed this route, so the name may belong to a group with a higher ID.
+	Stale         bool `protobuf:"varint,10,opt,name=stale,proto3" json:"stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -247,13 +249,22 @@ func (x *Route) GetError() *Error {
 	return nil
 }
 
+func (x *Route) GetStale() bool {
+	if x != nil {
+		return x.Stale
+	}
+	return false
+}
+
 type Routes struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Routes []*Route               `protobuf:"bytes,1,rep,name=routes,proto3" json:"routes,omitempty"`
 	// ListGroups only: pass as `after` to get the next page. Empty on the last page.
-	NextPage      string `protobuf:"bytes,2,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NextPage string `protobuf:"bytes,2,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
+	// ResolveGroups only, if a meta leader answered: the value for the metadata key "sidelog-catalog-version".
+	CatalogVersion uint64 `protobuf:"varint,10,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Routes) Reset() {
@@ -298,6 +309,13 @@ func (x *Routes) GetNextPage() string {
 		return x.NextPage
 	}
 	return ""
+}
+
+func (x *Routes) GetCatalogVersion() uint64 {
+	if x != nil {
+		return x.CatalogVersion
+	}
+	return 0
 }
 
 type CreateGroupsRequest struct {
@@ -2536,16 +2554,20 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\fInitResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x18\n" +
-	"\acreated\x18\x02 \x01(\bR\acreated\"\x95\x01\n" +
+	"\acreated\x18\x02 \x01(\bR\acreated\"\xab\x01\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12\x1a\n" +
 	"\breplicas\x18\x03 \x03(\tR\breplicas\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\tR\x06leader\x12'\n" +
-	"\x05error\x18\x05 \x01(\v2\x11.sidelog.v1.ErrorR\x05error\"P\n" +
+	"\x05error\x18\x05 \x01(\v2\x11.sidelog.v1.ErrorR\x05error\x12\x14\n" +
+	"\x05stale\x18\n" +
+	" \x01(\bR\x05stale\"y\n" +
 	"\x06Routes\x12)\n" +
 	"\x06routes\x18\x01 \x03(\v2\x11.sidelog.v1.RouteR\x06routes\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\tR\bnextPage\"R\n" +
+	"\tnext_page\x18\x02 \x01(\tR\bnextPage\x12'\n" +
+	"\x0fcatalog_version\x18\n" +
+	" \x01(\x04R\x0ecatalogVersion\"R\n" +
 	"\x13CreateGroupsRequest\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\tR\x06groups\x12#\n" +
 	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\"[\n" +

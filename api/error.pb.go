@@ -229,7 +229,9 @@ type Error struct {
 	// With CODE_RETENTION_LIMIT, the most data and metadata bytes that an append could have had.
 	AvailableBytes *uint64 `protobuf:"varint,8,opt,name=available_bytes,json=availableBytes,proto3,oneof" json:"available_bytes,omitempty"`
 	// With CODE_NOT_LEADER: the node is degraded, so it hands over its other leaderships too.
-	NodeDegraded  bool `protobuf:"varint,9,opt,name=node_degraded,json=nodeDegraded,proto3" json:"node_degraded,omitempty"`
+	NodeDegraded bool `protobuf:"varint,9,opt,name=node_degraded,json=nodeDegraded,proto3" json:"node_degraded,omitempty"`
+	// With CODE_CONFLICT: the setting may have changed after the version that the request names.
+	Superseded    bool `protobuf:"varint,20,opt,name=superseded,proto3" json:"superseded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -327,6 +329,13 @@ func (x *Error) GetNodeDegraded() bool {
 	return false
 }
 
+func (x *Error) GetSuperseded() bool {
+	if x != nil {
+		return x.Superseded
+	}
+	return false
+}
+
 // Snapshot locates an application snapshot.
 type Snapshot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -387,7 +396,7 @@ var File_api_error_proto protoreflect.FileDescriptor
 const file_api_error_proto_rawDesc = "" +
 	"\n" +
 	"\x0fapi/error.proto\x12\n" +
-	"sidelog.v1\"\xfa\x02\n" +
+	"sidelog.v1\"\x9a\x03\n" +
 	"\x05Error\x12$\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x10.sidelog.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12-\n" +
@@ -398,7 +407,10 @@ const file_api_error_proto_rawDesc = "" +
 	"nextOffset\x120\n" +
 	"\bsnapshot\x18\a \x01(\v2\x14.sidelog.v1.SnapshotR\bsnapshot\x12,\n" +
 	"\x0favailable_bytes\x18\b \x01(\x04H\x00R\x0eavailableBytes\x88\x01\x01\x12#\n" +
-	"\rnode_degraded\x18\t \x01(\bR\fnodeDegradedB\x12\n" +
+	"\rnode_degraded\x18\t \x01(\bR\fnodeDegraded\x12\x1e\n" +
+	"\n" +
+	"superseded\x18\x14 \x01(\bR\n" +
+	"supersededB\x12\n" +
 	"\x10_available_bytes\"G\n" +
 	"\bSnapshot\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12#\n" +

@@ -33,6 +33,7 @@ func (m *Error) CloneVT() *Error {
 	r.NextOffset = m.NextOffset
 	r.Snapshot = m.Snapshot.CloneVT()
 	r.NodeDegraded = m.NodeDegraded
+	r.Superseded = m.Superseded
 	if rhs := m.AvailableBytes; rhs != nil {
 		tmpVal := *rhs
 		r.AvailableBytes = &tmpVal
@@ -99,6 +100,9 @@ func (this *Error) EqualVT(that *Error) bool {
 	if this.NodeDegraded != that.NodeDegraded {
 		return false
 	}
+	if this.Superseded != that.Superseded {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -160,6 +164,18 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Superseded {
+		i--
+		if m.Superseded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.NodeDegraded {
 		i--
@@ -301,6 +317,9 @@ func (m *Error) SizeVT() (n int) {
 	}
 	if m.NodeDegraded {
 		n += 2
+	}
+	if m.Superseded {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -567,6 +586,26 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NodeDegraded = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Superseded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Superseded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -931,6 +970,26 @@ func (m *Error) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.NodeDegraded = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Superseded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Superseded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

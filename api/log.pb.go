@@ -2928,6 +2928,9 @@ type CommandRequest struct {
 	//	*CommandRequest_Skip
 	//	*CommandRequest_Restore
 	Command isCommandRequest_Command `protobuf_oneof:"command"`
+	// GroupStatus.setting_version, read once before the first attempt of a cursor or retention
+	// command. An attempt that is delayed or repeated then cannot undo a later command.
+	SettingVersion *uint64 `protobuf:"varint,30,opt,name=setting_version,json=settingVersion,proto3,oneof" json:"setting_version,omitempty"`
 	// The Restore.id of the restore that sends the command. A group that is being restored refuses the commands of other callers.
 	RestoreId     []byte `protobuf:"bytes,20,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3055,6 +3058,13 @@ func (x *CommandRequest) GetRestore() *Restore {
 		}
 	}
 	return nil
+}
+
+func (x *CommandRequest) GetSettingVersion() uint64 {
+	if x != nil && x.SettingVersion != nil {
+		return *x.SettingVersion
+	}
+	return 0
 }
 
 func (x *CommandRequest) GetRestoreId() []byte {
@@ -3788,9 +3798,11 @@ type GroupStatus struct {
 	UncommittedSideBytes     uint64 `protobuf:"varint,20,opt,name=uncommitted_side_bytes,json=uncommittedSideBytes,proto3" json:"uncommitted_side_bytes,omitempty"`
 	UncommittedSideFileCount uint64 `protobuf:"varint,21,opt,name=uncommitted_side_file_count,json=uncommittedSideFileCount,proto3" json:"uncommitted_side_file_count,omitempty"`
 	// Set if a Restore has filled the group, or is filling it.
-	Restore       *RestoreStatus `protobuf:"bytes,22,opt,name=restore,proto3" json:"restore,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Restore *RestoreStatus `protobuf:"bytes,22,opt,name=restore,proto3" json:"restore,omitempty"`
+	// Counts the changes of the cursors and the retention. Absent before cluster version 4.
+	SettingVersion *uint64 `protobuf:"varint,30,opt,name=setting_version,json=settingVersion,proto3,oneof" json:"setting_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GroupStatus) Reset() {
@@ -3975,6 +3987,13 @@ func (x *GroupStatus) GetRestore() *RestoreStatus {
 		return x.Restore
 	}
 	return nil
+}
+
+func (x *GroupStatus) GetSettingVersion() uint64 {
+	if x != nil && x.SettingVersion != nil {
+		return *x.SettingVersion
+	}
+	return 0
 }
 
 var File_api_log_proto protoreflect.FileDescriptor
@@ -4218,7 +4237,7 @@ const file_api_log_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12,\n" +
 	"\x04page\x18\x03 \x01(\v2\x18.sidelog.v1.ReadResponseR\x04page\x12'\n" +
-	"\x05error\x18\x04 \x01(\v2\x11.sidelog.v1.ErrorR\x05error\"\x82\x04\n" +
+	"\x05error\x18\x04 \x01(\v2\x11.sidelog.v1.ErrorR\x05error\"\xc4\x04\n" +
 	"\x0eCommandRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x122\n" +
@@ -4231,10 +4250,12 @@ const file_api_log_proto_rawDesc = "" +
 	"\rset_retention\x18\b \x01(\v2\x15.sidelog.v1.RetentionH\x00R\fsetRetention\x12&\n" +
 	"\x04skip\x18\t \x01(\v2\x10.sidelog.v1.SkipH\x00R\x04skip\x12/\n" +
 	"\arestore\x18\n" +
-	" \x01(\v2\x13.sidelog.v1.RestoreH\x00R\arestore\x12\x1d\n" +
+	" \x01(\v2\x13.sidelog.v1.RestoreH\x00R\arestore\x12,\n" +
+	"\x0fsetting_version\x18\x1e \x01(\x04H\x01R\x0esettingVersion\x88\x01\x01\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x14 \x01(\fR\trestoreIdB\t\n" +
-	"\acommand\"m\n" +
+	"\acommandB\x12\n" +
+	"\x10_setting_version\"m\n" +
 	"\aRestore\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12&\n" +
@@ -4275,7 +4296,7 @@ const file_api_log_proto_rawDesc = "" +
 	"\vconsistency\x18\x03 \x01(\x0e2\x17.sidelog.v1.ConsistencyR\vconsistency\"4\n" +
 	"\x06Cursor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\xda\x06\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\x9c\a\n" +
 	"\vGroupStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12!\n" +
@@ -4301,7 +4322,9 @@ const file_api_log_proto_rawDesc = "" +
 	"\x18uncommitted_inline_bytes\x18\x13 \x01(\x04R\x16uncommittedInlineBytes\x124\n" +
 	"\x16uncommitted_side_bytes\x18\x14 \x01(\x04R\x14uncommittedSideBytes\x12=\n" +
 	"\x1buncommitted_side_file_count\x18\x15 \x01(\x04R\x18uncommittedSideFileCount\x123\n" +
-	"\arestore\x18\x16 \x01(\v2\x19.sidelog.v1.RestoreStatusR\arestore*?\n" +
+	"\arestore\x18\x16 \x01(\v2\x19.sidelog.v1.RestoreStatusR\arestore\x12,\n" +
+	"\x0fsetting_version\x18\x1e \x01(\x04H\x00R\x0esettingVersion\x88\x01\x01B\x12\n" +
+	"\x10_setting_version*?\n" +
 	"\vConsistency\x12\x16\n" +
 	"\x12CONSISTENCY_LEADER\x10\x00\x12\x18\n" +
 	"\x14CONSISTENCY_FOLLOWER\x10\x012\xb3\a\n" +
@@ -4509,6 +4532,7 @@ func file_api_log_proto_init() {
 		(*CommandRequest_Skip)(nil),
 		(*CommandRequest_Restore)(nil),
 	}
+	file_api_log_proto_msgTypes[50].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -1054,6 +1054,10 @@ func (m *CommandRequest) CloneVT() *CommandRequest {
 			CloneVT() isCommandRequest_Command
 		}).CloneVT()
 	}
+	if rhs := m.SettingVersion; rhs != nil {
+		tmpVal := *rhs
+		r.SettingVersion = &tmpVal
+	}
 	if rhs := m.RestoreId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1401,6 +1405,10 @@ func (m *GroupStatus) CloneVT() *GroupStatus {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Cursors = tmpContainer
+	}
+	if rhs := m.SettingVersion; rhs != nil {
+		tmpVal := *rhs
+		r.SettingVersion = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2826,6 +2834,9 @@ func (this *CommandRequest) EqualVT(that *CommandRequest) bool {
 	if string(this.RestoreId) != string(that.RestoreId) {
 		return false
 	}
+	if p, q := this.SettingVersion, that.SettingVersion; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3395,6 +3406,9 @@ func (this *GroupStatus) EqualVT(that *GroupStatus) bool {
 		return false
 	}
 	if !this.Restore.EqualVT(that.Restore) {
+		return false
+	}
+	if p, q := this.SettingVersion, that.SettingVersion; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5888,6 +5902,13 @@ func (m *CommandRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.SettingVersion != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SettingVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.RestoreId) > 0 {
 		i -= len(m.RestoreId)
 		copy(dAtA[i:], m.RestoreId)
@@ -6680,6 +6701,13 @@ func (m *GroupStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SettingVersion != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SettingVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.Restore != nil {
 		size, err := m.Restore.MarshalToSizedBufferVT(dAtA[:i])
@@ -7876,6 +7904,9 @@ func (m *CommandRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SettingVersion != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.SettingVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8277,6 +8308,9 @@ func (m *GroupStatus) SizeVT() (n int) {
 	if m.Restore != nil {
 		l = m.Restore.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SettingVersion != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.SettingVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14768,6 +14802,26 @@ func (m *CommandRequest) UnmarshalVT(dAtA []byte) error {
 				m.RestoreId = []byte{}
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettingVersion", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SettingVersion = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16524,6 +16578,26 @@ func (m *GroupStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettingVersion", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SettingVersion = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23027,6 +23101,26 @@ func (m *CommandRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RestoreId = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettingVersion", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SettingVersion = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -24808,6 +24902,26 @@ func (m *GroupStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettingVersion", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SettingVersion = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -38,21 +38,24 @@ const (
 	// The member's store has no replica of the group.
 	Problem_PROBLEM_MISSING Problem = 8
 	Problem_PROBLEM_HALTED  Problem = 9
+	// The member has every entry, and its store has no space for a payload. No leader reports it.
+	Problem_PROBLEM_NO_SPACE Problem = 10
 )
 
 // Enum value maps for Problem.
 var (
 	Problem_name = map[int32]string{
-		0: "PROBLEM_NONE",
-		1: "PROBLEM_UNREACHABLE",
-		2: "PROBLEM_UNCONFIRMED",
-		3: "PROBLEM_LAGGING",
-		4: "PROBLEM_NEEDS_SNAPSHOT",
-		5: "PROBLEM_DISK_FULL",
-		6: "PROBLEM_DISK_STALLED",
-		7: "PROBLEM_DAMAGED",
-		8: "PROBLEM_MISSING",
-		9: "PROBLEM_HALTED",
+		0:  "PROBLEM_NONE",
+		1:  "PROBLEM_UNREACHABLE",
+		2:  "PROBLEM_UNCONFIRMED",
+		3:  "PROBLEM_LAGGING",
+		4:  "PROBLEM_NEEDS_SNAPSHOT",
+		5:  "PROBLEM_DISK_FULL",
+		6:  "PROBLEM_DISK_STALLED",
+		7:  "PROBLEM_DAMAGED",
+		8:  "PROBLEM_MISSING",
+		9:  "PROBLEM_HALTED",
+		10: "PROBLEM_NO_SPACE",
 	}
 	Problem_value = map[string]int32{
 		"PROBLEM_NONE":           0,
@@ -65,6 +68,7 @@ var (
 		"PROBLEM_DAMAGED":        7,
 		"PROBLEM_MISSING":        8,
 		"PROBLEM_HALTED":         9,
+		"PROBLEM_NO_SPACE":       10,
 	}
 )
 
@@ -705,7 +709,9 @@ type Command struct {
 	//	*Command_Delete
 	//	*Command_Restore
 	//	*Command_KeepProducerCount
-	Kind          isCommand_Kind `protobuf_oneof:"kind"`
+	Kind isCommand_Kind `protobuf_oneof:"kind"`
+	// Set on a cursor or retention command from cluster version 4 on: the group's new setting version.
+	SettingChange *SettingChange `protobuf:"bytes,20,opt,name=setting_change,json=settingChange,proto3" json:"setting_change,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -826,6 +832,13 @@ func (x *Command) GetKeepProducerCount() uint32 {
 		}
 	}
 	return 0
+}
+
+func (x *Command) GetSettingChange() *SettingChange {
+	if x != nil {
+		return x.SettingChange
+	}
+	return nil
 }
 
 type isCommand_Kind interface {
@@ -1404,8 +1417,11 @@ type GroupState struct {
 	Restore      *api.RestoreStatus `protobuf:"bytes,25,opt,name=restore,proto3" json:"restore,omitempty"`
 	// As in sidelog.v1.ListKeysResponse. It needs cluster version 3.
 	OriginalGroupId uint64 `protobuf:"varint,32,opt,name=original_group_id,json=originalGroupId,proto3" json:"original_group_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Ordered by version. It lacks the changes through forgotten_setting_version. Both need cluster version 4.
+	SettingChanges          []*SettingChange `protobuf:"bytes,40,rep,name=setting_changes,json=settingChanges,proto3" json:"setting_changes,omitempty"`
+	ForgottenSettingVersion uint64           `protobuf:"varint,41,opt,name=forgotten_setting_version,json=forgottenSettingVersion,proto3" json:"forgotten_setting_version,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *GroupState) Reset() {
@@ -1564,6 +1580,83 @@ func (x *GroupState) GetOriginalGroupId() uint64 {
 	return 0
 }
 
+func (x *GroupState) GetSettingChanges() []*SettingChange {
+	if x != nil {
+		return x.SettingChanges
+	}
+	return nil
+}
+
+func (x *GroupState) GetForgottenSettingVersion() uint64 {
+	if x != nil {
+		return x.ForgottenSettingVersion
+	}
+	return 0
+}
+
+// SettingChange holds the setting versions at which one cursor, or the retention, last changed.
+type SettingChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for the retention.
+	Cursor  string `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// That of the last change other than the advance of a cursor.
+	ResetVersion  uint64 `protobuf:"varint,3,opt,name=reset_version,json=resetVersion,proto3" json:"reset_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SettingChange) Reset() {
+	*x = SettingChange{}
+	mi := &file_internal_pb_storage_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SettingChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SettingChange) ProtoMessage() {}
+
+func (x *SettingChange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_storage_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SettingChange.ProtoReflect.Descriptor instead.
+func (*SettingChange) Descriptor() ([]byte, []int) {
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *SettingChange) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *SettingChange) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *SettingChange) GetResetVersion() uint64 {
+	if x != nil {
+		return x.ResetVersion
+	}
+	return 0
+}
+
 type DailyCount struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Days since the Unix epoch.
@@ -1575,7 +1668,7 @@ type DailyCount struct {
 
 func (x *DailyCount) Reset() {
 	*x = DailyCount{}
-	mi := &file_internal_pb_storage_proto_msgTypes[15]
+	mi := &file_internal_pb_storage_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1587,7 +1680,7 @@ func (x *DailyCount) String() string {
 func (*DailyCount) ProtoMessage() {}
 
 func (x *DailyCount) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[15]
+	mi := &file_internal_pb_storage_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1600,7 +1693,7 @@ func (x *DailyCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DailyCount.ProtoReflect.Descriptor instead.
 func (*DailyCount) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{15}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DailyCount) GetDay() int64 {
@@ -1637,7 +1730,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_pb_storage_proto_msgTypes[16]
+	mi := &file_internal_pb_storage_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1649,7 +1742,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[16]
+	mi := &file_internal_pb_storage_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1662,7 +1755,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{16}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Checkpoint) GetAppliedIndex() uint64 {
@@ -1726,7 +1819,7 @@ type KeyRecord struct {
 
 func (x *KeyRecord) Reset() {
 	*x = KeyRecord{}
-	mi := &file_internal_pb_storage_proto_msgTypes[17]
+	mi := &file_internal_pb_storage_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1738,7 +1831,7 @@ func (x *KeyRecord) String() string {
 func (*KeyRecord) ProtoMessage() {}
 
 func (x *KeyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[17]
+	mi := &file_internal_pb_storage_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1751,7 +1844,7 @@ func (x *KeyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRecord.ProtoReflect.Descriptor instead.
 func (*KeyRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{17}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *KeyRecord) GetKeyHash() []byte {
@@ -1830,7 +1923,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_pb_storage_proto_msgTypes[18]
+	mi := &file_internal_pb_storage_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1842,7 +1935,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[18]
+	mi := &file_internal_pb_storage_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1855,7 +1948,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{18}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Snapshot) GetBase() *Position {
@@ -1913,7 +2006,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_internal_pb_storage_proto_msgTypes[19]
+	mi := &file_internal_pb_storage_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1925,7 +2018,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[19]
+	mi := &file_internal_pb_storage_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1938,7 +2031,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{19}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SnapshotRequest) GetGroupId() uint64 {
@@ -1979,7 +2072,7 @@ type SnapshotPiece struct {
 
 func (x *SnapshotPiece) Reset() {
 	*x = SnapshotPiece{}
-	mi := &file_internal_pb_storage_proto_msgTypes[20]
+	mi := &file_internal_pb_storage_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1991,7 +2084,7 @@ func (x *SnapshotPiece) String() string {
 func (*SnapshotPiece) ProtoMessage() {}
 
 func (x *SnapshotPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[20]
+	mi := &file_internal_pb_storage_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2004,7 +2097,7 @@ func (x *SnapshotPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPiece.ProtoReflect.Descriptor instead.
 func (*SnapshotPiece) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{20}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SnapshotPiece) GetKeys() []*KeyRecord {
@@ -2086,7 +2179,7 @@ type ReplicaSummary struct {
 
 func (x *ReplicaSummary) Reset() {
 	*x = ReplicaSummary{}
-	mi := &file_internal_pb_storage_proto_msgTypes[21]
+	mi := &file_internal_pb_storage_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2098,7 +2191,7 @@ func (x *ReplicaSummary) String() string {
 func (*ReplicaSummary) ProtoMessage() {}
 
 func (x *ReplicaSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[21]
+	mi := &file_internal_pb_storage_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2111,7 +2204,7 @@ func (x *ReplicaSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaSummary.ProtoReflect.Descriptor instead.
 func (*ReplicaSummary) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{21}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReplicaSummary) GetGroup() *Descriptor {
@@ -2292,7 +2385,7 @@ type MemberProblem struct {
 
 func (x *MemberProblem) Reset() {
 	*x = MemberProblem{}
-	mi := &file_internal_pb_storage_proto_msgTypes[22]
+	mi := &file_internal_pb_storage_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2304,7 +2397,7 @@ func (x *MemberProblem) String() string {
 func (*MemberProblem) ProtoMessage() {}
 
 func (x *MemberProblem) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[22]
+	mi := &file_internal_pb_storage_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2317,7 +2410,7 @@ func (x *MemberProblem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberProblem.ProtoReflect.Descriptor instead.
 func (*MemberProblem) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{22}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MemberProblem) GetStoreId() uint64 {
@@ -2356,7 +2449,7 @@ type ReplicaCheck struct {
 
 func (x *ReplicaCheck) Reset() {
 	*x = ReplicaCheck{}
-	mi := &file_internal_pb_storage_proto_msgTypes[23]
+	mi := &file_internal_pb_storage_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2368,7 +2461,7 @@ func (x *ReplicaCheck) String() string {
 func (*ReplicaCheck) ProtoMessage() {}
 
 func (x *ReplicaCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[23]
+	mi := &file_internal_pb_storage_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2381,7 +2474,7 @@ func (x *ReplicaCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaCheck.ProtoReflect.Descriptor instead.
 func (*ReplicaCheck) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{23}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReplicaCheck) GetGroupId() uint64 {
@@ -2465,7 +2558,7 @@ type EntryRange struct {
 
 func (x *EntryRange) Reset() {
 	*x = EntryRange{}
-	mi := &file_internal_pb_storage_proto_msgTypes[24]
+	mi := &file_internal_pb_storage_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2477,7 +2570,7 @@ func (x *EntryRange) String() string {
 func (*EntryRange) ProtoMessage() {}
 
 func (x *EntryRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[24]
+	mi := &file_internal_pb_storage_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2490,7 +2583,7 @@ func (x *EntryRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryRange.ProtoReflect.Descriptor instead.
 func (*EntryRange) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{24}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *EntryRange) GetFirst() uint64 {
@@ -2564,7 +2657,7 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\rskipped_bytes\x18\x04 \x01(\x04R\fskippedBytes\"q\n" +
 	"\vRestoreStep\x121\n" +
 	"\x06status\x18\x01 \x01(\v2\x19.sidelog.v1.RestoreStatusR\x06status\x12/\n" +
-	"\x04keys\x18\x02 \x03(\v2\x1b.sidelog.internal.KeyRecordR\x04keys\"\xaf\x03\n" +
+	"\x04keys\x18\x02 \x03(\v2\x1b.sidelog.internal.KeyRecordR\x04keys\"\xf7\x03\n" +
 	"\aCommand\x12:\n" +
 	"\btruncate\x18\x01 \x01(\v2\x1c.sidelog.internal.TruncationH\x00R\btruncate\x123\n" +
 	"\n" +
@@ -2575,7 +2668,8 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\rset_retention\x18\x06 \x01(\v2\x15.sidelog.v1.RetentionH\x00R\fsetRetention\x12\x18\n" +
 	"\x06delete\x18\a \x01(\bH\x00R\x06delete\x129\n" +
 	"\arestore\x18\b \x01(\v2\x1d.sidelog.internal.RestoreStepH\x00R\arestore\x120\n" +
-	"\x13keep_producer_count\x18\t \x01(\rH\x00R\x11keepProducerCountB\x06\n" +
+	"\x13keep_producer_count\x18\t \x01(\rH\x00R\x11keepProducerCount\x12F\n" +
+	"\x0esetting_change\x18\x14 \x01(\v2\x1f.sidelog.internal.SettingChangeR\rsettingChangeB\x06\n" +
 	"\x04kind\"\xc9\x02\n" +
 	"\x05Entry\x124\n" +
 	"\apayload\x18\x01 \x01(\v2\x1a.sidelog.internal.ManifestR\apayload\x12 \n" +
@@ -2622,7 +2716,7 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"end_offset\x18\x04 \x01(\x04R\tendOffset\x12 \n" +
 	"\ftime_unix_ms\x18\x05 \x01(\x03R\n" +
 	"timeUnixMs\x128\n" +
-	"\aresults\x18\x06 \x03(\v2\x1e.sidelog.internal.AppendResultR\aresults\"\xd6\x05\n" +
+	"\aresults\x18\x06 \x03(\v2\x1e.sidelog.internal.AppendResultR\aresults\"\xdc\x06\n" +
 	"\n" +
 	"GroupState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12!\n" +
@@ -2646,7 +2740,13 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\x0ftruncated_index\x18\x0f \x01(\x04R\x0etruncatedIndex\x12A\n" +
 	"\rpinned_counts\x18\x18 \x03(\v2\x1c.sidelog.internal.DailyCountR\fpinnedCounts\x123\n" +
 	"\arestore\x18\x19 \x01(\v2\x19.sidelog.v1.RestoreStatusR\arestore\x12*\n" +
-	"\x11original_group_id\x18  \x01(\x04R\x0foriginalGroupId\"4\n" +
+	"\x11original_group_id\x18  \x01(\x04R\x0foriginalGroupId\x12H\n" +
+	"\x0fsetting_changes\x18( \x03(\v2\x1f.sidelog.internal.SettingChangeR\x0esettingChanges\x12:\n" +
+	"\x19forgotten_setting_version\x18) \x01(\x04R\x17forgottenSettingVersion\"f\n" +
+	"\rSettingChange\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12#\n" +
+	"\rreset_version\x18\x03 \x01(\x04R\fresetVersion\"4\n" +
 	"\n" +
 	"DailyCount\x12\x10\n" +
 	"\x03day\x18\x01 \x01(\x03R\x03day\x12\x14\n" +
@@ -2742,7 +2842,7 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\n" +
 	"EntryRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last*\xed\x01\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last*\x83\x02\n" +
 	"\aProblem\x12\x10\n" +
 	"\fPROBLEM_NONE\x10\x00\x12\x17\n" +
 	"\x13PROBLEM_UNREACHABLE\x10\x01\x12\x17\n" +
@@ -2753,7 +2853,9 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\x14PROBLEM_DISK_STALLED\x10\x06\x12\x13\n" +
 	"\x0fPROBLEM_DAMAGED\x10\a\x12\x13\n" +
 	"\x0fPROBLEM_MISSING\x10\b\x12\x12\n" +
-	"\x0ePROBLEM_HALTED\x10\tB(Z&github.com/milvale/sidelog/internal/pbb\x06proto3"
+	"\x0ePROBLEM_HALTED\x10\t\x12\x14\n" +
+	"\x10PROBLEM_NO_SPACE\x10\n" +
+	"B(Z&github.com/milvale/sidelog/internal/pbb\x06proto3"
 
 var (
 	file_internal_pb_storage_proto_rawDescOnce sync.Once
@@ -2768,7 +2870,7 @@ func file_internal_pb_storage_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_storage_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_pb_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_pb_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_pb_storage_proto_goTypes = []any{
 	(Problem)(0),               // 0: sidelog.internal.Problem
 	(MembershipChange_Kind)(0), // 1: sidelog.internal.MembershipChange.Kind
@@ -2787,73 +2889,76 @@ var file_internal_pb_storage_proto_goTypes = []any{
 	(*AppendResult)(nil),       // 14: sidelog.internal.AppendResult
 	(*ProducerState)(nil),      // 15: sidelog.internal.ProducerState
 	(*GroupState)(nil),         // 16: sidelog.internal.GroupState
-	(*DailyCount)(nil),         // 17: sidelog.internal.DailyCount
-	(*Checkpoint)(nil),         // 18: sidelog.internal.Checkpoint
-	(*KeyRecord)(nil),          // 19: sidelog.internal.KeyRecord
-	(*Snapshot)(nil),           // 20: sidelog.internal.Snapshot
-	(*SnapshotRequest)(nil),    // 21: sidelog.internal.SnapshotRequest
-	(*SnapshotPiece)(nil),      // 22: sidelog.internal.SnapshotPiece
-	(*ReplicaSummary)(nil),     // 23: sidelog.internal.ReplicaSummary
-	(*MemberProblem)(nil),      // 24: sidelog.internal.MemberProblem
-	(*ReplicaCheck)(nil),       // 25: sidelog.internal.ReplicaCheck
-	(*EntryRange)(nil),         // 26: sidelog.internal.EntryRange
-	(*api.ImportFile)(nil),     // 27: sidelog.v1.ImportFile
-	(*api.StreamRun)(nil),      // 28: sidelog.v1.StreamRun
-	(*api.RestoreStatus)(nil),  // 29: sidelog.v1.RestoreStatus
-	(*api.Cursor)(nil),         // 30: sidelog.v1.Cursor
-	(*api.Fence)(nil),          // 31: sidelog.v1.Fence
-	(*api.Retention)(nil),      // 32: sidelog.v1.Retention
-	(*api.Snapshot)(nil),       // 33: sidelog.v1.Snapshot
+	(*SettingChange)(nil),      // 17: sidelog.internal.SettingChange
+	(*DailyCount)(nil),         // 18: sidelog.internal.DailyCount
+	(*Checkpoint)(nil),         // 19: sidelog.internal.Checkpoint
+	(*KeyRecord)(nil),          // 20: sidelog.internal.KeyRecord
+	(*Snapshot)(nil),           // 21: sidelog.internal.Snapshot
+	(*SnapshotRequest)(nil),    // 22: sidelog.internal.SnapshotRequest
+	(*SnapshotPiece)(nil),      // 23: sidelog.internal.SnapshotPiece
+	(*ReplicaSummary)(nil),     // 24: sidelog.internal.ReplicaSummary
+	(*MemberProblem)(nil),      // 25: sidelog.internal.MemberProblem
+	(*ReplicaCheck)(nil),       // 26: sidelog.internal.ReplicaCheck
+	(*EntryRange)(nil),         // 27: sidelog.internal.EntryRange
+	(*api.ImportFile)(nil),     // 28: sidelog.v1.ImportFile
+	(*api.StreamRun)(nil),      // 29: sidelog.v1.StreamRun
+	(*api.RestoreStatus)(nil),  // 30: sidelog.v1.RestoreStatus
+	(*api.Cursor)(nil),         // 31: sidelog.v1.Cursor
+	(*api.Fence)(nil),          // 32: sidelog.v1.Fence
+	(*api.Retention)(nil),      // 33: sidelog.v1.Retention
+	(*api.Snapshot)(nil),       // 34: sidelog.v1.Snapshot
 }
 var file_internal_pb_storage_proto_depIdxs = []int32{
 	2,  // 0: sidelog.internal.Descriptor.members:type_name -> sidelog.internal.Member
 	1,  // 1: sidelog.internal.MembershipChange.kind:type_name -> sidelog.internal.MembershipChange.Kind
-	27, // 2: sidelog.internal.Batch.import_file:type_name -> sidelog.v1.ImportFile
-	28, // 3: sidelog.internal.Batch.stream_run:type_name -> sidelog.v1.StreamRun
+	28, // 2: sidelog.internal.Batch.import_file:type_name -> sidelog.v1.ImportFile
+	29, // 3: sidelog.internal.Batch.stream_run:type_name -> sidelog.v1.StreamRun
 	11, // 4: sidelog.internal.Truncation.through:type_name -> sidelog.internal.Position
-	29, // 5: sidelog.internal.RestoreStep.status:type_name -> sidelog.v1.RestoreStatus
-	19, // 6: sidelog.internal.RestoreStep.keys:type_name -> sidelog.internal.KeyRecord
+	30, // 5: sidelog.internal.RestoreStep.status:type_name -> sidelog.v1.RestoreStatus
+	20, // 6: sidelog.internal.RestoreStep.keys:type_name -> sidelog.internal.KeyRecord
 	7,  // 7: sidelog.internal.Command.truncate:type_name -> sidelog.internal.Truncation
-	30, // 8: sidelog.internal.Command.set_cursor:type_name -> sidelog.v1.Cursor
-	31, // 9: sidelog.internal.Command.fence:type_name -> sidelog.v1.Fence
-	32, // 10: sidelog.internal.Command.set_retention:type_name -> sidelog.v1.Retention
+	31, // 8: sidelog.internal.Command.set_cursor:type_name -> sidelog.v1.Cursor
+	32, // 9: sidelog.internal.Command.fence:type_name -> sidelog.v1.Fence
+	33, // 10: sidelog.internal.Command.set_retention:type_name -> sidelog.v1.Retention
 	8,  // 11: sidelog.internal.Command.restore:type_name -> sidelog.internal.RestoreStep
-	5,  // 12: sidelog.internal.Entry.payload:type_name -> sidelog.internal.Manifest
-	6,  // 13: sidelog.internal.Entry.batches:type_name -> sidelog.internal.Batch
-	9,  // 14: sidelog.internal.Entry.command:type_name -> sidelog.internal.Command
-	11, // 15: sidelog.internal.LogState.base:type_name -> sidelog.internal.Position
-	12, // 16: sidelog.internal.LogState.term_starts:type_name -> sidelog.internal.TermStart
-	14, // 17: sidelog.internal.ProducerState.results:type_name -> sidelog.internal.AppendResult
-	30, // 18: sidelog.internal.GroupState.cursors:type_name -> sidelog.v1.Cursor
-	33, // 19: sidelog.internal.GroupState.snapshot:type_name -> sidelog.v1.Snapshot
-	32, // 20: sidelog.internal.GroupState.retention:type_name -> sidelog.v1.Retention
-	15, // 21: sidelog.internal.GroupState.producers:type_name -> sidelog.internal.ProducerState
-	17, // 22: sidelog.internal.GroupState.pinned_counts:type_name -> sidelog.internal.DailyCount
-	29, // 23: sidelog.internal.GroupState.restore:type_name -> sidelog.v1.RestoreStatus
-	16, // 24: sidelog.internal.Checkpoint.state:type_name -> sidelog.internal.GroupState
-	3,  // 25: sidelog.internal.Checkpoint.descriptors:type_name -> sidelog.internal.Descriptor
-	3,  // 26: sidelog.internal.Checkpoint.latest_group:type_name -> sidelog.internal.Descriptor
-	11, // 27: sidelog.internal.Checkpoint.applied:type_name -> sidelog.internal.Position
-	14, // 28: sidelog.internal.KeyRecord.result:type_name -> sidelog.internal.AppendResult
-	27, // 29: sidelog.internal.KeyRecord.import_file:type_name -> sidelog.v1.ImportFile
-	28, // 30: sidelog.internal.KeyRecord.stream_run:type_name -> sidelog.v1.StreamRun
-	11, // 31: sidelog.internal.Snapshot.base:type_name -> sidelog.internal.Position
-	3,  // 32: sidelog.internal.Snapshot.group:type_name -> sidelog.internal.Descriptor
-	16, // 33: sidelog.internal.Snapshot.state:type_name -> sidelog.internal.GroupState
-	19, // 34: sidelog.internal.Snapshot.keys:type_name -> sidelog.internal.KeyRecord
-	3,  // 35: sidelog.internal.Snapshot.latest_group:type_name -> sidelog.internal.Descriptor
-	19, // 36: sidelog.internal.SnapshotPiece.keys:type_name -> sidelog.internal.KeyRecord
-	15, // 37: sidelog.internal.SnapshotPiece.producers:type_name -> sidelog.internal.ProducerState
-	16, // 38: sidelog.internal.SnapshotPiece.state:type_name -> sidelog.internal.GroupState
-	3,  // 39: sidelog.internal.ReplicaSummary.group:type_name -> sidelog.internal.Descriptor
-	24, // 40: sidelog.internal.ReplicaSummary.problems:type_name -> sidelog.internal.MemberProblem
-	0,  // 41: sidelog.internal.MemberProblem.problem:type_name -> sidelog.internal.Problem
-	26, // 42: sidelog.internal.ReplicaCheck.damaged_entries:type_name -> sidelog.internal.EntryRange
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	17, // 12: sidelog.internal.Command.setting_change:type_name -> sidelog.internal.SettingChange
+	5,  // 13: sidelog.internal.Entry.payload:type_name -> sidelog.internal.Manifest
+	6,  // 14: sidelog.internal.Entry.batches:type_name -> sidelog.internal.Batch
+	9,  // 15: sidelog.internal.Entry.command:type_name -> sidelog.internal.Command
+	11, // 16: sidelog.internal.LogState.base:type_name -> sidelog.internal.Position
+	12, // 17: sidelog.internal.LogState.term_starts:type_name -> sidelog.internal.TermStart
+	14, // 18: sidelog.internal.ProducerState.results:type_name -> sidelog.internal.AppendResult
+	31, // 19: sidelog.internal.GroupState.cursors:type_name -> sidelog.v1.Cursor
+	34, // 20: sidelog.internal.GroupState.snapshot:type_name -> sidelog.v1.Snapshot
+	33, // 21: sidelog.internal.GroupState.retention:type_name -> sidelog.v1.Retention
+	15, // 22: sidelog.internal.GroupState.producers:type_name -> sidelog.internal.ProducerState
+	18, // 23: sidelog.internal.GroupState.pinned_counts:type_name -> sidelog.internal.DailyCount
+	30, // 24: sidelog.internal.GroupState.restore:type_name -> sidelog.v1.RestoreStatus
+	17, // 25: sidelog.internal.GroupState.setting_changes:type_name -> sidelog.internal.SettingChange
+	16, // 26: sidelog.internal.Checkpoint.state:type_name -> sidelog.internal.GroupState
+	3,  // 27: sidelog.internal.Checkpoint.descriptors:type_name -> sidelog.internal.Descriptor
+	3,  // 28: sidelog.internal.Checkpoint.latest_group:type_name -> sidelog.internal.Descriptor
+	11, // 29: sidelog.internal.Checkpoint.applied:type_name -> sidelog.internal.Position
+	14, // 30: sidelog.internal.KeyRecord.result:type_name -> sidelog.internal.AppendResult
+	28, // 31: sidelog.internal.KeyRecord.import_file:type_name -> sidelog.v1.ImportFile
+	29, // 32: sidelog.internal.KeyRecord.stream_run:type_name -> sidelog.v1.StreamRun
+	11, // 33: sidelog.internal.Snapshot.base:type_name -> sidelog.internal.Position
+	3,  // 34: sidelog.internal.Snapshot.group:type_name -> sidelog.internal.Descriptor
+	16, // 35: sidelog.internal.Snapshot.state:type_name -> sidelog.internal.GroupState
+	20, // 36: sidelog.internal.Snapshot.keys:type_name -> sidelog.internal.KeyRecord
+	3,  // 37: sidelog.internal.Snapshot.latest_group:type_name -> sidelog.internal.Descriptor
+	20, // 38: sidelog.internal.SnapshotPiece.keys:type_name -> sidelog.internal.KeyRecord
+	15, // 39: sidelog.internal.SnapshotPiece.producers:type_name -> sidelog.internal.ProducerState
+	16, // 40: sidelog.internal.SnapshotPiece.state:type_name -> sidelog.internal.GroupState
+	3,  // 41: sidelog.internal.ReplicaSummary.group:type_name -> sidelog.internal.Descriptor
+	25, // 42: sidelog.internal.ReplicaSummary.problems:type_name -> sidelog.internal.MemberProblem
+	0,  // 43: sidelog.internal.MemberProblem.problem:type_name -> sidelog.internal.Problem
+	27, // 44: sidelog.internal.ReplicaCheck.damaged_entries:type_name -> sidelog.internal.EntryRange
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_storage_proto_init() }
@@ -2880,7 +2985,7 @@ func file_internal_pb_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_storage_proto_rawDesc), len(file_internal_pb_storage_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -38,6 +38,8 @@ const (
 	Action_KIND_REMOVE Action_Kind = 5
 	// Uses force.
 	Action_KIND_MARK_DELETED Action_Kind = 6
+	// Fails unless the whole replica is intact. The meta leader sends it as CheckReplicas.
+	Action_KIND_CHECK Action_Kind = 7
 )
 
 // Enum value maps for Action_Kind.
@@ -50,6 +52,7 @@ var (
 		4: "KIND_TRANSFER_LEADER",
 		5: "KIND_REMOVE",
 		6: "KIND_MARK_DELETED",
+		7: "KIND_CHECK",
 	}
 	Action_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":       0,
@@ -59,6 +62,7 @@ var (
 		"KIND_TRANSFER_LEADER":   4,
 		"KIND_REMOVE":            5,
 		"KIND_MARK_DELETED":      6,
+		"KIND_CHECK":             7,
 	}
 )
 
@@ -1118,7 +1122,9 @@ type ReportResponse struct {
 	// The whole list, unless it has the request's revoked_certificate_count.
 	RevokedCertificates []*api.RevokedCertificate `protobuf:"bytes,12,rep,name=revoked_certificates,json=revokedCertificates,proto3" json:"revoked_certificates,omitempty"`
 	// The counts of the cluster status, without nodes, names and messages. Absent until the controller is warm.
-	Health        *api.ClusterStatus `protobuf:"bytes,13,opt,name=health,proto3" json:"health,omitempty"`
+	Health *api.ClusterStatus `protobuf:"bytes,13,opt,name=health,proto3" json:"health,omitempty"`
+	// A quorum confirmed the sender's leadership after the request arrived. An earlier release does not check that.
+	IsConfirmed   bool `protobuf:"varint,20,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1242,6 +1248,13 @@ func (x *ReportResponse) GetHealth() *api.ClusterStatus {
 		return x.Health
 	}
 	return nil
+}
+
+func (x *ReportResponse) GetIsConfirmed() bool {
+	if x != nil {
+		return x.IsConfirmed
+	}
+	return false
 }
 
 // Action is one idempotent operation on one replica.
@@ -1796,8 +1809,10 @@ func (x *CollectOverviewRequest) GetMaxAgeMs() uint32 {
 }
 
 type ListReplicasResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Replicas      []*pb.ReplicaSummary   `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Replicas []*pb.ReplicaSummary   `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// As in NodeStatus.
+	Space         string `protobuf:"bytes,10,opt,name=space,proto3" json:"space,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1837,6 +1852,13 @@ func (x *ListReplicasResponse) GetReplicas() []*pb.ReplicaSummary {
 		return x.Replicas
 	}
 	return nil
+}
+
+func (x *ListReplicasResponse) GetSpace() string {
+	if x != nil {
+		return x.Space
+	}
+	return ""
 }
 
 type IndexRange struct {
@@ -2721,7 +2743,7 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x11default_retention\x18\f \x01(\v2\x15.sidelog.v1.RetentionR\x10defaultRetention\"J\n" +
 	"\aDiscard\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12$\n" +
-	"\x0ekeep_group_ids\x18\x02 \x03(\x04R\fkeepGroupIds\"\xef\x05\n" +
+	"\x0ekeep_group_ids\x18\x02 \x03(\x04R\fkeepGroupIds\"\x92\x06\n" +
 	"\x0eReportResponse\x12'\n" +
 	"\x0fsession_expired\x18\x01 \x01(\bR\x0esessionExpired\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.sidelog.v1.NodeStateR\x05state\x12+\n" +
@@ -2736,10 +2758,11 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	" \x01(\rR\x0eclusterVersion\x12*\n" +
 	"\x11revoked_group_ids\x18\v \x03(\x04R\x0frevokedGroupIds\x12Q\n" +
 	"\x14revoked_certificates\x18\f \x03(\v2\x1e.sidelog.v1.RevokedCertificateR\x13revokedCertificates\x121\n" +
-	"\x06health\x18\r \x01(\v2\x19.sidelog.v1.ClusterStatusR\x06health\x1a<\n" +
+	"\x06health\x18\r \x01(\v2\x19.sidelog.v1.ClusterStatusR\x06health\x12!\n" +
+	"\fis_confirmed\x18\x14 \x01(\bR\visConfirmed\x1a<\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd6\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe6\x03\n" +
 	"\x06Action\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.sidelog.internal.Action.KindR\x04kind\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x124\n" +
@@ -2749,7 +2772,7 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\x06 \x01(\x04R\treplicaId\x12\x14\n" +
 	"\x05force\x18\a \x01(\bR\x05force\x12\x1b\n" +
-	"\tkeeps_log\x18\b \x01(\bR\bkeepsLog\"\x9e\x01\n" +
+	"\tkeeps_log\x18\b \x01(\bR\bkeepsLog\"\xae\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vKIND_CREATE\x10\x01\x12\x11\n" +
@@ -2757,7 +2780,9 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x16KIND_CHANGE_MEMBERSHIP\x10\x03\x12\x18\n" +
 	"\x14KIND_TRANSFER_LEADER\x10\x04\x12\x0f\n" +
 	"\vKIND_REMOVE\x10\x05\x12\x15\n" +
-	"\x11KIND_MARK_DELETED\x10\x06\"s\n" +
+	"\x11KIND_MARK_DELETED\x10\x06\x12\x0e\n" +
+	"\n" +
+	"KIND_CHECK\x10\a\"s\n" +
 	"\fActionResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.sidelog.v1.ErrorR\x05error\x12:\n" +
 	"\areplica\x18\x02 \x01(\v2 .sidelog.internal.ReplicaSummaryR\areplica\"\x92\x02\n" +
@@ -2789,9 +2814,11 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x16CollectOverviewRequest\x129\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1b.sidelog.internal.RecipientR\trecipient\x12\x1c\n" +
 	"\n" +
-	"max_age_ms\x18\x02 \x01(\rR\bmaxAgeMs\"T\n" +
+	"max_age_ms\x18\x02 \x01(\rR\bmaxAgeMs\"j\n" +
 	"\x14ListReplicasResponse\x12<\n" +
-	"\breplicas\x18\x01 \x03(\v2 .sidelog.internal.ReplicaSummaryR\breplicas\"k\n" +
+	"\breplicas\x18\x01 \x03(\v2 .sidelog.internal.ReplicaSummaryR\breplicas\x12\x14\n" +
+	"\x05space\x18\n" +
+	" \x01(\tR\x05space\"k\n" +
 	"\n" +
 	"IndexRange\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x1d\n" +
