@@ -58,17 +58,22 @@ func (a *appender) validateKey(options *api.AppendOptions, recordCount int) erro
 	switch file, stream := options.ImportFile, options.Stream; {
 	case file != nil && (recordCount != 1 || stream != nil):
 		return api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "import_file needs one record and no stream; the batch has %d records", recordCount)
-	case file.IsCorrection() || file.GetNameIsId():
-		return cmp.Or(file.Validate(), a.cluster.RequireClusterVersion(pb.ClusterVersion3, "a correction or ID of an imported file"))
 	case file != nil:
-		// An import works during an upgrade, with fewer checks and without its job ID.
-		return file.Validate()
+		return cmp.Or(file.Validate(), a.cluster.requireImportVersion(file))
 	case stream != nil && (options.IdempotencyKey == "" || len(stream.Digest) != api.DigestBytes || stream.Position > api.MaxSkipOffset):
 		return api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "a stream needs an idempotency_key, a digest of %d bytes and a position of at most %d", api.DigestBytes, api.MaxSkipOffset)
 	case stream != nil:
 		return a.cluster.RequireClusterVersion(pb.ClusterVersion2, "a stream")
 	case options.JobId != "":
 		return a.cluster.RequireClusterVersion(pb.ClusterVersion2, "a job ID")
+	}
+	return nil
+}
+
+// requireImportVersion lets any other import work during an upgrade, with fewer checks and without its job ID.
+func (c *clusterRecord) requireImportVersion(file *api.ImportFile) error {
+	if file.IsCorrection() || file.GetNameIsId() {
+		return c.RequireClusterVersion(pb.ClusterVersion3, "a correction or ID of an imported file")
 	}
 	return nil
 }
@@ -144,6 +149,12 @@ func (n *Node) CheckImport(ctx context.Context, request *api.CheckImportRequest)
 	target, err := n.resolveTarget(request)
 	if err != nil {
 		return nil, err
+	}
+	for _, query := range queries {
+		// The client takes the response's ClusterVersion as definite.
+		if err := n.requireImportVersion(query.File); api.GetCode(err) == api.Code_CODE_UNAVAILABLE {
+			return nil, err
+		}
 	}
 	var checks []*api.ImportCheck
 	status, err := n.makeGroupStatus(callWorker(ctx, n.workers.getWorker(target.GroupID), func(set *replica.Set, done func(*replica.View, *api.Error)) {

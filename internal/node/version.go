@@ -37,13 +37,20 @@ func (c *clusterRecord) GetClusterVersion() uint32 {
 // GetRequiredVersion returns the cluster version that a binary needs to open this store or to be its peer.
 func (c *clusterRecord) GetRequiredVersion() uint32 { return c.directory.GetRecord().FormatVersion }
 
-// RequireClusterVersion refuses a request for feature until version is active.
+// RequireClusterVersion refuses a request for feature until version is active. The refusal is
+// retriable if the cluster may have activated version without this node's knowledge.
 func (c *clusterRecord) RequireClusterVersion(version uint32, feature string) error {
-	if active := c.GetClusterVersion(); active < version {
+	switch active := c.GetClusterVersion(); {
+	case active >= version:
+		return nil
+	case c.ClusterID() == 0:
+		return api.NewNotJoinedError(c.address)
+	case c.GetRequiredVersion() >= version:
+		return api.Refusedf(api.Code_CODE_UNAVAILABLE, "%s needs cluster version %d, and node %s waits for its activation", feature, version, c.address)
+	default:
 		return api.Refusedf(api.Code_CODE_UPGRADE_REQUIRED,
 			"%s needs cluster version %d, and node %s is at version %d: upgrade every node, or mark the dead ones as lost", feature, version, c.address, active)
 	}
-	return nil
 }
 
 // RaiseClusterVersion durably raises the required and the active version. It ignores lower values.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -17,5 +18,22 @@ func TestClusterVersionSurvivesRestartAndNeverFalls(t *testing.T) {
 		require.NoError(t, n.RequireClusterVersion(pb.MaxClusterVersion, "a feature"))
 		requireCode(t, api.Code_CODE_UPGRADE_REQUIRED, n.RequireClusterVersion(pb.MaxClusterVersion+1, "a later feature"))
 		requireCode(t, api.Code_CODE_UPGRADE_REQUIRED, n.RaiseClusterVersion(pb.MaxClusterVersion+1, 0))
+	})
+}
+
+func TestUpgradeIsRequiredOnlyIfTheVersionCannotBeActive(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		c.startNodes()
+		n := c.nodes[0]
+		requireCode(t, api.Code_CODE_UNAVAILABLE, n.RequireClusterVersion(pb.ClusterVersion3, "a feature"))
+		c.joinNodesAtVersion(pb.ClusterVersion2)
+		requireCode(t, api.Code_CODE_UPGRADE_REQUIRED, n.RequireClusterVersion(pb.ClusterVersion3, "a feature"))
+		require.NoError(t, n.RaiseClusterVersion(pb.ClusterVersion3, 0))
+		requireCode(t, api.Code_CODE_UNAVAILABLE, n.RequireClusterVersion(pb.ClusterVersion3, "a feature"))
+		_, err := n.CheckImport(t.Context(), &api.CheckImportRequest{
+			Group: "files", GroupId: 2, JobId: "job", Files: []*api.ImportQuery{{File: &api.ImportFile{Name: []byte("id"), NameIsId: true}}},
+		})
+		require.ErrorContains(t, err, "waits for its activation")
 	})
 }
