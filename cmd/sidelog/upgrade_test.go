@@ -69,7 +69,17 @@ func (s shell) waitForMaxClusterVersion() {
 
 func TestSecondReleaseUpgradesOneNodeAtATimeUnderLoad(t *testing.T) {
 	t.Parallel()
-	oldBinary, newBinary := devtest.BuildRelease(t, devtest.SecondRelease), devtest.GetBinary(t)
+	checkRollingUpgrade(t, devtest.SecondRelease, pb.ClusterVersion2)
+}
+
+func TestThirdReleaseUpgradesOneNodeAtATimeUnderLoad(t *testing.T) {
+	t.Parallel()
+	checkRollingUpgrade(t, devtest.ThirdRelease, pb.ClusterVersion3)
+}
+
+// checkRollingUpgrade upgrades a cluster of the commit release, whose cluster version is oldVersion.
+func checkRollingUpgrade(t *testing.T, release string, oldVersion uint32) {
+	oldBinary, newBinary := devtest.BuildRelease(t, release), devtest.GetBinary(t)
 	sh, cluster := startCluster(t, devcluster.Config{Binary: oldBinary})
 	runOld := func(args ...string) string { return sh.runBinary(oldBinary, args...) }
 
@@ -87,7 +97,9 @@ func TestSecondReleaseUpgradesOneNodeAtATimeUnderLoad(t *testing.T) {
 	}
 	runOld("group", "create", "files")
 	importFiles(runOld)
-	sh.requireFailure("upgrade every node", "group", "move-leader", "files", cluster.Nodes[0].Address)
+	if oldVersion < pb.ClusterVersion3 {
+		sh.requireFailure("upgrade every node", "group", "move-leader", "files", cluster.Nodes[0].Address)
+	}
 	backupDirectory := filepath.Join(t.TempDir(), "backup")
 	runOld("backup", backupDirectory)
 
@@ -122,14 +134,16 @@ func TestSecondReleaseUpgradesOneNodeAtATimeUnderLoad(t *testing.T) {
 	replaceBinary(1, newBinary)
 	replaceBinary(0, oldBinary)
 	replaceBinary(2, newBinary)
-	require.EqualValues(t, pb.ClusterVersion2, runJSON[clusterSummary](sh, "status").ClusterVersion)
+	require.Equal(t, oldVersion, runJSON[clusterSummary](sh, "status").ClusterVersion)
 	// File IDs need cluster version 3, whichever release leads the group.
 	manifestDirectory := t.TempDir()
 	writeFile(t, manifestDirectory, "part.sst", "identified")
 	manifest := writeFile(t, manifestDirectory, "manifest.csv", "group,path,id\nidentified,part.sst,first\n")
 	sh.run("group", "create", "identified")
-	sh.requireFailure("needs cluster version 3", "import", "--manifest", manifest)
-	require.Zero(t, sh.getGroupStatus("identified").NextOffset)
+	if oldVersion < pb.ClusterVersion3 {
+		sh.requireFailure("needs cluster version 3", "import", "--manifest", manifest)
+		require.Zero(t, sh.getGroupStatus("identified").NextOffset)
+	}
 	mixedData := strings.Join(importedData, "")
 	sh.run("backup", backupDirectory, "files")
 	replaceBinary(0, newBinary)
@@ -164,7 +178,7 @@ func TestSecondReleaseUpgradesOneNodeAtATimeUnderLoad(t *testing.T) {
 	requireSameBytes(t, mixedData, sh.run("read", "mixed", "--raw"))
 	sh.run("verify")
 
-	// The second release can neither open an upgraded directory nor join with an empty one.
+	// The earlier release can neither open an upgraded directory nor join with an empty one.
 	node := cluster.Nodes[0]
 	require.NoError(t, node.Stop())
 	output, err := exec.CommandContext(t.Context(), oldBinary, node.Command[1:]...).CombinedOutput()

@@ -25,8 +25,10 @@ const (
 	// A rewritten segment names the checkpoint before it, a recovery retires the former replicas,
 	// and pings carry the limit of producer tables.
 	ClusterVersion3 = 3
+	// ClusterVersion4 changes the following.
+	ClusterVersion4 = 4
 	// MaxClusterVersion is the highest version that this binary supports.
-	MaxClusterVersion = ClusterVersion3
+	MaxClusterVersion = ClusterVersion4
 )
 
 // CheckPeerRelease refuses the node at address if supportedVersion is that of the first release.

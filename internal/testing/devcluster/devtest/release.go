@@ -8,10 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// The commits that released cluster versions 1 and 2.
+// The commits that released cluster versions 1, 2 and 3.
 const (
 	FirstRelease  = "99022a9"
 	SecondRelease = "e5d310c"
+	ThirdRelease  = "9e0eb49"
 )
 
 // BuildRelease builds the sidelog binary of a commit from the repository's history.
