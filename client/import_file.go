@@ -15,6 +15,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/localpath"
 )
 
 // plannedFile is what an import knows of one listed file.
@@ -66,7 +67,7 @@ func (f *plannedFile) identify() error {
 	case f.Store != nil:
 		f.setSource(f.Path, f.Path)
 	default:
-		absolutePath, absoluteError := filepath.Abs(f.Path)
+		absolutePath, absoluteError := localpath.MakeAbsolute(f.Path)
 		source, err := f.plan.directories.resolvePath(f.Path)
 		if err := cmp.Or(absoluteError, err); err != nil {
 			return newOpenError(err)
@@ -149,7 +150,7 @@ type listingKey struct{ path, name, metadata string }
 func (f *plannedFile) getListingKey() listingKey {
 	key := listingKey{path: string(f.identity.Source), name: cmp.Or(f.ID, f.Name)}
 	if key.path == "" && f.Source == nil {
-		key.path = filepath.Clean(f.Path)
+		key.path = localpath.Clean(f.Path)
 	}
 	if metadata := f.buildSettings(nil).metadata; !bytes.Equal(metadata, f.identity.Name) {
 		key.metadata = string(metadata)

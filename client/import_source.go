@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"sync"
 	"time"
+
+	"github.com/milvale/sidelog/internal/localpath"
 )
 
 // ErrStoreUnavailable marks an error of an ObjectStore that may pass. The import then waits, as for an unavailable group.
@@ -105,7 +107,7 @@ func checkSameVersion(name string, before, after ObjectInfo) error {
 	return fmt.Errorf("file %q changed during the import (%d bytes before, %d now); import it once it is complete", name, before.SizeBytes, after.SizeBytes)
 }
 
-// directoryCache holds the result of resolveDirectory for each directory of an import.
+// directoryCache holds the result of localpath.ResolveDirectory for each directory of an import.
 type directoryCache struct{ resolved sync.Map }
 
 // resolvePath returns the one spelling of path. A last element that is a
@@ -115,28 +117,10 @@ func (c *directoryCache) resolvePath(path string) (string, error) {
 	resolved, isCached := c.resolved.Load(directory)
 	if !isCached {
 		var err error
-		if resolved, err = resolveDirectory(directory); err != nil {
+		if resolved, err = localpath.ResolveDirectory(directory); err != nil {
 			return "", err
 		}
 		c.resolved.Store(directory, resolved)
 	}
 	return filepath.Join(resolved.(string), name), nil
-}
-
-// resolveDirectory resolves the links in the part of directory that exists.
-func resolveDirectory(directory string) (string, error) {
-	if !filepath.IsAbs(directory) {
-		workingDirectory, err := os.Getwd()
-		if err != nil {
-			return "", err
-		}
-		// filepath.Join would remove ".." before the links are resolved.
-		directory = workingDirectory + string(filepath.Separator) + directory
-	}
-	resolved, err := filepath.EvalSymlinks(directory)
-	if parent, name := filepath.Split(filepath.Clean(directory)); errors.Is(err, fs.ErrNotExist) && name != "" {
-		resolved, err = resolveDirectory(parent)
-		return filepath.Join(resolved, name), err
-	}
-	return resolved, err
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/localpath"
 	"github.com/milvale/sidelog/internal/s3source"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
@@ -120,7 +121,8 @@ func (l *fileLister) skipHidden(child importEntry, isHidden bool) (isSkipped boo
 
 func (l *fileLister) addDirectory(entry importEntry) {
 	// The trailing separator makes WalkDir follow a root that is a symbolic link.
-	root := entry.path + string(filepath.Separator)
+	entry.path = localpath.Clean(entry.path)
+	root, fileCount := entry.path+string(filepath.Separator), len(l.files)
 	_ = filepath.WalkDir(root, func(path string, found fs.DirEntry, err error) error { // Each error becomes a file's.
 		switch child := entry.makeChild(path); {
 		case err != nil:
@@ -135,6 +137,8 @@ func (l *fileLister) addDirectory(entry importEntry) {
 		}
 		return nil
 	})
+	// WalkDir sorts each directory by itself, which puts "a/x" before "a-b/x".
+	slices.SortStableFunc(l.files[fileCount:], func(a, b importFile) int { return strings.Compare(a.path, b.path) })
 }
 
 func (l *fileLister) addPrefix(ctx context.Context, entry importEntry) {

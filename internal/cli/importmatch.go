@@ -9,6 +9,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/localpath"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/s3source"
 )
@@ -72,7 +73,7 @@ func (m *fileMatcher) claimRecord(file *importFile, record *pb.KeyRecord) *pb.Ke
 }
 
 func (e *importEntry) getAbsolutePath() string {
-	if path, err := filepath.Abs(e.path); err == nil && !s3source.IsURL(e.path) {
+	if path, err := localpath.MakeAbsolute(e.path); err == nil && !s3source.IsURL(e.path) {
 		return path
 	}
 	return e.path

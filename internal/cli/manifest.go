@@ -14,6 +14,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/localpath"
 	"github.com/milvale/sidelog/internal/s3source"
 )
 
@@ -120,10 +121,14 @@ func (m *manifest) parseLine(entry *importEntry, line string) error {
 
 // resolvePath makes path relative to the manifest's directory.
 func (m *manifest) resolvePath(path string) string {
-	if isAbsolute(path) {
+	if s3source.IsURL(path) {
 		return path
 	}
-	return filepath.Join(filepath.Dir(m.path), path)
+	if filepath.IsAbs(path) {
+		return localpath.Clean(path)
+	}
+	directory, _ := filepath.Split(m.path)
+	return localpath.Clean(directory + path)
 }
 
 func isAbsolute(path string) bool { return filepath.IsAbs(path) || s3source.IsURL(path) }
