@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"unicode"
@@ -65,12 +66,12 @@ func parseManifest(input io.Reader, manifestPath string) (*manifest, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", manifestPath, err)
 	}
-	m, text := &manifest{path: manifestPath}, strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(content))
-	if text == remainingHeader {
+	m, text := &manifest{path: manifestPath}, string(content)
+	if line, rest := cutLine(text); line+"\n" == remainingHeader && rest == "" {
 		return m, nil
 	}
 	if header, isCSV := findCSVHeader(text); isCSV {
-		err = m.parseCSV(text, header)
+		err = m.parseCSV(header)
 	} else {
 		err = m.parseLines(text)
 	}
@@ -80,16 +81,29 @@ func parseManifest(input io.Reader, manifestPath string) (*manifest, error) {
 	return m, err
 }
 
+// cutLine splits text at its first LF, CRLF or CR.
+func cutLine(text string) (line, rest string) {
+	index := strings.IndexAny(text, "\r\n")
+	if index < 0 {
+		return text, ""
+	}
+	return text[:index], strings.TrimPrefix(strings.TrimPrefix(text[index:], "\r"), "\n")
+}
+
+// errorCellPattern matches a line that starts with a spreadsheet's error value, such as #N/A or #REF!, and has more cells.
+var errorCellPattern = regexp.MustCompile(`^#(\p{Lu}/\p{Lu}|NV|[\p{Lu}¡¿/0]+[!?])\s`)
+
 func isBlankOrComment(line string) bool {
 	line = strings.TrimSpace(line)
-	return line == "" || line[0] == '#'
+	return line == "" || line[0] == '#' && !errorCellPattern.MatchString(line)
 }
 
 func (m *manifest) parseLines(text string) error {
 	var errs []error
-	for index, line := range strings.Split(text, "\n") {
-		if !isBlankOrComment(line) {
-			errs = m.addEntry(errs, index+1, func(entry *importEntry) error { return m.parseLine(entry, strings.TrimSpace(line)) })
+	for lineNumber := 1; text != ""; lineNumber++ {
+		var line string
+		if line, text = cutLine(text); !isBlankOrComment(line) {
+			errs = m.addEntry(errs, lineNumber, func(entry *importEntry) error { return m.parseLine(entry, strings.TrimSpace(line)) })
 		}
 	}
 	return joinFirstErrors(errs)

@@ -84,19 +84,33 @@ func TestParseCSVManifestNamesEveryBadRow(t *testing.T) {
 	}
 }
 
+func TestSpreadsheetErrorValueIsNoComment(t *testing.T) {
+	for _, cell := range []string{"#N/A", "#REF!", "#NAME?", "#DIV/0!", "#NV", "#¡VALOR!"} {
+		for _, format := range []string{"group,path\n%s,a\ng,b\n", "group\tpath\r%s\ta\rg\tb\r", "# GROUP PATH\n%s\ta\ng\tb\n"} {
+			_, err := parseManifest(strings.NewReader(fmt.Sprintf(format, cell)), "m")
+			require.ErrorContains(t, err, fmt.Sprintf("m:2: invalid group name %q", cell), format)
+		}
+	}
+	for _, text := range []string{"group,path\n# a 5\" disk, or two\n#note\ng,b\n", "#GROUP\tPATH\n#g a\ng b\n"} {
+		list, err := parseManifest(strings.NewReader(text), "m")
+		require.NoError(t, err)
+		require.Len(t, list.entries, 1)
+	}
+}
+
 func TestRemainingManifestKeepsEveryField(t *testing.T) {
-	const text = " a,\"b\"\n\xff#; "
+	const text = " a,\"b\"\n# c\r\n\r\r\n\n\xff#; \r"
 	failed := importEntry{
 		group: "g", path: "/in/" + text, directory: "/in", id: text, sizeBytes: new(int64(0)), sha256: bytes.Repeat([]byte{1}, 32), epoch: new(uint64(7)),
 		defaultEpoch: new(uint64(6)), isCorrection: true,
 	}
 	path := filepath.Join(t.TempDir(), "remaining.csv")
 	files := []importFile{{importEntry: importEntry{group: "g", path: "/saved"}}, {importEntry: failed}}
-	require.NoError(t, writeRemainingManifest(path, "night, 1", files, []client.ImportResult{{}, {Err: io.EOF, Copy: new(uint32(2))}}))
+	require.NoError(t, writeRemainingManifest(path, "night, 1\r", files, []client.ImportResult{{}, {Err: io.EOF, Copy: new(uint32(2))}}))
 	list, err := loadManifest(path)
 	require.NoError(t, err)
 	failed.origin, failed.copyIndex = path+":2: ", new(uint32(2))
-	require.Equal(t, &manifest{path: path, entries: []importEntry{failed}, jobID: "night, 1"}, list)
+	require.Equal(t, &manifest{path: path, entries: []importEntry{failed}, jobID: "night, 1\r"}, list)
 }
 
 // Hosts with different releases share a job, so the assignment is fixed.

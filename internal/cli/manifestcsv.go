@@ -29,17 +29,21 @@ var (
 
 // csvHeader locates the header of a CSV manifest.
 type csvHeader struct {
-	delimiter              rune
-	lineNumber, rowsOffset int
-	columns                []string
+	delimiter  rune
+	lineNumber int
+	columns    []string
+	// rows is the text after the header.
+	rows string
 }
 
 // findCSVHeader looks for the columns group and path in the first line that is neither blank nor a comment.
 func findCSVHeader(text string) (header csvHeader, isFound bool) {
-	for line := range strings.Lines(text) {
+	for header.rows = text; header.rows != ""; {
+		var line string
+		line, header.rows = cutLine(header.rows)
 		header.lineNumber++
 		// Spreadsheets save empty rows as delimiters, and some name the delimiter in a first line.
-		if header.rowsOffset += len(line); isBlankOrComment(strings.Trim(line, ",;\n")) || strings.HasPrefix(line, "sep=") {
+		if isBlankOrComment(strings.Trim(line, ",;")) || strings.HasPrefix(line, "sep=") {
 			continue
 		}
 		for _, header.delimiter = range ",;\t" {
@@ -63,7 +67,34 @@ func newCSVReader(text string, delimiter rune) *csv.Reader {
 	return reader
 }
 
-func (m *manifest) parseCSV(text string, header csvHeader) error {
+// isComment reports whether line, which starts a row, is a comment. A row whose group is a
+// spreadsheet's error value also starts with a number sign, and so may any other column.
+func (h csvHeader) isComment(line string) bool {
+	text, hasNumberSign := strings.CutPrefix(line, "#")
+	return hasNumberSign && h.columns[0] == "group" && (strings.HasPrefix(text, " ") || !strings.ContainsRune(text, h.delimiter))
+}
+
+// normalizeRows empties the comments and ends each row with LF. A line break in a quoted field belongs to its value.
+func (h csvHeader) normalizeRows() string {
+	var normalized strings.Builder
+	for text, isQuoted := h.rows, false; text != ""; {
+		line, rest := cutLine(text)
+		if isQuoted || !h.isComment(line) {
+			normalized.WriteString(line)
+			isQuoted = isQuoted != (strings.Count(line, `"`)%2 == 1)
+		}
+		lineBreak := "\n"
+		if isQuoted {
+			// csv.Reader removes one CR before each LF.
+			lineBreak = strings.Replace(text[len(line):len(text)-len(rest)], "\n", "\r\n", 1)
+		}
+		normalized.WriteString(lineBreak)
+		text = rest
+	}
+	return normalized.String()
+}
+
+func (m *manifest) parseCSV(header csvHeader) error {
 	for index, column := range header.columns {
 		if !slices.Contains(manifestColumns, column) && column != "" {
 			m.ignoredColumns = append(m.ignoredColumns, column)
@@ -71,12 +102,8 @@ func (m *manifest) parseCSV(text string, header csvHeader) error {
 			return fmt.Errorf("%sthe header has the column %s twice", m.formatOrigin(header.lineNumber), column)
 		}
 	}
-	text = text[header.rowsOffset:]
+	text := header.normalizeRows()
 	reader, lines := newCSVReader(text, header.delimiter), strings.Split(text, "\n")
-	// Any other column may start with a number sign.
-	if header.columns[0] == "group" {
-		reader.Comment = '#'
-	}
 	var errs []error
 	for row := map[string]string{}; ; clear(row) {
 		fields, err := reader.Read()
