@@ -53,7 +53,7 @@ func (r *fileReader) Read(buffer []byte) (int, error) {
 		return 0, err
 	}
 	if r.readBytes == sizeBytes {
-		return 0, cmp.Or(r.finishDigests(), io.EOF)
+		return 0, cmp.Or(r.checkEnd(), r.finishDigests(), io.EOF)
 	}
 	count, err := r.ReadCloser.Read(buffer[:min(int64(len(buffer)), sizeBytes-r.readBytes, int64(plan.limiter.getChunkBytes()))])
 	if r.readBytes += int64(count); err == io.EOF && r.readBytes < sizeBytes { //nolint:errorlint // Only io.EOF itself is a regular end.
@@ -73,6 +73,18 @@ func (r *fileReader) Read(buffer []byte) (int, error) {
 	}
 	r.recordProgress()
 	return count, nil
+}
+
+// checkEnd fails if the source has more bytes than it reported, as the files of some virtual file systems do.
+func (r *fileReader) checkEnd() error {
+	count, err := io.ReadFull(r.ReadCloser, make([]byte, 1))
+	if count > 0 {
+		return cmp.Or(r.file.checkUnchanged(r.ctx), newReadError(fmt.Errorf("file %q has more bytes than its reported size of %d", r.file.GetName(), r.readBytes)))
+	}
+	if err != io.EOF { //nolint:errorlint // Only io.EOF itself is a regular end.
+		return newReadError(err)
+	}
+	return nil
 }
 
 func (r *fileReader) recordProgress() {

@@ -1,8 +1,16 @@
 package main
 
 import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"os"
+	"path"
 	"path/filepath"
+	"runtime"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,8 +22,11 @@ func TestImportListing(t *testing.T) {
 	t.Parallel()
 	sh, _ := startCluster(t, devcluster.Config{})
 	runImportTests(t, sh, map[string]func(importFixture){
-		"ParentOfLink": testImportParentOfLink,
-		"LexicalOrder": testImportLexicalOrder,
+		"ParentOfLink":      testImportParentOfLink,
+		"LexicalOrder":      testImportLexicalOrder,
+		"UnreportedSize":    testImportUnreportedSize,
+		"IncompleteListing": testImportIncompleteListing,
+		"ListingOutage":     testImportListingOutage,
 	})
 }
 
@@ -33,4 +44,62 @@ func testImportParentOfLink(f importFixture) {
 func testImportLexicalOrder(f importFixture) {
 	f.writeFiles("in/hour-1-retry/p=A", "in/hour-1.p=B", "in/hour-1/p=C", "in/hour-10/p=D")
 	f.requireImport("in", "ABCD")
+}
+
+// startMockStore points the fixture's commands at a loopback server. An object's key ends with its letter. listPage answers listings.
+func (f *importFixture) startMockStore(listPage func(writer http.ResponseWriter, token string)) {
+	sizeBytes := f.sizeBytes
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if query := request.URL.Query(); query.Has("list-type") {
+			listPage(writer, query.Get("continuation-token"))
+			return
+		}
+		if !strings.Contains(request.URL.Path, "/chunked/") {
+			writer.Header().Set("Content-Length", fmt.Sprint(sizeBytes))
+		}
+		writer.(http.Flusher).Flush()
+		_, _ = io.WriteString(writer, strings.Repeat(path.Base(request.URL.Path), sizeBytes))
+	}))
+	f.t.Cleanup(server.Close)
+	f.environment = buildS3Environment(server.URL)
+}
+
+const lastPage, firstPage = "<IsTruncated>false</IsTruncated>", "<IsTruncated>true</IsTruncated><NextContinuationToken>next</NextContinuationToken>"
+
+func writeListing(writer io.Writer, letter, pageElements string) {
+	fmt.Fprintf(writer, "<ListBucketResult>%s<Contents><Key>in/%s</Key></Contents></ListBucketResult>", pageElements, letter)
+}
+
+func testImportUnreportedSize(f importFixture) {
+	f.startMockStore(nil)
+	f.requireManifestRefusal(`chunked/A.*no Content-Length`, "", "s3://night/chunked/A")
+	if runtime.GOOS == "linux" {
+		f.requireManifestRefusal(`more bytes than its reported size of 0`, "", "/proc/version")
+	}
+}
+
+func testImportIncompleteListing(f importFixture) {
+	for _, pageElements := range []string{"<IsTruncated>true</IsTruncated><NextMarker>in/A</NextMarker>", "", firstPage} {
+		f.startMockStore(func(writer http.ResponseWriter, _ string) { writeListing(writer, "A", pageElements) })
+		f.requireManifestRefusal(`listing may be incomplete`, "", "s3://night/in/")
+	}
+}
+
+func testImportListingOutage(f importFixture) {
+	var remainingFailureCount atomic.Int64
+	f.startMockStore(func(writer http.ResponseWriter, token string) {
+		switch {
+		case token == "":
+			writeListing(writer, "B", firstPage)
+		case remainingFailureCount.Add(-1) >= 0:
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		default:
+			writeListing(writer, "A", lastPage)
+		}
+	})
+	remainingFailureCount.Store(1000)
+	f.requireFailure(`(?s)nothing was sent.*store is unavailable`, append([]string{"import", "--timeout=1ms"}, f.writeManifest("manifest.csv", "s3://night/in/")...)...)
+	// The SDK alone makes three attempts.
+	remainingFailureCount.Store(3)
+	f.requireManifestImport("AB", "s3://night/in/")
 }

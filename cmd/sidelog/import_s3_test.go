@@ -27,6 +27,13 @@ type objectServer struct {
 	environment []string
 }
 
+func buildS3Environment(endpoint string) []string {
+	return []string{
+		"AWS_ENDPOINT_URL_S3=" + endpoint, "AWS_ACCESS_KEY_ID=" + testAccessKey, "AWS_SECRET_ACCESS_KEY=" + testSecretKey,
+		"AWS_EC2_METADATA_DISABLED=true", "AWS_CONFIG_FILE=" + os.DevNull, "AWS_SHARED_CREDENTIALS_FILE=" + os.DevNull,
+	}
+}
+
 func startObjectServer(t *testing.T) objectServer {
 	binary, err := exec.LookPath("weed")
 	if err != nil {
@@ -42,10 +49,7 @@ func startObjectServer(t *testing.T) objectServer {
 		command.Args = append(command.Args, fmt.Sprintf("-%s=%s", portFlags[index], port))
 	}
 	endpoint := "http://" + addresses[0]
-	server := objectServer{t: t, environment: []string{
-		"AWS_ENDPOINT_URL_S3=" + endpoint, "AWS_ACCESS_KEY_ID=" + testAccessKey, "AWS_SECRET_ACCESS_KEY=" + testSecretKey,
-		"AWS_EC2_METADATA_DISABLED=true", "AWS_CONFIG_FILE=" + os.DevNull, "AWS_SHARED_CREDENTIALS_FILE=" + os.DevNull,
-	}}
+	server := objectServer{t: t, environment: buildS3Environment(endpoint)}
 	command.Dir, command.Env = directory, append([]string{"HOME=" + directory, "TMPDIR=" + directory}, server.environment...)
 	shell{t: t}.startProcess(command)
 	server.client = s3.New(s3.Options{

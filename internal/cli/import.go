@@ -80,6 +80,10 @@ func (c *importCommand) run(args []string) error {
 		return err
 	}
 	debug.SetGCPercent(importGCPercent)
+	if !c.isDryRun && !c.command.Flags().Changed("timeout") {
+		c.timeout = client.DefaultImportTimeout
+	}
+	c.retryTimeout = c.timeout
 	if err := c.listFiles(args); err != nil {
 		return err
 	}
@@ -89,9 +93,6 @@ func (c *importCommand) run(args []string) error {
 	}
 	if !c.isDryRun && !c.keepsGoing && slices.ContainsFunc(c.files, func(file importFile) bool { return file.err != nil }) {
 		return c.reportImport(c.refuseFiles)
-	}
-	if !c.isDryRun && !c.command.Flags().Changed("timeout") {
-		c.timeout = client.DefaultImportTimeout
 	}
 	c.options.JobID, c.options.Timeout, c.options.MaxBytesPerSecond = c.jobID, c.timeout, int64(math.Ceil(float64(c.rateMiB)*(1<<20)))
 	c.options.HashAll, c.options.CreateGroups = c.isDryRun, c.createsGroups && !c.isDryRun

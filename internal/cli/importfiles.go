@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -17,6 +18,8 @@ import (
 	"github.com/milvale/sidelog/internal/s3source"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
+
+const listingRetryInterval = 500 * time.Millisecond
 
 // importFile is one regular file or object of an importEntry.
 type importFile struct {
@@ -40,6 +43,9 @@ type fileLister struct {
 	// objects is nil unless an entry is a URL or, if isListingOnly, a prefix.
 	isListingOnly bool
 	objects       *s3source.Store
+	// retryTimeout is how long a listing is repeated while the object store fails. It counts from outageStartTime.
+	retryTimeout    time.Duration
+	outageStartTime time.Time
 
 	files       []importFile
 	hiddenCount int
@@ -142,13 +148,36 @@ func (l *fileLister) addDirectory(entry importEntry) {
 }
 
 func (l *fileLister) addPrefix(ctx context.Context, entry importEntry) {
-	urls, err := l.objects.List(ctx, entry.path)
-	if err != nil {
-		l.addFile(entry, nil, err)
+	var urls []string
+	for token, isLast := "", false; !isLast; isLast = token == "" {
+		page, nextToken, err := l.listPage(ctx, entry.path, token)
+		if err != nil {
+			l.addFile(entry, nil, err)
+			return
+		}
+		urls, token = append(urls, page...), nextToken
 	}
+	slices.Sort(urls) // Not every store lists in order.
 	for _, url := range urls {
 		if child := entry.makeChild(url); !l.skipHidden(child, strings.Contains("/"+strings.TrimPrefix(url, entry.path), "/.")) {
 			l.addFile(child, nil, nil)
+		}
+	}
+}
+
+// listPage repeats s3source.Store.ListPage until retryTimeout has passed without a page.
+func (l *fileLister) listPage(ctx context.Context, prefixURL, token string) (urls []string, nextToken string, err error) {
+	for {
+		if urls, nextToken, err = l.objects.ListPage(ctx, prefixURL, token); !errors.Is(err, client.ErrStoreUnavailable) {
+			l.outageStartTime = time.Time{}
+			return urls, nextToken, err
+		}
+		if l.outageStartTime.IsZero() && l.retryTimeout > 0 {
+			l.outageStartTime = time.Now()
+			fmt.Fprintf(l.report, "retrying: %s\n", escapeText(err.Error()))
+		}
+		if time.Since(l.outageStartTime) >= l.retryTimeout || !wakeup.Sleep(ctx, listingRetryInterval) {
+			return nil, "", err
 		}
 	}
 }

@@ -104,7 +104,14 @@ func (s *Store) Stat(ctx context.Context, url string) (client.ObjectInfo, error)
 	if err != nil {
 		return client.ObjectInfo{}, r.convertError(err)
 	}
-	return client.ObjectInfo{SizeBytes: aws.ToInt64(output.ContentLength), Version: aws.ToString(output.ETag)}, nil
+	return describeObject(url, output.ContentLength, output.ETag)
+}
+
+func describeObject(url string, contentLength *int64, etag *string) (client.ObjectInfo, error) {
+	if contentLength == nil || *contentLength < 0 {
+		return client.ObjectInfo{}, fmt.Errorf("%s: the response has no Content-Length, so the size of the object is unknown", url)
+	}
+	return client.ObjectInfo{SizeBytes: *contentLength, Version: aws.ToString(etag)}, nil
 }
 
 // Open implements client.ObjectStore.
@@ -117,27 +124,38 @@ func (s *Store) Open(ctx context.Context, url string) (io.ReadCloser, client.Obj
 		return nil, client.ObjectInfo{}, r.convertError(err)
 	}
 	r.body = output.Body
-	return r, client.ObjectInfo{SizeBytes: aws.ToInt64(output.ContentLength), Version: aws.ToString(output.ETag)}, nil
+	info, err := describeObject(url, output.ContentLength, output.ETag)
+	if err != nil {
+		return nil, info, errors.Join(err, r.Close())
+	}
+	return r, info, nil
 }
 
-// List returns the URLs of the objects below prefixURL, in the order of their keys. It omits directory markers.
-func (s *Store) List(ctx context.Context, prefixURL string) (urls []string, err error) {
+// ListPage returns the URLs of one page of the objects below prefixURL, without directory markers.
+// token is empty for the first page, and nextToken after the last.
+func (s *Store) ListPage(ctx context.Context, prefixURL, token string) (urls []string, nextToken string, err error) {
 	r := s.startRequest(ctx, prefixURL)
 	defer r.Close()
 	bucket, prefix := splitURL(prefixURL)
-	for pages := s3.NewListObjectsV2Paginator(s.client, &s3.ListObjectsV2Input{Bucket: &bucket, Prefix: &prefix}); pages.HasMorePages(); {
-		r.idleTimer.Reset(s.idleTimeout)
-		page, err := pages.NextPage(r.ctx)
-		if err != nil {
-			return nil, r.convertError(err)
-		}
-		for _, object := range page.Contents {
-			if key := aws.ToString(object.Key); !strings.HasSuffix(key, "/") {
-				urls = append(urls, urlPrefix+bucket+"/"+key)
-			}
+	input := &s3.ListObjectsV2Input{Bucket: &bucket, Prefix: &prefix}
+	if token != "" {
+		input.ContinuationToken = &token
+	}
+	page, err := s.client.ListObjectsV2(r.ctx, input)
+	if err != nil {
+		return nil, "", r.convertError(err)
+	}
+	if isLast := page.IsTruncated != nil && !*page.IsTruncated; !isLast {
+		if nextToken = aws.ToString(page.NextContinuationToken); nextToken == "" || nextToken == token {
+			return nil, "", fmt.Errorf("%s: the listing may be incomplete: a page has neither IsTruncated=false nor a new NextContinuationToken, as ListObjectsV2 requires", prefixURL)
 		}
 	}
-	return urls, nil
+	for _, object := range page.Contents {
+		if key := aws.ToString(object.Key); !strings.HasSuffix(key, "/") {
+			urls = append(urls, urlPrefix+bucket+"/"+key)
+		}
+	}
+	return urls, nextToken, nil
 }
 
 // request is one call to the store, and the reader of its response's body.

@@ -69,7 +69,8 @@ func TestOnlyErrorsThatMayPassAreUnavailable(t *testing.T) {
 
 func TestUnresponsiveStoreBlocksOnlyOneRequest(t *testing.T) {
 	probeArrived, resumed := make(chan struct{}), make(chan struct{})
-	store := startStore(t, func(_ http.ResponseWriter, request *http.Request) {
+	store := startStore(t, func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Content-Length", "0")
 		if path.Base(request.URL.Path) == "probe" {
 			close(probeArrived)
 		}
