@@ -142,9 +142,14 @@ func (l *leader) appendMarker() error {
 }
 
 func (l *leader) runBatch(batch *control.Batch) {
-	ctx, cancel := context.WithTimeout(l.ctx, batchTimeout)
-	defer cancel()
-	results := l.service.sendActions(ctx, batch)
+	var results []*metapb.ActionResult
+	if batch.Actions[0].Kind == metapb.Action_KIND_CHECK {
+		results = l.service.sendChecks(l.ctx, batch)
+	} else {
+		ctx, cancel := context.WithTimeout(l.ctx, batchTimeout)
+		defer cancel()
+		results = l.service.sendActions(ctx, batch)
+	}
 	l.inspect(func(c *control.Controller) { c.Complete(batch, results, time.Now()) })
 	wakeup.Notify(l.wake)
 }

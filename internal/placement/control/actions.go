@@ -121,6 +121,8 @@ func (c *Controller) completeGroupAction(s *store, g *group, action *metapb.Acti
 		if g.busy = false; failure != nil {
 			g.nextTransferTime = c.now.Add(transferRetryDelay)
 		}
+	case metapb.Action_KIND_CHECK:
+		g.removalCheck.recordResult(s.record.Id, action, failure, c.now)
 	default:
 		g.busy = false
 	}

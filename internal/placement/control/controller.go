@@ -74,6 +74,8 @@ type group struct {
 	// copyTarget is the store whose copy budget the group holds copyBytes of.
 	copyTarget *store
 	copyBytes  uint64
+	// removalCheck is nil unless a voter is about to leave.
+	removalCheck *removalCheck
 }
 
 // timeline is the time as the controller and its parts know it.

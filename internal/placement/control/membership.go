@@ -103,6 +103,7 @@ func (c *Controller) reconcile(g *group) {
 		}
 	}
 	if g.isOnTarget {
+		g.removalCheck = nil
 		if !g.isRecorded {
 			c.dirtyGroups[g.id] = g
 		}
@@ -127,6 +128,9 @@ func (c *Controller) planStep(g *group) *metapb.Action {
 	if surplusID := c.findSurplusMember(g); surplusID == g.leader {
 		return c.planHandover(g)
 	} else if surplusID != 0 {
+		if catalog.IsVoter(g.config, surplusID) && !c.advanceRemovalCheck(g, surplusID) {
+			return nil
+		}
 		return buildChange(pb.MembershipChange_KIND_REMOVE, surplusID)
 	}
 	for _, member := range g.config.Members {

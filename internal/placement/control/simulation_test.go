@@ -27,6 +27,8 @@ type simulatedGroup struct {
 	deleted         bool
 	isCopyStuck     bool // no learner catches up
 	problems        []*pb.MemberProblem
+	// undetectedDamage lists the stores whose replica fails a check.
+	undetectedDamage []uint64
 }
 
 type simulatedNode struct {
@@ -223,6 +225,11 @@ func (s *simulation) runAction(node *simulatedNode, action *metapb.Action) *meta
 		node.tombstones[action.GroupId] = max(node.tombstones[action.GroupId], action.ReplicaId)
 		if node.replicas[action.GroupId].GetReplicaId() <= action.ReplicaId {
 			delete(node.replicas, action.GroupId)
+		}
+		return result
+	case action.Kind == metapb.Action_KIND_CHECK:
+		if slices.Contains(group.undetectedDamage, node.status.StoreId) {
+			result.Error = api.Refusedf(api.Code_CODE_DAMAGED, "damaged")
 		}
 		return result
 	case action.Kind == metapb.Action_KIND_CAMPAIGN:

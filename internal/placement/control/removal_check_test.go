@@ -1,0 +1,29 @@
+package control
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/internal/placement/metapb"
+)
+
+func TestVoterLeavesOnlyAfterAMajorityOfTheOthersIsIntact(t *testing.T) {
+	s := newSimulation(t, 1, 5)
+	groupID := s.createGroups(5)[4]
+	s.run(5 * time.Second)
+	group := s.groups[groupID]
+	_, err := s.controller.SetReplicaCount(group.config.Name, groupID, 3)
+	require.NoError(t, err)
+	group.undetectedDamage = slices.Clone(s.controller.groups[groupID].target)
+	s.run(10 * time.Minute)
+	require.Equal(t, 5, group.config.CountVoters())
+	require.Less(t, s.actionCounts[metapb.Action_KIND_CHECK], 100, "failed checks are repeated without a delay")
+
+	group.undetectedDamage = group.undetectedDamage[:1]
+	s.run(2 * maxRemovalCheckDelay)
+	require.Equal(t, 3, group.config.CountVoters())
+	s.requireConverged()
+}
