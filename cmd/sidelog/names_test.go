@@ -111,6 +111,7 @@ func TestReturningMajorityOfReplacedGroupTakesNoWrites(t *testing.T) {
 	waitForReplicas(t, sh, "g")
 	returning := findReplicaNodes(sh, cluster, "g")[:2]
 	devtest.KillNodes(t, returning...)
+	sh.markLost(returning...)
 	sh.run("recover", "group", "g", "--accept-data-loss")
 	// A silent join address delays the first report beyond the former group's election.
 	silent := listenSilently(t)

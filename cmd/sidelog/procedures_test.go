@@ -296,9 +296,13 @@ func TestManualRecoversGroups(t *testing.T) {
 	// It must have replaced the lost voter before it can lose two more.
 	waitUntil(t, "the meta group is healthy", func() bool { return regexp.MustCompile(`meta group:?\s+healthy`).MatchString(connect().run("status")) })
 
-	require.Equal(t, []string{"sidelog recover group"}, page.listRowCommands("A majority of a group is lost", 1))
+	commands := page.listRowCommands("A majority of a group is lost", 2)
+	require.Equal(t, "sidelog recover group", commands[1])
 	nodes = findReplicaNodes(connect(), cluster, "metrics")
 	devtest.KillNodes(t, nodes[:2]...)
+	for _, node := range nodes[:2] {
+		connect().runOnNode(commands[0], node)
+	}
 	require.Contains(t, connect().runScript(page.findMatch(`(?m)^\$ (sidelog recover group .*)$`)), "kept offsets [0, 2)")
 	require.Equal(t, "smallnext", connect().run("read", "metrics", "--raw"))
 

@@ -60,6 +60,7 @@ func TestFormerReplicasOutliveTheOnlyCopyOfARecoveredGroup(t *testing.T) {
 		return strings.Contains(preview, "would keep offsets [0, 3)")
 	})
 	require.Equal(t, 2, countFormerFiles(), "%s is down", recipient.Address)
+	sh.markLost(recipient)
 	require.Len(t, runJSONLines[api.RecoverGroupResponse](sh, "recover", "group", "g", "--accept-data-loss", "--fill-lost"), 1)
 	requireSameBytes(t, payload+"last", sh.run("read", "g", "--raw"))
 	waitUntil(t, "the former replicas are destroyed", func() bool { return countFormerFiles() == 0 })

@@ -73,7 +73,12 @@ func findReplicaNodes(sh shell, cluster *devcluster.Cluster, name string) (nodes
 
 // startFiveNodes returns once the meta group survives the loss of any two nodes.
 func startFiveNodes(t *testing.T) (shell, *devcluster.Cluster) {
-	sh, cluster := startCluster(t, devcluster.Config{NodeCount: 5})
+	return startFiveNodesWith(t, devcluster.Config{})
+}
+
+func startFiveNodesWith(t *testing.T, config devcluster.Config) (shell, *devcluster.Cluster) {
+	config.NodeCount = 5
+	sh, cluster := startCluster(t, config)
 	waitUntil(t, "the meta group has 5 voters", func() bool {
 		_, stderr, _ := sh.tryRun("recover", "meta")
 		return strings.Contains(stderr, "needs no recovery: 5 of its 5 voters")
@@ -109,6 +114,7 @@ func TestRecoverGroupKeepsStateAndExcludesFormerGroup(t *testing.T) {
 	require.Contains(t, stderr, "nothing was changed")
 	require.Equal(t, before.GroupId, sh.listGroupIDs()["g"])
 
+	sh.markLost(nodes[:2]...)
 	require.Contains(t, sh.run("recover", "group", "g", "--accept-data-loss"), "acknowledged records from offset 5 on may be lost")
 	sh.requireFailure("needs no recovery", "recover", "group", "g", "--accept-data-loss")
 	after := sh.getGroupStatus("g")
@@ -144,6 +150,7 @@ func TestRecoverGroupStopsAtDamagedRecord(t *testing.T) {
 	path := listFiles(t, nodes[2].Directory, "side", "*.payload")[0]
 	require.NoError(t, os.WriteFile(path, []byte(generateData(2, sideloadedBytes)), 0o644))
 
+	sh.markLost(nodes[:2]...)
 	sh.requireFailure("the record at offset 1 is damaged", "recover", "group", "g", "--accept-data-loss")
 	require.Equal(t, "last\n", sh.run("read", "g", "--consistency", "follower", "--from", "2"))
 	sh.requireFailure("it is live", "node", "mark-lost", nodes[2].Address)

@@ -21,7 +21,11 @@ const (
 	maxRecoveriesInFlight = 256
 )
 
-var errPreview = errors.New("nothing was changed; if the unreachable nodes will never return, repeat the command with --" + acceptDataLossFlag)
+var (
+	errMetaPreview  = errors.New("nothing was changed; if the unreachable nodes will never return, repeat the command with --" + acceptDataLossFlag)
+	errGroupPreview = errors.New("nothing was changed; if the unreachable nodes will never return, " +
+		"run 'sidelog node mark-lost' for those that are not lost yet, and repeat the command with --" + acceptDataLossFlag)
+)
 
 func newRecoverCommand(options *globalOptions) *cobra.Command {
 	return newParentCommand("recover", "Replace a group that has lost its majority for good; can lose acknowledged data",
@@ -116,7 +120,7 @@ func recoverGroups(ctx context.Context, s *session, template *api.RecoverGroupRe
 		_, err = fmt.Fprintln(s.command.ErrOrStderr(), "every group has a working majority")
 		return err
 	case !template.AcceptDataLoss:
-		return errPreview
+		return errGroupPreview
 	}
 	return waitUntilWritable(ctx, s, results)
 }
@@ -192,7 +196,7 @@ func newRecoverMetaCommand(options *globalOptions) *cobra.Command {
 				if err != nil {
 					return err
 				}
-				action, result := "would rebuild the meta group", errPreview
+				action, result := "would rebuild the meta group", errMetaPreview
 				if request.AcceptDataLoss {
 					action, result = fmt.Sprintf("rebuilt the meta group as generation %d", response.Generation), nil
 				}
@@ -208,7 +212,7 @@ func newRecoverMetaCommand(options *globalOptions) *cobra.Command {
 func newNodeMarkLostCommand(options *globalOptions) *cobra.Command {
 	return &cobra.Command{
 		Use:   "mark-lost ADDRESS",
-		Short: "Declare that a dead node will not return, so that its replicas are replaced at once",
+		Short: "Declare that a dead node will not return, so that its replicas are replaced at once and its groups can be recovered",
 		Args:  requireArgs(1, 1),
 		RunE: func(command *cobra.Command, args []string) error {
 			return options.runClient(command, func(ctx context.Context, s *session) error {

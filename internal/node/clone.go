@@ -35,6 +35,28 @@ func (n *Node) RetireReplica(ctx context.Context, groupID uint64) error {
 	return err
 }
 
+// FenceGroup makes this node discard the group's Raft messages until UnfenceGroup or a restart. summary is nil without a replica.
+func (n *Node) FenceGroup(ctx context.Context, groupID, recoveryID uint64) (summary *pb.ReplicaSummary, wasFenced bool, _ error) {
+	type result struct {
+		summary   *pb.ReplicaSummary
+		wasFenced bool
+	}
+	fenced, err := callWorker(ctx, n.workers.getWorker(groupID), func(set *replica.Set, done func(result, *api.Error)) {
+		summary, wasFenced := set.FenceGroup(groupID, recoveryID)
+		done(result{summary, wasFenced}, nil)
+	})
+	return fenced.summary, fenced.wasFenced, err
+}
+
+// UnfenceGroup ends the FenceGroup of recoveryID.
+func (n *Node) UnfenceGroup(ctx context.Context, groupID, recoveryID uint64) error {
+	_, err := callWorker(ctx, n.workers.getWorker(groupID), func(set *replica.Set, done func(struct{}, *api.Error)) {
+		set.UnfenceGroup(groupID, recoveryID)
+		done(struct{}{}, nil)
+	})
+	return err
+}
+
 // CloneReplica creates the only replica of a new group from what this node and peers hold of
 // another group, uncommitted entries included, and changes none of that. A group ID may be
 // requested once. Without request.Group it only reads, and reports what a clone would keep.

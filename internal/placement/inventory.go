@@ -30,13 +30,32 @@ func (s *Service) takeInventory(ctx context.Context, addresses map[uint64]string
 }
 
 func (s *Service) listStoreReplicas(ctx context.Context, addresses map[uint64]string, prefix string, omitFollowers bool) inventory {
+	return s.collectReplicas(ctx, addresses, &metapb.ListReplicasRequest{Prefix: prefix, OmitFollowers: omitFollowers})
+}
+
+// listOwnReplicas returns this node's replica of the group, or all its replicas if groupID is 0.
+func (s *Service) listOwnReplicas(ctx context.Context, groupID uint64) ([]*pb.ReplicaSummary, error) {
+	if groupID == 0 {
+		return s.node.ListReplicas(ctx)
+	}
+	replica, err := s.node.GetReplica(ctx, groupID)
+	if api.GetCode(err) == api.Code_CODE_REPLICA_NOT_FOUND {
+		return nil, nil
+	}
+	return []*pb.ReplicaSummary{replica}, err
+}
+
+// collectReplicas sends template to the stores of addresses.
+func (s *Service) collectReplicas(ctx context.Context, addresses map[uint64]string, template *metapb.ListReplicasRequest) inventory {
 	var mu sync.Mutex
 	replicas := map[uint64]map[uint64]*pb.ReplicaSummary{}
 	failures := s.callStores(addresses, func(storeID uint64, peer metapb.PeerClient) error {
 		ctx, cancel := context.WithTimeout(ctx, inventoryTimeout)
 		defer cancel()
 		s.connections.reconnect(ctx, addresses[storeID])
-		response, err := peer.ListReplicas(ctx, &metapb.ListReplicasRequest{Recipient: s.buildRecipient(storeID), Prefix: prefix, OmitFollowers: omitFollowers})
+		request := template.CloneVT()
+		request.Recipient = s.buildRecipient(storeID)
+		response, err := peer.ListReplicas(ctx, request)
 		mu.Lock()
 		defer mu.Unlock()
 		for _, replica := range response.GetReplicas() {

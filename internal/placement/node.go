@@ -47,6 +47,8 @@ type Node interface {
 	RevokeNames(ctx context.Context, groupIDs []uint64) error
 	ListDeletedGroupIDs(ctx context.Context) ([]uint64, error)
 	GetTombstone(ctx context.Context, groupID uint64) (uint64, error)
+	FenceGroup(ctx context.Context, groupID, recoveryID uint64) (summary *pb.ReplicaSummary, wasFenced bool, err error)
+	UnfenceGroup(ctx context.Context, groupID, recoveryID uint64) error
 	CloneReplica(ctx context.Context, request *pb.CloneRequest, peers ...logmerge.Source) (*api.RecoverGroupResponse, error)
 	ReadCopy(ctx context.Context, request *pb.CopyRequest) (*pb.CopyResponse, error)
 	ListReplicas(ctx context.Context) ([]*pb.ReplicaSummary, error)

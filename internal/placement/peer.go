@@ -107,7 +107,7 @@ func (p *peerServer) ListReplicas(ctx context.Context, request *metapb.ListRepli
 	if err := p.checkRecipient(request.Recipient); err != nil {
 		return nil, err
 	}
-	replicas, err := p.service.node.ListReplicas(ctx)
+	replicas, err := p.service.listOwnReplicas(ctx, request.GroupId)
 	if err != nil {
 		return nil, api.AsError(err)
 	}

@@ -17,9 +17,9 @@ import (
 	"github.com/milvale/sidelog/internal/replica/logmerge"
 )
 
-// RecoverGroup replaces a group that has no working majority in three steps:
-// reserve a new ID, merge the reachable copies into that ID on one store, and move
-// the name. Only the last step changes the former group. The new group is
+// RecoverGroup replaces a group that has no working majority in four steps: reserve a new ID,
+// fence the former group, merge the reachable copies into the new ID on one store, and
+// move the name. Only the last step changes the former group for good. The new group is
 // readable at once, and writable when the controller has given it three voters.
 func (s *Service) RecoverGroup(ctx context.Context, request *api.RecoverGroupRequest) (*api.RecoverGroupResponse, error) {
 	if err := api.ValidateName("group", request.Group); err != nil {
@@ -42,7 +42,7 @@ func (l *leader) recoverGroup(ctx context.Context, request *api.RecoverGroupRequ
 		former = c.GetConfig(committedID)
 		predecessorIDs, retiredStoreIDs := c.ListPredecessors(former.GetGroupId())
 		sourceIDs = append([]uint64{former.GetGroupId()}, predecessorIDs...)
-		for _, storeID := range slices.Concat(catalog.ListVoters(former), record.GetTargetStoreIds(), c.ListSalvageStores(), retiredStoreIDs) {
+		for _, storeID := range slices.Concat(c.ListHolders(former), record.GetTargetStoreIds(), c.ListSalvageStores(), retiredStoreIDs) {
 			addresses[storeID] = c.GetAddress(storeID)
 		}
 	})
@@ -54,12 +54,15 @@ func (l *leader) recoverGroup(ctx context.Context, request *api.RecoverGroupRequ
 	if request.GroupId != 0 && request.GroupId != former.GroupId {
 		return nil, api.Refusedf(api.Code_CODE_CONFLICT, "group %q has been replaced: it has ID %d, not %d", former.Name, former.GroupId, request.GroupId)
 	}
-	inventory := l.service.takeInventory(ctx, addresses, former.Name)
-	replicas := inventory.replicas[former.GroupId]
-	if err := checkMajorityLost(former.Name, replicas); err != nil {
+	inventory := l.service.collectReplicas(ctx, addresses, &metapb.ListReplicasRequest{Prefix: former.Name, GroupId: former.GroupId})
+	maps.DeleteFunc(addresses, func(storeID uint64, _ string) bool { return inventory.failures[storeID] != nil })
+	err := l.checkRecoverable(request, former, inventory.replicas[former.GroupId], addresses)
+	if err == nil {
+		l.inspect(func(c *control.Controller) { err = c.CheckStoresDown(slices.Collect(maps.Keys(inventory.failures))) })
+	}
+	if err != nil {
 		return nil, err
 	}
-	maps.DeleteFunc(addresses, func(storeID uint64, _ string) bool { return inventory.failures[storeID] != nil })
 	recovery, err := l.service.chooseSources(ctx, former.Name, sourceIDs, addresses)
 	if err != nil {
 		return nil, err
@@ -67,8 +70,7 @@ func (l *leader) recoverGroup(ctx context.Context, request *api.RecoverGroupRequ
 	recovery.Clone.BeforeOffset, recovery.Clone.FillLost = request.BeforeOffset, request.FillLost
 	var response *api.RecoverGroupResponse
 	if request.AcceptDataLoss {
-		l.inspect(func(c *control.Controller) { c.SuspectStores(slices.Collect(maps.Keys(inventory.failures))) })
-		response, err = l.replaceGroup(ctx, sourceIDs, recovery)
+		response, err = l.replaceGroup(ctx, request, former, sourceIDs, addresses, recovery)
 	} else {
 		response, err = l.service.sendRecovery(ctx, recovery)
 	}
@@ -79,26 +81,50 @@ func (l *leader) recoverGroup(ctx context.Context, request *api.RecoverGroupRequ
 	return response, nil
 }
 
-// checkMajorityLost takes a group's reachable replicas by store. It fails if they can elect a
-// leader: a voter that is neither halted nor damaged, and whose log is as new as those of a quorum.
+// checkMajorityLost takes a group's reachable replicas by store. It fails if the group has a leader, or they can elect
+// one: a voter that is neither halted nor damaged, and whose log is as new as those of a quorum.
 func checkMajorityLost(name string, replicas map[uint64]*pb.ReplicaSummary) error {
 	config := control.FindNewestReplica(replicas).GetGroup()
 	voters := catalog.ListVoters(config)
 	reachable := slices.DeleteFunc(slices.Clone(voters), func(storeID uint64) bool { return replicas[storeID] == nil })
-	isElectable := func(storeID uint64) bool {
-		candidate, voteCount := replicas[storeID], 0
-		for _, voterID := range reachable {
-			if voter := replicas[voterID]; cmp.Or(cmp.Compare(candidate.LastTerm, voter.LastTerm), cmp.Compare(candidate.LastIndex, voter.LastIndex)) >= 0 {
-				voteCount++
+	voting := slices.DeleteFunc(slices.Clone(reachable), func(storeID uint64) bool { return replicas[storeID].WithholdsVote })
+	canElectLeader := func(electors []uint64) bool {
+		return len(electors) >= config.GetQuorum() && slices.ContainsFunc(electors, func(storeID uint64) bool {
+			candidate, voteCount := replicas[storeID], 0
+			for _, voterID := range electors {
+				if voter := replicas[voterID]; cmp.Or(cmp.Compare(candidate.LastTerm, voter.LastTerm), cmp.Compare(candidate.LastIndex, voter.LastIndex)) >= 0 {
+					voteCount++
+				}
 			}
-		}
-		// The summaries are not of one instant, so a leader's may be behind its followers'.
-		return candidate.HaltCause == "" && !candidate.HasDamagedTail && (voteCount >= config.GetQuorum() || candidate.LeaderStoreId == storeID)
+			// The summaries are not of one instant, so a leader's may be behind its followers'.
+			return candidate.HaltCause == "" && !candidate.HasDamagedTail && (voteCount >= config.GetQuorum() || candidate.LeaderStoreId == storeID)
+		})
 	}
-	if len(reachable) >= config.GetQuorum() && slices.ContainsFunc(reachable, isElectable) {
+	if canElectLeader(voting) {
 		return api.Refusedf(api.Code_CODE_CONFLICT, "group %q needs no recovery: %d of its %d voters are reachable", name, len(reachable), len(voters))
 	}
+	if len(reachable) == len(voters) && canElectLeader(reachable) {
+		return api.Refusedf(api.Code_CODE_UNAVAILABLE, "all %d voters of group %q are reachable, and %d of them wait for the others' answers", len(voters), name, len(voters)-len(voting))
+	}
+	// Its nodes may reach voters that this node cannot. A leader without a quorum steps down within seconds.
+	for _, replica := range replicas {
+		if replica.LeaderStoreId != 0 {
+			return api.Refusedf(api.Code_CODE_UNAVAILABLE, "group %q still has a leader, on store %s", name, api.FormatID(replica.LeaderStoreId))
+		}
+	}
 	return nil
+}
+
+// checkRecoverable takes the replicas on the answering stores. It fails unless the group cannot
+// commit, and every store that may hold its last records has answered or is known to be lost.
+func (l *leader) checkRecoverable(request *api.RecoverGroupRequest, former *pb.Descriptor, replicas map[uint64]*pb.ReplicaSummary, answering map[uint64]string) (err error) {
+	if err := checkMajorityLost(former.Name, replicas); err != nil {
+		return err
+	}
+	l.inspect(func(c *control.Controller) {
+		err = c.CheckMissingVoters(former, replicas, answering, request.AcceptDataLoss)
+	})
+	return err
 }
 
 // chooseSources finds the newest log of groupIDs, and the stores of addresses that hold a part of that group. A predecessor's
@@ -164,9 +190,11 @@ func (s *Service) sendRecovery(ctx context.Context, recovery *metapb.RecoverRepl
 	return response, err
 }
 
-// replaceGroup replaces the first of formerIDs. The others are its predecessors.
-func (l *leader) replaceGroup(ctx context.Context, formerIDs []uint64, recovery *metapb.RecoverReplicaRequest) (*api.RecoverGroupResponse, error) {
-	clone, storeID, formerID := recovery.Clone, recovery.Recipient.StoreId, formerIDs[0]
+// replaceGroup replaces former, which is the first of formerIDs. The others are its predecessors. addresses holds the answering stores.
+func (l *leader) replaceGroup(ctx context.Context, request *api.RecoverGroupRequest, former *pb.Descriptor, formerIDs []uint64,
+	addresses map[uint64]string, recovery *metapb.RecoverReplicaRequest,
+) (*api.RecoverGroupResponse, error) {
+	clone, storeID, formerID := recovery.Clone, recovery.Recipient.StoreId, former.GroupId
 	// Replacement nodes may still be starting. If they stay absent, BeginRecovery says so.
 	waitCtx, cancel := context.WithTimeout(ctx, actionTimeout)
 	defer cancel()
@@ -181,11 +209,33 @@ func (l *leader) replaceGroup(ctx context.Context, formerIDs []uint64, recovery 
 	if err != nil {
 		return nil, err
 	}
+	attempt := &metapb.Recovery{ClusterId: l.service.node.ClusterID(), FormerGroupId: formerID, GroupId: clone.Group.GroupId}
+	replicas, _, err := l.service.fenceStores(ctx, attempt, addresses)
+	if err == nil {
+		err = l.checkRecoverable(request, former, replicas, addresses)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for holderID := range replicas {
+		if clone.SourceGroupId == formerID {
+			recovery.SourceAddresses[holderID] = addresses[holderID] // Its replica may be newer than chooseSources.
+		}
+	}
 	response, err := l.service.sendRecovery(ctx, recovery)
 	if err != nil {
 		return nil, err
 	}
+	if _, wereFenced, err := l.service.fenceStores(ctx, attempt, addresses); err != nil {
+		return nil, err
+	} else if !wereFenced {
+		return nil, api.Refusedf(api.Code_CODE_UNAVAILABLE, "a node of group %q restarted during the recovery", former.Name)
+	}
 	err = l.update(ctx, func(c *control.Controller) error {
+		// A node that was marked as lost may have reported during the copy.
+		if err := c.CheckMissingVoters(former, replicas, addresses, true); err != nil {
+			return err
+		}
 		if err := c.FinishRecovery(formerID, clone.Group); err != nil {
 			return err
 		}

@@ -36,6 +36,8 @@ type Set struct {
 	// ordered holds the same replicas, for deterministic iteration.
 	ordered    []*replica
 	tombstones map[uint64]uint64
+	// fences holds, by group ID, the recoveries that have fenced the group.
+	fences map[uint64]map[uint64]bool
 	// deletedGroupIDs lists the tombstones that mark a group as deleted. It only grows.
 	deletedGroupIDs []uint64
 	// dirty holds the replicas that have work for Process.
@@ -90,6 +92,7 @@ func NewSet(config Config) *Set {
 		replicas:         map[uint64]*replica{},
 		handoverDueTicks: map[uint64]uint64{},
 		tombstones:       map[uint64]uint64{},
+		fences:           map[uint64]map[uint64]bool{},
 		snapshotFetches:  map[uint64]*SnapshotFetch{},
 		stagedLogs:       map[uint64]*stagedLog{},
 	}
@@ -194,6 +197,9 @@ func (s *Set) CompleteWrite(write *logstore.Write) {
 
 // Receive handles an envelope from a store. It does not retain envelope.
 func (s *Set) Receive(fromStore uint64, envelope *Envelope) {
+	if s.fences[envelope.GroupID] != nil {
+		return
+	}
 	to := envelope.To
 	r := s.replicas[envelope.GroupID]
 	if r != nil && r.id < to {

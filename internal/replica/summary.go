@@ -99,6 +99,7 @@ func (r *replica) summarize(summary *pb.ReplicaSummary) *pb.ReplicaSummary {
 		r.summarizeHealth(summary)
 	}
 	summary.HasDamagedTail = r.leaderStore == 0 && !r.isClosed && (len(r.damagedIndexes) > 0 || r.hasDamagedUnappliedEntry())
+	summary.WithholdsVote = !r.isClosed && !r.checkConfirmed()
 	if r.halt != nil {
 		summary.HaltCause = strings.ToValidUTF8(r.halt.cause.Error(), "?")
 	}

@@ -3,6 +3,7 @@ package control
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
@@ -13,8 +14,7 @@ import (
 
 const minReplicaCount = 3
 
-// SuspectStores treats stores that did not answer as dead until their next
-// report, so that a recovery does not choose them before their timeout.
+// SuspectStores treats stores that did not answer as dead until their next report.
 func (c *Controller) SuspectStores(storeIDs []uint64) {
 	for _, storeID := range storeIDs {
 		s := c.getOrAddStore(storeID)
@@ -23,6 +23,59 @@ func (c *Controller) SuspectStores(storeIDs []uint64) {
 	}
 	c.refreshCandidates()
 }
+
+// ListHolders returns the voters of config, and the stores whose directories have replaced those voters.
+func (t *storeTable) ListHolders(config *pb.Descriptor) []uint64 {
+	storeIDs := catalog.ListVoters(config)
+	for index := 0; index < len(storeIDs); index++ {
+		if s := t.stores[storeIDs[index]]; s != nil && s.record.SuccessorId != 0 && !slices.Contains(storeIDs, s.record.SuccessorId) {
+			storeIDs = append(storeIDs, s.record.SuccessorId)
+		}
+	}
+	return storeIDs
+}
+
+// CheckStoresDown returns a retriable error if one of the stores, which did not answer a recovery, may still be reporting.
+func (t *storeTable) CheckStoresDown(storeIDs []uint64) error {
+	for _, storeID := range storeIDs {
+		if s := t.stores[storeID]; s != nil && s.record.Address != "" && (s.live || t.checkLivenessKnown(s) != nil) {
+			return api.Refusedf(api.Code_CODE_UNAVAILABLE, "node %s has not answered, and is not known to be down", s.record.Address)
+		}
+	}
+	return nil
+}
+
+// CheckMissingVoters judges the voters that are not in replicas, which holds what the answering stores have. A timeout
+// proves no loss (I9), so with needsDeclaration each store that did not answer must have been marked as lost.
+func (c *Controller) CheckMissingVoters(config *pb.Descriptor, replicas map[uint64]*pb.ReplicaSummary, answering map[uint64]string, needsDeclaration bool) error {
+	if newest := FindNewestReplica(replicas).GetGroup(); newest.GetIndex() > config.Index {
+		config = newest
+	}
+	var silentIDs []uint64
+	var undeclared []string
+	for _, storeID := range c.ListHolders(config) {
+		if _, hasAnswered := answering[storeID]; hasAnswered {
+			if replicas[storeID] == nil && config.Index == catalog.InitialIndex && catalog.IsVoter(config, storeID) {
+				return api.Refusedf(api.Code_CODE_UNAVAILABLE, "node %s has yet to create its replica of group %q", answering[storeID], config.Name)
+			}
+			continue
+		}
+		silentIDs = append(silentIDs, storeID)
+		// A store without an address has been absent since the recovery of the meta group, which declares the same.
+		if record := c.getOrAddStore(storeID).record; record.Address != "" &&
+			record.State != api.NodeState_NODE_STATE_LOST && record.State != api.NodeState_NODE_STATE_DECOMMISSIONED {
+			undeclared = append(undeclared, record.Address)
+		}
+	}
+	if err := c.CheckStoresDown(silentIDs); err != nil || !needsDeclaration || len(undeclared) == 0 {
+		return err
+	}
+	return api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "group %q has voters that do not answer and may still be running, on %s: "+
+		"start them, or make sure that they are stopped for good and run 'sidelog node mark-lost ADDRESS' for each", config.Name, strings.Join(undeclared, ", "))
+}
+
+// IsRecoveryRunning reports whether the recovery that has reserved groupID may still finish.
+func (c *Controller) IsRecoveryRunning(groupID uint64) bool { return c.reservedIDs[groupID] }
 
 // BeginRecovery returns the first configuration of the group that is to replace
 // formerID, with storeID as its only voter. Only this controller knows that the

@@ -1,0 +1,88 @@
+package main
+
+import (
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
+	"github.com/milvale/sidelog/internal/testing/faultfs"
+)
+
+func (s shell) markLost(nodes ...*devcluster.Node) {
+	s.t.Helper()
+	for _, node := range nodes {
+		s.run("node", "mark-lost", node.Address)
+	}
+}
+
+func TestRecoverGroupDoesNotTakeSilentNodesForLost(t *testing.T) {
+	t.Parallel()
+	sh, cluster := startFiveNodes(t)
+	sh.run("group", "create", "g")
+	waitForReplicas(t, sh, "g")
+	groupID, nodes := sh.listGroupIDs()["g"], findReplicaNodes(sh, cluster, "g")
+	devtest.KillNodes(t, nodes[2])
+	sh.withInput("acknowledged").run("append", "g")
+	for _, node := range nodes[:2] {
+		require.NoError(t, node.Pause())
+	}
+	devtest.StartNodes(t, nodes[2])
+
+	sh.via(nodes[2]).requireFailure("do not answer and may still be running.*node mark-lost", "recover", "group", "--all", "--accept-data-loss")
+	for _, node := range nodes[:2] {
+		require.NoError(t, node.Resume())
+	}
+	require.Equal(t, groupID, sh.listGroupIDs()["g"])
+	require.Equal(t, "acknowledged\n", sh.run("read", "g"))
+}
+
+func TestGroupAcknowledgesNothingDuringItsRecovery(t *testing.T) {
+	t.Parallel()
+	sh, cluster := startFiveNodesWith(t, devcluster.Config{FaultLayer: true})
+	sh.run("group", "create", "g")
+	sh.withInput(generateData(1, sideloadedBytes)).run("append", "g")
+	waitForReplicas(t, sh, "g")
+	groupID, nodes := sh.listGroupIDs()["g"], findReplicaNodes(sh, cluster, "g")
+	returning, survivor := nodes[0], nodes[2]
+	devtest.KillNodes(t, nodes[:2]...)
+	sh.markLost(nodes[:2]...)
+	stallCopy := faultfs.Rule{Operations: []faultfs.Operation{faultfs.OperationRead}, PathPattern: "side/*", Stall: true}
+	require.NoError(t, survivor.SetDiskFaults(t.Context(), faultfs.Faults{Rules: []faultfs.Rule{stallCopy}}))
+	recovery, _ := sh.start("recover", "group", "g", "--accept-data-loss")
+	waitUntil(t, "the survivor is fenced", func() bool { return strings.Contains(readFile(t, survivor.LogPath), "fenced a group") })
+
+	devtest.StartNodes(t, returning)
+	waitUntil(t, "the node has returned", func() bool { return sh.countLiveNodes() == 4 })
+	_, _, err := sh.withInput("lost").tryRun("append", "g", "--timeout", "5s")
+	require.Error(t, err, "the two running voters have formed a majority")
+
+	// The recovery sees the node's return, gives up, and removes its fence.
+	require.NoError(t, survivor.SetDiskFaults(t.Context(), faultfs.Faults{}))
+	require.Error(t, waitForExit(t, recovery))
+	sh.withInput("next").run("append", "g", "--expected-offset", "1")
+	require.Equal(t, groupID, sh.listGroupIDs()["g"])
+}
+
+func TestRecoverGroupDoesNotCountAnUnconfirmedCopyAsAVoter(t *testing.T) {
+	t.Parallel()
+	sh, cluster := startFiveNodes(t)
+	sh.run("group", "create", "g")
+	sh.withInput("kept").run("append", "g")
+	waitForReplicas(t, sh, "g")
+	nodes := findReplicaNodes(sh, cluster, "g")
+	lost, copied := nodes[0], nodes[1]
+	devtest.KillNodes(t, lost)
+	require.NoError(t, copied.Stop())
+	require.NoError(t, exec.Command("cp", "-a", copied.Directory, copied.Directory+"-copy").Run())
+	copied.Command[slices.Index(copied.Command, copied.Directory)] += "-copy"
+	devtest.StartNodes(t, copied)
+	sh.markLost(lost)
+
+	require.Contains(t, sh.run("recover", "group", "--all", "--accept-data-loss"), "kept offsets [0, 1)")
+	sh.withInput("next").run("append", "g", "--expected-offset", "1")
+}
