@@ -60,7 +60,7 @@ func (f *ImportFile) Validate() error {
 	if length := len(f.GetSha256()); length != 0 && length != sha256.Size {
 		return Refusedf(Code_CODE_INVALID_ARGUMENT, "the SHA-256 of imported file %.140q has %d bytes, expected %d", f.Name, length, sha256.Size)
 	}
-	for _, text := range append([][]byte{f.GetName(), f.GetSource(), f.GetListedPath()}, f.GetAliases()...) {
+	for _, text := range append([][]byte{f.GetName(), f.GetSource(), f.GetListedPath(), f.GetRelativePath()}, f.GetAliases()...) {
 		if len(text) > MaxImportNameBytes {
 			return Refusedf(Code_CODE_TOO_LARGE, "name or source %.140q of an imported file has %d bytes, over the limit of %d", text, len(text), MaxImportNameBytes)
 		}

@@ -425,10 +425,17 @@ type ImportFile struct {
 	// The SHA-256 of the bytes from which the importer computed the record's digest.
 	Sha256    []byte  `protobuf:"bytes,8,opt,name=sha256,proto3" json:"sha256,omitempty"`
 	SizeBytes *uint64 `protobuf:"varint,9,opt,name=size_bytes,json=sizeBytes,proto3,oneof" json:"size_bytes,omitempty"`
-	// Nonzero and unchanged if the file is renamed: a hash of its inode and modification time.
+	// Nonzero and unchanged if the file is renamed: a hash of its inode and birth time.
 	Fingerprint uint64 `protobuf:"fixed64,10,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// The absolute path as listed, if source differs from it.
-	ListedPath    []byte `protobuf:"bytes,11,opt,name=listed_path,json=listedPath,proto3" json:"listed_path,omitempty"`
+	ListedPath []byte `protobuf:"bytes,11,opt,name=listed_path,json=listedPath,proto3" json:"listed_path,omitempty"`
+	// The fields below are stored from cluster version 4 on.
+	// The path that a manifest has for the file, if that is relative.
+	RelativePath []byte `protobuf:"bytes,12,opt,name=relative_path,json=relativePath,proto3" json:"relative_path,omitempty"`
+	// Nonzero, and different after any change of the source. With it, CheckImport also finds the file by its fingerprint.
+	SourceVersion uint64 `protobuf:"fixed64,13,opt,name=source_version,json=sourceVersion,proto3" json:"source_version,omitempty"`
+	// Random, and the same for all attempts of one run of an importer.
+	RunId         uint64 `protobuf:"fixed64,14,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -538,6 +545,27 @@ func (x *ImportFile) GetListedPath() []byte {
 		return x.ListedPath
 	}
 	return nil
+}
+
+func (x *ImportFile) GetRelativePath() []byte {
+	if x != nil {
+		return x.RelativePath
+	}
+	return nil
+}
+
+func (x *ImportFile) GetSourceVersion() uint64 {
+	if x != nil {
+		return x.SourceVersion
+	}
+	return 0
+}
+
+func (x *ImportFile) GetRunId() uint64 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
 }
 
 // StreamPosition places a batch in a stream: a sequence of records of any
@@ -1509,9 +1537,11 @@ type LookupKeyResponse struct {
 	// Absent if the key is unknown.
 	Result *AppendResponse `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
 	// The record's digest, if the append held one record.
-	Digest        []byte `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Digest []byte `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	// Set if the key was stored at cluster version 2 or later, and so also identifies the metadata.
+	CoversMetadata bool `protobuf:"varint,3,opt,name=covers_metadata,json=coversMetadata,proto3" json:"covers_metadata,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LookupKeyResponse) Reset() {
@@ -1556,6 +1586,13 @@ func (x *LookupKeyResponse) GetDigest() []byte {
 		return x.Digest
 	}
 	return nil
+}
+
+func (x *LookupKeyResponse) GetCoversMetadata() bool {
+	if x != nil {
+		return x.CoversMetadata
+	}
+	return false
 }
 
 type CheckImportRequest struct {
@@ -1779,9 +1816,13 @@ type ImportCheck struct {
 	// The offset of the latest record of this name and job.
 	LatestOffset *uint64 `protobuf:"varint,5,opt,name=latest_offset,json=latestOffset,proto3,oneof" json:"latest_offset,omitempty"`
 	// If the query has no digest: that of an earlier record with its sha256, which replaced it.
-	Digest        []byte `protobuf:"bytes,6,opt,name=digest,proto3" json:"digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Digest []byte `protobuf:"bytes,6,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The job's latest record with the query's fingerprint, in STATE_OTHER_SOURCE and with its own digest, if
+	// state is STATE_MISSING or STATE_DIGEST_REQUIRED. Only the importer can tell a renamed file from a further
+	// link to the saved one, so this refuses no append.
+	SameFingerprint *ImportCheck `protobuf:"bytes,7,opt,name=same_fingerprint,json=sameFingerprint,proto3" json:"same_fingerprint,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ImportCheck) Reset() {
@@ -1852,6 +1893,13 @@ func (x *ImportCheck) GetLatestOffset() uint64 {
 func (x *ImportCheck) GetDigest() []byte {
 	if x != nil {
 		return x.Digest
+	}
+	return nil
+}
+
+func (x *ImportCheck) GetSameFingerprint() *ImportCheck {
+	if x != nil {
+		return x.SameFingerprint
 	}
 	return nil
 }
@@ -4027,7 +4075,7 @@ const file_api_log_proto_rawDesc = "" +
 	"\x15restored_time_unix_ms\x18\r \x01(\x03H\x02R\x12restoredTimeUnixMs\x88\x01\x01B\x12\n" +
 	"\x10_expected_offsetB\x19\n" +
 	"\x17_snapshot_covers_beforeB\x18\n" +
-	"\x16_restored_time_unix_ms\"\xf5\x02\n" +
+	"\x16_restored_time_unix_ms\"\xd8\x03\n" +
 	"\n" +
 	"ImportFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
@@ -4045,7 +4093,10 @@ const file_api_log_proto_rawDesc = "" +
 	"\vfingerprint\x18\n" +
 	" \x01(\x06R\vfingerprint\x12\x1f\n" +
 	"\vlisted_path\x18\v \x01(\fR\n" +
-	"listedPathB\x12\n" +
+	"listedPath\x12#\n" +
+	"\rrelative_path\x18\f \x01(\fR\frelativePath\x12%\n" +
+	"\x0esource_version\x18\r \x01(\x06R\rsourceVersion\x12\x15\n" +
+	"\x06run_id\x18\x0e \x01(\x06R\x05runIdB\x12\n" +
 	"\x10_corrects_offsetB\r\n" +
 	"\v_size_bytes\"m\n" +
 	"\x0eStreamPosition\x12\x1a\n" +
@@ -4112,10 +4163,11 @@ const file_api_log_proto_rawDesc = "" +
 	"\x10LookupKeyRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12'\n" +
-	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\"_\n" +
+	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\"\x88\x01\n" +
 	"\x11LookupKeyResponse\x122\n" +
 	"\x06result\x18\x01 \x01(\v2\x1a.sidelog.v1.AppendResponseR\x06result\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\fR\x06digest\"\x8b\x01\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\x12'\n" +
+	"\x0fcovers_metadata\x18\x03 \x01(\bR\x0ecoversMetadata\"\x8b\x01\n" +
 	"\x12CheckImportRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12\x15\n" +
@@ -4131,14 +4183,15 @@ const file_api_log_proto_rawDesc = "" +
 	"\x05files\x18\x01 \x03(\v2\x17.sidelog.v1.ImportCheckR\x05files\x12(\n" +
 	"\x10max_record_bytes\x18\x02 \x01(\x04R\x0emaxRecordBytes\x12/\n" +
 	"\x06status\x18\x03 \x01(\v2\x17.sidelog.v1.GroupStatusR\x06status\x12'\n" +
-	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersion\"\x9f\x03\n" +
+	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersion\"\xe3\x03\n" +
 	"\vImportCheck\x123\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1d.sidelog.v1.ImportCheck.StateR\x05state\x122\n" +
 	"\x06result\x18\x02 \x01(\v2\x1a.sidelog.v1.AppendResponseR\x06result\x121\n" +
 	"\bsaved_as\x18\x03 \x01(\v2\x16.sidelog.v1.ImportFileR\asavedAs\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12(\n" +
 	"\rlatest_offset\x18\x05 \x01(\x04H\x00R\flatestOffset\x88\x01\x01\x12\x16\n" +
-	"\x06digest\x18\x06 \x01(\fR\x06digest\"\x87\x01\n" +
+	"\x06digest\x18\x06 \x01(\fR\x06digest\x12B\n" +
+	"\x10same_fingerprint\x18\a \x01(\v2\x17.sidelog.v1.ImportCheckR\x0fsameFingerprint\"\x87\x01\n" +
 	"\x05State\x12\x11\n" +
 	"\rSTATE_MISSING\x10\x00\x12\x0f\n" +
 	"\vSTATE_SAVED\x10\x01\x12\x19\n" +
@@ -4440,63 +4493,64 @@ var file_api_log_proto_depIdxs = []int32{
 	1,  // 20: sidelog.v1.ImportCheck.state:type_name -> sidelog.v1.ImportCheck.State
 	9,  // 21: sidelog.v1.ImportCheck.result:type_name -> sidelog.v1.AppendResponse
 	5,  // 22: sidelog.v1.ImportCheck.saved_as:type_name -> sidelog.v1.ImportFile
-	7,  // 23: sidelog.v1.LookupStreamResponse.last_run:type_name -> sidelog.v1.StreamRun
-	7,  // 24: sidelog.v1.LookupStreamResponse.runs:type_name -> sidelog.v1.StreamRun
-	29, // 25: sidelog.v1.ListKeysResponse.keys:type_name -> sidelog.v1.SavedKey
-	52, // 26: sidelog.v1.ListKeysResponse.status:type_name -> sidelog.v1.GroupStatus
-	0,  // 27: sidelog.v1.ReadRequest.consistency:type_name -> sidelog.v1.Consistency
-	30, // 28: sidelog.v1.ReadResponse.records:type_name -> sidelog.v1.Record
-	0,  // 29: sidelog.v1.FindOffsetRequest.consistency:type_name -> sidelog.v1.Consistency
-	0,  // 30: sidelog.v1.ReadRecordRequest.consistency:type_name -> sidelog.v1.Consistency
-	30, // 31: sidelog.v1.ReadRecordResponse.record:type_name -> sidelog.v1.Record
-	31, // 32: sidelog.v1.SubscribeRequest.add:type_name -> sidelog.v1.ReadRequest
-	39, // 33: sidelog.v1.SubscribeResponse.events:type_name -> sidelog.v1.SubscribeEvent
-	32, // 34: sidelog.v1.SubscribeEvent.page:type_name -> sidelog.v1.ReadResponse
-	53, // 35: sidelog.v1.SubscribeEvent.error:type_name -> sidelog.v1.Error
-	44, // 36: sidelog.v1.CommandRequest.truncate:type_name -> sidelog.v1.Truncate
-	45, // 37: sidelog.v1.CommandRequest.set_cursor:type_name -> sidelog.v1.SetCursor
-	46, // 38: sidelog.v1.CommandRequest.delete_cursor:type_name -> sidelog.v1.DeleteCursor
-	47, // 39: sidelog.v1.CommandRequest.fence:type_name -> sidelog.v1.Fence
-	48, // 40: sidelog.v1.CommandRequest.seal:type_name -> sidelog.v1.Seal
-	49, // 41: sidelog.v1.CommandRequest.set_retention:type_name -> sidelog.v1.Retention
-	43, // 42: sidelog.v1.CommandRequest.skip:type_name -> sidelog.v1.Skip
-	41, // 43: sidelog.v1.CommandRequest.restore:type_name -> sidelog.v1.Restore
-	0,  // 44: sidelog.v1.GetGroupRequest.consistency:type_name -> sidelog.v1.Consistency
-	51, // 45: sidelog.v1.GroupStatus.cursors:type_name -> sidelog.v1.Cursor
-	54, // 46: sidelog.v1.GroupStatus.snapshot:type_name -> sidelog.v1.Snapshot
-	49, // 47: sidelog.v1.GroupStatus.retention:type_name -> sidelog.v1.Retention
-	42, // 48: sidelog.v1.GroupStatus.restore:type_name -> sidelog.v1.RestoreStatus
-	8,  // 49: sidelog.v1.Log.Append:input_type -> sidelog.v1.AppendRequest
-	10, // 50: sidelog.v1.Log.AppendStream:input_type -> sidelog.v1.AppendRequests
-	12, // 51: sidelog.v1.Log.Upload:input_type -> sidelog.v1.UploadRequest
-	19, // 52: sidelog.v1.Log.LookupKey:input_type -> sidelog.v1.LookupKeyRequest
-	21, // 53: sidelog.v1.Log.CheckImport:input_type -> sidelog.v1.CheckImportRequest
-	25, // 54: sidelog.v1.Log.LookupStream:input_type -> sidelog.v1.LookupStreamRequest
-	27, // 55: sidelog.v1.Log.ListKeys:input_type -> sidelog.v1.ListKeysRequest
-	31, // 56: sidelog.v1.Log.Read:input_type -> sidelog.v1.ReadRequest
-	33, // 57: sidelog.v1.Log.FindOffset:input_type -> sidelog.v1.FindOffsetRequest
-	35, // 58: sidelog.v1.Log.ReadRecord:input_type -> sidelog.v1.ReadRecordRequest
-	37, // 59: sidelog.v1.Log.Subscribe:input_type -> sidelog.v1.SubscribeRequest
-	40, // 60: sidelog.v1.Log.Execute:input_type -> sidelog.v1.CommandRequest
-	50, // 61: sidelog.v1.Log.GetGroup:input_type -> sidelog.v1.GetGroupRequest
-	9,  // 62: sidelog.v1.Log.Append:output_type -> sidelog.v1.AppendResponse
-	11, // 63: sidelog.v1.Log.AppendStream:output_type -> sidelog.v1.AppendResponses
-	16, // 64: sidelog.v1.Log.Upload:output_type -> sidelog.v1.UploadResponse
-	20, // 65: sidelog.v1.Log.LookupKey:output_type -> sidelog.v1.LookupKeyResponse
-	23, // 66: sidelog.v1.Log.CheckImport:output_type -> sidelog.v1.CheckImportResponse
-	26, // 67: sidelog.v1.Log.LookupStream:output_type -> sidelog.v1.LookupStreamResponse
-	28, // 68: sidelog.v1.Log.ListKeys:output_type -> sidelog.v1.ListKeysResponse
-	32, // 69: sidelog.v1.Log.Read:output_type -> sidelog.v1.ReadResponse
-	34, // 70: sidelog.v1.Log.FindOffset:output_type -> sidelog.v1.FindOffsetResponse
-	36, // 71: sidelog.v1.Log.ReadRecord:output_type -> sidelog.v1.ReadRecordResponse
-	38, // 72: sidelog.v1.Log.Subscribe:output_type -> sidelog.v1.SubscribeResponse
-	52, // 73: sidelog.v1.Log.Execute:output_type -> sidelog.v1.GroupStatus
-	52, // 74: sidelog.v1.Log.GetGroup:output_type -> sidelog.v1.GroupStatus
-	62, // [62:75] is the sub-list for method output_type
-	49, // [49:62] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	24, // 23: sidelog.v1.ImportCheck.same_fingerprint:type_name -> sidelog.v1.ImportCheck
+	7,  // 24: sidelog.v1.LookupStreamResponse.last_run:type_name -> sidelog.v1.StreamRun
+	7,  // 25: sidelog.v1.LookupStreamResponse.runs:type_name -> sidelog.v1.StreamRun
+	29, // 26: sidelog.v1.ListKeysResponse.keys:type_name -> sidelog.v1.SavedKey
+	52, // 27: sidelog.v1.ListKeysResponse.status:type_name -> sidelog.v1.GroupStatus
+	0,  // 28: sidelog.v1.ReadRequest.consistency:type_name -> sidelog.v1.Consistency
+	30, // 29: sidelog.v1.ReadResponse.records:type_name -> sidelog.v1.Record
+	0,  // 30: sidelog.v1.FindOffsetRequest.consistency:type_name -> sidelog.v1.Consistency
+	0,  // 31: sidelog.v1.ReadRecordRequest.consistency:type_name -> sidelog.v1.Consistency
+	30, // 32: sidelog.v1.ReadRecordResponse.record:type_name -> sidelog.v1.Record
+	31, // 33: sidelog.v1.SubscribeRequest.add:type_name -> sidelog.v1.ReadRequest
+	39, // 34: sidelog.v1.SubscribeResponse.events:type_name -> sidelog.v1.SubscribeEvent
+	32, // 35: sidelog.v1.SubscribeEvent.page:type_name -> sidelog.v1.ReadResponse
+	53, // 36: sidelog.v1.SubscribeEvent.error:type_name -> sidelog.v1.Error
+	44, // 37: sidelog.v1.CommandRequest.truncate:type_name -> sidelog.v1.Truncate
+	45, // 38: sidelog.v1.CommandRequest.set_cursor:type_name -> sidelog.v1.SetCursor
+	46, // 39: sidelog.v1.CommandRequest.delete_cursor:type_name -> sidelog.v1.DeleteCursor
+	47, // 40: sidelog.v1.CommandRequest.fence:type_name -> sidelog.v1.Fence
+	48, // 41: sidelog.v1.CommandRequest.seal:type_name -> sidelog.v1.Seal
+	49, // 42: sidelog.v1.CommandRequest.set_retention:type_name -> sidelog.v1.Retention
+	43, // 43: sidelog.v1.CommandRequest.skip:type_name -> sidelog.v1.Skip
+	41, // 44: sidelog.v1.CommandRequest.restore:type_name -> sidelog.v1.Restore
+	0,  // 45: sidelog.v1.GetGroupRequest.consistency:type_name -> sidelog.v1.Consistency
+	51, // 46: sidelog.v1.GroupStatus.cursors:type_name -> sidelog.v1.Cursor
+	54, // 47: sidelog.v1.GroupStatus.snapshot:type_name -> sidelog.v1.Snapshot
+	49, // 48: sidelog.v1.GroupStatus.retention:type_name -> sidelog.v1.Retention
+	42, // 49: sidelog.v1.GroupStatus.restore:type_name -> sidelog.v1.RestoreStatus
+	8,  // 50: sidelog.v1.Log.Append:input_type -> sidelog.v1.AppendRequest
+	10, // 51: sidelog.v1.Log.AppendStream:input_type -> sidelog.v1.AppendRequests
+	12, // 52: sidelog.v1.Log.Upload:input_type -> sidelog.v1.UploadRequest
+	19, // 53: sidelog.v1.Log.LookupKey:input_type -> sidelog.v1.LookupKeyRequest
+	21, // 54: sidelog.v1.Log.CheckImport:input_type -> sidelog.v1.CheckImportRequest
+	25, // 55: sidelog.v1.Log.LookupStream:input_type -> sidelog.v1.LookupStreamRequest
+	27, // 56: sidelog.v1.Log.ListKeys:input_type -> sidelog.v1.ListKeysRequest
+	31, // 57: sidelog.v1.Log.Read:input_type -> sidelog.v1.ReadRequest
+	33, // 58: sidelog.v1.Log.FindOffset:input_type -> sidelog.v1.FindOffsetRequest
+	35, // 59: sidelog.v1.Log.ReadRecord:input_type -> sidelog.v1.ReadRecordRequest
+	37, // 60: sidelog.v1.Log.Subscribe:input_type -> sidelog.v1.SubscribeRequest
+	40, // 61: sidelog.v1.Log.Execute:input_type -> sidelog.v1.CommandRequest
+	50, // 62: sidelog.v1.Log.GetGroup:input_type -> sidelog.v1.GetGroupRequest
+	9,  // 63: sidelog.v1.Log.Append:output_type -> sidelog.v1.AppendResponse
+	11, // 64: sidelog.v1.Log.AppendStream:output_type -> sidelog.v1.AppendResponses
+	16, // 65: sidelog.v1.Log.Upload:output_type -> sidelog.v1.UploadResponse
+	20, // 66: sidelog.v1.Log.LookupKey:output_type -> sidelog.v1.LookupKeyResponse
+	23, // 67: sidelog.v1.Log.CheckImport:output_type -> sidelog.v1.CheckImportResponse
+	26, // 68: sidelog.v1.Log.LookupStream:output_type -> sidelog.v1.LookupStreamResponse
+	28, // 69: sidelog.v1.Log.ListKeys:output_type -> sidelog.v1.ListKeysResponse
+	32, // 70: sidelog.v1.Log.Read:output_type -> sidelog.v1.ReadResponse
+	34, // 71: sidelog.v1.Log.FindOffset:output_type -> sidelog.v1.FindOffsetResponse
+	36, // 72: sidelog.v1.Log.ReadRecord:output_type -> sidelog.v1.ReadRecordResponse
+	38, // 73: sidelog.v1.Log.Subscribe:output_type -> sidelog.v1.SubscribeResponse
+	52, // 74: sidelog.v1.Log.Execute:output_type -> sidelog.v1.GroupStatus
+	52, // 75: sidelog.v1.Log.GetGroup:output_type -> sidelog.v1.GroupStatus
+	63, // [63:76] is the sub-list for method output_type
+	50, // [50:63] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_api_log_proto_init() }

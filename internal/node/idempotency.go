@@ -41,12 +41,15 @@ func (a *appender) encodeKey(batch *pb.Batch, records []*api.NewRecord, options 
 	return nil
 }
 
-// encodeImportFile returns the fields that a group stores. An import works without the optional ones of cluster version 3.
+// encodeImportFile returns the fields that a group stores. An import works without the optional ones of cluster versions 3 and 4.
 func (a *appender) encodeImportFile(file *api.ImportFile) *api.ImportFile {
 	stored := &api.ImportFile{Name: file.Name, Copy: file.Copy, Source: file.Source}
 	if a.cluster.GetClusterVersion() >= pb.ClusterVersion3 {
 		stored.CorrectsOffset, stored.NameIsId = file.CorrectsOffset, file.NameIsId
 		stored.Sha256, stored.SizeBytes, stored.Fingerprint, stored.ListedPath = file.Sha256, file.SizeBytes, file.Fingerprint, file.ListedPath
+	}
+	if a.cluster.GetClusterVersion() >= pb.ClusterVersion4 {
+		stored.RelativePath, stored.SourceVersion, stored.RunId = file.RelativePath, file.SourceVersion, file.RunId
 	}
 	return stored
 }
@@ -117,7 +120,7 @@ func (n *Node) LookupKey(ctx context.Context, request *api.LookupKeyRequest) (*a
 	if key == nil {
 		return &api.LookupKeyResponse{}, nil
 	}
-	return &api.LookupKeyResponse{Result: key.MakeDuplicateResponse(), Digest: key.Digest}, nil
+	return &api.LookupKeyResponse{Result: key.MakeDuplicateResponse(), Digest: key.Digest, CoversMetadata: key.MetadataHash != 0}, nil
 }
 
 // LookupStream says how far a stream has been appended.

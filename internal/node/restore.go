@@ -65,6 +65,10 @@ func (n *Node) decodeRestoredKeys(step *api.Restore) ([]*pb.KeyRecord, error) {
 		if err := pb.CheckKnownFields(record); err != nil {
 			return nil, api.Refusedf(api.Code_CODE_UPGRADE_REQUIRED, "key %d of the restore step: %v", index, err)
 		}
+		// A replica that runs an earlier release could not apply these optional fields.
+		if file := record.ImportFile; file != nil && n.GetClusterVersion() < pb.ClusterVersion4 {
+			file.RelativePath, file.SourceVersion, file.RunId = nil, 0, 0
+		}
 		records = append(records, record)
 	}
 	return records, nil

@@ -26,6 +26,7 @@ const (
 	// and pings carry the limit of producer tables.
 	ClusterVersion3 = 3
 	// ClusterVersion4 changes the following.
+	// An imported file is also found by its fingerprint, and stores its relative path, source version and run ID.
 	ClusterVersion4 = 4
 	// MaxClusterVersion is the highest version that this binary supports.
 	MaxClusterVersion = ClusterVersion4

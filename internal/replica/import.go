@@ -29,7 +29,11 @@ func (s *Set) CheckImport(target Target, queries []ImportQuery, done func([]*api
 	checkAll := func(find keyFinder) []*api.ImportCheck {
 		checks := make([]*api.ImportCheck, len(queries))
 		for index, query := range queries {
-			_, checks[index] = query.check(find)
+			_, check := query.check(find)
+			if check.State == api.ImportCheck_STATE_MISSING || check.State == api.ImportCheck_STATE_DIGEST_REQUIRED {
+				check.SameFingerprint = query.checkFingerprint(find)
+			}
+			checks[index] = check
 		}
 		return checks
 	}
@@ -81,6 +85,22 @@ func (q ImportQuery) check(find keyFinder) (*pb.KeyRecord, *api.ImportCheck) {
 		check.Result, check.SavedAs = key.MakeDuplicateResponse(), key.ImportFile
 	}
 	return key, check
+}
+
+// checkFingerprint returns ImportCheck.SameFingerprint. Two IDs are two files, whatever their source.
+func (q ImportQuery) checkFingerprint(find keyFinder) *api.ImportCheck {
+	if q.File.Fingerprint == 0 || len(q.File.Source) == 0 {
+		return nil
+	}
+	saved := find(deriveFingerprintKey(q.JobID, q.File.Fingerprint))
+	if saved == nil || q.File.NameIsId && saved.ImportFile.GetNameIsId() {
+		return nil
+	}
+	return &api.ImportCheck{
+		State: api.ImportCheck_STATE_OTHER_SOURCE, Result: saved.MakeDuplicateResponse(), SavedAs: saved.ImportFile, Digest: saved.Digest,
+		Reason: fmt.Sprintf("file %.140q is ambiguous: its inode and bytes were saved at offset %d from another source, %.512q",
+			q.File.Name, saved.Result.GetOffset(), saved.ImportFile.GetSource()),
+	}
 }
 
 // findDigest returns the digest of the first record that was saved with sha256, or nil.

@@ -17,7 +17,7 @@ import (
 // table carries imports and streams too. A keyed batch writes these records:
 //
 //	Append  its key.
-//	Import  its key, which names the bytes; and the latest bytes of its name and of its source.
+//	Import  its key, which names the bytes; and the latest bytes of its name, of its source and of its fingerprint.
 //	Stream  the stream's last run; and the same run by its index.
 //
 // A record is a function of its batch alone, never of the record that it
@@ -42,6 +42,7 @@ const (
 	keyKindImportSource
 	keyKindStream
 	keyKindStreamRun
+	keyKindImportFingerprint
 )
 
 // HashKey returns the hash of a client's idempotency key.
@@ -53,6 +54,10 @@ func deriveKey(kind keyKind, scope string, name []byte) []byte {
 
 func deriveRunKey(streamHash []byte, runIndex uint64) []byte {
 	return deriveKey(keyKindStreamRun, string(streamHash), binary.AppendUvarint(nil, runIndex))
+}
+
+func deriveFingerprintKey(jobID string, fingerprint uint64) []byte {
+	return deriveKey(keyKindImportFingerprint, jobID, binary.BigEndian.AppendUint64(nil, fingerprint))
 }
 
 func hashBytes(data []byte) []byte {
@@ -78,6 +83,10 @@ func applyKey(state *pb.GroupState, batch *pb.Batch, offset, index, term uint64)
 	}
 	if len(file.GetSource()) > 0 {
 		addRecord(deriveKey(keyKindImportSource, batch.JobId, file.Source), true)
+	}
+	// Only a batch of cluster version 4 has a source version, so every replica adds this record.
+	if len(file.GetSource()) > 0 && file.Fingerprint != 0 && file.SourceVersion != 0 {
+		addRecord(deriveFingerprintKey(batch.JobId, file.Fingerprint), true)
 	}
 	if run != nil {
 		addRecord(deriveRunKey(batch.KeyHash, run.Index), false)
