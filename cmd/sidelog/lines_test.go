@@ -43,6 +43,7 @@ func TestAppendLinesResumes(t *testing.T) {
 		"OtherWriter":  testLinesBesideOtherWriter,
 		"Concurrent":   testLinesConcurrentRuns,
 		"Killed":       testLinesAfterKill,
+		"RecordKeys":   testLinesBesideRecordKeys,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -81,6 +82,17 @@ func testLinesChangedInput(f importFixture) {
 	}
 	f.requireLinesFailure("a\nb\nc\nd\n", `input has changed`, "--key", "k", "--metadata", "other")
 	require.Equal(f.t, "a\nb\nc\n", f.run("read", f.group))
+}
+
+func testLinesBesideRecordKeys(f importFixture) {
+	for _, key := range []string{"k:1", "other:1", "later:2"} {
+		f.withInput("a").run("append", f.group, "--key", key)
+	}
+	for range 2 {
+		require.Equal(f.t, "3\n4\n", f.appendLines("a\nb\n"))
+		require.Equal(f.t, "5\n", f.withInput("c\n").run("append", f.group, "--lines", "--key", "other"))
+		require.Equal(f.t, "6\n7\n", f.withInput("d\na\n").run("append", f.group, "--lines", "--key", "later"))
+	}
 }
 
 func testLinesBesideOtherWriter(f importFixture) {

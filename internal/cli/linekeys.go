@@ -12,8 +12,9 @@ import (
 	"github.com/milvale/sidelog/client"
 )
 
-// Below cluster version 2 a group has no streams, and line n has the key "KEY:n".
-// A run that began in that way continues as a stream once the version is active.
+// Below cluster version 2 a group has no streams, and earlier releases gave line n the key "KEY:n".
+// A run that began in that way continues as a stream. It began only if its first key is that old:
+// a later key of that spelling belongs to a single record.
 
 const (
 	maxLookupsInFlight = 64
@@ -22,11 +23,6 @@ const (
 	probeDistance  = 1 << 17
 	maxProbedLines = 1 << 24
 )
-
-type lineKeyAppender struct {
-	*lineAppender
-	ordered *client.OrderedAppender
-}
 
 func (a *lineAppender) formatLineKey(position uint64) string {
 	return fmt.Sprint(a.flags.key, ":", position+1)
@@ -80,8 +76,13 @@ func (a *lineAppender) printLineKeys(ctx context.Context, start, end uint64) err
 	return nil
 }
 
-// skipSavedLines moves past the lines that have a key, and fails if a later line has one too.
-func (a *lineKeyAppender) skipSavedLines(ctx context.Context) error {
+// isLineKey reports whether found is the key of a line of this run, which may have outlasted cluster version 1.
+func (a *lineAppender) isLineKey(found *api.LookupKeyResponse) bool {
+	return found.Result != nil && (a.position > 0 || !found.CoversMetadata)
+}
+
+// skipLineKeys moves past the lines that have a key, and fails if a later line has one too.
+func (a *lineAppender) skipLineKeys(ctx context.Context) error {
 	for maxCount := uint64(1); ; maxCount *= 2 {
 		lines, err := a.peek(maxCount)
 		if err != nil {
@@ -92,8 +93,9 @@ func (a *lineKeyAppender) skipSavedLines(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		isFirstSaved := a.isLineKey(responses[0])
 		for index, found := range responses {
-			if found.Result == nil {
+			if !a.isLineKey(found) {
 				break
 			}
 			if !bytes.Equal(found.Digest, api.ComputeDigest(lines[index])) {
@@ -102,13 +104,13 @@ func (a *lineKeyAppender) skipSavedLines(ctx context.Context) error {
 			a.printLineKey(found)
 			a.advance(lines[index : index+1])
 		}
-		if responses[0].Result == nil {
+		if !isFirstSaved {
 			return a.checkNoLaterLine(ctx)
 		}
 	}
 }
 
-func (a *lineKeyAppender) checkNoLaterLine(ctx context.Context) error {
+func (a *lineAppender) checkNoLaterLine(ctx context.Context) error {
 	status, err := a.group.GetStatus(ctx, client.ReadOptions{})
 	if err != nil {
 		return a.newLineError(0, withRefusal(err))
@@ -122,46 +124,14 @@ func (a *lineKeyAppender) checkNoLaterLine(ctx context.Context) error {
 		}
 	}
 	responses, err := a.lookupLineKeys(ctx, positions)
-	index := slices.IndexFunc(responses, func(found *api.LookupKeyResponse) bool { return found.Result != nil })
+	index := slices.IndexFunc(responses, a.isLineKey)
 	if index < 0 {
 		return err
 	}
 	// A concurrent run may have saved both lines since the first lookup.
-	if next, err := a.lookupLineKeys(ctx, []uint64{a.position}); err != nil || next[0].Result != nil {
+	if next, err := a.lookupLineKeys(ctx, []uint64{a.position}); err != nil || a.isLineKey(next[0]) {
 		return err
 	}
 	return fmt.Errorf("--key %q cannot resume in order: line %d is saved at offset %d, but line %d was refused or its key has expired",
 		a.flags.key, positions[index]+1, responses[index].Result.Offset, a.position+1)
-}
-
-// appendLines appends the lines that have arrived, each with its own key.
-func (a *lineKeyAppender) appendLines(ctx context.Context) error {
-	lines, err := a.peek(maxBatchLines)
-	if err != nil {
-		return err
-	}
-	type lineResult struct {
-		client.AppendResult
-		err error
-	}
-	// A large line comes alone, and only the group can send it to a side file.
-	appendAsync := a.ordered.AppendAsync
-	if len(lines[0]) >= api.SideloadThresholdBytes {
-		appendAsync = a.group.AppendAsync
-	}
-	results := make([]chan lineResult, len(lines))
-	for index, position := range listPositions(a.position, len(lines)) {
-		results[index] = make(chan lineResult, 1)
-		appendAsync(ctx, lines[index], func(result client.AppendResult, err error) { results[index] <- lineResult{result, err} },
-			a.flags.buildOptions(a.command.Flags(), a.formatLineKey(position), position)...)
-	}
-	for index := range lines {
-		result := <-results[index]
-		if result.err != nil {
-			return a.newLineError(len(lines)-index, result.err)
-		}
-		a.printResult(result.AppendResult)
-		a.advance(lines[index : index+1])
-	}
-	return nil
 }

@@ -32,6 +32,8 @@ type lineAppender struct {
 	// position counts the saved lines, and hasher has their metadata and bytes.
 	position uint64
 	hasher   xxh3.Hasher128
+	// hasStream is set once the group has a batch of the stream.
+	hasStream bool
 	// maxCount bounds the next batch. It shrinks while the group refuses batches for their size.
 	maxCount uint64
 	// runIndex is the stream's first run that may hold lines which are not printed yet.
@@ -97,7 +99,10 @@ func (a *lineAppender) appendBatch(ctx context.Context) error {
 	if a.flags.key != "" {
 		next := a.hasher
 		a.hashLines(&next, lines)
-		position := &api.StreamPosition{Position: a.position, PreviousDigest: api.SumDigest(&a.hasher), Digest: api.SumDigest(&next)}
+		position := &api.StreamPosition{Position: a.position, Digest: api.SumDigest(&next)}
+		if a.hasStream {
+			position.PreviousDigest = api.SumDigest(&a.hasher)
+		}
 		options = append(options, client.WithStream(a.flags.key, position))
 	}
 	result, err := a.group.AppendBatch(ctx, records, options...)
@@ -109,7 +114,7 @@ func (a *lineAppender) appendBatch(ctx context.Context) error {
 		result.Offset++
 	}
 	a.advance(lines)
-	a.maxCount = min(2*a.maxCount, maxBatchLines)
+	a.hasStream, a.maxCount = true, min(2*a.maxCount, maxBatchLines)
 	return nil
 }
 
@@ -143,25 +148,15 @@ func (a *lineAppender) newLineError(lineCount int, failure error) error {
 
 // resume moves past the lines that the key has saved, and returns once the stream can take the next one.
 func (a *lineAppender) resume(ctx context.Context) error {
-	var lineKeys *lineKeyAppender
 	for {
 		found, err := a.group.LookupStream(ctx, a.flags.key, a.runIndex)
-		isActive := err == nil
 		switch {
 		case found.GetLastRun() != nil:
 			return a.skipStream(ctx, found)
-		case !isActive && api.GetCode(err) != api.Code_CODE_UPGRADE_REQUIRED:
+		case err == nil:
+			return a.skipLineKeys(ctx)
+		case api.GetCode(err) != api.Code_CODE_UPGRADE_REQUIRED || !wakeup.Sleep(ctx, activationPollInterval):
 			return a.newLineError(0, withRefusal(err))
-		case lineKeys == nil:
-			lineKeys = &lineKeyAppender{a, a.group.NewOrderedAppender()}
-			err = lineKeys.skipSavedLines(ctx)
-		case !isActive:
-			err = lineKeys.appendLines(ctx)
-		default:
-			return nil
-		}
-		if err != nil || isActive {
-			return err
 		}
 	}
 }
@@ -172,7 +167,7 @@ func withRefusal(err error) error { return api.Refusedf(api.GetCode(err), "%v", 
 // skipStream compares the input with the saved stream, and only then prints the offsets.
 func (a *lineAppender) skipStream(ctx context.Context, found *api.LookupStreamResponse) error {
 	last, startPosition := found.LastRun, a.position
-	if last.LostEnd {
+	if a.hasStream = true; last.LostEnd {
 		return fmt.Errorf("--key %q cannot resume: a recovery or restore dropped its last lines, and at most its first %d remain; append the others with a new key",
 			a.flags.key, last.EndPosition)
 	}
