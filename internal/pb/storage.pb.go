@@ -2173,6 +2173,8 @@ type ReplicaSummary struct {
 	HasDamagedTail bool `protobuf:"varint,40,opt,name=has_damaged_tail,json=hasDamagedTail,proto3" json:"has_damaged_tail,omitempty"`
 	// The replica neither votes nor campaigns until other voters have answered, because its store may have lost writes (I7).
 	WithholdsVote bool `protobuf:"varint,41,opt,name=withholds_vote,json=withholdsVote,proto3" json:"withholds_vote,omitempty"`
+	// As in Checkpoint. deleted is set too.
+	IsRetired     bool `protobuf:"varint,45,opt,name=is_retired,json=isRetired,proto3" json:"is_retired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2371,6 +2373,13 @@ func (x *ReplicaSummary) GetHasDamagedTail() bool {
 func (x *ReplicaSummary) GetWithholdsVote() bool {
 	if x != nil {
 		return x.WithholdsVote
+	}
+	return false
+}
+
+func (x *ReplicaSummary) GetIsRetired() bool {
+	if x != nil {
+		return x.IsRetired
 	}
 	return false
 }
@@ -2790,7 +2799,7 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\x12)\n" +
 	"\x10through_sequence\x18\x03 \x01(\x04R\x0fthroughSequence\x12=\n" +
 	"\tproducers\x18\x04 \x03(\v2\x1f.sidelog.internal.ProducerStateR\tproducers\x122\n" +
-	"\x05state\x18\x05 \x01(\v2\x1c.sidelog.internal.GroupStateR\x05state\"\x96\a\n" +
+	"\x05state\x18\x05 \x01(\v2\x1c.sidelog.internal.GroupStateR\x05state\"\xb5\a\n" +
 	"\x0eReplicaSummary\x122\n" +
 	"\x05group\x18\x01 \x01(\v2\x1c.sidelog.internal.DescriptorR\x05group\x12\x1d\n" +
 	"\n" +
@@ -2822,7 +2831,9 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\n" +
 	"halt_cause\x18\x1e \x01(\tR\thaltCause\x12(\n" +
 	"\x10has_damaged_tail\x18( \x01(\bR\x0ehasDamagedTail\x12%\n" +
-	"\x0ewithholds_vote\x18) \x01(\bR\rwithholdsVote\"_\n" +
+	"\x0ewithholds_vote\x18) \x01(\bR\rwithholdsVote\x12\x1d\n" +
+	"\n" +
+	"is_retired\x18- \x01(\bR\tisRetired\"_\n" +
 	"\rMemberProblem\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x123\n" +
 	"\aproblem\x18\x02 \x01(\x0e2\x19.sidelog.internal.ProblemR\aproblem\"\x91\x03\n" +

@@ -791,6 +791,7 @@ func (m *ReplicaSummary) CloneVT() *ReplicaSummary {
 	r.HaltCause = m.HaltCause
 	r.HasDamagedTail = m.HasDamagedTail
 	r.WithholdsVote = m.WithholdsVote
+	r.IsRetired = m.IsRetired
 	if rhs := m.LaggingStoreIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2133,6 +2134,9 @@ func (this *ReplicaSummary) EqualVT(that *ReplicaSummary) bool {
 		return false
 	}
 	if this.WithholdsVote != that.WithholdsVote {
+		return false
+	}
+	if this.IsRetired != that.IsRetired {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4221,6 +4225,18 @@ func (m *ReplicaSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRetired {
+		i--
+		if m.IsRetired {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.WithholdsVote {
 		i--
 		if m.WithholdsVote {
@@ -5502,6 +5518,9 @@ func (m *ReplicaSummary) SizeVT() (n int) {
 		n += 3
 	}
 	if m.WithholdsVote {
+		n += 3
+	}
+	if m.IsRetired {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -10656,6 +10675,26 @@ func (m *ReplicaSummary) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WithholdsVote = bool(v != 0)
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRetired", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRetired = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16177,6 +16216,26 @@ func (m *ReplicaSummary) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.WithholdsVote = bool(v != 0)
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRetired", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRetired = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
