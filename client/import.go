@@ -37,6 +37,8 @@ type ImportFile struct {
 	ID string
 	// Directory is the imported directory that holds Path, if any.
 	Directory string
+	// RelativePath is Path as a manifest has it. It is only stored, for `sidelog import-status` on other machines.
+	RelativePath string
 	// Copy is the file's ImportResult.Copy from an import of the full list, if this list is a part of it.
 	Copy *uint32
 	// IsCorrection saves the file as a new record if its job has saved other bytes for it.

@@ -5,17 +5,15 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/localpath"
+	"github.com/milvale/sidelog/internal/sourceid"
 )
 
 // plannedFile is what an import knows of one listed file.
@@ -56,7 +54,7 @@ func (f *plannedFile) getStore() ObjectStore {
 
 // identify sets the file's identity. The file need not exist.
 func (f *plannedFile) identify() error {
-	f.identity = &api.ImportFile{Name: []byte(f.GetName()), NameIsId: f.ID != "", Sha256: f.SHA256, Copy: f.getMinCopy()}
+	f.identity = &api.ImportFile{Name: []byte(f.GetName()), NameIsId: f.ID != "", Sha256: f.SHA256, Copy: f.getMinCopy(), RelativePath: []byte(f.RelativePath)}
 	switch {
 	case f.Err != nil:
 		return &localError{api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "%v", f.Err), f.Err}
@@ -125,12 +123,13 @@ func (f *plannedFile) inspect(ctx context.Context) error {
 	}
 	f.plan.reportCheck(true)
 	if f.info = &info; f.Source == nil && f.Store == nil {
-		inode, timeUnixNs, err := identifyInode(f.Path)
+		id, err := sourceid.IdentifyFile(f.Path)
 		if err != nil {
 			return newOpenError(err)
 		}
-		// Groups store the fingerprint, so its formula must never change.
-		f.identity.Fingerprint = xxh3.HashString(fmt.Sprint(inode, timeUnixNs)) | 1
+		f.identity.Fingerprint, f.identity.SourceVersion = id.Fingerprint, id.Version
+	} else {
+		f.identity.SourceVersion = sourceid.HashETag(info.Version)
 	}
 	f.identity.SizeBytes = new(uint64(info.SizeBytes))
 	return f.setSize(info.SizeBytes)

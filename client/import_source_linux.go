@@ -33,13 +33,3 @@ func getInode(info os.FileInfo) uint64 {
 	}
 	return 0
 }
-
-// identifyInode returns what a rename keeps and no other file has. Inode numbers are reused, but not with the same birth time.
-func identifyInode(path string) (inode uint64, timeUnixNs int64, err error) {
-	var stat unix.Statx_t
-	err = unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME|unix.STATX_MTIME, &stat)
-	if stat.Mask&unix.STATX_BTIME == 0 {
-		stat.Btime = stat.Mtime
-	}
-	return stat.Ino, stat.Btime.Sec*1e9 + int64(stat.Btime.Nsec), err
-}

@@ -33,6 +33,10 @@ func TestImportJob(t *testing.T) {
 		"RemainingFlags":    testImportRemainingKeepsFlags,
 		"Shards":            testImportShards,
 		"Status":            testImportStatus,
+		"StatusOfSuffix":    testImportStatusIgnoresPathSuffix,
+		"StatusOfChange":    testImportStatusOfChangedFile,
+		"StatusRelists":     testImportStatusListsAgain,
+		"StatusOfPrefix":    testImportStatusOfPrefix,
 	})
 }
 

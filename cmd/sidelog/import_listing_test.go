@@ -57,6 +57,7 @@ func (f *importFixture) startMockStore(listPage func(writer http.ResponseWriter,
 		if !strings.Contains(request.URL.Path, "/chunked/") {
 			writer.Header().Set("Content-Length", fmt.Sprint(sizeBytes))
 		}
+		writer.Header().Set("ETag", `"1"`)
 		writer.(http.Flusher).Flush()
 		_, _ = io.WriteString(writer, strings.Repeat(path.Base(request.URL.Path), sizeBytes))
 	}))

@@ -148,7 +148,7 @@ func (c *importCommand) listFiles(args []string) error {
 			entries[index].defaultEpoch = &c.epoch
 		}
 	}
-	if err := c.addEntries(c.command.Context(), entries); err != nil {
+	if err := c.listEntries(c.command.Context(), entries); err != nil {
 		return err
 	}
 	for _, path := range c.correctedPaths {
@@ -168,7 +168,7 @@ func (c *importCommand) buildRequests() []client.ImportFile {
 			optionsByEpoch[epoch] = []client.AppendOption{client.WithEpoch(epoch)}
 		}
 		*request = client.ImportFile{
-			GroupName: file.group, Path: file.path, Directory: file.directory, ID: file.id, Copy: file.copyIndex,
+			GroupName: file.group, Path: file.path, Directory: file.directory, RelativePath: file.getRelativePath(), ID: file.id, Copy: file.copyIndex,
 			ExpectedSizeBytes: file.sizeBytes, SHA256: file.sha256, IsCorrection: file.isCorrection, Err: file.err, Options: optionsByEpoch[epoch],
 		}
 		if s3source.IsURL(file.path) {

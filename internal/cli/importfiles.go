@@ -16,10 +16,13 @@ import (
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/localpath"
 	"github.com/milvale/sidelog/internal/s3source"
+	"github.com/milvale/sidelog/internal/sourceid"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 const listingRetryInterval = 500 * time.Millisecond
+
+var errNoFiles = errors.New("holds no files")
 
 // importFile is one regular file or object of an importEntry.
 type importFile struct {
@@ -28,12 +31,23 @@ type importFile struct {
 	info fs.FileInfo
 	// listedBytes is the size from info.
 	listedBytes int64
+	// objectVersion is the sourceid.HashETag of an object below a listed prefix.
+	objectVersion uint64
 	// err is why the file cannot be imported, if that is known without the cluster.
 	err error
 }
 
 // getSizeBytes returns 0 if neither the manifest nor the listing has the size.
 func (f *importFile) getSizeBytes() int64 { return *cmp.Or(f.sizeBytes, &f.listedBytes) }
+
+func (e *importEntry) getName() string {
+	return (&client.ImportFile{Path: e.path, Directory: e.directory, ID: e.id}).GetName()
+}
+
+// getRelativePath returns the one spelling of relativePath. It keeps "..", whose meaning depends on the machine's links.
+func (e *importEntry) getRelativePath() string {
+	return strings.Join(slices.DeleteFunc(strings.Split(e.relativePath, "/"), func(element string) bool { return element == "" || element == "." }), "/")
+}
 
 // fileLister expands directories and prefixes, in lexical order.
 type fileLister struct {
@@ -51,15 +65,16 @@ type fileLister struct {
 	hiddenCount int
 }
 
-func (l *fileLister) addEntries(ctx context.Context, entries []importEntry) (err error) {
-	if slices.ContainsFunc(entries, func(entry importEntry) bool {
+// listEntries replaces files.
+func (l *fileLister) listEntries(ctx context.Context, entries []importEntry) (err error) {
+	if l.objects == nil && slices.ContainsFunc(entries, func(entry importEntry) bool {
 		return s3source.IsURL(entry.path) && (!l.isListingOnly || s3source.IsPrefix(entry.path))
 	}) {
 		if l.objects, err = s3source.New(ctx); err != nil {
 			return err
 		}
 	}
-	l.files = slices.Grow(l.files, len(entries))
+	l.files = make([]importFile, 0, len(entries))
 	for _, entry := range entries {
 		fileCount, hiddenCount := len(l.files), l.hiddenCount
 		switch l.addEntry(ctx, entry); {
@@ -67,9 +82,9 @@ func (l *fileLister) addEntries(ctx context.Context, entries []importEntry) (err
 			return context.Cause(ctx)
 		case len(l.files) > fileCount:
 		case l.hiddenCount > hiddenCount:
-			l.addFile(entry, nil, fmt.Errorf("directory %s holds no files other than hidden ones, which --include-hidden imports", entry.path))
+			l.addFile(entry, nil, fmt.Errorf("directory %s %w other than hidden ones, which --include-hidden imports", entry.path, errNoFiles))
 		default:
-			l.addFile(entry, nil, fmt.Errorf("directory %s holds no files", entry.path))
+			l.addFile(entry, nil, fmt.Errorf("directory %s %w", entry.path, errNoFiles))
 		}
 	}
 	return nil
@@ -110,7 +125,7 @@ func (l *fileLister) addFile(entry importEntry, info fs.FileInfo, err error) {
 // makeChild returns the entry of path, which is below the directory e.
 func (e importEntry) makeChild(path string) importEntry {
 	if name, err := filepath.Rel(e.path, path); err == nil && e.relativePath != "" {
-		e.relativePath = filepath.Join(e.relativePath, name)
+		e.relativePath += "/" + name
 	}
 	e.path, e.directory = path, cmp.Or(e.directory, e.path)
 	return e
@@ -148,29 +163,29 @@ func (l *fileLister) addDirectory(entry importEntry) {
 }
 
 func (l *fileLister) addPrefix(ctx context.Context, entry importEntry) {
-	var urls []string
+	var objects []s3source.Object
 	for token, isLast := "", false; !isLast; isLast = token == "" {
 		page, nextToken, err := l.listPage(ctx, entry.path, token)
 		if err != nil {
 			l.addFile(entry, nil, err)
 			return
 		}
-		urls, token = append(urls, page...), nextToken
+		objects, token = append(objects, page...), nextToken
 	}
-	slices.Sort(urls) // Not every store lists in order.
-	for _, url := range urls {
-		if child := entry.makeChild(url); !l.skipHidden(child, strings.Contains("/"+strings.TrimPrefix(url, entry.path), "/.")) {
-			l.addFile(child, nil, nil)
+	slices.SortFunc(objects, func(a, b s3source.Object) int { return strings.Compare(a.URL, b.URL) }) // Not every store lists in order.
+	for _, object := range objects {
+		if child := entry.makeChild(object.URL); !l.skipHidden(child, strings.Contains("/"+strings.TrimPrefix(object.URL, entry.path), "/.")) {
+			l.files = append(l.files, importFile{importEntry: child, objectVersion: sourceid.HashETag(object.ETag)})
 		}
 	}
 }
 
 // listPage repeats s3source.Store.ListPage until retryTimeout has passed without a page.
-func (l *fileLister) listPage(ctx context.Context, prefixURL, token string) (urls []string, nextToken string, err error) {
+func (l *fileLister) listPage(ctx context.Context, prefixURL, token string) (objects []s3source.Object, nextToken string, err error) {
 	for {
-		if urls, nextToken, err = l.objects.ListPage(ctx, prefixURL, token); !errors.Is(err, client.ErrStoreUnavailable) {
+		if objects, nextToken, err = l.objects.ListPage(ctx, prefixURL, token); !errors.Is(err, client.ErrStoreUnavailable) {
 			l.outageStartTime = time.Time{}
-			return urls, nextToken, err
+			return objects, nextToken, err
 		}
 		if l.outageStartTime.IsZero() && l.retryTimeout > 0 {
 			l.outageStartTime = time.Now()

@@ -3,6 +3,8 @@ package cli
 import (
 	"bytes"
 	"cmp"
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,28 +14,34 @@ import (
 	"github.com/milvale/sidelog/internal/localpath"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/s3source"
+	"github.com/milvale/sidelog/internal/sourceid"
 )
 
 // fileMatcher pairs the listed files of one group with the key records of its job, without reading a file.
 type fileMatcher struct {
-	// The maps hold the latest record of each name, path and end of a path.
-	byName, byPath, bySuffix map[string]*pb.KeyRecord
+	// The maps hold the latest record of each key. byRelativePath has nil for a path that several sources have.
+	byName, byPath, byRelativePath map[string]*pb.KeyRecord
+	byFingerprint                  map[uint64]*pb.KeyRecord
 	// directories holds the paths, and their ends, that the names of the records are relative to.
 	directories map[string]bool
 	owners      map[*pb.KeyRecord]*importFile
+	// unclaimed holds, by the last element of their names and sources, the current records that no listed file has.
+	unclaimed map[string][]*api.ImportFile
 }
 
-// matchFiles returns one result for each file: a duplicate if it is saved, and CODE_UNAVAILABLE if that is unknown.
-func matchFiles(files []*importFile, records []*pb.KeyRecord) []client.ImportResult {
+// matchFiles returns the record of each file, or nil. The result is a duplicate if the file
+// is saved, as far as the manifest tells, and has CODE_UNAVAILABLE if that is unknown.
+func matchFiles(files []*importFile, records []*pb.KeyRecord) (matches []*pb.KeyRecord, results []client.ImportResult) {
 	m := newFileMatcher(records)
-	matches, results := make([]*pb.KeyRecord, len(files)), make([]client.ImportResult, len(files))
-	for _, find := range []func(*importFile) *pb.KeyRecord{m.findByIdentity, m.findByRelativePath} {
+	matches, results = make([]*pb.KeyRecord, len(files)), make([]client.ImportResult, len(files))
+	for _, find := range []func(*importFile) *pb.KeyRecord{m.findByIdentity, m.findByResolvedPath, m.findByFingerprint, m.findByRelativePath} {
 		for index, file := range files {
-			if matches[index] == nil {
+			if matches[index] == nil && len(records) > 0 {
 				matches[index] = m.claimRecord(file, find(file))
 			}
 		}
 	}
+	m.listUnclaimed(records)
 	for index, file := range files {
 		if matches[index] != nil {
 			results[index] = compareWithRecord(file, matches[index])
@@ -41,19 +49,27 @@ func matchFiles(files []*importFile, records []*pb.KeyRecord) []client.ImportRes
 			results[index] = client.ImportResult{SizeBytes: file.getSizeBytes(), Err: m.checkMissing(file)}
 		}
 	}
-	return results
+	return matches, results
 }
 
 func newFileMatcher(records []*pb.KeyRecord) *fileMatcher {
 	type recordMap = map[string]*pb.KeyRecord
-	m := &fileMatcher{byName: recordMap{}, byPath: recordMap{}, bySuffix: recordMap{}, directories: map[string]bool{}, owners: map[*pb.KeyRecord]*importFile{}}
+	m := &fileMatcher{
+		byName: recordMap{}, byPath: recordMap{}, byRelativePath: recordMap{}, byFingerprint: map[uint64]*pb.KeyRecord{},
+		directories: map[string]bool{}, owners: map[*pb.KeyRecord]*importFile{}, unclaimed: map[string][]*api.ImportFile{},
+	}
 	for _, record := range records {
-		name := string(record.ImportFile.Name)
-		m.byName[name] = record
-		for _, path := range []string{string(record.ImportFile.Source), string(record.ImportFile.ListedPath)} {
+		saved := record.ImportFile
+		name, relativePath := string(saved.Name), string(saved.RelativePath)
+		m.byName[name], m.byFingerprint[saved.Fingerprint] = record, record
+		if _, isTaken := m.byRelativePath[relativePath]; isTaken && !saved.IsCorrection() {
+			m.byRelativePath[relativePath] = nil
+		} else if relativePath != "" {
+			m.byRelativePath[relativePath] = record
+		}
+		for _, path := range []string{string(saved.Source), string(saved.ListedPath)} {
 			m.byPath[path] = record
 			for suffix := path; suffix != ""; _, suffix, _ = strings.Cut(suffix, "/") {
-				m.bySuffix[suffix] = record
 				if directory, isBelow := strings.CutSuffix(suffix, "/"+name); isBelow {
 					m.directories[directory] = true
 				}
@@ -65,11 +81,28 @@ func newFileMatcher(records []*pb.KeyRecord) *fileMatcher {
 
 // claimRecord returns nil if record is nil or stands for another file.
 func (m *fileMatcher) claimRecord(file *importFile, record *pb.KeyRecord) *pb.KeyRecord {
-	if owner := m.owners[record]; record == nil || owner != nil && (owner.getAbsolutePath() != file.getAbsolutePath() || owner.id != file.id) {
+	if owner := m.owners[record]; record == nil || owner != nil && (owner.resolveSource() != file.resolveSource() || owner.id != file.id) {
 		return nil
 	}
 	m.owners[record] = file
 	return record
+}
+
+func (m *fileMatcher) listUnclaimed(records []*pb.KeyRecord) {
+	isCorrected := map[uint64]bool{}
+	for _, record := range records {
+		if saved := record.ImportFile; saved.IsCorrection() {
+			isCorrected[*saved.CorrectsOffset] = true
+		}
+	}
+	for _, record := range records {
+		if saved := record.ImportFile; m.owners[record] == nil && !isCorrected[record.Result.GetOffset()] {
+			for _, path := range [][]byte{saved.Name, saved.Source} {
+				baseName := filepath.Base(string(path))
+				m.unclaimed[baseName] = append(m.unclaimed[baseName], saved)
+			}
+		}
+	}
 }
 
 func (e *importEntry) getAbsolutePath() string {
@@ -79,8 +112,18 @@ func (e *importEntry) getAbsolutePath() string {
 	return e.path
 }
 
-// getPathSuffix returns the end of the path that is the same wherever the manifest is, or "".
-func (e *importEntry) getPathSuffix() string { return filepath.Clean("/" + e.relativePath)[1:] }
+// resolveSource returns the source that an import on this machine would store.
+func (e *importEntry) resolveSource() string {
+	if s3source.IsURL(e.path) {
+		return e.path
+	}
+	directory, name := filepath.Split(e.path)
+	resolved, err := localpath.ResolveDirectory(directory)
+	if err != nil {
+		return e.getAbsolutePath()
+	}
+	return filepath.Join(resolved, name)
+}
 
 // filterByID drops a record that was found by its path if IDs must decide.
 func filterByID(file *importFile, record *pb.KeyRecord) *pb.KeyRecord {
@@ -98,16 +141,34 @@ func (m *fileMatcher) findByIdentity(file *importFile) *pb.KeyRecord {
 	return cmp.Or(record, m.byName[file.id])
 }
 
-// findByRelativePath serves a machine that has the manifest in another directory than the importer had.
-func (m *fileMatcher) findByRelativePath(file *importFile) *pb.KeyRecord {
-	record := filterByID(file, m.bySuffix[file.getPathSuffix()])
-	if record == nil {
+func (m *fileMatcher) findByResolvedPath(file *importFile) *pb.KeyRecord {
+	return filterByID(file, m.byPath[file.resolveSource()])
+}
+
+// findByFingerprint finds a file that was moved, or that this machine has mounted elsewhere.
+func (m *fileMatcher) findByFingerprint(file *importFile) *pb.KeyRecord {
+	id, err := sourceid.IdentifyFile(file.path)
+	record := filterByID(file, m.byFingerprint[id.Fingerprint])
+	if err != nil || record == nil {
 		return nil
 	}
-	// If this machine has the listed file, that may be another one with the same end of its path.
-	listed, listedError := os.Stat(file.path)
-	source, sourceError := os.Stat(string(record.ImportFile.Source))
-	if listedError != nil || os.SameFile(listed, source) || sourceError != nil && file.sha256 != nil && record.ImportFile.Sha256 != nil {
+	// A further link to the saved file is another file.
+	if _, err := os.Stat(string(record.ImportFile.Source)); !errors.Is(err, fs.ErrNotExist) && string(record.ImportFile.Name) != file.getName() {
+		return nil
+	}
+	return record
+}
+
+// findByRelativePath serves a machine that has the manifest in another directory than the importer had.
+func (m *fileMatcher) findByRelativePath(file *importFile) *pb.KeyRecord {
+	record := m.byRelativePath[file.getRelativePath()]
+	if record == nil || record.ImportFile.NameIsId {
+		return nil
+	}
+	// If this machine has the listed file, that is not the saved one, and may be one of another manifest.
+	_, listedError := os.Stat(file.path)
+	_, sourceError := os.Stat(string(record.ImportFile.Source))
+	if listedError != nil || sourceError != nil && file.sha256 != nil && record.ImportFile.Sha256 != nil {
 		return record
 	}
 	return nil
@@ -115,14 +176,28 @@ func (m *fileMatcher) findByRelativePath(file *importFile) *pb.KeyRecord {
 
 // checkMissing returns an error if a file without a record may nevertheless be saved.
 func (m *fileMatcher) checkMissing(file *importFile) error {
-	sameName := m.byName[(&client.ImportFile{Path: file.path, Directory: file.directory, ID: file.id}).GetName()]
-	if m.directories[file.getAbsolutePath()] || m.directories[file.getPathSuffix()] && file.relativePath != "" {
+	if file.err != nil && !errors.Is(file.err, fs.ErrNotExist) {
+		return api.Refusedf(api.Code_CODE_UNAVAILABLE, "%v", file.err)
+	}
+	if m.directories[file.getAbsolutePath()] || m.directories[file.getRelativePath()] && file.relativePath != "" {
 		return api.Refusedf(api.Code_CODE_UNAVAILABLE, "the path is a directory that this machine cannot list")
 	}
-	if sameName != nil && m.owners[sameName] == nil {
-		return api.Refusedf(api.Code_CODE_UNAVAILABLE, "a file of this name was saved from %q; 'import --dry-run' compares them", sameName.ImportFile.Source)
+	for _, saved := range m.unclaimed[filepath.Base(file.getName())] {
+		if string(saved.Name) == file.getName() {
+			return newUnknownFileError(saved)
+		}
+	}
+	// Without a relative path of its own, a record may be that of any file that this machine lacks.
+	for _, saved := range m.unclaimed[filepath.Base(file.path)] {
+		if file.info == nil && len(saved.RelativePath) == 0 && !(file.id != "" && saved.NameIsId) {
+			return newUnknownFileError(saved)
+		}
 	}
 	return nil
+}
+
+func newUnknownFileError(saved *api.ImportFile) error {
+	return api.Refusedf(api.Code_CODE_UNAVAILABLE, "a file of this name was saved from %q; 'import --dry-run' compares them", saved.Source)
 }
 
 // newSavedFile describes a file by its record.

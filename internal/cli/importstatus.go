@@ -6,6 +6,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -25,6 +27,8 @@ const (
 	// --wait pauses for minScanInterval, and for scanIntervalPerGroup for each incomplete group.
 	minScanInterval      = 500 * time.Millisecond
 	scanIntervalPerGroup = 500 * time.Microsecond
+	// It also pauses for this multiple of the time that the listing took.
+	scanIntervalPerListingTime = 4
 )
 
 // importStatusCommand is one run of `sidelog import-status`.
@@ -34,6 +38,7 @@ type importStatusCommand struct {
 	fileLister
 	prefix            string
 	waits, listsFiles bool
+	entries           []importEntry
 	groups            []*jobGroup
 }
 
@@ -42,7 +47,8 @@ func newImportStatusCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "import-status --job-id ID [--manifest FILE [--wait]]",
 		Short: "Show how much of an import job is saved, or wait until all of it is",
-		Long: "Show how much of an import job the groups have saved. It reads no source, so it works on any machine.\n" +
+		Long: "Show how much of an import job the groups have saved. It needs no source, so it works on any machine.\n" +
+			"A source that it can see is compared with its record, and read if it may have changed.\n" +
 			"--wait fails once the job has made no progress for --timeout, whose default is then 1h.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -65,13 +71,12 @@ func newImportStatusCommand(options *globalOptions) *cobra.Command {
 	return command
 }
 
-func (c *importStatusCommand) listFiles(command *cobra.Command) error {
+func (c *importStatusCommand) listFiles(command *cobra.Command) (err error) {
 	if c.report = command.ErrOrStderr(); c.manifestPath != "" {
-		entries, err := c.loadEntries(nil, c.report)
-		if err == nil {
-			err = c.addEntries(command.Context(), entries)
+		if c.entries, err = c.loadEntries(nil, c.report); err == nil {
+			err = c.listEntries(command.Context(), c.entries)
 		}
-		if err != nil || len(entries) == 0 {
+		if err != nil || len(c.entries) == 0 {
 			return err
 		}
 	} else if c.waits {
@@ -93,15 +98,71 @@ func (c *importStatusCommand) listGroups(ctx context.Context) error {
 		}
 		return err
 	}
+	c.assignFiles()
+	return nil
+}
+
+// assignFiles gives each group its files of the latest listing. Every listing has the same groups.
+func (c *importStatusCommand) assignFiles() {
 	groups := map[string]*jobGroup{}
+	for _, g := range c.groups {
+		groups[g.name], g.files = g, nil
+	}
 	for index, file := range c.files {
 		if groups[file.group] == nil {
-			groups[file.group] = &jobGroup{name: file.group}
+			groups[file.group] = &jobGroup{name: file.group, digests: map[sourceKey][]byte{}}
 			c.groups = append(c.groups, groups[file.group])
 		}
 		groups[file.group].files = append(groups[file.group].files, &c.files[index])
 	}
+}
+
+// updateListing lists the entries again. A directory that was deleted or emptied, as after its import, keeps its files.
+func (c *importStatusCommand) updateListing(ctx context.Context) error {
+	formerFiles := map[string][]importFile{}
+	for _, file := range c.files {
+		if file.err == nil && file.directory != "" {
+			formerFiles[file.origin] = append(formerFiles[file.origin], file)
+		}
+	}
+	if err := c.listEntries(ctx, c.entries); err != nil {
+		return err
+	}
+	files := make([]importFile, 0, len(c.files))
+	for _, file := range c.files {
+		if former := formerFiles[file.origin]; former != nil && file.directory == "" && (errors.Is(file.err, fs.ErrNotExist) || errors.Is(file.err, errNoFiles)) {
+			files = append(files, former...)
+		} else {
+			files = append(files, file)
+		}
+	}
+	c.files = files
+	c.assignFiles()
 	return nil
+}
+
+// waitForJob returns the last status once it is complete or ctx has ended. It lists the manifest's
+// directories for each scan, and accepts only a scan of all groups, because either may have changed.
+func (c *importStatusCommand) waitForJob(ctx context.Context, status *jobStatus, scanCount int) *jobStatus {
+	var listingTime time.Duration
+	report := c.report
+	c.report = io.Discard // The first listing has reported the hidden files.
+	for printed := ""; !*status.IsComplete || scanCount < len(c.groups); {
+		if line := status.String(); line != printed && !*status.IsComplete {
+			printed = line
+			fmt.Fprintln(report, escapeText(line))
+		}
+		if !*status.IsComplete {
+			wakeup.Sleep(ctx, minScanInterval+time.Duration(scanCount)*scanIntervalPerGroup+scanIntervalPerListingTime*listingTime)
+		}
+		startTime := time.Now()
+		if c.updateListing(ctx) != nil {
+			break // After the first listing, only the end of ctx is an error.
+		}
+		listingTime = time.Since(startTime)
+		status, scanCount = c.scanGroups(ctx, false, *status.IsComplete)
+	}
+	return status
 }
 
 func (c *importStatusCommand) run(ctx context.Context, s *session) error {
@@ -109,15 +170,9 @@ func (c *importStatusCommand) run(ctx context.Context, s *session) error {
 	if err := c.listGroups(ctx); err != nil {
 		return err
 	}
-	status, scanCount := c.scanGroups(ctx, true)
-	for printed := ""; c.waits && !*status.IsComplete && ctx.Err() == nil; {
-		if line := status.String(); line != printed {
-			printed = line
-			fmt.Fprintln(c.report, escapeText(line))
-		}
-		if wakeup.Sleep(ctx, minScanInterval+time.Duration(scanCount)*scanIntervalPerGroup) {
-			status, scanCount = c.scanGroups(ctx, false)
-		}
+	status, scanCount := c.scanGroups(ctx, true, true)
+	if c.waits {
+		status = c.waitForJob(ctx, status, scanCount)
 	}
 	if err := c.printFiles(); err != nil {
 		return err
@@ -128,21 +183,23 @@ func (c *importStatusCommand) run(ctx context.Context, s *session) error {
 	return fmt.Errorf("job %q is incomplete", c.jobID)
 }
 
-// scanGroups updates the groups that are not complete.
-func (c *importStatusCommand) scanGroups(ctx context.Context, isFirst bool) (status *jobStatus, scanCount int) {
+// scanGroups updates the results of all groups. Unless scansAll, it reads the keys only of those that were incomplete.
+func (c *importStatusCommand) scanGroups(ctx context.Context, isFirst, scansAll bool) (status *jobStatus, scanCount int) {
 	var scans errgroup.Group
 	scans.SetLimit(maxGroupScans)
 	for _, g := range c.groups {
-		if g.isComplete {
-			continue
+		isScanned := scansAll || !g.isComplete
+		if isScanned {
+			scanCount++
 		}
-		scanCount++
 		scans.Go(func() error {
 			recordCount := len(g.records)
-			if err := g.scanKeys(ctx, c.client, c.jobID); isFirst || ctx.Err() == nil {
-				g.updateResults(err)
+			if isScanned {
+				if err := g.scanKeys(ctx, c.client, c.jobID); isFirst || ctx.Err() == nil {
+					g.err = err
+				}
 			}
-			if isFirst || len(g.records) > recordCount {
+			if c.updateResults(ctx, g); isFirst || len(g.records) > recordCount {
 				c.watchdog.reportProgress()
 			}
 			return nil
@@ -172,6 +229,8 @@ type jobGroup struct {
 	// records holds the job's files among the group's keys through lastSequence.
 	records      []*pb.KeyRecord
 	lastSequence uint64
+	// digests holds those of the sources that were read.
+	digests map[sourceKey][]byte
 
 	// results has one element for each of files. err is that of the latest scan.
 	results    []client.ImportResult
@@ -193,7 +252,7 @@ func (g *jobGroup) scanKeys(ctx context.Context, logClient *client.Client, jobID
 	}
 	// The import may yet create the group, or a recovery has replaced it.
 	if api.GetCode(err) == api.Code_CODE_GROUP_NOT_FOUND {
-		*g = jobGroup{name: g.name, files: g.files}
+		*g = jobGroup{name: g.name, files: g.files, digests: g.digests}
 		return nil
 	}
 	return err
@@ -216,19 +275,24 @@ func (g *jobGroup) readKeyPage(ctx context.Context, jobID string) (isLast bool, 
 }
 
 // updateResults follows a scan. Without a manifest, the saved files become the group's files.
-func (g *jobGroup) updateResults(scanError error) {
-	if g.err = scanError; g.files == nil {
+func (c *importStatusCommand) updateResults(ctx context.Context, g *jobGroup) {
+	if g.files == nil {
 		for _, record := range g.records {
 			file := newSavedFile(g.name, record.ImportFile)
 			g.files, g.results = append(g.files, file), append(g.results, compareWithRecord(file, record))
 		}
 		return
 	}
-	g.results, g.isComplete = matchFiles(g.files, g.records), true
-	for index := range g.results {
-		result := &g.results[index]
-		if g.isComplete = g.isComplete && result.Duplicate; !result.Duplicate && scanError != nil {
-			result.Err = scanError
+	matches, results := matchFiles(g.files, g.records)
+	g.results, g.isComplete = results, true
+	for index := range results {
+		result := &results[index]
+		if result.Duplicate {
+			result.Err = c.compareSource(ctx, g, g.files[index], matches[index])
+			result.Duplicate = result.Err == nil
+		}
+		if g.isComplete = g.isComplete && result.Duplicate; !result.Duplicate && g.err != nil {
+			result.Err = g.err
 		}
 	}
 }

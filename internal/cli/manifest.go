@@ -67,7 +67,7 @@ func parseManifest(input io.Reader, manifestPath string) (*manifest, error) {
 		return nil, fmt.Errorf("read %s: %w", manifestPath, err)
 	}
 	m, text := &manifest{path: manifestPath}, string(content)
-	if line, rest := cutLine(text); line+"\n" == remainingHeader && rest == "" {
+	if line, rest := cutLine(text); strings.HasPrefix(line, minRemainingColumns) && rest == "" {
 		return m, nil
 	}
 	if header, isCSV := findCSVHeader(text); isCSV {

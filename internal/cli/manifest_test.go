@@ -102,7 +102,7 @@ func TestRemainingManifestKeepsEveryField(t *testing.T) {
 	const text = " a,\"b\"\n# c\r\n\r\r\n\n\xff#; \r"
 	failed := importEntry{
 		group: "g", path: "/in/" + text, directory: "/in", id: text, sizeBytes: new(int64(0)), sha256: bytes.Repeat([]byte{1}, 32), epoch: new(uint64(7)),
-		defaultEpoch: new(uint64(6)), isCorrection: true,
+		defaultEpoch: new(uint64(6)), isCorrection: true, relativePath: "in/a",
 	}
 	path := filepath.Join(t.TempDir(), "remaining.csv")
 	files := []importFile{{importEntry: importEntry{group: "g", path: "/saved"}}, {importEntry: failed}}
@@ -139,9 +139,9 @@ func TestListImportFiles(t *testing.T) {
 	require.NoError(t, os.Symlink("data", filepath.Join(directory, "link")))
 	listNames := func(entries ...importEntry) (names []string, err error) {
 		var lister fileLister
-		require.NoError(t, lister.addEntries(t.Context(), entries))
+		require.NoError(t, lister.listEntries(t.Context(), entries))
 		for _, file := range lister.files {
-			if names = append(names, (&client.ImportFile{Path: file.path, Directory: file.directory}).GetName()); file.err != nil {
+			if names = append(names, file.getName()); file.err != nil {
 				err = errors.Join(err, fmt.Errorf("%s%w", file.origin, file.err))
 			}
 		}

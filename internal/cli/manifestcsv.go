@@ -19,8 +19,11 @@ import (
 	"github.com/milvale/sidelog/internal/localfile"
 )
 
-// remainingHeader has every column. Alone, it is the one manifest that may list no file.
-const remainingHeader = "group,path,size,sha256,id,job_id,epoch,directory,copy,default_epoch,correction\n"
+const (
+	// remainingHeader has every column. With at least minRemainingColumns and no row, it is the one manifest that may list no file.
+	remainingHeader     = minRemainingColumns + ",relative_path\n"
+	minRemainingColumns = "group,path,size,sha256,id,job_id,epoch,directory,copy,default_epoch,correction"
+)
 
 var (
 	manifestColumns = strings.Split(strings.TrimSpace(remainingHeader), ",")
@@ -137,6 +140,7 @@ func (m *manifest) parseRow(entry *importEntry, row map[string]string) error {
 		return errors.New("the path is empty")
 	}
 	m.setPath(entry, row["path"])
+	entry.relativePath = cmp.Or(row["relative_path"], entry.relativePath)
 	if entry.id = row["id"]; row["directory"] != "" {
 		entry.directory = m.resolvePath(row["directory"])
 		if name, err := filepath.Rel(entry.directory, entry.path); err != nil || !filepath.IsLocal(name) {
@@ -196,9 +200,9 @@ func writeRemainingManifest(path, jobID string, files []importFile, results []cl
 				result = results[index]
 			}
 			if results == nil || result.Err != nil {
-				fmt.Fprintf(writer, "%s,%s,%s,%x,%s,%s,%s,%s,%s,%s,%t\n", file.group, formatPath(file.path), formatOptional(file.sizeBytes), file.sha256,
+				fmt.Fprintf(writer, "%s,%s,%s,%x,%s,%s,%s,%s,%s,%s,%t,%s\n", file.group, formatPath(file.path), formatOptional(file.sizeBytes), file.sha256,
 					quoteField(file.id), quoteField(jobID), formatOptional(file.epoch), formatPath(file.directory), formatOptional(cmp.Or(result.Copy, file.copyIndex)),
-					formatOptional(file.defaultEpoch), file.isCorrection)
+					formatOptional(file.defaultEpoch), file.isCorrection, quoteField(file.relativePath))
 			}
 		}
 		return writer.Flush()

@@ -131,9 +131,12 @@ func (s *Store) Open(ctx context.Context, url string) (io.ReadCloser, client.Obj
 	return r, info, nil
 }
 
-// ListPage returns the URLs of one page of the objects below prefixURL, without directory markers.
+// Object is one element of a listing.
+type Object struct{ URL, ETag string }
+
+// ListPage returns one page of the objects below prefixURL, without directory markers.
 // token is empty for the first page, and nextToken after the last.
-func (s *Store) ListPage(ctx context.Context, prefixURL, token string) (urls []string, nextToken string, err error) {
+func (s *Store) ListPage(ctx context.Context, prefixURL, token string) (objects []Object, nextToken string, err error) {
 	r := s.startRequest(ctx, prefixURL)
 	defer r.Close()
 	bucket, prefix := splitURL(prefixURL)
@@ -152,10 +155,10 @@ func (s *Store) ListPage(ctx context.Context, prefixURL, token string) (urls []s
 	}
 	for _, object := range page.Contents {
 		if key := aws.ToString(object.Key); !strings.HasSuffix(key, "/") {
-			urls = append(urls, urlPrefix+bucket+"/"+key)
+			objects = append(objects, Object{urlPrefix + bucket + "/" + key, aws.ToString(object.ETag)})
 		}
 	}
-	return urls, nextToken, nil
+	return objects, nextToken, nil
 }
 
 // request is one call to the store, and the reader of its response's body.

@@ -1,0 +1,112 @@
+package main
+
+import (
+	"bufio"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/internal/testing/devcluster"
+)
+
+// requireStates requires the offset of each saved file of a manifest, and the state of each other one.
+func (f importFixture) requireStates(expected, manifestName string, rows ...string) {
+	f.t.Helper()
+	var states []string
+	for _, file := range runJSONLines[fileOutput](f.shell, append([]string{"import-status", "--list"}, f.writeManifest(manifestName, rows...)...)...) {
+		if file.Offset != nil {
+			file.State = fmt.Sprint(*file.Offset)
+		}
+		states = append(states, file.State)
+	}
+	require.Equal(f.t, expected, strings.TrimSpace(strings.Join(states, " ")))
+}
+
+// startWaiter returns once `import-status --wait` has reported an incomplete job, with that report.
+func (f importFixture) startWaiter(rows ...string) (*devcluster.Process, string) {
+	reader, writer, err := os.Pipe()
+	require.NoError(f.t, err)
+	defer writer.Close()
+	f.t.Cleanup(func() { _ = reader.Close() })
+	require.NoError(f.t, reader.SetReadDeadline(time.Now().Add(waitTimeout)))
+	command := f.newCommand(append([]string{"import-status", "--wait"}, f.writeManifest("waiter.csv", rows...)...)...)
+	command.Stderr = writer
+	return f.startProcess(command), readLine(f.t, bufio.NewReader(reader))
+}
+
+func testImportStatusIgnoresPathSuffix(f importFixture) {
+	f.writeFiles("p=A", "late/p=B", "eu/q=C", "early/mapper/r=D", "named/s=E", "argument/sub/t=F")
+	f.requireManifestImport("ABCDE", "p", "late/p", "eu/q", "early", "named/s x")
+	f.requireImport("argument --job-id=j", "ABCDEF")
+	for _, name := range []string{"other.csv", "monitor/manifest.csv"} {
+		f.requireStates("0 1 3", name, "./p", "late/p", "early/mapper/r")
+		f.requireStates("unknown missing missing missing", name, "q", "r", "mapper/r", "s")
+	}
+	f.requireStates("unknown", "monitor/manifest.csv", "argument/sub/t")
+
+	// The remaining manifest has absolute paths.
+	remaining := filepath.Join(f.t.TempDir(), "remaining.csv")
+	f.requireFailure(`no such file`, append([]string{"import", "--remaining", remaining}, f.writeManifest("manifest.csv", "sub/u")...)...)
+	f.writeFiles("sub/u=G")
+	f.run("import", "--manifest", remaining)
+	f.requireStates("6", "monitor/manifest.csv", "sub/u")
+}
+
+func testImportStatusOfChangedFile(f importFixture) {
+	f.writeFiles("in/a=A", "in/b=B", "in/c=C", "d=D", "e=E")
+	rows := []string{"in", "d x", "e"}
+	f.requireManifestImport("ABCDE", rows...)
+	path := filepath.Join(f.root, "in/a")
+	info, err := os.Stat(path)
+	require.NoError(f.t, err)
+	f.writeFiles("in/a=X", "in/b=B", "d=DD")
+	require.NoError(f.t, os.Chtimes(path, time.Time{}, info.ModTime()))
+	f.rename("in/c", "in/renamed")
+	f.remove("e")
+	f.requireStates("conflict 1 2 conflict 4", "manifest.csv", rows...)
+}
+
+func testImportStatusListsAgain(f importFixture) {
+	waiter, _ := f.startWaiter("late/")
+	f.writeFiles("late/p=A")
+	f.requireManifestImport("A", "late/")
+	require.NoError(f.t, waitForExit(f.t, waiter))
+
+	waiter, _ = f.startWaiter("late/", "q")
+	f.remove("late")
+	f.writeFiles("q=B")
+	f.requireManifestImport("AB", "q")
+	require.NoError(f.t, waitForExit(f.t, waiter))
+}
+
+func testImportStatusOfPrefix(f importFixture) {
+	const prefix = "s3://night/in/"
+	var isFailing atomic.Bool
+	f.startMockStore(func(writer http.ResponseWriter, _ string) {
+		if isFailing.Load() {
+			writer.WriteHeader(http.StatusForbidden)
+		} else {
+			writeListing(writer, "A", lastPage)
+		}
+	})
+	f.requireManifestImport("A", prefix)
+	isFailing.Store(true)
+	waiter, report := f.startWaiter(prefix)
+	require.Regexp(f.t, `0 missing, .* 1 unknown.*403`, report)
+	isFailing.Store(false)
+	require.NoError(f.t, waitForExit(f.t, waiter))
+
+	// In this store the object has another ETag and other bytes.
+	changed := f
+	changed.sizeBytes++
+	changed.startMockStore(func(writer http.ResponseWriter, _ string) {
+		fmt.Fprintf(writer, "<ListBucketResult>%s<Contents><Key>in/A</Key><ETag>2</ETag></Contents></ListBucketResult>", lastPage)
+	})
+	changed.requireStates("conflict", "manifest.csv", prefix)
+}

@@ -1,0 +1,27 @@
+// Package sourceid computes the identifiers that a group stores of the source of an imported file. Their formulas must never change.
+package sourceid
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+)
+
+// File identifies a local file. No field is 0.
+type File struct {
+	// Fingerprint is what a rename keeps and no other file has. Inode numbers are reused, but not with the same birth time.
+	Fingerprint uint64
+	// Version differs after any change of the file.
+	Version uint64
+}
+
+// HashETag returns the version of an object, or 0 if etag is empty. Some stores quote it only in headers.
+func HashETag(etag string) uint64 {
+	if etag == "" {
+		return 0
+	}
+	return hashValues(strings.Trim(etag, `"`))
+}
+
+func hashValues(values ...any) uint64 { return xxh3.HashString(fmt.Sprint(values...)) | 1 }

@@ -1,0 +1,15 @@
+//go:build !linux
+
+package sourceid
+
+import "os"
+
+// IdentifyFile follows a symbolic link, and uses only the size and the modification time.
+func IdentifyFile(path string) (File, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return File{}, err
+	}
+	timeUnixNs := info.ModTime().UnixNano()
+	return File{Fingerprint: hashValues(0, timeUnixNs), Version: hashValues(info.Size(), timeUnixNs)}, nil
+}
