@@ -49,7 +49,9 @@ func (h workerHost) GetStore(storeID uint64) replica.StoreStatus {
 
 func (h workerHost) GetAddress(storeID uint64) string { return h.node.GetAddress(storeID) }
 
-func (h workerHost) GetDefaultRetention() *api.Retention { return h.node.retention.Load() }
+func (h workerHost) GetDefaultRetention() *api.Retention { return h.node.retention.Load().policy }
+
+func (h workerHost) IsDefaultRetentionCurrent() bool { return h.node.retention.Load().isCurrent() }
 
 func (h workerHost) GetClusterVersion() uint32 { return h.node.GetClusterVersion() }
 

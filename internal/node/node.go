@@ -137,7 +137,7 @@ func open(config Config) (*Node, error) {
 	n.damagedEntries = newEntryDamage(config.Logger)
 	n.scheduler = scheduler.New(config.LatencyTarget)
 	values := &valueWriter{ctx: n.ctx}
-	n.settings = &settings{lifecycle: n.lifecycle, values: values}
+	n.settings = newSettings(n.lifecycle, values)
 	n.revocations = &revocations{values: values, onChange: config.OnRevocation}
 	n.registry = &registry{lifecycle: n.lifecycle, displaced: &n.settings.displaced}
 	n.keyReads = semaphore.NewWeighted(maxKeyReadCount)

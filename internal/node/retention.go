@@ -36,8 +36,15 @@ func newRetentionEnforcer(n *Node) *retentionEnforcer {
 	return &retentionEnforcer{Node: n, searches: map[uint64]expirySearch{}}
 }
 
+// plannedTruncation is what the retention of view asks for.
+type plannedTruncation struct {
+	view     *replica.View
+	truncate *api.Truncate
+}
+
+// enforceRetention plans a truncation by the default retention first, and has the meta group confirm that
+// default afterwards. So the default was in effect when the records were due, whatever pauses in between (I9).
 func (n *retentionEnforcer) enforceRetention() error {
-	isDefaultCurrent := n.isRetentionCurrent()
 	views, err := listPages(n.ctx, n.workers, (*replica.Set).AddRetentionPage)
 	if err != nil {
 		return err
@@ -50,29 +57,47 @@ func (n *retentionEnforcer) enforceRetention() error {
 	var truncations errgroup.Group
 	truncations.SetLimit(retentionConcurrency)
 	defer truncations.Wait() //nolint:errcheck // The functions return nil.
+	var unconfirmed []plannedTruncation
 	for _, view := range views {
-		if view.UsesDefaultRetention && !isDefaultCurrent {
-			continue // The stored default may have been lifted while this node was down or cut off.
+		if view.UsesDefaultRetention && !n.retention.Load().isCurrent() {
+			continue // Waiting for a meta group that is unreachable would delay the other groups' next round.
 		}
 		truncate, err := n.planRetention(view)
 		if err != nil && !errors.Is(err, logstore.ErrEntryMissing) && logstore.AsDamagedEntry(err) == nil {
 			return err
 		}
-		if truncate.GetBeforeOffset() <= view.FirstOffset {
-			continue
+		switch plan := (plannedTruncation{view, truncate}); {
+		case truncate.GetBeforeOffset() <= view.FirstOffset:
+		case view.UsesDefaultRetention:
+			unconfirmed = append(unconfirmed, plan)
+		default:
+			n.startTruncation(ctx, &truncations, plan)
 		}
-		truncations.Go(func() error {
-			// A refusal means that a cursor, the policy or the leadership has changed. The next round sees that.
-			request := &api.CommandRequest{GroupId: view.Descriptor.GroupId, Command: &api.CommandRequest_Truncate{Truncate: truncate}}
-			_, err := n.executeCommand(ctx, request, view.Retention)
-			if err == nil && view.Snapshot != nil && view.Snapshot.CoversBefore < truncate.BeforeOffset {
-				n.config.Logger.Warn("retention dropped the latest snapshot, which no newer one had replaced",
-					"group", view.Descriptor.Name, "snapshot_offset", view.Snapshot.Offset, "first_offset", truncate.BeforeOffset)
-			}
-			return nil
-		})
+	}
+	if len(unconfirmed) == 0 {
+		return nil
+	}
+	confirmed := n.fetchDefaultRetention(ctx)
+	for _, plan := range unconfirmed {
+		if plan.view.Retention.EqualVT(confirmed) {
+			n.startTruncation(ctx, &truncations, plan)
+		}
 	}
 	return nil
+}
+
+func (n *retentionEnforcer) startTruncation(ctx context.Context, truncations *errgroup.Group, plan plannedTruncation) {
+	view, truncate := plan.view, plan.truncate
+	truncations.Go(func() error {
+		// A refusal means that a cursor, the policy or the leadership has changed. The next round sees that.
+		request := &api.CommandRequest{GroupId: view.Descriptor.GroupId, Command: &api.CommandRequest_Truncate{Truncate: truncate}}
+		_, err := n.executeCommand(ctx, request, view.Retention)
+		if err == nil && view.Snapshot != nil && view.Snapshot.CoversBefore < truncate.BeforeOffset {
+			n.config.Logger.Warn("retention dropped the latest snapshot, which no newer one had replaced",
+				"group", view.Descriptor.Name, "snapshot_offset", view.Snapshot.Offset, "first_offset", truncate.BeforeOffset)
+		}
+		return nil
+	})
 }
 
 // planRetention returns the truncation that the view's retention asks for.

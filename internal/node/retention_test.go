@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"slices"
 	"strconv"
 	"sync"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 // requireStableFirstOffset checks the first offset after several rounds of retention.
@@ -92,6 +94,23 @@ func TestAgeLimitTruncatesIdleGroup(t *testing.T) {
 	})
 }
 
+// serveDefaultRetention answers the nodes' reports in place of the meta leader, until stop is called.
+func (c *testCluster) serveDefaultRetention(retention *api.Retention) (stop func()) {
+	ctx, cancel := context.WithCancel(c.t.Context())
+	var reporters sync.WaitGroup
+	for _, n := range c.nodes {
+		reporters.Go(func() {
+			for isRunning := true; isRunning; isRunning = wakeup.SleepUnlessNotified(ctx, time.Second, n.GetReportSignal()) {
+				assert.NoError(c.t, n.ConfirmDefaultRetention(retention, time.Now()))
+			}
+		})
+	}
+	return func() {
+		cancel()
+		reporters.Wait()
+	}
+}
+
 func TestDefaultRetentionSurvivesRestartAndCanBeOverridden(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		following, overriding := c.createGroup(), c.createGroup()
@@ -100,26 +119,43 @@ func TestDefaultRetentionSurvivesRestartAndCanBeOverridden(t *testing.T) {
 			g.appendRecords(repeatRecord(5, 100)...)
 			g.requireStableFirstOffset(0)
 		}
-		for _, n := range c.nodes {
-			require.NoError(t, n.SetDefaultRetention(&api.Retention{MaxBytes: 200, DropOldest: true}))
-		}
+		retention := &api.Retention{MaxBytes: 200, DropOldest: true}
+		stop := c.serveDefaultRetention(retention)
 		following.requireStableFirstOffset(3)
 		overriding.requireStableFirstOffset(0)
+		stop()
 		c.stopNodes()
 		c.startNodes()
 		overriding.setRetention(&api.Retention{UseClusterDefault: true})
-		_, err := overriding.tryAppend(generateData(1, 201), nil)
-		requireCode(t, api.Code_CODE_RETENTION_LIMIT, err)
 		// The default may have been lifted while the nodes were down.
+		_, err := overriding.tryAppend(generateData(1, 201), nil)
+		requireCode(t, api.Code_CODE_UNAVAILABLE, err)
 		overriding.requireStableFirstOffset(0)
-		for _, n := range c.nodes {
-			require.NoError(t, n.SetDefaultRetention(&api.Retention{MaxBytes: 200, DropOldest: true}))
-		}
+		stop = c.serveDefaultRetention(retention)
 		overriding.requireStableFirstOffset(3)
-		// Or while they were cut off from the meta group.
-		time.Sleep(defaultRetentionLease)
+		_, err = overriding.tryAppend(generateData(1, 201), nil)
+		requireCode(t, api.Code_CODE_RETENTION_LIMIT, err)
+		// Or right after the last answer of the meta group.
+		stop()
+		time.Sleep(time.Millisecond)
 		overriding.appendRecords(repeatRecord(5, 100)...)
 		overriding.requireStableFirstOffset(3)
+	})
+}
+
+func TestDelayedAnswerOfTheMetaLeaderTruncatesNothing(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g := c.createGroup()
+		requestTime := time.Now()
+		time.Sleep(time.Millisecond)
+		g.appendRecords(repeatRecord(5, 100)...)
+		for range 10 {
+			for _, n := range c.nodes {
+				require.NoError(t, n.ConfirmDefaultRetention(&api.Retention{MaxBytes: 200, DropOldest: true}, requestTime))
+			}
+			time.Sleep(retentionInterval / 2)
+		}
+		g.requireStableFirstOffset(0)
 	})
 }
 

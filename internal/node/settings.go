@@ -11,7 +11,9 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/storage/logstore"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 const (
@@ -28,20 +30,27 @@ type settings struct {
 	// mutex orders updates.
 	mutex     sync.Mutex
 	addresses atomic.Pointer[map[uint64]string]
-	retention atomic.Pointer[api.Retention]
-	// retentionTime is when the meta leader last sent the default to this process, or nil.
-	retentionTime atomic.Pointer[time.Time]
-	displaced     displacedNames
+	retention atomic.Pointer[defaultRetention]
+	displaced displacedNames
+
+	// reportSignal asks for a report to the meta leader, and confirmationSignal announces its answer.
+	reportSignal, confirmationSignal chan struct{}
 }
 
-// defaultRetentionLease is shorter than the silence after which the meta leader
-// stops waiting for a node, and acknowledges a new default without it.
-const defaultRetentionLease = 3 * time.Second
+// defaultRetention is the cluster's default, as far as this node knows it.
+type defaultRetention struct {
+	policy *api.Retention
+	// requestTime is zero, or precedes a moment at which policy was in effect according to a quorum of the meta group.
+	requestTime time.Time
+}
 
-// isRetentionCurrent reports whether the default may truncate. Otherwise it may have been lifted unnoticed.
-func (s *settings) isRetentionCurrent() bool {
-	confirmed := s.retentionTime.Load()
-	return confirmed != nil && time.Since(*confirmed) < defaultRetentionLease
+// isCurrent reports whether the policy may truncate or refuse. Otherwise it may have been lifted unnoticed.
+func (d *defaultRetention) isCurrent() bool {
+	return time.Since(d.requestTime) < pb.DefaultRetentionLease
+}
+
+func newSettings(lifecycle *lifecycle, values *valueWriter) *settings {
+	return &settings{lifecycle: lifecycle, values: values, reportSignal: make(chan struct{}, 1), confirmationSignal: make(chan struct{}, 1)}
 }
 
 func (s *settings) load(store *logstore.Store) error {
@@ -60,7 +69,7 @@ func (s *settings) load(store *logstore.Store) error {
 		return fmt.Errorf("load node settings: %w", err)
 	}
 	s.addresses.Store(&addresses)
-	s.retention.Store(retention)
+	s.retention.Store(&defaultRetention{policy: retention})
 	return s.displaced.load(store)
 }
 
@@ -106,15 +115,36 @@ func (s *settings) SetAddresses(changes map[uint64]string) error {
 	return s.values.saveValue(addressesValueName, data)
 }
 
-// SetDefaultRetention sets or confirms the retention of the groups that have none of their own.
+// GetReportSignal returns a channel on which the node asks for a prompt call of ConfirmDefaultRetention.
+func (s *settings) GetReportSignal() <-chan struct{} { return s.reportSignal }
+
+// fetchDefaultRetention returns a default that was in effect at some moment during the call, or nil.
+func (s *settings) fetchDefaultRetention(ctx context.Context) *api.Retention {
+	ctx, cancel := context.WithTimeout(ctx, pb.DefaultRetentionLease)
+	defer cancel()
+	startTime := time.Now()
+	for wakeup.Notify(s.reportSignal); wakeup.SleepUnlessNotified(ctx, pb.DefaultRetentionLease, s.confirmationSignal); {
+		if current := s.retention.Load(); !current.requestTime.Before(startTime) {
+			return current.policy
+		}
+	}
+	return nil
+}
+
+// SetDefaultRetention sets the retention of the groups that have none of their own. It applies once it is confirmed.
 func (s *settings) SetDefaultRetention(retention *api.Retention) error {
+	return s.ConfirmDefaultRetention(retention, time.Time{})
+}
+
+// ConfirmDefaultRetention is SetDefaultRetention for a default that a quorum of the meta group confirmed after requestTime.
+func (s *settings) ConfirmDefaultRetention(retention *api.Retention, requestTime time.Time) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	defer s.retentionTime.Store(new(time.Now()))
-	if retention = cmp.Or(retention.CloneVT(), &api.Retention{}); retention.EqualVT(s.retention.Load()) {
+	defer wakeup.Notify(s.confirmationSignal)
+	retention = cmp.Or(retention.CloneVT(), &api.Retention{})
+	if former := s.retention.Swap(&defaultRetention{retention, requestTime}); retention.EqualVT(former.policy) {
 		return nil
 	}
-	s.retention.Store(retention)
 	data, err := retention.MarshalVT()
 	if err != nil {
 		return err

@@ -29,6 +29,7 @@ type leader struct {
 	term    uint64
 	// generation is that of the meta replica. A newer one deposes this leader at once.
 	generation uint64
+	startTime  time.Time
 	// ctx ends when the node stops leading.
 	ctx     context.Context
 	wake    chan struct{}
@@ -64,7 +65,8 @@ func (s *Service) lead(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	l := &leader{service: s, term: meta.Term, generation: catalog.GetGeneration(meta.ReplicaId), ctx: ctx, wake: make(chan struct{}, 1), roundDone: make(chan struct{})}
-	l.controller = control.New(s.catalog, meta.Group, s.config.DeadAfter, time.Now())
+	l.startTime = time.Now()
+	l.controller = control.New(s.catalog, meta.Group, s.config.DeadAfter, l.startTime)
 	for _, storeID := range catalog.ListVoters(meta.Group) {
 		l.controller.AddFounderAddress(storeID, s.getAddress(storeID))
 	}
@@ -239,7 +241,7 @@ func (l *leader) receiveReport(ctx context.Context, request *metapb.ReportReques
 			return
 		}
 		round, response = l.plannedRound+1, c.Report(request, time.Now())
-		l.recordSettings(request)
+		l.recordSettings(request, response)
 		l.exchangeRevocations(request, response)
 		response.RequiredVersion, response.ClusterVersion = s.catalog.RequiredVersion, s.catalog.ClusterVersion
 		response.CatalogOffset, response.DefaultRetention = s.nextOffset, s.catalog.DefaultRetention
@@ -252,6 +254,11 @@ func (l *leader) receiveReport(ctx context.Context, request *metapb.ReportReques
 	if request.Sequence == 0 || len(request.Replicas) > 0 {
 		wakeup.Notify(l.wake)
 	}
+	// A deposed leader may not know it yet, and the node truncates and deletes on this answer.
+	if err := l.confirm(ctx); err != nil {
+		return nil, err
+	}
+	response.IsConfirmed = true
 	// A revocation or a discard is permanent, so the change that it follows from must be committed.
 	if len(response.RevokedGroupIds) > 0 || len(response.Discards) > 0 {
 		return response, l.waitForRound(ctx, round)

@@ -63,8 +63,12 @@ func (s *Service) runReporter() {
 				delay = secondReportDelay
 			}
 		}
-		if !wakeup.SleepUnlessNotified(s.ctx, delay, s.wakeReporter) {
+		select {
+		case <-s.ctx.Done():
 			return
+		case <-time.After(delay):
+		case <-s.wakeReporter:
+		case <-s.node.(retentionHolder).GetReportSignal():
 		}
 	}
 }
@@ -133,6 +137,7 @@ func (r *reporter) sendReport(ctx context.Context, request *metapb.ReportRequest
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	var response *metapb.ReportResponse
+	requestTime := time.Now()
 	err := r.callLeader(ctx, func(ctx context.Context, channel *grpc.ClientConn) (err error) {
 		response, err = metapb.NewPeerClient(channel).Report(ctx, request)
 		return err
@@ -147,22 +152,22 @@ func (r *reporter) sendReport(ctx context.Context, request *metapb.ReportRequest
 		return fmt.Errorf("revoke the names of %d groups: %w", len(response.RevokedGroupIds), err)
 	}
 	// The next response repeats whatever fails here, so the session goes on.
-	if err := r.applyResponse(response); err != nil {
+	if err := r.applyResponse(response, requestTime); err != nil {
 		r.logger.Warn("cannot apply the meta leader's response", "error", err)
 	}
 	return nil
 }
 
-func (r *reporter) applyResponse(response *metapb.ReportResponse) error {
+func (r *reporter) applyResponse(response *metapb.ReportResponse, requestTime time.Time) error {
 	if err := r.node.AddRevokedCertificates(response.RevokedCertificates); err != nil {
 		return err
 	}
-	// A deposed leader must not bring back a retention that the user has lifted.
+	// The leader of an earlier generation, or a deposed one of an earlier release, has an outdated catalog.
 	if response.CatalogOffset < r.catalogOffset {
 		return nil
 	}
 	r.catalogOffset = response.CatalogOffset
-	if err := r.node.SetDefaultRetention(response.DefaultRetention); err != nil {
+	if err := r.storeDefaultRetention(response, requestTime); err != nil {
 		return fmt.Errorf("store the default retention: %w", err)
 	}
 	r.retention = response.DefaultRetention

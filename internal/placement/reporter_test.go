@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -38,7 +39,7 @@ func TestFailedDiscardBlocksNeitherAddressesNorTheUpgrade(t *testing.T) {
 	r := &reporter{Service: &Service{node: n, logger: slog.New(slog.DiscardHandler)}}
 	err := r.applyResponse(&metapb.ReportResponse{
 		Discards: []*metapb.Discard{{StoreId: 2}}, Addresses: map[uint64]string{3: "peer"}, ClusterVersion: pb.ClusterVersion2,
-	})
+	}, time.Now())
 	require.Equal(t, map[uint64]string{3: "peer"}, n.addresses)
 	require.EqualValues(t, pb.ClusterVersion2, n.activeVersion)
 	require.NoError(t, err)

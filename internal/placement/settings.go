@@ -1,36 +1,71 @@
 package placement
 
 import (
+	"cmp"
 	"context"
-	"slices"
+	"time"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/control"
 	"github.com/milvale/sidelog/internal/placement/metapb"
 )
 
-// appliedSettings holds the cluster-wide settings that a node last reported to be in effect.
-type appliedSettings struct {
-	revocationCount int
-	retention       *api.Retention
+// leaseSlack covers a node whose clock runs slower than the meta leader's.
+const leaseSlack = pb.DefaultRetentionLease / 6
+
+// retentionHolder is the part of *node.Node that applies the default retention.
+type retentionHolder interface {
+	ConfirmDefaultRetention(retention *api.Retention, requestTime time.Time) error
+	GetReportSignal() <-chan struct{}
 }
 
-// recordSettings runs under the leader's lock.
-func (l *leader) recordSettings(request *metapb.ReportRequest) {
+// storeDefaultRetention starts a lease at requestTime, since the response may have been delayed for any time.
+func (r *reporter) storeDefaultRetention(response *metapb.ReportResponse, requestTime time.Time) error {
+	if !response.IsConfirmed {
+		return r.node.SetDefaultRetention(response.DefaultRetention)
+	}
+	return r.node.(retentionHolder).ConfirmDefaultRetention(response.DefaultRetention, requestTime)
+}
+
+// appliedSettings holds the cluster-wide settings that are in effect on a node.
+type appliedSettings struct {
+	revocationCount int
+	// retention is nil while the node may apply either of two defaults.
+	retention  *api.Retention
+	answerTime time.Time
+}
+
+// recordSettings runs under the leader's lock, in which response gets the catalog's settings.
+func (l *leader) recordSettings(request *metapb.ReportRequest, response *metapb.ReportResponse) {
+	if response.SessionExpired {
+		return
+	}
 	if l.appliedSettings == nil {
 		l.appliedSettings = map[uint64]appliedSettings{}
 	}
-	l.appliedSettings[request.Status.StoreId] = appliedSettings{int(request.RevokedCertificateCount), request.DefaultRetention}
+	applied := appliedSettings{revocationCount: int(request.RevokedCertificateCount), answerTime: time.Now()}
+	// Only a later request of a session proves that the node has processed the previous response.
+	if request.Sequence > 0 && request.DefaultRetention.EqualVT(l.service.catalog.DefaultRetention) {
+		applied.retention = request.DefaultRetention
+	}
+	l.appliedSettings[request.Status.StoreId] = applied
 }
 
-// waitUntilSettingsApply returns once every live node applies the catalog's settings.
+// waitUntilSettingsApply returns once every live node applies the catalog's
+// settings, and no other node has a lease on a former default retention.
 func (l *leader) waitUntilSettingsApply(ctx context.Context) error {
 	return l.waitUntil(ctx, func(c *control.Controller) bool {
 		committed := l.service.catalog
-		return !slices.ContainsFunc(c.GetStatus().Nodes, func(node *api.NodeStatus) bool {
-			applied := l.appliedSettings[node.StoreId]
+		for storeID, isLive := range c.ListLiveness() {
+			// A former leader granted its leases before l.startTime.
+			applied := cmp.Or(l.appliedSettings[storeID], appliedSettings{answerTime: l.startTime})
 			isCurrent := applied.revocationCount >= len(committed.RevokedCertificates) && applied.retention.EqualVT(committed.DefaultRetention)
-			return node.LivenessUnknown || (node.Live && !isCurrent)
-		})
+			mayHoldLease := time.Since(applied.answerTime) < pb.DefaultRetentionLease+leaseSlack
+			if c.IsLivenessUnknown(storeID) || (!isCurrent && (mayHoldLease || isLive)) {
+				return false
+			}
+		}
+		return true
 	})
 }

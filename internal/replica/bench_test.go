@@ -79,6 +79,7 @@ func (h *benchmarkHost) ReplicaChanged(_, _ *pb.Descriptor)  {}
 func (h *benchmarkHost) ReadPiece(piece *Piece)              { h.pieces = append(h.pieces, piece) }
 func (h *benchmarkHost) Elected(bool)                        {}
 func (h *benchmarkHost) GetDefaultRetention() *api.Retention { return nil }
+func (h *benchmarkHost) IsDefaultRetentionCurrent() bool     { return true }
 
 func (h *benchmarkHost) runTurn() {
 	taskCount := len(h.inbox)

@@ -126,7 +126,7 @@ func (c *Command) planTruncation(s *sequencer, truncate *api.Truncate) (*pb.Comm
 	if before <= s.tail.FirstOffset {
 		return nil, nil
 	}
-	if c.Policy != nil && !c.Policy.EqualVT(s.getRetention(s.tail)) {
+	if c.Policy != nil && (!c.Policy.EqualVT(s.getRetention(s.tail)) || !s.isRetentionCurrent()) {
 		return nil, s.newRangeError(api.Code_CODE_CONFLICT, "has replaced the retention that asked to drop the records below %d", before)
 	}
 	if !truncate.Force {

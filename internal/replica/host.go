@@ -41,6 +41,8 @@ type Environment interface {
 	GetStore(storeID uint64) StoreStatus
 	GetAddress(storeID uint64) string
 	GetDefaultRetention() *api.Retention
+	// IsDefaultRetentionCurrent is false if the default may have been replaced without this node.
+	IsDefaultRetentionCurrent() bool
 	// GetClusterVersion returns the active cluster version, which limits what may be proposed and sent.
 	GetClusterVersion() uint32
 	// GetClock returns what is known of a store's wall clock, or nil if the store is unreachable.

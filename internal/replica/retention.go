@@ -23,6 +23,11 @@ func (a *Append) checkSnapshot(s *sequencer) *api.Error {
 	return nil
 }
 
+// isRetentionCurrent is false if the group follows a default that may have been replaced.
+func (s *sequencer) isRetentionCurrent() bool {
+	return s.tail.Retention != nil || s.set.Host.IsDefaultRetentionCurrent()
+}
+
 // checkByteLimit compares max_bytes with the stored total, or with the append alone under drop_oldest.
 func (a *Append) checkByteLimit(s *sequencer) *api.Error {
 	retention := s.getRetention(s.tail)
@@ -37,6 +42,10 @@ func (a *Append) checkByteLimit(s *sequencer) *api.Error {
 	sizeBytes := usedBytes + a.getLogBytes()
 	if sizeBytes <= retention.MaxBytes {
 		return nil
+	}
+	if !s.isRetentionCurrent() {
+		return api.Refusedf(api.Code_CODE_UNAVAILABLE, "group %s would exceed the default retention limit of %d bytes, and node %s cannot confirm that limit with the meta group",
+			s.getTarget(), retention.MaxBytes, s.set.getOwnAddress())
 	}
 	err := s.newRangeError(api.Code_CODE_RETENTION_LIMIT, "would hold %d bytes, over its retention limit of %d", sizeBytes, retention.MaxBytes)
 	err.AvailableBytes = new(retention.MaxBytes - min(usedBytes, retention.MaxBytes))

@@ -21,6 +21,7 @@ type turnHost struct {
 type turnInputs struct {
 	isBacklogged     turnValue[bool]
 	defaultRetention turnValue[*api.Retention]
+	isDefaultCurrent turnValue[bool]
 	clusterVersion   turnValue[uint32]
 	now              turnValue[time.Time]
 }
@@ -70,6 +71,10 @@ func (h *turnHost) IsBacklogged() bool {
 
 func (h *turnHost) GetDefaultRetention() *api.Retention {
 	return h.inputs.defaultRetention.getOrRead(h.environment, Environment.GetDefaultRetention)
+}
+
+func (h *turnHost) IsDefaultRetentionCurrent() bool {
+	return h.inputs.isDefaultCurrent.getOrRead(h.environment, Environment.IsDefaultRetentionCurrent)
 }
 
 func (h *turnHost) GetClusterVersion() uint32 {

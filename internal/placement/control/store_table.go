@@ -25,6 +25,15 @@ func (t *storeTable) getOrAddStore(storeID uint64) *store {
 	return s
 }
 
+// ListLiveness returns, for every store, whether it is live.
+func (t *storeTable) ListLiveness() map[uint64]bool {
+	liveness := make(map[uint64]bool, len(t.stores))
+	for storeID, s := range t.stores {
+		liveness[storeID] = s.live
+	}
+	return liveness
+}
+
 func (t *storeTable) isLive(storeID uint64) bool {
 	s := t.stores[storeID]
 	return s != nil && s.live

@@ -282,6 +282,8 @@ func (n *node) IsBacklogged() bool                  { return n.isBacklogged }
 func (n *node) GetAddress(storeID uint64) string    { return fmt.Sprint("store-", storeID) }
 func (n *node) GetDefaultRetention() *api.Retention { return nil }
 
+func (n *node) IsDefaultRetentionCurrent() bool { return true }
+
 func (n *node) GetClusterVersion() uint32 {
 	if n.isBelowVersion2 {
 		return pb.ClusterVersion2 - 1
