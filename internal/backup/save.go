@@ -14,6 +14,7 @@ import (
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/backup/backuppb"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/placement/catalog"
 )
 
 // SaveOptions configures a run.
@@ -21,7 +22,8 @@ type SaveOptions struct {
 	// Groups lists the groups to save. If it is empty, those whose name starts with Prefix are saved.
 	Groups []string
 	Prefix string
-	// AcceptReplaced saves a group even if it does not continue the saved group of its name.
+	// AcceptReplaced saves a group even if it does not continue the saved group of its name,
+	// and leaves out a saved group that a recovered meta group does not list.
 	AcceptReplaced bool
 	// Timeout fails a group that makes no progress for this long.
 	Timeout time.Duration
@@ -46,11 +48,15 @@ type saveRun struct {
 	generation *backuppb.Generation
 	// canListKeys is false while the cluster may have nodes without that method.
 	canListKeys bool
+	// metaGeneration is a lower bound of the meta group's generation when the groups are opened.
+	metaGeneration uint64
 
 	mutex sync.Mutex
 	// copies holds the groups of the new generation, by name.
 	copies map[string]*backuppb.GroupCopy
-	result Result
+	// missingNames holds the selected groups that the cluster does not have.
+	missingNames []string
+	result       Result
 }
 
 // Save adds a generation, unless it can save no group. It changes neither the
@@ -58,7 +64,7 @@ type saveRun struct {
 //
 // The generation has a new copy of each selected group, as of one linearizable
 // read, and shares the previous generation's copies of all others. A selected
-// group that no longer exists is left out. One that fails keeps its previous
+// group that was deleted is left out. One that fails keeps its previous
 // copy, makes the generation partial, and is named in the error.
 func (d *Directory) Save(ctx context.Context, logClient *client.Client, options SaveOptions) (Result, error) {
 	node, err := callWithTimeout(ctx, options.Timeout, logClient.GetAnyNodeStatus)
@@ -84,6 +90,7 @@ func (d *Directory) Save(ctx context.Context, logClient *client.Client, options 
 	names, listError := r.selectGroups(ctx)
 	r.saveSettings(ctx, listError)
 	failures := runTasks(ctx, names, options.Timeout, r.saveGroup)
+	maps.Copy(failures, r.dropDeletedGroups(ctx))
 	err = r.commitGeneration(listError, failures)
 	return r.result, err
 }
@@ -113,7 +120,7 @@ func (r *saveRun) loadPreviousGeneration() error {
 	return nil
 }
 
-// selectGroups returns the names to save, and forgets the selected groups that were deleted.
+// selectGroups returns the names to save, and notes the selected groups that are missing.
 // Without a meta majority, it returns an error and every name that a node or the previous generation knows.
 func (r *saveRun) selectGroups(ctx context.Context) ([]string, error) {
 	if len(r.options.Groups) > 0 {
@@ -127,10 +134,32 @@ func (r *saveRun) selectGroups(ctx context.Context) ([]string, error) {
 	}
 	for _, name := range previousNames {
 		if _, exists := slices.BinarySearch(names, name); !exists {
-			delete(r.copies, name)
+			r.missingNames = append(r.missingNames, name)
 		}
 	}
 	return names, nil
+}
+
+// dropDeletedGroups forgets the missing groups that were deleted, and returns the others as failures. Only the
+// catalog that held a group proves its deletion: a recovered one also lacks the groups that were lost whole (I13).
+func (r *saveRun) dropDeletedGroups(ctx context.Context) GroupErrors {
+	failures := GroupErrors{}
+	names := slices.DeleteFunc(r.missingNames, func(name string) bool { return r.copies[name] == nil })
+	if len(names) == 0 {
+		return failures
+	}
+	cluster, err := callWithTimeout(ctx, r.options.Timeout, r.client.GetClusterStatus)
+	for _, name := range names {
+		switch saved := r.copies[name]; {
+		case err != nil:
+			failures[name] = fmt.Errorf("confirm its deletion: %w", err)
+		case max(saved.MetaGeneration, catalog.GetGeneration(saved.Status.GroupId)) < cluster.MetaGeneration && !r.options.AcceptReplaced:
+			failures[name] = errors.New("the recovered meta group does not list it, so it may have been lost; restore it, or pass --accept-replaced to leave it out")
+		default:
+			delete(r.copies, name)
+		}
+	}
+	return failures
 }
 
 func (r *saveRun) listNames(ctx context.Context, listGroups func(context.Context, string) ([]*api.Route, error)) (names []string, _ error) {
@@ -151,7 +180,7 @@ func (r *saveRun) saveGroup(ctx context.Context, t *task, name string) error {
 		r.copies[name] = saved
 		r.result.Groups = append(r.result.Groups, summarizeCopy(saved))
 	case api.GetCode(err) == api.Code_CODE_GROUP_NOT_FOUND && len(r.options.Groups) == 0:
-		delete(r.copies, name) // It was deleted after the listing.
+		r.missingNames = append(r.missingNames, name)
 		return nil
 	}
 	return err

@@ -56,7 +56,7 @@ func (s *groupSaver) saveCopy(ctx context.Context, name string) (*backuppb.Group
 }
 
 func (s *groupSaver) attemptCopy(ctx context.Context, name string) (*backuppb.GroupCopy, error) {
-	saved := &backuppb.GroupCopy{Generation: s.generation.Number}
+	saved := &backuppb.GroupCopy{Generation: s.generation.Number, MetaGeneration: s.metaGeneration}
 	var page *api.ListKeysResponse
 	err := s.waitForGroup(func() (err error) {
 		if s.group, err = s.client.OpenGroup(ctx, name); err == nil {
@@ -154,49 +154,27 @@ func (s *groupSaver) loadPreviousCopy(ctx context.Context, saved *backuppb.Group
 		s.checkedGroupID = status.GroupId
 		return nil
 	}
-	former := previous.Status
-	isSameGroup := former.GroupId == status.GroupId && former.NextOffset <= status.NextOffset
-	// A recovered group may have no record in common with the copy.
-	isContinued := (getOriginalGroupID(previous) == getOriginalGroupID(saved) && former.NextOffset <= status.NextOffset) || former.NextOffset == 0
-	if expected := s.readLastRecord(previous); expected != nil && status.FirstOffset <= expected.Offset && expected.Offset < status.NextOffset {
-		page, err := s.group.Read(ctx, expected.Offset, client.ReadOptions{MaxRecords: 1})
-		if err != nil {
+	former, relation := previous.Status, continuationBroken
+	if reader, err := s.directory.openCopy(previous, s.reportProgress); err == nil {
+		defer reader.close()
+		if reader.dataPath != s.dataPath {
+			s.formerDataPath = reader.dataPath
+		}
+		if relation, err = s.checkContinuation(ctx, reader, saved); err != nil {
 			return err
 		}
-		// Equal times tell one log from another with the same bytes. Restores and recoveries keep them.
-		isContinued = len(page.Records) == 1 && isSameRecord(expected, page.Records[0]) && expected.TimeUnixMs == page.Records[0].TimeUnixMs
-		if isContinued && isSameGroup {
-			s.reusable = previous.Segments
-		}
+	} else if former.NextOffset == 0 || (former.GroupId == status.GroupId && former.NextOffset <= status.NextOffset) {
+		relation = continuationAccepted
 	}
-	isRestored := status.Restore != nil && former.GroupId != status.GroupId
-	if !isContinued && !isRestored && !s.options.AcceptReplaced {
-		return fmt.Errorf("%s holds a backup of another group (ID %d, next offset %d) than this one (ID %d, next offset %d); restore that one, or pass --accept-replaced",
-			s.directory.path, former.GroupId, former.NextOffset, status.GroupId, status.NextOffset)
+	if relation == continuationSameLog {
+		s.reusable = previous.Segments
+	}
+	if relation == continuationBroken && !s.options.AcceptReplaced {
+		return fmt.Errorf("%s holds a backup of another group (ID %d, offsets [%d, %d)) than this one (ID %d, offsets [%d, %d)), which may lack its records; restore that one, or pass --accept-replaced",
+			s.directory.path, former.GroupId, former.FirstOffset, former.NextOffset, status.GroupId, status.FirstOffset, status.NextOffset)
 	}
 	s.checkedGroupID = status.GroupId
 	return nil
-}
-
-func getOriginalGroupID(saved *backuppb.GroupCopy) uint64 {
-	return cmp.Or(saved.OriginalGroupId, saved.Status.GroupId)
-}
-
-// readLastRecord returns nil if the copy is empty or damaged.
-func (s *groupSaver) readLastRecord(previous *backuppb.GroupCopy) (last *api.Record) {
-	reader, err := s.directory.openCopy(previous, s.reportProgress)
-	if err != nil {
-		return nil
-	}
-	defer reader.close()
-	if reader.dataPath != s.dataPath {
-		s.formerDataPath = reader.dataPath
-	}
-	_ = reader.visitRecords(max(previous.Status.NextOffset, 1)-1, func(record *api.Record) error {
-		last = record
-		return nil
-	})
-	return last
 }
 
 func isSameRecord(expected, actual *api.Record) bool {

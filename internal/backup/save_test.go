@@ -82,6 +82,15 @@ func TestGenerations(t *testing.T) {
 
 			require.NoError(f, group.Delete(f.Context(), true))
 			f.restoreGroups(RestoreOptions{Generation: new(uint64(1))})
+			_, err = f.trySave("successor")
+			require.ErrorContains(f, err, "holds a backup of another group", "the restored group lacks the records of generation 2")
+			f.appendRecords(f.openGroup("successor"), 2, 1)
+			_, err = f.trySave("successor")
+			require.ErrorContains(f, err, "holds a backup of another group", "the restored group has other records at the saved offsets")
+
+			require.NoError(f, f.openGroup("successor").Delete(f.Context(), true))
+			f.restoreGroups(RestoreOptions{})
+			f.truncateGroup(f.openGroup("successor"), 2)
 			require.EqualValues(f, 3, f.saveGroups("successor").Generation)
 		},
 		"damage is found, refused and repaired": func(f fixture) {

@@ -37,6 +37,9 @@ func (r *saveRun) fetchSettings(ctx context.Context) (*backuppb.ClusterSettings,
 	if err != nil {
 		return nil, err
 	}
+	if cluster.ClusterVersion >= pb.ClusterVersion4 {
+		r.metaGeneration = cluster.MetaGeneration
+	}
 	var revoked *api.RevokedCertificates
 	if cluster.ClusterVersion >= pb.ClusterVersion2 {
 		if revoked, err = r.client.ListRevokedCertificates(ctx); api.GetCode(err) == api.Code_CODE_PERMISSION_DENIED {

@@ -36,7 +36,8 @@ func newBackupCommand(options *globalOptions) *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&save.Prefix, "prefix", "", "copy only the groups whose name starts with this")
-	command.Flags().BoolVar(&save.AcceptReplaced, "accept-replaced", false, "save a group even if it does not continue the saved group of its name")
+	command.Flags().BoolVar(&save.AcceptReplaced, "accept-replaced", false,
+		"save a group even if it does not continue the saved group of its name, and leave out one that 'recover meta' did not find")
 	return command
 }
 

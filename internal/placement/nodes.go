@@ -40,6 +40,7 @@ func (l *leader) getClusterStatus(ctx context.Context, _ *api.GetClusterStatusRe
 		status.ClusterVersion = max(s.catalog.ClusterVersion, s.node.GetClusterVersion())
 	})
 	status.ClusterId, status.MetaLeader = s.node.ClusterID(), s.config.Address
+	status.MetaGeneration = l.generation
 	for _, node := range status.Nodes {
 		if !node.Live {
 			node.ClearMeasurements()

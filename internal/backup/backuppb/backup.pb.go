@@ -242,8 +242,10 @@ type GroupCopy struct {
 	LacksKeys bool `protobuf:"varint,5,opt,name=lacks_keys,json=lacksKeys,proto3" json:"lacks_keys,omitempty"`
 	// As in sidelog.v1.ListKeysResponse.
 	OriginalGroupId uint64 `protobuf:"varint,6,opt,name=original_group_id,json=originalGroupId,proto3" json:"original_group_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The catalog of this generation of the meta group, or of a later one, held the group. Set from cluster version 4 on.
+	MetaGeneration uint64 `protobuf:"varint,7,opt,name=meta_generation,json=metaGeneration,proto3" json:"meta_generation,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GroupCopy) Reset() {
@@ -314,6 +316,13 @@ func (x *GroupCopy) GetLacksKeys() bool {
 func (x *GroupCopy) GetOriginalGroupId() uint64 {
 	if x != nil {
 		return x.OriginalGroupId
+	}
+	return 0
+}
+
+func (x *GroupCopy) GetMetaGeneration() uint64 {
+	if x != nil {
+		return x.MetaGeneration
 	}
 	return 0
 }
@@ -410,7 +419,7 @@ const file_internal_backup_backuppb_backup_proto_rawDesc = "" +
 	"\x14revoked_certificates\x18\x03 \x03(\v2\x1e.sidelog.v1.RevokedCertificateR\x13revokedCertificates\"5\n" +
 	"\aFailure\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x14\n" +
-	"\x05cause\x18\x02 \x01(\tR\x05cause\"\x82\x02\n" +
+	"\x05cause\x18\x02 \x01(\tR\x05cause\"\xab\x02\n" +
 	"\tGroupCopy\x12/\n" +
 	"\x06status\x18\x01 \x01(\v2\x17.sidelog.v1.GroupStatusR\x06status\x12\x1e\n" +
 	"\n" +
@@ -420,7 +429,8 @@ const file_internal_backup_backuppb_backup_proto_rawDesc = "" +
 	"\tkey_files\x18\x04 \x03(\fR\bkeyFiles\x12\x1d\n" +
 	"\n" +
 	"lacks_keys\x18\x05 \x01(\bR\tlacksKeys\x12*\n" +
-	"\x11original_group_id\x18\x06 \x01(\x04R\x0foriginalGroupId\"\x84\x01\n" +
+	"\x11original_group_id\x18\x06 \x01(\x04R\x0foriginalGroupId\x12'\n" +
+	"\x0fmeta_generation\x18\a \x01(\x04R\x0emetaGeneration\"\x84\x01\n" +
 	"\aSegment\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12!\n" +
 	"\ffirst_offset\x18\x02 \x01(\x04R\vfirstOffset\x12\x1f\n" +

@@ -119,6 +119,7 @@ func (m *GroupCopy) CloneVT() *GroupCopy {
 	r.Generation = m.Generation
 	r.LacksKeys = m.LacksKeys
 	r.OriginalGroupId = m.OriginalGroupId
+	r.MetaGeneration = m.MetaGeneration
 	if rhs := m.Status; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.GroupStatus }); ok {
 			r.Status = vtpb.CloneVT()
@@ -356,6 +357,9 @@ func (this *GroupCopy) EqualVT(that *GroupCopy) bool {
 		return false
 	}
 	if this.OriginalGroupId != that.OriginalGroupId {
+		return false
+	}
+	if this.MetaGeneration != that.MetaGeneration {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -640,6 +644,11 @@ func (m *GroupCopy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MetaGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MetaGeneration))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.OriginalGroupId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OriginalGroupId))
 		i--
@@ -885,6 +894,9 @@ func (m *GroupCopy) SizeVT() (n int) {
 	}
 	if m.OriginalGroupId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OriginalGroupId))
+	}
+	if m.MetaGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MetaGeneration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1580,6 +1592,25 @@ func (m *GroupCopy) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OriginalGroupId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MetaGeneration", wireType)
+			}
+			m.MetaGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MetaGeneration |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2422,6 +2453,25 @@ func (m *GroupCopy) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OriginalGroupId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MetaGeneration", wireType)
+			}
+			m.MetaGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MetaGeneration |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,0 +1,73 @@
+package main
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
+)
+
+// replaceWithEmptyNodes restarts the nodes without their data.
+func replaceWithEmptyNodes(t *testing.T, nodes ...*devcluster.Node) {
+	t.Helper()
+	devtest.KillNodes(t, nodes...)
+	for _, node := range nodes {
+		require.NoError(t, node.Wipe())
+	}
+	devtest.StartNodes(t, nodes...)
+}
+
+func TestBackupKeepsRecordsThatARecoveryHasLost(t *testing.T) {
+	t.Parallel()
+	sh, cluster := startCluster(t, devcluster.Config{})
+	directory, survivor := t.TempDir(), cluster.Nodes[0]
+	names := []string{"first", "middle"}
+	for _, name := range names {
+		sh.run("group", "create", name)
+		for _, position := range []string{"first", "middle", "last"} {
+			sh.withInput(name+"-record-"+position).run("append", name)
+		}
+		waitForReplicas(t, sh, name)
+	}
+	sh.run("backup", directory)
+	require.NoError(t, survivor.Stop())
+	damageText(t, survivor, "db/segment-*", "middle-record-middle")
+	damageText(t, survivor, "db/segment-*", "first-record-first")
+	replaceWithEmptyNodes(t, cluster.Nodes[1:]...)
+	devtest.StartNodes(t, survivor)
+	sh.run("recover", "meta", "--accept-data-loss")
+	sh.run("recover", "group", "--all", "--accept-data-loss", "--fill-lost")
+
+	for _, name := range names {
+		sh.requireFailure("may lack its records", "backup", directory, name)
+	}
+}
+
+func TestBackupKeepsAGroupThatARecoveredMetaGroupDoesNotList(t *testing.T) {
+	t.Parallel()
+	sh, cluster := startCluster(t, devcluster.Config{})
+	directory := t.TempDir()
+	sh.run("group", "create", "deleted", "lost", "unneeded")
+	sh.withInput("saved").run("append", "lost")
+	sh.run("backup", directory)
+	devtest.KillNodes(t, cluster.Nodes...)
+	for _, node := range cluster.Nodes {
+		require.NoError(t, os.RemoveAll(listFiles(t, node.Directory, "db")[0]))
+	}
+	devtest.StartNodes(t, cluster.Nodes...)
+	sh.run("recover", "meta", "--accept-data-loss")
+	sh.run("restore", directory, "deleted")
+
+	sh.requireFailure("2 failed: lost unneeded", "backup", directory)
+	sh.run("generation", "prune", directory, "--keep-last", "1")
+	sh.run("restore", directory, "lost")
+	require.Equal(t, "saved\n", sh.run("read", "lost"))
+
+	sh.run("backup", directory, "--accept-replaced")
+	sh.run("group", "delete", "deleted")
+	sh.run("backup", directory)
+	require.NotRegexp(t, "deleted|unneeded", sh.run("generation", "list", directory, "--generation", "4"))
+}

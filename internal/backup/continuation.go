@@ -1,0 +1,65 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/backup/backuppb"
+)
+
+// continuation is how a group relates to the previous copy of its name.
+type continuation int
+
+const (
+	// continuationBroken means that the copy may hold a record that the group has lost.
+	continuationBroken continuation = iota
+	continuationAccepted
+	// continuationSameLog means that the group is the saved one, and has the copy's last record.
+	continuationSameLog
+)
+
+// checkContinuation compares the group, whose status saved holds, with the copy that previous reads.
+func (s *groupSaver) checkContinuation(ctx context.Context, previous *copyReader, saved *backuppb.GroupCopy) (continuation, error) {
+	former, status := previous.saved.Status, saved.Status
+	if former.NextOffset == 0 {
+		return continuationAccepted, nil
+	}
+	// Only a descendant can have truncated the saved records that it lacks. A recovery that loses the first records leaves none.
+	isDescendant := getOriginalGroupID(previous.saved) == getOriginalGroupID(saved) || bytes.Equal(status.Restore.GetId(), previous.computeRestoreID())
+	holdsSavedRange := status.FirstOffset <= former.FirstOffset && former.FirstOffset < former.NextOffset
+	if status.NextOffset < former.NextOffset || (!isDescendant && !holdsSavedRange) {
+		return continuationBroken, nil
+	}
+	// A recovery or a restore can replace any record. One group's log changes only at its end, if disk images roll it back.
+	isSameGroup, fromOffset := former.GroupId == status.GroupId, max(former.FirstOffset, status.FirstOffset)
+	if isSameGroup {
+		fromOffset = max(fromOffset, former.NextOffset-1)
+	}
+	if fromOffset >= former.NextOffset {
+		return continuationAccepted, nil
+	}
+	var readError error
+	readRecord := newRecordReader(ctx, s.group, fromOffset, s.reportProgress)
+	err := previous.visitRecords(fromOffset, func(expected *api.Record) error {
+		var actual *api.Record
+		// Equal times tell one log from another with the same bytes. Restores and recoveries keep them.
+		if actual, readError = readRecord(); readError != nil || !isSameRecord(expected, actual) || expected.TimeUnixMs != actual.TimeUnixMs {
+			return errStopVisit
+		}
+		return nil
+	})
+	switch {
+	case errors.Is(err, errStopVisit), err != nil && !isSameGroup:
+		return continuationBroken, readError
+	case err == nil && isSameGroup:
+		return continuationSameLog, nil
+	}
+	return continuationAccepted, nil // A damaged copy of the same group is fetched again.
+}
+
+func getOriginalGroupID(saved *backuppb.GroupCopy) uint64 {
+	return cmp.Or(saved.OriginalGroupId, saved.Status.GroupId)
+}
