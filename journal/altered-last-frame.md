@@ -1,5 +1,7 @@
 # An altered last frame could elect a log without an acknowledged record (I13)
 
+The guard has been replaced: see [bug-last-frame](bug-last-frame.md).
+
 ## Problem
 
 A leader and one follower store a record, and both lose power. If several bytes of the follower's last frame are then altered, its start

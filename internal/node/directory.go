@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/milvale/sidelog/internal/replica"
@@ -57,9 +56,6 @@ func (n *Node) startDirectoryTasks() {
 		}
 		return nil
 	})
-	if n.store.HasUncertainEnd() {
-		n.runPeriodically("check of the election guards", time.Second, n.newUncertainEndClearer())
-	}
 	if n.confirmations != nil {
 		n.runPeriodically("save of the peers' confirmations", time.Second, n.newConfirmationSaver())
 	}
@@ -81,25 +77,6 @@ func (n *Node) newPositionSaver() func() error {
 		}
 		saved = position
 		return n.directory.SaveSyncPosition(position)
-	}
-}
-
-// newUncertainEndClearer returns a step that lets later starts omit the election guards once all of them have ended.
-func (n *Node) newUncertainEndClearer() func() error {
-	isCleared := false
-	return func() error {
-		if isCleared {
-			return nil
-		}
-		hasGuards, err := queryAllWorkers(n.ctx, n.workers, (*replica.Set).HasElectionGuards)
-		if err != nil || slices.Contains(hasGuards, true) {
-			return err
-		}
-		write := &logstore.Write{}
-		write.ClearUncertainEnd()
-		err = n.writer.Commit(n.ctx, write)
-		isCleared = err == nil
-		return err
 	}
 }
 

@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -41,109 +42,83 @@ func (n *testNode) listLastBlocks(record []byte) (blocks []faultfs.BadBlock) {
 	return blocks
 }
 
-// The leader may crash before it has saved the follower's position, so it could not object to the follower's shorter log (I7).
+// logEndDamages each destroy the last frame of a crashed node, which must hold record.
+var logEndDamages = map[string]func(n *testNode, record []byte){
+	"record": func(n *testNode, record []byte) {
+		path, content := n.readLastSegment(record)
+		n.overwriteSegment(path, int64(bytes.Index(content, record)), bytes.Repeat([]byte{0xa5}, 16))
+	},
+	"header": func(n *testNode, record []byte) {
+		path, frame := n.findLastFrame(record)
+		n.overwriteSegment(path, frame.Offset, bytes.Repeat([]byte{0xa5}, 16))
+	},
+	"zeros": func(n *testNode, record []byte) {
+		path, frame := n.findLastFrame(record)
+		n.overwriteSegment(path, frame.Offset, make([]byte, frame.End-frame.Offset))
+	},
+}
+
+func (n *testNode) overwriteSegment(path string, offset int64, data []byte) {
+	n.writeFile(strings.TrimPrefix(path, n.options.Directory+"/"), offset, data)
+}
+
+// findLastFrame requires that the last frame holds record.
+func (n *testNode) findLastFrame(record []byte) (path string, last segmentlog.FrameLayout) {
+	path, content := n.readLastSegment(record)
+	frames := segmentlog.ListFrames(content)
+	last = frames[len(frames)-1]
+	require.Greater(n.cluster.t, int64(bytes.Index(content, record)), last.Offset)
+	return path, last
+}
+
+// crashAfterAppend leaves the last record only on the first and the third node, and neither has saved the other's position.
+func (c *testCluster) crashAfterAppend() (testGroup, [][]byte) {
+	g, records := c.createAppliedGroup(1)
+	c.nodes[1].stop()
+	time.Sleep(time.Second)
+	records = append(records, g.appendEntries(1, 2)...)
+	c.nodes[2].crashNode()
+	c.nodes[0].crashNode()
+	return g, records
+}
+
 func TestUnreadableLastFrameLosesNoAcknowledgedRecord(t *testing.T) {
 	runDamageTest(t, func(t *testing.T, c *testCluster) {
-		g, records := c.createAppliedGroup(1)
+		g, records := c.crashAfterAppend()
 		leader, lagging, n := c.nodes[0], c.nodes[1], c.nodes[2]
-		lagging.stop()
-		records = append(records, g.appendEntries(1, 3)...)
-		n.crashNode()
-		leader.crashNode()
-		leader.start()
-		blocks := n.listLastBlocks(records[2])
+		blocks := n.listLastBlocks(records[1])
 		n.faults = faultfs.New(n.baseFS, 1)
 		require.NoError(t, n.faults.AddBadBlocks(blocks))
-		require.ErrorContains(t, n.tryOpen(), "the end of the log is unknown")
-
-		leader.stop()
+		require.NoError(t, n.tryOpen())
 		lagging.start()
-		n.start()
-		g.requireRecords(lagging, 0, records...)
+		time.Sleep(time.Minute)
+		leader.start()
+		g.requireRecordsOnAll(0, records...)
 	})
 }
 
-// alterLastFrame overwrites 16 bytes of the last frame's header, or of record, which that frame must hold.
-func (n *testNode) alterLastFrame(record []byte, isHeader bool) {
-	path, content := n.readLastSegment(record)
-	frames, offset := segmentlog.ListFrames(content), int64(bytes.Index(content, record))
-	last := frames[len(frames)-1]
-	require.Greater(n.cluster.t, offset, last.Offset)
-	if isHeader {
-		offset = last.Offset
-	}
-	n.writeFile(strings.TrimPrefix(path, n.options.Directory+"/"), offset, bytes.Repeat([]byte{0xa5}, 16))
-}
-
-// Only the leader has the record intact, and it has not saved the follower's position (I13).
+// Only the leader has the record intact (I13).
 func TestAlteredLastFrameLosesNoAcknowledgedRecord(t *testing.T) {
-	for name, test := range map[string]struct {
-		isHeader     bool
-		restartCount int
-		leaderDelay  time.Duration
-	}{
-		"record":                      {},
-		"header":                      {isHeader: true},
-		"late leader":                 {leaderDelay: 4 * time.Second},
-		"late leader after a restart": {isHeader: true, restartCount: 1, leaderDelay: 4 * time.Second},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			runCluster(t, func(t *testing.T, c *testCluster) {
-				g, records := c.createAppliedGroup(1)
-				leader, lagging, n := c.nodes[0], c.nodes[1], c.nodes[2]
-				lagging.stop()
-				time.Sleep(time.Second)
-				records = append(records, g.appendEntries(1, 2)...)
-				n.crashNode()
-				leader.crashNode()
-				n.alterLastFrame(records[1], test.isHeader)
-				n.start()
-				for range test.restartCount {
-					time.Sleep(10 * time.Second)
-					n.stop()
+	for name, damage := range logEndDamages {
+		for _, leaderDelay := range []time.Duration{0, time.Minute} {
+			t.Run(fmt.Sprint(name, " ", leaderDelay), func(t *testing.T) {
+				runDamageTest(t, func(_ *testing.T, c *testCluster) {
+					g, records := c.crashAfterAppend()
+					leader, lagging, n := c.nodes[0], c.nodes[1], c.nodes[2]
+					damage(n, records[1])
 					n.start()
-				}
-				lagging.start()
-				time.Sleep(test.leaderDelay)
-				leader.start()
-				g.requireRecords(lagging, 0, records...)
+					if leaderDelay > 0 {
+						time.Sleep(10 * time.Second)
+						n.stop()
+						n.start()
+					}
+					lagging.start()
+					time.Sleep(leaderDelay)
+					leader.start()
+					g.requireRecordsOnAll(0, records...)
+				})
 			})
-		})
-	}
-}
-
-func TestTornLastFramesOfAllNodesDelayOnlyAnElectionWithoutAVoter(t *testing.T) {
-	for name, test := range map[string]struct {
-		startedCount int
-		timeout      time.Duration
-	}{"all voters": {3, 3 * time.Second}, "two voters": {2, 10 * time.Second}} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			runCluster(t, func(t *testing.T, c *testCluster) {
-				g, records := c.createAppliedGroup(3)
-				for _, n := range c.nodes {
-					n.crashNode()
-				}
-				for _, n := range c.nodes {
-					path, content := n.readLastSegment(records[2])
-					frames := segmentlog.ListFrames(content)
-					n.writeFile(strings.TrimPrefix(path, n.options.Directory+"/"), frames[len(frames)-1].End, []byte("the start of a frame"))
-				}
-				for _, n := range c.nodes[:test.startedCount] {
-					n.start()
-					require.True(t, n.store.HasUncertainEnd())
-				}
-				startTime := time.Now()
-				records = append(records, g.appendEntries(3, 4)...)
-				require.Less(t, time.Since(startTime), test.timeout)
-				time.Sleep(2 * time.Second)
-				c.nodes[0].stop()
-				c.nodes[0].start()
-				require.False(t, c.nodes[0].store.HasUncertainEnd())
-				g.requireRecords(c.nodes[0], 0, records...)
-			})
-		})
+		}
 	}
 }
 
@@ -151,6 +126,11 @@ func TestTornLastFramesOfAllNodesDelayOnlyAnElectionWithoutAVoter(t *testing.T) 
 func TestUnreadableLastSegmentFailsTheStartAndKeepsTheStore(t *testing.T) {
 	runDamageTest(t, func(t *testing.T, c *testCluster) {
 		g, records := c.createAppliedGroup(3)
+		// The tail file holds the summaries of only two frames.
+		for offset := 3; offset < 7; offset++ {
+			records = append(records, g.appendEntries(offset, offset+1)...)
+			g.requireRecordsOnAll(0, records...)
+		}
 		n := c.nodes[2]
 		n.crashNode()
 		n.faults = faultfs.New(n.baseFS, 1)

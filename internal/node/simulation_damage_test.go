@@ -2,13 +2,10 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
-	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -87,24 +84,6 @@ func (h *simulatedHost) getDisk() diskdamage.Disk {
 		Name: fmt.Sprint(h.StoreID()), FS: h.baseFS, Directory: h.options.Directory,
 		IsRunning: h.listener != nil, CheckpointedSequence: h.checkpointedSequence.Load(),
 	}
-}
-
-// isLogEndUnreadable reports whether startErr is the required refusal to start after a crash with a bad block after the last frame.
-// The injector never chooses that block, but a running node's later frames can end at a bad block of the unused tail.
-func (h *simulatedHost) isLogEndUnreadable(startErr error) bool {
-	if h.simulation.damageScope == 0 || h.Node == nil || h.Err() == nil || !strings.Contains(startErr.Error(), "the end of the log is unknown") {
-		return false
-	}
-	segmentPath, offset, err := diskdamage.FindLogEnd(h.getDisk())
-	require.NoError(h.cluster.t, err)
-	if segmentPath == "" || !strings.Contains(startErr.Error(), segmentPath) {
-		return false
-	}
-	file, err := h.faults.Open(segmentPath)
-	require.NoError(h.cluster.t, err)
-	defer file.Close()
-	_, err = file.ReadAt(make([]byte, 1), offset)
-	return errors.Is(err, syscall.EIO)
 }
 
 // startCompaction writes a checkpoint, rewritten segments and tables, which a seed's few records would not cause.

@@ -90,13 +90,10 @@ func (h *simulatedHost) startProcess() {
 	}
 	previous := h.Node
 	if err := h.tryOpen(); err != nil {
-		require.True(h.cluster.t, h.simulation.mayLoseStores() || h.isLogEndUnreadable(err), "I13: %s does not start: %v", h.options.Address, err)
+		require.True(h.cluster.t, h.simulation.mayLoseStores(), "I13: %s does not start: %v", h.options.Address, err)
 		h.simulation.recordEvent("failed start", "node", h.options.Address, "error", err)
 		// The next start has no bad blocks.
 		h.faults, h.restartTime = faultfs.New(h.baseFS, h.random.Uint64()), time.Now().Add(2*time.Second)
-		if !h.simulation.mayLoseStores() {
-			h.startProcess() // It must succeed with the same store.
-		}
 		return
 	}
 	if previous != nil && previous.StoreID() != h.StoreID() {

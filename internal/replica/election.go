@@ -131,7 +131,7 @@ func (r *replica) observeElection(e *Envelope) {
 		if e.Kind == raftgroup.KindVote || e.Term <= r.raft.GetTerm() {
 			return
 		}
-		if (logEnd{e.LogTerm, e.Index}).isBehind(r.getLogEnd()) {
+		if last := r.log.GetLast(); e.LogTerm < last.Term || (e.LogTerm == last.Term && e.Index < last.Index) {
 			// That candidate cannot get this vote, so there is no reason to wait for it.
 			r.election.campaignTicks = min(r.election.campaignTicks, 1+r.election.attemptCount)
 		} else if r.election.attemptCount == 0 {
@@ -165,7 +165,6 @@ func (r *replica) tickFollower() bool {
 	// A vote that waits for the disk is not a failed campaign.
 	if !r.raft.HasPendingWrites() && !r.isWakeDue() {
 		election.campaignTicks--
-		r.tickElectionGuard()
 	}
 	if election.campaignTicks <= 0 {
 		if !r.members.hasLiveQuorum(r.set.Host) || !r.canCampaign() {

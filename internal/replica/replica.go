@@ -45,11 +45,10 @@ type replica struct {
 	// decidedCount is the number of them whose result applyThrough has determined, but not sent yet.
 	decidedCount int
 	// pendingBytes is the size of the proposals that await an answer.
-	pendingBytes int
-	watchers     []*Watcher
-	election     electionState
-	takeover     takeoverState
-	// electionGuard is set while the log may lack acknowledged entries (I13).
+	pendingBytes  int
+	watchers      []*Watcher
+	election      electionState
+	takeover      takeoverState
 	electionGuard *electionGuard
 	gate          gateState
 	damage        damageState
@@ -138,9 +137,6 @@ func (r *replica) receive(fromStore uint64, envelope *Envelope) {
 	} else {
 		r.observeElection(envelope)
 	}
-	if r.isDiscardedByElectionGuard(envelope) {
-		return
-	}
 	switch envelope.Kind {
 	case raftgroup.KindAppend:
 		if !r.gate.admitAppend(r, fromStore, envelope) {
@@ -182,7 +178,6 @@ func (r *replica) process() {
 	r.raft.SubmitWrite()
 	r.log.ReleasePayloads()
 	r.updateTotals()
-	r.updateElectionGuard()
 }
 
 // handleReady reports whether Raft had anything ready.

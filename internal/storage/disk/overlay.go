@@ -78,7 +78,7 @@ func (o *overlayFS) findLayerLocked(path string) vfs.FS {
 func (o *overlayFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	isActive, unlock := o.lock()
 	defer unlock()
-	if !isActive || category == walCategory || isSegment(o, path) {
+	if !isActive || category == walCategory || category == SlotCategory || isSegment(o, path) {
 		return o.FS.Create(path, category)
 	}
 	file, err := o.memory.Create(path, category)

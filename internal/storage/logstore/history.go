@@ -4,15 +4,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 )
-
-// uncertainEndValueName is 1 from a boot that discarded a frame until Write.ClearUncertainEnd.
-const uncertainEndValueName = "has_uncertain_end"
 
 // SyncPosition names a durable state of a store. SyncCount increases across boots.
 type SyncPosition struct {
@@ -22,10 +18,9 @@ type SyncPosition struct {
 // history holds what detects a store that has lost synced writes (I7): the last
 // sync count of each of this store's boots, and the last position seen from each peer.
 type history struct {
-	// hasUncertainEnd and earlierBoots are immutable after Open.
-	hasUncertainEnd bool
-	earlierBoots    map[uint64]uint64
-	syncCount       atomic.Uint64
+	// earlierBoots is immutable after Open.
+	earlierBoots map[uint64]uint64
+	syncCount    atomic.Uint64
 
 	mutex                 sync.Mutex
 	lastSeenPeerPositions map[uint64]SyncPosition
@@ -62,24 +57,11 @@ func (s *Store) recordBoot() error {
 		return fmt.Errorf("boot ID %x was used before", s.config.BootID)
 	}
 	write := &Write{}
-	stored, err := s.GetValue(uncertainEndValueName)
-	if err != nil {
-		return err
-	}
-	if s.history.hasUncertainEnd = s.segments.HasDiscardedFrame() || slices.Equal(stored, []byte{1}); s.history.hasUncertainEnd {
-		write.SetValue(uncertainEndValueName, []byte{1})
-	}
 	if s.hasKeyIndex.Load() {
 		s.markKeyIndex(write)
 	}
 	return s.commitBatch([]*Write{write}, true)
 }
-
-// HasUncertainEnd reports whether this boot began with logs that may lack the entries of a discarded frame (I13).
-func (s *Store) HasUncertainEnd() bool { return s.history.hasUncertainEnd }
-
-// ClearUncertainEnd records that every log has caught up with a leader since the last discarded frame.
-func (w *Write) ClearUncertainEnd() { w.SetValue(uncertainEndValueName, []byte{0}) }
 
 // GetSyncPosition returns a position that covers every completed commit.
 func (s *Store) GetSyncPosition() SyncPosition {

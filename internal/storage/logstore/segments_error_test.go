@@ -117,8 +117,7 @@ func checkInjectedError(t *testing.T, rule faultfs.Rule) (wasInjected bool) {
 	return wasInjected
 }
 
-// One altered bit costs at most one entry's contents, and no vote, term or index. Only damage
-// to the last frame may pass for a torn write, which the stamps then detect (I7).
+// One altered bit costs at most one entry's contents, and no vote, term or index.
 func TestDamagedSegmentNeverGivesOtherData(t *testing.T) {
 	skipEnumerationInRaceBuild(t)
 	t.Parallel()
@@ -126,7 +125,6 @@ func TestDamagedSegmentNeverGivesOtherData(t *testing.T) {
 	n.maxMainBytes = smallSegmentsDiskBytes
 	n.runScript(interleavedLogs + "\ntruncate g2 before=2\ncommit\ncompact\nappend g3 index=6 term=2 9000\ncommit\nappend g2 index=6 term=2 9000\ncommit")
 	n.runScript("vote g2 term=3\ncommit")
-	require.NoError(t, n.store.Commit(NewBarrier(2))) // The last frame changes no log.
 	image, err := n.fs.CrashImage(1)
 	require.NoError(t, err)
 	n.close()

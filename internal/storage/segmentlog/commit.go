@@ -1,47 +1,71 @@
 package segmentlog
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/batchrepr"
 
+	"github.com/milvale/sidelog/internal/storage/slotfile"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
-// Commit makes the frame and batch durable together, and resets the frame. After
-// an error the store must stop, because a failed sync is never retried.
-func (l *Log) Commit(frame *Frame, batch *pebble.Batch) error {
+// Commit makes the frame and batch durable together, and resets the frame. After an error the store must stop:
+// a failed sync is never retried, and a later frame would prove that the failed one is durable.
+func (l *Log) Commit(frame *Frame, batch *pebble.Batch) (err error) {
 	defer frame.reset()
 	l.writerToken.acquire()
 	defer l.writerToken.release()
-	defer wakeup.Notify(l.commitSignal)
-	_ = batch.Set(appliedKey, appendUvarints(nil, l.tail.sequence+1), nil)
-	return l.commitFrame(frame, batch)
-}
-
-// commitFrame requires writerToken. It writes nothing after an error, since a later frame would prove that the failed one is durable.
-func (l *Log) commitFrame(frame *Frame, batch *pebble.Batch) (err error) {
 	if l.commitErr != nil {
 		return l.commitErr
 	}
 	defer func() { l.commitErr = err }()
 	sequence := l.tail.sequence + 1
+	_ = batch.Set(appliedKey, appendUvarints(nil, sequence, tailFlag), nil)
 	// An invalid frame on the disk would fail every replay.
 	if err := l.validator.validateCommit(frame.operations, batch); err != nil {
 		return fmt.Errorf("validate frame %d: %w", sequence, err)
 	}
-	frame.setMetadata(batch.Repr())
-	// On a full disk, a truncation must not need room for the batch before it (I15).
-	if len(l.lastSummary) > 0 && l.config.CanWriteSummaries() && (len(l.lastSummary) <= pageBytes || !l.isDiskFull()) {
+	summaries := make([]frameSummary, 1, 2)
+	if summaries[0], err = l.syncFrame(frame, sequence, batch.Repr()); err != nil {
+		return err
+	}
+	// An empty frame holds a summary that is too large for the tail file.
+	if len(l.lastSummary) > slotfile.MaxPayloadBytes && l.canAddSummary() {
+		sequence, summaries = sequence+1, summaries[:2]
+		if summaries[1], err = l.syncFrame(&Frame{}, sequence, make([]byte, batchrepr.HeaderLen)); err != nil {
+			return err
+		}
+	}
+	if err := l.tailFile.WriteRecord(sequence, l.lastSummary); err != nil {
+		return fmt.Errorf("record frame %d in %s: %w", sequence, TailFileName, err)
+	}
+	return l.publishFrames(summaries, batch)
+}
+
+// syncFrame requires writerToken.
+func (l *Log) syncFrame(frame *Frame, sequence uint64, batch []byte) (frameSummary, error) {
+	frame.setMetadata(batch)
+	if l.canAddSummary() {
 		frame.addSummary(l.lastSummary)
 	}
 	start, err := l.writeFrame(frame, sequence)
 	if err != nil {
-		return err
+		return frameSummary{}, err
 	}
-	summary := frameSummary{l.writer.segment.number, uint64(start), uint64(l.writer.offset - start), frame.operations, batch.Repr()}
+	summary := frameSummary{l.writer.segment.number, uint64(start), uint64(l.writer.offset - start), frame.operations, batch}
 	l.setLastSummary(summary)
+	return summary, nil
+}
 
+// canAddSummary is false for a large summary on a full disk, where a truncation must not need room for the batch before it (I15).
+func (l *Log) canAddSummary() bool {
+	return len(l.lastSummary) > 0 && l.config.CanWriteSummaries() && (len(l.lastSummary) <= pageBytes || !l.isDiskFull())
+}
+
+// publishFrames makes the frames of one commit visible to readers.
+func (l *Log) publishFrames(summaries []frameSummary, batch *pebble.Batch) (err error) {
 	l.publishToken.acquire()
 	defer l.publishToken.release()
 	if err := l.config.DB.Apply(batch, pebble.NoSync); err != nil {
@@ -50,7 +74,9 @@ func (l *Log) commitFrame(frame *Frame, batch *pebble.Batch) (err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.writer.segment.sizeBytes = max(l.writer.segment.sizeBytes, l.writer.offset)
-	err = l.advanceTailLocked(summary)
+	for _, summary := range summaries {
+		err = errors.Join(err, l.advanceTailLocked(summary))
+	}
 	if l.isCheckpointDueLocked() {
 		wakeup.Notify(l.maintenanceSignal)
 	}

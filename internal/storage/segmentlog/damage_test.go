@@ -27,9 +27,10 @@ const (
 	batchOffset = 1050
 )
 
-// Pebble's WAL is not synced, so only the frames themselves show what was acknowledged.
+// Pebble's WAL is not synced, so without a tail file only the frames themselves show what was acknowledged.
 func TestInvalidFrameBeforeValidOneIsDamage(t *testing.T) {
 	l := startTestLog(t)
+	l.omitsTailRecords = true
 	l.Log.config.CanWriteSummaries = func() bool { return false }
 	l.commitFrames(framesPerSegment + 3)
 	for frameIndex := range framesPerSegment + 3 {
@@ -50,6 +51,7 @@ func TestInvalidFrameBeforeValidOneIsDamage(t *testing.T) {
 
 func TestLostLastFrameIsDamageIfPebbleHasIt(t *testing.T) {
 	l := startTestLog(t)
+	l.omitsTailRecords = true
 	l.commitFrames(3)
 	l.close()
 	l.flipBit(l.listSegmentPaths()[0], 2*pageBytes+batchOffset)

@@ -54,6 +54,8 @@ type testLog struct {
 	scheduledReadCount, droppedRowBytes atomic.Int64
 	version                             int
 	groups                              map[uint64]modelGroup
+	// omitsTailRecords makes commit write like a release that has no tail file.
+	omitsTailRecords bool
 }
 
 func newTestLog(t *testing.T, base vfs.FS) *testLog {
@@ -153,6 +155,9 @@ func (l *testLog) dropSuffix(groupID uint64, count int) {
 func (l *testLog) tryCommit() error {
 	batch := l.config.DB.NewBatch()
 	defer batch.Close()
+	if l.omitsTailRecords {
+		return l.commitWithoutTailRecord(batch)
+	}
 	return l.Commit(&l.frame, batch)
 }
 

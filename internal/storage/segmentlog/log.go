@@ -4,7 +4,8 @@
 // A frame is one atomic batch and the only commit point (I3). It holds entries,
 // drops of entries, and a Pebble batch with all other changes. Once the frame is
 // synced, that batch is applied to Pebble without a sync. Pebble therefore holds
-// a prefix of the frames after a crash, and Open replays the rest.
+// a prefix of the frames after a crash, and Open replays the rest. A second file
+// records where the acknowledged frames end (tail.go).
 //
 // An entry is written once. Its location is first in memory (layer.go). A
 // checkpoint moves the locations to Pebble, one row for many entries (rows.go), so
@@ -26,6 +27,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/milvale/sidelog/internal/storage/slotfile"
 )
 
 // ErrDamaged marks errors that mean the main store cannot establish what it has
@@ -62,7 +65,7 @@ type Config struct {
 	// CheckpointEntryCount is the number of entries after which a checkpoint is due. Each takes up to 64 bytes of memory.
 	CheckpointEntryCount int
 	ReadOnly             bool
-	// DisableMaintenance leaves all checkpoints and rewrites to calls of Checkpoint and Compact, and adds no empty frames (seal.go).
+	// DisableMaintenance leaves all checkpoints and rewrites to calls of Checkpoint and Compact.
 	DisableMaintenance bool
 	Logger             *slog.Logger
 	// CanWriteSummaries reports whether the store has format 3 (summary.go, rollback.go). It must not block.
@@ -92,15 +95,12 @@ type Log struct {
 	writerToken, publishToken, maintenanceToken token
 	writer                                      *segmentWriter
 	maintenance                                 maintenanceState
-	// writerToken also guards the next three fields. lastSummary is the encoded summary of the last frame.
+	// writerToken also guards the next four fields. lastSummary is the encoded summary of the last frame.
 	lastSummary []byte
 	validator   commitValidator
 	commitErr   error
-	// commitSignal holds a value if a commit has ended since the sealer last looked.
-	commitSignal chan struct{}
-	// hasDiscardedFrame means that the replay found invalid bytes after the last frame. It is immutable after Open.
-	hasDiscardedFrame bool
-	// isMaintained means that Open has started the background goroutines.
+	tailFile    *slotfile.File
+	// isMaintained means that Open has started the maintenance.
 	isMaintained bool
 	// repairWriter is nil, or the segment that receives repaired entries. maintenanceToken guards it.
 	repairWriter      *segmentWriter
@@ -162,7 +162,7 @@ func Open(config Config) (*Log, error) {
 	l := &Log{
 		config: config, reader: config.DB, active: newLayer(0), segments: map[uint64]*segment{}, viewCounts: map[viewScope]int{},
 		writerToken: make(token, 1), publishToken: make(token, 1), maintenanceToken: make(token, 1),
-		maintenanceSignal: make(chan struct{}, 1), stopMaintenance: func() {}, commitSignal: make(chan struct{}, 1), validator: commitValidator{},
+		maintenanceSignal: make(chan struct{}, 1), stopMaintenance: func() {}, validator: commitValidator{},
 		handles: handleCache{fs: config.FS, maxCount: config.MaxOpenFileCount, handles: map[uint64]*handle{}},
 	}
 	if err := l.recoverState(); err != nil {
@@ -179,7 +179,6 @@ func Open(config Config) (*Log, error) {
 		var ctx context.Context
 		ctx, l.stopMaintenance = context.WithCancel(context.Background())
 		l.goroutines.Go(func() { l.runMaintenance(ctx) })
-		l.goroutines.Go(func() { l.runSealer(ctx) })
 		l.isMaintained = true
 	}
 	return l, nil
@@ -196,15 +195,11 @@ func (l *Log) Close() (err error) {
 	if batch, ok := l.reader.(*pebble.Batch); ok {
 		err = batch.Close()
 	}
-	return errors.Join(err, l.closeWriter(), l.closeRepairWriter())
+	return errors.Join(err, l.closeWriter(), l.closeRepairWriter(), l.tailFile.Close())
 }
 
 // GetReader returns the DB as of the last frame.
 func (l *Log) GetReader() pebble.Reader { return l.reader }
-
-// HasDiscardedFrame reports whether Open skipped bytes that may be a torn frame, or a synced one that was altered.
-// The stale bytes of a recycled segment look the same.
-func (l *Log) HasDiscardedFrame() bool { return l.hasDiscardedFrame }
 
 // IsActive reports whether Activate has ever run on this DB. Only the committer may call it.
 func (l *Log) IsActive() bool { return l.salt != 0 }
@@ -217,6 +212,13 @@ func (l *Log) Activate(salt uint64) error {
 	l.mutex.Lock()
 	l.salt, l.tail = salt|1, position{segment: l.nextNumber}
 	l.mutex.Unlock()
+	l.readTailFile()
+	if err := l.tailFile.OpenForWrite(0, nil); err != nil {
+		return fmt.Errorf("create %s: %w", TailFileName, err)
+	}
+	if err := l.config.DB.Set(appliedKey, appendUvarints(nil, 0, tailFlag), pebble.NoSync); err != nil {
+		return err
+	}
 	return l.saveCheckpoint(l.tail)
 }
 

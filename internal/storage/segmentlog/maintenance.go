@@ -198,7 +198,7 @@ func (l *Log) closeSparseSegment(ctx context.Context, isForced bool) error {
 	if err == nil {
 		err = l.closeWriter()
 		l.mutex.Lock()
-		l.tail.segment, l.tail.offset = l.nextNumber, 0
+		l.endTailSegmentLocked()
 		l.mutex.Unlock()
 	}
 	l.writerToken.release()

@@ -41,6 +41,7 @@ func (l *Log) recoverState() error {
 	if l.config.ReadOnly {
 		l.reader = l.config.DB.NewIndexedBatch()
 	}
+	l.readTailFile()
 	if err := r.replayFrames(); err != nil {
 		return err
 	}

@@ -14,27 +14,26 @@ import (
 
 // replay indexes the frames after the checkpoint, and applies the batches that Pebble lacks.
 //
-// A frame is written only after the sync of its predecessor. An invalid frame is
-// therefore damaged if the header of a later one exists, and torn otherwise (I7).
+// A frame is written only after the sync of its predecessor. An invalid frame is therefore
+// damaged if the header of a later one exists or the tail file names it, and torn otherwise (I7).
 type replay struct {
 	log             *Log
 	appliedSequence uint64
+	// requiredSequence is the last frame that has the header of a successor.
+	requiredSequence uint64
 	// previous is the last valid frame. Its batch waits until the frame is known to be durable.
 	previous, current *storedFrame
 	// readErr is a read error since the last indexed frame. tailErr is one at a position where the next may be.
 	readErr, tailErr error
+	// needsCheckpoint means that a later replay of the same segments could end at another frame.
+	needsCheckpoint bool
 }
 
 func (r *replay) replayFrames() error {
 	l := r.log
-	err := r.replaySegments()
-	if err == nil {
-		err = l.checkUnindexedSurvivors()
-	}
-	// A read error may be temporary, so it never proves that the store is lost. Nor can the peers confirm
-	// that it hides no acknowledged frame: a crash makes them forget the last positions that they saw (I7).
-	if r.tailErr != nil || (err != nil && r.readErr != nil) {
-		return fmt.Errorf("the end of the log is unknown, because the bytes after frame %d are unreadable: %w", l.tail.sequence, cmp.Or(r.tailErr, r.readErr))
+	// A read error may be temporary, so it never proves that the store is lost.
+	if err := r.replayToEnd(); err != nil && r.readErr != nil {
+		return fmt.Errorf("the end of the log is unknown, because the bytes after frame %d are unreadable: %w", l.tail.sequence, r.readErr)
 	} else if err != nil {
 		return err
 	}
@@ -45,12 +44,44 @@ func (r *replay) replayFrames() error {
 			changes.hide(l.validator[groupID])
 		}
 	}
+	if l.config.ReadOnly {
+		return nil
+	}
+	if err := l.tailFile.OpenForWrite(l.tail.sequence, l.lastSummary); err != nil {
+		return fmt.Errorf("record frame %d in %s: %w", l.tail.sequence, TailFileName, err)
+	}
+	if !r.needsCheckpoint {
+		return nil
+	}
+	l.endTailSegmentLocked()
+	return l.writeCheckpoint()
+}
+
+func (r *replay) replayToEnd() error {
+	l := r.log
+	if err := r.replaySegments(); err != nil {
+		return err
+	}
+	if err := l.checkUnindexedSurvivors(); err != nil {
+		return err
+	}
+	// An unreadable frame that was never acknowledged must not return after a new one has taken its sequence.
+	r.needsCheckpoint = r.tailErr != nil
+	if err := r.restoreLastFrames(); err != nil {
+		return err
+	}
+	if expected := max(r.appliedSequence, r.requiredSequence); l.tail.sequence < expected {
+		return fmt.Errorf("%w: the segments end at frame %d, expected frame %d", ErrDamaged, l.tail.sequence, expected)
+	}
 	if r.previous.sequence > r.appliedSequence && !l.config.ReadOnly {
 		if err := r.writeLastFrameAgain(); err != nil {
 			return fmt.Errorf("sync frame %d: %w", r.previous.sequence, err)
 		}
 	}
-	return r.applyPrevious()
+	if err := r.applyPrevious(); err != nil {
+		return err
+	}
+	return r.checkTail()
 }
 
 func (r *replay) replaySegments() error {
@@ -66,9 +97,6 @@ func (r *replay) replaySegments() error {
 		if err := r.replaySegment(s, offset); err != nil {
 			return fmt.Errorf("replay %s: %w", s.path, err)
 		}
-	}
-	if l.tail.sequence < r.appliedSequence {
-		return fmt.Errorf("%w: the segments end at frame %d, expected frame %d", ErrDamaged, l.tail.sequence, r.appliedSequence)
 	}
 	return nil
 }
@@ -92,13 +120,17 @@ func (r *replay) replaySegment(s *segment, offset int64) error {
 		switch {
 		case err != nil:
 		case frame.sequence > r.log.tail.sequence+1:
-			followsTail, err = true, r.restorePredecessor(frame, seed) // The next iteration reads the frame again.
+			followsTail, r.requiredSequence = true, max(r.requiredSequence, frame.sequence-1)
+			if summary, isFound := frame.findPreviousSummary(seed); isFound && frame.sequence == r.log.tail.sequence+2 {
+				err = r.restoreFrame(summary) // The next iteration reads the frame again.
+			} else {
+				offset += frame.frameBytes // The first frame of the next boot, or the tail file, may have the summary.
+			}
 		case isValid || (frame.frameBytes > 0 && frame.correctEntries(seed)):
 			followsTail, offset, err = true, offset+frame.frameBytes, r.acceptCurrent(s)
 		case frame.frameBytes > 0:
-			followsTail, offset, r.log.hasDiscardedFrame = true, offset+frame.frameBytes, true
+			followsTail, offset = true, offset+frame.frameBytes
 		default:
-			r.log.hasDiscardedFrame = r.log.hasDiscardedFrame || !isZeroPage(file, offset)
 			followsTail = false
 			offset = findHeader(file, seed, offset+frameAlignment, s.sizeBytes)
 		}
@@ -119,13 +151,9 @@ func (r *replay) acceptCurrent(s *segment) error {
 	return err
 }
 
-// restorePredecessor replays the damaged frame after the tail from its summary in successor.
-func (r *replay) restorePredecessor(successor *storedFrame, seed uint64) error {
+// restoreFrame replays the damaged frame after the tail from its summary.
+func (r *replay) restoreFrame(summary frameSummary) error {
 	l, sequence := r.log, r.log.tail.sequence+1
-	summary, isFound := successor.findPreviousSummary(seed)
-	if !isFound || successor.sequence != sequence+1 {
-		return fmt.Errorf("%w: frame %d is invalid, and frame %d follows it", ErrDamaged, sequence, successor.sequence)
-	}
 	l.config.Logger.Warn("replayed a damaged frame from its summary", "segment", summary.segment, "offset", summary.offset)
 	l.requireSegment(summary.segment, int64(summary.offset+summary.frameBytes)).hasDamage.Store(true)
 	if err := r.indexFrame(summary); err != nil {
@@ -138,8 +166,7 @@ func (r *replay) indexFrame(summary frameSummary) error {
 	if err := r.applyPrevious(); err != nil {
 		return err
 	}
-	// Invalid bytes before this frame were stale, or an earlier start has reported them.
-	r.readErr, r.tailErr, r.log.hasDiscardedFrame = nil, nil, false
+	r.readErr, r.tailErr = nil, nil
 	r.log.setLastSummary(summary)
 	if err := r.log.advanceTailLocked(summary); err != nil {
 		return fmt.Errorf("%w: %w", ErrDamaged, err)
@@ -182,12 +209,6 @@ func (r *replay) applyBatch(sequence uint64, encoded []byte) error {
 		return replayed.Apply(batch, nil)
 	}
 	return r.log.config.DB.Apply(batch, pebble.NoSync)
-}
-
-// isZeroPage reports whether the file has only zeros in the pageBytes from offset.
-func isZeroPage(file pageReader, offset int64) bool {
-	data, _ := readAtMost(file, nil, offset, pageBytes)
-	return !slices.ContainsFunc(data, func(b byte) bool { return b != 0 })
 }
 
 // findHeader returns the offset of the first valid header from offset on, or else end.

@@ -11,7 +11,6 @@ import (
 	"syscall"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
@@ -98,9 +97,7 @@ func TestReplayWithEveryByteAltered(t *testing.T) {
 			for offset := range f.data {
 				frameCount, damagedCount := f.replayAltered(offset, []byte{[]byte{1 << (offset % 8), 0xff}[seed]})
 				expectedCounts := []int{len(f.states)}
-				if isInLastFrame := offset >= f.frameEnds[len(f.states)-2]; isInLastFrame {
-					expectedCounts = append(expectedCounts, len(f.states)-1)
-				} else if !hasSummaries {
+				if isInLastFrame := offset >= f.frameEnds[len(f.states)-2]; !isInLastFrame && !hasSummaries {
 					expectedCounts = append(expectedCounts, 0)
 				}
 				require.Contains(t, expectedCounts, frameCount, "offset %d", offset)
@@ -156,55 +153,38 @@ func (l *testLog) addBadPage(page int64) {
 
 func TestUnreadablePageCostsOnlyItsEntries(t *testing.T) {
 	const frameCount = 5
-	l := startTestLog(t)
-	l.commitFrames(frameCount)
-	for page := range int64(framesPerSegment) {
-		image := l.loadCrashImage(1)
-		image.writeAt(l.listSegmentPaths()[0], []byte{0}, testSegmentBytes-1)
-		image.addBadPage(page)
-		switch err := image.open(); {
-		case page < frameCount-1:
-			require.NoError(t, err)
-			require.Equal(t, []uint64{uint64(page + 1)}, image.listDamaged(1))
-		case page <= frameCount:
-			require.ErrorIs(t, err, syscall.EIO, "page %d may hold the last frame", page)
-			require.NotErrorIs(t, err, ErrDamaged)
-		default:
-			require.NoError(t, err)
-			image.requireConsistent()
+	for _, omitsTailRecords := range []bool{false, true} {
+		l := startTestLog(t)
+		l.omitsTailRecords = omitsTailRecords
+		l.commitFrames(frameCount)
+		for page := range int64(framesPerSegment) {
+			image := l.loadCrashImage(1)
+			image.writeAt(l.listSegmentPaths()[0], []byte{0}, testSegmentBytes-1)
+			image.addBadPage(page)
+			switch err := image.open(); {
+			case omitsTailRecords && (page == frameCount-1 || page == frameCount):
+				require.ErrorIs(t, err, syscall.EIO, "page %d may hold the last frame", page)
+				require.NotErrorIs(t, err, ErrDamaged)
+			case page < frameCount:
+				require.NoError(t, err)
+				require.Equal(t, []uint64{uint64(page + 1)}, image.listDamaged(1))
+			default:
+				require.NoError(t, err)
+				image.requireConsistent()
+			}
+			image.close()
 		}
-		image.close()
 	}
 }
 
 func TestAlteredFrameBeforeUnreadablePageDoesNotPassForTorn(t *testing.T) {
 	l := startTestLog(t)
+	l.omitsTailRecords = true
 	l.commitFrames(3)
 	image := l.loadCrashImage(1)
 	image.flipBit(l.listSegmentPaths()[0], pageBytes+batchOffset)
 	image.addBadPage(2)
 	require.ErrorIs(t, image.open(), syscall.EIO)
-}
-
-func TestLastFrameIsProtectedAfterPause(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		l, writtenBytes := startMaintainedLog(t)
-		l.commitFrames(3)
-		time.Sleep(2 * sealDelay)
-		synctest.Wait()
-		image := l.loadCrashImage(1)
-		image.writeAt(l.listSegmentPaths()[0], make([]byte, pageBytes), 2*pageBytes)
-		require.NoError(t, image.open())
-		require.Equal(t, []uint64{3}, image.listDamaged(1))
-		time.Sleep(5 * sealDelay)
-		require.EqualValues(t, 4*pageBytes, writtenBytes.Load(), "a pause adds one frame")
-
-		require.NoError(t, l.config.DB.Flush())
-		image = l.loadCrashImage(1)
-		image.flipBit(l.listSegmentPaths()[0], 3*pageBytes)
-		require.NoError(t, image.open())
-		image.requireConsistent()
-	})
 }
 
 func TestStartAfterCloseReadsNoSegment(t *testing.T) {

@@ -145,11 +145,26 @@ func (w *workload) readRetainedRecords(ctx context.Context, g *group, options cl
 	return err
 }
 
-// injectLastFrameDamage flips a bit that the start takes for a torn write. The peers that saw the frame's sync expose the loss (I7).
+// injectLastFrameDamage damages the target's last frame while the other nodes that have its entries are down.
+// If the start took that frame for a torn write, the target and the lagging nodes would elect a log without them (I7).
 func (i *faultInjection) injectLastFrameDamage(ctx context.Context) error {
-	return i.damageWhileDown(ctx, func(string) error {
-		return i.damageDisks(ctx, diskdamage.NewInjector(diskdamage.ScopeLastFrame), forkRandom(i.random), []*member{i.target}, 4, nil)
-	})
+	laggingCount := (len(i.members) - 1) / 2
+	lagging, holders := i.others[:laggingCount], i.others[laggingCount:]
+	kill := func(own *faultInjection) error { return own.target.kill() }
+	restart := func(own *faultInjection) error { return own.target.restart(ctx) }
+	i.target.isDamaged = true
+	return runSteps(
+		func() error { return i.runOnEach(lagging, kill) },
+		func() error { wakeup.Sleep(ctx, maxFaultDuration); return nil },
+		func() error { return i.runOnEach(append([]*member{i.target}, holders...), kill) },
+		i.target.checkCrashImage,
+		func() error {
+			return i.damageDisks(ctx, diskdamage.NewInjector(diskdamage.ScopeLastFrame), forkRandom(i.random), []*member{i.target}, 4, nil)
+		},
+		func() error { return i.runOnEach(append([]*member{i.target}, lagging...), restart) },
+		func() error { wakeup.Sleep(ctx, 2*maxFaultDuration); return nil },
+		func() error { return i.runOnEach(holders, restart) },
+	)
 }
 
 // runFinalFault starts the stopped nodes, and damages files of every kind under the load of

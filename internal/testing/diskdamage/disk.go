@@ -17,7 +17,6 @@ import (
 	"github.com/milvale/sidelog/internal/storage/logstore"
 	"github.com/milvale/sidelog/internal/storage/segmentlog"
 	"github.com/milvale/sidelog/internal/storage/sidestore"
-	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
 // Kind names what a range of bytes holds.
@@ -164,13 +163,12 @@ func (s *scannedDisk) scanSegment(filePath string, frames []scannedFrame) ([]sca
 		frames = append(frames, scannedFrame{&frame, filePath, content})
 		end, s.lastSequence = frame.End, max(s.lastSequence, frame.Sequence)
 	}
-	// Only the block after the last frame proves that the log ends there, so that block is not unused.
-	s.addRegion(region{kind: KindUnusedTail, path: filePath, start: end + faultfs.BlockBytes, end: int64(len(content))})
+	s.addRegion(region{kind: KindUnusedTail, path: filePath, start: end, end: int64(len(content))})
 	return frames, err
 }
 
-// isInTornWriteWindow reports whether frame may be the last complete one at the next start, which takes
-// a flip in it for a torn write. The frame at lastSequence may be unsynced or torn itself.
+// isInTornWriteWindow reports whether frame may lack its record in the tail file, so that the next start may drop it.
+// The frame at lastSequence may be the empty one that ends its predecessor's commit.
 func (s *scannedDisk) isInTornWriteWindow(frame *segmentlog.FrameLayout) bool {
 	return frame != nil && frame.Sequence > 0 && frame.Sequence+1 >= s.lastSequence
 }

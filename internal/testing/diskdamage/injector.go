@@ -73,7 +73,7 @@ const (
 	ScopeEveryCopy
 	// ScopeAllFiles is any damage. It may cost availability, and must cause no wrong answer.
 	ScopeAllFiles
-	// ScopeLastFrame is what the other scopes exclude: a flip in the last frame, which a start cannot tell from a torn write.
+	// ScopeLastFrame is the part of ScopeAllFiles that looks like a torn write: damage to the last frame.
 	ScopeLastFrame
 )
 
@@ -86,18 +86,6 @@ func NewInjector(scope Scope) *Injector {
 func (i *Injector) FindLastSequence(disk Disk) (uint64, error) {
 	scanned, err := disk.scan(i.malformedPaths[disk.Name])
 	return scanned.lastSequence, err
-}
-
-// FindLogEnd returns the segment and the offset at which the last frame on disk ends. The path is empty without a frame.
-// A flipped frame header may hide the later frames of its segment.
-func FindLogEnd(disk Disk) (segmentPath string, offset int64, err error) {
-	scanned, err := disk.scan(nil)
-	for _, r := range scanned.regions {
-		if r.frame != nil && r.frame.Sequence == scanned.lastSequence {
-			segmentPath, offset = r.path, r.frame.End
-		}
-	}
-	return segmentPath, offset, err
 }
 
 // Inject returns the damage of each disk. It draws a kind first, so that small files are hit as often as large ones.
@@ -134,7 +122,7 @@ func (i *Injector) listCandidates(target *scannedDisk) (candidates [][]*region) 
 	const damagedElsewhere Kind = ""
 	regions := map[Kind][]*region{}
 	for _, r := range target.regions {
-		if !i.isInScope(target, r, false) && !i.isInScope(target, r, true) {
+		if !i.isInScope(target, r) {
 			continue
 		}
 		regions[r.kind] = append(regions[r.kind], r)
@@ -152,21 +140,15 @@ func (i *Injector) listCandidates(target *scannedDisk) (candidates [][]*region) 
 	return candidates
 }
 
-func (i *Injector) isInScope(target *scannedDisk, r *region, isUnreadable bool) bool {
-	looksTorn := !isUnreadable && r.kind != KindFramePadding && target.isInTornWriteWindow(r.frame)
+func (i *Injector) isInScope(target *scannedDisk, r *region) bool {
 	switch {
 	case i.scope == ScopeLastFrame:
-		return looksTorn && r.frame.Sequence == target.lastSequence
-	case looksTorn:
-		return false
-	case i.scope == ScopeAllFiles:
+		return r.frame != nil && r.frame.Sequence > 0 && r.frame.Sequence == target.lastSequence
+	case i.scope == ScopeAllFiles || r.frame != nil:
 		return true
-	case r.frame == nil:
+	default:
 		// The staged file of a running node becomes a copy of an entry that is not known yet.
 		return r.kind == KindSideFile || r.kind == KindUnusedTail || r.kind == KindStagedFile && !target.IsRunning
-	default:
-		// If the last frame is unreadable, the ends of the logs are unknown.
-		return !isUnreadable || !target.isInTornWriteWindow(r.frame)
 	}
 }
 
@@ -197,7 +179,7 @@ func (i *Injector) admitDamage(damage Damage, target *scannedDisk, disks []*scan
 		if r.path != damage.Path || r.end <= start || r.start >= end {
 			continue
 		}
-		if !i.isInScope(target, r, damage.IsUnreadable) {
+		if !i.isInScope(target, r) {
 			return false
 		}
 		if r.entry != (entryID{}) {

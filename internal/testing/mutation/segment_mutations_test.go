@@ -68,7 +68,7 @@ var segmentMutations = []mutation{
 	},
 	{
 		"applied-sequence", "storage/segmentlog/replay.go",
-		[]edit{{"l.tail.sequence < r.appliedSequence", "false"}},
+		[]edit{{"max(r.appliedSequence, r.requiredSequence)", "r.requiredSequence"}},
 		test{"storage/segmentlog", "TestLostLastFrameIsDamageIfPebbleHasIt"},
 	},
 	{
@@ -85,6 +85,16 @@ var segmentMutations = []mutation{
 		"unreadable-tail", "storage/segmentlog/replay.go",
 		[]edit{{"r.tailErr = err", ""}},
 		test{"storage/segmentlog", "TestUnreadablePageCostsOnlyItsEntries"},
+	},
+	{
+		"tail-sync", "storage/slotfile/slotfile.go",
+		[]edit{{"return f.file.SyncData()", "return nil"}},
+		test{"storage/segmentlog", "TestLossOfAnySuffixOfTheLogIsDetected"},
+	},
+	{
+		"tail-checkpoint", "storage/segmentlog/replay.go",
+		[]edit{{"r.needsCheckpoint = r.tailErr != nil", ""}},
+		test{"storage/segmentlog", "TestUnreadableFrameThatWasNotAcknowledgedNeverReturns"},
 	},
 	{
 		"checkpoint-padding", "storage/segmentlog/checkpoint.go",

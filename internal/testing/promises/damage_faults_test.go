@@ -67,8 +67,6 @@ func (c *testClient) appendTargets(groups ...*client.Group) (targets []*targetRe
 			})
 		}
 	}
-	// Damage to the last frame counts as a torn write. An acknowledged frame is the last for 200 ms and one sync.
-	c.runLoad(time.Second)
 	return targets
 }
 

@@ -2,7 +2,6 @@ package node
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -51,7 +50,7 @@ func (n *testNode) crashWithTornFrame() {
 	n.crashNode()
 	path, content := n.readLastSegment(nil)
 	frames := segmentlog.ListFrames(content)
-	n.writeFile(strings.TrimPrefix(path, n.options.Directory+"/"), frames[len(frames)-1].End, []byte("the start of a frame"))
+	n.overwriteSegment(path, frames[len(frames)-1].End, []byte("the start of a frame"))
 }
 
 func (g testGroup) requireLeaderWithin(timeout time.Duration) {
@@ -74,11 +73,11 @@ func TestAlteredLastFrameLosesNoAcknowledgedRecordOfFiveVoters(t *testing.T) {
 		for _, n := range c.nodes[:3] {
 			n.crashNode()
 		}
-		c.nodes[2].alterLastFrame(records[1], true)
+		logEndDamages["header"](c.nodes[2], records[1])
 		for _, n := range c.nodes[2:] {
 			n.start()
 		}
-		time.Sleep(4 * time.Second)
+		time.Sleep(time.Minute)
 		c.nodes[1].start()
 		g.requireRecords(c.nodes[3], 0, records...)
 	})
@@ -88,7 +87,7 @@ func TestElectionAfterTornFramesOnAllNodesEndsInTime(t *testing.T) {
 	for _, test := range []struct {
 		voterCount, startedCount int
 		timeout                  time.Duration
-	}{{1, 1, 2 * time.Second}, {3, 2, 6500 * time.Millisecond}, {5, 5, 4 * time.Second}, {5, 4, 4 * time.Second}, {5, 3, 6500 * time.Millisecond}} {
+	}{{1, 1, 2 * time.Second}, {3, 2, 3 * time.Second}, {5, 5, 4 * time.Second}, {5, 4, 4 * time.Second}, {5, 3, 4 * time.Second}} {
 		t.Run(fmt.Sprintf("%d of %d voters", test.startedCount, test.voterCount), func(t *testing.T) {
 			runClusterOfSize(t, max(test.voterCount, 3), func(t *testing.T, c *testCluster) {
 				voters, groups := c.nodes[:test.voterCount], []testGroup(nil)
@@ -111,26 +110,26 @@ func TestElectionAfterTornFramesOnAllNodesEndsInTime(t *testing.T) {
 	}
 }
 
-func TestFailoverIsNotDelayedOnceAGuardedReplicaHasReachedALeader(t *testing.T) {
+func TestFailoverIsNotDelayedByAnEarlierTornFrame(t *testing.T) {
 	for name, isBlocked := range map[string]bool{"idle group": false, "blocked on a payload of an earlier term": true} {
 		t.Run(name, func(t *testing.T) {
 			runClusterOfSize(t, 3, func(t *testing.T, c *testCluster) {
 				g, _ := c.createAppliedGroup(1)
-				guarded := c.nodes[2]
-				guarded.crashWithTornFrame()
-				guarded.faults = faultfs.New(guarded.baseFS, 1)
+				restarted := c.nodes[2]
+				restarted.crashWithTornFrame()
+				restarted.faults = faultfs.New(restarted.baseFS, 1)
 				if isBlocked {
 					g.appendRecords(generateData(1, 1<<20))
 					g.moveLeader(c.nodes[1])
 				}
-				guarded.open()
+				restarted.open()
 				if isBlocked {
-					guarded.setFaults(faultfs.Faults{Rules: []faultfs.Rule{{Operations: []faultfs.Operation{faultfs.OperationCreate}, PathPattern: "side/*", Error: faultfs.EIO}}})
+					restarted.setFaults(faultfs.Faults{Rules: []faultfs.Rule{{Operations: []faultfs.Operation{faultfs.OperationCreate}, PathPattern: "side/*", Error: faultfs.EIO}}})
 				}
 				time.Sleep(2 * time.Second)
-				require.EqualValues(t, 1, g.getSummary(guarded).NextOffset)
+				require.EqualValues(t, 1, g.getSummary(restarted).NextOffset)
 				g.getLeader().crashNode()
-				guarded.setFaults(faultfs.Faults{})
+				restarted.setFaults(faultfs.Faults{})
 				g.requireLeaderWithin(3 * time.Second)
 			})
 		})
@@ -138,18 +137,18 @@ func TestFailoverIsNotDelayedOnceAGuardedReplicaHasReachedALeader(t *testing.T) 
 }
 
 // Only the candidates know that the group has a live quorum.
-func TestGuardedVoterWithAnObsoleteConfigurationVotesAfterTheTimeout(t *testing.T) {
+func TestVoterWithATornFrameAndAnObsoleteConfigurationVotes(t *testing.T) {
 	runClusterOfSize(t, 4, func(t *testing.T, c *testCluster) {
-		leader, removed, guarded, added := c.nodes[0], c.nodes[1], c.nodes[2], c.nodes[3]
+		leader, removed, restarted, added := c.nodes[0], c.nodes[1], c.nodes[2], c.nodes[3]
 		g, records := c.createAppliedGroup(1)
-		guarded.crashWithTornFrame()
+		restarted.crashWithTornFrame()
 		g.replaceMember(removed.StoreID(), added)
 		records = append(records, g.appendEntries(1, 2)...)
 		time.Sleep(time.Second)
 		removed.stop()
 		leader.stop()
-		guarded.start()
+		restarted.start()
 		g.requireLeaderWithin(10 * time.Second)
-		g.requireRecords(guarded, 0, records...)
+		g.requireRecords(restarted, 0, records...)
 	})
 }

@@ -1,0 +1,76 @@
+package segmentlog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/milvale/sidelog/internal/storage/slotfile"
+)
+
+// Damage to the last frames looks like a torn write. A commit therefore ends only when the tail
+// file durably holds the frame's sequence and, if it fits, its summary. A frame that the file
+// names is replayed or the store is lost, and no frame after it was acknowledged (I7, I13).
+//
+// Releases of format 3 and earlier ignore the file. Their frames lack tailFlag.
+
+const (
+	// TailFileName is the name of the tail file in Config.Directory.
+	TailFileName = "log-tail"
+	// tailFlag follows the sequence at appliedKey if the writer of that frame maintains the tail file.
+	tailFlag = 1
+)
+
+func (l *Log) readTailFile() {
+	l.tailFile = slotfile.Read(l.config.FS, l.config.FS.PathJoin(l.config.Directory, TailFileName), l.salt)
+}
+
+// restoreLastFrames replays the damaged frames after the tail from their summaries in the tail file.
+func (r *replay) restoreLastFrames() error {
+	for {
+		summary, isFound := decodeSummary(r.log.tailFile.FindPayload(r.log.tail.sequence + 1))
+		if !isFound {
+			return nil
+		}
+		r.needsCheckpoint = true
+		if err := r.restoreFrame(summary); err != nil {
+			return err
+		}
+	}
+}
+
+// checkTail fails unless the replay has reached every acknowledged frame. It requires that the last batch is applied.
+func (r *replay) checkTail() error {
+	l := r.log
+	value, closer, err := l.reader.Get(appliedKey)
+	hasTailFile := false
+	if err == nil {
+		_, hasTailFile = consumeUvarints(value, new(uint64), new(uint64))
+		err = closer.Close()
+	}
+	if err != nil && !errors.Is(err, pebble.ErrNotFound) {
+		return err
+	}
+	if err = l.tailFile.CheckComplete(l.tail.sequence, hasTailFile); errors.Is(err, slotfile.ErrIncomplete) {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	} else if !hasTailFile {
+		return cmp.Or(err, r.tailErr)
+	}
+	return err
+}
+
+// endTailSegmentLocked makes the next checkpoint exclude all existing segments from the replay. No writer may be open afterwards.
+func (l *Log) endTailSegmentLocked() { l.tail.segment, l.tail.offset = l.nextNumber, 0 }
+
+// writeFinalCheckpoint ends the tail's segment, so that the next Open reads no segment. It may use the reserve.
+func (l *Log) writeFinalCheckpoint() {
+	space := l.config.GetSpace()
+	if l.IsActive() && l.commitErr == nil && l.config.GetFailure() == nil && space.AvailableBytes+space.ReserveBytes >= l.config.SegmentBytes {
+		l.mutex.Lock()
+		l.endTailSegmentLocked()
+		l.mutex.Unlock()
+		_ = l.writeCheckpoint() // Config.Fail receives the error.
+	}
+}

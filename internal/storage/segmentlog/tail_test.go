@@ -1,0 +1,268 @@
+package segmentlog
+
+import (
+	"bytes"
+	"maps"
+	"path"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/internal/storage/disk"
+	"github.com/milvale/sidelog/internal/testing/faultfs"
+)
+
+const (
+	tailFilePath  = testDirectory + "/" + TailFileName
+	tailFileBytes = 64 << 10
+)
+
+// commitWithoutTailRecord commits like a release that has no tail file.
+func (l *testLog) commitWithoutTailRecord(batch *pebble.Batch) error {
+	defer l.frame.reset()
+	require.NoError(l.t, batch.Set(appliedKey, appendUvarints(nil, l.tail.sequence+1), nil))
+	summary, err := l.syncFrame(&l.frame, l.tail.sequence+1, batch.Repr())
+	require.NoError(l.t, err)
+	return l.publishFrames([]frameSummary{summary}, batch)
+}
+
+func (l *testLog) requireVote(number int) {
+	_, closer, err := l.GetReader().Get(makeVoteKey(number))
+	require.NoError(l.t, err, "vote %d", number)
+	require.NoError(l.t, closer.Close())
+}
+
+func (l *testLog) truncateFile(path string, sizeBytes int64) {
+	file, err := l.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	require.NoError(l.t, err)
+	defer file.Close()
+	require.NoError(l.t, disk.TruncateFile(file, sizeBytes))
+	require.NoError(l.t, file.Sync())
+}
+
+// logEndDamages each destroy the frame at offset of the segment at path.
+var logEndDamages = map[string]func(l *testLog, path string, offset int64){
+	"flipped header": func(l *testLog, path string, offset int64) { l.flipBit(path, offset) },
+	"zeroed to the end": func(l *testLog, path string, offset int64) {
+		l.writeAt(path, make([]byte, testSegmentBytes-offset), offset)
+	},
+	"cut off":    func(l *testLog, path string, offset int64) { l.truncateFile(path, offset) },
+	"unreadable": func(l *testLog, _ string, offset int64) { l.addBadPage(offset / pageBytes) },
+}
+
+func TestDamagedLastFramesKeepTheirVotesAndIndexes(t *testing.T) {
+	for name, damage := range logEndDamages {
+		for _, damagedCount := range []int64{1, 2} {
+			l := startTestLog(t)
+			for number := range 4 {
+				l.addEntries(1, 1, 1000)
+				l.commitVote(number)
+			}
+			image := l.loadCrashImage(1)
+			for index := int64(3); index >= 4-damagedCount; index-- {
+				damage(image, l.listSegmentPaths()[0], index*pageBytes)
+			}
+			// The later starts no longer find those summaries in the tail file.
+			for range 3 {
+				require.NoError(t, image.open(), name)
+				image.requireVote(2)
+				image.requireVote(3)
+				require.Subset(t, []uint64{3, 4}[2-damagedCount:], image.listDamaged(1), name)
+				image.commitFrames(1)
+				image = image.loadCrashImage(1)
+			}
+		}
+	}
+}
+
+// On a full disk several frames share one block.
+func TestLossOfAnySuffixOfTheLogIsDetected(t *testing.T) {
+	for _, space := range []Space{{AvailableBytes: 1 << 30}, {}} {
+		l := startTestLog(t)
+		l.space.Store(&space)
+		var offsets []int64
+		for number := range 6 {
+			offsets = append(offsets, int64(l.tail.offset))
+			l.addEntries(1, 1, 10)
+			l.commitVote(number)
+		}
+		for index, offset := range offsets {
+			for _, name := range []string{"zeroed to the end", "cut off"} {
+				image := l.loadCrashImage(1)
+				logEndDamages[name](image, l.listSegmentPaths()[0], offset)
+				if err := image.open(); index < len(offsets)-2 {
+					require.ErrorIs(t, err, ErrDamaged, "frame %d", index+1)
+				} else {
+					require.NoError(t, err)
+					require.Len(t, image.listDamaged(1), len(offsets)-index)
+					image.requireVote(5)
+				}
+			}
+		}
+	}
+}
+
+func TestMissingLastSegmentCostsOnlyItsEntries(t *testing.T) {
+	l := startTestLog(t)
+	l.commitFrames(framesPerSegment + 1)
+	image := l.loadCrashImage(1)
+	require.NoError(t, image.fs.Remove(l.listSegmentPaths()[1]))
+	for range 2 {
+		require.NoError(t, image.open())
+		require.Equal(t, []uint64{framesPerSegment + 1}, image.listDamaged(1))
+		image = image.loadCrashImage(1)
+	}
+}
+
+func TestLastFrameWithLargeSummaryIsRestoredOrDetected(t *testing.T) {
+	const entryCount = 4000
+	for _, isDiskFull := range []bool{false, true} {
+		l := startTestLog(t)
+		if isDiskFull {
+			l.space.Store(&Space{})
+		}
+		l.addEntries(1, entryCount, 1)
+		l.commitVote(0)
+		image := l.loadCrashImage(1)
+		image.flipBit(l.listSegmentPaths()[0], 0)
+		if err := image.open(); isDiskFull {
+			require.ErrorIs(t, err, ErrDamaged)
+		} else {
+			require.NoError(t, err)
+			image.requireVote(0)
+			image.requireConsistent()
+		}
+	}
+}
+
+func TestOneBadBlockOfTheTailFileHasNoEffect(t *testing.T) {
+	l := startTestLog(t)
+	l.commitFrames(3)
+	for offset := int64(0); offset < tailFileBytes; offset += pageBytes {
+		for _, isUnreadable := range []bool{false, true} {
+			image := l.loadCrashImage(1)
+			if isUnreadable {
+				require.NoError(t, image.fs.AddBadBlocks([]faultfs.BadBlock{{Path: tailFilePath, Offset: offset}}))
+			} else {
+				image.writeAt(tailFilePath, bytes.Repeat([]byte{0xa5}, pageBytes), offset)
+			}
+			image.writeAt(l.listSegmentPaths()[0], make([]byte, pageBytes), 2*pageBytes)
+			require.NoError(t, image.open())
+			require.Equal(t, []uint64{3}, image.listDamaged(1))
+		}
+	}
+}
+
+func TestLossOfTheLastFrameAndOfItsRecordIsDetected(t *testing.T) {
+	for frameCount := 1; frameCount <= 3; frameCount++ {
+		l := startTestLog(t)
+		l.commitFrames(frameCount)
+		for name, damage := range map[string]func(*testLog){
+			"removed": func(l *testLog) { require.NoError(t, l.fs.Remove(tailFilePath)) },
+			"zeroed":  func(l *testLog) { l.writeAt(tailFilePath, make([]byte, tailFileBytes), 0) },
+			"both copies flipped": func(l *testLog) {
+				offset := int64(frameCount%2) * tailFileBytes / 4
+				l.flipBit(tailFilePath, offset)
+				l.flipBit(tailFilePath, offset+tailFileBytes/2)
+			},
+		} {
+			image := l.loadCrashImage(1)
+			image.truncateFile(l.listSegmentPaths()[0], int64(frameCount-1)*pageBytes)
+			damage(image)
+			require.ErrorIs(t, image.open(), ErrDamaged, name)
+		}
+	}
+}
+
+func TestUnreadableTailFileFailsTheStartAndKeepsTheStore(t *testing.T) {
+	l := startTestLog(t)
+	l.commitFrames(3)
+	image := l.loadCrashImage(1)
+	image.failReads(tailFilePath)
+	err := image.open()
+	require.ErrorIs(t, err, syscall.EIO)
+	require.NotErrorIs(t, err, ErrDamaged)
+}
+
+// crashAtTailRecord returns the image of a power loss during a commit, whose write of the tail file has garbled its blocks.
+func (l *testLog) crashAtTailRecord() (image *testLog) {
+	var writes []faultfs.Event
+	l.fs.SetObserver(func(event faultfs.Event) {
+		if event.Operation == faultfs.OperationWrite && path.Base(event.Path) == TailFileName {
+			writes = append(writes, event)
+		}
+	})
+	l.injectError(faultfs.OperationSync, TailFileName)
+	l.addEntries(1, 1, 1000)
+	require.ErrorIs(l.t, l.tryCommit(), syscall.EIO)
+	image = l.loadCrashImage(1)
+	require.NotEmpty(l.t, writes)
+	for _, write := range writes {
+		image.writeAt(tailFilePath, bytes.Repeat([]byte{0xa5}, int(write.SizeBytes)), write.Offset)
+	}
+	return image
+}
+
+func TestRepeatedlyTornTailRecordsLoseNothing(t *testing.T) {
+	l := startTestLog(t)
+	for range 4 {
+		l = l.crashAtTailRecord()
+		require.NoError(t, l.open())
+		l.requireConsistent()
+	}
+}
+
+// The read error is temporary, so the next replay would find two frames with one sequence.
+func TestUnreadableFrameThatWasNotAcknowledgedNeverReturns(t *testing.T) {
+	l := startTestLog(t)
+	l.commitFrames(2)
+	acknowledged := maps.Clone(l.groups)
+	l.injectError(faultfs.OperationWrite, TailFileName)
+	l.addEntries(2, 1, 1000)
+	require.ErrorIs(t, l.tryCommit(), syscall.EIO)
+	l = l.loadCrashImage(1)
+	l.groups, acknowledged[2] = acknowledged, modelGroup{}
+	l.addBadPage(2)
+	require.NoError(t, l.open())
+	l.commitFrames(1)
+	l = l.loadCrashImage(1)
+	require.NoError(t, l.open())
+	l.requireConsistent()
+}
+
+func TestDamagedFrameBeforeATornSummaryIsRestored(t *testing.T) {
+	l := startTestLog(t)
+	l.commitFrames(2)
+	acknowledged := maps.Clone(l.groups)
+	l.injectError(faultfs.OperationWrite, TailFileName)
+	l.addEntries(1, 1, 2*pageBytes)
+	require.ErrorIs(t, l.tryCommit(), syscall.EIO)
+	l = l.loadCrashImage(1)
+	l.groups = acknowledged
+	l.truncateFile(l.listSegmentPaths()[0], 3*pageBytes)
+	l.writeAt(l.listSegmentPaths()[0], make([]byte, pageBytes), pageBytes)
+	require.NoError(t, l.open())
+	require.Equal(t, []uint64{2}, l.listDamaged(1))
+}
+
+func TestFramesOfAReleaseWithoutTailFileAreProtectedAfterAStart(t *testing.T) {
+	for _, hasStaleFile := range []bool{false, true} {
+		l := startTestLog(t)
+		l.commitFrames(1)
+		l.omitsTailRecords = true
+		l.commitFrames(3)
+		image := l.loadCrashImage(1)
+		if !hasStaleFile {
+			require.NoError(t, image.fs.Remove(tailFilePath))
+		}
+		require.NoError(t, image.open())
+		image.requireConsistent()
+		image = image.loadCrashImage(1)
+		image.truncateFile(l.listSegmentPaths()[0], 3*pageBytes)
+		require.NoError(t, image.open())
+		require.Equal(t, []uint64{4}, image.listDamaged(1))
+	}
+}
