@@ -15,7 +15,7 @@ func (r *KeyRecord) MakeDuplicateResponse() *api.AppendResponse {
 func (r *KeyRecord) Clip(nextOffset uint64) *KeyRecord {
 	run := r.StreamRun
 	switch {
-	case r.Result.GetOffset() < nextOffset:
+	case r.Result.GetOffset() < nextOffset && (run == nil || run.Offset+run.EndPosition-run.StartPosition <= nextOffset):
 		return r
 	case run == nil, run.Offset >= nextOffset && (!r.Pinned || run.Index == 0):
 		return nil

@@ -42,6 +42,10 @@ type merger struct {
 	// hasReplacedEntry means that the running totals may differ from the source's.
 	hasReplacedEntry              bool
 	timeUnixMs, timeUncertaintyMs int64
+	// partialRecordCount counts the kept records of the batch that before_offset divides.
+	partialRecordCount uint64
+	// snapshot is the latest one in the kept entries that State covers, or nil.
+	snapshot *api.Snapshot
 }
 
 var errEndOfLog = errors.New("the log has reached before_offset")
@@ -93,7 +97,9 @@ func (m *merger) addEntry(ctx context.Context, entry *logstore.Entry, isVerified
 	} else if m.last.Index == 0 {
 		m.setBase(previous)
 	}
-	if before := m.request.BeforeOffset; before != nil && entry.NextOffset > *before {
+	before := m.request.BeforeOffset
+	isLast := before != nil && entry.NextOffset > *before
+	if isLast && (len(entry.Body.Batches) == 0 || *before <= max(previous.NextOffset, m.FirstOffset) || entry.Body.CheckApplicable() != nil) {
 		return errEndOfLog
 	}
 	if len(entry.Body.Batches) > 0 {
@@ -112,9 +118,17 @@ func (m *merger) addEntry(ctx context.Context, entry *logstore.Entry, isVerified
 	if !isUsable {
 		return m.replaceEntries(entry.Position)
 	}
+	nextOffset := entry.NextOffset
+	if isLast {
+		nextOffset = *before
+	}
+	m.observeSnapshots(entry, previous.NextOffset, nextOffset)
 	if !isVerified {
 		m.Report.UnverifiedOffsets = cmp.Or(m.Report.UnverifiedOffsets, &api.OffsetRange{FirstOffset: previous.NextOffset})
-		m.Report.UnverifiedOffsets.NextOffset, m.hasReplacedEntry = entry.NextOffset, true
+		m.Report.UnverifiedOffsets.NextOffset, m.hasReplacedEntry = nextOffset, true
+	}
+	if isLast {
+		return cmp.Or(m.appendEntryPrefix(entry, previous.NextOffset, nextOffset), errEndOfLog)
 	}
 	truncation := entry.Body.Command.GetTruncate()
 	m.Report.FirstOffset = max(m.Report.FirstOffset, truncation.GetBeforeOffset())
@@ -207,7 +221,8 @@ func (m *merger) addKey(record *pb.KeyRecord) error {
 		return nil
 	}
 	m.State.KeyCount = max(m.State.KeyCount, record.Result.GetSequence())
-	if record = record.Clip(m.last.NextOffset); record == nil || (record.StreamRun == nil && m.isLost(record.Result.GetOffset())) {
+	offset := record.Result.GetOffset()
+	if record = record.Clip(m.last.NextOffset); record == nil || (record.StreamRun == nil && (m.isLost(offset) || offset >= m.getWholeBatchesEnd())) {
 		return nil
 	}
 	return m.sink.PutKey(record)

@@ -20,20 +20,36 @@ func (m *merger) finishState() {
 	report.FirstOffset, report.NextOffset = min(max(report.FirstOffset, m.FirstOffset), m.last.NextOffset), m.last.NextOffset
 	report.CommittedOffset = max(report.CommittedOffset, report.FirstOffset)
 
-	clipState(state, m.last)
+	clipState(state, m.last, m.getWholeBatchesEnd())
 	state.FirstOffset = max(state.FirstOffset, min(m.FirstOffset, state.NextOffset))
-	if snapshot := state.Snapshot; snapshot != nil && (m.isLost(snapshot.Offset) || snapshot.CoversBefore < state.FirstOffset) {
+	if snapshot := state.Snapshot; snapshot != nil && (m.isLost(snapshot.Offset) || snapshot.Offset >= m.getWholeBatchesEnd()) {
+		state.Snapshot = m.snapshot
+	}
+	if state.Snapshot.GetCoversBefore() < state.FirstOffset {
 		state.Snapshot = nil
 	}
 }
 
-// clipState removes every trace of the entries after last. The state can be ahead
-// even of a whole log, if the replica was catching up after a snapshot.
-func clipState(state *pb.GroupState, last logstore.Position) {
-	if state.Index <= last.Index {
+// observeSnapshots takes in the batches of entry, which starts at offset, that end at or before nextOffset.
+func (m *merger) observeSnapshots(entry *logstore.Entry, offset, nextOffset uint64) {
+	for _, batch := range entry.Body.Batches {
+		isKept := entry.Index <= m.State.Index && offset+uint64(batch.RecordCount) <= nextOffset
+		if covers := batch.SnapshotCoversBefore; isKept && covers != nil && *covers >= m.snapshot.GetCoversBefore() {
+			m.snapshot = &api.Snapshot{Offset: offset, CoversBefore: *covers}
+		}
+		offset += uint64(batch.RecordCount)
+	}
+}
+
+// clipState removes every trace of the entries after last, and the results of the batches from wholeBatchesEnd on.
+// The state can be ahead even of a whole log, if the replica was catching up after a snapshot.
+func clipState(state *pb.GroupState, last logstore.Position, wholeBatchesEnd uint64) {
+	if state.Index < last.Index {
 		return
 	}
-	isDropped := func(result *pb.AppendResult) bool { return result.GetIndex() > last.Index }
+	isDropped := func(result *pb.AppendResult) bool {
+		return result.GetIndex() > last.Index || result.GetOffset() >= wholeBatchesEnd
+	}
 	state.Index, state.TruncatedIndex, state.NextOffset = last.Index, min(state.TruncatedIndex, last.Index), last.NextOffset
 	offsets := []*uint64{&state.FirstOffset, &state.ExpiredOffset}
 	for _, cursor := range state.Cursors {
@@ -45,8 +61,5 @@ func clipState(state *pb.GroupState, last logstore.Position) {
 	}
 	for _, offset := range offsets {
 		*offset = min(*offset, last.NextOffset)
-	}
-	if state.Snapshot.GetOffset() >= last.NextOffset {
-		state.Snapshot = nil
 	}
 }
