@@ -54,7 +54,7 @@ func (f *plannedFile) getStore() ObjectStore {
 
 // identify sets the file's identity. The file need not exist.
 func (f *plannedFile) identify() error {
-	f.identity = &api.ImportFile{Name: []byte(f.GetName()), NameIsId: f.ID != "", Sha256: f.SHA256, Copy: f.getMinCopy(), RelativePath: []byte(f.RelativePath)}
+	f.identity = &api.ImportFile{Name: []byte(f.GetName()), NameIsId: f.ID != "", Sha256: f.SHA256, Copy: f.getMinCopy(), RelativePath: []byte(f.RelativePath), RunId: f.plan.runID}
 	switch {
 	case f.Err != nil:
 		return &localError{api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "%v", f.Err), f.Err}
@@ -169,20 +169,22 @@ func (f *plannedFile) mergeListing(later *plannedFile) error {
 	return nil
 }
 
-// wasMovedFrom reports whether the file is the saved one under another path. That the former path
-// is missing proves nothing, since it may be another host's; but a record from before cluster
-// version 3 has no fingerprint, and its release accepted that.
+// wasMovedFrom reports whether the file is the saved one under another path. That the
+// former path is missing proves nothing without a fingerprint, since it may be another host's.
 func (f *plannedFile) wasMovedFrom(saved *api.ImportFile) bool {
 	source, fingerprint := string(saved.GetSource()), saved.GetFingerprint()
 	if !filepath.IsAbs(source) || f.identity.Fingerprint == 0 || fingerprint != f.identity.Fingerprint && (fingerprint != 0 || f.ID != "") {
 		return false
 	}
-	former, err := os.Stat(source)
-	if err != nil {
-		return errors.Is(err, fs.ErrNotExist)
-	}
-	current, err := os.Stat(f.Path)
-	return err == nil && os.SameFile(former, current)
+	_, err := os.Stat(source)
+	return fingerprint != 0 && errors.Is(err, fs.ErrNotExist) || f.isSameFile(source)
+}
+
+// isSameFile reports whether path has the file's inode.
+func (f *plannedFile) isSameFile(path string) bool {
+	other, _ := os.Stat(path) // A missing file is the same as no other.
+	current, _ := os.Stat(f.Path)
+	return os.SameFile(other, current)
 }
 
 // isSavedFromSource reports whether the group has the file's bytes from this very path.

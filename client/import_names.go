@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -109,6 +110,29 @@ func assignUnreadCopies(files []*plannedFile) {
 		copyIndex := max(nextCopies[key], file.identity.Copy)
 		if nextCopies[key] = copyIndex + 1; file.result.Digest == nil || file.info == nil {
 			file.identity.Copy = copyIndex
+		}
+	}
+}
+
+// findRenamedFiles leaves it to acceptMovedFiles to decide on a missing file whose inode and
+// bytes were saved under another name. A further link to a saved file stays missing.
+func findRenamedFiles(files []*plannedFile) {
+	renamed := selectFiles(files, func(f *plannedFile) bool {
+		saved := f.check.SameFingerprint
+		return saved != nil && f.check.State == api.ImportCheck_STATE_MISSING && bytes.Equal(saved.Digest, f.result.Digest) &&
+			!f.isSameFile(string(saved.SavedAs.GetSource()))
+	})
+	for _, file := range renamed {
+		file.check.SameFingerprint.LatestOffset = file.check.LatestOffset
+		file.check = file.check.SameFingerprint
+	}
+	fileCounts := make(map[uint64]int)
+	for _, file := range selectFiles(files, func(f *plannedFile) bool { return f.check.Result != nil }) {
+		fileCounts[file.check.Result.Offset]++
+	}
+	for _, file := range renamed {
+		if fileCounts[file.check.Result.GetOffset()] > 1 {
+			file.check.State = api.ImportCheck_STATE_AMBIGUOUS
 		}
 	}
 }

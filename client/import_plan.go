@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -23,6 +24,8 @@ type ImportPlan struct {
 	options ImportOptions
 	files   []*plannedFile
 	groups  []*groupPlan
+	// runID marks the records that this import saves.
+	runID uint64
 	// checksConditions also predicts the refusals of a fenced, sealed or full group.
 	checksConditions           bool
 	hashSlots, inspectionSlots chan struct{}
@@ -65,7 +68,8 @@ func (c *Client) newImportPlan(files []ImportFile, options ImportOptions) (*Impo
 	}
 	options.Timeout = cmp.Or(options.Timeout, DefaultImportTimeout)
 	plan := &ImportPlan{
-		client: c, options: options, checksConditions: options.FailedCheckScope == BlockImport, limiter: newSendLimiter(options.MaxBytesPerSecond),
+		client: c, options: options, runID: rand.Uint64() | 1,
+		checksConditions: options.FailedCheckScope == BlockImport, limiter: newSendLimiter(options.MaxBytesPerSecond),
 		hashSlots: make(chan struct{}, cmp.Or(options.MaxInFlight, DefaultMaxImportsInFlight)), inspectionSlots: make(chan struct{}, maxInspections),
 	}
 	groups := make(map[string]*groupPlan)
@@ -155,14 +159,24 @@ func (g *groupPlan) findStates(ctx context.Context, files []*plannedFile) error 
 	if err := g.prepareFiles(ctx, selectFiles(files, func(f *plannedFile) bool { return !f.hasSHA256() || f.IsCorrection })); err != nil {
 		return err
 	}
-	if err := g.query(ctx, files); err != nil {
+	if err := g.query(ctx, files); api.GetCode(err) == api.Code_CODE_GROUP_NOT_FOUND && g.options.HashAll {
+		// No file is saved, and the caller may intend to create the group.
+		return cmp.Or(g.prepareFiles(ctx, selectFiles(files, (*plannedFile).hasSHA256)), err)
+	} else if err != nil {
 		return err
 	}
 	unhashed := selectFiles(files, func(f *plannedFile) bool { return f.result.Digest == nil })
+	uninspected := selectFiles(files, func(f *plannedFile) bool { return f.info == nil })
 	if err := g.prepareFiles(ctx, selectFiles(files, func(f *plannedFile) bool { return f.hasSHA256() && !f.isSaved() })); err != nil {
 		return err
 	}
+	if err := g.query(ctx, selectFiles(uninspected, func(f *plannedFile) bool { return f.identity.Fingerprint != 0 })); err != nil {
+		return err
+	}
 	if err := g.hashFiles(ctx, selectUndecidedFiles(files)); err != nil {
+		return err
+	}
+	if err := g.hashFiles(ctx, selectFiles(files, func(f *plannedFile) bool { return f.check.SameFingerprint != nil })); err != nil {
 		return err
 	}
 	// The bytes of a missing file matter only if they may have been saved before cluster version 2.
@@ -171,7 +185,7 @@ func (g *groupPlan) findStates(ctx context.Context, files []*plannedFile) error 
 	})); err != nil {
 		return err
 	}
-	if err := g.query(ctx, assignCopies(files)); err != nil {
+	if err := g.queryCopies(ctx, files); err != nil {
 		return err
 	}
 	// A file whose SHA-256 matched the record of another copy has not been inspected.
@@ -179,6 +193,7 @@ func (g *groupPlan) findStates(ctx context.Context, files []*plannedFile) error 
 		return err
 	}
 	files = selectValidFiles(files)
+	findRenamedFiles(files)
 	acceptMovedFiles(files, g.options.JobID)
 	checkDistinctRecords(files)
 	for _, sameName := range groupByName(files) {
@@ -190,6 +205,25 @@ func (g *groupPlan) findStates(ctx context.Context, files []*plannedFile) error 
 		g.setResult(file)
 	}
 	return nil
+}
+
+// queryCopies gets the answers by which the files of a shared name are judged together. A file without a digest keeps an
+// older answer, which another run of the import may have outdated. Such answers never make a conflict: the file is hashed.
+func (g *groupPlan) queryCopies(ctx context.Context, files []*plannedFile) error {
+	for {
+		if err := g.query(ctx, assignCopies(files)); err != nil {
+			return err
+		}
+		var outdated []*plannedFile
+		for _, sameName := range groupByName(selectFiles(files, func(f *plannedFile) bool { return f.identity.SharesName })) {
+			if !isRerun(sameName) {
+				outdated = append(outdated, selectFiles(sameName, func(f *plannedFile) bool { return f.result.Digest == nil })...)
+			}
+		}
+		if err := g.hashFiles(ctx, outdated); err != nil || len(outdated) == 0 {
+			return err
+		}
+	}
 }
 
 func (g *groupPlan) hashesAll() bool { return g.options.HashAll || g.options.SkipAmbiguous }
@@ -264,19 +298,12 @@ func (g *groupPlan) queryChunk(ctx context.Context, files []*plannedFile) error 
 	if err := cmp.Or(g.resolveGroup(ctx), g.queryRefusal); err != nil {
 		return err
 	}
-	request := &api.CheckImportRequest{Group: g.name, GroupId: g.group.id, JobId: g.options.JobID}
-	for _, file := range files {
-		settings := file.buildSettings(nil)
-		request.Files = append(request.Files, &api.ImportQuery{
-			File: file.identity, Digest: file.result.Digest, Metadata: settings.metadata, SnapshotCoversBefore: settings.snapshotCoversBefore,
-		})
-	}
 	deadline := time.Now().Add(importStallTime * time.Duration(1+g.queryTimeoutCount))
 	ctx, cancelDeadline := context.WithDeadline(ctx, deadline)
 	defer cancelDeadline()
 	ctx, cancel := g.group.watchLeader(ctx)
 	defer cancel()
-	response, err := g.group.checkImport(ctx, g.router, request)
+	response, err := g.group.checkImport(ctx, g.router, g.buildCheckRequest(files))
 	if err != nil {
 		if time.Until(deadline) < pollInterval {
 			g.queryTimeoutCount++
@@ -290,6 +317,17 @@ func (g *groupPlan) queryChunk(ctx context.Context, files []*plannedFile) error 
 		}
 	}
 	return nil
+}
+
+func (g *groupPlan) buildCheckRequest(files []*plannedFile) *api.CheckImportRequest {
+	request := &api.CheckImportRequest{Group: g.name, GroupId: g.group.id, JobId: g.options.JobID}
+	for _, file := range files {
+		settings := file.buildSettings(nil)
+		request.Files = append(request.Files, &api.ImportQuery{
+			File: file.identity, Digest: file.result.Digest, Metadata: settings.metadata, SnapshotCoversBefore: settings.snapshotCoversBefore,
+		})
+	}
+	return request
 }
 
 // setResult turns the file's check into its result.

@@ -29,12 +29,26 @@ func (f *plannedFile) runTurn(ctx context.Context, turn *importTurn) error {
 		f.isUnknown = f.isUnknown || hasUnknownOutcome(err)
 		return err
 	}
-	// The file was missing at the check, and each turn has another producer.
-	result.Duplicate = result.Duplicate && !f.isUnknown
+	// Each turn has another producer, so the leader takes the record of an earlier one for another run's.
+	result.Duplicate = result.Duplicate && (!f.isUnknown || f.isSavedByOtherRun(ctx))
 	f.result.AppendResult = result
 	f.plan.progress.record()
 	f.plan.activity.record()
 	return nil
+}
+
+// isSavedByOtherRun reports whether the record of a saved file has another run ID. The file was
+// missing at the check, so it counts as this run's if the group has stored none or does not answer.
+func (f *plannedFile) isSavedByOtherRun(ctx context.Context) bool {
+	group := f.plan.group
+	ctx, cancel := context.WithTimeout(ctx, importStallTime)
+	defer cancel()
+	response, err := group.checkImport(ctx, group.newLeaderRouter(), f.plan.buildCheckRequest([]*plannedFile{f}))
+	if err != nil {
+		return false
+	}
+	runID := response.Files[0].SavedAs.GetRunId()
+	return runID != 0 && runID != f.plan.runID
 }
 
 func (f *plannedFile) reportSentBytes(sentBytes int64) {

@@ -98,7 +98,7 @@ func (s shell) runFailingImport(args ...string) map[string]fileOutput {
 		var file fileOutput
 		require.NoError(s.t, json.Unmarshal([]byte(line), &file), line)
 		require.NotContains(s.t, files, filepath.Base(file.Path))
-		require.Equal(s.t, file.State == "failed", file.Offset == nil, line)
+		require.Equal(s.t, file.State != "saved" && file.State != "duplicate", file.Offset == nil, line)
 		files[filepath.Base(file.Path)] = file
 	}
 	return files

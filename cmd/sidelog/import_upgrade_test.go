@@ -85,7 +85,9 @@ func TestImportsAndLinesResumeAcrossRollingUpgrade(t *testing.T) {
 	j.sh.runBinary(j.binary, j.files.buildArgs("new")...)
 	j.files.requireImport("night --job-id=j", "ABACD")
 	j.files.rename("night", "moved")
-	j.files.requireImport("moved --job-id=j", "ABACD")
+	// That release stored no fingerprint, so this may be another host's file.
+	j.files.requireRefusal("moved --job-id=j", `ambiguous`, "ABACD")
+	j.files.requireImport("moved --job-id=j --skip-ambiguous", "ABACD")
 }
 
 func TestStoppedClusterOfFirstReleaseOpensAndResumesItsJobs(t *testing.T) {

@@ -87,7 +87,6 @@ func (c *importCommand) run(args []string) error {
 	if err := c.listFiles(args); err != nil {
 		return err
 	}
-	// After a crash, the manifest of an earlier run would claim that these files are saved.
 	if err := c.writeRemaining(nil); err != nil {
 		return err
 	}
@@ -139,6 +138,12 @@ func (c *importCommand) writeRemaining(results []client.ImportResult) error {
 // listFiles makes the checks that need no cluster.
 func (c *importCommand) listFiles(args []string) error {
 	c.report = c.command.ErrOrStderr()
+	// After a crash or an error, the remaining manifest of an earlier run would claim that these files are saved.
+	if c.remainingPath != "" && !c.readsRemaining() {
+		if err := markOutdated(c.remainingPath); err != nil {
+			return fmt.Errorf("cannot write --remaining %s: %w", c.remainingPath, err)
+		}
+	}
 	entries, err := c.loadEntries(args, c.report)
 	if err != nil {
 		return err
@@ -148,7 +153,7 @@ func (c *importCommand) listFiles(args []string) error {
 			entries[index].defaultEpoch = &c.epoch
 		}
 	}
-	if err := c.listEntries(c.command.Context(), entries); err != nil {
+	if err := c.expandEntries(entries); err != nil {
 		return err
 	}
 	for _, path := range c.correctedPaths {
@@ -160,10 +165,46 @@ func (c *importCommand) listFiles(args []string) error {
 	return checkFilesSettled(c.command.Context(), c.files, c.settleTime)
 }
 
+// readsRemaining reports whether the manifest is the file of --remaining.
+func (c *importCommand) readsRemaining() bool {
+	remaining, _ := os.Stat(c.remainingPath) // A missing file is the same as no other.
+	manifest, _ := os.Stat(c.manifestPath)
+	if c.manifestPath == "-" {
+		manifest, _ = os.Stdin.Stat()
+	}
+	return os.SameFile(remaining, manifest)
+}
+
+// expandEntries sets files. That may take long, so the remaining manifest first gets the entries themselves.
+func (c *importCommand) expandEntries(entries []importEntry) error {
+	if c.remainingPath == "" {
+		return c.listEntries(c.command.Context(), entries)
+	}
+	c.files = make([]importFile, len(entries))
+	for index, entry := range entries {
+		c.files[index].importEntry = entry
+	}
+	for _, path := range c.correctedPaths {
+		markCorrection(c.files, path)
+	}
+	err := c.writeRemaining(nil)
+	if err == nil {
+		c.excludedFile, err = os.Stat(c.remainingPath)
+	}
+	if err != nil {
+		return err
+	}
+	return c.listEntries(c.command.Context(), entries)
+}
+
+func (c *importCommand) getEpoch(file importFile) uint64 {
+	return *cmp.Or(file.epoch, file.defaultEpoch, &c.epoch)
+}
+
 func (c *importCommand) buildRequests() []client.ImportFile {
 	requests, optionsByEpoch := make([]client.ImportFile, len(c.files)), map[uint64][]client.AppendOption{}
 	for index, file := range c.files {
-		request, epoch := &requests[index], *cmp.Or(file.epoch, file.defaultEpoch, &c.epoch)
+		request, epoch := &requests[index], c.getEpoch(file)
 		if optionsByEpoch[epoch] == nil {
 			optionsByEpoch[epoch] = []client.AppendOption{client.WithEpoch(epoch)}
 		}

@@ -54,6 +54,8 @@ type fileLister struct {
 	// includesHidden also lists the names below a directory that start with a dot. The others go to report.
 	includesHidden bool
 	report         io.Writer
+	// excludedFile, if set, is the command's own output, which a directory may hold.
+	excludedFile fs.FileInfo
 	// objects is nil unless an entry is a URL or, if isListingOnly, a prefix.
 	isListingOnly bool
 	objects       *s3source.Store
@@ -127,6 +129,9 @@ func (e importEntry) makeChild(path string) importEntry {
 	if name, err := filepath.Rel(e.path, path); err == nil && e.relativePath != "" {
 		e.relativePath += "/" + name
 	}
+	if e.isPartial {
+		e.copyIndex, e.isPartial = cmp.Or(e.copyIndex, new(uint32(0))), false
+	}
 	e.path, e.directory = path, cmp.Or(e.directory, e.path)
 	return e
 }
@@ -153,8 +158,9 @@ func (l *fileLister) addDirectory(entry importEntry) {
 				return fs.SkipDir
 			}
 		case !found.IsDir():
-			info, err := os.Stat(path)
-			l.addFile(child, info, err)
+			if info, err := os.Stat(path); !os.SameFile(info, l.excludedFile) {
+				l.addFile(child, info, err)
+			}
 		}
 		return nil
 	})

@@ -45,6 +45,9 @@ type importEntry struct {
 	sha256        []byte
 	copyIndex     *uint32
 	isCorrection  bool
+	// isPartial is set if the path could not be listed, and the manifest omits saved files of the group.
+	// If it is a directory, its files may share their names with those.
+	isPartial bool
 }
 
 // loadManifest reads the manifest at path, or standard input if path is "-".
@@ -67,6 +70,10 @@ func parseManifest(input io.Reader, manifestPath string) (*manifest, error) {
 		return nil, fmt.Errorf("read %s: %w", manifestPath, err)
 	}
 	m, text := &manifest{path: manifestPath}, string(content)
+	if strings.HasPrefix(text, outdatedMarker) {
+		return nil, fmt.Errorf("manifest %s is outdated: an import with this --remaining ended before it had read its list; run that import again, "+
+			"or delete the first line to import what the run before it left", manifestPath)
+	}
 	if line, rest := cutLine(text); strings.HasPrefix(line, minRemainingColumns) && rest == "" {
 		return m, nil
 	}

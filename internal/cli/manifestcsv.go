@@ -9,6 +9,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -21,8 +23,10 @@ import (
 
 const (
 	// remainingHeader has every column. With at least minRemainingColumns and no row, it is the one manifest that may list no file.
-	remainingHeader     = minRemainingColumns + ",relative_path\n"
+	remainingHeader     = minRemainingColumns + ",relative_path,partial\n"
 	minRemainingColumns = "group,path,size,sha256,id,job_id,epoch,directory,copy,default_epoch,correction"
+	// outdatedMarker precedes the remaining manifest of an earlier run, until a new run can replace it.
+	outdatedMarker = "OUTDATED\n"
 )
 
 var (
@@ -156,10 +160,10 @@ func (m *manifest) parseRow(entry *importEntry, row map[string]string) error {
 			return fmt.Errorf("invalid sha256 %.140q: expected %d hexadecimal digits", text, 2*sha256.Size)
 		}
 	}
-	if text := row["correction"]; text != "" {
+	for column, value := range map[string]*bool{"correction": &entry.isCorrection, "partial": &entry.isPartial} {
 		var err error
-		if entry.isCorrection, err = strconv.ParseBool(text); err != nil {
-			return fmt.Errorf("invalid correction %.140q: expected true or false", text)
+		if *value, err = strconv.ParseBool(cmp.Or(row[column], "false")); err != nil {
+			return fmt.Errorf("invalid %s %.140q: expected true or false", column, row[column])
 		}
 	}
 	return cmp.Or(entry.setGroup(row["group"]), api.ValidateJobID(m.jobID), parseColumn(row, "default_epoch", &entry.defaultEpoch),
@@ -191,7 +195,13 @@ func writeRemainingManifest(path, jobID string, files []importFile, results []cl
 		}
 		return quoteField(path)
 	}
-	return localfile.WriteAtomically(path, func(output io.Writer) error {
+	hasSavedFiles := map[string]bool{}
+	for index, result := range results {
+		if result.Err == nil {
+			hasSavedFiles[files[index].group] = true
+		}
+	}
+	return localfile.WriteDurably(path, func(output io.Writer) error {
 		writer := bufio.NewWriter(output)
 		fmt.Fprint(writer, remainingHeader)
 		for index, file := range files {
@@ -200,12 +210,26 @@ func writeRemainingManifest(path, jobID string, files []importFile, results []cl
 				result = results[index]
 			}
 			if results == nil || result.Err != nil {
-				fmt.Fprintf(writer, "%s,%s,%s,%x,%s,%s,%s,%s,%s,%s,%t,%s\n", file.group, formatPath(file.path), formatOptional(file.sizeBytes), file.sha256,
+				fmt.Fprintf(writer, "%s,%s,%s,%x,%s,%s,%s,%s,%s,%s,%t,%s,%t\n", file.group, formatPath(file.path), formatOptional(file.sizeBytes), file.sha256,
 					quoteField(file.id), quoteField(jobID), formatOptional(file.epoch), formatPath(file.directory), formatOptional(cmp.Or(result.Copy, file.copyIndex)),
-					formatOptional(file.defaultEpoch), file.isCorrection, quoteField(file.relativePath))
+					formatOptional(file.defaultEpoch), file.isCorrection, quoteField(file.relativePath), file.isPartial || file.err != nil && hasSavedFiles[file.group])
 			}
 		}
 		return writer.Flush()
+	})
+}
+
+// markOutdated makes the file at path, if there is one, unusable as a manifest, and keeps its rows.
+func markOutdated(path string) error {
+	content, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return localfile.WriteDurably(path, func(output io.Writer) error {
+		_, err := io.WriteString(output, outdatedMarker+strings.TrimPrefix(string(content), outdatedMarker))
+		return err
 	})
 }
 

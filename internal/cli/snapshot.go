@@ -61,7 +61,7 @@ func newSnapshotGetCommand(options *globalOptions) *cobra.Command {
 					return fmt.Errorf("group %s has no snapshot", group.Name())
 				}
 				if len(args) == 2 {
-					err := localfile.WriteAtomically(args[1], func(output io.Writer) error {
+					err := localfile.WriteDurably(args[1], func(output io.Writer) error {
 						_, err := group.ReadRecord(ctx, snapshot.GetOffset(), watchedWriter{output, s.watchdog}, client.ReadOptions{})
 						return err
 					})

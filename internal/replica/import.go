@@ -119,6 +119,9 @@ func (q *ImportQuery) decide(find keyFinder, byName, bySource *pb.KeyRecord) (_ 
 		return find(HashKey(api.FormatImportKey(q.JobID, name, q.Digest, copyIndex)))
 	}
 	if bySource != nil && bytes.Equal(bySource.Digest, q.Digest) {
+		if q.isCorrectedElsewhere(bySource, byName) {
+			return q.decideChange(byName)
+		}
 		return bySource, api.ImportCheck_STATE_SAVED, ""
 	}
 	if bySource != nil && q.JobID != "" {
@@ -140,6 +143,16 @@ func (q *ImportQuery) decide(find keyFinder, byName, bySource *pb.KeyRecord) (_ 
 		}
 	}
 	return nil, api.ImportCheck_STATE_MISSING, ""
+}
+
+// isCorrectedElsewhere reports whether latest, the latest record of the file's name, supersedes saved from another
+// source. Between the two there may be further corrections or, if the name is shared, the records of other files.
+func (q *ImportQuery) isCorrectedElsewhere(saved, latest *pb.KeyRecord) bool {
+	if !latest.GetImportFile().IsCorrection() || bytes.Equal(latest.Digest, q.Digest) {
+		return false
+	}
+	offset, correctedOffset := saved.Result.GetOffset(), *latest.ImportFile.CorrectsOffset
+	return correctedOffset == offset || correctedOffset > offset && !q.File.SharesName
 }
 
 // decideChange handles a file of a job whose latest record, saved, has other bytes.

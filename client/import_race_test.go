@@ -1,0 +1,85 @@
+package client_test
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/testing/devcluster"
+)
+
+func TestImportBesideOtherRun(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, devcluster.Config{})
+	f.run("BetweenChecks", testOtherRunAdvancesBetweenChecks)
+	f.run("AfterUnknownOutcome", testDuplicateAfterUnknownOutcome)
+}
+
+// Of the files of one name, only the small local one is hashed, and so looked up twice.
+func testOtherRunAdvancesBetweenChecks(t *testing.T, f *fixture) {
+	group, options := f.createGroup(), client.ImportOptions{JobID: "job"}
+	files := []client.ImportFile{
+		makeImportFile(group, "part", string(generateData(1, api.SideloadThresholdBytes))), makeImportFile(group, "part", "small"),
+	}
+	runOther := sync.OnceFunc(func() {
+		_, err := f.client.Import(f.ctx, files, options)
+		assert.NoError(t, err)
+	})
+	runAfterCheck := func(ctx context.Context, method string, request, reply any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+		err := invoke(ctx, method, request, reply, connection, options...)
+		if err == nil && method == api.Log_CheckImport_FullMethodName {
+			runOther()
+		}
+		return err
+	}
+	results, err := f.importWith(client.Config{DialOptions: []grpc.DialOption{grpc.WithUnaryInterceptor(runAfterCheck)}}, files, options)
+	require.NoError(t, err)
+	require.Equal(t, []bool{true, true}, []bool{results[0].Duplicate, results[1].Duplicate})
+}
+
+// importWith imports files through a new client.
+func (f *fixture) importWith(config client.Config, files []client.ImportFile, options client.ImportOptions) ([]client.ImportResult, error) {
+	files, c := slices.Clone(files), f.newClient(config)
+	for index, file := range files {
+		files[index].Group, files[index].GroupName = nil, file.Group.Name()
+	}
+	return c.Import(f.ctx, files, options)
+}
+
+// The first commit has no answer. In the second group another run saves the file just before it.
+func testDuplicateAfterUnknownOutcome(t *testing.T, f *fixture) {
+	for index, group := range f.createGroups(2) {
+		isSavedByOther := index == 1
+		files := []client.ImportFile{makeImportFile(group, "part", string(generateData(1, api.SideloadThresholdBytes)))}
+		var hasFailed atomic.Bool
+		hooks := streamHooks{method: api.Log_Upload_FullMethodName}
+		hooks.beforeSend = func(message any) error {
+			if request, _ := message.(*api.UploadRequest); isSavedByOther && request.GetCommit() != nil {
+				_, err := f.client.Import(f.ctx, files, client.ImportOptions{})
+				assert.NoError(t, err)
+			}
+			return nil
+		}
+		hooks.afterReceive = func(message any) error {
+			if message.(*api.UploadResponse).GetResult() != nil && !hasFailed.Swap(true) {
+				return status.Error(codes.Unavailable, "the connection broke")
+			}
+			return nil
+		}
+		results, err := f.importWith(hooks.buildConfig(), files, client.ImportOptions{})
+		require.NoError(t, err)
+		require.True(t, hasFailed.Load())
+		require.Equal(t, isSavedByOther, results[0].Duplicate)
+		require.EqualValues(t, 1, f.getStatus(group).NextOffset)
+	}
+}

@@ -1,0 +1,140 @@
+package main
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/internal/testing/devcluster"
+)
+
+func TestImportRerun(t *testing.T) {
+	t.Parallel()
+	sh, _ := startCluster(t, devcluster.Config{})
+	runImportTests(t, sh, map[string]func(importFixture){
+		"RenamedFile":           testImportRenamedFile,
+		"HardLinks":             testImportHardLinks,
+		"NoFingerprint":         testImportAfterRecordWithoutFingerprint,
+		"CorrectedElsewhere":    testImportCorrectedFromOtherSource,
+		"RemainingOfListing":    testImportRemainingAfterKillDuringListing,
+		"RemainingOfBadInput":   testImportRemainingAfterUnreadableManifest,
+		"RemainingOfDirectory":  testImportRemainingOfAbsentDirectory,
+		"DryRunOfMissingGroups": testImportDryRunOfMissingGroup,
+	})
+}
+
+func testImportRenamedFile(f importFixture) {
+	f.writeFiles("night/incoming/p=A", "night/incoming/q=B", "r=C", "s=D")
+	f.requireImport("night --job-id=j", "AB")
+	f.rename("night/incoming", "night/done")
+	f.writeFiles("night/incoming/copy=A")
+	for range 2 {
+		f.requireImport("night --job-id=j", "ABA")
+	}
+
+	// These files are inspected only once the group has not found their SHA-256.
+	f.requireManifestImport("ABACD", "r=C", "s x")
+	f.rename("r", "r.done")
+	f.rename("s", "s.done")
+	f.requireManifestImport("ABACD", "r.done=C", "s.done")
+	f.requireManifestImport("ABACDD", "s.done y")
+
+	f.requireImport("r.done", "ABACDDC")
+	f.rename("r.done", "r")
+	f.requireImport("r", "ABACDDC")
+	f.writeFiles("r=X")
+	f.requireImport("r", "ABACDDCX")
+}
+
+func testImportHardLinks(f importFixture) {
+	f.writeFiles("in/a=A")
+	require.NoError(f.t, os.Link(filepath.Join(f.root, "in/a"), filepath.Join(f.root, "in/b")))
+	f.requireImport("in/a --job-id=j", "A")
+	f.requireImport("in --job-id=j", "AA")
+	f.rename("in/a", "in/c")
+	f.rename("in/b", "in/d")
+	f.requireRefusal("in --job-id=j", `in/c.*ambiguous`, "AA")
+}
+
+// An HTTP importer on another host stores a path that this one lacks, and no fingerprint.
+func testImportAfterRecordWithoutFingerprint(f importFixture) {
+	request, err := http.NewRequestWithContext(f.t.Context(), http.MethodPost, fmt.Sprintf("http://%s/v1/groups/%s/records", f.addresses[0], f.group),
+		strings.NewReader(strings.Repeat("A", f.sizeBytes)))
+	require.NoError(f.t, err)
+	request.Header = http.Header{"Sidelog-Import-Name": {"_SUCCESS"}, "Sidelog-Import-Source": {f.root + "/h1/_SUCCESS"}}
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(f.t, err)
+	require.NoError(f.t, response.Body.Close())
+	f.writeFiles("h2/_SUCCESS=A", "h2/p=B")
+	f.requireRefusal("h2", `_SUCCESS.*ambiguous`, "A")
+}
+
+func testImportCorrectedFromOtherSource(f importFixture) {
+	f.writeFiles("v1/p=A", "v2/p=B", "v3/p=C")
+	f.requireImport("v1 --job-id=j", "A")
+	for index, directory := range []string{"v2", "v1", "v3", "v2", "v1"} {
+		const letters = "ABACBA"
+		f.requireRefusal(directory+" --job-id=j", fmt.Sprintf(`has changed.*offset %d`, index), letters[:index+1])
+		for range 2 {
+			f.requireImport(fmt.Sprintf("%s --job-id=j --correct=%s/%[1]s/p", directory, f.root), letters[:index+2])
+		}
+	}
+}
+
+func testImportRemainingAfterKillDuringListing(f importFixture) {
+	var isListing atomic.Bool
+	resumed := make(chan struct{})
+	resume := sync.OnceFunc(func() { close(resumed) })
+	defer resume()
+	f.startMockStore(func(writer http.ResponseWriter, _ string) {
+		isListing.Store(true)
+		<-resumed
+		writeListing(writer, "B", lastPage)
+	})
+	f.writeFiles("earlier/p=A")
+	remaining := filepath.Join(f.root, "earlier/remaining.csv")
+	f.requireImport("earlier --job-id=earlier --remaining="+remaining, "A")
+	importer, _ := f.start("import", f.group, "s3://night/in/", "--job-id=j", "--remaining", remaining)
+	waitUntil(f.t, "the importer lists the prefix", isListing.Load)
+	require.NoError(f.t, importer.Kill())
+	resume()
+	f.run("import", "--manifest", remaining)
+	f.requireLog("AB")
+}
+
+func testImportRemainingAfterUnreadableManifest(f importFixture) {
+	remaining := filepath.Join(f.root, "remaining.csv")
+	f.requireRefusal("late --job-id=earlier --remaining="+remaining, `no such file`, "")
+	earlierRows := readFile(f.t, remaining)
+	f.writeFiles("late=A")
+	f.requireFailure(`no such file`, "import", "--manifest", filepath.Join(f.root, "absent.csv"), "--remaining", remaining)
+	f.requireFailure(`is outdated`, "import", "--manifest", remaining)
+	require.Contains(f.t, readFile(f.t, remaining), earlierRows)
+}
+
+func testImportRemainingOfAbsentDirectory(f importFixture) {
+	f.writeFiles("m0/p=A", "m2/p=C")
+	remaining := filepath.Join(f.t.TempDir(), "remaining.csv")
+	f.requireRefusal("m0 m1 m2 --job-id=j --keep-going --remaining="+remaining, `m1.*no such file`, "A")
+	f.requireFailure(`m1.*no such file`, "import", "--manifest", remaining, "--remaining", remaining)
+	f.writeFiles("m1/p=B")
+	f.run("import", "--manifest", remaining)
+	f.requireImport("m0 m1 m2 --job-id=j", "ABC")
+}
+
+func testImportDryRunOfMissingGroup(f importFixture) {
+	f.group += ".new"
+	f.writeFiles("corrupt=X", "short=A", "intact=A")
+	args := append([]string{"--dry-run", "--create"}, f.writeManifest("manifest.csv", "corrupt=A", "short=AA", "absent=A", "intact=A")...)
+	require.Equal(f.t, map[string]string{
+		"corrupt": "refused digest_mismatch", "short": "refused digest_mismatch", "absent": "refused invalid_argument", "intact": "missing ",
+	}, listCodes(f.runFailingImport(args...)))
+	f.requireFailure(`epoch 0, not 3`, f.buildArgs("intact --dry-run --create --epoch=3")...)
+}

@@ -1,0 +1,9 @@
+# A correction back to the original bytes was a duplicate
+
+- **Found by:** an independent model tester.
+- **Symptom:** After `v1/p` was saved and `v2/p` corrected it, `--correct v1/p` reported a duplicate, and the latest record kept the
+  bytes of `v2`.
+- **Cause:** The latest record of the source decided alone, and a correction from another source does not replace that record.
+- **Fix:** The leader also looks at the latest record of the name. If that is a correction that may supersede the record of the source,
+  the file is in conflict with it, which `--correct` resolves.
+- **Test:** `sidelog.TestImportRerun/CorrectedElsewhere`.

@@ -1,0 +1,8 @@
+# The remaining manifest of an absent directory gave false conflicts
+
+- **Found by:** an independent model tester of the importer.
+- **Symptom:** With `m0/p` saved and `m1` absent, importing the remaining manifest refused `m1/p` and `m2/p` as changed.
+- **Cause:** The files of `m1` were unknown when the manifest was written, so nothing told the later run that they are a part of a list.
+- **Fix:** The column `partial` marks such a row, and the files below it get a `copy`. Listing the saved rows again was rejected, because
+  their sources may be deleted. A file with the name and bytes of a saved one is still ambiguous, and needs the full list.
+- **Test:** `sidelog.TestImportRerun/RemainingOfDirectory`.
