@@ -114,12 +114,17 @@ func findEndOfRecords(log wal.LogicalLog, sizeBytes int64) (int64, error) {
 		switch _, offset, err := reader.NextRecord(); {
 		case errors.Is(err, io.EOF) || errors.Is(err, record.ErrUnexpectedEOF):
 			return offset.Physical, nil
-		case record.IsInvalidRecord(err) || pebble.IsCorruptionError(err):
+		case IsInvalidRecord(err) || pebble.IsCorruptionError(err):
 			return sizeBytes, nil
 		case err != nil:
 			return 0, err
 		}
 	}
+}
+
+// IsInvalidRecord differs from record.IsInvalidRecord in that it unwraps err, as the error for one flipped bit requires.
+func IsInvalidRecord(err error) bool {
+	return errors.Is(err, record.ErrInvalidChunk) || errors.Is(err, record.ErrZeroedChunk) || errors.Is(err, record.ErrUnexpectedEOF)
 }
 
 func truncateDurably(fs vfs.FS, path string, sizeBytes int64) error {

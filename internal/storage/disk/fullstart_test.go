@@ -4,7 +4,9 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/wal"
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/testing/faultfs"
@@ -29,4 +31,27 @@ func TestStartOnFullDiskFailsIfTheLastWALCannotBeRead(t *testing.T) {
 		require.NoError(t, err)
 		require.Zero(t, info.Size())
 	})
+}
+
+// A later record proves that the altered one was synced, so the WAL must reach Pebble uncut.
+func TestStartOnFullDiskLeavesAFlippedBitOfTheLastWALToPebble(t *testing.T) {
+	fs := vfs.NewMem()
+	// The first WAL of a database has no sync offsets.
+	for _, recordCount := range []int{0, 20} {
+		db, err := pebble.Open("/db", &pebble.Options{FS: fs, FormatMajorVersion: pebble.FormatValueSeparation})
+		require.NoError(t, err)
+		for range recordCount {
+			require.NoError(t, db.Set([]byte("key"), make([]byte, BlockBytes), pebble.Sync))
+		}
+		require.NoError(t, db.Close())
+	}
+	logs, err := wal.Scan(wal.Dir{FS: fs, Dirname: "/db"})
+	require.NoError(t, err)
+	_, path := logs[len(logs)-1].SegmentLocation(0)
+	content, err := fs.UnsafeGetFileDataBuffer(path)
+	require.NoError(t, err)
+	content[200] ^= 1
+	endBytes, err := findEndOfRecords(logs[len(logs)-1], int64(len(content)))
+	require.NoError(t, err)
+	require.EqualValues(t, len(content), endBytes)
 }

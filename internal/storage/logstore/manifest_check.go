@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -15,11 +16,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/wal"
+
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 // Pebble takes a MANIFEST record with an altered header for a torn end. If it was the edit of a
 // flush, Pebble then deletes that table and replays the later WALs on top of the earlier tables.
-// The commits in between are missing, although the sync position is current (I7, I13).
+// The commits in between are missing, although the sync position is current (I7, I13). So are those of
+// a WAL that is missing or short. A MANIFEST's synced length is known unless an earlier release wrote it.
 
 const (
 	// initialManifestNumber is the only MANIFEST that becomes current before an edit follows its snapshot.
@@ -45,9 +49,12 @@ type manifestState struct {
 	// lastSequence is that of the first edit since minLogNumber was set, or 0 if only the snapshot is valid.
 	// That of a later compaction's edit may include the batches of a lost flush.
 	lastSequence uint64
+	// finalSequence is that of the last edit, and validBytes the end of that edit.
+	finalSequence uint64
+	validBytes    int64
 }
 
-// checkManifestEnd returns ErrDamaged if the current MANIFEST lacks an edit that has been synced.
+// checkManifestEnd returns ErrDamaged if the current MANIFEST lacks a synced edit, or the WALs after it have a gap.
 // Pebble deletes a WAL only after the sync of the edit that makes it obsolete.
 func checkManifestEnd(fs vfs.FS, directory string) error {
 	description, err := pebble.Peek(directory, fs)
@@ -59,7 +66,13 @@ func checkManifestEnd(fs vfs.FS, directory string) error {
 	if err != nil {
 		return err
 	}
-	manifestNumber, err := strconv.ParseUint(strings.TrimPrefix(fs.PathBase(path), "MANIFEST-"), 10, 64)
+	syncedBytes, err := findManifestLength(fs, path)
+	if err != nil {
+		return err
+	} else if state.validBytes < syncedBytes {
+		return fmt.Errorf("%w: the valid edits of %s end at offset %d, expected %d", ErrDamaged, path, state.validBytes, syncedBytes)
+	}
+	manifestNumber, err := strconv.ParseUint(strings.TrimPrefix(fs.PathBase(path), manifestPrefix), 10, 64)
 	if err != nil {
 		return err
 	}
@@ -74,15 +87,24 @@ func checkManifestEnd(fs vfs.FS, directory string) error {
 	if _, exists := logs.Get(wal.NumWAL(state.minLogNumber)); !exists && state.minLogNumber > manifestNumber {
 		return fmt.Errorf("%w: %s lacks an edit, since WAL %d is missing", ErrDamaged, path, state.minLogNumber)
 	}
-	for _, log := range logs {
-		if uint64(log.Num) < state.minLogNumber {
-			continue
-		}
-		sequence, err := readFirstSequence(log)
-		if maxSequence := max(state.lastSequence+1, firstPebbleSequence); sequence > maxSequence {
-			return fmt.Errorf("%w: %s lacks an edit, since WAL %d starts at sequence number %d, expected at most %d", ErrDamaged, path, log.Num, sequence, maxSequence)
-		} else if sequence > 0 || err != nil {
+	logs = slices.DeleteFunc(logs, func(log wal.LogicalLog) bool { return uint64(log.Num) < state.minLogNumber })
+	return checkWALSequences(logs, state, syncedBytes > 0)
+}
+
+// checkWALSequences requires that each of logs continues its predecessor, and the first one the tables.
+func checkWALSequences(logs wal.Logs, state manifestState, isManifestComplete bool) error {
+	maxSequence, hasBatch := max(state.lastSequence+1, firstPebbleSequence), false
+	for index, log := range logs {
+		first, next, err := readSequenceRange(log, index < len(logs)-1)
+		if err != nil {
 			return err
+		}
+		// A start on a full disk keeps the WALs, and skips the unsynced batches that a compaction's edit has counted.
+		followsStart := index > 0 && (hasBatch || isManifestComplete) && first == state.finalSequence+1
+		if first > maxSequence && !followsStart {
+			return fmt.Errorf("%w: a MANIFEST edit or a WAL is lost, since WAL %d starts at sequence number %d, expected at most %d", ErrDamaged, log.Num, first, maxSequence)
+		} else if first > 0 {
+			maxSequence, hasBatch = next, true
 		}
 	}
 	return nil
@@ -96,12 +118,13 @@ func readManifestState(fs vfs.FS, path string) (state manifestState, err error) 
 	defer file.Close()
 	for records := record.NewReader(file, 0); ; {
 		edit, err := readRecord(records.Next())
-		if isInvalidRecord(err) || errors.Is(err, io.EOF) {
+		if disk.IsInvalidRecord(err) || errors.Is(err, io.EOF) {
 			return state, nil
 		} else if err != nil {
 			return state, fmt.Errorf("read %s: %w", path, err)
 		}
 		state.applyEdit(bytes.NewBuffer(edit))
+		state.validBytes = records.Offset()
 	}
 }
 
@@ -116,7 +139,7 @@ func (s *manifestState) applyEdit(edit *bytes.Buffer) {
 		case tagMinLogNumber:
 			s.minLogNumber, s.lastSequence = value, 0
 		case tagLastSequence:
-			s.lastSequence = cmp.Or(s.lastSequence, value)
+			s.lastSequence, s.finalSequence = cmp.Or(s.lastSequence, value), value
 		case tagCreatedBacking:
 			_, _ = binary.ReadUvarint(edit)
 		case tagNextFileNumber, tagRemovedBacking:
@@ -126,19 +149,23 @@ func (s *manifestState) applyEdit(edit *bytes.Buffer) {
 	}
 }
 
-// readFirstSequence returns the sequence number of the first batch of log, or 0 if it has no valid one.
-func readFirstSequence(log wal.LogicalLog) (uint64, error) {
+// readSequenceRange returns the sequence number of the first batch of log, or 0 if it has no
+// valid one. With readsAll, next is the sequence number after its last valid batch.
+func readSequenceRange(log wal.LogicalLog, readsAll bool) (first, next uint64, err error) {
 	records := log.OpenForRead()
 	defer records.Close()
-	reader, _, err := records.NextRecord()
-	batch, err := readRecord(reader, err)
-	if errors.Is(err, io.EOF) || isInvalidRecord(err) {
-		return 0, nil
-	} else if err != nil {
-		return 0, fmt.Errorf("read WAL %d: %w", log.Num, err)
+	for first == 0 || readsAll {
+		reader, _, err := records.NextRecord()
+		batch, err := readRecord(reader, err)
+		if errors.Is(err, io.EOF) || disk.IsInvalidRecord(err) {
+			break
+		} else if err != nil {
+			return 0, 0, fmt.Errorf("read WAL %d: %w", log.Num, err)
+		}
+		header, _ := batchrepr.ReadHeader(batch)
+		first, next = cmp.Or(first, uint64(header.SeqNum)), uint64(header.SeqNum)+uint64(header.Count)
 	}
-	header, _ := batchrepr.ReadHeader(batch)
-	return uint64(header.SeqNum), nil
+	return first, next, nil
 }
 
 func readRecord(reader io.Reader, err error) ([]byte, error) {
@@ -146,9 +173,4 @@ func readRecord(reader io.Reader, err error) ([]byte, error) {
 		return nil, err
 	}
 	return io.ReadAll(reader)
-}
-
-// isInvalidRecord differs from record.IsInvalidRecord in that it unwraps err.
-func isInvalidRecord(err error) bool {
-	return errors.Is(err, record.ErrInvalidChunk) || errors.Is(err, record.ErrZeroedChunk) || errors.Is(err, record.ErrUnexpectedEOF)
 }

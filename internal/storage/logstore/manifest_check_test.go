@@ -105,6 +105,7 @@ func TestAlteredManifestLosesNoCommitSilently(t *testing.T) {
 	t.Parallel()
 	runManifestHistories(t, func(f *manifestFixture) {
 		fs, path, content := f.copyFiles()
+		removeManifestLengths(f.t, fs)
 		require.NoError(f.t, f.openWithManifest(fs, path, content, "an intact MANIFEST"))
 		for offset := range content {
 			inverted := slices.Clone(content)
@@ -159,6 +160,7 @@ func TestCompactionEditDoesNotHideLostFlush(t *testing.T) {
 	f.flushKey()
 	f.flushKey() // It recycles the WAL of the first flush.
 	fs, path, _ := f.copyFiles()
+	removeManifestLengths(t, fs)
 	require.ErrorIs(t, f.openWithManifest(fs, path, append(compacted, 0xff), "a lost flush"), ErrDamaged)
 }
 
