@@ -5,7 +5,8 @@
   page with `IsTruncated` and no token ended the listing. All exited with 0.
 - **Cause:** A missing length became 0, the reader never checked that the source ends at its size, and the paginator of the SDK stops
   without a token.
-- **Fix:** A response without a length fails, and so does a source with a byte beyond its size. A listing ends only at
-  `IsTruncated=false`, and a missing or repeated token fails it. Streaming such sources was not chosen: the checks before the first byte
+- **Fix:** A response without a length fails, and so does a source with a byte beyond its size. A truncated page with a missing or
+  repeated token fails the listing. Requiring `IsTruncated=false` failed on a store that omits it.
+  Streaming such sources was not chosen: the checks before the first byte
   need the size.
 - **Test:** `sidelog.TestImportListing/UnreportedSize` and `IncompleteListing`.

@@ -65,7 +65,7 @@ func (f *importFixture) startMockStore(listPage func(writer http.ResponseWriter,
 	f.environment = buildS3Environment(server.URL)
 }
 
-const lastPage, firstPage = "<IsTruncated>false</IsTruncated>", "<IsTruncated>true</IsTruncated><NextContinuationToken>next</NextContinuationToken>"
+const lastPage, firstPage = "", "<IsTruncated>true</IsTruncated><NextContinuationToken>next</NextContinuationToken>"
 
 func writeListing(writer io.Writer, letter, pageElements string) {
 	fmt.Fprintf(writer, "<ListBucketResult>%s<Contents><Key>in/%s</Key></Contents></ListBucketResult>", pageElements, letter)
@@ -80,7 +80,7 @@ func testImportUnreportedSize(f importFixture) {
 }
 
 func testImportIncompleteListing(f importFixture) {
-	for _, pageElements := range []string{"<IsTruncated>true</IsTruncated><NextMarker>in/A</NextMarker>", "", firstPage} {
+	for _, pageElements := range []string{"<IsTruncated>true</IsTruncated><NextMarker>in/A</NextMarker>", firstPage} {
 		f.startMockStore(func(writer http.ResponseWriter, _ string) { writeListing(writer, "A", pageElements) })
 		f.requireManifestRefusal(`listing may be incomplete`, "", "s3://night/in/")
 	}

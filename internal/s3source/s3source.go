@@ -148,10 +148,11 @@ func (s *Store) ListPage(ctx context.Context, prefixURL, token string) (objects 
 	if err != nil {
 		return nil, "", r.convertError(err)
 	}
-	if isLast := page.IsTruncated != nil && !*page.IsTruncated; !isLast {
-		if nextToken = aws.ToString(page.NextContinuationToken); nextToken == "" || nextToken == token {
-			return nil, "", fmt.Errorf("%s: the listing may be incomplete: a page has neither IsTruncated=false nor a new NextContinuationToken, as ListObjectsV2 requires", prefixURL)
-		}
+	if page.IsTruncated == nil || *page.IsTruncated {
+		nextToken = aws.ToString(page.NextContinuationToken)
+	}
+	if nextToken == "" && aws.ToBool(page.IsTruncated) || nextToken != "" && nextToken == token {
+		return nil, "", fmt.Errorf("%s: the listing may be incomplete: a truncated page has no new NextContinuationToken, which ListObjectsV2 requires", prefixURL)
 	}
 	for _, object := range page.Contents {
 		if key := aws.ToString(object.Key); !strings.HasSuffix(key, "/") {
