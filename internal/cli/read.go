@@ -103,6 +103,10 @@ func runRead(ctx context.Context, s *session, group *client.Group, flags readFla
 			}
 			break
 		}
+		// A start time after the end of the log has no offset yet.
+		for flags.fromTime != nil && remainingCount == flags.maxCount && len(records) > 0 && records[0].TimeUnixMs < flags.fromTime.UnixMilli() {
+			records = records[1:]
+		}
 		records = records[:min(uint64(len(records)), remainingCount)]
 		if err = printer.printPage(ctx, records); err != nil {
 			break
@@ -122,10 +126,13 @@ func readPages(ctx context.Context, s *session, group *client.Group, flags readF
 		for endOffset := uint64(math.MaxUint64); offset < endOffset; {
 			page, err := group.Read(ctx, offset, options)
 			s.watchdog.reportProgress()
-			if !yield(page.GetRecords(), err) || err != nil {
+			// A later page may hold later appends, and end inside one of their batches.
+			records := page.GetRecords()
+			records = records[:min(uint64(len(records)), endOffset-offset)]
+			if !yield(records, err) || err != nil {
 				return
 			}
-			offset, endOffset = offset+uint64(len(page.GetRecords())), min(endOffset, page.GetNextOffset())
+			offset, endOffset = offset+uint64(len(records)), min(endOffset, page.GetNextOffset())
 			// The next page may come from a replica that lags behind this one.
 			options.MinOffset = max(options.MinOffset, endOffset)
 		}
