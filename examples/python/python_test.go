@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -142,4 +143,10 @@ func TestEveryRecordArrivesOnceThroughNodeFailures(t *testing.T) {
 	}
 	require.NoError(t, os.WriteFile(paths[1], []byte("changed"), 0o644))
 	require.EqualError(t, startImporter(paths[1:2]).Wait(), "exit status 1")
+	if runtime.GOOS == "linux" {
+		writer, err := os.OpenFile(paths[2], os.O_WRONLY, 0)
+		require.NoError(t, err)
+		defer writer.Close()
+		require.EqualError(t, startImporter(paths[2:3]).Wait(), "exit status 1", "a file that is open for writing must be refused")
+	}
 }

@@ -10,6 +10,9 @@ import (
 	"strconv"
 	"strings"
 	"unicode/utf8"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 // Keys of the local store. Points sort by series and then by time.
@@ -41,15 +44,15 @@ func encodeValue(value int64) []byte { return binary.BigEndian.AppendUint64(nil,
 func decodeValue(value []byte) int64 { return int64(binary.BigEndian.Uint64(value)) }
 
 func validateSeries(series string) error {
-	if series == "" || strings.Contains(series, "\x00") || !utf8.ValidString(series) {
-		return fmt.Errorf("invalid series %q: expected nonempty UTF-8 without a NUL character", series)
+	if series == "" || strings.ContainsAny(series, "\x00\ufeff") || !utf8.ValidString(series) {
+		return fmt.Errorf("invalid series %q: expected nonempty UTF-8 without a NUL character or a byte order mark", series)
 	}
 	return nil
 }
 
-// readPoints parses CSV rows of the form series,time,value.
+// readPoints parses CSV rows of the form series,time,value, after an optional byte order mark.
 func readPoints(source io.Reader) ([]point, error) {
-	reader := csv.NewReader(source)
+	reader := csv.NewReader(transform.NewReader(source, unicode.BOMOverride(transform.Nop)))
 	reader.FieldsPerRecord = 3
 	var points []point
 	for {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"slices"
 	"strings"
@@ -21,8 +22,9 @@ const (
 
 const (
 	// splitEpoch fences out writers, which all use epoch 0.
-	splitEpoch   = 1
-	pollInterval = 20 * time.Millisecond
+	splitEpoch        = 1
+	pollInterval      = 20 * time.Millisecond
+	maxGroupNameBytes = 128
 )
 
 // keyRange is an interval of series and the log of its changes. The ranges form
@@ -42,10 +44,34 @@ func openRange(ctx context.Context, c *client.Client, name, start, end string) (
 	if api.GetCode(err) == api.Code_CODE_GROUP_NOT_FOUND {
 		group, err = c.CreateGroup(ctx, name, 3)
 	}
+	if err == nil {
+		err = replaceDefaultRetention(ctx, group)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("open range %s: %w", name, err)
 	}
 	return &keyRange{client: c, group: group, start: start, end: end}, nil
+}
+
+// replaceDefaultRetention keeps all records until replica.checkpoint has a snapshot. Any other
+// policy could drop rows that a new replica needs, or the split record.
+func replaceDefaultRetention(ctx context.Context, group *client.Group) error {
+	status, err := group.GetStatus(ctx, client.ReadOptions{})
+	if err == nil && status.Retention.GetUseClusterDefault() {
+		_, err = group.SetRetention(ctx, &api.Retention{})
+	}
+	return err
+}
+
+// openChild opens the left (0) or right (1) child. Its name is its path in the tree, whose end becomes a hash if it is too long.
+func (r *keyRange) openChild(ctx context.Context, index int, start, end string) (*keyRange, error) {
+	name := fmt.Sprint(r.group.Name(), ".", index)
+	if len(name) > maxGroupNameBytes {
+		hash := sha256.Sum256([]byte(name))
+		suffix := fmt.Sprintf(":%x", hash[:16])
+		name = name[:maxGroupNameBytes-len(suffix)] + suffix
+	}
+	return openRange(ctx, r.client, name, start, end)
 }
 
 func (r *keyRange) contains(series string) bool {
@@ -89,11 +115,11 @@ func (r *keyRange) openChildren(ctx context.Context, splitOffset uint64) error {
 	if string(record.Metadata) != splitRecord {
 		return fmt.Errorf("last record has kind %q: expected %q", record.Metadata, splitRecord)
 	}
-	left, err := openRange(ctx, r.client, r.group.Name()+".0", r.start, series.String())
+	left, err := r.openChild(ctx, 0, r.start, series.String())
 	if err != nil {
 		return err
 	}
-	right, err := openRange(ctx, r.client, r.group.Name()+".1", series.String(), r.end)
+	right, err := r.openChild(ctx, 1, series.String(), r.end)
 	if err != nil {
 		return err
 	}
@@ -125,6 +151,12 @@ func (r *keyRange) split(ctx context.Context, series string) error {
 	}
 	if status.Sealed {
 		return r.forEachChild(ctx, func(child *keyRange) error { return child.split(ctx, series) })
+	}
+	// If a child cannot be created, the range must stay writable.
+	for index := range 2 {
+		if _, err := r.openChild(ctx, index, "", ""); err != nil {
+			return err
+		}
 	}
 	if status.Epoch < splitEpoch {
 		if _, err := r.group.Fence(ctx, splitEpoch); err != nil {

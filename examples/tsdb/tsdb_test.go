@@ -305,8 +305,41 @@ func TestSecuredReplicaAppendsSnapshotsBySize(t *testing.T) {
 	require.EqualValues(t, 1, status.Snapshot.Offset, "records that are smaller than the snapshot must cause no other")
 }
 
+func TestRangesIgnoreTheDefaultRetention(t *testing.T) {
+	h := newHarness(t, devcluster.Config{})
+	output, err := exec.Command(devtest.GetBinary(t), "retention", "set", "--truncate-consumed", "--addr", h.cluster.Nodes[0].Address).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	h.run("split", "mem")
+	groups, err := devtest.NewClient(t, client.Config{Addresses: h.cluster.Addresses()}).OpenGroups(h.ctx, []string{"tsdb", "tsdb.0", "tsdb.1"})
+	require.NoError(t, err)
+	for _, group := range groups {
+		status, err := group.GetStatus(h.ctx, client.ReadOptions{})
+		require.NoError(t, err)
+		require.False(t, status.Retention.GetUseClusterDefault() || status.Retention.IsTruncating(), group.Name())
+	}
+}
+
+// The name of the database stands for the path of a deep range.
+func TestSplitsContinueBeyondTheLongestName(t *testing.T) {
+	h := newHarness(t, devcluster.Config{})
+	h.globalArgs = []string{"--database", "tsdb" + strings.Repeat(".1", 61)}
+	for _, series := range []string{"host10", "host20", "host30", "host15"} {
+		h.run("split", series)
+	}
+	root, err := openRange(h.ctx, devtest.NewClient(t, client.Config{Addresses: h.cluster.Addresses()}), h.globalArgs[1], "", "")
+	require.NoError(t, err)
+	require.NoError(t, root.write(h.ctx, h.generatePoints(200)))
+	h.checkQuery(h.startReplica("a"))
+}
+
+func TestReadPointsSkipsTheByteOrderMark(t *testing.T) {
+	points, err := readPoints(strings.NewReader("\ufeff\"cpu\",1,5\r\n"))
+	require.NoError(t, err)
+	require.Equal(t, []point{{"cpu", 1, 5}}, points)
+}
+
 func TestReadPointsNamesTheInvalidRow(t *testing.T) {
-	for _, row := range []string{",1,1", "cpu,-1,1", "cpu,1,0.5", "cpu\x00,1,1"} {
+	for _, row := range []string{",1,1", "cpu,-1,1", "cpu,1,0.5", "cpu\x00,1,1", "\ufeffcpu,1,1"} {
 		_, err := readPoints(strings.NewReader("cpu,1,1\n" + row))
 		require.ErrorContains(t, err, "row 2", "row %q", row)
 	}
