@@ -116,10 +116,18 @@ func Fsck(fileSystem vfs.FS, path string) (*FsckReport, error) {
 	if _, err := d.CheckMarkers(store); err != nil {
 		report.addErrors(err.Error())
 	}
-	if err := errors.Join(report.checkReplicas(d, store), report.checkListing(d, store)); err != nil {
+	if err := errors.Join(report.checkTables(store), report.checkReplicas(d, store), report.checkListing(d, store)); err != nil {
 		return nil, err
 	}
 	return report, nil
+}
+
+// checkTables also covers the blocks that hold only keys, which no other check reads.
+func (r *FsckReport) checkTables(store *logstore.Store) error {
+	damagedTables, err := store.ScrubIndex(context.Background(), func(int) error { return nil })
+	r.DamagedCount += uint64(len(damagedTables))
+	r.addErrors(damagedTables...)
+	return err
 }
 
 func (r *FsckReport) checkReplicas(d *identity.Directory, store *logstore.Store) error {

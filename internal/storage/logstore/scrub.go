@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 // damagedEntryBytes is what a scrub counts for an entry that it cannot read.
@@ -79,7 +80,7 @@ func appendIndex(ranges []*pb.EntryRange, index uint64) []*pb.EntryRange {
 	return append(ranges, &pb.EntryRange{First: index, Last: index})
 }
 
-// ScrubIndex checks every block of Pebble's tables, bypassing its cache, and describes
+// ScrubIndex checks every block of Pebble's tables, bypassing all caches, and describes
 // each damaged table. That does not stop the store. pace precedes each read, and its error ends the scrub.
 func (s *Store) ScrubIndex(ctx context.Context, pace func(sizeBytes int) error) (damagedTables []string, err error) {
 	paths, err := s.listTablePaths()
@@ -123,6 +124,7 @@ func (s *Store) getTablePath(table pebble.SSTableInfo) string {
 }
 
 func (s *Store) checkTable(ctx context.Context, path string, pace func(sizeBytes int) error) error {
+	disk.DropPageCache(s.config.FS, path)
 	file, err := s.config.FS.Open(path)
 	if err != nil {
 		return err

@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 // Scrub reads segments sequentially, and then scans the index once. It passes visit each entry that
@@ -62,6 +64,8 @@ func (c *scrub) scanSegment(s *segment) error {
 	addInvalidRange := func(end int64) { c.invalid[s.number] = append(c.invalid[s.number], byteRange{validEnd, end}) }
 	// Only the index tells a damaged last frame from unused space.
 	defer addInvalidRange(end)
+	// A cached page would hide damage on the device until its eviction.
+	disk.DropPageCache(l.config.FS, s.path)
 	// The kernel's read-ahead would create large folios where frames are yet to be written, in the active
 	// segment or one that is recycled meanwhile. Each frame would dirty a whole one. Prefetch creates single pages.
 	opened, err := openSegment(l.config.FS, s, vfs.RandomReadsOption)

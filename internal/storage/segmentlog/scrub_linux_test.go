@@ -10,12 +10,12 @@ import (
 	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
-func readChargedWriteBytes(t *testing.T) uint64 {
+func readIOCounters(t *testing.T) procfs.ProcIO {
 	process, err := procfs.Self()
 	require.NoError(t, err)
 	counters, err := process.IO()
 	require.NoError(t, err)
-	return counters.WriteBytes
+	return counters
 }
 
 // Only a file system with large folios can fail this test.
@@ -34,7 +34,24 @@ func TestFramesDirtySinglePagesAfterAScrubOfTheirSegment(t *testing.T) {
 	disk.DropPageCache(l.fs, path)
 	require.Empty(t, l.listSuspects(false))
 
-	initialBytes := readChargedWriteBytes(t)
+	initialBytes := readIOCounters(t).WriteBytes
 	l.commitFrames(frameCount)
-	require.Less(t, (readChargedWriteBytes(t)-initialBytes)/frameCount, uint64(8*pageBytes), "bytes per frame")
+	require.Less(t, (readIOCounters(t).WriteBytes-initialBytes)/frameCount, uint64(8*pageBytes), "bytes per frame")
+}
+
+// A file system without a device, such as tmpfs, cannot fail this test.
+func TestScrubReadsCachedSegmentsFromTheDevice(t *testing.T) {
+	l := newTestLog(t, vfs.Default)
+	l.config.Directory, l.config.SegmentBytes = t.TempDir(), 8<<20
+	require.NoError(t, l.open())
+	l.addEntries(1, 4, 1<<20)
+	l.commit()
+	measureScrub := func() uint64 {
+		initialBytes := readIOCounters(t).ReadBytes
+		require.Empty(t, l.listSuspects(false))
+		return readIOCounters(t).ReadBytes - initialBytes
+	}
+	cachedBytes := measureScrub()
+	disk.DropPageCache(l.fs, l.writer.segment.path)
+	require.GreaterOrEqual(t, cachedBytes, min(measureScrub(), 4<<20)/2)
 }
