@@ -421,8 +421,8 @@ type ImportFile struct {
 	CorrectsOffset *uint64 `protobuf:"varint,6,opt,name=corrects_offset,json=correctsOffset,proto3,oneof" json:"corrects_offset,omitempty"`
 	// The name identifies the file within its job and group, whatever its source.
 	NameIsId bool `protobuf:"varint,7,opt,name=name_is_id,json=nameIsId,proto3" json:"name_is_id,omitempty"`
-	// The group stores the remaining fields for importers, and does not check them.
-	// The SHA-256 of the bytes from which the importer computed the record's digest.
+	// The group stores the remaining fields for importers. A record that has another
+	// SHA-256 or size is refused with CODE_DIGEST_MISMATCH.
 	Sha256    []byte  `protobuf:"bytes,8,opt,name=sha256,proto3" json:"sha256,omitempty"`
 	SizeBytes *uint64 `protobuf:"varint,9,opt,name=size_bytes,json=sizeBytes,proto3,oneof" json:"size_bytes,omitempty"`
 	// Nonzero and unchanged if the file is renamed: a hash of its inode and birth time.

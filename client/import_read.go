@@ -18,7 +18,7 @@ import (
 
 // fileReader yields exactly the inspected bytes of a file. If the file has no digest, it
 // sets one at the end, after it has checked the SHA-256 of the same bytes. The nodes check
-// that digest, so bytes with another SHA-256 are never committed, at no cost to the nodes.
+// that digest, so bytes with another SHA-256 are never committed, even by a node that ignores the SHA-256.
 type fileReader struct {
 	io.ReadCloser
 	ctx  context.Context

@@ -77,6 +77,9 @@ func (a *appender) prepareAppend(request *api.AppendRequest) (*replica.Append, e
 		return nil, err
 	}
 	if isKeyed(batch) && len(request.Records) == 1 {
+		if err := checkInlineImport(request.Options.GetImportFile(), request.Records[0].GetData()); err != nil {
+			return nil, err
+		}
 		setDigest(batch, request.Options, api.ComputeDigest(request.Records[0].GetData()))
 	} else if isKeyed(batch) {
 		setDigest(batch, request.Options, api.ComputeDigest(batch.Frames))

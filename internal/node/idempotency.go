@@ -55,7 +55,7 @@ func (a *appender) encodeImportFile(file *api.ImportFile) *api.ImportFile {
 }
 
 func (a *appender) validateKey(options *api.AppendOptions, recordCount int) error {
-	if err := api.ValidateJobID(options.JobId); err != nil {
+	if err := cmp.Or(api.ValidateJobID(options.JobId), validateKeyPrefix(options.IdempotencyKey)); err != nil {
 		return err
 	}
 	switch file, stream := options.ImportFile, options.Stream; {
@@ -77,6 +77,14 @@ func (a *appender) validateKey(options *api.AppendOptions, recordCount int) erro
 func (c *clusterRecord) requireImportVersion(file *api.ImportFile) error {
 	if file.IsCorrection() || file.GetNameIsId() {
 		return c.RequireClusterVersion(pb.ClusterVersion3, "a correction or ID of an imported file")
+	}
+	return nil
+}
+
+// validateKeyPrefix keeps a client's key from naming a derived record, whose key starts with a byte that UTF-8 never has.
+func validateKeyPrefix(key string) error {
+	if key != "" && key[0] >= replica.MinDerivedKeyByte {
+		return api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "idempotency key %.140q starts with the byte %#x, expected UTF-8", key, key[0])
 	}
 	return nil
 }
@@ -109,7 +117,7 @@ func setDigest(batch *pb.Batch, options *api.AppendOptions, digest []byte) {
 // LookupKey finds the append that used an idempotency key.
 func (n *Node) LookupKey(ctx context.Context, request *api.LookupKeyRequest) (*api.LookupKeyResponse, error) {
 	target, err := n.resolveTarget(request)
-	if err != nil {
+	if err := cmp.Or(validateKeyPrefix(request.IdempotencyKey), err); err != nil {
 		return nil, err
 	}
 	hash := logstore.KeyHash(replica.HashKey(request.IdempotencyKey))

@@ -131,7 +131,7 @@ func (u *Upload) Stage(ctx context.Context, source io.Reader, onReady func()) (*
 	if onReady == nil {
 		onReady = func() {}
 	}
-	sizeBytes, err := u.stage(ctx, source, onReady)
+	sizeBytes, err := u.stageAndCheckImport(ctx, source, onReady)
 	if err == nil && u.header.SizeBytes != nil && sizeBytes != *u.header.SizeBytes {
 		err = api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "the upload has %d bytes, expected %d", sizeBytes, *u.header.SizeBytes)
 	}

@@ -37,8 +37,11 @@ const (
 // keyKind separates the derived keys from each other and, as no UTF-8 text starts with one, from clients' keys.
 type keyKind byte
 
+// MinDerivedKeyByte is the lowest keyKind.
+const MinDerivedKeyByte = 0xf8
+
 const (
-	keyKindImportName keyKind = 0xf8 + iota
+	keyKindImportName keyKind = MinDerivedKeyByte + iota
 	keyKindImportSource
 	keyKindStream
 	keyKindStreamRun
