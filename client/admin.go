@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/catalogversion"
 )
 
 // Init creates the cluster from the first configured node and its join
@@ -39,14 +40,14 @@ func (c *Client) GetNodeStatus(ctx context.Context, address string) (*api.NodeSt
 
 // SetNodeState drains, decommissions or reactivates the node at address.
 func (c *Client) SetNodeState(ctx context.Context, address string, state api.NodeState) (*api.NodeStatus, error) {
-	return callCluster(ctx, c, c.newAnyNodeRouter(), api.ClusterClient.SetNodeState, &api.SetNodeStateRequest{Address: address, State: state})
+	return changeCatalog(ctx, c, api.ClusterClient.SetNodeState, &api.SetNodeStateRequest{Address: address, State: state})
 }
 
 // DecommissionNode starts moving every replica off the node at address. The last
 // node of a zone is refused with CODE_CONFLICT unless removeZone is set.
 func (c *Client) DecommissionNode(ctx context.Context, address string, removeZone bool) (*api.NodeStatus, error) {
 	request := &api.SetNodeStateRequest{Address: address, State: api.NodeState_NODE_STATE_DECOMMISSIONING, RemoveZone: removeZone}
-	return callCluster(ctx, c, c.newAnyNodeRouter(), api.ClusterClient.SetNodeState, request)
+	return changeCatalog(ctx, c, api.ClusterClient.SetNodeState, request)
 }
 
 // CheckSafeToStop reports whether every group keeps a healthy majority without the node at address.
@@ -56,7 +57,7 @@ func (c *Client) CheckSafeToStop(ctx context.Context, address string) (*api.Chec
 
 // SetDefaultRetention sets the retention of the groups that have none of their own.
 func (c *Client) SetDefaultRetention(ctx context.Context, retention *api.Retention) (*api.Retention, error) {
-	return callCluster(ctx, c, c.newAnyNodeRouter(), api.ClusterClient.SetDefaultRetention, retention)
+	return changeCatalog(ctx, c, api.ClusterClient.SetDefaultRetention, retention)
 }
 
 // Verify makes every replica of the groups whose name starts with prefix
@@ -70,7 +71,7 @@ func (g *Group) SetReplicaCount(ctx context.Context, replicaCount int) (*api.Rou
 	if err := api.ValidateReplicaCount(replicaCount); err != nil && replicaCount != 0 {
 		return nil, err
 	}
-	return callCluster(ctx, g.client, g.client.newAnyNodeRouter(), api.ClusterClient.SetReplicaCount,
+	return changeCatalog(ctx, g.client, api.ClusterClient.SetReplicaCount,
 		&api.SetReplicaCountRequest{Group: g.name, GroupId: g.id, ReplicaCount: uint32(replicaCount)})
 }
 
@@ -84,6 +85,18 @@ func (g *Group) Delete(ctx context.Context, force bool) error {
 	}
 	g.client.forgetGroup(g)
 	return nil
+}
+
+// changeCatalog is callCluster for a request whose delayed or repeated attempts must not undo a later request.
+func changeCatalog[Request, Response any](ctx context.Context, c *Client,
+	method unaryMethod[api.ClusterClient, Request, *Response], request Request,
+) (*Response, error) {
+	router := c.newAnyNodeRouter()
+	return catalogversion.RunChange(ctx,
+		func(request *api.ResolveGroupsRequest) (*api.Routes, error) {
+			return callCluster(ctx, c, router, api.ClusterClient.ResolveGroups, request)
+		},
+		func(ctx context.Context) (*Response, error) { return callCluster(ctx, c, router, method, request) })
 }
 
 // wasRemovedByEarlierAttempt reports whether a removal failed only because it

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math"
 
 	"github.com/milvale/sidelog/api"
 )
@@ -39,7 +40,7 @@ func (g *Group) SetCursorAtSnapshot(ctx context.Context, name string) (*api.Grou
 
 // DeleteCursor removes a cursor.
 func (g *Group) DeleteCursor(ctx context.Context, name string) (*api.GroupStatus, error) {
-	status, err := g.execute(ctx, &api.CommandRequest{Command: &api.CommandRequest_DeleteCursor{
+	status, err := g.changeSetting(ctx, &api.CommandRequest{Command: &api.CommandRequest_DeleteCursor{
 		DeleteCursor: &api.DeleteCursor{Name: name}}})
 	if wasRemovedByEarlierAttempt(err, api.Code_CODE_NOT_FOUND) {
 		return g.GetStatus(ctx, ReadOptions{})
@@ -50,8 +51,26 @@ func (g *Group) DeleteCursor(ctx context.Context, name string) (*api.GroupStatus
 // Fence raises the writer epoch to epoch, or by one if epoch is 0. Afterwards
 // only appends made WithEpoch(status.Epoch) are accepted.
 func (g *Group) Fence(ctx context.Context, epoch uint64) (*api.GroupStatus, error) {
-	return g.execute(ctx, &api.CommandRequest{Command: &api.CommandRequest_Fence{
-		Fence: &api.Fence{Epoch: epoch, Token: generateID()}}})
+	if epoch != 0 {
+		return g.execute(ctx, &api.CommandRequest{Command: &api.CommandRequest_Fence{
+			Fence: &api.Fence{Epoch: epoch, Token: generateID()}}})
+	}
+	// Each request names its epoch, so that a delayed attempt cannot shut out a later writer.
+	for isUnknown := false; ; {
+		status, err := g.GetStatus(ctx, ReadOptions{})
+		if err != nil {
+			return nil, withOutcome(err, isUnknown)
+		}
+		if status.Epoch == math.MaxUint64 {
+			return nil, withOutcome(api.Refusedf(api.Code_CODE_FENCED, "group %q is at the highest writer epoch %d", g.name, status.Epoch), isUnknown)
+		}
+		if status, err = g.Fence(ctx, status.Epoch+1); err == nil {
+			return status, nil
+		}
+		if isUnknown = isUnknown || hasUnknownOutcome(err); api.GetCode(err) != api.Code_CODE_FENCED {
+			return nil, withOutcome(err, isUnknown)
+		}
+	}
 }
 
 // Seal ends the log for good. epoch must be the group's writer epoch.
@@ -61,11 +80,21 @@ func (g *Group) Seal(ctx context.Context, epoch uint64) (*api.GroupStatus, error
 
 // SetRetention says what the group truncates automatically.
 func (g *Group) SetRetention(ctx context.Context, retention *api.Retention) (*api.GroupStatus, error) {
-	return g.execute(ctx, &api.CommandRequest{Command: &api.CommandRequest_SetRetention{SetRetention: retention}})
+	return g.changeSetting(ctx, &api.CommandRequest{Command: &api.CommandRequest_SetRetention{SetRetention: retention}})
 }
 
 func (g *Group) setCursor(ctx context.Context, command *api.SetCursor) (*api.GroupStatus, error) {
-	return g.execute(ctx, &api.CommandRequest{Command: &api.CommandRequest_SetCursor{SetCursor: command}})
+	return g.changeSetting(ctx, &api.CommandRequest{Command: &api.CommandRequest_SetCursor{SetCursor: command}})
+}
+
+// changeSetting is execute for a request whose delayed or repeated attempts must not undo a later request.
+func (g *Group) changeSetting(ctx context.Context, request *api.CommandRequest) (*api.GroupStatus, error) {
+	status, err := g.GetStatus(ctx, ReadOptions{})
+	if err != nil {
+		return nil, withOutcome(err, false)
+	}
+	request.SettingVersion = status.SettingVersion
+	return g.execute(ctx, request)
 }
 
 func (g *Group) execute(ctx context.Context, request *api.CommandRequest) (*api.GroupStatus, error) {

@@ -101,7 +101,7 @@ func (c *Client) CreateGroups(ctx context.Context, names []string, replicaCount 
 	return c.collectGroups(ctx, names, func(names []string) (map[string]*api.Route, error) {
 		routes := make(map[string]*api.Route, len(names))
 		for chunk := range slices.Chunk(names, maxNamesPerRequest) {
-			response, err := callCluster(ctx, c, c.newAnyNodeRouter(), api.ClusterClient.CreateGroups,
+			response, err := changeCatalog(ctx, c, api.ClusterClient.CreateGroups,
 				&api.CreateGroupsRequest{Groups: chunk, ReplicaCount: uint32(replicaCount)})
 			if err != nil {
 				return nil, err

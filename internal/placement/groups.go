@@ -32,7 +32,7 @@ func (s *Service) CreateGroups(ctx context.Context, request *api.CreateGroupsReq
 	if err := api.ValidateReplicaCount(int(request.ReplicaCount)); err != nil {
 		return nil, err
 	}
-	return runOnLeader(ctx, s, request, (*leader).createGroups, api.ClusterClient.CreateGroups)
+	return runChangeOnLeader(ctx, s, request, (*leader).createGroups, api.ClusterClient.CreateGroups)
 }
 
 func (l *leader) createGroups(ctx context.Context, request *api.CreateGroupsRequest) (*api.Routes, error) {
@@ -46,7 +46,9 @@ func (l *leader) createGroups(ctx context.Context, request *api.CreateGroupsRequ
 	failures := mapConcurrently(chunks, chunkConcurrency, func(chunk []*api.Route) error {
 		return l.createChunk(ctx, chunk, int(request.ReplicaCount))
 	})
-	if failure := api.AsError(cmp.Or(failures...)); failure != nil {
+	if failure := api.AsError(cmp.Or(failures...)); failure.GetSuperseded() && len(chunks) == 1 {
+		return nil, failure
+	} else if failure != nil {
 		return nil, api.Unknownf(failure.Code, "%s", failure.Message)
 	}
 	return &api.Routes{Routes: routes}, nil
@@ -55,6 +57,11 @@ func (l *leader) createGroups(ctx context.Context, request *api.CreateGroupsRequ
 // createChunk creates the groups that routes name, and completes the routes.
 func (l *leader) createChunk(ctx context.Context, routes []*api.Route, replicaCount int) error {
 	err := l.update(ctx, func(c *control.Controller) error {
+		for _, route := range routes {
+			if err := l.checkCreation(ctx, route.Group); err != nil && route.Error == nil {
+				return err
+			}
+		}
 		for _, route := range routes {
 			if route.Error == nil {
 				groupID, err := c.CreateGroup(route.Group, replicaCount)
@@ -127,6 +134,12 @@ func (l *leader) deleteGroup(ctx context.Context, request *api.DeleteGroupReques
 	if name == "" || request.GroupId == catalog.MetaGroupID || (request.Group != "" && request.Group != name) {
 		return nil, api.Refusedf(api.Code_CODE_GROUP_NOT_FOUND, "group %.140q with ID %d does not exist", request.Group, request.GroupId)
 	}
+	l.inspect(func(*control.Controller) { l.deletionCounts[request.GroupId]++ })
+	defer l.inspect(func(*control.Controller) {
+		if l.deletionCounts[request.GroupId]--; l.deletionCounts[request.GroupId] == 0 {
+			delete(l.deletionCounts, request.GroupId)
+		}
+	})
 	if err := l.sealForDeletion(ctx, name, request); err != nil {
 		return nil, err
 	}
@@ -189,13 +202,18 @@ func (s *Service) SetReplicaCount(ctx context.Context, request *api.SetReplicaCo
 	if err := cmp.Or(api.ValidateName("group", request.Group), api.ValidateReplicaCount(int(request.ReplicaCount))); err != nil {
 		return nil, err
 	}
-	return runOnLeader(ctx, s, request, (*leader).setReplicaCount, api.ClusterClient.SetReplicaCount)
+	return runChangeOnLeader(ctx, s, request, (*leader).setReplicaCount, api.ClusterClient.SetReplicaCount)
 }
 
 func (l *leader) setReplicaCount(ctx context.Context, request *api.SetReplicaCountRequest) (*api.Route, error) {
 	return l.changeRoute(ctx, request.Group,
-		func(c *control.Controller) (uint64, error) {
-			return c.SetReplicaCount(request.Group, request.GroupId, int(request.ReplicaCount))
+		func(c *control.Controller) (groupID uint64, _ error) {
+			isInEffect := len(l.service.catalog.FindGroup(request.Group).GetTargetStoreIds()) == int(request.ReplicaCount)
+			err := l.changeSetting(ctx, settingKey{groupName: request.Group}, isInEffect, func() (err error) {
+				groupID, err = c.SetReplicaCount(request.Group, request.GroupId, int(request.ReplicaCount))
+				return err
+			})
+			return groupID, err
 		},
 		func(route *api.Route) bool { return len(route.Replicas) == int(request.ReplicaCount) })
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"sync"
 	"time"
 
@@ -43,6 +44,10 @@ type leader struct {
 	plannedRound, committedRound uint64
 	roundDone                    chan struct{}              // closed and replaced after each round
 	appliedSettings              map[uint64]appliedSettings // by store
+	// pendingRounds holds the round that commits each setting's change.
+	pendingRounds map[settingKey]uint64
+	// deletionCounts counts the running deletions by group ID.
+	deletionCounts map[uint64]int
 }
 
 func (s *Service) getLeader() *leader {
@@ -65,7 +70,7 @@ func (s *Service) lead(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	l := &leader{service: s, term: meta.Term, generation: catalog.GetGeneration(meta.ReplicaId), ctx: ctx, wake: make(chan struct{}, 1), roundDone: make(chan struct{})}
-	l.startTime = time.Now()
+	l.startTime, l.pendingRounds, l.deletionCounts = time.Now(), map[settingKey]uint64{}, map[uint64]int{}
 	l.controller = control.New(s.catalog, meta.Group, s.config.DeadAfter, l.startTime)
 	for _, storeID := range catalog.ListVoters(meta.Group) {
 		l.controller.AddFounderAddress(storeID, s.getAddress(storeID))
@@ -121,6 +126,7 @@ func (l *leader) runRound() error {
 	}
 	s.mu.Lock()
 	l.committedRound = l.plannedRound
+	maps.DeleteFunc(l.pendingRounds, func(_ settingKey, round uint64) bool { return round <= l.committedRound })
 	close(l.roundDone)
 	l.roundDone = make(chan struct{})
 	s.mu.Unlock()
@@ -205,8 +211,8 @@ func (l *leader) prepare(ctx context.Context) error {
 	return l.confirm(ctx)
 }
 
-// update calls change and returns once its effects are committed. While change fails with
-// control.NeedsLiveness, it is called again after each round, for up to livenessWaitTimeout.
+// update calls change and returns once its effects are committed. While its error satisfies
+// shouldRepeatChange, it is called again after each round, for up to livenessWaitTimeout.
 func (l *leader) update(ctx context.Context, change func(*control.Controller) error) error {
 	// A change that is refused or redundant commits nothing, so it needs the confirmation.
 	err := l.prepare(ctx)
@@ -217,7 +223,7 @@ func (l *leader) update(ctx context.Context, change func(*control.Controller) er
 	deadline := time.Now().Add(livenessWaitTimeout)
 	waitError := l.waitUntil(ctx, func(c *control.Controller) bool {
 		round, err = l.plannedRound+1, change(c)
-		return !control.NeedsLiveness(err) || time.Now().After(deadline)
+		return !shouldRepeatChange(err) || time.Now().After(deadline)
 	})
 	if err := cmp.Or(waitError, err); err != nil {
 		return err

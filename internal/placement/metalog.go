@@ -79,6 +79,7 @@ func (s *Service) resetCatalog(nextOffset uint64) {
 	defer s.mu.Unlock()
 	if s.nextOffset != nextOffset {
 		s.catalog, s.nextOffset, s.replayCost = catalog.New(), nextOffset, 0
+		s.changes = changeTable{forgottenVersion: nextOffset}
 	}
 }
 
@@ -133,6 +134,9 @@ func (s *Service) applyRecord(mutation *metapb.Mutation, sizeBytes int, isSnapsh
 	s.replayCost += recordCost + sizeBytes
 	if isSnapshot {
 		s.catalog, s.replayCost = catalog.New(), 0
+		s.changes.recordSnapshot(s.nextOffset + 1)
+	} else {
+		s.changes.recordMutation(s.catalog, mutation, s.nextOffset+1)
 	}
 	s.catalog.Apply(mutation)
 	s.nextOffset++

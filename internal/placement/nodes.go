@@ -51,7 +51,7 @@ func (l *leader) getClusterStatus(ctx context.Context, _ *api.GetClusterStatusRe
 
 // SetNodeState drains, decommissions or reactivates a node, or declares a dead one lost.
 func (s *Service) SetNodeState(ctx context.Context, request *api.SetNodeStateRequest) (*api.NodeStatus, error) {
-	return runOnLeader(ctx, s, request, (*leader).setNodeState, api.ClusterClient.SetNodeState)
+	return runChangeOnLeader(ctx, s, request, (*leader).setNodeState, api.ClusterClient.SetNodeState)
 }
 
 func (l *leader) setNodeState(ctx context.Context, request *api.SetNodeStateRequest) (status *api.NodeStatus, err error) {
@@ -64,8 +64,15 @@ func (l *leader) setNodeState(ctx context.Context, request *api.SetNodeStateRequ
 				return err
 			}
 		}
-		status, err = c.SetNodeState(request.Address, request.State)
-		return err
+		storeID, err := c.FindStore(request.Address)
+		if err != nil {
+			return err
+		}
+		isInEffect := control.HasReachedState(l.service.catalog.Stores[storeID], request.State)
+		return l.changeSetting(ctx, settingKey{storeID: storeID}, isInEffect, func() (err error) {
+			status, err = c.SetNodeState(request.Address, request.State)
+			return err
+		})
 	})
 	return status, err
 }
@@ -79,13 +86,15 @@ func (s *Service) SetDefaultRetention(ctx context.Context, retention *api.Retent
 	if err := retention.Validate(); err != nil {
 		return nil, err
 	}
-	return runOnLeader(ctx, s, retention, (*leader).setDefaultRetention, api.ClusterClient.SetDefaultRetention)
+	return runChangeOnLeader(ctx, s, retention, (*leader).setDefaultRetention, api.ClusterClient.SetDefaultRetention)
 }
 
 func (l *leader) setDefaultRetention(ctx context.Context, retention *api.Retention) (*api.Retention, error) {
 	err := l.update(ctx, func(c *control.Controller) error {
-		c.SetDefaultRetention(pb.CopyRetention(retention))
-		return nil
+		return l.changeSetting(ctx, settingKey{}, retention.EqualVT(l.service.catalog.DefaultRetention), func() error {
+			c.SetDefaultRetention(pb.CopyRetention(retention))
+			return nil
+		})
 	})
 	if err != nil {
 		return nil, err

@@ -36,7 +36,8 @@ func (l *leader) buildRoute(name string, groupID uint64) *api.Route {
 // ResolveGroups asks the meta leader. Without one it answers from replicas and
 // stale catalogs, which can prove that a group existed but not that it does not.
 func (s *Service) ResolveGroups(ctx context.Context, request *api.ResolveGroupsRequest) (*api.Routes, error) {
-	if isForwarded(ctx) || s.node.ClusterID() == 0 {
+	// A request without names asks for the catalog's version.
+	if isForwarded(ctx) || s.node.ClusterID() == 0 || len(request.Groups) == 0 {
 		return runOnLeader(ctx, s, request, (*leader).resolveGroups, api.ClusterClient.ResolveGroups)
 	}
 	if s.locator.getOutage() < resolveTimeout {
@@ -54,7 +55,9 @@ func (l *leader) resolveGroups(ctx context.Context, request *api.ResolveGroupsRe
 		return nil, err
 	}
 	routes := make([]*api.Route, len(request.Groups))
+	var version uint64
 	l.inspect(func(*control.Controller) {
+		version = l.service.nextOffset
 		for i, name := range request.Groups {
 			routes[i] = l.buildRoute(name, l.service.catalog.FindGroup(name).GetConfig().GetGroupId())
 		}
@@ -64,7 +67,7 @@ func (l *leader) resolveGroups(ctx context.Context, request *api.ResolveGroupsRe
 			route.Error = explainMissingRoute(route.Group, route.Error)
 		}
 	}
-	return &api.Routes{Routes: routes}, nil
+	return &api.Routes{Routes: routes, CatalogVersion: version}, nil
 }
 
 // explainMissingRoute returns the validation error of an invalid name, or else cause.

@@ -88,6 +88,7 @@ type Service struct {
 	catalog *catalog.Catalog
 	// nextOffset is the meta group's first record that catalog does not reflect.
 	nextOffset uint64
+	changes    changeTable
 	// replayCost estimates the work of reading the records after the last snapshot.
 	replayCost int
 	leader     *leader // nil unless this node runs the controller

@@ -2,12 +2,10 @@ package placement_test
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/metapb"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
 )
@@ -30,19 +28,4 @@ func TestMetaLeaderWithoutAQuorumAnswersNoReport(t *testing.T) {
 	}
 	_, err = peer.Report(h.ctx, request)
 	require.Equal(t, api.Code_CODE_NOT_LEADER, api.GetCode(err))
-}
-
-func TestNewDefaultRetentionWaitsForTheLeaseOfAFormerMetaLeader(t *testing.T) {
-	h := startHarness(t, devcluster.Config{})
-	leader := h.findMetaLeader()
-	via := h.connect(h.pickOther(leader))
-	stopTime := time.Now()
-	require.NoError(t, leader.Stop())
-	for {
-		if _, err := via.SetDefaultRetention(h.ctx, &api.Retention{MaxBytes: 1}); err == nil {
-			break
-		}
-		require.NoError(t, h.ctx.Err())
-	}
-	require.Greater(t, time.Since(stopTime), pb.DefaultRetentionLease)
 }

@@ -3,6 +3,7 @@ package placement
 import (
 	"context"
 	"fmt"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/control"
 	"github.com/milvale/sidelog/internal/placement/metapb"
@@ -45,6 +47,38 @@ func TestSettingsWaitForAnUnknownNode(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	require.ErrorIs(t, newLeaderWithoutReports(t).waitUntilSettingsApply(ctx), context.Canceled)
+}
+
+func TestNewDefaultRetentionWaitsForTheLeaseOfAFormerMetaLeader(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	l := newLeaderWithoutReports(t)
+	l.controller.EndReportWait(2)
+	l.startTime = time.Now()
+	require.ErrorIs(t, l.waitUntilSettingsApply(ctx), context.Canceled)
+	l.startTime = time.Now().Add(-2 * pb.DefaultRetentionLease)
+	require.NoError(t, l.waitUntilSettingsApply(ctx))
+}
+
+func TestCreationWaitsForADeletionOfTheSameName(t *testing.T) {
+	l := newLeaderWithoutReports(t)
+	committed := l.service.catalog
+	committed.Apply(&metapb.Mutation{Groups: []*metapb.Group{{Config: catalog.NewDescriptor(2, "a", []uint64{2}), TargetStoreIds: []uint64{2}}}})
+	startTime := time.Now()
+	l.controller = control.New(committed, l.controller.GetConfig(catalog.MetaGroupID), time.Minute, startTime)
+	l.controller.Plan(startTime.Add(3 * time.Second))
+	l.deletionCounts = map[uint64]int{}
+	require.NoError(t, l.checkCreation(t.Context(), "a"))
+
+	ctx, cancel := context.WithCancel(t.Context())
+	var deletion sync.WaitGroup
+	defer deletion.Wait()
+	defer cancel()
+	deletion.Go(func() { _, _ = l.deleteGroup(ctx, &api.DeleteGroupRequest{GroupId: 2}) })
+	require.Eventually(t, func() (isWaiting bool) {
+		l.inspect(func(*control.Controller) { isWaiting = shouldRepeatChange(l.checkCreation(ctx, "a")) })
+		return isWaiting
+	}, groupTimeout, time.Millisecond)
 }
 
 func TestCreationWaitsForUnknownNodes(t *testing.T) {

@@ -80,13 +80,8 @@ func (c *Command) plan(s *sequencer) (*pb.Command, *api.Error) {
 		return planSkip(s, kind.Skip.GetToOffset())
 	case *api.CommandRequest_Restore:
 		return c.planRestore(s, kind.Restore)
-	case *api.CommandRequest_SetCursor:
-		return planCursor(s, kind.SetCursor)
-	case *api.CommandRequest_DeleteCursor:
-		if findCursor(s.tail, kind.DeleteCursor.GetName()) < 0 {
-			return nil, nil
-		}
-		return &pb.Command{Kind: &pb.Command_DeleteCursor{DeleteCursor: kind.DeleteCursor.GetName()}}, nil
+	case *api.CommandRequest_SetCursor, *api.CommandRequest_DeleteCursor, *api.CommandRequest_SetRetention:
+		return planSetting(s, c.Request)
 	case *api.CommandRequest_Fence:
 		return c.planFence(s, kind.Fence)
 	case *api.CommandRequest_Seal:
@@ -94,8 +89,6 @@ func (c *Command) plan(s *sequencer) (*pb.Command, *api.Error) {
 			return nil, err
 		}
 		return &pb.Command{Kind: &pb.Command_Seal{Seal: true}}, nil
-	case *api.CommandRequest_SetRetention:
-		return &pb.Command{Kind: &pb.Command_SetRetention{SetRetention: pb.CopyRetention(kind.SetRetention)}}, nil
 	default:
 		return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "the request for group %s holds no command", s.getTarget())
 	}

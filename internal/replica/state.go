@@ -90,6 +90,9 @@ func findCursor(state *pb.GroupState, name string) int {
 
 // applyCommand advances state by the command of the entry at index.
 func applyCommand(state *pb.GroupState, command *pb.Command, index uint64) {
+	if command.SettingChange != nil {
+		applySettingChange(state, command.SettingChange)
+	}
 	switch kind := command.Kind.(type) {
 	case *pb.Command_Truncate:
 		state.FirstOffset = max(state.FirstOffset, kind.Truncate.BeforeOffset)

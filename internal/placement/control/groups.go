@@ -161,6 +161,7 @@ func (c *Controller) SetReplicaCount(name string, pinnedID uint64, replicaCount 
 		}
 		c.setTarget(g, target)
 	}
+	c.dirtyGroups[g.id] = g // Even an unchanged record supersedes the earlier requests.
 	return g.id, nil
 }
 

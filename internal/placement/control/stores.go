@@ -181,14 +181,18 @@ func (c *Controller) SetNodeState(address string, state api.NodeState) (*api.Nod
 		return nil, err
 	}
 	s := c.stores[storeID]
-	isDone := state == api.NodeState_NODE_STATE_DECOMMISSIONING && s.record.State == api.NodeState_NODE_STATE_DECOMMISSIONED
-	if !isDone && state != s.record.State {
-		if err := c.checkNodeState(s, state); err != nil {
-			return nil, err
-		}
-		c.editStore(s, func(record *metapb.Store) { record.State = state })
+	if HasReachedState(s.record, state) {
+		state = s.record.State // Even an unchanged record supersedes the earlier requests.
+	} else if err := c.checkNodeState(s, state); err != nil {
+		return nil, err
 	}
+	c.editStore(s, func(record *metapb.Store) { record.State = state })
 	return c.buildStoreStatus(s), nil
+}
+
+// HasReachedState reports whether a request for state has nothing to change in record.
+func HasReachedState(record *metapb.Store, state api.NodeState) bool {
+	return record.GetState() == state || (state == api.NodeState_NODE_STATE_DECOMMISSIONING && record.GetState() == api.NodeState_NODE_STATE_DECOMMISSIONED)
 }
 
 func (c *Controller) checkNodeState(s *store, state api.NodeState) error {

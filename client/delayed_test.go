@@ -1,0 +1,118 @@
+package client_test
+
+import (
+	"context"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
+)
+
+// requestRecorder keeps the attempts of one method, as a slow link or a cut-off node does.
+type requestRecorder struct {
+	method string
+	// isWithheld fails each attempt without sending it.
+	isWithheld bool
+
+	mutex    sync.Mutex
+	attempts []func()
+}
+
+func (r *requestRecorder) intercept(ctx context.Context, method string, request, response any, connection *grpc.ClientConn,
+	invoker grpc.UnaryInvoker, options ...grpc.CallOption,
+) error {
+	if method != r.method {
+		return invoker(ctx, method, request, response, connection, options...)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	lateRequest, lateResponse := proto.Clone(request.(proto.Message)), proto.Clone(response.(proto.Message))
+	r.attempts = append(r.attempts, func() { _ = invoker(context.WithoutCancel(ctx), method, lateRequest, lateResponse, connection) })
+	if r.isWithheld {
+		return api.Unknownf(api.Code_CODE_INVALID_ARGUMENT, "the attempt was withheld")
+	}
+	return invoker(ctx, method, request, response, connection, options...)
+}
+
+func TestDelayedAttemptUndoesNoLaterCommand(t *testing.T) {
+	f := newFixture(t, devtest.StartCluster(t, devcluster.Config{NodeCount: 5}))
+	ctx, address := f.ctx, f.cluster.Nodes[4].Address
+	getError := func(_ any, err error) error { return err }
+	type command func(*client.Client, *client.Group) error
+	rewindCursor := func(_ *client.Client, g *client.Group) error { return getError(g.RewindCursor(ctx, "c", 1)) }
+	fence := func(_ *client.Client, g *client.Group) error { return getError(g.Fence(ctx, 0)) }
+	setDefault := func(maxBytes uint64) command {
+		return func(c *client.Client, _ *client.Group) error {
+			return getError(c.SetDefaultRetention(ctx, &api.Retention{MaxBytes: maxBytes}))
+		}
+	}
+	setState := func(state api.NodeState) command {
+		return func(c *client.Client, _ *client.Group) error { return getError(c.SetNodeState(ctx, address, state)) }
+	}
+	setCount := func(count int) command {
+		return func(_ *client.Client, g *client.Group) error { return getError(g.SetReplicaCount(ctx, count)) }
+	}
+	for _, testCase := range []struct {
+		name, method string
+		first, later command
+	}{
+		{"fence", api.Log_Execute_FullMethodName, fence, fence},
+		{"default", api.Cluster_SetDefaultRetention_FullMethodName, setDefault(1 << 20), setDefault(0)},
+		{"state", api.Cluster_SetNodeState_FullMethodName, setState(api.NodeState_NODE_STATE_DRAINING), setState(api.NodeState_NODE_STATE_ACTIVE)},
+		{"count", api.Cluster_SetReplicaCount_FullMethodName, setCount(5), setCount(3)},
+		{
+			"create", api.Cluster_CreateGroups_FullMethodName,
+			func(c *client.Client, g *client.Group) error { return getError(c.CreateGroup(ctx, g.Name(), 3)) },
+			func(_ *client.Client, g *client.Group) error { return g.Delete(ctx, true) },
+		},
+	} {
+		for mode, isWithheld := range map[string]bool{"repeated": false, "abandoned": true} {
+			f.run(testCase.name+"-"+mode, func(t *testing.T, f *fixture) {
+				group := f.createGroup()
+				f.append(group, "first")
+				f.append(group, "second")
+				require.NoError(t, rewindCursor(f.client, group))
+				recorder := &requestRecorder{method: testCase.method, isWithheld: isWithheld}
+				recorded := f.newClient(client.Config{DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(recorder.intercept)}})
+				recordedGroup, err := recorded.OpenGroup(ctx, group.Name())
+				require.NoError(t, err)
+				require.Equal(t, isWithheld, testCase.first(recorded, recordedGroup) != nil)
+				require.NoError(t, testCase.later(f.client, group))
+
+				expected := f.listSettings(group, address)
+				for _, sendAttempt := range recorder.attempts {
+					sendAttempt()
+				}
+				require.Equal(t, expected, f.listSettings(group, address))
+			})
+		}
+	}
+}
+
+// listSettings returns the settings of the cluster, of the node at address, and of group if its name exists.
+func (f *fixture) listSettings(group *client.Group, address string) map[string]any {
+	cluster, err := f.client.GetClusterStatus(f.ctx)
+	require.NoError(f.t, err)
+	settings := map[string]any{"default": cluster.DefaultRetention.GetMaxBytes(), "group count": cluster.GroupCount}
+	for _, node := range cluster.Nodes {
+		if node.Address == address {
+			settings["state"] = node.State
+		}
+	}
+	if status, err := group.GetStatus(f.ctx, client.ReadOptions{}); api.GetCode(err) != api.Code_CODE_GROUP_NOT_FOUND {
+		require.NoError(f.t, err)
+		// A move adds one voter before it removes another.
+		settings["retention"], settings["epoch"], settings["has 5 voters"] = status.Retention.GetMaxBytes(), status.Epoch, len(status.Replicas) >= 5
+		for _, cursor := range status.Cursors {
+			settings[cursor.Name] = cursor.Offset
+		}
+	}
+	return settings
+}

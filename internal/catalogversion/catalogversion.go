@@ -1,0 +1,59 @@
+// Package catalogversion orders the requests that change the catalog. All attempts of one
+// call name a catalog version that was read before the first. The meta leader refuses an attempt
+// whose setting has changed since, so a delayed or repeated one cannot undo a later call.
+package catalogversion
+
+import (
+	"context"
+	"strconv"
+
+	"google.golang.org/grpc/metadata"
+
+	"github.com/milvale/sidelog/api"
+)
+
+// Key is the gRPC metadata key. Its value is Routes.catalog_version in decimal.
+const Key = "sidelog-catalog-version"
+
+// WithVersion returns a context whose gRPC calls name version. 0 names none.
+func WithVersion(ctx context.Context, version uint64) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, Key, strconv.FormatUint(version, 10))
+}
+
+// GetVersion returns the version of the last WithVersion, or 0.
+func GetVersion(ctx context.Context) uint64 {
+	outgoing, _ := metadata.FromOutgoingContext(ctx)
+	version, _ := ParseVersion(outgoing.Get(Key)) // WithVersion wrote it.
+	return version
+}
+
+// ParseVersion returns the last of the metadata's values, or 0 if there is none.
+func ParseVersion(values []string) (uint64, error) {
+	if len(values) == 0 {
+		return 0, nil
+	}
+	version, err := strconv.ParseUint(values[len(values)-1], 10, 64)
+	if err != nil {
+		return 0, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "invalid %s %.40q: expected a decimal number", Key, values[len(values)-1])
+	}
+	return version, nil
+}
+
+// RunChange calls change at the version that resolveGroups returns. It starts again
+// if a concurrent call superseded change, provided that no attempt can have taken effect.
+func RunChange[Response any](
+	ctx context.Context,
+	resolveGroups func(*api.ResolveGroupsRequest) (*api.Routes, error),
+	change func(context.Context) (*Response, error),
+) (*Response, error) {
+	for {
+		routes, err := resolveGroups(&api.ResolveGroupsRequest{})
+		if err != nil {
+			return nil, err
+		}
+		response, err := change(WithVersion(ctx, routes.CatalogVersion))
+		if failure := api.AsError(err); !failure.GetSuperseded() || failure.Outcome != api.Outcome_OUTCOME_REFUSED {
+			return response, err
+		}
+	}
+}
