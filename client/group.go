@@ -39,6 +39,8 @@ type Group struct {
 	isRefreshing atomic.Bool
 	// isDeleted is the result of the latest lookup.
 	isDeleted atomic.Bool
+	// isIDUnconfirmed means that the name was last opened by a stale route, so the ID may have been deleted before that.
+	isIDUnconfirmed atomic.Bool
 }
 
 // Name returns the group's name.
@@ -80,6 +82,7 @@ func (c *Client) OpenGroups(ctx context.Context, names []string) ([]*Group, erro
 			routes[name] = lookup.routes[name]
 			if cached := c.findGroup(name); !isDefinite(routes[name]) && cached != nil && !cached.isDeleted.Load() {
 				routes[name] = cached.GetRoute()
+				routes[name].Stale = true
 			}
 		}
 		return routes, nil
@@ -194,6 +197,7 @@ func (c *Client) registerGroup(name string, found *api.Route) *Group {
 	group.initializeBulk()
 	group.route.Store(&route{replicas: c.seeds})
 	group.setRoute(found.Replicas, found.Leader)
+	group.isIDUnconfirmed.Store(found.Stale)
 
 	c.mutex.Lock()
 	cached := c.groups[name]
@@ -201,9 +205,13 @@ func (c *Client) registerGroup(name string, found *api.Route) *Group {
 		c.groups[name] = group
 	}
 	c.mutex.Unlock()
+	if cached != nil && cached.id > group.id && found.Stale {
+		return cached
+	}
 	if cached == nil || cached.id != group.id {
 		return group
 	}
+	cached.isIDUnconfirmed.Store(found.Stale)
 	cached.mergeRoute(found)
 	return cached
 }

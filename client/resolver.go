@@ -67,8 +67,8 @@ func (r *resolver) run() {
 	}
 }
 
-// resolve asks one node, which is enough while the meta group is up. Without it
-// a node knows only its own replicas, so the remaining names go to every other
+// resolve asks one node, which is enough if it reaches the meta group. Otherwise its
+// routes are incomplete and may be outdated, so the remaining names go to every other
 // configured node, twice as many nodes at a time in each step.
 func (r *resolver) resolve(current *lookup) {
 	seeds := r.client.seeds
@@ -99,7 +99,7 @@ func (r *resolver) queryNodes(nodes []*node, current *lookup) {
 		}
 		requests.Wait()
 		nodes = nodes[nodeCount:]
-		names = slices.DeleteFunc(names, func(name string) bool { return isDefinite(current.routes[name]) })
+		names = slices.DeleteFunc(names, func(name string) bool { return isConfirmed(current.routes[name]) })
 	}
 }
 
@@ -122,15 +122,19 @@ func (r *resolver) queryNode(target *node, names []string, current *lookup) {
 	defer current.mutex.Unlock()
 	current.hasAnswer = current.hasAnswer || err == nil
 	for i, name := range names {
-		switch {
-		case isDefinite(current.routes[name]):
-		case err != nil:
-			current.routes[name] = failed
-		default:
-			current.routes[name] = response.Routes[i]
+		route := failed
+		if err == nil {
+			route = response.Routes[i]
+		}
+		// Of two stale routes, the one with the higher ID is the later.
+		if known := current.routes[name]; !isDefinite(known) || (known.Stale && (isConfirmed(route) || route.GroupId > known.GroupId)) {
+			current.routes[name] = route
 		}
 	}
 }
 
-// isDefinite reports whether asking another node is unnecessary.
+// isDefinite reports whether route can answer a caller.
 func isDefinite(route *api.Route) bool { return route != nil && !isRoutable(route.Error.GetCode()) }
+
+// isConfirmed reports whether asking another node is unnecessary.
+func isConfirmed(route *api.Route) bool { return isDefinite(route) && !route.Stale }

@@ -97,6 +97,11 @@ func (g *Group) clearLeader(formerLeader *node) {
 // checkRoute returns the error that ends a call after failure, or nil. It looks
 // the route up again if the failure suggests that the replicas have moved.
 func (g *Group) checkRoute(failure *api.Error, failingFor time.Duration) *api.Error {
+	// The caller asked for a name, which may exist under another ID.
+	if failure.Code == api.Code_CODE_GROUP_NOT_FOUND && g.isIDUnconfirmed.Load() {
+		g.startRefresh()
+		return api.Refusedf(api.Code_CODE_UNAVAILABLE, "group %q was opened without the meta group, and its ID %d is outdated: open it again", g.name, g.id)
+	}
 	if !isRoutable(failure.Code) {
 		return failure
 	}
@@ -105,7 +110,7 @@ func (g *Group) checkRoute(failure *api.Error, failingFor time.Duration) *api.Er
 		g.startRefresh()
 	}
 	if isMissing && g.isDeleted.Load() {
-		return api.Refusedf(api.Code_CODE_GROUP_NOT_FOUND, "group %q with ID %d was deleted", g.name, g.id)
+		return g.checkRoute(api.Refusedf(api.Code_CODE_GROUP_NOT_FOUND, "group %q with ID %d was deleted", g.name, g.id), failingFor)
 	}
 	return nil
 }
@@ -121,6 +126,9 @@ func (g *Group) startRefresh() {
 		<-lookup.done
 		found := lookup.routes[g.name]
 		g.isDeleted.Store(found.GroupId > g.id || found.Error.GetCode() == api.Code_CODE_GROUP_NOT_FOUND)
+		if isConfirmed(found) {
+			g.isIDUnconfirmed.Store(false)
+		}
 		if found.GroupId == g.id {
 			g.mergeRoute(found)
 		}

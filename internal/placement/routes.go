@@ -47,7 +47,11 @@ func (s *Service) ResolveGroups(ctx context.Context, request *api.ResolveGroupsR
 			return routes, nil
 		}
 	}
-	return s.resolveWithoutLeader(ctx, request.Groups), nil
+	routes := s.resolveWithoutLeader(ctx, request.Groups)
+	for _, route := range routes.Routes {
+		route.Stale = route.Error == nil
+	}
+	return routes, nil
 }
 
 func (l *leader) resolveGroups(ctx context.Context, request *api.ResolveGroupsRequest) (*api.Routes, error) {

@@ -38,6 +38,8 @@ type routedCall struct {
 	group string
 	// groupID is 0 until the caller or the router pins the group.
 	groupID uint64
+	// isPinUnconfirmed means that the router took groupID from a replica or a catalog that may be outdated.
+	isPinUnconfirmed bool
 	// isRead allows another attempt after one with an unknown outcome.
 	isRead bool
 	// isRedirected means that forward does not learn the other node's answer, so it can neither use nor correct router.leaders.
@@ -71,7 +73,7 @@ func (c *routedCall) isRetriable(err error) bool {
 		return c.isRead || failure.Outcome == api.Outcome_OUTCOME_REFUSED
 	case api.Code_CODE_GROUP_NOT_FOUND:
 		// It can come from the replica of a deleted group whose name is in use again.
-		return c.groupID == 0 && failure.Outcome == api.Outcome_OUTCOME_REFUSED
+		return (c.groupID == 0 || c.isPinUnconfirmed) && failure.Outcome == api.Outcome_OUTCOME_REFUSED
 	default:
 		return false
 	}
@@ -151,7 +153,9 @@ type routeSearch struct {
 	mayRelay bool
 	// hasNewOptions means that the last round set mayRelay or pinned the group, so the next one needs no delay.
 	hasNewOptions bool
-	triedNodes    map[string]bool
+	// hasSeenDeletion is set once a node has called the group deleted, so this node's replica may be outdated.
+	hasSeenDeletion bool
+	triedNodes      map[string]bool
 }
 
 // tryOtherNodes is one round after this node's failure localError. It tries the presumed leaders, and then every replica.
@@ -170,8 +174,9 @@ func (s *routeSearch) tryOtherNodes(ctx context.Context, localError error) error
 	if resolveError != nil {
 		return resolveError
 	}
-	if s.call.groupID == 0 {
-		s.call.groupID, s.hasNewOptions = route.GroupId, true
+	if call := s.call; call.groupID == 0 || (call.isPinUnconfirmed && route.GroupId >= call.groupID) {
+		s.hasNewOptions = s.hasNewOptions || route.GroupId != call.groupID
+		call.groupID, call.isPinUnconfirmed = route.GroupId, route.Stale
 	}
 	if api.GetCode(err) == api.Code_CODE_GROUP_NOT_FOUND {
 		err = api.Refusedf(api.Code_CODE_REPLICA_NOT_FOUND, "%v", err)
@@ -195,6 +200,7 @@ func (s *routeSearch) tryNodes(ctx context.Context, err error, addresses ...stri
 		}
 		if err = s.call.forward(hop{link, s.mayRelay}, s.call.groupID); s.call.isRetriable(err) {
 			addresses = append([]string{api.AsError(err).LeaderAddress}, addresses...)
+			s.hasSeenDeletion = s.hasSeenDeletion || api.GetCode(err) == api.Code_CODE_GROUP_NOT_FOUND
 		} else if !s.call.isRedirected {
 			s.cacheLeader(s.call.group, address)
 		}
@@ -202,11 +208,12 @@ func (s *routeSearch) tryNodes(ctx context.Context, err error, addresses ...stri
 	return err
 }
 
-// resolveGroup asks the meta group only if this node's refusal localCode shows that it has no replica.
+// resolveGroup asks the meta group only if this node's refusal localCode shows that it has no replica, or that replica may be outdated.
 func (s *routeSearch) resolveGroup(ctx context.Context, localCode api.Code) (*api.Route, error) {
 	group, groupID := s.call.group, s.call.groupID
-	if localCode == api.Code_CODE_NOT_LEADER || localCode == api.Code_CODE_UNAVAILABLE {
+	if !s.hasSeenDeletion && (localCode == api.Code_CODE_NOT_LEADER || localCode == api.Code_CODE_UNAVAILABLE) {
 		if route := s.instance.node.FindRoute(group); route != nil && (groupID == 0 || groupID == route.GroupId) {
+			route.Stale = true
 			return route, nil
 		}
 	}
@@ -219,7 +226,9 @@ func (s *routeSearch) resolveGroup(ctx context.Context, localCode api.Code) (*ap
 			return nil, refusal
 		}
 		return nil, finalError{refusal}
-	case groupID != 0 && groupID != route.GroupId:
+	case route.Stale && route.GroupId < groupID:
+		return nil, api.Refusedf(api.Code_CODE_UNAVAILABLE, "cannot resolve group %q with ID %d: the meta group is unavailable", group, groupID)
+	case groupID != 0 && groupID != route.GroupId && !s.call.isPinUnconfirmed:
 		return nil, api.Refusedf(api.Code_CODE_GROUP_NOT_FOUND, "group %q with ID %d does not exist; that name has ID %d", group, groupID, route.GroupId)
 	}
 	return route, nil
