@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -16,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 func TestImportListing(t *testing.T) {
@@ -28,6 +30,21 @@ func TestImportListing(t *testing.T) {
 		"IncompleteListing": testImportIncompleteListing,
 		"ListingOutage":     testImportListingOutage,
 	})
+}
+
+// No lease shows a writer on another host, a writer of another user's file, or, as here, one that reopens the file for each part.
+func TestImportRefusesFileOfUndetectableWriter(t *testing.T) {
+	t.Parallel()
+	sh, _ := startCluster(t, devcluster.Config{})
+	f := newImportFixture(t, sh, 10)
+	f.writeFiles("half=A")
+	f.requireManifestRefusal(`has a size of 10 bytes, expected 20`, "", "half=AA")
+	var violation error
+	if _, _, err := f.tryRun(f.buildArgs("half")...); err == nil {
+		f.requireLog("A")
+		violation = errors.New("the first half of the file was saved with exit code 0")
+	}
+	knownbug.ExpectFailure(t, "An import can save a file whose writer has paused", violation)
 }
 
 func testImportParentOfLink(f importFixture) {

@@ -189,7 +189,7 @@ func (m *fileMatcher) checkMissing(file *importFile) error {
 	}
 	// Without a relative path of its own, a record may be that of any file that this machine lacks.
 	for _, saved := range m.unclaimed[filepath.Base(file.path)] {
-		if file.info == nil && len(saved.RelativePath) == 0 && !(file.id != "" && saved.NameIsId) {
+		if file.info == nil && len(saved.RelativePath) == 0 && (file.id == "" || !saved.NameIsId) {
 			return newUnknownFileError(saved)
 		}
 	}
