@@ -218,9 +218,11 @@ type Descriptor struct {
 	// Replica IDs below this value that are not in members were removed.
 	NextReplicaId uint64 `protobuf:"varint,4,opt,name=next_replica_id,json=nextReplicaId,proto3" json:"next_replica_id,omitempty"`
 	// The log index at which this configuration took effect; 1 for a new group.
-	Index         uint64 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Index uint64 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
+	// The learner that was a voter until MembershipChange.replaced_store_id named it, or 0. It needs cluster version 4.
+	DemotedStoreId uint64 `protobuf:"fixed64,10,opt,name=demoted_store_id,json=demotedStoreId,proto3" json:"demoted_store_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Descriptor) Reset() {
@@ -288,12 +290,21 @@ func (x *Descriptor) GetIndex() uint64 {
 	return 0
 }
 
+func (x *Descriptor) GetDemotedStoreId() uint64 {
+	if x != nil {
+		return x.DemotedStoreId
+	}
+	return 0
+}
+
 type MembershipChange struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Kind    MembershipChange_Kind  `protobuf:"varint,1,opt,name=kind,proto3,enum=sidelog.internal.MembershipChange_Kind" json:"kind,omitempty"`
 	StoreId uint64                 `protobuf:"fixed64,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	// The change is refused unless this is the current Descriptor.index.
 	DescriptorIndex uint64 `protobuf:"varint,3,opt,name=descriptor_index,json=descriptorIndex,proto3" json:"descriptor_index,omitempty"`
+	// With KIND_PROMOTE: a voter that is to leave. If the leader cannot reach it, it becomes a learner first.
+	ReplacedStoreId uint64 `protobuf:"fixed64,4,opt,name=replaced_store_id,json=replacedStoreId,proto3" json:"replaced_store_id,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -345,6 +356,13 @@ func (x *MembershipChange) GetStoreId() uint64 {
 func (x *MembershipChange) GetDescriptorIndex() uint64 {
 	if x != nil {
 		return x.DescriptorIndex
+	}
+	return 0
+}
+
+func (x *MembershipChange) GetReplacedStoreId() uint64 {
+	if x != nil {
+		return x.ReplacedStoreId
 	}
 	return 0
 }
@@ -2618,18 +2636,21 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x18\n" +
-	"\alearner\x18\x03 \x01(\bR\alearner\"\xad\x01\n" +
+	"\alearner\x18\x03 \x01(\bR\alearner\"\xd7\x01\n" +
 	"\n" +
 	"Descriptor\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x122\n" +
 	"\amembers\x18\x03 \x03(\v2\x18.sidelog.internal.MemberR\amembers\x12&\n" +
 	"\x0fnext_replica_id\x18\x04 \x01(\x04R\rnextReplicaId\x12\x14\n" +
-	"\x05index\x18\x05 \x01(\x04R\x05index\"\xd6\x01\n" +
+	"\x05index\x18\x05 \x01(\x04R\x05index\x12(\n" +
+	"\x10demoted_store_id\x18\n" +
+	" \x01(\x06R\x0edemotedStoreId\"\x82\x02\n" +
 	"\x10MembershipChange\x12;\n" +
 	"\x04kind\x18\x01 \x01(\x0e2'.sidelog.internal.MembershipChange.KindR\x04kind\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12)\n" +
-	"\x10descriptor_index\x18\x03 \x01(\x04R\x0fdescriptorIndex\"?\n" +
+	"\x10descriptor_index\x18\x03 \x01(\x04R\x0fdescriptorIndex\x12*\n" +
+	"\x11replaced_store_id\x18\x04 \x01(\x06R\x0freplacedStoreId\"?\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_ADD_LEARNER\x10\x00\x12\x10\n" +
 	"\fKIND_PROMOTE\x10\x01\x12\x0f\n" +

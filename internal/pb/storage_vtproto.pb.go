@@ -50,6 +50,7 @@ func (m *Descriptor) CloneVT() *Descriptor {
 	r.Name = m.Name
 	r.NextReplicaId = m.NextReplicaId
 	r.Index = m.Index
+	r.DemotedStoreId = m.DemotedStoreId
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*Member, len(rhs))
 		for k, v := range rhs {
@@ -76,6 +77,7 @@ func (m *MembershipChange) CloneVT() *MembershipChange {
 	r.Kind = m.Kind
 	r.StoreId = m.StoreId
 	r.DescriptorIndex = m.DescriptorIndex
+	r.ReplacedStoreId = m.ReplacedStoreId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -947,6 +949,9 @@ func (this *Descriptor) EqualVT(that *Descriptor) bool {
 	if this.Index != that.Index {
 		return false
 	}
+	if this.DemotedStoreId != that.DemotedStoreId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -970,6 +975,9 @@ func (this *MembershipChange) EqualVT(that *MembershipChange) bool {
 		return false
 	}
 	if this.DescriptorIndex != that.DescriptorIndex {
+		return false
+	}
+	if this.ReplacedStoreId != that.ReplacedStoreId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2343,6 +2351,12 @@ func (m *Descriptor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DemotedStoreId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DemotedStoreId))
+		i--
+		dAtA[i] = 0x51
+	}
 	if m.Index != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Index))
 		i--
@@ -2409,6 +2423,12 @@ func (m *MembershipChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReplacedStoreId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReplacedStoreId))
+		i--
+		dAtA[i] = 0x21
 	}
 	if m.DescriptorIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DescriptorIndex))
@@ -4648,6 +4668,9 @@ func (m *Descriptor) SizeVT() (n int) {
 	if m.Index != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Index))
 	}
+	if m.DemotedStoreId != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4666,6 +4689,9 @@ func (m *MembershipChange) SizeVT() (n int) {
 	}
 	if m.DescriptorIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DescriptorIndex))
+	}
+	if m.ReplacedStoreId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5857,6 +5883,16 @@ func (m *Descriptor) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DemotedStoreId", wireType)
+			}
+			m.DemotedStoreId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DemotedStoreId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5956,6 +5992,16 @@ func (m *MembershipChange) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedStoreId", wireType)
+			}
+			m.ReplacedStoreId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReplacedStoreId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11403,6 +11449,16 @@ func (m *Descriptor) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DemotedStoreId", wireType)
+			}
+			m.DemotedStoreId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DemotedStoreId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11502,6 +11558,16 @@ func (m *MembershipChange) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedStoreId", wireType)
+			}
+			m.ReplacedStoreId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReplacedStoreId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
