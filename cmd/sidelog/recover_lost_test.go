@@ -198,3 +198,19 @@ func TestBackupContinuesRecoveredGroupsWithoutCommonRecord(t *testing.T) {
 	fillGroup("truncated", "0\n1\n2\n3\n4\n5\n", "5")
 	sh.requireFailure("holds a backup of another group", "backup", directory)
 }
+
+func TestSecondMetaRecoveryFromLostStoresKeepsTheGroupsOfTheFirst(t *testing.T) {
+	t.Parallel()
+	sh, cluster := recoverMetaOnReplacementNode(t)
+	sh.run("recover", "group", "g", "--accept-data-loss")
+	waitForReplicas(t, sh, "g")
+	devtest.KillNodes(t, cluster.Nodes...)
+	for _, node := range cluster.Nodes {
+		zeroFiles(t, node, "db/MANIFEST-*")
+	}
+	devtest.StartNodes(t, cluster.Nodes...)
+
+	require.EqualValues(t, 2, runJSON[api.RecoverMetaResponse](sh, "recover", "meta", "--accept-data-loss").Generation)
+	sh.run("recover", "group", "--all", "--accept-data-loss")
+	require.Equal(t, "kept\n", sh.run("read", "g"))
+}

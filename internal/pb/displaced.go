@@ -18,8 +18,11 @@ func (d *Descriptor) GetDisplacedName() string {
 	if ParseDisplacedName(d.GetName()) == d.GetGroupId() {
 		return d.GetName()
 	}
-	return fmt.Sprintf("%.*s%s%d", maxDisplacedPrefixBytes, d.GetName(), displacedInfix, d.GetGroupId())
+	return fmt.Sprintf("%.*s%s", maxDisplacedPrefixBytes, d.GetName(), FormatDisplacedSuffix(d.GetGroupId()))
 }
+
+// FormatDisplacedSuffix returns the end of the group's displaced name.
+func FormatDisplacedSuffix(groupID uint64) string { return fmt.Sprint(displacedInfix, groupID) }
 
 // ParseDisplacedName returns the group ID at the end of a displaced name, or 0.
 func ParseDisplacedName(name string) uint64 {

@@ -17,6 +17,9 @@ import (
 	"github.com/milvale/sidelog/internal/replica/logmerge"
 )
 
+// recoveryWaitTimeout covers the reports in which a cluster raises its version.
+const recoveryWaitTimeout = 8 * control.ReportInterval
+
 // RecoverGroup replaces a group that has no working majority in four steps: reserve a new ID,
 // fence the former group, merge the reachable copies into the new ID on one store, and
 // move the name. Only the last step changes the former group for good. The new group is
@@ -195,12 +198,16 @@ func (l *leader) replaceGroup(ctx context.Context, request *api.RecoverGroupRequ
 	addresses map[uint64]string, recovery *metapb.RecoverReplicaRequest,
 ) (*api.RecoverGroupResponse, error) {
 	clone, storeID, formerID := recovery.Clone, recovery.Recipient.StoreId, former.GroupId
-	// Replacement nodes may still be starting. If they stay absent, BeginRecovery says so.
-	waitCtx, cancel := context.WithTimeout(ctx, actionTimeout)
+	// Replacement nodes may still be starting, and the version rises once the missing ones are lost. Otherwise the update says so.
+	waitCtx, cancel := context.WithTimeout(ctx, recoveryWaitTimeout)
 	defer cancel()
-	_ = l.waitUntil(waitCtx, func(c *control.Controller) bool { return c.HasRecoveryTarget(formerID, storeID) })
+	_ = l.waitUntil(waitCtx, func(c *control.Controller) bool {
+		return c.HasRecoveryTarget(formerID, storeID) && c.CheckRetirementVersion() == nil
+	})
 	err := l.update(ctx, func(c *control.Controller) (err error) {
-		clone.Group, err = c.BeginRecovery(formerID, storeID)
+		if err = c.CheckRetirementVersion(); err == nil {
+			clone.Group, err = c.BeginRecovery(formerID, storeID)
+		}
 		return err
 	})
 	if clone.Group != nil {

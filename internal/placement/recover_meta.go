@@ -37,8 +37,11 @@ func (s *Service) getGeneration() uint64 {
 
 func (s *Service) loadGeneration(ctx context.Context) error {
 	tombstone, err := s.node.GetTombstone(ctx, catalog.MetaGroupID)
-	s.generation = catalog.GetGeneration(tombstone)
-	return err
+	if s.generation = catalog.GetGeneration(tombstone); err != nil {
+		return err
+	}
+	// A store that replaces a lost one has no tombstone.
+	return s.observeGeneration(ctx, s.node.ClusterID(), s.node.GetListedGeneration())
 }
 
 // observeGeneration takes in the generation that a node of clusterID knows.
@@ -67,8 +70,10 @@ func (s *Service) runGenerationCheck(ctx context.Context) {
 // returns once the reachable nodes have reported to it. After an interruption,
 // either that generation runs or there is still no majority.
 func (s *Service) RecoverMeta(ctx context.Context, request *api.RecoverMetaRequest) (*api.RecoverMetaResponse, error) {
+	var usedGeneration uint64
 	if request.AcceptDataLoss && s.node.ClusterID() != 0 {
-		if err := s.indexLostStores(ctx); err != nil {
+		var err error
+		if usedGeneration, err = s.indexLostStores(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -90,7 +95,7 @@ func (s *Service) RecoverMeta(ctx context.Context, request *api.RecoverMetaReque
 	if slices.Sort(response.Reachable); !request.AcceptDataLoss {
 		return response, nil
 	}
-	if err := s.startGeneration(ctx, survey); err != nil {
+	if err := s.startGeneration(ctx, survey, usedGeneration); err != nil {
 		return nil, api.AsError(err)
 	}
 	response.Generation = s.getGeneration()
@@ -101,16 +106,20 @@ func (s *Service) RecoverMeta(ctx context.Context, request *api.RecoverMetaReque
 }
 
 // indexLostStores has no timeout, because the nodes read all files of their lost stores. They keep the result for rebuildCatalog.
-func (s *Service) indexLostStores(ctx context.Context) error {
+// It returns the latest generation that has issued one of their group IDs.
+func (s *Service) indexLostStores(ctx context.Context) (usedGeneration uint64, _ error) {
 	survey, addresses := s.surveyNodes(ctx), map[uint64]string{}
 	if err := survey.checkMajorityLost(); err != nil {
-		return err
+		return 0, err
 	}
 	for storeID, node := range survey.nodes {
 		addresses[storeID] = node.Address
 	}
-	_, err := s.collectFormerGroups(ctx, addresses)
-	return err
+	groups, err := s.collectFormerGroups(ctx, addresses)
+	for _, config := range groups {
+		usedGeneration = max(usedGeneration, catalog.GetGeneration(config.GroupId))
+	}
+	return usedGeneration, err
 }
 
 // survey is the result of probing every address that any reachable node knows.
@@ -160,7 +169,8 @@ func (v survey) checkMajorityLost() error {
 	return checkMajorityLost(catalog.MetaGroupName, replicas)
 }
 
-func (s *Service) startGeneration(ctx context.Context, surveyed survey) error {
+// startGeneration starts a generation above usedGeneration and those that the nodes know.
+func (s *Service) startGeneration(ctx context.Context, surveyed survey, usedGeneration uint64) error {
 	nodes := slices.SortedFunc(maps.Values(surveyed.nodes), func(a, b *metapb.Identity) int { return cmp.Compare(a.StoreId, b.StoreId) })
 	generation := s.getGeneration()
 	if err := s.reserveNodes(ctx, nodes[:min(len(nodes), maxRecoveryReservations)]); err != nil {
@@ -169,6 +179,7 @@ func (s *Service) startGeneration(ctx context.Context, surveyed survey) error {
 	if s.getGeneration() != generation {
 		return api.Refusedf(api.Code_CODE_UNAVAILABLE, "another recovery has started generation %d of the meta group", s.getGeneration())
 	}
+	generation = max(generation, usedGeneration)
 	addresses, reachable := map[uint64]string{}, map[uint64]string{}
 	for _, node := range nodes {
 		maps.Copy(addresses, node.KnownAddresses)

@@ -195,6 +195,9 @@ func (a *Allocator) complete(query search) []*store {
 // findCopyset returns the copyset with the fewest replicas that answers the
 // search with usable stores at no more than maxCost, or nil.
 func (q search) findCopyset(maxCost cost) []*store {
+	if len(q.kept) == 0 { // The only voter of a recovered group is being replaced.
+		return nil
+	}
 	var best []*store
 	for _, set := range q.kept[0].copysets[q.size] {
 		lacksKept := slices.ContainsFunc(q.kept, func(s *store) bool { return !slices.Contains(set.members, s) })

@@ -76,6 +76,8 @@ type group struct {
 	copyBytes  uint64
 	// removalCheck is nil unless a voter is about to leave.
 	removalCheck *removalCheck
+	// verifiedSessionIDs holds the report sessions for which verifyOtherCopies has passed.
+	verifiedSessionIDs []uint64
 }
 
 // timeline is the time as the controller and its parts know it.

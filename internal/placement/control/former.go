@@ -6,6 +6,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/metapb"
 )
 
@@ -30,8 +31,10 @@ func (c *Controller) retireFormerStore(formerID uint64, s *store) *metapb.Discar
 		c.markLost(former, s)
 	}
 	// A recovery has deleted the group that listed the former store, and its successor has too few copies yet (I13).
-	if s.hasSpace() && c.hasUnfinishedRecovery() {
-		return nil
+	for _, g := range c.groups {
+		if g.needsFormerCopiesOn(s) {
+			return nil
+		}
 	}
 	// The files of a store that never registered are kept for any group that lacks a member.
 	isNeeded := func(member *pb.Member) bool {
@@ -40,11 +43,33 @@ func (c *Controller) retireFormerStore(formerID uint64, s *store) *metapb.Discar
 	// By then the leaders' reports describe their followers after the former store's last write.
 	mayDiscardEarly := s.lacksRoomForRebuild() && c.now.Sub(s.sessionTime) >= livenessTimeout
 	for _, g := range c.groups {
-		if slices.ContainsFunc(g.config.Members, isNeeded) && (!mayDiscardEarly || !c.health.isSafeWithout(g, formerID)) {
+		// Only a leader proves that the configuration is current. A later one may have listed the former store.
+		isLeaderless := g.id != catalog.MetaGroupID && !c.isLive(g.observed.leader)
+		if isLeaderless || (slices.ContainsFunc(g.config.Members, isNeeded) && (!mayDiscardEarly || !c.verifyOtherCopies(g, s, formerID))) {
 			discard.KeepGroupIds = append(discard.KeepGroupIds, g.id)
 		}
 	}
 	return discard
+}
+
+// verifyOtherCopies reports whether a quorum of healthy voters has read all its records of the group
+// since s started, and starts that check. Health alone covers only the damage that a read has found (I13).
+func (c *Controller) verifyOtherCopies(g *group, s *store, formerID uint64) bool {
+	if !c.health.isSafeWithout(g, formerID) {
+		return false
+	}
+	// The check for a voter's removal proves the same, and must not be restarted.
+	var surplusID uint64
+	if g.removalCheck != nil {
+		surplusID = g.removalCheck.surplusID
+	}
+	if !slices.Contains(g.verifiedSessionIDs, s.sessionID) {
+		if !c.advanceRemovalCheck(g, surplusID) {
+			return false
+		}
+		g.verifiedSessionIDs = append(g.verifiedSessionIDs, s.sessionID)
+	}
+	return true
 }
 
 // lacksRoomForRebuild reports whether a second copy of the store's files, and the reserve, may not fit.

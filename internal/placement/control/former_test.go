@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/internal/placement/catalog"
 )
 
 func TestFullSuccessorDiscardsOnlyFilesOfGroupsWithAHealthyQuorum(t *testing.T) {
@@ -37,4 +39,29 @@ func TestFormerStoreFilesAreKeptWhileARecoveredGroupHasOneCopy(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, c.FinishRecovery(groupID, config))
 	require.Nil(t, c.retireFormerStore(formerID, c.stores[storeID]))
+	c.stores[storeID].status.Space = "imports-refused"
+	require.Nil(t, c.retireFormerStore(formerID, c.stores[storeID]))
+}
+
+func TestFullSuccessorKeepsFilesThatAnotherVoterHasDamagedUnnoticed(t *testing.T) {
+	s := newSimulation(t, 1, 3)
+	damagedID := s.createGroups(10)[0]
+	s.run(5 * time.Second)
+	s.groups[damagedID].undetectedDamage = []uint64{s.nodes[0].status.StoreId, s.nodes[2].status.StoreId}
+	former := s.nodes[1]
+	s.setUp(former, false)
+	successor := s.startStore(1)
+	successor.status.Space, successor.formerIDs = "imports-refused", []uint64{former.status.StoreId}
+	s.run(20 * time.Second)
+	require.Equal(t, []uint64{damagedID}, successor.discards[0].KeepGroupIds)
+}
+
+// The reachable replica may have missed the change that made the former store a voter.
+func TestFormerStoreFilesAreKeptForAGroupWithoutALeader(t *testing.T) {
+	f := newRecoveryFixture(catalog.NewMetaDescriptor(1, 1))
+	const groupID, formerID = 5, 12345
+	f.now = f.now.Add(livenessTimeout)
+	f.reportReplicas(1, catalog.NewDescriptor(groupID, "g", []uint64{1, 7, 8}))
+	f.getOrAddStore(formerID)
+	require.Contains(t, f.retireFormerStore(formerID, f.stores[2]).KeepGroupIds, uint64(groupID))
 }

@@ -68,16 +68,6 @@ func (t *groupTable) IsDeleted(groupID uint64) bool {
 	return groupID > catalog.MetaGroupID && groupID < t.nextGroupID && t.groups[groupID] == nil && !t.reservedIDs[groupID]
 }
 
-// hasUnfinishedRecovery reports whether a user group has fewer voters than any but a recovered one has.
-func (t *groupTable) hasUnfinishedRecovery() bool {
-	for _, g := range t.groups {
-		if g.id != catalog.MetaGroupID && g.config.CountVoters() < minReplicaCount {
-			return true
-		}
-	}
-	return false
-}
-
 // hasLostName reports whether the replica answers to a name that the catalog
 // does not give to its group (I11). A replica that has applied its deletion answers to none.
 func (t *groupTable) hasLostName(replica *pb.ReplicaSummary) bool {

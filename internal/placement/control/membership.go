@@ -103,7 +103,10 @@ func (c *Controller) reconcile(g *group) {
 		}
 	}
 	if g.isOnTarget {
-		g.removalCheck = nil
+		// A check without a surplus voter is that of verifyOtherCopies.
+		if g.removalCheck != nil && g.removalCheck.surplusID != 0 {
+			g.removalCheck = nil
+		}
 		if !g.isRecorded {
 			c.dirtyGroups[g.id] = g
 		}

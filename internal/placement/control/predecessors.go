@@ -1,6 +1,10 @@
 package control
 
 import (
+	"slices"
+	"strings"
+
+	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/catalog"
 )
@@ -18,17 +22,50 @@ type predecessorTable map[uint64]*predecessor
 
 func (g *group) isRecovering() bool { return !g.isDeleted && g.config.CountVoters() < minReplicaCount }
 
-// isNeededOn is false for a store that has a complete copy of the successor, or may lack room for one (I15). p may be nil.
+// needsFormerCopiesOn reports whether s must keep what it holds of the groups that g has replaced.
+// A store without space gives that up once g has a quorum of complete copies, to make room for the last one.
+func (g *group) needsFormerCopiesOn(s *store) bool {
+	return g.id != catalog.MetaGroupID && g.isRecovering() && (s.hasSpace() || g.config.CountVoters() <= minReplicaCount/2)
+}
+
+// isNeededOn is false for a store that has a complete copy of the successor. p may be nil.
 func (p *predecessor) isNeededOn(s *store) bool {
-	return p != nil && p.successor.isRecovering() && !catalog.IsVoter(p.successor.config, s.record.Id) && s.hasSpace()
+	return p != nil && p.successor.needsFormerCopiesOn(s) && !catalog.IsVoter(p.successor.config, s.record.Id)
+}
+
+// CheckRetirementVersion fails while the former replicas of a recovery would be destroyed at once. They are retired
+// only from cluster version 3 on, because an earlier release would run a retired replica as an ordinary one (I11).
+func (c *Controller) CheckRetirementVersion() error {
+	if c.activeVersion >= pb.ClusterVersion3 {
+		return nil
+	}
+	return api.Refusedf(api.Code_CODE_UPGRADE_REQUIRED, "a recovery needs cluster version %d, and the cluster is at version %d: "+
+		"upgrade every running node, and start the others or mark them as lost", pb.ClusterVersion3, c.activeVersion)
 }
 
 // KeepPredecessors keeps the replicas of the deleted groups formerIDs until groupID has enough copies.
 // It must precede the Plan that follows FinishRecovery.
-// It needs cluster version 3, because an earlier release would run a retired replica as an ordinary one (I11).
 func (c *Controller) KeepPredecessors(groupID uint64, formerIDs []uint64) {
-	if c.activeVersion >= pb.ClusterVersion3 {
-		c.predecessors.setPredecessors(c.groups[groupID], formerIDs)
+	c.predecessors.setPredecessors(c.groups[groupID], formerIDs)
+}
+
+// observeRetiredReplica restores what a recovered catalog does not know of a predecessor. It links the group
+// to an incomplete successor. Without any successor it lists the group again, for another recovery (I13).
+func (c *Controller) observeRetiredReplica(config *pb.Descriptor) {
+	formerID := config.GetGroupId()
+	if !catalog.IsInherited(formerID, c.nextGroupID) || c.predecessors[formerID] != nil || c.groups[formerID] != nil {
+		return
+	}
+	name := strings.TrimSuffix(config.Name, pb.FormatDisplacedSuffix(formerID))
+	successor := c.groupsByName[name]
+	if successor == nil || successor.id < formerID || !catalog.IsInherited(successor.id, c.nextGroupID) {
+		c.adoptGroup(&pb.ReplicaSummary{Group: config}, c.activeVersion)
+		return
+	}
+	c.observeDeletion(formerID)
+	if successor.isRecovering() {
+		c.predecessors.setPredecessors(successor, append(slices.Clip(successor.predecessorIDs), formerID))
+		c.dirtyGroups[successor.id] = successor
 	}
 }
 

@@ -50,23 +50,53 @@ func TestFormerReplicasAreKeptUntilTheirSuccessorHasThreeVoters(t *testing.T) {
 	require.ElementsMatch(t, []uint64{2, 3}, storeIDs)
 
 	f.stores[2].status = &api.NodeStatus{StoreId: 2, Space: "imports-refused"}
+	require.Empty(t, f.completeRemovals(formerID), "the successor has one copy")
+	grown := catalog.NewDescriptor(config.GroupId, "g", []uint64{1, 4})
+	grown.Index = config.Index + 2
+	f.observeConfig(f.groups[config.GroupId], grown)
 	require.Equal(t, map[uint64]bool{2: false}, f.completeRemovals(formerID))
 
-	complete := catalog.NewDescriptor(config.GroupId, "g", []uint64{1, 2, 4})
+	complete := catalog.NewDescriptor(config.GroupId, "g", []uint64{1, 4, 2})
 	complete.Index = config.Index + 4
 	f.observeConfig(f.groups[config.GroupId], complete)
 	require.Equal(t, map[uint64]bool{3: false}, f.completeRemovals(formerID))
 	require.Empty(t, f.predecessors)
 }
 
-func TestNoReplicaIsRetiredBeforeClusterVersion3(t *testing.T) {
+func TestRecoveryWaitsForTheVersionThatRetiresReplicas(t *testing.T) {
 	f := newRecoveryFixture(catalog.NewDescriptor(catalog.MetaGroupID, catalog.MetaGroupName, []uint64{1, 2, 3}))
 	f.activeVersion = pb.ClusterVersion2
-	formerID, err := f.CreateGroup("g", 3)
-	require.NoError(t, err)
-	config, err := f.BeginRecovery(formerID, 1)
-	require.NoError(t, err)
-	require.NoError(t, f.FinishRecovery(formerID, config))
-	f.KeepPredecessors(config.GroupId, []uint64{formerID})
-	require.Equal(t, map[uint64]bool{1: false, 2: false, 3: false}, f.completeRemovals(formerID))
+	require.Equal(t, api.Code_CODE_UPGRADE_REQUIRED, api.GetCode(f.CheckRetirementVersion()))
+	f.activeVersion = pb.ClusterVersion3
+	require.NoError(t, f.CheckRetirementVersion())
+}
+
+func TestRecoveredMetaGroupKeepsRetiredReplicas(t *testing.T) {
+	const formerID, successorID = 5, 6
+	for _, successorStoreIDs := range [][]uint64{nil, {1}, {1, 2, 3}} {
+		f := newRecoveryFixture(catalog.NewMetaDescriptor(1, 1))
+		f.activeVersion = pb.ClusterVersion3
+		if successorStoreIDs != nil {
+			f.reportReplicas(1, catalog.NewDescriptor(successorID, "g", successorStoreIDs))
+		}
+		former := catalog.NewDescriptor(formerID, "g", []uint64{1, 2, 3})
+		f.observeReplica(f.stores[2], &pb.ReplicaSummary{Group: former, ReplicaId: 2, Deleted: true, IsRetired: true})
+		if keepsLog := f.completeRemovals(formerID); successorStoreIDs == nil {
+			require.Empty(t, keepsLog)
+			require.EqualValues(t, formerID, f.committed.FindGroup("g").GetConfig().GetGroupId())
+		} else {
+			require.Equal(t, map[uint64]bool{2: len(successorStoreIDs) == 1}, keepsLog)
+		}
+	}
+}
+
+func TestControllerSurvivesTheLossOfTheOnlyVoterOfAnAdoptedGroup(t *testing.T) {
+	f := newRecoveryFixture(catalog.NewMetaDescriptor(1, 1))
+	const groupID, lostID = 5, 7
+	for _, s := range []*store{f.stores[2], f.stores[3], f.getOrAddStore(lostID)} {
+		f.markLost(s, f.stores[1])
+	}
+	f.AdoptFormerGroups([]*pb.Descriptor{catalog.NewDescriptor(groupID, "g", []uint64{lostID})})
+	f.stores[lostID].record.SuccessorId = 0
+	require.NotPanics(t, func() { f.completeRemovals(groupID) })
 }

@@ -149,6 +149,10 @@ func (c *Controller) EndRecovery(config *pb.Descriptor) {
 func (c *Controller) Rebuild(replicas map[uint64]map[uint64]*pb.ReplicaSummary, addresses map[uint64]string, failures map[uint64]error) {
 	// Of two groups with one name, the later has replaced the earlier.
 	for _, groupID := range slices.Backward(slices.Sorted(maps.Keys(replicas))) {
+		// The reports bring the retired replicas, after the lost stores have had the chance to supply their successors.
+		if maps.DeleteFunc(replicas[groupID], func(_ uint64, replica *pb.ReplicaSummary) bool { return replica.IsRetired }); len(replicas[groupID]) == 0 {
+			continue
+		}
 		c.adoptGroup(FindNewestReplica(replicas[groupID]), c.activeVersion)
 		for storeID, replica := range replicas[groupID] {
 			c.observeReplica(c.getOrAddStore(storeID), replica)

@@ -97,8 +97,12 @@ func (c *Controller) markLost(lost, successor *store) {
 // replica's group, or nil if that does not exist.
 func (c *Controller) observeReplica(s *store, replica *pb.ReplicaSummary) *group {
 	groupID := replica.GetGroup().GetGroupId()
-	c.adoptGroup(replica, s.status.GetClusterVersion())
-	if replica.GetDeleted() {
+	if replica.GetIsRetired() {
+		c.observeRetiredReplica(replica.Group)
+	} else {
+		c.adoptGroup(replica, s.status.GetClusterVersion())
+	}
+	if replica.GetDeleted() && !replica.IsRetired {
 		c.DeleteGroup(groupID)
 	}
 	g := c.groups[groupID]
