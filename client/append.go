@@ -208,6 +208,14 @@ func (g *Group) getCost(sizeBytes int, settings *appendSettings) int {
 
 // admit charges a call to the budget. If it returns false, it has called done.
 func (g *Group) admit(ctx context.Context, sizeBytes int, settings *appendSettings, done AppendCallback) (call, bool) {
+	admitted, err := g.tryAdmit(ctx, sizeBytes, settings, done)
+	if err != nil {
+		done(AppendResult{}, err)
+	}
+	return admitted, err == nil
+}
+
+func (g *Group) tryAdmit(ctx context.Context, sizeBytes int, settings *appendSettings, done AppendCallback) (call, error) {
 	admitted := call{ctx: ctx, done: done, costBytes: g.getCost(sizeBytes, settings), usage: &g.usage}
 	err := settings.validate()
 	if err == nil {
@@ -217,10 +225,7 @@ func (g *Group) admit(ctx context.Context, sizeBytes int, settings *appendSettin
 		err = g.client.checkContext(ctx, api.Refusedf(api.Code_CODE_OVERLOADED,
 			"pending appends are at Config.MaxBufferedBytes (%d) or at the group's share of it", g.client.budget.limitBytes))
 	}
-	if err != nil {
-		done(AppendResult{}, err)
-	}
-	return admitted, err == nil
+	return admitted, err
 }
 
 // measureBatch returns the data and metadata bytes of a valid batch.

@@ -80,7 +80,7 @@ func (p *pipeline) enqueueRecord(call call, data []byte, settings *appendSetting
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	b := p.tail
-	if !isPlain || b == nil || !b.isOpen || b.settings.epoch != settings.epoch {
+	if !isPlain || b == nil || !b.isOpen || b.settings.epoch != settings.epoch || b.isSkipped != p.isStopped {
 		b = newBatch(settings)
 		p.push(b)
 	}
@@ -131,13 +131,18 @@ func (p *pipeline) push(b *batch) {
 	}
 }
 
+// stopAfter skips the batches after b, and those of future calls.
+func (p *pipeline) stopAfter(b *batch) {
+	p.isStopped = true
+	for later := b.next; later != nil && !later.isSkipped; later = later.next {
+		later.isSkipped = true
+	}
+}
+
 // remove unlinks and recycles b.
 func (p *pipeline) remove(b *batch) {
 	if p.stopsAtFailure && !b.isSaved {
-		p.isStopped = true
-		for later := b.next; later != nil && !later.isSkipped; later = later.next {
-			later.isSkipped = true
-		}
+		p.stopAfter(b)
 	}
 	if b == p.head {
 		p.head = b.next
@@ -198,6 +203,8 @@ func (p *pipeline) schedule() {
 	switch {
 	case p.head != nil && p.head.uploadData != nil && !p.isUploading:
 		p.isUploading = true
+		p.lastSequence++
+		p.head.sequence = p.lastSequence
 		go p.uploadHead(p.head)
 	case !p.isScheduled && p.canSend() && (p.inFlightCount == 0 || p.fitsStream()):
 		if p.inFlightCount == 0 {
@@ -209,10 +216,14 @@ func (p *pipeline) schedule() {
 	}
 }
 
+// uploadHead uses the pipeline's producer, so that no delayed attempt of b or of an earlier batch enters the log out of order.
 func (p *pipeline) uploadHead(b *batch) {
-	result, err := p.group.newUpload(b.settings).runFrom(b.calls[0].ctx, bytes.NewReader(b.uploadData), int64(len(b.uploadData)))
+	u := p.group.newUpload(b.settings)
+	u.header.Options.Producer = &api.Producer{Id: p.producerID, Sequence: b.sequence, MinSequence: b.sequence}
+	result, err := u.runFrom(b.calls[0].ctx, bytes.NewReader(b.uploadData), int64(len(b.uploadData)))
 	var due completions
 	p.mutex.Lock()
+	b.isUnknown = err != nil && u.isUnknown
 	b.complete(result, err, &due)
 	p.remove(b)
 	p.isUploading = false

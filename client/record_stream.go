@@ -33,15 +33,18 @@ func (g *Group) NewOrderedAppender() *OrderedAppender {
 }
 
 // AppendAsync is Group.AppendAsync for a record that is stored inline. Once an
-// append has failed, the later ones fail with CODE_CONFLICT.
+// append has failed, the later ones fail with CODE_CONFLICT. If its outcome is unknown,
+// it may be in the log, and so may later ones that were already sent, without a gap.
 func (a *OrderedAppender) AppendAsync(ctx context.Context, data []byte, done AppendCallback, options ...AppendOption) {
 	settings := applyOptions(options)
-	call, ok := a.appends.group.admit(ctx, len(data)+len(settings.metadata), &settings, done)
-	if ok {
+	call, err := a.appends.group.tryAdmit(ctx, len(data)+len(settings.metadata), &settings, done)
+	if err == nil {
 		a.appends.enqueueRecord(call, data, &settings)
 		return
 	}
+	// done may start the next append.
 	a.appends.mutex.Lock()
-	defer a.appends.mutex.Unlock()
 	a.appends.isStopped = true
+	a.appends.mutex.Unlock()
+	done(AppendResult{}, err)
 }

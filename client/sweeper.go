@@ -90,15 +90,42 @@ func (p *pipeline) expireCalls(due *completions) {
 		switch {
 		case b == p.head && p.isUploading:
 			// A running upload watches its own context.
-		case !b.expireCalls(getError, due):
+		case !p.expireBatch(b, getError, due):
 			p.remove(b)
 		case b.isSkipped && b.requestID == 0:
-			skipped := api.Refusedf(api.Code_CODE_CONFLICT, "skipped because an earlier append to group %q failed", p.group.name)
-			b.complete(AppendResult{}, withOutcome(skipped, b.isUnknown), due)
+			b.complete(AppendResult{}, withOutcome(p.newSkippedError(), b.isUnknown), due)
 			p.remove(b)
 		}
 		b = next
 	}
+}
+
+// expireBatch is b.expireCalls. In a pipeline that stops at a failure, an expired call also fails every later one.
+func (p *pipeline) expireBatch(b *batch, getError func(context.Context) error, due *completions) (hasCalls bool) {
+	if !p.stopsAtFailure {
+		return b.expireCalls(getError, due)
+	}
+	callCount, hasFailed := len(b.calls), false
+	hasCalls = b.expireCalls(func(ctx context.Context) error {
+		err := getError(ctx)
+		if err == nil && hasFailed {
+			err = p.newSkippedError()
+		}
+		hasFailed = err != nil
+		return err
+	}, due)
+	if hasFailed {
+		p.stopAfter(b)
+	}
+	if len(b.calls) < callCount {
+		// A delayed attempt of the next batch must not find its previous_sequence in the log.
+		b.sequence = 0
+	}
+	return hasCalls
+}
+
+func (p *pipeline) newSkippedError() error {
+	return api.Refusedf(api.Code_CODE_CONFLICT, "skipped because an earlier append to group %q failed", p.group.name)
 }
 
 // abandonAttempts gives up on a target that no longer leads.

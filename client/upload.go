@@ -89,8 +89,10 @@ func (u *upload) run(ctx context.Context) (AppendResult, error) {
 		return AppendResult{}, err
 	}
 	// With a key, the producer only tells this call's earlier attempt from another call's.
-	u.header.Options.Producer = u.group.uploadProducers.acquire()
-	defer u.group.uploadProducers.release(u.header.Options.Producer)
+	if u.header.Options.Producer == nil {
+		u.header.Options.Producer = u.group.uploadProducers.acquire()
+		defer u.group.uploadProducers.release(u.header.Options.Producer)
+	}
 	var response *api.AppendResponse
 	err := u.group.client.retry(ctx, u, func(ctx context.Context, target *node) (err error) {
 		if response, err = u.attempt(ctx, target); err != nil {

@@ -66,10 +66,7 @@ func (c *checker) checkAppends() {
 		c.require(o.ExpectedOffset == nil || *o.ExpectedOffset == offset, "expected offset", "%v is at offset %d", o, offset)
 		previousOffset, hasPrevious := c.offsetOf[o.Previous]
 		isOrdered := hasPrevious && previousOffset < offset || !hasPrevious && !o.NeedsPrevious
-		// An asynchronous append with an unknown outcome may enter behind a later one, if either is sideloaded.
-		previous := c.origins[o.Previous]
-		mayOvertake := !o.NeedsPrevious && (o.Sent[0].isSideloaded() || o.Previous.isSideloaded()) && previous != nil && previous.Outcome != OutcomeOK
-		c.require(isOrdered || mayOvertake, "call order", "%v at offset %d does not follow %v at offset %d", o, offset, previous, previousOffset)
+		c.require(isOrdered, "call order", "%v at offset %d does not follow %v at offset %d", o, offset, c.origins[o.Previous], previousOffset)
 	}
 }
 

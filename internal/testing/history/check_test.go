@@ -181,6 +181,10 @@ func TestCheckAnswersRejectsInvalidCommands(t *testing.T) {
 			g.Log[2].Content, g.Operations[batch].Previous = large, large
 			g.Operations[unknown] = Operation{Kind: KindAppend, ReturnTime: 4, Outcome: OutcomeOK, Sent: []Content{large}, Offset: 2, NextOffset: 3}
 		},
+		"call order/unknown upload": func(g *Group) {
+			g.Log[2].Content, g.Operations[batch].Previous = large, large
+			g.Operations[unknown] = Operation{Kind: KindAppend, ReturnTime: 4, Outcome: OutcomeUnknown, Sent: []Content{large}}
+		},
 		"seal/short log":        func(g *Group) { g.Operations[seal].NextOffset = 2 },
 		"seal/late append":      func(g *Group) { g.Operations[unknown].CallTime = 9 },
 		"fence/late append":     func(g *Group) { g.Operations[unknown].CallTime = 7 },
