@@ -7,11 +7,12 @@ package server
 // if a later one may have been applied; the client then gets the refusal.
 //
 // An append that was lost on its way may still reach the leader, behind any later
-// one. The stream therefore ends, as it would on a direct connection, unless the
-// append went to a process that has exited and could not pass it on.
+// one. The stream therefore ends, as it would on a direct connection. A refused
+// connection does not prove that the leader has exited: a firewall causes one too.
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -26,8 +27,10 @@ type routedAppend struct {
 	request *api.AppendRequest
 	// sequence rises within the stream. It replaces requestID in request.
 	sequence, requestID uint64
-	costBytes           int64
-	sampleTime          *time.Time
+	// pinnedID is the client's group_id, or 0. A route replaces that field of request.
+	pinnedID   uint64
+	costBytes  int64
+	sampleTime *time.Time
 	// refusal is the result of the last attempt, if any.
 	refusal *api.Error
 }
@@ -35,14 +38,13 @@ type routedAppend struct {
 // getRetainedBytes covers the request and its encoded copy.
 func (a *routedAppend) getRetainedBytes() int64 { return 2 * a.costBytes }
 
-type groupKey struct {
-	name string
-	id   uint64
+func (a *routedAppend) isRetriable(failure *api.Error) bool {
+	return failure != nil && (&routedCall{groupID: a.pinnedID}).isRetriable(failure)
 }
 
-// groupAppends holds a stream's unanswered appends to one group.
+// groupAppends holds a stream's unanswered appends to one name, whichever ID they pin.
 type groupAppends struct {
-	key groupKey
+	name string
 	// leader is this node if its link is nil.
 	leader hop
 	// backlog is ordered by sequence.
@@ -63,33 +65,32 @@ type appendRouter struct {
 
 	mutex        sync.Mutex
 	lastSequence uint64
-	groups       map[groupKey]*groupAppends
+	groups       map[string]*groupAppends
 	upstreams    map[hop]*appendUpstream
 }
 
 func newAppendRouter(stream *appendStream, call *grpcCall) *appendRouter {
-	return &appendRouter{stream: stream, call: call, groups: map[groupKey]*groupAppends{}, upstreams: map[hop]*appendUpstream{}}
+	return &appendRouter{stream: stream, call: call, groups: map[string]*groupAppends{}, upstreams: map[hop]*appendUpstream{}}
 }
 
 // submit takes a request whose records may borrow the received message. It fails only if the stream is cancelled.
 func (r *appendRouter) submit(request *api.AppendRequest, costBytes int64, sampleTime *time.Time) error {
-	added := &routedAppend{requestID: request.RequestId, costBytes: costBytes, sampleTime: sampleTime}
+	added := &routedAppend{requestID: request.RequestId, pinnedID: request.GroupId, costBytes: costBytes, sampleTime: sampleTime}
 	if err := r.call.memory.routedAppends.Acquire(r.call.ctx, added.getRetainedBytes(), memory.ChoosePriority(costBytes)); err != nil {
 		return r.call.memory.convertShortage(err)
 	}
 	added.request = request.CloneVT()
-	key := groupKey{request.Group, request.GroupId}
 
 	r.mutex.Lock()
 	r.lastSequence++
 	added.sequence, added.request.RequestId = r.lastSequence, r.lastSequence
-	group := r.groups[key]
+	group := r.groups[request.Group]
 	if group == nil {
-		group = &groupAppends{key: key}
-		if link := r.call.router.links.getLink(r.call.router.getCachedLeader(key.name)); link != nil && getSession(r.call.ctx).origin == nil && link.useIfLive() {
+		group = &groupAppends{name: request.Group}
+		if link := r.call.router.links.getLink(r.call.router.getCachedLeader(group.name)); link != nil && getSession(r.call.ctx).origin == nil && link.useIfLive() {
 			group.leader.link = link
 		}
-		r.groups[key] = group
+		r.groups[request.Group] = group
 	}
 	if group.needsRoute || group.isDraining {
 		group.backlog = append(group.backlog, added)
@@ -109,7 +110,7 @@ func (r *appendRouter) pipelineAndUnlock(group *groupAppends, pending *routedApp
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		group.inFlightCount--
-		if failure := response.Error; failure != nil && (&routedCall{groupID: group.key.id}).isRetriable(failure) {
+		if failure := response.Error; pending.isRetriable(failure) {
 			index, _ := slices.BinarySearchFunc(group.backlog, pending, func(a, b *routedAppend) int { return cmp.Compare(a.sequence, b.sequence) })
 			pending.refusal, group.needsRoute, group.backlog = failure, true, slices.Insert(group.backlog, index, pending)
 		} else {
@@ -162,7 +163,7 @@ func (r *appendRouter) advanceLocked(group *groupAppends) {
 	switch {
 	case group.inFlightCount > 0 || group.isDraining:
 	case len(group.backlog) == 0:
-		delete(r.groups, group.key)
+		delete(r.groups, group.name)
 	default:
 		r.startDrainLocked(group)
 	}
@@ -174,7 +175,7 @@ func (r *appendRouter) startDrainLocked(group *groupAppends) {
 		for _, pending := range group.backlog {
 			r.answerLocked(group, pending, &api.AppendResponse{Error: api.AsError(r.call.memory.convertShortage(err))})
 		}
-		delete(r.groups, group.key)
+		delete(r.groups, group.name)
 		return
 	}
 	group.isDraining = true
@@ -190,7 +191,7 @@ func (r *appendRouter) drainBacklog(group *groupAppends) {
 		group.backlog[0], group.backlog = nil, group.backlog[1:]
 		switch {
 		case pending.refusal != nil && pending.sequence < group.appliedSequence:
-			r.answerLocked(group, pending, &api.AppendResponse{Error: pending.refusal})
+			r.answerLocked(group, pending, &api.AppendResponse{Error: api.AsError(hideRouting(r.call.ctx, pending.refusal))})
 		case group.needsRoute:
 			r.routeLocked(group, pending)
 		default:
@@ -221,17 +222,17 @@ func (r *appendRouter) routeLocked(group *groupAppends, pending *routedAppend) {
 		return nil
 	}
 	err := r.call.router.route(r.call.ctx, &routedCall{
-		group: group.key.name, groupID: group.key.id, forward: attempt,
+		group: group.name, groupID: pending.pinnedID, forward: attempt,
 		runLocally: func(groupID uint64) error { return attempt(hop{}, groupID) },
 	})
 	if err != nil {
 		response = &api.AppendResponse{Error: api.AsError(err)}
 	} else if leader.link == nil {
-		r.call.router.cacheLeader(group.key.name, "")
+		r.call.router.cacheLeader(group.name, "")
 	}
 	r.mutex.Lock()
 	r.answerLocked(group, pending, response)
-	if failure := response.Error; failure == nil || !isReroutable(failure) {
+	if !pending.isRetriable(response.Error) {
 		group.leader, group.needsRoute = leader, false
 		return
 	}
@@ -253,7 +254,7 @@ func (r *appendRouter) getUpstream(leader hop, request *api.AppendRequest) *appe
 		class := classifyAppend(request)
 		go func() {
 			err := u.run(r.call, leader, class)
-			if u.hasLostRequests() && (leader.mayRelay || !leader.link.waitForExit(r.call.ctx)) {
+			if u.hasLostRequests() {
 				r.endStream(api.AsError(err))
 			}
 			r.mutex.Lock()
@@ -263,4 +264,14 @@ func (r *appendRouter) getUpstream(leader hop, request *api.AppendRequest) *appe
 		}()
 	}
 	return u
+}
+
+// hideRouting turns a routing error that the entry node cannot retry into CODE_UNAVAILABLE, because its client does not route.
+func hideRouting(ctx context.Context, err error) error {
+	code := api.GetCode(err)
+	if getSession(ctx).origin != nil || code != api.Code_CODE_NOT_LEADER && code != api.Code_CODE_REPLICA_NOT_FOUND {
+		return err
+	}
+	failure := api.AsError(err)
+	return &api.Error{Code: api.Code_CODE_UNAVAILABLE, Outcome: failure.Outcome, Message: failure.Message}
 }

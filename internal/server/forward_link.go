@@ -16,7 +16,6 @@ import (
 	"net/http/httptrace"
 	"net/url"
 	"sync"
-	"syscall"
 	"time"
 
 	"google.golang.org/grpc"
@@ -233,21 +232,6 @@ func (l *peerLink) getChannel(class trafficClass) (_ *grpc.ClientConn, err error
 			}))...)
 	}
 	return l.channels[class], err
-}
-
-// waitForExit reports whether the node's address refuses connections within probeWaitTimeout.
-// The connections of a killed process may close shortly before its listener.
-func (l *peerLink) waitForExit(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, probeWaitTimeout)
-	defer cancel()
-	for isWaiting := true; isWaiting; isWaiting = wakeup.Sleep(ctx, probeWaitTimeout/5) {
-		if conn, err := l.instance.server.dialer.Dial(ctx, l.address, nil); err == nil {
-			conn.Close()
-		} else if errors.Is(err, syscall.ECONNREFUSED) && ctx.Err() == nil {
-			return true
-		}
-	}
-	return false
 }
 
 // newConnectionError returns the failure of an attempt that the node did not answer.

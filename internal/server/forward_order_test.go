@@ -43,3 +43,59 @@ func TestLateForwardedAppendDoesNotFollowALaterOne(t *testing.T) {
 	require.NoError(t, err)
 	require.Nil(t, appendPipelined(t, stream, 3, 4)[3].Error)
 }
+
+func TestRefusedConnectionIsNoProofThatALostAppendCannotArrive(t *testing.T) {
+	t.Parallel()
+	network := faultnet.New()
+	t.Cleanup(network.Close)
+	c := startForwardingCluster(testCaller{t: t}, devcluster.Config{ConfigureNode: network.AddProxy})
+	stream, err := c.dialLog(c.follower).AppendStream(t.Context())
+	require.NoError(t, err)
+	require.Nil(t, appendPipelined(t, stream, 0, 1)[0].Error)
+	defer network.HoldConnections(c.leader.Index)()
+	require.NoError(t, network.RefuseConnections(c.leader.Index))
+	require.Equal(t, api.Outcome_OUTCOME_UNKNOWN, appendPipelined(t, stream, 1, 2)[1].Error.GetOutcome())
+	_, err = tryAppendPipelined(t, stream, 2, 3)
+	require.ErrorContains(t, err, "an earlier append may still arrive")
+}
+
+func TestForwardedAppendsKeepTheirOrderIfOnlySomePinTheID(t *testing.T) {
+	t.Parallel()
+	c := startForwardingCluster(testCaller{t: t}, devcluster.Config{})
+	status, err := c.dialLog(c.leader).GetGroup(t.Context(), &api.GetGroupRequest{Group: "g"})
+	require.NoError(t, err)
+	for streamIndex, entry := range []*devcluster.Node{c.follower, c.outsider} {
+		const savedCount = 40
+		message := &api.AppendRequests{}
+		for index := range uint64(savedCount) {
+			request := newRecordAppend(nil)
+			request.RequestId, request.GroupId = index, status.GroupId*(index%2)
+			message.Requests = append(message.Requests, request)
+		}
+		stream, err := c.dialLog(entry).AppendStream(t.Context())
+		require.NoError(t, err)
+		require.NoError(t, stream.Send(message))
+		for responseCount := 0; responseCount < len(message.Requests); {
+			received, err := stream.Recv()
+			require.NoError(t, err)
+			for _, response := range received.Responses {
+				responseCount++
+				require.Nil(t, response.Error)
+				require.Equal(t, uint64(streamIndex*savedCount)+response.RequestId, response.Offset)
+			}
+		}
+	}
+}
+
+func TestForwardedUploadReportsNoRoutingError(t *testing.T) {
+	t.Parallel()
+	c := startForwardingCluster(testCaller{t: t}, devcluster.Config{})
+	upload := beginUpload(t, c.dialLog(c.outsider), &api.UploadHeader{Group: "g"})
+	upload.sendData(generateBytes(1, 1<<20))
+	upload.finish(nil)
+	require.NotNil(t, upload.receive().GetStaged())
+	_, err := api.NewClusterClient(c.dial(c.outsider.Address)).MoveLeader(t.Context(), &api.MoveLeaderRequest{Group: "g", ToAddress: c.follower.Advertise})
+	require.NoError(t, err)
+	upload.commit()
+	requireCode(t, api.Code_CODE_UNAVAILABLE, upload.receiveError())
+}

@@ -3,6 +3,7 @@ package server
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -243,21 +244,30 @@ func TestAnyNodeServesAnyRequest(t *testing.T) {
 
 // appendPipelined sends the numbers from first up to end, each in its own message, and returns the responses by number.
 func appendPipelined(t *testing.T, stream api.Log_AppendStreamClient, first, end uint64) map[uint64]*api.AppendResponse {
+	responses, err := tryAppendPipelined(t, stream, first, end)
+	require.NoError(t, err)
+	return responses
+}
+
+// tryAppendPipelined is appendPipelined for a stream that may end before the last response.
+func tryAppendPipelined(t *testing.T, stream api.Log_AppendStreamClient, first, end uint64) (map[uint64]*api.AppendResponse, error) {
 	for number := first; number < end; number++ {
 		request := newRecordAppend(strconv.AppendUint(nil, number, 10))
 		request.RequestId = number
-		require.NoError(t, stream.Send(&api.AppendRequests{Requests: []*api.AppendRequest{request}}))
+		_ = stream.Send(&api.AppendRequests{Requests: []*api.AppendRequest{request}}) // Recv reports the cause of a failure.
 	}
 	responses := map[uint64]*api.AppendResponse{}
 	for len(responses) < int(end-first) {
 		message, err := stream.Recv()
-		require.NoError(t, err)
+		if err != nil {
+			return responses, err
+		}
 		for _, response := range message.Responses {
 			require.NotContains(t, responses, response.RequestId)
 			responses[response.RequestId] = response
 		}
 	}
-	return responses
+	return responses, nil
 }
 
 func TestForwardedStreamsContinueThroughLeaderChanges(t *testing.T) {
@@ -297,7 +307,26 @@ func TestForwardedStreamsContinueThroughLeaderChanges(t *testing.T) {
 		})
 		c.findRoles()
 	}
-	appendDuring(c.leader.Kill)
+	// The stream ends if the kill loses an append, which for the entry node might still arrive. It answers all that it has accepted.
+	killResult := make(chan error, 1)
+	go func() { killResult <- c.leader.Kill() }()
+	var streamError error
+	for isLast := false; !isLast && streamError == nil; {
+		isLast = len(killResult) > 0
+		var round map[uint64]*api.AppendResponse
+		first := uint64(len(responses))
+		round, streamError = tryAppendPipelined(t, stream, first, first+200)
+		for number := first; number < first+200; number++ {
+			responses = append(responses, cmp.Or(round[number], &api.AppendResponse{Error: api.Refusedf(api.Code_CODE_UNAVAILABLE, "not accepted")}))
+		}
+	}
+	require.NoError(t, <-killResult)
+	if streamError != nil {
+		requireCode(t, api.Code_CODE_UNAVAILABLE, streamError)
+	}
+	stream, err = log.AppendStream(t.Context())
+	require.NoError(t, err)
+	require.Zero(t, appendRound())
 
 	// The log holds the numbers in order: each acknowledged one at its offset, and no refused one.
 	lastNumber, savedCount := -1, uint64(0)

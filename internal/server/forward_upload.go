@@ -15,7 +15,7 @@ import (
 
 // routeUpload routes header, which a leader answers before the client sends data, and then relays the stream to that leader.
 func (c *grpcCall) routeUpload(client *uploadStream, header *api.UploadHeader, runLocally func() error) error {
-	return c.router.route(c.ctx, &routedCall{
+	err := c.router.route(c.ctx, &routedCall{
 		group: header.Group, groupID: header.GroupId,
 		runLocally: func(groupID uint64) error {
 			header.GroupId = groupID
@@ -35,6 +35,7 @@ func (c *grpcCall) routeUpload(client *uploadStream, header *api.UploadHeader, r
 			return relay.run(header)
 		},
 	})
+	return hideRouting(c.ctx, err)
 }
 
 // uploadRelay copies the messages of one upload between its client and the leader.

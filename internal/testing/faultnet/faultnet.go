@@ -44,8 +44,9 @@ type Network struct {
 	mutex sync.Mutex
 	// changed is signaled when a link is unblocked or ctx ends.
 	changed *sync.Cond
-	// proxyAddresses and listenAddresses are indexed by node.
+	// proxyAddresses, listenAddresses and listeners are indexed by node.
 	proxyAddresses, listenAddresses []string
+	listeners                       []net.Listener
 	// blockCounts lets concurrent faults block the same link.
 	blockCounts map[Link]int
 	// holdEnds holds, by node, the time before which a connection must have been opened for HoldConnections to affect it.
@@ -81,7 +82,7 @@ func (n *Network) AddProxy(index int, listenAddress string) (devcluster.NodeOpti
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.proxyAddresses = append(n.proxyAddresses, listener.Addr().String())
-	n.listenAddresses = append(n.listenAddresses, listenAddress)
+	n.listenAddresses, n.listeners = append(n.listenAddresses, listenAddress), append(n.listeners, listener)
 	n.tasks.Go(func() {
 		for {
 			conn, err := listener.Accept()

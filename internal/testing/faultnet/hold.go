@@ -18,6 +18,13 @@ func (n *Network) HoldConnections(index int) (release func()) {
 	return func() { setEnd(time.Time{}) }
 }
 
+// RefuseConnections permanently refuses new connections to a node, as a firewall does. Open ones continue.
+func (n *Network) RefuseConnections(index int) error {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.listeners[index].Close()
+}
+
 // holdableReader is the dialer's side of a connection.
 type holdableReader struct {
 	source        io.Reader
