@@ -14,7 +14,11 @@ func (n *Node) GetGroup(ctx context.Context, request *api.GetGroupRequest) (*api
 	if err != nil {
 		return nil, err
 	}
-	return n.makeGroupStatus(n.workers.getView(ctx, target, request.Consistency))
+	view, err := n.workers.getView(ctx, target, request.Consistency)
+	if err == nil {
+		err = view.CheckState()
+	}
+	return n.makeGroupStatus(view, err)
 }
 
 // Execute commits a command and returns the group's status after it.

@@ -106,6 +106,9 @@ func (r *recordReader) waitForOffset(ctx context.Context, target replica.Target,
 func getNextOffset(view *replica.View) uint64 { return max(view.Applied.NextOffset, view.FirstOffset) }
 
 func newTruncatedError(view *replica.View, offset uint64) error {
+	if err := view.CheckState(); err != nil {
+		return err
+	}
 	return replica.NewTruncatedError(view.Descriptor.Name, offset, view.FirstOffset, getNextOffset(view), view.GetUsableSnapshot())
 }
 

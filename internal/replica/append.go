@@ -55,7 +55,7 @@ func (a *Append) sequence(s *sequencer, p *proposal) {
 	if err := a.resolveDuplicate(s); err != nil || a.Duplicate {
 		s.answerWhenCommitted(p, err)
 	} else if err := a.checkOrder(s); err != nil {
-		s.finishProposal(p, err)
+		s.answerWhenCommitted(p, err)
 	} else if err := a.checkConditions(s); err != nil {
 		s.answerWhenCommitted(p, err)
 	} else if err := a.checkResources(s); err == ErrReplicasLagging {

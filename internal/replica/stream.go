@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"fmt"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
@@ -24,6 +25,8 @@ func (a *Append) continueStream(s *sequencer) (*pb.AppendResult, *api.Error) {
 	last := key.GetStreamRun()
 	run := &api.StreamRun{StartPosition: part.Position, EndPosition: part.Position + uint64(a.Batch.RecordCount), Offset: s.tail.NextOffset, Digest: part.Digest}
 	switch {
+	case last == nil && part.Position > 0 && !s.hasLineKeys(a.Options.IdempotencyKey, part.Position):
+		return nil, api.Refusedf(api.Code_CODE_KEY_CONFLICT, "stream %.140q has no records; the batch follows %d records", a.Options.IdempotencyKey, part.Position)
 	case last == nil:
 	case last.LostEnd:
 		return nil, api.Refusedf(api.Code_CODE_KEY_CONFLICT, "stream %.140q cannot continue: a recovery or restore dropped its last records", a.Options.IdempotencyKey)
@@ -39,6 +42,13 @@ func (a *Append) continueStream(s *sequencer) (*pb.AppendResult, *api.Error) {
 	}
 	a.Batch.StreamRun = run
 	return nil, nil
+}
+
+// hasLineKeys reports whether the first lineCount records of a stream were appended below
+// cluster version 2, where record n has the key "KEY:n" and keys have no metadata hash.
+func (s *sequencer) hasLineKeys(key string, lineCount uint64) bool {
+	first := s.findKey(HashKey(key + ":1"))
+	return first != nil && first.MetadataHash == 0 && s.findKey(HashKey(fmt.Sprint(key, ":", lineCount))) != nil
 }
 
 // LookupStream passes done the stream's last run and a page of its runs. It is linearizable.

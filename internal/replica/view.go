@@ -24,6 +24,8 @@ type View struct {
 	Recent []*logstore.Entry
 	// FirstOffset exceeds Applied.NextOffset while a replica catches up after a snapshot.
 	FirstOffset uint64
+	// IsStateOutdated means that a heartbeat has truncated a follower's log, and the fields from Epoch on precede that truncation.
+	IsStateOutdated bool
 	// Size covers exactly the records from FirstOffset through Applied. UncommittedSize is the rest of the stored log.
 	Size, UncommittedSize logstore.Size
 	Epoch                 uint64
@@ -48,7 +50,7 @@ func (r *replica) makeView() *View {
 	return &View{
 		Descriptor: r.getDescriptor(), LeaderStore: r.leaderStore, Term: r.raft.GetTerm(),
 		Base: r.log.GetBase(), Applied: r.applied, FirstOffset: max(state.FirstOffset, r.log.GetFirstOffset()),
-		Size: size, UncommittedSize: uncommittedSize,
+		IsStateOutdated: r.leader == nil && state.FirstOffset < r.log.GetFirstOffset(), Size: size, UncommittedSize: uncommittedSize,
 		Epoch: state.Epoch, Sealed: r.isSealed(), Cursors: state.Cursors, Snapshot: state.Snapshot, Restore: state.Restore,
 		Retention: r.getRetention(state), UsesDefaultRetention: state.Retention == nil, OriginalGroupID: state.OriginalGroupId,
 		KeyCount: state.KeyCount, TimeUnixMs: state.TimeUnixMs, Now: r.members.computeTimeBounds(r.set.Host), Recent: r.set.recent.findEntries(r),
@@ -62,6 +64,14 @@ func (v *View) GetUsableSnapshot() *api.Snapshot {
 		return nil
 	}
 	return v.Snapshot
+}
+
+// CheckState refuses an answer that would combine FirstOffset with an earlier snapshot or cursor, as the group never did.
+func (v *View) CheckState() error {
+	if v.IsStateOutdated {
+		return api.Refusedf(api.Code_CODE_UNAVAILABLE, "this replica of group %q is catching up on the truncation before offset %d", v.Descriptor.Name, v.FirstOffset)
+	}
+	return nil
 }
 
 // isSealed reports whether the applied records are all that there will ever be.

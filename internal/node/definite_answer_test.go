@@ -1,0 +1,58 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/api"
+)
+
+func TestNewStreamStartsAtPositionZero(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g := c.createGroup()
+		g.appendWithOptions(nil, &api.AppendOptions{IdempotencyKey: "stream:1"})
+		_, err := g.tryAppend(nil, makeStreamOptions(1))
+		requireCode(t, api.Code_CODE_KEY_CONFLICT, err)
+		require.Nil(t, g.getStreamEnd())
+		g.appendWithOptions(nil, makeStreamOptions(0))
+		g.appendWithOptions(nil, makeStreamOptions(1))
+	})
+}
+
+func TestDeposedLeaderDeniesNoSequence(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g := c.createGroup()
+		c.isolateNode(c.nodes[0])
+		responses := make(chan *api.AppendResponse, 1)
+		c.nodes[0].Append(&api.AppendRequest{
+			GroupId: g.id, Records: []*api.NewRecord{{}},
+			Options: &api.AppendOptions{Producer: &api.Producer{Id: 9, Sequence: 2, MinSequence: 1, PreviousSequence: 1}},
+		}, func(response *api.AppendResponse) { responses <- response })
+		require.Contains(t, []api.Code{api.Code_CODE_NOT_LEADER, api.Code_CODE_UNAVAILABLE}, (<-responses).Error.GetCode())
+	})
+}
+
+func TestFollowerThatCatchesUpDeniesNoSnapshot(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, follower := c.createGroup(), c.nodes[2]
+		g.appendRecords([]byte("a"), []byte("b"))
+		g.requireRecords(follower, 0, []byte("a"), []byte("b"))
+		follower.stop()
+		g.appendWithOptions([]byte("state"), &api.AppendOptions{SnapshotCoversBefore: new(uint64(2))})
+		g.truncateBefore(2)
+		c.network.SetDelay(20 * time.Millisecond)
+		follower.start()
+		for deadline := time.Now().Add(time.Minute); ; time.Sleep(time.Millisecond) {
+			require.True(t, time.Now().Before(deadline))
+			if status, err := g.getStatus(follower, api.Consistency_CONSISTENCY_FOLLOWER); err == nil && status.FirstOffset > 0 {
+				require.NotNil(t, status.Snapshot)
+			}
+			if _, err := g.readRecord(follower, 0, api.Consistency_CONSISTENCY_FOLLOWER); api.GetCode(err) == api.Code_CODE_TRUNCATED {
+				require.NotNil(t, api.AsError(err).Snapshot)
+				return
+			}
+		}
+	})
+}
