@@ -23,7 +23,7 @@ const (
 type httpPageRead struct {
 	*call
 	read *api.ReadRequest
-	// fromTimeUnixMs is nil if read.FromOffset was given.
+	// fromTimeUnixMs is nil if read.FromOffset was given, or once a tail has reached that time.
 	fromTimeUnixMs *int64
 	follows        bool
 }

@@ -32,6 +32,9 @@ func (r *httpPageRead) followGroup(firstPage *api.ReadResponse) error {
 	defer active.memory.subscriptions.Release(streamCallBytes)
 	stream := r.log.newSubscribeStream(ctx, r.writeEvents)
 	defer stream.removeAll()
+	if len(firstPage.Records) > 0 {
+		r.fromTimeUnixMs = nil
+	}
 	r.read.GroupId, r.read.FromOffset = firstPage.GroupId, fromOffset+uint64(len(firstPage.Records))
 	if err := stream.add(r.read); err != nil {
 		return err
@@ -71,7 +74,9 @@ func (r *httpPageRead) writeEvents(message *api.SubscribeResponse, _ *memory.Cha
 		if event.Error != nil {
 			return event.Error
 		}
-		page, fromOffset := event.Page, r.read.FromOffset
+		page := event.Page
+		r.skipEarlierRecords(page)
+		fromOffset := r.read.FromOffset
 		r.read.FromOffset += uint64(len(page.Records))
 		if isLast := page.Sealed && r.read.FromOffset >= page.NextOffset; isLast || len(page.Records) > 0 {
 			if err = r.writePage(page, fromOffset); err == nil && isLast {
@@ -83,4 +88,15 @@ func (r *httpPageRead) writeEvents(message *api.SubscribeResponse, _ *memory.Cha
 		return err
 	}
 	return http.NewResponseController(r.writer).Flush()
+}
+
+// skipEarlierRecords removes the records of page that precede the tail's first record at or after from_time.
+func (r *httpPageRead) skipEarlierRecords(page *api.ReadResponse) {
+	for r.fromTimeUnixMs != nil && len(page.Records) > 0 {
+		if page.Records[0].TimeUnixMs >= *r.fromTimeUnixMs {
+			r.fromTimeUnixMs = nil
+		} else {
+			page.Records, r.read.FromOffset = page.Records[1:], r.read.FromOffset+1
+		}
+	}
 }
