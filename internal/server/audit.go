@@ -29,6 +29,13 @@ func isDestructive(request any) bool {
 	}
 }
 
+// auditStart logs an authorized destructive request before it can take effect, because the node may crash before the result.
+func (s *server) auditStart(ctx context.Context, method string, request any) {
+	if isDestructive(request) && getSession(ctx).origin == nil {
+		s.writeAuditLine(getSession(ctx), method, request, "started")
+	}
+}
+
 // auditRequest logs a destructive request with its caller and result, denied ones included.
 func (s *server) auditRequest(ctx context.Context, method string, request any, err error) {
 	if !isDestructive(request) {
@@ -37,19 +44,23 @@ func (s *server) auditRequest(ctx context.Context, method string, request any, e
 	caller, failure := getSession(ctx), api.AsError(err)
 	isRerouted := failure.GetOutcome() == api.Outcome_OUTCOME_REFUSED &&
 		(failure.Code == api.Code_CODE_NOT_LEADER || failure.Code == api.Code_CODE_REPLICA_NOT_FOUND)
-	// The node that serves a rerouted request logs it. Anonymous callers must not be able to fill the log.
-	if isRerouted || caller.identity.IsAnonymous() {
+	// The node that serves a rerouted request logs it. Callers without a certificate must not be able to fill the log.
+	if isRerouted || caller.identity.IsAnonymous() && caller.identity.Serial == "" {
 		return
 	}
 	result := "ok"
 	if failure != nil {
 		result = failure.Code.Label() + " (" + failure.Outcome.Label() + ")"
 	}
+	s.writeAuditLine(caller, method, request, result)
+}
+
+func (s *server) writeAuditLine(caller *session, method string, request any, result string) {
 	var forwarder slog.Attr // The zero value is not logged.
 	if caller.origin != nil {
 		forwarder = slog.String("forwarded_by", caller.RemoteAddr().String())
 	}
-	s.config.Logger.LogAttrs(ctx, slog.LevelInfo, "audit", slog.String("operation", path.Base(method)),
+	s.config.Logger.LogAttrs(context.Background(), slog.LevelInfo, "audit", slog.String("operation", path.Base(method)),
 		slog.String("caller", caller.identity.Name), slog.String("serial", caller.identity.Serial), slog.String("remote_address", caller.getCallerAddress()),
 		slog.String("issuer", caller.identity.Issuer), slog.Any("request", describeMessage(request.(proto.Message).ProtoReflect())), slog.String("result", result), forwarder)
 }

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"path"
 	"strings"
 	"time"
 
@@ -71,18 +72,27 @@ func (s *server) newRouter() http.Handler {
 	mux.HandleFunc("GET /healthz", s.handleLiveness)
 	mux.HandleFunc("GET /readyz", s.handleReadiness)
 
-	handle("GET /metrics", restrictHandler(requireAnywhere(security.RoleRead), s.metrics.newHandler()))
+	handle("GET /metrics", s.restrictHandler(requireAnywhere(security.RoleRead), s.metrics.newHandler()))
 	adminOnly := requireOnCluster(security.RoleAdmin)
-	handle("GET /debug/pprof/", restrictHandler(adminOnly, http.HandlerFunc(pprof.Index)))
-	handle("GET /debug/pprof/profile", restrictHandler(adminOnly, http.HandlerFunc(pprof.Profile)))
-	handle("GET /debug/pprof/trace", restrictHandler(adminOnly, http.HandlerFunc(pprof.Trace)))
+	handle("GET /debug/pprof/", s.restrictHandler(adminOnly, http.HandlerFunc(pprof.Index)))
+	handle("GET /debug/pprof/profile", s.restrictHandler(adminOnly, http.HandlerFunc(pprof.Profile)))
+	handle("GET /debug/pprof/trace", s.restrictHandler(adminOnly, http.HandlerFunc(pprof.Trace)))
 	if s.faultControls != nil {
-		handle(faultfs.ControlPath, restrictHandler(adminOnly, s.faultControls))
+		handle(faultfs.ControlPath, s.restrictHandler(adminOnly, s.faultControls))
 	}
-	handle("/", func(_ http.ResponseWriter, r *http.Request) error {
-		return api.Refusedf(api.Code_CODE_NOT_FOUND, "no route for %s %.200q", r.Method, r.URL.Path)
+	handle("/", refuseUnknownRoute)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// ServeMux redirects to the cleaned path, which turns the deletion of the cursor ".." into that of its group.
+		if escaped := r.URL.EscapedPath(); r.Method != http.MethodGet && r.Method != http.MethodHead && path.Clean(escaped) != escaped {
+			s.guardRequests(refuseUnknownRoute)(w, r)
+			return
+		}
+		mux.ServeHTTP(w, r)
 	})
-	return mux
+}
+
+func refuseUnknownRoute(_ http.ResponseWriter, r *http.Request) error {
+	return api.Refusedf(api.Code_CODE_NOT_FOUND, "no route for %s %.200q", r.Method, r.URL.Path)
 }
 
 func (s *server) handleReadiness(w http.ResponseWriter, _ *http.Request) {
@@ -122,7 +132,11 @@ func (s *server) guardRequests(handler errorHandler) http.HandlerFunc {
 // admitRequest enforces the connection limit, and keeps web pages from using a
 // browser's client certificate or its access to loopback.
 func (s *server) admitRequest(r *http.Request) error {
-	if caller := getSession(r.Context()); caller.refusal != nil && (!caller.isOverLimit || !isControlRoute(r.Pattern)) {
+	switch caller := getSession(r.Context()); {
+	case caller.refusal == nil || caller.isOverLimit && isControlRoute(r.Pattern):
+	case !caller.isOverLimit && r.Method != http.MethodGet && strings.Contains(r.Pattern, " /v1/groups/"):
+		// call.authorize returns the refusal once the request is parsed, so that the audit log names it.
+	default:
 		return caller.refusal
 	}
 	if err := new(http.CrossOriginProtection).Check(r); err != nil {
@@ -137,9 +151,13 @@ func (s *server) admitRequest(r *http.Request) error {
 	return nil
 }
 
-func restrictHandler(check rule, handler http.Handler) errorHandler {
+func (s *server) restrictHandler(check rule, handler http.Handler) errorHandler {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		if err := check(getSession(r.Context()), nil); err != nil {
+			return err
+		}
+		// The store holds the revoked certificates.
+		if _, err := s.getInstance(); err != nil && s.credentials != nil {
 			return err
 		}
 		if err := reserveReport(r, pageBytes, memory.PrioritySmall); err != nil {

@@ -63,6 +63,7 @@ func handleAppendRecord(c *call) error {
 	}
 	defer release()
 	if err := a.bufferPrefix(); err != nil {
+		c.writer.Header().Set("Connection", "close")
 		return err
 	}
 	operation := routedOperation{attempt: a.attempt, bufferedBody: a.prefix}
@@ -75,7 +76,11 @@ func handleAppendRecord(c *call) error {
 		defer c.server.limits.uploads.release()
 	}
 	getActiveCall(c.request.Context()).startHandling(requestHoldTimeout)
-	return c.route(operation)
+	if err = c.route(operation); err != nil && !a.isBuffered {
+		// A read of the body may have failed, or may still be pending and change the connection's deadline.
+		c.writer.Header().Set("Connection", "close")
+	}
+	return err
 }
 
 // bufferPrefix reads the body up to the sideload threshold. It leaves a body that

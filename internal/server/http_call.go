@@ -1,11 +1,14 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/milvale/sidelog/api"
 )
@@ -56,6 +59,9 @@ func (c *call) authorize(method string, request any) error {
 	}
 	for name := range c.unparsed {
 		c.recordParseError("unknown query parameter %.100q", name)
+	}
+	if c.parseError == nil {
+		c.server.auditStart(c.request.Context(), method, request)
 	}
 	return c.parseError
 }
@@ -117,10 +123,18 @@ func (c *call) parseRequiredUint(name string) uint64 {
 	return c.parseUint(name)
 }
 
-// parseBool accepts a bare name as true.
+// parseCursorName validates the name before routing, so that no redirect has a path that a client would resolve to the group's.
+func (c *call) parseCursorName() string {
+	name := c.request.PathValue("cursor")
+	c.parseError = cmp.Or(c.parseError, api.ValidateName("cursor", name))
+	return name
+}
+
+// parseBool accepts a bare name as true. An empty value, such as an unset shell variable, is an
+// error, except after a hop: getForwardURL encodes a bare name in that way.
 func (c *call) parseBool(name string) bool {
 	text, present := c.takeParameter(name)
-	if text == "" {
+	if !present || text == "" && (c.hopCount > 0 || slices.Contains(strings.Split(c.request.URL.RawQuery, "&"), name)) {
 		return present
 	}
 	return c.convertBool(name, text)

@@ -83,7 +83,7 @@ func handleTruncate(c *call) error {
 }
 
 func handleSetCursor(c *call) error {
-	cursor := &api.SetCursor{Name: c.request.PathValue("cursor"), AtSnapshot: c.parseBool("at_snapshot"), Rewind: c.parseBool("rewind")}
+	cursor := &api.SetCursor{Name: c.parseCursorName(), AtSnapshot: c.parseBool("at_snapshot"), Rewind: c.parseBool("rewind")}
 	if !cursor.AtSnapshot {
 		cursor.Offset = c.parseRequiredUint("offset")
 	}
@@ -91,7 +91,7 @@ func handleSetCursor(c *call) error {
 }
 
 func handleDeleteCursor(c *call) error {
-	cursor := &api.DeleteCursor{Name: c.request.PathValue("cursor")}
+	cursor := &api.DeleteCursor{Name: c.parseCursorName()}
 	return c.executeCommand(&api.CommandRequest{Command: &api.CommandRequest_DeleteCursor{DeleteCursor: cursor}})
 }
 

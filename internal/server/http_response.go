@@ -72,13 +72,22 @@ func writeError(w http.ResponseWriter, failure *api.Error) {
 // discardBody reads what the client still sends. Closing a socket with unread
 // data resets it, and a client that sends its whole body before it reads would
 // see that reset instead of the redirect or the error.
+//
+// It closes the connection unless the body has ended and no read has failed. In full-duplex
+// mode net/http would keep it, and parse the remainder of the body as the next request.
 func discardBody(w http.ResponseWriter, r *http.Request) {
 	if r.ContentLength == 0 {
 		return
 	}
-	controller := http.NewResponseController(w)
-	if controller.Flush() == nil && controller.SetReadDeadline(time.Now().Add(discardTimeout)) == nil {
-		_, _ = io.Copy(io.Discard, r.Body)
+	// A read deadline would not suffice: the pending read of a failed upload resets it.
+	timer := time.AfterFunc(discardTimeout, func() { getSession(r.Context()).socket.Close() })
+	defer timer.Stop()
+	err := http.NewResponseController(w).Flush()
+	if err == nil {
+		_, err = io.Copy(io.Discard, r.Body)
+	}
+	if err != nil || r.Context().Err() != nil {
+		panic(http.ErrAbortHandler)
 	}
 }
 

@@ -70,7 +70,7 @@ func (c *call) getForwardURL(address string) *url.URL {
 	query := c.request.URL.Query()
 	query.Set(hopParameter, strconv.FormatUint(c.hopCount+1, 10))
 	query.Set(clusterIDParameter, api.FormatID(c.node.ClusterID()))
-	return &url.URL{Scheme: c.server.getScheme(), Host: address, Path: c.request.URL.Path, RawQuery: query.Encode()}
+	return &url.URL{Scheme: c.server.getScheme(), Host: address, Path: c.request.URL.Path, RawPath: c.request.URL.RawPath, RawQuery: query.Encode()}
 }
 
 func (c *call) redirect(address string) error {

@@ -1,0 +1,44 @@
+package server
+
+import (
+	"context"
+	"net/http"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/security"
+)
+
+func TestAuditLogNamesRevokedCallersAndUnfinishedRequests(t *testing.T) {
+	t.Parallel()
+	c, certDirectory := startSecuredForwardingCluster(t, "")
+	certificate, err := security.DescribeCertificate(filepath.Join(certDirectory, "client.g-writer.crt"))
+	require.NoError(t, err)
+	cluster := api.NewClusterClient(c.dial(c.leader.Address))
+	_, err = cluster.RevokeCertificate(t.Context(), certificate)
+	require.NoError(t, err)
+	revoked := newTLSCaller(t, certDirectory, "g-writer")
+	revoked.send("POST", c.leader.Address, "/v1/groups/g/seal", nil).requireRefusal(http.StatusForbidden, "permission_denied")
+	_, err = revoked.dialLog(c.leader).Execute(t.Context(), &api.CommandRequest{Group: "g", Command: &api.CommandRequest_Seal{Seal: &api.Seal{}}})
+	requireCode(t, api.Code_CODE_PERMISSION_DENIED, err)
+	require.Equal(t, 2, countAuditLines(t, c.leader, `operation=Execute caller=g-writer .*seal.* result="permission_denied`))
+
+	c.send("POST", c.outsider.Address, "/v1/groups/g/truncate?before=0", nil).requireStatus(http.StatusOK)
+	require.Equal(t, 1, countAuditLines(t, c.outsider, `operation=Execute caller=admin .*truncate.* result=started`))
+	for _, node := range c.Nodes {
+		if node != c.leader {
+			require.NoError(t, node.Pause())
+			defer func() { assert.NoError(t, node.Resume()) }()
+		}
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	go func() { _, _ = cluster.DeleteGroup(ctx, &api.DeleteGroupRequest{Group: "g"}) }()
+	waitUntil(t, func(check *assert.CollectT) {
+		require.Equal(check, 1, countAuditLines(t, c.leader, `operation=DeleteGroup caller=admin .* result=started`))
+	})
+}
