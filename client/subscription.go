@@ -193,6 +193,11 @@ func (s *Subscription) attach(w *watch) {
 		s.streams[target] = startSubscribeStream(s, target)
 	}
 	w.stream, w.attachTime = s.streams[target], time.Now()
+	w.requestRecords()
+}
+
+// requestRecords replaces the group's subscription on w.stream by one from w.nextOffset.
+func (w *watch) requestRecords() {
 	w.stream.add(&api.ReadRequest{Group: w.group.name, GroupId: w.group.id, FromOffset: w.nextOffset, Consistency: api.Consistency_CONSISTENCY_FOLLOWER})
 }
 
@@ -228,7 +233,8 @@ func (s *Subscription) handleEvent(source *subscribeStream, event *api.Subscribe
 	case event.Error == nil:
 		result = w.advance(event.Page)
 	case event.Error.Code == api.Code_CODE_TRUNCATED && event.Error.FirstOffset <= w.nextOffset:
-		// It answers an earlier Add of this group.
+		// It answers an earlier Add of this group, or this one if the earlier one's pages have advanced w since.
+		w.requestRecords()
 	default:
 		result = s.handleFailure(w, event.Error)
 	}

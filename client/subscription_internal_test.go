@@ -26,3 +26,14 @@ func TestOnlyContinuedRefusalsEndASubscribedGroup(t *testing.T) {
 		require.NotNil(t, w.recordRefusal(refusal))
 	})
 }
+
+func TestOutdatedTruncatedErrorSubscribesAgain(t *testing.T) {
+	stream := &subscribeStream{wake: make(chan struct{}, 1)}
+	w := &watch{group: &Group{name: "g", id: 2}, nextOffset: 8, stream: stream}
+	s := &Subscription{lifetime: t.Context(), events: make(chan queuedEvent, 1), watches: map[uint64]*watch{2: w}}
+	// A page of the earlier Add passes the first offset before the node refuses offset 8.
+	s.handleEvent(stream, &api.SubscribeEvent{GroupId: 2, Page: &api.ReadResponse{Records: []*api.Record{{Offset: 8}, {Offset: 9}}}})
+	s.handleEvent(stream, &api.SubscribeEvent{GroupId: 2, Error: &api.Error{Code: api.Code_CODE_TRUNCATED, FirstOffset: 9}})
+	require.Len(t, stream.unsent, 1)
+	require.EqualValues(t, 10, stream.unsent[0].Add[0].FromOffset)
+}

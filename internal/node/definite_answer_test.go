@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/replica"
 )
 
 func TestNewStreamStartsAtPositionZero(t *testing.T) {
@@ -54,5 +55,19 @@ func TestFollowerThatCatchesUpDeniesNoSnapshot(t *testing.T) {
 				return
 			}
 		}
+	})
+}
+
+func TestCommandBeforeADeletionReportsNoSeal(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g := c.createGroup()
+		target, views := replica.Target{GroupID: g.id}, make(chan *replica.View, 1)
+		c.nodes[0].workers.getWorker(g.id).post(task{run: func(set *replica.Set) {
+			request := &api.CommandRequest{Command: &api.CommandRequest_SetCursor{SetCursor: &api.SetCursor{Name: "reader"}}}
+			set.Execute(&replica.Command{Target: target, Request: request, Done: func(view *replica.View, _ *api.Error) { views <- view }})
+			set.Execute(&replica.Command{Target: target, Delete: true, Done: func(*replica.View, *api.Error) {}})
+		}})
+		view := <-views
+		require.False(t, view != nil && view.Sealed)
 	})
 }

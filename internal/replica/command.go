@@ -30,6 +30,10 @@ func (s *Set) Execute(command *Command) {
 }
 
 func (c *Command) complete(r *replica, err *api.Error) {
+	if err == nil && r.state.Deleted && !c.Delete {
+		// The state is already that of a later deletion, which also seals.
+		err = api.Unknownf(api.Code_CODE_GROUP_NOT_FOUND, "%s", newDeletedError(c.Target).Message)
+	}
 	if err != nil {
 		c.Done(nil, err)
 		return

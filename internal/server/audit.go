@@ -38,10 +38,12 @@ func (s *server) auditStart(ctx context.Context, method string, request any) {
 
 // auditRequest logs a destructive request with its caller and result, denied ones included.
 func (s *server) auditRequest(ctx context.Context, method string, request any, err error) {
-	if !isDestructive(request) {
+	caller, failure := getSession(ctx), api.AsError(err)
+	// A command with a revoked certificate stops at its first call, before it can send the destructive one.
+	isRevokedCall := caller.isGRPC && api.GetCode(caller.refusal) == api.Code_CODE_PERMISSION_DENIED
+	if !isDestructive(request) && !isRevokedCall {
 		return
 	}
-	caller, failure := getSession(ctx), api.AsError(err)
 	isRerouted := failure.GetOutcome() == api.Outcome_OUTCOME_REFUSED &&
 		(failure.Code == api.Code_CODE_NOT_LEADER || failure.Code == api.Code_CODE_REPLICA_NOT_FOUND)
 	// The node that serves a rerouted request logs it. Callers without a certificate must not be able to fill the log.

@@ -26,6 +26,9 @@ func TestAuditLogNamesRevokedCallersAndUnfinishedRequests(t *testing.T) {
 	_, err = revoked.dialLog(c.leader).Execute(t.Context(), &api.CommandRequest{Group: "g", Command: &api.CommandRequest_Seal{Seal: &api.Seal{}}})
 	requireCode(t, api.Code_CODE_PERMISSION_DENIED, err)
 	require.Equal(t, 2, countAuditLines(t, c.leader, `operation=Execute caller=g-writer .*seal.* result="permission_denied`))
+	_, err = api.NewClusterClient(revoked.dial(c.leader.Address)).GetNodeStatus(t.Context(), &api.GetNodeStatusRequest{})
+	requireCode(t, api.Code_CODE_PERMISSION_DENIED, err)
+	require.Equal(t, 1, countAuditLines(t, c.leader, `operation=GetNodeStatus caller=g-writer .* result="permission_denied`))
 
 	c.send("POST", c.outsider.Address, "/v1/groups/g/truncate?before=0", nil).requireStatus(http.StatusOK)
 	require.Equal(t, 1, countAuditLines(t, c.outsider, `operation=Execute caller=admin .*truncate.* result=started`))

@@ -153,3 +153,11 @@ func TestForwardedResponsesThatAreCutOffFail(t *testing.T) {
 		require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 	}
 }
+
+func TestForwardedSubscriptionIsAddedAgainAfterAnOutdatedTruncatedError(t *testing.T) {
+	u := &subscribeUpstream{ready: make(chan struct{}, 1), changedIDs: map[uint64]struct{}{}}
+	remote := &remoteSubscription{subscription: &subscription{request: &api.ReadRequest{GroupId: 2, FromOffset: 10}}}
+	result := u.acceptEvent(remote, &api.SubscribeEvent{GroupId: 2, Error: &api.Error{Code: api.Code_CODE_TRUNCATED, FirstOffset: 9}})
+	require.Nil(t, result.event)
+	require.Contains(t, u.changedIDs, uint64(2))
+}

@@ -308,6 +308,7 @@ func (u *subscribeUpstream) acceptEvent(remote *remoteSubscription, event *api.S
 	result, request, page := turn{subscription: remote.subscription}, remote.request, event.Page
 	if failure := event.Error; failure != nil {
 		if failure.Code == api.Code_CODE_TRUNCATED && failure.FirstOffset <= request.FromOffset {
+			u.markChanged(request.GroupId) // The other node has ended either subscription.
 			return result
 		}
 		if u.detach(remote); remote.confirm(failure) {
