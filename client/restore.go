@@ -45,6 +45,14 @@ func (g *Group) Restore(ctx context.Context, step *api.Restore) (*api.GroupStatu
 	return g.execute(ctx, &api.CommandRequest{Command: &api.CommandRequest_Restore{Restore: step}})
 }
 
+// ExecuteForRestore commits a command between the first and the last step of the Restore with
+// restoreID. The group refuses the commands of all other methods meanwhile.
+func (g *Group) ExecuteForRestore(ctx context.Context, restoreID []byte, command *api.CommandRequest) (*api.GroupStatus, error) {
+	command = command.CloneVT()
+	command.RestoreId = restoreID
+	return g.execute(ctx, command)
+}
+
 // WithRestoredTime gives the records their original time. A group requires it
 // between the first and the last step of a Restore, and refuses it otherwise.
 func WithRestoredTime(timeUnixMs int64) AppendOption {

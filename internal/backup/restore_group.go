@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -58,7 +59,7 @@ func (r *groupRestorer) restoreCopy(ctx context.Context, name string) error {
 	case isBeingRestored(status):
 		return fmt.Errorf("group %s holds an unfinished restore of another copy; rerun that one (--generation), or delete the group", name)
 	case status.GetNextOffset() > 0 || status.GetEpoch() > 0 || status.GetSealed() || len(status.GetCursors()) > 0:
-		if err := r.compareRecords(ctx, false); err != nil {
+		if err := r.compareExistingGroup(ctx, status); err != nil {
 			return fmt.Errorf("group %s already exists and is left as it is: %w", name, err)
 		}
 		return nil
@@ -70,11 +71,66 @@ func (r *groupRestorer) restoreCopy(ctx context.Context, name string) error {
 		return err
 	}
 	if status == nil {
-		if status, err = r.getTargetStatus(ctx, func() (*client.Group, error) { return r.client.CreateGroup(ctx, name, r.getReplicaCount()) }); err != nil {
+		if status, err = r.getTargetStatus(ctx, func() (*client.Group, error) { return r.client.CreateGroup(ctx, name, getReplicaCount(r.saved)) }); err != nil {
 			return err
 		}
 	}
-	return r.fillGroup(ctx, status)
+	if status, err = r.beginRestore(ctx, status); err != nil {
+		return err
+	}
+	// A cluster with too few nodes still gets the records.
+	resizeError := r.restoreReplicaCount(ctx, status)
+	if resizeError != nil && api.GetCode(resizeError) != api.Code_CODE_CONFLICT {
+		return resizeError
+	}
+	if err := r.fillGroup(ctx, status); err != nil || resizeError == nil {
+		return err
+	}
+	return fmt.Errorf("everything but its replica count was restored: %w", resizeError)
+}
+
+// restoreReplicaCount resizes an unused group that existed before the restore.
+func (r *groupRestorer) restoreReplicaCount(ctx context.Context, status *api.GroupStatus) (err error) {
+	if getReplicaCount(status) != getReplicaCount(r.saved) {
+		_, err = r.group.SetReplicaCount(ctx, getReplicaCount(r.saved))
+	}
+	return err
+}
+
+// compareExistingGroup checks that a group which this restore has not filled holds all that the backup does.
+func (r *groupRestorer) compareExistingGroup(ctx context.Context, status *api.GroupStatus) (err error) {
+	// Equal times tell the saved log from another with the same bytes, which would lack its keys.
+	if err := r.compareRecords(ctx, !r.usesMarker); err != nil {
+		return err
+	}
+	if r.usesMarker && len(r.saved.Cursors) == api.MaxCursors && len(status.Cursors) == api.MaxCursors-1 {
+		// An interrupted restore has removed its marker, and not yet set the cursor that takes its slot.
+		if status, err = r.restoreCursors(ctx, status, r.saved.NextOffset); err != nil {
+			return err
+		}
+	}
+	index := slices.IndexFunc(r.saved.Cursors, func(cursor *api.Cursor) bool { return !hasReachedCursor(status, cursor) })
+	switch retention := r.getRetention(); {
+	case index >= 0:
+		return fmt.Errorf("its cursor %s is missing or below the backup's offset %d", r.saved.Cursors[index].Name, r.saved.Cursors[index].Offset)
+	case status.Epoch < r.saved.Epoch:
+		return fmt.Errorf("its epoch is %d, and the backup's %d", status.Epoch, r.saved.Epoch)
+	case r.saved.Sealed && !status.Sealed:
+		return errors.New("it is not sealed, and the backup is")
+	case getReplicaCount(status) != getReplicaCount(r.saved):
+		return fmt.Errorf("it has %d replicas, and the backup %d", getReplicaCount(status), getReplicaCount(r.saved))
+	case retention.UseClusterDefault != status.Retention.GetUseClusterDefault(), !retention.UseClusterDefault && !retention.EqualVT(status.Retention):
+		return fmt.Errorf("its retention is {%v}, expected {%v}", status.Retention, retention)
+	}
+	return nil
+}
+
+// executeCommand commits a command of this restore.
+func (r *groupRestorer) executeCommand(ctx context.Context, command *api.CommandRequest) (*api.GroupStatus, error) {
+	if r.usesMarker {
+		return r.group.ExecuteForRestore(ctx, nil, command)
+	}
+	return r.group.ExecuteForRestore(ctx, r.id, command)
 }
 
 func (r *groupRestorer) getTargetStatus(ctx context.Context, openGroup func() (*client.Group, error)) (status *api.GroupStatus, err error) {
@@ -87,9 +143,9 @@ func (r *groupRestorer) getTargetStatus(ctx context.Context, openGroup func() (*
 	return status, err
 }
 
-// getReplicaCount allows for the extra voter of a group that was saved in the middle of a replica move.
-func (r *groupRestorer) getReplicaCount() int {
-	if len(r.saved.Replicas) >= 5 {
+// getReplicaCount allows for the extra voter of a group in the middle of a replica move.
+func getReplicaCount(status *api.GroupStatus) int {
+	if len(status.Replicas) >= 5 {
 		return 5
 	}
 	return 3
@@ -108,11 +164,7 @@ func (r *groupRestorer) checkFinishedRestore(status *api.GroupStatus) error {
 	return nil
 }
 
-func (r *groupRestorer) fillGroup(ctx context.Context, status *api.GroupStatus) error {
-	status, err := r.beginRestore(ctx, status)
-	if err != nil {
-		return err
-	}
+func (r *groupRestorer) fillGroup(ctx context.Context, status *api.GroupStatus) (err error) {
 	if status.FirstOffset <= r.saved.FirstOffset {
 		err = r.restoreRecords(ctx, status)
 	} else if !r.usesMarker || status.NextOffset != r.saved.NextOffset {
@@ -165,7 +217,7 @@ func (r *groupRestorer) restoreRecords(ctx context.Context, status *api.GroupSta
 // each cursor that truncation overtook, which must be set while its offset exists.
 func (r *groupRestorer) skipTruncatedOffsets(ctx context.Context, status *api.GroupStatus) (*api.GroupStatus, error) {
 	for status.FirstOffset < r.saved.FirstOffset {
-		if err := r.restoreCursors(ctx, status, status.FirstOffset); err != nil {
+		if _, err := r.restoreCursors(ctx, status, status.FirstOffset); err != nil {
 			return nil, err
 		}
 		toOffset := r.saved.FirstOffset
@@ -175,7 +227,7 @@ func (r *groupRestorer) skipTruncatedOffsets(ctx context.Context, status *api.Gr
 			}
 		}
 		var err error
-		if status, err = r.group.Skip(ctx, toOffset); err != nil {
+		if status, err = r.executeCommand(ctx, &api.CommandRequest{Command: &api.CommandRequest_Skip{Skip: &api.Skip{ToOffset: toOffset}}}); err != nil {
 			return nil, fmt.Errorf("skip to offset %d: %w", toOffset, err)
 		}
 		r.reportProgress()
@@ -183,22 +235,27 @@ func (r *groupRestorer) skipTruncatedOffsets(ctx context.Context, status *api.Gr
 	return status, nil
 }
 
-// restoreCursors sets the saved cursors at or below maxOffset that status lacks.
+// restoreCursors sets the saved cursors at or below maxOffset that status has not reached, and returns the latest status.
 // If the marker takes the last cursor's slot, that cursor is left for later.
-func (r *groupRestorer) restoreCursors(ctx context.Context, status *api.GroupStatus, maxOffset uint64) error {
+func (r *groupRestorer) restoreCursors(ctx context.Context, status *api.GroupStatus, maxOffset uint64) (_ *api.GroupStatus, err error) {
 	cursors := r.saved.Cursors
 	if hasCursor(status, r.getMarkerName()) {
 		cursors = cursors[:min(len(cursors), api.MaxCursors-1)]
 	}
 	for _, cursor := range cursors {
-		if cursor.Offset <= maxOffset && !hasCursor(status, cursor.Name) {
-			if _, err := r.group.SetCursor(ctx, cursor.Name, cursor.Offset); err != nil {
-				return fmt.Errorf("restore cursor %s: %w", cursor.Name, err)
+		if cursor.Offset <= maxOffset && !hasReachedCursor(status, cursor) {
+			command := &api.CommandRequest_SetCursor{SetCursor: &api.SetCursor{Name: cursor.Name, Offset: cursor.Offset}}
+			if status, err = r.executeCommand(ctx, &api.CommandRequest{Command: command}); err != nil {
+				return nil, fmt.Errorf("restore cursor %s: %w", cursor.Name, err)
 			}
 			r.reportProgress()
 		}
 	}
-	return nil
+	return status, nil
+}
+
+func hasReachedCursor(status *api.GroupStatus, saved *api.Cursor) bool {
+	return slices.ContainsFunc(status.Cursors, func(cursor *api.Cursor) bool { return cursor.Name == saved.Name && cursor.Offset >= saved.Offset })
 }
 
 func hasCursor(status *api.GroupStatus, name string) bool {
@@ -231,13 +288,15 @@ func (r *groupRestorer) restoreSettings(ctx context.Context) error {
 	}
 	status, err := r.group.GetStatus(ctx, client.ReadOptions{})
 	if err == nil {
-		err = r.restoreCursors(ctx, status, r.saved.NextOffset)
+		status, err = r.restoreCursors(ctx, status, r.saved.NextOffset)
 	}
 	if err == nil && status.Epoch < r.saved.Epoch {
-		_, err = r.group.Fence(ctx, r.saved.Epoch)
+		// The token makes a retry succeed.
+		fence := &api.Fence{Epoch: r.saved.Epoch, Token: binary.LittleEndian.Uint64(r.id) | 1}
+		_, err = r.executeCommand(ctx, &api.CommandRequest{Command: &api.CommandRequest_Fence{Fence: fence}})
 	}
 	if err == nil && r.saved.Sealed && !status.Sealed {
-		_, err = r.group.Seal(ctx, r.saved.Epoch)
+		_, err = r.executeCommand(ctx, &api.CommandRequest{Command: &api.CommandRequest_Seal{Seal: &api.Seal{Epoch: r.saved.Epoch}}})
 	}
 	return err
 }
@@ -247,7 +306,7 @@ func (r *groupRestorer) finishRestore(ctx context.Context) error {
 	if err := r.checkRetention(); err != nil {
 		return errors.Join(err, errors.New("the group keeps all records until a rerun finishes its restore"))
 	}
-	if _, err := r.group.SetRetention(ctx, r.getRetention()); err != nil {
+	if _, err := r.executeCommand(ctx, &api.CommandRequest{Command: &api.CommandRequest_SetRetention{SetRetention: r.getRetention()}}); err != nil {
 		return err
 	}
 	if !r.usesMarker {
@@ -255,10 +314,10 @@ func (r *groupRestorer) finishRestore(ctx context.Context) error {
 		return err
 	}
 	status, err := r.group.DeleteCursor(ctx, r.getMarkerName())
-	if err != nil {
-		return err
+	if err == nil {
+		_, err = r.restoreCursors(ctx, status, r.saved.NextOffset)
 	}
-	return r.restoreCursors(ctx, status, r.saved.NextOffset)
+	return err
 }
 
 // compareRecords checks that the group holds exactly the backup's records.

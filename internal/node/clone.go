@@ -139,9 +139,10 @@ func (c *cloner) startReplica(result logmerge.Result) error {
 	// The loss of the first records looks like a truncation, so the group disowns its origin, whose backup may hold them (I13).
 	if lost := result.Report.LostOffsets; len(lost) > 0 && lost[0].FirstOffset < result.Report.FirstOffset {
 		checkpoint.State.OriginalGroupId = 0
-		if checkpoint.State.Restore.GetFinished() {
-			checkpoint.State.Restore = nil
-		}
+	}
+	// A finished restore would vouch for records that the recovery may have lost.
+	if checkpoint.State.Restore.GetFinished() {
+		checkpoint.State.Restore = nil
 	}
 	c.log.SetHardState(c.source.LastTerm, 0, c.log.GetLast().Index)
 	if err := c.log.Truncate(&pb.Truncation{BeforeOffset: result.FirstOffset}, checkpoint); err != nil {

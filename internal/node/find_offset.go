@@ -27,7 +27,7 @@ func (r *recordReader) searchTime(ctx context.Context, view *replica.View, timeU
 	for offset := low; low < high; offset = low + (high-low)/2 {
 		err := r.visitRecords(ctx, view, offset, func(entry *logstore.Entry, _ logstore.Record) bool {
 			// The records of one entry share its time.
-			if getRecordTime(entry) < timeUnixMs {
+			if entry.Body.GetRecordTime() < timeUnixMs {
 				low = entry.NextOffset
 			} else {
 				high = max(low, entry.NextOffset-entry.CountRecords())

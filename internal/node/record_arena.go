@@ -28,7 +28,7 @@ func (a *recordArena) copyRecord(entry *logstore.Entry, stored logstore.Record) 
 	if sizeBytes := len(stored.Data) + len(stored.Metadata) + api.DigestBytes; sizeBytes > cap(a.bytes)-len(a.bytes) {
 		a.bytes = make([]byte, 0, max(sizeBytes, min(2*cap(a.bytes), maxSlabBytes)))
 	}
-	record.Offset, record.BatchEnd, record.TimeUnixMs = stored.Offset, stored.BatchEnd, getRecordTime(entry)
+	record.Offset, record.BatchEnd, record.TimeUnixMs = stored.Offset, stored.BatchEnd, entry.Body.GetRecordTime()
 	record.Data, record.Metadata = a.copyBytes(stored.Data), a.copyBytes(stored.Metadata)
 	record.JobId = strings.Clone(stored.Batch.JobId)
 	if coversBefore := stored.Batch.SnapshotCoversBefore; coversBefore != nil {
@@ -40,14 +40,6 @@ func (a *recordArena) copyRecord(entry *logstore.Entry, stored logstore.Record) 
 		record.SizeBytes, record.Digest = uint64(len(stored.Data)), a.copyBytes(api.ComputeDigest(stored.Data))
 	}
 	return record
-}
-
-// getRecordTime returns the Record.time_unix_ms of the entry's records.
-func getRecordTime(entry *logstore.Entry) int64 {
-	if restored := entry.Body.RestoredTimeUnixMs; restored != nil {
-		return *restored
-	}
-	return entry.Body.TimeUnixMs
 }
 
 func (a *recordArena) copyBytes(data []byte) []byte {

@@ -63,3 +63,11 @@ func (c *Command) checkApplicable() error {
 
 // IsWellFormed reports whether the record can be stored.
 func (r *KeyRecord) IsWellFormed() bool { return len(r.KeyHash) == keyHashBytes && r.Result != nil }
+
+// GetRecordTime returns the Record.time_unix_ms of the entry's records.
+func (e *Entry) GetRecordTime() int64 {
+	if restored := e.RestoredTimeUnixMs; restored != nil {
+		return *restored
+	}
+	return e.TimeUnixMs
+}

@@ -77,6 +77,9 @@ func (c *Command) plan(s *sequencer) (*pb.Command, *api.Error) {
 	case s.tail.Deleted:
 		return nil, newDeletedError(s.getTarget())
 	}
+	if err := c.checkRestore(s); err != nil {
+		return nil, err
+	}
 	switch kind := c.Request.Command.(type) {
 	case *api.CommandRequest_Truncate:
 		return c.planTruncation(s, kind.Truncate)

@@ -9,7 +9,7 @@ import (
 )
 
 // Between the first and the last step of an api.Restore, a group is incomplete:
-// it applies no retention, and takes only appends that carry their original time.
+// it applies no retention, and takes only appends that carry their original time and commands that name the restore.
 
 func isRestoring(state *pb.GroupState) bool { return state.Restore != nil && !state.Restore.Finished }
 
@@ -66,6 +66,22 @@ func (a *Append) getRestoredTime() *int64 {
 	return a.Options.RestoredTimeUnixMs
 }
 
+// checkRestore keeps other callers' commands out of a group that is being restored, and a restore's delayed commands out of any other.
+func (c *Command) checkRestore(s *sequencer) *api.Error {
+	switch id := c.Request.RestoreId; {
+	case c.Request.GetRestore() != nil:
+	case isRestoring(s.tail) && !bytes.Equal(id, s.tail.Restore.Id):
+		return s.newRestoringError()
+	case !isRestoring(s.tail) && len(id) > 0:
+		return s.newRangeError(api.Code_CODE_CONFLICT, "is not being restored, so a command cannot have restore_id")
+	}
+	return nil
+}
+
+func (s *sequencer) newRestoringError() *api.Error {
+	return s.newRangeError(api.Code_CODE_CONFLICT, "is being restored; wait for `sidelog restore`, rerun it if it was interrupted, or delete the group")
+}
+
 // checkRestore keeps writers out of a group that is being restored, and supplied times out of any other.
 func (a *Append) checkRestore(s *sequencer) *api.Error {
 	switch isRestored := a.getRestoredTime() != nil; {
@@ -74,7 +90,7 @@ func (a *Append) checkRestore(s *sequencer) *api.Error {
 	case isRestored && len(a.Batch.KeyHash) > 0:
 		return s.newRangeError(api.Code_CODE_INVALID_ARGUMENT, "takes its keys from the steps of its restore, not from an append")
 	case !isRestored && isRestoring(s.tail):
-		return s.newRangeError(api.Code_CODE_CONFLICT, "is being restored; wait for `sidelog restore`, rerun it if it was interrupted, or delete the group")
+		return s.newRestoringError()
 	}
 	return nil
 }

@@ -42,6 +42,7 @@ type merger struct {
 	// hasReplacedEntry means that the running totals may differ from the source's.
 	hasReplacedEntry              bool
 	timeUnixMs, timeUncertaintyMs int64
+	restoredTimeUnixMs            *int64
 	// partialRecordCount counts the kept records of the batch that before_offset divides.
 	partialRecordCount uint64
 	// snapshot is the latest one in the kept entries that State covers, or nil.
@@ -103,7 +104,7 @@ func (m *merger) addEntry(ctx context.Context, entry *logstore.Entry, isVerified
 		return errEndOfLog
 	}
 	if len(entry.Body.Batches) > 0 {
-		m.timeUnixMs, m.timeUncertaintyMs = entry.Body.TimeUnixMs, entry.Body.TimeUncertaintyMs
+		m.timeUnixMs, m.timeUncertaintyMs, m.restoredTimeUnixMs = entry.Body.TimeUnixMs, entry.Body.TimeUncertaintyMs, entry.Body.RestoredTimeUnixMs
 	}
 	if err := m.replaceEntries(previous); err != nil {
 		return err
@@ -168,7 +169,7 @@ func (m *merger) replaceEntries(end logstore.Position) error {
 		body, count := &pb.Entry{}, min(end.NextOffset-m.last.NextOffset, api.MaxBatchRecords)
 		if count > 0 {
 			frames := bytes.Repeat(pb.AppendRecordFrame(nil, []byte(api.LostRecordMetadata), nil), int(count))
-			body.TimeUnixMs, body.TimeUncertaintyMs = m.timeUnixMs, m.timeUncertaintyMs
+			body.TimeUnixMs, body.TimeUncertaintyMs, body.RestoredTimeUnixMs = m.timeUnixMs, m.timeUncertaintyMs, m.restoredTimeUnixMs
 			body.Batches = []*pb.Batch{{RecordCount: uint32(count), Frames: frames, InlineBytes: count * uint64(len(api.LostRecordMetadata))}}
 		}
 		if m.last.Index >= m.State.Index {

@@ -36,7 +36,7 @@ func (s *Store) LocateRecord(groupID uint64, base, applied Position, offset uint
 	}
 	precedingBytes = previous.InlineBytes + previous.SideBytes
 	err = s.VisitRecords(groupID, previous.Index+1, previous.Index+1, 0, func(entry *Entry, record Record) bool {
-		if timeUnixMs = entry.Body.TimeUnixMs; record.Offset < offset {
+		if timeUnixMs = entry.Body.GetRecordTime(); record.Offset < offset {
 			precedingBytes += uint64(len(record.Metadata) + len(record.Data))
 		}
 		return record.Offset < offset
