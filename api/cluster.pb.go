@@ -1344,8 +1344,12 @@ type NodeStatus struct {
 	KeyBytes *uint64 `protobuf:"varint,100,opt,name=key_bytes,json=keyBytes,proto3,oneof" json:"key_bytes,omitempty"`
 	// Times that retention or a forced truncation has dropped records which a cursor had not read, since the process started.
 	CursorPassCount uint64 `protobuf:"varint,101,opt,name=cursor_pass_count,json=cursorPassCount,proto3" json:"cursor_pass_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Replicas that have not voted for seconds, because the data directory may be an old copy or disk image.
+	UnconfirmedReplicaCount uint64 `protobuf:"varint,120,opt,name=unconfirmed_replica_count,json=unconfirmedReplicaCount,proto3" json:"unconfirmed_replica_count,omitempty"`
+	// The nodes whose logs those replicas wait for.
+	AwaitedAddresses []string `protobuf:"bytes,121,rep,name=awaited_addresses,json=awaitedAddresses,proto3" json:"awaited_addresses,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1677,6 +1681,20 @@ func (x *NodeStatus) GetCursorPassCount() uint64 {
 		return x.CursorPassCount
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetUnconfirmedReplicaCount() uint64 {
+	if x != nil {
+		return x.UnconfirmedReplicaCount
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetAwaitedAddresses() []string {
+	if x != nil {
+		return x.AwaitedAddresses
+	}
+	return nil
 }
 
 type SetNodeStateRequest struct {
@@ -2642,7 +2660,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"errorCount\x12,\n" +
 	"\x12failed_group_count\x18\x05 \x01(\x04R\x10failedGroupCount\x12\x16\n" +
 	"\x06errors\x18\x06 \x03(\tR\x06errors\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\x83\r\n" +
+	"\x14GetNodeStatusRequest\"\xec\r\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x19\n" +
@@ -2693,7 +2711,9 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\vmemory_full\x18Z \x01(\bR\n" +
 	"memoryFull\x12 \n" +
 	"\tkey_bytes\x18d \x01(\x04H\x00R\bkeyBytes\x88\x01\x01\x12*\n" +
-	"\x11cursor_pass_count\x18e \x01(\x04R\x0fcursorPassCountB\f\n" +
+	"\x11cursor_pass_count\x18e \x01(\x04R\x0fcursorPassCount\x12:\n" +
+	"\x19unconfirmed_replica_count\x18x \x01(\x04R\x17unconfirmedReplicaCount\x12+\n" +
+	"\x11awaited_addresses\x18y \x03(\tR\x10awaitedAddressesB\f\n" +
 	"\n" +
 	"_key_bytes\"}\n" +
 	"\x13SetNodeStateRequest\x12\x18\n" +

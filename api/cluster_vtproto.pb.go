@@ -467,9 +467,15 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.CpuCapacity = m.CpuCapacity
 	r.MemoryFull = m.MemoryFull
 	r.CursorPassCount = m.CursorPassCount
+	r.UnconfirmedReplicaCount = m.UnconfirmedReplicaCount
 	if rhs := m.KeyBytes; rhs != nil {
 		tmpVal := *rhs
 		r.KeyBytes = &tmpVal
+	}
+	if rhs := m.AwaitedAddresses; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.AwaitedAddresses = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1447,6 +1453,18 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 	}
 	if this.CursorPassCount != that.CursorPassCount {
 		return false
+	}
+	if this.UnconfirmedReplicaCount != that.UnconfirmedReplicaCount {
+		return false
+	}
+	if len(this.AwaitedAddresses) != len(that.AwaitedAddresses) {
+		return false
+	}
+	for i, vx := range this.AwaitedAddresses {
+		vy := that.AwaitedAddresses[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2951,6 +2969,24 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.AwaitedAddresses) > 0 {
+		for iNdEx := len(m.AwaitedAddresses) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.AwaitedAddresses[iNdEx])
+			copy(dAtA[i:], m.AwaitedAddresses[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AwaitedAddresses[iNdEx])))
+			i--
+			dAtA[i] = 0x7
+			i--
+			dAtA[i] = 0xca
+		}
+	}
+	if m.UnconfirmedReplicaCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnconfirmedReplicaCount))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.CursorPassCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CursorPassCount))
@@ -4555,6 +4591,15 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.CursorPassCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CursorPassCount))
+	}
+	if m.UnconfirmedReplicaCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnconfirmedReplicaCount))
+	}
+	if len(m.AwaitedAddresses) > 0 {
+		for _, s := range m.AwaitedAddresses {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8276,6 +8321,57 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedReplicaCount", wireType)
+			}
+			m.UnconfirmedReplicaCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnconfirmedReplicaCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 121:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedAddresses", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AwaitedAddresses = append(m.AwaitedAddresses, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13588,6 +13684,61 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedReplicaCount", wireType)
+			}
+			m.UnconfirmedReplicaCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnconfirmedReplicaCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 121:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedAddresses", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.AwaitedAddresses = append(m.AwaitedAddresses, stringValue)
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

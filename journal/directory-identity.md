@@ -1,5 +1,7 @@
 # Which store does this directory hold?
 
+Later changes: [bug-outdated-copy.md](bug-outdated-copy.md) and [bug-old-disk-image.md](bug-old-disk-image.md).
+
 ## Problem
 
 99022a9 compared only the inode and birth time of `db/`. `rsync -a --delete`, `cp -a` and `tar x` keep that directory, so

@@ -41,7 +41,7 @@ func newServeCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&config.Directory, "dir", "", "data `directory` (required)")
-	flags.StringVar(&config.StampDirectory, "stamp-dir", "", "`directory` on another volume for one empty file, which exposes a rollback of the data volume")
+	flags.StringVar(&config.StampDirectory, "stamp-dir", "", "`directory` on another volume for one empty file, which shows after a reboot that the data volume was not rolled back; each commit syncs it")
 	flags.StringVar(&config.Listen, "listen", defaultAddress, "`HOST:PORT` for clients and peers")
 	flags.StringVar(&config.Advertise, "advertise", "", "`HOST:PORT` by which others reach this node (default: --listen)")
 	flags.StringSliceVar(&config.Join, "join", nil, "`addresses` of a few nodes of the cluster, separated by commas")
@@ -58,6 +58,7 @@ func newServeCommand() *cobra.Command {
 	flags.BoolVar(&config.Insecure, "insecure", false, "allow an address other than loopback without TLS")
 	flags.BoolVar(&config.FaultLayer, "fault-layer", false, "for tests only: let any client inject disk faults and power loss")
 	flags.Uint64Var(&config.FaultSeed, "fault-seed", 0, "seed of the fault layer")
+	flags.StringVar(&config.FaultMountID, "fault-mount-id", "", "for tests only: `ID` of the data volume's mount; another one simulates a reboot")
 	flags.Func("fault-bad-blocks", "`JSON` list of the path and offset of each block that the fault layer cannot read",
 		func(value string) error { return json.Unmarshal([]byte(value), &config.FaultBadBlocks) })
 	flags.StringVar(&logFormat, "log-format", "text", "text or json")

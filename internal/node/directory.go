@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -23,22 +24,26 @@ func (n *Node) bindMainStore() error {
 	if n.directory.IsRecordCorrected() {
 		n.config.Logger.Warn("corrected a flipped bit", "path", n.directory.Join(identity.RecordFileName))
 	}
-	isNewCopy, err := n.directory.BindMainStore(n.store)
+	copyCause, err := n.directory.BindMainStore(n.store, cmp.Or(n.config.MountID, n.directory.ReadMountID()))
 	if err != nil {
 		return err
 	}
-	if isNewCopy {
-		n.config.Logger.Warn("the data directory was copied or restored; each group waits for its peers to confirm that it is current")
+	if copyCause != "" {
+		n.config.Logger.Warn("the data directory may be outdated; each replica compares its log with the other voters' before it votes", "cause", copyCause)
+	}
+	if n.config.StampDirectory != "" && !n.directory.HasStampOnOtherVolume() {
+		n.config.Logger.Warn("--stamp-dir is on the data volume, so after a reboot the replicas wait for all other voters", "path", n.config.StampDirectory)
 	}
 	record := n.directory.GetRecord()
-	n.storeID, n.confirmations = record.StoreID, n.directory.LoadConfirmations()
+	n.storeID = record.StoreID
 	if len(record.FormerStoreIDs) > 0 {
 		n.files.RetainOrphans()
 	}
-	return nil
+	n.confirmation.peers, err = n.directory.LoadConfirmations(n.store)
+	return err
 }
 
-// checkLastSeenPositions asks every known store, because a disk image that was rolled back looks like a restart.
+// checkLastSeenPositions asks every known store, because a volume that was rolled back while it was mounted looks like a restart.
 func (n *Node) checkLastSeenPositions() {
 	ctx, cancel := context.WithTimeout(n.ctx, positionCheckTimeout)
 	defer cancel()
@@ -56,8 +61,8 @@ func (n *Node) startDirectoryTasks() {
 		}
 		return nil
 	})
-	if n.confirmations != nil {
-		n.runPeriodically("save of the peers' confirmations", time.Second, n.newConfirmationSaver())
+	if n.confirmation.peers != nil {
+		n.runPeriodically("check of the unconfirmed replicas", confirmationCheckInterval, n.newConfirmationChecker())
 	}
 }
 
@@ -76,21 +81,6 @@ func (n *Node) newPositionSaver() func() error {
 			n.files.SetMainStoreBytes(n.store.GetDiskUsageBytes())
 		}
 		saved = position
-		return n.directory.SaveSyncPosition(position)
-	}
-}
-
-// newConfirmationSaver returns a step that saves the confirmations, and logs when every group has enough of them.
-func (n *Node) newConfirmationSaver() func() error {
-	isServing := false
-	return func() error {
-		if err := n.confirmations.Save(); err != nil || isServing {
-			return err
-		}
-		unconfirmedIDs, err := listPages(n.ctx, n.workers, (*replica.Set).AddUnconfirmedPage)
-		if isServing = err == nil && len(unconfirmedIDs) == 0; isServing {
-			n.config.Logger.Info("the peers of every group have confirmed that the store lacks no write")
-		}
-		return err
+		return n.directory.RefreshMarker()
 	}
 }

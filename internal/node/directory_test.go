@@ -70,7 +70,7 @@ func TestCurrentCopyServesOnlyAfterConfirmation(t *testing.T) {
 		c.nodes[1].start()
 		g.requireRecords(moved, 0, data)
 		require.Equal(t, storeID, moved.StoreID())
-		waitUntil(t, "the confirmation is stored", func() bool { return len(moved.directory.GetRecord().ConfirmedBy) == 2 })
+		waitUntil(t, "the confirmation is stored", func() bool { return moved.countUnconfirmed() == 0 })
 		c.nodes[1].stop()
 		moved.restart()
 		g.appendRecords([]byte("needs the moved node"))

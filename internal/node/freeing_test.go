@@ -144,7 +144,10 @@ func fillVolumeAndRestart(n *testNode) {
 	fillVolumeTwice(n)
 	usedBytes := n.getVolumeUsage().UsedBytes
 	n.crashNode()
-	n.startOnVolume(usedBytes)
+	// Unlinks that the power loss has undone would otherwise leave less than zero free bytes.
+	n.faults = faultfs.New(n.baseFS, 1)
+	n.setFaults(faultfs.Faults{CapacityBytes: 2 * freeingDiskBytes})
+	n.startOnVolume(max(usedBytes, n.getVolumeUsage().UsedBytes))
 }
 
 func lowerMaxDisk(n *testNode) {

@@ -43,7 +43,7 @@ func (h workerHost) GetStore(storeID uint64) replica.StoreStatus {
 	return replica.StoreStatus{
 		Live: peer.Live, Stalled: peer.Stalled || peer.PayloadsFail, Draining: peer.Draining, Degraded: peer.Degraded,
 		ProducerLimitSteps: peer.ProducerLimitSteps,
-		Space:              disk.SpaceLevel(peer.Space), Unconfirmed: storeID != h.node.storeID && h.node.confirmations.IsAwaited(storeID),
+		Space:              disk.SpaceLevel(peer.Space),
 	}
 }
 
@@ -58,6 +58,7 @@ func (h workerHost) GetClusterVersion() uint32 { return h.node.GetClusterVersion
 func (h workerHost) Now() time.Time { return time.Now() }
 
 func (h workerHost) ReplicaChanged(previous, current *pb.Descriptor) {
+	h.node.confirmation.recordGroup(current.GetGroupId())
 	for _, storeID := range h.node.updateReplica(previous, current) {
 		if storeID != h.node.storeID {
 			h.node.transport.AddPeer(storeID)

@@ -44,8 +44,10 @@ var errClosed = errors.New("the node is closed")
 type Config struct {
 	// Directory is the data directory. It is created if it does not exist.
 	Directory string
-	// StampDirectory, if set, is on another volume and exposes a rollback of the data directory's (I7).
+	// StampDirectory, if set, is on another volume and shows whether the data directory's was rolled back (I7).
 	StampDirectory string
+	// MountID, if set, replaces identity.Directory.ReadMountID, so that a test can simulate a reboot.
+	MountID string
 	// Address is the one that peers and clients use.
 	Address string
 	Zone    string
@@ -87,16 +89,15 @@ type Node struct {
 	config    Config
 	closeOnce sync.Once
 
-	directory *identity.Directory
-	// confirmations is nil unless the store may lack writes (I7).
-	confirmations *identity.Confirmations
-	scheduler     *scheduler.Scheduler
-	files         *sidestore.Store
-	store         *logstore.Store
-	writer        *logstore.Writer
-	reader        *storeReader
-	transport     *transport.Transport
-	transfer      *transfer.Service
+	directory    *identity.Directory
+	confirmation confirmationMonitor
+	scheduler    *scheduler.Scheduler
+	files        *sidestore.Store
+	store        *logstore.Store
+	writer       *logstore.Writer
+	reader       *storeReader
+	transport    *transport.Transport
+	transfer     *transfer.Service
 
 	workers workerList
 	pool    workerPool
@@ -167,10 +168,12 @@ func (n *Node) openStores() (contents *logstore.Contents, err error) {
 	if err != nil {
 		return nil, err
 	}
+	mainStoreFS := n.files.MainStoreFS()
 	err = n.files.OpenMainStore(n.directory.Join(logstore.DirectoryName), func() (err error) {
 		n.store, err = logstore.Open(logstore.Config{
-			FS: n.files.MainStoreFS(), Directory: n.config.Directory, Files: n.files, BootID: identity.NewRandomID(),
+			FS: mainStoreFS, Directory: n.config.Directory, Files: n.files, BootID: identity.NewRandomID(),
 			MaxDiskBytes: n.files.GetCapacityBytes(), MustExist: n.directory.GetRecord().HasMainStore, Memory: n.config.Memory, Logger: n.config.Logger, OnFatal: n.fail,
+			OnSync:         func(position logstore.SyncPosition) error { return n.directory.SaveSyncPosition(mainStoreFS, position) },
 			CanUseSegments: func() bool { return n.GetRequiredVersion() >= pb.ClusterVersion2 },
 			CanUseFormat3:  func() bool { return n.GetRequiredVersion() >= pb.ClusterVersion3 },
 		})
@@ -190,6 +193,7 @@ func (n *Node) openStores() (contents *logstore.Contents, err error) {
 }
 
 func (n *Node) start(contents *logstore.Contents) error {
+	n.confirmation.recordGroups(contents)
 	n.createParts()
 	n.checkLastSeenPositions()
 	for groupID, replicaID := range contents.Tombstones {
@@ -227,7 +231,7 @@ func (n *Node) Close() (err error) {
 			n.background.Wait()
 			n.writer.Close()
 			if n.directory.Check() == nil {
-				err = n.directory.SaveSyncPosition(n.store.GetSyncPosition())
+				err = n.directory.RefreshMarker()
 			}
 		}
 		if n.reader != nil {

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -85,23 +86,49 @@ func TestRestoreInPlaceCannotEraseAcknowledgedRecord(t *testing.T) {
 	}
 }
 
-// No start and no periodic task lies between the copy and the crash.
-func TestRestoreOfCopyOfIdleNodeIsDetectedAfterOneWrite(t *testing.T) {
-	runCluster(t, func(t *testing.T, c *testCluster) {
-		g := c.createGroup()
-		holder, lagging, restored := c.nodes[0], c.nodes[1], c.nodes[2]
-		lagging.stop()
-		time.Sleep(time.Second)
-		restored.runScript(copyScript)
-		g.appendRecords([]byte("acknowledged"))
-		restored.crashNode()
-		holder.stop()
+// killNode leaves the marker as SIGKILL would. The node's directory must be real.
+func (n *testNode) killNode() {
+	n.runScript(`ls -d $DIR/stamp-* > $COPY.marker`)
+	n.stop()
+	n.runScript(`[ -e $(cat $COPY.marker) ] || mv $DIR/stamp-* $(cat $COPY.marker)`)
+}
 
-		restored.runScript(deleteScript + overwriteScript)
-		restored.start()
-		lagging.start()
-		g.requireNoLeader(lagging, restored)
-	}, withRealDirectory)
+// No start and no periodic task lies between the copy and the crash.
+func TestRestoreOfCopyIsDetectedAfterOneWrite(t *testing.T) {
+	for name, test := range map[string]struct {
+		isIdle       bool
+		crash, start func(*testNode)
+	}{
+		"idle and killed":        {true, (*testNode).killNode, (*testNode).start},
+		"busy and killed":        {false, (*testNode).killNode, (*testNode).start},
+		"idle and without power": {true, (*testNode).crashNode, (*testNode).startAfterReboot},
+		"busy and without power": {false, (*testNode).crashNode, (*testNode).startAfterReboot},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runCluster(t, func(t *testing.T, c *testCluster) {
+				g := c.createGroup()
+				holder, lagging, restored := c.nodes[0], c.nodes[1], c.nodes[2]
+				lagging.stop()
+				time.Sleep(time.Second)
+				if !test.isIdle {
+					g.appendRecords([]byte("in the copy"))
+				}
+				synctest.Wait()
+				restored.runScript(copyScript)
+				g.appendRecords([]byte("acknowledged"))
+				synctest.Wait()
+				test.crash(restored)
+				holder.stop()
+
+				// As rsync does, this keeps a marker whose name the copy has too.
+				restored.runScript(deleteScript + overwriteScript)
+				test.start(restored)
+				lagging.start()
+				g.requireNoLeader(lagging, restored)
+			}, withRealDirectory)
+		})
+	}
 }
 
 // These restores leave the current main store, which the peers then confirm.

@@ -66,7 +66,7 @@ func newWorker(n *Node) *worker {
 	n.pool.unstoppedWorkers.Add(1)
 	w.inboxDrained = sync.NewCond(&w.mutex)
 	w.set = replica.NewSet(replica.Config{
-		StoreID: n.storeID, Store: n.store, Host: workerHost{w}, Logger: n.config.Logger,
+		StoreID: n.storeID, Store: n.store, Host: workerHost{w}, Logger: n.config.Logger, Confirmations: n.confirmation.getPeerConfirmations(),
 		MaxProducerBytes: n.config.Memory.GetShareBytes(memory.Producers) / int64(n.config.WorkerCount),
 		Random:           rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	})

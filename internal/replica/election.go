@@ -131,7 +131,7 @@ func (r *replica) observeElection(e *Envelope) {
 		if e.Kind == raftgroup.KindVote || e.Term <= r.raft.GetTerm() {
 			return
 		}
-		if last := r.log.GetLast(); e.LogTerm < last.Term || (e.LogTerm == last.Term && e.Index < last.Index) {
+		if (logEnd{e.LogTerm, e.Index}).isBehind(r.getLogEnd()) {
 			// That candidate cannot get this vote, so there is no reason to wait for it.
 			r.election.campaignTicks = min(r.election.campaignTicks, 1+r.election.attemptCount)
 		} else if r.election.attemptCount == 0 {
@@ -159,6 +159,7 @@ func (r *replica) tickFollower() bool {
 		}
 		return true
 	}
+	r.tickConfirmation()
 	if election.leaderlessTicks++; election.leaderlessTicks >= leaderlessMaxTicks && len(r.watchers) > 0 {
 		r.notifyWatchers(api.Refusedf(api.Code_CODE_UNAVAILABLE, "the replica of group %s on %s has no leader", r.getTarget(), r.set.getOwnAddress()))
 	}
@@ -187,7 +188,7 @@ func (r *replica) campaign() {
 // canCampaign excludes a replica that, as leader, could not supply one of its unapplied entries or uncommitted payloads.
 func (r *replica) canCampaign() bool {
 	member := r.getDescriptor().FindReplica(r.id)
-	return r.halt == nil && member != nil && !member.Learner && r.checkConfirmed() && !r.hasDamagedUnappliedEntry() && !r.recheckDamagedPayloads()
+	return r.halt == nil && member != nil && !member.Learner && !r.isCampaignForbidden() && !r.hasDamagedUnappliedEntry() && !r.recheckDamagedPayloads()
 }
 
 // recheckDamagedPayloads removes from damagedIndexes the entries that have committed, are gone or have an intact payload.
@@ -217,6 +218,7 @@ func (r *replica) handleStoreEvent(storeID uint64, event StoreEvent) {
 		return
 	}
 	r.activate()
+	r.resumeQueries()
 	switch {
 	case event == StoreChanged:
 	case r.leader != nil:

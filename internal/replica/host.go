@@ -101,9 +101,6 @@ type StoreStatus struct {
 	Space    disk.SpaceLevel
 	// ProducerLimitSteps is how often the largest size of a producer table must be halved to fit its budget (I8).
 	ProducerLimitSteps uint8
-	// Unconfirmed means that this node's data directory was copied, and that the
-	// peer has not yet confirmed that the copy is current (I7).
-	Unconfirmed bool
 }
 
 // leaderPriority orders stores by how well they can lead.

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"math"
 
 	"github.com/milvale/sidelog/api"
@@ -45,13 +44,12 @@ type replica struct {
 	// decidedCount is the number of them whose result applyThrough has determined, but not sent yet.
 	decidedCount int
 	// pendingBytes is the size of the proposals that await an answer.
-	pendingBytes  int
-	watchers      []*Watcher
-	election      electionState
-	takeover      takeoverState
-	electionGuard *electionGuard
-	gate          gateState
-	damage        damageState
+	pendingBytes int
+	watchers     []*Watcher
+	election     electionState
+	takeover     takeoverState
+	gate         gateState
+	damage       damageState
 	// damagedIndexes lists entries whose side files were found damaged before they committed.
 	damagedIndexes []uint64
 	lastReadID     uint64
@@ -62,8 +60,8 @@ type replica struct {
 	counted   Totals
 	producers producerUsage
 
-	position                                 int
-	isDirty, isActive, isClosed, isConfirmed bool
+	position                    int
+	isDirty, isActive, isClosed bool
 	// hasCheckpointedTotals means that the last checkpoint holds the applied position.
 	hasCheckpointedTotals bool
 }
@@ -94,13 +92,6 @@ func (r *replica) findStore(replicaID uint64) uint64 {
 	return r.senders[replicaID]
 }
 
-// checkConfirmed applies isStoreConfirmed to the latest known configuration. The voters of an earlier one
-// may be permanently lost, and have not seen what this store acknowledged since they left (I7).
-func (r *replica) checkConfirmed() bool {
-	r.isConfirmed = r.isConfirmed || r.set.isStoreConfirmed(cmp.Or(r.latestDescriptor, r.getDescriptor()))
-	return r.isConfirmed
-}
-
 func (r *replica) markDirty() {
 	if !r.isDirty {
 		r.isDirty = true
@@ -116,7 +107,7 @@ func (r *replica) activate() {
 }
 
 func (r *replica) receive(fromStore uint64, envelope *Envelope) {
-	if !r.checkConfirmed() || r.damage.isReplacingPrefix {
+	if r.damage.isReplacingPrefix || !r.admitToReplica(fromStore, envelope) {
 		return
 	}
 	if envelope.IsRepair {
@@ -136,6 +127,9 @@ func (r *replica) receive(fromStore uint64, envelope *Envelope) {
 		r.observeFollower(envelope)
 	} else {
 		r.observeElection(envelope)
+	}
+	if r.isDiscardedByBound(envelope) {
+		return
 	}
 	switch envelope.Kind {
 	case raftgroup.KindAppend:
@@ -175,6 +169,7 @@ func (r *replica) process() {
 		r.leader.catchUps.updateCatchUps(r)
 	}
 	r.gate.fetches.dropFetches(r.log, r.applied.Index)
+	r.finishConfirmation()
 	r.raft.SubmitWrite()
 	r.log.ReleasePayloads()
 	r.updateTotals()

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -23,6 +22,8 @@ type Config struct {
 	Logger  *slog.Logger
 	// MaxProducerBytes is the budget of the producer tables. 0 means none.
 	MaxProducerBytes int64
+	// Confirmations is nil unless the store may have lost writes (I7).
+	Confirmations PeerConfirmations
 }
 
 // Set holds the replicas that one worker runs. Its methods only record work;
@@ -40,6 +41,8 @@ type Set struct {
 	fences map[uint64]map[uint64]bool
 	// deletedGroupIDs lists the tombstones that mark a group as deleted. It only grows.
 	deletedGroupIDs []uint64
+	// unconfirmed is keyed by group ID.
+	unconfirmed map[uint64]*confirmation
 	// dirty holds the replicas that have work for Process.
 	dirty []*replica
 	// active holds the replicas that Tick visits, without those that a pending tick has still to visit.
@@ -93,6 +96,7 @@ func NewSet(config Config) *Set {
 		handoverDueTicks: map[uint64]uint64{},
 		tombstones:       map[uint64]uint64{},
 		fences:           map[uint64]map[uint64]bool{},
+		unconfirmed:      map[uint64]*confirmation{},
 		snapshotFetches:  map[uint64]*SnapshotFetch{},
 		stagedLogs:       map[uint64]*stagedLog{},
 	}
@@ -101,9 +105,6 @@ func NewSet(config Config) *Set {
 // LoadReplica adds a replica that recovery found.
 func (s *Set) LoadReplica(stored logstore.StoredReplica) {
 	r := s.addReplica(stored.Log, stored.Checkpoint)
-	if s.Store.HasUncertainEnd() {
-		r.electionGuard = &electionGuard{}
-	}
 	r.scheduleCampaign(restartDelayTicks)
 	r.election.expectsWake = len(r.members) > 1 && r.log.GroupID() != MetaGroupID // deferWake never queues its leader.
 }
@@ -139,7 +140,7 @@ func (s *Set) Remove(groupID, replicaID uint64, done func()) {
 	s.dropIncomingSnapshot(groupID, replicaID)
 	r := s.replicas[groupID]
 	if r == nil || r.id > replicaID {
-		s.submit(logstore.NewTombstone(groupID, replicaID), writeCallback(done))
+		s.submit(s.dropConfirmation(logstore.NewTombstone(groupID, replicaID), replicaID), writeCallback(done))
 		return
 	}
 	r.close(api.Refusedf(api.Code_CODE_REPLICA_NOT_FOUND, "the replica of group %q on %s was removed", r.name, s.getOwnAddress()))
@@ -148,7 +149,7 @@ func (s *Set) Remove(groupID, replicaID uint64, done func()) {
 	s.ordered[r.position], last.position = last, r.position
 	s.ordered = slices.Delete(s.ordered, len(s.ordered)-1, len(s.ordered))
 	r.publish(nil)
-	s.submit(r.log.Destroy(replicaID), writeCallback(done))
+	s.submit(s.dropConfirmation(r.log.Destroy(replicaID), replicaID), writeCallback(done))
 }
 
 // Close fails every request that is still waiting.
@@ -164,6 +165,7 @@ func (s *Set) addReplica(log *logstore.Log, checkpoint *pb.Checkpoint) *replica 
 	r := &replica{set: s, id: log.ReplicaID(), log: log, position: len(s.ordered)}
 	s.ordered = append(s.ordered, r)
 	s.replicas[log.GroupID()] = r
+	r.startConfirmation()
 	r.start(checkpoint)
 	return r
 }
@@ -208,6 +210,10 @@ func (s *Set) Receive(fromStore uint64, envelope *Envelope) {
 		r = nil
 	}
 	switch {
+	case envelope.Kind == raftgroup.KindLogQuery:
+		s.answerLogQuery(r, fromStore, envelope)
+	case envelope.Kind == raftgroup.KindLogReport:
+		s.receiveLogReport(fromStore, envelope)
 	case r != nil && r.id == to && !r.isRefusedByHalt(envelope):
 		r.runIsolated(func() { r.receive(fromStore, envelope) })
 	case r == nil && to > s.tombstones[envelope.GroupID]:
@@ -219,31 +225,13 @@ func (s *Set) Receive(fromStore uint64, envelope *Envelope) {
 // it send a snapshot, and creates the replica from that snapshot. It never votes.
 func (s *Set) receiveForMissingReplica(fromStore uint64, envelope *Envelope) {
 	if envelope.Kind == raftgroup.KindSnapshot {
-		if snapshot := s.decodeSnapshot(envelope); snapshot != nil && s.isStoreConfirmed(cmp.Or(snapshot.LatestGroup, snapshot.Group)) && s.admitSnapshot(fromStore, envelope, snapshot) {
+		if snapshot := s.decodeSnapshot(envelope); snapshot != nil && s.admitToMissingReplica(fromStore, envelope, snapshot) && s.admitSnapshot(fromStore, envelope, snapshot) {
 			r := s.createFromSnapshot(envelope.GroupID, envelope.To, snapshot)
 			r.runIsolated(func() { r.receive(fromStore, envelope) })
 		}
-	} else if response := s.shared.AnswerAsEmptyLog(envelope); response != nil {
+	} else if response := s.shared.AnswerAsEmptyLog(envelope); response != nil && s.admitToMissingReplica(fromStore, envelope, nil) {
 		s.Host.Send(fromStore, response)
 	}
-}
-
-// isStoreConfirmed reports whether enough voters to cover every quorum have
-// confirmed that this store has lost no acknowledged write (I7).
-func (s *Set) isStoreConfirmed(descriptor *pb.Descriptor) bool {
-	unconfirmedCount := 0
-	for _, member := range descriptor.Members {
-		if !member.Learner && (member.StoreId == s.StoreID || s.Host.GetStore(member.StoreId).Unconfirmed) {
-			unconfirmedCount++
-		}
-	}
-	// The only voter of a recovered group has no peer to ask.
-	return unconfirmedCount < max(descriptor.GetQuorum(), 2)
-}
-
-// AddUnconfirmedPage lists the groups whose replica has not passed the check for a copied directory.
-func (s *Set) AddUnconfirmedPage(listing *Listing[uint64]) (isComplete bool) {
-	return listing.addPage(s, func(r *replica) (uint64, bool) { return r.log.GroupID(), !r.checkConfirmed() })
 }
 
 // Tick advances the active replicas and the sweep by one TickInterval. It is skipped while the previous tick is unfinished.
@@ -367,7 +355,7 @@ func (s *Set) findReplica(target Target) (*replica, *api.Error) {
 		// Without a leader, its applied records may be the most that anyone can read.
 		return nil, r.newHaltedError()
 	case !r.checkConfirmed():
-		return nil, api.Refusedf(api.Code_CODE_UNAVAILABLE, "the data directory of %s was copied, and the peers of group %s have not confirmed it yet", s.getOwnAddress(), target)
+		return nil, r.newUnconfirmedError()
 	}
 	return r, nil
 }

@@ -99,8 +99,9 @@ func (r *replica) summarize(summary *pb.ReplicaSummary) *pb.ReplicaSummary {
 		r.summarizeHealth(summary)
 	}
 	summary.HasDamagedTail = r.leaderStore == 0 && !r.isClosed && (len(r.damagedIndexes) > 0 || r.hasDamagedUnappliedEntry())
-	summary.WithholdsVote = !r.isClosed && !r.checkConfirmed()
+	summary.WithholdsVote = !r.isClosed && r.leaderStore == 0 && r.isBehindBound()
 	if r.halt != nil {
+		summary.IsRetired = r.halt.isRetired
 		summary.HaltCause = strings.ToValidUTF8(r.halt.cause.Error(), "?")
 	}
 	return summary

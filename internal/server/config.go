@@ -58,6 +58,8 @@ type Config struct {
 	// FaultLayer runs the store on internal/testing/faultfs and serves its controls. For tests only.
 	FaultLayer bool
 	FaultSeed  uint64
+	// FaultMountID is node.Config.MountID. For tests only.
+	FaultMountID string
 	// FaultBadBlocks are unreadable from the start.
 	FaultBadBlocks []faultfs.BadBlock
 	Logger         *slog.Logger

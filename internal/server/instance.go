@@ -44,6 +44,7 @@ func (s *server) openInstance() (*instance, error) {
 		},
 		OnRevocation:   s.revokeCertificates,
 		StampDirectory: config.StampDirectory,
+		MountID:        config.FaultMountID,
 		MaxDiskBytes:   config.MaxDiskBytes,
 		MaxRecordBytes: config.MaxRecordBytes,
 		Memory:         s.budget,

@@ -99,6 +99,13 @@ func (j judge) checkNodes() {
 	j.addNodes(Warning, "disk-low", j.listNodes(func(node *api.NodeStatus) bool { return node.Space != "" && node.Space != "ok" && !refusesWrites(node) }),
 		"without space for imports", spaceStep)
 	j.addNodes(Warning, "memory-full", j.listNodes((*api.NodeStatus).GetMemoryFull), "without memory for new groups and cursors", "Raise --memory, or add nodes.")
+	var awaited []string
+	for _, node := range j.status.Nodes {
+		awaited = append(awaited, node.AwaitedAddresses...)
+	}
+	j.addNodes(Critical, "replicas-unconfirmed", j.listNodes(func(node *api.NodeStatus) bool { return node.UnconfirmedReplicaCount > 0 }),
+		"may have started from an old copy or disk image, with replicas that do not vote until they hear from "+joinNames(slices.Compact(slices.Sorted(slices.Values(awaited)))),
+		api.UnconfirmedReplicasStep)
 	var degraded []string
 	for _, node := range j.status.Nodes {
 		if node.DegradedReason != "" {

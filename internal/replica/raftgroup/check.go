@@ -45,6 +45,8 @@ func checkEnvelope(e *Envelope, s *senderState) error {
 		return nil
 	case KindResume, KindStepDown, KindWatch:
 		return nil // They affect only when the receiver probes, campaigns or announces.
+	case KindLogQuery, KindLogReport:
+		return nil // They affect only when a replica starts to vote and acknowledge.
 	default:
 		return errors.New("its kind has no rule")
 	}

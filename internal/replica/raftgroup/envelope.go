@@ -27,6 +27,12 @@ const (
 	KindStepDown
 	// KindWatch tells a leader that a follower has begun to serve readers.
 	KindWatch
+	// KindLogQuery asks for a KindLogReport, for a replica that may have forgotten writes. Context is returned with it.
+	// If LogTerm and Index are the last entry of a leader, that leader also proposes an empty entry.
+	KindLogQuery
+	// KindLogReport has its sender's term, its last entry in LogTerm and Index, and its configuration in Snapshot.
+	// Only a leader sets Commit.
+	KindLogReport
 	kindCount
 )
 

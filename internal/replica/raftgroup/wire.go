@@ -37,6 +37,8 @@ var kindFormats = [kindCount]kindFormat{
 	KindStepDown:          {name: "StepDown", signal: 2},
 	KindCommit:            {name: "Commit", signal: 3},
 	KindWatch:             {name: "Watch", signal: 4},
+	KindLogQuery:          {name: "LogQuery", signal: 5},
+	KindLogReport:         {name: "LogReport", signal: 6},
 }
 
 // findKind returns the first kind of that format, or 0. So a local message of the library has no kind.

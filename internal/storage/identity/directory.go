@@ -3,13 +3,13 @@
 //	record.go    store.json, which names the store and its cluster
 //	lost.go      keeps the main stores of lost stores
 //	marker.go    detects at a start that files were copied or restored
-//	external.go  detects at a start that the volume was rolled back
+//	start.go     decides whether a start is provably current, or may be that of a disk image
+//	external.go  repeats the marker on another volume
 //	guard.go     detects that the directory of a running node was deleted or replaced
 package identity
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -30,8 +30,6 @@ import (
 
 const (
 	lockFileName = "LOCK"
-	// storeIDValueName is the main store's own copy of its store ID.
-	storeIDValueName = "store_id"
 	// unknownStoreID stands for a former store of which only side files are left.
 	unknownStoreID = 1
 )
@@ -44,7 +42,7 @@ type Directory struct {
 	path   string
 	lock   io.Closer
 	marker marker
-	// external is used by one goroutine at a time, and never by a commit.
+	// external is used only by the goroutine that commits.
 	external externalMarker
 
 	// updateMutex orders the updates of record. Readers do not wait for it.
@@ -218,50 +216,6 @@ func (d *Directory) prepareStore() error {
 			StoreID: NewRandomID(), FormerStoreIDs: formerIDs, ListedGeneration: r.ListedGeneration,
 		}
 	})
-}
-
-// BindMainStore binds a new main store to the directory, or checks that an existing one is
-// the same and has lost no synced write (I7). It reports whether it found a new copy.
-func (d *Directory) BindMainStore(store *logstore.Store) (isNewCopy bool, err error) {
-	record, origin := d.GetRecord(), d.readOrigin(logstore.DirectoryName)
-	storeID := binary.BigEndian.AppendUint64(nil, record.StoreID)
-	if record.HasMainStore {
-		if stored, err := store.GetValue(storeIDValueName); err != nil {
-			return false, err
-		} else if !slices.Equal(stored, storeID) {
-			return false, fmt.Errorf("%w: it has store ID %x, expected %x", logstore.ErrDamaged, stored, storeID)
-		}
-		if isNewCopy, err = d.CheckMarkers(store); err != nil {
-			return false, err
-		}
-		isRolledBack, err := d.external.isAheadOf(store, record.StoreID)
-		if err != nil {
-			return false, err
-		}
-		isNewCopy = isNewCopy || isRolledBack || origin != record.Origin
-	} else {
-		write := &logstore.Write{}
-		write.SetValue(storeIDValueName, storeID)
-		if err := errors.Join(store.Commit(write), localfile.SyncDirectoryFS(d.fs, d.path)); err != nil {
-			return false, err
-		}
-	}
-	// The verdict is durable before createMarker erases its evidence.
-	if !record.HasMainStore || isNewCopy {
-		err := d.UpdateRecord(func(r *Record) { r.HasMainStore, r.Origin, r.IsCopy, r.ConfirmedBy = true, origin, isNewCopy, nil })
-		if err != nil {
-			return false, err
-		}
-	}
-	return isNewCopy, d.createMarker(store)
-}
-
-// readOrigin returns the inode number and birth time of an entry, or "" if it has none.
-func (d *Directory) readOrigin(name string) string {
-	if isInMemory(d.fs) {
-		return ""
-	}
-	return readOrigin(d.Join(name))
 }
 
 func isInMemory(fileSystem vfs.FS) bool {

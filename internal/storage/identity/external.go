@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,26 +16,55 @@ import (
 	"github.com/milvale/sidelog/internal/storage/sidestore"
 )
 
-// externalMarker repeats the marker's name in a directory on another volume. It is the only
-// local evidence that the data volume was rolled back to an image, which restores inodes too.
-// It may be behind or missing, so several stores can share the directory and a cleanup is harmless.
+// externalMarker repeats the marker's name in a directory on another volume, durably before each commit is acknowledged.
+// A missing file only proves nothing, so several stores can share the directory and a cleanup is harmless.
 type externalMarker struct {
 	// directory is "" if there is none.
 	directory string
 	name      markerName
+	// isOnOtherVolume is set by compareWithStamp. On the data volume, a stamp exposes only a restore of files.
+	isOnOtherVolume bool
 }
 
-// isAheadOf reports whether the store once reached a position that it now lacks. That makes it a
-// copy and not a lost store, so that a cluster can still go back to images of all its nodes.
-func (e *externalMarker) isAheadOf(store *logstore.Store, storeID uint64) (bool, error) {
-	names, err := e.listNames(storeID)
-	for _, name := range names {
-		if !store.HasReached(parseMarkerName(name).position) {
-			return true, nil
+// stampVerdict is what the external marker says about a store.
+type stampVerdict int
+
+const (
+	stampProvesNothing stampVerdict = iota
+	stampAgrees
+	// stampIsAhead makes the store a copy and not a lost one, so that a cluster can go back to images of all its nodes.
+	stampIsAhead
+)
+
+// compareWithStamp finds agreement only with a stamp of the store's last start, which has followed all its commits.
+func (d *Directory) compareWithStamp(store *logstore.Store) (stampVerdict, error) {
+	e := &d.external
+	stamps, err := e.listNames(d.GetRecord().StoreID)
+	if err != nil || e.directory == "" {
+		return stampProvesNothing, err
+	}
+	markers, listErr := d.listMarkers()
+	stampID, stampErr := readFileID(e.directory)
+	dataID, dataErr := d.guard.readID(d.path)
+	if err := errors.Join(listErr, stampErr, dataErr); err != nil {
+		return stampProvesNothing, err
+	}
+	e.isOnOtherVolume = stampID.device != dataID.device
+	verdict := stampProvesNothing
+	for _, stamp := range stamps {
+		position := parseMarkerName(stamp).position
+		if !store.HasReached(position) {
+			return stampIsAhead, nil
+		}
+		if e.isOnOtherVolume && slices.ContainsFunc(markers, func(name string) bool { return parseMarkerName(name).position.BootID == position.BootID }) {
+			verdict = stampAgrees
 		}
 	}
-	return false, err
+	return verdict, nil
 }
+
+// HasStampOnOtherVolume reports whether a stamp can prove a later start current. It must follow BindMainStore.
+func (d *Directory) HasStampOnOtherVolume() bool { return d.external.isOnOtherVolume }
 
 // isWithin compares inodes, so that links and relative paths make no difference.
 func (e *externalMarker) isWithin(dataDirectory string) bool {
@@ -65,7 +95,7 @@ func (e *externalMarker) listNames(storeID uint64) (names []string, err error) {
 	return names, err
 }
 
-// saveName renames the store's file without a sync, or durably replaces it if it is not the expected one.
+// saveName renames the store's file, or replaces it if it is not the expected one.
 func (e *externalMarker) saveName(name markerName) error {
 	if e.directory == "" || name == e.name {
 		return nil
@@ -78,7 +108,10 @@ func (e *externalMarker) saveName(name markerName) error {
 		for _, formerName := range formerNames {
 			err = errors.Join(err, os.Remove(filepath.Join(e.directory, formerName)))
 		}
-		err = errors.Join(err, os.WriteFile(path, nil, 0o600), localfile.SyncDirectoryFS(vfs.Default, e.directory))
+		err = errors.Join(err, os.WriteFile(path, nil, 0o600))
+	}
+	if err == nil && e.isOnOtherVolume {
+		err = localfile.SyncDirectoryFS(vfs.Default, e.directory)
 	}
 	if err != nil {
 		return fmt.Errorf("save stamp in %s: %w", e.directory, err)

@@ -30,7 +30,6 @@ type guardFS struct {
 	// memory is the base of an in-memory FS, and otherwise nil.
 	memory                  *vfs.MemFS
 	mainStorePath, sidePath string
-	onWALSync               func()
 	failure                 atomic.Pointer[error]
 
 	mutex sync.Mutex
@@ -42,7 +41,7 @@ type guardFS struct {
 func (d *Directory) startGuard() error {
 	g := &guardFS{
 		FS: d.fs, mainStorePath: d.Join(logstore.DirectoryName), sidePath: d.Join(sidestore.DirectoryName),
-		onWALSync: d.renameIdleMarker, watched: map[string]*fileID{},
+		watched: map[string]*fileID{},
 	}
 	g.memory, _ = vfs.Root(d.fs).(*vfs.MemFS)
 	d.fs, d.guard = g, g
@@ -177,7 +176,7 @@ func (g *guardFS) createFile(oldPath, path string, create func() (vfs.File, erro
 	} else if err != nil || !isWAL {
 		return file, err
 	}
-	return &guardedFile{File: file, guard: g, path: path, id: id, onSync: g.onWALSync}, nil
+	return &guardedFile{File: file, guard: g, path: path, id: id}, nil
 }
 
 // watchDirectory keeps the first inode that it found at path.
@@ -238,7 +237,7 @@ func (g *guardFS) OpenDir(path string) (vfs.File, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &guardedFile{File: file, guard: g, path: path, id: id, onSync: func() {}}, nil
+	return &guardedFile{File: file, guard: g, path: path, id: id}, nil
 }
 
 func (g *guardFS) Unwrap() vfs.FS { return g.FS }
@@ -246,10 +245,9 @@ func (g *guardFS) Unwrap() vfs.FS { return g.FS }
 // guardedFile is a WAL or the side directory. Its descriptor keeps its inode number from being reused.
 type guardedFile struct {
 	vfs.File
-	guard  *guardFS
-	path   string
-	id     fileID
-	onSync func()
+	guard *guardFS
+	path  string
+	id    fileID
 }
 
 func (f *guardedFile) Sync() error     { return f.finishSync(f.File.Sync()) }
@@ -262,6 +260,5 @@ func (f *guardedFile) finishSync(err error) error {
 	if err := f.guard.comparePath(f.path, f.id); err != nil {
 		return f.guard.fail(err)
 	}
-	f.onSync()
 	return f.guard.getFailure()
 }

@@ -45,3 +45,13 @@ func isLinkOrMountPoint(path, parent string) (bool, error) {
 	parentID, err := readFileID(parent)
 	return err == nil && (status.Mode&syscall.S_IFMT == syscall.S_IFLNK || uint64(status.Dev) != parentID.device), err
 }
+
+// readMountID returns "" after an error. macOS has no unique mount ID, so a volume that gets its former device again keeps its ID.
+func readMountID(path string) string {
+	bootID, bootErr := syscall.Sysctl("kern.bootsessionuuid")
+	id, err := readFileID(path)
+	if err != nil || bootErr != nil {
+		return ""
+	}
+	return fmt.Sprintf("%s/%d", bootID, id.device)
+}

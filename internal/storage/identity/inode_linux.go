@@ -3,6 +3,9 @@ package identity
 import (
 	"fmt"
 	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -58,4 +61,26 @@ func isLinkOrMountPoint(path, parent string) (bool, error) {
 	parentID, err := readFileID(parent)
 	return err == nil && (status.Mode&unix.S_IFMT == unix.S_IFLNK || status.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0 ||
 		unix.Mkdev(status.Dev_major, status.Dev_minor) != parentID.device), err
+}
+
+// readMountID returns "" after an error, and where the kernel reuses mount IDs.
+func readMountID(path string) string {
+	bootID, bootErr := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	status, err := callStatx(path, 0, unix.STATX_MNT_ID_UNIQUE|unix.STATX_SUBVOL)
+	if err != nil || bootErr != nil {
+		return ""
+	}
+	volume := fmt.Sprintf("%s/%d:%d/%d", strings.TrimSpace(string(bootID)), status.Dev_major, status.Dev_minor, status.Subvol)
+	// ext4 and XFS have a directory in sysfs while they are mounted, whose inode number is not reused.
+	// Unlike a mount ID, it stays the same for a container or a service that binds the volume at each start.
+	device, _ := os.Readlink(fmt.Sprintf("/sys/dev/block/%d:%d", status.Dev_major, status.Dev_minor))
+	for _, driver := range []string{"ext4", "xfs"} {
+		if id, err := readFileID(filepath.Join("/sys/fs", driver, filepath.Base(device))); err == nil && device != "" {
+			return fmt.Sprintf("%s/%s-%d", volume, driver, id.inode)
+		}
+	}
+	if status.Mask&unix.STATX_MNT_ID_UNIQUE == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%s/mount-%d", volume, status.Mnt_id)
 }

@@ -1,7 +1,7 @@
 package identity
 
-// The marker is an empty file whose name holds its own inode and birth time and a
-// recent position of the main store. It is renamed as the store advances, so an
+// The marker is an empty file whose name holds its own inode and birth time and the
+// position of the main store. It is renamed before each commit is acknowledged, so an
 // older copy of the directory has it under a name that no longer exists.
 //
 //   - A restore that includes the marker must create that name, even if it writes
@@ -9,9 +9,9 @@ package identity
 //   - A restore that leaves the current marker puts the main store behind its position.
 //     That also exposes a WAL that lost synced writes, which Pebble takes for a torn tail.
 //
-// The periodic renames are not synced. They are atomic and keep the inode, so after a power
-// loss every name that is left is authentic and not ahead of the main store. A change
-// time would not do: chown and chmod alter it, and a crash can lose its last value.
+// The renames are not synced. They are atomic and keep the inode, so after a power loss every
+// name that is left is authentic and not ahead of the main store, and start.go does not rely on
+// it. A change time would not do: chown and chmod alter it, and a crash can lose its last value.
 
 import (
 	"encoding/binary"
@@ -20,7 +20,6 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -39,6 +38,8 @@ const (
 	markerValueName = "has_marker"
 	// stampFileName is the predecessor of the marker, which binaries of cluster version 1 write.
 	stampFileName = "stamp"
+
+	maxUnsyncedRenameCount = 1024
 )
 
 // markerName is the content of a marker's name.
@@ -67,9 +68,8 @@ type marker struct {
 	token chan struct{}
 	// name is zero until createMarker has finished.
 	name markerName
-	// isIdle means that the last SaveSyncPosition found no change. The next commit then renames the
-	// marker itself, or a crash right after it would leave the name that an idle copy has.
-	isIdle atomic.Bool
+	// syncedRenameCount is used only by RefreshMarker.
+	syncedRenameCount uint64
 }
 
 func (m *marker) lock() (unlock func()) {
@@ -172,6 +172,9 @@ func (d *Directory) createMarker(store *logstore.Store) error {
 		err = localfile.SyncDirectoryFS(d.fs, d.path)
 	}
 	if err == nil {
+		err = d.external.saveName(name) // At every moment the stamp matches one of the markers.
+	}
+	if err == nil {
 		err = errors.Join(d.removeMarkers(name.String()), localfile.SyncDirectoryFS(d.fs, d.path))
 	}
 	if err != nil {
@@ -188,38 +191,39 @@ func (d *Directory) createMarker(store *logstore.Store) error {
 	}
 	defer d.marker.lock()()
 	d.marker.name = name
-	d.marker.isIdle.Store(true)
-	return d.external.saveName(name)
+	return nil
 }
 
-// SaveSyncPosition renames the marker if position, which must be durable, or the record has changed.
-// Calls must not overlap.
-func (d *Directory) SaveSyncPosition(position logstore.SyncPosition) (err error) {
-	unlock := d.marker.lock()
+// SaveSyncPosition is logstore.Config.OnSync. It renames the marker through fileSystem, which waits for space.
+// After an error the commit must not be acknowledged, or a copy from before it would pass as current.
+func (d *Directory) SaveSyncPosition(fileSystem vfs.FS, position logstore.SyncPosition) error {
+	var saved markerName
+	if err := d.renameMarker(fileSystem, func(name *markerName) { name.position = position; saved = *name }); err != nil || saved.storeID == 0 {
+		return err
+	}
+	return d.external.saveName(saved)
+}
+
+// RefreshMarker renames the marker if the record has changed. It syncs the directory after maxUnsyncedRenameCount
+// renames, which bounds how far a power loss can set the marker back. Calls must not overlap.
+func (d *Directory) RefreshMarker() error {
+	var renameCount uint64
+	err := d.renameMarker(d.fs, func(name *markerName) { name.revision, renameCount = d.GetRecord().Revision, name.renameCount })
+	if err != nil || renameCount < d.marker.syncedRenameCount+maxUnsyncedRenameCount {
+		return err
+	}
+	d.marker.syncedRenameCount = renameCount
+	return localfile.SyncDirectoryFS(d.fs, d.path)
+}
+
+func (d *Directory) renameMarker(fileSystem vfs.FS, update func(*markerName)) error {
+	defer d.marker.lock()()
 	name := d.marker.name
-	name.position, name.revision = position, d.GetRecord().Revision
-	isIdle := name == d.marker.name
-	if d.marker.isIdle.Store(isIdle); !isIdle {
-		err = d.renameMarkerLocked(name)
+	if update(&name); name.storeID == 0 || name == d.marker.name {
+		return nil
 	}
-	name = d.marker.name
-	unlock()
-	return errors.Join(err, d.external.saveName(name))
-}
-
-// renameIdleMarker runs between a sync of the WAL and its acknowledgement. It syncs
-// the rename, or a power loss could bring back the name that an idle copy has.
-func (d *Directory) renameIdleMarker() {
-	if d.marker.isIdle.Load() && d.marker.isIdle.Swap(false) {
-		defer d.marker.lock()()
-		_ = d.renameMarkerLocked(d.marker.name)     // SaveSyncPosition reports a lasting failure, and Check a missing marker.
-		_ = localfile.SyncDirectoryFS(d.fs, d.path) // After a failure the marker is still authentic.
-	}
-}
-
-func (d *Directory) renameMarkerLocked(name markerName) error {
 	name.renameCount++
-	if err := d.fs.Rename(d.Join(d.marker.name.String()), d.Join(name.String())); err != nil {
+	if err := fileSystem.Rename(d.Join(d.marker.name.String()), d.Join(name.String())); err != nil {
 		return fmt.Errorf("rename marker file: %w", err)
 	}
 	d.marker.name = name

@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -27,11 +28,15 @@ type Record struct {
 	HasMainStore bool `json:"has_main_store"`
 	// Origin is the inode and birth time of the main store's directory. A copy has another.
 	Origin string `json:"origin"`
-	// IsCopy means that the files were copied or restored,
-	// so that the store may have forgotten what it told any peer that is not in ConfirmedBy. It is never cleared,
-	// because an old copy does not know all the peers that it has had.
-	IsCopy      bool     `json:"is_copy,omitempty"`
+	// IsCopy means that a start was not provably current, so that the store may have forgotten what it told its peers.
+	// Only an operator clears it, because an old copy does not know all the replicas that it has had.
+	IsCopy bool `json:"is_copy,omitempty"`
+	// ConfirmedBy lists the peers whose handshake was their only confirmation of the copy, as below cluster version 4.
 	ConfirmedBy []uint64 `json:"confirmed_by,omitempty"`
+	// CopyID changes with each start that was not provably current. It is nonzero if IsCopy was set at the last start.
+	// MountID is Directory.ReadMountID at that start. The file holds both from format 4 on.
+	CopyID  uint64 `json:"copy_id,string,omitempty"`
+	MountID string `json:"mount_id,omitempty"`
 	// IsLost makes the next start replace the store with an empty one.
 	IsLost bool `json:"is_lost,omitempty"`
 	// FormerStoreIDs lists the lost stores whose files are kept until their groups no longer need them.
@@ -73,6 +78,16 @@ func (d *Directory) UpdateRecord(update func(*Record)) error {
 	}
 	if err := disk.RetryWithBallast(d.fs, d.path, func() error { return d.writeRecordFile(data) }); err != nil {
 		return fmt.Errorf("write %s: %w", RecordFileName, err)
+	}
+	d.record.Store(&updated)
+	return nil
+}
+
+// replaceRecord writes the file only if its content changes, because that needs space. No update may run concurrently.
+func (d *Directory) replaceRecord(updated Record) error {
+	former, formerErr := encodeRecord(*d.GetRecord())
+	if data, err := encodeRecord(updated); formerErr != nil || err != nil || !bytes.Equal(data, former) {
+		return d.UpdateRecord(func(r *Record) { *r = updated })
 	}
 	d.record.Store(&updated)
 	return nil

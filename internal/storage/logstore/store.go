@@ -63,6 +63,8 @@ type Config struct {
 	MustExist bool
 	ReadOnly  bool
 	Logger    *slog.Logger
+	// OnSync, if set, gets each new position once it is durable, before its writes complete. An error stops the store.
+	OnSync func(SyncPosition) error
 	// OnFatal, if set, is called once when the store stops accepting writes.
 	OnFatal func(error)
 }

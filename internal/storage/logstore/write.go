@@ -91,6 +91,11 @@ func (w *Write) SetValue(name string, value []byte) {
 	w.add(operation{kind: operationSet, key: makeValueKey(name), value: value})
 }
 
+// DeleteValue removes a value of SetValue.
+func (w *Write) DeleteValue(name string) {
+	w.add(operation{kind: operationDelete, key: makeValueKey(name)})
+}
+
 // NewBarrier returns an empty write that completes after the group's earlier writes.
 func NewBarrier(groupID uint64) *Write { return &Write{groupID: groupID} }
 
@@ -213,6 +218,11 @@ func (s *Store) commitBatch(writes []*Write, advancePosition bool) error {
 	}
 	if err := errors.Join(s.syncBatch(), s.getFailure()); err != nil {
 		return s.fail(fmt.Errorf("sync main store: %w", err))
+	}
+	if advancePosition && s.config.OnSync != nil {
+		if err := s.config.OnSync(SyncPosition{BootID: s.config.BootID, SyncCount: syncCount}); err != nil {
+			return s.fail(err)
+		}
 	}
 	s.history.syncCount.Store(syncCount)
 	return nil

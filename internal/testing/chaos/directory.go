@@ -42,31 +42,49 @@ func (i *faultInjection) injectRestoreInPlace(ctx context.Context) error {
 	return i.restoreOldCopy(ctx, func() error { return i.target.RestoreCopy(method) })
 }
 
-// injectRollback keeps the inodes of the main store's directory and of the marker, as a
-// block-level snapshot does, so that the node cannot tell by itself that it went backwards.
-func (i *faultInjection) injectRollback(ctx context.Context) error {
-	// Every start creates a new marker, so a second link keeps the inode of the copied one.
-	linkPath := i.target.Directory + ".marker"
-	linkMarker := func() error {
-		markers, err := listFiles(i.target.Directory, identity.MarkerPrefix+"*")
-		if err != nil || len(markers) == 0 {
-			return errors.Join(err, fmt.Errorf("node %d has no marker file", i.target.Index))
-		}
-		return os.Link(markers[0], linkPath)
-	}
-	return i.restoreOldCopy(ctx, func() error {
-		err := i.target.RestoreCopy(devcluster.RestoreByMirrorInPlace)
-		markers, listError := listFiles(i.target.Directory, identity.MarkerPrefix+"*")
-		for _, path := range markers {
-			err = errors.Join(err, os.Remove(path), os.Link(linkPath, path))
-		}
-		return errors.Join(err, listError, os.Remove(linkPath))
-	}, linkMarker)
+// simulateReboot gives the node's next start another mount ID, so that it cannot prove its directory current.
+func (m *member) simulateReboot() {
+	m.Command = append(m.Command, fmt.Sprint("--fault-mount-id=", len(m.Command)))
 }
 
-// injectRestoreBesideLaggingNodes gives an old copy a majority with nodes that missed its
-// later writes, while every node that has them is down.
+func (i *faultInjection) getMarkerLinkPath() string { return i.target.Directory + ".marker" }
+
+// linkMarker keeps the inode of the copied marker for restoreImage, because every start creates a new one.
+func (i *faultInjection) linkMarker() error {
+	markers, err := listFiles(i.target.Directory, identity.MarkerPrefix+"*")
+	if err != nil || len(markers) == 0 {
+		return errors.Join(err, fmt.Errorf("node %d has no marker file", i.target.Index))
+	}
+	return os.Link(markers[0], i.getMarkerLinkPath())
+}
+
+// restoreImage keeps the inodes of the main store's directory and of the marker, as a
+// block-level snapshot does, so that the node cannot tell it from its current disk after a reboot.
+func (i *faultInjection) restoreImage() error {
+	i.target.simulateReboot()
+	err := i.target.RestoreCopy(devcluster.RestoreByMirrorInPlace)
+	markers, listError := listFiles(i.target.Directory, identity.MarkerPrefix+"*")
+	for _, path := range markers {
+		err = errors.Join(err, os.Remove(path), os.Link(i.getMarkerLinkPath(), path))
+	}
+	return errors.Join(err, listError, os.Remove(i.getMarkerLinkPath()))
+}
+
+func (i *faultInjection) injectRollback(ctx context.Context) error {
+	return i.restoreOldCopy(ctx, i.restoreImage, i.linkMarker)
+}
+
+func (i *faultInjection) injectRollbackBesideLaggingNodes(ctx context.Context) error {
+	return i.restoreBesideLaggingNodes(ctx, i.restoreImage, i.linkMarker)
+}
+
 func (i *faultInjection) injectRestoreBesideLaggingNodes(ctx context.Context) error {
+	return i.restoreBesideLaggingNodes(ctx, func() error { return i.target.RestoreCopy(devcluster.RestoreByMirrorInPlace) })
+}
+
+// restoreBesideLaggingNodes gives an old copy a majority with nodes that missed its
+// later writes, while every node that has them is down. Its arguments are those of restoreOldCopy.
+func (i *faultInjection) restoreBesideLaggingNodes(ctx context.Context, restore func() error, afterCopy ...func() error) error {
 	laggingCount := (len(i.members) - 1) / 2
 	lagging, holders := i.others[:laggingCount], i.others[laggingCount:]
 	kill := func(own *faultInjection) error { return own.target.kill() }
@@ -75,8 +93,8 @@ func (i *faultInjection) injectRestoreBesideLaggingNodes(ctx context.Context) er
 		return err
 	}
 	err := i.restoreOldCopy(ctx, func() error {
-		return errors.Join(i.runOnEach(holders, kill), i.target.RestoreCopy(devcluster.RestoreByMirrorInPlace), i.runOnEach(lagging, restart))
-	})
+		return errors.Join(i.runOnEach(holders, kill), restore(), i.runOnEach(lagging, restart))
+	}, afterCopy...)
 	if err != nil {
 		return err
 	}

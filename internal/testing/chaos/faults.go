@@ -81,6 +81,9 @@ func (i *faultInjection) injectMajorityPowerLoss(ctx context.Context) error {
 }
 
 func (i *faultInjection) injectTotalPowerLoss(ctx context.Context) error {
+	for _, m := range i.members {
+		m.simulateReboot()
+	}
 	return i.cutPowerOf(ctx, len(i.others))
 }
 

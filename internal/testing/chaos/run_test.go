@@ -52,7 +52,7 @@ func TestSeededRun(t *testing.T) {
 }
 
 func TestClockJumpsAndReplacedDirectories(t *testing.T) {
-	for _, name := range []string{"clock-jump", "restore-in-place", "restore-beside-lagging", "directory-removal"} {
+	for _, name := range []string{"clock-jump", "restore-in-place", "restore-beside-lagging", "rollback-beside-lagging", "directory-removal"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			config := newTestConfig(t)

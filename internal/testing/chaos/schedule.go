@@ -73,8 +73,8 @@ var faults = []fault{
 	{name: "restore-in-place", weight: 1, inject: (*faultInjection).injectRestoreInPlace, isCrash: true, isDamaging: true},
 	{name: "restore-beside-lagging", weight: 1, inject: (*faultInjection).injectRestoreBesideLaggingNodes, isCrash: true, isDamaging: true, isExclusive: true},
 	{name: "directory-removal", weight: 1, inject: (*faultInjection).injectDirectoryRemoval, isDamaging: true},
-	// A rollback is detectable only while a peer that saw the lost writes is reachable (I7).
-	{name: "rollback", weight: 1, inject: (*faultInjection).injectRollback, isCrash: true, isDamaging: true, isExclusive: true},
+	{name: "rollback", weight: 1, inject: (*faultInjection).injectRollback, isCrash: true, isDamaging: true},
+	{name: "rollback-beside-lagging", weight: 1, inject: (*faultInjection).injectRollbackBesideLaggingNodes, isCrash: true, isDamaging: true, isExclusive: true},
 	{name: "side-file-damage", weight: 1, inject: (*faultInjection).injectSideFileDamage, isDamaging: true},
 	{name: "main-store-damage", weight: 1, inject: (*faultInjection).injectMainStoreDamage, isCrash: true, isDamaging: true, isExclusive: true},
 	{name: "last-frame-damage", weight: 1, inject: (*faultInjection).injectLastFrameDamage, isCrash: true, isDamaging: true, isExclusive: true},

@@ -121,8 +121,28 @@ var mutations = []mutation{
 		test{"testing/simulation", "TestRetryOfExpiredProducerIsRefused"},
 	},
 	{
-		"copy-confirmation", "replica/set.go",
-		[]edit{{"s.Host.GetStore(member.StoreId).Unconfirmed", "false"}},
+		"copy-vote-bound", "replica/confirmation.go",
+		[]edit{{"candidateEnd.isBehind(c.minEnd) ||", "false ||"}},
+		test{"node", "TestCopyTakesItsBoundFromTheLogOfACrashedLeader"},
+	},
+	{
+		"copy-term-bound", "replica/confirmation.go",
+		[]edit{{"max(bound.term, report.term)", "0"}},
+		test{"testing/simulation", "TestOldCopyAcknowledgesNoDeposedLeader"},
+	},
+	{
+		"copy-latest-configuration", "replica/confirmation.go",
+		[]edit{{"if descriptor.GetIndex() > c.descriptor.GetIndex() {", "if c.descriptor == nil {"}},
+		test{"testing/simulation", "TestOldCopyAsksTheVotersOfALaterConfiguration"},
+	},
+	{
+		"possible-image", "storage/identity/start.go",
+		[]edit{{"mountID == record.MountID", "true"}},
+		test{"node", "TestOldImageDoesNotVoteWithoutAStampDirectory"},
+	},
+	{
+		"copy-confirmation", "replica/confirmation.go",
+		[]edit{{"missingCount == 0 || (", "true || ("}},
 		test{"testing/simulation", "TestOldCopyDoesNotVoteBeforeEveryQuorumConfirmsIt"},
 	},
 	{

@@ -51,7 +51,7 @@ func (n *node) checkCommitIndex(e *replica.Envelope) {
 
 // checkAcknowledgementIsDurable checks after a restart that no acknowledgement of the recovered term preceded its write (I5).
 func (n *node) checkAcknowledgementIsDurable(log *logstore.Log) {
-	if n.unconfirmedPeers != nil {
+	if n.confirmations != nil {
 		return // A scenario has replaced the disk with an old copy.
 	}
 	term, _, _ := log.GetHardState()

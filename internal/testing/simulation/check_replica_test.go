@@ -135,6 +135,9 @@ func (n *node) recordVote(key replicaKey, sent vote) {
 
 // checkVoteIsDurable checks after a restart that no vote or vote request preceded its write (I5).
 func (n *node) checkVoteIsDurable(log *logstore.Log) {
+	if n.confirmations != nil {
+		return // A scenario has replaced the disk with an old copy. recordVote still finds a second vote.
+	}
 	term, candidateID, _ := log.GetHardState()
 	for _, sent := range n.votes[replicaKey{log.GroupID(), log.ReplicaID()}] {
 		n.c.check(term > sent.term || sent == vote{term, candidateID}, "votes are durable (I5)",

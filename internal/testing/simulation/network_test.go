@@ -57,9 +57,7 @@ func (n *node) GetStore(storeID uint64) replica.StoreStatus {
 		isStalled := n.isCommitting && n.c.now-n.commitStart > stallThreshold
 		return replica.StoreStatus{Live: true, Stalled: isStalled, Draining: n.isDraining, Degraded: n.isDegraded, Space: n.files.GetSpaceLevel()}
 	}
-	status := n.getPeer(storeID).status
-	status.Unconfirmed = n.unconfirmedPeers[storeID]
-	return status
+	return n.getPeer(storeID).status
 }
 
 func (c *cluster) isCut(from, to *node) bool {
@@ -146,7 +144,7 @@ func (n *node) pingPeer(peer *node) {
 	postEvent := func(event replica.StoreEvent) { n.post(func() { n.set.HandleStoreEvent(peer.id, event) }) }
 	if view.silentTime += detectorInterval; n.c.areConnected(n, peer) {
 		view.status, view.silentTime = peer.GetStore(peer.id), 0
-		delete(n.unconfirmedPeers, peer.id)
+		n.confirmations.addPeer(peer)
 		if view.bootID != 0 && view.bootID != peer.bootID {
 			postEvent(replica.StoreRestarted)
 		}

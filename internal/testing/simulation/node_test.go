@@ -44,9 +44,9 @@ type node struct {
 	damagedUploads map[string]bool
 	// votes holds the votes and vote requests that each replica has sent.
 	votes map[replicaKey][]vote
-	// unconfirmedPeers holds the stores that have not confirmed this node's copied directory.
-	unconfirmedPeers map[uint64]bool
-	race             raceState
+	// confirmations is nil unless the node has started from a copy.
+	confirmations *peerConfirmations
+	race          raceState
 }
 
 // process is the state of a node that a crash discards.
@@ -138,7 +138,7 @@ func (n *node) start() {
 
 	p.set = replica.NewSet(replica.Config{
 		StoreID: n.id, Store: p.store, Host: racingHost{n}, Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)),
-		Logger: slog.New(violationHandler{slog.DiscardHandler, n}),
+		Logger: slog.New(violationHandler{slog.DiscardHandler, n}), Confirmations: n.getConfirmations(),
 	})
 	for _, groupID := range slices.Sorted(maps.Keys(contents.Tombstones)) {
 		p.set.LoadTombstone(groupID, contents.Tombstones[groupID])
@@ -205,14 +205,6 @@ func (n *node) tick() {
 		n.runTurn()
 	}
 	n.schedule(replica.TickInterval, n.tick)
-}
-
-func (n *node) listUnconfirmedGroupIDs() []uint64 {
-	var listing replica.Listing[uint64]
-	for isComplete := false; !isComplete; {
-		isComplete = n.set.AddUnconfirmedPage(&listing)
-	}
-	return listing.Items
 }
 
 // runTurn drives the Set in the same order as a worker of the node package.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/replica"
+	"github.com/milvale/sidelog/internal/replica/raftgroup"
 	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
@@ -67,11 +68,101 @@ func TestCopyJoinsNoGroupWhosePresentVotersHaveNotConfirmedIt(t *testing.T) {
 			moved.getPeer(voter.id).isFrozen = true
 		}
 		s.commitMembershipChange(s.node1, addLearner, moved)
+		// The voters neither report to the copy, nor store an entry that the leader proposes for it.
+		s.network.shouldDrop = func(_, to *node, e *replica.Envelope) bool { return to != moved && len(e.Entries) > 0 }
 		s.runFor(5 * time.Second)
 		require.Nil(t, moved.getSummary(s.g))
 		for _, voter := range s.nodes[3:5] {
 			moved.getPeer(voter.id).isFrozen = false
 		}
 		s.waitUntilCaughtUp(stepTimeout, moved)
+	})
+}
+
+// I7: the leader is the only other voter that has been in contact with the store since the copy was made.
+func TestOldCopyOfOneOfFiveVotersDoesNotVoteForALogWithoutItsAcknowledgement(t *testing.T) {
+	runScenario(t, 5, 5, func(t *testing.T, s *scenario) {
+		holder, restored, lagging := s.node2, s.node3, s.nodes[3:]
+		oldCopy := s.copyDisk(restored)
+		s.isolate(lagging...)
+		s.commitAppend(s.node1)
+		s.node1.cutPower()
+		s.startFromCopy(restored, oldCopy)
+		s.healPartitions()
+		// The three reports cover every quorum, but the holder cannot be elected.
+		s.network.shouldDrop = func(from, to *node, e *replica.Envelope) bool {
+			return (from == holder || to == holder) && e.Kind != raftgroup.KindLogQuery && e.Kind != raftgroup.KindLogReport
+		}
+		s.runFor(2 * failoverTimeout)
+		require.Empty(t, s.g.listLeaders())
+
+		// The other three voters elect the holder, whose next entry confirms the copy while node1 stays down.
+		s.network.shouldDrop = nil
+		s.waitUntilCaughtUp(2*failoverTimeout, restored)
+		require.Zero(t, restored.set.DescribeUnconfirmed().Count)
+		lagging[0].cutPower()
+		s.commitAppend(holder)
+	})
+}
+
+// I7: the former leader would commit with the copy's acknowledgement, in a term that the copy has left.
+func TestOldCopyAcknowledgesNoDeposedLeader(t *testing.T) {
+	runScenario(t, 3, 3, func(t *testing.T, s *scenario) {
+		oldCopy := s.copyDisk(s.node3)
+		s.node1.setPaused(true)
+		s.isolate(s.node1)
+		s.commitAppend(s.waitForLeader(failoverTimeout, s.node2, s.node3))
+		s.node2.cutPower()
+		s.node2.start()
+		s.startFromCopy(s.node3, oldCopy)
+		s.healPartitions()
+		s.network.cutLinks = []link{{s.node1.id, s.node2.id}, {s.node2.id, s.node1.id}}
+		s.network.shouldDrop = func(from, _ *node, e *replica.Envelope) bool {
+			return from == s.node2 && e.Kind != raftgroup.KindLogReport
+		}
+		s.node1.setPaused(false)
+		appliedIndex := s.node1.getSummary(s.g).AppliedIndex
+		s.startAttempt(s.node1, s.g.newOperation())
+		s.runFor(2 * failoverTimeout)
+		require.Equal(t, appliedIndex, s.node1.getSummary(s.g).AppliedIndex)
+		s.network.shouldDrop = nil
+		s.waitUntilCaughtUp(2*failoverTimeout, s.node3)
+	})
+}
+
+// I7: both voters that the copy knows have left the group, and still hold their replicas.
+func TestOldCopyAsksTheVotersOfALaterConfiguration(t *testing.T) {
+	runScenario(t, 5, 3, func(t *testing.T, s *scenario) {
+		restored, holder, lagging := s.node1, s.nodes[3], s.nodes[4]
+		oldCopy := s.copyDisk(restored)
+		s.replaceFounders()
+		s.waitUntilCaughtUp(stepTimeout, lagging)
+		s.isolate(lagging)
+		s.commitAppend(restored)
+		holder.cutPower()
+		for _, founder := range []*node{s.node2, s.node3} {
+			founder.isHeldDown = false
+			founder.start()
+		}
+		s.startFromCopy(restored, oldCopy)
+		s.healPartitions()
+		s.runFor(3 * failoverTimeout)
+		require.Empty(t, s.g.listLeaders())
+		holder.start()
+		s.commitAppend(s.waitForLeader(2*failoverTimeout, holder))
+	})
+}
+
+func TestCopyReplacesADeadVoterOfAnIdleGroup(t *testing.T) {
+	runScenario(t, 4, 3, func(t *testing.T, s *scenario) {
+		moved := s.nodes[3]
+		s.node3.cutPower()
+		s.startFromCopy(moved, s.copyDisk(moved))
+		s.commitMembershipChange(s.node1, addLearner, moved)
+		s.waitUntilCaughtUp(stepTimeout, moved)
+		s.commitMembershipChange(s.node1, promote, moved)
+		s.commitMembershipChange(s.node1, remove, s.node3)
+		s.node2.cutPower()
+		s.commitAppend(s.node1)
 	})
 }

@@ -100,10 +100,7 @@ func (s *scenario) copyDisk(n *node) *vfs.MemFS {
 // startFromCopy restarts n on image, which no peer has confirmed.
 func (s *scenario) startFromCopy(n *node, image *vfs.MemFS) {
 	n.replaceDisk(image)
-	n.unconfirmedPeers = map[uint64]bool{}
-	for _, peer := range s.nodes {
-		n.unconfirmedPeers[peer.id] = peer != n
-	}
+	n.confirmations = &peerConfirmations{copyID: s.allocateID(), maxGroupIDs: map[uint64]uint64{}}
 	n.start()
 }
 
@@ -126,7 +123,7 @@ func TestOldCopyDoesNotVoteBeforeEveryQuorumConfirmsIt(t *testing.T) {
 		s.runFor(2 * failoverTimeout)
 		require.Empty(t, s.g.listLeaders())
 		require.Equal(t, api.Code_CODE_UNAVAILABLE, s.readFollower(s.node3).GetCode())
-		require.NotEmpty(t, s.node3.listUnconfirmedGroupIDs())
+		require.NotZero(t, s.node3.set.DescribeUnconfirmed().Count)
 		s.node3.loseStore() // The node does this when the former leader presents its last seen position.
 	})
 }
@@ -135,7 +132,7 @@ func TestCurrentCopyWorksOnceConfirmed(t *testing.T) {
 	runScenario(t, 3, 3, func(t *testing.T, s *scenario) {
 		s.commitOperation(s.node1, s.newImport())
 		s.startFromCopy(s.node3, s.copyDisk(s.node3))
-		require.NotEmpty(t, s.node3.listUnconfirmedGroupIDs())
+		require.NotZero(t, s.node3.set.DescribeUnconfirmed().Count)
 		s.runFor(time.Second)
 		require.Nil(t, s.readFollower(s.node3))
 		s.node1.cutPower()

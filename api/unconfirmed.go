@@ -1,0 +1,5 @@
+package api
+
+// UnconfirmedReplicasStep is the operator's next step for NodeStatus.UnconfirmedReplicaCount. It needs no meta group.
+const UnconfirmedReplicasStep = "Start or reconnect the awaited nodes. If one will not return, stop each waiting node, remove the line \"is_copy\" " +
+	"from store.json in its data directory, and start it. That can lose acknowledged records only if the directory is an old copy or disk image."

@@ -1,0 +1,234 @@
+package node
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/placement/catalog"
+	"github.com/milvale/sidelog/internal/replica"
+	"github.com/milvale/sidelog/internal/storage/identity"
+	"github.com/milvale/sidelog/internal/testing/faultfs"
+)
+
+func (n *testNode) countUnconfirmed() (count uint64) {
+	parts, err := queryAllWorkers(n.cluster.t.Context(), n.workers, (*replica.Set).DescribeUnconfirmed)
+	require.NoError(n.cluster.t, err)
+	for _, part := range parts {
+		count += part.Count
+	}
+	return count
+}
+
+// startAfterReboot starts a stopped node on a new mount.
+func (n *testNode) startAfterReboot() {
+	n.options.MountID = fmt.Sprint(identity.NewRandomID())
+	n.start()
+}
+
+// stopOnCrashImage leaves the node stopped, with what a power loss at the time of the call would have kept.
+func (n *testNode) stopOnCrashImage() {
+	image := n.takeCrashImage(1)
+	n.stop()
+	n.baseFS = image
+}
+
+func withStampDirectory(n *testNode) { n.options.StampDirectory = n.cluster.t.TempDir() }
+
+// The leader crashes before it has saved the sync position that came with the acknowledgement.
+func TestCopyTakesItsBoundFromTheLogOfACrashedLeader(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g := c.createGroup()
+		holder, lagging, restored := c.nodes[0], c.nodes[1], c.nodes[2]
+		lagging.stop()
+		time.Sleep(15 * time.Second)
+		oldCopy, storeID := restored.takeCrashImage(1), restored.StoreID()
+		// The acknowledgement arrives after the leader's own commit, which would save its sync position.
+		restored.setFaults(faultfs.Faults{Rules: []faultfs.Rule{{Operations: []faultfs.Operation{faultfs.OperationRename}, Delay: time.Millisecond}}})
+		g.appendRecords([]byte("acknowledged"))
+		holder.stopOnCrashImage()
+		restored.stop()
+		restored.baseFS = oldCopy
+
+		// The holder has no objection in the handshake.
+		holder.start()
+		restored.startAfterReboot()
+		time.Sleep(4 * time.Second)
+		require.NoError(t, restored.Err())
+		require.Equal(t, storeID, restored.StoreID())
+		holder.stop()
+		lagging.start()
+		g.requireNoLeader(lagging, restored)
+		require.Equal(t, []string{holder.options.Address}, restored.GetStatus().AwaitedAddresses)
+		holder.start()
+		g.requireRecordsOnAll(0, []byte("acknowledged"))
+	})
+}
+
+func TestOldImageDoesNotVoteWithoutAStampDirectory(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g := c.createGroup()
+		holder, lagging, rolledBack := c.nodes[0], c.nodes[1], c.nodes[2]
+		lagging.stop()
+		image := rolledBack.takeCrashImage(1)
+		g.appendRecords([]byte("acknowledged"))
+		c.stopNodes()
+
+		rolledBack.baseFS = image
+		rolledBack.startAfterReboot()
+		lagging.start()
+		g.requireNoLeader(lagging, rolledBack)
+		rolledBack.restart() // The same mount proves nothing about the earlier start.
+		g.requireNoLeader(lagging, rolledBack)
+		status := rolledBack.GetStatus()
+		require.EqualValues(t, 1, status.UnconfirmedReplicaCount)
+		require.Equal(t, []string{holder.options.Address}, status.AwaitedAddresses)
+		_, err := g.getStatus(rolledBack, api.Consistency_CONSISTENCY_FOLLOWER)
+		require.ErrorContains(t, err, "waits for [node0]")
+		holder.start()
+		g.requireRecords(lagging, 0, []byte("acknowledged"))
+	})
+}
+
+func TestClusterThatRebootsConfirmsItself(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g := c.createGroup()
+		g.appendRecords([]byte("on all"))
+		c.nodes[1].stopOnCrashImage()
+		g.appendRecords([]byte("on two"))
+		c.nodes[0].stopOnCrashImage()
+		c.nodes[2].stopOnCrashImage()
+		for _, n := range c.nodes {
+			n.startAfterReboot()
+		}
+		g.appendRecords([]byte("new"))
+		g.requireRecordsOnAll(0, []byte("on all"), []byte("on two"), []byte("new"))
+
+		// The confirmations are durable, and cover a group that is created while a founder is down.
+		time.Sleep(2 * confirmationCheckInterval)
+		c.nodes[0].stop()
+		for _, n := range c.nodes[1:] {
+			require.Empty(t, n.FormerStoreIDs())
+			n.stopOnCrashImage()
+			n.start()
+		}
+		g.appendRecords([]byte("without node 0"))
+		later := testGroup{c, c.nextGroupID}
+		descriptor := catalog.NewDescriptor(later.id, "later", []uint64{c.nodes[0].StoreID(), c.nodes[1].StoreID(), c.nodes[2].StoreID()})
+		for _, n := range c.nodes[1:] {
+			require.NoError(t, n.CreateReplicas(t.Context(), []*pb.Descriptor{descriptor}))
+		}
+		later.appendRecords([]byte("without node 0"))
+	})
+}
+
+func TestMajorityElectsAfterARebootIfItsStampsAgree(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g := c.createGroup()
+		g.appendRecords([]byte("acknowledged"))
+		c.stopNodes()
+		for range 2 {
+			for _, n := range c.nodes[1:] {
+				n.startAfterReboot()
+				require.False(t, n.directory.GetRecord().IsCopy)
+			}
+			g.appendRecords([]byte("without node 0"))
+			c.stopNodes()
+		}
+	}, withStampDirectory)
+}
+
+// No periodic task runs between the image and the crash.
+func TestStampExposesAnImageThatLacksOnlyTheLastCommit(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, n := c.createGroup(), c.nodes[2]
+		c.nodes[1].stop()
+		g.appendRecords([]byte("first"))
+		image := n.takeCrashImage(1)
+		g.appendRecords([]byte("second"))
+		stamps := filepath.Join(t.TempDir(), "stamps")
+		require.NoError(t, os.CopyFS(stamps, os.DirFS(n.options.StampDirectory)))
+		c.stopNodes()
+		n.baseFS, n.options.StampDirectory = image, stamps
+		n.start()
+		require.True(t, n.directory.GetRecord().IsCopy)
+	}, withStampDirectory)
+}
+
+func TestStampProvesNothingIfItMayBeOutdated(t *testing.T) {
+	for name, prepare := range map[string]func(*testing.T, *testNode){
+		"deleted": func(t *testing.T, n *testNode) { require.NoError(t, os.RemoveAll(n.options.StampDirectory)) },
+		"omitted in one run": func(_ *testing.T, n *testNode) {
+			stampDirectory := n.options.StampDirectory
+			n.options.StampDirectory = ""
+			n.start()
+			n.stop()
+			n.options.StampDirectory = stampDirectory
+		},
+		"on the data volume": func(t *testing.T, n *testNode) {
+			withRealDirectory(n)
+			n.start()
+			require.NoError(t, n.RaiseClusterVersion(0, pb.MaxClusterVersion))
+			n.stop()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, func(t *testing.T, c *testCluster) {
+				n := c.nodes[2]
+				c.stopNodes()
+				prepare(t, n)
+				n.startAfterReboot()
+				require.True(t, n.directory.GetRecord().IsCopy)
+			}, withStampDirectory)
+		})
+	}
+}
+
+func TestOperatorAcceptsAPossibleImageAcrossAnotherMount(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, n := c.createGroup(), c.nodes[2]
+		g.appendRecords([]byte("acknowledged"))
+		c.stopNodes()
+		c.nodes[1].start()
+		n.startAfterReboot()
+		g.requireNoLeader(c.nodes[1], n)
+		n.stop()
+		n.runScript(`grep -v '"is_copy"' $DIR/store.json > $COPY; cat $COPY > $DIR/store.json`)
+		n.startAfterReboot()
+		g.appendRecords([]byte("without node 0"))
+		g.requireRecords(n, 0, []byte("acknowledged"))
+
+		n.stop()
+		n.startAfterReboot()
+		require.True(t, n.directory.GetRecord().IsCopy, "the acceptance applies to one start")
+	}, withRealDirectory)
+}
+
+// Format 3 holds no mount, so only the marker's age tells a reboot.
+func TestRebootBelowVersion4WaitsForEveryVoterAndStoresNothingNew(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, withRealDirectory)
+		c.startNodes()
+		c.joinNodesAtVersion(pb.ClusterVersion3)
+		g, n := c.createGroup(), c.nodes[2]
+		c.stopNodes()
+		n.runScript(`touch -t 197101010000 $DIR/stamp-*`)
+		n.start()
+		c.nodes[1].start()
+		g.requireNoLeader(c.nodes[1], n)
+		c.nodes[0].start()
+		g.appendRecords([]byte("confirmed"))
+		waitUntil(t, "the handshakes are stored", func() bool { return len(n.directory.GetRecord().ConfirmedBy) == 2 })
+		n.runScript(`test -z "$(grep 'copy_id\|mount_id' $DIR/store.json)"`)
+		c.nodes[0].stop()
+		n.restart()
+		g.appendRecords([]byte("without node 0"))
+	})
+}

@@ -1,0 +1,409 @@
+package replica
+
+// A store that may be an old copy or disk image may have forgotten entries, terms and votes, and whole
+// replicas (I7). Each of its replicas, and each that it gets later, therefore passes two stages:
+//
+//  1. It discards every Raft message until the other voters' reports bound what it may have promised.
+//  2. It follows leaders from the bound's term on, but gives no vote in that term, and none to a
+//     log that ends before the bound's entry, its own included. This ends when it has caught up.
+//
+// A bound needs one of two proofs, from reports that were made after the start. No timer replaces them.
+//
+//   - Every other voter of the latest configuration has reported. Each forgotten vote or acknowledgement
+//     went to one of them, or was part of a quorum with one. A voter that is unconfirmed itself
+//     reports too, so that a cluster of such stores continues from the newest log that any of them has.
+//   - A leader has committed an entry that it proposed after its first report. That quorum lacks every
+//     replica in stage 1, and refuses each candidate or leader that still counts a forgotten message.
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/replica/raftgroup"
+	"github.com/milvale/sidelog/internal/storage/logstore"
+)
+
+const (
+	// The interval between two rounds of queries doubles from minQueryTicks to maxQueryTicks.
+	minQueryTicks = 1
+	maxQueryTicks = 16
+	// overdueConfirmationTicks is the age from which a confirmation is reported to the operator.
+	overdueConfirmationTicks = 30
+)
+
+// PeerConfirmations holds the handshakes since the store may have lost writes. Its methods must not block.
+type PeerConfirmations interface {
+	// GetCopyID differs for each start that may have lost writes. It is 0 until the store requires cluster version 4.
+	GetCopyID() uint64
+	// GetMaxGroupID returns an ID above which the peer had held no group at a handshake.
+	// It is 0 for a peer that cannot report its logs, and whose handshake is its only confirmation.
+	GetMaxGroupID(storeID uint64) (maxGroupID uint64, hasConnected bool)
+}
+
+// logEnd is the last entry of a log.
+type logEnd struct{ term, index uint64 }
+
+func (e logEnd) isBehind(other logEnd) bool {
+	return e.term < other.term || (e.term == other.term && e.index < other.index)
+}
+
+func (r *replica) getLogEnd() logEnd {
+	last := r.log.GetLast()
+	return logEnd{last.Term, last.Index}
+}
+
+// logReport is another replica's answer to a KindLogQuery.
+type logReport struct {
+	replicaID, term uint64
+	end             logEnd
+}
+
+// confirmation is the state of an unconfirmed replica, which the store may not hold yet.
+type confirmation struct {
+	groupID, replicaID uint64
+	// descriptor is the latest known configuration, or nil.
+	descriptor *pb.Descriptor
+	// reports is keyed by store ID.
+	reports map[uint64]logReport
+	// leaderEnd is the last entry in the first report of the latest leader.
+	leaderEnd logEnd
+	// hasBound marks stage 2, in which minTerm and minEnd are set.
+	hasBound bool
+	minTerm  uint64
+	minEnd   logEnd
+
+	startTick, nextQueryTick, queryTicks uint64
+}
+
+// getConfirmedValueName names the value of the main store that marks a group's replica as confirmed.
+func getConfirmedValueName(groupID uint64) string { return fmt.Sprint("confirmed/", groupID) }
+
+func (s *Set) encodeConfirmedValue(replicaID uint64) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, s.Confirmations.GetCopyID()), replicaID)
+}
+
+// getQueryContext ties a report to this boot, so that a delayed one proves nothing.
+func (s *Set) getQueryContext() []byte {
+	return binary.BigEndian.AppendUint64(nil, s.Store.GetSyncPosition().BootID)
+}
+
+// getOrAddConfirmation needs s.Confirmations.
+func (s *Set) getOrAddConfirmation(groupID, replicaID uint64) *confirmation {
+	c := s.unconfirmed[groupID]
+	if c == nil || c.replicaID != replicaID {
+		c = &confirmation{groupID: groupID, replicaID: replicaID, reports: map[uint64]logReport{}, startTick: s.tickCount}
+		s.unconfirmed[groupID] = c
+	}
+	return c
+}
+
+// startConfirmation runs for every replica that is loaded or created.
+func (r *replica) startConfirmation() {
+	s, groupID := r.set, r.log.GroupID()
+	if s.Confirmations == nil {
+		return
+	}
+	stored, err := s.Store.GetValue(getConfirmedValueName(groupID))
+	if err != nil || !bytes.Equal(stored, s.encodeConfirmedValue(r.id)) {
+		s.getOrAddConfirmation(groupID, r.id)
+	}
+}
+
+// dropConfirmation adds the removal of a group's confirmation to the write that removes its replicas up to replicaID.
+func (s *Set) dropConfirmation(write *logstore.Write, replicaID uint64) *logstore.Write {
+	if c := s.unconfirmed[write.GroupID()]; c != nil && c.replicaID <= replicaID {
+		delete(s.unconfirmed, c.groupID)
+	}
+	if s.Confirmations != nil && s.Confirmations.GetCopyID() != 0 && s.replicas[write.GroupID()] == nil {
+		write.DeleteValue(getConfirmedValueName(write.GroupID()))
+	}
+	return write
+}
+
+// checkConfirmed reports whether the replica has left stage 1.
+func (r *replica) checkConfirmed() bool {
+	c := r.set.unconfirmed[r.log.GroupID()]
+	return c == nil || c.hasBound || r.set.updateBound(c, cmp.Or(r.latestDescriptor, r.getDescriptor()))
+}
+
+// isBehindBound reports whether the replica is in stage 1, or lacks the entry of its bound.
+func (r *replica) isBehindBound() bool {
+	c := r.set.unconfirmed[r.log.GroupID()]
+	return c != nil && (!r.checkConfirmed() || r.getLogEnd().isBehind(c.minEnd))
+}
+
+// listRequiredMembers returns the other members that may hold what this replica has forgotten. In a
+// configuration of fewer than minVoterCount voters, a promoted learner can form a quorum with it alone.
+func (c *confirmation) listRequiredMembers() []*pb.Member {
+	return slices.DeleteFunc(slices.Clone(c.descriptor.GetMembers()), func(member *pb.Member) bool {
+		return member.ReplicaId == c.replicaID || (member.Learner && c.descriptor.CountVoters() >= minVoterCount)
+	})
+}
+
+// needsQuery reports whether only a report can tell what the peer holds of the group.
+func (s *Set) needsQuery(c *confirmation, storeID uint64) bool {
+	maxGroupID, hasConnected := s.Confirmations.GetMaxGroupID(storeID)
+	return hasConnected && c.groupID <= maxGroupID
+}
+
+// updateBound applies the first proof. descriptor is nil, or a committed configuration. It returns c.hasBound.
+func (s *Set) updateBound(c *confirmation, descriptor *pb.Descriptor) bool {
+	if descriptor.GetIndex() > c.descriptor.GetIndex() {
+		c.descriptor, c.nextQueryTick, c.queryTicks = descriptor, 0, 0
+	}
+	if c.descriptor == nil {
+		return false
+	}
+	var bound logReport
+	missingCount, hasEarlierVersion := 0, false
+	for _, member := range c.listRequiredMembers() {
+		maxGroupID, hasConnected := s.Confirmations.GetMaxGroupID(member.StoreId)
+		hasEarlierVersion = hasEarlierVersion || (hasConnected && maxGroupID == 0)
+		if report := c.reports[member.StoreId]; report.replicaID == member.ReplicaId {
+			if bound.term = max(bound.term, report.term); bound.end.isBehind(report.end) {
+				bound.end = report.end
+			}
+		} else if !hasConnected || c.groupID <= maxGroupID {
+			missingCount++
+		}
+	}
+	// Below cluster version 4 there is no second proof, so the rule of that version applies: the confirmations cover every quorum.
+	if own := c.descriptor.FindReplica(c.replicaID); missingCount > 0 && own != nil && !own.Learner {
+		missingCount++
+	}
+	if missingCount == 0 || (hasEarlierVersion && missingCount < c.descriptor.GetQuorum()) {
+		c.setBound(bound.term, bound.end)
+	}
+	return c.hasBound
+}
+
+// setBound keeps the first term and the lowest entry. Every bound is sufficient, and a
+// leader that has crashed since its report may have lost entries that it had not synced.
+func (c *confirmation) setBound(term uint64, end logEnd) {
+	if !c.hasBound {
+		c.hasBound, c.minTerm, c.minEnd = true, term, end
+	} else if end.isBehind(c.minEnd) {
+		c.minEnd = end
+	}
+}
+
+// sendQueries asks the required members, and the sender of a discarded message unless it is nil, if a round is due.
+// The sender may belong to a later configuration.
+func (s *Set) sendQueries(c *confirmation, sender *pb.Member) {
+	if s.tickCount < c.nextQueryTick {
+		return
+	}
+	members := c.listRequiredMembers()
+	if sender != nil && !slices.ContainsFunc(members, func(member *pb.Member) bool { return member.ReplicaId == sender.ReplicaId }) {
+		members = append(members, sender)
+	}
+	// The first rounds usually complete the first proof, which needs no entry.
+	var leaderEnd logEnd
+	if !c.hasBound && c.queryTicks > minQueryTicks {
+		leaderEnd = c.leaderEnd
+	}
+	c.queryTicks = min(max(2*c.queryTicks, minQueryTicks), maxQueryTicks)
+	c.nextQueryTick = s.tickCount + c.queryTicks
+	for _, member := range members {
+		if member.StoreId == s.StoreID || !s.needsQuery(c, member.StoreId) {
+			continue
+		}
+		if query := s.shared.MakeLogQuery(c.groupID, c.replicaID, member.ReplicaId, leaderEnd.term, leaderEnd.index, s.getQueryContext()); query != nil {
+			s.Host.Send(member.StoreId, query)
+		}
+	}
+}
+
+// resumeQueries follows a new connection to a member's store.
+func (r *replica) resumeQueries() {
+	if c := r.set.unconfirmed[r.log.GroupID()]; c != nil {
+		c.nextQueryTick, c.queryTicks = 0, 0
+	}
+}
+
+// tickConfirmation runs in each tick of a replica without a leader.
+func (r *replica) tickConfirmation() {
+	c := r.set.unconfirmed[r.log.GroupID()]
+	if c == nil {
+		return
+	}
+	if r.isBehindBound() {
+		r.set.sendQueries(c, nil)
+	}
+	r.markDirty() // Calls finishConfirmation.
+}
+
+// answerLogQuery takes the group's replica, or nil.
+func (s *Set) answerLogQuery(r *replica, fromStore uint64, query *Envelope) {
+	var report *Envelope
+	if r != nil {
+		r.runIsolated(func() {
+			r.drainReady()
+			r.proposeEntryForQuery(query)
+			descriptor, err := cmp.Or(r.latestDescriptor, r.getDescriptor()).MarshalVT()
+			checkStorage(err)
+			report = r.raft.ReportLog(query, descriptor)
+		})
+	} else if query.To > s.tombstones[query.GroupID] {
+		report = s.shared.ReportEmptyLog(query)
+	}
+	if report != nil {
+		s.Host.Send(fromStore, report)
+	}
+}
+
+// proposeEntryForQuery gives an idle group the entry of the second proof.
+func (r *replica) proposeEntryForQuery(query *Envelope) {
+	leader := r.leader
+	if leader != nil && leader.tail != nil && query.LogTerm == r.raft.GetTerm() && query.Index == leader.lastIndex && r.raft.Propose(&pb.Entry{}) == nil {
+		leader.lastIndex++
+		r.markDirty()
+		r.activate()
+	}
+}
+
+func (s *Set) receiveLogReport(fromStore uint64, report *Envelope) {
+	c, descriptor := s.unconfirmed[report.GroupID], &pb.Descriptor{}
+	if c == nil || c.replicaID != report.To || !bytes.Equal(report.Context, s.getQueryContext()) || descriptor.UnmarshalVT(report.Snapshot) != nil {
+		return
+	}
+	end := logEnd{report.LogTerm, report.Index}
+	c.reports[fromStore] = logReport{replicaID: report.From, term: report.Term, end: end}
+	if isLeader := report.Commit > 0; isLeader && report.Term > c.leaderEnd.term {
+		c.leaderEnd = logEnd{report.Term, report.Index}
+	} else if isLeader && report.Term == c.leaderEnd.term && report.Commit > c.leaderEnd.index && !c.hasBound {
+		c.setBound(report.Term, logEnd{report.Term, c.leaderEnd.index + 1})
+	}
+	if !s.updateBound(c, descriptor) {
+		s.sendQueries(c, nil)
+	}
+	s.runOnReplica(c.groupID, (*replica).markDirty)
+}
+
+// admitToMissingReplica reports whether the store may answer envelope, or create its receiver from snapshot, which may be nil.
+func (s *Set) admitToMissingReplica(fromStore uint64, envelope *Envelope, snapshot *pb.Snapshot) bool {
+	if s.Confirmations == nil {
+		return true
+	}
+	c := s.getOrAddConfirmation(envelope.GroupID, envelope.To)
+	if s.updateBound(c, cmp.Or(snapshot.GetLatestGroup(), snapshot.GetGroup())) {
+		return true
+	}
+	s.sendQueries(c, &pb.Member{ReplicaId: envelope.From, StoreId: fromStore})
+	// The answer of an empty log promises nothing. It brings the configuration from a sender that is not asked for a report.
+	return snapshot == nil && !s.needsQuery(c, fromStore)
+}
+
+// admitToReplica reports whether the replica has left stage 1, and is in a term in which it may handle envelope.
+func (r *replica) admitToReplica(fromStore uint64, envelope *Envelope) bool {
+	c := r.set.unconfirmed[r.log.GroupID()]
+	if c == nil {
+		return true
+	}
+	if !r.checkConfirmed() {
+		r.set.sendQueries(c, &pb.Member{ReplicaId: envelope.From, StoreId: fromStore})
+		return false
+	}
+	return r.enterTerm(c.minTerm) || envelope.Term >= c.minTerm
+}
+
+// isDiscardedByBound reports whether envelope could lead to a vote that stage 2 forbids. Raft still gets the
+// requests that it refuses, and the replica still sends pre-votes, because both spread terms and commit indexes.
+func (r *replica) isDiscardedByBound(envelope *Envelope) bool {
+	c := r.set.unconfirmed[r.log.GroupID()]
+	if c == nil {
+		return false
+	}
+	switch envelope.Kind {
+	case raftgroup.KindPreVote, raftgroup.KindVote:
+		candidateEnd := logEnd{envelope.LogTerm, envelope.Index}
+		isRefusedByRaft := candidateEnd.isBehind(r.getLogEnd()) || envelope.Term < r.raft.GetTerm()
+		return !isRefusedByRaft && (candidateEnd.isBehind(c.minEnd) || (envelope.Kind == raftgroup.KindVote && envelope.Term <= c.minTerm))
+	case raftgroup.KindPreVoteResponse, raftgroup.KindTimeoutNow:
+		return !envelope.Reject && r.getLogEnd().isBehind(c.minEnd)
+	default:
+		return false
+	}
+}
+
+// isCampaignForbidden covers stage 1, and the campaigns that isDiscardedByBound cannot stop.
+func (r *replica) isCampaignForbidden() bool {
+	c := r.set.unconfirmed[r.log.GroupID()]
+	return c != nil && (!r.checkConfirmed() || r.raft.GetTerm() < c.minTerm || (r.getDescriptor().GetQuorum() == 1 && r.getLogEnd().isBehind(c.minEnd)))
+}
+
+// finishConfirmation ends stage 2 once Raft's own rules are as strict. It submits the replica's changes first.
+func (r *replica) finishConfirmation() {
+	s, groupID := r.set, r.log.GroupID()
+	c := s.unconfirmed[groupID]
+	if c == nil || !c.hasBound || !r.enterTerm(c.minTerm) {
+		return
+	}
+	r.raft.SubmitWrite()
+	// A second candidate of minTerm lacks the entries of that term.
+	if end := r.getLogEnd(); end.isBehind(c.minEnd) || (end.term < c.minTerm && r.raft.GetTerm() == c.minTerm) {
+		return
+	}
+	delete(s.unconfirmed, groupID)
+	if s.Confirmations.GetCopyID() != 0 {
+		write := logstore.NewBarrier(groupID)
+		write.SetValue(getConfirmedValueName(groupID), s.encodeConfirmedValue(r.id))
+		s.submit(write, writeCallback(func() {}))
+	}
+}
+
+// listAwaitedStores returns the stores that have not reported, or else those whose logs this replica lacks.
+func (s *Set) listAwaitedStores(c *confirmation) (storeIDs []uint64) {
+	for _, member := range c.listRequiredMembers() {
+		maxGroupID, hasConnected := s.Confirmations.GetMaxGroupID(member.StoreId)
+		report := c.reports[member.StoreId]
+		isMissing := report.replicaID != member.ReplicaId && (!hasConnected || c.groupID <= maxGroupID)
+		if (!c.hasBound && isMissing) || (c.hasBound && !report.end.isBehind(c.minEnd)) {
+			storeIDs = append(storeIDs, member.StoreId)
+		}
+	}
+	return storeIDs
+}
+
+func (r *replica) newUnconfirmedError() *api.Error {
+	var addresses []string
+	for _, storeID := range r.set.listAwaitedStores(r.set.unconfirmed[r.log.GroupID()]) {
+		addresses = append(addresses, r.set.Host.GetAddress(storeID))
+	}
+	return api.Refusedf(api.Code_CODE_UNAVAILABLE, "node %s cannot tell whether its data directory was copied or rolled back, and its replica of group %s waits for %v; see `sidelog status`",
+		r.set.getOwnAddress(), r.getTarget(), addresses)
+}
+
+// UnconfirmedReplicas describes the replicas that wait for other voters.
+type UnconfirmedReplicas struct {
+	// Count includes replicas that are catching up. OverdueCount counts those that have no leader after overdueConfirmationTicks.
+	Count, OverdueCount uint64
+	// AwaitedStoreIDs lists the stores that the overdue replicas wait for.
+	AwaitedStoreIDs []uint64
+}
+
+// DescribeUnconfirmed visits only the unconfirmed replicas.
+func (s *Set) DescribeUnconfirmed() (described UnconfirmedReplicas) {
+	awaited := map[uint64]bool{}
+	for groupID, c := range s.unconfirmed {
+		r := s.replicas[groupID]
+		if r == nil || r.isClosed || r.state.Deleted {
+			continue
+		}
+		described.Count++
+		if r.leaderStore == 0 && s.tickCount >= c.startTick+overdueConfirmationTicks && r.isBehindBound() {
+			described.OverdueCount++
+			for _, storeID := range s.listAwaitedStores(c) {
+				awaited[storeID] = true
+			}
+		}
+	}
+	described.AwaitedStoreIDs = slices.Sorted(maps.Keys(awaited))
+	return described
+}

@@ -1,0 +1,114 @@
+package identity
+
+// An image of a volume restores every byte and inode, so nothing on that volume tells it from the
+// current state. A start is provably current only if the volume has stayed mounted since the previous
+// start, or if a stamp on another volume agrees. Every other start counts as that of a copy (I7).
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/milvale/sidelog/internal/localfile"
+	"github.com/milvale/sidelog/internal/storage/logstore"
+)
+
+const (
+	// storeIDValueName is the main store's own copy of its store ID.
+	storeIDValueName = "store_id"
+	// unknownMountID never counts as the same mount.
+	unknownMountID = "unknown"
+)
+
+// ReadMountID identifies the kernel's boot and the mount of the directory's file system.
+func (d *Directory) ReadMountID() string {
+	if isInMemory(d.fs) {
+		return "memory"
+	}
+	return cmp.Or(readMountID(d.path), unknownMountID)
+}
+
+// BindMainStore binds a new main store to the directory, or checks that an existing one is the same and
+// has lost no synced write (I7). copyCause is "", or says why this start may have lost writes.
+func (d *Directory) BindMainStore(store *logstore.Store, mountID string) (copyCause string, err error) {
+	stamp, err := d.compareWithStamp(store)
+	if err != nil {
+		return "", err
+	}
+	record := d.GetRecord()
+	if record.HasMainStore {
+		copyCause, err = d.findCopyCause(store, mountID, stamp)
+	} else {
+		write := &logstore.Write{}
+		write.SetValue(storeIDValueName, binary.BigEndian.AppendUint64(nil, record.StoreID))
+		err = errors.Join(store.Commit(write), localfile.SyncDirectoryFS(d.fs, d.path))
+	}
+	if err != nil {
+		return "", err
+	}
+	updated := *record
+	updated.HasMainStore, updated.Origin, updated.MountID = true, d.readOrigin(logstore.DirectoryName), mountID
+	if copyCause != "" || !record.IsCopy {
+		updated.IsCopy, updated.CopyID, updated.ConfirmedBy = copyCause != "", 0, nil
+	}
+	if updated.IsCopy && updated.CopyID == 0 {
+		updated.CopyID = NewRandomID()
+	}
+	// The verdict is durable before createMarker erases its evidence.
+	if err := d.replaceRecord(updated); err != nil {
+		return "", err
+	}
+	return copyCause, d.createMarker(store)
+}
+
+// findCopyCause returns logstore.ErrDamaged for a store that is known to have lost writes.
+func (d *Directory) findCopyCause(store *logstore.Store, mountID string, stamp stampVerdict) (string, error) {
+	record := d.GetRecord()
+	if stored, err := store.GetValue(storeIDValueName); err != nil {
+		return "", err
+	} else if expected := binary.BigEndian.AppendUint64(nil, record.StoreID); !slices.Equal(stored, expected) {
+		return "", fmt.Errorf("%w: it has store ID %x, expected %x", logstore.ErrDamaged, stored, expected)
+	}
+	isRestored, err := d.CheckMarkers(store)
+	switch {
+	case err != nil:
+		return "", err
+	case isRestored || d.readOrigin(logstore.DirectoryName) != record.Origin:
+		return "its files were copied or restored", nil
+	case stamp == stampIsAhead:
+		return "it is older than its stamp in --stamp-dir", nil
+	case !record.IsCopy && record.CopyID != 0:
+		return "", nil // The operator has removed is_copy, which may have needed another mount.
+	case stamp == stampAgrees || (mountID == record.MountID && mountID != unknownMountID):
+		return "", nil
+	case record.MountID == "" && (isInMemory(d.fs) || d.hasStartedSinceKernelBoot()):
+		return "", nil // A format below 4 has no mount, and its plain restart must not wait for a voter.
+	default:
+		return "its volume may have been mounted again, and no --stamp-dir on another volume shows that it is current", nil
+	}
+}
+
+// hasStartedSinceKernelBoot uses the modification time of the marker, which each start creates.
+func (d *Directory) hasStartedSinceKernelBoot() bool {
+	var now, uptime unix.Timespec
+	names, err := d.listMarkers()
+	if errors.Join(err, unix.ClockGettime(unix.CLOCK_REALTIME, &now), unix.ClockGettime(unix.CLOCK_MONOTONIC, &uptime)) != nil {
+		return false
+	}
+	return slices.ContainsFunc(append(names, stampFileName), func(name string) bool {
+		info, err := d.fs.Stat(d.Join(name))
+		return err == nil && info.ModTime().UnixNano() > now.Nano()-uptime.Nano()
+	})
+}
+
+// readOrigin returns the inode number and birth time of an entry, or "" if it has none.
+func (d *Directory) readOrigin(name string) string {
+	if isInMemory(d.fs) {
+		return ""
+	}
+	return readOrigin(d.Join(name))
+}
