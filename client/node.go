@@ -175,7 +175,7 @@ func (n *node) ping(startTime int64) {
 	}
 	ctx, cancel := context.WithTimeout(n.client.lifetime, pingTimeout)
 	defer cancel()
-	_, err = grpc_health_v1.NewHealthClient(connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+	_, err = grpc_health_v1.NewHealthClient(connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{Service: api.Log_ServiceDesc.ServiceName})
 	switch status.Code(err) {
 	case codes.Unavailable, codes.DeadlineExceeded, codes.Canceled:
 		if n.answerTime.Load() < startTime {

@@ -22,6 +22,8 @@ const (
 	downloadMessageBytes = 64 << 10
 	// A download queues for its buffers again after maxSliceDuration, or once it has waited maxSliceEmitDuration for its client.
 	maxSliceDuration, maxSliceEmitDuration = 30 * time.Second, 2 * time.Second
+	// chunkReadTimeout ends a download whose disk hangs, so that it can continue on another replica.
+	chunkReadTimeout = 20 * time.Second
 )
 
 var errTimeSliceEnded = errors.New("the download's time slice has ended")
@@ -75,7 +77,7 @@ func (d *download) emitChunks(ctx context.Context, pool *sidestore.ChunkPool, co
 	}
 	startTime, emitDuration := time.Now(), time.Duration(0)
 	first, end := int(d.positionBytes/sidestore.ChunkBytes), sidestore.CountChunks(int64(d.endBytes))
-	return d.payload.ReadChunks(ctx, pool, first, end, scheduler.ClassRead, func(index int, chunk *sidestore.Chunk) error {
+	return d.readChunks(ctx, pool, first, end, func(index int, chunk *sidestore.Chunk) error {
 		emitTime, remaining := time.Now(), chunk.Bytes()[d.positionBytes%sidestore.ChunkBytes:]
 		for data := range slices.Chunk(remaining[:min(uint64(len(remaining)), d.endBytes-d.positionBytes)], messageBytes) {
 			if err := d.emit(data); err != nil {
@@ -89,6 +91,38 @@ func (d *download) emitChunks(ctx context.Context, pool *sidestore.ChunkPool, co
 		}
 		return nil
 	})
+}
+
+// readChunks is Payload.ReadChunks, but fails if a chunk takes chunkReadTimeout. The read of a
+// disk cannot be interrupted, so it runs on another goroutine. emit runs on the caller's.
+func (d *download) readChunks(ctx context.Context, pool *sidestore.ChunkPool, first, end int, emit func(int, *sidestore.Chunk) error) error {
+	steps, isAbandoned, result := make(chan func()), make(chan struct{}), make(chan error, 1)
+	defer close(isAbandoned)
+	go func() {
+		emitted := make(chan error, 1)
+		result <- d.payload.ReadChunks(ctx, pool, first, end, scheduler.ClassRead, func(index int, chunk *sidestore.Chunk) error {
+			select {
+			case steps <- func() { emitted <- emit(index, chunk) }:
+			case <-isAbandoned:
+			}
+			select {
+			case err := <-emitted:
+				return err
+			case <-isAbandoned:
+				return context.Canceled
+			}
+		})
+	}()
+	for {
+		select {
+		case step := <-steps:
+			step()
+		case err := <-result:
+			return err
+		case <-time.After(chunkReadTimeout):
+			return api.Refusedf(api.Code_CODE_UNAVAILABLE, "download at byte %d: the disk has returned no data for %v", d.positionBytes, chunkReadTimeout)
+		}
+	}
 }
 
 func (r *recordReader) streamPayload(ctx context.Context, request *api.ReadRecordRequest, current *download) error {

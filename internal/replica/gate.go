@@ -33,10 +33,12 @@ type gateState struct {
 	// retryCount is the number of probes since lastBlockedIndex changed.
 	retryCount       int
 	lastBlockedIndex uint64
+	stall            applyStall
 }
 
 // admitAppend cuts m before the first entry that cannot be stored. It reports whether to pass m to Raft.
 func (gate *gateState) admitAppend(r *replica, fromStore uint64, m *Envelope) bool {
+	gate.stall.observeCommit(r, m.Commit)
 	if m.Term < r.raft.GetTerm() || m.Index < r.raft.GetCommit() {
 		return true // Raft appends none of its entries.
 	}
@@ -124,6 +126,7 @@ func (r *replica) requestProbe() {
 // receiveTruncationPoint applies as much of a heartbeat's truncation point as the
 // replica has applied (I15). The point is committed, so it holds whatever the term of the sender.
 func (r *replica) receiveTruncationPoint(envelope *Envelope) {
+	r.gate.stall.observeCommit(r, envelope.SenderCommit)
 	if min(envelope.FirstOffset, r.applied.NextOffset) > r.log.GetFirstOffset() {
 		r.drainReady() // The leader's truncation entry may have arrived in the current turn.
 	}
@@ -140,8 +143,13 @@ func (r *replica) receiveTruncationPoint(envelope *Envelope) {
 	}
 }
 
-// tick reports whether the replica is still blocked.
+// tick reports whether the replica is still blocked, or behind its leader.
 func (gate *gateState) tick(r *replica) bool {
+	isBehind := gate.stall.tick(r)
+	return gate.tickBlocked(r) || isBehind
+}
+
+func (gate *gateState) tickBlocked(r *replica) bool {
 	if gate.blockedIndex == 0 {
 		return false
 	}

@@ -53,7 +53,7 @@ func (s *server) newGRPCServer(health grpc_health_v1.HealthServer) callRegistrar
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	)...)
-	grpc_health_v1.RegisterHealthServer(grpcServer, health)
+	grpc_health_v1.RegisterHealthServer(grpcServer, progressHealth{health, s})
 	reflection.Register(grpcServer)
 	return grpcServer
 }

@@ -1,0 +1,35 @@
+package replica
+
+import "github.com/milvale/sidelog/api"
+
+// applyStallTicks is how long a follower may apply nothing that its leader has committed before it fails its watchers.
+const applyStallTicks = 50
+
+// applyStall finds a follower that has a leader and still cannot advance, for example because its
+// acknowledgements are lost or a side file's write hangs. Its tails would otherwise look idle.
+type applyStall struct {
+	// leaderCommit is the highest commit index that a leader has sent while the replica had watchers.
+	leaderCommit uint64
+	// stalledTicks counts the ticks since the replica applied appliedIndex.
+	appliedIndex uint64
+	stalledTicks int
+}
+
+func (s *applyStall) observeCommit(r *replica, commit uint64) {
+	if len(r.watchers) > 0 && commit > r.applied.Index {
+		s.leaderCommit = max(s.leaderCommit, commit)
+		r.activate()
+	}
+}
+
+// tick reports whether the replica is behind leaderCommit.
+func (s *applyStall) tick(r *replica) (isBehind bool) {
+	isBehind = r.leader == nil && r.applied.Index < s.leaderCommit
+	if !isBehind || s.appliedIndex != r.applied.Index {
+		s.appliedIndex, s.stalledTicks = r.applied.Index, 0
+	} else if s.stalledTicks++; s.stalledTicks >= applyStallTicks && len(r.watchers) > 0 {
+		r.notifyWatchers(api.Refusedf(api.Code_CODE_UNAVAILABLE, "the replica of group %s on %s has not advanced from entry %d, and its leader has committed entry %d",
+			r.getTarget(), r.set.getOwnAddress(), s.appliedIndex, s.leaderCommit))
+	}
+	return isBehind
+}
