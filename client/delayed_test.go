@@ -46,8 +46,15 @@ func TestDelayedAttemptUndoesNoLaterCommand(t *testing.T) {
 	ctx, address := f.ctx, f.cluster.Nodes[4].Address
 	getError := func(_ any, err error) error { return err }
 	type command func(*client.Client, *client.Group) error
+	setCursor := func(_ *client.Client, g *client.Group) error { return getError(g.SetCursor(ctx, "c", 2)) }
 	rewindCursor := func(_ *client.Client, g *client.Group) error { return getError(g.RewindCursor(ctx, "c", 1)) }
+	deleteCursor := func(_ *client.Client, g *client.Group) error { return getError(g.DeleteCursor(ctx, "c")) }
 	fence := func(_ *client.Client, g *client.Group) error { return getError(g.Fence(ctx, 0)) }
+	setRetention := func(maxBytes uint64) command {
+		return func(_ *client.Client, g *client.Group) error {
+			return getError(g.SetRetention(ctx, &api.Retention{MaxBytes: maxBytes}))
+		}
+	}
 	setDefault := func(maxBytes uint64) command {
 		return func(c *client.Client, _ *client.Group) error {
 			return getError(c.SetDefaultRetention(ctx, &api.Retention{MaxBytes: maxBytes}))
@@ -63,6 +70,11 @@ func TestDelayedAttemptUndoesNoLaterCommand(t *testing.T) {
 		name, method string
 		first, later command
 	}{
+		{"retention", api.Log_Execute_FullMethodName, setRetention(1 << 20), setRetention(0)},
+		{"delete-set", api.Log_Execute_FullMethodName, deleteCursor, setCursor},
+		{"set-delete", api.Log_Execute_FullMethodName, setCursor, deleteCursor},
+		{"rewind-set", api.Log_Execute_FullMethodName, rewindCursor, setCursor},
+		{"set-rewind", api.Log_Execute_FullMethodName, setCursor, rewindCursor},
 		{"fence", api.Log_Execute_FullMethodName, fence, fence},
 		{"default", api.Cluster_SetDefaultRetention_FullMethodName, setDefault(1 << 20), setDefault(0)},
 		{"state", api.Cluster_SetNodeState_FullMethodName, setState(api.NodeState_NODE_STATE_DRAINING), setState(api.NodeState_NODE_STATE_ACTIVE)},

@@ -40,7 +40,7 @@ func requireSameGroup(sh shell, expectedName, actualName string) {
 	expected, actual := sh.getGroupStatus(expectedName), sh.getGroupStatus(actualName)
 	require.NotEqual(sh.t, expected.GroupId, actual.GroupId)
 	for _, status := range []*api.GroupStatus{expected, actual} {
-		status.Group, status.GroupId, status.Leader, status.Replicas, status.Term, status.Restore = "", 0, "", nil, 0, nil
+		status.Group, status.GroupId, status.Leader, status.Replicas, status.Term, status.Restore, status.SettingVersion = "", 0, "", nil, 0, nil, nil
 	}
 	require.Equal(sh.t, expected.String(), actual.String())
 	require.Equal(sh.t, runJSONLines[recordOutput](sh, "read", expectedName, "--no-data"), runJSONLines[recordOutput](sh, "read", actualName, "--no-data"))

@@ -27,6 +27,7 @@ const (
 	ClusterVersion3 = 3
 	// ClusterVersion4 changes the following.
 	// An imported file is also found by its fingerprint, and stores its relative path, source version and run ID.
+	// A group's state records the versions at which its cursors and its retention changed.
 	ClusterVersion4 = 4
 	// MaxClusterVersion is the highest version that this binary supports.
 	MaxClusterVersion = ClusterVersion4

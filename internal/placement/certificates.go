@@ -33,15 +33,16 @@ func (s *Service) RevokeCertificate(ctx context.Context, request *api.RevokedCer
 	if len(request.Name) > maxCertificateNameBytes {
 		return nil, api.Refusedf(api.Code_CODE_TOO_LARGE, "name has %d bytes, over the limit of %d", len(request.Name), maxCertificateNameBytes)
 	}
-	if err := s.node.RequireClusterVersion(pb.ClusterVersion2, "revoking a certificate"); err != nil {
-		return nil, err
-	}
 	certificate := &api.RevokedCertificate{Serial: serial, Issuer: issuer, Name: request.Name}
 	return runOnLeader(ctx, s, certificate, (*leader).revokeCertificate, api.ClusterClient.RevokeCertificate)
 }
 
 func (l *leader) revokeCertificate(ctx context.Context, certificate *api.RevokedCertificate) (*api.RevokedCertificates, error) {
 	err := l.update(ctx, func(c *control.Controller) error {
+		// The entry node may not have heard of the active version yet.
+		if err := l.service.node.RequireClusterVersion(pb.ClusterVersion2, "revoking a certificate"); err != nil && l.service.catalog.ClusterVersion < pb.ClusterVersion2 {
+			return err
+		}
 		// An earlier binary cannot store the issuer. Refusing instead would leave a stolen key valid until the upgrade ends.
 		if max(l.service.catalog.ClusterVersion, l.service.node.GetClusterVersion()) < pb.ClusterVersion3 {
 			certificate = &api.RevokedCertificate{Serial: certificate.Serial, Name: certificate.Name}

@@ -109,10 +109,11 @@ func (l *leader) runRound() error {
 	if meta.LeaderStoreId != s.node.StoreID() || meta.Term != l.term || meta.NextOffset > s.nextOffset {
 		return fmt.Errorf("leadership of term %d ended", l.term)
 	}
-	s.mu.Lock()
-	plan := l.controller.Plan(time.Now())
-	l.plannedRound++
-	s.mu.Unlock()
+	var plan control.Plan
+	l.inspect(func(c *control.Controller) {
+		plan = c.Plan(time.Now())
+		l.plannedRound++
+	})
 	for _, mutation := range plan.Mutations {
 		if err := s.commitMutation(l.ctx, mutation, false); err != nil {
 			return err

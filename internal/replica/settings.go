@@ -62,7 +62,7 @@ func planSetting(s *sequencer, request *api.CommandRequest) (*pb.Command, *api.E
 			// A reset that changes nothing still supersedes the earlier requests.
 			command = &pb.Command{Kind: &pb.Command_SetCursor{SetCursor: s.tail.Cursors[position]}}
 		}
-	case request.GetSetRetention() != nil:
+	case request.GetDeleteCursor() == nil:
 		command.Kind = &pb.Command_SetRetention{SetRetention: pb.CopyRetention(request.GetSetRetention())}
 	case position < 0 && (!isVersioned || api.ValidateName("cursor", cursor) != nil):
 		return nil, nil

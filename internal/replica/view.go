@@ -36,6 +36,7 @@ type View struct {
 	// Retention is the one in effect, or nil to keep everything.
 	Retention            *api.Retention
 	UsesDefaultRetention bool
+	SettingVersion       uint64
 	KeyCount             uint64
 	OriginalGroupID      uint64
 	// TimeUnixMs is the time of the latest append.
@@ -53,7 +54,7 @@ func (r *replica) makeView() *View {
 		IsStateOutdated: r.leader == nil && state.FirstOffset < r.log.GetFirstOffset(), Size: size, UncommittedSize: uncommittedSize,
 		Epoch: state.Epoch, Sealed: r.isSealed(), Cursors: state.Cursors, Snapshot: state.Snapshot, Restore: state.Restore,
 		Retention: r.getRetention(state), UsesDefaultRetention: state.Retention == nil, OriginalGroupID: state.OriginalGroupId,
-		KeyCount: state.KeyCount, TimeUnixMs: state.TimeUnixMs, Now: r.members.computeTimeBounds(r.set.Host), Recent: r.set.recent.findEntries(r),
+		SettingVersion: getSettingVersion(state), KeyCount: state.KeyCount, TimeUnixMs: state.TimeUnixMs, Now: r.members.computeTimeBounds(r.set.Host), Recent: r.set.recent.findEntries(r),
 	}
 }
 

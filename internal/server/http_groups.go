@@ -120,6 +120,9 @@ func handleSetRetention(c *call) error {
 
 func (c *call) executeCommand(request *api.CommandRequest) error {
 	request.Group = c.group
+	if request.GetSetCursor() != nil || request.GetDeleteCursor() != nil || request.GetSetRetention() != nil {
+		request.SettingVersion = c.parseOptionalUint("setting_version")
+	}
 	if err := c.authorize(api.Log_Execute_FullMethodName, request); err != nil {
 		return err
 	}
