@@ -255,7 +255,9 @@ func (w *watch) advance(page *api.ReadResponse) Event {
 	if len(page.Records) > 0 && page.Records[0].Offset != w.nextOffset {
 		return Event{}
 	}
-	w.nextOffset += uint64(len(page.Records))
+	if w.nextOffset += uint64(len(page.Records)); len(page.Records) > 0 {
+		w.router.damagedCount = 0
+	}
 	isLast := page.Sealed && w.nextOffset >= page.NextOffset
 	if isLast {
 		w.detach()
