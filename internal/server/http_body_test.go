@@ -6,7 +6,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"os"
 	"testing"
 	"time"
 
@@ -53,9 +52,7 @@ func TestUnreadBodyNeverRunsAsARequest(t *testing.T) {
 		require.Zero(t, byteCount, "the body got a response")
 	}
 	require.Equal(t, false, c.send("GET", c.leader.Address, "/v1/groups/g", nil).requireJSON(http.StatusOK)["sealed"])
-	log, err := os.ReadFile(c.leader.LogPath)
-	require.NoError(t, err)
-	require.NotContains(t, string(log), "panic")
+	require.NoError(t, c.leader.CheckLog())
 }
 
 // A failed read cancels the context of every later request on the connection.

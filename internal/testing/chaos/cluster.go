@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -105,17 +104,6 @@ func (m *member) waitUntilLostStoreRemoved(ctx context.Context) error {
 		}
 		return errors.Join(err, listError)
 	})
-}
-
-var panicPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE|.*violates Raft's rules|.*halted a replica.*panic: ).*$`)
-
-// checkLog finds a panic that coincided with an injected crash, and a violation of I10.
-func (m *member) checkLog() error {
-	text, err := os.ReadFile(m.LogPath)
-	if line := panicPattern.Find(text); line != nil {
-		return fmt.Errorf("the log of node %d has %q", m.Index, line)
-	}
-	return err
 }
 
 // dumpGoroutines ends the node with its stacks in its log.

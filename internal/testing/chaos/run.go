@@ -122,7 +122,7 @@ func (r *runner) runAndCheck(ctx context.Context) {
 		r.report.countHistory(&g.history)
 	}
 	for _, m := range r.members {
-		r.report.addViolations(m.checkLog())
+		r.report.addViolations(m.CheckLog())
 		m.dumpGoroutines()
 	}
 	if r.config.isExternal() && len(r.report.Violations) == 0 {

@@ -134,9 +134,9 @@ func TestNodeChecksRejectBadNodes(t *testing.T) {
 	require.NoError(t, os.Remove(paths[0]))
 	require.ErrorContains(t, m.checkCrashImage(), "DanglingCount:1")
 
-	require.NoError(t, m.checkLog())
+	require.NoError(t, m.CheckLog())
 	require.NoError(t, os.WriteFile(m.LogPath, []byte("ready\npanic: index out of range\n"), 0o600))
-	require.ErrorContains(t, m.checkLog(), "index out of range")
+	require.ErrorContains(t, m.CheckLog(), "index out of range")
 	require.NoError(t, os.WriteFile(m.LogPath, []byte("ready\nlevel=ERROR msg="+raftgroup.ViolationMessage+"\n"), 0o600))
-	require.ErrorContains(t, m.checkLog(), "I10")
+	require.ErrorContains(t, m.CheckLog(), "I10")
 }

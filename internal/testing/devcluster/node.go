@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -176,6 +177,17 @@ func (n *Node) CheckRunning() error {
 		return fmt.Errorf("node %d exited unexpectedly; its log ends with:\n%s", n.Index, n.ReadLogTail())
 	}
 	return nil
+}
+
+var panicPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE|.*panic serving |.*violates Raft's rules|.*halted a replica.*panic: ).*$`)
+
+// CheckLog finds a panic, also one that was recovered or coincided with an injected crash, and a violation of I10.
+func (n *Node) CheckLog() error {
+	text, err := os.ReadFile(n.LogPath)
+	if line := panicPattern.Find(text); line != nil {
+		return fmt.Errorf("the log of node %d has %q", n.Index, line)
+	}
+	return err
 }
 
 // ReadLogTail returns the last few KiB of the node's log, for error reports.

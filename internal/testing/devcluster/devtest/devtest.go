@@ -8,7 +8,9 @@
 package devtest
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -58,10 +60,11 @@ func GetBinary(t testing.TB) string {
 }
 
 // StartCluster starts a cluster that is killed when the test ends. By default it
-// has 3 nodes in a temporary directory. A failed test prints the nodes' logs.
+// has 3 nodes in a temporary directory. A failed test prints the nodes' logs, and a panic in one fails it.
 func StartCluster(t testing.TB, config devcluster.Config) *devcluster.Cluster {
 	t.Helper()
-	if config.Binary == "" {
+	isCurrentBinary := config.Binary == ""
+	if isCurrentBinary {
 		config.Binary = GetBinary(t)
 	}
 	if config.Directory == "" {
@@ -74,6 +77,11 @@ func StartCluster(t testing.TB, config devcluster.Config) *devcluster.Cluster {
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		cluster.Kill()
+		for _, node := range cluster.Nodes {
+			if err := node.CheckLog(); isCurrentBinary && err != nil && !errors.Is(err, fs.ErrNotExist) {
+				t.Error(err)
+			}
+		}
 		if t.Failed() {
 			for _, node := range cluster.Nodes {
 				t.Logf("log of node %d (%s):\n%s", node.Index, node.Address, node.ReadLogTail())
