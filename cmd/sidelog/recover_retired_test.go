@@ -18,6 +18,15 @@ import (
 // No learner can store the payload, so the recovered group has one copy when that copy's node is lost (I13).
 func TestFormerReplicasOutliveTheOnlyCopyOfARecoveredGroup(t *testing.T) {
 	t.Parallel()
+	checkLossOfTheOnlyCopy(t, false)
+}
+
+func TestFormerReplicasOutliveTheOnlyCopyAndTheMetaGroup(t *testing.T) {
+	t.Parallel()
+	checkLossOfTheOnlyCopy(t, true)
+}
+
+func checkLossOfTheOnlyCopy(t *testing.T, losesMetaGroup bool) {
 	sh, cluster := startCluster(t, devcluster.Config{NodeCount: 4, FaultLayer: true})
 	sh.run("group", "create", "g")
 	payload := generateData(1, sideloadedBytes)
@@ -54,13 +63,22 @@ func TestFormerReplicasOutliveTheOnlyCopyOfARecoveredGroup(t *testing.T) {
 	require.Error(t, err)
 
 	devtest.KillNodes(t, cluster.Nodes...)
+	if losesMetaGroup {
+		// A single node is no majority.
+		first := slices.IndexFunc(others, func(node *devcluster.Node) bool { return slices.Contains(nodes, node) })
+		devtest.StartNodes(t, others[first])
+		sh.via(others[first]).run("recover", "meta", "--accept-data-loss")
+		others = slices.Delete(others, first, first+1)
+	}
 	devtest.StartNodes(t, others...)
 	waitUntil(t, "the former replicas are found", func() bool {
 		preview, _, _ = sh.tryRun("recover", "group", "g")
 		return strings.Contains(preview, "would keep offsets [0, 3)")
 	})
 	require.Equal(t, 2, countFormerFiles(), "%s is down", recipient.Address)
-	sh.markLost(recipient)
+	if !losesMetaGroup {
+		sh.markLost(recipient)
+	}
 	require.Len(t, runJSONLines[api.RecoverGroupResponse](sh, "recover", "group", "g", "--accept-data-loss", "--fill-lost"), 1)
 	requireSameBytes(t, payload+"last", sh.run("read", "g", "--raw"))
 	waitUntil(t, "the former replicas are destroyed", func() bool { return countFormerFiles() == 0 })

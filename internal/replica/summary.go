@@ -103,6 +103,7 @@ func (r *replica) summarize(summary *pb.ReplicaSummary) *pb.ReplicaSummary {
 	if r.halt != nil {
 		summary.IsRetired = r.halt.isRetired
 		summary.HaltCause = strings.ToValidUTF8(r.halt.cause.Error(), "?")
+		summary.IsRetired = r.halt.isRetired
 	}
 	return summary
 }
