@@ -5,4 +5,5 @@
 - **Cause:** The files of `m1` were unknown when the manifest was written, so nothing told the later run that they are a part of a list.
 - **Fix:** The column `partial` marks such a row, and the files below it get a `copy`. Listing the saved rows again was rejected, because
   their sources may be deleted. A file with the name and bytes of a saved one is still ambiguous, and needs the full list.
+  The manifest also carries `--include-hidden`, without which the hidden files of such a directory were skipped.
 - **Test:** `sidelog.TestImportRerun/RemainingOfDirectory`.

@@ -122,11 +122,11 @@ func testImportRemainingAfterUnreadableManifest(f importFixture) {
 func testImportRemainingOfAbsentDirectory(f importFixture) {
 	f.writeFiles("m0/p=A", "m2/p=C")
 	remaining := filepath.Join(f.t.TempDir(), "remaining.csv")
-	f.requireRefusal("m0 m1 m2 --job-id=j --keep-going --remaining="+remaining, `m1.*no such file`, "A")
+	f.requireRefusal("m0 m1 m2 --job-id=j --keep-going --include-hidden --remaining="+remaining, `m1.*no such file`, "A")
 	f.requireFailure(`m1.*no such file`, "import", "--manifest", remaining, "--remaining", remaining)
-	f.writeFiles("m1/p=B")
+	f.writeFiles("m1/.hidden=H", "m1/p=B")
 	f.run("import", "--manifest", remaining)
-	f.requireImport("m0 m1 m2 --job-id=j", "ABC")
+	f.requireImport("m0 m1 m2 --job-id=j", "AHBC")
 }
 
 func testImportDryRunOfMissingGroup(f importFixture) {

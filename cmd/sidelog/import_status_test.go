@@ -45,10 +45,10 @@ func testImportStatusIgnoresPathSuffix(f importFixture) {
 	f.requireManifestImport("ABCDE", "p", "late/p", "eu/q", "early", "named/s x")
 	f.requireImport("argument --job-id=j", "ABCDEF")
 	for _, name := range []string{"other.csv", "monitor/manifest.csv"} {
-		f.requireStates("0 1 3", name, "./p", "late/p", "early/mapper/r")
+		f.requireStates("0 1", name, "./p", "late/p")
 		f.requireStates("unknown missing missing missing", name, "q", "r", "mapper/r", "s")
 	}
-	f.requireStates("unknown", "monitor/manifest.csv", "argument/sub/t")
+	f.requireStates("unknown unknown unknown", "monitor/manifest.csv", "argument/sub/t", "early/mapper/r", "p y")
 
 	// The remaining manifest has absolute paths.
 	remaining := filepath.Join(f.t.TempDir(), "remaining.csv")

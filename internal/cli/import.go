@@ -148,9 +148,10 @@ func (c *importCommand) listFiles(args []string) error {
 	if err != nil {
 		return err
 	}
-	if c.command.Flags().Changed("epoch") {
-		for index := range entries {
-			entries[index].defaultEpoch = &c.epoch
+	for index := range entries {
+		entry := &entries[index]
+		if entry.includesHidden = entry.includesHidden || c.includesHidden; c.command.Flags().Changed("epoch") {
+			entry.defaultEpoch = &c.epoch
 		}
 	}
 	if err := c.expandEntries(entries); err != nil {

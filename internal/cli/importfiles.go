@@ -138,7 +138,7 @@ func (e importEntry) makeChild(path string) importEntry {
 
 // skipHidden reports child if isHidden, unless such names are included.
 func (l *fileLister) skipHidden(child importEntry, isHidden bool) (isSkipped bool) {
-	if isSkipped = isHidden && !l.includesHidden; isSkipped {
+	if isSkipped = isHidden && !l.includesHidden && !child.includesHidden; isSkipped {
 		l.hiddenCount++
 		fmt.Fprintf(l.report, "%sskipped hidden %s; --include-hidden imports it\n", child.origin, escapeText(child.path))
 	}

@@ -161,8 +161,9 @@ func (m *fileMatcher) findByFingerprint(file *importFile) *pb.KeyRecord {
 
 // findByRelativePath serves a machine that has the manifest in another directory than the importer had.
 func (m *fileMatcher) findByRelativePath(file *importFile) *pb.KeyRecord {
+	// Under another name, the job may have a second file with this relative path, from another manifest.
 	record := m.byRelativePath[file.getRelativePath()]
-	if record == nil || record.ImportFile.NameIsId {
+	if record == nil || string(record.ImportFile.Name) != file.getName() {
 		return nil
 	}
 	// If this machine has the listed file, that is not the saved one, and may be one of another manifest.
@@ -187,9 +188,10 @@ func (m *fileMatcher) checkMissing(file *importFile) error {
 			return newUnknownFileError(saved)
 		}
 	}
-	// Without a relative path of its own, a record may be that of any file that this machine lacks.
+	// Unless its relative path or ID differs, a record may be that of a file that this machine lacks.
 	for _, saved := range m.unclaimed[filepath.Base(file.path)] {
-		if file.info == nil && len(saved.RelativePath) == 0 && (file.id == "" || !saved.NameIsId) {
+		mayHavePath := len(saved.RelativePath) == 0 || string(saved.RelativePath) == file.getRelativePath()
+		if file.info == nil && mayHavePath && (file.id == "" || !saved.NameIsId) {
 			return newUnknownFileError(saved)
 		}
 	}

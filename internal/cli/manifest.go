@@ -48,6 +48,8 @@ type importEntry struct {
 	// isPartial is set if the path could not be listed, and the manifest omits saved files of the group.
 	// If it is a directory, its files may share their names with those.
 	isPartial bool
+	// includesHidden is the --include-hidden of the run that wrote the manifest.
+	includesHidden bool
 }
 
 // loadManifest reads the manifest at path, or standard input if path is "-".

@@ -23,7 +23,7 @@ import (
 
 const (
 	// remainingHeader has every column. With at least minRemainingColumns and no row, it is the one manifest that may list no file.
-	remainingHeader     = minRemainingColumns + ",relative_path,partial\n"
+	remainingHeader     = minRemainingColumns + ",relative_path,partial,include_hidden\n"
 	minRemainingColumns = "group,path,size,sha256,id,job_id,epoch,directory,copy,default_epoch,correction"
 	// outdatedMarker precedes the remaining manifest of an earlier run, until a new run can replace it.
 	outdatedMarker = "OUTDATED\n"
@@ -160,7 +160,7 @@ func (m *manifest) parseRow(entry *importEntry, row map[string]string) error {
 			return fmt.Errorf("invalid sha256 %.140q: expected %d hexadecimal digits", text, 2*sha256.Size)
 		}
 	}
-	for column, value := range map[string]*bool{"correction": &entry.isCorrection, "partial": &entry.isPartial} {
+	for column, value := range map[string]*bool{"correction": &entry.isCorrection, "partial": &entry.isPartial, "include_hidden": &entry.includesHidden} {
 		var err error
 		if *value, err = strconv.ParseBool(cmp.Or(row[column], "false")); err != nil {
 			return fmt.Errorf("invalid %s %.140q: expected true or false", column, row[column])
@@ -210,9 +210,9 @@ func writeRemainingManifest(path, jobID string, files []importFile, results []cl
 				result = results[index]
 			}
 			if results == nil || result.Err != nil {
-				fmt.Fprintf(writer, "%s,%s,%s,%x,%s,%s,%s,%s,%s,%s,%t,%s,%t\n", file.group, formatPath(file.path), formatOptional(file.sizeBytes), file.sha256,
+				fmt.Fprintf(writer, "%s,%s,%s,%x,%s,%s,%s,%s,%s,%s,%t,%s,%t,%t\n", file.group, formatPath(file.path), formatOptional(file.sizeBytes), file.sha256,
 					quoteField(file.id), quoteField(jobID), formatOptional(file.epoch), formatPath(file.directory), formatOptional(cmp.Or(result.Copy, file.copyIndex)),
-					formatOptional(file.defaultEpoch), file.isCorrection, quoteField(file.relativePath), file.isPartial || file.err != nil && hasSavedFiles[file.group])
+					formatOptional(file.defaultEpoch), file.isCorrection, quoteField(file.relativePath), file.isPartial || file.err != nil && hasSavedFiles[file.group], file.includesHidden)
 			}
 		}
 		return writer.Flush()
