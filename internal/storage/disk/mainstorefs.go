@@ -148,14 +148,14 @@ func (m *mainStoreFS) releaseSpace(category vfs.DiskWriteCategory) bool {
 	space := m.volume.space
 	switch category {
 	case compactionCategory:
-		return false
+		return space.compactionBallast.isLent.Load() && space.compactionBallast.releaseStep()
 	case flushCategory:
 		// A backlog of flushes stalls Pebble, and with it the checkpoints that free segments.
-		return space.handleDiskFull() || (m.volume.hasFlushBacklog.Load() && space.releaseRewriteStep())
+		return space.handleDiskFull() || space.compactionBallast.releaseStep() || (m.volume.hasFlushBacklog.Load() && space.releaseRewriteStep())
 	case SurvivorCategory:
 		return space.handleDiskFull() || space.releaseRewriteStep() || m.releaseStartStep()
 	default:
-		return space.handleDiskFull() || m.releaseStartStep() || space.releaseRewriteStep()
+		return space.handleDiskFull() || m.releaseStartStep() || space.releaseRewriteStep() || space.compactionBallast.releaseStep()
 	}
 }
 

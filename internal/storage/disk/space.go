@@ -113,7 +113,10 @@ type Account struct {
 	ballast        ballast
 	startBallast   ballast
 	rewriteBallast ballast
-	level          atomic.Uint32
+
+	compactionBallast compactionBallast
+
+	level atomic.Uint32
 	// bytesUntilPoll is how much more the main store may write before the file system is polled early.
 	bytesUntilPoll atomic.Int64
 
@@ -145,6 +148,7 @@ func newAccount(fs vfs.FS, directory string, maxDiskBytes int64, logger *slog.Lo
 		rewriteBallast: newBallast(fs, fs.PathJoin(directory, rewriteBallastFileName), logger),
 		diskFreeBytes:  unlimitedBytes, diskTotalBytes: unlimitedBytes,
 	}
+	a.compactionBallast.ballast = newBallast(fs, fs.PathJoin(directory, compactionBallastFileName), logger)
 	a.bytesUntilPoll.Store(unlimitedBytes)
 	a.pollFileSystem()
 	return a
@@ -270,6 +274,7 @@ func (a *Account) runPoller(ctx context.Context, overlay *overlayFS) {
 		// While tables wait in memory, they need every free block.
 		if !overlay.isActive.Load() {
 			a.fillRewriteBallast()
+			a.resizeCompactionBallast()
 		}
 		a.pollFileSystem()
 		if level := SpaceLevel(a.level.Load()); level != loggedLevel {

@@ -18,14 +18,17 @@ const (
 	toleratedGarbageBytes   = 64 << 20
 	toleratedGarbageDivisor = 8
 	minGarbageBytes         = 1 << 20
+	// maxCompactionMemTableCount bounds the input of one compaction: all of level 0, and the level below.
+	maxCompactionMemTableCount = 24
 )
 
 // Compactor frees the space of dropped entries and rows. Pebble compacts by the
 // sizes of its levels, which a deletion hardly changes, so the Compactor goes by
 // the dropped bytes instead.
 type Compactor struct {
-	store            *Store
-	previousPosition SyncPosition
+	store              *Store
+	previousPosition   SyncPosition
+	maxCompactionBytes int64
 	// lastCommitTime is when a commit was last seen, and lastToleratedTime when the garbage was last tolerable.
 	lastCommitTime, lastToleratedTime time.Time
 }
@@ -33,6 +36,7 @@ type Compactor struct {
 // NewCompactor returns the Compactor of a store whose logs hold liveBytes of inline records.
 func NewCompactor(store *Store, liveBytes int64) *Compactor {
 	c := &Compactor{store: store, lastToleratedTime: time.Now()}
+	c.maxCompactionBytes = maxCompactionMemTableCount * int64(store.adaptToSegments(store.makePebbleOptions()).MemTableSize)
 	if store.mayHavePebbleEntries {
 		// The records in segments must not hide the dropped ones in Pebble.
 		liveBytes = max(0, liveBytes-store.segments.GetSizeBytes())
@@ -51,6 +55,8 @@ func (s *Store) getGarbageBytes() int64 {
 // beside the free space. One goroutine calls it.
 func (c *Compactor) CompactIfDue(ctx context.Context, liveBytes int64) error {
 	now, garbageBytes, space := time.Now(), c.store.getGarbageBytes(), c.store.config.Files.GetSpace()
+	// A table can exceed its WAL.
+	c.store.config.Files.SetCompactionBytes(min(c.store.GetTableBytes()+2*int64(c.store.db.Metrics().WAL.Size), c.maxCompactionBytes))
 	if position := c.store.GetSyncPosition(); position != c.previousPosition {
 		c.previousPosition, c.lastCommitTime = position, now
 	}
@@ -68,7 +74,8 @@ func (c *Compactor) CompactIfDue(ctx context.Context, liveBytes int64) error {
 		return nil
 	}
 	droppedBytes := c.store.droppedBytes.Load()
-	if err := c.store.compactInPieces(ctx, space.AvailableBytes/4); err != nil {
+	compact := func() error { return c.store.compactInPieces(ctx, space.AvailableBytes/4) }
+	if err := c.store.config.Files.LendCompactionBallast(compact); err != nil {
 		return err
 	}
 	c.store.compactedBytes.Store(droppedBytes)
