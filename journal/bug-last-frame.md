@@ -21,10 +21,13 @@ acknowledged. Votes and the leader's own entries take the same path. The electio
 | An empty frame before each acknowledgement | Not built. Zeros to the segment's end, a cut or a deleted segment take both frames, and on a full disk they share a block. |
 | Sync the record beside the frame | Not built. A record without its frame would then be an ordinary torn state, unless it held all entries too. |
 | The guard without its timeout | Not built. After a power loss a majority could not elect while one voter stays down. |
-| A file of fixed size, synced after the frame | Chosen. It needs no free space, and earlier releases ignore it. |
+| A file of fixed size, synced after the frame | Chosen. It needs no free space. |
 
 Records overwrite two slots in turn, and each slot has two copies, 32 KiB apart. A summary above 16 KiB goes into an empty frame, which is then the
-one recorded. A flag in each frame's batch says that its writer maintains the file, so a missing file is damage, except after an earlier release.
+one recorded. A flag in each frame's batch says that its writer maintains the file, so a missing file is damage, except before the switch.
+
+The file waits for format 4. Until then every commit ends with the empty frame, which format 3 can read. That covers any damage to the commit's own frame,
+but not the loss of both frames. Format 1 commits through Pebble's WAL, and has only the marker.
 
 The same evidence settles two other faults:
 
@@ -45,8 +48,7 @@ Let frame A be acknowledged, and let the replay end at T < A. Both copies of one
 A power loss tears only the slot that is being written, whose frames are durable, so it gives case 2 with V < T and never loses a store.
 
 So a loss goes unnoticed only if the frames vanish and both copies return to valid earlier contents. That is a rollback of the disk, byte for byte a state that
-it once had, which no local check can reject. Checksums fail with a probability of 2^-64. The frames that an earlier release wrote before a crash have no record,
-until this release has started once.
+it once had, which no local check can reject. Checksums fail with a probability of 2^-64. All this holds from the first commit in format 4.
 
 ## Cost
 

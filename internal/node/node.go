@@ -176,6 +176,7 @@ func (n *Node) openStores() (contents *logstore.Contents, err error) {
 			OnSync:         func(position logstore.SyncPosition) error { return n.directory.SaveSyncPosition(mainStoreFS, position) },
 			CanUseSegments: func() bool { return n.GetRequiredVersion() >= pb.ClusterVersion2 },
 			CanUseFormat3:  func() bool { return n.GetRequiredVersion() >= pb.ClusterVersion3 },
+			CanUseFormat4:  func() bool { return n.GetRequiredVersion() >= pb.ClusterVersion4 },
 		})
 		return err
 	})

@@ -23,7 +23,7 @@ import (
 // Pebble takes a MANIFEST record with an altered header for a torn end. If it was the edit of a
 // flush, Pebble then deletes that table and replays the later WALs on top of the earlier tables.
 // The commits in between are missing, although the sync position is current (I7, I13). So are those of
-// a WAL that is missing or short. A MANIFEST's synced length is known unless an earlier release wrote it.
+// a WAL that is missing or short. A MANIFEST's synced length is known from format 4 on.
 
 const (
 	// initialManifestNumber is the only MANIFEST that becomes current before an edit follows its snapshot.

@@ -26,7 +26,9 @@ type manifestFixture struct {
 }
 
 func openManifestStore(fs vfs.FS, isReadOnly bool) (*Store, error) {
-	return Open(Config{FS: fs, Directory: dataDirectory, BootID: rand.Uint64(), ReadOnly: isReadOnly, Logger: slog.New(slog.DiscardHandler)})
+	return Open(Config{
+		FS: fs, Directory: dataDirectory, BootID: rand.Uint64(), ReadOnly: isReadOnly, Logger: slog.New(slog.DiscardHandler), CanUseFormat4: func() bool { return true },
+	})
 }
 
 func (f *manifestFixture) restartStore() {

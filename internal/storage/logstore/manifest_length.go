@@ -19,8 +19,12 @@ const (
 )
 
 // manifestLengthFS records the synced length of each MANIFEST before Pebble acts on an edit, so that a start can tell
-// a lost edit from a torn one (I7). A name needs no block, and changes atomically. Earlier releases ignore the file.
-type manifestLengthFS struct{ vfs.FS }
+// a lost edit from a torn one (I7). A name needs no block, and changes atomically.
+type manifestLengthFS struct {
+	vfs.FS
+	// isEnabled is false before format 4. The next sync then records the whole length of an open MANIFEST.
+	isEnabled func() bool
+}
 
 func (m manifestLengthFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if !strings.HasPrefix(m.PathBase(path), manifestPrefix) {
@@ -33,7 +37,7 @@ func (m manifestLengthFS) Create(path string, category vfs.DiskWriteCategory) (v
 	if err != nil {
 		return nil, err
 	}
-	return &manifestLengthFile{File: file, fs: m.FS, path: path}, nil
+	return &manifestLengthFile{File: file, fs: m, path: path}, nil
 }
 
 // removeObsoleteLengths removes the lengths of missing MANIFESTs, and those of the one at newPath.
@@ -59,7 +63,7 @@ func parseManifestLength(name string) (manifestName string, lengthBytes int64, i
 	return manifestName, lengthBytes, hasPrefix && err == nil
 }
 
-// findManifestLength returns the synced length of the MANIFEST at path, or 0 if an earlier release wrote it.
+// findManifestLength returns the synced length of the MANIFEST at path, or 0 if its last edit precedes format 4.
 func findManifestLength(fs vfs.FS, path string) (syncedBytes int64, err error) {
 	names, err := fs.List(fs.PathDir(path))
 	for _, name := range names {
@@ -72,7 +76,7 @@ func findManifestLength(fs vfs.FS, path string) (syncedBytes int64, err error) {
 
 type manifestLengthFile struct {
 	vfs.File
-	fs   vfs.FS
+	fs   manifestLengthFS
 	path string
 	// syncedBytes is in the name of the length file, which does not exist while it is 0.
 	writtenBytes, syncedBytes int64
@@ -85,7 +89,7 @@ func (f *manifestLengthFile) Write(data []byte) (int, error) {
 }
 
 func (f *manifestLengthFile) Sync() error {
-	if err := f.File.Sync(); err != nil || f.writtenBytes == f.syncedBytes {
+	if err := f.File.Sync(); err != nil || f.writtenBytes == f.syncedBytes || !f.fs.isEnabled() {
 		return err
 	}
 	if err := f.saveLength(); err != nil {

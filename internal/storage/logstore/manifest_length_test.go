@@ -2,8 +2,10 @@ package logstore
 
 import (
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -75,6 +77,23 @@ func TestManifestShorterThanItsSyncedLengthIsDamage(t *testing.T) {
 	for sizeBytes := len(before); sizeBytes < len(after); sizeBytes++ {
 		require.ErrorContains(t, f.openWithManifest(fs, path, after[:sizeBytes], "a lost edit"), "the valid edits of")
 	}
+}
+
+func TestManifestLengthIsKeptFromFormat4On(t *testing.T) {
+	var isFormat4 atomic.Bool
+	f := &manifestFixture{t: t, fs: vfs.NewMem()}
+	var err error
+	f.store, err = Open(Config{FS: f.fs, Directory: dataDirectory, BootID: 1, Logger: slog.New(slog.DiscardHandler), CanUseFormat4: isFormat4.Load})
+	require.NoError(t, err)
+	defer f.store.Close()
+	f.flushKey()
+	require.Empty(t, listManifestLengths(t, f.fs))
+	isFormat4.Store(true)
+	f.flushKey()
+	fs, path, content := f.copyFiles()
+	syncedBytes, err := findManifestLength(fs, path)
+	require.NoError(t, err)
+	require.EqualValues(t, len(content), syncedBytes)
 }
 
 // keepWALs runs one start that, as on a full disk, adds a WAL and changes no other file.

@@ -96,7 +96,7 @@ func (n *testNode) open() *Contents {
 		FS: n.files.MainStoreFS(), Directory: dataDirectory, Files: n.files, BootID: rand.Uint64(),
 		MaxDiskBytes: n.maxMainBytes, MustExist: len(n.models) > 0, Logger: slog.New(slog.DiscardHandler),
 		CanUseSegments: func() bool { return !n.isFormat1.Load() }, CanUseFormat3: func() bool { return true },
-		DisableMaintenance: n.disableMaintenance,
+		CanUseFormat4: func() bool { return !n.isFormat1.Load() }, DisableMaintenance: n.disableMaintenance,
 	})
 	require.NoError(n.t, err)
 	contents, err := n.store.Recover()

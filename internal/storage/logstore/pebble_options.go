@@ -25,7 +25,7 @@ func (s *Store) makePebbleOptions() *pebble.Options {
 	}
 	descriptors, _ := memory.GetDescriptorBudget() // The server reports a limit that is too low.
 	options := &pebble.Options{
-		FS:                          orderedMarkerFS{failStopFS{emptyOptionsFS{manifestLengthFS{s.config.FS}}, s.pebbleContext, s.failPebble, s.config.CanUseSegments}},
+		FS:                          orderedMarkerFS{failStopFS{emptyOptionsFS{manifestLengthFS{s.config.FS, s.canUseFormat4}}, s.pebbleContext, s.failPebble, s.config.CanUseSegments}},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		ErrorIfNotExists:            s.config.MustExist,
 		ReadOnly:                    s.config.ReadOnly,

@@ -49,6 +49,7 @@ func (s *Store) openSegments(directory string) (err error) {
 		GetFailure: s.getFailure, Fail: func(err error) { _ = s.fail(markDamage(err)) },
 		GetSpace: s.getSpace, ScheduleRead: s.scheduleRewriteRead,
 		CanWriteSummaries: func() bool { return s.config.CanUseFormat3 != nil && s.config.CanUseFormat3() },
+		CanWriteTailFile:  s.canUseFormat4,
 		OnRowsDropped:     func(sizeBytes int64) { s.droppedBytes.Add(sizeBytes) },
 	})
 	if err != nil {
@@ -63,6 +64,10 @@ func (s *Store) openSegments(directory string) (err error) {
 		s.mayHavePebbleEntries = true
 		return errStopScan
 	})
+}
+
+func (s *Store) canUseFormat4() bool {
+	return s.config.CanUseFormat4 != nil && s.config.CanUseFormat4()
 }
 
 // getVolume returns nil for a store that was opened without side files.

@@ -57,6 +57,8 @@ type Config struct {
 	CanUseSegments func() bool
 	// CanUseFormat3, if set, reports the same for cluster version 2.
 	CanUseFormat3 func() bool
+	// CanUseFormat4, if set, reports the same for cluster version 3.
+	CanUseFormat4 func() bool
 	// DisableMaintenance leaves the segments' checkpoints and rewrites to WriteCheckpoint and CompactSegments, for a deterministic caller.
 	DisableMaintenance bool
 	// MustExist makes a missing database an ErrDamaged instead of creating it.

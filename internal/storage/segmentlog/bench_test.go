@@ -32,7 +32,7 @@ func BenchmarkCommit(b *testing.B) {
 			l, err := Open(Config{
 				FS: discardingFS{fs}, Directory: testDirectory, DB: db, SegmentBytes: 32 << 20, DisableMaintenance: true,
 				GetSpace: func() Space { return Space{AvailableBytes: 1 << 40} }, GetFailure: func() error { return nil },
-				CanWriteSummaries: func() bool { return hasSummaries },
+				CanWriteSummaries: func() bool { return hasSummaries }, CanWriteTailFile: func() bool { return true },
 			})
 			require.NoError(b, err)
 			defer l.Close()

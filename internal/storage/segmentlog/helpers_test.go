@@ -64,10 +64,10 @@ func newTestLog(t *testing.T, base vfs.FS) *testLog {
 	l.config = Config{
 		FS: l.fs, Directory: testDirectory, SegmentBytes: testSegmentBytes, CheckpointEntryCount: 1 << 20, MaxOpenFileCount: 3, DisableMaintenance: true,
 		Logger: slog.New(slog.DiscardHandler), GetSpace: func() Space { return *l.space.Load() },
-		CanWriteSummaries: func() bool { return true },
-		Fail:              func(err error) { l.failure.CompareAndSwap(nil, &err) },
-		ScheduleRead:      func(_ context.Context, _ int64, read func() error) error { l.scheduledReadCount.Add(1); return read() },
-		OnRowsDropped:     func(sizeBytes int64) { l.droppedRowBytes.Add(sizeBytes) },
+		CanWriteSummaries: func() bool { return true }, CanWriteTailFile: func() bool { return true },
+		Fail:          func(err error) { l.failure.CompareAndSwap(nil, &err) },
+		ScheduleRead:  func(_ context.Context, _ int64, read func() error) error { l.scheduledReadCount.Add(1); return read() },
+		OnRowsDropped: func(sizeBytes int64) { l.droppedRowBytes.Add(sizeBytes) },
 		GetFailure: func() error {
 			if err := l.failure.Load(); err != nil {
 				return *err

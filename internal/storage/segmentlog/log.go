@@ -70,6 +70,8 @@ type Config struct {
 	Logger             *slog.Logger
 	// CanWriteSummaries reports whether the store has format 3 (summary.go, rollback.go). It must not block.
 	CanWriteSummaries func() bool
+	// CanWriteTailFile reports whether the store has format 4 (tail.go). It must not block.
+	CanWriteTailFile func() bool
 	// GetSpace must not block.
 	GetSpace func() Space
 	// ScheduleRead runs read, a read of the disk for a rewrite, when the disk has room for it.
@@ -213,10 +215,10 @@ func (l *Log) Activate(salt uint64) error {
 	l.salt, l.tail = salt|1, position{segment: l.nextNumber}
 	l.mutex.Unlock()
 	l.readTailFile()
-	if err := l.tailFile.OpenForWrite(0, nil); err != nil {
-		return fmt.Errorf("create %s: %w", TailFileName, err)
+	if err := l.openTailFile(); err != nil {
+		return err
 	}
-	if err := l.config.DB.Set(appliedKey, appendUvarints(nil, 0, tailFlag), pebble.NoSync); err != nil {
+	if err := l.config.DB.Set(appliedKey, l.encodeApplied(0), pebble.NoSync); err != nil {
 		return err
 	}
 	return l.saveCheckpoint(l.tail)

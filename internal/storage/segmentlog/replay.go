@@ -47,11 +47,8 @@ func (r *replay) replayFrames() error {
 	if l.config.ReadOnly {
 		return nil
 	}
-	if err := l.tailFile.OpenForWrite(l.tail.sequence, l.lastSummary); err != nil {
-		return fmt.Errorf("record frame %d in %s: %w", l.tail.sequence, TailFileName, err)
-	}
-	if !r.needsCheckpoint {
-		return nil
+	if err := l.openTailFile(); err != nil || !r.needsCheckpoint {
+		return err
 	}
 	l.endTailSegmentLocked()
 	return l.writeCheckpoint()

@@ -14,7 +14,8 @@ import (
 // file durably holds the frame's sequence and, if it fits, its summary. A frame that the file
 // names is replayed or the store is lost, and no frame after it was acknowledged (I7, I13).
 //
-// Releases of format 3 and earlier ignore the file. Their frames lack tailFlag.
+// Before format 4 there is no such file, and frames lack tailFlag. A commit then ends with
+// an empty frame, which covers damage to its frame but not the loss of both.
 
 const (
 	// TailFileName is the name of the tail file in Config.Directory.
@@ -25,6 +26,25 @@ const (
 
 func (l *Log) readTailFile() {
 	l.tailFile = slotfile.Read(l.config.FS, l.config.FS.PathJoin(l.config.Directory, TailFileName), l.salt)
+}
+
+// openTailFile records the current tail, once the store has format 4.
+func (l *Log) openTailFile() error {
+	if l.tailFile.IsOpen() || !l.config.CanWriteTailFile() {
+		return nil
+	}
+	if err := l.tailFile.OpenForWrite(l.tail.sequence, l.lastSummary); err != nil {
+		return fmt.Errorf("record frame %d in %s: %w", l.tail.sequence, TailFileName, err)
+	}
+	return nil
+}
+
+// encodeApplied returns the value of appliedKey.
+func (l *Log) encodeApplied(sequence uint64) []byte {
+	if l.tailFile.IsOpen() {
+		return appendUvarints(nil, sequence, tailFlag)
+	}
+	return appendUvarints(nil, sequence)
 }
 
 // restoreLastFrames replays the damaged frames after the tail from their summaries in the tail file.

@@ -2,6 +2,7 @@ package segmentlog
 
 import (
 	"bytes"
+	"io/fs"
 	"maps"
 	"path"
 	"syscall"
@@ -265,4 +266,50 @@ func TestFramesOfAReleaseWithoutTailFileAreProtectedAfterAStart(t *testing.T) {
 		require.NoError(t, image.open())
 		require.Equal(t, []uint64{4}, image.listDamaged(1))
 	}
+}
+
+// startFormat3Log returns a log that has format 4 once isFormat4 is set.
+func startFormat3Log(t *testing.T, isFormat4 *bool) *testLog {
+	l := newTestLog(t, vfs.NewMem())
+	l.config.CanWriteTailFile = func() bool { return *isFormat4 }
+	require.NoError(t, l.open())
+	return l
+}
+
+func TestDamagedLastCommitOfFormat3KeepsItsVoteAndIndex(t *testing.T) {
+	l := startFormat3Log(t, new(false))
+	l.addEntries(1, 1, 1000)
+	l.commitVote(0)
+	_, err := l.fs.Stat(tailFilePath)
+	require.ErrorIs(t, err, fs.ErrNotExist)
+	image := l.loadCrashImage(1)
+	image.writeAt(l.listSegmentPaths()[0], make([]byte, pageBytes), 0)
+	require.NoError(t, image.open())
+	image.requireVote(0)
+	require.Equal(t, []uint64{1}, image.listDamaged(1))
+}
+
+func TestPowerLossAtTheSwitchToFormat4LosesNothing(t *testing.T) {
+	isFormat4 := false
+	l := startFormat3Log(t, &isFormat4)
+	l.commitFrames(2)
+	var images []*testLog
+	l.fs.SetObserver(func(faultfs.Event) {
+		for seed := range uint64(4) {
+			images = append(images, l.loadCrashImage(seed))
+		}
+	})
+	isFormat4 = true
+	l.commitVote(0)
+	l.fs.SetObserver(nil)
+	require.NotEmpty(t, images)
+	for _, image := range images {
+		require.NoError(t, image.open())
+		image.requireConsistent()
+		image.close()
+	}
+	image := l.loadCrashImage(1)
+	image.truncateFile(l.listSegmentPaths()[0], 4*pageBytes)
+	require.NoError(t, image.open())
+	image.requireVote(0)
 }

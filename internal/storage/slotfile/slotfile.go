@@ -200,9 +200,12 @@ func (f *File) encodeCopy(sequence uint64, payload []byte) []byte {
 	return f.buffer
 }
 
-// Close does nothing for a nil File, or before OpenForWrite.
+// IsOpen reports whether OpenForWrite has opened the file. It accepts a nil File.
+func (f *File) IsOpen() bool { return f != nil && f.file != nil }
+
+// Close does nothing unless IsOpen is true.
 func (f *File) Close() error {
-	if f == nil || f.file == nil {
+	if !f.IsOpen() {
 		return nil
 	}
 	return f.file.Close()

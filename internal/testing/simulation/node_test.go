@@ -128,7 +128,7 @@ func (n *node) start() {
 	p.store, err = logstore.Open(logstore.Config{
 		FS: p.files.MainStoreFS(), Directory: dataDirectory, Files: p.files, BootID: p.bootID, MaxDiskBytes: mainStoreScaleBytes, Logger: logger,
 		CanUseSegments: func() bool { return !n.isBelowVersion2 }, DisableMaintenance: true,
-		CanUseFormat3: func() bool { return !n.isBelowVersion2 },
+		CanUseFormat3: func() bool { return !n.isBelowVersion2 }, CanUseFormat4: func() bool { return !n.isBelowVersion2 },
 	})
 	c.checkNoError(err, "open main store")
 	contents, err := p.store.Recover()
