@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/milvale/sidelog/api"
@@ -21,6 +22,9 @@ const (
 	snapshotHeader       = "Sidelog-Snapshot-Covers-Before"
 )
 
+// abandonedReadTimeout is how long after its start a read of a failed upload may wait for the client.
+const abandonedReadTimeout = 2 * time.Second
+
 // httpAppend is one POST of a record. A record below the sideload threshold is
 // buffered; a larger one is streamed and never held in memory (I8).
 type httpAppend struct {
@@ -32,6 +36,12 @@ type httpAppend struct {
 	// isConsumed means that bytes after prefix were read, so the body cannot be read again.
 	isConsumed bool
 	readBytes  uint64
+
+	// readMutex orders the changes of the read deadline, because a read can outlive its failed upload.
+	readMutex sync.Mutex
+	// readStartTime is zero unless a read is pending.
+	readStartTime time.Time
+	hasFailed     bool
 }
 
 func handleAppendRecord(c *call) error {
@@ -79,8 +89,32 @@ func handleAppendRecord(c *call) error {
 	if err = c.route(operation); err != nil && !a.isBuffered {
 		// A read of the body may have failed, or may still be pending and change the connection's deadline.
 		c.writer.Header().Set("Connection", "close")
+		a.limitPendingRead()
 	}
 	return err
+}
+
+// limitPendingRead frees the chunk that a stalled client's read holds, which no limit on uploads counts any more (I8).
+func (a *httpAppend) limitPendingRead() {
+	a.readMutex.Lock()
+	defer a.readMutex.Unlock()
+	if a.hasFailed = true; !a.readStartTime.IsZero() {
+		_ = http.NewResponseController(a.writer).SetReadDeadline(a.readStartTime.Add(abandonedReadTimeout))
+	}
+}
+
+// setReadState takes the start time of a read, or zero after it.
+func (a *httpAppend) setReadState(startTime time.Time) {
+	a.readMutex.Lock()
+	defer a.readMutex.Unlock()
+	var deadline time.Time
+	if a.readStartTime = startTime; !startTime.IsZero() && a.hasFailed {
+		deadline = startTime.Add(abandonedReadTimeout)
+	} else if !startTime.IsZero() {
+		deadline = startTime.Add(transferIdleTimeout)
+	}
+	// Setting a deadline fails only on a closed connection, which the read reports.
+	_ = http.NewResponseController(a.writer).SetReadDeadline(deadline)
 }
 
 // bufferPrefix reads the body up to the sideload threshold. It leaves a body that
@@ -98,9 +132,7 @@ func (a *httpAppend) bufferPrefix() (err error) {
 // Read reads the request body, with an idle timeout.
 func (a *httpAppend) Read(buffer []byte) (int, error) {
 	a.isConsumed = true
-	controller := http.NewResponseController(a.writer)
-	// Setting a deadline fails only on a closed connection, which the read reports.
-	_ = controller.SetReadDeadline(time.Now().Add(transferIdleTimeout))
+	a.setReadState(time.Now())
 	if sizeBytes := a.request.ContentLength; sizeBytes < 0 || sizeBytes >= pacing.PacketBytes {
 		getSession(a.request.Context()).flow.MarkReceiving()
 	}
@@ -111,7 +143,7 @@ func (a *httpAppend) Read(buffer []byte) (int, error) {
 		return count, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "request body was cut off: %v", err)
 	}
 	// A deadline that expires while the record commits would cancel the request.
-	_ = controller.SetReadDeadline(time.Time{})
+	a.setReadState(time.Time{})
 	return count, err
 }
 
