@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"io"
@@ -25,7 +26,8 @@ func (g *Group) Upload(ctx context.Context, source io.ReaderAt, sizeBytes int64,
 
 // UploadStream appends everything that source yields as one record. source is
 // read once, so unlike Upload it fails with CODE_UNAVAILABLE if the leader fails
-// while a record of api.SideloadThresholdBytes or more is being sent.
+// while a record of api.SideloadThresholdBytes or more is being sent, or if source
+// then yields nothing for 30 s.
 func (g *Group) UploadStream(ctx context.Context, source io.Reader, options ...AppendOption) (AppendResult, error) {
 	var prefix bytes.Buffer
 	if _, err := io.CopyN(&prefix, source, api.SideloadThresholdBytes); err == io.EOF { //nolint:errorlint // Only io.EOF itself is a regular end.
@@ -37,9 +39,9 @@ func (g *Group) UploadStream(ctx context.Context, source io.Reader, options ...A
 	isConsumed := false
 	u.openSource = func() (io.Reader, error) {
 		if isConsumed {
-			return nil, newLocalError(api.Code_CODE_UNAVAILABLE, u.lastFailure, "upload was interrupted and its source cannot be read again")
+			return nil, newLocalError(api.Code_CODE_UNAVAILABLE, u.firstFailure, "upload was interrupted and its source cannot be read again")
 		}
-		isConsumed = true
+		isConsumed, u.firstFailure = true, nil
 		return io.MultiReader(&prefix, source), nil
 	}
 	return u.run(ctx)
@@ -60,7 +62,8 @@ type upload struct {
 	// checkSource, if set, can prevent the commit of bytes that have been staged.
 	checkSource func() error
 
-	lastFailure error
+	// firstFailure is that of the attempt that read a stream. Later attempts may only have reached a follower.
+	firstFailure error
 	// isUnknown is set once a commit may have been applied.
 	isUnknown bool
 }
@@ -96,7 +99,7 @@ func (u *upload) run(ctx context.Context) (AppendResult, error) {
 	var response *api.AppendResponse
 	err := u.group.client.retry(ctx, u, func(ctx context.Context, target *node) (err error) {
 		if response, err = u.attempt(ctx, target); err != nil {
-			u.lastFailure, u.isUnknown = api.AsError(err), u.isUnknown || hasUnknownOutcome(err)
+			u.firstFailure, u.isUnknown = cmp.Or[error](u.firstFailure, api.AsError(err)), u.isUnknown || hasUnknownOutcome(err)
 			u.turn.setAdmitted(false)
 		}
 		return err

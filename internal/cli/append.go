@@ -118,7 +118,7 @@ func (in appendInput) appendRecord(ctx context.Context, options []client.AppendO
 	if position, seekError := file.Seek(0, io.SeekCurrent); seekError == nil && position == 0 && info.Mode().IsRegular() && info.Size() > 0 {
 		result, err = in.group.Upload(ctx, watchedReaderAt{in.input, in.watchdog}, info.Size(), options...)
 	} else {
-		result, err = in.group.UploadStream(ctx, watchedReader{in.openStream(ctx), in.watchdog}, options...)
+		result, err = in.uploadStream(ctx, options)
 	}
 	if err != nil {
 		return addOutcome(err)
