@@ -28,6 +28,7 @@ const (
 	// ClusterVersion4 changes the following.
 	// An imported file is also found by its fingerprint, and stores its relative path, source version and run ID.
 	// A group's state records the versions at which its cursors and its retention changed.
+	// An unreachable voter becomes a learner before its replacement votes, and the descriptor names it.
 	ClusterVersion4 = 4
 	// MaxClusterVersion is the highest version that this binary supports.
 	MaxClusterVersion = ClusterVersion4

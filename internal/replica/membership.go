@@ -11,13 +11,13 @@ import (
 )
 
 // minVoterCount keeps a group from shrinking to where one disk holds its only
-// copy, or where ReadIndex needs no round trip.
+// copy, or where ReadIndex needs no round trip. Only findReplacedVoter can leave one voter fewer.
 const minVoterCount = 3
 
 type membershipRequest struct {
 	change *pb.MembershipChange
 	done   func(*pb.Descriptor, *api.Error)
-	// isDemotion is set during the first of the two steps that remove a voter.
+	// isDemotion is set during the first of the two steps that remove or replace a voter.
 	isDemotion bool
 }
 
@@ -36,8 +36,8 @@ func (m *membershipRequest) complete(r *replica, err *api.Error) {
 	case err != nil:
 		m.done(nil, err)
 	case m.isDemotion:
-		removal := &pb.MembershipChange{Kind: m.change.Kind, StoreId: m.change.StoreId, DescriptorIndex: r.getDescriptor().Index}
-		r.set.ChangeMembership(r.log.GroupID(), removal, m.done)
+		next := &pb.MembershipChange{Kind: m.change.Kind, StoreId: m.change.StoreId, DescriptorIndex: r.getDescriptor().Index}
+		r.set.ChangeMembership(r.log.GroupID(), next, m.done)
 	default:
 		m.done(r.getDescriptor(), nil)
 	}
@@ -81,7 +81,21 @@ func (m *membershipRequest) applyChange(s *sequencer, descriptor *pb.Descriptor)
 		if !member.Learner || !s.isCaughtUp(s.leader.findFollower(member.ReplicaId)) {
 			return 0, errors.New("the store is not a caught-up learner")
 		}
+		if replaced := m.findReplacedVoter(s, descriptor); replaced != nil {
+			replaced.Learner, m.isDemotion, descriptor.DemotedStoreId = true, true, replaced.StoreId
+			if s.countCurrentVoters(descriptor) < descriptor.GetQuorum() {
+				return 0, errors.New("too few healthy voters would remain")
+			}
+			return replaced.ReplicaId, nil
+		}
 		member.Learner = false
+	}
+	if member.StoreId == descriptor.DemotedStoreId {
+		if descriptor.DemotedStoreId = 0; descriptor.CountVoters() < minVoterCount {
+			return 0, errors.New("its replacement is not a voter yet")
+		}
+	}
+	if m.change.Kind == pb.MembershipChange_KIND_PROMOTE {
 		return member.ReplicaId, nil
 	}
 	if member.Learner {
@@ -95,6 +109,17 @@ func (m *membershipRequest) applyChange(s *sequencer, descriptor *pb.Descriptor)
 		return 0, errors.New("too few healthy voters would remain")
 	}
 	return member.ReplicaId, nil
+}
+
+// findReplacedVoter returns the unreachable voter that must become a learner before the promotion, or nil. A promotion
+// beside it would raise the quorum, and a failure of the new voter would then stop the group. Its demotion keeps the quorum's size.
+func (m *membershipRequest) findReplacedVoter(s *sequencer, descriptor *pb.Descriptor) *pb.Member {
+	replaced, voterCount := descriptor.FindStore(m.change.ReplacedStoreId), descriptor.CountVoters()
+	if replaced == nil || replaced.Learner || replaced.ReplicaId == s.id || s.set.Host.GetStore(replaced.StoreId).Live ||
+		voterCount < minVoterCount || voterCount%2 == 0 || s.set.Host.GetClusterVersion() < pb.ClusterVersion4 {
+		return nil
+	}
+	return replaced
 }
 
 func (r *replica) countCurrentVoters(descriptor *pb.Descriptor) (count int) {

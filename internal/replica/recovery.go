@@ -57,6 +57,7 @@ func (s *Set) GetTombstone(groupID uint64) uint64 { return s.tombstones[groupID]
 
 // checkVoterCount keeps a recovered group from acknowledging a write that one
 // disk could lose. The meta group is exempt, because its own growth needs writes.
+// So is a group that is replacing its third voter, whose quorum is two as before.
 func (r *replica) checkVoterCount(request request) *api.Error {
 	voterCount := 0
 	for _, member := range r.members {
@@ -64,7 +65,7 @@ func (r *replica) checkVoterCount(request request) *api.Error {
 			voterCount++
 		}
 	}
-	if voterCount >= minVoterCount || r.log.GroupID() == MetaGroupID {
+	if voterCount >= minVoterCount || r.getDescriptor().DemotedStoreId != 0 || r.log.GroupID() == MetaGroupID {
 		return nil
 	}
 	switch request := request.(type) {

@@ -122,7 +122,8 @@ func (c *Controller) reconcile(g *group) {
 
 // planStep returns the next step of a move: add a learner, promote it, remove
 // the surplus voter. A voter leaves only after its replacement votes, so a move
-// never lowers the number of healthy voters below the replica count.
+// never lowers the number of healthy voters below the replica count. An unreachable
+// voter becomes a learner just before that promotion, which would otherwise raise the quorum.
 func (c *Controller) planStep(g *group) *metapb.Action {
 	buildChange := func(kind pb.MembershipChange_Kind, storeID uint64) *metapb.Action {
 		change := &pb.MembershipChange{Kind: kind, StoreId: storeID, DescriptorIndex: g.config.Index}
@@ -131,14 +132,18 @@ func (c *Controller) planStep(g *group) *metapb.Action {
 	if surplusID := c.findSurplusMember(g); surplusID == g.leader {
 		return c.planHandover(g)
 	} else if surplusID != 0 {
-		if catalog.IsVoter(g.config, surplusID) && !c.advanceRemovalCheck(g, surplusID) {
+		isVoter := catalog.IsVoter(g.config, surplusID)
+		if (!isVoter && surplusID != g.config.DemotedStoreId) || c.advanceRemovalCheck(g, surplusID) {
+			return buildChange(pb.MembershipChange_KIND_REMOVE, surplusID)
+		} else if isVoter {
 			return nil
 		}
-		return buildChange(pb.MembershipChange_KIND_REMOVE, surplusID)
 	}
 	for _, member := range g.config.Members {
-		if member.Learner && c.isLive(member.StoreId) {
-			return buildChange(pb.MembershipChange_KIND_PROMOTE, member.StoreId)
+		if member.Learner && c.isLive(member.StoreId) && (slices.Contains(g.target, member.StoreId) || g.needsDemotedMember()) {
+			action := buildChange(pb.MembershipChange_KIND_PROMOTE, member.StoreId)
+			action.Change.ReplacedStoreId = c.findUnreachableSurplusVoter(g)
+			return action
 		}
 	}
 	for _, storeID := range g.target {
@@ -152,15 +157,32 @@ func (c *Controller) planStep(g *group) *metapb.Action {
 	return nil
 }
 
+// needsDemotedMember reports whether a voter was demoted for a promotion that has not happened. It may return before its replacement.
+func (g *group) needsDemotedMember() bool {
+	return g.config.DemotedStoreId != 0 && g.config.CountVoters() < len(g.target)
+}
+
+// findUnreachableSurplusVoter returns the store of a voter that is neither live nor in the target, or 0.
+func (c *Controller) findUnreachableSurplusVoter(g *group) uint64 {
+	for _, storeID := range catalog.ListVoters(g.config) {
+		if !c.isLive(storeID) && !slices.Contains(g.target, storeID) {
+			return storeID
+		}
+	}
+	return 0
+}
+
 // findSurplusMember returns the store of a member that is not in the target and
 // can leave now, or 0. Unreachable voters leave first, then those of the most
 // crowded zone, which keeps the spread between the steps of a move, and the leader last.
 func (c *Controller) findSurplusMember(g *group) (surplusID uint64) {
 	voters := catalog.ListVoters(g.config)
-	bestRank := 0
+	bestRank, demotedID := 0, uint64(0)
 	for _, member := range g.config.Members {
 		switch storeID := member.StoreId; {
-		case slices.Contains(g.target, storeID):
+		case slices.Contains(g.target, storeID), storeID == g.config.DemotedStoreId && g.needsDemotedMember():
+		case storeID == g.config.DemotedStoreId:
+			demotedID = storeID
 		case member.Learner, !c.isLive(storeID) && len(voters) > len(g.target):
 			return storeID
 		case c.countLive(voters) > len(g.target):
@@ -174,7 +196,7 @@ func (c *Controller) findSurplusMember(g *group) (surplusID uint64) {
 		}
 	}
 	if surplusID == 0 {
-		return 0
+		return demotedID // It comes last, because its check may fail for a long time.
 	}
 	// A healthy voter stays while the group needs it to make up its replica count (I12).
 	verdict := c.health.judgeGroup(g)

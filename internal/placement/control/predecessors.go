@@ -20,7 +20,9 @@ type predecessor struct {
 // predecessorTable holds the predecessors by group ID.
 type predecessorTable map[uint64]*predecessor
 
-func (g *group) isRecovering() bool { return !g.isDeleted && g.config.CountVoters() < minReplicaCount }
+func (g *group) isRecovering() bool {
+	return !g.isDeleted && g.config.CountVoters() < minReplicaCount && g.config.DemotedStoreId == 0
+}
 
 // needsFormerCopiesOn reports whether s must keep what it holds of the groups that g has replaced.
 // A store without space gives that up once g has a quorum of complete copies, to make room for the last one.

@@ -5,6 +5,7 @@ package control
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/milvale/sidelog/api"
@@ -46,7 +47,8 @@ func (c *Controller) advanceRemovalCheck(g *group, surplusID uint64) (isPassed b
 		return false
 	}
 	// A minority gets one round for its repair. After that it can repair from the majority.
-	isPassed = check.intactCount > (g.config.CountVoters()-1)/2 && (check.intactCount == check.askedCount || check.retryDelay > 0)
+	remainingCount := len(slices.DeleteFunc(catalog.ListVoters(g.config), func(storeID uint64) bool { return storeID == surplusID }))
+	isPassed = check.intactCount > remainingCount/2 && (check.intactCount == check.askedCount || check.retryDelay > 0)
 	age, retryDelay := c.now.Sub(check.resultTime), min(max(2*check.retryDelay, minRemovalCheckDelay), maxRemovalCheckDelay)
 	if (isPassed && age >= removalCheckLifetime) || (!isPassed && age >= retryDelay) {
 		c.startRemovalCheck(g, surplusID, retryDelay)

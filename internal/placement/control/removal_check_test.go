@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/metapb"
 )
 
@@ -25,5 +26,21 @@ func TestVoterLeavesOnlyAfterAMajorityOfTheOthersIsIntact(t *testing.T) {
 	group.undetectedDamage = group.undetectedDamage[:1]
 	s.run(2 * maxRemovalCheckDelay)
 	require.Equal(t, 3, group.config.CountVoters())
+	s.requireConverged()
+}
+
+func TestRepairNeverRaisesTheQuorum(t *testing.T) {
+	s := newSimulation(t, 1, 4)
+	s.createGroups(20)
+	s.stopsAfterDemotion = true
+	s.setUp(s.nodes[3], false)
+	for range 2 * simulatedDeadAfter / RetryInterval {
+		s.step()
+		for _, group := range s.groups {
+			if slices.Contains(catalog.ListVoters(group.config), s.nodes[3].status.StoreId) {
+				require.Equal(t, 2, group.config.GetQuorum())
+			}
+		}
+	}
 	s.requireConverged()
 }

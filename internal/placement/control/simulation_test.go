@@ -58,6 +58,8 @@ type simulation struct {
 	// lossPercent of the batches are lost, and as many of the responses.
 	lossPercent  int
 	actionCounts map[metapb.Action_Kind]int
+	// stopsAfterDemotion fails the promotion that follows the demotion of a replaced voter.
+	stopsAfterDemotion bool
 }
 
 func newSimulation(t testing.TB, seed uint64, nodeCount int) *simulation {
@@ -263,7 +265,11 @@ func (s *simulation) changeMembership(group *simulatedGroup, change *pb.Membersh
 		if !learner.isUp || lacksSpace || group.isCopyStuck || s.random.IntN(2) == 0 {
 			return api.Refusedf(api.Code_CODE_CONFLICT, "not caught up")
 		}
-		member.Learner = false
+		if replaced := catalog.FindMember(config, change.ReplacedStoreId); replaced != nil && !s.nodesByID[replaced.StoreId].isUp && config.CountVoters()%2 == 1 {
+			replaced.Learner, config.DemotedStoreId, member.Learner = true, replaced.StoreId, s.stopsAfterDemotion
+		} else {
+			member.Learner = false
+		}
 	case pb.MembershipChange_KIND_REMOVE:
 		config.Members = slices.DeleteFunc(config.Members, func(other *pb.Member) bool { return other == member })
 		if len(catalog.ListVoters(config)) < 3 || change.StoreId == group.leader {
@@ -272,6 +278,9 @@ func (s *simulation) changeMembership(group *simulatedGroup, change *pb.Membersh
 		if len(s.listLiveVoters(&simulatedGroup{config: config})) <= len(catalog.ListVoters(config))/2 {
 			return api.Refusedf(api.Code_CODE_UNAVAILABLE, "no quorum afterwards")
 		}
+	}
+	if !catalog.FindMember(config, config.DemotedStoreId).GetLearner() {
+		config.DemotedStoreId = 0
 	}
 	config.Index++
 	group.config = config

@@ -148,6 +148,11 @@ func (g *group) truncate(n *node, beforeOffset uint64, done func(*replica.View, 
 
 func (g *group) changeMembership(n *node, kind pb.MembershipChange_Kind, storeID uint64, done func(*pb.Descriptor, *api.Error)) {
 	change := &pb.MembershipChange{Kind: kind, StoreId: storeID, DescriptorIndex: g.descriptor.Index}
+	for _, member := range g.descriptor.Members {
+		if !member.Learner && g.c.getNode(member.StoreId).isLost {
+			change.ReplacedStoreId = member.StoreId
+		}
+	}
 	call(n, func(answer func(*pb.Descriptor, *api.Error)) { n.set.ChangeMembership(g.id, change, answer) }, done)
 }
 

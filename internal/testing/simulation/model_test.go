@@ -126,7 +126,8 @@ func (g *group) commitEntry(entry *logstore.Entry) {
 		change, descriptor := &raftpb.ConfChange{}, &pb.Descriptor{}
 		g.c.checkNoError(proto.Unmarshal(entry.Raft.Data, change), "decode membership change")
 		g.c.checkNoError(descriptor.UnmarshalVT(change.Context), "decode descriptor")
-		g.c.check(descriptor.Index == entry.Index && descriptor.CountVoters() >= 3, "valid membership", "group %d, index %d: %v", g.id, entry.Index, descriptor)
+		g.c.check(descriptor.Index == entry.Index && (descriptor.CountVoters() >= 3 || (descriptor.CountVoters() == 2 && descriptor.FindStore(descriptor.DemotedStoreId).GetLearner())),
+			"valid membership", "group %d, index %d: %v", g.id, entry.Index, descriptor)
 		g.c.record("membership change", "group %d, index %d: %s", g.id, entry.Index, describeMembers(descriptor))
 		g.formerDescriptors, g.descriptor = append(g.formerDescriptors, g.descriptor), descriptor
 	}
