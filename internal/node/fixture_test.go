@@ -28,6 +28,8 @@ const (
 	// Three processes of commit e5d310c wrote format2FixturePath, and were killed. The records before
 	// the snapshot are in a rewritten segment, and all later changes are in frames after the checkpoint.
 	format2FixturePath = "testdata/format2.zip"
+	// Three processes of commit 9e0eb49 wrote format3FixturePath. They were restarted after the snapshot, and killed at the end.
+	format3FixturePath = "testdata/format3.zip"
 )
 
 var (
@@ -129,12 +131,36 @@ func TestFormat2Fixture(t *testing.T) {
 		}
 		require.Equal(t, api.ImportCheck_STATE_CONFLICT, files.checkImport("job", "small", "changed"))
 
-		for offset := range uint64(100) {
-			lines.requireRecordsOnAll(offset, fmt.Append(nil, offset))
-		}
-		require.Equal(t, uint64(100), lines.getStreamEnd().GetEndPosition())
+		checkFixtureLines(t, lines)
 		checkFixtureCatalog(t.Context(), t, cluster, 7)
 	})
+}
+
+func TestFormat3Fixture(t *testing.T) { checkFixtureWithFileIDs(t, format3FixturePath) }
+
+func checkFixtureWithFileIDs(t *testing.T, path string) {
+	runFixtureCluster(t, path, []string{"127.0.0.1:17420", "127.0.0.1:17421", "127.0.0.1:17422"}, func(c *testCluster, cluster *placement.Service) {
+		records := [][]byte{[]byte("checkpointed"), fixturePayload, {}, []byte("state"), []byte("after the checkpoint")}
+		checkFixtureGroups(t, c, records, 45)
+		events, files, lines := testGroup{c, 2}, testGroup{c, 5}, testGroup{c, 6}
+		require.True(t, events.appendWithOptions(records[4], &api.AppendOptions{IdempotencyKey: "replayed", Epoch: 5}).Duplicate)
+
+		files.requireRecordsOnAll(0, fixturePayload, []byte("small"))
+		query := &api.ImportQuery{File: &api.ImportFile{Name: []byte("small"), NameIsId: true}, Metadata: []byte("small"), Digest: api.ComputeDigest([]byte("small"))}
+		response, err := files.getLeader().CheckImport(t.Context(), &api.CheckImportRequest{GroupId: files.id, JobId: "job", Files: []*api.ImportQuery{query}})
+		require.NoError(t, err)
+		require.Equal(t, api.ImportCheck_STATE_SAVED, response.Files[0].State)
+
+		checkFixtureLines(t, lines)
+		checkFixtureCatalog(t.Context(), t, cluster, 7)
+	})
+}
+
+func checkFixtureLines(t *testing.T, lines testGroup) {
+	for offset := range uint64(100) {
+		lines.requireRecordsOnAll(offset, fmt.Append(nil, offset))
+	}
+	require.Equal(t, uint64(100), lines.getStreamEnd().GetEndPosition())
 }
 
 func checkFixtureGroups(t *testing.T, c *testCluster, records [][]byte, inlineBytes uint64) {
