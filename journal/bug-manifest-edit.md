@@ -7,7 +7,7 @@ flush and replays the later WALs, so the sync position is current and the commit
 
 **Cause.** The check inferred the MANIFEST's end from sequence numbers. The first edit of such a MANIFEST already counts the batches of the next flush.
 
-**Fix.** After each sync of a MANIFEST, and before Pebble acts on the edit, an empty file is renamed to `length.<MANIFEST>.<bytes>` and the directory is synced.
+**Fix.** After each sync of a MANIFEST, and before Pebble acts on the edit, an empty file is renamed to `length.<MANIFEST>.<bytes>.<checksums>` and the directory is synced.
 A start whose valid edits end earlier finds the store lost. The file waits for format 4, and the inference remains until the first edit in that format.
 
 One file of slots, as for the segment log, was not built. On a full disk a new MANIFEST stays in memory, and a record on the disk would be ahead of it.

@@ -34,8 +34,8 @@ import (
 
 const maxWorkerCount = 8
 
-// ErrStoreLost means that the store may have lost acknowledged writes (I7). The
-// next Open of its directory sets it aside and starts a new, empty store.
+// ErrStoreLost means that the store may have lost acknowledged writes (I7). Unless Close has
+// corrected the cause, the next Open of its directory sets it aside and starts a new, empty store.
 var ErrStoreLost = errors.New("the store has lost data")
 
 var errClosed = errors.New("the node is closed")
@@ -127,7 +127,6 @@ func Open(config Config) (*Node, error) {
 	config.MaxRecordBytes = cmp.Or(config.MaxRecordBytes, api.DefaultMaxRecordBytes)
 	n, err := open(config)
 	if errors.Is(err, ErrStoreLost) {
-		config.Logger.Error("starting as a new store", "cause", err)
 		return open(config)
 	}
 	return n, err
@@ -245,11 +244,21 @@ func (n *Node) Close() (err error) {
 			err = errors.Join(err, n.files.Close())
 		}
 		if n.directory != nil {
-			if errors.Is(n.Err(), ErrStoreLost) {
+			if errors.Is(n.Err(), ErrStoreLost) && !n.correctTables() {
+				n.config.Logger.Error("starting as a new store", "cause", n.Err())
 				err = errors.Join(err, n.directory.MarkLost())
 			}
 			err = errors.Join(err, n.directory.Close())
 		}
 	})
 	return err
+}
+
+// correctTables reports whether the next Open may find the store intact, because the failure's cause may have been undone (I13).
+func (n *Node) correctTables() bool {
+	paths, err := logstore.CorrectTables(n.directory.FS(), n.config.Directory, n.Err())
+	if len(paths) > 0 || err != nil {
+		n.config.Logger.Warn("searched the main store's tables for altered bytes", "corrected_paths", paths, "error", err)
+	}
+	return len(paths) > 0
 }

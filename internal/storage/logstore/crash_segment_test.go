@@ -105,6 +105,8 @@ func TestPowerLossAtEveryOperationOnSegments(t *testing.T) {
 			t.Parallel()
 			n := newTestNode(t, vfs.NewMem(), 1)
 			n.maxMainBytes, n.crashImageCount = smallSegmentsDiskBytes, *imagesPerCrashPoint
+			// On a slow machine the maintenance's timer would recycle segments first, and none would be new.
+			n.disableMaintenance = scenario.name == "new segments"
 			n.runScript(scenario.setup)
 			n.fs.StartTrace()
 			n.enumerateCrashPoints("", scenario.script)

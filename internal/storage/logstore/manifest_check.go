@@ -66,11 +66,11 @@ func checkManifestEnd(fs vfs.FS, directory string) error {
 	if err != nil {
 		return err
 	}
-	syncedBytes, err := findManifestLength(fs, path)
+	synced, err := findSyncedManifest(fs, path)
 	if err != nil {
 		return err
-	} else if state.validBytes < syncedBytes {
-		return fmt.Errorf("%w: the valid edits of %s end at offset %d, expected %d", ErrDamaged, path, state.validBytes, syncedBytes)
+	} else if state.validBytes < synced.lengthBytes {
+		return fmt.Errorf("%w: the valid edits of %s end at offset %d, expected %d", ErrDamaged, path, state.validBytes, synced.lengthBytes)
 	}
 	manifestNumber, err := strconv.ParseUint(strings.TrimPrefix(fs.PathBase(path), manifestPrefix), 10, 64)
 	if err != nil {
@@ -88,7 +88,7 @@ func checkManifestEnd(fs vfs.FS, directory string) error {
 		return fmt.Errorf("%w: %s lacks an edit, since WAL %d is missing", ErrDamaged, path, state.minLogNumber)
 	}
 	logs = slices.DeleteFunc(logs, func(log wal.LogicalLog) bool { return uint64(log.Num) < state.minLogNumber })
-	return checkWALSequences(logs, state, syncedBytes > 0)
+	return checkWALSequences(logs, state, synced.lengthBytes > 0)
 }
 
 // checkWALSequences requires that each of logs continues its predecessor, and the first one the tables.

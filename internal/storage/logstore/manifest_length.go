@@ -4,9 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"strconv"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/milvale/sidelog/internal/localfile"
@@ -14,7 +14,7 @@ import (
 
 const (
 	manifestPrefix = "MANIFEST-"
-	// manifestLengthPrefix starts the name of an empty file, which continues with a MANIFEST's name, a dot and its synced length.
+	// manifestLengthPrefix starts the name of an empty file, which continues with a MANIFEST's name, a dot and the fileChecksum of its synced part.
 	manifestLengthPrefix = "length."
 )
 
@@ -37,7 +37,7 @@ func (m manifestLengthFS) Create(path string, category vfs.DiskWriteCategory) (v
 	if err != nil {
 		return nil, err
 	}
-	return &manifestLengthFile{File: file, fs: m, path: path}, nil
+	return &checksummedFile{File: file, saveChecksum: (&manifestLengthFile{fs: m, manifestPath: path}).saveChecksum}, nil
 }
 
 // removeObsoleteLengths removes the lengths of missing MANIFESTs, and those of the one at newPath.
@@ -56,60 +56,67 @@ func (m manifestLengthFS) removeObsoleteLengths(newPath string) error {
 
 func (m manifestLengthFS) Unwrap() vfs.FS { return m.FS }
 
-func parseManifestLength(name string) (manifestName string, lengthBytes int64, isValid bool) {
+func parseManifestLength(name string) (manifestName string, synced fileChecksum, isValid bool) {
 	rest, hasPrefix := strings.CutPrefix(name, manifestLengthPrefix)
-	manifestName, digits, _ := strings.Cut(rest, ".")
-	lengthBytes, err := strconv.ParseInt(digits, 10, 64)
-	return manifestName, lengthBytes, hasPrefix && err == nil
+	manifestName, rest, _ = strings.Cut(rest, ".")
+	synced, isValid = parseFileChecksum(rest)
+	return manifestName, synced, hasPrefix && isValid
 }
 
-// findManifestLength returns the synced length of the MANIFEST at path, or 0 if its last edit precedes format 4.
-func findManifestLength(fs vfs.FS, path string) (syncedBytes int64, err error) {
+// findSyncedManifest describes the synced part of the MANIFEST at path. It is zero if the last edit precedes format 4.
+func findSyncedManifest(fs vfs.FS, path string) (synced fileChecksum, err error) {
 	names, err := fs.List(fs.PathDir(path))
 	for _, name := range names {
-		if manifestName, lengthBytes, isValid := parseManifestLength(name); isValid && manifestName == fs.PathBase(path) {
-			syncedBytes = max(syncedBytes, lengthBytes)
+		if manifestName, found, isValid := parseManifestLength(name); isValid && manifestName == fs.PathBase(path) && found.lengthBytes > synced.lengthBytes {
+			synced = found
 		}
 	}
-	return syncedBytes, err
+	return synced, err
+}
+
+// correctManifest undoes one altered byte in the synced part of the current MANIFEST.
+func (s *Store) correctManifest(directory string) error {
+	description, err := pebble.Peek(directory, s.config.FS)
+	if err != nil || !description.Exists || s.config.ReadOnly {
+		return err
+	}
+	synced, err := findSyncedManifest(s.config.FS, description.ManifestFilename)
+	if err != nil {
+		return err
+	}
+	isCorrected, err := correctFile(s.config.FS, description.ManifestFilename, synced)
+	if isCorrected {
+		s.config.Logger.Warn("corrected an altered byte", "path", description.ManifestFilename)
+	}
+	return err
 }
 
 type manifestLengthFile struct {
-	vfs.File
-	fs   manifestLengthFS
-	path string
-	// syncedBytes is in the name of the length file, which does not exist while it is 0.
-	writtenBytes, syncedBytes int64
+	fs manifestLengthFS
+	// path is empty until the file exists.
+	manifestPath, path string
 }
 
-func (f *manifestLengthFile) Write(data []byte) (int, error) {
-	count, err := f.File.Write(data)
-	f.writtenBytes += int64(count)
-	return count, err
+func (f *manifestLengthFile) saveChecksum(synced fileChecksum) error {
+	directory := f.fs.PathDir(f.manifestPath)
+	path := f.fs.PathJoin(directory, fmt.Sprintf("%s%s.%s", manifestLengthPrefix, f.fs.PathBase(f.manifestPath), synced))
+	if path == f.path || !f.fs.isEnabled() {
+		return nil
+	}
+	if err := f.moveTo(path); err != nil {
+		return fmt.Errorf("record the length of %s: %w", f.manifestPath, err)
+	}
+	f.path = path
+	return localfile.SyncDirectoryFS(f.fs, directory)
 }
 
-func (f *manifestLengthFile) Sync() error {
-	if err := f.File.Sync(); err != nil || f.writtenBytes == f.syncedBytes || !f.fs.isEnabled() {
-		return err
+func (f *manifestLengthFile) moveTo(path string) error {
+	if f.path != "" {
+		return f.fs.Rename(f.path, path)
 	}
-	if err := f.saveLength(); err != nil {
-		return fmt.Errorf("record the length of %s: %w", f.path, err)
-	}
-	f.syncedBytes = f.writtenBytes
-	return localfile.SyncDirectoryFS(f.fs, f.fs.PathDir(f.path))
-}
-
-func (f *manifestLengthFile) saveLength() error {
-	if f.syncedBytes > 0 {
-		return f.fs.Rename(f.makeLengthPath(f.syncedBytes), f.makeLengthPath(f.writtenBytes))
-	}
-	file, err := f.fs.Create(f.makeLengthPath(f.writtenBytes), vfs.WriteCategoryUnspecified)
+	file, err := f.fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	return file.Close()
-}
-
-func (f *manifestLengthFile) makeLengthPath(lengthBytes int64) string {
-	return f.fs.PathJoin(f.fs.PathDir(f.path), fmt.Sprintf("%s%s.%d", manifestLengthPrefix, f.fs.PathBase(f.path), lengthBytes))
 }

@@ -91,9 +91,9 @@ func TestManifestLengthIsKeptFromFormat4On(t *testing.T) {
 	isFormat4.Store(true)
 	f.flushKey()
 	fs, path, content := f.copyFiles()
-	syncedBytes, err := findManifestLength(fs, path)
+	synced, err := findSyncedManifest(fs, path)
 	require.NoError(t, err)
-	require.EqualValues(t, len(content), syncedBytes)
+	require.EqualValues(t, len(content), synced.lengthBytes)
 }
 
 // keepWALs runs one start that, as on a full disk, adds a WAL and changes no other file.

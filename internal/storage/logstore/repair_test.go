@@ -185,6 +185,7 @@ func TestScrubFindsDamagedTable(t *testing.T) {
 	paths, err := n.store.listTablePaths()
 	require.NoError(t, err)
 	n.flipBit(paths[0], 20)
+	n.flipBit(paths[0], 30) // One altered byte would be corrected.
 	damagedTables, err = scrubIndex(nil)
 	require.NoError(t, err)
 	require.Len(t, damagedTables, 1)

@@ -81,7 +81,7 @@ func appendIndex(ranges []*pb.EntryRange, index uint64) []*pb.EntryRange {
 }
 
 // ScrubIndex checks every block of Pebble's tables, bypassing all caches, and describes
-// each damaged table. That does not stop the store. pace precedes each read, and its error ends the scrub.
+// each damaged table that it cannot correct. That does not stop the store. pace precedes each read, and its error ends the scrub.
 func (s *Store) ScrubIndex(ctx context.Context, pace func(sizeBytes int) error) (damagedTables []string, err error) {
 	paths, err := s.listTablePaths()
 	if err != nil {
@@ -104,11 +104,22 @@ func (s *Store) ScrubIndex(ctx context.Context, pace func(sizeBytes int) error) 
 		if err := errors.Join(context.Cause(ctx), err); err != nil {
 			return damagedTables, err
 		}
-		if slices.Contains(current, path) {
+		if slices.Contains(current, path) && !s.tryCorrectTable(path) {
 			damagedTables = append(damagedTables, fmt.Sprintf("%s: %v", path, checkErr))
 		}
 	}
 	return damagedTables, nil
+}
+
+func (s *Store) tryCorrectTable(path string) bool {
+	if s.config.ReadOnly {
+		return false
+	}
+	isCorrected, _ := correctTable(s.config.FS, path) // The caller reports the table instead.
+	if isCorrected {
+		s.config.Logger.Warn("corrected an altered byte", "path", path)
+	}
+	return isCorrected
 }
 
 func (s *Store) listTablePaths() (paths []string, err error) {

@@ -136,6 +136,9 @@ func Open(config Config) (*Store, error) {
 func (s *Store) openPebble(path string) (*pebble.DB, error) {
 	var abandoned <-chan struct{}
 	if names, err := s.config.FS.List(path); len(names) > 0 || err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := s.correctManifest(path); err != nil {
+			return nil, err
+		}
 		if err := checkManifestEnd(s.config.FS, path); err != nil {
 			return nil, err
 		}

@@ -2,8 +2,9 @@ package segmentlog
 
 import (
 	"encoding/binary"
-	"hash/crc32"
 	"math/bits"
+
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 // correctEntries undoes, in memory, one altered byte in each entry of a frame with a valid
@@ -23,18 +24,12 @@ func (f *storedFrame) correctEntries(seed uint64) bool {
 	return f.hasValidBody() && f.decodeOperations() == nil
 }
 
-// correctByte changes the byte of data that explains syndrome, the XOR of the expected
-// and the actual CRC, with the fewest bits. A CRC is linear, so running its register
-// backwards from syndrome leaves exactly the altered bits once it reaches that byte.
+// correctByte changes the byte of data that explains syndrome, the XOR of the expected and the actual CRC, with the fewest bits.
 func correctByte(data []byte, syndrome uint32) {
-	index, mask := 0, byte(0)
-	for i := len(data) - 1; i >= 0 && syndrome != 0; i-- {
-		for range 8 {
-			carry := syndrome >> 31
-			syndrome = (syndrome^carry*crc32.Castagnoli)<<1 | carry
-		}
-		if syndrome <= 0xff && (mask == 0 || bits.OnesCount32(syndrome) < bits.OnesCount8(mask)) {
-			index, mask = i, byte(syndrome)
+	index, mask := int64(0), byte(0)
+	for offset, alteredBits := range disk.ListAlteredBytes(int64(len(data)), syndrome) {
+		if mask == 0 || bits.OnesCount8(alteredBits) < bits.OnesCount8(mask) {
+			index, mask = offset, alteredBits
 		}
 	}
 	data[index] ^= mask
