@@ -25,8 +25,8 @@ const (
 // After damageLogBurstCount groups, new damage is logged once a second.
 const damageLogBurstCount = 100
 
-// entryDamage lists the stored entries that await repair (I13). It is not durable: after a
-// restart, reads and the scrub find them again. Ranges keep it small for a large damaged extent.
+// entryDamage lists the stored entries that await repair (I13). Only the groups' IDs are
+// durable (damage_memory.go). Ranges keep it small for a large damaged extent.
 type entryDamage struct {
 	// signal is notified when a repair becomes due.
 	signal chan struct{}
@@ -34,8 +34,12 @@ type entryDamage struct {
 	// logLimit keeps a segment with entries of every group from logging a line for each.
 	logLimit *rate.Limiter
 
+	memory damageMemory
+
 	mutex  sync.Mutex
 	groups map[uint64]*groupDamage
+	// uncheckedIDs lists the groups that had damage before the start, and were not read since.
+	uncheckedIDs []uint64
 }
 
 // groupDamage holds results of mergeRanges, which are immutable.
@@ -132,7 +136,7 @@ func (d *entryDamage) isEmpty() bool {
 	return len(d.groups) == 0
 }
 
-// countByGroup returns the number of damaged entries by group ID, and their sum.
+// countByGroup returns the number of damaged entries by group ID, and their sum. An unchecked group has at least 1.
 func (d *entryDamage) countByGroup() (counts map[uint64]uint64, totalCount uint64) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -140,6 +144,11 @@ func (d *entryDamage) countByGroup() (counts map[uint64]uint64, totalCount uint6
 	for groupID, group := range d.groups {
 		counts[groupID] = countEntries(group.known)
 		totalCount += counts[groupID]
+	}
+	for _, groupID := range d.uncheckedIDs {
+		if counts[groupID] == 0 {
+			counts[groupID], totalCount = 1, totalCount+1
+		}
 	}
 	return counts, totalCount
 }

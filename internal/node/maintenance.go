@@ -18,6 +18,11 @@ func (n *Node) startMaintenance() {
 	n.runPeriodically("retention", retentionInterval, newRetentionEnforcer(n).enforceRetention)
 	n.runPeriodically("pruning of idempotency keys", time.Minute, n.newKeyPruner().pruneDueGroups)
 	n.scrubber.startTasks()
+	if err := n.damagedEntries.loadDamagedGroups(n.store); err != nil {
+		n.fail(err)
+	}
+	n.runPeriodically("saving of the damaged groups", time.Second, n.saveDamagedGroups)
+	n.background.Go(n.recheckDamagedGroups)
 	fileRepairer := &fileRepairer{lifecycle: n.lifecycle, files: n.files, transfer: n.transfer, workers: n.workers}
 	n.background.Go(func() { runRepairs(n.ctx, n.damageSignal, repairInterval, fileRepairer.repairFiles) })
 	n.background.Go(func() { runRepairs(n.ctx, n.damagedEntries.signal, minRepairDelay, n.entryRepairer.repairEntries) })

@@ -85,6 +85,7 @@ func (n *Node) MarkDeleted(ctx context.Context, groupID uint64, force bool) erro
 func (n *Node) ListReplicas(ctx context.Context) ([]*pb.ReplicaSummary, error) {
 	summaries, err := listPages(ctx, n.workers, (*replica.Set).AddSummaryPage)
 	damagedCounts := n.countDamageByGroup()
+	_ = n.saveDamagedGroups() // Reported damage must outlast a restart. It fails only if the node has stopped.
 	for _, summary := range summaries {
 		summary.DamagedFileCount = damagedCounts[summary.Group.GroupId]
 		n.settings.displaced.rename(summary)

@@ -29,6 +29,8 @@ const (
 	// An imported file is also found by its fingerprint, and stores its relative path, source version and run ID.
 	// A group's state records the versions at which its cursors and its retention changed.
 	// An unreachable voter becomes a learner before its replacement votes, and the descriptor names it.
+	// A store keeps the IDs of its damaged replicas.
+	// A store keeps a tail file for its segment log, and the synced lengths and checksums of its MANIFESTs and tables.
 	ClusterVersion4 = 4
 	// MaxClusterVersion is the highest version that this binary supports.
 	MaxClusterVersion = ClusterVersion4
