@@ -3,6 +3,7 @@ package placement
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -78,7 +79,7 @@ func (s *Service) probe(ctx context.Context, address string, request *metapb.Pro
 	if err != nil {
 		return nil, err
 	}
-	return identity, s.observeGeneration(ctx, identity.ClusterId, identity.MetaGeneration)
+	return identity, errors.Join(s.mergeRevocations(identity), s.observeGeneration(ctx, identity.ClusterId, identity.MetaGeneration))
 }
 
 // probeAll returns the identities of the distinct other stores that answer at

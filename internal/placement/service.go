@@ -71,6 +71,8 @@ type Service struct {
 	instanceID  uint64
 	// reportedOffset is the catalog offset in the response to the latest complete report, or nil.
 	reportedOffset atomic.Pointer[uint64]
+	// hasAskedForRevocations is set by runRevocationGossip.
+	hasAskedForRevocations atomic.Bool
 	// namesChecked is closed by runNameCheck.
 	namesChecked chan struct{}
 	// lastVerification holds the counts of the verifications that a meta leader has last sent.
@@ -125,6 +127,7 @@ func Start(config Config) (*Service, error) {
 	s.background.Go(s.runReporter)
 	s.background.Go(s.runMetaLog)
 	s.background.Go(s.runNameCheck)
+	s.background.Go(s.runRevocationGossip)
 	s.background.Go(s.runSampler)
 	s.background.Go(func() { s.runFormerGroupListing(s.ctx) })
 	return s, nil

@@ -78,6 +78,10 @@ func (s *server) dispatchConnection(ctx context.Context, conn *net.TCPConn, remo
 	}
 	caller.socket, caller.removePending = conn, removePending
 	current, err := s.getInstance()
+	// Nodes that start together ask each other for revocations.
+	if opened := s.instance.Load(); opened != nil && caller.identity.Authorize(security.RoleNode, "") == nil {
+		current, err = opened, nil
+	}
 	if err == nil {
 		caller.flow = current.node.GetLink().NewFlow(conn)
 	}
