@@ -41,6 +41,9 @@ func (m *healthMonitor) checkDisk() error {
 	return nil
 }
 
+// GetSpace returns the store's space level, as in api.NodeStatus.
+func (m *healthMonitor) GetSpace() string { return m.files.GetSpaceLevel().String() }
+
 const drainPollInterval = 20 * time.Millisecond
 
 // SetDraining makes the node hand over its leaderships, and take one only if no other store can.

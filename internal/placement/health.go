@@ -26,6 +26,8 @@ type healthQuery struct {
 	groupIDs  []uint64
 	addresses map[uint64]string // the stores to ask
 	prefix    string            // of all the groups' names
+	// needsSpace counts the voters on full stores as unhealthy.
+	needsSpace bool
 	// isFinal reports whether waiting for the group's voters cannot change the caller's answer.
 	isFinal func(health.Verdict) bool
 }
@@ -57,6 +59,11 @@ func (l *leader) queryHealth(ctx context.Context, query healthQuery) map[uint64]
 					requiredIndexes[groupID] = group.GetCommittedIndex()
 				}
 				verdicts[groupID] = group.Judge(config, c.GetReplicaCount(groupID), requiredIndexes[groupID])
+				if query.needsSpace {
+					verdicts[groupID] = verdicts[groupID].WithFullStores(func(storeID uint64) bool {
+						return inventory.isFull[storeID] || c.IsFull(storeID) // An earlier release has its space only in its reports.
+					})
+				}
 				return query.isFinal(verdicts[groupID])
 			})
 		})
@@ -91,7 +98,7 @@ func (l *leader) checkSafeToStop(ctx context.Context, request *api.CheckSafeToSt
 	isSafe := func(verdict health.Verdict) bool {
 		return verdict.CountHealthyWithout(stoppedID) > verdict.VoterCount/2
 	}
-	query := healthQuery{addresses: map[uint64]string{}, isFinal: func(verdict health.Verdict) bool {
+	query := healthQuery{addresses: map[uint64]string{}, needsSpace: true, isFinal: func(verdict health.Verdict) bool {
 		// A healthy voter of a busy group looks like this for a moment.
 		return isSafe(verdict) || countProblems(verdict, pb.Problem_PROBLEM_LAGGING, pb.Problem_PROBLEM_UNCONFIRMED) == 0
 	}}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/placement/health"
 	"github.com/milvale/sidelog/internal/placement/metapb"
 )
 
@@ -22,7 +23,10 @@ const (
 type inventory struct {
 	replicas map[uint64]map[uint64]*pb.ReplicaSummary // by group, then by store
 	failures map[uint64]error                         // by store
+	isFull   map[uint64]bool                          // by store
 }
+
+func (i inventory) isStoreFull(storeID uint64) bool { return i.isFull[storeID] }
 
 // takeInventory lists the replicas of the groups with that name prefix on the stores of addresses.
 func (s *Service) takeInventory(ctx context.Context, addresses map[uint64]string, prefix string) inventory {
@@ -48,7 +52,7 @@ func (s *Service) listOwnReplicas(ctx context.Context, groupID uint64) ([]*pb.Re
 // collectReplicas sends template to the stores of addresses.
 func (s *Service) collectReplicas(ctx context.Context, addresses map[uint64]string, template *metapb.ListReplicasRequest) inventory {
 	var mu sync.Mutex
-	replicas := map[uint64]map[uint64]*pb.ReplicaSummary{}
+	replicas, isFull := map[uint64]map[uint64]*pb.ReplicaSummary{}, map[uint64]bool{}
 	failures := s.callStores(addresses, func(storeID uint64, peer metapb.PeerClient) error {
 		ctx, cancel := context.WithTimeout(ctx, inventoryTimeout)
 		defer cancel()
@@ -58,6 +62,7 @@ func (s *Service) collectReplicas(ctx context.Context, addresses map[uint64]stri
 		response, err := peer.ListReplicas(ctx, request)
 		mu.Lock()
 		defer mu.Unlock()
+		isFull[storeID] = health.IsFull(response.GetSpace())
 		for _, replica := range response.GetReplicas() {
 			groupID := replica.Group.GetGroupId()
 			if replicas[groupID] == nil {
@@ -67,7 +72,7 @@ func (s *Service) collectReplicas(ctx context.Context, addresses map[uint64]stri
 		}
 		return err
 	})
-	return inventory{replicas: replicas, failures: failures}
+	return inventory{replicas: replicas, failures: failures, isFull: isFull}
 }
 
 // callStores runs call concurrently for the stores of addresses, and returns the failures by store.

@@ -3,6 +3,7 @@ package placement
 import (
 	"context"
 	"io"
+	"time"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
@@ -30,10 +31,13 @@ type Node interface {
 	SetAddresses(addresses map[uint64]string) error
 	ListAddresses() map[uint64]string
 	SetDefaultRetention(retention *api.Retention) error
+	ConfirmDefaultRetention(retention *api.Retention, requestTime time.Time) error
+	GetReportSignal() <-chan struct{}
 	ListRevokedCertificates() security.RevocationList
 	AddRevokedCertificates(certificates []*api.RevokedCertificate) error
 	SetDraining(draining bool)
 	GetStatus() *api.NodeStatus
+	GetSpace() string
 	FindRoute(name string) *api.Route
 
 	CreateReplicas(ctx context.Context, descriptors []*pb.Descriptor) error

@@ -114,7 +114,7 @@ func (p *peerServer) ListReplicas(ctx context.Context, request *metapb.ListRepli
 	replicas = slices.DeleteFunc(replicas, func(replica *pb.ReplicaSummary) bool {
 		return !strings.HasPrefix(replica.Group.GetName(), request.Prefix) || (request.OmitFollowers && isSoundFollower(replica, request.Recipient.StoreId))
 	})
-	return &metapb.ListReplicasResponse{Replicas: replicas}, nil
+	return &metapb.ListReplicasResponse{Replicas: replicas, Space: p.service.node.GetSpace()}, nil
 }
 
 func (p *peerServer) CheckReplicas(ctx context.Context, request *metapb.CheckReplicasRequest) (*metapb.CheckReplicasResponse, error) {

@@ -68,7 +68,7 @@ func (s *Service) runReporter() {
 			return
 		case <-time.After(delay):
 		case <-s.wakeReporter:
-		case <-s.node.(retentionHolder).GetReportSignal():
+		case <-s.node.GetReportSignal():
 		}
 	}
 }

@@ -14,18 +14,12 @@ import (
 // leaseSlack covers a node whose clock runs slower than the meta leader's.
 const leaseSlack = pb.DefaultRetentionLease / 6
 
-// retentionHolder is the part of *node.Node that applies the default retention.
-type retentionHolder interface {
-	ConfirmDefaultRetention(retention *api.Retention, requestTime time.Time) error
-	GetReportSignal() <-chan struct{}
-}
-
 // storeDefaultRetention starts a lease at requestTime, since the response may have been delayed for any time.
 func (r *reporter) storeDefaultRetention(response *metapb.ReportResponse, requestTime time.Time) error {
 	if !response.IsConfirmed {
 		return r.node.SetDefaultRetention(response.DefaultRetention)
 	}
-	return r.node.(retentionHolder).ConfirmDefaultRetention(response.DefaultRetention, requestTime)
+	return r.node.ConfirmDefaultRetention(response.DefaultRetention, requestTime)
 }
 
 // appliedSettings holds the cluster-wide settings that are in effect on a node.

@@ -159,6 +159,7 @@ type finding struct {
 func (h *healthTracker) inspectGroup(g *group) finding {
 	f, voters := finding{}, g.target
 	f.Verdict, f.isUnknown = h.judgeKnownProblems(g)
+	f.Verdict = f.WithFullStores(h.IsFull)
 	if !g.isOnTarget {
 		voters = catalog.ListVoters(g.config)
 	}

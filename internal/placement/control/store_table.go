@@ -39,6 +39,12 @@ func (t *storeTable) isLive(storeID uint64) bool {
 	return s != nil && s.live
 }
 
+// IsFull reports whether the store refused all payloads at its latest report.
+func (t *storeTable) IsFull(storeID uint64) bool {
+	s := t.stores[storeID]
+	return s != nil && !s.hasSpace()
+}
+
 func (t *storeTable) countLive(storeIDs []uint64) (count int) {
 	for _, storeID := range storeIDs {
 		if t.isLive(storeID) {

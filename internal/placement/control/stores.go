@@ -7,6 +7,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/placement/allocator"
 	"github.com/milvale/sidelog/internal/placement/catalog"
+	"github.com/milvale/sidelog/internal/placement/health"
 	"github.com/milvale/sidelog/internal/placement/metapb"
 )
 
@@ -89,10 +90,7 @@ func (s *store) isAvailable() bool { return s.canLead() && s.hasSpace() }
 // isPreferred reports whether the store may be given a replica or a leadership that another could take.
 func (s *store) isPreferred() bool { return s.isAvailable() && !s.isDegraded() && !s.disk.isLow }
 
-func (s *store) hasSpace() bool {
-	space := s.status.GetSpace()
-	return space == "" || space == "ok" || space == api.SpaceLargeImportsRefused
-}
+func (s *store) hasSpace() bool { return !health.IsFull(s.status.GetSpace()) }
 
 // refreshStores updates liveness, and resets the tallies for countGroup.
 func (c *Controller) refreshStores() {
@@ -209,10 +207,20 @@ func (c *Controller) checkNodeState(s *store, state api.NodeState) error {
 		for _, g := range c.groupsByName {
 			requiredCount = max(requiredCount, len(g.target))
 		}
-		if remainingCount := c.countInService() - 1; s.isInService() && remainingCount < requiredCount {
-			return api.Refusedf(api.Code_CODE_CONFLICT,
-				"cannot decommission node %s: %d nodes would remain for groups of %d replicas; add a node first", address, remainingCount, requiredCount)
+		remainingCount := 0
+		for _, other := range c.stores {
+			if other != s && other.live && other.isInService() {
+				remainingCount++
+			}
 		}
+		if !s.isInService() || remainingCount >= requiredCount {
+			return nil
+		}
+		if err := c.checkAllLivenessKnown(); err != nil && c.countInService() > requiredCount {
+			return err
+		}
+		return api.Refusedf(api.Code_CODE_CONFLICT,
+			"cannot decommission node %s: %d live nodes would remain for groups of %d replicas; start or add a node first", address, remainingCount, requiredCount)
 	case api.NodeState_NODE_STATE_LOST:
 		if s.live {
 			return api.Refusedf(api.Code_CODE_CONFLICT, "cannot mark node %s as lost: it is live; decommission it instead", address)

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
 )
 
@@ -73,6 +74,22 @@ func Judge(config *pb.Descriptor, replicaCount int, hasLeader bool, getReplica f
 	return verdict
 }
 
+// IsFull reports whether a store with that api.NodeStatus.space refuses all payloads.
+func IsFull(space string) bool {
+	return space != "" && space != "ok" && space != api.SpaceLargeImportsRefused
+}
+
+// WithFullStores also counts a voter as unhealthy if its store has no space for payloads.
+// Such a voter holds every record, so verification and the controller's moves leave this out.
+func (v Verdict) WithFullStores(isFull func(storeID uint64) bool) Verdict {
+	for _, member := range v.Config.Members {
+		if !member.Learner && isFull(member.StoreId) && FindProblem(v.Problems, member.StoreId) == pb.Problem_PROBLEM_NONE {
+			v.Problems = append(slices.Clip(v.Problems), &pb.MemberProblem{StoreId: member.StoreId, Problem: pb.Problem_PROBLEM_NO_SPACE})
+		}
+	}
+	return v
+}
+
 // CountHealthy returns the number of healthy voters. Without a leader, nobody has seen any keep up.
 func (v Verdict) CountHealthy() int {
 	if !v.HasLeader {
@@ -96,11 +113,12 @@ func (v Verdict) IsHealthy() bool { return len(v.Problems) == 0 && !v.IsUnderRep
 // IsUnderReplicated reports whether the group has fewer healthy voters than its replica count.
 func (v Verdict) IsUnderReplicated() bool { return v.CountHealthy() < v.ReplicaCount }
 
-// IsUnavailable reports whether the group cannot commit. A damaged file does not keep a voter from storing entries.
+// IsUnavailable reports whether the group cannot commit. A damaged file does not keep a voter from storing entries,
+// and a full one that falls behind has PROBLEM_DISK_FULL.
 func (v Verdict) IsUnavailable() bool {
 	storingCount := v.CountHealthy()
 	for _, entry := range v.Problems {
-		if entry.Problem == pb.Problem_PROBLEM_DAMAGED {
+		if entry.Problem == pb.Problem_PROBLEM_DAMAGED || entry.Problem == pb.Problem_PROBLEM_NO_SPACE {
 			storingCount++
 		}
 	}
@@ -116,6 +134,7 @@ var problemTexts = map[pb.Problem]string{
 	pb.Problem_PROBLEM_DISK_STALLED:   "has a stalled disk",
 	pb.Problem_PROBLEM_DAMAGED:        "has damaged side files or entries",
 	pb.Problem_PROBLEM_MISSING:        "has no replica",
+	pb.Problem_PROBLEM_NO_SPACE:       "has no space for payloads",
 	pb.Problem_PROBLEM_HALTED:         "has halted its replica",
 }
 

@@ -23,6 +23,7 @@ type Inventory struct {
 	Replicas    map[uint64]map[uint64]*pb.ReplicaSummary
 	IsReachable func(storeID uint64) bool
 	GetAddress  func(storeID uint64) string
+	IsFull      func(storeID uint64) bool
 }
 
 // GroupRecord is what a catalog knows of a group.
@@ -71,7 +72,7 @@ func (i Inventory) judgeGroup(groupID uint64) groupVerdict {
 			leaderlessCount++
 		}
 		return state
-	})
+	}).WithFullStores(i.IsFull)
 	v.ReplicaCount = cmp.Or(v.ReplicaCount, v.VoterCount)
 	if groupID == replica.MetaGroupID {
 		// A majority that is electing or catching up needs no operator, so `status` waits for it.

@@ -223,6 +223,7 @@ func TestMovingCursorsTakeTurnsAndKeepTheirAge(t *testing.T) {
 
 func TestInventoryCountsGroupsWithoutAMetaLeader(t *testing.T) {
 	inventory := Inventory{
+		IsFull: func(uint64) bool { return false },
 		Groups: map[uint64]GroupRecord{}, Replicas: map[uint64]map[uint64]*pb.ReplicaSummary{},
 		IsReachable: func(storeID uint64) bool { return storeID >= 4 }, GetAddress: formatAddress,
 	}
