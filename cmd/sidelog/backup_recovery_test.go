@@ -20,6 +20,28 @@ func replaceWithEmptyNodes(t *testing.T, nodes ...*devcluster.Node) {
 	devtest.StartNodes(t, nodes...)
 }
 
+// loseAllGroups removes every main store, and recovers an empty catalog.
+func loseAllGroups(sh shell, cluster *devcluster.Cluster) {
+	devtest.KillNodes(sh.t, cluster.Nodes...)
+	for _, node := range cluster.Nodes {
+		require.NoError(sh.t, os.RemoveAll(listFiles(sh.t, node.Directory, "db")[0]))
+	}
+	devtest.StartNodes(sh.t, cluster.Nodes...)
+	sh.run("recover", "meta", "--accept-data-loss")
+}
+
+func TestRestoreBringsBackTheDefaultRetentionAfterMetaRecovery(t *testing.T) {
+	t.Parallel()
+	sh, cluster := startCluster(t, devcluster.Config{})
+	directory := t.TempDir()
+	sh.run("retention", "set", "--max-age", "100h")
+	sh.run("group", "create", "g")
+	sh.run("backup", directory)
+	loseAllGroups(sh, cluster)
+	sh.run("restore", directory)
+	waitUntil(t, "the group has the saved default", func() bool { return sh.getGroupStatus("g").Retention.GetMaxAgeMs() > 0 })
+}
+
 func TestBackupKeepsRecordsThatARecoveryHasLost(t *testing.T) {
 	t.Parallel()
 	sh, cluster := startCluster(t, devcluster.Config{})
@@ -53,12 +75,7 @@ func TestBackupKeepsAGroupThatARecoveredMetaGroupDoesNotList(t *testing.T) {
 	sh.run("group", "create", "deleted", "lost", "unneeded")
 	sh.withInput("saved").run("append", "lost")
 	sh.run("backup", directory)
-	devtest.KillNodes(t, cluster.Nodes...)
-	for _, node := range cluster.Nodes {
-		require.NoError(t, os.RemoveAll(listFiles(t, node.Directory, "db")[0]))
-	}
-	devtest.StartNodes(t, cluster.Nodes...)
-	sh.run("recover", "meta", "--accept-data-loss")
+	loseAllGroups(sh, cluster)
 	sh.run("restore", directory, "deleted")
 
 	sh.requireFailure("2 failed: lost unneeded", "backup", directory)

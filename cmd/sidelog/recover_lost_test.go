@@ -214,3 +214,41 @@ func TestSecondMetaRecoveryFromLostStoresKeepsTheGroupsOfTheFirst(t *testing.T) 
 	sh.run("recover", "group", "--all", "--accept-data-loss")
 	require.Equal(t, "kept\n", sh.run("read", "g"))
 }
+
+func TestMetaRecoveryFromOneLostStoreMarksTheWipedStoresAsLost(t *testing.T) {
+	t.Parallel()
+	sh, cluster := startCluster(t, devcluster.Config{})
+	sh.run("group", "create", "g")
+	waitForReplicas(t, sh, "g")
+	devtest.KillNodes(t, cluster.Nodes[0])
+	zeroFiles(t, cluster.Nodes[0], "db/MANIFEST-*")
+	replaceWithEmptyNodes(t, cluster.Nodes[1:]...)
+	devtest.StartNodes(t, cluster.Nodes[0])
+	sh.via(cluster.Nodes[0]).run("recover", "meta", "--accept-data-loss")
+	sh.run("recover", "group", "--all", "--accept-data-loss")
+	sh.waitForVerify()
+}
+
+func TestRecoverGroupCopiesToAnotherNodeIfTheSurvivorLacksSpace(t *testing.T) {
+	t.Parallel()
+	sh, cluster := startCluster(t, devcluster.Config{})
+	sh.run("group", "create", "g")
+	lines := strings.Repeat(strings.Repeat("x", 100<<10)+"\n", 400)
+	sh.withInput(lines).run("append", "g", "--lines")
+	waitForReplicas(t, sh, "g")
+	survivor := cluster.Nodes[0]
+	require.NoError(t, survivor.Stop())
+	replaceWithEmptyNodes(t, cluster.Nodes[1:]...)
+	const maxDiskBytes = 80 << 20
+	survivor.Command = append(survivor.Command, "--max-disk", fmt.Sprint(maxDiskBytes))
+	devtest.StartNodes(t, survivor)
+	sh.via(survivor).run("recover", "meta", "--accept-data-loss")
+
+	sh.run("recover", "group", "g", "--accept-data-loss")
+	requireSameBytes(t, lines, sh.run("read", "g"))
+	var logs string
+	for _, node := range cluster.Nodes {
+		logs += readFile(t, node.LogPath)
+	}
+	require.True(t, strings.Contains(logs, " recipient=") && !strings.Contains(logs, " recipient="+survivor.Address), "the survivor has made the copy")
+}

@@ -61,6 +61,7 @@ func checkLossOfTheOnlyCopy(t *testing.T, losesMetaGroup bool) {
 	waitUntil(t, "the recipient has destroyed its former replica", func() bool { return countFormerFiles() < 3 })
 	_, _, err := sh.withInput("lost").tryRun("append", "g", "--timeout", "2s")
 	require.Error(t, err)
+	sh.requireFailure("has 1 of the 3 voters that writes need", "recover", "group", "--all", "--accept-data-loss", "--timeout", "2s")
 
 	devtest.KillNodes(t, cluster.Nodes...)
 	if losesMetaGroup {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -85,4 +86,17 @@ func TestRecoverGroupDoesNotCountAnUnconfirmedCopyAsAVoter(t *testing.T) {
 
 	require.Contains(t, sh.run("recover", "group", "--all", "--accept-data-loss"), "kept offsets [0, 1)")
 	sh.withInput("next").run("append", "g", "--expected-offset", "1")
+}
+
+func TestRecoverMetaOnASlowDiskReturnsWithItsGroupsListed(t *testing.T) {
+	t.Parallel()
+	sh, cluster := startCluster(t, devcluster.Config{FaultLayer: true})
+	sh.run("group", "create", "g")
+	waitForReplicas(t, sh, "g")
+	survivor := cluster.Nodes[0]
+	devtest.KillNodes(t, cluster.Nodes[1:]...)
+	delayWrites := faultfs.Rule{Operations: []faultfs.Operation{faultfs.OperationWrite}, PathPattern: "db/segment-*", Delay: 400 * time.Millisecond}
+	require.NoError(t, survivor.SetDiskFaults(t.Context(), faultfs.Faults{Rules: []faultfs.Rule{delayWrites}}))
+	sh.via(survivor).run("recover", "meta", "--accept-data-loss")
+	require.Contains(t, sh.via(survivor).listGroupIDs(), "g")
 }

@@ -153,13 +153,18 @@ func (r *saveRun) dropDeletedGroups(ctx context.Context) GroupErrors {
 		switch saved := r.copies[name]; {
 		case err != nil:
 			failures[name] = fmt.Errorf("confirm its deletion: %w", err)
-		case max(saved.MetaGeneration, catalog.GetGeneration(saved.Status.GroupId)) < cluster.MetaGeneration && !r.options.AcceptReplaced:
+		case getMetaGeneration(saved) < cluster.MetaGeneration && !r.options.AcceptReplaced:
 			failures[name] = errors.New("the recovered meta group does not list it, so it may have been lost; restore it, or pass --accept-replaced to leave it out")
 		default:
 			delete(r.copies, name)
 		}
 	}
 	return failures
+}
+
+// getMetaGeneration returns the latest generation of the meta group that is known to have held the saved group.
+func getMetaGeneration(saved *backuppb.GroupCopy) uint64 {
+	return max(saved.MetaGeneration, catalog.GetGeneration(saved.Status.GetGroupId()))
 }
 
 func (r *saveRun) listNames(ctx context.Context, listGroups func(context.Context, string) ([]*api.Route, error)) (names []string, _ error) {

@@ -61,7 +61,9 @@ func (r *Restore) restoreSettings(ctx context.Context) error {
 		r.addWarning("generation %d has the revocations and the default retention of generation %d; repeat any later change", r.generation.Number, settings.Generation)
 	}
 	err := r.restoreRevocations(ctx)
-	if err == nil && isOtherCluster {
+	// The catalog that was saved has the current default. A recovered one has lost it.
+	isSameCatalog := !isOtherCluster && slices.ContainsFunc(r.generation.Groups, func(saved *backuppb.GroupCopy) bool { return getMetaGeneration(saved) >= r.cluster.MetaGeneration })
+	if err == nil && !isSameCatalog {
 		err = r.restoreDefaultRetention(ctx, pb.CopyRetention(settings.GetDefaultRetention()))
 	}
 	// The admin of a prefix may restore groups, and no settings.

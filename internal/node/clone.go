@@ -10,6 +10,7 @@ import (
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/replica/logmerge"
 	"github.com/milvale/sidelog/internal/scheduler"
+	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/storage/logstore"
 	"github.com/milvale/sidelog/internal/storage/sidestore"
 )
@@ -148,7 +149,7 @@ func (c *cloner) startReplica(result logmerge.Result) error {
 	if err := c.log.Truncate(&pb.Truncation{BeforeOffset: result.FirstOffset}, checkpoint); err != nil {
 		return err
 	}
-	if err := c.commitLog(); err != nil {
+	if err := c.commitLog(disk.SpaceWritesRefused); err != nil {
 		return err
 	}
 	// Only the node's end may interrupt this call, since the worker takes over the log.
@@ -247,10 +248,15 @@ func (c *cloner) commitIfFull(addedBytes int) error {
 		return nil
 	}
 	c.unsavedBytes, c.unsavedItemCount = 0, 0
-	return c.commitLog()
+	return c.commitLog(disk.SpaceImportsRefused)
 }
 
-func (c *cloner) commitLog() error {
+// commitLog fails from refusedLevel on, because a write that does not fit stalls the whole store.
+func (c *cloner) commitLog(refusedLevel disk.SpaceLevel) error {
+	// A local copy outruns the periodic measurement.
+	if c.files.SetMainStoreBytes(c.store.GetDiskUsageBytes()); c.files.GetSpaceLevel() >= refusedLevel {
+		return api.Refusedf(api.Code_CODE_DISK_FULL, "node %s has no space for a copy of group %q", c.address, c.request.Group.Name)
+	}
 	write := c.log.TakeWrite()
 	if err := c.writer.Commit(c.ctx, write); err != nil {
 		return c.newStoppedError(api.Unknownf)

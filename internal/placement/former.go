@@ -3,7 +3,6 @@ package placement
 import (
 	"context"
 	"maps"
-	"slices"
 	"sync"
 
 	"google.golang.org/grpc"
@@ -44,8 +43,17 @@ func (s *Service) sendFormerGroups(ctx context.Context, generation uint64) error
 	if err != nil {
 		return err
 	}
+	if err := s.requestAdoption(ctx, generation, groups); err != nil {
+		return err
+	}
+	return s.node.SetListedGeneration(generation)
+}
+
+// requestAdoption returns once the catalog of that generation has committed groups, and all that its leader knew before.
+func (s *Service) requestAdoption(ctx context.Context, generation uint64, groups []*pb.Descriptor) error {
 	control.SortForAdoption(groups)
-	for page := range slices.Chunk(groups, replicasPerReport) {
+	for start := 0; start == 0 || start < len(groups); start += replicasPerReport {
+		page := groups[start:min(start+replicasPerReport, len(groups))]
 		err := s.callLeader(ctx, func(ctx context.Context, channel *grpc.ClientConn) error {
 			_, err := metapb.NewPeerClient(channel).AdoptGroups(ctx, &metapb.FormerGroups{ClusterId: s.node.ClusterID(), MetaGeneration: generation, Groups: page})
 			return err
@@ -54,7 +62,7 @@ func (s *Service) sendFormerGroups(ctx context.Context, generation uint64) error
 			return err
 		}
 	}
-	return s.node.SetListedGeneration(generation)
+	return nil
 }
 
 func (p *peerServer) AdoptGroups(ctx context.Context, request *metapb.FormerGroups) (*metapb.AdoptGroupsResponse, error) {

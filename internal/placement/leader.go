@@ -75,13 +75,6 @@ func (s *Service) lead(ctx context.Context) error {
 	for _, storeID := range catalog.ListVoters(meta.Group) {
 		l.controller.AddFounderAddress(storeID, s.getAddress(storeID))
 	}
-	if l.generation > 0 && s.catalog.Groups[catalog.MetaGroupID] == nil {
-		s.rebuildCatalog(ctx, l.controller)
-	}
-	l.batches.Go(func() { s.runGenerationCheck(ctx) })
-	s.mu.Lock()
-	s.leader = l
-	s.mu.Unlock()
 	defer func() {
 		s.mu.Lock()
 		s.leader = nil
@@ -89,6 +82,17 @@ func (s *Service) lead(ctx context.Context) error {
 		cancel()
 		l.batches.Wait()
 	}()
+	if l.generation > 0 && s.catalog.Groups[catalog.MetaGroupID] == nil {
+		// Requests read the committed catalog, which is empty until this round.
+		s.rebuildCatalog(ctx, l.controller)
+		if err := l.runRound(); err != nil {
+			return err
+		}
+	}
+	l.batches.Go(func() { s.runGenerationCheck(ctx) })
+	s.mu.Lock()
+	s.leader = l
+	s.mu.Unlock()
 	l.batches.Go(func() { l.probeUnknownStores(ctx) })
 	s.logger.Info("leading the meta group", "term", l.term, "catalog_offset", s.nextOffset)
 	wakeup.Notify(s.wakeReporter)

@@ -45,7 +45,7 @@ func (l *leader) recoverGroup(ctx context.Context, request *api.RecoverGroupRequ
 		former = c.GetConfig(committedID)
 		predecessorIDs, retiredStoreIDs := c.ListPredecessors(former.GetGroupId())
 		sourceIDs = append([]uint64{former.GetGroupId()}, predecessorIDs...)
-		for _, storeID := range slices.Concat(c.ListHolders(former), record.GetTargetStoreIds(), c.ListSalvageStores(), retiredStoreIDs) {
+		for _, storeID := range slices.Concat(c.ListHolders(former), record.GetTargetStoreIds(), retiredStoreIDs) {
 			addresses[storeID] = c.GetAddress(storeID)
 		}
 	})
@@ -71,15 +71,20 @@ func (l *leader) recoverGroup(ctx context.Context, request *api.RecoverGroupRequ
 		return nil, err
 	}
 	recovery.Clone.BeforeOffset, recovery.Clone.FillLost = request.BeforeOffset, request.FillLost
+	source := recovery.SourceAddresses[recovery.Recipient.StoreId]
 	var response *api.RecoverGroupResponse
 	if request.AcceptDataLoss {
 		response, err = l.replaceGroup(ctx, request, former, sourceIDs, addresses, recovery)
+		if api.GetCode(err) == api.Code_CODE_DISK_FULL && l.changeRecipient(recovery) {
+			response, err = l.replaceGroup(ctx, request, former, sourceIDs, addresses, recovery)
+		}
 	} else {
 		response, err = l.service.sendRecovery(ctx, recovery)
 	}
 	if err != nil {
 		return nil, err
 	}
+	response.Source = source
 	response.Group, response.FormerGroupId, response.GroupId = former.Name, former.GroupId, recovery.Clone.Group.GetGroupId()
 	return response, nil
 }
@@ -122,6 +127,10 @@ func checkMajorityLost(name string, replicas map[uint64]*pb.ReplicaSummary) erro
 // commit, and every store that may hold its last records has answered or is known to be lost.
 func (l *leader) checkRecoverable(request *api.RecoverGroupRequest, former *pb.Descriptor, replicas map[uint64]*pb.ReplicaSummary, answering map[uint64]string) (err error) {
 	if err := checkMajorityLost(former.Name, replicas); err != nil {
+		// A repeated command waits for the copies, as the first one does.
+		if request.AcceptDataLoss {
+			return cmp.Or(control.CheckRecoveryComplete(former), err)
+		}
 		return err
 	}
 	l.inspect(func(c *control.Controller) {
@@ -181,16 +190,21 @@ func describeSourceError(address string, err error) error {
 }
 
 func (s *Service) sendRecovery(ctx context.Context, recovery *metapb.RecoverReplicaRequest) (*api.RecoverGroupResponse, error) {
-	address := recovery.SourceAddresses[recovery.Recipient.StoreId]
-	peer, err := s.connections.getPeer(address)
+	peer, err := s.connections.getPeer(recovery.SourceAddresses[recovery.Recipient.StoreId])
 	if err != nil {
 		return nil, err
 	}
-	response, err := peer.RecoverReplica(ctx, recovery)
-	if err == nil {
-		response.Source = address
-	}
-	return response, err
+	return peer.RecoverReplica(ctx, recovery)
+}
+
+// changeRecipient directs the recovery to the other store with the most free space, and reports whether there is one.
+func (l *leader) changeRecipient(recovery *metapb.RecoverReplicaRequest) (isChanged bool) {
+	l.inspect(func(c *control.Controller) {
+		if storeID := c.FindEmptiestStore(recovery.Recipient.StoreId); storeID != 0 {
+			recovery.Recipient, recovery.SourceAddresses[storeID], isChanged = l.service.buildRecipient(storeID), c.GetAddress(storeID), true
+		}
+	})
+	return isChanged
 }
 
 // replaceGroup replaces former, which is the first of formerIDs. The others are its predecessors. addresses holds the answering stores.
@@ -205,6 +219,7 @@ func (l *leader) replaceGroup(ctx context.Context, request *api.RecoverGroupRequ
 		return c.HasRecoveryTarget(formerID, storeID) && c.CheckRetirementVersion() == nil
 	})
 	err := l.update(ctx, func(c *control.Controller) (err error) {
+		clone.Group = nil
 		if err = c.CheckRetirementVersion(); err == nil {
 			clone.Group, err = c.BeginRecovery(formerID, storeID)
 		}
@@ -253,7 +268,7 @@ func (l *leader) replaceGroup(ctx context.Context, request *api.RecoverGroupRequ
 		return nil, err
 	}
 	l.service.logger.Warn("recovered a group; acknowledged records may be lost", "group", clone.Group.Name, "former_group_id", formerID,
-		"group_id", clone.Group.GroupId, "source", response.Source, "first_offset", response.FirstOffset, "next_offset", response.NextOffset,
+		"group_id", clone.Group.GroupId, "recipient", recovery.SourceAddresses[storeID], "first_offset", response.FirstOffset, "next_offset", response.NextOffset,
 		"lost_offsets", api.FormatOffsetRanges(response.LostOffsets), "lost_entry_count", response.LostEntryCount, "unverified_offsets", response.UnverifiedOffsets)
 	return response, nil
 }

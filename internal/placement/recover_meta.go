@@ -67,13 +67,13 @@ func (s *Service) runGenerationCheck(ctx context.Context) {
 }
 
 // RecoverMeta starts a new generation of the meta group on this node, and
-// returns once the reachable nodes have reported to it. After an interruption,
+// returns once it lists the groups of the reachable nodes. After an interruption,
 // either that generation runs or there is still no majority.
 func (s *Service) RecoverMeta(ctx context.Context, request *api.RecoverMetaRequest) (*api.RecoverMetaResponse, error) {
-	var usedGeneration uint64
+	var formerGroups []*pb.Descriptor
 	if request.AcceptDataLoss && s.node.ClusterID() != 0 {
 		var err error
-		if usedGeneration, err = s.indexLostStores(ctx); err != nil {
+		if formerGroups, err = s.indexLostStores(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -95,31 +95,32 @@ func (s *Service) RecoverMeta(ctx context.Context, request *api.RecoverMetaReque
 	if slices.Sort(response.Reachable); !request.AcceptDataLoss {
 		return response, nil
 	}
-	if err := s.startGeneration(ctx, survey, usedGeneration); err != nil {
+	if err := s.startGeneration(ctx, survey, formerGroups); err != nil {
 		return nil, api.AsError(err)
 	}
 	response.Generation = s.getGeneration()
-	if err := s.waitUntilLive(ctx, slices.Collect(maps.Keys(survey.nodes))); err != nil {
+	err := s.waitUntilLive(ctx, slices.Collect(maps.Keys(survey.nodes)))
+	// A node that answered rebuildCatalog late has reported its replicas by now, and not yet its lost stores.
+	for err == nil && s.requestAdoption(ctx, response.Generation, formerGroups) != nil {
+		wakeup.Sleep(ctx, control.RetryInterval)
+		err = ctx.Err()
+	}
+	if err != nil {
 		return nil, api.Unknownf(api.Code_CODE_UNAVAILABLE, "generation %d of the meta group exists but is not ready: %v", response.Generation, err)
 	}
 	return response, nil
 }
 
 // indexLostStores has no timeout, because the nodes read all files of their lost stores. They keep the result for rebuildCatalog.
-// It returns the latest generation that has issued one of their group IDs.
-func (s *Service) indexLostStores(ctx context.Context) (usedGeneration uint64, _ error) {
+func (s *Service) indexLostStores(ctx context.Context) ([]*pb.Descriptor, error) {
 	survey, addresses := s.surveyNodes(ctx), map[uint64]string{}
 	if err := survey.checkMajorityLost(); err != nil {
-		return 0, err
+		return nil, err
 	}
 	for storeID, node := range survey.nodes {
 		addresses[storeID] = node.Address
 	}
-	groups, err := s.collectFormerGroups(ctx, addresses)
-	for _, config := range groups {
-		usedGeneration = max(usedGeneration, catalog.GetGeneration(config.GroupId))
-	}
-	return usedGeneration, err
+	return s.collectFormerGroups(ctx, addresses)
 }
 
 // survey is the result of probing every address that any reachable node knows.
@@ -169,8 +170,8 @@ func (v survey) checkMajorityLost() error {
 	return checkMajorityLost(catalog.MetaGroupName, replicas)
 }
 
-// startGeneration starts a generation above usedGeneration and those that the nodes know.
-func (s *Service) startGeneration(ctx context.Context, surveyed survey, usedGeneration uint64) error {
+// startGeneration starts a generation above those that the nodes know, and those that issued formerGroups.
+func (s *Service) startGeneration(ctx context.Context, surveyed survey, formerGroups []*pb.Descriptor) error {
 	nodes := slices.SortedFunc(maps.Values(surveyed.nodes), func(a, b *metapb.Identity) int { return cmp.Compare(a.StoreId, b.StoreId) })
 	generation := s.getGeneration()
 	if err := s.reserveNodes(ctx, nodes[:min(len(nodes), maxRecoveryReservations)]); err != nil {
@@ -179,7 +180,9 @@ func (s *Service) startGeneration(ctx context.Context, surveyed survey, usedGene
 	if s.getGeneration() != generation {
 		return api.Refusedf(api.Code_CODE_UNAVAILABLE, "another recovery has started generation %d of the meta group", s.getGeneration())
 	}
-	generation = max(generation, usedGeneration)
+	for _, config := range formerGroups {
+		generation = max(generation, catalog.GetGeneration(config.GroupId))
+	}
 	addresses, reachable := map[uint64]string{}, map[uint64]string{}
 	for _, node := range nodes {
 		maps.Copy(addresses, node.KnownAddresses)

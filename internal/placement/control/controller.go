@@ -202,6 +202,7 @@ func (c *Controller) sweep() {
 	if !c.warm {
 		return
 	}
+	c.markUnaddressedStoresLost(livenessTimeout)
 	c.advanceVersion(c.stores, c.mutation)
 	c.resizeMetaGroup()
 	c.predecessors.releasePredecessors(&c.storeTable)

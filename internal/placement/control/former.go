@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
@@ -27,7 +28,7 @@ func (c *Controller) retireFormerStore(formerID uint64, s *store) *metapb.Discar
 		}
 		return nil
 	}
-	if former != nil && former.record.State != api.NodeState_NODE_STATE_LOST {
+	if former != nil && (former.record.State != api.NodeState_NODE_STATE_LOST || former.record.SuccessorId == 0) {
 		c.markLost(former, s)
 	}
 	// A recovery has deleted the group that listed the former store, and its successor has too few copies yet (I13).
@@ -85,6 +86,20 @@ func (c *Controller) AdoptFormerGroups(configs []*pb.Descriptor) {
 			c.adoptGroup(&pb.ReplicaSummary{Group: config}, c.activeVersion)
 		} else {
 			c.observeDeletion(config.GroupId)
+		}
+	}
+	c.markUnaddressedStoresLost(0)
+}
+
+// markUnaddressedStoresLost handles the members of adopted groups that have not reported to a recovered
+// catalog for minSilence. No operator can name them. If one returns, it is active again.
+func (c *Controller) markUnaddressedStoresLost(minSilence time.Duration) {
+	if catalog.GetGeneration(c.nextGroupID) == 0 {
+		return
+	}
+	for _, s := range c.stores {
+		if s.record.Address == "" && s.isInService() && c.now.Sub(s.lastReport) >= minSilence {
+			c.editStore(s, func(record *metapb.Store) { record.State = api.NodeState_NODE_STATE_LOST })
 		}
 	}
 }

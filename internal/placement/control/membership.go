@@ -140,6 +140,10 @@ func (c *Controller) planStep(g *group) *metapb.Action {
 		}
 	}
 	for _, member := range g.config.Members {
+		// A full store makes room for a recovered group only once another learner votes.
+		if g.isRecovering() && !c.getOrAddStore(member.StoreId).hasSpace() {
+			continue
+		}
 		if member.Learner && c.isLive(member.StoreId) && (slices.Contains(g.target, member.StoreId) || g.needsDemotedMember()) {
 			action := buildChange(pb.MembershipChange_KIND_PROMOTE, member.StoreId)
 			action.Change.ReplacedStoreId = c.findUnreachableSurplusVoter(g)

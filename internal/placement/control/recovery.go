@@ -24,12 +24,17 @@ func (c *Controller) SuspectStores(storeIDs []uint64) {
 	c.refreshCandidates()
 }
 
-// ListHolders returns the voters of config, and the stores whose directories have replaced those voters.
+// ListHolders returns the voters of config, the stores that have replaced them, and those whose directories keep any lost store.
 func (t *storeTable) ListHolders(config *pb.Descriptor) []uint64 {
 	storeIDs := catalog.ListVoters(config)
 	for index := 0; index < len(storeIDs); index++ {
 		if s := t.stores[storeIDs[index]]; s != nil && s.record.SuccessorId != 0 && !slices.Contains(storeIDs, s.record.SuccessorId) {
 			storeIDs = append(storeIDs, s.record.SuccessorId)
+		}
+	}
+	for storeID, s := range t.stores {
+		if s.hasFormerStores && !slices.Contains(storeIDs, storeID) {
+			storeIDs = append(storeIDs, storeID)
 		}
 	}
 	return storeIDs
@@ -48,6 +53,10 @@ func (t *storeTable) CheckStoresDown(storeIDs []uint64) error {
 // CheckMissingVoters judges the voters that are not in replicas, which holds what the answering stores have. A timeout
 // proves no loss (I9), so with needsDeclaration each store that did not answer must have been marked as lost.
 func (c *Controller) CheckMissingVoters(config *pb.Descriptor, replicas map[uint64]*pb.ReplicaSummary, answering map[uint64]string, needsDeclaration bool) error {
+	// Only its report tells whether a store keeps a lost one.
+	if err := c.checkAllLivenessKnown(); err != nil {
+		return err
+	}
 	if newest := FindNewestReplica(replicas).GetGroup(); newest.GetIndex() > config.Index {
 		config = newest
 	}
@@ -70,8 +79,26 @@ func (c *Controller) CheckMissingVoters(config *pb.Descriptor, replicas map[uint
 	if err := c.CheckStoresDown(silentIDs); err != nil || !needsDeclaration || len(undeclared) == 0 {
 		return err
 	}
-	return api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "group %q has voters that do not answer and may still be running, on %s: "+
+	return api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "group %q may have records on nodes that do not answer and may still be running (%s): "+
 		"start them, or make sure that they are stopped for good and run 'sidelog node mark-lost ADDRESS' for each", config.Name, strings.Join(undeclared, ", "))
+}
+
+// FindEmptiestStore returns the store other than excludedID that can take a replica and has the most free space, or 0.
+func (t *storeTable) FindEmptiestStore(excludedID uint64) (foundID uint64) {
+	for storeID, s := range t.stores {
+		if storeID != excludedID && s.isAvailable() && (foundID == 0 || s.status.DiskAvailableBytes > t.stores[foundID].status.DiskAvailableBytes) {
+			foundID = storeID
+		}
+	}
+	return foundID
+}
+
+// CheckRecoveryComplete returns a retriable error while a recovered group has too few voters for writes.
+func CheckRecoveryComplete(config *pb.Descriptor) error {
+	if voterCount := config.CountVoters(); voterCount < minReplicaCount {
+		return api.Refusedf(api.Code_CODE_UNAVAILABLE, "group %q was recovered, and has %d of the %d voters that writes need", config.Name, voterCount, minReplicaCount)
+	}
+	return nil
 }
 
 // IsRecoveryRunning reports whether the recovery that has reserved groupID may still finish.
