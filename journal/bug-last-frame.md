@@ -27,7 +27,7 @@ Records overwrite two slots in turn, and each slot has two copies, 32 KiB apart.
 one recorded. A flag in each frame's batch says that its writer maintains the file, so a missing file is damage, except before the switch.
 
 The file waits for format 4. Until then every commit ends with the empty frame, which format 3 can read. That covers any damage to the commit's own frame,
-but not the loss of both frames. Format 1 commits through Pebble's WAL, and has only the marker.
+but not the loss of both frames (`TestLossOfTheLogsEndIsDetectedInFormat3` is expected to fail). Format 1 commits through Pebble's WAL, and has only the marker.
 
 The same evidence settles two other faults:
 
