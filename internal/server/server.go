@@ -107,7 +107,7 @@ func Run(ctx context.Context, config Config) error {
 		if !errors.Is(err, node.ErrStoreLost) {
 			return err
 		}
-		config.Logger.Warn("store is lost; rejoining the cluster as a new store", "error", err)
+		config.Logger.Warn("opening the data directory again", "error", err)
 		wakeup.Sleep(ctx, reopenDelay)
 	}
 	return nil

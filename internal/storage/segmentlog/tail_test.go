@@ -92,7 +92,7 @@ func TestLossOfAnySuffixOfTheLogIsDetected(t *testing.T) {
 		}
 		for index, offset := range offsets {
 			for _, name := range []string{"zeroed to the end", "cut off"} {
-				image := l.loadCrashImage(1)
+				image := l.loadCrashImage(uint64(index))
 				logEndDamages[name](image, l.listSegmentPaths()[0], offset)
 				if err := image.open(); index < len(offsets)-2 {
 					require.ErrorIs(t, err, ErrDamaged, "frame %d", index+1)
