@@ -89,12 +89,16 @@ func (g *Group) setCursor(ctx context.Context, command *api.SetCursor) (*api.Gro
 
 // changeSetting is execute for a request whose delayed or repeated attempts must not undo a later request.
 func (g *Group) changeSetting(ctx context.Context, request *api.CommandRequest) (*api.GroupStatus, error) {
-	status, err := g.GetStatus(ctx, ReadOptions{})
-	if err != nil {
-		return nil, withOutcome(err, false)
+	for {
+		status, err := g.GetStatus(ctx, ReadOptions{})
+		if err != nil {
+			return nil, withOutcome(err, false)
+		}
+		request.SettingVersion = status.SettingVersion
+		if status, err = g.execute(ctx, request); !api.AsError(err).GetSuperseded() || hasUnknownOutcome(err) {
+			return status, err
+		}
 	}
-	request.SettingVersion = status.SettingVersion
-	return g.execute(ctx, request)
 }
 
 func (g *Group) execute(ctx context.Context, request *api.CommandRequest) (*api.GroupStatus, error) {

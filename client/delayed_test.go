@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"testing"
 
@@ -19,7 +20,8 @@ import (
 type requestRecorder struct {
 	method string
 	// isWithheld fails each attempt without sending it.
-	isWithheld bool
+	isWithheld    bool
+	beforeAttempt func()
 
 	mutex    sync.Mutex
 	attempts []func()
@@ -35,10 +37,19 @@ func (r *requestRecorder) intercept(ctx context.Context, method string, request,
 	defer r.mutex.Unlock()
 	lateRequest, lateResponse := proto.Clone(request.(proto.Message)), proto.Clone(response.(proto.Message))
 	r.attempts = append(r.attempts, func() { _ = invoker(context.WithoutCancel(ctx), method, lateRequest, lateResponse, connection) })
+	if r.beforeAttempt != nil {
+		r.beforeAttempt()
+	}
 	if r.isWithheld {
 		return api.Unknownf(api.Code_CODE_INVALID_ARGUMENT, "the attempt was withheld")
 	}
 	return invoker(ctx, method, request, response, connection, options...)
+}
+
+func (r *requestRecorder) sendAttempts() {
+	for _, sendAttempt := range r.attempts {
+		sendAttempt()
+	}
 }
 
 func TestDelayedAttemptUndoesNoLaterCommand(t *testing.T) {
@@ -47,6 +58,7 @@ func TestDelayedAttemptUndoesNoLaterCommand(t *testing.T) {
 	getError := func(_ any, err error) error { return err }
 	type command func(*client.Client, *client.Group) error
 	setCursor := func(_ *client.Client, g *client.Group) error { return getError(g.SetCursor(ctx, "c", 2)) }
+	confirmCursor := func(_ *client.Client, g *client.Group) error { return getError(g.SetCursor(ctx, "c", 1)) }
 	rewindCursor := func(_ *client.Client, g *client.Group) error { return getError(g.RewindCursor(ctx, "c", 1)) }
 	deleteCursor := func(_ *client.Client, g *client.Group) error { return getError(g.DeleteCursor(ctx, "c")) }
 	fence := func(_ *client.Client, g *client.Group) error { return getError(g.Fence(ctx, 0)) }
@@ -72,6 +84,7 @@ func TestDelayedAttemptUndoesNoLaterCommand(t *testing.T) {
 	}{
 		{"retention", api.Log_Execute_FullMethodName, setRetention(1 << 20), setRetention(0)},
 		{"delete-set", api.Log_Execute_FullMethodName, deleteCursor, setCursor},
+		{"delete-confirm", api.Log_Execute_FullMethodName, deleteCursor, confirmCursor},
 		{"set-delete", api.Log_Execute_FullMethodName, setCursor, deleteCursor},
 		{"rewind-set", api.Log_Execute_FullMethodName, rewindCursor, setCursor},
 		{"set-rewind", api.Log_Execute_FullMethodName, setCursor, rewindCursor},
@@ -85,23 +98,34 @@ func TestDelayedAttemptUndoesNoLaterCommand(t *testing.T) {
 			func(_ *client.Client, g *client.Group) error { return g.Delete(ctx, true) },
 		},
 	} {
-		for mode, isWithheld := range map[string]bool{"repeated": false, "abandoned": true} {
+		for _, mode := range []string{"repeated", "abandoned", "overtaking"} {
+			if mode == "overtaking" && slices.Contains([]string{"fence", "create", "count"}, testCase.name) {
+				continue // The later command is not idempotent, or has no immediate effect.
+			}
 			f.run(testCase.name+"-"+mode, func(t *testing.T, f *fixture) {
 				group := f.createGroup()
 				f.append(group, "first")
 				f.append(group, "second")
 				require.NoError(t, rewindCursor(f.client, group))
-				recorder := &requestRecorder{method: testCase.method, isWithheld: isWithheld}
-				recorded := f.newClient(client.Config{DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(recorder.intercept)}})
-				recordedGroup, err := recorded.OpenGroup(ctx, group.Name())
-				require.NoError(t, err)
-				require.Equal(t, isWithheld, testCase.first(recorded, recordedGroup) != nil)
-				require.NoError(t, testCase.later(f.client, group))
+				runRecorded := func(recorder *requestRecorder, run command) error {
+					recorded := f.newClient(client.Config{DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(recorder.intercept)}})
+					recordedGroup, err := recorded.OpenGroup(ctx, group.Name())
+					require.NoError(t, err)
+					return run(recorded, recordedGroup)
+				}
+				first, later := &requestRecorder{method: testCase.method, isWithheld: mode != "repeated"}, &requestRecorder{method: testCase.method}
+				require.Equal(t, first.isWithheld, runRecorded(first, testCase.first) != nil)
+				// After a repetition of the later command, its settings are certainly in effect.
+				check := func() { require.NoError(t, testCase.later(f.client, group)) }
+				if mode != "overtaking" {
+					check = first.sendAttempts
+				} else {
+					later.beforeAttempt = sync.OnceFunc(first.sendAttempts)
+				}
+				require.NoError(t, runRecorded(later, testCase.later))
 
 				expected := f.listSettings(group, address)
-				for _, sendAttempt := range recorder.attempts {
-					sendAttempt()
-				}
+				check()
 				require.Equal(t, expected, f.listSettings(group, address))
 			})
 		}

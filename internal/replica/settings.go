@@ -1,8 +1,8 @@
 package replica
 
 // A cursor or retention command can name the setting version that its caller read before the first attempt.
-// If that setting has changed since, the change was the call's own, or ran during or after the call. The
-// command then counts as having taken effect just before it, so no attempt undoes a later command.
+// It is refused if that setting has changed since, so no delayed attempt undoes a later command.
+// The change may also be the late attempt of an earlier command, so a caller that is still waiting starts again.
 
 import (
 	"slices"
@@ -40,40 +40,52 @@ func applySettingChange(state *pb.GroupState, change *pb.SettingChange) {
 // planSetting plans a request that sets the retention, or sets or deletes a cursor.
 func planSetting(s *sequencer, request *api.CommandRequest) (*pb.Command, *api.Error) {
 	setCursor, cursor := request.GetSetCursor(), request.GetSetCursor().GetName()+request.GetDeleteCursor().GetName()
-	last, isReset := findSettingChange(s.tail, cursor), setCursor == nil || setCursor.Rewind
-	switch version := request.SettingVersion; {
-	case version == nil:
-	case *version < s.tail.ForgottenSettingVersion:
-		return nil, s.newRangeError(api.Code_CODE_CONFLICT, "has changed more than %d cursors since setting version %d: check the setting, and repeat the request if needed", maxSettingChangeCount, *version)
-	case last.GetResetVersion() > *version, last.GetVersion() > *version && setCursor == nil:
-		return nil, nil
-	case last.GetVersion() > *version:
-		// The cursor has only advanced since. It ends at the higher of the two offsets.
-		setCursor, isReset = &api.SetCursor{Name: cursor, Offset: setCursor.Offset, AtSnapshot: setCursor.AtSnapshot}, false
+	command, isInEffect, err := planSettingKind(s, request, cursor)
+	if command == nil {
+		return nil, err
 	}
-	isVersioned := s.set.Host.GetClusterVersion() >= pb.ClusterVersion4
-	command := &pb.Command{}
-	switch position := findCursor(s.tail, cursor); {
-	case setCursor != nil:
-		var err *api.Error
-		if command, err = planCursor(s, setCursor); err != nil || (command == nil && (!isReset || !isVersioned)) {
-			return nil, err
-		} else if command == nil {
-			// A reset that changes nothing still supersedes the earlier requests.
-			command = &pb.Command{Kind: &pb.Command_SetCursor{SetCursor: s.tail.Cursors[position]}}
-		}
-	case request.GetDeleteCursor() == nil:
-		command.Kind = &pb.Command_SetRetention{SetRetention: pb.CopyRetention(request.GetSetRetention())}
-	case position < 0 && (!isVersioned || api.ValidateName("cursor", cursor) != nil):
-		return nil, nil
-	default:
-		command.Kind = &pb.Command_DeleteCursor{DeleteCursor: cursor}
+	// Two advances of a cursor have the same result in either order.
+	last, isAdvance := findSettingChange(s.tail, cursor), setCursor != nil && !setCursor.Rewind
+	changed := last.GetVersion()
+	if isAdvance {
+		changed = last.GetResetVersion()
 	}
-	if isVersioned {
-		command.SettingChange = &pb.SettingChange{Cursor: cursor, Version: getSettingVersion(s.tail) + 1, ResetVersion: last.GetResetVersion()}
-		if isReset {
-			command.SettingChange.ResetVersion = command.SettingChange.Version
+	if changed = max(changed, s.tail.ForgottenSettingVersion); request.SettingVersion != nil && changed > *request.SettingVersion && !isInEffect {
+		err := s.newRangeError(api.Code_CODE_CONFLICT,
+			"may have changed that setting at version %d, after the request began at version %d: check the setting, and repeat the request if needed", changed, *request.SettingVersion)
+		err.Superseded = true
+		return nil, err
+	}
+	if s.set.Host.GetClusterVersion() < pb.ClusterVersion4 {
+		if isInEffect {
+			return nil, nil
 		}
+		return command, nil
+	}
+	// Even a command that changes nothing supersedes the earlier requests.
+	command.SettingChange = &pb.SettingChange{Cursor: cursor, Version: getSettingVersion(s.tail) + 1, ResetVersion: last.GetResetVersion()}
+	if !isAdvance {
+		command.SettingChange.ResetVersion = command.SettingChange.Version
 	}
 	return command, nil
+}
+
+// planSettingKind returns nil if the request is invalid. isInEffect means that the command changes nothing.
+func planSettingKind(s *sequencer, request *api.CommandRequest, cursor string) (command *pb.Command, isInEffect bool, err *api.Error) {
+	position := findCursor(s.tail, cursor)
+	switch {
+	case request.GetSetCursor() != nil:
+		if command, err = planCursor(s, request.GetSetCursor()); command != nil || err != nil {
+			return command, false, err
+		}
+		return &pb.Command{Kind: &pb.Command_SetCursor{SetCursor: s.tail.Cursors[position]}}, true, nil
+	case request.GetDeleteCursor() == nil:
+		retention := pb.CopyRetention(request.GetSetRetention())
+		isInEffect = retention.EqualVT(s.tail.Retention) || (retention.UseClusterDefault && s.tail.Retention == nil)
+		return &pb.Command{Kind: &pb.Command_SetRetention{SetRetention: retention}}, isInEffect, nil
+	case api.ValidateName("cursor", cursor) != nil:
+		return nil, true, nil // No cursor has that name.
+	default:
+		return &pb.Command{Kind: &pb.Command_DeleteCursor{DeleteCursor: cursor}}, position < 0, nil
+	}
 }
