@@ -21,8 +21,11 @@ I did not copy the default into each group's log. `retention set` would write to
 either block it or keep the former default.
 
 **Cost.** One read-index round of the meta group for each report, and one more report a second from a node that has a truncation due.
-`retention set` and `cert revoke` take up to 3.5 s after a change of the meta leader if a node is down. During a rolling upgrade, an
-upgraded node applies no default retention until the meta leader is upgraded.
+`retention set` and `cert revoke` take up to 3.5 s after a change of the meta leader if a node is down.
+
+At first (78e756b) an upgraded node took no lease from a meta leader of the previous release. An independent model reviewer showed that a
+group under a default `--max-bytes` then filled up and refused appends. The node now has such a leader confirm its term with
+`ResolveGroups` before each report. `TestDefaultRetentionAppliesUnderAMetaLeaderOfThePreviousRelease` covers that.
 
 **Tests.** `TestDelayedAnswerOfTheMetaLeaderTruncatesNothing`, `TestDefaultRetentionSurvivesRestartAndCanBeOverridden`,
 `TestMetaLeaderWithoutAQuorumAnswersNoReport` and `TestNewDefaultRetentionWaitsForTheLeaseOfAFormerMetaLeader`.

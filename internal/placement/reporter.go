@@ -42,6 +42,8 @@ type reporter struct {
 	catalogOffset, directoryVersion uint64
 	retention                       *api.Retention
 	isDraining                      bool
+	// hasEarlierLeader means that the meta leader's release does not confirm its own answers.
+	hasEarlierLeader bool
 }
 
 func (s *Service) runReporter() {
@@ -139,12 +141,18 @@ func (r *reporter) sendReport(ctx context.Context, request *metapb.ReportRequest
 	var response *metapb.ReportResponse
 	requestTime := time.Now()
 	err := r.callLeader(ctx, func(ctx context.Context, channel *grpc.ClientConn) (err error) {
+		if r.hasEarlierLeader {
+			if err := r.confirmLeader(ctx, channel); err != nil {
+				return err
+			}
+		}
 		response, err = metapb.NewPeerClient(channel).Report(ctx, request)
 		return err
 	})
 	if err != nil {
 		return err
 	}
+	r.hasEarlierLeader, response.IsConfirmed = !response.IsConfirmed, response.IsConfirmed || r.hasEarlierLeader
 	if response.SessionExpired {
 		return errSessionExpired
 	}

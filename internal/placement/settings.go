@@ -5,6 +5,9 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/control"
@@ -13,6 +16,13 @@ import (
 
 // leaseSlack covers a node whose clock runs slower than the meta leader's.
 const leaseSlack = pb.DefaultRetentionLease / 6
+
+// confirmLeader makes the node on channel confirm its leadership with a quorum. Its later answers reflect every change before the call.
+func (r *reporter) confirmLeader(ctx context.Context, channel *grpc.ClientConn) error {
+	ctx = metadata.AppendToOutgoingContext(api.WithClusterID(ctx, r.node.ClusterID()), forwardedKey, "1")
+	_, err := api.NewClusterClient(channel).ResolveGroups(ctx, &api.ResolveGroupsRequest{})
+	return err
+}
 
 // storeDefaultRetention starts a lease at requestTime, since the response may have been delayed for any time.
 func (r *reporter) storeDefaultRetention(response *metapb.ReportResponse, requestTime time.Time) error {
