@@ -172,11 +172,12 @@ func (s *Service) adoptCluster(ctx context.Context, member *metapb.Identity) err
 			return fmt.Errorf("create the meta replica: %w", err)
 		}
 	}
-	if err := s.node.SetClusterID(member.ClusterId); err != nil {
-		return fmt.Errorf("store cluster ID %016x: %w", member.ClusterId, err)
-	}
+	// Clients and joining nodes take the version of a node that has a cluster ID for the cluster's.
 	if err := s.node.RaiseClusterVersion(0, member.ClusterVersion); err != nil {
 		return err
+	}
+	if err := s.node.SetClusterID(member.ClusterId); err != nil {
+		return fmt.Errorf("store cluster ID %016x: %w", member.ClusterId, err)
 	}
 	s.logger.Info("joined cluster", "cluster_id", api.FormatID(member.ClusterId), "via", member.Address)
 	s.locator.setMetaAddresses(member.MetaAddresses)
