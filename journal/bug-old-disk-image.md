@@ -19,7 +19,7 @@ The stamp was also up to 200 ms old, and unsynced.
 [a copy](bug-outdated-copy.md), also across later restarts.
 
 - **The same kernel boot and mount as at the last start.** An image cannot replace a mounted block device. A mount ID would change with each
-  start of a container or a sandboxed service, and is reused before Linux 6.8. ext4 and XFS have a directory in sysfs for each mounted
+  start of a container or a sandboxed service, and is reused before Linux 6.8. ext4, XFS and Btrfs have a directory in sysfs for each mounted
   device, whose inode number serves instead. Other file systems use the unique mount ID.
 - **A stamp on another volume agrees.** Each commit now syncs it before the acknowledgement. It must be of the store's last start,
   so a run without it cannot leave an outdated stamp that agrees.
@@ -35,7 +35,7 @@ accepted even on another mount.
 - Without `--stamp-dir`, a rebooted voter of 3 does not vote while another voter is down, and that group has no leader. If the other voter
   never returns, an operator must act. A group of 5 continues if its three other voters are up and current.
 - With `--stamp-dir`, one more sync in series in each commit. A stalled stamp volume stalls the node, and a failed one stops it.
-- Before Linux 6.8, a file system other than ext4 and XFS needs `--stamp-dir` even for a plain restart.
+- Before Linux 6.8, a file system other than ext4, XFS and Btrfs needs `--stamp-dir` even for a plain restart.
 
 ## What remains undetectable
 

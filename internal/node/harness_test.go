@@ -50,6 +50,8 @@ type testNode struct {
 	faults   *faultfs.FS
 	listener net.Listener
 	serving  sync.WaitGroup
+	// hasNoFaultLayer is for a real file system, whose unlinked files the fault layer would keep open.
+	hasNoFaultLayer bool
 }
 
 type nodeOption func(*testNode)
@@ -130,7 +132,9 @@ func (n *testNode) open() {
 }
 
 func (n *testNode) tryOpen() error {
-	n.options.FS = n.faults
+	if n.options.FS = n.faults; n.hasNoFaultLayer {
+		n.options.FS = n.baseFS
+	}
 	opened, err := Open(n.options)
 	if err != nil {
 		return err

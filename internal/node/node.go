@@ -163,6 +163,7 @@ func (n *Node) openStores() (contents *logstore.Contents, err error) {
 	n.files, err = sidestore.Open(sidestore.Config{
 		FS: n.directory.FS(), Directory: n.config.Directory, MaxDiskBytes: n.config.MaxDiskBytes, Logger: n.config.Logger,
 		OnDamage: func(sidestore.Reference) { wakeup.Notify(n.damageSignal) }, OnFatal: n.fail, Scheduler: n.scheduler,
+		CanUseFormat4: func() bool { return n.GetRequiredVersion() >= pb.ClusterVersion4 },
 	})
 	if err != nil {
 		return nil, err
@@ -189,6 +190,7 @@ func (n *Node) openStores() (contents *logstore.Contents, err error) {
 		return nil, err
 	}
 	n.files.SetMainStoreBytes(n.store.GetDiskUsageBytes())
+	n.files.RestoreStartBallast()
 	return n.store.Recover()
 }
 

@@ -3,10 +3,12 @@ package node
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
 // flipBit damages the second chunk of the node's first side file, which holds data.
@@ -92,6 +94,41 @@ func TestRecordDamagedEverywhereDoesNotCutTheLog(t *testing.T) {
 		g.requireRecordsOnAll(1, []byte("after"), []byte("later"))
 		g.truncateBefore(1)
 		c.waitForSideFiles(0)
+		c.requireCleanStop()
+	})
+}
+
+// The cap already counts the damaged file, and leaves no room for a second one of its size.
+func TestSideFileIsRepairedAtTheDiskLimit(t *testing.T) {
+	for name, damage := range map[string]func(n *testNode, name string){
+		"missing": func(n *testNode, name string) { require.NoError(n.cluster.t, n.baseFS.Remove("/data/side/"+name)) },
+		"altered": func(n *testNode, name string) { n.writeFile("side/"+name, 0, []byte("altered")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, func(t *testing.T, c *testCluster) {
+				g, n, data := c.createGroup(), c.nodes[1], generateData(1, 8<<20)
+				g.appendRecords(data)
+				g.requireRecordsOnAll(0, data)
+				damage(n, n.listSideFiles()[0])
+				waitUntil(t, "the file is repaired", func() bool {
+					_, _ = g.readRecord(n, 0, api.Consistency_CONSISTENCY_FOLLOWER) // The read finds the damage.
+					return n.hasIntactSideFile(data)
+				})
+				waitUntil(t, "the file counts once", func() bool { return n.files.GetSpace().UsedBytes/(8<<20) == 1 && n.files.GetSpace().PendingBytes == 0 })
+			}, func(n *testNode) { n.options.MaxDiskBytes = 16 << 20 })
+		})
+	}
+}
+
+func TestFullDiskAtTheRenameOfASideFileOnlyDelaysTheCommit(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, data := c.createGroup(), generateData(1, payloadBytes)
+		rule := faultfs.Rule{Operations: []faultfs.Operation{faultfs.OperationRename}, PathPattern: "side/*", Error: faultfs.ENOSPC, Count: 5}
+		c.nodes[1].setFaults(faultfs.Faults{Rules: []faultfs.Rule{rule}})
+		g.appendRecords(data)
+		time.Sleep(5 * time.Second)
+		require.NoError(t, c.nodes[1].Err())
+		g.requireRecordsOnAll(0, data)
 		c.requireCleanStop()
 	})
 }

@@ -16,6 +16,9 @@ const (
 	// It is released in steps, so that the program which filled the disk cannot take the rest.
 	startBallastFileName  = "ballast.start"
 	startBallastStepBytes = 8 << 10
+	// restoreMarginBytes stays free for the allocation's own metadata, and for the next commits.
+	restoreMarginBytes             = 4 * startBallastStepBytes
+	minExtentBytes, maxExtentCount = 32 << 10, 64
 	// maxWrittenBallastBytes applies without fallocate, where every byte must be written.
 	maxWrittenBallastBytes = 256 << 10
 	// maxGrowthBytes is how much of the rewrite ballast one poll writes without fallocate.
@@ -36,12 +39,19 @@ func newBallast(fs vfs.FS, path string, logger *slog.Logger) ballast {
 	return ballast{fs: fs, path: path, logger: logger, token: make(chan struct{}, 1)}
 }
 
-// RetryWithBallast repeats operation if it hit a full disk and removing a ballast
-// of the data directory freed space. It needs no open Volume.
+// RetryWithBallast repeats operation while it hits a full disk and a ballast of the data directory can free more. It needs no
+// open Volume. The steps double, because XFS needs room for a whole transaction.
 func RetryWithBallast(fs vfs.FS, directory string, operation func() error) error {
 	err := operation()
-	for _, name := range []string{ballastFileName, startBallastFileName} {
-		if IsFull(err) && fs.Remove(fs.PathJoin(directory, name)) == nil && localfile.SyncDirectoryFS(fs, directory) == nil {
+	for IsFull(err) && releaseInode(fs, directory) {
+		err = operation()
+	}
+	if IsFull(err) && fs.Remove(fs.PathJoin(directory, ballastFileName)) == nil && localfile.SyncDirectoryFS(fs, directory) == nil {
+		err = operation()
+	}
+	for _, name := range []string{startBallastFileName, compactionBallastFileName, rewriteBallastFileName} {
+		b := newBallast(fs, fs.PathJoin(directory, name), nil)
+		for stepBytes := int64(startBallastStepBytes); IsFull(err) && b.shrinkFile(stepBytes); stepBytes *= 2 {
 			err = operation()
 		}
 	}
@@ -57,6 +67,14 @@ func (b *ballast) measureBytes() int64 {
 	return info.Size()
 }
 
+// allocateExtents extends file from fromBytes to sizeBytes in steps, because Btrfs frees nothing of a partly truncated extent.
+func allocateExtents(file vfs.File, fromBytes, sizeBytes int64, allocate func(vfs.File, int64, int64) error) (err error) {
+	for stepBytes := max(minExtentBytes, RoundUpToBlock(sizeBytes/maxExtentCount)); err == nil && fromBytes < sizeBytes; fromBytes += stepBytes {
+		err = allocate(file, fromBytes, min(fromBytes+stepBytes, sizeBytes))
+	}
+	return err
+}
+
 // createFile does nothing if the file exists. After a failure the next poll calls it again.
 func (b *ballast) createFile(sizeBytes int64) {
 	b.token <- struct{}{}
@@ -66,7 +84,7 @@ func (b *ballast) createFile(sizeBytes int64) {
 	}
 	file, err := b.fs.Create(b.path, vfs.WriteCategoryUnspecified)
 	if err == nil {
-		if err = callFallocate(file, sizeBytes); errors.Is(err, errors.ErrUnsupported) {
+		if err = allocateExtents(file, 0, sizeBytes, callFallocate); errors.Is(err, errors.ErrUnsupported) {
 			_, err = file.Write(make([]byte, min(sizeBytes, maxWrittenBallastBytes)))
 		}
 		// A start after a power loss may need the space.
@@ -83,7 +101,7 @@ func (b *ballast) growFile(sizeBytes int64) {
 	defer func() { <-b.token }()
 	file, err := b.fs.OpenReadWrite(b.path, vfs.WriteCategoryUnspecified)
 	if err == nil {
-		if err = AllocateBlocks(file, sizeBytes); errors.Is(err, errors.ErrUnsupported) {
+		if err = allocateExtents(file, b.measureBytes(), sizeBytes, allocateBlocksFrom); errors.Is(err, errors.ErrUnsupported) {
 			currentBytes := min(b.measureBytes(), sizeBytes)
 			_, err = file.WriteAt(make([]byte, min(sizeBytes-currentBytes, maxGrowthBytes)), currentBytes)
 		}
@@ -124,11 +142,25 @@ func computeBallastBytes(quota, disk spaceLimit) int64 {
 	return min(quota.unitBytes/2, disk.unitBytes/2, maxBallastBytes)
 }
 
+func (a *Account) getStartBallastBytes() int64 {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return computeBallastBytes(a.getLimitsLocked()) / 4
+}
+
+// RestoreStartBallast takes back the room that a start needed only for a moment, before another program does.
+// The writes under the overlay can release it again.
+func (v *Volume) RestoreStartBallast() {
+	a := v.space
+	currentBytes := a.startBallast.measureBytes()
+	if sizeBytes := min(a.getStartBallastBytes(), currentBytes+a.measureFreeBytes()-restoreMarginBytes); v.overlay.isActive.Load() && sizeBytes > currentBytes {
+		a.startBallast.growFile(sizeBytes)
+	}
+}
+
 // fillStartBallast creates the start ballast if it is missing or nearly spent.
 func (a *Account) fillStartBallast() {
-	a.mu.Lock()
-	sizeBytes := computeBallastBytes(a.getLimitsLocked()) / 4
-	a.mu.Unlock()
+	sizeBytes := a.getStartBallastBytes()
 	if a.startBallast.measureBytes() < min(sizeBytes, maxWrittenBallastBytes) {
 		a.startBallast.shrinkFile(sizeBytes)
 	}

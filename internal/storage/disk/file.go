@@ -37,10 +37,15 @@ func SetDirectIO(file vfs.File, enabled bool) error {
 
 // AllocateBlocks extends a file to sizeBytes without writing it.
 func AllocateBlocks(file vfs.File, sizeBytes int64) error {
+	return allocateBlocksFrom(file, 0, sizeBytes)
+}
+
+// allocateBlocksFrom skips the first fromBytes, for which XFS would need free space even if they are allocated.
+func allocateBlocksFrom(file vfs.File, fromBytes, sizeBytes int64) error {
 	if methods, ok := asDescriptorless(file); ok {
 		return methods.Allocate(sizeBytes)
 	}
-	return callFallocate(file, sizeBytes)
+	return callFallocate(file, fromBytes, sizeBytes)
 }
 
 // TruncateFile sets the size of a file.

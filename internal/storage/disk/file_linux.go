@@ -34,8 +34,8 @@ func callFcntlDirect(file vfs.File, enabled bool) error {
 
 // callFallocate also sets the file's size, because ext4 serializes direct
 // writes that extend a file.
-func callFallocate(file vfs.File, sizeBytes int64) error {
-	return runSystemCall("fallocate", file, func(descriptor int) error { return unix.Fallocate(descriptor, 0, 0, sizeBytes) })
+func callFallocate(file vfs.File, fromBytes, sizeBytes int64) error {
+	return runSystemCall("fallocate", file, func(descriptor int) error { return unix.Fallocate(descriptor, 0, fromBytes, sizeBytes-fromBytes) })
 }
 
 func callFtruncate(file vfs.File, sizeBytes int64) error {

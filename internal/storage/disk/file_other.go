@@ -10,9 +10,9 @@ import (
 
 // Other systems use buffered I/O, and the final sync does all write-back.
 
-func callFcntlDirect(vfs.File, bool) error { return errors.ErrUnsupported }
-func callFallocate(vfs.File, int64) error  { return errors.ErrUnsupported }
-func callFtruncate(vfs.File, int64) error  { return errors.ErrUnsupported }
+func callFcntlDirect(vfs.File, bool) error       { return errors.ErrUnsupported }
+func callFallocate(vfs.File, int64, int64) error { return errors.ErrUnsupported }
+func callFtruncate(vfs.File, int64) error        { return errors.ErrUnsupported }
 
 // WriteBack does nothing.
 func WriteBack(vfs.File, int64, int64) error { return nil }

@@ -55,7 +55,7 @@ func (v *Volume) prepareFullStart(directory string) error {
 		}
 		sizes[i], walBytes = info.Size(), walBytes+info.Size()
 	}
-	if v.space.measureFreeBytes() >= 2*walBytes+openMarginBytes {
+	if v.space.measureFreeBytes() >= 2*walBytes+openMarginBytes && measureInodes(v.config.FS, directory).freeCount >= openInodeCount {
 		return nil
 	}
 	// The WALs become the only durable copy, and Pebble accepts a torn tail only in the
@@ -85,7 +85,7 @@ func (v *Volume) writeMainStoreLogsAgain(directory string, walPaths []string) er
 	for _, name := range names {
 		if path := v.config.FS.PathJoin(directory, name); strings.HasPrefix(name, "MANIFEST-") || slices.Contains(walPaths, path) {
 			// A file system that copies on write needs room for it.
-			if err := v.space.RetryWithBallast(func() error { return writeFileAgain(v.config.FS, path) }); err != nil {
+			if err := RetryWithBallast(v.config.FS, v.config.Directory, func() error { return writeFileAgain(v.config.FS, path) }); err != nil {
 				return fmt.Errorf("write %s again: %w", path, err)
 			}
 		}
@@ -139,7 +139,8 @@ func truncateDurably(fs vfs.FS, path string, sizeBytes int64) error {
 // It may spend the ballast, because the removal of the replayed WALs returns the space.
 func (v *Volume) persistOverlay() {
 	for isRunning := true; isRunning; isRunning = wakeup.Sleep(v.ctx, persistRetryInterval) {
-		if !v.releaseBallast(v.overlay.getRequiredBytes() + persistMarginBytes - v.space.measureFreeBytes()) {
+		if measureInodes(v.config.FS, v.config.Directory).freeCount < v.overlay.countFiles()+openInodeCount ||
+			!v.releaseBallast(v.overlay.getRequiredBytes()+persistMarginBytes-v.space.measureFreeBytes()) {
 			continue
 		}
 		switch err := v.overlay.persistFiles(); {

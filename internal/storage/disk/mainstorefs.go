@@ -46,6 +46,11 @@ const (
 // It remains usable after Close.
 func (v *Volume) MainStoreFS() vfs.FS { return &mainStoreFS{FS: v.overlay, volume: v} }
 
+// RetryWhileFull repeats a change of names on which a commit depends, as the main store does with its own writes.
+func (v *Volume) RetryWhileFull(operation func() error) error {
+	return (&mainStoreFS{volume: v}).retryWhileFull(vfs.WriteCategoryUnspecified, operation)
+}
+
 // StopWaitingForSpace makes the main store's writes fail on a full disk, so that it can be closed.
 func (v *Volume) StopWaitingForSpace() { v.isStopping.Store(true) }
 

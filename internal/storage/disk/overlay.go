@@ -151,6 +151,13 @@ func (o *overlayFS) getRequiredBytes() int64 {
 	return o.sizeBytes + int64(len(o.files))*RoundUpToBlock(1)
 }
 
+// countFiles returns the inodes that persistFiles needs.
+func (o *overlayFS) countFiles() int64 {
+	_, unlock := o.lock()
+	defer unlock()
+	return int64(len(o.files))
+}
+
 // errOverlayUndecided means that a restart may find either MANIFEST, so that neither may change.
 var errOverlayUndecided = errors.New("switch to the new MANIFEST")
 

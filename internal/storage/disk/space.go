@@ -129,6 +129,9 @@ type Account struct {
 	// consumedBytes is the running total of allocations.
 	consumedBytes                 int64
 	diskFreeBytes, diskTotalBytes int64
+	// These count inodes as the fields above count bytes.
+	inodes                                inodeUsage
+	pendingInodeCount, consumedInodeCount int64
 	// ballastBytes is the size of ballast and rewriteBallast at the last poll.
 	ballastBytes int64
 	// The size and time of the last refused reservation.
@@ -146,7 +149,7 @@ func newAccount(fs vfs.FS, directory string, maxDiskBytes int64, logger *slog.Lo
 		ballast:        newBallast(fs, fs.PathJoin(directory, ballastFileName), logger),
 		startBallast:   newBallast(fs, fs.PathJoin(directory, startBallastFileName), logger),
 		rewriteBallast: newBallast(fs, fs.PathJoin(directory, rewriteBallastFileName), logger),
-		diskFreeBytes:  unlimitedBytes, diskTotalBytes: unlimitedBytes,
+		diskFreeBytes:  unlimitedBytes, diskTotalBytes: unlimitedBytes, inodes: inodeUsage{unlimitedInodes, unlimitedInodes},
 	}
 	a.compactionBallast.ballast = newBallast(fs, fs.PathJoin(directory, compactionBallastFileName), logger)
 	a.bytesUntilPoll.Store(unlimitedBytes)
@@ -202,7 +205,7 @@ func (a *Account) updateAccount(change func()) {
 	defer a.mu.Unlock()
 	change()
 	quota, disk := a.getLimitsLocked()
-	a.level.Store(uint32(max(quota.getLevel(), disk.getLevel())))
+	a.level.Store(uint32(max(quota.getLevel(), disk.getLevel(), a.getInodeLimitLocked().getLevel())))
 }
 
 // Reserve reserves the space of a side file, or fails with ErrNoSpace. Catch-up may use more than an import.
@@ -217,14 +220,30 @@ func (a *Account) Reserve(sizeBytes int64, isCatchUp bool) (err error) {
 		}
 		if sizeBytes > headroomBytes {
 			a.refusedBytes, a.refusalTime = sizeBytes, time.Now()
-			err = fmt.Errorf("%w: %s requested, %s available above the reserve",
-				ErrNoSpace, humanize.IBytes(uint64(sizeBytes)), humanize.IBytes(uint64(max(headroomBytes, 0))))
+			err = newReservationError(sizeBytes, headroomBytes)
 			return
 		}
 		a.sideBytes += sizeBytes
 		a.pendingBytes += sizeBytes
 	})
 	return err
+}
+
+// ReserveReplacement reserves the space of the copy that replaces a damaged side file. The cap already counts
+// that file, even if it is missing, so the caller adds sizeBytes with AddSideBytes only when the copy has ended.
+func (a *Account) ReserveReplacement(sizeBytes int64) (err error) {
+	a.updateAccount(func() {
+		if _, disk := a.getLimitsLocked(); sizeBytes > disk.availableBytes-disk.unitBytes {
+			err = newReservationError(sizeBytes, disk.availableBytes-disk.unitBytes)
+			return
+		}
+		a.pendingBytes += sizeBytes
+	})
+	return err
+}
+
+func newReservationError(sizeBytes, headroomBytes int64) error {
+	return fmt.Errorf("%w: %s requested, %s available above the reserve", ErrNoSpace, humanize.IBytes(uint64(sizeBytes)), humanize.IBytes(uint64(max(headroomBytes, 0))))
 }
 
 // ConsumeReservation records that reserved bytes are now allocated in the file system.
@@ -262,7 +281,7 @@ func (a *Account) recordMainStoreWrite(sizeBytes int64) {
 // RequestPoll has the file system polled soon.
 func (a *Account) RequestPoll() { wakeup.Notify(a.pollSignal) }
 
-func (a *Account) runPoller(ctx context.Context, overlay *overlayFS) {
+func (a *Account) runPoller(ctx context.Context, overlay *overlayFS, canUseFormat4 func() bool) {
 	loggedLevel := SpaceOK
 	for wakeup.Sleep(ctx, minSpacePollInterval) {
 		select {
@@ -275,6 +294,9 @@ func (a *Account) runPoller(ctx context.Context, overlay *overlayFS) {
 		if !overlay.isActive.Load() {
 			a.fillRewriteBallast()
 			a.resizeCompactionBallast()
+			if canUseFormat4 != nil && canUseFormat4() {
+				a.fillInodeBallast()
+			}
 		}
 		a.pollFileSystem()
 		if level := SpaceLevel(a.level.Load()); level != loggedLevel {
@@ -294,6 +316,7 @@ func (a *Account) measureFreeBytes() int64 {
 
 // pollFileSystem keeps the previous figures if the file system reports none.
 func (a *Account) pollFileSystem() {
+	a.pollInodes()
 	a.mu.Lock()
 	consumedBefore := a.consumedBytes
 	a.mu.Unlock()
@@ -333,7 +356,7 @@ func (a *Account) handleDiskFull() bool {
 		}
 	})
 	defer a.RequestPoll()
-	return a.ballast.removeFile()
+	return releaseInode(a.fs, a.directory) || a.ballast.removeFile()
 }
 
 // IsFull reports whether err means that the file system has no space.

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/milvale/sidelog/internal/localfile"
+	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/storage/logstore"
 	"github.com/milvale/sidelog/internal/storage/sidestore"
 )
@@ -96,19 +97,22 @@ func (e *externalMarker) listNames(storeID uint64) (names []string, err error) {
 }
 
 // saveName renames the store's file, or replaces it if it is not the expected one.
+// On a full volume it leaves none, because only an outdated one could do harm.
 func (e *externalMarker) saveName(name markerName) error {
 	if e.directory == "" || name == e.name {
 		return nil
 	}
 	path := filepath.Join(e.directory, name.String())
 	err := os.Rename(filepath.Join(e.directory, e.name.String()), path)
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || disk.IsFull(err) {
 		var formerNames []string
 		formerNames, err = e.listNames(name.storeID)
 		for _, formerName := range formerNames {
 			err = errors.Join(err, os.Remove(filepath.Join(e.directory, formerName)))
 		}
-		err = errors.Join(err, os.WriteFile(path, nil, 0o600))
+		if writeErr := os.WriteFile(path, nil, 0o600); !disk.IsFull(writeErr) {
+			err = errors.Join(err, writeErr)
+		}
 	}
 	if err == nil && e.isOnOtherVolume {
 		err = localfile.SyncDirectoryFS(vfs.Default, e.directory)

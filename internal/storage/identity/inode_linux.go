@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -71,11 +72,12 @@ func readMountID(path string) string {
 		return ""
 	}
 	volume := fmt.Sprintf("%s/%d:%d/%d", strings.TrimSpace(string(bootID)), status.Dev_major, status.Dev_minor, status.Subvol)
-	// ext4 and XFS have a directory in sysfs while they are mounted, whose inode number is not reused.
+	// ext4, XFS and Btrfs have a directory in sysfs while they are mounted, whose inode number is not reused.
 	// Unlike a mount ID, it stays the same for a container or a service that binds the volume at each start.
 	device, _ := os.Readlink(fmt.Sprintf("/sys/dev/block/%d:%d", status.Dev_major, status.Dev_minor))
-	for _, driver := range []string{"ext4", "xfs"} {
-		if id, err := readFileID(filepath.Join("/sys/fs", driver, filepath.Base(device))); err == nil && device != "" {
+	_, device = filepath.Split(device)
+	for driver, name := range map[string]string{"ext4": device, "xfs": device, "btrfs": readBtrfsUUID(path)} {
+		if id, err := readFileID(filepath.Join("/sys/fs", driver, name)); err == nil && name != "" {
 			return fmt.Sprintf("%s/%s-%d", volume, driver, id.inode)
 		}
 	}
@@ -83,4 +85,21 @@ func readMountID(path string) string {
 		return ""
 	}
 	return fmt.Sprintf("%s/mount-%d", volume, status.Mnt_id)
+}
+
+// readBtrfsUUID returns "" on any other file system.
+func readBtrfsUUID(path string) string {
+	// These are BTRFS_IOC_FS_INFO and the layout of struct btrfs_ioctl_fs_info_args.
+	const request, infoBytes, uuidOffset = 0x8400941f, 1024, 16
+	directory, err := os.Open(path)
+	if err != nil {
+		return ""
+	}
+	defer directory.Close()
+	var info [infoBytes]byte
+	if _, _, errno := unix.Syscall(unix.SYS_IOCTL, directory.Fd(), request, uintptr(unsafe.Pointer(&info))); errno != 0 {
+		return ""
+	}
+	uuid := info[uuidOffset:]
+	return fmt.Sprintf("%x-%x-%x-%x-%x", uuid[:4], uuid[4:6], uuid[6:8], uuid[8:10], uuid[10:16])
 }

@@ -1,9 +1,8 @@
 package identity
 
 import (
-	"os"
 	"os/exec"
-	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,25 +11,23 @@ import (
 )
 
 func TestMountIDChangesOnlyWithTheMountOfTheFileSystem(t *testing.T) {
-	root := t.TempDir()
-	image, volume, bound := filepath.Join(root, "image"), filepath.Join(root, "volume"), filepath.Join(root, "bound")
-	run := func(script string) error {
-		command := exec.Command("sh", "-ec", script)
-		command.Env, command.Stderr = append(os.Environ(), "IMAGE="+image, "VOLUME="+volume, "BOUND="+bound), t.Output()
-		return command.Run()
-	}
-	if err := run(`mkdir $VOLUME $BOUND; truncate -s 16M $IMAGE; mkfs.ext4 -q $IMAGE; mount -o loop $IMAGE $VOLUME`); err != nil {
-		devtest.SkipUnlessCI(t, "cannot mount an ext4 image: %v", err)
-	}
-	t.Cleanup(func() { require.NoError(t, run(`umount $VOLUME`)) })
-	mountID := readMountID(volume)
-	require.NotEmpty(t, mountID)
+	for _, fileSystem := range []string{"ext4", "xfs", "btrfs"} {
+		t.Run(fileSystem, func(t *testing.T) {
+			volume, bound := devtest.MountVolume(t, fileSystem), t.TempDir()
+			mountID := readMountID(volume)
+			require.NotEmpty(t, mountID)
 
-	require.NoError(t, run(`mount --bind $VOLUME $BOUND`))
-	boundID := readMountID(bound)
-	require.NoError(t, run(`umount $BOUND`))
-	require.Equal(t, mountID, boundID, "a container binds the volume at each start")
+			require.NoError(t, syscall.Mount(volume, bound, "", syscall.MS_BIND, ""))
+			boundID := readMountID(bound)
+			require.NoError(t, syscall.Unmount(bound, syscall.MNT_DETACH))
+			require.Equal(t, mountID, boundID, "a container binds the volume at each start")
 
-	require.NoError(t, run(`cp $IMAGE $IMAGE.copy; umount $VOLUME; mount -o loop $IMAGE.copy $VOLUME`))
-	require.NotEqual(t, mountID, readMountID(volume))
+			// The image usually gets the same loop device. XFS refuses its UUID while another mount namespace holds the original.
+			const script = `image=$(losetup -nO BACK-FILE $(findmnt -no SOURCE "$1")); sync -f "$1"; cp "$image" "$image.copy"; umount "$1"
+				mount -o loop$([ "$2" != xfs ] || echo ,nouuid) "$image.copy" "$1"`
+			output, err := exec.Command("sh", "-ec", script, "sh", volume, fileSystem).CombinedOutput()
+			require.NoError(t, err, "%s", output)
+			require.NotEqual(t, mountID, readMountID(volume))
+		})
+	}
 }

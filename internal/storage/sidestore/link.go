@@ -20,7 +20,7 @@ type DurableFile struct{ name FileName }
 func (f DurableFile) Name() FileName { return f.name }
 
 // Link gives each payload its name, syncs the directory once and adds one
-// reference per element (I1). The callers keep their pins. On an error it adds
+// reference per element (I1). The callers keep their pins. It waits for space, as the commit would. On an error it adds
 // no reference.
 //
 // A name may already be referenced with the same payload, or be unreferenced
@@ -107,7 +107,7 @@ func (s *Store) createLinkLocked(state *payloadState, name FileName) error {
 	created := &link{name: name, state: state, referenceCount: 1}
 	s.links[name] = created
 	err := s.runIOLocked(&state.busy, func() error {
-		return s.space.RetryWithBallast(func() error { return operation(s.getPath(source), s.getPath(name.String())) })
+		return s.RetryWhileFull(func() error { return operation(s.getPath(source), s.getPath(name.String())) })
 	})
 	if err != nil {
 		// After an I/O error the name may or may not exist.
@@ -133,7 +133,7 @@ func (s *Store) evictLinkLocked(evicted *link) error {
 	defer s.collectLocked(state)
 	stagedName := s.addStagedNameLocked(state.key.groupID)
 	err := s.runIOLocked(&state.busy, func() error {
-		return s.fs.Rename(s.getPath(evicted.name.String()), s.getPath(stagedName))
+		return s.RetryWhileFull(func() error { return s.fs.Rename(s.getPath(evicted.name.String()), s.getPath(stagedName)) })
 	})
 	if err != nil && !isMissing(err) {
 		s.dropStagedNameLocked(stagedName, 0)

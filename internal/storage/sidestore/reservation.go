@@ -5,6 +5,7 @@ package sidestore
 // last pause, and a pause of reservationTimeout returns the part that is not written.
 
 import (
+	"slices"
 	"time"
 
 	"github.com/milvale/sidelog/internal/storage/disk"
@@ -28,6 +29,26 @@ func (s *Store) computeInitialReservation(request StageRequest) int64 {
 	default:
 		return sizeBytes
 	}
+}
+
+// reserveSpaceLocked reserves the inode and the initial bytes. It needs Store.mu.
+func (w *Writer) reserveSpaceLocked() (err error) {
+	s := w.store
+	if err := s.space.ReserveInode(w.mayUseReserve()); err != nil {
+		return err
+	}
+	isReplaced := func(state *payloadState) bool {
+		return s.isDamagedLocked(state) && int64(state.manifest.SizeBytes) == w.request.SizeBytes
+	}
+	if !w.request.IsPacedByClient && slices.ContainsFunc(s.payloads[w.key], isReplaced) {
+		w.replacedBytes, err = w.reservedBytes, s.space.ReserveReplacement(w.reservedBytes)
+	} else {
+		err = s.space.Reserve(w.reservedBytes, w.mayUseReserve())
+	}
+	if err != nil {
+		s.space.EndInodeReservation(false)
+	}
+	return err
 }
 
 func (w *Writer) growReservationLocked(requiredBytes int64) (err error) {

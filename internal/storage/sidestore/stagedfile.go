@@ -57,7 +57,11 @@ func (f *stagedFile) run() {
 	for _, write := range unwritten {
 		write.complete()
 	}
+	if !f.mayExist {
+		s.space.EndInodeReservation(false)
+	}
 	s.space.CancelReservation(reservedBytes - f.accountedBytes)
+	s.space.AddSideBytes(w.replacedBytes)
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -155,6 +159,7 @@ func (f *stagedFile) createFile() error {
 	}
 	s := f.writer.store
 	f.mayExist = true
+	defer s.space.EndInodeReservation(true) // After a failure the upload ends, so this runs once.
 	file := s.reuseRecycledFile(f.writer.ctx, f.name, min(f.writer.request.SizeBytes, reservationFactor*ChunkBytes))
 	if file == nil {
 		if err := s.createPermit.Acquire(f.writer.ctx, 1); err != nil {

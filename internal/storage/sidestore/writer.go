@@ -47,6 +47,8 @@ type Writer struct {
 	request   StageRequest
 	startTime time.Time
 	class     atomic.Uint32
+	// replacedBytes is the charge of the damaged payload that the file replaces, or 0.
+	replacedBytes int64
 
 	// ctx ends with the upload; its cause is the first error.
 	ctx    context.Context
@@ -106,7 +108,7 @@ func (s *Store) Stage(request StageRequest) (*Writer, error) {
 	if s.writers[w.key] != nil {
 		return nil, fmt.Errorf("stage upload %x of group %d: %w", request.UploadID, request.GroupID, ErrInProgress)
 	}
-	if err := s.space.Reserve(w.reservedBytes, w.mayUseReserve()); err != nil {
+	if err := w.reserveSpaceLocked(); err != nil {
 		s.dropAllRecycledFilesLocked()
 		return nil, err
 	}
