@@ -31,6 +31,8 @@ const (
 	// An unreachable voter becomes a learner before its replacement votes, and the descriptor names it.
 	// A store keeps the IDs of its damaged replicas.
 	// A store keeps a tail file for its segment log, and the synced lengths and checksums of its MANIFESTs and tables.
+	// store.json names the mount of the last start, and the directory has an inode ballast. A store that may be an old copy
+	// or disk image asks the voters for their logs (max_group_id, log queries), and keeps its confirmations in the main store.
 	ClusterVersion4 = 4
 	// MaxClusterVersion is the highest version that this binary supports.
 	MaxClusterVersion = ClusterVersion4
