@@ -2,7 +2,6 @@ package logstore
 
 import (
 	"context"
-	"io"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -31,14 +30,11 @@ func (s *Salvage) scanDirectory(ctx context.Context, directory string) error {
 	d := &directoryScan{ctx: ctx, salvage: s}
 	d.segments = segmentlog.Salvager{FS: s.fs, IsPlausibleEntry: isPlausibleEntry, VisitEntry: s.addSegmentEntry, VisitBatch: d.scanBatch}
 	names, err := s.fs.List(directory)
-	if err == nil {
-		err = d.scanWALs(directory)
-	}
 	// The segments come last, because they need the salt.
-	for _, isTablePass := range []bool{true, false} {
+	for _, isPebblePass := range []bool{true, false} {
 		for _, name := range names {
-			if err == nil && strings.HasSuffix(name, ".sst") == isTablePass {
-				err = d.scanPath(s.fs.PathJoin(directory, name), isTablePass)
+			if _, _, isWAL := wal.ParseLogFilename(name); err == nil && (isWAL || strings.HasSuffix(name, tableSuffix)) == isPebblePass {
+				err = d.scanPath(s.fs.PathJoin(directory, name), isWAL)
 			}
 		}
 	}
@@ -50,7 +46,7 @@ func isPlausibleEntry(index uint64, value []byte) bool {
 	return err == nil && header.entryType <= uint64(raftpb.EntryConfChange) && header.commit <= index
 }
 
-func (d *directoryScan) scanPath(path string, isTable bool) error {
+func (d *directoryScan) scanPath(path string, isWAL bool) error {
 	info, err := d.salvage.fs.Stat(path)
 	switch {
 	case err != nil:
@@ -65,7 +61,9 @@ func (d *directoryScan) scanPath(path string, isTable bool) error {
 		return err
 	}
 	defer file.Close()
-	if isTable {
+	if isWAL {
+		return d.scanWAL(file, info.Size())
+	} else if strings.HasSuffix(path, tableSuffix) {
 		return d.scanTable(file, path)
 	}
 	return d.segments.ScanFile(file, path, info.Size())
@@ -84,59 +82,46 @@ func (d *directoryScan) scanTable(file vfs.File, path string) error {
 	table, err := sstable.NewReader(d.ctx, readable, pebble.DefaultOptions().MakeReaderOptions())
 	if err != nil {
 		d.logDamage(path, err)
-		return nil
+		_, err = d.scanDataBlocks(file, 0)
+		return err
 	}
 	defer table.Close()
 	for _, prefix := range salvagedPrefixes {
-		// An iterator stops at a damaged block, so a second one approaches that block from the end.
-		for _, isBackward := range []bool{false, true} {
-			damage, err := d.scanTablePrefix(table, prefix, isBackward)
-			if err != nil {
-				return err
-			} else if damage == nil {
-				break
-			}
+		if damage, err := d.scanTablePrefix(table, prefix); err != nil {
+			return err
+		} else if damage != nil {
 			d.logDamage(path, damage)
+			return d.scanDamagedTable(file, table)
 		}
 	}
 	return nil
 }
 
-func (d *directoryScan) scanTablePrefix(table *sstable.Reader, prefix byte, isBackward bool) (damage, err error) {
+// scanDamagedTable reads the data blocks up to the first damaged one, and all later ones if the index locates them.
+func (d *directoryScan) scanDamagedTable(file vfs.File, table *sstable.Reader) error {
+	endOffset, err := d.scanDataBlocks(file, 0)
+	if layout, damage := table.Layout(); damage == nil {
+		for _, handle := range layout.Data {
+			if err == nil && int64(handle.Offset) > endOffset {
+				endOffset, err = d.scanDataBlocks(file, int64(handle.Offset))
+			}
+		}
+	}
+	return err
+}
+
+func (d *directoryScan) scanTablePrefix(table *sstable.Reader, prefix byte) (damage, err error) {
 	iterator, damage := table.NewIter(sstable.NoTransforms, []byte{prefix}, []byte{prefix + 1}, sstable.AssertNoBlobHandles)
 	if damage != nil {
 		return damage, nil
 	}
 	defer iterator.Close()
-	pair, advance := iterator.SeekGE([]byte{prefix}, 0), iterator.Next
-	if isBackward {
-		pair, advance = iterator.SeekLT([]byte{prefix + 1}, 0), iterator.Prev
-	}
-	for ; pair != nil && err == nil; pair = advance() {
+	for pair := iterator.SeekGE([]byte{prefix}, 0); pair != nil && err == nil; pair = iterator.Next() {
 		if value, _, damage := pair.Value(nil); damage == nil {
 			err = d.addPair(pair.Kind(), pair.K.UserKey, value)
 		}
 	}
 	return iterator.Error(), err
-}
-
-// scanWALs reads each WAL up to its first invalid record. From format 2 on, the segments repeat its batches.
-func (d *directoryScan) scanWALs(directory string) error {
-	logs, err := wal.Scan(wal.Dir{FS: d.salvage.fs, Dirname: directory})
-	for _, log := range logs {
-		reader := log.OpenForRead()
-		for err == nil {
-			record, _, readError := reader.NextRecord()
-			if readError != nil {
-				break
-			}
-			if batch, readError := io.ReadAll(record); readError == nil {
-				err = d.scanBatch(batch)
-			}
-		}
-		_ = reader.Close()
-	}
-	return err
 }
 
 func (d *directoryScan) scanBatch(batch []byte) (err error) {
