@@ -26,9 +26,17 @@ func TestFullRestoreBringsBackRevocationsAndDefaultRetention(t *testing.T) {
 
 	config, err := security.LoadClientTLS(c.certDirectory, "")
 	require.NoError(t, err)
-	c.shell, c.Cluster = startCluster(t, devcluster.Config{TLS: config, ConfigureNode: func(index int, _ string) (devcluster.NodeOptions, error) {
-		return devcluster.NodeOptions{ExtraArgs: []string{"--cert-dir", c.nodeDirectories[index]}}, nil
-	}})
+	startEmptyCluster := func() {
+		c.shell, c.Cluster = startCluster(t, devcluster.Config{TLS: config, ConfigureNode: func(index int, _ string) (devcluster.NodeOptions, error) {
+			return devcluster.NodeOptions{ExtraArgs: []string{"--cert-dir", c.nodeDirectories[index]}}, nil
+		}})
+	}
+	startEmptyCluster()
+	c.runAsAdmin("restore", directory, "g")
+	c.shell.withInput("refused").requireFailure("revoked", c.withCertificate("leaked", "append", "g")...)
+
+	c.Kill()
+	startEmptyCluster()
 	// The revocation is later than this generation.
 	c.runAsAdmin("restore", directory, "--generation", "1")
 	c.shell.withInput("refused").requireFailure("revoked", c.withCertificate("leaked", "append", "g")...)

@@ -3,6 +3,7 @@ package backup
 import (
 	"archive/zip"
 	"context"
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -113,4 +114,18 @@ func TestClusterOfVersion1(t *testing.T) {
 		f.restoreGroups(RestoreOptions{NewName: "copy"})
 		f.requireFormat1Events("copy")
 	}
+
+	// The last cursor takes the marker's slot, so an interruption can leave a group without either.
+	source := f.createGroup("cursors")
+	for index := range api.MaxCursors {
+		_, err := source.SetCursor(t.Context(), fmt.Sprint("cursor-", index), 0)
+		require.NoError(t, err)
+	}
+	f.saveGroups("cursors")
+	options := RestoreOptions{Groups: []string{"cursors"}, NewName: "cursors-copy"}
+	f.restoreGroups(options)
+	_, err := f.openGroup("cursors-copy").DeleteCursor(t.Context(), fmt.Sprint("cursor-", api.MaxCursors-1))
+	require.NoError(t, err)
+	f.restoreGroups(options)
+	require.Len(t, f.getStatus(f.openGroup("cursors-copy")).Cursors, api.MaxCursors)
 }

@@ -49,9 +49,9 @@ func (r *saveRun) fetchSettings(ctx context.Context) (*backuppb.ClusterSettings,
 	return &backuppb.ClusterSettings{Generation: r.generation.Number, DefaultRetention: cluster.DefaultRetention, RevokedCertificates: revoked.GetCertificates()}, err
 }
 
-// restoreSettings precedes the groups of a full restore, so that no revoked certificate can ever read them.
+// restoreSettings precedes the groups, so that no revoked certificate can ever read them.
 func (r *Restore) restoreSettings(ctx context.Context) error {
-	if len(r.options.Groups) > 0 || r.options.NewName != "" || r.generation.Number == format1Generation {
+	if r.generation.Number == format1Generation {
 		return nil
 	}
 	settings, isOtherCluster := r.generation.Settings, r.generation.ClusterId != r.cluster.ClusterId
@@ -63,7 +63,7 @@ func (r *Restore) restoreSettings(ctx context.Context) error {
 	err := r.restoreRevocations(ctx)
 	// The catalog that was saved has the current default. A recovered one has lost it.
 	isSameCatalog := !isOtherCluster && slices.ContainsFunc(r.generation.Groups, func(saved *backuppb.GroupCopy) bool { return getMetaGeneration(saved) >= r.cluster.MetaGeneration })
-	if err == nil && !isSameCatalog {
+	if isFullRestore := len(r.options.Groups) == 0 && r.options.NewName == ""; err == nil && isFullRestore && !isSameCatalog {
 		err = r.restoreDefaultRetention(ctx, pb.CopyRetention(settings.GetDefaultRetention()))
 	}
 	// The admin of a prefix may restore groups, and no settings.

@@ -51,8 +51,8 @@ func newRestoreCommand(options *globalOptions) *cobra.Command {
 		Short: "Create groups (default: all) from a backup, with their former offsets and new IDs",
 		Long: "Create groups from the latest complete generation. An existing group is never overwritten, and a\n" +
 			"rerun continues an interrupted restore. A group whose retention would drop records at once is refused\n" +
-			"without --allow-drop. The retention flags replace the saved policy. A restore of all groups also\n" +
-			"brings back the revoked certificates and, in a cluster without groups, the default retention.",
+			"without --allow-drop. The retention flags replace the saved policy. A restore also brings back the\n" +
+			"revoked certificates and, if it restores all groups into a cluster without any, the default retention.",
 		Args: requireArgs(1, math.MaxInt),
 		RunE: func(command *cobra.Command, args []string) (err error) {
 			restore.Groups, restore.Generation, restore.Timeout = args[1:], getGenerationFlag(command), options.timeout
