@@ -24,6 +24,9 @@ The stamp was also up to 200 ms old, and unsynced.
 - **A stamp on another volume agrees.** Each commit now syncs it before the acknowledgement. It must be of the store's last start,
   so a run without it cannot leave an outdated stamp that agrees.
 
+An independent model tester of the fix unmounted the stamp's volume under a running node, which went on in the mount point. The outdated stamp
+later proved an old image current. The node now stops, and a stamp that is more than one commit behind proves nothing.
+
 Writing the stamp in parallel with the commit would hide its latency. But a crash between the two would look like an image that lacks one
 commit, and a busy node could then never prove a start after a power loss.
 
@@ -33,7 +36,7 @@ accepted even on another mount.
 ## Cost
 
 - Without `--stamp-dir`, a rebooted voter of 3 does not vote while another voter is down, and that group has no leader. If the other voter
-  never returns, an operator must act. A group of 5 continues if its three other voters are up and current.
+  never returns, as after a power loss that destroys one disk, an operator must act. A group of 5 continues if its three other voters are up and current.
 - With `--stamp-dir`, one more sync in series in each commit. A stalled stamp volume stalls the node, and a failed one stops it.
 - Before Linux 6.8, a file system other than ext4, XFS and Btrfs needs `--stamp-dir` even for a plain restart.
 
@@ -57,6 +60,6 @@ remaining log continues; that is how images of all nodes are restored.
 ## Tests
 
 `node.TestOldImageDoesNotVoteWithoutAStampDirectory`, `TestStampExposesAnImageThatLacksOnlyTheLastCommit`, `TestStampProvesNothingIfItMayBeOutdated`,
-`TestClusterThatRebootsConfirmsItself`, `TestMajorityElectsAfterARebootIfItsStampsAgree`, `TestOperatorAcceptsAPossibleImageAcrossAnotherMount`,
+`TestNodeStopsWhenItsStampVolumeIsUnmounted`, `TestClusterThatRebootsConfirmsItself`, `TestMajorityElectsAfterARebootIfItsStampsAgree`, `TestOperatorAcceptsAPossibleImageAcrossAnotherMount`,
 `identity.TestMountIDChangesOnlyWithTheMountOfTheFileSystem`. In `chaos`, `rollback` is no longer exclusive, `rollback-beside-lagging` is the
 case above, and `power-loss-all` reboots every node.

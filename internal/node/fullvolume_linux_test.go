@@ -127,3 +127,20 @@ func TestNodeWorksWhileItsStampVolumeIsFull(t *testing.T) {
 		require.True(t, c.nodes[0].directory.GetRecord().IsCopy)
 	}, func(n *testNode) { n.options.StampDirectory = stampDirectory })
 }
+
+func TestNodeStopsWhenItsStampVolumeIsUnmounted(t *testing.T) {
+	stampDirectory := t.TempDir()
+	mountSmallFileSystem(t, stampDirectory)
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, n := c.createGroup(), c.nodes[2]
+		c.nodes[1].stop()
+		require.NoError(t, syscall.Unmount(stampDirectory, syscall.MNT_DETACH))
+		_, err := g.tryAppend([]byte("needs the node"), nil)
+		require.Error(t, err)
+		require.ErrorContains(t, n.Err(), "its volume was unmounted")
+	}, func(n *testNode) {
+		if n.options.Address == "node2" {
+			n.options.StampDirectory = stampDirectory
+		}
+	})
+}

@@ -104,7 +104,7 @@ func (j judge) checkNodes() {
 		awaited = append(awaited, node.AwaitedAddresses...)
 	}
 	j.addNodes(Critical, "replicas-unconfirmed", j.listNodes(func(node *api.NodeStatus) bool { return node.UnconfirmedReplicaCount > 0 }),
-		"may have started from an old copy or disk image, with replicas that do not vote until they hear from "+joinNames(slices.Compact(slices.Sorted(slices.Values(awaited)))),
+		"may have started from an old copy or disk image, with replicas that do not vote until they have the logs of "+joinNames(slices.Compact(slices.Sorted(slices.Values(awaited)))),
 		api.UnconfirmedReplicasStep)
 	var degraded []string
 	for _, node := range j.status.Nodes {

@@ -25,6 +25,8 @@ type externalMarker struct {
 	name      markerName
 	// isOnOtherVolume is set by compareWithStamp. On the data volume, a stamp exposes only a restore of files.
 	isOnOtherVolume bool
+	// device is that of directory at the start.
+	device uint64
 }
 
 // stampVerdict is what the external marker says about a store.
@@ -50,14 +52,16 @@ func (d *Directory) compareWithStamp(store *logstore.Store) (stampVerdict, error
 	if err := errors.Join(listErr, stampErr, dataErr); err != nil {
 		return stampProvesNothing, err
 	}
-	e.isOnOtherVolume = stampID.device != dataID.device
+	e.device, e.isOnOtherVolume = stampID.device, stampID.device != dataID.device
 	verdict := stampProvesNothing
 	for _, stamp := range stamps {
 		position := parseMarkerName(stamp).position
 		if !store.HasReached(position) {
 			return stampIsAhead, nil
 		}
-		if e.isOnOtherVolume && slices.ContainsFunc(markers, func(name string) bool { return parseMarkerName(name).position.BootID == position.BootID }) {
+		// Only the last commit, which was not acknowledged, can be missing from a stamp that has followed the store.
+		isOutdated := store.HasReached(logstore.SyncPosition{BootID: position.BootID, SyncCount: position.SyncCount + 2})
+		if e.isOnOtherVolume && !isOutdated && slices.ContainsFunc(markers, func(name string) bool { return parseMarkerName(name).position.BootID == position.BootID }) {
 			verdict = stampAgrees
 		}
 	}
@@ -107,6 +111,10 @@ func (e *externalMarker) saveName(name markerName) error {
 	if errors.Is(err, fs.ErrNotExist) || disk.IsFull(err) {
 		var formerNames []string
 		formerNames, err = e.listNames(name.storeID)
+		// The former volume would keep an outdated stamp, which could later prove an old image current.
+		if id, idErr := readFileID(e.directory); idErr == nil && id.device != e.device {
+			return fmt.Errorf("the stamp directory %s is on device %x, expected %x: its volume was unmounted or replaced", e.directory, id.device, e.device)
+		}
 		for _, formerName := range formerNames {
 			err = errors.Join(err, os.Remove(filepath.Join(e.directory, formerName)))
 		}
