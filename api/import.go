@@ -75,3 +75,11 @@ func DescribeAliasMatch(alias []byte, offset uint64) string {
 
 // IsCorrection reports whether the file, which may be nil, supersedes an earlier record of its job.
 func (f *ImportFile) IsCorrection() bool { return f != nil && f.CorrectsOffset != nil }
+
+// GetOriginOffset returns the offset that stands for all versions of a file, which may be nil, whose record is at offset.
+func (f *ImportFile) GetOriginOffset(offset uint64) uint64 {
+	if f != nil && f.OriginalOffset != nil {
+		return *f.OriginalOffset
+	}
+	return offset
+}

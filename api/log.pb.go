@@ -432,12 +432,20 @@ type ImportFile struct {
 	// The fields below are stored from cluster version 4 on.
 	// The path that a manifest has for the file, if that is relative.
 	RelativePath []byte `protobuf:"bytes,12,opt,name=relative_path,json=relativePath,proto3" json:"relative_path,omitempty"`
-	// Nonzero, and different after any change of the source. With it, CheckImport also finds the file by its fingerprint.
+	// Nonzero, and different after any change of the source.
 	SourceVersion uint64 `protobuf:"fixed64,13,opt,name=source_version,json=sourceVersion,proto3" json:"source_version,omitempty"`
 	// Random, and the same for all attempts of one run of an importer.
-	RunId         uint64 `protobuf:"fixed64,14,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RunId uint64 `protobuf:"fixed64,14,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	// fingerprint, but of a symbolic link itself. CheckImport also finds the file by it.
+	EntryFingerprint uint64 `protobuf:"fixed64,15,opt,name=entry_fingerprint,json=entryFingerprint,proto3" json:"entry_fingerprint,omitempty"`
+	// Set if the inode has several names, so that entry_fingerprint does not tell a move from another link.
+	HasHardLinks bool `protobuf:"varint,16,opt,name=has_hard_links,json=hasHardLinks,proto3" json:"has_hard_links,omitempty"`
+	// The number of earlier files of the list with this entry_fingerprint.
+	LinkIndex uint32 `protobuf:"varint,17,opt,name=link_index,json=linkIndex,proto3" json:"link_index,omitempty"`
+	// For a correction: the offset of the file's first record, if the importer knows it.
+	OriginalOffset *uint64 `protobuf:"varint,18,opt,name=original_offset,json=originalOffset,proto3,oneof" json:"original_offset,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ImportFile) Reset() {
@@ -564,6 +572,34 @@ func (x *ImportFile) GetSourceVersion() uint64 {
 func (x *ImportFile) GetRunId() uint64 {
 	if x != nil {
 		return x.RunId
+	}
+	return 0
+}
+
+func (x *ImportFile) GetEntryFingerprint() uint64 {
+	if x != nil {
+		return x.EntryFingerprint
+	}
+	return 0
+}
+
+func (x *ImportFile) GetHasHardLinks() bool {
+	if x != nil {
+		return x.HasHardLinks
+	}
+	return false
+}
+
+func (x *ImportFile) GetLinkIndex() uint32 {
+	if x != nil {
+		return x.LinkIndex
+	}
+	return 0
+}
+
+func (x *ImportFile) GetOriginalOffset() uint64 {
+	if x != nil && x.OriginalOffset != nil {
+		return *x.OriginalOffset
 	}
 	return 0
 }
@@ -1817,7 +1853,7 @@ type ImportCheck struct {
 	LatestOffset *uint64 `protobuf:"varint,5,opt,name=latest_offset,json=latestOffset,proto3,oneof" json:"latest_offset,omitempty"`
 	// If the query has no digest: that of an earlier record with its sha256, which replaced it.
 	Digest []byte `protobuf:"bytes,6,opt,name=digest,proto3" json:"digest,omitempty"`
-	// The job's latest record with the query's fingerprint, in STATE_OTHER_SOURCE and with its own digest, if
+	// The job's latest record with the query's entry_fingerprint, in STATE_OTHER_SOURCE and with its own digest, if
 	// state is STATE_MISSING or STATE_DIGEST_REQUIRED. Only the importer can tell a renamed file from a further
 	// link to the saved one, so this refuses no append.
 	SameFingerprint *ImportCheck `protobuf:"bytes,7,opt,name=same_fingerprint,json=sameFingerprint,proto3" json:"same_fingerprint,omitempty"`
@@ -4075,7 +4111,7 @@ const file_api_log_proto_rawDesc = "" +
 	"\x15restored_time_unix_ms\x18\r \x01(\x03H\x02R\x12restoredTimeUnixMs\x88\x01\x01B\x12\n" +
 	"\x10_expected_offsetB\x19\n" +
 	"\x17_snapshot_covers_beforeB\x18\n" +
-	"\x16_restored_time_unix_ms\"\xd8\x03\n" +
+	"\x16_restored_time_unix_ms\"\x8c\x05\n" +
 	"\n" +
 	"ImportFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
@@ -4096,9 +4132,15 @@ const file_api_log_proto_rawDesc = "" +
 	"listedPath\x12#\n" +
 	"\rrelative_path\x18\f \x01(\fR\frelativePath\x12%\n" +
 	"\x0esource_version\x18\r \x01(\x06R\rsourceVersion\x12\x15\n" +
-	"\x06run_id\x18\x0e \x01(\x06R\x05runIdB\x12\n" +
+	"\x06run_id\x18\x0e \x01(\x06R\x05runId\x12+\n" +
+	"\x11entry_fingerprint\x18\x0f \x01(\x06R\x10entryFingerprint\x12$\n" +
+	"\x0ehas_hard_links\x18\x10 \x01(\bR\fhasHardLinks\x12\x1d\n" +
+	"\n" +
+	"link_index\x18\x11 \x01(\rR\tlinkIndex\x12,\n" +
+	"\x0foriginal_offset\x18\x12 \x01(\x04H\x02R\x0eoriginalOffset\x88\x01\x01B\x12\n" +
 	"\x10_corrects_offsetB\r\n" +
-	"\v_size_bytes\"m\n" +
+	"\v_size_bytesB\x12\n" +
+	"\x10_original_offset\"m\n" +
 	"\x0eStreamPosition\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12'\n" +
 	"\x0fprevious_digest\x18\x02 \x01(\fR\x0epreviousDigest\x12\x16\n" +

@@ -41,6 +41,9 @@ type ImportFile struct {
 	RelativePath string
 	// Copy is the file's ImportResult.Copy from an import of the full list, if this list is a part of it.
 	Copy *uint32
+	// OtherOffsets holds the records of the saved files that this part of the list omits. If one has the
+	// name and bytes of a file with Copy, that file is a further copy instead of being ambiguous.
+	OtherOffsets []OffsetRange
 	// IsCorrection saves the file as a new record if its job has saved other bytes for it.
 	IsCorrection bool
 	// Err is a failure that the caller has found. It blocks the group's later files like any other.
@@ -48,6 +51,9 @@ type ImportFile struct {
 	// Options may set the epoch, or replace the record's metadata, which is GetName by default.
 	Options []AppendOption
 }
+
+// OffsetRange holds the offsets from First through Last.
+type OffsetRange struct{ First, Last uint64 }
 
 // GetName returns ID, Name or the default of Name.
 func (f *ImportFile) GetName() string {

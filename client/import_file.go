@@ -128,6 +128,7 @@ func (f *plannedFile) inspect(ctx context.Context) error {
 			return newOpenError(err)
 		}
 		f.identity.Fingerprint, f.identity.SourceVersion = id.Fingerprint, id.Version
+		f.identity.EntryFingerprint, f.identity.HasHardLinks = id.EntryFingerprint, id.HasHardLinks
 	} else {
 		f.identity.SourceVersion = sourceid.HashETag(info.Version)
 	}
@@ -175,6 +176,9 @@ func (f *plannedFile) wasMovedFrom(saved *api.ImportFile) bool {
 	source, fingerprint := string(saved.GetSource()), saved.GetFingerprint()
 	if !filepath.IsAbs(source) || f.identity.Fingerprint == 0 || fingerprint != f.identity.Fingerprint && (fingerprint != 0 || f.ID != "") {
 		return false
+	}
+	if saved.HasHardLinks || f.identity.HasHardLinks || saved.EntryFingerprint != 0 && saved.EntryFingerprint != f.identity.EntryFingerprint {
+		return false // It may be another link.
 	}
 	_, err := os.Stat(source)
 	return fingerprint != 0 && errors.Is(err, fs.ErrNotExist) || f.isSameFile(source)

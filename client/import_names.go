@@ -98,6 +98,19 @@ func assignCopies(files []*plannedFile) []*plannedFile {
 	})
 }
 
+// skipTakenCopies gives each file whose copy index belongs to one of its OtherOffsets the next one, and reports whether there was any.
+func skipTakenCopies(files []*plannedFile) bool {
+	taken := selectFiles(files, func(f *plannedFile) bool {
+		offset := f.check.Result.GetOffset()
+		return f.Copy != nil && f.check.State == api.ImportCheck_STATE_OTHER_SOURCE && f.check.SavedAs.GetCopy() == f.identity.Copy &&
+			slices.ContainsFunc(f.OtherOffsets, func(other OffsetRange) bool { return other.First <= offset && offset <= other.Last })
+	})
+	for _, file := range taken {
+		file.Copy = new(file.identity.Copy + 1)
+	}
+	return len(taken) > 0
+}
+
 // assignUnreadCopies gives the files that were never read the copy index that their SHA-256 implies, for ImportResult.Copy.
 func assignUnreadCopies(files []*plannedFile) {
 	type content struct{ name, sha256 string }
@@ -114,26 +127,40 @@ func assignUnreadCopies(files []*plannedFile) {
 	}
 }
 
+// assignLinkIndexes numbers the listed hard links of each inode, and returns how many of them are saved.
+func assignLinkIndexes(files []*plannedFile) (savedCounts map[uint64]uint32) {
+	listedCounts, savedCounts := make(map[uint64]uint32), make(map[uint64]uint32)
+	for _, file := range selectFiles(files, func(f *plannedFile) bool { return f.identity.HasHardLinks }) {
+		fingerprint := file.identity.EntryFingerprint
+		file.identity.LinkIndex = listedCounts[fingerprint]
+		file.dependsOnList = file.dependsOnList || file.identity.LinkIndex > 0
+		if listedCounts[fingerprint]++; file.isSaved() {
+			savedCounts[fingerprint]++
+		}
+	}
+	return savedCounts
+}
+
+// isFurtherLink reports whether the file is known to be another hard link than saved, and than the links saved before it.
+func (f *plannedFile) isFurtherLink(saved *api.ImportFile, savedCount uint32) bool {
+	if !saved.GetHasHardLinks() && !f.identity.HasHardLinks {
+		return false
+	}
+	return f.Copy != nil || f.ID != "" || f.isSameFile(string(saved.GetSource())) && (saved.GetLinkIndex() == 0 || savedCount > saved.GetLinkIndex())
+}
+
 // findRenamedFiles leaves it to acceptMovedFiles to decide on a missing file whose inode and
 // bytes were saved under another name. A further link to a saved file stays missing.
 func findRenamedFiles(files []*plannedFile) {
+	savedCounts := assignLinkIndexes(files)
 	renamed := selectFiles(files, func(f *plannedFile) bool {
 		saved := f.check.SameFingerprint
 		return saved != nil && f.check.State == api.ImportCheck_STATE_MISSING && bytes.Equal(saved.Digest, f.result.Digest) &&
-			!f.isSameFile(string(saved.SavedAs.GetSource()))
+			!f.isFurtherLink(saved.SavedAs, savedCounts[f.identity.EntryFingerprint])
 	})
 	for _, file := range renamed {
 		file.check.SameFingerprint.LatestOffset = file.check.LatestOffset
 		file.check = file.check.SameFingerprint
-	}
-	fileCounts := make(map[uint64]int)
-	for _, file := range selectFiles(files, func(f *plannedFile) bool { return f.check.Result != nil }) {
-		fileCounts[file.check.Result.Offset]++
-	}
-	for _, file := range renamed {
-		if fileCounts[file.check.Result.GetOffset()] > 1 {
-			file.check.State = api.ImportCheck_STATE_AMBIGUOUS
-		}
 	}
 }
 
@@ -195,7 +222,7 @@ func checkSharedName(files []*plannedFile, jobID string) {
 func acceptCorrection(file *plannedFile) {
 	if check := file.check; file.isPendingCorrection() {
 		if file.identity.CorrectsOffset = check.LatestOffset; check.Result != nil {
-			file.identity.CorrectsOffset = &check.Result.Offset
+			file.identity.CorrectsOffset, file.identity.OriginalOffset = &check.Result.Offset, new(check.SavedAs.GetOriginOffset(check.Result.Offset))
 		}
 		file.check = &api.ImportCheck{}
 	}

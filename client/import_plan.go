@@ -119,7 +119,7 @@ func (g *groupPlan) check(ctx context.Context) error {
 	}
 	for _, file := range g.distinct {
 		if file.check = nil; err != nil {
-			file.identity.CorrectsOffset = nil
+			file.identity.CorrectsOffset, file.identity.OriginalOffset = nil, nil
 		}
 	}
 	return err
@@ -220,7 +220,7 @@ func (g *groupPlan) queryCopies(ctx context.Context, files []*plannedFile) error
 				outdated = append(outdated, selectFiles(sameName, func(f *plannedFile) bool { return f.result.Digest == nil })...)
 			}
 		}
-		if err := g.hashFiles(ctx, outdated); err != nil || len(outdated) == 0 {
+		if err := g.hashFiles(ctx, outdated); err != nil || len(outdated) == 0 && !skipTakenCopies(files) {
 			return err
 		}
 	}

@@ -7,4 +7,7 @@
   importer decides, because only it can tell a move from a further hard link. Two listed files with one record are ambiguous. Scanning the
   keys of each group from the client would work at version 3, but costs all keys of 30 days for every import. Cost: a fourth key record per
   file, and one more request per 64 new files that have a SHA-256. Files that were saved before version 4 have no such record.
+- **Regression:** an independent model reviewer showed that the first fix skipped an unsaved link once a saved link to its inode was
+  deleted. A symbolic link now has its own fingerprint. Comparing link counts was rejected, because a store of blobs replaces one link by
+  another; a file with hard links is ambiguous unless the list or an ID shows it to be another (`TestImportRerun/DeletedLink`).
 - **Test:** `sidelog.TestImportRerun/RenamedFile` and `HardLinks`.

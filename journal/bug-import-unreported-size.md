@@ -9,4 +9,6 @@
   repeated token fails the listing. Requiring `IsTruncated=false` failed on a store that omits it.
   Streaming such sources was not chosen: the checks before the first byte
   need the size.
+- **Later:** an empty body or an HTML page with status 200 also ended a listing, and a cut body was not retried. All three are now
+  retried (`TestImportListing/BrokenPage`).
 - **Test:** `sidelog.TestImportListing/UnreportedSize` and `IncompleteListing`.

@@ -7,5 +7,6 @@
   used after the seal. The mark became a part of the series.
 - **Fix:** Opening a range replaces the default by "keep all". The end of a name that is too long becomes a hash, which also opens a
   database that was stuck, and the children are created before the fence. A leading mark is skipped, and any other is an error.
+  A command without the role `admin` leaves a default that truncates nothing; the first fix denied such a writer.
 - **Test:** `tsdb.TestRangesIgnoreTheDefaultRetention`, `TestSplitsContinueBeyondTheLongestName` and
   `TestReadPointsSkipsTheByteOrderMark`.

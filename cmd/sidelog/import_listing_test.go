@@ -28,6 +28,7 @@ func TestImportListing(t *testing.T) {
 		"LexicalOrder":      testImportLexicalOrder,
 		"UnreportedSize":    testImportUnreportedSize,
 		"IncompleteListing": testImportIncompleteListing,
+		"BrokenPage":        testImportRetriesBrokenPage,
 		"ListingOutage":     testImportListingOutage,
 	})
 }
@@ -101,6 +102,26 @@ func testImportIncompleteListing(f importFixture) {
 		f.startMockStore(func(writer http.ResponseWriter, _ string) { writeListing(writer, "A", pageElements) })
 		f.requireManifestRefusal(`listing may be incomplete`, "", "s3://night/in/")
 	}
+}
+
+func testImportRetriesBrokenPage(f importFixture) {
+	bodies := make(chan string, 3)
+	for _, body := range []string{"", "<html><body>maintenance</body></html>", "<ListBucketResult><Contents><Key>in/"} {
+		bodies <- body
+	}
+	f.startMockStore(func(writer http.ResponseWriter, token string) {
+		if token == "" {
+			writeListing(writer, "A", firstPage)
+			return
+		}
+		select {
+		case body := <-bodies:
+			_, _ = io.WriteString(writer, body)
+		default:
+			writeListing(writer, "B", lastPage)
+		}
+	})
+	f.requireManifestImport("AB", "s3://night/in/")
 }
 
 func testImportListingOutage(f importFixture) {

@@ -21,6 +21,8 @@ func TestImportRerun(t *testing.T) {
 	runImportTests(t, sh, map[string]func(importFixture){
 		"RenamedFile":           testImportRenamedFile,
 		"HardLinks":             testImportHardLinks,
+		"DeletedLink":           testImportAfterDeletedLink,
+		"CorrectedSibling":      testImportBesideCorrectedSibling,
 		"NoFingerprint":         testImportAfterRecordWithoutFingerprint,
 		"CorrectedElsewhere":    testImportCorrectedFromOtherSource,
 		"RemainingOfListing":    testImportRemainingAfterKillDuringListing,
@@ -59,8 +61,41 @@ func testImportHardLinks(f importFixture) {
 	f.requireImport("in/a --job-id=j", "A")
 	f.requireImport("in --job-id=j", "AA")
 	f.rename("in/a", "in/c")
+	f.requireRefusal("in --job-id=j", `in/c.*ambiguous`, "AA")
 	f.rename("in/b", "in/d")
 	f.requireRefusal("in --job-id=j", `in/c.*ambiguous`, "AA")
+}
+
+func testImportAfterDeletedLink(f importFixture) {
+	f.writeFiles("a=A", "blob=C")
+	require.NoError(f.t, os.Link(filepath.Join(f.root, "a"), filepath.Join(f.root, "c")))
+	remaining := filepath.Join(f.t.TempDir(), "remaining.csv")
+	f.requireRefusal("a b c --job-id=j --keep-going --remaining="+remaining, `no such file`, "A")
+	f.remove("a")
+	f.writeFiles("b=B")
+	f.requireRefusal("c --job-id=j", `ambiguous`, "A")
+	f.run("import", "--manifest", remaining)
+	f.requireLog("ABA")
+
+	for index, name := range []string{"mon", "tue"} {
+		require.NoError(f.t, os.Symlink("blob", filepath.Join(f.root, name)))
+		f.requireImport(name, "ABACC"[:4+index])
+		f.rename(name, "done")
+		f.requireImport("done", "ABACC"[:4+index])
+		f.remove("done")
+	}
+}
+
+func testImportBesideCorrectedSibling(f importFixture) {
+	f.writeFiles("m0/p=A", "m1/p=B")
+	f.requireImport("m0 m1 --job-id=j", "AB")
+	f.writeFiles("m1/p=C")
+	f.requireImport("m0 m1 --job-id=j --correct="+f.root+"/m1/p", "ABC")
+	f.requireImport("m0 --job-id=j --correct="+f.root+"/m0/p", "ABC")
+	f.rename("m0", "retry")
+	f.writeFiles("retry/p=D")
+	f.requireImport("retry m1 --job-id=j --correct="+f.root+"/retry/p", "ABCD")
+	f.requireImport("retry m1 --job-id=j", "ABCD")
 }
 
 // An HTTP importer on another host stores a path that this one lacks, and no fingerprint.
@@ -120,13 +155,13 @@ func testImportRemainingAfterUnreadableManifest(f importFixture) {
 }
 
 func testImportRemainingOfAbsentDirectory(f importFixture) {
-	f.writeFiles("m0/p=A", "m2/p=C")
+	f.writeFiles("m0/_SUCCESS=S", "m0/p=A", "m2/_SUCCESS=S", "m2/p=C")
 	remaining := filepath.Join(f.t.TempDir(), "remaining.csv")
-	f.requireRefusal("m0 m1 m2 --job-id=j --keep-going --include-hidden --remaining="+remaining, `m1.*no such file`, "A")
+	f.requireRefusal("m0 m1 m2 --job-id=j --keep-going --include-hidden --remaining="+remaining, `m1.*no such file`, "SA")
 	f.requireFailure(`m1.*no such file`, "import", "--manifest", remaining, "--remaining", remaining)
-	f.writeFiles("m1/.hidden=H", "m1/p=B")
+	f.writeFiles("m1/.hidden=H", "m1/_SUCCESS=S", "m1/p=B")
 	f.run("import", "--manifest", remaining)
-	f.requireImport("m0 m1 m2 --job-id=j", "AHBC")
+	f.requireImport("m0 m1 m2 --job-id=j", "SAHSBSC")
 }
 
 func testImportDryRunOfMissingGroup(f importFixture) {

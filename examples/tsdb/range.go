@@ -60,6 +60,10 @@ func replaceDefaultRetention(ctx context.Context, group *client.Group) error {
 	if err == nil && status.Retention.GetUseClusterDefault() {
 		_, err = group.SetRetention(ctx, &api.Retention{})
 	}
+	// A writer may leave a harmless default to the next replica or split, which have the role admin.
+	if api.GetCode(err) == api.Code_CODE_PERMISSION_DENIED && status != nil && !status.Retention.IsTruncating() {
+		return nil
+	}
 	return err
 }
 

@@ -279,6 +279,8 @@ func TestSecuredReplicaAppendsSnapshotsBySize(t *testing.T) {
 		_, err = security.IssueClient(options, name, []security.Grant{{Role: security.RoleAdmin, Prefix: prefix}})
 		require.NoError(t, err)
 	}
+	_, err = security.IssueClient(options, "writer", []security.Grant{{Role: security.RoleWrite, Prefix: "tsdb"}})
+	require.NoError(t, err)
 	tlsConfig, err := loadTLSConfig(directory, "admin")
 	require.NoError(t, err)
 	h := newHarness(t, devcluster.Config{ExtraArgs: []string{"--cert-dir", directory}, TLS: tlsConfig})
@@ -286,6 +288,9 @@ func TestSecuredReplicaAppendsSnapshotsBySize(t *testing.T) {
 	c, err := client.New(client.Config{Addresses: h.cluster.Addresses(), TLS: tlsConfig})
 	require.NoError(t, err)
 	defer c.Close()
+	_, err = c.CreateGroup(h.ctx, "tsdb", 3)
+	require.NoError(t, err)
+	h.run("--cert-name", "writer", "write")
 	root, err := openRange(h.ctx, c, "tsdb", "", "")
 	require.NoError(t, err)
 

@@ -210,7 +210,7 @@ func (c *importCommand) buildRequests() []client.ImportFile {
 			optionsByEpoch[epoch] = []client.AppendOption{client.WithEpoch(epoch)}
 		}
 		*request = client.ImportFile{
-			GroupName: file.group, Path: file.path, Directory: file.directory, RelativePath: file.getRelativePath(), ID: file.id, Copy: file.copyIndex,
+			GroupName: file.group, Path: file.path, Directory: file.directory, RelativePath: file.getRelativePath(), ID: file.id, Copy: file.copyIndex, OtherOffsets: file.savedOffsets,
 			ExpectedSizeBytes: file.sizeBytes, SHA256: file.sha256, IsCorrection: file.isCorrection, Err: file.err, Options: optionsByEpoch[epoch],
 		}
 		if s3source.IsURL(file.path) {

@@ -129,8 +129,8 @@ func (e importEntry) makeChild(path string) importEntry {
 	if name, err := filepath.Rel(e.path, path); err == nil && e.relativePath != "" {
 		e.relativePath += "/" + name
 	}
-	if e.isPartial {
-		e.copyIndex, e.isPartial = cmp.Or(e.copyIndex, new(uint32(0))), false
+	if e.savedOffsets != nil {
+		e.copyIndex = cmp.Or(e.copyIndex, new(uint32(0)))
 	}
 	e.path, e.directory = path, cmp.Or(e.directory, e.path)
 	return e

@@ -153,6 +153,9 @@ func (m *fileMatcher) findByFingerprint(file *importFile) *pb.KeyRecord {
 		return nil
 	}
 	// A further link to the saved file is another file.
+	if saved := record.ImportFile; saved.HasHardLinks || saved.EntryFingerprint != 0 && saved.EntryFingerprint != id.EntryFingerprint {
+		return nil
+	}
 	if _, err := os.Stat(string(record.ImportFile.Source)); !errors.Is(err, fs.ErrNotExist) && string(record.ImportFile.Name) != file.getName() {
 		return nil
 	}

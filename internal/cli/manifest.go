@@ -15,6 +15,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/localpath"
 	"github.com/milvale/sidelog/internal/s3source"
 )
@@ -45,9 +46,9 @@ type importEntry struct {
 	sha256        []byte
 	copyIndex     *uint32
 	isCorrection  bool
-	// isPartial is set if the path could not be listed, and the manifest omits saved files of the group.
-	// If it is a directory, its files may share their names with those.
-	isPartial bool
+	// savedOffsets holds the group's saved files, which the manifest omits, if the path could
+	// not be listed. The files that appear there may have the names and bytes of those.
+	savedOffsets []client.OffsetRange
 	// includesHidden is the --include-hidden of the run that wrote the manifest.
 	includesHidden bool
 }

@@ -23,8 +23,9 @@ import (
 
 const (
 	// remainingHeader has every column. With at least minRemainingColumns and no row, it is the one manifest that may list no file.
-	remainingHeader     = minRemainingColumns + ",relative_path,partial,include_hidden\n"
+	remainingHeader     = minRemainingColumns + ",relative_path,saved_offsets,include_hidden\n"
 	minRemainingColumns = "group,path,size,sha256,id,job_id,epoch,directory,copy,default_epoch,correction"
+	offsetRangeFormat   = "%d..%d"
 	// outdatedMarker precedes the remaining manifest of an earlier run, until a new run can replace it.
 	outdatedMarker = "OUTDATED\n"
 )
@@ -160,7 +161,14 @@ func (m *manifest) parseRow(entry *importEntry, row map[string]string) error {
 			return fmt.Errorf("invalid sha256 %.140q: expected %d hexadecimal digits", text, 2*sha256.Size)
 		}
 	}
-	for column, value := range map[string]*bool{"correction": &entry.isCorrection, "partial": &entry.isPartial, "include_hidden": &entry.includesHidden} {
+	for text := range strings.FieldsSeq(row["saved_offsets"]) {
+		var offsets client.OffsetRange
+		if _, err := fmt.Sscanf(text, offsetRangeFormat, &offsets.First, &offsets.Last); err != nil {
+			return fmt.Errorf("invalid saved_offsets %.140q: expected ranges such as 0..4", text)
+		}
+		entry.savedOffsets = append(entry.savedOffsets, offsets)
+	}
+	for column, value := range map[string]*bool{"correction": &entry.isCorrection, "include_hidden": &entry.includesHidden} {
 		var err error
 		if *value, err = strconv.ParseBool(cmp.Or(row[column], "false")); err != nil {
 			return fmt.Errorf("invalid %s %.140q: expected true or false", column, row[column])
@@ -195,10 +203,15 @@ func writeRemainingManifest(path, jobID string, files []importFile, results []cl
 		}
 		return quoteField(path)
 	}
-	hasSavedFiles := map[string]bool{}
+	savedOffsets := map[string][]client.OffsetRange{}
 	for index, result := range results {
-		if result.Err == nil {
-			hasSavedFiles[files[index].group] = true
+		group := files[index].group
+		switch ranges := savedOffsets[group]; {
+		case result.Err != nil:
+		case len(ranges) > 0 && ranges[len(ranges)-1].Last+1 == result.Offset:
+			ranges[len(ranges)-1].Last++
+		default:
+			savedOffsets[group] = append(ranges, client.OffsetRange{First: result.Offset, Last: result.Offset})
 		}
 	}
 	return localfile.WriteDurably(path, func(output io.Writer) error {
@@ -210,13 +223,27 @@ func writeRemainingManifest(path, jobID string, files []importFile, results []cl
 				result = results[index]
 			}
 			if results == nil || result.Err != nil {
-				fmt.Fprintf(writer, "%s,%s,%s,%x,%s,%s,%s,%s,%s,%s,%t,%s,%t,%t\n", file.group, formatPath(file.path), formatOptional(file.sizeBytes), file.sha256,
+				fmt.Fprintf(writer, "%s,%s,%s,%x,%s,%s,%s,%s,%s,%s,%t,%s,%s,%t\n", file.group, formatPath(file.path), formatOptional(file.sizeBytes), file.sha256,
 					quoteField(file.id), quoteField(jobID), formatOptional(file.epoch), formatPath(file.directory), formatOptional(cmp.Or(result.Copy, file.copyIndex)),
-					formatOptional(file.defaultEpoch), file.isCorrection, quoteField(file.relativePath), file.isPartial || file.err != nil && hasSavedFiles[file.group], file.includesHidden)
+					formatOptional(file.defaultEpoch), file.isCorrection, quoteField(file.relativePath), formatSavedOffsets(file, savedOffsets[file.group]), file.includesHidden)
 			}
 		}
 		return writer.Flush()
 	})
+}
+
+// formatSavedOffsets adds the group's newOffsets if the file could not be listed. The files below a directory have their copy instead.
+func formatSavedOffsets(file importFile, newOffsets []client.OffsetRange) string {
+	if file.err == nil {
+		if newOffsets = nil; file.directory != "" {
+			return ""
+		}
+	}
+	var texts []string
+	for _, offsets := range slices.Concat(file.savedOffsets, newOffsets) {
+		texts = append(texts, fmt.Sprintf(offsetRangeFormat, offsets.First, offsets.Last))
+	}
+	return strings.Join(texts, " ")
 }
 
 // markOutdated makes the file at path, if there is one, unusable as a manifest, and keeps its rows.

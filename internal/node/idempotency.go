@@ -26,7 +26,7 @@ func (a *appender) encodeKey(batch *pb.Batch, records []*api.NewRecord, options 
 	}
 	switch {
 	case file != nil:
-		batch.ImportFile = a.encodeImportFile(file)
+		batch.ImportFile = pb.TrimImportFile(file, a.cluster.GetClusterVersion())
 	case stream != nil:
 		batch.KeyHash = replica.HashStreamKey(key)
 	case key != "":
@@ -39,19 +39,6 @@ func (a *appender) encodeKey(batch *pb.Batch, records []*api.NewRecord, options 
 	}
 	batch.MetadataHash = hashMetadata(batch, records[0].GetMetadata())
 	return nil
-}
-
-// encodeImportFile returns the fields that a group stores. An import works without the optional ones of cluster versions 3 and 4.
-func (a *appender) encodeImportFile(file *api.ImportFile) *api.ImportFile {
-	stored := &api.ImportFile{Name: file.Name, Copy: file.Copy, Source: file.Source}
-	if a.cluster.GetClusterVersion() >= pb.ClusterVersion3 {
-		stored.CorrectsOffset, stored.NameIsId = file.CorrectsOffset, file.NameIsId
-		stored.Sha256, stored.SizeBytes, stored.Fingerprint, stored.ListedPath = file.Sha256, file.SizeBytes, file.Fingerprint, file.ListedPath
-	}
-	if a.cluster.GetClusterVersion() >= pb.ClusterVersion4 {
-		stored.RelativePath, stored.SourceVersion, stored.RunId = file.RelativePath, file.SourceVersion, file.RunId
-	}
-	return stored
 }
 
 func (a *appender) validateKey(options *api.AppendOptions, recordCount int) error {

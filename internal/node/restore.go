@@ -67,7 +67,7 @@ func (n *Node) decodeRestoredKeys(step *api.Restore) ([]*pb.KeyRecord, error) {
 		}
 		// A replica that runs an earlier release could not apply these optional fields.
 		if file := record.ImportFile; file != nil && n.GetClusterVersion() < pb.ClusterVersion4 {
-			file.RelativePath, file.SourceVersion, file.RunId = nil, 0, 0
+			record.ImportFile = pb.TrimImportFile(file, pb.ClusterVersion3)
 		}
 		records = append(records, record)
 	}

@@ -25,3 +25,17 @@ func (r *KeyRecord) Clip(nextOffset uint64) *KeyRecord {
 	clipped.StreamRun.EndPosition = run.StartPosition + nextOffset - min(run.Offset, nextOffset)
 	return clipped
 }
+
+// TrimImportFile returns the fields of file that a group stores at clusterVersion. An import works without the optional ones.
+func TrimImportFile(file *api.ImportFile, clusterVersion uint32) *api.ImportFile {
+	stored := &api.ImportFile{Name: file.Name, Copy: file.Copy, Source: file.Source}
+	if clusterVersion >= ClusterVersion3 {
+		stored.CorrectsOffset, stored.NameIsId = file.CorrectsOffset, file.NameIsId
+		stored.Sha256, stored.SizeBytes, stored.Fingerprint, stored.ListedPath = file.Sha256, file.SizeBytes, file.Fingerprint, file.ListedPath
+	}
+	if clusterVersion >= ClusterVersion4 {
+		stored.RelativePath, stored.SourceVersion, stored.RunId = file.RelativePath, file.SourceVersion, file.RunId
+		stored.EntryFingerprint, stored.HasHardLinks, stored.LinkIndex, stored.OriginalOffset = file.EntryFingerprint, file.HasHardLinks, file.LinkIndex, file.OriginalOffset
+	}
+	return stored
+}

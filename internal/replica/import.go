@@ -89,10 +89,10 @@ func (q ImportQuery) check(find keyFinder) (*pb.KeyRecord, *api.ImportCheck) {
 
 // checkFingerprint returns ImportCheck.SameFingerprint. Two IDs are two files, whatever their source.
 func (q ImportQuery) checkFingerprint(find keyFinder) *api.ImportCheck {
-	if q.File.Fingerprint == 0 || len(q.File.Source) == 0 {
+	if q.File.EntryFingerprint == 0 || len(q.File.Source) == 0 {
 		return nil
 	}
-	saved := find(deriveFingerprintKey(q.JobID, q.File.Fingerprint))
+	saved := find(deriveNumericKey(keyKindImportFingerprint, q.JobID, q.File.EntryFingerprint))
 	if saved == nil || q.File.NameIsId && saved.ImportFile.GetNameIsId() {
 		return nil
 	}
@@ -119,8 +119,11 @@ func (q *ImportQuery) decide(find keyFinder, byName, bySource *pb.KeyRecord) (_ 
 		return find(HashKey(api.FormatImportKey(q.JobID, name, q.Digest, copyIndex)))
 	}
 	if bySource != nil && bytes.Equal(bySource.Digest, q.Digest) {
-		if q.isCorrectedElsewhere(bySource, byName) {
-			return q.decideChange(byName)
+		// A correction from another source does not replace bySource.
+		offset := bySource.Result.GetOffset()
+		latest := find(deriveNumericKey(keyKindImportCorrection, q.JobID, bySource.ImportFile.GetOriginOffset(offset)))
+		if latest.GetResult().GetOffset() > offset && !bytes.Equal(latest.Digest, q.Digest) {
+			return q.decideChange(latest)
 		}
 		return bySource, api.ImportCheck_STATE_SAVED, ""
 	}
@@ -143,16 +146,6 @@ func (q *ImportQuery) decide(find keyFinder, byName, bySource *pb.KeyRecord) (_ 
 		}
 	}
 	return nil, api.ImportCheck_STATE_MISSING, ""
-}
-
-// isCorrectedElsewhere reports whether latest, the latest record of the file's name, supersedes saved from another
-// source. Between the two there may be further corrections or, if the name is shared, the records of other files.
-func (q *ImportQuery) isCorrectedElsewhere(saved, latest *pb.KeyRecord) bool {
-	if !latest.GetImportFile().IsCorrection() || bytes.Equal(latest.Digest, q.Digest) {
-		return false
-	}
-	offset, correctedOffset := saved.Result.GetOffset(), *latest.ImportFile.CorrectsOffset
-	return correctedOffset == offset || correctedOffset > offset && !q.File.SharesName
 }
 
 // decideChange handles a file of a job whose latest record, saved, has other bytes.

@@ -17,7 +17,8 @@ import (
 // table carries imports and streams too. A keyed batch writes these records:
 //
 //	Append  its key.
-//	Import  its key, which names the bytes; and the latest bytes of its name, of its source and of its fingerprint.
+//	Import  its key, which names the bytes; and the latest bytes of its name, of its source, of its fingerprint
+//	        and, for a correction, of its original offset.
 //	Stream  the stream's last run; and the same run by its index.
 //
 // A record is a function of its batch alone, never of the record that it
@@ -46,6 +47,7 @@ const (
 	keyKindStream
 	keyKindStreamRun
 	keyKindImportFingerprint
+	keyKindImportCorrection
 )
 
 // HashKey returns the hash of a client's idempotency key.
@@ -59,8 +61,8 @@ func deriveRunKey(streamHash []byte, runIndex uint64) []byte {
 	return deriveKey(keyKindStreamRun, string(streamHash), binary.AppendUvarint(nil, runIndex))
 }
 
-func deriveFingerprintKey(jobID string, fingerprint uint64) []byte {
-	return deriveKey(keyKindImportFingerprint, jobID, binary.BigEndian.AppendUint64(nil, fingerprint))
+func deriveNumericKey(kind keyKind, jobID string, number uint64) []byte {
+	return deriveKey(kind, jobID, binary.BigEndian.AppendUint64(nil, number))
 }
 
 func hashBytes(data []byte) []byte {
@@ -87,9 +89,12 @@ func applyKey(state *pb.GroupState, batch *pb.Batch, offset, index, term uint64)
 	if len(file.GetSource()) > 0 {
 		addRecord(deriveKey(keyKindImportSource, batch.JobId, file.Source), true)
 	}
-	// Only a batch of cluster version 4 has a source version, so every replica adds this record.
-	if len(file.GetSource()) > 0 && file.Fingerprint != 0 && file.SourceVersion != 0 {
-		addRecord(deriveFingerprintKey(batch.JobId, file.Fingerprint), true)
+	// Only a batch of cluster version 4 has these fields, so every replica adds their records.
+	if len(file.GetSource()) > 0 && file.EntryFingerprint != 0 {
+		addRecord(deriveNumericKey(keyKindImportFingerprint, batch.JobId, file.EntryFingerprint), true)
+	}
+	if file.IsCorrection() && file.OriginalOffset != nil {
+		addRecord(deriveNumericKey(keyKindImportCorrection, batch.JobId, *file.OriginalOffset), true)
 	}
 	if run != nil {
 		addRecord(deriveRunKey(batch.KeyHash, run.Index), false)

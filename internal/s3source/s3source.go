@@ -148,6 +148,10 @@ func (s *Store) ListPage(ctx context.Context, prefixURL, token string) (objects 
 	if err != nil {
 		return nil, "", r.convertError(err)
 	}
+	// The SDK decodes an empty body, or a proxy's error page, without an error.
+	if page.IsTruncated == nil && page.Name == nil && page.KeyCount == nil && len(page.Contents) == 0 {
+		return nil, "", fmt.Errorf("%s: %w: the response is no listing", prefixURL, client.ErrStoreUnavailable)
+	}
 	if page.IsTruncated == nil || *page.IsTruncated {
 		nextToken = aws.ToString(page.NextContinuationToken)
 	}
@@ -203,7 +207,8 @@ func (r *request) convertError(err error) error {
 		err = fmt.Errorf("%w: %w of %v", client.ErrStoreUnavailable, errIdle, r.idleTimeout)
 	case r.ctx.Err() != nil:
 		err = r.ctx.Err()
-	case r.body != nil, retry.IsErrorRetryables(retry.DefaultRetryables).IsErrorRetryable(err).Bool(), hasResponse && response.HTTPStatusCode() == http.StatusTooManyRequests:
+	case r.body != nil, retry.IsErrorRetryables(retry.DefaultRetryables).IsErrorRetryable(err).Bool(), hasResponse && response.HTTPStatusCode() == http.StatusTooManyRequests,
+		hasResponse && response.HTTPStatusCode() == http.StatusOK: // The body could not be read.
 		err = fmt.Errorf("%w: %w", client.ErrStoreUnavailable, err)
 	case hasResponse && response.HTTPStatusCode() == http.StatusNotFound:
 		err = fs.ErrNotExist

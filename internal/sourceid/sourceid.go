@@ -8,10 +8,13 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// File identifies a local file. No field is 0.
+// File identifies a local file. A hash is 0 only if it is unknown.
 type File struct {
 	// Fingerprint is what a rename keeps and no other file has. Inode numbers are reused, but not with the same birth time.
 	Fingerprint uint64
+	// EntryFingerprint is Fingerprint, but of a symbolic link itself. If HasHardLinks is set, other paths have it too.
+	EntryFingerprint uint64
+	HasHardLinks     bool
 	// Version differs after any change of the file.
 	Version uint64
 }

@@ -2,19 +2,29 @@ package sourceid
 
 import "golang.org/x/sys/unix"
 
-// IdentifyFile follows a symbolic link. The version includes the change time, which no program can set back.
+// IdentifyFile includes the change time in the version, because no program can set that back.
 func IdentifyFile(path string) (File, error) {
-	var stat unix.Statx_t
-	if err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BASIC_STATS|unix.STATX_BTIME, &stat); err != nil {
+	entry, err := statFile(path, unix.AT_SYMLINK_NOFOLLOW)
+	target := entry
+	if err == nil && entry.Mode&unix.S_IFMT == unix.S_IFLNK {
+		target, err = statFile(path, 0)
+	}
+	if err != nil {
 		return File{}, err
 	}
+	return File{
+		Fingerprint: hashValues(target.Ino, getUnixNs(target.Btime)), EntryFingerprint: hashValues(entry.Ino, getUnixNs(entry.Btime)),
+		HasHardLinks: entry.Nlink > 1, Version: hashValues(target.Ino, target.Size, getUnixNs(target.Mtime), getUnixNs(target.Ctime)),
+	}, nil
+}
+
+// statFile substitutes the modification time for a missing birth time.
+func statFile(path string, flags int) (stat unix.Statx_t, err error) {
+	err = unix.Statx(unix.AT_FDCWD, path, flags, unix.STATX_BASIC_STATS|unix.STATX_BTIME, &stat)
 	if stat.Mask&unix.STATX_BTIME == 0 {
 		stat.Btime = stat.Mtime
 	}
-	return File{
-		Fingerprint: hashValues(stat.Ino, getUnixNs(stat.Btime)),
-		Version:     hashValues(stat.Ino, stat.Size, getUnixNs(stat.Mtime), getUnixNs(stat.Ctime)),
-	}, nil
+	return stat, err
 }
 
 func getUnixNs(timestamp unix.StatxTimestamp) int64 { return timestamp.Sec*1e9 + int64(timestamp.Nsec) }

@@ -4,7 +4,7 @@ package sourceid
 
 import "os"
 
-// IdentifyFile follows a symbolic link, and uses only the size and the modification time.
+// IdentifyFile follows a symbolic link, and uses only the size and the modification time. That is too little for an EntryFingerprint.
 func IdentifyFile(path string) (File, error) {
 	info, err := os.Stat(path)
 	if err != nil {
