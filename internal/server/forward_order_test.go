@@ -1,6 +1,7 @@
 package server
 
 import (
+	"net/http"
 	"testing"
 	"time"
 
@@ -52,6 +53,8 @@ func TestRefusedConnectionIsNoProofThatALostAppendCannotArrive(t *testing.T) {
 	stream, err := c.dialLog(c.follower).AppendStream(t.Context())
 	require.NoError(t, err)
 	require.Nil(t, appendPipelined(t, stream, 0, 1)[0].Error)
+	// An HTTP write waits for a new probe, so the next append is sent without another one.
+	c.send("POST", c.follower.Address, "/v1/groups/g/truncate?before=0", nil).requireStatus(http.StatusOK)
 	defer network.HoldConnections(c.leader.Index)()
 	require.NoError(t, network.RefuseConnections(c.leader.Index))
 	require.Equal(t, api.Outcome_OUTCOME_UNKNOWN, appendPipelined(t, stream, 1, 2)[1].Error.GetOutcome())

@@ -139,4 +139,7 @@ func TestNodeChecksRejectBadNodes(t *testing.T) {
 	require.ErrorContains(t, m.CheckLog(), "index out of range")
 	require.NoError(t, os.WriteFile(m.LogPath, []byte("ready\nlevel=ERROR msg="+raftgroup.ViolationMessage+"\n"), 0o600))
 	require.ErrorContains(t, m.CheckLog(), "I10")
+	require.NoError(t, os.WriteFile(m.LogPath, []byte("level=WARN msg=\"http: panic serving 127.0.0.1:1: invalid read\"\n"), 0o600))
+	require.ErrorContains(t, m.CheckLog(), "invalid read")
+	require.NoError(t, os.Truncate(m.LogPath, 0)) // The cluster's cleanup checks the log too.
 }
