@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"os/exec"
 	"slices"
 	"strings"
@@ -9,9 +10,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
 	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
+	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 func (s shell) markLost(nodes ...*devcluster.Node) {
@@ -99,4 +102,53 @@ func TestRecoverMetaOnASlowDiskReturnsWithItsGroupsListed(t *testing.T) {
 	require.NoError(t, survivor.SetDiskFaults(t.Context(), faultfs.Faults{Rules: []faultfs.Rule{delayWrites}}))
 	sh.via(survivor).run("recover", "meta", "--accept-data-loss")
 	require.Contains(t, sh.via(survivor).listGroupIDs(), "g")
+}
+
+func TestRecordsOfNodesThatReturnAfterARecoveryAreKept(t *testing.T) {
+	t.Parallel()
+	sh, cluster := startFiveNodes(t)
+	sh.run("group", "create", "g")
+	sh.withInput("kept").run("append", "g")
+	waitForReplicas(t, sh, "g")
+	formerID, nodes := sh.listGroupIDs()["g"], findReplicaNodes(sh, cluster, "g")
+	returning, survivor := nodes[:2], nodes[2]
+	require.NoError(t, survivor.Stop())
+	sh.withInput("later").run("append", "g")
+	devtest.KillNodes(t, returning...)
+	devtest.StartNodes(t, survivor)
+	sh.markLost(returning...)
+	require.Contains(t, sh.run("recover", "group", "g", "--accept-data-loss"), "kept offsets [0, 1)")
+	sh.withInput("other").run("append", "g")
+
+	devtest.StartNodes(t, returning...)
+	waitUntil(t, "the nodes have returned", func() bool { return sh.countLiveNodes() == len(cluster.Nodes) })
+	displacedName := fmt.Sprint("g.displaced-", formerID)
+	waitUntil(t, "the former group is retired", func() bool {
+		preview, _, _ := sh.tryRun("recover", "group", displacedName)
+		return strings.Contains(preview, "would keep offsets [0, 2)")
+	})
+	devtest.KillNodes(t, cluster.Nodes...)
+	devtest.StartNodes(t, cluster.Nodes...)
+	sh.run("recover", "group", "--all", "--accept-data-loss")
+	require.Equal(t, "kept\nlater\n", sh.run("read", displacedName))
+	require.Equal(t, "kept\nother\n", sh.run("read", "g"))
+	sh.waitForVerify()
+}
+
+func TestMetaRecoveriesThatCannotReachEachOtherGetDifferentGenerations(t *testing.T) {
+	t.Parallel()
+	sh, cluster := startCluster(t, devcluster.Config{})
+	sh.waitForVerify()
+	devtest.KillNodes(t, cluster.Nodes...)
+	var generations []uint64
+	for _, node := range cluster.Nodes[:2] {
+		devtest.StartNodes(t, node)
+		generations = append(generations, runJSON[api.RecoverMetaResponse](sh.via(node), "recover", "meta", "--accept-data-loss").Generation)
+		devtest.KillNodes(t, node)
+	}
+	var violation error
+	if generations[0] == generations[1] {
+		violation = fmt.Errorf("two catalogs issue the group IDs of generation %d", generations[0])
+	}
+	knownbug.ExpectFailure(t, "two meta recoveries that cannot reach each other issue the same group IDs", violation)
 }

@@ -258,9 +258,11 @@ func (l *leader) replaceGroup(ctx context.Context, request *api.RecoverGroupRequ
 		if err := c.CheckMissingVoters(former, replicas, addresses, true); err != nil {
 			return err
 		}
+		replacedLogs := slices.Concat(c.ListReplacedLogs(formerID), []*metapb.ReplacedLog{describeReplacedLog(formerID, replicas, response)})
 		if err := c.FinishRecovery(formerID, clone.Group); err != nil {
 			return err
 		}
+		c.KeepReplacedLogs(clone.Group.GroupId, replacedLogs)
 		c.KeepPredecessors(clone.Group.GroupId, formerIDs)
 		return nil
 	})
@@ -271,6 +273,18 @@ func (l *leader) replaceGroup(ctx context.Context, request *api.RecoverGroupRequ
 		"group_id", clone.Group.GroupId, "recipient", recovery.SourceAddresses[storeID], "first_offset", response.FirstOffset, "next_offset", response.NextOffset,
 		"lost_offsets", api.FormatOffsetRanges(response.LostOffsets), "lost_entry_count", response.LostEntryCount, "unverified_offsets", response.UnverifiedOffsets)
 	return response, nil
+}
+
+// describeReplacedLog takes the fenced replicas by store.
+func describeReplacedLog(groupID uint64, replicas map[uint64]*pb.ReplicaSummary, kept *api.RecoverGroupResponse) *metapb.ReplacedLog {
+	log := &metapb.ReplacedLog{GroupId: groupID, IntactOffset: kept.NextOffset, CommittedOffset: kept.CommittedOffset, MergedStoreIds: slices.Sorted(maps.Keys(replicas))}
+	if len(kept.LostOffsets) > 0 {
+		log.IntactOffset = kept.LostOffsets[0].FirstOffset
+	}
+	for _, replica := range replicas {
+		log.LastTerm = max(log.LastTerm, replica.LastTerm)
+	}
+	return log
 }
 
 func (p *peerServer) RecoverReplica(ctx context.Context, request *metapb.RecoverReplicaRequest) (*api.RecoverGroupResponse, error) {

@@ -39,7 +39,7 @@ func (q actionQueue) sendToLeader(g *group, action *metapb.Action) {
 	q.send(g.leader, action)
 }
 
-func (q actionQueue) sendRemovals(table *storeTable, predecessors predecessorTable) {
+func (q actionQueue) sendRemovals(table *storeTable, keepsLog func(groupID uint64, s *store) bool) {
 	for storeID, s := range table.stores {
 		if !s.live || s.removing || table.now.Before(s.nextRemoval) {
 			continue
@@ -47,7 +47,7 @@ func (q actionQueue) sendRemovals(table *storeTable, predecessors predecessorTab
 		count := 0
 		for groupID, replicaID := range s.removals {
 			s.removing = true
-			q.send(storeID, &metapb.Action{Kind: metapb.Action_KIND_REMOVE, GroupId: groupID, ReplicaId: replicaID, KeepsLog: predecessors[groupID].isNeededOn(s)})
+			q.send(storeID, &metapb.Action{Kind: metapb.Action_KIND_REMOVE, GroupId: groupID, ReplicaId: replicaID, KeepsLog: keepsLog(groupID, s)})
 			if count++; count == maxBatchActions {
 				break
 			}
@@ -97,7 +97,7 @@ func (c *Controller) completeRemoval(s *store, action *metapb.Action, failure *a
 	s.removing = false
 	if failure != nil {
 		s.nextRemoval = c.now.Add(sweepInterval)
-	} else if action.KeepsLog {
+	} else if action.KeepsLog && !c.isRetired(action.GroupId) {
 		c.predecessors.completeRetirement(s, action.GroupId)
 	} else if s.removals[action.GroupId] == action.ReplicaId {
 		delete(s.removals, action.GroupId)

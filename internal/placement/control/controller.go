@@ -65,6 +65,9 @@ type group struct {
 	late              *lateFounders // usually nil
 	// predecessorIDs holds the groups that a recovery replaced with this one, the latest first.
 	predecessorIDs []uint64
+	// replacedLogs and isRetired are as in metapb.Group.
+	replacedLogs []*metapb.ReplacedLog
+	isRetired    bool
 	// campaignDeadline is nonzero from creation until the first campaign ends.
 	campaignDeadline time.Time
 
@@ -122,7 +125,7 @@ func New(committed *catalog.Catalog, metaConfig *pb.Descriptor, deadAfter time.D
 		groupTable: groupTable{
 			groups: make(map[uint64]*group, len(committed.Groups)), groupsByName: make(map[string]*group, len(committed.Groups)),
 			nextGroupID: max(committed.NextGroupID, generationStart),
-			reservedIDs: map[uint64]bool{}, deletedInheritedIDs: maps.Clone(committed.DeletedInheritedIDs),
+			successors:  map[uint64]*group{}, reservedIDs: map[uint64]bool{}, deletedInheritedIDs: maps.Clone(committed.DeletedInheritedIDs),
 		},
 		clusterVersions:   clusterVersions{requiredVersion: committed.RequiredVersion, activeVersion: committed.ClusterVersion},
 		verificationState: newVerificationState(committed.Verification),
@@ -141,6 +144,8 @@ func New(committed *catalog.Catalog, metaConfig *pb.Descriptor, deadAfter time.D
 		g := c.addGroup(record.Config, record.TargetStoreIds)
 		g.trackFounders(record.InitialConfig)
 		c.predecessors.setPredecessors(g, record.PredecessorIds)
+		c.setReplacedLogs(g, record.ReplacedLogs)
+		g.isRetired = record.IsRetired
 		g.restorePin(record.PinDeadlineUnixMs, now)
 	}
 	if c.groups[catalog.MetaGroupID] == nil {
@@ -186,7 +191,7 @@ func (c *Controller) Plan(now time.Time) Plan {
 			c.reconcile(g)
 		}
 	}
-	c.actions.sendRemovals(&c.storeTable, c.predecessors)
+	c.actions.sendRemovals(&c.storeTable, c.keepsLog)
 	c.saveVerification(c.mutation, c.activeVersion)
 	return Plan{Mutations: c.takeMutations(), Batches: c.actions.takeBatches(&c.storeTable)}
 }

@@ -17,6 +17,8 @@ type groupTable struct {
 	// reservedIDs holds the IDs of the groups that a running recovery is building.
 	reservedIDs         map[uint64]bool
 	deletedInheritedIDs map[uint64]bool
+	// successors holds, by the ID of a replaced group, the group whose replacedLogs describe it.
+	successors map[uint64]*group
 }
 
 // findGroup returns the named user group, whose ID must equal expectedID unless that is 0.

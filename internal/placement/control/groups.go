@@ -144,7 +144,7 @@ func (c *Controller) IsBeyondRepair(groupID uint64) bool {
 			remainingCount++
 		}
 	}
-	return remainingCount <= len(voters)/2
+	return remainingCount <= len(voters)/2 || c.isRetired(groupID)
 }
 
 // SetReplicaCount changes the group's target to replicaCount stores and returns

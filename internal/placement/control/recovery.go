@@ -64,7 +64,7 @@ func (c *Controller) CheckMissingVoters(config *pb.Descriptor, replicas map[uint
 	var undeclared []string
 	for _, storeID := range c.ListHolders(config) {
 		if _, hasAnswered := answering[storeID]; hasAnswered {
-			if replicas[storeID] == nil && config.Index == catalog.InitialIndex && catalog.IsVoter(config, storeID) {
+			if replicas[storeID] == nil && config.Index == catalog.InitialIndex && catalog.IsVoter(config, storeID) && !c.isRetired(config.GroupId) {
 				return api.Refusedf(api.Code_CODE_UNAVAILABLE, "node %s has yet to create its replica of group %q", answering[storeID], config.Name)
 			}
 			continue

@@ -105,13 +105,16 @@ func (c *Controller) observeReplica(s *store, replica *pb.ReplicaSummary) *group
 	if replica.GetDeleted() && !replica.IsRetired {
 		c.DeleteGroup(groupID)
 	}
+	// An ID that this catalog never issued proves nothing, so its replica stays.
+	if c.groups[groupID] == nil && c.IsDeleted(groupID) && !c.observeReplacedReplica(s, replica) {
+		s.removals[groupID] = allReplicaIDs
+	}
 	g := c.groups[groupID]
 	if g == nil {
-		// An ID that this catalog never issued proves nothing, so its replica stays.
-		if c.IsDeleted(groupID) {
-			s.removals[groupID] = allReplicaIDs
-		}
 		return nil
+	}
+	if g.isRetired && !replica.IsRetired {
+		s.removals[groupID] = allReplicaIDs
 	}
 	c.observeConfig(g, replica.Group)
 	if catalog.IsRemoved(g.config, replica.ReplicaId) {

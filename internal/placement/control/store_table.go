@@ -92,16 +92,6 @@ func (t *storeTable) GetAddress(storeID uint64) string {
 // isDead reports whether the store has been silent for long enough to lose its replicas.
 func (t *storeTable) isDead(s *store) bool { return !s.live && t.now.Sub(s.lastReport) >= t.deadAfter }
 
-// ListSalvageStores returns the live stores whose directories keep a lost store.
-func (t *storeTable) ListSalvageStores() (storeIDs []uint64) {
-	for storeID, s := range t.stores {
-		if s.live && s.hasFormerStores {
-			storeIDs = append(storeIDs, storeID)
-		}
-	}
-	return storeIDs
-}
-
 // IsRemovalPending reports whether a live store has yet to destroy a replica of the group.
 func (t *storeTable) IsRemovalPending(groupID uint64) bool {
 	for _, s := range t.stores {

@@ -90,7 +90,7 @@ func (x Action_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Action_Kind.Descriptor instead.
 func (Action_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{12, 0}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{13, 0}
 }
 
 // Store is the catalog's record of one node.
@@ -193,8 +193,12 @@ type Group struct {
 	PinDeadlineUnixMs int64 `protobuf:"varint,4,opt,name=pin_deadline_unix_ms,json=pinDeadlineUnixMs,proto3" json:"pin_deadline_unix_ms,omitempty"`
 	// The groups that a recovery replaced with this one, until it has three voters. Needs cluster version 3.
 	PredecessorIds []uint64 `protobuf:"varint,5,rep,packed,name=predecessor_ids,json=predecessorIds,proto3" json:"predecessor_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// What recoveries have kept of the groups that this one replaced. Needs cluster version 4.
+	ReplacedLogs []*ReplacedLog `protobuf:"bytes,6,rep,name=replaced_logs,json=replacedLogs,proto3" json:"replaced_logs,omitempty"`
+	// The group was replaced, and is listed again for the records of a returned store. Its replicas only keep their logs. Needs cluster version 4.
+	IsRetired     bool `protobuf:"varint,7,opt,name=is_retired,json=isRetired,proto3" json:"is_retired,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Group) Reset() {
@@ -262,6 +266,100 @@ func (x *Group) GetPredecessorIds() []uint64 {
 	return nil
 }
 
+func (x *Group) GetReplacedLogs() []*ReplacedLog {
+	if x != nil {
+		return x.ReplacedLogs
+	}
+	return nil
+}
+
+func (x *Group) GetIsRetired() bool {
+	if x != nil {
+		return x.IsRetired
+	}
+	return false
+}
+
+// ReplacedLog describes the log that a recovery has copied.
+type ReplacedLog struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	GroupId  uint64                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	LastTerm uint64                 `protobuf:"varint,2,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	// The first offset that the copy lacks.
+	IntactOffset uint64 `protobuf:"varint,3,opt,name=intact_offset,json=intactOffset,proto3" json:"intact_offset,omitempty"`
+	// As in sidelog.v1.RecoverGroupResponse.
+	CommittedOffset uint64 `protobuf:"varint,4,opt,name=committed_offset,json=committedOffset,proto3" json:"committed_offset,omitempty"`
+	// The stores whose replicas the recovery has read.
+	MergedStoreIds []uint64 `protobuf:"fixed64,5,rep,packed,name=merged_store_ids,json=mergedStoreIds,proto3" json:"merged_store_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ReplacedLog) Reset() {
+	*x = ReplacedLog{}
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplacedLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplacedLog) ProtoMessage() {}
+
+func (x *ReplacedLog) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplacedLog.ProtoReflect.Descriptor instead.
+func (*ReplacedLog) Descriptor() ([]byte, []int) {
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ReplacedLog) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *ReplacedLog) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *ReplacedLog) GetIntactOffset() uint64 {
+	if x != nil {
+		return x.IntactOffset
+	}
+	return 0
+}
+
+func (x *ReplacedLog) GetCommittedOffset() uint64 {
+	if x != nil {
+		return x.CommittedOffset
+	}
+	return 0
+}
+
+func (x *ReplacedLog) GetMergedStoreIds() []uint64 {
+	if x != nil {
+		return x.MergedStoreIds
+	}
+	return nil
+}
+
 // Mutation is one record of the meta group. A snapshot is the Mutation that
 // builds the whole catalog from an empty one.
 type Mutation struct {
@@ -286,7 +384,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[2]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -298,7 +396,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[2]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -311,7 +409,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{2}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Mutation) GetStores() []*Store {
@@ -392,7 +490,7 @@ type Verification struct {
 
 func (x *Verification) Reset() {
 	*x = Verification{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[3]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -404,7 +502,7 @@ func (x *Verification) String() string {
 func (*Verification) ProtoMessage() {}
 
 func (x *Verification) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[3]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -417,7 +515,7 @@ func (x *Verification) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verification.ProtoReflect.Descriptor instead.
 func (*Verification) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{3}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Verification) GetRunCount() uint64 {
@@ -471,7 +569,7 @@ type VerificationFailure struct {
 
 func (x *VerificationFailure) Reset() {
 	*x = VerificationFailure{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[4]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -483,7 +581,7 @@ func (x *VerificationFailure) String() string {
 func (*VerificationFailure) ProtoMessage() {}
 
 func (x *VerificationFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[4]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -496,7 +594,7 @@ func (x *VerificationFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerificationFailure.ProtoReflect.Descriptor instead.
 func (*VerificationFailure) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{4}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *VerificationFailure) GetGroupId() uint64 {
@@ -538,7 +636,7 @@ type Recipient struct {
 
 func (x *Recipient) Reset() {
 	*x = Recipient{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[5]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +648,7 @@ func (x *Recipient) String() string {
 func (*Recipient) ProtoMessage() {}
 
 func (x *Recipient) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[5]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +661,7 @@ func (x *Recipient) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recipient.ProtoReflect.Descriptor instead.
 func (*Recipient) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{5}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Recipient) GetClusterId() uint64 {
@@ -599,7 +697,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[6]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -611,7 +709,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[6]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -624,7 +722,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{6}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ProbeRequest) GetReserveForStoreId() uint64 {
@@ -707,7 +805,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[7]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +817,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[7]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +830,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{7}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Identity) GetClusterId() uint64 {
@@ -860,7 +958,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[8]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +970,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[8]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +983,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{8}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReplicaReport) GetReplica() *pb.ReplicaSummary {
@@ -937,7 +1035,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[9]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1047,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[9]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1060,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{9}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReportRequest) GetStatus() *api.NodeStatus {
@@ -1060,7 +1158,7 @@ type Discard struct {
 
 func (x *Discard) Reset() {
 	*x = Discard{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[10]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1072,7 +1170,7 @@ func (x *Discard) String() string {
 func (*Discard) ProtoMessage() {}
 
 func (x *Discard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[10]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1085,7 +1183,7 @@ func (x *Discard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Discard.ProtoReflect.Descriptor instead.
 func (*Discard) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{10}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Discard) GetStoreId() uint64 {
@@ -1131,7 +1229,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[11]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1143,7 +1241,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[11]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1156,7 +1254,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{11}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReportResponse) GetSessionExpired() bool {
@@ -1275,7 +1373,7 @@ type Action struct {
 
 func (x *Action) Reset() {
 	*x = Action{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[12]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1385,7 @@ func (x *Action) String() string {
 func (*Action) ProtoMessage() {}
 
 func (x *Action) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[12]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1398,7 @@ func (x *Action) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action.ProtoReflect.Descriptor instead.
 func (*Action) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{12}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Action) GetKind() Action_Kind {
@@ -1370,7 +1468,7 @@ type ActionResult struct {
 
 func (x *ActionResult) Reset() {
 	*x = ActionResult{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[13]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1480,7 @@ func (x *ActionResult) String() string {
 func (*ActionResult) ProtoMessage() {}
 
 func (x *ActionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[13]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1493,7 @@ func (x *ActionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionResult.ProtoReflect.Descriptor instead.
 func (*ActionResult) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{13}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ActionResult) GetError() *api.Error {
@@ -1425,7 +1523,7 @@ type RunActionsRequest struct {
 
 func (x *RunActionsRequest) Reset() {
 	*x = RunActionsRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[14]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1535,7 @@ func (x *RunActionsRequest) String() string {
 func (*RunActionsRequest) ProtoMessage() {}
 
 func (x *RunActionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[14]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1548,7 @@ func (x *RunActionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunActionsRequest.ProtoReflect.Descriptor instead.
 func (*RunActionsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{14}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RunActionsRequest) GetRecipient() *Recipient {
@@ -1484,7 +1582,7 @@ type RunActionsResponse struct {
 
 func (x *RunActionsResponse) Reset() {
 	*x = RunActionsResponse{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[15]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +1594,7 @@ func (x *RunActionsResponse) String() string {
 func (*RunActionsResponse) ProtoMessage() {}
 
 func (x *RunActionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[15]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1607,7 @@ func (x *RunActionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunActionsResponse.ProtoReflect.Descriptor instead.
 func (*RunActionsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{15}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RunActionsResponse) GetResults() []*ActionResult {
@@ -1529,7 +1627,7 @@ type ResolveLocallyRequest struct {
 
 func (x *ResolveLocallyRequest) Reset() {
 	*x = ResolveLocallyRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[16]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1541,7 +1639,7 @@ func (x *ResolveLocallyRequest) String() string {
 func (*ResolveLocallyRequest) ProtoMessage() {}
 
 func (x *ResolveLocallyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[16]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1554,7 +1652,7 @@ func (x *ResolveLocallyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveLocallyRequest.ProtoReflect.Descriptor instead.
 func (*ResolveLocallyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{16}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ResolveLocallyRequest) GetClusterId() uint64 {
@@ -1586,7 +1684,7 @@ type ListReplicasRequest struct {
 
 func (x *ListReplicasRequest) Reset() {
 	*x = ListReplicasRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[17]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1598,7 +1696,7 @@ func (x *ListReplicasRequest) String() string {
 func (*ListReplicasRequest) ProtoMessage() {}
 
 func (x *ListReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[17]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1611,7 +1709,7 @@ func (x *ListReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReplicasRequest.ProtoReflect.Descriptor instead.
 func (*ListReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{17}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListReplicasRequest) GetRecipient() *Recipient {
@@ -1653,7 +1751,7 @@ type SurveyRequest struct {
 
 func (x *SurveyRequest) Reset() {
 	*x = SurveyRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[18]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1665,7 +1763,7 @@ func (x *SurveyRequest) String() string {
 func (*SurveyRequest) ProtoMessage() {}
 
 func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[18]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1678,7 +1776,7 @@ func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyRequest.ProtoReflect.Descriptor instead.
 func (*SurveyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{18}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SurveyRequest) GetRecipient() *Recipient {
@@ -1707,7 +1805,7 @@ type SurveyResponse struct {
 
 func (x *SurveyResponse) Reset() {
 	*x = SurveyResponse{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[19]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1719,7 +1817,7 @@ func (x *SurveyResponse) String() string {
 func (*SurveyResponse) ProtoMessage() {}
 
 func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[19]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1732,7 +1830,7 @@ func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyResponse.ProtoReflect.Descriptor instead.
 func (*SurveyResponse) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{19}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SurveyResponse) GetStatus() *api.NodeStatus {
@@ -1766,7 +1864,7 @@ type CollectOverviewRequest struct {
 
 func (x *CollectOverviewRequest) Reset() {
 	*x = CollectOverviewRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[20]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1778,7 +1876,7 @@ func (x *CollectOverviewRequest) String() string {
 func (*CollectOverviewRequest) ProtoMessage() {}
 
 func (x *CollectOverviewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[20]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1791,7 +1889,7 @@ func (x *CollectOverviewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectOverviewRequest.ProtoReflect.Descriptor instead.
 func (*CollectOverviewRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{20}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CollectOverviewRequest) GetRecipient() *Recipient {
@@ -1819,7 +1917,7 @@ type ListReplicasResponse struct {
 
 func (x *ListReplicasResponse) Reset() {
 	*x = ListReplicasResponse{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[21]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +1929,7 @@ func (x *ListReplicasResponse) String() string {
 func (*ListReplicasResponse) ProtoMessage() {}
 
 func (x *ListReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[21]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +1942,7 @@ func (x *ListReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReplicasResponse.ProtoReflect.Descriptor instead.
 func (*ListReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{21}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListReplicasResponse) GetReplicas() []*pb.ReplicaSummary {
@@ -1872,7 +1970,7 @@ type IndexRange struct {
 
 func (x *IndexRange) Reset() {
 	*x = IndexRange{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[22]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +1982,7 @@ func (x *IndexRange) String() string {
 func (*IndexRange) ProtoMessage() {}
 
 func (x *IndexRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[22]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +1995,7 @@ func (x *IndexRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRange.ProtoReflect.Descriptor instead.
 func (*IndexRange) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{22}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *IndexRange) GetGroupId() uint64 {
@@ -1931,7 +2029,7 @@ type CheckReplicasRequest struct {
 
 func (x *CheckReplicasRequest) Reset() {
 	*x = CheckReplicasRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[23]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1943,7 +2041,7 @@ func (x *CheckReplicasRequest) String() string {
 func (*CheckReplicasRequest) ProtoMessage() {}
 
 func (x *CheckReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[23]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1956,7 +2054,7 @@ func (x *CheckReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReplicasRequest.ProtoReflect.Descriptor instead.
 func (*CheckReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{23}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CheckReplicasRequest) GetRecipient() *Recipient {
@@ -1983,7 +2081,7 @@ type CheckResult struct {
 
 func (x *CheckResult) Reset() {
 	*x = CheckResult{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[24]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1995,7 +2093,7 @@ func (x *CheckResult) String() string {
 func (*CheckResult) ProtoMessage() {}
 
 func (x *CheckResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[24]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2008,7 +2106,7 @@ func (x *CheckResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckResult.ProtoReflect.Descriptor instead.
 func (*CheckResult) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{24}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CheckResult) GetError() *api.Error {
@@ -2035,7 +2133,7 @@ type CheckReplicasResponse struct {
 
 func (x *CheckReplicasResponse) Reset() {
 	*x = CheckReplicasResponse{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[25]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2047,7 +2145,7 @@ func (x *CheckReplicasResponse) String() string {
 func (*CheckReplicasResponse) ProtoMessage() {}
 
 func (x *CheckReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[25]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2060,7 +2158,7 @@ func (x *CheckReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReplicasResponse.ProtoReflect.Descriptor instead.
 func (*CheckReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{25}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CheckReplicasResponse) GetResults() []*CheckResult {
@@ -2079,7 +2177,7 @@ type FindOrphansResponse struct {
 
 func (x *FindOrphansResponse) Reset() {
 	*x = FindOrphansResponse{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[26]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2091,7 +2189,7 @@ func (x *FindOrphansResponse) String() string {
 func (*FindOrphansResponse) ProtoMessage() {}
 
 func (x *FindOrphansResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[26]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2104,7 +2202,7 @@ func (x *FindOrphansResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindOrphansResponse.ProtoReflect.Descriptor instead.
 func (*FindOrphansResponse) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{26}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FindOrphansResponse) GetFileNames() []string {
@@ -2124,7 +2222,7 @@ type RevokeNamesRequest struct {
 
 func (x *RevokeNamesRequest) Reset() {
 	*x = RevokeNamesRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[27]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2136,7 +2234,7 @@ func (x *RevokeNamesRequest) String() string {
 func (*RevokeNamesRequest) ProtoMessage() {}
 
 func (x *RevokeNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[27]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2149,7 +2247,7 @@ func (x *RevokeNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeNamesRequest.ProtoReflect.Descriptor instead.
 func (*RevokeNamesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{27}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RevokeNamesRequest) GetRecipient() *Recipient {
@@ -2174,7 +2272,7 @@ type RevokeNamesResponse struct {
 
 func (x *RevokeNamesResponse) Reset() {
 	*x = RevokeNamesResponse{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[28]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2186,7 +2284,7 @@ func (x *RevokeNamesResponse) String() string {
 func (*RevokeNamesResponse) ProtoMessage() {}
 
 func (x *RevokeNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[28]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2199,7 +2297,7 @@ func (x *RevokeNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeNamesResponse.ProtoReflect.Descriptor instead.
 func (*RevokeNamesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{28}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{29}
 }
 
 type ReadCopyRequest struct {
@@ -2212,7 +2310,7 @@ type ReadCopyRequest struct {
 
 func (x *ReadCopyRequest) Reset() {
 	*x = ReadCopyRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[29]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2224,7 +2322,7 @@ func (x *ReadCopyRequest) String() string {
 func (*ReadCopyRequest) ProtoMessage() {}
 
 func (x *ReadCopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[29]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2237,7 +2335,7 @@ func (x *ReadCopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCopyRequest.ProtoReflect.Descriptor instead.
 func (*ReadCopyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{29}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReadCopyRequest) GetRecipient() *Recipient {
@@ -2267,7 +2365,7 @@ type FormerGroups struct {
 
 func (x *FormerGroups) Reset() {
 	*x = FormerGroups{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[30]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2279,7 +2377,7 @@ func (x *FormerGroups) String() string {
 func (*FormerGroups) ProtoMessage() {}
 
 func (x *FormerGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[30]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2292,7 +2390,7 @@ func (x *FormerGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerGroups.ProtoReflect.Descriptor instead.
 func (*FormerGroups) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{30}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *FormerGroups) GetGroups() []*pb.Descriptor {
@@ -2324,7 +2422,7 @@ type AdoptGroupsResponse struct {
 
 func (x *AdoptGroupsResponse) Reset() {
 	*x = AdoptGroupsResponse{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[31]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2336,7 +2434,7 @@ func (x *AdoptGroupsResponse) String() string {
 func (*AdoptGroupsResponse) ProtoMessage() {}
 
 func (x *AdoptGroupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[31]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2349,7 +2447,7 @@ func (x *AdoptGroupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptGroupsResponse.ProtoReflect.Descriptor instead.
 func (*AdoptGroupsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{31}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{32}
 }
 
 type RecoverReplicaRequest struct {
@@ -2364,7 +2462,7 @@ type RecoverReplicaRequest struct {
 
 func (x *RecoverReplicaRequest) Reset() {
 	*x = RecoverReplicaRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[32]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2376,7 +2474,7 @@ func (x *RecoverReplicaRequest) String() string {
 func (*RecoverReplicaRequest) ProtoMessage() {}
 
 func (x *RecoverReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[32]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2389,7 +2487,7 @@ func (x *RecoverReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverReplicaRequest.ProtoReflect.Descriptor instead.
 func (*RecoverReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{32}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RecoverReplicaRequest) GetRecipient() *Recipient {
@@ -2426,7 +2524,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[33]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2438,7 +2536,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[33]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2451,7 +2549,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{33}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Recovery) GetClusterId() uint64 {
@@ -2487,7 +2585,7 @@ type RecoveryState struct {
 
 func (x *RecoveryState) Reset() {
 	*x = RecoveryState{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[34]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2499,7 +2597,7 @@ func (x *RecoveryState) String() string {
 func (*RecoveryState) ProtoMessage() {}
 
 func (x *RecoveryState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[34]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2512,7 +2610,7 @@ func (x *RecoveryState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryState.ProtoReflect.Descriptor instead.
 func (*RecoveryState) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{34}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RecoveryState) GetIsRunning() bool {
@@ -2539,7 +2637,7 @@ type FenceReplicaRequest struct {
 
 func (x *FenceReplicaRequest) Reset() {
 	*x = FenceReplicaRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[35]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2551,7 +2649,7 @@ func (x *FenceReplicaRequest) String() string {
 func (*FenceReplicaRequest) ProtoMessage() {}
 
 func (x *FenceReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[35]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2564,7 +2662,7 @@ func (x *FenceReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceReplicaRequest.ProtoReflect.Descriptor instead.
 func (*FenceReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{35}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *FenceReplicaRequest) GetRecipient() *Recipient {
@@ -2593,7 +2691,7 @@ type FenceReplicaResponse struct {
 
 func (x *FenceReplicaResponse) Reset() {
 	*x = FenceReplicaResponse{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[36]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2605,7 +2703,7 @@ func (x *FenceReplicaResponse) String() string {
 func (*FenceReplicaResponse) ProtoMessage() {}
 
 func (x *FenceReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[36]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2618,7 +2716,7 @@ func (x *FenceReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceReplicaResponse.ProtoReflect.Descriptor instead.
 func (*FenceReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{36}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *FenceReplicaResponse) GetReplica() *pb.ReplicaSummary {
@@ -2646,13 +2744,22 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12+\n" +
 	"\x05state\x18\x04 \x01(\x0e2\x15.sidelog.v1.NodeStateR\x05state\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12!\n" +
-	"\fsuccessor_id\x18\x06 \x01(\x06R\vsuccessorId\"\x86\x02\n" +
+	"\fsuccessor_id\x18\x06 \x01(\x06R\vsuccessorId\"\xe9\x02\n" +
 	"\x05Group\x124\n" +
 	"\x06config\x18\x01 \x01(\v2\x1c.sidelog.internal.DescriptorR\x06config\x12(\n" +
 	"\x10target_store_ids\x18\x02 \x03(\x06R\x0etargetStoreIds\x12C\n" +
 	"\x0einitial_config\x18\x03 \x01(\v2\x1c.sidelog.internal.DescriptorR\rinitialConfig\x12/\n" +
 	"\x14pin_deadline_unix_ms\x18\x04 \x01(\x03R\x11pinDeadlineUnixMs\x12'\n" +
-	"\x0fpredecessor_ids\x18\x05 \x03(\x04R\x0epredecessorIds\"\xeb\x03\n" +
+	"\x0fpredecessor_ids\x18\x05 \x03(\x04R\x0epredecessorIds\x12B\n" +
+	"\rreplaced_logs\x18\x06 \x03(\v2\x1d.sidelog.internal.ReplacedLogR\freplacedLogs\x12\x1d\n" +
+	"\n" +
+	"is_retired\x18\a \x01(\bR\tisRetired\"\xbf\x01\n" +
+	"\vReplacedLog\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x1b\n" +
+	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12#\n" +
+	"\rintact_offset\x18\x03 \x01(\x04R\fintactOffset\x12)\n" +
+	"\x10committed_offset\x18\x04 \x01(\x04R\x0fcommittedOffset\x12(\n" +
+	"\x10merged_store_ids\x18\x05 \x03(\x06R\x0emergedStoreIds\"\xeb\x03\n" +
 	"\bMutation\x12/\n" +
 	"\x06stores\x18\x01 \x03(\v2\x17.sidelog.internal.StoreR\x06stores\x12*\n" +
 	"\x11deleted_group_ids\x18\x02 \x03(\x04R\x0fdeletedGroupIds\x12/\n" +
@@ -2905,167 +3012,169 @@ func file_internal_placement_metapb_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_placement_metapb_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_placement_metapb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_internal_placement_metapb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_internal_placement_metapb_meta_proto_goTypes = []any{
 	(Action_Kind)(0),                 // 0: sidelog.internal.Action.Kind
 	(*Store)(nil),                    // 1: sidelog.internal.Store
 	(*Group)(nil),                    // 2: sidelog.internal.Group
-	(*Mutation)(nil),                 // 3: sidelog.internal.Mutation
-	(*Verification)(nil),             // 4: sidelog.internal.Verification
-	(*VerificationFailure)(nil),      // 5: sidelog.internal.VerificationFailure
-	(*Recipient)(nil),                // 6: sidelog.internal.Recipient
-	(*ProbeRequest)(nil),             // 7: sidelog.internal.ProbeRequest
-	(*Identity)(nil),                 // 8: sidelog.internal.Identity
-	(*ReplicaReport)(nil),            // 9: sidelog.internal.ReplicaReport
-	(*ReportRequest)(nil),            // 10: sidelog.internal.ReportRequest
-	(*Discard)(nil),                  // 11: sidelog.internal.Discard
-	(*ReportResponse)(nil),           // 12: sidelog.internal.ReportResponse
-	(*Action)(nil),                   // 13: sidelog.internal.Action
-	(*ActionResult)(nil),             // 14: sidelog.internal.ActionResult
-	(*RunActionsRequest)(nil),        // 15: sidelog.internal.RunActionsRequest
-	(*RunActionsResponse)(nil),       // 16: sidelog.internal.RunActionsResponse
-	(*ResolveLocallyRequest)(nil),    // 17: sidelog.internal.ResolveLocallyRequest
-	(*ListReplicasRequest)(nil),      // 18: sidelog.internal.ListReplicasRequest
-	(*SurveyRequest)(nil),            // 19: sidelog.internal.SurveyRequest
-	(*SurveyResponse)(nil),           // 20: sidelog.internal.SurveyResponse
-	(*CollectOverviewRequest)(nil),   // 21: sidelog.internal.CollectOverviewRequest
-	(*ListReplicasResponse)(nil),     // 22: sidelog.internal.ListReplicasResponse
-	(*IndexRange)(nil),               // 23: sidelog.internal.IndexRange
-	(*CheckReplicasRequest)(nil),     // 24: sidelog.internal.CheckReplicasRequest
-	(*CheckResult)(nil),              // 25: sidelog.internal.CheckResult
-	(*CheckReplicasResponse)(nil),    // 26: sidelog.internal.CheckReplicasResponse
-	(*FindOrphansResponse)(nil),      // 27: sidelog.internal.FindOrphansResponse
-	(*RevokeNamesRequest)(nil),       // 28: sidelog.internal.RevokeNamesRequest
-	(*RevokeNamesResponse)(nil),      // 29: sidelog.internal.RevokeNamesResponse
-	(*ReadCopyRequest)(nil),          // 30: sidelog.internal.ReadCopyRequest
-	(*FormerGroups)(nil),             // 31: sidelog.internal.FormerGroups
-	(*AdoptGroupsResponse)(nil),      // 32: sidelog.internal.AdoptGroupsResponse
-	(*RecoverReplicaRequest)(nil),    // 33: sidelog.internal.RecoverReplicaRequest
-	(*Recovery)(nil),                 // 34: sidelog.internal.Recovery
-	(*RecoveryState)(nil),            // 35: sidelog.internal.RecoveryState
-	(*FenceReplicaRequest)(nil),      // 36: sidelog.internal.FenceReplicaRequest
-	(*FenceReplicaResponse)(nil),     // 37: sidelog.internal.FenceReplicaResponse
-	nil,                              // 38: sidelog.internal.Identity.FounderAddressesEntry
-	nil,                              // 39: sidelog.internal.Identity.KnownAddressesEntry
-	nil,                              // 40: sidelog.internal.ReportResponse.AddressesEntry
-	nil,                              // 41: sidelog.internal.RunActionsRequest.AddressesEntry
-	nil,                              // 42: sidelog.internal.RecoverReplicaRequest.SourceAddressesEntry
-	(api.NodeState)(0),               // 43: sidelog.v1.NodeState
-	(*pb.Descriptor)(nil),            // 44: sidelog.internal.Descriptor
-	(*api.Retention)(nil),            // 45: sidelog.v1.Retention
-	(*api.RevokedCertificate)(nil),   // 46: sidelog.v1.RevokedCertificate
-	(*api.VerifyResponse)(nil),       // 47: sidelog.v1.VerifyResponse
-	(*pb.ReplicaSummary)(nil),        // 48: sidelog.internal.ReplicaSummary
-	(*api.NodeStatus)(nil),           // 49: sidelog.v1.NodeStatus
-	(*api.ClusterStatus)(nil),        // 50: sidelog.v1.ClusterStatus
-	(*pb.MembershipChange)(nil),      // 51: sidelog.internal.MembershipChange
-	(*api.Error)(nil),                // 52: sidelog.v1.Error
-	(*api.Overview)(nil),             // 53: sidelog.v1.Overview
-	(*api.GroupOverview)(nil),        // 54: sidelog.v1.GroupOverview
-	(*pb.ReplicaCheck)(nil),          // 55: sidelog.internal.ReplicaCheck
-	(*pb.CopyRequest)(nil),           // 56: sidelog.internal.CopyRequest
-	(*pb.CloneRequest)(nil),          // 57: sidelog.internal.CloneRequest
-	(*api.Routes)(nil),               // 58: sidelog.v1.Routes
-	(*api.RecoverGroupResponse)(nil), // 59: sidelog.v1.RecoverGroupResponse
-	(*pb.CopyResponse)(nil),          // 60: sidelog.internal.CopyResponse
+	(*ReplacedLog)(nil),              // 3: sidelog.internal.ReplacedLog
+	(*Mutation)(nil),                 // 4: sidelog.internal.Mutation
+	(*Verification)(nil),             // 5: sidelog.internal.Verification
+	(*VerificationFailure)(nil),      // 6: sidelog.internal.VerificationFailure
+	(*Recipient)(nil),                // 7: sidelog.internal.Recipient
+	(*ProbeRequest)(nil),             // 8: sidelog.internal.ProbeRequest
+	(*Identity)(nil),                 // 9: sidelog.internal.Identity
+	(*ReplicaReport)(nil),            // 10: sidelog.internal.ReplicaReport
+	(*ReportRequest)(nil),            // 11: sidelog.internal.ReportRequest
+	(*Discard)(nil),                  // 12: sidelog.internal.Discard
+	(*ReportResponse)(nil),           // 13: sidelog.internal.ReportResponse
+	(*Action)(nil),                   // 14: sidelog.internal.Action
+	(*ActionResult)(nil),             // 15: sidelog.internal.ActionResult
+	(*RunActionsRequest)(nil),        // 16: sidelog.internal.RunActionsRequest
+	(*RunActionsResponse)(nil),       // 17: sidelog.internal.RunActionsResponse
+	(*ResolveLocallyRequest)(nil),    // 18: sidelog.internal.ResolveLocallyRequest
+	(*ListReplicasRequest)(nil),      // 19: sidelog.internal.ListReplicasRequest
+	(*SurveyRequest)(nil),            // 20: sidelog.internal.SurveyRequest
+	(*SurveyResponse)(nil),           // 21: sidelog.internal.SurveyResponse
+	(*CollectOverviewRequest)(nil),   // 22: sidelog.internal.CollectOverviewRequest
+	(*ListReplicasResponse)(nil),     // 23: sidelog.internal.ListReplicasResponse
+	(*IndexRange)(nil),               // 24: sidelog.internal.IndexRange
+	(*CheckReplicasRequest)(nil),     // 25: sidelog.internal.CheckReplicasRequest
+	(*CheckResult)(nil),              // 26: sidelog.internal.CheckResult
+	(*CheckReplicasResponse)(nil),    // 27: sidelog.internal.CheckReplicasResponse
+	(*FindOrphansResponse)(nil),      // 28: sidelog.internal.FindOrphansResponse
+	(*RevokeNamesRequest)(nil),       // 29: sidelog.internal.RevokeNamesRequest
+	(*RevokeNamesResponse)(nil),      // 30: sidelog.internal.RevokeNamesResponse
+	(*ReadCopyRequest)(nil),          // 31: sidelog.internal.ReadCopyRequest
+	(*FormerGroups)(nil),             // 32: sidelog.internal.FormerGroups
+	(*AdoptGroupsResponse)(nil),      // 33: sidelog.internal.AdoptGroupsResponse
+	(*RecoverReplicaRequest)(nil),    // 34: sidelog.internal.RecoverReplicaRequest
+	(*Recovery)(nil),                 // 35: sidelog.internal.Recovery
+	(*RecoveryState)(nil),            // 36: sidelog.internal.RecoveryState
+	(*FenceReplicaRequest)(nil),      // 37: sidelog.internal.FenceReplicaRequest
+	(*FenceReplicaResponse)(nil),     // 38: sidelog.internal.FenceReplicaResponse
+	nil,                              // 39: sidelog.internal.Identity.FounderAddressesEntry
+	nil,                              // 40: sidelog.internal.Identity.KnownAddressesEntry
+	nil,                              // 41: sidelog.internal.ReportResponse.AddressesEntry
+	nil,                              // 42: sidelog.internal.RunActionsRequest.AddressesEntry
+	nil,                              // 43: sidelog.internal.RecoverReplicaRequest.SourceAddressesEntry
+	(api.NodeState)(0),               // 44: sidelog.v1.NodeState
+	(*pb.Descriptor)(nil),            // 45: sidelog.internal.Descriptor
+	(*api.Retention)(nil),            // 46: sidelog.v1.Retention
+	(*api.RevokedCertificate)(nil),   // 47: sidelog.v1.RevokedCertificate
+	(*api.VerifyResponse)(nil),       // 48: sidelog.v1.VerifyResponse
+	(*pb.ReplicaSummary)(nil),        // 49: sidelog.internal.ReplicaSummary
+	(*api.NodeStatus)(nil),           // 50: sidelog.v1.NodeStatus
+	(*api.ClusterStatus)(nil),        // 51: sidelog.v1.ClusterStatus
+	(*pb.MembershipChange)(nil),      // 52: sidelog.internal.MembershipChange
+	(*api.Error)(nil),                // 53: sidelog.v1.Error
+	(*api.Overview)(nil),             // 54: sidelog.v1.Overview
+	(*api.GroupOverview)(nil),        // 55: sidelog.v1.GroupOverview
+	(*pb.ReplicaCheck)(nil),          // 56: sidelog.internal.ReplicaCheck
+	(*pb.CopyRequest)(nil),           // 57: sidelog.internal.CopyRequest
+	(*pb.CloneRequest)(nil),          // 58: sidelog.internal.CloneRequest
+	(*api.Routes)(nil),               // 59: sidelog.v1.Routes
+	(*api.RecoverGroupResponse)(nil), // 60: sidelog.v1.RecoverGroupResponse
+	(*pb.CopyResponse)(nil),          // 61: sidelog.internal.CopyResponse
 }
 var file_internal_placement_metapb_meta_proto_depIdxs = []int32{
-	43, // 0: sidelog.internal.Store.state:type_name -> sidelog.v1.NodeState
-	44, // 1: sidelog.internal.Group.config:type_name -> sidelog.internal.Descriptor
-	44, // 2: sidelog.internal.Group.initial_config:type_name -> sidelog.internal.Descriptor
-	1,  // 3: sidelog.internal.Mutation.stores:type_name -> sidelog.internal.Store
-	2,  // 4: sidelog.internal.Mutation.groups:type_name -> sidelog.internal.Group
-	45, // 5: sidelog.internal.Mutation.default_retention:type_name -> sidelog.v1.Retention
-	46, // 6: sidelog.internal.Mutation.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
-	4,  // 7: sidelog.internal.Mutation.verification:type_name -> sidelog.internal.Verification
-	47, // 8: sidelog.internal.Verification.last_result:type_name -> sidelog.v1.VerifyResponse
-	5,  // 9: sidelog.internal.Verification.failures:type_name -> sidelog.internal.VerificationFailure
-	44, // 10: sidelog.internal.Identity.founding_config:type_name -> sidelog.internal.Descriptor
-	38, // 11: sidelog.internal.Identity.founder_addresses:type_name -> sidelog.internal.Identity.FounderAddressesEntry
-	48, // 12: sidelog.internal.Identity.meta_replica:type_name -> sidelog.internal.ReplicaSummary
-	39, // 13: sidelog.internal.Identity.known_addresses:type_name -> sidelog.internal.Identity.KnownAddressesEntry
-	46, // 14: sidelog.internal.Identity.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
-	48, // 15: sidelog.internal.ReplicaReport.replica:type_name -> sidelog.internal.ReplicaSummary
-	49, // 16: sidelog.internal.ReportRequest.status:type_name -> sidelog.v1.NodeStatus
-	9,  // 17: sidelog.internal.ReportRequest.replicas:type_name -> sidelog.internal.ReplicaReport
-	46, // 18: sidelog.internal.ReportRequest.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
-	45, // 19: sidelog.internal.ReportRequest.default_retention:type_name -> sidelog.v1.Retention
-	43, // 20: sidelog.internal.ReportResponse.state:type_name -> sidelog.v1.NodeState
-	40, // 21: sidelog.internal.ReportResponse.addresses:type_name -> sidelog.internal.ReportResponse.AddressesEntry
-	45, // 22: sidelog.internal.ReportResponse.default_retention:type_name -> sidelog.v1.Retention
-	11, // 23: sidelog.internal.ReportResponse.discards:type_name -> sidelog.internal.Discard
-	46, // 24: sidelog.internal.ReportResponse.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
-	50, // 25: sidelog.internal.ReportResponse.health:type_name -> sidelog.v1.ClusterStatus
-	0,  // 26: sidelog.internal.Action.kind:type_name -> sidelog.internal.Action.Kind
-	44, // 27: sidelog.internal.Action.config:type_name -> sidelog.internal.Descriptor
-	51, // 28: sidelog.internal.Action.change:type_name -> sidelog.internal.MembershipChange
-	52, // 29: sidelog.internal.ActionResult.error:type_name -> sidelog.v1.Error
-	48, // 30: sidelog.internal.ActionResult.replica:type_name -> sidelog.internal.ReplicaSummary
-	6,  // 31: sidelog.internal.RunActionsRequest.recipient:type_name -> sidelog.internal.Recipient
-	13, // 32: sidelog.internal.RunActionsRequest.actions:type_name -> sidelog.internal.Action
-	41, // 33: sidelog.internal.RunActionsRequest.addresses:type_name -> sidelog.internal.RunActionsRequest.AddressesEntry
-	14, // 34: sidelog.internal.RunActionsResponse.results:type_name -> sidelog.internal.ActionResult
-	6,  // 35: sidelog.internal.ListReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
-	6,  // 36: sidelog.internal.SurveyRequest.recipient:type_name -> sidelog.internal.Recipient
-	49, // 37: sidelog.internal.SurveyResponse.status:type_name -> sidelog.v1.NodeStatus
-	53, // 38: sidelog.internal.SurveyResponse.overview:type_name -> sidelog.v1.Overview
-	54, // 39: sidelog.internal.SurveyResponse.group:type_name -> sidelog.v1.GroupOverview
-	6,  // 40: sidelog.internal.CollectOverviewRequest.recipient:type_name -> sidelog.internal.Recipient
-	48, // 41: sidelog.internal.ListReplicasResponse.replicas:type_name -> sidelog.internal.ReplicaSummary
-	6,  // 42: sidelog.internal.CheckReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
-	23, // 43: sidelog.internal.CheckReplicasRequest.ranges:type_name -> sidelog.internal.IndexRange
-	52, // 44: sidelog.internal.CheckResult.error:type_name -> sidelog.v1.Error
-	55, // 45: sidelog.internal.CheckResult.check:type_name -> sidelog.internal.ReplicaCheck
-	25, // 46: sidelog.internal.CheckReplicasResponse.results:type_name -> sidelog.internal.CheckResult
-	6,  // 47: sidelog.internal.RevokeNamesRequest.recipient:type_name -> sidelog.internal.Recipient
-	6,  // 48: sidelog.internal.ReadCopyRequest.recipient:type_name -> sidelog.internal.Recipient
-	56, // 49: sidelog.internal.ReadCopyRequest.copy:type_name -> sidelog.internal.CopyRequest
-	44, // 50: sidelog.internal.FormerGroups.groups:type_name -> sidelog.internal.Descriptor
-	6,  // 51: sidelog.internal.RecoverReplicaRequest.recipient:type_name -> sidelog.internal.Recipient
-	57, // 52: sidelog.internal.RecoverReplicaRequest.clone:type_name -> sidelog.internal.CloneRequest
-	42, // 53: sidelog.internal.RecoverReplicaRequest.source_addresses:type_name -> sidelog.internal.RecoverReplicaRequest.SourceAddressesEntry
-	6,  // 54: sidelog.internal.FenceReplicaRequest.recipient:type_name -> sidelog.internal.Recipient
-	34, // 55: sidelog.internal.FenceReplicaRequest.recovery:type_name -> sidelog.internal.Recovery
-	48, // 56: sidelog.internal.FenceReplicaResponse.replica:type_name -> sidelog.internal.ReplicaSummary
-	7,  // 57: sidelog.internal.Peer.Probe:input_type -> sidelog.internal.ProbeRequest
-	8,  // 58: sidelog.internal.Peer.Adopt:input_type -> sidelog.internal.Identity
-	10, // 59: sidelog.internal.Peer.Report:input_type -> sidelog.internal.ReportRequest
-	15, // 60: sidelog.internal.Peer.RunActions:input_type -> sidelog.internal.RunActionsRequest
-	17, // 61: sidelog.internal.Peer.ResolveLocally:input_type -> sidelog.internal.ResolveLocallyRequest
-	18, // 62: sidelog.internal.Peer.ListReplicas:input_type -> sidelog.internal.ListReplicasRequest
-	19, // 63: sidelog.internal.Peer.Survey:input_type -> sidelog.internal.SurveyRequest
-	21, // 64: sidelog.internal.Peer.CollectOverview:input_type -> sidelog.internal.CollectOverviewRequest
-	24, // 65: sidelog.internal.Peer.CheckReplicas:input_type -> sidelog.internal.CheckReplicasRequest
-	6,  // 66: sidelog.internal.Peer.FindOrphans:input_type -> sidelog.internal.Recipient
-	33, // 67: sidelog.internal.Peer.RecoverReplica:input_type -> sidelog.internal.RecoverReplicaRequest
-	36, // 68: sidelog.internal.Peer.FenceReplica:input_type -> sidelog.internal.FenceReplicaRequest
-	34, // 69: sidelog.internal.Peer.GetRecoveryState:input_type -> sidelog.internal.Recovery
-	30, // 70: sidelog.internal.Peer.ReadCopy:input_type -> sidelog.internal.ReadCopyRequest
-	6,  // 71: sidelog.internal.Peer.ListFormerGroups:input_type -> sidelog.internal.Recipient
-	31, // 72: sidelog.internal.Peer.AdoptGroups:input_type -> sidelog.internal.FormerGroups
-	28, // 73: sidelog.internal.Peer.RevokeNames:input_type -> sidelog.internal.RevokeNamesRequest
-	8,  // 74: sidelog.internal.Peer.Probe:output_type -> sidelog.internal.Identity
-	8,  // 75: sidelog.internal.Peer.Adopt:output_type -> sidelog.internal.Identity
-	12, // 76: sidelog.internal.Peer.Report:output_type -> sidelog.internal.ReportResponse
-	16, // 77: sidelog.internal.Peer.RunActions:output_type -> sidelog.internal.RunActionsResponse
-	58, // 78: sidelog.internal.Peer.ResolveLocally:output_type -> sidelog.v1.Routes
-	22, // 79: sidelog.internal.Peer.ListReplicas:output_type -> sidelog.internal.ListReplicasResponse
-	20, // 80: sidelog.internal.Peer.Survey:output_type -> sidelog.internal.SurveyResponse
-	50, // 81: sidelog.internal.Peer.CollectOverview:output_type -> sidelog.v1.ClusterStatus
-	26, // 82: sidelog.internal.Peer.CheckReplicas:output_type -> sidelog.internal.CheckReplicasResponse
-	27, // 83: sidelog.internal.Peer.FindOrphans:output_type -> sidelog.internal.FindOrphansResponse
-	59, // 84: sidelog.internal.Peer.RecoverReplica:output_type -> sidelog.v1.RecoverGroupResponse
-	37, // 85: sidelog.internal.Peer.FenceReplica:output_type -> sidelog.internal.FenceReplicaResponse
-	35, // 86: sidelog.internal.Peer.GetRecoveryState:output_type -> sidelog.internal.RecoveryState
-	60, // 87: sidelog.internal.Peer.ReadCopy:output_type -> sidelog.internal.CopyResponse
-	31, // 88: sidelog.internal.Peer.ListFormerGroups:output_type -> sidelog.internal.FormerGroups
-	32, // 89: sidelog.internal.Peer.AdoptGroups:output_type -> sidelog.internal.AdoptGroupsResponse
-	29, // 90: sidelog.internal.Peer.RevokeNames:output_type -> sidelog.internal.RevokeNamesResponse
-	74, // [74:91] is the sub-list for method output_type
-	57, // [57:74] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	44, // 0: sidelog.internal.Store.state:type_name -> sidelog.v1.NodeState
+	45, // 1: sidelog.internal.Group.config:type_name -> sidelog.internal.Descriptor
+	45, // 2: sidelog.internal.Group.initial_config:type_name -> sidelog.internal.Descriptor
+	3,  // 3: sidelog.internal.Group.replaced_logs:type_name -> sidelog.internal.ReplacedLog
+	1,  // 4: sidelog.internal.Mutation.stores:type_name -> sidelog.internal.Store
+	2,  // 5: sidelog.internal.Mutation.groups:type_name -> sidelog.internal.Group
+	46, // 6: sidelog.internal.Mutation.default_retention:type_name -> sidelog.v1.Retention
+	47, // 7: sidelog.internal.Mutation.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	5,  // 8: sidelog.internal.Mutation.verification:type_name -> sidelog.internal.Verification
+	48, // 9: sidelog.internal.Verification.last_result:type_name -> sidelog.v1.VerifyResponse
+	6,  // 10: sidelog.internal.Verification.failures:type_name -> sidelog.internal.VerificationFailure
+	45, // 11: sidelog.internal.Identity.founding_config:type_name -> sidelog.internal.Descriptor
+	39, // 12: sidelog.internal.Identity.founder_addresses:type_name -> sidelog.internal.Identity.FounderAddressesEntry
+	49, // 13: sidelog.internal.Identity.meta_replica:type_name -> sidelog.internal.ReplicaSummary
+	40, // 14: sidelog.internal.Identity.known_addresses:type_name -> sidelog.internal.Identity.KnownAddressesEntry
+	47, // 15: sidelog.internal.Identity.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	49, // 16: sidelog.internal.ReplicaReport.replica:type_name -> sidelog.internal.ReplicaSummary
+	50, // 17: sidelog.internal.ReportRequest.status:type_name -> sidelog.v1.NodeStatus
+	10, // 18: sidelog.internal.ReportRequest.replicas:type_name -> sidelog.internal.ReplicaReport
+	47, // 19: sidelog.internal.ReportRequest.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	46, // 20: sidelog.internal.ReportRequest.default_retention:type_name -> sidelog.v1.Retention
+	44, // 21: sidelog.internal.ReportResponse.state:type_name -> sidelog.v1.NodeState
+	41, // 22: sidelog.internal.ReportResponse.addresses:type_name -> sidelog.internal.ReportResponse.AddressesEntry
+	46, // 23: sidelog.internal.ReportResponse.default_retention:type_name -> sidelog.v1.Retention
+	12, // 24: sidelog.internal.ReportResponse.discards:type_name -> sidelog.internal.Discard
+	47, // 25: sidelog.internal.ReportResponse.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	51, // 26: sidelog.internal.ReportResponse.health:type_name -> sidelog.v1.ClusterStatus
+	0,  // 27: sidelog.internal.Action.kind:type_name -> sidelog.internal.Action.Kind
+	45, // 28: sidelog.internal.Action.config:type_name -> sidelog.internal.Descriptor
+	52, // 29: sidelog.internal.Action.change:type_name -> sidelog.internal.MembershipChange
+	53, // 30: sidelog.internal.ActionResult.error:type_name -> sidelog.v1.Error
+	49, // 31: sidelog.internal.ActionResult.replica:type_name -> sidelog.internal.ReplicaSummary
+	7,  // 32: sidelog.internal.RunActionsRequest.recipient:type_name -> sidelog.internal.Recipient
+	14, // 33: sidelog.internal.RunActionsRequest.actions:type_name -> sidelog.internal.Action
+	42, // 34: sidelog.internal.RunActionsRequest.addresses:type_name -> sidelog.internal.RunActionsRequest.AddressesEntry
+	15, // 35: sidelog.internal.RunActionsResponse.results:type_name -> sidelog.internal.ActionResult
+	7,  // 36: sidelog.internal.ListReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
+	7,  // 37: sidelog.internal.SurveyRequest.recipient:type_name -> sidelog.internal.Recipient
+	50, // 38: sidelog.internal.SurveyResponse.status:type_name -> sidelog.v1.NodeStatus
+	54, // 39: sidelog.internal.SurveyResponse.overview:type_name -> sidelog.v1.Overview
+	55, // 40: sidelog.internal.SurveyResponse.group:type_name -> sidelog.v1.GroupOverview
+	7,  // 41: sidelog.internal.CollectOverviewRequest.recipient:type_name -> sidelog.internal.Recipient
+	49, // 42: sidelog.internal.ListReplicasResponse.replicas:type_name -> sidelog.internal.ReplicaSummary
+	7,  // 43: sidelog.internal.CheckReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
+	24, // 44: sidelog.internal.CheckReplicasRequest.ranges:type_name -> sidelog.internal.IndexRange
+	53, // 45: sidelog.internal.CheckResult.error:type_name -> sidelog.v1.Error
+	56, // 46: sidelog.internal.CheckResult.check:type_name -> sidelog.internal.ReplicaCheck
+	26, // 47: sidelog.internal.CheckReplicasResponse.results:type_name -> sidelog.internal.CheckResult
+	7,  // 48: sidelog.internal.RevokeNamesRequest.recipient:type_name -> sidelog.internal.Recipient
+	7,  // 49: sidelog.internal.ReadCopyRequest.recipient:type_name -> sidelog.internal.Recipient
+	57, // 50: sidelog.internal.ReadCopyRequest.copy:type_name -> sidelog.internal.CopyRequest
+	45, // 51: sidelog.internal.FormerGroups.groups:type_name -> sidelog.internal.Descriptor
+	7,  // 52: sidelog.internal.RecoverReplicaRequest.recipient:type_name -> sidelog.internal.Recipient
+	58, // 53: sidelog.internal.RecoverReplicaRequest.clone:type_name -> sidelog.internal.CloneRequest
+	43, // 54: sidelog.internal.RecoverReplicaRequest.source_addresses:type_name -> sidelog.internal.RecoverReplicaRequest.SourceAddressesEntry
+	7,  // 55: sidelog.internal.FenceReplicaRequest.recipient:type_name -> sidelog.internal.Recipient
+	35, // 56: sidelog.internal.FenceReplicaRequest.recovery:type_name -> sidelog.internal.Recovery
+	49, // 57: sidelog.internal.FenceReplicaResponse.replica:type_name -> sidelog.internal.ReplicaSummary
+	8,  // 58: sidelog.internal.Peer.Probe:input_type -> sidelog.internal.ProbeRequest
+	9,  // 59: sidelog.internal.Peer.Adopt:input_type -> sidelog.internal.Identity
+	11, // 60: sidelog.internal.Peer.Report:input_type -> sidelog.internal.ReportRequest
+	16, // 61: sidelog.internal.Peer.RunActions:input_type -> sidelog.internal.RunActionsRequest
+	18, // 62: sidelog.internal.Peer.ResolveLocally:input_type -> sidelog.internal.ResolveLocallyRequest
+	19, // 63: sidelog.internal.Peer.ListReplicas:input_type -> sidelog.internal.ListReplicasRequest
+	20, // 64: sidelog.internal.Peer.Survey:input_type -> sidelog.internal.SurveyRequest
+	22, // 65: sidelog.internal.Peer.CollectOverview:input_type -> sidelog.internal.CollectOverviewRequest
+	25, // 66: sidelog.internal.Peer.CheckReplicas:input_type -> sidelog.internal.CheckReplicasRequest
+	7,  // 67: sidelog.internal.Peer.FindOrphans:input_type -> sidelog.internal.Recipient
+	34, // 68: sidelog.internal.Peer.RecoverReplica:input_type -> sidelog.internal.RecoverReplicaRequest
+	37, // 69: sidelog.internal.Peer.FenceReplica:input_type -> sidelog.internal.FenceReplicaRequest
+	35, // 70: sidelog.internal.Peer.GetRecoveryState:input_type -> sidelog.internal.Recovery
+	31, // 71: sidelog.internal.Peer.ReadCopy:input_type -> sidelog.internal.ReadCopyRequest
+	7,  // 72: sidelog.internal.Peer.ListFormerGroups:input_type -> sidelog.internal.Recipient
+	32, // 73: sidelog.internal.Peer.AdoptGroups:input_type -> sidelog.internal.FormerGroups
+	29, // 74: sidelog.internal.Peer.RevokeNames:input_type -> sidelog.internal.RevokeNamesRequest
+	9,  // 75: sidelog.internal.Peer.Probe:output_type -> sidelog.internal.Identity
+	9,  // 76: sidelog.internal.Peer.Adopt:output_type -> sidelog.internal.Identity
+	13, // 77: sidelog.internal.Peer.Report:output_type -> sidelog.internal.ReportResponse
+	17, // 78: sidelog.internal.Peer.RunActions:output_type -> sidelog.internal.RunActionsResponse
+	59, // 79: sidelog.internal.Peer.ResolveLocally:output_type -> sidelog.v1.Routes
+	23, // 80: sidelog.internal.Peer.ListReplicas:output_type -> sidelog.internal.ListReplicasResponse
+	21, // 81: sidelog.internal.Peer.Survey:output_type -> sidelog.internal.SurveyResponse
+	51, // 82: sidelog.internal.Peer.CollectOverview:output_type -> sidelog.v1.ClusterStatus
+	27, // 83: sidelog.internal.Peer.CheckReplicas:output_type -> sidelog.internal.CheckReplicasResponse
+	28, // 84: sidelog.internal.Peer.FindOrphans:output_type -> sidelog.internal.FindOrphansResponse
+	60, // 85: sidelog.internal.Peer.RecoverReplica:output_type -> sidelog.v1.RecoverGroupResponse
+	38, // 86: sidelog.internal.Peer.FenceReplica:output_type -> sidelog.internal.FenceReplicaResponse
+	36, // 87: sidelog.internal.Peer.GetRecoveryState:output_type -> sidelog.internal.RecoveryState
+	61, // 88: sidelog.internal.Peer.ReadCopy:output_type -> sidelog.internal.CopyResponse
+	32, // 89: sidelog.internal.Peer.ListFormerGroups:output_type -> sidelog.internal.FormerGroups
+	33, // 90: sidelog.internal.Peer.AdoptGroups:output_type -> sidelog.internal.AdoptGroupsResponse
+	30, // 91: sidelog.internal.Peer.RevokeNames:output_type -> sidelog.internal.RevokeNamesResponse
+	75, // [75:92] is the sub-list for method output_type
+	58, // [58:75] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_internal_placement_metapb_meta_proto_init() }
@@ -3073,14 +3182,14 @@ func file_internal_placement_metapb_meta_proto_init() {
 	if File_internal_placement_metapb_meta_proto != nil {
 		return
 	}
-	file_internal_placement_metapb_meta_proto_msgTypes[8].OneofWrappers = []any{}
+	file_internal_placement_metapb_meta_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_placement_metapb_meta_proto_rawDesc), len(file_internal_placement_metapb_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   42,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -2,6 +2,7 @@ package logmerge
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/storage/logstore"
+	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 var testBase = logstore.Position{Index: 1, Term: 1}
@@ -168,6 +170,13 @@ func TestMergeWithoutTermListsReportsWhatItCannotVerify(t *testing.T) {
 		records, report := mergeWithOverwritten(1)
 		require.Equal(t, map[uint64]string{0: "2/2", 1: "3/2", 2: "4/4"}, records)
 		require.True(t, report.UnverifiedOffsets.EqualVT(&api.OffsetRange{NextOffset: 2}), "%v", report)
+	})
+	t.Run("the overwritten record is not kept", func(t *testing.T) {
+		var violation error
+		if records, _ := mergeWithOverwritten(1); records[1] == "3/2" {
+			violation = errors.New("offset 1 holds the record of term 2, which term 3 overwrote")
+		}
+		knownbug.ExpectFailure(t, "a recovery without any list of terms can keep an overwritten record", violation)
 	})
 	t.Run("contradicting offsets", func(t *testing.T) {
 		records, report := mergeWithOverwritten(2)
