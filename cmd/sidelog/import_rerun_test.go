@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -152,6 +153,20 @@ func testImportRemainingAfterUnreadableManifest(f importFixture) {
 	f.requireFailure(`no such file`, "import", "--manifest", filepath.Join(f.root, "absent.csv"), "--remaining", remaining)
 	f.requireFailure(`is outdated`, "import", "--manifest", remaining)
 	require.Contains(f.t, readFile(f.t, remaining), earlierRows)
+
+	// The importer's own mark reaches it through a pipe.
+	writeFile(f.t, f.root, "remaining.csv", earlierRows)
+	reader, writer, err := os.Pipe()
+	require.NoError(f.t, err)
+	defer reader.Close()
+	piped := f
+	piped.stdin = reader
+	importer, _ := piped.start("import", "--manifest=-", "--remaining", remaining)
+	waitUntil(f.t, "the manifest is marked", func() bool { return readFile(f.t, remaining) != earlierRows })
+	_, err = writer.WriteString(readFile(f.t, remaining))
+	require.NoError(f.t, errors.Join(err, writer.Close()))
+	require.NoError(f.t, waitForExit(f.t, importer))
+	f.requireLog("A")
 }
 
 func testImportRemainingOfAbsentDirectory(f importFixture) {

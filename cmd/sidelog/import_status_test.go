@@ -70,6 +70,8 @@ func testImportStatusOfChangedFile(f importFixture) {
 	f.rename("in/c", "in/renamed")
 	f.remove("e")
 	f.requireStates("conflict 1 2 conflict 4", "manifest.csv", rows...)
+	f.writeFiles("in/c=Y")
+	f.requireStates("conflict 1 conflict unknown", "manifest.csv", "in")
 }
 
 func testImportStatusListsAgain(f importFixture) {
@@ -107,6 +109,10 @@ func testImportStatusOfPrefix(f importFixture) {
 	changed.sizeBytes++
 	changed.startMockStore(func(writer http.ResponseWriter, _ string) {
 		fmt.Fprintf(writer, "<ListBucketResult>%s<Contents><Key>in/A</Key><ETag>2</ETag></Contents></ListBucketResult>", lastPage)
+	})
+	changed.requireStates("conflict", "manifest.csv", prefix)
+	changed.startMockStore(func(writer http.ResponseWriter, _ string) {
+		fmt.Fprintf(writer, "<ListBucketResult><Contents><Key>in/A</Key><Size>%d</Size></Contents></ListBucketResult>", changed.sizeBytes)
 	})
 	changed.requireStates("conflict", "manifest.csv", prefix)
 }

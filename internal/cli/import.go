@@ -170,9 +170,6 @@ func (c *importCommand) listFiles(args []string) error {
 func (c *importCommand) readsRemaining() bool {
 	remaining, _ := os.Stat(c.remainingPath) // A missing file is the same as no other.
 	manifest, _ := os.Stat(c.manifestPath)
-	if c.manifestPath == "-" {
-		manifest, _ = os.Stdin.Stat()
-	}
 	return os.SameFile(remaining, manifest)
 }
 

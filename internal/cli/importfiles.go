@@ -29,7 +29,7 @@ type importFile struct {
 	importEntry
 	// info is nil for an object, and for a file with a SHA-256, which the client inspects only if it is missing.
 	info fs.FileInfo
-	// listedBytes is the size from info.
+	// listedBytes is the size from info, or from the listing of a prefix.
 	listedBytes int64
 	// objectVersion is the sourceid.HashETag of an object below a listed prefix.
 	objectVersion uint64
@@ -181,7 +181,7 @@ func (l *fileLister) addPrefix(ctx context.Context, entry importEntry) {
 	slices.SortFunc(objects, func(a, b s3source.Object) int { return strings.Compare(a.URL, b.URL) }) // Not every store lists in order.
 	for _, object := range objects {
 		if child := entry.makeChild(object.URL); !l.skipHidden(child, strings.Contains("/"+strings.TrimPrefix(object.URL, entry.path), "/.")) {
-			l.files = append(l.files, importFile{importEntry: child, objectVersion: sourceid.HashETag(object.ETag)})
+			l.files = append(l.files, importFile{importEntry: child, listedBytes: object.SizeBytes, objectVersion: sourceid.HashETag(object.ETag)})
 		}
 	}
 }

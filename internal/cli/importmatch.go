@@ -186,6 +186,12 @@ func (m *fileMatcher) checkMissing(file *importFile) error {
 	if m.directories[file.getAbsolutePath()] || m.directories[file.getRelativePath()] && file.relativePath != "" {
 		return api.Refusedf(api.Code_CODE_UNAVAILABLE, "the path is a directory that this machine cannot list")
 	}
+	// The file was moved, and another one has its former path.
+	if id, err := sourceid.IdentifyFile(file.path); err == nil && !id.HasHardLinks {
+		if saved := filterByID(file, m.byFingerprint[id.Fingerprint]).GetImportFile(); saved != nil && saved.EntryFingerprint == id.EntryFingerprint {
+			return api.Refusedf(api.Code_CODE_UNAVAILABLE, "its inode was saved from %q; 'import --dry-run' compares them", saved.Source)
+		}
+	}
 	for _, saved := range m.unclaimed[filepath.Base(file.getName())] {
 		if string(saved.Name) == file.getName() {
 			return newUnknownFileError(saved)

@@ -27,6 +27,9 @@ func (c *importStatusCommand) compareSource(ctx context.Context, g *jobGroup, fi
 	if file.sha256 != nil && saved.Sha256 != nil {
 		return nil // An import does not read such a file either.
 	}
+	if file.listedBytes > 0 && saved.SizeBytes != nil && *saved.SizeBytes != uint64(file.listedBytes) {
+		return newChangedError(record)
+	}
 	if info, err := os.Stat(file.path); err == nil && info.Mode().IsRegular() {
 		id, _ := sourceid.IdentifyFile(file.path) // The version of a file that is gone by now is 0.
 		key.version = id.Version
@@ -44,9 +47,13 @@ func (c *importStatusCommand) compareSource(ctx context.Context, g *jobGroup, fi
 		g.digests[key] = digest
 	}
 	if !bytes.Equal(g.digests[key], record.Digest) {
-		return api.Refusedf(api.Code_CODE_KEY_CONFLICT, "the file has changed: the job saved different bytes for it at offset %d", record.Result.GetOffset())
+		return newChangedError(record)
 	}
 	return nil
+}
+
+func newChangedError(record *pb.KeyRecord) error {
+	return api.Refusedf(api.Code_CODE_KEY_CONFLICT, "the file has changed: the job saved different bytes for it at offset %d", record.Result.GetOffset())
 }
 
 func (c *importStatusCommand) hashSource(ctx context.Context, path string) (digest []byte, err error) {

@@ -72,10 +72,11 @@ func parseManifest(input io.Reader, manifestPath string) (*manifest, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", manifestPath, err)
 	}
-	m, text := &manifest{path: manifestPath}, string(content)
-	if strings.HasPrefix(text, outdatedMarker) {
+	// A pipe may yield the file that this process has just marked.
+	m, text := &manifest{path: manifestPath}, strings.Replace(string(content), outdatedMarker, "", 1)
+	if outdatedPattern.MatchString(text) {
 		return nil, fmt.Errorf("manifest %s is outdated: an import with this --remaining ended before it had read its list; run that import again, "+
-			"or delete the first line to import what the run before it left", manifestPath)
+			"or delete the lines OUTDATED to import what the run before it left", manifestPath)
 	}
 	if line, rest := cutLine(text); strings.HasPrefix(line, minRemainingColumns) && rest == "" {
 		return m, nil
@@ -101,7 +102,7 @@ func cutLine(text string) (line, rest string) {
 }
 
 // errorCellPattern matches a line that starts with a spreadsheet's error value, such as #N/A or #REF!, and has more cells.
-var errorCellPattern = regexp.MustCompile(`^#(\p{Lu}/\p{Lu}|NV|[\p{Lu}¡¿/0]+[!?])\s`)
+var errorCellPattern = regexp.MustCompile(`^#(N/\p{Lu}|Н/Д|NV|[\p{Lu}¡¿/0]+[!?])\s`)
 
 func isBlankOrComment(line string) bool {
 	line = strings.TrimSpace(line)

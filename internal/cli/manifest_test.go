@@ -91,7 +91,7 @@ func TestSpreadsheetErrorValueIsNoComment(t *testing.T) {
 			require.ErrorContains(t, err, fmt.Sprintf("m:2: invalid group name %q", cell), format)
 		}
 	}
-	for _, text := range []string{"group,path\n# a 5\" disk, or two\n#note\ng,b\n", "#GROUP\tPATH\n#g a\ng b\n"} {
+	for _, text := range []string{"group,path\n# a 5\" disk, or two\n#note\ng,b\n", "#GROUP\tPATH\n#g a\n#I/O heavy\ng b\n"} {
 		list, err := parseManifest(strings.NewReader(text), "m")
 		require.NoError(t, err)
 		require.Len(t, list.entries, 1)

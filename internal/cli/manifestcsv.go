@@ -10,8 +10,10 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -26,13 +28,14 @@ const (
 	remainingHeader     = minRemainingColumns + ",relative_path,saved_offsets,include_hidden\n"
 	minRemainingColumns = "group,path,size,sha256,id,job_id,epoch,directory,copy,default_epoch,correction"
 	offsetRangeFormat   = "%d..%d"
-	// outdatedMarker precedes the remaining manifest of an earlier run, until a new run can replace it.
-	outdatedMarker = "OUTDATED\n"
 )
 
 var (
 	manifestColumns = strings.Split(strings.TrimSpace(remainingHeader), ",")
 	columnSpellings = strings.NewReplacer("sha_256", "sha256", "size_bytes", "size")
+	// outdatedMarker follows the remaining manifest of an earlier run, until this process can replace it.
+	outdatedMarker  = fmt.Sprintf("OUTDATED,,%016x\n", rand.Uint64())
+	outdatedPattern = regexp.MustCompile(`(?m)^OUTDATED,,[0-9a-f]{16}`)
 )
 
 // csvHeader locates the header of a CSV manifest.
@@ -255,7 +258,7 @@ func markOutdated(path string) error {
 		return err
 	}
 	return localfile.WriteDurably(path, func(output io.Writer) error {
-		_, err := io.WriteString(output, outdatedMarker+strings.TrimPrefix(string(content), outdatedMarker))
+		_, err := io.WriteString(output, strings.TrimSuffix(string(content), "\n")+"\n"+outdatedMarker)
 		return err
 	})
 }

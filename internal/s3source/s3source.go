@@ -132,7 +132,11 @@ func (s *Store) Open(ctx context.Context, url string) (io.ReadCloser, client.Obj
 }
 
 // Object is one element of a listing.
-type Object struct{ URL, ETag string }
+type Object struct {
+	URL, ETag string
+	// SizeBytes is 0 if the listing has no size.
+	SizeBytes int64
+}
 
 // ListPage returns one page of the objects below prefixURL, without directory markers.
 // token is empty for the first page, and nextToken after the last.
@@ -160,7 +164,7 @@ func (s *Store) ListPage(ctx context.Context, prefixURL, token string) (objects 
 	}
 	for _, object := range page.Contents {
 		if key := aws.ToString(object.Key); !strings.HasSuffix(key, "/") {
-			objects = append(objects, Object{urlPrefix + bucket + "/" + key, aws.ToString(object.ETag)})
+			objects = append(objects, Object{urlPrefix + bucket + "/" + key, aws.ToString(object.ETag), aws.ToInt64(object.Size)})
 		}
 	}
 	return objects, nextToken, nil
