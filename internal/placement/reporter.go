@@ -58,6 +58,7 @@ func (s *Service) runReporter() {
 				s.logger.Warn("cannot report to the meta leader", "error", err)
 				nextLog = time.Now().Add(failureLogInterval)
 			}
+			r.drainIfCutOff(s.ctx)
 			delay, retryDelay = retryDelay, min(2*retryDelay, maxReportRetry)
 		} else {
 			retryDelay, nextLog = minReportRetry, time.Now().Add(leaderTimeout)
@@ -142,7 +143,7 @@ func (r *reporter) sendReport(ctx context.Context, request *metapb.ReportRequest
 	requestTime := time.Now()
 	err := r.callLeader(ctx, func(ctx context.Context, channel *grpc.ClientConn) (err error) {
 		if r.hasEarlierLeader {
-			if err := r.confirmLeader(ctx, channel); err != nil {
+			if err := r.confirmLeader(ctx, channel, "1"); err != nil {
 				return err
 			}
 		}

@@ -17,9 +17,10 @@ import (
 // leaseSlack covers a node whose clock runs slower than the meta leader's.
 const leaseSlack = pb.DefaultRetentionLease / 6
 
-// confirmLeader makes the node on channel confirm its leadership with a quorum. Its later answers reflect every change before the call.
-func (r *reporter) confirmLeader(ctx context.Context, channel *grpc.ClientConn) error {
-	ctx = metadata.AppendToOutgoingContext(api.WithClusterID(ctx, r.node.ClusterID()), forwardedKey, "1")
+// confirmLeader makes the node on channel, or with relayValue the leader that it knows, confirm its leadership with a quorum.
+// The leader's later answers reflect every change before the call.
+func (r *reporter) confirmLeader(ctx context.Context, channel *grpc.ClientConn, forwardedValue string) error {
+	ctx = metadata.AppendToOutgoingContext(api.WithClusterID(ctx, r.node.ClusterID()), forwardedKey, forwardedValue)
 	_, err := api.NewClusterClient(channel).ResolveGroups(ctx, &api.ResolveGroupsRequest{})
 	return err
 }

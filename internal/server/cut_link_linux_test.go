@@ -1,0 +1,38 @@
+package server
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/testing/devcluster"
+)
+
+func TestGroupIsDeletedAlthoughItsLeaderCannotReachTheMetaLeader(t *testing.T) {
+	t.Parallel()
+	network := &proxiedNetwork{t: t}
+	c := startForwardingCluster(testCaller{t: t}, devcluster.Config{ConfigureNode: network.addProxy})
+	cluster := api.NewClusterClient(c.dial(c.Nodes[0].Address))
+	status, err := cluster.GetClusterStatus(t.Context(), &api.GetClusterStatusRequest{})
+	require.NoError(t, err)
+	metaLeader := c.Nodes[slices.IndexFunc(c.Nodes, func(node *devcluster.Node) bool { return node.Advertise == status.MetaLeader })]
+	cutNode := c.leader
+	if cutNode == metaLeader {
+		cutNode = c.follower
+	}
+	waitUntil(t, func(check *assert.CollectT) {
+		_, err := cluster.MoveLeader(t.Context(), &api.MoveLeaderRequest{Group: "g", ToAddress: cutNode.Advertise})
+		require.NoError(check, err)
+	})
+	network.cutNodes.Store(&[2]*devcluster.Node{metaLeader, cutNode})
+	cluster = api.NewClusterClient(c.dial(metaLeader.Address))
+	waitUntil(t, func(check *assert.CollectT) {
+		if _, err := cluster.DeleteGroup(t.Context(), &api.DeleteGroupRequest{Group: "g"}); api.GetCode(err) != api.Code_CODE_GROUP_NOT_FOUND {
+			require.NoError(check, err)
+		}
+	})
+	require.True(t, network.hasBlocked.Load(), "the cut blocked no connection")
+}
