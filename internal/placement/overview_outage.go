@@ -105,7 +105,7 @@ func (s *Service) takeOverviewInventory(ctx context.Context, timeout time.Durati
 	defer cancel()
 	inventory := s.listStoreReplicas(ctx, addresses, prefix, omitFollowers)
 	return overview.Inventory{
-		Replicas: inventory.replicas, GetAddress: s.getAddress, IsFull: inventory.isStoreFull,
+		Replicas: inventory.replicas, GetAddress: s.getAddress, IsFull: inventory.isStoreFull, OutageDuration: s.locator.getOutage(),
 		IsReachable: func(storeID uint64) bool { return addresses[storeID] != "" && inventory.failures[storeID] == nil },
 	}
 }

@@ -24,7 +24,12 @@ type Inventory struct {
 	IsReachable func(storeID uint64) bool
 	GetAddress  func(storeID uint64) string
 	IsFull      func(storeID uint64) bool
+	// OutageDuration is for how long the node has found no meta leader.
+	OutageDuration time.Duration
 }
+
+// maxElectionDuration is how long a meta group whose majority is reachable counts as electing.
+const maxElectionDuration = 30 * time.Second
 
 // GroupRecord is what a catalog knows of a group.
 type GroupRecord struct {
@@ -64,7 +69,7 @@ func (i Inventory) judgeGroup(groupID uint64) groupVerdict {
 		}
 		if state.IsReachable && !state.IsHalted {
 			usableCount++
-			if slices.Contains([]pb.Problem{pb.Problem_PROBLEM_NONE, pb.Problem_PROBLEM_DAMAGED, pb.Problem_PROBLEM_LAGGING, pb.Problem_PROBLEM_NEEDS_SNAPSHOT}, state.Observed) {
+			if !summary.GetWithholdsVote() && slices.Contains([]pb.Problem{pb.Problem_PROBLEM_NONE, pb.Problem_PROBLEM_DAMAGED, pb.Problem_PROBLEM_LAGGING, pb.Problem_PROBLEM_NEEDS_SNAPSHOT}, state.Observed) {
 				storingCount++
 			}
 		}
@@ -76,7 +81,7 @@ func (i Inventory) judgeGroup(groupID uint64) groupVerdict {
 	v.ReplicaCount = cmp.Or(v.ReplicaCount, v.VoterCount)
 	if groupID == replica.MetaGroupID {
 		// A majority that is electing or catching up needs no operator, so `status` waits for it.
-		v.isUnknown = v.IsUnavailable() && storingCount > v.VoterCount/2
+		v.isUnknown = v.IsUnavailable() && storingCount > v.VoterCount/2 && i.OutageDuration < maxElectionDuration
 	} else {
 		v.isUnknown = leader == nil && usableCount > v.VoterCount/2 && leaderlessCount <= v.VoterCount/2
 	}

@@ -255,6 +255,10 @@ func TestInventoryCountsGroupsWithoutAMetaLeader(t *testing.T) {
 
 	inventory.IsReachable = func(storeID uint64) bool { return storeID >= 3 }
 	require.Equal(t, "unknown", inventory.BuildStatus().MetaGroup.Label(), "a majority is electing")
+	inventory.OutageDuration = maxElectionDuration
+	require.Equal(t, "unavailable", inventory.BuildStatus().MetaGroup.Label(), "the election does not end")
+	inventory.OutageDuration, inventory.Replicas[replica.MetaGroupID][5].WithholdsVote = 0, true
+	require.Equal(t, "unavailable", inventory.BuildStatus().MetaGroup.Label(), "a copied store does not vote")
 	addGroup(newDescriptor(replica.MetaGroupID, 1, 4, 5), map[uint64]uint64{4: 4})
 	for problem, expected := range map[pb.Problem]string{pb.Problem_PROBLEM_LAGGING: "unknown", pb.Problem_PROBLEM_DISK_STALLED: "unavailable"} {
 		inventory.Replicas[replica.MetaGroupID][4].Problems = []*pb.MemberProblem{{StoreId: 5, Problem: problem}}
