@@ -28,6 +28,7 @@ func (s *Service) runRevocationGossip() {
 		_ = s.tryJoin(s.ctx) // It brings the list. The reporter repeats it, and logs a failure.
 	} else {
 		s.probeUntilMemberAnswers(time.Now().Add(nameCheckTimeout))
+		s.loadFormerRevocations()
 	}
 	s.hasAskedForRevocations.Store(true)
 	// Each successful report stores a new pointer.
@@ -37,6 +38,21 @@ func (s *Service) runRevocationGossip() {
 			s.probeUntilMemberAnswers(time.Now().Add(probeTimeout))
 		}
 		previous = current
+	}
+}
+
+// loadFormerRevocations reads the lists of this node's lost stores, unless a meta leader answers. Every member may have lost its store.
+func (s *Service) loadFormerRevocations() {
+	if len(s.node.FormerStoreIDs()) == 0 {
+		return
+	}
+	for deadline := time.Now().Add(nameCheckTimeout); s.reportedOffset.Load() == nil && wakeup.Sleep(s.ctx, nameCheckPollInterval); {
+		if time.Now().After(deadline) {
+			if _, err := s.node.SalvageFormerStores(s.ctx); err != nil && s.ctx.Err() == nil {
+				s.logger.Warn("cannot read the revocations of lost stores", "error", err)
+			}
+			return
+		}
 	}
 }
 

@@ -50,6 +50,8 @@ type Config struct {
 	Join []string
 	// DialOptions must include the transport credentials of a peer.
 	DialOptions []grpc.DialOption
+	// UsesCertificates means that the node must know the revocations before it serves a client.
+	UsesCertificates bool
 	// DeadAfter is how long a node may be silent before its replicas are
 	// rebuilt elsewhere. The value on the meta leader applies.
 	DeadAfter time.Duration
@@ -127,7 +129,11 @@ func Start(config Config) (*Service, error) {
 	s.background.Go(s.runReporter)
 	s.background.Go(s.runMetaLog)
 	s.background.Go(s.runNameCheck)
-	s.background.Go(s.runRevocationGossip)
+	if config.UsesCertificates {
+		s.background.Go(s.runRevocationGossip)
+	} else {
+		s.hasAskedForRevocations.Store(true)
+	}
 	s.background.Go(s.runSampler)
 	s.background.Go(func() { s.runFormerGroupListing(s.ctx) })
 	return s, nil

@@ -54,14 +54,15 @@ func (s *server) openInstance() (*instance, error) {
 		return nil, fmt.Errorf("open data directory %s: %w", config.Directory, err)
 	}
 	service, err := placement.Start(placement.Config{
-		Node:          opened,
-		Address:       config.Advertise,
-		Zone:          config.Zone,
-		Join:          config.Join,
-		DialOptions:   append(s.getGRPCDialOptions(), grpc.WithChainUnaryInterceptor(attachAdminOrigin)),
-		DeadAfter:     config.DeadAfter,
-		CountRequests: s.metrics.countRequests,
-		Logger:        config.Logger,
+		Node:             opened,
+		Address:          config.Advertise,
+		Zone:             config.Zone,
+		Join:             config.Join,
+		DialOptions:      append(s.getGRPCDialOptions(), grpc.WithChainUnaryInterceptor(attachAdminOrigin)),
+		DeadAfter:        config.DeadAfter,
+		UsesCertificates: s.credentials != nil,
+		CountRequests:    s.metrics.countRequests,
+		Logger:           config.Logger,
 	})
 	if err != nil {
 		// A peer may have proved the store lost since Open. Run must then see ErrStoreLost.

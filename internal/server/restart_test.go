@@ -2,6 +2,7 @@ package server
 
 import (
 	"net/http"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -10,7 +11,6 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
-	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/security"
 )
 
@@ -44,24 +44,15 @@ func TestStartingNodeLearnsRevocationsWithoutAMetaLeader(t *testing.T) {
 	t.Parallel()
 	directory := createCertificates(t).OutputDirectory
 	c := startCluster(t, Config{CertDirectory: directory})
-	ctx, admin := newGoClient(t, client.Config{Addresses: c.addresses, TLS: c.tls})
-	waitUntil(t, func(check *assert.CollectT) {
-		status, err := admin.GetClusterStatus(ctx)
-		require.NoError(check, err)
-		require.EqualValues(check, pb.MaxClusterVersion, status.ClusterVersion)
-	})
-	described, err := security.DescribeCertificate(filepath.Join(directory, "client.writer.crt"))
-	require.NoError(t, err)
 	require.NoError(t, c.nodes[0].stop())
-	_, err = admin.RevokeCertificate(ctx, described)
-	require.NoError(t, err)
+	c.revokeWriter(directory)
 
 	require.NoError(t, c.nodes[1].stop())
 	config := c.nodes[1].config
 	config.Directory, config.Listen = t.TempDir(), reserveAddress(t)
 	c.nodes[1] = startNode(t, config)
 	waitUntil(t, func(check *assert.CollectT) {
-		status, err := api.NewClusterClient(c.dial(config.Listen)).GetNodeStatus(ctx, &api.GetNodeStatusRequest{})
+		status, err := api.NewClusterClient(c.dial(config.Listen)).GetNodeStatus(t.Context(), &api.GetNodeStatusRequest{})
 		require.NoError(check, err)
 		require.NotZero(check, status.ClusterId)
 	})
@@ -72,4 +63,35 @@ func TestStartingNodeLearnsRevocationsWithoutAMetaLeader(t *testing.T) {
 	c.nodes[0] = startNode(t, restarted)
 	c.waitUntilReady(c.addresses[0])
 	newTLSCaller(t, directory, "writer").send("GET", c.addresses[0], "/metrics", nil).requireStatus(http.StatusForbidden)
+}
+
+func TestRevocationOutlastsTheLossOfEveryStore(t *testing.T) {
+	t.Parallel()
+	directory := createCertificates(t).OutputDirectory
+	c := startCluster(t, Config{CertDirectory: directory})
+	c.revokeWriter(directory)
+	for _, node := range c.nodes {
+		require.NoError(t, node.stop())
+	}
+	for index, node := range c.nodes {
+		manifests, err := filepath.Glob(filepath.Join(node.config.Directory, "db", "MANIFEST-*"))
+		require.NoError(t, err)
+		for _, path := range manifests {
+			require.NoError(t, os.WriteFile(path, []byte("damaged"), 0o600))
+		}
+		c.nodes[index] = startNode(t, node.config)
+	}
+	c.waitUntilReady(c.addresses[0])
+	newTLSCaller(t, directory, "writer").send("GET", c.addresses[0], "/metrics", nil).requireStatus(http.StatusForbidden)
+}
+
+// revokeWriter revokes the client certificate "writer" of directory.
+func (c *testCluster) revokeWriter(directory string) {
+	ctx, admin := newGoClient(c.t, client.Config{Addresses: c.addresses, TLS: c.tls})
+	described, err := security.DescribeCertificate(filepath.Join(directory, "client.writer.crt"))
+	require.NoError(c.t, err)
+	waitUntil(c.t, func(check *assert.CollectT) {
+		_, err = admin.RevokeCertificate(ctx, described)
+		require.NoError(check, err)
+	})
 }

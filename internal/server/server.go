@@ -178,7 +178,7 @@ func (s *server) runInstance(ctx context.Context) error {
 
 // getInstance returns the current instance, or UNAVAILABLE if there is none or it may accept a revoked certificate.
 func (s *server) getInstance() (*instance, error) {
-	if current := s.instance.Load(); current != nil && (s.credentials == nil || current.placement.HasAskedForRevocations()) {
+	if current := s.instance.Load(); current != nil && current.placement.HasAskedForRevocations() {
 		return current, nil
 	}
 	return nil, api.Refusedf(api.Code_CODE_UNAVAILABLE, "node %s is recovering its store or stopping", s.config.Advertise)
