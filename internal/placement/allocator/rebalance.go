@@ -2,6 +2,7 @@ package allocator
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 )
 
@@ -132,7 +133,7 @@ func (s *store) listCopysets() []*copyset {
 	return sets
 }
 
-// moveGroup moves any one movable group from source to members.
+// moveGroup moves the movable group with the lowest ID from source to members.
 func moveGroup(mover Mover, source *copyset, members []*store) bool {
 	improvesSpread := !keepsSpread(members, source.members)
 	isBlocked := func(s *store) bool { return !mover.CanReceive(s.ID, improvesSpread) }
@@ -140,7 +141,7 @@ func moveGroup(mover Mover, source *copyset, members []*store) bool {
 	if len(members) == 0 || slices.ContainsFunc(receivers, isBlocked) {
 		return false
 	}
-	for groupID := range source.groupIDs {
+	for _, groupID := range slices.Sorted(maps.Keys(source.groupIDs)) {
 		lacksRoom := func(s *store) bool { return !mover.FitsDisk(groupID, s.ID, improvesSpread) }
 		if !slices.ContainsFunc(receivers, lacksRoom) && mover.CanMove(groupID, improvesSpread) {
 			mover.Move(groupID, listIDs(members))

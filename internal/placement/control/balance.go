@@ -183,10 +183,10 @@ func (b balancer) balanceLeaderCounts() {
 		return
 	}
 	receivedCounts := map[*store]int{}
-	for _, g := range b.groupsByName {
+	for _, g := range b.sweepOrder {
 		leader := b.stores[g.leader]
 		// A store that lacks leaders itself gives up none.
-		if leader == nil || leader.weighLeaderCount(0) < b.mean.leaderCount-tolerance {
+		if leader == nil || g.id == catalog.MetaGroupID || leader.weighLeaderCount(0) < b.mean.leaderCount-tolerance {
 			continue
 		}
 		receiver := b.findColdReceiver(g)

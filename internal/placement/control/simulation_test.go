@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -161,6 +162,10 @@ func (s *simulation) step() {
 		require.Less(s.t, mutation.SizeVT(), api.MaxBatchBytes)
 		s.catalog.Apply(mutation)
 	}
+	// The batches come in the order of a map, and the draws below must not depend on it.
+	slices.SortStableFunc(plan.Batches, func(a, b *Batch) int {
+		return cmp.Or(cmp.Compare(a.StoreID, b.StoreID), cmp.Compare(a.Actions[0].Kind, b.Actions[0].Kind))
+	})
 	for _, batch := range plan.Batches {
 		results := slices.Repeat([]*metapb.ActionResult{{Error: api.Unknownf(api.Code_CODE_UNAVAILABLE, "lost")}}, len(batch.Actions))
 		if node := s.nodesByID[batch.StoreID]; node.isUp && s.random.IntN(100) >= s.lossPercent {
@@ -184,7 +189,7 @@ func (s *simulation) report(node *simulatedNode) {
 		node.sessionID, groupIDs = s.random.Uint64(), maps.Keys(node.replicas)
 	}
 	request := &metapb.ReportRequest{Status: node.status, SessionId: node.sessionID, Sequence: node.sequence, FormerStoreIds: node.formerIDs}
-	for groupID := range groupIDs {
+	for _, groupID := range slices.Sorted(groupIDs) {
 		if replica := node.replicas[groupID]; replica != nil {
 			request.Replicas = append(request.Replicas, &metapb.ReplicaReport{Replica: replica, Load: s.groups[groupID].load, RecordRate: new(s.groups[groupID].recordRate)})
 		}
