@@ -259,3 +259,17 @@ func convertBool(value bool) int {
 	}
 	return 0
 }
+
+// ReplaceExcluding is Replace for a group that does not fit on the stores for which isTooSmall is true.
+// They count as full, so the result may lower the zone spread instead of waiting for one of them.
+func (a *Allocator) ReplaceExcluding(storeIDs []uint64, removedID uint64, isTooSmall func(storeID uint64) bool) []uint64 {
+	defer a.updateZoneLimits()
+	for _, s := range a.candidates {
+		if s.State == Avoided && isTooSmall(s.ID) {
+			s.State = Full
+			defer func() { s.State = Avoided }()
+		}
+	}
+	a.updateZoneLimits()
+	return a.Replace(storeIDs, removedID, 0)
+}

@@ -36,6 +36,8 @@ type observation struct {
 	isKnown       bool
 	damagedStores []uint64
 	haltedStores  []uint64
+	// haltTime is since when a replica on a store of the target has been halted, or zero.
+	haltTime time.Time
 }
 
 // healthTracker judges the groups by the reports, and caches the cluster's counts (I12).
@@ -55,6 +57,7 @@ func (h *healthTracker) observeHealth(g *group, storeID uint64, replica *pb.Repl
 	o := &g.observed
 	o.damagedStores = setMembership(o.damagedStores, storeID, replica.DamagedFileCount > 0)
 	o.haltedStores = setMembership(o.haltedStores, storeID, replica.HaltCause != "")
+	updateStartTime(&o.haltTime, slices.ContainsFunc(o.haltedStores, func(haltedID uint64) bool { return slices.Contains(g.target, haltedID) }), h.now)
 	switch {
 	case replica.LeaderStoreId == storeID && replica.Term >= o.term:
 		if replica.Term > o.term && o.term > 0 {

@@ -33,7 +33,12 @@ func (c *Controller) repairTarget(g *group) {
 		if successor := c.stores[s.record.SuccessorId]; successor != nil && !successor.live && c.now.Sub(successor.lastReport) < livenessTimeout {
 			continue
 		}
-		if target := c.allocator.Replace(g.target, s.record.Id, s.record.SuccessorId); target != nil {
+		target := c.allocator.Replace(g.target, s.record.Id, s.record.SuccessorId)
+		// A learner that refuses the payloads would leave the group without its full number of voters for good.
+		if target == nil && s.lacksPayloadSpace() && catalog.FindMember(g.config, s.record.Id).GetLearner() && c.countLive(catalog.ListVoters(g.config)) < len(g.target) {
+			target = c.allocator.ReplaceExcluding(g.target, s.record.Id, func(storeID uint64) bool { return c.stores[storeID].lacksPayloadSpace() })
+		}
+		if target != nil {
 			c.setTarget(g, target)
 		}
 	}
@@ -46,6 +51,9 @@ func (c *Controller) needsReplacement(g *group, s *store) bool {
 	switch {
 	case !s.isInService():
 		return true
+	case s.live && slices.Contains(g.observed.haltedStores, s.record.Id) && hasLasted(g.observed.haltTime, c.deadAfter, c.now):
+		// A leader has applied the entry, so another replica may too.
+		return c.isLive(g.observed.leader)
 	case s.live:
 		return !hasVoter && (!s.isAvailable() || s.lacksPayloadSpace() || (!s.isPreferred() && catalog.FindMember(g.config, s.record.Id) == nil))
 	case hasVoter:
