@@ -48,8 +48,8 @@ type appendSettings struct {
 }
 
 // WithKey makes the append idempotent across processes: a repeated key returns
-// the first result, or CODE_KEY_CONFLICT if the bytes or the metadata differ. The
-// client's own retries need no key.
+// the first result, or CODE_KEY_CONFLICT if the bytes or the metadata differ. A key is
+// kept for 7 days, or until its group has 250,000 newer ones. The client's own retries need no key.
 func WithKey(key string) AppendOption { return func(s *appendSettings) { s.key = key } }
 
 // WithExpectedOffset refuses the append with CODE_OFFSET_MISMATCH unless its

@@ -20,7 +20,7 @@ type appendFlags struct {
 }
 
 func (f *appendFlags) addFlags(flags *pflag.FlagSet) {
-	flags.StringVar(&f.key, "key", "", "idempotency key: a rerun with the same key and bytes appends nothing")
+	flags.StringVar(&f.key, "key", "", "idempotency key: a rerun with the same key and bytes appends nothing, within 7 days and 250,000 newer keys (--lines: 30 days)")
 	flags.StringVar(&f.metadata, "metadata", "", "text stored beside the record")
 	addOffsetFlag(flags, &f.expectedOffset, "expected-offset", "fail unless the record gets this offset")
 	flags.BoolVar(&f.allowsOpenFile, "allow-open", false, "accept a FILE that a process has open for writing")

@@ -48,7 +48,7 @@ func newServeCommand() *cobra.Command {
 	flags.StringVar(&config.Zone, "zone", "", "failure domain; a group's replicas are spread over zones")
 	addSizeFlag(flags, &config.MaxDiskBytes, "max-disk", 0, "limit on the data directory (default: the file system's free space)")
 	addSizeFlag(flags, &config.MaxRecordBytes, "max-record", api.DefaultMaxRecordBytes, "limit on one record")
-	addSizeFlag(flags, &config.MemoryBytes, "memory", 0, "limit on resident memory (default: half of the machine's or cgroup's, at most 2GiB plus 17KiB per replica)")
+	addSizeFlag(flags, &config.MemoryBytes, "memory", 0, "limit on resident memory (default: half of the machine's or cgroup's, at most 2.1GiB plus 17KiB per replica)")
 	flags.IntVar(&config.MaxConnections, "max-connections", 0, "limit on client connections (0: the built-in limit)")
 	flags.IntVar(&config.MaxUploads, "max-uploads", 0, "limit on concurrent uploads (0: the built-in limit)")
 	flags.IntVar(&config.MaxSubscriptions, "max-subscriptions", 0, "limit on subscriptions (0: the built-in limit)")
