@@ -83,7 +83,7 @@ func (c *Controller) resizeMetaGroup() {
 	meta := c.groups[catalog.MetaGroupID]
 	replicaCount := 3
 	// A recovered meta group starts with one voter, and must not wait for five live stores.
-	if c.countInService() >= allocator.MaxReplicaCount && len(meta.target) >= replicaCount {
+	if c.countInService() >= allocator.MaxReplicaCount && len(meta.target) >= replicaCount && !c.isMetaDecommissioningBlocked() {
 		replicaCount = allocator.MaxReplicaCount
 	}
 	if len(meta.target) == replicaCount {
@@ -92,6 +92,19 @@ func (c *Controller) resizeMetaGroup() {
 	if target := c.allocator.Resize(meta.target, replicaCount); target != nil && c.countLive(target) == replicaCount {
 		c.setTarget(meta, target)
 	}
+}
+
+// isMetaDecommissioningBlocked reports whether a meta voter is to retire, and five voters would need a dead store.
+func (c *Controller) isMetaDecommissioningBlocked() bool {
+	usableCount := 0
+	for _, s := range c.stores {
+		if s.isInService() && !c.isDead(s) {
+			usableCount++
+		}
+	}
+	return usableCount < allocator.MaxReplicaCount && slices.ContainsFunc(c.groups[catalog.MetaGroupID].getTargetStores(), func(s *store) bool {
+		return s.record.State == api.NodeState_NODE_STATE_DECOMMISSIONING
+	})
 }
 
 // reconcile sends the next action that brings the group closer to its target.
