@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
@@ -79,6 +80,10 @@ func (i *faultInjection) injectRecordDamageDuringRebuild(ctx context.Context) er
 
 // damageRecords sets isDamaged on no node that keeps its disk, so each of them must keep its store and its process.
 func (i *faultInjection) damageRecords(ctx context.Context, wipesTarget bool) error {
+	// The hot groups shrink right after the damage, which nothing may have detected by then.
+	if err := i.resizeHotGroups(ctx, 5); err != nil {
+		return err
+	}
 	routes, err := i.listSettledRoutes(ctx)
 	if err != nil {
 		return err
@@ -105,20 +110,42 @@ func (i *faultInjection) damageRecords(ctx context.Context, wipesTarget bool) er
 		func() error {
 			return i.runOnEach(members[:stoppedCount], func(own *faultInjection) error { return own.target.start(ctx) })
 		},
+		func() error { return i.resizeHotGroups(ctx, 3) },
 		func() error {
 			return errors.Join(i.checkRecordsAreReadable(ctx), i.checkAllRunning(), i.checkStoreIDs(ctx))
 		},
 	)
 }
 
-// listSettledRoutes omits the groups that may be about to remove a voter, which could hold the last intact copy.
+// resizeHotGroups returns once each hot group has replicaCount voters. It does nothing with fewer than 5 nodes.
+func (r *runner) resizeHotGroups(ctx context.Context, replicaCount int) error {
+	if len(r.members) < 5 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, livenessTimeout)
+	defer cancel()
+	var resizes errgroup.Group
+	for _, g := range r.workload.getHotGroups() {
+		resizes.Go(func() error {
+			return retryUntilSuccess(ctx, func() error {
+				route, err := g.SetReplicaCount(ctx, replicaCount)
+				if err == nil && len(route.Replicas) != replicaCount {
+					return fmt.Errorf("group %s has %d voters, expected %d", g.Name(), len(route.Replicas), replicaCount)
+				}
+				return err
+			})
+		})
+	}
+	return resizes.Wait()
+}
+
+// listSettledRoutes omits the groups in the middle of a move, whose leaving voter may be gone before the damage.
 func (r *runner) listSettledRoutes(ctx context.Context) ([]*api.Route, error) {
 	ctx, cancel := context.WithTimeout(ctx, livenessTimeout)
 	defer cancel()
 	routes, err := r.workload.client.ListGroups(ctx, "")
-	wasResized := r.report.FaultCounts["resize"]+r.report.FaultCounts["drain"] > 0
 	return slices.DeleteFunc(routes, func(route *api.Route) bool {
-		return len(route.Replicas) != 3 && (len(route.Replicas) != 5 || wasResized)
+		return len(route.Replicas) != 3 && len(route.Replicas) != 5
 	}), err
 }
 

@@ -73,6 +73,12 @@ func TestDamageOnAllNodes(t *testing.T) {
 	}
 }
 
+func TestDamageBeforeAResize(t *testing.T) {
+	config := newTestConfig(t)
+	config.Faults, config.NodeCount, config.Duration = []string{"record-damage"}, 5, 2*time.Second
+	require.NotEmpty(t, requireCleanRun(t, config).DamageCounts)
+}
+
 func TestRunOnExistingCluster(t *testing.T) {
 	config := newTestConfig(t)
 	config.Addresses, config.Duration = devtest.StartCluster(t, devcluster.Config{}).Addresses(), 2*time.Second
