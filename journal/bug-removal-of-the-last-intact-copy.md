@@ -22,4 +22,6 @@ Options that I dropped:
 that is damaged on every replica keeps its surplus voters until a truncation passes that record. Damage between the check and the
 removal, which is at most 10 s later, stays undetected.
 
-**Tests.** `TestResizeRepairsUndetectedDamageFromTheVotersThatLeave` and `TestVoterLeavesOnlyAfterAMajorityOfTheOthersIsIntact`.
+A check that hangs counts as failed after a minute plus the log's size at 1 MiB/s.
+
+**Tests.** `TestResizeRepairsUndetectedDamageFromTheVotersThatLeave`, `TestHangingCheckOfAMinorityDoesNotBlockARemoval` and `TestVoterLeavesOnlyAfterAMajorityOfTheOthersIsIntact`.

@@ -2,10 +2,13 @@ package placement_test
 
 import (
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/metapb"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
 )
@@ -28,4 +31,17 @@ func TestMetaLeaderWithoutAQuorumAnswersNoReport(t *testing.T) {
 	}
 	_, err = peer.Report(h.ctx, request)
 	require.Equal(t, api.Code_CODE_NOT_LEADER, api.GetCode(err))
+}
+
+func TestNewDefaultRetentionOutwaitsTheLeasesAfterAFailover(t *testing.T) {
+	h := startHarness(t, devcluster.Config{})
+	leader := h.findMetaLeader()
+	via := h.connect(h.pickOther(leader))
+	stopTime := time.Now()
+	require.NoError(t, leader.Stop())
+	h.waitUntil(func(t *assert.CollectT) {
+		_, err := via.SetDefaultRetention(h.ctx, &api.Retention{MaxBytes: 1})
+		require.NoError(t, err)
+	})
+	require.Greater(t, time.Since(stopTime), pb.DefaultRetentionLease*7/6, "the lease and its slack")
 }

@@ -154,7 +154,8 @@ func (c *Controller) planStep(g *group) *metapb.Action {
 		return c.planHandover(g)
 	} else if surplusID != 0 {
 		isVoter := catalog.IsVoter(g.config, surplusID)
-		if (!isVoter && surplusID != g.config.DemotedStoreId) || c.advanceRemovalCheck(g, surplusID) {
+		// After a second demotion, any learner may be a former voter.
+		if (!isVoter && g.config.DemotedStoreId == 0) || c.advanceRemovalCheck(g, surplusID) {
 			return buildChange(pb.MembershipChange_KIND_REMOVE, surplusID)
 		} else if isVoter {
 			return nil

@@ -21,6 +21,9 @@ const (
 	// The delay after a failed check doubles from minRemovalCheckDelay to maxRemovalCheckDelay.
 	minRemovalCheckDelay = time.Second
 	maxRemovalCheckDelay = time.Minute
+	// A check's timeout allows for this rate. It doubles after each timeout, because a store runs many checks in turn.
+	minCheckBytesPerSecond   = 1 << 20
+	maxCheckTimeoutDoublings = 10
 )
 
 // removalCheck is one round of checks before the voter on surplusID leaves the configuration with configIndex.
@@ -29,6 +32,8 @@ type removalCheck struct {
 	// pending holds the actions in flight, by store.
 	pending                 map[uint64]*metapb.Action
 	intactCount, askedCount int
+	// timeoutCount includes the earlier rounds.
+	timeoutCount int
 	// retryDelay is 0 in the first round.
 	retryDelay time.Duration
 	// resultTime is that of the latest result.
@@ -43,6 +48,11 @@ func (c *Controller) advanceRemovalCheck(g *group, surplusID uint64) (isPassed b
 		return false
 	}
 	maps.DeleteFunc(check.pending, func(storeID uint64, _ *metapb.Action) bool { return !c.canCheckReplica(g, storeID) })
+	// A read that hangs counts as failed.
+	if timeout := time.Minute + time.Duration(g.sizeBytes/minCheckBytesPerSecond)*time.Second; c.now.Sub(check.resultTime) >= timeout<<check.timeoutCount && len(check.pending) > 0 {
+		clear(check.pending)
+		check.resultTime, check.timeoutCount = c.now, min(check.timeoutCount+1, maxCheckTimeoutDoublings)
+	}
 	if len(check.pending) > 0 {
 		return false
 	}
@@ -52,6 +62,7 @@ func (c *Controller) advanceRemovalCheck(g *group, surplusID uint64) (isPassed b
 	age, retryDelay := c.now.Sub(check.resultTime), min(max(2*check.retryDelay, minRemovalCheckDelay), maxRemovalCheckDelay)
 	if (isPassed && age >= removalCheckLifetime) || (!isPassed && age >= retryDelay) {
 		c.startRemovalCheck(g, surplusID, retryDelay)
+		g.removalCheck.timeoutCount = check.timeoutCount
 		return false
 	}
 	return isPassed

@@ -44,3 +44,14 @@ func TestRepairNeverRaisesTheQuorum(t *testing.T) {
 	}
 	s.requireConverged()
 }
+
+func TestHangingCheckOfAMinorityDoesNotBlockARemoval(t *testing.T) {
+	s := newSimulation(t, 1, 5)
+	groupID := s.createGroups(5)[4]
+	s.run(5 * time.Second)
+	_, err := s.controller.SetReplicaCount(s.groups[groupID].config.Name, groupID, 3)
+	require.NoError(t, err)
+	s.hangingStoreID = s.controller.groups[groupID].target[0]
+	s.run(10 * time.Minute)
+	s.requireConverged()
+}

@@ -61,6 +61,8 @@ type simulation struct {
 	actionCounts map[metapb.Action_Kind]int
 	// stopsAfterDemotion fails the promotion that follows the demotion of a replaced voter.
 	stopsAfterDemotion bool
+	// hangingStoreID answers no check.
+	hangingStoreID uint64
 }
 
 func newSimulation(t testing.TB, seed uint64, nodeCount int) *simulation {
@@ -167,6 +169,9 @@ func (s *simulation) step() {
 		return cmp.Or(cmp.Compare(a.StoreID, b.StoreID), cmp.Compare(a.Actions[0].Kind, b.Actions[0].Kind))
 	})
 	for _, batch := range plan.Batches {
+		if batch.Actions[0].Kind == metapb.Action_KIND_CHECK && batch.StoreID == s.hangingStoreID {
+			continue
+		}
 		results := slices.Repeat([]*metapb.ActionResult{{Error: api.Unknownf(api.Code_CODE_UNAVAILABLE, "lost")}}, len(batch.Actions))
 		if node := s.nodesByID[batch.StoreID]; node.isUp && s.random.IntN(100) >= s.lossPercent {
 			isAnswered := s.random.IntN(100) >= s.lossPercent
