@@ -215,6 +215,10 @@ func (l *Log) Activate(salt uint64) error {
 	l.salt, l.tail = salt|1, position{segment: l.nextNumber}
 	l.mutex.Unlock()
 	l.readTailFile()
+	// The checkpoint precedes the tail file, so that a tail file proves it.
+	if err := l.saveCheckpoint(l.tail); err != nil || !l.config.CanWriteTailFile() {
+		return err
+	}
 	if err := l.openTailFile(); err != nil {
 		return err
 	}

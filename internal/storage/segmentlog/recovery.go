@@ -21,7 +21,7 @@ func (l *Log) recoverState() error {
 		if len(l.segments) > 0 {
 			return fmt.Errorf("%w: it has %d segments and no checkpoint", ErrDamaged, len(l.segments))
 		}
-		return nil
+		return l.checkTailFileIsMissing()
 	}
 	l.tail, l.nextNumber = *checkpoint, max(l.nextNumber, checkpoint.segment)
 	if checkpoint.offset > 0 {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -26,6 +27,14 @@ const (
 
 func (l *Log) readTailFile() {
 	l.tailFile = slotfile.Read(l.config.FS, l.config.FS.PathJoin(l.config.Directory, TailFileName), l.salt)
+}
+
+// checkTailFileIsMissing detects a DB that has lost its first checkpoint after all segments were freed.
+func (l *Log) checkTailFileIsMissing() error {
+	if _, err := l.config.FS.Stat(l.config.FS.PathJoin(l.config.Directory, TailFileName)); !errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or(err, fmt.Errorf("%w: it has %s and no checkpoint", ErrDamaged, TailFileName))
+	}
+	return nil
 }
 
 // openTailFile records the current tail, once the store has format 4.
