@@ -150,5 +150,5 @@ func TestMetaRecoveriesThatCannotReachEachOtherGetDifferentGenerations(t *testin
 	if generations[0] == generations[1] {
 		violation = fmt.Errorf("two catalogs issue the group IDs of generation %d", generations[0])
 	}
-	knownbug.ExpectFailure(t, "two meta recoveries that cannot reach each other issue the same group IDs", violation)
+	knownbug.ExpectFailure(t, "Two meta recoveries that cannot reach each other issue the same group IDs", violation)
 }

@@ -176,7 +176,7 @@ func TestMergeWithoutTermListsReportsWhatItCannotVerify(t *testing.T) {
 		if records, _ := mergeWithOverwritten(1); records[1] == "3/2" {
 			violation = errors.New("offset 1 holds the record of term 2, which term 3 overwrote")
 		}
-		knownbug.ExpectFailure(t, "a recovery without any list of terms can keep an overwritten record", violation)
+		knownbug.ExpectFailure(t, "A recovery without any list of terms can keep an overwritten record", violation)
 	})
 	t.Run("contradicting offsets", func(t *testing.T) {
 		records, report := mergeWithOverwritten(2)
