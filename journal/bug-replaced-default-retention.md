@@ -29,3 +29,4 @@ group under a default `--max-bytes` then filled up and refused appends. The node
 
 **Tests.** `TestDelayedAnswerOfTheMetaLeaderTruncatesNothing`, `TestDefaultRetentionSurvivesRestartAndCanBeOverridden`,
 `TestMetaLeaderWithoutAQuorumAnswersNoReport` and `TestNewDefaultRetentionWaitsForTheLeaseOfAFormerMetaLeader`.
+On real processes, `promises.TestAdministrationHoldsWhileTheMetaLeaderFails` failed at 9e0eb49 with each of the seeds 1 to 4.
