@@ -1,16 +1,23 @@
-# Open: truncated records stay on disk while their batch has a retained one
+# Truncated records stayed on disk while their batch had a retained one
 
 **Found** by an independent model tester of storage. 320 groups got one batch of 1 MB each, and were truncated to its last record. 318 MiB stayed beside 320,000 live bytes.
 
-**Cause.** A truncation drops whole entries. It subtracts the skipped records of the first retained entry from the size, but the segment keeps that entry.
-So each group can keep up to one entry of dropped bytes, until its next truncation passes that entry.
+**Cause.** A truncation drops whole entries. It subtracts the skipped records of the first retained entry from the size, but the segment kept that entry.
 
-**Not fixed.** No code was tried. The entry would have to be replaced by a shorter one, and the system relies on entries of one index and term being identical:
+**Fix.** Once cluster version 4 is active and such bytes exceed 64 MiB on a node (less on a small disk), the node replaces each first entry with a copy without
+those records' frames. It uses the write path of a repair. Each batch of the copy says how many records and bytes it lacks, so it changes the state and the totals as the original did.
 
-- A follower that lacks the entry gets it before the truncation, and would serve the emptied records until then. So would a lagging replica that is repaired from it.
-- `verify` compares hashes of the entries, and `recover` takes an entry from any copy.
-- A later truncation in the same entry computes its size from the records' bytes.
+Entries of one index and term are therefore no longer identical, and each reader needed a rule:
 
-A sound fix needs an entry field that names the removed records and their size, and a rule for each of these readers. A mistake there gives wrong answers, which is worse than the space.
+| Reader | Rule |
+|---|---|
+| A follower that gets the copy before the truncation | A read of a trimmed record fails as a missing entry, and is retried. |
+| Sizes inside the entry | They start from the trimmed bytes. Until the truncation reaches such a follower, its recount may differ. |
+| `verify` | It does not compare the first entry of a truncated log between replicas. Each replica still checks its checksum. |
+| `recover` | A trimmed entry counts as its truncation. |
 
-**Test.** `TestTruncatedRecordsOfARetainedBatchAreFreed` is expected to fail.
+Zeroing the records instead would have kept all sizes, and was not built: a missed rule would then serve wrong bytes.
+
+**Cost.** One copy of the retained part, and a scan of the logs' states every 4 s. Up to 4 KiB or an eighth of each first entry may stay.
+
+**Tests.** `TestTruncatedRecordsOfARetainedBatchAreFreed` and `node/trim_test.go`.

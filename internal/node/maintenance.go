@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/storage/logstore"
 )
@@ -15,6 +16,7 @@ func (n *Node) startMaintenance() {
 	n.runPeriodically("update of the peer list", time.Second, n.updatePeers)
 	n.runPeriodically("probe of side file writes", time.Second, func() error { return n.files.ProbeWrites(n.ctx) })
 	n.runPeriodically("compaction", logstore.CompactorInterval, n.newCompactor())
+	n.runPeriodically("trimming of truncated records", logstore.TrimInterval, n.newTrimmer())
 	n.runPeriodically("retention", retentionInterval, newRetentionEnforcer(n).enforceRetention)
 	n.runPeriodically("pruning of idempotency keys", time.Minute, n.newKeyPruner().pruneDueGroups)
 	n.scrubber.startTasks()
@@ -39,4 +41,15 @@ func (n *Node) updatePeers() error {
 func (n *Node) newCompactor() func() error {
 	compactor := logstore.NewCompactor(n.store, int64(n.workers.sumReplicas(n.ctx).InlineBytes))
 	return func() error { return compactor.CompactIfDue(n.ctx, int64(n.workers.sumReplicas(n.ctx).InlineBytes)) }
+}
+
+// newTrimmer returns a step that frees the truncated records of retained entries. A trimmed entry may reach any peer.
+func (n *Node) newTrimmer() func() error {
+	trimmer := logstore.NewTrimmer(n.store)
+	return func() error {
+		if n.GetClusterVersion() < pb.ClusterVersion4 {
+			return nil
+		}
+		return trimmer.TrimIfDue(n.ctx)
+	}
 }

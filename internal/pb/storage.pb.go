@@ -461,7 +461,11 @@ type Batch struct {
 	MetadataHash uint64          `protobuf:"fixed64,17,opt,name=metadata_hash,json=metadataHash,proto3" json:"metadata_hash,omitempty"`
 	ImportFile   *api.ImportFile `protobuf:"bytes,18,opt,name=import_file,json=importFile,proto3" json:"import_file,omitempty"`
 	// The stream's last run, this batch included.
-	StreamRun     *api.StreamRun `protobuf:"bytes,19,opt,name=stream_run,json=streamRun,proto3" json:"stream_run,omitempty"`
+	StreamRun *api.StreamRun `protobuf:"bytes,19,opt,name=stream_run,json=streamRun,proto3" json:"stream_run,omitempty"`
+	// The fields below need cluster version 4. frames lacks the first trimmed_count records, which are truncated.
+	// record_count and inline_bytes still include them. A store sets both fields in its own copy of an entry.
+	TrimmedCount  uint32 `protobuf:"varint,20,opt,name=trimmed_count,json=trimmedCount,proto3" json:"trimmed_count,omitempty"`
+	TrimmedBytes  uint64 `protobuf:"varint,21,opt,name=trimmed_bytes,json=trimmedBytes,proto3" json:"trimmed_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -585,6 +589,20 @@ func (x *Batch) GetStreamRun() *api.StreamRun {
 		return x.StreamRun
 	}
 	return nil
+}
+
+func (x *Batch) GetTrimmedCount() uint32 {
+	if x != nil {
+		return x.TrimmedCount
+	}
+	return 0
+}
+
+func (x *Batch) GetTrimmedBytes() uint64 {
+	if x != nil {
+		return x.TrimmedBytes
+	}
+	return 0
 }
 
 // Truncation names the part of a log to drop.
@@ -2660,7 +2678,7 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x12'\n" +
 	"\x0fchunk_checksums\x18\x03 \x03(\x06R\x0echunkChecksums\x12\x16\n" +
-	"\x06digest\x18\x04 \x01(\fR\x06digest\"\xf9\x03\n" +
+	"\x06digest\x18\x04 \x01(\fR\x06digest\"\xc3\x04\n" +
 	"\x05Batch\x12!\n" +
 	"\frecord_count\x18\x01 \x01(\rR\vrecordCount\x12\x16\n" +
 	"\x06frames\x18\x02 \x01(\fR\x06frames\x12!\n" +
@@ -2677,7 +2695,9 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\vimport_file\x18\x12 \x01(\v2\x16.sidelog.v1.ImportFileR\n" +
 	"importFile\x124\n" +
 	"\n" +
-	"stream_run\x18\x13 \x01(\v2\x15.sidelog.v1.StreamRunR\tstreamRunB\x19\n" +
+	"stream_run\x18\x13 \x01(\v2\x15.sidelog.v1.StreamRunR\tstreamRun\x12#\n" +
+	"\rtrimmed_count\x18\x14 \x01(\rR\ftrimmedCount\x12#\n" +
+	"\rtrimmed_bytes\x18\x15 \x01(\x04R\ftrimmedBytesB\x19\n" +
 	"\x17_snapshot_covers_before\"\xb1\x01\n" +
 	"\n" +
 	"Truncation\x12#\n" +

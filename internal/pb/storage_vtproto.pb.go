@@ -133,6 +133,8 @@ func (m *Batch) CloneVT() *Batch {
 	r.MinSequence = m.MinSequence
 	r.JobId = m.JobId
 	r.MetadataHash = m.MetadataHash
+	r.TrimmedCount = m.TrimmedCount
+	r.TrimmedBytes = m.TrimmedBytes
 	if rhs := m.Frames; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1075,6 +1077,12 @@ func (this *Batch) EqualVT(that *Batch) bool {
 			return false
 		}
 	} else if !proto.Equal(this.StreamRun, that.StreamRun) {
+		return false
+	}
+	if this.TrimmedCount != that.TrimmedCount {
+		return false
+	}
+	if this.TrimmedBytes != that.TrimmedBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2539,6 +2547,20 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TrimmedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrimmedBytes))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.TrimmedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrimmedCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.StreamRun != nil {
 		if vtmsg, ok := interface{}(m.StreamRun).(interface {
@@ -4784,6 +4806,12 @@ func (m *Batch) SizeVT() (n int) {
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.TrimmedCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TrimmedCount))
+	}
+	if m.TrimmedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TrimmedBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6581,6 +6609,44 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrimmedCount", wireType)
+			}
+			m.TrimmedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TrimmedCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrimmedBytes", wireType)
+			}
+			m.TrimmedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TrimmedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12136,6 +12202,44 @@ func (m *Batch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrimmedCount", wireType)
+			}
+			m.TrimmedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TrimmedCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrimmedBytes", wireType)
+			}
+			m.TrimmedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TrimmedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -34,6 +34,7 @@ const (
 	// store.json names the mount of the last start, and the directory has an inode ballast. A store that may be an old copy
 	// or disk image asks the voters for their logs (max_group_id, log queries), and keeps its confirmations in the main store.
 	// The catalog records what a recovery has kept of a group, and a backup the generation of the meta group.
+	// A batch may lack the frames of its truncated records.
 	ClusterVersion4 = 4
 	// MaxClusterVersion is the highest version that this binary supports.
 	MaxClusterVersion = ClusterVersion4

@@ -184,7 +184,9 @@ func (v *verification) checkReplicas(ctx context.Context) {
 		common := &metapb.IndexRange{GroupId: groupID, ThroughIndex: math.MaxUint64}
 		for storeID, replica := range check.replicas {
 			if check.isMember(storeID) {
-				common.FromIndex, common.ThroughIndex = max(common.FromIndex, replica.FirstIndex), min(common.ThroughIndex, replica.AppliedIndex)
+				// After a truncation, each store may trim its first entry.
+				fromIndex := replica.FirstIndex + min(replica.FirstOffset, 1)
+				common.FromIndex, common.ThroughIndex = max(common.FromIndex, fromIndex), min(common.ThroughIndex, replica.AppliedIndex)
 				ranges[storeID] = append(ranges[storeID], common)
 			}
 		}

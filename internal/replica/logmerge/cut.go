@@ -30,7 +30,8 @@ func (m *merger) appendEntryPrefix(entry *logstore.Entry, firstOffset, beforeOff
 // no key, because a retry of the whole batch is no duplicate. A stream keeps its key and loses its end.
 func buildBatchPrefix(batch *pb.Batch, recordCount uint32) (*pb.Batch, error) {
 	prefix, rest := &pb.Batch{RecordCount: recordCount, JobId: batch.JobId}, batch.Frames
-	for range recordCount {
+	prefix.TrimmedCount, prefix.TrimmedBytes, prefix.InlineBytes = batch.TrimmedCount, batch.TrimmedBytes, batch.TrimmedBytes
+	for range recordCount - batch.TrimmedCount {
 		metadata, data, next, err := pb.ConsumeRecordFrame(rest)
 		if err != nil {
 			return nil, err

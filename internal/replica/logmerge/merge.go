@@ -100,7 +100,7 @@ func (m *merger) addEntry(ctx context.Context, entry *logstore.Entry, isVerified
 	}
 	before := m.request.BeforeOffset
 	isLast := before != nil && entry.NextOffset > *before
-	if isLast && (len(entry.Body.Batches) == 0 || *before <= max(previous.NextOffset, m.FirstOffset) || entry.Body.CheckApplicable() != nil) {
+	if isLast && (len(entry.Body.Batches) == 0 || *before <= max(previous.NextOffset, m.FirstOffset, entry.GetTrimmedEnd()) || entry.Body.CheckApplicable() != nil) {
 		return errEndOfLog
 	}
 	if len(entry.Body.Batches) > 0 {
@@ -118,6 +118,11 @@ func (m *merger) addEntry(ctx context.Context, entry *logstore.Entry, isVerified
 	}
 	if !isUsable {
 		return m.replaceEntries(entry.Position)
+	}
+	// A trimmed entry proves a committed truncation, which the copies may lack.
+	if end := entry.GetTrimmedEnd(); end > 0 {
+		m.State.FirstOffset, m.State.TruncatedIndex = max(m.State.FirstOffset, end), max(m.State.TruncatedIndex, previous.Index)
+		m.Report.FirstOffset = max(m.Report.FirstOffset, end)
 	}
 	nextOffset := entry.NextOffset
 	if isLast {

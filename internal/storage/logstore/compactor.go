@@ -51,6 +51,10 @@ func (s *Store) getGarbageBytes() int64 {
 	return max(s.droppedBytes.Load()-s.compactedBytes.Load(), int64(s.db.Metrics().Table.Garbage.RangeDeletionsBytesEstimate))
 }
 
+func (s *Store) getToleratedGarbageBytes() int64 {
+	return min(toleratedGarbageBytes, s.config.Files.GetCapacityBytes()/32)
+}
+
 // CompactIfDue compacts the store if its garbage is large beside liveBytes, or
 // beside the free space. One goroutine calls it.
 func (c *Compactor) CompactIfDue(ctx context.Context, liveBytes int64) error {
@@ -64,7 +68,7 @@ func (c *Compactor) CompactIfDue(ctx context.Context, liveBytes int64) error {
 		// A compaction costs no more than the tables, however much the logs hold.
 		liveBytes = min(liveBytes, c.store.GetTableBytes())
 	}
-	if garbageBytes <= max(min(toleratedGarbageBytes, c.store.config.Files.GetCapacityBytes()/32), liveBytes/toleratedGarbageDivisor) {
+	if garbageBytes <= max(c.store.getToleratedGarbageBytes(), liveBytes/toleratedGarbageDivisor) {
 		c.lastToleratedTime = now
 	}
 	isOverdue := now.Sub(c.lastToleratedTime) >= compactionDelay

@@ -13,8 +13,16 @@ func (s *Store) FindOversized(groupID uint64, low, high Position, maxBytes uint6
 	if err != nil {
 		return 0, err
 	}
-	sizeBytes := countBytesAfter(previous)
-	err = s.VisitRecords(groupID, previous.Index+1, previous.Index+1, 0, func(entry *Entry, record Record) bool {
+	entry, err := s.readEntry(groupID, previous.Index+1)
+	if err != nil {
+		return 0, err
+	}
+	_, trimmedBytes := entry.countTrimmed()
+	sizeBytes := countBytesAfter(previous) - trimmedBytes
+	if sizeBytes <= maxBytes {
+		return entry.GetTrimmedEnd(), nil
+	}
+	err = entry.VisitRecords(func(record Record) bool {
 		sizeBytes -= uint64(len(record.Metadata)+len(record.Data)) + entry.Body.Payload.GetSizeBytes()
 		offset = record.Offset + 1
 		return sizeBytes > maxBytes

@@ -257,14 +257,7 @@ func (l *Log) sumRecordBytes(index, recordCount uint64) (sizeBytes uint64, err e
 	if recordCount >= entry.CountRecords() {
 		return 0, fmt.Errorf("truncate %d of the %d records inside entry %d of group %d", recordCount, entry.CountRecords(), index, l.groupID)
 	}
-	end := entry.NextOffset - entry.CountRecords() + recordCount
-	err = entry.VisitRecords(func(record Record) bool {
-		if record.Offset < end {
-			sizeBytes += uint64(len(record.Metadata) + len(record.Data))
-		}
-		return record.Offset < end
-	})
-	return sizeBytes, err
+	return entry.sumBytesBefore(entry.NextOffset - entry.CountRecords() + recordCount)
 }
 
 // Restore replaces the whole log with a snapshot. The stored key records stay,

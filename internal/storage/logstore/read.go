@@ -171,7 +171,11 @@ type Record struct {
 }
 
 // VisitRecordsFrom is VisitRecords without the records below offset. It returns false if visit did.
+// It returns ErrEntryMissing instead of skipping a trimmed record.
 func (e *Entry) VisitRecordsFrom(offset uint64, visit func(*Entry, Record) bool) (proceed bool, err error) {
+	if end := e.GetTrimmedEnd(); offset < end {
+		return false, fmt.Errorf("%w: the records of entry %d below offset %d are truncated", ErrEntryMissing, e.Index, end)
+	}
 	proceed = true
 	err = e.VisitRecords(func(record Record) bool {
 		proceed = record.Offset < offset || visit(e, record)
@@ -180,12 +184,13 @@ func (e *Entry) VisitRecordsFrom(offset uint64, visit func(*Entry, Record) bool)
 	return proceed, err
 }
 
-// VisitRecords visits the entry's records in order until visit returns false.
+// VisitRecords visits the entry's untrimmed records in order until visit returns false.
 func (e *Entry) VisitRecords(visit func(Record) bool) (err error) {
 	record := Record{Offset: e.NextOffset - e.CountRecords()}
 	for _, record.Batch = range e.Body.Batches {
 		frames := record.Batch.Frames
-		for remaining := record.Batch.RecordCount; remaining > 0; remaining-- {
+		record.Offset += uint64(record.Batch.TrimmedCount)
+		for remaining := record.Batch.RecordCount - record.Batch.TrimmedCount; remaining > 0; remaining-- {
 			if record.Metadata, record.Data, frames, err = pb.ConsumeRecordFrame(frames); err != nil {
 				return fmt.Errorf("%w: entry %d, offset %d: %w", ErrDamaged, e.Index, record.Offset, err)
 			}

@@ -79,7 +79,7 @@ func (s *Store) Recount(groupID, fromIndex, throughIndex uint64, checkFile FileC
 	}
 	r.check.SideFileCount, r.check.VerifiedBytes = r.size.SideFileCount, r.size.TotalBytes()
 	r.check.LogChecksum = r.hasher.Sum64()
-	r.check.HasLogChecksum = fromIndex > log.GetBase().Index && throughIndex <= log.last.Index && r.firstDamage == nil
+	r.check.HasLogChecksum = fromIndex > log.GetBase().Index && throughIndex <= log.last.Index && r.firstDamage == nil && !r.hasHashedTrimmedEntry
 	return r.check, nil
 }
 
@@ -107,7 +107,8 @@ type recount struct {
 	firstDamage       *DamagedEntryError
 	damagedEntryCount int
 	// followsDamage means that the entry before nextIndex is damaged.
-	followsDamage bool
+	followsDamage         bool
+	hasHashedTrimmedEntry bool
 }
 
 func (r *recount) countDamagedEntry(damage *DamagedEntryError) bool {
@@ -157,8 +158,12 @@ func (r *recount) countEntry(index uint64, value []byte) error {
 	if r.fromIndex <= entry.Index && entry.Index <= r.throughIndex {
 		_, _ = r.hasher.Write(binary.BigEndian.AppendUint64(nil, entry.Term))
 		_, _ = r.hasher.Write(entry.Raft.Data)
+		r.hasHashedTrimmedEntry = r.hasHashedTrimmedEntry || entry.GetTrimmedEnd() > 0
 	}
 	for _, batch := range entry.Body.Batches {
+		if r.nextOffset += uint64(batch.TrimmedCount); r.nextOffset > r.firstOffset {
+			r.size.InlineBytes += batch.TrimmedBytes // The truncation has yet to reach this replica.
+		}
 		for frames := batch.Frames; len(frames) > 0; r.nextOffset++ {
 			var metadata, data []byte
 			if metadata, data, frames, err = pb.ConsumeRecordFrame(frames); err != nil {

@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 // The bound on dropped bytes is eight segments, which are 256 MiB at their full size.
@@ -19,11 +17,14 @@ func TestTruncatedRecordsOfARetainedBatchAreFreed(t *testing.T) {
 			n.runScript(fmt.Sprintf("create g%[1]d\nappend g%[1]d index=2 term=2 %[2]s\ncommit\ntruncate g%[1]d before=%[3]d\ncommit", groupID, sizes, recordCount-1))
 			require.EqualValues(t, recordBytes, n.logs[uint64(groupID)].GetSize().InlineBytes)
 		}
-		n.runCommand("compact")
-		var violation error
-		if droppedBytes := n.store.segments.GetSizeBytes() - groupCount*recordBytes; droppedBytes > maxDroppedBytes {
-			violation = fmt.Errorf("the segments keep %d dropped bytes, expected at most %d", droppedBytes, maxDroppedBytes)
+		trimmer := NewTrimmer(n.store)
+		for range 2 {
+			require.NoError(t, trimmer.TrimIfDue(t.Context()))
 		}
-		knownbug.ExpectFailure(t, "Truncated records stay on disk while their batch has a retained one", violation)
+		n.runScript("compact\nclose\nopen")
+		require.LessOrEqual(t, n.store.segments.GetSizeBytes()-groupCount*recordBytes, int64(maxDroppedBytes))
+		for groupID := uint64(4); groupID < 4+groupCount; groupID++ {
+			requireExactRecount(t, n.store, n.fs, groupID, n.models[groupID].countSize())
+		}
 	})
 }

@@ -10,13 +10,12 @@ func (s *Store) PlanTruncation(groupID uint64, base, applied Position, beforeOff
 		return nil, err
 	}
 	truncation := &pb.Truncation{BeforeOffset: beforeOffset, ThroughIndex: through.Index, Through: through.ToProto()}
-	if through.NextOffset < beforeOffset {
-		err = s.VisitRecords(groupID, through.Index+1, through.Index+1, 0, func(_ *Entry, record Record) bool {
-			if record.Offset < beforeOffset {
-				truncation.SkippedBytes += uint64(len(record.Metadata) + len(record.Data))
-			}
-			return record.Offset < beforeOffset
-		})
+	if through.NextOffset >= beforeOffset {
+		return truncation, nil
+	}
+	entry, err := s.readEntry(groupID, through.Index+1)
+	if err == nil {
+		truncation.SkippedBytes, err = entry.sumBytesBefore(beforeOffset)
 	}
 	return truncation, err
 }

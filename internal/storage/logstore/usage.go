@@ -34,12 +34,10 @@ func (s *Store) LocateRecord(groupID uint64, base, applied Position, offset uint
 	if err != nil {
 		return 0, 0, err
 	}
-	precedingBytes = previous.InlineBytes + previous.SideBytes
-	err = s.VisitRecords(groupID, previous.Index+1, previous.Index+1, 0, func(entry *Entry, record Record) bool {
-		if timeUnixMs = entry.Body.GetRecordTime(); record.Offset < offset {
-			precedingBytes += uint64(len(record.Metadata) + len(record.Data))
-		}
-		return record.Offset < offset
-	})
-	return precedingBytes, timeUnixMs, err
+	entry, err := s.readEntry(groupID, previous.Index+1)
+	if err != nil {
+		return 0, 0, err
+	}
+	precedingBytes, err = entry.sumBytesBefore(offset)
+	return previous.InlineBytes + previous.SideBytes + precedingBytes, entry.Body.TimeUnixMs, err
 }

@@ -21,7 +21,17 @@ type ValueSelector func(groupID uint64, snapshot pebble.Reader) (map[uint64][]by
 // that was found damaged. A concurrent commit that drops or overwrites the entry is
 // therefore either in the rows already, or in a layer that hides them.
 func (l *Log) Repair(ctx context.Context, groupIDs []uint64, selectValues ValueSelector) (repairedCount int, err error) {
-	r := &repair{rewrite: rewrite{log: l}, groups: map[uint64]indexRange{}, values: map[location][]byte{}}
+	return l.replaceEntries(ctx, groupIDs, selectValues, false)
+}
+
+// Replace is Repair for entries that need not be damaged. Each value must be equivalent to the stored one.
+func (l *Log) Replace(ctx context.Context, groupIDs []uint64, selectValues ValueSelector) error {
+	_, err := l.replaceEntries(ctx, groupIDs, selectValues, true)
+	return err
+}
+
+func (l *Log) replaceEntries(ctx context.Context, groupIDs []uint64, selectValues ValueSelector, replacesIntact bool) (repairedCount int, err error) {
+	r := &repair{replacesIntact: replacesIntact, rewrite: rewrite{log: l}, groups: map[uint64]indexRange{}, values: map[location][]byte{}}
 	err = l.runExclusively(ctx, func() error {
 		for _, groupID := range groupIDs {
 			if err := r.findDamaged(groupID, selectValues); err != nil {
@@ -56,6 +66,7 @@ type repair struct {
 	// needsCheckpoint means that one of these entries has no row yet.
 	needsCheckpoint bool
 	repairedCount   int
+	replacesIntact  bool
 }
 
 func (r *repair) findDamaged(groupID uint64, selectValues ValueSelector) error {
@@ -69,18 +80,43 @@ func (r *repair) findDamaged(groupID uint64, selectValues ValueSelector) error {
 	if err != nil || len(values) == 0 {
 		return err
 	}
-	view.OnDamage = func(damage *DamagedEntryError) bool {
-		if value, exists := values[damage.Index]; exists {
-			r.values[damage.location] = value
-			r.groups[groupID] = indexRange{cmp.Or(r.groups[groupID].first, damage.Index), damage.Index}
-			r.needsCheckpoint = r.needsCheckpoint || view.active.added.contains(damage.Index)
+	addEntry := func(index uint64, stored location) {
+		if value, exists := values[index]; exists {
+			r.values[stored] = value
+			r.groups[groupID] = indexRange{cmp.Or(r.groups[groupID].first, index), index}
+			r.needsCheckpoint = r.needsCheckpoint || view.active.added.contains(index)
 		}
+	}
+	indexes := slices.Sorted(maps.Keys(values))
+	if r.replacesIntact {
+		for _, index := range indexes {
+			if err := view.visitLocation(index, func(stored location) { addEntry(index, stored) }); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	view.OnDamage = func(damage *DamagedEntryError) bool {
+		addEntry(damage.Index, damage.location)
 		return true
 	}
-	indexes := slices.Collect(maps.Keys(values))
 	// An unreadable row must not prevent the other repairs.
 	_ = view.Visit(slices.Min(indexes), slices.Max(indexes), func(uint64, []byte) (bool, error) { return true, nil })
 	return nil
+}
+
+// visitLocation requires maintenanceToken, so that no layer is frozen. It may visit the row of a dropped entry.
+func (v *View) visitLocation(index uint64, visit func(location)) error {
+	if added := v.active.added; added.contains(index) {
+		visit(added.locations[index-added.first])
+		return nil
+	}
+	return visitRows(v.rows, v.groupID, indexRange{index, index}, func(row run) (bool, error) {
+		if row.contains(index) {
+			visit(row.locations[index-row.first])
+		}
+		return false, nil
+	})
 }
 
 func (r *repair) writeValues() (err error) {
