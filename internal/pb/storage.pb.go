@@ -2488,8 +2488,11 @@ type ReplicaCheck struct {
 	Errors         []string `protobuf:"bytes,9,rep,name=errors,proto3" json:"errors,omitempty"`
 	// The entries that cannot be read, in ascending order. damaged_count includes them.
 	DamagedEntries []*EntryRange `protobuf:"bytes,10,rep,name=damaged_entries,json=damagedEntries,proto3" json:"damaged_entries,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From format 4 on, log_checksum omits the truncated records of the first entry. This is then the
+	// replica's first offset, and otherwise 0. Only checksums with the same value are comparable.
+	ChecksumFirstOffset uint64 `protobuf:"varint,11,opt,name=checksum_first_offset,json=checksumFirstOffset,proto3" json:"checksum_first_offset,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ReplicaCheck) Reset() {
@@ -2590,6 +2593,13 @@ func (x *ReplicaCheck) GetDamagedEntries() []*EntryRange {
 		return x.DamagedEntries
 	}
 	return nil
+}
+
+func (x *ReplicaCheck) GetChecksumFirstOffset() uint64 {
+	if x != nil {
+		return x.ChecksumFirstOffset
+	}
+	return 0
 }
 
 // EntryRange holds the indexes from first through last.
@@ -2877,7 +2887,7 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"is_retired\x18- \x01(\bR\tisRetired\"_\n" +
 	"\rMemberProblem\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x123\n" +
-	"\aproblem\x18\x02 \x01(\x0e2\x19.sidelog.internal.ProblemR\aproblem\"\x91\x03\n" +
+	"\aproblem\x18\x02 \x01(\x0e2\x19.sidelog.internal.ProblemR\aproblem\"\xc5\x03\n" +
 	"\fReplicaCheck\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12!\n" +
 	"\flog_checksum\x18\x02 \x01(\x06R\vlogChecksum\x12(\n" +
@@ -2890,7 +2900,8 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"driftBytes\x12\x16\n" +
 	"\x06errors\x18\t \x03(\tR\x06errors\x12E\n" +
 	"\x0fdamaged_entries\x18\n" +
-	" \x03(\v2\x1c.sidelog.internal.EntryRangeR\x0edamagedEntries\"6\n" +
+	" \x03(\v2\x1c.sidelog.internal.EntryRangeR\x0edamagedEntries\x122\n" +
+	"\x15checksum_first_offset\x18\v \x01(\x04R\x13checksumFirstOffset\"6\n" +
 	"\n" +
 	"EntryRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +

@@ -850,6 +850,7 @@ func (m *ReplicaCheck) CloneVT() *ReplicaCheck {
 	r.DanglingCount = m.DanglingCount
 	r.DamagedCount = m.DamagedCount
 	r.DriftBytes = m.DriftBytes
+	r.ChecksumFirstOffset = m.ChecksumFirstOffset
 	if rhs := m.Errors; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2242,6 +2243,9 @@ func (this *ReplicaCheck) EqualVT(that *ReplicaCheck) bool {
 				return false
 			}
 		}
+	}
+	if this.ChecksumFirstOffset != that.ChecksumFirstOffset {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4533,6 +4537,11 @@ func (m *ReplicaCheck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ChecksumFirstOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChecksumFirstOffset))
+		i--
+		dAtA[i] = 0x58
+	}
 	if len(m.DamagedEntries) > 0 {
 		for iNdEx := len(m.DamagedEntries) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.DamagedEntries[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -5638,6 +5647,9 @@ func (m *ReplicaCheck) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ChecksumFirstOffset != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChecksumFirstOffset))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11148,6 +11160,25 @@ func (m *ReplicaCheck) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChecksumFirstOffset", wireType)
+			}
+			m.ChecksumFirstOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChecksumFirstOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16751,6 +16782,25 @@ func (m *ReplicaCheck) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChecksumFirstOffset", wireType)
+			}
+			m.ChecksumFirstOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChecksumFirstOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

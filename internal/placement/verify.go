@@ -175,6 +175,16 @@ func (g *groupCheck) isMember(storeID uint64) bool {
 	return member != nil && replica != nil && member.ReplicaId == replica.ReplicaId
 }
 
+// isComparable reports whether result has a checksum that starts at the latest first offset of any result.
+func (g *groupCheck) isComparable(result *pb.ReplicaCheck) bool {
+	for _, other := range g.results {
+		if other.GetCheck().GetChecksumFirstOffset() > result.ChecksumFirstOffset {
+			return false
+		}
+	}
+	return result.HasLogChecksum
+}
+
 // checkReplicas has each member recount, and hash the entries that all members have.
 func (v *verification) checkReplicas(ctx context.Context) {
 	ranges := map[uint64][]*metapb.IndexRange{}
@@ -184,9 +194,7 @@ func (v *verification) checkReplicas(ctx context.Context) {
 		common := &metapb.IndexRange{GroupId: groupID, ThroughIndex: math.MaxUint64}
 		for storeID, replica := range check.replicas {
 			if check.isMember(storeID) {
-				// After a truncation, each store may trim its first entry.
-				fromIndex := replica.FirstIndex + min(replica.FirstOffset, 1)
-				common.FromIndex, common.ThroughIndex = max(common.FromIndex, fromIndex), min(common.ThroughIndex, replica.AppliedIndex)
+				common.FromIndex, common.ThroughIndex = max(common.FromIndex, replica.FirstIndex), min(common.ThroughIndex, replica.AppliedIndex)
 				ranges[storeID] = append(ranges[storeID], common)
 			}
 		}
@@ -225,7 +233,7 @@ func (v *verification) isInconclusive(check *groupCheck) bool {
 	return slices.ContainsFunc(check.config.GetMembers(), func(member *pb.Member) bool {
 		result := check.results[member.StoreId].GetCheck()
 		_, isReachable := v.reachable[member.StoreId]
-		return isReachable && (result == nil || (check.hasCommon && !result.HasLogChecksum))
+		return isReachable && (result == nil || (check.hasCommon && !check.isComparable(result)))
 	})
 }
 
@@ -248,7 +256,7 @@ func (v *verification) recordGroup(groupID uint64, check *groupCheck) {
 			continue
 		}
 		v.recordReplica(groupID, fmt.Sprintf("group %q on node %s", check.name, address), result.Check, isCounted)
-		if check.hasCommon && result.Check.HasLogChecksum {
+		if check.hasCommon && check.isComparable(result.Check) {
 			checksums[result.Check.LogChecksum] = append(checksums[result.Check.LogChecksum], address)
 		}
 	}

@@ -25,6 +25,8 @@ func TestVerdictOnGroup(t *testing.T) {
 			&api.VerifyResponse{GroupCount: 1, ReplicaCount: 3, DriftBytes: 9, ErrorCount: 1}},
 		"truncated meanwhile": {func(g *groupCheck) { g.results[2].Check = &pb.ReplicaCheck{} }, true,
 			&api.VerifyResponse{GroupCount: 1, ReplicaCount: 3}},
+		"truncated inside an entry meanwhile": {func(g *groupCheck) { g.results[2].Check.LogChecksum, g.results[2].Check.ChecksumFirstOffset = 6, 3 }, true,
+			&api.VerifyResponse{GroupCount: 1, ReplicaCount: 3}},
 		"missing replica": {func(g *groupCheck) { delete(g.replicas, 3); delete(g.results, 3) }, true,
 			&api.VerifyResponse{GroupCount: 1, ReplicaCount: 2, UnreachableReplicaCount: 1, ErrorCount: 1}},
 		"removed replica": {func(g *groupCheck) { g.replicas[4] = &pb.ReplicaSummary{ReplicaId: 9} }, true,

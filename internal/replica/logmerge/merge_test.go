@@ -185,3 +185,18 @@ func TestMergeWithoutTermListsReportsWhatItCannotVerify(t *testing.T) {
 		require.Nil(t, report.UnverifiedOffsets)
 	})
 }
+
+// The copy got entry 3 from a peer that had trimmed it, and lacks the truncation's own entry.
+func TestMergeTruncatesBeforeTheRetainedRecordsOfATrimmedEntry(t *testing.T) {
+	t.Parallel()
+	log := modelLog{}.addEntry(2, 2).addEntry(2, 1)
+	log[1].NextOffset, log[1].Body.Batches[0].RecordCount, log[1].Body.Batches[0].TrimmedCount = 6, 4, 3
+	log[1].Raft.Data, _ = log[1].Body.MarshalVT()
+	sources := Sources{Nodes: []Source{newSource(log, log, 8)}}
+	described, err := sources.DescribeLog(t.Context())
+	require.NoError(t, err)
+	result, err := sources.Merge(t.Context(), described, &pb.CloneRequest{}, &recordingSink{t: t, records: map[uint64]string{}})
+	require.NoError(t, err)
+	require.Equal(t, []uint64{5, 6, 5, 2}, []uint64{result.Report.FirstOffset, result.Report.NextOffset, result.State.FirstOffset, result.State.TruncatedIndex})
+	require.Empty(t, result.Report.LostOffsets)
+}

@@ -2,7 +2,7 @@
 //
 // The result is the log that ends with the newest entry of any copy, as in a Raft election.
 // The origins of its terms give the term at each earlier index, and two entries with one
-// index and term are equal, so each entry can come from whichever copy has it intact.
+// index and term are equal but for truncated records, so each entry can come from whichever copy has it intact.
 package logmerge
 
 import (

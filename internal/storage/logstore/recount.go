@@ -73,13 +73,13 @@ func (s *Store) Recount(groupID, fromIndex, throughIndex uint64, checkFile FileC
 	}
 	if r.firstDamage != nil {
 		r.report("%d entries are damaged; the first: %v", r.damagedEntryCount, r.firstDamage)
-	} else if reported := log.GetSize(); reported != r.size && !log.lacksLastTotals {
+	} else if reported := log.GetSize(); reported != r.size && !log.lacksLastTotals && !r.awaitsTruncation {
 		r.check.DriftBytes = subtractAbsolute(reported.InlineBytes, r.size.InlineBytes) + subtractAbsolute(reported.SideBytes, r.size.SideBytes)
 		r.report("reported size %+v differs from the recount %+v", reported, r.size)
 	}
 	r.check.SideFileCount, r.check.VerifiedBytes = r.size.SideFileCount, r.size.TotalBytes()
 	r.check.LogChecksum = r.hasher.Sum64()
-	r.check.HasLogChecksum = fromIndex > log.GetBase().Index && throughIndex <= log.last.Index && r.firstDamage == nil && !r.hasHashedTrimmedEntry
+	r.check.HasLogChecksum = fromIndex > log.GetBase().Index && throughIndex <= log.last.Index && r.firstDamage == nil && !r.awaitsTruncation
 	return r.check, nil
 }
 
@@ -107,8 +107,9 @@ type recount struct {
 	firstDamage       *DamagedEntryError
 	damagedEntryCount int
 	// followsDamage means that the entry before nextIndex is damaged.
-	followsDamage         bool
-	hasHashedTrimmedEntry bool
+	followsDamage bool
+	// awaitsTruncation means that a peer has trimmed an entry beyond firstOffset, so that size and hash are not comparable.
+	awaitsTruncation bool
 }
 
 func (r *recount) countDamagedEntry(damage *DamagedEntryError) bool {
@@ -155,15 +156,14 @@ func (r *recount) countEntry(index uint64, value []byte) error {
 			return err
 		}
 	}
+	r.awaitsTruncation = r.awaitsTruncation || entry.GetTrimmedEnd() > r.firstOffset
 	if r.fromIndex <= entry.Index && entry.Index <= r.throughIndex {
-		_, _ = r.hasher.Write(binary.BigEndian.AppendUint64(nil, entry.Term))
-		_, _ = r.hasher.Write(entry.Raft.Data)
-		r.hasHashedTrimmedEntry = r.hasHashedTrimmedEntry || entry.GetTrimmedEnd() > 0
+		if err := r.hashEntry(entry); err != nil {
+			return err
+		}
 	}
 	for _, batch := range entry.Body.Batches {
-		if r.nextOffset += uint64(batch.TrimmedCount); r.nextOffset > r.firstOffset {
-			r.size.InlineBytes += batch.TrimmedBytes // The truncation has yet to reach this replica.
-		}
+		r.nextOffset += uint64(batch.TrimmedCount)
 		for frames := batch.Frames; len(frames) > 0; r.nextOffset++ {
 			var metadata, data []byte
 			if metadata, data, frames, err = pb.ConsumeRecordFrame(frames); err != nil {
@@ -182,6 +182,20 @@ func (r *recount) countEntry(index uint64, value []byte) error {
 	if entry.Body.Payload != nil {
 		return r.countFile(entry)
 	}
+	return nil
+}
+
+// hashEntry gives all copies of an entry one hash, however far each is trimmed. Before format 4 it hashes as earlier releases do.
+func (r *recount) hashEntry(entry *Entry) (err error) {
+	data := entry.Raft.Data
+	if entry.CountRecords() > 0 && r.nextOffset < r.firstOffset && (r.store.canUseFormat4() || entry.GetTrimmedEnd() > 0) {
+		if data, err = entry.marshalTrimmedBody(r.firstOffset); err != nil {
+			return fmt.Errorf("%w: entry %d: %w", ErrDamaged, entry.Index, err)
+		}
+		r.check.ChecksumFirstOffset = r.firstOffset
+	}
+	_, _ = r.hasher.Write(binary.BigEndian.AppendUint64(nil, entry.Term))
+	_, _ = r.hasher.Write(data)
 	return nil
 }
 

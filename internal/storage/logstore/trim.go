@@ -2,7 +2,6 @@ package logstore
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -21,6 +20,10 @@ const (
 	// Fewer than minTrimmedBytes, or than an eighth of the entry, are not worth a copy.
 	minTrimmedBytes = 4 << 10
 	trimGainDivisor = 8
+	// Truncated records within 1/toleratedSkippedDivisor of the segments stay, because no rewrite might follow their copies.
+	toleratedSkippedDivisor = 32
+	// One pass writes at most 1/trimSpaceDivisor of the available space.
+	trimSpaceDivisor = 4
 	// trimGroupCount bounds the entries that are in memory at once (I8).
 	trimGroupCount = 8
 )
@@ -53,8 +56,8 @@ func (e *Entry) sumBytesBefore(offset uint64) (sizeBytes uint64, err error) {
 	return sizeBytes, err
 }
 
-// encodeTrimmed is Encode without the frames of the records below offset.
-func (e *Entry) encodeTrimmed(offset uint64) ([]byte, error) {
+// marshalTrimmedBody returns the entry's data without the frames of the records below offset.
+func (e *Entry) marshalTrimmedBody(offset uint64) ([]byte, error) {
 	body, next := e.Body.CloneVT(), e.NextOffset-e.CountRecords()
 	for _, batch := range body.Batches {
 		for ; batch.TrimmedCount < batch.RecordCount && next+uint64(batch.TrimmedCount) < offset; batch.TrimmedCount++ {
@@ -66,8 +69,7 @@ func (e *Entry) encodeTrimmed(offset uint64) ([]byte, error) {
 		}
 		next += uint64(batch.RecordCount)
 	}
-	data, err := body.MarshalVT()
-	return append(appendEntryHeader(nil, e), data...), err
+	return body.MarshalVT()
 }
 
 func (s *Store) readEntry(groupID, index uint64) (entry *Entry, err error) {
@@ -77,57 +79,75 @@ func (s *Store) readEntry(groupID, index uint64) (entry *Entry, err error) {
 
 // trimState describes a group's first entry.
 type trimState struct {
-	index uint64
-	// checkedBytes is the log's SkippedBytes when the entry was last trimmed or found not to need it.
+	index, skippedBytes uint64
+	// checkedBytes is skippedBytes as of when the entry was last trimmed or found not to need it.
 	checkedBytes uint64
+	// untrimmedBytes is 0, or the size of a copy that did not fit plus skippedBytes as of then. It saves reading the entry in each pass.
+	untrimmedBytes uint64
 }
 
 // Trimmer frees the truncated records of retained entries. It requires that cluster version 4 is active.
 type Trimmer struct {
 	store *Store
-	// groups holds the groups whose first entry had truncated records in the previous pass.
-	groups map[uint64]trimState
+	// groups holds the groups whose first entry had truncated records in the latest pass.
+	groups map[uint64]*trimState
+	// roomBytes is what the current pass may still write.
+	roomBytes int64
 }
 
 // NewTrimmer returns the Trimmer of store.
 func NewTrimmer(store *Store) *Trimmer { return &Trimmer{store: store} }
 
 // TrimIfDue trims the entries that were first in the previous call too, unless their truncated records are tolerable.
+// The copies precede the rewrites that free the originals, so one call uses only a part of the available space, and no ballast (I15).
 func (t *Trimmer) TrimIfDue(ctx context.Context) error {
-	s, previous, due, dueBytes := t.store, t.groups, map[uint64]uint64{}, uint64(0)
-	t.groups = map[uint64]trimState{}
-	err := scan(s.reader, makePrefixBounds(prefixState), func(key, value []byte) error {
-		log, err := s.decodeState(getKeyPart(key, 0), value)
-		if err != nil || log.state.SkippedBytes < minTrimmedBytes {
-			return err
-		}
-		state := previous[log.groupID]
-		if state.index != log.base.Index+1 {
-			state = trimState{index: log.base.Index + 1}
-		} else if log.state.SkippedBytes >= state.checkedBytes+minTrimmedBytes {
-			due[log.groupID], dueBytes = log.state.SkippedBytes, dueBytes+log.state.SkippedBytes-state.checkedBytes
-		}
-		t.groups[log.groupID] = state
-		return nil
-	})
-	if err != nil || int64(dueBytes) <= s.getToleratedGarbageBytes() {
+	s := t.store
+	dueIDs, dueBytes, err := t.listDueGroups()
+	if err != nil || dueBytes <= max(s.getToleratedGarbageBytes(), s.segments.GetSizeBytes()/toleratedSkippedDivisor) {
 		return err
 	}
-	for groupIDs := range slices.Chunk(slices.Sorted(maps.Keys(due)), trimGroupCount) {
+	t.roomBytes = s.getSpace().AvailableBytes / trimSpaceDivisor
+	for groupIDs := range slices.Chunk(dueIDs, trimGroupCount) {
 		err := s.segments.Replace(ctx, groupIDs, func(groupID uint64, snapshot pebble.Reader) (map[uint64][]byte, error) {
-			return s.selectTrimmedEntry(ctx, groupID, snapshot)
+			return t.selectTrimmedEntry(ctx, groupID, snapshot)
 		})
 		if err != nil {
+			for _, groupID := range groupIDs {
+				delete(t.groups, groupID) // A later pass tries again.
+			}
 			return markDamage(err)
-		}
-		for _, groupID := range groupIDs {
-			t.groups[groupID] = trimState{t.groups[groupID].index, due[groupID]}
 		}
 	}
 	return nil
 }
 
-func (s *Store) selectTrimmedEntry(ctx context.Context, groupID uint64, snapshot pebble.Reader) (map[uint64][]byte, error) {
+// listDueGroups updates t.groups. dueBytes is the size of the listed groups' truncated records that no pass has handled.
+func (t *Trimmer) listDueGroups() (groupIDs []uint64, dueBytes int64, err error) {
+	previous := t.groups
+	t.groups = map[uint64]*trimState{}
+	err = scan(t.store.reader, makePrefixBounds(prefixState), func(key, value []byte) error {
+		log, err := t.store.decodeState(getKeyPart(key, 0), value)
+		if err != nil || log.state.SkippedBytes < minTrimmedBytes {
+			return err
+		}
+		state := previous[log.groupID]
+		if state == nil || state.index != log.base.Index+1 {
+			state = &trimState{index: log.base.Index + 1}
+		} else if log.state.SkippedBytes >= state.checkedBytes+minTrimmedBytes {
+			groupIDs, dueBytes = append(groupIDs, log.groupID), dueBytes+int64(log.state.SkippedBytes-state.checkedBytes)
+		}
+		state.skippedBytes, t.groups[log.groupID] = log.state.SkippedBytes, state
+		return nil
+	})
+	return groupIDs, dueBytes, err
+}
+
+// selectTrimmedEntry is a segmentlog.ValueSelector. The entry is applied, so no overwrite can follow snapshot.
+func (t *Trimmer) selectTrimmedEntry(ctx context.Context, groupID uint64, snapshot pebble.Reader) (map[uint64][]byte, error) {
+	s, state := t.store, t.groups[groupID]
+	if int64(state.untrimmedBytes)-int64(state.skippedBytes) > t.roomBytes {
+		return nil, nil
+	}
 	log, err := s.loadState(snapshot, groupID)
 	if log == nil || log.state.SkippedBytes == 0 {
 		return nil, err
@@ -140,9 +160,15 @@ func (s *Store) selectTrimmedEntry(ctx context.Context, groupID uint64, snapshot
 	if entry == nil {
 		return nil, err
 	}
-	value, err := entry.encodeTrimmed(log.state.FirstOffset)
-	if sizeBytes := len(entry.Raft.Data); err != nil || sizeBytes-len(value) < sizeBytes/trimGainDivisor {
-		return nil, err
+	data, err := entry.marshalTrimmedBody(log.state.FirstOffset)
+	switch sizeBytes := len(entry.Raft.Data); {
+	case err != nil || sizeBytes-len(data) < sizeBytes/trimGainDivisor:
+		state.checkedBytes = state.skippedBytes
+		return nil, nil // Recount reports a malformed entry.
+	case int64(len(data)) > t.roomBytes:
+		state.untrimmedBytes = state.skippedBytes + uint64(len(data))
+		return nil, nil
 	}
-	return map[uint64][]byte{entry.Index: value}, nil
+	state.checkedBytes, t.roomBytes = state.skippedBytes, t.roomBytes-int64(len(data))
+	return map[uint64][]byte{entry.Index: append(appendEntryHeader(nil, entry), data...)}, nil
 }

@@ -17,10 +17,7 @@ func TestTruncatedRecordsOfARetainedBatchAreFreed(t *testing.T) {
 			n.runScript(fmt.Sprintf("create g%[1]d\nappend g%[1]d index=2 term=2 %[2]s\ncommit\ntruncate g%[1]d before=%[3]d\ncommit", groupID, sizes, recordCount-1))
 			require.EqualValues(t, recordBytes, n.logs[uint64(groupID)].GetSize().InlineBytes)
 		}
-		trimmer := NewTrimmer(n.store)
-		for range 2 {
-			require.NoError(t, trimmer.TrimIfDue(t.Context()))
-		}
+		n.trimEntries()
 		n.runScript("compact\nclose\nopen")
 		require.LessOrEqual(t, n.store.segments.GetSizeBytes()-groupCount*recordBytes, int64(maxDroppedBytes))
 		for groupID := uint64(4); groupID < 4+groupCount; groupID++ {

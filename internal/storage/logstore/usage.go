@@ -39,5 +39,5 @@ func (s *Store) LocateRecord(groupID uint64, base, applied Position, offset uint
 		return 0, 0, err
 	}
 	precedingBytes, err = entry.sumBytesBefore(offset)
-	return previous.InlineBytes + previous.SideBytes + precedingBytes, entry.Body.TimeUnixMs, err
+	return previous.InlineBytes + previous.SideBytes + precedingBytes, entry.Body.GetRecordTime(), err
 }
