@@ -75,10 +75,12 @@ func (r *httpPageRead) writeEvents(message *api.SubscribeResponse, _ *memory.Cha
 			return event.Error
 		}
 		page := event.Page
+		// A page whose records are all skipped is written too, because it has suppressed a heartbeat.
+		hasRecords := len(page.Records) > 0
 		r.skipEarlierRecords(page)
 		fromOffset := r.read.FromOffset
 		r.read.FromOffset += uint64(len(page.Records))
-		if isLast := page.Sealed && r.read.FromOffset >= page.NextOffset; isLast || len(page.Records) > 0 {
+		if isLast := page.Sealed && r.read.FromOffset >= page.NextOffset; isLast || hasRecords {
 			if err = r.writePage(page, fromOffset); err == nil && isLast {
 				return errGroupSealed
 			}

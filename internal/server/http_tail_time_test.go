@@ -9,6 +9,24 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func TestTailThatSkipsEarlierRecordsIsNotSilent(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, Config{})
+	leader, _ := c.createGroup(c.addresses[0], "g")
+	tail := c.startTail(leader, fmt.Sprint("from_time=", time.Now().Add(time.Hour).UnixMilli()))
+	require.Zero(t, decodeLine(t, tail).NextFrom)
+	c.appendRecord(leader, "g", nil)
+	// A skipped record suppresses a heartbeat, so its page must take that place.
+	for lineCount := 0; ; lineCount++ {
+		page := decodeLine(t, tail)
+		require.Empty(t, page.Records)
+		if page.NextFrom == 1 {
+			break
+		}
+		require.Less(t, lineCount, 10, "only heartbeats followed the skipped record")
+	}
+}
+
 func TestTailFromAFutureTimeStartsAtThatTime(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, Config{})
