@@ -22,6 +22,23 @@ func TestNewStreamStartsAtPositionZero(t *testing.T) {
 	})
 }
 
+func TestBatchThatOvertakesItsPredecessorIsNoStreamConflict(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g := c.createGroup()
+		tryBatch := func(position, minSequence uint64) error {
+			options := makeStreamOptions(position)
+			options.Producer = &api.Producer{Id: 9, Sequence: position + 1, MinSequence: minSequence, PreviousSequence: position}
+			_, err := g.tryAppend(nil, options)
+			return err
+		}
+		requireCode(t, api.Code_CODE_OUT_OF_ORDER, tryBatch(1, 1))
+		require.NoError(t, tryBatch(0, 1))
+		requireCode(t, api.Code_CODE_OUT_OF_ORDER, tryBatch(2, 1))
+		// The producer has given up the predecessor.
+		requireCode(t, api.Code_CODE_KEY_CONFLICT, tryBatch(2, 3))
+	})
+}
+
 func TestDeposedLeaderDeniesNoSequence(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		g := c.createGroup()

@@ -119,14 +119,20 @@ func (a *Append) checkExpiration(s *sequencer, producer *pb.ProducerState) *api.
 	return err
 }
 
+// lacksPredecessor reports whether the producer's previous append is neither in the log nor given up.
+func (a *Append) lacksPredecessor(s *sequencer) bool {
+	producer, previous := s.findProducer(a.Batch.ProducerId), a.Options.GetProducer().GetPreviousSequence()
+	return a.Batch.ProducerId != 0 && previous != 0 && previous >= max(a.Batch.MinSequence, producer.GetMinSequence()) && findResult(producer, previous) == nil
+}
+
 func (a *Append) checkOrder(s *sequencer) *api.Error {
 	if a.Batch.ProducerId == 0 || a.CheckOnly {
 		return nil
 	}
 	producer := s.findProducer(a.Batch.ProducerId)
 	minSequence := max(a.Batch.MinSequence, producer.GetMinSequence())
-	if previous := a.Options.GetProducer().GetPreviousSequence(); previous != 0 && previous >= minSequence && findResult(producer, previous) == nil {
-		return api.Refusedf(api.Code_CODE_OUT_OF_ORDER, "previous_sequence %d of producer %x is not in group %s", previous, a.Batch.ProducerId, s.getTarget())
+	if a.lacksPredecessor(s) {
+		return api.Refusedf(api.Code_CODE_OUT_OF_ORDER, "previous_sequence %d of producer %x is not in group %s", a.Options.Producer.PreviousSequence, a.Batch.ProducerId, s.getTarget())
 	}
 	if results := producer.GetResults(); len(results) >= api.MaxProducerWindow &&
 		!slices.ContainsFunc(results, func(result *pb.AppendResult) bool { return result.Sequence < minSequence }) {

@@ -180,7 +180,12 @@ func (a *Append) resolveKeyDuplicate(s *sequencer) (*pb.AppendResult, *api.Error
 	case len(a.Batch.KeyHash) == 0:
 		return nil, nil
 	case a.Options.GetStream() != nil:
-		return a.continueStream(s)
+		result, err := a.continueStream(s)
+		if err != nil && a.lacksPredecessor(s) {
+			// The stream may yet reach this position. checkOrder has the batch sent again.
+			return nil, nil
+		}
+		return result, err
 	case a.Options.GetImportFile() != nil:
 		var check *api.ImportCheck
 		query := ImportQuery{JobID: a.Batch.JobId, File: a.Options.ImportFile, Digest: a.Batch.Digest, MetadataHash: a.Batch.MetadataHash}
