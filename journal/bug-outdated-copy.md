@@ -39,7 +39,8 @@ A bound needs one of two proofs. Reports carry the boot ID of their query, so al
    the entry. This proof lets a group of 5, or a new learner, go on while a voter is dead. An idle leader proposes an empty entry for it.
 
 A copy may have forgotten whole replicas, so each replica that it gets later is confirmed too. That alone would stall a new group while one
-founder is down. A handshake therefore names the highest group ID that its sender has held, which is a report of an empty log for every later group.
+founder is down. The meta leader's confirmed answers therefore name the next group ID, and groups from the first such ID on need no bound.
+The fix caused [four needless or unexplained waits](bug-reboot-availability.md).
 
 The marker is now renamed before every commit is acknowledged. The rename needs no sync: only a reboot loses it, and
 [a reboot proves nothing anyway](bug-old-disk-image.md). That replaced the synced rename after an idle tick.
@@ -48,6 +49,7 @@ The marker is now renamed before every commit is acknowledged. The rename needs 
 |---|---|
 | Sync the position before counting an acknowledgement | One more sync in series on the leader, and it fixes only the first row. |
 | Reports from three of the four other voters | The fourth may be a candidate or leader that still counts the forgotten message, and completes its quorum later. |
+| Count a voter whose store is lost as an empty log | It has forgotten, so it is no witness. Its lost store or unmounted disk may hold the only copy of a record, whose offset would be reused without an error. |
 | Always all voters | One dead voter would keep a learner out, and so prevent its own replacement. |
 
 ## Cost

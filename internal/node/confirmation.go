@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/storage/identity"
 	"github.com/milvale/sidelog/internal/storage/logstore"
@@ -20,12 +19,10 @@ const (
 	confirmationLogInterval = 30 * time.Second
 )
 
-// confirmationMonitor is what a node knows about its own confirmation, and tells its peers for theirs.
+// confirmationMonitor is what a node knows about its own confirmation.
 type confirmationMonitor struct {
 	// peers is nil unless the store may lack writes.
 	peers *identity.Confirmations
-	// maxGroupID is the max_group_id of the node's handshakes.
-	maxGroupID atomic.Uint64
 	// unconfirmed is the result of the last check, or nil.
 	unconfirmed atomic.Pointer[replica.UnconfirmedReplicas]
 }
@@ -38,30 +35,11 @@ func (m *confirmationMonitor) getPeerConfirmations() replica.PeerConfirmations {
 	return m.peers
 }
 
-// recordGroups must precede the first handshake.
-func (m *confirmationMonitor) recordGroups(contents *logstore.Contents) {
-	m.recordGroup(replica.MetaGroupID)
-	for groupID := range contents.Tombstones {
-		m.recordGroup(groupID)
+// RecordUnusedGroupIDs takes the IDs from firstID to endID, without endID, which a quorum of the meta group has confirmed as unused since this node's start.
+func (n *Node) RecordUnusedGroupIDs(firstID, endID uint64) {
+	if n.confirmation.peers.RecordUnusedGroupIDs(identity.GroupIDRange{First: firstID, End: endID}) {
+		n.config.Logger.Info("no later group needs a confirmation of the data directory", "first_group_id", firstID)
 	}
-	for _, stored := range contents.Replicas {
-		m.recordGroup(stored.Log.GroupID())
-	}
-}
-
-// recordGroup must precede the first message of the group's replica.
-func (m *confirmationMonitor) recordGroup(groupID uint64) {
-	for former := m.maxGroupID.Load(); former < groupID && !m.maxGroupID.CompareAndSwap(former, groupID); {
-		former = m.maxGroupID.Load()
-	}
-}
-
-// getMaxGroupID returns 0 while a peer may not understand a log report.
-func (n *Node) getMaxGroupID() uint64 {
-	if n.GetRequiredVersion() < pb.ClusterVersion4 {
-		return 0
-	}
-	return n.confirmation.maxGroupID.Load()
 }
 
 // describeUnconfirmed returns the number of replicas that have waited for seconds, and the addresses that they wait for.
@@ -77,7 +55,7 @@ func (n *Node) describeUnconfirmed() (replicaCount uint64, awaitedAddresses []st
 	return unconfirmed.OverdueCount, slices.Compact(awaitedAddresses)
 }
 
-// newConfirmationChecker returns a step that saves the peers' handshakes, and logs which replicas wait.
+// newConfirmationChecker returns a step that saves the confirmations, and logs which replicas wait.
 func (n *Node) newConfirmationChecker() func() error {
 	var warningTime time.Time
 	isConfirmed := false

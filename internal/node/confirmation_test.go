@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/storage/identity"
+	"github.com/milvale/sidelog/internal/storage/logstore"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
@@ -112,6 +114,9 @@ func TestClusterThatRebootsConfirmsItself(t *testing.T) {
 		g.requireRecordsOnAll(0, []byte("on all"), []byte("on two"), []byte("new"))
 
 		// The confirmations are durable, and cover a group that is created while a founder is down.
+		for _, n := range c.nodes {
+			n.RecordUnusedGroupIDs(c.nextGroupID, catalog.GenerationStride)
+		}
 		time.Sleep(2 * confirmationCheckInterval)
 		c.nodes[0].stop()
 		for _, n := range c.nodes[1:] {
@@ -126,6 +131,29 @@ func TestClusterThatRebootsConfirmsItself(t *testing.T) {
 			require.NoError(t, n.CreateReplicas(t.Context(), []*pb.Descriptor{descriptor}))
 		}
 		later.appendRecords([]byte("without node 0"))
+	})
+}
+
+func TestUnusedGroupIDsCoverOneGenerationAndOneReboot(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		const stride = catalog.GenerationStride
+		n := c.nodes[2]
+		listNewGroups := func() []uint64 {
+			return slices.DeleteFunc([]uint64{4, 5, stride + 4, stride + 5}, func(groupID uint64) bool { return !n.confirmation.peers.IsNewGroup(groupID) })
+		}
+		n.stop()
+		n.startAfterReboot()
+		n.RecordUnusedGroupIDs(5, stride)
+		n.RecordUnusedGroupIDs(6, stride)
+		require.Equal(t, []uint64{5}, listNewGroups())
+		n.RecordUnusedGroupIDs(stride+5, 2*stride)
+		n.RecordUnusedGroupIDs(4, stride)
+		time.Sleep(2 * confirmationCheckInterval)
+		n.restart()
+		require.Equal(t, []uint64{stride + 5}, listNewGroups())
+		n.stop()
+		n.startAfterReboot()
+		require.Empty(t, listNewGroups())
 	})
 }
 
@@ -165,6 +193,16 @@ func TestStampExposesAnImageThatLacksOnlyTheLastCommit(t *testing.T) {
 func TestStampProvesNothingIfItMayBeOutdated(t *testing.T) {
 	for name, prepare := range map[string]func(*testing.T, *testNode){
 		"deleted": func(t *testing.T, n *testNode) { require.NoError(t, os.RemoveAll(n.options.StampDirectory)) },
+		"restored": func(t *testing.T, n *testNode) {
+			stamps := filepath.Join(t.TempDir(), "stamps")
+			n.start()
+			require.NoError(t, os.CopyFS(stamps, os.DirFS(n.options.StampDirectory)))
+			for range 2 {
+				require.NoError(t, n.writer.Commit(t.Context(), logstore.NewTombstone(2, 1)))
+			}
+			n.stop()
+			n.options.StampDirectory = stamps
+		},
 		"omitted in one run": func(_ *testing.T, n *testNode) {
 			stampDirectory := n.options.StampDirectory
 			n.options.StampDirectory = ""
@@ -230,5 +268,13 @@ func TestRebootBelowVersion4WaitsForEveryVoterAndStoresNothingNew(t *testing.T) 
 		c.nodes[0].stop()
 		n.restart()
 		g.appendRecords([]byte("without node 0"))
+
+		// Version 4 stores the confirmation, so it also holds for voters that join later.
+		require.NoError(t, n.RaiseClusterVersion(pb.ClusterVersion4, 0))
+		time.Sleep(time.Second)
+		require.NoError(t, n.directory.UpdateRecord(func(r *identity.Record) { r.ConfirmedBy = nil }))
+		c.stopNodes()
+		n.start()
+		require.Zero(t, n.countUnconfirmed())
 	})
 }

@@ -58,7 +58,6 @@ func (h workerHost) GetClusterVersion() uint32 { return h.node.GetClusterVersion
 func (h workerHost) Now() time.Time { return time.Now() }
 
 func (h workerHost) ReplicaChanged(previous, current *pb.Descriptor) {
-	h.node.confirmation.recordGroup(current.GetGroupId())
 	for _, storeID := range h.node.updateReplica(previous, current) {
 		if storeID != h.node.storeID {
 			h.node.transport.AddPeer(storeID)

@@ -195,7 +195,6 @@ func (n *Node) openStores() (contents *logstore.Contents, err error) {
 }
 
 func (n *Node) start(contents *logstore.Contents) error {
-	n.confirmation.recordGroups(contents)
 	n.createParts()
 	n.checkLastSeenPositions()
 	for groupID, replicaID := range contents.Tombstones {

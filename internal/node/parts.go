@@ -24,7 +24,7 @@ func (n *Node) createParts() {
 	n.transport = transport.New(transport.Config{
 		StoreID: n.storeID, Address: n.config.Address, Dial: n.config.Dial, Handler: peerHandler{n}, Logger: n.config.Logger,
 		GetMinWireVersion: n.GetRequiredVersion, Memory: n.config.Memory, Clock: n.config.Clock, Degradation: n.degradation.Detector,
-		Scheduler: n.scheduler, GetMaxGroupID: n.getMaxGroupID, OnHello: n.confirmation.peers.AddPeer,
+		Scheduler: n.scheduler,
 	})
 	n.clocks = &clockMonitor{lifecycle: n.lifecycle, wall: n.config.Clock, transport: n.transport}
 	n.clocks.observeOwnClock()

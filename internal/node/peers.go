@@ -73,6 +73,7 @@ func (h peerHandler) CheckOwnPosition(peer uint64, lastSeen transport.SyncPositi
 	if h.ctx.Err() != nil {
 		return fmt.Errorf("the store has stopped: %w", context.Cause(h.ctx))
 	}
+	h.confirmation.peers.AddPeer(peer)
 	return nil
 }
 

@@ -245,10 +245,7 @@ type PeerHello struct {
 	// The last position that the sender saw from the receiver.
 	LastSeenPeerPosition *PeerSyncPosition `protobuf:"bytes,11,opt,name=last_seen_peer_position,json=lastSeenPeerPosition,proto3" json:"last_seen_peer_position,omitempty"`
 	// The sender's health, encoded as in a ping.
-	Health uint32 `protobuf:"varint,12,opt,name=health,proto3" json:"health,omitempty"`
-	// No group with a higher ID has had a replica on the sender. It is 0
-	// until the sender requires cluster version 4, and so answers log queries.
-	MaxGroupId    uint64 `protobuf:"varint,13,opt,name=max_group_id,json=maxGroupId,proto3" json:"max_group_id,omitempty"`
+	Health        uint32 `protobuf:"varint,12,opt,name=health,proto3" json:"health,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -363,13 +360,6 @@ func (x *PeerHello) GetLastSeenPeerPosition() *PeerSyncPosition {
 func (x *PeerHello) GetHealth() uint32 {
 	if x != nil {
 		return x.Health
-	}
-	return 0
-}
-
-func (x *PeerHello) GetMaxGroupId() uint64 {
-	if x != nil {
-		return x.MaxGroupId
 	}
 	return 0
 }
@@ -508,7 +498,7 @@ const file_internal_pb_transport_proto_rawDesc = "" +
 	"\x10PeerSyncPosition\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x1d\n" +
 	"\n" +
-	"sync_count\x18\x02 \x01(\x04R\tsyncCount\"\xe6\x04\n" +
+	"sync_count\x18\x02 \x01(\x04R\tsyncCount\"\xc4\x04\n" +
 	"\tPeerHello\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12\x1f\n" +
 	"\vmin_version\x18\x02 \x01(\rR\n" +
@@ -526,9 +516,7 @@ const file_internal_pb_transport_proto_rawDesc = "" +
 	"\rsync_position\x18\n" +
 	" \x01(\v2\".sidelog.internal.PeerSyncPositionR\fsyncPosition\x12Y\n" +
 	"\x17last_seen_peer_position\x18\v \x01(\v2\".sidelog.internal.PeerSyncPositionR\x14lastSeenPeerPosition\x12\x16\n" +
-	"\x06health\x18\f \x01(\rR\x06health\x12 \n" +
-	"\fmax_group_id\x18\r \x01(\x04R\n" +
-	"maxGroupId\"M\n" +
+	"\x06health\x18\f \x01(\rR\x06health\"M\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rKIND_LIVENESS\x10\x01\x12\r\n" +

@@ -57,7 +57,6 @@ func (m *PeerHello) CloneVT() *PeerHello {
 	r.SyncPosition = m.SyncPosition.CloneVT()
 	r.LastSeenPeerPosition = m.LastSeenPeerPosition.CloneVT()
 	r.Health = m.Health
-	r.MaxGroupId = m.MaxGroupId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -168,9 +167,6 @@ func (this *PeerHello) EqualVT(that *PeerHello) bool {
 		return false
 	}
 	if this.Health != that.Health {
-		return false
-	}
-	if this.MaxGroupId != that.MaxGroupId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -309,11 +305,6 @@ func (m *PeerHello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.MaxGroupId != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxGroupId))
-		i--
-		dAtA[i] = 0x68
 	}
 	if m.Health != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Health))
@@ -588,9 +579,6 @@ func (m *PeerHello) SizeVT() (n int) {
 	}
 	if m.Health != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Health))
-	}
-	if m.MaxGroupId != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxGroupId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1017,25 +1005,6 @@ func (m *PeerHello) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Health |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 13:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MaxGroupId", wireType)
-			}
-			m.MaxGroupId = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.MaxGroupId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1807,25 +1776,6 @@ func (m *PeerHello) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Health |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 13:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MaxGroupId", wireType)
-			}
-			m.MaxGroupId = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.MaxGroupId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -28,6 +28,7 @@ type Node interface {
 	SalvageFormerStores(ctx context.Context) ([]*pb.Descriptor, error)
 	GetListedGeneration() uint64
 	SetListedGeneration(generation uint64) error
+	RecordUnusedGroupIDs(firstID, endID uint64)
 	SetAddresses(addresses map[uint64]string) error
 	ListAddresses() map[uint64]string
 	SetDefaultRetention(retention *api.Retention) error

@@ -96,7 +96,7 @@ func checkMajorityLost(name string, replicas map[uint64]*pb.ReplicaSummary) erro
 	voters := catalog.ListVoters(config)
 	reachable := slices.DeleteFunc(slices.Clone(voters), func(storeID uint64) bool { return replicas[storeID] == nil })
 	voting := slices.DeleteFunc(slices.Clone(reachable), func(storeID uint64) bool { return replicas[storeID].WithholdsVote })
-	canElectLeader := func(electors []uint64) bool {
+	canElectLeader := func(electors []uint64, minVoteCount int) bool {
 		return len(electors) >= config.GetQuorum() && slices.ContainsFunc(electors, func(storeID uint64) bool {
 			candidate, voteCount := replicas[storeID], 0
 			for _, voterID := range electors {
@@ -105,13 +105,14 @@ func checkMajorityLost(name string, replicas map[uint64]*pb.ReplicaSummary) erro
 				}
 			}
 			// The summaries are not of one instant, so a leader's may be behind its followers'.
-			return candidate.HaltCause == "" && !candidate.HasDamagedTail && (voteCount >= config.GetQuorum() || candidate.LeaderStoreId == storeID)
+			return candidate.HaltCause == "" && !candidate.HasDamagedTail && (voteCount >= minVoteCount || candidate.LeaderStoreId == storeID)
 		})
 	}
-	if canElectLeader(voting) {
+	if canElectLeader(voting, config.GetQuorum()) {
 		return api.Refusedf(api.Code_CODE_CONFLICT, "group %q needs no recovery: %d of its %d voters are reachable", name, len(reachable), len(voters))
 	}
-	if len(reachable) == len(voters) && canElectLeader(reachable) {
+	// A replica that withholds its vote will give it only to the newest log.
+	if len(reachable) == len(voters) && canElectLeader(reachable, len(voters)) {
 		return api.Refusedf(api.Code_CODE_UNAVAILABLE, "all %d voters of group %q are reachable, and %d of them wait for the others' answers", len(voters), name, len(voters)-len(voting))
 	}
 	// Its nodes may reach voters that this node cannot. A leader without a quorum steps down within seconds.

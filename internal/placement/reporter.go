@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/control"
 	"github.com/milvale/sidelog/internal/placement/metapb"
 	"github.com/milvale/sidelog/internal/wakeup"
@@ -176,6 +177,10 @@ func (r *reporter) applyResponse(response *metapb.ReportResponse, requestTime ti
 		return nil
 	}
 	r.catalogOffset = response.CatalogOffset
+	if firstID := response.NextGroupId; firstID != 0 {
+		// The leader may not know of a later generation, whose groups have higher IDs.
+		r.node.RecordUnusedGroupIDs(firstID, (catalog.GetGeneration(firstID)+1)*catalog.GenerationStride)
+	}
 	if err := r.storeDefaultRetention(response, requestTime); err != nil {
 		return fmt.Errorf("store the default retention: %w", err)
 	}

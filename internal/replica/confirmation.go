@@ -1,7 +1,7 @@
 package replica
 
 // A store that may be an old copy or disk image may have forgotten entries, terms and votes, and whole
-// replicas (I7). Each of its replicas, and each that it gets later, therefore passes two stages:
+// replicas (I7). Each of its replicas, and each that it later gets of an older group, therefore passes two stages:
 //
 //  1. It discards every Raft message until the other voters' reports bound what it may have promised.
 //  2. It follows leaders from the bound's term on, but gives no vote in that term, and none to a
@@ -37,13 +37,14 @@ const (
 	overdueConfirmationTicks = 30
 )
 
-// PeerConfirmations holds the handshakes since the store may have lost writes. Its methods must not block.
+// PeerConfirmations holds what the store has learned since it may have lost writes. Its methods must not block.
 type PeerConfirmations interface {
 	// GetCopyID differs for each start that may have lost writes. It is 0 until the store requires cluster version 4.
 	GetCopyID() uint64
-	// GetMaxGroupID returns an ID above which the peer had held no group at a handshake.
-	// It is 0 for a peer that cannot report its logs, and whose handshake is its only confirmation.
-	GetMaxGroupID(storeID uint64) (maxGroupID uint64, hasConnected bool)
+	// IsConfirmedBy reports a handshake from below that version, which replaces the peer's reports.
+	IsConfirmedBy(storeID uint64) bool
+	// IsNewGroup reports whether the group is known to be younger than that start.
+	IsNewGroup(groupID uint64) bool
 }
 
 // logEnd is the last entry of a log.
@@ -77,16 +78,20 @@ type confirmation struct {
 	hasBound bool
 	minTerm  uint64
 	minEnd   logEnd
+	// isBoundSaved means that the store has, or is writing, the present bound.
+	isBoundSaved bool
 
 	startTick, nextQueryTick, queryTicks uint64
 }
 
-// getConfirmedValueName names the value of the main store that marks a group's replica as confirmed.
+// getConfirmedValueName names the value of the main store that marks a group's replica as confirmed. In stage 2 a storedBound follows the mark.
 func getConfirmedValueName(groupID uint64) string { return fmt.Sprint("confirmed/", groupID) }
 
 func (s *Set) encodeConfirmedValue(replicaID uint64) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, s.Confirmations.GetCopyID()), replicaID)
 }
+
+type storedBound struct{ MinTerm, EndTerm, EndIndex uint64 }
 
 // getQueryContext ties a report to this boot, so that a delayed one proves nothing.
 func (s *Set) getQueryContext() []byte {
@@ -110,8 +115,15 @@ func (r *replica) startConfirmation() {
 		return
 	}
 	stored, err := s.Store.GetValue(getConfirmedValueName(groupID))
-	if err != nil || !bytes.Equal(stored, s.encodeConfirmedValue(r.id)) {
-		s.getOrAddConfirmation(groupID, r.id)
+	encodedBound, isMarked := bytes.CutPrefix(stored, s.encodeConfirmedValue(r.id))
+	if isMarked = isMarked && err == nil; isMarked && len(encodedBound) == 0 {
+		return
+	}
+	c := s.getOrAddConfirmation(groupID, r.id)
+	var bound storedBound
+	if _, err := binary.Decode(encodedBound, binary.BigEndian, &bound); isMarked && err == nil {
+		c.setBound(bound.MinTerm, logEnd{bound.EndTerm, bound.EndIndex})
+		c.isBoundSaved = true
 	}
 }
 
@@ -129,7 +141,7 @@ func (s *Set) dropConfirmation(write *logstore.Write, replicaID uint64) *logstor
 // checkConfirmed reports whether the replica has left stage 1.
 func (r *replica) checkConfirmed() bool {
 	c := r.set.unconfirmed[r.log.GroupID()]
-	return c == nil || c.hasBound || r.set.updateBound(c, cmp.Or(r.latestDescriptor, r.getDescriptor()))
+	return c == nil || (c.hasBound && c.descriptor != nil) || r.set.updateBound(c, cmp.Or(r.latestDescriptor, r.getDescriptor()))
 }
 
 // isBehindBound reports whether the replica is in stage 1, or lacks the entry of its bound.
@@ -146,10 +158,8 @@ func (c *confirmation) listRequiredMembers() []*pb.Member {
 	})
 }
 
-// needsQuery reports whether only a report can tell what the peer holds of the group.
-func (s *Set) needsQuery(c *confirmation, storeID uint64) bool {
-	maxGroupID, hasConnected := s.Confirmations.GetMaxGroupID(storeID)
-	return hasConnected && c.groupID <= maxGroupID
+func (s *Set) needsQuery(storeID uint64) bool {
+	return s.Confirmations.GetCopyID() != 0 && !s.Confirmations.IsConfirmedBy(storeID)
 }
 
 // updateBound applies the first proof. descriptor is nil, or a committed configuration. It returns c.hasBound.
@@ -157,19 +167,22 @@ func (s *Set) updateBound(c *confirmation, descriptor *pb.Descriptor) bool {
 	if descriptor.GetIndex() > c.descriptor.GetIndex() {
 		c.descriptor, c.nextQueryTick, c.queryTicks = descriptor, 0, 0
 	}
+	if s.Confirmations.IsNewGroup(c.groupID) {
+		c.setBound(0, logEnd{})
+	}
 	if c.descriptor == nil {
-		return false
+		return c.hasBound
 	}
 	var bound logReport
 	missingCount, hasEarlierVersion := 0, false
 	for _, member := range c.listRequiredMembers() {
-		maxGroupID, hasConnected := s.Confirmations.GetMaxGroupID(member.StoreId)
-		hasEarlierVersion = hasEarlierVersion || (hasConnected && maxGroupID == 0)
+		isConfirmed := s.Confirmations.IsConfirmedBy(member.StoreId)
+		hasEarlierVersion = hasEarlierVersion || isConfirmed
 		if report := c.reports[member.StoreId]; report.replicaID == member.ReplicaId {
 			if bound.term = max(bound.term, report.term); bound.end.isBehind(report.end) {
 				bound.end = report.end
 			}
-		} else if !hasConnected || c.groupID <= maxGroupID {
+		} else if !isConfirmed {
 			missingCount++
 		}
 	}
@@ -189,7 +202,7 @@ func (c *confirmation) setBound(term uint64, end logEnd) {
 	if !c.hasBound {
 		c.hasBound, c.minTerm, c.minEnd = true, term, end
 	} else if end.isBehind(c.minEnd) {
-		c.minEnd = end
+		c.minEnd, c.isBoundSaved = end, false
 	}
 }
 
@@ -211,7 +224,7 @@ func (s *Set) sendQueries(c *confirmation, sender *pb.Member) {
 	c.queryTicks = min(max(2*c.queryTicks, minQueryTicks), maxQueryTicks)
 	c.nextQueryTick = s.tickCount + c.queryTicks
 	for _, member := range members {
-		if member.StoreId == s.StoreID || !s.needsQuery(c, member.StoreId) {
+		if member.StoreId == s.StoreID || !s.needsQuery(member.StoreId) {
 			continue
 		}
 		if query := s.shared.MakeLogQuery(c.groupID, c.replicaID, member.ReplicaId, leaderEnd.term, leaderEnd.index, s.getQueryContext()); query != nil {
@@ -297,7 +310,7 @@ func (s *Set) admitToMissingReplica(fromStore uint64, envelope *Envelope, snapsh
 	}
 	s.sendQueries(c, &pb.Member{ReplicaId: envelope.From, StoreId: fromStore})
 	// The answer of an empty log promises nothing. It brings the configuration from a sender that is not asked for a report.
-	return snapshot == nil && !s.needsQuery(c, fromStore)
+	return snapshot == nil && !s.needsQuery(fromStore)
 }
 
 // admitToReplica reports whether the replica has left stage 1, and is in a term in which it may handle envelope.
@@ -342,29 +355,55 @@ func (r *replica) isCampaignForbidden() bool {
 func (r *replica) finishConfirmation() {
 	s, groupID := r.set, r.log.GroupID()
 	c := s.unconfirmed[groupID]
-	if c == nil || !c.hasBound || !r.enterTerm(c.minTerm) {
+	if c == nil || !c.hasBound {
 		return
 	}
+	hasTerm := r.enterTerm(c.minTerm)
 	r.raft.SubmitWrite()
 	// A second candidate of minTerm lacks the entries of that term.
-	if end := r.getLogEnd(); end.isBehind(c.minEnd) || (end.term < c.minTerm && r.raft.GetTerm() == c.minTerm) {
+	if end := r.getLogEnd(); !hasTerm || end.isBehind(c.minEnd) || (end.term < c.minTerm && r.raft.GetTerm() == c.minTerm) {
+		s.saveBound(c)
 		return
 	}
 	delete(s.unconfirmed, groupID)
-	if s.Confirmations.GetCopyID() != 0 {
-		write := logstore.NewBarrier(groupID)
-		write.SetValue(getConfirmedValueName(groupID), s.encodeConfirmedValue(r.id))
-		s.submit(write, writeCallback(func() {}))
+	s.unsavedConfirmed = append(s.unsavedConfirmed, c)
+	s.saveConfirmations()
+}
+
+// saveBound lets a restart in stage 2 continue without the voters that have reported.
+func (s *Set) saveBound(c *confirmation) {
+	if !c.isBoundSaved && s.Confirmations.GetCopyID() != 0 {
+		c.isBoundSaved = true
+		value, _ := binary.Append(s.encodeConfirmedValue(c.replicaID), binary.BigEndian, storedBound{c.minTerm, c.minEnd.term, c.minEnd.index}) // Numbers cannot fail.
+		s.submitConfirmedValue(c.groupID, value)
 	}
 }
 
-// listAwaitedStores returns the stores that have not reported, or else those whose logs this replica lacks.
+func (s *Set) submitConfirmedValue(groupID uint64, value []byte) {
+	write := logstore.NewBarrier(groupID)
+	write.SetValue(getConfirmedValueName(groupID), value)
+	s.submit(write, writeCallback(func() {}))
+}
+
+// saveConfirmations also runs in each tick, for the replicas that were confirmed before the store required cluster version 4.
+func (s *Set) saveConfirmations() {
+	if len(s.unsavedConfirmed) == 0 || s.Confirmations.GetCopyID() == 0 {
+		return
+	}
+	for _, c := range s.unsavedConfirmed {
+		if r := s.replicas[c.groupID]; r != nil && r.id == c.replicaID {
+			s.submitConfirmedValue(c.groupID, s.encodeConfirmedValue(r.id))
+		}
+	}
+	s.unsavedConfirmed = nil
+}
+
+// listAwaitedStores returns the stores that have not reported, and those whose logs this replica lacks.
 func (s *Set) listAwaitedStores(c *confirmation) (storeIDs []uint64) {
 	for _, member := range c.listRequiredMembers() {
-		maxGroupID, hasConnected := s.Confirmations.GetMaxGroupID(member.StoreId)
 		report := c.reports[member.StoreId]
-		isMissing := report.replicaID != member.ReplicaId && (!hasConnected || c.groupID <= maxGroupID)
-		if (!c.hasBound && isMissing) || (c.hasBound && !report.end.isBehind(c.minEnd)) {
+		isMissing := report.replicaID != member.ReplicaId && !s.Confirmations.IsConfirmedBy(member.StoreId)
+		if isMissing || (c.hasBound && !report.end.isBehind(c.minEnd)) {
 			storeIDs = append(storeIDs, member.StoreId)
 		}
 	}

@@ -43,6 +43,8 @@ type Set struct {
 	deletedGroupIDs []uint64
 	// unconfirmed is keyed by group ID.
 	unconfirmed map[uint64]*confirmation
+	// unsavedConfirmed holds the confirmed replicas that the store does not mark as such yet.
+	unsavedConfirmed []*confirmation
 	// dirty holds the replicas that have work for Process.
 	dirty []*replica
 	// active holds the replicas that Tick visits, without those that a pending tick has still to visit.
@@ -264,6 +266,7 @@ func visitInTick(r *replica) {
 
 func (s *Set) finishTick() {
 	s.isTickPending = false
+	s.saveConfirmations()
 	s.previousCommitCount, s.commitCount, s.heartbeats.admittedCount = s.commitCount, 0, 0
 	s.handOverIfDegraded()
 }

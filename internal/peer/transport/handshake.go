@@ -57,7 +57,6 @@ func (t *Transport) buildHello(store uint64, kind pb.PeerHello_Kind, sessionID u
 		SyncPosition:         positionToProto(t.handler.GetSyncPosition()),
 		LastSeenPeerPosition: positionToProto(t.handler.GetLastSeenPeerPosition(store)),
 		Health:               encodeHealth(t.handler.GetHealth()),
-		MaxGroupId:           t.config.GetMaxGroupID(),
 	}
 }
 
@@ -81,11 +80,7 @@ func (t *Transport) checkHello(hello *pb.PeerHello) error {
 	case hello.Kind < pb.PeerHello_KIND_LIVENESS || hello.Kind > pb.PeerHello_KIND_BULK:
 		return fmt.Errorf("invalid connection kind %d", hello.Kind)
 	}
-	err := t.handler.CheckOwnPosition(hello.FromStoreId, positionFromProto(hello.LastSeenPeerPosition))
-	if err == nil && t.config.OnHello != nil {
-		t.config.OnHello(hello.FromStoreId, hello.MaxGroupId)
-	}
-	return err
+	return t.handler.CheckOwnPosition(hello.FromStoreId, positionFromProto(hello.LastSeenPeerPosition))
 }
 
 // negotiateWireVersion returns the version that both sides use after the peer's hello.

@@ -124,10 +124,6 @@ type Config struct {
 	Handler Handler
 	// GetMinWireVersion returns the lowest version that a peer may speak. It never falls. The default returns 1.
 	GetMinWireVersion func() uint32
-	// GetMaxGroupID returns the max_group_id of this store's hellos. The default returns 0.
-	GetMaxGroupID func() uint64
-	// OnHello, if set, gets the max_group_id of each hello that has passed Handler.CheckOwnPosition. It must not block.
-	OnHello func(store, maxGroupID uint64)
 	// Clock is reported to peers. It defaults to the operating system's.
 	Clock *clock.Wall
 	// Degradation takes in round trips and outages, and supplies the reports in ping replies. It defaults to a new one.
@@ -172,9 +168,6 @@ func New(config Config) *Transport {
 	}
 	if config.GetMinWireVersion == nil {
 		config.GetMinWireVersion = func() uint32 { return pb.ClusterVersion1 }
-	}
-	if config.GetMaxGroupID == nil {
-		config.GetMaxGroupID = func() uint64 { return 0 }
 	}
 	if config.Clock == nil {
 		config.Clock = &clock.Wall{}

@@ -62,6 +62,9 @@ func (t *groupTable) IsCreated(groupID uint64) bool {
 	return g == nil || (g.hasMajorityOfHolders() && g.campaignDeadline.IsZero())
 }
 
+// GetNextGroupID returns an ID above that of every group which this generation or an earlier one has created.
+func (t *groupTable) GetNextGroupID() uint64 { return t.nextGroupID }
+
 // IsDeleted reports whether the group existed and was deleted.
 func (t *groupTable) IsDeleted(groupID uint64) bool {
 	if catalog.IsInherited(groupID, t.nextGroupID) {

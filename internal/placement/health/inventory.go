@@ -45,6 +45,8 @@ func (i Inventory) Judge(config *pb.Descriptor, replicaCount int, requiredIndex 
 		}
 		// A leader without a problem list names only the stores.
 		isBehind := summary.GetAppliedIndex() < requiredIndex || slices.Contains(leader.GetLaggingStoreIds(), storeID)
+		// The leader of an idle group does not notice that a voter has restarted from a possible copy.
+		isBehind = isBehind || summary.GetWithholdsVote()
 		if replica.Observed == pb.Problem_PROBLEM_NONE && isBehind {
 			replica.Observed = pb.Problem_PROBLEM_LAGGING
 		}

@@ -1222,7 +1222,9 @@ type ReportResponse struct {
 	// The counts of the cluster status, without nodes, names and messages. Absent until the controller is warm.
 	Health *api.ClusterStatus `protobuf:"bytes,13,opt,name=health,proto3" json:"health,omitempty"`
 	// A quorum confirmed the sender's leadership after the request arrived. An earlier release does not check that.
-	IsConfirmed   bool `protobuf:"varint,20,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
+	IsConfirmed bool `protobuf:"varint,20,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
+	// No group of this generation had this or a higher ID when the request arrived. It is 0 below cluster version 4.
+	NextGroupId   uint64 `protobuf:"varint,30,opt,name=next_group_id,json=nextGroupId,proto3" json:"next_group_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1353,6 +1355,13 @@ func (x *ReportResponse) GetIsConfirmed() bool {
 		return x.IsConfirmed
 	}
 	return false
+}
+
+func (x *ReportResponse) GetNextGroupId() uint64 {
+	if x != nil {
+		return x.NextGroupId
+	}
+	return 0
 }
 
 // Action is one idempotent operation on one replica.
@@ -2850,7 +2859,7 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x11default_retention\x18\f \x01(\v2\x15.sidelog.v1.RetentionR\x10defaultRetention\"J\n" +
 	"\aDiscard\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12$\n" +
-	"\x0ekeep_group_ids\x18\x02 \x03(\x04R\fkeepGroupIds\"\x92\x06\n" +
+	"\x0ekeep_group_ids\x18\x02 \x03(\x04R\fkeepGroupIds\"\xb6\x06\n" +
 	"\x0eReportResponse\x12'\n" +
 	"\x0fsession_expired\x18\x01 \x01(\bR\x0esessionExpired\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.sidelog.v1.NodeStateR\x05state\x12+\n" +
@@ -2866,7 +2875,8 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x11revoked_group_ids\x18\v \x03(\x04R\x0frevokedGroupIds\x12Q\n" +
 	"\x14revoked_certificates\x18\f \x03(\v2\x1e.sidelog.v1.RevokedCertificateR\x13revokedCertificates\x121\n" +
 	"\x06health\x18\r \x01(\v2\x19.sidelog.v1.ClusterStatusR\x06health\x12!\n" +
-	"\fis_confirmed\x18\x14 \x01(\bR\visConfirmed\x1a<\n" +
+	"\fis_confirmed\x18\x14 \x01(\bR\visConfirmed\x12\"\n" +
+	"\rnext_group_id\x18\x1e \x01(\x04R\vnextGroupId\x1a<\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe6\x03\n" +

@@ -442,6 +442,7 @@ func (m *ReportResponse) CloneVT() *ReportResponse {
 	r.RequiredVersion = m.RequiredVersion
 	r.ClusterVersion = m.ClusterVersion
 	r.IsConfirmed = m.IsConfirmed
+	r.NextGroupId = m.NextGroupId
 	if rhs := m.Addresses; rhs != nil {
 		tmpContainer := make(map[uint64]string, len(rhs))
 		for k, v := range rhs {
@@ -1800,6 +1801,9 @@ func (this *ReportResponse) EqualVT(that *ReportResponse) bool {
 		return false
 	}
 	if this.IsConfirmed != that.IsConfirmed {
+		return false
+	}
+	if this.NextGroupId != that.NextGroupId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3689,6 +3693,13 @@ func (m *ReportResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NextGroupId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextGroupId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.IsConfirmed {
 		i--
@@ -5827,6 +5838,9 @@ func (m *ReportResponse) SizeVT() (n int) {
 	}
 	if m.IsConfirmed {
 		n += 3
+	}
+	if m.NextGroupId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NextGroupId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9816,6 +9830,25 @@ func (m *ReportResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsConfirmed = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextGroupId", wireType)
+			}
+			m.NextGroupId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextGroupId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16468,6 +16501,25 @@ func (m *ReportResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsConfirmed = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextGroupId", wireType)
+			}
+			m.NextGroupId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextGroupId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

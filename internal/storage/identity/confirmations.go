@@ -1,33 +1,37 @@
 package identity
 
 import (
-	"encoding/json"
+	"encoding/binary"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
-const confirmationsValueName = "peer_confirmations"
+// newGroupsValueName holds a storedNewGroups.
+const newGroupsValueName = "new_group_ids"
 
-// Confirmations tracks the peers that have connected to a store since it may have lost writes (Record.IsCopy, I7).
+// GroupIDRange holds the group IDs from First to End, without End.
+type GroupIDRange struct{ First, End uint64 }
+
+type storedNewGroups struct {
+	CopyID uint64
+	IDs    GroupIDRange
+}
+
+// Confirmations holds what a store has learned since it may have lost writes (Record.IsCopy, I7).
 // It is nil for any other store. It implements replica.PeerConfirmations.
 type Confirmations struct {
 	directory *Directory
-
-	mutex sync.RWMutex
-	// maxGroupIDs holds, by store ID, the lowest max_group_id of each peer's handshakes.
-	maxGroupIDs map[uint64]uint64
-	isUnsaved   bool
-}
-
-// storedConfirmations is the value confirmationsValueName of the main store. The peers without a group ID are in Record.ConfirmedBy.
-type storedConfirmations struct {
-	CopyID      uint64            `json:"copy_id"`
-	MaxGroupIDs map[uint64]uint64 `json:"max_group_ids"`
+	// storeIDs is a set. It includes Record.ConfirmedBy.
+	storeIDs sync.Map
+	// newGroupIDs holds only IDs that no group had at the start.
+	newGroupIDs atomic.Pointer[GroupIDRange]
+	// savedGroupIDs is used only by Save.
+	savedGroupIDs GroupIDRange
 }
 
 // LoadConfirmations must follow BindMainStore.
@@ -36,20 +40,18 @@ func (d *Directory) LoadConfirmations(store *logstore.Store) (*Confirmations, er
 	if !record.IsCopy {
 		return nil, nil
 	}
-	var stored storedConfirmations
-	if data, err := store.GetValue(confirmationsValueName); err != nil {
-		return nil, err
-	} else if err := json.Unmarshal(data, &stored); err != nil && data != nil {
-		return nil, fmt.Errorf("%w: decode value %s: %w", logstore.ErrDamaged, confirmationsValueName, err)
-	}
-	c := &Confirmations{directory: d, maxGroupIDs: map[uint64]uint64{}}
-	if stored.CopyID == record.CopyID {
-		maps.Copy(c.maxGroupIDs, stored.MaxGroupIDs)
-	}
+	c := &Confirmations{directory: d}
 	for _, storeID := range record.ConfirmedBy {
-		c.maxGroupIDs[storeID] = 0
+		c.storeIDs.Store(storeID, true)
 	}
-	return c, nil
+	var stored storedNewGroups
+	data, err := store.GetValue(newGroupsValueName)
+	if _, decodeErr := binary.Decode(data, binary.BigEndian, &stored); decodeErr != nil || stored.CopyID != record.CopyID {
+		stored.IDs = GroupIDRange{}
+	}
+	c.savedGroupIDs = stored.IDs
+	c.newGroupIDs.Store(&stored.IDs)
+	return c, err
 }
 
 // GetCopyID returns Record.CopyID, or 0 while the directory's format cannot hold it.
@@ -60,58 +62,55 @@ func (c *Confirmations) GetCopyID() uint64 {
 	return 0
 }
 
-// AddPeer records a handshake in which the peer storeID had no objection, and had held no group above maxGroupID.
-func (c *Confirmations) AddPeer(storeID, maxGroupID uint64) {
+// AddPeer records a handshake in which the peer storeID had no objection. From format 4 on, only its logs count.
+func (c *Confirmations) AddPeer(storeID uint64) {
+	if c != nil && c.GetCopyID() == 0 {
+		c.storeIDs.Store(storeID, true)
+	}
+}
+
+// IsConfirmedBy reports whether AddPeer has recorded storeID.
+func (c *Confirmations) IsConfirmedBy(storeID uint64) bool {
+	_, hasConfirmed := c.storeIDs.Load(storeID)
+	return hasConfirmed
+}
+
+// RecordUnusedGroupIDs takes IDs that were unused at some time since the start. It keeps the first
+// range that it gets for the highest End, and reports whether that is ids.
+func (c *Confirmations) RecordUnusedGroupIDs(ids GroupIDRange) bool {
 	if c == nil {
-		return
+		return false
 	}
-	if c.GetCopyID() == 0 {
-		maxGroupID = 0 // This store may send no log query yet.
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if former, hasConnected := c.maxGroupIDs[storeID]; !hasConnected || maxGroupID < former {
-		c.maxGroupIDs[storeID], c.isUnsaved = maxGroupID, true
-	}
+	former := c.newGroupIDs.Load()
+	return ids.End > former.End && c.newGroupIDs.CompareAndSwap(former, &ids)
 }
 
-// GetMaxGroupID returns the lowest maxGroupID that AddPeer got for storeID.
-func (c *Confirmations) GetMaxGroupID(storeID uint64) (maxGroupID uint64, hasConnected bool) {
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
-	maxGroupID, hasConnected = c.maxGroupIDs[storeID]
-	return maxGroupID, hasConnected
+// IsNewGroup reports whether the group is known to be younger than the start, so that the store has forgotten nothing of it.
+func (c *Confirmations) IsNewGroup(groupID uint64) bool {
+	ids := c.newGroupIDs.Load()
+	return ids.First <= groupID && groupID < ids.End
 }
 
-// Save persists the handshakes, so that a later restart does not need those peers again. Calls must not overlap.
+// Save persists the confirmations, so that a later restart does not need them again. Calls must not overlap.
 func (c *Confirmations) Save(commit func(*logstore.Write) error) error {
-	var confirmedBy []uint64
-	stored := storedConfirmations{MaxGroupIDs: map[uint64]uint64{}}
-	c.mutex.Lock()
-	isUnsaved := c.isUnsaved
-	c.isUnsaved = false
-	for storeID, maxGroupID := range c.maxGroupIDs {
-		if maxGroupID == 0 {
-			confirmedBy = append(confirmedBy, storeID)
-		} else {
-			stored.MaxGroupIDs[storeID] = maxGroupID
-		}
-	}
-	c.mutex.Unlock()
-	if isUnsaved && len(stored.MaxGroupIDs) > 0 {
-		stored.CopyID = c.GetCopyID()
-		data, _ := json.Marshal(stored) // Numbers cannot fail.
+	if stored := (storedNewGroups{c.GetCopyID(), *c.newGroupIDs.Load()}); stored.CopyID != 0 && stored.IDs != c.savedGroupIDs {
+		data, _ := binary.Append(nil, binary.BigEndian, stored) // Numbers cannot fail.
 		write := &logstore.Write{}
-		write.SetValue(confirmationsValueName, data)
+		write.SetValue(newGroupsValueName, data)
 		if err := commit(write); err != nil {
 			return err
 		}
+		c.savedGroupIDs = stored.IDs
 	}
-	if len(confirmedBy) <= len(c.directory.GetRecord().ConfirmedBy) {
+	var storeIDs []uint64
+	for storeID := range c.storeIDs.Range {
+		storeIDs = append(storeIDs, storeID.(uint64))
+	}
+	if len(storeIDs) <= len(c.directory.GetRecord().ConfirmedBy) {
 		return nil
 	}
-	slices.Sort(confirmedBy)
-	if err := c.directory.UpdateRecord(func(r *Record) { r.ConfirmedBy = confirmedBy }); err != nil {
+	slices.Sort(storeIDs)
+	if err := c.directory.UpdateRecord(func(r *Record) { r.ConfirmedBy = storeIDs }); err != nil {
 		return fmt.Errorf("save the peers' confirmations of the store: %w", err)
 	}
 	return nil

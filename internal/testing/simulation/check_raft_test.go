@@ -51,11 +51,9 @@ func (n *node) checkCommitIndex(e *replica.Envelope) {
 
 // checkAcknowledgementIsDurable checks after a restart that no acknowledgement of the recovered term preceded its write (I5).
 func (n *node) checkAcknowledgementIsDurable(log *logstore.Log) {
-	if n.confirmations != nil {
-		return // A scenario has replaced the disk with an old copy.
-	}
 	term, _, _ := log.GetHardState()
-	index := n.c.acknowledgedIndexes[acknowledgementKey{replicaKey{log.GroupID(), log.ReplicaID()}, term}]
-	n.c.check(index <= log.GetLast().Index, "acknowledgements are durable (I5)",
+	key := acknowledgementKey{replicaKey{log.GroupID(), log.ReplicaID()}, term}
+	index := n.c.acknowledgedIndexes[key]
+	n.c.check(index <= log.GetLast().Index || index == n.indexesAtRollback[key], "acknowledgements are durable (I5)",
 		"store %d, group %d: recovered last index %d after acknowledging %d in term %d", n.id, log.GroupID(), log.GetLast().Index, index, term)
 }

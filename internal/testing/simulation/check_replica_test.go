@@ -135,11 +135,9 @@ func (n *node) recordVote(key replicaKey, sent vote) {
 
 // checkVoteIsDurable checks after a restart that no vote or vote request preceded its write (I5).
 func (n *node) checkVoteIsDurable(log *logstore.Log) {
-	if n.confirmations != nil {
-		return // A scenario has replaced the disk with an old copy. recordVote still finds a second vote.
-	}
+	key := replicaKey{log.GroupID(), log.ReplicaID()}
 	term, candidateID, _ := log.GetHardState()
-	for _, sent := range n.votes[replicaKey{log.GroupID(), log.ReplicaID()}] {
+	for _, sent := range n.votes[key][len(n.votesAtRollback[key]):] {
 		n.c.check(term > sent.term || sent == vote{term, candidateID}, "votes are durable (I5)",
 			"store %d, group %d: recovered term %d and vote %d after sending %+v", n.id, log.GroupID(), term, candidateID, sent)
 	}

@@ -144,7 +144,6 @@ func (n *node) pingPeer(peer *node) {
 	postEvent := func(event replica.StoreEvent) { n.post(func() { n.set.HandleStoreEvent(peer.id, event) }) }
 	if view.silentTime += detectorInterval; n.c.areConnected(n, peer) {
 		view.status, view.silentTime = peer.GetStore(peer.id), 0
-		n.confirmations.addPeer(peer)
 		if view.bootID != 0 && view.bootID != peer.bootID {
 			postEvent(replica.StoreRestarted)
 		}

@@ -44,6 +44,9 @@ type node struct {
 	damagedUploads map[string]bool
 	// votes holds the votes and vote requests that each replica has sent.
 	votes map[replicaKey][]vote
+	// votesAtRollback and indexesAtRollback are votes and cluster.acknowledgedIndexes at the last start from a copy, which may lack them.
+	votesAtRollback   map[replicaKey][]vote
+	indexesAtRollback map[acknowledgementKey]uint64
 	// confirmations is nil unless the node has started from a copy.
 	confirmations *peerConfirmations
 	race          raceState

@@ -64,17 +64,18 @@ func TestCopyJoinsNoGroupWhosePresentVotersHaveNotConfirmedIt(t *testing.T) {
 			founder.start()
 		}
 		s.startFromCopy(moved, s.copyDisk(moved))
-		for _, voter := range s.nodes[3:5] {
-			moved.getPeer(voter.id).isFrozen = true
+		// The voters neither report to the copy, nor store an entry that the leader proposes for it.
+		isReportDropped, additionIndex := true, s.g.getLast().Index+1
+		s.network.shouldDrop = func(from, to *node, e *replica.Envelope) bool {
+			if to == moved {
+				return isReportDropped && (from == s.nodes[3] || from == s.nodes[4])
+			}
+			return len(e.Entries) > 0 && e.Index+uint64(len(e.Entries)) > additionIndex
 		}
 		s.commitMembershipChange(s.node1, addLearner, moved)
-		// The voters neither report to the copy, nor store an entry that the leader proposes for it.
-		s.network.shouldDrop = func(_, to *node, e *replica.Envelope) bool { return to != moved && len(e.Entries) > 0 }
 		s.runFor(5 * time.Second)
 		require.Nil(t, moved.getSummary(s.g))
-		for _, voter := range s.nodes[3:5] {
-			moved.getPeer(voter.id).isFrozen = false
-		}
+		isReportDropped = false
 		s.waitUntilCaughtUp(stepTimeout, moved)
 	})
 }
@@ -164,5 +165,58 @@ func TestCopyReplacesADeadVoterOfAnIdleGroup(t *testing.T) {
 		s.commitMembershipChange(s.node1, remove, s.node3)
 		s.node2.cutPower()
 		s.commitAppend(s.node1)
+	})
+}
+
+// restartBehindBound lets node3, an old copy, take its bound from both other voters, and restarts it before it has caught up.
+// Only node1 has the last record. Both other voters are down afterwards.
+func (s *scenario) restartBehindBound() {
+	oldCopy := s.copyDisk(s.node3)
+	s.isolate(s.node2)
+	s.commitAppend(s.node1)
+	s.node1.cutPower()
+	s.node1.start()
+	s.startFromCopy(s.node3, oldCopy)
+	s.healPartitions()
+	s.network.shouldDrop = func(_, _ *node, e *replica.Envelope) bool {
+		return e.Kind != raftgroup.KindLogQuery && e.Kind != raftgroup.KindLogReport
+	}
+	s.runFor(failoverTimeout)
+	for _, n := range s.nodes {
+		n.cutPower()
+	}
+	s.network.shouldDrop = nil
+	s.node3.start()
+}
+
+func TestCopyThatRestartsBehindItsBoundElectsTheHolderWithoutTheThirdVoter(t *testing.T) {
+	runScenario(t, 3, 3, func(t *testing.T, s *scenario) {
+		s.restartBehindBound()
+		s.node1.start()
+		s.commitAppend(s.waitForLeader(2*failoverTimeout, s.node1))
+	})
+}
+
+// I7: the stored bound is as strict as the reports.
+func TestCopyThatRestartsBehindItsBoundElectsNoShorterLog(t *testing.T) {
+	runScenario(t, 3, 3, func(t *testing.T, s *scenario) {
+		s.restartBehindBound()
+		s.node2.start()
+		s.runFor(3 * failoverTimeout)
+		require.Empty(t, s.g.listLeaders())
+		require.Equal(t, []uint64{s.node1.id}, s.node3.set.DescribeUnconfirmed().AwaitedStoreIDs)
+	})
+}
+
+func TestCopyWithTheLongestLogIsElected(t *testing.T) {
+	runScenario(t, 3, 3, func(t *testing.T, s *scenario) {
+		s.isolate(s.node1)
+		s.startAttempt(s.node1, s.g.newOperation())
+		s.runFor(replica.TickInterval / 2)
+		for _, n := range s.nodes {
+			s.startFromCopy(n, s.copyDisk(n))
+		}
+		s.healPartitions()
+		s.commitAppend(s.waitForLeader(2*failoverTimeout, s.node1))
 	})
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"maps"
 	"testing"
 	"time"
 
@@ -100,7 +101,8 @@ func (s *scenario) copyDisk(n *node) *vfs.MemFS {
 // startFromCopy restarts n on image, which no peer has confirmed.
 func (s *scenario) startFromCopy(n *node, image *vfs.MemFS) {
 	n.replaceDisk(image)
-	n.confirmations = &peerConfirmations{copyID: s.allocateID(), maxGroupIDs: map[uint64]uint64{}}
+	n.votesAtRollback, n.indexesAtRollback = maps.Clone(n.votes), maps.Clone(s.acknowledgedIndexes)
+	n.confirmations = &peerConfirmations{copyID: s.allocateID()}
 	n.start()
 }
 
