@@ -17,6 +17,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/storage/identity"
 	"github.com/milvale/sidelog/internal/storage/logstore"
 	"github.com/milvale/sidelog/internal/storage/sidestore"
@@ -107,6 +108,11 @@ func Fsck(fileSystem vfs.FS, path string) (*FsckReport, error) {
 		return nil, err
 	}
 	defer d.Close()
+	// A cached page would hide damage on the device. Open reports an unreadable directory.
+	names, _ := fileSystem.List(d.Join(logstore.DirectoryName))
+	for _, name := range names {
+		disk.DropPageCache(fileSystem, d.Join(logstore.DirectoryName, name))
+	}
 	store, err := logstore.Open(logstore.Config{FS: fileSystem, Directory: path, MustExist: true, ReadOnly: true, Logger: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		return nil, err
@@ -159,6 +165,7 @@ func (r *FsckReport) checkReplicas(d *identity.Directory, store *logstore.Store)
 
 // checkFile compares a whole file with its digest, apart from the side store and its chunk checksums.
 func checkFile(d *identity.Directory, reference sidestore.Reference) (uint64, error) {
+	disk.DropPageCache(d.FS(), getSidePath(d, reference.Name))
 	file, err := d.FS().Open(getSidePath(d, reference.Name))
 	if err != nil {
 		return 0, err

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/zeebo/xxh3"
@@ -32,7 +33,7 @@ func (s *Store) ListGroups() (groupIDs []uint64, err error) {
 }
 
 // Recount checks one replica's reported size against a full recount, which
-// uses none of the running totals: it decodes every record and checks every
+// uses none of the running totals: it decodes every record as the device holds it, and checks every
 // file. It also hashes the entries from fromIndex through throughIndex. It lists
 // damaged entries, and then compares no size. It may run during writes,
 // and returns nil if the store holds no such replica.
@@ -56,7 +57,7 @@ func (s *Store) Recount(groupID, fromIndex, throughIndex uint64, checkFile FileC
 	if r.references, err = loadReferences(snapshot, makeGroupBounds(prefixReference, groupID)); err != nil {
 		return nil, err
 	}
-	view.OnDamage = r.countDamagedEntry
+	view.OnDamage, view.ReadsDevice = r.countDamagedEntry, true
 	err = s.visitStored(&view, 0, math.MaxUint64, func(index uint64, value []byte) (bool, error) { return true, r.countEntry(index, value) })
 	if err == nil && r.followsDamage {
 		err = r.skipDamagedEntries(log.last)
@@ -67,6 +68,9 @@ func (s *Store) Recount(groupID, fromIndex, throughIndex uint64, checkFile FileC
 		return r.check, nil
 	} else if err != nil {
 		return nil, fmt.Errorf("recount group %d: %w", groupID, err)
+	}
+	if err := r.checkPebbleEntries(); err != nil {
+		return nil, err
 	}
 	for _, reference := range r.references {
 		r.report("reference %s has no entry", reference.Name)
@@ -110,6 +114,29 @@ type recount struct {
 	followsDamage bool
 	// awaitsTruncation means that a peer has trimmed an entry beyond firstOffset, so that size and hash are not comparable.
 	awaitsTruncation bool
+}
+
+// checkPebbleEntries reads the blocks with the group's entries of format 1, which Pebble's own reads may take from a cache.
+func (r *recount) checkPebbleEntries() error {
+	s, bounds := r.store, makeGroupBounds(prefixEntry, r.check.GroupId)
+	if !s.mayHavePebbleEntries {
+		return nil
+	}
+	paths, err := s.listTablePaths(pebble.WithKeyRangeFilter(bounds.LowerBound, bounds.UpperBound))
+	for _, path := range paths {
+		checkErr := s.checkTableRange(path, bounds, r.scan.AddBytes)
+		if checkErr == nil {
+			continue
+		}
+		// A compaction may have replaced the table.
+		if current, err := s.listTablePaths(); err != nil {
+			return err
+		} else if slices.Contains(current, path) {
+			r.check.DamagedCount++
+			r.report("table %s is damaged: %v", path, checkErr)
+		}
+	}
+	return err
 }
 
 func (r *recount) countDamagedEntry(damage *DamagedEntryError) bool {

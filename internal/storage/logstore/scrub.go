@@ -122,8 +122,8 @@ func (s *Store) tryCorrectTable(path string) bool {
 	return isCorrected
 }
 
-func (s *Store) listTablePaths() (paths []string, err error) {
-	levels, err := s.db.SSTables()
+func (s *Store) listTablePaths(options ...pebble.SSTablesOption) (paths []string, err error) {
+	levels, err := s.db.SSTables(options...)
 	for _, table := range slices.Concat(levels...) {
 		paths = append(paths, s.getTablePath(table))
 	}
@@ -140,7 +140,30 @@ func (s *Store) checkTable(ctx context.Context, path string, pace func(sizeBytes
 	if err != nil {
 		return err
 	}
-	readable, err := sstable.NewSimpleReadable(pacedFile{file, pace})
+	return s.readTable(ctx, pacedFile{file, pace}, (*sstable.Reader).ValidateBlockChecksums)
+}
+
+// checkTableRange reads the table's blocks within bounds from the device. addBytes receives the size of each value.
+func (s *Store) checkTableRange(path string, bounds *pebble.IterOptions, addBytes func(sizeBytes int)) error {
+	file, err := s.config.FS.Open(path)
+	if err != nil {
+		return err
+	}
+	return s.readTable(context.Background(), disk.BypassPageCache(file), func(reader *sstable.Reader) error {
+		iterator, err := reader.NewIter(sstable.NoTransforms, bounds.LowerBound, bounds.UpperBound, sstable.AssertNoBlobHandles)
+		if err != nil {
+			return err
+		}
+		for pair := iterator.SeekGE(bounds.LowerBound, 0); pair != nil; pair = iterator.Next() {
+			addBytes(pair.V.Len())
+		}
+		return errors.Join(iterator.Error(), iterator.Close())
+	})
+}
+
+// readTable passes read a reader without a block cache, and closes file.
+func (s *Store) readTable(ctx context.Context, file vfs.File, read func(*sstable.Reader) error) error {
+	readable, err := sstable.NewSimpleReadable(file)
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}
@@ -150,7 +173,7 @@ func (s *Store) checkTable(ctx context.Context, path string, pace func(sizeBytes
 	if err != nil {
 		return errors.Join(err, readable.Close())
 	}
-	return errors.Join(reader.ValidateBlockChecksums(), reader.Close())
+	return errors.Join(read(reader), reader.Close())
 }
 
 type pacedFile struct {

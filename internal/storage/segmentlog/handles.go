@@ -7,6 +7,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 type handle struct {
@@ -15,12 +17,18 @@ type handle struct {
 	referenceCount int
 }
 
+// handleKey names a segment's handle. One with readsDevice bypasses the page cache.
+type handleKey struct {
+	number      uint64
+	readsDevice bool
+}
+
 // handleCache evicts at random.
 type handleCache struct {
 	fs       vfs.FS
 	maxCount int
 	mutex    sync.Mutex
-	handles  map[uint64]*handle
+	handles  map[handleKey]*handle
 	// helperCount counts the goroutines that read ahead. Each holds one handle.
 	helperCount int
 }
@@ -51,9 +59,10 @@ func openSegment(fileSystem vfs.FS, s *segment, options ...vfs.OpenOption) (vfs.
 	return file, err
 }
 
-func (c *handleCache) acquire(s *segment) (*handle, error) {
+func (c *handleCache) acquire(s *segment, readsDevice bool) (*handle, error) {
+	key := handleKey{s.number, readsDevice}
 	c.mutex.Lock()
-	if h := c.handles[s.number]; h != nil {
+	if h := c.handles[key]; h != nil {
 		h.referenceCount++
 		c.mutex.Unlock()
 		return h, nil
@@ -63,17 +72,20 @@ func (c *handleCache) acquire(s *segment) (*handle, error) {
 	if err != nil {
 		return nil, err
 	}
+	if readsDevice {
+		file = disk.BypassPageCache(file)
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.evictLocked(s.number)
-	for number := range c.handles {
+	c.evictLocked(key)
+	for other := range c.handles {
 		if len(c.handles) < c.maxCount {
 			break
 		}
-		c.evictLocked(number)
+		c.evictLocked(other)
 	}
-	c.handles[s.number] = &handle{File: file, referenceCount: 2}
-	return c.handles[s.number], nil
+	c.handles[key] = &handle{File: file, referenceCount: 2}
+	return c.handles[key], nil
 }
 
 func (c *handleCache) release(h *handle) {
@@ -91,18 +103,19 @@ func (h *handle) releaseLocked() {
 func (c *handleCache) evict(number uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.evictLocked(number)
+	c.evictLocked(handleKey{number, false})
+	c.evictLocked(handleKey{number, true})
 }
 
-func (c *handleCache) evictLocked(number uint64) {
-	if h := c.handles[number]; h != nil {
-		delete(c.handles, number)
+func (c *handleCache) evictLocked(key handleKey) {
+	if h := c.handles[key]; h != nil {
+		delete(c.handles, key)
 		h.releaseLocked()
 	}
 }
 
 func (c *handleCache) closeAll() {
-	for number := range c.handles {
-		c.evict(number)
+	for key := range c.handles {
+		c.evict(key.number)
 	}
 }

@@ -165,7 +165,7 @@ func Open(config Config) (*Log, error) {
 		config: config, reader: config.DB, active: newLayer(0), segments: map[uint64]*segment{}, viewCounts: map[viewScope]int{},
 		writerToken: make(token, 1), publishToken: make(token, 1), maintenanceToken: make(token, 1),
 		maintenanceSignal: make(chan struct{}, 1), stopMaintenance: func() {}, validator: commitValidator{},
-		handles: handleCache{fs: config.FS, maxCount: config.MaxOpenFileCount, handles: map[uint64]*handle{}},
+		handles: handleCache{fs: config.FS, maxCount: config.MaxOpenFileCount, handles: map[handleKey]*handle{}},
 	}
 	if err := l.recoverState(); err != nil {
 		return nil, errors.Join(err, l.Close())

@@ -38,12 +38,12 @@ type readAhead struct {
 
 // takeSpan returns the data of the first span of locations, or nil if the caller must read it.
 // It must be called once for each span of a run, in order.
-func (a *readAhead) takeSpan(l *Log, locations []location) []byte {
+func (a *readAhead) takeSpan(l *Log, readsDevice bool, locations []location) []byte {
 	if a.nextIndex == len(a.spans) {
 		totalBytes := a.planSpans(locations)
 		if helperCount := l.handles.reserveHelpers(len(a.spans)/spansPerTask - 1); helperCount > 0 {
 			defer l.handles.releaseHelpers(helperCount)
-			a.readSpans(l, totalBytes, helperCount)
+			a.readSpans(l, readsDevice, totalBytes, helperCount)
 		}
 	}
 	a.nextIndex, a.usedCount = a.nextIndex+1, a.usedCount+1
@@ -63,7 +63,7 @@ func (a *readAhead) planSpans(locations []location) (totalBytes int64) {
 	return totalBytes
 }
 
-func (a *readAhead) readSpans(l *Log, totalBytes int64, helperCount int) {
+func (a *readAhead) readSpans(l *Log, readsDevice bool, totalBytes int64, helperCount int) {
 	a.buffer = slices.Grow(a.buffer[:0], int(totalBytes))
 	free := a.buffer[:totalBytes]
 	for i := range a.spans {
@@ -71,7 +71,7 @@ func (a *readAhead) readSpans(l *Log, totalBytes int64, helperCount int) {
 	}
 	var takenCount atomic.Int64
 	runTasks := func() {
-		cursor := segmentCursor{log: l}
+		cursor := segmentCursor{log: l, readsDevice: readsDevice}
 		defer cursor.releaseFile()
 		for {
 			end := int(takenCount.Add(spansPerTask))

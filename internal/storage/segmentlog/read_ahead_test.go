@@ -25,7 +25,7 @@ func TestReadAheadGrowsWithTheSpansThatWereUsed(t *testing.T) {
 	l, locations := startScatteredLog(t)
 	var ahead readAhead
 	for i, expected := range locations {
-		data := ahead.takeSpan(l.Log, locations[i:])
+		data := ahead.takeSpan(l.Log, false, locations[i:])
 		require.LessOrEqual(t, len(ahead.spans), max(readAheadFactor*i, 1))
 		if i <= readAheadFactor {
 			require.Nil(t, data, "a short read starts no goroutine")

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 const (
@@ -50,6 +52,8 @@ var readMemories = sync.Pool{New: func() any { return new(readMemory) }}
 // segmentCursor keeps one segment open at a time.
 type segmentCursor struct {
 	log *Log
+	// readsDevice is as View.ReadsDevice.
+	readsDevice bool
 	// file is nil, or open on segment.
 	file    *handle
 	segment *segment
@@ -93,7 +97,7 @@ func (c *segmentCursor) selectSegment(number uint64) (err error) {
 		return err
 	}
 	c.seed = computeSeed(c.log.salt, number)
-	c.file, err = c.log.handles.acquire(c.segment)
+	c.file, err = c.log.handles.acquire(c.segment, c.readsDevice)
 	return err
 }
 
@@ -123,7 +127,7 @@ func (r *entryReader) readRun(groupID uint64, entries run, visit func(index uint
 	r.ahead.nextIndex = len(r.ahead.spans)
 	for locations := entries.locations; len(locations) > 0; {
 		count, offset, sizeBytes := findSpan(locations)
-		data, isCold, readErr := r.ahead.takeSpan(r.log, locations), false, error(nil)
+		data, isCold, readErr := r.ahead.takeSpan(r.log, r.readsDevice, locations), false, error(nil)
 		if data == nil || r.selectSegment(locations[0].segment) != nil {
 			var readTime time.Duration
 			readTime, readErr = r.readRange(locations[0].segment, offset, sizeBytes)
@@ -173,6 +177,10 @@ func (r *entryReader) readRange(number uint64, offset, sizeBytes int64) (_ time.
 func (r *entryReader) reportDamage(damage *DamagedEntryError) (proceed bool, err error) {
 	if r.segment != nil {
 		r.segment.hasDamage.Store(true)
+		if r.readsDevice {
+			// The repair reads through the page cache, and ignores an entry that is intact there.
+			disk.DropPageCache(r.log.config.FS, r.segment.path)
+		}
 	}
 	if r.onDamage == nil {
 		return false, damage

@@ -55,3 +55,27 @@ func TestScrubReadsCachedSegmentsFromTheDevice(t *testing.T) {
 	disk.DropPageCache(l.fs, l.writer.segment.path)
 	require.GreaterOrEqual(t, cachedBytes, min(measureScrub(), 4<<20)/2)
 }
+
+// The repair ignores an entry whose cached page is intact.
+func TestDamageOnTheDeviceEvictsTheSegmentFromThePageCache(t *testing.T) {
+	l := newTestLog(t, vfs.Default)
+	l.config.Directory, l.config.SegmentBytes = t.TempDir(), 8<<20
+	require.NoError(t, l.open())
+	l.addEntries(1, 4, 1<<20)
+	l.commit()
+	l.damageEntry(1, 2)
+	measureVisit := func(readsDevice bool) uint64 {
+		view, err := l.OpenView(1, 0)
+		require.NoError(t, err)
+		defer view.Close()
+		view.ReadsDevice, view.OnDamage = readsDevice, func(*DamagedEntryError) bool { return true }
+		initialBytes := readIOCounters(t).ReadBytes
+		require.NoError(t, view.Visit(0, 4, func(uint64, []byte) (bool, error) { return true, nil }))
+		return readIOCounters(t).ReadBytes - initialBytes
+	}
+	disk.DropPageCache(l.fs, l.writer.segment.path)
+	// It is 0 on a file system without a device, such as tmpfs.
+	uncachedBytes := min(measureVisit(false), 4<<20)
+	require.GreaterOrEqual(t, measureVisit(true), uncachedBytes/2)
+	require.GreaterOrEqual(t, measureVisit(false), uncachedBytes/2)
+}

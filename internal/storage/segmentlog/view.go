@@ -27,6 +27,8 @@ func (scope viewScope) canReach(s *segment) bool {
 type View struct {
 	// OnDamage, if set, receives each damaged entry that Visit finds. Otherwise the first is Visit's error.
 	OnDamage func(*DamagedEntryError) (proceed bool)
+	// ReadsDevice makes Visit bypass the page cache, where an intact page would hide damage (I13).
+	ReadsDevice bool
 
 	log            *Log
 	groupID        uint64
@@ -103,6 +105,7 @@ func (v *View) NewIterator(bounds *pebble.IterOptions) (*pebble.Iterator, error)
 func (v *View) Visit(first, last uint64, visit func(index uint64, value []byte) (proceed bool, err error)) error {
 	reader := v.log.newEntryReader(v.OnDamage)
 	defer reader.close()
+	reader.readsDevice = v.ReadsDevice
 	proceed, collected, limit := true, run{}, minCollectedCount
 	readCollected := func() (err error) {
 		proceed, err = reader.readRun(v.groupID, collected, visit)
