@@ -163,7 +163,9 @@ func (r *freeingRun) isAnyNodeFull() bool {
 
 func (r *freeingRun) appendUntilRefused() {
 	for range 2 + r.random.IntN(3) {
-		g := &filledGroup{testGroup: r.createGroup(), recordBytes: 16<<10 + r.random.IntN(32<<10), seedsByOffset: map[uint64]byte{}}
+		// Node 0 may still refuse imports in the second round, and then leaves the leadership to a node with more space.
+		g := &filledGroup{testGroup: r.startGroup(), recordBytes: 16<<10 + r.random.IntN(32<<10), seedsByOffset: map[uint64]byte{}}
+		g.findLeader()
 		g.keysPerRecord = []int{0, 1, 50}[r.random.IntN(3)]
 		r.groups = append(r.groups, g)
 	}

@@ -247,6 +247,13 @@ type testGroup struct {
 
 // createGroup returns a group whose first leader is node 0.
 func (c *testCluster) createGroup() testGroup {
+	g := c.startGroup()
+	g.moveLeader(c.nodes[0])
+	return g
+}
+
+// startGroup returns a group in which node 0 has started to campaign.
+func (c *testCluster) startGroup() testGroup {
 	g := testGroup{c, c.nextGroupID}
 	c.nextGroupID++
 	descriptor := catalog.NewDescriptor(g.id, fmt.Sprintf("group%d", g.id), []uint64{c.nodes[0].StoreID(), c.nodes[1].StoreID(), c.nodes[2].StoreID()})
@@ -254,7 +261,6 @@ func (c *testCluster) createGroup() testGroup {
 		require.NoError(c.t, n.CreateReplicas(c.t.Context(), []*pb.Descriptor{descriptor}))
 	}
 	c.nodes[0].Campaign([]uint64{g.id})
-	g.moveLeader(c.nodes[0])
 	return g
 }
 
