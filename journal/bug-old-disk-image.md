@@ -52,9 +52,9 @@ same. They must elect in history 1, so they lose the record in history 2. That i
 | A snapshot of a virtual machine with its memory | The kernel is restored too. |
 | The stamp's volume is restored with the data, as two partitions or subvolumes of one disk are | The stamp agrees. |
 | The disk goes on elsewhere, or without the stamp, and returns as it was when it left | The stamp and the mount have seen nothing since. |
-| An image of a format below 4 that was last started during the present kernel boot, without a stamp | That format holds no mount. |
+| An image of a format below 4 that was last started during the present kernel boot by the wall clock, without a stamp | That format holds no mount. |
 
-In each case a reachable peer that saw a later sync position still exposes the store. If a majority of a group is set back, its newest
+`node/known_rollback_test.go` shows each as an expected failure. In each case a reachable peer that saw a later sync position still exposes the store. If a majority of a group is set back, its newest
 remaining log continues; that is how images of all nodes are restored.
 
 ## Tests

@@ -59,7 +59,7 @@ The marker is now renamed before every commit is acknowledged. The rename needs 
   about five with a dead voter. The main store keeps one small value for each replica.
 - If the longest reported log is on a voter that cannot campaign, the group waits for it, even if its extra entries are uncommitted. No
   replica can tell.
-- Reports need cluster version 4. For a start below it, a handshake counts as before, with the former weaknesses.
+- Reports need cluster version 4. Below it, [pre-votes bound the log](bug-upgrade-last-frame.md), and nothing bounds the term.
 
 ## Tests
 

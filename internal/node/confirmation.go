@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -59,8 +60,9 @@ func (n *Node) describeUnconfirmed() (replicaCount uint64, awaitedAddresses []st
 func (n *Node) newConfirmationChecker() func() error {
 	var warningTime time.Time
 	isConfirmed := false
+	commit := func(write *logstore.Write) error { return n.writer.Commit(n.ctx, write) }
 	return func() error {
-		saveErr := n.confirmation.peers.Save(func(write *logstore.Write) error { return n.writer.Commit(n.ctx, write) })
+		saveErr := n.confirmation.peers.Save(commit)
 		parts, err := queryAllWorkers(n.ctx, n.workers, (*replica.Set).DescribeUnconfirmed)
 		if err != nil {
 			return err
@@ -78,6 +80,9 @@ func (n *Node) newConfirmationChecker() func() error {
 		} else if total.Count == 0 && !isConfirmed {
 			isConfirmed = true
 			n.config.Logger.Info("every replica has caught up with the other voters of its group")
+		}
+		if total.Count == 0 {
+			return errors.Join(saveErr, n.store.ClearUncertainEnd(commit))
 		}
 		return saveErr
 	}

@@ -14,6 +14,9 @@ package replica
 //     reports too, so that a cluster of such stores continues from the newest log that any of them has.
 //   - A leader has committed an entry that it proposed after its first report. That quorum lacks every
 //     replica in stage 1, and refuses each candidate or leader that still counts a forgotten message.
+//
+// Below cluster version 4 a handshake replaces a report, and bounds no log. The store then has an uncertain end
+// until all its replicas have caught up, and a bound is unknownEnd until the voters' pre-votes or a leader lower it.
 
 import (
 	"bytes"
@@ -21,6 +24,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/milvale/sidelog/api"
@@ -49,6 +53,9 @@ type PeerConfirmations interface {
 
 // logEnd is the last entry of a log.
 type logEnd struct{ term, index uint64 }
+
+// unknownEnd is a bound that lets a replica follow a leader, and vote for no log.
+var unknownEnd = logEnd{math.MaxUint64, math.MaxUint64}
 
 func (e logEnd) isBehind(other logEnd) bool {
 	return e.term < other.term || (e.term == other.term && e.index < other.index)
@@ -80,6 +87,8 @@ type confirmation struct {
 	minEnd   logEnd
 	// isBoundSaved means that the store has, or is writing, the present bound.
 	isBoundSaved bool
+	// fallbackEnd is the bound of an uncertain end without enough reports: unknownEnd, or the bound from before a restart.
+	fallbackEnd logEnd
 
 	startTick, nextQueryTick, queryTicks uint64
 }
@@ -102,7 +111,7 @@ func (s *Set) getQueryContext() []byte {
 func (s *Set) getOrAddConfirmation(groupID, replicaID uint64) *confirmation {
 	c := s.unconfirmed[groupID]
 	if c == nil || c.replicaID != replicaID {
-		c = &confirmation{groupID: groupID, replicaID: replicaID, reports: map[uint64]logReport{}, startTick: s.tickCount}
+		c = &confirmation{groupID: groupID, replicaID: replicaID, reports: map[uint64]logReport{}, fallbackEnd: unknownEnd, startTick: s.tickCount}
 		s.unconfirmed[groupID] = c
 	}
 	return c
@@ -124,7 +133,17 @@ func (r *replica) startConfirmation() {
 	if _, err := binary.Decode(encodedBound, binary.BigEndian, &bound); isMarked && err == nil {
 		c.setBound(bound.MinTerm, logEnd{bound.EndTerm, bound.EndIndex})
 		c.isBoundSaved = true
+	} else if s.Store.HasUncertainEnd() {
+		stored, _ = s.Store.GetValue(c.getFallbackValueName()) // unknownEnd is a safe result of an error.
+		if _, err := binary.Decode(stored, binary.BigEndian, &bound); err == nil {
+			c.fallbackEnd = logEnd{bound.EndTerm, bound.EndIndex}
+		}
 	}
+}
+
+// getFallbackValueName names the value of the main store that holds fallbackEnd as a storedBound.
+func (c *confirmation) getFallbackValueName() string {
+	return fmt.Sprintf("%s%d/%d", logstore.UncertainEndValuePrefix, c.groupID, c.replicaID)
 }
 
 // dropConfirmation adds the removal of a group's confirmation to the write that removes its replicas up to replicaID.
@@ -174,7 +193,7 @@ func (s *Set) updateBound(c *confirmation, descriptor *pb.Descriptor) bool {
 		return c.hasBound
 	}
 	var bound logReport
-	missingCount, hasEarlierVersion := 0, false
+	missingCount, unreportedCount, hasEarlierVersion := 0, 0, false
 	for _, member := range c.listRequiredMembers() {
 		isConfirmed := s.Confirmations.IsConfirmedBy(member.StoreId)
 		hasEarlierVersion = hasEarlierVersion || isConfirmed
@@ -184,7 +203,13 @@ func (s *Set) updateBound(c *confirmation, descriptor *pb.Descriptor) bool {
 			}
 		} else if !isConfirmed {
 			missingCount++
+		} else if !member.Learner {
+			unreportedCount++
 		}
+	}
+	// Without this replica's log, the reported ones must still cover every quorum.
+	if s.Store.HasUncertainEnd() && unreportedCount > 0 && missingCount+unreportedCount+1 >= c.descriptor.GetQuorum() {
+		bound.end = c.fallbackEnd
 	}
 	// Below cluster version 4 there is no second proof, so the rule of that version applies: the confirmations cover every quorum.
 	if own := c.descriptor.FindReplica(c.replicaID); missingCount > 0 && own != nil && !own.Learner {
@@ -319,11 +344,25 @@ func (r *replica) admitToReplica(fromStore uint64, envelope *Envelope) bool {
 	if c == nil {
 		return true
 	}
+	r.recordVoteAsReport(c, fromStore, envelope)
 	if !r.checkConfirmed() {
 		r.set.sendQueries(c, &pb.Member{ReplicaId: envelope.From, StoreId: fromStore})
 		return false
 	}
 	return r.enterTerm(c.minTerm) || envelope.Term >= c.minTerm
+}
+
+// recordVoteAsReport takes the log end of a voter that is not asked for a report from its election messages.
+func (r *replica) recordVoteAsReport(c *confirmation, fromStore uint64, envelope *Envelope) {
+	end, isRequest := logEnd{envelope.LogTerm, envelope.Index}, envelope.Kind == raftgroup.KindPreVote || envelope.Kind == raftgroup.KindVote
+	isGrant := envelope.Kind == raftgroup.KindPreVoteResponse && !envelope.Reject
+	if isGrant {
+		end = r.getLogEnd() // The sender's log is not ahead of this one.
+	}
+	if (isRequest || isGrant) && c.hasBound && r.set.Confirmations.IsConfirmedBy(fromStore) {
+		c.reports[fromStore] = logReport{replicaID: envelope.From, end: end}
+		r.set.updateBound(c, cmp.Or(r.latestDescriptor, r.getDescriptor()))
+	}
 }
 
 // isDiscardedByBound reports whether envelope could lead to a vote that stage 2 forbids. Raft still gets the
@@ -359,29 +398,41 @@ func (r *replica) finishConfirmation() {
 		return
 	}
 	hasTerm := r.enterTerm(c.minTerm)
+	// Such a log has the committed entries of earlier terms. The leader has checked the sync positions of its own.
+	if end := r.getLogEnd(); c.minEnd == unknownEnd && r.raft.GetLeaderID() != 0 && end.term == r.raft.GetTerm() {
+		c.setBound(c.minTerm, end)
+	}
 	r.raft.SubmitWrite()
 	// A second candidate of minTerm lacks the entries of that term.
 	if end := r.getLogEnd(); !hasTerm || end.isBehind(c.minEnd) || (end.term < c.minTerm && r.raft.GetTerm() == c.minTerm) {
 		s.saveBound(c)
 		return
 	}
+	if s.Confirmations.GetCopyID() == 0 && c.fallbackEnd == unknownEnd {
+		s.saveBound(c)
+	}
 	delete(s.unconfirmed, groupID)
 	s.unsavedConfirmed = append(s.unsavedConfirmed, c)
 	s.saveConfirmations()
 }
 
-// saveBound lets a restart in stage 2 continue without the voters that have reported.
+// saveBound lets a restart continue without the voters that have reported.
 func (s *Set) saveBound(c *confirmation) {
-	if !c.isBoundSaved && s.Confirmations.GetCopyID() != 0 {
-		c.isBoundSaved = true
-		value, _ := binary.Append(s.encodeConfirmedValue(c.replicaID), binary.BigEndian, storedBound{c.minTerm, c.minEnd.term, c.minEnd.index}) // Numbers cannot fail.
-		s.submitConfirmedValue(c.groupID, value)
+	if c.isBoundSaved || c.minEnd == unknownEnd {
+		return
 	}
+	bound, _ := binary.Append(nil, binary.BigEndian, storedBound{c.minTerm, c.minEnd.term, c.minEnd.index}) // Numbers cannot fail.
+	if s.Confirmations.GetCopyID() != 0 {
+		s.submitValue(c.groupID, getConfirmedValueName(c.groupID), append(s.encodeConfirmedValue(c.replicaID), bound...))
+	} else if s.Store.HasUncertainEnd() {
+		s.submitValue(c.groupID, c.getFallbackValueName(), bound)
+	}
+	c.isBoundSaved = true
 }
 
-func (s *Set) submitConfirmedValue(groupID uint64, value []byte) {
+func (s *Set) submitValue(groupID uint64, name string, value []byte) {
 	write := logstore.NewBarrier(groupID)
-	write.SetValue(getConfirmedValueName(groupID), value)
+	write.SetValue(name, value)
 	s.submit(write, writeCallback(func() {}))
 }
 
@@ -392,7 +443,7 @@ func (s *Set) saveConfirmations() {
 	}
 	for _, c := range s.unsavedConfirmed {
 		if r := s.replicas[c.groupID]; r != nil && r.id == c.replicaID {
-			s.submitConfirmedValue(c.groupID, s.encodeConfirmedValue(r.id))
+			s.submitValue(c.groupID, getConfirmedValueName(c.groupID), s.encodeConfirmedValue(r.id))
 		}
 	}
 	s.unsavedConfirmed = nil
@@ -402,7 +453,7 @@ func (s *Set) saveConfirmations() {
 func (s *Set) listAwaitedStores(c *confirmation) (storeIDs []uint64) {
 	for _, member := range c.listRequiredMembers() {
 		report := c.reports[member.StoreId]
-		isMissing := report.replicaID != member.ReplicaId && !s.Confirmations.IsConfirmedBy(member.StoreId)
+		isMissing := report.replicaID != member.ReplicaId && (c.minEnd == unknownEnd || !s.Confirmations.IsConfirmedBy(member.StoreId))
 		if isMissing || (c.hasBound && !report.end.isBehind(c.minEnd)) {
 			storeIDs = append(storeIDs, member.StoreId)
 		}

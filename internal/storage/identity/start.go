@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/milvale/sidelog/internal/localfile"
+	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
@@ -47,6 +48,9 @@ func (d *Directory) BindMainStore(store *logstore.Store, mountID string) (copyCa
 		write.SetValue(storeIDValueName, binary.BigEndian.AppendUint64(nil, record.StoreID))
 		err = errors.Join(store.Commit(write), localfile.SyncDirectoryFS(d.fs, d.path))
 	}
+	if err == nil && copyCause != "" && record.FormatVersion < pb.ClusterVersion4 {
+		err = store.SetUncertainEnd()
+	}
 	if err != nil {
 		return "", err
 	}
@@ -60,6 +64,14 @@ func (d *Directory) BindMainStore(store *logstore.Store, mountID string) (copyCa
 	}
 	// The verdict is durable before createMarker erases its evidence.
 	if err := d.replaceRecord(updated); err != nil {
+		return "", err
+	}
+	if store.HasNewUncertainEnd() {
+		err = store.RecordUncertainEndHandled()
+	} else if !updated.IsCopy {
+		err = store.ClearUncertainEnd(func(write *logstore.Write) error { return store.Commit(write) }) // The operator has removed is_copy.
+	}
+	if err != nil {
 		return "", err
 	}
 	return copyCause, d.createMarker(store)
@@ -79,6 +91,8 @@ func (d *Directory) findCopyCause(store *logstore.Store, mountID string, stamp s
 		return "", err
 	case isRestored || d.readOrigin(logstore.DirectoryName) != record.Origin:
 		return "its files were copied or restored", nil
+	case store.HasNewUncertainEnd():
+		return "an earlier release crashed, and left invalid bytes that may be an acknowledged frame", nil
 	case stamp == stampIsAhead:
 		return "it is older than its stamp in --stamp-dir", nil
 	case !record.IsCopy && record.CopyID != 0:

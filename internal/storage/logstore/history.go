@@ -21,6 +21,7 @@ type history struct {
 	// earlierBoots is immutable after Open.
 	earlierBoots map[uint64]uint64
 	syncCount    atomic.Uint64
+	uncertainEnd uncertainEnd
 
 	mutex                 sync.Mutex
 	lastSeenPeerPositions map[uint64]SyncPosition
@@ -57,6 +58,9 @@ func (s *Store) recordBoot() error {
 		return fmt.Errorf("boot ID %x was used before", s.config.BootID)
 	}
 	write := &Write{}
+	if err := s.loadUncertainEnd(write); err != nil {
+		return err
+	}
 	if s.hasKeyIndex.Load() {
 		s.markKeyIndex(write)
 	}

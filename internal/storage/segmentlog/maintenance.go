@@ -21,7 +21,9 @@ const (
 // maintenanceState is guarded by maintenanceToken.
 type maintenanceState struct {
 	checkpoint position
-	obsolete   []*segment
+	// hasDiscardedFrame means that the replay found invalid bytes after the last frame. It is immutable after Open.
+	hasDiscardedFrame bool
+	obsolete          []*segment
 	// pinned holds the victims and the new segment while a rewrite copies. They do not become obsolete.
 	pinned []*segment
 	// The round's fields hold the time, the tail's sequence and startedCount at the last round.

@@ -126,8 +126,9 @@ func (r *replay) replaySegment(s *segment, offset int64) error {
 		case isValid || (frame.frameBytes > 0 && frame.correctEntries(seed)):
 			followsTail, offset, err = true, offset+frame.frameBytes, r.acceptCurrent(s)
 		case frame.frameBytes > 0:
-			followsTail, offset = true, offset+frame.frameBytes
+			followsTail, offset, r.log.maintenance.hasDiscardedFrame = true, offset+frame.frameBytes, true
 		default:
+			r.log.maintenance.hasDiscardedFrame = r.log.maintenance.hasDiscardedFrame || !isZeroPage(file, offset)
 			followsTail = false
 			offset = findHeader(file, seed, offset+frameAlignment, s.sizeBytes)
 		}
@@ -163,7 +164,8 @@ func (r *replay) indexFrame(summary frameSummary) error {
 	if err := r.applyPrevious(); err != nil {
 		return err
 	}
-	r.readErr, r.tailErr = nil, nil
+	// Invalid bytes before this frame were stale, or an earlier start has reported them.
+	r.readErr, r.tailErr, r.log.maintenance.hasDiscardedFrame = nil, nil, false
 	r.log.setLastSummary(summary)
 	if err := r.log.advanceTailLocked(summary); err != nil {
 		return fmt.Errorf("%w: %w", ErrDamaged, err)
@@ -206,6 +208,12 @@ func (r *replay) applyBatch(sequence uint64, encoded []byte) error {
 		return replayed.Apply(batch, nil)
 	}
 	return r.log.config.DB.Apply(batch, pebble.NoSync)
+}
+
+// isZeroPage reports whether the file has only zeros in the pageBytes from offset.
+func isZeroPage(file pageReader, offset int64) bool {
+	data, _ := readAtMost(file, nil, offset, pageBytes)
+	return !slices.ContainsFunc(data, func(b byte) bool { return b != 0 })
 }
 
 // findHeader returns the offset of the first valid header from offset on, or else end.

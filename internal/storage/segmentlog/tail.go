@@ -90,6 +90,10 @@ func (r *replay) checkTail() error {
 	return err
 }
 
+// HasDiscardedFrame reports whether Open skipped invalid bytes after the last frame, as the stale ones of a recycled segment are.
+// They can be an acknowledged frame only if their writer ended its commits with neither the tail file nor an empty frame.
+func (l *Log) HasDiscardedFrame() bool { return l.maintenance.hasDiscardedFrame }
+
 // endTailSegmentLocked makes the next checkpoint exclude all existing segments from the replay. No writer may be open afterwards.
 func (l *Log) endTailSegmentLocked() { l.tail.segment, l.tail.offset = l.nextNumber, 0 }
 
@@ -98,7 +102,10 @@ func (l *Log) writeFinalCheckpoint() {
 	space := l.config.GetSpace()
 	if l.IsActive() && l.commitErr == nil && l.config.GetFailure() == nil && space.AvailableBytes+space.ReserveBytes >= l.config.SegmentBytes {
 		l.mutex.Lock()
-		l.endTailSegmentLocked()
+		// Until a commit has recorded HasDiscardedFrame, the next Open must find those bytes again.
+		if !l.maintenance.hasDiscardedFrame || l.startedCount > 0 {
+			l.endTailSegmentLocked()
+		}
 		l.mutex.Unlock()
 		_ = l.writeCheckpoint() // Config.Fail receives the error.
 	}

@@ -136,6 +136,11 @@ var mutations = []mutation{
 		test{"testing/simulation", "TestOldCopyAsksTheVotersOfALaterConfiguration"},
 	},
 	{
+		"uncertain-end-bound", "replica/confirmation.go",
+		[]edit{{"s.Store.HasUncertainEnd() &&", "false &&"}},
+		test{"node", "TestAlteredLastFrameOfAnEarlierReleaseLosesNoAcknowledgedRecord"},
+	},
+	{
 		"possible-image", "storage/identity/start.go",
 		[]edit{{"mountID == record.MountID", "true"}},
 		test{"node", "TestOldImageDoesNotVoteWithoutAStampDirectory"},
