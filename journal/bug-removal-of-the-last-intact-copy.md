@@ -25,3 +25,6 @@ removal, which is at most 10 s later, stays undetected.
 A check that hangs counts as failed after a minute plus the log's size at 1 MiB/s.
 
 **Tests.** `TestResizeRepairsUndetectedDamageFromTheVotersThatLeave`, `TestHangingCheckOfAMinorityDoesNotBlockARemoval` and `TestVoterLeavesOnlyAfterAMajorityOfTheOthersIsIntact`.
+
+The check also fails for any other error of the recount, such as a missing entry, except a difference in the reported size
+(`TestReplicaWithAnErrorOtherThanDriftIsNotIntact`), and for a [damaged table](bug-damaged-table-counts-as-healthy.md).

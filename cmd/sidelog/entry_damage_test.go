@@ -151,7 +151,7 @@ func TestDamagedEntriesAreReadableDuringAnUpgrade(t *testing.T) {
 		_, followed := f.start("read", group, "--follow")
 		require.Equal(t, []string{"before", makeMarker(group)}, []string{readLine(t, followed), readLine(t, followed)})
 	}
-	f.waitForStatusText("DAMAGED "+nodes[0].Address, "DAMAGED "+nodes[1].Address+": 3 entries", "has damaged side files or entries")
+	f.waitForStatusText("DAMAGED "+nodes[0].Address, "DAMAGED "+nodes[1].Address+": 3 entries", "has damaged side files, entries or tables")
 	waitForMetric(t, nodes[1], "damaged_entries 3")
 	require.NoError(t, nodes[2].Restart(t.Context()))
 	f.waitForReplication(3)

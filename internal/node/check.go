@@ -25,11 +25,15 @@ import (
 
 const maxReportedErrors = 100
 
-// CheckReplica recounts a local replica, checks its side files, and hashes its
+// CheckReplica recounts a local replica, checks its side files and the store's tables, and hashes its
 // entries from fromIndex through throughIndex for comparison with its peers.
 func (n *Node) CheckReplica(ctx context.Context, groupID, fromIndex, throughIndex uint64) (check *pb.ReplicaCheck, err error) {
 	ctx, cancel := n.bindContext(ctx)
 	defer cancel()
+	damagedTables, err := n.checkTables(ctx)
+	if err != nil {
+		return nil, err
+	}
 	summary, err := n.GetReplica(ctx, groupID)
 	if err != nil {
 		return nil, err
@@ -51,11 +55,23 @@ func (n *Node) CheckReplica(ctx context.Context, groupID, fromIndex, throughInde
 		return nil, api.Refusedf(api.Code_CODE_REPLICA_NOT_FOUND, "node %s has no stored replica of group %d", n.config.Address, groupID)
 	}
 	n.damagedEntries.reportRanges(groupID, check.DamagedEntries)
+	for _, table := range damagedTables {
+		check.DamagedCount++
+		check.Errors = append(check.Errors, "the store has a damaged index table: "+table)
+	}
 	if summary.HaltCause != "" {
 		check.Errors = append(check.Errors, fmt.Sprintf("group %d: the replica is halted: %s", groupID, summary.HaltCause))
 	}
 	check.HasLogChecksum = check.HasLogChecksum && throughIndex <= summary.AppliedIndex
 	return check, nil
+}
+
+func (n *Node) checkTables(ctx context.Context) (damagedTables []string, err error) {
+	err = n.reader.readStore(func() (err error) {
+		damagedTables, err = n.scrubber.checkTables(ctx, true)
+		return err
+	})
+	return damagedTables, err
 }
 
 // FindOrphans returns the side files that nothing references or is about to remove.

@@ -67,6 +67,7 @@ func (n *Node) recheckDamagedGroups() {
 			return
 		}
 		for _, groupID := range groupIDs {
+			// For allGroupsID this reads the tables, and finds no replica.
 			if _, err := n.CheckReplica(n.ctx, groupID, 0, 0); err == nil || api.GetCode(err) == api.Code_CODE_REPLICA_NOT_FOUND {
 				d.mutex.Lock()
 				d.uncheckedIDs = slices.DeleteFunc(d.uncheckedIDs, func(other uint64) bool { return other == groupID })

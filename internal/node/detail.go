@@ -27,7 +27,7 @@ func (n *Node) VisitDetails(ctx context.Context, visit func(*replica.Detail)) er
 				return err
 			}
 			for i := range page {
-				page[i].DamagedCount = damagedCounts[page[i].Descriptor.GroupId]
+				page[i].DamagedCount = damagedCounts[page[i].Descriptor.GroupId] + damagedCounts[allGroupsID]
 				named.Group = page[i].Descriptor
 				n.settings.displaced.rename(named)
 				page[i].Descriptor = named.Group
@@ -43,11 +43,14 @@ func (n *Node) GetDetail(ctx context.Context, groupID uint64) (replica.Detail, e
 	return callWorker(ctx, n.workers.getWorker(groupID), func(set *replica.Set, done func(replica.Detail, *api.Error)) { done(set.GetDetail(groupID)) })
 }
 
-// countDamageByGroup counts the entries and side files that await repair.
+// countDamageByGroup counts the entries and side files that await repair, and the damaged tables under allGroupsID.
 func (n *Node) countDamageByGroup() map[uint64]uint64 {
 	counts, _ := n.damagedEntries.countByGroup()
 	for _, reference := range n.files.ListDamaged() {
 		counts[reference.Name.GroupID]++
+	}
+	if tableCount := n.scrubber.damagedTableCount.Load(); tableCount > 0 {
+		counts[allGroupsID] = tableCount
 	}
 	return counts
 }

@@ -37,6 +37,7 @@ func (n *Node) createParts() {
 	n.catchUp = newCatchUpBudget(n.config.Memory.GetShareBytes(memory.CatchUp), pieces.startPieceRead)
 	pieces.budget = n.catchUp
 	n.scrubber = &scrubber{lifecycle: n.lifecycle, store: n.store, files: n.files, damagedEntries: n.damagedEntries}
+	n.scrubber.tableChecker = &tableChecker{store: n.store, semaphore: make(chan struct{}, 1)}
 	n.entryRepairer = &entryRepairer{
 		lifecycle: n.lifecycle, damagedEntries: n.damagedEntries, scrubber: n.scrubber, store: n.store, transfer: n.transfer,
 		workers: n.workers, cluster: n.clusterRecord, settings: n.settings,

@@ -87,7 +87,7 @@ func (n *Node) ListReplicas(ctx context.Context) ([]*pb.ReplicaSummary, error) {
 	damagedCounts := n.countDamageByGroup()
 	_ = n.saveDamagedGroups() // Reported damage must outlast a restart. It fails only if the node has stopped.
 	for _, summary := range summaries {
-		summary.DamagedFileCount = damagedCounts[summary.Group.GroupId]
+		summary.DamagedFileCount = damagedCounts[summary.Group.GroupId] + damagedCounts[allGroupsID]
 		n.settings.displaced.rename(summary)
 	}
 	return summaries, err

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"github.com/milvale/sidelog/internal/pb"
@@ -49,13 +48,13 @@ func (p *scrubPacer) waitForBytes(sizeBytes int) error {
 // scrubber reads the stored data, and reports what is damaged.
 type scrubber struct {
 	*lifecycle
+	*tableChecker
 	store          *logstore.Store
 	files          *sidestore.Store
 	damagedEntries *entryDamage
 
 	// previousFiles holds the side files that the last pass found.
-	previousFiles     map[sidestore.FileName]bool
-	damagedTableCount atomic.Uint64
+	previousFiles map[sidestore.FileName]bool
 }
 
 func (s *scrubber) startTasks() {
@@ -93,7 +92,10 @@ func (s *scrubber) scrubSideFiles() error {
 func (s *scrubber) scrubMainStore() error {
 	pacer := &scrubPacer{ctx: s.ctx}
 	damagedTables, indexErr := s.store.ScrubIndex(s.ctx, pacer.waitForBytes)
-	s.damagedTableCount.Store(uint64(len(damagedTables)))
+	// A check of a replica may have read a table later than this slow pass.
+	if indexErr == nil && uint64(len(damagedTables)) != s.damagedTableCount.Load() {
+		_, indexErr = s.checkTables(s.ctx, false)
+	}
 	for _, table := range damagedTables {
 		s.logger.Error("found a damaged index table", "table", table)
 	}

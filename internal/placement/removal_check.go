@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/control"
 	"github.com/milvale/sidelog/internal/placement/metapb"
 )
@@ -29,10 +30,16 @@ func (s *Service) sendChecks(ctx context.Context, batch *control.Batch) []*metap
 	results := make([]*metapb.ActionResult, len(batch.Actions))
 	for i, result := range response.Results {
 		results[i] = &metapb.ActionResult{Error: result.Error}
-		if check := result.Check; check.GetDamagedCount()+check.GetDanglingCount() > 0 {
+		if check := result.Check; !isIntact(check) {
 			results[i].Error = api.Refusedf(api.Code_CODE_DAMAGED, "the replica of group %d on node %s is damaged", check.GroupId, batch.Address)
 			s.logger.Warn("a voter's removal waits for the repair of another voter", "group_id", check.GroupId, "damaged_node", batch.Address)
 		}
 	}
 	return results
+}
+
+// isIntact reports whether check found no error, such as a missing entry. The one error that
+// describes DriftBytes is exempt: it concerns the reported size, which no other replica repairs.
+func isIntact(check *pb.ReplicaCheck) bool {
+	return check.GetDamagedCount()+check.GetDanglingCount() == 0 && uint64(len(check.GetErrors())) <= min(check.GetDriftBytes(), 1)
 }

@@ -55,7 +55,7 @@ func (t *replicaTracker) isScanDue(status *api.NodeStatus, now time.Time) bool {
 		return true
 	}
 	if status.HealthChangeCount != last.GetHealthChangeCount() || status.DamagedFileCount != last.GetDamagedFileCount() || status.DamagedEntryCount != last.GetDamagedEntryCount() ||
-		status.RepairedEntryCount != last.GetRepairedEntryCount() {
+		status.RepairedEntryCount != last.GetRepairedEntryCount() || status.DamagedTableCount != last.GetDamagedTableCount() {
 		return true
 	}
 	isBusy := status.InlineBytes != last.GetInlineBytes() || status.SideBytes != last.GetSideBytes()

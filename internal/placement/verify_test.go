@@ -54,3 +54,12 @@ func TestVerdictOnGroup(t *testing.T) {
 		})
 	}
 }
+
+func TestReplicaWithAnErrorOtherThanDriftIsNotIntact(t *testing.T) {
+	const gap, drift = "found entry 7, expected 5", "reported size differs from the recount"
+	require.True(t, isIntact(&pb.ReplicaCheck{}))
+	require.True(t, isIntact(&pb.ReplicaCheck{DriftBytes: 100, Errors: []string{drift}}))
+	require.False(t, isIntact(&pb.ReplicaCheck{Errors: []string{gap}}))
+	require.False(t, isIntact(&pb.ReplicaCheck{DriftBytes: 100, Errors: []string{gap, drift}}))
+	require.False(t, isIntact(&pb.ReplicaCheck{DanglingCount: 1}))
+}

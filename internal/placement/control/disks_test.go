@@ -251,3 +251,12 @@ func TestDownVoterIsReplacedEarlyOnlyWhereAFullOneLeavesNoMajorityForPayloads(t 
 	}
 	require.Positive(t, downCount, "the other replicas wait for deadAfter")
 }
+
+func TestStoreWithADamagedTableGetsNoReplica(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1, 4)
+	s.nodes[3].status.DamagedTableCount = 1
+	s.run(2 * ReportInterval)
+	s.createGroups(8)
+	require.Empty(t, s.nodes[3].listUserGroups())
+}

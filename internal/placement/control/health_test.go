@@ -53,7 +53,7 @@ func TestStatusFollowsWhatLeadersObserve(t *testing.T) {
 			for _, storeID := range followers {
 				s.editSummary(group, storeID, func(summary *pb.ReplicaSummary) { summary.DamagedFileCount = 1 })
 			}
-		}, "under-replicated", "has damaged side files or entries"},
+		}, "under-replicated", "has damaged side files, entries or tables"},
 		"no leader on live nodes": {func(s *simulation, group *simulatedGroup, _ []uint64) {
 			group.leader = 0
 			s.replicate(group)

@@ -4,6 +4,7 @@ package control
 // draining, degradation, lack of space and a zone violation still move a pinned group.
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -114,7 +115,7 @@ func (t *storeTable) checkPreferred(s *store) error {
 	case !s.canLead():
 		reason = "draining or decommissioned"
 	case s.isDegraded():
-		reason = "degraded: " + s.status.DegradedReason
+		reason = "degraded: " + cmp.Or(s.status.DegradedReason, "it has a damaged index table")
 	}
 	return api.Refusedf(api.Code_CODE_CONFLICT, "node %s is %s", s.record.Address, reason)
 }

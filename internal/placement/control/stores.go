@@ -77,7 +77,9 @@ func (s *store) isInService() bool {
 }
 
 // isDegraded reports whether the store should get no replica and no leadership that another can take.
-func (s *store) isDegraded() bool { return s.status.GetDegradedReason() != "" }
+func (s *store) isDegraded() bool {
+	return s.status.GetDegradedReason() != "" || s.status.GetDamagedTableCount() > 0
+}
 
 // canLead reports whether the store may be given a leadership.
 func (s *store) canLead() bool {

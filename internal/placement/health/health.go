@@ -132,7 +132,7 @@ var problemTexts = map[pb.Problem]string{
 	pb.Problem_PROBLEM_NEEDS_SNAPSHOT: "is behind the truncation point",
 	pb.Problem_PROBLEM_DISK_FULL:      "lacks entries and disk space",
 	pb.Problem_PROBLEM_DISK_STALLED:   "has a stalled disk",
-	pb.Problem_PROBLEM_DAMAGED:        "has damaged side files or entries",
+	pb.Problem_PROBLEM_DAMAGED:        "has damaged side files, entries or tables",
 	pb.Problem_PROBLEM_MISSING:        "has no replica",
 	pb.Problem_PROBLEM_NO_SPACE:       "has no space for payloads",
 	pb.Problem_PROBLEM_HALTED:         "has halted its replica",

@@ -23,7 +23,7 @@ func TestInventoryVerdicts(t *testing.T) {
 		"withholds its vote after a reboot":    {func(r replicas) { r[2].WithholdsVote = true }, 2, "node2 is behind its leader"},
 		"missing replica":                      {func(r replicas) { delete(r, 2) }, 2, "node2 has no replica"},
 		"replica of a former membership":       {func(r replicas) { r[2].ReplicaId = 9 }, 2, "node2 has no replica"},
-		"damaged leader":                       {func(r replicas) { r[1].DamagedFileCount = 1 }, 2, "node1 has damaged side files or entries"},
+		"damaged leader":                       {func(r replicas) { r[1].DamagedFileCount = 1 }, 2, "node1 has damaged side files, entries or tables"},
 		"no leader":                            {func(r replicas) { r[1].LeaderStoreId = 0 }, 0, "no leader"},
 		"learner": {func(r replicas) {
 			r[1].Group = r[1].Group.CloneVT()

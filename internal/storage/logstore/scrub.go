@@ -111,6 +111,16 @@ func (s *Store) ScrubIndex(ctx context.Context, pace func(sizeBytes int) error) 
 	return damagedTables, nil
 }
 
+// CheckTables is ScrubIndex at the rate that the disk scheduler grants.
+func (s *Store) CheckTables(ctx context.Context) (damagedTables []string, err error) {
+	scan := disk.Scan{Volume: s.getVolume()}
+	defer scan.Suspend()
+	return s.ScrubIndex(ctx, func(sizeBytes int) error {
+		scan.AddBytes(sizeBytes)
+		return nil
+	})
+}
+
 func (s *Store) tryCorrectTable(path string) bool {
 	if s.config.ReadOnly {
 		return false

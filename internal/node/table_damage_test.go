@@ -1,0 +1,73 @@
+package node
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/internal/testing/diskdamage"
+)
+
+func TestDamagedTableCountsForEveryReplica(t *testing.T) {
+	for _, finder := range []string{"check", "scrub"} {
+		t.Run(finder, func(t *testing.T) {
+			runDamageTest(t, func(t *testing.T, c *testCluster) {
+				keyed, _ := c.createAppliedGroup(1)
+				other, _ := c.createAppliedGroup(1)
+				keyed.appendKeys(0, 4000)
+				time.Sleep(sweepTime)
+				n := c.nodes[0]
+				require.NoError(t, n.store.Compact(n.ctx))
+				requireDamagedReplicas := func(expectedCount int) {
+					t.Helper()
+					summaries, err := n.ListReplicas(t.Context())
+					require.NoError(t, err)
+					damagedCount := 0
+					for _, summary := range summaries {
+						damagedCount += int(min(summary.DamagedFileCount, 1))
+					}
+					require.Equal(t, expectedCount, damagedCount)
+				}
+				n.invertMiddleOfLargestTable()
+				if finder == "check" {
+					require.EqualValues(t, 1, other.countDamagedEntries(n))
+				} else {
+					time.Sleep(mainStoreScrubInterval + time.Minute)
+				}
+				requireDamagedReplicas(2)
+				n.restart()
+				requireDamagedReplicas(2)
+				time.Sleep(time.Second)
+				requireDamagedReplicas(2)
+				require.EqualValues(t, 1, n.GetStatus().DamagedTableCount)
+
+				n.invertMiddleOfLargestTable()
+				time.Sleep(mainStoreScrubInterval + time.Minute)
+				requireDamagedReplicas(0)
+			})
+		})
+	}
+}
+
+// invertMiddleOfLargestTable alters more bytes than a checksum can correct. A second call restores them.
+func (n *testNode) invertMiddleOfLargestTable() {
+	t, directory := n.cluster.t, n.options.Directory+"/db/"
+	names, err := n.baseFS.List(directory)
+	require.NoError(t, err)
+	var path string
+	var sizeBytes int64
+	for _, name := range names {
+		if info, err := n.baseFS.Stat(directory + name); err == nil && strings.HasSuffix(name, ".sst") && info.Size() > sizeBytes {
+			path, sizeBytes = directory+name, info.Size()
+		}
+	}
+	file, err := n.baseFS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	for offset := range int64(8) {
+		require.NoError(t, diskdamage.FlipBit(file, sizeBytes/2+offset, 0))
+	}
+	require.NoError(t, file.Close())
+}
