@@ -179,7 +179,9 @@ type Route struct {
 	// Set instead of the fields above if this name failed.
 	Error *Error `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
 	// No meta leader confirmed this route, so the name may belong to a group with a higher ID.
-	Stale         bool `protobuf:"varint,10,opt,name=stale,proto3" json:"stale,omitempty"`
+	Stale bool `protobuf:"varint,10,opt,name=stale,proto3" json:"stale,omitempty"`
+	// The number of voters that the group should have, or 0 if no catalog answered. replicas differs during a repair or a move.
+	ReplicaCount  uint32 `protobuf:"varint,11,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -254,6 +256,13 @@ func (x *Route) GetStale() bool {
 		return x.Stale
 	}
 	return false
+}
+
+func (x *Route) GetReplicaCount() uint32 {
+	if x != nil {
+		return x.ReplicaCount
+	}
+	return 0
 }
 
 type Routes struct {
@@ -915,6 +924,8 @@ type ClusterStatus struct {
 	UnknownGroupCount uint64 `protobuf:"varint,13,opt,name=unknown_group_count,json=unknownGroupCount,proto3" json:"unknown_group_count,omitempty"`
 	// Counts the recoveries of the meta group.
 	MetaGeneration uint64 `protobuf:"varint,14,opt,name=meta_generation,json=metaGeneration,proto3" json:"meta_generation,omitempty"`
+	// The catalog has issued neither this group ID nor a higher one. 0 if the meta leader runs an earlier release.
+	NextGroupId uint64 `protobuf:"varint,15,opt,name=next_group_id,json=nextGroupId,proto3" json:"next_group_id,omitempty"`
 	// Set only by GetOverview.
 	Overview      *Overview `protobuf:"bytes,20,opt,name=overview,proto3" json:"overview,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1045,6 +1056,13 @@ func (x *ClusterStatus) GetUnknownGroupCount() uint64 {
 func (x *ClusterStatus) GetMetaGeneration() uint64 {
 	if x != nil {
 		return x.MetaGeneration
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetNextGroupId() uint64 {
+	if x != nil {
+		return x.NextGroupId
 	}
 	return 0
 }
@@ -2572,7 +2590,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\fInitResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x18\n" +
-	"\acreated\x18\x02 \x01(\bR\acreated\"\xab\x01\n" +
+	"\acreated\x18\x02 \x01(\bR\acreated\"\xd0\x01\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12\x1a\n" +
@@ -2580,7 +2598,8 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x06leader\x18\x04 \x01(\tR\x06leader\x12'\n" +
 	"\x05error\x18\x05 \x01(\v2\x11.sidelog.v1.ErrorR\x05error\x12\x14\n" +
 	"\x05stale\x18\n" +
-	" \x01(\bR\x05stale\"y\n" +
+	" \x01(\bR\x05stale\x12#\n" +
+	"\rreplica_count\x18\v \x01(\rR\freplicaCount\"y\n" +
 	"\x06Routes\x12)\n" +
 	"\x06routes\x18\x01 \x03(\v2\x11.sidelog.v1.RouteR\x06routes\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\tR\bnextPage\x12'\n" +
@@ -2620,7 +2639,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\n" +
 	"max_age_ms\x18\x01 \x01(\rR\bmaxAgeMs\"/\n" +
 	"\x17GetGroupOverviewRequest\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\tR\x05group\"\x8c\x06\n" +
+	"\x05group\x18\x01 \x01(\tR\x05group\"\xb0\x06\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
@@ -2640,7 +2659,8 @@ const file_api_cluster_proto_rawDesc = "" +
 	"meta_group\x18\v \x01(\v2\x17.sidelog.v1.GroupHealthR\tmetaGroup\x12B\n" +
 	"\fverification\x18\f \x01(\v2\x1e.sidelog.v1.VerificationStatusR\fverification\x12.\n" +
 	"\x13unknown_group_count\x18\r \x01(\x04R\x11unknownGroupCount\x12'\n" +
-	"\x0fmeta_generation\x18\x0e \x01(\x04R\x0emetaGeneration\x120\n" +
+	"\x0fmeta_generation\x18\x0e \x01(\x04R\x0emetaGeneration\x12\"\n" +
+	"\rnext_group_id\x18\x0f \x01(\x04R\vnextGroupId\x120\n" +
 	"\boverview\x18\x14 \x01(\v2\x14.sidelog.v1.OverviewR\boverview\"\xe4\x01\n" +
 	"\vGroupHealth\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +

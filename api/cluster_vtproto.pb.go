@@ -66,6 +66,7 @@ func (m *Route) CloneVT() *Route {
 	r.Leader = m.Leader
 	r.Error = m.Error.CloneVT()
 	r.Stale = m.Stale
+	r.ReplicaCount = m.ReplicaCount
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -329,6 +330,7 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 	r.Verification = m.Verification.CloneVT()
 	r.UnknownGroupCount = m.UnknownGroupCount
 	r.MetaGeneration = m.MetaGeneration
+	r.NextGroupId = m.NextGroupId
 	r.Overview = m.Overview.CloneVT()
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*NodeStatus, len(rhs))
@@ -837,6 +839,9 @@ func (this *Route) EqualVT(that *Route) bool {
 	if this.Stale != that.Stale {
 		return false
 	}
+	if this.ReplicaCount != that.ReplicaCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1211,6 +1216,9 @@ func (this *ClusterStatus) EqualVT(that *ClusterStatus) bool {
 		return false
 	}
 	if this.MetaGeneration != that.MetaGeneration {
+		return false
+	}
+	if this.NextGroupId != that.NextGroupId {
 		return false
 	}
 	if !this.Overview.EqualVT(that.Overview) {
@@ -1980,6 +1988,11 @@ func (m *Route) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReplicaCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicaCount))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.Stale {
 		i--
 		if m.Stale {
@@ -2635,6 +2648,11 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.NextGroupId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextGroupId))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.MetaGeneration != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MetaGeneration))
@@ -4093,6 +4111,9 @@ func (m *Route) SizeVT() (n int) {
 	if m.Stale {
 		n += 2
 	}
+	if m.ReplicaCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplicaCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4366,6 +4387,9 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	}
 	if m.MetaGeneration != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MetaGeneration))
+	}
+	if m.NextGroupId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextGroupId))
 	}
 	if m.Overview != nil {
 		l = m.Overview.SizeVT()
@@ -5231,6 +5255,25 @@ func (m *Route) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Stale = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaCount", wireType)
+			}
+			m.ReplicaCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplicaCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6883,6 +6926,25 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MetaGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextGroupId", wireType)
+			}
+			m.NextGroupId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextGroupId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10498,6 +10560,25 @@ func (m *Route) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Stale = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaCount", wireType)
+			}
+			m.ReplicaCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplicaCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12206,6 +12287,25 @@ func (m *ClusterStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MetaGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextGroupId", wireType)
+			}
+			m.NextGroupId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextGroupId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

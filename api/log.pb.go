@@ -3015,7 +3015,8 @@ type CommandRequest struct {
 	// GroupStatus.setting_version, read once before the first attempt of a cursor or retention
 	// command. An attempt that is delayed or repeated then cannot undo a later command.
 	SettingVersion *uint64 `protobuf:"varint,30,opt,name=setting_version,json=settingVersion,proto3,oneof" json:"setting_version,omitempty"`
-	// The Restore.id of the restore that sends the command. A group that is being restored refuses the commands of other callers.
+	// The Restore.id of the restore that sends the command. If the first Restore step has it, the group
+	// refuses commands without it until the last step. That needs cluster version 4.
 	RestoreId     []byte `protobuf:"bytes,20,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3286,9 +3287,11 @@ func (x *Restore) GetFinish() bool {
 }
 
 type RestoreStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Finished      bool                   `protobuf:"varint,2,opt,name=finished,proto3" json:"finished,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Id       []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Finished bool                   `protobuf:"varint,2,opt,name=finished,proto3" json:"finished,omitempty"`
+	// The group refuses commands without CommandRequest.restore_id. Never set with finished.
+	IsExclusive   bool `protobuf:"varint,3,opt,name=is_exclusive,json=isExclusive,proto3" json:"is_exclusive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3333,6 +3336,13 @@ func (x *RestoreStatus) GetId() []byte {
 func (x *RestoreStatus) GetFinished() bool {
 	if x != nil {
 		return x.Finished
+	}
+	return false
+}
+
+func (x *RestoreStatus) GetIsExclusive() bool {
+	if x != nil {
+		return x.IsExclusive
 	}
 	return false
 }
@@ -4355,10 +4365,11 @@ const file_api_log_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12&\n" +
 	"\x0ffirst_key_index\x18\x03 \x01(\x04R\rfirstKeyIndex\x12\x16\n" +
-	"\x06finish\x18\x04 \x01(\bR\x06finish\";\n" +
+	"\x06finish\x18\x04 \x01(\bR\x06finish\"^\n" +
 	"\rRestoreStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
-	"\bfinished\x18\x02 \x01(\bR\bfinished\"#\n" +
+	"\bfinished\x18\x02 \x01(\bR\bfinished\x12!\n" +
+	"\fis_exclusive\x18\x03 \x01(\bR\visExclusive\"#\n" +
 	"\x04Skip\x12\x1b\n" +
 	"\tto_offset\x18\x01 \x01(\x04R\btoOffset\"E\n" +
 	"\bTruncate\x12#\n" +

@@ -1200,6 +1200,7 @@ func (m *RestoreStatus) CloneVT() *RestoreStatus {
 	}
 	r := new(RestoreStatus)
 	r.Finished = m.Finished
+	r.IsExclusive = m.IsExclusive
 	if rhs := m.Id; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -3134,6 +3135,9 @@ func (this *RestoreStatus) EqualVT(that *RestoreStatus) bool {
 		return false
 	}
 	if this.Finished != that.Finished {
+		return false
+	}
+	if this.IsExclusive != that.IsExclusive {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6325,6 +6329,16 @@ func (m *RestoreStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsExclusive {
+		i--
+		if m.IsExclusive {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Finished {
 		i--
 		if m.Finished {
@@ -8203,6 +8217,9 @@ func (m *RestoreStatus) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Finished {
+		n += 2
+	}
+	if m.IsExclusive {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -15405,6 +15422,26 @@ func (m *RestoreStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Finished = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsExclusive", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsExclusive = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23873,6 +23910,26 @@ func (m *RestoreStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Finished = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsExclusive", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsExclusive = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

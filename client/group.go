@@ -28,6 +28,8 @@ type Group struct {
 	bulkUsage       usage
 
 	route atomic.Pointer[route]
+	// replicaCount is that of the route by which the name was last opened.
+	replicaCount atomic.Uint32
 	// replicaSeed spreads the follower reads of different clients.
 	replicaSeed int
 	// term and nextOffset are the highest values seen in any response.
@@ -53,7 +55,7 @@ func (g *Group) ID() uint64 { return g.id }
 // It sends no request; GetStatus returns the current ones.
 func (g *Group) GetRoute() *api.Route {
 	route := g.route.Load()
-	result := &api.Route{Group: g.name, GroupId: g.id}
+	result := &api.Route{Group: g.name, GroupId: g.id, ReplicaCount: g.replicaCount.Load()}
 	for _, replica := range route.replicas {
 		result.Replicas = append(result.Replicas, replica.address)
 	}
@@ -198,6 +200,7 @@ func (c *Client) registerGroup(name string, found *api.Route) *Group {
 	group.route.Store(&route{replicas: c.seeds})
 	group.setRoute(found.Replicas, found.Leader)
 	group.isIDUnconfirmed.Store(found.Stale)
+	group.replicaCount.Store(found.ReplicaCount)
 
 	c.mutex.Lock()
 	cached := c.groups[name]
@@ -212,6 +215,7 @@ func (c *Client) registerGroup(name string, found *api.Route) *Group {
 		return group
 	}
 	cached.isIDUnconfirmed.Store(found.Stale)
+	cached.replicaCount.Store(found.ReplicaCount)
 	cached.mergeRoute(found)
 	return cached
 }

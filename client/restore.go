@@ -45,8 +45,8 @@ func (g *Group) Restore(ctx context.Context, step *api.Restore) (*api.GroupStatu
 	return g.execute(ctx, &api.CommandRequest{Command: &api.CommandRequest_Restore{Restore: step}})
 }
 
-// ExecuteForRestore commits a command between the first and the last step of the Restore with
-// restoreID. The group refuses the commands of all other methods meanwhile.
+// ExecuteForRestore commits a command of the Restore with restoreID. If it commits the
+// first step, the group refuses the commands of all other methods until the last step.
 func (g *Group) ExecuteForRestore(ctx context.Context, restoreID []byte, command *api.CommandRequest) (*api.GroupStatus, error) {
 	command = command.CloneVT()
 	command.RestoreId = restoreID

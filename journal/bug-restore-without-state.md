@@ -12,6 +12,6 @@
 
 Setting the cursors before the records would have let consumers start earlier, but a cursor beyond the log's end breaks every lag.
 
-**Cost.** A restore tool must set `restore_id` in its commands, so an earlier `sidelog restore` fails on this release.
+**Cost.** Only a restore that sends `restore_id` [excludes other callers](bug-previous-release-restore.md).
 
 **Tests.** `backup.TestRestoredState` and `backup.TestRestoreResizesAnUnusedGroup`.

@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"io"
 	"math/rand/v2"
@@ -38,6 +39,8 @@ type shell struct {
 	stdin     io.Reader
 	// environment holds further variables.
 	environment []string
+	// binary, if set, runs the commands instead of this release.
+	binary string
 }
 
 // newOfflineShell returns a shell whose address is reserved and has no listener.
@@ -56,7 +59,7 @@ func (s shell) withInput(input string) shell {
 }
 
 func (s shell) newCommand(args ...string) *exec.Cmd {
-	command := exec.Command(devtest.GetBinary(s.t), args...)
+	command := exec.Command(cmp.Or(s.binary, devtest.GetBinary(s.t)), args...)
 	command.Env = slices.DeleteFunc(os.Environ(), func(entry string) bool {
 		return strings.HasPrefix(entry, "SIDELOG_") || strings.HasPrefix(entry, "AWS_")
 	})

@@ -157,6 +157,8 @@ func (d *Directory) readGeneration(number uint64) (*backuppb.Generation, error) 
 
 // writeGeneration is the commit point of a run. The group directories must be synced.
 func (d *Directory) writeGeneration(generation *backuppb.Generation) error {
+	// readGeneration would refuse the fields of a cluster that runs a later release.
+	pb.DiscardUnknownFields(generation)
 	body, err := generation.MarshalVT()
 	if err != nil {
 		return err

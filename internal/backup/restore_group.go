@@ -54,7 +54,11 @@ func (r *groupRestorer) restoreCopy(ctx context.Context, name string) error {
 	r.usesMarker = hasMarker || (r.usesMarker && !hasSameID)
 	switch {
 	case hasSameID && status.Restore.Finished:
-		return r.checkFinishedRestore(status)
+		// The earlier run may have had too few nodes. A higher count was set after that run.
+		if err := r.checkFinishedRestore(status); err != nil || getReplicaCount(r.group, status) > r.getSavedReplicaCount() {
+			return err
+		}
+		return explainResizeError(r.restoreReplicaCount(ctx, status))
 	case hasSameID || hasMarker:
 	case isBeingRestored(status):
 		return fmt.Errorf("group %s holds an unfinished restore of another copy; rerun that one (--generation), or delete the group", name)
@@ -71,7 +75,7 @@ func (r *groupRestorer) restoreCopy(ctx context.Context, name string) error {
 		return err
 	}
 	if status == nil {
-		if status, err = r.getTargetStatus(ctx, func() (*client.Group, error) { return r.client.CreateGroup(ctx, name, getReplicaCount(r.saved)) }); err != nil {
+		if status, err = r.getTargetStatus(ctx, func() (*client.Group, error) { return r.client.CreateGroup(ctx, name, r.getSavedReplicaCount()) }); err != nil {
 			return err
 		}
 	}
@@ -83,18 +87,17 @@ func (r *groupRestorer) restoreCopy(ctx context.Context, name string) error {
 	if resizeError != nil && api.GetCode(resizeError) != api.Code_CODE_CONFLICT {
 		return resizeError
 	}
-	if err := r.fillGroup(ctx, status); err != nil || resizeError == nil {
+	if err := r.fillGroup(ctx, status); err != nil {
 		return err
 	}
-	return fmt.Errorf("everything but its replica count was restored: %w", resizeError)
+	return explainResizeError(resizeError)
 }
 
-// restoreReplicaCount resizes an unused group that existed before the restore.
-func (r *groupRestorer) restoreReplicaCount(ctx context.Context, status *api.GroupStatus) (err error) {
-	if getReplicaCount(status) != getReplicaCount(r.saved) {
-		_, err = r.group.SetReplicaCount(ctx, getReplicaCount(r.saved))
+func explainResizeError(resizeError error) error {
+	if resizeError == nil {
+		return nil
 	}
-	return err
+	return fmt.Errorf("everything but its replica count was restored: %w", resizeError)
 }
 
 // compareExistingGroup checks that a group which this restore has not filled holds all that the backup does.
@@ -117,8 +120,8 @@ func (r *groupRestorer) compareExistingGroup(ctx context.Context, status *api.Gr
 		return fmt.Errorf("its epoch is %d, and the backup's %d", status.Epoch, r.saved.Epoch)
 	case r.saved.Sealed && !status.Sealed:
 		return errors.New("it is not sealed, and the backup is")
-	case getReplicaCount(status) != getReplicaCount(r.saved):
-		return fmt.Errorf("it has %d replicas, and the backup %d", getReplicaCount(status), getReplicaCount(r.saved))
+	case getReplicaCount(r.group, status) != r.getSavedReplicaCount():
+		return fmt.Errorf("it has %d replicas, and the backup %d", getReplicaCount(r.group, status), r.getSavedReplicaCount())
 	case retention.UseClusterDefault != status.Retention.GetUseClusterDefault(), !retention.UseClusterDefault && !retention.EqualVT(status.Retention):
 		return fmt.Errorf("its retention is {%v}, expected {%v}", status.Retention, retention)
 	}
@@ -141,14 +144,6 @@ func (r *groupRestorer) getTargetStatus(ctx context.Context, openGroup func() (*
 		return err
 	})
 	return status, err
-}
-
-// getReplicaCount allows for the extra voter of a group in the middle of a replica move.
-func getReplicaCount(status *api.GroupStatus) int {
-	if len(status.Replicas) >= 5 {
-		return 5
-	}
-	return 3
 }
 
 // checkFinishedRestore accepts whatever the group's retention has dropped since, but
@@ -186,7 +181,7 @@ func (r *groupRestorer) fillGroup(ctx context.Context, status *api.GroupStatus) 
 // beginRestore suspends the group's retention, the cluster's default included.
 func (r *groupRestorer) beginRestore(ctx context.Context, status *api.GroupStatus) (*api.GroupStatus, error) {
 	if !r.usesMarker {
-		return r.group.Restore(ctx, &api.Restore{Id: r.id})
+		return r.executeCommand(ctx, &api.CommandRequest{Command: &api.CommandRequest_Restore{Restore: &api.Restore{Id: r.id}}})
 	}
 	if !hasCursor(status, r.getMarkerName()) {
 		if _, err := r.group.SetCursor(ctx, r.getMarkerName(), 0); err != nil {

@@ -16,8 +16,12 @@ func TestRestoredState(t *testing.T) {
 	runCases(t, map[string]func(fixture){
 		"an unfinished group refuses the commands of other callers": func(f fixture) {
 			ctx, group, id := f.Context(), f.createGroup("exclusive"), make([]byte, api.DigestBytes)
-			_, err := group.Restore(ctx, &api.Restore{Id: id})
-			require.NoError(f, err)
+			step := &api.CommandRequest{Command: &api.CommandRequest_Restore{Restore: &api.Restore{Id: id}}}
+			// The second step is the rerun of an earlier release's restore. The third does not end its exclusion.
+			for _, restoreID := range [][]byte{nil, id, nil} {
+				_, err := group.ExecuteForRestore(ctx, restoreID, step)
+				require.NoError(f, err)
+			}
 			for name, execute := range map[string]func() (*api.GroupStatus, error){
 				"cursor":    func() (*api.GroupStatus, error) { return group.SetCursor(ctx, "reader", 0) },
 				"fence":     func() (*api.GroupStatus, error) { return group.Fence(ctx, 0) },
@@ -84,9 +88,18 @@ func TestRestoreResizesAnUnusedGroup(t *testing.T) {
 	require.Len(t, f.getStatus(unused).Replicas, 5)
 
 	records := f.readRecords(source)
-	f.client = startClient(t, client.Config{})
+	cluster := devtest.StartCluster(t, devcluster.Config{})
+	f.client = startClient(t, client.Config{Addresses: cluster.Addresses()})
 	small := f.createGroup("source")
 	_, err = f.tryRestore(RestoreOptions{})
 	require.ErrorContains(t, err, "everything but its replica count was restored")
 	f.requireSameRecords(records, small)
+	_, err = f.tryRestore(RestoreOptions{})
+	require.ErrorContains(t, err, "everything but its replica count was restored")
+	for range 2 {
+		_, err = cluster.AddNode(t.Context())
+		require.NoError(t, err)
+	}
+	f.restoreGroups(RestoreOptions{})
+	require.EqualValues(t, 5, f.openGroup("source").GetRoute().ReplicaCount)
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/backup/backuppb"
 	"github.com/milvale/sidelog/internal/pb"
-	"github.com/milvale/sidelog/internal/placement/catalog"
 )
 
 // SaveOptions configures a run.
@@ -23,7 +22,7 @@ type SaveOptions struct {
 	Groups []string
 	Prefix string
 	// AcceptReplaced saves a group even if it does not continue the saved group of its name,
-	// and leaves out a saved group that a recovered meta group does not list.
+	// and leaves out a saved group that a recovered or rolled-back meta group does not list.
 	AcceptReplaced bool
 	// Timeout fails a group that makes no progress for this long.
 	Timeout time.Duration
@@ -140,33 +139,6 @@ func (r *saveRun) selectGroups(ctx context.Context) ([]string, error) {
 	return names, nil
 }
 
-// dropDeletedGroups forgets the missing groups that were deleted, and returns the others as failures. Only the
-// catalog that held a group proves its deletion: a recovered one also lacks the groups that were lost whole (I13).
-func (r *saveRun) dropDeletedGroups(ctx context.Context) GroupErrors {
-	failures := GroupErrors{}
-	names := slices.DeleteFunc(r.missingNames, func(name string) bool { return r.copies[name] == nil })
-	if len(names) == 0 {
-		return failures
-	}
-	cluster, err := callWithTimeout(ctx, r.options.Timeout, r.client.GetClusterStatus)
-	for _, name := range names {
-		switch saved := r.copies[name]; {
-		case err != nil:
-			failures[name] = fmt.Errorf("confirm its deletion: %w", err)
-		case getMetaGeneration(saved) < cluster.MetaGeneration && !r.options.AcceptReplaced:
-			failures[name] = errors.New("the recovered meta group does not list it, so it may have been lost; restore it, or pass --accept-replaced to leave it out")
-		default:
-			delete(r.copies, name)
-		}
-	}
-	return failures
-}
-
-// getMetaGeneration returns the latest generation of the meta group that is known to have held the saved group.
-func getMetaGeneration(saved *backuppb.GroupCopy) uint64 {
-	return max(saved.MetaGeneration, catalog.GetGeneration(saved.Status.GetGroupId()))
-}
-
 func (r *saveRun) listNames(ctx context.Context, listGroups func(context.Context, string) ([]*api.Route, error)) (names []string, _ error) {
 	routes, err := callWithTimeout(ctx, r.options.Timeout, func(ctx context.Context) ([]*api.Route, error) { return listGroups(ctx, r.options.Prefix) })
 	for _, route := range routes {
@@ -184,6 +156,8 @@ func (r *saveRun) saveGroup(ctx context.Context, t *task, name string) error {
 	case err == nil:
 		r.copies[name] = saved
 		r.result.Groups = append(r.result.Groups, summarizeCopy(saved))
+	case api.GetCode(err) == api.Code_CODE_GROUP_NOT_FOUND && s.group != nil:
+		return fmt.Errorf("the catalog lists it, but its replicas answer: %w", err)
 	case api.GetCode(err) == api.Code_CODE_GROUP_NOT_FOUND && len(r.options.Groups) == 0:
 		r.missingNames = append(r.missingNames, name)
 		return nil

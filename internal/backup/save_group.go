@@ -9,6 +9,7 @@ import (
 	"io"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,6 +22,8 @@ import (
 const (
 	// maxSaveAttempts bounds the restarts of a copy that truncation overtakes.
 	maxSaveAttempts = 5
+	// Replicas apply a deletion before the catalog does. The delay doubles with each attempt.
+	deletionRetryDelay = 200 * time.Millisecond
 	// A segment ends at maxSegmentBytes. A last one below minSegmentBytes is written
 	// again with the new records, so that frequent runs do not multiply the files.
 	maxSegmentBytes = 4 << 20
@@ -52,6 +55,15 @@ func (s *groupSaver) saveCopy(ctx context.Context, name string) (*backuppb.Group
 		if !isOvertaken || s.group == nil || attempt == maxSaveAttempts {
 			return saved, err
 		}
+		if api.GetCode(err) == api.Code_CODE_GROUP_NOT_FOUND {
+			_ = s.waitForGroup(func() error { // The next attempt reports the end of ctx.
+				select {
+				case <-time.After(deletionRetryDelay << (attempt - 1)):
+				case <-ctx.Done():
+				}
+				return nil
+			})
+		}
 	}
 }
 
@@ -82,6 +94,7 @@ func (s *groupSaver) attemptCopy(ctx context.Context, name string) (*backuppb.Gr
 	if err != nil {
 		return nil, err
 	}
+	saveReplicaCount(saved.Status, getReplicaCount(s.group, saved.Status))
 	// I1. Files of an interrupted run count too: their names may not be durable yet.
 	return saved, s.directory.syncDirectory(s.dataPath)
 }

@@ -2,9 +2,11 @@ package node
 
 import (
 	"context"
+	"slices"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/replica"
 )
 
 const (
@@ -37,12 +39,28 @@ func (n *Node) ListKeys(ctx context.Context, request *api.ListKeysRequest) (*api
 	}
 	if err == nil && sizeBytes < keyPageBytes {
 		page.OriginalGroupId = view.OriginalGroupID
-		page.Status, err = n.makeGroupStatus(view, nil)
+		page.Status, err = n.makeBackupStatus(view)
 	}
 	if err != nil {
 		return nil, err
 	}
 	return page, nil
+}
+
+// makeBackupStatus returns a status that release 9e0eb49 can store whole. That release
+// cannot read a backup with a later field, and takes the number of voters for the replica count.
+func (n *Node) makeBackupStatus(view *replica.View) (*api.GroupStatus, error) {
+	status, err := n.makeGroupStatus(view, nil)
+	if err != nil {
+		return nil, err
+	}
+	status.SettingVersion = nil
+	if storeID := view.Descriptor.FindUnreplacedVoter(); storeID != 0 {
+		address := n.GetAddress(storeID)
+		status.Replicas = append(status.Replicas, address)
+		status.Learners = slices.DeleteFunc(status.Learners, func(learner string) bool { return learner == address })
+	}
+	return status, nil
 }
 
 // decodeRestoredKeys validates a step, and returns its keys.

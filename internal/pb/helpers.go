@@ -70,6 +70,14 @@ func (d *Descriptor) CountVoters() int {
 	return count
 }
 
+// FindUnreplacedVoter returns the store of the demoted voter until its replacement votes, and otherwise 0.
+func (d *Descriptor) FindUnreplacedVoter() uint64 {
+	if d.CountVoters()%2 == 1 {
+		return 0
+	}
+	return d.GetDemotedStoreId()
+}
+
 // GetQuorum returns the number of voters that form a majority.
 func (d *Descriptor) GetQuorum() int { return d.CountVoters()/2 + 1 }
 

@@ -36,6 +36,7 @@ const (
 	// The answer to a report names the next group ID.
 	// The catalog records what a recovery has kept of a group, and a backup the generation of the meta group.
 	// A batch may lack the frames of its truncated records.
+	// A restore can be exclusive.
 	ClusterVersion4 = 4
 	// MaxClusterVersion is the highest version that this binary supports.
 	MaxClusterVersion = ClusterVersion4

@@ -36,6 +36,7 @@ func (l *leader) getClusterStatus(ctx context.Context, _ *api.GetClusterStatusRe
 	l.inspect(func(c *control.Controller) {
 		status = c.GetStatus()
 		c.ExplainLiveness(status)
+		status.NextGroupId = c.GetNextGroupID()
 		status.DefaultRetention = s.catalog.DefaultRetention.CloneVT()
 		status.ClusterVersion = max(s.catalog.ClusterVersion, s.node.GetClusterVersion())
 	})

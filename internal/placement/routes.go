@@ -106,10 +106,13 @@ func (s *Service) resolveLocally(names []string) *api.Routes {
 	return &api.Routes{Routes: routes}
 }
 
-// chooseRoute returns the route to the later incarnation of a name, or preferred on a tie.
+// chooseRoute returns the route to the later incarnation of a name, or preferred on a tie, with the replica count that either has.
 func chooseRoute(preferred, other *api.Route) *api.Route {
 	if other.GetGroupId() > preferred.GetGroupId() {
 		return other
+	}
+	if preferred != nil && preferred.ReplicaCount == 0 && other.GetGroupId() == preferred.GroupId {
+		preferred.ReplicaCount = other.GetReplicaCount()
 	}
 	return preferred
 }

@@ -230,8 +230,9 @@ func (x *Failure) GetCause() string {
 
 // GroupCopy is one group as of one linearizable read.
 type GroupCopy struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Status *api.GroupStatus       `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The length of status.replicas is the replica count. A voter that did not exist yet has an empty address.
+	Status *api.GroupStatus `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
 	// The generation whose run made this copy.
 	Generation uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	// Consecutive. The first may start below status.first_offset.

@@ -237,6 +237,9 @@ func (c *Controller) adoptGroup(replica *pb.ReplicaSummary, clusterVersion uint3
 func (c *Controller) chooseAdoptedTarget(config *pb.Descriptor) []uint64 {
 	// Members are ordered by age, and a move replaces an older one.
 	voters := catalog.ListVoters(config)
+	if storeID := config.FindUnreplacedVoter(); storeID != 0 && len(voters) > minReplicaCount {
+		voters = append(voters, storeID)
+	}
 	replicaCount := minReplicaCount
 	if len(voters) >= allocator.MaxReplicaCount {
 		replicaCount = allocator.MaxReplicaCount

@@ -1,0 +1,62 @@
+package main
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
+	"github.com/milvale/sidelog/internal/testing/knownbug"
+)
+
+// rollBackAfterBackup saves the groups lost-1 and lost-2, and returns all nodes to copies from before their creation.
+func rollBackAfterBackup(t *testing.T) (_ shell, directory string) {
+	sh, cluster := startCluster(t, devcluster.Config{})
+	directory = t.TempDir()
+	sh.run("group", "create", "kept")
+	require.NoError(t, cluster.Stop())
+	for _, node := range cluster.Nodes {
+		require.NoError(t, node.SaveCopy())
+	}
+	devtest.StartNodes(t, cluster.Nodes...)
+	sh.run("group", "create", "lost-1")
+	sh.run("group", "create", "lost-2")
+	sh.withInput("saved").run("append", "lost-1")
+	sh.run("backup", directory)
+	require.NoError(t, cluster.Stop())
+	for _, node := range cluster.Nodes {
+		require.NoError(t, node.RestoreCopy(devcluster.RestoreByRename))
+	}
+	devtest.StartNodes(t, cluster.Nodes...)
+	return sh, directory
+}
+
+func TestBackupKeepsGroupsThatARollbackHasLost(t *testing.T) {
+	t.Parallel()
+	sh, directory := rollBackAfterBackup(t)
+	sh.run("group", "create", "takes-the-id")
+	sh.requireFailure("2 failed: lost-1 lost-2", "backup", directory)
+	sh.run("group", "delete", "takes-the-id")
+	sh.requireFailure("2 failed: lost-1 lost-2", "backup", directory)
+	sh.run("generation", "prune", directory, "--keep-last", "1")
+	sh.run("restore", directory, "lost-1")
+	require.Equal(t, "saved\n", sh.run("read", "lost-1"))
+	sh.run("backup", directory, "--accept-replaced")
+	sh.run("backup", directory)
+}
+
+func TestBackupAfterARollbackAndTheDeletionOfAReusedID(t *testing.T) {
+	t.Parallel()
+	sh, directory := rollBackAfterBackup(t)
+	sh.run("group", "create", "takes-the-id")
+	sh.run("group", "delete", "takes-the-id")
+	sh.requireFailure("generation 2 is partial", "backup", directory)
+	var violation error
+	if !strings.Contains(sh.run("generation", "list", directory, "--generation", "2"), "lost-1") {
+		violation = errors.New("generation 2 lacks the group lost-1, which nobody deleted")
+	}
+	knownbug.ExpectFailure(t, "A group that a rollback has lost can count as deleted", violation)
+}

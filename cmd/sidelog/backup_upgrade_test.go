@@ -1,0 +1,44 @@
+package main
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
+)
+
+func TestBackupCommandsOfThePreviousRelease(t *testing.T) {
+	t.Parallel()
+	current, cluster := startCluster(t, devcluster.Config{})
+	previous, logClient := current, devtest.NewClient(t, client.Config{Addresses: cluster.Addresses()})
+	previous.binary = devtest.BuildRelease(t, devtest.ThirdRelease)
+	waitUntil(t, "cluster version 4 is active", func() bool {
+		status, err := logClient.GetClusterStatus(t.Context())
+		return err == nil && status.ClusterVersion >= pb.ClusterVersion4
+	})
+	current.run("group", "create", "g")
+	current.withInput("truncated").run("append", "g")
+	current.withInput("saved").run("append", "g")
+	current.run("truncate", "g", "--before", "1")
+	group, err := logClient.OpenGroup(t.Context(), "g")
+	require.NoError(t, err)
+	_, err = group.SetCursor(t.Context(), "reader", 2)
+	require.NoError(t, err)
+
+	t.Run("backup", func(t *testing.T) {
+		previous, directory := previous, t.TempDir()
+		previous.t = t
+		previous.run("backup", directory)
+		previous.run("backup", directory)
+		previous.run("generation", "verify", directory)
+	})
+	directory := t.TempDir()
+	current.run("backup", directory)
+	previous.run("restore", directory, "--as", "copy")
+	require.Equal(t, "saved\n", current.run("read", "copy"))
+	require.EqualValues(t, 2, current.getGroupStatus("copy").Cursors[0].Offset)
+}

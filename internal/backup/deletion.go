@@ -1,0 +1,71 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/backup/backuppb"
+	"github.com/milvale/sidelog/internal/placement/catalog"
+)
+
+var errUnknownToCatalog = errors.New("the meta group has no record of its ID, as after a rollback of all nodes, so it may have been lost; restore it, or pass --accept-replaced to leave it out")
+
+// dropDeletedGroups forgets the missing groups that were deleted, and returns the others as failures. Only the catalog that held
+// a group proves its deletion: a recovered one also lacks the groups that were lost whole, and a rolled-back one the later groups (I13).
+func (r *saveRun) dropDeletedGroups(ctx context.Context) GroupErrors {
+	failures := GroupErrors{}
+	names := slices.DeleteFunc(r.missingNames, func(name string) bool { return r.copies[name] == nil })
+	if len(names) == 0 {
+		return failures
+	}
+	// An ID that is issued between the two requests is in the listing.
+	cluster, err := callWithTimeout(ctx, r.options.Timeout, r.client.GetClusterStatus)
+	var listedIDs map[uint64]bool
+	if err == nil {
+		listedIDs, err = callWithTimeout(ctx, r.options.Timeout, r.listGroupIDs)
+	}
+	previousCauses := map[string]string{}
+	for _, failure := range r.previous.GetFailures() {
+		previousCauses[failure.Group] = failure.Cause
+	}
+	for _, name := range names {
+		saved := r.copies[name]
+		switch groupID := saved.Status.GetGroupId(); {
+		case r.options.AcceptReplaced && err == nil:
+			delete(r.copies, name)
+		case previousCauses[name] == errUnknownToCatalog.Error():
+			// Since the previous run, another group may have taken the ID and been deleted.
+			failures[name] = errUnknownToCatalog
+		case err != nil:
+			failures[name] = fmt.Errorf("confirm its deletion: %w", err)
+		case getMetaGeneration(saved) < cluster.MetaGeneration:
+			failures[name] = errors.New("the recovered meta group does not list it, so it may have been lost; restore it, or pass --accept-replaced to leave it out")
+		case saved.Generation != format1Generation && (listedIDs[groupID] || (cluster.NextGroupId != 0 && groupID >= cluster.NextGroupId)):
+			failures[name] = errUnknownToCatalog
+		default:
+			delete(r.copies, name)
+		}
+	}
+	return failures
+}
+
+// listGroupIDs returns the IDs of all groups that the caller may list. A rolled-back catalog issues IDs again.
+func (r *saveRun) listGroupIDs(ctx context.Context) (map[uint64]bool, error) {
+	routes, err := r.client.ListGroups(ctx, "")
+	if api.GetCode(err) == api.Code_CODE_PERMISSION_DENIED {
+		routes, err = r.client.ListGroups(ctx, r.options.Prefix)
+	}
+	groupIDs := make(map[uint64]bool, len(routes))
+	for _, route := range routes {
+		groupIDs[route.GroupId] = true
+	}
+	return groupIDs, err
+}
+
+// getMetaGeneration returns the latest generation of the meta group that is known to have held the saved group.
+func getMetaGeneration(saved *backuppb.GroupCopy) uint64 {
+	return max(saved.MetaGeneration, catalog.GetGeneration(saved.Status.GetGroupId()))
+}

@@ -1,0 +1,15 @@
+# After a rollback of all nodes, `backup` took a lost group for deleted
+
+**Found by** an independent model tester of the operator's tools.
+
+**How it showed.** All nodes returned to copies from before a group's creation. The next `backup` added a complete generation without
+the group, and `prune` removed its last copy.
+
+**Cause.** A missing name counted as deleted unless the meta group had been recovered.
+
+**Fix.** It also keeps its copy if the catalog has not issued its ID, or lists that ID under another name. The next run inherits that verdict.
+
+**Open.** A rolled-back catalog issues IDs again. If the group that takes the ID is deleted before a backup has noticed the loss, or
+the caller may not list it, the lost group still counts as deleted. To tell them apart, the catalog would have to keep a record of every deletion.
+
+**Tests.** `sidelog.TestBackupKeepsGroupsThatARollbackHasLost`, and `sidelog.TestBackupAfterARollbackAndTheDeletionOfAReusedID`, which is expected to fail.
