@@ -7,25 +7,72 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/placement/overview"
 )
 
 // cutLinkTimeout is longer than an election of the meta group.
 const cutLinkTimeout = 4 * time.Second
 
-// drainIfCutOff hands this node's leaderships over if it reaches the meta leader only through another node.
+// drainIfCutOff hands this node's leaderships over if its link to the meta leader is cut in either direction.
 // Deletions, repairs, moves and the default retention need a group leader that reports. The next response ends the drain.
-func (r *reporter) drainIfCutOff(ctx context.Context) {
-	if r.isDraining || r.locator.getOutage() < cutLinkTimeout {
-		return
+func (r *reporter) drainIfCutOff(ctx context.Context, reportError error) {
+	if !r.isDraining && (r.isUnreachableFromLeader(ctx, reportError) || r.needsRelayToLeader(ctx)) {
+		r.logger.Warn("transferring leaderships, because the link to the meta leader is cut", "error", reportError)
+		r.isDraining = true
+		r.node.SetDraining(true)
+	}
+}
+
+// needsRelayToLeader reports whether this node reaches the meta leader only through another node.
+func (r *reporter) needsRelayToLeader(ctx context.Context) bool {
+	if r.locator.getOutage() < cutLinkTimeout {
+		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	err := r.relayToLeader(ctx, api.Refusedf(api.Code_CODE_NOT_LEADER, "no relay"), func(ctx context.Context, channel *grpc.ClientConn) error {
 		return r.confirmLeader(ctx, channel, relayValue)
 	})
-	if err == nil && r.locator.getOutage() >= cutLinkTimeout {
-		r.logger.Warn("transferring leaderships, because only other nodes reach the meta leader")
-		r.isDraining = true
-		r.node.SetDraining(true)
+	return err == nil && r.locator.getOutage() >= cutLinkTimeout
+}
+
+// isUnreachableFromLeader reports whether the meta leader has refused this node's reports for cutLinkTimeout,
+// and accepts those of others. It asks the meta leader once per cutLinkTimeout.
+func (r *reporter) isUnreachableFromLeader(ctx context.Context, reportError error) bool {
+	if api.GetCode(reportError) != api.Code_CODE_CONFLICT {
+		r.refusalTime = time.Time{}
+		return false
 	}
+	if r.refusalTime.IsZero() {
+		r.refusalTime = time.Now()
+	}
+	if time.Since(r.refusalTime) < cutLinkTimeout {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	status, err := r.GetClusterStatus(ctx, &api.GetClusterStatusRequest{})
+	r.refusalTime = time.Now()
+	return err == nil && isDownInLiveCluster(status, r.node.StoreID())
+}
+
+// isDownInLiveCluster reports whether storeID is down while at least half of the members are live.
+// A meta leader that is overloaded or new misses most of them, and their drains would help no group.
+func isDownInLiveCluster(status *api.ClusterStatus, storeID uint64) bool {
+	isDown, memberCount, liveCount := false, 0, 0
+	for _, node := range status.Nodes {
+		if node.StoreId == storeID {
+			// A refused copy of a live store is listed too.
+			if isDown = overview.IsDown(node); !isDown {
+				return false
+			}
+		}
+		if overview.IsMember(node) {
+			memberCount++
+			if node.Live {
+				liveCount++
+			}
+		}
+	}
+	return isDown && 2*liveCount >= memberCount
 }

@@ -38,6 +38,8 @@ type reporter struct {
 
 	hasReported         bool
 	sessionID, sequence uint64
+	// refusalTime is since when the meta leader has refused every report, or when isUnreachableFromLeader last ran, or zero.
+	refusalTime time.Time
 
 	// What the responses have established so far.
 	catalogOffset, directoryVersion uint64
@@ -59,10 +61,10 @@ func (s *Service) runReporter() {
 				s.logger.Warn("cannot report to the meta leader", "error", err)
 				nextLog = time.Now().Add(failureLogInterval)
 			}
-			r.drainIfCutOff(s.ctx)
+			r.drainIfCutOff(s.ctx, err)
 			delay, retryDelay = retryDelay, min(2*retryDelay, maxReportRetry)
 		} else {
-			retryDelay, nextLog = minReportRetry, time.Now().Add(leaderTimeout)
+			retryDelay, nextLog, r.refusalTime = minReportRetry, time.Now().Add(leaderTimeout), time.Time{}
 			if r.sessionID != previousSessionID {
 				delay = secondReportDelay
 			}

@@ -13,7 +13,15 @@ import (
 
 func TestGroupIsDeletedAlthoughItsLeaderCannotReachTheMetaLeader(t *testing.T) {
 	t.Parallel()
-	network := &proxiedNetwork{t: t}
+	requireDeletionAcrossCutLink(t, &proxiedNetwork{t: t})
+}
+
+func TestGroupIsDeletedAlthoughTheMetaLeaderCannotReachItsLeader(t *testing.T) {
+	t.Parallel()
+	requireDeletionAcrossCutLink(t, &proxiedNetwork{t: t, isOneWay: true})
+}
+
+func requireDeletionAcrossCutLink(t *testing.T, network *proxiedNetwork) {
 	c := startForwardingCluster(testCaller{t: t}, devcluster.Config{ConfigureNode: network.addProxy})
 	cluster := api.NewClusterClient(c.dial(c.Nodes[0].Address))
 	status, err := cluster.GetClusterStatus(t.Context(), &api.GetClusterStatusRequest{})

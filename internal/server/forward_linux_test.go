@@ -30,6 +30,8 @@ type proxiedNetwork struct {
 	t *testing.T
 	// cutNodes holds the two nodes between which no byte passes.
 	cutNodes atomic.Pointer[[2]*devcluster.Node]
+	// isOneWay limits the cut to the connections that the first of cutNodes dials.
+	isOneWay bool
 	// hasBlocked is set once the cut has held bytes.
 	hasBlocked atomic.Bool
 	// connectDelay is the time.Duration that a new connection takes.
@@ -64,7 +66,7 @@ func (n *proxiedNetwork) relayConnection(dialer net.Conn, acceptorIndex int, acc
 	isCut := sync.OnceValue(func() bool {
 		nodes := n.cutNodes.Load()
 		side := slices.IndexFunc(nodes[:], func(node *devcluster.Node) bool { return node.Index == acceptorIndex })
-		return side >= 0 && hasDialed(nodes[1-side], dialer)
+		return (side == 1 || (side == 0 && !n.isOneWay)) && hasDialed(nodes[1-side], dialer)
 	})
 	copyStream := func(destination, source net.Conn) {
 		defer destination.Close()
