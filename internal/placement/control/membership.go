@@ -89,21 +89,24 @@ func (c *Controller) resizeMetaGroup() {
 	if len(meta.target) == replicaCount {
 		return
 	}
-	if target := c.allocator.Resize(meta.target, replicaCount); target != nil && c.countLive(target) == replicaCount {
+	target := c.allocator.Resize(meta.target, replicaCount)
+	// A learner on a full store would leave the group with four voters at most.
+	lacksSpace := replicaCount == allocator.MaxReplicaCount && slices.ContainsFunc(target, func(storeID uint64) bool { return !meta.hasSpaceOn(c.getOrAddStore(storeID)) })
+	if c.countLive(target) == replicaCount && !lacksSpace {
 		c.setTarget(meta, target)
 	}
 }
 
-// isMetaDecommissioningBlocked reports whether a meta voter is to retire, and five voters would need a dead store.
+// isMetaDecommissioningBlocked reports whether a meta voter is to retire, and five voters would need a dead or full store.
 func (c *Controller) isMetaDecommissioningBlocked() bool {
-	usableCount := 0
+	meta, usableCount := c.groups[catalog.MetaGroupID], 0
 	for _, s := range c.stores {
-		if s.isInService() && !c.isDead(s) {
+		if s.isInService() && !c.isDead(s) && meta.hasSpaceOn(s) {
 			usableCount++
 		}
 	}
-	return usableCount < allocator.MaxReplicaCount && slices.ContainsFunc(c.groups[catalog.MetaGroupID].getTargetStores(), func(s *store) bool {
-		return s.record.State == api.NodeState_NODE_STATE_DECOMMISSIONING
+	return usableCount < allocator.MaxReplicaCount && slices.ContainsFunc(append(catalog.ListVoters(meta.config), meta.target...), func(storeID uint64) bool {
+		return c.getOrAddStore(storeID).record.State == api.NodeState_NODE_STATE_DECOMMISSIONING
 	})
 }
 

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -215,8 +216,10 @@ func (c *Controller) checkNodeState(s *store, state api.NodeState) error {
 				remainingCount++
 			}
 		}
-		if !s.isInService() || remainingCount >= requiredCount {
+		if !s.isInService() {
 			return nil
+		} else if remainingCount >= requiredCount {
+			return c.checkSpaceWithout(s)
 		}
 		if err := c.checkAllLivenessKnown(); err != nil && c.countInService() > requiredCount {
 			return err
@@ -232,6 +235,44 @@ func (c *Controller) checkNodeState(s *store, state api.NodeState) error {
 		return api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "invalid state %s: expected active, draining, decommissioning or lost", state)
 	}
 	return nil
+}
+
+// checkSpaceWithout refuses to decommission leaving if one of its replicas could move only to a full store.
+func (c *Controller) checkSpaceWithout(leaving *store) error {
+	var fullStores []*store
+	liveCount := 0
+	for _, s := range c.stores {
+		if s != leaving && s.live && s.isInService() {
+			if liveCount++; !s.hasSpace() {
+				fullStores = append(fullStores, s)
+			}
+		}
+	}
+	for _, g := range c.groups {
+		if !slices.Contains(g.target, leaving.record.Id) {
+			continue
+		}
+		usableCount, requiredCount := liveCount, len(g.target)
+		if g.id == catalog.MetaGroupID {
+			requiredCount = 3
+		}
+		for _, s := range fullStores {
+			if !g.hasSpaceOn(s) {
+				usableCount--
+			}
+			if usableCount < requiredCount {
+				return cmp.Or(c.checkAllLivenessKnown(), error(api.Refusedf(api.Code_CODE_CONFLICT,
+					"cannot decommission node %s: group %q needs %d nodes, and node %s is full; free space or add a node first",
+					leaving.record.Address, g.config.Name, requiredCount, s.record.Address)))
+			}
+		}
+	}
+	return nil
+}
+
+// hasSpaceOn reports whether s has space for a new replica, or has a voter that stays.
+func (g *group) hasSpaceOn(s *store) bool {
+	return s.hasSpace() || (slices.Contains(g.target, s.record.Id) && catalog.IsVoter(g.config, s.record.Id))
 }
 
 // checkDrain refuses to drain the last voter that could lead some group.
