@@ -6,6 +6,7 @@ An independent model tester of the storage fixes found four regressions of [the 
 | How it showed | Cause | Fix |
 |---|---|---|
 | One of five nodes is down, and two others reboot. A new group of five has no leader. | Only a handshake told a rebooted store that a peer had never held the group, and the founder that was down had made none. | The meta leader's confirmed answers name the next group ID. Later groups of that generation need no bound. The handshake's field is removed. |
+| A node has rebooted at any time. Its learner of a later group never starts while a voter is down. An independent model tester of the core found this. | That field also suppressed the queries to the leader, and so the second proof. | Without the field, every voter is asked. |
 | A node reboots during the upgrade, and its group later moves. After a plain restart it waits for a new voter that is down. | Format 3 cannot hold a replica's confirmation, and nothing stored it after the switch. | The first tick in format 4 stores it. |
 | A rebooted node has its bound and is killed while it catches up. With the third voter down, it and the leader elect nobody. | The bound was only in memory. | The main store holds it until the replica has caught up. |
 | All nodes reboot, and the longest log ends with a damaged entry. The group has no leader, and `recover group` retries forever. | The command took two withheld votes for a quorum, although they go only to the longest log. | It waits only if that log can campaign. |
@@ -32,6 +33,6 @@ One more small write for each replica that is behind its bound. A group that is 
 ## Tests
 
 `TestNewGroupElectsWithRebootedFoundersWhileAnotherIsDown` and `TestStatusNamesTheVoterThatARebootedNodeAwaits` on real processes;
-`node.TestUnusedGroupIDsCoverOneGenerationAndOneReboot` and `TestRebootBelowVersion4WaitsForEveryVoterAndStoresNothingNew`;
+`node.TestRebootedNodeJoinsALaterGroupWhileAVoterIsDown`, `TestUnusedGroupIDsCoverOneGenerationAndOneReboot` and `TestRebootBelowVersion4WaitsForEveryVoterAndStoresNothingNew`;
 `simulation.TestCopyThatRestartsBehindItsBound*` and `TestCopyWithTheLongestLogIsElected`;
 `placement.TestRecoveryWaitsForWithheldVotesOnlyIfTheNewestLogCanCampaign`; `health.TestInventoryVerdicts`.
