@@ -18,7 +18,4 @@ listed under its displaced name, and its replicas are retired. `recover group` t
 
 **Cost.** Such a group is unavailable, so `verify` and `backup` fail until an operator recovers or deletes it. It needs cluster version 4.
 
-**Still open.** A later `recover meta` forgets the description. A lost store on the returning node is not compared. Two meta recoveries that
-cannot reach each other choose the same generation: only a number that is not a count could differ, and none was tried.
-
 **Tests.** `sidelog.TestRecordsOfNodesThatReturnAfterARecoveryAreKept` and `control.TestReturningReplicaIsKeptOnlyForRecordsThatItsSuccessorLacks`.

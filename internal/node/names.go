@@ -60,6 +60,9 @@ func (d *displacedNames) checkTarget(target replica.Target) (replica.Target, err
 		return target, nil
 	case target.Name == "" || target.Name == name:
 		return replica.Target{GroupID: target.GroupID}, nil
+	case pb.ParseDisplacedName(target.Name) == target.GroupID:
+		// The catalog may list the group under another displaced name.
+		return target, api.Refusedf(api.Code_CODE_REPLICA_NOT_FOUND, "this node does not serve group %s", target)
 	default:
 		return target, newLostNameError(target.GroupID)
 	}
@@ -120,8 +123,8 @@ func (n *Node) RevokeNames(ctx context.Context, groupIDs []uint64) error {
 	return n.settings.values.saveValue(displacedNamesValueName, data)
 }
 
-// ListDeletedGroupIDs returns, in ascending order, the groups that this store knows to be deleted.
-func (n *Node) ListDeletedGroupIDs(ctx context.Context) ([]uint64, error) {
-	groupIDs, err := queryAllWorkers(ctx, n.workers, (*replica.Set).ListDeletedGroupIDs)
+// ListDeletedGroupIDs returns, in ascending order, the groups that this store knows to be deleted, or else replaced.
+func (n *Node) ListDeletedGroupIDs(ctx context.Context, isReplaced bool) ([]uint64, error) {
+	groupIDs, err := queryAllWorkers(ctx, n.workers, func(set *replica.Set) []uint64 { return set.ListDeletedGroupIDs(isReplaced) })
 	return slices.Sorted(slices.Values(slices.Concat(groupIDs...))), err
 }

@@ -22,7 +22,7 @@ func TestRetiredReplicaKeepsItsLogAndJoinsNoMajority(t *testing.T) {
 		for range 2 {
 			time.Sleep(90 * time.Second) // A halted replica would retry.
 			_, err := g.getStatus(retired, api.Consistency_CONSISTENCY_FOLLOWER)
-			requireCode(t, api.Code_CODE_GROUP_NOT_FOUND, err)
+			requireCode(t, api.Code_CODE_REPLICA_NOT_FOUND, err)
 			require.Zero(t, g.getSummary(returning).LeaderStoreId)
 			require.True(t, g.getSummary(retired).Deleted)
 			require.Zero(t, retired.GetStatus().HaltedReplicaCount, "a retired replica raises no alert")

@@ -2,6 +2,7 @@ package pb
 
 import (
 	"fmt"
+	"math"
 	"strconv"
 	"strings"
 )
@@ -11,6 +12,10 @@ const (
 	// maxDisplacedPrefixBytes leaves room for the infix and any ID in a valid group name.
 	maxDisplacedPrefixBytes = 96
 )
+
+// ReplacedTombstone is the tombstone of a group that a recovery has replaced. Like that of a deleted group, math.MaxUint64,
+// it covers every replica ID. Unlike it, it does not prove that the replicas on other stores may be destroyed (I13).
+const ReplacedTombstone = math.MaxUint64 - 1
 
 // GetDisplacedName returns the name of the group once it has lost its own (I11).
 // It follows from the descriptor, so all nodes agree on it without consensus.

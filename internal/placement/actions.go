@@ -110,7 +110,7 @@ func (s *Service) runAction(ctx context.Context, action *metapb.Action) *metapb.
 	switch action.Kind {
 	case metapb.Action_KIND_REMOVE:
 		if action.KeepsLog {
-			return &metapb.ActionResult{Error: api.AsError(s.node.RetireReplica(actionCtx, action.GroupId))}
+			return s.retireReplica(actionCtx, action.GroupId)
 		}
 		return &metapb.ActionResult{Error: api.AsError(s.node.RemoveReplica(actionCtx, action.GroupId, action.ReplicaId))}
 	case metapb.Action_KIND_CHANGE_MEMBERSHIP:
@@ -129,6 +129,18 @@ func (s *Service) runAction(ctx context.Context, action *metapb.Action) *metapb.
 	replica, _ := s.node.GetReplica(ctx, action.GroupId)
 	if replica != nil && config.GetIndex() > replica.Group.GetIndex() {
 		replica.Group = config
+	}
+	return &metapb.ActionResult{Replica: replica, Error: api.AsError(err)}
+}
+
+// retireReplica returns the replica's final summary, or none if the store has no replica.
+func (s *Service) retireReplica(ctx context.Context, groupID uint64) *metapb.ActionResult {
+	if err := s.node.RetireReplica(ctx, groupID); err != nil {
+		return &metapb.ActionResult{Error: api.AsError(err)}
+	}
+	replica, err := s.node.GetReplica(ctx, groupID)
+	if api.GetCode(err) == api.Code_CODE_REPLICA_NOT_FOUND {
+		return &metapb.ActionResult{}
 	}
 	return &metapb.ActionResult{Replica: replica, Error: api.AsError(err)}
 }

@@ -49,13 +49,13 @@ func (s *Service) runNameCheck() {
 	}
 }
 
-// listInheritedDeletions returns the latest deleted groups from before the meta group's last recovery.
-func (s *Service) listInheritedDeletions(ctx context.Context) ([]uint64, error) {
+// listInheritedDeletions returns the latest deleted, or else replaced, groups from before the meta group's last recovery.
+func (s *Service) listInheritedDeletions(ctx context.Context, isReplaced bool) ([]uint64, error) {
 	generation := s.getGeneration()
 	if generation == 0 {
 		return nil, nil
 	}
-	groupIDs, err := s.node.ListDeletedGroupIDs(ctx)
+	groupIDs, err := s.node.ListDeletedGroupIDs(ctx, isReplaced)
 	count, _ := slices.BinarySearch(groupIDs, generation*catalog.GenerationStride)
 	return groupIDs[max(0, count-maxReportedDeletions):count], err
 }

@@ -50,7 +50,7 @@ type Node interface {
 	RemoveReplica(ctx context.Context, groupID, replicaID uint64) error
 	RetireReplica(ctx context.Context, groupID uint64) error
 	RevokeNames(ctx context.Context, groupIDs []uint64) error
-	ListDeletedGroupIDs(ctx context.Context) ([]uint64, error)
+	ListDeletedGroupIDs(ctx context.Context, isReplaced bool) ([]uint64, error)
 	GetTombstone(ctx context.Context, groupID uint64) (uint64, error)
 	FenceGroup(ctx context.Context, groupID, recoveryID uint64) (summary *pb.ReplicaSummary, wasFenced bool, err error)
 	UnfenceGroup(ctx context.Context, groupID, recoveryID uint64) error

@@ -43,9 +43,9 @@ func (l *leader) recoverGroup(ctx context.Context, request *api.RecoverGroupRequ
 		record := l.service.catalog.FindGroup(request.Group)
 		committedID = record.GetConfig().GetGroupId()
 		former = c.GetConfig(committedID)
-		predecessorIDs, retiredStoreIDs := c.ListPredecessors(former.GetGroupId())
+		predecessorIDs, _ := c.ListPredecessors(former.GetGroupId())
 		sourceIDs = append([]uint64{former.GetGroupId()}, predecessorIDs...)
-		for _, storeID := range slices.Concat(c.ListHolders(former), record.GetTargetStoreIds(), retiredStoreIDs) {
+		for _, storeID := range slices.Concat(c.ListHolders(former), record.GetTargetStoreIds()) {
 			addresses[storeID] = c.GetAddress(storeID)
 		}
 	})
@@ -57,7 +57,7 @@ func (l *leader) recoverGroup(ctx context.Context, request *api.RecoverGroupRequ
 	if request.GroupId != 0 && request.GroupId != former.GroupId {
 		return nil, api.Refusedf(api.Code_CODE_CONFLICT, "group %q has been replaced: it has ID %d, not %d", former.Name, former.GroupId, request.GroupId)
 	}
-	inventory := l.service.collectReplicas(ctx, addresses, &metapb.ListReplicasRequest{Prefix: former.Name, GroupId: former.GroupId})
+	inventory := l.service.collectReplicas(ctx, addresses, &metapb.ListReplicasRequest{GroupId: former.GroupId})
 	maps.DeleteFunc(addresses, func(storeID uint64, _ string) bool { return inventory.failures[storeID] != nil })
 	err := l.checkRecoverable(request, former, inventory.replicas[former.GroupId], addresses)
 	if err == nil {
@@ -94,7 +94,7 @@ func (l *leader) recoverGroup(ctx context.Context, request *api.RecoverGroupRequ
 func checkMajorityLost(name string, replicas map[uint64]*pb.ReplicaSummary) error {
 	config := control.FindNewestReplica(replicas).GetGroup()
 	voters := catalog.ListVoters(config)
-	reachable := slices.DeleteFunc(slices.Clone(voters), func(storeID uint64) bool { return replicas[storeID] == nil })
+	reachable := slices.DeleteFunc(slices.Clone(voters), func(storeID uint64) bool { return replicas[storeID] == nil || replicas[storeID].IsRetired })
 	voting := slices.DeleteFunc(slices.Clone(reachable), func(storeID uint64) bool { return replicas[storeID].WithholdsVote })
 	canElectLeader := func(electors []uint64, minVoteCount int) bool {
 		return len(electors) >= config.GetQuorum() && slices.ContainsFunc(electors, func(storeID uint64) bool {
@@ -259,7 +259,7 @@ func (l *leader) replaceGroup(ctx context.Context, request *api.RecoverGroupRequ
 		if err := c.CheckMissingVoters(former, replicas, addresses, true); err != nil {
 			return err
 		}
-		replacedLogs := slices.Concat(c.ListReplacedLogs(formerID), []*metapb.ReplacedLog{describeReplacedLog(formerID, replicas, response)})
+		replacedLogs := c.DescribeReplacedLogs(describeReplacedLog(former, addresses, replicas, response), clone.SourceGroupId)
 		if err := c.FinishRecovery(formerID, clone.Group); err != nil {
 			return err
 		}
@@ -276,9 +276,12 @@ func (l *leader) replaceGroup(ctx context.Context, request *api.RecoverGroupRequ
 	return response, nil
 }
 
-// describeReplacedLog takes the fenced replicas by store.
-func describeReplacedLog(groupID uint64, replicas map[uint64]*pb.ReplicaSummary, kept *api.RecoverGroupResponse) *metapb.ReplacedLog {
-	log := &metapb.ReplacedLog{GroupId: groupID, IntactOffset: kept.NextOffset, CommittedOffset: kept.CommittedOffset, MergedStoreIds: slices.Sorted(maps.Keys(replicas))}
+// describeReplacedLog takes the fenced stores' addresses and replicas.
+func describeReplacedLog(former *pb.Descriptor, addresses map[uint64]string, replicas map[uint64]*pb.ReplicaSummary, kept *api.RecoverGroupResponse) *metapb.ReplacedLog {
+	log := &metapb.ReplacedLog{
+		GroupId: former.GroupId, Config: former, IntactOffset: kept.NextOffset, CommittedOffset: kept.CommittedOffset,
+		MergedStoreIds: slices.Sorted(maps.Keys(addresses)),
+	}
 	if len(kept.LostOffsets) > 0 {
 		log.IntactOffset = kept.LostOffsets[0].FirstOffset
 	}

@@ -104,12 +104,15 @@ func (r *reporter) runRound(ctx context.Context) error {
 func (r *reporter) report(ctx context.Context) error {
 	status := r.getNodeStatus()
 	status.CpuCapacity = r.capacity.measureCapacity(time.Now(), status.CpuSeconds)
-	var deletedIDs []uint64
+	var deletedIDs, replacedIDs []uint64
 	if r.sequence == 0 {
 		r.sessionID = rand.Uint64()
 		var err error
-		if deletedIDs, err = r.listInheritedDeletions(ctx); err != nil {
+		if deletedIDs, err = r.listInheritedDeletions(ctx, false); err != nil {
 			return fmt.Errorf("list deleted groups: %w", err)
+		}
+		if replacedIDs, err = r.listInheritedDeletions(ctx, true); err != nil {
+			return fmt.Errorf("list replaced groups: %w", err)
 		}
 	}
 	var changes []*metapb.ReplicaReport
@@ -126,13 +129,13 @@ func (r *reporter) report(ctx context.Context) error {
 			Status: status, SessionId: r.sessionID, Sequence: r.sequence,
 			Replicas: changes[:count], HasMore: count < len(changes),
 			DirectoryVersion: r.directoryVersion, FormerStoreIds: r.node.FormerStoreIDs(),
-			InstanceId: r.instanceID, DeletedGroupIds: deletedIDs, DefaultRetention: r.retention,
+			InstanceId: r.instanceID, DeletedGroupIds: deletedIDs, ReplacedGroupIds: replacedIDs, DefaultRetention: r.retention,
 		}
 		r.addRevocations(request)
 		if err := r.sendReport(ctx, request); err != nil {
 			return err
 		}
-		r.sequence, deletedIDs = r.sequence+1, nil
+		r.sequence, deletedIDs, replacedIDs = r.sequence+1, nil, nil
 		if changes = changes[count:]; len(changes) == 0 {
 			return nil
 		}

@@ -131,7 +131,7 @@ func (r *replica) isRefusedByHalt(envelope *Envelope) bool {
 // newHaltedError names the leader if there is one, so that the client goes there.
 func (r *replica) newHaltedError() *api.Error {
 	if r.halt.isRetired {
-		return newDeletedError(r.getTarget())
+		return r.set.newReplacedError(r.getTarget())
 	}
 	err := api.Refusedf(api.Code_CODE_UNAVAILABLE, "the replica of group %s on %s is halted: %v", r.getTarget(), r.set.getOwnAddress(), r.halt.cause)
 	if r.leaderStore != 0 && r.leaderStore != r.set.StoreID {

@@ -1,7 +1,10 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica/raftgroup"
 )
 
@@ -20,5 +23,7 @@ func (s *Set) setTombstone(groupID, replicaID uint64) {
 	s.tombstones[groupID] = replicaID
 }
 
-// ListDeletedGroupIDs returns the groups whose tombstone marks them as deleted, in any order. The result must not be modified.
-func (s *Set) ListDeletedGroupIDs() []uint64 { return s.deletedGroupIDs }
+// ListDeletedGroupIDs returns the groups whose tombstone marks them as deleted, or else as replaced, in any order.
+func (s *Set) ListDeletedGroupIDs(isReplaced bool) []uint64 {
+	return slices.DeleteFunc(slices.Clone(s.deletedGroupIDs), func(groupID uint64) bool { return (s.tombstones[groupID] == pb.ReplacedTombstone) != isReplaced })
+}

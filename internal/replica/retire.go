@@ -2,8 +2,9 @@ package replica
 
 import (
 	"errors"
-	"math"
 
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
@@ -17,7 +18,7 @@ var errRetired = errors.New("a recovery has replaced the group")
 func (s *Set) Retire(groupID uint64, done func()) {
 	r := s.replicas[groupID]
 	if r == nil {
-		s.Remove(groupID, math.MaxUint64, done)
+		s.Remove(groupID, pb.ReplacedTombstone, done)
 		return
 	}
 	r.runIsolated(r.process)
@@ -31,7 +32,7 @@ func (s *Set) Retire(groupID uint64, done func()) {
 		stored, err := r.log.Reload()
 		if err != nil {
 			s.Logger.Error("cannot keep the log of a replaced group", "group_id", groupID, "error", err)
-			s.Remove(groupID, math.MaxUint64, done)
+			s.Remove(groupID, pb.ReplacedTombstone, done)
 			return
 		}
 		r.log, stored.Checkpoint.IsRetired = stored.Log, true
@@ -48,4 +49,10 @@ func (r *replica) closeAsRetired() {
 	r.state = r.state.CloneVT()
 	r.state.Deleted = true
 	r.publishDescriptor()
+}
+
+// newReplacedError makes the caller ask the catalog, which alone knows whether the group is deleted or listed as displaced.
+func (s *Set) newReplacedError(target Target) *api.Error {
+	return api.Refusedf(api.Code_CODE_REPLICA_NOT_FOUND, "node %s does not serve group %d: %v; if it is still listed, run 'sidelog recover group' on it",
+		s.getOwnAddress(), target.GroupID, errRetired)
 }

@@ -348,6 +348,8 @@ type Target struct {
 func (s *Set) findReplica(target Target) (*replica, *api.Error) {
 	r := s.replicas[target.GroupID]
 	switch {
+	case r == nil && s.tombstones[target.GroupID] == pb.ReplacedTombstone, r != nil && r.halt != nil && r.halt.isRetired:
+		return nil, s.newReplacedError(target)
 	case r == nil && s.tombstones[target.GroupID] > raftgroup.MaxReplicaID:
 		return nil, newDeletedError(target)
 	case r == nil:

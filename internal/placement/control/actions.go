@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/metapb"
 )
 
@@ -39,15 +40,15 @@ func (q actionQueue) sendToLeader(g *group, action *metapb.Action) {
 	q.send(g.leader, action)
 }
 
-func (q actionQueue) sendRemovals(table *storeTable, keepsLog func(groupID uint64, s *store) bool) {
+func (q actionQueue) sendRemovals(table *storeTable, buildRemoval func(s *store, groupID uint64) *metapb.Action) {
 	for storeID, s := range table.stores {
 		if !s.live || s.removing || table.now.Before(s.nextRemoval) {
 			continue
 		}
 		count := 0
-		for groupID, replicaID := range s.removals {
+		for groupID := range s.removals {
 			s.removing = true
-			q.send(storeID, &metapb.Action{Kind: metapb.Action_KIND_REMOVE, GroupId: groupID, ReplicaId: replicaID, KeepsLog: keepsLog(groupID, s)})
+			q.send(storeID, buildRemoval(s, groupID))
 			if count++; count == maxBatchActions {
 				break
 			}
@@ -81,7 +82,7 @@ func (c *Controller) Complete(batch *Batch, results []*metapb.ActionResult, now 
 	for i, action := range batch.Actions {
 		result := results[i]
 		if action.Kind == metapb.Action_KIND_REMOVE {
-			c.completeRemoval(s, action, result.Error)
+			c.completeRemoval(s, action, result)
 			continue
 		}
 		if result.Replica != nil {
@@ -93,14 +94,15 @@ func (c *Controller) Complete(batch *Batch, results []*metapb.ActionResult, now 
 	}
 }
 
-func (c *Controller) completeRemoval(s *store, action *metapb.Action, failure *api.Error) {
+func (c *Controller) completeRemoval(s *store, action *metapb.Action, result *metapb.ActionResult) {
 	s.removing = false
-	if failure != nil {
+	if result.Error != nil {
 		s.nextRemoval = c.now.Add(sweepInterval)
-	} else if action.KeepsLog && !c.isRetired(action.GroupId) {
-		c.predecessors.completeRetirement(s, action.GroupId)
-	} else if s.removals[action.GroupId] == action.ReplicaId {
+	} else if action.KeepsLog {
+		c.completeRetirement(s, action.GroupId, result.Replica)
+	} else if action.ReplicaId >= min(s.removals[action.GroupId], pb.ReplacedTombstone) {
 		delete(s.removals, action.GroupId)
+		c.groups[action.GroupId].dropUnlistedHolder(s.record.Id)
 	}
 }
 

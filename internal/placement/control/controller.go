@@ -63,6 +63,8 @@ type group struct {
 	// Bits by member index, meaningful while config is the initial one.
 	holders, creating uint8
 	late              *lateFounders // usually nil
+	// unlistedHolderIDs holds the stores that have reported a replica, and are no members of config. It may be outdated.
+	unlistedHolderIDs []uint64
 	// predecessorIDs holds the groups that a recovery replaced with this one, the latest first.
 	predecessorIDs []uint64
 	// replacedLogs and isRetired are as in metapb.Group.
@@ -124,8 +126,9 @@ func New(committed *catalog.Catalog, metaConfig *pb.Descriptor, deadAfter time.D
 		},
 		groupTable: groupTable{
 			groups: make(map[uint64]*group, len(committed.Groups)), groupsByName: make(map[string]*group, len(committed.Groups)),
-			nextGroupID: max(committed.NextGroupID, generationStart),
-			successors:  map[uint64]*group{}, reservedIDs: map[uint64]bool{}, deletedInheritedIDs: maps.Clone(committed.DeletedInheritedIDs),
+			nextGroupID:          max(committed.NextGroupID, generationStart),
+			replacedInheritedIDs: map[uint64]bool{},
+			successors:           map[uint64]*group{}, reservedIDs: map[uint64]bool{}, deletedInheritedIDs: maps.Clone(committed.DeletedInheritedIDs),
 		},
 		clusterVersions:   clusterVersions{requiredVersion: committed.RequiredVersion, activeVersion: committed.ClusterVersion},
 		verificationState: newVerificationState(committed.Verification),
@@ -191,7 +194,7 @@ func (c *Controller) Plan(now time.Time) Plan {
 			c.reconcile(g)
 		}
 	}
-	c.actions.sendRemovals(&c.storeTable, c.keepsLog)
+	c.actions.sendRemovals(&c.storeTable, c.buildRemoval)
 	c.saveVerification(c.mutation, c.activeVersion)
 	return Plan{Mutations: c.takeMutations(), Batches: c.actions.takeBatches(&c.storeTable)}
 }

@@ -17,6 +17,8 @@ type groupTable struct {
 	// reservedIDs holds the IDs of the groups that a running recovery is building.
 	reservedIDs         map[uint64]bool
 	deletedInheritedIDs map[uint64]bool
+	// replacedInheritedIDs holds the groups that a recovery of an earlier generation has replaced. Each report session repeats them.
+	replacedInheritedIDs map[uint64]bool
 	// successors holds, by the ID of a replaced group, the group whose replacedLogs describe it.
 	successors map[uint64]*group
 }
@@ -68,7 +70,7 @@ func (t *groupTable) GetNextGroupID() uint64 { return t.nextGroupID }
 // IsDeleted reports whether the group existed and was deleted.
 func (t *groupTable) IsDeleted(groupID uint64) bool {
 	if catalog.IsInherited(groupID, t.nextGroupID) {
-		return t.deletedInheritedIDs[groupID]
+		return t.deletedInheritedIDs[groupID] && t.groups[groupID] == nil
 	}
 	return groupID > catalog.MetaGroupID && groupID < t.nextGroupID && t.groups[groupID] == nil && !t.reservedIDs[groupID]
 }
@@ -78,7 +80,7 @@ func (t *groupTable) IsDeleted(groupID uint64) bool {
 func (t *groupTable) hasLostName(replica *pb.ReplicaSummary) bool {
 	config := replica.GetGroup()
 	if g := t.groups[config.GetGroupId()]; g != nil {
-		return g.config.Name != config.Name && g.config.Name == config.GetDisplacedName()
+		return config.Name != config.GetDisplacedName() && pb.ParseDisplacedName(g.config.Name) == g.id
 	}
 	return t.IsDeleted(config.GetGroupId()) && !replica.Deleted && config.Name != config.GetDisplacedName()
 }

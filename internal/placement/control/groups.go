@@ -129,9 +129,7 @@ func (c *Controller) DeleteGroup(groupID uint64) {
 		c.deletedInheritedIDs[groupID] = true
 	}
 	c.mutation.DeletedGroupIds = append(c.mutation.DeletedGroupIds, groupID)
-	for _, member := range g.config.Members {
-		c.scheduleRemoval(member.StoreId, groupID, allReplicaIDs)
-	}
+	c.scheduleGroupRemoval(g)
 }
 
 // IsBeyondRepair reports whether so many of the group's voters are lost that

@@ -2,11 +2,11 @@ package control
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/catalog"
+	"github.com/milvale/sidelog/internal/placement/metapb"
 )
 
 // predecessor is a deleted group whose successor, made by a recovery, has too few
@@ -52,23 +52,28 @@ func (c *Controller) KeepPredecessors(groupID uint64, formerIDs []uint64) {
 }
 
 // observeRetiredReplica restores what a recovered catalog does not know of a predecessor. It links the group
-// to an incomplete successor. Without any successor it lists the group again, for another recovery (I13).
-func (c *Controller) observeRetiredReplica(config *pb.Descriptor) {
+// to an incomplete successor. Otherwise it lists the group again, for another recovery (I13).
+func (c *Controller) observeRetiredReplica(s *store, config *pb.Descriptor) {
 	formerID := config.GetGroupId()
 	if !catalog.IsInherited(formerID, c.nextGroupID) || c.predecessors[formerID] != nil || c.groups[formerID] != nil {
 		return
 	}
-	name := strings.TrimSuffix(config.Name, pb.FormatDisplacedSuffix(formerID))
-	successor := c.groupsByName[name]
-	if successor == nil || successor.id < formerID || !catalog.IsInherited(successor.id, c.nextGroupID) {
-		c.adoptGroup(&pb.ReplicaSummary{Group: config}, c.activeVersion)
-		return
-	}
-	c.observeDeletion(formerID)
-	if successor.isRecovering() {
+	successor := c.groupsByName[getOriginalName(config)]
+	hasSuccessor := successor != nil && successor.id > formerID && catalog.IsInherited(successor.id, c.nextGroupID)
+	if hasSuccessor && successor.isRecovering() {
+		if !c.IsDeleted(formerID) && c.canListRetiredGroups(s) {
+			// No record is known to be kept.
+			c.updateReplacedLog(successor, formerID, &metapb.ReplacedLog{GroupId: formerID, Config: config})
+		}
+		c.observeDeletion(formerID)
 		c.predecessors.setPredecessors(successor, append(slices.Clip(successor.predecessorIDs), formerID))
 		c.dirtyGroups[successor.id] = successor
+		return
 	}
+	if hasSuccessor || c.canListRetiredGroups(s) {
+		c.observeReplacement(s, formerID)
+	}
+	c.adoptGroup(&pb.ReplicaSummary{Group: config}, max(c.activeVersion, s.status.GetClusterVersion()))
 }
 
 func (t predecessorTable) setPredecessors(g *group, formerIDs []uint64) {
@@ -81,15 +86,17 @@ func (t predecessorTable) setPredecessors(g *group, formerIDs []uint64) {
 	}
 }
 
-// ListPredecessors returns the groups whose retired replicas may replace those of groupID, and the live stores that hold any.
+// ListPredecessors returns the groups whose retired replicas may replace those of groupID, and the stores that may hold any.
 func (c *Controller) ListPredecessors(groupID uint64) (formerIDs, storeIDs []uint64) {
 	g := c.groups[groupID]
 	if g == nil || !g.isRecovering() {
 		return nil, nil
 	}
 	for _, formerID := range g.predecessorIDs {
+		// A store that is down has told no later meta leader of its replica.
+		storeIDs = append(storeIDs, catalog.ListVoters(c.findReplacedLog(formerID).GetConfig())...)
 		for storeID, s := range c.stores {
-			if s.live && (s.removals[formerID] != 0 || c.predecessors[formerID].retiredStores[s]) {
+			if s.removals[formerID] != 0 || c.predecessors[formerID].retiredStores[s] {
 				storeIDs = append(storeIDs, storeID)
 			}
 		}
@@ -97,12 +104,17 @@ func (c *Controller) ListPredecessors(groupID uint64) (formerIDs, storeIDs []uin
 	return g.predecessorIDs, storeIDs
 }
 
-// completeRetirement leaves the removal pending if the successor was completed in the meantime.
-func (t predecessorTable) completeRetirement(s *store, groupID uint64) {
-	if p := t[groupID]; p != nil {
-		p.retiredStores[s] = true
-		delete(s.removals, groupID)
+// dropPredecessor detaches a group that is listed again. Its pending retirements make the stores describe their replicas.
+func (t predecessorTable) dropPredecessor(groupID uint64, stores *storeTable) {
+	p := t[groupID]
+	if p == nil {
+		return
 	}
+	for s := range p.retiredStores {
+		stores.scheduleRemoval(s.record.Id, groupID, allReplicaIDs)
+	}
+	p.successor.predecessorIDs = slices.DeleteFunc(slices.Clone(p.successor.predecessorIDs), func(formerID uint64) bool { return formerID == groupID })
+	delete(t, groupID)
 }
 
 // releasePredecessors schedules the removal of the retired replicas that are no longer needed.

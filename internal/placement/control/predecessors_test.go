@@ -14,6 +14,11 @@ import (
 
 // completeRemovals runs a sweep, and returns keeps_log of each store's removal of groupID.
 func (f *recoveryFixture) completeRemovals(groupID uint64) map[uint64]bool {
+	return f.completeRemovalsWith(groupID, nil)
+}
+
+// completeRemovalsWith answers a retirement with the store's summary in replicas.
+func (f *recoveryFixture) completeRemovalsWith(groupID uint64, replicas map[uint64]*pb.ReplicaSummary) map[uint64]bool {
 	f.now, f.nextSweep = f.now.Add(RetryInterval), time.Time{}
 	plan, keepsLog := f.Plan(f.now), map[uint64]bool{}
 	for _, mutation := range plan.Mutations {
@@ -22,7 +27,7 @@ func (f *recoveryFixture) completeRemovals(groupID uint64) map[uint64]bool {
 	for _, batch := range plan.Batches {
 		if action := batch.Actions[0]; action.Kind == metapb.Action_KIND_REMOVE && action.GroupId == groupID {
 			keepsLog[batch.StoreID] = action.KeepsLog
-			f.Complete(batch, []*metapb.ActionResult{{}}, f.now)
+			f.Complete(batch, []*metapb.ActionResult{{Replica: replicas[batch.StoreID]}}, f.now)
 		}
 	}
 	return keepsLog

@@ -24,15 +24,16 @@ func (c *Controller) SuspectStores(storeIDs []uint64) {
 	c.refreshCandidates()
 }
 
-// ListHolders returns the voters of config, the stores that have replaced them, and those whose directories keep any lost store.
-func (t *storeTable) ListHolders(config *pb.Descriptor) []uint64 {
-	storeIDs := catalog.ListVoters(config)
+// ListHolders returns the voters of config and the other stores that may have its records, the stores that have replaced them,
+// and those whose directories keep any lost store.
+func (c *Controller) ListHolders(config *pb.Descriptor) []uint64 {
+	storeIDs := slices.Compact(slices.Sorted(slices.Values(append(catalog.ListVoters(config), c.listKnownHolders(config.GetGroupId())...))))
 	for index := 0; index < len(storeIDs); index++ {
-		if s := t.stores[storeIDs[index]]; s != nil && s.record.SuccessorId != 0 && !slices.Contains(storeIDs, s.record.SuccessorId) {
+		if s := c.stores[storeIDs[index]]; s != nil && s.record.SuccessorId != 0 && !slices.Contains(storeIDs, s.record.SuccessorId) {
 			storeIDs = append(storeIDs, s.record.SuccessorId)
 		}
 	}
-	for storeID, s := range t.stores {
+	for storeID, s := range c.stores {
 		if s.hasFormerStores && !slices.Contains(storeIDs, storeID) {
 			storeIDs = append(storeIDs, storeID)
 		}

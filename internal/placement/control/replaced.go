@@ -1,21 +1,38 @@
 package control
 
-// A store that a recovery took for lost may return with acknowledged records that the recovery has not kept. Their group is then
-// listed again under its displaced name, with retired replicas, until an operator recovers or deletes it (I13).
+// A store that a recovery has not read may hold acknowledged records that the recovery has not kept. Its replica is therefore
+// retired first, and destroyed only if the successor has all its records. Otherwise the former group is listed again
+// under a displaced name, with retired replicas, until an operator recovers or deletes it (I13).
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/metapb"
 )
 
-// ListReplacedLogs returns what the group, which may not exist, has kept of the groups that it has replaced.
-func (t *groupTable) ListReplacedLogs(groupID uint64) []*metapb.ReplacedLog {
-	if g := t.groups[groupID]; g != nil {
-		return g.replacedLogs
+// DescribeReplacedLogs returns what the successor of kept.GroupId has of that group, and of those that it had replaced.
+// The recovery has copied the log of sourceID, which is one of them, from the stores of kept.MergedStoreIds.
+func (t *groupTable) DescribeReplacedLogs(kept *metapb.ReplacedLog, sourceID uint64) []*metapb.ReplacedLog {
+	logs := []*metapb.ReplacedLog{kept}
+	g := t.groups[kept.GroupId]
+	if g == nil {
+		return logs
 	}
-	return nil
+	for _, log := range g.replacedLogs {
+		log = log.CloneVT()
+		if kept.IntactOffset < log.IntactOffset {
+			log.IntactOffset, log.MergedStoreIds = kept.IntactOffset, nil
+		}
+		if log.GroupId == sourceID {
+			log.MergedStoreIds = slices.Concat(log.MergedStoreIds, kept.MergedStoreIds)
+		}
+		logs = append(logs, log)
+	}
+	return logs
 }
 
 // KeepReplacedLogs records what groupID has kept of the groups that it has replaced. It follows FinishRecovery.
@@ -32,34 +49,115 @@ func (t *groupTable) setReplacedLogs(g *group, logs []*metapb.ReplacedLog) {
 	}
 }
 
-// observeReplacedReplica takes in a replica of a deleted group on s, and reports whether it must stay.
-func (c *Controller) observeReplacedReplica(s *store, replica *pb.ReplicaSummary) (isNeeded bool) {
-	config := replica.Group
-	successor := c.successors[config.GroupId]
-	if successor == nil || successor.isDeleted || replica.Deleted {
-		return false
+// findReplacedLog returns nil unless a listed group has replaced groupID.
+func (t *groupTable) findReplacedLog(groupID uint64) *metapb.ReplacedLog {
+	if successor := t.successors[groupID]; successor != nil && !successor.isDeleted {
+		return successor.replacedLogs[slices.IndexFunc(successor.replacedLogs, func(log *metapb.ReplacedLog) bool { return log.GroupId == groupID })]
 	}
-	index := slices.IndexFunc(successor.replacedLogs, func(log *metapb.ReplacedLog) bool { return log.GroupId == config.GroupId })
-	log := successor.replacedLogs[index]
-	// A later leader may have overwritten the records that were kept without being known as committed.
-	isNeeded = replica.LastNextOffset > log.IntactOffset || (replica.LastTerm > log.LastTerm && replica.LastNextOffset > log.CommittedOffset)
-	if !isNeeded || slices.Contains(log.MergedStoreIds, s.record.Id) {
-		return false
-	}
-	if config = config.WithName(config.GetDisplacedName()); c.groupsByName[config.Name] == nil {
-		delete(c.successors, config.GroupId)
-		successor.replacedLogs, c.dirtyGroups[successor.id] = slices.Delete(slices.Clone(successor.replacedLogs), index, index+1), successor
-		target := c.chooseAdoptedTarget(config)
-		g := c.addGroup(config, target)
-		g.isRetired = true
-		c.setTarget(g, target)
-	}
-	return true
+	return nil
 }
 
-// keepsLog reports whether a removal on s only retires the group's replica.
-func (c *Controller) keepsLog(groupID uint64, s *store) bool {
-	return c.isRetired(groupID) || c.predecessors[groupID].isNeededOn(s)
+// updateReplacedLog replaces the successor's description of groupID with logs. The committed catalog shares the former one.
+func (c *Controller) updateReplacedLog(successor *group, groupID uint64, logs ...*metapb.ReplacedLog) {
+	delete(c.successors, groupID)
+	others := slices.DeleteFunc(slices.Clone(successor.replacedLogs), func(log *metapb.ReplacedLog) bool { return log.GroupId == groupID })
+	c.setReplacedLogs(successor, append(others, logs...))
+	c.dirtyGroups[successor.id] = successor
+}
+
+// buildRemoval returns the next step in the removal of the group's replica from s.
+func (c *Controller) buildRemoval(s *store, groupID uint64) *metapb.Action {
+	action := &metapb.Action{Kind: metapb.Action_KIND_REMOVE, GroupId: groupID, ReplicaId: s.removals[groupID]}
+	action.KeepsLog = c.isRetired(groupID) || c.predecessors[groupID].isNeededOn(s)
+	if log := c.findReplacedLog(groupID); log != nil {
+		action.ReplicaId, action.KeepsLog = pb.ReplacedTombstone, action.KeepsLog || !slices.Contains(log.MergedStoreIds, s.record.Id)
+	}
+	return action
+}
+
+// completeRetirement takes in the final state of the group's replica on s, or nil if s has none.
+// The removal stays pending if the replica is to be destroyed.
+func (c *Controller) completeRetirement(s *store, groupID uint64, replica *pb.ReplicaSummary) {
+	if p := c.predecessors[groupID]; p.isNeededOn(s) {
+		p.retiredStores[s] = true
+		delete(s.removals, groupID)
+		return
+	}
+	if log := c.findReplacedLog(groupID); log != nil && hasOtherRecords(replica, log) {
+		c.listReplacedGroup(replica.Group)
+	} else if log != nil {
+		log = log.CloneVT()
+		log.MergedStoreIds = append(log.MergedStoreIds, s.record.Id)
+		c.updateReplacedLog(c.successors[groupID], groupID, log)
+	}
+	if c.isRetired(groupID) {
+		if replica != nil {
+			c.observeReplica(s, replica)
+		}
+		delete(s.removals, groupID)
+	}
+}
+
+// hasOtherRecords reports whether replica, which may be nil, may have a record that the copy of log lacks.
+func hasOtherRecords(replica *pb.ReplicaSummary, log *metapb.ReplacedLog) bool {
+	// A later leader may have overwritten the records that were kept without being known as committed.
+	return replica.GetLastNextOffset() > log.IntactOffset || (replica.GetLastTerm() > log.LastTerm && replica.GetLastNextOffset() > log.CommittedOffset)
+}
+
+// listGroupsOfUnreadStore lists the replaced groups of the lost store formerID, whose files s keeps, unless their recovery
+// has read those. Only a recovery can tell which records they hold.
+func (c *Controller) listGroupsOfUnreadStore(formerID uint64, s *store) {
+	for groupID := range c.successors {
+		if log := c.findReplacedLog(groupID); catalog.FindMember(log.GetConfig(), formerID) != nil &&
+			!slices.Contains(log.MergedStoreIds, formerID) && !slices.Contains(log.MergedStoreIds, s.record.Id) {
+			c.listReplacedGroup(log.Config)
+		}
+	}
+}
+
+// listReplacedGroup lists a group that has a successor again.
+func (c *Controller) listReplacedGroup(config *pb.Descriptor) {
+	successor := c.successors[config.GroupId]
+	c.updateReplacedLog(successor, config.GroupId)
+	c.predecessors.dropPredecessor(config.GroupId, &c.storeTable)
+	// The recovery of an earlier listing has taken that name.
+	name := config.GetDisplacedName()
+	for number := 2; c.groupsByName[name] != nil; number++ {
+		name = config.WithName(fmt.Sprintf("%.80s.%d", getOriginalName(config), number)).GetDisplacedName()
+	}
+	target := c.chooseAdoptedTarget(config)
+	g := c.addGroup(config.WithName(name), target)
+	g.isRetired = true
+	c.setTarget(g, target)
+}
+
+func getOriginalName(config *pb.Descriptor) string {
+	return strings.TrimSuffix(config.Name, pb.FormatDisplacedSuffix(config.GroupId))
+}
+
+// observeReplacement takes in the evidence of s that a recovery has replaced a group. A recovered catalog
+// does not know what that recovery has kept, so it lists any replica that is left, and retires it.
+func (c *Controller) observeReplacement(s *store, groupID uint64) {
+	if !c.canListRetiredGroups(s) {
+		c.observeDeletion(groupID)
+	} else if catalog.IsInherited(groupID, c.nextGroupID) {
+		c.replacedInheritedIDs[groupID] = true
+		c.retireIfReplaced(c.groups[groupID])
+	}
+}
+
+// canListRetiredGroups asks s too, because a recovered catalog starts at the first cluster version.
+func (c *Controller) canListRetiredGroups(s *store) bool {
+	return max(c.activeVersion, s.status.GetClusterVersion()) >= pb.ClusterVersion4
+}
+
+// retireIfReplaced retires an adopted group that observeReplacement has named. g may be nil.
+func (c *Controller) retireIfReplaced(g *group) {
+	if g == nil || g.isRetired || !c.replacedInheritedIDs[g.id] {
+		return
+	}
+	g.isRetired, c.dirtyGroups[g.id] = true, g
+	c.scheduleGroupRemoval(g)
 }
 
 func (t *groupTable) isRetired(groupID uint64) bool {

@@ -2,13 +2,57 @@ package control
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/metapb"
 )
+
+// newReplacementFixture returns the configuration of a group on the stores 1 to 3, at cluster version 4.
+func newReplacementFixture(t *testing.T) (*recoveryFixture, *pb.Descriptor) {
+	f := newRecoveryFixture(catalog.NewDescriptor(catalog.MetaGroupID, catalog.MetaGroupName, []uint64{1, 2, 3}))
+	f.activeVersion = pb.ClusterVersion4
+	groupID, err := f.CreateGroup("g", 3)
+	require.NoError(t, err)
+	return f, f.GetConfig(groupID)
+}
+
+// replaceGroup recovers the offsets below nextOffset from store 1, and returns the successor's ID.
+func (f *recoveryFixture) replaceGroup(t *testing.T, formerID, nextOffset uint64) uint64 {
+	kept := &metapb.ReplacedLog{
+		GroupId: formerID, Config: f.GetConfig(formerID), LastTerm: 5, IntactOffset: nextOffset, CommittedOffset: nextOffset - 2, MergedStoreIds: []uint64{1},
+	}
+	logs := f.DescribeReplacedLogs(kept, formerID)
+	config, err := f.BeginRecovery(formerID, 1)
+	require.NoError(t, err)
+	require.NoError(t, f.FinishRecovery(formerID, config))
+	f.KeepReplacedLogs(config.GroupId, logs)
+	f.EndRecovery(config)
+	for _, s := range f.stores {
+		clear(s.removals)
+	}
+	f.completeRemovals(formerID)
+	return config.GroupId
+}
+
+// returnReplica reports a running replica that has the offsets below nextOffset once it is retired. It reports whether the replica stays.
+func (f *recoveryFixture) returnReplica(t *testing.T, storeID uint64, config *pb.Descriptor, lastTerm, nextOffset uint64) (isKept bool) {
+	replicaID := config.FindStore(storeID).ReplicaId
+	f.observeReplica(f.stores[storeID], &pb.ReplicaSummary{Group: config, ReplicaId: replicaID})
+	retired := &pb.ReplicaSummary{Group: config, ReplicaId: replicaID, LastTerm: lastTerm, LastNextOffset: nextOffset, Deleted: true, IsRetired: true}
+	for range 2 {
+		if keepsLog, isSent := f.completeRemovalsWith(config.GroupId, map[uint64]*pb.ReplicaSummary{storeID: retired})[storeID]; isSent && !keepsLog {
+			return false
+		}
+	}
+	require.Empty(t, f.completeRemovals(config.GroupId))
+	require.True(t, f.committed.Groups[config.GroupId].GetIsRetired(), "a replica that stays must be listed")
+	return true
+}
 
 func TestReturningReplicaIsKeptOnlyForRecordsThatItsSuccessorLacks(t *testing.T) {
 	for name, test := range map[string]struct {
@@ -19,30 +63,71 @@ func TestReturningReplicaIsKeptOnlyForRecordsThatItsSuccessorLacks(t *testing.T)
 		"a later record":             {3, 5, 11, true},
 		"a later term":               {3, 6, 8, false},
 		"an overwritten record":      {3, 6, 9, true},
-		"a replica that was scanned": {2, 5, 11, false},
+		"a replica that was scanned": {1, 5, 11, false},
 	} {
-		f := newRecoveryFixture(catalog.NewDescriptor(catalog.MetaGroupID, catalog.MetaGroupName, []uint64{1, 2, 3}))
-		f.activeVersion = pb.ClusterVersion4
-		formerID, err := f.CreateGroup("g", 3)
-		require.NoError(t, err)
-		former := f.GetConfig(formerID)
-		config, err := f.BeginRecovery(formerID, 1)
-		require.NoError(t, err)
-		require.NoError(t, f.FinishRecovery(formerID, config))
-		f.KeepReplacedLogs(config.GroupId, []*metapb.ReplacedLog{{GroupId: formerID, LastTerm: 5, IntactOffset: 10, CommittedOffset: 8, MergedStoreIds: []uint64{1, 2}}})
-		f.completeRemovals(formerID)
-
+		f, former := newReplacementFixture(t)
+		f.replaceGroup(t, former.GroupId, 10)
 		for range 2 {
 			f.changeLeader()
-			f.observeReplica(f.stores[test.storeID], &pb.ReplicaSummary{Group: former, ReplicaId: test.storeID, LastTerm: test.lastTerm, LastNextOffset: test.nextOffset})
-			require.Equal(t, map[uint64]bool{test.storeID: test.isKept}, f.completeRemovals(formerID), name)
-			require.Empty(t, f.completeRemovals(formerID), name)
+			require.Equal(t, test.isKept, f.returnReplica(t, test.storeID, former, test.lastTerm, test.nextOffset), name)
 			require.Equal(t, test.isKept, f.committed.FindGroup(former.GetDisplacedName()) != nil, name)
 		}
 		if test.isKept {
-			require.True(t, f.IsBeyondRepair(formerID), name)
-			f.DeleteGroup(formerID)
-			require.Equal(t, map[uint64]bool{1: false, 2: false, 3: false}, f.completeRemovals(formerID), name)
+			require.True(t, f.IsBeyondRepair(former.GroupId), name)
+			f.DeleteGroup(former.GroupId)
+			require.Equal(t, map[uint64]bool{1: false, 2: false, 3: false}, f.completeRemovals(former.GroupId), name)
 		}
 	}
+}
+
+func TestReturningReplicaIsComparedWithTheLatestRecovery(t *testing.T) {
+	for _, storeID := range []uint64{1, 3} {
+		f, former := newReplacementFixture(t)
+		f.replaceGroup(t, f.replaceGroup(t, former.GroupId, 60), 17)
+		require.True(t, f.returnReplica(t, storeID, former, 5, 60))
+	}
+}
+
+func TestGroupIsListedAgainAfterTheRecoveryOfItsDisplacedGroup(t *testing.T) {
+	f, former := newReplacementFixture(t)
+	f.replaceGroup(t, former.GroupId, 10)
+	require.True(t, f.returnReplica(t, 2, former, 5, 11))
+	displacedID := f.replaceGroup(t, former.GroupId, 11)
+	require.True(t, f.returnReplica(t, 3, former, 5, 12))
+	require.Equal(t, displacedID, f.committed.FindGroup("g.displaced-2").GetConfig().GetGroupId())
+	require.Equal(t, former.GroupId, f.committed.FindGroup("g.2.displaced-2").GetConfig().GetGroupId())
+	require.True(t, f.hasLostName(&pb.ReplicaSummary{Group: former}))
+}
+
+func TestRecoveryWaitsForTheHolderOfARetiredReplica(t *testing.T) {
+	f, former := newReplacementFixture(t)
+	successorID := f.replaceGroup(t, former.GroupId, 10)
+	f.KeepPredecessors(successorID, []uint64{former.GroupId})
+	f.stores[2].live = false
+	f.stores[2].lastReport = f.now.Add(-time.Minute)
+	require.ErrorContains(t, f.CheckMissingVoters(f.GetConfig(successorID), nil, map[uint64]string{1: "b", 3: "d"}, true), "mark-lost")
+}
+
+func TestStoreThatWasMarkedAsLostStartsANewSession(t *testing.T) {
+	for _, isActivated := range []bool{false, true} {
+		f, config := newReplacementFixture(t)
+		s := f.stores[3]
+		s.live = false
+		f.editStore(s, func(record *metapb.Store) { record.State = api.NodeState_NODE_STATE_LOST })
+		if isActivated {
+			f.DeleteGroup(config.GroupId)
+			f.editStore(s, func(record *metapb.Store) { record.State = api.NodeState_NODE_STATE_ACTIVE })
+		}
+		require.True(t, f.Report(&metapb.ReportRequest{Status: s.status, Sequence: 1}, f.now).SessionExpired)
+		require.False(t, s.live)
+	}
+}
+
+func TestLearnerThatTheCatalogLacksIsAskedAndRemoved(t *testing.T) {
+	f, config := newReplacementFixture(t)
+	f.reportReplicas(4)
+	f.observeReplica(f.stores[4], &pb.ReplicaSummary{Group: config, ReplicaId: config.NextReplicaId})
+	require.ElementsMatch(t, []uint64{1, 2, 3, 4}, f.ListHolders(config))
+	f.DeleteGroup(config.GroupId)
+	require.Contains(t, f.completeRemovals(config.GroupId), uint64(4))
 }

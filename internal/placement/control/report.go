@@ -31,6 +31,9 @@ func (c *Controller) Report(request *metapb.ReportRequest, now time.Time) *metap
 	for _, groupID := range request.DeletedGroupIds {
 		c.observeDeletion(groupID)
 	}
+	for _, groupID := range request.ReplacedGroupIds {
+		c.observeReplacement(s, groupID)
+	}
 	var revokedIDs []uint64
 	for _, report := range request.Replicas {
 		g := c.observeReplica(s, report.Replica)
@@ -53,12 +56,16 @@ func (c *Controller) Report(request *metapb.ReportRequest, now time.Time) *metap
 	response := &metapb.ReportResponse{Health: c.health.refreshCountsIfDue(), State: s.record.State, RevokedGroupIds: revokedIDs}
 	s.hasFormerStores = len(request.FormerStoreIds) > 0
 	for _, formerID := range request.FormerStoreIds {
+		c.listGroupsOfUnreadStore(formerID, s)
 		if discard := c.retireFormerStore(formerID, s); discard != nil {
 			response.Discards = append(response.Discards, discard)
 		}
 	}
 	return response
 }
+
+// expireSession makes the node report all its replicas. A node that was paused or cut off would continue its session.
+func (s *store) expireSession() { s.nextSequence = 0 }
 
 // registerStore records a new store, a changed address or zone, or the return
 // of a store that was taken for lost.
@@ -69,6 +76,7 @@ func (c *Controller) registerStore(status *api.NodeStatus) *store {
 	isReplaced := c.isLive(s.record.SuccessorId) && c.GetAddress(s.record.SuccessorId) == status.Address
 	hasReturned := s.record.State == api.NodeState_NODE_STATE_LOST && c.warm && !isReplaced
 	if isNew || hasReturned {
+		s.expireSession()
 		for _, other := range c.stores {
 			if other != s && other.record.Address == status.Address {
 				c.markLost(other, s)
@@ -98,7 +106,7 @@ func (c *Controller) markLost(lost, successor *store) {
 func (c *Controller) observeReplica(s *store, replica *pb.ReplicaSummary) *group {
 	groupID := replica.GetGroup().GetGroupId()
 	if replica.GetIsRetired() {
-		c.observeRetiredReplica(replica.Group)
+		c.observeRetiredReplica(s, replica.Group)
 	} else {
 		c.adoptGroup(replica, s.status.GetClusterVersion())
 	}
@@ -106,14 +114,14 @@ func (c *Controller) observeReplica(s *store, replica *pb.ReplicaSummary) *group
 		c.DeleteGroup(groupID)
 	}
 	// An ID that this catalog never issued proves nothing, so its replica stays.
-	if c.groups[groupID] == nil && c.IsDeleted(groupID) && !c.observeReplacedReplica(s, replica) {
+	if c.groups[groupID] == nil && c.IsDeleted(groupID) {
 		s.removals[groupID] = allReplicaIDs
 	}
 	g := c.groups[groupID]
 	if g == nil {
 		return nil
 	}
-	if g.isRetired && !replica.IsRetired {
+	if c.retireIfReplaced(g); g.isRetired && !replica.IsRetired {
 		s.removals[groupID] = allReplicaIDs
 	}
 	c.observeConfig(g, replica.Group)
@@ -122,6 +130,7 @@ func (c *Controller) observeReplica(s *store, replica *pb.ReplicaSummary) *group
 	}
 	g.holders |= g.getMemberBit(s.record.Id)
 	g.observeFounder(s.record.Id)
+	g.observeHolder(s.record.Id)
 	if replica.LeaderStoreId == s.record.Id {
 		g.sizeBytes = replica.InlineBytes + replica.SideBytes
 	}
@@ -152,5 +161,8 @@ func (c *Controller) observeConfig(g *group, config *pb.Descriptor) {
 	}
 	// A replica that has not learned of its displaced name still reports the former one.
 	g.config, g.isRecorded = config.WithName(g.config.Name), false
+	for _, member := range config.Members {
+		g.dropUnlistedHolder(member.StoreId)
+	}
 	c.refreshGroup(g)
 }

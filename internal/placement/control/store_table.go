@@ -102,9 +102,11 @@ func (t *storeTable) IsRemovalPending(groupID uint64) bool {
 	return false
 }
 
-// scheduleRemoval skips a lost store. If that returns, it reports the replica again.
+// scheduleRemoval skips a lost store. If that returns, its next session reports the replica again.
 func (t *storeTable) scheduleRemoval(storeID, groupID, replicaID uint64) {
 	if s := t.getOrAddStore(storeID); s.record.State != api.NodeState_NODE_STATE_LOST {
 		s.removals[groupID] = max(s.removals[groupID], replicaID)
+	} else {
+		s.expireSession()
 	}
 }

@@ -289,10 +289,12 @@ type ReplacedLog struct {
 	IntactOffset uint64 `protobuf:"varint,3,opt,name=intact_offset,json=intactOffset,proto3" json:"intact_offset,omitempty"`
 	// As in sidelog.v1.RecoverGroupResponse.
 	CommittedOffset uint64 `protobuf:"varint,4,opt,name=committed_offset,json=committedOffset,proto3" json:"committed_offset,omitempty"`
-	// The stores whose replicas the recovery has read.
+	// The stores that the recovery has read, and those whose retired replica has no other records.
 	MergedStoreIds []uint64 `protobuf:"fixed64,5,rep,packed,name=merged_store_ids,json=mergedStoreIds,proto3" json:"merged_store_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The group's last known configuration.
+	Config        *pb.Descriptor `protobuf:"bytes,6,opt,name=config,proto3" json:"config,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplacedLog) Reset() {
@@ -356,6 +358,13 @@ func (x *ReplacedLog) GetCommittedOffset() uint64 {
 func (x *ReplacedLog) GetMergedStoreIds() []uint64 {
 	if x != nil {
 		return x.MergedStoreIds
+	}
+	return nil
+}
+
+func (x *ReplacedLog) GetConfig() *pb.Descriptor {
+	if x != nil {
+		return x.Config
 	}
 	return nil
 }
@@ -1029,6 +1038,8 @@ type ReportRequest struct {
 	RevokedCertificateCount uint32                    `protobuf:"varint,11,opt,name=revoked_certificate_count,json=revokedCertificateCount,proto3" json:"revoked_certificate_count,omitempty"`
 	// The default that the node applies. Absent until it has received one.
 	DefaultRetention *api.Retention `protobuf:"bytes,12,opt,name=default_retention,json=defaultRetention,proto3" json:"default_retention,omitempty"`
+	// Like deleted_group_ids, for the groups that a recovery has replaced.
+	ReplacedGroupIds []uint64 `protobuf:"varint,20,rep,packed,name=replaced_group_ids,json=replacedGroupIds,proto3" json:"replaced_group_ids,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1143,6 +1154,13 @@ func (x *ReportRequest) GetRevokedCertificateCount() uint32 {
 func (x *ReportRequest) GetDefaultRetention() *api.Retention {
 	if x != nil {
 		return x.DefaultRetention
+	}
+	return nil
+}
+
+func (x *ReportRequest) GetReplacedGroupIds() []uint64 {
+	if x != nil {
+		return x.ReplacedGroupIds
 	}
 	return nil
 }
@@ -2762,13 +2780,14 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x0fpredecessor_ids\x18\x05 \x03(\x04R\x0epredecessorIds\x12B\n" +
 	"\rreplaced_logs\x18\x06 \x03(\v2\x1d.sidelog.internal.ReplacedLogR\freplacedLogs\x12\x1d\n" +
 	"\n" +
-	"is_retired\x18\a \x01(\bR\tisRetired\"\xbf\x01\n" +
+	"is_retired\x18\a \x01(\bR\tisRetired\"\xf5\x01\n" +
 	"\vReplacedLog\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12#\n" +
 	"\rintact_offset\x18\x03 \x01(\x04R\fintactOffset\x12)\n" +
 	"\x10committed_offset\x18\x04 \x01(\x04R\x0fcommittedOffset\x12(\n" +
-	"\x10merged_store_ids\x18\x05 \x03(\x06R\x0emergedStoreIds\"\xeb\x03\n" +
+	"\x10merged_store_ids\x18\x05 \x03(\x06R\x0emergedStoreIds\x124\n" +
+	"\x06config\x18\x06 \x01(\v2\x1c.sidelog.internal.DescriptorR\x06config\"\xeb\x03\n" +
 	"\bMutation\x12/\n" +
 	"\x06stores\x18\x01 \x03(\v2\x17.sidelog.internal.StoreR\x06stores\x12*\n" +
 	"\x11deleted_group_ids\x18\x02 \x03(\x04R\x0fdeletedGroupIds\x12/\n" +
@@ -2840,7 +2859,7 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x04load\x18\x02 \x01(\x04R\x04load\x12$\n" +
 	"\vrecord_rate\x18\x03 \x01(\x04H\x00R\n" +
 	"recordRate\x88\x01\x01B\x0e\n" +
-	"\f_record_rate\"\xc9\x04\n" +
+	"\f_record_rate\"\xf7\x04\n" +
 	"\rReportRequest\x12.\n" +
 	"\x06status\x18\x01 \x01(\v2\x16.sidelog.v1.NodeStatusR\x06status\x12\x1d\n" +
 	"\n" +
@@ -2856,7 +2875,8 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x14revoked_certificates\x18\n" +
 	" \x03(\v2\x1e.sidelog.v1.RevokedCertificateR\x13revokedCertificates\x12:\n" +
 	"\x19revoked_certificate_count\x18\v \x01(\rR\x17revokedCertificateCount\x12B\n" +
-	"\x11default_retention\x18\f \x01(\v2\x15.sidelog.v1.RetentionR\x10defaultRetention\"J\n" +
+	"\x11default_retention\x18\f \x01(\v2\x15.sidelog.v1.RetentionR\x10defaultRetention\x12,\n" +
+	"\x12replaced_group_ids\x18\x14 \x03(\x04R\x10replacedGroupIds\"J\n" +
 	"\aDiscard\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12$\n" +
 	"\x0ekeep_group_ids\x18\x02 \x03(\x04R\fkeepGroupIds\"\xb6\x06\n" +
@@ -3092,99 +3112,100 @@ var file_internal_placement_metapb_meta_proto_depIdxs = []int32{
 	45, // 1: sidelog.internal.Group.config:type_name -> sidelog.internal.Descriptor
 	45, // 2: sidelog.internal.Group.initial_config:type_name -> sidelog.internal.Descriptor
 	3,  // 3: sidelog.internal.Group.replaced_logs:type_name -> sidelog.internal.ReplacedLog
-	1,  // 4: sidelog.internal.Mutation.stores:type_name -> sidelog.internal.Store
-	2,  // 5: sidelog.internal.Mutation.groups:type_name -> sidelog.internal.Group
-	46, // 6: sidelog.internal.Mutation.default_retention:type_name -> sidelog.v1.Retention
-	47, // 7: sidelog.internal.Mutation.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
-	5,  // 8: sidelog.internal.Mutation.verification:type_name -> sidelog.internal.Verification
-	48, // 9: sidelog.internal.Verification.last_result:type_name -> sidelog.v1.VerifyResponse
-	6,  // 10: sidelog.internal.Verification.failures:type_name -> sidelog.internal.VerificationFailure
-	45, // 11: sidelog.internal.Identity.founding_config:type_name -> sidelog.internal.Descriptor
-	39, // 12: sidelog.internal.Identity.founder_addresses:type_name -> sidelog.internal.Identity.FounderAddressesEntry
-	49, // 13: sidelog.internal.Identity.meta_replica:type_name -> sidelog.internal.ReplicaSummary
-	40, // 14: sidelog.internal.Identity.known_addresses:type_name -> sidelog.internal.Identity.KnownAddressesEntry
-	47, // 15: sidelog.internal.Identity.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
-	49, // 16: sidelog.internal.ReplicaReport.replica:type_name -> sidelog.internal.ReplicaSummary
-	50, // 17: sidelog.internal.ReportRequest.status:type_name -> sidelog.v1.NodeStatus
-	10, // 18: sidelog.internal.ReportRequest.replicas:type_name -> sidelog.internal.ReplicaReport
-	47, // 19: sidelog.internal.ReportRequest.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
-	46, // 20: sidelog.internal.ReportRequest.default_retention:type_name -> sidelog.v1.Retention
-	44, // 21: sidelog.internal.ReportResponse.state:type_name -> sidelog.v1.NodeState
-	41, // 22: sidelog.internal.ReportResponse.addresses:type_name -> sidelog.internal.ReportResponse.AddressesEntry
-	46, // 23: sidelog.internal.ReportResponse.default_retention:type_name -> sidelog.v1.Retention
-	12, // 24: sidelog.internal.ReportResponse.discards:type_name -> sidelog.internal.Discard
-	47, // 25: sidelog.internal.ReportResponse.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
-	51, // 26: sidelog.internal.ReportResponse.health:type_name -> sidelog.v1.ClusterStatus
-	0,  // 27: sidelog.internal.Action.kind:type_name -> sidelog.internal.Action.Kind
-	45, // 28: sidelog.internal.Action.config:type_name -> sidelog.internal.Descriptor
-	52, // 29: sidelog.internal.Action.change:type_name -> sidelog.internal.MembershipChange
-	53, // 30: sidelog.internal.ActionResult.error:type_name -> sidelog.v1.Error
-	49, // 31: sidelog.internal.ActionResult.replica:type_name -> sidelog.internal.ReplicaSummary
-	7,  // 32: sidelog.internal.RunActionsRequest.recipient:type_name -> sidelog.internal.Recipient
-	14, // 33: sidelog.internal.RunActionsRequest.actions:type_name -> sidelog.internal.Action
-	42, // 34: sidelog.internal.RunActionsRequest.addresses:type_name -> sidelog.internal.RunActionsRequest.AddressesEntry
-	15, // 35: sidelog.internal.RunActionsResponse.results:type_name -> sidelog.internal.ActionResult
-	7,  // 36: sidelog.internal.ListReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
-	7,  // 37: sidelog.internal.SurveyRequest.recipient:type_name -> sidelog.internal.Recipient
-	50, // 38: sidelog.internal.SurveyResponse.status:type_name -> sidelog.v1.NodeStatus
-	54, // 39: sidelog.internal.SurveyResponse.overview:type_name -> sidelog.v1.Overview
-	55, // 40: sidelog.internal.SurveyResponse.group:type_name -> sidelog.v1.GroupOverview
-	7,  // 41: sidelog.internal.CollectOverviewRequest.recipient:type_name -> sidelog.internal.Recipient
-	49, // 42: sidelog.internal.ListReplicasResponse.replicas:type_name -> sidelog.internal.ReplicaSummary
-	7,  // 43: sidelog.internal.CheckReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
-	24, // 44: sidelog.internal.CheckReplicasRequest.ranges:type_name -> sidelog.internal.IndexRange
-	53, // 45: sidelog.internal.CheckResult.error:type_name -> sidelog.v1.Error
-	56, // 46: sidelog.internal.CheckResult.check:type_name -> sidelog.internal.ReplicaCheck
-	26, // 47: sidelog.internal.CheckReplicasResponse.results:type_name -> sidelog.internal.CheckResult
-	7,  // 48: sidelog.internal.RevokeNamesRequest.recipient:type_name -> sidelog.internal.Recipient
-	7,  // 49: sidelog.internal.ReadCopyRequest.recipient:type_name -> sidelog.internal.Recipient
-	57, // 50: sidelog.internal.ReadCopyRequest.copy:type_name -> sidelog.internal.CopyRequest
-	45, // 51: sidelog.internal.FormerGroups.groups:type_name -> sidelog.internal.Descriptor
-	7,  // 52: sidelog.internal.RecoverReplicaRequest.recipient:type_name -> sidelog.internal.Recipient
-	58, // 53: sidelog.internal.RecoverReplicaRequest.clone:type_name -> sidelog.internal.CloneRequest
-	43, // 54: sidelog.internal.RecoverReplicaRequest.source_addresses:type_name -> sidelog.internal.RecoverReplicaRequest.SourceAddressesEntry
-	7,  // 55: sidelog.internal.FenceReplicaRequest.recipient:type_name -> sidelog.internal.Recipient
-	35, // 56: sidelog.internal.FenceReplicaRequest.recovery:type_name -> sidelog.internal.Recovery
-	49, // 57: sidelog.internal.FenceReplicaResponse.replica:type_name -> sidelog.internal.ReplicaSummary
-	8,  // 58: sidelog.internal.Peer.Probe:input_type -> sidelog.internal.ProbeRequest
-	9,  // 59: sidelog.internal.Peer.Adopt:input_type -> sidelog.internal.Identity
-	11, // 60: sidelog.internal.Peer.Report:input_type -> sidelog.internal.ReportRequest
-	16, // 61: sidelog.internal.Peer.RunActions:input_type -> sidelog.internal.RunActionsRequest
-	18, // 62: sidelog.internal.Peer.ResolveLocally:input_type -> sidelog.internal.ResolveLocallyRequest
-	19, // 63: sidelog.internal.Peer.ListReplicas:input_type -> sidelog.internal.ListReplicasRequest
-	20, // 64: sidelog.internal.Peer.Survey:input_type -> sidelog.internal.SurveyRequest
-	22, // 65: sidelog.internal.Peer.CollectOverview:input_type -> sidelog.internal.CollectOverviewRequest
-	25, // 66: sidelog.internal.Peer.CheckReplicas:input_type -> sidelog.internal.CheckReplicasRequest
-	7,  // 67: sidelog.internal.Peer.FindOrphans:input_type -> sidelog.internal.Recipient
-	34, // 68: sidelog.internal.Peer.RecoverReplica:input_type -> sidelog.internal.RecoverReplicaRequest
-	37, // 69: sidelog.internal.Peer.FenceReplica:input_type -> sidelog.internal.FenceReplicaRequest
-	35, // 70: sidelog.internal.Peer.GetRecoveryState:input_type -> sidelog.internal.Recovery
-	31, // 71: sidelog.internal.Peer.ReadCopy:input_type -> sidelog.internal.ReadCopyRequest
-	7,  // 72: sidelog.internal.Peer.ListFormerGroups:input_type -> sidelog.internal.Recipient
-	32, // 73: sidelog.internal.Peer.AdoptGroups:input_type -> sidelog.internal.FormerGroups
-	29, // 74: sidelog.internal.Peer.RevokeNames:input_type -> sidelog.internal.RevokeNamesRequest
-	9,  // 75: sidelog.internal.Peer.Probe:output_type -> sidelog.internal.Identity
-	9,  // 76: sidelog.internal.Peer.Adopt:output_type -> sidelog.internal.Identity
-	13, // 77: sidelog.internal.Peer.Report:output_type -> sidelog.internal.ReportResponse
-	17, // 78: sidelog.internal.Peer.RunActions:output_type -> sidelog.internal.RunActionsResponse
-	59, // 79: sidelog.internal.Peer.ResolveLocally:output_type -> sidelog.v1.Routes
-	23, // 80: sidelog.internal.Peer.ListReplicas:output_type -> sidelog.internal.ListReplicasResponse
-	21, // 81: sidelog.internal.Peer.Survey:output_type -> sidelog.internal.SurveyResponse
-	51, // 82: sidelog.internal.Peer.CollectOverview:output_type -> sidelog.v1.ClusterStatus
-	27, // 83: sidelog.internal.Peer.CheckReplicas:output_type -> sidelog.internal.CheckReplicasResponse
-	28, // 84: sidelog.internal.Peer.FindOrphans:output_type -> sidelog.internal.FindOrphansResponse
-	60, // 85: sidelog.internal.Peer.RecoverReplica:output_type -> sidelog.v1.RecoverGroupResponse
-	38, // 86: sidelog.internal.Peer.FenceReplica:output_type -> sidelog.internal.FenceReplicaResponse
-	36, // 87: sidelog.internal.Peer.GetRecoveryState:output_type -> sidelog.internal.RecoveryState
-	61, // 88: sidelog.internal.Peer.ReadCopy:output_type -> sidelog.internal.CopyResponse
-	32, // 89: sidelog.internal.Peer.ListFormerGroups:output_type -> sidelog.internal.FormerGroups
-	33, // 90: sidelog.internal.Peer.AdoptGroups:output_type -> sidelog.internal.AdoptGroupsResponse
-	30, // 91: sidelog.internal.Peer.RevokeNames:output_type -> sidelog.internal.RevokeNamesResponse
-	75, // [75:92] is the sub-list for method output_type
-	58, // [58:75] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	45, // 4: sidelog.internal.ReplacedLog.config:type_name -> sidelog.internal.Descriptor
+	1,  // 5: sidelog.internal.Mutation.stores:type_name -> sidelog.internal.Store
+	2,  // 6: sidelog.internal.Mutation.groups:type_name -> sidelog.internal.Group
+	46, // 7: sidelog.internal.Mutation.default_retention:type_name -> sidelog.v1.Retention
+	47, // 8: sidelog.internal.Mutation.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	5,  // 9: sidelog.internal.Mutation.verification:type_name -> sidelog.internal.Verification
+	48, // 10: sidelog.internal.Verification.last_result:type_name -> sidelog.v1.VerifyResponse
+	6,  // 11: sidelog.internal.Verification.failures:type_name -> sidelog.internal.VerificationFailure
+	45, // 12: sidelog.internal.Identity.founding_config:type_name -> sidelog.internal.Descriptor
+	39, // 13: sidelog.internal.Identity.founder_addresses:type_name -> sidelog.internal.Identity.FounderAddressesEntry
+	49, // 14: sidelog.internal.Identity.meta_replica:type_name -> sidelog.internal.ReplicaSummary
+	40, // 15: sidelog.internal.Identity.known_addresses:type_name -> sidelog.internal.Identity.KnownAddressesEntry
+	47, // 16: sidelog.internal.Identity.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	49, // 17: sidelog.internal.ReplicaReport.replica:type_name -> sidelog.internal.ReplicaSummary
+	50, // 18: sidelog.internal.ReportRequest.status:type_name -> sidelog.v1.NodeStatus
+	10, // 19: sidelog.internal.ReportRequest.replicas:type_name -> sidelog.internal.ReplicaReport
+	47, // 20: sidelog.internal.ReportRequest.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	46, // 21: sidelog.internal.ReportRequest.default_retention:type_name -> sidelog.v1.Retention
+	44, // 22: sidelog.internal.ReportResponse.state:type_name -> sidelog.v1.NodeState
+	41, // 23: sidelog.internal.ReportResponse.addresses:type_name -> sidelog.internal.ReportResponse.AddressesEntry
+	46, // 24: sidelog.internal.ReportResponse.default_retention:type_name -> sidelog.v1.Retention
+	12, // 25: sidelog.internal.ReportResponse.discards:type_name -> sidelog.internal.Discard
+	47, // 26: sidelog.internal.ReportResponse.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	51, // 27: sidelog.internal.ReportResponse.health:type_name -> sidelog.v1.ClusterStatus
+	0,  // 28: sidelog.internal.Action.kind:type_name -> sidelog.internal.Action.Kind
+	45, // 29: sidelog.internal.Action.config:type_name -> sidelog.internal.Descriptor
+	52, // 30: sidelog.internal.Action.change:type_name -> sidelog.internal.MembershipChange
+	53, // 31: sidelog.internal.ActionResult.error:type_name -> sidelog.v1.Error
+	49, // 32: sidelog.internal.ActionResult.replica:type_name -> sidelog.internal.ReplicaSummary
+	7,  // 33: sidelog.internal.RunActionsRequest.recipient:type_name -> sidelog.internal.Recipient
+	14, // 34: sidelog.internal.RunActionsRequest.actions:type_name -> sidelog.internal.Action
+	42, // 35: sidelog.internal.RunActionsRequest.addresses:type_name -> sidelog.internal.RunActionsRequest.AddressesEntry
+	15, // 36: sidelog.internal.RunActionsResponse.results:type_name -> sidelog.internal.ActionResult
+	7,  // 37: sidelog.internal.ListReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
+	7,  // 38: sidelog.internal.SurveyRequest.recipient:type_name -> sidelog.internal.Recipient
+	50, // 39: sidelog.internal.SurveyResponse.status:type_name -> sidelog.v1.NodeStatus
+	54, // 40: sidelog.internal.SurveyResponse.overview:type_name -> sidelog.v1.Overview
+	55, // 41: sidelog.internal.SurveyResponse.group:type_name -> sidelog.v1.GroupOverview
+	7,  // 42: sidelog.internal.CollectOverviewRequest.recipient:type_name -> sidelog.internal.Recipient
+	49, // 43: sidelog.internal.ListReplicasResponse.replicas:type_name -> sidelog.internal.ReplicaSummary
+	7,  // 44: sidelog.internal.CheckReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
+	24, // 45: sidelog.internal.CheckReplicasRequest.ranges:type_name -> sidelog.internal.IndexRange
+	53, // 46: sidelog.internal.CheckResult.error:type_name -> sidelog.v1.Error
+	56, // 47: sidelog.internal.CheckResult.check:type_name -> sidelog.internal.ReplicaCheck
+	26, // 48: sidelog.internal.CheckReplicasResponse.results:type_name -> sidelog.internal.CheckResult
+	7,  // 49: sidelog.internal.RevokeNamesRequest.recipient:type_name -> sidelog.internal.Recipient
+	7,  // 50: sidelog.internal.ReadCopyRequest.recipient:type_name -> sidelog.internal.Recipient
+	57, // 51: sidelog.internal.ReadCopyRequest.copy:type_name -> sidelog.internal.CopyRequest
+	45, // 52: sidelog.internal.FormerGroups.groups:type_name -> sidelog.internal.Descriptor
+	7,  // 53: sidelog.internal.RecoverReplicaRequest.recipient:type_name -> sidelog.internal.Recipient
+	58, // 54: sidelog.internal.RecoverReplicaRequest.clone:type_name -> sidelog.internal.CloneRequest
+	43, // 55: sidelog.internal.RecoverReplicaRequest.source_addresses:type_name -> sidelog.internal.RecoverReplicaRequest.SourceAddressesEntry
+	7,  // 56: sidelog.internal.FenceReplicaRequest.recipient:type_name -> sidelog.internal.Recipient
+	35, // 57: sidelog.internal.FenceReplicaRequest.recovery:type_name -> sidelog.internal.Recovery
+	49, // 58: sidelog.internal.FenceReplicaResponse.replica:type_name -> sidelog.internal.ReplicaSummary
+	8,  // 59: sidelog.internal.Peer.Probe:input_type -> sidelog.internal.ProbeRequest
+	9,  // 60: sidelog.internal.Peer.Adopt:input_type -> sidelog.internal.Identity
+	11, // 61: sidelog.internal.Peer.Report:input_type -> sidelog.internal.ReportRequest
+	16, // 62: sidelog.internal.Peer.RunActions:input_type -> sidelog.internal.RunActionsRequest
+	18, // 63: sidelog.internal.Peer.ResolveLocally:input_type -> sidelog.internal.ResolveLocallyRequest
+	19, // 64: sidelog.internal.Peer.ListReplicas:input_type -> sidelog.internal.ListReplicasRequest
+	20, // 65: sidelog.internal.Peer.Survey:input_type -> sidelog.internal.SurveyRequest
+	22, // 66: sidelog.internal.Peer.CollectOverview:input_type -> sidelog.internal.CollectOverviewRequest
+	25, // 67: sidelog.internal.Peer.CheckReplicas:input_type -> sidelog.internal.CheckReplicasRequest
+	7,  // 68: sidelog.internal.Peer.FindOrphans:input_type -> sidelog.internal.Recipient
+	34, // 69: sidelog.internal.Peer.RecoverReplica:input_type -> sidelog.internal.RecoverReplicaRequest
+	37, // 70: sidelog.internal.Peer.FenceReplica:input_type -> sidelog.internal.FenceReplicaRequest
+	35, // 71: sidelog.internal.Peer.GetRecoveryState:input_type -> sidelog.internal.Recovery
+	31, // 72: sidelog.internal.Peer.ReadCopy:input_type -> sidelog.internal.ReadCopyRequest
+	7,  // 73: sidelog.internal.Peer.ListFormerGroups:input_type -> sidelog.internal.Recipient
+	32, // 74: sidelog.internal.Peer.AdoptGroups:input_type -> sidelog.internal.FormerGroups
+	29, // 75: sidelog.internal.Peer.RevokeNames:input_type -> sidelog.internal.RevokeNamesRequest
+	9,  // 76: sidelog.internal.Peer.Probe:output_type -> sidelog.internal.Identity
+	9,  // 77: sidelog.internal.Peer.Adopt:output_type -> sidelog.internal.Identity
+	13, // 78: sidelog.internal.Peer.Report:output_type -> sidelog.internal.ReportResponse
+	17, // 79: sidelog.internal.Peer.RunActions:output_type -> sidelog.internal.RunActionsResponse
+	59, // 80: sidelog.internal.Peer.ResolveLocally:output_type -> sidelog.v1.Routes
+	23, // 81: sidelog.internal.Peer.ListReplicas:output_type -> sidelog.internal.ListReplicasResponse
+	21, // 82: sidelog.internal.Peer.Survey:output_type -> sidelog.internal.SurveyResponse
+	51, // 83: sidelog.internal.Peer.CollectOverview:output_type -> sidelog.v1.ClusterStatus
+	27, // 84: sidelog.internal.Peer.CheckReplicas:output_type -> sidelog.internal.CheckReplicasResponse
+	28, // 85: sidelog.internal.Peer.FindOrphans:output_type -> sidelog.internal.FindOrphansResponse
+	60, // 86: sidelog.internal.Peer.RecoverReplica:output_type -> sidelog.v1.RecoverGroupResponse
+	38, // 87: sidelog.internal.Peer.FenceReplica:output_type -> sidelog.internal.FenceReplicaResponse
+	36, // 88: sidelog.internal.Peer.GetRecoveryState:output_type -> sidelog.internal.RecoveryState
+	61, // 89: sidelog.internal.Peer.ReadCopy:output_type -> sidelog.internal.CopyResponse
+	32, // 90: sidelog.internal.Peer.ListFormerGroups:output_type -> sidelog.internal.FormerGroups
+	33, // 91: sidelog.internal.Peer.AdoptGroups:output_type -> sidelog.internal.AdoptGroupsResponse
+	30, // 92: sidelog.internal.Peer.RevokeNames:output_type -> sidelog.internal.RevokeNamesResponse
+	76, // [76:93] is the sub-list for method output_type
+	59, // [59:76] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_internal_placement_metapb_meta_proto_init() }

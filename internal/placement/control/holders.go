@@ -1,0 +1,48 @@
+package control
+
+// The catalog's configuration of a group without a leader may lack its latest learners, above all after a recovery
+// of the meta group. Their replicas are known only from the reports, which do not repeat an unchanged one.
+
+import (
+	"slices"
+
+	"github.com/milvale/sidelog/internal/placement/catalog"
+)
+
+// observeHolder notes that storeID has a replica of the group.
+func (g *group) observeHolder(storeID uint64) {
+	if g.dropUnlistedHolder(storeID); catalog.FindMember(g.config, storeID) == nil {
+		g.unlistedHolderIDs = append(g.unlistedHolderIDs, storeID)
+	}
+}
+
+// dropUnlistedHolder accepts a nil g.
+func (g *group) dropUnlistedHolder(storeID uint64) {
+	if g != nil {
+		g.unlistedHolderIDs = slices.DeleteFunc(g.unlistedHolderIDs, func(holderID uint64) bool { return holderID == storeID })
+	}
+}
+
+// listReplicaStores returns the stores that may have a replica of the group.
+func (g *group) listReplicaStores() []uint64 {
+	storeIDs := slices.Clone(g.unlistedHolderIDs)
+	for _, member := range g.config.Members {
+		storeIDs = append(storeIDs, member.StoreId)
+	}
+	return storeIDs
+}
+
+func (t *storeTable) scheduleGroupRemoval(g *group) {
+	for _, storeID := range g.listReplicaStores() {
+		t.scheduleRemoval(storeID, g.id, allReplicaIDs)
+	}
+}
+
+// listKnownHolders returns the live stores with a replica of the group, and those with a retired replica that may replace it.
+func (c *Controller) listKnownHolders(groupID uint64) []uint64 {
+	_, storeIDs := c.ListPredecessors(groupID)
+	if g := c.groups[groupID]; g != nil {
+		storeIDs = append(storeIDs, slices.DeleteFunc(g.listReplicaStores(), func(storeID uint64) bool { return !c.isLive(storeID) })...)
+	}
+	return storeIDs
+}
