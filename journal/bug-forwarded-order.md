@@ -12,7 +12,8 @@ not be repeated was passed on unchanged.
 become `unavailable` at the entry node.
 
 **Cost.** A stub's stream now also ends when a leader crashes with one of its appends in flight, as a direct stream does.
-`TestForwardedStreamsContinueThroughLeaderChanges` therefore opens a new stream after the kill, and checks the log as before.
+`TestForwardedStreamsContinueThroughLeaderChanges` therefore opens a new stream after the kill, and checks the log as before. An independent model reviewer
+found that version too lenient. It now accepts the end only after a lost append, and `TestIdleForwardedStreamOutlivesItsLeader` covers the other case.
 
 **Tests.** `TestForwardedAppendsKeepTheirOrderIfOnlySomePinTheID`, `TestRefusedConnectionIsNoProofThatALostAppendCannotArrive` and
 `TestForwardedUploadReportsNoRoutingError`.

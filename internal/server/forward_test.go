@@ -311,8 +311,10 @@ func TestForwardedStreamsContinueThroughLeaderChanges(t *testing.T) {
 	killResult := make(chan error, 1)
 	go func() { killResult <- c.leader.Kill() }()
 	var streamError error
-	for isLast := false; !isLast && streamError == nil; {
-		isLast = len(killResult) > 0
+	killNumber := len(responses)
+	// As after a move, one round may meet the failed leader, and the next must succeed.
+	for laterRoundCount := 0; laterRoundCount < 2 && streamError == nil; {
+		laterRoundCount += len(killResult)
 		var round map[uint64]*api.AppendResponse
 		first := uint64(len(responses))
 		round, streamError = tryAppendPipelined(t, stream, first, first+200)
@@ -323,9 +325,15 @@ func TestForwardedStreamsContinueThroughLeaderChanges(t *testing.T) {
 	require.NoError(t, <-killResult)
 	if streamError != nil {
 		requireCode(t, api.Code_CODE_UNAVAILABLE, streamError)
+		isLost := func(response *api.AppendResponse) bool {
+			return response.Error.GetOutcome() == api.Outcome_OUTCOME_UNKNOWN
+		}
+		require.True(t, slices.ContainsFunc(responses[killNumber:], isLost), "the stream ended without a lost append")
+		stream, err = log.AppendStream(t.Context())
+		require.NoError(t, err)
+	} else {
+		require.False(t, slices.ContainsFunc(responses[len(responses)-200:], func(response *api.AppendResponse) bool { return response.Error != nil }))
 	}
-	stream, err = log.AppendStream(t.Context())
-	require.NoError(t, err)
 	require.Zero(t, appendRound())
 
 	// The log holds the numbers in order: each acknowledged one at its offset, and no refused one.
@@ -354,6 +362,21 @@ func TestForwardedStreamsContinueThroughLeaderChanges(t *testing.T) {
 		return subscriber.nextOffsets["g"] == savedCount || subscriber.lastEvents["g"].GetError() != nil
 	})
 	require.Nil(t, subscriber.lastEvents["g"].Error)
+}
+
+func TestIdleForwardedStreamOutlivesItsLeader(t *testing.T) {
+	t.Parallel()
+	c := startForwardingCluster(testCaller{t: t}, devcluster.Config{})
+	log := c.dialLog(c.outsider)
+	stream, err := log.AppendStream(t.Context())
+	require.NoError(t, err)
+	require.Nil(t, appendPipelined(t, stream, 0, 1)[0].Error)
+	require.NoError(t, c.leader.Kill())
+	waitUntil(t, func(check *assert.CollectT) {
+		_, err := log.GetGroup(t.Context(), &api.GetGroupRequest{Group: "g"})
+		require.NoError(check, err)
+	})
+	require.Nil(t, appendPipelined(t, stream, 1, 2)[1].Error)
 }
 
 func TestForwardingSurvivesAPausedLeader(t *testing.T) {
