@@ -51,10 +51,10 @@ type appendStream struct {
 }
 
 func (l *logService) AppendStream(stream api.Log_AppendStreamServer) error {
-	if err := l.limits.streams.acquire(); err != nil {
+	if err := l.limits.appendStreams.acquire(); err != nil {
 		return err
 	}
-	defer l.limits.streams.release()
+	defer l.limits.appendStreams.release()
 	s := &appendStream{
 		service: l, stream: stream, caller: getSession(stream.Context()),
 		budget: semaphore.NewWeighted(maxStreamAppendBytes), ready: make(chan struct{}, 1),

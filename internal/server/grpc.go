@@ -25,8 +25,9 @@ const (
 	// A plaintext connection borrows these buffers only during a system call.
 	readBufferBytes, writeBufferBytes = 256 << 10, 64 << 10
 	// A TLS connection keeps its read buffer, and moves one record per system call anyway.
-	tlsBufferBytes          = 16 << 10
-	maxStreamsPerConnection = 4096
+	tlsBufferBytes = 16 << 10
+	// maxStreamsPerConnection exceeds the node's limits, because a client queues a further call silently instead of having it refused.
+	maxStreamsPerConnection = 4 * maxStreams
 	maxGRPCHeaderBytes      = 8 << 10
 	// keepaliveInterval and keepaliveTimeout free the uploads and subscriptions of an unreachable client.
 	keepaliveInterval = 20 * time.Second

@@ -13,7 +13,7 @@ import (
 const (
 	// maxMessageBytes limits one received gRPC message.
 	maxMessageBytes = 2*api.MaxBatchBytes + 1<<20
-	// maxStreams limits the AppendStream, Subscribe and ReadRecord calls of a node.
+	// maxStreams limits the Subscribe and ReadRecord calls of a node, and separately its AppendStream calls.
 	maxStreams = 4096
 	// maxPeerConnections is several for each node of the largest cluster.
 	maxPeerConnections = 8192
@@ -29,7 +29,7 @@ const (
 
 // limits holds the node-wide bounds on what clients can occupy.
 type limits struct {
-	connections, overflowConnections, peerConnections, uploads, streams, subscriptions *slotLimit
+	connections, overflowConnections, peerConnections, uploads, streams, appendStreams, subscriptions *slotLimit
 	// appendBytes limits the appends that are accepted and not yet answered (I8). It applies backpressure; the other limits refuse.
 	appendBytes *semaphore.Weighted
 	budget      memory.Budget
@@ -48,6 +48,7 @@ func newLimits(config Config, budget memory.Budget, descriptors memory.Descripto
 		peerConnections:     newLimit("peer connections", min(maxPeerConnections, descriptors.PeerCount)),
 		uploads:             newLimit("uploads", min(config.MaxUploads, descriptors.UploadCount)),
 		streams:             newLimit("streams", maxStreams),
+		appendStreams:       newLimit("append streams", maxStreams),
 		subscriptions:       newLimit("subscriptions", min(config.MaxSubscriptions, int(pools.subscriptions.MaxBytes/subscriptionBytes))),
 		appendBytes:         semaphore.NewWeighted(budget.GetShareBytes(memory.Appends)),
 	}
