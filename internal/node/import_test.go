@@ -102,6 +102,22 @@ func TestAppendsEvictNoImportOrStream(t *testing.T) {
 	})
 }
 
+func TestRunsOfStreamsEvictNoKey(t *testing.T) {
+	skipLargeDataInRaceBuild(t)
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g := c.createGroup()
+		g.appendWithOptions(nil, &api.AppendOptions{IdempotencyKey: "payment"})
+		// Each batch of two alternating streams starts a run.
+		g.appendPipelined(maxKeyCount+10, func(index int) *api.AppendOptions {
+			options := makeStreamOptions(uint64(index / 2))
+			options.IdempotencyKey += strconv.Itoa(index % 2)
+			return options
+		})
+		time.Sleep(time.Minute + time.Second)
+		require.True(t, g.hasKey("payment"))
+	})
+}
+
 func TestImportRecordsAreKeptFor30Days(t *testing.T) {
 	t.Parallel()
 	runUpgradedCluster(t, func(g testGroup) {

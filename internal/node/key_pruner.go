@@ -63,9 +63,9 @@ const (
 	keyClassOrdinary keyClass = iota
 	// keyClassPinned expires after replica.PinnedKeyLifetime, and is never evicted.
 	keyClassPinned
-	// keyClassReplaced is a former state of a stream. Only a copy of the key table
-	// that is under way needs it, so it is evicted by maxKeyCount newer records of any class.
-	keyClassReplaced
+	// keyClassStreamHistory is a run or a former state of a stream. Only printed offsets and a copy of the key
+	// table that is under way need it, so it evicts no key, and is evicted by maxKeyCount newer records of any class.
+	keyClassStreamHistory
 )
 
 // keyClassifier classifies the key records of one group.
@@ -81,8 +81,8 @@ type keyClassifier struct {
 func (c *keyClassifier) classify(record *pb.KeyRecord) keyClass {
 	if record.StreamRun != nil {
 		isReplaced, err := c.store.IsKeyReplaced(c.groupID, record)
-		if c.err = cmp.Or(c.err, err); isReplaced {
-			return keyClassReplaced
+		if c.err = cmp.Or(c.err, err); isReplaced || !record.Pinned {
+			return keyClassStreamHistory
 		}
 	}
 	if record.Pinned || (record.MetadataHash == 0 && c.pinsUnmarked) {
@@ -119,7 +119,7 @@ func (p *keyPruner) pruneKeys(view *replica.View) error {
 		switch c.classify(record) {
 		case keyClassPinned:
 			return ageMs > replica.PinnedKeyLifetime.Milliseconds()
-		case keyClassReplaced:
+		case keyClassStreamHistory:
 			return ageMs > keyLifetime.Milliseconds() || sequence+maxKeyCount < view.KeyCount
 		default:
 			return ageMs > keyLifetime.Milliseconds() || sequence < minSequence
