@@ -16,6 +16,7 @@ func TestOrderAfterAFailure(t *testing.T) {
 	f := startFixture(t, devcluster.Config{})
 	f.run("ExpiredCall", testOrderedAppenderStopsAtAnExpiredCall)
 	f.run("RefusedCall", testOrderedAppenderStopsAtARefusedCall)
+	f.run("OversizedRecord", testOversizedOrderedAppendIsNotSent)
 	f.run("LateAppend", testLateAppendDoesNotFollowAnUpload)
 }
 
@@ -57,6 +58,13 @@ func testOrderedAppenderStopsAtARefusedCall(t *testing.T, f *fixture) {
 	requireRefused(t, <-fromCallback, api.Code_CODE_CONFLICT)
 	requireRefused(t, <-later, api.Code_CODE_CONFLICT)
 	require.Equal(t, []string{"first", "before"}, f.readAll(group))
+}
+
+// A node would end the stream, which the appends of other groups share.
+func testOversizedOrderedAppendIsNotSent(t *testing.T, f *fixture) {
+	appender := f.createGroup().NewOrderedAppender()
+	requireRefused(t, <-startOrderedAppend(f.ctx, appender, string(make([]byte, 3*api.MaxBatchBytes))), api.Code_CODE_TOO_LARGE)
+	requireRefused(t, <-startOrderedAppend(f.ctx, appender, "later"), api.Code_CODE_CONFLICT)
 }
 
 func testLateAppendDoesNotFollowAnUpload(t *testing.T, f *fixture) {

@@ -32,14 +32,18 @@ func (g *Group) NewOrderedAppender() *OrderedAppender {
 	return appender
 }
 
-// AppendAsync is Group.AppendAsync for a record that is stored inline. Once an
-// append has failed, the later ones fail with CODE_CONFLICT. If its outcome is unknown,
-// it may be in the log, and so may later ones that were already sent, without a gap.
+// AppendAsync is Group.AppendAsync for a record of at most api.MaxBatchBytes. Once an
+// append has failed, the later ones fail with CODE_CONFLICT. If its outcome is unknown, it may be
+// in the log, and so may later ones that were already sent, without a gap; those may succeed.
 func (a *OrderedAppender) AppendAsync(ctx context.Context, data []byte, done AppendCallback, options ...AppendOption) {
 	settings := applyOptions(options)
-	call, err := a.appends.group.tryAdmit(ctx, len(data)+len(settings.metadata), &settings, done)
+	sizeBytes, err := measureBatch([]*api.NewRecord{{Data: data, Metadata: settings.metadata}})
+	var admitted call
 	if err == nil {
-		a.appends.enqueueRecord(call, data, &settings)
+		admitted, err = a.appends.group.tryAdmit(ctx, sizeBytes, &settings, done)
+	}
+	if err == nil {
+		a.appends.enqueueRecord(admitted, data, &settings)
 		return
 	}
 	// done may start the next append.
