@@ -1,7 +1,9 @@
 package localfile
 
 import (
+	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -9,8 +11,16 @@ import (
 	"github.com/milvale/sidelog/internal/localpath"
 )
 
-// WriteDurably is WriteAtomically whose replacement survives a power loss.
+// WriteDurably is WriteAtomically whose replacement survives a power loss. It follows a symbolic link, and refuses a file that is not regular.
 func WriteDurably(path string, write func(io.Writer) error) error {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is not a regular file", path)
+	}
+	if info, err := os.Lstat(path); err == nil && info.Mode()&os.ModeSymlink != 0 {
+		if path, err = filepath.EvalSymlinks(path); err != nil {
+			return err
+		}
+	}
 	return writeDurably(vfs.Default, localpath.Clean(path), write)
 }
 

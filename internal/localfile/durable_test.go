@@ -1,12 +1,31 @@
 package localfile
 
 import (
+	"errors"
 	"io"
+	"os"
+	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 )
+
+func TestDurableWriteReplacesNoLinkOrPipe(t *testing.T) {
+	directory := t.TempDir()
+	target, link, pipe := filepath.Join(directory, "target"), filepath.Join(directory, "link"), filepath.Join(directory, "pipe")
+	require.NoError(t, errors.Join(os.WriteFile(target, []byte("old"), 0o600), os.Symlink("target", link), syscall.Mkfifo(pipe, 0o600)))
+	write := func(output io.Writer) error {
+		_, err := io.WriteString(output, "new")
+		return err
+	}
+	require.NoError(t, WriteDurably(link, write))
+	content, err := os.ReadFile(target)
+	require.NoError(t, err)
+	require.Equal(t, "new", string(content))
+	require.ErrorContains(t, WriteDurably(pipe, write), "not a regular file")
+}
 
 func TestDurableWriteSurvivesPowerLoss(t *testing.T) {
 	fs := vfs.NewCrashableMem()

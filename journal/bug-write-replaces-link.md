@@ -1,0 +1,11 @@
+# `snapshot get` replaced a symbolic link or a named pipe
+
+**Found by** an independent model tester of the clients.
+
+**How it showed.** The command exited with 0, while the link's target kept the old state and the pipe's reader got nothing.
+
+**Cause.** It renamed a new file over the path, whatever its type. `import --remaining` did the same to a link.
+
+**Fix.** Both replace the link's target, and refuse a file that is not regular.
+
+**Test.** `localfile.TestDurableWriteReplacesNoLinkOrPipe`.
