@@ -30,6 +30,7 @@ func TestImportJob(t *testing.T) {
 		"RemainingIdentity": testImportRemainingKeepsIdentity,
 		"RemainingOfKill":   testImportRemainingAfterKill,
 		"RemainingCopy":     testImportRemainingWithAbsentCopy,
+		"RemainingLateCopy": testImportRemainingWithCopyOfRowWithoutDigest,
 		"RemainingFlags":    testImportRemainingKeepsFlags,
 		"Shards":            testImportShards,
 		"Status":            testImportStatus,
@@ -239,6 +240,16 @@ func testImportRemainingWithAbsentCopy(f importFixture) {
 	f.writeFiles("m1/_SUCCESS=A")
 	f.run("import", "--manifest", remaining)
 	f.requireManifestImport("AAA", rows...)
+}
+
+func testImportRemainingWithCopyOfRowWithoutDigest(f importFixture) {
+	f.writeFiles("m0/p=A", "m1/p=B")
+	rows, remaining := []string{"m0/p", "m1/p", "m2/p=A"}, filepath.Join(f.t.TempDir(), "remaining.csv")
+	f.requireFailure(`1 of 3 files failed`, append([]string{"import", "--keep-going", "--remaining", remaining}, f.writeManifest("manifest.csv", rows...)...)...)
+	f.writeFiles("m2/p=A")
+	f.run("import", "--manifest", remaining)
+	f.run("import", "--manifest", remaining)
+	f.requireManifestImport("ABA", rows...)
 }
 
 func testImportRemainingKeepsFlags(f importFixture) {

@@ -228,16 +228,17 @@ func writeRemainingManifest(path, jobID string, files []importFile, results []cl
 			if results == nil || result.Err != nil {
 				fmt.Fprintf(writer, "%s,%s,%s,%x,%s,%s,%s,%s,%s,%s,%t,%s,%s,%t\n", file.group, formatPath(file.path), formatOptional(file.sizeBytes), file.sha256,
 					quoteField(file.id), quoteField(jobID), formatOptional(file.epoch), formatPath(file.directory), formatOptional(cmp.Or(result.Copy, file.copyIndex)),
-					formatOptional(file.defaultEpoch), file.isCorrection, quoteField(file.relativePath), formatSavedOffsets(file, savedOffsets[file.group]), file.includesHidden)
+					formatOptional(file.defaultEpoch), file.isCorrection, quoteField(file.relativePath), formatSavedOffsets(file, result, savedOffsets[file.group]), file.includesHidden)
 			}
 		}
 		return writer.Flush()
 	})
 }
 
-// formatSavedOffsets adds the group's newOffsets if the file could not be listed. The files below a directory have their copy instead.
-func formatSavedOffsets(file importFile, newOffsets []client.OffsetRange) string {
-	if file.err == nil {
+// formatSavedOffsets adds the group's newOffsets if the file could not be listed, or has a copy without having been read.
+// The other files below a directory have their copy instead.
+func formatSavedOffsets(file importFile, result client.ImportResult, newOffsets []client.OffsetRange) string {
+	if file.err == nil && (result.Copy == nil || result.Digest != nil) {
 		if newOffsets = nil; file.directory != "" {
 			return ""
 		}
