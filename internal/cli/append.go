@@ -86,7 +86,7 @@ func runWithInput(command *cobra.Command, options *globalOptions, args []string,
 	if err != nil {
 		return err
 	}
-	defer input.file.Close()
+	defer input.close()
 	return options.runOnGroup(command, args[0], func(ctx context.Context, s *session, group *client.Group) error {
 		return body(ctx, appendInput{session: s, group: group, input: input})
 	})

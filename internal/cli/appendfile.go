@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"os/signal"
 
 	"github.com/milvale/sidelog/client"
 )
@@ -19,6 +20,8 @@ type inputFile struct {
 	checksWriters bool
 	// With hasLines, a writer matters only while endsInsideLine is set.
 	hasLines, endsInsideLine bool
+	// interrupts is nil for a regular file.
+	interrupts interruptWatch
 }
 
 func openInputFile(path string, flags *appendFlags) (_ *inputFile, err error) {
@@ -33,7 +36,15 @@ func openInputFile(path string, flags *appendFlags) (_ *inputFile, err error) {
 		return nil, err
 	}
 	input.checksWriters = path != "-" && input.info.Mode().IsRegular() && !flags.allowsOpenFile
+	if !input.info.Mode().IsRegular() {
+		input.interrupts = startInterruptWatch()
+	}
 	return input, nil
+}
+
+func (f *inputFile) close() {
+	signal.Stop(f.interrupts)
+	_ = f.file.Close() // Nothing was written.
 }
 
 func (f *inputFile) checkNoWriter() error {
@@ -46,7 +57,7 @@ func (f *inputFile) checkNoWriter() error {
 	return nil
 }
 
-// checkComplete fails if the file has a writer, or has grown beyond the readBytes that are sent.
+// checkComplete fails if the file has a writer, has grown beyond the readBytes that are sent, or, without lines, was written to.
 func (f *inputFile) checkComplete(readBytes int64) error {
 	if err := f.checkNoWriter(); err != nil || !f.checksWriters {
 		return err
@@ -55,6 +66,9 @@ func (f *inputFile) checkComplete(readBytes int64) error {
 	// Files of /sys report more bytes than they have.
 	if err == nil && info.Size() > max(readBytes, f.info.Size()) {
 		return fmt.Errorf("file %q grew from %d to %d bytes during the append; try again once it is complete, or pass --allow-open", f.file.Name(), readBytes, info.Size())
+	}
+	if err == nil && !f.hasLines && !info.ModTime().Equal(f.info.ModTime()) {
+		return fmt.Errorf("file %q changed during the append; try again once it is complete, or pass --allow-open", f.file.Name())
 	}
 	return err
 }
@@ -67,6 +81,8 @@ func (f *inputFile) Read(buffer []byte) (int, error) {
 	if err == io.EOF && f.checksWriters && (f.endsInsideLine || !f.hasLines) { //nolint:errorlint // Only io.EOF itself is a regular end.
 		readBytes, seekError := f.file.Seek(0, io.SeekCurrent)
 		err = cmp.Or(seekError, f.checkComplete(readBytes), err)
+	} else if err == io.EOF && f.interrupts != nil { //nolint:errorlint // As above.
+		err = cmp.Or(f.interrupts.checkNoInterrupt(), err)
 	}
 	return count, err
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"syscall"
 
 	"github.com/spf13/cobra"
 )
@@ -14,7 +13,7 @@ import (
 // Main runs the command line args and returns the exit code. The first SIGINT or
 // SIGTERM cancels the command's context; the second ends the process.
 func Main(args []string) int {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	ctx, stop := signal.NotifyContext(context.Background(), interruptSignals...)
 	defer stop()
 	context.AfterFunc(ctx, stop)
 	root := newRootCommand()
