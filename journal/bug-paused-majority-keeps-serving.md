@@ -1,6 +1,6 @@
 # A replaced group kept serving after its paused nodes resumed
 
-**Found by** an independent model reviewer of the recovery fixes.
+**Found by** an independent model reviewer of the recovery fixes, and, for deleted groups and moved replicas, by an independent model tester of the operator's tools.
 
 **How it showed.** Two voters were paused, marked as lost, and resumed after `recover group`. The former group kept its name and acknowledged
 appends, so one offset was acknowledged twice. If only one of the replicas was retired, `recover group --all` saw a working majority.

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
 	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 )
@@ -204,13 +205,14 @@ func TestSecondMetaRecoveryFromLostStoresKeepsTheGroupsOfTheFirst(t *testing.T) 
 	sh, cluster := recoverMetaOnReplacementNode(t)
 	sh.run("recover", "group", "g", "--accept-data-loss")
 	waitForReplicas(t, sh, "g")
+	generation := catalog.GetGeneration(sh.listGroupIDs()["g"])
 	devtest.KillNodes(t, cluster.Nodes...)
 	for _, node := range cluster.Nodes {
 		zeroFiles(t, node, "db/MANIFEST-*")
 	}
 	devtest.StartNodes(t, cluster.Nodes...)
 
-	require.EqualValues(t, 2, runJSON[api.RecoverMetaResponse](sh, "recover", "meta", "--accept-data-loss").Generation)
+	require.Less(t, generation, runJSON[api.RecoverMetaResponse](sh, "recover", "meta", "--accept-data-loss").Generation)
 	sh.run("recover", "group", "--all", "--accept-data-loss")
 	require.Equal(t, "kept\n", sh.run("read", "g"))
 }

@@ -11,10 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
 	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
-	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 func (s shell) markLost(nodes ...*devcluster.Node) {
@@ -138,6 +138,9 @@ func TestRecordsOfNodesThatReturnAfterARecoveryAreKept(t *testing.T) {
 func TestMetaRecoveriesThatCannotReachEachOtherGetDifferentGenerations(t *testing.T) {
 	t.Parallel()
 	sh, cluster := startCluster(t, devcluster.Config{})
+	sh.run("group", "create", "g")
+	sh.withInput("kept").run("append", "g")
+	waitForReplicas(t, sh, "g")
 	sh.waitForVerify()
 	devtest.KillNodes(t, cluster.Nodes...)
 	var generations []uint64
@@ -146,9 +149,12 @@ func TestMetaRecoveriesThatCannotReachEachOtherGetDifferentGenerations(t *testin
 		generations = append(generations, runJSON[api.RecoverMetaResponse](sh.via(node), "recover", "meta", "--accept-data-loss").Generation)
 		devtest.KillNodes(t, node)
 	}
-	var violation error
-	if generations[0] == generations[1] {
-		violation = fmt.Errorf("two catalogs issue the group IDs of generation %d", generations[0])
+	require.NotEqual(t, generations[0], generations[1])
+
+	devtest.StartNodes(t, cluster.Nodes...)
+	for _, node := range cluster.Nodes {
+		waitUntil(t, "all nodes report to one meta group", func() bool { return sh.via(node).countLiveNodes() == len(cluster.Nodes) })
 	}
-	knownbug.ExpectFailure(t, "Two meta recoveries that cannot reach each other issue the same group IDs", violation)
+	require.Equal(t, slices.Max(generations), catalog.GetGeneration(runJSON[api.Route](sh, "group", "create", "new").GroupId))
+	require.Equal(t, "kept\n", sh.run("read", "g"))
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -65,5 +66,23 @@ func TestCloneKeepsTheLastSnapshotBelowBeforeOffset(t *testing.T) {
 		}
 		_, status := g.cloneBefore(g.getLeader(), 3).findLeader()
 		require.Equal(t, []uint64{2, 2}, []uint64{status.Snapshot.GetOffset(), status.Snapshot.GetCoversBefore()})
+	})
+}
+
+func TestCloneForgetsARestoreThatFinishedAfterItsState(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g := c.createGroup()
+		g.executeCommand(&api.CommandRequest{Command: &api.CommandRequest_Restore{Restore: &api.Restore{Id: make([]byte, 16)}}})
+		survivor := g.getLeader()
+		c.isolateNode(survivor)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := survivor.Execute(ctx, &api.CommandRequest{GroupId: g.id, Command: &api.CommandRequest_Restore{Restore: &api.Restore{Id: make([]byte, 16), Finish: true}}})
+		require.Error(t, err)
+
+		clone, _, err := g.cloneReplica(survivor)
+		require.NoError(t, err)
+		_, status := clone.findLeader()
+		require.Nil(t, status.Restore)
 	})
 }

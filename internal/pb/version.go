@@ -35,6 +35,7 @@ const (
 	// or disk image asks the voters for their logs (log queries), and keeps its confirmations in the main store.
 	// The answer to a report names the next group ID.
 	// The catalog records what a recovery has kept of a group, and a backup the generation of the meta group.
+	// A replaced group has its own tombstone, which a store reports to a recovered catalog.
 	// A batch may lack the frames of its truncated records.
 	// A restore can be exclusive.
 	ClusterVersion4 = 4

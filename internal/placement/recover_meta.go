@@ -170,6 +170,17 @@ func (v survey) checkMajorityLost() error {
 	return checkMajorityLost(catalog.MetaGroupName, replicas)
 }
 
+// computeGenerationStep returns the position, from 1, of the first reachable store among the known ones. Recoveries that
+// cannot reach each other therefore start different generations, and the later generation adopts the other's groups when they meet.
+func (v survey) computeGenerationStep() uint64 {
+	known := map[uint64]string{}
+	for _, node := range v.nodes {
+		maps.Copy(known, node.KnownAddresses)
+	}
+	index := slices.IndexFunc(slices.Sorted(maps.Keys(known)), func(storeID uint64) bool { return v.nodes[storeID] != nil })
+	return uint64(max(index, 0)) + 1
+}
+
 // startGeneration starts a generation above those that the nodes know, and those that issued formerGroups.
 func (s *Service) startGeneration(ctx context.Context, surveyed survey, formerGroups []*pb.Descriptor) error {
 	nodes := slices.SortedFunc(maps.Values(surveyed.nodes), func(a, b *metapb.Identity) int { return cmp.Compare(a.StoreId, b.StoreId) })
@@ -183,20 +194,21 @@ func (s *Service) startGeneration(ctx context.Context, surveyed survey, formerGr
 	for _, config := range formerGroups {
 		generation = max(generation, catalog.GetGeneration(config.GroupId))
 	}
+	generation += surveyed.computeGenerationStep()
 	addresses, reachable := map[uint64]string{}, map[uint64]string{}
 	for _, node := range nodes {
 		maps.Copy(addresses, node.KnownAddresses)
 		reachable[node.StoreId] = node.Address
 	}
 	maps.Copy(addresses, reachable)
-	if err := cmp.Or(s.storeAddresses(addresses), s.observeGeneration(ctx, s.node.ClusterID(), generation+1)); err != nil {
+	if err := cmp.Or(s.storeAddresses(addresses), s.observeGeneration(ctx, s.node.ClusterID(), generation)); err != nil {
 		return err
 	}
 	// The nodes learn the generation before it exists, so that no later recovery chooses it again.
 	if _, failures := s.probeAll(ctx, slices.Collect(maps.Values(reachable))); len(failures) > 0 {
-		return api.Unknownf(api.Code_CODE_UNAVAILABLE, "announce generation %d of the meta group: %v", generation+1, failures[0])
+		return api.Unknownf(api.Code_CODE_UNAVAILABLE, "announce generation %d of the meta group: %v", generation, failures[0])
 	}
-	if err := s.node.CreateReplicas(ctx, []*pb.Descriptor{catalog.NewMetaDescriptor(generation+1, s.node.StoreID())}); err != nil {
+	if err := s.node.CreateReplicas(ctx, []*pb.Descriptor{catalog.NewMetaDescriptor(generation, s.node.StoreID())}); err != nil {
 		return fmt.Errorf("create the meta replica: %w", err)
 	}
 	s.node.Campaign([]uint64{catalog.MetaGroupID})

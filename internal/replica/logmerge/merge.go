@@ -143,6 +143,12 @@ func (m *merger) addEntry(ctx context.Context, entry *logstore.Entry, isVerified
 		body.Command.GetTruncate().Through, body.Command.GetTruncate().SkippedBytes = nil, 0
 		return m.appendBody(entry.Position, body)
 	}
+	// A finished restore would vouch for records that the recovery may have lost.
+	if entry.Body.Command.GetRestore().GetStatus().GetFinished() {
+		body := entry.Body.CloneVT()
+		body.Command.GetRestore().Status = nil
+		return m.appendBody(entry.Position, body)
+	}
 	return m.appendEntry(entry.Position, replica.CopyEntry(entry))
 }
 
