@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/milvale/sidelog/internal/localfile"
@@ -148,6 +150,28 @@ func (v *offsetValue) Set(text string) error {
 func (v *offsetValue) String() string { return strconv.FormatUint(uint64(*v), 10) }
 
 func (*offsetValue) Type() string { return "offset" }
+
+// decimalValue is one of pflag's integers, without the octal meaning of a leading zero.
+type decimalValue struct{ pflag.Value }
+
+func (v decimalValue) Set(text string) error {
+	if number, err := strconv.ParseUint(text, 10, 64); err == nil {
+		text = strconv.FormatUint(number, 10)
+	}
+	return v.Value.Set(text)
+}
+
+// useDecimalIntegers applies decimalValue to the flags of command and its subcommands.
+func useDecimalIntegers(command *cobra.Command) {
+	command.Flags().VisitAll(func(flag *pflag.Flag) {
+		if slices.Contains([]string{"int", "int64", "uint32", "uint64"}, flag.Value.Type()) {
+			flag.Value = decimalValue{flag.Value}
+		}
+	})
+	for _, subcommand := range command.Commands() {
+		useDecimalIntegers(subcommand)
+	}
+}
 
 func addEpochFlag(flags *pflag.FlagSet, epoch *uint64) {
 	flags.Uint64Var(epoch, "epoch", 0, "the group's writer epoch, if it has been fenced")

@@ -38,6 +38,17 @@ func TestOffsetValueIsDecimal(t *testing.T) {
 	require.Error(t, offset.Set("-1"))
 }
 
+func TestIntegerFlagsWithLeadingZerosAreDecimal(t *testing.T) {
+	for flagName, path := range map[string][]string{"before-offset": {"recover", "group"}, "epoch": {"append"}, "keep-last": {"generation", "prune"}} {
+		command, _, err := newRootCommand().Find(path)
+		require.NoError(t, err)
+		for text, expected := range map[string]string{"0100": "100", "009": "9", "00": "0", "7": "7"} {
+			require.NoError(t, command.Flags().Set(flagName, text))
+			require.Equal(t, expected, command.Flags().Lookup(flagName).Value.String(), "--%s %s", flagName, text)
+		}
+	}
+}
+
 func TestApplyEnvironment(t *testing.T) {
 	t.Setenv("SIDELOG_MAX_DISK", "1g")
 	t.Setenv("SIDELOG_JOIN", "a:1,b:2")

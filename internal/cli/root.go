@@ -67,6 +67,7 @@ func newRootCommand() *cobra.Command {
 	} {
 		root.AddCommand(options.addClientFlags(newCommand(options)))
 	}
+	useDecimalIntegers(root)
 	return root
 }
 
