@@ -5,5 +5,7 @@
 **Cause.** A node's scrub starts at a random time in each two minutes. The node's log showed that it had found and repaired the third flip
 just before `verify` began, which is right.
 
-**Fix.** The test still needs one `verify` that reports all three. It flips them again if a scrub came first, at most once for each node,
-and requires exactly one repair for each flip.
+**Fix.** The log says when the scrub was the first to find an entry, and the test excuses only that flip.
+
+A first version (262191f) repeated the round after any missed flip. An independent model reviewer showed that a `verify` which dropped
+30% of its reports then passed 16 of 20 runs, instead of 5.

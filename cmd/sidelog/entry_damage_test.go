@@ -66,20 +66,23 @@ func (f damageFixture) requireAllStoresKept() {
 
 func TestFlippedBitOnEveryNodeIsReportedAndRepaired(t *testing.T) {
 	f := newDamageFixture(t, devcluster.Config{})
-	// Each node's scrub runs once in two minutes, at a random time, and so can repair one flip before verify reads it.
-	for roundCount, reportedCount := 1, 0; reportedCount < len(f.groups); roundCount++ {
-		require.LessOrEqual(t, roundCount, 1+len(f.cluster.Nodes), "verify reported only %d damaged replicas", reportedCount)
-		for index, node := range f.cluster.Nodes {
-			f.flipBit(node, makeMarker(f.groups[index]))
+	for index, node := range f.cluster.Nodes {
+		f.flipBit(node, makeMarker(f.groups[index]))
+	}
+	_, stderr, err := f.tryRun("verify")
+	require.Error(t, err)
+	expectedCount := 3
+	for index, node := range f.cluster.Nodes {
+		// A scrub starts at a random time, and so may have repaired the flip before verify read it.
+		if !strings.Contains(stderr, f.groups[index]) && strings.Contains(node.ReadLogTail(), "found_by=scrub") {
+			expectedCount--
 		}
-		_, stderr, err := f.tryRun("verify")
-		reportedCount = strings.Count(stderr, "1 entries are damaged")
-		require.Error(t, err)
-		f.waitForReplication(3)
-		for index, node := range f.cluster.Nodes {
-			f.requireRecords(f.groups[index])
-			require.Contains(t, fetchText(t, node, "/metrics"), fmt.Sprintf("\nsidelog_repaired_entries_total %d\n", roundCount))
-		}
+	}
+	require.Equal(t, expectedCount, strings.Count(stderr, "1 entries are damaged"), stderr)
+	f.waitForReplication(3)
+	for index, node := range f.cluster.Nodes {
+		f.requireRecords(f.groups[index])
+		require.Contains(t, fetchText(t, node, "/metrics"), "\nsidelog_repaired_entries_total 1\n")
 	}
 	f.requireAllStoresKept()
 }

@@ -114,7 +114,7 @@ func (s *scrubber) scrubDamagedSegments() error {
 func (s *scrubber) checkSuspects(suspects map[uint64][]*pb.EntryRange) (firstErr error) {
 	for groupID, ranges := range suspects {
 		damaged, err := s.findDamage(groupID, mergeRanges(ranges))
-		s.damagedEntries.reportRanges(groupID, damaged)
+		s.damagedEntries.reportRanges(groupID, damaged, "found_by", "scrub")
 		firstErr = cmp.Or(firstErr, err)
 	}
 	return firstErr
