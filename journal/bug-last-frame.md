@@ -55,6 +55,9 @@ it once had, which no local check can reject. Checksums fail with a probability 
 Each commit has two syncs in sequence instead of one, or three with a large summary, and writes at least 8 KiB more. A missing or wholly altered `log-tail` loses the store.
 An election after a crash no longer waits 5 s.
 
+With this and the other fixes up to 262191f, the main job's median goodput fell from 674 to 449 MiB/s, and its p99 rose from 22 to 44 ms
+([runs](../docs/performance.md#cost-of-cluster-version-4)).
+
 ## Tests
 
 `TestAlteredLastFrameLosesNoAcknowledgedRecord`, `TestUnreadableLastFrameLosesNoAcknowledgedRecord` and `segmentlog/tail_test.go`. The random damage tests now include
