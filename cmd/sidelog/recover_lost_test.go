@@ -144,19 +144,16 @@ func TestLostStoreThatReturnsAfterMetaRecoveryIsListed(t *testing.T) {
 
 func TestRecoverGroupThatStoppedAtEntryWithoutIntactCopy(t *testing.T) {
 	t.Parallel()
-	sh, cluster := startCluster(t, devcluster.Config{})
-	sh.run("group", "create", "middle", "last", "healthy")
-	for _, name := range []string{"middle", "last", "healthy"} {
-		for index := range 3 {
-			sh.withInput(fmt.Sprint(name, "-record-", index)).run("append", name)
+	sh, cluster, _ := startStoppedGroups(t, devcluster.Config{}, func(sh shell) {
+		sh.run("group", "create", "middle", "last", "healthy")
+		for name, count := range map[string]int{"middle": 1, "last": 2, "healthy": 3} {
+			for index := range count {
+				sh.withInput(fmt.Sprint(name, "-record-", index)).run("append", name)
+			}
+			waitForReplicas(t, sh, name)
 		}
-		waitForReplicas(t, sh, name)
-	}
+	}, damagedTail{"middle", 1, []string{"middle-record-1", "middle-record-2"}}, damagedTail{"last", 2, []string{"last-record-2"}})
 	devtest.KillNodes(t, cluster.Nodes...)
-	for _, node := range cluster.Nodes {
-		damageText(t, node, "db/segment-*", "middle-record-1")
-		damageText(t, node, "db/segment-*", "last-record-2")
-	}
 	stdout, stderr, err := sh.tryRun("fsck", "--dir", cluster.Nodes[0].Directory)
 	require.Error(t, err)
 	require.Regexp(t, `damaged in group 2 +entries \d+ to \d+\ndamaged in group 3 +entries`, stdout, stderr)

@@ -27,28 +27,20 @@ func TestFormerReplicasOutliveTheOnlyCopyAndTheMetaGroup(t *testing.T) {
 }
 
 func checkLossOfTheOnlyCopy(t *testing.T, losesMetaGroup bool) {
-	sh, cluster := startCluster(t, devcluster.Config{NodeCount: 4, FaultLayer: true})
-	sh.run("group", "create", "g")
 	payload := generateData(1, sideloadedBytes)
-	sh.withInput(payload).run("append", "g")
-	waitForReplicas(t, sh, "g")
-	sh.withInput("damaged-record").run("append", "g")
-	sh.withInput("last").run("append", "g")
-	waitForReplicas(t, sh, "g")
-	formerID, nodes := sh.getGroupStatus("g").GroupId, findReplicaNodes(sh, cluster, "g")
+	var formerID uint64
+	var addresses []string
+	sh, cluster, preview := startStoppedGroups(t, devcluster.Config{NodeCount: 4, FaultLayer: true}, func(sh shell) {
+		sh.run("group", "create", "g")
+		sh.withInput(payload).run("append", "g")
+		waitForReplicas(t, sh, "g")
+		status := sh.getGroupStatus("g")
+		formerID, addresses = status.GroupId, status.Replicas
+	}, damagedTail{"g", 1, []string{"damaged-record", "last"}})
+	nodes := slices.DeleteFunc(slices.Clone(cluster.Nodes), func(node *devcluster.Node) bool { return !slices.Contains(addresses, node.Address) })
 	countFormerFiles := func() int {
 		return len(listFiles(t, filepath.Dir(nodes[0].Directory), "node*", "side", fmt.Sprintf("g%d-*", formerID)))
 	}
-	devtest.KillNodes(t, nodes...)
-	for _, node := range nodes {
-		damageText(t, node, "db/segment-*", "damaged-record")
-	}
-	devtest.StartNodes(t, nodes...)
-	var preview string
-	waitUntil(t, "the group has stopped", func() bool {
-		preview, _, _ = sh.tryRun("recover", "group", "g")
-		return strings.Contains(preview, "would keep")
-	})
 	isRecipient := func(node *devcluster.Node) bool { return strings.Contains(preview, " from "+node.Address+";") }
 	recipient, others := nodes[slices.IndexFunc(nodes, isRecipient)], slices.DeleteFunc(slices.Clone(cluster.Nodes), isRecipient)
 	failWrites := faultfs.Rule{Operations: []faultfs.Operation{faultfs.OperationCreate}, PathPattern: "side/*", Error: faultfs.EIO}

@@ -1,0 +1,82 @@
+package main
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
+)
+
+// damagedTail describes the last records of a group. The first of them is damaged on every replica.
+type damagedTail struct {
+	group       string
+	firstOffset uint64
+	records     []string
+}
+
+// startStoppedGroups returns a cluster whose groups have stopped at their tails, and the preview of their recovery. prepare creates the groups.
+// A group stops only at a record that no periodic checkpoint has covered, so the setup starts again if one has.
+func startStoppedGroups(t *testing.T, config devcluster.Config, prepare func(shell), tails ...damagedTail) (sh shell, cluster *devcluster.Cluster, preview string) {
+	const maxAttemptCount = 10
+	for attempt := range maxAttemptCount {
+		sh, cluster = startCluster(t, config)
+		prepare(sh)
+		holders := map[string][]*devcluster.Node{}
+		for _, tail := range tails {
+			holders[tail.group] = findReplicaNodes(sh, cluster, tail.group)
+		}
+		countReplicasBeyond := func(tail damagedTail, offset uint64) int {
+			return len(slices.DeleteFunc(slices.Clone(holders[tail.group]), func(node *devcluster.Node) bool {
+				return getReplicaStatus(t, node.Address, tail.group).GetNextOffset() <= offset
+			}))
+		}
+		time.Sleep(time.Duration(attempt) * time.Second) // The checkpoints come at fixed times after a start.
+		appendTails(sh, tails)
+		for _, tail := range tails {
+			lastOffset := tail.firstOffset + uint64(len(tail.records)) - 1
+			waitUntil(t, "every replica has the tail", func() bool { return countReplicasBeyond(tail, lastOffset) == len(holders[tail.group]) })
+		}
+		devtest.KillNodes(t, cluster.Nodes...)
+		for _, tail := range tails {
+			for _, node := range holders[tail.group] {
+				damageText(t, node, "db/segment-*", tail.records[0])
+			}
+		}
+		devtest.StartNodes(t, cluster.Nodes...)
+		var isCheckpointed bool
+		waitUntil(t, "the groups have stopped", func() bool {
+			preview, _, _ = sh.tryRun("recover", "group", "--all")
+			isCheckpointed = slices.ContainsFunc(tails, func(tail damagedTail) bool { return countReplicasBeyond(tail, tail.firstOffset) > 0 })
+			return isCheckpointed || strings.Count(preview, "would keep") == len(tails)
+		})
+		if !isCheckpointed {
+			return sh, cluster, preview
+		}
+		t.Log("a checkpoint has covered a damaged record")
+		devtest.KillNodes(t, cluster.Nodes...)
+	}
+	require.FailNow(t, "a checkpoint has covered a damaged record in every attempt")
+	return sh, cluster, preview
+}
+
+// appendTails starts no process, which on a loaded machine takes longer than the interval between checkpoints.
+func appendTails(sh shell, tails []damagedTail) {
+	ctx, cancel := context.WithTimeout(sh.t.Context(), waitTimeout)
+	defer cancel()
+	logClient := devtest.NewClient(sh.t, client.Config{Addresses: sh.addresses})
+	for _, tail := range tails {
+		group, err := logClient.OpenGroup(ctx, tail.group)
+		require.NoError(sh.t, err)
+		for _, record := range tail.records {
+			_, err := group.Append(ctx, []byte(record))
+			require.NoError(sh.t, err)
+		}
+	}
+}
