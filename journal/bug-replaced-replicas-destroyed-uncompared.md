@@ -13,6 +13,9 @@
 One rule replaces the comparison of reports: a replica that the recovery has not read is retired first, and the answer to that action
 describes its final log. A report could be older than the replica's last acknowledged record.
 
+The first version also compared a replica that the recovery had read, if its successor became complete during the retirement. A test on a loaded
+machine then found a needless displaced group. `TestReplicaThatTheRecoveryHasReadIsDestroyedAfterALateRetirement` covers that.
+
 | Rejected option | Reason |
 |---|---|
 | Store the description in the successor's log | The successor may be unreachable when the former replicas report. |

@@ -83,9 +83,11 @@ func (c *Controller) completeRetirement(s *store, groupID uint64, replica *pb.Re
 		delete(s.removals, groupID)
 		return
 	}
-	if log := c.findReplacedLog(groupID); log != nil && hasOtherRecords(replica, log) {
+	switch log := c.findReplacedLog(groupID); {
+	case log == nil || slices.Contains(log.MergedStoreIds, s.record.Id):
+	case hasOtherRecords(replica, log):
 		c.listReplacedGroup(replica.Group)
-	} else if log != nil {
+	default:
 		log = log.CloneVT()
 		log.MergedStoreIds = append(log.MergedStoreIds, s.record.Id)
 		c.updateReplacedLog(c.successors[groupID], groupID, log)

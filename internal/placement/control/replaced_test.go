@@ -131,3 +131,12 @@ func TestLearnerThatTheCatalogLacksIsAskedAndRemoved(t *testing.T) {
 	f.DeleteGroup(config.GroupId)
 	require.Contains(t, f.completeRemovals(config.GroupId), uint64(4))
 }
+
+func TestReplicaThatTheRecoveryHasReadIsDestroyedAfterALateRetirement(t *testing.T) {
+	f, former := newReplacementFixture(t)
+	f.replaceGroup(t, former.GroupId, 10)
+	f.scheduleRemoval(1, former.GroupId, allReplicaIDs)
+	f.completeRetirement(f.stores[1], former.GroupId, &pb.ReplicaSummary{Group: former, ReplicaId: 1, LastNextOffset: 11, IsRetired: true})
+	require.Equal(t, map[uint64]bool{1: false}, f.completeRemovals(former.GroupId))
+	require.Nil(t, f.committed.FindGroup(former.GetDisplacedName()))
+}
