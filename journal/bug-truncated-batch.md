@@ -25,8 +25,13 @@ A review of the first version found four faults before it was merged:
 - One pass wrote all copies, up to seven times what it frees, before any original was freed. A pass now takes a quarter of the available space at most, and no ballast.
 - The age of a cursor's backlog used the time of a restore instead of the record's.
 
-**Limits.** Nothing is trimmed at zero available bytes, nor an entry of format 1. An entry that a repair restores untrimmed waits for the next truncation or start.
+An independent model reviewer of the storage fixes then found that a node above `--max-disk` never trimmed, because a quarter of zero available bytes fits no copy.
+With 60,000 live bytes in over 50 MiB of segments, every append got 507. A larger share would not do: copies from many segments can spend the ballast and free none of them.
+While its space is critical, a node now trims the entries of one segment, rewrites and frees that segment, and then takes the next. Those copies are smaller than
+the segment's plain rewrite, so they may use its reserve (I15). `TestTrimNeedsNoAvailableSpace` shows it above the cap and on a full file system.
 
-**Cost.** One copy of the retained part, and a scan of the logs' states every 4 s. Up to 4 KiB or an eighth of each first entry may stay.
+**Limits.** An entry of format 1 is not trimmed. A full node skips the segment that it still writes, and those that would shrink by 1/32 or less. An entry that a repair restores untrimmed waits for the next truncation or start.
+
+**Cost.** One copy of the retained part, on a full node also of its segment, and a scan of the logs' states every 4 s. Up to 4 KiB or an eighth of each first entry may stay.
 
 **Tests.** `TestTruncatedRecordsOfARetainedBatchAreFreed`, `TestMergeTruncatesBeforeTheRetainedRecordsOfATrimmedEntry`, `logstore/trim_test.go` and `node/trim_test.go`.

@@ -2,12 +2,14 @@ package logstore
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/storage/segmentlog"
 )
 
 // A truncation drops whole entries, so each group's first entry can keep truncated records. A Trimmer replaces
@@ -99,23 +101,38 @@ type Trimmer struct {
 func NewTrimmer(store *Store) *Trimmer { return &Trimmer{store: store} }
 
 // TrimIfDue trims the entries that were first in the previous call too, unless their truncated records are tolerable.
-// The copies precede the rewrites that free the originals, so one call uses only a part of the available space, and no ballast (I15).
+// The copies precede the rewrites that free the originals, so one call uses only a part of the available space.
+// If that is critical, it trims and frees one segment at a time instead, which may use the reserve (I15).
 func (t *Trimmer) TrimIfDue(ctx context.Context) error {
 	s := t.store
 	dueIDs, dueBytes, err := t.listDueGroups()
 	if err != nil || dueBytes <= max(s.getToleratedGarbageBytes(), s.segments.GetSizeBytes()/toleratedSkippedDivisor) {
 		return err
 	}
-	t.roomBytes = s.getSpace().AvailableBytes / trimSpaceDivisor
+	trimGroups := func(groupIDs []uint64) error { return t.trimGroups(ctx, groupIDs) }
+	if space := s.getSpace(); !space.IsCritical {
+		t.roomBytes = space.AvailableBytes / trimSpaceDivisor
+		return markDamage(trimGroups(dueIDs))
+	}
+	var replacements []segmentlog.Replacement
+	for _, groupID := range dueIDs {
+		state := t.groups[groupID]
+		replacements = append(replacements, segmentlog.Replacement{GroupID: groupID, Index: state.index, GainBytes: int64(state.skippedBytes - state.checkedBytes)})
+	}
+	t.roomBytes = math.MaxInt64 // ReplaceBySegment checks the room.
+	return markDamage(s.segments.ReplaceBySegment(ctx, replacements, trimGroups))
+}
+
+func (t *Trimmer) trimGroups(ctx context.Context, dueIDs []uint64) error {
 	for groupIDs := range slices.Chunk(dueIDs, trimGroupCount) {
-		err := s.segments.Replace(ctx, groupIDs, func(groupID uint64, snapshot pebble.Reader) (map[uint64][]byte, error) {
+		err := t.store.segments.Replace(ctx, groupIDs, func(groupID uint64, snapshot pebble.Reader) (map[uint64][]byte, error) {
 			return t.selectTrimmedEntry(ctx, groupID, snapshot)
 		})
 		if err != nil {
 			for _, groupID := range groupIDs {
 				delete(t.groups, groupID) // A later pass tries again.
 			}
-			return markDamage(err)
+			return err
 		}
 	}
 	return nil

@@ -5,13 +5,17 @@ import (
 	"log/slog"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
@@ -20,14 +24,18 @@ const trimRecordCount, trimRecordBytes = 10, 10_000
 // startTrimNode returns a node on which each group from ID 2 on has one batch, truncated before firstOffset.
 func startTrimNode(t *testing.T, diskBytes int64, groupCount, firstOffset int) *testNode {
 	n := newTestNode(t, vfs.NewMem(), 1)
+	n.createTruncatedBatches(diskBytes, groupCount, firstOffset)
+	return n
+}
+
+func (n *testNode) createTruncatedBatches(diskBytes int64, groupCount, firstOffset int) {
 	n.disableMaintenance, n.maxSideBytes = true, diskBytes
-	t.Cleanup(n.close)
+	n.t.Cleanup(n.close)
 	n.open()
 	sizes := strings.Repeat(fmt.Sprint(",", trimRecordBytes), trimRecordCount)[1:]
 	for groupID := 2; groupID < 2+groupCount; groupID++ {
 		n.runScript(fmt.Sprintf("create g%[1]d\nappend g%[1]d index=2 term=2 %[2]s\ncommit\ntruncate g%[1]d before=%[3]d\ncommit", groupID, sizes, firstOffset))
 	}
-	return n
 }
 
 // trimEntries returns a Trimmer after the two passes that a trim takes.
@@ -122,9 +130,10 @@ func TestRepairFromAReplicaThatHasTruncatedMore(t *testing.T) {
 // I15: the originals are freed only after their copies are written.
 func TestTrimUsesOnlyAPartOfTheAvailableSpace(t *testing.T) {
 	t.Parallel()
-	const diskBytes, groupCount, availableBytes = 8 << 20, 24, 1 << 20
+	const diskBytes, groupCount, availableBytes = 8 << 20, 24, 2 << 20
 	n := startTrimNode(t, diskBytes, groupCount, 2)
 	n.files.SetMainStoreBytes(diskBytes - availableBytes)
+	require.False(t, n.files.GetSpace().IsCritical)
 	n.runCommand("checkpoint")
 	sizeBytes := n.store.segments.GetSizeBytes()
 	trimmer := n.trimEntries()
@@ -134,6 +143,48 @@ func TestTrimUsesOnlyAPartOfTheAvailableSpace(t *testing.T) {
 	require.NoError(t, trimmer.TrimIfDue(t.Context()))
 	for groupID := range n.logs {
 		require.EqualValues(t, 2, readFirstEntry(t, n.store, groupID).GetTrimmedEnd())
+	}
+}
+
+// I15: the copies together exceed the reserve, so each original must be freed before the later copies.
+func TestTrimNeedsNoAvailableSpace(t *testing.T) {
+	t.Parallel()
+	const diskBytes, groupCount = 16 << 20, 48
+	for _, isFileSystemFull := range []bool{false, true} {
+		for _, firstOffset := range []int{2, trimRecordCount - 1} {
+			t.Run(fmt.Sprintf("isFileSystemFull=%t,firstOffset=%d", isFileSystemFull, firstOffset), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					n := newTestNode(t, vfs.NewMem(), 1)
+					n.maxMainBytes = diskBytes
+					n.createTruncatedBatches(diskBytes, groupCount, firstOffset)
+					n.runCommand("compact")
+					n.files.SetMainStoreBytes(diskBytes)
+					time.Sleep(2 * time.Second) // The ballast grows.
+					if isFileSystemFull {
+						n.fillDisk(0)
+						time.Sleep(2 * time.Second)
+					}
+					require.Zero(t, n.files.GetSpace().AvailableBytes)
+					var peakBytes atomic.Int64
+					n.fs.SetObserver(func(event faultfs.Event) {
+						if event.Operation == faultfs.OperationRemove && strings.Contains(event.Path, disk.SegmentPrefix) {
+							peakBytes.Store(max(peakBytes.Load(), n.store.segments.GetSizeBytes()))
+						}
+					})
+					sizeBytes := n.store.segments.GetSizeBytes()
+					n.trimEntries()
+					n.fs.SetObserver(nil)
+					require.LessOrEqual(t, n.store.segments.GetSizeBytes(), sizeBytes-int64(groupCount*firstOffset*trimRecordBytes)*3/4)
+					require.LessOrEqual(t, peakBytes.Load(), sizeBytes+disk.GetSegmentBytes(diskBytes))
+
+					require.NoError(t, n.fs.SetFaults(faultfs.Faults{}))
+					n.runScript("close\nopen")
+					for groupID := range n.logs {
+						requireExactRecount(t, n.store, n.fs, groupID, n.models[groupID].countSize())
+					}
+				})
+			})
+		}
 	}
 }
 

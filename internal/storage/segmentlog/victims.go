@@ -15,6 +15,8 @@ const (
 	cheapLiveShare = 1.0 / 16
 	// A rewrite of a segment with more than costlyLiveShare copies over three bytes for each that it frees.
 	costlyLiveShare = 3.0 / 4
+	// Unless a rewrite is forced, it must free more than one part in minGarbageDivisor of its victim.
+	minGarbageDivisor = 32
 )
 
 // candidate is a segment that may be rewritten.
@@ -55,6 +57,11 @@ func (l *Log) getAllowedGarbage(p policy, liveBytes int64) (allowedBytes, costly
 	return allowedBytes, allowedBytes
 }
 
+// getRewriteRoomBytes includes the reserve, which has room for one victim (I15). Without it, a small copy may still succeed.
+func (l *Log) getRewriteRoomBytes(space Space) int64 {
+	return max(space.AvailableBytes+space.ReserveBytes, l.config.SegmentBytes/8)
+}
+
 // selectVictims returns the sparsest segments, as long as the garbage exceeds what p allows.
 // Those whose rewrite has failed come last, in turns and alone, so that they delay no other.
 func (l *Log) selectVictims(p policy) (victims []*segment) {
@@ -68,7 +75,7 @@ func (l *Log) selectVictims(p policy) (victims []*segment) {
 		return nil
 	}
 	// A victim must have more than one part in garbageDivisor of garbage. A rewritten segment has less.
-	garbageDivisor := int64(32)
+	garbageDivisor := int64(minGarbageDivisor)
 	if p.isForced {
 		garbageDivisor = 1024
 	}
@@ -76,8 +83,7 @@ func (l *Log) selectVictims(p policy) (victims []*segment) {
 	slices.SortFunc(candidates, func(a, b candidate) int {
 		return cmp.Or(a.retryTime.Compare(b.retryTime), cmp.Compare(a.liveShare, b.liveShare), cmp.Compare(a.number, b.number))
 	})
-	// I15: the reserve has room for one victim. Without it, a small copy may still succeed.
-	roomBytes := max(p.AvailableBytes+p.ReserveBytes, l.config.SegmentBytes/8)
+	roomBytes := l.getRewriteRoomBytes(p.Space)
 	for _, s := range candidates {
 		if len(victims) > 0 && s.retryDelay > 0 {
 			break
