@@ -28,3 +28,6 @@ honest gRPC clients, which show progress only once per MiB.
 ## Test
 
 `server.TestStalledHTTPUploadsBeyondTheChunkPoolBlockNoUpload`
+
+Its nodes are separate processes. In the test process they counted the heap of all parallel tests against their 512 MiB, and from 320 MiB on
+they refused the test's group with 429.
