@@ -74,7 +74,9 @@ func (s Sources) Merge(ctx context.Context, log *pb.LogCopy, request *pb.CloneRe
 	if m.last.Index == 0 && log.Base == nil {
 		return Result{}, api.Refusedf(api.Code_CODE_DAMAGED, "no reachable node has an intact entry of group %d", s.GroupID)
 	} else if m.last.Index == 0 {
-		m.setBase(logstore.NewPosition(log.Base))
+		base := logstore.NewPosition(log.Base)
+		base.NextOffset = max(base.NextOffset, log.FirstOffset)
+		m.setBase(base)
 	}
 	m.finishState()
 	return m.Result, s.visitKeys(ctx, m.addKey)
@@ -98,9 +100,11 @@ func (m *merger) addEntry(ctx context.Context, entry *logstore.Entry, isVerified
 	} else if m.last.Index == 0 {
 		m.setBase(previous)
 	}
-	before := m.request.BeforeOffset
-	isLast := before != nil && entry.NextOffset > *before
-	if isLast && (len(entry.Body.Batches) == 0 || *before <= max(previous.NextOffset, m.FirstOffset, entry.GetTrimmedEnd()) || entry.Body.CheckApplicable() != nil) {
+	// The offsets of the entry's truncated records are not used again, whatever before_offset is.
+	truncatedEnd := max(m.FirstOffset, entry.GetTrimmedEnd())
+	beforeOffset := max(m.request.GetBeforeOffset(), truncatedEnd)
+	isLast := m.request.BeforeOffset != nil && entry.NextOffset > beforeOffset
+	if isLast && (len(entry.Body.Batches) == 0 || beforeOffset <= previous.NextOffset || entry.Body.CheckApplicable() != nil) {
 		return errEndOfLog
 	}
 	if len(entry.Body.Batches) > 0 {
@@ -126,7 +130,12 @@ func (m *merger) addEntry(ctx context.Context, entry *logstore.Entry, isVerified
 	}
 	nextOffset := entry.NextOffset
 	if isLast {
-		nextOffset = *before
+		nextOffset = beforeOffset
+	}
+	// The kept part has only truncated records, so the new replica drops the entry when it applies its log.
+	if isLast && beforeOffset == truncatedEnd {
+		m.State.FirstOffset, m.State.TruncatedIndex = max(m.State.FirstOffset, beforeOffset), max(m.State.TruncatedIndex, entry.Index)
+		m.Report.FirstOffset, m.FirstOffset = max(m.Report.FirstOffset, beforeOffset), min(m.FirstOffset, previous.NextOffset)
 	}
 	m.observeSnapshots(entry, previous.NextOffset, nextOffset)
 	if !isVerified {

@@ -200,3 +200,29 @@ func TestMergeTruncatesBeforeTheRetainedRecordsOfATrimmedEntry(t *testing.T) {
 	require.Equal(t, []uint64{5, 6, 5, 2}, []uint64{result.Report.FirstOffset, result.Report.NextOffset, result.State.FirstOffset, result.State.TruncatedIndex})
 	require.Empty(t, result.Report.LostOffsets)
 }
+
+// Both logs end inside their truncated records: one at before_offset, and one because its only entry is lost.
+func TestMergeReusesNoTruncatedOffset(t *testing.T) {
+	t.Parallel()
+	trimmed, lost := modelLog{}.addEntry(2, 2).addEntry(2, 1), modelLog{}.addEntry(2, 6)
+	trimmed[1].NextOffset, trimmed[1].Body.Batches[0].RecordCount, trimmed[1].Body.Batches[0].TrimmedCount = 6, 4, 3
+	trimmed[1].Raft.Data, _ = trimmed[1].Body.MarshalVT()
+	for name, test := range map[string]struct {
+		source       Source
+		firstOffset  uint64
+		beforeOffset *uint64
+	}{
+		"trimmed": {newSource(trimmed, trimmed, 8), 0, new(uint64(4))},
+		"lost":    {newSource(lost, nil, 8), 5, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sources := Sources{Nodes: []Source{test.source}}
+			described, err := sources.DescribeLog(t.Context())
+			require.NoError(t, err)
+			described.FirstOffset = test.firstOffset
+			result, err := sources.Merge(t.Context(), described, &pb.CloneRequest{BeforeOffset: test.beforeOffset}, &recordingSink{t: t, records: map[uint64]string{}})
+			require.NoError(t, err)
+			require.Equal(t, []uint64{5, 5}, []uint64{result.Report.FirstOffset, result.Report.NextOffset})
+		})
+	}
+}
