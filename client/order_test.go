@@ -17,6 +17,7 @@ func TestOrderAfterAFailure(t *testing.T) {
 	f.run("ExpiredCall", testOrderedAppenderStopsAtAnExpiredCall)
 	f.run("RefusedCall", testOrderedAppenderStopsAtARefusedCall)
 	f.run("OversizedRecord", testOversizedOrderedAppendIsNotSent)
+	f.run("LargeRecord", testLargeOrderedAppendIsSideloaded)
 	f.run("LateAppend", testLateAppendDoesNotFollowAnUpload)
 }
 
@@ -65,6 +66,21 @@ func testOversizedOrderedAppendIsNotSent(t *testing.T, f *fixture) {
 	appender := f.createGroup().NewOrderedAppender()
 	requireRefused(t, <-startOrderedAppend(f.ctx, appender, string(make([]byte, 3*api.MaxBatchBytes))), api.Code_CODE_TOO_LARGE)
 	requireRefused(t, <-startOrderedAppend(f.ctx, appender, "later"), api.Code_CODE_CONFLICT)
+}
+
+func testLargeOrderedAppendIsSideloaded(t *testing.T, f *fixture) {
+	group, _, release := blockFirstSend(f, f.createGroup(), 0)
+	appender := group.NewOrderedAppender()
+	var results []<-chan error
+	for _, data := range []string{"before", string(generateData(1, api.SideloadThresholdBytes)), "after"} {
+		results = append(results, startOrderedAppend(f.ctx, appender, data))
+	}
+	release()
+	for _, result := range results {
+		require.NoError(t, <-result)
+	}
+	require.EqualValues(t, 1, f.getStatus(group).SideFileCount)
+	require.Equal(t, "after", f.readAll(group)[3])
 }
 
 func testLateAppendDoesNotFollowAnUpload(t *testing.T, f *fixture) {

@@ -76,7 +76,8 @@ func (p *pipeline) initialize(group *Group) {
 }
 
 func (p *pipeline) enqueueRecord(call call, data []byte, settings *appendSettings) {
-	isPlain := settings.isPlain()
+	// A node sideloads only a record that is alone in its batch.
+	isPlain := settings.isPlain() && len(data) < api.SideloadThresholdBytes
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	b := p.tail

@@ -6,6 +6,7 @@
 
 **Cause.** The appender checked no size, and the node ended the shared stream at the oversized message.
 
-**Fix.** The call refuses what no batch can hold.
+**Fix.** The call refuses what no batch can hold. An independent model reviewer then found a large record stored inline, because it had joined
+the batch of a small one. It now has its own batch (`LargeRecord`).
 
 **Test.** `client.TestOrderAfterAFailure/OversizedRecord`.
