@@ -7,6 +7,7 @@
 
 **Cause.** Only a failure of the listing wrote `saved_offsets`, and the listing inspects neither kind.
 
-**Fix.** Every failed file that shares its name and was not read gets that column.
+**Fix.** Every failed file that shares its name and was not read gets that column. A file with a `sha256` needs it only beside saved files
+without one. The first fix missed that case in a second rerun, as an independent model reviewer showed (`RemainingTwice`).
 
 **Test.** `sidelog.TestImportJob/RemainingLateCopy`.

@@ -31,6 +31,7 @@ func TestImportJob(t *testing.T) {
 		"RemainingOfKill":   testImportRemainingAfterKill,
 		"RemainingCopy":     testImportRemainingWithAbsentCopy,
 		"RemainingLateCopy": testImportRemainingWithCopyOfRowWithoutDigest,
+		"RemainingTwice":    testImportRemainingWithOneCopyInEachRun,
 		"RemainingFlags":    testImportRemainingKeepsFlags,
 		"Shards":            testImportShards,
 		"Status":            testImportStatus,
@@ -250,6 +251,18 @@ func testImportRemainingWithCopyOfRowWithoutDigest(f importFixture) {
 	f.run("import", "--manifest", remaining)
 	f.run("import", "--manifest", remaining)
 	f.requireManifestImport("ABA", rows...)
+}
+
+func testImportRemainingWithOneCopyInEachRun(f importFixture) {
+	f.writeFiles("m0/p=A")
+	rows, remaining := []string{"m0/p=A", "m1/p", "m2/p=A"}, filepath.Join(f.t.TempDir(), "remaining.csv")
+	args := []string{"import", "--keep-going", "--remaining", remaining}
+	f.requireFailure(`2 of 3 files failed`, append(args, f.writeManifest("manifest.csv", rows...)...)...)
+	f.writeFiles("m1/p=A")
+	f.requireFailure(`1 of 2 files failed`, append(args, "--manifest", remaining)...)
+	f.writeFiles("m2/p=A")
+	f.run(append(args, "--manifest", remaining)...)
+	f.requireManifestImport("AAA", rows...)
 }
 
 func testImportRemainingKeepsFlags(f importFixture) {

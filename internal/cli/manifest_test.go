@@ -110,6 +110,7 @@ func TestRemainingManifestKeepsEveryField(t *testing.T) {
 	list, err := loadManifest(path)
 	require.NoError(t, err)
 	failed.origin, failed.copyIndex = path+":2: ", new(uint32(2))
+	failed.savedOffsets = []client.OffsetRange{{}}
 	require.Equal(t, &manifest{path: path, entries: []importEntry{failed}, jobID: "night, 1\r"}, list)
 }
 

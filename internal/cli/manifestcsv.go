@@ -206,9 +206,12 @@ func writeRemainingManifest(path, jobID string, files []importFile, results []cl
 		}
 		return quoteField(path)
 	}
-	savedOffsets := map[string][]client.OffsetRange{}
+	savedOffsets, hasSavedWithoutSHA256 := map[string][]client.OffsetRange{}, map[string]bool{}
 	for index, result := range results {
 		group := files[index].group
+		if result.Err == nil && files[index].sha256 == nil {
+			hasSavedWithoutSHA256[group] = true
+		}
 		switch ranges := savedOffsets[group]; {
 		case result.Err != nil:
 		case len(ranges) > 0 && ranges[len(ranges)-1].Last+1 == result.Offset:
@@ -225,20 +228,25 @@ func writeRemainingManifest(path, jobID string, files []importFile, results []cl
 			if results != nil {
 				result = results[index]
 			}
+			// Files with a SHA-256 are numbered among themselves without being read.
+			hasUncertainCopy := result.Copy != nil && result.Digest == nil
+			if file.sha256 != nil {
+				hasUncertainCopy = result.Copy != nil && (hasSavedWithoutSHA256[file.group] || file.savedOffsets != nil)
+			}
 			if results == nil || result.Err != nil {
 				fmt.Fprintf(writer, "%s,%s,%s,%x,%s,%s,%s,%s,%s,%s,%t,%s,%s,%t\n", file.group, formatPath(file.path), formatOptional(file.sizeBytes), file.sha256,
 					quoteField(file.id), quoteField(jobID), formatOptional(file.epoch), formatPath(file.directory), formatOptional(cmp.Or(result.Copy, file.copyIndex)),
-					formatOptional(file.defaultEpoch), file.isCorrection, quoteField(file.relativePath), formatSavedOffsets(file, result, savedOffsets[file.group]), file.includesHidden)
+					formatOptional(file.defaultEpoch), file.isCorrection, quoteField(file.relativePath), formatSavedOffsets(file, hasUncertainCopy, savedOffsets[file.group]), file.includesHidden)
 			}
 		}
 		return writer.Flush()
 	})
 }
 
-// formatSavedOffsets adds the group's newOffsets if the file could not be listed, or has a copy without having been read.
+// formatSavedOffsets adds the group's newOffsets if the file could not be listed, or its copy may be that of a saved file.
 // The other files below a directory have their copy instead.
-func formatSavedOffsets(file importFile, result client.ImportResult, newOffsets []client.OffsetRange) string {
-	if file.err == nil && (result.Copy == nil || result.Digest != nil) {
+func formatSavedOffsets(file importFile, hasUncertainCopy bool, newOffsets []client.OffsetRange) string {
+	if file.err == nil && !hasUncertainCopy {
 		if newOffsets = nil; file.directory != "" {
 			return ""
 		}
