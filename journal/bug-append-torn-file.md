@@ -7,6 +7,7 @@ and the command exited with 0.
 
 **Cause.** The last read checked only for a present writer and for growth.
 
-**Fix.** It compares the modification time too, as `import` does. With `--lines` a file may still be written to.
+**Fix.** It compares the modification time too, as `import` does. With `--lines` a file may grow, so each read checks that the 4 KiB before it are unchanged.
+An independent model reviewer had shown a truncated or overwritten file give a line that it never held (`TestLinesOfAFileMayOnlyGrow`).
 
 **Test.** `cli.TestInputFileThatIsRewrittenAtItsSizeIsIncomplete`.

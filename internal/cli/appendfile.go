@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -20,6 +22,9 @@ type inputFile struct {
 	checksWriters bool
 	// With hasLines, a writer matters only while endsInsideLine is set.
 	hasLines, endsInsideLine bool
+	// With hasLines, lastBytes holds the last bytes that were read, which end at readBytes.
+	lastBytes []byte
+	readBytes int64
 	// interrupts is nil for a regular file.
 	interrupts interruptWatch
 }
@@ -73,8 +78,36 @@ func (f *inputFile) checkComplete(readBytes int64) error {
 	return err
 }
 
+// checkContinuation fails if the file was shortened or rewritten before the read that returned data.
+func (f *inputFile) checkContinuation(data []byte) error {
+	const comparedBytes = 4096
+	info, err := f.file.Stat()
+	if err != nil {
+		return err
+	}
+	// A file of /proc or /sys has new bytes at each read, and keeps its modification time.
+	if !info.ModTime().Equal(f.info.ModTime()) {
+		current := make([]byte, len(f.lastBytes))
+		count, err := f.file.ReadAt(current, f.readBytes-int64(len(current)))
+		if err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
+		if !bytes.Equal(current[:count], f.lastBytes) {
+			return fmt.Errorf("file %q changed during the append, before byte %d", f.file.Name(), f.readBytes)
+		}
+	}
+	f.lastBytes = append(f.lastBytes, data[max(0, len(data)-comparedBytes):]...)
+	f.lastBytes, f.readBytes = f.lastBytes[max(0, len(f.lastBytes)-comparedBytes):], f.readBytes+int64(len(data))
+	return nil
+}
+
 func (f *inputFile) Read(buffer []byte) (int, error) {
 	count, err := f.file.Read(buffer)
+	if f.checksWriters && f.hasLines {
+		if err := f.checkContinuation(buffer[:count]); err != nil {
+			return 0, err
+		}
+	}
 	if count > 0 {
 		f.endsInsideLine = buffer[count-1] != '\n'
 	}

@@ -27,6 +27,27 @@ func TestInputFileThatIsRewrittenAtItsSizeIsIncomplete(t *testing.T) {
 	require.ErrorContains(t, err, "changed during the append")
 }
 
+func TestLinesOfAFileMayOnlyGrow(t *testing.T) {
+	for content, isAccepted := range map[string]bool{"cpu,1\ncpu,2\ncpu,3\n": true, "": false, "memory,1\nmemory,2\n": false} {
+		path := filepath.Join(t.TempDir(), "lines")
+		require.NoError(t, os.WriteFile(path, []byte("cpu,1\ncpu,2\n"), 0o600))
+		require.NoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-time.Hour)))
+		input, err := openInputFile(path, &appendFlags{hasLines: true})
+		require.NoError(t, err)
+		_, err = input.Read(make([]byte, 8))
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+		if rest, err := io.ReadAll(input); isAccepted {
+			require.NoError(t, err)
+			require.Equal(t, content[8:], string(rest))
+		} else {
+			require.ErrorContains(t, err, "changed during the append")
+			require.Empty(t, rest)
+		}
+		input.close()
+	}
+}
+
 func TestPipeThatEndsAfterAnInterruptIsIncomplete(t *testing.T) {
 	// Main's handler keeps the process alive in the same way.
 	signals := make(chan os.Signal, 1)
