@@ -15,18 +15,34 @@ lost a record in the same way until that version.
 
 ## Fix
 
-`logstore/uncertain_end.go`. Below format 4 each boot marks itself. Invalid bytes after the last frame of an unmarked boot, or the previous
-release's own record of such bytes, make the start that of a copy.
+`logstore/uncertain_end.go`. Below format 4, any nonzero byte after the last frame, or the previous release's own record of such bytes
+(`has_uncertain_end`), makes the start that of a copy. So that a plain kill leaves no such bytes, no segment is recycled below format 4.
 
-Every copy below format 4 has an uncertain end until all its replicas have caught up. After the handshakes, such a replica follows a leader but
-votes for no log. That ends with an entry of the leader's term, or once the pre-votes of the other voters cover every quorum; their newest log is then
+A copy's first handshake with a peer makes its end uncertain until all its replicas have caught up. After the handshakes, such a replica follows a leader but
+votes for no log. That ends with an entry of the leader's term, or with pre-votes of all other voters; their newest log is then
 the bound. Peers of the previous release send those too. No timer ends the wait, and `status`, the log and the operator's step are those of any copy.
+
+A first version stored a mark of each boot and each replica's bound, which format 3 does not define. Nothing that it does define names the writer of a frame:
+the previous release also leaves an empty frame after each commit, and a current marker, if its commits are far enough apart.
+
+An independent model tester of that version lost a record in three more ways, on real processes:
+
+| Case | Cause | Test |
+|---|---|---|
+| The first 4 KiB of a longer last frame read as zeros. | The replay looked at only that page. | `segmentlog.TestFrameWithAZeroedFirstPageIsADiscardedFrame` |
+| Two voters of five are old copies. | Pre-votes that covered every quorum were enough, so each copy counted the other's. | `node.TestTwoUncertainEndsOfFiveVotersLoseNoAcknowledgedRecord` |
+| A waiting node goes back to 9e0eb49 and is upgraded again. | That release clears `has_uncertain_end` while replicas await handshakes, and only the first start set it. | `node.TestCopyThatRanAnEarlierReleaseLosesNoAcknowledgedRecord` |
 
 ## Cost
 
-- If 9e0eb49 crashed and the next start is the new binary's, a voter of three does not vote while another is down. The stale bytes of a
-  recycled segment look like a torn frame, so a plain kill can cause this too. A clean stop does not.
-- Below format 4 the main store holds the mark of the boot, and each replica's bound while the end is uncertain. The previous release ignores both.
+All of it ends with format 4.
+
+- After a crash of 9e0eb49, a voter of three may not vote while another is down, because the stale bytes of a recycled segment look like a torn frame.
+  A clean stop causes no wait.
+- A frame that the new binary tore causes the same wait. That takes a power loss, or a kill inside the write call of a frame of several pages.
+- A restart before all replicas of such a store have caught up forgets the bounds of all of them.
+- Removing `is_copy` after a torn frame takes effect only once a peer has answered the waiting node. Only `confirmed_by` tells that edit from a crash of 9e0eb49.
+- New segments make commits slower than recycled ones.
 
 ## What remains
 
@@ -34,6 +50,7 @@ the bound. Peers of the previous release send those too. No timer ends the wait,
 |---|---|---|
 | The last frame of 9e0eb49 reads as zeros or is cut off. | The disk is byte for byte that of a plain kill before the write, after which a majority must elect. | `node.TestZeroedLastFrameOfAnEarlierReleaseLosesNoAcknowledgedRecord` |
 | Below cluster version 4, a copy follows a deposed leader, or asks the voters of an outdated configuration. | That version has no message with which a follower can ask for the others' terms and configurations. | `simulation.TestOldCopyBelowVersion4AcknowledgesNoDeposedLeader` |
+| A frame that the new binary tore, or a restart before all replicas have caught up, makes a majority wait. | Format 3 holds neither a frame's writer nor a bound. | `node.TestTornFrameOfThisReleaseInFormat3NeedsNoConfirmation`, `TestRestartWithAnUncertainEndKeepsTheCaughtUpGroupsAvailable` |
 
 ## Tests
 

@@ -15,17 +15,22 @@ import (
 	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
+func newClusterOfSize(t *testing.T, nodeCount int) *testCluster {
+	c := newCluster(t)
+	for len(c.nodes) < nodeCount {
+		n := &testNode{cluster: c, baseFS: vfs.NewMem(), options: c.nodes[0].options, wrapConn: c.nodes[0].wrapConn}
+		n.options.Address = fmt.Sprintf("node%d", len(c.nodes))
+		n.options.Dial = c.network.NewDialer(n.options.Address)
+		c.nodes = append(c.nodes, n)
+	}
+	return c
+}
+
 // runClusterOfSize is runCluster with nodeCount nodes, which must be at least 3.
 func runClusterOfSize(t *testing.T, nodeCount int, test func(*testing.T, *testCluster)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t)
-		for len(c.nodes) < nodeCount {
-			n := &testNode{cluster: c, baseFS: vfs.NewMem(), options: c.nodes[0].options, wrapConn: c.nodes[0].wrapConn}
-			n.options.Address = fmt.Sprintf("node%d", len(c.nodes))
-			n.options.Dial = c.network.NewDialer(n.options.Address)
-			c.nodes = append(c.nodes, n)
-		}
+		c := newClusterOfSize(t, nodeCount)
 		c.startNodes()
 		c.joinNodes()
 		test(t, c)

@@ -2,13 +2,13 @@ package node
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
@@ -21,39 +21,47 @@ import (
 	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
+const format3WaitTitle = "Before cluster version 4, a torn write can make a majority wait for the other voters"
+
 func runVersion3Cluster(t *testing.T, test func(*testing.T, *testCluster)) {
+	runVersion3ClusterOfSize(t, 3, test)
+}
+
+func runVersion3ClusterOfSize(t *testing.T, nodeCount int, test func(*testing.T, *testCluster)) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t)
+		c := newClusterOfSize(t, nodeCount)
 		c.startNodes()
 		c.joinNodesAtVersion(pb.ClusterVersion3)
 		test(t, c)
 	})
 }
 
-// imitateEarlierRelease makes the next start take this boot for one of a binary of cluster version 3.
-func (n *testNode) imitateEarlierRelease() {
-	write := &logstore.Write{}
-	write.DeleteValue("checked-end-boot")
-	require.NoError(n.cluster.t, n.writer.Commit(n.cluster.t.Context(), write))
-}
-
 // loseLastFrame stops all nodes. Only the first has the record "acknowledged", and the third has frameBytes in place of its frame.
 func (c *testCluster) loseLastFrame(frameBytes []byte) testGroup {
-	g, holder, damaged := c.createGroup(), c.nodes[0], c.nodes[2]
+	g := c.createGroup()
 	c.nodes[1].stop()
-	time.Sleep(15 * time.Second)
-	damaged.imitateEarlierRelease()
-	image := damaged.takeCrashImage(1)
-	// The acknowledgement arrives after the leader's own commit, which would save its sync position.
-	damaged.setFaults(faultfs.Faults{Rules: []faultfs.Rule{{Operations: []faultfs.Operation{faultfs.OperationRename}, Delay: time.Millisecond}}})
-	g.appendRecords([]byte("acknowledged"))
-	holder.stopOnCrashImage()
-	damaged.stop()
-	damaged.baseFS = image
-	path, content := damaged.readLastSegment(nil)
-	frames := segmentlog.ListFrames(content)
-	damaged.overwriteSegment(path, frames[len(frames)-1].End, frameBytes)
+	g.loseLastFrameOn(c.nodes[2:], frameBytes)
 	return g
+}
+
+// loseLastFrameOn is loseLastFrame for a group whose running voters are the first node and damagedNodes.
+func (g testGroup) loseLastFrameOn(damagedNodes []*testNode, frameBytes []byte) {
+	time.Sleep(15 * time.Second)
+	images := map[*testNode]vfs.FS{}
+	for _, n := range damagedNodes {
+		images[n] = n.takeCrashImage(1)
+		// The acknowledgement arrives after the leader's own commit, which would save its sync position.
+		n.setFaults(faultfs.Faults{Rules: []faultfs.Rule{{Operations: []faultfs.Operation{faultfs.OperationRename}, Delay: time.Millisecond}}})
+	}
+	g.appendRecords([]byte("acknowledged"))
+	g.nodes[0].stopOnCrashImage()
+	for _, n := range damagedNodes {
+		n.stop()
+		n.baseFS = images[n]
+		path, content := n.readLastSegment(nil)
+		frames := segmentlog.ListFrames(content)
+		n.overwriteSegment(path, frames[len(frames)-1].End, frameBytes)
+	}
 }
 
 func TestAlteredLastFrameOfAnEarlierReleaseLosesNoAcknowledgedRecord(t *testing.T) {
@@ -63,12 +71,15 @@ func TestAlteredLastFrameOfAnEarlierReleaseLosesNoAcknowledgedRecord(t *testing.
 func TestOldCopyBelowVersion4LosesNoAcknowledgedRecord(t *testing.T) {
 	checkUncertainEndIsBounded(t, func(c *testCluster) testGroup {
 		g, n := c.loseLastFrame(make([]byte, 16)), c.nodes[2]
-		names, err := n.baseFS.List(n.options.Directory)
-		require.NoError(t, err)
-		marker := names[slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, identity.MarkerPrefix) })]
-		require.NoError(t, n.baseFS.Remove(n.options.Directory+"/"+marker)) // The store then counts as restored.
+		require.NoError(t, n.baseFS.Remove(n.options.Directory+"/"+n.findMarkerName())) // The store then counts as restored.
 		return g
 	})
+}
+
+func (n *testNode) findMarkerName() string {
+	names, err := n.baseFS.List(n.options.Directory)
+	require.NoError(n.cluster.t, err)
+	return names[slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, identity.MarkerPrefix) })]
 }
 
 // checkUncertainEndIsBounded takes a function with the result of loseLastFrame.
@@ -111,13 +122,18 @@ func TestZeroedLastFrameOfAnEarlierReleaseLosesNoAcknowledgedRecord(t *testing.T
 func (g testGroup) findLeaderWithoutHolder(start func()) error {
 	start()
 	g.nodes[1].start()
-	time.Sleep(15 * time.Second)
-	for _, n := range g.nodes[1:] {
-		if _, err := g.getStatus(n, api.Consistency_CONSISTENCY_LEADER); err == nil {
-			return errors.New("a leader lacks an acknowledged record")
-		}
+	if g.hasLeaderWithoutFirstNode() {
+		return errors.New("a leader lacks an acknowledged record")
 	}
 	return nil
+}
+
+func (g testGroup) hasLeaderWithoutFirstNode() bool {
+	time.Sleep(15 * time.Second)
+	return slices.ContainsFunc(g.nodes[1:], func(n *testNode) bool {
+		_, err := g.getStatus(n, api.Consistency_CONSISTENCY_LEADER)
+		return err == nil
+	})
 }
 
 func TestTornFramesOfAnEarlierReleaseOnAllNodesElect(t *testing.T) {
@@ -125,7 +141,6 @@ func TestTornFramesOfAnEarlierReleaseOnAllNodesElect(t *testing.T) {
 		g := c.createGroup()
 		g.appendRecords([]byte("acknowledged"))
 		for _, n := range c.nodes {
-			n.imitateEarlierRelease()
 			n.crashWithTornFrame()
 		}
 		c.startNodes()
@@ -136,7 +151,6 @@ func TestTornFramesOfAnEarlierReleaseOnAllNodesElect(t *testing.T) {
 func TestTornFrameOfAnEarlierReleaseIsSettledByALeader(t *testing.T) {
 	runVersion3Cluster(t, func(t *testing.T, c *testCluster) {
 		g, n := c.createGroup(), c.nodes[2]
-		n.imitateEarlierRelease()
 		n.crashWithTornFrame()
 		n.start()
 		require.True(t, n.store.HasUncertainEnd())
@@ -146,43 +160,104 @@ func TestTornFrameOfAnEarlierReleaseIsSettledByALeader(t *testing.T) {
 	})
 }
 
-// The second group keeps the store's end uncertain.
-func TestRestartKeepsTheBoundOfAnUncertainEndUntilTheNextCopy(t *testing.T) {
+// The second group keeps the store's end uncertain, and format 3 cannot hold the first group's bound.
+func TestRestartWithAnUncertainEndKeepsTheCaughtUpGroupsAvailable(t *testing.T) {
 	runVersion3Cluster(t, func(t *testing.T, c *testCluster) {
 		g, n := c.createGroup(), c.nodes[2]
 		unavailable := catalog.NewDescriptor(c.nextGroupID, "unavailable", []uint64{n.StoreID(), 4, 8})
 		require.NoError(t, n.CreateReplicas(t.Context(), []*pb.Descriptor{unavailable}))
-		crashEarlierRelease := func() {
-			n.imitateEarlierRelease()
-			n.crashWithTornFrame()
-		}
-		crashEarlierRelease()
+		n.crashWithTornFrame()
 		n.start()
 		time.Sleep(5 * confirmationCheckInterval)
 		c.nodes[0].stop()
 		n.restart()
 		require.True(t, n.store.HasUncertainEnd())
-		g.appendRecords([]byte("without node 0"))
-
-		loadBound := func() []byte {
-			stored, err := n.store.GetValue(fmt.Sprintf("%s%d/3", logstore.UncertainEndValuePrefix, g.id))
-			require.NoError(t, err)
-			return stored
-		}
-		require.NotEmpty(t, loadBound())
-		crashEarlierRelease()
-		n.start()
-		require.Empty(t, loadBound())
+		knownbug.ExpectFailure(t, format3WaitTitle, g.checkElectionWithoutFirstNode())
+		c.nodes[0].start()
+		g.appendRecords([]byte("with node 0"))
 	})
 }
 
+// A torn frame equals a damaged one of release 9e0eb49, and format 3 does not name its writer.
 func TestTornFrameOfThisReleaseInFormat3NeedsNoConfirmation(t *testing.T) {
-	runVersion3Cluster(t, func(_ *testing.T, c *testCluster) {
+	runVersion3Cluster(t, func(t *testing.T, c *testCluster) {
 		g := c.createGroup()
 		c.nodes[0].stop()
 		c.nodes[2].crashWithTornFrame()
 		c.nodes[2].start()
-		g.appendRecords([]byte("without node 0"))
+		knownbug.ExpectFailure(t, format3WaitTitle, g.checkElectionWithoutFirstNode())
+		c.nodes[0].start()
+		g.appendRecords([]byte("with node 0"))
+	})
+}
+
+func (g testGroup) checkElectionWithoutFirstNode() error {
+	if !g.hasLeaderWithoutFirstNode() {
+		return errors.New("two of three voters elect no leader")
+	}
+	return nil
+}
+
+func TestKillBetweenWritesInFormat3NeedsNoConfirmation(t *testing.T) {
+	runVersion3Cluster(t, func(_ *testing.T, c *testCluster) {
+		g := c.createGroup()
+		c.nodes[0].stop()
+		for range 2 {
+			time.Sleep(time.Second)
+			c.nodes[2].stopOnCrashImage()
+			c.nodes[2].start()
+			g.appendRecords([]byte("without node 0"))
+		}
+	})
+}
+
+// Release 9e0eb49 has found the invalid bytes. It has also kept confirmed_by of a copy that an operator once accepted.
+func TestUncertainEndOfAnEarlierReleaseMakesACopy(t *testing.T) {
+	for name, confirmedBy := range map[string][]uint64{"never a copy": nil, "accepted copy": {4}} {
+		t.Run(name, func(t *testing.T) {
+			runVersion3Cluster(t, func(t *testing.T, c *testCluster) {
+				g, n := c.createGroup(), c.nodes[2]
+				c.nodes[0].stop()
+				require.NoError(t, n.directory.UpdateRecord(func(r *identity.Record) { r.ConfirmedBy = confirmedBy }))
+				require.NoError(t, n.store.SaveUncertainEnd(n.commitWrite))
+				n.stop()
+				time.Sleep(time.Second)
+				n.writeFile(n.findMarkerName(), 0, nil) // Its modification time is that of the last start.
+				n.start()
+				g.requireNoLeader(c.nodes[1], n)
+			})
+		})
+	}
+}
+
+func (n *testNode) commitWrite(write *logstore.Write) error {
+	return n.writer.Commit(n.cluster.t.Context(), write)
+}
+
+// Release 9e0eb49 clears has_uncertain_end while the replicas of a copy wait for handshakes.
+func TestCopyThatRanAnEarlierReleaseLosesNoAcknowledgedRecord(t *testing.T) {
+	checkUncertainEndIsBounded(t, func(c *testCluster) testGroup {
+		g, n := c.loseLastFrame([]byte("an altered frame")), c.nodes[2]
+		n.start()
+		require.NoError(t, n.store.ClearUncertainEnd(n.commitWrite))
+		n.stop()
+		return g
+	})
+}
+
+func TestTwoUncertainEndsOfFiveVotersLoseNoAcknowledgedRecord(t *testing.T) {
+	runVersion3ClusterOfSize(t, 5, func(_ *testing.T, c *testCluster) {
+		g := c.createGroupOn(c.nodes)
+		for _, n := range c.nodes[3:] {
+			n.stop()
+		}
+		g.loseLastFrameOn(c.nodes[1:3], []byte("an altered frame"))
+		for _, n := range c.nodes[1:] {
+			n.start()
+		}
+		g.requireNoLeader(c.nodes[1:]...)
+		c.nodes[0].start()
+		g.requireRecordsOnAll(0, []byte("acknowledged"))
 	})
 }
 
@@ -190,7 +265,6 @@ func TestOperatorAcceptsAnUncertainEnd(t *testing.T) {
 	runVersion3Cluster(t, func(t *testing.T, c *testCluster) {
 		g, n := c.createGroup(), c.nodes[2]
 		c.nodes[0].stop()
-		n.imitateEarlierRelease()
 		n.crashWithTornFrame()
 		n.start()
 		g.requireNoLeader(c.nodes[1], n)

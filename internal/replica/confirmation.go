@@ -16,7 +16,8 @@ package replica
 //     replica in stage 1, and refuses each candidate or leader that still counts a forgotten message.
 //
 // Below cluster version 4 a handshake replaces a report, and bounds no log. The store then has an uncertain end
-// until all its replicas have caught up, and a bound is unknownEnd until the voters' pre-votes or a leader lower it.
+// until all its replicas have caught up, and a bound is unknownEnd until all other voters' pre-votes or a leader lower it.
+// No format below 4 holds a bound, so a restart before then begins again.
 
 import (
 	"bytes"
@@ -87,8 +88,6 @@ type confirmation struct {
 	minEnd   logEnd
 	// isBoundSaved means that the store has, or is writing, the present bound.
 	isBoundSaved bool
-	// fallbackEnd is the bound of an uncertain end without enough reports: unknownEnd, or the bound from before a restart.
-	fallbackEnd logEnd
 
 	startTick, nextQueryTick, queryTicks uint64
 }
@@ -111,7 +110,7 @@ func (s *Set) getQueryContext() []byte {
 func (s *Set) getOrAddConfirmation(groupID, replicaID uint64) *confirmation {
 	c := s.unconfirmed[groupID]
 	if c == nil || c.replicaID != replicaID {
-		c = &confirmation{groupID: groupID, replicaID: replicaID, reports: map[uint64]logReport{}, fallbackEnd: unknownEnd, startTick: s.tickCount}
+		c = &confirmation{groupID: groupID, replicaID: replicaID, reports: map[uint64]logReport{}, startTick: s.tickCount}
 		s.unconfirmed[groupID] = c
 	}
 	return c
@@ -133,17 +132,7 @@ func (r *replica) startConfirmation() {
 	if _, err := binary.Decode(encodedBound, binary.BigEndian, &bound); isMarked && err == nil {
 		c.setBound(bound.MinTerm, logEnd{bound.EndTerm, bound.EndIndex})
 		c.isBoundSaved = true
-	} else if s.Store.HasUncertainEnd() {
-		stored, _ = s.Store.GetValue(c.getFallbackValueName()) // unknownEnd is a safe result of an error.
-		if _, err := binary.Decode(stored, binary.BigEndian, &bound); err == nil {
-			c.fallbackEnd = logEnd{bound.EndTerm, bound.EndIndex}
-		}
 	}
-}
-
-// getFallbackValueName names the value of the main store that holds fallbackEnd as a storedBound.
-func (c *confirmation) getFallbackValueName() string {
-	return fmt.Sprintf("%s%d/%d", logstore.UncertainEndValuePrefix, c.groupID, c.replicaID)
 }
 
 // dropConfirmation adds the removal of a group's confirmation to the write that removes its replicas up to replicaID.
@@ -207,9 +196,9 @@ func (s *Set) updateBound(c *confirmation, descriptor *pb.Descriptor) bool {
 			unreportedCount++
 		}
 	}
-	// Without this replica's log, the reported ones must still cover every quorum.
-	if s.Store.HasUncertainEnd() && unreportedCount > 0 && missingCount+unreportedCount+1 >= c.descriptor.GetQuorum() {
-		bound.end = c.fallbackEnd
+	// A quorum of reports is no bound, because their senders may have lost the same entries.
+	if s.Store.HasUncertainEnd() && missingCount+unreportedCount > 0 {
+		bound.end = unknownEnd
 	}
 	// Below cluster version 4 there is no second proof, so the rule of that version applies: the confirmations cover every quorum.
 	if own := c.descriptor.FindReplica(c.replicaID); missingCount > 0 && own != nil && !own.Learner {
@@ -408,31 +397,23 @@ func (r *replica) finishConfirmation() {
 		s.saveBound(c)
 		return
 	}
-	if s.Confirmations.GetCopyID() == 0 && c.fallbackEnd == unknownEnd {
-		s.saveBound(c)
-	}
 	delete(s.unconfirmed, groupID)
 	s.unsavedConfirmed = append(s.unsavedConfirmed, c)
 	s.saveConfirmations()
 }
 
-// saveBound lets a restart continue without the voters that have reported.
+// saveBound lets a restart in stage 2 continue without the voters that have reported.
 func (s *Set) saveBound(c *confirmation) {
-	if c.isBoundSaved || c.minEnd == unknownEnd {
-		return
+	if !c.isBoundSaved && c.minEnd != unknownEnd && s.Confirmations.GetCopyID() != 0 {
+		c.isBoundSaved = true
+		value, _ := binary.Append(s.encodeConfirmedValue(c.replicaID), binary.BigEndian, storedBound{c.minTerm, c.minEnd.term, c.minEnd.index}) // Numbers cannot fail.
+		s.submitConfirmedValue(c.groupID, value)
 	}
-	bound, _ := binary.Append(nil, binary.BigEndian, storedBound{c.minTerm, c.minEnd.term, c.minEnd.index}) // Numbers cannot fail.
-	if s.Confirmations.GetCopyID() != 0 {
-		s.submitValue(c.groupID, getConfirmedValueName(c.groupID), append(s.encodeConfirmedValue(c.replicaID), bound...))
-	} else if s.Store.HasUncertainEnd() {
-		s.submitValue(c.groupID, c.getFallbackValueName(), bound)
-	}
-	c.isBoundSaved = true
 }
 
-func (s *Set) submitValue(groupID uint64, name string, value []byte) {
+func (s *Set) submitConfirmedValue(groupID uint64, value []byte) {
 	write := logstore.NewBarrier(groupID)
-	write.SetValue(name, value)
+	write.SetValue(getConfirmedValueName(groupID), value)
 	s.submit(write, writeCallback(func() {}))
 }
 
@@ -443,7 +424,7 @@ func (s *Set) saveConfirmations() {
 	}
 	for _, c := range s.unsavedConfirmed {
 		if r := s.replicas[c.groupID]; r != nil && r.id == c.replicaID {
-			s.submitValue(c.groupID, getConfirmedValueName(c.groupID), s.encodeConfirmedValue(r.id))
+			s.submitConfirmedValue(c.groupID, s.encodeConfirmedValue(r.id))
 		}
 	}
 	s.unsavedConfirmed = nil

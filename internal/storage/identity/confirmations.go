@@ -26,6 +26,7 @@ type storedNewGroups struct {
 // It is nil for any other store. It implements replica.PeerConfirmations.
 type Confirmations struct {
 	directory *Directory
+	store     *logstore.Store
 	// storeIDs is a set. It includes Record.ConfirmedBy.
 	storeIDs sync.Map
 	// newGroupIDs holds only IDs that no group had at the start.
@@ -40,7 +41,7 @@ func (d *Directory) LoadConfirmations(store *logstore.Store) (*Confirmations, er
 	if !record.IsCopy {
 		return nil, nil
 	}
-	c := &Confirmations{directory: d}
+	c := &Confirmations{directory: d, store: store}
 	for _, storeID := range record.ConfirmedBy {
 		c.storeIDs.Store(storeID, true)
 	}
@@ -63,8 +64,10 @@ func (c *Confirmations) GetCopyID() uint64 {
 }
 
 // AddPeer records a handshake in which the peer storeID had no objection. From format 4 on, only its logs count.
+// A first handshake bounds no log, so the store's end is uncertain until the replicas that waited for it have caught up.
 func (c *Confirmations) AddPeer(storeID uint64) {
-	if c != nil && c.GetCopyID() == 0 {
+	if c != nil && c.GetCopyID() == 0 && !c.IsConfirmedBy(storeID) {
+		c.store.SetUncertainEnd()
 		c.storeIDs.Store(storeID, true)
 	}
 }
@@ -108,6 +111,9 @@ func (c *Confirmations) Save(commit func(*logstore.Write) error) error {
 	}
 	if len(storeIDs) <= len(c.directory.GetRecord().ConfirmedBy) {
 		return nil
+	}
+	if err := c.store.SaveUncertainEnd(commit); err != nil {
+		return err
 	}
 	slices.Sort(storeIDs)
 	if err := c.directory.UpdateRecord(func(r *Record) { r.ConfirmedBy = storeIDs }); err != nil {

@@ -10,11 +10,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/milvale/sidelog/internal/localfile"
-	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
@@ -48,9 +48,6 @@ func (d *Directory) BindMainStore(store *logstore.Store, mountID string) (copyCa
 		write.SetValue(storeIDValueName, binary.BigEndian.AppendUint64(nil, record.StoreID))
 		err = errors.Join(store.Commit(write), localfile.SyncDirectoryFS(d.fs, d.path))
 	}
-	if err == nil && copyCause != "" && record.FormatVersion < pb.ClusterVersion4 {
-		err = store.SetUncertainEnd()
-	}
 	if err != nil {
 		return "", err
 	}
@@ -66,9 +63,7 @@ func (d *Directory) BindMainStore(store *logstore.Store, mountID string) (copyCa
 	if err := d.replaceRecord(updated); err != nil {
 		return "", err
 	}
-	if store.HasNewUncertainEnd() {
-		err = store.RecordUncertainEndHandled()
-	} else if !updated.IsCopy {
+	if !updated.IsCopy {
 		err = store.ClearUncertainEnd(func(write *logstore.Write) error { return store.Commit(write) }) // The operator has removed is_copy.
 	}
 	if err != nil {
@@ -91,8 +86,8 @@ func (d *Directory) findCopyCause(store *logstore.Store, mountID string, stamp s
 		return "", err
 	case isRestored || d.readOrigin(logstore.DirectoryName) != record.Origin:
 		return "its files were copied or restored", nil
-	case store.HasNewUncertainEnd():
-		return "an earlier release crashed, and left invalid bytes that may be an acknowledged frame", nil
+	case store.HasNewUncertainEnd() || (store.HasUncertainEnd() && !record.IsCopy && !d.isCopyFlagRemoved()):
+		return "a crash before format 4 left invalid bytes that may be an acknowledged frame", nil
 	case stamp == stampIsAhead:
 		return "it is older than its stamp in --stamp-dir", nil
 	case !record.IsCopy && record.CopyID != 0:
@@ -106,17 +101,32 @@ func (d *Directory) findCopyCause(store *logstore.Store, mountID string, stamp s
 	}
 }
 
-// hasStartedSinceKernelBoot uses the modification time of the marker, which each start creates.
+// isCopyFlagRemoved reports whether the last start was that of a copy, for a record without IsCopy. Below format 4
+// ConfirmedBy shows a former copy. Earlier releases never clear it, so the file must also have changed since that start.
+func (d *Directory) isCopyFlagRemoved() bool {
+	record := d.GetRecord()
+	info, err := d.fs.Stat(d.Join(RecordFileName))
+	return record.CopyID != 0 || (len(record.ConfirmedBy) > 0 && err == nil && info.ModTime().After(d.readLastStartTime()))
+}
+
 func (d *Directory) hasStartedSinceKernelBoot() bool {
 	var now, uptime unix.Timespec
+	err := errors.Join(unix.ClockGettime(unix.CLOCK_REALTIME, &now), unix.ClockGettime(unix.CLOCK_MONOTONIC, &uptime))
+	return err == nil && d.readLastStartTime().After(time.Unix(0, now.Nano()-uptime.Nano()))
+}
+
+// readLastStartTime returns the modification time of the marker, which each start creates, or the zero time.
+func (d *Directory) readLastStartTime() (startTime time.Time) {
 	names, err := d.listMarkers()
-	if errors.Join(err, unix.ClockGettime(unix.CLOCK_REALTIME, &now), unix.ClockGettime(unix.CLOCK_MONOTONIC, &uptime)) != nil {
-		return false
+	if err != nil {
+		return startTime
 	}
-	return slices.ContainsFunc(append(names, stampFileName), func(name string) bool {
-		info, err := d.fs.Stat(d.Join(name))
-		return err == nil && info.ModTime().UnixNano() > now.Nano()-uptime.Nano()
-	})
+	for _, name := range append(names, stampFileName) {
+		if info, err := d.fs.Stat(d.Join(name)); err == nil && info.ModTime().After(startTime) {
+			startTime = info.ModTime()
+		}
+	}
+	return startTime
 }
 
 // readOrigin returns the inode number and birth time of an entry, or "" if it has none.

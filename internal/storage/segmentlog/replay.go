@@ -128,9 +128,10 @@ func (r *replay) replaySegment(s *segment, offset int64) error {
 		case frame.frameBytes > 0:
 			followsTail, offset, r.log.maintenance.hasDiscardedFrame = true, offset+frame.frameBytes, true
 		default:
-			r.log.maintenance.hasDiscardedFrame = r.log.maintenance.hasDiscardedFrame || !isZeroPage(file, offset)
+			var hasData bool
 			followsTail = false
-			offset = findHeader(file, seed, offset+frameAlignment, s.sizeBytes)
+			offset, hasData = findHeader(file, seed, offset, s.sizeBytes)
+			r.log.maintenance.hasDiscardedFrame = r.log.maintenance.hasDiscardedFrame || hasData
 		}
 		if err != nil {
 			return err
@@ -210,24 +211,20 @@ func (r *replay) applyBatch(sequence uint64, encoded []byte) error {
 	return r.log.config.DB.Apply(batch, pebble.NoSync)
 }
 
-// isZeroPage reports whether the file has only zeros in the pageBytes from offset.
-func isZeroPage(file pageReader, offset int64) bool {
-	data, _ := readAtMost(file, nil, offset, pageBytes)
-	return !slices.ContainsFunc(data, func(b byte) bool { return b != 0 })
-}
-
-// findHeader returns the offset of the first valid header from offset on, or else end.
-func findHeader(file pageReader, seed uint64, offset, end int64) int64 {
+// findHeader returns the offset of the first valid header after offset, or else end, and whether any byte before it is nonzero.
+func findHeader(file pageReader, seed uint64, offset, end int64) (headerOffset int64, hasData bool) {
 	const chunkBytes = 1 << 20
-	for data := []byte(nil); offset < end; offset += chunkBytes {
-		data, _ = readAtMost(file, data, offset, min(chunkBytes, end-offset))
+	for data, chunkOffset := []byte(nil), offset; chunkOffset < end; chunkOffset += chunkBytes {
+		data, _ = readAtMost(file, data, chunkOffset, min(chunkBytes, end-chunkOffset))
 		for start := 0; start < len(data); start += frameAlignment {
-			if _, isValid := decodeHeader(data[start:], seed, offset+int64(start)); isValid {
-				return offset + int64(start)
+			headerOffset = chunkOffset + int64(start)
+			if _, isValid := decodeHeader(data[start:], seed, headerOffset); isValid && headerOffset > offset {
+				return headerOffset, hasData
 			}
+			hasData = hasData || slices.Max(data[start:min(start+frameAlignment, len(data))]) != 0
 		}
 	}
-	return end
+	return end, hasData
 }
 
 // pageReader returns zeros for the pages that it cannot read, and passes their errors to onError. Its only error is io.EOF.

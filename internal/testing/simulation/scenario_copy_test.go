@@ -143,7 +143,7 @@ func TestOldCopyBelowVersion4AcknowledgesNoDeposedLeader(t *testing.T) {
 		s.node2.cutPower()
 		s.startFromCopy(s.node3, oldCopy)
 		s.node3.confirmations.copyID = 0
-		require.NoError(t, s.node3.store.SetUncertainEnd())
+		s.node3.store.SetUncertainEnd()
 		s.healPartitions()
 		var violation error
 		lastIndex := s.node1.getSummary(s.g).LastIndex
