@@ -329,6 +329,7 @@ func TestForwardedStreamsContinueThroughLeaderChanges(t *testing.T) {
 			return response.Error.GetOutcome() == api.Outcome_OUTCOME_UNKNOWN
 		}
 		require.True(t, slices.ContainsFunc(responses[killNumber:], isLost), "the stream ended without a lost append")
+		waitForLeader(t, log)
 		stream, err = log.AppendStream(t.Context())
 		require.NoError(t, err)
 	} else {
@@ -364,6 +365,13 @@ func TestForwardedStreamsContinueThroughLeaderChanges(t *testing.T) {
 	require.Nil(t, subscriber.lastEvents["g"].Error)
 }
 
+func waitForLeader(t *testing.T, log api.LogClient) {
+	waitUntil(t, func(check *assert.CollectT) {
+		_, err := log.GetGroup(t.Context(), &api.GetGroupRequest{Group: "g"})
+		require.NoError(check, err)
+	})
+}
+
 func TestIdleForwardedStreamOutlivesItsLeader(t *testing.T) {
 	t.Parallel()
 	c := startForwardingCluster(testCaller{t: t}, devcluster.Config{})
@@ -372,10 +380,7 @@ func TestIdleForwardedStreamOutlivesItsLeader(t *testing.T) {
 	require.NoError(t, err)
 	require.Nil(t, appendPipelined(t, stream, 0, 1)[0].Error)
 	require.NoError(t, c.leader.Kill())
-	waitUntil(t, func(check *assert.CollectT) {
-		_, err := log.GetGroup(t.Context(), &api.GetGroupRequest{Group: "g"})
-		require.NoError(check, err)
-	})
+	waitForLeader(t, log)
 	require.Nil(t, appendPipelined(t, stream, 1, 2)[1].Error)
 }
 

@@ -7,17 +7,19 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/testing/devcluster"
 )
 
+// The nodes are processes, because the memory of so many streams would count against every node of the test process.
 func TestTailsAtTheStreamLimitBlockNoOtherCall(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, Config{})
-	leader, _ := c.createGroup(c.addresses[0], "g")
-	ctx, cancel := context.WithTimeout(withDirectRouting(t.Context()), 4*waitTimeout)
+	c := startForwardingCluster(testCaller{t: t}, devcluster.Config{})
+	ctx, cancel := context.WithTimeout(t.Context(), 4*waitTimeout)
 	defer cancel()
-	log := api.NewLogClient(c.dial(leader))
-	for range maxStreams {
-		subscriber := subscribe(ctx, t, log, "g")
+	log, subscribers := c.dialLog(c.leader), make([]*testSubscriber, maxStreams)
+	for index := range subscribers {
+		subscribers[index] = subscribe(ctx, t, log, "g")
+	}
+	for _, subscriber := range subscribers {
 		subscriber.receiveUntil(func() bool { return subscriber.lastEvents["g"] != nil })
 	}
 
