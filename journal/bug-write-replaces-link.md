@@ -6,6 +6,7 @@
 
 **Cause.** It renamed a new file over the path, whatever its type. `import --remaining` did the same to a link.
 
-**Fix.** Both replace the link's target, and refuse a file that is not regular.
+**Fix.** Both replace the link's target, and refuse a file that is not regular. An independent model reviewer showed that `/dev/stdout` then replaced
+the file to which the output was appended, so that file is refused too.
 
 **Test.** `localfile.TestDurableWriteReplacesNoLinkOrPipe`.

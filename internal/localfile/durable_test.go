@@ -25,6 +25,13 @@ func TestDurableWriteReplacesNoLinkOrPipe(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "new", string(content))
 	require.ErrorContains(t, WriteDurably(pipe, write), "not a regular file")
+
+	redirected, err := os.Open(target)
+	require.NoError(t, err)
+	defer redirected.Close()
+	defer func(previous *os.File) { os.Stdout = previous }(os.Stdout)
+	os.Stdout = redirected
+	require.ErrorContains(t, WriteDurably(link, write), "standard output")
 }
 
 func TestDurableWriteSurvivesPowerLoss(t *testing.T) {
