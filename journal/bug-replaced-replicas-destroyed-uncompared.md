@@ -16,6 +16,10 @@ describes its final log. A report could be older than the replica's last acknowl
 The first version also compared a replica that the recovery had read, if its successor became complete during the retirement. A test on a loaded
 machine then found a needless displaced group. `TestReplicaThatTheRecoveryHasReadIsDestroyedAfterALateRetirement` covers that.
 
+An independent model reviewer of this fix found three more cases. A recovered catalog left a replaced group its own name, and did not list one
+whose displaced name was taken: it now chooses a free displaced name (`TestRecoveredCatalogListsAReplacedGroupUnderAFreeDisplacedName`). A recovery right after
+`node mark-lost` ran before cluster version 4 was active: it now waits for that (`TestRecoveryWaitsForAVersionThatAllLiveStoresSupport`).
+
 | Rejected option | Reason |
 |---|---|
 | Store the description in the successor's log | The successor may be unreachable when the former replicas report. |

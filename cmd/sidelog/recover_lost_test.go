@@ -152,7 +152,7 @@ func TestRecoverGroupThatStoppedAtEntryWithoutIntactCopy(t *testing.T) {
 			}
 			waitForReplicas(t, sh, name)
 		}
-	}, damagedTail{"middle", 1, []string{"middle-record-1", "middle-record-2"}}, damagedTail{"last", 2, []string{"last-record-2"}})
+	}, damagedTail{"last", 2, []string{"last-record-2"}}, damagedTail{"middle", 1, []string{"middle-record-1", "middle-record-2"}})
 	devtest.KillNodes(t, cluster.Nodes...)
 	stdout, stderr, err := sh.tryRun("fsck", "--dir", cluster.Nodes[0].Directory)
 	require.Error(t, err)

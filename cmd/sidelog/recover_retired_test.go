@@ -36,7 +36,7 @@ func checkLossOfTheOnlyCopy(t *testing.T, losesMetaGroup bool) {
 		waitForReplicas(t, sh, "g")
 		status := sh.getGroupStatus("g")
 		formerID, addresses = status.GroupId, status.Replicas
-	}, damagedTail{"g", 1, []string{"damaged-record", "last"}})
+	}, damagedTail{"g", 1, []string{"damaged-record", "last-record"}})
 	nodes := slices.DeleteFunc(slices.Clone(cluster.Nodes), func(node *devcluster.Node) bool { return !slices.Contains(addresses, node.Address) })
 	countFormerFiles := func() int {
 		return len(listFiles(t, filepath.Dir(nodes[0].Directory), "node*", "side", fmt.Sprintf("g%d-*", formerID)))
@@ -73,6 +73,6 @@ func checkLossOfTheOnlyCopy(t *testing.T, losesMetaGroup bool) {
 		sh.markLost(recipient)
 	}
 	require.Len(t, runJSONLines[api.RecoverGroupResponse](sh, "recover", "group", "g", "--accept-data-loss", "--fill-lost"), 1)
-	requireSameBytes(t, payload+"last", sh.run("read", "g", "--raw"))
+	requireSameBytes(t, payload+"last-record", sh.run("read", "g", "--raw"))
 	waitUntil(t, "the former replicas are destroyed", func() bool { return countFormerFiles() == 0 })
 }

@@ -40,8 +40,14 @@ func startStoppedGroups(t *testing.T, config devcluster.Config, prepare func(she
 		time.Sleep(time.Duration(attempt) * time.Second) // The checkpoints come at fixed times after a start.
 		appendTails(sh, tails)
 		for _, tail := range tails {
-			lastOffset := tail.firstOffset + uint64(len(tail.records)) - 1
-			waitUntil(t, "every replica has the tail", func() bool { return countReplicasBeyond(tail, lastOffset) == len(holders[tail.group]) })
+			// A follower may apply the tail only just before its checkpoint, so this waits for the files.
+			for _, node := range holders[tail.group] {
+				waitUntil(t, "the replica has stored the tail", func() bool {
+					return slices.ContainsFunc(listFiles(t, node.Directory, "db/segment-*"), func(path string) bool {
+						return strings.Contains(readFile(t, path), tail.records[len(tail.records)-1])
+					})
+				})
+			}
 		}
 		devtest.KillNodes(t, cluster.Nodes...)
 		for _, tail := range tails {

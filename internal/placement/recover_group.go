@@ -217,7 +217,7 @@ func (l *leader) replaceGroup(ctx context.Context, request *api.RecoverGroupRequ
 	waitCtx, cancel := context.WithTimeout(ctx, recoveryWaitTimeout)
 	defer cancel()
 	_ = l.waitUntil(waitCtx, func(c *control.Controller) bool {
-		return c.HasRecoveryTarget(formerID, storeID) && c.CheckRetirementVersion() == nil
+		return c.HasRecoveryTarget(formerID, storeID) && c.CheckRetirementVersion() == nil && !c.IsVersionRising()
 	})
 	err := l.update(ctx, func(c *control.Controller) (err error) {
 		clone.Group = nil

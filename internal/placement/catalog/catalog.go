@@ -78,7 +78,10 @@ func (c *Catalog) Apply(mutation *metapb.Mutation) {
 	}
 	for _, group := range mutation.Groups {
 		groupID := group.Config.GroupId
-		if c.Groups[groupID] == nil && groupID != MetaGroupID {
+		if formerName := c.Groups[groupID].GetConfig().GetName(); formerName != group.Config.Name && groupID != MetaGroupID {
+			if c.groupIDs[formerName] == groupID {
+				delete(c.groupIDs, formerName)
+			}
 			c.groupIDs[group.Config.Name] = groupID
 			c.sortedNames = nil
 		}

@@ -45,6 +45,17 @@ func (c *Controller) CheckRetirementVersion() error {
 		"upgrade every running node, and start the others or mark them as lost", pb.ClusterVersion3, c.activeVersion)
 }
 
+// IsVersionRising reports whether every live store supports a later cluster version than the active one. A recovery
+// waits for it, because only cluster version 4 protects the records of returning stores.
+func (c *Controller) IsVersionRising() bool {
+	for _, s := range c.stores {
+		if s.live && s.status.GetSupportedVersion() <= c.activeVersion {
+			return false
+		}
+	}
+	return true
+}
+
 // KeepPredecessors keeps the replicas of the deleted groups formerIDs until groupID has enough copies.
 // It must precede the Plan that follows FinishRecovery.
 func (c *Controller) KeepPredecessors(groupID uint64, formerIDs []uint64) {
@@ -70,10 +81,13 @@ func (c *Controller) observeRetiredReplica(s *store, config *pb.Descriptor) {
 		c.dirtyGroups[successor.id] = successor
 		return
 	}
-	if hasSuccessor || c.canListRetiredGroups(s) {
+	if hasSuccessor {
 		c.observeReplacement(s, formerID)
 	}
-	c.adoptGroup(&pb.ReplicaSummary{Group: config}, max(c.activeVersion, s.status.GetClusterVersion()))
+	// If the successor's only copy is lost, the group keeps its name.
+	if c.adoptGroup(&pb.ReplicaSummary{Group: config}, max(c.activeVersion, s.status.GetClusterVersion())); c.canListRetiredGroups(s) {
+		c.retireGroup(c.groups[formerID])
+	}
 }
 
 func (t predecessorTable) setPredecessors(g *group, formerIDs []uint64) {

@@ -229,8 +229,13 @@ func (c *Controller) adoptGroup(replica *pb.ReplicaSummary, clusterVersion uint3
 	if c.groupsByName[config.Name] != nil && clusterVersion >= pb.ClusterVersion2 {
 		config = config.WithName(config.GetDisplacedName())
 	}
+	// Only a recovery of the group itself takes its displaced name.
+	if c.groupsByName[config.Name] != nil && clusterVersion >= pb.ClusterVersion4 {
+		config, c.replacedInheritedIDs[groupID] = config.WithName(c.chooseDisplacedName(config)), true
+	}
 	if target := c.chooseAdoptedTarget(config); c.groupsByName[config.Name] == nil {
 		c.setTarget(c.addGroup(config, target), target)
+		c.retireIfReplaced(c.groups[groupID])
 	}
 }
 

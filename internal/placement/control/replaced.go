@@ -122,15 +122,19 @@ func (c *Controller) listReplacedGroup(config *pb.Descriptor) {
 	successor := c.successors[config.GroupId]
 	c.updateReplacedLog(successor, config.GroupId)
 	c.predecessors.dropPredecessor(config.GroupId, &c.storeTable)
-	// The recovery of an earlier listing has taken that name.
-	name := config.GetDisplacedName()
-	for number := 2; c.groupsByName[name] != nil; number++ {
-		name = config.WithName(fmt.Sprintf("%.80s.%d", getOriginalName(config), number)).GetDisplacedName()
-	}
 	target := c.chooseAdoptedTarget(config)
-	g := c.addGroup(config.WithName(name), target)
+	g := c.addGroup(config.WithName(c.chooseDisplacedName(config)), target)
 	g.isRetired = true
 	c.setTarget(g, target)
+}
+
+// chooseDisplacedName adds a number if the recovery of an earlier listing has taken the group's displaced name.
+func (t *groupTable) chooseDisplacedName(config *pb.Descriptor) string {
+	name := config.GetDisplacedName()
+	for number := 2; t.groupsByName[name] != nil; number++ {
+		name = config.WithName(fmt.Sprintf("%.80s.%d", getOriginalName(config), number)).GetDisplacedName()
+	}
+	return name
 }
 
 func getOriginalName(config *pb.Descriptor) string {
@@ -153,13 +157,25 @@ func (c *Controller) canListRetiredGroups(s *store) bool {
 	return max(c.activeVersion, s.status.GetClusterVersion()) >= pb.ClusterVersion4
 }
 
-// retireIfReplaced retires an adopted group that observeReplacement has named. g may be nil.
+// retireIfReplaced retires an adopted group that observeReplacement has named, and frees its name for its successor. g may be nil.
 func (c *Controller) retireIfReplaced(g *group) {
-	if g == nil || g.isRetired || !c.replacedInheritedIDs[g.id] {
+	if g == nil || !c.replacedInheritedIDs[g.id] {
 		return
 	}
-	g.isRetired, c.dirtyGroups[g.id] = true, g
-	c.scheduleGroupRemoval(g)
+	if pb.ParseDisplacedName(g.config.Name) != g.id {
+		delete(c.groupsByName, g.config.Name)
+		g.config = g.config.WithName(c.chooseDisplacedName(g.config))
+		c.groupsByName[g.config.Name], c.dirtyGroups[g.id] = g, g
+	}
+	c.retireGroup(g)
+}
+
+// retireGroup accepts a nil g.
+func (c *Controller) retireGroup(g *group) {
+	if g != nil && !g.isRetired {
+		g.isRetired, c.dirtyGroups[g.id] = true, g
+		c.scheduleGroupRemoval(g)
+	}
 }
 
 func (t *groupTable) isRetired(groupID uint64) bool {

@@ -140,3 +140,35 @@ func TestReplicaThatTheRecoveryHasReadIsDestroyedAfterALateRetirement(t *testing
 	require.Equal(t, map[uint64]bool{1: false}, f.completeRemovals(former.GroupId))
 	require.Nil(t, f.committed.FindGroup(former.GetDisplacedName()))
 }
+
+func TestRecoveredCatalogListsAReplacedGroupUnderAFreeDisplacedName(t *testing.T) {
+	stores := []uint64{1, 2, 3}
+	former, successor := catalog.NewDescriptor(2, "g", stores), catalog.NewDescriptor(3, "g", stores)
+	for _, isNameTaken := range []bool{false, true} {
+		f, expectedName := newRecoveryFixture(catalog.NewMetaDescriptor(1, 1)), "g.displaced-2"
+		f.activeVersion = pb.ClusterVersion4
+		if isNameTaken {
+			f.reportReplicas(1, successor, catalog.NewDescriptor(4, expectedName, stores))
+			f.AdoptFormerGroups([]*pb.Descriptor{former})
+			expectedName = "g.2.displaced-2"
+		} else {
+			f.reportReplicas(1, former)
+			f.observeReplacement(f.stores[2], former.GroupId)
+		}
+		f.reportReplicas(2, successor)
+		require.True(t, f.committed.FindGroup(expectedName).GetIsRetired())
+		require.Equal(t, successor.GroupId, f.committed.FindGroup("g").GetConfig().GetGroupId())
+	}
+}
+
+func TestRecoveryWaitsForAVersionThatAllLiveStoresSupport(t *testing.T) {
+	f, _ := newReplacementFixture(t)
+	for _, s := range f.stores {
+		s.status.SupportedVersion = pb.ClusterVersion4
+	}
+	require.False(t, f.IsVersionRising())
+	f.activeVersion = pb.ClusterVersion3
+	require.True(t, f.IsVersionRising())
+	f.stores[1].status.SupportedVersion = pb.ClusterVersion3
+	require.False(t, f.IsVersionRising())
+}
