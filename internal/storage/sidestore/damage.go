@@ -116,7 +116,7 @@ func (s *Store) Verify(ctx context.Context, reference Reference) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	// An unreferenced name was not checked, but could be referenced again.
-	if wasDamaged && state.generation == generation && len(references) == len(state.links) {
+	if wasDamaged && !state.hasMissingName && state.generation == generation && len(references) == len(state.links) {
 		delete(s.damaged, state)
 	}
 	return nil
@@ -151,5 +151,6 @@ func (s *Store) repairLocked(state *payloadState, freshName string) error {
 	delete(s.stagedNames, temporaryName)
 	delete(s.damaged, state)
 	state.generation++
+	state.hasMissingName = false
 	return nil
 }

@@ -1,10 +1,14 @@
 package sidestore
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"time"
 )
+
+// missingFileTimeout is how long Link waits for the repair of a file that it finds missing.
+const missingFileTimeout = 30 * time.Second
 
 // Link asks for one reference to Payload under Name.
 type Link struct {
@@ -23,6 +27,8 @@ func (f DurableFile) Name() FileName { return f.name }
 // reference per element (I1). The callers keep their pins. It waits for space, as the commit would. On an error it adds
 // no reference.
 //
+// A missing file counts as damage, and Link waits until a repair has made its name durable.
+//
 // A name may already be referenced with the same payload, or be unreferenced
 // with any content. The directory is synced even then, because an earlier call
 // may have created the name without having synced it yet.
@@ -32,7 +38,38 @@ func (s *Store) Link(links []Link) ([]DurableFile, error) {
 	}
 	files, damaged, err := s.linkAndSync(links)
 	s.reportDamage(damaged)
-	return files, err
+	if len(damaged) == 0 {
+		return files, err
+	}
+	if err := s.waitForMissingFiles(links); err != nil {
+		return nil, err
+	}
+	return files, nil
+}
+
+// waitForMissingFiles releases the references of links if it fails.
+func (s *Store) waitForMissingFiles(links []Link) error {
+	ctx, cancel := context.WithTimeout(s.ctx, missingFileTimeout)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.ioDone.Broadcast()
+	})()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for {
+		index := slices.IndexFunc(links, func(link Link) bool { return link.Payload.state.hasMissingName })
+		if index < 0 {
+			return nil
+		} else if ctx.Err() != nil {
+			for _, link := range links {
+				s.releaseLocked(link.Name)
+			}
+			return fmt.Errorf("link %s: the file is missing, and was not repaired within %v: %w", links[index].Name, missingFileTimeout, context.Cause(ctx))
+		}
+		s.ioDone.Wait()
+	}
 }
 
 func (s *Store) linkAndSync(links []Link) (files []DurableFile, damaged []Reference, err error) {
@@ -109,7 +146,11 @@ func (s *Store) createLinkLocked(state *payloadState, name FileName) error {
 	err := s.runIOLocked(&state.busy, func() error {
 		return s.RetryWhileFull(func() error { return operation(s.getPath(source), s.getPath(name.String())) })
 	})
-	if err != nil {
+	if isMissing(err) {
+		// Only a referenced name is repaired, so the link stays.
+		s.logger.Error("side file is damaged", "group", state.key.groupID, "error", err)
+		s.damaged[state], state.hasMissingName = struct{}{}, true
+	} else if err != nil {
 		// After an I/O error the name may or may not exist.
 		delete(s.links, name)
 		s.queueUnlinkLocked(&orphan{name: name.String()})

@@ -34,8 +34,10 @@ type payloadState struct {
 	// generation counts repairs. A read error from an earlier generation says
 	// nothing about the current file.
 	generation uint64
-	skipsGrace bool
-	graceTimer *time.Timer
+	// hasMissingName means that Link could not create a name, which the next repair does. The payload is damaged until then.
+	hasMissingName bool
+	skipsGrace     bool
+	graceTimer     *time.Timer
 	// releaseTime is when the last reference was dropped. It is zero for a payload that has one or never had one.
 	releaseTime time.Time
 	reads       []*chunkSource
