@@ -15,7 +15,7 @@ compactions may while the Compactor runs one to free space. It grows only from s
 | Excise the group's range | Not built. A table's file stays until all of its ranges are gone. |
 | A ballast that only compactions use | The first version hung: the output took the last step, and the MANIFEST edit waited for space. That write may use it too. |
 
-**Cost.** That much less of the file system is usable. It does not count against `--max-disk`.
+**Cost.** That much less of the file system is usable. It does not count against `--max-disk`. The file needs format 4.
 
 **Limit.** On a disk of less than 384 memtables, a compaction whose live output exceeds a sixteenth of the disk still needs free space.
 

@@ -31,7 +31,7 @@ An independent model tester of that version lost a record in three more ways, on
 |---|---|---|
 | The first 4 KiB of a longer last frame read as zeros. | The replay looked at only that page. | `segmentlog.TestFrameWithAZeroedFirstPageIsADiscardedFrame` |
 | Two voters of five are old copies. | Pre-votes that covered every quorum were enough, so each copy counted the other's. | `node.TestTwoUncertainEndsOfFiveVotersLoseNoAcknowledgedRecord` |
-| A waiting node goes back to 9e0eb49 and is upgraded again. | That release clears `has_uncertain_end` while replicas await handshakes, and only the first start set it. | `node.TestCopyThatRanAnEarlierReleaseLosesNoAcknowledgedRecord` |
+| 9e0eb49 has started an old copy once before the upgrade. | Only the start that found the copy set `has_uncertain_end`. | `node.TestCopyThatRanAnEarlierReleaseLosesNoAcknowledgedRecord` |
 
 ## Cost
 
@@ -50,6 +50,7 @@ All of it ends with format 4.
 |---|---|---|
 | The last frame of 9e0eb49 reads as zeros or is cut off. | The disk is byte for byte that of a plain kill before the write, after which a majority must elect. | `node.TestZeroedLastFrameOfAnEarlierReleaseLosesNoAcknowledgedRecord` |
 | Below cluster version 4, a copy follows a deposed leader, or asks the voters of an outdated configuration. | That version has no message with which a follower can ask for the others' terms and configurations. | `simulation.TestOldCopyBelowVersion4AcknowledgesNoDeposedLeader` |
+| 9e0eb49 has saved the handshakes of an old copy, which is upgraded before it has caught up. | The directory equals that of a copy that has caught up, whose restart must not wait. | `node.TestCopyThatAnEarlierReleaseConfirmedLosesNoAcknowledgedRecord` |
 | A frame that the new binary tore, or a restart before all replicas have caught up, makes a majority wait. | Format 3 holds neither a frame's writer nor a bound. | `node.TestTornFrameOfThisReleaseInFormat3NeedsNoConfirmation`, `TestRestartWithAnUncertainEndKeepsTheCaughtUpGroupsAvailable` |
 
 ## Tests

@@ -245,6 +245,18 @@ func TestCopyThatRanAnEarlierReleaseLosesNoAcknowledgedRecord(t *testing.T) {
 	})
 }
 
+// That release saves both handshakes before the copy has caught up. The directory then equals that of a copy that has.
+func TestCopyThatAnEarlierReleaseConfirmedLosesNoAcknowledgedRecord(t *testing.T) {
+	runVersion3Cluster(t, func(t *testing.T, c *testCluster) {
+		storeIDs := []uint64{c.nodes[0].StoreID(), c.nodes[1].StoreID()}
+		g, n := c.loseLastFrame(make([]byte, 16)), c.nodes[2]
+		n.start()
+		require.NoError(t, n.directory.UpdateRecord(func(r *identity.Record) { r.IsCopy, r.ConfirmedBy = true, storeIDs }))
+		n.stop()
+		knownbug.ExpectFailure(t, "An old copy that release 9e0eb49 has confirmed counts as current", g.findLeaderWithoutHolder(n.start))
+	})
+}
+
 func TestTwoUncertainEndsOfFiveVotersLoseNoAcknowledgedRecord(t *testing.T) {
 	runVersion3ClusterOfSize(t, 5, func(_ *testing.T, c *testCluster) {
 		g := c.createGroupOn(c.nodes)

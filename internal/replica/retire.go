@@ -4,7 +4,6 @@ import (
 	"errors"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
@@ -18,7 +17,7 @@ var errRetired = errors.New("a recovery has replaced the group")
 func (s *Set) Retire(groupID uint64, done func()) {
 	r := s.replicas[groupID]
 	if r == nil {
-		s.Remove(groupID, pb.ReplacedTombstone, done)
+		s.Remove(groupID, s.Store.GetReplacedTombstone(), done)
 		return
 	}
 	r.runIsolated(r.process)
@@ -32,7 +31,7 @@ func (s *Set) Retire(groupID uint64, done func()) {
 		stored, err := r.log.Reload()
 		if err != nil {
 			s.Logger.Error("cannot keep the log of a replaced group", "group_id", groupID, "error", err)
-			s.Remove(groupID, pb.ReplacedTombstone, done)
+			s.Remove(groupID, s.Store.GetReplacedTombstone(), done)
 			return
 		}
 		r.log, stored.Checkpoint.IsRetired = stored.Log, true

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/milvale/sidelog/internal/memory"
+	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/storage/segmentlog"
@@ -68,6 +69,14 @@ func (s *Store) openSegments(directory string) (err error) {
 
 func (s *Store) canUseFormat4() bool {
 	return s.config.CanUseFormat4 != nil && s.config.CanUseFormat4()
+}
+
+// GetReplacedTombstone returns pb.ReplacedTombstone, or below format 4 the tombstone of a deleted group.
+func (s *Store) GetReplacedTombstone() uint64 {
+	if s.canUseFormat4() {
+		return pb.ReplacedTombstone
+	}
+	return math.MaxUint64
 }
 
 // getVolume returns nil for a store that was opened without side files.
