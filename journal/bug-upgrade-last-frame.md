@@ -40,7 +40,7 @@ All of it ends with format 4.
 - After a crash of 9e0eb49, a voter of three may not vote while another is down, because the stale bytes of a recycled segment look like a torn frame.
   A clean stop causes no wait.
 - A frame that the new binary tore causes the same wait. That takes a power loss, or a kill inside the write call of a frame of several pages.
-- A restart before all replicas of such a store have caught up forgets the bounds of all of them.
+- A restart before all replicas of such a store have caught up, or a kill within a second after that, forgets the bounds of all of them.
 - Removing `is_copy` after a torn frame takes effect only once a peer has answered the waiting node. Only `confirmed_by` tells that edit from a crash of 9e0eb49.
 - New segments make commits slower than recycled ones.
 

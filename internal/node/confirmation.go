@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"sync/atomic"
@@ -56,6 +57,29 @@ func (n *Node) describeUnconfirmed() (replicaCount uint64, awaitedAddresses []st
 	return unconfirmed.OverdueCount, slices.Compact(awaitedAddresses)
 }
 
+func (n *Node) collectUnconfirmed(ctx context.Context) (*replica.UnconfirmedReplicas, error) {
+	parts, err := queryAllWorkers(ctx, n.workers, (*replica.Set).DescribeUnconfirmed)
+	total := &replica.UnconfirmedReplicas{}
+	for _, part := range parts {
+		total.Count, total.OverdueCount = total.Count+part.Count, total.OverdueCount+part.OverdueCount
+		total.AwaitedStoreIDs = append(total.AwaitedStoreIDs, part.AwaitedStoreIDs...)
+	}
+	return total, err
+}
+
+// clearUncertainEndBeforeStop covers the replicas that have caught up since the last check, which the next start would make wait again.
+func (n *Node) clearUncertainEndBeforeStop() {
+	// An earlier check proves that all replicas are loaded.
+	if n.confirmation.unconfirmed.Load() == nil || !n.store.HasUncertainEnd() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(n.ctx, confirmationCheckInterval)
+	defer cancel()
+	if total, err := n.collectUnconfirmed(ctx); err == nil && total.Count == 0 {
+		_ = n.store.ClearUncertainEnd(func(write *logstore.Write) error { return n.writer.Commit(ctx, write) }) // A failure costs only that wait.
+	}
+}
+
 // newConfirmationChecker returns a step that saves the confirmations, and logs which replicas wait.
 func (n *Node) newConfirmationChecker() func() error {
 	var warningTime time.Time
@@ -63,14 +87,9 @@ func (n *Node) newConfirmationChecker() func() error {
 	commit := func(write *logstore.Write) error { return n.writer.Commit(n.ctx, write) }
 	return func() error {
 		saveErr := n.confirmation.peers.Save(commit)
-		parts, err := queryAllWorkers(n.ctx, n.workers, (*replica.Set).DescribeUnconfirmed)
+		total, err := n.collectUnconfirmed(n.ctx)
 		if err != nil {
 			return err
-		}
-		total := &replica.UnconfirmedReplicas{}
-		for _, part := range parts {
-			total.Count, total.OverdueCount = total.Count+part.Count, total.OverdueCount+part.OverdueCount
-			total.AwaitedStoreIDs = append(total.AwaitedStoreIDs, part.AwaitedStoreIDs...)
 		}
 		n.confirmation.unconfirmed.Store(total)
 		if replicaCount, addresses := n.describeUnconfirmed(); replicaCount > 0 && time.Since(warningTime) >= confirmationLogInterval {

@@ -222,6 +222,7 @@ func (n *Node) start(contents *logstore.Contents) error {
 // Close stops the node without handing over its leaderships; see Drain.
 func (n *Node) Close() (err error) {
 	n.closeOnce.Do(func() {
+		n.clearUncertainEndBeforeStop()
 		n.stop(errClosed)
 		if n.files != nil {
 			n.files.StopWaitingForSpace()

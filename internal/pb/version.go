@@ -31,7 +31,7 @@ const (
 	// An unreachable voter becomes a learner before its replacement votes, and the descriptor names it.
 	// A store keeps the IDs of its damaged replicas.
 	// A store keeps a tail file for its segment log, and the synced lengths and checksums of its MANIFESTs and tables.
-	// store.json names the mount of the last start, and the directory has an inode ballast. A store that may be an old copy
+	// store.json names the mount of the last start, and the directory has an inode and a compaction ballast. A store that may be an old copy
 	// or disk image asks the voters for their logs (log queries), and keeps its confirmations in the main store.
 	// The answer to a report names the next group ID.
 	// The catalog records what a recovery has kept of a group, and a backup the generation of the meta group.

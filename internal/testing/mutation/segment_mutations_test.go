@@ -63,7 +63,7 @@ var segmentMutations = []mutation{
 	},
 	{
 		"frame-after-damage", "storage/segmentlog/replay.go",
-		[]edit{{"offset+int64(start)); isValid {", "offset+int64(start)); isValid && false {"}},
+		[]edit{{"isValid && headerOffset > offset {", "isValid && false {"}},
 		test{"storage/segmentlog", "TestInvalidFrameBeforeValidOneIsDamage"},
 	},
 	{
