@@ -16,5 +16,9 @@ When they meet, the higher generation adopts the other's groups.
 **Still open.** The generations can be equal if the sides know different stores, or one side recovers twice. Without communication, only a number
 as wide as a store ID is unique.
 
+The higher generation can also be the abandoned one. If it hears of a recovered group before the tombstone of the former group, it lists the recovered
+one under its displaced name, and a revoked name cannot be given back. No record is lost.
+
 **Tests.** `sidelog.TestMetaRecoveriesThatCannotReachEachOtherGetDifferentGenerations`. Expected to fail:
-`placement.TestMetaRecoveriesThatKnowDifferentStoresGetDifferentGenerations`.
+`placement.TestMetaRecoveriesThatKnowDifferentStoresGetDifferentGenerations` and
+`control.TestSuccessorKeepsItsNameIfItIsReportedBeforeTheTombstoneOfItsPredecessor`.

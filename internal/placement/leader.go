@@ -263,6 +263,9 @@ func (l *leader) receiveReport(ctx context.Context, request *metapb.ReportReques
 		}
 		response.MetaAddresses = s.catalog.BuildRoute(c.GetConfig(catalog.MetaGroupID)).Replicas
 	})
+	if api.GetCode(err) == api.Code_CODE_UPGRADE_REQUIRED {
+		l.revokeRefusedNames(ctx, request.Status)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -81,6 +81,27 @@ func (s *Service) revokeNames(ctx context.Context, request *metapb.ReportRequest
 	return nil
 }
 
+// revokeRefusedNames revokes the lost names on a node whose release is too old to report, because it keeps serving its groups.
+// Its refused report has only the first page of its replicas. It repeats that report, so a failure needs no retry.
+func (l *leader) revokeRefusedNames(ctx context.Context, status *api.NodeStatus) {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout/2) // The node must still receive the refusal.
+	defer cancel()
+	peer, err := l.service.connections.getPeer(status.Address)
+	if err != nil {
+		return
+	}
+	recipient := l.service.buildRecipient(status.StoreId)
+	response, _ := peer.ListReplicas(ctx, &metapb.ListReplicasRequest{Recipient: recipient}) // nil if unreachable
+	var groupIDs []uint64
+	var round uint64
+	l.inspect(func(c *control.Controller) {
+		groupIDs, round = c.ListLostNames(response.GetReplicas()), l.plannedRound+1
+	})
+	if len(groupIDs) > 0 && l.waitForRound(ctx, round) == nil {
+		_, _ = peer.RevokeNames(ctx, &metapb.RevokeNamesRequest{Recipient: recipient, GroupIds: groupIDs})
+	}
+}
+
 // relayRevocations repeats until each store has answered or counts as dead.
 func (s *Service) relayRevocations(addresses map[uint64]string, groupIDs []uint64) {
 	ctx, cancel := context.WithTimeout(s.ctx, s.config.DeadAfter)

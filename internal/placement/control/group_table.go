@@ -75,6 +75,16 @@ func (t *groupTable) IsDeleted(groupID uint64) bool {
 	return groupID > catalog.MetaGroupID && groupID < t.nextGroupID && t.groups[groupID] == nil && !t.reservedIDs[groupID]
 }
 
+// ListLostNames returns the groups of the replicas that answer to a name that they have lost.
+func (t *groupTable) ListLostNames(replicas []*pb.ReplicaSummary) (groupIDs []uint64) {
+	for _, replica := range replicas {
+		if t.hasLostName(replica) {
+			groupIDs = append(groupIDs, replica.Group.GetGroupId())
+		}
+	}
+	return groupIDs
+}
+
 // hasLostName reports whether the replica answers to a name that the catalog
 // does not give to its group (I11). A replica that has applied its deletion answers to none.
 func (t *groupTable) hasLostName(replica *pb.ReplicaSummary) bool {

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/metapb"
+	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 // newReplacementFixture returns the configuration of a group on the stores 1 to 3, at cluster version 4.
@@ -171,4 +173,20 @@ func TestRecoveryWaitsForAVersionThatAllLiveStoresSupport(t *testing.T) {
 	require.True(t, f.IsVersionRising())
 	f.stores[1].status.SupportedVersion = pb.ClusterVersion3
 	require.False(t, f.IsVersionRising())
+}
+
+func TestSuccessorKeepsItsNameIfItIsReportedBeforeTheTombstoneOfItsPredecessor(t *testing.T) {
+	f, stores := newRecoveryFixture(catalog.NewMetaDescriptor(3, 1)), []uint64{1, 2, 3}
+	f.activeVersion = pb.ClusterVersion4
+	former, successor := catalog.NewDescriptor(2, "g", stores), catalog.NewDescriptor(catalog.GenerationStride, "g", stores)
+	f.reportReplicas(1, former)
+	f.stores[2].status.ClusterVersion = pb.ClusterVersion4
+	f.observeReplica(f.stores[2], &pb.ReplicaSummary{Group: successor, ReplicaId: 2})
+	f.observeReplacement(f.stores[3], former.GroupId)
+	f.reportReplicas(3, successor)
+	var violation error
+	if name := f.committed.Groups[successor.GroupId].Config.Name; name != "g" {
+		violation = fmt.Errorf("the recovered group is listed as %q", name)
+	}
+	knownbug.ExpectFailure(t, "A node that returns with an abandoned meta recovery can rename recovered groups", violation)
 }
