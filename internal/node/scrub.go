@@ -100,7 +100,7 @@ func (s *scrubber) scrubMainStore() error {
 		s.logger.Error("found a damaged index table", "table", table)
 	}
 	suspects, err := s.store.ScrubSegments(pacer.waitForBytes)
-	return errors.Join(indexErr, err, s.checkSuspects(suspects))
+	return errors.Join(indexErr, err, s.checkSuspects(suspects, "found_by", "scrub"))
 }
 
 // scrubDamagedSegments finds the other damaged entries of each segment in which a read has failed.
@@ -111,10 +111,10 @@ func (s *scrubber) scrubDamagedSegments() error {
 }
 
 // checkSuspects reports the suspects that are damaged. It returns the first error.
-func (s *scrubber) checkSuspects(suspects map[uint64][]*pb.EntryRange) (firstErr error) {
+func (s *scrubber) checkSuspects(suspects map[uint64][]*pb.EntryRange, logAttributes ...any) (firstErr error) {
 	for groupID, ranges := range suspects {
 		damaged, err := s.findDamage(groupID, mergeRanges(ranges))
-		s.damagedEntries.reportRanges(groupID, damaged, "found_by", "scrub")
+		s.damagedEntries.reportRanges(groupID, damaged, logAttributes...)
 		firstErr = cmp.Or(firstErr, err)
 	}
 	return firstErr
