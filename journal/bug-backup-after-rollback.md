@@ -7,7 +7,7 @@ the group, and `prune` removed its last copy.
 
 **Cause.** A missing name counted as deleted unless the meta group had been recovered.
 
-**Fix.** It also keeps its copy if the catalog has not issued its ID, or lists that ID under another name. The next run inherits that verdict.
+**Fix.** It also keeps its copy if the catalog has not issued its ID, or lists that ID under another name. Later runs [inherit that verdict](bug-backup-forgets-lost-group.md).
 
 **Open.** A rolled-back catalog issues IDs again. If the group that takes the ID is deleted before a backup has noticed the loss, or
 the caller may not list it, the lost group still counts as deleted. To tell them apart, the catalog would have to keep a record of every deletion.

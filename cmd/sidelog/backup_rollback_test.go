@@ -48,6 +48,44 @@ func TestBackupKeepsGroupsThatARollbackHasLost(t *testing.T) {
 	sh.run("backup", directory)
 }
 
+func TestBackupRemembersALostGroup(t *testing.T) {
+	t.Parallel()
+	for name, reportLoss := range map[string]func(sh shell, directory string){
+		"after a run that does not select it": func(sh shell, directory string) {
+			sh.requireFailure("2 failed: lost-1 lost-2", "backup", directory)
+			sh.run("backup", directory, "kept")
+		},
+		"after a run that adds no generation": func(sh shell, directory string) {
+			sh.requireFailure("no generation was added", "backup", directory, "--prefix", "lost-")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sh, directory := rollBackAfterBackup(t)
+			reportLoss(sh, directory)
+			sh.run("generation", "prune", directory, "--keep-last", "1")
+			for range 2 {
+				sh.run("group", "create", "takes-the-id")
+				sh.run("group", "delete", "takes-the-id")
+			}
+			sh.requireFailure("2 failed: lost-1 lost-2", "backup", directory)
+			sh.run("generation", "prune", directory, "--keep-last", "1")
+			sh.run("restore", directory, "lost-1")
+			require.Equal(t, "saved\n", sh.run("read", "lost-1"))
+
+			// After a new copy or --accept-replaced, the deletion of a group of that name is an ordinary one.
+			sh.requireFailure("1 failed: lost-2", "backup", directory)
+			sh.run("group", "delete", "lost-1")
+			sh.requireFailure("1 failed: lost-2", "backup", directory)
+			sh.run("backup", directory, "--accept-replaced")
+			sh.run("group", "create", "lost-2")
+			sh.run("backup", directory)
+			sh.run("group", "delete", "lost-2")
+			sh.run("backup", directory)
+		})
+	}
+}
+
 func TestBackupAfterARollbackAndTheDeletionOfAReusedID(t *testing.T) {
 	t.Parallel()
 	sh, directory := rollBackAfterBackup(t)

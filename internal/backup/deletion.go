@@ -27,24 +27,20 @@ func (r *saveRun) dropDeletedGroups(ctx context.Context) GroupErrors {
 	if err == nil {
 		listedIDs, err = callWithTimeout(ctx, r.options.Timeout, r.listGroupIDs)
 	}
-	previousCauses := map[string]string{}
-	for _, failure := range r.previous.GetFailures() {
-		previousCauses[failure.Group] = failure.Cause
-	}
 	for _, name := range names {
 		saved := r.copies[name]
+		isLost, markerError := r.directory.hasLossMarker(name)
 		switch groupID := saved.Status.GetGroupId(); {
 		case r.options.AcceptReplaced && err == nil:
 			delete(r.copies, name)
-		case previousCauses[name] == errUnknownToCatalog.Error():
-			// Since the previous run, another group may have taken the ID and been deleted.
+		case isLost:
 			failures[name] = errUnknownToCatalog
-		case err != nil:
-			failures[name] = fmt.Errorf("confirm its deletion: %w", err)
+		case err != nil || markerError != nil:
+			failures[name] = fmt.Errorf("confirm its deletion: %w", errors.Join(err, markerError))
 		case getMetaGeneration(saved) < cluster.MetaGeneration:
 			failures[name] = errors.New("the recovered meta group does not list it, so it may have been lost; restore it, or pass --accept-replaced to leave it out")
 		case saved.Generation != format1Generation && (listedIDs[groupID] || (cluster.NextGroupId != 0 && groupID >= cluster.NextGroupId)):
-			failures[name] = errUnknownToCatalog
+			failures[name] = errors.Join(errUnknownToCatalog, r.directory.writeLossMarker(name))
 		default:
 			delete(r.copies, name)
 		}

@@ -3,6 +3,7 @@
 // A backup directory belongs to one cluster:
 //
 //	_generations/<number>.generation            the manifest of one run
+//	_generations/<digest of a name>.lost        marks a group that a rollback has lost
 //	_data/<group ID>/<digest>.records           up to 4 MiB of consecutive records
 //	_data/<group ID>/<digest>.keys              consecutive key records
 //	_data/<group ID>/<offset>-<digest>.payload  the bytes of one sideloaded record

@@ -188,6 +188,9 @@ func (r *saveRun) commitGeneration(listError error, failures GroupErrors) error 
 		return errors.Join(fmt.Errorf("commit generation %d: %w", generation.Number, err), cause)
 	}
 	r.result.Generation = generation.Number
+	if err := r.removeLossMarkers(); err != nil {
+		r.result.Warnings = append(r.result.Warnings, fmt.Sprintf("obsolete %s files were not removed: %v", lossMarkerSuffix, err))
+	}
 	if count := r.countDeletedGroups(); count > 0 {
 		r.result.Warnings = append(r.result.Warnings, fmt.Sprintf("%d groups no longer exist; their last copies are in generation %d", count, r.previous.Number))
 	}
