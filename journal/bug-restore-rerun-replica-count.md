@@ -6,6 +6,7 @@
 
 **Cause.** The first run finished the restore, and a rerun checked only the offsets of a finished one.
 
-**Fix.** A rerun raises a count that is below the saved one, or fails. It leaves a higher one, which only an operator can have set.
+**Fix.** A rerun fails if the count is below the saved one. It accepts a higher one, which only an operator can have set.
+A first fix raised the count, and so undid an operator's later resize from 5 to 3, as an independent model reviewer of the backup fixes noticed.
 
 **Test.** `backup.TestRestoreResizesAnUnusedGroup`.

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"archive/zip"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -48,4 +50,13 @@ func TestFullRestoreBringsBackRevocationsAndDefaultRetention(t *testing.T) {
 	require.NoError(t, err, stderr)
 	require.Contains(t, stderr, "was not restored, because the cluster already has groups")
 	require.Equal(t, keepAll, c.runAsAdmin("retention", "get"))
+
+	c.Kill()
+	startEmptyCluster()
+	archive, err := zip.OpenReader("../../internal/backup/testdata/format1.zip")
+	require.NoError(t, err)
+	defer archive.Close()
+	require.NoError(t, os.CopyFS(directory, archive))
+	c.runAsAdmin("restore", directory, "--generation", "0")
+	c.shell.requireFailure("revoked", c.withCertificate("leaked", "read", "events")...)
 }

@@ -54,11 +54,7 @@ func (r *groupRestorer) restoreCopy(ctx context.Context, name string) error {
 	r.usesMarker = hasMarker || (r.usesMarker && !hasSameID)
 	switch {
 	case hasSameID && status.Restore.Finished:
-		// The earlier run may have had too few nodes. A higher count was set after that run.
-		if err := r.checkFinishedRestore(status); err != nil || getReplicaCount(r.group, status) > r.getSavedReplicaCount() {
-			return err
-		}
-		return explainResizeError(r.restoreReplicaCount(ctx, status))
+		return r.checkFinishedRestore(status)
 	case hasSameID || hasMarker:
 	case isBeingRestored(status):
 		return fmt.Errorf("group %s holds an unfinished restore of another copy; rerun that one (--generation), or delete the group", name)
@@ -155,6 +151,10 @@ func (r *groupRestorer) checkFinishedRestore(status *api.GroupStatus) error {
 	}
 	if isTruncated {
 		r.addWarning("group %s was restored earlier, and its retention has dropped the records below offset %d since", status.Group, status.FirstOffset)
+	}
+	// The earlier run had too few nodes, or an operator has lowered the count since. Only an operator sets a higher one.
+	if count, expected := getReplicaCount(r.group, status), r.getSavedReplicaCount(); count < expected {
+		return explainResizeError(fmt.Errorf("it has %d replicas, and the backup %d; 'sidelog group set --replicas' changes the count", count, expected))
 	}
 	return nil
 }

@@ -100,6 +100,18 @@ func TestRestoreResizesAnUnusedGroup(t *testing.T) {
 		_, err = cluster.AddNode(t.Context())
 		require.NoError(t, err)
 	}
+	// A rerun neither accepts a lower count nor undoes an operator's resize.
+	requireUnchangedCount := func() {
+		_, err := f.tryRestore(RestoreOptions{})
+		require.ErrorContains(t, err, "it has 3 replicas, and the backup 5")
+		require.EqualValues(t, 3, f.openGroup("source").GetRoute().ReplicaCount)
+	}
+	requireUnchangedCount()
+	_, err = small.SetReplicaCount(t.Context(), 5)
+	require.NoError(t, err)
 	f.restoreGroups(RestoreOptions{})
 	require.EqualValues(t, 5, f.openGroup("source").GetRoute().ReplicaCount)
+	_, err = small.SetReplicaCount(t.Context(), 3)
+	require.NoError(t, err)
+	requireUnchangedCount()
 }

@@ -51,13 +51,12 @@ func (r *saveRun) fetchSettings(ctx context.Context) (*backuppb.ClusterSettings,
 
 // restoreSettings precedes the groups, so that no revoked certificate can ever read them.
 func (r *Restore) restoreSettings(ctx context.Context) error {
-	if r.generation.Number == format1Generation {
-		return nil
-	}
 	settings, isOtherCluster := r.generation.Settings, r.generation.ClusterId != r.cluster.ClusterId
-	if isOtherCluster && settings == nil {
+	switch {
+	case !isOtherCluster, r.generation.Number == format1Generation: // Format 1 names no cluster.
+	case settings == nil:
 		r.addWarning("generation %d has no revocations and no default retention; repeat 'cert revoke' and 'retention set'", r.generation.Number)
-	} else if isOtherCluster && settings.Generation != r.generation.Number {
+	case settings.Generation != r.generation.Number:
 		r.addWarning("generation %d has the revocations and the default retention of generation %d; repeat any later change", r.generation.Number, settings.Generation)
 	}
 	err := r.restoreRevocations(ctx)
