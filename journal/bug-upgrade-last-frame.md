@@ -33,6 +33,9 @@ An independent model tester of that version lost a record in three more ways, on
 | Two voters of five are old copies. | Pre-votes that covered every quorum were enough, so each copy counted the other's. | `node.TestTwoUncertainEndsOfFiveVotersLoseNoAcknowledgedRecord` |
 | 9e0eb49 has started an old copy once before the upgrade. | Only the start that found the copy set `has_uncertain_end`. | `node.TestCopyThatRanAnEarlierReleaseLosesNoAcknowledgedRecord` |
 
+A reading of the code found that the write which ends the uncertainty could overtake a replica's catch-up. It now waits until that is durable
+(`node.TestUncertainEndLastsUntilTheCatchUpIsDurable`).
+
 ## Cost
 
 All of it ends with format 4.

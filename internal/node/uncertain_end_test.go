@@ -286,3 +286,22 @@ func TestOperatorAcceptsAnUncertainEnd(t *testing.T) {
 		require.False(t, n.store.HasUncertainEnd())
 	})
 }
+
+// The leader's entry follows a payload whose link is slow, so it is in the log long before it is durable.
+func TestUncertainEndLastsUntilTheCatchUpIsDurable(t *testing.T) {
+	runVersion3Cluster(t, func(t *testing.T, c *testCluster) {
+		const linkDelay = 10 * confirmationCheckInterval
+		g, n := c.createGroup(), c.nodes[2]
+		n.crashWithTornFrame()
+		g.appendRecords(generateData(1, 1<<20))
+		c.nodes[0].restart()
+		g.appendRecords([]byte("in a later term"))
+		n.faults = faultfs.New(n.baseFS, 1)
+		n.setFaults(faultfs.Faults{Rules: []faultfs.Rule{{Operations: []faultfs.Operation{faultfs.OperationSyncDirectory}, PathPattern: "side", Delay: linkDelay}}})
+		n.open()
+		time.Sleep(linkDelay / 2)
+		require.Positive(t, n.writer.GetQueuedBytes())
+		require.True(t, n.store.HasUncertainEnd())
+		waitUntil(t, "the uncertainty ends", func() bool { return !n.store.HasUncertainEnd() })
+	})
+}

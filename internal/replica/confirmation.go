@@ -397,6 +397,11 @@ func (r *replica) finishConfirmation() {
 		s.saveBound(c)
 		return
 	}
+	if s.Store.HasUncertainEnd() {
+		// The write that clears the uncertain end belongs to no group, so it could overtake this replica's.
+		s.unsyncedConfirmedCount++
+		s.submit(logstore.NewBarrier(groupID), writeCallback(func() { s.unsyncedConfirmedCount-- }))
+	}
 	delete(s.unconfirmed, groupID)
 	s.unsavedConfirmed = append(s.unsavedConfirmed, c)
 	s.saveConfirmations()
@@ -461,6 +466,7 @@ type UnconfirmedReplicas struct {
 
 // DescribeUnconfirmed visits only the unconfirmed replicas.
 func (s *Set) DescribeUnconfirmed() (described UnconfirmedReplicas) {
+	described.Count = s.unsyncedConfirmedCount
 	awaited := map[uint64]bool{}
 	for groupID, c := range s.unconfirmed {
 		r := s.replicas[groupID]

@@ -45,6 +45,8 @@ type Set struct {
 	unconfirmed map[uint64]*confirmation
 	// unsavedConfirmed holds the confirmed replicas that the store does not mark as such yet.
 	unsavedConfirmed []*confirmation
+	// unsyncedConfirmedCount counts the replicas of an uncertain end that have caught up only in memory.
+	unsyncedConfirmedCount uint64
 	// dirty holds the replicas that have work for Process.
 	dirty []*replica
 	// active holds the replicas that Tick visits, without those that a pending tick has still to visit.
