@@ -42,7 +42,8 @@ func (h peerHandler) GetHealth() transport.Health {
 	// each saw only their own state would transfer their leaderships back and forth.
 	isDegraded := false
 	if h.GetClusterVersion() >= pb.ClusterVersion3 {
-		isDegraded = h.degradation.GetStatus().IsDegraded()
+		// A leader reads tables for snapshots and repeated keys, and a read of a damaged block loses the store.
+		isDegraded = h.degradation.GetStatus().IsDegraded() || h.scrubber.damagedTableCount.Load() > 0
 		for _, w := range h.workers {
 			producerLimitSteps = max(producerLimitSteps, w.set.GetProducerLimitSteps())
 		}

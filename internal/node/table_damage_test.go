@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/testing/diskdamage"
 )
 
@@ -50,6 +51,26 @@ func TestDamagedTableCountsForEveryReplica(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestNodeWithADamagedTableTransfersItsLeaderships(t *testing.T) {
+	runDamageTest(t, func(t *testing.T, c *testCluster) {
+		c.joinNodesAtVersion(pb.ClusterVersion3)
+		g, _ := c.createAppliedGroup(1)
+		g.appendKeys(0, 4000)
+		time.Sleep(sweepTime)
+		n := g.getLeader()
+		require.NoError(t, n.store.Compact(n.ctx))
+		n.invertMiddleOfLargestTable()
+		require.EqualValues(t, 1, g.countDamagedEntries(n))
+		time.Sleep(5 * time.Second)
+		require.Zero(t, n.GetStatus().LeaderCount)
+		require.ErrorContains(t, g.getLeader().TransferLeader(t.Context(), g.id, n.StoreID()), "is degraded")
+
+		n.invertMiddleOfLargestTable()
+		time.Sleep(mainStoreScrubInterval + time.Minute)
+		g.moveLeader(n)
+	})
 }
 
 // invertMiddleOfLargestTable alters more bytes than a checksum can correct. A second call restores them.

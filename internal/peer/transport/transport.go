@@ -41,8 +41,8 @@ type Health struct {
 	Stalled, Draining bool
 	// PayloadsFail means that side files stall or fail. Uploads are still offered, so that they report the cause.
 	PayloadsFail bool
-	// Degraded means that the store is much slower than its peers, or cannot store payloads while
-	// they can. Nothing should wait for it while the other voters form a majority.
+	// Degraded means that the store is much slower than its peers, cannot store payloads while they can,
+	// or has a damaged table. Nothing should wait for it while the other voters form a majority.
 	Degraded bool
 	// ProducerLimitSteps is as in replica.StoreStatus.
 	ProducerLimitSteps uint8
