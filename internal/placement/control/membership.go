@@ -160,9 +160,10 @@ func (c *Controller) planStep(g *group) *metapb.Action {
 		// After a second demotion, any learner may be a former voter.
 		if (!isVoter && g.config.DemotedStoreId == 0) || c.advanceRemovalCheck(g, surplusID) {
 			return buildChange(pb.MembershipChange_KIND_REMOVE, surplusID)
-		} else if isVoter {
+		} else if isVoter && !g.removalCheck.isBlockedByDamage() {
 			return nil
 		}
+		// A damaged table is never repaired, so an intact majority may need the target's other stores as voters.
 	}
 	for _, member := range g.config.Members {
 		// A full store makes room for a recovered group only once another learner votes.

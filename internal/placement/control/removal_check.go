@@ -30,8 +30,10 @@ const (
 type removalCheck struct {
 	configIndex, surplusID uint64
 	// pending holds the actions in flight, by store.
-	pending                 map[uint64]*metapb.Action
-	intactCount, askedCount int
+	pending                               map[uint64]*metapb.Action
+	intactCount, damagedCount, askedCount int
+	// remainingCount is the number of voters other than surplusID.
+	remainingCount int
 	// timeoutCount includes the earlier rounds.
 	timeoutCount int
 	// retryDelay is 0 in the first round.
@@ -57,8 +59,7 @@ func (c *Controller) advanceRemovalCheck(g *group, surplusID uint64) (isPassed b
 		return false
 	}
 	// A minority gets one round for its repair. After that it can repair from the majority.
-	remainingCount := len(slices.DeleteFunc(catalog.ListVoters(g.config), func(storeID uint64) bool { return storeID == surplusID }))
-	isPassed = check.intactCount > remainingCount/2 && (check.intactCount == check.askedCount || check.retryDelay > 0)
+	isPassed = check.intactCount > check.remainingCount/2 && (check.intactCount == check.askedCount || check.retryDelay > 0)
 	age, retryDelay := c.now.Sub(check.resultTime), min(max(2*check.retryDelay, minRemovalCheckDelay), maxRemovalCheckDelay)
 	if (isPassed && age >= removalCheckLifetime) || (!isPassed && age >= retryDelay) {
 		c.startRemovalCheck(g, surplusID, retryDelay)
@@ -76,13 +77,14 @@ func (c *Controller) canCheckReplica(g *group, storeID uint64) bool {
 
 func (c *Controller) startRemovalCheck(g *group, surplusID uint64, retryDelay time.Duration) {
 	check := &removalCheck{configIndex: g.config.Index, surplusID: surplusID, pending: map[uint64]*metapb.Action{}, retryDelay: retryDelay, resultTime: c.now}
-	for _, storeID := range catalog.ListVoters(g.config) {
-		if storeID != surplusID && c.canCheckReplica(g, storeID) {
+	remainingIDs := slices.DeleteFunc(catalog.ListVoters(g.config), func(storeID uint64) bool { return storeID == surplusID })
+	for _, storeID := range remainingIDs {
+		if c.canCheckReplica(g, storeID) {
 			check.pending[storeID] = &metapb.Action{Kind: metapb.Action_KIND_CHECK, GroupId: g.id}
 			c.actions.send(storeID, check.pending[storeID])
 		}
 	}
-	g.removalCheck, check.askedCount = check, len(check.pending)
+	g.removalCheck, check.askedCount, check.remainingCount = check, len(check.pending), len(remainingIDs)
 }
 
 // recordResult ignores the action of another round.
@@ -93,5 +95,12 @@ func (r *removalCheck) recordResult(storeID uint64, action *metapb.Action, failu
 	delete(r.pending, storeID)
 	if r.resultTime = now; failure == nil {
 		r.intactCount++
+	} else if failure.Code == api.Code_CODE_DAMAGED {
+		r.damagedCount++
 	}
+}
+
+// isBlockedByDamage reports whether this round has found too much damage for an intact majority.
+func (r *removalCheck) isBlockedByDamage() bool {
+	return r.remainingCount-r.damagedCount <= r.remainingCount/2
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/metapb"
 )
@@ -54,4 +55,30 @@ func TestHangingCheckOfAMinorityDoesNotBlockARemoval(t *testing.T) {
 	s.hangingStoreID = s.controller.groups[groupID].target[0]
 	s.run(10 * time.Minute)
 	s.requireConverged()
+}
+
+func TestVotersThatAreAllDamagedCanBeDecommissioned(t *testing.T) {
+	for _, replicaCount := range []int{3, 5} {
+		s := newSimulation(t, 1, replicaCount)
+		groupID := s.createGroups(1)[0]
+		s.run(5 * time.Second)
+		group, damagedNodes := s.groups[groupID], slices.Clone(s.nodes)
+		_, err := s.controller.SetReplicaCount(group.config.Name, groupID, replicaCount)
+		require.NoError(t, err)
+		s.run(time.Minute)
+		group.undetectedDamage = catalog.ListVoters(group.config)
+		require.Len(t, group.undetectedDamage, replicaCount)
+		for range replicaCount {
+			s.addNode()
+		}
+		s.run(2 * ReportInterval)
+		for _, node := range damagedNodes {
+			require.NoError(t, s.setState(node, api.NodeState_NODE_STATE_DECOMMISSIONING))
+		}
+		s.run(2 * time.Minute)
+		for _, storeID := range group.undetectedDamage {
+			require.Nil(t, group.config.FindStore(storeID), "replica count %d", replicaCount)
+		}
+		require.Equal(t, replicaCount, group.config.CountVoters())
+	}
 }
