@@ -128,6 +128,9 @@ func (r *recount) checkPebbleEntries() error {
 		if checkErr == nil {
 			continue
 		}
+		if isResourceExhausted(checkErr) {
+			return checkErr
+		}
 		// A compaction may have replaced the table.
 		if current, err := s.listTablePaths(); err != nil {
 			return err

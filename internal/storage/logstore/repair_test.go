@@ -3,7 +3,9 @@ package logstore
 import (
 	"bytes"
 	"errors"
+	"os"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -190,6 +192,38 @@ func TestScrubFindsDamagedTable(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, damagedTables, 1)
 	require.NoError(t, n.store.getFailure())
+}
+
+// failingOpenFS fails each Open with err.
+type failingOpenFS struct {
+	vfs.FS
+	err error
+}
+
+func (f failingOpenFS) Open(path string, _ ...vfs.OpenOption) (vfs.File, error) {
+	return nil, &os.PathError{Op: "open", Path: path, Err: f.err}
+}
+
+func TestResourceExhaustionIsNotTableDamage(t *testing.T) {
+	n, _ := startNodeWithCopies(t)
+	require.NoError(t, n.store.db.Flush())
+	for errno, isDamage := range map[syscall.Errno]bool{syscall.EMFILE: false, syscall.ENFILE: false, syscall.ENOMEM: false, syscall.EIO: true, syscall.ENOENT: true} {
+		store := &Store{db: n.store.db, config: n.store.config, mayHavePebbleEntries: true}
+		store.config.FS = failingOpenFS{n.fs, errno}
+		damagedTables, err := store.ScrubIndex(t.Context(), func(int) error { return nil })
+		r := &recount{store: store, check: &pb.ReplicaCheck{GroupId: 2}}
+		recountErr := r.checkPebbleEntries()
+		if isDamage {
+			require.NoError(t, errors.Join(err, recountErr))
+			require.NotEmpty(t, damagedTables, errno)
+			require.NotZero(t, r.check.DamagedCount, errno)
+		} else {
+			require.Empty(t, damagedTables)
+			require.Zero(t, r.check.DamagedCount)
+			require.ErrorIs(t, err, errno)
+			require.ErrorIs(t, recountErr, errno)
+		}
+	}
 }
 
 func TestExpirySearchPassesDamagedEntry(t *testing.T) {
