@@ -209,7 +209,7 @@ func TestSecondMetaRecoveryFromLostStoresKeepsTheGroupsOfTheFirst(t *testing.T) 
 	}
 	devtest.StartNodes(t, cluster.Nodes...)
 
-	require.Less(t, generation, runJSON[api.RecoverMetaResponse](sh, "recover", "meta", "--accept-data-loss").Generation)
+	require.Equal(t, generation+1, runJSON[api.RecoverMetaResponse](sh, "recover", "meta", "--accept-data-loss").Generation)
 	sh.run("recover", "group", "--all", "--accept-data-loss")
 	require.Equal(t, "kept\n", sh.run("read", "g"))
 }

@@ -46,14 +46,20 @@ func (f *recoveryFixture) returnReplica(t *testing.T, storeID uint64, config *pb
 	replicaID := config.FindStore(storeID).ReplicaId
 	f.observeReplica(f.stores[storeID], &pb.ReplicaSummary{Group: config, ReplicaId: replicaID})
 	retired := &pb.ReplicaSummary{Group: config, ReplicaId: replicaID, LastTerm: lastTerm, LastNextOffset: nextOffset, Deleted: true, IsRetired: true}
-	for range 2 {
-		if keepsLog, isSent := f.completeRemovalsWith(config.GroupId, map[uint64]*pb.ReplicaSummary{storeID: retired})[storeID]; isSent && !keepsLog {
-			return false
+	replicas := map[uint64]*pb.ReplicaSummary{storeID: retired}
+	removals := f.completeRemovalsWith(config.GroupId, replicas)
+	isKept = removals[storeID]
+	require.Equal(t, map[uint64]bool{storeID: isKept}, removals)
+	// A retirement is followed by the replica's destruction, or by nothing.
+	if isKept {
+		if removals = f.completeRemovalsWith(config.GroupId, replicas); len(removals) > 0 {
+			require.Equal(t, map[uint64]bool{storeID: false}, removals)
+			isKept = false
 		}
 	}
 	require.Empty(t, f.completeRemovals(config.GroupId))
-	require.True(t, f.committed.Groups[config.GroupId].GetIsRetired(), "a replica that stays must be listed")
-	return true
+	require.Equal(t, isKept, f.committed.Groups[config.GroupId].GetIsRetired(), "exactly a replica that stays must be listed")
+	return isKept
 }
 
 func TestReturningReplicaIsKeptOnlyForRecordsThatItsSuccessorLacks(t *testing.T) {
