@@ -15,23 +15,32 @@ import (
 // WriteDurably is WriteAtomically whose replacement survives a power loss. It follows a symbolic link, and refuses a file that is not regular.
 func WriteDurably(path string, write func(io.Writer) error) error {
 	// Stat also lets the kernel refuse a link that this user may not follow.
-	info, err := os.Stat(path)
-	output, _ := os.Stdout.Stat() // A closed one is no file's.
-	switch {
-	case errors.Is(err, os.ErrNotExist):
-	case err != nil:
+	target, err := os.Stat(path)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
-	case !info.Mode().IsRegular():
+	} else if err == nil && !target.Mode().IsRegular() {
 		return fmt.Errorf("%s is not a regular file", path)
-	case os.SameFile(info, output):
-		return fmt.Errorf("%s is the standard output, which cannot be replaced", path)
 	}
 	if info, err := os.Lstat(path); err == nil && info.Mode()&os.ModeSymlink != 0 {
+		if isOpenInProcess(target) {
+			return fmt.Errorf("%s is a link to an open descriptor of this command, such as its output; name another file", path)
+		}
 		if path, err = filepath.EvalSymlinks(path); err != nil {
 			return err
 		}
 	}
 	return writeDurably(vfs.Default, localpath.Clean(path), write)
+}
+
+// isOpenInProcess recognizes the target of /dev/stdout or /dev/fd/N, to which the caller may be appending.
+func isOpenInProcess(file os.FileInfo) bool {
+	paths, _ := filepath.Glob("/dev/fd/*") // The pattern is valid.
+	for _, path := range paths {
+		if info, err := os.Stat(path); err == nil && os.SameFile(info, file) {
+			return true
+		}
+	}
+	return false
 }
 
 func writeDurably(fs vfs.FS, path string, write func(io.Writer) error) error {

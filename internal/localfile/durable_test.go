@@ -2,6 +2,7 @@ package localfile
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -29,9 +30,7 @@ func TestDurableWriteReplacesNoLinkOrPipe(t *testing.T) {
 	redirected, err := os.Open(target)
 	require.NoError(t, err)
 	defer redirected.Close()
-	defer func(previous *os.File) { os.Stdout = previous }(os.Stdout)
-	os.Stdout = redirected
-	require.ErrorContains(t, WriteDurably(link, write), "standard output")
+	require.ErrorContains(t, WriteDurably(fmt.Sprint("/dev/fd/", redirected.Fd()), write), "open descriptor")
 }
 
 func TestDurableWriteSurvivesPowerLoss(t *testing.T) {
