@@ -9,4 +9,7 @@ and acknowledged an offset that the recovered group had acknowledged too.
 
 **Fix.** The leader lists the replicas of a refused node, and revokes their lost names in a separate call, which the previous release understands.
 
-**Test.** `placement.TestNamesAreRevokedOnANodeWhoseReportIsRefused`.
+An independent model reviewer of this fix found that it missed groups which a recovered catalog did not list, because only an accepted report
+adopts them. The leader now also revokes the name of such a group if another group has it, or a tombstone shows that the group was replaced.
+
+**Tests.** `placement.TestNamesAreRevokedOnANodeWhoseReportIsRefused` and `control.TestUnlistedGroupsOfARefusedStoreLoseTakenAndReplacedNames`.

@@ -18,7 +18,7 @@ machine then found a needless displaced group. `TestReplicaThatTheRecoveryHasRea
 
 An independent model reviewer of this fix found three more cases. A recovered catalog left a replaced group its own name, and did not list one
 whose displaced name was taken: it now chooses a free displaced name (`TestRecoveredCatalogListsAReplacedGroupUnderAFreeDisplacedName`). A recovery right after
-`node mark-lost` ran before cluster version 4 was active: it now waits for that (`TestRecoveryWaitsForAVersionThatAllLiveStoresSupport`).
+`node mark-lost` ran before cluster version 4 was active: it now [requires that version](bug-recovery-before-cluster-version-4.md).
 
 | Rejected option | Reason |
 |---|---|

@@ -217,11 +217,11 @@ func (l *leader) replaceGroup(ctx context.Context, request *api.RecoverGroupRequ
 	waitCtx, cancel := context.WithTimeout(ctx, recoveryWaitTimeout)
 	defer cancel()
 	_ = l.waitUntil(waitCtx, func(c *control.Controller) bool {
-		return c.HasRecoveryTarget(formerID, storeID) && c.CheckRetirementVersion() == nil && !c.IsVersionRising()
+		return c.HasRecoveryTarget(formerID, storeID) && c.CheckRecoveryVersion() == nil
 	})
 	err := l.update(ctx, func(c *control.Controller) (err error) {
 		clone.Group = nil
-		if err = c.CheckRetirementVersion(); err == nil {
+		if err = c.CheckRecoveryVersion(); err == nil {
 			clone.Group, err = c.BeginRecovery(formerID, storeID)
 		}
 		return err

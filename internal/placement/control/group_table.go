@@ -75,14 +75,25 @@ func (t *groupTable) IsDeleted(groupID uint64) bool {
 	return groupID > catalog.MetaGroupID && groupID < t.nextGroupID && t.groups[groupID] == nil && !t.reservedIDs[groupID]
 }
 
-// ListLostNames returns the groups of the replicas that answer to a name that they have lost.
+// ListLostNames returns the groups of the replicas that answer to a name that they have lost. It is for a store
+// whose reports are refused, so that adoptGroup has not seen the replicas.
 func (t *groupTable) ListLostNames(replicas []*pb.ReplicaSummary) (groupIDs []uint64) {
 	for _, replica := range replicas {
-		if t.hasLostName(replica) {
+		if t.hasLostName(replica) || t.isDisplacedOnAdoption(replica) {
 			groupIDs = append(groupIDs, replica.Group.GetGroupId())
 		}
 	}
 	return groupIDs
+}
+
+// isDisplacedOnAdoption reports whether the replica's group is inherited and unlisted, and would be listed under a displaced name.
+func (t *groupTable) isDisplacedOnAdoption(replica *pb.ReplicaSummary) bool {
+	config := replica.GetGroup()
+	groupID := config.GetGroupId()
+	if !catalog.IsInherited(groupID, t.nextGroupID) || t.groups[groupID] != nil || replica.Deleted || config.Name == config.GetDisplacedName() {
+		return false
+	}
+	return t.replacedInheritedIDs[groupID] || t.groupsByName[config.Name] != nil
 }
 
 // hasLostName reports whether the replica answers to a name that the catalog

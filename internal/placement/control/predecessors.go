@@ -3,7 +3,6 @@ package control
 import (
 	"slices"
 
-	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/metapb"
@@ -33,27 +32,6 @@ func (g *group) needsFormerCopiesOn(s *store) bool {
 // isNeededOn is false for a store that has a complete copy of the successor. p may be nil.
 func (p *predecessor) isNeededOn(s *store) bool {
 	return p != nil && p.successor.needsFormerCopiesOn(s) && !catalog.IsVoter(p.successor.config, s.record.Id)
-}
-
-// CheckRetirementVersion fails while the former replicas of a recovery would be destroyed at once. They are retired
-// only from cluster version 3 on, because an earlier release would run a retired replica as an ordinary one (I11).
-func (c *Controller) CheckRetirementVersion() error {
-	if c.activeVersion >= pb.ClusterVersion3 {
-		return nil
-	}
-	return api.Refusedf(api.Code_CODE_UPGRADE_REQUIRED, "a recovery needs cluster version %d, and the cluster is at version %d: "+
-		"upgrade every running node, and start the others or mark them as lost", pb.ClusterVersion3, c.activeVersion)
-}
-
-// IsVersionRising reports whether every live store supports a later cluster version than the active one. A recovery
-// waits for it, because only cluster version 4 protects the records of returning stores.
-func (c *Controller) IsVersionRising() bool {
-	for _, s := range c.stores {
-		if s.live && s.status.GetSupportedVersion() <= c.activeVersion {
-			return false
-		}
-	}
-	return true
 }
 
 // KeepPredecessors keeps the replicas of the deleted groups formerIDs until groupID has enough copies.

@@ -68,14 +68,6 @@ func TestFormerReplicasAreKeptUntilTheirSuccessorHasThreeVoters(t *testing.T) {
 	require.Empty(t, f.predecessors)
 }
 
-func TestRecoveryWaitsForTheVersionThatRetiresReplicas(t *testing.T) {
-	f := newRecoveryFixture(catalog.NewDescriptor(catalog.MetaGroupID, catalog.MetaGroupName, []uint64{1, 2, 3}))
-	f.activeVersion = pb.ClusterVersion2
-	require.Equal(t, api.Code_CODE_UPGRADE_REQUIRED, api.GetCode(f.CheckRetirementVersion()))
-	f.activeVersion = pb.ClusterVersion3
-	require.NoError(t, f.CheckRetirementVersion())
-}
-
 func TestRecoveredMetaGroupKeepsRetiredReplicas(t *testing.T) {
 	const formerID, successorID = 5, 6
 	for _, successorStoreIDs := range [][]uint64{nil, {1}, {1, 2, 3}} {

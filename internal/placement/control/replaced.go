@@ -37,9 +37,7 @@ func (t *groupTable) DescribeReplacedLogs(kept *metapb.ReplacedLog, sourceID uin
 
 // KeepReplacedLogs records what groupID has kept of the groups that it has replaced. It follows FinishRecovery.
 func (c *Controller) KeepReplacedLogs(groupID uint64, logs []*metapb.ReplacedLog) {
-	if c.activeVersion >= pb.ClusterVersion4 {
-		c.setReplacedLogs(c.groups[groupID], logs)
-	}
+	c.setReplacedLogs(c.groups[groupID], logs)
 }
 
 func (t *groupTable) setReplacedLogs(g *group, logs []*metapb.ReplacedLog) {

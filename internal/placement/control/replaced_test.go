@@ -169,18 +169,6 @@ func TestRecoveredCatalogListsAReplacedGroupUnderAFreeDisplacedName(t *testing.T
 	}
 }
 
-func TestRecoveryWaitsForAVersionThatAllLiveStoresSupport(t *testing.T) {
-	f, _ := newReplacementFixture(t)
-	for _, s := range f.stores {
-		s.status.SupportedVersion = pb.ClusterVersion4
-	}
-	require.False(t, f.IsVersionRising())
-	f.activeVersion = pb.ClusterVersion3
-	require.True(t, f.IsVersionRising())
-	f.stores[1].status.SupportedVersion = pb.ClusterVersion3
-	require.False(t, f.IsVersionRising())
-}
-
 func TestSuccessorKeepsItsNameIfItIsReportedBeforeTheTombstoneOfItsPredecessor(t *testing.T) {
 	f, stores := newRecoveryFixture(catalog.NewMetaDescriptor(3, 1)), []uint64{1, 2, 3}
 	f.activeVersion = pb.ClusterVersion4

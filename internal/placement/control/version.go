@@ -2,6 +2,8 @@ package control
 
 import (
 	"math"
+	"slices"
+	"strings"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
@@ -33,7 +35,7 @@ func (v *clusterVersions) advanceVersion(stores map[uint64]*store, mutation *met
 	var minSupported, minRequired uint32 = pb.MaxClusterVersion, math.MaxUint32
 	for _, s := range stores {
 		required, active = max(required, s.status.GetRequiredVersion()), max(active, s.status.GetClusterVersion())
-		if state := s.record.State; state != api.NodeState_NODE_STATE_LOST && state != api.NodeState_NODE_STATE_DECOMMISSIONED {
+		if s.limitsVersion() {
 			minSupported, minRequired = min(minSupported, s.status.GetSupportedVersion()), min(minRequired, s.status.GetRequiredVersion())
 		}
 	}
@@ -43,4 +45,34 @@ func (v *clusterVersions) advanceVersion(stores map[uint64]*store, mutation *met
 		v.requiredVersion, v.activeVersion = required, active
 		mutation.RequiredVersion, mutation.ClusterVersion = required, active
 	}
+}
+
+// limitsVersion reports whether the cluster version rises only with that of s.
+func (s *store) limitsVersion() bool {
+	return s.record.State != api.NodeState_NODE_STATE_LOST && s.record.State != api.NodeState_NODE_STATE_DECOMMISSIONED
+}
+
+// CheckRecoveryVersion fails below cluster version 4, where the catalog cannot record what a recovery has kept, so that
+// returning stores would destroy the other records (I13). The error is retriable unless an operator has to act.
+func (c *Controller) CheckRecoveryVersion() error {
+	if c.activeVersion >= pb.ClusterVersion4 {
+		return nil
+	} else if err := c.checkAllLivenessKnown(); err != nil {
+		return err
+	}
+	code := api.Code_CODE_UNAVAILABLE
+	var steps []string
+	for _, s := range c.stores {
+		switch address := s.record.Address; {
+		case !s.limitsVersion() || address == "" || s.status.GetRequiredVersion() >= pb.ClusterVersion4:
+		case !s.live:
+			code, steps = api.Code_CODE_UPGRADE_REQUIRED, append(steps, "; start node "+address+" with this release, or run 'sidelog node mark-lost "+address+"'")
+		case s.status.GetSupportedVersion() < pb.ClusterVersion4:
+			code, steps = api.Code_CODE_UPGRADE_REQUIRED, append(steps, "; upgrade node "+address)
+		case c.requiredVersion >= pb.ClusterVersion4:
+			steps = append(steps, "; node "+address+" has yet to store the new version")
+		}
+	}
+	slices.Sort(steps)
+	return api.Refusedf(code, "a recovery needs cluster version %d, and the cluster is at version %d%s", pb.ClusterVersion4, c.activeVersion, strings.Join(steps, ""))
 }
