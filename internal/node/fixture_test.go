@@ -30,6 +30,8 @@ const (
 	format2FixturePath = "testdata/format2.zip"
 	// Three processes of commit 9e0eb49 wrote format3FixturePath. They were restarted after the snapshot, and killed at the end.
 	format3FixturePath = "testdata/format3.zip"
+	// The same steps wrote format4FixturePath at cluster version 4.
+	format4FixturePath = "testdata/format4.zip"
 )
 
 var (
@@ -109,7 +111,7 @@ func makeFixtureBatch() *api.AppendRequest {
 
 func TestFormat1Fixture(t *testing.T) {
 	runFixtureCluster(t, format1FixturePath, []string{"node0", "node1", "node2"}, func(c *testCluster, cluster *placement.Service) {
-		checkFixtureGroups(t, c, fixtureRecords, 39)
+		checkFixtureGroups(t, c, fixtureRecords, 39, nil)
 		require.True(t, appendBatch(testGroup{c, 2}, makeFixtureBatch()).Duplicate)
 		checkFixtureCatalog(t.Context(), t, cluster, 5)
 	})
@@ -119,7 +121,7 @@ func TestFormat2Fixture(t *testing.T) {
 	// The addresses are names on the in-memory network.
 	runFixtureCluster(t, format2FixturePath, []string{"127.0.0.1:17420", "127.0.0.1:17421", "127.0.0.1:17422"}, func(c *testCluster, cluster *placement.Service) {
 		records := [][]byte{[]byte("rewritten"), fixturePayload, {}, []byte("state"), []byte("after the checkpoint")}
-		checkFixtureGroups(t, c, records, 42)
+		checkFixtureGroups(t, c, records, 42, nil)
 		events, files, lines := testGroup{c, 2}, testGroup{c, 5}, testGroup{c, 6}
 		require.True(t, events.appendWithOptions(records[4], &api.AppendOptions{IdempotencyKey: "replayed", Epoch: 5}).Duplicate)
 
@@ -136,12 +138,14 @@ func TestFormat2Fixture(t *testing.T) {
 	})
 }
 
-func TestFormat3Fixture(t *testing.T) { checkFixtureWithFileIDs(t, format3FixturePath) }
+func TestFormat3Fixture(t *testing.T) { checkFixtureWithFileIDs(t, format3FixturePath, nil) }
 
-func checkFixtureWithFileIDs(t *testing.T, path string) {
+func TestFormat4Fixture(t *testing.T) { checkFixtureWithFileIDs(t, format4FixturePath, new(uint64(2))) }
+
+func checkFixtureWithFileIDs(t *testing.T, path string, settingVersion *uint64) {
 	runFixtureCluster(t, path, []string{"127.0.0.1:17420", "127.0.0.1:17421", "127.0.0.1:17422"}, func(c *testCluster, cluster *placement.Service) {
 		records := [][]byte{[]byte("checkpointed"), fixturePayload, {}, []byte("state"), []byte("after the checkpoint")}
-		checkFixtureGroups(t, c, records, 45)
+		checkFixtureGroups(t, c, records, 45, settingVersion)
 		events, files, lines := testGroup{c, 2}, testGroup{c, 5}, testGroup{c, 6}
 		require.True(t, events.appendWithOptions(records[4], &api.AppendOptions{IdempotencyKey: "replayed", Epoch: 5}).Duplicate)
 
@@ -163,7 +167,7 @@ func checkFixtureLines(t *testing.T, lines testGroup) {
 	require.Equal(t, uint64(100), lines.getStreamEnd().GetEndPosition())
 }
 
-func checkFixtureGroups(t *testing.T, c *testCluster, records [][]byte, inlineBytes uint64) {
+func checkFixtureGroups(t *testing.T, c *testCluster, records [][]byte, inlineBytes uint64, settingVersion *uint64) {
 	events, sealed := testGroup{c, 2}, testGroup{c, 3}
 	events.requireRecordsOnAll(2, records...)
 	leader, status := events.findLeader()
@@ -171,6 +175,7 @@ func checkFixtureGroups(t *testing.T, c *testCluster, records [][]byte, inlineBy
 	expected := &api.GroupStatus{
 		Group: "events", GroupId: 2, FirstOffset: 2, NextOffset: 7, InlineBytes: inlineBytes, SideBytes: 1_080_000, LogSizeBytes: 1_080_000 + inlineBytes, SideFileCount: 1,
 		Epoch: 5, Cursors: []*api.Cursor{{Name: "reader", Offset: 4}}, Snapshot: &api.Snapshot{Offset: 5, CoversBefore: 3}, Retention: &api.Retention{MaxBytes: 1 << 25},
+		SettingVersion: settingVersion,
 	}
 	require.Equal(t, expected.String(), status.String())
 	page, err := leader.Read(t.Context(), &api.ReadRequest{Group: "events", FromOffset: 2})
