@@ -10,4 +10,7 @@ taken the ID and been deleted, the next `backup` left the lost group out, and `p
 **Fix.** The run writes a marker file before it reports the loss. Only a committed generation that saves the name again, or leaves it out
 with `--accept-replaced`, removes the marker. Manifests are unchanged, and release 9e0eb49 ignores the file.
 
-**Test.** `sidelog.TestBackupRemembersALostGroup`.
+An independent model reviewer of that fix lost the copy through the name: a new group took it, `backup` refused that group, and the operator
+deleted it in order to restore. A `backup` before the restore then counted the saved group as deleted. Such a refusal now writes the marker too.
+
+**Tests.** `sidelog.TestBackupRemembersALostGroup` and `TestBackupKeepsAGroupWhoseReplacementIsDeleted`.

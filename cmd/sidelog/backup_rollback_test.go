@@ -48,6 +48,20 @@ func TestBackupKeepsGroupsThatARollbackHasLost(t *testing.T) {
 	sh.run("backup", directory)
 }
 
+// A restore needs the deletion of the group that has taken the name, and a scheduled backup may run in between.
+func TestBackupKeepsAGroupWhoseReplacementIsDeleted(t *testing.T) {
+	t.Parallel()
+	sh, directory := rollBackAfterBackup(t)
+	sh.run("group", "create", "lost-1")
+	sh.withInput("other").run("append", "lost-1")
+	sh.requireFailure("restore that one", "backup", directory)
+	sh.run("group", "delete", "lost-1")
+	sh.requireFailure("2 failed: lost-1 lost-2", "backup", directory)
+	sh.run("generation", "prune", directory, "--keep-last", "1")
+	sh.run("restore", directory, "lost-1")
+	require.Equal(t, "saved\n", sh.run("read", "lost-1"))
+}
+
 func TestBackupRemembersALostGroup(t *testing.T) {
 	t.Parallel()
 	for name, reportLoss := range map[string]func(sh shell, directory string){

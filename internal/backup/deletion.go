@@ -34,7 +34,7 @@ func (r *saveRun) dropDeletedGroups(ctx context.Context) GroupErrors {
 		case r.options.AcceptReplaced && err == nil:
 			delete(r.copies, name)
 		case isLost:
-			failures[name] = errUnknownToCatalog
+			failures[name] = errors.New("an earlier backup found it lost or replaced by another group; restore it, or pass --accept-replaced to leave it out")
 		case err != nil || markerError != nil:
 			failures[name] = fmt.Errorf("confirm its deletion: %w", errors.Join(err, markerError))
 		case getMetaGeneration(saved) < cluster.MetaGeneration:

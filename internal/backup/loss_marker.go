@@ -8,8 +8,8 @@ import (
 	"github.com/milvale/sidelog/api"
 )
 
-// A loss marker is an empty file which records that a rolled-back catalog lacked the saved group of a name. The catalog loses that
-// evidence when it issues the ID again and deletes that group. No manifest can hold it, because a run may add no generation.
+// A loss marker is an empty file which records that the cluster lacked the saved group of a name. The catalog loses that evidence
+// when it deletes another group that has taken the ID or the name. No manifest can hold it, because a run may add no generation.
 const lossMarkerSuffix = ".lost"
 
 func formatLossMarkerName(name string) string {

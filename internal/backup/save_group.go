@@ -183,8 +183,10 @@ func (s *groupSaver) loadPreviousCopy(ctx context.Context, saved *backuppb.Group
 		s.reusable = previous.Segments
 	}
 	if relation == continuationBroken && !s.options.AcceptReplaced {
-		return fmt.Errorf("%s holds a backup of another group (ID %d, offsets [%d, %d)) than this one (ID %d, offsets [%d, %d)), which may lack its records; restore that one, or pass --accept-replaced",
+		err := fmt.Errorf("%s holds a backup of another group (ID %d, offsets [%d, %d)) than this one (ID %d, offsets [%d, %d)), which may lack its records; restore that one, or pass --accept-replaced",
 			s.directory.path, former.GroupId, former.FirstOffset, former.NextOffset, status.GroupId, status.FirstOffset, status.NextOffset)
+		// The deletion of this group will not be that of the saved one.
+		return errors.Join(err, s.directory.writeLossMarker(status.Group))
 	}
 	s.checkedGroupID = status.GroupId
 	return nil
