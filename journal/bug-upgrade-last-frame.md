@@ -36,6 +36,10 @@ An independent model tester of that version lost a record in three more ways, on
 A reading of the code found that the write which ends the uncertainty could overtake a replica's catch-up. It now waits until that is durable
 (`node.TestUncertainEndLastsUntilTheCatchUpIsDurable`).
 
+An independent model tester of the upgrade found that a restarted copy which had caught up stopped voting in all groups at its first handshake with a node
+outside them. A first handshake now affects only the groups of that node; the others behave as if it were still down
+(`node.TestFirstHandshakeOutsideAGroupDoesNotStopAConfirmedCopy`).
+
 ## Cost
 
 All of it ends with format 4.

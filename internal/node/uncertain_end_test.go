@@ -257,6 +257,20 @@ func TestCopyThatAnEarlierReleaseConfirmedLosesNoAcknowledgedRecord(t *testing.T
 	})
 }
 
+func TestFirstHandshakeOutsideAGroupDoesNotStopAConfirmedCopy(t *testing.T) {
+	runVersion3ClusterOfSize(t, 4, func(t *testing.T, c *testCluster) {
+		g, n, outsider := c.createGroupOn(c.nodes[:3]), c.nodes[2], c.nodes[3]
+		g.appendRecords([]byte("acknowledged"))
+		storeIDs := []uint64{c.nodes[0].StoreID(), c.nodes[1].StoreID()}
+		require.NoError(t, n.directory.UpdateRecord(func(r *identity.Record) { r.IsCopy, r.ConfirmedBy = true, storeIDs }))
+		n.stop()
+		c.nodes[0].stop()
+		n.start()
+		require.True(t, n.confirmation.peers.IsConfirmedBy(outsider.StoreID()))
+		require.True(t, g.hasLeaderWithoutFirstNode())
+	})
+}
+
 func TestTwoUncertainEndsOfFiveVotersLoseNoAcknowledgedRecord(t *testing.T) {
 	runVersion3ClusterOfSize(t, 5, func(_ *testing.T, c *testCluster) {
 		g := c.createGroupOn(c.nodes)

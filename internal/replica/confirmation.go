@@ -48,6 +48,8 @@ type PeerConfirmations interface {
 	GetCopyID() uint64
 	// IsConfirmedBy reports a handshake from below that version, which replaces the peer's reports.
 	IsConfirmedBy(storeID uint64) bool
+	// HasCaughtUpSinceHandshake reports whether every replica caught up after that handshake, in an earlier boot.
+	HasCaughtUpSinceHandshake(storeID uint64) bool
 	// IsNewGroup reports whether the group is known to be younger than that start.
 	IsNewGroup(groupID uint64) bool
 }
@@ -182,10 +184,11 @@ func (s *Set) updateBound(c *confirmation, descriptor *pb.Descriptor) bool {
 		return c.hasBound
 	}
 	var bound logReport
-	missingCount, unreportedCount, hasEarlierVersion := 0, 0, false
+	missingCount, unreportedCount, hasEarlierVersion, hasRecentHandshake := 0, 0, false, false
 	for _, member := range c.listRequiredMembers() {
 		isConfirmed := s.Confirmations.IsConfirmedBy(member.StoreId)
 		hasEarlierVersion = hasEarlierVersion || isConfirmed
+		hasRecentHandshake = hasRecentHandshake || (isConfirmed && !s.Confirmations.HasCaughtUpSinceHandshake(member.StoreId))
 		if report := c.reports[member.StoreId]; report.replicaID == member.ReplicaId {
 			if bound.term = max(bound.term, report.term); bound.end.isBehind(report.end) {
 				bound.end = report.end
@@ -197,7 +200,7 @@ func (s *Set) updateBound(c *confirmation, descriptor *pb.Descriptor) bool {
 		}
 	}
 	// A quorum of reports is no bound, because their senders may have lost the same entries.
-	if s.Store.HasUncertainEnd() && missingCount+unreportedCount > 0 {
+	if s.Store.HasUncertainEnd() && hasRecentHandshake && missingCount+unreportedCount > 0 {
 		bound.end = unknownEnd
 	}
 	// Below cluster version 4 there is no second proof, so the rule of that version applies: the confirmations cover every quorum.

@@ -29,6 +29,8 @@ type Confirmations struct {
 	store     *logstore.Store
 	// storeIDs is a set. It includes Record.ConfirmedBy.
 	storeIDs sync.Map
+	// caughtUpStoreIDs is Record.ConfirmedBy at a start without an uncertain end. It is immutable.
+	caughtUpStoreIDs []uint64
 	// newGroupIDs holds only IDs that no group had at the start.
 	newGroupIDs atomic.Pointer[GroupIDRange]
 	// savedGroupIDs is used only by Save.
@@ -44,6 +46,9 @@ func (d *Directory) LoadConfirmations(store *logstore.Store) (*Confirmations, er
 	c := &Confirmations{directory: d, store: store}
 	for _, storeID := range record.ConfirmedBy {
 		c.storeIDs.Store(storeID, true)
+	}
+	if !store.HasUncertainEnd() {
+		c.caughtUpStoreIDs = record.ConfirmedBy
 	}
 	var stored storedNewGroups
 	data, err := store.GetValue(newGroupsValueName)
@@ -76,6 +81,11 @@ func (c *Confirmations) AddPeer(storeID uint64) {
 func (c *Confirmations) IsConfirmedBy(storeID uint64) bool {
 	_, hasConfirmed := c.storeIDs.Load(storeID)
 	return hasConfirmed
+}
+
+// HasCaughtUpSinceHandshake reports whether an earlier boot ended the uncertainty that followed the first handshake with storeID.
+func (c *Confirmations) HasCaughtUpSinceHandshake(storeID uint64) bool {
+	return slices.Contains(c.caughtUpStoreIDs, storeID)
 }
 
 // RecordUnusedGroupIDs takes IDs that were unused at some time since the start. It keeps the first

@@ -10,6 +10,8 @@ func (p *peerConfirmations) GetCopyID() uint64         { return p.copyID }
 func (p *peerConfirmations) IsConfirmedBy(uint64) bool { return p.copyID == 0 }
 func (*peerConfirmations) IsNewGroup(uint64) bool      { return false }
 
+func (*peerConfirmations) HasCaughtUpSinceHandshake(uint64) bool { return false }
+
 func (n *node) getConfirmations() replica.PeerConfirmations {
 	if n.confirmations == nil {
 		return nil
