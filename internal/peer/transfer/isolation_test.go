@@ -15,6 +15,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/scheduler"
+	"github.com/milvale/sidelog/internal/storage/sidestore"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
@@ -107,6 +108,20 @@ func TestManySilentUploadsDelayAnotherOnceOnASaturatedNetwork(t *testing.T) {
 		elapsed, _ := c.measureUploadBehind(t, 6*uploadWindowCount, data, 1, 10*time.Second)
 		require.True(t, c.nodes[1].transport.IsSaturated())
 		require.Less(t, elapsed, 7*time.Second)
+	})
+}
+
+func TestSmallUploadsDoNotEndASeriesOfSilentLargeOnes(t *testing.T) {
+	runOnMemnet(t, 3, nil, func(t *testing.T, c *testCluster) {
+		const roundCount = 12
+		c.network.SetBandwidth("host1", 20*mib)
+		c.nodes[1].ingestPool = sidestore.NewChunkPool(128 * mib)
+		data := make([]byte, 8*mib)
+		defer c.runUploads(t, 1, 16, data[:256<<10], func(*StageRequest) {})()
+		advanceTime(time.Second)
+		elapsed, _ := c.measureUploadBehind(t, roundCount*uploadWindowCount, data, 1, 20*time.Second)
+		require.True(t, c.nodes[1].transport.IsSaturated())
+		require.Less(t, elapsed, roundCount*stallTimeout)
 	})
 }
 

@@ -17,11 +17,18 @@ const (
 // slowUploads holds the uploads that have started and have no admission. Each keeps one chunk (I8).
 type slowUploads struct {
 	maxCount int
-	// isAfterStall is set when an upload stalls at its start, and cleared when one receives its first chunk.
-	isAfterStall atomic.Bool
+	// Each admission queue has a flag that is set when one of its uploads stalls at its start, and cleared when one receives its first chunk.
+	isAfterStall, isAfterSmallStall atomic.Bool
 
 	mu      sync.Mutex
 	readers map[*sourceReader]struct{}
+}
+
+func (s *slowUploads) getStallFlag(sizeBytes int64) *atomic.Bool {
+	if isSmallUpload(sizeBytes) {
+		return &s.isAfterSmallStall
+	}
+	return &s.isAfterStall
 }
 
 // add reports whether reader has a slot now. At the limit, it fails the upload

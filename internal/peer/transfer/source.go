@@ -59,7 +59,7 @@ func (r *sourceReader) readChunk(ctx context.Context) (*sidestore.Chunk, error) 
 	}
 	isSlow, err := r.waitForChunk(ctx, chunk)
 	if err == nil && r.readBytes <= sidestore.ChunkBytes {
-		r.service.slowUploads.isAfterStall.Store(false)
+		r.service.slowUploads.getStallFlag(r.sizeBytes).Store(false)
 	}
 	if err == nil && !r.isAtEnd && (!isSlow || r.service.transport.IsSaturated()) {
 		err = r.admission.acquire(ctx)
@@ -128,8 +128,9 @@ func (r *sourceReader) releaseAdmissionIfSlow(waitTime time.Duration) (isSlow bo
 	isOverdue, isStalled := waitTime >= maxChunkTime, r.getStallTime() >= stallTimeout
 	if !r.hasStarted.Load() {
 		// Only the first of a series of uploads that send nothing keeps its admission for stallTimeout.
-		slow.isAfterStall.CompareAndSwap(false, isStalled)
-		isStalled = slow.isAfterStall.Load()
+		isAfterStall := slow.getStallFlag(r.sizeBytes)
+		isAfterStall.CompareAndSwap(false, isStalled)
+		isStalled = isAfterStall.Load()
 	}
 	switch {
 	case !isOverdue && !isStalled && r.service.transport.IsSaturated():
