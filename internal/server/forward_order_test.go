@@ -12,15 +12,31 @@ import (
 	"github.com/milvale/sidelog/internal/testing/faultnet"
 )
 
+// openDirectlyForwardedStream returns a stream to the follower that has appended "0" over a connection to the leader.
+// The follower uses a relay only after it has waited probeWaitTimeout for the leader, as it may on a busy machine.
+func (c *forwardingCluster) openDirectlyForwardedStream() api.Log_AppendStreamClient {
+	t := c.t
+	stream, err := c.dialLog(c.follower).AppendStream(t.Context())
+	require.NoError(t, err)
+	for deadline, isDirect := time.Now().Add(waitTimeout), false; !isDirect; {
+		startTime := time.Now()
+		require.True(t, startTime.Before(deadline), "no append was answered within %v", probeWaitTimeout)
+		require.NoError(t, stream.Send(&api.AppendRequests{Requests: []*api.AppendRequest{newRecordAppend(nil)}}))
+		received, err := stream.Recv()
+		require.NoError(t, err)
+		require.Nil(t, received.Responses[0].Error)
+		isDirect = time.Since(startTime) < probeWaitTimeout
+	}
+	require.Nil(t, appendPipelined(t, stream, 0, 1)[0].Error)
+	return stream
+}
+
 func TestLateForwardedAppendDoesNotFollowALaterOne(t *testing.T) {
 	t.Parallel()
 	network := faultnet.New()
 	t.Cleanup(network.Close)
 	c := startForwardingCluster(testCaller{t: t}, devcluster.Config{ConfigureNode: network.AddProxy})
-	log := c.dialLog(c.follower)
-	stream, err := log.AppendStream(t.Context())
-	require.NoError(t, err)
-	require.Nil(t, appendPipelined(t, stream, 0, 1)[0].Error)
+	log, stream := c.dialLog(c.follower), c.openDirectlyForwardedStream()
 	release := network.HoldConnections(c.leader.Index)
 	require.Equal(t, api.Outcome_OUTCOME_UNKNOWN, appendPipelined(t, stream, 1, 2)[1].Error.GetOutcome())
 	_ = stream.Send(&api.AppendRequests{Requests: []*api.AppendRequest{newRecordAppend([]byte("2"))}}) // Recv reports the cause of a failure.
@@ -50,15 +66,13 @@ func TestRefusedConnectionIsNoProofThatALostAppendCannotArrive(t *testing.T) {
 	network := faultnet.New()
 	t.Cleanup(network.Close)
 	c := startForwardingCluster(testCaller{t: t}, devcluster.Config{ConfigureNode: network.AddProxy})
-	stream, err := c.dialLog(c.follower).AppendStream(t.Context())
-	require.NoError(t, err)
-	require.Nil(t, appendPipelined(t, stream, 0, 1)[0].Error)
+	stream := c.openDirectlyForwardedStream()
 	// An HTTP write waits for a new probe, so the next append is sent without another one.
 	c.send("POST", c.follower.Address, "/v1/groups/g/truncate?before=0", nil).requireStatus(http.StatusOK)
 	defer network.HoldConnections(c.leader.Index)()
 	require.NoError(t, network.RefuseConnections(c.leader.Index))
 	require.Equal(t, api.Outcome_OUTCOME_UNKNOWN, appendPipelined(t, stream, 1, 2)[1].Error.GetOutcome())
-	_, err = tryAppendPipelined(t, stream, 2, 3)
+	_, err := tryAppendPipelined(t, stream, 2, 3)
 	require.ErrorContains(t, err, "an earlier append may still arrive")
 }
 
