@@ -11,5 +11,6 @@ the group, and `prune` removed its last copy.
 
 **Open.** A rolled-back catalog issues IDs again. If the group that takes the ID is deleted before a backup has noticed the loss, or
 the caller may not list it, the lost group still counts as deleted. To tell them apart, the catalog would have to keep a record of every deletion.
+Likewise, a group with the same name and ID that has truncated all saved offsets by then counts as the saved one. That needs an identity which a rollback cannot repeat.
 
-**Tests.** `sidelog.TestBackupKeepsGroupsThatARollbackHasLost`, and `sidelog.TestBackupAfterARollbackAndTheDeletionOfAReusedID`, which is expected to fail.
+**Tests.** `sidelog.TestBackupKeepsGroupsThatARollbackHasLost`. `TestBackupAfterARollbackAndTheDeletionOfAReusedID` and `TestBackupAfterARollbackAndTheTruncationOfAReusedID` are expected to fail.

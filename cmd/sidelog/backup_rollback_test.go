@@ -62,6 +62,27 @@ func TestBackupKeepsAGroupWhoseReplacementIsDeleted(t *testing.T) {
 	require.Equal(t, "saved\n", sh.run("read", "lost-1"))
 }
 
+func TestBackupRefusesATruncatedGroupWithTheIDOfALostOne(t *testing.T) {
+	t.Parallel()
+	sh, directory := rollBackAfterBackup(t)
+	sh.requireFailure("2 failed: lost-1 lost-2", "backup", directory)
+	createTruncatedReplacement(sh)
+	sh.requireFailure("restore that one", "backup", directory, "lost-1")
+	sh.run("generation", "prune", directory, "--keep-last", "1")
+	sh.run("group", "delete", "lost-1")
+	sh.run("restore", directory, "lost-1")
+	require.Equal(t, "saved\n", sh.run("read", "lost-1"))
+	sh.run("truncate", "lost-1", "--before", "1")
+	sh.run("backup", directory, "lost-1")
+}
+
+// createTruncatedReplacement gives the name and the ID of lost-1 to a group that has none of the saved offsets.
+func createTruncatedReplacement(sh shell) {
+	sh.run("group", "create", "lost-1")
+	sh.withInput("other").run("append", "lost-1")
+	sh.run("truncate", "lost-1", "--before", "1")
+}
+
 func TestBackupRemembersALostGroup(t *testing.T) {
 	t.Parallel()
 	for name, reportLoss := range map[string]func(sh shell, directory string){
@@ -109,6 +130,17 @@ func TestBackupAfterARollbackAndTheDeletionOfAReusedID(t *testing.T) {
 	var violation error
 	if !strings.Contains(sh.run("generation", "list", directory, "--generation", "2"), "lost-1") {
 		violation = errors.New("generation 2 lacks the group lost-1, which nobody deleted")
+	}
+	knownbug.ExpectFailure(t, "A group that a rollback has lost can count as deleted", violation)
+}
+
+func TestBackupAfterARollbackAndTheTruncationOfAReusedID(t *testing.T) {
+	t.Parallel()
+	sh, directory := rollBackAfterBackup(t)
+	createTruncatedReplacement(sh)
+	var violation error
+	if _, _, err := sh.tryRun("backup", directory, "lost-1"); err == nil {
+		violation = errors.New("backup took another group with the name and the ID of lost-1 for its continuation")
 	}
 	knownbug.ExpectFailure(t, "A group that a rollback has lost can count as deleted", violation)
 }

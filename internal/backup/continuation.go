@@ -22,13 +22,14 @@ const (
 )
 
 // checkContinuation compares the group, whose status saved holds, with the copy that previous reads.
-func (s *groupSaver) checkContinuation(ctx context.Context, previous *copyReader, saved *backuppb.GroupCopy) (continuation, error) {
+// isLost means that the copy has a loss marker, so that another group may have its ID.
+func (s *groupSaver) checkContinuation(ctx context.Context, previous *copyReader, saved *backuppb.GroupCopy, isLost bool) (continuation, error) {
 	former, status := previous.saved.Status, saved.Status
 	if former.NextOffset == 0 {
 		return continuationAccepted, nil
 	}
 	// Only a descendant can have truncated the saved records that it lacks. A recovery that loses the first records leaves none.
-	isDescendant := getOriginalGroupID(previous.saved) == getOriginalGroupID(saved) || bytes.Equal(status.Restore.GetId(), previous.computeRestoreID())
+	isDescendant := (!isLost && getOriginalGroupID(previous.saved) == getOriginalGroupID(saved)) || bytes.Equal(status.Restore.GetId(), previous.computeRestoreID())
 	holdsSavedRange := status.FirstOffset <= former.FirstOffset && former.FirstOffset < former.NextOffset
 	if status.NextOffset < former.NextOffset || (!isDescendant && !holdsSavedRange) {
 		return continuationBroken, nil

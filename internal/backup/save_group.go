@@ -167,16 +167,20 @@ func (s *groupSaver) loadPreviousCopy(ctx context.Context, saved *backuppb.Group
 		s.checkedGroupID = status.GroupId
 		return nil
 	}
+	isLost, err := s.directory.hasLossMarker(status.Group)
+	if err != nil {
+		return err
+	}
 	former, relation := previous.Status, continuationBroken
 	if reader, err := s.directory.openCopy(previous, s.reportProgress); err == nil {
 		defer reader.close()
 		if reader.dataPath != s.dataPath {
 			s.formerDataPath = reader.dataPath
 		}
-		if relation, err = s.checkContinuation(ctx, reader, saved); err != nil {
+		if relation, err = s.checkContinuation(ctx, reader, saved, isLost); err != nil {
 			return err
 		}
-	} else if former.NextOffset == 0 || (former.GroupId == status.GroupId && former.NextOffset <= status.NextOffset) {
+	} else if former.NextOffset == 0 || (!isLost && former.GroupId == status.GroupId && former.NextOffset <= status.NextOffset) {
 		relation = continuationAccepted
 	}
 	if relation == continuationSameLog {
