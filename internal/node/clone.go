@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 
 	"github.com/milvale/sidelog/api"
@@ -145,6 +146,12 @@ func (c *cloner) startReplica(result logmerge.Result) error {
 	if checkpoint.State.Restore.GetFinished() {
 		checkpoint.State.Restore = nil
 	}
+	// The entries are written before they count as committed, because the writer accepts a committed entry with a missing file.
+	if c.unsavedItemCount > 0 {
+		if err := c.commitLog(disk.SpaceWritesRefused); err != nil {
+			return err
+		}
+	}
 	c.log.SetHardState(c.source.LastTerm, 0, c.log.GetLast().Index)
 	if err := c.log.Truncate(&pb.Truncation{BeforeOffset: result.FirstOffset}, checkpoint); err != nil {
 		return err
@@ -258,7 +265,9 @@ func (c *cloner) commitLog(refusedLevel disk.SpaceLevel) error {
 		return api.Refusedf(api.Code_CODE_DISK_FULL, "node %s has no space for a copy of group %q", c.address, c.request.Group.Name)
 	}
 	write := c.log.TakeWrite()
-	if err := c.writer.Commit(c.ctx, write); err != nil {
+	if err := c.writer.Commit(c.ctx, write); errors.Is(err, logstore.ErrMissingFile) {
+		return api.Refusedf(api.Code_CODE_UNAVAILABLE, "node %s cannot store its copy of group %q: %v", c.address, c.request.Group.Name, err)
+	} else if err != nil {
 		return c.newStoppedError(api.Unknownf)
 	}
 	c.log.Complete(write)

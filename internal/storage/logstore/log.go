@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/storage/sidestore"
@@ -39,6 +40,8 @@ type Log struct {
 	recoveredSequence uint64
 	write             *Write
 	stateChanged      bool
+	// sharedCommit is the commit index of SetHardState, for the Writer. It is nil before the first addReference.
+	sharedCommit *atomic.Uint64
 }
 
 // NewLog returns an empty log for a replica that the store does not hold. Its
@@ -83,6 +86,9 @@ func (l *Log) GetHardState() (term, vote, commit uint64) {
 func (l *Log) SetHardState(term, vote, commit uint64) {
 	l.stateChanged = l.stateChanged || term != l.state.Term || vote != l.state.Vote
 	l.state.Term, l.state.Vote, l.state.Commit = term, vote, commit
+	if l.sharedCommit != nil {
+		l.sharedCommit.Store(commit)
+	}
 }
 
 // Append adds consecutive entries, and first drops every entry at or above the
@@ -145,6 +151,11 @@ func (l *Log) addReference(entry *Entry, manifest *pb.Manifest) error {
 	l.write.add(operation{kind: operationSetReference, first: uint64(len(l.write.links)), value: value})
 	l.write.links = append(l.write.links, sidestore.Link{Payload: payload, Name: name})
 	l.files = append(l.files, name)
+	if l.sharedCommit == nil {
+		l.sharedCommit = new(atomic.Uint64)
+		l.sharedCommit.Store(l.state.Commit)
+	}
+	l.write.sharedCommit = l.sharedCommit
 	return nil
 }
 

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -31,6 +33,12 @@ type Write struct {
 	files    []sidestore.DurableFile
 	released []sidestore.FileName
 	keys     []*pb.KeyRecord
+	// sharedCommit is the log's current commit index. It is set if links is not empty.
+	sharedCommit *atomic.Uint64
+	// isLinked means that files is set. Writer.mutex guards it.
+	isLinked bool
+	// blockedSignal, if set, is closed when a missing side file blocks the write.
+	blockedSignal chan struct{}
 	// conditional holds the changes of a background scan, which may be outdated by the time they commit.
 	conditional []conditionalOperation
 	// sizeBytes estimates the memory that the write keeps alive.
@@ -134,9 +142,15 @@ func (w *Write) deleteGroupRange(prefix byte) {
 
 // Commit makes writes durable, in order and atomically, with one directory sync
 // and one sync of the log. After an error the store accepts no more writes.
+// A missing side file is an error, because only a Writer can wait for its repair.
 func (s *Store) Commit(writes ...*Write) error {
 	if err := s.linkFiles(writes); err != nil {
 		return err
+	}
+	for _, write := range writes {
+		if index := slices.IndexFunc(write.files, s.config.Files.IsMissing); index >= 0 {
+			return s.fail(fmt.Errorf("link %s: the file is missing", write.files[index].Name()))
+		}
 	}
 	return s.commitLinked(writes)
 }

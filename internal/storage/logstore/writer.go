@@ -26,13 +26,19 @@ type Writer struct {
 	pacing writerPacing
 	// linkQueue holds the writes whose payloads runLinks has yet to link.
 	linkQueue []*Write
-	// waiting holds, for each group with a write that is not linked yet, that write and all later ones.
+	// waiting holds, for each group with a write that is not linked yet or is blocked, that write and all later ones.
 	waiting map[uint64][]*Write
+	// blocked holds the groups whose first waiting write lacks a side file (missing_file.go).
+	blocked map[uint64]bool
 	closed  bool
+	// closeSignal is closed when closed is set.
+	closeSignal chan struct{}
 
 	readySignal, linkSignal *sync.Cond
 	stopped                 sync.WaitGroup
 	queuedBytes             atomic.Int64
+	// blockedBytes is the share of queuedBytes that the blocked groups had at their last check.
+	blockedBytes atomic.Int64
 	// linkStart and commitStart are the start times of the running steps, or nil.
 	linkStart, commitStart atomic.Pointer[time.Time]
 	lastCommitLatency      atomic.Int64
@@ -40,7 +46,8 @@ type Writer struct {
 
 // NewWriter starts a writer. It must be the store's only committer until Close.
 func NewWriter(store *Store) *Writer {
-	w := &Writer{store: store, waiting: map[uint64][]*Write{}, bulk: bulkQueue{groups: map[uint64]*bulkGroup{}}}
+	w := &Writer{store: store, waiting: map[uint64][]*Write{}, blocked: map[uint64]bool{}, bulk: bulkQueue{groups: map[uint64]*bulkGroup{}}}
+	w.closeSignal = make(chan struct{})
 	w.readySignal, w.linkSignal = sync.NewCond(&w.mutex), sync.NewCond(&w.mutex)
 	w.pacing = writerPacing{queue: store.config.Files.GetQueue(), onGrant: func() { w.Submit() }}
 	w.stopped.Go(w.runLinks)
@@ -74,20 +81,25 @@ func (w *Writer) addReady(write *Write) {
 }
 
 // Commit queues a write and waits until it is durable. If the store fails, it returns only when ctx ends.
+// It returns ErrMissingFile if the write is blocked. The write then stays queued, and the caller must drop its entries.
 func (w *Writer) Commit(ctx context.Context, write *Write) error {
-	durable := make(chan struct{})
+	durable, blocked := make(chan struct{}), make(chan struct{})
 	write.OnDurable = func() { close(durable) }
+	write.blockedSignal = blocked
 	w.Submit(write)
 	select {
 	case <-durable:
 		return nil
+	case <-blocked:
+		return ErrMissingFile
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
 }
 
-// GetQueuedBytes returns the size of the writes that are not durable yet.
-func (w *Writer) GetQueuedBytes() int64 { return w.queuedBytes.Load() }
+// GetQueuedBytes returns the size of the writes that are not durable yet. It omits those of blocked groups, which
+// must not stop the others. Their entries are uncommitted, so they stay in the log's cache whether durable or not.
+func (w *Writer) GetQueuedBytes() int64 { return max(0, w.queuedBytes.Load()-w.blockedBytes.Load()) }
 
 // GetStallDuration returns how long the oldest running sync has taken so far.
 func (w *Writer) GetStallDuration() (duration time.Duration) {
@@ -107,6 +119,9 @@ func (w *Writer) GetLastCommitLatency() time.Duration {
 // Close waits for the running syncs and drops the queued writes, as a crash would.
 func (w *Writer) Close() {
 	w.mutex.Lock()
+	if !w.closed {
+		close(w.closeSignal)
+	}
 	w.closed = true
 	w.readySignal.Signal()
 	w.linkSignal.Signal()
@@ -171,26 +186,35 @@ func (w *Writer) runLinks() {
 	}
 }
 
-// releaseWaiting moves each linked write, and the writes behind it that link nothing, to the next batch.
+// releaseWaiting moves each linked write, and the writes behind it that link nothing, to the next batch, unless its group is blocked.
 func (w *Writer) releaseWaiting(linked []*Write) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for _, write := range linked {
-		queue := w.waiting[write.groupID]
-		count := 1
-		for count < len(queue) && len(queue[count].links) == 0 {
-			count++
-		}
-		for _, released := range queue[:count] {
-			w.addReady(released)
-		}
-		if count == len(queue) {
-			delete(w.waiting, write.groupID)
-		} else {
-			w.waiting[write.groupID] = queue[count:]
+		write.isLinked = true
+		if groupID := write.groupID; !w.blocked[groupID] && w.releaseGroup(groupID) {
+			w.blocked[groupID] = true
+			w.stopped.Go(func() { w.pollBlockedGroup(groupID) })
 		}
 	}
 	w.readySignal.Signal()
+}
+
+// releaseGroup moves the group's waiting writes to the next batch, up to the first that is not linked or is blocked.
+func (w *Writer) releaseGroup(groupID uint64) (isBlocked bool) {
+	for queue := w.waiting[groupID]; len(queue) > 0; queue = queue[1:] {
+		if write := queue[0]; len(write.links) > 0 && (!write.isLinked || w.needsMissingFile(write, queue[1:])) {
+			w.waiting[groupID] = queue
+			if write.isLinked && write.blockedSignal != nil {
+				close(write.blockedSignal)
+				write.blockedSignal = nil
+			}
+			return write.isLinked
+		}
+		w.addReady(queue[0])
+	}
+	delete(w.waiting, groupID)
+	return false
 }
 
 func (w *Writer) runCommits() {

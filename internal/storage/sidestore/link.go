@@ -1,14 +1,10 @@
 package sidestore
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"time"
 )
-
-// missingFileTimeout is how long Link waits for the repair of a file that it finds missing.
-const missingFileTimeout = 30 * time.Second
 
 // Link asks for one reference to Payload under Name.
 type Link struct {
@@ -16,9 +12,13 @@ type Link struct {
 	Name    FileName
 }
 
-// DurableFile is a side file whose bytes and directory entry are synced. Only
-// Store.Link returns one, and a batch references nothing else (I1).
-type DurableFile struct{ name FileName }
+// DurableFile is a side file whose bytes and directory entry are synced, unless Store.IsMissing
+// reports it. Only Store.Link returns one, and a batch references nothing else (I1).
+type DurableFile struct {
+	name FileName
+	// missingPayload is nil unless Link found a file of the payload missing.
+	missingPayload *payloadState
+}
 
 // Name returns the file's name.
 func (f DurableFile) Name() FileName { return f.name }
@@ -27,7 +27,7 @@ func (f DurableFile) Name() FileName { return f.name }
 // reference per element (I1). The callers keep their pins. It waits for space, as the commit would. On an error it adds
 // no reference.
 //
-// A missing file counts as damage, and Link waits until a repair has made its name durable.
+// A missing file counts as damage, not as an error. It gets its reference, and the caller must check IsMissing.
 //
 // A name may already be referenced with the same payload, or be unreferenced
 // with any content. The directory is synced even then, because an earlier call
@@ -38,38 +38,17 @@ func (s *Store) Link(links []Link) ([]DurableFile, error) {
 	}
 	files, damaged, err := s.linkAndSync(links)
 	s.reportDamage(damaged)
-	if len(damaged) == 0 {
-		return files, err
-	}
-	if err := s.waitForMissingFiles(links); err != nil {
-		return nil, err
-	}
-	return files, nil
+	return files, err
 }
 
-// waitForMissingFiles releases the references of links if it fails.
-func (s *Store) waitForMissingFiles(links []Link) error {
-	ctx, cancel := context.WithTimeout(s.ctx, missingFileTimeout)
-	defer cancel()
-	defer context.AfterFunc(ctx, func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.ioDone.Broadcast()
-	})()
+// IsMissing reports whether Link found file missing, and no repair has made its name durable since.
+func (s *Store) IsMissing(file DurableFile) bool {
+	if file.missingPayload == nil {
+		return false
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for {
-		index := slices.IndexFunc(links, func(link Link) bool { return link.Payload.state.hasMissingName })
-		if index < 0 {
-			return nil
-		} else if ctx.Err() != nil {
-			for _, link := range links {
-				s.releaseLocked(link.Name)
-			}
-			return fmt.Errorf("link %s: the file is missing, and was not repaired within %v: %w", links[index].Name, missingFileTimeout, context.Cause(ctx))
-		}
-		s.ioDone.Wait()
-	}
+	return file.missingPayload.hasMissingName
 }
 
 func (s *Store) linkAndSync(links []Link) (files []DurableFile, damaged []Reference, err error) {
@@ -83,7 +62,11 @@ func (s *Store) linkAndSync(links []Link) (files []DurableFile, damaged []Refere
 			break
 		}
 		link.Payload.state.releaseTime = time.Time{}
-		files = append(files, DurableFile{link.Name})
+		file := DurableFile{name: link.Name}
+		if link.Payload.state.hasMissingName {
+			file.missingPayload = link.Payload.state
+		}
+		files = append(files, file)
 	}
 	if err == nil {
 		err = s.syncDirectoryLocked()

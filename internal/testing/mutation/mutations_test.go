@@ -41,6 +41,11 @@ var mutations = []mutation{
 		test{"storage/logstore", "TestFilesOutliveTheSyncThatDropsTheirReferences"},
 	},
 	{
+		"missing-file-block", "storage/logstore/missing_file.go",
+		[]edit{{"file.Name().Index > write.sharedCommit.Load()", "false"}},
+		test{"node", "TestFileMissingAtItsLinkCountsForNoMajority"},
+	},
+	{
 		"orphan-scan", "storage/sidestore/recovery.go",
 		[]edit{{"s.recoverOrphanLocked(name, &report)", "error(nil)"}},
 		crashEnumeration,
