@@ -3569,7 +3569,7 @@ type Fence struct {
 	// Must exceed the current epoch. 0 means the current epoch plus one.
 	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Optional random value. A retry with the token of the current epoch succeeds
-	// without raising it again.
+	// without raising it again, and from cluster version 4 on returns the same next_offset.
 	Token         uint64 `protobuf:"fixed64,2,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3893,7 +3893,7 @@ type GroupStatus struct {
 	UncommittedSideFileCount uint64 `protobuf:"varint,21,opt,name=uncommitted_side_file_count,json=uncommittedSideFileCount,proto3" json:"uncommitted_side_file_count,omitempty"`
 	// Set if a Restore has filled the group, or is filling it.
 	Restore *RestoreStatus `protobuf:"bytes,22,opt,name=restore,proto3" json:"restore,omitempty"`
-	// Counts the changes of the cursors and the retention. Absent before cluster version 4.
+	// Rises with each change of a cursor or the retention, from a value that depends on group_id. Absent before cluster version 4.
 	SettingVersion *uint64 `protobuf:"varint,30,opt,name=setting_version,json=settingVersion,proto3,oneof" json:"setting_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

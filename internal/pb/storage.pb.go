@@ -745,9 +745,12 @@ type Command struct {
 	//	*Command_Delete
 	//	*Command_Restore
 	//	*Command_KeepProducerCount
+	//	*Command_MinDeletionVersion
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// Set on a cursor or retention command from cluster version 4 on: the group's new setting version.
 	SettingChange *SettingChange `protobuf:"bytes,20,opt,name=setting_change,json=settingChange,proto3" json:"setting_change,omitempty"`
+	// Set on a fence from cluster version 4 on: the group's next offset.
+	FenceOffset   *uint64 `protobuf:"varint,21,opt,name=fence_offset,json=fenceOffset,proto3,oneof" json:"fence_offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -870,11 +873,27 @@ func (x *Command) GetKeepProducerCount() uint32 {
 	return 0
 }
 
+func (x *Command) GetMinDeletionVersion() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_MinDeletionVersion); ok {
+			return x.MinDeletionVersion
+		}
+	}
+	return 0
+}
+
 func (x *Command) GetSettingChange() *SettingChange {
 	if x != nil {
 		return x.SettingChange
 	}
 	return nil
+}
+
+func (x *Command) GetFenceOffset() uint64 {
+	if x != nil && x.FenceOffset != nil {
+		return *x.FenceOffset
+	}
+	return 0
 }
 
 type isCommand_Kind interface {
@@ -918,6 +937,11 @@ type Command_KeepProducerCount struct {
 	KeepProducerCount uint32 `protobuf:"varint,9,opt,name=keep_producer_count,json=keepProducerCount,proto3,oneof"`
 }
 
+type Command_MinDeletionVersion struct {
+	// Sets GroupState.min_deletion_version. It needs cluster version 4.
+	MinDeletionVersion uint64 `protobuf:"varint,10,opt,name=min_deletion_version,json=minDeletionVersion,proto3,oneof"`
+}
+
 func (*Command_Truncate) isCommand_Kind() {}
 
 func (*Command_SetCursor) isCommand_Kind() {}
@@ -935,6 +959,8 @@ func (*Command_Delete) isCommand_Kind() {}
 func (*Command_Restore) isCommand_Kind() {}
 
 func (*Command_KeepProducerCount) isCommand_Kind() {}
+
+func (*Command_MinDeletionVersion) isCommand_Kind() {}
 
 // Entry is the data of a normal Raft entry: batches, one batch with a payload,
 // or a command.
@@ -1456,8 +1482,12 @@ type GroupState struct {
 	// Ordered by version. It lacks the changes through forgotten_setting_version. Both need cluster version 4.
 	SettingChanges          []*SettingChange `protobuf:"bytes,40,rep,name=setting_changes,json=settingChanges,proto3" json:"setting_changes,omitempty"`
 	ForgottenSettingVersion uint64           `protobuf:"varint,41,opt,name=forgotten_setting_version,json=forgottenSettingVersion,proto3" json:"forgotten_setting_version,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// Command.fence_offset of the last fence.
+	FenceOffset *uint64 `protobuf:"varint,42,opt,name=fence_offset,json=fenceOffset,proto3,oneof" json:"fence_offset,omitempty"`
+	// A deletion that began at a lower catalog version is refused. It needs cluster version 4.
+	MinDeletionVersion uint64 `protobuf:"varint,43,opt,name=min_deletion_version,json=minDeletionVersion,proto3" json:"min_deletion_version,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GroupState) Reset() {
@@ -1626,6 +1656,20 @@ func (x *GroupState) GetSettingChanges() []*SettingChange {
 func (x *GroupState) GetForgottenSettingVersion() uint64 {
 	if x != nil {
 		return x.ForgottenSettingVersion
+	}
+	return 0
+}
+
+func (x *GroupState) GetFenceOffset() uint64 {
+	if x != nil && x.FenceOffset != nil {
+		return *x.FenceOffset
+	}
+	return 0
+}
+
+func (x *GroupState) GetMinDeletionVersion() uint64 {
+	if x != nil {
+		return x.MinDeletionVersion
 	}
 	return 0
 }
@@ -2717,7 +2761,7 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\rskipped_bytes\x18\x04 \x01(\x04R\fskippedBytes\"q\n" +
 	"\vRestoreStep\x121\n" +
 	"\x06status\x18\x01 \x01(\v2\x19.sidelog.v1.RestoreStatusR\x06status\x12/\n" +
-	"\x04keys\x18\x02 \x03(\v2\x1b.sidelog.internal.KeyRecordR\x04keys\"\xf7\x03\n" +
+	"\x04keys\x18\x02 \x03(\v2\x1b.sidelog.internal.KeyRecordR\x04keys\"\xe4\x04\n" +
 	"\aCommand\x12:\n" +
 	"\btruncate\x18\x01 \x01(\v2\x1c.sidelog.internal.TruncationH\x00R\btruncate\x123\n" +
 	"\n" +
@@ -2728,9 +2772,13 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\rset_retention\x18\x06 \x01(\v2\x15.sidelog.v1.RetentionH\x00R\fsetRetention\x12\x18\n" +
 	"\x06delete\x18\a \x01(\bH\x00R\x06delete\x129\n" +
 	"\arestore\x18\b \x01(\v2\x1d.sidelog.internal.RestoreStepH\x00R\arestore\x120\n" +
-	"\x13keep_producer_count\x18\t \x01(\rH\x00R\x11keepProducerCount\x12F\n" +
-	"\x0esetting_change\x18\x14 \x01(\v2\x1f.sidelog.internal.SettingChangeR\rsettingChangeB\x06\n" +
-	"\x04kind\"\xc9\x02\n" +
+	"\x13keep_producer_count\x18\t \x01(\rH\x00R\x11keepProducerCount\x122\n" +
+	"\x14min_deletion_version\x18\n" +
+	" \x01(\x04H\x00R\x12minDeletionVersion\x12F\n" +
+	"\x0esetting_change\x18\x14 \x01(\v2\x1f.sidelog.internal.SettingChangeR\rsettingChange\x12&\n" +
+	"\ffence_offset\x18\x15 \x01(\x04H\x01R\vfenceOffset\x88\x01\x01B\x06\n" +
+	"\x04kindB\x0f\n" +
+	"\r_fence_offset\"\xc9\x02\n" +
 	"\x05Entry\x124\n" +
 	"\apayload\x18\x01 \x01(\v2\x1a.sidelog.internal.ManifestR\apayload\x12 \n" +
 	"\ftime_unix_ms\x18\x02 \x01(\x03R\n" +
@@ -2776,7 +2824,7 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"end_offset\x18\x04 \x01(\x04R\tendOffset\x12 \n" +
 	"\ftime_unix_ms\x18\x05 \x01(\x03R\n" +
 	"timeUnixMs\x128\n" +
-	"\aresults\x18\x06 \x03(\v2\x1e.sidelog.internal.AppendResultR\aresults\"\xdc\x06\n" +
+	"\aresults\x18\x06 \x03(\v2\x1e.sidelog.internal.AppendResultR\aresults\"\xc7\a\n" +
 	"\n" +
 	"GroupState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12!\n" +
@@ -2802,7 +2850,10 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\arestore\x18\x19 \x01(\v2\x19.sidelog.v1.RestoreStatusR\arestore\x12*\n" +
 	"\x11original_group_id\x18  \x01(\x04R\x0foriginalGroupId\x12H\n" +
 	"\x0fsetting_changes\x18( \x03(\v2\x1f.sidelog.internal.SettingChangeR\x0esettingChanges\x12:\n" +
-	"\x19forgotten_setting_version\x18) \x01(\x04R\x17forgottenSettingVersion\"f\n" +
+	"\x19forgotten_setting_version\x18) \x01(\x04R\x17forgottenSettingVersion\x12&\n" +
+	"\ffence_offset\x18* \x01(\x04H\x00R\vfenceOffset\x88\x01\x01\x120\n" +
+	"\x14min_deletion_version\x18+ \x01(\x04R\x12minDeletionVersionB\x0f\n" +
+	"\r_fence_offset\"f\n" +
 	"\rSettingChange\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12#\n" +
@@ -3040,8 +3091,10 @@ func file_internal_pb_storage_proto_init() {
 		(*Command_Delete)(nil),
 		(*Command_Restore)(nil),
 		(*Command_KeepProducerCount)(nil),
+		(*Command_MinDeletionVersion)(nil),
 	}
 	file_internal_pb_storage_proto_msgTypes[8].OneofWrappers = []any{}
+	file_internal_pb_storage_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

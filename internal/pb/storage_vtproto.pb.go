@@ -238,6 +238,10 @@ func (m *Command) CloneVT() *Command {
 	if m.Kind != nil {
 		r.Kind = m.Kind.(interface{ CloneVT() isCommand_Kind }).CloneVT()
 	}
+	if rhs := m.FenceOffset; rhs != nil {
+		tmpVal := *rhs
+		r.FenceOffset = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -345,6 +349,15 @@ func (m *Command_KeepProducerCount) CloneVT() isCommand_Kind {
 	}
 	r := new(Command_KeepProducerCount)
 	r.KeepProducerCount = m.KeepProducerCount
+	return r
+}
+
+func (m *Command_MinDeletionVersion) CloneVT() isCommand_Kind {
+	if m == nil {
+		return (*Command_MinDeletionVersion)(nil)
+	}
+	r := new(Command_MinDeletionVersion)
+	r.MinDeletionVersion = m.MinDeletionVersion
 	return r
 }
 
@@ -515,6 +528,7 @@ func (m *GroupState) CloneVT() *GroupState {
 	r.TruncatedIndex = m.TruncatedIndex
 	r.OriginalGroupId = m.OriginalGroupId
 	r.ForgottenSettingVersion = m.ForgottenSettingVersion
+	r.MinDeletionVersion = m.MinDeletionVersion
 	if rhs := m.Cursors; rhs != nil {
 		tmpContainer := make([]*api.Cursor, len(rhs))
 		for k, v := range rhs {
@@ -567,6 +581,10 @@ func (m *GroupState) CloneVT() *GroupState {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.SettingChanges = tmpContainer
+	}
+	if rhs := m.FenceOffset; rhs != nil {
+		tmpVal := *rhs
+		r.FenceOffset = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1183,6 +1201,9 @@ func (this *Command) EqualVT(that *Command) bool {
 	if !this.SettingChange.EqualVT(that.SettingChange) {
 		return false
 	}
+	if p, q := this.FenceOffset, that.FenceOffset; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1393,6 +1414,23 @@ func (this *Command_KeepProducerCount) EqualVT(thatIface isCommand_Kind) bool {
 		return false
 	}
 	if this.KeepProducerCount != that.KeepProducerCount {
+		return false
+	}
+	return true
+}
+
+func (this *Command_MinDeletionVersion) EqualVT(thatIface isCommand_Kind) bool {
+	that, ok := thatIface.(*Command_MinDeletionVersion)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.MinDeletionVersion != that.MinDeletionVersion {
 		return false
 	}
 	return true
@@ -1768,6 +1806,12 @@ func (this *GroupState) EqualVT(that *GroupState) bool {
 		}
 	}
 	if this.ForgottenSettingVersion != that.ForgottenSettingVersion {
+		return false
+	}
+	if p, q := this.FenceOffset, that.FenceOffset; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.MinDeletionVersion != that.MinDeletionVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2850,6 +2894,13 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.FenceOffset != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.FenceOffset))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.SettingChange != nil {
 		size, err := m.SettingChange.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3074,6 +3125,18 @@ func (m *Command_KeepProducerCount) MarshalToSizedBufferVT(dAtA []byte) (int, er
 	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeepProducerCount))
 	i--
 	dAtA[i] = 0x48
+	return len(dAtA) - i, nil
+}
+func (m *Command_MinDeletionVersion) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_MinDeletionVersion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinDeletionVersion))
+	i--
+	dAtA[i] = 0x50
 	return len(dAtA) - i, nil
 }
 func (m *Entry) MarshalVT() (dAtA []byte, err error) {
@@ -3500,6 +3563,20 @@ func (m *GroupState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MinDeletionVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinDeletionVersion))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.FenceOffset != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.FenceOffset))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.ForgottenSettingVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForgottenSettingVersion))
@@ -4887,6 +4964,9 @@ func (m *Command) SizeVT() (n int) {
 		l = m.SettingChange.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.FenceOffset != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.FenceOffset))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5014,6 +5094,15 @@ func (m *Command_KeepProducerCount) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += 1 + protohelpers.SizeOfVarint(uint64(m.KeepProducerCount))
+	return n
+}
+func (m *Command_MinDeletionVersion) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 1 + protohelpers.SizeOfVarint(uint64(m.MinDeletionVersion))
 	return n
 }
 func (m *Entry) SizeVT() (n int) {
@@ -5288,6 +5377,12 @@ func (m *GroupState) SizeVT() (n int) {
 	}
 	if m.ForgottenSettingVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ForgottenSettingVersion))
+	}
+	if m.FenceOffset != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.FenceOffset))
+	}
+	if m.MinDeletionVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinDeletionVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7330,6 +7425,26 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Kind = &Command_KeepProducerCount{KeepProducerCount: v}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinDeletionVersion", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &Command_MinDeletionVersion{MinDeletionVersion: v}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SettingChange", wireType)
@@ -7366,6 +7481,26 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FenceOffset", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FenceOffset = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8931,6 +9066,45 @@ func (m *GroupState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ForgottenSettingVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FenceOffset", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FenceOffset = &v
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinDeletionVersion", wireType)
+			}
+			m.MinDeletionVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinDeletionVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12946,6 +13120,26 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Kind = &Command_KeepProducerCount{KeepProducerCount: v}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinDeletionVersion", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &Command_MinDeletionVersion{MinDeletionVersion: v}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SettingChange", wireType)
@@ -12982,6 +13176,26 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FenceOffset", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FenceOffset = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14547,6 +14761,45 @@ func (m *GroupState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ForgottenSettingVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FenceOffset", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FenceOffset = &v
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinDeletionVersion", wireType)
+			}
+			m.MinDeletionVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinDeletionVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

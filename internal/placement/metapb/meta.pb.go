@@ -36,10 +36,12 @@ const (
 	Action_KIND_TRANSFER_LEADER Action_Kind = 4
 	// Uses replica_id and keeps_log.
 	Action_KIND_REMOVE Action_Kind = 5
-	// Uses force.
+	// Uses force and catalog_version.
 	Action_KIND_MARK_DELETED Action_Kind = 6
 	// Fails unless the whole replica is intact. The meta leader sends it as CheckReplicas.
 	Action_KIND_CHECK Action_Kind = 7
+	// Makes the group refuse each KIND_MARK_DELETED with a lower catalog_version. Needs cluster version 4.
+	Action_KIND_SUPERSEDE_DELETIONS Action_Kind = 8
 )
 
 // Enum value maps for Action_Kind.
@@ -53,16 +55,18 @@ var (
 		5: "KIND_REMOVE",
 		6: "KIND_MARK_DELETED",
 		7: "KIND_CHECK",
+		8: "KIND_SUPERSEDE_DELETIONS",
 	}
 	Action_Kind_value = map[string]int32{
-		"KIND_UNSPECIFIED":       0,
-		"KIND_CREATE":            1,
-		"KIND_CAMPAIGN":          2,
-		"KIND_CHANGE_MEMBERSHIP": 3,
-		"KIND_TRANSFER_LEADER":   4,
-		"KIND_REMOVE":            5,
-		"KIND_MARK_DELETED":      6,
-		"KIND_CHECK":             7,
+		"KIND_UNSPECIFIED":         0,
+		"KIND_CREATE":              1,
+		"KIND_CAMPAIGN":            2,
+		"KIND_CHANGE_MEMBERSHIP":   3,
+		"KIND_TRANSFER_LEADER":     4,
+		"KIND_REMOVE":              5,
+		"KIND_MARK_DELETED":        6,
+		"KIND_CHECK":               7,
+		"KIND_SUPERSEDE_DELETIONS": 8,
 	}
 )
 
@@ -196,9 +200,13 @@ type Group struct {
 	// What recoveries have kept of the groups that this one replaced. Needs cluster version 4.
 	ReplacedLogs []*ReplacedLog `protobuf:"bytes,6,rep,name=replaced_logs,json=replacedLogs,proto3" json:"replaced_logs,omitempty"`
 	// The group was replaced, and is listed again for the records of a returned store. Its replicas only keep their logs. Needs cluster version 4.
-	IsRetired     bool `protobuf:"varint,7,opt,name=is_retired,json=isRetired,proto3" json:"is_retired,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRetired bool `protobuf:"varint,7,opt,name=is_retired,json=isRetired,proto3" json:"is_retired,omitempty"`
+	// A creation of the existing name has superseded the deletions that began at a lower catalog version. Needs cluster version 4.
+	MinDeletionVersion uint64 `protobuf:"varint,20,opt,name=min_deletion_version,json=minDeletionVersion,proto3" json:"min_deletion_version,omitempty"`
+	// Committed before a deletion sends its seal, and never cleared: the seal may have committed, or may still arrive. Needs cluster version 4.
+	HasDeletionAttempt bool `protobuf:"varint,21,opt,name=has_deletion_attempt,json=hasDeletionAttempt,proto3" json:"has_deletion_attempt,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Group) Reset() {
@@ -276,6 +284,20 @@ func (x *Group) GetReplacedLogs() []*ReplacedLog {
 func (x *Group) GetIsRetired() bool {
 	if x != nil {
 		return x.IsRetired
+	}
+	return false
+}
+
+func (x *Group) GetMinDeletionVersion() uint64 {
+	if x != nil {
+		return x.MinDeletionVersion
+	}
+	return 0
+}
+
+func (x *Group) GetHasDeletionAttempt() bool {
+	if x != nil {
+		return x.HasDeletionAttempt
 	}
 	return false
 }
@@ -1393,9 +1415,11 @@ type Action struct {
 	ReplicaId uint64                 `protobuf:"varint,6,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	Force     bool                   `protobuf:"varint,7,opt,name=force,proto3" json:"force,omitempty"`
 	// Retires the replica instead of destroying it. An earlier release ignores this.
-	KeepsLog      bool `protobuf:"varint,8,opt,name=keeps_log,json=keepsLog,proto3" json:"keeps_log,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeepsLog bool `protobuf:"varint,8,opt,name=keeps_log,json=keepsLog,proto3" json:"keeps_log,omitempty"`
+	// 0 names no version. Needs cluster version 4.
+	CatalogVersion uint64 `protobuf:"varint,9,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Action) Reset() {
@@ -1482,6 +1506,13 @@ func (x *Action) GetKeepsLog() bool {
 		return x.KeepsLog
 	}
 	return false
+}
+
+func (x *Action) GetCatalogVersion() uint64 {
+	if x != nil {
+		return x.CatalogVersion
+	}
+	return 0
 }
 
 type ActionResult struct {
@@ -2771,7 +2802,7 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12+\n" +
 	"\x05state\x18\x04 \x01(\x0e2\x15.sidelog.v1.NodeStateR\x05state\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12!\n" +
-	"\fsuccessor_id\x18\x06 \x01(\x06R\vsuccessorId\"\xe9\x02\n" +
+	"\fsuccessor_id\x18\x06 \x01(\x06R\vsuccessorId\"\xcd\x03\n" +
 	"\x05Group\x124\n" +
 	"\x06config\x18\x01 \x01(\v2\x1c.sidelog.internal.DescriptorR\x06config\x12(\n" +
 	"\x10target_store_ids\x18\x02 \x03(\x06R\x0etargetStoreIds\x12C\n" +
@@ -2780,7 +2811,9 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x0fpredecessor_ids\x18\x05 \x03(\x04R\x0epredecessorIds\x12B\n" +
 	"\rreplaced_logs\x18\x06 \x03(\v2\x1d.sidelog.internal.ReplacedLogR\freplacedLogs\x12\x1d\n" +
 	"\n" +
-	"is_retired\x18\a \x01(\bR\tisRetired\"\xf5\x01\n" +
+	"is_retired\x18\a \x01(\bR\tisRetired\x120\n" +
+	"\x14min_deletion_version\x18\x14 \x01(\x04R\x12minDeletionVersion\x120\n" +
+	"\x14has_deletion_attempt\x18\x15 \x01(\bR\x12hasDeletionAttempt\"\xf5\x01\n" +
 	"\vReplacedLog\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12#\n" +
@@ -2899,7 +2932,7 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\rnext_group_id\x18\x1e \x01(\x04R\vnextGroupId\x1a<\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe6\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xad\x04\n" +
 	"\x06Action\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.sidelog.internal.Action.KindR\x04kind\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x124\n" +
@@ -2909,7 +2942,8 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\x06 \x01(\x04R\treplicaId\x12\x14\n" +
 	"\x05force\x18\a \x01(\bR\x05force\x12\x1b\n" +
-	"\tkeeps_log\x18\b \x01(\bR\bkeepsLog\"\xae\x01\n" +
+	"\tkeeps_log\x18\b \x01(\bR\bkeepsLog\x12'\n" +
+	"\x0fcatalog_version\x18\t \x01(\x04R\x0ecatalogVersion\"\xcc\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vKIND_CREATE\x10\x01\x12\x11\n" +
@@ -2919,7 +2953,8 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\vKIND_REMOVE\x10\x05\x12\x15\n" +
 	"\x11KIND_MARK_DELETED\x10\x06\x12\x0e\n" +
 	"\n" +
-	"KIND_CHECK\x10\a\"s\n" +
+	"KIND_CHECK\x10\a\x12\x1c\n" +
+	"\x18KIND_SUPERSEDE_DELETIONS\x10\b\"s\n" +
 	"\fActionResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.sidelog.v1.ErrorR\x05error\x12:\n" +
 	"\areplica\x18\x02 \x01(\v2 .sidelog.internal.ReplicaSummaryR\areplica\"\x92\x02\n" +

@@ -54,6 +54,8 @@ func (m *Group) CloneVT() *Group {
 	r.InitialConfig = m.InitialConfig.CloneVT()
 	r.PinDeadlineUnixMs = m.PinDeadlineUnixMs
 	r.IsRetired = m.IsRetired
+	r.MinDeletionVersion = m.MinDeletionVersion
+	r.HasDeletionAttempt = m.HasDeletionAttempt
 	if rhs := m.TargetStoreIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -524,6 +526,7 @@ func (m *Action) CloneVT() *Action {
 	r.ReplicaId = m.ReplicaId
 	r.Force = m.Force
 	r.KeepsLog = m.KeepsLog
+	r.CatalogVersion = m.CatalogVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1143,6 +1146,12 @@ func (this *Group) EqualVT(that *Group) bool {
 		}
 	}
 	if this.IsRetired != that.IsRetired {
+		return false
+	}
+	if this.MinDeletionVersion != that.MinDeletionVersion {
+		return false
+	}
+	if this.HasDeletionAttempt != that.HasDeletionAttempt {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1862,6 +1871,9 @@ func (this *Action) EqualVT(that *Action) bool {
 		return false
 	}
 	if this.KeepsLog != that.KeepsLog {
+		return false
+	}
+	if this.CatalogVersion != that.CatalogVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2643,6 +2655,25 @@ func (m *Group) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasDeletionAttempt {
+		i--
+		if m.HasDeletionAttempt {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.MinDeletionVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinDeletionVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.IsRetired {
 		i--
@@ -3957,6 +3988,11 @@ func (m *Action) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CatalogVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CatalogVersion))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.KeepsLog {
 		i--
@@ -5403,6 +5439,12 @@ func (m *Group) SizeVT() (n int) {
 	if m.IsRetired {
 		n += 2
 	}
+	if m.MinDeletionVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinDeletionVersion))
+	}
+	if m.HasDeletionAttempt {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5938,6 +5980,9 @@ func (m *Action) SizeVT() (n int) {
 	}
 	if m.KeepsLog {
 		n += 2
+	}
+	if m.CatalogVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CatalogVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6895,6 +6940,45 @@ func (m *Group) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRetired = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinDeletionVersion", wireType)
+			}
+			m.MinDeletionVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinDeletionVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasDeletionAttempt", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasDeletionAttempt = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10252,6 +10336,25 @@ func (m *Action) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KeepsLog = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CatalogVersion", wireType)
+			}
+			m.CatalogVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CatalogVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13638,6 +13741,45 @@ func (m *Group) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsRetired = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinDeletionVersion", wireType)
+			}
+			m.MinDeletionVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinDeletionVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasDeletionAttempt", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasDeletionAttempt = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17035,6 +17177,25 @@ func (m *Action) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.KeepsLog = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CatalogVersion", wireType)
+			}
+			m.CatalogVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CatalogVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
