@@ -23,6 +23,7 @@ type appender struct {
 	scheduler      *scheduler.Scheduler
 	files          *sidestore.Store
 	transfer       *transfer.Service
+	visitKeys      func(ctx context.Context, groupID, afterSequence, throughSequence uint64, visit func(*pb.KeyRecord) bool) error
 
 	appendQueue *scheduler.Queue
 	uploadCount atomic.Int64

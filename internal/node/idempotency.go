@@ -101,6 +101,32 @@ func setDigest(batch *pb.Batch, options *api.AppendOptions, digest []byte) {
 	}
 }
 
+// mayHaveSavedFile reports whether some digest could make options.ImportFile a duplicate.
+func (a *appender) mayHaveSavedFile(ctx context.Context, target replica.Target, options *api.AppendOptions) (bool, error) {
+	var checks []*api.ImportCheck
+	view, err := callWorker(ctx, a.workers.getWorker(target.GroupID), func(set *replica.Set, done func(*replica.View, *api.Error)) {
+		set.CheckImport(target, []replica.ImportQuery{{JobID: options.JobId, File: options.ImportFile}}, func(found []*api.ImportCheck, view *replica.View, err *api.Error) {
+			checks = found
+			done(view, err)
+		})
+	})
+	if err != nil {
+		return false, err
+	}
+	if checks[0].State != api.ImportCheck_STATE_MISSING {
+		return true, nil
+	}
+	// Only a digest finds a key record from before cluster version 2. Such records precede all others.
+	hasVersion1Key := false
+	if view.KeyCount > 0 {
+		err = a.visitKeys(ctx, target.GroupID, 0, view.KeyCount, func(oldest *pb.KeyRecord) bool {
+			hasVersion1Key = oldest.MetadataHash == 0
+			return false
+		})
+	}
+	return err == nil && hasVersion1Key, err
+}
+
 // LookupKey finds the append that used an idempotency key.
 func (n *Node) LookupKey(ctx context.Context, request *api.LookupKeyRequest) (*api.LookupKeyResponse, error) {
 	target, err := n.resolveTarget(request)

@@ -1,9 +1,13 @@
 package node
 
 import (
+	"bytes"
+	"errors"
+	"io"
 	"strconv"
 	"sync"
 	"testing"
+	"testing/iotest"
 	"testing/synctest"
 	"time"
 
@@ -193,4 +197,48 @@ func TestRecoveryKeepsImportsAndStreamsOfTheKeptRecords(t *testing.T) {
 		require.True(t, end.LostEnd)
 		require.EqualValues(t, 1, end.EndPosition)
 	})
+}
+
+func TestUploadOfSavedFileWithoutDigestIsDuplicate(t *testing.T) {
+	data := generateData(1, api.SideloadThresholdBytes)
+	for code, command := range map[api.Code]*api.CommandRequest{
+		api.Code_CODE_OFFSET_MISMATCH: nil,
+		api.Code_CODE_RETENTION_LIMIT: {Command: &api.CommandRequest_SetRetention{SetRetention: &api.Retention{MaxBytes: 400_000}}},
+		api.Code_CODE_FENCED:          {Command: &api.CommandRequest_Fence{Fence: &api.Fence{}}},
+		api.Code_CODE_SEALED:          {Command: &api.CommandRequest_Seal{Seal: &api.Seal{}}},
+	} {
+		uploadFile := func(g testGroup, name string, sizeBytes *uint64, source io.Reader) (*api.AppendResponse, error) {
+			header := &api.UploadHeader{GroupId: g.id, SizeBytes: sizeBytes, Options: makeImportOptions("job", name)}
+			if command == nil {
+				header.Options.ExpectedOffset = new(uint64(0))
+			}
+			return g.getLeader().AppendFrom(g.t.Context(), header, source)
+		}
+		saveFile := func(g testGroup) {
+			_, err := uploadFile(g, "saved", nil, bytes.NewReader(data))
+			require.NoError(g.t, err)
+		}
+		requireDuplicate := func(g testGroup) {
+			if command != nil {
+				g.executeCommand(command.CloneVT())
+			}
+			for _, sizeBytes := range []*uint64{nil, new(uint64(len(data)))} {
+				response, err := uploadFile(g, "saved", sizeBytes, bytes.NewReader(data))
+				require.NoError(g.t, err)
+				require.True(g.t, response.Duplicate)
+			}
+		}
+		t.Run(code.Label()+" after version 1", func(t *testing.T) { runUpgradedCluster(t, saveFile, requireDuplicate) })
+		t.Run(code.Label(), func(t *testing.T) {
+			runCluster(t, func(t *testing.T, c *testCluster) {
+				g := c.createGroup()
+				saveFile(g)
+				requireDuplicate(g)
+				_, err := uploadFile(g, "saved", nil, bytes.NewReader(generateData(2, len(data))))
+				requireCode(t, api.Code_CODE_KEY_CONFLICT, err)
+				_, err = uploadFile(g, "new", new(uint64(len(data))), iotest.ErrReader(errors.New("the source of a new file must not be read")))
+				requireCode(t, code, err)
+			})
+		})
+	}
 }

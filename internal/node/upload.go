@@ -29,10 +29,12 @@ type Upload struct {
 	target   replica.Target
 	// batch holds the record without its data.
 	batch *pb.Batch
-	// check is the result of BeginUpload's CheckOnly append, and checkError its refusal. That can only
-	// be CODE_DISK_FULL for a record of unknown size, and applies only if the record is then sideloaded.
+	// check is the result of BeginUpload's CheckOnly append, and checkError its refusal, which applies only
+	// if the record is then sideloaded. Unless mayBeSaved, that is CODE_DISK_FULL for a record of unknown size.
 	check      *replica.Append
 	checkError error
+	// mayBeSaved is set with checkError if only the digest can tell whether an imported file is a duplicate.
+	mayBeSaved bool
 	// reused is the pinned payload of an earlier attempt with the same upload ID, or nil.
 	reused *sidestore.Payload
 
@@ -78,13 +80,13 @@ func (a *appender) BeginUpload(ctx context.Context, header *api.UploadHeader) (*
 	if u.target, err = a.registry.resolveTarget(header); err != nil {
 		return nil, err
 	}
-	check := u.makeAppend(header.Digest)
-	check.CheckOnly = true
-	if header.SizeBytes == nil || *header.SizeBytes >= api.SideloadThresholdBytes {
-		check.Payload = &pb.Manifest{SizeBytes: header.GetSizeBytes()}
+	u.check, u.checkError = u.submitCheck(ctx, header.Digest)
+	if header.Options.GetImportFile() != nil && len(header.Digest) == 0 && isRefusalOfNewRecord(u.checkError) {
+		if u.mayBeSaved, err = a.mayHaveSavedFile(ctx, u.target, header.Options); err != nil {
+			return nil, markRefused(err)
+		}
 	}
-	u.check, u.checkError = a.submitAppend(ctx, check)
-	if u.checkError != nil && (header.SizeBytes != nil || api.GetCode(u.checkError) != api.Code_CODE_DISK_FULL) {
+	if u.checkError != nil && !u.mayBeSaved && (header.SizeBytes != nil || api.GetCode(u.checkError) != api.Code_CODE_DISK_FULL) {
 		return nil, markRefused(u.checkError)
 	}
 	if u.checkError == nil && !u.check.Duplicate && len(header.UploadId) > 0 {
@@ -92,6 +94,26 @@ func (a *appender) BeginUpload(ctx context.Context, header *api.UploadHeader) (*
 	}
 	a.uploadCount.Add(1)
 	return u, nil
+}
+
+func (u *Upload) submitCheck(ctx context.Context, digest []byte) (*replica.Append, error) {
+	check := u.makeAppend(digest)
+	check.CheckOnly = true
+	if u.header.SizeBytes == nil || *u.header.SizeBytes >= api.SideloadThresholdBytes {
+		check.Payload = &pb.Manifest{SizeBytes: u.header.GetSizeBytes()}
+	}
+	return u.appender.submitAppend(ctx, check)
+}
+
+// isRefusalOfNewRecord reports whether err comes from a check that the leader skips for a duplicate.
+func isRefusalOfNewRecord(err error) bool {
+	switch api.GetCode(err) {
+	case api.Code_CODE_FENCED, api.Code_CODE_SEALED, api.Code_CODE_OFFSET_MISMATCH, api.Code_CODE_RETENTION_LIMIT,
+		api.Code_CODE_DISK_FULL, api.Code_CODE_TRUNCATED, api.Code_CODE_CONFLICT, api.Code_CODE_PRODUCER_EXPIRED:
+		return true
+	default:
+		return false
+	}
 }
 
 // markRefused returns err with OUTCOME_REFUSED, for a failure before anything was proposed.
@@ -186,7 +208,24 @@ func (u *Upload) hashSource(source io.Reader) (uint64, error) {
 	return uint64(sizeBytes), u.appender.checkRecordSize(uint64(sizeBytes))
 }
 
+// findDuplicate repeats the refused check with the digest of source. It stores no bytes, so it fails unless it finds a duplicate.
+func (u *Upload) findDuplicate(ctx context.Context, source io.Reader, onReady func()) (sizeBytes uint64, err error) {
+	if onReady != nil {
+		onReady()
+	}
+	if sizeBytes, err = u.hashSource(source); err != nil {
+		return 0, err
+	}
+	if u.check, err = u.submitCheck(ctx, u.digest); err == nil && !u.check.Duplicate {
+		err = u.checkError
+	}
+	return sizeBytes, err
+}
+
 func (u *Upload) stagePayload(ctx context.Context, source io.Reader, onReady func()) (sizeBytes uint64, err error) {
+	if u.mayBeSaved {
+		return u.findDuplicate(ctx, source, onReady)
+	}
 	if u.checkError != nil {
 		return 0, u.checkError
 	}
