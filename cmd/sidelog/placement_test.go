@@ -110,7 +110,16 @@ func TestHotLeadersSpread(t *testing.T) {
 	c := devtest.NewClient(t, client.Config{Addresses: cluster.Addresses()})
 	groups, err := c.CreateGroups(t.Context(), strings.Fields("a b c d e f g h i"), 3)
 	require.NoError(t, err)
-	groups = slices.DeleteFunc(groups, func(g *client.Group) bool { return g.GetRoute().Leader != cluster.Nodes[0].Address })
+	// A node that is not live at the creation gets no leadership, but some node has three.
+	groupsByLeader := map[string][]*client.Group{}
+	for _, group := range groups {
+		status, err := group.GetStatus(t.Context(), client.ReadOptions{})
+		require.NoError(t, err)
+		if groupsByLeader[status.Leader] = append(groupsByLeader[status.Leader], group); len(groupsByLeader[status.Leader]) == 3 {
+			groups = groupsByLeader[status.Leader]
+			break
+		}
+	}
 	require.Len(t, groups, 3)
 
 	var writers sync.WaitGroup

@@ -106,7 +106,8 @@ func waitUntilSafeToStop(ctx context.Context, t *testing.T, admin *client.Client
 
 func TestClusterAndClientOutliveTheirFormerCertificates(t *testing.T) {
 	t.Parallel()
-	options, expiry := createCertificates(t), time.Now().Add(12*time.Second)
+	// The cluster's start, which may take waitTimeout, needs valid certificates.
+	options, expiry := createCertificates(t), time.Now().Add(waitTimeout)
 	issueChains(t, createIntermediate(t, options, expiry))
 	c := startCluster(t, Config{CertDirectory: options.OutputDirectory})
 	require.Contains(t, string(c.send("GET", c.addresses[0], "/metrics", nil).body),
