@@ -116,3 +116,13 @@ func TestForwardedUploadReportsNoRoutingError(t *testing.T) {
 	upload.commit()
 	requireCode(t, api.Code_CODE_UNAVAILABLE, upload.receiveError())
 }
+
+func TestForwardedUploadReportsItsFirstProtocolError(t *testing.T) {
+	t.Parallel()
+	c := startForwardingCluster(testCaller{t: t}, devcluster.Config{})
+	upload := beginUpload(t, c.dialLog(c.outsider), &api.UploadHeader{Group: "g"})
+	upload.sendData(generateBytes(1, 1<<20))
+	upload.send(&api.UploadRequest{Step: &api.UploadRequest_Data{Data: make([]byte, api.MaxChunkBytes+1)}})
+	require.NoError(t, upload.stream.CloseSend())
+	requireCode(t, api.Code_CODE_TOO_LARGE, upload.receiveError())
+}

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"sync/atomic"
@@ -124,7 +125,7 @@ func (r *uploadRelay) copyRequest() error {
 		return err
 	}
 	dataBytes, err := r.inspectRequest(&message)
-	if err != nil {
+	if err = cmp.Or(err, checkDataSize(dataBytes)); err != nil {
 		return err
 	}
 	if r.prefixBytes <= 0 {

@@ -151,10 +151,14 @@ func (u *uploadStream) receiveMessage(timeout time.Duration) (*api.UploadRequest
 		}
 		u.data.Reset(mem.BufferSlice{mem.SliceBuffer(step.Data)})
 	}
-	if sizeBytes := u.data.Remaining(); sizeBytes > api.MaxChunkBytes {
-		return nil, api.Refusedf(api.Code_CODE_TOO_LARGE, "data message of %d bytes exceeds the limit of %d bytes", sizeBytes, api.MaxChunkBytes)
+	return nil, checkDataSize(u.data.Remaining())
+}
+
+func checkDataSize(sizeBytes int) error {
+	if sizeBytes > api.MaxChunkBytes {
+		return api.Refusedf(api.Code_CODE_TOO_LARGE, "data message of %d bytes exceeds the limit of %d bytes", sizeBytes, api.MaxChunkBytes)
 	}
-	return nil, nil
+	return nil
 }
 
 func (u *uploadStream) receiveHeader() (*api.UploadHeader, error) {
