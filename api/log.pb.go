@@ -1707,8 +1707,11 @@ type ImportQuery struct {
 	Digest               []byte  `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
 	Metadata             []byte  `protobuf:"bytes,3,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	SnapshotCoversBefore *uint64 `protobuf:"varint,4,opt,name=snapshot_covers_before,json=snapshotCoversBefore,proto3,oneof" json:"snapshot_covers_before,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Before the check, stores file's ID for the record at this offset, if the check or its same_fingerprint
+	// finds that record with the file's bytes and without an ID. It needs cluster version 4.
+	AddIdAtOffset *uint64 `protobuf:"varint,5,opt,name=add_id_at_offset,json=addIdAtOffset,proto3,oneof" json:"add_id_at_offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ImportQuery) Reset() {
@@ -1765,6 +1768,13 @@ func (x *ImportQuery) GetMetadata() []byte {
 func (x *ImportQuery) GetSnapshotCoversBefore() uint64 {
 	if x != nil && x.SnapshotCoversBefore != nil {
 		return *x.SnapshotCoversBefore
+	}
+	return 0
+}
+
+func (x *ImportQuery) GetAddIdAtOffset() uint64 {
+	if x != nil && x.AddIdAtOffset != nil {
+		return *x.AddIdAtOffset
 	}
 	return 0
 }
@@ -1857,8 +1867,11 @@ type ImportCheck struct {
 	// state is STATE_MISSING or STATE_DIGEST_REQUIRED. Only the importer can tell a renamed file from a further
 	// link to the saved one, so this refuses no append.
 	SameFingerprint *ImportCheck `protobuf:"bytes,7,opt,name=same_fingerprint,json=sameFingerprint,proto3" json:"same_fingerprint,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The record has the file's bytes, and the group has not stored the file's ID for it. An append does
+	// that in STATE_SAVED, and ImportQuery.add_id_at_offset also in STATE_OTHER_SOURCE.
+	LacksId       bool `protobuf:"varint,8,opt,name=lacks_id,json=lacksId,proto3" json:"lacks_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ImportCheck) Reset() {
@@ -1938,6 +1951,13 @@ func (x *ImportCheck) GetSameFingerprint() *ImportCheck {
 		return x.SameFingerprint
 	}
 	return nil
+}
+
+func (x *ImportCheck) GetLacksId() bool {
+	if x != nil {
+		return x.LacksId
+	}
+	return false
 }
 
 type LookupStreamRequest struct {
@@ -4224,18 +4244,20 @@ const file_api_log_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12\x15\n" +
 	"\x06job_id\x18\x03 \x01(\tR\x05jobId\x12-\n" +
-	"\x05files\x18\x04 \x03(\v2\x17.sidelog.v1.ImportQueryR\x05files\"\xc3\x01\n" +
+	"\x05files\x18\x04 \x03(\v2\x17.sidelog.v1.ImportQueryR\x05files\"\x86\x02\n" +
 	"\vImportQuery\x12*\n" +
 	"\x04file\x18\x01 \x01(\v2\x16.sidelog.v1.ImportFileR\x04file\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1a\n" +
 	"\bmetadata\x18\x03 \x01(\fR\bmetadata\x129\n" +
-	"\x16snapshot_covers_before\x18\x04 \x01(\x04H\x00R\x14snapshotCoversBefore\x88\x01\x01B\x19\n" +
-	"\x17_snapshot_covers_before\"\xc8\x01\n" +
+	"\x16snapshot_covers_before\x18\x04 \x01(\x04H\x00R\x14snapshotCoversBefore\x88\x01\x01\x12,\n" +
+	"\x10add_id_at_offset\x18\x05 \x01(\x04H\x01R\raddIdAtOffset\x88\x01\x01B\x19\n" +
+	"\x17_snapshot_covers_beforeB\x13\n" +
+	"\x11_add_id_at_offset\"\xc8\x01\n" +
 	"\x13CheckImportResponse\x12-\n" +
 	"\x05files\x18\x01 \x03(\v2\x17.sidelog.v1.ImportCheckR\x05files\x12(\n" +
 	"\x10max_record_bytes\x18\x02 \x01(\x04R\x0emaxRecordBytes\x12/\n" +
 	"\x06status\x18\x03 \x01(\v2\x17.sidelog.v1.GroupStatusR\x06status\x12'\n" +
-	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersion\"\xe3\x03\n" +
+	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersion\"\xfe\x03\n" +
 	"\vImportCheck\x123\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1d.sidelog.v1.ImportCheck.StateR\x05state\x122\n" +
 	"\x06result\x18\x02 \x01(\v2\x1a.sidelog.v1.AppendResponseR\x06result\x121\n" +
@@ -4243,7 +4265,8 @@ const file_api_log_proto_rawDesc = "" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12(\n" +
 	"\rlatest_offset\x18\x05 \x01(\x04H\x00R\flatestOffset\x88\x01\x01\x12\x16\n" +
 	"\x06digest\x18\x06 \x01(\fR\x06digest\x12B\n" +
-	"\x10same_fingerprint\x18\a \x01(\v2\x17.sidelog.v1.ImportCheckR\x0fsameFingerprint\"\x87\x01\n" +
+	"\x10same_fingerprint\x18\a \x01(\v2\x17.sidelog.v1.ImportCheckR\x0fsameFingerprint\x12\x19\n" +
+	"\blacks_id\x18\b \x01(\bR\alacksId\"\x87\x01\n" +
 	"\x05State\x12\x11\n" +
 	"\rSTATE_MISSING\x10\x00\x12\x0f\n" +
 	"\vSTATE_SAVED\x10\x01\x12\x19\n" +

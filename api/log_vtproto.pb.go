@@ -633,6 +633,10 @@ func (m *ImportQuery) CloneVT() *ImportQuery {
 		tmpVal := *rhs
 		r.SnapshotCoversBefore = &tmpVal
 	}
+	if rhs := m.AddIdAtOffset; rhs != nil {
+		tmpVal := *rhs
+		r.AddIdAtOffset = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -680,6 +684,7 @@ func (m *ImportCheck) CloneVT() *ImportCheck {
 	r.SavedAs = m.SavedAs.CloneVT()
 	r.Reason = m.Reason
 	r.SameFingerprint = m.SameFingerprint.CloneVT()
+	r.LacksId = m.LacksId
 	if rhs := m.LatestOffset; rhs != nil {
 		tmpVal := *rhs
 		r.LatestOffset = &tmpVal
@@ -2263,6 +2268,9 @@ func (this *ImportQuery) EqualVT(that *ImportQuery) bool {
 	if p, q := this.SnapshotCoversBefore, that.SnapshotCoversBefore; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if p, q := this.AddIdAtOffset, that.AddIdAtOffset; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2340,6 +2348,9 @@ func (this *ImportCheck) EqualVT(that *ImportCheck) bool {
 		return false
 	}
 	if !this.SameFingerprint.EqualVT(that.SameFingerprint) {
+		return false
+	}
+	if this.LacksId != that.LacksId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4881,6 +4892,11 @@ func (m *ImportQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AddIdAtOffset != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.AddIdAtOffset))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.SnapshotCoversBefore != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SnapshotCoversBefore))
 		i--
@@ -5007,6 +5023,16 @@ func (m *ImportCheck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LacksId {
+		i--
+		if m.LacksId {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.SameFingerprint != nil {
 		size, err := m.SameFingerprint.MarshalToSizedBufferVT(dAtA[:i])
@@ -7605,6 +7631,9 @@ func (m *ImportQuery) SizeVT() (n int) {
 	if m.SnapshotCoversBefore != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.SnapshotCoversBefore))
 	}
+	if m.AddIdAtOffset != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.AddIdAtOffset))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7666,6 +7695,9 @@ func (m *ImportCheck) SizeVT() (n int) {
 	if m.SameFingerprint != nil {
 		l = m.SameFingerprint.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LacksId {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11930,6 +11962,26 @@ func (m *ImportQuery) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SnapshotCoversBefore = &v
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AddIdAtOffset", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AddIdAtOffset = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12353,6 +12405,26 @@ func (m *ImportCheck) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksId", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksId = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20406,6 +20478,26 @@ func (m *ImportQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SnapshotCoversBefore = &v
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AddIdAtOffset", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AddIdAtOffset = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20830,6 +20922,26 @@ func (m *ImportCheck) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksId", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksId = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -36,6 +36,8 @@ type plannedFile struct {
 	uploadID []byte
 	// dependsOnList is set if other files of the list affect identity.
 	dependsOnList bool
+	// lacksID is set for a duplicate whose ID the group has yet to store. Its turn does that, and sends no bytes.
+	lacksID bool
 	// isUnknown is set once a turn has failed with an unknown outcome.
 	isUnknown bool
 	// isStarted and isDone are set by the calls of OnStart and OnDone.

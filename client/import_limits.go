@@ -10,6 +10,9 @@ import (
 // importIDVersion is the cluster version that knows IDs and corrections. An earlier release would ignore them.
 const importIDVersion = 3
 
+// addedIDVersion is the cluster version that stores the ID of a file that was saved without one.
+const addedIDVersion = 4
+
 // groupLimits is what a leader last said about the files that its group accepts.
 type groupLimits struct {
 	maxRecordBytes, maxLogBytes, logBytes, epoch, nextOffset uint64

@@ -192,6 +192,7 @@ func checkDistinctRecords(files []*plannedFile) {
 		if owner := owners[offset]; owner != nil {
 			file.check.State = api.ImportCheck_STATE_AMBIGUOUS
 			file.check.Reason = fmt.Sprintf("file %.140q is ambiguous: the record at offset %d may be this file or %.140q", file.ID, offset, owner.ID)
+			owner.check.LacksId = false // Storing either ID would make the other file a missing one in the next run.
 		}
 		owners[offset] = file
 	}

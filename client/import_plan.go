@@ -344,4 +344,5 @@ func (g *groupPlan) setResult(file *plannedFile) {
 		result.Err = file.setSize(int64(*check.SavedAs.SizeBytes))
 		result.Duplicate = result.Err == nil
 	}
+	file.lacksID = result.Err == nil && file.isSaved() && check.LacksId && g.limits.clusterVersion >= addedIDVersion
 }

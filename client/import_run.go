@@ -76,7 +76,7 @@ func (g *groupRun) listPending() {
 		switch {
 		case file.result.Err != nil:
 			return
-		case file.result.Duplicate:
+		case file.result.Duplicate && !file.lacksID:
 			file.reportDone()
 		default:
 			g.pending = append(g.pending, file)
@@ -153,6 +153,12 @@ func (g *groupRun) finishFiles(groupError error, isDryRun bool) {
 	g.hasSavedFiles = slices.ContainsFunc(g.distinct, func(f *plannedFile) bool { return f.result.Err == nil && (f.isDone || f.result.Duplicate) })
 	if !isDryRun {
 		assignUnreadCopies(g.distinct)
+		for _, file := range g.distinct {
+			if file.lacksID && !file.isDone {
+				file.result.AppendResult, file.result.MovedFrom = AppendResult{}, ""
+				file.dependsOnList = false // ImportResult.Copy would remove the aliases by which a rerun finds the record.
+			}
+		}
 	}
 	for _, file := range g.listed {
 		switch result := &file.result; {

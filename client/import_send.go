@@ -17,6 +17,10 @@ func (f *plannedFile) runTurn(ctx context.Context, turn *importTurn) error {
 	if err := cmp.Or(f.plan.client.checkContext(ctx, nil), turn.checkEarlierFiles()); err != nil {
 		return err
 	}
+	if f.lacksID {
+		turn.setAdmitted(true)
+		return f.addID(ctx)
+	}
 	send := f.sendUpload
 	if f.isInline() {
 		send = f.sendInline
@@ -32,6 +36,23 @@ func (f *plannedFile) runTurn(ctx context.Context, turn *importTurn) error {
 	// Each turn has another producer, so the leader takes the record of an earlier one for another run's.
 	result.Duplicate = result.Duplicate && (!f.isUnknown || f.isSavedByOtherRun(ctx))
 	f.result.AppendResult = result
+	f.plan.progress.record()
+	f.plan.activity.record()
+	return nil
+}
+
+// addID stores the file's ID for the record that the check has found.
+func (f *plannedFile) addID(ctx context.Context) error {
+	group, request := f.plan.group, f.plan.buildCheckRequest([]*plannedFile{f})
+	request.Files[0].AddIdAtOffset = new(f.result.Offset)
+	response, err := group.checkImport(ctx, group.newFailFastRouter(), request)
+	if err != nil {
+		return err
+	}
+	if check := response.Files[0]; check.State != api.ImportCheck_STATE_SAVED || check.LacksId {
+		return api.Refusedf(api.Code_CODE_KEY_CONFLICT, "cannot add the ID %.140q to the record at offset %d: %s",
+			f.ID, f.result.Offset, cmp.Or(check.Reason, "another import has changed its identity since the check"))
+	}
 	f.plan.progress.record()
 	f.plan.activity.record()
 	return nil

@@ -25,6 +25,8 @@ func TestImportJob(t *testing.T) {
 		"WrongDigest":       testImportWrongDigest,
 		"IDs":               testImportIDs,
 		"AddedIDs":          testImportAddedIDs,
+		"StoredID":          testImportStoresAddedID,
+		"MovedFileID":       testImportStoresIDOfMovedFile,
 		"OtherHost":         testImportEqualFileOfOtherHost,
 		"KeepGoing":         testImportKeepGoing,
 		"RemainingIdentity": testImportRemainingKeepsIdentity,
@@ -162,16 +164,52 @@ func testImportAddedIDs(f importFixture) {
 	f.writeFiles("in/m0/part=A", "in/m1/part=B", "in/m2/part=A", "copy/part=B")
 	f.requireManifestImport("AB", "in/m0/part", "in/m1/part")
 	f.requireManifestRefusal(`may be this file or "x"`, "AB", "in/m0/part x", "in/m0/part y")
+	f.requireManifestRefusal(`ambiguous`, "AB", "copy/part 1")
 	f.requireManifestImport("ABA", "in/m0/part 0", "in/m1/part=B 1", "in/m2/part 2")
 	f.requireManifestImport("ABA", "in/m0/part", "in/m1/part", "in/m2/part")
 	f.rename("in/m1", "m1")
-	for _, id := range []string{"0", "part"} {
-		f.requireManifestImport("ABA", "in/m0/part "+id, "m1/part 1")
-	}
+	f.requireManifestImport("ABA", "in/m0/part 0", "m1/part 1")
 	f.rename("m1", "in/m1")
 	f.rename("in", "out")
 	f.requireManifestImport("ABA", "out/m0/part 0", "out/m1/part 1", "out/m2/part 2")
-	f.requireManifestRefusal(`ambiguous`, "ABA", "copy/part 1")
+	f.requireManifestImport("ABA", "copy/part 1")
+}
+
+func testImportStoresAddedID(f importFixture) {
+	f.writeFiles("h1/part=A", "h1/second=C", "h2/other=A", "h2/part=B")
+	f.requireManifestImport("AC", "h1/part", "h1/second")
+	// Neither a dry run nor a list with a mistake stores an ID.
+	f.run(append([]string{"import", "--dry-run"}, f.writeManifest("manifest.csv", "h1/part planned")...)...)
+	require.True(f.t, f.runFailingImport(f.writeManifest("manifest.csv", "h1/part repeated", "h2/other repeated")...)["part"].Blocked)
+	f.requireManifestImport("AC", "h1/part x")
+	f.requireManifestImport("AC", "h2/other x")
+	f.requireStates("0 1", "status.csv", "h2/other x", "h1/second")
+	f.requireStates("0 1", "status.csv", "h1/part", "h1/second")
+	require.Equal(f.t, 2, runJSONLines[jobOutput](f.shell, "import-status", "--job-id=j", "--prefix", f.group)[0].SavedCount)
+	for _, row := range []string{"h2/part x", "h1/second x"} {
+		f.requireManifestRefusal(`"x" has changed`, "AC", row)
+		f.requireStates("conflict", "status.csv", row)
+	}
+	for index, row := range []string{"h1/part y", "h1/part part"} {
+		f.requireStates("missing", "status.csv", row)
+		f.requireManifestImport("ACAA"[:index+3], row)
+	}
+	f.run(append([]string{"import", "--correct", f.root + "/h2/part"}, f.writeManifest("manifest.csv", "h2/part x")...)...)
+	f.requireStates("4", "status.csv", "h2/part x")
+	f.requireManifestRefusal(`"x" has changed`, "ACAAB", "h1/part x")
+}
+
+func testImportStoresIDOfMovedFile(f importFixture) {
+	f.writeFiles("m0/part=A", "m1/part=B", "before=C", "deleted=D", "a=A", "b=B", "c=C", "d=D")
+	f.requireManifestImport("ABCD", "m0/part", "m1/part", "before", "deleted=D")
+	f.rename("m1", "moved")
+	f.rename("before", "after")
+	f.remove("deleted")
+	f.run("group", "seal", f.group)
+	f.requireManifestImport("ABCD", "m0/part part", "moved/part 1", "after 2", "deleted=D 3")
+	f.requireManifestImport("ABCD", "a part", "b 1", "c 2", "d 3")
+	f.requireStates("0 1 2 3", "status.csv", "a part", "b 1", "c 2", "d 3")
+	f.requireManifestRefusal(`"part" has changed`, "ABCD", "b part")
 }
 
 func testImportEqualFileOfOtherHost(f importFixture) {

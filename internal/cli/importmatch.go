@@ -25,14 +25,30 @@ type fileMatcher struct {
 	// directories holds the paths, and their ends, that the names of the records are relative to.
 	directories map[string]bool
 	owners      map[*pb.KeyRecord]*importFile
+	addedIDs    addedIDs
 	// unclaimed holds, by the last element of their names and sources, the current records that no listed file has.
-	unclaimed map[string][]*api.ImportFile
+	unclaimed map[string][]*pb.KeyRecord
+}
+
+// addedIDs holds, by original offset, the IDs of the files that were saved without one.
+type addedIDs map[uint64]string
+
+// getID returns the ID of the file of record, which may be nil, or "".
+func (a addedIDs) getID(record *pb.KeyRecord) string {
+	switch saved := record.GetImportFile(); {
+	case saved == nil:
+		return ""
+	case saved.NameIsId:
+		return string(saved.Name)
+	default:
+		return a[saved.GetOriginOffset(record.Result.GetOffset())]
+	}
 }
 
 // matchFiles returns the record of each file, or nil. The result is a duplicate if the file
 // is saved, as far as the manifest tells, and has CODE_UNAVAILABLE if that is unknown.
-func matchFiles(files []*importFile, records []*pb.KeyRecord) (matches []*pb.KeyRecord, results []client.ImportResult) {
-	m := newFileMatcher(records)
+func matchFiles(files []*importFile, records []*pb.KeyRecord, ids addedIDs) (matches []*pb.KeyRecord, results []client.ImportResult) {
+	m := newFileMatcher(records, ids)
 	matches, results = make([]*pb.KeyRecord, len(files)), make([]client.ImportResult, len(files))
 	for _, find := range []func(*importFile) *pb.KeyRecord{m.findByIdentity, m.findByResolvedPath, m.findByFingerprint, m.findByRelativePath} {
 		for index, file := range files {
@@ -52,11 +68,11 @@ func matchFiles(files []*importFile, records []*pb.KeyRecord) (matches []*pb.Key
 	return matches, results
 }
 
-func newFileMatcher(records []*pb.KeyRecord) *fileMatcher {
+func newFileMatcher(records []*pb.KeyRecord, ids addedIDs) *fileMatcher {
 	type recordMap = map[string]*pb.KeyRecord
 	m := &fileMatcher{
 		byName: recordMap{}, byPath: recordMap{}, byRelativePath: recordMap{}, byFingerprint: map[uint64]*pb.KeyRecord{},
-		directories: map[string]bool{}, owners: map[*pb.KeyRecord]*importFile{}, unclaimed: map[string][]*api.ImportFile{},
+		directories: map[string]bool{}, owners: map[*pb.KeyRecord]*importFile{}, unclaimed: map[string][]*pb.KeyRecord{}, addedIDs: ids,
 	}
 	for _, record := range records {
 		saved := record.ImportFile
@@ -74,6 +90,12 @@ func newFileMatcher(records []*pb.KeyRecord) *fileMatcher {
 					m.directories[directory] = true
 				}
 			}
+		}
+	}
+	// An added ID takes precedence over the name of another file.
+	for _, record := range records {
+		if id := ids.getID(record); id != "" && id == ids[record.ImportFile.GetOriginOffset(record.Result.GetOffset())] {
+			m.byName[id] = record
 		}
 	}
 	return m
@@ -99,7 +121,7 @@ func (m *fileMatcher) listUnclaimed(records []*pb.KeyRecord) {
 		if saved := record.ImportFile; m.owners[record] == nil && !isCorrected[record.Result.GetOffset()] {
 			for _, path := range [][]byte{saved.Name, saved.Source} {
 				baseName := filepath.Base(string(path))
-				m.unclaimed[baseName] = append(m.unclaimed[baseName], saved)
+				m.unclaimed[baseName] = append(m.unclaimed[baseName], record)
 			}
 		}
 	}
@@ -126,29 +148,44 @@ func (e *importEntry) resolveSource() string {
 }
 
 // filterByID drops a record that was found by its path if IDs must decide.
-func filterByID(file *importFile, record *pb.KeyRecord) *pb.KeyRecord {
-	if file.id != "" && record.GetImportFile().GetNameIsId() {
+func (m *fileMatcher) filterByID(file *importFile, record *pb.KeyRecord) *pb.KeyRecord {
+	if file.id != "" && m.addedIDs.getID(record) != "" {
 		return nil
 	}
 	return record
 }
 
+// hasOtherID reports whether file and record both have an ID, and those differ.
+func (m *fileMatcher) hasOtherID(file *importFile, record *pb.KeyRecord) bool {
+	id := m.addedIDs.getID(record)
+	return file.id != "" && id != "" && id != file.id
+}
+
 func (m *fileMatcher) findByIdentity(file *importFile) *pb.KeyRecord {
-	record := filterByID(file, m.byPath[file.getAbsolutePath()])
+	record := m.filterByID(file, m.byPath[file.getAbsolutePath()])
 	if file.id == "" {
 		return record
 	}
-	return cmp.Or(record, m.byName[file.id])
+	switch named := m.byName[file.id]; m.addedIDs.getID(named) {
+	case "":
+		return cmp.Or(record, named)
+	case file.id:
+		// A list without IDs may have corrected the file.
+		if !record.GetImportFile().IsCorrection() || record.Result.GetOffset() < named.Result.GetOffset() {
+			return named
+		}
+	}
+	return record
 }
 
 func (m *fileMatcher) findByResolvedPath(file *importFile) *pb.KeyRecord {
-	return filterByID(file, m.byPath[file.resolveSource()])
+	return m.filterByID(file, m.byPath[file.resolveSource()])
 }
 
 // findByFingerprint finds a file that was moved, or that this machine has mounted elsewhere.
 func (m *fileMatcher) findByFingerprint(file *importFile) *pb.KeyRecord {
 	id, err := sourceid.IdentifyFile(file.path)
-	record := filterByID(file, m.byFingerprint[id.Fingerprint])
+	record := m.filterByID(file, m.byFingerprint[id.Fingerprint])
 	if err != nil || record == nil {
 		return nil
 	}
@@ -166,7 +203,7 @@ func (m *fileMatcher) findByFingerprint(file *importFile) *pb.KeyRecord {
 func (m *fileMatcher) findByRelativePath(file *importFile) *pb.KeyRecord {
 	// Under another name, the job may have a second file with this relative path, from another manifest.
 	record := m.byRelativePath[file.getRelativePath()]
-	if record == nil || string(record.ImportFile.Name) != file.getName() {
+	if record == nil || string(record.ImportFile.Name) != file.getName() || m.hasOtherID(file, record) {
 		return nil
 	}
 	// If this machine has the listed file, that is not the saved one, and may be one of another manifest.
@@ -188,19 +225,20 @@ func (m *fileMatcher) checkMissing(file *importFile) error {
 	}
 	// The file was moved, and another one has its former path.
 	if id, err := sourceid.IdentifyFile(file.path); err == nil && !id.HasHardLinks {
-		if saved := filterByID(file, m.byFingerprint[id.Fingerprint]).GetImportFile(); saved != nil && saved.EntryFingerprint == id.EntryFingerprint {
+		if saved := m.filterByID(file, m.byFingerprint[id.Fingerprint]).GetImportFile(); saved != nil && saved.EntryFingerprint == id.EntryFingerprint {
 			return api.Refusedf(api.Code_CODE_UNAVAILABLE, "its inode was saved from %q; 'import --dry-run' compares them", saved.Source)
 		}
 	}
-	for _, saved := range m.unclaimed[filepath.Base(file.getName())] {
-		if string(saved.Name) == file.getName() {
+	for _, record := range m.unclaimed[filepath.Base(file.getName())] {
+		if saved := record.ImportFile; string(saved.Name) == file.getName() && !m.hasOtherID(file, record) {
 			return newUnknownFileError(saved)
 		}
 	}
 	// Unless its relative path or ID differs, a record may be that of a file that this machine lacks.
-	for _, saved := range m.unclaimed[filepath.Base(file.path)] {
+	for _, record := range m.unclaimed[filepath.Base(file.path)] {
+		saved := record.ImportFile
 		mayHavePath := len(saved.RelativePath) == 0 || string(saved.RelativePath) == file.getRelativePath()
-		if file.info == nil && mayHavePath && (file.id == "" || !saved.NameIsId) {
+		if file.info == nil && mayHavePath && m.filterByID(file, record) != nil {
 			return newUnknownFileError(saved)
 		}
 	}
@@ -212,12 +250,8 @@ func newUnknownFileError(saved *api.ImportFile) error {
 }
 
 // newSavedFile describes a file by its record.
-func newSavedFile(group string, saved *api.ImportFile) *importFile {
-	file := &importFile{importEntry: importEntry{group: group, path: cmp.Or(string(saved.Source), string(saved.Name))}}
-	if saved.NameIsId {
-		file.id = string(saved.Name)
-	}
-	return file
+func newSavedFile(group string, saved *api.ImportFile, id string) *importFile {
+	return &importFile{importEntry: importEntry{group: group, path: cmp.Or(string(saved.Source), string(saved.Name)), id: id}}
 }
 
 func compareWithRecord(file *importFile, record *pb.KeyRecord) client.ImportResult {

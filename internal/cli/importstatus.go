@@ -3,11 +3,13 @@ package cli
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -229,6 +231,7 @@ type jobGroup struct {
 	// records holds the job's files among the group's keys through lastSequence.
 	records      []*pb.KeyRecord
 	lastSequence uint64
+	addedIDs     addedIDs
 	// digests holds those of the sources that were read.
 	digests map[sourceKey][]byte
 
@@ -267,23 +270,41 @@ func (g *jobGroup) readKeyPage(ctx context.Context, jobID string) (isLast bool, 
 		}
 		// A record holds its job ID only in its hash.
 		if file := record.ImportFile; file != nil && bytes.Equal(record.KeyHash, replica.HashKey(api.FormatImportKey(jobID, file.Name, record.Digest, file.Copy))) {
-			g.records = append(g.records, record)
+			g.addRecord(record)
 		}
 		g.lastSequence = key.Sequence
 	}
 	return page.GetStatus() != nil, err
 }
 
+// addRecord takes records in the order of their sequences. Their offsets ascend, except for a record that adds an ID to a saved file.
+func (g *jobGroup) addRecord(record *pb.KeyRecord) {
+	offset := record.Result.GetOffset()
+	if !record.ImportFile.NameIsId || len(g.records) == 0 || offset > g.records[len(g.records)-1].Result.GetOffset() {
+		g.records = append(g.records, record)
+		return
+	}
+	if g.addedIDs == nil {
+		g.addedIDs = addedIDs{}
+	}
+	g.addedIDs[record.ImportFile.GetOriginOffset(offset)] = string(record.ImportFile.Name)
+	// A file that was saved before cluster version 2 has no other record of its job.
+	compareOffset := func(other *pb.KeyRecord, offset uint64) int { return cmp.Compare(other.Result.GetOffset(), offset) }
+	if index, isFound := slices.BinarySearchFunc(g.records, offset, compareOffset); !isFound {
+		g.records = slices.Insert(g.records, index, record)
+	}
+}
+
 // updateResults follows a scan. Without a manifest, the saved files become the group's files.
 func (c *importStatusCommand) updateResults(ctx context.Context, g *jobGroup) {
 	if g.files == nil {
 		for _, record := range g.records {
-			file := newSavedFile(g.name, record.ImportFile)
+			file := newSavedFile(g.name, record.ImportFile, g.addedIDs.getID(record))
 			g.files, g.results = append(g.files, file), append(g.results, compareWithRecord(file, record))
 		}
 		return
 	}
-	matches, results := matchFiles(g.files, g.records)
+	matches, results := matchFiles(g.files, g.records, g.addedIDs)
 	g.results, g.isComplete = results, true
 	for index := range results {
 		result := &results[index]

@@ -180,6 +180,14 @@ func (n *Node) CheckImport(ctx context.Context, request *api.CheckImportRequest)
 			return nil, err
 		}
 	}
+	for index, query := range request.Files {
+		if query.AddIdAtOffset == nil {
+			continue
+		}
+		if err := n.addImportID(ctx, target, queries[index], *query.AddIdAtOffset); err != nil {
+			return nil, err
+		}
+	}
 	var checks []*api.ImportCheck
 	status, err := n.makeGroupStatus(callWorker(ctx, n.workers.getWorker(target.GroupID), func(set *replica.Set, done func(*replica.View, *api.Error)) {
 		set.CheckImport(target, queries, func(found []*api.ImportCheck, view *replica.View, err *api.Error) {
@@ -191,6 +199,16 @@ func (n *Node) CheckImport(ctx context.Context, request *api.CheckImportRequest)
 		return nil, err
 	}
 	return &api.CheckImportResponse{Files: checks, MaxRecordBytes: uint64(n.config.MaxRecordBytes), Status: status, ClusterVersion: n.GetClusterVersion()}, nil
+}
+
+func (n *Node) addImportID(ctx context.Context, target replica.Target, query replica.ImportQuery, offset uint64) error {
+	if err := n.RequireClusterVersion(pb.ClusterVersion4, "add_id_at_offset"); err != nil {
+		return err
+	}
+	_, err := callWorker(ctx, n.workers.getWorker(target.GroupID), func(set *replica.Set, done func(struct{}, *api.Error)) {
+		set.AddImportID(target, query, offset, func(err *api.Error) { done(struct{}{}, err) })
+	})
+	return err
 }
 
 func makeImportQueries(request *api.CheckImportRequest) ([]replica.ImportQuery, error) {

@@ -242,3 +242,32 @@ func TestUploadOfSavedFileWithoutDigestIsDuplicate(t *testing.T) {
 		})
 	}
 }
+
+func TestDuplicateAppendStoresAddedID(t *testing.T) {
+	for _, sizeBytes := range []int{10, api.SideloadThresholdBytes} {
+		runCluster(t, func(t *testing.T, c *testCluster) {
+			g, data := c.createGroup(), generateData(1, sizeBytes)
+			uploadWithID := func(id, source string, data []byte) (*api.AppendResponse, error) {
+				options := &api.AppendOptions{JobId: "job", ImportFile: &api.ImportFile{Name: []byte(id), NameIsId: true, Source: []byte(source)}}
+				return g.getLeader().AppendFrom(t.Context(), &api.UploadHeader{GroupId: g.id, Options: options}, bytes.NewReader(data))
+			}
+			requireOffset := func(expected uint64, id, source string) {
+				response, err := uploadWithID(id, source, data)
+				require.NoError(t, err)
+				require.Equal(t, expected, response.Offset, "ID %q from %q", id, source)
+			}
+			_, err := g.getLeader().AppendFrom(t.Context(), &api.UploadHeader{GroupId: g.id, Options: makeImportOptions("job", "part")}, bytes.NewReader(data))
+			require.NoError(t, err)
+			requireOffset(0, "x", "/data/part")
+			for _, n := range c.nodes {
+				n.restart()
+			}
+			requireOffset(0, "x", "/other/part")
+			_, err = uploadWithID("x", "/other/part", generateData(2, sizeBytes))
+			requireCode(t, api.Code_CODE_KEY_CONFLICT, err)
+			requireOffset(1, "y", "/data/part")
+			recovered, _ := g.mergeCopies()
+			require.Equal(t, api.ImportCheck_STATE_CONFLICT, recovered.checkImport("job", "x", "other bytes"))
+		})
+	}
+}

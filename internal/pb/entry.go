@@ -58,6 +58,11 @@ func (c *Command) checkApplicable() error {
 			return fmt.Errorf("key %d of the restore step needs a result and a key_hash of %d bytes", index, keyHashBytes)
 		}
 	}
+	for index, key := range c.GetAddImportId().GetKeys() {
+		if !key.IsWellFormed() {
+			return fmt.Errorf("key %d of add_import_id needs a result and a key_hash of %d bytes", index, keyHashBytes)
+		}
+	}
 	return nil
 }
 

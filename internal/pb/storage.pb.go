@@ -732,6 +732,52 @@ func (x *RestoreStep) GetKeys() []*KeyRecord {
 	return nil
 }
 
+// KeyRecords holds further key records of earlier appends.
+type KeyRecords struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Applying the command gives each its sequence, index and term.
+	Keys          []*KeyRecord `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyRecords) Reset() {
+	*x = KeyRecords{}
+	mi := &file_internal_pb_storage_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyRecords) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyRecords) ProtoMessage() {}
+
+func (x *KeyRecords) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_storage_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyRecords.ProtoReflect.Descriptor instead.
+func (*KeyRecords) Descriptor() ([]byte, []int) {
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *KeyRecords) GetKeys() []*KeyRecord {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Kind:
@@ -746,6 +792,7 @@ type Command struct {
 	//	*Command_Restore
 	//	*Command_KeepProducerCount
 	//	*Command_MinDeletionVersion
+	//	*Command_AddImportId
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// Set on a cursor or retention command from cluster version 4 on: the group's new setting version.
 	SettingChange *SettingChange `protobuf:"bytes,20,opt,name=setting_change,json=settingChange,proto3" json:"setting_change,omitempty"`
@@ -757,7 +804,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_pb_storage_proto_msgTypes[7]
+	mi := &file_internal_pb_storage_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +816,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[7]
+	mi := &file_internal_pb_storage_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +829,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{7}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -882,6 +929,15 @@ func (x *Command) GetMinDeletionVersion() uint64 {
 	return 0
 }
 
+func (x *Command) GetAddImportId() *KeyRecords {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_AddImportId); ok {
+			return x.AddImportId
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetSettingChange() *SettingChange {
 	if x != nil {
 		return x.SettingChange
@@ -942,6 +998,11 @@ type Command_MinDeletionVersion struct {
 	MinDeletionVersion uint64 `protobuf:"varint,10,opt,name=min_deletion_version,json=minDeletionVersion,proto3,oneof"`
 }
 
+type Command_AddImportId struct {
+	// Stores the ID of an imported file that was saved without one. It needs cluster version 4.
+	AddImportId *KeyRecords `protobuf:"bytes,11,opt,name=add_import_id,json=addImportId,proto3,oneof"`
+}
+
 func (*Command_Truncate) isCommand_Kind() {}
 
 func (*Command_SetCursor) isCommand_Kind() {}
@@ -961,6 +1022,8 @@ func (*Command_Restore) isCommand_Kind() {}
 func (*Command_KeepProducerCount) isCommand_Kind() {}
 
 func (*Command_MinDeletionVersion) isCommand_Kind() {}
+
+func (*Command_AddImportId) isCommand_Kind() {}
 
 // Entry is the data of a normal Raft entry: batches, one batch with a payload,
 // or a command.
@@ -983,7 +1046,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_pb_storage_proto_msgTypes[8]
+	mi := &file_internal_pb_storage_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +1058,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[8]
+	mi := &file_internal_pb_storage_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1008,7 +1071,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{8}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Entry) GetPayload() *Manifest {
@@ -1068,7 +1131,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_internal_pb_storage_proto_msgTypes[9]
+	mi := &file_internal_pb_storage_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1080,7 +1143,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[9]
+	mi := &file_internal_pb_storage_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +1156,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{9}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Position) GetIndex() uint64 {
@@ -1149,7 +1212,7 @@ type TermStart struct {
 
 func (x *TermStart) Reset() {
 	*x = TermStart{}
-	mi := &file_internal_pb_storage_proto_msgTypes[10]
+	mi := &file_internal_pb_storage_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1224,7 @@ func (x *TermStart) String() string {
 func (*TermStart) ProtoMessage() {}
 
 func (x *TermStart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[10]
+	mi := &file_internal_pb_storage_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1237,7 @@ func (x *TermStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TermStart.ProtoReflect.Descriptor instead.
 func (*TermStart) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{10}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TermStart) GetIndex() uint64 {
@@ -1211,7 +1274,7 @@ type LogState struct {
 
 func (x *LogState) Reset() {
 	*x = LogState{}
-	mi := &file_internal_pb_storage_proto_msgTypes[11]
+	mi := &file_internal_pb_storage_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1286,7 @@ func (x *LogState) String() string {
 func (*LogState) ProtoMessage() {}
 
 func (x *LogState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[11]
+	mi := &file_internal_pb_storage_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1236,7 +1299,7 @@ func (x *LogState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogState.ProtoReflect.Descriptor instead.
 func (*LogState) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{11}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LogState) GetReplicaId() uint64 {
@@ -1307,7 +1370,7 @@ type AppendResult struct {
 
 func (x *AppendResult) Reset() {
 	*x = AppendResult{}
-	mi := &file_internal_pb_storage_proto_msgTypes[12]
+	mi := &file_internal_pb_storage_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1382,7 @@ func (x *AppendResult) String() string {
 func (*AppendResult) ProtoMessage() {}
 
 func (x *AppendResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[12]
+	mi := &file_internal_pb_storage_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1395,7 @@ func (x *AppendResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendResult.ProtoReflect.Descriptor instead.
 func (*AppendResult) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AppendResult) GetSequence() uint64 {
@@ -1380,7 +1443,7 @@ type ProducerState struct {
 
 func (x *ProducerState) Reset() {
 	*x = ProducerState{}
-	mi := &file_internal_pb_storage_proto_msgTypes[13]
+	mi := &file_internal_pb_storage_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1455,7 @@ func (x *ProducerState) String() string {
 func (*ProducerState) ProtoMessage() {}
 
 func (x *ProducerState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[13]
+	mi := &file_internal_pb_storage_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1468,7 @@ func (x *ProducerState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProducerState.ProtoReflect.Descriptor instead.
 func (*ProducerState) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ProducerState) GetId() uint64 {
@@ -1492,7 +1555,7 @@ type GroupState struct {
 
 func (x *GroupState) Reset() {
 	*x = GroupState{}
-	mi := &file_internal_pb_storage_proto_msgTypes[14]
+	mi := &file_internal_pb_storage_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1567,7 @@ func (x *GroupState) String() string {
 func (*GroupState) ProtoMessage() {}
 
 func (x *GroupState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[14]
+	mi := &file_internal_pb_storage_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1580,7 @@ func (x *GroupState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupState.ProtoReflect.Descriptor instead.
 func (*GroupState) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{14}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GroupState) GetIndex() uint64 {
@@ -1688,7 +1751,7 @@ type SettingChange struct {
 
 func (x *SettingChange) Reset() {
 	*x = SettingChange{}
-	mi := &file_internal_pb_storage_proto_msgTypes[15]
+	mi := &file_internal_pb_storage_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1700,7 +1763,7 @@ func (x *SettingChange) String() string {
 func (*SettingChange) ProtoMessage() {}
 
 func (x *SettingChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[15]
+	mi := &file_internal_pb_storage_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1713,7 +1776,7 @@ func (x *SettingChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingChange.ProtoReflect.Descriptor instead.
 func (*SettingChange) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{15}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SettingChange) GetCursor() string {
@@ -1748,7 +1811,7 @@ type DailyCount struct {
 
 func (x *DailyCount) Reset() {
 	*x = DailyCount{}
-	mi := &file_internal_pb_storage_proto_msgTypes[16]
+	mi := &file_internal_pb_storage_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1760,7 +1823,7 @@ func (x *DailyCount) String() string {
 func (*DailyCount) ProtoMessage() {}
 
 func (x *DailyCount) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[16]
+	mi := &file_internal_pb_storage_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1773,7 +1836,7 @@ func (x *DailyCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DailyCount.ProtoReflect.Descriptor instead.
 func (*DailyCount) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{16}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DailyCount) GetDay() int64 {
@@ -1810,7 +1873,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_pb_storage_proto_msgTypes[17]
+	mi := &file_internal_pb_storage_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +1885,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[17]
+	mi := &file_internal_pb_storage_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +1898,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{17}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Checkpoint) GetAppliedIndex() uint64 {
@@ -1899,7 +1962,7 @@ type KeyRecord struct {
 
 func (x *KeyRecord) Reset() {
 	*x = KeyRecord{}
-	mi := &file_internal_pb_storage_proto_msgTypes[18]
+	mi := &file_internal_pb_storage_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1911,7 +1974,7 @@ func (x *KeyRecord) String() string {
 func (*KeyRecord) ProtoMessage() {}
 
 func (x *KeyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[18]
+	mi := &file_internal_pb_storage_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1924,7 +1987,7 @@ func (x *KeyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRecord.ProtoReflect.Descriptor instead.
 func (*KeyRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{18}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *KeyRecord) GetKeyHash() []byte {
@@ -2003,7 +2066,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_pb_storage_proto_msgTypes[19]
+	mi := &file_internal_pb_storage_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2015,7 +2078,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[19]
+	mi := &file_internal_pb_storage_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2028,7 +2091,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{19}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Snapshot) GetBase() *Position {
@@ -2086,7 +2149,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_internal_pb_storage_proto_msgTypes[20]
+	mi := &file_internal_pb_storage_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2098,7 +2161,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[20]
+	mi := &file_internal_pb_storage_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2111,7 +2174,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{20}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SnapshotRequest) GetGroupId() uint64 {
@@ -2152,7 +2215,7 @@ type SnapshotPiece struct {
 
 func (x *SnapshotPiece) Reset() {
 	*x = SnapshotPiece{}
-	mi := &file_internal_pb_storage_proto_msgTypes[21]
+	mi := &file_internal_pb_storage_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2164,7 +2227,7 @@ func (x *SnapshotPiece) String() string {
 func (*SnapshotPiece) ProtoMessage() {}
 
 func (x *SnapshotPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[21]
+	mi := &file_internal_pb_storage_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2177,7 +2240,7 @@ func (x *SnapshotPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPiece.ProtoReflect.Descriptor instead.
 func (*SnapshotPiece) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{21}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SnapshotPiece) GetKeys() []*KeyRecord {
@@ -2261,7 +2324,7 @@ type ReplicaSummary struct {
 
 func (x *ReplicaSummary) Reset() {
 	*x = ReplicaSummary{}
-	mi := &file_internal_pb_storage_proto_msgTypes[22]
+	mi := &file_internal_pb_storage_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2273,7 +2336,7 @@ func (x *ReplicaSummary) String() string {
 func (*ReplicaSummary) ProtoMessage() {}
 
 func (x *ReplicaSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[22]
+	mi := &file_internal_pb_storage_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2286,7 +2349,7 @@ func (x *ReplicaSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaSummary.ProtoReflect.Descriptor instead.
 func (*ReplicaSummary) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{22}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReplicaSummary) GetGroup() *Descriptor {
@@ -2474,7 +2537,7 @@ type MemberProblem struct {
 
 func (x *MemberProblem) Reset() {
 	*x = MemberProblem{}
-	mi := &file_internal_pb_storage_proto_msgTypes[23]
+	mi := &file_internal_pb_storage_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2486,7 +2549,7 @@ func (x *MemberProblem) String() string {
 func (*MemberProblem) ProtoMessage() {}
 
 func (x *MemberProblem) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[23]
+	mi := &file_internal_pb_storage_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2499,7 +2562,7 @@ func (x *MemberProblem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberProblem.ProtoReflect.Descriptor instead.
 func (*MemberProblem) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{23}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MemberProblem) GetStoreId() uint64 {
@@ -2541,7 +2604,7 @@ type ReplicaCheck struct {
 
 func (x *ReplicaCheck) Reset() {
 	*x = ReplicaCheck{}
-	mi := &file_internal_pb_storage_proto_msgTypes[24]
+	mi := &file_internal_pb_storage_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2553,7 +2616,7 @@ func (x *ReplicaCheck) String() string {
 func (*ReplicaCheck) ProtoMessage() {}
 
 func (x *ReplicaCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[24]
+	mi := &file_internal_pb_storage_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2566,7 +2629,7 @@ func (x *ReplicaCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaCheck.ProtoReflect.Descriptor instead.
 func (*ReplicaCheck) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{24}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReplicaCheck) GetGroupId() uint64 {
@@ -2657,7 +2720,7 @@ type EntryRange struct {
 
 func (x *EntryRange) Reset() {
 	*x = EntryRange{}
-	mi := &file_internal_pb_storage_proto_msgTypes[25]
+	mi := &file_internal_pb_storage_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2669,7 +2732,7 @@ func (x *EntryRange) String() string {
 func (*EntryRange) ProtoMessage() {}
 
 func (x *EntryRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_storage_proto_msgTypes[25]
+	mi := &file_internal_pb_storage_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2682,7 +2745,7 @@ func (x *EntryRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryRange.ProtoReflect.Descriptor instead.
 func (*EntryRange) Descriptor() ([]byte, []int) {
-	return file_internal_pb_storage_proto_rawDescGZIP(), []int{25}
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *EntryRange) GetFirst() uint64 {
@@ -2761,7 +2824,10 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\rskipped_bytes\x18\x04 \x01(\x04R\fskippedBytes\"q\n" +
 	"\vRestoreStep\x121\n" +
 	"\x06status\x18\x01 \x01(\v2\x19.sidelog.v1.RestoreStatusR\x06status\x12/\n" +
-	"\x04keys\x18\x02 \x03(\v2\x1b.sidelog.internal.KeyRecordR\x04keys\"\xe4\x04\n" +
+	"\x04keys\x18\x02 \x03(\v2\x1b.sidelog.internal.KeyRecordR\x04keys\"=\n" +
+	"\n" +
+	"KeyRecords\x12/\n" +
+	"\x04keys\x18\x01 \x03(\v2\x1b.sidelog.internal.KeyRecordR\x04keys\"\xa8\x05\n" +
 	"\aCommand\x12:\n" +
 	"\btruncate\x18\x01 \x01(\v2\x1c.sidelog.internal.TruncationH\x00R\btruncate\x123\n" +
 	"\n" +
@@ -2774,7 +2840,8 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\arestore\x18\b \x01(\v2\x1d.sidelog.internal.RestoreStepH\x00R\arestore\x120\n" +
 	"\x13keep_producer_count\x18\t \x01(\rH\x00R\x11keepProducerCount\x122\n" +
 	"\x14min_deletion_version\x18\n" +
-	" \x01(\x04H\x00R\x12minDeletionVersion\x12F\n" +
+	" \x01(\x04H\x00R\x12minDeletionVersion\x12B\n" +
+	"\radd_import_id\x18\v \x01(\v2\x1c.sidelog.internal.KeyRecordsH\x00R\vaddImportId\x12F\n" +
 	"\x0esetting_change\x18\x14 \x01(\v2\x1f.sidelog.internal.SettingChangeR\rsettingChange\x12&\n" +
 	"\ffence_offset\x18\x15 \x01(\x04H\x01R\vfenceOffset\x88\x01\x01B\x06\n" +
 	"\x04kindB\x0f\n" +
@@ -2984,7 +3051,7 @@ func file_internal_pb_storage_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_storage_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_pb_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_pb_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_pb_storage_proto_goTypes = []any{
 	(Problem)(0),               // 0: sidelog.internal.Problem
 	(MembershipChange_Kind)(0), // 1: sidelog.internal.MembershipChange.Kind
@@ -2995,84 +3062,87 @@ var file_internal_pb_storage_proto_goTypes = []any{
 	(*Batch)(nil),              // 6: sidelog.internal.Batch
 	(*Truncation)(nil),         // 7: sidelog.internal.Truncation
 	(*RestoreStep)(nil),        // 8: sidelog.internal.RestoreStep
-	(*Command)(nil),            // 9: sidelog.internal.Command
-	(*Entry)(nil),              // 10: sidelog.internal.Entry
-	(*Position)(nil),           // 11: sidelog.internal.Position
-	(*TermStart)(nil),          // 12: sidelog.internal.TermStart
-	(*LogState)(nil),           // 13: sidelog.internal.LogState
-	(*AppendResult)(nil),       // 14: sidelog.internal.AppendResult
-	(*ProducerState)(nil),      // 15: sidelog.internal.ProducerState
-	(*GroupState)(nil),         // 16: sidelog.internal.GroupState
-	(*SettingChange)(nil),      // 17: sidelog.internal.SettingChange
-	(*DailyCount)(nil),         // 18: sidelog.internal.DailyCount
-	(*Checkpoint)(nil),         // 19: sidelog.internal.Checkpoint
-	(*KeyRecord)(nil),          // 20: sidelog.internal.KeyRecord
-	(*Snapshot)(nil),           // 21: sidelog.internal.Snapshot
-	(*SnapshotRequest)(nil),    // 22: sidelog.internal.SnapshotRequest
-	(*SnapshotPiece)(nil),      // 23: sidelog.internal.SnapshotPiece
-	(*ReplicaSummary)(nil),     // 24: sidelog.internal.ReplicaSummary
-	(*MemberProblem)(nil),      // 25: sidelog.internal.MemberProblem
-	(*ReplicaCheck)(nil),       // 26: sidelog.internal.ReplicaCheck
-	(*EntryRange)(nil),         // 27: sidelog.internal.EntryRange
-	(*api.ImportFile)(nil),     // 28: sidelog.v1.ImportFile
-	(*api.StreamRun)(nil),      // 29: sidelog.v1.StreamRun
-	(*api.RestoreStatus)(nil),  // 30: sidelog.v1.RestoreStatus
-	(*api.Cursor)(nil),         // 31: sidelog.v1.Cursor
-	(*api.Fence)(nil),          // 32: sidelog.v1.Fence
-	(*api.Retention)(nil),      // 33: sidelog.v1.Retention
-	(*api.Snapshot)(nil),       // 34: sidelog.v1.Snapshot
+	(*KeyRecords)(nil),         // 9: sidelog.internal.KeyRecords
+	(*Command)(nil),            // 10: sidelog.internal.Command
+	(*Entry)(nil),              // 11: sidelog.internal.Entry
+	(*Position)(nil),           // 12: sidelog.internal.Position
+	(*TermStart)(nil),          // 13: sidelog.internal.TermStart
+	(*LogState)(nil),           // 14: sidelog.internal.LogState
+	(*AppendResult)(nil),       // 15: sidelog.internal.AppendResult
+	(*ProducerState)(nil),      // 16: sidelog.internal.ProducerState
+	(*GroupState)(nil),         // 17: sidelog.internal.GroupState
+	(*SettingChange)(nil),      // 18: sidelog.internal.SettingChange
+	(*DailyCount)(nil),         // 19: sidelog.internal.DailyCount
+	(*Checkpoint)(nil),         // 20: sidelog.internal.Checkpoint
+	(*KeyRecord)(nil),          // 21: sidelog.internal.KeyRecord
+	(*Snapshot)(nil),           // 22: sidelog.internal.Snapshot
+	(*SnapshotRequest)(nil),    // 23: sidelog.internal.SnapshotRequest
+	(*SnapshotPiece)(nil),      // 24: sidelog.internal.SnapshotPiece
+	(*ReplicaSummary)(nil),     // 25: sidelog.internal.ReplicaSummary
+	(*MemberProblem)(nil),      // 26: sidelog.internal.MemberProblem
+	(*ReplicaCheck)(nil),       // 27: sidelog.internal.ReplicaCheck
+	(*EntryRange)(nil),         // 28: sidelog.internal.EntryRange
+	(*api.ImportFile)(nil),     // 29: sidelog.v1.ImportFile
+	(*api.StreamRun)(nil),      // 30: sidelog.v1.StreamRun
+	(*api.RestoreStatus)(nil),  // 31: sidelog.v1.RestoreStatus
+	(*api.Cursor)(nil),         // 32: sidelog.v1.Cursor
+	(*api.Fence)(nil),          // 33: sidelog.v1.Fence
+	(*api.Retention)(nil),      // 34: sidelog.v1.Retention
+	(*api.Snapshot)(nil),       // 35: sidelog.v1.Snapshot
 }
 var file_internal_pb_storage_proto_depIdxs = []int32{
 	2,  // 0: sidelog.internal.Descriptor.members:type_name -> sidelog.internal.Member
 	1,  // 1: sidelog.internal.MembershipChange.kind:type_name -> sidelog.internal.MembershipChange.Kind
-	28, // 2: sidelog.internal.Batch.import_file:type_name -> sidelog.v1.ImportFile
-	29, // 3: sidelog.internal.Batch.stream_run:type_name -> sidelog.v1.StreamRun
-	11, // 4: sidelog.internal.Truncation.through:type_name -> sidelog.internal.Position
-	30, // 5: sidelog.internal.RestoreStep.status:type_name -> sidelog.v1.RestoreStatus
-	20, // 6: sidelog.internal.RestoreStep.keys:type_name -> sidelog.internal.KeyRecord
-	7,  // 7: sidelog.internal.Command.truncate:type_name -> sidelog.internal.Truncation
-	31, // 8: sidelog.internal.Command.set_cursor:type_name -> sidelog.v1.Cursor
-	32, // 9: sidelog.internal.Command.fence:type_name -> sidelog.v1.Fence
-	33, // 10: sidelog.internal.Command.set_retention:type_name -> sidelog.v1.Retention
-	8,  // 11: sidelog.internal.Command.restore:type_name -> sidelog.internal.RestoreStep
-	17, // 12: sidelog.internal.Command.setting_change:type_name -> sidelog.internal.SettingChange
-	5,  // 13: sidelog.internal.Entry.payload:type_name -> sidelog.internal.Manifest
-	6,  // 14: sidelog.internal.Entry.batches:type_name -> sidelog.internal.Batch
-	9,  // 15: sidelog.internal.Entry.command:type_name -> sidelog.internal.Command
-	11, // 16: sidelog.internal.LogState.base:type_name -> sidelog.internal.Position
-	12, // 17: sidelog.internal.LogState.term_starts:type_name -> sidelog.internal.TermStart
-	14, // 18: sidelog.internal.ProducerState.results:type_name -> sidelog.internal.AppendResult
-	31, // 19: sidelog.internal.GroupState.cursors:type_name -> sidelog.v1.Cursor
-	34, // 20: sidelog.internal.GroupState.snapshot:type_name -> sidelog.v1.Snapshot
-	33, // 21: sidelog.internal.GroupState.retention:type_name -> sidelog.v1.Retention
-	15, // 22: sidelog.internal.GroupState.producers:type_name -> sidelog.internal.ProducerState
-	18, // 23: sidelog.internal.GroupState.pinned_counts:type_name -> sidelog.internal.DailyCount
-	30, // 24: sidelog.internal.GroupState.restore:type_name -> sidelog.v1.RestoreStatus
-	17, // 25: sidelog.internal.GroupState.setting_changes:type_name -> sidelog.internal.SettingChange
-	16, // 26: sidelog.internal.Checkpoint.state:type_name -> sidelog.internal.GroupState
-	3,  // 27: sidelog.internal.Checkpoint.descriptors:type_name -> sidelog.internal.Descriptor
-	3,  // 28: sidelog.internal.Checkpoint.latest_group:type_name -> sidelog.internal.Descriptor
-	11, // 29: sidelog.internal.Checkpoint.applied:type_name -> sidelog.internal.Position
-	14, // 30: sidelog.internal.KeyRecord.result:type_name -> sidelog.internal.AppendResult
-	28, // 31: sidelog.internal.KeyRecord.import_file:type_name -> sidelog.v1.ImportFile
-	29, // 32: sidelog.internal.KeyRecord.stream_run:type_name -> sidelog.v1.StreamRun
-	11, // 33: sidelog.internal.Snapshot.base:type_name -> sidelog.internal.Position
-	3,  // 34: sidelog.internal.Snapshot.group:type_name -> sidelog.internal.Descriptor
-	16, // 35: sidelog.internal.Snapshot.state:type_name -> sidelog.internal.GroupState
-	20, // 36: sidelog.internal.Snapshot.keys:type_name -> sidelog.internal.KeyRecord
-	3,  // 37: sidelog.internal.Snapshot.latest_group:type_name -> sidelog.internal.Descriptor
-	20, // 38: sidelog.internal.SnapshotPiece.keys:type_name -> sidelog.internal.KeyRecord
-	15, // 39: sidelog.internal.SnapshotPiece.producers:type_name -> sidelog.internal.ProducerState
-	16, // 40: sidelog.internal.SnapshotPiece.state:type_name -> sidelog.internal.GroupState
-	3,  // 41: sidelog.internal.ReplicaSummary.group:type_name -> sidelog.internal.Descriptor
-	25, // 42: sidelog.internal.ReplicaSummary.problems:type_name -> sidelog.internal.MemberProblem
-	0,  // 43: sidelog.internal.MemberProblem.problem:type_name -> sidelog.internal.Problem
-	27, // 44: sidelog.internal.ReplicaCheck.damaged_entries:type_name -> sidelog.internal.EntryRange
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	29, // 2: sidelog.internal.Batch.import_file:type_name -> sidelog.v1.ImportFile
+	30, // 3: sidelog.internal.Batch.stream_run:type_name -> sidelog.v1.StreamRun
+	12, // 4: sidelog.internal.Truncation.through:type_name -> sidelog.internal.Position
+	31, // 5: sidelog.internal.RestoreStep.status:type_name -> sidelog.v1.RestoreStatus
+	21, // 6: sidelog.internal.RestoreStep.keys:type_name -> sidelog.internal.KeyRecord
+	21, // 7: sidelog.internal.KeyRecords.keys:type_name -> sidelog.internal.KeyRecord
+	7,  // 8: sidelog.internal.Command.truncate:type_name -> sidelog.internal.Truncation
+	32, // 9: sidelog.internal.Command.set_cursor:type_name -> sidelog.v1.Cursor
+	33, // 10: sidelog.internal.Command.fence:type_name -> sidelog.v1.Fence
+	34, // 11: sidelog.internal.Command.set_retention:type_name -> sidelog.v1.Retention
+	8,  // 12: sidelog.internal.Command.restore:type_name -> sidelog.internal.RestoreStep
+	9,  // 13: sidelog.internal.Command.add_import_id:type_name -> sidelog.internal.KeyRecords
+	18, // 14: sidelog.internal.Command.setting_change:type_name -> sidelog.internal.SettingChange
+	5,  // 15: sidelog.internal.Entry.payload:type_name -> sidelog.internal.Manifest
+	6,  // 16: sidelog.internal.Entry.batches:type_name -> sidelog.internal.Batch
+	10, // 17: sidelog.internal.Entry.command:type_name -> sidelog.internal.Command
+	12, // 18: sidelog.internal.LogState.base:type_name -> sidelog.internal.Position
+	13, // 19: sidelog.internal.LogState.term_starts:type_name -> sidelog.internal.TermStart
+	15, // 20: sidelog.internal.ProducerState.results:type_name -> sidelog.internal.AppendResult
+	32, // 21: sidelog.internal.GroupState.cursors:type_name -> sidelog.v1.Cursor
+	35, // 22: sidelog.internal.GroupState.snapshot:type_name -> sidelog.v1.Snapshot
+	34, // 23: sidelog.internal.GroupState.retention:type_name -> sidelog.v1.Retention
+	16, // 24: sidelog.internal.GroupState.producers:type_name -> sidelog.internal.ProducerState
+	19, // 25: sidelog.internal.GroupState.pinned_counts:type_name -> sidelog.internal.DailyCount
+	31, // 26: sidelog.internal.GroupState.restore:type_name -> sidelog.v1.RestoreStatus
+	18, // 27: sidelog.internal.GroupState.setting_changes:type_name -> sidelog.internal.SettingChange
+	17, // 28: sidelog.internal.Checkpoint.state:type_name -> sidelog.internal.GroupState
+	3,  // 29: sidelog.internal.Checkpoint.descriptors:type_name -> sidelog.internal.Descriptor
+	3,  // 30: sidelog.internal.Checkpoint.latest_group:type_name -> sidelog.internal.Descriptor
+	12, // 31: sidelog.internal.Checkpoint.applied:type_name -> sidelog.internal.Position
+	15, // 32: sidelog.internal.KeyRecord.result:type_name -> sidelog.internal.AppendResult
+	29, // 33: sidelog.internal.KeyRecord.import_file:type_name -> sidelog.v1.ImportFile
+	30, // 34: sidelog.internal.KeyRecord.stream_run:type_name -> sidelog.v1.StreamRun
+	12, // 35: sidelog.internal.Snapshot.base:type_name -> sidelog.internal.Position
+	3,  // 36: sidelog.internal.Snapshot.group:type_name -> sidelog.internal.Descriptor
+	17, // 37: sidelog.internal.Snapshot.state:type_name -> sidelog.internal.GroupState
+	21, // 38: sidelog.internal.Snapshot.keys:type_name -> sidelog.internal.KeyRecord
+	3,  // 39: sidelog.internal.Snapshot.latest_group:type_name -> sidelog.internal.Descriptor
+	21, // 40: sidelog.internal.SnapshotPiece.keys:type_name -> sidelog.internal.KeyRecord
+	16, // 41: sidelog.internal.SnapshotPiece.producers:type_name -> sidelog.internal.ProducerState
+	17, // 42: sidelog.internal.SnapshotPiece.state:type_name -> sidelog.internal.GroupState
+	3,  // 43: sidelog.internal.ReplicaSummary.group:type_name -> sidelog.internal.Descriptor
+	26, // 44: sidelog.internal.ReplicaSummary.problems:type_name -> sidelog.internal.MemberProblem
+	0,  // 45: sidelog.internal.MemberProblem.problem:type_name -> sidelog.internal.Problem
+	28, // 46: sidelog.internal.ReplicaCheck.damaged_entries:type_name -> sidelog.internal.EntryRange
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_storage_proto_init() }
@@ -3081,7 +3151,7 @@ func file_internal_pb_storage_proto_init() {
 		return
 	}
 	file_internal_pb_storage_proto_msgTypes[4].OneofWrappers = []any{}
-	file_internal_pb_storage_proto_msgTypes[7].OneofWrappers = []any{
+	file_internal_pb_storage_proto_msgTypes[8].OneofWrappers = []any{
 		(*Command_Truncate)(nil),
 		(*Command_SetCursor)(nil),
 		(*Command_DeleteCursor)(nil),
@@ -3092,16 +3162,17 @@ func file_internal_pb_storage_proto_init() {
 		(*Command_Restore)(nil),
 		(*Command_KeepProducerCount)(nil),
 		(*Command_MinDeletionVersion)(nil),
+		(*Command_AddImportId)(nil),
 	}
-	file_internal_pb_storage_proto_msgTypes[8].OneofWrappers = []any{}
-	file_internal_pb_storage_proto_msgTypes[14].OneofWrappers = []any{}
+	file_internal_pb_storage_proto_msgTypes[9].OneofWrappers = []any{}
+	file_internal_pb_storage_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_storage_proto_rawDesc), len(file_internal_pb_storage_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -27,6 +27,7 @@ const (
 	ClusterVersion3 = 3
 	// ClusterVersion4 changes the following.
 	// An imported file is also found by its fingerprint, and stores its relative path, source version and run ID.
+	// A command adds an ID to a saved file.
 	// A group's state records the versions at which its cursors and its retention changed.
 	// An unreachable voter becomes a learner before its replacement votes, and the descriptor names it.
 	// A store keeps the IDs of its damaged replicas.

@@ -35,7 +35,9 @@ type Append struct {
 	// Descriptor is set by a CheckOnly.
 	Descriptor *pb.Descriptor
 
-	proposal proposal
+	// idRecords must commit before a duplicate that adds an ID to its imported file is confirmed.
+	idRecords []*pb.KeyRecord
+	proposal  proposal
 }
 
 // Append queues a request.
@@ -52,7 +54,9 @@ func (a *Append) setResult(offset, index, term uint64) {
 
 func (a *Append) sequence(s *sequencer, p *proposal) {
 	// Duplicates are resolved first, so that a retry succeeds even if its conditions no longer hold.
-	if err := a.resolveDuplicate(s); err != nil || a.Duplicate {
+	if err := a.resolveDuplicate(s); a.Duplicate && a.idRecords != nil {
+		s.proposeIDRecords(p, a.idRecords)
+	} else if err != nil || a.Duplicate {
 		s.answerWhenCommitted(p, err)
 	} else if err := a.checkOrder(s); err != nil {
 		s.answerWhenCommitted(p, err)

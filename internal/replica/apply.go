@@ -118,6 +118,8 @@ func (r *replica) applyEntry(entry *logstore.Entry) {
 		}
 		if step := entry.Body.Command.GetRestore(); step != nil {
 			r.storeKeys(applyRestore(r.state, step, entry.Index, entry.Term))
+		} else if added := entry.Body.Command.GetAddImportId(); added != nil {
+			r.storeKeys(applyKeyRecords(r.state, added.Keys, entry.Index, entry.Term))
 		} else if entry.Body.Command != nil {
 			// The clone does not keep the entry's memory alive.
 			applyCommand(r.state, entry.Body.Command.CloneVT(), entry.Index)

@@ -62,6 +62,8 @@ func (s *sequencer) proposeCommand(p *proposal, command *pb.Command) {
 	s.proposeEntry()
 	if step := command.GetRestore(); step != nil {
 		s.addTailKeys(applyRestore(s.tail, step, s.leader.lastIndex+1, s.raft.GetTerm()))
+	} else if added := command.GetAddImportId(); added != nil {
+		s.addTailKeys(applyKeyRecords(s.tail, added.Keys, s.leader.lastIndex+1, s.raft.GetTerm()))
 	} else {
 		applyCommand(s.tail, command, s.leader.lastIndex+1)
 	}

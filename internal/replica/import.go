@@ -31,7 +31,7 @@ func (s *Set) CheckImport(target Target, queries []ImportQuery, done func([]*api
 		for index, query := range queries {
 			_, check := query.check(find)
 			if check.State == api.ImportCheck_STATE_MISSING || check.State == api.ImportCheck_STATE_DIGEST_REQUIRED {
-				check.SameFingerprint = query.checkFingerprint(find)
+				_, check.SameFingerprint = query.checkFingerprint(find)
 			}
 			checks[index] = check
 		}
@@ -48,13 +48,13 @@ func (s *Set) CheckImport(target Target, queries []ImportQuery, done func([]*api
 
 // check returns the file's state, and the record that the state refers to, if any.
 func (q ImportQuery) check(find keyFinder) (*pb.KeyRecord, *api.ImportCheck) {
+	find = q.excludeOtherIDs(find)
 	byName := find(deriveKey(keyKindImportName, q.JobID, q.File.Name))
 	var bySource *pb.KeyRecord
 	if len(q.File.Source) > 0 {
 		bySource = find(deriveKey(keyKindImportSource, q.JobID, q.File.Source))
 	}
-	// The source of a file with an ID only finds the record from before it got that ID.
-	if q.File.NameIsId && bySource.GetImportFile().GetNameIsId() {
+	if q.File.NameIsId && q.isDecidedByID(find, byName, bySource) {
 		bySource = nil
 	}
 	check := &api.ImportCheck{}
@@ -76,6 +76,8 @@ func (q ImportQuery) check(find keyFinder) (*pb.KeyRecord, *api.ImportCheck) {
 	if state == api.ImportCheck_STATE_SAVED || state == api.ImportCheck_STATE_OTHER_SOURCE {
 		if !bytes.Equal(key.Digest, q.Digest) || hasOtherMetadata(key, q.MetadataHash) {
 			state, reason = api.ImportCheck_STATE_CONFLICT, fmt.Sprintf("was saved at offset %d with different metadata", key.Result.GetOffset())
+		} else {
+			check.LacksId = q.lacksID(find, key)
 		}
 	}
 	if check.State = state; reason != "" {
@@ -87,17 +89,17 @@ func (q ImportQuery) check(find keyFinder) (*pb.KeyRecord, *api.ImportCheck) {
 	return key, check
 }
 
-// checkFingerprint returns ImportCheck.SameFingerprint. Two IDs are two files, whatever their source.
-func (q ImportQuery) checkFingerprint(find keyFinder) *api.ImportCheck {
+// checkFingerprint returns ImportCheck.SameFingerprint and its record. Two IDs are two files, whatever their source.
+func (q ImportQuery) checkFingerprint(find keyFinder) (*pb.KeyRecord, *api.ImportCheck) {
 	if q.File.EntryFingerprint == 0 || len(q.File.Source) == 0 {
-		return nil
+		return nil, nil
 	}
-	saved := find(deriveNumericKey(keyKindImportFingerprint, q.JobID, q.File.EntryFingerprint))
+	saved := q.excludeOtherIDs(find)(deriveNumericKey(keyKindImportFingerprint, q.JobID, q.File.EntryFingerprint))
 	if saved == nil || q.File.NameIsId && saved.ImportFile.GetNameIsId() {
-		return nil
+		return nil, nil
 	}
-	return &api.ImportCheck{
-		State: api.ImportCheck_STATE_OTHER_SOURCE, Result: saved.MakeDuplicateResponse(), SavedAs: saved.ImportFile, Digest: saved.Digest,
+	return saved, &api.ImportCheck{
+		State: api.ImportCheck_STATE_OTHER_SOURCE, Result: saved.MakeDuplicateResponse(), SavedAs: saved.ImportFile, Digest: saved.Digest, LacksId: q.lacksID(find, saved),
 		Reason: fmt.Sprintf("file %.140q is ambiguous: its inode and bytes were saved at offset %d from another source, %.512q",
 			q.File.Name, saved.Result.GetOffset(), saved.ImportFile.GetSource()),
 	}

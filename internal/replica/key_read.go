@@ -128,11 +128,15 @@ type queueKeys struct {
 	isFinished    bool
 }
 
-func getKeyedAppend(p *proposal) *Append {
-	if a, isAppend := p.request.(*Append); isAppend && len(a.Batch.KeyHash) > 0 {
-		return a
+// keyedRequest is a request that looks up keys when it is sequenced.
+type keyedRequest interface{ makeKeyQuery() func(keyFinder) }
+
+func getKeyedRequest(p *proposal) keyedRequest {
+	if a, isAppend := p.request.(*Append); isAppend && len(a.Batch.KeyHash) == 0 {
+		return nil
 	}
-	return nil
+	keyed, _ := p.request.(keyedRequest)
+	return keyed
 }
 
 // countReadyProposals returns the length of the queue's prefix that can be sequenced without a read of the store.
@@ -142,7 +146,7 @@ func (k *keyReader) countReadyProposals(queue []*proposal) int {
 		return 0
 	}
 	count := keys.proposalCount
-	for count < len(queue) && getKeyedAppend(queue[count]) == nil {
+	for count < len(queue) && getKeyedRequest(queue[count]) == nil {
 		count++
 	}
 	return count
@@ -163,8 +167,8 @@ func (k *keyReader) readQueueKeys(r *replica) {
 		r.markDirty()
 	}}
 	for _, p := range proposals {
-		if a := getKeyedAppend(p); a != nil {
-			read.queries = append(read.queries, a.makeKeyQuery())
+		if keyed := getKeyedRequest(p); keyed != nil {
+			read.queries = append(read.queries, keyed.makeKeyQuery())
 		}
 	}
 	k.queue = queueKeys{read: read, proposalCount: len(proposals)}

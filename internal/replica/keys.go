@@ -48,6 +48,7 @@ const (
 	keyKindStreamRun
 	keyKindImportFingerprint
 	keyKindImportCorrection
+	keyKindImportAddedID
 )
 
 // HashKey returns the hash of a client's idempotency key.
@@ -191,6 +192,9 @@ func (a *Append) resolveKeyDuplicate(s *sequencer) (*pb.AppendResult, *api.Error
 		query := ImportQuery{JobID: a.Batch.JobId, File: a.Options.ImportFile, Digest: a.Batch.Digest, MetadataHash: a.Batch.MetadataHash}
 		if key, check = query.check(s.findKey); check.Reason != "" {
 			return nil, api.Refusedf(api.Code_CODE_KEY_CONFLICT, "%s", check.Reason)
+		}
+		if check.LacksId && s.set.Host.GetClusterVersion() >= pb.ClusterVersion4 {
+			a.idRecords = query.makeIDRecords(s.findKey, key)
 		}
 	default:
 		key = s.findKey(a.Batch.KeyHash)

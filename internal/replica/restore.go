@@ -50,9 +50,14 @@ func (c *Command) planRestore(s *sequencer, request *api.Restore) (*pb.Command, 
 // applyRestore advances state by a step, and returns the key
 // records to store. They keep their offsets and times. Their former index and
 // term mean nothing in this group, and a client would take the term for the current one.
-func applyRestore(state *pb.GroupState, step *pb.RestoreStep, index, term uint64) (records []*pb.KeyRecord) {
+func applyRestore(state *pb.GroupState, step *pb.RestoreStep, index, term uint64) []*pb.KeyRecord {
 	state.Restore = step.Status.CloneVT()
-	for _, key := range step.Keys {
+	return applyKeyRecords(state, step.Keys, index, term)
+}
+
+// applyKeyRecords advances state by the keys of the command at index, and returns the records to store.
+func applyKeyRecords(state *pb.GroupState, keys []*pb.KeyRecord, index, term uint64) (records []*pb.KeyRecord) {
+	for _, key := range keys {
 		state.KeyCount++
 		record := key.CloneVT()
 		record.Result = &pb.AppendResult{Sequence: state.KeyCount, Offset: key.Result.GetOffset(), Index: index, Term: term}

@@ -152,6 +152,10 @@ func (m *merger) addEntry(ctx context.Context, entry *logstore.Entry, isVerified
 		body.Command.GetTruncate().Through, body.Command.GetTruncate().SkippedBytes = nil, 0
 		return m.appendBody(entry.Position, body)
 	}
+	// The ID of a lost record would make a rerun of its import a duplicate.
+	if keys := entry.Body.Command.GetAddImportId().GetKeys(); len(keys) > 0 && m.isLost(keys[0].Result.Offset) {
+		return m.appendBody(entry.Position, &pb.Entry{})
+	}
 	// A finished restore would vouch for records that the recovery may have lost.
 	if entry.Body.Command.GetRestore().GetStatus().GetFinished() {
 		body := entry.Body.CloneVT()

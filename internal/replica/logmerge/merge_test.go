@@ -226,3 +226,36 @@ func TestMergeReusesNoTruncatedOffset(t *testing.T) {
 		})
 	}
 }
+
+// addedIDSink also collects the offsets of the records that get an ID.
+type addedIDSink struct {
+	recordingSink
+	offsets []uint64
+}
+
+func (s *addedIDSink) AppendEntry(entry *raftpb.Entry) error {
+	body := &pb.Entry{}
+	require.NoError(s.t, body.UnmarshalVT(entry.Data))
+	for _, key := range body.Command.GetAddImportId().GetKeys() {
+		s.offsets = append(s.offsets, key.Result.Offset)
+	}
+	return s.recordingSink.AppendEntry(entry)
+}
+
+func TestMergeDropsAddedIDOfLostRecord(t *testing.T) {
+	t.Parallel()
+	log := modelLog{}.addEntry(2, 1).addEntry(2, 1)
+	for offset := range uint64(2) {
+		log = log.addEntry(2, 0)
+		entry, key := log[len(log)-1], &pb.KeyRecord{KeyHash: make([]byte, len(logstore.KeyHash{})), Result: &pb.AppendResult{Offset: offset}}
+		entry.Body.Batches, entry.Body.Command = nil, &pb.Command{Kind: &pb.Command_AddImportId{AddImportId: &pb.KeyRecords{Keys: []*pb.KeyRecord{key}}}}
+		entry.Raft.Data, _ = entry.Body.MarshalVT()
+	}
+	sources := Sources{Nodes: []Source{newSource(log, slices.Delete(slices.Clone(log), 1, 2), 8)}}
+	described, err := sources.DescribeLog(t.Context())
+	require.NoError(t, err)
+	sink := &addedIDSink{recordingSink: recordingSink{t: t, records: map[uint64]string{}}}
+	_, err = sources.Merge(t.Context(), described, &pb.CloneRequest{}, sink)
+	require.NoError(t, err)
+	require.Equal(t, []uint64{0}, sink.offsets)
+}

@@ -1,0 +1,143 @@
+package replica
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/storage/disk"
+)
+
+// A file that was saved without an ID can get one. The group then stores the key and the name
+// record that an import with that ID would have written, and the ID by the file's original offset.
+// The file's earlier records stay, so a list without IDs finds what it found before.
+
+func (q ImportQuery) deriveAddedIDKey(saved *pb.KeyRecord) []byte {
+	return deriveNumericKey(keyKindImportAddedID, q.JobID, saved.ImportFile.GetOriginOffset(saved.Result.GetOffset()))
+}
+
+// findAddedID returns the record of the ID that was added to the file of saved, or nil. It is nil for a query without an ID.
+func (q ImportQuery) findAddedID(find keyFinder, saved *pb.KeyRecord) *pb.KeyRecord {
+	if !q.File.NameIsId || saved == nil || saved.ImportFile.GetNameIsId() {
+		return nil
+	}
+	return find(q.deriveAddedIDKey(saved))
+}
+
+// excludeOtherIDs returns find without the records of the files that got another ID than q.File.
+func (q ImportQuery) excludeOtherIDs(find keyFinder) keyFinder {
+	return func(hash []byte) *pb.KeyRecord {
+		saved := find(hash)
+		if added := q.findAddedID(find, saved); added != nil && !bytes.Equal(added.ImportFile.GetName(), q.File.Name) {
+			return nil
+		}
+		return saved
+	}
+}
+
+// isDecidedByID reports whether bySource, the latest record of the file's source, is irrelevant to a file with an ID.
+// The source only finds the record from before the file got that ID.
+func (q ImportQuery) isDecidedByID(find keyFinder, byName, bySource *pb.KeyRecord) bool {
+	if bySource == nil || bySource.ImportFile.GetNameIsId() {
+		return true
+	}
+	if !byName.GetImportFile().GetNameIsId() {
+		return false
+	}
+	nameOffset, sourceOffset := byName.Result.GetOffset(), bySource.Result.GetOffset()
+	if q.findAddedID(find, bySource) != nil {
+		return nameOffset > sourceOffset
+	}
+	// Within a job, an ID cannot pass to another file.
+	isSameFile := bySource.ImportFile.GetOriginOffset(sourceOffset) == byName.ImportFile.GetOriginOffset(nameOffset) ||
+		bySource.ImportFile.IsCorrection() && bySource.ImportFile.GetCorrectsOffset() == nameOffset
+	return q.JobID != "" && !isSameFile
+}
+
+// lacksID reports whether the ID of q.File has yet to be stored for saved, which has the file's bytes.
+func (q ImportQuery) lacksID(find keyFinder, saved *pb.KeyRecord) bool {
+	if !q.File.NameIsId || saved.ImportFile.GetNameIsId() {
+		return false
+	}
+	added := q.findAddedID(find, saved)
+	return added == nil || added.Result.GetOffset() < saved.Result.GetOffset()
+}
+
+// makeIDRecords returns the records that give saved the ID of q.File. They expire together with saved.
+func (q ImportQuery) makeIDRecords(find keyFinder, saved *pb.KeyRecord) (records []*pb.KeyRecord) {
+	file := saved.ImportFile.CloneVT()
+	if file == nil {
+		file = &api.ImportFile{}
+	}
+	file.Name, file.NameIsId, file.Copy = slices.Clone(q.File.Name), true, q.File.Copy
+	offset, nameHash := saved.Result.GetOffset(), deriveKey(keyKindImportName, q.JobID, file.Name)
+	hashes := [][]byte{HashKey(api.FormatImportKey(q.JobID, file.Name, saved.Digest, file.Copy)), q.deriveAddedIDKey(saved)}
+	// A later version of the name stays its latest. In a job, a record without an ID is another file, not a version.
+	if latest := find(nameHash); latest.GetResult().GetOffset() <= offset || q.JobID != "" && !latest.ImportFile.GetNameIsId() {
+		hashes = append(hashes, nameHash)
+	}
+	for _, hash := range hashes {
+		records = append(records, &pb.KeyRecord{
+			KeyHash: hash, Digest: saved.Digest, MetadataHash: q.MetadataHash, TimeUnixMs: saved.TimeUnixMs,
+			Result: &pb.AppendResult{Offset: offset}, Pinned: true, ImportFile: file,
+		})
+	}
+	return records
+}
+
+// proposeIDRecords ignores the epoch and the seal, as every duplicate does.
+func (s *sequencer) proposeIDRecords(p *proposal, records []*pb.KeyRecord) {
+	if isRestoring(s.tail) {
+		s.answerWhenCommitted(p, s.newRestoringError())
+	} else if err := s.checkSpace(disk.SpaceWritesRefused, priorityImportsRefused); err != nil {
+		s.finishProposal(p, err)
+	} else {
+		s.proposeCommand(p, &pb.Command{Kind: &pb.Command_AddImportId{AddImportId: &pb.KeyRecords{Keys: records}}})
+	}
+}
+
+// importIDRequest is the request of Set.AddImportID.
+type importIDRequest struct {
+	query  ImportQuery
+	offset uint64
+	done   func(*api.Error)
+}
+
+// AddImportID implements api.ImportQuery.AddIdAtOffset. The caller checks the cluster version.
+func (s *Set) AddImportID(target Target, query ImportQuery, offset uint64, done func(*api.Error)) {
+	// The proposal can outlive the caller's request.
+	query.JobID, query.File, query.Digest = strings.Clone(query.JobID), query.File.CloneVT(), slices.Clone(query.Digest)
+	s.enqueueProposal(target, &proposal{request: &importIDRequest{query, offset, done}, sizeBytes: len(query.JobID) + query.File.SizeVT()})
+}
+
+func (r *importIDRequest) complete(_ *replica, err *api.Error) { r.done(err) }
+
+func (r *importIDRequest) sequence(s *sequencer, p *proposal) {
+	if s.tail.Deleted {
+		s.answerWhenCommitted(p, newDeletedError(s.getTarget()))
+	} else if records := r.planRecords(s.findKey); records != nil {
+		s.proposeIDRecords(p, records)
+	} else {
+		s.answerWhenCommitted(p, nil)
+	}
+}
+
+// planRecords returns nil unless the record at r.offset lacks the ID.
+func (r *importIDRequest) planRecords(find keyFinder) []*pb.KeyRecord {
+	saved, check := r.query.check(find)
+	if check.State == api.ImportCheck_STATE_MISSING {
+		if saved, check = r.query.checkFingerprint(find); !bytes.Equal(saved.GetDigest(), r.query.Digest) {
+			return nil
+		}
+	}
+	if !check.GetLacksId() || saved.Result.GetOffset() != r.offset {
+		return nil
+	}
+	return r.query.makeIDRecords(find, saved)
+}
+
+func (r *importIDRequest) makeKeyQuery() func(keyFinder) {
+	return func(find keyFinder) { r.planRecords(find) }
+}
