@@ -78,7 +78,7 @@ func (g *Group) SetReplicaCount(ctx context.Context, replicaCount int) (*api.Rou
 // Delete deletes the group and its records. Without force it is refused while
 // a cursor has unread records.
 func (g *Group) Delete(ctx context.Context, force bool) error {
-	_, err := callCluster(ctx, g.client, g.client.newAnyNodeRouter(), api.ClusterClient.DeleteGroup,
+	_, err := changeCatalog(ctx, g.client, api.ClusterClient.DeleteGroup,
 		&api.DeleteGroupRequest{Group: g.name, GroupId: g.id, Force: force})
 	if err != nil && !wasRemovedByEarlierAttempt(err, api.Code_CODE_GROUP_NOT_FOUND) {
 		return err

@@ -132,6 +132,29 @@ func TestDelayedAttemptUndoesNoLaterCommand(t *testing.T) {
 	}
 }
 
+func TestDelayedDeletionUndoesNoLaterCreation(t *testing.T) {
+	f := newFixture(t, devtest.StartCluster(t, devcluster.Config{NodeCount: 3}))
+	group := f.createGroup()
+	recorder := &requestRecorder{method: api.Cluster_DeleteGroup_FullMethodName, isWithheld: true}
+	require.Error(t, f.openRecordedGroup(recorder, group.Name()).Delete(f.ctx, true))
+	_, err := f.client.CreateGroup(f.ctx, group.Name(), 3)
+	require.NoError(t, err)
+	f.append(group, "acknowledged")
+
+	recorder.sendAttempts()
+	_, err = group.GetStatus(f.ctx, client.ReadOptions{})
+	require.NoError(t, err)
+	require.NoError(t, group.Delete(f.ctx, false))
+}
+
+// openRecordedGroup opens a group through a new client whose calls pass through recorder.
+func (f *fixture) openRecordedGroup(recorder *requestRecorder, name string) *client.Group {
+	recorded := f.newClient(client.Config{DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(recorder.intercept)}})
+	group, err := recorded.OpenGroup(f.ctx, name)
+	require.NoError(f.t, err)
+	return group
+}
+
 // listSettings returns the settings of the cluster, of the node at address, and of group if its name exists.
 func (f *fixture) listSettings(group *client.Group, address string) map[string]any {
 	cluster, err := f.client.GetClusterStatus(f.ctx)

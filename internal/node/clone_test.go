@@ -34,7 +34,7 @@ func TestCloneKeepsUncommittedEntries(t *testing.T) {
 		}, func(*api.AppendResponse) {})
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		require.Error(t, survivor.MarkDeleted(ctx, g.id, true))
+		require.Error(t, survivor.MarkDeleted(ctx, g.id, true, 0))
 
 		clone, summary, err := g.cloneReplica(survivor)
 		require.NoError(t, err)

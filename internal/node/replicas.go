@@ -72,12 +72,18 @@ func (n *Node) ChangeMembership(ctx context.Context, groupID uint64, change *pb.
 	return descriptor.CloneVT(), err
 }
 
-// MarkDeleted commits the final seal of a group that this node leads.
-func (n *Node) MarkDeleted(ctx context.Context, groupID uint64, force bool) error {
-	_, err := n.submitCommand(ctx, &replica.Command{Target: replica.Target{GroupID: groupID}, Delete: true, Force: force})
+// MarkDeleted commits the final seal of a group that this node leads. The deletion began at catalogVersion, unless that is 0.
+func (n *Node) MarkDeleted(ctx context.Context, groupID uint64, force bool, catalogVersion uint64) error {
+	_, err := n.submitCommand(ctx, &replica.Command{Target: replica.Target{GroupID: groupID}, Delete: true, Force: force, CatalogVersion: catalogVersion})
 	if api.GetCode(err) == api.Code_CODE_GROUP_NOT_FOUND {
 		return nil
 	}
+	return err
+}
+
+// SupersedeDeletions makes a group that this node leads refuse the deletions that began below catalogVersion.
+func (n *Node) SupersedeDeletions(ctx context.Context, groupID, catalogVersion uint64) error {
+	_, err := n.submitCommand(ctx, &replica.Command{Target: replica.Target{GroupID: groupID}, SupersedeDeletions: true, CatalogVersion: catalogVersion})
 	return err
 }
 

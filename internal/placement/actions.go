@@ -120,7 +120,9 @@ func (s *Service) runAction(ctx context.Context, action *metapb.Action) *metapb.
 			_, err = s.waitForLeader(actionCtx, action.GroupId, s.node.StoreID())
 		}
 	case metapb.Action_KIND_MARK_DELETED:
-		err = s.node.MarkDeleted(actionCtx, action.GroupId, action.Force)
+		err = s.node.MarkDeleted(actionCtx, action.GroupId, action.Force, action.CatalogVersion)
+	case metapb.Action_KIND_SUPERSEDE_DELETIONS:
+		err = s.node.SupersedeDeletions(actionCtx, action.GroupId, action.CatalogVersion)
 	default:
 		err = api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "unexpected action kind %s", action.Kind)
 	}

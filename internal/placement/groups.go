@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/catalogversion"
+	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/control"
 	"github.com/milvale/sidelog/internal/placement/metapb"
@@ -54,25 +57,62 @@ func (l *leader) createGroups(ctx context.Context, request *api.CreateGroupsRequ
 	return &api.Routes{Routes: routes}, nil
 }
 
-// createChunk creates the groups that routes name, and completes the routes.
-func (l *leader) createChunk(ctx context.Context, routes []*api.Route, replicaCount int) error {
-	err := l.update(ctx, func(c *control.Controller) error {
-		for _, route := range routes {
-			if err := l.checkCreation(ctx, route.Group); err != nil && route.Error == nil {
-				return err
+// registerGroups commits the groups that routes name, and sets the routes' IDs or errors.
+// It supersedes the earlier deletions of an existing group: in the catalog, and also in the group's log if a seal may have been sent.
+func (l *leader) registerGroups(ctx context.Context, routes []*api.Route, replicaCount int) error {
+	var minDeletionVersion uint64
+	l.inspect(func(*control.Controller) {
+		minDeletionVersion = min(cmp.Or(catalogversion.GetVersion(ctx), l.service.nextOffset), l.service.nextOffset) + 1
+	})
+	routes = slices.DeleteFunc(slices.Clone(routes), func(route *api.Route) bool { return route.Error != nil })
+	confirmedIDs := map[uint64]bool{}
+	for {
+		var unconfirmed []*pb.Descriptor
+		err := l.update(ctx, func(c *control.Controller) error {
+			unconfirmed = nil
+			for _, route := range routes {
+				if err := l.checkCreation(ctx, route.Group); err != nil {
+					return err
+				}
+				if record := l.service.catalog.FindGroup(route.Group); record.GetHasDeletionAttempt() && !confirmedIDs[record.Config.GroupId] {
+					unconfirmed = append(unconfirmed, record.Config)
+				}
 			}
-		}
-		for _, route := range routes {
-			if route.Error == nil {
+			if len(unconfirmed) > 0 {
+				return nil
+			}
+			for _, route := range routes {
 				groupID, err := c.CreateGroup(route.Group, replicaCount)
 				if control.NeedsLiveness(err) {
 					return err
 				}
+				c.SupersedeDeletions(route.Group, minDeletionVersion)
 				route.GroupId, route.Error = groupID, api.AsError(err)
 			}
+			return nil
+		})
+		if err != nil || len(unconfirmed) == 0 {
+			return err
 		}
-		return nil
-	})
+		failures := mapConcurrently(unconfirmed, actionConcurrency, func(config *pb.Descriptor) error { return l.supersedeSeals(ctx, config, minDeletionVersion) })
+		if err := cmp.Or(failures...); err != nil {
+			return err
+		}
+		for _, config := range unconfirmed {
+			confirmedIDs[config.GroupId] = true
+		}
+	}
+}
+
+// supersedeSeals retries until the group refuses the seals below minDeletionVersion, or until a replica has reported a committed seal.
+func (l *leader) supersedeSeals(ctx context.Context, config *pb.Descriptor, minDeletionVersion uint64) error {
+	action := &metapb.Action{Kind: metapb.Action_KIND_SUPERSEDE_DELETIONS, GroupId: config.GroupId, CatalogVersion: minDeletionVersion}
+	return l.commitGroupAction(ctx, action, fmt.Sprintf("determine whether an earlier deletion of group %q took effect", config.Name))
+}
+
+// createChunk creates the groups that routes name, and completes the routes.
+func (l *leader) createChunk(ctx context.Context, routes []*api.Route, replicaCount int) error {
+	err := l.registerGroups(ctx, routes, replicaCount)
 	if err != nil {
 		return err
 	}
@@ -118,7 +158,7 @@ func (s *Service) DeleteGroup(ctx context.Context, request *api.DeleteGroupReque
 		}
 		request = &api.DeleteGroupRequest{Group: request.Group, GroupId: routes.Routes[0].GroupId, Force: request.Force}
 	}
-	response, err := runOnLeader(ctx, s, request, (*leader).deleteGroup, api.ClusterClient.DeleteGroup)
+	response, err := runChangeOnLeader(ctx, s, request, (*leader).deleteGroup, api.ClusterClient.DeleteGroup)
 	if failure := api.AsError(err); failure.GetCode() == api.Code_CODE_GROUP_NOT_FOUND && failure.Outcome == api.Outcome_OUTCOME_UNKNOWN {
 		return &api.DeleteGroupResponse{}, nil // an earlier attempt succeeded
 	}
@@ -159,16 +199,30 @@ func (l *leader) deleteGroup(ctx context.Context, request *api.DeleteGroupReques
 
 // sealForDeletion retries until the group's leader commits the final seal.
 func (l *leader) sealForDeletion(ctx context.Context, name string, request *api.DeleteGroupRequest) error {
-	deadline := time.Now().Add(groupTimeout)
 	action := &metapb.Action{Kind: metapb.Action_KIND_MARK_DELETED, GroupId: request.GroupId, Force: request.Force}
+	err := l.update(ctx, func(c *control.Controller) error {
+		if l.service.catalog.ClusterVersion >= pb.ClusterVersion4 {
+			action.CatalogVersion = cmp.Or(catalogversion.GetVersion(ctx), l.service.nextOffset)
+		}
+		return c.RecordDeletionAttempt(request.GroupId, action.CatalogVersion)
+	})
+	if err != nil {
+		return err
+	}
+	return l.commitGroupAction(ctx, action, fmt.Sprintf("seal group %q for deletion", name))
+}
+
+// commitGroupAction retries action on the group's leader, unless the group is deleted. purpose completes the error message "cannot ...".
+func (l *leader) commitGroupAction(ctx context.Context, action *metapb.Action, purpose string) error {
+	deadline := time.Now().Add(groupTimeout)
 	failure := api.Refusedf(api.Code_CODE_UNAVAILABLE, "it has no leader")
 	outcome := api.Outcome_OUTCOME_REFUSED
 	for {
 		batch := &control.Batch{Actions: []*metapb.Action{action}}
 		var needsNoSeal bool
 		l.inspect(func(c *control.Controller) {
-			needsNoSeal = c.IsDeleted(request.GroupId) || (request.Force && c.IsBeyondRepair(request.GroupId))
-			batch.StoreID = c.GetLeader(request.GroupId)
+			needsNoSeal = c.IsDeleted(action.GroupId) || (action.Force && c.IsBeyondRepair(action.GroupId))
+			batch.StoreID = c.GetLeader(action.GroupId)
 			batch.Address = c.GetAddress(batch.StoreID)
 		})
 		if needsNoSeal {
@@ -180,7 +234,7 @@ func (l *leader) sealForDeletion(ctx context.Context, name string, request *api.
 			cancel()
 			if failure == nil {
 				return nil
-			} else if failure.Code == api.Code_CODE_FORCE_REQUIRED {
+			} else if failure.Code == api.Code_CODE_FORCE_REQUIRED || failure.Superseded {
 				failure.Outcome = outcome
 				return failure
 			} else if failure.Outcome == api.Outcome_OUTCOME_UNKNOWN {
@@ -191,7 +245,7 @@ func (l *leader) sealForDeletion(ctx context.Context, name string, request *api.
 			return api.Unknownf(api.Code_CODE_NOT_LEADER, "node %s stopped leading the meta group", l.service.config.Address)
 		}
 		if time.Now().After(deadline) || !wakeup.Sleep(ctx, control.RetryInterval) {
-			return api.Unknownf(api.Code_CODE_UNAVAILABLE, "cannot seal group %q for deletion: %v", name, failure)
+			return api.Unknownf(api.Code_CODE_UNAVAILABLE, "cannot %s: %v", purpose, failure)
 		}
 	}
 }

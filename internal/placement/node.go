@@ -46,7 +46,8 @@ type Node interface {
 	HaltReplica(groupID uint64, cause error)
 	TransferLeader(ctx context.Context, groupID, storeID uint64) error
 	ChangeMembership(ctx context.Context, groupID uint64, change *pb.MembershipChange) (*pb.Descriptor, error)
-	MarkDeleted(ctx context.Context, groupID uint64, force bool) error
+	MarkDeleted(ctx context.Context, groupID uint64, force bool, catalogVersion uint64) error
+	SupersedeDeletions(ctx context.Context, groupID, catalogVersion uint64) error
 	RemoveReplica(ctx context.Context, groupID, replicaID uint64) error
 	RetireReplica(ctx context.Context, groupID uint64) error
 	RevokeNames(ctx context.Context, groupIDs []uint64) error

@@ -17,6 +17,9 @@ type Command struct {
 	RestoredKeys []*pb.KeyRecord
 	// Delete, instead of Request, commits the group's final seal. Force overrides lagging cursors.
 	Delete, Force bool
+	// SupersedeDeletions, instead of Request, makes the group refuse each Delete with a lower CatalogVersion other than 0.
+	SupersedeDeletions bool
+	CatalogVersion     uint64
 	// Done gets a view that includes the command's effect.
 	Done func(*View, *api.Error)
 
@@ -78,6 +81,10 @@ func (c *Command) plan(s *sequencer) (*pb.Command, *api.Error) {
 		return c.planDeletion(s)
 	case s.tail.Deleted:
 		return nil, newDeletedError(s.getTarget())
+	case c.SupersedeDeletions && c.CatalogVersion <= s.tail.MinDeletionVersion:
+		return nil, nil
+	case c.SupersedeDeletions:
+		return &pb.Command{Kind: &pb.Command_MinDeletionVersion{MinDeletionVersion: c.CatalogVersion}}, nil
 	}
 	if err := c.checkRestore(s); err != nil {
 		return nil, err
@@ -116,6 +123,9 @@ func (s *sequencer) checkCursors(beforeOffset uint64) *api.Error {
 func (c *Command) planDeletion(s *sequencer) (*pb.Command, *api.Error) {
 	if s.tail.Deleted {
 		return nil, nil
+	}
+	if err := pb.CheckDeletionVersion(s.name, c.CatalogVersion, s.tail.MinDeletionVersion); err != nil {
+		return nil, err
 	}
 	if err := s.checkCursors(s.tail.NextOffset); err != nil && !c.Force {
 		return nil, err

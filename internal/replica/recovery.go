@@ -72,7 +72,7 @@ func (r *replica) checkVoterCount(request request) *api.Error {
 	case *membershipRequest:
 		return nil
 	case *Command:
-		if request.Delete {
+		if request.Delete || request.SupersedeDeletions {
 			return nil
 		}
 	}

@@ -126,6 +126,8 @@ func applyCommand(state *pb.GroupState, command *pb.Command, index uint64) {
 		}
 	case *pb.Command_KeepProducerCount:
 		trimProducers(state, kind.KeepProducerCount)
+	case *pb.Command_MinDeletionVersion:
+		state.MinDeletionVersion = kind.MinDeletionVersion
 	case *pb.Command_Delete:
 		state.Sealed, state.Deleted = true, true
 	}

@@ -70,6 +70,9 @@ type group struct {
 	// replacedLogs and isRetired are as in metapb.Group.
 	replacedLogs []*metapb.ReplacedLog
 	isRetired    bool
+	// minDeletionVersion and hasDeletionAttempt are as in metapb.Group.
+	minDeletionVersion uint64
+	hasDeletionAttempt bool
 	// campaignDeadline is nonzero from creation until the first campaign ends.
 	campaignDeadline time.Time
 
@@ -149,6 +152,7 @@ func New(committed *catalog.Catalog, metaConfig *pb.Descriptor, deadAfter time.D
 		c.predecessors.setPredecessors(g, record.PredecessorIds)
 		c.setReplacedLogs(g, record.ReplacedLogs)
 		g.isRetired = record.IsRetired
+		g.minDeletionVersion, g.hasDeletionAttempt = record.MinDeletionVersion, record.HasDeletionAttempt
 		g.restorePin(record.PinDeadlineUnixMs, now)
 	}
 	if c.groups[catalog.MetaGroupID] == nil {

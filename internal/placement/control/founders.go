@@ -70,6 +70,7 @@ func (c *Controller) createLateFounders(g *group) {
 // buildGroupRecord returns the catalog's record of g.
 func (c *Controller) buildGroupRecord(g *group) *metapb.Group {
 	record := &metapb.Group{Config: g.config, TargetStoreIds: g.target, ReplacedLogs: g.replacedLogs, IsRetired: g.isRetired}
+	record.MinDeletionVersion, record.HasDeletionAttempt = g.minDeletionVersion, g.hasDeletionAttempt
 	if g.late != nil && c.activeVersion >= pb.ClusterVersion2 {
 		record.InitialConfig = g.late.config
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/metapb"
 )
@@ -110,6 +111,26 @@ func (g *group) getMemberBit(storeID uint64) uint8 {
 
 func (g *group) hasMajorityOfHolders() bool {
 	return g.config.Index > catalog.InitialIndex || bits.OnesCount8(g.holders) > len(g.config.Members)/2
+}
+
+// SupersedeDeletions makes RecordDeletionAttempt refuse the catalog versions below minVersion, if the name exists.
+func (c *Controller) SupersedeDeletions(name string, minVersion uint64) {
+	if g := c.groupsByName[name]; g != nil && minVersion > g.minDeletionVersion && c.activeVersion >= pb.ClusterVersion4 {
+		g.minDeletionVersion, c.dirtyGroups[g.id] = minVersion, g
+	}
+}
+
+// RecordDeletionAttempt admits a deletion that began at catalogVersion. It must be committed before the seal is sent.
+func (c *Controller) RecordDeletionAttempt(groupID, catalogVersion uint64) error {
+	g := c.groups[groupID]
+	if g == nil || c.activeVersion < pb.ClusterVersion4 {
+		return nil
+	}
+	if err := pb.CheckDeletionVersion(g.config.Name, catalogVersion, g.minDeletionVersion); err != nil {
+		return err
+	}
+	g.hasDeletionAttempt, c.dirtyGroups[g.id] = true, g
+	return nil
 }
 
 // DeleteGroup frees the group's name and schedules the removal of its replicas.

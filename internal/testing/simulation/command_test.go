@@ -128,6 +128,9 @@ func (g *group) hasEffect(state *committedEntry, command *replica.Command) bool 
 	case *api.CommandRequest_Seal:
 		return state.isSealed
 	default:
+		if command.SupersedeDeletions {
+			return state.minDeletionVersion >= command.CatalogVersion
+		}
 		return state.isDeleted
 	}
 }

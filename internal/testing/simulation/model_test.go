@@ -64,6 +64,7 @@ type modelState struct {
 	snapshot                     *api.Snapshot
 	retention                    *api.Retention
 	restore                      *api.RestoreStatus
+	minDeletionVersion           uint64
 }
 
 // addGroup adds a group with one voter on each of members, and creates its replicas on creators.
@@ -194,6 +195,8 @@ func (g *group) commitCommand(next *committedEntry, command *pb.Command) {
 		next.restore = kind.Restore.Status
 	case *pb.Command_Seal:
 		next.isSealed = true
+	case *pb.Command_MinDeletionVersion:
+		next.minDeletionVersion = kind.MinDeletionVersion
 	case *pb.Command_Delete:
 		g.c.counts["deletion"]++
 		next.isSealed, next.isDeleted = true, true

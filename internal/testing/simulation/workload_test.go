@@ -81,6 +81,8 @@ func (c *cluster) listRequests() []action {
 				sendCommand(g, &api.CommandRequest{Command: &api.CommandRequest_Seal{Seal: &api.Seal{Epoch: g.getLast().epoch}}})
 			} else if c.drawBool(0.1) {
 				g.execute(g.chooseNode(), &replica.Command{Delete: true, Force: g.usesForce}, ignoreAnswer)
+			} else {
+				g.execute(g.chooseNode(), &replica.Command{SupersedeDeletions: true, CatalogVersion: c.allocateID()}, ignoreAnswer)
 			}
 		}},
 	}

@@ -1,0 +1,70 @@
+package placement_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/placement/metapb"
+	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
+)
+
+// interruptDeletion creates group "g" and leaves it as after a deletion that has ended with its seal in flight.
+// sendSeal delivers that seal to the group's leader, and returns the result.
+func (h *harness) interruptDeletion(c *client.Client) (group *client.Group, sendSeal func() *api.Error) {
+	group, err := c.CreateGroup(h.ctx, "g", 3)
+	require.NoError(h.t, err)
+	_, err = group.Append(h.ctx, []byte("unread"))
+	require.NoError(h.t, err)
+	_, err = group.SetCursor(h.ctx, "c", 0)
+	require.NoError(h.t, err)
+	routes, err := h.connect(h.Nodes[0]).ResolveGroups(h.ctx, &api.ResolveGroupsRequest{})
+	require.NoError(h.t, err)
+	require.Equal(h.t, api.Code_CODE_FORCE_REQUIRED, api.GetCode(group.Delete(h.ctx, false)))
+	cluster, err := c.GetClusterStatus(h.ctx)
+	require.NoError(h.t, err)
+	seal := &metapb.Action{Kind: metapb.Action_KIND_MARK_DELETED, GroupId: group.ID(), Force: true, CatalogVersion: routes.CatalogVersion}
+	return group, func() (failure *api.Error) {
+		h.waitUntil(func(t *assert.CollectT) {
+			for _, node := range cluster.Nodes {
+				response, err := metapb.NewPeerClient(dial(h.t, node.Address)).RunActions(h.ctx, &metapb.RunActionsRequest{
+					Recipient: &metapb.Recipient{ClusterId: cluster.ClusterId, StoreId: node.StoreId}, Actions: []*metapb.Action{seal},
+				})
+				require.NoError(t, err)
+				if failure = response.Results[0].Error; failure == nil || failure.Superseded {
+					return
+				}
+			}
+			require.Fail(t, "no node leads the group")
+		})
+		return failure
+	}
+}
+
+func TestCreationSupersedesSealInFlight(t *testing.T) {
+	h := startHarness(t, devcluster.Config{NodeCount: 3})
+	c := devtest.NewClient(t, client.Config{Addresses: h.Addresses()})
+	group, sendSeal := h.interruptDeletion(c)
+	require.NoError(t, h.findMetaLeader().Restart(h.ctx))
+	created, err := c.CreateGroup(h.ctx, "g", 3)
+	require.NoError(t, err)
+	require.Equal(t, group.ID(), created.ID())
+	require.Equal(t, api.Code_CODE_CONFLICT, sendSeal().GetCode())
+	require.NoError(t, group.Delete(h.ctx, true))
+}
+
+func TestCreationReplacesGroupSealedByInterruptedDeletion(t *testing.T) {
+	h := startHarness(t, devcluster.Config{NodeCount: 3})
+	c := devtest.NewClient(t, client.Config{Addresses: h.Addresses()})
+	group, sendSeal := h.interruptDeletion(c)
+	require.Nil(t, sendSeal())
+	created, err := c.CreateGroup(h.ctx, "g", 3)
+	require.NoError(t, err)
+	require.NotEqual(t, group.ID(), created.ID())
+	_, err = created.Append(h.ctx, []byte("new"))
+	require.NoError(t, err)
+}
