@@ -10,6 +10,7 @@ import (
 
 	"github.com/milvale/sidelog/internal/security"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 )
 
 func TestFullRestoreBringsBackRevocationsAndDefaultRetention(t *testing.T) {
@@ -59,4 +60,28 @@ func TestFullRestoreBringsBackRevocationsAndDefaultRetention(t *testing.T) {
 	require.NoError(t, os.CopyFS(directory, archive))
 	c.runAsAdmin("restore", directory, "--generation", "0")
 	c.shell.requireFailure("revoked", c.withCertificate("leaked", "read", "events")...)
+}
+
+func TestBackupKeepsARevocationThatTheClusterHasLost(t *testing.T) {
+	t.Parallel()
+	c, directory := startSecuredCluster(t, map[string]string{"leaked": "write"}), t.TempDir()
+	c.runAsAdmin("group", "create", "g")
+	require.NoError(t, c.Stop())
+	for _, node := range c.Nodes {
+		require.NoError(t, node.SaveCopy())
+	}
+	devtest.StartNodes(t, c.Nodes...)
+	c.runAsAdmin("cert", "revoke", filepath.Join(c.certDirectory, "client.leaked.crt"))
+	c.runAsAdmin("backup", directory)
+	require.NoError(t, c.Stop())
+	for _, node := range c.Nodes {
+		require.NoError(t, node.RestoreCopy(devcluster.RestoreByRename))
+	}
+	devtest.StartNodes(t, c.Nodes...)
+	require.NotContains(t, c.runAsAdmin("cert", "list-revoked"), "leaked")
+	c.runAsAdmin("backup", directory)
+	c.shell.run("generation", "prune", directory, "--keep-last", "1")
+	c.runAsAdmin("group", "delete", "g")
+	c.runAsAdmin("restore", directory)
+	c.shell.requireFailure("revoked", c.withCertificate("leaked", "read", "g")...)
 }

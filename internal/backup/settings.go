@@ -11,6 +11,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/backup/backuppb"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/security"
 )
 
 const (
@@ -46,7 +47,9 @@ func (r *saveRun) fetchSettings(ctx context.Context) (*backuppb.ClusterSettings,
 			revoked, err = r.client.ListRevokedSerials(ctx)
 		}
 	}
-	return &backuppb.ClusterSettings{Generation: r.generation.Number, DefaultRetention: cluster.DefaultRetention, RevokedCertificates: revoked.GetCertificates()}, err
+	// No revocation is ever undone, but a recovery or a rollback of the meta group can lose one.
+	merged := security.RevocationList(revoked.GetCertificates()).Merge(r.previous.GetSettings().GetRevokedCertificates())
+	return &backuppb.ClusterSettings{Generation: r.generation.Number, DefaultRetention: cluster.DefaultRetention, RevokedCertificates: merged}, err
 }
 
 // restoreSettings precedes the groups, so that no revoked certificate can ever read them.
@@ -73,12 +76,12 @@ func (r *Restore) restoreSettings(ctx context.Context) error {
 	return err
 }
 
-// findRevocations returns those of the latest readable generation, because no revocation is ever undone.
+// findRevocations returns those of the selected and of the latest readable generation, because no revocation is ever undone.
 func (r *Restore) findRevocations() []*api.RevokedCertificate {
 	numbers, _ := r.directory.listGenerationNumbers() // The selected generation is readable.
 	for _, number := range slices.Backward(numbers) {
 		if generation, _ := r.directory.readGeneration(number); generation.GetSettings() != nil {
-			return generation.Settings.RevokedCertificates
+			return security.RevocationList(generation.Settings.RevokedCertificates).Merge(r.generation.Settings.GetRevokedCertificates())
 		}
 	}
 	return r.generation.Settings.GetRevokedCertificates()
