@@ -93,15 +93,27 @@ func (l *leader) exchangeRevocations(request *metapb.ReportRequest, response *me
 			l.controller.RevokeCertificate(certificate)
 		}
 	}
-	if int(request.RevokedCertificateCount) != len(committed) {
+	if len(request.RevokedCertificates) > 0 || int(request.RevokedCertificateCount) != len(committed) {
 		response.RevokedCertificates = committed
 	}
 }
 
-// addRevocations describes this node's list in a report.
+// countCommittedRevocations returns how many of the catalog's revocations the sender of request has.
+func (l *leader) countCommittedRevocations(request *metapb.ReportRequest) int {
+	count := int(request.RevokedCertificateCount)
+	for _, certificate := range request.RevokedCertificates {
+		if !l.service.catalog.RevokedCertificates.Contains(certificate.Serial, certificate.Issuer) {
+			count--
+		}
+	}
+	return count
+}
+
+// addRevocations describes this node's list in a report. Its length suffices only while the catalog
+// includes the list, which can grow at any time through a peer or a lost store.
 func (r *reporter) addRevocations(request *metapb.ReportRequest) {
 	list := r.node.ListRevokedCertificates()
-	if request.RevokedCertificateCount = uint32(len(list)); request.Sequence == 0 {
-		request.RevokedCertificates = list
+	if request.RevokedCertificateCount = uint32(len(list)); request.Sequence == 0 || len(list) != r.committedRevocationCount {
+		request.RevokedCertificates, r.committedRevocationCount = list, 0
 	}
 }

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -45,6 +46,8 @@ type reporter struct {
 	catalogOffset, directoryVersion uint64
 	retention                       *api.Retention
 	isDraining                      bool
+	// committedRevocationCount is the length of the catalog's list in the latest response that held it.
+	committedRevocationCount int
 	// hasEarlierLeader means that the meta leader's release does not confirm its own answers.
 	hasEarlierLeader bool
 }
@@ -177,6 +180,7 @@ func (r *reporter) applyResponse(response *metapb.ReportResponse, requestTime ti
 	if err := r.node.AddRevokedCertificates(response.RevokedCertificates); err != nil {
 		return err
 	}
+	r.committedRevocationCount = cmp.Or(len(response.RevokedCertificates), r.committedRevocationCount)
 	// The leader of an earlier generation, or a deposed one of an earlier release, has an outdated catalog.
 	if response.CatalogOffset < r.catalogOffset {
 		return nil

@@ -49,7 +49,7 @@ func (l *leader) recordSettings(request *metapb.ReportRequest, response *metapb.
 	if l.appliedSettings == nil {
 		l.appliedSettings = map[uint64]appliedSettings{}
 	}
-	applied := appliedSettings{revocationCount: int(request.RevokedCertificateCount), answerTime: time.Now()}
+	applied := appliedSettings{revocationCount: l.countCommittedRevocations(request), answerTime: time.Now()}
 	// Only a later request of a session proves that the node has processed the previous response.
 	if request.Sequence > 0 && request.DefaultRetention.EqualVT(l.service.catalog.DefaultRetention) {
 		applied.retention = request.DefaultRetention
