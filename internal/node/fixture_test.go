@@ -140,7 +140,10 @@ func TestFormat2Fixture(t *testing.T) {
 
 func TestFormat3Fixture(t *testing.T) { checkFixtureWithFileIDs(t, format3FixturePath, nil) }
 
-func TestFormat4Fixture(t *testing.T) { checkFixtureWithFileIDs(t, format4FixturePath, new(uint64(2))) }
+func TestFormat4Fixture(t *testing.T) {
+	const versionBase = 0x3c6ef372fe94f // of group ID 2
+	checkFixtureWithFileIDs(t, format4FixturePath, new(uint64(versionBase+2)))
+}
 
 func checkFixtureWithFileIDs(t *testing.T, path string, settingVersion *uint64) {
 	runFixtureCluster(t, path, []string{"127.0.0.1:17420", "127.0.0.1:17421", "127.0.0.1:17422"}, func(c *testCluster, cluster *placement.Service) {

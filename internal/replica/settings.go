@@ -14,6 +14,10 @@ import (
 // maxSettingChangeCount covers the retention, every cursor, and some deleted cursors.
 const maxSettingChangeCount = api.MaxCursors + 64
 
+// computeVersionBase returns what clients see as a group's setting version 0. It spreads the group IDs over 52 bits
+// (Fibonacci hashing), so that a version of a name's former group is none of the current one's, and is exact in a float64.
+func computeVersionBase(groupID uint64) uint64 { return groupID * 0x9e3779b97f4a7c15 >> 12 }
+
 func getSettingVersion(state *pb.GroupState) uint64 {
 	if count := len(state.SettingChanges); count > 0 {
 		return state.SettingChanges[count-1].Version
@@ -47,14 +51,14 @@ func planSetting(s *sequencer, request *api.CommandRequest) (*pb.Command, *api.E
 	// Two advances of a cursor have the same result in either order.
 	last, isAdvance := findSettingChange(s.tail, cursor), setCursor != nil && !setCursor.Rewind
 	changed := last.GetVersion()
-	if isAdvance {
+	if isAdvance && !setCursor.AtSnapshot { // The snapshot's offset depends on when the attempt arrives.
 		changed = last.GetResetVersion()
 	}
-	if changed = max(changed, s.tail.ForgottenSettingVersion); request.SettingVersion != nil && changed > *request.SettingVersion && !isInEffect {
-		err := s.newRangeError(api.Code_CODE_CONFLICT,
-			"may have changed that setting at version %d, after the request began at version %d: check the setting, and repeat the request if needed", changed, *request.SettingVersion)
-		err.Superseded = true
-		return nil, err
+	if request.SettingVersion != nil && !isInEffect {
+		if err := s.checkSettingVersion(*request.SettingVersion, max(changed, s.tail.ForgottenSettingVersion)); err != nil {
+			err.Superseded = true
+			return nil, err
+		}
 	}
 	if s.set.Host.GetClusterVersion() < pb.ClusterVersion4 {
 		if isInEffect {
@@ -68,6 +72,19 @@ func planSetting(s *sequencer, request *api.CommandRequest) (*pb.Command, *api.E
 		command.SettingChange.ResetVersion = command.SettingChange.Version
 	}
 	return command, nil
+}
+
+// checkSettingVersion refuses a client's version that is not of this group, or that precedes the stored changedVersion.
+func (s *sequencer) checkSettingVersion(version, changedVersion uint64) *api.Error {
+	switch base := computeVersionBase(s.log.GroupID()); {
+	case version < base || version > base+getSettingVersion(s.tail):
+		return s.newRangeError(api.Code_CODE_CONFLICT, "never had setting_version %d, which may be that of a former group with the same name", version)
+	case version < base+changedVersion:
+		return s.newRangeError(api.Code_CODE_CONFLICT,
+			"may have changed that setting at version %d, after the request began at version %d: check the setting, and repeat the request if needed", base+changedVersion, version)
+	default:
+		return nil
+	}
 }
 
 // planSettingKind returns nil if the request is invalid. isInEffect means that the command changes nothing.
