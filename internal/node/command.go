@@ -6,6 +6,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
+	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
 // GetGroup returns a group's status.
@@ -51,7 +52,33 @@ func (n *Node) executeCommand(ctx context.Context, request *api.CommandRequest, 
 	if err == nil && command.Truncation != nil {
 		n.reportPassedCursors(view, formerFirstOffset, policy != nil)
 	}
+	if err == nil && command.FenceOffset != nil && *command.FenceOffset < getNextOffset(view) {
+		view, err = n.readViewAtFence(ctx, target, view.Epoch, *command.FenceOffset)
+	}
 	return n.makeGroupStatus(view, err)
+}
+
+// readViewAtFence returns a view whose offsets, size and seal omit the records from fenceOffset on. It serves only for a status.
+func (n *Node) readViewAtFence(ctx context.Context, target replica.Target, epoch, fenceOffset uint64) (*replica.View, error) {
+	var result replica.View
+	err := n.readView(ctx, &api.ReadRequest{Group: target.Name, GroupId: target.GroupID}, func(view *replica.View) error {
+		result = *view
+		result.Epoch, result.Sealed, result.Applied.NextOffset = epoch, false, fenceOffset
+		if fenceOffset <= view.FirstOffset {
+			result.FirstOffset, result.Size = fenceOffset, logstore.Size{}
+			return nil
+		}
+		return n.reader.limitRead(ctx, n.reader.limits.truncations, func() error {
+			end, err := n.store.FindOffset(target.GroupID, view.Base, view.Applied, fenceOffset)
+			result.Size = view.Size.Subtract(view.Applied.GetSizeSince(end))
+			return err
+		})
+	})
+	if failure := api.AsError(err).CloneVT(); failure != nil {
+		failure.Outcome = api.Outcome_OUTCOME_UNKNOWN // The fence has committed.
+		return nil, failure
+	}
+	return &result, nil
 }
 
 // reportPassedCursors reports a cursor once, however many later truncations drop more of its records.

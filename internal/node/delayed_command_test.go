@@ -50,3 +50,28 @@ func TestSettingVersionOfAnotherGroupIsRefused(t *testing.T) {
 		former.executeCommand(request)
 	})
 }
+
+func TestRetriedFenceReturnsTheFormerWritersEnd(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g := c.createGroup()
+		g.appendRecords([]byte("former"))
+		checkFence := func(expectedFirstOffset, expectedSizeBytes uint64) {
+			t.Helper()
+			status, err := g.tryCommand(&api.CommandRequest{Command: &api.CommandRequest_Fence{Fence: &api.Fence{Epoch: 7, Token: 5}}})
+			require.NoError(t, err)
+			require.Equal(t, []uint64{7, expectedFirstOffset, 1, expectedSizeBytes}, []uint64{status.Epoch, status.FirstOffset, status.NextOffset, status.LogSizeBytes})
+			require.False(t, status.Sealed)
+		}
+		_, before := g.findLeader()
+		checkFence(0, before.LogSizeBytes)
+		g.appendWithOptions([]byte("new"), &api.AppendOptions{Epoch: 7})
+		checkFence(0, before.LogSizeBytes)
+		g.executeCommand(&api.CommandRequest{Command: &api.CommandRequest_Seal{Seal: &api.Seal{Epoch: 7}}})
+		for _, n := range c.nodes {
+			n.restart()
+		}
+		checkFence(0, before.LogSizeBytes)
+		g.truncateBefore(2)
+		checkFence(1, 0)
+	})
+}

@@ -22,6 +22,8 @@ type Command struct {
 	CatalogVersion     uint64
 	// Done gets a view that includes the command's effect.
 	Done func(*View, *api.Error)
+	// FenceOffset is a result of a fence: the end of the former writer's records. It is nil for the retry of one from before cluster version 4.
+	FenceOffset *uint64
 
 	// epoch is the one that a fence obtained, which a later fence must not replace in the answer.
 	epoch uint64
@@ -193,7 +195,7 @@ func planCursor(s *sequencer, request *api.SetCursor) (*pb.Command, *api.Error) 
 
 func (c *Command) planFence(s *sequencer, fence *api.Fence) (*pb.Command, *api.Error) {
 	if fence.GetToken() != 0 && fence.Token == s.tail.FenceToken {
-		c.epoch = s.tail.Epoch
+		c.epoch, c.FenceOffset = s.tail.Epoch, s.tail.FenceOffset
 		return nil, nil
 	}
 	if c.epoch = fence.GetEpoch(); c.epoch == 0 {
@@ -202,5 +204,10 @@ func (c *Command) planFence(s *sequencer, fence *api.Fence) (*pb.Command, *api.E
 	if c.epoch <= s.tail.Epoch {
 		return nil, s.newRangeError(api.Code_CODE_FENCED, "is at writer epoch %d, which epoch %d does not exceed", s.tail.Epoch, c.epoch)
 	}
-	return &pb.Command{Kind: &pb.Command_Fence{Fence: &api.Fence{Epoch: c.epoch, Token: fence.GetToken()}}}, nil
+	c.FenceOffset = new(s.tail.NextOffset)
+	command := &pb.Command{Kind: &pb.Command_Fence{Fence: &api.Fence{Epoch: c.epoch, Token: fence.GetToken()}}}
+	if s.set.Host.GetClusterVersion() >= pb.ClusterVersion4 {
+		command.FenceOffset = c.FenceOffset
+	}
+	return command, nil
 }

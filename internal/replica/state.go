@@ -116,7 +116,7 @@ func applyCommand(state *pb.GroupState, command *pb.Command, index uint64) {
 			state.Cursors = slices.Concat(state.Cursors[:position], state.Cursors[position+1:])
 		}
 	case *pb.Command_Fence:
-		state.Epoch, state.FenceToken = kind.Fence.Epoch, kind.Fence.Token
+		state.Epoch, state.FenceToken, state.FenceOffset = kind.Fence.Epoch, kind.Fence.Token, command.FenceOffset
 	case *pb.Command_Seal:
 		state.Sealed = true
 	case *pb.Command_SetRetention:

@@ -52,6 +52,9 @@ func clipState(state *pb.GroupState, last logstore.Position, wholeBatchesEnd uin
 	}
 	state.Index, state.TruncatedIndex, state.NextOffset = last.Index, min(state.TruncatedIndex, last.Index), last.NextOffset
 	offsets := []*uint64{&state.FirstOffset, &state.ExpiredOffset}
+	if state.FenceOffset != nil {
+		offsets = append(offsets, state.FenceOffset)
+	}
 	for _, cursor := range state.Cursors {
 		offsets = append(offsets, &cursor.Offset)
 	}
