@@ -6,6 +6,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
@@ -25,6 +26,8 @@ type requestRecorder struct {
 
 	mutex    sync.Mutex
 	attempts []func()
+	// lastError is the result of the last attempt that sendAttempts sent.
+	lastError error
 }
 
 func (r *requestRecorder) intercept(ctx context.Context, method string, request, response any, connection *grpc.ClientConn,
@@ -36,7 +39,9 @@ func (r *requestRecorder) intercept(ctx context.Context, method string, request,
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	lateRequest, lateResponse := proto.Clone(request.(proto.Message)), proto.Clone(response.(proto.Message))
-	r.attempts = append(r.attempts, func() { _ = invoker(context.WithoutCancel(ctx), method, lateRequest, lateResponse, connection) })
+	r.attempts = append(r.attempts, func() {
+		r.lastError = invoker(context.WithoutCancel(ctx), method, lateRequest, lateResponse, connection)
+	})
 	if r.beforeAttempt != nil {
 		r.beforeAttempt()
 	}
@@ -145,6 +150,31 @@ func TestDelayedDeletionUndoesNoLaterCreation(t *testing.T) {
 	_, err = group.GetStatus(f.ctx, client.ReadOptions{})
 	require.NoError(t, err)
 	require.NoError(t, group.Delete(f.ctx, false))
+}
+
+func TestDelayedMoveUndoesNoLaterMove(t *testing.T) {
+	f := newFixture(t, devtest.StartCluster(t, devcluster.Config{NodeCount: 4}))
+	group := f.createGroup()
+	route := group.GetRoute()
+	findOther := func(addresses []string, excluded ...string) string {
+		return addresses[slices.IndexFunc(addresses, func(address string) bool { return !slices.Contains(excluded, address) })]
+	}
+	follower, outsider := findOther(route.Replicas, route.Leader), findOther(f.cluster.Addresses(), route.Replicas...)
+	leaderMove := &requestRecorder{method: api.Cluster_MoveLeader_FullMethodName, isWithheld: true}
+	_, err := f.openRecordedGroup(leaderMove, group.Name()).MoveLeader(f.ctx, follower)
+	require.Error(t, err)
+	replicaMove := &requestRecorder{method: api.Cluster_MoveReplica_FullMethodName, isWithheld: true}
+	_, err = f.openRecordedGroup(replicaMove, group.Name()).MoveReplica(f.ctx, follower, outsider)
+	require.Error(t, err)
+
+	_, err = group.MoveLeader(f.ctx, route.Leader)
+	require.NoError(t, err)
+	_, err = group.MoveReplica(f.ctx, outsider, follower)
+	require.NoError(t, err)
+	for _, recorder := range []*requestRecorder{leaderMove, replicaMove} {
+		recorder.sendAttempts()
+		assert.True(t, api.AsError(recorder.lastError).GetSuperseded(), "%s returned %v", recorder.method, recorder.lastError)
+	}
 }
 
 // openRecordedGroup opens a group through a new client whose calls pass through recorder.

@@ -9,7 +9,7 @@ import (
 // MoveLeader makes the group's voter on the node at toAddress its leader.
 // Balancing then leaves the group alone for an hour.
 func (g *Group) MoveLeader(ctx context.Context, toAddress string) (*api.Route, error) {
-	return callCluster(ctx, g.client, g.client.newAnyNodeRouter(), api.ClusterClient.MoveLeader,
+	return changeCatalog(ctx, g.client, api.ClusterClient.MoveLeader,
 		&api.MoveLeaderRequest{Group: g.name, GroupId: g.id, ToAddress: toAddress})
 }
 
@@ -17,6 +17,6 @@ func (g *Group) MoveLeader(ctx context.Context, toAddress string) (*api.Route, e
 // seconds continues in the background: repeat the call until the route's IsReplicaMoved is true.
 // Balancing leaves the group alone for an hour.
 func (g *Group) MoveReplica(ctx context.Context, fromAddress, toAddress string) (*api.Route, error) {
-	return callCluster(ctx, g.client, g.client.newAnyNodeRouter(), api.ClusterClient.MoveReplica,
+	return changeCatalog(ctx, g.client, api.ClusterClient.MoveReplica,
 		&api.MoveReplicaRequest{Group: g.name, GroupId: g.id, FromAddress: fromAddress, ToAddress: toAddress})
 }

@@ -12,12 +12,18 @@ func (s *Service) MoveLeader(ctx context.Context, request *api.MoveLeaderRequest
 	if err := api.ValidateName("group", request.Group); err != nil {
 		return nil, err
 	}
-	return runOnLeader(ctx, s, request, (*leader).moveLeader, api.ClusterClient.MoveLeader)
+	return runChangeOnLeader(ctx, s, request, (*leader).moveLeader, api.ClusterClient.MoveLeader)
 }
 
 func (l *leader) moveLeader(ctx context.Context, request *api.MoveLeaderRequest) (*api.Route, error) {
 	isDone := func(route *api.Route) bool { return route.Leader == request.ToAddress }
-	route, err := l.changeRoute(ctx, request.Group, func(c *control.Controller) (uint64, error) { return c.MoveLeader(request) }, isDone)
+	route, err := l.changeRoute(ctx, request.Group, func(c *control.Controller) (groupID uint64, _ error) {
+		err := l.changeSetting(ctx, settingKey{groupName: request.Group}, c.IsLeaderMoveRepeated(request), func() (err error) {
+			groupID, err = c.MoveLeader(request)
+			return err
+		})
+		return groupID, err
+	}, isDone)
 	if err == nil && !isDone(route) {
 		return nil, api.Unknownf(api.Code_CODE_UNAVAILABLE, "node %s has not become the leader of group %q within %v", request.ToAddress, request.Group, actionTimeout)
 	}
@@ -29,10 +35,16 @@ func (s *Service) MoveReplica(ctx context.Context, request *api.MoveReplicaReque
 	if err := api.ValidateName("group", request.Group); err != nil {
 		return nil, err
 	}
-	return runOnLeader(ctx, s, request, (*leader).moveReplica, api.ClusterClient.MoveReplica)
+	return runChangeOnLeader(ctx, s, request, (*leader).moveReplica, api.ClusterClient.MoveReplica)
 }
 
 func (l *leader) moveReplica(ctx context.Context, request *api.MoveReplicaRequest) (*api.Route, error) {
 	isDone := func(route *api.Route) bool { return route.IsReplicaMoved(request.FromAddress, request.ToAddress) }
-	return l.changeRoute(ctx, request.Group, func(c *control.Controller) (uint64, error) { return c.MoveReplica(request) }, isDone)
+	return l.changeRoute(ctx, request.Group, func(c *control.Controller) (groupID uint64, _ error) {
+		err := l.changeSetting(ctx, settingKey{groupName: request.Group}, c.IsReplicaMoveRepeated(request), func() (err error) {
+			groupID, err = c.MoveReplica(request)
+			return err
+		})
+		return groupID, err
+	}, isDone)
 }

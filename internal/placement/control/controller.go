@@ -57,6 +57,8 @@ type group struct {
 	observed        observation
 	// Balancing leaves the group alone until pinDeadline, which an operator's move sets.
 	pinDeadline time.Time
+	// requestedLeader is the receiver of the last MoveLeader, or 0.
+	requestedLeader uint64
 	// nextTransferTime is the earliest time of the next leadership transfer for write load.
 	nextTransferTime time.Time
 

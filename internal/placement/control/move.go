@@ -48,6 +48,7 @@ func (c *Controller) MoveLeader(request *api.MoveLeaderRequest) (uint64, error) 
 		}
 		c.actions.sendToLeader(g, &metapb.Action{Kind: metapb.Action_KIND_TRANSFER_LEADER, StoreId: storeID})
 	}
+	g.requestedLeader = receiver.record.Id
 	c.pinGroup(g)
 	return g.id, nil
 }
@@ -66,7 +67,8 @@ func (c *Controller) MoveReplica(request *api.MoveReplicaRequest) (uint64, error
 	case hasSource && hasReceiver:
 		return 0, api.Refusedf(api.Code_CODE_CONFLICT, "node %s already has a replica of group %q", request.ToAddress, request.Group)
 	case hasReceiver:
-		return g.id, nil // a repeated request
+		c.dirtyGroups[g.id] = g // Even a repeated request supersedes the earlier ones.
+		return g.id, nil
 	case !hasSource:
 		return 0, newNoReplicaError(g, request.FromAddress)
 	}
@@ -86,6 +88,19 @@ func (c *Controller) MoveReplica(request *api.MoveReplicaRequest) (uint64, error
 	c.setTarget(g, target)
 	c.pinGroup(g)
 	return g.id, nil
+}
+
+// IsLeaderMoveRepeated reports whether request names the receiver of the last MoveLeader, or the leader if this controller has run none.
+func (c *Controller) IsLeaderMoveRepeated(request *api.MoveLeaderRequest) bool {
+	g, receiver, err := c.resolveMove(request.Group, request.GroupId, request.ToAddress)
+	return err == nil && receiver.record.Id == cmp.Or(g.requestedLeader, c.GetLeader(g.id))
+}
+
+// IsReplicaMoveRepeated reports whether the group's target already has the result of request.
+func (c *Controller) IsReplicaMoveRepeated(request *api.MoveReplicaRequest) bool {
+	g, receiver, err := c.resolveMove(request.Group, request.GroupId, request.ToAddress)
+	sourceID, sourceError := c.FindStore(request.FromAddress)
+	return err == nil && sourceError == nil && slices.Contains(g.target, receiver.record.Id) && !slices.Contains(g.target, sourceID)
 }
 
 func (c *Controller) resolveMove(name string, expectedID uint64, toAddress string) (*group, *store, error) {
