@@ -1062,8 +1062,10 @@ type ReportRequest struct {
 	DefaultRetention *api.Retention `protobuf:"bytes,12,opt,name=default_retention,json=defaultRetention,proto3" json:"default_retention,omitempty"`
 	// Like deleted_group_ids, for the groups that a recovery has replaced.
 	ReplacedGroupIds []uint64 `protobuf:"varint,20,rep,packed,name=replaced_group_ids,json=replacedGroupIds,proto3" json:"replaced_group_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Whether the former stores hold each of the previous response's unread_group_ids. Empty until the node has scanned them.
+	FormerGroupPresence map[uint64]bool `protobuf:"bytes,40,rep,name=former_group_presence,json=formerGroupPresence,proto3" json:"former_group_presence,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ReportRequest) Reset() {
@@ -1187,6 +1189,13 @@ func (x *ReportRequest) GetReplacedGroupIds() []uint64 {
 	return nil
 }
 
+func (x *ReportRequest) GetFormerGroupPresence() map[uint64]bool {
+	if x != nil {
+		return x.FormerGroupPresence
+	}
+	return nil
+}
+
 // Discard permits a node to delete the files of a former store.
 type Discard struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1264,9 +1273,11 @@ type ReportResponse struct {
 	// A quorum confirmed the sender's leadership after the request arrived. An earlier release does not check that.
 	IsConfirmed bool `protobuf:"varint,20,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
 	// No group of this generation had this or a higher ID when the request arrived. It is 0 below cluster version 4.
-	NextGroupId   uint64 `protobuf:"varint,30,opt,name=next_group_id,json=nextGroupId,proto3" json:"next_group_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NextGroupId uint64 `protobuf:"varint,30,opt,name=next_group_id,json=nextGroupId,proto3" json:"next_group_id,omitempty"`
+	// The replaced groups whose recovery has not read the request's former stores. Empty below cluster version 4.
+	UnreadGroupIds []uint64 `protobuf:"varint,40,rep,packed,name=unread_group_ids,json=unreadGroupIds,proto3" json:"unread_group_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReportResponse) Reset() {
@@ -1402,6 +1413,13 @@ func (x *ReportResponse) GetNextGroupId() uint64 {
 		return x.NextGroupId
 	}
 	return 0
+}
+
+func (x *ReportResponse) GetUnreadGroupIds() []uint64 {
+	if x != nil {
+		return x.UnreadGroupIds
+	}
+	return nil
 }
 
 // Action is one idempotent operation on one replica.
@@ -2892,7 +2910,7 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x04load\x18\x02 \x01(\x04R\x04load\x12$\n" +
 	"\vrecord_rate\x18\x03 \x01(\x04H\x00R\n" +
 	"recordRate\x88\x01\x01B\x0e\n" +
-	"\f_record_rate\"\xf7\x04\n" +
+	"\f_record_rate\"\xad\x06\n" +
 	"\rReportRequest\x12.\n" +
 	"\x06status\x18\x01 \x01(\v2\x16.sidelog.v1.NodeStatusR\x06status\x12\x1d\n" +
 	"\n" +
@@ -2909,10 +2927,14 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	" \x03(\v2\x1e.sidelog.v1.RevokedCertificateR\x13revokedCertificates\x12:\n" +
 	"\x19revoked_certificate_count\x18\v \x01(\rR\x17revokedCertificateCount\x12B\n" +
 	"\x11default_retention\x18\f \x01(\v2\x15.sidelog.v1.RetentionR\x10defaultRetention\x12,\n" +
-	"\x12replaced_group_ids\x18\x14 \x03(\x04R\x10replacedGroupIds\"J\n" +
+	"\x12replaced_group_ids\x18\x14 \x03(\x04R\x10replacedGroupIds\x12l\n" +
+	"\x15former_group_presence\x18( \x03(\v28.sidelog.internal.ReportRequest.FormerGroupPresenceEntryR\x13formerGroupPresence\x1aF\n" +
+	"\x18FormerGroupPresenceEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01\"J\n" +
 	"\aDiscard\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12$\n" +
-	"\x0ekeep_group_ids\x18\x02 \x03(\x04R\fkeepGroupIds\"\xb6\x06\n" +
+	"\x0ekeep_group_ids\x18\x02 \x03(\x04R\fkeepGroupIds\"\xe0\x06\n" +
 	"\x0eReportResponse\x12'\n" +
 	"\x0fsession_expired\x18\x01 \x01(\bR\x0esessionExpired\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.sidelog.v1.NodeStateR\x05state\x12+\n" +
@@ -2929,7 +2951,8 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x14revoked_certificates\x18\f \x03(\v2\x1e.sidelog.v1.RevokedCertificateR\x13revokedCertificates\x121\n" +
 	"\x06health\x18\r \x01(\v2\x19.sidelog.v1.ClusterStatusR\x06health\x12!\n" +
 	"\fis_confirmed\x18\x14 \x01(\bR\visConfirmed\x12\"\n" +
-	"\rnext_group_id\x18\x1e \x01(\x04R\vnextGroupId\x1a<\n" +
+	"\rnext_group_id\x18\x1e \x01(\x04R\vnextGroupId\x12(\n" +
+	"\x10unread_group_ids\x18( \x03(\x04R\x0eunreadGroupIds\x1a<\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xad\x04\n" +
@@ -3077,7 +3100,7 @@ func file_internal_placement_metapb_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_placement_metapb_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_placement_metapb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_internal_placement_metapb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_internal_placement_metapb_meta_proto_goTypes = []any{
 	(Action_Kind)(0),                 // 0: sidelog.internal.Action.Kind
 	(*Store)(nil),                    // 1: sidelog.internal.Store
@@ -3120,127 +3143,129 @@ var file_internal_placement_metapb_meta_proto_goTypes = []any{
 	(*FenceReplicaResponse)(nil),     // 38: sidelog.internal.FenceReplicaResponse
 	nil,                              // 39: sidelog.internal.Identity.FounderAddressesEntry
 	nil,                              // 40: sidelog.internal.Identity.KnownAddressesEntry
-	nil,                              // 41: sidelog.internal.ReportResponse.AddressesEntry
-	nil,                              // 42: sidelog.internal.RunActionsRequest.AddressesEntry
-	nil,                              // 43: sidelog.internal.RecoverReplicaRequest.SourceAddressesEntry
-	(api.NodeState)(0),               // 44: sidelog.v1.NodeState
-	(*pb.Descriptor)(nil),            // 45: sidelog.internal.Descriptor
-	(*api.Retention)(nil),            // 46: sidelog.v1.Retention
-	(*api.RevokedCertificate)(nil),   // 47: sidelog.v1.RevokedCertificate
-	(*api.VerifyResponse)(nil),       // 48: sidelog.v1.VerifyResponse
-	(*pb.ReplicaSummary)(nil),        // 49: sidelog.internal.ReplicaSummary
-	(*api.NodeStatus)(nil),           // 50: sidelog.v1.NodeStatus
-	(*api.ClusterStatus)(nil),        // 51: sidelog.v1.ClusterStatus
-	(*pb.MembershipChange)(nil),      // 52: sidelog.internal.MembershipChange
-	(*api.Error)(nil),                // 53: sidelog.v1.Error
-	(*api.Overview)(nil),             // 54: sidelog.v1.Overview
-	(*api.GroupOverview)(nil),        // 55: sidelog.v1.GroupOverview
-	(*pb.ReplicaCheck)(nil),          // 56: sidelog.internal.ReplicaCheck
-	(*pb.CopyRequest)(nil),           // 57: sidelog.internal.CopyRequest
-	(*pb.CloneRequest)(nil),          // 58: sidelog.internal.CloneRequest
-	(*api.Routes)(nil),               // 59: sidelog.v1.Routes
-	(*api.RecoverGroupResponse)(nil), // 60: sidelog.v1.RecoverGroupResponse
-	(*pb.CopyResponse)(nil),          // 61: sidelog.internal.CopyResponse
+	nil,                              // 41: sidelog.internal.ReportRequest.FormerGroupPresenceEntry
+	nil,                              // 42: sidelog.internal.ReportResponse.AddressesEntry
+	nil,                              // 43: sidelog.internal.RunActionsRequest.AddressesEntry
+	nil,                              // 44: sidelog.internal.RecoverReplicaRequest.SourceAddressesEntry
+	(api.NodeState)(0),               // 45: sidelog.v1.NodeState
+	(*pb.Descriptor)(nil),            // 46: sidelog.internal.Descriptor
+	(*api.Retention)(nil),            // 47: sidelog.v1.Retention
+	(*api.RevokedCertificate)(nil),   // 48: sidelog.v1.RevokedCertificate
+	(*api.VerifyResponse)(nil),       // 49: sidelog.v1.VerifyResponse
+	(*pb.ReplicaSummary)(nil),        // 50: sidelog.internal.ReplicaSummary
+	(*api.NodeStatus)(nil),           // 51: sidelog.v1.NodeStatus
+	(*api.ClusterStatus)(nil),        // 52: sidelog.v1.ClusterStatus
+	(*pb.MembershipChange)(nil),      // 53: sidelog.internal.MembershipChange
+	(*api.Error)(nil),                // 54: sidelog.v1.Error
+	(*api.Overview)(nil),             // 55: sidelog.v1.Overview
+	(*api.GroupOverview)(nil),        // 56: sidelog.v1.GroupOverview
+	(*pb.ReplicaCheck)(nil),          // 57: sidelog.internal.ReplicaCheck
+	(*pb.CopyRequest)(nil),           // 58: sidelog.internal.CopyRequest
+	(*pb.CloneRequest)(nil),          // 59: sidelog.internal.CloneRequest
+	(*api.Routes)(nil),               // 60: sidelog.v1.Routes
+	(*api.RecoverGroupResponse)(nil), // 61: sidelog.v1.RecoverGroupResponse
+	(*pb.CopyResponse)(nil),          // 62: sidelog.internal.CopyResponse
 }
 var file_internal_placement_metapb_meta_proto_depIdxs = []int32{
-	44, // 0: sidelog.internal.Store.state:type_name -> sidelog.v1.NodeState
-	45, // 1: sidelog.internal.Group.config:type_name -> sidelog.internal.Descriptor
-	45, // 2: sidelog.internal.Group.initial_config:type_name -> sidelog.internal.Descriptor
+	45, // 0: sidelog.internal.Store.state:type_name -> sidelog.v1.NodeState
+	46, // 1: sidelog.internal.Group.config:type_name -> sidelog.internal.Descriptor
+	46, // 2: sidelog.internal.Group.initial_config:type_name -> sidelog.internal.Descriptor
 	3,  // 3: sidelog.internal.Group.replaced_logs:type_name -> sidelog.internal.ReplacedLog
-	45, // 4: sidelog.internal.ReplacedLog.config:type_name -> sidelog.internal.Descriptor
+	46, // 4: sidelog.internal.ReplacedLog.config:type_name -> sidelog.internal.Descriptor
 	1,  // 5: sidelog.internal.Mutation.stores:type_name -> sidelog.internal.Store
 	2,  // 6: sidelog.internal.Mutation.groups:type_name -> sidelog.internal.Group
-	46, // 7: sidelog.internal.Mutation.default_retention:type_name -> sidelog.v1.Retention
-	47, // 8: sidelog.internal.Mutation.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	47, // 7: sidelog.internal.Mutation.default_retention:type_name -> sidelog.v1.Retention
+	48, // 8: sidelog.internal.Mutation.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
 	5,  // 9: sidelog.internal.Mutation.verification:type_name -> sidelog.internal.Verification
-	48, // 10: sidelog.internal.Verification.last_result:type_name -> sidelog.v1.VerifyResponse
+	49, // 10: sidelog.internal.Verification.last_result:type_name -> sidelog.v1.VerifyResponse
 	6,  // 11: sidelog.internal.Verification.failures:type_name -> sidelog.internal.VerificationFailure
-	45, // 12: sidelog.internal.Identity.founding_config:type_name -> sidelog.internal.Descriptor
+	46, // 12: sidelog.internal.Identity.founding_config:type_name -> sidelog.internal.Descriptor
 	39, // 13: sidelog.internal.Identity.founder_addresses:type_name -> sidelog.internal.Identity.FounderAddressesEntry
-	49, // 14: sidelog.internal.Identity.meta_replica:type_name -> sidelog.internal.ReplicaSummary
+	50, // 14: sidelog.internal.Identity.meta_replica:type_name -> sidelog.internal.ReplicaSummary
 	40, // 15: sidelog.internal.Identity.known_addresses:type_name -> sidelog.internal.Identity.KnownAddressesEntry
-	47, // 16: sidelog.internal.Identity.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
-	49, // 17: sidelog.internal.ReplicaReport.replica:type_name -> sidelog.internal.ReplicaSummary
-	50, // 18: sidelog.internal.ReportRequest.status:type_name -> sidelog.v1.NodeStatus
+	48, // 16: sidelog.internal.Identity.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	50, // 17: sidelog.internal.ReplicaReport.replica:type_name -> sidelog.internal.ReplicaSummary
+	51, // 18: sidelog.internal.ReportRequest.status:type_name -> sidelog.v1.NodeStatus
 	10, // 19: sidelog.internal.ReportRequest.replicas:type_name -> sidelog.internal.ReplicaReport
-	47, // 20: sidelog.internal.ReportRequest.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
-	46, // 21: sidelog.internal.ReportRequest.default_retention:type_name -> sidelog.v1.Retention
-	44, // 22: sidelog.internal.ReportResponse.state:type_name -> sidelog.v1.NodeState
-	41, // 23: sidelog.internal.ReportResponse.addresses:type_name -> sidelog.internal.ReportResponse.AddressesEntry
-	46, // 24: sidelog.internal.ReportResponse.default_retention:type_name -> sidelog.v1.Retention
-	12, // 25: sidelog.internal.ReportResponse.discards:type_name -> sidelog.internal.Discard
-	47, // 26: sidelog.internal.ReportResponse.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
-	51, // 27: sidelog.internal.ReportResponse.health:type_name -> sidelog.v1.ClusterStatus
-	0,  // 28: sidelog.internal.Action.kind:type_name -> sidelog.internal.Action.Kind
-	45, // 29: sidelog.internal.Action.config:type_name -> sidelog.internal.Descriptor
-	52, // 30: sidelog.internal.Action.change:type_name -> sidelog.internal.MembershipChange
-	53, // 31: sidelog.internal.ActionResult.error:type_name -> sidelog.v1.Error
-	49, // 32: sidelog.internal.ActionResult.replica:type_name -> sidelog.internal.ReplicaSummary
-	7,  // 33: sidelog.internal.RunActionsRequest.recipient:type_name -> sidelog.internal.Recipient
-	14, // 34: sidelog.internal.RunActionsRequest.actions:type_name -> sidelog.internal.Action
-	42, // 35: sidelog.internal.RunActionsRequest.addresses:type_name -> sidelog.internal.RunActionsRequest.AddressesEntry
-	15, // 36: sidelog.internal.RunActionsResponse.results:type_name -> sidelog.internal.ActionResult
-	7,  // 37: sidelog.internal.ListReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
-	7,  // 38: sidelog.internal.SurveyRequest.recipient:type_name -> sidelog.internal.Recipient
-	50, // 39: sidelog.internal.SurveyResponse.status:type_name -> sidelog.v1.NodeStatus
-	54, // 40: sidelog.internal.SurveyResponse.overview:type_name -> sidelog.v1.Overview
-	55, // 41: sidelog.internal.SurveyResponse.group:type_name -> sidelog.v1.GroupOverview
-	7,  // 42: sidelog.internal.CollectOverviewRequest.recipient:type_name -> sidelog.internal.Recipient
-	49, // 43: sidelog.internal.ListReplicasResponse.replicas:type_name -> sidelog.internal.ReplicaSummary
-	7,  // 44: sidelog.internal.CheckReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
-	24, // 45: sidelog.internal.CheckReplicasRequest.ranges:type_name -> sidelog.internal.IndexRange
-	53, // 46: sidelog.internal.CheckResult.error:type_name -> sidelog.v1.Error
-	56, // 47: sidelog.internal.CheckResult.check:type_name -> sidelog.internal.ReplicaCheck
-	26, // 48: sidelog.internal.CheckReplicasResponse.results:type_name -> sidelog.internal.CheckResult
-	7,  // 49: sidelog.internal.RevokeNamesRequest.recipient:type_name -> sidelog.internal.Recipient
-	7,  // 50: sidelog.internal.ReadCopyRequest.recipient:type_name -> sidelog.internal.Recipient
-	57, // 51: sidelog.internal.ReadCopyRequest.copy:type_name -> sidelog.internal.CopyRequest
-	45, // 52: sidelog.internal.FormerGroups.groups:type_name -> sidelog.internal.Descriptor
-	7,  // 53: sidelog.internal.RecoverReplicaRequest.recipient:type_name -> sidelog.internal.Recipient
-	58, // 54: sidelog.internal.RecoverReplicaRequest.clone:type_name -> sidelog.internal.CloneRequest
-	43, // 55: sidelog.internal.RecoverReplicaRequest.source_addresses:type_name -> sidelog.internal.RecoverReplicaRequest.SourceAddressesEntry
-	7,  // 56: sidelog.internal.FenceReplicaRequest.recipient:type_name -> sidelog.internal.Recipient
-	35, // 57: sidelog.internal.FenceReplicaRequest.recovery:type_name -> sidelog.internal.Recovery
-	49, // 58: sidelog.internal.FenceReplicaResponse.replica:type_name -> sidelog.internal.ReplicaSummary
-	8,  // 59: sidelog.internal.Peer.Probe:input_type -> sidelog.internal.ProbeRequest
-	9,  // 60: sidelog.internal.Peer.Adopt:input_type -> sidelog.internal.Identity
-	11, // 61: sidelog.internal.Peer.Report:input_type -> sidelog.internal.ReportRequest
-	16, // 62: sidelog.internal.Peer.RunActions:input_type -> sidelog.internal.RunActionsRequest
-	18, // 63: sidelog.internal.Peer.ResolveLocally:input_type -> sidelog.internal.ResolveLocallyRequest
-	19, // 64: sidelog.internal.Peer.ListReplicas:input_type -> sidelog.internal.ListReplicasRequest
-	20, // 65: sidelog.internal.Peer.Survey:input_type -> sidelog.internal.SurveyRequest
-	22, // 66: sidelog.internal.Peer.CollectOverview:input_type -> sidelog.internal.CollectOverviewRequest
-	25, // 67: sidelog.internal.Peer.CheckReplicas:input_type -> sidelog.internal.CheckReplicasRequest
-	7,  // 68: sidelog.internal.Peer.FindOrphans:input_type -> sidelog.internal.Recipient
-	34, // 69: sidelog.internal.Peer.RecoverReplica:input_type -> sidelog.internal.RecoverReplicaRequest
-	37, // 70: sidelog.internal.Peer.FenceReplica:input_type -> sidelog.internal.FenceReplicaRequest
-	35, // 71: sidelog.internal.Peer.GetRecoveryState:input_type -> sidelog.internal.Recovery
-	31, // 72: sidelog.internal.Peer.ReadCopy:input_type -> sidelog.internal.ReadCopyRequest
-	7,  // 73: sidelog.internal.Peer.ListFormerGroups:input_type -> sidelog.internal.Recipient
-	32, // 74: sidelog.internal.Peer.AdoptGroups:input_type -> sidelog.internal.FormerGroups
-	29, // 75: sidelog.internal.Peer.RevokeNames:input_type -> sidelog.internal.RevokeNamesRequest
-	9,  // 76: sidelog.internal.Peer.Probe:output_type -> sidelog.internal.Identity
-	9,  // 77: sidelog.internal.Peer.Adopt:output_type -> sidelog.internal.Identity
-	13, // 78: sidelog.internal.Peer.Report:output_type -> sidelog.internal.ReportResponse
-	17, // 79: sidelog.internal.Peer.RunActions:output_type -> sidelog.internal.RunActionsResponse
-	59, // 80: sidelog.internal.Peer.ResolveLocally:output_type -> sidelog.v1.Routes
-	23, // 81: sidelog.internal.Peer.ListReplicas:output_type -> sidelog.internal.ListReplicasResponse
-	21, // 82: sidelog.internal.Peer.Survey:output_type -> sidelog.internal.SurveyResponse
-	51, // 83: sidelog.internal.Peer.CollectOverview:output_type -> sidelog.v1.ClusterStatus
-	27, // 84: sidelog.internal.Peer.CheckReplicas:output_type -> sidelog.internal.CheckReplicasResponse
-	28, // 85: sidelog.internal.Peer.FindOrphans:output_type -> sidelog.internal.FindOrphansResponse
-	60, // 86: sidelog.internal.Peer.RecoverReplica:output_type -> sidelog.v1.RecoverGroupResponse
-	38, // 87: sidelog.internal.Peer.FenceReplica:output_type -> sidelog.internal.FenceReplicaResponse
-	36, // 88: sidelog.internal.Peer.GetRecoveryState:output_type -> sidelog.internal.RecoveryState
-	61, // 89: sidelog.internal.Peer.ReadCopy:output_type -> sidelog.internal.CopyResponse
-	32, // 90: sidelog.internal.Peer.ListFormerGroups:output_type -> sidelog.internal.FormerGroups
-	33, // 91: sidelog.internal.Peer.AdoptGroups:output_type -> sidelog.internal.AdoptGroupsResponse
-	30, // 92: sidelog.internal.Peer.RevokeNames:output_type -> sidelog.internal.RevokeNamesResponse
-	76, // [76:93] is the sub-list for method output_type
-	59, // [59:76] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	48, // 20: sidelog.internal.ReportRequest.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	47, // 21: sidelog.internal.ReportRequest.default_retention:type_name -> sidelog.v1.Retention
+	41, // 22: sidelog.internal.ReportRequest.former_group_presence:type_name -> sidelog.internal.ReportRequest.FormerGroupPresenceEntry
+	45, // 23: sidelog.internal.ReportResponse.state:type_name -> sidelog.v1.NodeState
+	42, // 24: sidelog.internal.ReportResponse.addresses:type_name -> sidelog.internal.ReportResponse.AddressesEntry
+	47, // 25: sidelog.internal.ReportResponse.default_retention:type_name -> sidelog.v1.Retention
+	12, // 26: sidelog.internal.ReportResponse.discards:type_name -> sidelog.internal.Discard
+	48, // 27: sidelog.internal.ReportResponse.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	52, // 28: sidelog.internal.ReportResponse.health:type_name -> sidelog.v1.ClusterStatus
+	0,  // 29: sidelog.internal.Action.kind:type_name -> sidelog.internal.Action.Kind
+	46, // 30: sidelog.internal.Action.config:type_name -> sidelog.internal.Descriptor
+	53, // 31: sidelog.internal.Action.change:type_name -> sidelog.internal.MembershipChange
+	54, // 32: sidelog.internal.ActionResult.error:type_name -> sidelog.v1.Error
+	50, // 33: sidelog.internal.ActionResult.replica:type_name -> sidelog.internal.ReplicaSummary
+	7,  // 34: sidelog.internal.RunActionsRequest.recipient:type_name -> sidelog.internal.Recipient
+	14, // 35: sidelog.internal.RunActionsRequest.actions:type_name -> sidelog.internal.Action
+	43, // 36: sidelog.internal.RunActionsRequest.addresses:type_name -> sidelog.internal.RunActionsRequest.AddressesEntry
+	15, // 37: sidelog.internal.RunActionsResponse.results:type_name -> sidelog.internal.ActionResult
+	7,  // 38: sidelog.internal.ListReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
+	7,  // 39: sidelog.internal.SurveyRequest.recipient:type_name -> sidelog.internal.Recipient
+	51, // 40: sidelog.internal.SurveyResponse.status:type_name -> sidelog.v1.NodeStatus
+	55, // 41: sidelog.internal.SurveyResponse.overview:type_name -> sidelog.v1.Overview
+	56, // 42: sidelog.internal.SurveyResponse.group:type_name -> sidelog.v1.GroupOverview
+	7,  // 43: sidelog.internal.CollectOverviewRequest.recipient:type_name -> sidelog.internal.Recipient
+	50, // 44: sidelog.internal.ListReplicasResponse.replicas:type_name -> sidelog.internal.ReplicaSummary
+	7,  // 45: sidelog.internal.CheckReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
+	24, // 46: sidelog.internal.CheckReplicasRequest.ranges:type_name -> sidelog.internal.IndexRange
+	54, // 47: sidelog.internal.CheckResult.error:type_name -> sidelog.v1.Error
+	57, // 48: sidelog.internal.CheckResult.check:type_name -> sidelog.internal.ReplicaCheck
+	26, // 49: sidelog.internal.CheckReplicasResponse.results:type_name -> sidelog.internal.CheckResult
+	7,  // 50: sidelog.internal.RevokeNamesRequest.recipient:type_name -> sidelog.internal.Recipient
+	7,  // 51: sidelog.internal.ReadCopyRequest.recipient:type_name -> sidelog.internal.Recipient
+	58, // 52: sidelog.internal.ReadCopyRequest.copy:type_name -> sidelog.internal.CopyRequest
+	46, // 53: sidelog.internal.FormerGroups.groups:type_name -> sidelog.internal.Descriptor
+	7,  // 54: sidelog.internal.RecoverReplicaRequest.recipient:type_name -> sidelog.internal.Recipient
+	59, // 55: sidelog.internal.RecoverReplicaRequest.clone:type_name -> sidelog.internal.CloneRequest
+	44, // 56: sidelog.internal.RecoverReplicaRequest.source_addresses:type_name -> sidelog.internal.RecoverReplicaRequest.SourceAddressesEntry
+	7,  // 57: sidelog.internal.FenceReplicaRequest.recipient:type_name -> sidelog.internal.Recipient
+	35, // 58: sidelog.internal.FenceReplicaRequest.recovery:type_name -> sidelog.internal.Recovery
+	50, // 59: sidelog.internal.FenceReplicaResponse.replica:type_name -> sidelog.internal.ReplicaSummary
+	8,  // 60: sidelog.internal.Peer.Probe:input_type -> sidelog.internal.ProbeRequest
+	9,  // 61: sidelog.internal.Peer.Adopt:input_type -> sidelog.internal.Identity
+	11, // 62: sidelog.internal.Peer.Report:input_type -> sidelog.internal.ReportRequest
+	16, // 63: sidelog.internal.Peer.RunActions:input_type -> sidelog.internal.RunActionsRequest
+	18, // 64: sidelog.internal.Peer.ResolveLocally:input_type -> sidelog.internal.ResolveLocallyRequest
+	19, // 65: sidelog.internal.Peer.ListReplicas:input_type -> sidelog.internal.ListReplicasRequest
+	20, // 66: sidelog.internal.Peer.Survey:input_type -> sidelog.internal.SurveyRequest
+	22, // 67: sidelog.internal.Peer.CollectOverview:input_type -> sidelog.internal.CollectOverviewRequest
+	25, // 68: sidelog.internal.Peer.CheckReplicas:input_type -> sidelog.internal.CheckReplicasRequest
+	7,  // 69: sidelog.internal.Peer.FindOrphans:input_type -> sidelog.internal.Recipient
+	34, // 70: sidelog.internal.Peer.RecoverReplica:input_type -> sidelog.internal.RecoverReplicaRequest
+	37, // 71: sidelog.internal.Peer.FenceReplica:input_type -> sidelog.internal.FenceReplicaRequest
+	35, // 72: sidelog.internal.Peer.GetRecoveryState:input_type -> sidelog.internal.Recovery
+	31, // 73: sidelog.internal.Peer.ReadCopy:input_type -> sidelog.internal.ReadCopyRequest
+	7,  // 74: sidelog.internal.Peer.ListFormerGroups:input_type -> sidelog.internal.Recipient
+	32, // 75: sidelog.internal.Peer.AdoptGroups:input_type -> sidelog.internal.FormerGroups
+	29, // 76: sidelog.internal.Peer.RevokeNames:input_type -> sidelog.internal.RevokeNamesRequest
+	9,  // 77: sidelog.internal.Peer.Probe:output_type -> sidelog.internal.Identity
+	9,  // 78: sidelog.internal.Peer.Adopt:output_type -> sidelog.internal.Identity
+	13, // 79: sidelog.internal.Peer.Report:output_type -> sidelog.internal.ReportResponse
+	17, // 80: sidelog.internal.Peer.RunActions:output_type -> sidelog.internal.RunActionsResponse
+	60, // 81: sidelog.internal.Peer.ResolveLocally:output_type -> sidelog.v1.Routes
+	23, // 82: sidelog.internal.Peer.ListReplicas:output_type -> sidelog.internal.ListReplicasResponse
+	21, // 83: sidelog.internal.Peer.Survey:output_type -> sidelog.internal.SurveyResponse
+	52, // 84: sidelog.internal.Peer.CollectOverview:output_type -> sidelog.v1.ClusterStatus
+	27, // 85: sidelog.internal.Peer.CheckReplicas:output_type -> sidelog.internal.CheckReplicasResponse
+	28, // 86: sidelog.internal.Peer.FindOrphans:output_type -> sidelog.internal.FindOrphansResponse
+	61, // 87: sidelog.internal.Peer.RecoverReplica:output_type -> sidelog.v1.RecoverGroupResponse
+	38, // 88: sidelog.internal.Peer.FenceReplica:output_type -> sidelog.internal.FenceReplicaResponse
+	36, // 89: sidelog.internal.Peer.GetRecoveryState:output_type -> sidelog.internal.RecoveryState
+	62, // 90: sidelog.internal.Peer.ReadCopy:output_type -> sidelog.internal.CopyResponse
+	32, // 91: sidelog.internal.Peer.ListFormerGroups:output_type -> sidelog.internal.FormerGroups
+	33, // 92: sidelog.internal.Peer.AdoptGroups:output_type -> sidelog.internal.AdoptGroupsResponse
+	30, // 93: sidelog.internal.Peer.RevokeNames:output_type -> sidelog.internal.RevokeNamesResponse
+	77, // [77:94] is the sub-list for method output_type
+	60, // [60:77] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_internal_placement_metapb_meta_proto_init() }
@@ -3255,7 +3280,7 @@ func file_internal_placement_metapb_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_placement_metapb_meta_proto_rawDesc), len(file_internal_placement_metapb_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   43,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
