@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -67,8 +68,20 @@ func startNode(t *testing.T, config Config) *testNode {
 	go func() { result <- Run(ctx, config) }()
 	return &testNode{config: config, stop: sync.OnceValue(func() error {
 		cancel()
+		defer waitUntilListenerCloses(t, config.Listen)
 		return <-result
 	})}
+}
+
+// waitUntilListenerCloses allows a restart. A child that another test is starting holds each listener of this process until its exec.
+func waitUntilListenerCloses(t *testing.T, address string) {
+	assert.Eventually(t, func() bool {
+		conn, err := net.Dial("tcp", address)
+		if err == nil {
+			conn.Close()
+		}
+		return err != nil
+	}, waitTimeout, pollInterval, "%s still accepts connections", address)
 }
 
 // startCluster starts and initializes three nodes. With a CertDirectory, the
