@@ -85,13 +85,20 @@ func (c *Controller) Complete(batch *Batch, results []*metapb.ActionResult, now 
 			c.completeRemoval(s, action, result)
 			continue
 		}
-		if result.Replica != nil {
+		if result.Replica != nil && !c.mayPrecedeElection(result.Replica) {
 			c.observeReplica(s, result.Replica)
 		}
 		if g := c.groups[action.GroupId]; g != nil {
 			c.completeGroupAction(s, g, action, result.Error)
 		}
 	}
+}
+
+// mayPrecedeElection reports whether replica, from an action's result, may be older than the known leader of its term.
+// Results are not ordered with reports, and a leader reports its election once, so only a report shows a step-down within a term.
+func (c *Controller) mayPrecedeElection(replica *pb.ReplicaSummary) bool {
+	g := c.groups[replica.Group.GetGroupId()]
+	return g != nil && replica.LeaderStoreId == 0 && replica.Term == g.term
 }
 
 func (c *Controller) completeRemoval(s *store, action *metapb.Action, result *metapb.ActionResult) {

@@ -102,3 +102,43 @@ func TestRecoveredMetaGroupDestroysOnlyWhatItDeleted(t *testing.T) {
 	require.Nil(t, f.committed.FindGroup("late"))
 	require.Equal(t, shadowed.GroupId, f.committed.FindGroup("taken").Config.GroupId)
 }
+
+// A batch returns when its slowest action ends, so a result from before an election can follow the winner's only report.
+func TestRecoveredGroupGrowsAfterDelayedActionResult(t *testing.T) {
+	f := newRecoveryFixture(catalog.NewDescriptor(catalog.MetaGroupID, catalog.MetaGroupName, []uint64{1, 2, 3}))
+	formerID, err := f.CreateGroup("g", 3)
+	require.NoError(t, err)
+	config, err := f.BeginRecovery(formerID, 1)
+	require.NoError(t, err)
+	require.NoError(t, f.FinishRecovery(formerID, config))
+	f.EndRecovery(config)
+	planMembershipChange := func() *Batch {
+		for _, batch := range f.Plan(f.now.Add(sweepInterval)).Batches {
+			if batch.Actions[0].Kind == metapb.Action_KIND_CHANGE_MEMBERSHIP {
+				return batch
+			}
+		}
+		return nil
+	}
+	buildSummary := func(term, leaderID uint64) *pb.ReplicaSummary {
+		return &pb.ReplicaSummary{Group: config, ReplicaId: config.Members[0].ReplicaId, Term: term, LeaderStoreId: leaderID}
+	}
+	reportSummary := func(replica *pb.ReplicaSummary) {
+		f.Report(&metapb.ReportRequest{Status: f.stores[1].status, Replicas: []*metapb.ReplicaReport{{Replica: replica}}}, f.now)
+	}
+	refuseBatch := func(batch *Batch, term uint64) {
+		require.NotNil(t, batch, "expected a membership change for the group with one voter")
+		f.Complete(batch, []*metapb.ActionResult{{Replica: buildSummary(term, 0), Error: api.Refusedf(api.Code_CODE_NOT_LEADER, "no leader")}}, f.now)
+	}
+
+	delayed := planMembershipChange()
+	reportSummary(buildSummary(5, 1))
+	refuseBatch(delayed, 5)
+
+	refuseBatch(planMembershipChange(), 6)
+	require.Zero(t, f.GetLeader(config.GroupId), "a result of a later term ends the leadership")
+	reportSummary(buildSummary(6, 1))
+	require.EqualValues(t, 1, f.GetLeader(config.GroupId))
+	reportSummary(buildSummary(6, 0))
+	require.Zero(t, f.GetLeader(config.GroupId), "a report of the same term ends the leadership")
+}
