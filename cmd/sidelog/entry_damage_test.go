@@ -27,6 +27,7 @@ func newDamageFixture(t *testing.T, config devcluster.Config) damageFixture {
 	t.Parallel()
 	f := damageFixture{groups: []string{"first-group", "second-group", "third-group"}}
 	f.shell, f.cluster = startCluster(t, config)
+	f.waitForSupportedVersions() // At cluster version 1, entries are stored in Pebble instead of a segment.
 	for _, group := range f.groups {
 		f.run("group", "create", group)
 		for _, data := range []string{"before", makeMarker(group), "after"} {

@@ -25,6 +25,7 @@ type releasedJobs struct {
 func runReleasedJobs(t *testing.T, release string) releasedJobs {
 	binary := devtest.BuildRelease(t, release)
 	sh, cluster := startCluster(t, devcluster.Config{Binary: binary, ExtraArgs: []string{"--max-record", "1MiB"}})
+	sh.waitForSupportedVersions() // A job ID needs cluster version 2.
 	files := newImportFixture(t, sh, api.SideloadThresholdBytes)
 	lines := files
 	lines.group = "lines"
