@@ -65,6 +65,8 @@ type Config struct {
 	Logger         *slog.Logger
 	// lookupHost replaces net.DefaultResolver for connections to other nodes.
 	lookupHost func(ctx context.Context, host string) ([]string, error)
+	// sharesProcess leaves the garbage collector alone, because its settings apply to all nodes of the process.
+	sharesProcess bool
 }
 
 func (c *Config) applyDefaults() {

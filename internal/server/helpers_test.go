@@ -63,6 +63,7 @@ func reserveAddress(t *testing.T) string {
 
 func startNode(t *testing.T, config Config) *testNode {
 	config.Logger = slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
+	config.sharesProcess = true
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error, 1)
 	go func() { result <- Run(ctx, config) }()

@@ -88,9 +88,9 @@ func Run(ctx context.Context, config Config) error {
 	tasks.Go(func() { s.acceptConnections(background, listener) })
 	// Serve fails only with ErrServerClosed, because the listener is in memory.
 	tasks.Go(func() { _ = s.httpServer.Serve(s.httpListener) })
-	tasks.Go(func() {
-		memory.TuneCollector(background, s.budget, s.countReplicas, config.Logger)
-	})
+	if !config.sharesProcess {
+		tasks.Go(func() { memory.TuneCollector(background, s.budget, s.countReplicas, config.Logger) })
+	}
 	tasks.Go(func() { s.clientMemory.evictStalledCalls(background) })
 	if s.credentials != nil {
 		tasks.Go(func() { s.tlsGuard.SweepConnections(background, s.credentials) })
