@@ -20,16 +20,16 @@ import (
 // generation until that has adopted the groups of the node's lost stores (I13).
 
 // mayDiscard reports whether the catalog at catalogOffset knows every group in this node's directory.
-func (s *Service) mayDiscard(catalogOffset uint64) bool {
+func mayDiscard(catalogOffset, listedGeneration uint64) bool {
 	generation := catalog.GetGeneration(catalogOffset)
-	return generation == 0 || generation <= s.node.GetListedGeneration()
+	return generation == 0 || generation <= listedGeneration
 }
 
 func (s *Service) runFormerGroupListing(ctx context.Context) {
 	for delay := control.ReportInterval; wakeup.Sleep(ctx, wakeup.GetDelay(s.node.StoreID(), delay)); {
 		// The complete report that precedes reportedOffset has listed the groups of the current store.
 		offset := s.reportedOffset.Load()
-		if offset == nil || s.mayDiscard(*offset) {
+		if offset == nil || mayDiscard(*offset, s.node.GetListedGeneration()) {
 			delay = control.ReportInterval
 		} else if err := s.sendFormerGroups(ctx, catalog.GetGeneration(*offset)); err != nil && ctx.Err() == nil {
 			s.logger.Warn("cannot list the groups of lost stores, whose files stay", "error", err)

@@ -150,6 +150,8 @@ func (r *reporter) sendReport(ctx context.Context, request *metapb.ReportRequest
 	defer cancel()
 	var response *metapb.ReportResponse
 	requestTime := time.Now()
+	// The leader may compute the discards before an adoption that ends during this call.
+	listedGeneration := r.node.GetListedGeneration()
 	err := r.callLeader(ctx, func(ctx context.Context, channel *grpc.ClientConn) (err error) {
 		if r.hasEarlierLeader {
 			if err := r.confirmLeader(ctx, channel, "1"); err != nil {
@@ -168,6 +170,9 @@ func (r *reporter) sendReport(ctx context.Context, request *metapb.ReportRequest
 	}
 	if err := r.revokeNames(ctx, request, response.RevokedGroupIds); err != nil {
 		return fmt.Errorf("revoke the names of %d groups: %w", len(response.RevokedGroupIds), err)
+	}
+	if !mayDiscard(response.CatalogOffset, listedGeneration) {
+		response.Discards = nil
 	}
 	// The next response repeats whatever fails here, so the session goes on.
 	if err := r.applyResponse(response, requestTime); err != nil {
@@ -206,9 +211,6 @@ func (r *reporter) applyResponse(response *metapb.ReportResponse, requestTime ti
 	// Discarding comes first because it frees the space that the other steps may need.
 	// They do not depend on it: the fault that lost a store can also keep its files from being removed.
 	for _, discard := range response.Discards {
-		if !r.mayDiscard(response.CatalogOffset) {
-			break
-		}
 		if err := r.node.DiscardFormerStore(discard.StoreId, discard.KeepGroupIds); err != nil {
 			r.logger.Warn("cannot discard the files of a former store", "store_id", api.FormatID(discard.StoreId), "error", err)
 		}
