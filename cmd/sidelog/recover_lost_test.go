@@ -12,6 +12,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/placement/catalog"
+	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
 	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 )
@@ -101,6 +102,7 @@ func TestRecoverMergesTheLostStoresOfAllNodes(t *testing.T) {
 	require.Empty(t, listFiles(t, nodes[1].Directory, "salvage"))
 	sh.waitForVerify()
 	after := sh.getGroupStatus("whole")
+	*after.SettingVersion += replica.ComputeVersionBase(before.GroupId) - replica.ComputeVersionBase(after.GroupId)
 	after.GroupId, after.Leader, after.Replicas, after.Term = before.GroupId, before.Leader, before.Replicas, before.Term
 	require.Equal(t, before.String(), after.String())
 	requireSameBytes(t, "whole-record-1whole-record-2whole-record-3"+payload, sh.run("read", "whole", "--raw"))

@@ -16,6 +16,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
 	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 )
@@ -120,6 +121,7 @@ func TestRecoverGroupKeepsStateAndExcludesFormerGroup(t *testing.T) {
 	after := sh.getGroupStatus("g")
 	require.Greater(t, after.GroupId, before.GroupId)
 	require.Len(t, after.Replicas, 3)
+	*after.SettingVersion += replica.ComputeVersionBase(before.GroupId) - replica.ComputeVersionBase(after.GroupId)
 	after.GroupId, after.Leader, after.Replicas, after.Term = before.GroupId, before.Leader, before.Replicas, before.Term
 	require.Equal(t, before.String(), after.String())
 	require.True(t, runJSON[api.AppendResponse](sh.withInput(payload), "append", "g", "--key", "large", "--epoch", "7").Duplicate)

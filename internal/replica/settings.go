@@ -14,9 +14,9 @@ import (
 // maxSettingChangeCount covers the retention, every cursor, and some deleted cursors.
 const maxSettingChangeCount = api.MaxCursors + 64
 
-// computeVersionBase returns what clients see as a group's setting version 0. It spreads the group IDs over 52 bits
+// ComputeVersionBase returns what clients see as a group's setting version 0. It spreads the group IDs over 52 bits
 // (Fibonacci hashing), so that a version of a name's former group is none of the current one's, and is exact in a float64.
-func computeVersionBase(groupID uint64) uint64 { return groupID * 0x9e3779b97f4a7c15 >> 12 }
+func ComputeVersionBase(groupID uint64) uint64 { return groupID * 0x9e3779b97f4a7c15 >> 12 }
 
 func getSettingVersion(state *pb.GroupState) uint64 {
 	if count := len(state.SettingChanges); count > 0 {
@@ -76,7 +76,7 @@ func planSetting(s *sequencer, request *api.CommandRequest) (*pb.Command, *api.E
 
 // checkSettingVersion refuses a client's version that is not of this group, or that precedes the stored changedVersion.
 func (s *sequencer) checkSettingVersion(version, changedVersion uint64) *api.Error {
-	switch base := computeVersionBase(s.log.GroupID()); {
+	switch base := ComputeVersionBase(s.log.GroupID()); {
 	case version < base || version > base+getSettingVersion(s.tail):
 		return s.newRangeError(api.Code_CODE_CONFLICT, "never had setting_version %d, which may be that of a former group with the same name", version)
 	case version < base+changedVersion:

@@ -54,7 +54,7 @@ func (r *replica) makeView() *View {
 		IsStateOutdated: r.leader == nil && state.FirstOffset < r.log.GetFirstOffset(), Size: size, UncommittedSize: uncommittedSize,
 		Epoch: state.Epoch, Sealed: r.isSealed(), Cursors: state.Cursors, Snapshot: state.Snapshot, Restore: state.Restore,
 		Retention: r.getRetention(state), UsesDefaultRetention: state.Retention == nil, OriginalGroupID: state.OriginalGroupId,
-		SettingVersion: computeVersionBase(r.log.GroupID()) + getSettingVersion(state),
+		SettingVersion: ComputeVersionBase(r.log.GroupID()) + getSettingVersion(state),
 		KeyCount:       state.KeyCount, TimeUnixMs: state.TimeUnixMs, Now: r.members.computeTimeBounds(r.set.Host), Recent: r.set.recent.findEntries(r),
 	}
 }
