@@ -34,7 +34,7 @@ const (
 	// A store keeps a tail file for its segment log, and the synced lengths and checksums of its MANIFESTs and tables.
 	// store.json names the mount of the last start, and the directory has an inode and a compaction ballast. A store that may be an old copy
 	// or disk image asks the voters for their logs (log queries), and keeps its confirmations in the main store.
-	// The answer to a report names the next group ID.
+	// The answer to a report names the next group ID, and the replaced groups to look up in lost stores.
 	// The catalog records what a recovery has kept of a group, and a backup the generation of the meta group.
 	// A replaced group has its own tombstone, which a store reports to a recovered catalog.
 	// A batch may lack the frames of its truncated records.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/grpc"
 
@@ -19,6 +20,30 @@ import (
 // only the groups that it is told of. A node therefore ignores the discards of a
 // generation until that has adopted the groups of the node's lost stores (I13).
 
+// formerGroupState is shared by the reporter and runFormerGroupListing.
+type formerGroupState struct {
+	isScanRequested atomic.Bool
+	// presence is true for the IDs of the groups in the lost stores, or nil before the first scan. Only a restart adds a lost store.
+	presence atomic.Pointer[map[uint64]bool]
+}
+
+// lookUpPresence returns whether the lost stores hold each of groupIDs. Before their scan it requests one, and returns nil.
+func (f *formerGroupState) lookUpPresence(groupIDs []uint64) map[uint64]bool {
+	if len(groupIDs) == 0 {
+		return nil
+	}
+	scanned := f.presence.Load()
+	if scanned == nil {
+		f.isScanRequested.Store(true)
+		return nil
+	}
+	presence := make(map[uint64]bool, len(groupIDs))
+	for _, groupID := range groupIDs {
+		presence[groupID] = (*scanned)[groupID]
+	}
+	return presence
+}
+
 // mayDiscard reports whether the catalog at catalogOffset knows every group in this node's directory.
 func mayDiscard(catalogOffset, listedGeneration uint64) bool {
 	generation := catalog.GetGeneration(catalogOffset)
@@ -27,19 +52,37 @@ func mayDiscard(catalogOffset, listedGeneration uint64) bool {
 
 func (s *Service) runFormerGroupListing(ctx context.Context) {
 	for delay := control.ReportInterval; wakeup.Sleep(ctx, wakeup.GetDelay(s.node.StoreID(), delay)); {
+		var err error
 		// The complete report that precedes reportedOffset has listed the groups of the current store.
-		offset := s.reportedOffset.Load()
-		if offset == nil || mayDiscard(*offset, s.node.GetListedGeneration()) {
+		if offset := s.reportedOffset.Load(); offset != nil && !mayDiscard(*offset, s.node.GetListedGeneration()) {
+			err = s.sendFormerGroups(ctx, catalog.GetGeneration(*offset))
+		} else if s.formerGroups.isScanRequested.Load() && s.formerGroups.presence.Load() == nil {
+			_, err = s.scanFormerStores(ctx)
+		}
+		if err == nil {
 			delay = control.ReportInterval
-		} else if err := s.sendFormerGroups(ctx, catalog.GetGeneration(*offset)); err != nil && ctx.Err() == nil {
+		} else if ctx.Err() == nil {
 			s.logger.Warn("cannot list the groups of lost stores, whose files stay", "error", err)
 			delay *= 2 // Each attempt may read all their files.
 		}
 	}
 }
 
-func (s *Service) sendFormerGroups(ctx context.Context, generation uint64) error {
+func (s *Service) scanFormerStores(ctx context.Context) ([]*pb.Descriptor, error) {
 	groups, err := s.node.SalvageFormerStores(ctx)
+	if err != nil {
+		return nil, err
+	}
+	presence := make(map[uint64]bool, len(groups))
+	for _, config := range groups {
+		presence[config.GroupId] = len(config.Members) > 0
+	}
+	s.formerGroups.presence.Store(&presence)
+	return groups, nil
+}
+
+func (s *Service) sendFormerGroups(ctx context.Context, generation uint64) error {
+	groups, err := s.scanFormerStores(ctx)
 	if err != nil {
 		return err
 	}
@@ -75,7 +118,7 @@ func (p *peerServer) AdoptGroups(ctx context.Context, request *metapb.FormerGrou
 	}
 	return &metapb.AdoptGroupsResponse{}, l.update(ctx, func(c *control.Controller) error {
 		c.AdoptFormerGroups(request.Groups)
-		return nil
+		return c.CheckAdopted(request.Groups)
 	})
 }
 

@@ -46,6 +46,7 @@ type reporter struct {
 	catalogOffset, directoryVersion uint64
 	retention                       *api.Retention
 	isDraining                      bool
+	unreadGroupIDs                  []uint64
 	// committedRevocationCount is the length of the catalog's list in the latest response that held it.
 	committedRevocationCount int
 	// hasEarlierLeader means that the meta leader's release does not confirm its own answers.
@@ -131,7 +132,7 @@ func (r *reporter) report(ctx context.Context) error {
 		request := &metapb.ReportRequest{
 			Status: status, SessionId: r.sessionID, Sequence: r.sequence,
 			Replicas: changes[:count], HasMore: count < len(changes),
-			DirectoryVersion: r.directoryVersion, FormerStoreIds: r.node.FormerStoreIDs(),
+			DirectoryVersion: r.directoryVersion, FormerStoreIds: r.node.FormerStoreIDs(), FormerGroupPresence: r.formerGroups.lookUpPresence(r.unreadGroupIDs),
 			InstanceId: r.instanceID, DeletedGroupIds: deletedIDs, ReplacedGroupIds: replacedIDs, DefaultRetention: r.retention,
 		}
 		r.addRevocations(request)
@@ -190,7 +191,7 @@ func (r *reporter) applyResponse(response *metapb.ReportResponse, requestTime ti
 	if response.CatalogOffset < r.catalogOffset {
 		return nil
 	}
-	r.catalogOffset = response.CatalogOffset
+	r.catalogOffset, r.unreadGroupIDs = response.CatalogOffset, response.UnreadGroupIds
 	if firstID := response.NextGroupId; firstID != 0 {
 		// The leader may not know of a later generation, whose groups have higher IDs.
 		r.node.RecordUnusedGroupIDs(firstID, (catalog.GetGeneration(firstID)+1)*catalog.GenerationStride)

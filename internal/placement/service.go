@@ -80,6 +80,7 @@ type Service struct {
 	// lastVerification holds the counts of the verifications that a meta leader has last sent.
 	lastVerification atomic.Pointer[api.VerificationStatus]
 	overview         overviewState
+	formerGroups     formerGroupState
 
 	ctx        context.Context
 	cancel     context.CancelCauseFunc

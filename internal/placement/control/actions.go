@@ -47,8 +47,12 @@ func (q actionQueue) sendRemovals(table *storeTable, buildRemoval func(s *store,
 		}
 		count := 0
 		for groupID := range s.removals {
+			action := buildRemoval(s, groupID)
+			if action == nil {
+				continue
+			}
 			s.removing = true
-			q.send(storeID, buildRemoval(s, groupID))
+			q.send(storeID, action)
 			if count++; count == maxBatchActions {
 				break
 			}

@@ -18,7 +18,7 @@ func (c *Controller) retireFormerStore(formerID uint64, s *store) *metapb.Discar
 	if !c.warm || c.now.Sub(c.startTime) < livenessTimeout {
 		return nil
 	}
-	discard := &metapb.Discard{StoreId: formerID}
+	discard := &metapb.Discard{StoreId: formerID, KeepGroupIds: slices.Clone(s.unscannedGroupIDs)}
 	former := c.stores[formerID]
 	if former != nil && former.live {
 		// The directory was a copy, and the original still runs. A store that
@@ -89,6 +89,17 @@ func (c *Controller) AdoptFormerGroups(configs []*pb.Descriptor) {
 		}
 	}
 	c.markUnaddressedStoresLost(0)
+}
+
+// CheckAdopted returns a retriable error if AdoptFormerGroups has left out one of configs, whose lost store must therefore stay.
+// A displaced name needs a cluster version that a recovered catalog learns only in its first sweep.
+func (c *Controller) CheckAdopted(configs []*pb.Descriptor) error {
+	for _, config := range configs {
+		if groupID := config.GroupId; catalog.IsInherited(groupID, c.nextGroupID) && c.groups[groupID] == nil && !c.IsDeleted(groupID) {
+			return api.Refusedf(api.Code_CODE_UNAVAILABLE, "cannot list group %d at cluster version %d: its name %q is taken", groupID, c.activeVersion, config.Name)
+		}
+	}
+	return nil
 }
 
 // markUnaddressedStoresLost handles the members of adopted groups that have not reported to a recovered

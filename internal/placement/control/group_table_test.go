@@ -14,8 +14,8 @@ func TestUnlistedGroupsOfARefusedStoreLoseTakenAndReplacedNames(t *testing.T) {
 	f.activeVersion = pb.ClusterVersion4
 	listed := catalog.NewDescriptor(9, "taken", stores)
 	f.reportReplicas(1, listed)
-	f.observeReplacement(f.stores[1], 3)
-	f.observeReplacement(f.stores[1], 5)
+	f.observeReplacement(3)
+	f.observeReplacement(5)
 	require.Equal(t, []uint64{2, 3}, f.ListLostNames([]*pb.ReplicaSummary{
 		{Group: catalog.NewDescriptor(2, "taken", stores)},
 		{Group: catalog.NewDescriptor(3, "replaced", stores)},

@@ -59,8 +59,11 @@ func (c *Controller) observeRetiredReplica(s *store, config *pb.Descriptor) {
 		c.dirtyGroups[successor.id] = successor
 		return
 	}
-	if hasSuccessor {
-		c.observeReplacement(s, formerID)
+	if hasSuccessor && c.canListRetiredGroups(s) {
+		c.observeReplacement(formerID)
+	} else if hasSuccessor && !c.replacedInheritedIDs[formerID] {
+		// Only a recovery at cluster version 3 retires a replica on such a store, and it has deleted the group.
+		c.observeDeletion(formerID)
 	}
 	// If the successor's only copy is lost, the group keeps its name.
 	if c.adoptGroup(&pb.ReplicaSummary{Group: config}, max(c.activeVersion, s.status.GetClusterVersion())); c.canListRetiredGroups(s) {

@@ -6,6 +6,7 @@ package control
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -63,12 +64,16 @@ func (c *Controller) updateReplacedLog(successor *group, groupID uint64, logs ..
 	c.dirtyGroups[successor.id] = successor
 }
 
-// buildRemoval returns the next step in the removal of the group's replica from s.
+// buildRemoval returns the next step in the removal of the group's replica from s, or nil if that must wait.
 func (c *Controller) buildRemoval(s *store, groupID uint64) *metapb.Action {
 	action := &metapb.Action{Kind: metapb.Action_KIND_REMOVE, GroupId: groupID, ReplicaId: s.removals[groupID]}
 	action.KeepsLog = c.isRetired(groupID) || c.predecessors[groupID].isNeededOn(s)
 	if log := c.findReplacedLog(groupID); log != nil {
 		action.ReplicaId, action.KeepsLog = pb.ReplacedTombstone, action.KeepsLog || !slices.Contains(log.MergedStoreIds, s.record.Id)
+	}
+	// Below format 4, what a retirement leaves on s would tell a recovered catalog that the group was deleted.
+	if action.KeepsLog && c.requiredVersion >= pb.ClusterVersion4 && s.status.GetRequiredVersion() < pb.ClusterVersion4 {
+		return nil
 	}
 	return action
 }
@@ -85,6 +90,9 @@ func (c *Controller) completeRetirement(s *store, groupID uint64, replica *pb.Re
 	case log == nil || slices.Contains(log.MergedStoreIds, s.record.Id):
 	case hasOtherRecords(replica, log):
 		c.listReplacedGroup(replica.Group)
+	case slices.Contains(s.unscannedGroupIDs, groupID):
+		// An entry of MergedStoreIds also covers the lost stores in that directory.
+		s.nextRemoval = c.now.Add(sweepInterval)
 	default:
 		log = log.CloneVT()
 		log.MergedStoreIds = append(log.MergedStoreIds, s.record.Id)
@@ -105,14 +113,22 @@ func hasOtherRecords(replica *pb.ReplicaSummary, log *metapb.ReplacedLog) bool {
 }
 
 // listGroupsOfUnreadStore lists the replaced groups of the lost store formerID, whose files s keeps, unless their recovery
-// has read those. Only a recovery can tell which records they hold.
-func (c *Controller) listGroupsOfUnreadStore(formerID uint64, s *store) {
-	for groupID := range c.successors {
-		if log := c.findReplacedLog(groupID); catalog.FindMember(log.GetConfig(), formerID) != nil &&
-			!slices.Contains(log.MergedStoreIds, formerID) && !slices.Contains(log.MergedStoreIds, s.record.Id) {
+// has read those. Only a recovery can tell which records they hold. The recorded configuration may lack the group's last members,
+// so it returns the other replaced groups, for the node to look up. presence is metapb.ReportRequest.FormerGroupPresence.
+func (c *Controller) listGroupsOfUnreadStore(formerID uint64, s *store, presence map[uint64]bool) (unreadIDs []uint64) {
+	for _, groupID := range slices.Sorted(maps.Keys(c.successors)) {
+		switch log := c.findReplacedLog(groupID); {
+		case log == nil || slices.Contains(log.MergedStoreIds, formerID) || slices.Contains(log.MergedStoreIds, s.record.Id):
+		case presence[groupID] || catalog.FindMember(log.Config, formerID) != nil:
 			c.listReplacedGroup(log.Config)
+		default:
+			unreadIDs = append(unreadIDs, groupID)
+			if _, isAnswered := presence[groupID]; !isAnswered {
+				s.unscannedGroupIDs = append(s.unscannedGroupIDs, groupID)
+			}
 		}
 	}
+	return unreadIDs
 }
 
 // listReplacedGroup lists a group that has a successor again.
@@ -139,20 +155,20 @@ func getOriginalName(config *pb.Descriptor) string {
 	return strings.TrimSuffix(config.Name, pb.FormatDisplacedSuffix(config.GroupId))
 }
 
-// observeReplacement takes in the evidence of s that a recovery has replaced a group. A recovered catalog
+// observeReplacement takes in a store's evidence that a recovery has replaced a group. A recovered catalog
 // does not know what that recovery has kept, so it lists any replica that is left, and retires it.
-func (c *Controller) observeReplacement(s *store, groupID uint64) {
-	if !c.canListRetiredGroups(s) {
-		c.observeDeletion(groupID)
-	} else if catalog.IsInherited(groupID, c.nextGroupID) {
+// The evidence exists only in a cluster that has required version 4, whichever version this catalog has reached.
+func (c *Controller) observeReplacement(groupID uint64) {
+	if catalog.IsInherited(groupID, c.nextGroupID) {
 		c.replacedInheritedIDs[groupID] = true
 		c.retireIfReplaced(c.groups[groupID])
 	}
 }
 
 // canListRetiredGroups asks s too, because a recovered catalog starts at the first cluster version.
+// A version is active once every store requires it, and s learns of that only from its next report.
 func (c *Controller) canListRetiredGroups(s *store) bool {
-	return max(c.activeVersion, s.status.GetClusterVersion()) >= pb.ClusterVersion4
+	return max(c.activeVersion, s.status.GetRequiredVersion()) >= pb.ClusterVersion4
 }
 
 // retireIfReplaced retires an adopted group that observeReplacement has named, and frees its name for its successor. g may be nil.

@@ -2,6 +2,7 @@ package control
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -161,7 +162,7 @@ func TestRecoveredCatalogListsAReplacedGroupUnderAFreeDisplacedName(t *testing.T
 			expectedName = "g.2.displaced-2"
 		} else {
 			f.reportReplicas(1, former)
-			f.observeReplacement(f.stores[2], former.GroupId)
+			f.observeReplacement(former.GroupId)
 		}
 		f.reportReplicas(2, successor)
 		require.True(t, f.committed.FindGroup(expectedName).GetIsRetired())
@@ -176,11 +177,78 @@ func TestSuccessorKeepsItsNameIfItIsReportedBeforeTheTombstoneOfItsPredecessor(t
 	f.reportReplicas(1, former)
 	f.stores[2].status.ClusterVersion = pb.ClusterVersion4
 	f.observeReplica(f.stores[2], &pb.ReplicaSummary{Group: successor, ReplicaId: 2})
-	f.observeReplacement(f.stores[3], former.GroupId)
+	f.observeReplacement(former.GroupId)
 	f.reportReplicas(3, successor)
 	var violation error
 	if name := f.committed.Groups[successor.GroupId].Config.Name; name != "g" {
 		violation = fmt.Errorf("the recovered group is listed as %q", name)
 	}
 	knownbug.ExpectFailure(t, "A node that returns with an abandoned meta recovery can rename recovered groups", violation)
+}
+
+func TestLostStoreOutsideTheRecordedConfigurationIsKeptUntilItsScan(t *testing.T) {
+	const formerID = 12345
+	for _, isPresent := range []bool{false, true} {
+		f, former := newReplacementFixture(t)
+		groupID, successorID := former.GroupId, f.replaceGroup(t, former.GroupId, 10)
+		complete := catalog.NewDescriptor(successorID, "g", []uint64{1, 2, 3})
+		complete.Index += 10
+		f.observeConfig(f.groups[successorID], complete)
+		f.now = f.now.Add(livenessTimeout)
+		reportPresence := func(presence map[uint64]bool) *metapb.ReportResponse {
+			return f.Report(&metapb.ReportRequest{Status: f.stores[2].status, FormerStoreIds: []uint64{formerID}, FormerGroupPresence: presence}, f.now)
+		}
+		for range 2 {
+			response := reportPresence(nil)
+			require.Contains(t, response.Discards[0].KeepGroupIds, groupID)
+			require.Equal(t, []uint64{groupID}, response.UnreadGroupIds)
+			// The current store's lack of a replica says nothing about the lost one.
+			f.completeRetirement(f.stores[2], groupID, nil)
+		}
+		response := reportPresence(map[uint64]bool{groupID: isPresent})
+		require.Equal(t, isPresent, slices.Contains(response.Discards[0].KeepGroupIds, groupID))
+		require.Equal(t, isPresent, f.isRetired(groupID))
+	}
+}
+
+func TestReplacedGroupIsListedBeforeARecoveredCatalogReachesVersion4(t *testing.T) {
+	stores := []uint64{1, 2, 3}
+	former, successor := catalog.NewDescriptor(2, "g", stores), catalog.NewDescriptor(catalog.GenerationStride, "g", stores)
+	for name, request := range map[string]*metapb.ReportRequest{
+		"tombstone":       {ReplacedGroupIds: []uint64{former.GroupId}},
+		"retired replica": {Replicas: []*metapb.ReplicaReport{{Replica: &pb.ReplicaSummary{Group: former, ReplicaId: 2, Deleted: true, IsRetired: true}}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newRecoveryFixture(catalog.NewMetaDescriptor(2, 1))
+			f.reportReplicas(1, successor)
+			request.Status = f.stores[2].status
+			request.Status.RequiredVersion, request.Status.ClusterVersion = pb.ClusterVersion4, pb.ClusterVersion3
+			f.Report(request, f.now)
+			require.False(t, f.IsDeleted(former.GroupId))
+			f.stores[3].status.ClusterVersion = pb.ClusterVersion3
+			f.observeReplica(f.stores[3], &pb.ReplicaSummary{Group: former, ReplicaId: 3})
+			require.True(t, f.isRetired(former.GroupId))
+		})
+	}
+}
+
+func TestRetirementWaitsUntilAReturningStoreHasFormat4(t *testing.T) {
+	f, former := newReplacementFixture(t)
+	f.replaceGroup(t, former.GroupId, 10)
+	f.requiredVersion, f.stores[3].status.RequiredVersion = pb.ClusterVersion4, pb.ClusterVersion3
+	f.observeReplica(f.stores[3], &pb.ReplicaSummary{Group: former, ReplicaId: 3})
+	require.Empty(t, f.completeRemovals(former.GroupId))
+	f.stores[3].status.RequiredVersion = pb.ClusterVersion4
+	require.Equal(t, map[uint64]bool{3: true}, f.completeRemovals(former.GroupId))
+}
+
+func TestAdoptionFailsWhileAFormerGroupCannotGetItsDisplacedName(t *testing.T) {
+	f, stores := newRecoveryFixture(catalog.NewMetaDescriptor(1, 1)), []uint64{1, 2, 3}
+	f.reportReplicas(1, catalog.NewDescriptor(3, "g", stores))
+	configs := []*pb.Descriptor{catalog.NewDescriptor(2, "g", stores), {GroupId: 4}}
+	f.AdoptFormerGroups(configs)
+	require.Equal(t, api.Code_CODE_UNAVAILABLE, api.GetCode(f.CheckAdopted(configs)))
+	f.activeVersion = pb.ClusterVersion4
+	f.AdoptFormerGroups(configs)
+	require.NoError(t, f.CheckAdopted(configs))
 }

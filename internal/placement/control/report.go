@@ -32,7 +32,7 @@ func (c *Controller) Report(request *metapb.ReportRequest, now time.Time) *metap
 		c.observeDeletion(groupID)
 	}
 	for _, groupID := range request.ReplacedGroupIds {
-		c.observeReplacement(s, groupID)
+		c.observeReplacement(groupID)
 	}
 	var revokedIDs []uint64
 	for _, report := range request.Replicas {
@@ -54,9 +54,9 @@ func (c *Controller) Report(request *metapb.ReportRequest, now time.Time) *metap
 		c.refreshCandidates()
 	}
 	response := &metapb.ReportResponse{Health: c.health.refreshCountsIfDue(), State: s.record.State, RevokedGroupIds: revokedIDs}
-	s.hasFormerStores = len(request.FormerStoreIds) > 0
+	s.hasFormerStores, s.unscannedGroupIDs = len(request.FormerStoreIds) > 0, nil
 	for _, formerID := range request.FormerStoreIds {
-		c.listGroupsOfUnreadStore(formerID, s)
+		response.UnreadGroupIds = append(response.UnreadGroupIds, c.listGroupsOfUnreadStore(formerID, s, request.FormerGroupPresence)...)
 		if discard := c.retireFormerStore(formerID, s); discard != nil {
 			response.Discards = append(response.Discards, discard)
 		}

@@ -23,6 +23,8 @@ type store struct {
 	lastReport, sessionTime time.Time
 	wait                    reportWait
 	hasFormerStores         bool
+	// unscannedGroupIDs holds the replaced groups that the node has yet to look up in its former stores.
+	unscannedGroupIDs []uint64
 	// suspectTime is that of the latest SuspectStores, or zero.
 	suspectTime time.Time
 	// isDrainConfirmed means that the node was draining at its latest report, and was told to continue.
