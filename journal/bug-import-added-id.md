@@ -13,4 +13,5 @@
 - **Not covered:** Cluster version 3 has no entry for the ID, and an earlier `sidelog import` sends only the check, as its dry run does.
   A refusal would break their documented reruns, so both still report a duplicate. The next run of this release at version 4 stores the ID.
 - **Tests:** `sidelog.TestImportJob/StoredID` and `MovedFileID`, `node.TestDuplicateAppendStoresAddedID`, `logmerge.TestMergeDropsAddedIDOfLostRecord`.
+  `simulation.TestRandomFaults` repeats every fourth seed with competing IDs.
   `TestImportJob/AddedIDs` had asserted two effects of the bug: a changed ID imported nothing, and a copy with an added ID was ambiguous.

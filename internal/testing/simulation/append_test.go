@@ -45,6 +45,8 @@ type operation struct {
 	// isUnknown means that an attempt had an unknown outcome.
 	isUnknown, isResolved, isAcknowledged bool
 	committed                             *pb.AppendResult
+	// hasAddedID means that a committed command has added an import ID to the record.
+	hasAddedID bool
 }
 
 // attempt is one request. Its ID is the metadata of its records.

@@ -193,6 +193,8 @@ func (g *group) commitCommand(next *committedEntry, command *pb.Command) {
 		next.retention = kind.SetRetention
 	case *pb.Command_Restore:
 		next.restore = kind.Restore.Status
+	case *pb.Command_AddImportId:
+		g.commitAddedID(next, kind.AddImportId.Keys)
 	case *pb.Command_Seal:
 		next.isSealed = true
 	case *pb.Command_MinDeletionVersion:
@@ -200,6 +202,21 @@ func (g *group) commitCommand(next *committedEntry, command *pb.Command) {
 	case *pb.Command_Delete:
 		g.c.counts["deletion"]++
 		next.isSealed, next.isDeleted = true, true
+	}
+}
+
+func (g *group) commitAddedID(next *committedEntry, records []*pb.KeyRecord) {
+	var saved *operation
+	for _, o := range g.keys {
+		if o.committed.Offset == records[0].Result.Offset {
+			saved = o
+		}
+	}
+	g.c.check(saved != nil && !saved.hasAddedID, "a saved file gets at most one ID", "group %d, index %d: %v", g.id, next.Index, records[0])
+	saved.hasAddedID = true
+	for _, record := range records {
+		g.keys[logstore.KeyHash(record.KeyHash)] = saved
+		next.keyCount++
 	}
 }
 

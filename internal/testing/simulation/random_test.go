@@ -18,7 +18,7 @@ var (
 
 const faultPhaseDuration = 12 * time.Second
 
-func runSeed(t *testing.T, seed uint64) *cluster {
+func runSeed(t *testing.T, seed uint64, extraRequests ...func(*group)) *cluster {
 	return runCluster(t, seed, 3+int(seed%4), func(c *cluster) {
 		c.skipsViewChecks = seed%5 == 0
 		for range 1 + c.random.IntN(2) {
@@ -43,6 +43,9 @@ func runSeed(t *testing.T, seed uint64) *cluster {
 		end := c.now + faultPhaseDuration
 		c.scheduleActions(c.drawActions(c.listRequests()), 400*time.Millisecond, 3, end)
 		c.scheduleActions(faults, drawElement(c, time.Second, 3*time.Second), 1, end)
+		if len(extraRequests) > 0 {
+			c.scheduleActions(extraRequests, time.Second, 1, end)
+		}
 		c.repeat(controllerInterval, c.runController)
 		c.runFor(faultPhaseDuration)
 		if c.counts["lost store"]+c.counts["damaged file"] == 0 {
@@ -82,17 +85,25 @@ func TestRandomFaults(t *testing.T) {
 	var mutex sync.Mutex
 	totals := map[string]int{}
 	t.Cleanup(func() { checkCoverage(t, totals) })
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+	startSeed := func(name string, seed uint64, extraRequests ...func(*group)) {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			counts := runSeed(t, seed).counts
+			counts := runSeed(t, seed, extraRequests...).counts
 			mutex.Lock()
 			defer mutex.Unlock()
 			for kind, count := range counts {
 				totals[kind] += count
 			}
-			totals["seed"]++
+			if len(extraRequests) == 0 {
+				totals["seed"]++
+			}
 		})
+	}
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		startSeed(fmt.Sprint("seed=", seed), seed)
+		if seed%4 == 0 {
+			startSeed(fmt.Sprint("seed=", seed, ",added IDs"), seed, (*group).importAndAddIDs)
+		}
 	}
 }
 

@@ -96,6 +96,29 @@ func (g *group) restore() {
 	g.execute(g.chooseNode(), &replica.Command{Request: &api.CommandRequest{Command: &api.CommandRequest_Restore{Restore: step}}}, ignoreAnswer)
 }
 
+// importAndAddIDs appends a record with the key of an imported file. Several IDs then compete for that record.
+func (g *group) importAndAddIDs() {
+	c, o := g.c, g.newOperation()
+	name := makeUploadID(o.id)
+	o.digest = api.ComputeDigest(o.makeData(0))
+	o.key = new(logstore.KeyHash(replica.HashKey(api.FormatImportKey("job", name, o.digest, 0))))
+	o.run()
+	for range 4 {
+		c.schedule(c.drawDelay(requestTimeout), func() {
+			if o.committed == nil {
+				return
+			}
+			n, file := g.chooseNode(), &api.ImportFile{Name: makeUploadID(c.allocateID()), NameIsId: true, Aliases: [][]byte{name}}
+			call(n, func(answer func(struct{}, *api.Error)) {
+				query := replica.ImportQuery{JobID: "job", File: file, Digest: o.digest}
+				n.set.AddImportID(g.getTarget(), query, o.committed.Offset, func(err *api.Error) { answer(struct{}{}, err) })
+			}, func(_ struct{}, err *api.Error) {
+				c.check(err != nil || o.hasAddedID, "acknowledged is committed", "group %d: operation %d has no added ID", g.id, o.id)
+			})
+		})
+	}
+}
+
 // exceedProducerBudget makes a leader trim its producer table.
 func (g *group) exceedProducerBudget() {
 	const newProducerCount = 20
