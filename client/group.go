@@ -161,6 +161,9 @@ func (c *Client) collectGroups(ctx context.Context, names []string, fetchRoutes 
 		if err := c.checkContext(ctx, lastFailure); err != nil {
 			return nil, err
 		}
+		if rejection := c.findLookupRejection(lastFailure, time.Since(startTime)); rejection != nil {
+			return nil, rejection
+		}
 		routes, err := fetchRoutes(remaining)
 		if err != nil {
 			return nil, err

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"time"
 
 	"github.com/milvale/sidelog/api"
 )
@@ -14,7 +15,7 @@ func (p *ImportPlan) lookUpGroups(ctx context.Context) {
 	}
 	lookup := p.client.resolver.enqueue(names)
 	for _, g := range groups {
-		g.lookup = lookup
+		g.lookup, g.lookupStartTime = lookup, time.Now()
 	}
 	select {
 	case <-lookup.done:
@@ -53,6 +54,9 @@ func (g *groupPlan) resolveGroup(ctx context.Context) (err error) {
 		switch route := g.lookup.routes[g.name]; {
 		case !isDefinite(route):
 			g.lookup, g.lookupFailure = g.client.resolver.enqueue([]string{g.name}), route.GetError().GetMessage()
+			if rejection := g.client.findLookupRejection(route.GetError(), time.Since(g.lookupStartTime)); rejection != nil {
+				return rejection
+			}
 		case g.shouldCreate(route):
 			g.group, err = g.client.CreateGroup(ctx, g.name, g.options.ReplicaCount)
 		case route.Error != nil:

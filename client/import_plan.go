@@ -41,9 +41,10 @@ type groupPlan struct {
 	name   string
 	listed []*plannedFile
 	// group is nil until lookup has resolved the name.
-	group         *Group
-	lookup        *lookup
-	lookupFailure string
+	group           *Group
+	lookup          *lookup
+	lookupFailure   string
+	lookupStartTime time.Time
 	// router serves all checks, so that each tries the next replica.
 	router *leaderRouter
 	limits groupLimits

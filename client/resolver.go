@@ -133,6 +133,19 @@ func (r *resolver) queryNode(target *node, names []string, current *lookup) {
 	}
 }
 
+// findLookupRejection is findLastingRejection for lookups, which try every seed. failure is the latest one, or nil.
+func (c *Client) findLookupRejection(failure *api.Error, failingFor time.Duration) *api.Error {
+	if failure.GetCode() != api.Code_CODE_UNAVAILABLE {
+		return nil
+	}
+	for _, seed := range c.seeds {
+		if rejection := seed.findLastingRejection(failingFor); rejection != nil {
+			return rejection
+		}
+	}
+	return nil
+}
+
 // isDefinite reports whether route can answer a caller.
 func isDefinite(route *api.Route) bool { return route != nil && !isRoutable(route.Error.GetCode()) }
 

@@ -28,6 +28,10 @@ func TestRetriesThatCannotSucceedEndWithTheirCause(t *testing.T) {
 		_, err := f.newClient(client.Config{TLS: &tls.Config{}}).GetClusterStatus(ctx)
 		requireRefused(t, err, api.Code_CODE_PERMISSION_DENIED)
 		require.ErrorContains(t, err, "does not use TLS")
+		_, err = f.newClient(client.Config{TLS: &tls.Config{}}).OpenGroup(ctx, "g")
+		requireRefused(t, err, api.Code_CODE_PERMISSION_DENIED)
+		_, err = f.newClient(client.Config{TLS: &tls.Config{}}).Import(ctx, []client.ImportFile{{GroupName: "g", Path: "retry_test.go"}}, client.ImportOptions{})
+		requireRefused(t, err, api.Code_CODE_PERMISSION_DENIED)
 	})
 
 	refused, err := subscription.Receive(ctx)
