@@ -2160,8 +2160,12 @@ type ListKeysResponse struct {
 	Status *GroupStatus `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
 	// Set with status if the group was recovered at cluster version 3: its ID before the first such recovery.
 	OriginalGroupId uint64 `protobuf:"varint,3,opt,name=original_group_id,json=originalGroupId,proto3" json:"original_group_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set with status if the latest recovery ran at cluster version 4: the group that it
+	// replaced, and the offset before which it kept that group's records without a gap.
+	ReplacedGroupId  uint64 `protobuf:"varint,4,opt,name=replaced_group_id,json=replacedGroupId,proto3" json:"replaced_group_id,omitempty"`
+	KeptBeforeOffset uint64 `protobuf:"varint,5,opt,name=kept_before_offset,json=keptBeforeOffset,proto3" json:"kept_before_offset,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListKeysResponse) Reset() {
@@ -2211,6 +2215,20 @@ func (x *ListKeysResponse) GetStatus() *GroupStatus {
 func (x *ListKeysResponse) GetOriginalGroupId() uint64 {
 	if x != nil {
 		return x.OriginalGroupId
+	}
+	return 0
+}
+
+func (x *ListKeysResponse) GetReplacedGroupId() uint64 {
+	if x != nil {
+		return x.ReplacedGroupId
+	}
+	return 0
+}
+
+func (x *ListKeysResponse) GetKeptBeforeOffset() uint64 {
+	if x != nil {
+		return x.KeptBeforeOffset
 	}
 	return 0
 }
@@ -4287,11 +4305,13 @@ const file_api_log_proto_rawDesc = "" +
 	"\x0fListKeysRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12%\n" +
-	"\x0eafter_sequence\x18\x03 \x01(\x04R\rafterSequence\"\x99\x01\n" +
+	"\x0eafter_sequence\x18\x03 \x01(\x04R\rafterSequence\"\xf3\x01\n" +
 	"\x10ListKeysResponse\x12(\n" +
 	"\x04keys\x18\x01 \x03(\v2\x14.sidelog.v1.SavedKeyR\x04keys\x12/\n" +
 	"\x06status\x18\x02 \x01(\v2\x17.sidelog.v1.GroupStatusR\x06status\x12*\n" +
-	"\x11original_group_id\x18\x03 \x01(\x04R\x0foriginalGroupId\">\n" +
+	"\x11original_group_id\x18\x03 \x01(\x04R\x0foriginalGroupId\x12*\n" +
+	"\x11replaced_group_id\x18\x04 \x01(\x04R\x0freplacedGroupId\x12,\n" +
+	"\x12kept_before_offset\x18\x05 \x01(\x04R\x10keptBeforeOffset\">\n" +
 	"\bSavedKey\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\"\xd3\x02\n" +

@@ -776,6 +776,8 @@ func (m *ListKeysResponse) CloneVT() *ListKeysResponse {
 	r := new(ListKeysResponse)
 	r.Status = m.Status.CloneVT()
 	r.OriginalGroupId = m.OriginalGroupId
+	r.ReplacedGroupId = m.ReplacedGroupId
+	r.KeptBeforeOffset = m.KeptBeforeOffset
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([]*SavedKey, len(rhs))
 		for k, v := range rhs {
@@ -2482,6 +2484,12 @@ func (this *ListKeysResponse) EqualVT(that *ListKeysResponse) bool {
 		return false
 	}
 	if this.OriginalGroupId != that.OriginalGroupId {
+		return false
+	}
+	if this.ReplacedGroupId != that.ReplacedGroupId {
+		return false
+	}
+	if this.KeptBeforeOffset != that.KeptBeforeOffset {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5288,6 +5296,16 @@ func (m *ListKeysResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeptBeforeOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptBeforeOffset))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.ReplacedGroupId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplacedGroupId))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.OriginalGroupId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OriginalGroupId))
 		i--
@@ -7788,6 +7806,12 @@ func (m *ListKeysResponse) SizeVT() (n int) {
 	}
 	if m.OriginalGroupId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OriginalGroupId))
+	}
+	if m.ReplacedGroupId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplacedGroupId))
+	}
+	if m.KeptBeforeOffset != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeptBeforeOffset))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12975,6 +12999,44 @@ func (m *ListKeysResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OriginalGroupId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedGroupId", wireType)
+			}
+			m.ReplacedGroupId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplacedGroupId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptBeforeOffset", wireType)
+			}
+			m.KeptBeforeOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptBeforeOffset |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -21504,6 +21566,44 @@ func (m *ListKeysResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OriginalGroupId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedGroupId", wireType)
+			}
+			m.ReplacedGroupId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplacedGroupId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptBeforeOffset", wireType)
+			}
+			m.KeptBeforeOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptBeforeOffset |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

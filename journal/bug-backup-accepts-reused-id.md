@@ -7,6 +7,7 @@ retention had passed the saved offsets, `backup` accepted that group without `--
 
 **Cause.** An equal ID counted as proof that the group had truncated the saved records itself.
 
-**Fix.** With a [loss marker](bug-backup-forgets-lost-group.md), only the records or the ID of a restore prove that.
+**Fix.** With a [loss marker](bug-backup-forgets-lost-group.md), only the records or the ID of a restore prove that. A second independent model
+reviewer found that an equal ID still sufficed if the saved records were unreadable; it no longer does.
 
-**Test.** `sidelog.TestBackupRefusesATruncatedGroupWithTheIDOfALostOne`.
+**Tests.** `sidelog.TestBackupRefusesATruncatedGroupWithTheIDOfALostOne` and `TestBackupRefusesAGroupWithTheIDOfALostOneWhoseCopyIsUnreadable`.

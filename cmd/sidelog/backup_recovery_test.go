@@ -68,6 +68,31 @@ func TestBackupKeepsRecordsThatARecoveryHasLost(t *testing.T) {
 	}
 }
 
+func TestBackupTellsReusedOffsetsFromTruncatedRecords(t *testing.T) {
+	t.Parallel()
+	sh, cluster := startCluster(t, devcluster.Config{})
+	directory := t.TempDir()
+	for _, name := range []string{"intact", "shortened"} {
+		sh.run("group", "create", name)
+		sh.withInput("replicated").run("append", name)
+		waitForReplicas(t, sh, name)
+	}
+	require.NoError(t, cluster.Nodes[0].Stop())
+	sh.withInput("lost").run("append", "shortened")
+	sh.run("backup", directory)
+	replaceWithEmptyNodes(t, cluster.Nodes[1:]...)
+	devtest.StartNodes(t, cluster.Nodes[0])
+	sh.run("recover", "meta", "--accept-data-loss")
+	sh.run("recover", "group", "--all", "--accept-data-loss")
+	for _, name := range []string{"intact", "shortened"} {
+		sh.withInput("new").run("append", name)
+		sh.run("truncate", name, "--before", "2")
+	}
+
+	sh.requireFailure("may lack its records", "backup", directory, "shortened")
+	sh.run("backup", directory, "intact")
+}
+
 func TestBackupKeepsAGroupThatARecoveredMetaGroupDoesNotList(t *testing.T) {
 	t.Parallel()
 	sh, cluster := startCluster(t, devcluster.Config{})

@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"os"
 	"strings"
 	"testing"
 
@@ -74,6 +75,18 @@ func TestBackupRefusesATruncatedGroupWithTheIDOfALostOne(t *testing.T) {
 	require.Equal(t, "saved\n", sh.run("read", "lost-1"))
 	sh.run("truncate", "lost-1", "--before", "1")
 	sh.run("backup", directory, "lost-1")
+}
+
+func TestBackupRefusesAGroupWithTheIDOfALostOneWhoseCopyIsUnreadable(t *testing.T) {
+	t.Parallel()
+	sh, directory := rollBackAfterBackup(t)
+	sh.requireFailure("2 failed: lost-1 lost-2", "backup", directory)
+	sh.run("group", "create", "lost-1")
+	sh.withInput("other").run("append", "lost-1")
+	paths := listFiles(t, directory, "*/*/*.records")
+	require.Len(t, paths, 1)
+	require.NoError(t, os.Remove(paths[0]))
+	sh.requireFailure("restore that one", "backup", directory, "lost-1")
 }
 
 // createTruncatedReplacement gives the name and the ID of lost-1 to a group that has none of the saved offsets.

@@ -42,3 +42,20 @@ func TestBackupCommandsOfThePreviousRelease(t *testing.T) {
 	require.Equal(t, "saved\n", current.run("read", "copy"))
 	require.EqualValues(t, 2, current.getGroupStatus("copy").Cursors[0].Offset)
 }
+
+func TestBackupTakesNoProofOfADeletionFromThePreviousRelease(t *testing.T) {
+	t.Parallel()
+	oldBinary, directory := devtest.BuildRelease(t, devtest.ThirdRelease), t.TempDir()
+	current, cluster := startCluster(t, devcluster.Config{Binary: oldBinary})
+	previous := current
+	previous.binary = oldBinary
+	current.run("group", "create", "lost")
+	current.withInput("saved").run("append", "lost")
+	current.run("backup", directory)
+	loseAllGroups(previous, cluster)
+	current.run("group", "create", "new")
+
+	current.requireFailure("earlier release", "backup", directory)
+	current.run("generation", "prune", directory, "--keep-last", "1")
+	require.Contains(t, current.run("generation", "list", directory, "--generation", "2"), "lost")
+}

@@ -29,7 +29,10 @@ func (s *groupSaver) checkContinuation(ctx context.Context, previous *copyReader
 		return continuationAccepted, nil
 	}
 	// Only a descendant can have truncated the saved records that it lacks. A recovery that loses the first records leaves none.
-	isDescendant := (!isLost && getOriginalGroupID(previous.saved) == getOriginalGroupID(saved)) || bytes.Equal(status.Restore.GetId(), previous.computeRestoreID())
+	// One that loses later records issues their offsets again, so it must have kept the saved ones that the group now lacks.
+	truncatedEnd := min(status.FirstOffset, former.NextOffset)
+	hadTruncatedRecords := former.GroupId == status.GroupId || truncatedEnd <= former.FirstOffset || (s.replacedGroupID == former.GroupId && s.keptBeforeOffset >= truncatedEnd)
+	isDescendant := (!isLost && hadTruncatedRecords && getOriginalGroupID(previous.saved) == getOriginalGroupID(saved)) || bytes.Equal(status.Restore.GetId(), previous.computeRestoreID())
 	holdsSavedRange := status.FirstOffset <= former.FirstOffset && former.FirstOffset < former.NextOffset
 	if status.NextOffset < former.NextOffset || (!isDescendant && !holdsSavedRange) {
 		return continuationBroken, nil
@@ -53,7 +56,7 @@ func (s *groupSaver) checkContinuation(ctx context.Context, previous *copyReader
 		return nil
 	})
 	switch {
-	case errors.Is(err, errStopVisit), err != nil && !isSameGroup:
+	case errors.Is(err, errStopVisit), err != nil && (!isSameGroup || isLost):
 		return continuationBroken, readError
 	case err == nil && isSameGroup:
 		return continuationSameLog, nil

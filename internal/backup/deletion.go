@@ -37,9 +37,11 @@ func (r *saveRun) dropDeletedGroups(ctx context.Context) GroupErrors {
 			failures[name] = errors.New("an earlier backup found it lost or replaced by another group; restore it, or pass --accept-replaced to leave it out")
 		case err != nil || markerError != nil:
 			failures[name] = fmt.Errorf("confirm its deletion: %w", errors.Join(err, markerError))
+		case cluster.NextGroupId == 0:
+			failures[name] = errors.New("the meta leader runs an earlier release, which cannot tell its deletion from its loss; finish the upgrade, or pass --accept-replaced to leave it out")
 		case getMetaGeneration(saved) < cluster.MetaGeneration:
 			failures[name] = errors.New("the recovered meta group does not list it, so it may have been lost; restore it, or pass --accept-replaced to leave it out")
-		case saved.Generation != format1Generation && (listedIDs[groupID] || (cluster.NextGroupId != 0 && groupID >= cluster.NextGroupId)):
+		case saved.Generation != format1Generation && (listedIDs[groupID] || groupID >= cluster.NextGroupId):
 			failures[name] = errors.Join(errUnknownToCatalog, r.directory.writeLossMarker(name))
 		default:
 			delete(r.copies, name)

@@ -138,6 +138,9 @@ func (c *cloner) startReplica(result logmerge.Result) error {
 	if c.cluster.GetClusterVersion() >= pb.ClusterVersion3 {
 		checkpoint.State.OriginalGroupId = cmp.Or(result.State.OriginalGroupId, c.request.SourceGroupId)
 	}
+	if c.cluster.GetClusterVersion() >= pb.ClusterVersion4 {
+		checkpoint.State.ReplacedGroupId, checkpoint.State.KeptBeforeOffset = c.request.SourceGroupId, result.Report.FindFirstPlaceholder()
+	}
 	// The loss of the first records looks like a truncation, so the group disowns its origin, whose backup may hold them (I13).
 	if lost := result.Report.LostOffsets; len(lost) > 0 && lost[0].FirstOffset < result.Report.FirstOffset {
 		checkpoint.State.OriginalGroupId = 0

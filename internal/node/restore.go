@@ -38,7 +38,7 @@ func (n *Node) ListKeys(ctx context.Context, request *api.ListKeysRequest) (*api
 		})
 	}
 	if err == nil && sizeBytes < keyPageBytes {
-		page.OriginalGroupId = view.OriginalGroupID
+		page.OriginalGroupId, page.ReplacedGroupId, page.KeptBeforeOffset = view.OriginalGroupID, view.ReplacedGroupID, view.KeptBeforeOffset
 		page.Status, err = n.makeBackupStatus(view)
 	}
 	if err != nil {

@@ -561,6 +561,8 @@ func (m *GroupState) CloneVT() *GroupState {
 	r.OriginalGroupId = m.OriginalGroupId
 	r.ForgottenSettingVersion = m.ForgottenSettingVersion
 	r.MinDeletionVersion = m.MinDeletionVersion
+	r.ReplacedGroupId = m.ReplacedGroupId
+	r.KeptBeforeOffset = m.KeptBeforeOffset
 	if rhs := m.Cursors; rhs != nil {
 		tmpContainer := make([]*api.Cursor, len(rhs))
 		for k, v := range rhs {
@@ -1902,6 +1904,12 @@ func (this *GroupState) EqualVT(that *GroupState) bool {
 		return false
 	}
 	if this.MinDeletionVersion != that.MinDeletionVersion {
+		return false
+	}
+	if this.ReplacedGroupId != that.ReplacedGroupId {
+		return false
+	}
+	if this.KeptBeforeOffset != that.KeptBeforeOffset {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3721,6 +3729,20 @@ func (m *GroupState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeptBeforeOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptBeforeOffset))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.ReplacedGroupId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplacedGroupId))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.MinDeletionVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinDeletionVersion))
@@ -5571,6 +5593,12 @@ func (m *GroupState) SizeVT() (n int) {
 	}
 	if m.MinDeletionVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinDeletionVersion))
+	}
+	if m.ReplacedGroupId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReplacedGroupId))
+	}
+	if m.KeptBeforeOffset != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeptBeforeOffset))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9419,6 +9447,44 @@ func (m *GroupState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MinDeletionVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 44:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedGroupId", wireType)
+			}
+			m.ReplacedGroupId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplacedGroupId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptBeforeOffset", wireType)
+			}
+			m.KeptBeforeOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptBeforeOffset |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -15240,6 +15306,44 @@ func (m *GroupState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MinDeletionVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 44:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedGroupId", wireType)
+			}
+			m.ReplacedGroupId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplacedGroupId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptBeforeOffset", wireType)
+			}
+			m.KeptBeforeOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptBeforeOffset |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
