@@ -40,6 +40,9 @@ func TestImportJob(t *testing.T) {
 		"StatusOfSuffix":    testImportStatusIgnoresPathSuffix,
 		"StatusOfChange":    testImportStatusOfChangedFile,
 		"StatusRelists":     testImportStatusListsAgain,
+		"StatusOfDigest":    testImportStatusComparesUnstoredDigest,
+		"StatusOfSize":      testImportStatusComparesUnstoredSize,
+		"StatusOfID":        testImportStatusOfIDEqualToName,
 		"StatusOfPrefix":    testImportStatusOfPrefix,
 	})
 }

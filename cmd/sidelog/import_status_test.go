@@ -116,3 +116,44 @@ func testImportStatusOfPrefix(f importFixture) {
 	})
 	changed.requireStates("conflict", "manifest.csv", prefix)
 }
+
+func testImportStatusComparesUnstoredDigest(f importFixture) {
+	f.writeFiles("p=A", "q=B")
+	f.requireManifestImport("AB", "p", "q")
+	f.requireStates("unknown unknown", "monitor/manifest.csv", "p=X", "q=B")
+	f.requireStates("conflict 1", "manifest.csv", "p=X", "q=B")
+	f.writeFiles("p=X")
+	f.requireStates("conflict", "manifest.csv", "p=X")
+}
+
+// An HTTP importer stores no size.
+func testImportStatusComparesUnstoredSize(f importFixture) {
+	request, err := http.NewRequestWithContext(f.t.Context(), http.MethodPost, fmt.Sprintf("http://%s/v1/groups/%s/records", f.addresses[0], f.group),
+		strings.NewReader(strings.Repeat("A", f.sizeBytes)))
+	require.NoError(f.t, err)
+	request.Header = http.Header{"Sidelog-Job-Id": {"j"}, "Sidelog-Import-Name": {"p"}, "Sidelog-Import-Source": {f.root + "/p"}}
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(f.t, err)
+	require.NoError(f.t, response.Body.Close())
+	require.Equal(f.t, http.StatusOK, response.StatusCode)
+	getStatus := func(sizeBytes int) *jobOutput {
+		manifest := writeFile(f.t, f.root, "manifest.csv", fmt.Sprintf("group,path,size\n%s,p,%d\n", f.group, sizeBytes))
+		return runJSON[jobOutput](f.shell, "import-status", "--job-id=j", "--manifest", manifest)
+	}
+	require.Equal(f.t, 1, getStatus(f.sizeBytes+1).UnknownCount)
+	f.writeFiles("p=A")
+	require.Equal(f.t, 1, getStatus(f.sizeBytes+1).ConflictCount)
+	require.True(f.t, getStatus(f.sizeBytes).Complete)
+}
+
+func testImportStatusOfIDEqualToName(f importFixture) {
+	f.writeFiles("m0/p=A", "copy=A", "other=B")
+	f.requireManifestImport("A", "m0/p=A")
+	f.requireStates("unknown", "manifest.csv", "absent p")
+	f.requireStates("missing 0", "manifest.csv", "absent p", "m0/p")
+	f.requireStates("conflict", "manifest.csv", "other p")
+	for _, row := range []string{"m0/p p", "copy p", "absent=A p"} {
+		f.requireStates("0", "manifest.csv", row)
+	}
+	f.requireStates("0", "monitor/manifest.csv", "m0/p p")
+}

@@ -168,7 +168,10 @@ func (m *fileMatcher) findByIdentity(file *importFile) *pb.KeyRecord {
 	}
 	switch named := m.byName[file.id]; m.addedIDs.getID(named) {
 	case "":
-		return cmp.Or(record, named)
+		// A name that is no ID may be another file's, so it matches only if the bytes can be compared.
+		if file.sha256 != nil && named.GetImportFile().GetSha256() != nil || file.getSourceVersion() != 0 {
+			return cmp.Or(record, named)
+		}
 	case file.id:
 		// A list without IDs may have corrected the file.
 		if !record.GetImportFile().IsCorrection() || record.Result.GetOffset() < named.Result.GetOffset() {
@@ -261,7 +264,7 @@ func compareWithRecord(file *importFile, record *pb.KeyRecord) client.ImportResu
 		result.SizeBytes = int64(*saved.SizeBytes)
 	}
 	if file.sha256 != nil && saved.Sha256 != nil && !bytes.Equal(file.sha256, saved.Sha256) || file.sizeBytes != nil && *file.sizeBytes != result.SizeBytes {
-		result.Err = api.Refusedf(api.Code_CODE_KEY_CONFLICT, "the job saved the file at offset %d with another size or SHA-256", result.Offset)
+		result.Err = newManifestConflictError(record)
 	}
 	result.Duplicate = result.Err == nil
 	return result

@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"io"
 	"os"
 
@@ -16,60 +17,93 @@ import (
 
 // sourceKey is one version of a listed file.
 type sourceKey struct {
-	path    string
-	version uint64
+	path      string
+	version   uint64
+	hasSHA256 bool
 }
 
-// compareSource fails if the source of a saved file has other bytes than record. It reads
-// only a source that this machine can see, and whose version is not the saved one.
+// sourceDigests describes the bytes of a source. sha256 is nil unless the manifest has one to compare.
+type sourceDigests struct {
+	digest, sha256 []byte
+	sizeBytes      int64
+}
+
+// getSourceVersion returns 0 unless the file is a local one that exists, or an object below a listed prefix.
+func (f *importFile) getSourceVersion() uint64 {
+	if info, err := os.Stat(f.path); err == nil && info.Mode().IsRegular() {
+		id, _ := sourceid.IdentifyFile(f.path) // The version of a file that is gone by now is 0.
+		return id.Version
+	}
+	return f.objectVersion
+}
+
+// compareSource fails if the source of a saved file has other bytes than record. It reads only a source that this machine
+// can see, and only if its version is not the saved one or the manifest has a size or SHA-256 that record lacks.
 func (c *importStatusCommand) compareSource(ctx context.Context, g *jobGroup, file *importFile, record *pb.KeyRecord) error {
-	saved, key := record.ImportFile, sourceKey{file.path, file.objectVersion}
+	saved := record.ImportFile
 	if file.sha256 != nil && saved.Sha256 != nil {
 		return nil // An import does not read such a file either.
 	}
 	if file.listedBytes > 0 && saved.SizeBytes != nil && *saved.SizeBytes != uint64(file.listedBytes) {
 		return newChangedError(record)
 	}
-	if info, err := os.Stat(file.path); err == nil && info.Mode().IsRegular() {
-		id, _ := sourceid.IdentifyFile(file.path) // The version of a file that is gone by now is 0.
-		key.version = id.Version
+	key := sourceKey{file.path, file.getSourceVersion(), file.sha256 != nil}
+	needsSource := file.sha256 != nil || file.sizeBytes != nil && saved.SizeBytes == nil
+	if needsSource && key.version == 0 {
+		return api.Refusedf(api.Code_CODE_UNAVAILABLE, "the record at offset %d was saved without the manifest's size or SHA-256; 'import --dry-run' compares it with the source",
+			record.Result.GetOffset())
 	}
-	if key.version == 0 || key.version == saved.SourceVersion || saved.SourceVersion == 0 && s3source.IsURL(file.path) {
+	if !needsSource && (key.version == 0 || key.version == saved.SourceVersion || saved.SourceVersion == 0 && s3source.IsURL(file.path)) {
 		return nil
 	}
 	if g.digests[key] == nil {
-		digest, err := c.hashSource(ctx, file.path)
-		if os.IsPermission(err) && saved.SourceVersion == 0 {
+		digests, err := c.hashSource(ctx, key)
+		if os.IsPermission(err) && saved.SourceVersion == 0 && !needsSource {
 			return nil // Nothing suggests a change, and the command needs no access to the sources.
 		} else if err != nil {
 			return api.Refusedf(api.Code_CODE_UNAVAILABLE, "the file may have changed since the job saved it at offset %d: %v", record.Result.GetOffset(), err)
 		}
-		g.digests[key] = digest
+		g.digests[key] = digests
 	}
-	if !bytes.Equal(g.digests[key], record.Digest) {
+	source := g.digests[key]
+	if !bytes.Equal(source.digest, record.Digest) {
 		return newChangedError(record)
 	}
+	if !bytes.Equal(source.sha256, file.sha256) || file.sizeBytes != nil && *file.sizeBytes != source.sizeBytes {
+		return newManifestConflictError(record)
+	}
 	return nil
+}
+
+func newManifestConflictError(record *pb.KeyRecord) error {
+	return api.Refusedf(api.Code_CODE_KEY_CONFLICT, "the job saved the file at offset %d with another size or SHA-256", record.Result.GetOffset())
 }
 
 func newChangedError(record *pb.KeyRecord) error {
 	return api.Refusedf(api.Code_CODE_KEY_CONFLICT, "the file has changed: the job saved different bytes for it at offset %d", record.Result.GetOffset())
 }
 
-func (c *importStatusCommand) hashSource(ctx context.Context, path string) (digest []byte, err error) {
+func (c *importStatusCommand) hashSource(ctx context.Context, key sourceKey) (_ *sourceDigests, err error) {
 	defer c.watchdog.suspend()()
 	var source io.ReadCloser
-	if s3source.IsURL(path) {
-		source, _, err = c.objects.Open(ctx, path)
+	if s3source.IsURL(key.path) {
+		source, _, err = c.objects.Open(ctx, key.path)
 	} else {
-		source, err = os.Open(path)
+		source, err = os.Open(key.path)
 	}
 	if err != nil {
 		return nil, err
 	}
 	defer source.Close()
 	defer context.AfterFunc(ctx, func() { _ = source.Close() })()
-	hasher := xxh3.New128()
-	_, err = io.Copy(hasher, source)
-	return api.SumDigest(hasher), err
+	hasher, digests := xxh3.New128(), &sourceDigests{}
+	if key.hasSHA256 {
+		sha256Hasher := sha256.New()
+		digests.sizeBytes, err = io.Copy(io.MultiWriter(hasher, sha256Hasher), source)
+		digests.sha256 = sha256Hasher.Sum(nil)
+	} else {
+		digests.sizeBytes, err = io.Copy(hasher, source)
+	}
+	digests.digest = api.SumDigest(hasher)
+	return digests, err
 }

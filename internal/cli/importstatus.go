@@ -112,7 +112,7 @@ func (c *importStatusCommand) assignFiles() {
 	}
 	for index, file := range c.files {
 		if groups[file.group] == nil {
-			groups[file.group] = &jobGroup{name: file.group, digests: map[sourceKey][]byte{}}
+			groups[file.group] = &jobGroup{name: file.group, digests: map[sourceKey]*sourceDigests{}}
 			c.groups = append(c.groups, groups[file.group])
 		}
 		groups[file.group].files = append(groups[file.group].files, &c.files[index])
@@ -233,7 +233,7 @@ type jobGroup struct {
 	lastSequence uint64
 	addedIDs     addedIDs
 	// digests holds those of the sources that were read.
-	digests map[sourceKey][]byte
+	digests map[sourceKey]*sourceDigests
 
 	// results has one element for each of files. err is that of the latest scan.
 	results    []client.ImportResult
