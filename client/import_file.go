@@ -38,6 +38,8 @@ type plannedFile struct {
 	dependsOnList bool
 	// lacksID is set for a duplicate whose ID the group has yet to store. Its turn does that, and sends no bytes.
 	lacksID bool
+	// isHashed is set once result.Digest comes from the source, and not from a record with the same SHA-256.
+	isHashed bool
 	// isUnknown is set once a turn has failed with an unknown outcome.
 	isUnknown bool
 	// isStarted and isDone are set by the calls of OnStart and OnDone.

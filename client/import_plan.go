@@ -157,13 +157,17 @@ func (g *groupPlan) identifyFiles() {
 
 func (g *groupPlan) findStates(ctx context.Context, files []*plannedFile) error {
 	// This much needs no cluster, so it finds the mistakes of an unavailable group too.
-	if err := g.prepareFiles(ctx, selectFiles(files, func(f *plannedFile) bool { return !f.hasSHA256() || f.IsCorrection })); err != nil {
+	if err := g.prepareFiles(ctx, selectFiles(files, func(f *plannedFile) bool { return !f.hasSHA256() })); err != nil {
 		return err
 	}
 	if err := g.query(ctx, files); api.GetCode(err) == api.Code_CODE_GROUP_NOT_FOUND && g.options.HashAll {
 		// No file is saved, and the caller may intend to create the group.
 		return cmp.Or(g.prepareFiles(ctx, selectFiles(files, (*plannedFile).hasSHA256)), err)
 	} else if err != nil {
+		return err
+	}
+	corrections := selectFiles(files, func(f *plannedFile) bool { return f.IsCorrection && f.result.Digest != nil && !f.isHashed })
+	if err := runOnFiles(ctx, corrections, g.hashSlots, (*plannedFile).verifyCorrection); err != nil {
 		return err
 	}
 	unhashed := selectFiles(files, func(f *plannedFile) bool { return f.result.Digest == nil })

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"hash"
 	"io"
+	"io/fs"
 
 	"github.com/zeebo/xxh3"
 
@@ -106,7 +107,7 @@ func (r *fileReader) finishDigests() error {
 		return &localError{mismatch, mismatch}
 	}
 	if r.hasher != nil {
-		r.file.result.Digest = api.SumDigest(r.hasher)
+		r.file.result.Digest, r.file.isHashed = api.SumDigest(r.hasher), true
 	}
 	return nil
 }
@@ -136,6 +137,19 @@ func (f *plannedFile) computeDigest(ctx context.Context) error {
 		return cmp.Or(f.checkUnchanged(ctx), err)
 	}
 	return err
+}
+
+// verifyCorrection reads a correction whose SHA-256 matched a record, unless it was deleted or is
+// the saved version. Otherwise an outdated SHA-256 would make the corrected bytes a duplicate.
+func (f *plannedFile) verifyCorrection(ctx context.Context) error {
+	switch err := f.inspect(ctx); {
+	case errors.Is(err, fs.ErrNotExist) && f.isSaved():
+		return nil
+	case err != nil, f.isSaved() && f.identity.SourceVersion != 0 && f.identity.SourceVersion == f.check.SavedAs.GetSourceVersion():
+		return err
+	}
+	f.result.Digest = nil
+	return f.computeDigest(ctx)
 }
 
 // checkUnchanged fails if the source is no longer the inspected version.

@@ -43,6 +43,7 @@ func TestImportJob(t *testing.T) {
 		"StatusOfDigest":    testImportStatusComparesUnstoredDigest,
 		"StatusOfSize":      testImportStatusComparesUnstoredSize,
 		"StatusOfID":        testImportStatusOfIDEqualToName,
+		"DeletedCorrection": testImportAcceptsDeletedCorrection,
 		"StatusOfPrefix":    testImportStatusOfPrefix,
 	})
 }
@@ -136,6 +137,22 @@ func testImportResumesByDigest(f importFixture) {
 	f.remove("plain")
 	f.requireManifestRefusal(`plain.*no such file`, "ABBCBD", rows...)
 	f.requireManifestRefusal(`mon/p.*no such file`, "ABBCBD", "mon/p")
+}
+
+func testImportAcceptsDeletedCorrection(f importFixture) {
+	buildCorrection := func(rows ...string) []string {
+		return append([]string{"import", "--correct", f.root + "/m0/p"}, f.writeManifest("manifest.csv", rows...)...)
+	}
+	f.writeFiles("m0/p=A", "m1/p=B", "m2/p=D")
+	f.requireManifestImport("AB", "m0/p=A", "m1/p=B")
+	f.writeFiles("m0/p=C")
+	f.requireFailure(`has the SHA-256`, buildCorrection("m0/p=A", "m1/p=B")...)
+	f.run(buildCorrection("m0/p=C", "m1/p=B")...)
+	f.remove("m0/p")
+	f.run(buildCorrection("m0/p=C")...)
+	f.run(buildCorrection("m0/p=C", "m1/p=B", "m2/p=D")...)
+	f.requireFailure(`no such file`, buildCorrection("m0/p=A")...)
+	f.requireLog("ABCD")
 }
 
 func testImportWrongDigest(f importFixture) {
