@@ -21,6 +21,7 @@ func TestImportRerun(t *testing.T) {
 	sh, _ := startCluster(t, devcluster.Config{})
 	runImportTests(t, sh, map[string]func(importFixture){
 		"RenamedFile":           testImportRenamedFile,
+		"RemainingOfBadFlag":    testImportRemainingAfterInvalidFlag,
 		"HardLinks":             testImportHardLinks,
 		"DeletedLink":           testImportAfterDeletedLink,
 		"CorrectedSibling":      testImportBesideCorrectedSibling,
@@ -167,6 +168,34 @@ func testImportRemainingAfterUnreadableManifest(f importFixture) {
 	require.NoError(f.t, errors.Join(err, writer.Close()))
 	require.NoError(f.t, waitForExit(f.t, importer))
 	f.requireLog("A")
+}
+
+func testImportRemainingAfterInvalidFlag(f importFixture) {
+	remaining := filepath.Join(f.root, "remaining.csv")
+	f.writeFiles("p=A", "q=B")
+	f.requireImport("p --remaining="+remaining, "A")
+	emptyManifest := readFile(f.t, remaining)
+	requireOutdated := func() {
+		f.t.Helper()
+		f.requireFailure(`is outdated`, "import", "--manifest", remaining)
+		writeFile(f.t, f.root, "remaining.csv", emptyManifest)
+	}
+	for _, flag := range []string{"--replicas=4", "--in-flight=-1", "--shard=4/3", "--misspelled", "---create"} {
+		name, _, _ := strings.Cut(flag, "=")
+		f.requireFailure(name, f.buildArgs("q "+flag+" --remaining="+remaining)...)
+		requireOutdated()
+	}
+	configured := f
+	configured.environment = []string{"SIDELOG_RATE=fast", "SIDELOG_REMAINING=" + remaining}
+	for args, cause := range map[string]string{"q": `SIDELOG_RATE`, "q --misspelled": `unknown flag`} {
+		configured.requireFailure(cause, f.buildArgs(args)...)
+		requireOutdated()
+	}
+
+	// Neither a dry run nor a run that reads the file makes it outdated.
+	f.requireFailure(`exclude each other`, f.buildArgs("q --dry-run --remaining="+remaining)...)
+	f.requireFailure(`unknown flag`, "import", "--remaining", remaining, "--misspelled", "--manifest", remaining)
+	require.Equal(f.t, emptyManifest, readFile(f.t, remaining))
 }
 
 func testImportRemainingOfAbsentDirectory(f importFixture) {

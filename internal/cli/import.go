@@ -5,13 +5,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"os"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
@@ -22,6 +25,8 @@ const (
 	defaultSettleTime = 500 * time.Millisecond
 	// importGCPercent replaces the runtime's 100, because most of the heap is the list, which stays to the end.
 	importGCPercent = 40
+	// importNotStarted is an annotation of the import command until its run begins.
+	importNotStarted = "import-not-started"
 )
 
 // importCommand is one run of `sidelog import`.
@@ -51,7 +56,8 @@ func newImportCommand(options *globalOptions) *cobra.Command {
 			"A mistake in the input stops the import before its first byte, unless --keep-going is set. Any other\n" +
 			"failure stays within its group. A group that is unavailable or out of space is retried until the\n" +
 			"whole import has made no progress for --timeout.",
-		RunE: func(_ *cobra.Command, args []string) error { return c.run(args) },
+		Annotations: map[string]string{importNotStarted: "true"},
+		RunE:        func(_ *cobra.Command, args []string) error { return c.run(args) },
 	}
 	flags := c.command.Flags()
 	c.addFlags(flags)
@@ -76,7 +82,8 @@ func newImportCommand(options *globalOptions) *cobra.Command {
 }
 
 func (c *importCommand) run(args []string) error {
-	if err := cmp.Or(c.validateFlags(), validateReplicaCount(c.options.ReplicaCount)); err != nil {
+	delete(c.command.Annotations, importNotStarted)
+	if err := cmp.Or(c.invalidateRemaining(), c.validateFlags(), validateReplicaCount(c.options.ReplicaCount)); err != nil {
 		return err
 	}
 	debug.SetGCPercent(importGCPercent)
@@ -113,15 +120,48 @@ func (c *importCommand) validateFlags() error {
 		return fmt.Errorf("--in-flight is %d, expected at least 0", c.options.MaxInFlight)
 	case !isRateValid:
 		return fmt.Errorf("--rate is %v MiB/s, expected a finite rate of at least 0", &c.rateMiB)
-	case c.remainingPath == "":
-		return nil
-	case c.isDryRun:
+	case c.remainingPath != "" && c.isDryRun:
 		return errors.New("--remaining and --dry-run exclude each other")
+	}
+	return nil
+}
+
+// invalidateRemaining marks the remaining manifest of an earlier run. After a crash or an error, it would claim that this run's files are saved.
+func (c *importCommand) invalidateRemaining() error {
+	if c.remainingPath == "" || c.isDryRun {
+		return nil
 	}
 	if info, err := os.Stat(c.remainingPath); err == nil && !info.Mode().IsRegular() {
 		return fmt.Errorf("--remaining %s is not a regular file", c.remainingPath)
 	}
+	if c.readsRemaining() {
+		return nil
+	}
+	if err := markOutdated(c.remainingPath); err != nil {
+		return fmt.Errorf("cannot write --remaining %s: %w", c.remainingPath, err)
+	}
 	return nil
+}
+
+// invalidateRemainingOfArgs is invalidateRemaining for an import that an invalid flag or variable kept from
+// starting. The parser of commandFlags has stopped at its first error, so this parses args again and skips the errors.
+func invalidateRemainingOfArgs(commandFlags *pflag.FlagSet, args []string) error {
+	var c importCommand
+	flags := pflag.NewFlagSet("import", pflag.ContinueOnError)
+	flags.SetOutput(io.Discard)
+	flags.ParseErrorsAllowlist.UnknownFlags = true
+	flags.StringVar(&c.remainingPath, "remaining", "", "")
+	flags.StringVar(&c.manifestPath, "manifest", "", "")
+	flags.BoolVar(&c.isDryRun, "dry-run", false, "")
+	flags.AddFlagSet(commandFlags)
+	args = slices.DeleteFunc(slices.Clone(args), func(arg string) bool { return strings.HasPrefix(arg, "---") || strings.HasPrefix(arg, "--=") })
+	// The caller reports the first of these errors.
+	_ = flags.ParseAll(args, func(flag *pflag.Flag, value string) error {
+		_ = flags.Set(flag.Name, value)
+		return nil
+	})
+	_ = applyEnvironment(flags)
+	return c.invalidateRemaining()
 }
 
 // writeRemaining lists every file if results is nil.
@@ -138,12 +178,6 @@ func (c *importCommand) writeRemaining(results []client.ImportResult) error {
 // listFiles makes the checks that need no cluster.
 func (c *importCommand) listFiles(args []string) error {
 	c.report = c.command.ErrOrStderr()
-	// After a crash or an error, the remaining manifest of an earlier run would claim that these files are saved.
-	if c.remainingPath != "" && !c.readsRemaining() {
-		if err := markOutdated(c.remainingPath); err != nil {
-			return fmt.Errorf("cannot write --remaining %s: %w", c.remainingPath, err)
-		}
-	}
 	entries, err := c.loadEntries(args, c.report)
 	if err != nil {
 		return err

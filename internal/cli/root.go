@@ -3,6 +3,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -18,7 +19,10 @@ func Main(args []string) int {
 	context.AfterFunc(ctx, stop)
 	root := newRootCommand()
 	root.SetArgs(args)
-	if err := root.ExecuteContext(ctx); err != nil {
+	if command, err := root.ExecuteContextC(ctx); err != nil {
+		if command.Annotations[importNotStarted] != "" {
+			err = errors.Join(err, invalidateRemainingOfArgs(command.Flags(), args))
+		}
 		fmt.Fprintln(os.Stderr, "sidelog:", escapeLines(err.Error()))
 		return 1
 	}
