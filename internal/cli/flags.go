@@ -19,13 +19,41 @@ import (
 // commandLineOnly is the annotation of a flag that applyEnvironment skips.
 const commandLineOnly = "command-line-only"
 
-// applyEnvironment sets each flag that the command line omitted from its
+// excludedFlags holds the flags that cannot be combined with each key, in any command that has both.
+var excludedFlags = map[string][]string{
+	"from":            {"from-time"},
+	"raw":             {"json", "no-data", "output-dir"},
+	"no-data":         {"output-dir"},
+	"keep-all":        {"truncate-consumed", "max-bytes", "drop-oldest", "max-age", "cluster-default"},
+	"cluster-default": {"truncate-consumed", "max-bytes", "drop-oldest", "max-age"},
+}
+
+// findOverriddenFlags returns the names of the flags that the command line excludes.
+func findOverriddenFlags(flags *pflag.FlagSet) map[string]bool {
+	isSet := map[string]bool{}
+	flags.Visit(func(flag *pflag.Flag) {
+		// --raw=false excludes nothing, but any start position does.
+		isSet[flag.Name] = flag.Value.String() != flag.DefValue || flag.Name == "from" || flag.Name == "from-time"
+	})
+	// --remaining does not override SIDELOG_DRY_RUN, because that would turn a dry run into an import.
+	isOverridden := map[string]bool{"remaining": isSet["dry-run"]}
+	for name, others := range excludedFlags {
+		for _, other := range others {
+			isOverridden[name] = isOverridden[name] || isSet[other]
+			isOverridden[other] = isOverridden[other] || isSet[name]
+		}
+	}
+	return isOverridden
+}
+
+// applyEnvironment sets each flag that the command line neither has nor excludes from its
 // SIDELOG_* variable, and marks it as changed. An empty variable is ignored.
 func applyEnvironment(flags *pflag.FlagSet) error {
 	var errs []error
+	isOverridden := findOverriddenFlags(flags)
 	flags.VisitAll(func(flag *pflag.Flag) {
 		variable := "SIDELOG_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
-		if value := os.Getenv(variable); value != "" && !flag.Changed && flag.Annotations[commandLineOnly] == nil {
+		if value := os.Getenv(variable); value != "" && !flag.Changed && !isOverridden[flag.Name] && flag.Annotations[commandLineOnly] == nil {
 			if err := flags.Set(flag.Name, value); err != nil {
 				errs = append(errs, fmt.Errorf("environment variable %s: %w", variable, err))
 			}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/spf13/pflag"
@@ -65,4 +66,35 @@ func TestApplyEnvironment(t *testing.T) {
 	t.Setenv("SIDELOG_NODES", "many")
 	flags.Int("nodes", 3, "")
 	require.ErrorContains(t, applyEnvironment(flags), "SIDELOG_NODES")
+}
+
+func TestCommandLineOverridesVariableOfExcludedFlag(t *testing.T) {
+	for _, test := range []struct {
+		args, flagName, value string
+		isApplied             bool
+	}{
+		{"read g --from-time=1h", "from", "1", false},
+		{"read g --from=1", "from-time", "1h", false},
+		{"read g --raw", "json", "true", false},
+		{"read g --json", "raw", "true", false},
+		{"read g --no-data", "output-dir", "out", false},
+		{"read g --output-dir=out", "raw", "true", false},
+		{"retention set --keep-all", "max-age", "1h", false},
+		{"group set g --max-age=1h", "keep-all", "true", false},
+		{"group set g --cluster-default", "keep-all", "true", false},
+		{"import g p --dry-run", "remaining", "left.csv", false},
+		{"import g p --remaining=left.csv", "dry-run", "true", true},
+		{"read g --raw=false", "json", "true", true},
+		{"group set g --max-age=0", "keep-all", "true", true},
+		{"group set g --max-bytes=0", "keep-all", "true", true},
+	} {
+		t.Run(test.args, func(t *testing.T) {
+			t.Setenv("SIDELOG_"+strings.ToUpper(strings.ReplaceAll(test.flagName, "-", "_")), test.value)
+			command, args, err := newRootCommand().Find(strings.Fields(test.args))
+			require.NoError(t, err)
+			require.NoError(t, command.ParseFlags(args))
+			require.NoError(t, applyEnvironment(command.Flags()))
+			require.Equal(t, test.isApplied, command.Flags().Changed(test.flagName))
+		})
+	}
 }
