@@ -14,6 +14,14 @@ from urllib.parse import quote
 from sidelog_http import Group, SidelogError
 
 
+def sync_directory(directory: Path) -> None:
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
 @dataclass
 class Consumer:
     group: Group
@@ -63,11 +71,7 @@ class Consumer:
 
     def save_cursor(self, next_offset: int) -> None:
         """Lets the group drop the records below next_offset, so it first syncs their directory entries."""
-        descriptor = os.open(self.output_directory, os.O_RDONLY)
-        try:
-            os.fsync(descriptor)
-        finally:
-            os.close(descriptor)
+        sync_directory(self.output_directory)
         self.group.request_json("PUT", "/cursors/" + quote(self.cursor, safe=""), offset=next_offset, group_id=self.group_id)
         self.next_offset = next_offset
         print(next_offset, flush=True)
@@ -81,6 +85,7 @@ def main() -> None:
     parser.add_argument("output_directory", type=Path)
     arguments = parser.parse_args()
     arguments.output_directory.mkdir(exist_ok=True)
+    sync_directory(arguments.output_directory.resolve().parent)
     group = Group(arguments.addr.split(","), arguments.group)
     status = group.request_json("GET")
     next_offset = status["cursors"].get(arguments.cursor, status["first_offset"])

@@ -150,3 +150,28 @@ func TestEveryRecordArrivesOnceThroughNodeFailures(t *testing.T) {
 		require.EqualError(t, startImporter(paths[2:3]).Wait(), "exit status 1", "a file that is open for writing must be refused")
 	}
 }
+
+// syncTraceProgram runs consume.py with a mock group, and prints whether the parent of the output directory is synced at each cursor write.
+const syncTraceProgram = `
+import os, sys
+from unittest import mock
+import consume
+parent, synced_inodes = sys.argv[1], set()
+def request_json(method, *_, **__):
+    if method == "PUT":
+        print("is_parent_synced", os.stat(parent).st_ino in synced_inodes)
+    return {"cursors": {}, "first_offset": 0, "group_id": 1}
+os.fsync = lambda descriptor: synced_inodes.add(os.fstat(descriptor).st_ino)
+consume.Group = lambda *_: mock.Mock(request_json=request_json)
+sys.argv[1:] = ["--cursor", "copier", "files", parent + "/output"]
+consume.main()
+`
+
+func TestConsumerSyncsParentDirectoryBeforeCursor(t *testing.T) {
+	if _, err := exec.LookPath("python3"); err != nil {
+		devtest.SkipUnlessCI(t, "python3 is not installed")
+	}
+	output, err := exec.Command("python3", "-B", "-c", syncTraceProgram, t.TempDir()).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.Equal(t, "is_parent_synced True\n0\n", string(output))
+}
