@@ -42,13 +42,37 @@ type keyRange struct {
 func openRange(ctx context.Context, c *client.Client, name, start, end string) (*keyRange, error) {
 	group, err := c.OpenGroup(ctx, name)
 	if api.GetCode(err) == api.Code_CODE_GROUP_NOT_FOUND {
-		group, err = c.CreateGroup(ctx, name, 3)
-	}
-	if err == nil {
-		err = replaceDefaultRetention(ctx, group)
+		group, err = createRangeGroup(ctx, c, name)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open range %s: %w", name, err)
+	}
+	return newRange(ctx, c, group, start, end)
+}
+
+// createRangeGroup does not replace a range that has a child, because an empty group would hide the child's rows.
+func createRangeGroup(ctx context.Context, c *client.Client, name string) (*client.Group, error) {
+	for index := range 2 {
+		if _, err := c.OpenGroup(ctx, formatChildName(name, index)); err == nil {
+			return openExistingGroup(ctx, c, name) // Another process may have created and split it meanwhile.
+		} else if api.GetCode(err) != api.Code_CODE_GROUP_NOT_FOUND {
+			return nil, err
+		}
+	}
+	return c.CreateGroup(ctx, name, 3)
+}
+
+func openExistingGroup(ctx context.Context, c *client.Client, name string) (*client.Group, error) {
+	group, err := c.OpenGroup(ctx, name)
+	if api.GetCode(err) == api.Code_CODE_GROUP_NOT_FOUND {
+		return nil, fmt.Errorf("range %s is part of a split; restore its group, or create it if it never had rows: %w", name, err)
+	}
+	return group, err
+}
+
+func newRange(ctx context.Context, c *client.Client, group *client.Group, start, end string) (*keyRange, error) {
+	if err := replaceDefaultRetention(ctx, group); err != nil {
+		return nil, fmt.Errorf("open range %s: %w", group.Name(), err)
 	}
 	return &keyRange{client: c, group: group, start: start, end: end}, nil
 }
@@ -67,15 +91,24 @@ func replaceDefaultRetention(ctx context.Context, group *client.Group) error {
 	return err
 }
 
-// openChild opens the left (0) or right (1) child. Its name is its path in the tree, whose end becomes a hash if it is too long.
-func (r *keyRange) openChild(ctx context.Context, index int, start, end string) (*keyRange, error) {
-	name := fmt.Sprint(r.group.Name(), ".", index)
+// formatChildName returns the child's path in the tree, whose end becomes a hash if it is too long.
+func formatChildName(parentName string, index int) string {
+	name := fmt.Sprint(parentName, ".", index)
 	if len(name) > maxGroupNameBytes {
 		hash := sha256.Sum256([]byte(name))
 		suffix := fmt.Sprintf(":%x", hash[:16])
 		name = name[:maxGroupNameBytes-len(suffix)] + suffix
 	}
-	return openRange(ctx, r.client, name, start, end)
+	return name
+}
+
+// openChild opens the left (0) or right (1) child of a sealed range. split has created it, so a missing one was lost.
+func (r *keyRange) openChild(ctx context.Context, index int, start, end string) (*keyRange, error) {
+	group, err := openExistingGroup(ctx, r.client, formatChildName(r.group.Name(), index))
+	if err != nil {
+		return nil, err
+	}
+	return newRange(ctx, r.client, group, start, end)
 }
 
 func (r *keyRange) contains(series string) bool {
@@ -158,7 +191,7 @@ func (r *keyRange) split(ctx context.Context, series string) error {
 	}
 	// If a child cannot be created, the range must stay writable.
 	for index := range 2 {
-		if _, err := r.openChild(ctx, index, "", ""); err != nil {
+		if _, err := openRange(ctx, r.client, formatChildName(r.group.Name(), index), "", ""); err != nil {
 			return err
 		}
 	}

@@ -337,6 +337,22 @@ func TestSplitsContinueBeyondTheLongestName(t *testing.T) {
 	h.checkQuery(h.startReplica("a"))
 }
 
+func TestMissingRangeIsNotRecreated(t *testing.T) {
+	h := newHarness(t, devcluster.Config{})
+	c := devtest.NewClient(t, client.Config{Addresses: h.cluster.Addresses()})
+	for database, missingName := range map[string]string{"child": "child.1", "root": "root"} {
+		h.globalArgs = []string{"--database", database}
+		h.run("split", "host20")
+		group, err := c.OpenGroup(h.ctx, missingName)
+		require.NoError(t, err)
+		require.NoError(t, group.Delete(h.ctx, true))
+		importer := h.start(append([]string{"import", "--job-id", "night"}, h.generateFiles(database, 1)...)...)
+		require.EqualError(t, importer.Wait(), "exit status 1", missingName)
+		_, err = c.OpenGroup(h.ctx, missingName)
+		require.Equal(t, api.Code_CODE_GROUP_NOT_FOUND, api.GetCode(err), missingName)
+	}
+}
+
 func TestReadPointsSkipsTheByteOrderMark(t *testing.T) {
 	points, err := readPoints(strings.NewReader("\ufeff\"cpu\",1,5\r\n"))
 	require.NoError(t, err)
