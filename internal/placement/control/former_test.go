@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/placement/catalog"
 )
 
@@ -64,4 +65,36 @@ func TestFormerStoreFilesAreKeptForAGroupWithoutALeader(t *testing.T) {
 	f.reportReplicas(1, catalog.NewDescriptor(groupID, "g", []uint64{1, 7, 8}))
 	f.getOrAddStore(formerID)
 	require.Contains(t, f.retireFormerStore(formerID, f.stores[2]).KeepGroupIds, uint64(groupID))
+}
+
+func TestDecommissioningWaitsForCopiesOutsideAnyConfiguration(t *testing.T) {
+	const formerID = 12345
+	for name, addCopy := range map[string]func(f *recoveryFixture, g *group, s *store){
+		"lost store on a live node":    func(_ *recoveryFixture, _ *group, s *store) { s.hasFormerStores = true },
+		"lost store on a stopped node": func(_ *recoveryFixture, _ *group, s *store) { s.hasFormerStores, s.live = true, false },
+		"successor that has not reported to this meta leader": func(f *recoveryFixture, _ *group, s *store) {
+			f.markLost(f.getOrAddStore(formerID), s)
+			s.status, s.live = nil, false
+		},
+		"replica that the configuration lacks": func(_ *recoveryFixture, g *group, s *store) { g.observeHolder(s.record.Id) },
+		"retired replica": func(f *recoveryFixture, g *group, s *store) {
+			f.predecessors[formerID] = &predecessor{successor: g, retiredStores: map[*store]bool{s: true}}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, config := newReplacementFixture(t)
+			f.reportReplicas(4)
+			g, s := f.groups[config.GroupId], f.stores[4]
+			s.record.State = api.NodeState_NODE_STATE_DECOMMISSIONING
+			addCopy(f, g, s)
+			f.finishDecommissioning()
+			require.Equal(t, api.NodeState_NODE_STATE_DECOMMISSIONING, s.record.State)
+
+			// The group gets a leader. Only a live node can then discard its lost store.
+			g.observed.leader, s.hasFormerStores = 1, s.hasFormerStores && !s.live
+			clear(f.predecessors)
+			f.finishDecommissioning()
+			require.Equal(t, api.NodeState_NODE_STATE_DECOMMISSIONED, s.record.State)
+		})
+	}
 }

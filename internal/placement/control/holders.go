@@ -46,3 +46,32 @@ func (c *Controller) listKnownHolders(groupID uint64) []uint64 {
 	}
 	return storeIDs
 }
+
+// mayHoldNeededCopies reports whether a group may need a copy in the directory of s that memberCount omits:
+// one in a lost store, a retired replica, or a replica that the catalog's configuration lacks (I13).
+func (c *Controller) mayHoldNeededCopies(s *store) bool {
+	// A live node discards its lost stores once no group needs them.
+	if (s.live && s.hasFormerStores) || len(s.unscannedGroupIDs) > 0 || c.IsLivenessUnknown(s.record.Id) {
+		return true
+	}
+	for _, p := range c.predecessors {
+		if p.retiredStores[s] {
+			return true
+		}
+	}
+	mayHaveFormerStores := s.hasFormerStores
+	for _, former := range c.stores {
+		// Without a report, a successor may have kept the former store's files.
+		if former.record.SuccessorId == s.record.Id && (s.hasFormerStores || s.status == nil) {
+			if mayHaveFormerStores = true; former.memberCount > 0 {
+				return true
+			}
+		}
+	}
+	for _, g := range c.groupsByName {
+		if (mayHaveFormerStores || slices.Contains(g.unlistedHolderIDs, s.record.Id)) && (!c.isLive(g.observed.leader) || g.isRecovering()) {
+			return true
+		}
+	}
+	return false
+}

@@ -171,7 +171,7 @@ func (t *tally) removeLeader(g *group) {
 func (c *Controller) finishDecommissioning() {
 	for _, s := range c.stores {
 		isEmpty := s.memberCount == 0 && (!s.live || len(s.removals) == 0)
-		if isEmpty && s.record.State == api.NodeState_NODE_STATE_DECOMMISSIONING {
+		if isEmpty && s.record.State == api.NodeState_NODE_STATE_DECOMMISSIONING && !c.mayHoldNeededCopies(s) {
 			c.editStore(s, func(record *metapb.Store) { record.State = api.NodeState_NODE_STATE_DECOMMISSIONED })
 		}
 	}
