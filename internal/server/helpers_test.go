@@ -63,7 +63,7 @@ func reserveAddress(t *testing.T) string {
 
 func startNode(t *testing.T, config Config) *testNode {
 	config.Logger = slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
-	config.sharesProcess = true
+	config.sharesProcess = config.MemoryBytes == 0 // A test of the budget runs alone.
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error, 1)
 	go func() { result <- Run(ctx, config) }()
