@@ -35,6 +35,8 @@ type Config struct {
 	NodeCount int
 	// BasePort makes node i listen on BasePort+i. With 0, free ports are chosen.
 	BasePort int
+	// KeepsPorts keeps the ports reserved until ReleasePorts, so that nodes can start again after Cluster.Stop or Kill.
+	KeepsPorts bool
 	// Network, if set, holds the nodes instead of the loopback interface. It excludes AddNode.
 	Network *Network
 	// FaultLayer runs every node on the fault layer, which Node.PowerLoss needs.
@@ -254,11 +256,18 @@ func (c *Cluster) endNodes(endNode func(*Node) error) error {
 	errs := make([]error, len(c.Nodes))
 	var group sync.WaitGroup
 	for index, node := range c.Nodes {
-		group.Go(func() {
-			errs[index] = endNode(node)
-			node.reservation.Release()
-		})
+		group.Go(func() { errs[index] = endNode(node) })
 	}
 	group.Wait()
+	if !c.config.KeepsPorts {
+		c.ReleasePorts()
+	}
 	return errors.Join(errs...)
+}
+
+// ReleasePorts lets other clusters choose the ports of the stopped nodes.
+func (c *Cluster) ReleasePorts() {
+	for _, node := range c.Nodes {
+		node.reservation.Release()
+	}
 }

@@ -2,6 +2,7 @@ package devcluster_test
 
 import (
 	"net"
+	"net/netip"
 	"strconv"
 	"testing"
 
@@ -25,6 +26,13 @@ func TestReservePortIsExclusiveUntilReleased(t *testing.T) {
 
 	_, err = devcluster.ReservePort(port)
 	require.ErrorContains(t, err, "reserve port "+strconv.Itoa(port))
+}
+
+func TestStoppedTestClusterKeepsItsPorts(t *testing.T) {
+	cluster := devtest.StartCluster(t, devcluster.Config{})
+	require.NoError(t, cluster.Stop())
+	_, err := devcluster.ReservePort(int(netip.MustParseAddrPort(cluster.Nodes[0].Address).Port()))
+	require.ErrorContains(t, err, "it is in use")
 }
 
 func TestStartReportsTheLogOfAFailedNode(t *testing.T) {

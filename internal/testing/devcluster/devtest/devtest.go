@@ -73,10 +73,12 @@ func StartCluster(t testing.TB, config devcluster.Config) *devcluster.Cluster {
 	if config.NodeCount == 0 {
 		config.NodeCount = 3
 	}
+	config.KeepsPorts = true
 	cluster, err := devcluster.Start(t.Context(), config)
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		cluster.Kill()
+		cluster.ReleasePorts()
 		for _, node := range cluster.Nodes {
 			if err := node.CheckLog(); isCurrentBinary && err != nil && !errors.Is(err, fs.ErrNotExist) {
 				t.Error(err)
