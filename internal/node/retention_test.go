@@ -159,6 +159,31 @@ func TestDelayedAnswerOfTheMetaLeaderTruncatesNothing(t *testing.T) {
 	})
 }
 
+func TestReadAfterReplacedDefaultIncludesProposedTruncation(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g := c.createGroup()
+		g.appendRecords(repeatRecord(5, 100)...)
+		leader := g.getLeader()
+		setFollowerFaults := func(rules ...faultfs.Rule) {
+			for _, n := range c.listOthers(leader) {
+				n.setFaults(faultfs.Faults{Rules: rules})
+			}
+		}
+		setFollowerFaults(faultfs.Rule{Operations: []faultfs.Operation{faultfs.OperationSync}, Stall: true})
+		stop := c.serveDefaultRetention(&api.Retention{MaxBytes: 200, DropOldest: true})
+		time.Sleep(retentionInterval + 100*time.Millisecond)
+		stop()
+		defer c.serveDefaultRetention(&api.Retention{})()
+		time.Sleep(time.Millisecond)
+
+		time.AfterFunc(200*time.Millisecond, func() { setFollowerFaults() })
+		status, err := g.getStatus(leader, api.Consistency_CONSISTENCY_LEADER)
+		g.requireStableFirstOffset(3)
+		require.NoError(t, err)
+		require.Equal(t, uint64(3), status.FirstOffset, "the replaced default truncated records that a later leader read had reported")
+	})
+}
+
 func (g testGroup) hasKey(key string) bool {
 	g.t.Helper()
 	response, err := g.getLeader().LookupKey(g.t.Context(), &api.LookupKeyRequest{GroupId: g.id, IdempotencyKey: key})

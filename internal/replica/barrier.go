@@ -38,6 +38,7 @@ func (r *replica) requestReadIndex() {
 	r.lastReadID++
 	for i := len(barriers) - 1; i >= 0 && barriers[i].readID == 0; i-- {
 		barriers[i].readID = r.lastReadID
+		barriers[i].minIndex = max(barriers[i].minIndex, r.leader.defaultTruncationIndex)
 	}
 	r.raft.RequestReadIndex(r.lastReadID)
 }

@@ -57,6 +57,9 @@ func (c *Command) sequence(s *sequencer, p *proposal) {
 		return
 	}
 	s.proposeCommand(p, command)
+	if c.Policy != nil && s.tail.Retention == nil {
+		s.leader.defaultTruncationIndex = s.leader.lastIndex
+	}
 }
 
 // proposeCommand proposes command as an entry of its own.

@@ -35,6 +35,9 @@ type leaderState struct {
 	followers      []follower
 	// membershipIndex is the index of the last proposed membership change.
 	membershipIndex uint64
+	// defaultTruncationIndex is the index of the last truncation that the cluster's default retention proposed. The log does not order
+	// it with a replacement of that default, so it must appear to take effect at its proposal: every later barrier waits for it.
+	defaultTruncationIndex uint64
 	// transferee is the replica that is about to lead, or 0. Proposals wait meanwhile.
 	transferee   uint64
 	damagedTicks int
