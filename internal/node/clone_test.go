@@ -135,3 +135,37 @@ func TestInterruptedCloneIsCompleteOrUnreadable(t *testing.T) {
 		require.Len(t, outcomes, 3, "%v", outcomes)
 	})
 }
+
+func TestCloneDropsRestoredKeyOfLostRecord(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, restoreID := c.createGroup(), make([]byte, 16)
+		g.executeCommand(&api.CommandRequest{Command: &api.CommandRequest_Restore{Restore: &api.Restore{Id: restoreID}}})
+		keys, records := []string{"first", "lost", "last"}, [][]byte{{1}, generateData(1, api.SideloadThresholdBytes), {2}}
+		source := c.createGroup()
+		for offset, key := range keys {
+			source.appendWithOptions(records[offset], &api.AppendOptions{IdempotencyKey: key})
+			g.appendWithOptions(records[offset], &api.AppendOptions{RestoredTimeUnixMs: new(time.Now().UnixMilli())})
+		}
+		saved, err := source.getLeader().ListKeys(t.Context(), &api.ListKeysRequest{GroupId: source.id})
+		require.NoError(t, err)
+		step := &api.Restore{Id: restoreID, Finish: true}
+		for _, key := range saved.Keys {
+			step.Keys = append(step.Keys, key.Record)
+		}
+		survivor := g.getLeader()
+		c.isolateNode(survivor)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err = survivor.Execute(ctx, &api.CommandRequest{GroupId: g.id, Command: &api.CommandRequest_Restore{Restore: step}})
+		require.Error(t, err)
+		require.Positive(t, survivor.removeSideFiles(""))
+
+		descriptor := catalog.NewDescriptor(cloneGroupID, "clone", []uint64{survivor.StoreID()})
+		report, err := survivor.CloneReplica(t.Context(), &pb.CloneRequest{SourceGroupId: g.id, Group: descriptor, FillLost: true})
+		require.NoError(t, err)
+		require.Equal(t, "[1, 2)", api.FormatOffsetRanges(report.LostOffsets))
+		for _, key := range keys {
+			require.Equal(t, key != "lost", testGroup{c, cloneGroupID}.hasKey(key), "presence of key %q", key)
+		}
+	})
+}

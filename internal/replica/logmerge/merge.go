@@ -156,10 +156,14 @@ func (m *merger) addEntry(ctx context.Context, entry *logstore.Entry, isVerified
 	if keys := entry.Body.Command.GetAddImportId().GetKeys(); len(keys) > 0 && m.isLost(keys[0].Result.Offset) {
 		return m.appendBody(entry.Position, &pb.Entry{})
 	}
-	// A finished restore would vouch for records that the recovery may have lost.
-	if entry.Body.Command.GetRestore().GetStatus().GetFinished() {
+	if entry.Body.Command.GetRestore() != nil {
 		body := entry.Body.CloneVT()
-		body.Command.GetRestore().Status = nil
+		step := body.Command.GetRestore()
+		step.Keys = slices.DeleteFunc(step.Keys, m.isKeyOfLostRecord)
+		// A finished restore would vouch for records that the recovery may have lost.
+		if step.Status.GetFinished() {
+			step.Status = nil
+		}
 		return m.appendBody(entry.Position, body)
 	}
 	return m.appendEntry(entry.Position, replica.CopyEntry(entry))
@@ -239,6 +243,12 @@ func (m *merger) isLost(offset uint64) bool {
 	return index < len(ranges) && ranges[index].FirstOffset <= offset
 }
 
+// isKeyOfLostRecord is false for a stream, which a rerun would otherwise append twice.
+func (m *merger) isKeyOfLostRecord(record *pb.KeyRecord) bool {
+	offset := record.Result.GetOffset()
+	return record.StreamRun == nil && (m.isLost(offset) || offset >= m.getWholeBatchesEnd())
+}
+
 // addKey omits the keys that the entries after the state write again, and those of
 // lost records, so that a rerun of their append or import is no duplicate.
 func (m *merger) addKey(record *pb.KeyRecord) error {
@@ -246,8 +256,7 @@ func (m *merger) addKey(record *pb.KeyRecord) error {
 		return nil
 	}
 	m.State.KeyCount = max(m.State.KeyCount, record.Result.GetSequence())
-	offset := record.Result.GetOffset()
-	if record = record.Clip(m.last.NextOffset); record == nil || (record.StreamRun == nil && (m.isLost(offset) || offset >= m.getWholeBatchesEnd())) {
+	if record = record.Clip(m.last.NextOffset); record == nil || m.isKeyOfLostRecord(record) {
 		return nil
 	}
 	return m.sink.PutKey(record)
