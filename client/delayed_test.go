@@ -15,6 +15,7 @@ import (
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
 	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
+	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 // requestRecorder keeps the attempts of one method, as a slow link or a cut-off node does.
@@ -137,19 +138,33 @@ func TestDelayedAttemptUndoesNoLaterCommand(t *testing.T) {
 	}
 }
 
-func TestDelayedDeletionUndoesNoLaterCreation(t *testing.T) {
-	f := newFixture(t, devtest.StartCluster(t, devcluster.Config{NodeCount: 3}))
-	group := f.createGroup()
+// delayDeletion delivers a deletion of group after a later creation and append, and returns the error of a read after that.
+func (f *fixture) delayDeletion(group *client.Group) error {
 	recorder := &requestRecorder{method: api.Cluster_DeleteGroup_FullMethodName, isWithheld: true}
-	require.Error(t, f.openRecordedGroup(recorder, group.Name()).Delete(f.ctx, true))
+	require.Error(f.t, f.openRecordedGroup(recorder, group.Name()).Delete(f.ctx, true))
 	_, err := f.client.CreateGroup(f.ctx, group.Name(), 3)
-	require.NoError(t, err)
+	require.NoError(f.t, err)
 	f.append(group, "acknowledged")
 
 	recorder.sendAttempts()
 	_, err = group.GetStatus(f.ctx, client.ReadOptions{})
-	require.NoError(t, err)
+	return err
+}
+
+func TestDelayedDeletionUndoesNoLaterCreation(t *testing.T) {
+	f := newFixture(t, devtest.StartCluster(t, devcluster.Config{NodeCount: 3}))
+	group := f.createGroup()
+	require.NoError(t, f.delayDeletion(group))
 	require.NoError(t, group.Delete(f.ctx, false))
+}
+
+func TestDelayedDeletionAtVersion3(t *testing.T) {
+	f := newFixture(t, devtest.StartVersion3Cluster(t))
+	violation := f.delayDeletion(f.createGroup())
+	if violation != nil {
+		require.Equal(t, api.Code_CODE_GROUP_NOT_FOUND, api.GetCode(violation), violation)
+	}
+	knownbug.ExpectFailure(t, "Before cluster version 4, a timed-out deletion can undo a later creation", violation)
 }
 
 func TestDelayedMoveUndoesNoLaterMove(t *testing.T) {

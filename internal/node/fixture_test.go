@@ -42,7 +42,7 @@ var (
 
 // runFixtureCluster checks a copy of a fixture with Fsck, and runs test on its nodes. Their
 // clocks start at the fixture's modification time, so that its keys do not expire.
-func runFixtureCluster(t *testing.T, path string, addresses []string, test func(*testCluster, *placement.Service)) {
+func runFixtureCluster(t *testing.T, path string, addresses []string, test func(*testCluster, *placement.Service), options ...func(*placement.Config)) {
 	archive, err := zip.OpenReader(path)
 	require.NoError(t, err)
 	defer archive.Close()
@@ -56,7 +56,7 @@ func runFixtureCluster(t *testing.T, path string, addresses []string, test func(
 	})
 	c.requireCleanStop()
 	c.startNodes()
-	cluster, stopPlacement := c.startPlacement(addresses)
+	cluster, stopPlacement := c.startPlacement(addresses, options...)
 	defer stopPlacement()
 	test(c, cluster)
 	for _, n := range c.nodes {
@@ -65,15 +65,19 @@ func runFixtureCluster(t *testing.T, path string, addresses []string, test func(
 }
 
 // startPlacement runs placement on every node, and returns the first node's service.
-func (c *testCluster) startPlacement(join []string) (first *placement.Service, stop func()) {
+func (c *testCluster) startPlacement(join []string, options ...func(*placement.Config)) (first *placement.Service, stop func()) {
 	network := memnet.New()
 	var stops []func()
 	for _, n := range c.nodes {
 		address := n.options.Address
-		service, err := placement.Start(placement.Config{
+		config := placement.Config{
 			Node: n.Node, Address: address, Join: join, Logger: n.options.Logger,
 			DialOptions: []grpc.DialOption{grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithContextDialer(network.NewDialer(address))},
-		})
+		}
+		for _, applyOption := range options {
+			applyOption(&config)
+		}
+		service, err := placement.Start(config)
 		require.NoError(c.t, err)
 		listener, err := network.Listen(address)
 		require.NoError(c.t, err)

@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"strconv"
 	"sync"
@@ -18,6 +19,7 @@ import (
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/replica"
+	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 func makeImportOptions(jobID, name string) *api.AppendOptions {
@@ -243,16 +245,34 @@ func TestUploadOfSavedFileWithoutDigestIsDuplicate(t *testing.T) {
 	}
 }
 
+func (g testGroup) uploadWithID(id, source string, data []byte) (*api.AppendResponse, error) {
+	options := &api.AppendOptions{JobId: "job", ImportFile: &api.ImportFile{Name: []byte(id), NameIsId: true, Source: []byte(source)}}
+	return g.getLeader().AppendFrom(g.t.Context(), &api.UploadHeader{GroupId: g.id, Options: options}, bytes.NewReader(data))
+}
+
+func TestAddedIDAtVersion3(t *testing.T) {
+	runVersion3Cluster(t, func(t *testing.T, c *testCluster) {
+		g, data := c.createGroup(), generateData(1, 10)
+		g.appendWithOptions(data, makeImportOptions("job", "part"))
+		response, err := g.uploadWithID("x", "/data/part", data)
+		require.NoError(t, err)
+		require.True(t, response.Duplicate)
+		response, err = g.uploadWithID("x", "/other/part", data)
+		require.NoError(t, err)
+		var violation error
+		if !response.Duplicate {
+			violation = fmt.Errorf(`the file with ID "x" was saved again at offset %d, expected a duplicate`, response.Offset)
+		}
+		knownbug.ExpectFailure(t, "Before cluster version 4, an ID that an import adds to a saved file is not stored", violation)
+	})
+}
+
 func TestDuplicateAppendStoresAddedID(t *testing.T) {
 	for _, sizeBytes := range []int{10, api.SideloadThresholdBytes} {
 		runCluster(t, func(t *testing.T, c *testCluster) {
 			g, data := c.createGroup(), generateData(1, sizeBytes)
-			uploadWithID := func(id, source string, data []byte) (*api.AppendResponse, error) {
-				options := &api.AppendOptions{JobId: "job", ImportFile: &api.ImportFile{Name: []byte(id), NameIsId: true, Source: []byte(source)}}
-				return g.getLeader().AppendFrom(t.Context(), &api.UploadHeader{GroupId: g.id, Options: options}, bytes.NewReader(data))
-			}
 			requireOffset := func(expected uint64, id, source string) {
-				response, err := uploadWithID(id, source, data)
+				response, err := g.uploadWithID(id, source, data)
 				require.NoError(t, err)
 				require.Equal(t, expected, response.Offset, "ID %q from %q", id, source)
 			}
@@ -263,7 +283,7 @@ func TestDuplicateAppendStoresAddedID(t *testing.T) {
 				n.restart()
 			}
 			requireOffset(0, "x", "/other/part")
-			_, err = uploadWithID("x", "/other/part", generateData(2, sizeBytes))
+			_, err = g.uploadWithID("x", "/other/part", generateData(2, sizeBytes))
 			requireCode(t, api.Code_CODE_KEY_CONFLICT, err)
 			requireOffset(1, "y", "/data/part")
 			recovered, _ := g.mergeCopies()

@@ -6,6 +6,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/testing/devcluster"
 )
 
 // The commits that released cluster versions 1, 2 and 3.
@@ -28,4 +31,25 @@ func BuildRelease(t testing.TB, commit string) string {
 	output, err := exec.Command("sh", "-c", script, "sh", commit, directory, binary).CombinedOutput()
 	require.NoError(t, err, "build commit %s: %s", commit, output)
 	return binary
+}
+
+// StartVersion3Cluster returns three nodes of this release at cluster version 3.
+// A stopped fourth node of ThirdRelease, which is not in Nodes, keeps the version from rising.
+func StartVersion3Cluster(t testing.TB) *devcluster.Cluster {
+	t.Helper()
+	cluster := StartCluster(t, devcluster.Config{Binary: BuildRelease(t, ThirdRelease), NodeCount: 3})
+	stopped, err := cluster.AddNode(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, stopped.Stop())
+	allNodes := cluster.Nodes
+	t.Cleanup(func() { cluster.Nodes = allNodes }) // The cleanup of StartCluster covers the stopped node too.
+	cluster.Nodes = allNodes[:3:3]
+	for _, node := range cluster.Nodes {
+		node.Command[0] = GetBinary(t)
+		require.NoError(t, node.Restart(t.Context()))
+	}
+	status, err := NewClient(t, client.Config{Addresses: cluster.Addresses()}).GetClusterStatus(t.Context())
+	require.NoError(t, err)
+	require.EqualValues(t, 3, status.ClusterVersion)
+	return cluster
 }
