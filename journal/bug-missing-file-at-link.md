@@ -22,8 +22,7 @@ A recovery's copy has no peer to repair it, so that recovery is refused. Its ent
 **Cost.**
 
 - I1 has a stated exception for such references. `verify` and `fsck` treat the file like one that vanished after its link.
-- A blocked replica casts no vote, and does not describe its log to a recovery. If no reachable node has the file and no majority lacks the entry,
-  the group has no leader until a copy returns or the blocked nodes are restarted. Before, those nodes exited.
+- A blocked replica casts no vote. That [prevented failovers and recoveries](bug-blocked-replica-prevents-failover.md) until a later fix.
 - Until the repair, the entry is in the Raft log in memory without its file, as with any damage that is not yet detected (I4).
 
 **Tests**, in package `node`. The first three fail without the fix, on the node's exit.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
@@ -20,6 +21,9 @@ import (
 )
 
 // This file offers what the node holds of a group, in its replica and its lost stores, to a recovery (I13).
+
+// describeTimeout limits the wait for a replica's pending writes, because a recovery has no default timeout.
+const describeTimeout = 20 * time.Second
 
 // copyService reads copies of a group for a recovery, and clones them into a new replica.
 type copyService struct {
@@ -99,10 +103,14 @@ func (s *copyService) readCopy(ctx context.Context, request *pb.CopyRequest) (re
 
 // describeCopy returns nil if the node holds nothing of the group.
 func (s *copyService) describeCopy(ctx context.Context, groupID uint64) (*pb.LogCopy, error) {
-	described, err := callWorker(ctx, s.workers.getWorker(groupID), func(set *replica.Set, done func(*pb.LogCopy, *api.Error)) {
+	workerCtx, cancel := context.WithTimeout(ctx, describeTimeout)
+	defer cancel()
+	described, err := callWorker(workerCtx, s.workers.getWorker(groupID), func(set *replica.Set, done func(*pb.LogCopy, *api.Error)) {
 		set.DescribeCopy(groupID, done)
 	})
-	if err != nil {
+	if err != nil && workerCtx.Err() != nil && ctx.Err() == nil {
+		return nil, api.Refusedf(api.Code_CODE_UNAVAILABLE, "node %s has not completed the pending writes of group %d within %s", s.address, groupID, describeTimeout)
+	} else if err != nil {
 		return nil, err
 	}
 	err = s.formerStores.useSalvage(ctx, func(salvage *logstore.Salvage) error {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
@@ -130,7 +131,7 @@ func TestFileMissingAtItsLinkCountsForNoMajority(t *testing.T) {
 				follower.start()
 			}
 			leader.setFaults(faultfs.Faults{})
-			<-committed
+			t.Logf("the commit, whose outcome may be unknown, returned %v", <-committed)
 			g.requireRecords(follower, 0, data)
 			c.requireCleanStop()
 		})
@@ -182,10 +183,6 @@ func TestEntryIsOverwrittenIfEveryCopyIsMissingAtItsLink(t *testing.T) {
 			upload.Close()
 			for _, n := range c.nodes {
 				require.NoError(t, n.Err())
-				// No replica that holds the entry can campaign. A restart drops it, because it is not stored.
-				if n != leader && hasFollowerCopies {
-					n.restart()
-				}
 			}
 			g.appendRecords([]byte("next"))
 			g.requireRecordsOnAll(0, []byte("next"))
@@ -213,5 +210,133 @@ func TestCloneFailsIfAFileIsMissingAtItsLink(t *testing.T) {
 		require.NoError(t, survivor.Err())
 		g.requireRecords(survivor, 0, data)
 		c.requireCleanStop()
+	})
+}
+
+// createBlockedGroup stops node 1, commits the record "saved", blocks node 2 on the missing file of data, and stops the leader, node 0.
+func createBlockedGroup(c *testCluster, data []byte) testGroup {
+	g, leader, blocked := c.createGroup(), c.nodes[0], c.nodes[2]
+	c.nodes[1].stop()
+	g.appendRecords([]byte("saved"))
+	commit := g.stageWithMissingFile(leader, blocked, data)
+	stalledReads := faultfs.Rule{Operations: []faultfs.Operation{faultfs.OperationRead}, PathPattern: "side/*", Stall: true}
+	leader.setFaults(faultfs.Faults{Rules: []faultfs.Rule{stalledReads}})
+	committed := make(chan error, 1)
+	go func() { committed <- commit() }()
+	time.Sleep(time.Second)
+	require.Len(c.t, blocked.files.ListDamaged(), 1)
+	c.isolateNode(leader)
+	leader.setFaults(faultfs.Faults{})
+	time.Sleep(100 * time.Millisecond)
+	leader.stop()
+	require.Error(c.t, <-committed)
+	return g
+}
+
+func TestReplicaBlockedOnAMissingFileAllowsAFailover(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g := createBlockedGroup(c, generateData(1, payloadBytes))
+		c.nodes[1].start()
+		g.appendRecords([]byte("next"))
+		require.Empty(t, c.nodes[2].files.ListDamaged())
+		c.network.Heal()
+		c.nodes[0].start()
+		g.requireRecordsOnAll(0, []byte("saved"), []byte("next"))
+		c.waitForSideFiles(0)
+		c.requireCleanStop()
+	})
+}
+
+func TestReplicaStoresADroppedEntryAgainIfItsLeaderReturns(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		data := generateData(1, payloadBytes)
+		g := createBlockedGroup(c, data)
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		_, err := c.nodes[2].ReadCopy(ctx, &pb.CopyRequest{GroupId: g.id})
+		require.NoError(t, err)
+		require.Empty(t, c.nodes[2].files.ListDamaged())
+		c.network.Heal()
+		c.nodes[0].start()
+		g.requireRecords(c.nodes[2], 0, []byte("saved"), data)
+		c.nodes[1].start()
+		c.waitForSideFiles(1)
+		g.requireRecordsOnAll(0, []byte("saved"), data)
+		c.requireCleanStop()
+	})
+}
+
+func TestCloneOfAReplicaBlockedOnAMissingFileKeepsItsStoredRecords(t *testing.T) {
+	t.Parallel()
+	for _, isRetired := range []bool{false, true} {
+		runCluster(t, func(t *testing.T, c *testCluster) {
+			g, blocked := createBlockedGroup(c, generateData(1, payloadBytes)), c.nodes[2]
+			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+			defer cancel()
+			if isRetired {
+				require.NoError(t, blocked.RetireReplica(ctx, g.id))
+			}
+			preview, err := blocked.CloneReplica(ctx, &pb.CloneRequest{SourceGroupId: g.id})
+			require.NoError(t, err)
+			require.EqualValues(t, 1, preview.NextOffset)
+			require.Empty(t, preview.LostOffsets)
+			require.Zero(t, preview.LostEntryCount)
+			clone, _, err := g.cloneReplica(blocked)
+			require.NoError(t, err)
+			clone.requireRecords(blocked, 0, []byte("saved"))
+			c.requireCleanStop()
+		})
+	}
+}
+
+func TestReadCopyTimesOutOnAStalledWrite(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, follower := c.createGroup(), c.nodes[2]
+		stalledRenames := faultfs.Rule{Operations: []faultfs.Operation{faultfs.OperationRename}, PathPattern: "side/*", Stall: true}
+		follower.setFaults(faultfs.Faults{Rules: []faultfs.Rule{stalledRenames}})
+		defer follower.setFaults(faultfs.Faults{})
+		g.appendRecords(generateData(1, payloadBytes))
+		time.Sleep(time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		_, err := follower.ReadCopy(ctx, &pb.CopyRequest{GroupId: g.id})
+		require.ErrorContains(t, err, "has not completed the pending writes")
+	})
+}
+
+func TestBlockedEntryDoesNotConfirmARolledBackReplica(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, data := c.createGroup(), generateData(1, payloadBytes)
+		holder, lagging, rolledBack := c.nodes[0], c.nodes[1], c.nodes[2]
+		lagging.stop()
+		time.Sleep(15 * time.Second)
+		image := rolledBack.takeCrashImage(1)
+		// The acknowledgement arrives after the holder's last write, so the holder saves neither its sync position nor the commit index.
+		rolledBack.setFaults(faultfs.Faults{Rules: []faultfs.Rule{{Operations: []faultfs.Operation{faultfs.OperationRename}, Delay: time.Millisecond}}})
+		g.appendRecords(data)
+		holder.stopOnCrashImage()
+		rolledBack.stop()
+		rolledBack.baseFS = image
+		rolledBack.startAfterReboot()
+		lagging.start()
+		time.Sleep(4 * time.Second)
+		lagging.stop()
+
+		slowRenames := faultfs.Rule{Operations: []faultfs.Operation{faultfs.OperationRename}, PathPattern: "side/*", Delay: time.Second}
+		rolledBack.setFaults(faultfs.Faults{Rules: []faultfs.Rule{slowRenames}})
+		holder.start()
+		waitUntil(t, "the payload is staged", func() bool { return len(rolledBack.listSideFiles()) > 0 })
+		time.Sleep(500 * time.Millisecond)
+		require.Equal(t, 1, rolledBack.removeSideFiles(".staged"))
+		holder.stop()
+		lagging.start()
+		time.Sleep(15 * time.Second)
+		g.requireNoLeader(lagging, rolledBack)
+		holder.start()
+		g.requireRecordsOnAll(0, data)
 	})
 }

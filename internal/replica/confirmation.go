@@ -69,6 +69,14 @@ func (r *replica) getLogEnd() logEnd {
 	return logEnd{last.Term, last.Index}
 }
 
+// getRetainedLogEnd returns an entry that dropBlockedEntries cannot drop: the last, or else the last committed one.
+func (r *replica) getRetainedLogEnd() logEnd {
+	if commit := r.raft.GetCommit(); r.raft.HasPendingWrites() && r.log.GetLastPayloadIndex() > commit {
+		return logEnd{r.getEntryID(commit).term, commit}
+	}
+	return r.getLogEnd()
+}
+
 // logReport is another replica's answer to a KindLogQuery.
 type logReport struct {
 	replicaID, term uint64
@@ -396,7 +404,7 @@ func (r *replica) finishConfirmation() {
 	}
 	r.raft.SubmitWrite()
 	// A second candidate of minTerm lacks the entries of that term.
-	if end := r.getLogEnd(); !hasTerm || end.isBehind(c.minEnd) || (end.term < c.minTerm && r.raft.GetTerm() == c.minTerm) {
+	if end := r.getRetainedLogEnd(); !hasTerm || end.isBehind(c.minEnd) || (end.term < c.minTerm && r.raft.GetTerm() == c.minTerm) {
 		s.saveBound(c)
 		return
 	}

@@ -25,6 +25,10 @@ type damageState struct {
 	lacksAppliedTotals bool
 	// isReplacingPrefix drops incoming messages, so that all entries are durable when replacePrefix runs.
 	isReplacingPrefix bool
+	// isDroppingEntries drops incoming messages and prevents campaigns, until dropBlockedEntries has restarted Raft.
+	isDroppingEntries bool
+	// dropCount is the number of times that dropBlockedEntries has shortened the log.
+	dropCount uint32
 	// transferredIndex is the last damaged entry because of which the replica transferred its leadership.
 	transferredIndex uint64
 }
@@ -132,4 +136,30 @@ func (r *replica) loadStoredCommit() {
 		r.damage.lastAtStart = entryID{}
 		r.raft.RaiseCommit(entry.GetCommit())
 	}
+}
+
+// dropBlockedEntries lets a replica vote whose writes are blocked on a missing side file (I1). Without a leader,
+// nothing commits or overwrites that entry, and no reachable peer may have the file. A restart would drop the same entries.
+func (r *replica) dropBlockedEntries() {
+	if !r.raft.HasPendingWrites() {
+		return
+	}
+	if r.drainReady(); r.leader != nil {
+		return
+	}
+	firstIndex := r.raft.DropBlockedEntries()
+	if firstIndex == 0 {
+		return
+	}
+	r.set.Logger.Warn("dropped unacknowledged entries that were blocked on a missing side file", "group", r.name, "group_id", r.log.GroupID(), "first_index", firstIndex)
+	r.damage.isDroppingEntries = true
+	r.damage.dropCount++
+	r.waitForWrites(func() {
+		r.damage.isDroppingEntries = false
+		r.runIsolated(func() {
+			r.drainReady()
+			r.raft.Restart(r.getDescriptor(), r.applied.Index)
+			r.scheduleCampaign(1)
+		})
+	})
 }

@@ -26,6 +26,8 @@ const (
 	voteDelayTicks     = 8
 	maxBackoffTicks    = 20
 	leaderlessMaxTicks = 30
+	// blockedMaxTicks is how long an election waits for the repair of a side file that blocks this replica's vote.
+	blockedMaxTicks = 100
 )
 
 type electionState struct {
@@ -33,6 +35,8 @@ type electionState struct {
 	campaignTicks   int
 	attemptCount    int
 	leaderlessTicks int
+	// blockedTicks counts the consecutive ticks with pending writes, a live quorum and no leader.
+	blockedTicks int
 	// silentTicks and silentSweeps count from the leader's last message.
 	silentTicks, silentSweeps int
 	// degradedTicks counts the consecutive ticks in which canReplaceLeader was true.
@@ -163,6 +167,13 @@ func (r *replica) tickFollower() bool {
 	if election.leaderlessTicks++; election.leaderlessTicks >= leaderlessMaxTicks && len(r.watchers) > 0 {
 		r.notifyWatchers(api.Refusedf(api.Code_CODE_UNAVAILABLE, "the replica of group %s on %s has no leader", r.getTarget(), r.set.getOwnAddress()))
 	}
+	if !r.raft.HasPendingWrites() || !r.members.hasLiveQuorum(r.set.Host) {
+		election.blockedTicks = 0
+	} else if election.blockedTicks++; election.blockedTicks >= blockedMaxTicks {
+		if r.dropBlockedEntries(); r.raft.GetLeaderID() != 0 {
+			return true // A message of the current turn ended the election.
+		}
+	}
 	// A vote that waits for the disk is not a failed campaign.
 	if !r.raft.HasPendingWrites() && !r.isWakeDue() {
 		election.campaignTicks--
@@ -188,7 +199,8 @@ func (r *replica) campaign() {
 // canCampaign excludes a replica that, as leader, could not supply one of its unapplied entries or uncommitted payloads.
 func (r *replica) canCampaign() bool {
 	member := r.getDescriptor().FindReplica(r.id)
-	return r.halt == nil && member != nil && !member.Learner && !r.isCampaignForbidden() && !r.hasDamagedUnappliedEntry() && !r.recheckDamagedPayloads()
+	return r.halt == nil && member != nil && !member.Learner && !r.damage.isDroppingEntries &&
+		!r.isCampaignForbidden() && !r.hasDamagedUnappliedEntry() && !r.recheckDamagedPayloads()
 }
 
 // recheckDamagedPayloads removes from damagedIndexes the entries that have committed, are gone or have an intact payload.

@@ -19,11 +19,15 @@ func (s *Set) DescribeCopy(groupID uint64, done func(*pb.LogCopy, *api.Error)) {
 	}
 	var described *pb.LogCopy
 	r.runIsolated(r.process)
+	r.runIsolated(r.dropBlockedEntries)
 	r.runIsolated(func() {
 		described = r.log.DescribeCopy(&pb.Checkpoint{State: r.state.CloneVT(), Descriptors: r.descriptors})
 	})
+	dropCount := r.damage.dropCount
 	s.submit(logstore.NewBarrier(groupID), writeCallback(func() {
-		if described != nil {
+		if r.damage.dropCount != dropCount {
+			s.DescribeCopy(groupID, done) // described includes dropped entries.
+		} else if described != nil {
 			done(described, nil)
 		} else if stored, err := r.log.Reload(); err != nil { // After a panic only the durable state is valid (I14).
 			done(nil, api.AsError(err))

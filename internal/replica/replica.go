@@ -107,7 +107,7 @@ func (r *replica) activate() {
 }
 
 func (r *replica) receive(fromStore uint64, envelope *Envelope) {
-	if r.damage.isReplacingPrefix || !r.admitToReplica(fromStore, envelope) {
+	if r.damage.isReplacingPrefix || r.damage.isDroppingEntries || !r.admitToReplica(fromStore, envelope) {
 		return
 	}
 	if envelope.IsRepair {

@@ -21,6 +21,7 @@ func (s *Set) Retire(groupID uint64, done func()) {
 		return
 	}
 	r.runIsolated(r.process)
+	r.runIsolated(r.dropBlockedEntries)
 	r.closeAsRetired()
 	// After a panic only the durable state is valid (I14).
 	s.submit(logstore.NewBarrier(groupID), writeCallback(func() {

@@ -62,3 +62,20 @@ func (g *Group) Restart(descriptor *pb.Descriptor, appliedIndex uint64) {
 	g.owner.UpdateRole(false)
 	g.owner.MarkDirty()
 }
+
+// DropBlockedEntries drops the uncommitted entries from the first one whose missing side file blocks a write, and returns
+// its index, or 0. No acknowledgement of them was sent (I5), and the messages that wait for a write are discarded, as in a crash.
+// The member must not lead, and the library must have nothing ready. After a drop, the library still
+// holds the entries, so the member must neither receive nor campaign until Restart.
+func (g *Group) DropBlockedEntries() (firstIndex uint64) {
+	for _, pending := range g.writes {
+		if firstIndex, err := g.log.DropBlockedEntries(pending.write); g.owner.CheckRead(err) && firstIndex != 0 {
+			for i := range g.writes {
+				g.writes[i].messages = nil
+			}
+			g.SubmitWrite()
+			return firstIndex
+		}
+	}
+	return 0
+}

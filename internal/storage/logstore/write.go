@@ -39,6 +39,8 @@ type Write struct {
 	isLinked bool
 	// blockedSignal, if set, is closed when a missing side file blocks the write.
 	blockedSignal chan struct{}
+	// blockingFile is nil, or the first missing side file at the last check that found the write blocked.
+	blockingFile atomic.Pointer[sidestore.FileName]
 	// conditional holds the changes of a background scan, which may be outdated by the time they commit.
 	conditional []conditionalOperation
 	// sizeBytes estimates the memory that the write keeps alive.
