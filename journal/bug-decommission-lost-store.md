@@ -11,6 +11,9 @@ configuration lacks, were not counted either.
 **Fix.** The decommissioning of a live node waits until it has discarded its lost stores. That of a stopped node that may have any waits until they are
 no group's member, and every group has a leader and three voters. The other two kinds of replica also delay it while their group needs them.
 
+An independent model reviewer found that a first version also waited for a dead node to scan its lost store, and so never ended. That condition is removed
+(`control.TestDecommissioningOfADeadNodeDoesNotWaitForItsScan`).
+
 **Cost.** An unavailable group, or a lost store that cannot be removed, delays such a decommissioning. After a change of the meta leader, a dead node's waits until its liveness is known.
 
 **Test.** `control.TestDecommissioningWaitsForCopiesOutsideAnyConfiguration`.

@@ -98,3 +98,13 @@ func TestDecommissioningWaitsForCopiesOutsideAnyConfiguration(t *testing.T) {
 		})
 	}
 }
+
+func TestDecommissioningOfADeadNodeDoesNotWaitForItsScan(t *testing.T) {
+	f, config := newReplacementFixture(t)
+	f.reportReplicas(4)
+	s := f.stores[4]
+	f.groups[config.GroupId].observed.leader = 1
+	s.record.State, s.live, s.hasFormerStores, s.unscannedGroupIDs = api.NodeState_NODE_STATE_DECOMMISSIONING, false, true, []uint64{config.GroupId + 1}
+	f.finishDecommissioning()
+	require.Equal(t, api.NodeState_NODE_STATE_DECOMMISSIONED, s.record.State)
+}

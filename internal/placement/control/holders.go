@@ -51,7 +51,7 @@ func (c *Controller) listKnownHolders(groupID uint64) []uint64 {
 // one in a lost store, a retired replica, or a replica that the catalog's configuration lacks (I13).
 func (c *Controller) mayHoldNeededCopies(s *store) bool {
 	// A live node discards its lost stores once no group needs them.
-	if (s.live && s.hasFormerStores) || len(s.unscannedGroupIDs) > 0 || c.IsLivenessUnknown(s.record.Id) {
+	if (s.live && s.hasFormerStores) || c.IsLivenessUnknown(s.record.Id) {
 		return true
 	}
 	for _, p := range c.predecessors {
