@@ -45,7 +45,9 @@ func (t *changeTable) recordMutation(committed *catalog.Catalog, mutation *metap
 		t.versions[settingKey{storeID: store.Id}] = version
 	}
 	for _, group := range mutation.Groups {
-		t.versions[settingKey{groupName: group.Config.Name}] = version
+		if !group.KeepsSettings {
+			t.versions[settingKey{groupName: group.Config.Name}] = version
+		}
 	}
 	for _, groupID := range mutation.DeletedGroupIds {
 		if group := committed.Groups[groupID]; group != nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/catalogversion"
 	"github.com/milvale/sidelog/internal/placement/metapb"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
 	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
@@ -87,4 +88,20 @@ func TestCreationReplacesGroupSealedByInterruptedDeletion(t *testing.T) {
 	require.NotEqual(t, group.ID(), created.ID())
 	_, err = created.Append(h.ctx, []byte("new"))
 	require.NoError(t, err)
+}
+
+func TestCreationOfAnExistingGroupSupersedesNoResize(t *testing.T) {
+	h := startHarness(t, devcluster.Config{NodeCount: 5})
+	cluster := h.connect(h.Nodes[0])
+	creation := &api.CreateGroupsRequest{Groups: []string{"g"}}
+	h.waitUntil(func(check *assert.CollectT) {
+		_, err := cluster.CreateGroups(h.ctx, creation)
+		require.NoError(check, err)
+		routes, err := cluster.ResolveGroups(h.ctx, &api.ResolveGroupsRequest{})
+		require.NoError(check, err)
+		_, err = cluster.CreateGroups(h.ctx, creation)
+		require.NoError(check, err)
+		_, err = cluster.SetReplicaCount(catalogversion.WithVersion(h.ctx, routes.CatalogVersion), &api.SetReplicaCountRequest{Group: "g", ReplicaCount: 5})
+		require.NoError(check, err)
+	})
 }

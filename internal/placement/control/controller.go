@@ -116,7 +116,9 @@ type Controller struct {
 	// The output of the next Plan.
 	mutation    *metapb.Mutation
 	dirtyGroups map[uint64]*group
-	actions     actionQueue
+	// deletionChanges holds the groups whose minDeletionVersion or hasDeletionAttempt has changed.
+	deletionChanges map[uint64]*group
+	actions         actionQueue
 }
 
 // New returns a controller that starts from the committed catalog. metaConfig
@@ -142,6 +144,7 @@ func New(committed *catalog.Catalog, metaConfig *pb.Descriptor, deadAfter time.D
 		directoryVersion:  max(committed.DirectoryVersion, generationStart),
 		mutation:          &metapb.Mutation{},
 		dirtyGroups:       map[uint64]*group{},
+		deletionChanges:   map[uint64]*group{},
 		actions:           actionQueue{},
 	}
 	c.health = healthTracker{storeTable: &c.storeTable, groupTable: &c.groupTable, allocator: c.allocator, verification: &c.verificationState}
@@ -274,22 +277,25 @@ func (g *group) isSettled() bool {
 }
 
 func (c *Controller) takeMutations() []*metapb.Mutation {
-	if len(c.dirtyGroups) == 0 && c.mutation.SizeVT() == 0 {
+	changed := c.deletionChanges
+	if maps.Copy(changed, c.dirtyGroups); len(changed) == 0 && c.mutation.SizeVT() == 0 {
 		return nil
 	}
 	last := c.mutation
 	last.NextGroupId = c.nextGroupID
 	mutations := []*metapb.Mutation{last}
-	for _, groupID := range slices.Sorted(maps.Keys(c.dirtyGroups)) {
+	for _, groupID := range slices.Sorted(maps.Keys(changed)) {
 		if len(last.Groups) == maxGroupsPerMutation {
 			last = &metapb.Mutation{}
 			mutations = append(mutations, last)
 		}
 		g := c.groups[groupID]
 		g.isRecorded = true
-		last.Groups = append(last.Groups, c.buildGroupRecord(g))
+		record := c.buildGroupRecord(g)
+		record.KeepsSettings = c.dirtyGroups[groupID] == nil
+		last.Groups = append(last.Groups, record)
 	}
-	c.mutation, c.dirtyGroups = &metapb.Mutation{}, map[uint64]*group{}
+	c.mutation, c.dirtyGroups, c.deletionChanges = &metapb.Mutation{}, map[uint64]*group{}, map[uint64]*group{}
 	return mutations
 }
 

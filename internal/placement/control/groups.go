@@ -116,7 +116,7 @@ func (g *group) hasMajorityOfHolders() bool {
 // SupersedeDeletions makes RecordDeletionAttempt refuse the catalog versions below minVersion, if the name exists.
 func (c *Controller) SupersedeDeletions(name string, minVersion uint64) {
 	if g := c.groupsByName[name]; g != nil && minVersion > g.minDeletionVersion && c.activeVersion >= pb.ClusterVersion4 {
-		g.minDeletionVersion, c.dirtyGroups[g.id] = minVersion, g
+		g.minDeletionVersion, c.deletionChanges[g.id] = minVersion, g
 	}
 }
 
@@ -129,7 +129,7 @@ func (c *Controller) RecordDeletionAttempt(groupID, catalogVersion uint64) error
 	if err := pb.CheckDeletionVersion(g.config.Name, catalogVersion, g.minDeletionVersion); err != nil {
 		return err
 	}
-	g.hasDeletionAttempt, c.dirtyGroups[g.id] = true, g
+	g.hasDeletionAttempt, c.deletionChanges[g.id] = true, g
 	return nil
 }
 
@@ -146,6 +146,7 @@ func (c *Controller) DeleteGroup(groupID uint64) {
 	delete(c.groups, groupID)
 	delete(c.groupsByName, g.config.Name)
 	delete(c.dirtyGroups, groupID)
+	delete(c.deletionChanges, groupID)
 	if catalog.IsInherited(groupID, c.nextGroupID) {
 		c.deletedInheritedIDs[groupID] = true
 	}

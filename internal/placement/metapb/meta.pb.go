@@ -205,8 +205,10 @@ type Group struct {
 	MinDeletionVersion uint64 `protobuf:"varint,20,opt,name=min_deletion_version,json=minDeletionVersion,proto3" json:"min_deletion_version,omitempty"`
 	// Committed before a deletion sends its seal, and never cleared: the seal may have committed, or may still arrive. Needs cluster version 4.
 	HasDeletionAttempt bool `protobuf:"varint,21,opt,name=has_deletion_attempt,json=hasDeletionAttempt,proto3" json:"has_deletion_attempt,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The record was written only for the two fields above, so it supersedes no other request. Needs cluster version 4.
+	KeepsSettings bool `protobuf:"varint,22,opt,name=keeps_settings,json=keepsSettings,proto3" json:"keeps_settings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Group) Reset() {
@@ -298,6 +300,13 @@ func (x *Group) GetMinDeletionVersion() uint64 {
 func (x *Group) GetHasDeletionAttempt() bool {
 	if x != nil {
 		return x.HasDeletionAttempt
+	}
+	return false
+}
+
+func (x *Group) GetKeepsSettings() bool {
+	if x != nil {
+		return x.KeepsSettings
 	}
 	return false
 }
@@ -2820,7 +2829,7 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12+\n" +
 	"\x05state\x18\x04 \x01(\x0e2\x15.sidelog.v1.NodeStateR\x05state\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12!\n" +
-	"\fsuccessor_id\x18\x06 \x01(\x06R\vsuccessorId\"\xcd\x03\n" +
+	"\fsuccessor_id\x18\x06 \x01(\x06R\vsuccessorId\"\xf4\x03\n" +
 	"\x05Group\x124\n" +
 	"\x06config\x18\x01 \x01(\v2\x1c.sidelog.internal.DescriptorR\x06config\x12(\n" +
 	"\x10target_store_ids\x18\x02 \x03(\x06R\x0etargetStoreIds\x12C\n" +
@@ -2831,7 +2840,8 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\n" +
 	"is_retired\x18\a \x01(\bR\tisRetired\x120\n" +
 	"\x14min_deletion_version\x18\x14 \x01(\x04R\x12minDeletionVersion\x120\n" +
-	"\x14has_deletion_attempt\x18\x15 \x01(\bR\x12hasDeletionAttempt\"\xf5\x01\n" +
+	"\x14has_deletion_attempt\x18\x15 \x01(\bR\x12hasDeletionAttempt\x12%\n" +
+	"\x0ekeeps_settings\x18\x16 \x01(\bR\rkeepsSettings\"\xf5\x01\n" +
 	"\vReplacedLog\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12#\n" +

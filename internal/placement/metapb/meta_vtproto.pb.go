@@ -56,6 +56,7 @@ func (m *Group) CloneVT() *Group {
 	r.IsRetired = m.IsRetired
 	r.MinDeletionVersion = m.MinDeletionVersion
 	r.HasDeletionAttempt = m.HasDeletionAttempt
+	r.KeepsSettings = m.KeepsSettings
 	if rhs := m.TargetStoreIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1164,6 +1165,9 @@ func (this *Group) EqualVT(that *Group) bool {
 		return false
 	}
 	if this.HasDeletionAttempt != that.HasDeletionAttempt {
+		return false
+	}
+	if this.KeepsSettings != that.KeepsSettings {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2688,6 +2692,18 @@ func (m *Group) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeepsSettings {
+		i--
+		if m.KeepsSettings {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.HasDeletionAttempt {
 		i--
@@ -5522,6 +5538,9 @@ func (m *Group) SizeVT() (n int) {
 	if m.HasDeletionAttempt {
 		n += 3
 	}
+	if m.KeepsSettings {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7071,6 +7090,26 @@ func (m *Group) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasDeletionAttempt = bool(v != 0)
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsSettings", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsSettings = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14049,6 +14088,26 @@ func (m *Group) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasDeletionAttempt = bool(v != 0)
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsSettings", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsSettings = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
