@@ -2164,8 +2164,11 @@ type ListKeysResponse struct {
 	// replaced, and the offset before which it kept that group's records without a gap.
 	ReplacedGroupId  uint64 `protobuf:"varint,4,opt,name=replaced_group_id,json=replacedGroupId,proto3" json:"replaced_group_id,omitempty"`
 	KeptBeforeOffset uint64 `protobuf:"varint,5,opt,name=kept_before_offset,json=keptBeforeOffset,proto3" json:"kept_before_offset,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The last term of the kept log. A leader of a later term may have overwritten the records from kept_committed_offset on.
+	KeptTerm            uint64 `protobuf:"varint,6,opt,name=kept_term,json=keptTerm,proto3" json:"kept_term,omitempty"`
+	KeptCommittedOffset uint64 `protobuf:"varint,7,opt,name=kept_committed_offset,json=keptCommittedOffset,proto3" json:"kept_committed_offset,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ListKeysResponse) Reset() {
@@ -2229,6 +2232,20 @@ func (x *ListKeysResponse) GetReplacedGroupId() uint64 {
 func (x *ListKeysResponse) GetKeptBeforeOffset() uint64 {
 	if x != nil {
 		return x.KeptBeforeOffset
+	}
+	return 0
+}
+
+func (x *ListKeysResponse) GetKeptTerm() uint64 {
+	if x != nil {
+		return x.KeptTerm
+	}
+	return 0
+}
+
+func (x *ListKeysResponse) GetKeptCommittedOffset() uint64 {
+	if x != nil {
+		return x.KeptCommittedOffset
 	}
 	return 0
 }
@@ -4305,13 +4322,15 @@ const file_api_log_proto_rawDesc = "" +
 	"\x0fListKeysRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12%\n" +
-	"\x0eafter_sequence\x18\x03 \x01(\x04R\rafterSequence\"\xf3\x01\n" +
+	"\x0eafter_sequence\x18\x03 \x01(\x04R\rafterSequence\"\xc4\x02\n" +
 	"\x10ListKeysResponse\x12(\n" +
 	"\x04keys\x18\x01 \x03(\v2\x14.sidelog.v1.SavedKeyR\x04keys\x12/\n" +
 	"\x06status\x18\x02 \x01(\v2\x17.sidelog.v1.GroupStatusR\x06status\x12*\n" +
 	"\x11original_group_id\x18\x03 \x01(\x04R\x0foriginalGroupId\x12*\n" +
 	"\x11replaced_group_id\x18\x04 \x01(\x04R\x0freplacedGroupId\x12,\n" +
-	"\x12kept_before_offset\x18\x05 \x01(\x04R\x10keptBeforeOffset\">\n" +
+	"\x12kept_before_offset\x18\x05 \x01(\x04R\x10keptBeforeOffset\x12\x1b\n" +
+	"\tkept_term\x18\x06 \x01(\x04R\bkeptTerm\x122\n" +
+	"\x15kept_committed_offset\x18\a \x01(\x04R\x13keptCommittedOffset\">\n" +
 	"\bSavedKey\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\"\xd3\x02\n" +

@@ -778,6 +778,8 @@ func (m *ListKeysResponse) CloneVT() *ListKeysResponse {
 	r.OriginalGroupId = m.OriginalGroupId
 	r.ReplacedGroupId = m.ReplacedGroupId
 	r.KeptBeforeOffset = m.KeptBeforeOffset
+	r.KeptTerm = m.KeptTerm
+	r.KeptCommittedOffset = m.KeptCommittedOffset
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([]*SavedKey, len(rhs))
 		for k, v := range rhs {
@@ -2490,6 +2492,12 @@ func (this *ListKeysResponse) EqualVT(that *ListKeysResponse) bool {
 		return false
 	}
 	if this.KeptBeforeOffset != that.KeptBeforeOffset {
+		return false
+	}
+	if this.KeptTerm != that.KeptTerm {
+		return false
+	}
+	if this.KeptCommittedOffset != that.KeptCommittedOffset {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5296,6 +5304,16 @@ func (m *ListKeysResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeptCommittedOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptCommittedOffset))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.KeptTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptTerm))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.KeptBeforeOffset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptBeforeOffset))
 		i--
@@ -7812,6 +7830,12 @@ func (m *ListKeysResponse) SizeVT() (n int) {
 	}
 	if m.KeptBeforeOffset != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeptBeforeOffset))
+	}
+	if m.KeptTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeptTerm))
+	}
+	if m.KeptCommittedOffset != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeptCommittedOffset))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13037,6 +13061,44 @@ func (m *ListKeysResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.KeptBeforeOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptTerm", wireType)
+			}
+			m.KeptTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptCommittedOffset", wireType)
+			}
+			m.KeptCommittedOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptCommittedOffset |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -21604,6 +21666,44 @@ func (m *ListKeysResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.KeptBeforeOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptTerm", wireType)
+			}
+			m.KeptTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptCommittedOffset", wireType)
+			}
+			m.KeptCommittedOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptCommittedOffset |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

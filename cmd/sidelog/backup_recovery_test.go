@@ -1,11 +1,16 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"os"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
 	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 )
@@ -91,6 +96,36 @@ func TestBackupTellsReusedOffsetsFromTruncatedRecords(t *testing.T) {
 
 	sh.requireFailure("may lack its records", "backup", directory, "shortened")
 	sh.run("backup", directory, "intact")
+}
+
+func TestBackupRefusesARecoveredGroupThatTruncatedOverwrittenRecords(t *testing.T) {
+	t.Parallel()
+	sh, cluster := startCluster(t, devcluster.Config{})
+	directory := t.TempDir()
+	sh.run("group", "create", "g")
+	sh.withInput("replicated").run("append", "g")
+	waitForReplicas(t, sh, "g")
+	group, err := devtest.NewClient(t, client.Config{Addresses: cluster.Addresses()}).OpenGroup(t.Context(), "g")
+	require.NoError(t, err)
+	deposed := cluster.FindNode(sh.getGroupStatus("g").Leader)
+	others := slices.DeleteFunc(slices.Clone(cluster.Nodes), func(node *devcluster.Node) bool { return node == deposed })
+	require.NoError(t, errors.Join(others[0].Pause(), others[1].Pause()))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, err = group.Append(ctx, []byte("overwritten"))
+	require.Error(t, err)
+	devtest.KillNodes(t, cluster.Nodes...)
+	devtest.StartNodes(t, others...)
+	sh.withInput("saved").run("append", "g")
+	sh.run("backup", directory)
+	replaceWithEmptyNodes(t, others...)
+	devtest.StartNodes(t, deposed)
+	sh.run("recover", "meta", "--accept-data-loss")
+	sh.run("recover", "group", "--all", "--accept-data-loss")
+	sh.withInput("new").run("append", "g")
+	sh.run("truncate", "g", "--before", "2")
+
+	sh.requireFailure("may lack its records", "backup", directory, "g")
 }
 
 func TestBackupKeepsAGroupThatARecoveredMetaGroupDoesNotList(t *testing.T) {

@@ -31,7 +31,7 @@ func (s *groupSaver) checkContinuation(ctx context.Context, previous *copyReader
 	// Only a descendant can have truncated the saved records that it lacks. A recovery that loses the first records leaves none.
 	// One that loses later records issues their offsets again, so it must have kept the saved ones that the group now lacks.
 	truncatedEnd := min(status.FirstOffset, former.NextOffset)
-	hadTruncatedRecords := former.GroupId == status.GroupId || truncatedEnd <= former.FirstOffset || (s.replacedGroupID == former.GroupId && s.keptBeforeOffset >= truncatedEnd)
+	hadTruncatedRecords := former.GroupId == status.GroupId || truncatedEnd <= former.FirstOffset || s.findRecoveredEnd(former) >= truncatedEnd
 	isDescendant := (!isLost && hadTruncatedRecords && getOriginalGroupID(previous.saved) == getOriginalGroupID(saved)) || bytes.Equal(status.Restore.GetId(), previous.computeRestoreID())
 	holdsSavedRange := status.FirstOffset <= former.FirstOffset && former.FirstOffset < former.NextOffset
 	if status.NextOffset < former.NextOffset || (!isDescendant && !holdsSavedRange) {
@@ -62,6 +62,18 @@ func (s *groupSaver) checkContinuation(ctx context.Context, previous *copyReader
 		return continuationSameLog, nil
 	}
 	return continuationAccepted, nil // A damaged copy of the same group is fetched again.
+}
+
+// findRecoveredEnd returns the offset before which the group's latest recovery provably kept the records of the saved status former.
+func (s *groupSaver) findRecoveredEnd(former *api.GroupStatus) uint64 {
+	switch page := s.lastKeyPage; {
+	case page.ReplacedGroupId != former.GroupId:
+		return 0
+	case page.KeptTerm < former.Term:
+		return min(page.KeptBeforeOffset, page.KeptCommittedOffset)
+	default:
+		return page.KeptBeforeOffset
+	}
 }
 
 func getOriginalGroupID(saved *backuppb.GroupCopy) uint64 {

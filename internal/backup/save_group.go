@@ -41,8 +41,8 @@ type groupSaver struct {
 	dataPath string
 	// checkedGroupID is the group that loadPreviousCopy last accepted.
 	checkedGroupID uint64
-	// replacedGroupID and keptBeforeOffset describe the group's latest recovery, as in api.ListKeysResponse.
-	replacedGroupID, keptBeforeOffset uint64
+	// lastKeyPage describes the group's latest recovery.
+	lastKeyPage *api.ListKeysResponse
 	// reusable holds segments of this very log, from the previous copy or the previous attempt.
 	reusable []*backuppb.Segment
 	// formerDataPath may hold payloads of this log under another group ID or format.
@@ -146,7 +146,7 @@ func (s *groupSaver) saveKeys(ctx context.Context, saved *backuppb.GroupCopy, pa
 			pending.Keys, afterSequence = append(pending.Keys, key), key.Sequence
 		}
 		if saved.Status, saved.OriginalGroupId = page.Status, page.OriginalGroupId; saved.Status != nil {
-			s.replacedGroupID, s.keptBeforeOffset = page.ReplacedGroupId, page.KeptBeforeOffset
+			s.lastKeyPage = page
 			break
 		}
 		if page, err = s.group.ListKeys(ctx, afterSequence); err != nil {

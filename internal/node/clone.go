@@ -140,6 +140,7 @@ func (c *cloner) startReplica(result logmerge.Result) error {
 	}
 	if c.cluster.GetClusterVersion() >= pb.ClusterVersion4 {
 		checkpoint.State.ReplacedGroupId, checkpoint.State.KeptBeforeOffset = c.request.SourceGroupId, result.Report.FindFirstPlaceholder()
+		checkpoint.State.KeptTerm, checkpoint.State.KeptCommittedOffset = c.source.LastTerm, result.Report.CommittedOffset
 	}
 	// The loss of the first records looks like a truncation, so the group disowns its origin, whose backup may hold them (I13).
 	if lost := result.Report.LostOffsets; len(lost) > 0 && lost[0].FirstOffset < result.Report.FirstOffset {

@@ -39,6 +39,7 @@ func (n *Node) ListKeys(ctx context.Context, request *api.ListKeysRequest) (*api
 	}
 	if err == nil && sizeBytes < keyPageBytes {
 		page.OriginalGroupId, page.ReplacedGroupId, page.KeptBeforeOffset = view.OriginalGroupID, view.ReplacedGroupID, view.KeptBeforeOffset
+		page.KeptTerm, page.KeptCommittedOffset = view.KeptTerm, view.KeptCommittedOffset
 		page.Status, err = n.makeBackupStatus(view)
 	}
 	if err != nil {

@@ -1549,11 +1549,13 @@ type GroupState struct {
 	FenceOffset *uint64 `protobuf:"varint,42,opt,name=fence_offset,json=fenceOffset,proto3,oneof" json:"fence_offset,omitempty"`
 	// A deletion that began at a lower catalog version is refused. It needs cluster version 4.
 	MinDeletionVersion uint64 `protobuf:"varint,43,opt,name=min_deletion_version,json=minDeletionVersion,proto3" json:"min_deletion_version,omitempty"`
-	// As in sidelog.v1.ListKeysResponse. Both need cluster version 4.
-	ReplacedGroupId  uint64 `protobuf:"varint,44,opt,name=replaced_group_id,json=replacedGroupId,proto3" json:"replaced_group_id,omitempty"`
-	KeptBeforeOffset uint64 `protobuf:"varint,45,opt,name=kept_before_offset,json=keptBeforeOffset,proto3" json:"kept_before_offset,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// As in sidelog.v1.ListKeysResponse. All need cluster version 4.
+	ReplacedGroupId     uint64 `protobuf:"varint,44,opt,name=replaced_group_id,json=replacedGroupId,proto3" json:"replaced_group_id,omitempty"`
+	KeptBeforeOffset    uint64 `protobuf:"varint,45,opt,name=kept_before_offset,json=keptBeforeOffset,proto3" json:"kept_before_offset,omitempty"`
+	KeptTerm            uint64 `protobuf:"varint,46,opt,name=kept_term,json=keptTerm,proto3" json:"kept_term,omitempty"`
+	KeptCommittedOffset uint64 `protobuf:"varint,47,opt,name=kept_committed_offset,json=keptCommittedOffset,proto3" json:"kept_committed_offset,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GroupState) Reset() {
@@ -1750,6 +1752,20 @@ func (x *GroupState) GetReplacedGroupId() uint64 {
 func (x *GroupState) GetKeptBeforeOffset() uint64 {
 	if x != nil {
 		return x.KeptBeforeOffset
+	}
+	return 0
+}
+
+func (x *GroupState) GetKeptTerm() uint64 {
+	if x != nil {
+		return x.KeptTerm
+	}
+	return 0
+}
+
+func (x *GroupState) GetKeptCommittedOffset() uint64 {
+	if x != nil {
+		return x.KeptCommittedOffset
 	}
 	return 0
 }
@@ -2908,7 +2924,7 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"end_offset\x18\x04 \x01(\x04R\tendOffset\x12 \n" +
 	"\ftime_unix_ms\x18\x05 \x01(\x03R\n" +
 	"timeUnixMs\x128\n" +
-	"\aresults\x18\x06 \x03(\v2\x1e.sidelog.internal.AppendResultR\aresults\"\xa1\b\n" +
+	"\aresults\x18\x06 \x03(\v2\x1e.sidelog.internal.AppendResultR\aresults\"\xf2\b\n" +
 	"\n" +
 	"GroupState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12!\n" +
@@ -2938,7 +2954,9 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\ffence_offset\x18* \x01(\x04H\x00R\vfenceOffset\x88\x01\x01\x120\n" +
 	"\x14min_deletion_version\x18+ \x01(\x04R\x12minDeletionVersion\x12*\n" +
 	"\x11replaced_group_id\x18, \x01(\x04R\x0freplacedGroupId\x12,\n" +
-	"\x12kept_before_offset\x18- \x01(\x04R\x10keptBeforeOffsetB\x0f\n" +
+	"\x12kept_before_offset\x18- \x01(\x04R\x10keptBeforeOffset\x12\x1b\n" +
+	"\tkept_term\x18. \x01(\x04R\bkeptTerm\x122\n" +
+	"\x15kept_committed_offset\x18/ \x01(\x04R\x13keptCommittedOffsetB\x0f\n" +
 	"\r_fence_offset\"f\n" +
 	"\rSettingChange\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x18\n" +

@@ -563,6 +563,8 @@ func (m *GroupState) CloneVT() *GroupState {
 	r.MinDeletionVersion = m.MinDeletionVersion
 	r.ReplacedGroupId = m.ReplacedGroupId
 	r.KeptBeforeOffset = m.KeptBeforeOffset
+	r.KeptTerm = m.KeptTerm
+	r.KeptCommittedOffset = m.KeptCommittedOffset
 	if rhs := m.Cursors; rhs != nil {
 		tmpContainer := make([]*api.Cursor, len(rhs))
 		for k, v := range rhs {
@@ -1910,6 +1912,12 @@ func (this *GroupState) EqualVT(that *GroupState) bool {
 		return false
 	}
 	if this.KeptBeforeOffset != that.KeptBeforeOffset {
+		return false
+	}
+	if this.KeptTerm != that.KeptTerm {
+		return false
+	}
+	if this.KeptCommittedOffset != that.KeptCommittedOffset {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3729,6 +3737,20 @@ func (m *GroupState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeptCommittedOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptCommittedOffset))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.KeptTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptTerm))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.KeptBeforeOffset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptBeforeOffset))
@@ -5599,6 +5621,12 @@ func (m *GroupState) SizeVT() (n int) {
 	}
 	if m.KeptBeforeOffset != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeptBeforeOffset))
+	}
+	if m.KeptTerm != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeptTerm))
+	}
+	if m.KeptCommittedOffset != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeptCommittedOffset))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9485,6 +9513,44 @@ func (m *GroupState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.KeptBeforeOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 46:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptTerm", wireType)
+			}
+			m.KeptTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 47:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptCommittedOffset", wireType)
+			}
+			m.KeptCommittedOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptCommittedOffset |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -15344,6 +15410,44 @@ func (m *GroupState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.KeptBeforeOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 46:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptTerm", wireType)
+			}
+			m.KeptTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 47:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptCommittedOffset", wireType)
+			}
+			m.KeptCommittedOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptCommittedOffset |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
