@@ -92,6 +92,9 @@ func assignCopies(files []*plannedFile) []*plannedFile {
 		nextCopies[key] = identity.Copy + 1
 		file.removeAliases(func(alias string) bool {
 			// A file with a new ID may have been saved under the same name as the other file.
+			if savedAs := file.check.GetSavedAs(); file.ID != "" && string(savedAs.GetName()) == alias && !takenCopies[copyKey{content{alias, key.digest}, savedAs.GetCopy()}] {
+				return false
+			}
 			return takenNames[alias] && (file.ID == "" || takenCopies[copyKey{content{alias, key.digest}, 0}])
 		})
 		return identity.SharesName || identity.Copy > 0 || len(identity.Aliases) < aliasCount

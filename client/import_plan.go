@@ -190,6 +190,9 @@ func (g *groupPlan) findStates(ctx context.Context, files []*plannedFile) error 
 	})); err != nil {
 		return err
 	}
+	if err := g.queryUnlistedCopies(ctx, files); err != nil {
+		return err
+	}
 	if err := g.queryCopies(ctx, files); err != nil {
 		return err
 	}
@@ -210,6 +213,46 @@ func (g *groupPlan) findStates(ctx context.Context, files []*plannedFile) error 
 		g.setResult(file)
 	}
 	return nil
+}
+
+// queryUnlistedCopies repeats the check of each file with an ID whose alias has found the record of another listed
+// file, from the next copy index that no listed file has. assignCopies removes the alias only if that finds no record.
+func (g *groupPlan) queryUnlistedCopies(ctx context.Context, files []*plannedFile) error {
+	type copyKey struct {
+		name, digest string
+		index        uint32
+	}
+	makeKey := func(f *plannedFile, index uint32) copyKey {
+		return copyKey{string(f.check.SavedAs.GetName()), string(f.result.Digest), index}
+	}
+	pending := selectFiles(files, func(f *plannedFile) bool { return f.ID != "" && f.check.State == api.ImportCheck_STATE_OTHER_SOURCE })
+	if len(pending) == 0 {
+		return nil
+	}
+	owners := make(map[copyKey]*plannedFile)
+	moved := selectFiles(pending, func(f *plannedFile) bool { return f.wasMovedFrom(f.check.SavedAs) })
+	for _, file := range slices.Concat(moved, selectFiles(files, (*plannedFile).isSavedFromSource)) {
+		owners[makeKey(file, file.check.SavedAs.GetCopy())] = file
+	}
+	for len(pending) > 0 {
+		pending = selectFiles(pending, func(f *plannedFile) bool {
+			index := f.check.SavedAs.GetCopy()
+			owner, firstOwner := owners[makeKey(f, index)], owners[makeKey(f, 0)]
+			// A leader of an earlier release always answers with index 0.
+			return f.check.State == api.ImportCheck_STATE_OTHER_SOURCE && index >= f.identity.Copy &&
+				owner != nil && owner != f && firstOwner != nil && firstOwner.isSavedFromSource()
+		})
+		for _, file := range pending {
+			file.identity.Copy = file.check.SavedAs.GetCopy()
+			for owners[makeKey(file, file.identity.Copy)] != nil {
+				file.identity.Copy++
+			}
+		}
+		if err := g.query(ctx, pending); err != nil {
+			return err
+		}
+	}
+	return nil // assignCopies resets each identity.Copy, also after an error.
 }
 
 // queryCopies gets the answers by which the files of a shared name are judged together. A file without a digest keeps an

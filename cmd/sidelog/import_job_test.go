@@ -27,6 +27,9 @@ func TestImportJob(t *testing.T) {
 		"AddedIDs":          testImportAddedIDs,
 		"StoredID":          testImportStoresAddedID,
 		"MovedFileID":       testImportStoresIDOfMovedFile,
+		"EqualFileIDs":      testImportAddsIDsToEqualFiles,
+		"UnlistedCopyID":    testImportFindsUnlistedCopy,
+		"IDOfEqualName":     testImportKeepsKeyOfEqualFile,
 		"OtherHost":         testImportEqualFileOfOtherHost,
 		"KeepGoing":         testImportKeepGoing,
 		"RemainingIdentity": testImportRemainingKeepsIdentity,
@@ -457,4 +460,37 @@ func testImportOutlastsOutage(t *testing.T, failurePattern string, startFault fu
 			require.Contains(t, line, "\tsaved\t")
 		}
 	}
+}
+
+func testImportAddsIDsToEqualFiles(f importFixture) {
+	f.writeFiles("in/m0/part=A", "in/m1/part=A", "in/m2/part=A", "copy/part=A")
+	f.requireManifestImport("AAA", "in/m0/part", "in/m1/part", "in/m2/part")
+	f.rename("in", "out")
+	for _, row := range []string{"out/m0/part 0", "out/m2/part 2"} {
+		f.requireManifestImport("AAA", row)
+		f.requireManifestRefusal(`(?s)nothing was sent.*ambiguous.*offset 1`, "AAA", "copy/part 1")
+	}
+	f.requireManifestImport("AAA", "copy/part part")
+	f.requireStates("1", "status.csv", "copy/part part")
+	f.requireManifestImport("AAAA", "copy/part 3")
+}
+
+func testImportFindsUnlistedCopy(f importFixture) {
+	f.writeFiles("m0/part=A", "m1/part=A", "copy/part=A")
+	f.requireManifestImport("AA", "m0/part", "m1/part")
+	for range 2 {
+		f.requireManifestRefusal(`ambiguous.*offset 1`, "AA", "m0/part 0", "copy/part 1")
+		f.requireManifestImport("AA", "m0/part 0")
+	}
+	f.rename("m1", "moved")
+	f.requireManifestImport("AAA", "m0/part 0", "moved/part 1", "copy/part 2")
+}
+
+func testImportKeepsKeyOfEqualFile(f importFixture) {
+	f.writeFiles("m0/part=A", "m1/part=A", "copy/part=A", "other=A")
+	f.requireManifestImport("AA", "m0/part", "m1/part")
+	f.requireManifestImport("AA", "m1/part part")
+	f.requireManifestImport("AA", "other part")
+	f.requireStates("1", "status.csv", "other part")
+	f.requireManifestRefusal(`ambiguous.*offset 0`, "AA", "copy/part 0")
 }

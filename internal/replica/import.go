@@ -47,8 +47,8 @@ func (s *Set) CheckImport(target Target, queries []ImportQuery, done func([]*api
 }
 
 // check returns the file's state, and the record that the state refers to, if any.
-func (q ImportQuery) check(find keyFinder) (*pb.KeyRecord, *api.ImportCheck) {
-	find = q.excludeOtherIDs(find)
+func (q ImportQuery) check(findAny keyFinder) (*pb.KeyRecord, *api.ImportCheck) {
+	find := q.excludeOtherIDs(findAny)
 	byName := find(deriveKey(keyKindImportName, q.JobID, q.File.Name))
 	var bySource *pb.KeyRecord
 	if len(q.File.Source) > 0 {
@@ -66,13 +66,14 @@ func (q ImportQuery) check(find keyFinder) (*pb.KeyRecord, *api.ImportCheck) {
 		check.LatestOffset = new(byName.Result.GetOffset())
 	}
 	if len(q.Digest) == 0 {
-		isKnown := func(alias []byte) bool { return find(deriveKey(keyKindImportName, q.JobID, alias)) != nil }
-		if byName != nil || bySource != nil || slices.ContainsFunc(q.File.Aliases, isKnown) {
+		// If the latest file of a name has another ID, an earlier one may have none.
+		isKnown := func(name []byte) bool { return findAny(deriveKey(keyKindImportName, q.JobID, name)) != nil }
+		if byName != nil || q.File.NameIsId && isKnown(q.File.Name) || bySource != nil || slices.ContainsFunc(q.File.Aliases, isKnown) {
 			check.State = api.ImportCheck_STATE_DIGEST_REQUIRED
 		}
 		return nil, check
 	}
-	key, state, reason := q.decide(find, byName, bySource)
+	key, state, reason := q.decide(findAny, byName, bySource)
 	if state == api.ImportCheck_STATE_SAVED || state == api.ImportCheck_STATE_OTHER_SOURCE {
 		if !bytes.Equal(key.Digest, q.Digest) || hasOtherMetadata(key, q.MetadataHash) {
 			state, reason = api.ImportCheck_STATE_CONFLICT, fmt.Sprintf("was saved at offset %d with different metadata", key.Result.GetOffset())
@@ -116,7 +117,8 @@ func findDigest(sha256 []byte, records ...*pb.KeyRecord) []byte {
 }
 
 // decide takes the latest records of the file's name and of its source, which may be nil.
-func (q *ImportQuery) decide(find keyFinder, byName, bySource *pb.KeyRecord) (_ *pb.KeyRecord, _ api.ImportCheck_State, reason string) {
+func (q *ImportQuery) decide(findAny keyFinder, byName, bySource *pb.KeyRecord) (_ *pb.KeyRecord, _ api.ImportCheck_State, reason string) {
+	find := q.excludeOtherIDs(findAny)
 	findBytes := func(name []byte, copyIndex uint32) *pb.KeyRecord {
 		return find(HashKey(api.FormatImportKey(q.JobID, name, q.Digest, copyIndex)))
 	}
@@ -132,19 +134,27 @@ func (q *ImportQuery) decide(find keyFinder, byName, bySource *pb.KeyRecord) (_ 
 	if bySource != nil && q.JobID != "" {
 		return q.decideChange(bySource)
 	}
-	if saved := findBytes(q.File.Name, q.File.Copy); saved != nil {
+	saved := findBytes(q.File.Name, q.File.Copy)
+	switch named := byName.GetImportFile(); {
+	case !q.File.NameIsId:
+	case named.GetNameIsId() && named.Copy == q.File.Copy && bytes.Equal(byName.Digest, q.Digest):
+		saved = byName // The key may belong to an equal file whose name is this ID.
+	case saved == nil && !named.GetNameIsId():
+		saved = q.findCopyWithoutID(findAny, q.File.Name)
+	}
+	if saved != nil {
 		return q.decideSavedBytes(saved, byName, bySource)
 	}
 	if byName != nil && q.JobID != "" && len(q.File.Name) > 0 && !q.File.SharesName {
 		return q.decideChange(byName)
 	}
 	for _, alias := range q.File.Aliases {
-		switch saved := findBytes(alias, 0); {
-		case saved == nil:
-		case !q.File.NameIsId:
+		if q.File.NameIsId {
+			if saved := q.findCopyWithoutID(findAny, alias); saved != nil {
+				return saved, api.ImportCheck_STATE_OTHER_SOURCE, api.DescribeAliasMatch(alias, saved.Result.GetOffset())
+			}
+		} else if saved := findBytes(alias, 0); saved != nil {
 			return saved, api.ImportCheck_STATE_AMBIGUOUS, api.DescribeAliasMatch(alias, saved.Result.GetOffset())
-		case !saved.ImportFile.GetNameIsId():
-			return saved, api.ImportCheck_STATE_OTHER_SOURCE, api.DescribeAliasMatch(alias, saved.Result.GetOffset())
 		}
 	}
 	return nil, api.ImportCheck_STATE_MISSING, ""

@@ -18,6 +18,11 @@ func (q ImportQuery) deriveAddedIDKey(saved *pb.KeyRecord) []byte {
 	return deriveNumericKey(keyKindImportAddedID, q.JobID, saved.ImportFile.GetOriginOffset(saved.Result.GetOffset()))
 }
 
+// IsAddedID reports whether record stores the ID that was added to a file of jobID.
+func IsAddedID(jobID string, record *pb.KeyRecord) bool {
+	return record.ImportFile.GetNameIsId() && bytes.Equal(record.KeyHash, ImportQuery{JobID: jobID}.deriveAddedIDKey(record))
+}
+
 // findAddedID returns the record of the ID that was added to the file of saved, or nil. It is nil for a query without an ID.
 func (q ImportQuery) findAddedID(find keyFinder, saved *pb.KeyRecord) *pb.KeyRecord {
 	if !q.File.NameIsId || saved == nil || saved.ImportFile.GetNameIsId() {
@@ -30,11 +35,31 @@ func (q ImportQuery) findAddedID(find keyFinder, saved *pb.KeyRecord) *pb.KeyRec
 func (q ImportQuery) excludeOtherIDs(find keyFinder) keyFinder {
 	return func(hash []byte) *pb.KeyRecord {
 		saved := find(hash)
-		if added := q.findAddedID(find, saved); added != nil && !bytes.Equal(added.ImportFile.GetName(), q.File.Name) {
+		if q.hasOtherAddedID(find, saved) {
 			return nil
 		}
 		return saved
 	}
+}
+
+// findCopyWithoutID returns a record of name and q.Digest that has no other ID than q.File, or nil.
+// It prefers the record of the file's inode to the first one from the index q.File.Copy on.
+func (q ImportQuery) findCopyWithoutID(findAny keyFinder, name []byte) *pb.KeyRecord {
+	if saved, _ := q.checkFingerprint(findAny); saved != nil && bytes.Equal(saved.Digest, q.Digest) && bytes.Equal(saved.ImportFile.GetName(), name) &&
+		!q.File.HasHardLinks && !saved.ImportFile.GetHasHardLinks() {
+		return saved
+	}
+	for copyIndex := q.File.Copy; ; copyIndex++ {
+		saved := findAny(HashKey(api.FormatImportKey(q.JobID, name, q.Digest, copyIndex)))
+		if saved == nil || !saved.ImportFile.GetNameIsId() && !q.hasOtherAddedID(findAny, saved) {
+			return saved
+		}
+	}
+}
+
+func (q ImportQuery) hasOtherAddedID(find keyFinder, saved *pb.KeyRecord) bool {
+	added := q.findAddedID(find, saved)
+	return added != nil && !bytes.Equal(added.ImportFile.GetName(), q.File.Name)
 }
 
 // isDecidedByID reports whether bySource, the latest record of the file's source, is irrelevant to a file with an ID.
@@ -74,6 +99,10 @@ func (q ImportQuery) makeIDRecords(find keyFinder, saved *pb.KeyRecord) (records
 	file.Name, file.NameIsId, file.Copy = slices.Clone(q.File.Name), true, q.File.Copy
 	offset, nameHash := saved.Result.GetOffset(), deriveKey(keyKindImportName, q.JobID, file.Name)
 	hashes := [][]byte{HashKey(api.FormatImportKey(q.JobID, file.Name, saved.Digest, file.Copy)), q.deriveAddedIDKey(saved)}
+	// An equal file whose name is this ID keeps its key.
+	if other := find(hashes[0]); other != nil && !other.ImportFile.GetNameIsId() && other.Result.GetOffset() != offset {
+		hashes = hashes[1:]
+	}
 	// A later version of the name stays its latest. In a job, a record without an ID is another file, not a version.
 	if latest := find(nameHash); latest.GetResult().GetOffset() <= offset || q.JobID != "" && !latest.ImportFile.GetNameIsId() {
 		hashes = append(hashes, nameHash)
