@@ -30,6 +30,7 @@ func TestImportJob(t *testing.T) {
 		"EqualFileIDs":      testImportAddsIDsToEqualFiles,
 		"UnlistedCopyID":    testImportFindsUnlistedCopy,
 		"IDOfEqualName":     testImportKeepsKeyOfEqualFile,
+		"StatusOfObject":    testImportStatusComparesObject,
 		"OtherHost":         testImportEqualFileOfOtherHost,
 		"KeepGoing":         testImportKeepGoing,
 		"RemainingIdentity": testImportRemainingKeepsIdentity,

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -156,4 +157,15 @@ func testImportStatusOfIDEqualToName(f importFixture) {
 		f.requireStates("0", "manifest.csv", row)
 	}
 	f.requireStates("0", "monitor/manifest.csv", "m0/p p")
+}
+
+func testImportStatusComparesObject(f importFixture) {
+	const url = "s3://night/in/A"
+	f.startMockStore(func(writer http.ResponseWriter, _ string) { writeListing(writer, "A", lastPage) })
+	f.requireManifestImport("A", url)
+	f.requireStates("0", "manifest.csv", url+"=A")
+	f.requireStates("conflict", "manifest.csv", url+"=X")
+	f.environment = append(slices.Clone(f.environment), "AWS_ACCESS_KEY_ID=", "AWS_SECRET_ACCESS_KEY=")
+	f.requireStates("unknown", "manifest.csv", url+"=A")
+	f.requireStates("0", "manifest.csv", url)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"io"
+	"io/fs"
 	"os"
 
 	"github.com/zeebo/xxh3"
@@ -50,8 +51,14 @@ func (c *importStatusCommand) compareSource(ctx context.Context, g *jobGroup, fi
 	key := sourceKey{file.path, file.getSourceVersion(), file.sha256 != nil}
 	needsSource := file.sha256 != nil || file.sizeBytes != nil && saved.SizeBytes == nil
 	if needsSource && key.version == 0 {
-		return api.Refusedf(api.Code_CODE_UNAVAILABLE, "the record at offset %d was saved without the manifest's size or SHA-256; 'import --dry-run' compares it with the source",
-			record.Result.GetOffset())
+		err := fs.ErrNotExist
+		if s3source.IsURL(file.path) {
+			key.version, err = c.getObjectVersion(ctx, file.path)
+		}
+		if err != nil {
+			return api.Refusedf(api.Code_CODE_UNAVAILABLE, "the record at offset %d was saved without the manifest's size or SHA-256; 'import --dry-run' compares it with the source: %v",
+				record.Result.GetOffset(), err)
+		}
 	}
 	if !needsSource && (key.version == 0 || key.version == saved.SourceVersion || saved.SourceVersion == 0 && s3source.IsURL(file.path)) {
 		return nil
@@ -75,6 +82,25 @@ func (c *importStatusCommand) compareSource(ctx context.Context, g *jobGroup, fi
 	return nil
 }
 
+// loadObjectStore loads the S3 configuration on demand, because most manifests need no access to their objects. It tries once in each scan.
+func (c *importStatusCommand) loadObjectStore(ctx context.Context) (*s3source.Store, error) {
+	c.objectsMutex.Lock()
+	defer c.objectsMutex.Unlock()
+	if c.objects == nil && c.objectsError == nil {
+		c.objects, c.objectsError = s3source.New(ctx)
+	}
+	return c.objects, c.objectsError
+}
+
+func (c *importStatusCommand) getObjectVersion(ctx context.Context, url string) (uint64, error) {
+	objects, err := c.loadObjectStore(ctx)
+	if err != nil {
+		return 0, err
+	}
+	info, err := objects.Stat(ctx, url)
+	return sourceid.HashETag(info.Version), err
+}
+
 func newManifestConflictError(record *pb.KeyRecord) error {
 	return api.Refusedf(api.Code_CODE_KEY_CONFLICT, "the job saved the file at offset %d with another size or SHA-256", record.Result.GetOffset())
 }
@@ -87,7 +113,10 @@ func (c *importStatusCommand) hashSource(ctx context.Context, key sourceKey) (_ 
 	defer c.watchdog.suspend()()
 	var source io.ReadCloser
 	if s3source.IsURL(key.path) {
-		source, _, err = c.objects.Open(ctx, key.path)
+		var objects *s3source.Store
+		if objects, err = c.loadObjectStore(ctx); err == nil {
+			source, _, err = objects.Open(ctx, key.path)
+		}
 	} else {
 		source, err = os.Open(key.path)
 	}

@@ -10,6 +10,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -42,6 +43,9 @@ type importStatusCommand struct {
 	waits, listsFiles bool
 	entries           []importEntry
 	groups            []*jobGroup
+	// objectsMutex guards objects and objectsError during a scan.
+	objectsMutex sync.Mutex
+	objectsError error
 }
 
 func newImportStatusCommand(options *globalOptions) *cobra.Command {
@@ -187,6 +191,7 @@ func (c *importStatusCommand) run(ctx context.Context, s *session) error {
 
 // scanGroups updates the results of all groups. Unless scansAll, it reads the keys only of those that were incomplete.
 func (c *importStatusCommand) scanGroups(ctx context.Context, isFirst, scansAll bool) (status *jobStatus, scanCount int) {
+	c.objectsError = nil
 	var scans errgroup.Group
 	scans.SetLimit(maxGroupScans)
 	for _, g := range c.groups {
@@ -269,7 +274,8 @@ func (g *jobGroup) readKeyPage(ctx context.Context, jobID string) (isLast bool, 
 			return false, fmt.Errorf("decode key %d of group %q: %w", key.Sequence, g.name, err)
 		}
 		// A record holds its job ID only in its hash.
-		if file := record.ImportFile; file != nil && bytes.Equal(record.KeyHash, replica.HashKey(api.FormatImportKey(jobID, file.Name, record.Digest, file.Copy))) {
+		if file := record.ImportFile; file != nil && bytes.Equal(record.KeyHash, replica.HashKey(api.FormatImportKey(jobID, file.Name, record.Digest, file.Copy))) ||
+			replica.IsAddedID(jobID, record) {
 			g.addRecord(record)
 		}
 		g.lastSequence = key.Sequence
