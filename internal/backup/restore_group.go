@@ -8,9 +8,12 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/replica"
 )
 
 const (
@@ -102,6 +105,11 @@ func (r *groupRestorer) compareExistingGroup(ctx context.Context, status *api.Gr
 	if err := r.compareRecords(ctx, !r.usesMarker); err != nil {
 		return err
 	}
+	if !r.usesMarker {
+		if err := r.compareImportIDs(ctx); err != nil {
+			return err
+		}
+	}
 	if r.usesMarker && len(r.saved.Cursors) == api.MaxCursors && len(status.Cursors) == api.MaxCursors-1 {
 		// An interrupted restore has removed its marker, and not yet set the cursor that takes its slot.
 		if status, err = r.restoreCursors(ctx, status, r.saved.NextOffset); err != nil {
@@ -120,6 +128,57 @@ func (r *groupRestorer) compareExistingGroup(ctx context.Context, status *api.Gr
 		return fmt.Errorf("it has %d replicas, and the backup %d", getReplicaCount(r.group, status), r.getSavedReplicaCount())
 	case retention.UseClusterDefault != status.Retention.GetUseClusterDefault(), !retention.UseClusterDefault && !retention.EqualVT(status.Retention):
 		return fmt.Errorf("its retention is {%v}, expected {%v}", status.Retention, retention)
+	}
+	return nil
+}
+
+// compareImportIDs checks that the group has the backup's unexpired import IDs. They are the only keys that can be added without a record.
+func (r *groupRestorer) compareImportIDs(ctx context.Context) error {
+	expected, actual := importIDs{}, importIDs{}
+	if err := r.reader.visitKeys(expected.addKeys); err != nil || len(expected) == 0 {
+		return err
+	}
+	for afterSequence := uint64(0); ; r.reportProgress() {
+		page, err := r.group.ListKeys(ctx, afterSequence)
+		if err == nil {
+			err = actual.addKeys(page.Keys)
+		}
+		if err != nil {
+			return err
+		}
+		if page.Status != nil {
+			break
+		}
+		afterSequence = page.Keys[len(page.Keys)-1].Sequence
+	}
+	for hash, id := range expected {
+		if other := actual[hash]; (other.name != id.name || other.offset != id.offset) && time.Since(time.UnixMilli(id.timeUnixMs)) < replica.PinnedKeyLifetime {
+			return fmt.Errorf("its record at offset %d lacks the backup's import ID %.140q", id.offset, id.name)
+		}
+	}
+	return nil
+}
+
+type importID struct {
+	name       string
+	offset     uint64
+	timeUnixMs int64
+}
+
+// importIDs holds, by key hash, the latest key records that have an ID.
+type importIDs map[string]importID
+
+func (ids importIDs) addKeys(keys []*api.SavedKey) error {
+	for _, key := range keys {
+		record := &pb.KeyRecord{}
+		if err := record.UnmarshalVT(key.Record); err != nil {
+			return fmt.Errorf("decode key %d: %w", key.Sequence, err)
+		}
+		if record.ImportFile.GetNameIsId() {
+			ids[string(record.KeyHash)] = importID{string(record.ImportFile.Name), record.Result.GetOffset(), record.TimeUnixMs}
+		} else {
+			delete(ids, string(record.KeyHash))
+		}
 	}
 	return nil
 }

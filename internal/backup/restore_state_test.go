@@ -1,6 +1,8 @@
 package backup
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -62,6 +64,24 @@ func TestRestoredState(t *testing.T) {
 				require.NoError(f, err)
 				f.restoreGroups(RestoreOptions{NewName: "same-earlier"})
 			}
+		},
+		"a used group must have the added import IDs": func(f fixture) {
+			path := filepath.Join(f.TempDir(), "part")
+			require.NoError(f, os.WriteFile(path, []byte("bytes"), 0o600))
+			importFile := func(groupName, id string) {
+				_, err := f.client.Import(f.Context(), []client.ImportFile{{GroupName: groupName, Path: path, ID: id}}, client.ImportOptions{JobID: "j"})
+				require.NoError(f, err)
+			}
+			f.createGroup("ids")
+			importFile("ids", "")
+			f.saveGroups("ids")
+			f.restoreGroups(RestoreOptions{NewName: "ids-copy"})
+			importFile("ids", "x")
+			f.saveGroups("ids")
+			_, err := f.tryRestore(RestoreOptions{NewName: "ids-copy"})
+			require.ErrorContains(f, err, `lacks the backup's import ID "x"`)
+			importFile("ids-copy", "x")
+			f.restoreGroups(RestoreOptions{NewName: "ids-copy"})
 		},
 		"a cursor's lag has the age of the restored record": func(f fixture) {
 			_, err := f.createAgedGroup("lag", 3*time.Hour).SetCursor(f.Context(), "reader", 0)
