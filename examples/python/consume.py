@@ -85,7 +85,10 @@ def main() -> None:
     parser.add_argument("output_directory", type=Path)
     arguments = parser.parse_args()
     arguments.output_directory.mkdir(exist_ok=True)
-    sync_directory(arguments.output_directory.resolve().parent)
+    try:
+        sync_directory(arguments.output_directory.resolve().parent)
+    except PermissionError:  # fsync needs read permission on the parent. On Linux, sync also waits for its writes.
+        os.sync()
     group = Group(arguments.addr.split(","), arguments.group)
     status = group.request_json("GET")
     next_offset = status["cursors"].get(arguments.cursor, status["first_offset"])

@@ -175,3 +175,23 @@ func TestConsumerSyncsParentDirectoryBeforeCursor(t *testing.T) {
 	require.NoError(t, err, "%s", output)
 	require.Equal(t, "is_parent_synced True\n0\n", string(output))
 }
+
+// unreadableParentProgram precedes syncTraceProgram. It mocks the permission check, which root would pass.
+const unreadableParentProgram = `
+import os, sys
+def open_unless_parent(path, flags, open_path=os.open):
+    if os.path.samefile(path, parent):
+        raise PermissionError(path)
+    return open_path(path, flags)
+os.open = open_unless_parent
+os.sync = lambda: synced_inodes.add(os.stat(parent).st_ino)
+`
+
+func TestConsumerSyncsUnreadableParentDirectory(t *testing.T) {
+	if _, err := exec.LookPath("python3"); err != nil {
+		devtest.SkipUnlessCI(t, "python3 is not installed")
+	}
+	output, err := exec.Command("python3", "-B", "-c", unreadableParentProgram+syncTraceProgram, t.TempDir()).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.Equal(t, "is_parent_synced True\n0\n", string(output))
+}
