@@ -12,6 +12,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
 	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
+	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 // releasedJobs is a cluster of a released binary, whose command has run two import jobs and appended keyed lines.
@@ -123,4 +124,22 @@ func TestStoppedClusterOfFirstReleaseOpensAndResumesItsJobs(t *testing.T) {
 	require.EqualValues(t, 3, sh.getGroupStatus("restored").NextOffset)
 	require.True(t, strings.HasPrefix(sh.run("read", j.files.group, "--raw"), restored))
 	sh.run("verify")
+}
+
+func TestReleasedImportStatusOfAddedID(t *testing.T) {
+	t.Parallel()
+	sh, _ := startCluster(t, devcluster.Config{})
+	f := newImportFixture(t, sh, 1)
+	f.writeFiles("part=A", "copy=A")
+	for _, row := range []string{"part", "part x", "copy x"} {
+		f.requireManifestImport("A", row)
+	}
+	f.binary = devtest.BuildRelease(t, devtest.ThirdRelease)
+	f.requireStates("0", "status.csv", "part")
+	f.requireStates("0", "status.csv", "copy x")
+	var violation error
+	if savedCount := runJSON[jobOutput](f.shell, "import-status", "--job-id=j").SavedCount; savedCount != 1 {
+		violation = fmt.Errorf("saved_count is %d, expected 1", savedCount)
+	}
+	knownbug.ExpectFailure(t, "Without a manifest, `import-status` of release 9e0eb49 counts a file with an added `id` twice", violation)
 }
