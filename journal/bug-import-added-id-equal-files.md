@@ -7,5 +7,5 @@
   whose key replaced that of copy 0.
 - **Fix:** The leader takes the copy with the file's inode, or else the first one without another ID. The client asks for the copies that
   no listed file has before it removes an alias. An ID replaces no other file's key, and is found by its name record.
-- **Cost:** Two key lookups for each equal file that has another ID, and further checks for a new file that equals a listed one.
+- **Cost:** In a request, two key lookups for each equal file that has another ID, and further checks for a new file that equals a listed one.
 - **Tests:** `sidelog.TestImportJob/EqualFileIDs`, `UnlistedCopyID` and `IDOfEqualName`.

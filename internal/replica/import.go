@@ -20,6 +20,8 @@ type ImportQuery struct {
 	// Digest is empty if the caller has not read the file.
 	Digest       []byte
 	MetadataHash uint64
+	// copyCache, if set, holds the scans of findCopyWithoutID by their first key. The queries that share it must use one keyFinder.
+	copyCache map[string]*pb.KeyRecord
 }
 
 type keyFinder func(hash []byte) *pb.KeyRecord
@@ -27,8 +29,9 @@ type keyFinder func(hash []byte) *pb.KeyRecord
 // CheckImport passes done the state of each file, and a view of the same moment. It is linearizable.
 func (s *Set) CheckImport(target Target, queries []ImportQuery, done func([]*api.ImportCheck, *View, *api.Error)) {
 	checkAll := func(find keyFinder) []*api.ImportCheck {
-		checks := make([]*api.ImportCheck, len(queries))
+		checks, copyCache := make([]*api.ImportCheck, len(queries)), map[string]*pb.KeyRecord{}
 		for index, query := range queries {
+			query.copyCache = copyCache
 			_, check := query.check(find)
 			if check.State == api.ImportCheck_STATE_MISSING || check.State == api.ImportCheck_STATE_DIGEST_REQUIRED {
 				_, check.SameFingerprint = query.checkFingerprint(find)

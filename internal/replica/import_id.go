@@ -35,7 +35,7 @@ func (q ImportQuery) findAddedID(find keyFinder, saved *pb.KeyRecord) *pb.KeyRec
 func (q ImportQuery) excludeOtherIDs(find keyFinder) keyFinder {
 	return func(hash []byte) *pb.KeyRecord {
 		saved := find(hash)
-		if q.hasOtherAddedID(find, saved) {
+		if added := q.findAddedID(find, saved); added != nil && !bytes.Equal(added.ImportFile.GetName(), q.File.Name) {
 			return nil
 		}
 		return saved
@@ -49,17 +49,20 @@ func (q ImportQuery) findCopyWithoutID(findAny keyFinder, name []byte) *pb.KeyRe
 		!q.File.HasHardLinks && !saved.ImportFile.GetHasHardLinks() {
 		return saved
 	}
+	firstKey := api.FormatImportKey(q.JobID, name, q.Digest, q.File.Copy)
+	if saved, isCached := q.copyCache[firstKey]; isCached {
+		return saved
+	}
 	for copyIndex := q.File.Copy; ; copyIndex++ {
 		saved := findAny(HashKey(api.FormatImportKey(q.JobID, name, q.Digest, copyIndex)))
-		if saved == nil || !saved.ImportFile.GetNameIsId() && !q.hasOtherAddedID(findAny, saved) {
-			return saved
+		if saved.GetImportFile().GetNameIsId() || q.findAddedID(findAny, saved) != nil {
+			continue
 		}
+		if q.copyCache != nil {
+			q.copyCache[firstKey] = saved
+		}
+		return saved
 	}
-}
-
-func (q ImportQuery) hasOtherAddedID(find keyFinder, saved *pb.KeyRecord) bool {
-	added := q.findAddedID(find, saved)
-	return added != nil && !bytes.Equal(added.ImportFile.GetName(), q.File.Name)
 }
 
 // isDecidedByID reports whether bySource, the latest record of the file's source, is irrelevant to a file with an ID.
