@@ -101,6 +101,23 @@ func assignCopies(files []*plannedFile) []*plannedFile {
 	})
 }
 
+// hasCopy reports whether the record with digest and copyIndex stands for one of sameName.
+func hasCopy(sameName []*plannedFile, digest []byte, copyIndex uint32) bool {
+	return slices.ContainsFunc(sameName, func(f *plannedFile) bool {
+		switch {
+		case f.result.Err != nil:
+			return false
+		case f.result.Digest == nil:
+			// If the name was unknown at the file's check, another run of the import has saved it since.
+			return copyIndex == 0 && f.check.LatestOffset == nil
+		case f.isSavedFromSource():
+			return bytes.Equal(f.result.Digest, digest) && f.check.SavedAs.Copy == copyIndex
+		default:
+			return bytes.Equal(f.result.Digest, digest) && f.identity.Copy == copyIndex
+		}
+	})
+}
+
 // skipTakenCopies gives each file whose copy index belongs to one of its OtherOffsets the next one, and reports whether there was any.
 func skipTakenCopies(files []*plannedFile) bool {
 	taken := selectFiles(files, func(f *plannedFile) bool {

@@ -148,7 +148,7 @@ func (g *groupPlan) identifyFiles() {
 	for _, file := range g.distinct {
 		file.dependsOnList = file.Copy != nil || file.ID == "" && len(names[string(file.identity.Name)]) > 1
 		file.identity.SharesName = file.dependsOnList && file.ID == ""
-		file.removeAliases(func(alias string) bool { return names[alias] != nil && (file.ID == "" || ids[alias] == nil) })
+		file.removeAliases(func(alias string) bool { return names[alias] != nil && file.ID == "" })
 		if other := ids[string(file.identity.Name)]; other != nil && file.ID == "" {
 			file.result.Err = api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "the name %.140q is the ID of %q, in the same group", file.identity.Name, other.Path)
 		}
@@ -194,6 +194,9 @@ func (g *groupPlan) findStates(ctx context.Context, files []*plannedFile) error 
 		return err
 	}
 	if err := g.queryCopies(ctx, files); err != nil {
+		return err
+	}
+	if err := g.removeListedAliases(ctx, files); err != nil {
 		return err
 	}
 	// A file whose SHA-256 matched the record of another copy has not been inspected.
@@ -272,6 +275,44 @@ func (g *groupPlan) queryCopies(ctx context.Context, files []*plannedFile) error
 			return err
 		}
 	}
+}
+
+// removeListedAliases removes, from each file with an ID, the aliases that name listed files
+// without one. It keeps an alias that finds a record of none of those files.
+func (g *groupPlan) removeListedAliases(ctx context.Context, files []*plannedFile) error {
+	names := groupByName(slices.DeleteFunc(slices.Clone(files), func(f *plannedFile) bool { return f.ID != "" }))
+	hasListedRecord := func(f *plannedFile) bool {
+		saved := f.check.SavedAs
+		return f.ID != "" && f.check.State == api.ImportCheck_STATE_OTHER_SOURCE && !f.wasMovedFrom(saved) &&
+			hasCopy(names[string(saved.GetName())], f.result.Digest, saved.GetCopy())
+	}
+	// A record from before cluster version 2 has no name to compare.
+	outdated := selectFiles(files, func(f *plannedFile) bool {
+		return hasListedRecord(f) || f.ID != "" && f.check.State == api.ImportCheck_STATE_OTHER_SOURCE && f.check.SavedAs == nil
+	})
+	for pending := outdated; len(pending) > 0; {
+		pending = selectFiles(pending, func(f *plannedFile) bool { return hasListedRecord(f) && f.check.SavedAs.GetCopy() >= f.identity.Copy })
+		for _, file := range pending {
+			saved := file.check.SavedAs
+			for file.identity.Copy = saved.GetCopy() + 1; hasCopy(names[string(saved.GetName())], file.result.Digest, file.identity.Copy); {
+				file.identity.Copy++
+			}
+		}
+		if err := g.query(ctx, pending); err != nil {
+			return err
+		}
+	}
+	for _, file := range files {
+		if file.ID == "" {
+			continue
+		}
+		keepsRecord := file.check.GetSavedAs() != nil && !hasListedRecord(file)
+		file.identity.Copy = file.getMinCopy()
+		file.removeAliases(func(alias string) bool {
+			return names[alias] != nil && (!keepsRecord || alias != string(file.check.SavedAs.Name))
+		})
+	}
+	return g.query(ctx, selectFiles(outdated, func(f *plannedFile) bool { return f.check.SavedAs == nil || hasListedRecord(f) }))
 }
 
 func (g *groupPlan) hashesAll() bool { return g.options.HashAll || g.options.SkipAmbiguous }

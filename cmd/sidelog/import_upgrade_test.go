@@ -143,3 +143,22 @@ func TestReleasedImportStatusOfAddedID(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "Without a manifest, `import-status` of release 9e0eb49 counts a file with an added `id` twice", violation)
 }
+
+func TestImportAddsIDToMovedFileOfRelease(t *testing.T) {
+	t.Parallel()
+	sh, _ := startCluster(t, devcluster.Config{})
+	binary := devtest.BuildRelease(t, devtest.ThirdRelease)
+	cases := map[string]func(importFixture){}
+	for name, letter := range map[string]string{"EqualBytes": "A", "OtherBytes": "B"} {
+		cases[name] = func(f importFixture) {
+			f.writeFiles("in/m0/part=A", "in/m1/part="+letter, "new/part=A", "first/q=C", "second/q=C")
+			f.runBinary(binary, f.buildArgs("in/m0/part in/m1/part --job-id=j")...)
+			f.rename("in", "out")
+			for range 2 {
+				f.requireManifestImport("A"+letter, "out/m0/part", "out/m1/part y")
+			}
+			f.requireManifestImport("A"+letter+"ACC", "out/m0/part", "out/m1/part y", "new/part z", "first/q", "second/q w")
+		}
+	}
+	runImportTests(t, sh, cases)
+}

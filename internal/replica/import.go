@@ -20,6 +20,8 @@ type ImportQuery struct {
 	// Digest is empty if the caller has not read the file.
 	Digest       []byte
 	MetadataHash uint64
+	// minCopyOffset makes findCopyWithoutID skip the records below it.
+	minCopyOffset uint64
 	// copyCache, if set, holds the scans of findCopyWithoutID by their first key. The queries that share it must use one keyFinder.
 	copyCache map[string]*pb.KeyRecord
 }

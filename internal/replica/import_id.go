@@ -55,7 +55,7 @@ func (q ImportQuery) findCopyWithoutID(findAny keyFinder, name []byte) *pb.KeyRe
 	}
 	for copyIndex := q.File.Copy; ; copyIndex++ {
 		saved := findAny(HashKey(api.FormatImportKey(q.JobID, name, q.Digest, copyIndex)))
-		if saved.GetImportFile().GetNameIsId() || q.findAddedID(findAny, saved) != nil {
+		if saved.GetImportFile().GetNameIsId() || q.findAddedID(findAny, saved) != nil || saved != nil && saved.Result.GetOffset() < q.minCopyOffset {
 			continue
 		}
 		if q.copyCache != nil {
@@ -141,6 +141,7 @@ type importIDRequest struct {
 func (s *Set) AddImportID(target Target, query ImportQuery, offset uint64, done func(*api.Error)) {
 	// The proposal can outlive the caller's request.
 	query.JobID, query.File, query.Digest = strings.Clone(query.JobID), query.File.CloneVT(), slices.Clone(query.Digest)
+	query.minCopyOffset = offset
 	s.enqueueProposal(target, &proposal{request: &importIDRequest{query, offset, done}, sizeBytes: len(query.JobID) + query.File.SizeVT()})
 }
 
