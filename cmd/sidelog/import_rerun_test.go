@@ -28,6 +28,7 @@ func TestImportRerun(t *testing.T) {
 		"DeletedLink":           testImportAfterDeletedLink,
 		"CorrectedSibling":      testImportBesideCorrectedSibling,
 		"NoFingerprint":         testImportAfterRecordWithoutFingerprint,
+		"CorrectedMovedFile":    testImportCorrectsMovedFileAlone,
 		"CorrectedElsewhere":    testImportCorrectedFromOtherSource,
 		"RemainingOfListing":    testImportRemainingAfterKillDuringListing,
 		"RemainingOfBadInput":   testImportRemainingAfterUnreadableManifest,
@@ -114,6 +115,23 @@ func testImportBesideCorrectedSibling(f importFixture) {
 	f.writeFiles("retry/p=D")
 	f.requireImport("retry m1 --job-id=j --correct="+f.root+"/retry/p", "ABCD")
 	f.requireImport("retry m1 --job-id=j", "ABCD")
+}
+
+func testImportCorrectsMovedFileAlone(f importFixture) {
+	f.writeFiles("m0/p=A", "m1/p=B")
+	f.requireImport("m0 m1 --job-id=j", "AB")
+	requireCorrection := func(directory, expectedLetters string) {
+		f.writeFiles(directory + "/p=" + expectedLetters[len(expectedLetters)-1:])
+		f.requireImport(fmt.Sprintf("%s --job-id=j --correct=%s/%[1]s/p", directory, f.root), expectedLetters)
+	}
+	f.rename("m0", "m2")
+	requireCorrection("m2", "ABC")
+	f.requireImport("m2 m1 --job-id=j", "ABC")
+	// The name's latest record is now that of a list with one file.
+	requireCorrection("m1", "ABCD")
+	f.remove("m2")
+	requireCorrection("m3", "ABCDE")
+	f.requireImport("m3 m1 --job-id=j", "ABCDE")
 }
 
 // An HTTP importer on another host stores a path that this one lacks, and no fingerprint.

@@ -34,7 +34,7 @@ func TrimImportFile(file *api.ImportFile, clusterVersion uint32) *api.ImportFile
 		stored.Sha256, stored.SizeBytes, stored.Fingerprint, stored.ListedPath = file.Sha256, file.SizeBytes, file.Fingerprint, file.ListedPath
 	}
 	if clusterVersion >= ClusterVersion4 {
-		stored.RelativePath, stored.SourceVersion, stored.RunId = file.RelativePath, file.SourceVersion, file.RunId
+		stored.RelativePath, stored.SourceVersion, stored.RunId, stored.SharesName = file.RelativePath, file.SourceVersion, file.RunId, file.SharesName
 		stored.EntryFingerprint, stored.HasHardLinks, stored.LinkIndex, stored.OriginalOffset = file.EntryFingerprint, file.HasHardLinks, file.LinkIndex, file.OriginalOffset
 	}
 	return stored

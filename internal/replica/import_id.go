@@ -99,7 +99,7 @@ func (q ImportQuery) makeIDRecords(find keyFinder, saved *pb.KeyRecord) (records
 	if file == nil {
 		file = &api.ImportFile{}
 	}
-	file.Name, file.NameIsId, file.Copy = slices.Clone(q.File.Name), true, q.File.Copy
+	file.Name, file.NameIsId, file.Copy, file.SharesName = slices.Clone(q.File.Name), true, q.File.Copy, false
 	offset, nameHash := saved.Result.GetOffset(), deriveKey(keyKindImportName, q.JobID, file.Name)
 	hashes := [][]byte{HashKey(api.FormatImportKey(q.JobID, file.Name, saved.Digest, file.Copy)), q.deriveAddedIDKey(saved)}
 	// An equal file whose name is this ID keeps its key.
