@@ -6,4 +6,5 @@
 - **Fix:** From cluster version 4 on, a record stores `shares_name`, and a correction inherits it. A correction supersedes
   such a record only if it has the same source or inode.
 - **Cost:** Two bytes in each such record.
-- **Tests:** `sidelog.TestImportRerun/CorrectedMovedFile`.
+- **Not fixed:** An earlier record does not say whether its name is shared. Treating it as shared would report a superseded version as a duplicate.
+- **Tests:** `sidelog.TestImportRerun/CorrectedMovedFile`. `TestImportCorrectsMovedFileOfClusterVersion3` expects the remaining failure.

@@ -162,3 +162,26 @@ func TestImportAddsIDToMovedFileOfRelease(t *testing.T) {
 	}
 	runImportTests(t, sh, cases)
 }
+
+func TestImportCorrectsMovedFileOfClusterVersion3(t *testing.T) {
+	t.Parallel()
+	sh, cluster := startCluster(t, devcluster.Config{Binary: devtest.BuildRelease(t, devtest.ThirdRelease)})
+	sh.waitForSupportedVersions()
+	f := newImportFixture(t, sh, 1)
+	f.writeFiles("m0/p=A", "m1/p=B")
+	f.requireImport("m0 m1 --job-id=j", "AB")
+	for _, node := range cluster.Nodes {
+		require.NoError(t, node.Stop())
+		node.Command[0] = devtest.GetBinary(t)
+		require.NoError(t, node.Restart(t.Context()))
+	}
+	sh.waitForMaxClusterVersion()
+	sh.waitForSupportedVersions()
+	f.rename("m0", "m2")
+	f.writeFiles("m2/p=C")
+	f.requireImport("m2 --job-id=j --correct="+f.root+"/m2/p", "ABC")
+	_, stderr, violation := sh.tryRun(f.buildArgs("m2 m1 --job-id=j")...)
+	f.requireLog("ABC")
+	knownbug.ExpectFailure(t, "Correcting a moved file alone can put another file of its name in conflict", violation)
+	require.Regexp(t, `m1/p.*has changed`, stderr)
+}
