@@ -9,6 +9,7 @@ succeeded without `--accept-replaced`, and `prune` removed the last copy of the 
 
 **Fix.** From cluster version 4 on, a recovery stores the group that it replaced and the end of the records that it kept without a gap. `backup` trusts only a truncation within them.
 An independent model reviewer showed that a deposed leader's overwritten records counted too. If the kept log ends before the backup's term, only its committed records count.
+The same reviewer found a right backup refused, because the node had not yet learned of version 4; its required version now decides (`node.TestCloneDescribesItsRecoveryBeforeTheNodeLearnsOfVersion4`).
 
 **Cost.** If a group has truncated saved offsets after two recoveries, or after one by an earlier release, its next backup needs `--accept-replaced`.
 

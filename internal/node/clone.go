@@ -138,7 +138,8 @@ func (c *cloner) startReplica(result logmerge.Result) error {
 	if c.cluster.GetClusterVersion() >= pb.ClusterVersion3 {
 		checkpoint.State.OriginalGroupId = cmp.Or(result.State.OriginalGroupId, c.request.SourceGroupId)
 	}
-	if c.cluster.GetClusterVersion() >= pb.ClusterVersion4 {
+	// A recovery can start one report before this node learns that the version is active.
+	if c.cluster.GetRequiredVersion() >= pb.ClusterVersion4 {
 		checkpoint.State.ReplacedGroupId, checkpoint.State.KeptBeforeOffset = c.request.SourceGroupId, result.Report.FindFirstPlaceholder()
 		checkpoint.State.KeptTerm, checkpoint.State.KeptCommittedOffset = c.source.LastTerm, result.Report.CommittedOffset
 	}
