@@ -135,7 +135,9 @@ func (c *Controller) completeGroupAction(s *store, g *group, action *metapb.Acti
 			g.nextTransferTime = c.now.Add(transferRetryDelay)
 		}
 	case metapb.Action_KIND_CHECK:
-		g.removalCheck.recordResult(s.record.Id, action, failure, c.now)
+		if needsResend := g.removalCheck.recordResult(s.record.Id, action, failure, c.now); needsResend {
+			c.actions.send(s.record.Id, action)
+		}
 	default:
 		g.busy = false
 	}

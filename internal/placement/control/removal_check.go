@@ -21,6 +21,8 @@ const (
 	// The delay after a failed check doubles from minRemovalCheckDelay to maxRemovalCheckDelay.
 	minRemovalCheckDelay = time.Second
 	maxRemovalCheckDelay = time.Minute
+	// A round repeats this many lost requests, because its failure discards the other results and delays the group's repair.
+	maxCheckResendCount = 10
 	// A check's timeout allows for this rate. It doubles after each timeout, because a store runs many checks in turn.
 	minCheckBytesPerSecond   = 1 << 20
 	maxCheckTimeoutDoublings = 10
@@ -34,6 +36,7 @@ type removalCheck struct {
 	intactCount, damagedCount, askedCount int
 	// remainingCount is the number of voters other than surplusID.
 	remainingCount int
+	resendCount    int
 	// timeoutCount includes the earlier rounds.
 	timeoutCount int
 	// retryDelay is 0 in the first round.
@@ -88,9 +91,13 @@ func (c *Controller) startRemovalCheck(g *group, surplusID uint64, retryDelay ti
 }
 
 // recordResult ignores the action of another round.
-func (r *removalCheck) recordResult(storeID uint64, action *metapb.Action, failure *api.Error, now time.Time) {
+func (r *removalCheck) recordResult(storeID uint64, action *metapb.Action, failure *api.Error, now time.Time) (needsResend bool) {
 	if r == nil || r.pending[storeID] != action {
-		return
+		return false
+	}
+	if failure.GetCode() == api.Code_CODE_UNAVAILABLE && r.resendCount < maxCheckResendCount {
+		r.resendCount++
+		return true
 	}
 	delete(r.pending, storeID)
 	if r.resultTime = now; failure == nil {
@@ -98,6 +105,7 @@ func (r *removalCheck) recordResult(storeID uint64, action *metapb.Action, failu
 	} else if failure.Code == api.Code_CODE_DAMAGED {
 		r.damagedCount++
 	}
+	return false
 }
 
 // isBlockedByDamage reports whether this round has found too much damage for an intact majority.

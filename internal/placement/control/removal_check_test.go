@@ -57,6 +57,21 @@ func TestHangingCheckOfAMinorityDoesNotBlockARemoval(t *testing.T) {
 	s.requireConverged()
 }
 
+func TestLostCheckRequestsDoNotDelayARemoval(t *testing.T) {
+	s := newSimulation(t, 1, 4)
+	group := s.groups[s.createGroups(1)[0]]
+	s.run(5 * time.Second)
+	s.lostCheckCount = 9
+	_, err := s.controller.SetNodeState(s.nodesByID[group.leader].status.Address, api.NodeState_NODE_STATE_DECOMMISSIONING)
+	require.NoError(t, err)
+	for s.lostCheckCount == 9 && s.stepCount < 1000 {
+		s.step()
+	}
+	s.run(5 * time.Second)
+	require.Zero(t, s.lostCheckCount)
+	require.Equal(t, 3, group.config.CountVoters())
+}
+
 func TestVotersThatAreAllDamagedCanBeDecommissioned(t *testing.T) {
 	for _, replicaCount := range []int{3, 5} {
 		s := newSimulation(t, 1, replicaCount)

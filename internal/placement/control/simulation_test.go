@@ -63,6 +63,8 @@ type simulation struct {
 	stopsAfterDemotion bool
 	// hangingStoreID answers no check.
 	hangingStoreID uint64
+	// lostCheckCount is the number of the next check requests that are lost.
+	lostCheckCount int
 }
 
 func newSimulation(t testing.TB, seed uint64, nodeCount int) *simulation {
@@ -173,7 +175,9 @@ func (s *simulation) step() {
 			continue
 		}
 		results := slices.Repeat([]*metapb.ActionResult{{Error: api.Unknownf(api.Code_CODE_UNAVAILABLE, "lost")}}, len(batch.Actions))
-		if node := s.nodesByID[batch.StoreID]; node.isUp && s.random.IntN(100) >= s.lossPercent {
+		if batch.Actions[0].Kind == metapb.Action_KIND_CHECK && s.lostCheckCount > 0 {
+			s.lostCheckCount--
+		} else if node := s.nodesByID[batch.StoreID]; node.isUp && s.random.IntN(100) >= s.lossPercent {
 			isAnswered := s.random.IntN(100) >= s.lossPercent
 			for i, action := range batch.Actions {
 				if result := s.runAction(node, action); isAnswered {
