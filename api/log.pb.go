@@ -408,6 +408,7 @@ type ImportFile struct {
 	// The base name, or the path below the imported directory.
 	Name []byte `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Tells apart files of one import that have equal names and bytes: 0, 1, ...
+	// With name_is_id, the search among the records of an alias starts at this index.
 	Copy uint32 `protobuf:"varint,2,opt,name=copy,proto3" json:"copy,omitempty"`
 	// Optional. Where the file was read, as an absolute path or a URL.
 	Source []byte `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
