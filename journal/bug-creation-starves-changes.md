@@ -9,3 +9,10 @@
 **Fix.** A record that is written only to order deletions says so, and supersedes nothing else.
 
 **Test.** `placement.TestCreationOfAnExistingGroupSupersedesNoResize`.
+
+The same reviewer found two more effects of that fix:
+
+| Symptom | Cause | Fix | Test in `placement` |
+|---|---|---|---|
+| A creation of 10,000 groups failed with a false `conflict`. | The rewrites caused a catalog snapshot every second, and each made the table of changes forget. | It forgets only from 65,536 settings on. | `TestSnapshotsSupersedeNoRequestWhileFewSettingsHaveChanged` |
+| A leaderless group with an attempted deletion blocked the other names of a creation. | Its error failed the request. | It fails only its own name. | `TestUnsettledDeletionBlocksNoOtherCreation` |

@@ -21,6 +21,9 @@ import (
 // errChangePending makes leader.update call its change again after the next round.
 var errChangePending = api.Refusedf(api.Code_CODE_UNAVAILABLE, "another change of the same setting has not committed yet")
 
+// minRetainedChangeCount is the size from which a changeTable forgets, and so refuses old requests whose setting is unchanged.
+const minRetainedChangeCount = 1 << 16
+
 // settingKey names a store's record or a group's. The zero value names the default retention.
 type settingKey struct {
 	storeID   uint64
@@ -58,6 +61,10 @@ func (t *changeTable) recordMutation(committed *catalog.Catalog, mutation *metap
 
 // recordSnapshot forgets the changes before the previous snapshot, which bounds the table.
 func (t *changeTable) recordSnapshot(version uint64) {
+	if len(t.versions) < minRetainedChangeCount {
+		t.snapshotVersion = version
+		return
+	}
 	t.forgottenVersion, t.snapshotVersion = max(t.forgottenVersion, t.snapshotVersion), version
 	maps.DeleteFunc(t.versions, func(_ settingKey, changed uint64) bool { return changed <= t.forgottenVersion })
 }

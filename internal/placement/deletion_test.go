@@ -105,3 +105,18 @@ func TestCreationOfAnExistingGroupSupersedesNoResize(t *testing.T) {
 		require.NoError(check, err)
 	})
 }
+
+func TestUnsettledDeletionBlocksNoOtherCreation(t *testing.T) {
+	h := startHarness(t, devcluster.Config{NodeCount: 5})
+	group, _ := h.interruptDeletion(devtest.NewClient(t, client.Config{Addresses: h.Addresses()}))
+	h.listMetaVoters()
+	replicas := group.GetRoute().Replicas
+	devtest.KillNodes(t, h.FindNode(replicas[0]), h.FindNode(replicas[1]))
+	cluster := h.connect(h.FindNode(replicas[2]))
+	h.waitUntil(func(check *assert.CollectT) {
+		routes, err := cluster.CreateGroups(h.ctx, &api.CreateGroupsRequest{Groups: []string{"g", "other"}})
+		require.NoError(check, err)
+		require.Equal(check, api.Code_CODE_UNAVAILABLE, routes.Routes[0].Error.GetCode())
+		require.Nil(check, routes.Routes[1].Error)
+	})
+}

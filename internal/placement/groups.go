@@ -95,12 +95,14 @@ func (l *leader) registerGroups(ctx context.Context, routes []*api.Route, replic
 			return err
 		}
 		failures := mapConcurrently(unconfirmed, actionConcurrency, func(config *pb.Descriptor) error { return l.supersedeSeals(ctx, config, minDeletionVersion) })
-		if err := cmp.Or(failures...); err != nil {
-			return err
+		failuresByName := map[string]*api.Error{}
+		for index, config := range unconfirmed {
+			confirmedIDs[config.GroupId], failuresByName[config.Name] = failures[index] == nil, api.AsError(failures[index])
 		}
-		for _, config := range unconfirmed {
-			confirmedIDs[config.GroupId] = true
-		}
+		routes = slices.DeleteFunc(routes, func(route *api.Route) bool {
+			route.Error = failuresByName[route.Group]
+			return route.Error != nil
+		})
 	}
 }
 
