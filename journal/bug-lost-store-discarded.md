@@ -13,6 +13,6 @@ reports. The files stay until then, and a group that is present is listed as dis
 Reading the code showed another early discard. After `recover meta`, an adoption succeeded although it left out a group whose name was taken, below the
 cluster version for its displaced name. It now fails, and the node retries.
 
-**Cost.** Two report fields. A node reads its lost stores once per start if a recovery has not read them, and keeps `lost-*` while that scan fails, as on a full disk.
+**Cost.** Two report fields. A node reads its lost stores once per start if a recovery has not read them, and keeps `lost-*` while that scan fails.
 
 **Test.** `control.TestLostStoreOutsideTheRecordedConfigurationIsKeptUntilItsScan`, `control.TestAdoptionFailsWhileAFormerGroupCannotGetItsDisplacedName`.

@@ -47,7 +47,7 @@ type copyService struct {
 func (s *copyService) SalvageFormerStores(ctx context.Context) (groups []*pb.Descriptor, err error) {
 	ctx, cancel := s.bindContext(ctx)
 	defer cancel()
-	err = s.formerStores.useSalvage(ctx, func(salvage *logstore.Salvage) error {
+	err = s.formerStores.useSalvageSummary(ctx, func(salvage logstore.SalvageSummary) error {
 		for groupID, salvaged := range salvage.GetCopies() {
 			if groupID != replica.MetaGroupID {
 				groups = append(groups, cmp.Or(salvaged.Group.CloneVT(), pb.NewUnnamedDescriptor(groupID, s.formerStores.FormerStoreIDs()[0])))

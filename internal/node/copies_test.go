@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
@@ -16,12 +17,37 @@ func TestSalvageWithoutSpaceFailsAndCanBeRepeated(t *testing.T) {
 		n.restart()
 		for _, pattern := range []string{"salvage/db/*", "salvage/db/*.log"} {
 			n.setFaults(faultfs.Faults{Rules: []faultfs.Rule{{Operations: []faultfs.Operation{faultfs.OperationWrite}, PathPattern: pattern, Error: faultfs.ENOSPC}}})
-			_, err := n.SalvageFormerStores(t.Context())
+			_, err := n.ReadCopy(t.Context(), &pb.CopyRequest{GroupId: g.id})
 			require.ErrorContains(t, err, "no space", pattern)
 		}
 		n.setFaults(faultfs.Faults{})
+		response, err := n.ReadCopy(t.Context(), &pb.CopyRequest{GroupId: g.id})
+		require.NoError(t, err)
+		require.Equal(t, g.id, response.Copy.Group.GroupId)
+	})
+}
+
+func TestListingTheGroupsOfALostStoreNeedsNoIndex(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, _ := createGroupWithPayload(c)
+		n := c.nodes[2]
+		require.NoError(t, n.directory.MarkLost())
+		n.restart()
+		n.setFaults(faultfs.Faults{Rules: []faultfs.Rule{{Operations: []faultfs.Operation{faultfs.OperationWrite}, PathPattern: "salvage/db/*", Error: faultfs.ENOSPC}}})
 		groups, err := n.SalvageFormerStores(t.Context())
 		require.NoError(t, err)
 		require.Equal(t, g.id, groups[0].GroupId)
+
+		// A later recovery still builds the index.
+		n.setFaults(faultfs.Faults{})
+		response, err := n.ReadCopy(t.Context(), &pb.CopyRequest{GroupId: g.id, Part: &pb.CopyRequest_EntriesAfterIndex{}})
+		require.NoError(t, err)
+		require.NotEmpty(t, response.Entries)
+
+		// A discard invalidates the cached summary.
+		require.NoError(t, n.DiscardFormerStore(n.FormerStoreIDs()[0], nil))
+		groups, err = n.SalvageFormerStores(t.Context())
+		require.NoError(t, err)
+		require.Empty(t, groups)
 	})
 }

@@ -24,9 +24,10 @@ type formerStores struct {
 	// salvageConfig describes the directory of salvage.
 	salvageConfig logstore.Config
 
-	// salvageLock guards salvage, which is nil until a recovery needs it, and the lost stores' directories.
+	// salvageLock guards salvage and summary, which are nil until their first use, and the lost stores' directories.
 	salvageLock *semaphore.Weighted
 	salvage     *logstore.Salvage
+	summary     logstore.SalvageSummary
 
 	mutex sync.Mutex
 	// keptGroupIDs holds the meta leader's last answer for each former store, sorted.
@@ -92,6 +93,7 @@ func (f *formerStores) discardSideFilesLocked() {
 }
 
 func (f *formerStores) closeSalvageLocked() (err error) {
+	f.summary = nil
 	if f.salvage != nil {
 		err, f.salvage = f.salvage.Close(), nil
 	}
@@ -116,6 +118,29 @@ func (f *formerStores) useSalvage(ctx context.Context, use func(*logstore.Salvag
 		if err != nil {
 			return errors.Join(err, f.closeSalvageLocked())
 		}
+		f.summary = f.salvage
 	}
 	return use(f.salvage)
+}
+
+// useSalvageSummary is like useSalvage, but builds no index, because the removal of a lost store may depend on it (I15).
+func (f *formerStores) useSalvageSummary(ctx context.Context, use func(logstore.SalvageSummary) error) error {
+	if err := f.salvageLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer f.salvageLock.Release(1)
+	if f.summary == nil {
+		directories := f.directory.ListLostMainStores()
+		if len(directories) == 0 {
+			return nil
+		}
+		err := f.closeSalvageLocked() // A crash may have left an index.
+		if err == nil {
+			f.summary, err = logstore.ReadSalvageSummary(f.ctx, f.salvageConfig, directories)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return use(f.summary)
 }

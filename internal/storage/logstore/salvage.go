@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"math"
 	"slices"
@@ -23,8 +24,9 @@ import (
 // missing part invalidates no other. That is safe because an entry is identified by its
 // index and term, a key record by its sequence, and all else only advances (pb.LogCopy.Merge).
 type Salvage struct {
-	fs vfs.FS
-	// index is a temporary store that keeps the memory bounded (I8). It maps
+	fs     vfs.FS
+	logger *slog.Logger
+	// index is a temporary store that keeps the memory bounded (I8), or nil in a SalvageSummary. It maps
 	//
 	//	'E', group ID, index, term -> a salvagedLocation, followed by the entry if that was in Pebble
 	//	'q', group ID, sequence    -> pb.KeyRecord
@@ -34,6 +36,13 @@ type Salvage struct {
 	// A group's replica was removed if its highest ID does not exceed its tombstone.
 	replicaIDs, tombstones map[uint64]uint64
 	values                 map[string][]byte
+}
+
+// SalvageSummary is the part of a Salvage that is in memory.
+type SalvageSummary interface {
+	GetCopies() map[uint64]*pb.LogCopy
+	ListDeletedGroups() []uint64
+	GetLongestValue(name string) []byte
 }
 
 const (
@@ -54,14 +63,32 @@ func OpenSalvage(ctx context.Context, config Config, directories []string) (*Sal
 	if err != nil {
 		return nil, err
 	}
+	index.batch.Reset()
+	s, err := scanLostStores(ctx, config, directories, index)
+	if err != nil {
+		return nil, errors.Join(err, index.Close())
+	}
+	return s, nil
+}
+
+// ReadSalvageSummary reads every file of directories like OpenSalvage, but writes nothing (I15). It uses only config.FS and config.Logger.
+func ReadSalvageSummary(ctx context.Context, config Config, directories []string) (SalvageSummary, error) {
+	s, err := scanLostStores(ctx, config, directories, nil)
+	if err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// scanLostStores adds the entries and key records to index, unless that is nil.
+func scanLostStores(ctx context.Context, config Config, directories []string, index *Store) (*Salvage, error) {
 	s := &Salvage{
-		fs: config.FS, index: index, copies: map[uint64]*pb.LogCopy{},
+		fs: config.FS, logger: config.Logger, index: index, copies: map[uint64]*pb.LogCopy{},
 		replicaIDs: map[uint64]uint64{}, tombstones: map[uint64]uint64{}, values: map[string][]byte{},
 	}
-	index.batch.Reset()
 	for _, directory := range directories {
 		if err := cmp.Or(s.scanDirectory(ctx, directory), s.applyBatch()); err != nil {
-			return nil, errors.Join(fmt.Errorf("read lost store %s: %w", directory, err), s.Close())
+			return nil, fmt.Errorf("read lost store %s: %w", directory, err)
 		}
 	}
 	maps.DeleteFunc(s.copies, func(groupID uint64, _ *pb.LogCopy) bool {
@@ -143,6 +170,9 @@ func (s *Salvage) addEntry(groupID, index uint64, value []byte, location salvage
 }
 
 func (s *Salvage) setIndexKey(key, value []byte) error {
+	if s.index == nil {
+		return nil
+	}
 	if _ = s.index.batch.Set(key, value, nil); s.index.batch.Len() < salvageBatchBytes {
 		return nil
 	}
@@ -150,6 +180,9 @@ func (s *Salvage) setIndexKey(key, value []byte) error {
 }
 
 func (s *Salvage) applyBatch() error {
+	if s.index == nil {
+		return nil
+	}
 	defer s.index.batch.Reset()
 	if err := s.index.getFailure(); err != nil {
 		return err

@@ -144,5 +144,5 @@ func (d *directoryScan) addPair(kind pebble.InternalKeyKind, key, value []byte) 
 }
 
 func (d *directoryScan) logDamage(path string, cause error) {
-	d.salvage.index.config.Logger.Warn("skipping a damaged part of a lost store", "path", path, "error", cause.Error())
+	d.salvage.logger.Warn("skipping a damaged part of a lost store", "path", path, "error", cause.Error())
 }
