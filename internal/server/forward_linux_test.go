@@ -148,6 +148,15 @@ func TestEveryNodeServesEveryGroupWithOneLinkCut(t *testing.T) {
 			require.NoError(t, err)
 		}
 	}
+	// The other node hands its leaderships over, which would refuse an upload in flight. Afterwards "g" is again led from one end of the cut.
+	cluster = api.NewClusterClient(c.dial(cutNodes[0].Address))
+	waitUntil(t, func(check *assert.CollectT) {
+		group, err := c.dialLog(cutNodes[1]).GetGroup(t.Context(), &api.GetGroupRequest{Group: "g"})
+		require.NoError(check, err)
+		require.NotEqual(check, cutNodes[1].Advertise, group.Leader)
+		_, err = cluster.MoveLeader(t.Context(), &api.MoveLeaderRequest{Group: "g", ToAddress: cutNodes[0].Advertise})
+		require.NoError(check, err)
+	})
 	for _, node := range cutNodes {
 		c.requireEveryCallServed(node)
 		c.createGroup(node.Address, fmt.Sprint("created-through-", node.Index))
