@@ -6,7 +6,7 @@
 **Cause.** The leader had proposed the truncation under the former default. A group's own retention is ordered with its truncations by its log,
 but the default is not, and a read waited only for committed entries.
 
-**Fix.** Leader reads wait for every truncation that the default has proposed. It therefore appears to take effect at its proposal, which precedes
+**Fix.** Leader reads wait for a proposed truncation whose default may have been replaced. It therefore appears to take effect at its proposal, which precedes
 the return of `retention set`. A new leader commits or overwrites the entry before its first read. Waiting in `retention set` would not do:
 the group's leader can be cut off from the meta group, and a group without a majority would block the command.
 
@@ -14,4 +14,6 @@ the group's leader can be cut off from the meta group, and a group without a maj
 Follower reads do not wait, and may lag as before. The finder's script ended the stall only after its read, which now gets 503. With a timer that
 ends the stall, it fails without the fix and passes with it.
 
-**Test.** `node.TestReadAfterReplacedDefaultIncludesProposedTruncation`.
+An independent model reviewer showed that a first version, which waited under an unchanged default too, blocked reads on full disks.
+
+**Tests.** `node.TestReadAfterReplacedDefaultIncludesProposedTruncation` and `TestReadDoesNotWaitForATruncationByTheCurrentDefault`.

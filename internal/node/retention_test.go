@@ -184,6 +184,29 @@ func TestReadAfterReplacedDefaultIncludesProposedTruncation(t *testing.T) {
 	})
 }
 
+func TestReadDoesNotWaitForATruncationByTheCurrentDefault(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g := c.createGroup()
+		g.appendRecords(repeatRecord(5, 100)...)
+		leader := g.getLeader()
+		for _, n := range c.listOthers(leader) {
+			n.setFaults(faultfs.Faults{Rules: []faultfs.Rule{{Operations: []faultfs.Operation{faultfs.OperationSync}, Stall: true}}})
+		}
+		defer c.serveDefaultRetention(&api.Retention{MaxBytes: 200, DropOldest: true})()
+		time.Sleep(retentionInterval + 100*time.Millisecond)
+
+		time.AfterFunc(200*time.Millisecond, func() {
+			for _, n := range c.listOthers(leader) {
+				n.setFaults(faultfs.Faults{})
+			}
+		})
+		status, err := g.getStatus(leader, api.Consistency_CONSISTENCY_LEADER)
+		g.requireStableFirstOffset(3)
+		require.NoError(t, err)
+		require.Zero(t, status.FirstOffset)
+	})
+}
+
 func (g testGroup) hasKey(key string) bool {
 	g.t.Helper()
 	response, err := g.getLeader().LookupKey(g.t.Context(), &api.LookupKeyRequest{GroupId: g.id, IdempotencyKey: key})

@@ -35,10 +35,14 @@ func (r *replica) requestReadIndex() {
 	if r.leader.tail == nil || len(barriers) == 0 || barriers[len(barriers)-1].readID != 0 {
 		return
 	}
+	truncationIndex := r.leader.formerTruncationIndex
+	if host := r.set.Host; r.leader.defaultTruncationIndex > r.applied.Index && (!host.IsDefaultRetentionCurrent() || !r.leader.truncatingDefault.EqualVT(host.GetDefaultRetention())) {
+		truncationIndex = r.leader.defaultTruncationIndex
+	}
 	r.lastReadID++
 	for i := len(barriers) - 1; i >= 0 && barriers[i].readID == 0; i-- {
 		barriers[i].readID = r.lastReadID
-		barriers[i].minIndex = max(barriers[i].minIndex, r.leader.defaultTruncationIndex)
+		barriers[i].minIndex = max(barriers[i].minIndex, truncationIndex)
 	}
 	r.raft.RequestReadIndex(r.lastReadID)
 }

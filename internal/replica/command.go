@@ -58,7 +58,10 @@ func (c *Command) sequence(s *sequencer, p *proposal) {
 	}
 	s.proposeCommand(p, command)
 	if c.Policy != nil && s.tail.Retention == nil {
-		s.leader.defaultTruncationIndex = s.leader.lastIndex
+		if !c.Policy.EqualVT(s.leader.truncatingDefault) {
+			s.leader.formerTruncationIndex = s.leader.defaultTruncationIndex
+		}
+		s.leader.defaultTruncationIndex, s.leader.truncatingDefault = s.leader.lastIndex, c.Policy
 	}
 }
 

@@ -36,8 +36,10 @@ type leaderState struct {
 	// membershipIndex is the index of the last proposed membership change.
 	membershipIndex uint64
 	// defaultTruncationIndex is the index of the last truncation that the cluster's default retention proposed. The log does not order
-	// it with a replacement of that default, so it must appear to take effect at its proposal: every later barrier waits for it.
-	defaultTruncationIndex uint64
+	// it with a replacement of that default, so it must appear to take effect at its proposal: a barrier waits for it unless
+	// truncatingDefault is still current. formerTruncationIndex is that of the last one by another default.
+	defaultTruncationIndex, formerTruncationIndex uint64
+	truncatingDefault                             *api.Retention
 	// transferee is the replica that is about to lead, or 0. Proposals wait meanwhile.
 	transferee   uint64
 	damagedTicks int
