@@ -13,8 +13,7 @@ It never acknowledged those entries. It does so after 10 s with a live quorum an
 A replica that may have been rolled back is no longer confirmed by entries that it could still drop.
 A recovery fails if a replica's pending writes take more than 20 s for any other reason. No format or frame changes.
 
-**Cost.** Such a failover takes 10 s longer. As with an overwrite, the reference is stored and then dropped. If those writes fall into
-different batches, a crash between them leaves the entry with a file that is reported as damaged.
+**Cost.** Such a failover takes 10 s longer. A crash during the drop [left the entry without its file](bug-crash-during-drop-of-blocked-entry.md) until a later fix.
 
 **Not changed.** `verify` checks the stored log, so it does not count the file of a blocked write. `status` does.
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"sync/atomic"
 
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/storage/sidestore"
@@ -40,8 +39,8 @@ type Log struct {
 	recoveredSequence uint64
 	write             *Write
 	stateChanged      bool
-	// sharedCommit is the commit index of SetHardState, for the Writer. It is nil before the first addReference.
-	sharedCommit *atomic.Uint64
+	// commitTrackers has an element for each write with side files whose entries may still commit.
+	commitTrackers []*commitTracker
 }
 
 // NewLog returns an empty log for a replica that the store does not hold. Its
@@ -86,9 +85,6 @@ func (l *Log) GetHardState() (term, vote, commit uint64) {
 func (l *Log) SetHardState(term, vote, commit uint64) {
 	l.stateChanged = l.stateChanged || term != l.state.Term || vote != l.state.Vote
 	l.state.Term, l.state.Vote, l.state.Commit = term, vote, commit
-	if l.sharedCommit != nil {
-		l.sharedCommit.Store(commit)
-	}
 }
 
 // Append adds consecutive entries, and first drops every entry at or above the
@@ -151,11 +147,7 @@ func (l *Log) addReference(entry *Entry, manifest *pb.Manifest) error {
 	l.write.add(operation{kind: operationSetReference, first: uint64(len(l.write.links)), value: value})
 	l.write.links = append(l.write.links, sidestore.Link{Payload: payload, Name: name})
 	l.files = append(l.files, name)
-	if l.sharedCommit == nil {
-		l.sharedCommit = new(atomic.Uint64)
-		l.sharedCommit.Store(l.state.Commit)
-	}
-	l.write.sharedCommit = l.sharedCommit
+	l.trackCommit(entry.Index)
 	return nil
 }
 
@@ -200,6 +192,9 @@ func (l *Log) dropSuffix(first uint64) error {
 		return err
 	}
 	l.dropEntries(previous, l.last)
+	for _, tracker := range l.commitTrackers {
+		tracker.maxIndex = min(tracker.maxIndex, previous.Index)
+	}
 	l.last, l.lastTermIndex, l.lacksLastTotals = previous, 0, false
 	return nil
 }
@@ -275,7 +270,7 @@ func (l *Log) sumRecordBytes(index, recordCount uint64) (sizeBytes uint64, err e
 // since they describe committed entries; keys are the later ones.
 func (l *Log) Restore(base Position, checkpoint *pb.Checkpoint, keys []*pb.KeyRecord) {
 	l.dropEntries(l.base, l.last)
-	l.last, l.lastTermIndex = base, 0
+	l.last, l.lastTermIndex, l.commitTrackers = base, 0, nil
 	l.state.Commit = base.Index
 	l.setBase(base, base.NextOffset, 0, checkpoint)
 	for _, record := range keys {
@@ -325,6 +320,9 @@ func (l *Log) getWrite() *Write {
 
 // TakeWrite returns the changes since the last call, or nil if there are none.
 func (l *Log) TakeWrite() *Write {
+	if len(l.commitTrackers) > 0 {
+		l.publishCommit()
+	}
 	if l.stateChanged {
 		l.getWrite().setMessage(makeKey(prefixState, l.groupID), &l.state)
 		l.stateChanged = false

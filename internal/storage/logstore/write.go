@@ -33,7 +33,7 @@ type Write struct {
 	files    []sidestore.DurableFile
 	released []sidestore.FileName
 	keys     []*pb.KeyRecord
-	// sharedCommit is the log's current commit index. It is set if links is not empty.
+	// sharedCommit is the index through which the write's entries have committed. It is set if links is not empty.
 	sharedCommit *atomic.Uint64
 	// isLinked means that files is set. Writer.mutex guards it.
 	isLinked bool

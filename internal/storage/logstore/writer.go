@@ -203,7 +203,7 @@ func (w *Writer) releaseWaiting(linked []*Write) {
 // releaseGroup moves the group's waiting writes to the next batch, up to the first that is not linked or is blocked.
 func (w *Writer) releaseGroup(groupID uint64) (isBlocked bool) {
 	for queue := w.waiting[groupID]; len(queue) > 0; queue = queue[1:] {
-		if write := queue[0]; len(write.links) > 0 && (!write.isLinked || w.needsMissingFile(write, queue[1:])) {
+		if write := queue[0]; len(write.links) > 0 && (!write.isLinked || !w.resolveMissingFiles(queue)) {
 			w.waiting[groupID] = queue
 			if write.isLinked && write.blockedSignal != nil {
 				close(write.blockedSignal)
