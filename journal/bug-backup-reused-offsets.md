@@ -11,6 +11,7 @@ succeeded without `--accept-replaced`, and `prune` removed the last copy of the 
 An independent model reviewer showed that a deposed leader's overwritten records counted too. If the kept log ends before the backup's term, only its committed records count.
 The same reviewer found a right backup refused, because the node had not yet learned of version 4; its required version now decides (`node.TestCloneDescribesItsRecoveryBeforeTheNodeLearnsOfVersion4`).
 
-**Cost.** If a group has truncated saved offsets after two recoveries, or after one by an earlier release, its next backup needs `--accept-replaced`.
+**Cost.** If a group has truncated saved offsets after two recoveries, or after one by an earlier release or from a deposed leader, its next backup can need
+`--accept-replaced` (`TestBackupAcceptsATruncatedGroupAfterTwoCompleteRecoveries`, which is expected to fail).
 
 **Tests.** `sidelog.TestBackupTellsReusedOffsetsFromTruncatedRecords` and `TestBackupRefusesARecoveredGroupThatTruncatedOverwrittenRecords`.

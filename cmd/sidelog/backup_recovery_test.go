@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
 	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
+	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 // replaceWithEmptyNodes restarts the nodes without their data.
@@ -147,4 +149,28 @@ func TestBackupKeepsAGroupThatARecoveredMetaGroupDoesNotList(t *testing.T) {
 	sh.run("group", "delete", "deleted")
 	sh.run("backup", directory)
 	require.NotRegexp(t, "deleted|unneeded", sh.run("generation", "list", directory, "--generation", "4"))
+}
+
+func TestBackupAcceptsATruncatedGroupAfterTwoCompleteRecoveries(t *testing.T) {
+	t.Parallel()
+	sh, cluster := startCluster(t, devcluster.Config{})
+	directory := t.TempDir()
+	sh.run("group", "create", "g")
+	sh.withInput("saved").run("append", "g")
+	sh.run("backup", directory)
+	for range 2 {
+		waitForReplicas(t, sh, "g")
+		waitUntil(t, "the meta group has 3 voters", func() bool {
+			_, stderr, _ := sh.tryRun("recover", "meta")
+			return strings.Contains(stderr, "3 of its 3 voters")
+		})
+		replaceWithEmptyNodes(t, cluster.Nodes[1:]...)
+		sh.run("recover", "meta", "--accept-data-loss")
+		sh.run("recover", "group", "--all", "--accept-data-loss")
+	}
+	require.Equal(t, "saved\n", sh.run("read", "g"))
+	sh.run("truncate", "g", "--before", "1")
+	_, stderr, violation := sh.tryRun("backup", directory)
+	knownbug.ExpectFailure(t, "A backup can refuse a recovered group that has lost nothing", violation)
+	require.Contains(t, stderr, "may lack its records")
 }

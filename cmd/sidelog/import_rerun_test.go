@@ -251,3 +251,19 @@ func testImportDryRunOfMissingGroup(f importFixture) {
 	}, listCodes(f.runFailingImport(args...)))
 	f.requireFailure(`epoch 0, not 3`, f.buildArgs("intact --dry-run --create --epoch=3")...)
 }
+
+func TestImportAddsAnIDBesideAMovedFileOfItsName(t *testing.T) {
+	t.Parallel()
+	sh, _ := startCluster(t, devcluster.Config{})
+	f := newImportFixture(t, sh, 1)
+	f.writeFiles("m0/p=A", "m1/p=B")
+	f.requireManifestImport("AB", "m0/p", "m1/p")
+	f.writeFiles("m1/p=C")
+	f.requireImport("m0/p m1/p --job-id=j --correct="+f.root+"/m1/p", "ABC")
+	f.rename("m0", "moved")
+	f.requireManifestImport("ABC", "moved/p", "m1/p")
+	_, stderr, violation := sh.tryRun(append([]string{"import"}, f.writeManifest("manifest.csv", "moved/p", "m1/p x")...)...)
+	f.requireLog("ABC")
+	knownbug.ExpectFailure(t, "An ID for only some files of one name can put a moved one in conflict", violation)
+	require.Regexp(t, `moved/p.*has changed`, stderr)
+}
