@@ -253,3 +253,44 @@ func TestPowerLossBetweenShorteningAndUnlinkOfATable(t *testing.T) {
 		}
 	})
 }
+
+// Each skipCount fails the copy of another file, and one of them that of the MANIFEST's marker.
+func TestFailedCopyOfTablesInMemoryIsRepeated(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, n := c.createGroup(), c.nodes[2]
+		for skipCount := range 8 {
+			n.crashNode()
+			n.faults = faultfs.New(n.baseFS, 1)
+			rule := faultfs.Rule{Operations: []faultfs.Operation{faultfs.OperationCreate}, PathPattern: "*.dbtmp", Error: faultfs.ENOSPC}
+			n.setFaults(faultfs.Faults{FreeBytes: new(int64(0)), Rules: []faultfs.Rule{rule}})
+			n.openInTime(func() { n.setFaults(faultfs.Faults{}) })
+			rule.SkipCount, rule.Count = skipCount, 1
+			n.setFaults(faultfs.Faults{Rules: []faultfs.Rule{rule}})
+			time.Sleep(3 * time.Second)
+			g.appendRecords([]byte("record"))
+			g.requireRecordsOnAll(uint64(skipCount), []byte("record"))
+		}
+	}, withSmallMemTables)
+}
+
+// Commits can use the start ballast only while the tables are in memory.
+func TestStartOnANearlyFullDiskKeepsAReserveForCommits(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		c.createGroup()
+		n := c.nodes[2]
+		time.Sleep(2 * time.Second) // The node creates its ballasts.
+		n.crashNode()
+		logs, err := wal.Scan(wal.Dir{FS: n.baseFS, Dirname: n.options.Directory + "/db"})
+		require.NoError(t, err)
+		hasFile := func(name string) bool {
+			info, err := n.baseFS.Stat(n.options.Directory + "/" + name)
+			return err == nil && info.Size() > 0
+		}
+		replayedWAL := fmt.Sprintf("db/%s.log", logs[len(logs)-1].Num)
+		n.startWithFreeBytes(128 << 10)
+		time.Sleep(2 * time.Second)
+		require.True(t, hasFile(replayedWAL), "the tables moved to a disk without room for the ballast")
+		n.setFaults(faultfs.Faults{})
+		waitUntil(t, "the tables and the ballast are on the disk", func() bool { return !hasFile(replayedWAL) && hasFile("ballast") })
+	}, withSmallMemTables)
+}

@@ -142,11 +142,13 @@ func computeBallastBytes(quota, disk spaceLimit) int64 {
 	return min(quota.unitBytes/2, disk.unitBytes/2, maxBallastBytes)
 }
 
-func (a *Account) getStartBallastBytes() int64 {
+func (a *Account) getBallastBytes() int64 {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return computeBallastBytes(a.getLimitsLocked()) / 4
+	return computeBallastBytes(a.getLimitsLocked())
 }
+
+func (a *Account) getStartBallastBytes() int64 { return a.getBallastBytes() / 4 }
 
 // RestoreStartBallast takes back the room that a start needed only for a moment, before another program does.
 // The writes under the overlay can release it again.

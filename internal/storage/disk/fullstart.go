@@ -139,13 +139,16 @@ func truncateDurably(fs vfs.FS, path string, sizeBytes int64) error {
 // It may spend the ballast, because the removal of the replayed WALs returns the space.
 func (v *Volume) persistOverlay() {
 	for isRunning := true; isRunning; isRunning = wakeup.Sleep(v.ctx, persistRetryInterval) {
-		if measureInodes(v.config.FS, v.config.Directory).freeCount < v.overlay.countFiles()+openInodeCount ||
-			!v.releaseBallast(v.overlay.getRequiredBytes()+persistMarginBytes-v.space.measureFreeBytes()) {
+		missingBytes := v.overlay.getRequiredBytes() + persistMarginBytes - v.space.measureFreeBytes()
+		// Without the overlay, commits have no other reserve than the ballast, so there must be room for all of it.
+		hasRoomForBallast := v.space.ballast.measureBytes()+v.overlay.measureDeferredBytes()-missingBytes >= v.space.getBallastBytes()
+		if !hasRoomForBallast || measureInodes(v.config.FS, v.config.Directory).freeCount < v.overlay.countFiles()+openInodeCount || !v.releaseBallast(missingBytes) {
 			continue
 		}
 		switch err := v.overlay.persistFiles(); {
 		case err == nil:
 			v.config.Logger.Info("the main store's tables are on the disk again")
+			v.space.ballast.createFile(v.space.getBallastBytes())
 			v.space.fillStartBallast()
 			v.space.RequestPoll()
 			return

@@ -151,6 +151,18 @@ func (o *overlayFS) getRequiredBytes() int64 {
 	return o.sizeBytes + int64(len(o.files))*RoundUpToBlock(1)
 }
 
+// measureDeferredBytes returns the space that persistFiles frees.
+func (o *overlayFS) measureDeferredBytes() (sizeBytes int64) {
+	_, unlock := o.lock()
+	defer unlock()
+	for _, path := range o.deferredRemovals {
+		if info, err := o.FS.Stat(path); err == nil {
+			sizeBytes += info.Size()
+		}
+	}
+	return sizeBytes
+}
+
 // countFiles returns the inodes that persistFiles needs.
 func (o *overlayFS) countFiles() int64 {
 	_, unlock := o.lock()
@@ -181,7 +193,7 @@ func (o *overlayFS) persistFiles() (err error) {
 		return localfile.SyncDirectoryFS(o.FS, o.directory)
 	}
 	if err = copyFiles(false); err == nil {
-		if err = copyFiles(true); err != nil {
+		if err = copyFiles(true); err != nil && o.mayHaveNewMarker() {
 			err = fmt.Errorf("%w: %w", errOverlayUndecided, err)
 		}
 	}
@@ -205,6 +217,16 @@ func (o *overlayFS) persistFiles() (err error) {
 	o.memory, o.files = nil, nil
 	o.isActive.Store(false)
 	return nil
+}
+
+// mayHaveNewMarker is false if no marker of the overlay has its name on the disk.
+func (o *overlayFS) mayHaveNewMarker() bool {
+	for path := range o.files {
+		if _, err := o.FS.Stat(path); strings.HasPrefix(o.PathBase(path), markerPrefix) && !errors.Is(err, fs.ErrNotExist) {
+			return true
+		}
+	}
+	return false
 }
 
 // copyToDisk returns the synced copy, open for appending. The name appears only with
