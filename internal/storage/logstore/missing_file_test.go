@@ -114,3 +114,17 @@ func TestWriteThatDropsItsOwnMissingFileIsNotBlocked(t *testing.T) {
 		n.requireConsistentAfterRestart()
 	})
 }
+
+func TestMergedWritesLeaveTheFilesOfAnotherGroupAlone(t *testing.T) {
+	n := startTestNode(t)
+	n.runScript("create g1\ncreate g2\ncommit")
+	var writes []*Write
+	for _, line := range []string{"append g1 index=2 term=2 @a", "append g2 index=2 term=2 @b", "append g1 index=3 term=2 @c"} {
+		n.runCommand(line)
+		writes = append(writes, n.pending[len(n.pending)-1].write)
+	}
+	require.NoError(t, n.store.linkFiles(writes))
+	writes[0].takeChanges(writes[2])
+	require.Len(t, writes[0].files, 2)
+	require.EqualValues(t, 2, writes[1].files[0].Name().GroupID)
+}

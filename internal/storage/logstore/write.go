@@ -171,7 +171,7 @@ func (s *Store) linkFiles(writes []*Write) error {
 		return s.fail(fmt.Errorf("link %d side files: %w", len(links), err))
 	}
 	for _, write := range writes {
-		write.files, files = files[:len(write.links)], files[len(write.links):]
+		write.files, files = slices.Clip(files[:len(write.links)]), files[len(write.links):]
 	}
 	for _, link := range links {
 		link.Payload.Unpin()
