@@ -267,3 +267,17 @@ func TestImportAddsAnIDBesideAMovedFileOfItsName(t *testing.T) {
 	knownbug.ExpectFailure(t, "An ID for only some files of one name can put a moved one in conflict", violation)
 	require.Regexp(t, `moved/p.*has changed`, stderr)
 }
+
+func TestImportFindsAnAddedIDThatEqualsTheNameOfItsFile(t *testing.T) {
+	t.Parallel()
+	sh, _ := startCluster(t, devcluster.Config{})
+	f := newImportFixture(t, sh, 1)
+	f.writeFiles("m0/p=A", "m1/p=A", "m2/p=B", "copy/p=A")
+	buildArgsWithoutJob := func(rows ...string) []string {
+		return append([]string{"import"}, f.writeManifest("manifest.csv", rows...)[1:]...)
+	}
+	sh.run(buildArgsWithoutJob("m0/p", "m1/p", "m2/p")...)
+	sh.run(buildArgsWithoutJob("m0/p x", "m1/p p", "m2/p z")...)
+	sh.run(append(buildArgsWithoutJob("copy/p p"), "--skip-ambiguous")...)
+	f.requireLog("AAB")
+}

@@ -50,12 +50,19 @@ func (q ImportQuery) findCopyWithoutID(findAny keyFinder, name []byte) *pb.KeyRe
 		return saved
 	}
 	firstKey := api.FormatImportKey(q.JobID, name, q.Digest, q.File.Copy)
+	// An ID that equals its file's name may have no key of its own, so the search must find that file too.
+	isOwnName := bytes.Equal(name, q.File.Name)
+	if isOwnName {
+		q.copyCache = nil
+	}
 	if saved, isCached := q.copyCache[firstKey]; isCached {
 		return saved
 	}
 	for copyIndex := q.File.Copy; ; copyIndex++ {
 		saved := findAny(HashKey(api.FormatImportKey(q.JobID, name, q.Digest, copyIndex)))
-		if saved.GetImportFile().GetNameIsId() || q.findAddedID(findAny, saved) != nil || saved != nil && saved.Result.GetOffset() < q.minCopyOffset {
+		added := q.findAddedID(findAny, saved)
+		isTaken := added != nil && (!isOwnName || !bytes.Equal(added.ImportFile.GetName(), name))
+		if saved.GetImportFile().GetNameIsId() || isTaken || saved != nil && saved.Result.GetOffset() < q.minCopyOffset {
 			continue
 		}
 		if q.copyCache != nil {
