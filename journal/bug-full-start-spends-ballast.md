@@ -9,4 +9,8 @@ which is fatal. And the move spent the ballast even if it freed nothing; the oth
 
 **Fix.** A switch is undecided only if a new marker may exist. The tables move only if the whole ballast fits afterwards, and it is created at once.
 
+**Open.** An independent model reviewer of this fix refilled ext4 volumes every 1.5 s. After such a start, truncations spent every ballast in 3 of 5 runs, and
+in none of 5 before the fix; the next start can then hang. By reading, the tables now stay in memory longer, and meanwhile `ballast.rewrite` is not refilled and
+rewrites may spend `ballast.start`. No fix was tried, and no test shows it. The fix stays, because the former stall needed only one refill.
+
 **Tests.** `node.TestFailedCopyOfTablesInMemoryIsRepeated` and `TestStartOnANearlyFullDiskKeepsAReserveForCommits`.
