@@ -220,3 +220,17 @@ func (f *fixture) listSettings(group *client.Group, address string) map[string]a
 	}
 	return settings
 }
+
+func TestDelayedDeletionUndoesNoLaterImportThatCreatesGroups(t *testing.T) {
+	f := newFixture(t, devtest.StartCluster(t, devcluster.Config{NodeCount: 3}))
+	group := f.createGroup()
+	recorder := &requestRecorder{method: api.Cluster_DeleteGroup_FullMethodName, isWithheld: true}
+	require.Error(t, f.openRecordedGroup(recorder, group.Name()).Delete(f.ctx, true))
+	_, err := f.client.Import(f.ctx, []client.ImportFile{{GroupName: group.Name(), Path: "delayed_test.go"}}, client.ImportOptions{CreateGroups: true})
+	require.NoError(t, err)
+
+	recorder.sendAttempts()
+	_, violation := group.GetStatus(f.ctx, client.ReadOptions{})
+	knownbug.ExpectFailure(t, "A timed-out deletion can remove a group after a later import or restore", violation)
+	require.Equal(t, api.Code_CODE_GROUP_NOT_FOUND, api.GetCode(violation))
+}

@@ -11,6 +11,6 @@ which is fatal. And the move spent the ballast even if it freed nothing; the oth
 
 **Open.** An independent model reviewer of this fix refilled ext4 volumes every 1.5 s. After such a start, truncations spent every ballast in 3 of 5 runs, and
 in none of 5 before the fix; the next start can then hang. By reading, the tables now stay in memory longer, and meanwhile `ballast.rewrite` is not refilled and
-rewrites may spend `ballast.start`. No fix was tried, and no test shows it. The fix stays, because the former stall needed only one refill.
+rewrites may spend `ballast.start`. No fix was tried; `TestRewriteAfterAStartOnAFullDiskLeavesTheStartBallast` shows the latter, and is expected to fail. The fix stays, because the former stall needed only one refill.
 
 **Tests.** `node.TestFailedCopyOfTablesInMemoryIsRepeated` and `TestStartOnANearlyFullDiskKeepsAReserveForCommits`.

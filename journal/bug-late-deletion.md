@@ -13,3 +13,6 @@ such a group also commits the version in the group's own log. The table of chang
 can starve a deletion. Deletions are ordered only from cluster version 4. An HTTP `DELETE` names no version, so it begins when its node has read one.
 
 **Tests.** `TestDelayedDeletionUndoesNoLaterCreation`, `TestCreationSupersedesSealInFlight`, `TestDelayedMoveUndoesNoLaterMove`.
+
+**Open.** An independent model reviewer of this fix showed that `import --create` and `restore` create only missing groups, and so supersede no deletion.
+No fix was tried. `client.TestDelayedDeletionUndoesNoLaterImportThatCreatesGroups` is expected to fail.

@@ -18,6 +18,7 @@ import (
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
+	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 const inlineRecordBytes = 128 << 10
@@ -292,5 +293,34 @@ func TestStartOnANearlyFullDiskKeepsAReserveForCommits(t *testing.T) {
 		require.True(t, hasFile(replayedWAL), "the tables moved to a disk without room for the ballast")
 		n.setFaults(faultfs.Faults{})
 		waitUntil(t, "the tables and the ballast are on the disk", func() bool { return !hasFile(replayedWAL) && hasFile("ballast") })
+	}, withSmallMemTables)
+}
+
+func TestRewriteAfterAStartOnAFullDiskLeavesTheStartBallast(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		c.createGroup()
+		n := c.nodes[2]
+		time.Sleep(2 * time.Second) // The node creates its ballasts.
+		n.crashNode()
+		n.startWithFreeBytes(0)
+		defer n.setFaults(faultfs.Faults{})
+		hasStartBallast := func() bool {
+			info, err := n.baseFS.Stat(n.options.Directory + "/ballast.start")
+			return err == nil && info.Size() > 0
+		}
+		require.True(t, hasStartBallast())
+		// These bytes stand for the rewrites whose freed space another program has taken.
+		survivors, err := n.files.MainStoreFS().Create(n.options.Directory+"/db/"+disk.SegmentPrefix+"99999999.data", disk.SurvivorCategory)
+		require.NoError(t, err)
+		defer survivors.Close()
+		for err == nil {
+			_, err = survivors.Write(make([]byte, 64<<10))
+		}
+		require.True(t, disk.IsFull(err), "error: %v", err)
+		var violation error
+		if !hasStartBallast() {
+			violation = fmt.Errorf("rewrites have spent all of %s/ballast.start", n.options.Directory)
+		}
+		knownbug.ExpectFailure(t, "After a start on a full disk, truncations can spend the next start's reserve", violation)
 	}, withSmallMemTables)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
+	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 // stageWithMissingFile stages data on leader, and removes the staged file of follower.
@@ -338,5 +339,27 @@ func TestBlockedEntryDoesNotConfirmARolledBackReplica(t *testing.T) {
 		g.requireNoLeader(lagging, rolledBack)
 		holder.start()
 		g.requireRecordsOnAll(0, data)
+	})
+}
+
+func TestCheckCountsAFileMissingAtItsLink(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, leader, follower := c.createGroup(), c.nodes[0], c.nodes[2]
+		c.nodes[1].stop()
+		commit := g.stageWithMissingFile(leader, follower, generateData(1, payloadBytes))
+		stalledReads := faultfs.Rule{Operations: []faultfs.Operation{faultfs.OperationRead}, PathPattern: fmt.Sprintf("side/g%d-*", g.id), Stall: true}
+		leader.setFaults(faultfs.Faults{Rules: []faultfs.Rule{stalledReads}})
+		committed := make(chan error, 1)
+		go func() { committed <- commit() }()
+		time.Sleep(time.Second)
+		check, err := follower.CheckReplica(t.Context(), g.id, 0, 0)
+		leader.setFaults(faultfs.Faults{})
+		t.Logf("the commit, whose outcome may be unknown, returned %v", <-committed)
+		require.NoError(t, err)
+		var violation error
+		if check.DanglingCount+check.DamagedCount == 0 {
+			violation = fmt.Errorf("the check of group %d reports no missing file", g.id)
+		}
+		knownbug.ExpectFailure(t, "A verification does not count a side file that is missing at its commit", violation)
 	})
 }
