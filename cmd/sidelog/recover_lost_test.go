@@ -211,7 +211,7 @@ func TestSecondMetaRecoveryFromLostStoresKeepsTheGroupsOfTheFirst(t *testing.T) 
 	}
 	devtest.StartNodes(t, cluster.Nodes...)
 
-	require.Equal(t, generation+1, runJSON[api.RecoverMetaResponse](sh, "recover", "meta", "--accept-data-loss").Generation)
+	require.Greater(t, runJSON[api.RecoverMetaResponse](sh, "recover", "meta", "--accept-data-loss").Generation, generation)
 	sh.run("recover", "group", "--all", "--accept-data-loss")
 	require.Equal(t, "kept\n", sh.run("read", "g"))
 }

@@ -177,16 +177,11 @@ func TestRecoverFromOneOfThreeNodes(t *testing.T) {
 	waitForReplicas(t, sh, "b")
 	sh.requireFailure("needs no recovery: 3 of its 3 voters", "recover", "meta", "--accept-data-loss")
 
-	var storeIDs []string
-	for _, node := range cluster.Nodes {
-		storeIDs = append(storeIDs, runJSON[livenessOutput](sh, "node", "status", node.Address).StoreID)
-	}
-	expectedGeneration := 1 + slices.Index(slices.Sorted(slices.Values(storeIDs)), storeIDs[0])
-
 	replaced := cluster.Nodes[1:]
 	devtest.KillNodes(t, replaced...)
 	sh.requireFailure("nothing was changed", "recover", "meta")
-	require.EqualValues(t, expectedGeneration, runJSON[api.RecoverMetaResponse](sh, "recover", "meta", "--accept-data-loss").Generation)
+	generation := runJSON[api.RecoverMetaResponse](sh, "recover", "meta", "--accept-data-loss").Generation
+	require.Positive(t, generation)
 	sh.requireFailure("needs no recovery", "recover", "meta", "--accept-data-loss")
 	sh.requireFailure("needs 3 live nodes", "recover", "group", "a", "--accept-data-loss")
 	require.NoError(t, cluster.Nodes[0].Restart(t.Context()))

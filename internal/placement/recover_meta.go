@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/milvale/sidelog/api"
@@ -28,6 +29,13 @@ import (
 // maxRecoveryReservations is the number of stores, those with the lowest IDs,
 // on which concurrent recoveries exclude each other.
 const maxRecoveryReservations = 16
+
+const (
+	// maxExactGeneration is the last generation whose group IDs are exact in a float64, which many JSON readers use.
+	maxExactGeneration = 1<<53/catalog.GenerationStride - 1
+	// generationStepDivisor limits a recovery to an eighth of the generations that are left up to maxExactGeneration.
+	generationStepDivisor = 8
+)
 
 func (s *Service) getGeneration() uint64 {
 	s.mu.Lock()
@@ -170,15 +178,21 @@ func (v survey) checkMajorityLost() error {
 	return checkMajorityLost(catalog.MetaGroupName, replicas)
 }
 
-// computeGenerationStep returns the position, from 1, of the first reachable store among the known ones. Recoveries that
-// cannot reach each other therefore start different generations, and the later generation adopts the other's groups when they meet.
-func (v survey) computeGenerationStep() uint64 {
+// chooseGeneration returns a generation above latest that a recovery on other stores is unlikely to choose. If both know the same stores,
+// the remainders differ, because they are the indexes of the first reachable ones. Otherwise only the random quotient separates them.
+func (v survey) chooseGeneration(latest uint64, getRandom func(limit uint64) uint64) uint64 {
 	known := map[uint64]string{}
-	for _, node := range v.nodes {
+	for storeID, node := range v.nodes {
 		maps.Copy(known, node.KnownAddresses)
+		known[storeID] = node.Address
 	}
-	index := slices.IndexFunc(slices.Sorted(maps.Keys(known)), func(storeID uint64) bool { return v.nodes[storeID] != nil })
-	return uint64(max(index, 0)) + 1
+	storeCount := uint64(max(1, len(known)))
+	index := uint64(max(0, slices.IndexFunc(slices.Sorted(maps.Keys(known)), func(storeID uint64) bool { return v.nodes[storeID] != nil })))
+	maxStep := (maxExactGeneration - min(latest, maxExactGeneration)) / generationStepDivisor
+	if maxStep < storeCount {
+		return latest + 1 + index
+	}
+	return latest + 1 + (index+storeCount-latest%storeCount)%storeCount + storeCount*getRandom(maxStep/storeCount)
 }
 
 // startGeneration starts a generation above those that the nodes know, and those that issued formerGroups.
@@ -194,7 +208,7 @@ func (s *Service) startGeneration(ctx context.Context, surveyed survey, formerGr
 	for _, config := range formerGroups {
 		generation = max(generation, catalog.GetGeneration(config.GroupId))
 	}
-	generation += surveyed.computeGenerationStep()
+	generation = surveyed.chooseGeneration(generation, rand.Uint64N)
 	addresses, reachable := map[uint64]string{}, map[uint64]string{}
 	for _, node := range nodes {
 		maps.Copy(addresses, node.KnownAddresses)
