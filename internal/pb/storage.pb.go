@@ -221,8 +221,10 @@ type Descriptor struct {
 	Index uint64 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
 	// The learner that was a voter until MembershipChange.replaced_store_id named it, or 0. It needs cluster version 4.
 	DemotedStoreId uint64 `protobuf:"fixed64,10,opt,name=demoted_store_id,json=demotedStoreId,proto3" json:"demoted_store_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The groups that recoveries have replaced to make this one, oldest first. It needs cluster version 4.
+	AncestorGroupIds []uint64 `protobuf:"varint,11,rep,packed,name=ancestor_group_ids,json=ancestorGroupIds,proto3" json:"ancestor_group_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Descriptor) Reset() {
@@ -295,6 +297,13 @@ func (x *Descriptor) GetDemotedStoreId() uint64 {
 		return x.DemotedStoreId
 	}
 	return 0
+}
+
+func (x *Descriptor) GetAncestorGroupIds() []uint64 {
+	if x != nil {
+		return x.AncestorGroupIds
+	}
+	return nil
 }
 
 type MembershipChange struct {
@@ -2804,7 +2813,7 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x18\n" +
-	"\alearner\x18\x03 \x01(\bR\alearner\"\xd7\x01\n" +
+	"\alearner\x18\x03 \x01(\bR\alearner\"\x85\x02\n" +
 	"\n" +
 	"Descriptor\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x12\n" +
@@ -2813,7 +2822,8 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\x0fnext_replica_id\x18\x04 \x01(\x04R\rnextReplicaId\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\x04R\x05index\x12(\n" +
 	"\x10demoted_store_id\x18\n" +
-	" \x01(\x06R\x0edemotedStoreId\"\x82\x02\n" +
+	" \x01(\x06R\x0edemotedStoreId\x12,\n" +
+	"\x12ancestor_group_ids\x18\v \x03(\x04R\x10ancestorGroupIds\"\x82\x02\n" +
 	"\x10MembershipChange\x12;\n" +
 	"\x04kind\x18\x01 \x01(\x0e2'.sidelog.internal.MembershipChange.KindR\x04kind\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12)\n" +

@@ -116,6 +116,7 @@ func (c *Controller) BeginRecovery(formerID, storeID uint64) (*pb.Descriptor, er
 	config := catalog.NewDescriptor(c.nextGroupID, c.groups[formerID].config.Name, []uint64{storeID})
 	// Only replicas of an initial configuration are created empty.
 	config.Index = catalog.InitialIndex + 1
+	config.AncestorGroupIds = append(slices.Clone(c.groups[formerID].config.AncestorGroupIds), formerID)
 	c.reservedIDs[config.GroupId] = true
 	c.nextGroupID++
 	c.mutation.NextGroupId = c.nextGroupID
@@ -226,6 +227,7 @@ func (c *Controller) adoptGroup(replica *pb.ReplicaSummary, clusterVersion uint3
 		c.observeDeletion(groupID)
 		return
 	}
+	c.freeNameOfAncestor(config)
 	if c.groupsByName[config.Name] != nil && clusterVersion >= pb.ClusterVersion2 {
 		config = config.WithName(config.GetDisplacedName())
 	}

@@ -177,11 +177,26 @@ func (c *Controller) retireIfReplaced(g *group) {
 		return
 	}
 	if pb.ParseDisplacedName(g.config.Name) != g.id {
-		delete(c.groupsByName, g.config.Name)
-		g.config = g.config.WithName(c.chooseDisplacedName(g.config))
-		c.groupsByName[g.config.Name], c.dirtyGroups[g.id] = g, g
+		c.displaceGroup(g)
 	}
 	c.retireGroup(g)
+}
+
+// displaceGroup gives g a displaced name other than its present name.
+func (c *Controller) displaceGroup(g *group) {
+	name := c.chooseDisplacedName(g.config)
+	delete(c.groupsByName, g.config.Name)
+	g.config = g.config.WithName(name)
+	c.groupsByName[name], c.dirtyGroups[g.id] = g, g
+}
+
+// freeNameOfAncestor takes the name of config from a group that it has replaced. The stores with that group's tombstones may report
+// later, or never. A configuration with one member proves nothing, because an interrupted recovery leaves one too.
+func (c *Controller) freeNameOfAncestor(config *pb.Descriptor) {
+	if g := c.groupsByName[config.Name]; g != nil && len(config.Members) > 1 && slices.Contains(config.AncestorGroupIds, g.id) {
+		c.displaceGroup(g)
+		c.observeReplacement(g.id)
+	}
 }
 
 // retireGroup accepts a nil g.

@@ -1,7 +1,6 @@
 package control
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/metapb"
-	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 // newReplacementFixture returns the configuration of a group on the stores 1 to 3, at cluster version 4.
@@ -170,20 +168,53 @@ func TestRecoveredCatalogListsAReplacedGroupUnderAFreeDisplacedName(t *testing.T
 	}
 }
 
-func TestSuccessorKeepsItsNameIfItIsReportedBeforeTheTombstoneOfItsPredecessor(t *testing.T) {
-	f, stores := newRecoveryFixture(catalog.NewMetaDescriptor(3, 1)), []uint64{1, 2, 3}
+// recoverInOtherGeneration returns the configuration, on the stores 1 to 3, that recoveryCount recoveries in generation 1 make of former.
+func recoverInOtherGeneration(t *testing.T, former *pb.Descriptor, recoveryCount int) *pb.Descriptor {
+	f, groupID := newRecoveryFixture(catalog.NewMetaDescriptor(1, 1)), former.GroupId
 	f.activeVersion = pb.ClusterVersion4
-	former, successor := catalog.NewDescriptor(2, "g", stores), catalog.NewDescriptor(catalog.GenerationStride, "g", stores)
 	f.reportReplicas(1, former)
-	f.stores[2].status.ClusterVersion = pb.ClusterVersion4
-	f.observeReplica(f.stores[2], &pb.ReplicaSummary{Group: successor, ReplicaId: 2})
-	f.observeReplacement(former.GroupId)
-	f.reportReplicas(3, successor)
-	var violation error
-	if name := f.committed.Groups[successor.GroupId].Config.Name; name != "g" {
-		violation = fmt.Errorf("the recovered group is listed as %q", name)
+	for range recoveryCount {
+		groupID = f.replaceGroup(t, groupID, 10)
 	}
-	knownbug.ExpectFailure(t, "A node that returns with an abandoned meta recovery can rename recovered groups", violation)
+	successor := f.GetConfig(groupID).CloneVT()
+	successor.Members, successor.NextReplicaId = former.Members, former.NextReplicaId
+	return successor
+}
+
+// adoptInOrder returns the catalog of generation 3 after the reports of former and then of successor.
+func adoptInOrder(former, successor *pb.Descriptor) *recoveryFixture {
+	f := newRecoveryFixture(catalog.NewMetaDescriptor(3, 1))
+	f.activeVersion = pb.ClusterVersion4
+	f.reportReplicas(2, former)
+	f.stores[1].status.ClusterVersion = pb.ClusterVersion4
+	f.observeReplica(f.stores[1], &pb.ReplicaSummary{Group: successor, ReplicaId: 1})
+	f.reportReplicas(1, successor)
+	return f
+}
+
+func TestSuccessorKeepsItsNameIfItIsReportedBeforeTheTombstoneOfItsPredecessor(t *testing.T) {
+	for name, displacedName := range map[string]string{"g": "g.displaced-2", "g.displaced-2": "g.2.displaced-2"} {
+		for _, recoveryCount := range []int{1, 3} {
+			former := catalog.NewDescriptor(2, name, []uint64{1, 2, 3})
+			successor := recoverInOtherGeneration(t, former, recoveryCount)
+			f := adoptInOrder(former, successor)
+			for _, step := range []func(){func() {}, f.changeLeader, func() { f.observeReplacement(former.GroupId) }} {
+				step()
+				f.reportReplicas(3, successor)
+				require.Equal(t, successor.GroupId, f.committed.FindGroup(name).GetConfig().GetGroupId())
+				require.True(t, f.committed.FindGroup(displacedName).GetIsRetired())
+			}
+		}
+	}
+}
+
+func TestCopyOfAnInterruptedRecoveryDoesNotTakeTheNameOfAListedGroup(t *testing.T) {
+	former := catalog.NewDescriptor(2, "g", []uint64{1, 2, 3})
+	interrupted := recoverInOtherGeneration(t, former, 1)
+	interrupted.Members = interrupted.Members[:1]
+	listed := adoptInOrder(former, interrupted).committed.FindGroup("g")
+	require.Equal(t, former.GroupId, listed.Config.GroupId)
+	require.False(t, listed.IsRetired)
 }
 
 func TestLostStoreOutsideTheRecordedConfigurationIsKeptUntilItsScan(t *testing.T) {
