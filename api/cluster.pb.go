@@ -2072,9 +2072,15 @@ type RecoverGroupRequest struct {
 	// Drops the records from this offset on, and the commands that follow them.
 	BeforeOffset *uint64 `protobuf:"varint,4,opt,name=before_offset,json=beforeOffset,proto3,oneof" json:"before_offset,omitempty"`
 	// Accepts placeholders for lost records between the kept ones.
-	FillLost      bool `protobuf:"varint,5,opt,name=fill_lost,json=fillLost,proto3" json:"fill_lost,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FillLost bool `protobuf:"varint,5,opt,name=fill_lost,json=fillLost,proto3" json:"fill_lost,omitempty"`
+	// Accepts intact entries that a leader may have overwritten. They are kept as unverified_offsets,
+	// or count as lost if their offsets contradict those of the later entries.
+	AcceptUnverified bool `protobuf:"varint,6,opt,name=accept_unverified,json=acceptUnverified,proto3" json:"accept_unverified,omitempty"`
+	// Like accept_data_loss, but a meta leader that cannot fence the former group, as before cluster
+	// version 4, ignores it and returns a preview. Such a leader can replace a healthy group.
+	AcceptDataLossIfFenced bool `protobuf:"varint,7,opt,name=accept_data_loss_if_fenced,json=acceptDataLossIfFenced,proto3" json:"accept_data_loss_if_fenced,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *RecoverGroupRequest) Reset() {
@@ -2138,6 +2144,20 @@ func (x *RecoverGroupRequest) GetBeforeOffset() uint64 {
 func (x *RecoverGroupRequest) GetFillLost() bool {
 	if x != nil {
 		return x.FillLost
+	}
+	return false
+}
+
+func (x *RecoverGroupRequest) GetAcceptUnverified() bool {
+	if x != nil {
+		return x.AcceptUnverified
+	}
+	return false
+}
+
+func (x *RecoverGroupRequest) GetAcceptDataLossIfFenced() bool {
+	if x != nil {
+		return x.AcceptDataLossIfFenced
 	}
 	return false
 }
@@ -2765,13 +2785,15 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\verror_count\x18\v \x01(\x04R\n" +
 	"errorCount\x12\x16\n" +
 	"\x06errors\x18\f \x03(\tR\x06errors\x122\n" +
-	"\x15lagging_replica_count\x18\r \x01(\x04R\x13laggingReplicaCount\"\xc9\x01\n" +
+	"\x15lagging_replica_count\x18\r \x01(\x04R\x13laggingReplicaCount\"\xb2\x02\n" +
 	"\x13RecoverGroupRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12(\n" +
 	"\x10accept_data_loss\x18\x03 \x01(\bR\x0eacceptDataLoss\x12(\n" +
 	"\rbefore_offset\x18\x04 \x01(\x04H\x00R\fbeforeOffset\x88\x01\x01\x12\x1b\n" +
-	"\tfill_lost\x18\x05 \x01(\bR\bfillLostB\x10\n" +
+	"\tfill_lost\x18\x05 \x01(\bR\bfillLost\x12+\n" +
+	"\x11accept_unverified\x18\x06 \x01(\bR\x10acceptUnverified\x12:\n" +
+	"\x1aaccept_data_loss_if_fenced\x18\a \x01(\bR\x16acceptDataLossIfFencedB\x10\n" +
 	"\x0e_before_offset\"\xa4\x03\n" +
 	"\x14RecoverGroupResponse\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12&\n" +

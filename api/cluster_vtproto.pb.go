@@ -603,6 +603,8 @@ func (m *RecoverGroupRequest) CloneVT() *RecoverGroupRequest {
 	r.GroupId = m.GroupId
 	r.AcceptDataLoss = m.AcceptDataLoss
 	r.FillLost = m.FillLost
+	r.AcceptUnverified = m.AcceptUnverified
+	r.AcceptDataLossIfFenced = m.AcceptDataLossIfFenced
 	if rhs := m.BeforeOffset; rhs != nil {
 		tmpVal := *rhs
 		r.BeforeOffset = &tmpVal
@@ -1649,6 +1651,12 @@ func (this *RecoverGroupRequest) EqualVT(that *RecoverGroupRequest) bool {
 		return false
 	}
 	if this.FillLost != that.FillLost {
+		return false
+	}
+	if this.AcceptUnverified != that.AcceptUnverified {
+		return false
+	}
+	if this.AcceptDataLossIfFenced != that.AcceptDataLossIfFenced {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3632,6 +3640,26 @@ func (m *RecoverGroupRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptDataLossIfFenced {
+		i--
+		if m.AcceptDataLossIfFenced {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.AcceptUnverified {
+		i--
+		if m.AcceptUnverified {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.FillLost {
 		i--
 		if m.FillLost {
@@ -4766,6 +4794,12 @@ func (m *RecoverGroupRequest) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.BeforeOffset))
 	}
 	if m.FillLost {
+		n += 2
+	}
+	if m.AcceptUnverified {
+		n += 2
+	}
+	if m.AcceptDataLossIfFenced {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -9298,6 +9332,46 @@ func (m *RecoverGroupRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FillLost = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptUnverified", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptUnverified = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptDataLossIfFenced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptDataLossIfFenced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14727,6 +14801,46 @@ func (m *RecoverGroupRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.FillLost = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptUnverified", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptUnverified = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptDataLossIfFenced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptDataLossIfFenced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

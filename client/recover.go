@@ -8,9 +8,17 @@ import (
 
 // RecoverGroup replaces a group that has lost its majority for good with a group
 // of the same name and a new ID. It can lose acknowledged records. Handles of
-// the former group fail from then on.
+// the former group fail from then on. It needs cluster version 4.
 func (c *Client) RecoverGroup(ctx context.Context, request *api.RecoverGroupRequest) (*api.RecoverGroupResponse, error) {
-	return callCluster(ctx, c, c.newAnyNodeRouter(), api.ClusterClient.RecoverGroup, request)
+	if request.GetAcceptDataLoss() {
+		request = request.CloneVT()
+		request.AcceptDataLoss, request.AcceptDataLossIfFenced = false, true
+	}
+	response, err := callCluster(ctx, c, c.newAnyNodeRouter(), api.ClusterClient.RecoverGroup, request)
+	if err == nil && request.GetAcceptDataLossIfFenced() && response.GroupId == 0 {
+		return nil, api.Refusedf(api.Code_CODE_UPGRADE_REQUIRED, "a recovery needs cluster version 4, and the meta leader runs an earlier release: upgrade the nodes first")
+	}
+	return response, err
 }
 
 // RecoverMeta rebuilds a meta group that has lost its majority for good.

@@ -21,6 +21,9 @@ func TestRecoverGroupRequiresTheEndOfAnUpgrade(t *testing.T) {
 	unrelated, err := cluster.AddNode(t.Context())
 	require.NoError(t, err)
 	devtest.KillNodes(t, unrelated, lost[0], lost[1])
+	formerID := sh.listGroupIDs()["g"]
+	sh.requireFailure("the meta leader runs an earlier release", "recover", "group", "g", "--accept-data-loss")
+	require.Equal(t, formerID, sh.listGroupIDs()["g"])
 	for _, node := range remaining {
 		require.NoError(t, node.Stop())
 		node.Command[0] = devtest.GetBinary(t)

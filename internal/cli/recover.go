@@ -35,14 +35,14 @@ func newRecoverCommand(options *globalOptions) *cobra.Command {
 }
 
 func newRecoverGroupCommand(options *globalOptions) *cobra.Command {
-	var isAll, acceptDataLoss, fillLost bool
+	var isAll, acceptDataLoss, acceptUnverified, fillLost bool
 	var beforeOffset uint64
 	command := &cobra.Command{
 		Use:   "group {NAME... | --all}",
 		Short: "Replace groups with what their reachable replicas and lost stores hold, under new IDs",
 		Args:  requireArgs(0, math.MaxInt),
 		RunE: func(command *cobra.Command, names []string) error {
-			template := &api.RecoverGroupRequest{AcceptDataLoss: acceptDataLoss, FillLost: fillLost}
+			template := &api.RecoverGroupRequest{AcceptDataLoss: acceptDataLoss, AcceptUnverified: acceptUnverified, FillLost: fillLost}
 			if command.Flags().Changed("before-offset") {
 				template.BeforeOffset = &beforeOffset
 			}
@@ -61,6 +61,7 @@ func newRecoverGroupCommand(options *globalOptions) *cobra.Command {
 	command.Flags().BoolVar(&isAll, "all", false, "recover every group that has no working majority")
 	command.Flags().BoolVar(&acceptDataLoss, acceptDataLossFlag, false, "perform the recovery; without it the command only shows what would be kept")
 	command.Flags().BoolVar(&fillLost, "fill-lost", false, "put an empty record at the offset of each record that has no intact copy, and keep the later ones")
+	command.Flags().BoolVar(&acceptUnverified, "accept-unverified", false, "continue although a leader may have overwritten some of the intact records")
 	command.Flags().Uint64Var(&beforeOffset, "before-offset", 0, "keep only the records below this `offset`, such as that of a damaged one")
 	return command
 }
@@ -155,6 +156,9 @@ func describeRecovery(result *api.RecoverGroupResponse) string {
 	}
 	if unverified := result.UnverifiedOffsets; unverified != nil {
 		text += fmt.Sprintf("; the records and commands at offsets [%d, %d) cannot be verified, and may differ from the acknowledged ones", unverified.FirstOffset, unverified.NextOffset)
+		if result.GroupId == 0 {
+			text += ", so it needs --accept-unverified"
+		}
 	}
 	if result.LostEntryCount > 0 {
 		text += fmt.Sprintf("; %d lost entries may have changed its cursors, epoch, seal or retention", result.LostEntryCount)

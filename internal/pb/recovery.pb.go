@@ -377,9 +377,11 @@ type CloneRequest struct {
 	// As in sidelog.v1.RecoverGroupRequest.
 	BeforeOffset *uint64 `protobuf:"varint,3,opt,name=before_offset,json=beforeOffset,proto3,oneof" json:"before_offset,omitempty"`
 	// As in sidelog.v1.RecoverGroupRequest.
-	FillLost      bool `protobuf:"varint,4,opt,name=fill_lost,json=fillLost,proto3" json:"fill_lost,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FillLost bool `protobuf:"varint,4,opt,name=fill_lost,json=fillLost,proto3" json:"fill_lost,omitempty"`
+	// As in sidelog.v1.RecoverGroupRequest.
+	AcceptUnverified bool `protobuf:"varint,5,opt,name=accept_unverified,json=acceptUnverified,proto3" json:"accept_unverified,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CloneRequest) Reset() {
@@ -436,6 +438,13 @@ func (x *CloneRequest) GetBeforeOffset() uint64 {
 func (x *CloneRequest) GetFillLost() bool {
 	if x != nil {
 		return x.FillLost
+	}
+	return false
+}
+
+func (x *CloneRequest) GetAcceptUnverified() bool {
+	if x != nil {
+		return x.AcceptUnverified
 	}
 	return false
 }
@@ -593,12 +602,13 @@ const file_internal_pb_recovery_proto_rawDesc = "" +
 	"\x05chunk\x18\x05 \x01(\fR\x05chunk\x1a9\n" +
 	"\vStoredEntry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xc3\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xf0\x01\n" +
 	"\fCloneRequest\x12&\n" +
 	"\x0fsource_group_id\x18\x01 \x01(\x04R\rsourceGroupId\x122\n" +
 	"\x05group\x18\x02 \x01(\v2\x1c.sidelog.internal.DescriptorR\x05group\x12(\n" +
 	"\rbefore_offset\x18\x03 \x01(\x04H\x00R\fbeforeOffset\x88\x01\x01\x12\x1b\n" +
-	"\tfill_lost\x18\x04 \x01(\bR\bfillLostB\x10\n" +
+	"\tfill_lost\x18\x04 \x01(\bR\bfillLost\x12+\n" +
+	"\x11accept_unverified\x18\x05 \x01(\bR\x10acceptUnverifiedB\x10\n" +
 	"\x0e_before_offsetB(Z&github.com/milvale/sidelog/internal/pbb\x06proto3"
 
 var (

@@ -200,6 +200,7 @@ func (m *CloneRequest) CloneVT() *CloneRequest {
 	r.SourceGroupId = m.SourceGroupId
 	r.Group = m.Group.CloneVT()
 	r.FillLost = m.FillLost
+	r.AcceptUnverified = m.AcceptUnverified
 	if rhs := m.BeforeOffset; rhs != nil {
 		tmpVal := *rhs
 		r.BeforeOffset = &tmpVal
@@ -504,6 +505,9 @@ func (this *CloneRequest) EqualVT(that *CloneRequest) bool {
 		return false
 	}
 	if this.FillLost != that.FillLost {
+		return false
+	}
+	if this.AcceptUnverified != that.AcceptUnverified {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -958,6 +962,16 @@ func (m *CloneRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptUnverified {
+		i--
+		if m.AcceptUnverified {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.FillLost {
 		i--
 		if m.FillLost {
@@ -1188,6 +1202,9 @@ func (m *CloneRequest) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.BeforeOffset))
 	}
 	if m.FillLost {
+		n += 2
+	}
+	if m.AcceptUnverified {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2328,6 +2345,26 @@ func (m *CloneRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FillLost = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptUnverified", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptUnverified = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3478,6 +3515,26 @@ func (m *CloneRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.FillLost = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptUnverified", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptUnverified = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -35,6 +35,10 @@ func (l *leader) recoverGroup(ctx context.Context, request *api.RecoverGroupRequ
 	if err := l.prepare(ctx); err != nil {
 		return nil, err
 	}
+	if request.AcceptDataLossIfFenced {
+		request = request.CloneVT() // A retry may forward the original to a leader of an earlier release.
+		request.AcceptDataLoss = true
+	}
 	var former *pb.Descriptor
 	var committedID uint64
 	var sourceIDs []uint64
@@ -70,7 +74,7 @@ func (l *leader) recoverGroup(ctx context.Context, request *api.RecoverGroupRequ
 	if err != nil {
 		return nil, err
 	}
-	recovery.Clone.BeforeOffset, recovery.Clone.FillLost = request.BeforeOffset, request.FillLost
+	recovery.Clone.BeforeOffset, recovery.Clone.FillLost, recovery.Clone.AcceptUnverified = request.BeforeOffset, request.FillLost, request.AcceptUnverified
 	source := recovery.SourceAddresses[recovery.Recipient.StoreId]
 	var response *api.RecoverGroupResponse
 	if request.AcceptDataLoss {

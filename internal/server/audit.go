@@ -18,7 +18,7 @@ func isDestructive(request any) bool {
 	case *api.CommandRequest:
 		return request.GetSetCursor() == nil && request.GetRestore() == nil
 	case *api.RecoverGroupRequest:
-		return request.AcceptDataLoss
+		return request.AcceptDataLoss || request.AcceptDataLossIfFenced
 	case *api.RecoverMetaRequest:
 		return request.AcceptDataLoss
 	case *api.DeleteGroupRequest, *api.SetReplicaCountRequest, *api.Retention, *api.SetNodeStateRequest, *api.RevokedCertificate,

@@ -62,13 +62,18 @@ func (s Sources) Merge(ctx context.Context, log *pb.LogCopy, request *pb.CloneRe
 	if err != nil {
 		return Result{}, err
 	}
+	var omitted *api.OffsetRange
 	err = s.visitEntries(ctx, log, func(entry *logstore.Entry, isVerified bool) error {
 		if !isVerified && hasConflict {
+			omitted = extendRange(omitted, computePreviousPosition(entry).NextOffset, entry.NextOffset)
 			return nil // Any of them may be an overwritten one, so all count as lost.
 		}
 		return m.addEntry(ctx, entry, isVerified)
 	})
 	if err != nil && !errors.Is(err, errEndOfLog) {
+		return Result{}, err
+	}
+	if err := m.checkVerified(omitted); err != nil {
 		return Result{}, err
 	}
 	if m.last.Index == 0 && log.Base == nil {
@@ -80,6 +85,28 @@ func (s Sources) Merge(ctx context.Context, log *pb.LogCopy, request *pb.CloneRe
 	}
 	m.finishState()
 	return m.Result, s.visitKeys(ctx, m.addKey)
+}
+
+// checkVerified refuses to decide on intact entries that a leader may have overwritten. To keep one can show a record that was never
+// acknowledged, and to omit it can destroy the only copy of one that was. omitted spans those that were not kept, or is nil. A preview passes.
+func (m *merger) checkVerified(omitted *api.OffsetRange) error {
+	offsets, effect := m.Report.UnverifiedOffsets, "keeps them"
+	if omitted != nil {
+		offsets, effect = omitted, "counts them as lost, because their offsets contradict the later entries"
+	}
+	if offsets == nil || m.request.AcceptUnverified || m.request.Group == nil {
+		return nil
+	}
+	return api.Refusedf(api.Code_CODE_DAMAGED, "a leader may have overwritten the records or commands at offsets [%d, %d), and no reachable node has an intact list of "+
+		"their terms; start any other node that had the group, or pass accept_unverified, which %s", offsets.FirstOffset, offsets.NextOffset, effect)
+}
+
+// extendRange returns the smallest range that covers offsets, which may be nil, and [firstOffset, nextOffset).
+func extendRange(offsets *api.OffsetRange, firstOffset, nextOffset uint64) *api.OffsetRange {
+	if offsets != nil {
+		firstOffset, nextOffset = min(firstOffset, offsets.FirstOffset), max(nextOffset, offsets.NextOffset)
+	}
+	return &api.OffsetRange{FirstOffset: firstOffset, NextOffset: nextOffset}
 }
 
 func (m *merger) setBase(base logstore.Position) {
@@ -139,8 +166,7 @@ func (m *merger) addEntry(ctx context.Context, entry *logstore.Entry, isVerified
 	}
 	m.observeSnapshots(entry, previous.NextOffset, nextOffset)
 	if !isVerified {
-		m.Report.UnverifiedOffsets = cmp.Or(m.Report.UnverifiedOffsets, &api.OffsetRange{FirstOffset: previous.NextOffset})
-		m.Report.UnverifiedOffsets.NextOffset, m.hasReplacedEntry = nextOffset, true
+		m.Report.UnverifiedOffsets, m.hasReplacedEntry = extendRange(m.Report.UnverifiedOffsets, previous.NextOffset, nextOffset), true
 	}
 	if isLast {
 		return cmp.Or(m.appendEntryPrefix(entry, previous.NextOffset, nextOffset), errEndOfLog)

@@ -2,7 +2,6 @@ package logmerge
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -14,7 +13,6 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/storage/logstore"
-	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 var testBase = logstore.Position{Index: 1, Term: 1}
@@ -155,16 +153,23 @@ func TestMergeWithoutTermListsReportsWhatItCannotVerify(t *testing.T) {
 	t.Parallel()
 	common := modelLog{}.addEntry(2, 1)
 	newest := common.addEntry(3, 1).addEntry(4, 1)
-	mergeWithOverwritten := func(recordCount int) (map[uint64]string, *api.RecoverGroupResponse) {
+	tryMerge := func(recordCount int, request *pb.CloneRequest) (map[uint64]string, *api.RecoverGroupResponse, error) {
 		stale := common.addEntry(2, recordCount)
 		sources := Sources{Nodes: []Source{newSource(stale, stale, 8), newSource(newest, newest[2:], 8)}}
 		described, err := sources.DescribeLog(t.Context())
 		require.NoError(t, err)
 		described.TermOrigins = nil
 		sink := &recordingSink{t: t, records: map[uint64]string{}}
-		result, err := sources.Merge(t.Context(), described, &pb.CloneRequest{}, sink)
+		result, err := sources.Merge(t.Context(), described, request, sink)
+		return sink.records, result.Report, err
+	}
+	mergeWithOverwritten := func(recordCount int) (map[uint64]string, *api.RecoverGroupResponse) {
+		_, preview, err := tryMerge(recordCount, &pb.CloneRequest{})
 		require.NoError(t, err)
-		return sink.records, result.Report
+		records, report, err := tryMerge(recordCount, &pb.CloneRequest{Group: &pb.Descriptor{}, AcceptUnverified: true})
+		require.NoError(t, err)
+		require.True(t, preview.EqualVT(report))
+		return records, report
 	}
 	t.Run("matching offsets", func(t *testing.T) {
 		records, report := mergeWithOverwritten(1)
@@ -172,11 +177,11 @@ func TestMergeWithoutTermListsReportsWhatItCannotVerify(t *testing.T) {
 		require.True(t, report.UnverifiedOffsets.EqualVT(&api.OffsetRange{NextOffset: 2}), "%v", report)
 	})
 	t.Run("the overwritten record is not kept", func(t *testing.T) {
-		var violation error
-		if records, _ := mergeWithOverwritten(1); records[1] == "3/2" {
-			violation = errors.New("offset 1 holds the record of term 2, which term 3 overwrote")
+		for recordCount, expected := range map[int]string{1: `\[0, 2\).*keeps them`, 2: `\[0, 3\).*counts them as lost`} {
+			_, _, err := tryMerge(recordCount, &pb.CloneRequest{Group: &pb.Descriptor{}, FillLost: true})
+			require.Equal(t, api.Code_CODE_DAMAGED, api.GetCode(err))
+			require.Regexp(t, expected, err.Error())
 		}
-		knownbug.ExpectFailure(t, "A recovery without any list of terms can keep an overwritten record", violation)
 	})
 	t.Run("contradicting offsets", func(t *testing.T) {
 		records, report := mergeWithOverwritten(2)
