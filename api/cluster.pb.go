@@ -922,7 +922,7 @@ type ClusterStatus struct {
 	Verification *VerificationStatus `protobuf:"bytes,12,opt,name=verification,proto3" json:"verification,omitempty"`
 	// Groups whose availability a new meta leader does not know yet. They are not counted as unavailable.
 	UnknownGroupCount uint64 `protobuf:"varint,13,opt,name=unknown_group_count,json=unknownGroupCount,proto3" json:"unknown_group_count,omitempty"`
-	// Counts the recoveries of the meta group.
+	// Rises with each recovery of the meta group.
 	MetaGeneration uint64 `protobuf:"varint,14,opt,name=meta_generation,json=metaGeneration,proto3" json:"meta_generation,omitempty"`
 	// The catalog has issued neither this group ID nor a higher one. 0 if the meta leader runs an earlier release.
 	NextGroupId uint64 `protobuf:"varint,15,opt,name=next_group_id,json=nextGroupId,proto3" json:"next_group_id,omitempty"`

@@ -6,19 +6,22 @@
 
 **Cause.** The new generation was the former one plus 1.
 
-**Fix.** The step is the position of the first reachable store among the known stores. The sides have no store in common, so their steps differ.
-When they meet, the higher generation adopts the other's groups.
+**First fix.** The step was the position of the first reachable store among the known stores. That failed if the sides knew different stores, or one
+side recovered twice. On real processes, both sides then had generation 2 and created a group with ID 2000000000000. After they met, neither group could be read.
+
+**Second fix.** The position is the generation's remainder modulo the number of known stores, so sides that know the same stores differ however often they recover.
+The quotient is random. A step takes at most an eighth of the generations whose IDs are below 2⁵³, so that 50 recoveries fit in the worst case. Sides that know different
+stores collide about once in 1,100 first recoveries. In the same run, the sides got 362 and 391, and both groups were readable after they met.
+
+**Why the rest has no fix.** IDs start at the generation times 10¹², as released, and `--json` prints them as numbers, which many readers round above 2⁵³. That leaves 9,006
+generations, or 18 million with all 64 bits. A single store may recover, including one that joined after the meta group was lost, so nothing can be assigned to it in advance,
+and it has only its random 64-bit ID. Any function from those to the generations has collisions. To refuse such a store would leave a lone survivor without a recovery.
 
 | Rejected option | Reason |
 |---|---|
-| A random step | A range that makes a collision negligible gives IDs beyond 2⁵³, which many JSON readers round. |
+| A step of up to a million | It gives IDs beyond 2⁵³ after nearly every recovery, and a rounded ID pins another group. |
+| A generation from the clock | 9,006 values give a resolution of days. |
+| A random first ID within the generation | It breaks the released rule, and each catalog takes the lower IDs of its own generation for deleted groups. |
 
-**Still open.** The generations can be equal if the sides know different stores, or one side recovers twice. Without communication, only a number
-as wide as a store ID is unique.
-
-The higher generation can also be the abandoned one. If it hears of a recovered group before the tombstone of the former group, it lists the recovered
-one under its displaced name, and a revoked name cannot be given back. No record is lost.
-
-**Tests.** `sidelog.TestMetaRecoveriesThatCannotReachEachOtherGetDifferentGenerations`. Expected to fail:
-`placement.TestMetaRecoveriesThatKnowDifferentStoresGetDifferentGenerations` and
-`control.TestSuccessorKeepsItsNameIfItIsReportedBeforeTheTombstoneOfItsPredecessor`.
+**Tests.** `sidelog.TestMetaRecoveriesThatCannotReachEachOtherGetDifferentGenerations` and `placement.TestRepeatedMetaRecoveriesThatKnowTheSameStoresGetDifferentGenerations`.
+Expected to fail: `placement.TestMetaRecoveriesThatKnowDifferentStoresGetDifferentGenerations`.

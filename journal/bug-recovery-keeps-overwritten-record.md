@@ -1,0 +1,15 @@
+# A recovery without any list of terms kept an overwritten record
+
+**Found by** a model reviewer of the [salvage](salvage-of-lost-stores.md#review). It was a known issue.
+
+**How it showed.** In a model of three logs, the only intact entry at an index was one that a later leader had overwritten. The recovery kept it, and said so only afterwards.
+If the offsets contradicted each other, it dropped all unverified entries instead, and with them the only copy of the right ones.
+
+**Cause.** Without a list of terms, the same intact entries can stem from a history in which the entry was overwritten, and from one in which it was acknowledged. The merge chose.
+
+**Fix.** It no longer chooses. The recovery fails with `damaged`, names the offsets, and leaves the former group and the lost stores as they are. Another node may still have the list.
+`--accept-unverified` gives the former result. `--fill-lost` does not, because placeholders would destroy intact records.
+
+**Cost.** Such a group stays unavailable until an operator decides.
+
+**Test.** `logmerge.TestMergeWithoutTermListsReportsWhatItCannotVerify`.
